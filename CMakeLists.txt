@@ -1,0 +1,32 @@
+cmake_minimum_required(VERSION 3.25)
+project(wavelength VERSION 0.1.0 LANGUAGES C CXX)
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_POSITION_INDEPENDENT_CODE ON)
+set(CMAKE_CXX_VISIBILITY_PRESET hidden)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
+add_compile_options(-Wall -Wextra -Wno-missing-field-initializers)
+
+include(cmake/dependencies.cmake)
+include(cmake/modules.cmake)
+enable_testing()
+
+# A module may depend only on modules of earlier layers.
+wavelength_add_layer(base)
+wavelength_add_layer(smoothing)
+wavelength_add_layer(media)
+wavelength_add_layer(catalog)
+wavelength_add_layer(protocol)
+wavelength_add_layer(admission)
+wavelength_add_layer(capacity)
+wavelength_add_layer(net)
+wavelength_add_layer(store)
+wavelength_add_layer(replication node)
+wavelength_add_layer(controller origin relay client ingest)
+wavelength_add_layer(checker scenario)
+wavelength_add_layer(testbed simulation)
+wavelength_add_layer(cli)
+
+add_subdirectory(benchmarks)

@@ -1,0 +1,11 @@
+# benchmarks/MODULE/NAME_benchmark.cc becomes the executable NAME_benchmark, linked with MODULE.
+add_custom_target(benchmarks)
+file(GLOB sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} */*_benchmark.cc)
+foreach(source ${sources})
+  cmake_path(GET source PARENT_PATH module)
+  cmake_path(GET source STEM name)
+  add_executable(${name} ${source})
+  target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR})
+  target_link_libraries(${name} PRIVATE wavelength_${module} benchmark::benchmark)
+  add_dependencies(benchmarks ${name})
+endforeach()

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <string>
+#include <string_view>
+
+#include "base/file_descriptor.h"
+#include "base/result.h"
+#include "base/units.h"
+
+namespace wavelength {
+
+// open(2) with O_CLOEXEC. A missing file is kNotFound.
+Result<FileDescriptor> OpenFile(const std::filesystem::path& path, int flags, mode_t mode = 0644);
+
+// Reads a file or pipe to its end; refuses one that exceeds `max_size`.
+Result<std::string> ReadFile(const std::filesystem::path& path, Bytes max_size = 256_MiB);
+
+// Writes all of `data` to a blocking descriptor.
+Status WriteAll(int descriptor, std::string_view data);
+
+// fsync(2) of a file or directory.
+Status SyncPath(const std::filesystem::path& path);
+
+// Creates a directory and its missing parents.
+Status CreateDirectories(const std::filesystem::path& path);
+
+struct WriteOptions {
+  bool sync = true;  // Return only once the contents and the directory entry are durable.
+  mode_t mode = 0644;
+};
+
+// Replaces `path` by renaming a temporary file, so that a reader never sees partial contents.
+Status WriteFileAtomically(const std::filesystem::path& path, std::string_view contents,
+                           const WriteOptions& options = {});
+
+// A new private directory that is removed, with its contents, on destruction.
+class TemporaryDirectory {
+ public:
+  static Result<TemporaryDirectory> Create(
+      const std::filesystem::path& parent = std::filesystem::temp_directory_path());
+
+  TemporaryDirectory(TemporaryDirectory&& other) noexcept : path_(std::exchange(other.path_, {})) {}
+  TemporaryDirectory& operator=(TemporaryDirectory&&) = delete;
+  ~TemporaryDirectory();
+
+  const std::filesystem::path& path() const { return path_; }
+
+ private:
+  explicit TemporaryDirectory(std::filesystem::path path) : path_(std::move(path)) {}
+
+  std::filesystem::path path_;
+};
+
+}  // namespace wavelength
