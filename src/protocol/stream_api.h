@@ -1,0 +1,123 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "base/units.h"
+#include "protocol/reservation.pb.h"
+#include "protocol/stream_id.h"
+
+// The calls that a client makes about its stream, independent of their HTTP encoding.
+namespace wavelength {
+
+// Where a client is in its current playback. The controller estimates what is absent.
+struct ClientPosition {
+  Bytes offset;                     // The next stream byte that the client needs.
+  std::optional<Duration> playout;  // Its playout position on the title's timeline.
+  std::optional<int> rendition;     // The rendition of the byte before `offset`.
+  bool is_playing = true;           // Its playout clock is running.
+};
+
+// What a client observed since its previous report.
+struct PlaybackReport {
+  Duration startup{};
+  int stall_count = 0;
+  Duration stall_time{};
+};
+
+enum class StreamCallKind {
+  kPlay,       // POST /v1/streams
+  kGet,        // GET /v1/streams/ID; waits for the decision while the stream is queued
+  kPause,      // PATCH /v1/streams/ID
+  kResume,     // PATCH /v1/streams/ID
+  kSeek,       // PATCH /v1/streams/ID
+  kStop,       // DELETE /v1/streams/ID
+  kLocate,     // GET media_url: find or make a plan that serves the client's position
+  kHeartbeat,  // POST /v1/streams/ID/heartbeat
+};
+
+// Every call may be repeated after a lost reply.
+struct StreamCall {
+  StreamCallKind kind = StreamCallKind::kGet;
+  // For kPlay, the controller's driver chooses it, as a function of the idempotency key if any.
+  StreamId stream_id = 0;
+
+  // kPlay.
+  std::string title;
+  std::string region;
+  Bytes buffer_size;
+  std::optional<Rate> max_rate;
+  std::optional<Duration> max_wait;
+  std::string viewer;
+  uint64_t quota_key = 0;  // Equal for streams that count against one limit; 0 for no limit.
+  bool is_stock_player = false;
+
+  Duration position{};                            // kPlay, kSeek.
+  std::optional<ClientPosition> client_position;  // kLocate; optional for kPause and kResume.
+  std::optional<uint32_t> playback_index;         // kLocate: the playback that media_url names.
+  std::string failed_relay;                       // kLocate: it reset or went silent.
+  std::optional<PlaybackReport> report;           // kHeartbeat, kStop.
+};
+
+enum class ProblemReason {
+  kUnknownTitle,         // 404
+  kUnknownStream,        // 404
+  kUnknownRegion,        // 422
+  kPositionPastEnd,      // 422, or 416 for a byte offset
+  kBufferTooSmall,       // 422
+  kAccessRateTooLow,     // 422
+  kIdempotencyMismatch,  // 422
+  kStalePlayback,        // 410: a seek has replaced this media_url
+  kSwitchUnresolved,     // 409
+  kQuotaExceeded,        // 429
+  kNoCapacity,           // 503, as are the rest
+  kNoBackup,
+  kQueueFull,
+  kQueueTimeout,
+  kQueued,
+  kSuspended,
+  kRegionClosed,
+  kNodeUnavailable,
+  kStoreUnavailable,
+  kOverloaded,
+  kNotLeader,  // The driver forwards the call instead, if it knows a leader.
+};
+
+struct Problem {
+  ProblemReason reason = ProblemReason::kNoCapacity;
+  std::string detail;
+  std::string resource;  // The resource that did not fit, such as "relay-3/egress".
+  Duration retry_after{};
+};
+
+struct StreamReply {
+  std::optional<Problem> problem;  // If present, the other fields are unset.
+
+  StreamId stream_id = 0;
+  pb::StreamState state = pb::STREAM_ADMITTED;
+  uint64_t title_version = 0;
+  Duration wait{};  // While queued: the time within which the final answer comes.
+
+  uint32_t playback_index = 0;
+  uint64_t generation = 0;
+  Duration ledger_time{};  // When the reply was made; media tokens expire relative to it.
+  int rendition = 0;
+  std::string relay;
+  std::string relay_url;
+  std::string origin;
+  bool is_protected = false;
+  Duration startup_delay{};
+
+  // The keyframe at stream offset 0.
+  uint32_t first_frame_index = 0;
+  Duration first_frame_time{};
+  // Frame i of a synthetic title has the decode time floor(i * title_duration / frame_count).
+  bool is_synthetic = false;
+  uint32_t frame_count = 0;
+  Duration title_duration{};
+
+  // kGet only.
+  std::optional<pb::Reservation> reservation;
+};
+
+}  // namespace wavelength

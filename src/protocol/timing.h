@@ -1,0 +1,26 @@
+#pragma once
+
+#include "base/units.h"
+
+// Time limits that more than one role relies on.
+namespace wavelength {
+
+// A reservation covers a stream whose clock is at most this much later than planned.
+inline constexpr Duration kStartTolerance = 500ms;
+
+// A relay writes to a playing viewer at least this often.
+inline constexpr Duration kMaxWriteInterval = 500ms;
+
+// A client that receives nothing for this long asks a controller for another relay.
+inline constexpr Duration kRelaySilenceTimeout = 1200ms;
+
+// A client without a media connection sends a heartbeat this often.
+inline constexpr Duration kViewerHeartbeatInterval = 3s;
+
+// A relay disconnects a viewer whose host acknowledges nothing for this long.
+inline constexpr Duration kViewerSilenceTimeout = 4s;
+
+// A controller releases a stream that has had no connection and no call for this long.
+inline constexpr Duration kVanishTimeout = 9s;
+
+}  // namespace wavelength
