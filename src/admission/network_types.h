@@ -1,0 +1,70 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/units.h"
+#include "protocol/node.pb.h"
+
+// The nodes and resources that a shard's planner reserves.
+namespace wavelength {
+
+using LedgerTime = Duration;  // The shard's own timeline. Never decreases; may jump forward.
+using NodeIndex = uint32_t;   // Dense, assigned by the controller, stable in the shard's log.
+
+enum class ResourceKind : uint8_t { kEgress, kIngress, kBuffer };
+
+struct ResourceId {
+  NodeIndex node = 0;
+  ResourceKind kind = ResourceKind::kEgress;
+
+  auto operator<=>(const ResourceId&) const = default;
+};
+
+enum class NodeAvailability {
+  kUp,
+  kUnreachable,  // Keeps its streams and counts as a backup that they have; gets no new plans.
+  kDraining,     // Gets no new streams; its streams and backups are moved away.
+  kDown,         // Streams that have it as a backup need another.
+};
+
+// This shard's share of a link, after operator caps. See pb::LinkCapacity.
+struct LinkBudget {
+  Rate measured;
+  Rate limit;
+};
+
+struct NodeDescription {
+  std::string name;
+  pb::NodeRole role = pb::ROLE_RELAY;
+  std::string region;
+  Bytes buffer_size;
+  LinkBudget egress;
+  LinkBudget ingress;
+  NodeAvailability availability = NodeAvailability::kUp;
+};
+
+struct StreamPath {
+  NodeIndex relay = 0;
+  NodeIndex origin = 0;
+  std::optional<NodeIndex> backup_relay;
+  std::optional<NodeIndex> backup_origin;
+
+  bool operator==(const StreamPath&) const = default;
+};
+
+// Amounts are bits per second for a link and bytes for a buffer.
+struct ResourceUsage {
+  int64_t reserved = 0;      // At the present time.
+  int64_t backup_spare = 0;  // The most that one node's failure moves to this resource.
+  int64_t floor_sum = 0;
+  int64_t stream_count = 0;
+  int64_t unprotected_count = 0;
+  // Element i is the peak of the reserved amount during the i-th future interval of this length.
+  Duration forecast_interval{};
+  std::vector<int64_t> forecast;
+};
+
+}  // namespace wavelength

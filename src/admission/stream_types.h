@@ -1,0 +1,89 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <variant>
+#include <vector>
+
+#include "admission/network_types.h"
+#include "protocol/reservation.pb.h"
+#include "protocol/stream_id.h"
+
+// The arguments and results of the planner's calls about one stream.
+namespace wavelength {
+
+struct PlacedTitle;
+
+enum class RefusalReason {
+  kPositionPastEnd,
+  kBufferTooSmall,
+  kAccessRateTooLow,
+  kNoCapacity,
+  kNoBackup,
+  kQueueFull,
+  kNodeUnavailable,
+  kUnmeasured,  // Fits `limit` but not `measured`. GetDemand now includes it; the caller retries.
+};
+
+struct Refusal {
+  RefusalReason reason = RefusalReason::kNoCapacity;
+  std::optional<ResourceId> resource;
+  std::string detail;
+  Duration retry_after{};
+};
+
+// The actual state of a stream, from its relay or from its client.
+struct StreamProgress {
+  StreamId stream_id = 0;
+  std::optional<Duration> clock;  // Absent: estimate it from the reservation and the offset.
+  bool is_clock_running = true;
+  bool is_connected = false;  // True: from the relay, whose connection and buffer can continue.
+  Bytes acknowledged_offset;
+  Bytes sent_offset;
+  Bytes fetched_offset;
+  std::vector<pb::Splice> splices;  // What the client really gets; overrides the reservation's.
+  std::optional<NodeIndex> origin;  // The origin in use, if known.
+  bool is_off_plan = false;         // Replan must give this stream a new plan.
+};
+
+// What a change took out of the ledger. Until ReleaseHold, it is not available to new admissions,
+// upgrades or cache fills (it is to other changes), and it does not count as an overcommitment.
+struct CapacityHold {
+  NodeIndex relay = 0;
+  NodeIndex origin = 0;
+  // Of the relay's egress, ingress and buffer, and of the origin's egress.
+  std::array<int64_t, 4> amounts{};
+};
+
+// A decision that is already applied to the ledger. The caller ends it with exactly one of
+// Confirm(stream_id) and Abort(stream_id); until then the planner leaves that stream alone.
+struct StreamChange {
+  StreamId stream_id = 0;
+  pb::ChangeCause cause = pb::CAUSE_PLAY;
+  pb::ClockMode clock_mode = pb::CLOCK_STARTS_ON_CONNECT;
+  bool adds_splice = false;  // A rendition switch on a connected stream.
+};
+
+using PlanOutcome = std::variant<StreamChange, Refusal>;
+
+// `title` and `region` are valid until the stream is erased.
+struct StreamSummary {
+  pb::StreamState state = pb::STREAM_ADMITTED;
+  std::optional<StreamPath> path;  // Only if admitted or paused.
+  const PlacedTitle* title = nullptr;
+  std::string_view region;
+  Bytes client_buffer_size;
+  int rendition = 0;
+  bool is_protected = false;
+  bool is_cache_fill = false;
+  Duration startup_delay{};
+  uint32_t first_frame_index = 0;
+  Duration first_frame_time{};
+  Bytes start_offset;       // Where the send schedule starts, or where the stream paused.
+  LedgerTime planned_at{};  // Of the last change.
+  LedgerTime queue_deadline{};
+};
+
+}  // namespace wavelength
