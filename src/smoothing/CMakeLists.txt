@@ -1,0 +1,1 @@
+wavelength_add_module(smoothing MODULES base)
