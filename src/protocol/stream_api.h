@@ -41,6 +41,10 @@ struct StreamCall {
   StreamCallKind kind = StreamCallKind::kGet;
   // For kPlay, the controller's driver chooses it, as a function of the idempotency key if any.
   StreamId stream_id = 0;
+  // Optional (header Wavelength-Sequence): increases with each call of a client, and is equal in
+  // the attempts of one call. A call below the highest sequence seen changes nothing, nor does the
+  // repetition of a call that was applied: both get the stream's current state.
+  uint32_t sequence = 0;
 
   // kPlay.
   std::string title;
