@@ -1,0 +1,19 @@
+#pragma once
+
+#include <string>
+
+#include "base/admission_config.h"
+
+namespace wavelength {
+
+struct ControllerOptions {
+  std::string name;
+  uint32_t shard = 0;
+  uint32_t shard_count = 1;
+  AdmissionConfig admission;
+  uint64_t seed = 0;
+  // The least number of batches and records between two snapshots.
+  int64_t min_snapshot_interval = 20'000;
+};
+
+}  // namespace wavelength
