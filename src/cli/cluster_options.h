@@ -1,0 +1,35 @@
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "net/cluster_client.h"
+
+// The options that several commands share.
+namespace wavelength {
+
+// --cluster DIR, or --url, --token-file and --ca-file.
+struct ClusterOptions {
+  std::string directory;
+  std::vector<std::string> urls;
+  std::string token_file;
+  std::string ca_file;
+};
+
+void AddClusterOptions(CLI::App& command, ClusterOptions& options);
+// With --cluster, reads DIR/cluster.json and, if they exist, DIR/operator_token and DIR/ca.pem.
+Result<ClusterAccess> ResolveClusterAccess(const ClusterOptions& options);
+
+// --config FILE --name NODE.
+struct NodeOptions {
+  std::string config_file;
+  std::string name;
+};
+
+void AddNodeOptions(CLI::App& command, NodeOptions& options);
+
+void AddJsonFlag(CLI::App& command, bool& prints_json);
+
+}  // namespace wavelength

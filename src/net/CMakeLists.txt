@@ -1,0 +1,3 @@
+wavelength_add_module(net MODULES base protocol LIBRARIES OpenSSL::SSL PkgConfig::prometheus)
+# asio_library.cc compiles Asio's non-template code once for all users.
+target_compile_definitions(wavelength_net PUBLIC BOOST_ASIO_SEPARATE_COMPILATION)

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <functional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "net/stream_socket.h"
+#include "net/task.h"
+#include "protocol/http_message.h"
+
+namespace wavelength {
+
+// A received request and its connection. Valid until the handler returns.
+class ServerRequest : public HttpRequest {
+ public:
+  std::string peer_ip;
+  std::vector<std::string> path_parameters;  // Decoded, in the order of the route's placeholders.
+
+  // Upload routes only: writes the body to a file, and returns its size.
+  virtual Task<Result<Bytes>> SaveBody(int descriptor, Bytes max_size) = 0;
+
+  // Takes the connection from the server, which then discards the handler's response. The new
+  // owner writes its own (see FormatResponseHeader) and closes the connection after it.
+  virtual StreamSocket TakeSocket() = 0;
+
+ protected:
+  ~ServerRequest() = default;
+};
+
+// Handlers run concurrently on the server's threads and must not block.
+using HttpHandler = std::function<Task<HttpResponse>(ServerRequest&)>;
+
+// Adapts a function that needs no co_await.
+HttpHandler MakeSyncHandler(std::function<HttpResponse(ServerRequest&)> function);
+// Adapts a function that blocks or computes for long; each call gets a thread of its own.
+HttpHandler MakeBlockingHandler(std::function<HttpResponse(const ServerRequest&)> function);
+// Answers 401 unless the request carries `token`. An empty `token` authorizes nobody.
+HttpHandler RequireBearerToken(std::string token, HttpHandler handler);
+
+// Maps a method and a path to a handler. In a pattern such as "/v1/streams/{id}", a placeholder
+// matches one segment. The first match wins. A GET route also serves HEAD.
+class HttpRouter {
+ public:
+  struct Route {
+    std::string method;
+    std::string pattern;
+    HttpHandler handler;
+    bool is_upload = false;
+  };
+
+  void AddRoute(std::string method, std::string pattern, HttpHandler handler);
+  // The handler is called after the header, and receives the body with SaveBody.
+  void AddUploadRoute(std::string method, std::string pattern, HttpHandler handler);
+
+  // Returns the route, and sets request.path_parameters; null if there is none.
+  const Route* FindRoute(ServerRequest& request) const;
+  // The value of the Allow field for `target`; empty if no pattern matches.
+  std::string ListAllowedMethods(std::string_view target) const;
+
+ private:
+  std::vector<Route> routes_;
+};
+
+}  // namespace wavelength

@@ -1,0 +1,14 @@
+#pragma once
+
+#include <string_view>
+
+namespace wavelength {
+
+// Configures logging, raises the descriptor limit to its maximum, and blocks SIGINT and SIGTERM for
+// WaitForTerminationSignal. Call before starting threads. Child processes inherit the signal mask.
+void InitializeServerProcess(std::string_view node_name);
+
+// Blocks until the process receives SIGINT or SIGTERM.
+void WaitForTerminationSignal();
+
+}  // namespace wavelength

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <sys/uio.h>
+
+#include <span>
+#include <string_view>
+
+#include "base/file_descriptor.h"
+#include "net/tls.h"
+
+namespace wavelength {
+
+enum class IoStatus {
+  kOk,
+  kWantRead,   // Repeat the call when the descriptor is readable.
+  kWantWrite,  // Repeat the call when the descriptor is writable.
+  kClosed,     // The peer ended its stream.
+  kFailed,
+};
+
+struct IoResult {
+  IoStatus status = IoStatus::kOk;
+  size_t size = 0;  // The bytes transferred, if kOk.
+};
+
+// A connected, non-blocking TCP socket with optional TLS, registered with no event loop, so it can
+// be moved to any thread and polled by any means. Used by one thread at a time.
+//
+// Unless is_encrypted(), the descriptor may also be used directly (io_uring, splice, sendfile).
+// With TLS:
+// - Read until kWantRead before polling, because the session buffers part of a record.
+// - After a write that was not complete, the next one must start with the unwritten bytes, and
+//   with at least as many of them, up to 16 KiB. Their address may differ.
+// - Kernel counters include record overhead, so `written - SIOCOUTQ` slightly underestimates the
+//   acknowledged payload until the send queue is empty.
+class StreamSocket {
+ public:
+  StreamSocket() = default;
+  explicit StreamSocket(FileDescriptor descriptor, TlsSession session = nullptr);
+
+  int descriptor() const { return descriptor_.get(); }
+  bool is_encrypted() const { return session_ != nullptr; }
+
+  // Advances the TLS handshake. Sockets obtained from this module have completed it.
+  IoStatus ContinueHandshake();
+
+  IoResult Read(std::span<char> buffer);
+  IoResult Write(std::string_view data);
+  IoResult ReadVector(std::span<const iovec> buffers);
+  IoResult WriteVector(std::span<const iovec> buffers);
+
+  // Ends the outgoing stream in order: TLS close_notify, then FIN.
+  void ShutdownWrite();
+
+ private:
+  FileDescriptor descriptor_;
+  TlsSession session_;
+};
+
+}  // namespace wavelength

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "base/result.h"
+#include "net/stream_socket.h"
+#include "net/task.h"
+
+// Addresses are "host:port", with an IPv6 host in brackets. All sockets have TCP_NODELAY.
+namespace wavelength {
+
+// Connects, with TLS unless `tls` is null. Every failure is kUnavailable.
+Task<Result<StreamSocket>> ConnectTcp(std::string address, std::shared_ptr<const TlsContext> tls,
+                                      Duration timeout);
+
+struct ListenOptions {
+  std::string address = "127.0.0.1:0";    // Port 0 selects a free port.
+  std::shared_ptr<const TlsContext> tls;  // Null for plaintext.
+  int thread_count = 1;
+  // Connections whose handler is running. Lowered to fit the process's descriptor limit.
+  int max_connection_count = 100'000;
+};
+
+// Accepts connections and runs a handler for each on one of its own threads. Destruction joins the
+// threads and destroys the running handlers.
+class TcpServer {
+ public:
+  using Handler = std::function<Task<>(StreamSocket socket, std::string peer_ip)>;
+
+  // A plaintext connection past the limit is sent `refusal` before it is closed.
+  static Result<std::unique_ptr<TcpServer>> Start(const ListenOptions& options, Handler handler,
+                                                  std::string refusal = {});
+  virtual ~TcpServer() = default;
+
+  // The bound address, with the actual port.
+  virtual const std::string& address() const = 0;
+};
+
+}  // namespace wavelength

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+#include "protocol/http_message.h"
+#include "protocol/stream_api.h"
+
+// The HTTP encoding of stream calls and their replies, as docs/api.md describes it.
+namespace wavelength {
+
+// What authorizes a call. Empty members are not sent.
+struct StreamCredentials {
+  std::string public_id;        // Every call but kPlay: ApiReply::public_id.
+  std::string idempotency_key;  // kPlay. Must be unguessable, as GenerateSecret's results are.
+  std::string viewer_token;     // kPlay.
+};
+
+// A reply with its signed strings. The generation, ledger_time, title_version, relay_url and
+// reservation of `stream` do not reach a client; after kLocate only `relay` does, and after kStop
+// nothing.
+struct ApiReply {
+  StreamReply stream;
+  std::string public_id;
+  std::string media_url;
+  std::string location;  // kLocate: the absolute, signed URL on the relay.
+};
+
+// Client side. The request may be sent to any controller.
+HttpRequest EncodeStreamCall(const StreamCall& call, const StreamCredentials& credentials);
+// A refusal is a reply with stream.problem. Any other failure status is an error.
+Result<ApiReply> DecodeStreamReply(const HttpResponse& response);
+
+// Server side. The caller sets stream_id, playback_index and quota_key.
+Result<StreamCall> DecodePlayCall(const HttpRequest& request);
+Result<StreamCall> DecodeUpdateCall(const HttpRequest& request);  // kPause, kResume or kSeek.
+Result<StreamCall> DecodeLocateCall(const HttpRequest& request);
+// `kind` is kGet, kHeartbeat or kStop, whose body is empty or a playback report.
+Result<StreamCall> DecodeReportCall(StreamCallKind kind, const HttpRequest& request);
+HttpResponse EncodeStreamReply(StreamCallKind kind, const ApiReply& reply);
+HttpResponse EncodeProblem(const Problem& problem);
+
+// The names used in JSON, metrics and the audit record: "no_capacity", "admitted", "seek".
+std::string_view GetReasonName(ProblemReason reason);
+std::string GetStateName(pb::StreamState state);
+std::string GetCauseName(pb::ChangeCause cause);
+
+}  // namespace wavelength
