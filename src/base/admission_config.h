@@ -1,0 +1,37 @@
+#pragma once
+
+#include "base/units.h"
+
+namespace wavelength {
+
+class TomlMapper;
+
+enum class AdmissionPolicy {
+  kPeak,     // Reserves the startup line, and then a constant rate.
+  kProfile,  // Reserves the schedule itself, and checks the sum at every future time.
+};
+
+// The [admission] table of a cluster configuration or a scenario.
+struct AdmissionConfig {
+  AdmissionPolicy policy = AdmissionPolicy::kPeak;
+  // The fraction of its capacity that every link can lose without suspending a stream.
+  double max_capacity_drop = 0.4;
+  // The lowest quality (0 is the top) at which a new stream may start for lack of capacity.
+  int max_initial_rendition = 0;
+
+  Duration default_queue_wait = 30s;  // For a request without max_wait_s.
+  Duration max_queue_wait = 300s;     // A greater max_wait_s is reduced to this.
+  int max_queue_length = 10'000;      // For each shard.
+
+  Duration pause_timeout = 30min;  // How long a paused stream keeps its floor.
+  // Concurrent streams of one viewer, or of one address without a viewer token. 0 is no limit.
+  int max_streams_per_viewer = 16;
+
+  // A copy of the top-level byte_scale; not a key of this table.
+  double byte_scale = 1;
+};
+
+// Reads or writes the keys of the [admission] table.
+void MapAdmissionConfig(TomlMapper& table, AdmissionConfig& config);
+
+}  // namespace wavelength

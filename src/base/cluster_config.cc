@@ -1,0 +1,234 @@
+#include "base/cluster_config.h"
+
+#include <boost/algorithm/string/trim.hpp>
+#include <boost/asio/ip/address.hpp>
+#include <boost/asio/ip/network_v4.hpp>
+#include <boost/asio/ip/network_v6.hpp>
+#include <set>
+
+#include "base/file.h"
+#include "base/toml_mapper.h"
+
+namespace wavelength {
+namespace {
+
+constexpr size_t kMinSecretLength = 16;
+constexpr size_t kMaxNameLength = 63;
+constexpr NumericRange kPortRange{1, 65'535};
+constexpr NumericRange kShardRange{0, 255};
+constexpr NumericRange kCapacityRange{1, 1e13};
+
+bool IsAlphanumericOr(std::string_view text, std::string_view punctuation) {
+  return std::ranges::all_of(text, [&](unsigned char character) {
+    return std::isalnum(character) != 0 || punctuation.find(character) != std::string_view::npos;
+  });
+}
+
+bool IsSubnet(const std::string& text) {
+  boost::system::error_code v4_error;
+  boost::system::error_code v6_error;
+  boost::asio::ip::make_network_v4(text, v4_error);
+  boost::asio::ip::make_network_v6(text, v6_error);
+  return !v4_error || !v6_error;
+}
+
+// Names appear in paths, URLs, metric labels and etcd's arguments.
+void MapName(TomlMapper& table, std::string& name) {
+  table.MapRequired("name", name);
+  if (name.size() > kMaxNameLength || !IsAlphanumericOr(name, "-_") || name.starts_with('-')) {
+    table.RejectValue("name", "expected at most 63 letters, digits, '_' and non-leading '-'");
+  }
+}
+
+void MapTls(TomlMapper& table, TlsConfig& tls) {
+  table.MapRequired("ca_file", tls.ca_file);
+  table.MapRequired("certificate_file", tls.certificate_file);
+  table.MapRequired("key_file", tls.key_file);
+}
+
+void MapHttpLimits(TomlMapper& table, HttpLimitsConfig& http) {
+  table.MapOptional("max_request_size", http.max_request_size, {1024, 1 << 30});
+  table.MapOptional("max_connections", http.max_connections, {.min = 1});
+  table.MapOptional("idle_timeout_s", http.idle_timeout, {0.1, 86'400});
+}
+
+void MapAudit(TomlMapper& table, AuditConfig& audit) {
+  table.MapOptional("retention_s", audit.retention, {.min = 1});
+  table.MapOptional("max_size", audit.max_size, {.min = 1 << 20});
+}
+
+void MapCatalog(TomlMapper& table, CatalogConfig& catalog) {
+  table.MapOptional("directory", catalog.directory);
+  table.MapOptional("replica_count", catalog.replica_count, {1, 1000});
+}
+
+void MapRegion(TomlMapper& table, RegionConfig& region) {
+  MapName(table, region.name);
+  table.MapOptional("shard", region.shard, kShardRange);
+  table.MapOptional("subnets", region.subnets);
+  for (const std::string& subnet : region.subnets) {
+    if (IsSubnet(subnet)) continue;
+    table.RejectValue("subnets",
+                      fmt::format("\"{}\" is not a CIDR block like 10.1.0.0/16", subnet));
+  }
+}
+
+void MapNode(TomlMapper& table, NodeConfig& node) {
+  MapName(table, node.name);
+  table.MapOptional("host", node.host);
+  if (!IsAlphanumericOr(node.host, "-_.:")) {
+    table.RejectValue("host", "expected a host name or an IP address");
+  }
+  table.MapOptional("bind_address", node.bind_address);
+  boost::system::error_code error;
+  boost::asio::ip::make_address(node.bind_address, error);
+  if (error) table.RejectValue("bind_address", "expected an IP address");
+  table.MapOptional("public_url", node.public_url);
+  boost::trim_right_if(node.public_url, boost::is_any_of("/"));
+  if (!node.public_url.empty() && !node.public_url.starts_with("http://") &&
+      !node.public_url.starts_with("https://")) {
+    table.RejectValue("public_url", "expected a URL that starts with http:// or https://");
+  }
+  table.MapOptional("data_directory", node.data_directory);
+  table.MapRequired("http_port", node.http_port, kPortRange);
+}
+
+void MapStore(TomlMapper& table, StoreConfig& store) {
+  MapNode(table, store);
+  table.RequireKey("data_directory");
+  table.MapRequired("client_port", store.client_port, kPortRange);
+  table.MapRequired("peer_port", store.peer_port, kPortRange);
+}
+
+void MapController(TomlMapper& table, ControllerConfig& controller) {
+  MapNode(table, controller);
+  table.RequireKey("data_directory");
+  table.MapRequired("control_port", controller.control_port, kPortRange);
+  table.MapOptional("shard", controller.shard, kShardRange);
+}
+
+void MapDataNode(TomlMapper& table, DataNodeConfig& node) {
+  MapNode(table, node);
+  table.MapRequired("probe_port", node.probe_port, kPortRange);
+  table.MapOptional("worker_count", node.worker_count, {1, 256});
+  table.MapRequired("egress", node.egress, kCapacityRange);
+}
+
+void MapOrigin(TomlMapper& table, OriginConfig& origin) {
+  MapDataNode(table, origin);
+  table.RequireKey("data_directory");
+  table.MapRequired("data_port", origin.data_port, kPortRange);
+}
+
+void MapRelay(TomlMapper& table, RelayConfig& relay) {
+  MapDataNode(table, relay);
+  table.MapRequired("ingress", relay.ingress, kCapacityRange);
+  table.MapRequired("buffer", relay.buffer_size, kCapacityRange);
+  table.MapRequired("region", relay.region);
+}
+
+void MapCluster(TomlMapper& table, ClusterConfig& config) {
+  table.MapRequired("secret_file", config.secret_file);
+  table.MapRequired("operator_token_file", config.operator_token_file);
+  table.MapOptional("viewer_token_key_file", config.viewer_token_key_file);
+  table.MapOptional("byte_scale", config.byte_scale, {kMinByteScale, kMaxByteScale});
+  config.admission.byte_scale = config.byte_scale;
+  table.MapTable("tls", config.tls, MapTls);
+  table.MapTable("http", config.http, MapHttpLimits);
+  table.MapTable("audit", config.audit, MapAudit);
+  table.MapTable("admission", config.admission, MapAdmissionConfig);
+  table.MapTable("catalog", config.catalog, MapCatalog);
+  for (const char* key : {"region", "store", "controller"}) table.RequireKey(key);
+  table.MapTables("region", config.regions, MapRegion);
+  table.MapTables("store", config.stores, MapStore);
+  table.MapTables("controller", config.controllers, MapController);
+  table.MapTables("origin", config.origins, MapOrigin);
+  table.MapTables("relay", config.relays, MapRelay);
+}
+
+Status CheckUniqueNames(const ClusterConfig& config) {
+  std::set<std::string_view> node_names;
+  for (const NodeConfig* node : config.ListNodes()) {
+    if (node_names.insert(node->name).second) continue;
+    return MakeInvalidArgument("two nodes have name = \"{}\"", node->name);
+  }
+  std::set<std::string_view> region_names;
+  for (const RegionConfig& region : config.regions) {
+    if (region_names.insert(region.name).second) continue;
+    return MakeInvalidArgument("two regions have name = \"{}\"", region.name);
+  }
+  return {};
+}
+
+Status CheckReferences(const ClusterConfig& config) {
+  for (const RelayConfig& relay : config.relays) {
+    const auto region = FindConfigEntry(config.regions, "region", relay.region);
+    if (!region) return MakeInvalidArgument("{}: {}", relay.name, region.error().message);
+  }
+  uint32_t shard_count = config.GetShardCount();
+  for (const RegionConfig& region : config.regions) {
+    shard_count = std::max(shard_count, region.shard + 1);
+  }
+  for (uint32_t shard = 0; shard < shard_count; ++shard) {
+    if (std::ranges::count(config.controllers, shard, &ControllerConfig::shard) > 0) continue;
+    return MakeInvalidArgument("no controller has shard = {}", shard);
+  }
+  return {};
+}
+
+}  // namespace
+
+std::string NodeConfig::FormatAddress(uint16_t port) const {
+  if (host.find(':') != std::string::npos) return fmt::format("[{}]:{}", host, port);
+  return fmt::format("{}:{}", host, port);
+}
+
+uint32_t ClusterConfig::GetShardCount() const {
+  uint32_t count = 1;
+  for (const ControllerConfig& controller : controllers)
+    count = std::max(count, controller.shard + 1);
+  return count;
+}
+
+std::vector<const NodeConfig*> ClusterConfig::ListNodes() const {
+  std::vector<const NodeConfig*> nodes;
+  const auto append_nodes = [&](const auto& group) {
+    for (const NodeConfig& node : group) nodes.push_back(&node);
+  };
+  append_nodes(stores);
+  append_nodes(controllers);
+  append_nodes(origins);
+  append_nodes(relays);
+  return nodes;
+}
+
+std::string ClusterConfig::GetInternalUrl(const NodeConfig& node) const {
+  return fmt::format("{}://{}", tls ? "https" : "http", node.FormatAddress(node.http_port));
+}
+
+std::string ClusterConfig::GetPublicUrl(const NodeConfig& node) const {
+  return node.public_url.empty() ? GetInternalUrl(node) : node.public_url;
+}
+
+Result<ClusterConfig> LoadClusterConfig(const std::filesystem::path& path) {
+  ClusterConfig config;
+  WL_RETURN_IF_ERROR(ParseTomlFile(path, [&](TomlMapper& root) { MapCluster(root, config); }));
+  for (const Status& status : {CheckUniqueNames(config), CheckReferences(config)}) {
+    if (!status) return status.error().WithContext(path.string());
+  }
+  return config;
+}
+
+std::string FormatClusterConfig(ClusterConfig config) {
+  return FormatToml([&](TomlMapper& root) { MapCluster(root, config); });
+}
+
+Result<std::string> ReadSecretFile(const std::filesystem::path& path) {
+  WL_ASSIGN_OR_RETURN(std::string secret, ReadFile(path, 4_KiB));
+  boost::trim(secret);
+  if (secret.size() >= kMinSecretLength) return secret;
+  return MakeInvalidArgument("{}: the secret has {} characters; expected at least {}",
+                             path.string(), secret.size(), kMinSecretLength);
+}
+
+}  // namespace wavelength

@@ -1,0 +1,142 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/admission_config.h"
+#include "base/result.h"
+#include "base/units.h"
+
+// The one configuration file that every node of a cluster reads; see docs/configuration.md.
+// These are plain values. After loading, every path is absolute or empty, and rates and sizes
+// already include byte_scale.
+namespace wavelength {
+
+inline constexpr double kMinByteScale = 1.0 / 1024;
+inline constexpr double kMaxByteScale = 16;
+
+// PEM files. With this table, HTTP listeners, node connections and etcd all use TLS.
+struct TlsConfig {
+  std::filesystem::path ca_file;           // Verifies the certificates of other nodes.
+  std::filesystem::path certificate_file;  // Valid for this machine's host, as server and client.
+  std::filesystem::path key_file;
+};
+
+struct HttpLimitsConfig {
+  Bytes max_request_size = 64_KiB;  // The body of an API request.
+  int max_connections = 16'000;     // For each node.
+  Duration idle_timeout = 60s;
+};
+
+// A controller deletes the oldest archived events once either limit is exceeded.
+struct AuditConfig {
+  Duration retention = 30 * 24h;
+  Bytes max_size = 16_GiB;
+};
+
+struct CatalogConfig {
+  std::filesystem::path directory;  // Read-only generated catalog files; empty if there are none.
+  int replica_count = 3;  // May exceed the number of origins; each then holds every title.
+};
+
+struct RegionConfig {
+  std::string name;
+  uint32_t shard = 0;
+  std::vector<std::string> subnets;  // Valid IPv4 or IPv6 CIDR blocks of the region's viewers.
+};
+
+struct NodeConfig {
+  std::string name;                        // Unique across roles.
+  std::string host = "127.0.0.1";          // The name or address at which other nodes reach it.
+  std::string bind_address = "127.0.0.1";  // The IP address of all its listeners.
+  uint16_t http_port = 0;
+  std::string public_url;  // Use ClusterConfig::GetPublicUrl.
+  std::filesystem::path data_directory;
+
+  // Returns "host:port", with an IPv6 address in brackets.
+  std::string FormatAddress(uint16_t port) const;
+};
+
+struct StoreConfig : NodeConfig {
+  uint16_t client_port = 0;  // etcd's.
+  uint16_t peer_port = 0;    // etcd's.
+};
+
+struct ControllerConfig : NodeConfig {
+  uint32_t shard = 0;
+  uint16_t control_port = 0;  // Relays and origins connect to it.
+};
+
+// What relays and origins have in common. A link rate is the wire rate, with headers.
+struct DataNodeConfig : NodeConfig {
+  uint16_t probe_port = 0;
+  Rate egress;
+  int worker_count = 1;
+};
+
+struct OriginConfig : DataNodeConfig {
+  uint16_t data_port = 0;  // Range reads from relays.
+};
+
+struct RelayConfig : DataNodeConfig {
+  std::string region;
+  Rate ingress;
+  Bytes buffer_size;
+};
+
+struct ClusterConfig {
+  // Read these with ReadSecretFile.
+  std::filesystem::path secret_file;            // Signs URLs and authenticates node connections.
+  std::filesystem::path operator_token_file;    // The bearer token of operator and ingest requests.
+  std::filesystem::path viewer_token_key_file;  // If not empty, viewers need a signed token.
+
+  double byte_scale = 1;
+  std::optional<TlsConfig> tls;
+  HttpLimitsConfig http;
+  AuditConfig audit;
+  AdmissionConfig admission;
+  CatalogConfig catalog;
+
+  std::vector<RegionConfig> regions;
+  std::vector<StoreConfig> stores;
+  std::vector<ControllerConfig> controllers;
+  std::vector<OriginConfig> origins;
+  std::vector<RelayConfig> relays;
+
+  // Shards are numbered from 0, and each has at least one controller.
+  uint32_t GetShardCount() const;
+
+  // Stores, controllers, origins and relays, in this order. The pointers point into this object.
+  std::vector<const NodeConfig*> ListNodes() const;
+
+  // The base URL, without a trailing slash, at which other nodes reach the HTTP listener of `node`.
+  std::string GetInternalUrl(const NodeConfig& node) const;
+  // The same for viewers and commands, which may be unable to reach the internal URL.
+  std::string GetPublicUrl(const NodeConfig& node) const;
+};
+
+// Returns a pointer to the region or node of `entries` that is called `name`, or kNotFound.
+// `kind` is for the message: FindConfigEntry(config.relays, "relay", name).
+template <typename T>
+Result<const T*> FindConfigEntry(const std::vector<T>& entries, std::string_view kind,
+                                 std::string_view name) {
+  const auto entry = std::ranges::find(entries, name, &T::name);
+  if (entry != entries.end()) return &*entry;
+  return MakeError(ErrorCode::kNotFound, "the configuration has no {} named \"{}\"", kind, name);
+}
+
+// Parses and validates a configuration. It does not open the files that the configuration names.
+Result<ClusterConfig> LoadClusterConfig(const std::filesystem::path& path);
+
+// Returns TOML that LoadClusterConfig parses to `config`.
+std::string FormatClusterConfig(ClusterConfig config);
+
+// Returns a file's contents without surrounding white space. Refuses fewer than 16 characters.
+Result<std::string> ReadSecretFile(const std::filesystem::path& path);
+
+}  // namespace wavelength
