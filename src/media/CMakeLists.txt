@@ -1,0 +1,1 @@
+wavelength_add_module(media MODULES base smoothing)

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+#include "smoothing/frame_index.h"
+
+// Imports frame-size traces. docs/media-formats.md lists the accepted layouts.
+namespace wavelength {
+
+struct TraceOptions {
+  // For a trace without times. If absent, 25 is assumed.
+  std::optional<double> frame_rate;
+};
+
+struct ImportedTrace {
+  FrameIndex frames;                  // Satisfies ValidateFrameIndex.
+  std::vector<std::string> warnings;  // What was assumed because the trace does not state it.
+};
+
+Result<ImportedTrace> ParseTrace(std::string_view text, const TraceOptions& options = {});
+
+// Errors name `path`. Prints the warnings to standard error.
+Result<FrameIndex> LoadTrace(const std::filesystem::path& path, const TraceOptions& options = {});
+
+}  // namespace wavelength
