@@ -1,0 +1,26 @@
+#pragma once
+
+#include "base/units.h"
+
+// The safety margins of every schedule. The guard time is how long before its decode time a frame
+// has been sent in full.
+namespace wavelength {
+
+// Stored schedules are constrained, and change rate, only at multiples of this interval. Between
+// two multiples, their guard time can be up to one interval less than stated below.
+inline constexpr Duration kScheduleTick = 100ms;
+
+// A stored schedule keeps kFullGuardTime of video or half its buffer, whichever is less, and never
+// less than kMinGuardTime.
+inline constexpr Duration kMinGuardTime = 500ms;
+inline constexpr Duration kFullGuardTime = 4s;
+
+// A stream starts with kMinGuardTime and has kFailoverGuardTime after kGuardRampTime of playback,
+// unless its stored schedule keeps less.
+inline constexpr Duration kFailoverGuardTime = 2500ms;
+inline constexpr Duration kGuardRampTime = 5s;
+
+// A client whose playout clock is late by at most this much does not overflow.
+inline constexpr Duration kClockTolerance = 100ms;
+
+}  // namespace wavelength

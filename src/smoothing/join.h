@@ -1,0 +1,71 @@
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "smoothing/guard_time.h"
+#include "smoothing/hop_schedule.h"
+#include "smoothing/splice.h"
+
+// Joins: the way from any position of a stream to a stored schedule. Each prefix is a taut string,
+// so no other prefix within the same bounds has a lower peak rate. The functions are pure and
+// deterministic, and read only keyframe tables and stored schedules.
+namespace wavelength {
+
+inline constexpr Duration kDefaultStartupDelay = 800ms;
+inline constexpr Duration kDefaultOriginLead = 500ms;
+
+//                      splices            clock              is_clock_running  sent_offset
+//   start, seek        one                the keyframe time  false             0
+//   resume, stall      the playback's     the playout time   false             the client's
+//   failover           the playback's     the stream clock   true              the client's
+//   rendition switch   those and one more the stream clock   true              the relay's
+struct SendJoinRequest {
+  // Not empty, and ascending. The last one names the rendition to join. Splices that have been
+  // played completely may be omitted.
+  std::span<const StreamSplice> splices;
+  Duration clock{};
+  bool is_clock_running = false;
+  Bytes sent_offset;
+
+  Bytes client_buffer_size;
+  // The schedule to join, of the last splice's rendition. By default, the largest that fits.
+  std::optional<size_t> schedule_index;
+
+  // For a stopped clock: the delay with an empty buffer. It falls to zero with 1 s buffered.
+  Duration startup_delay = kDefaultStartupDelay;
+  // For a stopped clock: lengthens the delay as far as needed to keep the prefix within this rate.
+  // That always succeeds at or above the schedule's curve_rate(), if no switch is ahead. In other
+  // cases the prefix can exceed the rate, and the caller checks it.
+  std::optional<Rate> max_rate;
+  // The guard time that the prefix builds up, or spends down to. A lower value, kMinGuardTime at
+  // the least, gives a lower rate at first: for a failover or a switch on a full link.
+  Duration target_guard_time = kFullGuardTime;
+};
+
+struct SendJoin {
+  HopSchedule schedule;      // The stream clock starts at schedule.prefix.front().time.
+  Duration startup_delay{};  // From then until playout continues. Zero for a running clock.
+};
+
+// Plans the hop from the relay to the client. A client that receives exactly this schedule neither
+// underflows nor overflows. The result is empty if that cannot be guaranteed:
+//   - the buffer is smaller than the rendition's min_buffer_size();
+//   - the clock is running and the buffer may be empty (plan for a stopped clock instead); or
+//   - the buffer may be too small for the frames before a switch (try a later keyframe).
+std::optional<SendJoin> JoinSendSchedule(RenditionLadder ladder, const SendJoinRequest& request);
+
+// Plans the hop from the origin to the relay, which starts at the same time as `send`, is never
+// behind it, and gains `lead` on it at 0.1 s a second. `stored` is a schedule of the same rendition
+// with at least the buffer size of send.stored; the relay holds the difference. `fetched_offset` is
+// the end of the valid bytes that the relay holds; pass 0 for an empty relay. With send.stored and
+// no lead, an empty relay fetches exactly what it sends.
+HopSchedule JoinFetchSchedule(const HopSchedule& send, const StoredSchedule& stored,
+                              Bytes fetched_offset, Duration lead = kDefaultOriginLead);
+
+// An upper bound of fetch(t) - send(t - retention) for JoinFetchSchedule with these arguments,
+// where `retention` is how long the relay may keep a byte after its scheduled send time.
+Bytes ComputeRelayBufferSize(const HopSchedule& send, const StoredSchedule& stored,
+                             Bytes fetched_offset, Duration lead, Duration retention);
+
+}  // namespace wavelength
