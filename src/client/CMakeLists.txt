@@ -1,0 +1,1 @@
+wavelength_add_module(client MODULES base media protocol net)

@@ -1,0 +1,66 @@
+#include "client/core/call_retrier.h"
+
+#include <algorithm>
+
+namespace wavelength {
+namespace {
+
+// A failover has 0.5 s, which must hold a hedge delay, a durable decision and a first frame.
+constexpr Duration kLocateHedgeDelay = 150ms;
+constexpr Duration kHedgeDelay = 300ms;
+constexpr Duration kAttemptTimeout = 2s;
+// A controller holds kGet while the stream is queued.
+constexpr Duration kLongPollHedgeDelay = 3s;
+constexpr Duration kLongPollTimeout = 7s;
+
+Duration GetHedgeDelay(StreamCallKind kind) {
+  if (kind == StreamCallKind::kGet) return kLongPollHedgeDelay;
+  return kind == StreamCallKind::kLocate ? kLocateHedgeDelay : kHedgeDelay;
+}
+
+}  // namespace
+
+Duration ComputeRetryDelay(size_t failure_count) {
+  return failure_count <= 1 ? 0ms : 25ms * (1 << std::min<size_t>(failure_count - 2, 3));
+}
+
+void CallRetrier::BeginCall(StreamCallKind kind, Instant start_time) {
+  kind_ = kind;
+  ++sequence_;
+  failure_count_ = 0;
+  next_index_ = selection_.preferred_index;
+  start_time_ = start_time;
+  next_attempt_time_ = start_time;
+  pending_indexes_.clear();
+}
+
+void CallRetrier::CancelCall() {
+  kind_.reset();
+  next_attempt_time_ = Instant::max();
+}
+
+std::optional<CallAttempt> CallRetrier::TakeDueAttempt(Instant now) {
+  if (now < next_attempt_time_) return std::nullopt;
+  const size_t count = selection_.controller_count;
+  while (std::ranges::count(pending_indexes_, next_index_ % count) > 0) ++next_index_;
+  pending_indexes_.push_back(next_index_++ % count);
+  const bool can_hedge = pending_indexes_.size() < std::min(count, kMaxPendingAttempts);
+  next_attempt_time_ = can_hedge ? now + GetHedgeDelay(*kind_) : Instant::max();
+  return CallAttempt{sequence_, pending_indexes_.back()};
+}
+
+void CallRetrier::FailAttempt(CallAttempt attempt, Instant now) {
+  pending_indexes_.erase(std::ranges::find(pending_indexes_, attempt.controller_index));
+  next_attempt_time_ = std::min(next_attempt_time_, now + ComputeRetryDelay(++failure_count_));
+}
+
+void CallRetrier::CompleteCall(CallAttempt attempt) {
+  selection_.preferred_index = attempt.controller_index;
+  CancelCall();
+}
+
+Duration CallRetrier::GetAttemptTimeout() const {
+  return kind_ == StreamCallKind::kGet ? kLongPollTimeout : kAttemptTimeout;
+}
+
+}  // namespace wavelength

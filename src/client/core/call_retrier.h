@@ -1,0 +1,57 @@
+#pragma once
+
+#include <boost/container/static_vector.hpp>
+#include <optional>
+
+#include "client/core/client_effects.h"
+
+namespace wavelength {
+
+// Which controller to call first. The clients of one thread may share it, so that only one of them
+// has to discover a failure.
+struct ControllerSelection {
+  size_t controller_count = 1;
+  size_t preferred_index = 0;
+};
+
+// Decides when and where the attempts of a client's current call are sent. A controller that does
+// not answer promptly gets a hedged attempt at the next one, and the first reply counts.
+class CallRetrier {
+ public:
+  // `selection` must outlive this object.
+  explicit CallRetrier(ControllerSelection& selection) : selection_(selection) {}
+
+  // Replaces the current call with a new one, whose first attempt is due at `start_time`.
+  void BeginCall(StreamCallKind kind, Instant start_time);
+  void CancelCall();
+
+  // Returns the attempt that is due, if any.
+  std::optional<CallAttempt> TakeDueAttempt(Instant now);
+
+  bool IsCurrent(CallAttempt attempt) const { return kind_ && attempt.sequence == sequence_; }
+  // These require IsCurrent(attempt).
+  void FailAttempt(CallAttempt attempt, Instant now);
+  void CompleteCall(CallAttempt attempt);
+
+  Duration GetAttemptTimeout() const;
+  std::optional<StreamCallKind> kind() const { return kind_; }
+  Instant start_time() const { return start_time_; }
+  Instant next_attempt_time() const { return next_attempt_time_; }
+
+ private:
+  static constexpr size_t kMaxPendingAttempts = 3;
+
+  ControllerSelection& selection_;
+  std::optional<StreamCallKind> kind_;
+  uint32_t sequence_ = 0;
+  size_t failure_count_ = 0;
+  size_t next_index_ = 0;
+  Instant start_time_;
+  Instant next_attempt_time_ = Instant::max();
+  boost::container::static_vector<size_t, kMaxPendingAttempts> pending_indexes_;
+};
+
+// The delay before a retry that follows `failure_count` consecutive failures: 0 after the first.
+Duration ComputeRetryDelay(size_t failure_count);
+
+}  // namespace wavelength

@@ -1,0 +1,309 @@
+#include "client/core/client_core.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "protocol/timing.h"
+
+namespace wavelength {
+namespace {
+
+using enum ClientEventKind;
+
+constexpr Duration kSuspendedPollInterval = 500ms;
+constexpr Duration kQueuePollDelay = 20ms;
+
+// Whether another attempt of the same call can get another answer soon.
+bool IsRetryable(StreamCallKind kind, ProblemReason reason) {
+  if (kind == StreamCallKind::kPlay) {
+    return reason == ProblemReason::kNotLeader || reason == ProblemReason::kStoreUnavailable;
+  }
+  return reason >= ProblemReason::kNoCapacity && reason != ProblemReason::kQueueTimeout;
+}
+
+Duration GetRetryTimeout(StreamCallKind kind) {
+  // Longer than a takeover, and short enough for a prompt refusal. The controller also releases a
+  // stream whose kStop never arrives.
+  if (kind == StreamCallKind::kPlay || kind == StreamCallKind::kStop) return 3s;
+  return 2min;
+}
+
+}  // namespace
+
+ClientCore::ClientCore(StreamCall request, ControllerSelection& controllers, ClientEffects& effects)
+    : effects_(effects),
+      playout_(request.buffer_size, *this),
+      retrier_(controllers),
+      request_(std::move(request)) {}
+
+void ClientCore::Start(Instant now) {
+  reporter_.BeginStartup(now);
+  BeginCall(StreamCallKind::kPlay, now);
+}
+
+void ClientCore::Pause(Instant now) {
+  AdvancePlayout(now);
+  if (phase_ >= Phase::kReleasing || std::exchange(is_pause_requested_, true)) return;
+  ReportEvent(kPaused, now);
+  if (has_playback()) BeginPause(now);
+}
+
+void ClientCore::Resume(Instant now) {
+  if (phase_ >= Phase::kReleasing || !std::exchange(is_pause_requested_, false)) return;
+  ReportEvent(kResumed, now);
+  if (!has_playback()) return;
+  if (playout_.is_complete()) {
+    playout_.StartClock(buffer().position(), now);
+  } else {
+    Locate(now);
+  }
+}
+
+void ClientCore::Seek(Duration position, Instant now) {
+  AdvancePlayout(now);
+  if (phase_ >= Phase::kReleasing) return;
+  is_pause_requested_ = false;
+  seek_position_ = position;
+  ReportEvent(kSeekStarted, now);
+  if (!is_undecided()) BeginSeek(now);
+}
+
+void ClientCore::Stop(Instant now) {
+  AdvancePlayout(now);
+  is_stop_requested_ = true;
+  // A request without a reply has no stream ID to release yet.
+  if (phase_ != Phase::kRequesting && phase_ < Phase::kReleasing) Finish(kStopped, now);
+}
+
+void ClientCore::HandleReply(CallAttempt attempt, const StreamReply& reply, Instant now) {
+  AdvancePlayout(now);
+  if (!retrier_.IsCurrent(attempt)) return;
+  if (reply.problem) return HandleProblem(attempt, *reply.problem, now);
+  retrier_.CompleteCall(attempt);
+  if (phase_ == Phase::kReleasing) return EnterPhase(Phase::kFinished);
+  if (phase_ == Phase::kReceiving) return;  // The call only carried a report.
+  if (phase_ == Phase::kIdle) {
+    return BeginCall(StreamCallKind::kHeartbeat, now, kViewerHeartbeatInterval);
+  }
+  is_suspended_ = false;
+  has_relay_failed_ = false;
+  if (phase_ == Phase::kLocating) return Connect(reply, now);
+  stream_ = reply;
+  if (is_undecided()) return HandleDecision(now);
+  seek_position_.reset();
+  BeginPlayback(now);
+}
+
+void ClientCore::Connect(const StreamReply& location, Instant now) {
+  stream_->relay = location.relay;
+  EnterPhase(Phase::kConnecting);
+  last_media_time_ = now;
+  is_first_frame_pending_ = true;
+  effects_.OpenMedia(location, buffer().received_offset());
+}
+
+void ClientCore::HandleDecision(Instant now) {
+  if (stream_->state == pb::STREAM_ENDED) {
+    const Problem problem{ProblemReason::kQueueTimeout, "The request left the queue unadmitted"};
+    return Finish(kRefused, now, &problem);
+  }
+  const bool is_admitted = stream_->state != pb::STREAM_QUEUED;
+  if (is_admitted || phase_ == Phase::kRequesting) {
+    ReportEvent(is_admitted ? kAdmitted : kQueued, now);
+  }
+  if (is_stop_requested_) return Finish(kStopped, now);
+  if (!is_admitted) {
+    EnterPhase(Phase::kQueued);
+    return BeginCall(StreamCallKind::kGet, now, kQueuePollDelay);
+  }
+  if (seek_position_) return BeginSeek(now);
+  BeginPlayback(now);
+}
+
+void ClientCore::HandleCallFailure(CallAttempt attempt, std::string_view detail, Instant now) {
+  HandleReply(attempt, {.problem = Problem{ProblemReason::kNotLeader, std::string(detail)}}, now);
+}
+
+void ClientCore::HandleProblem(CallAttempt attempt, const Problem& problem, Instant now) {
+  const StreamCallKind kind = *retrier_.kind();
+  if (problem.reason == ProblemReason::kSuspended) {
+    if (!std::exchange(is_suspended_, true)) ReportEvent(kSuspended, now);
+    has_relay_failed_ = false;
+    retrier_.CompleteCall(attempt);
+    return BeginCall(kind, now, kSuspendedPollInterval);
+  }
+  if (IsRetryable(kind, problem.reason) && now - retrier_.start_time() < GetRetryTimeout(kind)) {
+    retrier_.FailAttempt(attempt, now);
+    return SendDueAttempt(now);
+  }
+  if (phase_ == Phase::kReleasing) return EnterPhase(Phase::kFinished);
+  if (phase_ == Phase::kReceiving) return retrier_.CancelCall();
+  if (phase_ == Phase::kLocating && problem.reason == ProblemReason::kPositionPastEnd) {
+    return HandleMediaEnd(now);
+  }
+  if (phase_ == Phase::kLocating && (problem.reason == ProblemReason::kSwitchUnresolved ||
+                                     problem.reason == ProblemReason::kStalePlayback)) {
+    if (is_playing()) ReportEvent(kStalled, now);
+    seek_position_ = buffer().position();
+    return BeginSeek(now);
+  }
+  Finish(is_undecided() ? kRefused : kFailed, now, &problem);
+}
+
+void ClientCore::HandleMediaResponse(Duration relay_clock, Instant request_time, Instant now) {
+  AdvancePlayout(now);
+  if (phase_ != Phase::kConnecting) return;
+  if (!playout_.is_clock_running()) {
+    // The plan assumes that this client has kept playing.
+    if (relay_clock > buffer().position()) return Reconnect(now);
+    playout_.StartClock(relay_clock, request_time);
+  }
+  phase_ = Phase::kReceiving;
+  last_media_time_ = now;
+}
+
+void ClientCore::HandleMediaData(Bytes size, std::span<const ParsedFrame> frames,
+                                 std::optional<int> rendition, Instant now) {
+  AdvancePlayout(now);
+  if (phase_ != Phase::kReceiving) return;
+  last_media_time_ = now;
+  received_rendition_ = rendition;
+  if (!frames.empty() && std::exchange(is_first_frame_pending_, false)) {
+    playout_.set_connected(true);
+    ReportEvent(kMediaStarted, now);
+  }
+  playout_.AddData(size, frames, now);
+  // After a stall the relay's clock is ahead, and its schedule would overflow the buffer.
+  if (!playout_.is_clock_running()) return Reconnect(now);
+  if (!frames.empty()) reconnect_count_ = 0;
+}
+
+void ClientCore::HandleMediaEnd(Instant now) {
+  AdvancePlayout(now);
+  if (!has_playback()) return;
+  EnterPhase(Phase::kIdle);
+  playout_.CompleteData(now);
+  if (!is_playing()) playout_.StartClock(buffer().position(), now);
+  BeginCall(StreamCallKind::kHeartbeat, now, kViewerHeartbeatInterval);
+}
+
+void ClientCore::HandleMediaFailure(MediaFailure failure, Instant now) {
+  AdvancePlayout(now);
+  if (!has_connection()) return;
+  ReportEvent(kMediaLost, now);
+  // One rejection usually means that a newer plan has replaced the token.
+  has_relay_failed_ = failure == MediaFailure::kConnectionLost || reconnect_count_ > 0;
+  Reconnect(now);
+}
+
+void ClientCore::HandleTimer(Instant now) {
+  AdvancePlayout(now);
+  if (has_connection() && now >= last_media_time_ + kRelaySilenceTimeout) {
+    HandleMediaFailure(MediaFailure::kConnectionLost, now);
+  }
+  SendDueAttempt(now);
+}
+
+Instant ClientCore::GetNextDeadline() const {
+  const Instant silence_deadline =
+      has_connection() ? last_media_time_ + kRelaySilenceTimeout : Instant::max();
+  return std::min({silence_deadline, playout_.GetNextDeadline(), retrier_.next_attempt_time()});
+}
+
+void ClientCore::HandlePlayoutEvent(ClientEventKind kind, Instant time) { ReportEvent(kind, time); }
+
+void ClientCore::ReportEvent(ClientEventKind kind, Instant time, const Problem* problem) {
+  reporter_.RecordEvent(kind, time);
+  effects_.ReportEvent({kind, time, buffer().rendition(), buffer().next_frame_index(),
+                        stream_ ? &*stream_ : nullptr, problem});
+}
+
+void ClientCore::AdvancePlayout(Instant now) {
+  if (!playout_.is_clock_running()) return;
+  playout_.Advance(now);
+  if (playout_.has_ended()) return Finish(kEnded, now);
+  // The pending call states that the clock is running.
+  if (!playout_.is_clock_running() && phase_ == Phase::kLocating) return Locate(now);
+  if (phase_ == Phase::kReceiving && reporter_.has_unreported_stall() && !retrier_.kind()) {
+    BeginCall(StreamCallKind::kHeartbeat, now);
+  }
+}
+
+void ClientCore::BeginCall(StreamCallKind kind, Instant now, Duration delay) {
+  call_report_.reset();
+  retrier_.BeginCall(kind, now + delay);
+  SendDueAttempt(now);
+}
+
+void ClientCore::SendDueAttempt(Instant now) {
+  const std::optional<CallAttempt> attempt = retrier_.TakeDueAttempt(now);
+  if (!attempt) return;
+  const bool carries_report =
+      retrier_.kind() == StreamCallKind::kHeartbeat || retrier_.kind() == StreamCallKind::kStop;
+  if (carries_report && !call_report_) call_report_ = reporter_.TakeReport();
+  effects_.SendCall(*attempt, BuildCall(*attempt), retrier_.GetAttemptTimeout());
+}
+
+StreamCall ClientCore::BuildCall(CallAttempt attempt) const {
+  StreamCall call = stream_ ? StreamCall{.stream_id = stream_->stream_id} : request_;
+  call.kind = *retrier_.kind();
+  call.sequence = attempt.sequence;
+  call.report = call_report_;
+  if (call.kind == StreamCallKind::kSeek) call.position = *seek_position_;
+  if (call.kind == StreamCallKind::kPause || call.kind == StreamCallKind::kLocate) {
+    call.client_position = {buffer().received_offset(), buffer().position(), received_rendition_,
+                            is_playing()};
+  }
+  if (call.kind == StreamCallKind::kLocate) {
+    call.playback_index = stream_->playback_index;
+    if (has_relay_failed_) call.failed_relay = stream_->relay;
+  }
+  return call;
+}
+
+void ClientCore::BeginPlayback(Instant now) {
+  playout_.BeginPlayback(*stream_);
+  received_rendition_.reset();
+  reconnect_count_ = 0;
+  effects_.BeginPlayback(*stream_);
+  if (is_pause_requested_) return BeginPause(now);
+  Locate(now);
+}
+
+void ClientCore::BeginSeek(Instant now) {
+  playout_.StopClock();
+  EnterPhase(Phase::kSeeking);
+  BeginCall(StreamCallKind::kSeek, now);
+}
+
+void ClientCore::BeginPause(Instant now) {
+  playout_.StopClock();
+  if (playout_.is_complete()) return;
+  EnterPhase(Phase::kIdle);
+  BeginCall(StreamCallKind::kPause, now);
+}
+
+void ClientCore::Locate(Instant now, Duration delay) {
+  if (!is_playing()) playout_.StopClock();
+  EnterPhase(Phase::kLocating);
+  BeginCall(StreamCallKind::kLocate, now, delay);
+}
+
+void ClientCore::Reconnect(Instant now) { Locate(now, ComputeRetryDelay(++reconnect_count_)); }
+
+void ClientCore::Finish(ClientEventKind kind, Instant now, const Problem* problem) {
+  playout_.StopClock();
+  ReportEvent(kind, now, problem);
+  EnterPhase(stream_ ? Phase::kReleasing : Phase::kFinished);
+  if (stream_) BeginCall(StreamCallKind::kStop, now);
+}
+
+// Ends the connection and the call of the previous phase.
+void ClientCore::EnterPhase(Phase phase) {
+  if (has_connection()) effects_.CloseMedia();
+  playout_.set_connected(false);
+  retrier_.CancelCall();
+  phase_ = phase;
+}
+
+}  // namespace wavelength

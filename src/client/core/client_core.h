@@ -1,0 +1,118 @@
+#pragma once
+
+#include <algorithm>
+#include <optional>
+#include <span>
+
+#include "client/core/call_retrier.h"
+#include "client/core/client_effects.h"
+#include "client/core/playback_reporter.h"
+#include "client/core/playout.h"
+
+namespace wavelength {
+
+enum class MediaFailure {
+  kConnectionLost,  // Refused, reset, truncated or silent.
+  kRejected,        // The relay answered with an error status.
+};
+
+// One viewer's stream, from the play request to the release. Deterministic; it has no socket, clock
+// or payload. Not thread-safe. docs/set-top-protocol.md describes what it does.
+class ClientCore final : private PlayoutListener {
+ public:
+  // `request` is the kPlay call. `controllers` and `effects` must outlive the core.
+  ClientCore(StreamCall request, ControllerSelection& controllers, ClientEffects& effects);
+
+  // The viewer's commands. Start comes first; the others are valid in every later state.
+  void Start(Instant now);
+  void Pause(Instant now);
+  void Resume(Instant now);
+  void Seek(Duration position, Instant now);  // Also resumes.
+  void Stop(Instant now);
+
+  void HandleReply(CallAttempt attempt, const StreamReply& reply, Instant now);
+  void HandleCallFailure(CallAttempt attempt, std::string_view detail, Instant now);
+
+  // The relay's stream clock read `relay_clock` when the request sent at `request_time` arrived.
+  void HandleMediaResponse(Duration relay_clock, Instant request_time, Instant now);
+  // `frames` are those that the `size` new bytes complete; `rendition` is that of the last byte.
+  void HandleMediaData(Bytes size, std::span<const ParsedFrame> frames,
+                       std::optional<int> rendition, Instant now);
+  void HandleMediaEnd(Instant now);
+  void HandleMediaFailure(MediaFailure failure, Instant now);
+
+  // Must be called at GetNextDeadline(), which any other call can change. Harmless at other times.
+  void HandleTimer(Instant now);
+  Instant GetNextDeadline() const;
+
+  // Brings buffer() up to date, as every other call does.
+  void AdvancePlayout(Instant now);
+  Bytes GetFreeSpace() const { return std::max(request_.buffer_size - buffer().level(), 0_B); }
+  const PlayoutBuffer& buffer() const { return playout_.buffer(); }
+  bool is_playing() const { return playout_.is_playing(); }
+  bool is_paused() const { return is_pause_requested_; }
+  bool is_queued() const { return phase_ == Phase::kQueued; }
+  // The last event has been reported and no call remains.
+  bool is_finished() const { return phase_ == Phase::kFinished; }
+
+ private:
+  enum class Phase {
+    kRequesting,
+    kQueued,
+    kSeeking,
+    kLocating,
+    kConnecting,
+    kReceiving,
+    kIdle,  // Paused, or every byte has arrived: heartbeats keep the stream.
+    kReleasing,
+    kFinished,
+  };
+
+  void HandlePlayoutEvent(ClientEventKind kind, Instant time) override;
+  void ReportEvent(ClientEventKind kind, Instant time, const Problem* problem = nullptr);
+
+  void BeginCall(StreamCallKind kind, Instant now, Duration delay = {});
+  void SendDueAttempt(Instant now);
+  StreamCall BuildCall(CallAttempt attempt) const;
+
+  void HandleDecision(Instant now);
+  void HandleProblem(CallAttempt attempt, const Problem& problem, Instant now);
+  void BeginPlayback(Instant now);
+  void BeginSeek(Instant now);
+  void BeginPause(Instant now);
+  void Locate(Instant now, Duration delay = {});
+  void Connect(const StreamReply& location, Instant now);
+  void Reconnect(Instant now);
+  void Finish(ClientEventKind kind, Instant now, const Problem* problem = nullptr);
+  void EnterPhase(Phase phase);
+
+  bool is_undecided() const { return phase_ <= Phase::kQueued; }
+  bool has_playback() const { return phase_ >= Phase::kLocating && phase_ <= Phase::kIdle; }
+  bool has_connection() const {
+    return phase_ == Phase::kConnecting || phase_ == Phase::kReceiving;
+  }
+
+  ClientEffects& effects_;
+  Phase phase_ = Phase::kRequesting;
+  Playout playout_;
+  Instant last_media_time_;
+  std::optional<int> received_rendition_;
+  // Since the last frame that arrived on a connection's clock.
+  size_t reconnect_count_ = 0;
+  bool is_first_frame_pending_ = false;
+  bool has_relay_failed_ = false;
+  bool is_suspended_ = false;
+
+  bool is_pause_requested_ = false;
+  bool is_stop_requested_ = false;
+  std::optional<Duration> seek_position_;
+
+  CallRetrier retrier_;
+  StreamCall request_;
+  std::optional<StreamReply> stream_;
+
+  PlaybackReporter reporter_;
+  std::optional<PlaybackReport> call_report_;  // Of the current call.
+};
+
+}  // namespace wavelength

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "base/units.h"
+#include "protocol/stream_api.h"
+
+namespace wavelength {
+
+enum class ClientEventKind : uint8_t {
+  kQueued,
+  kAdmitted,
+  kMediaStarted,  // A media connection delivered its first frame.
+  kMediaLost,     // A media connection failed before the last byte.
+  kSuspended,
+  kPlaybackStarted,  // After a play, a resume, a seek or a stall.
+  kRenditionChanged,
+  kStalled,
+  kPaused,
+  kResumed,
+  kSeekStarted,
+  kGap,
+  kDuplicate,
+  kCorrupt,
+  kOverflow,  // Once for each period in which the buffer level exceeds the buffer size.
+  // Exactly one of these is the last event.
+  kRefused,
+  kEnded,  // The last frame was played.
+  kStopped,
+  kFailed,  // An admitted stream cannot continue.
+};
+
+constexpr bool IsLastEvent(ClientEventKind kind) { return kind >= ClientEventKind::kRefused; }
+
+// The pointers are valid during ClientEffects::ReportEvent only.
+struct ClientEvent {
+  ClientEventKind kind;
+  Instant time;                         // When it happened, which can be before it is reported.
+  int rendition = 0;                    // The rendition being played.
+  uint32_t frame_index = 0;             // The next frame to be received.
+  const StreamReply* stream = nullptr;  // The newest successful reply, if there is one.
+  const Problem* problem = nullptr;     // kRefused and kFailed.
+};
+
+// One transmission of a StreamCall.
+struct CallAttempt {
+  uint32_t sequence = 0;
+  size_t controller_index = 0;
+};
+
+// The actions of a ClientCore. No method may call back into the core.
+class ClientEffects {
+ public:
+  virtual ~ClientEffects() = default;
+
+  // The driver answers once, within `timeout`, with HandleReply or HandleCallFailure.
+  virtual void SendCall(CallAttempt attempt, const StreamCall& call, Duration timeout) = 0;
+  // Requests the stream from `offset` at the relay that `location` redirects to.
+  virtual void OpenMedia(const StreamReply& location, Bytes offset) = 0;
+  // The driver reports nothing more about the connection.
+  virtual void CloseMedia() = 0;
+  // Stream offsets start again at 0, with the frame `stream.first_frame_index`.
+  virtual void BeginPlayback(const StreamReply& stream) = 0;
+  virtual void ReportEvent(const ClientEvent& event) = 0;
+};
+
+}  // namespace wavelength

@@ -1,0 +1,22 @@
+#include "client/core/playback_reporter.h"
+
+namespace wavelength {
+
+void PlaybackReporter::RecordEvent(ClientEventKind kind, Instant time) {
+  using enum ClientEventKind;
+  if (kind == kStalled) stall_begin_time_ = time;
+  if (kind == kPlaybackStarted && startup_begin_time_) {
+    GetOrCreateReport().startup = time - *startup_begin_time_;
+    startup_begin_time_.reset();
+  }
+  const bool ends_stall =
+      kind == kPlaybackStarted || kind == kPaused || kind == kSeekStarted || IsLastEvent(kind);
+  if (ends_stall && stall_begin_time_) {
+    PlaybackReport& report = GetOrCreateReport();
+    ++report.stall_count;
+    report.stall_time += time - *stall_begin_time_;
+    stall_begin_time_.reset();
+  }
+}
+
+}  // namespace wavelength

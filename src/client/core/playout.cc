@@ -1,0 +1,100 @@
+#include "client/core/playout.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace wavelength {
+
+void Playout::BeginPlayback(const StreamReply& stream) {
+  StopClock();
+  buffer_ = PlayoutBuffer(stream.first_frame_index, stream.first_frame_time);
+  frame_count_ = stream.frame_count;
+  mean_frame_interval_ = stream.title_duration / std::max(stream.frame_count, 1U);
+  has_constant_frame_rate_ = stream.is_synthetic;
+  is_complete_ = false;
+}
+
+void Playout::StartClock(Duration clock, Instant time) { clock_zero_ = time - clock; }
+
+void Playout::StopClock() {
+  clock_zero_.reset();
+  is_playing_ = false;
+}
+
+std::optional<Duration> Playout::GetUnderrunClock() const {
+  if (!buffer_.last_frame_time()) return buffer_.position();
+  // With a variable frame rate, only the next frame itself tells whether it is late.
+  if (is_connected_ && !has_constant_frame_rate_) return std::nullopt;
+  return std::max(buffer_.position(), *buffer_.last_frame_time() + mean_frame_interval_);
+}
+
+void Playout::Advance(Instant now) {
+  if (!clock_zero_) return;
+  const Duration clock = now - *clock_zero_;
+  if (clock < buffer_.position()) return;
+  const Duration underrun_clock = GetUnderrunClock().value_or(Duration::max());
+  if (!is_playing_ && underrun_clock > buffer_.position()) {
+    is_playing_ = true;
+    listener_.HandlePlayoutEvent(ClientEventKind::kPlaybackStarted,
+                                 *clock_zero_ + buffer_.position());
+  }
+  if (is_playing_) PlayUntil(std::min(clock, underrun_clock));
+  if (clock <= underrun_clock) return;
+
+  if (is_complete_ || buffer_.next_frame_index() >= frame_count_) {
+    buffer_.PlayRemainder();
+    has_ended_ = true;
+    StopClock();
+  } else {
+    Interrupt(underrun_clock);
+  }
+}
+
+void Playout::PlayUntil(Duration clock) {
+  while (!buffer_.PlayUntil(clock)) {
+    listener_.HandlePlayoutEvent(ClientEventKind::kRenditionChanged,
+                                 *clock_zero_ + buffer_.position());
+  }
+}
+
+// Before playback has started, a missing frame lengthens the startup and is no stall.
+void Playout::Interrupt(Duration clock) {
+  if (is_playing_) listener_.HandlePlayoutEvent(ClientEventKind::kStalled, *clock_zero_ + clock);
+  StopClock();
+}
+
+Instant Playout::GetNextDeadline() const {
+  if (!clock_zero_) return Instant::max();
+  const std::optional<Duration> clock = is_playing_ ? GetUnderrunClock() : buffer_.position();
+  return clock ? *clock_zero_ + *clock + 1us : Instant::max();
+}
+
+void Playout::AddData(Bytes size, std::span<const ParsedFrame> frames, Instant now) {
+  buffer_.AddBytes(size);
+  for (const ParsedFrame& frame : frames) {
+    CheckFrame(frame, now);
+    buffer_.AddFrame(frame);
+  }
+  const bool was_overflowing = std::exchange(is_overflowing_, buffer_.level() > buffer_size_);
+  if (is_overflowing_ && !was_overflowing) {
+    listener_.HandlePlayoutEvent(ClientEventKind::kOverflow, now);
+  }
+}
+
+void Playout::CheckFrame(const ParsedFrame& frame, Instant now) {
+  if (frame.is_corrupt) listener_.HandlePlayoutEvent(ClientEventKind::kCorrupt, now);
+  if (frame.index != buffer_.next_frame_index()) {
+    const bool is_gap = frame.index > buffer_.next_frame_index();
+    listener_.HandlePlayoutEvent(is_gap ? ClientEventKind::kGap : ClientEventKind::kDuplicate, now);
+  }
+  if (is_playing_ && *clock_zero_ + frame.decode_time < now) Interrupt(frame.decode_time);
+}
+
+void Playout::CompleteData(Instant now) {
+  is_complete_ = true;
+  if (buffer_.next_frame_index() + (buffer_.has_partial_frame() ? 1 : 0) < frame_count_) {
+    listener_.HandlePlayoutEvent(ClientEventKind::kGap, now);
+  }
+}
+
+}  // namespace wavelength

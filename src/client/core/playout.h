@@ -1,0 +1,70 @@
+#pragma once
+
+#include <span>
+
+#include "client/core/client_effects.h"
+#include "client/core/playout_buffer.h"
+
+namespace wavelength {
+
+class PlayoutListener {
+ public:
+  virtual ~PlayoutListener() = default;
+  virtual void HandlePlayoutEvent(ClientEventKind kind, Instant time) = 0;
+};
+
+// The playout clock, and the checks of each frame's order and deadline and of the buffer level. It
+// needs no timer for each frame: Advance derives what has happened since its previous call, with
+// the exact times.
+class Playout {
+ public:
+  // `listener` must outlive this object.
+  Playout(Bytes buffer_size, PlayoutListener& listener)
+      : buffer_size_(buffer_size), listener_(listener) {}
+
+  // Empties the buffer and stops the clock.
+  void BeginPlayback(const StreamReply& stream);
+
+  // Sets the clock to `clock` as of `time`. Playback starts when it reaches buffer().position().
+  void StartClock(Duration clock, Instant time);
+  void StopClock();
+
+  // Must precede any other call at `now`. Stops the clock if the buffer has run empty.
+  void Advance(Instant now);
+  // The next time at which Advance changes is_playing() or is_clock_running().
+  Instant GetNextDeadline() const;
+
+  // `frames` are those that the `size` new bytes complete. A late one stops the clock.
+  void AddData(Bytes size, std::span<const ParsedFrame> frames, Instant now);
+  // No more data follows.
+  void CompleteData(Instant now);
+  void set_connected(bool is_connected) { is_connected_ = is_connected; }
+
+  const PlayoutBuffer& buffer() const { return buffer_; }
+  bool is_clock_running() const { return clock_zero_.has_value(); }
+  bool is_playing() const { return is_playing_; }
+  bool is_complete() const { return is_complete_; }
+  bool has_ended() const { return has_ended_; }
+
+ private:
+  // The clock reading at which the buffer runs empty, if it is known.
+  std::optional<Duration> GetUnderrunClock() const;
+  void PlayUntil(Duration clock);
+  void Interrupt(Duration clock);
+  void CheckFrame(const ParsedFrame& frame, Instant now);
+
+  Bytes buffer_size_;
+  PlayoutListener& listener_;
+  PlayoutBuffer buffer_;
+  std::optional<Instant> clock_zero_;  // When the running clock read 0.
+  Duration mean_frame_interval_{};
+  uint32_t frame_count_ = 0;
+  bool has_constant_frame_rate_ = false;
+  bool is_connected_ = false;
+  bool is_playing_ = false;
+  bool is_overflowing_ = false;
+  bool is_complete_ = false;
+  bool has_ended_ = false;
+};
+
+}  // namespace wavelength

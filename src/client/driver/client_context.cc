@@ -1,0 +1,22 @@
+#include "client/driver/client_context.h"
+
+namespace wavelength {
+
+Result<ClusterAccess> PrepareClientAccess(ClusterAccess access) {
+  if (access.controller_urls.empty()) return MakeInvalidArgument("controller_urls is empty");
+  for (std::string& url : access.controller_urls) {
+    WL_ASSIGN_OR_RETURN(UrlParts parts, SplitUrl(url));
+    url = std::move(parts.base_url);
+    if (parts.is_https && !access.tls) {
+      WL_ASSIGN_OR_RETURN(access.tls, TlsContext::Load({}));
+    }
+  }
+  return access;
+}
+
+ControllerSelection& ClientContext::GetControllerSelection(const std::string& region) {
+  const ControllerSelection initial{access.controller_urls.size()};
+  return selections.try_emplace(region, initial).first->second;
+}
+
+}  // namespace wavelength

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "client/core/call_retrier.h"
+#include "client/driver/socket_poller.h"
+#include "media/frame_parser.h"
+#include "net/cluster_client.h"
+#include "net/event_loop.h"
+#include "net/http_client.h"
+
+namespace wavelength {
+
+// Validates the controller URLs, and loads the system's authorities if they need TLS.
+Result<ClusterAccess> PrepareClientAccess(ClusterAccess access);
+
+// A thread, and what the StreamClients that run on it share. To end them from another thread, call
+// loop.Stop(), destroy the clients, and then destroy the context.
+struct ClientContext {
+  // `cluster` is a result of PrepareClientAccess.
+  explicit ClientContext(ClusterAccess cluster) : access(std::move(cluster)) {}
+  ~ClientContext() { loop.Stop(); }
+
+  // Regions of different shards have different leaders.
+  ControllerSelection& GetControllerSelection(const std::string& region);
+
+  const ClusterAccess access;
+  HttpClient http_client{access.tls};
+  std::map<std::string, ControllerSelection> selections;
+  // Scratch space of one read. It is small enough to stay in the L2 cache.
+  std::vector<char> read_buffer = std::vector<char>(256 * 1024);
+  std::vector<ParsedFrame> frames;
+  EventLoop loop{"client"};
+  SocketPoller poller{loop.executor()};
+};
+
+}  // namespace wavelength

@@ -1,0 +1,73 @@
+#include "client/driver/media_connection.h"
+
+#include <algorithm>
+#include <charconv>
+
+#include "net/http_client.h"
+
+namespace wavelength {
+
+MediaConnection::MediaConnection(StreamSocket socket)
+    : socket_(std::move(socket)), parser_(HttpParser::Create(HttpParser::Kind::kResponse)) {}
+
+bool MediaConnection::SendRequest(const UrlParts& url, Bytes offset) {
+  HttpRequest request{.target = url.target};
+  if (offset > 0_B) request.headers.Add("Range", fmt::format("bytes={}-", offset.count()));
+  const std::string header = FormatRequestHeader(request, url.address);
+  offset_ = offset;
+  request_time_ = ReadClock();
+  // The send buffer of a new socket holds the whole request.
+  const IoResult result = socket_.Write(header);
+  return result.status == IoStatus::kOk && result.size == header.size();
+}
+
+MediaRead MediaConnection::Read(std::span<char> buffer, size_t max_size) {
+  using enum MediaRead::State;
+  const size_t prefix_size = unparsed_input_.copy(buffer.data(), buffer.size());
+  const IoResult result =
+      socket_.Read(buffer.subspan(prefix_size, std::min(buffer.size() - prefix_size, max_size)));
+  MediaRead read;
+  if (result.status == IoStatus::kOk) {
+    ParseInput({buffer.data(), prefix_size + result.size}, read);
+  } else {
+    const bool is_lost = result.status == IoStatus::kClosed || result.status == IoStatus::kFailed;
+    read.state = is_lost ? kLost : kDrained;
+  }
+  return read;
+}
+
+void MediaConnection::ParseInput(std::string_view input, MediaRead& read) {
+  using enum MediaRead::State;
+  const HttpParser::BodySink sink = [&read](std::string_view data) { read.body.push_back(data); };
+  while (!input.empty() && read.state == kOpen) {
+    const bool had_header = parser_->is_header_done();
+    const Result<size_t> consumed = parser_->Parse(input, sink);
+    if (!consumed) read.state = kLost;
+    if (!consumed || *consumed == 0) break;
+    input.remove_prefix(*consumed);
+    if (parser_->is_done()) read.state = kEnded;
+    if (!had_header && parser_->is_header_done()) {
+      read.relay_clock = ValidateHeader();
+      if (!read.relay_clock) read.state = kRejected;
+    }
+  }
+  if (read.state == kOpen && input.size() > kMaxHttpHeaderSize) read.state = kLost;
+  unparsed_input_ = input;
+}
+
+// Returns the relay's clock if the body starts at the requested offset.
+std::optional<Duration> MediaConnection::ValidateHeader() const {
+  const HttpHead& head = parser_->head();
+  const bool starts_at_offset =
+      head.status == 206
+          ? head.headers.Get("Content-Range").starts_with(fmt::format("bytes {}-", offset_.count()))
+          : head.status == 200 && offset_ == 0_B;
+  const std::string_view text = head.headers.Get("Wavelength-Clock-Us");
+  int64_t clock_us = 0;
+  if (!starts_at_offset || std::from_chars(text.begin(), text.end(), clock_us).ec != std::errc()) {
+    return std::nullopt;
+  }
+  return Duration(clock_us);
+}
+
+}  // namespace wavelength

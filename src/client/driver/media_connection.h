@@ -1,0 +1,47 @@
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+
+#include "net/http_parser.h"
+#include "net/stream_socket.h"
+
+namespace wavelength {
+
+// What one read of a relay's response yielded, in the order of the members.
+struct MediaRead {
+  enum class State { kOpen, kDrained, kEnded, kRejected, kLost };
+
+  std::optional<Duration> relay_clock;  // Present if the read completed the header.
+  boost::container::small_vector<std::string_view, 4> body;  // Points into the read buffer.
+  State state = State::kOpen;
+};
+
+// One HTTP request for a stream's bytes, on a non-blocking socket. Not thread-safe.
+class MediaConnection {
+ public:
+  explicit MediaConnection(StreamSocket socket);
+
+  // Returns false if the connection has failed.
+  bool SendRequest(const UrlParts& url, Bytes offset);
+  // Reads once from the socket, at most `max_size` bytes. `buffer` must exceed kMaxHttpHeaderSize.
+  MediaRead Read(std::span<char> buffer, size_t max_size);
+
+  StreamSocket& socket() { return socket_; }
+  Instant request_time() const { return request_time_; }
+
+ private:
+  void ParseInput(std::string_view input, MediaRead& read);
+  std::optional<Duration> ValidateHeader() const;
+
+  StreamSocket socket_;
+  std::unique_ptr<HttpParser> parser_;
+  std::string unparsed_input_;
+  Bytes offset_;
+  Instant request_time_;
+};
+
+}  // namespace wavelength

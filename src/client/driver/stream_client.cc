@@ -1,0 +1,191 @@
+#include "client/driver/stream_client.h"
+
+#include <algorithm>
+
+#include "net/tcp.h"
+#include "protocol/timing.h"
+#include "protocol/tokens.h"
+
+namespace wavelength {
+namespace {
+
+// Deadlines are rounded up to this, so that the timers of many clients share a wakeup.
+using TimerResolution = std::chrono::duration<int64_t, std::ratio<2, 1000>>;
+
+constexpr Duration kFullBufferPollInterval = 10ms;
+
+}  // namespace
+
+StreamClient::StreamClient(ClientContext& context, const StreamClientOptions& options,
+                           StreamObserver& observer)
+    : context_(context),
+      observer_(observer),
+      applies_backpressure_(options.applies_backpressure),
+      controllers_(context.GetControllerSelection(options.request.region)),
+      core_(options.request, controllers_, *this),
+      timer_(context.loop.executor()),
+      credentials_{.idempotency_key = GenerateSecret(), .viewer_token = options.viewer_token} {}
+
+StreamClient::~StreamClient() { SetPolling(false); }
+
+void StreamClient::Execute(const Command& command) {
+  command(core_, ReadClock());
+  ScheduleTimer();
+}
+
+std::optional<StreamSocket> StreamClient::DetachSocket() {
+  if (!connection_) return std::nullopt;
+  SetPolling(false);
+  return std::move(connection_->socket());
+}
+
+void StreamClient::SendCall(CallAttempt attempt, const StreamCall& call, Duration timeout) {
+  SpawnTask(context_.loop.executor(),
+            RunCall(weak_from_this(), context_, attempt, EncodeStreamCall(call, credentials_),
+                    {.timeout = timeout, .max_body_size = 1_MiB}));
+}
+
+Task<> StreamClient::RunCall(std::weak_ptr<StreamClient> client, ClientContext& context,
+                             CallAttempt attempt, HttpRequest request, HttpCallOptions options) {
+  const Result<HttpResponse> response = co_await context.http_client.Send(
+      context.access.controller_urls[attempt.controller_index], request, options);
+  if (const auto self = client.lock()) {
+    self->HandleResponse(attempt, response);
+    self->ScheduleTimer();
+  }
+}
+
+void StreamClient::HandleResponse(CallAttempt attempt, const Result<HttpResponse>& response) {
+  Result<ApiReply> reply = response ? DecodeStreamReply(*response) : response.error();
+  if (!reply) return core_.HandleCallFailure(attempt, reply.error().message, ReadClock());
+  if (!reply->public_id.empty()) credentials_.public_id = std::move(reply->public_id);
+  location_ = std::move(reply->location);
+  core_.HandleReply(attempt, reply->stream, ReadClock());
+
+  const std::vector<std::string>& urls = context_.access.controller_urls;
+  const auto leader = std::ranges::find(urls, response->headers.Get("Wavelength-Leader"));
+  if (leader != urls.end()) controllers_.preferred_index = leader - urls.begin();
+}
+
+void StreamClient::OpenMedia(const StreamReply& /*location*/, Bytes offset) {
+  SpawnTask(context_.loop.executor(), RunConnect(weak_from_this(), context_.access.tls,
+                                                 close_count_, std::move(location_), offset));
+}
+
+Task<> StreamClient::RunConnect(std::weak_ptr<StreamClient> client,
+                                std::shared_ptr<const TlsContext> tls, uint64_t close_count,
+                                std::string location, Bytes offset) {
+  const Result<UrlParts> url = SplitUrl(location);
+  Result<StreamSocket> socket = Error();
+  if (url && (tls || !url->is_https)) {
+    if (!url->is_https) tls = nullptr;
+    socket = co_await ConnectTcp(url->address, tls, kRelaySilenceTimeout);
+  }
+  const auto self = client.lock();
+  if (!self || self->close_count_ != close_count) co_return;
+  if (!socket || !self->StartConnection(std::move(*socket), *url, offset)) {
+    self->core_.HandleMediaFailure(MediaFailure::kConnectionLost, ReadClock());
+  }
+  self->ScheduleTimer();
+}
+
+bool StreamClient::StartConnection(StreamSocket socket, const UrlParts& url, Bytes offset) {
+  return connection_.emplace(std::move(socket)).SendRequest(url, offset) && SetPolling(true);
+}
+
+void StreamClient::CloseMedia() {
+  ++close_count_;
+  SetPolling(false);
+  connection_.reset();
+}
+
+void StreamClient::BeginPlayback(const StreamReply& stream) {
+  frame_parser_ =
+      MakeFrameParser({stream.is_synthetic, stream.title_version, stream.frame_count,
+                       stream.title_duration, stream.first_frame_index, stream.first_frame_time});
+  observer_.HandlePlaybackBegin();
+}
+
+bool StreamClient::SetPolling(bool is_enabled) {
+  if (is_enabled == is_polling_) return true;
+  const int descriptor = connection_->socket().descriptor();
+  if (is_enabled && !context_.poller.AddSocket(descriptor, *this)) return false;
+  if (!is_enabled) context_.poller.RemoveSocket(descriptor, *this);
+  is_polling_ = is_enabled;
+  return true;
+}
+
+void StreamClient::HandleReadable() {
+  ReadMedia();
+  ScheduleTimer();
+}
+
+void StreamClient::ReadMedia() {
+  while (connection_) {
+    const size_t max_size = applies_backpressure_ ? core_.GetFreeSpace().count() : SIZE_MAX;
+    SetPolling(max_size > 0);
+    if (max_size == 0 || !ReadOnce(max_size)) return;
+  }
+}
+
+// Returns true if data may remain that the poller cannot detect.
+bool StreamClient::ReadOnce(size_t max_size) {
+  using enum MediaRead::State;
+  const MediaRead read = connection_->Read(context_.read_buffer, max_size);
+  const Instant now = ReadClock();
+  if (read.relay_clock) {
+    core_.HandleMediaResponse(*read.relay_clock, connection_->request_time(), now);
+  }
+  if (connection_ && (!read.body.empty() || read.state == kEnded)) DeliverBody(read, now);
+  if (!connection_) return false;
+  if (read.state == kEnded) core_.HandleMediaEnd(now);
+  if (read.state == kRejected) core_.HandleMediaFailure(MediaFailure::kRejected, now);
+  if (read.state == kLost) core_.HandleMediaFailure(MediaFailure::kConnectionLost, now);
+  return read.state == kOpen && connection_->socket().is_encrypted();
+}
+
+void StreamClient::DeliverBody(const MediaRead& read, Instant now) {
+  std::vector<ParsedFrame>& frames = context_.frames;
+  frames.clear();
+  Bytes size;
+  for (const std::string_view data : read.body) {
+    size += Bytes(std::ssize(data));
+    observer_.HandleData(data);
+    std::span<const std::byte> input = std::as_bytes(std::span(data));
+    while (const auto frame = frame_parser_->ParseNext(input)) frames.push_back(*frame);
+  }
+  if (read.state == MediaRead::State::kEnded) {
+    if (const auto frame = frame_parser_->Finish()) frames.push_back(*frame);
+  }
+  core_.HandleMediaData(size, frames, frame_parser_->GetCurrentRendition(), now);
+}
+
+void StreamClient::ScheduleTimer() {
+  if (core_.is_finished()) {
+    if (!std::exchange(has_reported_finish_, true)) observer_.HandleFinished();
+    return;
+  }
+  Instant deadline = core_.GetNextDeadline();
+  if (connection_ && !is_polling_) {
+    deadline = std::min(deadline, ReadClock() + kFullBufferPollInterval);
+  }
+  // Each delivery postpones the deadline. An early expiry is cheaper than moving the timer.
+  if (deadline >= timer_expiry_) return;
+  timer_expiry_ = deadline;
+  timer_.expires_at(std::chrono::ceil<TimerResolution>(deadline));
+  timer_.async_wait([client = weak_from_this()](const boost::system::error_code& error) {
+    if (const auto self = client.lock(); self && !error) self->HandleTimer();
+  });
+}
+
+void StreamClient::HandleTimer() {
+  timer_expiry_ = Instant::max();
+  // If this process was delayed, data may be waiting, and then the relay was not silent.
+  if (!is_polling_ || core_.GetNextDeadline() <= ReadClock()) {
+    ReadMedia();
+    core_.HandleTimer(ReadClock());
+  }
+  ScheduleTimer();
+}
+
+}  // namespace wavelength

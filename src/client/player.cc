@@ -1,0 +1,138 @@
+#include "client/player.h"
+
+#include <algorithm>
+
+namespace wavelength {
+namespace {
+
+constexpr Duration kPlayoutInterval = 10ms;
+// The stream pauses once the reader has been behind for this long.
+constexpr Duration kMaxReaderLag = 2s;
+
+Error ConvertProblem(const Problem& problem) {
+  ErrorCode code = ErrorCode::kInvalidArgument;
+  if (problem.reason <= ProblemReason::kUnknownStream) code = ErrorCode::kNotFound;
+  if (problem.reason >= ProblemReason::kQuotaExceeded) code = ErrorCode::kUnavailable;
+  if (problem.resource.empty()) return {code, problem.detail};
+  return MakeError(code, "{} ({})", problem.detail, problem.resource);
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Player>> Player::Start(PlayerOptions options) {
+  WL_ASSIGN_OR_RETURN(options.cluster, PrepareClientAccess(std::move(options.cluster)));
+  return std::unique_ptr<Player>(new Player(std::move(options)));
+}
+
+Player::Player(PlayerOptions options)
+    : event_handler_(std::move(options.event_handler)),
+      context_(std::move(options.cluster)),
+      client_(std::make_shared<StreamClient>(context_, options.stream,
+                                             static_cast<StreamObserver&>(*this))) {
+  PostCommand(&ClientCore::Start);
+  SpawnTask(context_.loop.executor(), RunPlayout());
+}
+
+Player::~Player() {
+  Stop();
+  {
+    std::unique_lock lock(mutex_);
+    changed_.wait(lock, [this] { return is_released_; });
+  }
+  context_.loop.Stop();
+}
+
+Result<size_t> Player::Read(std::span<char> output) {
+  std::unique_lock lock(mutex_);
+  changed_.wait(lock, [this] { return readable_size_ > 0 || has_ended_; });
+  if (readable_size_ == 0 && error_) return *error_;
+  const size_t size = std::min(readable_size_, output.size());
+  std::copy_n(bytes_.begin(), size, output.data());
+  bytes_.erase(bytes_.begin(), bytes_.begin() + size);
+  readable_size_ -= size;
+  return size;
+}
+
+void Player::Pause() { PostCommand(&ClientCore::Pause); }
+void Player::Resume() { PostCommand(&ClientCore::Resume); }
+void Player::Stop() { PostCommand(&ClientCore::Stop); }
+
+void Player::Seek(Duration position) {
+  PostCommand([position](ClientCore& core, Instant now) { core.Seek(position, now); });
+}
+
+PlayerStatus Player::GetStatus() const {
+  const std::lock_guard lock(mutex_);
+  return status_;
+}
+
+void Player::PostCommand(StreamClient::Command command) {
+  PostFunction(context_.loop.executor(), [this, command = std::move(command)] {
+    is_waiting_for_reader_ = false;
+    client_->Execute(command);
+  });
+}
+
+Task<> Player::RunPlayout() {
+  const StreamClient::Command advance = [this](ClientCore& core, Instant now) {
+    FollowReader(core, now);
+    core.AdvancePlayout(now);
+    PublishPlayedBytes();
+  };
+  while (!client_->core().is_finished()) {
+    client_->Execute(advance);
+    co_await SleepFor(kPlayoutInterval);
+  }
+}
+
+void Player::FollowReader(ClientCore& core, Instant now) {
+  std::unique_lock lock(mutex_);
+  const bool is_reader_idle = readable_size_ == 0;
+  lock.unlock();
+  if (is_reader_idle) {
+    reader_idle_time_ = now;
+    if (std::exchange(is_waiting_for_reader_, false)) core.Resume(now);
+  } else if (now - reader_idle_time_ > kMaxReaderLag && !core.is_paused()) {
+    is_waiting_for_reader_ = true;
+    core.Pause(now);
+  }
+}
+
+void Player::PublishPlayedBytes() {
+  const PlayoutBuffer& buffer = client_->core().buffer();
+  const std::lock_guard lock(mutex_);
+  readable_size_ += (buffer.played_offset() - published_offset_).count();
+  published_offset_ = buffer.played_offset();
+  status_ = {buffer.position(), buffer.level(), buffer.rendition(), status_.stall_count,
+             client_->core().is_playing()};
+  if (readable_size_ > 0) changed_.notify_all();
+}
+
+void Player::HandleEvent(const ClientEvent& event) {
+  if (event_handler_) event_handler_(event);
+  PublishPlayedBytes();
+  const std::lock_guard lock(mutex_);
+  if (event.kind == ClientEventKind::kStalled) ++status_.stall_count;
+  if (event.problem != nullptr) error_ = ConvertProblem(*event.problem);
+  has_ended_ = IsLastEvent(event.kind);
+  changed_.notify_all();
+}
+
+void Player::HandlePlaybackBegin() {
+  published_offset_ = 0_B;
+  const std::lock_guard lock(mutex_);
+  bytes_.resize(readable_size_);
+}
+
+void Player::HandleData(std::string_view data) {
+  const std::lock_guard lock(mutex_);
+  bytes_.insert(bytes_.end(), data.begin(), data.end());
+}
+
+void Player::HandleFinished() {
+  const std::lock_guard lock(mutex_);
+  is_released_ = true;
+  changed_.notify_all();
+}
+
+}  // namespace wavelength
