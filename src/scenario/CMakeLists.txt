@@ -1,0 +1,1 @@
+wavelength_add_module(scenario MODULES base)

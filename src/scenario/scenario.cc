@@ -1,0 +1,103 @@
+#include "scenario/scenario.h"
+
+#include "base/toml_mapper.h"
+#include "scenario/scenario_cluster.h"
+
+namespace wavelength {
+namespace {
+
+constexpr NumericRange kLinkRateRange{1e4, 6e11};
+
+void MapCatalog(TomlMapper& table, ScenarioCatalog& catalog) {
+  table.MapOptional("title_count", catalog.title_count, {0, 1e6});
+  table.MapOptional("duration_s", catalog.duration, {1, 86'400});
+  table.MapOptional("mean_rate", catalog.mean_rate, {1e4, 1e9});
+  table.MapOptional("ladder", catalog.ladder, {0.001, 1});
+  if (catalog.ladder.empty() || !std::ranges::is_sorted(catalog.ladder, std::greater())) {
+    table.RejectValue("ladder", "expected at least one factor, in descending order");
+  }
+  table.MapOptional("replica_count", catalog.replica_count, {1, 1000});
+  table.MapOptional("frame_rate", catalog.frame_rate, {1, 240});
+  table.MapOptional("keyframe_interval_s", catalog.keyframe_interval, {0.01, 60});
+  table.MapOptional("traces", catalog.traces);
+}
+
+void MapTopology(TomlMapper& table, ScenarioTopology& topology) {
+  table.MapOptional("origin_count", topology.origin_count, {1, 1000});
+  table.MapOptional("relay_count", topology.relay_count, {1, 10'000});
+  table.MapOptional("region_count", topology.region_count, {.min = 1});
+  if (topology.region_count > topology.relay_count) {
+    table.RejectValue("region_count", "must be at most relay_count");
+  }
+  table.MapOptional("shard_count", topology.shard_count, {1, 256});
+  if (topology.shard_count > topology.region_count) {
+    table.RejectValue("shard_count", "must be at most region_count");
+  }
+  table.MapOptional("origin_link", topology.origin_link, kLinkRateRange);
+  table.MapOptional("relay_ingress", topology.relay_ingress, kLinkRateRange);
+  table.MapOptional("relay_egress", topology.relay_egress, kLinkRateRange);
+  table.MapOptional("relay_buffer", topology.relay_buffer, {1024, 6e11});
+}
+
+void MapScenario(TomlMapper& table, Scenario& scenario) {
+  table.MapOptional("seed", scenario.seed);
+  table.MapOptional("duration_s", scenario.duration, {.min = 0.1});
+  table.MapOptional("byte_scale", scenario.byte_scale, {kMinByteScale, kMaxByteScale});
+  scenario.admission.byte_scale = scenario.byte_scale;
+  scenario.measurement_window = {scenario.duration / 2, scenario.duration};
+  table.MapOptional("measurement_window_s", scenario.measurement_window,
+                    {0, ToSeconds(scenario.duration)});
+  table.MapOptional("requests", scenario.requests_file);
+  table.MapTable("load", scenario.load, MapLoadModel);
+  if (scenario.load && !scenario.requests_file.empty()) {
+    table.RejectValue("requests", "cannot be combined with a [load] table");
+  }
+  table.MapTable("catalog", scenario.catalog, MapCatalog);
+  table.MapTable("topology", scenario.topology, MapTopology);
+  table.MapTable("admission", scenario.admission, MapAdmissionConfig);
+  table.MapTables("fault", scenario.faults, [&](TomlMapper& fault_table, Fault& fault) {
+    MapFault(fault_table, fault);
+    if (fault.time > scenario.duration) fault_table.RejectValue("at_s", "is after duration_s");
+  });
+}
+
+Status ValidateLoad(const Scenario& scenario) {
+  if (!scenario.load) return {};
+  if (scenario.catalog.title_count == 0) {
+    return MakeInvalidArgument("catalog.title_count = 0: a [load] table needs at least one title");
+  }
+  const auto weight_count = std::ssize(scenario.load->region_weights);
+  if (weight_count != 0 && weight_count != scenario.topology.region_count) {
+    return MakeInvalidArgument("load.region_weights has {} values, but topology.region_count = {}",
+                               weight_count, scenario.topology.region_count);
+  }
+  for (const PremiereModel& premiere : scenario.load->premieres) {
+    if (premiere.title_index < scenario.catalog.title_count) continue;
+    return MakeInvalidArgument("load.premiere.title_index = {}, but catalog.title_count = {}",
+                               premiere.title_index, scenario.catalog.title_count);
+  }
+  return {};
+}
+
+Status ValidateFaults(const Scenario& scenario) {
+  const ClusterConfig cluster = DescribeScenarioCluster(scenario);
+  for (size_t index = 0; index < scenario.faults.size(); ++index) {
+    const Status status = ValidateFault(cluster, scenario.faults[index]);
+    if (!status) return status.error().WithContext(fmt::format("fault[{}]", index));
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<Scenario> LoadScenario(const std::filesystem::path& path) {
+  Scenario scenario;
+  WL_RETURN_IF_ERROR(ParseTomlFile(path, [&](TomlMapper& root) { MapScenario(root, scenario); }));
+  for (const Status& status : {ValidateLoad(scenario), ValidateFaults(scenario)}) {
+    if (!status) return status.error().WithContext(path.string());
+  }
+  std::ranges::stable_sort(scenario.faults, {}, &Fault::time);
+  return scenario;
+}
+
+}  // namespace wavelength

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <vector>
+
+#include "base/admission_config.h"
+#include "base/result.h"
+#include "base/toml_value.h"
+#include "scenario/fault.h"
+#include "scenario/load_model.h"
+
+// A scenario file; see docs/testbed.md. Times count from the start of the load. Rates and sizes are
+// as written, before byte_scale.
+namespace wavelength {
+
+struct ScenarioCatalog {
+  int title_count = 20;  // title-0, title-1, ...
+  ValueInterval<Duration> duration{600s, 1800s};
+  ValueInterval<Rate> mean_rate{2_Mbps, 2_Mbps};  // Of the top rendition.
+  std::vector<double> ladder{1.0, 0.7, 0.45, 0.25};
+  int replica_count = 3;
+  std::optional<double> frame_rate;  // Absent: 30, or that of the trace.
+  Duration keyframe_interval = 2s;
+  std::vector<std::filesystem::path> traces;
+};
+
+struct ScenarioTopology {
+  int origin_count = 3;
+  int relay_count = 3;
+  int region_count = 1;
+  int shard_count = 1;
+  Rate origin_link = 1_Gbps;
+  Rate relay_ingress = 1_Gbps;
+  Rate relay_egress = 1_Gbps;
+  Bytes relay_buffer = 1_GiB;
+};
+
+struct Scenario {
+  uint64_t seed = 1;
+  Duration duration = 60s;
+  double byte_scale = 1;
+  ValueInterval<Duration> measurement_window{30s, 60s};
+
+  // At most one of these two is set; see OpenRequestSource.
+  std::filesystem::path requests_file;
+  std::optional<LoadModel> load;
+
+  ScenarioCatalog catalog;
+  ScenarioTopology topology;
+  // Simulated viewers share a few addresses, so a scenario limits none of them unless it says so.
+  AdmissionConfig admission{.max_streams_per_viewer = 0};
+  std::vector<Fault> faults;  // Ascending in time.
+};
+
+// Parses and validates a scenario. It does not open the requests file or the traces.
+Result<Scenario> LoadScenario(const std::filesystem::path& path);
+
+}  // namespace wavelength

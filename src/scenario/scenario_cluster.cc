@@ -1,0 +1,55 @@
+#include "scenario/scenario_cluster.h"
+
+namespace wavelength {
+namespace {
+
+constexpr int kStoreCount = 3;
+constexpr int kControllersPerShard = 2;
+constexpr Rate kRatePerWorker = 4_Gbps;
+constexpr int kMaxWorkerCount = 8;
+
+void DescribeDataNode(std::string name, Rate egress, DataNodeConfig& node) {
+  node.name = std::move(name);
+  node.egress = egress;
+  node.worker_count =
+      std::min(static_cast<int>(std::ceil(egress / kRatePerWorker)), kMaxWorkerCount);
+}
+
+}  // namespace
+
+std::string FormatRegionName(size_t index) { return fmt::format("region-{}", index); }
+
+ClusterConfig DescribeScenarioCluster(const Scenario& scenario) {
+  const ScenarioTopology& topology = scenario.topology;
+  const double scale = scenario.byte_scale;
+  ClusterConfig cluster{.byte_scale = scale, .admission = scenario.admission};
+  cluster.admission.byte_scale = scale;
+  cluster.catalog.replica_count = scenario.catalog.replica_count;
+
+  for (int index = 0; index < topology.region_count; ++index) {
+    cluster.regions.push_back(
+        {FormatRegionName(index), static_cast<uint32_t>(index % topology.shard_count)});
+  }
+  for (int index = 0; index < kStoreCount; ++index) {
+    cluster.stores.emplace_back().name = fmt::format("store-{}", index);
+  }
+  for (int index = 0; index < topology.shard_count * kControllersPerShard; ++index) {
+    ControllerConfig& controller = cluster.controllers.emplace_back();
+    controller.name = fmt::format("controller-{}", index);
+    controller.shard = index / kControllersPerShard;
+  }
+  for (int index = 0; index < topology.origin_count; ++index) {
+    DescribeDataNode(fmt::format("origin-{}", index), topology.origin_link.ScaleBy(scale),
+                     cluster.origins.emplace_back());
+  }
+  for (int index = 0; index < topology.relay_count; ++index) {
+    RelayConfig& relay = cluster.relays.emplace_back();
+    DescribeDataNode(fmt::format("relay-{}", index), topology.relay_egress.ScaleBy(scale), relay);
+    relay.region = FormatRegionName(index * topology.region_count / topology.relay_count);
+    relay.ingress = topology.relay_ingress.ScaleBy(scale);
+    relay.buffer_size = topology.relay_buffer.ScaleBy(scale);
+  }
+  return cluster;
+}
+
+}  // namespace wavelength
