@@ -1,0 +1,1 @@
+wavelength_add_module(catalog MODULES base smoothing media)

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <shared_mutex>
+#include <string>
+#include <string_view>
+#include <unordered_map>
+#include <vector>
+
+#include "catalog/title.h"
+
+namespace wavelength {
+
+struct PlacedTitle {
+  std::shared_ptr<const Title> title;
+  std::vector<std::string> origins;  // The names of the origins that hold it.
+};
+
+struct TitleQuery {
+  // Words that must each occur in the ID, name or description, in any letter case.
+  std::string search_text;
+  size_t offset = 0;
+  size_t limit = 50;
+};
+
+struct TitlePage {
+  std::vector<std::shared_ptr<const PlacedTitle>> titles;
+  size_t total_count = 0;  // Matches on all pages.
+};
+
+// The titles that a node knows: the current version of each ID, and retired versions that streams
+// may still play. Thread-safe. Results stay valid after their title is replaced or erased.
+class TitleRegistry {
+ public:
+  // Adds a version or replaces its placement, and makes it current. That retires the ID's
+  // previous version.
+  void Put(PlacedTitle placed);
+  // Adds a version or replaces its placement, and leaves it retired.
+  void PutRetired(PlacedTitle placed);
+  // Only FindByVersion returns a retired version. Both ignore an unknown version.
+  void Retire(uint64_t version);
+  void Erase(uint64_t version);
+
+  // Null if there is no such title, or if it fails Title::Verify, which logs the reason.
+  std::shared_ptr<const PlacedTitle> FindById(std::string_view id) const;
+  std::shared_ptr<const PlacedTitle> FindByVersion(uint64_t version) const;
+
+  // Current versions by ID, with digits in numeric order. They are not verified.
+  TitlePage ListTitles(const TitleQuery& query) const;
+  // The number of current versions.
+  size_t GetTitleCount() const;
+
+ private:
+  struct NaturalOrder {
+    bool operator()(const std::string& left, const std::string& right) const;
+  };
+  struct CurrentTitle {
+    std::shared_ptr<const PlacedTitle> placed;
+    std::string lower_case_text;
+  };
+
+  // Requires an exclusive lock of mutex_.
+  void RemoveIfCurrent(uint64_t version);
+
+  mutable std::shared_mutex mutex_;
+  std::map<std::string, CurrentTitle, NaturalOrder> titles_by_id_;
+  std::unordered_map<uint64_t, std::shared_ptr<const PlacedTitle>> titles_by_version_;
+};
+
+}  // namespace wavelength
