@@ -1,9 +1,8 @@
 #pragma once
 
 #include <memory>
-#include <vector>
 
-#include "protocol/log.pb.h"
+#include "protocol/log_page.h"
 #include "protocol/node.pb.h"
 #include "protocol/stream_api.h"
 
@@ -12,11 +11,6 @@ namespace wavelength {
 // The driver chooses both; neither is 0 or reused.
 using CallId = uint64_t;
 using ConnectionId = uint64_t;
-
-struct LogPage {
-  std::vector<std::shared_ptr<const pb::LogBatch>> batches;  // Consecutive.
-  bool has_more = false;
-};
 
 // The actions of a ControllerCore. No method may call back into the core.
 class ControllerEffects {

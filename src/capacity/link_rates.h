@@ -1,0 +1,20 @@
+#pragma once
+
+#include "base/units.h"
+#include "protocol/node.pb.h"
+
+namespace wavelength {
+
+// The fraction of a link's goodput that may be reserved. The rest lets streams catch up.
+inline constexpr double kUsableGoodputFraction = 0.97;
+
+// The TCP payload rate of Ethernet with an MTU of 1,500 bytes, IPv4 and TCP timestamps.
+Rate ConvertWireRateToGoodput(Rate wire_rate);
+
+// Subtracts the slack from two goodputs.
+pb::LinkCapacity MakeLinkCapacity(Rate measured, Rate limit);
+
+// The capacity of a node that does not measure. `ingress_wire_rate` is 0 for an origin.
+pb::NodeCapacity MakeConfiguredCapacity(Rate egress_wire_rate, Rate ingress_wire_rate);
+
+}  // namespace wavelength

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "base/cluster_config.h"
+#include "net/authentication.h"
+#include "node/driver/traffic_meter.h"
+#include "protocol/node.pb.h"
+
+namespace wavelength {
+
+struct CapacityMonitorOptions {
+  std::string node_name;
+  std::string listen_address;  // The bind address with the probe port.
+  NodeCredentials credentials;
+  Rate egress;   // Configured wire rates.
+  Rate ingress;  // 0 for an origin.
+};
+
+// Measures a node's links on a thread of its own, and serves the probes of other nodes.
+// Thread-safe.
+class CapacityMonitor {
+ public:
+  // Called with the initial capacity before Start returns, and then on the monitor's thread after
+  // each change.
+  using Listener = std::function<void(const pb::NodeCapacity&)>;
+
+  static Result<std::unique_ptr<CapacityMonitor>> Start(const ClusterConfig& config,
+                                                        CapacityMonitorOptions options,
+                                                        Listener listener);
+  virtual ~CapacityMonitor() = default;
+
+  // The sums of the demands in the newest NodeCommand of each shard. Cheap.
+  virtual void SetDemand(Rate egress, Rate ingress) = 0;
+  // The union of the shards' peer lists.
+  virtual void SetPeers(const pb::PeerList& peers) = 0;
+
+  // Every media connection must have a TrafficMeter::Flow: kEgress for a relay's viewers and an
+  // origin's relays, kIngress for a relay's origins.
+  virtual TrafficMeter& GetMeter(LinkDirection direction) = 0;
+};
+
+}  // namespace wavelength

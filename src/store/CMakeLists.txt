@@ -1,0 +1,1 @@
+wavelength_add_module(store MODULES base protocol net)

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "store/etcd_gateway.h"
+
+namespace wavelength {
+
+// etcd's counter of modifications.
+using EtcdRevision = uint64_t;
+
+// The keys in [begin, end), or only `begin` if `end` is empty.
+struct EtcdKeyRange {
+  // `prefix` must end in an ASCII character.
+  static EtcdKeyRange FromPrefix(const std::string& prefix);
+
+  std::string begin;
+  std::string end;
+};
+
+struct EtcdEntry {
+  std::string key;
+  std::string value;
+  EtcdRevision revision = 0;  // Of its last modification. Ignored in a put.
+};
+
+struct EtcdQuery {
+  EtcdKeyRange keys;
+  size_t page_size = 1000;
+  EtcdRevision revision = 0;        // Reads the state at that revision; 0 for the current one.
+  EtcdRevision modified_after = 0;  // Omits the entries whose revision is not greater.
+  Duration timeout = EtcdGateway::kDefaultTimeout;  // For each page.
+};
+
+struct EtcdPage {
+  std::vector<EtcdEntry> entries;  // Sorted by key.
+  bool has_more = false;
+  EtcdRevision store_revision = 0;
+};
+
+// Holds if each key of the range has that revision, which is 0 for a missing key.
+struct EtcdCondition {
+  EtcdKeyRange keys;
+  EtcdRevision revision = 0;
+  bool is_negated = false;
+};
+
+struct EtcdTransaction {
+  std::vector<EtcdCondition> conditions;
+  std::vector<EtcdEntry> puts;
+  std::vector<EtcdKeyRange> deletions;
+};
+
+// etcd's key-value operations. Thread-safe and tied to no executor; copies share their connections.
+// Errors are those of EtcdGateway::Call.
+class EtcdClient {
+ public:
+  explicit EtcdClient(EtcdEndpoints endpoints) : gateway_(std::move(endpoints)) {}
+
+  // Reads are linearizable, so they need a quorum.
+  Task<Result<EtcdPage>> ReadPage(EtcdQuery query) const;
+  // Passes every entry of one revision to `visit`, and stops at its first error.
+  Task<Status> VisitEntries(EtcdQuery query, std::function<Status(EtcdEntry)> visit) const;
+
+  // Applies the transaction atomically if all its conditions hold. Otherwise returns kConflict,
+  // unless the key of the first put already has that value, which means that an earlier execution
+  // of the same transaction succeeded.
+  Task<Status> Commit(EtcdTransaction transaction) const;
+
+  // etcd deletes the entry after `lifetime`, or later if its leader changes.
+  Task<Status> PutExpiring(EtcdEntry entry, std::chrono::seconds lifetime) const;
+
+  const EtcdGateway& gateway() const { return gateway_; }
+
+ private:
+  EtcdGateway gateway_;
+};
+
+}  // namespace wavelength

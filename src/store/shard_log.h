@@ -1,0 +1,41 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <string_view>
+
+#include "protocol/log_page.h"
+#include "store/etcd_client.h"
+
+namespace wavelength {
+
+inline constexpr std::string_view kLogKeyPrefix = "/wavelength/log/";
+
+// The log of one shard: consecutive batches, one etcd key each; see docs/store.md. Thread-safe and
+// tied to no executor; it must outlive its calls.
+class ShardLog {
+ public:
+  ShardLog(EtcdClient etcd, uint32_t shard);
+
+  // Appends `batch` if and only if the log ends at batch->sequence() - 1, and otherwise returns
+  // kConflict. After any other error the outcome is unknown: repeat the call, which also succeeds
+  // if this very batch is already in the log.
+  Task<Status> Append(std::shared_ptr<const pb::LogBatch> batch);
+
+  // Reads one page from `sequence`, or from the first retained batch if that is later.
+  Task<Result<LogPage>> Read(uint64_t sequence);
+
+  // Deletes the batches before `sequence`. Does nothing unless that batch is in the log, so the
+  // last batch, which fences former leaders, always remains.
+  Task<Status> TrimBefore(uint64_t sequence);
+
+ private:
+  std::string FormatKey(uint64_t sequence) const;
+  Result<LogPage> DecodePage(const EtcdPage& page) const;
+
+  const EtcdClient etcd_;
+  const EtcdKeyRange keys_;
+  std::atomic<size_t> page_size_;  // Follows the size of the batches last read.
+};
+
+}  // namespace wavelength
