@@ -1,0 +1,1 @@
+wavelength_add_module(node MODULES base capacity net protocol)

@@ -1,0 +1,100 @@
+#include "node/core/controller_session.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace wavelength {
+namespace {
+
+constexpr Duration kPeerActivityWindow = 2s;
+
+pb::NodeMessage MakeReportMessage(std::vector<pb::StreamReport> reports) {
+  pb::NodeMessage message;
+  for (pb::StreamReport& report : reports) *message.add_reports() = std::move(report);
+  return message;
+}
+
+}  // namespace
+
+ControllerSession::ControllerSession(pb::NodeHello hello, pb::NodeCapacity capacity,
+                                     MessageSender send_message)
+    : hello_(std::move(hello)),
+      capacity_(std::move(capacity)),
+      send_message_(std::move(send_message)) {}
+
+void ControllerSession::HandleConnect(ControllerConnectionId connection, uint32_t shard) {
+  shard_by_connection_[connection] = shard;
+  pb::NodeMessage message;
+  *message.mutable_hello() = hello_;
+  *message.mutable_capacity() = capacity_;
+  Send(connection, message);
+}
+
+void ControllerSession::HandleDisconnect(ControllerConnectionId connection) {
+  shard_by_connection_.erase(connection);
+}
+
+bool ControllerSession::AcceptCommand(ControllerConnectionId connection,
+                                      const pb::NodeCommand& command, Instant now) {
+  Shard& shard = shards_[command.shard()];
+  if (command.epoch() < shard.epoch) {
+    pb::NodeMessage message;
+    Send(connection, message);
+    return false;
+  }
+  shard.epoch = command.epoch();
+  shard.ledger_origin = std::min(shard.ledger_origin, now - Duration(command.ledger_time_us()));
+  leader_connection_ = connection;
+  return true;
+}
+
+void ControllerSession::Acknowledge(ControllerConnectionId connection,
+                                    const pb::NodeCommand& command,
+                                    std::vector<pb::StreamReport> reports, Instant now) {
+  pb::NodeMessage message = MakeReportMessage(std::move(reports));
+  message.set_acknowledged_sequence(command.sequence());
+  *message.mutable_capacity() = capacity_;
+  message.set_ledger_time_us(GetLedgerTime(command.shard(), now).value_or(0us).count());
+  for (const std::string& peer : command.unreachable_peers()) {
+    const auto activity = peer_activity_times_.find(peer);
+    if (activity != peer_activity_times_.end() && now - activity->second <= kPeerActivityWindow) {
+      message.add_reachable_peers(peer);
+    }
+  }
+  Send(connection, message);
+}
+
+void ControllerSession::SendReports(std::vector<pb::StreamReport> reports) {
+  if (reports.empty()) return;
+  pb::NodeMessage message = MakeReportMessage(std::move(reports));
+  Send(leader_connection_, message);
+}
+
+void ControllerSession::SetCapacity(const pb::NodeCapacity& capacity) {
+  if (capacity.version() == capacity_.version()) return;
+  capacity_ = capacity;
+  pb::NodeMessage message;
+  *message.mutable_capacity() = capacity_;
+  for (const auto& [connection, shard] : shard_by_connection_) Send(connection, message);
+}
+
+void ControllerSession::RecordPeerActivity(const std::string& peer, Instant time) {
+  Instant& latest_time = peer_activity_times_[peer];
+  latest_time = std::max(latest_time, time);
+}
+
+std::optional<Duration> ControllerSession::GetLedgerTime(uint32_t shard, Instant now) const {
+  const auto entry = shards_.find(shard);
+  if (entry == shards_.end()) return std::nullopt;
+  return now - entry->second.ledger_origin;
+}
+
+void ControllerSession::Send(ControllerConnectionId connection, pb::NodeMessage& message) {
+  const auto entry = shard_by_connection_.find(connection);
+  if (entry == shard_by_connection_.end()) return;
+  const auto shard = shards_.find(entry->second);
+  message.set_epoch(shard == shards_.end() ? 0 : shard->second.epoch);
+  send_message_(connection, message);
+}
+
+}  // namespace wavelength

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/units.h"
+#include "protocol/node.pb.h"
+
+namespace wavelength {
+
+// Chosen by the driver, not 0, never reused.
+using ControllerConnectionId = uint64_t;
+
+// A data node's side of node.proto, without the streams: epoch fencing, acknowledgements, capacity
+// and ledger time. Pure and single-threaded.
+//
+// For each command the caller calls AcceptCommand and, if that returns true, executes the command
+// and calls Acknowledge, in the order of arrival.
+class ControllerSession {
+ public:
+  // Must not call back into the session.
+  using MessageSender = std::function<void(ControllerConnectionId, const pb::NodeMessage&)>;
+
+  ControllerSession(pb::NodeHello hello, pb::NodeCapacity capacity, MessageSender send_message);
+
+  // Sends the hello to a controller of `shard`.
+  void HandleConnect(ControllerConnectionId connection, uint32_t shard);
+  void HandleDisconnect(ControllerConnectionId connection);
+
+  // Returns false for a command of a fenced epoch, and tells its sender the current one.
+  bool AcceptCommand(ControllerConnectionId connection, const pb::NodeCommand& command,
+                     Instant now);
+  void Acknowledge(ControllerConnectionId connection, const pb::NodeCommand& command,
+                   std::vector<pb::StreamReport> reports, Instant now);
+
+  // Sends to the connection of the last accepted command. If that is closed, the reports are
+  // dropped: a leader queries all streams after it connects.
+  void SendReports(std::vector<pb::StreamReport> reports);
+
+  // Sends `capacity` to every controller, unless its version is the current one.
+  void SetCapacity(const pb::NodeCapacity& capacity);
+
+  // Records that data from `peer` arrived at `time`.
+  void RecordPeerActivity(const std::string& peer, Instant time);
+
+  // Absent before the first command of `shard`.
+  std::optional<Duration> GetLedgerTime(uint32_t shard, Instant now) const;
+
+ private:
+  struct Shard {
+    uint64_t epoch = 0;
+    Instant ledger_origin = Instant::max();  // When the ledger time was 0.
+  };
+
+  // Adds the epoch. Does nothing if `connection` is closed.
+  void Send(ControllerConnectionId connection, pb::NodeMessage& message);
+
+  pb::NodeHello hello_;
+  pb::NodeCapacity capacity_;
+  MessageSender send_message_;
+  std::map<uint32_t, Shard> shards_;
+  std::map<ControllerConnectionId, uint32_t> shard_by_connection_;
+  ControllerConnectionId leader_connection_ = 0;
+  std::map<std::string, Instant> peer_activity_times_;
+};
+
+}  // namespace wavelength

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <algorithm>
+#include <atomic>
+
+#include "base/units.h"
+
+namespace wavelength {
+
+// Limits the transfers that a node starts on one link to the link's rate. The excess then waits in
+// the caller's deadline queue, not in socket queues, which know no deadlines. Thread-safe, so that
+// the workers of a node can share it.
+class LinkPacer {
+ public:
+  // The transmission time of the bytes that may be queued for the link.
+  static constexpr Duration kMaxBurst = 25ms;
+
+  explicit LinkPacer(Rate rate) { SetRate(rate); }
+
+  void SetRate(Rate rate) { rate_.store(std::max(rate, 1_kbps), std::memory_order_relaxed); }
+
+  bool IsReady(Instant now) const { return GetIdleTime() <= now + kMaxBurst; }
+
+  // When a caller that found the pacer not ready should continue, to keep the link busy.
+  Instant GetResumeTime() const { return GetIdleTime() - kMaxBurst / 2; }
+
+  void Consume(Bytes size, Instant now) {
+    const Duration cost = size / rate_.load(std::memory_order_relaxed);
+    Instant idle_time = GetIdleTime();
+    while (!idle_time_.compare_exchange_weak(idle_time, std::max(idle_time, now) + cost,
+                                             std::memory_order_relaxed)) {
+    }
+  }
+
+ private:
+  Instant GetIdleTime() const { return idle_time_.load(std::memory_order_relaxed); }
+
+  std::atomic<Rate> rate_;
+  std::atomic<Instant> idle_time_{};  // When the link has transmitted all consumed bytes.
+};
+
+}  // namespace wavelength

@@ -1,0 +1,1 @@
+wavelength_add_module(origin MODULES base node protocol)

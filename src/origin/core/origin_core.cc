@@ -1,0 +1,79 @@
+#include "origin/core/origin_core.h"
+
+#include <algorithm>
+
+namespace wavelength {
+namespace {
+
+// Output is no longer ordered by deadline, so it is only large enough to amortize a system call.
+constexpr Bytes kMaxOutputSize = 256_KiB;
+
+}  // namespace
+
+bool OriginCore::HandleRead(RelayConnectionId id, const RangeRead& read, Instant now) {
+  Connection& connection = connections_[id];
+  if (connection.reads.size() >= kMaxQueuedReadCount) return false;
+  RemoveFromReady(id, connection);
+  connection.reads.Push(now + read.time_to_deadline, read);
+  ++queued_read_count_;
+  AddToReady(id, connection);
+  return true;
+}
+
+void OriginCore::HandleDrained(RelayConnectionId id) {
+  const auto entry = connections_.find(id);
+  if (entry == connections_.end()) return;
+  entry->second.output_size = 0_B;
+  AddToReady(id, entry->second);
+}
+
+void OriginCore::HandleDisconnect(RelayConnectionId id) {
+  const auto entry = connections_.find(id);
+  if (entry == connections_.end()) return;
+  RemoveFromReady(id, entry->second);
+  queued_read_count_ -= entry->second.reads.size();
+  connections_.erase(entry);
+}
+
+Instant OriginCore::Flush(Instant now) {
+  while (!ready_.empty() && pacer_.IsReady(now)) {
+    const RelayConnectionId id = ready_.begin()->second;
+    Connection& connection = connections_.at(id);
+    ready_.erase(ready_.begin());
+    --queued_read_count_;
+    SendReply(id, connection, connection.reads.Pop(), now);
+    AddToReady(id, connection);
+  }
+  if (ready_.empty()) return Instant::max();
+  if (now >= keepalive_time_) SendKeepalives(now);
+  return std::min(pacer_.GetResumeTime(), keepalive_time_);
+}
+
+void OriginCore::RemoveFromReady(RelayConnectionId id, const Connection& connection) {
+  ready_.erase({connection.reads.GetEarliestDeadline(), id});
+}
+
+void OriginCore::AddToReady(RelayConnectionId id, const Connection& connection) {
+  if (connection.reads.empty() || connection.output_size >= kMaxOutputSize) return;
+  ready_.emplace(connection.reads.GetEarliestDeadline(), id);
+}
+
+void OriginCore::SendReply(RelayConnectionId id, Connection& connection, const RangeRead& read,
+                           Instant now) {
+  pacer_.Consume(read.size, now);
+  connection.output_size += read.size;
+  connection.reply_time = now;
+  effects_.SendReply(id, read);
+}
+
+// Without these, a relay whose reads have late deadlines would mistake congestion for a failure.
+void OriginCore::SendKeepalives(Instant now) {
+  constexpr Duration kPeriod = kOriginKeepaliveInterval / 2;
+  keepalive_time_ = now + kPeriod;
+  for (const auto& [deadline, id] : ready_) {
+    Connection& connection = connections_.at(id);
+    if (now - connection.reply_time >= kPeriod) SendReply(id, connection, RangeRead{}, now);
+  }
+}
+
+}  // namespace wavelength

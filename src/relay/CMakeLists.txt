@@ -1,0 +1,1 @@
+wavelength_add_module(relay MODULES base node protocol)

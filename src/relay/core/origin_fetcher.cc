@@ -1,0 +1,129 @@
+#include "relay/core/origin_fetcher.h"
+
+#include <algorithm>
+
+#include "relay/core/step_scheduler.h"
+
+namespace wavelength {
+namespace {
+
+constexpr Duration kMonitorPollInterval = 3 * StepScheduler::kTick;
+
+// A read is postponed, to merge it with the next, while the window holds this many times its size.
+constexpr int kMinWindowToReadRatio = 3;
+
+}  // namespace
+
+void OriginFetcher::WatchOrigins(const RelayPlan& plan, Instant now) {
+  monitor_.Watch(plan.origin, now);
+  monitor_.Watch(plan.backup_origin, now);
+}
+
+void OriginFetcher::Enqueue(RelayStream& stream, Instant now) {
+  const StreamWindow& window = stream.window();
+  if (window.has_pending_read()) return;
+  if (std::exchange(stream.queue_state().is_read_queued, true)) return;
+  queue_.Push(stream.GetDeadline(window.fetched_offset(), now), stream.id());
+}
+
+std::optional<BufferRange> OriginFetcher::FindReadDestination(const std::string& origin,
+                                                              ReadId id) {
+  RelayStream* stream = FindReader(reads_by_origin_[origin], id);
+  return stream ? stream->window().FindReadDestination(id) : std::nullopt;
+}
+
+void OriginFetcher::HandleActivity(const std::string& origin, Instant now) {
+  monitor_.RecordActivity(origin, !reads_by_origin_[origin].empty(), now);
+}
+
+void OriginFetcher::HandleFailure(const std::string& origin, Instant now) {
+  effects_.CloseOrigin(origin);
+  const PendingReads reads = std::exchange(reads_by_origin_[origin], {});
+  for (const auto& [id, stream_id] : reads) {
+    RelayStream* stream = FindReader(reads, id);
+    if (!stream) continue;
+    stream->window().CancelRead();
+    Enqueue(*stream, now);
+  }
+  counters_.origin_failure_count += monitor_.RecordFailure(origin, now);
+}
+
+RelayStream* OriginFetcher::HandleReply(const std::string& origin, ReadId id, ReadStatus status,
+                                        Instant now) {
+  PendingReads& reads = reads_by_origin_[origin];
+  RelayStream* stream = FindReader(reads, id);
+  reads.erase(id);
+  monitor_.RecordActivity(origin, !reads.empty(), now);
+  if (!stream) return nullptr;
+  StreamWindow& window = stream->window();
+  if (status != ReadStatus::kOk) {
+    window.CancelRead();
+    // Only the primary's refusal is retried at once, so that two refusing origins cause no loop.
+    const bool is_switched = origin == stream->origin() && TrySwitchOrigin(*stream, now);
+    if (is_switched && origin == stream->plan().origin) Enqueue(*stream, now);
+    return nullptr;
+  }
+  counters_.fetched_size += window.FindReadDestination(id)->size;
+  window.CompleteRead();
+  if (stream->GetFetchTarget() > window.fetched_offset()) Enqueue(*stream, now);
+  return stream;
+}
+
+Instant OriginFetcher::Flush(Instant now) {
+  if (now >= poll_time_) {
+    poll_time_ = now - now.time_since_epoch() % kMonitorPollInterval + kMonitorPollInterval;
+    for (const std::string& origin : monitor_.Poll(now)) HandleFailure(origin, now);
+  }
+  const LinkPacer& pacer = resources_.ingress_pacer();
+  while (!queue_.empty()) {
+    if (!pacer.IsReady(now)) return std::min(pacer.GetResumeTime(), poll_time_);
+    RelayStream* stream = FindStream(streams_, queue_.Pop());
+    if (stream && std::exchange(stream->queue_state().is_read_queued, false)) Read(*stream, now);
+  }
+  return monitor_.empty() ? Instant::max() : poll_time_;
+}
+
+RelayStream* OriginFetcher::FindReader(const PendingReads& reads, ReadId id) {
+  const auto entry = reads.find(id);
+  RelayStream* stream = entry == reads.end() ? nullptr : FindStream(streams_, entry->second);
+  return stream && stream->window().FindReadDestination(id) ? stream : nullptr;
+}
+
+bool OriginFetcher::SelectOrigin(RelayStream& stream, Instant now) {
+  return !monitor_.IsDown(stream.origin()) || TrySwitchOrigin(stream, now);
+}
+
+bool OriginFetcher::TrySwitchOrigin(RelayStream& stream, Instant now) {
+  if (monitor_.IsDown(stream.alternate_origin())) return false;
+  stream.SwitchOrigin(now);
+  ++counters_.origin_switch_count;
+  return true;
+}
+
+void OriginFetcher::Read(RelayStream& stream, Instant now) {
+  StreamWindow& window = stream.window();
+  const Bytes offset = window.fetched_offset();
+  const Bytes max_size = resources_.max_transfer_size();
+  const Bytes due_size = std::min(stream.GetFetchTarget() - offset, max_size);
+  if (due_size <= 0_B || !SelectOrigin(stream, now)) return;
+  const bool has_slack = offset - stream.GetSendTarget() >= due_size * kMinWindowToReadRatio;
+  if (has_slack && due_size < max_size * 3 / 4 && !stream.plan().is_cache_fill) return;
+
+  const SpliceMap& splice_map = stream.plan().splice_map;
+  const ReadId id = ++last_read_id_;
+  const Bytes size =
+      window.BeginRead(id, std::min(offset + due_size, splice_map.FindNextSplice(offset)));
+  if (size == 0_B) {
+    ++counters_.pool_exhaustion_count;
+    return;
+  }
+  const SourcePosition source = *splice_map.Locate(offset);
+  reads_by_origin_[stream.origin()].emplace(id, stream.id());
+  monitor_.RecordRequest(stream.origin(), now);
+  resources_.ingress_pacer().Consume(size, now);
+  ++counters_.read_count;
+  effects_.SendRead(stream.origin(), {id, stream.plan().title_version, source.rendition,
+                                      source.offset, size, stream.GetDeadline(offset, now) - now});
+}
+
+}  // namespace wavelength

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <optional>
+#include <string>
+#include <unordered_map>
+
+#include "node/core/deadline_queue.h"
+#include "relay/core/origin_monitor.h"
+#include "relay/core/relay_counters.h"
+#include "relay/core/relay_stream.h"
+
+namespace wavelength {
+
+// The origin hop: reads each stream's due bytes, earliest deadline first, at no more than the
+// ingress rate, and changes to the backup origin when needed. The constructor's arguments must
+// outlive it.
+class OriginFetcher {
+ public:
+  OriginFetcher(RelayStreamTable& streams, RelayResources& resources, RelayEffects& effects,
+                RelayCounters& counters)
+      : streams_(streams),
+        resources_(resources),
+        effects_(effects),
+        counters_(counters),
+        monitor_(effects) {}
+
+  // Must precede the activation of `plan`.
+  void WatchOrigins(const RelayPlan& plan, Instant now);
+  // Queues a read if the stream has enough due bytes.
+  void Enqueue(RelayStream& stream, Instant now);
+
+  // RelayCore documents these.
+  std::optional<BufferRange> FindReadDestination(const std::string& origin, ReadId id);
+  void HandleActivity(const std::string& origin, Instant now);
+  void HandleFailure(const std::string& origin, Instant now);
+  // Returns the stream whose window has grown, or null.
+  RelayStream* HandleReply(const std::string& origin, ReadId id, ReadStatus status, Instant now);
+
+  // Requests what the link allows. Returns when to continue, or Instant::max().
+  Instant Flush(Instant now);
+
+ private:
+  using PendingReads = boost::unordered_flat_map<ReadId, StreamId>;
+
+  // Null if the read is unknown or was cancelled.
+  RelayStream* FindReader(const PendingReads& reads, ReadId id);
+  // Returns false if both origins of the stream are down.
+  bool SelectOrigin(RelayStream& stream, Instant now);
+  bool TrySwitchOrigin(RelayStream& stream, Instant now);
+  void Read(RelayStream& stream, Instant now);
+
+  RelayStreamTable& streams_;
+  RelayResources& resources_;
+  RelayEffects& effects_;
+  RelayCounters& counters_;
+  OriginMonitor monitor_;
+  Instant poll_time_{};
+  DeadlineQueue<StreamId> queue_;
+  std::unordered_map<std::string, PendingReads> reads_by_origin_;
+  ReadId last_read_id_ = kKeepaliveReadId;
+};
+
+}  // namespace wavelength

@@ -1,0 +1,58 @@
+#include "relay/core/origin_monitor.h"
+
+#include <algorithm>
+
+namespace wavelength {
+namespace {
+
+// Below the window of NodeMessage.reachable_peers.
+constexpr Duration kIdleKeepaliveInterval = 1500ms;
+constexpr Duration kReconnectInterval = 250ms;
+
+}  // namespace
+
+void OriginMonitor::Watch(const std::string& origin, Instant now) {
+  if (origin.empty()) return;
+  const auto [entry, is_new] = origins_.try_emplace(origin);
+  if (is_new) RequestKeepalive(origin, entry->second, now);
+}
+
+// A read may wait for the origin's disk, but a keepalive does not, so only the latter times out.
+void OriginMonitor::RecordRequest(const std::string& origin, Instant now) {
+  Instant& keepalive_time = origins_[origin].keepalive_time;
+  keepalive_time = std::min(keepalive_time, now + kOriginKeepaliveInterval);
+}
+
+void OriginMonitor::RecordActivity(const std::string& origin, bool has_pending_reads, Instant now) {
+  const Duration interval = has_pending_reads ? kOriginKeepaliveInterval : kIdleKeepaliveInterval;
+  origins_[origin] = {.keepalive_time = now + interval};
+}
+
+bool OriginMonitor::RecordFailure(const std::string& origin, Instant now) {
+  const Origin failed{.is_down = true, .keepalive_time = now + kReconnectInterval};
+  return !std::exchange(origins_[origin], failed).is_down;
+}
+
+bool OriginMonitor::IsDown(const std::string& origin) const {
+  const auto entry = origins_.find(origin);
+  return entry == origins_.end() || entry->second.is_down;
+}
+
+std::vector<std::string> OriginMonitor::Poll(Instant now) {
+  std::vector<std::string> silent_origins;
+  for (auto& [name, origin] : origins_) {
+    if (now >= origin.timeout_time) {
+      silent_origins.push_back(name);
+    } else if (now >= origin.keepalive_time && origin.timeout_time == Instant::max()) {
+      RequestKeepalive(name, origin, now);
+    }
+  }
+  return silent_origins;
+}
+
+void OriginMonitor::RequestKeepalive(const std::string& name, Origin& origin, Instant now) {
+  origin.timeout_time = now + kOriginSilenceTimeout - kOriginKeepaliveInterval;
+  effects_.SendRead(name, RangeRead{});
+}
+
+}  // namespace wavelength

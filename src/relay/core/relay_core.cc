@@ -1,0 +1,82 @@
+#include "relay/core/relay_core.h"
+
+#include <algorithm>
+
+namespace wavelength {
+
+RelayCore::RelayCore(const RelayCoreOptions& options, RelayResources& resources,
+                     RelayEffects& effects)
+    : options_(options),
+      resources_(resources),
+      effects_(effects),
+      steps_(streams_, options.seed),
+      sender_(streams_, resources, effects, counters_),
+      fetcher_(streams_, resources, effects, counters_) {}
+
+std::optional<BufferRange> RelayCore::FindReadDestination(const std::string& origin, ReadId id) {
+  return fetcher_.FindReadDestination(origin, id);
+}
+
+void RelayCore::HandleOriginActivity(const std::string& origin, Instant now) {
+  fetcher_.HandleActivity(origin, now);
+}
+
+void RelayCore::HandleReadReply(const std::string& origin, ReadId id, ReadStatus status,
+                                Instant now) {
+  RelayStream* stream = fetcher_.HandleReply(origin, id, status, now);
+  if (stream) sender_.HandleFetched(*stream, now);
+}
+
+void RelayCore::HandleOriginFailure(const std::string& origin, Instant now) {
+  fetcher_.HandleFailure(origin, now);
+}
+
+Instant RelayCore::Flush(Instant now) {
+  while (expirations_.GetEarliestDeadline() <= now) Expire(expirations_.Pop(), now);
+  while (RelayStream* stream = steps_.PopDueStream(now)) Step(*stream, now);
+  // Writes come first, because they free the buffer that the reads fill.
+  const Instant send_time = sender_.Flush(now);
+  const Instant fetch_time = fetcher_.Flush(now);
+  // A prepared plan can expire late, and so causes no wakeup.
+  const Instant expiration_time =
+      held_requests_.empty() ? Instant::max() : expirations_.GetEarliestDeadline();
+  return std::min({send_time, fetch_time, expiration_time, steps_.GetNextStepTime()});
+}
+
+void RelayCore::Step(RelayStream& stream, Instant now) {
+  const ViewerVerdict verdict = PollViewer(stream, now);
+  const bool is_complete = verdict == ViewerVerdict::kComplete;
+  if ((is_complete || verdict == ViewerVerdict::kVanished) &&
+      !DisconnectViewer(stream, is_complete, now)) {
+    return;
+  }
+  stream.AdvanceTargets(now);
+  sender_.HandleStep(stream, now);
+  fetcher_.Enqueue(stream, now);
+  if (stream.TakeOffPlanReport(now)) SendReport(stream, pb::REPORT_OFF_PLAN, now);
+  steps_.ScheduleNextStep(stream, now);
+}
+
+void RelayCore::Expire(StreamId id, Instant now) {
+  const auto plan = prepared_plans_.find(id);
+  if (plan != prepared_plans_.end() && now - plan->second.arrival_time >= kPreparedPlanLifetime) {
+    prepared_plans_.erase(plan);
+  }
+  const auto held = held_requests_.find(id);
+  if (held != held_requests_.end() && now - held->second.request.arrival_time >= kMaxHoldTime) {
+    effects_.RefuseViewer(held->second.viewer, MediaRefusal::kUnknownStream);
+    held_requests_.erase(held);
+  }
+}
+
+void RelayCore::Erase(RelayStream& stream) {
+  CloseViewer(stream, /*is_complete=*/false);
+  steps_.ReleasePhase(stream);
+  streams_.erase(stream.id());
+}
+
+void RelayCore::SendReport(const RelayStream& stream, pb::ReportKind kind, Instant now) {
+  if (!stream.plan().is_excerpt) effects_.SendReport(stream.MakeReport(kind, now));
+}
+
+}  // namespace wavelength

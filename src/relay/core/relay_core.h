@@ -1,0 +1,109 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <unordered_map>
+
+#include "node/core/deadline_queue.h"
+#include "protocol/node.pb.h"
+#include "relay/core/origin_fetcher.h"
+#include "relay/core/relay_counters.h"
+#include "relay/core/relay_effects.h"
+#include "relay/core/relay_resources.h"
+#include "relay/core/relay_stream.h"
+#include "relay/core/step_scheduler.h"
+#include "relay/core/viewer_sender.h"
+
+namespace wavelength {
+
+// The worker that owns a stream.
+constexpr size_t GetWorkerOfStream(StreamId id, size_t worker_count) { return id % worker_count; }
+
+struct RelayCoreOptions {
+  size_t worker_index = 0;
+  size_t worker_count = 1;
+  uint64_t seed = 0;  // Should differ between relays.
+};
+
+// The streams of one relay worker: their plans, their viewers and the pacing of both hops. Pure,
+// deterministic and single-threaded.
+class RelayCore {
+ public:
+  // `resources` and `effects` must outlive the core.
+  RelayCore(const RelayCoreOptions& options, RelayResources& resources, RelayEffects& effects);
+
+  // Executes this worker's part of a command that ControllerSession has accepted. All of its
+  // reports have been emitted on return.
+  void HandleCommand(const pb::NodeCommand& command, Instant now);
+
+  void HandleMediaRequest(ViewerConnectionId viewer, const MediaRequest& request, Instant now);
+  // These two ignore a viewer that is not accepted and open.
+  void HandleViewerWritable(ViewerConnectionId viewer, Instant now);
+  void HandleViewerClosed(ViewerConnectionId viewer, Instant now);
+
+  // Where the payload of a read belongs. Absent if it is no longer needed, which can change while
+  // the payload arrives.
+  std::optional<BufferRange> FindReadDestination(const std::string& origin, ReadId id);
+  // Part of a reply has arrived.
+  void HandleOriginActivity(const std::string& origin, Instant now);
+  // A whole reply, or a keepalive, has arrived.
+  void HandleReadReply(const std::string& origin, ReadId id, ReadStatus status, Instant now);
+  void HandleOriginFailure(const std::string& origin, Instant now);
+
+  // Runs timers and emits writes and reads. Call after each group of events, and at the returned
+  // time, which may be Instant::max().
+  Instant Flush(Instant now);
+
+  const RelayCounters& counters() const { return counters_; }
+  size_t stream_count() const { return streams_.size(); }
+  size_t viewer_count() const { return stream_by_viewer_.size(); }
+
+ private:
+  // A request whose plan has not arrived yet.
+  struct HeldRequest {
+    ViewerConnectionId viewer;
+    MediaRequest request;
+  };
+
+  // Commands, in relay_core_commands.cc.
+  void Prepare(const pb::StreamPlan& message, Instant now);
+  void Commit(StreamId id, uint64_t generation, Instant now);
+  void Release(StreamId id, uint64_t generation);
+  bool CanActivate(StreamId id, const RelayPlan& plan);
+  RelayStream& Activate(StreamId id, RelayPlan plan, Instant now);
+  void Report(StreamId id, pb::ReportKind kind, uint64_t subject_generation, Instant now);
+
+  // Viewers, in relay_core_viewers.cc.
+  void HoldRequest(ViewerConnectionId viewer, const MediaRequest& request);
+  void ResumeHeldRequest(StreamId id, Instant now);
+  void ServeRequest(RelayStream& stream, ViewerConnectionId viewer, const MediaRequest& request,
+                    Instant now);
+  RelayStream& CreateExcerpt(const RelayStream& stream, Bytes end_offset, Instant now);
+  ViewerVerdict PollViewer(RelayStream& stream, Instant now);
+  void CloseViewer(RelayStream& stream, bool is_complete);
+  // Closes the viewer and reports it. Returns false if that has erased the stream.
+  bool DisconnectViewer(RelayStream& stream, bool is_complete, Instant now);
+
+  void Step(RelayStream& stream, Instant now);
+  void Expire(StreamId id, Instant now);
+  void Erase(RelayStream& stream);
+  void SendReport(const RelayStream& stream, pb::ReportKind kind, Instant now);
+
+  static constexpr Duration kPreparedPlanLifetime = 10s;
+  static constexpr Duration kMaxHoldTime = 1s;
+
+  const RelayCoreOptions options_;
+  RelayResources& resources_;
+  RelayEffects& effects_;
+  RelayCounters counters_;
+  RelayStreamTable streams_;
+  std::unordered_map<ViewerConnectionId, StreamId> stream_by_viewer_;
+  std::unordered_map<StreamId, RelayPlan> prepared_plans_;
+  std::unordered_map<StreamId, HeldRequest> held_requests_;
+  DeadlineQueue<StreamId> expirations_;  // Of prepared plans and held requests.
+  StepScheduler steps_;
+  ViewerSender sender_;
+  OriginFetcher fetcher_;
+};
+
+}  // namespace wavelength

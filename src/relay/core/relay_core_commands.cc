@@ -1,0 +1,101 @@
+// The part of RelayCore that executes a controller's commands.
+#include "relay/core/relay_core.h"
+
+namespace wavelength {
+
+void RelayCore::HandleCommand(const pb::NodeCommand& command, Instant now) {
+  const auto is_owned = [&](StreamId id) {
+    return GetWorkerOfStream(id, options_.worker_count) == options_.worker_index;
+  };
+  for (const pb::StreamGeneration& commit : command.commits()) {
+    if (is_owned(commit.stream_id())) Commit(commit.stream_id(), commit.generation(), now);
+  }
+  for (const pb::StreamGeneration& release : command.releases()) {
+    if (is_owned(release.stream_id())) Release(release.stream_id(), release.generation());
+  }
+  for (const pb::StreamPlan& plan : command.prepares()) {
+    if (is_owned(plan.stream_id())) Prepare(plan, now);
+  }
+  for (const StreamId id : command.progress_queries()) {
+    if (is_owned(id)) Report(id, pb::REPORT_PROGRESS, 0, now);
+  }
+  if (command.query_all_streams()) {
+    for (const auto& [id, stream] : streams_) {
+      if (!stream.plan().is_excerpt) Report(id, pb::REPORT_PROGRESS, 0, now);
+    }
+  }
+}
+
+void RelayCore::Prepare(const pb::StreamPlan& message, Instant now) {
+  const StreamId id = message.stream_id();
+  std::optional<RelayPlan> plan = RelayPlan::Parse(message, now);
+  const RelayStream* stream = FindStream(streams_, id);
+  // A new leader may repeat the plan that is already active.
+  if (stream && stream->plan().generation == message.generation()) return;
+  if (!plan || !CanActivate(id, *plan)) {
+    return Report(id, pb::REPORT_REJECTED, message.generation(), now);
+  }
+  fetcher_.WatchOrigins(*plan, now);
+  prepared_plans_.insert_or_assign(id, std::move(*plan));
+  expirations_.Push(now + kPreparedPlanLifetime, id);
+  ResumeHeldRequest(id, now);
+}
+
+void RelayCore::Commit(StreamId id, uint64_t generation, Instant now) {
+  const RelayStream* stream = FindStream(streams_, id);
+  if (stream && stream->plan().generation >= generation) return;
+  const auto prepared = prepared_plans_.find(id);
+  if (prepared == prepared_plans_.end() || prepared->second.generation != generation) {
+    return Report(id, pb::REPORT_MISSED, generation, now);
+  }
+  RelayPlan plan = std::move(prepared_plans_.extract(prepared).mapped());
+  if (!CanActivate(id, plan)) return Report(id, pb::REPORT_MISSED, generation, now);
+
+  const bool is_switch =
+      stream && (stream->KeepsViewer(plan) || plan.clock_mode == pb::CLOCK_UNCHANGED) &&
+      stream->plan().splice_map.FindFirstDifference(plan.splice_map) != kUnboundedOffset;
+  Step(Activate(id, std::move(plan), now), now);
+  if (is_switch) Report(id, pb::REPORT_APPLIED, generation, now);
+}
+
+void RelayCore::Release(StreamId id, uint64_t generation) {
+  const auto prepared = prepared_plans_.find(id);
+  if (prepared != prepared_plans_.end() && prepared->second.generation <= generation) {
+    prepared_plans_.erase(prepared);
+  }
+  RelayStream* stream = FindStream(streams_, id);
+  if (stream && stream->plan().generation <= generation) Erase(*stream);
+}
+
+bool RelayCore::CanActivate(StreamId id, const RelayPlan& plan) {
+  if (plan.is_cache_fill && plan.end_offset > resources_.allocator().pool_size()) return false;
+  const RelayStream* stream = FindStream(streams_, id);
+  if (!stream) return plan.clock_mode != pb::CLOCK_UNCHANGED;
+  return plan.generation > stream->plan().generation && stream->CanActivate(plan);
+}
+
+RelayStream& RelayCore::Activate(StreamId id, RelayPlan plan, Instant now) {
+  const auto [entry, is_new] = streams_.try_emplace(id, id, resources_);
+  RelayStream& stream = entry->second;
+  if (!stream.KeepsViewer(plan)) CloseViewer(stream, /*is_complete=*/false);
+  if (!is_new) steps_.ReleasePhase(stream);
+  stream.Activate(std::move(plan), now);
+  steps_.AssignPhase(stream);
+  return stream;
+}
+
+void RelayCore::Report(StreamId id, pb::ReportKind kind, uint64_t subject_generation, Instant now) {
+  pb::StreamReport report;
+  if (RelayStream* stream = FindStream(streams_, id)) {
+    // This refreshes the acknowledged offset. The next step acts on a completion or a timeout.
+    PollViewer(*stream, now);
+    report = stream->MakeReport(kind, now);
+  } else {
+    report.set_kind(kind);
+    report.set_stream_id(id);
+  }
+  report.set_subject_generation(subject_generation);
+  effects_.SendReport(std::move(report));
+}
+
+}  // namespace wavelength

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/units.h"
+#include "node/core/range_read.h"
+#include "protocol/node.pb.h"
+#include "protocol/stream_id.h"
+#include "relay/core/splice_map.h"
+#include "relay/core/stream_buffer.h"
+
+namespace wavelength {
+
+// One media request and its connection. Chosen by the driver, never reused.
+using ViewerConnectionId = uint64_t;
+
+// A request whose token the driver has verified, including its expiry.
+struct MediaRequest {
+  StreamId stream_id = 0;
+  uint64_t generation = 0;  // Of the token.
+  Bytes offset;
+  std::optional<Bytes> end_offset;  // Of a bounded range; greater than `offset`.
+  bool is_head = false;
+  Instant arrival_time{};
+};
+
+struct MediaResponse {
+  std::string_view content_type;
+  Bytes offset;
+  std::optional<Bytes> end_offset;  // Of a bounded range.
+  Bytes max_end_offset;             // An upper bound of the stream's size.
+  Duration clock{};                 // The stream clock at the request's arrival_time.
+};
+
+enum class MediaRefusal {
+  kUnknownStream,  // No plan of the token's generation arrived in time.
+  kStaleToken,
+  kOffsetOutOfRange,
+  kOverloaded,  // Too many requests are waiting for their plans.
+};
+
+// Consecutive stream bytes that come from one rendition.
+struct MediaWrite {
+  BufferRange range;
+  SourcePosition source;
+};
+
+struct ViewerBacklog {
+  Bytes unacknowledged_size;
+  // The viewer's host responds, and its receive buffer is full.
+  bool is_window_closed = false;
+};
+
+// The actions of a RelayCore. No method may call back into the core.
+class RelayEffects {
+ public:
+  virtual ~RelayEffects() = default;
+
+  virtual void SendReport(pb::StreamReport report) = 0;
+
+  // A request gets exactly one of these two. A refusal also closes the connection.
+  virtual void AcceptViewer(ViewerConnectionId viewer, const MediaResponse& response) = 0;
+  virtual void RefuseViewer(ViewerConnectionId viewer, MediaRefusal refusal) = 0;
+
+  // Returns the size that the socket accepted. After a partial write, call HandleViewerWritable
+  // when it accepts more.
+  virtual Bytes WriteToViewer(ViewerConnectionId viewer, const MediaWrite& write) = 0;
+  virtual ViewerBacklog GetViewerBacklog(ViewerConnectionId viewer) = 0;
+  // Ends each accepted connection, also after HandleViewerClosed. Unless `is_complete`, the viewer
+  // sees a reset and unacknowledged bytes are dropped.
+  virtual void CloseViewer(ViewerConnectionId viewer, bool is_complete) = 0;
+
+  // Connects first if necessary. Call HandleOriginFailure if the connection fails or closes.
+  virtual void SendRead(const std::string& origin, const RangeRead& read) = 0;
+  // Drops the connection, if there is one. None of its replies may be delivered afterwards.
+  virtual void CloseOrigin(const std::string& origin) = 0;
+};
+
+}  // namespace wavelength

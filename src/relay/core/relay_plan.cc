@@ -1,0 +1,41 @@
+#include "relay/core/relay_plan.h"
+
+#include <algorithm>
+
+namespace wavelength {
+
+std::optional<RelayPlan> RelayPlan::Parse(const pb::StreamPlan& plan, Instant arrival_time) {
+  auto splice_map = SpliceMap::Parse(plan.splices());
+  auto send_schedule = TransferSchedule::Parse(plan.send_schedule());
+  auto fetch_schedule = TransferSchedule::Parse(plan.fetch_schedule());
+  if (!splice_map || !send_schedule || !fetch_schedule || plan.end_offset() < 0 ||
+      !pb::ClockMode_IsValid(plan.clock_mode())) {
+    return std::nullopt;
+  }
+  if (plan.clock_mode() != pb::CLOCK_STOPPED && plan.splices().empty()) return std::nullopt;
+  if (plan.is_cache_fill() && (plan.splices_size() != 1 || !splice_map->Locate(0_B))) {
+    return std::nullopt;
+  }
+  return RelayPlan{
+      .arrival_time = arrival_time,
+      .generation = plan.generation(),
+      .min_token_generation = plan.min_token_generation(),
+      .title_version = plan.title_version(),
+      .content_type = plan.content_type(),
+      .splice_map = std::move(*splice_map),
+      .end_offset = Bytes(plan.end_offset()),
+      .max_end_offset = Bytes(std::max(plan.end_offset(), plan.max_end_offset())),
+      .clock_mode = plan.clock_mode(),
+      .clock = Duration(plan.clock_us()),
+      .send_schedule = std::move(*send_schedule),
+      .fetch_schedule = std::move(*fetch_schedule),
+      .relay_buffer_size = Bytes(plan.relay_buffer_bytes()),
+      .client_buffer_size = Bytes(plan.client_buffer_bytes()),
+      .origin = plan.origin(),
+      .backup_origin = plan.backup_origin(),
+      .is_cache_fill = plan.is_cache_fill(),
+      .cache_fill_id = plan.cache_fill_id(),
+  };
+}
+
+}  // namespace wavelength

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "base/units.h"
+#include "protocol/plan.pb.h"
+#include "protocol/stream_id.h"
+#include "relay/core/splice_map.h"
+#include "relay/core/transfer_schedule.h"
+
+namespace wavelength {
+
+// A validated pb::StreamPlan, which documents the fields.
+struct RelayPlan {
+  // Absent if `plan` is malformed.
+  static std::optional<RelayPlan> Parse(const pb::StreamPlan& plan, Instant arrival_time);
+
+  Instant arrival_time{};
+  uint64_t generation = 0;
+  uint64_t min_token_generation = 0;
+  uint64_t title_version = 0;
+  std::string content_type;
+  SpliceMap splice_map;
+  Bytes end_offset;
+  Bytes max_end_offset;
+  pb::ClockMode clock_mode = pb::CLOCK_STOPPED;
+  Duration clock{};
+  TransferSchedule send_schedule;
+  TransferSchedule fetch_schedule;
+  Bytes relay_buffer_size;
+  Bytes client_buffer_size;
+  std::string origin;
+  std::string backup_origin;
+  bool is_cache_fill = false;
+  StreamId cache_fill_id = 0;
+  // The plan serves a few bytes of another stream to a player that probes it. It exists only in
+  // the relay, and ends with its request.
+  bool is_excerpt = false;
+};
+
+}  // namespace wavelength

@@ -1,0 +1,44 @@
+#include "relay/core/relay_resources.h"
+
+#include <algorithm>
+
+#include "node/core/range_read.h"
+
+namespace wavelength {
+namespace {
+
+constexpr Bytes kBlockSize = 32_KiB;
+constexpr Bytes kMinBlockSize = 1_KiB;
+constexpr Bytes kPoolHeadroom = 48_MiB;
+
+Bytes ScaleSize(Bytes size, double byte_scale) {
+  return std::clamp(size.ScaleBy(byte_scale), kMinBlockSize, size);
+}
+
+}  // namespace
+
+RelayResources::RelayResources(Bytes buffer_size, Rate ingress_rate, Rate egress_rate,
+                               double byte_scale)
+    : allocator_(ScaleSize(kBlockSize, byte_scale),
+                 buffer_size + ScaleSize(kPoolHeadroom, byte_scale)),
+      ingress_pacer_(ingress_rate),
+      egress_pacer_(egress_rate),
+      max_transfer_size_(ScaleSize(kMaxReadSize, byte_scale)) {}
+
+void RelayResources::PublishCacheFill(StreamId id, std::shared_ptr<const CachedRendition> cache) {
+  const std::lock_guard lock(cache_mutex_);
+  cache_fills_[id] = std::move(cache);
+}
+
+void RelayResources::EraseCacheFill(StreamId id) {
+  const std::lock_guard lock(cache_mutex_);
+  cache_fills_.erase(id);
+}
+
+std::shared_ptr<const CachedRendition> RelayResources::FindCacheFill(StreamId id) const {
+  const std::lock_guard lock(cache_mutex_);
+  const auto entry = cache_fills_.find(id);
+  return entry == cache_fills_.end() ? nullptr : entry->second;
+}
+
+}  // namespace wavelength

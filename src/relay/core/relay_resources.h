@@ -1,0 +1,53 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+#include <unordered_map>
+
+#include "base/units.h"
+#include "node/core/link_pacer.h"
+#include "protocol/stream_id.h"
+#include "relay/core/block_allocator.h"
+#include "relay/core/splice_map.h"
+#include "relay/core/stream_buffer.h"
+
+namespace wavelength {
+
+// The bytes of a cache fill. One worker appends, and the streams of all workers read.
+struct CachedRendition {
+  CachedRendition(BlockAllocator& allocator, uint64_t title_version, SourcePosition start)
+      : title_version(title_version), start(start), buffer(allocator) {}
+
+  const uint64_t title_version;
+  const SourcePosition start;  // The source of the buffer's offset 0.
+  StreamBuffer buffer;
+  std::atomic<Bytes> filled_size{};
+};
+
+// What the workers of one relay share. Thread-safe; it must outlive their cores.
+class RelayResources {
+ public:
+  // `buffer_size` is what admission may reserve. The pool is slightly larger, for partial blocks.
+  RelayResources(Bytes buffer_size, Rate ingress_rate, Rate egress_rate, double byte_scale);
+
+  BlockAllocator& allocator() { return allocator_; }
+  LinkPacer& ingress_pacer() { return ingress_pacer_; }
+  LinkPacer& egress_pacer() { return egress_pacer_; }
+  // The largest read from an origin, and the largest write to a viewer.
+  Bytes max_transfer_size() const { return max_transfer_size_; }
+
+  void PublishCacheFill(StreamId id, std::shared_ptr<const CachedRendition> cache);
+  void EraseCacheFill(StreamId id);
+  std::shared_ptr<const CachedRendition> FindCacheFill(StreamId id) const;  // Null if unknown.
+
+ private:
+  BlockAllocator allocator_;
+  LinkPacer ingress_pacer_;
+  LinkPacer egress_pacer_;
+  const Bytes max_transfer_size_;
+  mutable std::mutex cache_mutex_;
+  std::unordered_map<StreamId, std::shared_ptr<const CachedRendition>> cache_fills_;
+};
+
+}  // namespace wavelength

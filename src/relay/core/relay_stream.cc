@@ -1,0 +1,242 @@
+#include "relay/core/relay_stream.h"
+
+#include <algorithm>
+
+#include "protocol/timing.h"
+
+namespace wavelength {
+namespace {
+
+constexpr Duration kBlockedTimeout = 2s;
+constexpr Duration kOffPlanReportInterval = 1s;
+
+// A lower bound of the guard time that plans contain: the minimum until playback starts, then a
+// linear increase.
+constexpr Duration kMinGuardEstimate = 500ms;
+constexpr Duration kMaxGuardEstimate = 4s;
+constexpr Duration kStartupEstimate = 800ms;
+constexpr double kGuardGrowthRate = 0.4;
+
+// A hop that is behind runs at up to this multiple of its scheduled rate.
+constexpr int kCatchUpFactor = 2;
+
+}  // namespace
+
+RelayStream::RelayStream(StreamId id, RelayResources& resources)
+    : id_(id), max_transfer_size_(resources.max_transfer_size()), window_(id, resources) {}
+
+std::optional<ViewerConnectionId> RelayStream::viewer() const {
+  return viewer_ ? std::optional(viewer_->id) : std::nullopt;
+}
+
+bool RelayStream::CanActivate(const RelayPlan& plan) const {
+  const Bytes first_difference = plan_.splice_map.FindFirstDifference(plan.splice_map);
+  if (plan.is_cache_fill || plan_.is_cache_fill) {
+    return plan.is_cache_fill == plan_.is_cache_fill && plan.end_offset == plan_.end_offset &&
+           first_difference == kUnboundedOffset;
+  }
+  const bool continues_playback =
+      KeepsViewer(plan) || (!viewer_ && plan.clock_mode == pb::CLOCK_UNCHANGED);
+  if (!continues_playback || plan.splice_map.splices().empty()) return true;
+  return window_.sent_offset() <= first_difference &&
+         plan.splice_map.Locate(window_.sent_offset()).has_value();
+}
+
+bool RelayStream::KeepsViewer(const RelayPlan& plan) const {
+  return viewer_ && viewer_->token_generation >= plan.min_token_generation;
+}
+
+void RelayStream::Activate(RelayPlan plan, Instant now) {
+  if (plan.is_cache_fill && !plan_.is_cache_fill) window_.PublishAsCacheFill(plan);
+  if (plan.splice_map.splices().empty()) plan.splice_map = plan_.splice_map;
+  window_.Truncate(plan_.splice_map.FindFirstDifference(plan.splice_map));
+  plan_ = std::move(plan);
+  uses_backup_origin_ = false;
+  off_plan_report_time_ = Instant::max();
+  ApplyClockMode(now);
+
+  if (clock_state_ == ClockState::kPaused) {
+    window_.Reset(window_.sent_offset());
+  } else if (!viewer_ && !plan_.is_cache_fill && plan_.clock_mode != pb::CLOCK_UNCHANGED) {
+    const Bytes first_splice_offset(plan_.splice_map.splices().front().stream_offset());
+    acknowledged_offset_ = std::max(plan_.send_schedule.first_offset(), first_splice_offset);
+    window_.Seek(acknowledged_offset_);
+  }
+  advance_time_ = now;
+  fetch_target_ = window_.fetched_offset();
+  AdvanceTargets(now);
+}
+
+void RelayStream::ApplyClockMode(Instant now) {
+  if (plan_.clock_mode == pb::CLOCK_UNCHANGED) return;
+  guard_start_clock_ = plan_.clock + kStartupEstimate;
+  clock_.Stop(plan_.clock);
+  if (plan_.clock_mode == pb::CLOCK_RUNNING) return StartClock(plan_.arrival_time);
+  if (plan_.is_cache_fill) return StartClock(now);
+  const bool is_paused = plan_.clock_mode == pb::CLOCK_STOPPED;
+  clock_state_ = is_paused ? ClockState::kPaused : ClockState::kAwaitingViewer;
+  if (viewer_ && !is_paused) StartClock(now);
+}
+
+void RelayStream::StartClock(Instant now) {
+  clock_.Start(clock_.Read(now), now);
+  clock_state_ = ClockState::kRunning;
+  if (viewer_) {
+    viewer_->progress_time = now;
+    viewer_->is_blocked = false;
+  }
+}
+
+void RelayStream::AttachViewer(ViewerConnectionId id, const MediaRequest& request, Instant now) {
+  viewer_ = Viewer{id, request.generation, request.end_offset.value_or(kUnboundedOffset), now};
+  window_.Seek(request.offset);
+  acknowledged_offset_ = request.offset;
+  advance_time_ = now;
+  if (clock_state_ == ClockState::kPaused) return MarkOffPlan(now);
+  if (clock_state_ == ClockState::kRunning) return LimitLag(kMaxGuardEstimate, now);
+  if (now - plan_.arrival_time > kStartTolerance) MarkOffPlan(now);
+  StartClock(now);
+}
+
+ViewerVerdict RelayStream::UpdateViewer(const ViewerBacklog& backlog, Instant now) {
+  const Bytes offset = window_.sent_offset() - backlog.unacknowledged_size;
+  if (offset > acknowledged_offset_ || backlog.unacknowledged_size == 0_B) {
+    acknowledged_offset_ = offset;
+    viewer_->progress_time = now;
+    if (std::exchange(viewer_->is_blocked, false)) MarkOffPlan(now);
+    if (clock_state_ == ClockState::kBlocked) StartClock(now);
+  }
+  if (clock_state_ != ClockState::kPaused &&
+      acknowledged_offset_ >= std::min(viewer_->end_offset, plan_.end_offset)) {
+    return ViewerVerdict::kComplete;
+  }
+  if (backlog.is_window_closed) return HandleClosedWindow(now);
+  return now - viewer_->progress_time >= kViewerSilenceTimeout && !viewer_->is_blocked
+             ? ViewerVerdict::kVanished
+             : ViewerVerdict::kUnchanged;
+}
+
+ViewerVerdict RelayStream::HandleClosedWindow(Instant now) {
+  if (now - viewer_->progress_time < kBlockedTimeout) {
+    if (clock_state_ == ClockState::kRunning) LimitLag(kBlockedTimeout, now);
+    return ViewerVerdict::kUnchanged;
+  }
+  viewer_->is_blocked = true;
+  if (clock_state_ != ClockState::kRunning) return ViewerVerdict::kUnchanged;
+  clock_.Stop(std::min(clock_.Read(now), plan_.send_schedule.GetTime(window_.sent_offset())));
+  clock_state_ = ClockState::kBlocked;
+  off_plan_report_time_ = Instant::max();
+  return ViewerVerdict::kBlocked;
+}
+
+void RelayStream::LimitLag(Duration max_lag, Instant now) {
+  const Duration scheduled_clock = plan_.send_schedule.GetTime(window_.sent_offset());
+  if (clock_.Read(now) - scheduled_clock <= max_lag) return;
+  clock_.Start(scheduled_clock, now);
+  MarkOffPlan(now);
+}
+
+void RelayStream::AdvanceTargets(Instant now) {
+  const Duration elapsed = now - std::exchange(advance_time_, now);
+  const Duration clock = clock_.Read(now);
+  window_.ResolveCacheFill(plan_);
+  guard_time_ = EstimateGuardTime(clock);
+  send_target_ =
+      std::min(plan_.send_schedule.GetOffset(clock),
+               window_.sent_offset() + GetCatchUpSize(plan_.send_schedule, clock, elapsed));
+
+  const Duration fetch_clock = viewer_ || plan_.is_cache_fill ? clock : plan_.clock;
+  // The fetcher postpones small reads, so the target may accumulate up to one full read.
+  const Bytes fetch_base = std::clamp(fetch_target_, window_.fetched_offset(),
+                                      window_.fetched_offset() + max_transfer_size_);
+  fetch_target_ = std::min(plan_.fetch_schedule.GetOffset(fetch_clock),
+                           fetch_base + GetCatchUpSize(plan_.fetch_schedule, fetch_clock, elapsed));
+}
+
+Duration RelayStream::EstimateGuardTime(Duration clock) const {
+  const Duration growth = FromSeconds(kGuardGrowthRate * ToSeconds(clock - guard_start_clock_));
+  const Duration guard =
+      std::clamp(kMinGuardEstimate + growth, kMinGuardEstimate, kMaxGuardEstimate);
+  if (plan_.is_cache_fill) return kMinGuardEstimate;  // It may supply streams that just started.
+  // The guard is also at most half of the client's buffer.
+  const Bytes recent_size = plan_.send_schedule.GetOffset(clock) -
+                            plan_.send_schedule.GetOffset(clock - kMaxWriteInterval);
+  if (recent_size == 0_B) return guard;
+  return std::min(guard, plan_.client_buffer_size / 2 / (recent_size / kMaxWriteInterval));
+}
+
+Bytes RelayStream::GetCatchUpSize(const TransferSchedule& schedule, Duration clock,
+                                  Duration elapsed) const {
+  const Bytes scheduled_size = schedule.GetOffset(clock) - schedule.GetOffset(clock - elapsed);
+  const Bytes size = std::max(scheduled_size, schedule.mean_rate() * elapsed) * kCatchUpFactor;
+  return std::max(size, max_transfer_size_ / 8);
+}
+
+Bytes RelayStream::GetSendTarget() const {
+  if (!viewer_ || clock_state_ != ClockState::kRunning) return window_.sent_offset();
+  return std::min({send_target_, viewer_->end_offset, plan_.end_offset});
+}
+
+Bytes RelayStream::GetFetchTarget() const {
+  if (clock_state_ == ClockState::kPaused) return window_.fetched_offset();
+  if (plan_.is_cache_fill) return std::min(fetch_target_, plan_.end_offset);
+  const Bytes buffer_end = window_.sent_offset() + plan_.relay_buffer_size;
+  // Bytes that are already due pass through without occupying the reserved buffer.
+  const Bytes target = std::max(std::min(fetch_target_, buffer_end), GetSendTarget());
+  return std::min(target, window_.GetFetchEnd(plan_));
+}
+
+Instant RelayStream::GetDeadline(Bytes offset, Instant now) const {
+  const TransferSchedule& schedule =
+      plan_.is_cache_fill ? plan_.fetch_schedule : plan_.send_schedule;
+  return now + (schedule.GetTime(offset) - clock_.Read(now)) + guard_time_;
+}
+
+const std::string& RelayStream::origin() const {
+  return uses_backup_origin_ ? plan_.backup_origin : plan_.origin;
+}
+
+const std::string& RelayStream::alternate_origin() const {
+  return uses_backup_origin_ ? plan_.origin : plan_.backup_origin;
+}
+
+void RelayStream::SwitchOrigin(Instant now) {
+  uses_backup_origin_ = !uses_backup_origin_;
+  MarkOffPlan(now);
+}
+
+void RelayStream::MarkOffPlan(Instant now) {
+  if (off_plan_report_time_ == Instant::max()) off_plan_report_time_ = now;
+}
+
+bool RelayStream::TakeOffPlanReport(Instant now) {
+  if (now < off_plan_report_time_) return false;
+  off_plan_report_time_ = now + kOffPlanReportInterval;
+  return true;
+}
+
+MediaResponse RelayStream::MakeResponse(const MediaRequest& request) const {
+  MediaResponse response{plan_.content_type, request.offset, std::nullopt, plan_.max_end_offset,
+                         clock_.Read(request.arrival_time)};
+  if (request.end_offset) response.end_offset = std::min(*request.end_offset, plan_.end_offset);
+  return response;
+}
+
+pb::StreamReport RelayStream::MakeReport(pb::ReportKind kind, Instant now) const {
+  pb::StreamReport report;
+  report.set_kind(kind);
+  report.set_stream_id(id_);
+  report.set_generation(plan_.generation);
+  report.set_is_connected(viewer_.has_value());
+  if (kind == pb::REPORT_CONNECTED) return report;
+  report.set_is_clock_running(clock_.is_running());
+  report.set_clock_us(clock_.Read(now).count());
+  report.set_acknowledged_offset(acknowledged_offset_.count());
+  report.set_sent_offset(window_.sent_offset().count());
+  report.set_fetched_offset(window_.fetched_offset().count());
+  for (const pb::Splice& splice : plan_.splice_map.splices()) *report.add_splices() = splice;
+  report.set_origin(origin());
+  return report;
+}
+
+}  // namespace wavelength

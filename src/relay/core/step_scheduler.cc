@@ -1,0 +1,60 @@
+#include "relay/core/step_scheduler.h"
+
+#include <algorithm>
+#include <functional>
+#include <numeric>
+
+#include "protocol/timing.h"
+
+namespace wavelength {
+namespace {
+
+static_assert(StepScheduler::kTick * StepScheduler::kPhaseCount <= kMaxWriteInterval);
+
+// The lag that the step interval causes uses at most this fraction of the guard time.
+constexpr int kGuardToIntervalRatio = 4;
+constexpr int kMinIntervalTickCount = 3;
+
+// Coprime with the phase count, and large, to spread the phases of one origin over the interval.
+constexpr int kPhaseStride = 7;
+
+}  // namespace
+
+// Each origin has its own order of the phases; a stream takes the first that is not overloaded.
+void StepScheduler::AssignPhase(RelayStream& stream) {
+  const int mean_count = std::reduce(stream_counts_.begin(), stream_counts_.end()) / kPhaseCount;
+  const int max_count = mean_count + mean_count / 16 + 2;
+  size_t phase = std::hash<std::string>{}(stream.origin()) % kPhaseCount;
+  phase = (phase + phase_offset_) % kPhaseCount;
+  while (stream_counts_[phase] >= max_count) phase = (phase + kPhaseStride) % kPhaseCount;
+  ++stream_counts_[phase];
+  stream.queue_state().step_phase = static_cast<int>(phase);
+}
+
+void StepScheduler::ReleasePhase(RelayStream& stream) {
+  --stream_counts_[stream.queue_state().step_phase];
+}
+
+void StepScheduler::ScheduleNextStep(RelayStream& stream, Instant now) {
+  int tick_count = kPhaseCount;
+  while (tick_count > kMinIntervalTickCount &&
+         kTick * tick_count * kGuardToIntervalRatio > stream.guard_time()) {
+    tick_count /= 2;
+  }
+  RelayStream::QueueState& state = stream.queue_state();
+  const Duration interval = kTick * tick_count;
+  const Instant time =
+      now - (now.time_since_epoch() + kTick * state.step_phase) % interval + interval;
+  if (std::exchange(state.step_time, time) != time) queue_.Push(time, stream.id());
+}
+
+RelayStream* StepScheduler::PopDueStream(Instant now) {
+  while (queue_.GetEarliestDeadline() <= now) {
+    const Instant time = queue_.GetEarliestDeadline();
+    RelayStream* stream = FindStream(streams_, queue_.Pop());
+    if (stream && stream->queue_state().step_time == time) return stream;
+  }
+  return nullptr;
+}
+
+}  // namespace wavelength

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <array>
+
+#include "node/core/deadline_queue.h"
+#include "relay/core/relay_stream.h"
+
+namespace wavelength {
+
+// Times the steps of each stream. A step advances both hops to the stream's clock, so the interval
+// sets the write size: it is the longest that the stream's guard time allows.
+//
+// Steps fall on ticks, so that one wakeup serves many streams. Each stream has a phase within the
+// longest interval. Phases are loaded evenly, and the streams of an origin share few of them, so
+// that their reads travel together.
+class StepScheduler {
+ public:
+  static constexpr Duration kTick = 20ms;
+  static constexpr int kPhaseCount = 24;
+
+  // Relays with different seeds read from one origin in different phases.
+  StepScheduler(RelayStreamTable& streams, uint64_t seed)
+      : streams_(streams), phase_offset_(seed % kPhaseCount) {}
+
+  void AssignPhase(RelayStream& stream);
+  void ReleasePhase(RelayStream& stream);
+
+  // Replaces the stream's pending step.
+  void ScheduleNextStep(RelayStream& stream, Instant now);
+
+  // Null if no step is due.
+  RelayStream* PopDueStream(Instant now);
+  Instant GetNextStepTime() const { return queue_.GetEarliestDeadline(); }
+
+ private:
+  RelayStreamTable& streams_;
+  const size_t phase_offset_;
+  DeadlineQueue<StreamId> queue_;
+  std::array<int, kPhaseCount> stream_counts_{};
+};
+
+}  // namespace wavelength

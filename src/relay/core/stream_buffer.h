@@ -1,0 +1,57 @@
+#pragma once
+
+#include <vector>
+
+#include "base/units.h"
+#include "relay/core/block_allocator.h"
+
+namespace wavelength {
+
+// Contiguous bytes of the pool.
+struct PoolExtent {
+  Bytes offset;
+  Bytes size;
+};
+
+// The pool blocks behind a sliding window of one stream's offsets. It owns them, and does not know
+// which of their bytes are filled. `allocator` must outlive it.
+class StreamBuffer {
+ public:
+  explicit StreamBuffer(BlockAllocator& allocator) : allocator_(allocator) {}
+  StreamBuffer(const StreamBuffer&) = delete;
+  ~StreamBuffer() { Reset(0_B); }
+
+  // Frees all blocks and starts the window at `offset`.
+  void Reset(Bytes offset);
+
+  // Grows the window to `end_offset`, or as far as the pool allows, and returns the offset reached.
+  Bytes Extend(Bytes end_offset);
+
+  // Frees the blocks that lie wholly before `offset`.
+  void DiscardBefore(Bytes offset);
+
+  // The bytes from `offset`, which is in the window, to the end of its block.
+  PoolExtent Locate(Bytes offset) const;
+
+  // After this, and until the window exceeds `size` or shrinks, other threads may call Locate for
+  // offsets that an earlier Extend reached.
+  void Reserve(Bytes size);
+
+ private:
+  BlockIndex& GetSlot(int64_t block_number) { return ring_[block_number & (ring_.size() - 1)]; }
+
+  BlockAllocator& allocator_;
+  Bytes base_offset_;  // The offset of block number 0.
+  int64_t first_block_number_ = 0;
+  int64_t end_block_number_ = 0;
+  std::vector<BlockIndex> ring_;  // Its size is 0 or a power of two.
+};
+
+// A range of a buffer's window. Valid until the next call into the core.
+struct BufferRange {
+  const StreamBuffer* buffer = nullptr;
+  Bytes offset;
+  Bytes size;
+};
+
+}  // namespace wavelength

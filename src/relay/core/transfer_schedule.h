@@ -1,0 +1,43 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/units.h"
+#include "protocol/plan.pb.h"
+
+namespace wavelength {
+
+// A validated pb::Polyline. Lookups start at the segment of the previous one, so they take constant
+// time while a stream plays, and are not thread-safe.
+class TransferSchedule {
+ public:
+  explicit TransferSchedule(Bytes constant_offset = 0_B) : points_{{0us, constant_offset}} {}
+
+  // Absent unless the times and offsets are equally many and non-decreasing. A polyline without
+  // points is constant at offset 0.
+  static std::optional<TransferSchedule> Parse(const pb::Polyline& polyline);
+
+  Bytes GetOffset(Duration clock) const;
+  // The last clock value at which the schedule is at most `offset`, within the polyline's times.
+  Duration GetTime(Bytes offset) const;
+
+  Bytes first_offset() const { return points_.front().offset; }
+  Rate mean_rate() const { return mean_rate_; }
+
+ private:
+  struct Point {
+    Duration time{};
+    Bytes offset;
+  };
+
+  // Evaluates the coordinate `output` where the coordinate `input` is `value`.
+  template <typename Input, typename Output>
+  Output Interpolate(Input Point::* input, Output Point::* output, Input value) const;
+
+  std::vector<Point> points_;
+  Rate mean_rate_;
+  mutable size_t cursor_ = 0;
+};
+
+}  // namespace wavelength

@@ -1,0 +1,58 @@
+#include "relay/core/viewer_sender.h"
+
+#include <algorithm>
+
+namespace wavelength {
+
+// When the due bytes have not all been fetched, one write after their read replaces two partial
+// ones. The write is deferred for one step at most.
+void ViewerSender::HandleStep(RelayStream& stream, Instant now) {
+  bool& is_deferred = stream.queue_state().is_write_deferred;
+  const bool is_incomplete =
+      stream.window().GetAvailableEnd(stream.plan()) < stream.GetSendTarget();
+  if (!is_incomplete || is_deferred) Enqueue(stream, now);
+  is_deferred = is_incomplete;
+}
+
+void ViewerSender::HandleFetched(RelayStream& stream, Instant now) {
+  bool& is_deferred = stream.queue_state().is_write_deferred;
+  if (!is_deferred) return;
+  Enqueue(stream, now);
+  is_deferred = stream.window().GetAvailableEnd(stream.plan()) < stream.GetSendTarget();
+}
+
+void ViewerSender::Enqueue(RelayStream& stream, Instant now) {
+  const Bytes offset = stream.window().sent_offset();
+  if (offset >= stream.GetSendTarget()) return;
+  if (std::exchange(stream.queue_state().is_write_queued, true)) return;
+  queue_.Push(stream.GetDeadline(offset, now), stream.id());
+}
+
+Instant ViewerSender::Flush(Instant now) {
+  const LinkPacer& pacer = resources_.egress_pacer();
+  while (!queue_.empty()) {
+    if (!pacer.IsReady(now)) return pacer.GetResumeTime();
+    const bool is_late = queue_.GetEarliestDeadline() < now;
+    RelayStream* stream = FindStream(streams_, queue_.Pop());
+    if (!stream || !std::exchange(stream->queue_state().is_write_queued, false)) continue;
+    counters_.late_write_count += is_late;
+    Write(*stream, now);
+  }
+  return Instant::max();
+}
+
+void ViewerSender::Write(RelayStream& stream, Instant now) {
+  StreamWindow& window = stream.window();
+  const Bytes end_offset =
+      std::min(stream.GetSendTarget(), window.sent_offset() + resources_.max_transfer_size());
+  const std::optional<MediaWrite> write = window.GetNextWrite(stream.plan(), end_offset);
+  if (!write) return;
+  const Bytes size = effects_.WriteToViewer(*stream.viewer(), *write);
+  window.Seek(window.sent_offset() + size);
+  resources_.egress_pacer().Consume(size, now);
+  counters_.sent_size += size;
+  ++counters_.write_count;
+  if (size == write->range.size) Enqueue(stream, now);
+}
+
+}  // namespace wavelength
