@@ -1,0 +1,18 @@
+#pragma once
+
+#include <filesystem>
+
+#include "catalog/title_generator.h"
+#include "scenario/scenario.h"
+
+namespace wavelength {
+
+// Loads the scenario's traces, and returns the valid spec of its titles.
+Result<GeneratedCatalogSpec> MakeCatalogSpec(const Scenario& scenario);
+
+// Returns the directory of the scenario's catalog files, below $XDG_CACHE_HOME/wavelength or
+// ~/.cache/wavelength. Builds those that no earlier run left there, with progress on standard
+// error.
+Result<std::filesystem::path> BuildScenarioCatalog(const Scenario& scenario);
+
+}  // namespace wavelength
