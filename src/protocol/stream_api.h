@@ -66,6 +66,7 @@ struct StreamCall {
 enum class ProblemReason {
   kUnknownTitle,         // 404
   kUnknownStream,        // 404
+  kUnknownResource,      // 404
   kUnknownRegion,        // 422
   kPositionPastEnd,      // 422, or 416 for a byte offset
   kBufferTooSmall,       // 422
