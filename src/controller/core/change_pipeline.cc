@@ -1,0 +1,173 @@
+#include "controller/core/change_pipeline.h"
+
+#include "base/check.h"
+
+namespace wavelength {
+namespace {
+
+// A generation is the epoch and a counter, so a plan that a deposed leader prepared and never
+// logged cannot be mistaken for a logged one.
+constexpr int kGenerationCounterBits = 40;
+
+// Whether the viewer must get a new media token and connection for the changed stream.
+bool NeedsNewConnection(const StreamChange& change, const ChangeDetails& details,
+                        bool keeps_relay) {
+  if (!keeps_relay) return true;
+  return change.clock_mode != pb::CLOCK_STOPPED && details.live_splices &&
+         details.live_splices->empty();
+}
+
+}  // namespace
+
+ChangePipeline::ChangePipeline(LeaderContext& context, LogWriter& log, NodeSessions& sessions,
+                               ViewerMonitor& viewers)
+    : context_(context),
+      log_(log),
+      sessions_(sessions),
+      viewers_(viewers),
+      last_generation_(context.epoch << kGenerationCounterBits) {}
+
+void ChangePipeline::Submit(const StreamChange& change, ChangeDetails details, Callback on_done) {
+  const StreamId id = change.stream_id;
+  const StreamSummary summary = context_.planner.Summarize(id);
+  PendingChange& pending = CreatePendingChange(change, summary, std::move(details));
+  if (on_done) pending.callbacks.push_back(std::move(on_done));
+
+  // A change that only gives up capacity needs no node's consent.
+  const bool needs_relay = summary.state == pb::STREAM_ADMITTED;
+  if (pending.relay && sessions_.IsUp(*pending.relay)) {
+    pb::StreamPlan& plan = *sessions_.GetNextCommand(*pending.relay).add_prepares();
+    context_.planner.WritePlan(change, plan);
+    plan.set_generation(pending.revision.generation);
+    plan.set_min_token_generation(pending.revision.min_token_generation);
+  } else if (needs_relay) {
+    return Abort(id);
+  }
+  if (!needs_relay) return AppendToLog(id, pending);
+
+  AwaitAcknowledgement(id, pending, *pending.relay);
+  // A stream that reads from a cache fill can be admitted while its origin is not up.
+  if (pending.node_table_revision && sessions_.IsUp(summary.path->origin)) {
+    AwaitAcknowledgement(id, pending, summary.path->origin);
+  }
+}
+
+ChangePipeline::PendingChange& ChangePipeline::CreatePendingChange(const StreamChange& change,
+                                                                   const StreamSummary& summary,
+                                                                   ChangeDetails details) {
+  const StreamId id = change.stream_id;
+  const StreamEntry* entry = context_.state.FindStream(id);
+  if (!entry) entry = &context_.state.AddStream(id, "", 0);
+  const auto [position, is_new] = pending_.try_emplace(id, std::make_unique<PendingChange>());
+  WL_CHECK(is_new);
+  PendingChange& pending = *position->second;
+  pending.clock_mode = change.clock_mode;
+  pending.is_ending = summary.state == pb::STREAM_ENDED;
+  if (summary.path) pending.relay = summary.path->relay;
+  if (summary.path && !entry->relay) pending.node_table_revision = context_.nodes.revision();
+
+  StreamRevision& revision = pending.revision = entry->revision;
+  revision.generation = ++last_generation_;
+  revision.cause = change.cause;
+  revision.call_sequence = std::max(revision.call_sequence, details.call_sequence);
+  if (change.cause == pb::CAUSE_SEEK) ++revision.playback_index;
+  if (NeedsNewConnection(change, details, pending.relay == entry->relay)) {
+    revision.min_token_generation = revision.generation;
+  }
+  if (details.live_splices) {
+    const bool is_switch =
+        !details.live_splices->empty() &&
+        !HaveSameLastSplice(*details.live_splices,
+                            context_.planner.EstimateProgress(id, context_.ledger_time()).splices);
+    revision.previous_splices = is_switch ? std::move(*details.live_splices) : SpliceList();
+  }
+  WriteStreamRecord(context_.state, id, revision, *pending.record.mutable_stream());
+  return pending;
+}
+
+void ChangePipeline::AwaitChange(StreamId id, Callback on_done) {
+  pending_.at(id)->callbacks.push_back(std::move(on_done));
+}
+
+void ChangePipeline::AwaitAcknowledgement(StreamId id, PendingChange& pending, NodeIndex node) {
+  ++pending.missing_acknowledgement_count;
+  sessions_.AwaitAcknowledgement(
+      node, [this, id, generation = pending.revision.generation](bool is_acknowledged) {
+        PendingChange* change = FindUnloggedChange(id, generation);
+        if (!change) return;
+        if (!is_acknowledged) return Abort(id);
+        if (--change->missing_acknowledgement_count == 0) AppendToLog(id, *change);
+      });
+}
+
+void ChangePipeline::HandleRejection(StreamId id, uint64_t generation) {
+  if (FindUnloggedChange(id, generation)) Abort(id);
+}
+
+ChangePipeline::PendingChange* ChangePipeline::FindUnloggedChange(StreamId id,
+                                                                  uint64_t generation) {
+  const auto found = pending_.find(id);
+  if (found == pending_.end()) return nullptr;
+  PendingChange& pending = *found->second;
+  const bool is_unlogged = pending.missing_acknowledgement_count > 0;
+  return is_unlogged && pending.revision.generation == generation ? &pending : nullptr;
+}
+
+void ChangePipeline::AppendToLog(StreamId id, PendingChange& pending) {
+  // Capacities enter the log as they arrive, so this admission is checked against exactly the
+  // capacity records that precede it.
+  if (pending.node_table_revision && *pending.node_table_revision != context_.nodes.revision() &&
+      !context_.planner.FitsMeasuredCapacity(id, context_.ledger_time())) {
+    return Abort(id);
+  }
+  log_.Append(std::move(pending.record), [this, id] { Commit(id); });
+}
+
+void ChangePipeline::Commit(StreamId id) {
+  const std::unique_ptr<PendingChange> pending = ExtractChange(id);
+  StreamEntry& entry = *context_.state.FindStream(id);
+  const uint64_t generation = pending->revision.generation;
+  const bool needs_new_connection = pending->revision.min_token_generation == generation;
+  if (needs_new_connection && entry.is_connected) viewers_.SetConnected(id, entry, false);
+
+  const CapacityHold hold = context_.planner.Confirm(id);
+  if (pending->relay) sessions_.SendCommit(*pending->relay, id, generation);
+  if (entry.relay) {
+    if (entry.relay != pending->relay) sessions_.SendRelease(*entry.relay, id, generation);
+    sessions_.ReleaseHoldAfterNextCommand(*entry.relay, hold);
+  } else {
+    context_.planner.ReleaseHold(hold);
+  }
+
+  if (pending->is_ending) {
+    context_.state.EraseStream(id);
+  } else {
+    const pb::StreamState previous_state = entry.state;
+    context_.state.SetRevision(id, std::move(pending->revision));
+    if (needs_new_connection) {
+      entry.unused_plan = pending->clock_mode;
+    } else {
+      entry.unused_plan.reset();
+    }
+    if (entry.state != previous_state) {
+      viewers_.SetConnected(id, entry, entry.is_connected || entry.is_cache_fill);
+    }
+  }
+  for (const Callback& callback : pending->callbacks) callback(true);
+}
+
+void ChangePipeline::Abort(StreamId id) {
+  const std::unique_ptr<PendingChange> pending = ExtractChange(id);
+  context_.planner.Abort(id, context_.ledger_time());
+  if (context_.state.FindStream(id)->revision.generation == 0) context_.state.EraseStream(id);
+  for (const Callback& callback : pending->callbacks) callback(false);
+}
+
+std::unique_ptr<ChangePipeline::PendingChange> ChangePipeline::ExtractChange(StreamId id) {
+  const auto found = pending_.find(id);
+  std::unique_ptr<PendingChange> pending = std::move(found->second);
+  pending_.erase(found);
+  return pending;
+}
+
+}  // namespace wavelength

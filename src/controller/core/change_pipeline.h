@@ -1,0 +1,67 @@
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+#include <functional>
+
+#include "controller/core/node_sessions.h"
+#include "controller/core/viewer_monitor.h"
+
+namespace wavelength {
+
+struct ChangeDetails {
+  uint32_t call_sequence = 0;
+  // The splices that the stream's present plan may keep sending if the relay misses the change.
+  // Empty if the viewer has left its connection. Absent if the change does not depend on the
+  // viewer's position, so that an unresolved switch stays so.
+  std::optional<SpliceList> live_splices;
+};
+
+// Carries the planner's changes through confirmation: the relay prepares the plan, the path's nodes
+// acknowledge, the log records it, and only then the relay commits it and the old relay releases.
+// A stream has at most one pending change.
+class ChangePipeline {
+ public:
+  using Callback = std::function<void(bool is_durable)>;
+
+  ChangePipeline(LeaderContext& context, LogWriter& log, NodeSessions& sessions,
+                 ViewerMonitor& viewers);
+
+  // Adds a StreamEntry if the stream has none. `on_done` may run before Submit returns.
+  void Submit(const StreamChange& change, ChangeDetails details = {}, Callback on_done = nullptr);
+  // Calls back after the stream's pending change.
+  void AwaitChange(StreamId id, Callback on_done);
+  void HandleRejection(StreamId id, uint64_t generation);
+
+  bool IsPending(StreamId id) const { return pending_.contains(id); }
+
+ private:
+  struct PendingChange {
+    StreamRevision revision;
+    pb::LogRecord record;
+    pb::ClockMode clock_mode = pb::CLOCK_STARTS_ON_CONNECT;
+    std::optional<NodeIndex> relay;
+    bool is_ending = false;
+    // Present for an admission, which must fit again if a capacity changes before it is logged.
+    std::optional<uint64_t> node_table_revision;
+    int missing_acknowledgement_count = 0;
+    boost::container::small_vector<Callback, 1> callbacks;
+  };
+
+  PendingChange& CreatePendingChange(const StreamChange& change, const StreamSummary& summary,
+                                     ChangeDetails details);
+  void AwaitAcknowledgement(StreamId id, PendingChange& pending, NodeIndex node);
+  PendingChange* FindUnloggedChange(StreamId id, uint64_t generation);
+  void AppendToLog(StreamId id, PendingChange& pending);
+  void Commit(StreamId id);
+  void Abort(StreamId id);
+  std::unique_ptr<PendingChange> ExtractChange(StreamId id);
+
+  LeaderContext& context_;
+  LogWriter& log_;
+  NodeSessions& sessions_;
+  ViewerMonitor& viewers_;
+  uint64_t last_generation_;
+  boost::unordered_flat_map<StreamId, std::unique_ptr<PendingChange>> pending_;
+};
+
+}  // namespace wavelength

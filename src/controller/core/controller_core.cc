@@ -1,0 +1,143 @@
+#include "controller/core/controller_core.h"
+
+#include "controller/core/follower.h"
+#include "controller/core/leader.h"
+#include "controller/core/problems.h"
+
+namespace wavelength {
+namespace {
+
+Problem MakeNotLeaderProblem() {
+  return MakeTransientProblem(ProblemReason::kNotLeader, "this controller does not lead its shard");
+}
+
+NodeStatus DescribeNode(ShardState& state, NodeIndex index, LedgerTime now) {
+  const NodeEntry& node = state.nodes()[index];
+  const NodeDescription description = node.Describe();
+  NodeStatus status{.record = node.record, .availability = description.availability};
+  const auto add_resource = [&](ResourceKind kind, auto measured, auto limit) {
+    status.resources.push_back({state.nodes().FormatResource({index, kind}), kind, measured.count(),
+                                limit.count(), state.planner().GetUsage({index, kind}, now)});
+  };
+  add_resource(ResourceKind::kEgress, description.egress.measured, description.egress.limit);
+  if (node.is_relay()) {
+    add_resource(ResourceKind::kIngress, description.ingress.measured, description.ingress.limit);
+    add_resource(ResourceKind::kBuffer, description.buffer_size, description.buffer_size);
+  }
+  return status;
+}
+
+}  // namespace
+
+ControllerCore::ControllerCore(ControllerOptions options, const TitleRegistry& titles,
+                               ControllerEffects& effects, Instant now)
+    : options_(std::move(options)),
+      titles_(titles),
+      effects_(effects),
+      follower_(std::make_unique<Follower>(options_, titles, effects, now)) {}
+
+ControllerCore::~ControllerCore() = default;
+
+void ControllerCore::HandleCall(CallId id, StreamCall call, Instant now) {
+  if (!leader_) return effects_.SendReply(id, {.problem = MakeNotLeaderProblem()});
+  leader_->HandleCall(id, std::move(call), now);
+}
+
+void ControllerCore::HandleOperatorCommand(CallId id, const pb::OperatorRecord& command,
+                                           Instant now) {
+  if (!leader_) return effects_.SendReply(id, {.problem = MakeNotLeaderProblem()});
+  leader_->HandleOperatorCommand(id, command, now);
+}
+
+void ControllerCore::HandleNodeMessage(ConnectionId connection, const pb::NodeMessage& message,
+                                       Instant now) {
+  if (message.has_hello()) connections_[connection] = message.hello();
+  if (!leader_) return;
+  // A leader that is cut off from the store learns of its successor only from the nodes.
+  if (message.epoch() > leader_->context().epoch) return BecomeFollower(now);
+  if (message.has_hello()) leader_->HandleHello(connection, message.hello(), now);
+  leader_->HandleNodeMessage(connection, message, now);
+}
+
+void ControllerCore::HandleDisconnect(ConnectionId connection, Instant now) {
+  connections_.erase(connection);
+  if (leader_) leader_->HandleDisconnect(connection, now);
+}
+
+void ControllerCore::HandleAppendResult(const Status& status, Instant now) {
+  if (std::exchange(is_former_append_pending_, false)) return;
+  if (follower_) {
+    const auto claim = follower_->HandleAppendResult(status, now);
+    if (!claim) return;
+    Publish(claim);
+    BecomeLeader(*claim, now);
+  } else if (!status && status.error().code == ErrorCode::kConflict) {
+    BecomeFollower(now);
+    is_former_append_pending_ = false;
+  } else if (const auto batch = leader_->HandleAppendResult(status, now)) {
+    Publish(batch);
+  }
+}
+
+void ControllerCore::HandleReadResult(const Result<LogPage>& page, Instant now) {
+  for (const auto& batch : follower_->HandleReadResult(page, now)) Publish(batch);
+}
+
+void ControllerCore::Flush(Instant now, Duration unix_time) {
+  if (leader_) {
+    leader_->Flush(now, unix_time);
+  } else if (!is_former_append_pending_) {
+    follower_->Flush(connections_.size(), now, unix_time);
+  }
+}
+
+void ControllerCore::BecomeLeader(const pb::LogBatch& claim, Instant now) {
+  leader_ = std::make_unique<Leader>(options_, effects_, follower_->ReleaseState(),
+                                     LogPosition{claim.sequence(), claim.epoch()},
+                                     follower_->EstimateLedgerTime(now), now);
+  follower_.reset();
+  for (const auto& [connection, hello] : connections_) leader_->HandleHello(connection, hello, now);
+}
+
+void ControllerCore::BecomeFollower(Instant now) {
+  is_former_append_pending_ = leader_->is_append_pending();
+  leader_->Resign(MakeNotLeaderProblem());
+  leader_.reset();
+  follower_ = std::make_unique<Follower>(options_, titles_, effects_, now);
+}
+
+// A former leader replays batches that it has already published.
+void ControllerCore::Publish(const std::shared_ptr<const pb::LogBatch>& batch) {
+  if (batch->sequence() <= published_sequence_) return;
+  published_sequence_ = batch->sequence();
+  effects_.PublishBatch(batch);
+}
+
+const std::string& ControllerCore::leader_name() const {
+  return leader_ ? options_.name : follower_->leader_name();
+}
+
+ShardStatus ControllerCore::GetStatus(Instant now) {
+  ShardState& state = leader_ ? leader_->context().state : follower_->state();
+  ShardStatus status{
+      .shard = options_.shard,
+      .is_leader = is_leader(),
+      .leader_name = leader_name(),
+      .epoch = leader_ ? leader_->context().epoch : follower_->epoch(),
+      .sequence = published_sequence_,
+      .is_log_stalled = leader_ && leader_->is_log_stalled(),
+      .ledger_time = leader_ ? now - leader_->context().ledger_origin : follower_->replayed_time(),
+      .stream_count = state.streams().size(),
+      .queued_count = state.CountStreams(pb::STREAM_QUEUED),
+      .paused_count = state.CountStreams(pb::STREAM_PAUSED),
+      .suspended_count = state.CountStreams(pb::STREAM_SUSPENDED)};
+  for (NodeIndex index = 0; index < state.nodes().size(); ++index) {
+    status.nodes.push_back(DescribeNode(state, index, status.ledger_time));
+  }
+  for (const auto& [key, command] : state.operator_settings()) {
+    status.operator_settings.push_back(command);
+  }
+  return status;
+}
+
+}  // namespace wavelength

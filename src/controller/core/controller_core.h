@@ -1,0 +1,60 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "base/result.h"
+#include "controller/core/controller_effects.h"
+#include "controller/core/controller_options.h"
+#include "controller/core/shard_status.h"
+
+namespace wavelength {
+
+class Follower;
+class Leader;
+class TitleRegistry;
+
+// One controller of one shard, as a deterministic state machine: events and time in, effects out.
+// It starts as a standby. Single-threaded; `titles` and `effects` must outlive it.
+class ControllerCore {
+ public:
+  ControllerCore(ControllerOptions options, const TitleRegistry& titles, ControllerEffects& effects,
+                 Instant now);
+  ControllerCore(const ControllerCore&) = delete;
+  ControllerCore& operator=(const ControllerCore&) = delete;
+  ~ControllerCore();
+
+  void HandleCall(CallId id, StreamCall call, Instant now);
+  // Only `problem` matters in the reply.
+  void HandleOperatorCommand(CallId id, const pb::OperatorRecord& command, Instant now);
+  void HandleNodeMessage(ConnectionId connection, const pb::NodeMessage& message, Instant now);
+  void HandleDisconnect(ConnectionId connection, Instant now);
+  void HandleAppendResult(const Status& status, Instant now);
+  void HandleReadResult(const Result<LogPage>& page, Instant now);
+
+  // Runs timers and emits the batched commands and appends. Call it after each group of events,
+  // and at least every 10 ms.
+  void Flush(Instant now, Duration unix_time);
+
+  bool is_leader() const { return leader_ != nullptr; }
+  // The author of the newest known batch; may be empty.
+  const std::string& leader_name() const;
+  ShardStatus GetStatus(Instant now);
+
+ private:
+  void BecomeLeader(const pb::LogBatch& claim, Instant now);
+  void BecomeFollower(Instant now);
+  void Publish(const std::shared_ptr<const pb::LogBatch>& batch);
+
+  const ControllerOptions options_;
+  const TitleRegistry& titles_;
+  ControllerEffects& effects_;
+  // Exactly one of the two roles exists.
+  std::unique_ptr<Follower> follower_;
+  std::unique_ptr<Leader> leader_;
+  bool is_former_append_pending_ = false;  // Of a leader role that has ended.
+  std::map<ConnectionId, pb::NodeHello> connections_;
+  uint64_t published_sequence_ = 0;
+};
+
+}  // namespace wavelength

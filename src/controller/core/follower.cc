@@ -1,0 +1,112 @@
+#include "controller/core/follower.h"
+
+#include "controller/core/log_writer.h"
+
+namespace wavelength {
+namespace {
+
+constexpr Duration kPollInterval = 25ms;
+constexpr Duration kLeaderSilenceTimeout = 600ms;
+// While the store has no leader, neither controller can append. After a read that took this long,
+// the leader gets this long again to resume.
+constexpr Duration kSlowReadThreshold = 250ms;
+constexpr Duration kOutnumberingTimeout = 1500ms;
+
+}  // namespace
+
+Follower::Follower(const ControllerOptions& options, const TitleRegistry& titles,
+                   ControllerEffects& effects, Instant now)
+    : options_(options),
+      titles_(titles),
+      effects_(effects),
+      state_(std::make_unique<ShardState>(options, titles)),
+      ledger_origin_(now),
+      next_request_time_(now),
+      silent_since_(now) {}
+
+std::span<const std::shared_ptr<const pb::LogBatch>> Follower::HandleReadResult(
+    const Result<LogPage>& page, Instant now) {
+  is_request_pending_ = false;
+  next_request_time_ = now + kPollInterval;
+  log_end_seen_at_.reset();
+  if (!page || now - request_time_ > kSlowReadThreshold) {
+    silent_since_ = std::max(silent_since_, now + kSlowReadThreshold - kLeaderSilenceTimeout);
+  }
+  if (!page) return {};
+
+  size_t count = 0;
+  while (count < page->batches.size() && ConsumeBatch(page->batches[count], now)) ++count;
+  if (count == page->batches.size()) {
+    if (page->has_more) {
+      next_request_time_ = now;
+    } else {
+      log_end_seen_at_ = request_time_;
+    }
+  }
+  return std::span(page->batches).first(count);
+}
+
+bool Follower::ConsumeBatch(const std::shared_ptr<const pb::LogBatch>& batch, Instant now) {
+  // A controller must not lead a log that it only partly understands.
+  if (batch->format_version() > kLogFormatVersion) return false;
+  if (batch->sequence() != last_batch_->sequence() + 1) {
+    state_ = std::make_unique<ShardState>(options_, titles_);
+    awaits_snapshot_ = true;
+  }
+  if (!awaits_snapshot_ || batch->starts_snapshot()) {
+    if (!state_->ReplayBatch(*batch)) return false;
+    awaits_snapshot_ = false;
+  }
+  last_batch_ = batch;
+  silent_since_ = now;
+  ledger_origin_ = std::min(ledger_origin_, now - LedgerTime(batch->ledger_time_us()));
+  return true;
+}
+
+bool Follower::ShouldClaimLog(size_t connected_node_count, Instant now) {
+  if (connected_node_count <= size_t{2} * last_batch_->reachable_node_count()) {
+    outnumbering_since_.reset();
+  } else if (!outnumbering_since_) {
+    outnumbering_since_ = now;
+  }
+  if (!log_end_seen_at_ || awaits_snapshot_) return false;
+  if (last_batch_->sequence() == 0) return true;
+  if (outnumbering_since_ && *log_end_seen_at_ - *outnumbering_since_ >= kOutnumberingTimeout) {
+    return true;
+  }
+  // A standby without nodes lets a better connected one go first.
+  const Duration timeout = kLeaderSilenceTimeout * (connected_node_count > 0 ? 1 : 2);
+  return *log_end_seen_at_ - silent_since_ >= timeout;
+}
+
+void Follower::Flush(size_t connected_node_count, Instant now, Duration unix_time) {
+  if (is_request_pending_) return;
+  if (!claim_ && ShouldClaimLog(connected_node_count, now)) {
+    auto claim = std::make_shared<pb::LogBatch>();
+    WriteBatchHeader(options_, {last_batch_->sequence() + 1, last_batch_->epoch() + 1},
+                     EstimateLedgerTime(now), unix_time, *claim);
+    claim->set_reachable_node_count(connected_node_count);
+    claim_ = std::move(claim);
+    log_end_seen_at_.reset();
+  } else if (now < next_request_time_) {
+    return;
+  }
+  is_request_pending_ = true;
+  request_time_ = now;
+  if (claim_) {
+    effects_.AppendBatch(claim_);
+  } else {
+    effects_.ReadBatches(last_batch_->sequence() + 1);
+  }
+}
+
+std::shared_ptr<const pb::LogBatch> Follower::HandleAppendResult(const Status& status,
+                                                                 Instant now) {
+  if (status) return claim_;
+  is_request_pending_ = false;
+  if (status.error().code == ErrorCode::kConflict) claim_.reset();
+  next_request_time_ = claim_ ? now + kPollInterval : now;
+  return nullptr;
+}
+
+}  // namespace wavelength

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "base/result.h"
+#include "controller/core/controller_effects.h"
+#include "controller/core/shard_state.h"
+
+namespace wavelength {
+
+// The standby role: replays the log, and claims it when the leader stops appending or has lost most
+// of the nodes.
+class Follower {
+ public:
+  Follower(const ControllerOptions& options, const TitleRegistry& titles,
+           ControllerEffects& effects, Instant now);
+
+  // Returns the batches that it consumed.
+  std::span<const std::shared_ptr<const pb::LogBatch>> HandleReadResult(const Result<LogPage>& page,
+                                                                        Instant now);
+  // Returns the batch that made this controller the leader, or null.
+  std::shared_ptr<const pb::LogBatch> HandleAppendResult(const Status& status, Instant now);
+  void Flush(size_t connected_node_count, Instant now, Duration unix_time);
+
+  LedgerTime EstimateLedgerTime(Instant now) const { return now - ledger_origin_; }
+  const std::string& leader_name() const { return last_batch_->leader(); }
+  uint64_t epoch() const { return last_batch_->epoch(); }
+  LedgerTime replayed_time() const { return LedgerTime(last_batch_->ledger_time_us()); }
+  ShardState& state() { return *state_; }
+  std::unique_ptr<ShardState> ReleaseState() { return std::move(state_); }
+
+ private:
+  bool ConsumeBatch(const std::shared_ptr<const pb::LogBatch>& batch, Instant now);
+  bool ShouldClaimLog(size_t connected_node_count, Instant now);
+
+  const ControllerOptions& options_;
+  const TitleRegistry& titles_;
+  ControllerEffects& effects_;
+  std::unique_ptr<ShardState> state_;
+
+  std::shared_ptr<const pb::LogBatch> last_batch_ = std::make_shared<pb::LogBatch>();
+  bool awaits_snapshot_ = false;  // Batches were trimmed: replay restarts at the next snapshot.
+  Instant ledger_origin_;         // The local time at which the ledger time was 0.
+
+  bool is_request_pending_ = false;
+  Instant request_time_;
+  Instant next_request_time_;
+  Instant silent_since_;
+  std::optional<Instant> log_end_seen_at_;  // The start of the last read, if it reached the end.
+  std::optional<Instant> outnumbering_since_;
+  std::shared_ptr<const pb::LogBatch> claim_;  // Repeated until its outcome is known.
+};
+
+}  // namespace wavelength

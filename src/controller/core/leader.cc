@@ -1,0 +1,156 @@
+#include "controller/core/leader.h"
+
+#include "controller/core/problems.h"
+
+namespace wavelength {
+namespace {
+
+constexpr Duration kTimerInterval = 15ms;
+// New plays are shed first, so that admitted streams can always fail over.
+constexpr size_t kMaxOpenCallsForPlay = 50'000;
+constexpr size_t kMaxOpenCalls = 200'000;
+
+Problem MakeStoreProblem() {
+  return MakeTransientProblem(ProblemReason::kStoreUnavailable,
+                              "the store has not confirmed a write in time");
+}
+
+bool HasTarget(ShardState& state, const pb::OperatorRecord& command) {
+  // A setting can be undone even if its target no longer exists.
+  if (state.operator_settings().contains({command.kind(), command.target()})) return true;
+  switch (command.kind()) {
+    case pb::OperatorRecord::DRAIN_NODE:
+      return state.nodes().FindNode(command.target()).has_value();
+    case pb::OperatorRecord::CAP_LINK:
+      return state.nodes().FindLink(command.target()).has_value();
+    case pb::OperatorRecord::CLOSE_REGION:
+      return state.nodes().HasRegion(command.target());
+    case pb::OperatorRecord::PIN_TITLE:
+      return state.titles().FindById(command.target()) != nullptr;
+    default:
+      return false;
+  }
+}
+
+}  // namespace
+
+Leader::Leader(const ControllerOptions& options, ControllerEffects& effects,
+               std::unique_ptr<ShardState> state, LogPosition position, LedgerTime ledger_time,
+               Instant now)
+    : state_(std::move(state)),
+      context_{.options = options,
+               .effects = effects,
+               .state = *state_,
+               .planner = state_->planner(),
+               .nodes = state_->nodes(),
+               .epoch = position.epoch,
+               .start_time = now,
+               .now = now,
+               .ledger_origin = now - ledger_time},
+      log_(context_, position.sequence) {}
+
+// Runs before each event, so that a leader that was paused fails its old calls before the result
+// of an old append can confirm them.
+void Leader::AdvanceClock(Instant now) {
+  context_.now = now;
+  if (!log_.IsStalled()) return;
+  viewers_.PostponeVanishing();
+  if (calls_.size() > 0) calls_.FailAll(MakeStoreProblem());
+}
+
+bool Leader::AcceptCall(CallId id, StreamCall call) {
+  const size_t limit = call.kind == StreamCallKind::kPlay ? kMaxOpenCallsForPlay : kMaxOpenCalls;
+  calls_.Add(id, std::move(call));
+  if (log_.IsStalled()) {
+    calls_.Fail(id, MakeStoreProblem());
+  } else if (calls_.size() > limit) {
+    calls_.Fail(id, MakeTransientProblem(ProblemReason::kOverloaded,
+                                         fmt::format("{} calls are already waiting", limit)));
+  }
+  return calls_.Find(id) != nullptr;
+}
+
+void Leader::HandleCall(CallId id, StreamCall call, Instant now) {
+  AdvanceClock(now);
+  if (call.kind == StreamCallKind::kLocate && !call.client_position) call.client_position.emplace();
+  if (AcceptCall(id, std::move(call))) call_handler_.Execute(id);
+}
+
+void Leader::HandleOperatorCommand(CallId id, const pb::OperatorRecord& command, Instant now) {
+  AdvanceClock(now);
+  if (!AcceptCall(id, {})) return;
+  if (!HasTarget(*state_, command)) {
+    return calls_.Fail(id, {.reason = ProblemReason::kUnknownResource,
+                            .detail = fmt::format("target \"{}\" does not exist", command.target()),
+                            .resource = command.target()});
+  }
+  state_->ApplyOperatorCommand(command, context_.ledger_time());
+  pb::LogRecord record;
+  *record.mutable_operator_command() = command;
+  log_.Append(std::move(record), [this, id] { calls_.Reply(id, {}); });
+}
+
+void Leader::HandleHello(ConnectionId connection, const pb::NodeHello& hello, Instant now) {
+  AdvanceClock(now);
+  sessions_.Open(connection, hello);
+  viewers_.DisconnectRelay(*sessions_.FindNode(connection));
+}
+
+void Leader::HandleNodeMessage(ConnectionId connection, const pb::NodeMessage& message,
+                               Instant now) {
+  AdvanceClock(now);
+  const auto node = sessions_.FindNode(connection);
+  if (!node) return;
+  for (const pb::StreamReport& report : message.reports()) {
+    report_handler_.HandleReport(*node, report);
+  }
+  sessions_.HandleMessage(*node, message);
+}
+
+void Leader::HandleDisconnect(ConnectionId connection, Instant now) {
+  AdvanceClock(now);
+  sessions_.Close(connection);
+}
+
+std::shared_ptr<const pb::LogBatch> Leader::HandleAppendResult(const Status& status, Instant now) {
+  AdvanceClock(now);
+  return log_.HandleAppendResult(status);
+}
+
+void Leader::Flush(Instant now, Duration unix_time) {
+  AdvanceClock(now);
+  if (now >= next_timer_time_) {
+    next_timer_time_ = now + kTimerInterval;
+    RunTimers();
+  }
+  log_.Flush(sessions_.up_count(), unix_time);
+  sessions_.Flush();
+}
+
+void Leader::RunTimers() {
+  sessions_.RunTimers();
+  queries_.RunTimers();
+  if (sessions_.HasSettled() && !log_.IsStalled()) RunMaintenance();
+  call_handler_.RunTimers();
+  snapshots_.RunTimers();
+}
+
+void Leader::RunMaintenance() {
+  Planner& planner = context_.planner;
+  const LedgerTime ledger_time = context_.ledger_time();
+  for (const auto& [id, cause] : viewers_.CollectExpiredStreams()) {
+    if (changes_.IsPending(id)) continue;
+    changes_.Submit(cause == pb::CAUSE_PAUSE_TIMEOUT ? planner.Park(id, ledger_time)
+                                                     : planner.End(id, cause, ledger_time));
+  }
+  replanner_.StartRound();
+  for (const StreamChange& change : planner.Maintain(ledger_time)) {
+    if (change.cause == pb::CAUSE_DEQUEUE || change.cause == pb::CAUSE_QUEUE_TIMEOUT) {
+      call_handler_.SubmitQueueDecision(change);
+    } else {
+      changes_.Submit(change);
+    }
+  }
+}
+
+}  // namespace wavelength

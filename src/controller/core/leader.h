@@ -1,0 +1,55 @@
+#pragma once
+
+#include "controller/core/call_handler.h"
+#include "controller/core/report_handler.h"
+#include "controller/core/snapshot_writer.h"
+
+namespace wavelength {
+
+// The leader role for one epoch. Its state runs ahead of the log, so it is discarded with the role.
+// The methods are those of ControllerCore.
+class Leader {
+ public:
+  Leader(const ControllerOptions& options, ControllerEffects& effects,
+         std::unique_ptr<ShardState> state, LogPosition position, LedgerTime ledger_time,
+         Instant now);
+
+  void HandleCall(CallId id, StreamCall call, Instant now);
+  void HandleOperatorCommand(CallId id, const pb::OperatorRecord& command, Instant now);
+  void HandleHello(ConnectionId connection, const pb::NodeHello& hello, Instant now);
+  void HandleNodeMessage(ConnectionId connection, const pb::NodeMessage& message, Instant now);
+  void HandleDisconnect(ConnectionId connection, Instant now);
+  // `status` is not a conflict. Returns the batch if it is durable, or null.
+  std::shared_ptr<const pb::LogBatch> HandleAppendResult(const Status& status, Instant now);
+  void Flush(Instant now, Duration unix_time);
+  // Fails the open calls, before the role ends.
+  void Resign(const Problem& problem) { calls_.FailAll(problem); }
+
+  const LeaderContext& context() const { return context_; }
+  bool is_append_pending() const { return log_.is_append_pending(); }
+  bool is_log_stalled() const { return log_.IsStalled(); }
+
+ private:
+  void AdvanceClock(Instant now);
+  // Answers the call with a problem, and returns false, if it cannot be executed promptly.
+  bool AcceptCall(CallId id, StreamCall call);
+  void RunTimers();
+  void RunMaintenance();
+
+  std::unique_ptr<ShardState> state_;
+  LeaderContext context_;
+  LogWriter log_;
+  CallTable calls_{context_};
+  NodeSessions sessions_{context_, log_};
+  ViewerMonitor viewers_{context_};
+  ChangePipeline changes_{context_, log_, sessions_, viewers_};
+  ProgressQueries queries_{context_, sessions_};
+  Replanner replanner_{context_, queries_, changes_};
+  ReportHandler report_handler_{context_, log_,     sessions_, viewers_,
+                                changes_, queries_, replanner_};
+  CallHandler call_handler_{context_, calls_, log_, sessions_, changes_, queries_};
+  SnapshotWriter snapshots_{context_, log_, changes_};
+  Instant next_timer_time_ = context_.now;
+};
+
+}  // namespace wavelength

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "controller/core/controller_effects.h"
+#include "controller/core/shard_state.h"
+
+namespace wavelength {
+
+// What the parts of one Leader share. The Leader owns it and sets `now` at each event.
+struct LeaderContext {
+  const ControllerOptions& options;
+  ControllerEffects& effects;
+  ShardState& state;
+  Planner& planner;
+  NodeTable& nodes;
+  const uint64_t epoch;
+  const Instant start_time;
+  Instant now;
+  Instant ledger_origin;  // The local time at which the ledger time was 0.
+
+  LedgerTime ledger_time() const { return now - ledger_origin; }
+};
+
+}  // namespace wavelength

@@ -1,0 +1,69 @@
+#include "controller/core/locate_policy.h"
+
+#include "protocol/timing.h"
+
+namespace wavelength {
+namespace {
+
+// The rest of kStartTolerance is for the redirect and the connection to the relay.
+constexpr Duration kMaxWaitingPlanAge = kStartTolerance / 2;
+// A relay must catch up on the time for which a running plan had no viewer.
+constexpr Duration kMaxRunningPlanAge = kStartTolerance;
+constexpr Duration kConnectTimeout = 900ms;
+
+}  // namespace
+
+bool CanUseCurrentPlan(const LeaderContext& context, const StreamEntry& entry,
+                       const StreamCall& call) {
+  if (entry.state != pb::STREAM_ADMITTED || !entry.unused_plan) return false;
+  const NodeEntry& relay = context.nodes[*entry.relay];
+  if (relay.reachability != NodeAvailability::kUp) return false;
+  // The plan for a retried call has already taken the failure into account.
+  const bool is_retry = call.sequence != 0 && call.sequence == entry.revision.call_sequence;
+  if (relay.name() == call.failed_relay && !is_retry) return false;
+
+  const ClientPosition& position = *call.client_position;
+  const LedgerTime now = context.ledger_time();
+  if (!entry.revision.previous_splices.empty()) {
+    const SpliceList splices = context.planner.EstimateProgress(call.stream_id, now).splices;
+    const auto resolved = ResolveSplices(splices, entry.revision.previous_splices, position);
+    if (!resolved || !HaveSameLastSplice(*resolved, splices)) return false;
+  }
+
+  const StreamSummary summary = context.planner.Summarize(call.stream_id);
+  const Duration age = now - summary.planned_at;
+  if (entry.unused_plan == pb::CLOCK_RUNNING) {
+    return position.is_playing && position.offset >= summary.start_offset &&
+           age <= kMaxRunningPlanAge;
+  }
+  return position.offset == summary.start_offset && age <= kMaxWaitingPlanAge;
+}
+
+std::optional<NodeIndex> FindFailedRelay(const LeaderContext& context, const StreamEntry& entry,
+                                         const StreamCall& call) {
+  if (!call.failed_relay.empty()) return context.nodes.FindNode(call.failed_relay);
+  // A stock player names no relay. It has failed if the player returns without having connected.
+  const Duration age = context.ledger_time() - context.planner.Summarize(call.stream_id).planned_at;
+  const bool is_second_attempt = entry.unused_plan && entry.revision.cause == pb::CAUSE_RECONNECT;
+  return is_second_attempt && age > kConnectTimeout ? entry.relay : std::nullopt;
+}
+
+std::optional<StreamProgress> DeriveClientProgress(const LeaderContext& context,
+                                                   const StreamEntry& entry, StreamId id,
+                                                   const ClientPosition& position) {
+  const StreamProgress estimate = context.planner.EstimateProgress(id, context.ledger_time());
+  auto splices = ResolveSplices(estimate.splices, entry.revision.previous_splices, position);
+  if (!splices) return std::nullopt;
+  // A client without a byte cannot be playing. A stock player does not say whether it is.
+  const bool is_playing = position.is_playing && position.offset > 0_B &&
+                          (position.playout || entry.state == pb::STREAM_ADMITTED);
+  return StreamProgress{.stream_id = id,
+                        .clock = position.playout,
+                        .is_clock_running = is_playing,
+                        .acknowledged_offset = position.offset,
+                        .sent_offset = position.offset,
+                        .fetched_offset = position.offset,
+                        .splices = std::move(*splices)};
+}
+
+}  // namespace wavelength

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "controller/core/leader_context.h"
+
+// How a client's stated position relates to its stream's plan. Each function requires a stream
+// without a pending change.
+namespace wavelength {
+
+// Whether the stream has a plan, with no connection yet, that serves a kLocate call as it is.
+bool CanUseCurrentPlan(const LeaderContext& context, const StreamEntry& entry,
+                       const StreamCall& call);
+
+// The relay that a kLocate call shows to be unusable for its client.
+std::optional<NodeIndex> FindFailedRelay(const LeaderContext& context, const StreamEntry& entry,
+                                         const StreamCall& call);
+
+// Returns nullopt if the position lies past an unresolved switch and does not resolve it.
+std::optional<StreamProgress> DeriveClientProgress(const LeaderContext& context,
+                                                   const StreamEntry& entry, StreamId id,
+                                                   const ClientPosition& position);
+
+}  // namespace wavelength

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+
+#include "base/result.h"
+#include "controller/core/leader_context.h"
+
+namespace wavelength {
+
+inline constexpr uint32_t kLogFormatVersion = 1;
+
+struct LogPosition {
+  uint64_t sequence = 0;
+  uint64_t epoch = 0;
+};
+
+void WriteBatchHeader(const ControllerOptions& options, LogPosition position,
+                      LedgerTime ledger_time, Duration unix_time, pb::LogBatch& batch);
+
+// Group commit: records collect in a batch while the previous batch is being appended.
+class LogWriter {
+ public:
+  using Callback = std::function<void()>;
+
+  LogWriter(LeaderContext& context, uint64_t last_sequence);
+
+  // Callbacks run in the order of their records, once those are durable.
+  void Append(pb::LogRecord record, Callback on_durable = nullptr);
+  // Runs `on_durable` after the next append, which proves that this controller is still the leader.
+  void AppendBarrier(Callback on_durable);
+  // Opens a batch that starts a snapshot, and returns its sequence number.
+  uint64_t StartSnapshot();
+  void FinishSnapshot(uint64_t start_sequence);
+
+  // Starts an append if none is pending and there is a record, a barrier or a heartbeat to write.
+  void Flush(size_t reachable_node_count, Duration unix_time);
+  // `status` is not a conflict. Returns the batch if it is durable, or null.
+  std::shared_ptr<const pb::LogBatch> HandleAppendResult(const Status& status);
+
+  // True while one append has been pending for so long that callers should get a refusal.
+  bool IsStalled() const;
+  bool HasBacklog() const { return batches_.size() > 2; }
+  bool is_append_pending() const { return is_append_pending_; }
+  // The number of batches and records that this leader has written.
+  int64_t entry_count() const { return entry_count_; }
+
+ private:
+  struct QueuedBatch {
+    std::shared_ptr<pb::LogBatch> batch = std::make_shared<pb::LogBatch>();
+    size_t byte_count = 0;
+    std::vector<Callback> callbacks;
+    bool is_sealed = false;
+  };
+
+  QueuedBatch& GetOpenBatch();
+
+  LeaderContext& context_;
+  uint64_t last_sequence_;
+  std::deque<QueuedBatch> batches_;  // Only the first can be sealed.
+  bool is_append_pending_ = false;
+  Instant sealed_at_;
+  Instant retry_time_;
+  int64_t entry_count_ = 0;
+};
+
+}  // namespace wavelength

@@ -1,0 +1,90 @@
+#include "controller/core/replanner.h"
+
+namespace wavelength {
+
+void Replanner::RequestReplan(StreamId id, ReplanReason reason) {
+  if (const StreamEntry* entry = context_.state.FindStream(id)) {
+    requests_[id] = {reason, entry->revision.generation};
+  }
+}
+
+void Replanner::StartRound() {
+  if (is_round_running_) return;
+  std::vector<StreamId> ids = context_.planner.SelectStreamsToReplan(context_.ledger_time());
+  for (const auto& [id, request] : requests_) ids.push_back(id);
+  if (ids.empty()) return;
+  is_round_running_ = true;
+  queries_.Query(ids, [this, requests = std::exchange(requests_, {})](auto answers) {
+    FinishRound(requests, std::move(answers));
+  });
+}
+
+void Replanner::FinishRound(const Requests& requests, std::vector<ReportedProgress> answers) {
+  is_round_running_ = false;
+  Requests unserved = requests;
+  std::vector<StreamProgress> streams;
+  boost::unordered_flat_map<StreamId, std::pair<size_t, const Request*>> index_and_request;
+  for (ReportedProgress& answer : answers) {
+    const StreamId id = answer.progress.stream_id;
+    if (changes_.IsPending(id)) continue;
+    const Request* request = unserved.erase(id) > 0 ? &requests.at(id) : nullptr;
+    if (request && ChangePauseState(*request, answer)) continue;
+    // The viewer of a disconnected stream gets a new plan when it returns.
+    answer.progress.is_off_plan =
+        (answer.progress.is_connected || context_.state.FindStream(id)->is_cache_fill) &&
+        (answer.relay_generation < answer.logged_generation ||
+         (request && request->reason == ReplanReason::kOffPlan &&
+          request->generation == answer.logged_generation));
+    index_and_request[id] = {streams.size(), request};
+    streams.push_back(std::move(answer.progress));
+  }
+
+  for (const StreamChange& change : context_.planner.Replan(streams, context_.ledger_time())) {
+    const auto found = index_and_request.find(change.stream_id);
+    if (found == index_and_request.end()) {
+      changes_.Submit(change);
+    } else {
+      Submit(change, streams[found->second.first], found->second.second);
+    }
+  }
+
+  for (const auto& [id, request] : unserved) {
+    const StreamEntry* entry = context_.state.FindStream(id);
+    if (entry && entry->is_connected) requests_.emplace(id, request);
+  }
+}
+
+bool Replanner::ChangePauseState(const Request& request, const ReportedProgress& answer) {
+  const StreamProgress& progress = answer.progress;
+  const LedgerTime now = context_.ledger_time();
+  const bool is_paused = context_.state.FindStream(progress.stream_id)->state == pb::STREAM_PAUSED;
+  const bool is_blocked = request.reason == ReplanReason::kBlocked && !progress.is_clock_running;
+  if (!progress.is_connected) return is_paused;
+
+  if (is_paused ? answer.relay_generation < answer.logged_generation : is_blocked) {
+    Submit(context_.planner.Pause(progress, now), progress, &request);
+    return true;
+  }
+  if (is_paused && request.reason == ReplanReason::kOffPlan &&
+      request.generation == answer.logged_generation) {
+    const PlanOutcome outcome = context_.planner.Continue(progress, std::nullopt, now);
+    if (const auto* change = std::get_if<StreamChange>(&outcome)) {
+      Submit(*change, progress, &request);
+    }
+  }
+  return is_paused;
+}
+
+void Replanner::Submit(const StreamChange& change, const StreamProgress& progress,
+                       const Request* request) {
+  ChangePipeline::Callback on_done;
+  if (request) {
+    on_done = [this, id = change.stream_id, reason = request->reason](bool is_durable) {
+      if (!is_durable) RequestReplan(id, reason);
+    };
+  }
+  // Even a viewer that is not connected may connect with its token before the commit.
+  changes_.Submit(change, {.live_splices = progress.splices}, std::move(on_done));
+}
+
+}  // namespace wavelength

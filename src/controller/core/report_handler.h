@@ -1,0 +1,38 @@
+#pragma once
+
+#include "controller/core/replanner.h"
+
+namespace wavelength {
+
+// Reconciles what relays report about their streams with what the log says.
+class ReportHandler {
+ public:
+  ReportHandler(LeaderContext& context, LogWriter& log, NodeSessions& sessions,
+                ViewerMonitor& viewers, ChangePipeline& changes, ProgressQueries& queries,
+                Replanner& replanner)
+      : context_(context),
+        log_(log),
+        sessions_(sessions),
+        viewers_(viewers),
+        changes_(changes),
+        queries_(queries),
+        replanner_(replanner) {}
+
+  void HandleReport(NodeIndex relay, const pb::StreamReport& report);
+
+ private:
+  void UpdateConnection(StreamEntry& entry, const pb::StreamReport& report);
+  void ResolveSwitch(StreamEntry& entry, const pb::StreamReport& report);
+  void HandleInitialReport(NodeIndex relay, const StreamEntry& entry,
+                           const pb::StreamReport& report);
+
+  LeaderContext& context_;
+  LogWriter& log_;
+  NodeSessions& sessions_;
+  ViewerMonitor& viewers_;
+  ChangePipeline& changes_;
+  ProgressQueries& queries_;
+  Replanner& replanner_;
+};
+
+}  // namespace wavelength

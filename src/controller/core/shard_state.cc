@@ -1,0 +1,134 @@
+#include "controller/core/shard_state.h"
+
+#include "base/check.h"
+
+namespace wavelength {
+
+ShardState::ShardState(const ControllerOptions& options, const TitleRegistry& titles)
+    : titles_(titles), planner_(options.admission, options.shard, options.seed) {}
+
+bool ShardState::ReplayBatch(const pb::LogBatch& batch) {
+  std::vector<std::shared_ptr<const PlacedTitle>> titles(batch.records_size());
+  for (int index = 0; index < batch.records_size(); ++index) {
+    const pb::LogRecord& record = batch.records(index);
+    const pb::Reservation& reservation = record.stream().reservation();
+    if (!record.has_stream() || reservation.state() == pb::STREAM_ENDED) continue;
+    titles[index] = titles_.FindByVersion(reservation.request().title_version());
+    if (!titles[index]) return false;
+  }
+
+  const LedgerTime now(batch.ledger_time_us());
+  for (int index = 0; index < batch.records_size(); ++index) {
+    const pb::LogRecord& record = batch.records(index);
+    if (record.has_stream()) {
+      ReplayStream(record.stream(), std::move(titles[index]), now);
+    } else if (record.has_switch_applied()) {
+      StreamEntry* entry = FindStream(record.switch_applied().stream_id());
+      if (entry && entry->revision.generation == record.switch_applied().generation()) {
+        entry->revision.previous_splices.clear();
+      }
+    } else if (record.has_node()) {
+      nodes_.PutRecord(record.node(), now);
+    } else if (record.has_operator_command()) {
+      ApplyOperatorCommand(record.operator_command(), now);
+    }
+  }
+  return true;
+}
+
+void ShardState::ReplayStream(const pb::StreamRecord& record,
+                              std::shared_ptr<const PlacedTitle> title, LedgerTime now) {
+  const StreamId id = record.stream_id();
+  const bool is_ended = record.reservation().state() == pb::STREAM_ENDED;
+  if (!FindStream(id)) {
+    // Replay from a snapshot can meet the end of a stream before any other record of it.
+    if (is_ended) return;
+    AddStream(id, record.viewer(), record.quota_key());
+  }
+  planner_.Restore(id, std::move(title), record.reservation(), now);
+  if (is_ended) return EraseStream(id);
+  SetRevision(id, {.generation = record.generation(),
+                   .min_token_generation = record.min_token_generation(),
+                   .playback_index = record.playback_index(),
+                   .call_sequence = record.call_sequence(),
+                   .cause = record.cause(),
+                   .previous_splices = {record.previous_splices().begin(),
+                                        record.previous_splices().end()}});
+}
+
+StreamEntry& ShardState::AddStream(StreamId id, std::string viewer, uint64_t quota_key) {
+  const auto [position, is_new] = streams_.try_emplace(id, std::make_unique<StreamEntry>());
+  WL_CHECK(is_new);
+  StreamEntry& entry = *position->second;
+  entry.viewer = std::move(viewer);
+  entry.quota_key = quota_key;
+  ++state_counts_[entry.state];
+  if (quota_key != 0) ++quota_counts_[quota_key];
+  return entry;
+}
+
+void ShardState::EraseStream(StreamId id) {
+  const auto found = streams_.find(id);
+  const uint64_t quota_key = found->second->quota_key;
+  if (quota_key != 0 && --quota_counts_[quota_key] == 0) quota_counts_.erase(quota_key);
+  --state_counts_[found->second->state];
+  streams_.erase(found);
+}
+
+StreamEntry* ShardState::FindStream(StreamId id) const {
+  const auto found = streams_.find(id);
+  return found == streams_.end() ? nullptr : found->second.get();
+}
+
+void ShardState::SetRevision(StreamId id, StreamRevision revision) {
+  const StreamSummary summary = planner_.Summarize(id);
+  StreamEntry& entry = *FindStream(id);
+  entry.revision = std::move(revision);
+  --state_counts_[std::exchange(entry.state, summary.state)];
+  ++state_counts_[entry.state];
+  entry.relay = summary.path ? std::optional(summary.path->relay) : std::nullopt;
+  entry.is_cache_fill = summary.is_cache_fill;
+}
+
+int ShardState::CountStreamsInQuota(uint64_t quota_key) const {
+  const auto found = quota_counts_.find(quota_key);
+  return found == quota_counts_.end() ? 0 : found->second;
+}
+
+void ShardState::ApplyOperatorCommand(const pb::OperatorRecord& command, LedgerTime now) {
+  const std::pair<int, std::string> key(command.kind(), command.target());
+  if (command.is_enabled()) {
+    operator_settings_[key] = command;
+  } else {
+    operator_settings_.erase(key);
+  }
+
+  if (command.kind() == pb::OperatorRecord::DRAIN_NODE) {
+    nodes_.SetDraining(nodes_.FindNode(command.target()).value(), command.is_enabled(), now);
+  } else if (command.kind() == pb::OperatorRecord::CAP_LINK) {
+    const auto cap = command.is_enabled() ? std::optional(Rate(command.rate_bps())) : std::nullopt;
+    nodes_.SetLinkCap(nodes_.FindLink(command.target()).value(), cap, now);
+  } else if (command.kind() == pb::OperatorRecord::PIN_TITLE) {
+    if (auto title = titles_.FindById(command.target())) {
+      planner_.SetTitlePinned(std::move(title), command.is_enabled());
+    }
+  }
+}
+
+void WriteStreamRecord(ShardState& state, StreamId id, const StreamRevision& revision,
+                       pb::StreamRecord& record) {
+  const StreamEntry& entry = *state.FindStream(id);
+  record.set_stream_id(id);
+  record.set_viewer(entry.viewer);
+  record.set_quota_key(entry.quota_key);
+  record.set_cause(revision.cause);
+  record.set_generation(revision.generation);
+  record.set_min_token_generation(revision.min_token_generation);
+  record.set_playback_index(revision.playback_index);
+  record.set_call_sequence(revision.call_sequence);
+  record.mutable_previous_splices()->Add(revision.previous_splices.begin(),
+                                         revision.previous_splices.end());
+  state.planner().WriteReservation(id, *record.mutable_reservation());
+}
+
+}  // namespace wavelength

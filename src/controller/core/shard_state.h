@@ -1,0 +1,88 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
+#include <memory>
+
+#include "admission/planner.h"
+#include "catalog/title_registry.h"
+#include "controller/core/controller_options.h"
+#include "controller/core/node_table.h"
+#include "controller/core/splice_resolution.h"
+
+namespace wavelength {
+
+// The fields of pb::StreamRecord that a change can alter, apart from the reservation.
+struct StreamRevision {
+  uint64_t generation = 0;  // 0 until the stream's first record is durable.
+  uint64_t min_token_generation = 0;
+  uint32_t playback_index = 0;
+  uint32_t call_sequence = 0;
+  pb::ChangeCause cause = pb::CAUSE_PLAY;
+  SpliceList previous_splices;
+};
+
+// What the controller knows about a stream beyond the planner's reservation.
+struct StreamEntry {
+  // These reflect the log: unlike the planner, they do not show a pending change.
+  StreamRevision revision;
+  pb::StreamState state = pb::STREAM_ENDED;  // Until the first record is durable.
+  std::optional<NodeIndex> relay;
+  bool is_cache_fill = false;
+  std::string viewer;
+  uint64_t quota_key = 0;
+
+  // The leader's own observations.
+  bool is_connected = false;
+  std::optional<pb::ClockMode> unused_plan;  // Of a plan whose viewer has not connected yet.
+  Instant last_heard;
+  Instant next_check = Instant::max();
+};
+
+// The state of a shard that its log determines. A standby builds it by replay; the leader changes
+// it as it decides.
+class ShardState {
+ public:
+  ShardState(const ControllerOptions& options, const TitleRegistry& titles);
+  ShardState(const ShardState&) = delete;
+  ShardState& operator=(const ShardState&) = delete;
+
+  // Returns false, and changes nothing, if the batch needs a title that is not registered yet.
+  bool ReplayBatch(const pb::LogBatch& batch);
+
+  // The entry's address is stable until EraseStream.
+  StreamEntry& AddStream(StreamId id, std::string viewer, uint64_t quota_key);
+  void EraseStream(StreamId id);
+  StreamEntry* FindStream(StreamId id) const;
+  // Records that the planner's present reservation of the stream is in the log.
+  void SetRevision(StreamId id, StreamRevision revision);
+  size_t CountStreams(pb::StreamState state) const { return state_counts_[state]; }
+  int CountStreamsInQuota(uint64_t quota_key) const;
+
+  void ApplyOperatorCommand(const pb::OperatorRecord& command, LedgerTime now);
+
+  Planner& planner() { return planner_; }
+  NodeTable& nodes() { return nodes_; }
+  const TitleRegistry& titles() const { return titles_; }
+  const auto& streams() const { return streams_; }
+  // The commands in force, by kind and target.
+  const auto& operator_settings() const { return operator_settings_; }
+
+ private:
+  void ReplayStream(const pb::StreamRecord& record, std::shared_ptr<const PlacedTitle> title,
+                    LedgerTime now);
+
+  const TitleRegistry& titles_;
+  Planner planner_;
+  NodeTable nodes_{planner_};
+  boost::unordered_flat_map<StreamId, std::unique_ptr<StreamEntry>> streams_;
+  boost::unordered_flat_map<uint64_t, int> quota_counts_;
+  std::array<size_t, pb::StreamState_ARRAYSIZE> state_counts_{};
+  std::map<std::pair<int, std::string>, pb::OperatorRecord> operator_settings_;
+};
+
+// Fills `record` with the planner's present reservation of the stream.
+void WriteStreamRecord(ShardState& state, StreamId id, const StreamRevision& revision,
+                       pb::StreamRecord& record);
+
+}  // namespace wavelength

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_set.hpp>
+#include <queue>
+
+#include "controller/core/leader_context.h"
+
+namespace wavelength {
+
+struct ExpiredStream {
+  StreamId stream_id = 0;
+  pb::ChangeCause cause = pb::CAUSE_VANISH;  // Or CAUSE_PAUSE_TIMEOUT or CAUSE_CACHE_EVICTION.
+};
+
+// Tracks which viewers are connected, and finds the streams whose viewers vanished or paused for
+// too long, and the cache fills that their relays lost. Every timeout restarts at a takeover.
+class ViewerMonitor {
+ public:
+  explicit ViewerMonitor(LeaderContext& context);
+
+  // Also restarts the stream's vanish timeout. The connection is to entry.relay.
+  void SetConnected(StreamId id, StreamEntry& entry, bool is_connected);
+  // The relay is down, or is about to report all of its connections anew.
+  void DisconnectRelay(NodeIndex relay);
+  // Restarts every vanish timeout, because viewers' calls could not be answered.
+  void PostponeVanishing() { earliest_last_heard_ = context_.now; }
+
+  // Returns a stream again later for as long as it exists and remains expired.
+  std::vector<ExpiredStream> CollectExpiredStreams();
+
+ private:
+  using Check = std::pair<Instant, StreamId>;
+
+  void ScheduleCheck(StreamId id, StreamEntry& entry, Instant time);
+  Instant GetVanishTime(const StreamEntry& entry) const;
+  Instant GetParkTime(StreamId id, const StreamEntry& entry) const;
+
+  LeaderContext& context_;
+  std::priority_queue<Check, std::vector<Check>, std::greater<>> checks_;
+  std::map<NodeIndex, boost::unordered_flat_set<StreamId>> connected_by_relay_;
+  Instant earliest_last_heard_;
+};
+
+}  // namespace wavelength
