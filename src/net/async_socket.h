@@ -35,8 +35,13 @@ class AsyncSocket {
  private:
   struct Registration;
 
+  // Returns true if the caller must first yield to other tasks.
+  bool CountOperation();
+
   StreamSocket socket_;
   std::shared_ptr<Registration> registration_;
 };
+
+Error MakePeerClosedError();
 
 }  // namespace wavelength

@@ -13,6 +13,7 @@ namespace wavelength {
 struct HttpCallOptions {
   // For the whole exchange; it restarts with each block of an uploaded or downloaded file.
   Duration timeout = 10s;
+  Duration connect_timeout = 5s;
   // If not negative, the body of a 2xx response is written to this file instead of to `body`.
   int output_descriptor = -1;
   Bytes max_body_size = 256_MiB;  // Of a response that is held in memory.

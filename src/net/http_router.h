@@ -15,6 +15,7 @@ namespace wavelength {
 class ServerRequest : public HttpRequest {
  public:
   std::string peer_ip;
+  bool is_http_1_0 = false;
   std::vector<std::string> path_parameters;  // Decoded, in the order of the route's placeholders.
 
   // Upload routes only: writes the body to a file, and returns its size.
@@ -24,6 +25,9 @@ class ServerRequest : public HttpRequest {
   // owner writes its own (see FormatResponseHeader) and closes the connection after it.
   virtual StreamSocket TakeSocket() = 0;
 
+  // True if the client has closed the connection, and so no longer waits for the response.
+  virtual bool IsAbandoned() = 0;
+
  protected:
   ~ServerRequest() = default;
 };
@@ -31,9 +35,12 @@ class ServerRequest : public HttpRequest {
 // Handlers run concurrently on the server's threads and must not block.
 using HttpHandler = std::function<Task<HttpResponse>(ServerRequest&)>;
 
+// A 503 response with Retry-After.
+HttpResponse MakeOverloadResponse(std::string_view detail);
+
 // Adapts a function that needs no co_await.
 HttpHandler MakeSyncHandler(std::function<HttpResponse(ServerRequest&)> function);
-// Adapts a function that blocks or computes for long; each call gets a thread of its own.
+// Adapts a function that blocks or computes for long. Each call gets a thread, up to a limit.
 HttpHandler MakeBlockingHandler(std::function<HttpResponse(const ServerRequest&)> function);
 // Answers 401 unless the request carries `token`. An empty `token` authorizes nobody.
 HttpHandler RequireBearerToken(std::string token, HttpHandler handler);

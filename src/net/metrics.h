@@ -44,7 +44,7 @@ class MetricRegistry {
 };
 
 // Adds GET /metrics, which returns `serialize_metrics()`, and GET /healthz, which returns 200, or
-// 503 with the error of `check_health()`. Both functions run on the server's threads.
+// 503 with the error of `check_health()`. Both must be thread-safe.
 void AddMonitoringRoutes(HttpRouter& router, std::function<std::string()> serialize_metrics,
                          std::function<Status()> check_health);
 

@@ -8,6 +8,8 @@ namespace wavelength {
 // WaitForTerminationSignal. Call before starting threads. Child processes inherit the signal mask.
 void InitializeServerProcess(std::string_view node_name);
 
+void RaiseDescriptorLimit();
+
 // Blocks until the process receives SIGINT or SIGTERM.
 void WaitForTerminationSignal();
 

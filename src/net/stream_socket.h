@@ -52,6 +52,9 @@ class StreamSocket {
   // Ends the outgoing stream in order: TLS close_notify, then FIN.
   void ShutdownWrite();
 
+  // True once a FIN or a reset has arrived, even if unread bytes precede it.
+  bool HasPeerClosed() const;
+
  private:
   FileDescriptor descriptor_;
   TlsSession session_;

@@ -11,6 +11,9 @@
 // Addresses are "host:port", with an IPv6 host in brackets. All sockets have TCP_NODELAY.
 namespace wavelength {
 
+// The host of `address`, without brackets.
+std::string GetAddressHost(std::string_view address);
+
 // Connects, with TLS unless `tls` is null. Every failure is kUnavailable.
 Task<Result<StreamSocket>> ConnectTcp(std::string address, std::shared_ptr<const TlsContext> tls,
                                       Duration timeout);

@@ -17,7 +17,7 @@ struct StreamCredentials {
   std::string viewer_token;     // kPlay.
 };
 
-// A reply with its signed strings. The generation, ledger_time, title_version, relay_url and
+// A reply with its signed strings. The generation, ledger_time, relay_url and
 // reservation of `stream` do not reach a client; after kLocate only `relay` does, and after kStop
 // nothing.
 struct ApiReply {
@@ -40,6 +40,8 @@ Result<StreamCall> DecodeLocateCall(const HttpRequest& request);
 Result<StreamCall> DecodeReportCall(StreamCallKind kind, const HttpRequest& request);
 HttpResponse EncodeStreamReply(StreamCallKind kind, const ApiReply& reply);
 HttpResponse EncodeProblem(const Problem& problem);
+// The JSON body of a successful reply.
+boost::json::object DescribeStream(const ApiReply& reply);
 
 // The names used in JSON, metrics and the audit record: "no_capacity", "admitted", "seek".
 std::string_view GetReasonName(ProblemReason reason);

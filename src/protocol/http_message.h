@@ -13,6 +13,7 @@
 #include "base/units.h"
 
 namespace boost::json {
+class object;
 class value;
 }  // namespace boost::json
 
@@ -75,6 +76,9 @@ HttpResponse MakeErrorResponse(const Error& error);
 Status CheckHttpStatus(const HttpResponse& response);
 
 std::string_view GetReasonPhrase(int status);
+
+// Absent unless all of `text` is an integer.
+std::optional<int64_t> ParseDecimalInteger(std::string_view text);
 
 // Encodes `text` for use as one path segment or one query value.
 std::string EncodeUrlComponent(std::string_view text);

@@ -1,0 +1,35 @@
+#include "net/cluster_client.h"
+
+#include "protocol/json_text.h"
+
+namespace wavelength {
+
+ClusterClient::ClusterClient(ClusterAccess access)
+    : access_(std::move(access)), client_(access_.tls) {}
+
+Result<HttpResponse> ClusterClient::Send(HttpRequest request, const HttpCallOptions& options) {
+  if (!access_.operator_token.empty()) AddBearerToken(request, access_.operator_token);
+  const std::vector<std::string>& urls = access_.controller_urls;
+  const size_t first_index = preferred_index_;
+  Error error = MakeInvalidArgument("no controller URL is given");
+  for (size_t attempt = 0; attempt < urls.size(); ++attempt) {
+    const size_t index = (first_index + attempt) % urls.size();
+    Result<HttpResponse> response = client_.SendBlocking(urls[index], request, options);
+    if (response) {
+      preferred_index_ = index;
+      return response;
+    }
+    error = response.error();
+  }
+  return error;
+}
+
+Result<boost::json::value> ClusterClient::FetchJson(HttpRequest request,
+                                                    const HttpCallOptions& options) {
+  WL_ASSIGN_OR_RETURN(const HttpResponse response, Send(std::move(request), options));
+  WL_RETURN_IF_ERROR(CheckHttpStatus(response));
+  if (response.body.empty()) return boost::json::value();
+  return ParseJson(response.body);
+}
+
+}  // namespace wavelength

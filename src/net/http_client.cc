@@ -1,0 +1,192 @@
+#include "net/http_client.h"
+
+#include <deque>
+#include <map>
+#include <mutex>
+
+#include "net/http_connection.h"
+#include "net/tcp.h"
+
+namespace wavelength {
+namespace {
+
+constexpr Duration kCancellationPollInterval = 50ms;
+constexpr Duration kMaxIdleTime = 20s;  // Below the idle timeout of this project's servers.
+constexpr size_t kMaxIdleConnectionCount = 2048;  // For each server.
+
+// One attempt to send a request and receive its response.
+class HttpExchange {
+ public:
+  HttpExchange(const Executor& executor, StreamSocket socket, const HttpCallOptions& options,
+               Instant deadline)
+      : connection_(executor, std::move(socket)), options_(options), deadline_(deadline) {}
+
+  Task<Result<HttpResponse>> Run(const HttpRequest& request, std::string_view host) {
+    connection_.StartTimeout(options_.timeout);
+    const std::string text = FormatRequestHeader(request, host) + request.body;
+    const Status write_status = co_await connection_.Write(text, request.file);
+    // A server that refuses an upload responds and closes before it has read the body.
+    if (!write_status && !connection_.socket().stream().HasPeerClosed()) {
+      co_return write_status.error();
+    }
+    if (request.file) deadline_ = ReadClock() + options_.timeout;
+    WL_CO_RETURN_IF_ERROR(co_await WaitForResponse());
+    has_response_begun_ = true;
+    const auto kind =
+        request.method == "HEAD" ? HttpParser::Kind::kResponseToHead : HttpParser::Kind::kResponse;
+    co_return co_await ReadResponse(kind);
+  }
+
+  bool has_response_begun() const { return has_response_begun_; }
+  bool is_reusable() const { return is_reusable_; }
+  StreamSocket ReleaseSocket() { return connection_.socket().Release(); }
+
+ private:
+  Task<Status> WaitForResponse() {
+    while (true) {
+      Duration timeout = deadline_ - ReadClock();
+      const bool is_last_wait = !options_.is_cancelled || timeout <= kCancellationPollInterval;
+      if (!is_last_wait) timeout = kCancellationPollInterval;
+      connection_.StartTimeout(timeout);
+      const Result<size_t> size = co_await connection_.ReadInput();
+      if (size && *size == 0) co_return MakePeerClosedError();
+      if (size) co_return Status();
+      if (size.error().code != ErrorCode::kTimeout || is_last_wait || options_.is_cancelled()) {
+        co_return size.error();
+      }
+    }
+  }
+
+  Task<Result<HttpResponse>> ReadResponse(HttpParser::Kind kind) {
+    connection_.StartTimeout(deadline_ - ReadClock());
+    HttpHead head;
+    while (head.status < 200) {
+      WL_CO_ASSIGN_OR_RETURN(head, co_await connection_.ReadHead(kind));
+    }
+    HttpResponse response = MakeEmptyResponse(head.status);
+    response.headers = std::move(head.headers);
+    if (options_.output_descriptor >= 0 && head.status / 100 == 2) {
+      connection_.StartTimeout(options_.timeout);
+      WL_CO_RETURN_IF_ERROR(
+          co_await connection_.SaveBody(options_.output_descriptor, Bytes(INT64_MAX)));
+    } else {
+      WL_CO_RETURN_IF_ERROR(co_await connection_.ReadBody(response.body, options_.max_body_size));
+    }
+    is_reusable_ = head.keeps_alive && connection_.buffered_size() == 0;
+    co_return response;
+  }
+
+  HttpConnection connection_;
+  const HttpCallOptions& options_;
+  Instant deadline_;
+  bool has_response_begun_ = false;
+  bool is_reusable_ = false;
+};
+
+}  // namespace
+
+class HttpClient::ConnectionPool {
+ public:
+  explicit ConnectionPool(std::shared_ptr<const TlsContext> tls) : tls_(std::move(tls)) {}
+
+  // Returns the most recently used connection that is still open.
+  std::optional<StreamSocket> TakeIdle(const UrlParts& url) {
+    while (std::optional<StreamSocket> socket = PopNewest(url)) {
+      if (!socket->HasPeerClosed()) return socket;
+    }
+    return std::nullopt;
+  }
+
+  void PutIdle(const UrlParts& url, StreamSocket socket) {
+    const std::lock_guard lock(mutex_);
+    std::deque<IdleConnection>& connections = idle_connections_[url.base_url];
+    connections.push_back({std::move(socket), ReadClock() + kMaxIdleTime});
+    if (connections.size() > kMaxIdleConnectionCount) connections.pop_front();
+  }
+
+  Task<Result<StreamSocket>> Connect(const UrlParts& url, Instant deadline) {
+    std::shared_ptr<const TlsContext> tls;
+    if (url.is_https) {
+      WL_CO_ASSIGN_OR_RETURN(tls, GetTlsContext());
+    }
+    co_return co_await ConnectTcp(url.address, tls, deadline - ReadClock());
+  }
+
+ private:
+  struct IdleConnection {
+    StreamSocket socket;
+    Instant expiry;
+  };
+
+  std::optional<StreamSocket> PopNewest(const UrlParts& url) {
+    const std::lock_guard lock(mutex_);
+    std::deque<IdleConnection>& connections = idle_connections_[url.base_url];
+    const Instant now = ReadClock();
+    while (!connections.empty() && connections.front().expiry < now) connections.pop_front();
+    if (connections.empty()) return std::nullopt;
+    StreamSocket socket = std::move(connections.back().socket);
+    connections.pop_back();
+    return socket;
+  }
+
+  Result<std::shared_ptr<const TlsContext>> GetTlsContext() {
+    const std::lock_guard lock(mutex_);
+    if (!tls_) {
+      WL_ASSIGN_OR_RETURN(tls_, TlsContext::Load({}));
+    }
+    return tls_;
+  }
+
+  std::mutex mutex_;
+  std::shared_ptr<const TlsContext> tls_;
+  std::map<std::string, std::deque<IdleConnection>> idle_connections_;  // Oldest first.
+};
+
+HttpClient::HttpClient(std::shared_ptr<const TlsContext> tls)
+    : pool_(std::make_unique<ConnectionPool>(std::move(tls))) {}
+
+HttpClient::~HttpClient() = default;
+
+Task<Result<HttpResponse>> HttpClient::Send(std::string_view base_url, const HttpRequest& request,
+                                            const HttpCallOptions& options) {
+  WL_CO_ASSIGN_OR_RETURN(const UrlParts url, SplitUrl(base_url));
+  const Executor executor = co_await kCurrentExecutor;
+  const Instant deadline = ReadClock() + options.timeout;
+  for (bool is_retry = false;; is_retry = true) {
+    std::optional<StreamSocket> socket;
+    if (!is_retry) socket = pool_->TakeIdle(url);
+    const bool is_pooled = socket.has_value();
+    if (!is_pooled) {
+      const Instant connect_deadline = std::min(deadline, ReadClock() + options.connect_timeout);
+      Result<StreamSocket> connected = co_await pool_->Connect(url, connect_deadline);
+      // kUnavailable would be wrong after a first attempt, which may have been executed.
+      if (!connected && is_retry) co_return MakePeerClosedError().WithContext(url.base_url);
+      WL_CO_ASSIGN_OR_RETURN(socket, std::move(connected));
+    }
+    HttpExchange exchange(executor, std::move(*socket), options, deadline);
+    Result<HttpResponse> response = co_await exchange.Run(request, url.address);
+    if (exchange.is_reusable()) pool_->PutIdle(url, exchange.ReleaseSocket());
+    if (response) co_return response;
+    if (!is_pooled || exchange.has_response_begun() || response.error().code != ErrorCode::kIo) {
+      co_return response.error().WithContext(url.base_url);
+    }
+  }
+}
+
+Result<HttpResponse> HttpClient::SendBlocking(std::string_view base_url, const HttpRequest& request,
+                                              const HttpCallOptions& options) {
+  return RunBlocking(Send(base_url, request, options));
+}
+
+std::string FormatRequestHeader(const HttpRequest& request, std::string_view host) {
+  std::string text =
+      fmt::format("{} {} HTTP/1.1\r\nHost: {}\r\n", request.method, request.target, host);
+  const int64_t size = request.file ? request.file->size.count() : std::ssize(request.body);
+  if (size > 0 || request.method == "POST" || request.method == "PUT") {
+    text += fmt::format("Content-Length: {}\r\n", size);
+  }
+  AppendHeaderFields(request.headers, text);
+  return text;
+}
+
+}  // namespace wavelength

@@ -1,0 +1,101 @@
+#include "net/http_parser.h"
+
+#include <boost/beast/http/basic_parser.hpp>
+
+namespace wavelength {
+namespace {
+
+namespace http = boost::beast::http;
+using boost::beast::error_code;
+using boost::beast::string_view;
+
+template <bool kIsRequest>
+class BeastParser final : public HttpParser, http::basic_parser<kIsRequest> {
+  using Base = http::basic_parser<kIsRequest>;
+
+ public:
+  explicit BeastParser(bool skips_body) {
+    Base::header_limit(kMaxHttpHeaderSize);
+    Base::body_limit(INT64_MAX);
+    Base::skip(skips_body);
+  }
+
+  Result<size_t> Parse(std::string_view input, const BodySink& sink) override {
+    if (input.empty() || is_done()) return 0;
+    sink_ = &sink;
+    Base::eager(is_header_done());
+    error_code error;
+    const size_t size = Base::put(boost::asio::const_buffer(input.data(), input.size()), error);
+    if (error == http::error::need_more) {
+      // Beast bounds neither chunk extensions nor trailers.
+      if (input.size() - size <= kMaxHttpHeaderSize) return size;
+      error = http::error::header_limit;
+    }
+    if (error) return MakeInvalidArgument("invalid HTTP message: {}", error.message());
+    return size;
+  }
+
+  Status Finish() override {
+    error_code error;
+    if (is_header_done() && !is_done()) Base::put_eof(error);
+    if (error || !is_done()) return MakeError(ErrorCode::kIo, "the HTTP message is truncated");
+    return {};
+  }
+
+  bool is_header_done() const override { return Base::is_header_done(); }
+  bool is_done() const override { return Base::is_done(); }
+  HttpHead& head() override { return head_; }
+
+ private:
+  void on_request_impl(http::verb, string_view method, string_view target, int version,
+                       error_code&) override {
+    head_.method = method;
+    head_.target = target;
+    head_.is_http_1_0 = version == 10;
+  }
+
+  void on_response_impl(int status, string_view, int version, error_code&) override {
+    head_.status = status;
+    head_.is_http_1_0 = version == 10;
+  }
+
+  void on_field_impl(http::field, string_view name, string_view value, error_code& error) override {
+    // Beast applies its own limit to each call, not to the header.
+    fields_size_ += name.size() + value.size();
+    if (fields_size_ > kMaxHttpHeaderSize) error = http::error::header_limit;
+    if (!is_header_done()) head_.headers.Add(name, value);
+  }
+
+  void on_header_impl(error_code&) override {
+    head_.keeps_alive = Base::keep_alive();
+    if (const auto length = Base::content_length()) {
+      head_.content_length = Bytes(static_cast<int64_t>(*length));
+    }
+  }
+
+  size_t on_body_impl(string_view data, error_code&) override {
+    (*sink_)(data);
+    return data.size();
+  }
+
+  size_t on_chunk_body_impl(uint64_t, string_view data, error_code& error) override {
+    return on_body_impl(data, error);
+  }
+
+  void on_body_init_impl(const boost::optional<uint64_t>&, error_code&) override {}
+  void on_chunk_header_impl(uint64_t, string_view, error_code&) override {}
+  void on_finish_impl(error_code&) override {}
+
+  HttpHead head_;
+  size_t fields_size_ = 0;
+  const BodySink* sink_ = nullptr;
+};
+
+}  // namespace
+
+std::unique_ptr<HttpParser> HttpParser::Create(Kind kind) {
+  if (kind == Kind::kRequest) return std::make_unique<BeastParser<true>>(false);
+  return std::make_unique<BeastParser<false>>(kind == Kind::kResponseToHead);
+}
+
+}  // namespace wavelength

@@ -1,0 +1,118 @@
+#include "net/http_router.h"
+
+#include <boost/url/pct_string_view.hpp>
+
+#include "protocol/tokens.h"
+
+namespace wavelength {
+namespace {
+
+constexpr int kMaxBlockingCallCount = 64;
+
+// Removes the first segment of `path`, and returns it with its leading slash.
+std::string_view PopSegment(std::string_view& path) {
+  const std::string_view segment = path.substr(0, path.find('/', 1));
+  path.remove_prefix(segment.size());
+  return segment;
+}
+
+// Returns the decoded segments that the placeholders match.
+std::optional<std::vector<std::string>> MatchPattern(std::string_view pattern,
+                                                     std::string_view target) {
+  std::string_view path = target.substr(0, target.find('?'));
+  std::vector<std::string> parameters;
+  while (!pattern.empty() && !path.empty()) {
+    const std::string_view expected = PopSegment(pattern);
+    const std::string_view actual = PopSegment(path);
+    if (!expected.starts_with("/{")) {
+      if (actual != expected) return std::nullopt;
+      continue;
+    }
+    const auto encoded = boost::urls::make_pct_string_view(actual.substr(1));
+    if (!encoded || encoded->empty()) return std::nullopt;
+    parameters.push_back(encoded->decode());
+  }
+  if (!pattern.empty() || !path.empty()) return std::nullopt;
+  return parameters;
+}
+
+Task<HttpResponse> ReturnResponse(HttpResponse response) { co_return response; }
+
+// A function and the number of its calls in progress.
+struct BlockingFunction {
+  std::function<HttpResponse(const ServerRequest&)> function;
+  std::atomic<int> call_count = 0;
+};
+
+Task<HttpResponse> CallInBackground(BlockingFunction& blocking, const ServerRequest& request) {
+  HttpResponse response;
+  const std::function<void()> call = [&] { response = blocking.function(request); };
+  if (++blocking.call_count <= kMaxBlockingCallCount) {
+    co_await RunInBackground(call);
+  } else {
+    response = MakeOverloadResponse("too many requests of this kind are in progress");
+  }
+  --blocking.call_count;
+  co_return response;
+}
+
+}  // namespace
+
+HttpResponse MakeOverloadResponse(std::string_view detail) {
+  HttpResponse response = MakeProblemResponse(503, "overloaded", detail);
+  response.headers.Add("Retry-After", "1");
+  return response;
+}
+
+HttpHandler MakeSyncHandler(std::function<HttpResponse(ServerRequest&)> function) {
+  return [function = std::move(function)](ServerRequest& request) {
+    return ReturnResponse(function(request));
+  };
+}
+
+HttpHandler MakeBlockingHandler(std::function<HttpResponse(const ServerRequest&)> function) {
+  return [blocking = std::make_shared<BlockingFunction>(std::move(function))](
+             ServerRequest& request) { return CallInBackground(*blocking, request); };
+}
+
+HttpHandler RequireBearerToken(std::string token, HttpHandler handler) {
+  return [token = std::move(token), handler = std::move(handler)](ServerRequest& request) {
+    if (!token.empty() && AreSecretsEqual(GetBearerToken(request), token)) return handler(request);
+    return ReturnResponse(MakeErrorResponse(
+        MakeError(ErrorCode::kPermissionDenied, "the bearer token is missing or wrong")));
+  };
+}
+
+void HttpRouter::AddRoute(std::string method, std::string pattern, HttpHandler handler) {
+  routes_.push_back({std::move(method), std::move(pattern), std::move(handler)});
+}
+
+void HttpRouter::AddUploadRoute(std::string method, std::string pattern, HttpHandler handler) {
+  AddRoute(std::move(method), std::move(pattern), std::move(handler));
+  routes_.back().is_upload = true;
+}
+
+const HttpRouter::Route* HttpRouter::FindRoute(ServerRequest& request) const {
+  for (const Route& route : routes_) {
+    if (route.method != request.method && !(route.method == "GET" && request.method == "HEAD")) {
+      continue;
+    }
+    if (auto parameters = MatchPattern(route.pattern, request.target)) {
+      request.path_parameters = std::move(*parameters);
+      return &route;
+    }
+  }
+  return nullptr;
+}
+
+std::string HttpRouter::ListAllowedMethods(std::string_view target) const {
+  std::vector<std::string_view> methods;
+  for (const Route& route : routes_) {
+    if (!MatchPattern(route.pattern, target)) continue;
+    methods.emplace_back(route.method);
+    if (route.method == "GET") methods.emplace_back("HEAD");
+  }
+  return fmt::to_string(fmt::join(methods, ", "));
+}
+
+}  // namespace wavelength

@@ -1,0 +1,227 @@
+#include "net/http_server.h"
+
+#include <fmt/chrono.h>
+#include <google/protobuf/stubs/common.h>
+#include <strings.h>
+
+#include <boost/url/parse.hpp>
+
+#include "net/http_connection.h"
+
+namespace wavelength {
+namespace {
+
+// How long a closing connection discards input, so that a reset cannot destroy the response.
+constexpr Duration kLingerTimeout = 1s;
+
+const std::string& GetHttpDate() {
+  thread_local std::time_t cached_time = 0;
+  thread_local std::string cached_date;
+  if (const std::time_t now = std::time(nullptr); now != cached_time) {
+    cached_time = now;
+    cached_date = fmt::format("{:%a, %d %b %Y %T} GMT", fmt::gmtime(now));
+  }
+  return cached_date;
+}
+
+// Returns the header and, unless the request was HEAD, the in-memory body.
+std::string SerializeResponse(HttpResponse& response, bool is_head) {
+  if (response.status != 204 && response.status != 304) {
+    const int64_t size = response.file ? response.file->size.count() : std::ssize(response.body);
+    if (size > 0 || !is_head) response.headers.Add("Content-Length", std::to_string(size));
+  }
+  std::string text = FormatResponseHeader(response.status, response.headers);
+  if (!is_head) text += response.body;
+  return text;
+}
+
+// Converts the target to origin form, and checks that it decodes to UTF-8.
+Status NormalizeTarget(std::string& target) {
+  if (!target.starts_with('/')) {
+    if (const Result<UrlParts> parts = SplitUrl(target)) target = parts->target;
+  }
+  const auto url = boost::urls::parse_origin_form(target);
+  if (!url ||
+      !google::protobuf::internal::IsStructurallyValidUTF8(url->encoded_target().decode())) {
+    return MakeInvalidArgument("the request target is not a percent-encoded UTF-8 path and query");
+  }
+  return {};
+}
+
+// Serves the requests of one connection in turn; its ServerRequest is the current one.
+class HttpSession final : ServerRequest {
+ public:
+  HttpSession(const HttpServerOptions& options, const HttpRouter& router,
+              HttpConnection& connection, std::string peer)
+      : options_(options), router_(router), connection_(connection) {
+    peer_ip = std::move(peer);
+  }
+
+  Task<> ServeRequests() {
+    do {
+      if (connection_.buffered_size() == 0) {
+        connection_.StartTimeout(options_.idle_timeout);
+        co_await connection_.ReadInput();
+        if (connection_.buffered_size() == 0) co_return;
+      }
+      HttpResponse response = co_await HandleRequest();
+      if (is_socket_taken_) co_return;
+      const Status status = co_await SendResponse(response);
+      if (!status) co_return;
+    } while (keeps_alive_);
+    co_await CloseGracefully();
+  }
+
+ private:
+  Task<Result<Bytes>> SaveBody(int descriptor, Bytes max_size) override {
+    connection_.StartTimeout(options_.transfer_timeout);
+    co_await SendContinue(max_size);
+    WL_CO_RETURN_IF_ERROR(co_await connection_.SaveBody(descriptor, max_size));
+    co_return connection_.body_size();
+  }
+
+  StreamSocket TakeSocket() override {
+    is_socket_taken_ = true;
+    return connection_.socket().Release();
+  }
+
+  bool IsAbandoned() override { return connection_.socket().stream().HasPeerClosed(); }
+
+  Task<HttpResponse> HandleRequest() {
+    static_cast<HttpRequest&>(*this) = HttpRequest();
+    keeps_alive_ = false;
+    connection_.StartTimeout(options_.transfer_timeout);
+    Result<HttpHead> head = co_await connection_.ReadHead(HttpParser::Kind::kRequest);
+    if (!head) co_return DescribeHeaderError(head.error());
+    method = std::move(head->method);
+    target = std::move(head->target);
+    headers = std::move(head->headers);
+    is_http_1_0 = head->is_http_1_0;
+    keeps_alive_ = head->keeps_alive;
+    if (const Status status = NormalizeTarget(target); !status) {
+      co_return MakeErrorResponse(status.error());
+    }
+
+    const HttpRouter::Route* route = router_.FindRoute(*this);
+    if (!route) co_return HandleUnroutedRequest();
+    if (!route->is_upload && !connection_.is_message_complete()) {
+      co_await SendContinue(options_.max_body_size);
+      const Status status = co_await connection_.ReadBody(body, options_.max_body_size);
+      if (!status) co_return DescribeBodyError(status.error());
+    }
+    co_return co_await route->handler(*this);
+  }
+
+  HttpResponse DescribeHeaderError(const Error& error) const {
+    if (connection_.buffered_size() < kMaxHttpHeaderSize) return DescribeReadError(error);
+    return MakeProblemResponse(431, "request_too_large",
+                               fmt::format("the header exceeds {} bytes", kMaxHttpHeaderSize));
+  }
+
+  HttpResponse DescribeBodyError(const Error& error) const {
+    if (connection_.body_size() <= options_.max_body_size) return DescribeReadError(error);
+    return MakeProblemResponse(413, "request_too_large", error.message);
+  }
+
+  HttpResponse DescribeReadError(const Error& error) const {
+    if (error.code != ErrorCode::kTimeout) {
+      return MakeErrorResponse({ErrorCode::kInvalidArgument, error.message});
+    }
+    return MakeProblemResponse(408, "request_timeout",
+                               fmt::format("the request was not complete within {} s",
+                                           ToSeconds(options_.transfer_timeout)));
+  }
+
+  HttpResponse HandleUnroutedRequest() const {
+    const std::string methods = router_.ListAllowedMethods(target);
+    if (methods.empty()) {
+      return MakeErrorResponse(MakeError(ErrorCode::kNotFound, "{:.200} does not exist", target));
+    }
+    HttpResponse response = MakeEmptyResponse();
+    if (method != "OPTIONS") {
+      response =
+          MakeProblemResponse(405, "method_not_allowed",
+                              fmt::format("the method {:.20} is not one of {}", method, methods));
+    } else if (options_.allows_cross_origin) {
+      response.headers.Add("Access-Control-Allow-Methods", methods);
+      response.headers.Add("Access-Control-Allow-Headers", "*, Authorization");
+      response.headers.Add("Access-Control-Max-Age", "7200");
+    }
+    response.headers.Add("Allow", methods);
+    return response;
+  }
+
+  // A failure of the write shows in the read that follows.
+  Task<> SendContinue(Bytes max_size) {
+    const std::string expectation(headers.Get("Expect"));
+    if (strcasecmp(expectation.c_str(), "100-continue") == 0 && !is_http_1_0 &&
+        connection_.body_size() <= max_size) {
+      co_await connection_.Write("HTTP/1.1 100 Continue\r\n\r\n", std::nullopt);
+    }
+  }
+
+  Task<Status> SendResponse(HttpResponse& response) {
+    keeps_alive_ = keeps_alive_ && connection_.is_message_complete();
+    if (!keeps_alive_ || is_http_1_0) {
+      response.headers.Add("Connection", keeps_alive_ ? "keep-alive" : "close");
+    }
+    if (options_.allows_cross_origin && !headers.Get("Origin").empty()) {
+      AddCorsHeaders(response.headers);
+    }
+    const std::string text = SerializeResponse(response, method == "HEAD");
+    if (method == "HEAD") response.file.reset();
+    connection_.StartTimeout(options_.transfer_timeout);
+    co_return co_await connection_.Write(text, response.file);
+  }
+
+  Task<> CloseGracefully() {
+    connection_.socket().stream().ShutdownWrite();
+    const Instant deadline = ReadClock() + kLingerTimeout;
+    std::string discarded(kMaxHttpHeaderSize, '\0');
+    for (Result<size_t> size = 1; size && *size > 0 && ReadClock() < deadline;) {
+      size = co_await connection_.socket().ReadSome(discarded, deadline);
+    }
+  }
+
+  const HttpServerOptions& options_;
+  const HttpRouter& router_;
+  HttpConnection& connection_;
+  bool keeps_alive_ = false;
+  bool is_socket_taken_ = false;
+};
+
+Task<> ServeConnection(const HttpServerOptions& options, const HttpRouter& router,
+                       StreamSocket socket, std::string peer_ip) {
+  const Executor executor = co_await kCurrentExecutor;
+  HttpConnection connection(executor, std::move(socket));
+  HttpSession session(options, router, connection, std::move(peer_ip));
+  co_await session.ServeRequests();
+}
+
+}  // namespace
+
+Result<std::unique_ptr<TcpServer>> StartHttpServer(const HttpServerOptions& options,
+                                                   HttpRouter router) {
+  HttpResponse refusal = MakeOverloadResponse("the server has reached its connection limit");
+  refusal.headers.Add("Connection", "close");
+  return TcpServer::Start(
+      options.listen,
+      [options, router = std::move(router)](StreamSocket socket, std::string peer_ip) {
+        return ServeConnection(options, router, std::move(socket), std::move(peer_ip));
+      },
+      SerializeResponse(refusal, false));
+}
+
+std::string FormatResponseHeader(int status, const HttpHeaders& headers) {
+  std::string text =
+      fmt::format("HTTP/1.1 {} {}\r\nDate: {}\r\n", status, GetReasonPhrase(status), GetHttpDate());
+  AppendHeaderFields(headers, text);
+  return text;
+}
+
+void AddCorsHeaders(HttpHeaders& headers) {
+  headers.Add("Access-Control-Allow-Origin", "*");
+  headers.Add("Access-Control-Expose-Headers", "*");
+}
+
+}  // namespace wavelength

@@ -1,0 +1,50 @@
+#include "net/task.h"
+
+#include <boost/asio/co_spawn.hpp>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <boost/asio/use_awaitable.hpp>
+#include <thread>
+
+#include "net/async_event.h"
+
+namespace wavelength {
+
+void SpawnTask(const Executor& executor, Task<> task) {
+  // co_spawn alone would start the task inside this call if the caller runs on `executor`.
+  boost::asio::post(executor, [executor, task = std::move(task)]() mutable {
+    boost::asio::co_spawn(executor, std::move(task), [](const std::exception_ptr& exception) {
+      if (exception) std::rethrow_exception(exception);
+    });
+  });
+}
+
+void PostFunction(const Executor& executor, std::function<void()> function) {
+  boost::asio::post(executor, std::move(function));
+}
+
+Task<> SleepFor(Duration duration) {
+  boost::asio::steady_timer timer(co_await kCurrentExecutor, duration);
+  co_await timer.async_wait(boost::asio::use_awaitable);
+}
+
+Task<> RunInBackground(const std::function<void()>& function) {
+  AsyncEvent completion;
+  const std::jthread worker([&] {
+    function();
+    completion.Notify();
+  });
+  for (bool is_complete = false; !is_complete;) is_complete = co_await completion.Wait(1h);
+}
+
+void RunBlocking(Task<> task) {
+  boost::asio::io_context context(1);
+  boost::asio::co_spawn(context, std::move(task), [&](const std::exception_ptr& exception) {
+    if (exception) std::rethrow_exception(exception);
+    context.stop();
+  });
+  context.run();
+}
+
+}  // namespace wavelength

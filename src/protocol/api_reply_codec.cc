@@ -1,0 +1,178 @@
+#include <algorithm>
+#include <array>
+#include <boost/algorithm/string/case_conv.hpp>
+
+#include "base/check.h"
+#include "protocol/api_codec.h"
+#include "protocol/json_reader.h"
+#include "protocol/tokens.h"
+
+namespace wavelength {
+namespace {
+
+struct ReasonEncoding {
+  ProblemReason reason;
+  int status;
+  std::string_view name;
+};
+
+constexpr auto kReasonEncodings = std::to_array<ReasonEncoding>({
+    {ProblemReason::kUnknownTitle, 404, "unknown_title"},
+    {ProblemReason::kUnknownStream, 404, "unknown_stream"},
+    {ProblemReason::kUnknownResource, 404, "unknown_resource"},
+    {ProblemReason::kUnknownRegion, 422, "unknown_region"},
+    {ProblemReason::kPositionPastEnd, 422, "position_past_end"},
+    {ProblemReason::kBufferTooSmall, 422, "buffer_too_small"},
+    {ProblemReason::kAccessRateTooLow, 422, "access_rate_too_low"},
+    {ProblemReason::kIdempotencyMismatch, 422, "idempotency_mismatch"},
+    {ProblemReason::kStalePlayback, 410, "stale_playback"},
+    {ProblemReason::kSwitchUnresolved, 409, "switch_unresolved"},
+    {ProblemReason::kQuotaExceeded, 429, "quota_exceeded"},
+    {ProblemReason::kNoCapacity, 503, "no_capacity"},
+    {ProblemReason::kNoBackup, 503, "no_backup"},
+    {ProblemReason::kQueueFull, 503, "queue_full"},
+    {ProblemReason::kQueueTimeout, 503, "queue_timeout"},
+    {ProblemReason::kQueued, 503, "queued"},
+    {ProblemReason::kSuspended, 503, "suspended"},
+    {ProblemReason::kRegionClosed, 503, "region_closed"},
+    {ProblemReason::kNodeUnavailable, 503, "node_unavailable"},
+    {ProblemReason::kStoreUnavailable, 503, "store_unavailable"},
+    {ProblemReason::kOverloaded, 503, "overloaded"},
+    {ProblemReason::kNotLeader, 503, "not_leader"},
+});
+
+constexpr std::string_view kRelayHeader = "Wavelength-Relay";
+
+const ReasonEncoding& GetReasonEncoding(ProblemReason reason) {
+  const auto* encoding = std::ranges::find(kReasonEncodings, reason, &ReasonEncoding::reason);
+  WL_CHECK(encoding != kReasonEncodings.end());
+  return *encoding;
+}
+
+Result<ApiReply> DecodeProblem(const HttpResponse& response) {
+  JsonReader body(response.body);
+  const std::string name = body.GetString("reason").value_or("");
+  const auto* encoding = std::ranges::find(kReasonEncodings, name, &ReasonEncoding::name);
+  if (encoding == kReasonEncodings.end()) return CheckHttpStatus(response).error();
+  const auto retry_after = ParseDecimalInteger(response.headers.Get("Retry-After"));
+  ApiReply reply;
+  reply.stream.problem =
+      Problem{.reason = encoding->reason,
+              .detail = body.GetString("detail", response.body.size()).value_or(""),
+              .resource = body.GetString("resource").value_or(""),
+              .retry_after = std::clamp<int64_t>(retry_after.value_or(0), 0, INT32_MAX) * 1s};
+  return reply;
+}
+
+Result<ApiReply> DecodeStreamBody(const std::string& text) {
+  JsonReader body(text);
+  ApiReply reply{.public_id = body.GetString("id").value_or(""),
+                 .media_url = body.GetString("media_url", text.size()).value_or("")};
+  const auto get_count = [&](std::string_view name) {
+    return static_cast<int>(body.GetInteger(name, 0, INT32_MAX).value_or(0));
+  };
+  StreamReply& stream = reply.stream;
+  stream.stream_id = ParseStreamId(reply.public_id).value_or(0);
+  stream.wait = body.GetDuration("wait_s").value_or(0s);
+  stream.playback_index = get_count("playback_index");
+  stream.rendition = get_count("rendition");
+  stream.relay = body.GetString("relay").value_or("");
+  stream.origin = body.GetString("origin").value_or("");
+  stream.is_protected = body.GetBool("protected").value_or(false);
+  stream.startup_delay = body.GetDuration("startup_delay_ms", 1ms).value_or(0s);
+  stream.first_frame_index = get_count("first_frame_index");
+  stream.first_frame_time = body.GetDuration("position_s").value_or(0s);
+  stream.title_version =
+      std::strtoull(body.GetString("title_version").value_or("").c_str(), nullptr, 16);
+  stream.is_synthetic = body.GetBool("synthetic").value_or(false);
+  stream.frame_count = get_count("frame_count");
+  stream.title_duration = body.GetDuration("duration_s").value_or(0s);
+  const std::string state = body.GetString("state").value_or("");
+  WL_RETURN_IF_ERROR(body.status());
+  if (!pb::StreamState_Parse("STREAM_" + boost::to_upper_copy(state), &stream.state)) {
+    return MakeInvalidArgument("the reply has the unknown state \"{}\"", state);
+  }
+  return reply;
+}
+
+}  // namespace
+
+boost::json::object DescribeStream(const ApiReply& reply) {
+  const StreamReply& stream = reply.stream;
+  boost::json::object body(16);
+  body["id"] = reply.public_id;
+  body["state"] = GetStateName(stream.state);
+  if (stream.state == pb::STREAM_QUEUED) {
+    body["wait_s"] = ToSeconds(stream.wait);
+    return body;
+  }
+  body["media_url"] = reply.media_url;
+  body["rendition"] = stream.rendition;
+  body["relay"] = stream.relay;
+  body["origin"] = stream.origin;
+  body["protected"] = stream.is_protected;
+  body["startup_delay_ms"] =
+      std::chrono::ceil<std::chrono::milliseconds>(stream.startup_delay).count();
+  body["playback_index"] = stream.playback_index;
+  body["first_frame_index"] = stream.first_frame_index;
+  body["position_s"] = ToSeconds(stream.first_frame_time);
+  body["title_version"] = fmt::format("{:016x}", stream.title_version);
+  body["synthetic"] = stream.is_synthetic;
+  body["frame_count"] = stream.frame_count;
+  body["duration_s"] = ToSeconds(stream.title_duration);
+  return body;
+}
+
+HttpResponse EncodeStreamReply(StreamCallKind kind, const ApiReply& reply) {
+  HttpResponse response = MakeEmptyResponse();
+  if (const auto& problem = reply.stream.problem) {
+    response = EncodeProblem(*problem);
+    if (kind == StreamCallKind::kLocate && problem->reason == ProblemReason::kPositionPastEnd) {
+      response = MakeProblemResponse(416, GetReasonName(problem->reason), problem->detail);
+    }
+  } else if (kind == StreamCallKind::kLocate) {
+    response.status = 302;
+    response.headers.Add("Location", reply.location);
+    response.headers.Add(std::string(kRelayHeader), reply.stream.relay);
+  } else if (kind == StreamCallKind::kPlay) {
+    response = MakeJsonResponse(DescribeStream(reply),
+                                reply.stream.state == pb::STREAM_QUEUED ? 202 : 201);
+    response.headers.Add("Location", "/v1/streams/" + reply.public_id);
+  } else if (kind != StreamCallKind::kStop) {
+    response = MakeJsonResponse(DescribeStream(reply));
+  }
+  response.headers.Add("Cache-Control", "no-store");
+  return response;
+}
+
+HttpResponse EncodeProblem(const Problem& problem) {
+  const ReasonEncoding& encoding = GetReasonEncoding(problem.reason);
+  HttpResponse response =
+      MakeProblemResponse(encoding.status, encoding.name, problem.detail, problem.resource);
+  if (encoding.status == 503 || encoding.status == 429) {
+    const auto delay = std::max(1s, std::chrono::ceil<std::chrono::seconds>(problem.retry_after));
+    response.headers.Add("Retry-After", std::to_string(delay.count()));
+  }
+  return response;
+}
+
+Result<ApiReply> DecodeStreamReply(const HttpResponse& response) {
+  if (response.status == 204) return ApiReply();
+  if (response.status / 100 == 2) return DecodeStreamBody(response.body);
+  if (response.status != 302) return DecodeProblem(response);
+  ApiReply reply{.location = std::string(response.headers.Get("Location"))};
+  reply.stream.relay = response.headers.Get(kRelayHeader);
+  return reply;
+}
+
+std::string_view GetReasonName(ProblemReason reason) { return GetReasonEncoding(reason).name; }
+
+std::string GetStateName(pb::StreamState state) {
+  return boost::to_lower_copy(pb::StreamState_Name(state)).erase(0, std::strlen("STREAM_"));
+}
+
+std::string GetCauseName(pb::ChangeCause cause) {
+  return boost::to_lower_copy(pb::ChangeCause_Name(cause)).erase(0, std::strlen("CAUSE_"));
+}
+
+}  // namespace wavelength

@@ -1,0 +1,64 @@
+#include "protocol/json_text.h"
+
+#include <array>
+#include <boost/json/parse.hpp>
+#include <boost/json/serializer.hpp>
+#include <cmath>
+
+namespace wavelength {
+namespace {
+
+template <typename Scalar>
+void AppendScalar(Scalar scalar, std::string& text) {
+  boost::json::serializer serializer;
+  serializer.reset(scalar);
+  std::array<char, 256> buffer;
+  while (!serializer.done()) text += serializer.read(buffer.data(), buffer.size());
+}
+
+// Replaces the comma after the last element, if there is one, by `bracket`.
+void CloseList(char bracket, std::string& text) {
+  if (text.back() == ',') text.pop_back();
+  text += bracket;
+}
+
+void AppendValue(const boost::json::value& value, std::string& text) {
+  if (const auto* object = value.if_object()) {
+    text += '{';
+    for (const auto& field : *object) {
+      AppendScalar(field.key(), text);
+      text += ':';
+      AppendValue(field.value(), text);
+      text += ',';
+    }
+    CloseList('}', text);
+  } else if (const auto* array = value.if_array()) {
+    text += '[';
+    for (const auto& element : *array) {
+      AppendValue(element, text);
+      text += ',';
+    }
+    CloseList(']', text);
+  } else if (const double* number = value.if_double()) {
+    text += std::isfinite(*number) ? fmt::to_string(*number) : "null";
+  } else {
+    AppendScalar(&value, text);
+  }
+}
+
+}  // namespace
+
+Result<boost::json::value> ParseJson(std::string_view text) {
+  boost::json::error_code error;
+  boost::json::value value = boost::json::parse(text, error);
+  if (error) return MakeInvalidArgument("invalid JSON: {}", error.message());
+  return value;
+}
+
+std::string FormatJson(const boost::json::value& value) {
+  std::string text;
+  AppendValue(value, text);
+  return text;
+}
+
+}  // namespace wavelength

@@ -1,0 +1,135 @@
+#include "protocol/tokens.h"
+
+#include <openssl/core_names.h>
+#include <openssl/crypto.h>
+#include <openssl/evp.h>
+#include <openssl/rand.h>
+
+#include <array>
+#include <boost/algorithm/hex.hpp>
+#include <charconv>
+
+#include "base/check.h"
+#include "protocol/http_message.h"
+
+namespace wavelength {
+namespace {
+
+constexpr size_t kHexWordLength = 16;
+
+std::string EncodeHex(const unsigned char* bytes, size_t size) {
+  std::string text(size * 2, '\0');
+  boost::algorithm::hex_lower(bytes, bytes + size, text.begin());
+  return text;
+}
+
+// Parses the 64-bit word at `index` of a sequence of hexadecimal words.
+std::optional<uint64_t> ParseHexWord(std::string_view text, size_t index) {
+  if (text.size() < (index + 1) * kHexWordLength) return std::nullopt;
+  const char* start = text.data() + index * kHexWordLength;
+  const char* end = start + kHexWordLength;
+  uint64_t word = 0;
+  if (std::from_chars(start, end, word, 16).ptr != end) return std::nullopt;
+  return word;
+}
+
+}  // namespace
+
+std::string GenerateSecret() {
+  std::array<unsigned char, 32> bytes{};
+  WL_CHECK(RAND_bytes(bytes.data(), bytes.size()) == 1);
+  return EncodeHex(bytes.data(), bytes.size());
+}
+
+bool AreSecretsEqual(std::string_view left, std::string_view right) {
+  return left.size() == right.size() && CRYPTO_memcmp(left.data(), right.data(), left.size()) == 0;
+}
+
+Signer::Signer(std::string_view secret) {
+  EVP_MAC* algorithm = EVP_MAC_fetch(nullptr, OSSL_MAC_NAME_HMAC, nullptr);
+  keyed_context_.reset(EVP_MAC_CTX_new(algorithm), EVP_MAC_CTX_free);
+  EVP_MAC_free(algorithm);
+  std::string digest = OSSL_DIGEST_NAME_SHA2_256;
+  const std::array parameters{
+      OSSL_PARAM_construct_utf8_string(OSSL_MAC_PARAM_DIGEST, digest.data(), 0),
+      OSSL_PARAM_construct_end()};
+  const std::string key(secret);  // Its data is not null even if it is empty.
+  WL_CHECK(EVP_MAC_init(keyed_context_.get(), reinterpret_cast<const unsigned char*>(key.data()),
+                        key.size(), parameters.data()) == 1);
+}
+
+std::string Signer::Sign(std::string_view purpose, std::string_view message) const {
+  const std::unique_ptr<EVP_MAC_CTX, decltype(&EVP_MAC_CTX_free)> context(
+      EVP_MAC_CTX_dup(keyed_context_.get()), EVP_MAC_CTX_free);
+  for (const std::string_view part : {purpose, std::string_view(":"), message}) {
+    WL_CHECK(EVP_MAC_update(context.get(), reinterpret_cast<const unsigned char*>(part.data()),
+                            part.size()) == 1);
+  }
+  std::array<unsigned char, EVP_MAX_MD_SIZE> code{};
+  size_t code_size = 0;
+  WL_CHECK(EVP_MAC_final(context.get(), code.data(), &code_size, code.size()) == 1);
+  return EncodeHex(code.data(), kSignatureLength / 2);
+}
+
+uint64_t Signer::Hash(std::string_view purpose, std::string_view message) const {
+  return *ParseHexWord(Sign(purpose, message), 0);
+}
+
+std::string SignStreamId(const Signer& signer, StreamId id) {
+  const std::string digits = FormatStreamId(id);
+  return digits + signer.Sign("stream", digits);
+}
+
+std::optional<StreamId> VerifyStreamId(const Signer& signer, std::string_view public_id) {
+  const std::optional<StreamId> id = ParseStreamId(public_id);
+  if (!id || !AreSecretsEqual(public_id, SignStreamId(signer, *id))) return std::nullopt;
+  return id;
+}
+
+std::string FormatStreamId(StreamId id) { return fmt::format("{:016x}", id); }
+
+std::optional<StreamId> ParseStreamId(std::string_view text) {
+  if (text.size() != kHexWordLength && text.size() != kHexWordLength + Signer::kSignatureLength) {
+    return std::nullopt;
+  }
+  return ParseHexWord(text, 0);
+}
+
+std::string SignMediaToken(const Signer& signer, const MediaToken& token, std::string_view relay) {
+  const std::string fields = fmt::format("{:016x}{:016x}{:016x}", token.stream_id, token.generation,
+                                         static_cast<uint64_t>(token.expiry.count()));
+  return fields + signer.Sign("media", fields + std::string(relay));
+}
+
+std::optional<MediaToken> VerifyMediaToken(const Signer& signer, std::string_view text,
+                                           std::string_view relay) {
+  const MediaToken token{.stream_id = ParseHexWord(text, 0).value_or(0),
+                         .generation = ParseHexWord(text, 1).value_or(0),
+                         .expiry = Duration(ParseHexWord(text, 2).value_or(0))};
+  if (!AreSecretsEqual(text, SignMediaToken(signer, token, relay))) return std::nullopt;
+  return token;
+}
+
+std::string SignViewerToken(const Signer& signer, std::string_view viewer,
+                            std::chrono::seconds expiry) {
+  const std::string claims = fmt::format("{}.{}", viewer, expiry.count());
+  return fmt::format("{}.{}", claims, signer.Sign("viewer", claims));
+}
+
+Result<std::string> VerifyViewerToken(const Signer& signer, std::string_view text,
+                                      std::chrono::seconds now) {
+  const std::string_view claims = text.substr(0, text.rfind('.'));
+  const size_t separator = claims.rfind('.');
+  const std::string_view viewer = claims.substr(0, separator);
+  const std::chrono::seconds expiry(ParseDecimalInteger(claims.substr(separator + 1)).value_or(0));
+  if (!AreSecretsEqual(text, SignViewerToken(signer, viewer, expiry))) {
+    return MakeError(ErrorCode::kPermissionDenied, "the viewer token is missing or invalid");
+  }
+  if (expiry <= now) {
+    return MakeError(ErrorCode::kPermissionDenied, "the viewer token expired {} s ago",
+                     (now - expiry).count());
+  }
+  return std::string(viewer);
+}
+
+}  // namespace wavelength

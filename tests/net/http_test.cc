@@ -1,0 +1,194 @@
+#include <fcntl.h>
+#include <gmock/gmock.h>
+
+#include "net/async_socket.h"
+#include "net/http_client.h"
+#include "net/http_server.h"
+#include "tests/net/transport_fixture.h"
+
+namespace wavelength {
+namespace {
+
+using testing::EndsWith;
+using testing::HasSubstr;
+using testing::StartsWith;
+
+class HttpTest : public TransportTest {
+ protected:
+  HttpTest() {
+    options.listen.tls = GetTls();
+    options.listen.thread_count = 2;
+    const HttpHandler echo = MakeSyncHandler([](ServerRequest& request) {
+      return MakeTextResponse("text/plain", request.path_parameters[0] + request.body);
+    });
+    router.AddRoute("GET", "/echo/{text}", echo);
+    router.AddRoute("POST", "/echo/{text}", echo);
+    router.AddRoute("GET", "/private/{text}", RequireBearerToken("token", echo));
+    router.AddRoute("GET", "/slow", [](ServerRequest&) -> Task<HttpResponse> {
+      co_await SleepFor(1h);
+      co_return MakeEmptyResponse();
+    });
+  }
+
+  std::string GetUrl() {
+    if (!server) server = StartHttpServer(options, router).value();
+    return (GetParam() ? "https://" : "http://") + server->address();
+  }
+
+  HttpResponse Send(const HttpRequest& request, const HttpCallOptions& call_options = {}) {
+    return client.SendBlocking(GetUrl(), request, call_options).value();
+  }
+
+  StreamSocket Connect() {
+    return RunBlocking(ConnectTcp(SplitUrl(GetUrl())->address, GetTls(), 10s)).value();
+  }
+
+  // Returns all that the server sends until it closes the connection.
+  std::string SendRaw(std::string_view text) {
+    StreamSocket stream = Connect();
+    const auto exchange = [&]() -> Task<std::string> {
+      AsyncSocket socket(co_await kCurrentExecutor, std::move(stream));
+      const Instant deadline = ReadClock() + 10s;
+      co_await socket.WriteAll(text, deadline);
+      std::string received;
+      for (std::string block(4096, '\0');;) {
+        const Result<size_t> size = co_await socket.ReadSome(block, deadline);
+        if (!size || *size == 0) co_return received;
+        received.append(block, 0, *size);
+      }
+    };
+    return RunBlocking(exchange());
+  }
+
+  HttpServerOptions options;
+  HttpRouter router;
+  HttpClient client{GetTls()};
+  std::unique_ptr<TcpServer> server;
+};
+
+INSTANTIATE_TEST_SUITE_P(Tls, HttpTest, testing::Bool());
+
+TEST_P(HttpTest, RoutesByMethodAndDecodedPath) {
+  EXPECT_EQ(Send({.method = "POST", .target = "/echo/a%2Fb?c=d", .body = "!"}).body, "a/b!");
+  EXPECT_EQ(Send({.target = "http://example/echo/absolute"}).body, "absolute");
+  EXPECT_EQ(Send({.target = "/echo/a/b"}).status, 404);
+  EXPECT_EQ(Send({.target = "/echo/"}).status, 404);
+  EXPECT_EQ(Send({.target = "/echo/%ff"}).status, 400);
+  const HttpResponse response = Send({.method = "PUT", .target = "/echo/a"});
+  EXPECT_EQ(response.status, 405);
+  EXPECT_EQ(response.headers.Get("allow"), "GET, HEAD, POST");
+}
+
+TEST_P(HttpTest, HeadHasTheLengthButNoBody) {
+  const std::string response = SendRaw("HEAD /echo/abc HTTP/1.0\r\n\r\n");
+  EXPECT_THAT(response, HasSubstr("Content-Length: 3\r\n"));
+  EXPECT_THAT(response, EndsWith("\r\n\r\n"));
+  EXPECT_EQ(Send({.method = "HEAD", .target = "/echo/abc"}).status, 200);
+}
+
+TEST_P(HttpTest, ServesPipelinedAndChunkedRequestsInOrder) {
+  const std::string responses = SendRaw(
+      "POST /echo/first HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n"
+      "Expect: 100-continue\r\n\r\n1\r\n-\r\n2\r\nab\r\n0\r\n\r\n"
+      "GET /echo/second HTTP/1.1\r\nHost: a\r\nConnection: close\r\n\r\n");
+  EXPECT_THAT(responses, StartsWith("HTTP/1.1 100 Continue"));
+  EXPECT_THAT(responses, HasSubstr("first-abHTTP/1.1 200"));
+  EXPECT_THAT(responses, EndsWith("second"));
+}
+
+TEST_P(HttpTest, RefusesRequestsPastItsLimits) {
+  EXPECT_EQ(Send({.method = "POST", .target = "/echo/a", .body = MakePayload(65'536)}).status, 200);
+  EXPECT_EQ(Send({.method = "POST", .target = "/echo/a", .body = MakePayload(65'537)}).status, 413);
+  EXPECT_EQ(Send({.target = "/echo/" + MakePayload(20'000)}).status, 431);
+  EXPECT_THAT(SendRaw("not a request\r\n\r\n"), StartsWith("HTTP/1.1 400"));
+}
+
+TEST_P(HttpTest, ClosesIdleAndIncompleteConnections) {
+  options.idle_timeout = 500ms;
+  options.transfer_timeout = 20ms;
+  EXPECT_EQ(SendRaw(""), "");
+  EXPECT_THAT(SendRaw("GET /echo/a HTTP/1.1\r\n"), StartsWith("HTTP/1.1 408"));
+}
+
+TEST_P(HttpTest, ReusesItsConnectionAndRefusesOthersPastTheLimit) {
+  options.listen.max_connection_count = 1;
+  for (int i = 0; i < 100; ++i) ASSERT_EQ(Send({.target = "/echo/a"}).status, 200);
+  const Result<HttpResponse> refusal =
+      HttpClient(GetTls()).SendBlocking(GetUrl(), {.target = "/echo/a"});
+  const Error error = refusal ? CheckHttpStatus(*refusal).error() : refusal.error();
+  EXPECT_EQ(error.code, ErrorCode::kUnavailable) << error.message;
+}
+
+TEST_P(HttpTest, RequiresTheBearerToken) {
+  HttpRequest request{.target = "/private/a"};
+  EXPECT_EQ(CheckHttpStatus(Send(request)).error().code, ErrorCode::kPermissionDenied);
+  AddBearerToken(request, "token");
+  EXPECT_EQ(Send(request).status, 200);
+}
+
+TEST_P(HttpTest, AnswersPreflightRequests) {
+  options.allows_cross_origin = true;
+  HttpRequest request{.method = "OPTIONS", .target = "/slow"};
+  request.headers.Add("Origin", "http://page");
+  const HttpResponse response = Send(request);
+  EXPECT_EQ(response.headers.Get("Access-Control-Allow-Origin"), "*");
+  EXPECT_EQ(response.headers.Get("Access-Control-Allow-Methods"), "GET, HEAD");
+}
+
+TEST_P(HttpTest, StreamsFilesInBothDirections) {
+  const TemporaryDirectory directory = TemporaryDirectory::Create().value();
+  const std::filesystem::path& path = directory.path();
+  const std::string payload = MakePayload(3'000'001);
+  WriteFileAtomically(path / "source", payload).value();
+  const FileDescriptor uploaded = OpenFile(path / "uploaded", O_CREAT | O_WRONLY).value();
+  const FileDescriptor downloaded = OpenFile(path / "downloaded", O_CREAT | O_WRONLY).value();
+  router.AddUploadRoute("PUT", "/file", [&](ServerRequest& request) -> Task<HttpResponse> {
+    const Result<Bytes> size = co_await request.SaveBody(uploaded.get(), 4_MiB);
+    EXPECT_EQ(size.value().count(), payload.size());
+    co_return MakeFileResponse("video/mp2t", FileBody::Open(path / "uploaded").value());
+  });
+  HttpRequest request{"PUT", "/file", {}, {}, FileBody::Open(path / "source").value()};
+  EXPECT_EQ(Send(request, {.output_descriptor = downloaded.get()}).status, 200);
+  EXPECT_TRUE(ReadFile(path / "downloaded").value() == payload);
+  request.target = "/unknown";
+  EXPECT_EQ(Send(request).status, 404);
+  server.reset();
+}
+
+TEST_P(HttpTest, HandsOverTheSocket) {
+  router.AddRoute("GET", "/media", MakeSyncHandler([](ServerRequest& request) {
+                    StreamSocket socket = request.TakeSocket();
+                    socket.Write(FormatResponseHeader(200, {}) + "media");
+                    socket.ShutdownWrite();
+                    return MakeEmptyResponse();
+                  }));
+  EXPECT_EQ(Send({.target = "/media"}).body, "media");
+}
+
+TEST_P(HttpTest, ClientDistinguishesUnsentFromUnknownOutcomes) {
+  const std::string url = GetUrl();
+  const auto get_error_code = [&](const HttpCallOptions& call_options) {
+    return client.SendBlocking(url, {.target = "/slow"}, call_options).error().code;
+  };
+  Send({.target = "/echo/a"});
+  EXPECT_EQ(get_error_code({.timeout = 20ms}), ErrorCode::kTimeout);
+  EXPECT_EQ(get_error_code({.timeout = 1h, .is_cancelled = [] { return true; }}),
+            ErrorCode::kTimeout);
+  Send({.target = "/echo/a"});
+  server.reset();
+  EXPECT_EQ(get_error_code({}), ErrorCode::kUnavailable);
+}
+
+TEST(HttpsTest, ClientRejectsAnUnknownAuthorityOrAnotherHost) {
+  const auto tls = MakeSelfSignedContext();
+  const auto server = StartHttpServer({.listen = {.tls = tls}}, {}).value();
+  const std::string port = server->address().substr(server->address().find(':'));
+  const auto get_error = [&](const auto& client_tls, const std::string& host) {
+    return HttpClient(client_tls).SendBlocking("https://" + host + port, {.target = "/"}).error();
+  };
+  EXPECT_THAT(get_error(MakeSelfSignedContext(), "127.0.0.1").message, HasSubstr("verify failed"));
+  EXPECT_THAT(get_error(tls, "localhost").message, HasSubstr("verify failed"));
+}
+
+}  // namespace
+}  // namespace wavelength

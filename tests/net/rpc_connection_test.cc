@@ -1,0 +1,83 @@
+#include "net/rpc_connection.h"
+
+#include <gmock/gmock.h>
+
+#include <thread>
+
+#include "net/authentication.h"
+#include "tests/net/transport_fixture.h"
+
+namespace wavelength {
+namespace {
+
+using testing::HasSubstr;
+
+Task<> EchoMessages(StreamSocket socket, std::string) {
+  RpcConnection connection;
+  const RpcConnection::MessageHandler echo = [&](std::string_view message) {
+    connection.Send(message == "large" ? MakePayload(2000) : message);
+    return Status();
+  };
+  co_await connection.Run(std::move(socket), echo);
+}
+
+Task<> StaySilent(StreamSocket, std::string) { co_await SleepFor(1h); }
+
+Status IgnoreMessage(std::string_view) { return {}; }
+
+class RpcConnectionTest : public TransportTest {
+ protected:
+  Result<StreamSocket> Connect(TcpServer::Handler handler, const std::string& secret = "secret") {
+    server = StartAuthenticatedServer({.tls = GetTls()}, "secret", std::move(handler)).value();
+    return RunBlocking(ConnectAuthenticated(server->address(), {secret, GetTls()}, 10s));
+  }
+
+  std::unique_ptr<TcpServer> server;
+};
+
+INSTANTIATE_TEST_SUITE_P(Tls, RpcConnectionTest, testing::Bool());
+
+TEST_P(RpcConnectionTest, DeliversMessagesFromAnotherThreadInOrder) {
+  std::vector<std::string> sent{"", MakePayload(5'000'000)};
+  for (size_t size = 0; size < 500; ++size) sent.push_back(MakePayload(size));
+  RpcConnection connection;
+  StreamSocket socket = Connect(EchoMessages).value();
+  const std::jthread sender([&] {
+    for (const std::string& message : sent) connection.Send(message);
+  });
+  std::vector<std::string> received;
+  const Error error = RunBlocking(connection.Run(std::move(socket), [&](std::string_view message) {
+    received.emplace_back(message);
+    if (received.size() == sent.size()) connection.Close();
+    return Status();
+  }));
+  EXPECT_THAT(error.message, HasSubstr("closed locally"));
+  EXPECT_TRUE(received == sent);
+}
+
+TEST_P(RpcConnectionTest, RejectsAnotherSecret) {
+  EXPECT_EQ(Connect(EchoMessages, "other").error().code, ErrorCode::kPermissionDenied);
+}
+
+TEST_P(RpcConnectionTest, FailsWhenThePeerIsSilent) {
+  RpcConnection connection({.silence_timeout = 50ms});
+  EXPECT_EQ(RunBlocking(connection.Run(Connect(StaySilent).value(), IgnoreMessage)).code,
+            ErrorCode::kTimeout);
+}
+
+TEST_P(RpcConnectionTest, FailsWhenItsQueueOverflows) {
+  RpcConnection connection({.max_queue_size = 1_KiB});
+  for (int i = 0; i < 2; ++i) connection.Send(MakePayload(600));
+  EXPECT_THAT(RunBlocking(connection.Run(Connect(EchoMessages).value(), IgnoreMessage)).message,
+              HasSubstr("exceeds a limit"));
+}
+
+TEST_P(RpcConnectionTest, RejectsAnOversizedMessage) {
+  RpcConnection connection({.max_message_size = 1_KiB});
+  connection.Send("large");
+  EXPECT_THAT(RunBlocking(connection.Run(Connect(EchoMessages).value(), IgnoreMessage)).message,
+              HasSubstr("has 2000 bytes"));
+}
+
+}  // namespace
+}  // namespace wavelength

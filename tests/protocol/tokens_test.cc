@@ -1,0 +1,49 @@
+#include "protocol/tokens.h"
+
+#include <gtest/gtest.h>
+
+namespace wavelength {
+namespace {
+
+// Every text that differs from `text` in one character, and every prefix of it.
+std::vector<std::string> ListCorruptions(const std::string& text) {
+  std::vector<std::string> corruptions{text + '0'};
+  for (size_t i = 0; i < text.size(); ++i) {
+    corruptions.push_back(text.substr(0, i));
+    corruptions.push_back(text);
+    corruptions.back()[i] = text[i] == '1' ? '2' : '1';
+  }
+  return corruptions;
+}
+
+TEST(TokensTest, StreamIdNeedsItsSignature) {
+  const Signer signer("secret");
+  const std::string text = SignStreamId(signer, 0xfedc'ba98'7654'3210);
+  EXPECT_EQ(VerifyStreamId(signer, text), 0xfedc'ba98'7654'3210);
+  EXPECT_FALSE(VerifyStreamId(Signer("other"), text));
+  for (const auto& corrupt : ListCorruptions(text)) EXPECT_FALSE(VerifyStreamId(signer, corrupt));
+}
+
+TEST(TokensTest, MediaTokenIsValidForOneRelay) {
+  const Signer signer("secret");
+  const std::string text = SignMediaToken(signer, {7, 8, 9s}, "relay-0");
+  const MediaToken token = VerifyMediaToken(signer, text, "relay-0").value();
+  EXPECT_EQ(std::tuple(token.stream_id, token.generation, token.expiry), std::tuple(7U, 8U, 9s));
+  EXPECT_FALSE(VerifyMediaToken(signer, text, "relay-1"));
+  for (const auto& corrupt : ListCorruptions(text)) {
+    EXPECT_FALSE(VerifyMediaToken(signer, corrupt, "relay-0"));
+  }
+}
+
+TEST(TokensTest, ViewerTokenExpires) {
+  const Signer signer("secret");
+  const std::string text = SignViewerToken(signer, "a.b@example.org", 100s);
+  EXPECT_EQ(VerifyViewerToken(signer, text, 99s).value(), "a.b@example.org");
+  EXPECT_FALSE(VerifyViewerToken(signer, text, 100s));
+  for (const auto& corrupt : ListCorruptions(text)) {
+    EXPECT_FALSE(VerifyViewerToken(signer, corrupt, 0s));
+  }
+}
+
+}  // namespace
+}  // namespace wavelength
