@@ -48,6 +48,7 @@ class TitleGenerator {
  private:
   const GeneratedCatalogSpec& spec_;
   std::vector<std::vector<uint64_t>> packed_traces_;
+  std::vector<uint64_t> trace_hashes_;
 };
 
 }  // namespace wavelength

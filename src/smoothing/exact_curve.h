@@ -5,7 +5,7 @@
 #include "smoothing/frame_index.h"
 
 // The trade-off between rate and buffer size, frame by frame and with no guard time. Each function
-// takes linear time and needs an index that passes ValidateFrameIndex.
+// makes a few passes over an index that passes ValidateFrameIndex.
 namespace wavelength {
 
 // max over frames i <= j of (bytes in i..j - rate * (t_j - t_i)), rounded up.

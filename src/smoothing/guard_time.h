@@ -23,4 +23,7 @@ inline constexpr Duration kGuardRampTime = 5s;
 // A client whose playout clock is late by at most this much does not overflow.
 inline constexpr Duration kClockTolerance = 100ms;
 
+// Schedules leave this much of a buffer unused, so that a join can round their offsets up.
+inline constexpr Bytes kRoundingMargin = 1_B;
+
 }  // namespace wavelength

@@ -9,13 +9,14 @@ namespace wavelength {
 // points are those of `prefix`, then those of `stored` that come later, each moved `lead` earlier
 // and `offset_shift` higher. To persist it, store the fields and the stored buffer_size().
 struct HopSchedule {
-  Polyline prefix;  // Starts at the position from which the stream was planned.
+  // From the position at which the stream was planned to a stored point or the stream's end.
+  Polyline prefix;
   const StoredSchedule* stored = nullptr;  // Owned by the title's Rendition.
   Duration lead{};                         // Zero on the last hop.
   Bytes offset_shift;                      // Stream offset less rendition offset.
 
   // The points after the prefix are GetStoredPoint(i), FindFirstStoredIndex() <= i < point_count().
-  size_t FindFirstStoredIndex() const { return stored->FindPointAfter(prefix.back().time + lead); }
+  size_t FindFirstStoredIndex() const;
   SchedulePoint GetStoredPoint(size_t index) const {
     const SchedulePoint point = stored->GetPoint(index);
     return {point.time - lead, point.offset + offset_shift};

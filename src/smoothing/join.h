@@ -52,7 +52,7 @@ struct SendJoin {
 // underflows nor overflows. The result is empty if that cannot be guaranteed:
 //   - the buffer is smaller than the rendition's min_buffer_size();
 //   - the clock is running and the buffer may be empty (plan for a stopped clock instead); or
-//   - the buffer may be too small for the frames before a switch (try a later keyframe).
+//   - the buffer may be too small for the frames before a switch (try again later).
 std::optional<SendJoin> JoinSendSchedule(RenditionLadder ladder, const SendJoinRequest& request);
 
 // Plans the hop from the origin to the relay, which starts at the same time as `send`, is never
@@ -60,8 +60,12 @@ std::optional<SendJoin> JoinSendSchedule(RenditionLadder ladder, const SendJoinR
 // with at least the buffer size of send.stored; the relay holds the difference. `fetched_offset` is
 // the end of the valid bytes that the relay holds; pass 0 for an empty relay. With send.stored and
 // no lead, an empty relay fetches exactly what it sends.
+//
+// The lead grows only as fast as `max_rate` permits, so the result is within any max_rate of at
+// least send.ComputeMaxRate().
 HopSchedule JoinFetchSchedule(const HopSchedule& send, const StoredSchedule& stored,
-                              Bytes fetched_offset, Duration lead = kDefaultOriginLead);
+                              Bytes fetched_offset, Duration lead = kDefaultOriginLead,
+                              std::optional<Rate> max_rate = std::nullopt);
 
 // An upper bound of fetch(t) - send(t - retention) for JoinFetchSchedule with these arguments,
 // where `retention` is how long the relay may keep a byte after its scheduled send time.

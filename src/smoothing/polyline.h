@@ -26,6 +26,13 @@ inline Bytes InterpolateOffset(SchedulePoint from, SchedulePoint to, Duration ti
                                    (to.time - from.time).count()));
 }
 
+// The time at which a rising segment reaches `offset`, which is within it, rounded down.
+inline Duration InterpolateTime(SchedulePoint from, SchedulePoint to, Bytes offset) {
+  return from.time +
+         Duration(MultiplyDivideFloor((to.time - from.time).count(), (offset - from.offset).count(),
+                                      (to.offset - from.offset).count()));
+}
+
 // The rate of the segment, rounded up.
 inline Rate ComputeSegmentRate(SchedulePoint from, SchedulePoint to) {
   return (to.offset - from.offset) / (to.time - from.time);
@@ -41,13 +48,21 @@ Duration FindLastTimeAtOffset(PolylineView polyline, Bytes offset);
 // The highest rate of any segment.
 Rate ComputePeakRate(PolylineView polyline);
 
-// The part between two times, with a point at each.
-Polyline ClipPolyline(PolylineView polyline, Duration begin_time, Duration end_time);
+// Adds a point at `time`, rounded up, unless there is one. Returns its index.
+size_t InsertPoint(Polyline& polyline, Duration time);
 
-// The pointwise minimum. It is rounded down where the arguments cross.
+// The part from `begin_time`, with a point there that is rounded up.
+Polyline ClipPolyline(Polyline polyline, Duration begin_time);
+
+// The pointwise minimum. Where the arguments cross, it is up to 1 us late and 1 byte low.
 Polyline ComputeLowerEnvelope(PolylineView first, PolylineView second);
 
-// Raises the part below `offset` to that offset. It is rounded down where the two cross.
-void RaisePolyline(Polyline& polyline, Bytes offset);
+// Raises the part below `offset` to that offset.
+Polyline RaisePolyline(Polyline polyline, Bytes offset);
+
+Polyline ShiftPolyline(Polyline polyline, Duration time_shift, Bytes offset_shift);
+
+// True if `lower` exceeds `upper` nowhere.
+bool IsNeverAbove(PolylineView lower, PolylineView upper);
 
 }  // namespace wavelength

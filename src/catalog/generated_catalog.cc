@@ -1,0 +1,139 @@
+#include "catalog/generated_catalog.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include <algorithm>
+#include <future>
+#include <iterator>
+#include <mutex>
+#include <thread>
+
+#include "base/file.h"
+
+namespace wavelength {
+namespace {
+
+// A file is the unit of resumption. Each repeats the spec's traces, so files should be few.
+constexpr size_t kTitlesPerFile = 2000;
+
+// Generates the titles of one file at a time, on several threads, and reports the progress.
+class BatchGenerator {
+ public:
+  BatchGenerator(const GeneratedCatalogSpec& spec, const CatalogBuildOptions& options)
+      : generator_(spec), options_(options), title_count_(spec.title_count) {}
+
+  const TitleGenerator& generator() const { return generator_; }
+
+  size_t GetBatchSize(size_t first_index) const {
+    return std::min(kTitlesPerFile, title_count_ - first_index);
+  }
+
+  Result<std::vector<PrecomputedTitle>> GenerateBatch(size_t first_index) const {
+    Batch batch{.first_index = first_index};
+    batch.titles.resize(GetBatchSize(first_index));
+    const size_t thread_count =
+        options_.thread_count != 0 ? options_.thread_count : std::thread::hardware_concurrency();
+    std::vector<std::jthread> threads(std::clamp<size_t>(thread_count, 1, batch.titles.size()));
+    for (std::jthread& thread : threads) thread = std::jthread([&] { RunWorker(batch); });
+    threads.clear();
+    WL_RETURN_IF_ERROR(batch.status);
+    return std::move(batch.titles);
+  }
+
+ private:
+  struct Batch {
+    size_t first_index = 0;
+    std::mutex mutex;  // Guards the fields below.
+    std::vector<PrecomputedTitle> titles;
+    size_t started_count = 0;
+    size_t finished_count = 0;
+    Status status;
+  };
+
+  void RunWorker(Batch& batch) const {
+    std::unique_lock lock(batch.mutex);
+    while (batch.status && batch.started_count < batch.titles.size()) {
+      const size_t index = batch.started_count++;
+      lock.unlock();
+      Result<PrecomputedTitle> title = generator_.GenerateTitle(batch.first_index + index);
+      lock.lock();
+      if (!title) {
+        batch.status = title.error();
+        return;
+      }
+      batch.titles[index] = std::move(*title);
+      ++batch.finished_count;
+      if (options_.report_progress) {
+        options_.report_progress(batch.first_index + batch.finished_count, title_count_);
+      }
+    }
+  }
+
+  TitleGenerator generator_;
+  const CatalogBuildOptions& options_;
+  size_t title_count_;
+};
+
+// Waits for any other builder. The lock lasts as long as the descriptor.
+Result<FileDescriptor> LockDirectory(const std::filesystem::path& directory) {
+  WL_ASSIGN_OR_RETURN(FileDescriptor descriptor, OpenFile(directory, O_RDONLY | O_DIRECTORY));
+  if (::flock(descriptor.get(), LOCK_EX) != 0)
+    return MakeSystemError("flock " + directory.string());
+  return descriptor;
+}
+
+// Removes the temporary files of a builder that was killed. A failure only wastes disk space.
+void RemovePartialFiles(const std::filesystem::path& directory) {
+  std::error_code ignored;
+  for (const auto& entry : std::filesystem::directory_iterator(directory, ignored)) {
+    if (entry.path().extension() != kCatalogFileExtension) std::filesystem::remove(entry, ignored);
+  }
+}
+
+Status WriteMissingFiles(const BatchGenerator& batches, size_t title_count,
+                         const std::filesystem::path& directory) {
+  // One file is written while the next is generated.
+  std::future<Status> pending_write;
+  const auto finish_write = [&] { return pending_write.valid() ? pending_write.get() : Status(); };
+  for (size_t first_index = 0; first_index < title_count; first_index += kTitlesPerFile) {
+    const auto path = directory / fmt::format("titles-{:07}{}", first_index, kCatalogFileExtension);
+    if (OpenCatalogFile(path)) continue;
+    WL_ASSIGN_OR_RETURN(auto titles, batches.GenerateBatch(first_index));
+    WL_RETURN_IF_ERROR(finish_write());
+    pending_write = std::async(std::launch::async, [path, titles = std::move(titles)] {
+      return WriteCatalogFile(path, titles);
+    });
+  }
+  return finish_write();
+}
+
+}  // namespace
+
+Result<std::filesystem::path> BuildGeneratedCatalog(const GeneratedCatalogSpec& spec,
+                                                    const std::filesystem::path& cache_directory,
+                                                    const CatalogBuildOptions& options) {
+  WL_RETURN_IF_ERROR(ValidateCatalogSpec(spec));
+  const BatchGenerator batches(spec, options);
+  WL_ASSIGN_OR_RETURN(const uint64_t fingerprint, batches.generator().ComputeFingerprint());
+  std::filesystem::path directory = cache_directory / fmt::format("{:016x}", fingerprint);
+  WL_RETURN_IF_ERROR(CreateDirectories(directory));
+  WL_ASSIGN_OR_RETURN(const FileDescriptor lock, LockDirectory(directory));
+  RemovePartialFiles(directory);
+  WL_RETURN_IF_ERROR(WriteMissingFiles(batches, spec.title_count, directory));
+  return directory;
+}
+
+Result<TitleList> GenerateTitles(const GeneratedCatalogSpec& spec,
+                                 const CatalogBuildOptions& options) {
+  WL_RETURN_IF_ERROR(ValidateCatalogSpec(spec));
+  const BatchGenerator batches(spec, options);
+  TitleList titles;
+  while (titles.size() < spec.title_count) {
+    WL_ASSIGN_OR_RETURN(const auto batch, batches.GenerateBatch(titles.size()));
+    std::ranges::move(LoadTitlesInMemory(batch), std::back_inserter(titles));
+  }
+  return titles;
+}
+
+}  // namespace wavelength

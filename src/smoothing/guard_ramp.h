@@ -1,0 +1,19 @@
+#pragma once
+
+#include "smoothing/polyline.h"
+
+namespace wavelength {
+
+// How a stream's guard time grows while it joins a stored schedule.
+struct GuardRamp {
+  Duration playout_time{};        // When the ramp starts.
+  Duration initial_guard_time{};  // At most target_guard_time.
+  Duration target_guard_time{};
+  Bytes max_guard_size;  // Limits the guard time above kMinGuardTime.
+};
+
+// Returns the bytes that must have been sent by each time from ramp.playout_time, given an upper
+// bound of the bytes decoded.
+Polyline ApplyGuardRamp(const Polyline& decoded, const GuardRamp& ramp);
+
+}  // namespace wavelength

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <optional>
+
+#include "smoothing/frame_index.h"
+#include "smoothing/hop_schedule.h"
+
+// The steps that the joins of both hops share. They ignore the prefix of their HopSchedule.
+namespace wavelength {
+
+// The stored point at which a prefix ends at the latest: the first one that is later and higher
+// than `minimum` and after which the rate falls. The schedule touches its underflow envelope there,
+// so any schedule with the full guard time must be at least as far. Empty if there is none.
+std::optional<SchedulePoint> FindMeetingPoint(const HopSchedule& hop, SchedulePoint minimum);
+
+// The taut string from `start` to `meeting_point`, or without one to where `lower` reaches the end
+// of the stream. Its last segments are omitted if they are those of the stored schedule.
+Polyline ComputePrefix(const HopSchedule& hop, SchedulePoint start,
+                       std::optional<SchedulePoint> meeting_point, PolylineView lower,
+                       PolylineView upper);
+
+// How far the bounds of a prefix must extend.
+inline Duration GetJoinHorizon(std::optional<SchedulePoint> meeting_point) {
+  return meeting_point ? meeting_point->time : kMaxTitleDuration;
+}
+
+}  // namespace wavelength

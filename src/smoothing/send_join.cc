@@ -1,0 +1,200 @@
+#include <algorithm>
+
+#include "smoothing/guard_ramp.h"
+#include "smoothing/join.h"
+#include "smoothing/join_prefix.h"
+
+// Why a prefix is safe. From the last splice on, the stored schedule S neither underflows nor
+// overflows, so a prefix is safe wherever it is at most S, and at least S or the keyframe table's
+// upper bound of the decoded bytes. Before the last splice other frames are decoded than those that
+// S assumes, so the table's lower bound of the decoded bytes limits the prefix too.
+namespace wavelength {
+namespace {
+
+// A prefix need not meet the stored schedule sooner than this, which lets the guard ramp finish.
+constexpr Duration kMinJoinDuration = 20s;
+// A stopped clock restarts with no delay if this much video is buffered.
+constexpr Duration kImmediateResumeGuardTime = 1s;
+constexpr Duration kMinStartupDelay = 1ms;
+
+using AppendBoundFunction = decltype(&KeyframeTable::AppendMaxDecodedBytes);
+
+class SendJoiner {
+ public:
+  SendJoiner(RenditionLadder ladder, const SendJoinRequest& request, const StoredSchedule& stored)
+      : ladder_(ladder),
+        request_(request),
+        hop_{.stored = &stored, .offset_shift = GetOffsetShift(ladder, request.splices.back())},
+        end_offset_(hop_.GetStoredPoint(stored.point_count() - 1).offset),
+        sent_offset_(std::clamp(request.sent_offset, 0_B, end_offset_)),
+        clock_(std::clamp(request.clock, -kMaxTitleDuration, kMaxTitleDuration)),
+        playout_time_(std::max(clock_, GetSpliceKeyframe(ladder, request.splices.front()).time)),
+        splice_time_(GetSpliceKeyframe(ladder, request.splices.back()).time) {}
+
+  std::optional<SendJoin> Join() {
+    if (sent_offset_ == end_offset_) return MakeResult({GetStartPoint(0us)}, 0us);
+    const Duration stored_begin_time = std::max(playout_time_, splice_time_);
+    const auto meeting_point =
+        FindMeetingPoint(hop_, {stored_begin_time + kMinJoinDuration, sent_offset_});
+    horizon_ = GetJoinHorizon(meeting_point);
+
+    const Polyline decoded = BuildMaxDecodedBytes();
+    const Duration buffered_time = ComputeBufferedTime(decoded);
+    if (request_.is_clock_running && playout_time_ + buffered_time < clock_ + kMinStartupDelay) {
+      return std::nullopt;
+    }
+    Polyline stored = ListStoredPoints(stored_begin_time);
+    const Polyline lower =
+        ComputeLowerEnvelope(ApplyGuardRamp(decoded, MakeGuardRamp(buffered_time)), stored);
+    const std::optional<Polyline> upper = BuildUpperBound(std::move(stored), lower);
+    if (!upper) return std::nullopt;
+
+    const Duration delay =
+        request_.is_clock_running ? 0us : ChooseStartupDelay(buffered_time, lower, *upper);
+    return MakeResult(ComputePrefix(hop_, GetStartPoint(delay), meeting_point, lower, *upper),
+                      delay);
+  }
+
+ private:
+  SchedulePoint GetStartPoint(Duration startup_delay) const {
+    return {request_.is_clock_running ? clock_ : playout_time_ - startup_delay, sent_offset_};
+  }
+
+  SendJoin MakeResult(Polyline prefix, Duration startup_delay) const {
+    SendJoin join{hop_, startup_delay};
+    join.schedule.prefix = std::move(prefix);
+    return join;
+  }
+
+  // The stored schedule from `begin_time` to the horizon.
+  Polyline ListStoredPoints(Duration begin_time) const {
+    const size_t begin = std::max<size_t>(hop_.stored->FindPointAfter(begin_time), 1) - 1;
+    Polyline points(hop_.stored->FindPointAfter(horizon_) - begin);
+    for (size_t index = 0; index < points.size(); ++index)
+      points[index] = hop_.GetStoredPoint(begin + index);
+    return ClipPolyline(std::move(points), begin_time);
+  }
+
+  // One of the keyframe tables' bounds of the decoded bytes, across the splices.
+  Polyline BuildDecodedBound(AppendBoundFunction append_bound, Duration begin_time,
+                             Duration end_time) const {
+    const std::span<const StreamSplice> splices = request_.splices;
+    const KeyframeTable& keyframes = ladder_[splices.back().rendition].keyframes();
+    size_t begin =
+        std::max<size_t>(keyframes.FindAtOrBeforeTime(begin_time), splices[0].keyframe_index);
+    const size_t end = keyframes.FindAtOrBeforeTime(end_time) + 1;
+    Polyline bound;
+    bound.reserve(2 * (end - begin));
+    for (size_t index = 0; index < splices.size(); ++index) {
+      const size_t splice_end =
+          index + 1 < splices.size()
+              ? std::clamp<size_t>(splices[index + 1].keyframe_index, begin, end)
+              : end;
+      (ladder_[splices[index].rendition].keyframes().*append_bound)(
+          begin, splice_end, GetOffsetShift(ladder_, splices[index]), bound);
+      begin = splice_end;
+    }
+    return bound;
+  }
+
+  Polyline BuildMaxDecodedBytes() const {
+    Polyline decoded = BuildDecodedBound(&KeyframeTable::AppendMaxDecodedBytes, playout_time_,
+                                         horizon_ + kFullGuardTime);
+    if (!request_.is_clock_running || ComputeBufferedTime(decoded) >= kMinGuardTime) return decoded;
+    // The stored schedule, delayed by its least guard time, is an upper bound too. For a small
+    // buffer it is the tighter one.
+    constexpr Duration kDelay = kMinGuardTime - kScheduleTick;
+    Polyline stored = ListStoredPoints(std::max(playout_time_, splice_time_) - kDelay);
+    return ComputeLowerEnvelope(decoded, ShiftPolyline(std::move(stored), kDelay, 0_B));
+  }
+
+  // How long the client can certainly play from its buffer.
+  Duration ComputeBufferedTime(PolylineView decoded) const {
+    return std::max(FindLastTimeAtOffset(decoded, sent_offset_) - playout_time_, 0us);
+  }
+
+  GuardRamp MakeGuardRamp(Duration buffered_time) const {
+    const Duration target = std::clamp(request_.target_guard_time, kMinGuardTime, kFullGuardTime);
+    // A ramp that started exactly at the stream's position would force the prefix to follow the
+    // next burst of frames.
+    const Duration retained_time = buffered_time - std::min(buffered_time / 2, kMinGuardTime);
+    // A running clock leaves only the rest of its startup delay to reach kMinGuardTime.
+    const Duration min_guard_time =
+        request_.is_clock_running
+            ? std::min(retained_time + (playout_time_ - clock_) / 2, kMinGuardTime)
+            : kMinGuardTime;
+    return {.playout_time = playout_time_,
+            .initial_guard_time = std::clamp(retained_time, min_guard_time, target),
+            .target_guard_time = target,
+            .max_guard_size = hop_.stored->buffer_size() / 2};
+  }
+
+  // The most that the client can hold, according to the keyframe tables, until `end_time`.
+  Polyline BuildOverflowLimit(Duration end_time) const {
+    Polyline decoded = BuildDecodedBound(&KeyframeTable::AppendMinDecodedBytes,
+                                         playout_time_ - kClockTolerance, end_time - 1us);
+    Polyline limit = ShiftPolyline(std::move(decoded), kClockTolerance,
+                                   request_.client_buffer_size - kRoundingMargin);
+    limit.push_back({limit.back().time + 1us, limit.back().offset + end_offset_});
+    return RaisePolyline(ClipPolyline(std::move(limit), playout_time_), sent_offset_);
+  }
+
+  // Empty if no upper bound is known to be both safe and above `lower`.
+  std::optional<Polyline> BuildUpperBound(Polyline stored, PolylineView lower) const {
+    if (sent_offset_ > stored.front().offset) {
+      // Sending nothing until the stored schedule catches up would look like a failed relay.
+      Polyline limit = BuildOverflowLimit(horizon_);
+      if (IsNeverAbove(lower, limit)) return limit;
+      stored = RaisePolyline(std::move(stored), sent_offset_);
+    }
+    if (request_.splices.size() == 1 || splice_time_ + kClockTolerance <= playout_time_)
+      return stored;
+    const Polyline limit = BuildOverflowLimit(splice_time_);
+    if (!IsNeverAbove(lower, limit)) return std::nullopt;
+    return ComputeLowerEnvelope(stored, limit);
+  }
+
+  Duration ChooseStartupDelay(Duration buffered_time, PolylineView lower,
+                              PolylineView upper) const {
+    Duration delay{};
+    if (buffered_time < kImmediateResumeGuardTime) {
+      delay = std::max(kMinStartupDelay,
+                       request_.startup_delay - request_.startup_delay * buffered_time.count() /
+                                                    kImmediateResumeGuardTime.count());
+    }
+    if (request_.max_rate <= Rate(0)) return delay;
+    const auto compute_transfer_time = [&](Bytes offset) {
+      return std::max(offset - sent_offset_, 0_B) / *request_.max_rate;
+    };
+    Duration required_delay{};
+    for (const auto [time, offset] : lower) {
+      required_delay =
+          std::max(required_delay, compute_transfer_time(offset) - (time - playout_time_));
+    }
+    // Once the buffer is full, a longer delay gains nothing.
+    return std::max(delay, std::min(required_delay,
+                                    compute_transfer_time(EvaluatePolyline(upper, playout_time_))));
+  }
+
+  RenditionLadder ladder_;
+  const SendJoinRequest& request_;
+  HopSchedule hop_;  // Without a prefix.
+  Bytes end_offset_;
+  Bytes sent_offset_;
+  Duration clock_;
+  Duration playout_time_;  // Frames before this time have been decoded, or are not in the stream.
+  Duration splice_time_;   // Of the last splice.
+  Duration horizon_{};
+};
+
+}  // namespace
+
+std::optional<SendJoin> JoinSendSchedule(RenditionLadder ladder, const SendJoinRequest& request) {
+  const Rendition& rendition = ladder[request.splices.back().rendition];
+  const std::optional<size_t> max_index = rendition.FindScheduleIndex(request.client_buffer_size);
+  if (!max_index || request.schedule_index > max_index) return std::nullopt;
+  const StoredSchedule& stored = rendition.schedules()[request.schedule_index.value_or(*max_index)];
+  return SendJoiner(ladder, request, stored).Join();
+}
+
+}  // namespace wavelength
