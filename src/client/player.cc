@@ -103,8 +103,10 @@ void Player::PublishPlayedBytes() {
   const std::lock_guard lock(mutex_);
   readable_size_ += (buffer.played_offset() - published_offset_).count();
   published_offset_ = buffer.played_offset();
-  status_ = {buffer.position(), buffer.level(), buffer.rendition(), status_.stall_count,
-             client_->core().is_playing()};
+  status_.position = buffer.position();
+  status_.buffer_level = buffer.level();
+  status_.rendition = buffer.rendition();
+  status_.is_playing = client_->core().is_playing();
   if (readable_size_ > 0) changed_.notify_all();
 }
 
@@ -112,7 +114,11 @@ void Player::HandleEvent(const ClientEvent& event) {
   if (event_handler_) event_handler_(event);
   PublishPlayedBytes();
   const std::lock_guard lock(mutex_);
-  if (event.kind == ClientEventKind::kStalled) ++status_.stall_count;
+  using enum ClientEventKind;
+  if (event.kind == kStalled) ++status_.stall_count;
+  if (event.kind == kGap || event.kind == kDuplicate || event.kind == kCorrupt) {
+    ++status_.frame_error_count;
+  }
   if (event.problem != nullptr) error_ = ConvertProblem(*event.problem);
   has_ended_ = IsLastEvent(event.kind);
   changed_.notify_all();

@@ -23,6 +23,7 @@ struct PlayerStatus {
   Bytes buffer_level;
   int rendition = 0;
   int stall_count = 0;
+  int frame_error_count = 0;  // Gaps, duplicates and corrupt frames.
   bool is_playing = false;
 };
 

@@ -1,1 +1,1 @@
-wavelength_add_module(scenario MODULES base catalog)
+wavelength_add_module(scenario MODULES base catalog client)

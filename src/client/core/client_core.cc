@@ -80,12 +80,12 @@ void ClientCore::HandleReply(CallAttempt attempt, const StreamReply& reply, Inst
   if (!retrier_.IsCurrent(attempt)) return;
   if (reply.problem) return HandleProblem(attempt, *reply.problem, now);
   retrier_.CompleteCall(attempt);
-  if (phase_ == Phase::kReleasing) return EnterPhase(Phase::kFinished);
+  if (phase_ == Phase::kReleasing) return EnterPhase(Phase::kFinished, now);
   if (phase_ == Phase::kReceiving) return;  // The call only carried a report.
   if (phase_ == Phase::kIdle) {
     return BeginCall(StreamCallKind::kHeartbeat, now, kViewerHeartbeatInterval);
   }
-  is_suspended_ = false;
+  if (std::exchange(is_suspended_, false)) ReportEvent(kUnsuspended, now);
   has_relay_failed_ = false;
   if (phase_ == Phase::kLocating) return Connect(reply, now);
   stream_ = reply;
@@ -96,9 +96,8 @@ void ClientCore::HandleReply(CallAttempt attempt, const StreamReply& reply, Inst
 
 void ClientCore::Connect(const StreamReply& location, Instant now) {
   stream_->relay = location.relay;
-  EnterPhase(Phase::kConnecting);
+  EnterPhase(Phase::kConnecting, now);
   last_media_time_ = now;
-  is_first_frame_pending_ = true;
   effects_.OpenMedia(location, buffer().received_offset());
 }
 
@@ -113,7 +112,7 @@ void ClientCore::HandleDecision(Instant now) {
   }
   if (is_stop_requested_) return Finish(kStopped, now);
   if (!is_admitted) {
-    EnterPhase(Phase::kQueued);
+    EnterPhase(Phase::kQueued, now);
     return BeginCall(StreamCallKind::kGet, now, kQueuePollDelay);
   }
   if (seek_position_) return BeginSeek(now);
@@ -132,11 +131,12 @@ void ClientCore::HandleProblem(CallAttempt attempt, const Problem& problem, Inst
     retrier_.CompleteCall(attempt);
     return BeginCall(kind, now, kSuspendedPollInterval);
   }
-  if (IsRetryable(kind, problem.reason) && now - retrier_.start_time() < GetRetryTimeout(kind)) {
+  const Duration timeout = GetRetryTimeout(kind) + (is_queued() ? stream_->wait : 0s);
+  if (IsRetryable(kind, problem.reason) && now - retrier_.start_time() < timeout) {
     retrier_.FailAttempt(attempt, now);
     return SendDueAttempt(now);
   }
-  if (phase_ == Phase::kReleasing) return EnterPhase(Phase::kFinished);
+  if (phase_ == Phase::kReleasing) return EnterPhase(Phase::kFinished, now);
   if (phase_ == Phase::kReceiving) return retrier_.CancelCall();
   if (phase_ == Phase::kLocating && problem.reason == ProblemReason::kPositionPastEnd) {
     return HandleMediaEnd(now);
@@ -168,7 +168,7 @@ void ClientCore::HandleMediaData(Bytes size, std::span<const ParsedFrame> frames
   if (phase_ != Phase::kReceiving) return;
   last_media_time_ = now;
   received_rendition_ = rendition;
-  if (!frames.empty() && std::exchange(is_first_frame_pending_, false)) {
+  if (!frames.empty() && !playout_.is_connected()) {
     playout_.set_connected(true);
     ReportEvent(kMediaStarted, now);
   }
@@ -181,7 +181,7 @@ void ClientCore::HandleMediaData(Bytes size, std::span<const ParsedFrame> frames
 void ClientCore::HandleMediaEnd(Instant now) {
   AdvancePlayout(now);
   if (!has_playback()) return;
-  EnterPhase(Phase::kIdle);
+  EnterPhase(Phase::kIdle, now);
   playout_.CompleteData(now);
   if (!is_playing()) playout_.StartClock(buffer().position(), now);
   BeginCall(StreamCallKind::kHeartbeat, now, kViewerHeartbeatInterval);
@@ -190,7 +190,6 @@ void ClientCore::HandleMediaEnd(Instant now) {
 void ClientCore::HandleMediaFailure(MediaFailure failure, Instant now) {
   AdvancePlayout(now);
   if (!has_connection()) return;
-  ReportEvent(kMediaLost, now);
   // One rejection usually means that a newer plan has replaced the token.
   has_relay_failed_ = failure == MediaFailure::kConnectionLost || reconnect_count_ > 0;
   Reconnect(now);
@@ -249,7 +248,9 @@ StreamCall ClientCore::BuildCall(CallAttempt attempt) const {
   call.kind = *retrier_.kind();
   call.sequence = attempt.sequence;
   call.report = call_report_;
-  if (call.kind == StreamCallKind::kSeek) call.position = *seek_position_;
+  if (call.kind == StreamCallKind::kSeek) {
+    call.position = std::max(std::min(*seek_position_, stream_->title_duration - 1ms), 0us);
+  }
   if (call.kind == StreamCallKind::kPause || call.kind == StreamCallKind::kLocate) {
     call.client_position = {buffer().received_offset(), buffer().position(), received_rendition_,
                             is_playing()};
@@ -272,20 +273,20 @@ void ClientCore::BeginPlayback(Instant now) {
 
 void ClientCore::BeginSeek(Instant now) {
   playout_.StopClock();
-  EnterPhase(Phase::kSeeking);
+  EnterPhase(Phase::kSeeking, now);
   BeginCall(StreamCallKind::kSeek, now);
 }
 
 void ClientCore::BeginPause(Instant now) {
   playout_.StopClock();
   if (playout_.is_complete()) return;
-  EnterPhase(Phase::kIdle);
+  EnterPhase(Phase::kIdle, now);
   BeginCall(StreamCallKind::kPause, now);
 }
 
 void ClientCore::Locate(Instant now, Duration delay) {
   if (!is_playing()) playout_.StopClock();
-  EnterPhase(Phase::kLocating);
+  EnterPhase(Phase::kLocating, now);
   BeginCall(StreamCallKind::kLocate, now, delay);
 }
 
@@ -293,14 +294,15 @@ void ClientCore::Reconnect(Instant now) { Locate(now, ComputeRetryDelay(++reconn
 
 void ClientCore::Finish(ClientEventKind kind, Instant now, const Problem* problem) {
   playout_.StopClock();
+  EnterPhase(stream_ ? Phase::kReleasing : Phase::kFinished, now);
   ReportEvent(kind, now, problem);
-  EnterPhase(stream_ ? Phase::kReleasing : Phase::kFinished);
   if (stream_) BeginCall(StreamCallKind::kStop, now);
 }
 
 // Ends the connection and the call of the previous phase.
-void ClientCore::EnterPhase(Phase phase) {
+void ClientCore::EnterPhase(Phase phase, Instant now) {
   if (has_connection()) effects_.CloseMedia();
+  if (playout_.is_connected()) ReportEvent(kMediaClosed, now);
   playout_.set_connected(false);
   retrier_.CancelCall();
   phase_ = phase;

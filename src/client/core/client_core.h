@@ -27,7 +27,7 @@ class ClientCore final : private PlayoutListener {
   void Start(Instant now);
   void Pause(Instant now);
   void Resume(Instant now);
-  void Seek(Duration position, Instant now);  // Also resumes.
+  void Seek(Duration position, Instant now);  // Clamped to the title. Also resumes.
   void Stop(Instant now);
 
   void HandleReply(CallAttempt attempt, const StreamReply& reply, Instant now);
@@ -84,7 +84,7 @@ class ClientCore final : private PlayoutListener {
   void Connect(const StreamReply& location, Instant now);
   void Reconnect(Instant now);
   void Finish(ClientEventKind kind, Instant now, const Problem* problem = nullptr);
-  void EnterPhase(Phase phase);
+  void EnterPhase(Phase phase, Instant now);
 
   bool is_undecided() const { return phase_ <= Phase::kQueued; }
   bool has_playback() const { return phase_ >= Phase::kLocating && phase_ <= Phase::kIdle; }
@@ -99,7 +99,6 @@ class ClientCore final : private PlayoutListener {
   std::optional<int> received_rendition_;
   // Since the last frame that arrived on a connection's clock.
   size_t reconnect_count_ = 0;
-  bool is_first_frame_pending_ = false;
   bool has_relay_failed_ = false;
   bool is_suspended_ = false;
 

@@ -12,8 +12,9 @@ enum class ClientEventKind : uint8_t {
   kQueued,
   kAdmitted,
   kMediaStarted,  // A media connection delivered its first frame.
-  kMediaLost,     // A media connection failed before the last byte.
+  kMediaClosed,   // The end of a connection that had kMediaStarted.
   kSuspended,
+  kUnsuspended,
   kPlaybackStarted,  // After a play, a resume, a seek or a stall.
   kRenditionChanged,
   kStalled,

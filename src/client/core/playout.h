@@ -42,6 +42,7 @@ class Playout {
 
   const PlayoutBuffer& buffer() const { return buffer_; }
   bool is_clock_running() const { return clock_zero_.has_value(); }
+  bool is_connected() const { return is_connected_; }
   bool is_playing() const { return is_playing_; }
   bool is_complete() const { return is_complete_; }
   bool has_ended() const { return has_ended_; }

@@ -1,0 +1,16 @@
+#pragma once
+
+#include "client/core/client_core.h"
+#include "scenario/request_source.h"
+
+// What the rows of a requests file mean for a client. `title_duration` is that of the viewer's
+// title.
+namespace wavelength {
+
+StreamCall MakePlayCall(const ViewerRequest& request, Duration title_duration);
+
+// Executes kPause, kResume, kSeek or kStop.
+void ApplyViewerRequest(const ViewerRequest& request, Duration title_duration, ClientCore& client,
+                        Instant now);
+
+}  // namespace wavelength

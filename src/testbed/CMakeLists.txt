@@ -1,0 +1,1 @@
+wavelength_add_module(testbed MODULES base checker client net scenario)

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <memory>
+#include <unordered_map>
+
+#include "checker/viewer_recorder.h"
+#include "client/driver/stream_client.h"
+#include "media/synthetic_recipe.h"
+#include "scenario/request_source.h"
+#include "testbed/load/history_writer.h"
+
+namespace wavelength {
+
+struct ViewerPopulation;
+
+// One viewer of the load generator. It is used only on the thread of its context.
+class LoadViewer final : private StreamObserver {
+ public:
+  // Sends the play request. The viewer removes itself from `population` when it has left.
+  LoadViewer(const ViewerRequest& play, const SyntheticParameters& title,
+             ViewerPopulation& population);
+
+  // Can destroy this object.
+  void ApplyRequest(const ViewerRequest& request);
+
+  // Records what has happened since the viewer's last delivery.
+  void AdvancePlayout();
+
+ private:
+  void HandleEvent(const ClientEvent& event) override;
+  void HandleFinished() override;
+  void Vanish();
+  Task<> RunSlowReader(std::weak_ptr<void> lifetime);
+
+  int64_t viewer_;
+  Duration title_duration_;
+  std::optional<Rate> slow_read_rate_;
+  ViewerPopulation& population_;
+  ViewerRecorder recorder_;
+  std::shared_ptr<StreamClient> client_;  // Null while the viewer reads slowly.
+  std::shared_ptr<void> slow_reader_lifetime_;
+};
+
+// The viewers of one thread, and what they share.
+struct ViewerPopulation {
+  Instant start_time;
+  ClientContext context;
+  ViewerHistoryWriter history;
+  std::unordered_map<int64_t, std::unique_ptr<LoadViewer>> viewers;
+};
+
+}  // namespace wavelength
