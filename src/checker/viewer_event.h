@@ -39,6 +39,10 @@ enum class ViewerEventKind : uint8_t {
   // The end of a connection that had kConnected: `value` is the last complete frame's index.
   kDisconnected,
 
+  // `value` is the size of the frames that a group of viewers played within the measurement
+  // window. `viewer` is -1.
+  kPlayedBytes,
+
   // `value` is the index of the frame at which the verifier found the violation.
   kGap,
   kDuplicate,

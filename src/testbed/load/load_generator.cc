@@ -26,15 +26,31 @@ void ExecuteRequest(const ViewerRequest& request, const TitleGenerator& titles,
 }
 
 Task<> ExecuteRequests(RequestSource& requests, const TitleGenerator& titles,
-                       const LoadOptions& options, ViewerPopulation& population,
-                       std::promise<void>& finished) {
+                       const LoadOptions& options, ViewerPopulation& population) {
   while (const std::optional<ViewerRequest> request = requests.ReadNext()) {
     if (request->viewer % options.part_count != options.part_index) continue;
     co_await SleepUntil(population.start_time + request->time);
     ExecuteRequest(*request, titles, population);
   }
-  co_await SleepUntil(population.start_time + options.scenario.duration);
+}
+
+// Records all that happens until `time`, and returns the size of what has been played by then.
+Task<Bytes> ObserveUntil(Duration time, ViewerPopulation& population) {
+  co_await SleepUntil(population.start_time + time);
   for (const auto& [number, viewer] : population.viewers) viewer->AdvancePlayout();
+  co_return population.played_size;
+}
+
+Task<> ObserveScenario(const Scenario& scenario, ViewerPopulation& population,
+                       std::promise<void>& finished) {
+  const auto [window_start, window_end] = scenario.measurement_window;
+  const Bytes size_at_start = co_await ObserveUntil(window_start, population);
+  const Bytes size_at_end = co_await ObserveUntil(window_end, population);
+  population.history.AppendEvent({.time = window_end,
+                                  .viewer = -1,
+                                  .kind = ViewerEventKind::kPlayedBytes,
+                                  .value = (size_at_end - size_at_start).count()});
+  co_await ObserveUntil(scenario.duration, population);
   finished.set_value();
 }
 
@@ -50,8 +66,9 @@ Status RunLoad(const LoadOptions& options) {
   if (!options.output_file.empty())
     WL_RETURN_IF_ERROR(population.history.Open(options.output_file));
 
-  SpawnTask(population.context.loop.executor(),
-            ExecuteRequests(*requests, titles, options, population, finished));
+  const Executor executor = population.context.loop.executor();
+  SpawnTask(executor, ExecuteRequests(*requests, titles, options, population));
+  SpawnTask(executor, ObserveScenario(options.scenario, population, finished));
   finished.get_future().wait();
   population.context.loop.Stop();
   return population.history.Flush();

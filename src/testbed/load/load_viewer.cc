@@ -33,10 +33,18 @@ void LoadViewer::ApplyRequest(const ViewerRequest& request) {
 }
 
 void LoadViewer::AdvancePlayout() {
-  if (client_) client_->Execute(&ClientCore::AdvancePlayout);
+  if (!client_) return;
+  client_->Execute(&ClientCore::AdvancePlayout);
+  CountPlayedBytes();
+}
+
+void LoadViewer::CountPlayedBytes() {
+  const Bytes offset = client_->core().buffer().played_offset();
+  population_.played_size += offset - std::exchange(counted_offset_, offset);
 }
 
 void LoadViewer::HandleEvent(const ClientEvent& event) {
+  CountPlayedBytes();
   if (const auto entry = recorder_.TranslateEvent(event)) population_.history.AppendEvent(*entry);
   if (event.kind == ClientEventKind::kPlaybackStarted && slow_read_rate_) {
     slow_reader_lifetime_ = std::make_shared<bool>();

@@ -28,13 +28,16 @@ class LoadViewer final : private StreamObserver {
 
  private:
   void HandleEvent(const ClientEvent& event) override;
+  void HandlePlaybackBegin() override { counted_offset_ = 0_B; }
   void HandleFinished() override;
+  void CountPlayedBytes();
   void Vanish();
   Task<> RunSlowReader(std::weak_ptr<void> lifetime);
 
   int64_t viewer_;
   Duration title_duration_;
   std::optional<Rate> slow_read_rate_;
+  Bytes counted_offset_;
   ViewerPopulation& population_;
   ViewerRecorder recorder_;
   std::shared_ptr<StreamClient> client_;  // Null while the viewer reads slowly.
@@ -46,6 +49,7 @@ struct ViewerPopulation {
   Instant start_time;
   ClientContext context;
   ViewerHistoryWriter history;
+  Bytes played_size;  // Up to each viewer's last event or AdvancePlayout.
   std::unordered_map<int64_t, std::unique_ptr<LoadViewer>> viewers;
 };
 
