@@ -1,1 +1,1 @@
-wavelength_add_module(origin MODULES base node protocol)
+wavelength_add_module(origin MODULES base catalog media net node protocol replication)

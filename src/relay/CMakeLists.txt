@@ -1,1 +1,1 @@
-wavelength_add_module(relay MODULES base node protocol)
+wavelength_add_module(relay MODULES base capacity net node protocol smoothing)

@@ -63,7 +63,7 @@ RelayStream* OriginFetcher::HandleReply(const std::string& origin, ReadId id, Re
     if (is_switched && origin == stream->plan().origin) Enqueue(*stream, now);
     return nullptr;
   }
-  counters_.fetched_size += window.FindReadDestination(id)->size;
+  counters_.fetched_byte_count += window.FindReadDestination(id)->size.count();
   window.CompleteRead();
   if (stream->GetFetchTarget() > window.fetched_offset()) Enqueue(*stream, now);
   return stream;

@@ -2,14 +2,12 @@
 
 #include <cstdint>
 
-#include "base/units.h"
-
 namespace wavelength {
 
 // Totals of one RelayCore since it started.
 struct RelayCounters {
-  Bytes sent_size;
-  Bytes fetched_size;
+  int64_t sent_byte_count = 0;
+  int64_t fetched_byte_count = 0;
   int64_t write_count = 0;
   int64_t late_write_count = 0;  // Writes that began after their estimated deadline.
   int64_t read_count = 0;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/timing.h"
+#include "smoothing/guard_time.h"
 
 namespace wavelength {
 namespace {
@@ -10,12 +11,8 @@ namespace {
 constexpr Duration kBlockedTimeout = 2s;
 constexpr Duration kOffPlanReportInterval = 1s;
 
-// A lower bound of the guard time that plans contain: the minimum until playback starts, then a
-// linear increase.
-constexpr Duration kMinGuardEstimate = 500ms;
-constexpr Duration kMaxGuardEstimate = 4s;
+// A plan's guard time starts to grow when playback does, about this long after the plan starts.
 constexpr Duration kStartupEstimate = 800ms;
-constexpr double kGuardGrowthRate = 0.4;
 
 // A hop that is behind runs at up to this multiple of its scheduled rate.
 constexpr int kCatchUpFactor = 2;
@@ -93,7 +90,7 @@ void RelayStream::AttachViewer(ViewerConnectionId id, const MediaRequest& reques
   acknowledged_offset_ = request.offset;
   advance_time_ = now;
   if (clock_state_ == ClockState::kPaused) return MarkOffPlan(now);
-  if (clock_state_ == ClockState::kRunning) return LimitLag(kMaxGuardEstimate, now);
+  if (clock_state_ == ClockState::kRunning) return LimitLag(kFullGuardTime, now);
   if (now - plan_.arrival_time > kStartTolerance) MarkOffPlan(now);
   StartClock(now);
 }
@@ -111,7 +108,7 @@ ViewerVerdict RelayStream::UpdateViewer(const ViewerBacklog& backlog, Instant no
     return ViewerVerdict::kComplete;
   }
   if (backlog.is_window_closed) return HandleClosedWindow(now);
-  return now - viewer_->progress_time >= kViewerSilenceTimeout && !viewer_->is_blocked
+  return now - viewer_->progress_time >= kViewerSilenceTimeout
              ? ViewerVerdict::kVanished
              : ViewerVerdict::kUnchanged;
 }
@@ -154,10 +151,10 @@ void RelayStream::AdvanceTargets(Instant now) {
 }
 
 Duration RelayStream::EstimateGuardTime(Duration clock) const {
-  const Duration growth = FromSeconds(kGuardGrowthRate * ToSeconds(clock - guard_start_clock_));
+  const Duration growth = (clock - guard_start_clock_) * (kFailoverGuardTime - kMinGuardTime).count() / kGuardRampTime.count();
   const Duration guard =
-      std::clamp(kMinGuardEstimate + growth, kMinGuardEstimate, kMaxGuardEstimate);
-  if (plan_.is_cache_fill) return kMinGuardEstimate;  // It may supply streams that just started.
+      std::clamp(kMinGuardTime + growth, kMinGuardTime, kFullGuardTime);
+  if (plan_.is_cache_fill) return kMinGuardTime;  // It may supply streams that just started.
   // The guard is also at most half of the client's buffer.
   const Bytes recent_size = plan_.send_schedule.GetOffset(clock) -
                             plan_.send_schedule.GetOffset(clock - kMaxWriteInterval);

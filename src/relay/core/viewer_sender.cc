@@ -50,7 +50,7 @@ void ViewerSender::Write(RelayStream& stream, Instant now) {
   const Bytes size = effects_.WriteToViewer(*stream.viewer(), *write);
   window.Seek(window.sent_offset() + size);
   resources_.egress_pacer().Consume(size, now);
-  counters_.sent_size += size;
+  counters_.sent_byte_count += size.count();
   ++counters_.write_count;
   if (size == write->range.size) Enqueue(stream, now);
 }

@@ -1,0 +1,103 @@
+#include "node/driver/controller_link.h"
+
+#include <spdlog/spdlog.h>
+
+namespace wavelength {
+namespace {
+
+constexpr Duration kConnectTimeout = 1s;
+constexpr Duration kReconnectDelay = 200ms;
+
+}  // namespace
+
+ControllerLink::ControllerLink(pb::NodeHello hello, NodeCredentials credentials)
+    : credentials_(std::move(credentials)),
+      session_(std::move(hello), {},
+               [this](ControllerConnectionId id, const pb::NodeMessage& message) {
+                 if (const auto connection = connections_.at(id).lock()) {
+                   connection->Send(message.SerializeAsString());
+                 }
+               }) {}
+
+void ControllerLink::Connect(const ControllerConfig& controller, CommandHandler handler) {
+  SpawnTask(executor(), MaintainConnection(controller, std::move(handler)));
+}
+
+void ControllerLink::SendReports(std::vector<pb::StreamReport> reports) {
+  const std::lock_guard lock(mutex_);
+  session_.SendReports(std::move(reports));
+}
+
+void ControllerLink::SetCapacity(const pb::NodeCapacity& capacity) {
+  const std::lock_guard lock(mutex_);
+  session_.SetCapacity(capacity);
+}
+
+void ControllerLink::RecordPeerActivity(const std::string& peer, Instant time) {
+  const std::lock_guard lock(mutex_);
+  session_.RecordPeerActivity(peer, time);
+}
+
+std::optional<Duration> ControllerLink::GetLedgerTime(uint32_t shard, Instant now) {
+  const std::lock_guard lock(mutex_);
+  return session_.GetLedgerTime(shard, now);
+}
+
+Task<> ControllerLink::MaintainConnection(ControllerConfig controller, CommandHandler handler) {
+  const std::string address = controller.FormatAddress(controller.control_port);
+  std::string logged_message;
+  while (true) {
+    Result<StreamSocket> socket =
+        co_await ConnectAuthenticated(address, credentials_, kConnectTimeout);
+    if (socket) {
+      spdlog::info("connected to controller {}", controller.name);
+      logged_message.clear();
+      socket = co_await RunConnection(std::move(*socket), controller.shard, handler);
+    }
+    if (socket.error().message != logged_message) {
+      logged_message = socket.error().message;
+      spdlog::warn("no connection to controller {}: {}", controller.name, logged_message);
+    }
+    co_await SleepFor(kReconnectDelay);
+  }
+}
+
+Task<Error> ControllerLink::RunConnection(StreamSocket socket, uint32_t shard,
+                                          const CommandHandler& handler) {
+  const auto connection = std::make_shared<RpcConnection>();
+  std::unique_lock lock(mutex_);
+  const ControllerConnectionId id = ++last_connection_id_;
+  connections_[id] = connection;
+  session_.HandleConnect(id, shard);
+  lock.unlock();
+
+  const RpcConnection::MessageHandler handle_message = [&](std::string_view message) -> Status {
+    auto command = std::make_unique<pb::NodeCommand>();
+    if (!command->ParseFromArray(message.data(), static_cast<int>(message.size()))) {
+      return MakeInvalidArgument("a message of {} bytes is not a NodeCommand", message.size());
+    }
+    if (const CommandHandle handle = AcceptCommand(id, std::move(command))) handler(handle);
+    return {};
+  };
+  Error error = co_await connection->Run(std::move(socket), handle_message);
+
+  lock.lock();
+  session_.HandleDisconnect(id);
+  connections_.erase(id);
+  co_return error;
+}
+
+CommandHandle ControllerLink::AcceptCommand(ControllerConnectionId id,
+                                            std::unique_ptr<pb::NodeCommand> command) {
+  if (const std::lock_guard lock(mutex_); !session_.AcceptCommand(id, *command, ReadClock())) {
+    return nullptr;
+  }
+  const auto acknowledge = [this, id](pb::NodeCommand* pointer) {
+    const std::unique_ptr<pb::NodeCommand> executed_command(pointer);
+    const std::lock_guard lock(mutex_);
+    session_.Acknowledge(id, *executed_command, {}, ReadClock());
+  };
+  return {command.release(), acknowledge};
+}
+
+}  // namespace wavelength

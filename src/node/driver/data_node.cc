@@ -1,0 +1,128 @@
+#include "node/driver/data_node.h"
+
+#include "capacity/link_rates.h"
+#include "net/http_server.h"
+
+namespace wavelength {
+namespace {
+
+void ApplyLinkCapacity(const pb::LinkCapacity& capacity, const std::string& link, LinkPacer* pacer,
+                       MetricRegistry& metrics) {
+  if (pacer == nullptr) return;
+  const Rate limit(capacity.limit_bps());
+  if (limit > Rate()) pacer->SetRate(limit.ScaleBy(1 / kUsableGoodputFraction));
+  const MetricRegistry::Labels labels{{"link", link}};
+  metrics.GetGauge("node_link_limit_bps", "The most that may be reserved on the link", labels)
+      .Set(static_cast<double>(capacity.limit_bps()));
+  metrics.GetGauge("node_link_measured_bps", "The capacity seen within the last second", labels)
+      .Set(static_cast<double>(capacity.measured_bps()));
+}
+
+}  // namespace
+
+Result<std::unique_ptr<DataNode>> DataNode::Create(const ClusterConfig& cluster,
+                                                   const DataNodeConfig& config,
+                                                   DataNodeOptions options) {
+  WL_ASSIGN_OR_RETURN(const NodeCredentials credentials, LoadNodeCredentials(cluster));
+  options.hello.set_name(config.name);
+  options.hello.set_url(cluster.GetPublicUrl(config));
+  options.hello.set_probe_address(config.FormatAddress(config.probe_port));
+  std::unique_ptr<DataNode> node(new DataNode(cluster, config, options, credentials));
+
+  const auto apply_capacity = [options, &node = *node](const pb::NodeCapacity& capacity) {
+    ApplyLinkCapacity(capacity.egress(), "egress", options.egress_pacer, node.metrics_);
+    ApplyLinkCapacity(capacity.ingress(), "ingress", options.ingress_pacer, node.metrics_);
+    node.link_.SetCapacity(capacity);
+  };
+  const CapacityMonitorOptions monitor_options{
+      .node_name = config.name,
+      .listen_address = node->MakeListenOptions(config.probe_port).address,
+      .credentials = credentials,
+      .egress = config.egress,
+      .ingress = options.ingress};
+  WL_ASSIGN_OR_RETURN(node->monitor_,
+                      CapacityMonitor::Start(cluster, monitor_options, apply_capacity));
+  return node;
+}
+
+DataNode::DataNode(const ClusterConfig& cluster, const DataNodeConfig& config,
+                   const DataNodeOptions& options, const NodeCredentials& credentials)
+    : config_(config),
+      http_limits_(cluster.http),
+      credentials_(credentials),
+      link_(options.hello, credentials) {
+  for (const ControllerConfig& controller : cluster.controllers) {
+    if (!options.shard || controller.shard == options.shard) controllers_.push_back(controller);
+  }
+}
+
+Status DataNode::Start(HttpRouter router, std::function<void(MetricRegistry&)> update_metrics,
+                       ControllerLink::CommandHandler handle_command) {
+  const auto serialize_metrics = [this, update_metrics] {
+    update_metrics(metrics_);
+    return metrics_.Serialize();
+  };
+  // Playing streams need no controller, so a node that answers is healthy.
+  AddMonitoringRoutes(router, serialize_metrics, [] { return Status(); });
+  const HttpServerOptions options{.listen = MakeListenOptions(config_.http_port),
+                                  .max_body_size = http_limits_.max_request_size,
+                                  .idle_timeout = http_limits_.idle_timeout,
+                                  .allows_cross_origin = true};
+  WL_ASSIGN_OR_RETURN(http_server_, StartHttpServer(options, std::move(router)));
+  for (const ControllerConfig& controller : controllers_) {
+    link_.Connect(controller, [this, handle_command](const CommandHandle& command) {
+      UpdateShardState(*command);
+      handle_command(command);
+    });
+  }
+  return {};
+}
+
+void DataNode::Stop() {
+  http_server_ = nullptr;
+  link_.Stop();
+}
+
+ListenOptions DataNode::MakeListenOptions(uint16_t port) const {
+  return {.address = NodeConfig{.host = config_.bind_address}.FormatAddress(port),
+          .tls = credentials_.tls,
+          .max_connection_count = http_limits_.max_connections};
+}
+
+std::optional<std::string> DataNode::FindDataAddress(const std::string& origin) const {
+  const std::lock_guard lock(mutex_);
+  const auto peer = peers_.find(origin);
+  if (peer == peers_.end()) return std::nullopt;
+  return peer->second.data_address();
+}
+
+void DataNode::UpdateShardState(const pb::NodeCommand& command) {
+  const std::lock_guard lock(mutex_);
+  ShardState& state = shards_[command.shard()];
+  state.egress_demand = Rate(command.egress_demand_bps());
+  state.ingress_demand = Rate(command.ingress_demand_bps());
+  ShardState total;
+  for (const auto& [index, shard] : shards_) {
+    total.egress_demand += shard.egress_demand;
+    total.ingress_demand += shard.ingress_demand;
+  }
+  monitor_->SetDemand(total.egress_demand, total.ingress_demand);
+
+  if (!command.has_peer_list()) return;
+  state.peer_list = command.peer_list();
+  peers_.clear();
+  for (const auto& [index, shard] : shards_) {
+    for (const pb::NodeHello& peer : shard.peer_list.peers()) {
+      if (peers_.emplace(peer.name(), peer).second) *total.peer_list.add_peers() = peer;
+    }
+  }
+  monitor_->SetPeers(total.peer_list);
+}
+
+void SetCounter(MetricRegistry& metrics, const std::string& name, const std::string& help,
+                int64_t total) {
+  prometheus::Counter& counter = metrics.GetCounter(name, help);
+  counter.Increment(static_cast<double>(total) - counter.Value());
+}
+
+}  // namespace wavelength

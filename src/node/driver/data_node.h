@@ -1,0 +1,83 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+
+#include "base/cluster_config.h"
+#include "net/http_router.h"
+#include "net/metrics.h"
+#include "node/core/link_pacer.h"
+#include "node/driver/capacity_monitor.h"
+#include "node/driver/controller_link.h"
+
+namespace wavelength {
+
+struct DataNodeOptions {
+  pb::NodeHello hello;            // The fields that depend on the role.
+  std::optional<uint32_t> shard;  // Absent: the node serves every shard.
+  Rate ingress;                   // The configured wire rate; 0 for an origin.
+  // These follow the measured capacity, and must outlive the node.
+  LinkPacer* egress_pacer = nullptr;
+  LinkPacer* ingress_pacer = nullptr;  // Null for an origin.
+};
+
+// What a relay and an origin have in common: controller connections, capacity measurement and the
+// HTTP listener with /healthz and /metrics. Thread-safe, except for Start and Stop.
+class DataNode {
+ public:
+  static Result<std::unique_ptr<DataNode>> Create(const ClusterConfig& cluster,
+                                                  const DataNodeConfig& config,
+                                                  DataNodeOptions options);
+  ~DataNode() { Stop(); }
+
+  // Listens and connects. `update_metrics` runs before each response to /metrics.
+  Status Start(HttpRouter router, std::function<void(MetricRegistry&)> update_metrics,
+               ControllerLink::CommandHandler handle_command);
+  // Afterwards, no argument of Start is used.
+  void Stop();
+
+  const std::string& name() const { return config_.name; }
+  const NodeCredentials& credentials() const { return credentials_; }
+  ControllerLink& link() { return link_; }
+  TrafficMeter& GetMeter(LinkDirection direction) { return monitor_->GetMeter(direction); }
+
+  ListenOptions MakeListenOptions(uint16_t port) const;
+
+  // Absent unless a controller has listed the origin as a peer.
+  std::optional<std::string> FindDataAddress(const std::string& origin) const;
+
+ private:
+  // From the newest commands of one shard.
+  struct ShardState {
+    Rate egress_demand;
+    Rate ingress_demand;
+    pb::PeerList peer_list;
+  };
+
+  DataNode(const ClusterConfig& cluster, const DataNodeConfig& config,
+           const DataNodeOptions& options, const NodeCredentials& credentials);
+
+  void UpdateShardState(const pb::NodeCommand& command);
+
+  const DataNodeConfig config_;
+  const HttpLimitsConfig http_limits_;
+  const NodeCredentials credentials_;
+  std::vector<ControllerConfig> controllers_;
+  MetricRegistry metrics_;
+  mutable std::mutex mutex_;  // Guards the next two members.
+  std::map<uint32_t, ShardState> shards_;
+  std::map<std::string, pb::NodeHello> peers_;
+  ControllerLink link_;
+  std::unique_ptr<CapacityMonitor> monitor_;
+  std::unique_ptr<TcpServer> http_server_;
+};
+
+// Raises a counter to `total`. Only one thread at a time may update a counter this way.
+void SetCounter(MetricRegistry& metrics, const std::string& name, const std::string& help,
+                int64_t total);
+
+}  // namespace wavelength

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <boost/asio/thread_pool.hpp>
+#include <functional>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+
+#include "node/core/range_read.h"
+#include "origin/driver/media_file.h"
+#include "replication/origin_titles.h"
+
+namespace wavelength {
+
+// Gives an origin's workers the bytes of its titles without ever making them wait for the disk.
+// Thread-safe. `titles` must outlive it.
+class MediaLibrary {
+ public:
+  explicit MediaLibrary(const OriginTitles& titles) : titles_(titles) {}
+  ~MediaLibrary() { Stop(); }
+
+  // True if `read` must be loaded before it is answered.
+  bool NeedsLoad(const RangeRead& read, Instant now);
+
+  // Opens the file and reads the range into the page cache on another thread, which then calls
+  // `on_done`. If the queue is full, it calls `on_done` at once.
+  void Load(const RangeRead& read, std::function<void(bool is_loaded)> on_done);
+
+  // Null if the origin cannot serve `read`.
+  std::shared_ptr<const MediaSource> FindSource(const RangeRead& read, Instant now);
+
+  // Waits for the running loads. The others, and later ones, never complete.
+  void Stop();
+
+ private:
+  using FileKey = std::pair<uint64_t, uint32_t>;  // The title version and the rendition.
+
+  struct OpenFileEntry {
+    std::shared_ptr<const MediaFile> file;
+    Instant use_time{};
+  };
+
+  // Null unless the origin has the title and the title has the rendition.
+  std::shared_ptr<const Title> FindTitle(const RangeRead& read) const;
+  std::shared_ptr<const MediaFile> FindOpenFile(const RangeRead& read, Instant now);
+  Result<std::shared_ptr<const MediaFile>> OpenMediaFile(const RangeRead& read);
+  Status LoadBlocking(const RangeRead& read);
+
+  const OriginTitles& titles_;
+  std::mutex mutex_;  // Guards the remaining members.
+  std::map<FileKey, OpenFileEntry> files_;
+  size_t pending_load_count_ = 0;
+  bool is_stopped_ = false;
+  std::optional<boost::asio::thread_pool> disk_threads_;  // Started by the first load.
+};
+
+}  // namespace wavelength

@@ -1,0 +1,71 @@
+#include "origin/driver/origin_server.h"
+
+#include <spdlog/spdlog.h>
+
+#include <csignal>
+
+#include "capacity/link_rates.h"
+
+namespace wavelength {
+
+Result<std::unique_ptr<OriginServer>> OriginServer::Start(const ClusterConfig& cluster,
+                                                          std::string_view name) {
+  WL_ASSIGN_OR_RETURN(const OriginConfig* config, FindConfigEntry(cluster.origins, "origin", name));
+  WL_ASSIGN_OR_RETURN(auto titles, OriginTitles::Start(cluster, *config));
+  return StartWithTitles(cluster, *config, std::move(titles));
+}
+
+Result<std::unique_ptr<OriginServer>> OriginServer::StartWithTitles(
+    const ClusterConfig& cluster, const OriginConfig& config, std::unique_ptr<OriginTitles> titles) {
+  std::signal(SIGPIPE, SIG_IGN);  // sendfile(2) has no MSG_NOSIGNAL.
+  std::unique_ptr<OriginServer> server(new OriginServer(config, std::move(titles)));
+  DataNodeOptions options{.egress_pacer = &server->pacer_};
+  options.hello.set_role(pb::ROLE_ORIGIN);
+  options.hello.set_data_address(config.FormatAddress(config.data_port));
+  WL_ASSIGN_OR_RETURN(server->node_, DataNode::Create(cluster, config, options));
+  for (int i = 0; i < config.worker_count; ++i) {
+    server->workers_.push_back(std::make_unique<OriginWorker>(*server->node_, server->library_,
+                                                              server->pacer_, server->counters_));
+  }
+  WL_RETURN_IF_ERROR(server->StartListeners(config));
+  return server;
+}
+
+OriginServer::OriginServer(const OriginConfig& config, std::unique_ptr<OriginTitles> titles)
+    : titles_(std::move(titles)),
+      library_(*titles_),
+      pacer_(ConvertWireRateToGoodput(config.egress)) {}
+
+OriginServer::~OriginServer() { library_.Stop(); }
+
+Status OriginServer::StartListeners(const OriginConfig& config) {
+  WL_ASSIGN_OR_RETURN(data_server_, StartAuthenticatedServer(
+                                        node_->MakeListenOptions(config.data_port),
+                                        node_->credentials().cluster_secret,
+                                        std::bind_front(&OriginServer::HandleConnection, this)));
+  HttpRouter router;
+  titles_->AddRoutes(router);
+  // An origin keeps no stream state, so it only acknowledges commands.
+  return node_->Start(std::move(router), std::bind_front(&OriginServer::UpdateMetrics, this),
+                      [](const CommandHandle&) {});
+}
+
+Task<> OriginServer::HandleConnection(StreamSocket socket, std::string peer_ip) {
+  Result<ReadConnection> connection = co_await AcceptRelay(std::move(socket));
+  if (!connection) {
+    spdlog::warn("refused the relay at {}: {}", peer_ip, connection.error().message);
+    co_return;
+  }
+  workers_[accepted_count_++ % workers_.size()]->PostConnection(std::move(*connection));
+}
+
+void OriginServer::UpdateMetrics(MetricRegistry& metrics) {
+  SetCounter(metrics, "origin_sent_bytes_total", "Media bytes sent", counters_.sent_byte_count);
+  SetCounter(metrics, "origin_reads_total", "Range reads served", counters_.read_count);
+  SetCounter(metrics, "origin_disk_reads_total", "Range reads that waited for the disk",
+             counters_.disk_read_count);
+  SetCounter(metrics, "origin_unavailable_reads_total", "Range reads that could not be served",
+             counters_.unavailable_read_count);
+}
+
+}  // namespace wavelength

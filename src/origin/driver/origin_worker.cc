@@ -1,0 +1,99 @@
+#include "origin/driver/origin_worker.h"
+
+#include <sys/epoll.h>
+
+namespace wavelength {
+
+OriginWorker::OriginWorker(DataNode& node, MediaLibrary& library, LinkPacer& pacer,
+                           OriginCounters& counters)
+    : node_(node),
+      library_(library),
+      counters_(counters),
+      core_(pacer, *this),
+      thread_("origin-worker", *this) {}
+
+void OriginWorker::PostConnection(ReadConnection connection) {
+  thread_.Post([this, accepted = std::make_shared<ReadConnection>(std::move(connection))](Instant) {
+    const RelayConnectionId id = ++last_connection_id_;
+    if (thread_.AddSocket(accepted->socket.descriptor(), EPOLLIN | EPOLLOUT, id)) {
+      relays_.try_emplace(id, *accepted, node_);
+    }
+  });
+}
+
+void OriginWorker::SendReply(RelayConnectionId id, const RangeRead& read) {
+  QueueReply(id, read, read.size > 0_B ? library_.FindSource(read, ReadClock()) : nullptr);
+}
+
+void OriginWorker::HandleSocketEvents(RelayConnectionId id, uint32_t events, Instant now) {
+  const auto entry = relays_.find(id);
+  if (entry == relays_.end()) return;
+  if ((events & kSocketClosedEvents) != 0) return Close(id);
+  if ((events & EPOLLOUT) != 0 && entry->second.connection.reply_count() > 0) {
+    writable_connections_.push_back(id);
+  }
+  if ((events & EPOLLIN) != 0 && !ReceiveReads(id, entry->second, now)) Close(id);
+}
+
+Instant OriginWorker::Flush(Instant now) {
+  while (true) {
+    const Instant flush_time = core_.Flush(now);
+    if (writable_connections_.empty()) return flush_time;
+    for (const RelayConnectionId id : writable_connections_) SendReplies(id);
+    writable_connections_.clear();
+  }
+}
+
+bool OriginWorker::ReceiveReads(RelayConnectionId id, Relay& relay, Instant now) {
+  // Refusals bypass the core, so a relay that reads nothing could otherwise accumulate them.
+  if (relay.connection.reply_count() > OriginCore::kMaxQueuedReadCount) return false;
+  received_reads_.clear();
+  if (!relay.connection.ReceiveReads(received_reads_)) return false;
+  relay.activity_reporter.Report(now);
+  for (const RangeRead& read : received_reads_) {
+    if (library_.NeedsLoad(read, now)) {
+      ++counters_.disk_read_count;
+      library_.Load(read, [this, id, read](bool is_loaded) {
+        thread_.Post([=, this](Instant time) { HandleLoaded(id, read, is_loaded, time); });
+      });
+    } else if (!core_.HandleRead(id, read, now)) {
+      return false;
+    }
+  }
+  return true;
+}
+
+void OriginWorker::HandleLoaded(RelayConnectionId id, const RangeRead& read, bool is_loaded,
+                                Instant now) {
+  if (!relays_.contains(id)) return;
+  if (!is_loaded) return QueueReply(id, read, nullptr);
+  if (!core_.HandleRead(id, read, now)) Close(id);
+}
+
+void OriginWorker::QueueReply(RelayConnectionId id, const RangeRead& read,
+                              std::shared_ptr<const MediaSource> source) {
+  if (source) {
+    ++counters_.read_count;
+    counters_.sent_byte_count += read.size.count();
+  } else if (read.size > 0_B) {
+    ++counters_.unavailable_read_count;
+  }
+  RelayConnection& connection = relays_.at(id).connection;
+  if (connection.reply_count() == 0) writable_connections_.push_back(id);
+  connection.QueueReply(read, std::move(source));
+}
+
+void OriginWorker::SendReplies(RelayConnectionId id) {
+  const auto entry = relays_.find(id);
+  if (entry == relays_.end()) return;
+  RelayConnection& connection = entry->second.connection;
+  if (!connection.SendReplies()) return Close(id);
+  if (connection.reply_count() == 0) core_.HandleDrained(id);
+}
+
+void OriginWorker::Close(RelayConnectionId id) {
+  core_.HandleDisconnect(id);
+  relays_.erase(id);
+}
+
+}  // namespace wavelength

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <atomic>
+#include <unordered_map>
+#include <vector>
+
+#include "node/driver/data_node.h"
+#include "node/driver/peer_activity_reporter.h"
+#include "node/driver/worker_thread.h"
+#include "origin/core/origin_core.h"
+#include "origin/driver/media_library.h"
+#include "origin/driver/relay_connection.h"
+
+namespace wavelength {
+
+// Totals of all workers of an origin.
+struct OriginCounters {
+  std::atomic<int64_t> sent_byte_count = 0;
+  std::atomic<int64_t> read_count = 0;
+  std::atomic<int64_t> disk_read_count = 0;
+  std::atomic<int64_t> unavailable_read_count = 0;
+};
+
+// Runs one OriginCore on a thread of its own, with the connections assigned to it. The
+// constructor's arguments must outlive it, and `library` must be stopped before it is destroyed.
+class OriginWorker final : OriginEffects, WorkerThread::Handler {
+ public:
+  OriginWorker(DataNode& node, MediaLibrary& library, LinkPacer& pacer, OriginCounters& counters);
+
+  // Thread-safe.
+  void PostConnection(ReadConnection connection);
+
+ private:
+  struct Relay {
+    Relay(ReadConnection& accepted, DataNode& node)
+        : connection(std::move(accepted.socket), node.GetMeter(LinkDirection::kEgress)),
+          activity_reporter(node.link(), accepted.relay_name) {}
+
+    RelayConnection connection;
+    PeerActivityReporter activity_reporter;
+  };
+
+  // OriginEffects.
+  void SendReply(RelayConnectionId id, const RangeRead& read) override;
+
+  // WorkerThread::Handler.
+  void HandleSocketEvents(RelayConnectionId id, uint32_t events, Instant now) override;
+  Instant Flush(Instant now) override;
+
+  // Returns false if the connection must be closed.
+  bool ReceiveReads(RelayConnectionId id, Relay& relay, Instant now);
+  void HandleLoaded(RelayConnectionId id, const RangeRead& read, bool is_loaded, Instant now);
+  void QueueReply(RelayConnectionId id, const RangeRead& read,
+                  std::shared_ptr<const MediaSource> source);
+  void SendReplies(RelayConnectionId id);
+  void Close(RelayConnectionId id);
+
+  DataNode& node_;
+  MediaLibrary& library_;
+  OriginCounters& counters_;
+  OriginCore core_;
+  std::unordered_map<RelayConnectionId, Relay> relays_;
+  RelayConnectionId last_connection_id_ = 0;
+  std::vector<RelayConnectionId> writable_connections_;  // They have replies, and may have room.
+  std::vector<RangeRead> received_reads_;
+  WorkerThread thread_;
+};
+
+}  // namespace wavelength

@@ -1,0 +1,118 @@
+#include "origin/driver/relay_connection.h"
+
+#include <sys/sendfile.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "node/driver/tcp_options.h"
+#include "origin/core/origin_core.h"
+
+namespace wavelength {
+namespace {
+
+constexpr Bytes kMaxUnsentSize = 256_KiB;
+
+// TLS encrypts in user space, from a copy of this much of a file at a time.
+constexpr Bytes kFileCopySize = 64_KiB;
+
+IoResult ConvertSendResult(ssize_t size) {
+  if (size > 0) return {IoStatus::kOk, static_cast<size_t>(size)};
+  return {size < 0 && errno == EAGAIN ? IoStatus::kWantWrite : IoStatus::kFailed};
+}
+
+}  // namespace
+
+RelayConnection::RelayConnection(StreamSocket socket, TrafficMeter& meter)
+    : socket_(std::move(socket)), flow_(meter, socket_.descriptor()) {
+  LimitUnsentSize(descriptor(), kMaxUnsentSize);
+  EnableTcpKeepalive(descriptor());
+}
+
+void RelayConnection::QueueReply(const RangeRead& read, std::shared_ptr<const MediaSource> source) {
+  const Bytes size = source ? read.size : 0_B;
+  const ReadStatus status = size == read.size ? ReadStatus::kOk : ReadStatus::kUnavailable;
+  replies_.push_back({.frame = {read.id, static_cast<uint32_t>(size.count()), status},
+                      .source = std::move(source),
+                      .offset = read.offset,
+                      .size = size});
+}
+
+bool RelayConnection::ReceiveReads(std::vector<RangeRead>& reads) {
+  std::array<ReadRequestFrame, 256> frames;
+  const std::span buffer(reinterpret_cast<char*>(frames.data()), sizeof(frames));
+  while (reads.size() <= OriginCore::kMaxQueuedReadCount) {
+    const size_t partial_size = partial_request_.copy(buffer.data(), buffer.size());
+    const IoResult result = socket_.Read(buffer.subspan(partial_size));
+    if (result.status != IoStatus::kOk) return !IsConnectionLost(result.status);
+    const size_t size = partial_size + result.size;
+    const std::span complete_frames = std::span(frames).first(size / sizeof(ReadRequestFrame));
+    for (const ReadRequestFrame& frame : complete_frames) {
+      if (reads.emplace_back(frame.Decode()).size > kMaxReadSize) return false;
+    }
+    partial_request_.assign(buffer.data() + complete_frames.size_bytes(), buffer.data() + size);
+    if (size < buffer.size()) return true;
+  }
+  return false;
+}
+
+bool RelayConnection::SendReplies() {
+  while (!replies_.empty()) {
+    const Reply& reply = replies_.front();
+    const IoResult result =
+        reply.frame_size == 0 && UsesSendfile(reply) ? SendFile(reply) : SendGathered();
+    if (result.status != IoStatus::kOk) return !IsConnectionLost(result.status);
+    flow_.MarkWritten();
+    Consume(result.size);
+  }
+  return true;
+}
+
+bool RelayConnection::UsesSendfile(const Reply& reply) const {
+  return reply.size > 0_B && reply.source->file_descriptor() >= 0 && !socket_.is_encrypted();
+}
+
+IoResult RelayConnection::SendFile(const Reply& reply) {
+  off_t offset = reply.offset.count();
+  return ConvertSendResult(
+      sendfile(descriptor(), reply.source->file_descriptor(), &offset, reply.size.count()));
+}
+
+IoResult RelayConnection::SendGathered() {
+  GatherList list;
+  std::array<std::byte, kFileCopySize.count()> file_copy;
+  for (Reply& reply : replies_) {
+    if (list.iovecs.size() + 2 > GatherList::kMaxIovecCount) break;
+    char* frame_end = reinterpret_cast<char*>(&reply.frame + 1);
+    list.iovecs.push_back({frame_end - reply.frame_size, reply.frame_size});
+    if (reply.size == 0_B) continue;
+    if (UsesSendfile(reply)) {
+      const msghdr message{.msg_iov = list.iovecs.data(), .msg_iovlen = list.iovecs.size()};
+      return ConvertSendResult(sendmsg(descriptor(), &message, MSG_MORE | MSG_NOSIGNAL));
+    }
+    if (reply.source->file_descriptor() >= 0) {
+      const std::span part = std::span(file_copy).first(std::min(reply.size, kFileCopySize).count());
+      if (!reply.source->Read(reply.offset, part)) return {IoStatus::kFailed};
+      list.iovecs.push_back({part.data(), part.size()});
+      break;
+    }
+    if (reply.source->Gather(reply.offset, reply.size, list) < reply.size) break;
+  }
+  return socket_.WriteVector({list.iovecs.data(), list.iovecs.size()});
+}
+
+void RelayConnection::Consume(size_t size) {
+  while (size > 0) {
+    Reply& reply = replies_.front();
+    const size_t frame_size = std::min(size, reply.frame_size);
+    const Bytes payload_size = std::min(Bytes(static_cast<int64_t>(size - frame_size)), reply.size);
+    reply.frame_size -= frame_size;
+    reply.offset += payload_size;
+    reply.size -= payload_size;
+    size -= frame_size + payload_size.count();
+    if (reply.frame_size == 0 && reply.size == 0_B) replies_.pop_front();
+  }
+}
+
+}  // namespace wavelength

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "media/media_source.h"
+#include "node/driver/read_protocol.h"
+#include "node/driver/traffic_meter.h"
+
+namespace wavelength {
+
+// An origin's end of a connection from one relay worker. It never blocks, provided that the files
+// of its replies are in the page cache. Used by one thread at a time.
+class RelayConnection {
+ public:
+  RelayConnection(StreamSocket socket, TrafficMeter& meter);
+
+  int descriptor() const { return socket_.descriptor(); }
+  size_t reply_count() const { return replies_.size(); }
+
+  // `source` is null for a keepalive, and for a read that the origin cannot serve.
+  void QueueReply(const RangeRead& read, std::shared_ptr<const MediaSource> source);
+
+  // These two transfer until the socket would block. They return false if it has failed or the
+  // relay has broken the protocol.
+  bool ReceiveReads(std::vector<RangeRead>& reads);
+  bool SendReplies();
+
+ private:
+  struct Reply {
+    ReadReplyFrame frame;
+    std::shared_ptr<const MediaSource> source;
+    // What has not been sent yet.
+    size_t frame_size = sizeof(ReadReplyFrame);
+    Bytes offset;
+    Bytes size;
+  };
+
+  bool UsesSendfile(const Reply& reply) const;
+  IoResult SendFile(const Reply& reply);
+  // Sends the replies up to the next payload that needs a call of its own.
+  IoResult SendGathered();
+  void Consume(size_t size);
+
+  StreamSocket socket_;
+  TrafficMeter::Flow flow_;
+  std::string partial_request_;
+  std::deque<Reply> replies_;
+};
+
+}  // namespace wavelength

@@ -1,0 +1,69 @@
+#include "relay/driver/media_http.h"
+
+#include "net/http_server.h"
+
+namespace wavelength {
+namespace {
+
+std::string FormatHeader(int status, HttpHeaders headers, std::string_view relay) {
+  AddCorsHeaders(headers);
+  headers.Add("Cache-Control", "no-store");
+  headers.Add("Connection", "close");
+  headers.Add("Wavelength-Relay", std::string(relay));
+  return FormatResponseHeader(status, headers);
+}
+
+HttpResponse MakeRefusalResponse(MediaRefusal refusal) {
+  switch (refusal) {
+    case MediaRefusal::kUnknownStream:
+      return MakeProblemResponse(404, "unknown_stream", "this relay does not serve the stream");
+    case MediaRefusal::kStaleToken:
+      return MakeProblemResponse(410, "stale_token", "a newer plan has replaced this media token");
+    case MediaRefusal::kOffsetOutOfRange:
+      return MakeProblemResponse(416, "position_past_end", "Range starts outside the stream");
+    case MediaRefusal::kOverloaded:
+      break;
+  }
+  return MakeProblemResponse(503, "overloaded", "too many requests are waiting for their plans");
+}
+
+}  // namespace
+
+MediaRequest ParseMediaRequest(const HttpRequest& request, const MediaToken& token, Instant now) {
+  MediaRequest parsed{.stream_id = token.stream_id,
+                      .generation = token.generation,
+                      .is_head = request.method == "HEAD",
+                      .arrival_time = now};
+  if (const std::optional<HttpByteRange> range = FindByteRange(request)) {
+    parsed.offset = range->first;
+    if (range->last && range->last != kUnboundedOffset) parsed.end_offset = *range->last + 1_B;
+  }
+  return parsed;
+}
+
+std::string FormatMediaHeader(const MediaResponse& response, std::string_view relay,
+                              bool is_chunked) {
+  HttpHeaders headers;
+  headers.Add("Content-Type", std::string(response.content_type));
+  headers.Add("Accept-Ranges", "bytes");
+  headers.Add("Wavelength-Clock-Us", std::to_string(response.clock.count()));
+  const bool is_partial = response.offset > 0_B || response.end_offset;
+  if (is_partial) {
+    const Bytes end_offset = response.end_offset.value_or(response.max_end_offset);
+    headers.Add("Content-Range", fmt::format("bytes {}-{}/{}", response.offset.count(),
+                                             end_offset.count() - 1, response.max_end_offset.count()));
+  }
+  if (response.end_offset) {
+    headers.Add("Content-Length", std::to_string((*response.end_offset - response.offset).count()));
+  }
+  if (is_chunked) headers.Add("Transfer-Encoding", "chunked");
+  return FormatHeader(is_partial ? 206 : 200, std::move(headers), relay);
+}
+
+std::string FormatMediaRefusal(MediaRefusal refusal, std::string_view relay, bool has_body) {
+  HttpResponse response = MakeRefusalResponse(refusal);
+  response.headers.Add("Content-Length", std::to_string(response.body.size()));
+  return FormatHeader(response.status, response.headers, relay) + (has_body ? response.body : "");
+}
+
+}  // namespace wavelength

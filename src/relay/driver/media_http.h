@@ -1,0 +1,23 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "protocol/http_message.h"
+#include "protocol/tokens.h"
+#include "relay/core/relay_effects.h"
+
+// The HTTP form of a relay's media requests and responses.
+namespace wavelength {
+
+MediaRequest ParseMediaRequest(const HttpRequest& request, const MediaToken& token, Instant now);
+
+// The status line and the fields. The body of an unbounded range has no stated length, because a
+// rendition switch changes it.
+std::string FormatMediaHeader(const MediaResponse& response, std::string_view relay,
+                              bool is_chunked);
+
+// A whole response.
+std::string FormatMediaRefusal(MediaRefusal refusal, std::string_view relay, bool has_body);
+
+}  // namespace wavelength

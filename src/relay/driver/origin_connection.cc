@@ -1,0 +1,93 @@
+#include "relay/driver/origin_connection.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "node/driver/tcp_options.h"
+
+namespace wavelength {
+
+OriginConnection::OriginConnection(std::string origin, DataNode& node, const PoolMemory& memory,
+                                   RelayCore& core)
+    : origin_(std::move(origin)),
+      meter_(node.GetMeter(LinkDirection::kIngress)),
+      memory_(memory),
+      core_(core),
+      activity_reporter_(node.link(), origin_) {}
+
+void OriginConnection::Attach(StreamSocket socket) {
+  socket_ = std::move(socket);
+  flow_.emplace(meter_, socket_.descriptor());
+}
+
+void OriginConnection::Close() {
+  flow_.reset();
+  socket_ = StreamSocket();
+  requests_.clear();
+  remaining_payload_size_ = 0_B;
+  next_reply_size_ = 0;
+}
+
+void OriginConnection::QueueRequest(const RangeRead& read) {
+  const ReadRequestFrame frame = ReadRequestFrame::Encode(read);
+  requests_.append(reinterpret_cast<const char*>(&frame), sizeof(frame));
+}
+
+bool OriginConnection::SendRequests() {
+  if (requests_.empty() || !is_connected()) return true;
+  const IoResult result = socket_.Write(requests_);
+  requests_.erase(0, result.size);
+  return !IsConnectionLost(result.status);
+}
+
+bool OriginConnection::ReceiveReplies(Instant now) {
+  while (true) {
+    TransferIovecs iovecs;
+    if (remaining_payload_size_ > 0_B) AppendPayloadIovecs(iovecs);
+    iovecs.push_back({reinterpret_cast<char*>(&next_reply_) + next_reply_size_,
+                      sizeof(next_reply_) - next_reply_size_});
+    const size_t capacity = remaining_payload_size_.count() + iovecs.back().iov_len;
+    const IoResult result = socket_.ReadVector({iovecs.data(), iovecs.size()});
+    if (result.status != IoStatus::kOk) return !IsConnectionLost(result.status);
+    activity_reporter_.Report(now);
+    if (!Consume(Bytes(static_cast<int64_t>(result.size)), now)) return false;
+    if (result.size < capacity) break;
+  }
+  if (remaining_payload_size_ > 0_B) core_.HandleOriginActivity(origin_, now);
+  return true;
+}
+
+void OriginConnection::AppendPayloadIovecs(TransferIovecs& iovecs) {
+  if (std::optional<BufferRange> range = core_.FindReadDestination(origin_, reply_.id)) {
+    range->offset += range->size - remaining_payload_size_;
+    range->size = remaining_payload_size_;
+    return memory_.AppendIovecs(*range, iovecs);
+  }
+  thread_local std::vector<char> discarded_payload;
+  discarded_payload.resize(remaining_payload_size_.count());
+  iovecs.push_back({discarded_payload.data(), discarded_payload.size()});
+}
+
+bool OriginConnection::Consume(Bytes size, Instant now) {
+  const auto deliver_if_complete = [&] {
+    if (remaining_payload_size_ == 0_B) core_.HandleReadReply(origin_, reply_.id, reply_.status, now);
+  };
+  const Bytes payload_size = std::min(size, remaining_payload_size_);
+  remaining_payload_size_ -= payload_size;
+  if (payload_size > 0_B) deliver_if_complete();
+
+  next_reply_size_ += (size - payload_size).count();
+  if (next_reply_size_ < sizeof(next_reply_)) return true;
+  next_reply_size_ = 0;
+  reply_ = next_reply_;
+  remaining_payload_size_ = Bytes(reply_.size);
+  if (remaining_payload_size_ > kMaxReadSize) return false;
+  if (const std::optional<BufferRange> range = core_.FindReadDestination(origin_, reply_.id)) {
+    const Bytes expected_size = reply_.status == ReadStatus::kOk ? range->size : 0_B;
+    if (remaining_payload_size_ != expected_size) return false;
+  }
+  deliver_if_complete();
+  return true;
+}
+
+}  // namespace wavelength

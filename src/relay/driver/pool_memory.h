@@ -1,0 +1,28 @@
+#pragma once
+
+#include <sys/uio.h>
+
+#include <boost/container/static_vector.hpp>
+#include <memory>
+
+#include "base/result.h"
+#include "relay/core/stream_buffer.h"
+
+namespace wavelength {
+
+// Holds the blocks of the largest transfer, and its framing.
+using TransferIovecs = boost::container::static_vector<iovec, 32>;
+
+// The memory behind a BlockAllocator. A page becomes resident when it is first written.
+class PoolMemory {
+ public:
+  static Result<PoolMemory> Map(Bytes size);
+
+  // `range` must not exceed RelayResources::max_transfer_size().
+  void AppendIovecs(BufferRange range, TransferIovecs& iovecs) const;
+
+ private:
+  std::shared_ptr<char> memory_;
+};
+
+}  // namespace wavelength

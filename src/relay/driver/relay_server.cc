@@ -1,0 +1,125 @@
+#include "relay/driver/relay_server.h"
+
+#include "capacity/link_rates.h"
+#include "relay/driver/media_http.h"
+
+namespace wavelength {
+namespace {
+
+struct CounterMetric {
+  int64_t RelayCounters::* field;
+  const char* name;
+  const char* help;
+};
+
+constexpr CounterMetric kCounterMetrics[] = {
+    {&RelayCounters::sent_byte_count, "relay_sent_bytes_total", "Media bytes sent to viewers"},
+    {&RelayCounters::fetched_byte_count, "relay_fetched_bytes_total", "Media bytes from origins"},
+    {&RelayCounters::write_count, "relay_writes_total", "Writes to viewers"},
+    {&RelayCounters::late_write_count, "relay_late_writes_total",
+     "Writes that began after their estimated deadline"},
+    {&RelayCounters::read_count, "relay_reads_total", "Range reads requested"},
+    {&RelayCounters::pool_exhaustion_count, "relay_pool_exhaustions_total",
+     "Reads postponed because no block was free"},
+    {&RelayCounters::origin_failure_count, "relay_origin_failures_total",
+     "Times that a worker found an origin down"},
+    {&RelayCounters::origin_switch_count, "relay_origin_switches_total",
+     "Times that a stream changed to its other origin"},
+};
+
+}  // namespace
+
+Result<std::unique_ptr<RelayServer>> RelayServer::Start(const ClusterConfig& cluster,
+                                                        std::string_view name) {
+  WL_ASSIGN_OR_RETURN(const RelayConfig* config, FindConfigEntry(cluster.relays, "relay", name));
+  std::unique_ptr<RelayServer> server(new RelayServer(*config, cluster.byte_scale));
+  WL_ASSIGN_OR_RETURN(server->memory_, PoolMemory::Map(server->resources_.allocator().pool_size()));
+  WL_RETURN_IF_ERROR(server->CreateNode(cluster, *config));
+  const auto worker_count = static_cast<size_t>(config->worker_count);
+  for (size_t index = 0; index < worker_count; ++index) {
+    const RelayCoreOptions options{index, worker_count, std::hash<std::string_view>{}(name) + index};
+    server->workers_.push_back(
+        std::make_unique<RelayWorker>(options, *server->node_, server->resources_, server->memory_));
+  }
+  WL_RETURN_IF_ERROR(server->StartNode());
+  return server;
+}
+
+RelayServer::RelayServer(const RelayConfig& config, double byte_scale)
+    : resources_(config.buffer_size, ConvertWireRateToGoodput(config.ingress),
+                 ConvertWireRateToGoodput(config.egress), byte_scale) {}
+
+RelayServer::~RelayServer() {
+  if (node_) node_->Stop();
+}
+
+Status RelayServer::CreateNode(const ClusterConfig& cluster, const RelayConfig& config) {
+  WL_ASSIGN_OR_RETURN(const RegionConfig* region,
+                      FindConfigEntry(cluster.regions, "region", config.region));
+  DataNodeOptions options{.shard = region->shard,
+                          .ingress = config.ingress,
+                          .egress_pacer = &resources_.egress_pacer(),
+                          .ingress_pacer = &resources_.ingress_pacer()};
+  options.hello.set_role(pb::ROLE_RELAY);
+  options.hello.set_region(config.region);
+  options.hello.set_buffer_bytes(config.buffer_size.count());
+  WL_ASSIGN_OR_RETURN(node_, DataNode::Create(cluster, config, options));
+  return {};
+}
+
+Status RelayServer::StartNode() {
+  HttpRouter router;
+  const Signer signer(node_->credentials().cluster_secret);
+  router.AddRoute("GET", std::string(kRelayMediaPath) + "{token}",
+                  MakeSyncHandler([this, signer](ServerRequest& request) {
+                    return HandleMediaRequest(signer, request);
+                  }));
+  return node_->Start(std::move(router), std::bind_front(&RelayServer::UpdateMetrics, this),
+                      std::bind_front(&RelayServer::HandleCommand, this));
+}
+
+// Every worker sees every command, so an acknowledgement also proves that all of them are running.
+void RelayServer::HandleCommand(const CommandHandle& command) {
+  for (const auto& worker : workers_) worker->PostCommand(command);
+}
+
+HttpResponse RelayServer::HandleMediaRequest(const Signer& signer, ServerRequest& request) {
+  const std::optional<MediaToken> token =
+      VerifyMediaToken(signer, request.path_parameters.front(), node_->name());
+  if (!token) {
+    return MakeProblemResponse(403, "invalid_token", "the media token is not valid on this relay");
+  }
+  const Instant now = ReadClock();
+  if (node_->link().GetLedgerTime(GetShardOfStream(token->stream_id), now) > token->expiry) {
+    return MakeProblemResponse(403, "expired_token", "the media token has expired");
+  }
+  const MediaRequest media_request = ParseMediaRequest(request, *token, now);
+  const ViewerConnection::Options options{media_request.is_head, request.is_http_1_0,
+                                          resources_.max_transfer_size() / 2};
+  workers_[GetWorkerOfStream(token->stream_id, workers_.size())]->PostRequest(
+      std::make_shared<ViewerConnection>(request.TakeSocket(), options,
+                                         node_->GetMeter(LinkDirection::kEgress)),
+      media_request);
+  return {};
+}
+
+void RelayServer::UpdateMetrics(MetricRegistry& metrics) {
+  RelayWorkerStatus total;
+  for (const auto& worker : workers_) {
+    const RelayWorkerStatus status = worker->GetStatus();
+    total.stream_count += status.stream_count;
+    total.viewer_count += status.viewer_count;
+    for (const CounterMetric& metric : kCounterMetrics) {
+      total.counters.*metric.field += status.counters.*metric.field;
+    }
+  }
+  for (const CounterMetric& metric : kCounterMetrics) {
+    SetCounter(metrics, metric.name, metric.help, total.counters.*metric.field);
+  }
+  metrics.GetGauge("relay_streams", "Streams with an active plan").Set(total.stream_count);
+  metrics.GetGauge("relay_viewers", "Connected viewers").Set(total.viewer_count);
+  metrics.GetGauge("relay_buffer_used_bytes", "Allocated blocks of the pool")
+      .Set(resources_.allocator().GetAllocatedSize().count());
+}
+
+}  // namespace wavelength

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <memory>
+#include <string_view>
+#include <vector>
+
+#include "base/cluster_config.h"
+#include "protocol/tokens.h"
+#include "relay/driver/relay_worker.h"
+
+namespace wavelength {
+
+// A running relay. It serves on threads of its own until it is destroyed.
+class RelayServer {
+ public:
+  // Starts the relay of `cluster` that is called `name`.
+  static Result<std::unique_ptr<RelayServer>> Start(const ClusterConfig& cluster,
+                                                    std::string_view name);
+  ~RelayServer();
+
+ private:
+  RelayServer(const RelayConfig& config, double byte_scale);
+
+  Status CreateNode(const ClusterConfig& cluster, const RelayConfig& config);
+  Status StartNode();
+  void HandleCommand(const CommandHandle& command);
+  HttpResponse HandleMediaRequest(const Signer& signer, ServerRequest& request);
+  void UpdateMetrics(MetricRegistry& metrics);
+
+  RelayResources resources_;
+  PoolMemory memory_;
+  std::unique_ptr<DataNode> node_;
+  std::vector<std::unique_ptr<RelayWorker>> workers_;
+};
+
+}  // namespace wavelength

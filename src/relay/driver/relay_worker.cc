@@ -1,0 +1,150 @@
+#include "relay/driver/relay_worker.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/epoll.h>
+
+namespace wavelength {
+namespace {
+
+// An origin's tag is this plus its index; a viewer's tag is its ID.
+constexpr uint64_t kFirstOriginTag = uint64_t{1} << 63;
+
+}  // namespace
+
+RelayWorker::RelayWorker(const RelayCoreOptions& options, DataNode& node, RelayResources& resources,
+                         const PoolMemory& memory)
+    : node_(node),
+      memory_(memory),
+      core_(options, resources, *this),
+      thread_("relay-worker", *this) {}
+
+void RelayWorker::PostCommand(CommandHandle command) {
+  thread_.Post([this, command = std::move(command)](Instant now) {
+    core_.HandleCommand(*command, now);
+    SendReports();
+  });
+}
+
+void RelayWorker::PostRequest(std::shared_ptr<ViewerConnection> connection,
+                              const MediaRequest& request) {
+  thread_.Post([this, connection = std::move(connection), request](Instant now) {
+    const ViewerConnectionId viewer = ++last_viewer_id_;
+    viewers_.emplace(viewer, connection);
+    core_.HandleMediaRequest(viewer, request, now);
+  });
+}
+
+RelayWorkerStatus RelayWorker::GetStatus() const {
+  const std::lock_guard lock(status_mutex_);
+  return status_;
+}
+
+void RelayWorker::SendReport(pb::StreamReport report) { reports_.push_back(std::move(report)); }
+
+void RelayWorker::AcceptViewer(ViewerConnectionId viewer, const MediaResponse& response) {
+  ViewerConnection& connection = *viewers_.at(viewer);
+  connection.BeginResponse(response, node_.name());
+  // Without events the stream still advances at each step, and ends by kViewerSilenceTimeout.
+  const Status status = thread_.AddSocket(connection.descriptor(), EPOLLOUT, viewer);
+  if (!status) spdlog::warn("cannot poll a viewer's socket: {}", status.error().message);
+}
+
+void RelayWorker::RefuseViewer(ViewerConnectionId viewer, MediaRefusal refusal) {
+  viewers_.extract(viewer).mapped()->Refuse(refusal, node_.name());
+}
+
+Bytes RelayWorker::WriteToViewer(ViewerConnectionId viewer, const MediaWrite& write) {
+  return viewers_.at(viewer)->WriteBody(memory_, write.range);
+}
+
+ViewerBacklog RelayWorker::GetViewerBacklog(ViewerConnectionId viewer) {
+  return viewers_.at(viewer)->GetBacklog();
+}
+
+void RelayWorker::CloseViewer(ViewerConnectionId viewer, bool is_complete) {
+  const auto entry = viewers_.extract(viewer);
+  if (is_complete) entry.mapped()->EndResponse();
+}
+
+void RelayWorker::SendRead(const std::string& origin, const RangeRead& read) {
+  const size_t index = GetOriginIndex(origin);
+  Origin& entry = origins_[index];
+  entry.connection.QueueRequest(read);
+  if (!entry.connection.is_connected() && !std::exchange(entry.is_connecting, true)) {
+    SpawnTask(node_.link().executor(), ConnectOrigin(index, origin));
+  }
+}
+
+void RelayWorker::CloseOrigin(const std::string& origin) {
+  OriginConnection& connection = origins_[GetOriginIndex(origin)].connection;
+  if (connection.is_connected()) spdlog::warn("the connection to origin {} failed", origin);
+  connection.Close();
+}
+
+void RelayWorker::HandleSocketEvents(uint64_t tag, uint32_t events, Instant now) {
+  if (tag < kFirstOriginTag) return HandleViewerEvents(tag, events, now);
+  HandleOriginEvents(origins_[tag - kFirstOriginTag].connection, events, now);
+}
+
+Instant RelayWorker::Flush(Instant now) {
+  Instant flush_time = core_.Flush(now);
+  for (Origin& origin : origins_) {
+    if (origin.connection.SendRequests()) continue;
+    core_.HandleOriginFailure(origin.connection.origin(), now);
+    flush_time = now;
+  }
+  SendReports();
+  const std::lock_guard lock(status_mutex_);
+  status_ = {core_.counters(), static_cast<int64_t>(core_.stream_count()),
+             static_cast<int64_t>(core_.viewer_count())};
+  return flush_time;
+}
+
+void RelayWorker::HandleViewerEvents(ViewerConnectionId viewer, uint32_t events, Instant now) {
+  if ((events & kSocketClosedEvents) != 0) return core_.HandleViewerClosed(viewer, now);
+  const auto entry = viewers_.find(viewer);
+  if (entry == viewers_.end()) return;
+  entry->second->WritePendingOutput();
+  core_.HandleViewerWritable(viewer, now);
+}
+
+void RelayWorker::HandleOriginEvents(OriginConnection& connection, uint32_t events, Instant now) {
+  if (!connection.is_connected()) return;
+  const bool has_failed = (events & EPOLLIN) != 0 && !connection.ReceiveReplies(now);
+  if (has_failed || (events & kSocketClosedEvents) != 0) {
+    core_.HandleOriginFailure(connection.origin(), now);
+  }
+}
+
+size_t RelayWorker::GetOriginIndex(const std::string& name) {
+  const auto [entry, is_new] = origin_indexes_.try_emplace(name, origins_.size());
+  if (is_new) origins_.emplace_back(name, *this);
+  return entry->second;
+}
+
+Task<> RelayWorker::ConnectOrigin(size_t index, std::string name) {
+  auto socket = std::make_shared<Result<StreamSocket>>(
+      MakeError(ErrorCode::kNotFound, "no controller has listed it"));
+  if (const std::optional<std::string> address = node_.FindDataAddress(name)) {
+    *socket = co_await ConnectToOrigin(*address, node_.credentials(), node_.name());
+  }
+  thread_.Post([this, index, socket](Instant now) { HandleOriginConnect(index, *socket, now); });
+}
+
+void RelayWorker::HandleOriginConnect(size_t index, Result<StreamSocket>& socket, Instant now) {
+  Origin& origin = origins_[index];
+  origin.is_connecting = false;
+  const Status status =
+      socket ? thread_.AddSocket(socket->descriptor(), EPOLLIN | EPOLLOUT, kFirstOriginTag + index)
+             : socket.error();
+  if (status) return origin.connection.Attach(std::move(*socket));
+  const std::string& name = origin.connection.origin();
+  spdlog::debug("cannot connect to origin {}: {}", name, status.error().message);
+  core_.HandleOriginFailure(name, now);
+}
+
+void RelayWorker::SendReports() {
+  if (!reports_.empty()) node_.link().SendReports(std::exchange(reports_, {}));
+}
+
+}  // namespace wavelength

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <unordered_map>
+#include <vector>
+
+#include "node/driver/data_node.h"
+#include "node/driver/worker_thread.h"
+#include "relay/core/relay_core.h"
+#include "relay/driver/origin_connection.h"
+#include "relay/driver/viewer_connection.h"
+
+namespace wavelength {
+
+struct RelayWorkerStatus {
+  RelayCounters counters;
+  int64_t stream_count = 0;
+  int64_t viewer_count = 0;
+};
+
+// Runs one RelayCore on a thread of its own, with the sockets of its viewers and one connection to
+// each origin. The public methods are thread-safe. The constructor's reference arguments must
+// outlive it, and `node` must be stopped before it is destroyed.
+class RelayWorker final : RelayEffects, WorkerThread::Handler {
+ public:
+  RelayWorker(const RelayCoreOptions& options, DataNode& node, RelayResources& resources,
+              const PoolMemory& memory);
+
+  void PostCommand(CommandHandle command);
+  void PostRequest(std::shared_ptr<ViewerConnection> connection, const MediaRequest& request);
+  RelayWorkerStatus GetStatus() const;
+
+ private:
+  struct Origin {
+    Origin(const std::string& name, RelayWorker& worker)
+        : connection(name, worker.node_, worker.memory_, worker.core_) {}
+
+    OriginConnection connection;
+    bool is_connecting = false;
+  };
+
+  // RelayEffects.
+  void SendReport(pb::StreamReport report) override;
+  void AcceptViewer(ViewerConnectionId viewer, const MediaResponse& response) override;
+  void RefuseViewer(ViewerConnectionId viewer, MediaRefusal refusal) override;
+  Bytes WriteToViewer(ViewerConnectionId viewer, const MediaWrite& write) override;
+  ViewerBacklog GetViewerBacklog(ViewerConnectionId viewer) override;
+  void CloseViewer(ViewerConnectionId viewer, bool is_complete) override;
+  void SendRead(const std::string& origin, const RangeRead& read) override;
+  void CloseOrigin(const std::string& origin) override;
+
+  // WorkerThread::Handler.
+  void HandleSocketEvents(uint64_t tag, uint32_t events, Instant now) override;
+  Instant Flush(Instant now) override;
+
+  void HandleViewerEvents(ViewerConnectionId viewer, uint32_t events, Instant now);
+  void HandleOriginEvents(OriginConnection& connection, uint32_t events, Instant now);
+  size_t GetOriginIndex(const std::string& name);
+  // Runs on the controller link's thread.
+  Task<> ConnectOrigin(size_t index, std::string name);
+  void HandleOriginConnect(size_t index, Result<StreamSocket>& socket, Instant now);
+  void SendReports();
+
+  DataNode& node_;
+  const PoolMemory& memory_;
+  RelayCore core_;
+  std::unordered_map<ViewerConnectionId, std::shared_ptr<ViewerConnection>> viewers_;
+  ViewerConnectionId last_viewer_id_ = 0;
+  std::deque<Origin> origins_;
+  std::unordered_map<std::string, size_t> origin_indexes_;
+  std::vector<pb::StreamReport> reports_;
+  mutable std::mutex status_mutex_;
+  RelayWorkerStatus status_;
+  WorkerThread thread_;
+};
+
+}  // namespace wavelength

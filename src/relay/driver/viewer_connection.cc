@@ -1,0 +1,90 @@
+#include "relay/driver/viewer_connection.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "node/driver/tcp_options.h"
+#include "relay/driver/media_http.h"
+
+namespace wavelength {
+namespace {
+
+constexpr Bytes kMaxTlsRecordSize = 16_KiB;
+
+}  // namespace
+
+ViewerConnection::ViewerConnection(StreamSocket socket, const Options& options, TrafficMeter& meter)
+    : socket_(std::move(socket)), flow_(meter, socket_.descriptor()), options_(options) {
+  LimitUnsentSize(descriptor(), options.max_unsent_size);
+  SetResetOnClose(descriptor(), true);
+  EnableTcpKeepalive(descriptor());
+}
+
+void ViewerConnection::Refuse(MediaRefusal refusal, std::string_view relay) {
+  pending_output_ = FormatMediaRefusal(refusal, relay, /*has_body=*/!options_.is_head);
+  EndResponse();
+}
+
+void ViewerConnection::BeginResponse(const MediaResponse& response, std::string_view relay) {
+  const bool is_chunked = !response.end_offset && !options_.is_http_1_0;
+  pending_output_ = FormatMediaHeader(response, relay, is_chunked);
+  is_chunked_ = is_chunked && !options_.is_head;
+  WritePendingOutput();
+}
+
+Bytes ViewerConnection::WriteBody(const PoolMemory& memory, BufferRange range) {
+  if (is_chunked_) {
+    if (remaining_chunk_size_ == 0_B) {
+      remaining_chunk_size_ = range.size;
+      fmt::format_to(std::back_inserter(pending_output_), "{}{:x}\r\n",
+                     std::exchange(chunk_terminator_, "\r\n"), range.size.count());
+    }
+    range.size = std::min(range.size, remaining_chunk_size_);
+  }
+  TransferIovecs iovecs{iovec{pending_output_.data(), pending_output_.size()}};
+  memory.AppendIovecs(range, iovecs);
+  const size_t written_size = socket_.WriteVector({iovecs.data(), iovecs.size()}).size;
+  flow_.MarkWritten();
+
+  const size_t framing_size = std::min(written_size, pending_output_.size());
+  pending_output_.erase(0, framing_size);
+  Bytes size(static_cast<int64_t>(written_size - framing_size));
+  // TLS has already encrypted the next record, so a rendition switch must not change its bytes.
+  if (socket_.is_encrypted()) {
+    size += CopyToPendingOutput(memory, {range.buffer, range.offset + size, range.size - size});
+  }
+  remaining_chunk_size_ -= size;
+  return size;
+}
+
+Bytes ViewerConnection::CopyToPendingOutput(const PoolMemory& memory, BufferRange range) {
+  range.size = std::min(range.size, kMaxTlsRecordSize - Bytes(std::ssize(pending_output_)));
+  if (range.size <= 0_B) return 0_B;
+  TransferIovecs iovecs;
+  memory.AppendIovecs(range, iovecs);
+  for (const iovec& part : iovecs) {
+    pending_output_.append(static_cast<const char*>(part.iov_base), part.iov_len);
+  }
+  return range.size;
+}
+
+void ViewerConnection::EndResponse() {
+  // A switch has shortened the stream to less than its last chunk, which cannot be completed.
+  if (is_chunked_ && remaining_chunk_size_ > 0_B) return;
+  if (is_chunked_) pending_output_.append(chunk_terminator_).append("0\r\n\r\n");
+  WritePendingOutput();
+  SetResetOnClose(descriptor(), false);
+  socket_.ShutdownWrite();
+}
+
+void ViewerConnection::WritePendingOutput() {
+  if (!pending_output_.empty()) pending_output_.erase(0, socket_.Write(pending_output_).size);
+}
+
+ViewerBacklog ViewerConnection::GetBacklog() const {
+  const Bytes size = GetUnacknowledgedSize(descriptor()) + Bytes(std::ssize(pending_output_));
+  return {size, size > 0_B && IsPeerWindowClosed(descriptor())};
+}
+
+}  // namespace wavelength

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "net/stream_socket.h"
+#include "node/driver/traffic_meter.h"
+#include "relay/core/relay_effects.h"
+#include "relay/driver/pool_memory.h"
+
+namespace wavelength {
+
+// Writes one HTTP response to a viewer, without blocking. Destruction resets the connection unless
+// the response has been ended. Used by one thread at a time.
+class ViewerConnection {
+ public:
+  struct Options {
+    bool is_head = false;
+    bool is_http_1_0 = false;
+    Bytes max_unsent_size;
+  };
+
+  ViewerConnection(StreamSocket socket, const Options& options, TrafficMeter& meter);
+
+  int descriptor() const { return socket_.descriptor(); }
+
+  void Refuse(MediaRefusal refusal, std::string_view relay);
+  void BeginResponse(const MediaResponse& response, std::string_view relay);
+  // Returns the size accepted. A failed connection accepts nothing, and its poller reports it.
+  Bytes WriteBody(const PoolMemory& memory, BufferRange range);
+  // Requires that the viewer has acknowledged the body, so that the socket has room.
+  void EndResponse();
+
+  // Writes output that an earlier call accepted and the socket did not.
+  void WritePendingOutput();
+
+  ViewerBacklog GetBacklog() const;
+
+ private:
+  // Moves up to one TLS record of `range` to pending_output_, and returns its size.
+  Bytes CopyToPendingOutput(const PoolMemory& memory, BufferRange range);
+
+  StreamSocket socket_;
+  TrafficMeter::Flow flow_;
+  const Options options_;
+  bool is_chunked_ = false;
+  std::string_view chunk_terminator_;  // Precedes the next chunk size; empty before the first.
+  Bytes remaining_chunk_size_;
+  std::string pending_output_;
+};
+
+}  // namespace wavelength
