@@ -55,6 +55,10 @@ Result<FileDescriptor> OpenSocket(const Endpoint& endpoint) {
   EnableSocketOption(descriptor, IPPROTO_TCP, TCP_NODELAY);  // Accepted sockets inherit it.
   // Also on initiated connections, whose local port would otherwise block a restarting listener.
   EnableSocketOption(descriptor, SOL_SOCKET, SO_REUSEADDR);
+  // BBR paces each connection with timers and hides a capacity drop for up to a second. If the
+  // system does not permit CUBIC, its default remains.
+  constexpr std::string_view kAlgorithm = "cubic";
+  setsockopt(descriptor.get(), IPPROTO_TCP, TCP_CONGESTION, kAlgorithm.data(), kAlgorithm.size());
   return descriptor;
 }
 

@@ -1,7 +1,7 @@
 #include "node/driver/data_node.h"
 
 #include "capacity/link_rates.h"
-#include "net/http_server.h"
+#include "net/node_settings.h"
 
 namespace wavelength {
 namespace {
@@ -36,7 +36,7 @@ Result<std::unique_ptr<DataNode>> DataNode::Create(const ClusterConfig& cluster,
   };
   const CapacityMonitorOptions monitor_options{
       .node_name = config.name,
-      .listen_address = node->MakeListenOptions(config.probe_port).address,
+      .listen_address = MakeListenOptions(config, config.probe_port, credentials).address,
       .credentials = credentials,
       .egress = config.egress,
       .ingress = options.ingress};
@@ -47,10 +47,11 @@ Result<std::unique_ptr<DataNode>> DataNode::Create(const ClusterConfig& cluster,
 
 DataNode::DataNode(const ClusterConfig& cluster, const DataNodeConfig& config,
                    const DataNodeOptions& options, const NodeCredentials& credentials)
-    : config_(config),
-      http_limits_(cluster.http),
+    : name_(config.name),
+      http_options_(MakeHttpServerOptions(cluster, config, credentials)),
       credentials_(credentials),
       link_(options.hello, credentials) {
+  http_options_.allows_cross_origin = true;
   for (const ControllerConfig& controller : cluster.controllers) {
     if (!options.shard || controller.shard == options.shard) controllers_.push_back(controller);
   }
@@ -64,11 +65,7 @@ Status DataNode::Start(HttpRouter router, std::function<void(MetricRegistry&)> u
   };
   // Playing streams need no controller, so a node that answers is healthy.
   AddMonitoringRoutes(router, serialize_metrics, [] { return Status(); });
-  const HttpServerOptions options{.listen = MakeListenOptions(config_.http_port),
-                                  .max_body_size = http_limits_.max_request_size,
-                                  .idle_timeout = http_limits_.idle_timeout,
-                                  .allows_cross_origin = true};
-  WL_ASSIGN_OR_RETURN(http_server_, StartHttpServer(options, std::move(router)));
+  WL_ASSIGN_OR_RETURN(http_server_, StartHttpServer(http_options_, std::move(router)));
   for (const ControllerConfig& controller : controllers_) {
     link_.Connect(controller, [this, handle_command](const CommandHandle& command) {
       UpdateShardState(*command);
@@ -81,12 +78,6 @@ Status DataNode::Start(HttpRouter router, std::function<void(MetricRegistry&)> u
 void DataNode::Stop() {
   http_server_ = nullptr;
   link_.Stop();
-}
-
-ListenOptions DataNode::MakeListenOptions(uint16_t port) const {
-  return {.address = NodeConfig{.host = config_.bind_address}.FormatAddress(port),
-          .tls = credentials_.tls,
-          .max_connection_count = http_limits_.max_connections};
 }
 
 std::optional<std::string> DataNode::FindDataAddress(const std::string& origin) const {

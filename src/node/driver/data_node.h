@@ -8,7 +8,7 @@
 #include <string>
 
 #include "base/cluster_config.h"
-#include "net/http_router.h"
+#include "net/http_server.h"
 #include "net/metrics.h"
 #include "node/core/link_pacer.h"
 #include "node/driver/capacity_monitor.h"
@@ -40,12 +40,10 @@ class DataNode {
   // Afterwards, no argument of Start is used.
   void Stop();
 
-  const std::string& name() const { return config_.name; }
+  const std::string& name() const { return name_; }
   const NodeCredentials& credentials() const { return credentials_; }
   ControllerLink& link() { return link_; }
   TrafficMeter& GetMeter(LinkDirection direction) { return monitor_->GetMeter(direction); }
-
-  ListenOptions MakeListenOptions(uint16_t port) const;
 
   // Absent unless a controller has listed the origin as a peer.
   std::optional<std::string> FindDataAddress(const std::string& origin) const;
@@ -63,8 +61,8 @@ class DataNode {
 
   void UpdateShardState(const pb::NodeCommand& command);
 
-  const DataNodeConfig config_;
-  const HttpLimitsConfig http_limits_;
+  const std::string name_;
+  HttpServerOptions http_options_;
   const NodeCredentials credentials_;
   std::vector<ControllerConfig> controllers_;
   MetricRegistry metrics_;

@@ -6,6 +6,8 @@
 #include <boost/asio/post.hpp>
 #include <vector>
 
+#include "media/title_files.h"
+
 namespace wavelength {
 namespace {
 

@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "capacity/link_rates.h"
+#include "net/node_settings.h"
 
 namespace wavelength {
 
@@ -16,7 +17,8 @@ Result<std::unique_ptr<OriginServer>> OriginServer::Start(const ClusterConfig& c
 }
 
 Result<std::unique_ptr<OriginServer>> OriginServer::StartWithTitles(
-    const ClusterConfig& cluster, const OriginConfig& config, std::unique_ptr<OriginTitles> titles) {
+    const ClusterConfig& cluster, const OriginConfig& config,
+    std::unique_ptr<OriginTitles> titles) {
   std::signal(SIGPIPE, SIG_IGN);  // sendfile(2) has no MSG_NOSIGNAL.
   std::unique_ptr<OriginServer> server(new OriginServer(config, std::move(titles)));
   DataNodeOptions options{.egress_pacer = &server->pacer_};
@@ -39,10 +41,11 @@ OriginServer::OriginServer(const OriginConfig& config, std::unique_ptr<OriginTit
 OriginServer::~OriginServer() { library_.Stop(); }
 
 Status OriginServer::StartListeners(const OriginConfig& config) {
-  WL_ASSIGN_OR_RETURN(data_server_, StartAuthenticatedServer(
-                                        node_->MakeListenOptions(config.data_port),
-                                        node_->credentials().cluster_secret,
-                                        std::bind_front(&OriginServer::HandleConnection, this)));
+  WL_ASSIGN_OR_RETURN(
+      data_server_,
+      StartAuthenticatedServer(MakeListenOptions(config, config.data_port, node_->credentials()),
+                               node_->credentials().cluster_secret,
+                               std::bind_front(&OriginServer::HandleConnection, this)));
   HttpRouter router;
   titles_->AddRoutes(router);
   // An origin keeps no stream state, so it only acknowledges commands.
