@@ -60,6 +60,7 @@ void MapAudit(TomlMapper& table, AuditConfig& audit) {
 void MapCatalog(TomlMapper& table, CatalogConfig& catalog) {
   table.MapOptional("directory", catalog.directory);
   table.MapOptional("replica_count", catalog.replica_count, {1, 1000});
+  table.MapOptional("retention_s", catalog.retention, {.min = 1});
 }
 
 void MapRegion(TomlMapper& table, RegionConfig& region) {
@@ -98,6 +99,7 @@ void MapStore(TomlMapper& table, StoreConfig& store) {
   table.RequireKey("data_directory");
   table.MapRequired("client_port", store.client_port, kPortRange);
   table.MapRequired("peer_port", store.peer_port, kPortRange);
+  table.MapOptional("quota", store.quota, {(4_MiB).count(), (8_GiB).count()});
 }
 
 void MapController(TomlMapper& table, ControllerConfig& controller) {
@@ -133,6 +135,7 @@ void MapCluster(TomlMapper& table, ClusterConfig& config) {
   table.MapOptional("viewer_token_key_file", config.viewer_token_key_file);
   table.MapOptional("byte_scale", config.byte_scale, {kMinByteScale, kMaxByteScale});
   config.admission.byte_scale = config.byte_scale;
+  table.MapOptional("measure_capacity", config.measure_capacity);
   table.MapTable("tls", config.tls, MapTls);
   table.MapTable("http", config.http, MapHttpLimits);
   table.MapTable("audit", config.audit, MapAudit);

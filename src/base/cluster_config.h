@@ -42,6 +42,8 @@ struct AuditConfig {
 struct CatalogConfig {
   std::filesystem::path directory;  // Read-only generated catalog files; empty if there are none.
   int replica_count = 3;  // May exceed the number of origins; each then holds every title.
+  // How long origins keep a replaced, removed or surplus replica for the streams that play it.
+  Duration retention = 24h;
 };
 
 struct RegionConfig {
@@ -65,6 +67,7 @@ struct NodeConfig {
 struct StoreConfig : NodeConfig {
   uint16_t client_port = 0;  // etcd's.
   uint16_t peer_port = 0;    // etcd's.
+  Bytes quota = 8_GiB;       // The size limit of etcd's database.
 };
 
 struct ControllerConfig : NodeConfig {
@@ -96,6 +99,8 @@ struct ClusterConfig {
   std::filesystem::path viewer_token_key_file;  // If not empty, viewers need a signed token.
 
   double byte_scale = 1;
+  // If false, nodes send no probes and report their configured rates, so a drop goes unnoticed.
+  bool measure_capacity = false;
   std::optional<TlsConfig> tls;
   HttpLimitsConfig http;
   AuditConfig audit;

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <array>
 #include <cerrno>
 #include <cstdlib>
@@ -57,6 +58,32 @@ Status CreateDirectories(const std::filesystem::path& path) {
   std::filesystem::create_directories(path, error);
   if (error) return MakeError(ErrorCode::kIo, "mkdir {}: {}", path.native(), error.message());
   return {};
+}
+
+Result<std::vector<std::filesystem::path>> ListDirectory(const std::filesystem::path& path) {
+  std::vector<std::filesystem::path> paths;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(path, error), end; !error && entry != end;
+       entry.increment(error)) {
+    paths.push_back(entry->path());
+  }
+  if (error) return MakeError(ErrorCode::kIo, "{}: {}", path.native(), error.message());
+  std::ranges::sort(paths);
+  return paths;
+}
+
+Status RemoveRecursively(const std::filesystem::path& path) {
+  std::error_code error;
+  std::filesystem::remove_all(path, error);
+  if (error) return MakeError(ErrorCode::kIo, "remove {}: {}", path.native(), error.message());
+  return {};
+}
+
+Status RenameDurably(const std::filesystem::path& source, const std::filesystem::path& target) {
+  if (::rename(source.c_str(), target.c_str()) != 0) {
+    return MakeSystemError("rename").WithContext(source.native());
+  }
+  return SyncPath(std::filesystem::absolute(target).parent_path());
 }
 
 Status WriteFileAtomically(const std::filesystem::path& path, std::string_view contents,

@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/file_descriptor.h"
 #include "base/result.h"
@@ -26,6 +27,15 @@ Status SyncPath(const std::filesystem::path& path);
 
 // Creates a directory and its missing parents.
 Status CreateDirectories(const std::filesystem::path& path);
+
+// The paths of a directory's entries, sorted.
+Result<std::vector<std::filesystem::path>> ListDirectory(const std::filesystem::path& path);
+
+// Removes a file, or a directory with its contents. Succeeds if `path` does not exist.
+Status RemoveRecursively(const std::filesystem::path& path);
+
+// Renames a file or directory, and returns once the new name is durable.
+Status RenameDurably(const std::filesystem::path& source, const std::filesystem::path& target);
 
 struct WriteOptions {
   bool sync = true;  // Return only once the contents and the directory entry are durable.

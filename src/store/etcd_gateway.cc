@@ -58,10 +58,7 @@ struct EtcdGateway::Members {
     const HttpCallOptions options{.timeout = kStatusTimeout};
     const auto status =
         ParseReply(co_await members->http.Send(members->urls[index], request, options));
-    if (status && etcd_json::GetInteger(etcd_json::GetMessage(*status, "header"), "member_id") ==
-                      etcd_json::GetInteger(*status, "leader")) {
-      members->preferred_index = index;
-    }
+    if (status && etcd_json::IsLeaderStatus(*status)) members->preferred_index = index;
   }
 
   bool IsLeaderSearchDue(const boost::json::object& reply) {

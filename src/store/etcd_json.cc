@@ -64,4 +64,8 @@ const boost::json::object& ToMessage(const boost::json::value& element) {
   return element.is_object() ? element.get_object() : kEmpty;
 }
 
+bool IsLeaderStatus(const boost::json::object& status) {
+  return GetInteger(GetMessage(status, "header"), "member_id") == GetInteger(status, "leader");
+}
+
 }  // namespace wavelength::etcd_json

@@ -21,4 +21,7 @@ const boost::json::array& GetList(const boost::json::object& message, std::strin
 // For an element of a list of messages.
 const boost::json::object& ToMessage(const boost::json::value& element);
 
+// Whether the reply to maintenance/status comes from the leader.
+bool IsLeaderStatus(const boost::json::object& status);
+
 }  // namespace wavelength::etcd_json

@@ -1,0 +1,88 @@
+#include "store/etcd_maintainer.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/unit_text.h"
+#include "store/etcd_json.h"
+
+namespace wavelength {
+namespace {
+
+using namespace etcd_json;
+
+// A paged read must finish within this time, because it reads one revision.
+constexpr Duration kHistoryRetention = 15s;
+// Defragmentation blocks the member, so it runs only near the quota.
+constexpr double kShrinkQuotaFraction = 0.8;
+constexpr Duration kMinShrinkInterval = 10s;
+constexpr Duration kShrinkTimeout = 10min;
+
+}  // namespace
+
+Result<EtcdStatus> EtcdMaintainer::ReadStatus() const {
+  WL_ASSIGN_OR_RETURN(const auto reply, RunBlocking(member_.Call("maintenance/status", {})));
+  return EtcdStatus{.is_leader = IsLeaderStatus(reply),
+                    .has_alarm = !GetList(reply, "errors").empty(),
+                    .revision = GetInteger(GetMessage(reply, "header"), "revision"),
+                    .database_size = Bytes(static_cast<int64_t>(GetInteger(reply, "dbSize")))};
+}
+
+Status EtcdMaintainer::Maintain(const EtcdStatus& status, Instant now) {
+  if (status.database_size > quota_.ScaleBy(kShrinkQuotaFraction)) {
+    if (now >= next_shrink_time_) {
+      const Status shrink_status = ShrinkDatabase(status);
+      // If live data fills the database, the member is blocked for at most a tenth of the time.
+      next_shrink_time_ = now + std::max(kMinShrinkInterval, (ReadClock() - now) * 10);
+      return shrink_status;
+    }
+  } else if (status.has_alarm) {
+    WL_RETURN_IF_ERROR(ClearSpaceAlarms());
+  }
+  return CompactHistory(status, now);
+}
+
+Status EtcdMaintainer::CompactHistory(const EtcdStatus& status, Instant now) {
+  if (revisions_.empty() || revisions_.back().second != status.revision) {
+    revisions_.emplace_back(now, status.revision);
+  }
+  EtcdRevision expired_revision = 0;
+  while (revisions_.size() > 1 && now - revisions_.front().first >= kHistoryRetention) {
+    expired_revision = revisions_.front().second;
+    revisions_.pop_front();
+  }
+  if (expired_revision == 0 || !status.is_leader) return {};
+  return Compact(expired_revision, /*waits_for_completion=*/false);
+}
+
+Status EtcdMaintainer::Compact(EtcdRevision revision, bool waits_for_completion) const {
+  const auto reply = RunBlocking(
+      member_.Call("kv/compaction", {{"revision", revision}, {"physical", waits_for_completion}},
+                   waits_for_completion ? kShrinkTimeout : EtcdGateway::kDefaultTimeout));
+  // etcd refuses a revision that is already compacted.
+  if (reply || reply.error().code == ErrorCode::kInvalidArgument) return {};
+  return reply.error();
+}
+
+Status EtcdMaintainer::ShrinkDatabase(const EtcdStatus& status) const {
+  spdlog::warn("Defragmenting etcd's database, which has {} of a quota of {}",
+               FormatBytes(status.database_size), FormatBytes(quota_));
+  WL_RETURN_IF_ERROR(Compact(status.revision, /*waits_for_completion=*/true));
+  WL_RETURN_IF_ERROR(RunBlocking(member_.Call("maintenance/defragment", {}, kShrinkTimeout)));
+  return {};
+}
+
+// An alarm may name a replaced member, so this clears them all. A member that is still over its
+// quota raises its alarm again.
+Status EtcdMaintainer::ClearSpaceAlarms() const {
+  WL_ASSIGN_OR_RETURN(const auto reply,
+                      RunBlocking(member_.Call("maintenance/alarm", {{"alarm", "NOSPACE"}})));
+  for (const boost::json::value& alarm : GetList(reply, "alarms")) {
+    boost::json::object request = ToMessage(alarm);
+    request["action"] = "DEACTIVATE";
+    WL_RETURN_IF_ERROR(RunBlocking(member_.Call("maintenance/alarm", request)));
+    spdlog::info("Cleared etcd's NOSPACE alarm");
+  }
+  return {};
+}
+
+}  // namespace wavelength

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <deque>
+
+#include "store/etcd_client.h"
+
+namespace wavelength {
+
+struct EtcdStatus {
+  bool is_leader = false;
+  bool has_alarm = false;
+  EtcdRevision revision = 0;
+  Bytes database_size;
+};
+
+// Bounds the database of one etcd member: discards the history of deleted keys, and recovers from
+// an exceeded quota. Its methods block. Not thread-safe.
+class EtcdMaintainer {
+ public:
+  // `member` reaches only that member.
+  EtcdMaintainer(EtcdGateway member, Bytes quota) : member_(std::move(member)), quota_(quota) {}
+
+  // Call about once a second while the member has a quorum.
+  Status Maintain(const EtcdStatus& status, Instant now);
+
+  Result<EtcdStatus> ReadStatus() const;
+
+ private:
+  Status CompactHistory(const EtcdStatus& status, Instant now);
+  Status Compact(EtcdRevision revision, bool waits_for_completion) const;
+  Status ShrinkDatabase(const EtcdStatus& status) const;
+  Status ClearSpaceAlarms() const;
+
+  const EtcdGateway member_;
+  const Bytes quota_;
+  std::deque<std::pair<Instant, EtcdRevision>> revisions_;  // Oldest first.
+  Instant next_shrink_time_;
+};
+
+}  // namespace wavelength

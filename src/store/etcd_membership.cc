@@ -1,0 +1,71 @@
+#include "store/etcd_membership.h"
+
+#include "store/etcd_json.h"
+
+namespace wavelength {
+namespace {
+
+using namespace etcd_json;
+
+constexpr Duration kChangeTimeout = 8s;
+constexpr Duration kTransferTimeout = 500ms;
+
+std::vector<EtcdMember> DecodeMembers(const boost::json::object& reply) {
+  std::vector<EtcdMember> members;
+  for (const boost::json::value& element : GetList(reply, "members")) {
+    const boost::json::object& member = ToMessage(element);
+    const boost::json::array& urls = GetList(member, "peerURLs");
+    if (urls.empty() || !urls[0].is_string()) continue;
+    members.push_back({std::string(GetString(member, "name")), std::string(urls[0].get_string()),
+                       GetInteger(member, "ID")});
+  }
+  return members;
+}
+
+Result<std::vector<EtcdMember>> CallMemberMethod(const EtcdGateway& gateway,
+                                                 const std::string& method,
+                                                 const boost::json::object& request,
+                                                 Duration timeout = kChangeTimeout) {
+  WL_ASSIGN_OR_RETURN(const boost::json::object reply,
+                      RunBlocking(gateway.Call("cluster/member/" + method, request, timeout)));
+  return DecodeMembers(reply);
+}
+
+}  // namespace
+
+bool HasQuorum(const EtcdGateway& gateway, Duration timeout) {
+  return RunBlocking(gateway.Call("kv/range", {{"key", EncodeBytes("/")}}, timeout)).has_value();
+}
+
+Result<std::vector<EtcdMember>> ReplaceEtcdMember(const EtcdGateway& gateway,
+                                                  const EtcdMember& member) {
+  WL_ASSIGN_OR_RETURN(std::vector<EtcdMember> members, CallMemberMethod(gateway, "list", {}));
+  for (const EtcdMember& former : members) {
+    if (former.peer_url != member.peer_url) continue;
+    WL_RETURN_IF_ERROR(CallMemberMethod(gateway, "remove", {{"ID", std::to_string(former.id)}}));
+  }
+  boost::json::object addition;
+  addition["peerURLs"].emplace_array().emplace_back(member.peer_url);
+  WL_ASSIGN_OR_RETURN(members, CallMemberMethod(gateway, "add", addition));
+  for (EtcdMember& current : members) {  // A member has no name until it has started.
+    if (current.peer_url == member.peer_url) current.name = member.name;
+    if (current.name.empty()) current.name = std::to_string(current.id);
+  }
+  return members;
+}
+
+Status TransferEtcdLeadership(const EtcdGateway& leader, std::string_view leader_name) {
+  WL_ASSIGN_OR_RETURN(const auto members, CallMemberMethod(leader, "list", {}, kTransferTimeout));
+  Status status;
+  for (const EtcdMember& member : members) {
+    if (member.name == leader_name) continue;
+    const auto reply =
+        RunBlocking(leader.Call("maintenance/transfer-leadership",
+                                {{"targetID", std::to_string(member.id)}}, kTransferTimeout));
+    if (reply) return {};
+    status = reply.error();
+  }
+  return status;
+}
+
+}  // namespace wavelength

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <vector>
+
+#include "store/etcd_gateway.h"
+#include "store/etcd_process.h"
+
+// Blocking calls about the members of an etcd cluster.
+namespace wavelength {
+
+// Whether the members behind `gateway` answer a linearizable read.
+bool HasQuorum(const EtcdGateway& gateway, Duration timeout);
+
+// Removes any member with the peer URL of `member`, and adds one with a new ID, which has cast no
+// vote and acknowledged no entry. Returns all members. Safe to repeat.
+Result<std::vector<EtcdMember>> ReplaceEtcdMember(const EtcdGateway& gateway,
+                                                  const EtcdMember& member);
+
+// Asks `leader` to hand over to another member, which spares the cluster an election timeout.
+Status TransferEtcdLeadership(const EtcdGateway& leader, std::string_view leader_name);
+
+}  // namespace wavelength

@@ -1,0 +1,60 @@
+#include "store/etcd_process.h"
+
+#include "store/etcd_gateway.h"
+
+namespace wavelength {
+namespace {
+
+std::vector<std::string> BuildArguments(const ClusterConfig& config, const StoreConfig& store,
+                                        const EtcdBootstrap& bootstrap) {
+  StoreConfig listener = store;
+  listener.host = store.bind_address;
+  std::vector<std::string> members;
+  members.reserve(bootstrap.members.size());
+  for (const EtcdMember& member : bootstrap.members) {
+    members.push_back(member.name + "=" + member.peer_url);
+  }
+  const std::string client_url = FormatEtcdUrl(config, store, store.client_port);
+  std::vector<std::string> arguments = {
+      "etcd",
+      "--name=" + store.name,
+      "--data-dir=" + GetEtcdDirectory(store).native(),
+      "--listen-client-urls=" + FormatEtcdUrl(config, listener, store.client_port),
+      "--listen-peer-urls=" + FormatEtcdUrl(config, listener, store.peer_port),
+      "--advertise-client-urls=" + client_url,
+      "--initial-advertise-peer-urls=" + FormatEtcdUrl(config, store, store.peer_port),
+      fmt::format("--initial-cluster={}", fmt::join(members, ",")),
+      fmt::format("--initial-cluster-state={}", bootstrap.is_new_cluster ? "new" : "existing"),
+      fmt::format("--quota-backend-bytes={}", store.quota.count()),
+      "--cors=" + client_url,  // The default lets any web page read the replies.
+      "--heartbeat-interval=40",
+      "--election-timeout=400",
+      "--pre-vote=true",                // A member that resumes must not depose the leader.
+      "--strict-reconfig-check=false",  // The check delays a rejoin by 5 s.
+      "--snapshot-count=5000",          // Bounds the entries that etcd keeps in memory.
+      "--experimental-backend-bbolt-freelist-type=map",
+      "--logger=zap",
+      "--log-level=error",
+  };
+  if (!config.tls) return arguments;
+  for (const std::string prefix : {"--", "--peer-"}) {
+    arguments.push_back(prefix + "trusted-ca-file=" + config.tls->ca_file.native());
+    arguments.push_back(prefix + "cert-file=" + config.tls->certificate_file.native());
+    arguments.push_back(prefix + "key-file=" + config.tls->key_file.native());
+    arguments.push_back(prefix + "client-cert-auth=true");
+  }
+  return arguments;
+}
+
+}  // namespace
+
+std::filesystem::path GetEtcdDirectory(const StoreConfig& store) {
+  return store.data_directory / "etcd";
+}
+
+Result<ChildProcess> StartEtcdProcess(const ClusterConfig& config, const StoreConfig& store,
+                                      const EtcdBootstrap& bootstrap) {
+  return ChildProcess::Start({.arguments = BuildArguments(config, store, bootstrap)});
+}
+
+}  // namespace wavelength

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "base/child_process.h"
+#include "base/cluster_config.h"
+
+namespace wavelength {
+
+struct EtcdMember {
+  std::string name;
+  std::string peer_url;
+  uint64_t id = 0;
+};
+
+// How a member with an empty directory finds its cluster. etcd ignores it once it has a log.
+struct EtcdBootstrap {
+  std::vector<EtcdMember> members;
+  bool is_new_cluster = false;
+};
+
+std::filesystem::path GetEtcdDirectory(const StoreConfig& store);
+
+Result<ChildProcess> StartEtcdProcess(const ClusterConfig& config, const StoreConfig& store,
+                                      const EtcdBootstrap& bootstrap);
+
+}  // namespace wavelength
