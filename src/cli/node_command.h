@@ -12,10 +12,9 @@
 
 namespace wavelength {
 
-// The CommandConfigurator of a command that runs one node until SIGINT or SIGTERM.
-// `StartNode(config, name)` returns a Result whose value serves until it is destroyed.
-template <auto StartNode>
-CommandAction ConfigureNodeCommand(CLI::App& command) {
+// Declares the options of a command that runs one node until SIGINT or SIGTERM.
+// `start_node(config, name)` returns a Result whose value serves until it is destroyed.
+CommandAction MakeNodeAction(CLI::App& command, auto start_node) {
   struct Options {
     std::filesystem::path config_file;
     std::string name;
@@ -24,14 +23,20 @@ CommandAction ConfigureNodeCommand(CLI::App& command) {
   command.add_option("--config", options->config_file, "The cluster's configuration file")
       ->required();
   command.add_option("--name", options->name, "The node's name in that file")->required();
-  return [options]() -> Status {
+  return [options, start_node]() -> Status {
     InitializeServerProcess(options->name);
     WL_ASSIGN_OR_RETURN(const ClusterConfig config, LoadClusterConfig(options->config_file));
-    WL_ASSIGN_OR_RETURN(const auto node, StartNode(config, options->name));
+    WL_ASSIGN_OR_RETURN(const auto node, start_node(config, options->name));
     spdlog::info("started");
     WaitForTerminationSignal();
     return {};
   };
+}
+
+// The CommandConfigurator of such a command that has no other option.
+template <auto StartNode>
+CommandAction ConfigureNodeCommand(CLI::App& command) {
+  return MakeNodeAction(command, StartNode);
 }
 
 }  // namespace wavelength

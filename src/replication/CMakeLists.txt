@@ -1,1 +1,1 @@
-wavelength_add_module(replication MODULES base catalog net protocol store LIBRARIES PkgConfig::xxhash)
+wavelength_add_module(replication MODULES base catalog protocol net store)

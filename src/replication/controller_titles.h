@@ -27,7 +27,7 @@ class ControllerTitles {
   // Fails until the title records have been read once; until then an unknown title may exist.
   virtual Status CheckReady() const = 0;
 
-  // Adds the routes below /v1/publications and /v1/replicas. They check the operator token.
+  // Adds the routes below /v1/publications and /v1/catalog. They check the operator token.
   virtual void AddRoutes(HttpRouter& router) = 0;
 };
 

@@ -27,6 +27,9 @@ class OriginTitles {
   // Holds the files that were passed to PublishTitle, under the same names.
   virtual std::filesystem::path GetTitleDirectory(uint64_t version) const = 0;
 
+  // The egress limit less the controllers' demand, which paces the copies to other origins.
+  virtual void SetUnreservedEgress(Rate rate) = 0;
+
   // Adds the routes below /v1/replicas. They check the operator token.
   virtual void AddRoutes(HttpRouter& router) = 0;
 };

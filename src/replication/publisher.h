@@ -5,7 +5,7 @@
 
 #include "net/cluster_client.h"
 
-// The client side of publishing. Both functions block, are thread-safe and are safe to repeat.
+// The client side of publishing. All functions block, are thread-safe and are safe to repeat.
 namespace wavelength {
 
 // Publishes the files of `directory`, which has no subdirectories: exactly one catalog file of one
@@ -20,5 +20,18 @@ Status PublishTitle(const ClusterAccess& cluster, const std::filesystem::path& d
 
 // Removes a title from the catalog; playing streams finish. kNotFound if it is not published.
 Status RemoveTitle(const ClusterAccess& cluster, std::string_view title_id);
+
+// Writes the records of all published titles, and returns their number. Refuses an existing `path`,
+// so that a backup of a lost store cannot replace the last good one.
+Result<int> SaveBackupFile(const ClusterAccess& cluster, const std::filesystem::path& path);
+
+struct RestoreSummary {
+  int title_count = 0;
+  int restored_count = 0;
+};
+
+// Publishes each title of a backup that has no current version. Its files must still be on origins.
+Result<RestoreSummary> RestoreBackupFile(const ClusterAccess& cluster,
+                                         const std::filesystem::path& path);
 
 }  // namespace wavelength

@@ -78,8 +78,6 @@ Task<Result<EtcdPage>> EtcdClient::ReadPage(EtcdQuery query) const {
   boost::json::object request = EncodeKeys(query.keys);
   request["limit"] = query.page_size;
   request["revision"] = query.revision;
-  // With this filter etcd loads the whole range before it applies the limit.
-  if (query.modified_after != 0) request["min_mod_revision"] = query.modified_after + 1;
   WL_CO_ASSIGN_OR_RETURN(const auto reply,
                          co_await gateway_.Call("kv/range", request, query.timeout));
   co_return DecodePage(reply);

@@ -31,8 +31,8 @@ struct EtcdEntry {
 struct EtcdQuery {
   EtcdKeyRange keys;
   size_t page_size = 1000;
-  EtcdRevision revision = 0;        // Reads the state at that revision; 0 for the current one.
-  EtcdRevision modified_after = 0;  // Omits the entries whose revision is not greater.
+  EtcdRevision revision = 0;  // Reads the state at that revision; 0 for the current one.
+
   Duration timeout = EtcdGateway::kDefaultTimeout;  // For each page.
 };
 

@@ -1,11 +1,14 @@
 #include "store/store_supervisor.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/file.h>
 
 #include <boost/json/parse.hpp>
 
 #include "base/file.h"
 #include "base/periodic_thread.h"
+#include "net/node_settings.h"
 #include "store/etcd_json.h"
 #include "store/etcd_membership.h"
 
@@ -57,46 +60,72 @@ Status DiscardEtcdDirectory(const StoreConfig& store) {
   return RemoveRecursively(discarded);
 }
 
+// A second supervisor would replace the running member and delete its files.
+Result<FileDescriptor> LockDataDirectory(const std::filesystem::path& path) {
+  WL_RETURN_IF_ERROR(CreateDirectories(path));
+  WL_ASSIGN_OR_RETURN(FileDescriptor directory, OpenFile(path, O_RDONLY));
+  if (::flock(directory.get(), LOCK_EX | LOCK_NB) == 0) return directory;
+  return MakeError(ErrorCode::kConflict, "data_directory {} is in use by another process",
+                   path.native());
+}
+
 }  // namespace
 
-StoreSupervisor::StoreSupervisor(StoreSupervisorOptions options)
-    : options_(std::move(options)),
-      member_({{FormatEtcdUrl(options_.config, options_.store, options_.store.client_port)},
-               options_.tls}),
-      http_(options_.tls),
-      state_{options_.store.name, ReadLastRaftPosition(GetEtcdDirectory(options_.store))},
+Result<std::unique_ptr<StoreSupervisor>> StoreSupervisor::Start(const ClusterConfig& config,
+                                                                std::string_view name,
+                                                                bool trusts_disk) {
+  WL_ASSIGN_OR_RETURN(const StoreConfig* store, FindConfigEntry(config.stores, "store", name));
+  if (const auto version = RunProcess({.arguments = {"etcd", "--version"}}); !version) {
+    return version.error().WithContext("the package etcd-server is required");
+  }
+  WL_ASSIGN_OR_RETURN(const NodeCredentials credentials, LoadNodeCredentials(config));
+  WL_ASSIGN_OR_RETURN(FileDescriptor lock, LockDataDirectory(store->data_directory));
+  std::unique_ptr<StoreSupervisor> supervisor(new StoreSupervisor(config, *store, credentials.tls));
+  supervisor->directory_lock_ = std::move(lock);
+  supervisor->trusts_disk_ = trusts_disk;
+  WL_ASSIGN_OR_RETURN(supervisor->server_,
+                      StartHttpServer(MakeHttpServerOptions(config, *store, credentials),
+                                      supervisor->MakeRouter()));
+  supervisor->thread_ =
+      StartPeriodicThread([&self = *supervisor](const std::stop_token&) { return self.RunStep(); });
+  return supervisor;
+}
+
+StoreSupervisor::StoreSupervisor(const ClusterConfig& config, const StoreConfig& store,
+                                 const std::shared_ptr<const TlsContext>& tls)
+    : config_(config),
+      store_(store),
+      member_({{FormatEtcdUrl(config_, store_, store_.client_port)}, tls}),
+      http_(tls),
+      state_{store_.name, ReadLastRaftPosition(GetEtcdDirectory(store_))},
       health_(MakeError(ErrorCode::kUnavailable, "etcd has not started")),
-      maintainer_(member_, options_.store.quota) {
-  EtcdEndpoints others{.tls = options_.tls};
-  for (const StoreConfig& store : options_.config.stores) {
-    if (store.name == options_.store.name) continue;
-    others.urls.push_back(FormatEtcdUrl(options_.config, store, store.client_port));
+      maintainer_(member_, store_.quota) {
+  EtcdEndpoints others{.tls = tls};
+  for (const StoreConfig& other : config.stores) {
+    if (other.name == store.name) continue;
+    others.urls.push_back(FormatEtcdUrl(config, other, other.client_port));
   }
   if (!others.urls.empty()) other_members_.emplace(std::move(others));
 }
 
-void StoreSupervisor::Start() {
-  thread_ = StartPeriodicThread([this](const std::stop_token&) { return RunStep(); });
-}
-
 StoreSupervisor::~StoreSupervisor() {
   if (!GetState().is_leader) return;
-  if (const Status status = TransferEtcdLeadership(member_, options_.store.name); !status) {
+  if (const Status status = TransferEtcdLeadership(member_, store_.name); !status) {
     spdlog::info("Stopping as etcd's leader: {}", status.error().message);
   }
 }
 
-void StoreSupervisor::AddRoutes(HttpRouter& router) {
-  AddMonitoringRoutes(
-      router, [this] { return metrics_.Serialize(); }, [this] { return CheckHealth(); });
+HttpRouter StoreSupervisor::MakeRouter() {
+  const auto check_health = [this] {
+    const std::scoped_lock lock(mutex_);
+    return health_;
+  };
+  HttpRouter router;
+  AddMonitoringRoutes(router, [this] { return metrics_.Serialize(); }, check_health);
   router.AddRoute("GET", kStatePath, MakeBlockingHandler([this](const ServerRequest&) {
                     return MakeJsonResponse(EncodeState(GetState()));
                   }));
-}
-
-Status StoreSupervisor::CheckHealth() const {
-  const std::scoped_lock lock(mutex_);
-  return health_;
+  return router;
 }
 
 Duration StoreSupervisor::RunStep() {
@@ -110,11 +139,10 @@ Duration StoreSupervisor::HandleExit() {
   ++exit_count_;
   metrics_.GetCounter("store_exits_total", "Unexpected exits of etcd").Increment();
   SetHealth(MakeError(ErrorCode::kUnavailable, "etcd exited"));
-  const RaftPosition position = ReadLastRaftPosition(GetEtcdDirectory(options_.store));
+  const RaftPosition position = ReadLastRaftPosition(GetEtcdDirectory(store_));
   const std::scoped_lock lock(mutex_);
-  state_ = {.name = options_.store.name,
-            .position = position,
-            .is_failing = exit_count_ >= kFailingExitCount};
+  state_ = {
+      .name = store_.name, .position = position, .is_failing = exit_count_ >= kFailingExitCount};
   return std::min(kPollInterval * (1 << std::min(exit_count_, 10)), kMaxRestartDelay);
 }
 
@@ -141,8 +169,7 @@ Duration StoreSupervisor::MonitorMember() {
 
 Status StoreSupervisor::StartMember() {
   WL_ASSIGN_OR_RETURN(const EtcdBootstrap bootstrap, PrepareStart());
-  WL_ASSIGN_OR_RETURN(ChildProcess process,
-                      StartEtcdProcess(options_.config, options_.store, bootstrap));
+  WL_ASSIGN_OR_RETURN(ChildProcess process, StartEtcdProcess(config_, store_, bootstrap));
   process_.emplace(std::move(process));
   const std::scoped_lock lock(mutex_);
   state_.is_running = true;
@@ -154,9 +181,9 @@ Result<EtcdBootstrap> StoreSupervisor::PrepareStart() {
   // The quorum check takes its whole timeout if it fails, so skip it if it cannot succeed.
   const bool may_have_quorum =
       !others || std::ranges::count(*others, true, &StoreMemberState::is_running) >
-                     std::ssize(options_.config.stores) / 2;
+                     std::ssize(config_.stores) / 2;
   const bool may_start = others && MayStartWithoutQuorum(GetState(), *others);
-  const bool trusts_disk = std::exchange(options_.trusts_disk, false);
+  const bool trusts_disk = std::exchange(trusts_disk_, false);
   if (!may_start && may_have_quorum && HasQuorum(*other_members_, kPeerTimeout)) {
     return PrepareRejoin();
   }
@@ -165,8 +192,8 @@ Result<EtcdBootstrap> StoreSupervisor::PrepareStart() {
                      others ? "" : ", or for the log position of " + others.error().message);
   }
   EtcdBootstrap bootstrap{.is_new_cluster = true};
-  for (const StoreConfig& store : options_.config.stores) {
-    bootstrap.members.push_back(DescribeMember(options_.config, store));
+  for (const StoreConfig& store : config_.stores) {
+    bootstrap.members.push_back(DescribeMember(config_, store));
   }
   const RaftPosition position = GetState().position;
   spdlog::info("Starting etcd from its disk, at term {} and index {}", position.term,
@@ -176,10 +203,9 @@ Result<EtcdBootstrap> StoreSupervisor::PrepareStart() {
 
 Result<EtcdBootstrap> StoreSupervisor::PrepareRejoin() {
   spdlog::info("The other members have a quorum; joining them as a new member");
-  WL_ASSIGN_OR_RETURN(
-      std::vector<EtcdMember> members,
-      ReplaceEtcdMember(*other_members_, DescribeMember(options_.config, options_.store)));
-  WL_RETURN_IF_ERROR(DiscardEtcdDirectory(options_.store));
+  WL_ASSIGN_OR_RETURN(std::vector<EtcdMember> members,
+                      ReplaceEtcdMember(*other_members_, DescribeMember(config_, store_)));
+  WL_RETURN_IF_ERROR(DiscardEtcdDirectory(store_));
   const std::scoped_lock lock(mutex_);
   state_.position = {};
   return EtcdBootstrap{std::move(members)};
@@ -187,11 +213,11 @@ Result<EtcdBootstrap> StoreSupervisor::PrepareRejoin() {
 
 Result<std::vector<StoreMemberState>> StoreSupervisor::FetchOtherStates() {
   std::vector<StoreMemberState> states;
-  for (const StoreConfig& store : options_.config.stores) {
-    if (store.name == options_.store.name) continue;
+  for (const StoreConfig& store : config_.stores) {
+    if (store.name == store_.name) continue;
     const Result<StoreMemberState> state =
-        DecodeState(http_.SendBlocking(options_.config.GetInternalUrl(store),
-                                       {.target = kStatePath}, {.timeout = kPeerTimeout}),
+        DecodeState(http_.SendBlocking(config_.GetInternalUrl(store), {.target = kStatePath},
+                                       {.timeout = kPeerTimeout}),
                     store.name);
     if (!state) return state.error().WithContext(store.name);
     states.push_back(*state);
@@ -203,7 +229,7 @@ StoreMemberState StoreSupervisor::GetState() {
   const std::scoped_lock lock(mutex_);
   // Whether the cluster is new must be current. Such a log is short, so reading it is cheap.
   if (state_.is_running && !HasSeenLeader(state_)) {
-    state_.position = ReadLastRaftPosition(GetEtcdDirectory(options_.store));
+    state_.position = ReadLastRaftPosition(GetEtcdDirectory(store_));
   }
   return state_;
 }

@@ -6,7 +6,7 @@
 #include <thread>
 
 #include "net/http_client.h"
-#include "net/http_router.h"
+#include "net/http_server.h"
 #include "net/metrics.h"
 #include "store/etcd_maintainer.h"
 #include "store/etcd_process.h"
@@ -14,34 +14,24 @@
 
 namespace wavelength {
 
-struct StoreSupervisorOptions {
-  ClusterConfig config;
-  StoreConfig store;
-  std::shared_ptr<const TlsContext> tls;
-  // Makes the first start use the disk without comparing logs, which restores a quorum when another
-  // member is permanently lost. Off because a rolled-back disk then loses confirmed writes; see
-  // journal/store-restart.md.
-  bool trusts_disk = false;
-};
-
 // Runs one etcd member on a thread of its own: starts it only when that cannot lose a committed
 // write, restarts it when it exits, and bounds its database. Destruction kills the member.
 class StoreSupervisor {
  public:
-  explicit StoreSupervisor(StoreSupervisorOptions options);
+  // `trusts_disk` makes the first start use the disk without comparing logs, which restores a
+  // quorum when another member is permanently lost. It is off by default because a rolled-back disk
+  // then loses confirmed writes; see journal/store-restart.md.
+  static Result<std::unique_ptr<StoreSupervisor>> Start(const ClusterConfig& config,
+                                                        std::string_view name,
+                                                        bool trusts_disk = false);
   ~StoreSupervisor();
 
-  // The other supervisors need these routes at the store's HTTP port. The supervisor must outlive
-  // the server that runs them.
-  void AddRoutes(HttpRouter& router);
-
-  // Call once, when the routes are served.
-  void Start();
-
-  // Succeeds if the member recently answered a linearizable read. Thread-safe.
-  Status CheckHealth() const;
-
  private:
+  StoreSupervisor(const ClusterConfig& config, const StoreConfig& store,
+                  const std::shared_ptr<const TlsContext>& tls);
+
+  HttpRouter MakeRouter();
+
   // Each returns the delay before the next step.
   Duration RunStep();
   Duration HandleExit();
@@ -54,7 +44,9 @@ class StoreSupervisor {
   StoreMemberState GetState();
   void SetHealth(const Status& health);
 
-  StoreSupervisorOptions options_;
+  const ClusterConfig config_;
+  const StoreConfig store_;
+  FileDescriptor directory_lock_;
   const EtcdGateway member_;
   std::optional<EtcdGateway> other_members_;  // Absent in a cluster of one.
   HttpClient http_;
@@ -67,8 +59,10 @@ class StoreSupervisor {
   // Used only on thread_.
   EtcdMaintainer maintainer_;
   std::optional<ChildProcess> process_;
+  bool trusts_disk_ = false;
   int exit_count_ = 0;  // Since the member last had a quorum.
 
+  std::unique_ptr<TcpServer> server_;
   std::jthread thread_;
 };
 

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <functional>
+
+#include "net/http_router.h"
+
+// Protobuf messages as HTTP bodies.
+namespace wavelength {
+
+inline constexpr char kBinaryContentType[] = "application/octet-stream";
+
+template <typename Message>
+Result<Message> ParseMessageBody(const std::string& body) {
+  Message message;
+  if (message.ParseFromString(body)) return message;
+  return MakeInvalidArgument("the body is not a {}", message.GetTypeName());
+}
+
+template <typename Message>
+HttpResponse MakeMessageResponse(const Message& message) {
+  return MakeTextResponse(kBinaryContentType, message.SerializeAsString());
+}
+
+inline HttpResponse ToHttpResponse(Result<HttpResponse> result) {
+  return result ? std::move(*result) : MakeErrorResponse(result.error());
+}
+
+// Adapts a function that blocks and may fail.
+inline HttpHandler MakeFallibleHandler(
+    std::function<Result<HttpResponse>(const ServerRequest&)> function) {
+  return MakeBlockingHandler([function = std::move(function)](const ServerRequest& request) {
+    return ToHttpResponse(function(request));
+  });
+}
+
+// Adapts a task that may fail.
+inline Task<HttpResponse> AwaitHttpResponse(Task<Result<HttpResponse>> task) {
+  co_return ToHttpResponse(co_await std::move(task));
+}
+
+}  // namespace wavelength

@@ -1,0 +1,36 @@
+#include "replication/replication_context.h"
+
+#include <spdlog/spdlog.h>
+
+#include "catalog/catalog_file.h"
+
+namespace wavelength {
+
+Result<std::unique_ptr<ReplicationContext>> ReplicationContext::Create(const ClusterConfig& config,
+                                                                       const NodeConfig& node) {
+  WL_ASSIGN_OR_RETURN(const std::string token, ReadSecretFile(config.operator_token_file));
+  WL_ASSIGN_OR_RETURN(const EtcdEndpoints endpoints, LoadEtcdEndpoints(config));
+  std::unique_ptr<ReplicationContext> context(new ReplicationContext{
+      config, token, TitleStore(EtcdClient(endpoints)), ReplicaClient(token, endpoints.tls),
+      ReplicaDirectory(
+          node.data_directory,
+          /*is_durable=*/FindConfigEntry(config.origins, "origin", node.name).has_value())});
+  WL_RETURN_IF_ERROR(context->directory.Load());
+  return context;
+}
+
+Result<TitleList> ReplicationContext::OpenGeneratedTitles() const {
+  if (config.catalog.directory.empty()) return TitleList();
+  return OpenCatalogDirectory(config.catalog.directory);
+}
+
+bool FailureLog::CheckStatus(const Status& status, std::string_view operation) {
+  constexpr Duration kLogInterval = 10s;
+  if (!status && ReadClock() >= next_log_time_) {
+    spdlog::warn("Cannot {}: {}", operation, status.error().message);
+    next_log_time_ = ReadClock() + kLogInterval;
+  }
+  return status.has_value();
+}
+
+}  // namespace wavelength

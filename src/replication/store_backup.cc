@@ -1,0 +1,70 @@
+#include "replication/store_backup.h"
+
+#include <xxhash.h>
+
+#include "replication/title_manifest.h"
+
+namespace wavelength {
+namespace {
+
+constexpr std::string_view kSignature = "wavelength-backup 1 ";
+
+std::string FormatHeader(std::string_view payload) {
+  return fmt::format("{}{}\n", kSignature, FormatHash(XXH3_64bits(payload.data(), payload.size())));
+}
+
+Status ValidateBackup(const pb::StoreBackup& backup) {
+  for (const pb::VersionRecord& title : backup.titles()) {
+    WL_RETURN_IF_ERROR(ValidateManifest(title.manifest()));
+  }
+  return {};
+}
+
+}  // namespace
+
+std::string EncodeBackupFile(const pb::StoreBackup& backup) {
+  const std::string payload = backup.SerializeAsString();
+  return FormatHeader(payload) + payload;
+}
+
+Result<pb::StoreBackup> DecodeBackupFile(std::string_view contents) {
+  if (!contents.starts_with(kSignature)) {
+    return MakeInvalidArgument("not a backup: the file does not start with {:?}", kSignature);
+  }
+  const std::string_view payload = contents.substr(contents.find('\n') + 1);
+  pb::StoreBackup backup;
+  if (!contents.starts_with(FormatHeader(payload)) ||
+      !backup.ParseFromArray(payload.data(), static_cast<int>(payload.size()))) {
+    return MakeError(ErrorCode::kDataLoss, "the backup is truncated or damaged: wrong checksum");
+  }
+  WL_RETURN_IF_ERROR(ValidateBackup(backup));
+  return backup;
+}
+
+Result<pb::StoreBackup> ReadBackup(const TitleStore& store) {
+  WL_ASSIGN_OR_RETURN(const TitleChanges changes, store.ReadChanges(std::nullopt));
+  pb::StoreBackup backup;
+  for (const pb::TitleRecord& record : changes.records) {
+    for (const pb::VersionRecord& version : record.versions()) {
+      if (version.manifest().version() == record.current_version()) *backup.add_titles() = version;
+    }
+  }
+  return backup;
+}
+
+Result<int> RestoreBackup(const TitleStore& store, const pb::StoreBackup& backup) {
+  WL_RETURN_IF_ERROR(ValidateBackup(backup));
+  int restored_count = 0;
+  for (const pb::VersionRecord& title : backup.titles()) {
+    bool is_restored = false;
+    WL_RETURN_IF_ERROR(
+        store.UpdateRecord(title.manifest().title_id(), [&](pb::TitleRecord& record) {
+          is_restored = record.current_version() == 0;
+          if (is_restored) SetCurrentVersion(record, title);
+        }));
+    restored_count += is_restored;
+  }
+  return restored_count;
+}
+
+}  // namespace wavelength

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <unordered_map>
+
+#include "replication/title_store.h"
+
+namespace wavelength {
+
+// A node's copy of the title records, and the queue of those that it has yet to act on. Its methods
+// block. Not thread-safe.
+class TitleFollower {
+ public:
+  // Brings the node in line with a record. Returns false to be called again after a delay.
+  using Handler = std::function<bool(const pb::TitleRecord&)>;
+
+  explicit TitleFollower(TitleStore store) : store_(std::move(store)) {}
+
+  // Reads the store. Queues the changed records first, and all others if the origins have changed.
+  Status Poll();
+
+  // Handles queued records until none is left or a fraction of a second has passed.
+  void ProcessQueue(const Handler& handler);
+
+  bool has_queued_records() const { return !queue_.empty(); }
+  const OriginAddressMap& origins() const { return origins_; }
+
+ private:
+  struct Entry {
+    pb::TitleRecord record;
+    bool is_queued = false;
+    bool is_deferred = false;
+  };
+
+  void Enqueue(Entry& entry, bool is_urgent);
+
+  const TitleStore store_;
+  std::optional<uint64_t> change_count_;
+  OriginAddressMap origins_;
+  std::unordered_map<std::string, Entry> entries_;  // By title ID. Never erased.
+  std::deque<Entry*> queue_;
+  std::deque<std::pair<Instant, Entry*>> deferred_;  // By the time of the next attempt.
+};
+
+}  // namespace wavelength

@@ -1,0 +1,105 @@
+#include "replication/title_manifest.h"
+
+#include <fcntl.h>
+
+#define XXH_STATIC_LINKING_ONLY
+#include <xxhash.h>
+
+#include <algorithm>
+#include <cctype>
+#include <charconv>
+
+#include "base/file.h"
+#include "catalog/catalog_file.h"
+
+namespace wavelength {
+namespace {
+
+constexpr uint32_t kManifestFormatVersion = 1;
+constexpr size_t kMaxFileNameLength = 128;
+
+Result<pb::TitleFile> DescribeTitleFile(const std::filesystem::path& path) {
+  WL_ASSIGN_OR_RETURN(const FileDescriptor input, OpenFile(path, O_RDONLY));
+  pb::TitleFile file;
+  file.set_name(path.filename());
+  XXH3_state_t state{};
+  XXH3_64bits_reset(&state);
+  std::array<char, 1 << 16> buffer;
+  while (const ssize_t count = ::read(input.get(), buffer.data(), buffer.size())) {
+    if (count < 0) return MakeSystemError(path.native());
+    XXH3_64bits_update(&state, buffer.data(), count);
+    file.set_size_bytes(file.size_bytes() + count);
+  }
+  file.set_checksum(XXH3_64bits_digest(&state));
+  return file;
+}
+
+}  // namespace
+
+std::string FormatHash(uint64_t hash) { return fmt::format("{:016x}", hash); }
+
+Result<uint64_t> ParseHash(std::string_view text) {
+  uint64_t hash = 0;
+  std::from_chars(text.begin(), text.end(), hash, 16);
+  if (FormatHash(hash) == text) return hash;
+  return MakeInvalidArgument("{:?} is not 16 hexadecimal digits", text);
+}
+
+bool IsMediaFileName(std::string_view name) { return name.ends_with(".ts"); }
+
+Status ValidateTitleFileName(std::string_view name) {
+  const bool has_valid_characters = std::ranges::all_of(name, [](unsigned char character) {
+    return std::isalnum(character) || character == '.' || character == '_' || character == '-';
+  });
+  if (has_valid_characters && !name.empty() && name[0] != '.' &&
+      name.size() <= kMaxFileNameLength) {
+    return {};
+  }
+  return MakeInvalidArgument(
+      "file name {:?} must have 1 to {} letters, digits, '.', '_' or '-', and not start with '.'",
+      name, kMaxFileNameLength);
+}
+
+Status ValidateManifest(const pb::TitleManifest& manifest) {
+  if (manifest.format_version() != kManifestFormatVersion) {
+    return MakeInvalidArgument("manifest has format_version {}; this release reads {}",
+                               manifest.format_version(), kManifestFormatVersion);
+  }
+  if (manifest.title_id().empty() || manifest.version() == 0) {
+    return MakeInvalidArgument("manifest has no title_id or no version");
+  }
+  for (const pb::TitleFile& file : manifest.files()) {
+    WL_RETURN_IF_ERROR(ValidateTitleFileName(file.name()));
+  }
+  return {};
+}
+
+Status VerifyTitleFile(const std::filesystem::path& path, const pb::TitleFile& expected) {
+  WL_ASSIGN_OR_RETURN(const pb::TitleFile actual, DescribeTitleFile(path));
+  if (actual.checksum() == expected.checksum()) return {};
+  return MakeError(ErrorCode::kDataLoss, "{} has checksum {} instead of {}", expected.name(),
+                   FormatHash(actual.checksum()), FormatHash(expected.checksum()));
+}
+
+Result<std::shared_ptr<const Title>> OpenTitleDirectory(const std::filesystem::path& directory) {
+  WL_ASSIGN_OR_RETURN(const TitleList titles, OpenCatalogDirectory(directory));
+  if (titles.size() == 1) return titles.front();
+  return MakeInvalidArgument("{} holds {} titles instead of 1", directory.native(), titles.size());
+}
+
+Result<pb::TitleManifest> BuildTitleManifest(const std::filesystem::path& directory) {
+  WL_ASSIGN_OR_RETURN(const auto title, OpenTitleDirectory(directory));
+  WL_RETURN_IF_ERROR(title->Verify());
+  pb::TitleManifest manifest;
+  manifest.set_format_version(kManifestFormatVersion);
+  manifest.set_title_id(title->id());
+  manifest.set_version(title->version());
+  WL_ASSIGN_OR_RETURN(const auto paths, ListDirectory(directory));
+  for (const std::filesystem::path& path : paths) {
+    WL_RETURN_IF_ERROR(ValidateTitleFileName(path.filename().native()));
+    WL_ASSIGN_OR_RETURN(*manifest.add_files(), DescribeTitleFile(path));
+  }
+  return manifest;
+}
+
+}  // namespace wavelength

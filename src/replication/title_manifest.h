@@ -1,0 +1,32 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <string>
+
+#include "catalog/title.h"
+#include "protocol/title.pb.h"
+
+namespace wavelength {
+
+// 16 hexadecimal digits: a title version or a checksum in a path or URL.
+std::string FormatHash(uint64_t hash);
+Result<uint64_t> ParseHash(std::string_view text);
+
+// Only origins store media; controllers cache the other files.
+bool IsMediaFileName(std::string_view name);
+
+// Guarantees that the name is one harmless path component.
+Status ValidateTitleFileName(std::string_view name);
+Status ValidateManifest(const pb::TitleManifest& manifest);
+
+// kDataLoss unless the file has the checksum of `expected`.
+Status VerifyTitleFile(const std::filesystem::path& path, const pb::TitleFile& expected);
+
+// Opens the only title of the catalog files in `directory`.
+Result<std::shared_ptr<const Title>> OpenTitleDirectory(const std::filesystem::path& directory);
+
+// Reads every file of `directory`.
+Result<pb::TitleManifest> BuildTitleManifest(const std::filesystem::path& directory);
+
+}  // namespace wavelength

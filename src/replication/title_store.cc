@@ -1,0 +1,139 @@
+#include "replication/title_store.h"
+
+#include <set>
+#include <thread>
+
+#include "base/random.h"
+#include "replication/title_manifest.h"
+
+namespace wavelength {
+namespace {
+
+constexpr char kRecordPrefix[] = "/wavelength/titles/";
+constexpr char kChangePrefix[] = "/wavelength/title-changes/";
+constexpr char kChangeCountKey[] = "/wavelength/title-change-count";
+constexpr char kOriginPrefix[] = "/wavelength/origins/";
+
+constexpr uint64_t kRetainedChangeCount = 4096;
+constexpr int kMaxUpdateAttemptCount = 100;
+constexpr Duration kConflictDelayStep = 10ms;
+constexpr auto kRegistrationLifetime = 30min;
+constexpr Duration kPageTimeout = 6s;
+
+std::string FormatChangeKey(uint64_t index) { return kChangePrefix + FormatHash(index); }
+
+struct ChangeCount {
+  uint64_t value = 0;
+  EtcdRevision key_revision = 0;
+  EtcdRevision store_revision = 0;
+};
+
+Result<ChangeCount> ReadChangeCount(const EtcdClient& etcd) {
+  WL_ASSIGN_OR_RETURN(const EtcdPage page, RunBlocking(etcd.ReadPage({{kChangeCountKey}})));
+  if (page.entries.empty()) return ChangeCount{.store_revision = page.store_revision};
+  WL_ASSIGN_OR_RETURN(const uint64_t value, ParseHash(page.entries[0].value));
+  return ChangeCount{value, page.entries[0].revision, page.store_revision};
+}
+
+}  // namespace
+
+pb::OriginAddress MakeOriginAddress(const ClusterConfig& config, const OriginConfig& origin) {
+  pb::OriginAddress address;
+  address.set_name(origin.name);
+  address.set_internal_url(config.GetInternalUrl(origin));
+  address.set_public_url(config.GetPublicUrl(origin));
+  return address;
+}
+
+std::vector<std::string> ListOriginNames(const OriginAddressMap& origins) {
+  std::vector<std::string> names;
+  for (const auto& [name, address] : origins) names.push_back(name);
+  return names;
+}
+
+void SetCurrentVersion(pb::TitleRecord& record, const pb::VersionRecord& version) {
+  record.set_current_version(version.manifest().version());
+  auto& versions = *record.mutable_versions();
+  const auto existing = std::ranges::find_if(versions, [&](const pb::VersionRecord& candidate) {
+    return candidate.manifest().version() == record.current_version();
+  });
+  pb::VersionRecord& current = existing != versions.end() ? *existing : *versions.Add();
+  std::set<std::string> origins(current.origins().begin(), current.origins().end());
+  origins.insert(version.origins().begin(), version.origins().end());
+  *current.mutable_manifest() = version.manifest();
+  current.mutable_origins()->Assign(origins.begin(), origins.end());
+}
+
+template <typename Message>
+Result<std::vector<Message>> TitleStore::ReadMessages(const EtcdQuery& query) const {
+  std::vector<Message> messages;
+  WL_RETURN_IF_ERROR(RunBlocking(etcd_.VisitEntries(query, [&](EtcdEntry entry) -> Status {
+    if (messages.emplace_back().ParseFromString(entry.value)) return {};
+    return MakeError(ErrorCode::kDataLoss, "etcd key {:?} has a malformed value", entry.key);
+  })));
+  return messages;
+}
+
+Status TitleStore::UpdateRecord(const std::string& title_id,
+                                const std::function<void(pb::TitleRecord&)>& modify) const {
+  Random random(ReadClock().time_since_epoch().count());
+  for (int attempt = 1;; ++attempt) {
+    const Status status = TryUpdateRecord(title_id, modify);
+    if (status || status.error().code != ErrorCode::kConflict ||
+        attempt == kMaxUpdateAttemptCount) {
+      return status;
+    }
+    std::this_thread::sleep_for(kConflictDelayStep * random.DrawUniform(0, attempt));
+  }
+}
+
+// Every update increments the change count, so an unchanged count implies an unchanged record.
+Status TitleStore::TryUpdateRecord(const std::string& title_id,
+                                   const std::function<void(pb::TitleRecord&)>& modify) const {
+  const std::string key = kRecordPrefix + title_id;
+  WL_ASSIGN_OR_RETURN(const ChangeCount count, ReadChangeCount(etcd_));
+  WL_ASSIGN_OR_RETURN(auto records, ReadMessages<pb::TitleRecord>({{key}}));
+  if (records.empty()) records.emplace_back().set_title_id(title_id);
+  const std::string old_value = records[0].SerializeAsString();
+  modify(records[0]);
+  const std::string new_value = records[0].SerializeAsString();
+  if (new_value == old_value) return {};
+
+  EtcdTransaction transaction{.conditions = {{{kChangeCountKey}, count.key_revision}},
+                              .puts = {{FormatChangeKey(count.value), new_value},
+                                       {key, new_value},
+                                       {kChangeCountKey, FormatHash(count.value + 1)}}};
+  if (count.value >= kRetainedChangeCount) {
+    transaction.deletions.push_back({FormatChangeKey(count.value - kRetainedChangeCount)});
+  }
+  return RunBlocking(etcd_.Commit(std::move(transaction)));
+}
+
+Result<TitleChanges> TitleStore::ReadChanges(std::optional<uint64_t> change_count) const {
+  WL_ASSIGN_OR_RETURN(const ChangeCount count, ReadChangeCount(etcd_));
+  if (change_count == count.value) return TitleChanges{.change_count = count.value};
+  EtcdQuery query{.keys = EtcdKeyRange::FromPrefix(kRecordPrefix),
+                  .revision = count.store_revision,
+                  .timeout = kPageTimeout};
+  if (change_count && *change_count < count.value &&
+      count.value - *change_count <= kRetainedChangeCount) {
+    query.keys = {FormatChangeKey(*change_count), FormatChangeKey(count.value)};
+  }
+  WL_ASSIGN_OR_RETURN(auto records, ReadMessages<pb::TitleRecord>(query));
+  return TitleChanges{std::move(records), count.value};
+}
+
+Status TitleStore::RegisterOrigin(const pb::OriginAddress& origin) const {
+  return RunBlocking(etcd_.PutExpiring({kOriginPrefix + origin.name(), origin.SerializeAsString()},
+                                       kRegistrationLifetime));
+}
+
+Result<OriginAddressMap> TitleStore::ListOrigins() const {
+  WL_ASSIGN_OR_RETURN(const auto addresses,
+                      ReadMessages<pb::OriginAddress>({EtcdKeyRange::FromPrefix(kOriginPrefix)}));
+  OriginAddressMap origins;
+  for (const pb::OriginAddress& address : addresses) origins[address.name()] = address;
+  return origins;
+}
+
+}  // namespace wavelength

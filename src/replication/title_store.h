@@ -1,0 +1,56 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/title.pb.h"
+#include "store/etcd_client.h"
+
+namespace wavelength {
+
+using OriginAddressMap = std::map<std::string, pb::OriginAddress>;  // By name.
+
+pb::OriginAddress MakeOriginAddress(const ClusterConfig& config, const OriginConfig& origin);
+std::vector<std::string> ListOriginNames(const OriginAddressMap& origins);
+
+// Makes `version` the current one, with its origins added to any that the record lists for it.
+void SetCurrentVersion(pb::TitleRecord& record, const pb::VersionRecord& version);
+
+struct TitleChanges {
+  std::vector<pb::TitleRecord> records;  // A later one supersedes an earlier one of the same title.
+  uint64_t change_count = 0;             // The argument of the next ReadChanges.
+};
+
+// The title records and origin registrations in etcd; see docs/store.md. Every method blocks.
+// Thread-safe; copies share their connections.
+class TitleStore {
+ public:
+  explicit TitleStore(EtcdClient etcd) : etcd_(std::move(etcd)) {}
+
+  // Atomically applies `modify` to the title's record, which is empty at first. `modify` runs again
+  // if another writer intervenes.
+  Status UpdateRecord(const std::string& title_id,
+                      const std::function<void(pb::TitleRecord&)>& modify) const;
+
+  // The records written after the first `change_count` changes. All records if that is absent or
+  // too far in the past.
+  Result<TitleChanges> ReadChanges(std::optional<uint64_t> change_count) const;
+
+  // A registration that is not repeated expires after 30 minutes; the other origins then replace
+  // that origin's replicas.
+  Status RegisterOrigin(const pb::OriginAddress& origin) const;
+  Result<OriginAddressMap> ListOrigins() const;
+
+ private:
+  Status TryUpdateRecord(const std::string& title_id,
+                         const std::function<void(pb::TitleRecord&)>& modify) const;
+  template <typename Message>
+  Result<std::vector<Message>> ReadMessages(const EtcdQuery& query) const;
+
+  EtcdClient etcd_;
+};
+
+}  // namespace wavelength
