@@ -10,13 +10,13 @@
 #include <regex>
 
 #include "base/check.h"
+#include "base/quoted_text.h"
 
 namespace wavelength {
 namespace {
 
 constexpr std::string_view kDelimiters = ",;\t|";
 constexpr size_t kMaxHeaderLineNumber = 100;
-constexpr size_t kMaxQuotedLength = 80;
 constexpr size_t kMaxNumberLength = 64;
 
 // Removes the first line of `text` and returns it with its terminator: LF, CRLF or CR.
@@ -238,8 +238,8 @@ Result<bool> TableRow::GetBoolean(std::string_view column) const {
 }
 
 Error TableRow::MakeCellError(std::string_view column, std::string_view problem) const {
-  return MakeInvalidArgument("line {}, column \"{}\": {:?} {}", line_number_, column,
-                             GetText(column).substr(0, kMaxQuotedLength), problem);
+  return MakeInvalidArgument("line {}, column \"{}\": {} {}", line_number_, column,
+                             QuoteText(GetText(column)), problem);
 }
 
 Status ReadTable(std::string_view text, std::span<const TableColumn> columns,
@@ -273,6 +273,11 @@ Status ReadTable(std::string_view text, std::span<const TableColumn> columns,
     return MakeInvalidArgument("line {}: a quoted cell has no closing quote", record_line_number);
   }
   return {};
+}
+
+bool HasTableHeader(std::string_view text, std::span<const TableColumn> columns) {
+  text = RemoveByteOrderMark(text);
+  return TakeHeader(text, columns).has_value();
 }
 
 std::string_view RemoveByteOrderMark(std::string_view text) {

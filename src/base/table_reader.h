@@ -67,6 +67,9 @@ class TableRow {
 Status ReadTable(std::string_view text, std::span<const TableColumn> columns,
                  const std::function<Status(const TableRow&)>& visit_row);
 
+// Whether ReadTable would find a header in `text`.
+bool HasTableHeader(std::string_view text, std::span<const TableColumn> columns);
+
 // Returns `text` without its UTF-8 byte order mark, if any.
 std::string_view RemoveByteOrderMark(std::string_view text);
 

@@ -6,6 +6,7 @@
 #include <type_traits>
 #include <vector>
 
+#include "base/random.h"
 #include "base/result.h"
 #include "base/units.h"
 #include "smoothing/frame_index.h"
@@ -13,6 +14,9 @@
 namespace wavelength {
 
 inline constexpr int kMaxSyntheticRenditionCount = 8;
+
+// The seed with which a copy of a trace starts at the trace's first frame.
+inline constexpr uint64_t kUnrotatedTraceSeed = -kSplitMixIncrement;
 
 // Stored byte for byte in a catalog file.
 struct SyntheticParameters {

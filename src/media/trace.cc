@@ -76,11 +76,20 @@ Result<std::vector<double>> ChooseDecodeTimes(const Records& records, const Trac
 
 }  // namespace
 
+Duration ExtrapolateDuration(std::span<const Duration> decode_times) {
+  if (decode_times.size() == 1) return FromSeconds(1 / kDefaultFrameRate);
+  return decode_times.back() + decode_times.back() / (std::ssize(decode_times) - 1);
+}
+
 Result<ImportedTrace> ParseTrace(std::string_view text, const TraceOptions& options) {
   text = RemoveByteOrderMark(text);
+  const bool is_table = !IsFfprobeTrace(text);
   WL_ASSIGN_OR_RETURN(const Records records,
-                      IsFfprobeTrace(text) ? ParseFfprobeTrace(text) : ParseTraceTable(text));
+                      is_table ? ParseTraceTable(text) : ParseFfprobeTrace(text));
   if (records.empty()) return MakeInvalidArgument("the trace has no video frames");
+  if (is_table && !records[0].decode_time && !records[0].display_time && !options.frame_rate) {
+    return MakeInvalidArgument("the header has no column time_s, and no frame rate is given");
+  }
 
   ImportedTrace trace;
   WL_ASSIGN_OR_RETURN(const auto times, ChooseDecodeTimes(records, options, trace.warnings));
@@ -97,9 +106,7 @@ Result<ImportedTrace> ParseTrace(std::string_view text, const TraceOptions& opti
                                             kDefaultKeyframeInterval);
     frames.AppendFrame(time, records[index].size, is_keyframe);
   }
-  const Duration last_time = frames.decode_times.back();
-  frames.duration = records.size() == 1 ? FromSeconds(1 / kDefaultFrameRate)
-                                        : last_time + last_time / (std::ssize(records) - 1);
+  frames.duration = ExtrapolateDuration(frames.decode_times);
   WL_RETURN_IF_ERROR(ValidateFrameIndex(frames));
   return trace;
 }

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -26,5 +27,8 @@ Result<ImportedTrace> ParseTrace(std::string_view text, const TraceOptions& opti
 
 // Errors name `path`. Prints the warnings to standard error.
 Result<FrameIndex> LoadTrace(const std::filesystem::path& path, const TraceOptions& options = {});
+
+// The last of `decode_times`, which start at 0, plus the mean frame interval.
+Duration ExtrapolateDuration(std::span<const Duration> decode_times);
 
 }  // namespace wavelength

@@ -1,10 +1,12 @@
 #include <algorithm>
 #include <array>
+#include <boost/algorithm/string/predicate.hpp>
 #include <charconv>
 #include <cmath>
 #include <map>
 #include <span>
 
+#include "base/quoted_text.h"
 #include "media/trace_record.h"
 
 namespace wavelength {
@@ -81,7 +83,7 @@ Result<Entries> InferKeys(std::span<const std::string_view> values) {
     } else if (value.size() == 1) {
       entries["pict_type"] = value;
     } else {
-      return MakeInvalidArgument("{:?} is not a time, size or frame type", value.substr(0, 80));
+      return MakeInvalidArgument("{} is not a time, size or frame type", QuoteText(value));
     }
   }
   if (integers.size() == 2 && integers[0].size() == 1) {
@@ -116,8 +118,8 @@ Result<Number> ParseValue(std::string_view name, std::string_view text, Number l
   Number value{};
   const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
   if (error == std::errc() && end == text.end() && value >= low && value <= high) return value;
-  return MakeInvalidArgument("{} {:?} is not a number between {} and {}", name, text.substr(0, 80),
-                             low, high);
+  return MakeInvalidArgument("{} {} is not a number between {} and {}", name, QuoteText(text), low,
+                             high);
 }
 
 Result<std::optional<double>> ParseTime(std::optional<std::string_view> text) {
@@ -209,7 +211,7 @@ bool IsFfprobeTrace(std::string_view text) {
   }
   const std::string_view preamble = text.substr(0, 4096);
   if (preamble.find("size=") != std::string_view::npos) return true;
-  if (preamble.find("size") != std::string_view::npos) return false;
+  if (boost::icontains(preamble, "size") || boost::icontains(preamble, "length")) return false;
   const Tokens tokens = SplitTokens(line, ",;|\t.");
   const size_t label_count = !tokens.empty() && (tokens[0] == "frame" || tokens[0] == "video");
   return tokens.size() > label_count &&

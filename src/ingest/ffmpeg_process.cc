@@ -1,0 +1,90 @@
+#include "ingest/ffmpeg_process.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+
+#include <array>
+#include <boost/algorithm/string.hpp>
+#include <charconv>
+
+#include "base/child_process.h"
+#include "base/file.h"
+
+namespace wavelength {
+namespace {
+
+constexpr size_t kMaxSummaryLength = 300;
+constexpr const char* kInputFormats =
+    "asf,avi,dv,flv,gif,gxf,h264,hevc,ivf,m4v,matroska,mov,mpeg,mpegts,mpegvideo,mxf,nut,ogg,rm,"
+    "wtv,yuv4mpegpipe,aac,flac,mp3,wav,ass,srt,webvtt";
+
+std::string FormatFileUrl(const std::filesystem::path& path) { return "file:" + path.string(); }
+
+Status ReadLines(int descriptor, const FfmpegCommand::LineVisitor& visit_line) {
+  std::string line;
+  std::array<char, 1 << 16> buffer{};
+  while (const ssize_t size = ::read(descriptor, buffer.data(), buffer.size())) {
+    if (size < 0 && errno == EINTR) continue;
+    if (size < 0) return MakeSystemError("read from FFmpeg");
+    for (const char byte : std::string_view(buffer.data(), size)) {
+      if (byte == '\n') {
+        visit_line(line);
+        line.clear();
+      } else {
+        line += byte;
+      }
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+FfmpegCommand& FfmpegCommand::AddArguments(std::initializer_list<std::string> arguments) {
+  arguments_.insert(arguments_.end(), arguments);
+  return *this;
+}
+
+FfmpegCommand& FfmpegCommand::AddInput(const std::filesystem::path& path) {
+  return AddArguments({"-protocol_whitelist", "file", "-format_whitelist", kInputFormats, "-i",
+                       FormatFileUrl(path)});
+}
+
+FfmpegCommand& FfmpegCommand::AddOutput(const std::filesystem::path& path) {
+  return AddArguments({"-y", FormatFileUrl(path)});
+}
+
+Result<std::string> FfmpegCommand::Run(const LineVisitor& visit_line) const {
+  std::array<int, 2> ends{};
+  if (::pipe2(ends.data(), O_CLOEXEC) != 0) return MakeSystemError("pipe2");
+  const FileDescriptor read_end(ends[0]);
+  FileDescriptor write_end(ends[1]);
+  const FileDescriptor error_file(::memfd_create("ffmpeg-errors", MFD_CLOEXEC));
+  if (!error_file) return MakeSystemError("memfd_create");
+
+  WL_ASSIGN_OR_RETURN(ChildProcess process,
+                      ChildProcess::Start({.arguments = arguments_,
+                                           .output_descriptor = write_end.get(),
+                                           .error_descriptor = error_file.get()}));
+  write_end.reset();
+  WL_RETURN_IF_ERROR(ReadLines(read_end.get(), visit_line));
+  const int exit_status = process.WaitForExit();
+  WL_ASSIGN_OR_RETURN(std::string messages,
+                      ReadFile(fmt::format("/proc/self/fd/{}", error_file.get())));
+  if (exit_status == 0) return messages;
+  return MakeError(ErrorCode::kIo, "{} exited with status {}: {}", arguments_[0], exit_status,
+                   SummarizeFfmpegErrors(messages));
+}
+
+std::string SummarizeFfmpegErrors(std::string_view messages) {
+  return boost::replace_all_copy(
+      boost::trim_copy(std::string(messages.substr(0, kMaxSummaryLength))), "\n", "; ");
+}
+
+std::optional<double> ParseFfmpegNumber(std::string_view text) {
+  double value = 0;
+  if (std::from_chars(text.begin(), text.end(), value).ec != std::errc()) return std::nullopt;
+  return value;
+}
+
+}  // namespace wavelength

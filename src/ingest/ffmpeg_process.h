@@ -1,0 +1,42 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+
+namespace wavelength {
+
+// One invocation of ffmpeg or ffprobe. No shell is involved.
+class FfmpegCommand {
+ public:
+  using LineVisitor = std::function<void(std::string_view)>;
+
+  explicit FfmpegCommand(std::string program) : arguments_{std::move(program), "-v", "error"} {}
+
+  FfmpegCommand& AddArguments(std::initializer_list<std::string> arguments);
+
+  // No file name is taken for an option or a URL, and no input may refer to another file, as a
+  // playlist does.
+  FfmpegCommand& AddInput(const std::filesystem::path& path);
+  FfmpegCommand& AddOutput(const std::filesystem::path& path);
+
+  // Passes each line of standard output to `visit_line`. Returns the error messages that the
+  // program printed although it succeeded.
+  Result<std::string> Run(const LineVisitor& visit_line = [](std::string_view) {}) const;
+
+ private:
+  std::vector<std::string> arguments_;
+};
+
+// The first few of FFmpeg's messages, on one line.
+std::string SummarizeFfmpegErrors(std::string_view messages);
+
+// Returns nullopt for "N/A" or any other text that is not a number.
+std::optional<double> ParseFfmpegNumber(std::string_view text);
+
+}  // namespace wavelength

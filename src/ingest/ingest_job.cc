@@ -1,0 +1,246 @@
+#include "ingest/ingest_job.h"
+
+#include <algorithm>
+#include <array>
+#include <boost/algorithm/string.hpp>
+#include <fstream>
+#include <map>
+#include <regex>
+#include <set>
+
+#include "base/file.h"
+#include "base/quoted_text.h"
+#include "base/table_reader.h"
+#include "ingest/source_probe.h"
+
+namespace wavelength {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr size_t kMaxTitleIdLength = 128;
+constexpr size_t kMaxTextLength = 4096;
+constexpr auto kMediaExtensions = std::to_array<std::string_view>(
+    {".3gp", ".asf", ".avi", ".dv",  ".flv",  ".gxf", ".m2ts", ".m2v",
+     ".m4v", ".mkv", ".mov", ".mp4", ".mpeg", ".mpg", ".mts",  ".mxf",
+     ".nut", ".ogv", ".ts",  ".vob", ".webm", ".wmv", ".wtv",  ".y4m"});
+constexpr auto kSubtitleExtensions =
+    std::to_array<std::string_view>({".ass", ".srt", ".ssa", ".vtt"});
+
+bool HasExtension(const fs::path& path, std::span<const std::string_view> extensions) {
+  return std::ranges::count(extensions, boost::to_lower_copy(path.extension().string())) > 0;
+}
+
+std::string ReadPrefix(const fs::path& path) {
+  std::string prefix(1 << 14, '\0');
+  prefix.resize(std::ifstream(path).read(prefix.data(), std::ssize(prefix)).gcount());
+  return prefix;
+}
+
+bool IsTextFile(const fs::path& path) {
+  constexpr auto kTextExtensions = std::to_array<std::string_view>({".csv", ".tsv", ".txt"});
+  return HasExtension(path, kTextExtensions) || (!HasExtension(path, kMediaExtensions) &&
+                                                 ReadPrefix(path).find('\0') == std::string::npos);
+}
+
+std::span<const TableColumn> GetManifestColumns() {
+  static const std::array<TableColumn, 5> kColumns{{
+      {"file", true, {"files", "filename", "path"}},
+      {"id", false, {"title_id"}},
+      {"title", false},
+      {"name", false},
+      {"description", false},
+  }};
+  return kColumns;
+}
+
+bool IsManifest(const fs::path& path) {
+  return IsTextFile(path) && HasTableHeader(ReadPrefix(path), GetManifestColumns());
+}
+
+// Replaces each run of ASCII characters that a title ID cannot contain with a hyphen.
+std::string DeriveTitleId(const std::string& text) {
+  static const std::regex kInvalidRun(R"([\x00-\x2C/:-@\[-\^`{-\x7F]+)");
+  return boost::trim_copy_if(std::regex_replace(text, kInvalidRun, "-"), boost::is_any_of("-."));
+}
+
+bool IsValidTitleId(const std::string& text) {
+  return !text.empty() && text.size() <= kMaxTitleIdLength && DeriveTitleId(text) == text;
+}
+
+Status ValidateText(std::string_view field, const std::string& text) {
+  if (text.size() > kMaxTextLength) {
+    return MakeInvalidArgument("the {} has {} bytes; the limit is {}", field, text.size(),
+                               kMaxTextLength);
+  }
+  if (RemoveInvalidUtf8(text) == text) return {};
+  return MakeInvalidArgument("the {} {} is not UTF-8; save the manifest as UTF-8 CSV", field,
+                             QuoteText(text));
+}
+
+Status ValidateJob(const IngestJob& job) {
+  for (const fs::path& file : job.files) {
+    std::error_code error;
+    if (fs::is_regular_file(file, error)) continue;
+    return MakeInvalidArgument("{}: {}", file.string(),
+                               error ? error.message() : "not a regular file");
+  }
+  if (!IsValidTitleId(job.title_id)) {
+    return MakeInvalidArgument(
+        "title ID {} must be 1 to {} bytes of letters, digits, '_', and "
+        "interior '-' and '.'",
+        QuoteText(job.title_id), kMaxTitleIdLength);
+  }
+  WL_RETURN_IF_ERROR(ValidateText("title ID", job.title_id));
+  WL_RETURN_IF_ERROR(ValidateText("name", job.name));
+  return ValidateText("description", job.description);
+}
+
+// The column "title" supplies the name, and the ID too if it is a valid one, unless other columns
+// do.
+Result<IngestJob> ParseManifestRow(const TableRow& row, const fs::path& directory) {
+  IngestJob job{std::string(row.GetText("id")), std::string(row.GetText("name")),
+                std::string(row.GetText("description"))};
+  const std::string title(row.GetText("title"));
+  if (job.title_id.empty() && IsValidTitleId(title)) job.title_id = title;
+  if (job.name.empty()) job.name = title;
+
+  if (row.GetText("file").empty()) return row.MakeCellError("file", "is empty");
+  std::vector<std::string> names;
+  for (std::string& name : boost::split(names, row.GetText("file"), boost::is_any_of("|"))) {
+    std::ranges::replace(name, '\\', '/');
+    job.files.push_back(directory / boost::trim_copy(name));
+  }
+  if (job.files.size() > 1) job.kind = SourceKind::kLadder;
+  return job;
+}
+
+class JobCollector {
+ public:
+  explicit JobCollector(const IngestInputs& inputs) : inputs_(inputs) {}
+
+  IngestJobList CollectJobs() && {
+    if (inputs_.is_ladder) {
+      RecordError(AddJob({.kind = SourceKind::kLadder, .files = inputs_.paths}));
+    } else {
+      for (const fs::path& path : inputs_.paths) RecordError(AddPath(path));
+    }
+    return std::move(list_);
+  }
+
+ private:
+  void RecordError(const Status& status) {
+    if (!status) list_.errors.push_back(status.error());
+  }
+
+  Status AddPath(const fs::path& path) {
+    std::error_code error;
+    if (fs::is_directory(path, error)) return AddDirectory(path);
+    if (fs::is_regular_file(path, error) && IsManifest(path)) return AddManifest(path);
+    return AddJob({.files = {path}});
+  }
+
+  Status AddDirectory(const fs::path& directory) {
+    WL_ASSIGN_OR_RETURN(const auto* names, ListDirectory(directory));
+    for (const std::string& name : *names) {
+      if (name.starts_with('.')) continue;
+      const fs::path path = directory / name;
+      std::error_code error;
+      if (fs::is_directory(fs::symlink_status(path, error))) {
+        RecordError(AddDirectory(path));
+      } else if (HasExtension(path, kMediaExtensions) ||
+                 (boost::iends_with(name, ".csv") && !IsManifest(path))) {
+        RecordError(AddJob({.files = {path}}));
+      }
+    }
+    return {};
+  }
+
+  Status AddManifest(const fs::path& path) {
+    WL_ASSIGN_OR_RETURN(const std::string text, ReadFile(path));
+    const auto add_row = [&](const TableRow& row) -> Status {
+      WL_ASSIGN_OR_RETURN(IngestJob job, ParseManifestRow(row, path.parent_path()));
+      const Status status = AddJob(std::move(job));
+      return status ? status
+                    : status.error().WithContext(fmt::format("line {}", row.line_number()));
+    };
+    const auto record_error = [&](const Status& status) -> Status {
+      if (!status) RecordError(status.error().WithContext(path.string()));
+      return {};
+    };
+    return record_error(ReadTable(text, GetManifestColumns(),
+                                  [&](const TableRow& row) { return record_error(add_row(row)); }));
+  }
+
+  Status AddJob(IngestJob job) {
+    const fs::path file = job.files.front();
+    job.title_id =
+        inputs_.title_id.value_or(job.title_id.empty() ? DeriveTitleId(file.stem()) : job.title_id);
+    job.name = inputs_.name.value_or(job.name.empty() ? file.stem().string() : job.name);
+    job.description = inputs_.description.value_or(job.description);
+    WL_RETURN_IF_ERROR(ValidateJob(job));
+    if (job.kind == SourceKind::kMedia && IsTextFile(file)) job.kind = SourceKind::kTrace;
+    for (const fs::path& path : job.files) WL_RETURN_IF_ERROR(AddSubtitleFiles(path, job));
+    if (const auto [other, is_new] = files_by_title_id_.emplace(job.title_id, file); !is_new) {
+      return MakeInvalidArgument("{}: title ID \"{}\" is also that of {}", file.string(),
+                                 job.title_id, other->second.string());
+    }
+    list_.jobs.push_back(std::move(job));
+    return {};
+  }
+
+  // Finds STEM.srt and STEM.LANGUAGE.srt beside `media_file`.
+  Status AddSubtitleFiles(const fs::path& media_file, IngestJob& job) {
+    const fs::path directory = media_file.has_parent_path() ? media_file.parent_path() : ".";
+    const std::string prefix = media_file.stem().string() + '.';
+    WL_ASSIGN_OR_RETURN(const auto* names, ListDirectory(directory));
+    for (auto name = names->lower_bound(prefix); name != names->end() && name->starts_with(prefix);
+         ++name) {
+      if (!HasExtension(*name, kSubtitleExtensions)) continue;
+      const std::string stem = fs::path(*name).stem();
+      const std::string tag = stem.substr(std::min(prefix.size(), stem.size()));
+      const std::string language = NormalizeLanguageTag(tag);
+      const bool belongs_to_other_file =
+          !tag.empty() && names->contains(stem + media_file.extension().string());
+      if (!belongs_to_other_file) job.subtitle_files.push_back({directory / *name, language});
+    }
+    return {};
+  }
+
+  // Cached, because one directory may hold the whole archive.
+  Result<const std::set<std::string>*> ListDirectory(const fs::path& directory) {
+    const auto [entry, is_new] = names_by_directory_.try_emplace(directory);
+    if (!is_new) return &entry->second;
+    std::error_code error;
+    for (fs::directory_iterator file(directory, error), end; file != end; file.increment(error)) {
+      entry->second.insert(file->path().filename());
+    }
+    if (error) return MakeError(ErrorCode::kIo, "{}: {}", directory.string(), error.message());
+    return &entry->second;
+  }
+
+  const IngestInputs& inputs_;
+  IngestJobList list_;
+  std::map<std::string, fs::path> files_by_title_id_;
+  std::map<fs::path, std::set<std::string>> names_by_directory_;
+};
+
+}  // namespace
+
+Result<IngestJobList> ListIngestJobs(const IngestInputs& inputs) {
+  if (inputs.paths.empty()) return MakeInvalidArgument("name a file, a directory or a manifest");
+  IngestJobList list = JobCollector(inputs).CollectJobs();
+  const size_t title_count = list.jobs.size() + list.errors.size();
+  if (title_count == 0) {
+    return MakeInvalidArgument("{} contains no media file or trace", inputs.paths[0].string());
+  }
+  if (title_count > 1 && (inputs.title_id || inputs.name || inputs.description)) {
+    return MakeInvalidArgument(
+        "--title, --name and --description apply to one title, but the "
+        "inputs are {}; for renditions of one title, add --ladder",
+        title_count);
+  }
+  return list;
+}
+
+}  // namespace wavelength

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+
+namespace wavelength {
+
+enum class SourceKind {
+  kMedia,   // One file, from which a ladder is encoded.
+  kLadder,  // Aligned renditions, which are copied.
+  kTrace,   // Frame sizes, which become a synthetic title.
+};
+
+struct SubtitleFile {
+  std::filesystem::path path;
+  std::string language;
+};
+
+// The sources of one title.
+struct IngestJob {
+  std::string title_id;
+  std::string name;
+  std::string description;
+  SourceKind kind = SourceKind::kMedia;
+  std::vector<std::filesystem::path> files;
+  std::vector<SubtitleFile> subtitle_files;
+};
+
+// The arguments of `wavelength ingest` that select titles.
+struct IngestInputs {
+  std::vector<std::filesystem::path> paths;  // Media files, traces, manifests and directories.
+  bool is_ladder = false;                    // `paths` are the renditions of one title.
+  // Each requires that the inputs are one title.
+  std::optional<std::string> title_id;
+  std::optional<std::string> name;
+  std::optional<std::string> description;
+};
+
+struct IngestJobList {
+  std::vector<IngestJob> jobs;  // Their title IDs are valid and distinct.
+  std::vector<Error> errors;    // One for each input or manifest row that gives no job.
+};
+
+// Fails only if the arguments contradict each other or select nothing.
+Result<IngestJobList> ListIngestJobs(const IngestInputs& inputs);
+
+}  // namespace wavelength

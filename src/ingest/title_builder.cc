@@ -1,0 +1,140 @@
+#include "ingest/title_builder.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+
+#include "base/file.h"
+#include "catalog/catalog_file.h"
+#include "ingest/subtitles.h"
+#include "media/synthetic_frame.h"
+#include "media/title_files.h"
+
+namespace wavelength {
+namespace {
+
+constexpr std::array kTraceLadder{1.0, 0.7, 0.45, 0.25};
+// Seeks and rendition switches happen only at keyframes.
+constexpr Duration kMaxCopiedKeyframeInterval = 12s;
+
+Result<uint64_t> WriteCatalog(TitleMetadata metadata, std::span<const FrameIndex> renditions,
+                              const std::filesystem::path& output_directory) {
+  WL_ASSIGN_OR_RETURN(const PrecomputedTitle title,
+                      PrecomputeTitle(std::move(metadata), renditions));
+  WL_RETURN_IF_ERROR(WriteCatalogFile(
+      output_directory / fmt::format("title{}", kCatalogFileExtension), std::span(&title, 1)));
+  return title.entry.version;
+}
+
+bool HasConstantFrameRate(const FrameIndex& trace) {
+  const Duration tolerance = trace.duration / std::ssize(trace.decode_times);
+  for (size_t index = 0; index < trace.frame_count(); ++index) {
+    const Duration expected = GetSyntheticDecodeTime(index, trace.frame_count(), trace.duration);
+    if (abs(trace.decode_times[index] - expected) > tolerance) return false;
+  }
+  return true;
+}
+
+Result<uint64_t> BuildTraceTitle(const IngestJob& job, const TraceOptions& options,
+                                 const std::filesystem::path& output_directory,
+                                 const IngestObserver& observer) {
+  WL_ASSIGN_OR_RETURN(const std::string text, ReadFile(job.files.front()));
+  WL_ASSIGN_OR_RETURN(ImportedTrace trace, ParseTrace(text, options));
+  std::ranges::for_each(trace.warnings, observer.report_warning);
+  FrameIndex& frames = trace.frames;
+  if (!HasConstantFrameRate(frames)) {
+    observer.report_warning("the trace's frame rate varies; the title has its mean frame rate");
+  }
+  SyntheticParameters parameters{kUnrotatedTraceSeed, frames.duration,
+                                 static_cast<uint32_t>(frames.frame_count())};
+  std::ranges::transform(kTraceLadder, parameters.rendition_sizes.begin(), [&](double fraction) {
+    return std::max(1_B, frames.ComputeTotalSize().ScaleBy(fraction));
+  });
+  // A recipe adds a header and one unit of weight to each frame. Subtracting them here gives the
+  // top rendition exactly the trace's frame sizes.
+  constexpr uint32_t kAddedSize = kSyntheticHeaderSize.count() + 1;
+  for (uint32_t& size : frames.frame_sizes) size = std::max(size, kAddedSize + 1) - kAddedSize;
+  const std::vector<uint64_t> packed_trace = PackTrace(frames);
+  const SyntheticRecipe recipe{parameters, packed_trace};
+  WL_RETURN_IF_ERROR(ValidateSyntheticRecipe(recipe));
+
+  std::vector<FrameIndex> renditions(kTraceLadder.size());
+  for (size_t index = 0; index < renditions.size(); ++index) {
+    renditions[index] = BuildSyntheticFrameIndex(recipe, index);
+  }
+  return WriteCatalog(
+      {.id = job.title_id, .name = job.name, .description = job.description, .recipe = recipe},
+      renditions, output_directory);
+}
+
+// Returns the sources in descending order of their video's size.
+Result<std::vector<SourceMedia>> ProbeSources(const IngestJob& job) {
+  if (job.files.size() > kMaxLadderSize) {
+    return MakeInvalidArgument("the ladder has {} renditions; the limit is {}", job.files.size(),
+                               kMaxLadderSize);
+  }
+  std::vector<SourceMedia> sources;
+  for (const std::filesystem::path& file : job.files) {
+    Result<SourceMedia> source = ProbeSource(file);
+    if (!source)
+      return sources.empty() ? source.error() : source.error().WithContext(file.string());
+    sources.push_back(std::move(*source));
+  }
+  std::ranges::stable_sort(sources, std::greater(),
+                           [](const SourceMedia& source) { return source.video.size; });
+  return sources;
+}
+
+Status CheckKeyframeIntervals(const FrameIndex& index) {
+  Duration end = index.duration;
+  for (auto keyframe = index.keyframes.rbegin(); keyframe != index.keyframes.rend(); ++keyframe) {
+    const Duration start = index.decode_times[*keyframe];
+    if (end - start > kMaxCopiedKeyframeInterval) {
+      return MakeInvalidArgument(
+          "the renditions share no IDR frame between {:.1f} s and {:.1f} s; the limit is {} s",
+          ToSeconds(start), ToSeconds(end), ToSeconds(kMaxCopiedKeyframeInterval));
+    }
+    end = start;
+  }
+  return {};
+}
+
+Result<uint64_t> BuildMediaTitle(const IngestJob& job, const EncoderSettings& settings,
+                                 const std::filesystem::path& output_directory,
+                                 const IngestObserver& observer) {
+  WL_ASSIGN_OR_RETURN(const std::vector<SourceMedia> sources, ProbeSources(job));
+  TitleMetadata metadata{.id = job.title_id, .name = job.name, .description = job.description};
+  WL_ASSIGN_OR_RETURN(metadata.subtitle_languages,
+                      ConvertSubtitles(sources[0], job.subtitle_files, output_directory, observer));
+
+  WL_ASSIGN_OR_RETURN(const TemporaryDirectory temporary,
+                      TemporaryDirectory::Create(output_directory));
+  const std::filesystem::path multiplex_file = temporary.path() / "multiplex.ts";
+  const bool is_copied = job.kind == SourceKind::kLadder;
+  WL_ASSIGN_OR_RETURN(const LadderMultiplex multiplex,
+                      is_copied ? CopyLadder(sources, multiplex_file, observer)
+                                : EncodeLadder(sources[0], settings, multiplex_file, observer));
+  WL_ASSIGN_OR_RETURN(const PackagedLadder ladder, PackageLadder(multiplex, output_directory));
+  if (is_copied) WL_RETURN_IF_ERROR(CheckKeyframeIntervals(ladder.renditions[0]));
+
+  metadata.audio_languages = multiplex.audio_languages;
+  metadata.content_hash = ladder.content_hash;
+  for (const std::string& language : metadata.subtitle_languages) {
+    WL_ASSIGN_OR_RETURN(const std::string text,
+                        ReadFile(output_directory / GetSubtitleFileName(language)));
+    metadata.content_hash = XXH3_64bits_withSeed(text.data(), text.size(), metadata.content_hash);
+  }
+  return WriteCatalog(std::move(metadata), ladder.renditions, output_directory);
+}
+
+}  // namespace
+
+Result<uint64_t> BuildTitleFiles(const IngestJob& job, const TitleBuildOptions& options,
+                                 const std::filesystem::path& output_directory,
+                                 const IngestObserver& observer) {
+  return job.kind == SourceKind::kTrace
+             ? BuildTraceTitle(job, options.trace, output_directory, observer)
+             : BuildMediaTitle(job, options.encoder, output_directory, observer);
+}
+
+}  // namespace wavelength

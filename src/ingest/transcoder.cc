@@ -1,0 +1,154 @@
+#include "ingest/transcoder.h"
+
+#include <algorithm>
+#include <array>
+
+#include "ingest/ffmpeg_process.h"
+#include "media/ts_packet.h"
+
+namespace wavelength {
+namespace {
+
+struct LadderStep {
+  int crf_increase;  // An increase of 6 roughly halves the rate.
+  double max_rate_fraction;
+};
+constexpr std::array<LadderStep, 4> kLadderSteps{{{0, 1.0}, {3, 0.7}, {7, 0.45}, {12, 0.25}}};
+
+// Bounds the top rendition's rate over a few seconds; 8.3 Mb/s at 1080p.
+Rate ChooseMaxVideoRate(int64_t pixel_count) {
+  return std::max(1_Mbps, Rate(4) * std::min<int64_t>(pixel_count, 1920 * 1080));
+}
+
+Duration GetEndTime(const SourceMedia& source) {
+  Duration end = source.video.end;
+  for (const SourceTrack& track : source.audio_tracks) end = std::max(end, track.end);
+  return end;
+}
+
+// Every rendition has the same picture size, so that a switch never reconfigures a decoder.
+std::string BuildFilterGraph(const SourceMedia& source) {
+  std::string graph = fmt::format("[0:{}]yadif=deint={}", source.video.stream_index,
+                                  source.is_interlaced ? "all" : "interlaced");
+  graph += ",scale=w='2*round(oh*dar/2)':h='2*trunc(min(min(ih,1080),1920/dar)/2+0.01)',setsar=1";
+  if (source.is_high_dynamic_range) {
+    graph +=
+        ",zscale=t=linear,format=gbrpf32le,zscale=p=bt709,tonemap=hable,"
+        "zscale=t=bt709:m=bt709:r=tv";
+  }
+  graph += ",format=yuv420p";
+  // Audio is delivered with the video frames, so the last picture is held until the audio ends.
+  if (const Duration excess = GetEndTime(source) - source.video.end; excess > 1s) {
+    graph += fmt::format(",tpad=stop_mode=clone:stop_duration={}", ToSeconds(excess));
+  }
+  graph += fmt::format(",split={}", kLadderSteps.size());
+  for (size_t index = 0; index < kLadderSteps.size(); ++index) graph += fmt::format("[v{}]", index);
+  return graph;
+}
+
+void AddVideoEncoders(FfmpegCommand& command, const SourceMedia& source,
+                      const EncoderSettings& settings) {
+  command.AddArguments({"-filter_complex", BuildFilterGraph(source)})
+      .AddArguments({"-c:v", "libx264", "-preset", settings.preset})
+      .AddArguments({"-fps_mode", "vfr", "-enc_time_base:v", "1:90000"})
+      .AddArguments({"-force_key_frames:v", "expr:not(n)+gte(t,prev_forced_t+1.999)"})
+      .AddArguments({"-forced-idr", "1"})
+      .AddArguments({"-x264-params", "keyint=infinite:scenecut=0:open-gop=0:stitchable=1"});
+  for (size_t index = 0; index < kLadderSteps.size(); ++index) {
+    const auto add_option = [&](std::string_view name, int64_t value) {
+      command.AddArguments({fmt::format("-{}:v:{}", name, index), std::to_string(value)});
+    };
+    const LadderStep& step = kLadderSteps[index];
+    const Rate max_rate = ChooseMaxVideoRate(source.pixel_count).ScaleBy(step.max_rate_fraction);
+    command.AddArguments({"-map", fmt::format("[v{}]", index)});
+    add_option("crf", settings.crf + step.crf_increase);
+    add_option("maxrate", max_rate.count());
+    add_option("bufsize", max_rate.count());
+  }
+}
+
+Status AddAudioTracks(FfmpegCommand& command, const SourceMedia& source, bool may_copy,
+                      LadderMultiplex& multiplex) {
+  if (source.audio_tracks.size() > kMaxAudioTrackCount) {
+    return MakeInvalidArgument("the file has {} audio tracks; the limit is {}",
+                               source.audio_tracks.size(), kMaxAudioTrackCount);
+  }
+  for (const SourceTrack& track : source.audio_tracks) {
+    command.AddArguments(
+        {"-map", fmt::format("{}:{}", multiplex.reference_rendition, track.stream_index)});
+    multiplex.audio_languages.push_back(track.language);
+    may_copy &= track.codec == "aac";
+  }
+  if (may_copy) {
+    command.AddArguments({"-c:a", "copy"});
+  } else {
+    command.AddArguments(
+        {"-c:a", "aac", "-b:a", "96k", "-ac", "2", "-af", "aresample=48000:async=1"});
+  }
+  return {};
+}
+
+Status RunMultiplexer(FfmpegCommand& command, const LadderMultiplex& multiplex, Duration duration,
+                      const IngestObserver& observer) {
+  // -muxdelay limits an audio PES packet to 0.1 s. The offset keeps each DTS and PCR positive.
+  command.AddArguments({"-f", "mpegts", "-muxdelay", "0.2", "-output_ts_offset", "1"})
+      .AddArguments({"-mpegts_start_pid", std::to_string(LadderMultiplex::kFirstPid)})
+      .AddArguments({"-progress", "pipe:1", "-nostdin"})
+      .AddOutput(multiplex.path);
+  const auto parse_progress = [&](std::string_view line) {
+    constexpr std::string_view kPrefix = "out_time_us=";
+    if (!line.starts_with(kPrefix) || duration <= 0s) return;
+    const double time = ParseFfmpegNumber(line.substr(kPrefix.size())).value_or(0);
+    observer.report_progress(std::clamp(time / duration.count(), 0.0, 1.0));
+  };
+  WL_ASSIGN_OR_RETURN(const std::string messages, command.Run(parse_progress));
+  if (!messages.empty()) {
+    observer.report_warning("the source has errors: " + SummarizeFfmpegErrors(messages));
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<LadderMultiplex> EncodeLadder(const SourceMedia& source, const EncoderSettings& settings,
+                                     const std::filesystem::path& output_file,
+                                     const IngestObserver& observer) {
+  LadderMultiplex multiplex{.path = output_file, .rendition_count = kLadderSteps.size()};
+  FfmpegCommand command("ffmpeg");
+  command.AddInput(source.path);
+  AddVideoEncoders(command, source, settings);
+  WL_RETURN_IF_ERROR(AddAudioTracks(command, source, /*may_copy=*/false, multiplex));
+  WL_RETURN_IF_ERROR(RunMultiplexer(command, multiplex, GetEndTime(source), observer));
+  return multiplex;
+}
+
+Result<LadderMultiplex> CopyLadder(std::span<const SourceMedia> sources,
+                                   const std::filesystem::path& output_file,
+                                   const IngestObserver& observer) {
+  FfmpegCommand command("ffmpeg");
+  for (const SourceMedia& source : sources) {
+    if (source.video.codec != "h264" || source.video.has_preroll) {
+      return MakeInvalidArgument("{} must be encoded, not copied, because its video {}",
+                                 source.path.string(),
+                                 source.video.has_preroll ? "has frames that an edit list hides"
+                                                          : "is " + source.video.codec);
+    }
+    command.AddInput(source.path);
+  }
+  for (size_t index = 0; index < sources.size(); ++index) {
+    command.AddArguments({"-map", fmt::format("{}:{}", index, sources[index].video.stream_index)});
+  }
+  command.AddArguments({"-c:v", "copy"});
+
+  const auto reference = std::ranges::max_element(
+      sources, {}, [](const SourceMedia& source) { return !source.audio_tracks.empty(); });
+  LadderMultiplex multiplex{
+      .path = output_file,
+      .rendition_count = sources.size(),
+      .reference_rendition = static_cast<size_t>(reference - sources.begin())};
+  WL_RETURN_IF_ERROR(AddAudioTracks(command, *reference, /*may_copy=*/true, multiplex));
+  WL_RETURN_IF_ERROR(RunMultiplexer(command, multiplex, GetEndTime(*reference), observer));
+  return multiplex;
+}
+
+}  // namespace wavelength

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <span>
+#include <string>
+
+#include "ingest/source_probe.h"
+#include "ingest/ts_packager.h"
+
+// Runs ffmpeg to put all renditions and audio tracks of a title into one MPEG-TS file.
+namespace wavelength {
+
+struct EncoderSettings {
+  std::string preset = "veryfast";  // Of x264.
+  int crf = 23;                     // The constant rate factor of the top rendition.
+};
+
+// Receives the state of the work on one title.
+struct IngestObserver {
+  std::function<void(double fraction)> report_progress = [](double) {};
+  std::function<void(std::string_view message)> report_warning = [](std::string_view) {};
+};
+
+// Encodes a ladder of H.264 renditions whose IDR frames are aligned.
+Result<LadderMultiplex> EncodeLadder(const SourceMedia& source, const EncoderSettings& settings,
+                                     const std::filesystem::path& output_file,
+                                     const IngestObserver& observer);
+
+// Copies the video of an existing ladder, from the top rendition down, and the audio of the first
+// file that has any.
+Result<LadderMultiplex> CopyLadder(std::span<const SourceMedia> sources,
+                                   const std::filesystem::path& output_file,
+                                   const IngestObserver& observer);
+
+}  // namespace wavelength

@@ -1,0 +1,168 @@
+#include "ingest/ts_packager.h"
+
+#include <fcntl.h>
+#include <xxhash.h>
+
+#include <algorithm>
+
+#include "base/file.h"
+#include "ingest/h264_access_unit.h"
+#include "ingest/ts_writer.h"
+#include "media/title_files.h"
+#include "media/trace.h"
+#include "media/ts_frame_parser.h"
+
+namespace wavelength {
+namespace {
+
+// Containers round timestamps, Matroska to a millisecond.
+constexpr TsTicks kAlignmentTolerance = 2ms;
+
+// Writes one rendition, and indexes it with the parser that clients use.
+struct RenditionOutput {
+  Status FlushWriter(uint64_t& content_hash) {
+    const std::string data = writer.TakeOutput();
+    content_hash = XXH3_64bits_withSeed(data.data(), data.size(), content_hash);
+    std::span input = std::as_bytes(std::span(data));
+    while (const auto frame = parser.ParseNext(input)) AddToIndex(*frame);
+    return WriteAll(file.get(), data);
+  }
+
+  void AddToIndex(const ParsedFrame& frame) {
+    index.AppendFrame(frame.decode_time, frame.size.count(), frame.is_keyframe);
+  }
+
+  FileDescriptor file;
+  TsWriter writer;
+  ParameterSetInserter inserter{};
+  TsFrameParser parser{};
+  FrameIndex index{};
+};
+
+// One frame of every rendition.
+struct LadderFrame {
+  std::vector<PesPacket> packets;  // Empty after the last frame.
+  TsTicks dts = TsTicks::max();
+  bool is_keyframe = true;
+};
+
+class LadderPackager {
+ public:
+  Status OpenFiles(const LadderMultiplex& multiplex,
+                   const std::filesystem::path& output_directory) {
+    for (size_t index = 0; index < multiplex.rendition_count + multiplex.audio_languages.size();
+         ++index) {
+      WL_ASSIGN_OR_RETURN(PesReader reader,
+                          PesReader::Open(multiplex.path, LadderMultiplex::kFirstPid + index));
+      if (index >= multiplex.rendition_count) {
+        audio_readers_.push_back(std::move(reader));
+        continue;
+      }
+      if (!reader.packet()) return MakeInvalidArgument("the video has no decodable frame");
+      inputs_.push_back({std::move(reader)});
+      WL_ASSIGN_OR_RETURN(
+          FileDescriptor file,
+          OpenFile(output_directory / GetRenditionFileName(index), O_WRONLY | O_CREAT | O_TRUNC));
+      outputs_.push_back({std::move(file), TsWriter(index, multiplex.audio_languages)});
+    }
+    const TsTicks first_pts = inputs_[multiplex.reference_rendition].reader.packet()->pts;
+    for (VideoInput& input : inputs_) input.time_shift = first_pts - input.reader.packet()->pts;
+    return {};
+  }
+
+  Result<PackagedLadder> PackageFrames() {
+    WL_ASSIGN_OR_RETURN(LadderFrame frame, ReadFrame());
+    if (!frame.is_keyframe)
+      return MakeInvalidArgument("a rendition does not start with an IDR frame");
+    while (!frame.packets.empty()) {
+      WL_ASSIGN_OR_RETURN(LadderFrame next_frame, ReadFrame());
+      next_frame.dts = std::max(next_frame.dts, frame.dts + TsTicks(1));
+      WL_RETURN_IF_ERROR(WriteFrame(frame, next_frame));
+      frame = std::move(next_frame);
+    }
+    return FinishLadder();
+  }
+
+ private:
+  struct VideoInput {
+    PesReader reader;
+    TsTicks time_shift{};
+    size_t idr_count = 0;
+  };
+
+  // Renditions may reorder frames differently, so the frame gets the earliest DTS of any.
+  Result<LadderFrame> ReadFrame() {
+    LadderFrame frame;
+    for (VideoInput& input : inputs_) {
+      if (!input.reader.packet()) continue;
+      PesPacket& packet = frame.packets.emplace_back(std::move(*input.reader.packet()));
+      WL_RETURN_IF_ERROR(input.reader.Advance());
+      packet.pts += input.time_shift;
+      frame.dts = std::min(frame.dts, packet.dts + input.time_shift);
+      const bool is_idr = IsIdrAccessUnit(packet.payload);
+      input.idr_count += is_idr;
+      frame.is_keyframe &= is_idr && abs(packet.pts - frame.packets[0].pts) <= kAlignmentTolerance;
+    }
+    if (!frame.packets.empty() && frame.packets.size() != inputs_.size()) {
+      return MakeInvalidArgument("the renditions are not aligned: only some end after {} frames",
+                                 frame_count_);
+    }
+    frame_count_ += !frame.packets.empty();
+    return frame;
+  }
+
+  Status WriteFrame(LadderFrame& frame, const LadderFrame& next_frame) {
+    for (size_t rendition = 0; rendition < outputs_.size(); ++rendition) {
+      PesPacket& packet = frame.packets[rendition];
+      packet.dts = frame.dts;
+      outputs_[rendition].inserter.ProcessAccessUnit(packet.payload);
+      outputs_[rendition].writer.WriteVideo(packet, frame.is_keyframe, next_frame.is_keyframe);
+    }
+    for (size_t track_index = 0; track_index < audio_readers_.size(); ++track_index) {
+      PesReader& reader = audio_readers_[track_index];
+      while (reader.packet() && reader.packet()->pts < next_frame.dts) {
+        for (RenditionOutput& output : outputs_)
+          output.writer.WriteAudio(track_index, *reader.packet());
+        WL_RETURN_IF_ERROR(reader.Advance());
+      }
+    }
+    for (RenditionOutput& output : outputs_) WL_RETURN_IF_ERROR(output.FlushWriter(content_hash_));
+    return {};
+  }
+
+  Result<PackagedLadder> FinishLadder() {
+    PackagedLadder ladder{.content_hash = content_hash_};
+    for (RenditionOutput& output : outputs_) {
+      output.AddToIndex(output.parser.Finish().value());
+      output.index.duration = ExtrapolateDuration(output.index.decode_times);
+      WL_RETURN_IF_ERROR(ValidateFrameIndex(output.index));
+      ladder.renditions.push_back(std::move(output.index));
+    }
+    const size_t keyframe_count = ladder.renditions[0].keyframes.size();
+    const size_t idr_count =
+        std::ranges::min_element(inputs_, {}, &VideoInput::idr_count)->idr_count;
+    if (2 * keyframe_count <= idr_count) {
+      return MakeInvalidArgument(
+          "the renditions are not aligned: each has at least {} IDR frames, but they share only {}",
+          idr_count, keyframe_count);
+    }
+    return ladder;
+  }
+
+  std::vector<VideoInput> inputs_;
+  std::vector<PesReader> audio_readers_;
+  std::vector<RenditionOutput> outputs_;
+  size_t frame_count_ = 0;
+  uint64_t content_hash_ = 0;
+};
+
+}  // namespace
+
+Result<PackagedLadder> PackageLadder(const LadderMultiplex& multiplex,
+                                     const std::filesystem::path& output_directory) {
+  LadderPackager packager;
+  WL_RETURN_IF_ERROR(packager.OpenFiles(multiplex, output_directory));
+  return packager.PackageFrames();
+}
+
+}  // namespace wavelength

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "smoothing/frame_index.h"
+
+namespace wavelength {
+
+// An MPEG-TS file with consecutive PIDs: each H.264 rendition from the top, then each AAC track.
+struct LadderMultiplex {
+  static constexpr uint16_t kFirstPid = 0x100;
+
+  std::filesystem::path path;
+  size_t rendition_count = 0;
+  size_t reference_rendition = 0;  // The one whose timestamps agree with the audio's.
+  std::vector<std::string> audio_languages;
+};
+
+struct PackagedLadder {
+  std::vector<FrameIndex> renditions;
+  uint64_t content_hash = 0;
+};
+
+// Writes one file for each rendition to `output_directory`. The files have the same decode times,
+// audio and keyframes, which are the frames that are IDR in all of them, and may be spliced at any
+// keyframe. Refuses renditions that are not aligned.
+Result<PackagedLadder> PackageLadder(const LadderMultiplex& multiplex,
+                                     const std::filesystem::path& output_directory);
+
+}  // namespace wavelength
