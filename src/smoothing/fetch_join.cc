@@ -77,11 +77,12 @@ HopSchedule JoinFetchSchedule(const HopSchedule& send, const StoredSchedule& sto
 
   auto [lower, is_ramp_complete] = BuildLeadRamp(send, start, lead, max_rate);
   const Duration ramp_end_time = lower.back().time;
+  const Duration min_time =
+      std::max({ramp_end_time, send.prefix.back().time - lead, start.time + kMinJoinDuration});
+  const SchedulePoint minimum{min_time,
+                              std::max(start.offset, send.EvaluateOffset(min_time + lead))};
   const auto meeting_point =
-      is_ramp_complete
-          ? FindMeetingPoint(fetch, {std::max(ramp_end_time, send.prefix.back().time - lead),
-                                     std::max(start.offset, send.prefix.back().offset)})
-          : std::nullopt;
+      is_ramp_complete ? FindMeetingPoint(fetch, minimum, send.ComputeMaxRate()) : std::nullopt;
   Polyline advanced =
       ShiftPolyline(send.ListPoints(GetJoinHorizon(meeting_point) + lead), -lead, 0_B);
   lower.insert(lower.end(),
@@ -89,7 +90,8 @@ HopSchedule JoinFetchSchedule(const HopSchedule& send, const StoredSchedule& sto
                advanced.end());
   const Polyline upper = RaisePolyline(
       ShiftPolyline(std::move(advanced), 0us, GetRelayShare(send, stored)), start.offset);
-  fetch.prefix = ComputePrefix(fetch, start, meeting_point, lower, upper);
+  TruncateLowerBound(lower, meeting_point);
+  fetch.prefix = ComputePrefix(fetch, start, lower, upper);
   return fetch;
 }
 

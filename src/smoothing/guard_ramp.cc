@@ -16,24 +16,48 @@ Duration ScaleDuration(Duration duration, double factor) {
   return std::chrono::duration_cast<Duration>(duration * factor);
 }
 
+// The guard time of a ramp as a function of the decode time.
+class GuardFunction {
+ public:
+  explicit GuardFunction(const GuardRamp& ramp)
+      : ramp_(ramp), fast_gain_(std::max(kFailoverGuardTime - ramp.initial_guard_time, 0us)) {}
+
+  Duration fast_begin_time() const { return ramp_.playout_time + ramp_.initial_guard_time; }
+  Duration fast_end_time() const {
+    return fast_begin_time() + ScaleDuration(fast_gain_, 1 / kFastGrowth);
+  }
+
+  Duration ComputeGuardTime(Duration decode_time) const {
+    if (decode_time < fast_begin_time()) {
+      return ramp_.first_frame_guard_time +
+             (ramp_.initial_guard_time - ramp_.first_frame_guard_time) *
+                 (decode_time - ramp_.playout_time).count() / ramp_.initial_guard_time.count();
+    }
+    const Duration gain =
+        decode_time < fast_end_time()
+            ? ScaleDuration(decode_time - fast_begin_time(), kFastGrowth)
+            : fast_gain_ + ScaleDuration(decode_time - fast_end_time(), kSlowGrowth);
+    return std::min(ramp_.initial_guard_time + gain, ramp_.target_guard_time);
+  }
+
+ private:
+  GuardRamp ramp_;
+  Duration fast_gain_;
+};
+
 }  // namespace
 
 Polyline ApplyGuardRamp(const Polyline& decoded, const GuardRamp& ramp) {
-  const Duration begin_time = ramp.playout_time + ramp.initial_guard_time;
-  const Duration fast_gain = std::max(kFailoverGuardTime - ramp.initial_guard_time, 0us);
-  const Duration fast_end_time = begin_time + ScaleDuration(fast_gain, 1 / kFastGrowth);
-  Polyline points = ClipPolyline(decoded, begin_time);
-  InsertPoint(points, fast_end_time);
+  const GuardFunction guard(ramp);
+  Polyline points = ClipPolyline(decoded, ramp.playout_time);
+  InsertPoint(points, guard.fast_begin_time());
+  InsertPoint(points, guard.fast_end_time());
 
   size_t output_size = 0;
   size_t next = 1;
   for (const auto [decode_time, offset] : points) {
-    const Duration gain = decode_time < fast_end_time
-                              ? ScaleDuration(decode_time - begin_time, kFastGrowth)
-                              : fast_gain + ScaleDuration(decode_time - fast_end_time, kSlowGrowth);
-    Duration deadline =
-        decode_time - std::min(ramp.initial_guard_time + gain, ramp.target_guard_time);
-
+    Duration deadline = decode_time - guard.ComputeGuardTime(decode_time);
+    // The guard size permits a later deadline: when playout has reached `played_offset`.
     const Bytes played_offset = offset - ramp.max_guard_size;
     if (played_offset > decoded.front().offset) {
       while (decoded[next].offset < played_offset) ++next;

@@ -6,8 +6,9 @@ namespace wavelength {
 
 // How a stream's guard time grows while it joins a stored schedule.
 struct GuardRamp {
-  Duration playout_time{};        // When the ramp starts.
-  Duration initial_guard_time{};  // At most target_guard_time.
+  Duration playout_time{};            // When the ramp starts.
+  Duration first_frame_guard_time{};  // Of the frame at playout_time.
+  Duration initial_guard_time{};      // The video buffered at playout_time; at most the target.
   Duration target_guard_time{};
   Bytes max_guard_size;  // Limits the guard time above kMinGuardTime.
 };

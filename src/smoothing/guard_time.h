@@ -20,6 +20,9 @@ inline constexpr Duration kFullGuardTime = 4s;
 inline constexpr Duration kFailoverGuardTime = 2500ms;
 inline constexpr Duration kGuardRampTime = 5s;
 
+// The guard time of a stream's first frame, which can be most of the first kMinGuardTime of video.
+inline constexpr Duration kFirstFrameGuardTime = 300ms;
+
 // A client whose playout clock is late by at most this much does not overflow.
 inline constexpr Duration kClockTolerance = 100ms;
 

@@ -11,11 +11,11 @@
 namespace wavelength {
 namespace {
 
-// A prefix need not meet the stored schedule sooner than this, which lets the guard ramp finish.
-constexpr Duration kMinJoinDuration = 20s;
 // A stopped clock restarts with no delay if this much video is buffered.
 constexpr Duration kImmediateResumeGuardTime = 1s;
 constexpr Duration kMinStartupDelay = 1ms;
+// A stream that is at most this far ahead of the stored schedule waits for it.
+constexpr Duration kMaxIdleTime = 400ms;
 
 using AppendBoundFunction = decltype(&KeyframeTable::AppendMaxDecodedBytes);
 
@@ -44,15 +44,15 @@ class SendJoiner {
       return std::nullopt;
     }
     Polyline stored = ListStoredPoints(stored_begin_time);
-    const Polyline lower =
+    Polyline lower =
         ComputeLowerEnvelope(ApplyGuardRamp(decoded, MakeGuardRamp(buffered_time)), stored);
+    TruncateLowerBound(lower, meeting_point);
     const std::optional<Polyline> upper = BuildUpperBound(std::move(stored), lower);
     if (!upper) return std::nullopt;
 
     const Duration delay =
         request_.is_clock_running ? 0us : ChooseStartupDelay(buffered_time, lower, *upper);
-    return MakeResult(ComputePrefix(hop_, GetStartPoint(delay), meeting_point, lower, *upper),
-                      delay);
+    return MakeResult(ComputePrefix(hop_, GetStartPoint(delay), lower, *upper), delay);
   }
 
  private:
@@ -113,6 +113,15 @@ class SendJoiner {
     return std::max(FindLastTimeAtOffset(decoded, sent_offset_) - playout_time_, 0us);
   }
 
+  // The time until playout continues, unless max_rate lengthens it.
+  Duration ComputePreferredDelay(Duration buffered_time) const {
+    if (request_.is_clock_running) return playout_time_ - clock_;
+    const Duration missing_time = kImmediateResumeGuardTime - buffered_time;
+    if (missing_time <= 0us) return 0us;
+    return std::max(kMinStartupDelay, request_.startup_delay * missing_time.count() /
+                                          kImmediateResumeGuardTime.count());
+  }
+
   GuardRamp MakeGuardRamp(Duration buffered_time) const {
     const Duration target = std::clamp(request_.target_guard_time, kMinGuardTime, kFullGuardTime);
     // A ramp that started exactly at the stream's position would force the prefix to follow the
@@ -123,7 +132,10 @@ class SendJoiner {
         request_.is_clock_running
             ? std::min(retained_time + (playout_time_ - clock_) / 2, kMinGuardTime)
             : kMinGuardTime;
+    const Duration delay = std::min(ComputePreferredDelay(buffered_time), kDefaultStartupDelay);
     return {.playout_time = playout_time_,
+            .first_frame_guard_time =
+                kFirstFrameGuardTime * delay.count() / kDefaultStartupDelay.count(),
             .initial_guard_time = std::clamp(retained_time, min_guard_time, target),
             .target_guard_time = target,
             .max_guard_size = hop_.stored->buffer_size() / 2};
@@ -141,12 +153,12 @@ class SendJoiner {
 
   // Empty if no upper bound is known to be both safe and above `lower`.
   std::optional<Polyline> BuildUpperBound(Polyline stored, PolylineView lower) const {
-    if (sent_offset_ > stored.front().offset) {
+    if (sent_offset_ > EvaluatePolyline(stored, playout_time_ + kMaxIdleTime)) {
       // Sending nothing until the stored schedule catches up would look like a failed relay.
       Polyline limit = BuildOverflowLimit(horizon_);
       if (IsNeverAbove(lower, limit)) return limit;
-      stored = RaisePolyline(std::move(stored), sent_offset_);
     }
+    stored = RaisePolyline(std::move(stored), sent_offset_);
     if (request_.splices.size() == 1 || splice_time_ + kClockTolerance <= playout_time_)
       return stored;
     const Polyline limit = BuildOverflowLimit(splice_time_);
@@ -156,12 +168,7 @@ class SendJoiner {
 
   Duration ChooseStartupDelay(Duration buffered_time, PolylineView lower,
                               PolylineView upper) const {
-    Duration delay{};
-    if (buffered_time < kImmediateResumeGuardTime) {
-      delay = std::max(kMinStartupDelay,
-                       request_.startup_delay - request_.startup_delay * buffered_time.count() /
-                                                    kImmediateResumeGuardTime.count());
-    }
+    const Duration delay = ComputePreferredDelay(buffered_time);
     if (request_.max_rate <= Rate(0)) return delay;
     const auto compute_transfer_time = [&](Bytes offset) {
       return std::max(offset - sent_offset_, 0_B) / *request_.max_rate;
@@ -172,8 +179,9 @@ class SendJoiner {
           std::max(required_delay, compute_transfer_time(offset) - (time - playout_time_));
     }
     // Once the buffer is full, a longer delay gains nothing.
-    return std::max(delay, std::min(required_delay,
-                                    compute_transfer_time(EvaluatePolyline(upper, playout_time_))));
+    const Duration max_delay =
+        compute_transfer_time(EvaluatePolyline(upper, playout_time_)) + kFirstFrameGuardTime;
+    return std::max(delay, std::min(required_delay, max_delay));
   }
 
   RenditionLadder ladder_;
