@@ -9,6 +9,8 @@
 #include <charconv>
 #include <csignal>
 
+#include "base/quoted_text.h"
+
 namespace wavelength {
 namespace {
 
@@ -34,7 +36,7 @@ Status ExecuteLine(Player& player, const std::string& line) {
   } else if (command == "stop") {
     player.Stop();
   } else if (!command.empty()) {
-    return MakeInvalidArgument("unknown command {:?}. {}", command, kPlayControlsHelp);
+    return MakeInvalidArgument("unknown command {}. {}", QuoteText(command), kPlayControlsHelp);
   }
   return {};
 }
@@ -61,7 +63,7 @@ Result<Duration> ParsePosition(std::string_view text) {
     double value = -1;
     const char* end = std::from_chars(field.begin(), field.end(), value).ptr;
     if (fields.size() > 3 || end != field.end() || !(value >= 0 && value <= 1e6)) {
-      return MakeInvalidArgument("{:?} is not a position such as 90 or 1:30", text);
+      return MakeInvalidArgument("{} is not a position such as 90 or 1:30", QuoteText(text));
     }
     seconds = seconds * 60 + value;
   }

@@ -115,6 +115,7 @@ void Player::HandleEvent(const ClientEvent& event) {
   PublishPlayedBytes();
   const std::lock_guard lock(mutex_);
   using enum ClientEventKind;
+  if (event.stream != nullptr) status_.queue_wait = event.stream->wait;
   if (event.kind == kStalled) ++status_.stall_count;
   if (event.kind == kGap || event.kind == kDuplicate || event.kind == kCorrupt) {
     ++status_.frame_error_count;

@@ -20,6 +20,7 @@ struct PlayerOptions {
 
 struct PlayerStatus {
   Duration position{};
+  Duration queue_wait{};  // As stated, while the request is queued.
   Bytes buffer_level;
   int rendition = 0;
   int stall_count = 0;

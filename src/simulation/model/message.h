@@ -1,0 +1,55 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <variant>
+
+#include "base/result.h"
+#include "node/core/range_read.h"
+#include "protocol/log_page.h"
+#include "protocol/stream_api.h"
+#include "relay/core/relay_effects.h"
+
+// What simulated processes send to each other. Media is described, never materialized.
+namespace wavelength {
+
+struct ReadReplyMessage {
+  RangeRead read;
+  ReadStatus status = ReadStatus::kOk;
+};
+
+struct MediaHeaderMessage {
+  Duration clock{};
+};
+
+struct MediaDataMessage {
+  uint64_t title_version = 0;
+  SourcePosition source;
+  Bytes size;
+};
+
+struct MediaEndMessage {};
+struct KeepaliveMessage {};
+
+struct LogAppendMessage {
+  std::shared_ptr<const pb::LogBatch> batch;
+};
+
+struct LogReadMessage {
+  uint32_t shard = 0;
+  uint64_t sequence = 0;
+};
+
+using SimulatedMessage =
+    std::variant<StreamCall, StreamReply, pb::NodeCommand, pb::NodeMessage, RangeRead,
+                 ReadReplyMessage, MediaRequest, MediaRefusal, MediaHeaderMessage, MediaDataMessage,
+                 MediaEndMessage, KeepaliveMessage, LogAppendMessage, LogReadMessage,
+                 Result<LogPage>>;
+
+// The bytes that occupy a link. Only media does.
+Bytes GetPayloadSize(const SimulatedMessage& message);
+
+// One line for each subject of the message; none for a message that only shows liveness.
+std::vector<std::string> DescribeMessage(const SimulatedMessage& message);
+
+}  // namespace wavelength

@@ -1,0 +1,152 @@
+#include "simulation/model/network.h"
+
+#include <algorithm>
+
+namespace wavelength {
+namespace {
+
+constexpr Duration kRetransmissionTimeout = 200ms;
+
+SocketId GetOtherEnd(SocketId id) { return id ^ 1; }
+
+}  // namespace
+
+SocketId SimulatedNetwork::Connect(SimulatedHost& client, SimulatedHost& server) {
+  const SocketId id = std::exchange(next_socket_id_, next_socket_id_ + 2);
+  sockets_[id] = {&client, &server};
+  return id;
+}
+
+void SimulatedNetwork::Send(SocketId socket, SimulatedMessage message) {
+  if (Socket* sender = FindOpenSocket(socket)) {
+    Enqueue(socket, *sender, std::make_shared<const SimulatedMessage>(std::move(message)));
+  }
+}
+
+void SimulatedNetwork::Close(SocketId socket) {
+  if (Socket* sender = FindOpenSocket(socket)) {
+    sender->is_open = false;
+    Enqueue(socket, *sender, nullptr);
+  }
+}
+
+void SimulatedNetwork::Reset(SocketId socket) {
+  if (Socket* sender = FindOpenSocket(socket)) sender->segments.clear();
+  Close(socket);
+}
+
+void SimulatedNetwork::ResetAll(const SimulatedHost& host) {
+  if (!host.has_power) {
+    std::erase_if(sockets_, [&](const auto& entry) { return entry.second.host == &host; });
+  }
+  for (const auto& [id, socket] : sockets_) {
+    if (socket.host == &host) Reset(id);
+  }
+}
+
+Bytes SimulatedNetwork::GetUnacknowledgedSize(SocketId socket) {
+  Socket* sender = FindOpenSocket(socket);
+  if (sender == nullptr) return 0_B;
+  if (!IsBlocked(*sender->peer, *sender->host)) sender->unconfirmed_size = 0_B;
+  return sender->in_flight_size + sender->unconfirmed_size;
+}
+
+const SimulatedHost* SimulatedNetwork::FindPeer(SocketId socket) const {
+  const auto entry = sockets_.find(socket);
+  return entry != sockets_.end() && entry->second.is_open ? entry->second.peer : nullptr;
+}
+
+void SimulatedNetwork::Block(const std::string& cause, const std::string& from_group,
+                             const std::string& to_group) {
+  blocks_by_cause_.emplace(cause, std::pair(from_group, to_group));
+}
+
+void SimulatedNetwork::Heal(const std::string& cause) { blocks_by_cause_.erase(cause); }
+
+SimulatedNetwork::Socket* SimulatedNetwork::FindOpenSocket(SocketId id) {
+  const auto entry = sockets_.find(id);
+  return entry != sockets_.end() && entry->second.is_open ? &entry->second : nullptr;
+}
+
+bool SimulatedNetwork::IsBlocked(const SimulatedHost& from, const SimulatedHost& to) const {
+  return !from.has_power || !to.has_power ||
+         std::ranges::any_of(blocks_by_cause_, [&](const auto& entry) {
+           return entry.second.first == from.group() && entry.second.second == to.group();
+         });
+}
+
+void SimulatedNetwork::Enqueue(SocketId id, Socket& socket,
+                               std::shared_ptr<const SimulatedMessage> message) {
+  Duration time = clock_.now();
+  if (const Bytes size = message ? GetPayloadSize(*message) : 0_B; size > 0_B) {
+    time = std::max(socket.host->egress.Transmit(size, time),
+                    socket.peer->ingress.Transmit(size, time));
+    socket.in_flight_size += size;
+  }
+  const int trip_count = socket.is_established ? 1 : 3;
+  time += latency_ * trip_count + Duration(random_.DrawIndex(latency_.count()));
+  socket.segments.push_back({time, std::move(message)});
+  if (socket.segments.size() == 1) ScheduleDelivery(id, socket, time);
+}
+
+void SimulatedNetwork::ScheduleDelivery(SocketId id, Socket& socket, Duration time) {
+  socket.delivery_time = time;
+  clock_.ScheduleAt(time, [this, id] { DeliverSegment(id); });
+}
+
+void SimulatedNetwork::DeliverSegment(SocketId id) {
+  const auto entry = sockets_.find(id);
+  const Duration now = clock_.now();
+  if (entry == sockets_.end()) return;
+  Socket& socket = entry->second;
+  if (socket.segments.empty() || socket.delivery_time > now) return;
+  if (IsBlocked(*socket.host, *socket.peer) ||
+      (!socket.is_established && IsBlocked(*socket.peer, *socket.host))) {
+    // A host gives up a connection that its program has closed before it was established.
+    if (!socket.is_open && (!socket.is_established || !socket.peer->has_power)) {
+      sockets_.erase(entry);
+      return;
+    }
+    return ScheduleDelivery(id, socket, now + kRetransmissionTimeout);
+  }
+
+  const auto message = std::move(socket.segments.front().message);
+  socket.segments.pop_front();
+  if (!socket.segments.empty()) ScheduleDelivery(id, socket, socket.segments.front().arrival_time);
+  if (message) return DeliverMessage(id, socket, message);
+  sockets_.erase(entry);
+  NotifyClose(GetOtherEnd(id));
+}
+
+void SimulatedNetwork::DeliverMessage(SocketId id, Socket& socket,
+                                      const std::shared_ptr<const SimulatedMessage>& message) {
+  SimulatedHost& peer = *socket.peer;
+  const SocketId peer_id = GetOtherEnd(id);
+  if (!std::exchange(socket.is_established, true) && peer.program() != nullptr) {
+    sockets_[peer_id] = {.host = &peer, .peer = socket.host, .is_established = true};
+  }
+  if (FindOpenSocket(peer_id) == nullptr) {
+    // A socket that is still closing sends its remaining segments instead of a reset.
+    if (!sockets_.contains(peer_id)) NotifyClose(id);
+    return;
+  }
+  const Bytes size = GetPayloadSize(*message);
+  socket.in_flight_size -= size;
+  socket.unconfirmed_size = IsBlocked(peer, *socket.host) ? socket.unconfirmed_size + size : 0_B;
+  peer.Run([this, &peer, peer_id, message] {
+    if (FindOpenSocket(peer_id) != nullptr) peer.program()->HandleMessage(peer_id, *message);
+  });
+}
+
+void SimulatedNetwork::NotifyClose(SocketId id) {
+  const Socket* socket = FindOpenSocket(id);
+  if (socket == nullptr) return;
+  SimulatedHost& host = *socket->host;
+  host.Run([this, &host, id] {
+    if (FindOpenSocket(id) == nullptr) return;
+    sockets_.erase(id);
+    host.program()->HandleClose(id);
+  });
+}
+
+}  // namespace wavelength

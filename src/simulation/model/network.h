@@ -1,0 +1,68 @@
+#pragma once
+
+#include <list>
+#include <map>
+
+#include "base/random.h"
+#include "simulation/model/host.h"
+
+namespace wavelength {
+
+// TCP connections between simulated hosts: ordered messages, with latency, link rates, resets and
+// partitions. What a partition blocks is retransmitted until it passes.
+class SimulatedNetwork {
+ public:
+  // `clock` must outlive the network, as must the hosts.
+  SimulatedNetwork(VirtualClock& clock, Duration latency, uint64_t seed)
+      : clock_(clock), latency_(latency), random_(seed) {}
+
+  SocketId Connect(SimulatedHost& client, SimulatedHost& server);
+  // These three ignore a closed socket.
+  void Send(SocketId socket, SimulatedMessage message);
+  void Close(SocketId socket);
+  void Reset(SocketId socket);  // Also drops what has not arrived yet.
+  // Resets the sockets of a program that has died.
+  void ResetAll(const SimulatedHost& host);
+
+  Bytes GetUnacknowledgedSize(SocketId socket);
+  const SimulatedHost* FindPeer(SocketId socket) const;  // Null if `socket` is closed.
+
+  // Drops the packets from one group of hosts to another, until Heal of the same `cause`.
+  void Block(const std::string& cause, const std::string& from_group, const std::string& to_group);
+  void Heal(const std::string& cause);
+
+ private:
+  struct Segment {
+    Duration arrival_time;
+    std::shared_ptr<const SimulatedMessage> message;  // Null for the end of the stream.
+  };
+
+  struct Socket {
+    SimulatedHost* host = nullptr;
+    SimulatedHost* peer = nullptr;
+    bool is_open = true;
+    bool is_established = false;
+    Duration delivery_time{};  // Of the first segment.
+    Bytes in_flight_size;
+    Bytes unconfirmed_size;  // Delivered, but the acknowledgement is blocked.
+    std::list<Segment> segments;
+  };
+
+  Socket* FindOpenSocket(SocketId id);
+  bool IsBlocked(const SimulatedHost& from, const SimulatedHost& to) const;
+  void Enqueue(SocketId id, Socket& socket, std::shared_ptr<const SimulatedMessage> message);
+  void ScheduleDelivery(SocketId id, Socket& socket, Duration time);
+  void DeliverSegment(SocketId id);
+  void DeliverMessage(SocketId id, Socket& socket,
+                      const std::shared_ptr<const SimulatedMessage>& message);
+  void NotifyClose(SocketId id);
+
+  VirtualClock& clock_;
+  const Duration latency_;
+  Random random_;
+  SocketId next_socket_id_ = 2;  // The two ends of a connection differ in the lowest bit.
+  std::map<SocketId, Socket> sockets_;
+  std::multimap<std::string, std::pair<std::string, std::string>> blocks_by_cause_;
+};
+
+}  // namespace wavelength

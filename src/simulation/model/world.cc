@@ -1,0 +1,68 @@
+#include "simulation/model/world.h"
+
+namespace wavelength {
+namespace {
+
+constexpr size_t kMaxViolationCount = 20;
+
+}  // namespace
+
+SimulatedWorld::SimulatedWorld(ClusterConfig config, const TitleRegistry& title_registry,
+                               Duration latency, uint64_t seed, std::FILE* trace_file)
+    : cluster(std::move(config)),
+      titles(title_registry),
+      trace(trace_file),
+      random(seed),
+      network(clock, latency, random.DrawBits()) {}
+
+SimulatedHost& SimulatedWorld::AddHost(const std::string& name, const std::string& group,
+                                       SimulatedHost::ProgramFactory make_program) {
+  return hosts.try_emplace(name, name, group, std::move(make_program), clock).first->second;
+}
+
+void SimulatedWorld::StartHost(SimulatedHost& host) {
+  host.Start(FromSeconds(random.DrawUniform(10, 1e7)));
+}
+
+void SimulatedWorld::KillHost(SimulatedHost& host) {
+  host.Kill();
+  network.ResetAll(host);
+}
+
+uint32_t SimulatedWorld::GetShardOfRegion(std::string_view region) const {
+  return FindConfigEntry(cluster.regions, "region", region).value()->shard;
+}
+
+std::vector<std::string> SimulatedWorld::ListControllers(uint32_t shard) const {
+  std::vector<std::string> names;
+  for (const ControllerConfig& controller : cluster.controllers) {
+    if (controller.shard == shard) names.push_back(controller.name);
+  }
+  return names;
+}
+
+void SimulatedWorld::Trace(std::string_view text) const {
+  if (trace != nullptr) fmt::print(trace, "{:10.6f} {}\n", ToSeconds(clock.now()), text);
+}
+
+void SimulatedWorld::ReportViolation(std::string_view text) {
+  Trace(fmt::format("VIOLATION {}", text));
+  if (violations.size() < kMaxViolationCount) {
+    violations.push_back(fmt::format("{} (at {:.3f} s)", text, ToSeconds(clock.now())));
+  }
+}
+
+SocketId SimulatedProcess::Connect(const std::string& host_name) {
+  return world_.network.Connect(host_, world_.hosts.at(host_name));
+}
+
+void SimulatedProcess::Send(SocketId socket, SimulatedMessage message) {
+  if (const SimulatedHost* peer = world_.trace ? world_.network.FindPeer(socket) : nullptr) {
+    for (const std::string& line : DescribeMessage(message)) {
+      world_.Trace(fmt::format("{} > {} {}", host_.name(), peer->name(), line));
+    }
+  }
+  world_.network.Send(socket, std::move(message));
+}
+
+}  // namespace wavelength

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <cstdio>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/cluster_config.h"
+#include "catalog/title_registry.h"
+#include "checker/viewer_event.h"
+#include "simulation/model/durable_log.h"
+#include "simulation/model/network.h"
+
+namespace wavelength {
+
+// The cluster starts this long before the load, whose start is time 0.
+inline constexpr Duration kSimulatedWarmup = 3s;
+
+// Everything that the processes of one simulation share. Single-threaded.
+struct SimulatedWorld {
+  // `trace_file` may be null. It and `title_registry` must outlive the world.
+  SimulatedWorld(ClusterConfig config, const TitleRegistry& title_registry, Duration latency,
+                 uint64_t seed, std::FILE* trace_file);
+
+  SimulatedHost& AddHost(const std::string& name, const std::string& group,
+                         SimulatedHost::ProgramFactory make_program);
+  void StartHost(SimulatedHost& host);  // With a new clock offset.
+  void KillHost(SimulatedHost& host);
+
+  // Null unless the host is running a program of that type.
+  template <typename Process>
+  Process* FindProcess(const std::string& host_name) const {
+    return dynamic_cast<Process*>(hosts.at(host_name).program());
+  }
+
+  uint32_t GetShardOfRegion(std::string_view region) const;
+  std::vector<std::string> ListControllers(uint32_t shard) const;
+
+  void Trace(std::string_view text) const;
+  void ReportViolation(std::string_view text);
+
+  const ClusterConfig cluster;
+  const TitleRegistry& titles;
+  std::FILE* const trace;
+  Random random;
+  VirtualClock clock{-kSimulatedWarmup};
+  SimulatedNetwork network;
+  DurableLog log;
+  std::vector<ViewerEvent> viewer_events;
+  std::vector<std::string> violations;
+  std::map<std::string, SimulatedHost> hosts;
+  std::map<int64_t, SimulatedHost*> viewer_hosts;
+};
+
+// The operating system as a simulated driver sees it.
+class SimulatedProcess : public HostProgram {
+ protected:
+  SimulatedProcess(SimulatedWorld& world, SimulatedHost& host) : world_(world), host_(host) {}
+
+  SimulatedWorld& world() const { return world_; }
+  SimulatedHost& host() const { return host_; }
+  Instant now() const { return host_.ReadLocalClock(); }
+
+  SocketId Connect(const std::string& host_name);
+  void Send(SocketId socket, SimulatedMessage message);
+  void Close(SocketId socket) { world_.network.Close(socket); }
+
+ private:
+  SimulatedWorld& world_;
+  SimulatedHost& host_;
+};
+
+}  // namespace wavelength

@@ -1,0 +1,46 @@
+#pragma once
+
+#include "controller/core/controller_core.h"
+#include "simulation/process/keepalive_monitor.h"
+#include "simulation/process/requesting_process.h"
+
+namespace wavelength {
+
+// Drives a ControllerCore, and checks that nothing leaves it before the log holds it.
+class ControllerProcess final : public RequestingProcess, private ControllerEffects {
+ public:
+  ControllerProcess(SimulatedWorld& world, SimulatedHost& host, const ControllerConfig& config);
+
+  void HandleMessage(SocketId socket, const SimulatedMessage& message) override;
+  void HandleClose(SocketId socket) override;
+  Instant Flush() override;
+
+  void SubmitOperatorCommand(const pb::OperatorRecord& command);
+
+  bool is_leader() const { return core_.is_leader(); }
+  size_t pending_call_count() const { return pending_calls_.size(); }
+  ShardStatus GetStatus() { return core_.GetStatus(now()); }
+
+ private:
+  void SendReply(CallId call, StreamReply reply) override;
+  void SendCommand(ConnectionId connection, const pb::NodeCommand& command) override;
+  void AppendBatch(std::shared_ptr<const pb::LogBatch> batch) override;
+  void ReadBatches(uint64_t sequence) override;
+  void PublishBatch(std::shared_ptr<const pb::LogBatch> batch) override;
+
+  void HandleCall(SocketId socket, const StreamCall& call);
+  void ForwardCall(SocketId socket, const StreamCall& call);
+  void CheckIsLogged(std::string_view action, StreamId id, uint64_t generation);
+
+  const uint32_t shard_;
+  uint64_t published_sequence_ = 0;
+  KeepaliveMonitor node_sockets_{world().network, host()};
+  CallId last_operator_call_ = UINT64_MAX / 2;  // The IDs of other calls are their sockets.
+  std::map<CallId, StreamId> pending_calls_;
+  // Forwarded calls are abandoned when the leader changes.
+  std::string forward_target_;
+  std::vector<SocketId> forward_sockets_;
+  ControllerCore core_;
+};
+
+}  // namespace wavelength

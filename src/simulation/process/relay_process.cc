@@ -1,0 +1,100 @@
+#include "simulation/process/relay_process.h"
+
+#include <algorithm>
+
+namespace wavelength {
+namespace {
+
+pb::NodeHello MakeHello(const RelayConfig& config) {
+  pb::NodeHello hello;
+  hello.set_name(config.name);
+  hello.set_role(pb::ROLE_RELAY);
+  hello.set_region(config.region);
+  hello.set_buffer_bytes(config.buffer_size.count());
+  return hello;
+}
+
+}  // namespace
+
+RelayProcess::RelayProcess(SimulatedWorld& world, SimulatedHost& host, const RelayConfig& config)
+    : DataNodeProcess(world, host, MakeHello(config), world.GetShardOfRegion(config.region)),
+      resources_(config.buffer_size, host.ingress.goodput, host.egress.goodput,
+                 world.cluster.byte_scale),
+      core_({.seed = world.random.DrawBits()}, resources_, *this) {}
+
+Instant RelayProcess::Flush() {
+  const int64_t exhaustion_count = core_.counters().pool_exhaustion_count;
+  const Instant next_time = core_.Flush(now());
+  session().SendReports(std::exchange(reports_, {}));
+  if (exhaustion_count == 0 && core_.counters().pool_exhaustion_count > 0) {
+    world().ReportViolation(host().name() + " has exhausted its pool");
+  }
+  return next_time;
+}
+
+std::vector<pb::StreamReport> RelayProcess::ExecuteCommand(const pb::NodeCommand& command) {
+  core_.HandleCommand(command, now());
+  return std::exchange(reports_, {});
+}
+
+void RelayProcess::HandleDataMessage(SocketId socket, const SimulatedMessage& message) {
+  if (std::holds_alternative<MediaRequest>(message)) {
+    MediaRequest request = std::get<MediaRequest>(message);
+    request.arrival_time = now();
+    return core_.HandleMediaRequest(socket, request, now());
+  }
+  const auto& [read, status] = std::get<ReadReplyMessage>(message);
+  const std::string& origin = world().network.FindPeer(socket)->name();
+  if (const auto destination = core_.FindReadDestination(origin, read.id)) {
+    pool_.Store(*destination, read);
+  }
+  core_.HandleReadReply(origin, read.id, status, now());
+}
+
+void RelayProcess::HandleDataClose(SocketId socket) {
+  const auto origin = std::ranges::find_if(
+      origin_sockets_, [&](const auto& entry) { return entry.second == socket; });
+  if (origin == origin_sockets_.end()) return core_.HandleViewerClosed(socket, now());
+  core_.HandleOriginFailure(std::string(origin->first), now());
+}
+
+void RelayProcess::SetPacingRates(Rate egress, Rate ingress) {
+  resources_.egress_pacer().SetRate(egress);
+  resources_.ingress_pacer().SetRate(ingress);
+}
+
+void RelayProcess::AcceptViewer(ViewerConnectionId viewer, const MediaResponse& response) {
+  Send(viewer, MediaHeaderMessage{response.clock});
+}
+
+void RelayProcess::RefuseViewer(ViewerConnectionId viewer, MediaRefusal refusal) {
+  Send(viewer, refusal);
+  Close(viewer);
+}
+
+Bytes RelayProcess::WriteToViewer(ViewerConnectionId viewer, const MediaWrite& write) {
+  for (const MediaDataMessage& part : pool_.Load(write.range)) Send(viewer, part);
+  return write.range.size;
+}
+
+ViewerBacklog RelayProcess::GetViewerBacklog(ViewerConnectionId viewer) {
+  return {world().network.GetUnacknowledgedSize(viewer)};
+}
+
+void RelayProcess::CloseViewer(ViewerConnectionId viewer, bool is_complete) {
+  if (!is_complete) return world().network.Reset(viewer);
+  Send(viewer, MediaEndMessage());
+  Close(viewer);
+}
+
+void RelayProcess::SendRead(const std::string& origin, const RangeRead& read) {
+  SocketId& socket = origin_sockets_[origin];
+  if (socket == 0) socket = Connect(origin);
+  Send(socket, read);
+}
+
+void RelayProcess::CloseOrigin(const std::string& origin) {
+  if (const auto entry = origin_sockets_.extract(origin)) world().network.Reset(entry.mapped());
+}
+
+}  // namespace wavelength

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "relay/core/relay_core.h"
+#include "simulation/model/pool_model.h"
+#include "simulation/process/data_node_process.h"
+
+namespace wavelength {
+
+// Drives a RelayCore.
+class RelayProcess final : public DataNodeProcess, private RelayEffects {
+ public:
+  RelayProcess(SimulatedWorld& world, SimulatedHost& host, const RelayConfig& config);
+
+  Instant Flush() override;
+
+  const RelayCore& core() const { return core_; }
+  Bytes GetAllocatedSize() { return resources_.allocator().GetAllocatedSize(); }
+
+ private:
+  std::vector<pb::StreamReport> ExecuteCommand(const pb::NodeCommand& command) override;
+  void HandleDataMessage(SocketId socket, const SimulatedMessage& message) override;
+  void HandleDataClose(SocketId socket) override;
+  void SetPacingRates(Rate egress, Rate ingress) override;
+
+  void SendReport(pb::StreamReport report) override { reports_.push_back(std::move(report)); }
+  void AcceptViewer(ViewerConnectionId viewer, const MediaResponse& response) override;
+  void RefuseViewer(ViewerConnectionId viewer, MediaRefusal refusal) override;
+  Bytes WriteToViewer(ViewerConnectionId viewer, const MediaWrite& write) override;
+  ViewerBacklog GetViewerBacklog(ViewerConnectionId viewer) override;
+  void CloseViewer(ViewerConnectionId viewer, bool is_complete) override;
+  void SendRead(const std::string& origin, const RangeRead& read) override;
+  void CloseOrigin(const std::string& origin) override;
+
+  std::vector<pb::StreamReport> reports_;
+  std::map<std::string, SocketId> origin_sockets_;
+  PoolModel pool_;
+  RelayResources resources_;
+  RelayCore core_;
+};
+
+}  // namespace wavelength

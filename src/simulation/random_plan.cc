@@ -1,0 +1,193 @@
+#include "simulation/random_plan.h"
+
+#include <algorithm>
+
+#include "base/random.h"
+#include "catalog/title_generator.h"
+#include "scenario/scenario_cluster.h"
+
+namespace wavelength {
+namespace {
+
+constexpr Rate kTypicalReservedRate = 3_Mbps;
+// After a repair: for detecting the node, re-protecting streams and rebuilding their guard time.
+constexpr Duration kRecoveryInterval = 15s;
+
+class PlanGenerator {
+ public:
+  explicit PlanGenerator(uint64_t seed) : random_(DeriveSeed(seed, 0)) { scenario_.seed = seed; }
+
+  SimulationPlan DrawPlan(std::optional<FaultProfile> requested_profile) {
+    using enum FaultProfile;
+    const FaultProfile profile =
+        requested_profile.value_or(Choose({kNone, kSingle, kSingle, kOverlapping, kOverlapping}));
+    scenario_.duration = DrawDuration(25, 50);
+    scenario_.measurement_window = {0s, scenario_.duration};
+    DrawCluster();
+    DrawLoad();
+    plan_.network_latency = Choose({100us, 500us, 3000us});
+    plan_.store_error_probability = profile == kNone ? 0 : Choose({0.0, 0.02});
+    plan_.has_overlapping_faults = profile == kOverlapping;
+    if (profile != kNone) DrawFaults();
+    return std::move(plan_);
+  }
+
+ private:
+  template <typename T>
+  const T& Choose(const std::vector<T>& options) {
+    return options[random_.DrawIndex(options.size())];
+  }
+  template <typename T>
+  T Choose(std::initializer_list<T> options) {
+    return options.begin()[random_.DrawIndex(options.size())];
+  }
+  int DrawInteger(int min, int max) {
+    return min + static_cast<int>(random_.DrawIndex(max - min + 1));
+  }
+  Duration DrawDuration(double min_seconds, double max_seconds) {
+    return FromSeconds(random_.DrawUniform(min_seconds, max_seconds));
+  }
+
+  void DrawCluster() {
+    scenario_.catalog = {.title_count = DrawInteger(1, 6),
+                         .duration = {15s, 120s},
+                         .mean_rate = {800_kbps, 2400_kbps},
+                         .replica_count = DrawInteger(2, 3),
+                         .keyframe_interval = Choose({1s, 2s})};
+    viewer_count_ = DrawInteger(15, 60);
+    ScenarioTopology& topology = scenario_.topology;
+    topology.region_count = Choose({1, 1, 1, 2});
+    topology.shard_count = DrawInteger(1, topology.region_count);
+    topology.origin_count = DrawInteger(2, 4);
+    topology.relay_count = topology.region_count * DrawInteger(2, 4);
+    // Each resource is scarce in some plans and ample in others.
+    const auto draw_link = [this](int node_count) {
+      return std::max(
+          (kTypicalReservedRate * viewer_count_ / node_count).ScaleBy(Choose({1.0, 2.0, 6.0})),
+          30_Mbps);
+    };
+    topology.origin_link = draw_link(topology.origin_count) * topology.shard_count;
+    topology.relay_ingress = draw_link(topology.relay_count);
+    topology.relay_egress = draw_link(topology.relay_count);
+    topology.relay_buffer = Choose({32_MiB, 128_MiB, 1_GiB});
+
+    AdmissionConfig& admission = scenario_.admission;
+    admission.policy = Choose({AdmissionPolicy::kPeak, AdmissionPolicy::kProfile});
+    admission.max_initial_rendition = Choose({0, 0, 3});
+    admission.default_queue_wait = Choose({0s, 3s, 10s});
+    admission.pause_timeout = Choose({4s, 1800s, 1800s});
+    cluster_ = DescribeScenarioCluster(scenario_);
+  }
+
+  void DrawLoad() {
+    LoadModel& load = scenario_.load.emplace();
+    load.initial_viewer_count = viewer_count_ * 2 / 3;
+    load.ramp = Choose({5ms, 1000ms, 5000ms});
+    load.plays_per_second = viewer_count_ / 50.0;
+    load.client_buffers = {Choose({512_KiB, 1_MiB, 4_MiB}), 4_MiB, Choose({2_MiB, 16_MiB})};
+    load.mean_watch_time = 25s;
+    load.vanish_fraction = 0.3;
+    load.pauses_per_hour = Choose({0, 100, 600});
+    load.mean_pause_time = Choose({100ms, 4000ms});
+    load.seeks_per_hour = Choose({0, 100, 600});
+    if (random_.DrawBernoulli(0.3)) {
+      load.mass_events.push_back({.time = DrawDuration(8, 20),
+                                  .action = Choose({MassAction::kPause, MassAction::kSeek}),
+                                  .pause_duration = 3s});
+    }
+  }
+
+  void DrawFaults() {
+    const Duration last_repair_time = scenario_.duration - 5s;
+    const double max_gap_seconds = Choose({1.0, 4.0, 10.0});
+    for (Duration time = DrawDuration(1, 12); time < last_repair_time;) {
+      const Duration repair_time =
+          std::min(time + DrawDuration(0.01, Choose({0.5, 3.0, 15.0})), last_repair_time);
+      DrawFault(time, repair_time);
+      time = plan_.has_overlapping_faults ? time + DrawDuration(0, max_gap_seconds)
+                                          : repair_time + kRecoveryInterval;
+    }
+    std::ranges::stable_sort(scenario_.faults, {}, &Fault::time);
+  }
+
+  void DrawFault(Duration time, Duration repair_time) {
+    using enum FaultAction;
+    if (random_.DrawBernoulli(0.15)) return DrawOperatorAction(time, repair_time);
+    Fault fault{time,
+                Choose({kKill, kPowerLoss, kPause, kIsolate, kIsolate, kSetCapacity, kSetCapacity}),
+                DrawNodeTarget()};
+    Fault repair{repair_time, fault.action == kPause ? kResume : kRestart, fault.target};
+    if (fault.action == kIsolate) {
+      using enum IsolationDirection;
+      repair.action = kHeal;
+      fault.direction = Choose({kBoth, kBoth, kInbound, kOutbound});
+      if (random_.DrawBernoulli(0.5)) {
+        fault.peers = {Choose({"controllers", "origins", "relays", "stores", "viewers"})};
+      }
+    } else if (fault.action == kSetCapacity) {
+      const auto [link, rate] = DrawLink();
+      fault = {time, kSetCapacity, link, DrawReducedRate(rate)};
+      repair = {repair_time, kSetCapacity, link, rate};
+    }
+    scenario_.faults.push_back(std::move(fault));
+    scenario_.faults.push_back(std::move(repair));
+  }
+
+  std::string DrawNodeTarget() {
+    if (plan_.has_overlapping_faults && random_.DrawBernoulli(0.1)) {
+      return Choose({"all", "stores", "controllers", "origins", "relays"});
+    }
+    const std::string leader = "controller-leader:" + Choose(cluster_.regions).name;
+    return Choose<std::string>({DrawDataNode(), DrawDataNode(), DrawDataNode(), DrawDataNode(),
+                                leader, leader, Choose(cluster_.controllers).name, "store-leader"});
+  }
+
+  std::string DrawDataNode() {
+    return random_.DrawBernoulli(0.6) ? Choose(cluster_.relays).name
+                                      : Choose(cluster_.origins).name;
+  }
+
+  std::pair<std::string, Rate> DrawLink() {
+    const RelayConfig relay = Choose(cluster_.relays);
+    const OriginConfig origin = Choose(cluster_.origins);
+    return Choose<std::pair<std::string, Rate>>({{origin.name + "/egress", origin.egress},
+                                                 {relay.name + "/ingress", relay.ingress},
+                                                 {relay.name + "/egress", relay.egress}});
+  }
+
+  Rate DrawReducedRate(Rate rate) {
+    return rate.ScaleBy(random_.DrawUniform(plan_.has_overlapping_faults ? 0.05 : 0.6, 0.8));
+  }
+
+  void DrawOperatorAction(Duration time, Duration undo_time) {
+    using Record = pb::OperatorRecord;
+    const auto [link, rate] = DrawLink();
+    const auto [kind, target] = Choose<std::pair<Record::Kind, std::string>>(
+        {{Record::DRAIN_NODE, DrawDataNode()},
+         {Record::DRAIN_NODE, DrawDataNode()},
+         {Record::CAP_LINK, link},
+         {Record::CLOSE_REGION, Choose(cluster_.regions).name},
+         {Record::PIN_TITLE, FormatGeneratedTitleId(0)}});
+    Record command;
+    command.set_kind(kind);
+    command.set_target(target);
+    plan_.operator_actions.push_back({undo_time, command});
+    command.set_is_enabled(true);
+    if (kind == Record::CAP_LINK) command.set_rate_bps(DrawReducedRate(rate).count());
+    plan_.operator_actions.push_back({time, command});
+  }
+
+  Random random_;
+  SimulationPlan plan_;
+  Scenario& scenario_ = plan_.scenario;
+  ClusterConfig cluster_;
+  int viewer_count_ = 0;
+};
+
+}  // namespace
+
+SimulationPlan DrawSimulationPlan(uint64_t seed, std::optional<FaultProfile> profile) {
+  return PlanGenerator(seed).DrawPlan(profile);
+}
+
+}  // namespace wavelength

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <optional>
+
+#include "simulation/simulation.h"
+
+namespace wavelength {
+
+enum class FaultProfile {
+  kNone,
+  kSingle,       // One fault at a time, with time to recover: every promise must hold.
+  kOverlapping,  // Any number at once.
+};
+
+// Draws a small cluster, its settings, a load near its capacity, and faults. If `profile` is
+// absent, that is drawn too.
+SimulationPlan DrawSimulationPlan(uint64_t seed, std::optional<FaultProfile> profile = {});
+
+}  // namespace wavelength

@@ -1,0 +1,134 @@
+#include "simulation/recovery_check.h"
+
+#include <set>
+
+#include "simulation/process/relay_process.h"
+#include "simulation/process/viewer_process.h"
+#include "simulation/simulated_cluster.h"
+
+namespace wavelength {
+namespace {
+
+// Describes why a condition does not hold; empty if it does.
+using Condition = std::function<std::string()>;
+
+constexpr Duration kPollInterval = 250ms;
+constexpr Duration kLeadershipTimeout = 8s;
+constexpr Duration kPlaybackTimeout = 10s;
+// Includes the time for which an unused cache fill is kept.
+constexpr Duration kReleaseTimeout = 120s;
+
+void RequireWithin(SimulatedWorld& world, Duration timeout, const Condition& condition) {
+  const Duration deadline = world.clock.now() + timeout;
+  for (std::string failure = condition(); !failure.empty(); failure = condition()) {
+    if (world.clock.now() >= deadline) return world.ReportViolation("no recovery: " + failure);
+    world.clock.RunUntil(world.clock.now() + kPollInterval);
+  }
+}
+
+// Returns the first failure that `check` finds in the status of a shard's leader.
+std::string CheckLeaders(SimulatedWorld& world,
+                         const std::function<std::string(const ShardStatus&)>& check) {
+  for (uint32_t shard = 0; shard < world.cluster.GetShardCount(); ++shard) {
+    auto& leader = *world.FindProcess<ControllerProcess>(GetLeaderName(world, shard));
+    if (!leader.is_leader()) return fmt::format("shard {} has no leader", shard);
+    if (std::string failure = check(leader.GetStatus()); !failure.empty()) return failure;
+  }
+  return {};
+}
+
+std::string CheckNodesAreUp(SimulatedWorld& world, const ShardStatus& status) {
+  for (pb::OperatorRecord setting : status.operator_settings) {
+    setting.set_is_enabled(false);
+    ExecuteOperatorCommand(world, setting);
+  }
+  if (status.is_log_stalled) return "the log is stalled";
+  if (!status.operator_settings.empty()) return "an operator's setting remains";
+  for (const NodeStatus& node : status.nodes) {
+    if (node.availability != NodeAvailability::kUp)
+      return node.record.hello().name() + " is not up";
+  }
+  return {};
+}
+
+std::string CheckLedgerIsEmpty(const ShardStatus& status) {
+  if (status.stream_count > 0) return fmt::format("the ledger has {} streams", status.stream_count);
+  for (const NodeStatus& node : status.nodes) {
+    for (const ResourceStatus& resource : node.resources) {
+      const ResourceUsage& usage = resource.usage;
+      if (usage.reserved != 0 || usage.backup_spare != 0 || usage.floor_sum != 0 ||
+          usage.stream_count != 0 || usage.unprotected_count != 0) {
+        return fmt::format("{} has reserved {}, spare {}, floors {}", resource.name, usage.reserved,
+                           usage.backup_spare, usage.floor_sum);
+      }
+    }
+  }
+  return {};
+}
+
+std::string CheckClusterIsEmpty(SimulatedWorld& world) {
+  for (const auto& [id, record] : world.log.streams()) {
+    if (record->reservation().state() != pb::STREAM_ENDED)
+      return fmt::format("stream {} remains", id);
+  }
+  for (const RelayConfig& config : world.cluster.relays) {
+    auto& relay = *world.FindProcess<RelayProcess>(config.name);
+    if (relay.core().stream_count() > 0 || relay.GetAllocatedSize() > 0_B) {
+      return fmt::format("{} keeps {} streams", config.name, relay.core().stream_count());
+    }
+  }
+  for (const ControllerConfig& config : world.cluster.controllers) {
+    auto& controller = *world.FindProcess<ControllerProcess>(config.name);
+    if (controller.pending_call_count() > 0) return config.name + " has unanswered calls";
+    if (std::string failure = CheckLedgerIsEmpty(controller.GetStatus()); !failure.empty()) {
+      return fmt::format("on {}, {}", config.name, failure);
+    }
+  }
+  return {};
+}
+
+// A viewer that has lost its reservation may have to wait until others leave, so each viewer
+// leaves once it has played.
+std::string StopPlayingViewers(SimulatedWorld& world) {
+  std::string failure;
+  for (const auto& [number, host] : world.viewer_hosts) {
+    const auto* viewer = world.FindProcess<ViewerProcess>(host->name());
+    if (viewer == nullptr || viewer->core().is_finished()) continue;
+    const ClientCore& core = viewer->core();
+    failure = host->name() + " does not play";
+    if (core.is_playing() || core.is_paused() || core.is_queued()) {
+      ExecuteViewerRequest(world, {world.clock.now(), number, ViewerAction::kStop});
+    }
+  }
+  return failure;
+}
+
+void RequireNewViewerPlays(SimulatedWorld& world, uint32_t region_index) {
+  const int64_t number = world.viewer_hosts.empty() ? 0 : world.viewer_hosts.rbegin()->first + 1;
+  ExecuteViewerRequest(world, {.time = world.clock.now(),
+                               .viewer = number,
+                               .region_index = region_index,
+                               .buffer_size = (16_MiB).ScaleBy(world.cluster.byte_scale)});
+  const std::string& name = world.viewer_hosts.at(number)->name();
+  RequireWithin(world, kPlaybackTimeout, [&] {
+    return world.FindProcess<ViewerProcess>(name)->core().is_playing()
+               ? ""
+               : "the new " + name + " does not play";
+  });
+}
+
+}  // namespace
+
+void CheckRecovery(SimulatedWorld& world) {
+  RequireWithin(world, kLeadershipTimeout, [&] {
+    return CheckLeaders(world,
+                        [&](const ShardStatus& status) { return CheckNodesAreUp(world, status); });
+  });
+  RequireWithin(world, kPlaybackTimeout, [&] { return StopPlayingViewers(world); });
+  RequireWithin(world, kReleaseTimeout, [&] { return CheckClusterIsEmpty(world); });
+  for (uint32_t index = 0; index < world.cluster.regions.size(); ++index) {
+    RequireNewViewerPlays(world, index);
+  }
+}
+
+}  // namespace wavelength

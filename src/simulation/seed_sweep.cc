@@ -1,0 +1,43 @@
+#include "simulation/seed_sweep.h"
+
+#include <unistd.h>
+
+#include <atomic>
+#include <csignal>
+#include <mutex>
+#include <thread>
+
+namespace wavelength {
+namespace {
+
+thread_local std::string_view crash_message;
+
+void PrintCrashMessage(int signal_number) {
+  std::ignore = write(STDERR_FILENO, crash_message.data(), crash_message.size());
+  std::signal(signal_number, SIG_DFL);
+  std::raise(signal_number);
+}
+
+}  // namespace
+
+void RunSeedSweep(const SeedSweep& sweep) {
+  for (const int signal_number : {SIGABRT, SIGSEGV, SIGFPE})
+    std::signal(signal_number, PrintCrashMessage);
+  std::atomic<uint64_t> next_index = 0;
+  std::mutex report_mutex;
+  const auto run_seeds = [&] {
+    for (uint64_t index = next_index++; index < sweep.seed_count; index = next_index++) {
+      const uint64_t seed = sweep.first_seed + index;
+      const std::string message = fmt::format("seed {}: crashed\n", seed);
+      crash_message = message;
+      const Result<SimulationResult> result = RunSimulation(sweep.make_plan(seed), sweep.trace);
+      crash_message = {};
+      const std::lock_guard lock(report_mutex);
+      sweep.report_result(seed, result);
+    }
+  };
+  std::vector<std::jthread> threads(sweep.thread_count);
+  for (std::jthread& thread : threads) thread = std::jthread(run_seeds);
+}
+
+}  // namespace wavelength

@@ -1,0 +1,81 @@
+#include "simulation/simulated_cluster.h"
+
+#include <ranges>
+
+#include "capacity/link_rates.h"
+#include "simulation/process/origin_process.h"
+#include "simulation/process/relay_process.h"
+#include "simulation/process/store_process.h"
+#include "simulation/process/viewer_process.h"
+
+namespace wavelength {
+namespace {
+
+template <typename Process>
+SimulatedHost& AddProcessHost(SimulatedWorld& world, const std::string& name,
+                              std::string_view group, const auto& argument) {
+  return world.AddHost(name, std::string(group), [&world, argument](SimulatedHost& host) {
+    return std::make_unique<Process>(world, host, argument);
+  });
+}
+
+}  // namespace
+
+void StartSimulatedCluster(SimulatedWorld& world, double store_error_probability) {
+  AddProcessHost<StoreProcess>(world, kStoreHostName, kStoreHostName, store_error_probability);
+  for (const ControllerConfig& node : world.cluster.controllers) {
+    AddProcessHost<ControllerProcess>(world, node.name, node.name, node);
+  }
+  for (const OriginConfig& node : world.cluster.origins) {
+    AddProcessHost<OriginProcess>(world, node.name, node.name, node);
+  }
+  for (const RelayConfig& node : world.cluster.relays) {
+    AddProcessHost<RelayProcess>(world, node.name, node.name, node);
+  }
+  ResetLinkRates(world);
+  for (auto& [name, host] : world.hosts) world.StartHost(host);
+}
+
+void ResetLinkRates(SimulatedWorld& world) {
+  for (const OriginConfig& origin : world.cluster.origins) {
+    world.hosts.at(origin.name).egress.goodput = ConvertWireRateToGoodput(origin.egress);
+  }
+  for (const RelayConfig& relay : world.cluster.relays) {
+    world.hosts.at(relay.name).egress.goodput = ConvertWireRateToGoodput(relay.egress);
+    world.hosts.at(relay.name).ingress.goodput = ConvertWireRateToGoodput(relay.ingress);
+  }
+}
+
+void ExecuteViewerRequest(SimulatedWorld& world, const ViewerRequest& request) {
+  SimulatedHost*& host = world.viewer_hosts[request.viewer];
+  if (request.action == ViewerAction::kPlay) {
+    // A viewer that plays again does so on a new host.
+    const std::string name = host ? host->name() + "+" : fmt::format("viewer-{}", request.viewer);
+    host = &AddProcessHost<ViewerProcess>(world, name, kViewersPeer, request);
+    return world.StartHost(*host);
+  }
+  if (host == nullptr) return;
+  host->Run([&] { world.FindProcess<ViewerProcess>(host->name())->ApplyRequest(request); });
+  if (request.action == ViewerAction::kVanish) {
+    host->has_power = false;
+    world.KillHost(*host);
+  }
+}
+
+void ExecuteOperatorCommand(SimulatedWorld& world, const pb::OperatorRecord& command) {
+  for (uint32_t shard = 0; shard < world.cluster.GetShardCount(); ++shard) {
+    const std::string leader = GetLeaderName(world, shard);
+    world.hosts.at(leader).Run([&world, leader, command] {
+      world.FindProcess<ControllerProcess>(leader)->SubmitOperatorCommand(command);
+    });
+  }
+}
+
+std::string GetLeaderName(const SimulatedWorld& world, uint32_t shard) {
+  for (const auto& batch : std::views::reverse(world.log.batches())) {
+    if (batch->shard() == shard) return batch->leader();
+  }
+  return world.ListControllers(shard).front();
+}
+
+}  // namespace wavelength

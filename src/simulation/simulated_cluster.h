@@ -1,0 +1,25 @@
+#pragma once
+
+#include "scenario/fault.h"
+#include "scenario/request_source.h"
+#include "simulation/model/world.h"
+#include "simulation/process/controller_process.h"
+
+// What happens to a simulated cluster from outside.
+namespace wavelength {
+
+// Creates and starts the hosts of world.cluster.
+void StartSimulatedCluster(SimulatedWorld& world, double store_error_probability);
+
+// Sets every link to its configured rate.
+void ResetLinkRates(SimulatedWorld& world);
+
+void ExecuteViewerRequest(SimulatedWorld& world, const ViewerRequest& request);
+
+// Gives `command` to the leader of each shard that has one.
+void ExecuteOperatorCommand(SimulatedWorld& world, const pb::OperatorRecord& command);
+
+// The author of the shard's newest batch.
+std::string GetLeaderName(const SimulatedWorld& world, uint32_t shard);
+
+}  // namespace wavelength

@@ -1,0 +1,97 @@
+#include "simulation/simulated_faults.h"
+
+#include "capacity/link_rates.h"
+#include "simulation/process/store_process.h"
+#include "simulation/simulated_cluster.h"
+
+namespace wavelength {
+
+std::vector<std::string> SimulatedFaults::ApplyFault(const Fault& fault) {
+  const FaultTarget target = ParseFaultTarget(world_.cluster, fault.target).value();
+  std::vector<std::string> nodes = SelectNodes(fault, target);
+  for (const std::string& node : nodes) {
+    world_.Trace(fmt::format("FAULT {} {} ({}) peers: [{}] direction: {} capacity: {}",
+                             GetFaultActionName(fault.action), fault.target, node,
+                             fmt::join(fault.peers, " "), static_cast<int>(fault.direction),
+                             fault.capacity.value_or(Rate()).count()));
+    if (const auto host = world_.hosts.find(node); host != world_.hosts.end()) {
+      ApplyToHost(fault, target.kind, host->second);
+    } else if (fault.action != FaultAction::kJumpClock) {
+      world_.FindProcess<StoreProcess>(kStoreHostName)
+          ->SetMemberFailed(node, !IsRecoveryAction(fault.action));
+    }
+  }
+  return nodes;
+}
+
+void SimulatedFaults::RepairAll() {
+  ResetLinkRates(world_);
+  for (const StoreConfig& store : world_.cluster.stores) {
+    world_.FindProcess<StoreProcess>(kStoreHostName)->SetMemberFailed(store.name, false);
+  }
+  for (auto& [name, host] : world_.hosts) {
+    if (host.group() == kViewersPeer) continue;
+    world_.network.Heal(name);
+    host.Resume();
+    if (host.program() == nullptr) world_.StartHost(host);
+  }
+}
+
+std::vector<std::string> SimulatedFaults::SelectNodes(const Fault& fault,
+                                                      const FaultTarget& target) {
+  const bool is_store = target.kind == FaultTargetKind::kStoreLeader;
+  if (!is_store && target.kind != FaultTargetKind::kControllerLeader) return target.nodes;
+  std::string& leader = selected_leaders_[fault.target];
+  if (IsRecoveryAction(fault.action) && !leader.empty()) return {leader};
+  if (is_store) {
+    leader = world_.FindProcess<StoreProcess>(kStoreHostName)->leader_name();
+  } else {
+    const auto controller =
+        FindConfigEntry(world_.cluster.controllers, "controller", target.nodes[0]);
+    leader = GetLeaderName(world_, controller.value()->shard);
+  }
+  return {leader};
+}
+
+void SimulatedFaults::ApplyToHost(const Fault& fault, FaultTargetKind kind, SimulatedHost& host) {
+  switch (fault.action) {
+    case FaultAction::kSetCapacity:
+      (kind == FaultTargetKind::kIngress ? host.ingress : host.egress).goodput =
+          ConvertWireRateToGoodput(fault.capacity->ScaleBy(world_.cluster.byte_scale));
+      return;
+    case FaultAction::kPowerLoss:
+      host.has_power = false;
+      [[fallthrough]];
+    case FaultAction::kKill:
+      return world_.KillHost(host);
+    case FaultAction::kRestart:
+      world_.KillHost(host);
+      return world_.StartHost(host);
+    case FaultAction::kPause:
+      return host.Pause();
+    case FaultAction::kResume:
+      return host.Resume();
+    case FaultAction::kIsolate:
+      return Isolate(fault, host.name());
+    case FaultAction::kHeal:
+      return world_.network.Heal(host.name());
+    default:
+      return;
+  }
+}
+
+void SimulatedFaults::Isolate(const Fault& fault, const std::string& node) {
+  const std::vector<std::string> everything{"all", std::string(kViewersPeer)};
+  for (const std::string& peer : fault.peers.empty() ? everything : fault.peers) {
+    const std::vector<std::string> names =
+        peer == kViewersPeer ? std::vector{peer} : FindNodeGroup(world_.cluster, peer).value();
+    for (const std::string& name : names) {
+      const bool is_store_member = name != kViewersPeer && !world_.hosts.contains(name);
+      const std::string& group = is_store_member ? kStoreHostName : name;
+      if (fault.direction != IsolationDirection::kInbound) world_.network.Block(node, node, group);
+      if (fault.direction != IsolationDirection::kOutbound) world_.network.Block(node, group, node);
+    }
+  }
+}
+
+}  // namespace wavelength

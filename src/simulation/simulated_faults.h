@@ -1,0 +1,31 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "scenario/fault.h"
+#include "simulation/model/world.h"
+
+namespace wavelength {
+
+// Applies a scenario's faults to simulated hosts. Disks and wall clocks are not modeled, because
+// no core uses them, so their faults have no effect.
+class SimulatedFaults {
+ public:
+  explicit SimulatedFaults(SimulatedWorld& world) : world_(world) {}
+
+  // `fault` must satisfy ValidateFault. Returns the nodes that it addressed.
+  std::vector<std::string> ApplyFault(const Fault& fault);
+  void RepairAll();
+
+ private:
+  std::vector<std::string> SelectNodes(const Fault& fault, const FaultTarget& target);
+  void ApplyToHost(const Fault& fault, FaultTargetKind kind, SimulatedHost& host);
+  void Isolate(const Fault& fault, const std::string& node);
+
+  SimulatedWorld& world_;
+  std::map<std::string, std::string> selected_leaders_;  // By target.
+};
+
+}  // namespace wavelength

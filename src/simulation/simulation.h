@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstdio>
+#include <string>
+#include <vector>
+
+#include "protocol/log.pb.h"
+#include "scenario/scenario.h"
+
+namespace wavelength {
+
+struct OperatorAction {
+  Duration time{};
+  pb::OperatorRecord command;
+};
+
+struct SimulationPlan {
+  Scenario scenario;
+  std::vector<OperatorAction> operator_actions;
+  Duration network_latency = 250us;  // One way; the jitter is as large again.
+  double store_error_probability = 0;
+  // Faults overlap, so only the promises without a time bound must hold.
+  bool has_overlapping_faults = false;
+};
+
+struct SimulationResult {
+  std::vector<std::string> violations;
+  uint64_t history_hash = 0;  // Of the log and of the viewers' events.
+  int64_t admitted_count = 0;
+  int64_t stream_change_count = 0;
+};
+
+// Runs the real cores through `plan` on a virtual clock. It then repairs every fault and requires
+// the cluster to recover. The result is a function of `plan` alone. If `trace` is not null, it gets
+// a line for each message.
+Result<SimulationResult> RunSimulation(const SimulationPlan& plan, std::FILE* trace = nullptr);
+
+}  // namespace wavelength
