@@ -1,6 +1,8 @@
 #include "base/file.h"
 
 #include <fcntl.h>
+#include <pwd.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -103,6 +105,26 @@ Status WriteFileAtomically(const std::filesystem::path& path, std::string_view c
     return status.error().WithContext(path.native());
   }
   return options.sync ? SyncPath(path.has_parent_path() ? path.parent_path() : ".") : Status();
+}
+
+Result<std::filesystem::path> GetCacheDirectory() {
+  if (const char* cache = std::getenv("XDG_CACHE_HOME"); cache != nullptr && *cache == '/') {
+    return std::filesystem::path(cache) / "wavelength";
+  }
+  const char* home = std::getenv("HOME");
+  if (home == nullptr || *home != '/') {
+    const passwd* user = ::getpwuid(::getuid());
+    if (!user) return MakeInvalidArgument("the cache needs an absolute XDG_CACHE_HOME or HOME");
+    home = user->pw_dir;
+  }
+  return std::filesystem::path(home) / ".cache" / "wavelength";
+}
+
+Result<FileDescriptor> LockDirectory(const std::filesystem::path& directory) {
+  WL_ASSIGN_OR_RETURN(FileDescriptor descriptor, OpenFile(directory, O_RDONLY | O_DIRECTORY));
+  if (::flock(descriptor.get(), LOCK_EX) != 0)
+    return MakeSystemError("flock " + directory.string());
+  return descriptor;
 }
 
 Result<TemporaryDirectory> TemporaryDirectory::Create(const std::filesystem::path& parent) {

@@ -46,6 +46,12 @@ struct WriteOptions {
 Status WriteFileAtomically(const std::filesystem::path& path, std::string_view contents,
                            const WriteOptions& options = {});
 
+// $XDG_CACHE_HOME/wavelength, or else ~/.cache/wavelength. Does not create it.
+Result<std::filesystem::path> GetCacheDirectory();
+
+// Waits for an exclusive flock(2), which lasts as long as the returned descriptor.
+Result<FileDescriptor> LockDirectory(const std::filesystem::path& directory);
+
 // A new private directory that is removed, with its contents, on destruction.
 class TemporaryDirectory {
  public:

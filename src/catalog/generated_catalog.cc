@@ -1,8 +1,5 @@
 #include "catalog/generated_catalog.h"
 
-#include <fcntl.h>
-#include <sys/file.h>
-
 #include <algorithm>
 #include <future>
 #include <iterator>
@@ -74,14 +71,6 @@ class BatchGenerator {
   const CatalogBuildOptions& options_;
   size_t title_count_;
 };
-
-// Waits for any other builder. The lock lasts as long as the descriptor.
-Result<FileDescriptor> LockDirectory(const std::filesystem::path& directory) {
-  WL_ASSIGN_OR_RETURN(FileDescriptor descriptor, OpenFile(directory, O_RDONLY | O_DIRECTORY));
-  if (::flock(descriptor.get(), LOCK_EX) != 0)
-    return MakeSystemError("flock " + directory.string());
-  return descriptor;
-}
 
 // Removes the temporary files of a builder that was killed. A failure only wastes disk space.
 void RemovePartialFiles(const std::filesystem::path& directory) {

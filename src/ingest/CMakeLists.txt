@@ -1,1 +1,1 @@
-wavelength_add_module(ingest MODULES base smoothing media catalog)
+wavelength_add_module(ingest MODULES base smoothing media catalog protocol net replication)

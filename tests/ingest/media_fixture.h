@@ -19,7 +19,7 @@ class MediaFixture : public testing::Test {
   // Returns both outputs of `script`. In it, `generate` is a quiet ffmpeg, $V and $A are 4 s test
   // sources, and `generate_base` writes base.mp4 from them.
   std::string RunScript(const std::string& script) const {
-    const std::string prelude = R"(set -e; cd "$0"; exec 2> >(tee /dev/stderr)
+    const std::string prelude = R"(set -e; cd "$0"
         V='-f lavfi -i testsrc2=s=160x90:r=25:d=4'; A='-f lavfi -i sine=r=48000:d=4'
         generate() { ffmpeg -v error -y "$@"; }
         generate_base() { generate $V $A -c:v libx264 -g 25 -bf 2 -c:a aac base.mp4; }

@@ -39,8 +39,9 @@ class TsPackagerTest : public MediaFixture {
     EXPECT_THAT(frames,
                 Contains(Field(&ParsedFrame::is_keyframe, true)).Times(expected_keyframe_count));
     EXPECT_THAT(frames, Contains(Field(&ParsedFrame::rendition, 1)));
-    EXPECT_EQ(RunScript("ffmpeg -v warning -xerror -i spliced.ts -f framemd5 - | grep -c ^0,"),
-              fmt::format("{}\n", title.frame_count()));
+    EXPECT_EQ(
+        RunScript("exec 2>&1; ffmpeg -v warning -xerror -i spliced.ts -f framemd5 - | grep -c ^0,"),
+        fmt::format("{}\n", title.frame_count()));
     EXPECT_EQ(HashDecodedStream("spliced.ts", 'a'), HashDecodedStream("title/rendition-0.ts", 'a'));
   }
 
@@ -60,7 +61,7 @@ TEST_F(TsPackagerTest, SplicesLadderEncodedFromOpenGop) {
 TEST_F(TsPackagerTest, CopiesLadderWithDifferentSizesAndReordering) {
   RunScript(
       "generate $V $A -g 25 -sc_threshold 0 -bf 3 high.mkv "
-      "-an -g 25 -sc_threshold 0 -profile:v baseline -s 80x44 low.ts");
+      "-an -c:v libx264 -g 25 -sc_threshold 0 -profile:v baseline -s 80x44 low.ts");
   ExpectValidSplices(*BuildTitle({"low.ts", "high.mkv"}).value(), 4);
   EXPECT_EQ(HashDecodedStream("title/rendition-0.ts", 'v'), HashDecodedStream("high.mkv", 'v'));
 }

@@ -1,0 +1,117 @@
+#include <thread>
+
+#include "base/file.h"
+#include "cli/cluster_options.h"
+#include "cli/command.h"
+#include "ingest/archive_ingest.h"
+#include "protocol/json_text.h"
+#include "replication/publisher.h"
+
+namespace wavelength {
+namespace {
+
+struct IngestCommandOptions {
+  ClusterOptions cluster;
+  IngestInputs inputs;
+  IngestOptions ingest;
+  std::vector<std::string> removed_title_ids;
+  size_t thread_count = std::max(2U, std::thread::hardware_concurrency() / 8);
+  bool prints_json = false;
+};
+
+// The status of each title of one invocation.
+class IngestSummary {
+ public:
+  void AddTitle(std::string_view title_id, std::string_view status) {
+    titles_.push_back({{"id", title_id}, {"status", status}});
+    ++counts_[status];
+  }
+
+  // `title_id` is empty for an input that names no title.
+  void AddFailure(std::string_view title_id, const Error& error) {
+    AddTitle(title_id, "failed");
+    titles_.back().as_object()["error"] = error.message;
+  }
+
+  // Fails if any title did.
+  Status Print(bool prints_json) const {
+    if (prints_json) {
+      fmt::print("{}\n", FormatJson(boost::json::object{{"titles", titles_}}));
+    } else {
+      for (const auto& [status, count] : counts_) fmt::print("{} {}\n", count, status);
+    }
+    if (!counts_.contains("failed")) return {};
+    return MakeInvalidArgument("{} of {} titles failed", counts_.at("failed"), titles_.size());
+  }
+
+ private:
+  boost::json::array titles_;
+  std::map<std::string_view, size_t> counts_;
+};
+
+Status RunIngest(IngestCommandOptions options) {
+  WL_ASSIGN_OR_RETURN(const ClusterAccess cluster, ResolveClusterAccess(options.cluster));
+  IngestSummary summary;
+  const auto report_failure = [&summary](std::string_view title_id, const Error& error) {
+    fmt::print(stderr, "{}\n", error.message);
+    summary.AddFailure(title_id, error);
+  };
+  for (const std::string& title_id : options.removed_title_ids) {
+    const Status status = RemoveTitle(cluster, title_id);
+    status ? summary.AddTitle(title_id, "removed") : report_failure(title_id, status.error());
+  }
+  if (!options.removed_title_ids.empty()) return summary.Print(options.prints_json);
+
+  WL_ASSIGN_OR_RETURN(const IngestJobList list, ListIngestJobs(options.inputs));
+  for (const Error& error : list.errors) report_failure("", error);
+  if (options.ingest.work_directory.empty()) {
+    WL_ASSIGN_OR_RETURN(const std::filesystem::path cache_directory, GetCacheDirectory());
+    options.ingest.work_directory = cache_directory / "ingest";
+  }
+  const auto results = IngestArchive(cluster, list.jobs, options.ingest, options.thread_count);
+  for (size_t index = 0; index < results.size(); ++index) {
+    const std::string& title_id = list.jobs[index].title_id;
+    results[index] ? summary.AddTitle(title_id, FormatIngestResult(results[index]))
+                   : summary.AddFailure(title_id, results[index].error());
+  }
+  return summary.Print(options.prints_json);
+}
+
+CommandAction ConfigureIngest(CLI::App& command) {
+  auto options = std::make_shared<IngestCommandOptions>();
+  IngestInputs& inputs = options->inputs;
+  TitleBuildOptions& build = options->ingest.build;
+  CLI::Option* files =
+      command.add_option("FILE", inputs.paths, "Media files, traces, CSV manifests or directories");
+  command.add_option("--title", inputs.title_id, "The title's ID (default: from the file name)")
+      ->type_name("ID");
+  command.add_option("--name", inputs.name, "The name that viewers see");
+  command.add_option("--description", inputs.description, "The description that viewers see");
+  command.add_flag("--ladder", inputs.is_ladder,
+                   "The files are aligned H.264 renditions of one title: do not re-encode them");
+  command
+      .add_option("--remove", options->removed_title_ids, "Remove titles; playing streams finish")
+      ->type_name("ID")
+      ->excludes(files);
+  command.add_option("--crf", build.encoder.crf, "Quality of the top rendition; lower is better")
+      ->check(CLI::Range(10, 39))
+      ->capture_default_str();
+  command.add_option("--preset", build.encoder.preset, "Encoding speed; slower compresses better")
+      ->check(CLI::IsMember({"ultrafast", "veryfast", "fast", "medium", "slow", "veryslow"}))
+      ->capture_default_str();
+  command.add_option("--frame-rate", build.trace.frame_rate,
+                     "Frames per second of a trace without times (default: 25)");
+  command.add_option("--jobs", options->thread_count, "Titles to ingest in parallel")
+      ->check(CLI::Range(1, 256))
+      ->capture_default_str();
+  command.add_option("--work-directory", options->ingest.work_directory,
+                     "Holds encoded files until they are published (default: in ~/.cache)");
+  AddClusterOptions(command, options->cluster);
+  AddJsonFlag(command, options->prints_json);
+  return [options] { return RunIngest(*options); };
+}
+
+const CommandRegistration kIngest("ingest", "Publish, replace or remove titles", ConfigureIngest);
+
+}  // namespace
+}  // namespace wavelength

@@ -1,0 +1,56 @@
+#include "ingest/archive_ingest.h"
+
+#include <atomic>
+#include <thread>
+
+namespace wavelength {
+namespace {
+
+constexpr Duration kProgressInterval = 5s;
+
+IngestObserver MakePrintingObserver(const IngestJob& job) {
+  const auto print_progress = [&job, next_time = ReadClock() + kProgressInterval,
+                               printed_percent = 0](double fraction) mutable {
+    const int percent = static_cast<int>(100 * fraction);
+    if (percent == printed_percent || ReadClock() < next_time) return;
+    printed_percent = percent;
+    next_time = ReadClock() + kProgressInterval;
+    fmt::print(stderr, "{}: {}% encoded\n", job.title_id, percent);
+  };
+  const auto print_warning = [&job](std::string_view message) {
+    fmt::print(stderr, "{}: warning: {}\n", job.title_id, message);
+  };
+  return {print_progress, print_warning};
+}
+
+}  // namespace
+
+std::vector<Result<IngestOutcome>> IngestArchive(const ClusterAccess& cluster,
+                                                 std::span<const IngestJob> jobs,
+                                                 const IngestOptions& options,
+                                                 size_t thread_count) {
+  std::vector<Result<IngestOutcome>> results(jobs.size());
+  std::atomic<size_t> started_count = 0;
+  std::atomic<size_t> finished_count = 0;
+  const auto run_jobs = [&] {
+    for (size_t index = started_count++; index < jobs.size(); index = started_count++) {
+      const IngestJob& job = jobs[index];
+      Result<IngestOutcome>& result = results[index];
+      result = IngestTitle(cluster, job, options, MakePrintingObserver(job));
+      if (!result) result = result.error().WithContext(job.files.front().string());
+      fmt::print(stderr, "[{}/{}] {}: {}{}\n", ++finished_count, jobs.size(), job.title_id,
+                 FormatIngestResult(result), result ? "" : ": " + result.error().message);
+    }
+  };
+  std::vector<std::jthread> threads(std::min(thread_count, jobs.size()));
+  for (std::jthread& thread : threads) thread = std::jthread(run_jobs);
+  threads.clear();
+  return results;
+}
+
+std::string_view FormatIngestResult(const Result<IngestOutcome>& result) {
+  if (!result) return "failed";
+  return *result == IngestOutcome::kPublished ? "published" : "unchanged";
+}
+
+}  // namespace wavelength

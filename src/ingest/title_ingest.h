@@ -1,0 +1,27 @@
+#pragma once
+
+#include <filesystem>
+
+#include "ingest/title_builder.h"
+#include "net/cluster_client.h"
+
+namespace wavelength {
+
+struct IngestOptions {
+  TitleBuildOptions build;
+  // Holds each title's files until they are published, and afterwards a record of their version.
+  std::filesystem::path work_directory;
+};
+
+enum class IngestOutcome {
+  kPublished,
+  kUnchanged,  // The cluster already had the version that these sources gave before.
+};
+
+// Builds and publishes one title, and returns once it is durable and playable. A repeated call
+// skips the steps that an earlier one completed, unless the sources or options have changed.
+// Threads and processes may share a work directory.
+Result<IngestOutcome> IngestTitle(const ClusterAccess& cluster, const IngestJob& job,
+                                  const IngestOptions& options, const IngestObserver& observer);
+
+}  // namespace wavelength
