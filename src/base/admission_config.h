@@ -18,6 +18,8 @@ struct AdmissionConfig {
   double max_capacity_drop = 0.4;
   // The lowest quality (0 is the top) at which a new stream may start for lack of capacity.
   int max_initial_rendition = 0;
+  // The fraction of a relay's buffer that may cache popular and pinned titles.
+  double max_cache_fraction = 0.5;
 
   Duration default_queue_wait = 30s;  // For a request without max_wait_s.
   Duration max_queue_wait = 300s;     // A greater max_wait_s is reduced to this.

@@ -1,0 +1,1 @@
+wavelength_add_module(admission MODULES base smoothing catalog protocol)

@@ -1,0 +1,156 @@
+#include "admission/admission_queue.h"
+
+#include <algorithm>
+
+#include "admission/playback_planner.h"
+
+namespace wavelength {
+namespace {
+
+constexpr Duration kRetryInterval = 100ms;
+constexpr size_t kMaxChangesPerCall = 256;
+
+// The stated wait is the forecast for this multiple of the demand, plus the margin.
+constexpr double kDemandSafetyFactor = 1.3;
+constexpr Duration kWaitMargin = 3s;
+// A timeout is decided this long before the deadline, so that its answer is on time even across a
+// controller takeover.
+constexpr Duration kAnswerTime = 1500ms;
+constexpr Duration kMaxRetryAfter = 30s;
+
+uint64_t MakeRegionKey(const Region& region) { return uint64_t{region.index} * 2; }
+uint64_t MakeOriginKey(NodeIndex origin) { return uint64_t{origin} * 2 + 1; }
+
+Rate GetRequestedRate(const PlannedStream& stream) {
+  return stream.GetCurveRate(stream.renditions.best);
+}
+
+}  // namespace
+
+void AdmissionQueue::CountReservation(const PlannedStream& stream, int sign) {
+  const Reservation& reservation = stream.reservation;
+  if (reservation.send) {
+    CountEndTime(MakeRegionKey(*stream.region), stream, sign);
+    if (reservation.uses_origin()) {
+      CountEndTime(MakeOriginKey(reservation.path.origin), stream, sign);
+    }
+  } else if (reservation.state == pb::STREAM_QUEUED && sign > 0) {
+    deadlines_.emplace(reservation.queue_deadline, stream.id);
+    JoinQueue(stream, {});
+  } else if (reservation.state == pb::STREAM_QUEUED) {
+    deadlines_.erase({reservation.queue_deadline, stream.id});
+    LeaveQueue(stream);
+  }
+}
+
+void AdmissionQueue::CountEndTime(QueueKey key, const PlannedStream& stream, int sign) {
+  const Reservation& reservation = stream.reservation;
+  const LedgerTime end_time = reservation.clock_origin + stream.title->title->duration();
+  const auto entry = ending_rates_.try_emplace({key, end_time / 1s}).first;
+  entry->second += reservation.send->stored->curve_rate() * sign;
+  if (entry->second == Rate()) ending_rates_.erase(entry);
+}
+
+AdmissionQueue::QueueKey AdmissionQueue::ChooseQueue(const PlannedStream& stream,
+                                                     const Shortage& shortage) const {
+  const bool is_origin = shortage.resource && !std::ranges::binary_search(stream.region->relays,
+                                                                          shortage.resource->node);
+  return is_origin ? MakeOriginKey(shortage.resource->node) : MakeRegionKey(*stream.region);
+}
+
+void AdmissionQueue::JoinQueue(const PlannedStream& stream, const Shortage& shortage) {
+  const QueueKey key = queue_keys_[stream.id] = ChooseQueue(stream, shortage);
+  Queue& queue = queues_[key];
+  queue.arrivals.emplace(stream.reservation.planned_at, stream.id);
+  queue.demand += GetRequestedRate(stream);
+  if (shortage.resource) queue.shortage = shortage;
+  if (key != MakeRegionKey(*stream.region)) {
+    ++state_.ledger.GetResource(*shortage.resource).budget.queue_length;
+  }
+}
+
+void AdmissionQueue::LeaveQueue(const PlannedStream& stream) {
+  const QueueKey key = queue_keys_.at(stream.id);
+  queue_keys_.erase(stream.id);
+  Queue& queue = queues_.at(key);
+  queue.arrivals.erase({stream.reservation.planned_at, stream.id});
+  queue.demand -= GetRequestedRate(stream);
+  if (key != MakeRegionKey(*stream.region)) {
+    --state_.ledger.GetResource(*queue.shortage.resource).budget.queue_length;
+  }
+}
+
+PlacementFailure AdmissionQueue::FindWaitingShortage(const Region& region) const {
+  if (queue_keys_.empty()) return std::nullopt;
+  const auto queue = queues_.find(MakeRegionKey(region));
+  if (queue == queues_.end() || queue->second.arrivals.empty()) return std::nullopt;
+  return queue->second.shortage;
+}
+
+Duration AdmissionQueue::ForecastWait(QueueKey key, Rate demand, Duration horizon) const {
+  Duration wait{};
+  for (; demand > Rate() && wait < horizon; wait += 1s) {
+    const auto entry = ending_rates_.find({key, (state_.now() + wait) / 1s});
+    if (entry != ending_rates_.end()) demand -= entry->second;
+  }
+  return wait;
+}
+
+std::optional<Refusal> AdmissionQueue::Enqueue(const PlannedStream& stream,
+                                               const Shortage& shortage, Duration max_wait) {
+  const QueueKey key = ChooseQueue(stream, shortage);
+  const Rate demand = queues_[key].demand.ScaleBy(kDemandSafetyFactor) + GetRequestedRate(stream);
+  const Duration forecast = ForecastWait(key, demand, std::max(max_wait, kMaxRetryAfter));
+  const Duration min_wait = forecast + kWaitMargin;
+  if (min_wait > max_wait) return Refusal{shortage.reason, shortage.resource, "", forecast};
+  if (std::ssize(queue_keys_) >= state_.config.max_queue_length) {
+    return Refusal{RefusalReason::kQueueFull, shortage.resource, "", forecast};
+  }
+
+  Reservation queued =
+      DraftStopped(stream, pb::STREAM_QUEUED, MakeStartPosition(stream, stream.requested_position));
+  queued.queue_deadline = state_.now() + std::min(max_wait, 2 * min_wait);
+  state_.streams.Replace(stream, std::move(queued));
+  LeaveQueue(stream);
+  JoinQueue(stream, shortage);
+  return std::nullopt;
+}
+
+bool AdmissionQueue::ServeHead(QueueKey key, Queue& queue, std::vector<StreamChange>& changes) {
+  const StreamEntry& entry = state_.streams.GetEntry(queue.arrivals.begin()->second);
+  if (entry.is_pending) return false;
+  const PlannedStream& stream = *entry.stream;
+  const bool is_origin_queue = key != MakeRegionKey(*stream.region);
+  const auto failure = PlanAdmission(
+      state_, stream, is_origin_queue ? Priority::kOriginQueue : Priority::kAdmission);
+  if (!failure) {
+    changes.push_back({stream.id, pb::CAUSE_DEQUEUE, pb::CLOCK_STARTS_ON_CONNECT});
+    return true;
+  }
+  if (failure->reason == RefusalReason::kUnmeasured || ChooseQueue(stream, *failure) == key) {
+    queue.next_attempt_time = state_.now() + kRetryInterval;
+    return false;
+  }
+  LeaveQueue(stream);
+  JoinQueue(stream, *failure);
+  return true;
+}
+
+void AdmissionQueue::ServeRequests(std::vector<StreamChange>& changes) {
+  if (queue_keys_.empty()) return;
+  const size_t max_size = changes.size() + kMaxChangesPerCall;
+  for (auto& [key, queue] : queues_) {
+    bool is_moving = state_.now() >= queue.next_attempt_time;
+    while (is_moving && !queue.arrivals.empty() && changes.size() < max_size) {
+      is_moving = ServeHead(key, queue, changes);
+    }
+  }
+  for (auto next = deadlines_.begin();
+       next != deadlines_.end() && next->first - kAnswerTime <= state_.now();) {
+    const StreamEntry& entry = state_.streams.GetEntry((next++)->second);
+    if (entry.is_pending) continue;
+    changes.push_back(EndStream(state_, *entry.stream, pb::CAUSE_QUEUE_TIMEOUT));
+  }
+}
+
+}  // namespace wavelength

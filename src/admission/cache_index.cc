@@ -1,0 +1,85 @@
+#include "admission/cache_index.h"
+
+#include <algorithm>
+
+#include "protocol/timing.h"
+
+namespace wavelength {
+namespace {
+
+bool StaysBehindFill(const HopSchedule& send, LedgerTime clock_origin, const CacheFill& fill,
+                     LedgerTime now) {
+  const Duration clock = now - clock_origin;
+  const Duration completion_clock = fill.ComputeArrivalTime(fill.size) - clock_origin;
+  if (clock >= completion_clock) return true;
+  const Polyline points = ClipPolyline(send.ListPoints(completion_clock), clock);
+  return std::ranges::all_of(points, [&](SchedulePoint point) {
+    const Bytes source_offset = std::max(point.offset - send.offset_shift, 0_B);
+    return clock_origin + point.time >= fill.ComputeArrivalTime(source_offset);
+  });
+}
+
+}  // namespace
+
+LedgerTime CacheFill::ComputeArrivalTime(Bytes offset) const {
+  return start_time + kStartTolerance + offset / rate;
+}
+
+const CacheFill* CachedCopy::FindFill(uint32_t rendition) const {
+  const auto fill = std::ranges::find(fills, rendition, &CacheFill::rendition);
+  return fill == fills.end() ? nullptr : &*fill;
+}
+
+void CacheIndex::UpdateCopy(const PlannedStream& stream, NodeIndex relay, auto update) {
+  Copies& copies = copies_by_title_[stream.title_version()];
+  CachedCopy& copy = copies[relay];
+  update(copy);
+  copy.last_use_time = std::max(copy.last_use_time, stream.reservation.planned_at);
+  if (copy.fills.empty() && copy.user_count == 0) copies.erase(relay);
+  if (copies.empty()) copies_by_title_.erase(stream.title_version());
+}
+
+void CacheIndex::CountReservation(const PlannedStream& stream, int sign) {
+  const Reservation& reservation = stream.reservation;
+  if (!reservation.has_path()) return;
+  const StreamPath& path = reservation.path;
+  if (reservation.is_cached()) {
+    const auto count_user = [sign](CachedCopy& copy) { copy.user_count += sign; };
+    UpdateCopy(stream, path.relay, count_user);
+    if (path.backup_relay) UpdateCopy(stream, *path.backup_relay, count_user);
+  } else if (reservation.is_cache_fill()) {
+    cached_sizes_[path.relay] += reservation.relay_buffer_size * sign;
+    UpdateCopy(stream, path.relay, [&](CachedCopy& copy) {
+      std::erase_if(copy.fills, [&](const CacheFill& fill) { return fill.id == stream.id; });
+      if (sign < 0) return;
+      copy.fills.push_back({stream.id, reservation.rendition(), reservation.clock_origin,
+                            reservation.fill_rate, reservation.relay_buffer_size});
+    });
+  }
+}
+
+const CachedCopy* CacheIndex::FindCopy(uint64_t title_version, NodeIndex relay) const {
+  const auto copies = copies_by_title_.find(title_version);
+  if (copies == copies_by_title_.end()) return nullptr;
+  const auto copy = copies->second.find(relay);
+  return copy == copies->second.end() ? nullptr : &copy->second;
+}
+
+Bytes CacheIndex::GetCachedSize(NodeIndex relay) const {
+  const auto size = cached_sizes_.find(relay);
+  return size == cached_sizes_.end() ? 0_B : size->second;
+}
+
+StreamId CacheIndex::FindUsableFill(const PlannedStream& stream, const Reservation& reservation,
+                                    NodeIndex relay) const {
+  const CachedCopy* copy = FindCopy(stream.title_version(), relay);
+  if (copy == nullptr || copy->FindFill(stream.renditions.lowest) == nullptr) return 0;
+  const CacheFill* fill = copy->FindFill(reservation.rendition());
+  if (fill == nullptr) return 0;
+  const bool is_usable =
+      !reservation.send ||
+      StaysBehindFill(*reservation.send, reservation.clock_origin, *fill, ledger_.now());
+  return is_usable ? fill->id : 0;
+}
+
+}  // namespace wavelength

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <boost/container/flat_map.hpp>
+#include <map>
+
+#include "admission/stream_table.h"
+
+namespace wavelength {
+
+struct CacheFill {
+  StreamId id = 0;
+  uint32_t rendition = 0;
+  LedgerTime start_time{};
+  Rate rate;
+  Bytes size;
+
+  // When the relay certainly has the rendition up to `offset`.
+  LedgerTime ComputeArrivalTime(Bytes offset) const;
+};
+
+// The fills of one title on one relay.
+struct CachedCopy {
+  const CacheFill* FindFill(uint32_t rendition) const;
+
+  std::vector<CacheFill> fills;
+  int64_t user_count = 0;  // Streams that read from it, or would after a failover.
+  LedgerTime last_use_time{};
+};
+
+// Which relays cache which titles.
+class CacheIndex final : public ReservationObserver {
+ public:
+  using Copies = boost::container::flat_map<NodeIndex, CachedCopy>;
+
+  // `ledger` supplies the time, and must outlive this object.
+  explicit CacheIndex(const Ledger& ledger) : ledger_(ledger) {}
+
+  void CountReservation(const PlannedStream& stream, int sign) override;
+
+  const std::map<uint64_t, Copies>& copies_by_title() const { return copies_by_title_; }
+  const CachedCopy* FindCopy(uint64_t title_version, NodeIndex relay) const;
+  Bytes GetCachedSize(NodeIndex relay) const;
+
+  // The ID of a fill on `relay` that `reservation` never overtakes, or 0. The relay must also cache
+  // the lowest rendition, which a capacity drop or a seek on a full link may need.
+  StreamId FindUsableFill(const PlannedStream& stream, const Reservation& reservation,
+                          NodeIndex relay) const;
+
+ private:
+  void UpdateCopy(const PlannedStream& stream, NodeIndex relay, auto update);
+
+  const Ledger& ledger_;
+  std::map<uint64_t, Copies> copies_by_title_;
+  boost::container::flat_map<NodeIndex, Bytes> cached_sizes_;
+};
+
+}  // namespace wavelength

@@ -1,0 +1,214 @@
+#include "admission/cache_policy.h"
+
+#include <algorithm>
+
+#include "admission/path_repair.h"
+#include "admission/playback_planner.h"
+
+namespace wavelength {
+namespace {
+
+constexpr Duration kMaintenanceInterval = 200ms;
+constexpr Duration kRequestCountHalfLife = 5min;
+constexpr Duration kIdleCopyLifetime = 2min;
+
+// A title is popular once its recent requests would take this fraction of its origins' links.
+constexpr double kPopularLinkFraction = 0.25;
+// Popularity is tested at multiples of this many requests.
+constexpr int64_t kRequestsPerPopularityTest = 8;
+// A region gets one more copy for each such fraction of a relay's egress that the requests need.
+constexpr double kEgressFractionPerCopy = 0.15;
+
+// The fills of one title on all relays together take about this fraction of each link.
+constexpr double kFillLinkFraction = 0.2;
+// Slower fills are overtaken by the startup of most streams.
+constexpr double kMinFillSpeed = 2.5;
+constexpr double kMaxFillSpeed = 30;
+
+// The fills of one copy, in the order in which they start.
+std::vector<uint32_t> ListCachedRenditions(const PlacedTitle& title) {
+  const auto lowest = static_cast<uint32_t>(title.title->rendition_count() - 1);
+  return lowest == 0 ? std::vector<uint32_t>{0} : std::vector<uint32_t>{lowest, 0};
+}
+
+Rate GetTopRate(const PlacedTitle& title) { return title.title->renditions()[0].mean_rate(); }
+
+int64_t GetLimit(PlannerState& state, NodeIndex node, ResourceKind kind) {
+  return state.ledger.scale().ConvertToAmount(state.ledger.GetResource({node, kind}).budget.limit);
+}
+
+}  // namespace
+
+void CachePolicy::SetTitlePinned(std::shared_ptr<const PlacedTitle> title, bool is_pinned) {
+  std::erase_if(pinned_titles_,
+                [&](const auto& entry) { return entry.second->title->id() == title->title->id(); });
+  if (is_pinned) pinned_titles_.emplace(title->title->version(), title);
+}
+
+void CachePolicy::CountRequest(const PlannedStream& stream) {
+  const DemandKey key{stream.title_version(), stream.region->index};
+  const int64_t count = ++request_counts_[key];
+  if (count % kRequestsPerPopularityTest == 0 && IsPopular(*stream.title, count)) {
+    popular_titles_.try_emplace(key, PopularTitle{stream.title, stream.region});
+  }
+}
+
+Rate CachePolicy::SumOriginLimits(const PlacedTitle& title) {
+  Rate sum;
+  for (const NodeIndex origin : state_.topology.FindOrigins(title)) {
+    sum += Rate(GetLimit(state_, origin, ResourceKind::kEgress));
+  }
+  return sum;
+}
+
+bool CachePolicy::IsPopular(const PlacedTitle& title, int64_t request_count) {
+  // The other regions are assumed to have the same demand.
+  return GetTopRate(title) * request_count * state_.topology.regions().size() >=
+         SumOriginLimits(title).ScaleBy(kPopularLinkFraction);
+}
+
+void CachePolicy::DecayRequestCounts() {
+  for (auto& [key, count] : request_counts_) count /= 2;
+  std::erase_if(popular_titles_, [&](const auto& entry) {
+    return !IsPopular(*entry.second.title, 2 * request_counts_[entry.first]);
+  });
+  erase_if(request_counts_, [](const auto& entry) { return entry.second == 0; });
+}
+
+void CachePolicy::MaintainFills(std::vector<StreamChange>& changes) {
+  const LedgerTime now = state_.now();
+  if (now < next_maintenance_time_) return;
+  next_maintenance_time_ = now + kMaintenanceInterval;
+  if (now >= next_decay_time_) {
+    next_decay_time_ = now + kRequestCountHalfLife;
+    DecayRequestCounts();
+  }
+
+  RetireFills(changes);
+  for (const auto& [version, title] : pinned_titles_) {
+    for (const auto& [name, region] : state_.topology.regions()) {
+      AddCopies({title, &region}, region.relays.size(), changes);
+    }
+  }
+  for (const auto& [key, popular] : popular_titles_) {
+    AddCopies(popular, ComputeCopyCount(popular, request_counts_[key]), changes);
+  }
+}
+
+size_t CachePolicy::ComputeCopyCount(const PopularTitle& popular, int64_t request_count) {
+  Rate demand = GetTopRate(*popular.title) * request_count;
+  size_t copy_count = 1;  // For the backups.
+  for (const NodeIndex relay : popular.region->relays) {
+    if (demand <= Rate()) break;
+    demand -= Rate(GetLimit(state_, relay, ResourceKind::kEgress)).ScaleBy(kEgressFractionPerCopy);
+    ++copy_count;
+  }
+  return copy_count;
+}
+
+void CachePolicy::AddCopies(const PopularTitle& popular, size_t copy_count,
+                            std::vector<StreamChange>& changes) {
+  std::vector<NodeIndex> relays = popular.region->relays;
+  std::erase_if(relays, [&](NodeIndex relay) { return !state_.topology.IsUp(relay); });
+  std::ranges::stable_sort(relays, {}, [&](NodeIndex relay) {
+    const bool has_copy = state_.cache.FindCopy(popular.title->title->version(), relay) != nullptr;
+    return has_copy ? Bytes(-1) : state_.cache.GetCachedSize(relay);
+  });
+  for (const NodeIndex relay : relays) {
+    if (copy_count > 0 && CompleteCopy(popular, relay, changes)) --copy_count;
+  }
+}
+
+bool CachePolicy::CompleteCopy(const PopularTitle& popular, NodeIndex relay,
+                               std::vector<StreamChange>& changes) {
+  const Title& title = *popular.title->title;
+  std::vector<uint32_t> renditions = ListCachedRenditions(*popular.title);
+  if (const CachedCopy* copy = state_.cache.FindCopy(title.version(), relay)) {
+    std::erase_if(renditions, [&](uint32_t index) { return copy->FindFill(index) != nullptr; });
+  }
+  Bytes cached_size = state_.cache.GetCachedSize(relay);
+  for (const uint32_t rendition : renditions) cached_size += title.renditions()[rendition].size();
+  const Bytes buffer_size(GetLimit(state_, relay, ResourceKind::kBuffer));
+  return cached_size <= buffer_size.ScaleBy(state_.config.max_cache_fraction) &&
+         std::ranges::all_of(renditions, [&](uint32_t rendition) {
+           return StartFill(popular, relay, rendition, changes);
+         });
+}
+
+double CachePolicy::ChooseFillSpeed(const PlacedTitle& title, NodeIndex relay) {
+  const Rate link_rate = std::min(SumOriginLimits(title) / state_.topology.relay_count(),
+                                  Rate(GetLimit(state_, relay, ResourceKind::kIngress)));
+  return std::clamp(kFillLinkFraction * (link_rate / GetTopRate(title)), kMinFillSpeed,
+                    kMaxFillSpeed);
+}
+
+bool CachePolicy::StartFill(const PopularTitle& popular, NodeIndex relay, uint32_t rendition,
+                            std::vector<StreamChange>& changes) {
+  StreamId id = 0;
+  while (id == 0 || state_.streams.Find(id) != nullptr) {
+    id = MakeStreamId(shard_, DeriveSeed(state_.random.DrawBits(), state_.now().count()));
+  }
+  const RenditionLadder ladder = popular.title->title->renditions();
+  const PlannedStream& fill = state_.streams.Insert({id, popular.title, ladder, popular.region});
+  const Rate rate = ladder[rendition].mean_rate().ScaleBy(ChooseFillSpeed(*popular.title, relay));
+  const Reservation draft{.state = pb::STREAM_ADMITTED,
+                          .splices = {{0_B, rendition, 0}},
+                          .clock_origin = state_.now(),
+                          .fetch_floor = rate,
+                          .relay_buffer_size = ladder[rendition].size(),
+                          .fill_rate = rate};
+  const auto failure =
+      PlaceStream(state_, fill, draft, {Priority::kUpgrade, FetchChoice::kUnchanged, relay});
+  if (!failure) {
+    changes.push_back({id, pb::CAUSE_CACHE_FILL, pb::CLOCK_STARTS_ON_CONNECT});
+    return true;
+  }
+  state_.streams.Erase(id);
+  // A fill serves more viewers than the streams that would take its place on the origin link.
+  if (failure->reason != RefusalReason::kUnmeasured && failure->resource &&
+      failure->resource->node != relay) {
+    state_.ledger.CloseToAdmissions(*failure->resource);
+  }
+  return false;
+}
+
+bool CachePolicy::ShouldEvict(const PlannedStream& fill, const CachedCopy& copy) const {
+  const NodeAvailability availability =
+      state_.topology.GetAvailability(fill.reservation.path.relay);
+  if (availability == NodeAvailability::kDown) return true;
+  if (copy.user_count > 0) return false;
+  return availability == NodeAvailability::kDraining ||
+         (state_.now() - copy.last_use_time > kIdleCopyLifetime &&
+          !pinned_titles_.contains(fill.title_version()) &&
+          !popular_titles_.contains({fill.title_version(), fill.region->index}));
+}
+
+void CachePolicy::RetireFills(std::vector<StreamChange>& changes) {
+  std::vector<const PlannedStream*> evicted_fills;
+  std::vector<const PlannedStream*> completed_fills;
+  for (const auto& [version, copies] : state_.cache.copies_by_title()) {
+    for (const auto& [relay, copy] : copies) {
+      for (const CacheFill& fill : copy.fills) {
+        const StreamEntry& entry = state_.streams.GetEntry(fill.id);
+        if (entry.is_pending) continue;
+        if (ShouldEvict(*entry.stream, copy)) {
+          evicted_fills.push_back(entry.stream.get());
+        } else if (entry.uses_origin && state_.topology.AcceptsPlans(relay) &&
+                   state_.now() >= fill.ComputeArrivalTime(fill.size)) {
+          completed_fills.push_back(entry.stream.get());
+        }
+      }
+    }
+  }
+  for (const PlannedStream* fill : evicted_fills) {
+    changes.push_back(EndStream(state_, *fill, pb::CAUSE_CACHE_EVICTION));
+  }
+  for (const PlannedStream* fill : completed_fills) {
+    Reservation completed = fill->reservation;
+    completed.fetch_floor = Rate();
+    state_.streams.Replace(*fill, std::move(completed));
+    changes.push_back(MakePathChange(*fill, pb::CAUSE_CACHE_FILL));
+  }
+}
+
+}  // namespace wavelength

@@ -1,0 +1,197 @@
+#include "admission/candidates.h"
+
+#include <algorithm>
+
+#include "admission/capacity_check.h"
+
+namespace wavelength {
+namespace {
+
+constexpr size_t kMaxRankedRelayCount = 4;
+// In a larger region, a request compares this many consecutive relays from a random one on.
+constexpr size_t kMaxComparedRelayCount = 32;
+// A relay's backups go to at most this many of the relays after it. That bounds the ledger's
+// memory, which grows with the number of such pairs, and leaves a spare of about 2%.
+constexpr size_t kMaxBackupPartnerCount = 64;
+
+constexpr std::array kRelayResourceKinds{ResourceKind::kEgress, ResourceKind::kIngress,
+                                         ResourceKind::kBuffer};
+
+// Keeps the nodes with the highest scores; of equal ones, the first.
+class TopNodes {
+ public:
+  explicit TopNodes(size_t max_size) : max_size_(max_size) {}
+
+  void Add(NodeIndex node, double score) {
+    if (nodes_.size() == max_size_) {
+      if (score <= nodes_.back().first) return;
+      nodes_.pop_back();
+    }
+    const auto is_worse = [score](const auto& entry) { return entry.first < score; };
+    nodes_.emplace(std::ranges::find_if(nodes_, is_worse), score, node);
+  }
+
+  // Appends those that `list` lacks.
+  NodeList AppendTo(NodeList list) const {
+    for (const auto& [score, node] : nodes_) {
+      if (std::ranges::count(list, node) == 0) list.push_back(node);
+    }
+    return list;
+  }
+
+ private:
+  size_t max_size_;
+  boost::container::small_vector<std::pair<double, NodeIndex>, 8> nodes_;
+};
+
+// The free fraction of the resource; below -1 if it is closed or has not been measured.
+double ScoreResource(PlannerState& state, ResourceId id, Priority priority) {
+  LedgerResource& resource = state.ledger.GetResource(id);
+  const ResourceBudget& budget = resource.budget;
+  const double free_fraction = resource.FindHeadroom() / std::max<double>(budget.limit, 1);
+  const bool is_blocked = budget.measured == 0 || IsClosed(budget, priority, state.now());
+  return is_blocked ? free_fraction - 2 : free_fraction;
+}
+
+double ScoreRelay(PlannerState& state, const PlannedStream& stream, NodeIndex relay,
+                  Priority priority) {
+  double score = 1;
+  for (const ResourceKind kind : kRelayResourceKinds) {
+    score = std::min(score, ScoreResource(state, {relay, kind}, priority));
+  }
+  if (score > 0 && state.cache.FindCopy(stream.title_version(), relay) != nullptr) {
+    const LoadUnits rate =
+        state.ledger.scale().ConvertLoad(stream.GetCurveRate(stream.renditions.best).count());
+    if (state.ledger.GetResource({relay, ResourceKind::kEgress}).FindHeadroom() > rate) ++score;
+  }
+  return score;
+}
+
+bool IsEligible(const PlannerState& state, std::optional<NodeIndex> node,
+                const PlacementRules& rules) {
+  return node && node != rules.avoided_node && state.topology.IsUp(*node);
+}
+
+// The shortage if each of `nodes` is not up, or lacks `floor` on one of its `links`.
+PlacementFailure CheckAnyNode(PlannerState& state, std::span<const NodeIndex> nodes,
+                              std::span<const ResourceKind> links, LoadUnits floor,
+                              Priority priority) {
+  Shortage shortage{RefusalReason::kNodeUnavailable};
+  int min_queue_length = std::numeric_limits<int>::max();
+  for (const NodeIndex node : nodes) {
+    if (!state.topology.IsUp(node)) continue;
+    const auto full_link = std::ranges::find_if(links, [&](ResourceKind kind) {
+      LedgerResource& link = state.ledger.GetResource({node, kind});
+      return IsClosed(link.budget, priority, state.now()) || link.FindHeadroom() < floor;
+    });
+    if (full_link == links.end()) return std::nullopt;
+    const ResourceId id{node, *full_link};
+    const int queue_length = state.ledger.GetResource(id).budget.queue_length;
+    if (queue_length < min_queue_length) shortage = {RefusalReason::kNoCapacity, id};
+    min_queue_length = std::min(min_queue_length, queue_length);
+  }
+  return shortage;
+}
+
+}  // namespace
+
+NodeList RankRelays(PlannerState& state, const PlannedStream& stream, const PlacementRules& rules) {
+  if (rules.required_relay) return {*rules.required_relay};
+  NodeList ranked;
+  if (const Reservation& former = stream.reservation; former.has_path()) {
+    for (const auto relay : {std::optional(former.path.relay), former.path.backup_relay}) {
+      if (IsEligible(state, relay, rules)) ranked.push_back(*relay);
+    }
+  }
+
+  const std::vector<NodeIndex>& relays = stream.region->relays;
+  TopNodes best(kMaxRankedRelayCount);
+  size_t index = state.random.DrawIndex(relays.size());
+  size_t compared_count = 0;
+  for (size_t i = 0; i < relays.size() && compared_count < kMaxComparedRelayCount; ++i) {
+    if (++index == relays.size()) index = 0;
+    if (!IsEligible(state, relays[index], rules)) continue;
+    const double score = ScoreRelay(state, stream, relays[index], rules.priority);
+    best.Add(relays[index], score);
+    if (score > 0) ++compared_count;
+  }
+  ranked = best.AppendTo(std::move(ranked));
+  if (ranked.empty() && rules.avoided_node && state.topology.IsUp(*rules.avoided_node) &&
+      std::ranges::binary_search(relays, *rules.avoided_node)) {
+    ranked.push_back(*rules.avoided_node);
+  }
+  return ranked;
+}
+
+NodeList RankOrigins(PlannerState& state, const PlannedStream& stream,
+                     const PlacementRules& rules) {
+  const Reservation& former = stream.reservation;
+  NodeList ranked;
+  if (former.uses_origin()) {
+    const StreamPath& path = former.path;
+    for (const auto origin : {std::optional(path.origin), path.backup_origin}) {
+      if (origin && origin != rules.avoided_node && state.topology.KeepsStreams(*origin)) {
+        ranked.push_back(*origin);
+      }
+    }
+  }
+  const NodeList origins = state.topology.FindOrigins(*stream.title);
+  TopNodes best(origins.size());
+  for (const NodeIndex origin : origins) {
+    if (!IsEligible(state, origin, rules)) continue;
+    best.Add(origin, ScoreResource(state, {origin, ResourceKind::kEgress}, rules.priority));
+  }
+  ranked = best.AppendTo(std::move(ranked));
+  if (ranked.empty() && former.has_path() && state.topology.AcceptsPlans(former.path.origin)) {
+    ranked.push_back(former.path.origin);
+  }
+  return ranked;
+}
+
+NodeList RankBackupRelays(PlannerState& state, const PlannedStream& stream,
+                          const Reservation& draft, const PlacementRules& rules) {
+  const NodeIndex primary = draft.path.relay;
+  const auto can_supply = [&](NodeIndex relay) {
+    return !draft.is_cached() || state.cache.FindUsableFill(stream, draft, relay) != 0;
+  };
+  NodeList ranked;
+  if (const Reservation& former = stream.reservation;
+      former.has_path() && former.path.relay == primary) {
+    const auto backup = former.path.backup_relay;
+    if (backup && state.topology.KeepsStreams(*backup) && can_supply(*backup)) {
+      ranked.push_back(*backup);
+    }
+  }
+
+  const std::vector<NodeIndex>& relays = stream.region->relays;
+  const std::span<const LoadUnits> weights = state.ledger.GetBackupWeights(primary);
+  TopNodes best(kMaxRankedRelayCount);
+  size_t index = std::ranges::lower_bound(relays, primary) - relays.begin();
+  size_t partner_count = 0;
+  for (size_t i = 1; i < relays.size() && partner_count < kMaxBackupPartnerCount; ++i) {
+    if (++index >= relays.size()) index = 0;
+    const NodeIndex relay = relays[index];
+    if (!IsEligible(state, relay, rules) || !can_supply(relay)) continue;
+    ++partner_count;
+    const LedgerResource& egress = state.ledger.GetResource({relay, ResourceKind::kEgress});
+    const double limit = std::max(egress.budget.limit, 1);
+    const bool is_full = egress.load.reserved().peaks.GetBlock(0) >= egress.budget.measured;
+    best.Add(relay, -weights[relay] / limit - (is_full ? 1 : 0));
+  }
+  return best.AppendTo(std::move(ranked));
+}
+
+PlacementFailure CheckHeadroom(PlannerState& state, const PlannedStream& stream,
+                               Priority priority) {
+  const LoadUnits floor =
+      state.ledger.scale().ConvertLoad(stream.GetCurveRate(stream.renditions.lowest).count());
+  const std::span links(kRelayResourceKinds);
+  if (auto failure = CheckAnyNode(state, stream.region->relays, links.first(2), floor, priority)) {
+    return failure;
+  }
+  if (state.cache.copies_by_title().contains(stream.title_version())) return std::nullopt;
+  const NodeList origins = state.topology.FindOrigins(*stream.title);
+  return CheckAnyNode(state, {origins.data(), origins.size()}, links.first(1), floor, priority);
+}
+
+}  // namespace wavelength

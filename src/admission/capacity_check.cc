@@ -1,0 +1,60 @@
+#include "admission/capacity_check.h"
+
+namespace wavelength {
+
+bool IsClosed(const ResourceBudget& budget, Priority priority, LedgerTime now) {
+  return (priority <= Priority::kOriginQueue && now < budget.closed_until) ||
+         (priority == Priority::kAdmission && budget.queue_length > 0);
+}
+
+PlacementFailure CapacityCheck::CheckCapacities(Shortage shortage, const BlockLoad& load,
+                                                auto fits) {
+  const ResourceBudget& budget = state_.ledger.GetResource(*shortage.resource).budget;
+  const bool needs_measurement = rules_.priority <= Priority::kUpgrade;
+  if (fits(needs_measurement ? budget.measured - budget.held : budget.limit)) return std::nullopt;
+  if (needs_measurement && budget.measured < budget.limit && fits(budget.limit - budget.held)) {
+    state_.ledger.AddUnmeasuredDemand(*shortage.resource, load.FindPeak());
+    shortage.reason = RefusalReason::kUnmeasured;
+  }
+  return shortage;
+}
+
+bool CapacityCheck::ExceedsFloorLimit(const LedgerResource& link, LoadUnits floor) const {
+  return link.load.reserved().floor() + floor >
+         (1 - state_.config.max_capacity_drop) * link.budget.limit;
+}
+
+PlacementFailure CapacityCheck::CheckLoad(ResourceId id, const SlotLoad& load,
+                                          const SlotLoad* replaced) {
+  if (load.floor() == 0 || rules_.priority == Priority::kForced || id == rules_.relieved_link) {
+    return std::nullopt;
+  }
+  LedgerResource& resource = state_.ledger.GetResource(id);
+  const Shortage shortage{RefusalReason::kNoCapacity, id};
+  if (IsClosed(resource.budget, rules_.priority, state_.now())) return shortage;
+
+  const bool is_urgent = rules_.priority == Priority::kUrgent;
+  const bool adds_floor = replaced == nullptr || load.floor() > replaced->floor();
+  if (!is_urgent && adds_floor && id.kind != ResourceKind::kBuffer &&
+      ExceedsFloorLimit(resource, load.floor())) {
+    return shortage;
+  }
+  const SpareRule spare{.covers_any_failure = !is_urgent, .failed_node = rules_.avoided_node};
+  return CheckCapacities(shortage, load.peaks, [&](LoadUnits capacity) {
+    return resource.load.FitsLoad(load, replaced, capacity, spare);
+  });
+}
+
+PlacementFailure CapacityCheck::CheckBackup(ResourceId id, NodeIndex failed_node,
+                                            const BlockLoad& load, const BlockLoad* replaced) {
+  LedgerResource& resource = state_.ledger.GetResource(id);
+  // On a closed resource, a new stream's backup may share the spare but not enlarge it.
+  const bool is_closed =
+      IsClosed(resource.budget, std::max(rules_.priority, Priority::kOriginQueue), state_.now());
+  const LoadUnits max_capacity = resource.budget.limit - (is_closed ? resource.FindHeadroom() : 0);
+  return CheckCapacities({RefusalReason::kNoBackup, id}, load, [&](LoadUnits capacity) {
+    return resource.load.FitsBackup(failed_node, load, replaced, std::min(capacity, max_capacity));
+  });
+}
+
+}  // namespace wavelength

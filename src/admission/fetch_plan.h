@@ -1,0 +1,24 @@
+#pragma once
+
+#include "admission/planner_state.h"
+
+// The origin hop of a reservation: the trade between relay buffer and origin rate.
+namespace wavelength {
+
+// The relay buffer that a stream needs at its floor rate. No reservation has less.
+Bytes ComputeFloorBufferSize(Rate floor);
+
+// The curve point at which the scarcest resource of draft.path lasts for the most such streams.
+const StoredSchedule& ChooseBalancedCurvePoint(PlannerState& state, const PlannedStream& stream,
+                                               const Reservation& draft, Bytes fetched_offset);
+
+// The curve point with the lowest rate whose buffer is free on draft.path.relay.
+const StoredSchedule& ChooseLowestCurvePoint(PlannerState& state, const PlannedStream& stream,
+                                             const Reservation& draft, Bytes fetched_offset);
+
+// Each of these sets the fetch schedule, the fetch floor, the cache fill and both buffer sizes.
+void PlanSmoothedFetch(Reservation& draft, const StoredSchedule& curve_point, Bytes fetched_offset);
+void PlanUnbufferedFetch(Reservation& draft);
+void PlanCachedFetch(Reservation& draft, StreamId cache_fill_id);
+
+}  // namespace wavelength

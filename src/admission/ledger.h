@@ -1,0 +1,110 @@
+#pragma once
+
+#include <array>
+#include <memory>
+
+#include "admission/resource_ledger.h"
+#include "admission/stream_load.h"
+
+namespace wavelength {
+
+// The capacity of one resource, and the claims on it that are not reservations.
+struct ResourceBudget {
+  LoadUnits measured = 0;
+  LoadUnits limit = 0;
+  LoadUnits held = 0;  // The sum of the CapacityHolds.
+
+  // Until then, free capacity is kept for streams that have priority over new admissions.
+  LedgerTime closed_until = LedgerTime::min();
+  // The number of queued requests that wait for this origin link, ahead of new requests.
+  int queue_length = 0;
+  // Until then, the limit has changed too recently for an upgrade.
+  LedgerTime hold_down_until = LedgerTime::min();
+  LoadUnits limit_at_hold_down = 0;
+  LedgerTime measured_decreased_at = LedgerTime::min();
+
+  // The load of recent requests that fitted only the limit.
+  LoadUnits unmeasured_demand = 0;
+  LedgerTime unmeasured_demand_until = LedgerTime::min();
+};
+
+struct LedgerResource {
+  // The capacity that neither reservations nor the spare need in the near future. Exact if small.
+  LoadUnits FindHeadroom() {
+    return budget.limit - load.FindImminentDemand(budget.limit - budget.limit / 8);
+  }
+  // By how much the peak of the reserved load exceeds the limit; not positive if it does not.
+  LoadUnits FindOvercommitment() { return load.FindPeakLoad() - budget.limit; }
+
+  ResourceBudget budget;
+  ResourceLedger load;
+};
+
+// The resources of a path, in the order of CapacityHold::amounts.
+inline std::array<ResourceId, 4> ListPathResources(NodeIndex relay, NodeIndex origin) {
+  return {{{relay, ResourceKind::kEgress},
+           {relay, ResourceKind::kIngress},
+           {relay, ResourceKind::kBuffer},
+           {origin, ResourceKind::kEgress}}};
+}
+
+// The sum of all reservations of a shard, on every resource and at every future time. It records
+// load and enforces no limit.
+class Ledger {
+ public:
+  explicit Ledger(double byte_scale) : scale_(byte_scale) {}
+
+  void AdvanceTo(LedgerTime now) { now_ = std::max(now_, now); }
+  LedgerTime now() const { return now_; }
+  LoadScale scale() const { return scale_; }
+
+  // The result is advanced to now(), and is valid for the lifetime of this object.
+  LedgerResource& GetResource(ResourceId id) {
+    LedgerResource& resource = GetNode(id.node).resources[static_cast<size_t>(id.kind)];
+    resource.load.AdvanceTo(now_);
+    return resource;
+  }
+  NodeIndex node_count() const { return static_cast<NodeIndex>(nodes_.size()); }
+
+  void SetCapacity(NodeIndex node, const NodeDescription& description);
+
+  // `load` is that of `reservation` at now(). `sign` is 1 or -1.
+  void AddReservation(const Reservation& reservation, const StreamLoad& load, int sign);
+  void AddHold(const CapacityHold& hold, int sign);
+
+  // True if the resources that `reservation` uses are within their measured capacity.
+  bool FitsMeasuredCapacity(const Reservation& reservation);
+
+  // The number of streams whose primary path includes `node`.
+  int64_t GetStreamCount(NodeIndex node) { return GetNode(node).stream_count; }
+  // Element i is proportional to the load that the failure of `relay` moves to node i.
+  std::span<const LoadUnits> GetBackupWeights(NodeIndex relay);
+
+  // Keeps new admissions off the resource for a short time. The caller repeats it while it waits.
+  void CloseToAdmissions(ResourceId id);
+  void StartHoldDown(ResourceId link);
+  void AddUnmeasuredDemand(ResourceId link, LoadUnits load);
+  Rate GetDemand(ResourceId link);
+  ResourceUsage GetUsage(ResourceId id);
+
+ private:
+  struct Node {
+    std::array<LedgerResource, 3> resources;  // By ResourceKind.
+    int64_t stream_count = 0;
+    int64_t unprotected_count = 0;
+    std::vector<LoadUnits> backup_weights;
+  };
+
+  Node& GetNode(NodeIndex index) {
+    while (index >= nodes_.size()) nodes_.push_back(std::make_unique<Node>());
+    return *nodes_[index];
+  }
+  void SetBudget(ResourceId id, int64_t measured, int64_t limit);
+  void AddBackupRelay(const Reservation& reservation, const StreamLoad& load, int sign);
+
+  LoadScale scale_;
+  LedgerTime now_{};
+  std::vector<std::unique_ptr<Node>> nodes_;
+};
+
+}  // namespace wavelength

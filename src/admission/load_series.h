@@ -1,0 +1,95 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "admission/network_types.h"
+
+// Load as a function of ledger time, and the array operations on it. Time is divided into slots,
+// and slots are grouped into blocks. Element 0 of every series is the block of the present time.
+namespace wavelength {
+
+// Bits per second or bytes, divided by the ledger's unit.
+using LoadUnits = int32_t;
+
+inline constexpr Duration kSlotDuration = 1s;
+inline constexpr int kSlotsPerBlock = 16;  // One cache line.
+inline constexpr Duration kBlockDuration = kSlotsPerBlock * kSlotDuration;
+
+// Converts amounts to LoadUnits, so that a load rounds up and a capacity down.
+class LoadScale {
+ public:
+  explicit LoadScale(double byte_scale)
+      : unit_(std::max<int64_t>(1, std::llround(1024 * byte_scale))) {}
+
+  // An exact multiple of the unit also rounds up, as the floating-point rates of segments do.
+  LoadUnits ConvertLoad(int64_t amount) const {
+    return amount > 0 ? ConvertCapacity(amount) + 1 : 0;
+  }
+  LoadUnits ConvertCapacity(int64_t amount) const {
+    return static_cast<LoadUnits>(std::min(amount / unit_, kMaxUnits));
+  }
+  int64_t ConvertToAmount(int64_t units) const { return units * unit_; }
+
+  // A sum of four such values does not overflow. It is 275 Gb/s or 256 GiB at byte_scale 1.
+  static constexpr int64_t kMaxUnits = 1 << 28;
+
+ private:
+  int64_t unit_;
+};
+
+// A load with one value for each block: `floor` for ever, and `excess` on top of it.
+struct BlockLoad {
+  LoadUnits floor = 0;
+  std::vector<LoadUnits> excess;
+
+  LoadUnits GetBlock(size_t block) const {
+    return floor + (block < excess.size() ? excess[block] : 0);
+  }
+  LoadUnits FindPeak() const;
+};
+
+// A load with one value for each slot. The excess of past slots is 0.
+struct SlotLoad {
+  BlockLoad peaks;                // The floor, and the highest excess within each block.
+  std::vector<LoadUnits> excess;  // kSlotsPerBlock elements for each element of peaks.excess.
+
+  LoadUnits floor() const { return peaks.floor; }
+  LoadUnits GetSlot(size_t slot) const {
+    return floor() + (slot < excess.size() ? excess[slot] : 0);
+  }
+  // Zeroes the excess of the slots of block 0 that end by `now`.
+  void ClearPastSlots(LedgerTime now);
+};
+
+// Removes the first `count` elements, or all if there are fewer.
+inline void DropFront(std::vector<LoadUnits>& series, int64_t count) {
+  if (count > 0) series.erase(series.begin(), series.begin() + std::min(count, std::ssize(series)));
+}
+
+// Appends zeros up to `min_size` elements.
+inline void ExtendSeries(std::vector<LoadUnits>& series, size_t min_size) {
+  if (series.size() >= min_size) return;
+  series.reserve(min_size);  // The longest title bounds the size, so doubling only wastes memory.
+  series.resize(min_size);
+}
+
+// The greatest element, or 0.
+LoadUnits FindMaximum(std::span<const LoadUnits> values);
+
+// sums[i] += sign * values[i] for each element of `values`. `sign` is 1 or -1.
+void AddSeries(std::span<const LoadUnits> values, int sign, std::span<LoadUnits> sums);
+
+// Raises each maxima[i] to floor + excess[i], where `excess` continues with zeros.
+void RaiseSeries(LoadUnits floor, std::span<const LoadUnits> excess, std::span<LoadUnits> maxima);
+
+// Each element of the result is the extreme of the corresponding block of `slots`.
+void ComputeBlockMaxima(std::span<const LoadUnits> slots, std::span<LoadUnits> maxima);
+void ComputeBlockMinima(std::span<const LoadUnits> slots, std::span<LoadUnits> minima);
+
+// The most by which `first` exceeds `second` in any slot, or 0.
+LoadUnits FindMaxDifference(const SlotLoad& first, const SlotLoad& second);
+
+}  // namespace wavelength

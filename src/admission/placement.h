@@ -1,0 +1,63 @@
+#pragma once
+
+#include "admission/planner_state.h"
+
+namespace wavelength {
+
+// Which capacity a reservation may take. Load that the stream already has on a resource always
+// fits.
+enum class Priority {
+  // Measured capacity, less holds and the spare, on resources for which nobody waits. Every backup
+  // that the configuration permits is required.
+  kAdmission,
+  kOriginQueue,  // The same, ahead of the requests that are queued for an origin.
+  // As kChange, but within measured capacity less holds.
+  kUpgrade,
+  // The limit less the spare. The stream keeps each backup unless no node could provide it.
+  kChange,
+  // The limit, less only the backups of `avoided_node`. Backups are optional.
+  kUrgent,
+  // The first path, even if that overcommits it. Backups are optional.
+  kForced,
+};
+
+// How the origin hop is planned.
+enum class FetchChoice {
+  kBalanced,    // A cache fill, or else the curve point that spends least of what is scarce.
+  kLowestRate,  // As much relay buffer as is free, if that lowers the stream's curve rate.
+  kSameAsSend,  // A cache fill, or else the send schedule itself, which backups and floors cover.
+  kCacheOnly,
+  kUnchanged,  // The placement fails unless it changes the path.
+};
+
+struct PlacementRules {
+  Priority priority = Priority::kAdmission;
+  FetchChoice fetch_choice = FetchChoice::kBalanced;
+  std::optional<NodeIndex> required_relay;
+  std::optional<NodeIndex> avoided_node;  // Used only if it is up and no other node is.
+  // The overcommitted link that the change relieves. It is not checked.
+  std::optional<ResourceId> relieved_link;
+  Bytes fetched_offset;  // The end of the valid bytes on required_relay.
+};
+
+// Why a reservation could not be placed.
+struct Shortage {
+  RefusalReason reason = RefusalReason::kNoCapacity;
+  std::optional<ResourceId> resource;
+};
+
+// Empty on success.
+using PlacementFailure = std::optional<Shortage>;
+
+// Completes `draft` with a path, backups and an origin hop, and commits it to `edit`.
+PlacementFailure PlaceStream(PlannerState& state, ReservationEdit& edit, Reservation draft,
+                             const PlacementRules& rules);
+
+// The same in an edit of its own.
+inline PlacementFailure PlaceStream(PlannerState& state, const PlannedStream& stream,
+                                    Reservation draft, const PlacementRules& rules) {
+  ReservationEdit edit(state.streams, stream);
+  return PlaceStream(state, edit, std::move(draft), rules);
+}
+
+}  // namespace wavelength

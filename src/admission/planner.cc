@@ -1,0 +1,286 @@
+#include "admission/planner.h"
+
+#include <fmt/format.h>
+
+#include "admission/admission_queue.h"
+#include "admission/batch_replanner.h"
+#include "admission/cache_policy.h"
+#include "admission/path_repair.h"
+#include "admission/reservation_codec.h"
+
+namespace wavelength {
+namespace {
+
+constexpr Duration kMinRetryAfter = 1s;
+
+// Leaves `renditions` unset.
+PlannedStream MakeStream(PlannerState& state, StreamId id, std::shared_ptr<const PlacedTitle> title,
+                         const pb::StreamRequest& request) {
+  const RenditionLadder ladder = title->title->renditions();
+  const Rate access_rate(request.max_rate_bps());
+  return {.id = id,
+          .title = std::move(title),
+          .ladder = ladder,
+          .region = &state.topology.GetOrAddRegion(request.region()),
+          .client_buffer_size = Bytes(request.client_buffer_bytes()),
+          .access_rate = access_rate > Rate() ? std::optional(access_rate) : std::nullopt,
+          .requested_position = Duration(request.position_us()),
+          .is_stock_player = request.is_stock_player()};
+}
+
+std::optional<Refusal> CheckPosition(const Title& title, Duration position) {
+  if (position < title.duration()) return std::nullopt;
+  return Refusal{.reason = RefusalReason::kPositionPastEnd,
+                 .detail = fmt::format("position_s is {}, and the title ends at {}",
+                                       ToSeconds(position), ToSeconds(title.duration()))};
+}
+
+const char* DescribeShortage(RefusalReason reason) {
+  switch (reason) {
+    case RefusalReason::kBufferTooSmall:
+      return "buffer_bytes is too small for the frames at this position";
+    case RefusalReason::kNoBackup:
+      return "no backup path has room for the stream";
+    case RefusalReason::kQueueFull:
+      return "the queue has reached max_queue_length";
+    case RefusalReason::kNodeUnavailable:
+      return "no relay of the region or no origin of the title is available";
+    case RefusalReason::kUnmeasured:
+      return "the capacity that the stream needs has not been measured yet";
+    default:
+      return "no path has room for the stream";
+  }
+}
+
+Refusal MakeRefusal(const Shortage& shortage) {
+  return {shortage.reason, shortage.resource, DescribeShortage(shortage.reason), kMinRetryAfter};
+}
+
+pb::ChangeCause ChooseContinuationCause(const PlannerState& state, const Reservation& reservation,
+                                        std::optional<NodeIndex> failed_relay) {
+  if (reservation.state != pb::STREAM_ADMITTED) return pb::CAUSE_RESUME;
+  const NodeIndex relay = reservation.path.relay;
+  if (relay == failed_relay || !state.topology.AcceptsPlans(relay)) return pb::CAUSE_RELAY_FAILOVER;
+  return pb::CAUSE_RECONNECT;
+}
+
+}  // namespace
+
+struct Planner::Components {
+  Components(const AdmissionConfig& config, uint32_t shard, uint64_t seed)
+      : state(config, seed), cache_policy(state, shard) {}
+
+  PlannerState& AdvanceTo(LedgerTime now) {
+    state.ledger.AdvanceTo(now);
+    return state;
+  }
+
+  // Leaves a pending change unless it returns a refusal.
+  std::optional<Refusal> AdmitOrQueue(const PlannedStream& stream, Duration max_wait) {
+    PlacementFailure failure = queue.FindWaitingShortage(*stream.region);
+    if (!failure) failure = PlanAdmission(state, stream, Priority::kAdmission);
+    const bool is_final = !failure || failure->reason != RefusalReason::kUnmeasured;
+    if (is_final) cache_policy.CountRequest(stream);
+    if (!failure) return std::nullopt;
+    const bool can_wait = failure->reason == RefusalReason::kNoCapacity ||
+                          (failure->reason == RefusalReason::kNoBackup && failure->resource);
+    if (!can_wait) return MakeRefusal(*failure);
+    auto refusal = queue.Enqueue(stream, *failure, max_wait);
+    if (refusal) refusal->detail = DescribeShortage(refusal->reason);
+    return refusal;
+  }
+
+  PlannerState state;
+  CachePolicy cache_policy;
+  AdmissionQueue queue{state};
+  PathRepair path_repair{state};
+  BatchReplanner replanner{state};
+};
+
+Planner::Planner(const AdmissionConfig& config, uint32_t shard, uint64_t seed)
+    : components_(std::make_unique<Components>(config, shard, seed)) {}
+Planner::Planner(Planner&&) noexcept = default;
+Planner& Planner::operator=(Planner&&) noexcept = default;
+Planner::~Planner() = default;
+
+void Planner::SetNode(NodeIndex index, const NodeDescription& node, LedgerTime now) {
+  PlannerState& state = components_->AdvanceTo(now);
+  state.topology.SetNode(index, node);
+  state.ledger.SetCapacity(index, node);
+}
+
+void Planner::SetTitlePinned(std::shared_ptr<const PlacedTitle> title, bool is_pinned) {
+  components_->cache_policy.SetTitlePinned(std::move(title), is_pinned);
+}
+
+PlanOutcome Planner::Admit(StreamId id, std::shared_ptr<const PlacedTitle> title,
+                           const pb::StreamRequest& request, Duration max_wait, LedgerTime now) {
+  PlannerState& state = components_->AdvanceTo(now);
+  PlannedStream stream = MakeStream(state, id, std::move(title), request);
+  if (auto refusal = CheckPosition(*stream.title->title, stream.requested_position))
+    return *refusal;
+  const auto renditions =
+      FindPlayableRenditions(stream.ladder, stream.client_buffer_size, stream.access_rate);
+  if (const auto* refusal = std::get_if<Refusal>(&renditions)) return *refusal;
+  stream.renditions = std::get<RenditionRange>(renditions);
+
+  if (auto refusal = components_->AdmitOrQueue(state.streams.Insert(std::move(stream)), max_wait)) {
+    state.streams.Erase(id);
+    return *std::move(refusal);
+  }
+  return StreamChange{id, pb::CAUSE_PLAY, pb::CLOCK_STARTS_ON_CONNECT};
+}
+
+PlanOutcome Planner::Seek(StreamId id, Duration position, LedgerTime now) {
+  PlannerState& state = components_->AdvanceTo(now);
+  const PlannedStream& stream = state.streams.Get(id);
+  if (auto refusal = CheckPosition(*stream.title->title, position)) return *refusal;
+  PlaybackPosition start = MakeStartPosition(stream, position);
+  if (auto failure = PlanContinuation(state, stream, start, std::nullopt)) {
+    return MakeRefusal(*failure);
+  }
+  return StreamChange{id, pb::CAUSE_SEEK, pb::CLOCK_STARTS_ON_CONNECT};
+}
+
+PlanOutcome Planner::Continue(const StreamProgress& progress, std::optional<NodeIndex> failed_relay,
+                              LedgerTime now) {
+  PlannerState& state = components_->AdvanceTo(now);
+  const PlannedStream& stream = state.streams.Get(progress.stream_id);
+  PlaybackPosition position = ResolvePosition(stream, progress, now);
+  const Bytes end_offset = ComputeEndOffset(stream.ladder, position.splices.back());
+  const pb::ChangeCause cause = ChooseContinuationCause(state, stream.reservation, failed_relay);
+  // A viewer who has every byte can still resume, but has nothing to reconnect for.
+  if (progress.acknowledged_offset >= end_offset + (cause == pb::CAUSE_RESUME ? 1_B : 0_B)) {
+    return Refusal{.reason = RefusalReason::kPositionPastEnd,
+                   .detail = fmt::format("the offset is {}, and the stream ends at {}",
+                                         progress.acknowledged_offset.count(), end_offset.count())};
+  }
+  if (auto failure = PlanContinuation(state, stream, position, failed_relay)) {
+    if (failure->resource) state.ledger.CloseToAdmissions(*failure->resource);
+    return MakeRefusal(*failure);
+  }
+  return StreamChange{stream.id, cause, position.GetClockMode(),
+                      position.is_connected && stream.reservation.splices != position.splices};
+}
+
+StreamChange Planner::Pause(const StreamProgress& progress, LedgerTime now) {
+  PlannerState& state = components_->AdvanceTo(now);
+  const PlannedStream& stream = state.streams.Get(progress.stream_id);
+  const auto next_state = stream.reservation.has_path() ? pb::STREAM_PAUSED : pb::STREAM_PARKED;
+  state.streams.Replace(stream,
+                        DraftStopped(stream, next_state, ResolvePosition(stream, progress, now)));
+  return {stream.id, pb::CAUSE_PAUSE, pb::CLOCK_STOPPED};
+}
+
+StreamChange Planner::Park(StreamId id, LedgerTime now) {
+  PlannerState& state = components_->AdvanceTo(now);
+  return ParkStream(state, state.streams.Get(id), pb::CAUSE_PAUSE_TIMEOUT);
+}
+
+StreamChange Planner::End(StreamId id, pb::ChangeCause cause, LedgerTime now) {
+  PlannerState& state = components_->AdvanceTo(now);
+  return EndStream(state, state.streams.Get(id), cause);
+}
+
+StreamProgress Planner::EstimateProgress(StreamId id, LedgerTime now) const {
+  const PlannedStream& stream = components_->state.streams.Get(id);
+  const auto [clock, offset] = EstimatePosition(stream.reservation, now);
+  StreamProgress progress{.stream_id = id,
+                          .clock = clock,
+                          .is_clock_running = stream.reservation.send.has_value(),
+                          .acknowledged_offset = offset,
+                          .sent_offset = offset,
+                          .fetched_offset = offset};
+  for (const StreamSplice& splice : stream.reservation.splices) {
+    progress.splices.push_back(EncodeSplice(stream.ladder, splice));
+  }
+  return progress;
+}
+
+std::vector<StreamChange> Planner::Maintain(LedgerTime now) {
+  components_->AdvanceTo(now);
+  std::vector<StreamChange> changes;
+  components_->path_repair.RepairPaths(changes);
+  components_->cache_policy.MaintainFills(changes);
+  components_->queue.ServeRequests(changes);
+  return changes;
+}
+
+std::vector<StreamId> Planner::SelectStreamsToReplan(LedgerTime now) {
+  components_->AdvanceTo(now);
+  return components_->replanner.SelectStreams();
+}
+
+std::vector<StreamChange> Planner::Replan(std::span<const StreamProgress> streams, LedgerTime now) {
+  components_->AdvanceTo(now);
+  return components_->replanner.ReplanStreams(streams);
+}
+
+void Planner::WritePlan(const StreamChange& change, pb::StreamPlan& plan) const {
+  const PlannerState& state = components_->state;
+  EncodePlan(state.streams.Get(change.stream_id), change.clock_mode, state.topology, plan);
+}
+
+bool Planner::FitsMeasuredCapacity(StreamId id, LedgerTime now) {
+  PlannerState& state = components_->AdvanceTo(now);
+  return state.ledger.FitsMeasuredCapacity(state.streams.Get(id).reservation);
+}
+
+CapacityHold Planner::Confirm(StreamId id) { return components_->state.streams.Confirm(id); }
+
+void Planner::ReleaseHold(const CapacityHold& hold) { components_->state.ledger.AddHold(hold, -1); }
+
+void Planner::Abort(StreamId id, LedgerTime now) { components_->AdvanceTo(now).streams.Abort(id); }
+
+StreamSummary Planner::Summarize(StreamId id) const {
+  const PlannedStream& stream = components_->state.streams.Get(id);
+  const Reservation& reservation = stream.reservation;
+  const Keyframe first_frame = reservation.splices.empty()
+                                   ? Keyframe()
+                                   : GetSpliceKeyframe(stream.ladder, reservation.splices.front());
+  return {.state = reservation.state,
+          .path = reservation.has_path() ? std::optional(reservation.path) : std::nullopt,
+          .title = stream.title.get(),
+          .region = stream.region->name,
+          .client_buffer_size = stream.client_buffer_size,
+          .rendition = static_cast<int>(reservation.rendition()),
+          .is_protected = reservation.is_protected(),
+          .is_cache_fill = reservation.is_cache_fill(),
+          .startup_delay = reservation.startup_delay,
+          .first_frame_index = first_frame.frame_index,
+          .first_frame_time = first_frame.time,
+          .start_offset = reservation.GetStartPoint().offset,
+          .planned_at = reservation.planned_at,
+          .queue_deadline = reservation.queue_deadline};
+}
+
+void Planner::WriteReservation(StreamId id, pb::Reservation& reservation) const {
+  EncodeReservation(components_->state.streams.Get(id), reservation);
+}
+
+void Planner::Restore(StreamId id, std::shared_ptr<const PlacedTitle> title,
+                      const pb::Reservation& reservation, LedgerTime now) {
+  PlannerState& state = components_->AdvanceTo(now);
+  if (state.streams.Find(id) != nullptr) state.streams.Erase(id);
+  if (reservation.state() == pb::STREAM_ENDED) return;
+
+  PlannedStream stream = MakeStream(state, id, std::move(title), reservation.request());
+  const auto renditions =
+      FindPlayableRenditions(stream.ladder, stream.client_buffer_size, stream.access_rate);
+  Reservation decoded = DecodeReservation(stream.ladder, reservation);
+  const auto* range = std::get_if<RenditionRange>(&renditions);
+  // A cache fill has no client.
+  stream.renditions = range ? *range : RenditionRange{decoded.rendition(), decoded.rendition()};
+  state.streams.Insert(std::move(stream));
+  state.streams.Restore(id, std::move(decoded));
+}
+
+Rate Planner::GetDemand(ResourceId link, LedgerTime now) {
+  return components_->AdvanceTo(now).ledger.GetDemand(link);
+}
+
+ResourceUsage Planner::GetUsage(ResourceId resource, LedgerTime now) {
+  return components_->AdvanceTo(now).ledger.GetUsage(resource);
+}
+
+}  // namespace wavelength

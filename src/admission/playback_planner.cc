@@ -1,0 +1,133 @@
+#include "admission/playback_planner.h"
+
+#include "admission/candidates.h"
+
+namespace wavelength {
+namespace {
+
+constexpr Shortage kNoSchedule{RefusalReason::kBufferTooSmall};
+
+bool LacksSchedule(const PlacementFailure& failure) {
+  return failure && failure->reason == kNoSchedule.reason;
+}
+
+// Tries each rendition below position.rendition(), and then the floor.
+PlacementFailure PlanLowerRate(PlannerState& state, ReservationEdit& edit,
+                               const PlaybackPosition& position, PlacementRules rules) {
+  const uint32_t lowest = edit.stream().renditions.lowest;
+  for (uint32_t rendition = position.rendition() + 1; rendition <= lowest; ++rendition) {
+    if (!PlanRendition(state, edit, position, rendition, rules)) return std::nullopt;
+  }
+  rules.fetch_choice = FetchChoice::kSameAsSend;
+  return PlanRendition(state, edit, position, lowest, rules,
+                       {.guard_time = kFailoverGuardTime, .is_limited_to_floor = true});
+}
+
+// The floor does not cover the frames before a switch, so a stream may have to exceed it briefly.
+// The renegotiator clears any overcommitment that results.
+PlacementFailure ForcePlan(PlannerState& state, ReservationEdit& edit,
+                           const PlaybackPosition& position, PlacementRules rules) {
+  const PlannedStream& stream = edit.stream();
+  rules.priority = Priority::kForced;
+  rules.fetch_choice =
+      stream.reservation.is_cached() ? FetchChoice::kCacheOnly : FetchChoice::kSameAsSend;
+  const SendOptions options{.guard_time = kFailoverGuardTime, .is_limited_to_floor = true};
+  const auto failure =
+      PlanRendition(state, edit, position, stream.renditions.lowest, rules, options);
+  if (!LacksSchedule(failure)) return failure;
+  return PlanRendition(state, edit, position, position.rendition(), rules, options);
+}
+
+}  // namespace
+
+PlacementFailure PlanRendition(PlannerState& state, ReservationEdit& edit,
+                               const PlaybackPosition& position, uint32_t rendition,
+                               PlacementRules rules, const SendOptions& options) {
+  const PlannedStream& stream = edit.stream();
+  const auto switched = SwitchRendition(stream, position, rendition);
+  auto draft = switched ? DraftJoinedSend(state, stream, *switched, options) : std::nullopt;
+  if (!draft) return kNoSchedule;
+  if (position.is_connected) {
+    rules.required_relay = stream.reservation.path.relay;
+    rules.fetched_offset = switched->fetched_offset;
+  }
+  return PlaceStream(state, edit, *std::move(draft), rules);
+}
+
+PlacementFailure PlanAdmission(PlannerState& state, const PlannedStream& stream,
+                               Priority priority) {
+  PlacementFailure failure = CheckHeadroom(state, stream, priority);
+  if (failure) return failure;
+  const auto [best, lowest] = stream.renditions;
+  const auto last = std::clamp<uint32_t>(state.config.max_initial_rendition, best, lowest);
+  const PlaybackPosition position = MakeStartPosition(stream, stream.requested_position);
+  ReservationEdit edit(state.streams, stream);
+  for (uint32_t rendition = best; rendition <= last; ++rendition) {
+    failure = PlanRendition(state, edit, position, rendition, {.priority = priority});
+    if (!failure || failure->reason == RefusalReason::kUnmeasured) break;
+  }
+  return failure;
+}
+
+PlacementFailure PlanFailover(PlannerState& state, ReservationEdit& edit,
+                              const PlaybackPosition& position) {
+  PlacementRules rules{.priority = Priority::kUrgent,
+                       .avoided_node = edit.stream().reservation.path.relay};
+  const auto failure = PlanRendition(state, edit, position, position.rendition(), rules,
+                                     {.guard_time = kFailoverGuardTime});
+  if (!failure || LacksSchedule(failure)) return failure;
+  auto draft = DraftDelayedSend(state, edit.stream(), position);
+  rules.fetch_choice = FetchChoice::kSameAsSend;
+  return draft ? PlaceStream(state, edit, *std::move(draft), rules) : failure;
+}
+
+PlacementFailure PlanContinuation(PlannerState& state, const PlannedStream& stream,
+                                  PlaybackPosition& position,
+                                  std::optional<NodeIndex> avoided_node) {
+  const bool has_path = stream.reservation.has_path();
+  const StreamPath path = stream.reservation.path;
+  position.is_connected &=
+      has_path && path.relay != avoided_node && state.topology.AcceptsPlans(path.relay);
+  const bool leaves_relay = has_path && !position.is_connected &&
+                            (path.relay == avoided_node || !state.topology.IsUp(path.relay));
+
+  ReservationEdit edit(state.streams, stream);
+  PlacementRules rules{.priority = Priority::kChange, .avoided_node = avoided_node};
+  PlacementFailure failure = PlanRendition(state, edit, position, position.rendition(), rules);
+  if (LacksSchedule(failure) && position.clock_origin) {
+    position.clock_origin.reset();
+    failure = PlanRendition(state, edit, position, position.rendition(), rules);
+  }
+  if (!failure) return std::nullopt;
+
+  if (leaves_relay) {
+    if (!PlanFailover(state, edit, position)) return std::nullopt;
+    rules = {.priority = Priority::kUrgent, .avoided_node = path.relay};
+    if (path.relay != avoided_node && state.topology.AcceptsPlans(path.relay)) {
+      rules.required_relay = path.relay;  // It is draining, and no other relay has room.
+      if (!PlanRendition(state, edit, position, position.rendition(), rules)) return std::nullopt;
+    }
+  }
+  if (!PlanLowerRate(state, edit, position, rules)) return std::nullopt;
+
+  const bool has_floor =
+      has_path && (!leaves_relay || rules.required_relay ||
+                   (path.backup_relay && state.topology.IsUp(*path.backup_relay)));
+  return has_floor && !ForcePlan(state, edit, position, rules) ? std::nullopt : failure;
+}
+
+StreamChange ParkStream(PlannerState& state, const PlannedStream& stream, pb::ChangeCause cause) {
+  const Reservation& former = stream.reservation;
+  state.streams.Replace(stream, {.state = pb::STREAM_PARKED,
+                                 .splices = former.splices,
+                                 .stopped_position = EstimatePosition(former, state.now())});
+  return {stream.id, cause, pb::CLOCK_STOPPED};
+}
+
+StreamChange EndStream(PlannerState& state, const PlannedStream& stream, pb::ChangeCause cause) {
+  state.streams.Replace(stream,
+                        {.state = pb::STREAM_ENDED, .fill_rate = stream.reservation.fill_rate});
+  return {stream.id, cause, pb::CLOCK_STOPPED};
+}
+
+}  // namespace wavelength

@@ -1,0 +1,137 @@
+#include "admission/playback_position.h"
+
+#include <algorithm>
+
+#include "admission/reservation_codec.h"
+#include "protocol/timing.h"
+
+namespace wavelength {
+namespace {
+
+// A relay's report is at most this old when it is used.
+constexpr Duration kMaxReportAge = 100ms;
+// From a relay's report until it has the committed plan, also in a large batch.
+constexpr Duration kMaxCommitDelay = 500ms;
+
+// The decode time of a stream offset, interpolated between two keyframes.
+Duration EstimateDecodeTime(RenditionLadder ladder, std::span<const StreamSplice> splices,
+                            Bytes offset) {
+  const StreamSplice& splice =
+      std::ranges::upper_bound(splices.subspan(1), offset, {}, &StreamSplice::stream_offset)[-1];
+  const Rendition& rendition = ladder[splice.rendition];
+  const Bytes source_offset = std::max(offset, 0_B) - GetOffsetShift(ladder, splice);
+  const size_t index =
+      std::max<size_t>(rendition.keyframes().FindAtOrAfterOffset(source_offset), 1);
+  const Keyframe from = rendition.keyframes()[index - 1];
+  const Keyframe to = rendition.keyframes()[index];
+  return FindLastTimeAtOffset(Polyline{{from.time, from.offset}, {to.time, to.offset}},
+                              source_offset);
+}
+
+// Sets the clock of a player that reports only its offset. The clock is stopped if the offset is
+// not one that the planned playback explains.
+void EstimateClock(const PlannedStream& stream, LedgerTime now, PlaybackPosition& position,
+                   bool& is_running) {
+  const auto find_time = [&](Bytes offset) {
+    return EstimateDecodeTime(stream.ladder, position.splices, offset);
+  };
+  const Duration expected = EstimatePosition(stream.reservation, now).time;
+  const Duration latest = find_time(position.offset);
+  if (expected > latest || std::max(expected, find_time(0_B)) <
+                               find_time(position.offset - stream.client_buffer_size * 2)) {
+    position.clock = latest;
+    is_running = false;
+  } else {
+    position.clock = std::max(expected, find_time(position.offset - stream.client_buffer_size));
+  }
+}
+
+// A connected stream whose clock is within the tolerance keeps its clock origin, and so its slots.
+LedgerTime ChooseClockOrigin(const Reservation& reservation, const StreamProgress& progress,
+                             LedgerTime observed_origin) {
+  if (!progress.is_connected) return observed_origin;
+  const Duration lateness = observed_origin - reservation.clock_origin;
+  const bool is_on_time = reservation.send && lateness >= 0s && lateness <= kStartTolerance;
+  return is_on_time ? reservation.clock_origin : observed_origin - kMaxReportAge;
+}
+
+}  // namespace
+
+pb::ClockMode PlaybackPosition::GetClockMode() const {
+  if (!clock_origin) return pb::CLOCK_STARTS_ON_CONNECT;
+  return is_connected ? pb::CLOCK_UNCHANGED : pb::CLOCK_RUNNING;
+}
+
+PlaybackPosition MakeStartPosition(const PlannedStream& stream, Duration time) {
+  const uint32_t rendition = stream.renditions.best;
+  const KeyframeTable& keyframes = stream.ladder[rendition].keyframes();
+  const auto index = static_cast<uint32_t>(keyframes.FindAtOrBeforeTime(time));
+  return {.splices = {{0_B, rendition, index}}, .clock = keyframes[index].time};
+}
+
+PlaybackPosition ResolvePosition(const PlannedStream& stream, const StreamProgress& progress,
+                                 LedgerTime now) {
+  const Reservation& reservation = stream.reservation;
+  PlaybackPosition position{.is_connected = progress.is_connected};
+  for (const pb::Splice& splice : progress.splices) {
+    position.splices.push_back(DecodeSplice(stream.ladder, splice));
+  }
+  if (position.splices.empty()) position.splices = reservation.splices;
+  position.offset =
+      std::clamp(progress.is_connected ? progress.sent_offset : progress.acknowledged_offset, 0_B,
+                 ComputeEndOffset(stream.ladder, position.splices.back()));
+  if (progress.is_connected) position.fetched_offset = progress.fetched_offset;
+
+  bool is_running = progress.is_clock_running;
+  if (progress.clock) {
+    position.clock = std::clamp<Duration>(*progress.clock, -1h, stream.ladder[0].duration());
+  } else {
+    EstimateClock(stream, now, position, is_running);
+  }
+  position.min_switch_offset = position.offset;
+  if (!is_running) return position;
+
+  position.clock_origin = ChooseClockOrigin(reservation, progress, now - position.clock);
+  if (progress.is_connected && reservation.send) {
+    position.min_switch_offset = std::max(
+        position.offset, reservation.send->EvaluateOffset(position.clock + kMaxCommitDelay));
+  }
+  return position;
+}
+
+PlaybackPosition ResolveReconnectPosition(const PlannedStream& stream, StreamProgress progress,
+                                          LedgerTime now) {
+  progress.is_connected = false;
+  return ResolvePosition(stream, progress, now);
+}
+
+std::optional<PlaybackPosition> SwitchRendition(const PlannedStream& stream,
+                                                PlaybackPosition position, uint32_t rendition) {
+  std::vector<StreamSplice>& splices = position.splices;
+  if (rendition == position.rendition()) return position;
+  while (splices.size() > 1 && splices.back().stream_offset >= position.min_switch_offset) {
+    splices.pop_back();
+  }
+  if (position.min_switch_offset == 0_B) {
+    splices.front().rendition = rendition;
+  } else if (const auto splice = FindSwitchSplice(stream.ladder, splices.back(),
+                                                  position.min_switch_offset, rendition)) {
+    splices.push_back(*splice);
+  } else {
+    return std::nullopt;
+  }
+  position.fetched_offset = std::min(position.fetched_offset, splices.back().stream_offset);
+  return position;
+}
+
+SchedulePoint EstimatePosition(const Reservation& reservation, LedgerTime now) {
+  if (!reservation.send) return reservation.stopped_position;
+  const Duration clock = now - reservation.clock_origin;
+  return {clock, reservation.send->EvaluateOffset(clock)};
+}
+
+Bytes ComputeEndOffset(RenditionLadder ladder, const StreamSplice& last_splice) {
+  return ladder[last_splice.rendition].size() + GetOffsetShift(ladder, last_splice);
+}
+
+}  // namespace wavelength

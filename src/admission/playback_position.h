@@ -1,0 +1,45 @@
+#pragma once
+
+#include "admission/stream.h"
+
+namespace wavelength {
+
+// The state from which a new send schedule starts.
+struct PlaybackPosition {
+  std::vector<StreamSplice> splices;  // Not empty.
+  Duration clock{};
+  Bytes offset;  // The next byte to send.
+  // For a running clock, the ledger time at which it read 0.
+  std::optional<LedgerTime> clock_origin;
+  // The relay keeps its connection, and its buffer up to fetched_offset.
+  bool is_connected = false;
+  Bytes fetched_offset;
+  Bytes min_switch_offset;  // Earlier bytes are sent, or may be before a new plan is committed.
+
+  uint32_t rendition() const { return splices.back().rendition; }
+  pb::ClockMode GetClockMode() const;
+};
+
+// A start at the last keyframe at or before `time`, in the stream's best rendition.
+PlaybackPosition MakeStartPosition(const PlannedStream& stream, Duration time);
+
+// The position that `progress` reports, with estimates for what it omits.
+PlaybackPosition ResolvePosition(const PlannedStream& stream, const StreamProgress& progress,
+                                 LedgerTime now);
+
+// The position from which the viewer of a connected stream would continue on another relay.
+PlaybackPosition ResolveReconnectPosition(const PlannedStream& stream, StreamProgress progress,
+                                          LedgerTime now);
+
+// The same position, continuing in `rendition` from the first keyframe that can still be changed.
+// Empty if there is no such keyframe.
+std::optional<PlaybackPosition> SwitchRendition(const PlannedStream& stream,
+                                                PlaybackPosition position, uint32_t rendition);
+
+// Where the reservation says that the stream is at `now`.
+SchedulePoint EstimatePosition(const Reservation& reservation, LedgerTime now);
+
+// The stream offset after the last byte.
+Bytes ComputeEndOffset(RenditionLadder ladder, const StreamSplice& last_splice);
+
+}  // namespace wavelength

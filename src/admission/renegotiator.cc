@@ -1,0 +1,304 @@
+#include "admission/renegotiator.h"
+
+#include <algorithm>
+
+#include "admission/path_repair.h"
+
+namespace wavelength {
+namespace {
+
+constexpr Duration kRoundInterval = 100ms;
+// A link on which nothing else has helped for this long is cleared by suspension.
+constexpr Duration kMaxTimeWithoutProgress = 700ms;
+// The selected streams could release this multiple of the overcommitment, and this many are added.
+constexpr int64_t kSelectionFactor = 3;
+constexpr size_t kExtraSelectedCount = 16;
+// A step that keeps the rendition is abandoned once its failures exceed its successes by this many.
+constexpr int kMaxExcessFailureCount = 64;
+
+bool UsesLink(const StreamEntry& entry, ResourceId link) {
+  if (!entry.has_path) return false;
+  if (entry.path.relay == link.node) return link.kind == ResourceKind::kEgress || entry.uses_origin;
+  return entry.path.origin == link.node && entry.uses_origin;
+}
+
+// How much a stream adds to the peak of a link.
+struct Contribution {
+  Contribution(const PlannedStream& stream, ResourceId link, LedgerTime peak_time) {
+    const Reservation& reservation = stream.reservation;
+    const bool is_last_hop = link == ResourceId{reservation.path.relay, ResourceKind::kEgress};
+    const HopSchedule& hop = is_last_hop ? *reservation.send : *reservation.fetch;
+    const Duration clock = std::max(peak_time - reservation.clock_origin, hop.prefix.front().time);
+    rate = (hop.EvaluateOffset(clock + kSlotDuration) - hop.EvaluateOffset(clock)) / kSlotDuration;
+    if (reservation.reserves_curve_rate) rate = std::max(rate, hop.stored->curve_rate());
+    rate = std::max(rate, reservation.send_floor);
+    excess = rate - reservation.send_floor;
+    efficiency = excess / stream.ladder[reservation.rendition()].mean_rate();
+  }
+
+  Rate rate;
+  Rate excess;        // Above the floor.
+  double efficiency;  // Proportional to the rate that a downgrade frees for the quality it removes.
+};
+
+// One round of changes for one link.
+class LinkRelief {
+ public:
+  LinkRelief(PlannerState& state, ResourceId link, std::span<ReportedStream> streams)
+      : state_(state), link_(link), resource_(state.ledger.GetResource(link)) {
+    const LedgerTime peak_time = state.now() + resource_.load.FindPeakDelay();
+    for (ReportedStream& reported : streams) {
+      if (!IsChangeable(reported)) continue;
+      candidates_.push_back({&reported, {*reported.stream, link, peak_time}});
+    }
+    SortCandidates([](const Candidate& candidate) { return candidate.contribution.efficiency; });
+  }
+
+  void KeepRenditions() {
+    ApplyStep(&LinkRelief::AddRelayBuffer);
+    ApplyStep(&LinkRelief::MoveStream);
+  }
+
+  // Removes streams until the floors, and so the lowest renditions, fit.
+  void ShedFloors(std::vector<StreamChange>& other_changes) {
+    const auto floors_fit = [&] {
+      return resource_.load.reserved().floor() <= resource_.budget.limit;
+    };
+    for (const StreamEntry& entry : state_.streams.entries()) {
+      if (floors_fit()) return;
+      if (!UsesLink(entry, link_) || entry.is_playing || entry.is_pending) continue;
+      other_changes.push_back(entry.is_cache_fill
+                                  ? EndStream(state_, *entry.stream, pb::CAUSE_CACHE_EVICTION)
+                                  : ParkStream(state_, *entry.stream, pb::CAUSE_CAPACITY_DROP));
+    }
+    SortCandidates([](const Candidate& candidate) {
+      return candidate.reported->stream->reservation.send_floor;
+    });
+    SuspendUntil(floors_fit);
+  }
+
+  // Gives each stream the best rendition that removes its share of what is still to be removed.
+  void LowerRenditions() {
+    Rate remaining_rate;
+    for (const auto& [reported, contribution] : candidates_) {
+      if (CanDowngrade(*reported)) remaining_rate += contribution.rate;
+    }
+    for (const auto& [reported, contribution] : candidates_) {
+      if (IsCleared()) return;
+      if (!CanDowngrade(*reported)) continue;
+      const Rate excess(state_.ledger.scale().ConvertToAmount(resource_.FindOvercommitment()));
+      Downgrade(*reported, 1 - excess / remaining_rate);
+      remaining_rate -= contribution.rate;
+    }
+  }
+
+  void SuspendLargestStreams() {
+    SortCandidates([](const Candidate& candidate) { return candidate.contribution.rate; });
+    SuspendUntil([&] { return IsCleared(); });
+  }
+
+  bool IsCleared() { return resource_.FindOvercommitment() <= 0; }
+
+ private:
+  struct Candidate {
+    ReportedStream* reported;
+    Contribution contribution;
+  };
+
+  void SortCandidates(auto get_key) {
+    std::ranges::stable_sort(candidates_, std::greater(), get_key);
+  }
+
+  bool IsChangeable(const ReportedStream& reported) {
+    return UsesLink(state_.streams.GetEntry(reported.stream->id), link_) &&
+           reported.CanChangeSchedule();
+  }
+  bool CanDowngrade(const ReportedStream& reported) {
+    return IsChangeable(reported) &&
+           reported.stream->reservation.rendition() < reported.stream->renditions.lowest;
+  }
+  bool IsLastHop(const PlannedStream& stream) const {
+    return link_ == ResourceId{stream.reservation.path.relay, ResourceKind::kEgress};
+  }
+
+  // A step returns whether it changed the stream, or nothing if it does not apply to it.
+  void ApplyStep(std::optional<bool> (LinkRelief::*step)(ReportedStream&)) {
+    int excess_failure_count = 0;
+    for (const Candidate& candidate : candidates_) {
+      if (IsCleared() || excess_failure_count == kMaxExcessFailureCount) return;
+      ReportedStream& reported = *candidate.reported;
+      if (reported.progress->is_off_plan || !IsChangeable(reported)) continue;
+      const std::optional<bool> is_changed = (this->*step)(reported);
+      if (!is_changed) continue;
+      if (*is_changed) reported.RecordChange(pb::CAUSE_CAPACITY_DROP);
+      excess_failure_count = std::max(0, excess_failure_count + (*is_changed ? -1 : 1));
+    }
+  }
+
+  std::optional<bool> AddRelayBuffer(ReportedStream& reported) {
+    const PlannedStream& stream = *reported.stream;
+    // A reserved schedule gains nothing now: it must first run faster to fill the buffer.
+    if (IsLastHop(stream) || !stream.reservation.reserves_curve_rate ||
+        LacksLead(stream.reservation)) {
+      return std::nullopt;
+    }
+    ReservationEdit edit(state_.streams, stream);
+    return !PlaceStream(state_, edit, DraftRemainder(stream, reported.position.clock),
+                        {.priority = Priority::kChange,
+                         .fetch_choice = FetchChoice::kLowestRate,
+                         .required_relay = stream.reservation.path.relay,
+                         .relieved_link = link_,
+                         .fetched_offset = reported.position.fetched_offset});
+  }
+
+  std::optional<bool> MoveStream(ReportedStream& reported) {
+    const PlannedStream& stream = *reported.stream;
+    if (stream.reservation.path.relay == link_.node) {
+      // A stock player may not reconnect.
+      return stream.is_stock_player ? std::nullopt : std::optional(MoveToOtherRelay(reported));
+    }
+    const LoadUnits mean_rate = state_.ledger.scale().ConvertLoad(
+        stream.ladder[stream.reservation.rendition()].mean_rate().count());
+    if (std::ranges::none_of(state_.topology.FindOrigins(*stream.title), [&](NodeIndex origin) {
+          return state_.topology.IsUp(origin) &&
+                 state_.ledger.GetResource({origin, ResourceKind::kEgress}).FindHeadroom() >
+                     mean_rate;
+        })) {
+      return std::nullopt;
+    }
+    return !ChangePath(state_, stream, Priority::kChange, link_.node);
+  }
+
+  bool MoveToOtherRelay(ReportedStream& reported) {
+    const PlaybackPosition position =
+        ResolveReconnectPosition(*reported.stream, *reported.progress, state_.now());
+    ReservationEdit edit(state_.streams, *reported.stream);
+    if (PlanRendition(state_, edit, position, position.rendition(),
+                      {.priority = Priority::kChange, .avoided_node = link_.node})) {
+      return false;
+    }
+    reported.position = position;
+    return true;
+  }
+
+  void Downgrade(ReportedStream& reported, double max_rate_fraction) {
+    const PlannedStream& stream = *reported.stream;
+    const uint32_t lowest = stream.renditions.lowest;
+    const Rate max_rate =
+        stream.ladder[stream.reservation.rendition()].mean_rate().ScaleBy(max_rate_fraction);
+    uint32_t rendition = stream.reservation.rendition() + 1;
+    while (rendition < lowest && stream.ladder[rendition].mean_rate() > max_rate) ++rendition;
+
+    // What the relay has fetched no longer loads the origin hop, so the viewer still gets it.
+    PlaybackPosition position = reported.position;
+    if (!IsLastHop(stream) && position.splices == stream.reservation.splices) {
+      position.min_switch_offset = std::max(position.min_switch_offset, position.fetched_offset);
+    }
+    const PlacementRules rules{.priority = Priority::kUrgent, .relieved_link = link_};
+    const SendOptions options{.guard_time = kFailoverGuardTime};
+    ReservationEdit edit(state_.streams, stream);
+    for (; rendition <= lowest; ++rendition) {
+      if (!PlanRendition(state_, edit, position, rendition, rules, options)) {
+        return reported.RecordChange(pb::CAUSE_CAPACITY_DROP);
+      }
+    }
+  }
+
+  void SuspendUntil(auto is_done) {
+    for (const Candidate& candidate : candidates_) {
+      if (is_done()) return;
+      ReportedStream& reported = *candidate.reported;
+      if (!IsChangeable(reported)) continue;
+      const PlannedStream& stream = *reported.stream;
+      const bool may_move = stream.is_stock_player && stream.reservation.path.relay == link_.node;
+      if (!may_move || !MoveToOtherRelay(reported)) {
+        state_.streams.Replace(stream,
+                               DraftStopped(stream, pb::STREAM_SUSPENDED, reported.position));
+      }
+      reported.RecordChange(pb::CAUSE_CAPACITY_DROP);
+    }
+  }
+
+  PlannerState& state_;
+  const ResourceId link_;
+  LedgerResource& resource_;
+  std::vector<Candidate> candidates_;
+};
+
+}  // namespace
+
+bool ReportedStream::CanChangeSchedule() const {
+  return stream->reservation.send && position.is_connected && position.clock_origin &&
+         position.offset < ComputeEndOffset(stream->ladder, position.splices.back());
+}
+
+void ReportedStream::RecordChange(pb::ChangeCause cause) {
+  const Reservation& reservation = stream->reservation;
+  change = {stream->id, cause, reservation.send ? position.GetClockMode() : pb::CLOCK_STOPPED,
+            position.is_connected && reservation.splices != position.splices};
+}
+
+void Renegotiator::SelectStreams(std::vector<StreamId>& ids) {
+  const LedgerTime now = state_.now();
+  for (NodeIndex node = 0; node < state_.ledger.node_count(); ++node) {
+    const bool is_down = state_.topology.GetAvailability(node) == NodeAvailability::kDown;
+    for (const ResourceKind kind : {ResourceKind::kEgress, ResourceKind::kIngress}) {
+      const ResourceId link{node, kind};
+      if (is_down || state_.ledger.GetResource(link).FindOvercommitment() <= 0) {
+        overcommitments_.erase(link);
+        continue;
+      }
+      Overcommitment& overcommitment =
+          overcommitments_.try_emplace(link, Overcommitment{now, now}).first->second;
+      if (now < overcommitment.next_round_time) continue;
+      overcommitment.next_round_time = now + kRoundInterval;
+      SelectStreamsOnLink(link, ids);
+    }
+  }
+}
+
+void Renegotiator::SelectStreamsOnLink(ResourceId link, std::vector<StreamId>& ids) {
+  LedgerResource& resource = state_.ledger.GetResource(link);
+  const LedgerTime peak_time = state_.now() + resource.load.FindPeakDelay();
+  std::vector<std::pair<Contribution, StreamId>> streams;
+  for (const StreamEntry& entry : state_.streams.entries()) {
+    if (UsesLink(entry, link) && entry.is_playing && !entry.is_pending &&
+        state_.topology.AcceptsPlans(entry.path.relay)) {
+      streams.emplace_back(Contribution(*entry.stream, link, peak_time), entry.stream->id);
+    }
+  }
+  std::ranges::stable_sort(streams, std::greater(),
+                           [](const auto& stream) { return stream.first.efficiency; });
+  Rate missing_rate(
+      state_.ledger.scale().ConvertToAmount(kSelectionFactor * resource.FindOvercommitment()));
+  size_t extra_count = 0;
+  for (const auto& [contribution, id] : streams) {
+    if (missing_rate <= Rate() && ++extra_count > kExtraSelectedCount) break;
+    missing_rate -= contribution.excess;
+    ids.push_back(id);
+  }
+}
+
+void Renegotiator::ClearOvercommitments(std::span<ReportedStream> streams,
+                                        std::vector<StreamChange>& other_changes) {
+  for (auto& [link, overcommitment] : overcommitments_) {
+    LedgerResource& resource = state_.ledger.GetResource(link);
+    const LoadUnits initial_excess = resource.FindOvercommitment();
+    if (initial_excess <= 0) continue;
+    state_.ledger.StartHoldDown(link);
+
+    LinkRelief relief(state_, link, streams);
+    relief.KeepRenditions();
+    relief.ShedFloors(other_changes);
+    // The second pass corrects for streams that released less than their ladders predicted.
+    relief.LowerRenditions();
+    relief.LowerRenditions();
+    if (resource.FindOvercommitment() < initial_excess) {
+      overcommitment.last_progress_time = state_.now();
+    } else if (state_.now() - overcommitment.last_progress_time > kMaxTimeWithoutProgress) {
+      relief.SuspendLargestStreams();
+    }
+  }
+}
+
+}  // namespace wavelength

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "admission/stream_types.h"
+#include "admission/topology.h"
+#include "catalog/title_registry.h"
+#include "smoothing/hop_schedule.h"
+#include "smoothing/splice.h"
+
+namespace wavelength {
+
+// The decoded form of pb::Reservation, which documents the fields and the load that they imply.
+struct Reservation {
+  pb::StreamState state = pb::STREAM_ENDED;
+  StreamPath path;  // Meaningful only if has_path().
+  std::vector<StreamSplice> splices;
+
+  LedgerTime clock_origin{};
+  std::optional<HopSchedule> send;
+  std::optional<HopSchedule> fetch;
+  bool reserves_curve_rate = false;
+  Rate send_floor;
+  Rate fetch_floor;
+  Bytes relay_buffer_size;
+  Bytes backup_buffer_size;
+  LedgerTime planned_at{};
+  Duration startup_delay{};
+  StreamId cache_fill_id = 0;
+
+  SchedulePoint stopped_position;
+  LedgerTime queue_deadline{};
+  Rate fill_rate;
+
+  bool has_path() const { return state == pb::STREAM_ADMITTED || state == pb::STREAM_PAUSED; }
+  bool is_cache_fill() const { return fill_rate > Rate(); }
+  bool is_cached() const { return cache_fill_id != 0; }
+  bool uses_origin() const { return fetch_floor > Rate(); }
+  bool is_protected() const {
+    return (path.backup_relay || is_cache_fill()) && (path.backup_origin || !uses_origin());
+  }
+  uint32_t rendition() const { return splices.empty() ? 0 : splices.back().rendition; }
+  SchedulePoint GetStartPoint() const { return send ? send->prefix.front() : stopped_position; }
+};
+
+// The renditions that a client's buffer and access rate permit. Index 0 is the top rendition.
+struct RenditionRange {
+  uint32_t best = 0;
+  uint32_t lowest = 0;
+};
+
+// A request and its current reservation. The schedules point into `title`.
+struct PlannedStream {
+  StreamId id = 0;
+  std::shared_ptr<const PlacedTitle> title;
+  RenditionLadder ladder;
+  const Region* region = nullptr;  // Owned by the Topology.
+  Bytes client_buffer_size;
+  std::optional<Rate> access_rate;
+  Duration requested_position{};
+  bool is_stock_player = false;
+  RenditionRange renditions;
+
+  Reservation reservation;
+
+  uint64_t title_version() const { return title->title->version(); }
+  // The last hop's curve rate. The client's buffer must hold `rendition`.
+  Rate GetCurveRate(uint32_t rendition) const {
+    const size_t index = *ladder[rendition].FindScheduleIndex(client_buffer_size);
+    return ladder[rendition].schedules()[index].curve_rate();
+  }
+};
+
+}  // namespace wavelength

@@ -1,0 +1,161 @@
+#include "admission/stream_table.h"
+
+#include "base/check.h"
+
+namespace wavelength {
+namespace {
+
+const StreamLoad kNoStreamLoad;
+
+// What `former_load` has on the nodes of `former_path` beyond the load of `next`.
+CapacityHold ComputeHold(const StreamPath& former_path, const StreamLoad& former_load,
+                         const Reservation& next, const StreamLoad& next_load) {
+  const bool keeps_relay = next.has_path() && next.path.relay == former_path.relay;
+  const bool keeps_origin = next.has_path() && next.path.origin == former_path.origin;
+  const StreamLoad& on_relay = keeps_relay ? next_load : kNoStreamLoad;
+  const StreamLoad& on_origin = keeps_origin ? next_load : kNoStreamLoad;
+  return {former_path.relay,
+          former_path.origin,
+          {FindMaxDifference(former_load.send, on_relay.send),
+           FindMaxDifference(former_load.fetch, on_relay.fetch),
+           FindMaxDifference(former_load.buffer, on_relay.buffer),
+           FindMaxDifference(former_load.fetch, on_origin.fetch)}};
+}
+
+}  // namespace
+
+bool LacksLead(const Reservation& reservation) {
+  return reservation.fetch ? reservation.fetch->lead <= 0s
+                           : reservation.send && reservation.send->lead < 0s;
+}
+
+bool IsDegraded(const PlannedStream& stream) {
+  return LacksLead(stream.reservation) || stream.reservation.rendition() > stream.renditions.best;
+}
+
+const PlannedStream& StreamTable::Insert(PlannedStream stream) {
+  const bool is_new = entry_indices_.emplace(stream.id, entries_.size()).second;
+  WL_CHECK(is_new && stream.reservation.state == pb::STREAM_ENDED);
+  StreamEntry& entry = entries_.emplace_back();
+  entry.title_version = stream.title_version();
+  entry.stream = std::make_unique<PlannedStream>(std::move(stream));
+  return *entry.stream;
+}
+
+void StreamTable::Erase(StreamId id) {
+  StreamEntry& entry = GetEntry(id);
+  if (entry.is_pending) ledger_.AddHold(TakePendingChange(id).hold, -1);
+  if (entry.stream->reservation.state != pb::STREAM_ENDED) Restore(id, {});
+  entry_indices_[entries_.back().stream->id] = &entry - entries_.data();
+  entry_indices_.erase(id);
+  std::swap(entry, entries_.back());
+  entries_.pop_back();
+}
+
+const PlannedStream* StreamTable::Find(StreamId id) const {
+  const auto index = entry_indices_.find(id);
+  return index == entry_indices_.end() ? nullptr : entries_[index->second].stream.get();
+}
+
+const PlannedStream& StreamTable::Get(StreamId id) const {
+  const PlannedStream* stream = Find(id);
+  WL_CHECK(stream != nullptr);
+  return *stream;
+}
+
+StreamEntry& StreamTable::GetEntry(StreamId id) {
+  const auto index = entry_indices_.find(id);
+  WL_CHECK(index != entry_indices_.end());
+  return entries_[index->second];
+}
+
+void StreamTable::Replace(const PlannedStream& stream, Reservation reservation) {
+  StreamLoad load;
+  if (reservation.has_path()) load.Compute(reservation, ledger_.scale(), ledger_.now());
+  ReservationEdit(*this, stream).Commit(std::move(reservation), load);
+}
+
+void StreamTable::Restore(StreamId id, Reservation reservation) {
+  StreamEntry& entry = GetEntry(id);
+  AddToLedger(ExchangeReservation(entry, std::move(reservation)), -1);
+  AddToLedger(entry.stream->reservation, 1);
+}
+
+CapacityHold StreamTable::Confirm(StreamId id) {
+  const CapacityHold hold = TakePendingChange(id).hold;
+  if (Get(id).reservation.state == pb::STREAM_ENDED) Erase(id);
+  return hold;
+}
+
+void StreamTable::Abort(StreamId id) {
+  PendingChange change = TakePendingChange(id);
+  ledger_.AddHold(change.hold, -1);
+  Restore(id, std::move(change.confirmed));
+  if (Get(id).reservation.state == pb::STREAM_ENDED) Erase(id);
+}
+
+void StreamTable::AddToLedger(const Reservation& reservation, int sign) {
+  if (!reservation.has_path()) return;
+  load_.Compute(reservation, ledger_.scale(), ledger_.now());
+  ledger_.AddReservation(reservation, load_, sign);
+}
+
+Reservation StreamTable::ExchangeReservation(StreamEntry& entry, Reservation reservation) {
+  PlannedStream& stream = *entry.stream;
+  for (ReservationObserver* observer : observers_) observer->CountReservation(stream, -1);
+  std::swap(stream.reservation, reservation);
+  for (ReservationObserver* observer : observers_) observer->CountReservation(stream, 1);
+  entry.path = stream.reservation.path;
+  entry.has_path = stream.reservation.has_path();
+  entry.is_playing = stream.reservation.send.has_value();
+  entry.is_degraded = IsDegraded(stream);
+  entry.is_cached = stream.reservation.is_cached();
+  entry.is_cache_fill = stream.reservation.is_cache_fill();
+  entry.uses_origin = stream.reservation.uses_origin();
+  return reservation;
+}
+
+void StreamTable::RecordChange(StreamId id, Reservation reservation, const StreamLoad& load) {
+  StreamEntry& entry = GetEntry(id);
+  reservation.planned_at = ledger_.now();
+  ledger_.AddReservation(reservation, load, 1);
+  Reservation former = ExchangeReservation(entry, std::move(reservation));
+
+  PendingChange& change = pending_changes_[id];
+  if (std::exchange(entry.is_pending, true)) {
+    // One batch has changed the stream twice. The hold is relative to what the relay executes.
+    ledger_.AddHold(change.hold, -1);
+    load_.Compute(change.confirmed, ledger_.scale(), ledger_.now());
+  } else {
+    change.confirmed = std::move(former);
+  }
+  if (!change.confirmed.has_path()) return;
+  change.hold = ComputeHold(change.confirmed.path, load_, entry.stream->reservation, load);
+  ledger_.AddHold(change.hold, 1);
+}
+
+StreamTable::PendingChange StreamTable::TakePendingChange(StreamId id) {
+  const auto pending = pending_changes_.find(id);
+  WL_CHECK(pending != pending_changes_.end());
+  PendingChange change = std::move(pending->second);
+  pending_changes_.erase(pending);
+  GetEntry(id).is_pending = false;
+  return change;
+}
+
+ReservationEdit::ReservationEdit(StreamTable& table, const PlannedStream& stream)
+    : table_(table), stream_(stream) {
+  table_.AddToLedger(stream_.reservation, -1);
+}
+
+ReservationEdit::~ReservationEdit() {
+  if (!is_committed_) table_.ledger_.AddReservation(stream_.reservation, former_load(), 1);
+}
+
+void ReservationEdit::Commit(Reservation reservation, const StreamLoad& load) {
+  WL_CHECK(!is_committed_);
+  is_committed_ = true;
+  table_.RecordChange(stream_.id, std::move(reservation), load);
+}
+
+}  // namespace wavelength

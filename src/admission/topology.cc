@@ -1,0 +1,50 @@
+#include "admission/topology.h"
+
+#include <algorithm>
+
+#include "catalog/title_registry.h"
+
+namespace wavelength {
+
+void Topology::SetNode(NodeIndex index, const NodeDescription& description) {
+  if (index >= names_.size()) {
+    names_.resize(index + 1);
+    availabilities_.resize(index + 1, NodeAvailability::kDown);
+    relay_regions_.resize(index + 1);
+  }
+  names_[index] = description.name;
+  availabilities_[index] = description.availability;
+  if (description.role == pb::ROLE_ORIGIN) {
+    origins_by_name_[description.name] = index;
+  } else {
+    AssignRegion(index, GetOrAddRegion(description.region));
+  }
+}
+
+void Topology::AssignRegion(NodeIndex relay, Region& region) {
+  Region* previous = std::exchange(relay_regions_[relay], &region);
+  if (previous == &region) return;
+  if (previous != nullptr) {
+    std::erase(previous->relays, relay);
+  } else {
+    ++relay_count_;
+  }
+  region.relays.insert(std::ranges::lower_bound(region.relays, relay), relay);
+}
+
+Region& Topology::GetOrAddRegion(const std::string& name) {
+  const auto [entry, is_new] = regions_.try_emplace(name);
+  if (is_new) entry->second = {name, static_cast<uint32_t>(regions_.size() - 1)};
+  return entry->second;
+}
+
+NodeList Topology::FindOrigins(const PlacedTitle& title) const {
+  NodeList origins;
+  for (const std::string& name : title.origins) {
+    const auto entry = origins_by_name_.find(name);
+    if (entry != origins_by_name_.end()) origins.push_back(entry->second);
+  }
+  return origins;
+}
+
+}  // namespace wavelength

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "admission/network_types.h"
+
+namespace wavelength {
+
+struct PlacedTitle;
+
+using NodeList = boost::container::small_vector<NodeIndex, 8>;
+
+struct Region {
+  std::string name;
+  uint32_t index = 0;
+  std::vector<NodeIndex> relays;
+};
+
+// The nodes that a shard knows. A node that was never described is down.
+class Topology {
+ public:
+  void SetNode(NodeIndex index, const NodeDescription& description);
+
+  // The result is valid for the lifetime of this object.
+  Region& GetOrAddRegion(const std::string& name);
+  // The known origins that hold `title`, whatever their availability.
+  NodeList FindOrigins(const PlacedTitle& title) const;
+
+  NodeAvailability GetAvailability(NodeIndex node) const {
+    return node < availabilities_.size() ? availabilities_[node] : NodeAvailability::kDown;
+  }
+  bool IsUp(NodeIndex node) const { return GetAvailability(node) == NodeAvailability::kUp; }
+  // True if the streams and backups that the node has may stay on it.
+  bool KeepsStreams(NodeIndex node) const {
+    return IsUp(node) || GetAvailability(node) == NodeAvailability::kUnreachable;
+  }
+  bool AcceptsPlans(NodeIndex node) const {
+    return IsUp(node) || GetAvailability(node) == NodeAvailability::kDraining;
+  }
+  std::string GetName(NodeIndex node) const { return node < names_.size() ? names_[node] : ""; }
+
+  const std::map<std::string, Region>& regions() const { return regions_; }
+  size_t relay_count() const { return relay_count_; }
+  size_t origin_count() const { return origins_by_name_.size(); }
+
+ private:
+  void AssignRegion(NodeIndex relay, Region& region);
+
+  std::vector<std::string> names_;
+  std::vector<NodeAvailability> availabilities_;
+  std::vector<Region*> relay_regions_;
+  std::map<std::string, Region> regions_;
+  boost::unordered_flat_map<std::string, NodeIndex> origins_by_name_;
+  size_t relay_count_ = 0;
+};
+
+}  // namespace wavelength
