@@ -21,6 +21,11 @@ inline Instant ReadClock() {
   return std::chrono::time_point_cast<Duration>(std::chrono::steady_clock::now());
 }
 
+// Drivers only: the wall clock, which can jump, as the time since the Unix epoch.
+inline Duration ReadUnixTime() {
+  return std::chrono::duration_cast<Duration>(std::chrono::system_clock::now().time_since_epoch());
+}
+
 constexpr double ToSeconds(Duration duration) {
   return std::chrono::duration<double>(duration).count();
 }

@@ -66,15 +66,6 @@ Result<ClusterAccess> ResolveClusterAccess(const ClusterOptions& options) {
   return access;
 }
 
-void AddNodeOptions(CLI::App& command, NodeOptions& options) {
-  command.add_option("--config", options.config_file, "Configuration file of the cluster")
-      ->type_name("FILE")
-      ->required();
-  command.add_option("--name", options.name, "Name of this node in the configuration")
-      ->type_name("NODE")
-      ->required();
-}
-
 void AddJsonFlag(CLI::App& command, bool& prints_json) {
   command.add_flag("--json", prints_json, "Print JSON instead of text");
 }

@@ -22,14 +22,6 @@ void AddClusterOptions(CLI::App& command, ClusterOptions& options);
 // With --cluster, reads DIR/cluster.json and, if they exist, DIR/operator_token and DIR/ca.pem.
 Result<ClusterAccess> ResolveClusterAccess(const ClusterOptions& options);
 
-// --config FILE --name NODE.
-struct NodeOptions {
-  std::string config_file;
-  std::string name;
-};
-
-void AddNodeOptions(CLI::App& command, NodeOptions& options);
-
 void AddJsonFlag(CLI::App& command, bool& prints_json);
 
 }  // namespace wavelength

@@ -22,8 +22,7 @@ Status ExecuteLoad(LoadArguments& arguments) {
   WL_ASSIGN_OR_RETURN(load.scenario, LoadScenario(arguments.scenario_file));
   WL_ASSIGN_OR_RETURN(load.cluster, ResolveClusterAccess(arguments.cluster));
   RaiseDescriptorLimit();
-  const auto unix_time =
-      std::chrono::duration_cast<Duration>(std::chrono::system_clock::now().time_since_epoch());
+  const Duration unix_time = ReadUnixTime();
   load.start_time =
       ReadClock() + (arguments.start_unix_us ? Duration(*arguments.start_unix_us) - unix_time : 1s);
   return RunLoad(load);

@@ -40,4 +40,8 @@ Task<bool> AsyncEvent::Wait(Duration timeout) {
   co_return std::exchange(is_notified_, false);
 }
 
+Task<> AsyncEvent::WaitIndefinitely() {
+  for (bool is_notified = false; !is_notified;) is_notified = co_await Wait(24h);
+}
+
 }  // namespace wavelength

@@ -15,6 +15,7 @@ class AsyncEvent {
 
   // Consumes the notification, or returns false after `timeout`. One waiter at a time.
   Task<bool> Wait(Duration timeout);
+  Task<> WaitIndefinitely();
 
  private:
   struct Waiter;

@@ -7,7 +7,7 @@
 namespace wavelength {
 namespace {
 
-constexpr int kMaxBlockingCallCount = 64;
+constexpr int kMaxBlockingCallCount = 128;  // For each server thread.
 
 // Removes the first segment of `path`, and returns it with its leading slash.
 std::string_view PopSegment(std::string_view& path) {
@@ -38,21 +38,18 @@ std::optional<std::vector<std::string>> MatchPattern(std::string_view pattern,
 
 Task<HttpResponse> ReturnResponse(HttpResponse response) { co_return response; }
 
-// A function and the number of its calls in progress.
-struct BlockingFunction {
-  std::function<HttpResponse(const ServerRequest&)> function;
-  std::atomic<int> call_count = 0;
-};
-
-Task<HttpResponse> CallInBackground(BlockingFunction& blocking, const ServerRequest& request) {
+Task<HttpResponse> CallInBackground(
+    const std::function<Result<HttpResponse>(const ServerRequest&)>& function,
+    const ServerRequest& request) {
+  thread_local int call_count = 0;
   HttpResponse response;
-  const std::function<void()> call = [&] { response = blocking.function(request); };
-  if (++blocking.call_count <= kMaxBlockingCallCount) {
+  const std::function<void()> call = [&] { response = ToResponse(function(request)); };
+  if (++call_count <= kMaxBlockingCallCount) {
     co_await RunInBackground(call);
   } else {
     response = MakeOverloadResponse("too many requests of this kind are in progress");
   }
-  --blocking.call_count;
+  --call_count;
   co_return response;
 }
 
@@ -70,9 +67,9 @@ HttpHandler MakeSyncHandler(std::function<HttpResponse(ServerRequest&)> function
   };
 }
 
-HttpHandler MakeBlockingHandler(std::function<HttpResponse(const ServerRequest&)> function) {
-  return [blocking = std::make_shared<BlockingFunction>(std::move(function))](
-             ServerRequest& request) { return CallInBackground(*blocking, request); };
+HttpHandler MakeBlockingHandler(
+    std::function<Result<HttpResponse>(const ServerRequest&)> function) {
+  return std::bind_front(CallInBackground, std::move(function));
 }
 
 HttpHandler RequireBearerToken(std::string token, HttpHandler handler) {

@@ -41,7 +41,7 @@ HttpResponse MakeOverloadResponse(std::string_view detail);
 // Adapts a function that needs no co_await.
 HttpHandler MakeSyncHandler(std::function<HttpResponse(ServerRequest&)> function);
 // Adapts a function that blocks or computes for long. Each call gets a thread, up to a limit.
-HttpHandler MakeBlockingHandler(std::function<HttpResponse(const ServerRequest&)> function);
+HttpHandler MakeBlockingHandler(std::function<Result<HttpResponse>(const ServerRequest&)> function);
 // Answers 401 unless the request carries `token`. An empty `token` authorizes nobody.
 HttpHandler RequireBearerToken(std::string token, HttpHandler handler);
 

@@ -35,7 +35,7 @@ Task<> RunInBackground(const std::function<void()>& function) {
     function();
     completion.Notify();
   });
-  for (bool is_complete = false; !is_complete;) is_complete = co_await completion.Wait(1h);
+  co_await completion.WaitIndefinitely();
 }
 
 void RunBlocking(Task<> task) {

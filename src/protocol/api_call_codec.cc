@@ -79,7 +79,7 @@ HttpRequest EncodeStreamCall(const StreamCall& call, const StreamCredentials& cr
     case StreamCallKind::kPlay:
       break;
     case StreamCallKind::kGet:
-      return {.target = path};
+      return {.target = path + "?changes=0"};
     case StreamCallKind::kPause:
     case StreamCallKind::kResume:
     case StreamCallKind::kSeek:
@@ -97,6 +97,12 @@ HttpRequest EncodeStreamCall(const StreamCall& call, const StreamCredentials& cr
   }
   if (!credentials.viewer_token.empty()) AddBearerToken(request, credentials.viewer_token);
   return request;
+}
+
+bool IsProbeRequest(const HttpRequest& request) {
+  const std::optional<HttpByteRange> range = FindByteRange(request);
+  return request.method == "HEAD" ||
+         (range && range->last && *range->last - range->first < kMaxProbeSize);
 }
 
 Result<StreamCall> DecodePlayCall(const HttpRequest& request) {

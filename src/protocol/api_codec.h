@@ -32,6 +32,11 @@ HttpRequest EncodeStreamCall(const StreamCall& call, const StreamCredentials& cr
 // A refusal is a reply with stream.problem. Any other failure status is an error.
 Result<ApiReply> DecodeStreamReply(const HttpResponse& response);
 
+// The longest byte range with which a player only inspects a stream.
+inline constexpr Bytes kMaxProbeSize = 1_KiB;
+// True for HEAD and for such a range. A probe does not affect the playback.
+bool IsProbeRequest(const HttpRequest& request);
+
 // Server side. The caller sets stream_id, playback_index and quota_key.
 Result<StreamCall> DecodePlayCall(const HttpRequest& request);
 Result<StreamCall> DecodeUpdateCall(const HttpRequest& request);  // kPause, kResume or kSeek.

@@ -116,6 +116,10 @@ HttpResponse MakeErrorResponse(const Error& error) {
   return MakeProblemResponse(mapping.status, mapping.reason, error.message);
 }
 
+HttpResponse ToResponse(Result<HttpResponse> result) {
+  return result ? std::move(*result) : MakeErrorResponse(result.error());
+}
+
 Status CheckHttpStatus(const HttpResponse& response) {
   if (response.status / 100 == 2) return {};
   ErrorCode code = response.status / 100 == 4 ? ErrorCode::kInvalidArgument : ErrorCode::kIo;

@@ -72,6 +72,7 @@ HttpResponse MakeProblemResponse(int status, std::string_view reason, std::strin
                                  std::string_view resource = {});
 // The problem response whose status corresponds to error.code.
 HttpResponse MakeErrorResponse(const Error& error);
+HttpResponse ToResponse(Result<HttpResponse> result);
 // The inverse: succeeds for a 2xx status, and otherwise returns the problem's detail.
 Status CheckHttpStatus(const HttpResponse& response);
 

@@ -140,4 +140,20 @@ ShardStatus ControllerCore::GetStatus(Instant now) {
   return status;
 }
 
+std::vector<StreamViewer> ControllerCore::ListStreamsOfNode(std::string_view node_name,
+                                                            size_t limit) {
+  ShardState& state = leader_ ? leader_->context().state : follower_->state();
+  const std::optional<NodeIndex> node = state.nodes().FindNode(node_name);
+  if (!node) return {};
+  const bool is_relay = state.nodes()[*node].is_relay();
+  std::vector<StreamViewer> streams;
+  for (const auto& [id, entry] : state.streams()) {
+    if (streams.size() == limit) break;
+    const auto path = is_relay ? std::nullopt : state.planner().Summarize(id).path;
+    if (entry->relay == node || (path && path->origin == node))
+      streams.push_back({id, entry->viewer});
+  }
+  return streams;
+}
+
 }  // namespace wavelength

@@ -40,6 +40,8 @@ class ControllerCore {
   // The author of the newest known batch; may be empty.
   const std::string& leader_name() const;
   ShardStatus GetStatus(Instant now);
+  // Up to `limit` streams whose relay or origin is `node_name`. It may visit every stream.
+  std::vector<StreamViewer> ListStreamsOfNode(std::string_view node_name, size_t limit);
 
  private:
   void BecomeLeader(const pb::LogBatch& claim, Instant now);

@@ -5,6 +5,7 @@
 
 #include "admission/network_types.h"
 #include "protocol/log.pb.h"
+#include "protocol/stream_id.h"
 
 namespace wavelength {
 
@@ -15,12 +16,18 @@ struct ResourceStatus {
   int64_t measured = 0;
   int64_t limit = 0;
   ResourceUsage usage;
+  int64_t used = 0;  // This shard's share of what the node last reported.
 };
 
 struct NodeStatus {
   pb::NodeRecord record;
   NodeAvailability availability = NodeAvailability::kUp;
   std::vector<ResourceStatus> resources;
+};
+
+struct StreamViewer {
+  StreamId stream_id = 0;
+  std::string viewer;
 };
 
 // Only a leader observes availability; a standby shows every node as unreachable.

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "controller/driver/api/play_policy.h"
+#include "controller/driver/audit/audit_recorder.h"
+#include "controller/driver/audit/event_formatter.h"
+#include "controller/driver/core_runner.h"
+#include "controller/driver/log_statistics.h"
+#include "controller/driver/shard_monitor.h"
+#include "controller/driver/shard_router.h"
+#include "replication/controller_titles.h"
+
+namespace wavelength {
+
+// The parts of a controller that its HTTP handlers use. It must outlive the HTTP server.
+struct ApiContext {
+  const ClusterConfig& config;
+  const ControllerConfig& self;
+  std::string operator_token;
+  Signer signer;
+  PlayPolicy play_policy;
+  MetricRegistry& metrics;
+  const ControllerTitles& titles;
+  CoreRunner& core;
+  ShardRouter& shard_router;
+  ShardMonitor& monitor;
+  AuditRecorder& recorder;
+  const EventFormatter& formatter;
+  const LogStatistics& statistics;
+};
+
+// docs/api.md describes the routes.
+void AddStreamRoutes(HttpRouter& router, const ApiContext& context);
+void AddTitleRoutes(HttpRouter& router, const ApiContext& context);
+void AddOperatorRoutes(HttpRouter& router, const ApiContext& context);
+void AddAuditRoutes(HttpRouter& router, const ApiContext& context);
+void AddPageRoutes(HttpRouter& router);
+
+// Reads the archive of the controller at `url` through its GET /v1/log.
+BatchSource MakePeerBatchSource(std::string url, std::string operator_token,
+                                std::shared_ptr<const TlsContext> tls);
+
+}  // namespace wavelength

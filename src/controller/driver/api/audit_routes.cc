@@ -1,0 +1,198 @@
+#include <google/protobuf/util/delimited_message_util.h>
+#include <google/protobuf/util/time_util.h>
+
+#include <boost/algorithm/string.hpp>
+
+#include "controller/driver/api/api_context.h"
+#include "controller/driver/audit/event_query.h"
+#include "net/cluster_client.h"
+#include "protocol/json_text.h"
+
+namespace wavelength {
+namespace {
+
+namespace json = boost::json;
+namespace protobuf = google::protobuf;
+
+constexpr int64_t kMaxEventCount = 1000;
+constexpr size_t kLogPageSize = 4 << 20;
+
+// The last event that the earlier pages had of each shard: "SHARD.SEQUENCE.INDEX", joined by dots.
+using EventCursor = std::map<uint32_t, EventPosition>;
+
+Result<EventCursor> ParseCursor(const std::string& text) {
+  std::vector<std::string> parts;
+  if (!text.empty()) boost::split(parts, text, boost::is_any_of("."));
+  EventCursor cursor;
+  for (size_t i = 0; i < parts.size(); i += 3) {
+    const auto parse_part = [&](size_t index) {
+      return index < parts.size() ? ParseDecimalInteger(parts[index]).value_or(-1) : -1;
+    };
+    if (std::min({parse_part(i), parse_part(i + 1), parse_part(i + 2)}) < 0) {
+      return MakeInvalidArgument("cursor \"{:.80}\" is not from an earlier page", text);
+    }
+    cursor[parse_part(i)] = {static_cast<uint64_t>(parse_part(i + 1)),
+                             static_cast<int>(parse_part(i + 2))};
+  }
+  return cursor;
+}
+
+std::string FormatCursor(const EventCursor& cursor) {
+  std::vector<std::string> parts;
+  for (const auto& [shard, position] : cursor) {
+    parts.push_back(fmt::format("{}.{}.{}", shard, position.sequence, position.index));
+  }
+  return boost::join(parts, ".");
+}
+
+Status ReadTimeParameter(std::string_view target, std::string_view name, Duration& time) {
+  const std::optional<std::string> text = FindQueryParameter(target, name);
+  if (!text) return {};
+  protobuf::Timestamp timestamp;
+  if (const auto seconds = ParseDecimalInteger(*text);
+      seconds && std::in_range<uint32_t>(*seconds)) {
+    timestamp.set_seconds(*seconds);
+  } else if (!protobuf::util::TimeUtil::FromString(*text, &timestamp)) {
+    return MakeInvalidArgument(
+        "{} must be Unix seconds or a time like 2030-01-31T20:15:00Z, not \"{:.80}\"", name, *text);
+  }
+  time = Duration(protobuf::util::TimeUtil::TimestampToMicroseconds(timestamp));
+  return {};
+}
+
+Result<EventQuery> DecodeEventQuery(std::string_view target) {
+  EventQuery query{.viewer = FindQueryParameter(target, "viewer").value_or(""),
+                   .type = FindQueryParameter(target, "type").value_or("")};
+  if (!query.type.empty() && std::ranges::find(kEventTypes, query.type) == kEventTypes.end()) {
+    return MakeInvalidArgument("type must be one of {}, not \"{:.80}\"",
+                               fmt::join(kEventTypes, ", "), query.type);
+  }
+  if (const auto text = FindQueryParameter(target, "stream")) {
+    query.stream_id = ParseStreamId(*text).value_or(0);
+    if (query.stream_id == 0) return MakeInvalidArgument("stream \"{:.80}\" is not an ID", *text);
+  }
+  const std::string order = FindQueryParameter(target, "order").value_or("newest");
+  query.is_newest_first = order == "newest";
+  if (!query.is_newest_first && order != "oldest") {
+    return MakeInvalidArgument("order must be newest or oldest, not \"{:.80}\"", order);
+  }
+  WL_RETURN_IF_ERROR(ReadTimeParameter(target, "since", query.since));
+  WL_RETURN_IF_ERROR(ReadTimeParameter(target, "until", query.until));
+  WL_ASSIGN_OR_RETURN(const auto limit, FindIntegerParameter(target, "limit", 1, kMaxEventCount));
+  query.limit = limit.value_or(query.limit);
+  return query;
+}
+
+// Interleaves by time. Each argument keeps its order, even where its clock jumped backward.
+json::array MergeEvents(json::array first, json::array second, const EventQuery& query) {
+  json::array merged;
+  auto* left = first.begin();
+  auto* right = second.begin();
+  while (merged.size() < query.limit && (left != first.end() || right != second.end())) {
+    const bool takes_left =
+        right == second.end() ||
+        (left != first.end() &&
+         (left->at("time").as_string() > right->at("time").as_string()) == query.is_newest_first);
+    merged.push_back(std::move(takes_left ? *left++ : *right++));
+  }
+  return merged;
+}
+
+Task<Result<HttpResponse>> CollectEvents(const ApiContext& context, ServerRequest& request) {
+  WL_CO_ASSIGN_OR_RETURN(EventQuery query, DecodeEventQuery(request.target));
+  WL_CO_ASSIGN_OR_RETURN(EventCursor cursor,
+                         ParseCursor(FindQueryParameter(request.target, "cursor").value_or("")));
+  if (cursor.contains(context.self.shard)) query.after = cursor[context.self.shard];
+  const HttpHandler query_archive = MakeBlockingHandler([&](const auto&) -> Result<HttpResponse> {
+    WL_ASSIGN_OR_RETURN(json::array events,
+                        FindEvents(context.recorder.WaitForArchive(), context.formatter, query));
+    return MakeJsonResponse({{"events", std::move(events)}});
+  });
+
+  json::array events;
+  for (const uint32_t shard : context.shard_router.ListShards(request)) {
+    if (query.stream_id != 0 && GetShardOfStream(query.stream_id) != shard) continue;
+    HttpResponse response =
+        co_await context.shard_router.RouteToShard(shard, request, query_archive);
+    if (response.status != 200) co_return response;
+    WL_CO_ASSIGN_OR_RETURN(json::value page, ParseJson(response.body));
+    events = MergeEvents(std::move(events), std::move(page.at("events").as_array()), query);
+  }
+  for (const json::value& event : events) {
+    cursor[event.at("shard").to_number<uint32_t>()] = {event.at("sequence").to_number<uint64_t>(),
+                                                       event.at("index").to_number<int>()};
+  }
+  json::object body;
+  body["has_more"] = events.size() == query.limit;
+  body["cursor"] = FormatCursor(cursor);
+  body["events"] = std::move(events);
+  co_return MakeJsonResponse(body);
+}
+
+Task<HttpResponse> GetEvents(const ApiContext& context, ServerRequest& request) {
+  co_return ToResponse(co_await CollectEvents(context, request));
+}
+
+Result<HttpResponse> ReadLogPage(AuditRecorder& recorder, const ServerRequest& request) {
+  WL_ASSIGN_OR_RETURN(const auto after, FindIntegerParameter(request.target, "after"));
+  WL_ASSIGN_OR_RETURN(const auto before, FindIntegerParameter(request.target, "before"));
+  const SequenceRange sequences{static_cast<uint64_t>(after.value_or(0)) + 1,
+                                static_cast<uint64_t>(before.value_or(INT64_MAX))};
+  std::string page;
+  const auto append_batch = [&](const pb::LogBatch& batch) {
+    protobuf::io::StringOutputStream stream(&page);
+    protobuf::util::SerializeDelimitedToZeroCopyStream(batch, &stream);
+    return page.size() < kLogPageSize;
+  };
+  WL_RETURN_IF_ERROR(
+      recorder.WaitForArchive().VisitBatches({.sequences = sequences}, append_batch));
+  return MakeTextResponse("application/octet-stream", std::move(page));
+}
+
+Task<HttpResponse> GetLog(const ApiContext& context, ServerRequest& request) {
+  const auto shard =
+      FindIntegerParameter(request.target, "shard", 0, context.config.GetShardCount() - 1);
+  if (!shard) co_return MakeErrorResponse(shard.error());
+  const HttpHandler read_page =
+      MakeBlockingHandler(std::bind_front(ReadLogPage, std::ref(context.recorder)));
+  if (!*shard || **shard == context.self.shard) co_return co_await read_page(request);
+  co_return co_await context.shard_router.RouteToShard(**shard, request, read_page);
+}
+
+Result<LogPage> FetchLogPage(const std::shared_ptr<ClusterClient>& peer, SequenceRange range) {
+  const HttpRequest request{
+      .target = fmt::format("/v1/log?after={}&before={}", range.begin - 1, range.end)};
+  WL_ASSIGN_OR_RETURN(const HttpResponse response,
+                      peer->Send(request, {.timeout = 3s, .connect_timeout = 1s}));
+  WL_RETURN_IF_ERROR(CheckHttpStatus(response));
+  protobuf::io::ArrayInputStream stream(response.body.data(),
+                                        static_cast<int>(response.body.size()));
+  LogPage page;
+  while (stream.ByteCount() < std::ssize(response.body)) {
+    auto batch = std::make_shared<pb::LogBatch>();
+    if (!protobuf::util::ParseDelimitedFromZeroCopyStream(batch.get(), &stream, nullptr)) {
+      return MakeError(ErrorCode::kDataLoss, "{} returned a malformed batch", request.target);
+    }
+    page.batches.push_back(std::move(batch));
+  }
+  return page;
+}
+
+}  // namespace
+
+void AddAuditRoutes(HttpRouter& router, const ApiContext& context) {
+  for (const auto& [path, handler] :
+       {std::pair("/v1/events", &GetEvents), std::pair("/v1/log", &GetLog)}) {
+    router.AddRoute(
+        "GET", path,
+        RequireBearerToken(context.operator_token, std::bind_front(handler, std::cref(context))));
+  }
+}
+
+BatchSource MakePeerBatchSource(std::string url, std::string operator_token,
+                                std::shared_ptr<const TlsContext> tls) {
+  ClusterAccess access{{std::move(url)}, std::move(operator_token), std::move(tls)};
+  return std::bind_front(FetchLogPage, std::make_shared<ClusterClient>(std::move(access)));
+}
+
+}  // namespace wavelength

@@ -1,0 +1,153 @@
+#include "controller/driver/api/api_context.h"
+#include "controller/driver/status_format.h"
+#include "protocol/api_codec.h"
+#include "protocol/json_reader.h"
+#include "protocol/json_text.h"
+
+namespace wavelength {
+namespace {
+
+namespace json = boost::json;
+
+constexpr int64_t kDefaultStreamLimit = 100;
+constexpr int64_t kMaxStreamLimit = 10'000;
+
+Result<HttpResponse> ListResources(const ApiContext& context, const ServerRequest&) {
+  WL_ASSIGN_OR_RETURN(const auto status, context.monitor.GetStatus());
+  json::object body = DescribeShardStatus(*status);
+  body["refusals"] = context.statistics.DescribeRefusals();
+  return MakeJsonResponse(body);
+}
+
+json::object DescribeHistory(const std::deque<ResourceSample>& samples, ResourceKind kind) {
+  json::object history;
+  for (const ResourceSample& sample : samples) {
+    history[std::to_string(sample.unix_time.count())] =
+        json::object{{AppendResourceUnit("measured", kind), sample.measured},
+                     {AppendResourceUnit("limit", kind), sample.limit},
+                     {AppendResourceUnit("reserved", kind), sample.reserved},
+                     {AppendResourceUnit("used", kind), sample.used}};
+  }
+  return history;
+}
+
+Result<const NodeStatus*> FindNodeStatus(const ShardStatus& status, const std::string& name) {
+  for (const NodeStatus& node : status.nodes) {
+    if (node.record.hello().name() == name) return &node;
+  }
+  return MakeError(ErrorCode::kNotFound, "there is no relay or origin \"{:.80}\"", name);
+}
+
+Result<HttpResponse> GetResource(const ApiContext& context, const ServerRequest& request) {
+  WL_ASSIGN_OR_RETURN(const auto status, context.monitor.GetStatus());
+  WL_ASSIGN_OR_RETURN(const NodeStatus* node, FindNodeStatus(*status, request.path_parameters[0]));
+  const std::string name = fmt::to_string(fmt::join(request.path_parameters, "/"));
+  const auto resource = std::ranges::find(node->resources, name, &ResourceStatus::name);
+  if (resource == node->resources.end()) {
+    return MakeError(ErrorCode::kNotFound, "there is no resource \"{:.80}\"", name);
+  }
+  const ResourceUsage& usage = resource->usage;
+  json::object body = DescribeResource(*node, *resource);
+  body["forecast_interval_s"] = ToSeconds(usage.forecast_interval);
+  body[AppendResourceUnit("forecast", resource->kind)] =
+      json::array(usage.forecast.begin(), usage.forecast.end());
+  body["history"] = DescribeHistory(context.monitor.GetHistory(name), resource->kind);
+  return MakeJsonResponse(body);
+}
+
+Result<HttpResponse> ListNodeStreams(const ApiContext& context, const ServerRequest& request) {
+  const std::string& name = request.path_parameters[0];
+  WL_ASSIGN_OR_RETURN(const auto limit,
+                      FindIntegerParameter(request.target, "limit", 1, kMaxStreamLimit));
+  WL_ASSIGN_OR_RETURN(const auto status, context.monitor.GetStatus());
+  WL_RETURN_IF_ERROR(FindNodeStatus(*status, name));
+  std::vector<StreamViewer> streams;
+  WL_RETURN_IF_ERROR(context.core.InspectCore([&](ControllerCore& core) {
+    streams = core.ListStreamsOfNode(name, limit.value_or(kDefaultStreamLimit));
+  }));
+  json::object viewers;
+  for (const StreamViewer& stream : streams)
+    viewers[FormatStreamId(stream.stream_id)] = stream.viewer;
+  return MakeJsonResponse({{"viewers_by_stream", std::move(viewers)}});
+}
+
+// Merges what `handler` responds on each shard. Fails only if no shard has an answer.
+Task<HttpResponse> QueryAllShards(ShardRouter& shard_router, const HttpHandler& handler,
+                                  ServerRequest& request) {
+  json::value total;
+  json::array unreachable_shards;
+  HttpResponse failure;
+  for (const uint32_t shard : shard_router.ListShards(request)) {
+    HttpResponse response = co_await shard_router.RouteToShard(shard, request, handler);
+    const Result<json::value> part = ParseJson(response.body);
+    if (response.status == 200 && part) {
+      MergeShardReports(total, *part);
+    } else {
+      if (response.status >= 500) unreachable_shards.push_back(shard);
+      if (response.status > failure.status) failure = std::move(response);
+    }
+  }
+  if (!total.is_object()) co_return failure;
+  total.get_object()["unreachable_shards"] = std::move(unreachable_shards);
+  co_return MakeJsonResponse(total);
+}
+
+Result<pb::OperatorRecord> DecodeSetting(const ServerRequest& request) {
+  const auto* kind = std::ranges::find(kSettingKinds, request.path_parameters[0]);
+  if (kind == kSettingKinds.end()) {
+    return MakeError(ErrorCode::kNotFound, "the setting \"{:.80}\" is not one of {}",
+                     request.path_parameters[0], fmt::join(kSettingKinds, ", "));
+  }
+  pb::OperatorRecord setting;
+  setting.set_kind(static_cast<pb::OperatorRecord::Kind>(kind - kSettingKinds.begin()));
+  setting.set_target(request.path_parameters[1]);
+  setting.set_is_enabled(request.method == "PUT");
+  if (setting.kind() == pb::OperatorRecord::CAP_LINK && setting.is_enabled()) {
+    JsonReader body(request.body);
+    body.RequireFields({"rate_bps"});
+    setting.set_rate_bps(body.GetInteger("rate_bps", 1, (10'000_Gbps).count()).value_or(0));
+    WL_RETURN_IF_ERROR(body.status());
+  }
+  return setting;
+}
+
+// Every shard that knows the target records the setting.
+Task<HttpResponse> ChangeSetting(const ApiContext& context, ServerRequest& request) {
+  const Result<pb::OperatorRecord> setting = DecodeSetting(request);
+  if (!setting) co_return MakeErrorResponse(setting.error());
+  const HttpHandler execute = [&](ServerRequest&) -> Task<HttpResponse> {
+    const StreamReply reply = co_await context.core.ExecuteOperatorCommand(*setting);
+    context.monitor.InvalidateStatus();
+    if (reply.problem) co_return EncodeProblem(*reply.problem);
+    co_return MakeEmptyResponse();
+  };
+  HttpResponse result = MakeEmptyResponse(404);
+  for (const uint32_t shard : context.shard_router.ListShards(request)) {
+    HttpResponse response = co_await context.shard_router.RouteToLeader(shard, request, execute);
+    if (result.status == 404 || response.status >= 500) result = std::move(response);
+  }
+  co_return result;
+}
+
+}  // namespace
+
+void AddOperatorRoutes(HttpRouter& router, const ApiContext& context) {
+  const auto add_route = [&](const char* method, const char* pattern, HttpHandler handler) {
+    router.AddRoute(method, pattern, RequireBearerToken(context.operator_token, handler));
+  };
+  const auto add_query = [&](const char* pattern, auto query_shard) {
+    add_route(
+        "GET", pattern,
+        std::bind_front(QueryAllShards, std::ref(context.shard_router),
+                        MakeBlockingHandler(std::bind_front(query_shard, std::cref(context)))));
+  };
+  add_query("/v1/resources", ListResources);
+  add_query("/v1/resources/{node}/{kind}", GetResource);
+  add_query("/v1/nodes/{node}/streams", ListNodeStreams);
+  for (const char* method : {"PUT", "DELETE"}) {
+    add_route(method, "/v1/settings/{kind}/{target}",
+              std::bind_front(ChangeSetting, std::cref(context)));
+  }
+}
+
+}  // namespace wavelength

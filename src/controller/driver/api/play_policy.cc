@@ -1,0 +1,78 @@
+#include "controller/driver/api/play_policy.h"
+
+#include <boost/asio/ip/address.hpp>
+#include <boost/asio/ip/network_v6.hpp>
+
+namespace wavelength {
+namespace {
+
+namespace ip = boost::asio::ip;
+
+constexpr int kAddressBitCount = 128;
+constexpr int kMappedPrefixLength = 96;
+constexpr int kHouseholdPrefixLength = 64;  // An IPv6 host can choose the other bits freely.
+
+ip::address_v6 ParseAddress(const std::string& text) {
+  boost::system::error_code error;
+  const ip::address address = ip::make_address(text, error);
+  return address.is_v6() ? address.to_v6() : ip::make_address_v6(ip::v4_mapped, address.to_v4());
+}
+
+std::array<unsigned char, 16> GetPrefix(const ip::address_v6& address, int length) {
+  return ip::network_v6(address, length).network().to_bytes();
+}
+
+std::string FormatQuotaSubject(const std::string& text) {
+  const ip::address_v6 address = ParseAddress(text);
+  const int length = address.is_v4_mapped() ? kAddressBitCount : kHouseholdPrefixLength;
+  return fmt::to_string(fmt::join(GetPrefix(address, length), "."));
+}
+
+}  // namespace
+
+PlayPolicy::PlayPolicy(const std::vector<RegionConfig>& regions, Signer cluster_signer,
+                       std::optional<Signer> viewer_signer)
+    : cluster_signer_(std::move(cluster_signer)), viewer_signer_(std::move(viewer_signer)) {
+  if (!regions.empty()) first_region_ = regions.front().name;
+  for (const RegionConfig& region : regions) {
+    shards_by_region_[region.name] = region.shard;
+    for (const std::string& subnet : region.subnets) {
+      const size_t slash = subnet.find('/');
+      const bool is_v4 = subnet.find(':') == std::string::npos;
+      const int length = std::stoi(subnet.substr(slash + 1)) + (is_v4 ? kMappedPrefixLength : 0);
+      regions_by_subnet_[length].emplace(GetPrefix(ParseAddress(subnet.substr(0, slash)), length),
+                                         region.name);
+    }
+  }
+}
+
+Status PlayPolicy::CompleteCall(const PlayCaller& caller, StreamCall& call) const {
+  if (viewer_signer_) {
+    const auto now = std::chrono::floor<std::chrono::seconds>(ReadUnixTime());
+    WL_ASSIGN_OR_RETURN(call.viewer, VerifyViewerToken(*viewer_signer_, caller.viewer_token, now));
+  }
+  if (call.region.empty()) {
+    WL_ASSIGN_OR_RETURN(call.region, FindRegion(caller.ip));
+  }
+  const std::string subject = viewer_signer_ ? call.viewer : FormatQuotaSubject(caller.ip);
+  call.quota_key = cluster_signer_.Hash("quota", subject) | 1;
+  // Shard 0 knows whether a relay of a region that this configuration lacks has since joined.
+  const auto shard = shards_by_region_.find(call.region);
+  const std::string identity =
+      fmt::format("{}\n{}\n{}", call.quota_key, caller.idempotency_key, call.viewer);
+  call.stream_id = MakeStreamId(shard == shards_by_region_.end() ? 0 : shard->second,
+                                cluster_signer_.Hash("idempotency", identity));
+  return {};
+}
+
+Result<std::string> PlayPolicy::FindRegion(const std::string& ip) const {
+  if (regions_by_subnet_.empty()) return first_region_;
+  const ip::address_v6 address = ParseAddress(ip);
+  for (const auto& [length, regions] : regions_by_subnet_) {
+    const auto region = regions.find(GetPrefix(address, length));
+    if (region != regions.end()) return region->second;
+  }
+  return MakeInvalidArgument("region is required, because no region's subnets contain {}", ip);
+}
+
+}  // namespace wavelength

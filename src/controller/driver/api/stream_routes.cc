@@ -1,0 +1,95 @@
+#include "controller/driver/api/stock_player_handler.h"
+#include "controller/driver/api/stream_service.h"
+#include "controller/driver/audit/event_query.h"
+#include "protocol/json_text.h"
+
+namespace wavelength {
+namespace {
+
+constexpr size_t kMaxChangeCount = 1000;
+
+using CallDecoder = std::function<Result<StreamCall>(const ServerRequest&)>;
+
+Result<StreamCall> DecodeMediaRequest(const ServerRequest& request) {
+  WL_ASSIGN_OR_RETURN(StreamCall call, DecodeLocateCall(request));
+  const std::optional<int64_t> index = ParseDecimalInteger(request.path_parameters[1]);
+  if (!index || !std::in_range<uint32_t>(*index)) {
+    return MakeError(ErrorCode::kNotFound, "\"{:.80}\" is not a playback index",
+                     request.path_parameters[1]);
+  }
+  call.playback_index = *index;
+  return call;
+}
+
+class StreamRoutes {
+ public:
+  explicit StreamRoutes(const ApiContext& context) : context_(context), service_(context) {}
+
+  Task<HttpResponse> HandleRequest(const CallDecoder& decode, ServerRequest& request) const {
+    Result<StreamCall> call = decode(request);
+    if (!call) co_return MakeErrorResponse(call.error());
+    if (call->kind == StreamCallKind::kPlay) {
+      const Status status = service_.PreparePlay(request, *call);
+      if (!status) co_return MakeErrorResponse(status.error());
+    } else if (const auto id = VerifyStreamId(context_.signer, request.path_parameters[0])) {
+      call->stream_id = *id;
+    } else {
+      co_return EncodeProblem({ProblemReason::kUnknownStream, "the stream ID is not valid"});
+    }
+    const HttpHandler execute = [&](ServerRequest& routed) { return ExecuteCall(routed, *call); };
+    co_return co_await context_.shard_router.RouteToLeader(GetShardOfStream(call->stream_id),
+                                                           request, execute);
+  }
+
+ private:
+  Task<HttpResponse> ExecuteCall(ServerRequest& request, StreamCall call) const {
+    const StreamCallKind kind = call.kind;
+    if (kind == StreamCallKind::kLocate) {
+      co_return EncodeStreamReply(kind, co_await service_.LocateMedia(request, std::move(call)));
+    }
+    const ApiReply reply = co_await service_.ExecuteCall(std::move(call));
+    HttpResponse response = EncodeStreamReply(kind, reply);
+    if (!reply.stream.reservation || FindQueryParameter(request.target, "changes") == "0") {
+      co_return response;
+    }
+    const HttpHandler add_changes = MakeBlockingHandler([&](const auto&) -> Result<HttpResponse> {
+      WL_ASSIGN_OR_RETURN(response.body, DescribeWithChanges(reply));
+      return response;
+    });
+    co_return co_await add_changes(request);
+  }
+
+  Result<std::string> DescribeWithChanges(const ApiReply& reply) const {
+    const EventQuery query{
+        .stream_id = reply.stream.stream_id, .type = "stream", .limit = kMaxChangeCount};
+    WL_ASSIGN_OR_RETURN(boost::json::array changes,
+                        FindEvents(context_.recorder.WaitForArchive(), context_.formatter, query));
+    std::ranges::reverse(changes);
+    boost::json::object body = DescribeStream(reply);
+    body["reservation"] = context_.formatter.DescribeReservation(*reply.stream.reservation);
+    body["changes"] = std::move(changes);
+    return FormatJson(body);
+  }
+
+  const ApiContext& context_;
+  const StreamService service_;
+};
+
+}  // namespace
+
+void AddStreamRoutes(HttpRouter& router, const ApiContext& context) {
+  const auto routes = std::make_shared<StreamRoutes>(context);
+  const auto add_route = [&](const char* method, const char* pattern, CallDecoder decode) {
+    router.AddRoute(method, pattern, std::bind_front(&StreamRoutes::HandleRequest, routes, decode));
+  };
+  using enum StreamCallKind;
+  add_route("POST", "/v1/streams", DecodePlayCall);
+  add_route("GET", "/v1/streams/{id}/media/{playback}", DecodeMediaRequest);
+  add_route("GET", "/v1/streams/{id}", std::bind_front(DecodeReportCall, kGet));
+  add_route("PATCH", "/v1/streams/{id}", DecodeUpdateCall);
+  add_route("DELETE", "/v1/streams/{id}", std::bind_front(DecodeReportCall, kStop));
+  add_route("POST", "/v1/streams/{id}/heartbeat", std::bind_front(DecodeReportCall, kHeartbeat));
+  router.AddRoute("GET", "/v1/titles/{id}/stream.ts", MakeStockPlayerHandler(context));
+}
+
+}  // namespace wavelength

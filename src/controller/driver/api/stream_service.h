@@ -1,0 +1,36 @@
+#pragma once
+
+#include <array>
+
+#include "controller/driver/api/api_context.h"
+#include "protocol/api_codec.h"
+
+namespace wavelength {
+
+// Executes stream calls on this controller's core, and signs the replies. Thread-safe.
+class StreamService {
+ public:
+  explicit StreamService(const ApiContext& context);
+
+  // Completes a kPlay call. Gives `request` an Idempotency-Key if it has none, so that forwarding
+  // can repeat it.
+  Status PreparePlay(ServerRequest& request, StreamCall& call) const;
+
+  Task<ApiReply> ExecuteCall(StreamCall call) const;
+  // Executes the kLocate call of `request`. A probe leaves the stream unchanged. A stock player,
+  // which ignores Retry-After, waits here until a relay is ready.
+  Task<ApiReply> LocateMedia(ServerRequest& request, StreamCall call) const;
+
+ private:
+  static constexpr auto kCallNames = std::to_array<const char*>(
+      {"play", "get", "pause", "resume", "seek", "stop", "locate", "heartbeat"});
+
+  Task<ApiReply> WaitForRelay(ServerRequest& request, StreamCall call) const;
+
+  const ApiContext& context_;
+  const std::string public_url_;
+  std::array<prometheus::Histogram*, kCallNames.size()> latencies_{};  // By StreamCallKind.
+  prometheus::Counter& shed_counter_;
+};
+
+}  // namespace wavelength

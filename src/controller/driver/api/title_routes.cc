@@ -1,0 +1,137 @@
+#include <boost/json/value_from.hpp>
+
+#include "controller/driver/api/api_context.h"
+#include "media/title_files.h"
+#include "protocol/api_codec.h"
+
+namespace wavelength {
+namespace {
+
+namespace json = boost::json;
+
+constexpr int64_t kMaxPageSize = 1000;
+constexpr size_t kMaxSearchLength = 256;
+
+json::object SummarizeTitle(const Title& title) {
+  return {{"id", title.id()},
+          {"version", fmt::format("{:016x}", title.version())},
+          {"name", title.name()},
+          {"description", title.description()},
+          {"duration_s", ToSeconds(title.duration())},
+          {"synthetic", title.is_synthetic()}};
+}
+
+json::object DescribeCurvePoint(const StoredSchedule& schedule) {
+  return {{"buffer_bytes", schedule.buffer_size().count()},
+          {"rate_bps", schedule.curve_rate().count()}};
+}
+
+Result<HttpResponse> ListTitles(const TitleRegistry& registry, const ServerRequest& request) {
+  TitleQuery query{.search_text = FindQueryParameter(request.target, "q").value_or("")};
+  if (query.search_text.size() > kMaxSearchLength) {
+    return MakeInvalidArgument("q has {} bytes; the limit is {}", query.search_text.size(),
+                               kMaxSearchLength);
+  }
+  WL_ASSIGN_OR_RETURN(const auto offset, FindIntegerParameter(request.target, "offset"));
+  WL_ASSIGN_OR_RETURN(const auto limit,
+                      FindIntegerParameter(request.target, "limit", 1, kMaxPageSize));
+  query.offset = offset.value_or(query.offset);
+  query.limit = limit.value_or(query.limit);
+  const TitlePage page = registry.ListTitles(query);
+  json::array titles;
+  for (const auto& placed : page.titles) titles.push_back(SummarizeTitle(*placed->title));
+  json::object body{{"titles", std::move(titles)}, {"total_count", page.total_count}};
+  const size_t next_offset = query.offset + page.titles.size();
+  if (next_offset < page.total_count) body["next_offset"] = next_offset;
+  return MakeJsonResponse(body);
+}
+
+Result<HttpResponse> GetTitle(const ServerRequest&, const PlacedTitle& placed) {
+  const Title& title = *placed.title;
+  json::object body = SummarizeTitle(title);
+  body["content_hash"] = fmt::format("{:016x}", title.metadata().content_hash);
+  body["frame_count"] = title.frame_count();
+  body["audio_languages"] = json::value_from(title.metadata().audio_languages);
+  body["subtitle_languages"] = json::value_from(title.metadata().subtitle_languages);
+  body["origins"] = json::value_from(placed.origins);
+  json::array& renditions = body["renditions"].emplace_array();
+  for (const Rendition& rendition : title.renditions()) {
+    json::array curve;
+    for (const auto& schedule : rendition.schedules())
+      curve.push_back(DescribeCurvePoint(schedule));
+    renditions.push_back(json::object{{"size_bytes", rendition.size().count()},
+                                      {"mean_rate_bps", rendition.mean_rate().count()},
+                                      {"curve", std::move(curve)}});
+  }
+  return MakeJsonResponse(body);
+}
+
+Result<HttpResponse> GetSchedule(const ServerRequest& request, const PlacedTitle& placed) {
+  const RenditionLadder ladder = placed.title->renditions();
+  WL_ASSIGN_OR_RETURN(const auto index,
+                      FindIntegerParameter(request.target, "rendition", 0, std::ssize(ladder) - 1));
+  const Rendition& rendition = ladder[index.value_or(0)];
+  const int64_t min_buffer_size = rendition.min_buffer_size().count();
+  WL_ASSIGN_OR_RETURN(const auto buffer_size,
+                      FindIntegerParameter(request.target, "buffer_bytes", min_buffer_size));
+  const StoredSchedule& schedule =
+      rendition
+          .schedules()[*rendition.FindScheduleIndex(Bytes(buffer_size.value_or(min_buffer_size)))];
+
+  const auto describe_point = [](const auto& point) {
+    return json::array{ToSeconds(point.time), point.offset.count()};
+  };
+  json::object body = DescribeCurvePoint(schedule);
+  json::array& points = body["points"].emplace_array();
+  for (size_t i = 0; i < schedule.point_count(); ++i) {
+    points.push_back(describe_point(schedule.GetPoint(i)));
+  }
+  json::array& keyframes = body["keyframes"].emplace_array();
+  for (size_t i = 0; i <= rendition.keyframes().size(); ++i) {
+    keyframes.push_back(describe_point(rendition.keyframes()[i]));
+  }
+  return MakeJsonResponse(body);
+}
+
+Result<HttpResponse> GetSubtitles(const ControllerTitles& titles, const ServerRequest& request,
+                                  const PlacedTitle& placed) {
+  const std::string& name = request.path_parameters[1];
+  const std::vector<std::string>& languages = placed.title->metadata().subtitle_languages;
+  if (std::ranges::find(languages, name, GetSubtitleFileName) == languages.end()) {
+    return MakeError(ErrorCode::kNotFound, "the title has no subtitles \"{:.80}\"", name);
+  }
+  WL_ASSIGN_OR_RETURN(FileBody file,
+                      FileBody::Open(titles.GetTitleDirectory(placed.title->version()) / name));
+  return MakeFileResponse("text/vtt; charset=utf-8", std::move(file));
+}
+
+}  // namespace
+
+void AddTitleRoutes(HttpRouter& router, const ApiContext& context) {
+  const ControllerTitles& titles = context.titles;
+  const auto add_title_route = [&](const char* pattern, auto respond) {
+    const auto find_title = [&titles,
+                             respond](const ServerRequest& request) -> Result<HttpResponse> {
+      const std::string& id = request.path_parameters[0];
+      if (const auto placed = titles.registry().FindById(id)) return respond(request, *placed);
+      WL_RETURN_IF_ERROR(titles.CheckReady());
+      return EncodeProblem({ProblemReason::kUnknownTitle,
+                            fmt::format("title \"{:.80}\" is not in the catalog", id)});
+    };
+    router.AddRoute("GET", pattern, MakeBlockingHandler(find_title));
+  };
+  add_title_route("/v1/titles/{id}", GetTitle);
+  add_title_route("/v1/titles/{id}/schedule", GetSchedule);
+  add_title_route("/v1/titles/{id}/subtitles/{file}",
+                  std::bind_front(GetSubtitles, std::cref(titles)));
+  router.AddRoute("GET", "/v1/titles",
+                  MakeBlockingHandler(std::bind_front(ListTitles, std::cref(titles.registry()))));
+  router.AddRoute("GET", "/v1/regions", MakeSyncHandler([&context](ServerRequest&) {
+                    json::array names;
+                    for (const auto& region : context.config.regions)
+                      names.emplace_back(region.name);
+                    return MakeJsonResponse({{"regions", std::move(names)}});
+                  }));
+}
+
+}  // namespace wavelength

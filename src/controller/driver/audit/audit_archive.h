@@ -1,0 +1,60 @@
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "base/cluster_config.h"
+#include "controller/driver/audit/audit_segment.h"
+
+namespace wavelength {
+
+// The sequence numbers in [begin, end).
+struct SequenceRange {
+  uint64_t begin = 0;
+  uint64_t end = UINT64_MAX;
+
+  bool operator==(const SequenceRange&) const = default;
+};
+
+struct BatchQuery {
+  AuditKey key = kEveryBatchKey;
+  SequenceRange sequences;
+  Duration since = Duration::zero();  // Inclusive Unix times.
+  Duration until = Duration::max();
+  bool is_newest_first = false;
+};
+
+// The batches of one shard's log on a controller's disk. It may have gaps. One thread may call the
+// mutating methods while any others call VisitBatches.
+class AuditArchive {
+ public:
+  // Skips, and logs, files that it cannot read.
+  AuditArchive(std::filesystem::path directory, const AuditConfig& config);
+
+  // Accepts batches in any order, and ignores those that it has. If `batch` shows that the log was
+  // replaced, as by a restore of the store, renames the directory and starts a new archive.
+  Status Append(const pb::LogBatch& batch);
+  Status Sync();
+  // Deletes the oldest segments while a limit of the configuration is exceeded.
+  void EnforceRetention(Duration unix_time);
+
+  // The parts of `range` that are missing and that EnforceRetention did not delete.
+  std::vector<SequenceRange> ListGaps(SequenceRange range) const;
+
+  // Calls `visit` for each matching batch until it returns false.
+  Status VisitBatches(const BatchQuery& query,
+                      const std::function<bool(const pb::LogBatch&)>& visit) const;
+
+ private:
+  bool IsFull(const AuditSegment::Summary& summary) const;
+  Status StartNewHistory(const pb::LogBatch& batch);
+  std::vector<std::shared_ptr<const AuditSegment>> SelectSegments(const BatchQuery& query) const;
+
+  const std::filesystem::path directory_;
+  const AuditConfig config_;
+  uint64_t first_retained_sequence_ = 1;
+  mutable std::mutex mutex_;  // The writing thread needs it only to modify segments_.
+  std::map<uint64_t, std::shared_ptr<AuditSegment>> segments_;  // By begin_sequence.
+};
+
+}  // namespace wavelength

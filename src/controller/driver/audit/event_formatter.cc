@@ -1,0 +1,140 @@
+#include "controller/driver/audit/event_formatter.h"
+
+#include <fmt/chrono.h>
+
+#include "controller/driver/audit/audit_keys.h"
+#include "controller/driver/status_format.h"
+#include "protocol/api_codec.h"
+#include "protocol/tokens.h"
+
+namespace wavelength {
+namespace {
+
+namespace json = boost::json;
+
+// `title` is null if its version has been erased.
+json::object DescribeSchedule(const pb::ReservedSchedule& schedule, const PlacedTitle* title,
+                              size_t rendition) {
+  const size_t index = schedule.stored_schedule_index();
+  json::object description{{"curve_index", index}};
+  const RenditionLadder ladder = title ? title->title->renditions() : RenditionLadder();
+  if (rendition < ladder.size() && index < ladder[rendition].schedules().size()) {
+    const StoredSchedule& stored = ladder[rendition].schedules()[index];
+    description["buffer_bytes"] = stored.buffer_size().count();
+    description["rate_bps"] = stored.curve_rate().count();
+  }
+  return description;
+}
+
+json::object DescribeNodeRecord(const pb::NodeRecord& node) {
+  json::object description{{"node", node.hello().name()},
+                           {"share", node.share_ppm() / 1e6},
+                           {"egress_measured_bps", node.capacity().egress().measured_bps()},
+                           {"egress_limit_bps", node.capacity().egress().limit_bps()}};
+  if (node.hello().role() == pb::ROLE_RELAY) {
+    description["ingress_measured_bps"] = node.capacity().ingress().measured_bps();
+    description["ingress_limit_bps"] = node.capacity().ingress().limit_bps();
+  }
+  return description;
+}
+
+}  // namespace
+
+void EventFormatter::HandleBatch(const pb::LogBatch& batch) {
+  for (const pb::LogRecord& record : batch.records()) {
+    if (!record.has_node()) continue;
+    const std::lock_guard lock(mutex_);
+    node_names_[record.node().index()] = record.node().hello().name();
+  }
+}
+
+json::object EventFormatter::DescribeEvent(const pb::LogBatch& batch, int record_index) const {
+  const pb::LogRecord& record = batch.records(record_index);
+  const EventSubject subject = GetEventSubject(record);
+  const Duration time(batch.unix_time_us());
+  json::object event{
+      {"time", fmt::format("{:%FT%T}.{:06}Z", fmt::gmtime(time / 1s), (time % 1s).count())},
+      {"shard", batch.shard()},
+      {"sequence", batch.sequence()},
+      {"index", record_index},
+      {"type", subject.type}};
+  if (subject.stream_id != 0) event["stream"] = FormatStreamId(subject.stream_id);
+  if (!subject.viewer.empty()) event["viewer"] = subject.viewer;
+  for (auto& field : DescribeRecord(record)) event[field.key()] = std::move(field.value());
+  return event;
+}
+
+json::object EventFormatter::DescribeReservation(const pb::Reservation& reservation) const {
+  json::object description{{"state", GetStateName(reservation.state())}};
+  if (reservation.has_path()) {
+    const pb::Path& path = reservation.path();
+    description["relay"] = GetNodeName(path.relay());
+    description["origin"] = GetNodeName(path.origin());
+    if (path.has_backup_relay()) description["backup_relay"] = GetNodeName(path.backup_relay());
+    if (path.has_backup_origin()) description["backup_origin"] = GetNodeName(path.backup_origin());
+    description["relay_buffer_bytes"] = reservation.relay_buffer_bytes();
+    description["floor_bps"] = reservation.send_floor_bps();
+    description["cached"] = reservation.cache_fill_id() != 0;
+  }
+  if (reservation.splices().empty()) return description;
+  const pb::Splice& splice = *reservation.splices().rbegin();
+  description["rendition"] = splice.rendition();
+  description["first_frame_index"] = splice.frame_index();
+  description["position_s"] = ToSeconds(Duration(splice.time_us()));
+  const auto title = titles_.FindByVersion(reservation.request().title_version());
+  if (reservation.has_send_schedule()) {
+    description["send_schedule"] =
+        DescribeSchedule(reservation.send_schedule(), title.get(), splice.rendition());
+  }
+  if (reservation.has_fetch_schedule()) {
+    description["fetch_schedule"] =
+        DescribeSchedule(reservation.fetch_schedule(), title.get(), splice.rendition());
+  }
+  return description;
+}
+
+json::object EventFormatter::DescribeRecord(const pb::LogRecord& record) const {
+  json::object fields;
+  if (record.has_stream()) {
+    fields = DescribeRequest(record.stream().reservation().request());
+    fields["cause"] = GetCauseName(record.stream().cause());
+    // A string, because JavaScript's numbers have too few digits.
+    fields["generation"] = std::to_string(record.stream().generation());
+    fields["reservation"] = DescribeReservation(record.stream().reservation());
+  } else if (record.has_refusal()) {
+    fields = DescribeRequest(record.refusal().request());
+    fields["reason"] = record.refusal().reason();
+    fields["resource"] = record.refusal().resource();
+  } else if (record.has_switch_applied()) {
+    fields["generation"] = std::to_string(record.switch_applied().generation());
+  } else if (record.has_playback()) {
+    fields["startup_s"] = ToSeconds(Duration(record.playback().startup_us()));
+    fields["stall_count"] = record.playback().stall_count();
+    fields["stall_s"] = ToSeconds(Duration(record.playback().stall_us()));
+  } else if (record.has_node()) {
+    fields = DescribeNodeRecord(record.node());
+  } else if (record.has_operator_command()) {
+    fields = DescribeSetting(record.operator_command());
+    fields.stable_erase("name");
+  }
+  return fields;
+}
+
+json::object EventFormatter::DescribeRequest(const pb::StreamRequest& request) const {
+  json::object fields;
+  if (const auto title = titles_.FindByVersion(request.title_version())) {
+    fields["title"] = title->title->id();
+  }
+  fields["title_version"] = fmt::format("{:016x}", request.title_version());
+  fields["region"] = request.region();
+  fields["buffer_bytes"] = request.client_buffer_bytes();
+  return fields;
+}
+
+std::string EventFormatter::GetNodeName(uint32_t index) const {
+  const std::lock_guard lock(mutex_);
+  const auto name = node_names_.find(index);
+  return name == node_names_.end() ? fmt::format("node {}", index) : name->second;
+}
+
+}  // namespace wavelength

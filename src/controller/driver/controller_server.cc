@@ -1,0 +1,151 @@
+#include "controller/driver/controller_server.h"
+
+#include <random>
+
+#include "controller/driver/api/api_context.h"
+#include "net/node_settings.h"
+
+namespace wavelength {
+namespace {
+
+// What a controller reads from files before it starts.
+struct ControllerInputs {
+  NodeCredentials credentials;
+  std::string operator_token;
+  std::optional<Signer> viewer_signer;
+  EtcdEndpoints store;
+  std::unique_ptr<ControllerTitles> titles;
+};
+
+Result<ControllerInputs> LoadInputs(const ClusterConfig& config, const ControllerConfig& self) {
+  ControllerInputs inputs;
+  WL_ASSIGN_OR_RETURN(inputs.credentials, LoadNodeCredentials(config));
+  WL_ASSIGN_OR_RETURN(inputs.operator_token, ReadSecretFile(config.operator_token_file));
+  if (!config.viewer_token_key_file.empty()) {
+    WL_ASSIGN_OR_RETURN(const std::string key, ReadSecretFile(config.viewer_token_key_file));
+    inputs.viewer_signer.emplace(key);
+  }
+  WL_ASSIGN_OR_RETURN(inputs.store, LoadEtcdEndpoints(config));
+  WL_ASSIGN_OR_RETURN(inputs.titles, ControllerTitles::Start(config, self));
+  return inputs;
+}
+
+class RunningController final : public ControllerServer {
+ public:
+  RunningController(const ClusterConfig& config, std::string_view name, ControllerInputs inputs)
+      : config_(config),
+        self_(**FindConfigEntry(config_.controllers, "controller", name)),
+        inputs_(std::move(inputs)) {}
+
+  Status StartListeners() {
+    const NodeCredentials& credentials = inputs_.credentials;
+    const auto serve_node = [this](StreamSocket socket, const std::string&) {
+      return core_.ServeNode(std::move(socket));
+    };
+    // Enough to saturate the one core thread.
+    const int thread_count =
+        std::clamp(static_cast<int>(std::thread::hardware_concurrency()) / 2, 1, 6);
+    ListenOptions node_options = MakeListenOptions(self_, self_.control_port, credentials);
+    node_options.thread_count = (thread_count + 1) / 2;
+    WL_ASSIGN_OR_RETURN(node_server_, StartAuthenticatedServer(
+                                          node_options, credentials.cluster_secret, serve_node));
+
+    HttpServerOptions http_options = MakeHttpServerOptions(config_, self_, credentials);
+    http_options.listen.thread_count = thread_count;
+    http_options.allows_cross_origin = true;
+    WL_ASSIGN_OR_RETURN(http_server_, StartHttpServer(http_options, MakeRouter()));
+    return {};
+  }
+
+ private:
+  HttpRouter MakeRouter() {
+    HttpRouter router;
+    AddStreamRoutes(router, context_);
+    AddTitleRoutes(router, context_);
+    AddOperatorRoutes(router, context_);
+    AddAuditRoutes(router, context_);
+    AddPageRoutes(router);
+    leaders_.AddRoutes(router);
+    inputs_.titles->AddRoutes(router);
+    AddMonitoringRoutes(
+        router, [this] { return metrics_.Serialize() + monitor_.SerializeMetrics(); },
+        [this]() -> Status {
+          WL_RETURN_IF_ERROR(inputs_.titles->CheckReady());
+          return leaders_.CheckLogProgress();
+        });
+    return router;
+  }
+
+  ControllerOptions MakeCoreOptions() const {
+    return {.name = self_.name,
+            .shard = self_.shard,
+            .shard_count = config_.GetShardCount(),
+            .admission = config_.admission,
+            .seed = std::random_device()()};
+  }
+
+  AuditRecorderOptions MakeRecorderOptions() {
+    AuditRecorderOptions options{
+        .directory = self_.data_directory / "audit",
+        .config = config_.audit,
+        .read_log = [this](SequenceRange range) { return RunBlocking(log_.Read(range.begin)); },
+        .trim_log_before = [this](uint64_t end) { return RunBlocking(log_.TrimBefore(end)); }};
+    for (const ControllerConfig& peer : config_.controllers) {
+      if (peer.shard != self_.shard || &peer == &self_) continue;
+      options.peers.push_back(MakePeerBatchSource(config_.GetInternalUrl(peer),
+                                                  inputs_.operator_token, inputs_.credentials.tls));
+    }
+    return options;
+  }
+
+  void HandleBatch(std::shared_ptr<const pb::LogBatch> batch) {
+    leaders_.HandleBatch(*batch);
+    formatter_.HandleBatch(*batch);
+    statistics_.HandleBatch(*batch);
+    recorder_.AddBatch(std::move(batch));
+  }
+
+  // Each member uses only those above it.
+  const ClusterConfig config_;
+  const ControllerConfig& self_;
+  const ControllerInputs inputs_;
+  const Signer signer_{inputs_.credentials.cluster_secret};
+  MetricRegistry metrics_;
+  ShardLog log_{EtcdClient(inputs_.store), self_.shard};
+  LeaderDirectory leaders_{config_, self_, inputs_.credentials.tls};
+  ShardRouter shard_router_{config_, self_, inputs_.credentials, leaders_};
+  EventFormatter formatter_{inputs_.titles->registry()};
+  LogStatistics statistics_{metrics_};
+  AuditRecorder recorder_{MakeRecorderOptions(), metrics_};
+  CoreRunner core_{MakeCoreOptions(), *inputs_.titles, log_,
+                   std::bind_front(&RunningController::HandleBatch, this)};
+  ShardMonitor monitor_{core_};
+  const ApiContext context_{.config = config_,
+                            .self = self_,
+                            .operator_token = inputs_.operator_token,
+                            .signer = signer_,
+                            .play_policy = {config_.regions, signer_, inputs_.viewer_signer},
+                            .metrics = metrics_,
+                            .titles = *inputs_.titles,
+                            .core = core_,
+                            .shard_router = shard_router_,
+                            .monitor = monitor_,
+                            .recorder = recorder_,
+                            .formatter = formatter_,
+                            .statistics = statistics_};
+  std::unique_ptr<TcpServer> node_server_;
+  std::unique_ptr<TcpServer> http_server_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<ControllerServer>> ControllerServer::Start(const ClusterConfig& config,
+                                                                  std::string_view name) {
+  WL_ASSIGN_OR_RETURN(const auto* self, FindConfigEntry(config.controllers, "controller", name));
+  WL_ASSIGN_OR_RETURN(ControllerInputs inputs, LoadInputs(config, *self));
+  auto controller = std::make_unique<RunningController>(config, name, std::move(inputs));
+  WL_RETURN_IF_ERROR(controller->StartListeners());
+  return controller;
+}
+
+}  // namespace wavelength

@@ -1,0 +1,54 @@
+#include "controller/driver/core_queue.h"
+
+#include <algorithm>
+
+namespace wavelength {
+namespace {
+
+struct QueueLimits {
+  size_t max_length;
+  Duration max_delay;
+  size_t max_jobs_per_turn;  // Bounds the time between two flushes of the core.
+};
+
+// By CorePriority. Under overload the queue of plays is served least, and so fills first.
+constexpr std::array<QueueLimits, 4> kLimits{{
+    {16, Duration::max(), 16},
+    {100'000, Duration::max(), 4096},
+    {100'000, 2s, 512},
+    {4096, 100ms, 64},
+}};
+
+}  // namespace
+
+bool CoreQueue::TryPush(CorePriority priority, Job job, Instant now) {
+  const auto index = static_cast<size_t>(priority);
+  {
+    const std::lock_guard lock(mutex_);
+    std::deque<Entry>& queue = queues_[index];
+    // A short queue behind one slow turn of the core is not an overload.
+    const bool is_delayed = queue.size() >= kLimits[index].max_length / 8 &&
+                            now - queue.front().arrival_time > kLimits[index].max_delay;
+    if (is_delayed || queue.size() >= kLimits[index].max_length) return false;
+    queue.push_back({std::move(job), now});
+  }
+  job_added_.notify_one();
+  return true;
+}
+
+std::vector<CoreQueue::Job> CoreQueue::TakeJobs(Duration timeout) {
+  std::unique_lock lock(mutex_);
+  job_added_.wait_for(lock, timeout,
+                      [&] { return !std::ranges::all_of(queues_, &std::deque<Entry>::empty); });
+  std::vector<Job> jobs;
+  for (size_t index = 0; index < queues_.size(); ++index) {
+    std::deque<Entry>& queue = queues_[index];
+    for (size_t count = 0; count < kLimits[index].max_jobs_per_turn && !queue.empty(); ++count) {
+      jobs.push_back(std::move(queue.front().job));
+      queue.pop_front();
+    }
+  }
+  return jobs;
+}
+
+}  // namespace wavelength

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <array>
+#include <condition_variable>
+#include <deque>
+#include <functional>
+#include <mutex>
+#include <vector>
+
+#include "base/units.h"
+
+namespace wavelength {
+
+// In descending order.
+enum class CorePriority {
+  kStoreResult,
+  kNodeMessage,
+  kCall,  // About an existing stream, or from an operator.
+  kPlay,
+};
+
+// The work that other threads give the core thread: one bounded FIFO queue for each priority.
+// Thread-safe.
+class CoreQueue {
+ public:
+  using Job = std::function<void()>;
+
+  // Returns false, without adding `job`, if its queue is too long or its oldest job too old.
+  bool TryPush(CorePriority priority, Job job, Instant now);
+
+  // Waits up to `timeout` for a job, and then takes a bounded number of each priority.
+  std::vector<Job> TakeJobs(Duration timeout);
+
+ private:
+  struct Entry {
+    Job job;
+    Instant arrival_time;
+  };
+
+  std::mutex mutex_;
+  std::condition_variable job_added_;
+  std::array<std::deque<Entry>, 4> queues_;
+};
+
+}  // namespace wavelength

@@ -1,0 +1,37 @@
+#include "controller/driver/node_connections.h"
+
+#include <spdlog/spdlog.h>
+
+namespace wavelength {
+
+Task<ConnectionId> NodeConnections::ServeConnection(StreamSocket socket, MessageHandler handler) {
+  std::unique_lock lock(mutex_);
+  const ConnectionId id = ++last_id_;
+  RpcConnection& connection =
+      connections_.try_emplace(id, RpcLimits{.silence_timeout = 3s}).first->second;
+  lock.unlock();
+
+  std::string node_name;
+  const RpcConnection::MessageHandler parse_message = [&](std::string_view data) -> Status {
+    pb::NodeMessage message;
+    if (!message.ParseFromArray(data.data(), static_cast<int>(data.size()))) {
+      return MakeInvalidArgument("a message of {} bytes is not a NodeMessage", data.size());
+    }
+    if (message.has_hello()) node_name = message.hello().name();
+    return handler(id, std::move(message));
+  };
+  const Error error = co_await connection.Run(std::move(socket), parse_message);
+  spdlog::info("The connection of {} ended: {}", node_name, error.message);
+  lock.lock();
+  connections_.erase(id);
+  co_return id;
+}
+
+void NodeConnections::SendCommand(ConnectionId id, const pb::NodeCommand& command) {
+  const std::string data = command.SerializeAsString();
+  const std::lock_guard lock(mutex_);
+  const auto connection = connections_.find(id);
+  if (connection != connections_.end()) connection->second.Send(data);
+}
+
+}  // namespace wavelength

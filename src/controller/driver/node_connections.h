@@ -1,0 +1,31 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <unordered_map>
+
+#include "controller/core/controller_effects.h"
+#include "net/rpc_connection.h"
+
+namespace wavelength {
+
+// The control connections of relays and origins. Thread-safe.
+class NodeConnections {
+ public:
+  // An error closes the connection.
+  using MessageHandler = std::function<Status(ConnectionId, pb::NodeMessage)>;
+
+  // Serves an authenticated socket until it closes, and returns the ID that it had.
+  Task<ConnectionId> ServeConnection(StreamSocket socket, MessageHandler handler);
+
+  // Does nothing if the connection has closed.
+  void SendCommand(ConnectionId id, const pb::NodeCommand& command);
+
+ private:
+  std::mutex mutex_;
+  ConnectionId last_id_ = 0;
+  std::unordered_map<ConnectionId, RpcConnection> connections_;
+};
+
+}  // namespace wavelength

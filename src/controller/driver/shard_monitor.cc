@@ -1,0 +1,60 @@
+#include "controller/driver/shard_monitor.h"
+
+#include "controller/driver/status_format.h"
+
+namespace wavelength {
+namespace {
+
+constexpr Duration kMaxStatusAge = 200ms;
+constexpr std::chrono::seconds kSampleInterval = 2s;
+constexpr size_t kMaxSampleCount = 10min / kSampleInterval;
+
+}  // namespace
+
+ShardMonitor::ShardMonitor(CoreRunner& core) : core_(core) {
+  SpawnTask(loop_.executor(), SampleResources());
+}
+
+Result<std::shared_ptr<const ShardStatus>> ShardMonitor::GetStatus() {
+  const std::lock_guard lock(status_mutex_);
+  if (is_status_valid_.exchange(true) && status_ && ReadClock() - status_time_ <= kMaxStatusAge) {
+    return status_;
+  }
+  status_.reset();
+  status_time_ = ReadClock();
+  WL_RETURN_IF_ERROR(core_.InspectCore([&](ControllerCore& core) {
+    status_ = std::make_shared<ShardStatus>(core.GetStatus(ReadClock()));
+  }));
+  return status_;
+}
+
+std::deque<ResourceSample> ShardMonitor::GetHistory(const std::string& resource) const {
+  const std::lock_guard lock(history_mutex_);
+  const auto history = histories_.find(resource);
+  return history == histories_.end() ? std::deque<ResourceSample>() : history->second;
+}
+
+std::string ShardMonitor::SerializeMetrics() {
+  const auto status = GetStatus();
+  return status ? FormatStatusMetrics(**status) : "";
+}
+
+Task<> ShardMonitor::SampleResources() {
+  while (true) {
+    co_await SleepFor(kSampleInterval - ReadUnixTime() % kSampleInterval);
+    const auto time = (ReadUnixTime() + kSampleInterval / 2) / kSampleInterval * kSampleInterval;
+    const auto status = GetStatus();
+    if (!status) continue;
+    const std::lock_guard lock(history_mutex_);
+    for (const NodeStatus& node : (*status)->nodes) {
+      for (const ResourceStatus& resource : node.resources) {
+        std::deque<ResourceSample>& history = histories_[resource.name];
+        history.push_back(
+            {time, resource.measured, resource.limit, resource.usage.reserved, resource.used});
+        if (history.size() > kMaxSampleCount) history.pop_front();
+      }
+    }
+  }
+}
+
+}  // namespace wavelength

@@ -1,0 +1,126 @@
+#include "controller/driver/shard_router.h"
+
+#include <numeric>
+
+#include "controller/core/problems.h"
+#include "protocol/api_codec.h"
+
+namespace wavelength {
+namespace {
+
+// "IP SIGNATURE". Marks a forwarded request.
+constexpr const char* kForwardedHeader = "Wavelength-Forwarded-For";
+constexpr Duration kTakeoverTimeout = 2500ms;
+constexpr Duration kRetryDelay = 25ms;
+constexpr Duration kConnectTimeout = 500ms;
+constexpr Duration kQueryTimeout = 10s;
+
+HttpResponse MakeNoLeaderResponse(uint32_t shard) {
+  return EncodeProblem(MakeTransientProblem(
+      ProblemReason::kNotLeader, fmt::format("shard {} has no reachable leader", shard)));
+}
+
+bool IsFromFormerLeader(const HttpResponse& response) {
+  if (response.status != 503) return false;
+  const Result<ApiReply> reply = DecodeStreamReply(response);
+  return reply && reply->stream.problem->reason == ProblemReason::kNotLeader;
+}
+
+}  // namespace
+
+ShardRouter::ShardRouter(const ClusterConfig& config, const ControllerConfig& self,
+                         const NodeCredentials& credentials, const LeaderDirectory& leaders)
+    : config_(config),
+      self_(self),
+      leaders_(leaders),
+      signer_(credentials.cluster_secret),
+      client_(credentials.tls) {}
+
+std::string ShardRouter::GetClientIp(const ServerRequest& request) const {
+  return std::string(FindForwardedIp(request).value_or(request.peer_ip));
+}
+
+std::vector<uint32_t> ShardRouter::ListShards(const ServerRequest& request) const {
+  if (FindForwardedIp(request)) return {self_.shard};
+  std::vector<uint32_t> shards(config_.GetShardCount());
+  std::iota(shards.begin(), shards.end(), 0);
+  return shards;
+}
+
+Task<HttpResponse> ShardRouter::RouteToLeader(uint32_t shard, ServerRequest& request,
+                                              const HttpHandler& handler) {
+  std::optional<Instant> deadline;  // Counts from the first failure, since a call may long-poll.
+  while (!request.IsAbandoned()) {
+    if (FindForwardedIp(request)) co_return co_await handler(request);
+    std::optional<HttpResponse> response = co_await TryLeader(shard, request, handler);
+    if (response) co_return std::move(*response);
+    if (!deadline) deadline = ReadClock() + kTakeoverTimeout;
+    if (ReadClock() >= deadline) break;
+    co_await SleepFor(kRetryDelay);
+  }
+  co_return MakeNoLeaderResponse(shard);
+}
+
+Task<HttpResponse> ShardRouter::RouteToShard(uint32_t shard, ServerRequest& request,
+                                             const HttpHandler& handler) {
+  if (FindForwardedIp(request)) co_return co_await handler(request);
+  for (const ControllerConfig* controller : leaders_.ListReachableControllers(shard)) {
+    if (controller == &self_) co_return co_await handler(request);
+    const HttpCallOptions options{
+        .timeout = kQueryTimeout, .connect_timeout = kConnectTimeout, .is_cancelled = [&] {
+          return !leaders_.IsReachable(*controller);
+        }};
+    Result<HttpResponse> response = co_await Forward(*controller, request, options);
+    if (response) co_return std::move(*response);
+  }
+  co_return MakeNoLeaderResponse(shard);
+}
+
+std::string ShardRouter::SignClientIp(std::string_view ip) const {
+  return fmt::format("{} {}", ip, signer_.Sign("forward", ip));
+}
+
+std::optional<std::string_view> ShardRouter::FindForwardedIp(const ServerRequest& request) const {
+  const std::string_view value = request.headers.Get(kForwardedHeader);
+  const std::string_view ip = value.substr(0, value.find(' '));
+  if (value.empty() || !AreSecretsEqual(value, SignClientIp(ip))) return std::nullopt;
+  return ip;
+}
+
+Task<std::optional<HttpResponse>> ShardRouter::TryLeader(uint32_t shard, ServerRequest& request,
+                                                         const HttpHandler& handler) {
+  const ControllerConfig* leader = leaders_.FindLeader(shard);
+  if (!leader) co_return std::nullopt;
+  Result<HttpResponse> response;
+  if (leader == &self_) {
+    response = co_await handler(request);
+  } else {
+    // The leader bounds its long polls; this side only detects that the leader is gone.
+    const HttpCallOptions options{
+        .timeout = 24h, .connect_timeout = kConnectTimeout, .is_cancelled = [&] {
+          return leaders_.FindLeader(shard) != leader || !leaders_.IsReachable(*leader) ||
+                 request.IsAbandoned();
+        }};
+    response = co_await Forward(*leader, request, options);
+    if (response) response->headers.Add("Wavelength-Leader", config_.GetPublicUrl(*leader));
+  }
+  if (!response || IsFromFormerLeader(*response)) co_return std::nullopt;
+  co_return std::move(*response);
+}
+
+Task<Result<HttpResponse>> ShardRouter::Forward(const ControllerConfig& target,
+                                                const ServerRequest& request,
+                                                const HttpCallOptions& options) {
+  HttpRequest forwarded{.method = request.method, .target = request.target, .body = request.body};
+  for (const char* name : {"Authorization", "Cookie", "Idempotency-Key", "Range", "User-Agent"}) {
+    const std::string_view value = request.headers.Get(name);
+    if (!value.empty()) forwarded.headers.Add(name, std::string(value));
+  }
+  forwarded.headers.Add(kForwardedHeader, SignClientIp(request.peer_ip));
+  const std::string url = config_.GetInternalUrl(target);
+  WL_CO_ASSIGN_OR_RETURN(HttpResponse response, co_await client_.Send(url, forwarded, options));
+  for (const char* name : {"Connection", "Content-Length", "Date"}) response.headers.Remove(name);
+  co_return response;
+}
+
+}  // namespace wavelength

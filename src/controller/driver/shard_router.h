@@ -1,0 +1,45 @@
+#pragma once
+
+#include "controller/driver/leader_directory.h"
+#include "net/authentication.h"
+#include "protocol/tokens.h"
+
+namespace wavelength {
+
+// Takes a request to the controller that can answer it. A request is forwarded at most once.
+// Thread-safe; the arguments of the constructor must outlive it.
+class ShardRouter {
+ public:
+  ShardRouter(const ClusterConfig& config, const ControllerConfig& self,
+              const NodeCredentials& credentials, const LeaderDirectory& leaders);
+
+  // The address of the client, also if another controller forwarded its request.
+  std::string GetClientIp(const ServerRequest& request) const;
+  // The shards that a request about the whole cluster covers: only this one if it was forwarded.
+  std::vector<uint32_t> ListShards(const ServerRequest& request) const;
+
+  // Calls `handler` if this controller leads `shard`, and otherwise forwards the request. Repeats
+  // either across a takeover, so the request must be idempotent.
+  Task<HttpResponse> RouteToLeader(uint32_t shard, ServerRequest& request,
+                                   const HttpHandler& handler);
+  // For queries, which any controller of `shard` can answer: prefers the leader.
+  Task<HttpResponse> RouteToShard(uint32_t shard, ServerRequest& request,
+                                  const HttpHandler& handler);
+
+ private:
+  std::string SignClientIp(std::string_view ip) const;
+  std::optional<std::string_view> FindForwardedIp(const ServerRequest& request) const;
+  // Absent if the attempt should be repeated.
+  Task<std::optional<HttpResponse>> TryLeader(uint32_t shard, ServerRequest& request,
+                                              const HttpHandler& handler);
+  Task<Result<HttpResponse>> Forward(const ControllerConfig& target, const ServerRequest& request,
+                                     const HttpCallOptions& options);
+
+  const ClusterConfig& config_;
+  const ControllerConfig& self_;
+  const LeaderDirectory& leaders_;
+  const Signer signer_;
+  HttpClient client_;
+};
+
+}  // namespace wavelength
