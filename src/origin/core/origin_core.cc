@@ -15,7 +15,6 @@ bool OriginCore::HandleRead(RelayConnectionId id, const RangeRead& read, Instant
   if (connection.reads.size() >= kMaxQueuedReadCount) return false;
   RemoveFromReady(id, connection);
   connection.reads.Push(now + read.time_to_deadline, read);
-  ++queued_read_count_;
   AddToReady(id, connection);
   return true;
 }
@@ -31,7 +30,6 @@ void OriginCore::HandleDisconnect(RelayConnectionId id) {
   const auto entry = connections_.find(id);
   if (entry == connections_.end()) return;
   RemoveFromReady(id, entry->second);
-  queued_read_count_ -= entry->second.reads.size();
   connections_.erase(entry);
 }
 
@@ -40,7 +38,6 @@ Instant OriginCore::Flush(Instant now) {
     const RelayConnectionId id = ready_.begin()->second;
     Connection& connection = connections_.at(id);
     ready_.erase(ready_.begin());
-    --queued_read_count_;
     SendReply(id, connection, connection.reads.Pop(), now);
     AddToReady(id, connection);
   }

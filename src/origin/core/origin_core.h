@@ -42,7 +42,6 @@ class OriginCore {
   // Instant::max().
   Instant Flush(Instant now);
 
-  size_t queued_read_count() const { return queued_read_count_; }
 
  private:
   struct Connection {
@@ -62,7 +61,6 @@ class OriginCore {
   std::unordered_map<RelayConnectionId, Connection> connections_;
   // The connections that have a read and can accept its reply, by their earliest deadline.
   std::set<std::pair<Instant, RelayConnectionId>> ready_;
-  size_t queued_read_count_ = 0;
   Instant keepalive_time_{};
 };
 

@@ -1,0 +1,181 @@
+#include "protocol/timing.h"
+#include "tests/relay/relay_core_fixture.h"
+
+namespace wavelength {
+namespace {
+
+using testing::IsEmpty;
+using testing::SizeIs;
+
+TEST_F(RelayCoreTest, SendsEveryByteWithinOneIntervalOfTheScheduleAndNeverAhead) {
+  const Viewer& viewer = Play(MakePlan(1));
+  for (Duration clock = 10ms; clock <= 60s; clock += 10ms) {
+    RunFor(10ms);
+    const Duration max_lag = (clock < 1500ms ? 120ms : kMaxWriteInterval) + kRoundTrip;
+    ASSERT_LE(viewer.size(), kRate * clock);
+    ASSERT_GE(viewer.size() + kRate * max_lag, kRate * clock);
+    ASSERT_LE(read_sizes_["origin-0"], kRate * (clock + 50ms));
+  }
+  RunFor(1500ms);
+  EXPECT_TRUE(viewer.body == MakeMedia(0, 0_B, kRate * 60s));
+  EXPECT_LT(viewer.write_times.size(), 150);
+  EXPECT_EQ(viewer.is_complete, true);
+  EXPECT_THAT(GetReports(pb::REPORT_DISCONNECTED), SizeIs(1));
+  EXPECT_THAT(GetReports(pb::REPORT_OFF_PLAN), IsEmpty());
+  EXPECT_EQ(resources_.allocator().GetAllocatedSize(), 0_B);
+}
+
+TEST_F(RelayCoreTest, WritesMoreOftenToASmallClientBuffer) {
+  pb::StreamPlan plan = MakePlan(1);
+  plan.set_client_buffer_bytes((kRate * 1200ms).count());
+  const Viewer& viewer = Play(plan);
+  RunFor(20s);
+  EXPECT_EQ(viewer.write_times.back() - viewer.write_times.end()[-2], 120ms);
+}
+
+TEST_F(RelayCoreTest, MergesReadsWithinALargeRelayBuffer) {
+  const Viewer& viewer = Play(MakeConstantRatePlan(1, kRate, 120s, /*lead=*/10s));
+  RunFor(40s);
+  const RelayCounters before = core_.counters();
+  for (int i = 0; i < 400; ++i) {
+    RunFor(100ms);
+    ASSERT_LE(resources_.allocator().GetAllocatedSize(), kRate * 10s + 4_KiB);
+    ASSERT_GE(read_sizes_["origin-0"] - viewer.size(), kRate * 7s);
+  }
+  EXPECT_LE((core_.counters().read_count - before.read_count) * 3,
+            core_.counters().write_count - before.write_count);
+}
+
+TEST_F(RelayCoreTest, FetchesOnlyTheLeadBeforeTheViewerConnects) {
+  Install(MakePlan(1));
+  RunFor(3s);
+  EXPECT_EQ(read_sizes_["origin-0"], kRate * 50ms);
+  EXPECT_EQ(Connect({1, 1}).response->clock, 0s);
+  RunFor(2900ms);
+  EXPECT_THAT(GetReports(pb::REPORT_OFF_PLAN), SizeIs(3));
+}
+
+TEST_F(RelayCoreTest, ServesYoungStreamsFirstWhenTheLinkIsTooSlow) {
+  std::vector<const Viewer*> old_viewers;
+  for (StreamId id = 1; id <= 48; ++id) old_viewers.push_back(&Play(MakePlan(id)));
+  RunFor(12s);
+  resources_.egress_pacer().SetRate(kRate * 30);
+  RunFor(1s);
+  const Viewer& young_viewer = Play(MakePlan(99));
+  RunFor(2s);
+  EXPECT_GE(young_viewer.size(), kRate * 1700ms);
+  for (const Viewer* viewer : old_viewers) {
+    EXPECT_GE(viewer->size(), kRate * 12500ms);
+    EXPECT_LE(viewer->size(), kRate * 14900ms);
+  }
+}
+
+TEST_F(RelayCoreTest, CatchesUpAtTwiceItsRateAtMost) {
+  const Viewer& viewer = Play(MakePlan(1));
+  RunFor(10s);
+  silent_origins_ = {"origin-0", "origin-1"};
+  RunFor(10s);
+  silent_origins_.clear();
+  const Bytes size = viewer.size();
+  RunFor(5s);
+  EXPECT_LE(viewer.size() - size, kRate * 11s);
+  RunFor(10s);
+  EXPECT_GE(viewer.size(), kRate * 34s);
+  EXPECT_TRUE(viewer.body == MakeMedia(0, 0_B, viewer.size()));
+}
+
+TEST_F(RelayCoreTest, ContinuesFromTheBackupOfASilentOrigin) {
+  const Viewer& viewer = Play(MakePlan(1));
+  RunFor(10s);
+  silent_origins_ = {"origin-0"};
+  RunFor(1400ms);
+  EXPECT_GT(read_sizes_["origin-1"], 0_B);
+  RunFor(3600ms);
+  EXPECT_GE(viewer.size(), kRate * 14s);
+  EXPECT_TRUE(viewer.body == MakeMedia(0, 0_B, viewer.size()));
+  EXPECT_EQ(GetReports(pb::REPORT_OFF_PLAN).at(0).origin(), "origin-1");
+}
+
+TEST_F(RelayCoreTest, ContinuesFromTheBackupOfAnOriginWithoutTheTitle) {
+  origins_without_title_ = {"origin-0"};
+  const Viewer& viewer = Play(MakePlan(1));
+  RunFor(400ms);
+  EXPECT_GE(viewer.size(), kRate * 250ms);
+}
+
+TEST_F(RelayCoreTest, RetriesSlowlyWhenNoOriginHasTheTitle) {
+  origins_without_title_ = {"origin-0", "origin-1"};
+  Play(MakePlan(1));
+  RunFor(10s);
+  EXPECT_LT(core_.counters().read_count, 100);
+}
+
+TEST_F(RelayCoreTest, TreatsAViewerThatStopsReadingAsPaused) {
+  Viewer& viewer = Play(MakePlan(1));
+  viewer.acknowledgement_limit = kRate * 10s;
+  RunFor(300s);
+  EXPECT_THAT(GetReports(pb::REPORT_BLOCKED), SizeIs(1));
+  EXPECT_THAT(GetReports(pb::REPORT_OFF_PLAN), IsEmpty());
+  EXPECT_LE(resources_.allocator().GetAllocatedSize(), kRate * 1500ms);
+
+  viewer.acknowledgement_limit = 1_GiB;
+  RunFor(5s);
+  EXPECT_FALSE(GetReports(pb::REPORT_OFF_PLAN).empty());
+  EXPECT_NEAR(viewer.size() / (kRate * 1s), 15.5, 1);
+  EXPECT_TRUE(viewer.body == MakeMedia(0, 0_B, viewer.size()));
+}
+
+TEST_F(RelayCoreTest, BoundsTheBufferOfASlowReader) {
+  Viewer& viewer = Play(MakeConstantRatePlan(1, kRate, 120s, /*lead=*/2s));
+  for (Duration clock = 1s; clock < 60s; clock += 1s) {
+    viewer.acknowledgement_limit = kRate * (clock / 5);
+    RunFor(1s);
+    ASSERT_LE(resources_.allocator().GetAllocatedSize(), kRate * 2s + 4_KiB);
+  }
+  EXPECT_FALSE(viewer.is_complete.has_value());
+  EXPECT_LT(Duration(GetReports(pb::REPORT_OFF_PLAN).back().clock_us()), 17s);
+}
+
+TEST_F(RelayCoreTest, DisconnectsAViewerThatAcknowledgesNothing) {
+  Viewer& viewer = Play(MakePlan(1));
+  viewer.acknowledgement_limit = kRate * 10s;
+  viewer.is_reachable = false;
+  RunFor(10s + kViewerSilenceTimeout + 1500ms);
+  EXPECT_EQ(viewer.is_complete, false);
+  EXPECT_EQ(Bytes(GetReports(pb::REPORT_DISCONNECTED).at(0).acknowledged_offset()), kRate * 10s);
+}
+
+TEST_F(RelayCoreTest, ServesStreamsFromACacheFillAndFromTheOriginAfterItsRelease) {
+  pb::StreamPlan fill = MakeConstantRatePlan(100, kRate * 2, 30s, /*lead=*/1s);
+  fill.set_is_cache_fill(true);
+  fill.set_origin("origin-2");
+  Install(fill);
+  std::vector<const Viewer*> viewers;
+  for (StreamId id = 1; id <= 3; ++id) {
+    pb::StreamPlan plan = MakePlan(id);
+    plan.set_cache_fill_id(100);
+    viewers.push_back(&Play(plan));
+  }
+  RunFor(40s);
+  EXPECT_EQ(read_sizes_["origin-0"], 0_B);
+  EXPECT_EQ(read_sizes_["origin-2"], kRate * 60s);
+
+  Execute(MakeReleaseCommand(fill));
+  RunFor(22s);
+  for (const Viewer* viewer : viewers) EXPECT_TRUE(viewer->body == MakeMedia(0, 0_B, kRate * 60s));
+  EXPECT_EQ(resources_.allocator().GetAllocatedSize(), 0_B);
+}
+
+TEST_F(RelayCoreTest, WaitsWhileThePoolIsExhausted) {
+  StreamBuffer whole_pool(resources_.allocator());
+  whole_pool.Extend(resources_.allocator().pool_size());
+  const Viewer& viewer = Play(MakePlan(1));
+  RunFor(1s);
+  EXPECT_GT(core_.counters().pool_exhaustion_count, 0);
+  whole_pool.Reset(0_B);
+  RunFor(2s);
+  EXPECT_GE(viewer.size(), kRate * 2500ms);
+}
+
+}  // namespace
+}  // namespace wavelength
