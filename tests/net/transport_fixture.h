@@ -5,14 +5,14 @@
 #include <cstdlib>
 
 #include "base/check.h"
+#include "base/cluster_config.h"
 #include "base/file.h"
 #include "net/tls.h"
 
 namespace wavelength {
 
-// A context with a new self-signed certificate for 127.0.0.1, which is also its only authority.
-inline std::shared_ptr<const TlsContext> MakeSelfSignedContext() {
-  const TemporaryDirectory directory = TemporaryDirectory::Create().value();
+// Writes a new self-signed certificate for 127.0.0.1, which is also its only authority.
+inline TlsConfig WriteSelfSignedCertificate(const TemporaryDirectory& directory) {
   const std::string certificate = directory.path() / "certificate.pem";
   const std::string key = directory.path() / "key.pem";
   const std::string command = fmt::format(
@@ -20,7 +20,13 @@ inline std::shared_ptr<const TlsContext> MakeSelfSignedContext() {
       "-out '{}' -keyout '{}' 2>/dev/null",
       certificate, key);
   WL_CHECK(std::system(command.c_str()) == 0);
-  return TlsContext::Load(certificate, certificate, key).value();
+  return {certificate, certificate, key};
+}
+
+inline std::shared_ptr<const TlsContext> MakeSelfSignedContext() {
+  const TemporaryDirectory directory = TemporaryDirectory::Create().value();
+  const TlsConfig files = WriteSelfSignedCertificate(directory);
+  return TlsContext::Load(files.ca_file, files.certificate_file, files.key_file).value();
 }
 
 // Runs a test with TLS if its parameter is true.

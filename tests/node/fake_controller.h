@@ -1,0 +1,80 @@
+#pragma once
+
+#include <condition_variable>
+#include <mutex>
+#include <set>
+
+#include "base/check.h"
+#include "net/node_settings.h"
+#include "net/rpc_connection.h"
+#include "protocol/node.pb.h"
+
+namespace wavelength {
+
+// Plays the first controller of a configuration for one relay, and lists the origins as its peers.
+// Thread-safe.
+class FakeController {
+ public:
+  explicit FakeController(const ClusterConfig& config) {
+    for (const OriginConfig& origin : config.origins) {
+      pb::NodeHello& peer = *peer_list_.add_peers();
+      peer.set_name(origin.name);
+      peer.set_role(pb::ROLE_ORIGIN);
+      peer.set_data_address(origin.FormatAddress(origin.data_port));
+      peer.set_probe_address(origin.FormatAddress(origin.probe_port));
+    }
+    const NodeCredentials credentials = LoadNodeCredentials(config).value();
+    const ControllerConfig& controller = config.controllers.front();
+    server_ = StartAuthenticatedServer(
+                  MakeListenOptions(controller, controller.control_port, credentials),
+                  credentials.cluster_secret, std::bind_front(&FakeController::Serve, this))
+                  .value();
+  }
+
+  // Returns once the relay has acknowledged `command`.
+  void Execute(pb::NodeCommand command) {
+    std::unique_lock lock(mutex_);
+    WL_CHECK(changed_.wait_for(lock, kTimeout, [&] { return !relay_.expired(); }));
+    command.set_epoch(1);
+    command.set_sequence(++sequence_);
+    if (sequence_ == 1) *command.mutable_peer_list() = peer_list_;
+    relay_.lock()->Send(command.SerializeAsString());
+    WL_CHECK(changed_.wait_for(lock, kTimeout,
+                               [&] { return acknowledged_sequence_ >= command.sequence(); }));
+  }
+
+  bool WaitForReport(pb::ReportKind kind) {
+    std::unique_lock lock(mutex_);
+    return changed_.wait_for(lock, kTimeout, [&] { return reported_kinds_.contains(kind); });
+  }
+
+ private:
+  static constexpr Duration kTimeout = 30s;
+
+  Task<> Serve(StreamSocket socket, std::string /*peer_ip*/) {
+    const auto connection = std::make_shared<RpcConnection>();
+    const RpcConnection::MessageHandler handler = [&](std::string_view bytes) {
+      pb::NodeMessage message;
+      WL_CHECK(message.ParseFromString(std::string(bytes)));
+      const std::lock_guard lock(mutex_);
+      if (message.has_hello() && message.hello().role() == pb::ROLE_RELAY) relay_ = connection;
+      acknowledged_sequence_ = std::max(acknowledged_sequence_, message.acknowledged_sequence());
+      for (const pb::StreamReport& report : message.reports())
+        reported_kinds_.insert(report.kind());
+      changed_.notify_all();
+      return Status();
+    };
+    co_await connection->Run(std::move(socket), handler);
+  }
+
+  pb::PeerList peer_list_;
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  std::weak_ptr<RpcConnection> relay_;
+  uint64_t sequence_ = 0;
+  uint64_t acknowledged_sequence_ = 0;
+  std::set<pb::ReportKind> reported_kinds_;
+  std::unique_ptr<TcpServer> server_;
+};
+
+}  // namespace wavelength
