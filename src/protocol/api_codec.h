@@ -33,7 +33,7 @@ HttpRequest EncodeStreamCall(const StreamCall& call, const StreamCredentials& cr
 Result<ApiReply> DecodeStreamReply(const HttpResponse& response);
 
 // The longest byte range with which a player only inspects a stream.
-inline constexpr Bytes kMaxProbeSize = 1_KiB;
+inline constexpr Bytes kMaxProbeSize = 4_KiB;
 // True for HEAD and for such a range. A probe does not affect the playback.
 bool IsProbeRequest(const HttpRequest& request);
 
