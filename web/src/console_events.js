@@ -1,0 +1,94 @@
+// The event log, and the history of one viewer or stream.
+
+import { buildUrl } from "./api.js";
+import { fetchAsOperator, runAndShowError } from "./console_requests.js";
+import { createLink, createRow, getElement, getFragmentParameters } from "./dom.js";
+import { formatCount, formatDuration, formatIdentifier, formatRate } from "./format.js";
+
+const PAGE_SIZE = 100;
+const FILTER_NAMES = ["viewer", "stream", "type", "since", "until"];
+
+/** @param {Reservation} reservation */
+function describeReservation({ state, origin, relay, rendition, position_s: position }) {
+  if (!relay || state !== "admitted") return state;
+  return `rendition ${rendition} from ${formatDuration(position ?? 0)} via ${origin}, ${relay}`;
+}
+
+/** @param {AuditEvent} event */
+function describeEvent(event) {
+  switch (event.type) {
+    case "stream":
+      return [event.previous_reservation ?? [], event.reservation]
+        .flat()
+        .map(describeReservation)
+        .join(" → ");
+    case "refusal":
+      return `${formatIdentifier(event.reason)} ${event.resource}`;
+    case "playback": {
+      const startup = event.startup_s > 0 ? `startup ${event.startup_s.toFixed(2)} s, ` : "";
+      return `${startup}${formatCount(event.stall_count, "stall")} (${event.stall_s.toFixed(2)} s)`;
+    }
+    case "node": {
+      const egress = `${event.node}: egress limit ${formatRate(event.egress_limit_bps)}`;
+      if (event.ingress_limit_bps === undefined) return egress;
+      return `${egress}, ingress limit ${formatRate(event.ingress_limit_bps)}`;
+    }
+    case "operator":
+      return `${formatIdentifier(event.kind)} ${event.target}: ${event.enabled ? "on" : "off"}`;
+    default:
+      return "";
+  }
+}
+
+/** @param {AuditEvent} event */
+function createEventRow(event) {
+  const { viewer, stream, title } = event;
+  return createRow([
+    new Date(event.time).toLocaleString(),
+    formatIdentifier(event.type === "stream" ? event.cause : event.type),
+    viewer ? createLink({ view: "events", viewer }, viewer) : "",
+    stream ? createLink({ view: "events", stream }, stream) : "",
+    title ? createLink({ view: "title", title }, title) : "",
+    describeEvent(event),
+  ]);
+}
+
+/** Copies the fragment's filters to `form`, and returns them. @param {HTMLFormElement} form */
+function loadFilters(form) {
+  /** @type {Record<string, string>} */
+  const filters = {};
+  for (const name of FILTER_NAMES) {
+    const input = form[name];
+    input.value = getFragmentParameters().get(name) ?? "";
+    const isTime = input.type === "datetime-local" && input.value;
+    filters[name] = isTime ? new Date(input.value).toISOString() : input.value.trim();
+  }
+  return filters;
+}
+
+/** @param {AbortSignal} signal */
+export function showEvents(signal) {
+  const form = getElement("form", "event-filters");
+  const rows = getElement("tbody", "event-rows");
+  const moreButton = getElement("button", "older-events");
+  const filters = loadFilters(form);
+  form.onsubmit = (event) => {
+    event.preventDefault();
+    const values = FILTER_NAMES.map((name) => [name, form[name].value]).filter(([, text]) => text);
+    history.pushState(null, "", `#${new URLSearchParams([["view", "events"], ...values])}`);
+    dispatchEvent(new Event("hashchange"));
+  };
+
+  async function loadPage() {
+    moreButton.hidden = true;
+    const url = buildUrl("/v1/events", { ...filters, limit: PAGE_SIZE });
+    /** @type {{events: AuditEvent[], cursor: string, has_more: boolean}} */
+    const page = await fetchAsOperator(url, signal);
+    rows.append(...page.events.map(createEventRow));
+    filters.cursor = page.cursor;
+    moreButton.hidden = !page.has_more;
+  }
+  rows.replaceChildren();
+  moreButton.onclick = () => runAndShowError(loadPage, signal);
+  runAndShowError(loadPage, signal);
+}

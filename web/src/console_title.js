@@ -1,0 +1,76 @@
+// One title's curves and stored schedules.
+
+import { buildUrl, getTitlePath } from "./api.js";
+import { addChart } from "./chart.js";
+import { fetchAsOperator, runAndShowError } from "./console_requests.js";
+import { getElement, getFragmentParameters } from "./dom.js";
+import { formatBytes, formatDuration, formatRate } from "./format.js";
+
+/**
+ * The rate from each point to the next; the last point repeats the last rate.
+ * @param {SchedulePoint[]} points @returns {[number[], number[]]}
+ */
+function computeRates(points) {
+  const distinct = points.filter(([time], index) => time !== points[index + 1]?.[0]);
+  const rates = distinct.slice(1).map(([time, offset], index) => {
+    const [previousTime, previousOffset] = distinct[index];
+    return (8 * (offset - previousOffset)) / (time - previousTime);
+  });
+  return [distinct.map(([time]) => time), [...rates, rates.at(-1) ?? 0]];
+}
+
+/** @param {Title} title @param {AbortSignal} signal */
+function showCurves({ renditions }, signal) {
+  const options = {
+    title: "Minimum constant rate by buffer size",
+    labels: ["Buffer", ...renditions.map((_, index) => `Rendition ${index}`)],
+    formatX: formatBytes,
+    formatY: formatRate,
+    isCurve: true,
+  };
+  /** @type {[number[], number[]][]} */
+  const curves = renditions.map(({ curve }) => [
+    curve.map((point) => point.buffer_bytes),
+    curve.map((point) => point.rate_bps),
+  ]);
+  addChart("curves", options, signal).setData(uPlot.join(curves));
+}
+
+/** @param {Title} title @param {AbortSignal} signal */
+async function showSchedules(title, signal) {
+  const menu = getElement("select", "schedule-menu");
+  const choices = title.renditions.flatMap(({ curve, mean_rate_bps: meanRate }, rendition) =>
+    curve.map(({ buffer_bytes }) => {
+      const label = `Rendition ${rendition} (mean ${formatRate(meanRate)})`;
+      const url = buildUrl(`${getTitlePath(title.id)}/schedule`, { rendition, buffer_bytes });
+      return new Option(`${label}, buffer ${formatBytes(buffer_bytes)}`, url);
+    }),
+  );
+  menu.replaceChildren(...choices);
+  menu.selectedIndex = Math.floor(title.renditions[0].curve.length / 2);
+
+  const labels = ["Position", "Video, between keyframes", "Schedule"];
+  const options = { title: "Rate over time", labels, formatX: formatDuration, formatY: formatRate };
+  const chart = addChart("schedule", options, signal);
+  async function loadSchedule() {
+    const url = menu.value;
+    const { keyframes, points } = await fetchAsOperator(url, signal);
+    if (url === menu.value) chart.setData(uPlot.join([keyframes, points].map(computeRates)));
+  }
+  menu.onchange = () => runAndShowError(loadSchedule, signal);
+  await loadSchedule();
+}
+
+/** @param {AbortSignal} signal */
+export function showTitle(signal) {
+  const path = getTitlePath(getFragmentParameters().get("title") ?? "");
+  runAndShowError(async () => {
+    /** @type {Title} */
+    const title = await fetchAsOperator(path, signal);
+    getElement("h2", "title-name").textContent = title.name || title.id;
+    getElement("p", "title-summary").textContent =
+      `${title.id} · ${formatDuration(title.duration_s)} · on ${title.origins.join(", ")}`;
+    showCurves(title, signal);
+    await showSchedules(title, signal);
+  }, signal);
+}

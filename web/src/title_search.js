@@ -1,0 +1,49 @@
+// The searchable title list of both pages.
+
+import { buildUrl, fetchJson, getErrorMessage } from "./api.js";
+import { createElement, createLink, getElement } from "./dom.js";
+import { formatCount, formatDuration } from "./format.js";
+
+const PAGE_SIZE = 48;
+
+/** @param {TitleSummary} title @param {Record<string, string>} linkParameters */
+function createTitleCard(title, linkParameters) {
+  const kind = title.synthetic ? " · test title without a picture" : "";
+  return createLink(
+    { ...linkParameters, title: title.id },
+    createElement("strong", {}, title.name || title.id),
+    createElement("small", {}, formatDuration(title.duration_s) + kind),
+    createElement("p", {}, title.description),
+  );
+}
+
+/** @param {Record<string, string>} linkParameters Added to the link of each title. */
+export function startTitleSearch(linkParameters = {}) {
+  const label = "Search titles";
+  const input = createElement("input", { type: "search", placeholder: label, ariaLabel: label });
+  const summary = createElement("small", { role: "status" });
+  const list = createElement("div", { className: "title-list" });
+  const moreButton = createElement("button", { hidden: true }, "Show more");
+  const controls = createElement("div", { className: "controls" }, input, summary);
+  getElement("section", "title-search").append(controls, list, moreButton);
+
+  let request = new AbortController();
+  async function loadPage(offset = 0) {
+    request.abort();
+    const { signal } = (request = new AbortController());
+    try {
+      const url = buildUrl("/v1/titles", { q: input.value.trim(), offset, limit: PAGE_SIZE });
+      /** @type {TitlePage} */
+      const page = await fetchJson(url, { signal });
+      if (offset === 0) list.replaceChildren();
+      list.append(...page.titles.map((title) => createTitleCard(title, linkParameters)));
+      summary.textContent = formatCount(page.total_count, "title");
+      moreButton.hidden = page.next_offset === undefined;
+    } catch (error) {
+      if (!signal.aborted) summary.textContent = `The search failed: ${getErrorMessage(error)}`;
+    }
+  }
+  input.oninput = () => loadPage();
+  moreButton.onclick = () => loadPage(list.childElementCount);
+  loadPage();
+}

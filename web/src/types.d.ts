@@ -1,0 +1,93 @@
+// The libraries that the pages load as scripts, and the API fields that the pages read.
+
+declare const mpegts: typeof import("mpegts.js").default;
+declare const uPlot: typeof import("uplot");
+
+interface TitleSummary {
+  id: string;
+  name: string;
+  description: string;
+  duration_s: number;
+  synthetic: boolean;
+}
+
+interface TitlePage {
+  titles: TitleSummary[];
+  total_count: number;
+  next_offset?: number;
+}
+
+interface CurvePoint {
+  buffer_bytes: number;
+  rate_bps: number;
+}
+
+interface Title extends TitleSummary {
+  subtitle_languages: string[];
+  origins: string[];
+  renditions: { size_bytes: number; mean_rate_bps: number; curve: CurvePoint[] }[];
+}
+
+/** A time in seconds and a byte offset. */
+type SchedulePoint = [number, number];
+
+interface StreamReply {
+  id: string;
+  state: string;
+  wait_s: number;
+  media_url: string;
+  position_s: number;
+}
+
+interface ClientPosition {
+  offset_bytes: number;
+  playout_us: number;
+  playing: boolean;
+  rendition?: number;
+}
+
+type ResourceAmounts = Record<`${string}_${"bps" | "bytes"}`, number | undefined>;
+
+type Resource = ResourceAmounts & {
+  name: string;
+  availability: string;
+  overcommitted: boolean;
+  stream_count: number;
+  unprotected_count: number;
+};
+
+interface ResourceDetail {
+  /** By Unix time in seconds. */
+  history: Record<string, ResourceAmounts>;
+  forecast_interval_s: number;
+  forecast_bps?: number[];
+  forecast_bytes?: number[];
+}
+
+type ShardCounts = Record<`${"stream" | "queued" | "paused" | "suspended"}_count`, number>;
+
+interface ClusterStatus {
+  shards: (ShardCounts & { name: string; available: boolean })[];
+  unreachable_shards: number[];
+  nodes: { name: string; role: string; availability: string; stream_count: number }[];
+  resources: Resource[];
+  settings: { name: string }[];
+  refusals: { reason: string; resource: string; count: number }[];
+}
+
+interface Reservation {
+  state: string;
+  relay?: string;
+  origin?: string;
+  rendition?: number;
+  position_s?: number;
+}
+
+type AuditEvent = { time: string; stream?: string; viewer?: string; title?: string } & (
+  | { type: "stream"; cause: string; reservation: Reservation; previous_reservation?: Reservation }
+  | { type: "refusal"; reason: string; resource: string }
+  | { type: "playback"; startup_s: number; stall_count: number; stall_s: number }
+  | { type: "node"; node: string; egress_limit_bps: number; ingress_limit_bps?: number }
+  | { type: "operator"; kind: string; target: string; enabled: boolean }
+  | { type: "switch_applied" }
+);
