@@ -77,13 +77,12 @@ void MapRegion(TomlMapper& table, RegionConfig& region) {
 void MapNode(TomlMapper& table, NodeConfig& node) {
   MapName(table, node.name);
   table.MapOptional("host", node.host);
-  if (!IsAlphanumericOr(node.host, "-_.:")) {
+  if (!IsIpAddress(node.host) &&
+      (!IsAlphanumericOr(node.host, "-_.") || node.host.starts_with('.'))) {
     table.RejectValue("host", "expected a host name or an IP address");
   }
   table.MapOptional("bind_address", node.bind_address);
-  boost::system::error_code error;
-  boost::asio::ip::make_address(node.bind_address, error);
-  if (error) table.RejectValue("bind_address", "expected an IP address");
+  if (!IsIpAddress(node.bind_address)) table.RejectValue("bind_address", "expected an IP address");
   table.MapOptional("public_url", node.public_url);
   boost::trim_right_if(node.public_url, boost::is_any_of("/"));
   if (!node.public_url.empty() && !node.public_url.starts_with("http://") &&
@@ -205,6 +204,11 @@ std::vector<const NodeConfig*> ClusterConfig::ListNodes() const {
   return nodes;
 }
 
+bool ClusterConfig::IsControlPlaneNode(std::string_view name) const {
+  return std::ranges::count(stores, name, &NodeConfig::name) > 0 ||
+         std::ranges::count(controllers, name, &NodeConfig::name) > 0;
+}
+
 std::string ClusterConfig::GetInternalUrl(const NodeConfig& node) const {
   return fmt::format("{}://{}", tls ? "https" : "http", node.FormatAddress(node.http_port));
 }
@@ -214,12 +218,23 @@ std::string ClusterConfig::GetPublicUrl(const NodeConfig& node) const {
 }
 
 Result<ClusterConfig> LoadClusterConfig(const std::filesystem::path& path) {
+  return LoadTomlFile(path, ParseClusterConfig);
+}
+
+Result<ClusterConfig> ParseClusterConfig(std::string_view text,
+                                         const std::filesystem::path& base_directory) {
   ClusterConfig config;
-  WL_RETURN_IF_ERROR(ParseTomlFile(path, [&](TomlMapper& root) { MapCluster(root, config); }));
-  for (const Status& status : {CheckUniqueNames(config), CheckReferences(config)}) {
-    if (!status) return status.error().WithContext(path.string());
-  }
+  WL_RETURN_IF_ERROR(
+      ParseToml(text, base_directory, [&](TomlMapper& root) { MapCluster(root, config); }));
+  WL_RETURN_IF_ERROR(CheckUniqueNames(config));
+  WL_RETURN_IF_ERROR(CheckReferences(config));
   return config;
+}
+
+bool IsIpAddress(const std::string& text) {
+  boost::system::error_code error;
+  boost::asio::ip::make_address(text, error);
+  return !error;
 }
 
 std::string FormatClusterConfig(ClusterConfig config) {

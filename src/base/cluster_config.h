@@ -119,6 +119,9 @@ struct ClusterConfig {
   // Stores, controllers, origins and relays, in this order. The pointers point into this object.
   std::vector<const NodeConfig*> ListNodes() const;
 
+  // Whether `name` is a store or a controller.
+  bool IsControlPlaneNode(std::string_view name) const;
+
   // The base URL, without a trailing slash, at which other nodes reach the HTTP listener of `node`.
   std::string GetInternalUrl(const NodeConfig& node) const;
   // The same for viewers and commands, which may be unable to reach the internal URL.
@@ -137,9 +140,13 @@ Result<const T*> FindConfigEntry(const std::vector<T>& entries, std::string_view
 
 // Parses and validates a configuration. It does not open the files that the configuration names.
 Result<ClusterConfig> LoadClusterConfig(const std::filesystem::path& path);
+Result<ClusterConfig> ParseClusterConfig(std::string_view text,
+                                         const std::filesystem::path& base_directory);
 
 // Returns TOML that LoadClusterConfig parses to `config`.
 std::string FormatClusterConfig(ClusterConfig config);
+
+bool IsIpAddress(const std::string& text);
 
 // Returns a file's contents without surrounding white space. Refuses fewer than 16 characters.
 Result<std::string> ReadSecretFile(const std::filesystem::path& path);

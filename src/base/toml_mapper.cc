@@ -6,12 +6,8 @@
 #include <set>
 #include <sstream>
 
-#include "base/file.h"
-
 namespace wavelength {
 namespace {
-
-constexpr Bytes kMaxTomlFileSize = 16_MiB;
 
 TomlValue ConvertNode(const toml::node& node) {
   if (const auto* flag = node.as_boolean()) return {flag->get()};
@@ -180,13 +176,6 @@ Status ParseToml(std::string_view text, const std::filesystem::path& base_direct
   TableParser(root, "", base_directory, errors).ParseTable(map_root);
   if (errors.unknown_key) return *errors.unknown_key;
   if (errors.invalid_value) return *errors.invalid_value;
-  return {};
-}
-
-Status ParseTomlFile(const std::filesystem::path& path, const TomlMapper::TableVisitor& map_root) {
-  WL_ASSIGN_OR_RETURN(const std::string text, ReadFile(path, kMaxTomlFileSize));
-  const Status status = ParseToml(text, std::filesystem::absolute(path).parent_path(), map_root);
-  if (!status) return status.error().WithContext(path.string());
   return {};
 }
 

@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/file.h"
 #include "base/result.h"
 #include "base/toml_value.h"
 
@@ -98,8 +99,15 @@ class TomlMapper {
 Status ParseToml(std::string_view text, const std::filesystem::path& base_directory,
                  const TomlMapper::TableVisitor& map_root);
 
-// ParseToml of a file, with paths relative to its directory.
-Status ParseTomlFile(const std::filesystem::path& path, const TomlMapper::TableVisitor& map_root);
+// Calls parse(text, base_directory) on a file, and adds the file's name to an error.
+template <typename T>
+Result<T> LoadTomlFile(const std::filesystem::path& path,
+                       Result<T> (*parse)(std::string_view, const std::filesystem::path&)) {
+  WL_ASSIGN_OR_RETURN(const std::string text, ReadFile(path, 16_MiB));
+  Result<T> result = parse(text, std::filesystem::absolute(path).parent_path());
+  if (!result) return result.error().WithContext(path.string());
+  return result;
+}
 
 // Formats what `map_root` maps. Each table must map its values before its subtables.
 std::string FormatToml(const TomlMapper::TableVisitor& map_root);

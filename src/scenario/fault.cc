@@ -93,7 +93,6 @@ std::string_view GetFaultActionName(FaultAction action) {
 }
 
 void MapFault(TomlMapper& table, Fault& fault) {
-  table.MapRequired("at_s", fault.time);
   table.RequireKey("action");
   table.MapEnum("action", fault.action, GetActionNames());
   table.MapRequired("target", fault.target);

@@ -71,7 +71,7 @@ bool IsRecoveryAction(FaultAction action);
 
 std::string_view GetFaultActionName(FaultAction action);
 
-// Reads or writes the keys of a [[fault]] table.
+// Reads or writes the keys of a [[fault]] table, except for its time.
 void MapFault(TomlMapper& table, Fault& fault);
 
 }  // namespace wavelength

@@ -56,6 +56,7 @@ void MapScenario(TomlMapper& table, Scenario& scenario) {
   table.MapTable("topology", scenario.topology, MapTopology);
   table.MapTable("admission", scenario.admission, MapAdmissionConfig);
   table.MapTables("fault", scenario.faults, [&](TomlMapper& fault_table, Fault& fault) {
+    fault_table.MapRequired("at_s", fault.time);
     MapFault(fault_table, fault);
     if (fault.time > scenario.duration) fault_table.RejectValue("at_s", "is after duration_s");
   });
@@ -90,14 +91,18 @@ Status ValidateFaults(const Scenario& scenario) {
 
 }  // namespace
 
-Result<Scenario> LoadScenario(const std::filesystem::path& path) {
+Result<Scenario> ParseScenario(std::string_view text, const std::filesystem::path& base_directory) {
   Scenario scenario;
-  WL_RETURN_IF_ERROR(ParseTomlFile(path, [&](TomlMapper& root) { MapScenario(root, scenario); }));
-  for (const Status& status : {ValidateLoad(scenario), ValidateFaults(scenario)}) {
-    if (!status) return status.error().WithContext(path.string());
-  }
+  WL_RETURN_IF_ERROR(
+      ParseToml(text, base_directory, [&](TomlMapper& root) { MapScenario(root, scenario); }));
+  WL_RETURN_IF_ERROR(ValidateLoad(scenario));
+  WL_RETURN_IF_ERROR(ValidateFaults(scenario));
   std::ranges::stable_sort(scenario.faults, {}, &Fault::time);
   return scenario;
+}
+
+Result<Scenario> LoadScenario(const std::filesystem::path& path) {
+  return LoadTomlFile(path, ParseScenario);
 }
 
 }  // namespace wavelength

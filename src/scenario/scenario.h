@@ -55,5 +55,6 @@ struct Scenario {
 
 // Parses and validates a scenario. It does not open the requests file or the traces.
 Result<Scenario> LoadScenario(const std::filesystem::path& path);
+Result<Scenario> ParseScenario(std::string_view text, const std::filesystem::path& base_directory);
 
 }  // namespace wavelength

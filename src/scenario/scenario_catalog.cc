@@ -1,28 +1,13 @@
 #include "scenario/scenario_catalog.h"
 
-#include <pwd.h>
 #include <unistd.h>
 
-#include <cstdlib>
-
+#include "base/file.h"
 #include "catalog/generated_catalog.h"
 #include "media/trace.h"
 
 namespace wavelength {
 namespace {
-
-Result<std::filesystem::path> GetUserCacheDirectory() {
-  if (const char* directory = std::getenv("XDG_CACHE_HOME");
-      directory != nullptr && *directory == '/') {
-    return std::filesystem::path(directory);
-  }
-  if (const char* home = std::getenv("HOME"); home != nullptr && *home == '/') {
-    return std::filesystem::path(home) / ".cache";
-  }
-  if (const passwd* user = ::getpwuid(::getuid()))
-    return std::filesystem::path(user->pw_dir) / ".cache";
-  return MakeInvalidArgument("the catalog cache needs an absolute path in XDG_CACHE_HOME or HOME");
-}
 
 // Redraws a bar on a terminal, and otherwise prints a line for each tenth.
 void PrintProgress(size_t finished_count, size_t title_count) {
@@ -60,9 +45,10 @@ Result<GeneratedCatalogSpec> MakeCatalogSpec(const Scenario& scenario) {
 }
 
 Result<std::filesystem::path> BuildScenarioCatalog(const Scenario& scenario) {
+  if (scenario.catalog.title_count == 0) return std::filesystem::path();
   WL_ASSIGN_OR_RETURN(const GeneratedCatalogSpec spec, MakeCatalogSpec(scenario));
-  WL_ASSIGN_OR_RETURN(const std::filesystem::path cache_directory, GetUserCacheDirectory());
-  return BuildGeneratedCatalog(spec, cache_directory / "wavelength" / "catalogs",
+  WL_ASSIGN_OR_RETURN(const std::filesystem::path cache_directory, GetCacheDirectory());
+  return BuildGeneratedCatalog(spec, cache_directory / "catalogs",
                                {.report_progress = PrintProgress});
 }
 

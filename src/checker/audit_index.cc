@@ -1,0 +1,110 @@
+#include "checker/audit_index.h"
+
+#include <boost/algorithm/string/case_conv.hpp>
+
+namespace wavelength {
+namespace {
+
+// Whether the cluster, and not the viewer, asked for a new schedule.
+bool IsImposedChange(const AuditedState& state) {
+  constexpr std::array kCauses = {pb::CAUSE_RELAY_FAILOVER, pb::CAUSE_ORIGIN_FAILOVER,
+                                  pb::CAUSE_CAPACITY_DROP,  pb::CAUSE_UPGRADE,
+                                  pb::CAUSE_DRAIN,          pb::CAUSE_OFF_PLAN};
+  return std::ranges::count(kCauses, state.cause) > 0;
+}
+
+void CheckBatchOrder(const pb::LogBatch& previous, const TimedBatch& entry,
+                     ViolationLog& violations) {
+  const pb::LogBatch& batch = *entry.batch;
+  const bool has_valid_writer =
+      batch.epoch() > previous.epoch() ||
+      (batch.epoch() == previous.epoch() && batch.leader() == previous.leader());
+  if (has_valid_writer && batch.sequence() == previous.sequence() + 1) return;
+  violations.Add(ViolationKind::kFencing, entry.time,
+                 "in shard {}, batch {} by {} in epoch {} follows batch {} by {} in epoch {}",
+                 batch.shard(), batch.sequence(), batch.leader(), batch.epoch(),
+                 previous.sequence(), previous.leader(), previous.epoch());
+}
+
+AuditedState ExtractState(const pb::StreamRecord& record, Duration time,
+                          std::map<uint32_t, std::string_view>& node_names) {
+  const pb::Reservation& reservation = record.reservation();
+  AuditedState state{time, record.generation(), record.cause(), reservation.state()};
+  if (reservation.has_path()) {
+    state.relay = node_names[reservation.path().relay()];
+    state.origin = node_names[reservation.path().origin()];
+  }
+  for (const pb::Splice& splice : reservation.splices()) {
+    if (splice.rendition() < state.renditions.size()) state.renditions.set(splice.rendition());
+    state.last_rendition = splice.rendition();
+  }
+  return state;
+}
+
+void IndexShardLog(const std::vector<TimedBatch>& log, Duration duration, AuditIndex& index,
+                   HistoryReport& report) {
+  std::map<uint32_t, std::string_view> node_names;
+  const pb::LogBatch* previous = &pb::LogBatch::default_instance();
+  Duration previous_time{};
+  for (const TimedBatch& entry : log) {
+    CheckBatchOrder(*std::exchange(previous, entry.batch.get()), entry, report.violations);
+    const Duration time = std::clamp(entry.time, Duration(), duration);
+    report.max_admission_outage =
+        std::max(report.max_admission_outage, time - std::exchange(previous_time, time));
+    for (const pb::LogRecord& record : entry.batch->records()) {
+      if (record.has_node()) node_names[record.node().index()] = record.node().hello().name();
+      if (!record.has_stream() || record.is_snapshot()) continue;
+      index[record.stream().stream_id()].push_back(
+          ExtractState(record.stream(), entry.time, node_names));
+    }
+  }
+}
+
+void CountStreamChanges(StreamId id, const std::vector<AuditedState>& states, Duration duration,
+                        HistoryReport& report) {
+  constexpr size_t kCausePrefixLength = std::string_view("CAUSE_").size();
+  const AuditedState* previous = nullptr;
+  std::optional<uint32_t> rendition;
+  int64_t imposed_count = 0;
+  for (const AuditedState& state : states) {
+    if (state.time > duration) break;
+    ++report.change_counts[boost::to_lower_copy(
+        pb::ChangeCause_Name(state.cause).substr(kCausePrefixLength))];
+    if (previous != nullptr && state.generation <= previous->generation) {
+      report.violations.Add(ViolationKind::kFencing, state.time,
+                            "stream {:016x} has generation {} after {}", id, state.generation,
+                            previous->generation);
+    }
+    if (rendition && state.last_rendition) {
+      report.downgrade_count += state.last_rendition > rendition;
+      report.upgrade_count += state.last_rendition < rendition;
+    }
+    if (state.last_rendition) rendition = state.last_rendition;
+    const bool is_new_state = previous == nullptr || previous->state != state.state;
+    report.suspended_count += is_new_state && state.state == pb::STREAM_SUSPENDED;
+    imposed_count += IsImposedChange(state);
+    previous = &state;
+  }
+  report.max_schedule_change_count = std::max(report.max_schedule_change_count, imposed_count);
+}
+
+}  // namespace
+
+AuditIndex IndexAuditRecord(const History& history, HistoryReport& report) {
+  AuditIndex index;
+  for (const auto& log : history.shard_logs) IndexShardLog(log, history.duration, index, report);
+  for (const auto& [id, states] : index) CountStreamChanges(id, states, history.duration, report);
+  return index;
+}
+
+const NodeFailure* FindRecentFailure(const History& history, std::string_view node, Duration time) {
+  const NodeFailure* latest = nullptr;
+  for (const NodeFailure& failure : history.failures) {
+    if (failure.node != node || failure.start > time) continue;
+    if (failure.end && *failure.end + kFailoverBound < time) continue;
+    if (latest == nullptr || failure.start > latest->start) latest = &failure;
+  }
+  return latest;
+}
+
+}  // namespace wavelength

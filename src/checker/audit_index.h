@@ -1,0 +1,35 @@
+#pragma once
+
+#include <bitset>
+#include <unordered_map>
+
+#include "checker/history.h"
+#include "checker/report.h"
+
+namespace wavelength {
+
+// P5's bound, and the time after a failure on its path in which a stream may stall.
+inline constexpr Duration kFailoverBound = 3s;
+
+// One logged state of a stream.
+struct AuditedState {
+  Duration time{};
+  uint64_t generation = 0;
+  pb::ChangeCause cause = pb::CAUSE_PLAY;
+  pb::StreamState state = pb::STREAM_ADMITTED;
+  std::string_view relay;  // Both are empty without a path.
+  std::string_view origin;
+  std::bitset<64> renditions;  // Of all its splices.
+  std::optional<uint32_t> last_rendition;
+};
+
+// The states of each stream in log order. Names point into the history.
+using AuditIndex = std::unordered_map<StreamId, std::vector<AuditedState>>;
+
+// Also checks that each log has one writer at a time, and counts the changes in `report`.
+AuditIndex IndexAuditRecord(const History& history, HistoryReport& report);
+
+// Returns the latest failure of `node` that can explain an interruption at `time`, or null.
+const NodeFailure* FindRecentFailure(const History& history, std::string_view node, Duration time);
+
+}  // namespace wavelength

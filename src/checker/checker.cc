@@ -1,0 +1,20 @@
+#include "checker/checker.h"
+
+#include "checker/audit_index.h"
+#include "checker/capacity_checker.h"
+#include "checker/viewer_checker.h"
+#include "checker/viewer_statistics.h"
+
+namespace wavelength {
+
+HistoryReport CheckHistory(History history) {
+  std::ranges::stable_sort(history.viewer_events, {}, &ViewerEvent::viewer);
+  HistoryReport report;
+  const AuditIndex audit = IndexAuditRecord(history, report);
+  CheckViewers(history, audit, report);
+  ComputeViewerStatistics(history, report);
+  CheckCapacity(history, report);
+  return report;
+}
+
+}  // namespace wavelength

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/cluster_config.h"
+#include "base/toml_value.h"
+#include "catalog/title.h"
+#include "checker/viewer_event.h"
+#include "protocol/log.pb.h"
+
+// Everything that is recorded about one run. All times count from the start of the load.
+namespace wavelength {
+
+// An interval in which a node was dead, paused or cut off. A relay or origin that is cut off only
+// from controllers has not failed, because its streams must continue.
+struct NodeFailure {
+  std::string node;
+  Duration start{};
+  std::optional<Duration> end;  // Absent if the node did not return.
+};
+
+struct ShaperChange {
+  std::string link;  // Such as "origin-1/egress".
+  Duration time{};
+  Rate wire_rate;  // With byte_scale applied.
+};
+
+struct TimedBatch {
+  Duration time{};  // When the leader began to append it. Negative before the load.
+  std::shared_ptr<const pb::LogBatch> batch;
+};
+
+struct History {
+  ClusterConfig cluster;  // Its link rates are the shapers' initial rates.
+  Duration duration{};
+  ValueInterval<Duration> measurement_window;
+  TitleList titles;  // Logged reservations refer to their stored schedules.
+
+  std::vector<ViewerEvent> viewer_events;
+  // Element i is the whole log of shard i, from sequence 1. Snapshot records may be left out.
+  std::vector<std::vector<TimedBatch>> shard_logs;
+  std::vector<NodeFailure> failures;
+  std::vector<ShaperChange> shaper_changes;  // Ascending in time.
+};
+
+// The TCP payload that a link carries in 1,500-byte packets.
+inline Rate ToGoodput(Rate wire_rate) { return wire_rate.ScaleBy(1448.0 / 1514); }
+
+}  // namespace wavelength

@@ -1,0 +1,108 @@
+#pragma once
+
+#include <array>
+#include <boost/json/object.hpp>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "base/units.h"
+
+// The results of checking a history. docs/testbed.md defines each figure.
+namespace wavelength {
+
+enum class ViolationKind {
+  kStall,
+  kGap,
+  kDuplicate,
+  kCorrupt,
+  kOverflow,
+  kOverbooking,
+  kLostAdmission,
+  kLateQueueReply,
+  kLateFailover,
+  kLateRenegotiation,
+  kUnrecordedChange,
+  kFencing,
+};
+inline constexpr size_t kViolationKindCount = static_cast<size_t>(ViolationKind::kFencing) + 1;
+
+// Counts violations, and keeps descriptions of the earliest few of each kind.
+class ViolationLog {
+ public:
+  template <typename... Args>
+  void Add(ViolationKind kind, Duration time, fmt::format_string<Args...> format, Args&&... args) {
+    AddDescription(kind, time, fmt::format(format, std::forward<Args>(args)...));
+  }
+
+  int64_t GetCount(ViolationKind kind) const { return counts_.at(static_cast<size_t>(kind)); }
+  int64_t GetTotalCount() const;
+  // Ascending in time: "61.204 s, P4, stall: viewer 7 ...".
+  std::vector<std::string> ListDescriptions() const;
+
+ private:
+  void AddDescription(ViolationKind kind, Duration time, std::string_view description);
+
+  std::array<int64_t, kViolationKindCount> counts_{};
+  std::array<std::multimap<Duration, std::string>, kViolationKindCount> descriptions_;
+};
+
+std::string_view GetViolationName(ViolationKind kind);
+
+struct ViewerCountSample {
+  Duration time{};
+  int64_t playing_count = 0;
+  int64_t top_rendition_count = 0;
+};
+
+// All rates are goodput.
+struct LinkRateSample {
+  Duration time{};
+  Rate shaper;
+  Rate reported_limit;
+  Rate reserved;
+};
+
+struct HistoryReport {
+  ViolationLog violations;
+
+  // From the viewers.
+  int64_t admitted_count = 0;
+  int64_t queued_count = 0;
+  std::map<std::string, int64_t> refusal_counts;  // By reason.
+  int64_t min_playing_count = 0;
+  int64_t min_top_rendition_count = 0;
+  std::vector<ViewerCountSample> viewer_counts;
+  std::vector<Duration> decision_latencies;
+  std::vector<Duration> decision_latencies_outside_takeover;
+  std::vector<Duration> startup_latencies;
+  std::vector<Duration> seek_latencies;
+  std::vector<Duration> resume_latencies;
+  int64_t dequeued_count = 0;
+  Rate played_rate;
+  std::map<std::string, double> played_shares;  // Of the goodput of each class of link.
+
+  // From the viewers and the audit record.
+  int64_t failover_count = 0;
+  int64_t failover_stall_count = 0;
+  Duration max_failover{};
+  Duration max_admission_outage{};
+  Duration max_reclaim{};
+
+  // From the audit record.
+  int64_t downgrade_count = 0;
+  int64_t upgrade_count = 0;
+  int64_t suspended_count = 0;
+  int64_t max_schedule_change_count = 0;
+  std::map<std::string, int64_t> change_counts;  // By cause.
+  Duration max_drop_detection{};
+  Duration max_overcommit{};
+  // Of the links whose shaper changed, and of the first link of each class.
+  std::map<std::string, std::vector<LinkRateSample>> link_rates;
+};
+
+// The contents of report.json, without the time series.
+boost::json::object ConvertReportToJson(const HistoryReport& report);
+
+}  // namespace wavelength

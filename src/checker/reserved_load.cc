@@ -1,0 +1,84 @@
+#include "checker/reserved_load.h"
+
+#include "protocol/timing.h"
+
+namespace wavelength {
+namespace {
+
+const StoredSchedule* FindStoredSchedule(const pb::Reservation& reservation,
+                                         const pb::ReservedSchedule& schedule, const Title* title) {
+  if (title == nullptr || reservation.splices().empty()) return nullptr;
+  const uint32_t rendition = reservation.splices().rbegin()->rendition();
+  if (rendition >= title->renditions().size()) return nullptr;
+  const std::span<const StoredSchedule> stored = title->renditions()[rendition].schedules();
+  return schedule.stored_schedule_index() < stored.size()
+             ? &stored[schedule.stored_schedule_index()]
+             : nullptr;
+}
+
+std::vector<SchedulePoint> ListPoints(const pb::ReservedSchedule& schedule,
+                                      const StoredSchedule& stored, const pb::Splice& splice) {
+  std::vector<SchedulePoint> points;
+  SchedulePoint last;
+  const int prefix_size =
+      std::min(schedule.prefix_time_deltas_us_size(), schedule.prefix_offset_deltas_size());
+  for (int index = 0; index < prefix_size; ++index) {
+    last.time += Duration(schedule.prefix_time_deltas_us(index));
+    last.offset += Bytes(schedule.prefix_offset_deltas(index));
+    points.push_back(last);
+  }
+  const Duration lead(schedule.lead_us());
+  const Bytes shift(splice.stream_offset() - splice.source_offset());
+  for (size_t index = stored.FindPointAfter(last.time + lead); index < stored.point_count();
+       ++index) {
+    const SchedulePoint point = stored.GetPoint(index);
+    points.push_back({point.time - lead, point.offset + shift});
+  }
+  return points;
+}
+
+// Raises each of `rates` to the schedule's rate at the corresponding time.
+bool RaiseToSchedule(const pb::Reservation& reservation, const pb::ReservedSchedule& schedule,
+                     const Title* title, std::span<const Duration> times,
+                     std::vector<int64_t>& rates) {
+  const StoredSchedule* stored = FindStoredSchedule(reservation, schedule, title);
+  if (stored == nullptr) return false;
+  const std::vector<SchedulePoint> points =
+      ListPoints(schedule, *stored, *reservation.splices().rbegin());
+  const Rate min_rate = reservation.reserves_curve_rate() ? stored->curve_rate() : Rate();
+  const Duration origin(reservation.clock_origin_us());
+  size_t first_index = 0;
+  for (size_t segment = 1; segment < points.size(); ++segment) {
+    const SchedulePoint& start = points[segment - 1];
+    const SchedulePoint& end = points[segment];
+    if (end.time <= start.time) continue;
+    while (first_index < times.size() && times[first_index] <= origin + start.time) ++first_index;
+    const int64_t slope = MultiplyDivideFloor((end.offset - start.offset).count(),
+                                              kBytePerMicrosecond, (end.time - start.time).count());
+    for (size_t index = first_index;
+         index < times.size() && times[index] < origin + end.time + kStartTolerance; ++index) {
+      rates[index] = std::max({rates[index], slope, min_rate.count()});
+    }
+  }
+  return true;
+}
+
+}  // namespace
+
+std::optional<ReservedRates> SampleReservedRates(const pb::Reservation& reservation,
+                                                 const Title* title,
+                                                 std::span<const Duration> times) {
+  ReservedRates rates{std::vector(times.size(), reservation.send_floor_bps()),
+                      std::vector(times.size(), reservation.fetch_floor_bps())};
+  if (reservation.has_send_schedule() &&
+      !RaiseToSchedule(reservation, reservation.send_schedule(), title, times, rates.send)) {
+    return std::nullopt;
+  }
+  if (reservation.has_fetch_schedule() &&
+      !RaiseToSchedule(reservation, reservation.fetch_schedule(), title, times, rates.fetch)) {
+    return std::nullopt;
+  }
+  return rates;
+}
+
+}  // namespace wavelength

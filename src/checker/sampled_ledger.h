@@ -1,0 +1,78 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <unordered_map>
+
+#include "checker/history.h"
+#include "checker/report.h"
+#include "checker/reserved_load.h"
+
+namespace wavelength {
+
+using TitlesByVersion = std::unordered_map<uint64_t, const Title*>;
+
+// The checker's own account of one shard's reservations. It sums their exact rates at sample times:
+// densely while the log lasts, and then at growing intervals until the longest title has ended. So
+// each excess that it reports is real. The constructor's arguments must outlive it.
+class SampledLedger {
+ public:
+  struct LoadSeries {
+    std::vector<int64_t> samples;  // A buffer has one sample, which holds at all times.
+    int64_t peak = 0;  // Of the future at the last change, so an upper bound since then.
+  };
+
+  struct Resource {
+    std::string name;
+    int64_t measured = 0;  // As the node reported them, for all shards together.
+    int64_t limit = 0;
+    int64_t share_ppm = 0;
+    LoadSeries load;
+    std::map<uint32_t, LoadSeries> failure_loads;  // What the failure of each node adds to `load`.
+  };
+
+  SampledLedger(const std::vector<TimedBatch>& log, const TitlesByVersion& titles,
+                ViolationLog& violations);
+
+  // Applies the log's next batch and checks its admissions. Returns the resources that it changed.
+  std::set<const Resource*> ApplyBatch(const TimedBatch& entry);
+
+  // The highest load of `resource` from the last batch's time on.
+  int64_t ComputeFuturePeak(const Resource& resource) const {
+    return ComputeFuturePeak(resource.load, {});
+  }
+
+ private:
+  struct Node {
+    std::string name;
+    Resource egress;
+    Resource ingress;
+    Resource buffer;
+  };
+
+  // A resource to which a stream adds load, always or only after `failed_node` has failed.
+  struct Claim {
+    Resource* resource;
+    std::optional<uint32_t> failed_node;
+  };
+
+  void ApplyNodeRecord(const pb::NodeRecord& record);
+  void ApplyStreamRecord(const pb::StreamRecord& record);
+  // Adds the reservation's load times `sign`. Returns no claims if the reservation is malformed.
+  std::vector<Claim> AddReservation(const pb::Reservation& reservation, int sign);
+  void AddLoad(const Claim& claim, std::span<const int64_t> samples, int sign);
+  // Returns a description of the first excess that involves `claim`.
+  std::optional<std::string> FindExcess(const Claim& claim);
+  int64_t ComputeFuturePeak(const LoadSeries& load, const LoadSeries& extra_load) const;
+
+  const TitlesByVersion& titles_;
+  ViolationLog& violations_;
+  std::vector<Duration> sample_times_;
+  size_t first_future_index_ = 0;
+  Duration batch_time_{};
+  std::map<uint32_t, Node> nodes_;
+  std::unordered_map<StreamId, const pb::Reservation*> reservations_;  // Those that have a path.
+  std::set<const Resource*> changed_resources_;
+};
+
+}  // namespace wavelength

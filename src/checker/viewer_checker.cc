@@ -1,0 +1,236 @@
+#include "checker/viewer_checker.h"
+
+#include <span>
+
+namespace wavelength {
+namespace {
+
+// The error with which two processes convert their clocks to the history's.
+constexpr Duration kClockTolerance = 1ms;
+
+// Follows the events of one play request.
+class PlayChecker {
+ public:
+  PlayChecker(const History& history, const AuditIndex& audit, const ViewerEvent& first_event,
+              HistoryReport& report)
+      : history_(history),
+        report_(report),
+        viewer_(first_event.viewer),
+        stream_id_(first_event.stream_id) {
+    if (const auto found = audit.find(stream_id_); found != audit.end()) states_ = found->second;
+  }
+
+  bool OwnsEvent(const ViewerEvent& event) const {
+    return event.viewer == viewer_ && event.stream_id == stream_id_;
+  }
+
+  void CheckEvent(const ViewerEvent& event) {
+    using enum ViewerEventKind;
+    switch (event.kind) {
+      case kQueued:
+        if (!queue_deadline_) queue_deadline_ = event.time + Duration(event.value);
+        return;
+      case kAdmitted:
+        is_slow_ = event.value != 0;
+        CheckAdmissionIsLogged(event.time);
+        return EndWaiting(event.time);
+      case kStarted:
+      case kSeekCompleted:
+      case kResumed:
+      case kStallEnded:
+      case kRenditionChanged:
+        CheckRenditionIsLogged(event);
+        return EndWaiting(event.time);
+      case kLost:
+        AddViolation(ViolationKind::kLostAdmission, event.time, "lost its stream: " + event.detail);
+        return EndWaiting(event.time);
+      case kSeekStarted:
+      case kPaused:
+      case kSuspended:
+      case kRefused:
+      case kEnded:
+        return HandleInterruption(event);
+      case kStalled:
+        stall_ = &event;
+        return;
+      case kConnected:
+        return HandleConnection(event);
+      case kDisconnected:
+        return HandleDisconnection(event);
+      case kGap:
+        return AddFrameViolation(ViolationKind::kGap, event);
+      case kDuplicate:
+        return AddFrameViolation(ViolationKind::kDuplicate, event);
+      case kCorrupt:
+        return AddFrameViolation(ViolationKind::kCorrupt, event);
+      case kOverflow:
+        return AddFrameViolation(ViolationKind::kOverflow, event);
+      case kPlayedBytes:
+        return;
+    }
+  }
+
+  void FinishPlay() {
+    EndWaiting(history_.duration);
+    MeasureOriginFailovers();
+  }
+
+ private:
+  void AddViolation(ViolationKind kind, Duration time, std::string_view text) {
+    report_.violations.Add(kind, time, "viewer {} (stream {:016x}) {}", viewer_, stream_id_, text);
+  }
+
+  void AddFrameViolation(ViolationKind kind, const ViewerEvent& event) {
+    AddViolation(kind, event.time, fmt::format("at frame {}", event.value));
+  }
+
+  // Whether a state that was current at some time in [start, end] satisfies `predicate`.
+  bool HasState(Duration start, Duration end, auto predicate) const {
+    for (size_t index = 0; index < states_.size(); ++index) {
+      if (states_[index].time > end + kClockTolerance) break;
+      const bool was_replaced = index + 1 < states_.size() && states_[index + 1].time < start;
+      if (!was_replaced && predicate(states_[index])) return true;
+    }
+    return false;
+  }
+
+  void CheckAdmissionIsLogged(Duration time) {
+    const auto is_admitted = [](const AuditedState& state) {
+      return state.state == pb::STREAM_ADMITTED;
+    };
+    if (HasState(Duration::min(), time, is_admitted)) return;
+    AddViolation(ViolationKind::kLostAdmission, time, "got an admission that was not in the log");
+  }
+
+  void CheckRenditionIsLogged(const ViewerEvent& event) {
+    const auto has_rendition = [&](const AuditedState& state) {
+      return (state.renditions >> event.value).test(0);
+    };
+    if (HasState(Duration::min(), event.time, has_rendition)) return;
+    AddViolation(ViolationKind::kUnrecordedChange, event.time,
+                 fmt::format("played rendition {}, which was not in the log", event.value));
+  }
+
+  // The viewer no longer waits for its current playback.
+  void HandleInterruption(const ViewerEvent& event) {
+    EndWaiting(event.time);
+    relay_failure_ = nullptr;
+    if (event.kind == ViewerEventKind::kSeekStarted) has_new_playback_ = true;
+    if (event.kind != ViewerEventKind::kEnded || states_.empty()) return;
+    const bool is_released = states_.back().state == pb::STREAM_ENDED;
+    const Duration release_time = is_released ? states_.back().time : history_.duration;
+    report_.max_reclaim = std::max(report_.max_reclaim, release_time - event.time);
+  }
+
+  void EndWaiting(Duration time) {
+    if (const auto deadline = std::exchange(queue_deadline_, std::nullopt);
+        deadline && time > *deadline) {
+      AddViolation(
+          ViolationKind::kLateQueueReply, *deadline,
+          fmt::format("was queued {:.3f} s longer than stated", ToSeconds(time - *deadline)));
+    }
+    const ViewerEvent* stall = std::exchange(stall_, nullptr);
+    if (stall == nullptr || is_slow_) return;
+    if (IsWithinFailover(stall->time, time)) {
+      ++report_.failover_stall_count;
+      return;
+    }
+    AddViolation(ViolationKind::kStall, stall->time,
+                 fmt::format("on {} waited {:.3f} s for frame {}",
+                             connection_ != nullptr ? connection_->detail : "no relay",
+                             ToSeconds(time - stall->time), stall->value));
+  }
+
+  bool IsWithinFailover(Duration start, Duration end) const {
+    return std::ranges::any_of(history_.failures, [&](const NodeFailure& failure) {
+      const auto uses_node = [&](const AuditedState& state) {
+        return state.relay == failure.node || state.origin == failure.node;
+      };
+      return failure.start <= start && end <= failure.start + kFailoverBound &&
+             HasState(failure.start, start, uses_node);
+    });
+  }
+
+  void HandleConnection(const ViewerEvent& event) {
+    connection_ = &event;
+    const auto uses_relay = [&](const AuditedState& state) { return state.relay == event.detail; };
+    if (!HasState(event.time - kFailoverBound, event.time, uses_relay)) {
+      AddViolation(
+          ViolationKind::kUnrecordedChange, event.time,
+          fmt::format("was served by {}, which was not its relay in the log", event.detail));
+    }
+    if (!std::exchange(has_new_playback_, false) && event.value != next_frame_index_) {
+      AddViolation(
+          event.value > next_frame_index_ ? ViolationKind::kGap : ViolationKind::kDuplicate,
+          event.time,
+          fmt::format("continued on {} at frame {} instead of {}", event.detail, event.value,
+                      next_frame_index_));
+    }
+    if (const NodeFailure* failure = std::exchange(relay_failure_, nullptr))
+      RecordFailover(*failure, event.time);
+  }
+
+  void HandleDisconnection(const ViewerEvent& event) {
+    next_frame_index_ = event.value + 1;
+    if (connection_ == nullptr || has_new_playback_ || is_slow_) return;
+    relay_failure_ = FindRecentFailure(history_, connection_->detail, event.time);
+    if (relay_failure_ != nullptr && relay_failure_->end &&
+        *relay_failure_->end < connection_->time) {
+      relay_failure_ = nullptr;
+    }
+  }
+
+  // A viewer does not notice these. The record's time is an upper bound, because a relay reads from
+  // the backup origin before it reports the change.
+  void MeasureOriginFailovers() {
+    for (size_t index = 1; index < states_.size(); ++index) {
+      const AuditedState& state = states_[index];
+      if (state.cause != pb::CAUSE_ORIGIN_FAILOVER) continue;
+      const NodeFailure* failure =
+          FindRecentFailure(history_, states_[index - 1].origin, state.time);
+      if (failure != nullptr)
+        CountFailover(state.time - std::max(failure->start, states_[index - 1].time));
+    }
+  }
+
+  void RecordFailover(const NodeFailure& failure, Duration time) {
+    const Duration delay = time - failure.start;
+    CountFailover(delay);
+    if (delay <= kFailoverBound) return;
+    AddViolation(
+        ViolationKind::kLateFailover, time,
+        fmt::format("got its next frame {:.3f} s after {} failed", ToSeconds(delay), failure.node));
+  }
+
+  void CountFailover(Duration delay) {
+    ++report_.failover_count;
+    report_.max_failover = std::max(report_.max_failover, delay);
+  }
+
+  const History& history_;
+  HistoryReport& report_;
+  int64_t viewer_;
+  StreamId stream_id_;
+  std::span<const AuditedState> states_;
+
+  bool is_slow_ = false;
+  std::optional<Duration> queue_deadline_;
+  const ViewerEvent* stall_ = nullptr;          // Until the stall ends.
+  const ViewerEvent* connection_ = nullptr;     // The latest kConnected.
+  const NodeFailure* relay_failure_ = nullptr;  // From the disconnection until the next frame.
+  bool has_new_playback_ = true;                // The next connection may start at any frame.
+  int64_t next_frame_index_ = 0;
+};
+
+}  // namespace
+
+void CheckViewers(const History& history, const AuditIndex& audit, HistoryReport& report) {
+  const std::vector<ViewerEvent>& events = history.viewer_events;
+  for (auto event = events.begin(); event != events.end();) {
+    PlayChecker checker(history, audit, *event, report);
+    for (; event != events.end() && checker.OwnsEvent(*event); ++event) checker.CheckEvent(*event);
+    checker.FinishPlay();
+  }
+}
+
+}  // namespace wavelength

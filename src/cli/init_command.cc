@@ -1,0 +1,78 @@
+#include "base/unit_text.h"
+#include "cli/command.h"
+#include "testbed/cluster/cluster_setup.h"
+#include "testbed/init/init.h"
+
+namespace wavelength {
+namespace {
+
+template <typename T>
+void AddQuantityOption(CLI::App& command, const std::string& name, T& field,
+                       Result<T> (*parse)(std::string_view), const std::string& description) {
+  const auto store_value = [&field, parse, name](const std::string& text) {
+    const Result<T> value = parse(text);
+    if (!value) throw CLI::ValidationError(name, value.error().message);
+    field = *value;
+  };
+  command.add_option_function<std::string>(name, store_value, description);
+}
+
+Status RunInit(const InitOptions& options) {
+  WL_ASSIGN_OR_RETURN(ClusterConfig config, InitializeCluster(options));
+  fmt::print("The configuration is {}.\n", (options.directory / kClusterConfigFileName).string());
+  if (config.tls) fmt::print("Copy each directory in hosts/ to its machine. Keep ca.key here.\n");
+  fmt::print("These commands run the nodes:\n");
+  for (const auto& [role, node, ports] : ListNodeSlots(config)) {
+    const auto directory =
+        config.tls ? GetHostDirectory(options.directory, node->host) : options.directory;
+    fmt::print("  wavelength {} --config {} --name {}\n", role,
+               (directory / kClusterConfigFileName).string(), node->name);
+  }
+  fmt::print("The first controller's URL is {}\n", config.GetPublicUrl(config.controllers.front()));
+  return {};
+}
+
+CommandAction ConfigureInit(CLI::App& command) {
+  auto options = std::make_shared<InitOptions>();
+  command.add_option("DIRECTORY", options->directory, "Where to write the files")->required();
+  const auto add_hosts = [&](const char* name, std::vector<std::string>& hosts,
+                             const char* description) {
+    return command.add_option(name, hosts, description)
+        ->type_name("HOST")
+        ->delimiter(',')
+        ->allow_extra_args(false);
+  };
+  add_hosts("--store", options->store_hosts, "The hosts of the stores, usually three");
+  add_hosts("--controller", options->controller_hosts, "The hosts of the controllers, usually two");
+  add_hosts("--origin", options->origin_hosts, "The hosts of the origins");
+  add_hosts("--relay", options->relay_hosts, "The hosts of the relays")->type_name("HOST[=REGION]");
+  AddQuantityOption(command, "--origin-link", options->origin_link, ParseRate,
+                    "Each origin's egress rate (default: 1 Gb/s)");
+  AddQuantityOption(command, "--relay-ingress", options->relay_ingress, ParseRate,
+                    "Each relay's ingress rate (default: 1 Gb/s)");
+  AddQuantityOption(command, "--relay-egress", options->relay_egress, ParseRate,
+                    "Each relay's egress rate (default: 1 Gb/s)");
+  AddQuantityOption(command, "--relay-buffer", options->relay_buffer, ParseBytes,
+                    "Each relay's buffer (default: 1 GiB)");
+  command
+      .add_option("--first-port", options->first_port,
+                  "Each host's ports are consecutive from this one")
+      ->check(CLI::Range(1, 64'000))
+      ->capture_default_str();
+  command.add_option(
+      "--data-directory", options->data_directory,
+      "The parent of the nodes' data (default: /var/lib/wavelength, or DIRECTORY/data "
+      "for a loopback cluster outside /etc)");
+  command.add_flag("--tls", options->uses_tls, "Use TLS even on loopback");
+  command.footer(
+      "Without hosts, the cluster runs on 127.0.0.1. After you edit cluster.toml, run\n"
+      "`wavelength init DIRECTORY` again to update hosts/ and certify new hosts.");
+  return [options] { return RunInit(*options); };
+}
+
+const CommandRegistration kRegistration("init",
+                                        "Write a cluster's configuration, secrets and certificates",
+                                        ConfigureInit);
+
+}  // namespace
+}  // namespace wavelength

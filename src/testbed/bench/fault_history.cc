@@ -1,0 +1,42 @@
+#include "testbed/bench/fault_history.h"
+
+namespace wavelength {
+namespace {
+
+bool IsControlPlane(const ClusterConfig& cluster, std::string_view name) {
+  return name == "stores" || name == "controllers" || cluster.IsControlPlaneNode(name);
+}
+
+bool CausesFailure(const ClusterConfig& cluster, const Fault& fault, std::string_view node) {
+  if (fault.action != FaultAction::kIsolate) {
+    return fault.action == FaultAction::kKill || fault.action == FaultAction::kRestart ||
+           fault.action == FaultAction::kPause || fault.action == FaultAction::kPowerLoss;
+  }
+  const auto carries_media = [&](const std::string& peer) {
+    return !IsControlPlane(cluster, peer);
+  };
+  return fault.peers.empty() || IsControlPlane(cluster, node) ||
+         std::ranges::any_of(fault.peers, carries_media);
+}
+
+}  // namespace
+
+void RecordFault(const Fault& fault, const FaultTarget& target, ValueInterval<Duration> interval,
+                 History& history) {
+  if (fault.action == FaultAction::kSetCapacity) {
+    history.shaper_changes.push_back(
+        {fault.target, interval.low, fault.capacity->ScaleBy(history.cluster.byte_scale)});
+    return;
+  }
+  std::vector<NodeFailure>& failures = history.failures;
+  for (const std::string& node : target.nodes) {
+    auto ongoing = std::ranges::find_if(
+        failures, [&](const NodeFailure& failure) { return failure.node == node && !failure.end; });
+    if (ongoing == failures.end() && CausesFailure(history.cluster, fault, node)) {
+      ongoing = failures.insert(ongoing, {node, interval.low});
+    }
+    if (ongoing != failures.end() && IsRecoveryAction(fault.action)) ongoing->end = interval.high;
+  }
+}
+
+}  // namespace wavelength

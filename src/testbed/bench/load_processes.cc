@@ -1,0 +1,80 @@
+#include "testbed/bench/load_processes.h"
+
+#include "base/file.h"
+#include "scenario/request_source.h"
+
+namespace wavelength {
+namespace {
+
+// During a failover, a viewer needs a second descriptor for its controller connection.
+constexpr double kViewersPerProcess = 8000;
+constexpr Rate kRatePerProcess = 2_Gbps;
+constexpr Duration kExitTimeout = 60s;
+
+// An upper bound, since it ignores refusals and titles that end.
+Result<int64_t> CountPeakViewers(const Scenario& scenario) {
+  WL_ASSIGN_OR_RETURN(const auto requests, OpenRequestSource(scenario));
+  int64_t viewer_count = 0;
+  int64_t peak_count = 0;
+  while (const std::optional<ViewerRequest> request = requests->ReadNext()) {
+    viewer_count += request->action == ViewerAction::kPlay;
+    viewer_count -=
+        request->action == ViewerAction::kStop || request->action == ViewerAction::kVanish;
+    peak_count = std::max(peak_count, viewer_count);
+  }
+  return peak_count;
+}
+
+}  // namespace
+
+Result<int> ChooseLoadProcessCount(const Scenario& scenario) {
+  WL_ASSIGN_OR_RETURN(const int64_t viewer_count, CountPeakViewers(scenario));
+  const Rate media_rate = std::min(scenario.catalog.mean_rate.high * viewer_count,
+                                   scenario.topology.relay_egress * scenario.topology.relay_count)
+                              .ScaleBy(scenario.byte_scale);
+  return static_cast<int>(
+      std::ceil(std::max({1.0, viewer_count / kViewersPerProcess, media_rate / kRatePerProcess})));
+}
+
+Result<LoadProcesses> LoadProcesses::Start(const LocalCluster& cluster,
+                                           LoadProcessOptions options) {
+  std::vector<std::string> common_arguments = {
+      "load", options.scenario_file, fmt::format("--part-count={}", options.process_count),
+      fmt::format("--start-unix-us={}", options.start_unix_time.count())};
+  for (const ControllerConfig& controller : cluster.config().controllers) {
+    common_arguments.push_back("--url=" + cluster.config().GetPublicUrl(controller));
+  }
+  LoadProcesses load(options);
+  for (int index = 0; index < options.process_count; ++index) {
+    const std::string host = ShapedNetwork::FormatViewerHostName(index);
+    ProcessOptions process_options{
+        .arguments = common_arguments,
+        .network_namespace_descriptor = cluster.network()->GetNamespaceDescriptor(host)};
+    process_options.arguments.push_back(fmt::format("--part-index={}", index));
+    process_options.arguments.push_back("--output=" +
+                                        (options.history_directory / (host + ".csv")).string());
+    WL_ASSIGN_OR_RETURN(ChildProcess process,
+                        StartSubcommand(process_options, options.log_directory / (host + ".log")));
+    load.processes_.push_back(std::move(process));
+  }
+  return load;
+}
+
+Result<std::vector<ViewerEvent>> LoadProcesses::CollectEvents() {
+  std::vector<ViewerEvent> all_events;
+  for (int index = 0; index < options_.process_count; ++index) {
+    const std::string host = ShapedNetwork::FormatViewerHostName(index);
+    const std::optional<int> exit_status = processes_[index].WaitForExit(kExitTimeout);
+    if (!exit_status)
+      return MakeError(ErrorCode::kTimeout, "{} did not exit after the scenario's end", host);
+    if (*exit_status != 0)
+      return MakeExitError(host, *exit_status, options_.log_directory / (host + ".log"));
+    WL_ASSIGN_OR_RETURN(const std::string text,
+                        ReadFile(options_.history_directory / (host + ".csv"), 16_GiB));
+    WL_ASSIGN_OR_RETURN(std::vector<ViewerEvent> events, ParseViewerEvents(text));
+    std::ranges::move(events, std::back_inserter(all_events));
+  }
+  return all_events;
+}
+
+}  // namespace wavelength

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <filesystem>
+#include <vector>
+
+#include "checker/viewer_event.h"
+#include "scenario/scenario.h"
+#include "testbed/cluster/local_cluster.h"
+
+namespace wavelength {
+
+// Returns how many `wavelength load` processes the scenario's requests need, so that none runs out
+// of descriptors or of its one core. This also validates the requests.
+Result<int> ChooseLoadProcessCount(const Scenario& scenario);
+
+struct LoadProcessOptions {
+  std::filesystem::path scenario_file;
+  int process_count = 1;  // The cluster's network must have as many viewer hosts.
+  Duration start_unix_time{};
+  std::filesystem::path history_directory;
+  std::filesystem::path log_directory;
+};
+
+// The processes that run a scenario's viewers. Destruction kills them.
+class LoadProcesses {
+ public:
+  static Result<LoadProcesses> Start(const LocalCluster& cluster, LoadProcessOptions options);
+
+  const std::vector<ChildProcess>& processes() const { return processes_; }
+
+  // Call at the scenario's end. Waits for the processes, and returns what their viewers observed.
+  Result<std::vector<ViewerEvent>> CollectEvents();
+
+ private:
+  explicit LoadProcesses(LoadProcessOptions options) : options_(std::move(options)) {}
+
+  LoadProcessOptions options_;
+  std::vector<ChildProcess> processes_;
+};
+
+}  // namespace wavelength

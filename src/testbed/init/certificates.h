@@ -1,0 +1,22 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "base/result.h"
+
+// A cluster's private certificate authority, operated through the openssl command.
+namespace wavelength {
+
+struct KeyPairFiles {
+  std::filesystem::path certificate;
+  std::filesystem::path key;
+};
+
+// Neither function replaces a certificate that exists.
+Status CreateCertificateAuthority(const KeyPairFiles& authority);
+// The certificate is valid for `host`, a name or an IP address, as a server and as a client.
+Status IssueHostCertificate(const KeyPairFiles& authority, const std::string& host,
+                            const KeyPairFiles& files);
+
+}  // namespace wavelength

@@ -1,0 +1,141 @@
+#include "testbed/init/init.h"
+
+#include <map>
+#include <set>
+
+#include "base/file.h"
+#include "scenario/scenario_cluster.h"
+#include "testbed/cluster/cluster_setup.h"
+#include "testbed/init/certificates.h"
+
+namespace wavelength {
+namespace {
+
+constexpr std::string_view kLoopbackHost = "127.0.0.1";
+// The directories of the Debian package.
+constexpr std::string_view kSystemConfigPrefix = "/etc/";
+constexpr std::string_view kSystemDataDirectory = "/var/lib/wavelength";
+
+// In the order of ClusterConfig::ListNodes.
+Result<std::vector<std::string>> ListHostOptions(const InitOptions& options) {
+  std::vector<std::string> all_hosts;
+  std::string_view missing_option;
+  for (const auto& [option, hosts] : {std::pair("--store", &options.store_hosts),
+                                      {"--controller", &options.controller_hosts},
+                                      {"--origin", &options.origin_hosts},
+                                      {"--relay", &options.relay_hosts}}) {
+    if (hosts->empty()) missing_option = option;
+    all_hosts.insert(all_hosts.end(), hosts->begin(), hosts->end());
+  }
+  if (all_hosts.empty() || missing_option.empty()) return all_hosts;
+  return MakeInvalidArgument("{} is required when another role has hosts", missing_option);
+}
+
+ClusterConfig DescribeNodes(const InitOptions& options, const std::vector<std::string>& hosts) {
+  Scenario scenario{.topology = {.origin_link = options.origin_link,
+                                 .relay_ingress = options.relay_ingress,
+                                 .relay_egress = options.relay_egress,
+                                 .relay_buffer = options.relay_buffer},
+                    .admission = {}};
+  if (hosts.empty()) return DescribeScenarioCluster(scenario);
+
+  scenario.topology.origin_count = static_cast<int>(options.origin_hosts.size());
+  scenario.topology.relay_count = static_cast<int>(options.relay_hosts.size());
+  ClusterConfig config = DescribeScenarioCluster(scenario);
+  config.stores.resize(options.store_hosts.size());
+  config.controllers.resize(options.controller_hosts.size());
+  std::map<std::string_view, int> role_counts;
+  auto host = hosts.begin();
+  for (const auto& [role, node, ports] : ListNodeSlots(config)) {
+    node->name = fmt::format("{}-{}", role, role_counts[role]++);
+    node->host = role == "relay" ? host->substr(0, host->find('=')) : *host;
+    node->bind_address = IsIpAddress(node->host) ? node->host : "0.0.0.0";
+    ++host;
+  }
+
+  config.regions.clear();
+  for (size_t index = 0; index < config.relays.size(); ++index) {
+    RelayConfig& relay = config.relays[index];
+    const std::string& option = options.relay_hosts[index];
+    if (option != relay.host) relay.region = option.substr(relay.host.size() + 1);
+    if (!FindConfigEntry(config.regions, "region", relay.region))
+      config.regions.push_back({relay.region});
+  }
+  return config;
+}
+
+Status WriteNewConfig(const InitOptions& options, const std::vector<std::string>& hosts) {
+  ClusterConfig config = DescribeNodes(options, hosts);
+  const bool is_local = std::ranges::all_of(
+      config.ListNodes(), [](const NodeConfig* node) { return node->host == kLoopbackHost; });
+  if (options.uses_tls || !is_local) config.tls = {"ca.pem", "node.pem", "node.key"};
+  std::filesystem::path data_directory = options.data_directory;
+  if (data_directory.empty()) {
+    const bool is_system =
+        std::filesystem::absolute(options.directory).native().starts_with(kSystemConfigPrefix);
+    data_directory = is_system || !is_local ? kSystemDataDirectory : "data";
+  }
+  std::map<std::string, int> port_counts;
+  for (const auto& [role, node, ports] : ListNodeSlots(config)) {
+    node->data_directory = data_directory / node->name;
+    for (uint16_t* port : ports) *port = options.first_port + port_counts[node->host]++;
+  }
+
+  SetSecretFileNames(config);
+  const std::string text = FormatClusterConfig(config);
+  WL_RETURN_IF_ERROR(ParseClusterConfig(text, options.directory));
+  WL_RETURN_IF_ERROR(CreateDirectories(options.directory));
+  WL_RETURN_IF_ERROR(CreateMissingSecrets(options.directory, config));
+  return WriteFileAtomically(options.directory / kClusterConfigFileName, text);
+}
+
+Status CopyPrivateFile(const std::filesystem::path& source,
+                       const std::filesystem::path& directory) {
+  WL_ASSIGN_OR_RETURN(const std::string contents, ReadFile(source));
+  return WriteFileAtomically(directory / source.filename(), contents,
+                             {.sync = false, .mode = 0600});
+}
+
+Status WriteHostDirectories(const std::filesystem::path& directory, const ClusterConfig& config) {
+  const TlsConfig& tls = *config.tls;
+  const KeyPairFiles authority{tls.ca_file, directory / "ca.key"};
+  WL_RETURN_IF_ERROR(CreateCertificateAuthority(authority));
+  std::set<std::string> hosts;
+  for (const NodeConfig* node : config.ListNodes()) hosts.insert(node->host);
+  for (const std::string& host : hosts) {
+    const std::filesystem::path target = GetHostDirectory(directory, host);
+    WL_RETURN_IF_ERROR(CreateDirectories(target));
+    for (const auto& file :
+         {directory / kClusterConfigFileName, config.secret_file, config.operator_token_file,
+          config.viewer_token_key_file, tls.ca_file}) {
+      if (!file.empty()) WL_RETURN_IF_ERROR(CopyPrivateFile(file, target));
+    }
+    WL_RETURN_IF_ERROR(IssueHostCertificate(
+        authority, host,
+        {target / tls.certificate_file.filename(), target / tls.key_file.filename()}));
+  }
+  return {};
+}
+
+}  // namespace
+
+std::filesystem::path GetHostDirectory(const std::filesystem::path& directory,
+                                       const std::string& host) {
+  return directory / "hosts" / host;
+}
+
+Result<ClusterConfig> InitializeCluster(const InitOptions& options) {
+  const std::filesystem::path config_file = options.directory / kClusterConfigFileName;
+  WL_ASSIGN_OR_RETURN(const std::vector<std::string> hosts, ListHostOptions(options));
+  if (::access(config_file.c_str(), F_OK) != 0) {
+    WL_RETURN_IF_ERROR(WriteNewConfig(options, hosts));
+  } else if (options != InitOptions{.directory = options.directory}) {
+    return MakeError(ErrorCode::kConflict, "{} exists; edit it, and then run init without options",
+                     config_file.string());
+  }
+  WL_ASSIGN_OR_RETURN(ClusterConfig config, LoadClusterConfig(config_file));
+  if (config.tls) WL_RETURN_IF_ERROR(WriteHostDirectories(options.directory, config));
+  return config;
+}
+
+}  // namespace wavelength

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "base/cluster_config.h"
+
+namespace wavelength {
+
+struct InitOptions {
+  std::filesystem::path directory;
+  // One host for each node. If all four are empty, the cluster runs on this machine's loopback.
+  std::vector<std::string> store_hosts;
+  std::vector<std::string> controller_hosts;
+  std::vector<std::string> origin_hosts;
+  std::vector<std::string> relay_hosts;  // "HOST" or "HOST=REGION".
+
+  Rate origin_link = 1_Gbps;
+  Rate relay_ingress = 1_Gbps;
+  Rate relay_egress = 1_Gbps;
+  Bytes relay_buffer = 1_GiB;
+  uint16_t first_port = 7400;  // Of each host.
+  std::filesystem::path
+      data_directory;     // The parent of the nodes' directories; empty for the default.
+  bool uses_tls = false;  // Implied by any host but 127.0.0.1.
+
+  bool operator==(const InitOptions&) const = default;
+};
+
+// Writes cluster.toml and its secrets to options.directory, unless cluster.toml exists. With TLS,
+// it then brings GetHostDirectory up to date for each host. It never replaces a secret or a
+// certificate.
+Result<ClusterConfig> InitializeCluster(const InitOptions& options);
+
+// The subdirectory with all the files that the nodes of `host` need.
+std::filesystem::path GetHostDirectory(const std::filesystem::path& directory,
+                                       const std::string& host);
+
+}  // namespace wavelength

@@ -1,0 +1,42 @@
+#include "testbed/network/link_shaper.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace wavelength {
+namespace {
+
+// A longer burst would let a 50 ms probe overestimate the link.
+constexpr Duration kBurstTime = 2ms;
+constexpr Bytes kMinBurstSize = 3028_B;  // Two Ethernet frames.
+constexpr Duration kQueueTime = 50ms;
+constexpr Bytes kMinQueueSize = 128_KiB;  // Two segmentation-offload packets.
+
+std::string FormatClassCommand(std::string_view verb, std::string_view device, Rate rate) {
+  return fmt::format(
+      "class {0} dev {1} parent 1: classid 1:1 htb rate {2}bit burst {3} cburst {3} quantum "
+      "65536\n",
+      verb, device, std::max(rate, 1_kbps).count(),
+      std::max(rate * kBurstTime, kMinBurstSize).count());
+}
+
+}  // namespace
+
+std::string FormatShaperCreation(std::string_view device, std::string_view selector, Rate rate) {
+  // Class 1:0 is htb's unshaped queue. Offset 2 of an IP header is the packet's length.
+  return fmt::format(
+      "qdisc add dev {0} root handle 1: htb direct_qlen 100000\n"
+      "{1}"
+      "qdisc add dev {0} parent 1:1 bfifo limit {2}\n"
+      "filter add dev {0} parent 1: protocol ip prio 1 u32 match u16 0 0xff80 at 2 flowid 1:0\n"
+      "filter add dev {0} parent 1: protocol ip prio 1 u32 match {3} flowid 1:1\n",
+      device, FormatClassCommand("add", device, rate),
+      std::clamp(rate * kQueueTime, kMinQueueSize, 1_GiB).count(), selector);
+}
+
+std::string FormatShaperChange(std::string_view device, Rate rate) {
+  return FormatClassCommand("change", device, rate);
+}
+
+}  // namespace wavelength

@@ -1,0 +1,53 @@
+import contextlib
+import json
+import subprocess
+
+import pytest
+
+pytest.register_assert_rewrite("harness")
+
+from harness import Cluster, format_toml, run_wavelength  # noqa: E402
+
+
+@pytest.fixture(scope="session")
+def network_namespaces():
+    """Skips a test that needs shaped links or partitions on a machine that forbids them."""
+    for options in ("-n", "-Urn"):
+        if subprocess.run(["unshare", options, "true"], capture_output=True).returncode == 0:
+            return
+    pytest.skip("this machine does not permit network namespaces")
+
+
+@pytest.fixture
+def start_cluster(tmp_path):
+    """Returns a function that starts a Cluster, which is stopped after the test.
+
+    A second call, after stop_cluster, restarts the same state directory.
+    """
+    with contextlib.ExitStack() as stack:
+        yield lambda scenario=None, arguments=(): stack.enter_context(
+            Cluster(tmp_path / "cluster", scenario, arguments))
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    """A Cluster that a module's tests share, with the 60-second titles title-0 to title-9."""
+    scenario = {"catalog": {"title_count": 10, "duration_s": 60, "mean_rate": "1 Mb/s"}}
+    with Cluster(tmp_path_factory.mktemp("cluster"), scenario) as shared_cluster:
+        yield shared_cluster
+
+
+@pytest.fixture
+def run_bench(tmp_path, network_namespaces):
+    """Returns a function that runs a scenario dict and returns report.json.
+
+    With `check`, every promise must hold. The scenario file is written to tmp_path.
+    """
+    def run_scenario(scenario, check=True):
+        scenario_file = tmp_path / "scenario.toml"
+        scenario_file.write_text(format_toml(scenario))
+        result = run_wavelength("bench", scenario_file, "--output", tmp_path / "output",
+                                check=False, timeout=300)
+        assert not check or result.returncode == 0, result.stdout + result.stderr
+        return json.loads((tmp_path / "output/report.json").read_text())
+    return run_scenario
