@@ -1,0 +1,129 @@
+// The commands that record an operator's setting in the log: drain, cap, close and pin.
+#include <thread>
+
+#include "base/unit_text.h"
+#include "cli/cluster_options.h"
+#include "cli/command.h"
+#include "protocol/json_text.h"
+
+namespace wavelength {
+namespace {
+
+namespace json = boost::json;
+
+constexpr Duration kDrainPollInterval = 250ms;
+
+struct SettingOptions {
+  ClusterOptions cluster;
+  std::string kind;
+  std::string target;
+  bool undoes = false;
+  bool prints_json = false;
+  std::string rate;            // cap only.
+  double timeout_seconds = 0;  // drain only; 0 does not wait.
+};
+
+// Fails unless every shard's leader has answered.
+Result<int64_t> CountStreamsOnNode(ClusterClient& client, std::string_view name) {
+  WL_ASSIGN_OR_RETURN(const json::value status, client.FetchJson({.target = "/v1/resources"}));
+  const auto is_available = [](const json::value& shard) {
+    return shard.at("available").as_bool();
+  };
+  if (!status.at("unreachable_shards").as_array().empty() ||
+      !std::ranges::all_of(status.at("shards").as_array(), is_available)) {
+    return MakeError(ErrorCode::kUnavailable, "a shard has no leader");
+  }
+  for (const json::value& node : status.at("nodes").as_array()) {
+    if (node.at("name").as_string() == name) return node.at("stream_count").as_int64();
+  }
+  return 0;
+}
+
+Status WaitUntilDrained(ClusterClient& client, const SettingOptions& options) {
+  const Instant deadline = ReadClock() + FromSeconds(options.timeout_seconds);
+  for (std::string last_progress;; std::this_thread::sleep_for(kDrainPollInterval)) {
+    const Result<int64_t> count = CountStreamsOnNode(client, options.target);
+    if (count && *count == 0) return {};
+    const std::string progress =
+        count ? fmt::format("{} has {} streams", options.target, *count) : count.error().message;
+    if (ReadClock() >= deadline) {
+      return MakeError(ErrorCode::kTimeout, "{} after {} s; the drain continues until --undo",
+                       progress, options.timeout_seconds);
+    }
+    if (std::exchange(last_progress, progress) != progress) fmt::print(stderr, "{}\n", progress);
+  }
+}
+
+Status RunSetting(const SettingOptions& options) {
+  json::object setting{
+      {"kind", options.kind}, {"target", options.target}, {"enabled", !options.undoes}};
+  if (options.kind == "cap" && !options.undoes) {
+    if (options.rate.empty()) return MakeInvalidArgument("RATE or --undo is required");
+    WL_ASSIGN_OR_RETURN(const Rate rate, ParseRate(options.rate));
+    setting["rate_bps"] = rate.count();
+  }
+  WL_ASSIGN_OR_RETURN(ClusterAccess access, ResolveClusterAccess(options.cluster));
+  ClusterClient client(std::move(access));
+  const std::string path =
+      fmt::format("/v1/settings/{}/{}", options.kind, EncodeUrlComponent(options.target));
+  WL_RETURN_IF_ERROR(client.FetchJson(options.undoes ? HttpRequest{"DELETE", path}
+                                                     : MakeJsonRequest("PUT", path, setting)));
+  const bool waits = !options.undoes && options.timeout_seconds > 0;
+  if (waits) WL_RETURN_IF_ERROR(WaitUntilDrained(client, options));
+  if (options.prints_json) {
+    fmt::print("{}\n", FormatJson(setting));
+  } else {
+    fmt::print("{}: {} {}{}\n", options.undoes ? "Undone" : "Recorded", options.kind,
+               options.target, waits ? "; the node has no streams" : "");
+  }
+  return {};
+}
+
+std::shared_ptr<SettingOptions> AddSettingOptions(CLI::App& command, const char* target_name,
+                                                  const char* target_description) {
+  auto options = std::make_shared<SettingOptions>();
+  options->kind = command.get_name();
+  command.add_option(target_name, options->target, target_description)->required();
+  command.add_flag("--undo", options->undoes, "Remove the setting");
+  AddClusterOptions(command, options->cluster);
+  AddJsonFlag(command, options->prints_json);
+  return options;
+}
+
+CommandAction MakeSettingAction(std::shared_ptr<SettingOptions> options) {
+  return [options] { return RunSetting(*options); };
+}
+
+CommandAction ConfigureDrain(CLI::App& command) {
+  const auto options = AddSettingOptions(command, "NODE", "A relay or an origin");
+  command.add_option("--timeout", options->timeout_seconds, "Seconds to wait; 0 returns at once")
+      ->check(CLI::Range(0.0, 86'400.0))
+      ->default_val(600);
+  return MakeSettingAction(options);
+}
+
+CommandAction ConfigureCap(CLI::App& command) {
+  const auto options = AddSettingOptions(command, "LINK", "Such as origin-1/egress");
+  command.add_option("RATE", options->rate, "Such as 6Gb/s");
+  return MakeSettingAction(options);
+}
+
+CommandAction ConfigureClose(CLI::App& command) {
+  return MakeSettingAction(AddSettingOptions(command, "REGION", "The region's name"));
+}
+
+CommandAction ConfigurePin(CLI::App& command) {
+  return MakeSettingAction(AddSettingOptions(command, "TITLE", "The title's ID"));
+}
+
+const CommandRegistration kDrain("drain",
+                                 "Move every stream off a node, and wait until it is empty",
+                                 ConfigureDrain);
+const CommandRegistration kCap("cap", "Limit the rate that streams may reserve on a link",
+                               ConfigureCap);
+const CommandRegistration kClose("close", "Stop admitting new streams in a region", ConfigureClose);
+const CommandRegistration kPin("pin", "Preload a title on the relays and keep it there",
+                               ConfigurePin);
+
+}  // namespace
+}  // namespace wavelength
