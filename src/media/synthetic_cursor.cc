@@ -30,13 +30,7 @@ constexpr int64_t kPFrameWeight = 400;
 constexpr int64_t kBFrameWeight = 200;
 constexpr uint64_t kJitterWeight = 128;  // Below kBFrameWeight, so that every weight is positive.
 
-// Whole GOPs of a generated title.
-struct Interval {
-  uint32_t begin = 0;
-  uint32_t end = 0;
-  int64_t weight_before = 0;
-  int64_t weight = 0;
-};
+using Interval = SyntheticCursor::Interval;
 
 // The half byte makes ScaleWeight(total_weight) exactly `size` despite rounding.
 double ComputeBytesPerWeight(int64_t size, int64_t total_weight) {
@@ -73,17 +67,6 @@ std::pair<Interval, Interval> SplitInterval(const Interval& interval,
   return {
       {interval.begin, middle, interval.weight_before, left_weight},
       {middle, interval.end, interval.weight_before + left_weight, interval.weight - left_weight}};
-}
-
-Interval FindGop(const SyntheticParameters& parameters, double bytes_per_weight, Bytes offset) {
-  Interval interval{0, parameters.frame_count, 0, parameters.frame_count * kMeanFrameWeight};
-  while (interval.end - interval.begin > parameters.keyframe_interval) {
-    const auto [left, right] = SplitInterval(interval, parameters);
-    const Bytes right_offset = kSyntheticHeaderSize * right.begin +
-                               Bytes(ScaleWeight(right.weight_before, bytes_per_weight));
-    interval = offset < right_offset ? left : right;
-  }
-  return interval;
 }
 
 }  // namespace
@@ -132,6 +115,9 @@ SyntheticCursor::SyntheticCursor(const SyntheticRecipe& recipe, int rendition, B
     trace_frame_count_ = recipe.trace.size() - 1;
     trace_rotation_ = Random(recipe.parameters.seed).DrawIndex(trace_frame_count_);
     while (recipe.trace[trace_rotation_] % 2 == 0) --trace_rotation_;
+  } else {
+    const uint32_t frame_count = recipe.parameters.frame_count;
+    remaining_intervals_.push_back({0, frame_count, 0, frame_count * kMeanFrameWeight});
   }
   EnterSegment(offset);
   const uint32_t frame_index = *std::ranges::partition_point(
@@ -148,6 +134,19 @@ void SyntheticCursor::Advance() {
   LoadFrame(frame_.index, offset);
 }
 
+Interval SyntheticCursor::TakeGop(double bytes_per_weight, Bytes offset) {
+  Interval interval = remaining_intervals_.back();
+  remaining_intervals_.pop_back();
+  while (interval.end - interval.begin > recipe_.parameters.keyframe_interval) {
+    const auto [left, right] = SplitInterval(interval, recipe_.parameters);
+    const Bytes right_offset = kSyntheticHeaderSize * right.begin +
+                               Bytes(ScaleWeight(right.weight_before, bytes_per_weight));
+    if (offset < right_offset) remaining_intervals_.push_back(right);
+    interval = offset < right_offset ? left : right;
+  }
+  return interval;
+}
+
 void SyntheticCursor::EnterSegment(Bytes offset) {
   const uint32_t frame_count = recipe_.parameters.frame_count;
   segment_ = {.end = frame_count};
@@ -155,7 +154,7 @@ void SyntheticCursor::EnterSegment(Bytes offset) {
   if (trace_frame_count_ == 0) {
     const double bytes_per_weight =
         ComputeBytesPerWeight(payload_size_, frame_count * kMeanFrameWeight);
-    const Interval gop = FindGop(recipe_.parameters, bytes_per_weight, offset);
+    const Interval gop = TakeGop(bytes_per_weight, offset);
     segment_ = {gop.begin, gop.end, ScaleWeight(gop.weight_before, bytes_per_weight)};
     payload_end = ScaleWeight(gop.weight_before + gop.weight, bytes_per_weight);
   }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <boost/container/static_vector.hpp>
+
 #include "media/synthetic_recipe.h"
 
 namespace wavelength {
@@ -15,6 +17,14 @@ class SyntheticCursor {
     bool is_keyframe = false;
     Bytes offset;
     Bytes size;
+  };
+
+  // Whole GOPs of a generated title.
+  struct Interval {
+    uint32_t begin = 0;
+    uint32_t end = 0;
+    int64_t weight_before = 0;
+    int64_t weight = 0;
   };
 
   // Starts at the frame that contains `offset`. `recipe` must outlive the cursor.
@@ -34,6 +44,10 @@ class SyntheticCursor {
     double bytes_per_weight = 0;
   };
 
+  // A split leaves at most 3/4 of an interval in either part, and (4/3)^58 > kMaxFrameCount.
+  static constexpr size_t kMaxSplitDepth = 64;
+
+  Interval TakeGop(double bytes_per_weight, Bytes offset);
   void EnterSegment(Bytes offset);
   void LoadFrame(uint32_t frame_index, Bytes offset);
   int64_t SumWeightsBefore(uint32_t frame_index) const;
@@ -43,6 +57,8 @@ class SyntheticCursor {
   int64_t payload_size_;
   uint32_t trace_frame_count_ = 0;  // 0 for a generated title.
   uint32_t trace_rotation_ = 0;
+  // The frames after segment_; the earliest interval is last.
+  boost::container::static_vector<Interval, kMaxSplitDepth> remaining_intervals_;
   Segment segment_;
   Frame frame_;
 };
