@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "base/quoted_text.h"
 #include "replication/message_body.h"
 #include "replication/placement.h"
 #include "replication/store_backup.h"
@@ -52,11 +53,12 @@ Result<HttpResponse> PublicationServer::PublishVersion(const ServerRequest& requ
   const uint64_t number = version.manifest().version();
   const auto title = context_.directory.FindTitle(number);
   if (!title || title->id() != title_id) {
-    return MakeInvalidArgument("{} is not a version of title {:?}", FormatHash(number), title_id);
+    return MakeInvalidArgument("{} is not a version of title {}", FormatHash(number),
+                               QuoteText(title_id));
   }
   WL_RETURN_IF_ERROR(context_.store.UpdateRecord(
       title_id, [&](pb::TitleRecord& record) { SetCurrentVersion(record, version); }));
-  spdlog::info("Published version {} of title {:?}", FormatHash(number), title_id);
+  spdlog::info("Published version {} of title {}", FormatHash(number), QuoteText(title_id));
   RefreshControllers();
   return MakeEmptyResponse();
 }
@@ -69,8 +71,8 @@ Result<HttpResponse> PublicationServer::RemovePublication(const ServerRequest& r
     record.clear_current_version();
   }));
   if (!was_published)
-    return MakeError(ErrorCode::kNotFound, "title {:?} is not published", title_id);
-  spdlog::info("Removed title {:?}", title_id);
+    return MakeError(ErrorCode::kNotFound, "title {} is not published", QuoteText(title_id));
+  spdlog::info("Removed title {}", QuoteText(title_id));
   RefreshControllers();
   return MakeEmptyResponse();
 }
@@ -96,10 +98,7 @@ Result<HttpResponse> PublicationServer::RestoreTitles(const ServerRequest& reque
 
 Result<OriginAddressMap> PublicationServer::ListOrigins() const {
   WL_ASSIGN_OR_RETURN(OriginAddressMap origins, context_.store.ListOrigins());
-  for (const OriginConfig& origin : context_.config.origins) {
-    origins.try_emplace(origin.name, MakeOriginAddress(context_.config, origin));
-  }
-  return origins;
+  return AddConfiguredOrigins(std::move(origins), context_.config);
 }
 
 void PublicationServer::RefreshControllers() {

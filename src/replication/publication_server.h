@@ -22,7 +22,6 @@ class PublicationServer {
   Result<HttpResponse> GetBackup(const ServerRequest& request);
   Result<HttpResponse> RestoreTitles(const ServerRequest& request);
 
-  // The registered origins, and the configured ones, which may not have registered yet.
   Result<OriginAddressMap> ListOrigins() const;
   // Returns once every reachable controller has applied the changes made so far.
   void RefreshControllers();

@@ -4,6 +4,7 @@
 
 #include <future>
 
+#include "base/quoted_text.h"
 #include "replication/message_body.h"
 #include "replication/replica_client.h"
 #include "replication/store_backup.h"
@@ -58,9 +59,9 @@ Result<pb::VersionRecord> UploadReplicas(ReplicaClient& client, const pb::Upload
     }
   }
   if (std::cmp_equal(version.origins_size(), plan.replica_count())) return version;
-  const Error error =
-      MakeError(ErrorCode::kUnavailable, "only {} of {} origins stored title {:?}{}",
-                version.origins_size(), plan.replica_count(), manifest.title_id(), failures);
+  const Error error = MakeError(ErrorCode::kUnavailable, "only {} of {} origins stored title {}{}",
+                                version.origins_size(), plan.replica_count(),
+                                QuoteText(manifest.title_id()), failures);
   if (std::cmp_less(version.origins_size(), plan.min_replica_count())) return error;
   spdlog::warn("{}", error.message);
   return version;

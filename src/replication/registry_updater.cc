@@ -1,5 +1,6 @@
 #include "replication/registry_updater.h"
 
+#include "base/quoted_text.h"
 #include "replication/title_manifest.h"
 
 namespace wavelength {
@@ -31,8 +32,9 @@ bool RegistryUpdater::ApplyRecord(const pb::TitleRecord& record) {
     const uint64_t number = version.manifest().version();
     versions.insert(number);
     if (!context_.directory.FindTitle(number) &&
-        !failures_.CheckStatus(CacheVersion(version, follower_.origins()),
-                               fmt::format("fetch title {:?}", record.title_id()))) {
+        !failures_.CheckStatus(
+            CacheVersion(version, AddConfiguredOrigins(follower_.origins(), context_.config)),
+            fmt::format("fetch title {}", QuoteText(record.title_id())))) {
       is_complete = false;
       continue;
     }

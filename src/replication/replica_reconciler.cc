@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/quoted_text.h"
 #include "replication/placement.h"
 #include "replication/title_manifest.h"
 
@@ -12,8 +13,8 @@ constexpr Duration kPollInterval = 500ms;
 constexpr Duration kRegistrationInterval = 1min;
 
 std::string DescribeVersion(const pb::TitleManifest& manifest) {
-  return fmt::format("version {} of title {:?}", FormatHash(manifest.version()),
-                     manifest.title_id());
+  return fmt::format("version {} of title {}", FormatHash(manifest.version()),
+                     QuoteText(manifest.title_id()));
 }
 
 }  // namespace

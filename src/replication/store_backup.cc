@@ -2,6 +2,7 @@
 
 #include <xxhash.h>
 
+#include "base/quoted_text.h"
 #include "replication/title_manifest.h"
 
 namespace wavelength {
@@ -29,7 +30,8 @@ std::string EncodeBackupFile(const pb::StoreBackup& backup) {
 
 Result<pb::StoreBackup> DecodeBackupFile(std::string_view contents) {
   if (!contents.starts_with(kSignature)) {
-    return MakeInvalidArgument("not a backup: the file does not start with {:?}", kSignature);
+    return MakeInvalidArgument("not a backup: the file does not start with {}",
+                               QuoteText(kSignature));
   }
   const std::string_view payload = contents.substr(contents.find('\n') + 1);
   pb::StoreBackup backup;

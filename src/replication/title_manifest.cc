@@ -10,6 +10,7 @@
 #include <charconv>
 
 #include "base/file.h"
+#include "base/quoted_text.h"
 #include "catalog/catalog_file.h"
 
 namespace wavelength {
@@ -42,7 +43,7 @@ Result<uint64_t> ParseHash(std::string_view text) {
   uint64_t hash = 0;
   std::from_chars(text.begin(), text.end(), hash, 16);
   if (FormatHash(hash) == text) return hash;
-  return MakeInvalidArgument("{:?} is not 16 hexadecimal digits", text);
+  return MakeInvalidArgument("{} is not 16 hexadecimal digits", QuoteText(text));
 }
 
 bool IsMediaFileName(std::string_view name) { return name.ends_with(".ts"); }
@@ -56,8 +57,8 @@ Status ValidateTitleFileName(std::string_view name) {
     return {};
   }
   return MakeInvalidArgument(
-      "file name {:?} must have 1 to {} letters, digits, '.', '_' or '-', and not start with '.'",
-      name, kMaxFileNameLength);
+      "file name {} must have 1 to {} letters, digits, '.', '_' or '-', and not start with '.'",
+      QuoteText(name), kMaxFileNameLength);
 }
 
 Status ValidateManifest(const pb::TitleManifest& manifest) {

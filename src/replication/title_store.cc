@@ -3,6 +3,7 @@
 #include <set>
 #include <thread>
 
+#include "base/quoted_text.h"
 #include "base/random.h"
 #include "replication/title_manifest.h"
 
@@ -45,6 +46,13 @@ pb::OriginAddress MakeOriginAddress(const ClusterConfig& config, const OriginCon
   return address;
 }
 
+OriginAddressMap AddConfiguredOrigins(OriginAddressMap origins, const ClusterConfig& config) {
+  for (const OriginConfig& origin : config.origins) {
+    if (!origins.contains(origin.name)) origins[origin.name] = MakeOriginAddress(config, origin);
+  }
+  return origins;
+}
+
 std::vector<std::string> ListOriginNames(const OriginAddressMap& origins) {
   std::vector<std::string> names;
   for (const auto& [name, address] : origins) names.push_back(name);
@@ -69,7 +77,8 @@ Result<std::vector<Message>> TitleStore::ReadMessages(const EtcdQuery& query) co
   std::vector<Message> messages;
   WL_RETURN_IF_ERROR(RunBlocking(etcd_.VisitEntries(query, [&](EtcdEntry entry) -> Status {
     if (messages.emplace_back().ParseFromString(entry.value)) return {};
-    return MakeError(ErrorCode::kDataLoss, "etcd key {:?} has a malformed value", entry.key);
+    return MakeError(ErrorCode::kDataLoss, "etcd key {} has a malformed value",
+                     QuoteText(entry.key));
   })));
   return messages;
 }

@@ -14,6 +14,8 @@ namespace wavelength {
 using OriginAddressMap = std::map<std::string, pb::OriginAddress>;  // By name.
 
 pb::OriginAddress MakeOriginAddress(const ClusterConfig& config, const OriginConfig& origin);
+// Configured origins may not have registered yet.
+OriginAddressMap AddConfiguredOrigins(OriginAddressMap origins, const ClusterConfig& config);
 std::vector<std::string> ListOriginNames(const OriginAddressMap& origins);
 
 // Makes `version` the current one, with its origins added to any that the record lists for it.

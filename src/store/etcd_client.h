@@ -74,8 +74,6 @@ class EtcdClient {
   // etcd deletes the entry after `lifetime`, or later if its leader changes.
   Task<Status> PutExpiring(EtcdEntry entry, std::chrono::seconds lifetime) const;
 
-  const EtcdGateway& gateway() const { return gateway_; }
-
  private:
   EtcdGateway gateway_;
 };

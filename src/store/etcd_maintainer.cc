@@ -14,7 +14,7 @@ using namespace etcd_json;
 constexpr Duration kHistoryRetention = 15s;
 // Defragmentation blocks the member, so it runs only near the quota.
 constexpr double kShrinkQuotaFraction = 0.8;
-constexpr Duration kMinShrinkInterval = 10s;
+constexpr Duration kMinShrinkInterval = 2s;
 constexpr Duration kShrinkTimeout = 10min;
 
 }  // namespace

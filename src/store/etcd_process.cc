@@ -37,6 +37,8 @@ std::vector<std::string> BuildArguments(const ClusterConfig& config, const Store
       "--log-level=error",
   };
   if (!config.tls) return arguments;
+  // A peer with several addresses may connect from one that its certificate does not name.
+  arguments.emplace_back("--experimental-peer-skip-client-san-verification=true");
   for (const std::string prefix : {"--", "--peer-"}) {
     arguments.push_back(prefix + "trusted-ca-file=" + config.tls->ca_file.native());
     arguments.push_back(prefix + "cert-file=" + config.tls->certificate_file.native());

@@ -1,0 +1,98 @@
+#pragma once
+
+#include <map>
+
+#include "catalog/title_generator.h"
+#include "net/node_settings.h"
+#include "replication/controller_titles.h"
+#include "replication/origin_titles.h"
+#include "replication/publisher.h"
+#include "tests/store/test_store.h"
+
+namespace wavelength {
+
+// The replication part of one controller or origin, with its HTTP listener.
+template <typename Titles>
+struct TestTitleNode {
+  TestTitleNode(const ClusterConfig& config, const auto& node)
+      : titles(Titles::Start(config, node).value()) {
+    HttpRouter router;
+    titles->AddRoutes(router);
+    server = StartHttpServer(MakeHttpServerOptions(config, node, {}), std::move(router)).value();
+  }
+
+  std::unique_ptr<Titles> titles;
+  std::unique_ptr<TcpServer> server;
+};
+
+struct TestTitle {
+  std::filesystem::path directory;
+  uint64_t version = 0;
+  std::string media;  // The contents of 0.ts.
+};
+
+// A store, two controllers and some origins. Erasing a node from its map stops it.
+struct TestReplicationCluster : TestStore {
+  explicit TestReplicationCluster(int origin_count, int replica_count = 3) {
+    config.catalog = {.replica_count = replica_count, .retention = 1s};
+    for (int index = 0; index < origin_count; ++index) AddOrigin();
+    for (int index = 0; index < 2; ++index) AddNode(config.controllers, "controller");
+    for (int index = 0; index < 2; ++index) StartController(index);
+    access = {{config.GetPublicUrl(config.controllers[0])}, kSecret};
+  }
+
+  void StartController(int index) {
+    controllers.try_emplace(index, config, config.controllers[index]);
+  }
+  void StartOrigin(int index) { origins.try_emplace(index, config, config.origins[index]); }
+
+  void AddOrigin() {
+    AddNode(config.origins, "origin").egress = 100_Mbps;
+    StartOrigin(static_cast<int>(config.origins.size()) - 1);
+  }
+
+  TestTitle WriteTitle(const std::string& id, char content = 'a') const {
+    const GeneratedCatalogSpec spec{.min_duration = 10s, .max_duration = 10s};
+    const std::vector ladder = {BuildSyntheticFrameIndex(TitleGenerator(spec).DrawRecipe(0), 0)};
+    const std::vector titles = {
+        PrecomputeTitle({.id = id, .content_hash = static_cast<uint64_t>(content)}, ladder)
+            .value()};
+    const uint64_t version = titles[0].entry.version;
+    TestTitle title{directory.path() / std::to_string(version), version};
+    while (title.media.size() < 200'000)
+      title.media += content + std::to_string(title.media.size());
+    CreateDirectories(title.directory).value();
+    WriteCatalogFile(title.directory / "title.catalog", titles).value();
+    WriteFileAtomically(title.directory / "0.ts", title.media, {.sync = false}).value();
+    WriteFileAtomically(title.directory / "en.vtt", "WEBVTT", {.sync = false}).value();
+    return title;
+  }
+
+  TestTitle AddTitle(const std::string& id, char content = 'a') const {
+    TestTitle title = WriteTitle(id, content);
+    PublishTitle(access, title.directory).value();
+    return title;
+  }
+
+  std::filesystem::path GetMediaPath(int origin_index, const TestTitle& title) const {
+    return origins.at(origin_index).titles->GetTitleDirectory(title.version) / "0.ts";
+  }
+
+  // The running origins that serve the title's exact media.
+  int CountReplicas(const TestTitle& title) const {
+    return std::ranges::count_if(origins, [&](const auto& origin) {
+      if (!origin.second.titles->FindTitle(title.version)) return false;
+      const Result<std::string> media = ReadFile(GetMediaPath(origin.first, title));
+      return media && *media == title.media;
+    });
+  }
+
+  // Of the controller that does not receive the publisher's requests.
+  const TitleRegistry& registry() const { return controllers.at(1).titles->registry(); }
+
+  ClusterAccess access;
+  std::map<int, TestTitleNode<OriginTitles>> origins;
+  std::map<int, TestTitleNode<ControllerTitles>> controllers;
+};
+
+}  // namespace wavelength

@@ -1,0 +1,104 @@
+#include "store/shard_log.h"
+
+#include <gtest/gtest.h>
+
+#include <future>
+
+#include "tests/store/test_store.h"
+
+namespace wavelength {
+namespace {
+
+Status AppendBatch(ShardLog& log, uint64_t sequence, const std::string& leader = "a") {
+  auto batch = std::make_shared<pb::LogBatch>();
+  batch->set_sequence(sequence);
+  batch->set_leader(leader);
+  return RunBlocking(log.Append(batch));
+}
+
+std::vector<uint64_t> ReadSequences(ShardLog& log, uint64_t sequence) {
+  std::vector<uint64_t> sequences;
+  for (bool has_more = true; has_more;) {
+    const LogPage page = RunBlocking(log.Read(sequence)).value();
+    has_more = page.has_more;
+    for (const auto& batch : page.batches) sequence = sequences.emplace_back(batch->sequence()) + 1;
+  }
+  return sequences;
+}
+
+class ShardLogTest : public testing::Test {
+ protected:
+  TestStore store;
+  ShardLog log{EtcdClient(store.GetEndpoints()), 1};
+};
+
+TEST_F(ShardLogTest, AppendsOnlyAtTheEndAndAcceptsARepetition) {
+  EXPECT_EQ(AppendBatch(log, 2).error().code, ErrorCode::kConflict);
+  ASSERT_TRUE(AppendBatch(log, 1));
+  ASSERT_TRUE(AppendBatch(log, 2));
+  EXPECT_TRUE(AppendBatch(log, 1));
+  EXPECT_TRUE(AppendBatch(log, 2));
+  EXPECT_EQ(AppendBatch(log, 2, "b").error().code, ErrorCode::kConflict);
+  EXPECT_EQ(AppendBatch(log, 4).error().code, ErrorCode::kConflict);
+
+  ShardLog other_shard(EtcdClient(store.GetEndpoints()), 10);
+  ASSERT_TRUE(AppendBatch(other_shard, 1, "b"));
+  EXPECT_EQ(ReadSequences(log, 1), (std::vector<uint64_t>{1, 2}));
+}
+
+TEST_F(ShardLogTest, OneOfConcurrentLeadersWins) {
+  for (uint64_t sequence = 1; sequence <= 10; ++sequence) {
+    auto rival = std::async(std::launch::async, [&] { return AppendBatch(log, sequence, "b"); });
+    const bool has_won = AppendBatch(log, sequence, "a").has_value();
+    EXPECT_NE(has_won, rival.get().has_value());
+    EXPECT_EQ(RunBlocking(log.Read(sequence))->batches.at(0)->leader(), has_won ? "a" : "b");
+  }
+}
+
+TEST_F(ShardLogTest, TrimmedLogStillFencesFormerLeaders) {
+  for (uint64_t sequence = 1; sequence <= 300; ++sequence) ASSERT_TRUE(AppendBatch(log, sequence));
+  ASSERT_TRUE(RunBlocking(log.TrimBefore(301)));
+  EXPECT_EQ(ReadSequences(log, 1).size(), 300);
+
+  ASSERT_TRUE(RunBlocking(log.TrimBefore(299)));
+  EXPECT_EQ(ReadSequences(log, 1), (std::vector<uint64_t>{299, 300}));
+  for (const uint64_t sequence : {1, 2, 298, 299, 300}) {
+    EXPECT_EQ(AppendBatch(log, sequence, "b").error().code, ErrorCode::kConflict);
+  }
+  EXPECT_TRUE(AppendBatch(log, 301));
+}
+
+TEST_F(ShardLogTest, LargestBatchesSurviveARestart) {
+  const std::string payload((1_MiB).count(), 'x');
+  for (uint64_t sequence = 1; sequence <= 5; ++sequence)
+    ASSERT_TRUE(AppendBatch(log, sequence, payload));
+  store.Stop();
+  EXPECT_EQ(AppendBatch(log, 6).error().code, ErrorCode::kTimeout);
+  store.Start();
+  EXPECT_EQ(ReadSequences(log, 1).size(), 5);
+  EXPECT_TRUE(RunBlocking(log.Read(5))->batches.at(0)->leader() == payload);
+}
+
+TEST_F(ShardLogTest, FailsOverFromSilentAndDeadMembers) {
+  const auto silent = TcpServer::Start({}, [](StreamSocket, std::string) -> Task<> {
+                        co_await SleepFor(1h);
+                      }).value();
+  const std::string dead_url = "http://" + store.config.stores[0].FormatAddress(23099);
+  ShardLog degraded_log(
+      EtcdClient({{"http://" + silent->address(), dead_url, store.GetEndpoints().urls[0]}}), 1);
+  EXPECT_TRUE(AppendBatch(degraded_log, 1));
+  EXPECT_EQ(ReadSequences(log, 1).size(), 1);
+}
+
+TEST(EtcdMaintainerTest, RecoversFromAnExceededQuota) {
+  const TestStore store(1, 4_MiB);
+  const EtcdClient etcd(store.GetEndpoints());
+  const EtcdTransaction overwrite{.puts = {{"key", std::string((512_KiB).count(), 'x')}}};
+  ASSERT_TRUE(WaitUntil([&] {
+    return RunBlocking(etcd.Commit(overwrite)).error().message.ends_with("database space exceeded");
+  }));
+  EXPECT_TRUE(WaitUntil([&] { return RunBlocking(etcd.Commit(overwrite)).has_value(); }));
+}
+
+}  // namespace
+}  // namespace wavelength
