@@ -15,8 +15,7 @@ using Condition = std::function<std::string()>;
 constexpr Duration kPollInterval = 250ms;
 constexpr Duration kLeadershipTimeout = 8s;
 constexpr Duration kPlaybackTimeout = 10s;
-// Includes the time for which an unused cache fill is kept.
-constexpr Duration kReleaseTimeout = 120s;
+constexpr Duration kReleaseTimeout = 15s;
 
 void RequireWithin(SimulatedWorld& world, Duration timeout, const Condition& condition) {
   const Duration deadline = world.clock.now() + timeout;
@@ -51,13 +50,26 @@ std::string CheckNodesAreUp(SimulatedWorld& world, const ShardStatus& status) {
   return {};
 }
 
-std::string CheckLedgerIsEmpty(const ShardStatus& status) {
-  if (status.stream_count > 0) return fmt::format("the ledger has {} streams", status.stream_count);
+// Cache fills outlast their viewers by minutes, and so are exempt.
+std::string CheckLedgerIsEmpty(const ShardStatus& status,
+                               std::span<const pb::StreamRecord* const> fills) {
+  std::set<uint32_t> filling_nodes;
+  size_t fill_count = 0;
+  for (const pb::StreamRecord* fill : fills) {
+    if (GetShardOfStream(fill->stream_id()) != status.shard) continue;
+    ++fill_count;
+    const pb::Path& path = fill->reservation().path();
+    filling_nodes.insert({path.relay(), path.origin(), path.backup_origin()});
+  }
+  if (status.stream_count != fill_count)
+    return fmt::format("the ledger has {} streams", status.stream_count);
   for (const NodeStatus& node : status.nodes) {
     for (const ResourceStatus& resource : node.resources) {
+      const bool is_last_hop =
+          node.record.hello().role() == pb::ROLE_RELAY && resource.kind == ResourceKind::kEgress;
+      if (!is_last_hop && filling_nodes.contains(node.record.index())) continue;
       const ResourceUsage& usage = resource.usage;
-      if (usage.reserved != 0 || usage.backup_spare != 0 || usage.floor_sum != 0 ||
-          usage.stream_count != 0 || usage.unprotected_count != 0) {
+      if (usage.reserved != 0 || usage.backup_spare != 0 || usage.floor_sum != 0) {
         return fmt::format("{} has reserved {}, spare {}, floors {}", resource.name, usage.reserved,
                            usage.backup_spare, usage.floor_sum);
       }
@@ -67,20 +79,26 @@ std::string CheckLedgerIsEmpty(const ShardStatus& status) {
 }
 
 std::string CheckClusterIsEmpty(SimulatedWorld& world) {
+  std::vector<const pb::StreamRecord*> fills;
   for (const auto& [id, record] : world.log.streams()) {
-    if (record->reservation().state() != pb::STREAM_ENDED)
-      return fmt::format("stream {} remains", id);
+    if (record->reservation().state() == pb::STREAM_ENDED) continue;
+    if (record->reservation().fill_rate_bps() == 0) return fmt::format("stream {} remains", id);
+    fills.push_back(record);
   }
+  size_t relay_stream_count = 0;
   for (const RelayConfig& config : world.cluster.relays) {
     auto& relay = *world.FindProcess<RelayProcess>(config.name);
-    if (relay.core().stream_count() > 0 || relay.GetAllocatedSize() > 0_B) {
-      return fmt::format("{} keeps {} streams", config.name, relay.core().stream_count());
-    }
+    relay_stream_count += relay.core().stream_count();
+    if (relay.core().stream_count() == 0 && relay.GetAllocatedSize() > 0_B)
+      return config.name + " has leaked pool blocks";
+  }
+  if (relay_stream_count != fills.size()) {
+    return fmt::format("relays have {} streams instead of {}", relay_stream_count, fills.size());
   }
   for (const ControllerConfig& config : world.cluster.controllers) {
     auto& controller = *world.FindProcess<ControllerProcess>(config.name);
     if (controller.pending_call_count() > 0) return config.name + " has unanswered calls";
-    if (std::string failure = CheckLedgerIsEmpty(controller.GetStatus()); !failure.empty()) {
+    if (std::string failure = CheckLedgerIsEmpty(controller.GetStatus(), fills); !failure.empty()) {
       return fmt::format("on {}, {}", config.name, failure);
     }
   }

@@ -3,13 +3,14 @@
 #include "capacity/link_rates.h"
 #include "simulation/process/store_process.h"
 #include "simulation/simulated_cluster.h"
+#include "testbed/bench/fault_history.h"
 
 namespace wavelength {
 
-std::vector<std::string> SimulatedFaults::ApplyFault(const Fault& fault) {
+void SimulatedFaults::ApplyFault(const Fault& fault) {
   const FaultTarget target = ParseFaultTarget(world_.cluster, fault.target).value();
-  std::vector<std::string> nodes = SelectNodes(fault, target);
-  for (const std::string& node : nodes) {
+  for (const std::string& node : SelectNodes(fault, target)) {
+    RecordFault(fault, {target.kind, {node}}, {fault.time, fault.time}, history_);
     world_.Trace(fmt::format("FAULT {} {} ({}) peers: [{}] direction: {} capacity: {}",
                              GetFaultActionName(fault.action), fault.target, node,
                              fmt::join(fault.peers, " "), static_cast<int>(fault.direction),
@@ -21,7 +22,6 @@ std::vector<std::string> SimulatedFaults::ApplyFault(const Fault& fault) {
           ->SetMemberFailed(node, !IsRecoveryAction(fault.action));
     }
   }
-  return nodes;
 }
 
 void SimulatedFaults::RepairAll() {

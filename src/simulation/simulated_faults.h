@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "checker/history.h"
 #include "scenario/fault.h"
 #include "simulation/model/world.h"
 
@@ -13,10 +14,11 @@ namespace wavelength {
 // no core uses them, so their faults have no effect.
 class SimulatedFaults {
  public:
-  explicit SimulatedFaults(SimulatedWorld& world) : world_(world) {}
+  // Faults are also recorded in `history`.
+  SimulatedFaults(SimulatedWorld& world, History& history) : world_(world), history_(history) {}
 
-  // `fault` must satisfy ValidateFault. Returns the nodes that it addressed.
-  std::vector<std::string> ApplyFault(const Fault& fault);
+  // `fault` must satisfy ValidateFault.
+  void ApplyFault(const Fault& fault);
   void RepairAll();
 
  private:
@@ -25,6 +27,7 @@ class SimulatedFaults {
   void Isolate(const Fault& fault, const std::string& node);
 
   SimulatedWorld& world_;
+  History& history_;
   std::map<std::string, std::string> selected_leaders_;  // By target.
 };
 

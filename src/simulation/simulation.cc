@@ -1,6 +1,7 @@
 #include "simulation/simulation.h"
 
 #include "catalog/generated_catalog.h"
+#include "checker/checker.h"
 #include "replication/placement.h"
 #include "scenario/scenario_catalog.h"
 #include "scenario/scenario_cluster.h"
@@ -11,16 +12,34 @@
 namespace wavelength {
 namespace {
 
-Status RegisterTitles(const Scenario& scenario, const ClusterConfig& cluster,
-                      TitleRegistry& registry) {
+Result<TitleList> RegisterTitles(const Scenario& scenario, const ClusterConfig& cluster,
+                                 TitleRegistry& registry) {
   WL_ASSIGN_OR_RETURN(const GeneratedCatalogSpec spec, MakeCatalogSpec(scenario));
-  WL_ASSIGN_OR_RETURN(const TitleList titles, GenerateTitles(spec, {.thread_count = 1}));
+  WL_ASSIGN_OR_RETURN(TitleList titles, GenerateTitles(spec, {.thread_count = 1}));
   WL_ASSIGN_OR_RETURN(const std::vector<std::string> origins, FindNodeGroup(cluster, "origins"));
   for (const auto& title : titles) {
     registry.Put(
         {title, SelectReplicaOrigins(title->id(), origins, cluster.catalog.replica_count)});
   }
-  return {};
+  return titles;
+}
+
+void CheckRecordedHistory(const SimulationPlan& plan, History history, SimulatedWorld& world) {
+  history.viewer_events = world.viewer_events;
+  history.shard_logs.resize(world.cluster.GetShardCount());
+  for (const auto& batch : world.log.batches()) {
+    // Simulated controllers get the true time as their Unix time.
+    history.shard_logs[batch->shard()].push_back({Duration(batch->unix_time_us()), batch});
+  }
+  using enum ViolationKind;
+  constexpr std::array kTimedKinds{kStall, kLateQueueReply, kLateFailover, kLateRenegotiation};
+  for (std::string& text : CheckHistory(std::move(history)).violations.ListDescriptions()) {
+    const auto has_kind = [&](ViolationKind kind) {
+      return text.find(fmt::format(", {}: ", GetViolationName(kind))) != std::string::npos;
+    };
+    if (plan.has_overlapping_faults && std::ranges::any_of(kTimedKinds, has_kind)) continue;
+    world.violations.push_back(std::move(text));
+  }
 }
 
 SimulationResult SummarizeWorld(SimulatedWorld& world) {
@@ -48,11 +67,12 @@ Result<SimulationResult> RunSimulation(const SimulationPlan& plan, std::FILE* tr
   TitleRegistry titles;
   SimulatedWorld world(DescribeScenarioCluster(scenario), titles, plan.network_latency,
                        scenario.seed, trace);
-  WL_RETURN_IF_ERROR(RegisterTitles(scenario, world.cluster, titles));
+  History history{world.cluster, scenario.duration, scenario.measurement_window};
+  WL_ASSIGN_OR_RETURN(history.titles, RegisterTitles(scenario, world.cluster, titles));
   WL_ASSIGN_OR_RETURN(const auto requests, OpenRequestSource(scenario));
   StartSimulatedCluster(world, plan.store_error_probability);
 
-  SimulatedFaults faults(world);
+  SimulatedFaults faults(world, history);
   for (const Fault& fault : scenario.faults) {
     world.clock.ScheduleAt(fault.time, [&] { faults.ApplyFault(fault); });
   }
@@ -64,6 +84,7 @@ Result<SimulationResult> RunSimulation(const SimulationPlan& plan, std::FILE* tr
     ExecuteViewerRequest(world, *request);
   }
   world.clock.RunUntil(scenario.duration);
+  CheckRecordedHistory(plan, std::move(history), world);
 
   faults.RepairAll();
   CheckRecovery(world);

@@ -1,0 +1,98 @@
+#include <thread>
+
+#include "cli/command.h"
+#include "simulation/random_plan.h"
+#include "simulation/seed_sweep.h"
+
+namespace wavelength {
+namespace {
+
+struct SimulateArguments {
+  std::string scenario_file;
+  std::optional<uint64_t> seed;
+  std::optional<FaultProfile> profile;
+  bool prints_trace = false;
+  SeedSweep sweep{.thread_count = std::thread::hardware_concurrency()};
+};
+
+// Returns false if the simulation failed.
+bool PrintResult(uint64_t seed, const Result<SimulationResult>& result, bool is_verbose) {
+  if (!result) {
+    fmt::print("seed {}: {}\n", seed, result.error().message);
+    return false;
+  }
+  for (const std::string& violation : result->violations) {
+    fmt::print("seed {}: {}\n", seed, violation);
+    if (!is_verbose) break;
+  }
+  if (is_verbose) {
+    fmt::print("seed {}: {} admissions, {} stream changes, history hash {:016x}\n", seed,
+               result->admitted_count, result->stream_change_count, result->history_hash);
+  }
+  std::fflush(stdout);
+  return result->violations.empty();
+}
+
+Status ExecuteSimulate(const SimulateArguments& arguments) {
+  std::optional<Scenario> scenario;
+  if (!arguments.scenario_file.empty()) {
+    WL_ASSIGN_OR_RETURN(scenario, LoadScenario(arguments.scenario_file));
+  }
+  SeedSweep sweep = arguments.sweep;
+  sweep.first_seed = arguments.seed.value_or(scenario ? scenario->seed : 1);
+  if (arguments.prints_trace) sweep.trace = stdout;
+  sweep.make_plan = [&](uint64_t seed) {
+    if (!scenario) return DrawSimulationPlan(seed, arguments.profile);
+    SimulationPlan plan{*scenario};
+    plan.scenario.seed = seed;
+    return plan;
+  };
+  uint64_t failure_count = 0;
+  sweep.report_result = [&](uint64_t seed, const Result<SimulationResult>& result) {
+    if (!PrintResult(seed, result, sweep.seed_count == 1)) ++failure_count;
+  };
+  RunSeedSweep(sweep);
+  if (failure_count > 0) {
+    return MakeError(ErrorCode::kConflict, "{} of {} seeds failed", failure_count,
+                     sweep.seed_count);
+  }
+  fmt::print("{0} of {0} seeds passed\n", sweep.seed_count);
+  return {};
+}
+
+CommandAction ConfigureSimulate(CLI::App& command) {
+  const auto arguments = std::make_shared<SimulateArguments>();
+  const std::map<std::string, FaultProfile> profiles{{"none", FaultProfile::kNone},
+                                                     {"single", FaultProfile::kSingle},
+                                                     {"overlapping", FaultProfile::kOverlapping}};
+  CLI::Option* scenario =
+      command.add_option("SCENARIO", arguments->scenario_file,
+                         "A scenario file (default: each seed draws a scenario)");
+  command.add_option("--seed", arguments->seed, "The first seed");
+  CLI::Option* seed_count = command
+                                .add_option("--seed-count", arguments->sweep.seed_count,
+                                            "The number of consecutive seeds")
+                                ->check(CLI::PositiveNumber);
+  command
+      .add_option_function<std::string>(
+          "--faults",
+          [arguments, profiles](const std::string& name) {
+            arguments->profile = profiles.at(name);
+          },
+          "The faults of drawn scenarios (default: the seed chooses)")
+      ->check(CLI::IsMember(profiles))
+      ->excludes(scenario);
+  command.add_option("--threads", arguments->sweep.thread_count, "Seeds that run in parallel")
+      ->check(CLI::Range(1, 1024));
+  command
+      .add_flag("--trace", arguments->prints_trace, "Print every message, fault and viewer event")
+      ->excludes(seed_count);
+  return [arguments] { return ExecuteSimulate(*arguments); };
+}
+
+const CommandRegistration kRegistration(
+    "simulate", "Run a cluster through faults on a virtual clock, and check its promises",
+    ConfigureSimulate);
+
+}  // namespace
+}  // namespace wavelength

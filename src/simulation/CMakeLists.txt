@@ -1,0 +1,2 @@
+wavelength_add_module(simulation
+  MODULES base capacity catalog checker client controller origin relay replication scenario testbed)
