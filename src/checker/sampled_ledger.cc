@@ -102,7 +102,7 @@ std::vector<SampledLedger::Claim> SampledLedger::AddReservation(const pb::Reserv
   const bool reads_origin = reservation.cache_fill_id() == 0;
   Node& relay = nodes_[path.relay()];
   Resource& origin_egress = nodes_[path.origin()].egress;
-  add_claim(relay.egress, {}, rates->send);
+  if (reservation.fill_rate_bps() == 0) add_claim(relay.egress, {}, rates->send);
   add_claim(relay.buffer, {}, std::array{reservation.relay_buffer_bytes()});
   if (reads_origin) {
     add_claim(relay.ingress, {}, rates->fetch);

@@ -28,6 +28,7 @@ class PlanGenerator {
     plan_.network_latency = Choose({100us, 500us, 3000us});
     plan_.store_error_probability = profile == kNone ? 0 : Choose({0.0, 0.02});
     plan_.has_overlapping_faults = profile == kOverlapping;
+    plan_.forbids_suspension = profile != kOverlapping;
     if (profile != kNone) DrawFaults();
     return std::move(plan_);
   }
@@ -75,6 +76,7 @@ class PlanGenerator {
     admission.policy = Choose({AdmissionPolicy::kPeak, AdmissionPolicy::kProfile});
     admission.max_initial_rendition = Choose({0, 0, 3});
     admission.default_queue_wait = Choose({0s, 3s, 10s});
+    admission.max_cache_fraction *= Choose({0, 0, 1});
     admission.pause_timeout = Choose({4s, 1800s, 1800s});
     cluster_ = DescribeScenarioCluster(scenario_);
   }
@@ -123,6 +125,11 @@ class PlanGenerator {
       fault.direction = Choose({kBoth, kBoth, kInbound, kOutbound});
       if (random_.DrawBernoulli(0.5)) {
         fault.peers = {Choose({"controllers", "origins", "relays", "stores", "viewers"})};
+        // To a relay that loses all origins, each of them has failed.
+        const bool is_multiple_failure =
+            fault.peers[0] == "origins" && fault.target.starts_with("relay");
+        if (is_multiple_failure && !plan_.has_overlapping_faults)
+          fault.peers = {Choose(cluster_.origins).name};
       }
     } else if (fault.action == kSetCapacity) {
       const auto [link, rate] = DrawLink();

@@ -16,6 +16,8 @@ constexpr Duration kPollInterval = 250ms;
 constexpr Duration kLeadershipTimeout = 8s;
 constexpr Duration kPlaybackTimeout = 10s;
 constexpr Duration kReleaseTimeout = 15s;
+// Cache fills in progress can occupy the origins of a small cluster.
+constexpr Duration kAdmissionTimeout = 60s;
 
 void RequireWithin(SimulatedWorld& world, Duration timeout, const Condition& condition) {
   const Duration deadline = world.clock.now() + timeout;
@@ -122,16 +124,18 @@ std::string StopPlayingViewers(SimulatedWorld& world) {
 }
 
 void RequireNewViewerPlays(SimulatedWorld& world, uint32_t region_index) {
-  const int64_t number = world.viewer_hosts.empty() ? 0 : world.viewer_hosts.rbegin()->first + 1;
-  ExecuteViewerRequest(world, {.time = world.clock.now(),
-                               .viewer = number,
-                               .region_index = region_index,
-                               .buffer_size = (16_MiB).ScaleBy(world.cluster.byte_scale)});
-  const std::string& name = world.viewer_hosts.at(number)->name();
-  RequireWithin(world, kPlaybackTimeout, [&] {
-    return world.FindProcess<ViewerProcess>(name)->core().is_playing()
-               ? ""
-               : "the new " + name + " does not play";
+  const ClientCore* client = nullptr;
+  RequireWithin(world, kAdmissionTimeout, [&]() -> std::string {
+    if (client == nullptr || client->is_finished()) {
+      const int64_t number =
+          world.viewer_hosts.empty() ? 0 : world.viewer_hosts.rbegin()->first + 1;
+      ExecuteViewerRequest(world, {.time = world.clock.now(),
+                                   .viewer = number,
+                                   .region_index = region_index,
+                                   .buffer_size = (16_MiB).ScaleBy(world.cluster.byte_scale)});
+      client = &world.FindProcess<ViewerProcess>(world.viewer_hosts.at(number)->name())->core();
+    }
+    return client->is_playing() ? "" : fmt::format("region {} admits no viewer", region_index);
   });
 }
 

@@ -33,7 +33,11 @@ void CheckRecordedHistory(const SimulationPlan& plan, History history, Simulated
   }
   using enum ViolationKind;
   constexpr std::array kTimedKinds{kStall, kLateQueueReply, kLateFailover, kLateRenegotiation};
-  for (std::string& text : CheckHistory(std::move(history)).violations.ListDescriptions()) {
+  const HistoryReport report = CheckHistory(std::move(history));
+  if (plan.forbids_suspension && report.suspended_count > 0) {
+    world.ReportViolation(fmt::format("{} streams were suspended", report.suspended_count));
+  }
+  for (std::string& text : report.violations.ListDescriptions()) {
     const auto has_kind = [&](ViolationKind kind) {
       return text.find(fmt::format(", {}: ", GetViolationName(kind))) != std::string::npos;
     };

@@ -21,6 +21,7 @@ struct SimulationPlan {
   double store_error_probability = 0;
   // Faults overlap, so only the promises without a time bound must hold.
   bool has_overlapping_faults = false;
+  bool forbids_suspension = false;  // No link loses more than max_capacity_drop.
 };
 
 struct SimulationResult {

@@ -12,6 +12,8 @@ using enum ClientEventKind;
 
 constexpr Duration kSuspendedPollInterval = 500ms;
 constexpr Duration kQueuePollDelay = 20ms;
+// The client's clock leads the relay's by up to the round trip, at the expense of the guard time.
+constexpr Duration kMaxClockUncertainty = 300ms;
 
 // Whether another attempt of the same call can get another answer soon.
 bool IsRetryable(StreamCallKind kind, ProblemReason reason) {
@@ -44,8 +46,8 @@ void ClientCore::Start(Instant now) {
 void ClientCore::Pause(Instant now) {
   AdvancePlayout(now);
   if (phase_ >= Phase::kReleasing || std::exchange(is_pause_requested_, true)) return;
-  ReportEvent(kPaused, now);
   if (has_playback()) BeginPause(now);
+  ReportEvent(kPaused, now);
 }
 
 void ClientCore::Resume(Instant now) {
@@ -64,8 +66,8 @@ void ClientCore::Seek(Duration position, Instant now) {
   if (phase_ >= Phase::kReleasing) return;
   is_pause_requested_ = false;
   seek_position_ = position;
-  ReportEvent(kSeekStarted, now);
   if (!is_undecided()) BeginSeek(now);
+  ReportEvent(kSeekStarted, now);
 }
 
 void ClientCore::Stop(Instant now) {
@@ -156,6 +158,7 @@ void ClientCore::HandleMediaResponse(Duration relay_clock, Instant request_time,
   if (!playout_.is_clock_running()) {
     // The plan assumes that this client has kept playing.
     if (relay_clock > buffer().position()) return Reconnect(now);
+    if (now - request_time > kMaxClockUncertainty && reconnect_count_ == 0) return Reconnect(now);
     playout_.StartClock(relay_clock, request_time);
   }
   phase_ = Phase::kReceiving;

@@ -228,6 +228,11 @@ void CallHandler::HandleRefusal(CallId id, const Refusal& refusal) {
   const bool is_transient = refusal.reason == RefusalReason::kUnmeasured ||
                             refusal.reason == RefusalReason::kNodeUnavailable;
   Problem problem = ToProblem(refusal, context_.nodes);
+  const StreamEntry* entry = context_.state.FindStream(open->call.stream_id);
+  if (entry && entry->state == pb::STREAM_SUSPENDED &&
+      problem.reason >= ProblemReason::kNoCapacity) {
+    problem.reason = ProblemReason::kSuspended;
+  }
   if (!is_transient) return Refuse(id, std::move(problem));
   problem.retry_after = std::max<Duration>(problem.retry_after, 1s);
   const bool is_play = open->call.kind == StreamCallKind::kPlay;
