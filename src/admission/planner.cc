@@ -279,6 +279,26 @@ Rate Planner::GetDemand(ResourceId link, LedgerTime now) {
   return components_->AdvanceTo(now).ledger.GetDemand(link);
 }
 
+double Planner::GetRequiredFraction(ResourceId link, LedgerTime now) {
+  PlannerState& state = components_->AdvanceTo(now);
+  const auto& [budget, load] = state.ledger.GetResource(link);
+  if (budget.measured == 0) return 1;
+  const double demand = state.ledger.scale().ConvertLoad(state.ledger.GetDemand(link).count());
+  const double floor_limit = (1 - state.config.max_capacity_drop) * budget.limit;
+  // One unit covers the rounding of a reduced budget.
+  return std::max((demand + budget.held + 1) / budget.measured,
+                  (load.reserved().floor() + 1) / floor_limit);
+}
+
+Rate Planner::GetPeakLoad(ResourceId link, LedgerTime now) {
+  Ledger& ledger = components_->AdvanceTo(now).ledger;
+  return Rate(ledger.scale().ConvertToAmount(ledger.GetResource(link).load.FindPeakLoad()));
+}
+
+void Planner::CloseLink(ResourceId link, LedgerTime now) {
+  components_->AdvanceTo(now).ledger.CloseToAdmissions(link);
+}
+
 ResourceUsage Planner::GetUsage(ResourceId resource, LedgerTime now) {
   return components_->AdvanceTo(now).ledger.GetUsage(resource);
 }

@@ -70,6 +70,13 @@ class Planner {
   // Reserved now, backup spare, floors, stream count, unprotected count, a coarse future profile.
   ResourceUsage GetUsage(ResourceId resource, LedgerTime now);
 
+  // For sharing a link with other shards. The least fraction of the link's present budget with
+  // which its reservations, backups, floors and holds are valid; above 1 if they need more.
+  double GetRequiredFraction(ResourceId link, LedgerTime now);
+  Rate GetPeakLoad(ResourceId link, LedgerTime now);
+  // Keeps new admissions off the link for about a second.
+  void CloseLink(ResourceId link, LedgerTime now);
+
  private:
   struct Components;
   std::unique_ptr<Components> components_;

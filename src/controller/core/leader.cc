@@ -105,6 +105,7 @@ void Leader::HandleNodeMessage(ConnectionId connection, const pb::NodeMessage& m
     report_handler_.HandleReport(*node, report);
   }
   sessions_.HandleMessage(*node, message);
+  shares_.HandleMessage(*node, message);
 }
 
 void Leader::HandleDisconnect(ConnectionId connection, Instant now) {
@@ -129,6 +130,7 @@ void Leader::Flush(Instant now, Duration unix_time) {
 
 void Leader::RunTimers() {
   sessions_.RunTimers();
+  shares_.RunTimers();
   queries_.RunTimers();
   if (sessions_.HasSettled() && !log_.IsStalled()) RunMaintenance();
   call_handler_.RunTimers();

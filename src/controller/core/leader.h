@@ -2,6 +2,7 @@
 
 #include "controller/core/call_handler.h"
 #include "controller/core/report_handler.h"
+#include "controller/core/share_exchange.h"
 #include "controller/core/snapshot_writer.h"
 
 namespace wavelength {
@@ -41,6 +42,7 @@ class Leader {
   LogWriter log_;
   CallTable calls_{context_};
   NodeSessions sessions_{context_, log_};
+  ShareExchange shares_{context_, sessions_};
   ViewerMonitor viewers_{context_};
   ChangePipeline changes_{context_, log_, sessions_, viewers_};
   ProgressQueries queries_{context_, sessions_};

@@ -36,8 +36,8 @@ void NodeSessions::Open(ConnectionId connection, const pb::NodeHello& hello) {
     Close(sessions_[node].connection);
   } else {
     record.set_index(node);
-    const bool is_shared = hello.role() == pb::ROLE_ORIGIN;
-    record.set_share_ppm(kWholeSharePpm / (is_shared ? context_.options.shard_count : 1));
+    const bool owns_links = hello.role() == pb::ROLE_RELAY || context_.options.shard == 0;
+    record.set_share_ppm(owns_links ? kWholeSharePpm : 0);
     sessions_.emplace_back();
   }
 
@@ -82,11 +82,11 @@ void NodeSessions::HandleMessage(NodeIndex node, const pb::NodeMessage& message)
   HandleAcknowledgement(node, message.acknowledged_sequence());
 }
 
-void NodeSessions::PutNodeRecord(pb::NodeRecord record) {
+void NodeSessions::PutNodeRecord(pb::NodeRecord record, LogWriter::Callback on_durable) {
   context_.nodes.PutRecord(record, context_.ledger_time());
   pb::LogRecord log_record;
   *log_record.mutable_node() = std::move(record);
-  log_.Append(std::move(log_record));
+  log_.Append(std::move(log_record), std::move(on_durable));
 }
 
 void NodeSessions::UpdateCapacity(NodeIndex node, const pb::NodeCapacity& capacity) {

@@ -22,6 +22,8 @@ class NodeSessions {
   std::optional<NodeIndex> FindNode(ConnectionId connection) const;
   // Handles everything in `message` but the stream reports, which the caller handles first.
   void HandleMessage(NodeIndex node, const pb::NodeMessage& message);
+  // Applies the record at once, and logs it.
+  void PutNodeRecord(pb::NodeRecord record, LogWriter::Callback on_durable = nullptr);
 
   // The command that the next Flush sends. It is dropped if the node has no session.
   pb::NodeCommand& GetNextCommand(NodeIndex node);
@@ -70,7 +72,6 @@ class NodeSessions {
     uint64_t hello_revision = 0;  // The peer_revision_ at which the node's addresses changed.
   };
 
-  void PutNodeRecord(pb::NodeRecord record);
   void UpdateCapacity(NodeIndex node, const pb::NodeCapacity& capacity);
   void HandleAcknowledgement(NodeIndex node, uint64_t sequence);
   void AdoptLedgerTime(LedgerTime node_estimate);

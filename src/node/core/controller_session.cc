@@ -61,7 +61,21 @@ void ControllerSession::Acknowledge(ControllerConnectionId connection,
       message.add_reachable_peers(peer);
     }
   }
+  if (command.has_share_notice()) ExchangeShareNotices(command.share_notice(), now, message);
   Send(connection, message);
+}
+
+void ControllerSession::ExchangeShareNotices(const pb::ShareNotice& notice, Instant now,
+                                             pb::NodeMessage& message) {
+  for (auto& [index, shard] : shards_) {
+    if (index == notice.shard()) {
+      shard.share_notice = notice;
+      shard.share_notice_time = now;
+    } else if (shard.share_notice) {
+      shard.share_notice->set_age_us((now - shard.share_notice_time).count());
+      *message.add_share_notices() = *shard.share_notice;
+    }
+  }
 }
 
 void ControllerSession::SendReports(std::vector<pb::StreamReport> reports) {

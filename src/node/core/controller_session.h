@@ -53,8 +53,11 @@ class ControllerSession {
   struct Shard {
     uint64_t epoch = 0;
     Instant ledger_origin = Instant::max();  // When the ledger time was 0.
+    std::optional<pb::ShareNotice> share_notice;
+    Instant share_notice_time;
   };
 
+  void ExchangeShareNotices(const pb::ShareNotice& notice, Instant now, pb::NodeMessage& message);
   // Adds the epoch. Does nothing if `connection` is closed.
   void Send(ControllerConnectionId connection, pb::NodeMessage& message);
 
