@@ -9,7 +9,7 @@ const PAGE_SIZE = 100;
 const FILTER_NAMES = ["viewer", "stream", "type", "since", "until"];
 
 /** @param {Reservation} reservation */
-function describeReservation({ state, origin, relay, rendition, position_s: position }) {
+function describePath({ state, origin, relay, rendition, position_s: position }) {
   if (!relay || state !== "admitted") return state;
   return `rendition ${rendition} from ${formatDuration(position ?? 0)} via ${origin}, ${relay}`;
 }
@@ -18,10 +18,9 @@ function describeReservation({ state, origin, relay, rendition, position_s: posi
 function describeEvent(event) {
   switch (event.type) {
     case "stream":
-      return [event.previous_reservation ?? [], event.reservation]
-        .flat()
-        .map(describeReservation)
-        .join(" → ");
+      return [
+        ...new Set([event.previous_reservation ?? [], event.reservation].flat().map(describePath)),
+      ].join(" → ");
     case "refusal":
       return `${formatIdentifier(event.reason)} ${event.resource}`;
     case "playback": {

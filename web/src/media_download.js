@@ -24,6 +24,7 @@ export class MediaDownload {
   #offset = 0;
   #partialPacket = new Uint8Array();
   #failedRelay = "";
+  #needsNewPlan = false;
 
   /** @param {string} mediaUrl @param {DownloadListener} listener */
   constructor(mediaUrl, listener) {
@@ -37,6 +38,11 @@ export class MediaDownload {
     return { ...playout, offset_bytes: this.#offset, rendition: this.rendition };
   }
 
+  /** Reconnects after the next bytes, so that a silent relay is still reported as failed. */
+  requestNewPlan() {
+    this.#needsNewPlan = true;
+  }
+
   /**
    * Resolves after the last byte. Rejects when `signal` aborts, after which it may be called again,
    * or when the controller refuses permanently.
@@ -47,7 +53,8 @@ export class MediaDownload {
     for (let delay = 0; ; delay = Math.min(2 * delay + 50, MAX_RETRY_DELAY_MS)) {
       const previousOffset = this.#offset;
       try {
-        return await this.#receiveResponse(signal);
+        if (await this.#receiveResponse(signal)) return;
+        this.#failedRelay = "";
       } catch (error) {
         signal.throwIfAborted();
         if (error instanceof ApiError && error.status === 416) return;
@@ -59,19 +66,22 @@ export class MediaDownload {
     }
   }
 
-  /** @param {AbortSignal} signal */
+  /** Returns whether the last byte has arrived. @param {AbortSignal} signal */
   async #receiveResponse(signal) {
     const timeout = new AbortController();
     let timer = setTimeout(() => timeout.abort(), RESPONSE_TIMEOUT_MS);
     const reader = await this.#openConnection(AbortSignal.any([signal, timeout.signal]));
-    for (;;) {
+    this.#needsNewPlan = false;
+    while (!this.#needsNewPlan) {
       clearTimeout(timer);
       timer = setTimeout(() => timeout.abort(), RELAY_SILENCE_TIMEOUT_MS);
       const { value } = await reader.read();
       signal.throwIfAborted();
-      if (!value) return;
+      if (!value) return true;
       this.#deliverPackets(value);
     }
+    timeout.abort();
+    return false;
   }
 
   /** @param {AbortSignal} signal */

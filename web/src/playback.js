@@ -2,6 +2,10 @@
 
 import { MediaDownload } from "./media_download.js";
 
+// The demuxer and the decoder need this much video past the picture on screen, so the picture runs
+// this far behind the stream clock.
+const DECODE_LEAD_SECONDS = 0.2;
+
 /** @typedef {InstanceType<typeof mpegts.BaseLoader>} Loader */
 
 /**
@@ -65,10 +69,11 @@ export class Playback {
     this.#loaderPromise = loaderPromise;
     player.on(mpegts.Events.ERROR, (_, detail) => listener.handleFailure(new Error(detail)));
     this.download = new MediaDownload(stream.media_url, {
-      getPlayout: () => ({
-        playout_us: Math.round(this.getPositionSeconds() * 1e6),
-        playing: video.readyState >= video.HAVE_FUTURE_DATA,
-      }),
+      getPlayout: () => {
+        const playing = !video.paused && video.readyState >= video.HAVE_FUTURE_DATA;
+        const seconds = this.getPositionSeconds() + (playing ? DECODE_LEAD_SECONDS : 0);
+        return { playout_us: Math.round(seconds * 1e6), playing };
+      },
       handleConnection: (clockSeconds) => this.#playAtClock(clockSeconds),
       handlePackets: async (bytes, offset) => (await loaderPromise).onDataArrival(bytes, offset),
       handleRetry: listener.handleRetry,
@@ -86,14 +91,22 @@ export class Playback {
     const { signal } = (this.#connection = new AbortController());
     try {
       const loader = await this.#loaderPromise;
-      if (this.#isComplete || this.#video.played.length > 0) this.#playAtClock(Infinity);
+      if (this.#isComplete || this.#video.played.length > 0) this.#playVideo(signal);
       if (this.#isComplete) return;
       await this.download.receiveToEnd(signal);
       this.#isComplete = true;
       loader.onComplete(0, this.download.getPosition().offset_bytes - 1);
+      this.#playVideo(signal);
     } catch (error) {
       if (!signal.aborted) this.#listener.handleFailure(error);
     }
+  }
+
+  /** Stops the video until the clock of a new plan reaches its position. */
+  recoverFromStall() {
+    if (this.#isComplete) return;
+    this.#video.pause();
+    this.download.requestNewPlan();
   }
 
   stopDownload() {
@@ -109,13 +122,17 @@ export class Playback {
   /** Plays once the stream clock reaches the position. @param {number} clockSeconds */
   #playAtClock(clockSeconds) {
     const { signal } = this.#connection;
-    const playVideo = async () => {
-      try {
-        if (!signal.aborted) await this.#video.play();
-      } catch (error) {
-        if (!signal.aborted) this.#listener.handleFailure(error);
-      }
-    };
-    setTimeout(playVideo, Math.max(0, this.getPositionSeconds() - clockSeconds) * 1000);
+    const delaySeconds = this.getPositionSeconds() + DECODE_LEAD_SECONDS - clockSeconds;
+    setTimeout(() => this.#playVideo(signal), Math.max(0, delaySeconds) * 1000);
+  }
+
+  /** @param {AbortSignal} signal */
+  async #playVideo(signal) {
+    try {
+      if (!signal.aborted) await this.#video.play();
+    } catch (error) {
+      const wasPaused = error instanceof DOMException && error.name === "AbortError";
+      if (!wasPaused) this.#listener.handleFailure(error);
+    }
   }
 }

@@ -51,10 +51,8 @@ export class PlayerView {
   #bindControls() {
     playButton.onclick = () => this.#togglePlayback();
     video.onclick = () => playButton.click();
-    // Media keys act on the element directly.
-    video.onpause = video.onplay = () => {
-      if (!video.ended && video.readyState > 0) this.#session?.setPaused(video.paused);
-    };
+    navigator.mediaSession.setActionHandler("play", () => this.#session?.setPaused(false));
+    navigator.mediaSession.setActionHandler("pause", () => this.#session?.setPaused(true));
     video.onended = () => {
       this.#stopSession();
       this.#positionSeconds = 0;

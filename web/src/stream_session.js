@@ -119,11 +119,12 @@ export class StreamSession {
   #startWait(field) {
     if (this.#wait) return;
     this.#wait = { field, startTime: performance.now() };
-    if (field === "stall_s") this.#report.stall_count += 1;
+    if (field === "stall_s") this.playback?.recoverFromStall();
   }
 
   #endWait() {
     if (!this.#wait) return;
+    if (this.#wait.field === "stall_s") this.#report.stall_count += 1;
     this.#report[this.#wait.field] += (performance.now() - this.#wait.startTime) / 1000;
     this.#wait = undefined;
   }

@@ -1,0 +1,73 @@
+"""Unmodified players on /v1/titles/ID/stream.ts."""
+
+import os
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from harness import wait_until
+from media_support import (FRAME_RATE, force_downgrade, generate_clip, list_causes, run_ingest,
+                           set_egress_caps, wait_for_reservation)
+
+SHORT_DURATION_S = 4
+PICTURE_SIZE = 320 * 180 * 3 // 2
+
+# Each writes the decoded pictures to standard output.
+PLAYER_COMMANDS = {
+    "ffmpeg": "ffmpeg -v error -i {url} -fps_mode passthrough -f rawvideo -",
+    "mpv": "mpv --no-config --really-quiet --no-audio --of=rawvideo --ovc=rawvideo --o=- {url}",
+    "gstreamer": "gst-launch-1.0 -q uridecodebin uri={url} ! video/x-raw ! fdsink",
+    "vlc": "cvlc -q --no-audio --play-and-exit --no-drop-late-frames --no-skip-frames "
+           "--sout #transcode{{vcodec=I420}}:std{{access=file,mux=raw,dst=-}} {url}",
+}
+
+
+@pytest.fixture(scope="module")
+def short_title(cluster, tmp_path_factory):
+    directory = tmp_path_factory.mktemp("clip")
+    run_ingest(cluster, generate_clip(directory / "short.mp4", SHORT_DURATION_S))
+
+
+def get_stream_url(cluster, title_id, viewer):
+    return f"{cluster.url}/v1/titles/{title_id}/stream.ts?viewer={viewer}"
+
+
+def decode_with_reconnection(url):
+    """Returns the checksum lines of the video frames and those of the audio frames."""
+    result = subprocess.run(
+        ["ffmpeg", "-v", "error", "-xerror", "-reconnect", "1", "-rw_timeout", "2000000", "-i", url,
+         "-f", "framemd5", "-"], capture_output=True, text=True, timeout=120)
+    assert result.returncode == 0 and "h264" not in result.stderr, result.stderr
+    lines = result.stdout.splitlines()
+    return [[line for line in lines if line.startswith(prefix)] for prefix in ("0,", "1,")]
+
+
+@pytest.mark.parametrize("player", PLAYER_COMMANDS)
+def test_player_decodes_every_frame_with_one_reservation(cluster, short_title, player):
+    command = PLAYER_COMMANDS[player].format(url=get_stream_url(cluster, "short", player))
+    # VLC refuses to run as root.
+    user = "nobody" if player == "vlc" and os.geteuid() == 0 else None
+    result = subprocess.run(command.split(), capture_output=True, timeout=60, user=user)
+    assert len(result.stdout) // PICTURE_SIZE == SHORT_DURATION_S * FRAME_RATE, result.stderr
+    assert list_causes(cluster, player).count("play") == 1
+
+
+def test_ffmpeg_continues_across_downgrade_and_relay_kill(start_cluster, tmp_path):
+    cluster = start_cluster()
+    run_ingest(cluster, generate_clip(tmp_path / "long.mp4", 30))
+    with ThreadPoolExecutor() as executor:
+        decoding = executor.submit(decode_with_reconnection, get_stream_url(cluster, "long", "a"))
+        wait_for_reservation(cluster, "a")
+        time.sleep(4)
+        force_downgrade(cluster, "a", "long")
+        time.sleep(5)
+        set_egress_caps(cluster, "DELETE")
+        cluster.run_command("fault", "kill", wait_for_reservation(cluster, "a")["relay"])
+        video, audio = decoding.result()
+    assert len(video) == 30 * FRAME_RATE
+    for lines in (video, audio):
+        timestamps = [int(line.split(",")[2]) for line in lines]
+        assert len({after - before for before, after in zip(timestamps, timestamps[1:])}) == 1
+    assert list_causes(cluster, "a").count("play") == 1
+    wait_until(lambda: "relay_failover" in list_causes(cluster, "a"))
