@@ -1,0 +1,111 @@
+#include "catalog/generated_catalog.h"
+#include "tests/checker/history_fixture.h"
+
+namespace wavelength {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+
+class CapacityCheckerTest : public HistoryFixture {
+ protected:
+  // origin-0/egress falls below the stream's rate at 20 s.
+  void DropCapacity(Duration detection_time, Duration clearing_time) {
+    history.shaper_changes.push_back({"origin-0/egress", 20s, 3_Mbps});
+    LogCapacity(detection_time, kOrigin0, 2800_kbps);
+    LogStream(clearing_time, 1, 2_Mbps).set_cause(pb::CAUSE_CAPACITY_DROP);
+  }
+
+  // Admits a stream on relay-1 that sends at 6 Mb/s for 2 s from `start`, and slowly afterwards.
+  void LogBurst(StreamId id, Duration start) {
+    history.titles = GenerateTitles({.min_duration = 60s,
+                                     .max_duration = 60s,
+                                     .min_mean_rate = 100_kbps,
+                                     .max_mean_rate = 100_kbps})
+                         .value();
+    pb::Reservation& reservation = *LogStream(5s, id, {}, kRelay1).mutable_reservation();
+    reservation.mutable_request()->set_title_version(history.titles[0]->version());
+    reservation.set_clock_origin_us(start.count());
+    for (const Duration delta : {0s, 2s}) {
+      reservation.mutable_send_schedule()->add_prefix_time_deltas_us(delta.count());
+      reservation.mutable_send_schedule()->add_prefix_offset_deltas((6_Mbps * delta).count());
+    }
+  }
+
+  std::vector<std::string> DescribeViolations() const {
+    return CheckHistory(history).violations.ListDescriptions();
+  }
+};
+
+TEST_F(CapacityCheckerTest, CatchesAnAdmissionPastTheMeasuredCapacity) {
+  LogStream(5s, 2, 5_Mbps);
+  EXPECT_THAT(CountViolations(), IsEmpty());
+  LogStream(6s, 3, Rate(1));
+  EXPECT_THAT(CountViolations(), IsOnly("overbooking"));
+}
+
+TEST_F(CapacityCheckerTest, ReusesReleasedCapacity) {
+  LogStream(5s, 1, {}).mutable_reservation()->clear_path();
+  LogStream(6s, 2, 9_Mbps);
+  EXPECT_THAT(CountViolations(), IsEmpty());
+}
+
+TEST_F(CapacityCheckerTest, CatchesAnOverbookedBuffer) {
+  LogStream(5s, 2, 1_Mbps).mutable_reservation()->set_relay_buffer_bytes((11_MiB).count());
+  EXPECT_THAT(DescribeViolations(), ElementsAre(HasSubstr("relay-0/buffer")));
+}
+
+TEST_F(CapacityCheckerTest, CatchesAnAdmissionThatTakesBackupCapacity) {
+  LogStream(5s, 2, 4_Mbps, kRelay1, kOrigin1)
+      .mutable_reservation()
+      ->mutable_path()
+      ->set_backup_relay(kRelay0);
+  EXPECT_THAT(CountViolations(), IsEmpty());
+  LogStream(6s, 3, 2_Mbps);
+  EXPECT_THAT(DescribeViolations(),
+              ElementsAre(HasSubstr("needs 10000000 of 9000000 if relay-1 fails")));
+}
+
+TEST_F(CapacityCheckerTest, SumsSchedulesAtEachFutureTime) {
+  LogBurst(2, 10s);
+  LogBurst(3, 13s);
+  EXPECT_THAT(CountViolations(), IsEmpty());
+  LogBurst(4, 14s);
+  EXPECT_THAT(DescribeViolations(),
+              ::testing::Contains(HasSubstr("stream 0000000000000004, relay-1/egress")));
+}
+
+TEST_F(CapacityCheckerTest, CatchesSharesThatExceedTheLink) {
+  history.shard_logs.emplace_back();
+  LogCapacity(5s, kOrigin1, 9_Mbps).set_share_ppm(1);
+  EXPECT_THAT(CountViolations(), IsOnly("overbooking"));
+}
+
+TEST_F(CapacityCheckerTest, TimesAnOvercommitmentFromTheShapersChange) {
+  DropCapacity(20600ms, 20900ms);
+  EXPECT_THAT(CountViolations(), IsEmpty());
+  EXPECT_EQ(report.max_drop_detection, 600ms);
+  EXPECT_EQ(report.max_overcommit, 900ms);
+}
+
+TEST_F(CapacityCheckerTest, CatchesALateDetection) {
+  DropCapacity(21100ms, 21200ms);
+  EXPECT_THAT(CountViolations(), IsOnly("late_renegotiation"));
+}
+
+TEST_F(CapacityCheckerTest, CatchesALateRenegotiation) {
+  DropCapacity(20600ms, 22100ms);
+  EXPECT_THAT(CountViolations(), IsOnly("late_renegotiation"));
+}
+
+TEST_F(CapacityCheckerTest, RelatesPlayedVideoToTheShapersGoodput) {
+  history.shaper_changes.push_back({"origin-1/egress", 35s, 30_Mbps});
+  AddEvent(60s, kPlayedBytes, (ToGoodput(6_Mbps) * 50s).count());
+  const HistoryReport result = CheckHistory(history);
+  EXPECT_NEAR(result.played_shares.at("relay_egress"), 0.3, 1e-6);
+  EXPECT_NEAR(result.played_shares.at("origin_egress"), 0.2, 1e-6);
+}
+
+}  // namespace
+}  // namespace wavelength

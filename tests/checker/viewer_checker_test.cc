@@ -1,0 +1,149 @@
+#include "tests/checker/history_fixture.h"
+
+namespace wavelength {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+
+class ViewerCheckerTest : public HistoryFixture {
+ protected:
+  // relay-0 dies at 20 s, after frame 700.
+  void FailOver(Duration arrival_time, int64_t first_frame_index) {
+    history.failures.push_back({"relay-0", 20s});
+    AddEvent(20010ms, kDisconnected, 700);
+    LogStream(20020ms, 1, 4_Mbps, kRelay1).set_cause(pb::CAUSE_RELAY_FAILOVER);
+    AddEvent(arrival_time, kConnected, first_frame_index, "relay-1");
+  }
+
+  void AddStall(Duration start, Duration end) {
+    AddEvent(start, kStalled, 701);
+    AddEvent(end, kStallEnded);
+  }
+};
+
+TEST_F(ViewerCheckerTest, AcceptsACorrectFailover) {
+  FailOver(20300ms, 701);
+  EXPECT_THAT(CountViolations(), IsEmpty());
+  EXPECT_EQ(report.failover_count, 1);
+  EXPECT_EQ(report.max_failover, 300ms);
+  EXPECT_EQ(report.min_top_rendition_count, 1);
+}
+
+TEST_F(ViewerCheckerTest, CatchesASkippedFrame) {
+  FailOver(20300ms, 702);
+  EXPECT_THAT(CountViolations(), IsOnly("gap"));
+}
+
+TEST_F(ViewerCheckerTest, CatchesARepeatedFrame) {
+  FailOver(20300ms, 700);
+  EXPECT_THAT(CountViolations(), IsOnly("duplicate"));
+}
+
+TEST_F(ViewerCheckerTest, CatchesALateFailover) {
+  FailOver(23001ms, 701);
+  EXPECT_THAT(CountViolations(), IsOnly("late_failover"));
+}
+
+TEST_F(ViewerCheckerTest, CatchesALateFrame) {
+  AddStall(30s, 30001ms);
+  EXPECT_THAT(CountViolations(), IsOnly("stall"));
+  EXPECT_THAT(report.violations.ListDescriptions(),
+              ElementsAre("30.000 s, P4, stall: viewer 1 (stream 0000000000000001) on relay-0 "
+                          "waited 0.001 s for frame 701"));
+  EXPECT_EQ(report.min_playing_count, 0);
+}
+
+TEST_F(ViewerCheckerTest, ExcusesAStallOnlyWithinThreeSecondsOfAFailure) {
+  FailOver(21s, 701);
+  AddStall(21s, 22900ms);
+  EXPECT_THAT(CountViolations(), IsEmpty());
+  EXPECT_EQ(report.failover_stall_count, 1);
+  history.viewer_events.pop_back();
+  EXPECT_THAT(CountViolations(), IsOnly("stall"));
+}
+
+TEST_F(ViewerCheckerTest, DoesNotExcuseAStallByAFailureOffThePath) {
+  history.failures.push_back({"relay-1", 20s});
+  AddStall(21s, 22s);
+  EXPECT_THAT(CountViolations(), IsOnly("stall"));
+}
+
+TEST_F(ViewerCheckerTest, CountsTheVerifiersViolations) {
+  AddEvent(5s, kCorrupt);
+  AddEvent(6s, kOverflow);
+  EXPECT_EQ(CountViolations(), (ViolationCounts{{"corrupt", 1}, {"overflow", 1}}));
+}
+
+TEST_F(ViewerCheckerTest, CatchesAnEarlyConfirmation) {
+  viewer = 2;
+  AddEvent(5s, kAdmitted);
+  LogStream(5005ms, 2, 1_Mbps);
+  EXPECT_THAT(CountViolations(), IsOnly("lost_admission"));
+}
+
+TEST_F(ViewerCheckerTest, CatchesAForgottenStream) {
+  AddEvent(5s, kLost, 0, "unknown_stream");
+  EXPECT_THAT(CountViolations(), IsOnly("lost_admission"));
+}
+
+TEST_F(ViewerCheckerTest, CatchesAWriteByADeposedLeader) {
+  LogBatch(5s).set_epoch(1);
+  EXPECT_THAT(CountViolations(), IsOnly("fencing_violation"));
+}
+
+TEST_F(ViewerCheckerTest, CatchesTwoLeadersInOneEpoch) {
+  LogBatch(5s).set_leader("controller-1");
+  EXPECT_THAT(CountViolations(), IsOnly("fencing_violation"));
+}
+
+TEST_F(ViewerCheckerTest, CatchesAStaleGeneration) {
+  LogStream(5s, 1, 4_Mbps).set_generation(1);
+  EXPECT_THAT(CountViolations(), IsOnly("fencing_violation"));
+}
+
+TEST_F(ViewerCheckerTest, CatchesARelayThatServesAfterItWasReplaced) {
+  FailOver(20300ms, 701);
+  AddEvent(30s, kDisconnected, 999);
+  AddEvent(30100ms, kConnected, 1000, "relay-0");
+  EXPECT_THAT(CountViolations(), IsOnly("unrecorded_change"));
+}
+
+TEST_F(ViewerCheckerTest, RequiresASwitchToBeLoggedBeforeItPlays) {
+  LogStream(30s, 1, 2_Mbps).mutable_reservation()->add_splices()->set_rendition(2);
+  AddEvent(33s, kRenditionChanged, 2);
+  EXPECT_THAT(CountViolations(), IsEmpty());
+  EXPECT_EQ(report.downgrade_count, 1);
+  EXPECT_EQ(report.min_playing_count, 1);
+  EXPECT_EQ(report.min_top_rendition_count, 0);
+  history.viewer_events.back().time = 29s;
+  EXPECT_THAT(CountViolations(), IsOnly("unrecorded_change"));
+}
+
+TEST_F(ViewerCheckerTest, RequiresAnAnswerWithinTheStatedWait) {
+  viewer = 2;
+  AddEvent(5s, kQueued, Duration(10s).count()).latency = 7ms;
+  EXPECT_THAT(CountViolations(), IsOnly("late_queue_reply"));
+  AddEvent(14s, kRefused, 0, "queue_timeout").latency = 9s;
+  EXPECT_THAT(CountViolations(), IsEmpty());
+  const boost::json::object json = ConvertReportToJson(report);
+  EXPECT_EQ(json.at("queued_count"), 1);
+  EXPECT_EQ(json.at("refused_count"), 1);
+  EXPECT_EQ(json.at("decision_p99_ms"), 12.0);
+}
+
+TEST_F(ViewerCheckerTest, CountsAStartupThatNeverCompletes) {
+  viewer = 2;
+  LogStream(49s, 2, 1_Mbps);
+  AddEvent(50s, kAdmitted);
+  EXPECT_THAT(CheckHistory(history).startup_latencies, ElementsAre(802ms, 10s));
+}
+
+TEST_F(ViewerCheckerTest, ParsesTheEventsThatItFormats) {
+  std::string text(kViewerEventHeader);
+  for (const ViewerEvent& event : history.viewer_events) text += FormatViewerEvent(event);
+  EXPECT_EQ(ParseViewerEvents(text).value(), history.viewer_events);
+}
+
+}  // namespace
+}  // namespace wavelength

@@ -1,0 +1,55 @@
+from harness import run_wavelength
+
+REQUESTS = """time_s,viewer,action,title,region,client_buffer_bytes,position
+0.1,1,play,title-0,region-0,4194304,
+0.1,2,play,title-1,region-0,4194304,0.5
+0.2,3,play,title-1,region-0,1024,
+0.2,4,play,title-2,region-0,4194304,
+3,1,seek,,,,0.3
+3,2,pause,,,,
+3,3,seek,,,,0.3
+4,2,resume,,,,
+4,4,stop,,,,
+"""
+SCENARIO = {
+    "duration_s": 10,
+    "byte_scale": 0.0625,
+    "measurement_window_s": [8, 10],
+    "catalog": {"title_count": 3, "duration_s": 600},
+}
+
+
+def test_reports_what_the_viewers_of_a_requests_file_observed(run_bench, tmp_path):
+    (tmp_path / "requests.csv").write_text(REQUESTS)
+    report = run_bench({"requests": "requests.csv", **SCENARIO})
+    assert report["admitted_count"] == 3
+    assert report["refusals_by_reason"] == {"buffer_too_small": 1}
+    assert report["min_top_rendition_count"] == 2
+    assert report["changes_by_cause"]["seek"] == 1
+    assert report["seek_p99_ms"] > 0
+    output = tmp_path / "output"
+    assert "Every promise was kept" in (output / "report.html").read_text()
+    assert {path.name for path in output.iterdir()} == {
+        "report.json", "report.html", "history", "logs"}
+
+
+def test_exits_with_an_error_when_a_promise_is_broken(tmp_path, network_namespaces):
+    scenario_file = tmp_path / "scenario.toml"
+    scenario_file.write_text("""
+        duration_s = 16
+        byte_scale = 0.0625
+        catalog.title_count = 3
+        load = {initial_viewer_count = 10, ramp_s = 1, client_buffers = "2 MiB"}
+        fault = [{at_s = 3, action = "kill", target = "relays"}]""")
+    result = run_wavelength("bench", scenario_file, "--output", tmp_path, check=False)
+    assert result.returncode == 1
+    assert "P4, stall: viewer" in result.stdout
+
+
+def test_refuses_invalid_requests_before_it_starts_a_cluster(tmp_path):
+    (tmp_path / "requests.csv").write_text(REQUESTS.replace("pause", "rewind"))
+    (tmp_path / "scenario.toml").write_text('requests = "requests.csv"')
+    output = tmp_path / "output"
+    result = run_wavelength("bench", tmp_path / "scenario.toml", "--output", output, check=False)
+    assert 'line 7, column "action": "rewind"' in result.stderr
+    assert not output.exists()

@@ -1,0 +1,50 @@
+import contextlib
+import random
+import subprocess
+
+from harness import EXECUTABLE, run_wavelength, wait_until
+
+
+def test_local_configuration_is_private_and_never_replaced(tmp_path):
+    run_wavelength("init", tmp_path)
+    secret = (tmp_path / "cluster_secret").read_text()
+    assert (tmp_path / "cluster_secret").stat().st_mode & 0o777 == 0o600
+    assert secret != (tmp_path / "operator_token").read_text()
+    assert (tmp_path / "cluster.toml").read_text().count('bind_address = "127.0.0.1"') == 11
+
+    assert "exists" in run_wavelength("init", tmp_path, "--tls", check=False).stderr
+    run_wavelength("init", tmp_path)
+    assert (tmp_path / "cluster_secret").read_text() == secret
+
+
+def test_invalid_host_writes_nothing(tmp_path):
+    result = run_wavelength("init", tmp_path / "cluster", "--store=a", "--controller=b",
+                            "--origin=c", "--relay=../d", check=False)
+    assert 'host = "../d"' in result.stderr
+    assert not list(tmp_path.iterdir())
+
+
+def test_multi_machine_configuration_runs_with_tls(tmp_path):
+    # Each loopback address stands for a machine, and has ports of its own.
+    subnet = f"127.{random.randrange(1, 255)}.{random.randrange(255)}"
+    hosts = ",".join(f"{subnet}.{index}" for index in (1, 2, 3))
+    output = run_wavelength(
+        "init", tmp_path, "--store", hosts, "--controller", f"{subnet}.1", "--origin", hosts,
+        "--relay", f"{subnet}.2=north,{subnet}.3=north", "--data-directory", tmp_path / "data")
+    lines = output.stdout.splitlines()
+    with contextlib.ExitStack() as stack:
+        for line in lines:
+            if line.startswith("  wavelength"):
+                stack.callback(
+                    stack.enter_context(subprocess.Popen([EXECUTABLE, *line.split()[1:]])).kill)
+
+        status_command = ["status", "--url", lines[-1].split()[-1], "--ca-file",
+                          tmp_path / "ca.pem", "--token-file", tmp_path / "operator_token", "--json"]
+        wait_until(lambda: "relay-1" in run_wavelength(*status_command, check=False).stdout, 120)
+
+        etcd_request = ["curl", "--silent", "--fail", "--noproxy", "*", "--cacert",
+                        tmp_path / "ca.pem", f"https://{subnet}.1:7401/version"]
+        host_directory = tmp_path / "hosts" / f"{subnet}.2"
+        credentials = ["--cert", host_directory / "node.pem", "--key", host_directory / "node.key"]
+        assert subprocess.run(etcd_request + credentials).returncode == 0
+        assert subprocess.run(etcd_request).returncode != 0
