@@ -27,7 +27,7 @@ wavelength_add_layer(replication node)
 wavelength_add_layer(controller origin relay client ingest)
 wavelength_add_layer(checker scenario)
 wavelength_add_layer(testbed)
-wavelength_add_layer(simulation)
+wavelength_add_layer(simulation sizing)
 wavelength_add_layer(cli)
 
 add_subdirectory(benchmarks)

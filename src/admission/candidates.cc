@@ -20,7 +20,7 @@ constexpr std::array kRelayResourceKinds{ResourceKind::kEgress, ResourceKind::kI
 // Keeps the nodes with the highest scores; of equal ones, the first.
 class TopNodes {
  public:
-  explicit TopNodes(size_t max_size) : max_size_(max_size) {}
+  explicit TopNodes(size_t max_size) : max_size_(max_size) { nodes_.reserve(max_size); }
 
   void Add(NodeIndex node, double score) {
     if (nodes_.size() == max_size_) {
@@ -33,6 +33,7 @@ class TopNodes {
 
   // Appends those that `list` lacks.
   NodeList AppendTo(NodeList list) const {
+    list.reserve(list.size() + nodes_.size());
     for (const auto& [score, node] : nodes_) {
       if (std::ranges::count(list, node) == 0) list.push_back(node);
     }
@@ -41,7 +42,7 @@ class TopNodes {
 
  private:
   size_t max_size_;
-  boost::container::small_vector<std::pair<double, NodeIndex>, 8> nodes_;
+  std::vector<std::pair<double, NodeIndex>> nodes_;
 };
 
 // The free fraction of the resource; below -1 if it is closed or has not been measured.
@@ -116,7 +117,8 @@ NodeList RankRelays(PlannerState& state, const PlannedStream& stream, const Plac
     if (score > 0) ++compared_count;
   }
   ranked = best.AppendTo(std::move(ranked));
-  if (ranked.empty() && rules.avoided_node && state.topology.IsUp(*rules.avoided_node) &&
+  if (ranked.empty() && rules.priority >= Priority::kUrgent && rules.avoided_node &&
+      state.topology.IsUp(*rules.avoided_node) &&
       std::ranges::binary_search(relays, *rules.avoided_node)) {
     ranked.push_back(*rules.avoided_node);
   }
@@ -191,7 +193,7 @@ PlacementFailure CheckHeadroom(PlannerState& state, const PlannedStream& stream,
   }
   if (state.cache.copies_by_title().contains(stream.title_version())) return std::nullopt;
   const NodeList origins = state.topology.FindOrigins(*stream.title);
-  return CheckAnyNode(state, {origins.data(), origins.size()}, links.first(1), floor, priority);
+  return CheckAnyNode(state, origins, links.first(1), floor, priority);
 }
 
 }  // namespace wavelength

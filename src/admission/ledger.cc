@@ -53,7 +53,7 @@ void Ledger::AddReservation(const Reservation& reservation, const StreamLoad& lo
   if (path.backup_origin) {
     GetResource({*path.backup_origin, ResourceKind::kEgress})
         .load.backups()
-        .Add(path.origin, load.fetch.peaks, sign);
+        .Add(path.origin, load.backup_fetch, sign);
   }
   for (const NodeIndex index : {path.relay, path.origin}) {
     if (index == path.origin && !reservation.uses_origin()) continue;

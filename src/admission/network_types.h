@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -15,6 +16,12 @@ using LedgerTime = Duration;  // The shard's own timeline. Never decreases; may 
 using NodeIndex = uint32_t;   // Dense, assigned by the controller, stable in the shard's log.
 
 enum class ResourceKind : uint8_t { kEgress, kIngress, kBuffer };
+
+// As in "relay-3/egress".
+inline std::string FormatResourceName(const std::string& node_name, ResourceKind kind) {
+  constexpr std::array kSuffixes{"/egress", "/ingress", "/buffer"};
+  return node_name + kSuffixes[static_cast<size_t>(kind)];
+}
 
 struct ResourceId {
   NodeIndex node = 0;

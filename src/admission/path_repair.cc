@@ -114,7 +114,7 @@ std::optional<pb::ChangeCause> PathRepair::Reprotect(const PlannedStream& stream
   const auto awaits_backup_origin = [&] {
     if (!reservation.uses_origin() || IsUsable(path.backup_origin)) return false;
     const NodeList origins = state_.topology.FindOrigins(*stream.title);
-    return path.backup_origin || HasOtherUpNode({origins.data(), origins.size()}, path.origin);
+    return path.backup_origin || HasOtherUpNode(origins, path.origin);
   };
   if (!awaits_backup_relay() && !awaits_backup_origin()) return std::nullopt;
 

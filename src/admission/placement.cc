@@ -139,8 +139,8 @@ class PathSearch {
       draft_.path.backup_origin = origin;
       const bool is_kept = KeepsOrigin() && former_.path.backup_origin == origin;
       return FitResult{check_.CheckBackup({origin, ResourceKind::kEgress}, draft_.path.origin,
-                                          load_.fetch.peaks,
-                                          is_kept ? &edit_.former_load().fetch.peaks : nullptr)};
+                                          load_.backup_fetch,
+                                          is_kept ? &edit_.former_load().backup_fetch : nullptr)};
     });
     if (!failure) return std::nullopt;
     draft_.path.backup_origin.reset();

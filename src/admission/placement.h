@@ -34,7 +34,7 @@ struct PlacementRules {
   Priority priority = Priority::kAdmission;
   FetchChoice fetch_choice = FetchChoice::kBalanced;
   std::optional<NodeIndex> required_relay;
-  std::optional<NodeIndex> avoided_node;  // Used only if it is up and no other node is.
+  std::optional<NodeIndex> avoided_node;  // An urgent change uses it if no other node is up.
   // The overcommitted link that the change relieves. It is not checked.
   std::optional<ResourceId> relieved_link;
   Bytes fetched_offset;  // The end of the valid bytes on required_relay.

@@ -11,6 +11,8 @@ bool LacksSchedule(const PlacementFailure& failure) {
   return failure && failure->reason == kNoSchedule.reason;
 }
 
+constexpr SendOptions kFloorOptions{.guard_time = kFailoverGuardTime, .is_limited_to_floor = true};
+
 // Tries each rendition below position.rendition(), and then the floor.
 PlacementFailure PlanLowerRate(PlannerState& state, ReservationEdit& edit,
                                const PlaybackPosition& position, PlacementRules rules) {
@@ -19,8 +21,9 @@ PlacementFailure PlanLowerRate(PlannerState& state, ReservationEdit& edit,
     if (!PlanRendition(state, edit, position, rendition, rules)) return std::nullopt;
   }
   rules.fetch_choice = FetchChoice::kSameAsSend;
-  return PlanRendition(state, edit, position, lowest, rules,
-                       {.guard_time = kFailoverGuardTime, .is_limited_to_floor = true});
+  // Playing without a backup is better than staying suspended.
+  if (edit.stream().reservation.state == pb::STREAM_SUSPENDED) rules.priority = Priority::kUrgent;
+  return PlanRendition(state, edit, position, lowest, rules, kFloorOptions);
 }
 
 // The floor does not cover the frames before a switch, so a stream may have to exceed it briefly.
@@ -31,11 +34,10 @@ PlacementFailure ForcePlan(PlannerState& state, ReservationEdit& edit,
   rules.priority = Priority::kForced;
   rules.fetch_choice =
       stream.reservation.is_cached() ? FetchChoice::kCacheOnly : FetchChoice::kSameAsSend;
-  const SendOptions options{.guard_time = kFailoverGuardTime, .is_limited_to_floor = true};
   const auto failure =
-      PlanRendition(state, edit, position, stream.renditions.lowest, rules, options);
+      PlanRendition(state, edit, position, stream.renditions.lowest, rules, kFloorOptions);
   if (!LacksSchedule(failure)) return failure;
-  return PlanRendition(state, edit, position, position.rendition(), rules, options);
+  return PlanRendition(state, edit, position, position.rendition(), rules, kFloorOptions);
 }
 
 }  // namespace

@@ -59,7 +59,8 @@ std::optional<Reservation> DraftJoinedSend(const PlannerState& state, const Plan
                       .sent_offset = position.offset,
                       .client_buffer_size = stream.client_buffer_size,
                       .max_rate = options.is_limited_to_floor ? floor : stream.access_rate,
-                      .target_guard_time = options.guard_time});
+                      .target_guard_time = options.guard_time,
+                      .guard_time_before_switch = options.guard_time_before_switch});
   if (!join) return std::nullopt;
   // Offsets are whole bytes, so a prefix can exceed its max_rate slightly.
   constexpr double kRateTolerance = 1.001;

@@ -14,6 +14,7 @@ std::variant<RenditionRange, Refusal> FindPlayableRenditions(RenditionLadder lad
 struct SendOptions {
   Duration guard_time = kFullGuardTime;  // A lower value gives a lower rate at first.
   bool is_limited_to_floor = false;      // Lengthens the startup delay of a stopped clock.
+  std::optional<Duration> guard_time_before_switch;  // See SendJoinRequest.
 };
 
 // Joins the stored schedule of position.rendition(). Empty if the client's buffer or access rate

@@ -113,6 +113,7 @@ void StreamLoad::ComputeSend(const Reservation& reservation, LoadScale scale, Le
 
 void StreamLoad::ComputeFetch(const Reservation& reservation, LoadScale scale, LedgerTime now) {
   RasterizeHop(reservation, reservation.fetch, reservation.fetch_floor, scale, now, fetch);
+  backup_fetch = fetch.peaks;
   refetch.excess.clear();
   if (reservation.fetch) ComputeRefetchLoad(backup_send, fetch, refetch);
   fetch.ClearPastSlots(now);

@@ -26,6 +26,7 @@ struct StreamLoad {
   SlotLoad fetch;
   SlotLoad buffer;
   BlockLoad backup_send;
+  BlockLoad backup_fetch;
   BlockLoad backup_buffer;
   // What the origin carries in addition after the relay fails: the backup relay starts empty.
   BlockLoad refetch;

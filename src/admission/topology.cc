@@ -40,6 +40,7 @@ Region& Topology::GetOrAddRegion(const std::string& name) {
 
 NodeList Topology::FindOrigins(const PlacedTitle& title) const {
   NodeList origins;
+  origins.reserve(title.origins.size());
   for (const std::string& name : title.origins) {
     const auto entry = origins_by_name_.find(name);
     if (entry != origins_by_name_.end()) origins.push_back(entry->second);

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 #include <string>
@@ -12,7 +11,7 @@ namespace wavelength {
 
 struct PlacedTitle;
 
-using NodeList = boost::container::small_vector<NodeIndex, 8>;
+using NodeList = std::vector<NodeIndex>;
 
 struct Region {
   std::string name;

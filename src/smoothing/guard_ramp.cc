@@ -22,17 +22,19 @@ class GuardFunction {
   explicit GuardFunction(const GuardRamp& ramp)
       : ramp_(ramp), fast_gain_(std::max(kFailoverGuardTime - ramp.initial_guard_time, 0us)) {}
 
-  Duration fast_begin_time() const { return ramp_.playout_time + ramp_.initial_guard_time; }
+  Duration initial_end_time() const { return ramp_.playout_time + ramp_.initial_guard_time; }
+  Duration fast_begin_time() const { return std::max(initial_end_time(), ramp_.growth_start_time); }
   Duration fast_end_time() const {
     return fast_begin_time() + ScaleDuration(fast_gain_, 1 / kFastGrowth);
   }
 
   Duration ComputeGuardTime(Duration decode_time) const {
-    if (decode_time < fast_begin_time()) {
+    if (decode_time < initial_end_time()) {
       return ramp_.first_frame_guard_time +
              (ramp_.initial_guard_time - ramp_.first_frame_guard_time) *
                  (decode_time - ramp_.playout_time).count() / ramp_.initial_guard_time.count();
     }
+    if (decode_time < fast_begin_time()) return ramp_.initial_guard_time;
     const Duration gain =
         decode_time < fast_end_time()
             ? ScaleDuration(decode_time - fast_begin_time(), kFastGrowth)
@@ -50,6 +52,7 @@ class GuardFunction {
 Polyline ApplyGuardRamp(const Polyline& decoded, const GuardRamp& ramp) {
   const GuardFunction guard(ramp);
   Polyline points = ClipPolyline(decoded, ramp.playout_time);
+  InsertPoint(points, guard.initial_end_time());
   InsertPoint(points, guard.fast_begin_time());
   InsertPoint(points, guard.fast_end_time());
 

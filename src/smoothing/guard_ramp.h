@@ -9,6 +9,7 @@ struct GuardRamp {
   Duration playout_time{};            // When the ramp starts.
   Duration first_frame_guard_time{};  // Of the frame at playout_time.
   Duration initial_guard_time{};      // The video buffered at playout_time; at most the target.
+  Duration growth_start_time{};       // Frames before this time keep the initial guard time.
   Duration target_guard_time{};
   Bytes max_guard_size;  // Limits the guard time above kMinGuardTime.
 };

@@ -41,6 +41,9 @@ struct SendJoinRequest {
   // The guard time that the prefix builds up, or spends down to. A lower value, kMinGuardTime at
   // the least, gives a lower rate at first: for a failover or a switch on a full link.
   Duration target_guard_time = kFullGuardTime;
+  // If set, the frames before the last splice keep at most this guard time, and it is rebuilt from
+  // there. So the rate of a downgrade falls at once, and buffered video lasts until the keyframe.
+  std::optional<Duration> guard_time_before_switch;
 };
 
 struct SendJoin {

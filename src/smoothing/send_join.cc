@@ -133,10 +133,13 @@ class SendJoiner {
             ? std::min(retained_time + (playout_time_ - clock_) / 2, kMinGuardTime)
             : kMinGuardTime;
     const Duration delay = std::min(ComputePreferredDelay(buffered_time), kDefaultStartupDelay);
+    const Duration max_initial_time =
+        std::clamp(request_.guard_time_before_switch.value_or(target), kMinGuardTime, target);
     return {.playout_time = playout_time_,
             .first_frame_guard_time =
                 kFirstFrameGuardTime * delay.count() / kDefaultStartupDelay.count(),
-            .initial_guard_time = std::clamp(retained_time, min_guard_time, target),
+            .initial_guard_time = std::clamp(retained_time, min_guard_time, max_initial_time),
+            .growth_start_time = request_.guard_time_before_switch ? splice_time_ : playout_time_,
             .target_guard_time = target,
             .max_guard_size = hop_.stored->buffer_size() / 2};
   }

@@ -7,8 +7,6 @@
 namespace wavelength {
 namespace {
 
-constexpr std::array<std::string_view, 3> kResourceKindNames = {"egress", "ingress", "buffer"};
-
 LinkBudget ComputeBudget(const pb::LinkCapacity& capacity, std::optional<Rate> cap,
                          uint32_t share_ppm) {
   const auto compute_share = [&](int64_t rate_bps) {
@@ -77,8 +75,7 @@ std::optional<ResourceId> NodeTable::FindLink(std::string_view name) const {
 }
 
 std::string NodeTable::FormatResource(ResourceId resource) const {
-  return fmt::format("{}/{}", nodes_[resource.node].name(),
-                     kResourceKindNames[static_cast<size_t>(resource.kind)]);
+  return FormatResourceName(nodes_[resource.node].name(), resource.kind);
 }
 
 void NodeTable::UpdatePlanner(NodeIndex index, LedgerTime now) {

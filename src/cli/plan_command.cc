@@ -1,0 +1,51 @@
+#include "cli/cluster_options.h"
+#include "cli/command.h"
+#include "protocol/json_text.h"
+#include "scenario/scenario_catalog.h"
+#include "sizing/capacity_plan.h"
+
+namespace wavelength {
+namespace {
+
+struct PlanOptions {
+  std::string scenario_file;
+  std::optional<AdmissionPolicy> policy;
+  bool prints_json = false;
+};
+
+Status RunPlan(const PlanOptions& options) {
+  WL_ASSIGN_OR_RETURN(Scenario scenario, LoadScenario(options.scenario_file));
+  if (!scenario.load && scenario.requests_file.empty()) {
+    return MakeInvalidArgument("{} has neither requests nor a [load] table", options.scenario_file);
+  }
+  if (!scenario.faults.empty()) fmt::print(stderr, "The scenario's faults are not applied.\n");
+  scenario.admission.policy = options.policy.value_or(scenario.admission.policy);
+  WL_ASSIGN_OR_RETURN(const auto catalog_directory, BuildScenarioCatalog(scenario));
+  WL_ASSIGN_OR_RETURN(const TitleList titles, OpenCatalogDirectory(catalog_directory));
+  WL_ASSIGN_OR_RETURN(const CapacityReport report, PlanCapacity(scenario, titles));
+  fmt::print("{}", options.prints_json ? FormatJson(FormatCapacityJson(report)) + '\n'
+                                       : FormatCapacityText(report));
+  return {};
+}
+
+CommandAction ConfigurePlan(CLI::App& command) {
+  auto options = std::make_shared<PlanOptions>();
+  command.add_option("SCENARIO", options->scenario_file, "The scenario file")->required();
+  command
+      .add_option_function<std::string>(
+          "--policy",
+          [options](const std::string& name) {
+            options->policy = name == "peak" ? AdmissionPolicy::kPeak : AdmissionPolicy::kProfile;
+          },
+          "Use this admission policy instead of the scenario's")
+      ->check(CLI::IsMember({"peak", "profile"}));
+  AddJsonFlag(command, options->prints_json);
+  return [options] { return RunPlan(*options); };
+}
+
+const CommandRegistration kPlan("plan",
+                                "Size a network: run a scenario's demand through the planner",
+                                ConfigurePlan);
+
+}  // namespace
+}  // namespace wavelength

@@ -1,0 +1,267 @@
+#include "sizing/capacity_plan.h"
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <queue>
+
+#include "catalog/title_generator.h"
+#include "catalog/title_registry.h"
+#include "protocol/timing.h"
+#include "replication/placement.h"
+#include "scenario/request_source.h"
+#include "scenario/scenario_cluster.h"
+#include "sizing/planned_network.h"
+
+namespace wavelength {
+namespace {
+
+constexpr Duration kTickInterval = 100ms;
+constexpr int kWindowSampleCount = 200;
+constexpr int kTimelineSampleCount = 120;
+constexpr int kTitleRateRangeCount = 4;
+
+// The mean rate between the two keyframes around `clock`.
+Rate ComputeDecodeRate(const Rendition& rendition, Duration clock) {
+  const size_t index = rendition.keyframes().FindAtOrBeforeTime(clock);
+  const Keyframe from = rendition.keyframes()[index];
+  const Keyframe to = rendition.keyframes()[index + 1];
+  return ComputeSegmentRate({from.time, from.offset}, {to.time, to.offset});
+}
+
+class CapacityRun {
+ public:
+  CapacityRun(const Scenario& scenario, const ClusterConfig& cluster, const TitleRegistry& titles)
+      : scenario_(scenario),
+        titles_(titles),
+        planner_(cluster.admission, 0, scenario.seed),
+        network_(cluster, planner_) {}
+
+  CapacityReport Run(RequestSource& requests) {
+    std::optional<ViewerRequest> request = requests.ReadNext();
+    for (Duration tick = kTickInterval; tick <= scenario_.duration; tick += kTickInterval) {
+      for (; request && request->time <= tick; request = requests.ReadNext()) {
+        now_ = request->time;
+        ExecuteRequest(*request);
+      }
+      now_ = tick;
+      EndFinishedStreams();
+      RunBackgroundChanges();
+      Measure();
+    }
+    report_.resource_classes = network_.ComputeMeanUsage();
+    return std::move(report_);
+  }
+
+ private:
+  struct Viewer {
+    const Title* title = nullptr;
+    Bytes buffer_size;
+    pb::StreamState state = pb::STREAM_ENDED;
+    int rendition = 0;
+    LedgerTime clock_origin{};
+    LedgerTime timer = LedgerTime::max();  // The end of playback, or the pause timeout.
+    bool has_vanished = false;
+  };
+
+  void ExecuteRequest(const ViewerRequest& request) {
+    const StreamId id = request.viewer + 1;
+    if (request.action == ViewerAction::kPlay) return Play(id, request);
+    const auto entry = viewers_.find(id);
+    if (entry == viewers_.end() || entry->second.has_vanished) return;
+    Viewer& viewer = entry->second;
+    if (request.action == ViewerAction::kStop) return Apply(planner_.End(id, pb::CAUSE_STOP, now_));
+    if (request.action == ViewerAction::kVanish) {
+      SetTimer(id, viewer, now_ + kVanishTimeout);
+      viewer.has_vanished = true;
+    } else if (viewer.state != pb::STREAM_QUEUED) {
+      ControlPlayback(id, viewer, request);
+    }
+  }
+
+  void ControlPlayback(StreamId id, const Viewer& viewer, const ViewerRequest& request) {
+    const bool is_playing = viewer.state == pb::STREAM_ADMITTED;
+    if (request.action == ViewerAction::kSeek) {
+      Apply(planner_.Seek(id, ConvertPosition(*viewer.title, request), now_));
+    } else if (request.action == ViewerAction::kPause && is_playing) {
+      Apply(planner_.Pause(planner_.EstimateProgress(id, now_), now_));
+    } else if (request.action == ViewerAction::kResume && !is_playing) {
+      Apply(planner_.Continue(planner_.EstimateProgress(id, now_), std::nullopt, now_));
+    }
+  }
+
+  static Duration ConvertPosition(const Title& title, const ViewerRequest& request) {
+    return FromSeconds(request.position * ToSeconds(title.duration()));
+  }
+
+  void Play(StreamId id, const ViewerRequest& request) {
+    if (viewers_.contains(id)) Apply(planner_.End(id, pb::CAUSE_STOP, now_));
+    const auto placed = titles_.FindById(FormatGeneratedTitleId(request.title_index));
+    if (!placed) return;
+    const Viewer viewer{placed->title.get(), request.buffer_size};
+    CountDecision(viewer, &DecisionCounts::request_count);
+
+    pb::StreamRequest message;
+    message.set_region(FormatRegionName(request.region_index));
+    message.set_client_buffer_bytes(request.buffer_size.count());
+    message.set_position_us(ConvertPosition(*viewer.title, request).count());
+    if (!report_.first_bottleneck) FindBottleneck(id, placed, message);
+    const PlanOutcome outcome =
+        planner_.Admit(id, placed, message, scenario_.admission.default_queue_wait, now_);
+    if (const auto* refusal = std::get_if<Refusal>(&outcome)) {
+      if (refusal->resource) network_.CountRefusal(*refusal->resource);
+      return CountDecision(viewer, &DecisionCounts::refused_count);
+    }
+    viewers_[id] = viewer;
+    Apply(outcome);
+  }
+
+  // Only a refusal names a resource, so this tries the request without the queue.
+  void FindBottleneck(StreamId id, const std::shared_ptr<const PlacedTitle>& title,
+                      const pb::StreamRequest& request) {
+    const PlanOutcome outcome = planner_.Admit(id, title, request, 0s, now_);
+    const auto* refusal = std::get_if<Refusal>(&outcome);
+    if (refusal == nullptr) return planner_.Abort(id, now_);
+    if (refusal->resource) {
+      report_.first_bottleneck = {now_, network_.FormatResource(*refusal->resource)};
+    }
+  }
+
+  void Apply(const PlanOutcome& outcome) {
+    const auto* change = std::get_if<StreamChange>(&outcome);
+    if (change == nullptr) return;
+    const StreamId id = change->stream_id;
+    const StreamSummary summary = planner_.Summarize(id);
+    if (summary.is_cache_fill) return planner_.ReleaseHold(planner_.Confirm(id));
+    Viewer& viewer = viewers_.at(id);
+    CountChange(viewer, change->cause, summary);
+    CountViewer(viewer, -1);
+    viewer.state = summary.state;
+    viewer.rendition = summary.rendition;
+    CountViewer(viewer, 1);
+    if (summary.state == pb::STREAM_ADMITTED) {
+      viewer.clock_origin = now_ - *planner_.EstimateProgress(id, now_).clock;
+      SetTimer(id, viewer, viewer.clock_origin + viewer.title->duration());
+    } else if (summary.state == pb::STREAM_PAUSED) {
+      SetTimer(id, viewer, now_ + scenario_.admission.pause_timeout);
+    } else if (summary.state == pb::STREAM_ENDED) {
+      viewers_.erase(id);
+    }
+    planner_.ReleaseHold(planner_.Confirm(id));
+  }
+
+  void SetTimer(StreamId id, Viewer& viewer, LedgerTime time) {
+    if (viewer.has_vanished || viewer.timer == time) return;
+    viewer.timer = time;
+    timers_.emplace(time, id);
+  }
+
+  void EndFinishedStreams() {
+    for (; !timers_.empty() && timers_.top().first <= now_; timers_.pop()) {
+      const auto [time, id] = timers_.top();
+      const auto entry = viewers_.find(id);
+      if (entry == viewers_.end() || entry->second.timer != time) continue;
+      const bool parks = entry->second.state == pb::STREAM_PAUSED && !entry->second.has_vanished;
+      Apply(parks ? planner_.Park(id, now_) : planner_.End(id, pb::CAUSE_STOP, now_));
+    }
+  }
+
+  void RunBackgroundChanges() {
+    std::vector<StreamProgress> reports;
+    for (const StreamId id : planner_.SelectStreamsToReplan(now_)) {
+      reports.emplace_back(planner_.EstimateProgress(id, now_)).is_connected = true;
+    }
+    for (const StreamChange& change : planner_.Replan(reports, now_)) Apply(change);
+    for (const StreamChange& change : planner_.Maintain(now_)) Apply(change);
+  }
+
+  void CountViewer(const Viewer& viewer, int sign) {
+    if (viewer.state != pb::STREAM_ADMITTED) return;
+    playing_count_ += sign;
+    if (viewer.rendition == 0) top_rendition_count_ += sign;
+  }
+
+  void CountChange(const Viewer& viewer, pb::ChangeCause cause, const StreamSummary& summary) {
+    const bool is_admitted = summary.state == pb::STREAM_ADMITTED;
+    report_.max_startup_delay = std::max(report_.max_startup_delay, summary.startup_delay);
+    if (cause == pb::CAUSE_PLAY || cause == pb::CAUSE_DEQUEUE) {
+      CountDecision(viewer,
+                    is_admitted ? &DecisionCounts::admitted_count : &DecisionCounts::queued_count);
+    } else if (cause == pb::CAUSE_QUEUE_TIMEOUT) {
+      CountDecision(viewer, &DecisionCounts::refused_count);
+      ++report_.queue_timeout_count;
+    } else if (is_admitted && summary.rendition != viewer.rendition) {
+      ++(summary.rendition > viewer.rendition ? report_.downgrade_count : report_.upgrade_count);
+    }
+  }
+
+  void CountDecision(const Viewer& viewer, int64_t DecisionCounts::* counter) {
+    const double inverse_scale = 1 / scenario_.byte_scale;
+    const auto [min_rate, max_rate] = scenario_.catalog.mean_rate;
+    const Rate rate = viewer.title->renditions()[0].mean_rate().ScaleBy(inverse_scale);
+    Rate range_end;
+    for (int range = 1; range <= kTitleRateRangeCount && range_end < rate; ++range) {
+      range_end = min_rate + (max_rate - min_rate) * range / kTitleRateRangeCount;
+    }
+    ++(report_.decisions.*counter);
+    ++(report_.decisions_by_title_rate[range_end].*counter);
+    ++(report_.decisions_by_buffer_size[viewer.buffer_size.ScaleBy(inverse_scale)].*counter);
+  }
+
+  Rate SumPlayedRate() const {
+    Rate sum;
+    for (const auto& [id, viewer] : viewers_) {
+      if (viewer.state != pb::STREAM_ADMITTED || viewer.has_vanished) continue;
+      sum += ComputeDecodeRate(viewer.title->renditions()[viewer.rendition],
+                               now_ - viewer.clock_origin);
+    }
+    return sum;
+  }
+
+  void Measure() {
+    if (now_ >= scenario_.duration * (std::ssize(report_.samples) + 1) / kTimelineSampleCount) {
+      report_.samples.push_back({now_, playing_count_, top_rendition_count_,
+                                 SumPlayedRate().ScaleBy(1 / scenario_.byte_scale)});
+    }
+    const auto [window_start, window_end] = scenario_.measurement_window;
+    if (now_ < window_start || now_ > window_end) return;
+    const bool is_first = !next_usage_time_;
+    const auto lower = [&](int64_t& minimum, int64_t count) {
+      minimum = is_first ? count : std::min(minimum, count);
+    };
+    lower(report_.min_playing_count, playing_count_);
+    lower(report_.min_top_rendition_count, top_rendition_count_);
+    if (is_first || now_ >= *next_usage_time_) {
+      next_usage_time_ = now_ + (window_end - window_start) / kWindowSampleCount;
+      network_.SampleUsage(SumPlayedRate(), now_);
+    }
+  }
+
+  using Timer = std::pair<LedgerTime, StreamId>;
+
+  const Scenario& scenario_;
+  const TitleRegistry& titles_;
+  Planner planner_;
+  PlannedNetwork network_;
+  LedgerTime now_{};
+  boost::unordered_flat_map<StreamId, Viewer> viewers_;
+  std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
+  int64_t playing_count_ = 0;
+  int64_t top_rendition_count_ = 0;
+  std::optional<LedgerTime> next_usage_time_;
+  CapacityReport report_;
+};
+
+}  // namespace
+
+Result<CapacityReport> PlanCapacity(const Scenario& scenario, const TitleList& titles) {
+  const ClusterConfig cluster = DescribeScenarioCluster(scenario);
+  WL_ASSIGN_OR_RETURN(const std::vector<std::string> origins, FindNodeGroup(cluster, "origins"));
+  WL_ASSIGN_OR_RETURN(const std::unique_ptr<RequestSource> requests, OpenRequestSource(scenario));
+  TitleRegistry registry;
+  for (const auto& title : titles) {
+    registry.Put(
+        {title, SelectReplicaOrigins(title->id(), origins, cluster.catalog.replica_count)});
+  }
+  return CapacityRun(scenario, cluster, registry).Run(*requests);
+}
+
+}  // namespace wavelength

@@ -1,0 +1,138 @@
+#include "tests/admission/reference_ledger.h"
+
+namespace wavelength {
+namespace {
+
+using AdmissionTest = PolicyTest;
+INSTANTIATE_TEST_SUITE_P(Policies, AdmissionTest, ListPolicies());
+
+TEST_P(AdmissionTest, PlansAProtectedStreamToTheEndOfItsTitle) {
+  TestNetwork network({MakeConfig()});
+  const auto change = std::get<StreamChange>(network.Play(0, network.MakeRequest(61s)));
+
+  const StreamSummary summary = network.planner.Summarize(change.stream_id);
+  EXPECT_TRUE(summary.is_protected);
+  EXPECT_NE(summary.path->backup_relay, summary.path->relay);
+  EXPECT_NE(summary.path->backup_origin, summary.path->origin);
+  EXPECT_EQ(summary.rendition, 0);
+  EXPECT_EQ(summary.first_frame_time, 60s);
+  EXPECT_LT(summary.startup_delay, 1s);
+
+  pb::StreamPlan plan;
+  network.planner.WritePlan(change, plan);
+  EXPECT_EQ(Duration(plan.clock_us()), 60s - summary.startup_delay);
+  EXPECT_EQ(Bytes(plan.splices(0).source_offset() + plan.end_offset()),
+            summary.title->title->renditions()[0].size());
+  EXPECT_EQ(*plan.send_schedule().offset().rbegin(), plan.end_offset());
+  EXPECT_EQ(plan.origin(), network.nodes[summary.path->origin].name);
+}
+
+TEST_P(AdmissionTest, RefusesRequestsThatCanNeverFit) {
+  TestNetwork network({MakeConfig()});
+  EXPECT_EQ(GetRefusalReason(network.Play(0, network.MakeRequest(1h))),
+            RefusalReason::kPositionPastEnd);
+  EXPECT_EQ(GetRefusalReason(network.Play(0, network.MakeRequest(0s, 64_KiB))),
+            RefusalReason::kBufferTooSmall);
+  pb::StreamRequest request = network.MakeRequest();
+  request.set_max_rate_bps(100'000);
+  EXPECT_EQ(GetRefusalReason(network.Play(0, request)), RefusalReason::kAccessRateTooLow);
+}
+
+TEST_P(AdmissionTest, GivesALowerRenditionToASmallBufferOrASlowLine) {
+  TestNetwork network({MakeConfig()});
+  network.Play(0, network.MakeRequest(0s, 512_KiB));
+  pb::StreamRequest request = network.MakeRequest();
+  request.set_max_rate_bps(1'500'000);
+  network.Play(0, request);
+  EXPECT_EQ(network.FindDowngradedStreams().size(), 2);
+}
+
+TEST_P(AdmissionTest, RequiresABackupOnlyIfOneIsConfigured) {
+  TestNetwork single({.admission = MakeConfig(), .origin_count = 1, .relay_count = 1});
+  single.Play(0, single.MakeRequest());
+  EXPECT_FALSE(single.planner.Summarize(single.last_id).is_protected);
+
+  TestNetwork pair({.admission = MakeConfig(), .relay_count = 2});
+  pair.SetAvailability(pair.GetRelay(1), NodeAvailability::kDown);
+  EXPECT_EQ(GetRefusalReason(pair.Play(0, pair.MakeRequest())), RefusalReason::kNoBackup);
+}
+
+TEST_P(AdmissionTest, OverbooksNoKindOfResource) {
+  const AdmissionConfig config = MakeConfig();
+  for (const TestNetworkOptions& options :
+       std::vector<TestNetworkOptions>{{.admission = config, .origin_egress = 100_Mbps},
+                                       {.admission = config, .relay_ingress = 100_Mbps},
+                                       {.admission = config, .relay_egress = 100_Mbps},
+                                       {.admission = config, .relay_buffer = 24_MiB}}) {
+    TestNetwork network(options);
+    network.Saturate();
+    EXPECT_GT(network.log.size(), 30);
+    EXPECT_TRUE(ReferenceLedger(network).SurvivesAnyFailure());
+  }
+}
+
+TEST_P(AdmissionTest, AsksForAProbeBeforeUsingUnmeasuredCapacity) {
+  TestNetwork network({.admission = MakeConfig(), .origin_count = 1});
+  network.nodes[0].egress.measured = 1_Mbps;
+  network.planner.SetNode(0, network.nodes[0], network.now);
+  EXPECT_EQ(GetRefusalReason(network.Play(0, network.MakeRequest(), 30s)),
+            RefusalReason::kUnmeasured);
+
+  network.nodes[0].egress.measured = network.planner.GetDemand({0}, network.now);
+  network.planner.SetNode(0, network.nodes[0], network.now);
+  EXPECT_EQ(GetRefusalReason(network.Play(0, network.MakeRequest())), std::nullopt);
+  EXPECT_TRUE(network.planner.FitsMeasuredCapacity(network.last_id, network.now));
+  network.SetLimit({0}, 1_Mbps);
+  EXPECT_FALSE(network.planner.FitsMeasuredCapacity(network.last_id, network.now));
+}
+
+TEST_P(AdmissionTest, FreesCapacityOnlyWhenItsHoldIsReleased) {
+  TestNetwork network({.admission = MakeConfig(), .relay_count = 1, .relay_egress = 30_Mbps});
+  while (!GetRefusalReason(network.Play(0, network.MakeRequest()))) {
+  }
+  network.planner.End(1, pb::CAUSE_STOP, network.now);
+  const CapacityHold hold = network.planner.Confirm(1);
+  EXPECT_EQ(std::get<Refusal>(network.Play(0, network.MakeRequest())).resource,
+            (ResourceId{network.GetRelay(0), ResourceKind::kEgress}));
+  network.planner.ReleaseHold(hold);
+  EXPECT_EQ(GetRefusalReason(network.Play(0, network.MakeRequest())), std::nullopt);
+}
+
+TEST_P(AdmissionTest, NeverRefusesASeekOrAResumeOnAFullLink) {
+  TestNetwork network({.admission = MakeConfig(), .relay_egress = 100_Mbps});
+  network.Saturate();
+  network.RunFor(20s);
+  const std::vector<StreamId> ids = network.FindStreamsInState(pb::STREAM_ADMITTED);
+  for (const StreamId id : ids) {
+    network.Confirm(network.planner.Pause(network.ReportProgress(id), network.now));
+  }
+  network.Saturate();
+  for (const StreamId id : ids) {
+    const StreamProgress progress = network.planner.EstimateProgress(id, network.now);
+    EXPECT_EQ(GetRefusalReason(network.Confirm(
+                  id % 2 == 0 ? network.planner.Seek(id, 150s, network.now)
+                              : network.planner.Continue(progress, {}, network.now))),
+              std::nullopt);
+  }
+  EXPECT_TRUE(ReferenceLedger(network).SurvivesAnyFailure());
+}
+
+TEST(RelayBufferTest, IsTradedAgainstOriginRate) {
+  const auto admit = [](Rate origin_egress, Bytes relay_buffer) {
+    TestNetwork network({.admission = {.policy = AdmissionPolicy::kPeak},
+                         .origin_egress = origin_egress,
+                         .relay_buffer = relay_buffer});
+    network.Play(0, network.MakeRequest());
+    const pb::Reservation& reservation = network.log.at(1);
+    return std::pair(
+        ReferenceLedger(network).ComputeLoads(network.now + 100s)[{reservation.path().origin()}],
+        reservation.relay_buffer_bytes());
+  };
+  const auto [low_rate, large_buffer] = admit(100_Mbps, 4_GiB);
+  const auto [high_rate, small_buffer] = admit(1_Gbps, 64_MiB);
+  EXPECT_LT(low_rate, high_rate);
+  EXPECT_GT(large_buffer, 4 * small_buffer);
+}
+
+}  // namespace
+}  // namespace wavelength

@@ -1,0 +1,93 @@
+#include <gmock/gmock.h>
+
+#include "tests/admission/reference_ledger.h"
+
+namespace wavelength {
+namespace {
+
+using testing::IsEmpty;
+
+using FailoverTest = PolicyTest;
+INSTANTIATE_TEST_SUITE_P(Policies, FailoverTest, ListPolicies());
+
+// Saturates again after the startups have ended, and lets every stream build its guard time.
+void ReachFullLoad(TestNetwork& network) {
+  for (int i = 0; i < 3; ++i) {
+    network.Saturate();
+    network.RunFor(10s);
+  }
+}
+
+std::vector<StreamId> FindUnprotectedStreams(const TestNetwork& network) {
+  return network.FindStreams([](const StreamSummary& summary) { return !summary.is_protected; });
+}
+
+TEST_P(FailoverTest, KeepsEveryRenditionWhenARelayOfAFullRegionGoesSilent) {
+  const AdmissionConfig config = MakeConfig();
+  for (const TestNetworkOptions& options : std::vector<TestNetworkOptions>{
+           {.admission = config, .relay_count = 2, .relay_egress = 200_Mbps},
+           {.admission = config, .relay_count = 6, .relay_egress = 100_Mbps},
+           {.admission = config, .relay_ingress = 150_Mbps},
+           {.admission = config, .origin_count = 1, .origin_egress = 200_Mbps},
+           {.admission = config, .relay_buffer = 32_MiB}}) {
+    TestNetwork network(options);
+    ReachFullLoad(network);
+    const NodeIndex relay = network.GetRelay(0);
+    const LedgerTime failure_time = std::exchange(network.now, network.now + kRelaySilenceTimeout);
+    for (const StreamId id : network.FindStreamsOn(relay)) {
+      StreamProgress progress = network.planner.EstimateProgress(id, failure_time);
+      *progress.clock += kRelaySilenceTimeout;
+      const PlanOutcome outcome =
+          network.Confirm(network.planner.Continue(progress, relay, network.now));
+      EXPECT_EQ(std::get<StreamChange>(outcome).clock_mode, pb::CLOCK_RUNNING);
+    }
+    EXPECT_THAT(network.FindStreamsOn(relay), IsEmpty());
+    EXPECT_THAT(network.FindDowngradedStreams(), IsEmpty());
+    EXPECT_TRUE(ReferenceLedger(network).FitsCapacity());
+  }
+}
+
+TEST_P(FailoverTest, MovesStreamsOffAFullOriginThatIsDown) {
+  TestNetwork network({.admission = MakeConfig(), .origin_egress = 100_Mbps});
+  ReachFullLoad(network);
+  network.SetAvailability(0, NodeAvailability::kDown);
+  network.RunFor(500ms);
+  EXPECT_THAT(network.FindStreamsOn(0), IsEmpty());
+  EXPECT_THAT(network.FindDowngradedStreams(), IsEmpty());
+  EXPECT_TRUE(ReferenceLedger(network).FitsCapacity());
+}
+
+TEST_P(FailoverTest, FollowsARelayThatChangedToTheBackupOrigin) {
+  TestNetwork network({MakeConfig()});
+  network.Play(0, network.MakeRequest());
+  network.RunFor(5s);
+  StreamProgress progress = network.ReportProgress(1);
+  progress.origin = network.planner.Summarize(1).path->backup_origin;
+  progress.is_off_plan = true;
+  const auto changes = network.planner.Replan({&progress, 1}, network.now);
+  ASSERT_EQ(changes.size(), 1);
+  EXPECT_EQ(changes[0].cause, pb::CAUSE_ORIGIN_FAILOVER);
+  EXPECT_EQ(network.planner.Summarize(1).path->origin, progress.origin);
+}
+
+TEST_P(FailoverTest, DrainsAFullRelayAndReprotectsBeforeAdmitting) {
+  TestNetwork network({.admission = MakeConfig(), .relay_egress = 100_Mbps});
+  ReachFullLoad(network);
+  const NodeIndex relay = network.GetRelay(0);
+  network.Confirm(
+      network.planner.Pause(network.ReportProgress(network.FindStreamsOn(relay)[0]), network.now));
+  network.SetAvailability(relay, NodeAvailability::kDraining);
+  network.RunFor(2s);
+  EXPECT_THAT(network.FindStreamsOn(relay), IsEmpty());
+  EXPECT_THAT(network.FindDowngradedStreams(), IsEmpty());
+  EXPECT_FALSE(FindUnprotectedStreams(network).empty());
+  EXPECT_EQ(GetRefusalReason(network.Play(0, network.MakeRequest())), RefusalReason::kNoCapacity);
+
+  network.SetAvailability(relay, NodeAvailability::kUp);
+  network.RunFor(2s);
+  EXPECT_THAT(FindUnprotectedStreams(network), IsEmpty());
+  EXPECT_TRUE(ReferenceLedger(network).FitsCapacity());
+}
+
+}  // namespace
+}  // namespace wavelength

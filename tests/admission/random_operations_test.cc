@@ -1,0 +1,168 @@
+#include "tests/admission/reference_ledger.h"
+
+namespace wavelength {
+namespace {
+
+using RandomOperationsTest = PolicyTest;
+INSTANTIATE_TEST_SUITE_P(Policies, RandomOperationsTest, ListPolicies());
+
+constexpr int kSeedCount = 6;
+constexpr int kOperationCount = 500;
+
+// Every figure that the planner reports about every resource.
+std::vector<int64_t> ListUsage(Planner& planner, const TestNetwork& network) {
+  std::vector<int64_t> figures;
+  for (NodeIndex node = 0; node < network.nodes.size(); ++node) {
+    for (const auto kind : {ResourceKind::kEgress, ResourceKind::kIngress, ResourceKind::kBuffer}) {
+      const ResourceUsage usage = planner.GetUsage({node, kind}, network.now);
+      figures.insert(figures.end(), {usage.reserved, usage.backup_spare, usage.floor_sum,
+                                     usage.stream_count, usage.unprotected_count});
+      figures.insert(figures.end(), usage.forecast.begin(), usage.forecast.end());
+    }
+  }
+  return figures;
+}
+
+Polyline DecodePolyline(const pb::Polyline& message) {
+  Polyline points;
+  for (int i = 0; i < message.time_us_size(); ++i) {
+    points.push_back({Duration(message.time_us(i)), Bytes(message.offset(i))});
+  }
+  return points;
+}
+
+// Checks the relay's buffer at every point, and the client's at every keyframe of the last splice.
+void ExpectValidPlan(const TestNetwork& network, const StreamChange& change) {
+  const StreamSummary summary = network.planner.Summarize(change.stream_id);
+  if (summary.state != pb::STREAM_ADMITTED) return;
+  pb::StreamPlan plan;
+  network.planner.WritePlan(change, plan);
+  const Polyline send = DecodePolyline(plan.send_schedule());
+  const Polyline fetch = DecodePolyline(plan.fetch_schedule());
+  for (const Polyline* points : {&send, &fetch}) {
+    ASSERT_EQ(std::ranges::adjacent_find(*points, std::greater_equal(), &SchedulePoint::time),
+              points->end());
+    ASSERT_EQ(points->back().offset, Bytes(plan.end_offset()));
+    for (const auto [time, offset] : *points) {
+      const Bytes level = EvaluatePolyline(fetch, time) - EvaluatePolyline(send, time);
+      ASSERT_GE(level, -kRoundingMargin);
+      ASSERT_LE(level, Bytes(plan.relay_buffer_bytes()));
+    }
+  }
+  const pb::Splice& splice = *plan.splices().rbegin();
+  const KeyframeTable& keyframes =
+      summary.title->title->renditions()[splice.rendition()].keyframes();
+  const Duration start_time(std::max(splice.time_us(), plan.clock_us()));
+  for (size_t i = keyframes.FindAtOrBeforeTime(start_time) + 1; i < keyframes.size(); ++i) {
+    const Bytes level = EvaluatePolyline(send, keyframes[i].time) - keyframes[i].offset -
+                        Bytes(splice.stream_offset() - splice.source_offset());
+    ASSERT_GT(level, 0_B);
+    ASSERT_LE(level, summary.client_buffer_size);
+  }
+}
+
+PlanOutcome DrawOperation(TestNetwork& network) {
+  Random& random = network.random;
+  Planner& planner = network.planner;
+  const Duration position = FromSeconds(random.DrawUniform(0, 310));
+  if (network.log.empty() || random.DrawBernoulli(0.5)) {
+    const Bytes buffer_size = 512_KiB * (1 + random.DrawIndex(16));
+    return planner.Admit(++network.last_id, network.titles[random.DrawIndex(network.titles.size())],
+                         network.MakeRequest(position, buffer_size), 30s, network.now);
+  }
+  const auto& [id, reservation] =
+      *std::next(network.log.begin(), random.DrawIndex(network.log.size()));
+  if (reservation.state() == pb::STREAM_QUEUED || random.DrawBernoulli(0.2)) {
+    return planner.End(id, pb::CAUSE_STOP, network.now);
+  }
+  if (random.DrawBernoulli(0.3)) return planner.Seek(id, position, network.now);
+  StreamProgress progress = planner.EstimateProgress(id, network.now);
+  progress.is_connected = random.DrawBernoulli(0.5);
+  if (random.DrawBernoulli(0.6)) return planner.Continue(progress, {}, network.now);
+  return reservation.state() == pb::STREAM_ADMITTED ? planner.Pause(progress, network.now)
+                                                    : planner.Park(id, network.now);
+}
+
+void ExecuteOperation(TestNetwork& network) {
+  network.now += FromSeconds(network.random.DrawExponential(0.2));
+  network.history.clear();
+  network.Confirm(DrawOperation(network));
+  network.RunBackgroundChanges();
+  for (const StreamChange& change : network.history) {
+    if (network.log.contains(change.stream_id)) ExpectValidPlan(network, change);
+  }
+}
+
+void InjectFault(TestNetwork& network) {
+  Random& random = network.random;
+  const auto node = static_cast<NodeIndex>(random.DrawIndex(network.nodes.size()));
+  network.SetLimit({node}, (100_Mbps).ScaleBy(random.DrawUniform(0.05, 1)));
+  network.SetAvailability(node, random.DrawBernoulli(0.6)
+                                    ? NodeAvailability::kUp
+                                    : static_cast<NodeAvailability>(random.DrawIndex(4)));
+}
+
+TestNetwork DrawNetwork(const AdmissionConfig& config, uint64_t seed) {
+  Random random(seed);
+  const auto draw_rate = [&] { return (100_Mbps).ScaleBy(random.DrawUniform(0.3, 1)); };
+  TestNetwork network({.admission = config,
+                       .origin_count = static_cast<NodeIndex>(2 + random.DrawIndex(3)),
+                       .relay_count = static_cast<NodeIndex>(2 + random.DrawIndex(3)),
+                       .origin_egress = draw_rate(),
+                       .relay_ingress = draw_rate(),
+                       .relay_egress = draw_rate(),
+                       .relay_buffer = 16_MiB * (1 + random.DrawIndex(16))});
+  network.random = random;
+  return network;
+}
+
+TEST_P(RandomOperationsTest, KeepEveryResourceWithinCapacityUnderAnySingleFailure) {
+  for (uint64_t seed = 0; seed < kSeedCount; ++seed) {
+    SCOPED_TRACE(seed);
+    TestNetwork network = DrawNetwork(MakeConfig(), seed);
+    for (int i = 1; i <= kOperationCount; ++i) {
+      ASSERT_NO_FATAL_FAILURE(ExecuteOperation(network));
+      if (i % 50 != 0) continue;
+      const ReferenceLedger reference(network);
+      ASSERT_TRUE(reference.SurvivesAnyFailure());
+      for (const auto& [resource, load] : reference.ComputeLoads(network.now)) {
+        ASSERT_GE(network.planner.GetUsage(resource, network.now).reserved, load);
+      }
+    }
+  }
+}
+
+TEST_P(RandomOperationsTest, AreUndoneByAbortAndReproducedByRestore) {
+  for (uint64_t seed = 0; seed < kSeedCount; ++seed) {
+    SCOPED_TRACE(seed);
+    TestNetwork network = DrawNetwork(MakeConfig(), seed);
+    for (int i = 1; i <= kOperationCount; ++i) {
+      ASSERT_NO_FATAL_FAILURE(ExecuteOperation(network));
+      if (i % 20 != 0) continue;
+      InjectFault(network);
+      const std::vector<int64_t> usage = ListUsage(network.planner, network);
+      const PlanOutcome outcome = DrawOperation(network);
+      if (const auto* change = std::get_if<StreamChange>(&outcome)) {
+        network.planner.Abort(change->stream_id, network.now);
+      }
+      ASSERT_EQ(ListUsage(network.planner, network), usage);
+    }
+
+    Planner restored(MakeConfig(), 0, 2);
+    for (const auto& [id, reservation] : network.log) {
+      const auto title = std::make_shared<PlacedTitle>(*network.planner.Summarize(id).title);
+      restored.Restore(id, title, reservation, network.now);
+    }
+    ASSERT_EQ(ListUsage(restored, network), ListUsage(network.planner, network));
+
+    while (!network.log.empty()) {
+      network.now += 300ms;
+      network.Confirm(network.planner.End(network.log.begin()->first, pb::CAUSE_STOP, network.now));
+    }
+    const std::vector<int64_t> usage = ListUsage(network.planner, network);
+    ASSERT_EQ(usage, std::vector<int64_t>(usage.size()));
+  }
+}
+
+}  // namespace
+}  // namespace wavelength

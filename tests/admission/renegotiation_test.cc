@@ -1,0 +1,108 @@
+#include <gmock/gmock.h>
+
+#include "tests/admission/reference_ledger.h"
+
+namespace wavelength {
+namespace {
+
+using testing::IsEmpty;
+
+constexpr Rate kLinkRate = 300_Mbps;
+constexpr ResourceId kOriginLink{0, ResourceKind::kEgress};
+
+using RenegotiationTest = PolicyTest;
+INSTANTIATE_TEST_SUITE_P(Policies, RenegotiationTest, ListPolicies());
+
+TEST_P(RenegotiationTest, ClearsADropOnEachKindOfLinkInOneBatchAndUpgradesAfterRecovery) {
+  for (const ResourceId link :
+       {kOriginLink, ResourceId{1, ResourceKind::kIngress}, ResourceId{1, ResourceKind::kEgress}}) {
+    TestNetwork network({.admission = MakeConfig(), .origin_count = 1, .relay_count = 1});
+    SCOPED_TRACE(FormatResourceName(network.nodes[link.node].name, link.kind));
+    network.SetLimit(link, kLinkRate);
+    network.Saturate();
+    network.RunFor(20s);
+    network.Saturate();
+    network.RunFor(200ms);
+
+    network.SetLimit(link, kLinkRate * 6 / 10);
+    network.RunBackgroundChanges();
+    EXPECT_TRUE(ReferenceLedger(network).FitsCapacity());
+    EXPECT_THAT(network.FindStreamsInState(pb::STREAM_SUSPENDED), IsEmpty());
+
+    network.RunFor(5s);
+    network.SetLimit(link, kLinkRate);
+    network.RunFor(5s);
+    EXPECT_EQ(GetRefusalReason(network.Play(0, network.MakeRequest())), RefusalReason::kNoCapacity);
+    network.RunFor(30s);
+    EXPECT_THAT(network.FindDowngradedStreams(), IsEmpty());
+    EXPECT_TRUE(ReferenceLedger(network).FitsCapacity());
+  }
+}
+
+TEST_P(RenegotiationTest, MovesStreamsToSpareCapacityInsteadOfDowngrading) {
+  for (const NodeIndex first_node : {0, 3}) {
+    TestNetwork network({MakeConfig()});
+    for (NodeIndex i = 0; i < 3; ++i) network.SetLimit({first_node + i}, kLinkRate);
+    network.Saturate();
+    network.RunFor(10s);
+    for (NodeIndex i = 1; i < 3; ++i) network.SetLimit({first_node + i}, kLinkRate * 3);
+    network.SetLimit({first_node}, kLinkRate / 3);
+    network.RunBackgroundChanges();
+    EXPECT_TRUE(ReferenceLedger(network).FitsCapacity());
+    EXPECT_THAT(network.FindDowngradedStreams(), IsEmpty());
+  }
+}
+
+TEST_P(RenegotiationTest, DowngradesStockPlayersOnTheirRelay) {
+  TestNetwork network({.admission = MakeConfig(), .relay_egress = kLinkRate});
+  network.Saturate(/*is_stock_player=*/true);
+  network.RunFor(10s);
+  const std::vector<StreamId> ids = network.FindStreamsOn(network.GetRelay(0));
+  for (NodeIndex i = 1; i < 3; ++i) network.SetLimit({network.GetRelay(i)}, kLinkRate * 3);
+  network.SetLimit({network.GetRelay(0)}, kLinkRate / 2);
+  network.RunBackgroundChanges();
+  EXPECT_TRUE(ReferenceLedger(network).FitsCapacity());
+  EXPECT_EQ(network.FindStreamsOn(network.GetRelay(0)), ids);
+}
+
+TEST_P(RenegotiationTest, ChangesEachStreamOnceWhileALinkFlaps) {
+  TestNetwork network({.admission = MakeConfig(), .origin_count = 1, .origin_egress = kLinkRate});
+  network.Saturate();
+  network.history.clear();
+  for (int i = 0; i < 12; ++i) {
+    network.RunFor(4s);
+    network.SetLimit(kOriginLink, i % 2 == 0 ? kLinkRate * 6 / 10 : kLinkRate);
+  }
+  EXPECT_GT(network.history.size(), 0);
+  EXPECT_LE(network.history.size(), network.log.size());
+}
+
+TEST_P(RenegotiationTest, SuspendsOnlyWhatTheFloorsRequireAndResumesAtTheSameOffset) {
+  TestNetwork network({.admission = MakeConfig(), .origin_count = 1, .origin_egress = kLinkRate});
+  network.Saturate();
+  network.RunFor(20s);
+  const Rate limit(network.planner.GetUsage(kOriginLink, network.now).floor_sum * 3 / 4);
+  network.SetLimit(kOriginLink, limit);
+  network.RunFor(1s);
+  EXPECT_TRUE(ReferenceLedger(network).FitsCapacity());
+  // Streams that made room for the others' rendition switches resume after those.
+  network.RunFor(60s);
+  for (const StreamId id : network.FindStreamsInState(pb::STREAM_SUSPENDED)) {
+    network.Confirm(network.planner.Continue(network.planner.EstimateProgress(id, network.now), {},
+                                             network.now));
+  }
+  const std::vector<StreamId> suspended = network.FindStreamsInState(pb::STREAM_SUSPENDED);
+  EXPECT_GT(suspended.size(), 0);
+  EXPECT_LE(suspended.size(), network.log.size() * 3 / 10);
+
+  network.SetLimit(kOriginLink, kLinkRate);
+  for (const StreamId id : suspended) {
+    const StreamProgress progress = network.planner.EstimateProgress(id, network.now);
+    network.Confirm(network.planner.Continue(progress, {}, network.now));
+    EXPECT_EQ(network.planner.Summarize(id).start_offset, progress.sent_offset);
+  }
+  EXPECT_THAT(network.FindStreamsInState(pb::STREAM_SUSPENDED), IsEmpty());
+}
+
+}  // namespace
+}  // namespace wavelength
