@@ -1,5 +1,7 @@
 #include "node/driver/data_node.h"
 
+#include <csignal>
+
 #include "capacity/link_rates.h"
 #include "net/node_settings.h"
 
@@ -23,6 +25,7 @@ void ApplyLinkCapacity(const pb::LinkCapacity& capacity, const std::string& link
 Result<std::unique_ptr<DataNode>> DataNode::Create(const ClusterConfig& cluster,
                                                    const DataNodeConfig& config,
                                                    DataNodeOptions options) {
+  std::signal(SIGPIPE, SIG_IGN);  // sendfile(2) and splice(2) have no MSG_NOSIGNAL.
   WL_ASSIGN_OR_RETURN(const NodeCredentials credentials, LoadNodeCredentials(cluster));
   options.hello.set_name(config.name);
   options.hello.set_url(cluster.GetPublicUrl(config));

@@ -1,10 +1,15 @@
 #include "node/driver/tcp_options.h"
 
+#include <linux/errqueue.h>
 #include <linux/sockios.h>
 #include <linux/tcp.h>
 #include <netinet/in.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
+
+#include <algorithm>
+#include <array>
+#include <cstring>
 
 namespace wavelength {
 namespace {
@@ -14,6 +19,13 @@ constexpr int kMaxUnansweredProbeCount = 3;
 template <typename T>
 void SetOption(int descriptor, int level, int name, T value) {
   setsockopt(descriptor, level, name, &value, sizeof(value));
+}
+
+tcp_info GetTcpInfo(int descriptor) {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info;
 }
 
 }  // namespace
@@ -40,10 +52,26 @@ Bytes GetUnacknowledgedSize(int descriptor) {
 }
 
 bool IsPeerWindowClosed(int descriptor) {
-  tcp_info info{};
-  socklen_t size = sizeof(info);
-  getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size);
+  const tcp_info info = GetTcpInfo(descriptor);
   return info.tcpi_snd_wnd < info.tcpi_snd_mss && info.tcpi_probes < kMaxUnansweredProbeCount;
+}
+
+Bytes GetPeerWindow(int descriptor) { return Bytes(GetTcpInfo(descriptor).tcpi_snd_wnd); }
+
+size_t SendLocalityProbe(int descriptor, std::string_view data) {
+  SetOption(descriptor, SOL_SOCKET, SO_ZEROCOPY, 1);
+  const int flags = MSG_ZEROCOPY | MSG_MORE | MSG_NOSIGNAL;
+  return std::max<ssize_t>(send(descriptor, data.data(), data.size(), flags), 0);
+}
+
+std::optional<bool> ReadLocalityProbe(int descriptor) {
+  alignas(cmsghdr) std::array<char, 128> control{};
+  msghdr message{.msg_control = control.data(), .msg_controllen = control.size()};
+  if (recvmsg(descriptor, &message, MSG_ERRQUEUE) < 0) return std::nullopt;
+  const cmsghdr* header = CMSG_FIRSTHDR(&message);
+  sock_extended_err error{};
+  if (header != nullptr) std::memcpy(&error, CMSG_DATA(header), sizeof(error));
+  return error.ee_origin == SO_EE_ORIGIN_ZEROCOPY && error.ee_code != SO_EE_CODE_ZEROCOPY_COPIED;
 }
 
 }  // namespace wavelength

@@ -1,10 +1,12 @@
 #pragma once
 
+#include <optional>
+#include <string_view>
+
 #include "base/units.h"
 #include "net/stream_socket.h"
 
-// Options and state of the TCP sockets that carry media. None of these calls can fail on an open
-// TCP socket.
+// Options and state of the TCP sockets that carry media.
 namespace wavelength {
 
 constexpr bool IsConnectionLost(IoStatus status) {
@@ -26,5 +28,16 @@ Bytes GetUnacknowledgedSize(int descriptor);
 
 // True if the peer has no room for a segment, and still answers window probes.
 bool IsPeerWindowClosed(int descriptor);
+
+// The bytes that the peer has promised to accept, unacknowledged ones included.
+Bytes GetPeerWindow(int descriptor);
+
+// Sends `data`, which must never change, with MSG_ZEROCOPY and MSG_MORE. Returns the size sent,
+// which is 0 if the system does not permit this.
+size_t SendLocalityProbe(int descriptor, std::string_view data);
+
+// True if the probe left the machine: the kernel reports that it had to copy data that it delivered
+// locally, in any namespace. Absent until the probe is acknowledged, and after it has been read.
+std::optional<bool> ReadLocalityProbe(int descriptor);
 
 }  // namespace wavelength

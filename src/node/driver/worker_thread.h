@@ -15,7 +15,8 @@
 
 namespace wavelength {
 
-inline constexpr uint32_t kSocketClosedEvents = EPOLLRDHUP | EPOLLHUP | EPOLLERR;
+// A failed TCP connection reports these too; EPOLLERR alone only announces the error queue.
+inline constexpr uint32_t kSocketClosedEvents = EPOLLRDHUP | EPOLLHUP;
 
 // The epoll loop of a relay or origin worker. Unlike an EventLoop it costs no allocation or system
 // call for each transfer, and it tells its handler when a group of events has ended.

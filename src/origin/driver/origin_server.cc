@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <csignal>
-
 #include "capacity/link_rates.h"
 #include "net/node_settings.h"
 
@@ -19,7 +17,6 @@ Result<std::unique_ptr<OriginServer>> OriginServer::Start(const ClusterConfig& c
 Result<std::unique_ptr<OriginServer>> OriginServer::StartWithTitles(
     const ClusterConfig& cluster, const OriginConfig& config,
     std::unique_ptr<OriginTitles> titles) {
-  std::signal(SIGPIPE, SIG_IGN);  // sendfile(2) has no MSG_NOSIGNAL.
   std::unique_ptr<OriginServer> server(new OriginServer(config, std::move(titles)));
   DataNodeOptions options{.egress_pacer = &server->pacer_};
   options.hello.set_role(pb::ROLE_ORIGIN);

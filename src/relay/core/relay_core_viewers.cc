@@ -1,13 +1,11 @@
 // The part of RelayCore that accepts, observes and closes viewers' connections.
+#include "protocol/api_codec.h"
 #include "relay/core/relay_core.h"
 
 namespace wavelength {
 namespace {
 
 constexpr size_t kMaxHeldRequestCount = 4096;
-
-// A bounded range up to this size is a player's probe, and does not replace the stream's viewer.
-constexpr Bytes kMaxExcerptSize = 4_KiB;
 
 }  // namespace
 
@@ -33,7 +31,7 @@ void RelayCore::HandleMediaRequest(ViewerConnectionId viewer, const MediaRequest
     effects_.AcceptViewer(viewer, stream->MakeResponse(request));
     return effects_.CloseViewer(viewer, /*is_complete=*/true);
   }
-  if (request.end_offset && *request.end_offset - request.offset <= kMaxExcerptSize) {
+  if (request.end_offset && *request.end_offset - request.offset <= kMaxProbeSize) {
     stream = &CreateExcerpt(*stream, *request.end_offset, now);
   }
   ServeRequest(*stream, viewer, request, now);

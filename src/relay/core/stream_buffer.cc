@@ -25,7 +25,7 @@ Bytes StreamBuffer::Extend(Bytes end_offset) {
 void StreamBuffer::DiscardBefore(Bytes offset) {
   const int64_t block_number = (offset - base_offset_).count() / allocator_.block_size().count();
   while (first_block_number_ < std::min(block_number, end_block_number_)) {
-    allocator_.Free(GetSlot(first_block_number_++));
+    allocator_.Release(GetSlot(first_block_number_++));
   }
 }
 
@@ -34,7 +34,7 @@ PoolExtent StreamBuffer::Locate(Bytes offset) const {
   const int64_t block_number = (offset - base_offset_).count() / block_size.count();
   const Bytes offset_in_block = offset - base_offset_ - block_size * block_number;
   const BlockIndex block = ring_[block_number & (ring_.size() - 1)];
-  return {block_size * block + offset_in_block, block_size - offset_in_block};
+  return {block, block_size * block + offset_in_block, block_size - offset_in_block};
 }
 
 void StreamBuffer::Reserve(Bytes size) {

@@ -7,9 +7,10 @@
 
 namespace wavelength {
 
-// Contiguous bytes of the pool.
+// Contiguous bytes of one block.
 struct PoolExtent {
-  Bytes offset;
+  BlockIndex block = 0;
+  Bytes offset;  // In the pool.
   Bytes size;
 };
 
@@ -52,6 +53,10 @@ struct BufferRange {
   const StreamBuffer* buffer = nullptr;
   Bytes offset;
   Bytes size;
+
+  BufferRange DropPrefix(Bytes prefix_size) const {
+    return {buffer, offset + prefix_size, size - prefix_size};
+  }
 };
 
 }  // namespace wavelength

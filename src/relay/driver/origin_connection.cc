@@ -59,9 +59,7 @@ bool OriginConnection::ReceiveReplies(Instant now) {
 
 void OriginConnection::AppendPayloadIovecs(TransferIovecs& iovecs) {
   if (std::optional<BufferRange> range = core_.FindReadDestination(origin_, reply_.id)) {
-    range->offset += range->size - remaining_payload_size_;
-    range->size = remaining_payload_size_;
-    return memory_.AppendIovecs(*range, iovecs);
+    return memory_.AppendIovecs(range->DropPrefix(range->size - remaining_payload_size_), iovecs);
   }
   thread_local std::vector<char> discarded_payload;
   discarded_payload.resize(remaining_payload_size_.count());
@@ -70,7 +68,8 @@ void OriginConnection::AppendPayloadIovecs(TransferIovecs& iovecs) {
 
 bool OriginConnection::Consume(Bytes size, Instant now) {
   const auto deliver_if_complete = [&] {
-    if (remaining_payload_size_ == 0_B) core_.HandleReadReply(origin_, reply_.id, reply_.status, now);
+    if (remaining_payload_size_ == 0_B)
+      core_.HandleReadReply(origin_, reply_.id, reply_.status, now);
   };
   const Bytes payload_size = std::min(size, remaining_payload_size_);
   remaining_payload_size_ -= payload_size;

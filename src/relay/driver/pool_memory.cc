@@ -12,6 +12,7 @@ Result<PoolMemory> PoolMemory::Map(Bytes size) {
   void* address = mmap(nullptr, size.count(), PROT_READ | PROT_WRITE,
                        MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   if (address == MAP_FAILED) return MakeSystemError("map a buffer of " + FormatBytes(size));
+  madvise(address, size.count(), MADV_HUGEPAGE);  // Only a hint.
   PoolMemory pool;
   pool.memory_.reset(static_cast<char*>(address),
                      [size](char* memory) { munmap(memory, size.count()); });
@@ -23,8 +24,7 @@ void PoolMemory::AppendIovecs(BufferRange range, TransferIovecs& iovecs) const {
     const PoolExtent extent = range.buffer->Locate(range.offset);
     const Bytes size = std::min(extent.size, range.size);
     iovecs.push_back({memory_.get() + extent.offset.count(), static_cast<size_t>(size.count())});
-    range.offset += size;
-    range.size -= size;
+    range = range.DropPrefix(size);
   }
 }
 

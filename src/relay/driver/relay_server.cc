@@ -35,18 +35,14 @@ Result<std::unique_ptr<RelayServer>> RelayServer::Start(const ClusterConfig& clu
   std::unique_ptr<RelayServer> server(new RelayServer(*config, cluster.byte_scale));
   WL_ASSIGN_OR_RETURN(server->memory_, PoolMemory::Map(server->resources_.allocator().pool_size()));
   WL_RETURN_IF_ERROR(server->CreateNode(cluster, *config));
-  const auto worker_count = static_cast<size_t>(config->worker_count);
-  for (size_t index = 0; index < worker_count; ++index) {
-    const RelayCoreOptions options{index, worker_count, std::hash<std::string_view>{}(name) + index};
-    server->workers_.push_back(
-        std::make_unique<RelayWorker>(options, *server->node_, server->resources_, server->memory_));
-  }
+  WL_RETURN_IF_ERROR(server->StartWorkers(*config));
   WL_RETURN_IF_ERROR(server->StartNode());
   return server;
 }
 
 RelayServer::RelayServer(const RelayConfig& config, double byte_scale)
-    : resources_(config.buffer_size, ConvertWireRateToGoodput(config.ingress),
+    : unsafe_local_zero_copy_(config.unsafe_local_zero_copy),
+      resources_(config.buffer_size, ConvertWireRateToGoodput(config.ingress),
                  ConvertWireRateToGoodput(config.egress), byte_scale) {}
 
 RelayServer::~RelayServer() {
@@ -64,6 +60,19 @@ Status RelayServer::CreateNode(const ClusterConfig& cluster, const RelayConfig& 
   options.hello.set_region(config.region);
   options.hello.set_buffer_bytes(config.buffer_size.count());
   WL_ASSIGN_OR_RETURN(node_, DataNode::Create(cluster, config, options));
+  return {};
+}
+
+Status RelayServer::StartWorkers(const RelayConfig& config) {
+  const auto worker_count = static_cast<size_t>(config.worker_count);
+  for (size_t index = 0; index < worker_count; ++index) {
+    WL_ASSIGN_OR_RETURN(auto splicer,
+                        PageSplicer::Create(memory_, resources_.allocator(), config.buffer_size));
+    const RelayCoreOptions options{index, worker_count,
+                                   std::hash<std::string>{}(config.name) + index};
+    workers_.push_back(
+        std::make_unique<RelayWorker>(options, *node_, resources_, memory_, std::move(splicer)));
+  }
   return {};
 }
 
@@ -95,7 +104,8 @@ HttpResponse RelayServer::HandleMediaRequest(const Signer& signer, ServerRequest
   }
   const MediaRequest media_request = ParseMediaRequest(request, *token, now);
   const ViewerConnection::Options options{media_request.is_head, request.is_http_1_0,
-                                          resources_.max_transfer_size() / 2};
+                                          resources_.max_transfer_size() / 2,
+                                          unsafe_local_zero_copy_};
   workers_[GetWorkerOfStream(token->stream_id, workers_.size())]->PostRequest(
       std::make_shared<ViewerConnection>(request.TakeSocket(), options,
                                          node_->GetMeter(LinkDirection::kEgress)),
@@ -109,6 +119,7 @@ void RelayServer::UpdateMetrics(MetricRegistry& metrics) {
     const RelayWorkerStatus status = worker->GetStatus();
     total.stream_count += status.stream_count;
     total.viewer_count += status.viewer_count;
+    total.spliced_size += status.spliced_size;
     for (const CounterMetric& metric : kCounterMetrics) {
       total.counters.*metric.field += status.counters.*metric.field;
     }
@@ -116,6 +127,8 @@ void RelayServer::UpdateMetrics(MetricRegistry& metrics) {
   for (const CounterMetric& metric : kCounterMetrics) {
     SetCounter(metrics, metric.name, metric.help, total.counters.*metric.field);
   }
+  SetCounter(metrics, "relay_zero_copy_bytes_total", "Media bytes sent without a copy",
+             total.spliced_size.count());
   metrics.GetGauge("relay_streams", "Streams with an active plan").Set(total.stream_count);
   metrics.GetGauge("relay_viewers", "Connected viewers").Set(total.viewer_count);
   metrics.GetGauge("relay_buffer_used_bytes", "Allocated blocks of the pool")

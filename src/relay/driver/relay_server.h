@@ -22,11 +22,13 @@ class RelayServer {
   RelayServer(const RelayConfig& config, double byte_scale);
 
   Status CreateNode(const ClusterConfig& cluster, const RelayConfig& config);
+  Status StartWorkers(const RelayConfig& config);
   Status StartNode();
   void HandleCommand(const CommandHandle& command);
   HttpResponse HandleMediaRequest(const Signer& signer, ServerRequest& request);
   void UpdateMetrics(MetricRegistry& metrics);
 
+  const bool unsafe_local_zero_copy_;
   RelayResources resources_;
   PoolMemory memory_;
   std::unique_ptr<DataNode> node_;

@@ -1,6 +1,7 @@
 #include "relay/driver/viewer_connection.h"
 
 #include <fmt/format.h>
+#include <sys/socket.h>
 
 #include <algorithm>
 
@@ -11,6 +12,7 @@ namespace wavelength {
 namespace {
 
 constexpr Bytes kMaxTlsRecordSize = 16_KiB;
+constexpr std::string_view kResponsePrefix = "HTTP/";
 
 }  // namespace
 
@@ -21,15 +23,25 @@ ViewerConnection::ViewerConnection(StreamSocket socket, const Options& options, 
   EnableTcpKeepalive(descriptor());
 }
 
+ViewerConnection::~ViewerConnection() {
+  if (!retained_blocks_.empty()) splicer_->ReleaseBlocksLater(retained_blocks_);
+}
+
 void ViewerConnection::Refuse(MediaRefusal refusal, std::string_view relay) {
   pending_output_ = FormatMediaRefusal(refusal, relay, /*has_body=*/!options_.is_head);
   EndResponse();
 }
 
-void ViewerConnection::BeginResponse(const MediaResponse& response, std::string_view relay) {
+void ViewerConnection::BeginResponse(const MediaResponse& response, std::string_view relay,
+                                     PageSplicer& splicer) {
   const bool is_chunked = !response.end_offset && !options_.is_http_1_0;
   pending_output_ = FormatMediaHeader(response, relay, is_chunked);
   is_chunked_ = is_chunked && !options_.is_head;
+  splicer_ = &splicer;
+  if (!socket_.is_encrypted()) {
+    pending_output_.erase(0, SendLocalityProbe(descriptor(), kResponsePrefix));
+    send_mode_ = SendMode::kAwaitingProbe;
+  }
   WritePendingOutput();
 }
 
@@ -42,19 +54,37 @@ Bytes ViewerConnection::WriteBody(const PoolMemory& memory, BufferRange range) {
     }
     range.size = std::min(range.size, remaining_chunk_size_);
   }
+  Bytes size = SpliceBody(range);
+  if (size < range.size) size += CopyBody(memory, range.DropPrefix(size));
+  flow_.MarkWritten();
+  remaining_chunk_size_ -= size;
+  unacknowledged_size_ += size;
+  return size;
+}
+
+Bytes ViewerConnection::SpliceBody(BufferRange range) {
+  if (send_mode_ != SendMode::kSplice || !retained_blocks_.empty()) return 0_B;
+  // Bytes within the window are acknowledged even if the viewer stops reading.
+  range.size = std::min(range.size, GetPeerWindow(descriptor()) - unacknowledged_size_);
+  if (!splicer_->CanSend(range.size)) return 0_B;
+  const ssize_t framing_size =
+      send(descriptor(), pending_output_.data(), pending_output_.size(), MSG_MORE | MSG_NOSIGNAL);
+  pending_output_.erase(0, std::max<ssize_t>(framing_size, 0));
+  if (!pending_output_.empty()) return 0_B;
+  size_since_splice_ = 0_B;
+  return splicer_->Send(descriptor(), range, retained_blocks_);
+}
+
+Bytes ViewerConnection::CopyBody(const PoolMemory& memory, BufferRange range) {
   TransferIovecs iovecs{iovec{pending_output_.data(), pending_output_.size()}};
   memory.AppendIovecs(range, iovecs);
   const size_t written_size = socket_.WriteVector({iovecs.data(), iovecs.size()}).size;
-  flow_.MarkWritten();
-
   const size_t framing_size = std::min(written_size, pending_output_.size());
   pending_output_.erase(0, framing_size);
   Bytes size(static_cast<int64_t>(written_size - framing_size));
   // TLS has already encrypted the next record, so a rendition switch must not change its bytes.
-  if (socket_.is_encrypted()) {
-    size += CopyToPendingOutput(memory, {range.buffer, range.offset + size, range.size - size});
-  }
-  remaining_chunk_size_ -= size;
+  if (socket_.is_encrypted()) size += CopyToPendingOutput(memory, range.DropPrefix(size));
+  size_since_splice_ += size;
   return size;
 }
 
@@ -82,8 +112,16 @@ void ViewerConnection::WritePendingOutput() {
   if (!pending_output_.empty()) pending_output_.erase(0, socket_.Write(pending_output_).size);
 }
 
-ViewerBacklog ViewerConnection::GetBacklog() const {
-  const Bytes size = GetUnacknowledgedSize(descriptor()) + Bytes(std::ssize(pending_output_));
+ViewerBacklog ViewerConnection::PollBacklog() {
+  if (send_mode_ == SendMode::kAwaitingProbe) {
+    if (const std::optional<bool> is_remote = ReadLocalityProbe(descriptor())) {
+      const bool can_splice = *is_remote || options_.unsafe_local_zero_copy;
+      send_mode_ = can_splice ? SendMode::kSplice : SendMode::kCopy;
+    }
+  }
+  unacknowledged_size_ = GetUnacknowledgedSize(descriptor());
+  if (unacknowledged_size_ <= size_since_splice_) splicer_->ReleaseBlocks(retained_blocks_);
+  const Bytes size = unacknowledged_size_ + Bytes(std::ssize(pending_output_));
   return {size, size > 0_B && IsPeerWindowClosed(descriptor())};
 }
 

@@ -1,0 +1,88 @@
+#include "relay/driver/viewer_connection.h"
+
+#include <gmock/gmock.h>
+
+#include <future>
+#include <thread>
+
+#include "base/unit_text.h"
+#include "net/tcp.h"
+#include "tests/node/test_media.h"
+
+namespace wavelength {
+namespace {
+
+// The parameter is unsafe_local_zero_copy.
+class ViewerConnectionTest : public testing::TestWithParam<bool> {
+ protected:
+  ViewerConnectionTest() {
+    std::promise<StreamSocket> accepted;
+    const auto server = TcpServer::Start({}, [&](StreamSocket socket, std::string) -> Task<> {
+      co_return accepted.set_value(std::move(socket));
+    });
+    viewer_ = RunBlocking(ConnectTcp(server.value()->address(), nullptr, 30s)).value();
+    const ViewerConnection::Options options{.max_unsent_size = 256_KiB,
+                                            .unsafe_local_zero_copy = GetParam()};
+    connection_.emplace(accepted.get_future().get(), options, meter_);
+    connection_->BeginResponse({}, "relay-0", *splicer_);
+    ReadUntilAcknowledged();
+  }
+
+  // Writes from a buffer that is freed at once, as a stream's is.
+  void WriteBody(std::string_view body) {
+    StreamBuffer buffer(allocator_);
+    const BufferRange range{&buffer, 0_B, buffer.Extend(1_B * body.size())};
+    TransferIovecs iovecs;
+    memory_.AppendIovecs(range, iovecs);
+    for (const iovec& part : iovecs) {
+      body.remove_prefix(body.copy(static_cast<char*>(part.iov_base), part.iov_len));
+    }
+    ASSERT_EQ(connection_->WriteBody(memory_, range), range.size);
+  }
+
+  std::string ReadUntilAcknowledged() {
+    while (connection_->PollBacklog().unacknowledged_size > 0_B) std::this_thread::sleep_for(1ms);
+    connection_->PollBacklog();
+    std::string input(1 << 16, '\0');
+    input.resize(viewer_.Read(input).size);
+    return input;
+  }
+
+  const std::string media_ = MakeMedia(0, 0_B, 20_KiB);
+  BlockAllocator allocator_{4_KiB, 1_MiB};
+  PoolMemory memory_ = PoolMemory::Map(1_MiB).value();
+  std::unique_ptr<PageSplicer> splicer_ = PageSplicer::Create(memory_, allocator_, 512_KiB).value();
+  TrafficMeter meter_{LinkDirection::kEgress};
+  StreamSocket viewer_;
+  std::optional<ViewerConnection> connection_;
+};
+
+INSTANTIATE_TEST_SUITE_P(ZeroCopy, ViewerConnectionTest, testing::Bool());
+
+TEST_P(ViewerConnectionTest, RetainsSplicedBlocksUntilTheyAreAcknowledged) {
+  WriteBody(media_);
+  EXPECT_EQ(splicer_->sent_size(), GetParam() ? 20_KiB : 0_B);
+  EXPECT_EQ(allocator_.GetAllocatedSize(), splicer_->sent_size());
+  EXPECT_TRUE(ReadUntilAcknowledged() == "5000\r\n" + media_);
+  EXPECT_EQ(allocator_.GetAllocatedSize(), 0_B);
+}
+
+TEST_P(ViewerConnectionTest, DelaysTheReleaseOfAClosedConnectionsBlocks) {
+  WriteBody(media_);
+  const Instant close_time = ReadClock();
+  connection_.reset();
+  splicer_->ReleaseExpiredBlocks(close_time);
+  EXPECT_EQ(allocator_.GetAllocatedSize(), splicer_->sent_size());
+  splicer_->ReleaseExpiredBlocks(close_time + 1h);
+  EXPECT_EQ(allocator_.GetAllocatedSize(), 0_B);
+}
+
+TEST_P(ViewerConnectionTest, CopiesWhileThePoolIsNearlyFull) {
+  StreamBuffer other_streams(allocator_);
+  other_streams.Extend(512_KiB);
+  WriteBody(media_);
+  EXPECT_EQ(splicer_->sent_size(), 0_B);
+}
+
+}  // namespace
+}  // namespace wavelength
