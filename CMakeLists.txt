@@ -31,3 +31,4 @@ wavelength_add_layer(simulation sizing)
 wavelength_add_layer(cli)
 
 add_subdirectory(benchmarks)
+add_subdirectory(packaging)

@@ -20,7 +20,7 @@ struct ScenarioCatalog {
   ValueInterval<Rate> mean_rate{2_Mbps, 2_Mbps};  // Of the top rendition.
   std::vector<double> ladder{1.0, 0.7, 0.45, 0.25};
   int replica_count = 3;
-  std::optional<double> frame_rate;  // Absent: 30, or that of the trace.
+  double frame_rate = 30;
   Duration keyframe_interval = 2s;
   std::vector<std::filesystem::path> traces;
 };

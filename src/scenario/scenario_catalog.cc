@@ -33,8 +33,9 @@ Result<GeneratedCatalogSpec> MakeCatalogSpec(const Scenario& scenario) {
                             .min_mean_rate = catalog.mean_rate.low,
                             .max_mean_rate = catalog.mean_rate.high,
                             .ladder = catalog.ladder,
+                            .frame_rate = catalog.frame_rate,
                             .keyframe_interval = catalog.keyframe_interval};
-  if (catalog.frame_rate) spec.frame_rate = *catalog.frame_rate;
+
   for (const std::filesystem::path& path : catalog.traces) {
     auto trace = LoadTrace(path);
     if (!trace) return trace.error().WithContext("catalog.traces");
