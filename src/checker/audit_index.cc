@@ -88,12 +88,36 @@ void CountStreamChanges(StreamId id, const std::vector<AuditedState>& states, Du
   report.max_schedule_change_count = std::max(report.max_schedule_change_count, imposed_count);
 }
 
+// A relay changes a stream's origin at the stream's next read, which can be seconds away when its
+// buffer is full. So the first change after a failure times the failover, and not the last.
+void MeasureOriginFailovers(const History& history, const AuditIndex& index,
+                            HistoryReport& report) {
+  std::map<const NodeFailure*, Duration> first_delays;
+  for (const auto& [id, states] : index) {
+    for (auto state = states.begin() + 1; state < states.end(); ++state) {
+      if (state->cause != pb::CAUSE_ORIGIN_FAILOVER) continue;
+      const NodeFailure* failure =
+          FindRecentFailure(history, std::prev(state)->origin, state->time);
+      if (failure == nullptr) continue;
+      const Duration delay = state->time - failure->start;
+      ++report.failover_count;
+      report.max_origin_change = std::max(report.max_origin_change, delay);
+      Duration& first_delay = first_delays.try_emplace(failure, delay).first->second;
+      first_delay = std::min(first_delay, delay);
+    }
+  }
+  for (const auto& [failure, delay] : first_delays) {
+    report.max_failover = std::max(report.max_failover, delay);
+  }
+}
+
 }  // namespace
 
 AuditIndex IndexAuditRecord(const History& history, HistoryReport& report) {
   AuditIndex index;
   for (const auto& log : history.shard_logs) IndexShardLog(log, history.duration, index, report);
   for (const auto& [id, states] : index) CountStreamChanges(id, states, history.duration, report);
+  MeasureOriginFailovers(history, index, report);
   return index;
 }
 

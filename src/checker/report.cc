@@ -88,6 +88,7 @@ boost::json::object ConvertReportToJson(const HistoryReport& report) {
   json.insert({{"failover_count", report.failover_count},
                {"failover_stall_count", report.failover_stall_count},
                {"max_failover_s", ToSeconds(report.max_failover)},
+               {"max_origin_change_s", ToSeconds(report.max_origin_change)},
                {"max_admission_outage_s", ToSeconds(report.max_admission_outage)},
                {"max_reclaim_s", ToSeconds(report.max_reclaim)},
                {"downgrade_count", report.downgrade_count},

@@ -87,6 +87,7 @@ struct HistoryReport {
   int64_t failover_count = 0;
   int64_t failover_stall_count = 0;
   Duration max_failover{};
+  Duration max_origin_change{};
   Duration max_admission_outage{};
   Duration max_reclaim{};
 

@@ -70,10 +70,7 @@ class PlayChecker {
     }
   }
 
-  void FinishPlay() {
-    EndWaiting(history_.duration);
-    MeasureOriginFailovers();
-  }
+  void FinishPlay() { EndWaiting(history_.duration); }
 
  private:
   void AddViolation(ViolationKind kind, Duration time, std::string_view text) {
@@ -131,8 +128,12 @@ class PlayChecker {
     }
     const ViewerEvent* stall = std::exchange(stall_, nullptr);
     if (stall == nullptr || is_slow_) return;
-    if (IsWithinFailover(stall->time, time)) {
+    if (const NodeFailure* failure = FindExcusingFailure(stall->time, time)) {
       ++report_.failover_stall_count;
+      // An origin's failure causes no reconnection that would time the next frame.
+      if (FindConfigEntry(history_.cluster.origins, "origin", failure->node)) {
+        report_.max_failover = std::max(report_.max_failover, time - failure->start);
+      }
       return;
     }
     AddViolation(ViolationKind::kStall, stall->time,
@@ -141,14 +142,18 @@ class PlayChecker {
                              ToSeconds(time - stall->time), stall->value));
   }
 
-  bool IsWithinFailover(Duration start, Duration end) const {
-    return std::ranges::any_of(history_.failures, [&](const NodeFailure& failure) {
+  // Returns a failure on the stream's path that excuses a stall during [start, end], or null.
+  const NodeFailure* FindExcusingFailure(Duration start, Duration end) const {
+    for (const NodeFailure& failure : history_.failures) {
       const auto uses_node = [&](const AuditedState& state) {
         return state.relay == failure.node || state.origin == failure.node;
       };
-      return failure.start <= start && end <= failure.start + kFailoverBound &&
-             HasState(failure.start, start, uses_node);
-    });
+      if (failure.start <= start && end <= failure.start + kFailoverBound &&
+          HasState(failure.start, start, uses_node)) {
+        return &failure;
+      }
+    }
+    return nullptr;
   }
 
   void HandleConnection(const ViewerEvent& event) {
@@ -166,8 +171,9 @@ class PlayChecker {
           fmt::format("continued on {} at frame {} instead of {}", event.detail, event.value,
                       next_frame_index_));
     }
-    if (const NodeFailure* failure = std::exchange(relay_failure_, nullptr))
-      RecordFailover(*failure, event.time);
+    if (const NodeFailure* failure = std::exchange(relay_failure_, nullptr)) {
+      RecordRelayFailover(*failure, event.time);
+    }
   }
 
   void HandleDisconnection(const ViewerEvent& event) {
@@ -180,31 +186,14 @@ class PlayChecker {
     }
   }
 
-  // A viewer does not notice these. The record's time is an upper bound, because a relay reads from
-  // the backup origin before it reports the change.
-  void MeasureOriginFailovers() {
-    for (size_t index = 1; index < states_.size(); ++index) {
-      const AuditedState& state = states_[index];
-      if (state.cause != pb::CAUSE_ORIGIN_FAILOVER) continue;
-      const NodeFailure* failure =
-          FindRecentFailure(history_, states_[index - 1].origin, state.time);
-      if (failure != nullptr)
-        CountFailover(state.time - std::max(failure->start, states_[index - 1].time));
-    }
-  }
-
-  void RecordFailover(const NodeFailure& failure, Duration time) {
+  void RecordRelayFailover(const NodeFailure& failure, Duration time) {
     const Duration delay = time - failure.start;
-    CountFailover(delay);
+    ++report_.failover_count;
+    report_.max_failover = std::max(report_.max_failover, delay);
     if (delay <= kFailoverBound) return;
     AddViolation(
         ViolationKind::kLateFailover, time,
         fmt::format("got its next frame {:.3f} s after {} failed", ToSeconds(delay), failure.node));
-  }
-
-  void CountFailover(Duration delay) {
-    ++report_.failover_count;
-    report_.max_failover = std::max(report_.max_failover, delay);
   }
 
   const History& history_;

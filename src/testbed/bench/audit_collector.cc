@@ -30,47 +30,57 @@ Result<std::vector<TimedBatch>> AuditCollector::FinishCollecting(Duration start_
 }
 
 // Asks every controller, since one that is cut off from the store still answers with its old log.
+// A controller refills a gap in its archive from the store, so a gap is accepted only at the end.
 Status AuditCollector::CollectUntilFinishing(const std::filesystem::path& output_file) {
-  WL_ASSIGN_OR_RETURN(const FileDescriptor file,
-                      OpenFile(output_file, O_WRONLY | O_CREAT | O_TRUNC));
-  HttpClient client;
+  WL_ASSIGN_OR_RETURN(output_, OpenFile(output_file, O_WRONLY | O_CREAT | O_TRUNC));
+  const auto read_controllers = [&](GapPolicy gap_policy) -> Status {
+    for (const std::string& url : controllers_.controller_urls)
+      WL_RETURN_IF_ERROR(ReadNewBatches(url, gap_policy));
+    return {};
+  };
   for (bool is_last_round = false; !is_last_round;) {
     std::this_thread::sleep_for(kPollInterval);
     is_last_round = is_finishing_;
-    for (const std::string& url : controllers_.controller_urls) {
-      for (;;) {
-        const uint64_t last_sequence = batches_.empty() ? 0 : batches_.back().batch->sequence();
-        HttpRequest request{.target =
-                                fmt::format("/v1/log?shard={}&after={}", shard_, last_sequence)};
-        AddBearerToken(request, controllers_.operator_token);
-        const Duration request_time = ReadUnixTime();
-        const Result<HttpResponse> response =
-            client.SendBlocking(url, request, {.timeout = kPageTimeout});
-        if (!response || !CheckHttpStatus(*response) || response->body.empty()) break;
-        WL_RETURN_IF_ERROR(WriteAll(file.get(), response->body));
-        WL_RETURN_IF_ERROR(ParsePage(response->body));
-        if (batches_.back().time > request_time - kPollInterval) break;
-      }
-    }
+    WL_RETURN_IF_ERROR(read_controllers(GapPolicy::kStop));
   }
-  return {};
+  return read_controllers(GapPolicy::kAccept);
 }
 
-Status AuditCollector::ParsePage(const std::string& page) {
+Status AuditCollector::ReadNewBatches(const std::string& url, GapPolicy gap_policy) {
+  const Duration start_time = ReadUnixTime();
+  for (;;) {
+    const uint64_t last_sequence = GetLastSequence();
+    HttpRequest request{.target = fmt::format("/v1/log?shard={}&after={}", shard_, last_sequence)};
+    AddBearerToken(request, controllers_.operator_token);
+    const Result<HttpResponse> response =
+        client_.SendBlocking(url, request, {.timeout = kPageTimeout});
+    if (!response || !CheckHttpStatus(*response)) return {};
+    WL_RETURN_IF_ERROR(AppendPage(response->body, gap_policy));
+    if (GetLastSequence() == last_sequence || batches_.back().time > start_time) return {};
+  }
+}
+
+uint64_t AuditCollector::GetLastSequence() const {
+  return batches_.empty() ? 0 : batches_.back().batch->sequence();
+}
+
+Status AuditCollector::AppendPage(std::string_view page, GapPolicy gap_policy) {
   google::protobuf::io::ArrayInputStream stream(page.data(), static_cast<int>(page.size()));
-  while (stream.ByteCount() < std::ssize(page)) {
+  size_t accepted_size = 0;
+  for (; accepted_size < page.size(); accepted_size = stream.ByteCount()) {
     auto batch = std::make_shared<pb::LogBatch>();
     if (!google::protobuf::util::ParseDelimitedFromZeroCopyStream(batch.get(), &stream, nullptr)) {
       return MakeError(ErrorCode::kDataLoss, "GET /v1/log returned an invalid batch of shard {}",
                        shard_);
     }
+    if (gap_policy == GapPolicy::kStop && batch->sequence() > GetLastSequence() + 1) break;
     auto& records = *batch->mutable_records();
     records.erase(
         std::remove_if(records.begin(), records.end(), std::mem_fn(&pb::LogRecord::is_snapshot)),
         records.end());
     batches_.push_back({RemoveClockOffset(Duration(batch->unix_time_us())), batch});
   }
-  return {};
+  return WriteAll(output_.get(), page.substr(0, accepted_size));
 }
 
 // A batch is read soon after it is written, so the right offset gives the time closest to now.

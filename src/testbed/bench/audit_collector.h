@@ -23,16 +23,22 @@ class AuditCollector {
   Result<std::vector<TimedBatch>> FinishCollecting(Duration start_unix_time);
 
  private:
+  enum class GapPolicy { kStop, kAccept };
+
   Status CollectUntilFinishing(const std::filesystem::path& output_file);
-  Status ParsePage(const std::string& page);
+  Status ReadNewBatches(const std::string& url, GapPolicy gap_policy);
+  Status AppendPage(std::string_view page, GapPolicy gap_policy);
+  uint64_t GetLastSequence() const;
   Duration RemoveClockOffset(Duration leader_time) const;
 
   ClusterAccess controllers_;
   uint32_t shard_;
   std::vector<Duration> clock_offsets_;
+  HttpClient client_;
+  FileDescriptor output_;
   std::vector<TimedBatch> batches_;  // Timed from the Unix epoch.
   std::atomic<bool> is_finishing_ = false;
-  std::future<Status> result_;
+  std::future<Status> result_;  // Last, because its thread uses the other members.
 };
 
 }  // namespace wavelength
