@@ -8,6 +8,7 @@
 #include <iterator>
 
 #include "base/file.h"
+#include "base/quoted_text.h"
 #include "catalog/catalog_format.h"
 #include "catalog/checksum.h"
 
@@ -49,7 +50,7 @@ Result<PrecomputedTitle> PrecomputeTitle(TitleMetadata metadata,
   if (metadata.recipe) WL_RETURN_IF_ERROR(ValidateSyntheticRecipe(*metadata.recipe));
   auto ladder_words = PrecomputeLadder(renditions, options);
   if (!ladder_words)
-    return ladder_words.error().WithContext(fmt::format("title {:?}", metadata.id));
+    return ladder_words.error().WithContext(fmt::format("title {}", QuoteText(metadata.id)));
   TitleIndexEntry entry{.metadata = std::move(metadata),
                         .duration = renditions[0].duration,
                         .frame_count = static_cast<uint32_t>(renditions[0].frame_count()),

@@ -4,6 +4,7 @@
 #include <array>
 #include <bit>
 
+#include "base/quoted_text.h"
 #include "catalog/checksum.h"
 
 namespace wavelength {
@@ -122,7 +123,8 @@ Result<TitleIndexEntry> ReadIndexEntry(WordReader& reader, std::span<const Packe
   entry.version = reader.ReadWord();
   const uint64_t trace_number = reader.ReadWord();
   if (reader.has_failed() || trace_number > traces.size()) {
-    return MakeDataLossError("the index entry of title {:?} is malformed", entry.metadata.id);
+    return MakeDataLossError("the index entry of title {} is malformed",
+                             QuoteText(entry.metadata.id));
   }
   if (auto& recipe = entry.metadata.recipe) {
     if (trace_number != 0) recipe->trace = traces[trace_number - 1];
@@ -163,7 +165,7 @@ Result<TitleList> DecodeCatalog(WordSpan words, const std::shared_ptr<const void
     WL_ASSIGN_OR_RETURN(TitleIndexEntry entry, ReadIndexEntry(index_reader, traces));
     const WordSpan ladder_words = file_reader.ReadWords(index_reader.ReadWord());
     if (file_reader.has_failed()) {
-      return MakeDataLossError("the file ends within title {:?}", entry.metadata.id);
+      return MakeDataLossError("the file ends within title {}", QuoteText(entry.metadata.id));
     }
     title = std::make_shared<const Title>(std::move(entry), ladder_words, storage);
   }

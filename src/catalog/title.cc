@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/quoted_text.h"
 #include "catalog/checksum.h"
 #include "smoothing/precompute.h"
 
@@ -40,7 +41,8 @@ const Result<std::vector<Rendition>>& Title::LoadRenditions() const {
   std::call_once(load_flag_, [this] {
     renditions_ = VerifyAndDecodeLadder(entry_, ladder_words_);
     if (renditions_) return;
-    renditions_ = renditions_.error().WithContext(fmt::format("title {:?} is corrupt", id()));
+    renditions_ =
+        renditions_.error().WithContext(fmt::format("title {} is corrupt", QuoteText(id())));
     spdlog::error("{}", renditions_.error().message);
   });
   return renditions_;

@@ -125,19 +125,24 @@ SyntheticRecipe TitleGenerator::DrawRecipe(size_t title_index) const {
   return recipe;
 }
 
-Result<PrecomputedTitle> TitleGenerator::GenerateTitle(size_t title_index) const {
-  const SyntheticRecipe recipe = DrawRecipe(title_index);
-  WL_RETURN_IF_ERROR(ValidateSyntheticRecipe(recipe));
+std::vector<FrameIndex> TitleGenerator::BuildFrameIndices(const SyntheticRecipe& recipe) const {
   std::vector<FrameIndex> renditions(spec_.ladder.size());
   for (size_t rendition = 0; rendition < renditions.size(); ++rendition) {
     renditions[rendition] = BuildSyntheticFrameIndex(recipe, rendition);
   }
+  return renditions;
+}
+
+Result<PrecomputedTitle> TitleGenerator::GenerateTitle(size_t title_index) const {
+  const SyntheticRecipe recipe = DrawRecipe(title_index);
+  WL_RETURN_IF_ERROR(ValidateSyntheticRecipe(recipe));
   TitleMetadata metadata{
       .id = FormatGeneratedTitleId(title_index),
       .name = fmt::format("Synthetic title {}", title_index),
       .content_hash = trace_hashes_.empty() ? 0 : trace_hashes_[title_index % trace_hashes_.size()],
       .recipe = recipe};
-  return PrecomputeTitle(std::move(metadata), renditions, {.byte_scale = spec_.byte_scale});
+  return PrecomputeTitle(std::move(metadata), BuildFrameIndices(recipe),
+                         {.byte_scale = spec_.byte_scale});
 }
 
 Result<uint64_t> TitleGenerator::ComputeFingerprint() const {

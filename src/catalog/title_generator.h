@@ -42,6 +42,8 @@ class TitleGenerator {
   SyntheticRecipe DrawRecipe(size_t title_index) const;
   Result<PrecomputedTitle> GenerateTitle(size_t title_index) const;
 
+  std::vector<FrameIndex> BuildFrameIndices(const SyntheticRecipe& recipe) const;
+
   // A hash that differs between specs, and between releases that generate other titles.
   Result<uint64_t> ComputeFingerprint() const;
 

@@ -55,6 +55,12 @@ Polyline ApplyGuardRamp(const Polyline& decoded, const GuardRamp& ramp) {
   InsertPoint(points, guard.initial_end_time());
   InsertPoint(points, guard.fast_begin_time());
   InsertPoint(points, guard.fast_end_time());
+  // The size limit is applied only at points; this one makes it exact at the end of the fast
+  // growth.
+  const Duration fast_end_clock =
+      guard.fast_end_time() - guard.ComputeGuardTime(guard.fast_end_time());
+  InsertPoint(points, FindLastTimeAtOffset(
+                          points, EvaluatePolyline(points, fast_end_clock) + ramp.max_guard_size));
 
   size_t output_size = 0;
   size_t next = 1;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "smoothing/frame_index.h"
+
 namespace wavelength {
 
 size_t HopSchedule::FindFirstStoredIndex() const {
@@ -16,9 +18,8 @@ SchedulePoint HopSchedule::GetEndPoint() const {
 
 Bytes HopSchedule::EvaluateOffset(Duration clock) const {
   if (clock <= prefix.back().time) return EvaluatePolyline(prefix, clock);
-  if (const SchedulePoint end = GetEndPoint(); clock >= end.time) return end.offset;
-  const size_t next = stored->FindPointAfter(clock + lead);
-  return InterpolateOffset(GetStoredPoint(next - 1), GetStoredPoint(next), clock);
+  return std::max(prefix.back().offset,
+                  stored->EvaluateOffset(std::min(clock, kMaxTitleDuration) + lead) + offset_shift);
 }
 
 Rate HopSchedule::ComputeMaxRate() const {

@@ -130,7 +130,7 @@ Polyline ComputeLowerEnvelope(PolylineView first, PolylineView second) {
 }
 
 Polyline RaisePolyline(Polyline polyline, Bytes offset) {
-  if (polyline.front().offset >= offset) return polyline;
+  if (polyline.front().offset > offset) return polyline;
   const SchedulePoint crossing{FindLastTimeAtOffset(polyline, offset), offset};
   std::erase_if(polyline, [&](SchedulePoint point) { return point.offset <= offset; });
   polyline.insert(polyline.begin(), crossing);

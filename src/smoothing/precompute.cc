@@ -10,8 +10,8 @@ namespace wavelength {
 namespace {
 
 // Powers of two, with intermediate sizes where a relay's share for one stream usually falls.
-constexpr std::array kBufferGrid = {128_KiB, 256_KiB, 512_KiB, 1_MiB,  2_MiB,  3_MiB,
-                                    4_MiB,   6_MiB,   8_MiB,   16_MiB, 32_MiB, 64_MiB};
+constexpr std::array kBufferGrid = {256_KiB, 512_KiB, 1_MiB,  2_MiB,  3_MiB, 4_MiB,
+                                    6_MiB,   8_MiB,   16_MiB, 32_MiB, 64_MiB};
 
 std::string DescribeRendition(size_t rendition) { return fmt::format("rendition {}", rendition); }
 
@@ -52,7 +52,7 @@ std::vector<uint32_t> SelectKeyframes(std::span<const FrameIndex> renditions,
 }
 
 Status EncodeSchedules(const FrameIndex& index, double byte_scale, std::vector<uint64_t>& words) {
-  const ScheduleSolver solver(index);
+  ScheduleSolver solver(index);
   if (const Bytes max_size = kBufferGrid.back().ScaleBy(byte_scale);
       solver.min_buffer_size() > max_size) {
     return MakeInvalidArgument("the peak rate needs a buffer of {} bytes; the limit is {}",
@@ -80,10 +80,17 @@ Result<std::vector<uint64_t>> PrecomputeLadder(std::span<const FrameIndex> rendi
                                                const PrecomputeOptions& options) {
   WL_RETURN_IF_ERROR(ValidateLadder(renditions));
   const std::vector<uint32_t> keyframes = SelectKeyframes(renditions, options.min_keyframe_spacing);
-  std::vector<uint64_t> words{renditions.size()};
+  std::vector<uint64_t> timeline_words;
+  KeyframeTimeline::Encode(*std::ranges::max_element(renditions, {}, &FrameIndex::duration),
+                           keyframes, timeline_words);
+  WordReader timeline_reader(timeline_words);
+  const KeyframeTimeline timeline = KeyframeTimeline::Decode(timeline_reader);
+
+  std::vector<uint64_t> words = timeline_words;
+  words.push_back(renditions.size());
   for (size_t rendition = 0; rendition < renditions.size(); ++rendition) {
     const FrameIndex& index = renditions[rendition];
-    KeyframeTable::Encode(index, keyframes, words);
+    KeyframeTable::Encode(index, timeline, words);
     if (const Status status = EncodeSchedules(index, options.byte_scale, words); !status) {
       return status.error().WithContext(DescribeRendition(rendition));
     }
@@ -94,9 +101,10 @@ Result<std::vector<uint64_t>> PrecomputeLadder(std::span<const FrameIndex> rendi
 
 Result<std::vector<Rendition>> DecodeLadder(WordSpan words) {
   WordReader reader(words);
+  const KeyframeTimeline timeline = KeyframeTimeline::Decode(reader);
   std::vector<Rendition> renditions;
   for (size_t count = reader.ReadCount(); count > 0 && !reader.has_failed(); --count) {
-    const KeyframeTable keyframes = KeyframeTable::Decode(reader);
+    const KeyframeTable keyframes = KeyframeTable::Decode(reader, timeline);
     std::vector<StoredSchedule> schedules(reader.ReadCount());
     for (StoredSchedule& schedule : schedules) schedule = StoredSchedule::Decode(reader);
     if (schedules.empty()) reader.MarkFailed();

@@ -18,16 +18,17 @@ class ScheduleSolver {
 
   // The taut string between the underflow and overflow envelopes. It starts at time 0 with a full
   // buffer, and ends when the underflow envelope reaches the last byte.
-  Polyline ComputeSchedule(Bytes buffer_size) const;
+  Polyline ComputeSchedule(Bytes buffer_size);
 
  private:
   // The bytes of the frames whose decode time is at most `tick`.
-  Bytes GetDecodedSize(int64_t tick) const;
-  Bytes GetOverflowLimit(int64_t tick, Bytes buffer_size) const;
-  Bytes GetUnderflowLimit(int64_t tick, Bytes buffer_size) const;
+  double GetDecodedSize(int64_t tick) const;
+  void ComputeEnvelopes(Bytes buffer_size);
 
-  int64_t tick_count_;
-  std::vector<Bytes> decoded_sizes_;  // By tick, and extended at both ends by the margins.
+  // By tick. Doubles hold the byte counts exactly, and have vector minimum and maximum operations.
+  std::vector<double> underflow_envelope_;
+  std::vector<double> overflow_envelope_;
+  std::vector<double> decoded_sizes_;  // Extended at both ends by the margins.
   Bytes min_buffer_size_;
 };
 

@@ -1,8 +1,10 @@
 #include <algorithm>
+#include <array>
 
 #include "smoothing/guard_ramp.h"
 #include "smoothing/join.h"
 #include "smoothing/join_prefix.h"
+#include "smoothing/stream_bounds.h"
 
 // Why a prefix is safe. From the last splice on, the stored schedule S neither underflows nor
 // overflows, so a prefix is safe wherever it is at most S, and at least S or the keyframe table's
@@ -15,14 +17,14 @@ namespace {
 constexpr Duration kImmediateResumeGuardTime = 1s;
 constexpr Duration kMinStartupDelay = 1ms;
 // A stream that is at most this far ahead of the stored schedule waits for it.
-constexpr Duration kMaxIdleTime = 400ms;
-
-using AppendBoundFunction = decltype(&KeyframeTable::AppendMaxDecodedBytes);
+constexpr Duration kMaxIdleTime = 200ms;
+// One that is farther ahead spreads this much of the stored schedule over the wait.
+constexpr Duration kMaxAdvanceTime = 1s;
 
 class SendJoiner {
  public:
   SendJoiner(RenditionLadder ladder, const SendJoinRequest& request, const StoredSchedule& stored)
-      : ladder_(ladder),
+      : bounds_(ladder, request.splices),
         request_(request),
         hop_{.stored = &stored, .offset_shift = GetOffsetShift(ladder, request.splices.back())},
         end_offset_(hop_.GetStoredPoint(stored.point_count() - 1).offset),
@@ -44,8 +46,7 @@ class SendJoiner {
       return std::nullopt;
     }
     Polyline stored = ListStoredPoints(stored_begin_time);
-    Polyline lower =
-        ComputeLowerEnvelope(ApplyGuardRamp(decoded, MakeGuardRamp(buffered_time)), stored);
+    Polyline lower = BuildLowerBound(decoded, buffered_time, stored);
     TruncateLowerBound(lower, meeting_point);
     const std::optional<Polyline> upper = BuildUpperBound(std::move(stored), lower);
     if (!upper) return std::nullopt;
@@ -58,6 +59,12 @@ class SendJoiner {
  private:
   SchedulePoint GetStartPoint(Duration startup_delay) const {
     return {request_.is_clock_running ? clock_ : playout_time_ - startup_delay, sent_offset_};
+  }
+
+  SchedulePoint GetIdleEndPoint() const { return {playout_time_ + kMaxIdleTime, sent_offset_}; }
+
+  Polyline BuildOverflowLimit(Duration end_time) const {
+    return bounds_.BuildOverflowLimit(playout_time_, end_time, request_.client_buffer_size);
   }
 
   SendJoin MakeResult(Polyline prefix, Duration startup_delay) const {
@@ -75,31 +82,8 @@ class SendJoiner {
     return ClipPolyline(std::move(points), begin_time);
   }
 
-  // One of the keyframe tables' bounds of the decoded bytes, across the splices.
-  Polyline BuildDecodedBound(AppendBoundFunction append_bound, Duration begin_time,
-                             Duration end_time) const {
-    const std::span<const StreamSplice> splices = request_.splices;
-    const KeyframeTable& keyframes = ladder_[splices.back().rendition].keyframes();
-    size_t begin =
-        std::max<size_t>(keyframes.FindAtOrBeforeTime(begin_time), splices[0].keyframe_index);
-    const size_t end = keyframes.FindAtOrBeforeTime(end_time) + 1;
-    Polyline bound;
-    bound.reserve(2 * (end - begin));
-    for (size_t index = 0; index < splices.size(); ++index) {
-      const size_t splice_end =
-          index + 1 < splices.size()
-              ? std::clamp<size_t>(splices[index + 1].keyframe_index, begin, end)
-              : end;
-      (ladder_[splices[index].rendition].keyframes().*append_bound)(
-          begin, splice_end, GetOffsetShift(ladder_, splices[index]), bound);
-      begin = splice_end;
-    }
-    return bound;
-  }
-
   Polyline BuildMaxDecodedBytes() const {
-    Polyline decoded = BuildDecodedBound(&KeyframeTable::AppendMaxDecodedBytes, playout_time_,
-                                         horizon_ + kFullGuardTime);
+    Polyline decoded = bounds_.BuildMaxDecodedBytes(playout_time_, horizon_ + kFullGuardTime);
     if (!request_.is_clock_running || ComputeBufferedTime(decoded) >= kMinGuardTime) return decoded;
     // The stored schedule, delayed by its least guard time, is an upper bound too. For a small
     // buffer it is the tighter one.
@@ -144,27 +128,43 @@ class SendJoiner {
             .max_guard_size = hop_.stored->buffer_size() / 2};
   }
 
-  // The most that the client can hold, according to the keyframe tables, until `end_time`.
-  Polyline BuildOverflowLimit(Duration end_time) const {
-    Polyline decoded = BuildDecodedBound(&KeyframeTable::AppendMinDecodedBytes,
-                                         playout_time_ - kClockTolerance, end_time - 1us);
-    Polyline limit = ShiftPolyline(std::move(decoded), kClockTolerance,
-                                   request_.client_buffer_size - kRoundingMargin);
-    limit.push_back({limit.back().time + 1us, limit.back().offset + end_offset_});
-    return RaisePolyline(ClipPolyline(std::move(limit), playout_time_), sent_offset_);
+  Polyline BuildLowerBound(const Polyline& decoded, Duration buffered_time, Polyline stored) const {
+    if (splice_time_ > playout_time_) {
+      // `stored` is constant before the switch. A stream that reached it early would have to idle.
+      stored.insert(stored.begin(),
+                    {{playout_time_ - kMinJoinDuration, request_.splices.back().stream_offset},
+                     {splice_time_ - kFirstFrameGuardTime, stored[0].offset}});
+    }
+    return ComputeLowerEnvelope(ApplyGuardRamp(decoded, MakeGuardRamp(buffered_time)), stored);
+  }
+
+  // The overflow limit until the last splice. It does not hold a client with a full buffer idle.
+  Polyline BuildSwitchLimit() const {
+    Polyline limit = RaisePolyline(BuildOverflowLimit(splice_time_), sent_offset_);
+    if (limit[0].time <= GetIdleEndPoint().time) return limit;
+    limit = RaisePolyline(std::move(limit), bounds_.FindSafeOffset(GetIdleEndPoint().time,
+                                                                   request_.client_buffer_size));
+    limit.insert(limit.begin(), GetIdleEndPoint());
+    return limit;
+  }
+
+  // The upper bound for a stream that is ahead of the stored schedule. A long wait would look like
+  // a failed relay, so the stream continues at a low rate if the client's buffer permits.
+  Polyline RaiseToSentOffset(Polyline stored) const {
+    Polyline upper = RaisePolyline(std::move(stored), sent_offset_);
+    if (upper[0].time <= GetIdleEndPoint().time) return upper;
+    InsertPoint(upper, std::min(upper[0].time + kMaxAdvanceTime, upper[1].time));
+    const std::array segment{GetIdleEndPoint(), upper[1]};
+    if (IsNeverAbove(segment, BuildOverflowLimit(upper[1].time))) upper[0] = segment[0];
+    return upper;
   }
 
   // Empty if no upper bound is known to be both safe and above `lower`.
   std::optional<Polyline> BuildUpperBound(Polyline stored, PolylineView lower) const {
-    if (sent_offset_ > EvaluatePolyline(stored, playout_time_ + kMaxIdleTime)) {
-      // Sending nothing until the stored schedule catches up would look like a failed relay.
-      Polyline limit = BuildOverflowLimit(horizon_);
-      if (IsNeverAbove(lower, limit)) return limit;
-    }
-    stored = RaisePolyline(std::move(stored), sent_offset_);
+    if (sent_offset_ > stored.front().offset) stored = RaiseToSentOffset(std::move(stored));
     if (request_.splices.size() == 1 || splice_time_ + kClockTolerance <= playout_time_)
       return stored;
-    const Polyline limit = BuildOverflowLimit(splice_time_);
+    const Polyline limit = BuildSwitchLimit();
     if (!IsNeverAbove(lower, limit)) return std::nullopt;
     return ComputeLowerEnvelope(stored, limit);
   }
@@ -187,7 +187,7 @@ class SendJoiner {
     return std::max(delay, std::min(required_delay, max_delay));
   }
 
-  RenditionLadder ladder_;
+  StreamBounds bounds_;
   const SendJoinRequest& request_;
   HopSchedule hop_;  // Without a prefix.
   Bytes end_offset_;

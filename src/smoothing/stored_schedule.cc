@@ -1,5 +1,8 @@
 #include "smoothing/stored_schedule.h"
 
+#include <algorithm>
+#include <array>
+
 namespace wavelength {
 
 void StoredSchedule::Encode(Bytes buffer_size, Rate curve_rate, PolylineView points,
@@ -28,6 +31,13 @@ StoredSchedule StoredSchedule::Decode(WordReader& reader) {
 
 size_t StoredSchedule::FindPointAfter(Duration time) const {
   return time < Duration::zero() ? 0 : ticks_.CountAtMost(time / kScheduleTick);
+}
+
+Bytes StoredSchedule::EvaluateOffset(Duration time) const {
+  const size_t next = FindPointAfter(time);
+  const std::array segment{GetPoint(next == 0 ? 0 : next - 1),
+                           GetPoint(std::min(next, point_count() - 1))};
+  return EvaluatePolyline(segment, time);
 }
 
 }  // namespace wavelength

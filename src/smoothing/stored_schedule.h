@@ -30,6 +30,8 @@ class StoredSchedule {
   }
   // The index of the first point after `time`; point_count() if there is none.
   size_t FindPointAfter(Duration time) const;
+  // The offset at `time`, rounded down.
+  Bytes EvaluateOffset(Duration time) const;
 
  private:
   Bytes buffer_size_;

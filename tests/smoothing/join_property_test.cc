@@ -3,7 +3,7 @@
 
 #include "base/unit_text.h"
 #include "tests/smoothing/playback_model.h"
-#include "tests/smoothing/random_frames.h"
+#include "tests/smoothing/test_frames.h"
 
 namespace wavelength {
 namespace {
@@ -26,6 +26,19 @@ TestCase DrawTestCase(Random& random) {
 
 void AssertOk(const Status& status) {
   if (!status) RC_FAIL(status.error().message);
+}
+
+// After kGuardRampTime, a new stream holds kFailoverGuardTime, half its buffer, or as much as the
+// stored schedule.
+void CheckGuardRamp(const ModelTitle& title, const SendJoinRequest& request,
+                    const HopSchedule& send) {
+  const std::vector<StreamFrame> frames = ListStreamFrames(title, request.splices);
+  const Duration clock = request.clock + kGuardRampTime;
+  const Bytes expected =
+      std::min({GetDecodedSize(frames, clock + kFailoverGuardTime - kTimeRounding),
+                GetDecodedSize(frames, clock - kTimeRounding) + send.stored->buffer_size() / 2,
+                EvaluatePolyline(ListStoredPoints(*send.stored), clock) + send.offset_shift});
+  RC_ASSERT(send.EvaluateOffset(clock + kTimeRounding) + kOffsetRounding >= expected);
 }
 
 // Joins a random origin schedule from a random relay buffer level.
@@ -66,6 +79,7 @@ RC_GTEST_PROP(JoinProperty, EveryKeyframeStartsSafelyOnBothHops, ()) {
     RC_ASSERT(join.has_value());
     RC_ASSERT(join->startup_delay <= kDefaultStartupDelay);
     AssertOk(CheckSendSchedule(title, request, join->schedule));
+    CheckGuardRamp(title, request, join->schedule);
     CheckRandomFetchJoin(rendition, join->schedule, random);
   }
 }

@@ -48,6 +48,15 @@ inline std::vector<StreamFrame> ListStreamFrames(const ModelTitle& title,
   return frames;
 }
 
+inline Bytes GetDecodedSize(const std::vector<StreamFrame>& frames, Duration time) {
+  const auto next = std::ranges::upper_bound(frames, time, {}, &StreamFrame::decode_time);
+  return next == frames.begin() ? 0_B : next[-1].end_offset;
+}
+
+inline Polyline ListStoredPoints(const StoredSchedule& stored) {
+  return HopSchedule{.prefix = {stored.GetPoint(0)}, .stored = &stored}.ListPoints();
+}
+
 // Joins round offsets to bytes and times to microseconds.
 inline constexpr Bytes kOffsetRounding = 3_B;
 inline constexpr Duration kTimeRounding = 10us;

@@ -9,6 +9,14 @@
 
 namespace wavelength {
 
+// 25 frames a second, with a keyframe every 2 s.
+inline FrameIndex MakeConstantRateFrames(Duration duration, Rate rate) {
+  FrameIndex index{.duration = duration};
+  for (Duration time{}; time < duration; time += 40ms)
+    index.AppendFrame(time, (rate * 40ms).count(), time % 2s == 0s);
+  return index;
+}
+
 // For use in a RapidCheck property.
 inline Random MakePropertyRandom() {
   return Random(
