@@ -17,9 +17,22 @@ constexpr Duration kWaitMargin = 3s;
 // controller takeover.
 constexpr Duration kAnswerTime = 1500ms;
 constexpr Duration kMaxRetryAfter = 30s;
+// The forecast relies on this fraction of the early departures seen within about this time.
+constexpr double kTrustedDepartureFraction = 0.6;
+constexpr Duration kDepartureTimeConstant = 20s;
 
 uint64_t MakeRegionKey(const Region& region) { return uint64_t{region.index} * 2; }
 uint64_t MakeOriginKey(NodeIndex origin) { return uint64_t{origin} * 2 + 1; }
+
+// The queues that gain capacity when the playing stream ends.
+void VisitQueueKeys(const PlannedStream& stream, auto visit) {
+  visit(MakeRegionKey(*stream.region));
+  if (stream.reservation.uses_origin()) visit(MakeOriginKey(stream.reservation.path.origin));
+}
+
+LedgerTime GetEndTime(const PlannedStream& stream) {
+  return stream.reservation.clock_origin + stream.title->title->duration();
+}
 
 Rate GetRequestedRate(const PlannedStream& stream) {
   return stream.GetCurveRate(stream.renditions.best);
@@ -30,10 +43,7 @@ Rate GetRequestedRate(const PlannedStream& stream) {
 void AdmissionQueue::CountReservation(const PlannedStream& stream, int sign) {
   const Reservation& reservation = stream.reservation;
   if (reservation.send) {
-    CountEndTime(MakeRegionKey(*stream.region), stream, sign);
-    if (reservation.uses_origin()) {
-      CountEndTime(MakeOriginKey(reservation.path.origin), stream, sign);
-    }
+    VisitQueueKeys(stream, [&](QueueKey key) { CountEndTime(key, stream, sign); });
   } else if (reservation.state == pb::STREAM_QUEUED && sign > 0) {
     deadlines_.emplace(reservation.queue_deadline, stream.id);
     JoinQueue(stream, {});
@@ -43,11 +53,25 @@ void AdmissionQueue::CountReservation(const PlannedStream& stream, int sign) {
   }
 }
 
+Rate AdmissionQueue::Queue::GetDepartedRate(LedgerTime now) const {
+  return departed_rate.ScaleBy(
+      std::exp(ToSeconds(last_departure_time - now) / ToSeconds(kDepartureTimeConstant)));
+}
+
+void AdmissionQueue::CountDeparture(const PlannedStream& stream) {
+  const LedgerTime now = state_.now();
+  if (!stream.reservation.send || now + 1s >= GetEndTime(stream)) return;
+  VisitQueueKeys(stream, [&](QueueKey key) {
+    Queue& queue = queues_[key];
+    queue.departed_rate =
+        queue.GetDepartedRate(now) + stream.reservation.send->stored->curve_rate();
+    queue.last_departure_time = now;
+  });
+}
+
 void AdmissionQueue::CountEndTime(QueueKey key, const PlannedStream& stream, int sign) {
-  const Reservation& reservation = stream.reservation;
-  const LedgerTime end_time = reservation.clock_origin + stream.title->title->duration();
-  const auto entry = ending_rates_.try_emplace({key, end_time / 1s}).first;
-  entry->second += reservation.send->stored->curve_rate() * sign;
+  const auto entry = ending_rates_.try_emplace({key, GetEndTime(stream) / 1s}).first;
+  entry->second += stream.reservation.send->stored->curve_rate() * sign;
   if (entry->second == Rate()) ending_rates_.erase(entry);
 }
 
@@ -87,9 +111,14 @@ PlacementFailure AdmissionQueue::FindWaitingShortage(const Region& region) const
   return queue->second.shortage;
 }
 
-Duration AdmissionQueue::ForecastWait(QueueKey key, Rate demand, Duration horizon) const {
+Duration AdmissionQueue::ForecastWait(QueueKey key, Rate demand, Duration horizon) {
+  const Rate departures_per_second =
+      queues_[key]
+          .GetDepartedRate(state_.now())
+          .ScaleBy(kTrustedDepartureFraction / ToSeconds(kDepartureTimeConstant));
   Duration wait{};
   for (; demand > Rate() && wait < horizon; wait += 1s) {
+    demand -= departures_per_second;
     const auto entry = ending_rates_.find({key, (state_.now() + wait) / 1s});
     if (entry != ending_rates_.end()) demand -= entry->second;
   }

@@ -19,6 +19,9 @@ class AdmissionQueue final : public ReservationObserver {
 
   void CountReservation(const PlannedStream& stream, int sign) override;
 
+  // Call it before a stream ends. Streams that end early shorten the forecast.
+  void CountDeparture(const PlannedStream& stream);
+
   // The shortage of the requests that wait for the region's relays, if any do.
   PlacementFailure FindWaitingShortage(const Region& region) const;
 
@@ -38,15 +41,19 @@ class AdmissionQueue final : public ReservationObserver {
     Rate demand;
     Shortage shortage;
     LedgerTime next_attempt_time{};
+    // The exponentially decayed sum of the rates of streams that ended early.
+    Rate departed_rate;
+    LedgerTime last_departure_time{};
+
+    Rate GetDepartedRate(LedgerTime now) const;
   };
 
   QueueKey ChooseQueue(const PlannedStream& stream, const Shortage& shortage) const;
   void JoinQueue(const PlannedStream& stream, const Shortage& shortage);
   void LeaveQueue(const PlannedStream& stream);
   void CountEndTime(QueueKey key, const PlannedStream& stream, int sign);
-  // How long until streams of a total rate of `demand` have reached the ends of their titles. The
-  // result is at most `horizon`.
-  Duration ForecastWait(QueueKey key, Rate demand, Duration horizon) const;
+  // How long until streams of a total rate of `demand` have ended. The result is at most `horizon`.
+  Duration ForecastWait(QueueKey key, Rate demand, Duration horizon);
   // False if the request stays at the head of the queue.
   bool ServeHead(QueueKey key, Queue& queue, std::vector<StreamChange>& changes);
 

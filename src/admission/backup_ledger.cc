@@ -42,6 +42,7 @@ void BackupLedger::Add(NodeIndex failed_node, const BlockLoad& load, int sign) {
   ExtendSeries(spare_.excess, sum.excess.size());
   RebaseFloor(spare_, std::max(spare_.floor, sum.floor));
   RaiseSeries(sum.floor - spare_.floor, sum.excess, spare_.excess);
+  peak_spare_ = spare_.FindPeak();
 }
 
 const BlockLoad& BackupLedger::GetLoad(NodeIndex failed_node) {
@@ -64,6 +65,7 @@ void BackupLedger::RecomputeSpare(size_t block_count) {
     max_floor = std::max(max_floor, load.floor);
   }
   if (is_complete) RebaseFloor(spare_, max_floor);
+  peak_spare_ = spare_.FindPeak();
   exact_block_count_ = is_complete ? std::numeric_limits<size_t>::max() : block_count;
 }
 

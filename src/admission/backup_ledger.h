@@ -1,6 +1,6 @@
 #pragma once
 
-#include <boost/container/flat_map.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "admission/load_series.h"
 
@@ -22,6 +22,7 @@ class BackupLedger {
   const BlockLoad& GetLoad(NodeIndex failed_node);
 
   const BlockLoad& spare_bound() const { return spare_; }
+  LoadUnits peak_spare_bound() const { return peak_spare_; }
   // Makes spare_bound() exact up to and including `block`, and returns its value there.
   LoadUnits ComputeSpare(size_t block);
 
@@ -35,9 +36,10 @@ class BackupLedger {
   void RecomputeSpare(size_t block_count);
 
   int64_t first_block_ = 0;
-  boost::container::flat_map<NodeIndex, FailureLoad> failures_;
+  boost::unordered_flat_map<NodeIndex, FailureLoad> failures_;
   // Its floor is the highest floor of failures_ or more, and its excess can be negative.
   BlockLoad spare_;
+  LoadUnits peak_spare_ = 0;
   size_t exact_block_count_ = 0;
 };
 

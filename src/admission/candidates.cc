@@ -8,8 +8,10 @@ namespace wavelength {
 namespace {
 
 constexpr size_t kMaxRankedRelayCount = 4;
-// In a larger region, a request compares this many consecutive relays from a random one on.
+// A request compares consecutive relays from a random one on, until it has seen this many with any
+// room, or kMaxRankedRelayCount with the given fraction free.
 constexpr size_t kMaxComparedRelayCount = 32;
+constexpr double kAmpleFreeFraction = 0.1;
 // A relay's backups go to at most this many of the relays after it. That bounds the ledger's
 // memory, which grows with the number of such pairs, and leaves a spare of about 2%.
 constexpr size_t kMaxBackupPartnerCount = 64;
@@ -22,11 +24,13 @@ class TopNodes {
  public:
   explicit TopNodes(size_t max_size) : max_size_(max_size) { nodes_.reserve(max_size); }
 
+  bool Accepts(double score) const {
+    return nodes_.size() < max_size_ || score > nodes_.back().first;
+  }
+
   void Add(NodeIndex node, double score) {
-    if (nodes_.size() == max_size_) {
-      if (score <= nodes_.back().first) return;
-      nodes_.pop_back();
-    }
+    if (!Accepts(score)) return;
+    if (nodes_.size() == max_size_) nodes_.pop_back();
     const auto is_worse = [score](const auto& entry) { return entry.first < score; };
     nodes_.emplace(std::ranges::find_if(nodes_, is_worse), score, node);
   }
@@ -83,7 +87,8 @@ PlacementFailure CheckAnyNode(PlannerState& state, std::span<const NodeIndex> no
     if (!state.topology.IsUp(node)) continue;
     const auto full_link = std::ranges::find_if(links, [&](ResourceKind kind) {
       LedgerResource& link = state.ledger.GetResource({node, kind});
-      return IsClosed(link.budget, priority, state.now()) || link.FindHeadroom() < floor;
+      return IsClosed(link.budget, priority, state.now()) ||
+             link.FindHeadroom() < floor + ComputeSeekHeadroom(link.budget, {priority});
     });
     if (full_link == links.end()) return std::nullopt;
     const ResourceId id{node, *full_link};
@@ -109,12 +114,16 @@ NodeList RankRelays(PlannerState& state, const PlannedStream& stream, const Plac
   TopNodes best(kMaxRankedRelayCount);
   size_t index = state.random.DrawIndex(relays.size());
   size_t compared_count = 0;
-  for (size_t i = 0; i < relays.size() && compared_count < kMaxComparedRelayCount; ++i) {
+  size_t ample_count = 0;
+  const double ample_score =
+      kAmpleFreeFraction + (state.cache.copies_by_title().contains(stream.title_version()) ? 1 : 0);
+  for (size_t i = 0; i < relays.size(); ++i) {
     if (++index == relays.size()) index = 0;
     if (!IsEligible(state, relays[index], rules)) continue;
     const double score = ScoreRelay(state, stream, relays[index], rules.priority);
     best.Add(relays[index], score);
-    if (score > 0) ++compared_count;
+    if (score > 0 && ++compared_count == kMaxComparedRelayCount) break;
+    if (score > ample_score && ++ample_count == kMaxRankedRelayCount) break;
   }
   ranked = best.AppendTo(std::move(ranked));
   if (ranked.empty() && rules.priority >= Priority::kUrgent && rules.avoided_node &&
@@ -175,10 +184,9 @@ NodeList RankBackupRelays(PlannerState& state, const PlannedStream& stream,
     const NodeIndex relay = relays[index];
     if (!IsEligible(state, relay, rules) || !can_supply(relay)) continue;
     ++partner_count;
-    const LedgerResource& egress = state.ledger.GetResource({relay, ResourceKind::kEgress});
-    const double limit = std::max(egress.budget.limit, 1);
-    const bool is_full = egress.load.reserved().peaks.GetBlock(0) >= egress.budget.measured;
-    best.Add(relay, -weights[relay] / limit - (is_full ? 1 : 0));
+    LedgerResource& egress = state.ledger.GetResource({relay, ResourceKind::kEgress});
+    const double score = -weights[relay] / std::max<double>(egress.budget.limit, 1);
+    if (best.Accepts(score)) best.Add(relay, egress.FindHeadroom() < 0 ? score - 1 : score);
   }
   return best.AppendTo(std::move(ranked));
 }

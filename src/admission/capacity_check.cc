@@ -2,6 +2,21 @@
 
 namespace wavelength {
 
+namespace {
+
+// Enough for the startup of one or two streams on a large link; see journal/admission-tuning.md.
+constexpr double kSeekHeadroomFraction = 0.004;
+constexpr LoadUnits kMaxSeekHeadroom = 12'000;
+
+}  // namespace
+
+LoadUnits ComputeSeekHeadroom(const ResourceBudget& link, const PlacementRules& rules) {
+  const LoadUnits headroom =
+      std::min(kMaxSeekHeadroom, static_cast<LoadUnits>(kSeekHeadroomFraction * link.limit));
+  if (rules.priority <= Priority::kOriginQueue) return headroom;
+  return rules.priority <= Priority::kChange && !rules.is_lowest_rendition ? headroom / 3 : 0;
+}
+
 bool IsClosed(const ResourceBudget& budget, Priority priority, LedgerTime now) {
   return (priority <= Priority::kOriginQueue && now < budget.closed_until) ||
          (priority == Priority::kAdmission && budget.queue_length > 0);
@@ -11,8 +26,13 @@ PlacementFailure CapacityCheck::CheckCapacities(Shortage shortage, const BlockLo
                                                 auto fits) {
   const ResourceBudget& budget = state_.ledger.GetResource(*shortage.resource).budget;
   const bool needs_measurement = rules_.priority <= Priority::kUpgrade;
-  if (fits(needs_measurement ? budget.measured - budget.held : budget.limit)) return std::nullopt;
-  if (needs_measurement && budget.measured < budget.limit && fits(budget.limit - budget.held)) {
+  const bool is_primary_link = shortage.reason == RefusalReason::kNoCapacity &&
+                               shortage.resource->kind != ResourceKind::kBuffer;
+  const LoadUnits limit =
+      budget.limit - (is_primary_link ? ComputeSeekHeadroom(budget, rules_) : 0);
+  if (fits(needs_measurement ? std::min(budget.measured, limit) - budget.held : limit))
+    return std::nullopt;
+  if (needs_measurement && budget.measured < limit && fits(limit - budget.held)) {
     state_.ledger.AddUnmeasuredDemand(*shortage.resource, load.FindPeak());
     shortage.reason = RefusalReason::kUnmeasured;
   }

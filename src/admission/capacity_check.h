@@ -19,6 +19,9 @@ struct FitResult {
 // True if streams of a higher priority are waiting for the resource.
 bool IsClosed(const ResourceBudget& budget, Priority priority, LedgerTime now);
 
+// The part of a link that a change under `rules` must leave free for seeks and resumes.
+LoadUnits ComputeSeekHeadroom(const ResourceBudget& link, const PlacementRules& rules);
+
 // Checks single loads against the capacity that a priority permits. `replaced` is the same stream's
 // former load in the same role on the resource, or null. A load that fits only the limit is added
 // to the link's probe demand.

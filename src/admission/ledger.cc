@@ -52,8 +52,7 @@ void Ledger::AddReservation(const Reservation& reservation, const StreamLoad& lo
   if (path.backup_relay) AddBackupRelay(reservation, load, sign);
   if (path.backup_origin) {
     GetResource({*path.backup_origin, ResourceKind::kEgress})
-        .load.backups()
-        .Add(path.origin, load.backup_fetch, sign);
+        .load.AddBackup(path.origin, load.backup_fetch, sign);
   }
   for (const NodeIndex index : {path.relay, path.origin}) {
     if (index == path.origin && !reservation.uses_origin()) continue;
@@ -66,7 +65,7 @@ void Ledger::AddReservation(const Reservation& reservation, const StreamLoad& lo
 void Ledger::AddBackupRelay(const Reservation& reservation, const StreamLoad& load, int sign) {
   const StreamPath& path = reservation.path;
   const auto add_backup = [&](NodeIndex node, ResourceKind kind, const BlockLoad& backup_load) {
-    GetResource({node, kind}).load.backups().Add(path.relay, backup_load, sign);
+    GetResource({node, kind}).load.AddBackup(path.relay, backup_load, sign);
   };
   add_backup(*path.backup_relay, ResourceKind::kEgress, load.backup_send);
   add_backup(*path.backup_relay, ResourceKind::kBuffer, load.backup_buffer);
@@ -134,7 +133,7 @@ ResourceUsage Ledger::GetUsage(ResourceId id) {
   ResourceLedger& load = GetResource(id).load;
   ResourceUsage usage{
       .reserved = scale_.ConvertToAmount(load.GetPresentLoad()),
-      .backup_spare = scale_.ConvertToAmount(load.backups().ComputeSpare(0)),
+      .backup_spare = scale_.ConvertToAmount(load.FindPresentSpare()),
       .floor_sum = scale_.ConvertToAmount(load.reserved().floor()),
       .stream_count = GetNode(id.node).stream_count,
       .unprotected_count = GetNode(id.node).unprotected_count,

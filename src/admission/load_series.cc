@@ -1,6 +1,15 @@
 #include "admission/load_series.h"
 
 #include <algorithm>
+#include <utility>
+
+// Compiles a function for each vector width, and selects one at load time. ThreadSanitizer's
+// runtime is not initialized by then.
+#if defined(__x86_64__) && !defined(__SANITIZE_THREAD__) && !defined(__clang__)
+#define WL_VECTORIZED [[gnu::target_clones("avx512f", "avx2", "default")]]
+#else
+#define WL_VECTORIZED
+#endif
 
 namespace wavelength {
 
@@ -12,35 +21,63 @@ void SlotLoad::ClearPastSlots(LedgerTime now) {
   ComputeBlockMaxima(excess, std::span(peaks.excess).first(1));
 }
 
-LoadUnits FindMaximum(std::span<const LoadUnits> values) {
+WL_VECTORIZED LoadUnits FindMaximum(std::span<const LoadUnits> values) {
   LoadUnits maximum = 0;
   for (const LoadUnits value : values) maximum = std::max(maximum, value);
   return maximum;
 }
 
-void AddSeries(std::span<const LoadUnits> values, int sign, std::span<LoadUnits> sums) {
+WL_VECTORIZED void AddSeries(std::span<const LoadUnits> values, int sign,
+                             std::span<LoadUnits> sums) {
   for (size_t i = 0; i < values.size(); ++i) sums[i] += sign * values[i];
 }
 
-void RaiseSeries(LoadUnits floor, std::span<const LoadUnits> excess, std::span<LoadUnits> maxima) {
+WL_VECTORIZED void RaiseSeries(LoadUnits floor, std::span<const LoadUnits> excess,
+                               std::span<LoadUnits> maxima) {
   const size_t common_size = std::min(excess.size(), maxima.size());
   for (size_t i = 0; i < common_size; ++i) maxima[i] = std::max(maxima[i], floor + excess[i]);
   for (size_t i = common_size; i < maxima.size(); ++i) maxima[i] = std::max(maxima[i], floor);
 }
 
-void ComputeBlockMaxima(std::span<const LoadUnits> slots, std::span<LoadUnits> maxima) {
-  for (size_t i = 0; i < maxima.size(); ++i) {
-    maxima[i] = std::ranges::max(slots.subspan(i * kSlotsPerBlock, kSlotsPerBlock));
+WL_VECTORIZED void ComputeBlockMaxima(std::span<const LoadUnits> slots,
+                                      std::span<LoadUnits> maxima) {
+  for (size_t block = 0; block < maxima.size(); ++block) {
+    const LoadUnits* values = slots.data() + block * kSlotsPerBlock;
+    LoadUnits maximum = 0;
+    for (int i = 0; i < kSlotsPerBlock; ++i) maximum = std::max(maximum, values[i]);
+    maxima[block] = maximum;
   }
 }
 
-void ComputeBlockMinima(std::span<const LoadUnits> slots, std::span<LoadUnits> minima) {
-  for (size_t i = 0; i < minima.size(); ++i) {
-    minima[i] = std::ranges::min(slots.subspan(i * kSlotsPerBlock, kSlotsPerBlock));
+WL_VECTORIZED void SubtractBlockMinima(std::span<const LoadUnits> slots,
+                                       std::span<LoadUnits> blocks) {
+  for (size_t block = 0; block < std::min(blocks.size(), slots.size() / kSlotsPerBlock); ++block) {
+    const LoadUnits* values = slots.data() + block * kSlotsPerBlock;
+    LoadUnits minimum = blocks[block];
+    for (int i = 0; i < kSlotsPerBlock; ++i) minimum = std::min(minimum, values[i]);
+    blocks[block] -= minimum;
   }
 }
 
-LoadUnits FindMaxDifference(const SlotLoad& first, const SlotLoad& second) {
+WL_VECTORIZED void WriteSteps(std::span<const LoadStep> steps, std::span<LoadUnits> slots) {
+  // Whole runs avoid a branch on the length of most steps; the next step overwrites the surplus.
+  LoadUnits* written_end = slots.data();
+  for (const auto [first_slot, end_slot, value] : steps) {
+    LoadUnits* run = std::exchange(written_end, slots.data() + end_slot);
+    do {
+      for (int i = 0; i < kStepRunLength; ++i) run[i] = value;
+      run += kStepRunLength;
+    } while (run < written_end);
+  }
+  std::fill_n(written_end, kStepRunLength, 0);
+  for (const auto [first_slot, end_slot, value] : steps) {
+    for (const int32_t slot : {first_slot, std::min(first_slot + 1, end_slot - 1)}) {
+      slots[slot] = std::max(slots[slot], value);
+    }
+  }
+}
+
+WL_VECTORIZED LoadUnits FindMaxDifference(const SlotLoad& first, const SlotLoad& second) {
   const size_t common_size = std::min(first.excess.size(), second.excess.size());
   LoadUnits difference =
       FindMaximum(std::span(first.peaks.excess).subspan(common_size / kSlotsPerBlock));

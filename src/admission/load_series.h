@@ -85,9 +85,25 @@ void AddSeries(std::span<const LoadUnits> values, int sign, std::span<LoadUnits>
 // Raises each maxima[i] to floor + excess[i], where `excess` continues with zeros.
 void RaiseSeries(LoadUnits floor, std::span<const LoadUnits> excess, std::span<LoadUnits> maxima);
 
-// Each element of the result is the extreme of the corresponding block of `slots`.
+// Each element of the result is the maximum of the corresponding block of `slots`.
 void ComputeBlockMaxima(std::span<const LoadUnits> slots, std::span<LoadUnits> maxima);
-void ComputeBlockMinima(std::span<const LoadUnits> slots, std::span<LoadUnits> minima);
+
+// Lowers each element of `blocks` by the minimum of the corresponding block of `slots`, down to 0.
+void SubtractBlockMinima(std::span<const LoadUnits> slots, std::span<LoadUnits> blocks);
+
+// A value for the slots [first_slot, end_slot), of which there is at least one.
+struct LoadStep {
+  int32_t first_slot;
+  int32_t end_slot;
+  LoadUnits value;
+};
+
+inline constexpr int kStepRunLength = 32;
+
+// Sets each slot to the highest value of the steps that cover it, and the kStepRunLength slots
+// after the last step to 0. The steps ascend from slot 0 with no gap, and only the first two slots
+// of each overlap earlier steps.
+void WriteSteps(std::span<const LoadStep> steps, std::span<LoadUnits> slots);
 
 // The most by which `first` exceeds `second` in any slot, or 0.
 LoadUnits FindMaxDifference(const SlotLoad& first, const SlotLoad& second);

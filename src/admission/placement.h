@@ -37,7 +37,8 @@ struct PlacementRules {
   std::optional<NodeIndex> avoided_node;  // An urgent change uses it if no other node is up.
   // The overcommitted link that the change relieves. It is not checked.
   std::optional<ResourceId> relieved_link;
-  Bytes fetched_offset;  // The end of the valid bytes on required_relay.
+  Bytes fetched_offset;              // The end of the valid bytes on required_relay.
+  bool is_lowest_rendition = false;  // The alternative is a longer startup delay.
 };
 
 // Why a reservation could not be placed.

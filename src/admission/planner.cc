@@ -156,7 +156,11 @@ PlanOutcome Planner::Continue(const StreamProgress& progress, std::optional<Node
                                          progress.acknowledged_offset.count(), end_offset.count())};
   }
   if (auto failure = PlanContinuation(state, stream, position, failed_relay)) {
-    if (failure->resource) state.ledger.CloseToAdmissions(*failure->resource);
+    // The viewer will ask again, and has priority over admissions and upgrades.
+    if (failure->resource) {
+      state.ledger.CloseToAdmissions(*failure->resource);
+      state.ledger.StartHoldDown(*failure->resource);
+    }
     return MakeRefusal(*failure);
   }
   return StreamChange{stream.id, cause, position.GetClockMode(),
@@ -179,7 +183,9 @@ StreamChange Planner::Park(StreamId id, LedgerTime now) {
 
 StreamChange Planner::End(StreamId id, pb::ChangeCause cause, LedgerTime now) {
   PlannerState& state = components_->AdvanceTo(now);
-  return EndStream(state, state.streams.Get(id), cause);
+  const PlannedStream& stream = state.streams.Get(id);
+  components_->queue.CountDeparture(stream);
+  return EndStream(state, stream, cause);
 }
 
 StreamProgress Planner::EstimateProgress(StreamId id, LedgerTime now) const {

@@ -49,6 +49,7 @@ PlacementFailure PlanRendition(PlannerState& state, ReservationEdit& edit,
   const auto switched = SwitchRendition(stream, position, rendition);
   auto draft = switched ? DraftJoinedSend(state, stream, *switched, options) : std::nullopt;
   if (!draft) return kNoSchedule;
+  rules.is_lowest_rendition = rendition == stream.renditions.lowest;
   if (position.is_connected) {
     rules.required_relay = stream.reservation.path.relay;
     rules.fetched_offset = switched->fetched_offset;

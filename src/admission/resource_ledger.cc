@@ -11,7 +11,6 @@ const BlockLoad kNoLoad;
 // `capacity`. The block after the longest load stands for all later ones.
 bool CheckFullBlocks(const BlockLoad& reserved, const BlockLoad& spare, const BlockLoad& load,
                      LoadUnits capacity, auto is_acceptable) {
-  if (reserved.FindPeak() + spare.FindPeak() + load.FindPeak() <= capacity) return true;
   const size_t last_block =
       std::max({reserved.excess.size(), spare.excess.size(), load.excess.size()});
   for (size_t block = 0; block <= last_block; ++block) {
@@ -33,21 +32,33 @@ void ResourceLedger::AdvanceSlot(LedgerTime now) {
   present_slot_ = now % kBlockDuration / kSlotDuration;
   slot_end_ = now - now % kSlotDuration + kSlotDuration;
   reserved_.ClearPastSlots(now);
+  cached_imminent_demand_.reset();
   cached_peak_load_.reset();
 }
 
 void ResourceLedger::AddLoad(const SlotLoad& load, int sign) {
-  cached_peak_load_.reset();
+  cached_imminent_demand_.reset();
   reserved_.peaks.floor += sign * load.floor();
   ExtendSeries(reserved_.excess, load.excess.size());
   ExtendSeries(reserved_.peaks.excess, load.peaks.excess.size());
   AddSeries(load.excess, sign, reserved_.excess);
   ComputeBlockMaxima(reserved_.excess,
                      std::span(reserved_.peaks.excess).first(load.peaks.excess.size()));
+  cached_peak_load_ = reserved_.peaks.FindPeak();
+}
+
+void ResourceLedger::AddBackup(NodeIndex failed_node, const BlockLoad& load, int sign) {
+  cached_imminent_demand_.reset();
+  backups_.Add(failed_node, load, sign);
+}
+
+bool ResourceLedger::FitsPeaks(const BlockLoad& load, LoadUnits capacity) {
+  return FindPeakLoad() + backups_.peak_spare_bound() + load.FindPeak() <= capacity;
 }
 
 bool ResourceLedger::FitsLoad(const SlotLoad& load, const SlotLoad* replaced, LoadUnits capacity,
                               const SpareRule& rule) {
+  if (FitsPeaks(load.peaks, capacity)) return true;
   const BlockLoad* spare = &backups_.spare_bound();
   if (!rule.covers_any_failure) {
     spare = rule.failed_node ? &backups_.GetLoad(*rule.failed_node) : &kNoLoad;
@@ -72,6 +83,7 @@ bool ResourceLedger::FitsSlots(size_t block, const SlotLoad& load, const SlotLoa
 
 bool ResourceLedger::FitsBackup(NodeIndex failed_node, const BlockLoad& load,
                                 const BlockLoad* replaced, LoadUnits capacity) {
+  if (FitsPeaks(load, capacity)) return true;
   const BlockLoad& former = replaced != nullptr ? *replaced : kNoLoad;
   return CheckFullBlocks(
       reserved_.peaks, backups_.GetLoad(failed_node), load, capacity,
@@ -88,7 +100,7 @@ Duration ResourceLedger::FindPeakDelay() const {
   return static_cast<int64_t>(std::max(slot, present_slot_) - present_slot_) * kSlotDuration;
 }
 
-LoadUnits ResourceLedger::FindImminentDemand(LoadUnits exact_above) {
+LoadUnits ResourceLedger::ComputeImminentDemand(LoadUnits exact_above) {
   const auto compute_bound = [&] {
     const BlockLoad& spare = backups_.spare_bound();
     return std::max(reserved_.peaks.GetBlock(0) + spare.GetBlock(0),
@@ -101,7 +113,7 @@ LoadUnits ResourceLedger::FindImminentDemand(LoadUnits exact_above) {
 LoadUnits ResourceLedger::FindPeakDemand() {
   const BlockLoad& spare = backups_.spare_bound();
   // Bounds the effect of streams that have ended, without a full recomputation on every call.
-  if (spare.FindPeak() > FindPeakLoad()) backups_.ComputeSpare(spare.excess.size());
+  if (backups_.peak_spare_bound() > FindPeakLoad()) backups_.ComputeSpare(spare.excess.size());
   LoadUnits demand = 0;
   const size_t last_block = std::max(reserved_.peaks.excess.size(), spare.excess.size());
   for (size_t block = 0; block <= last_block; ++block) {

@@ -22,7 +22,7 @@ class ResourceLedger {
 
   // `sign` is 1 or -1.
   void AddLoad(const SlotLoad& load, int sign);
-  BackupLedger& backups() { return backups_; }
+  void AddBackup(NodeIndex failed_node, const BlockLoad& load, int sign);
   const SlotLoad& reserved() const { return reserved_; }
 
   // True if the reserved load, `load` and the spare are within `capacity` in every slot in which
@@ -39,20 +39,28 @@ class ResourceLedger {
   Duration FindPeakDelay() const;
   // The highest reserved load plus spare within this block and the next. The result is an upper
   // bound, and exact if it exceeds `exact_above`.
-  LoadUnits FindImminentDemand(LoadUnits exact_above);
+  LoadUnits FindImminentDemand(LoadUnits exact_above) {
+    if (!cached_imminent_demand_) cached_imminent_demand_ = ComputeImminentDemand(exact_above);
+    return *cached_imminent_demand_;
+  }
+  LoadUnits FindPresentSpare() { return backups_.ComputeSpare(0); }
   // An upper bound of the reserved load plus spare at any time.
   LoadUnits FindPeakDemand();
 
  private:
   void AdvanceSlot(LedgerTime now);
+  LoadUnits ComputeImminentDemand(LoadUnits exact_above);
+  // A sufficient test that reads no series of this resource.
+  bool FitsPeaks(const BlockLoad& load, LoadUnits capacity);
   bool FitsSlots(size_t block, const SlotLoad& load, const SlotLoad* replaced,
                  LoadUnits capacity) const;
 
   LedgerTime slot_end_{};
+  std::optional<LoadUnits> cached_imminent_demand_;
+  std::optional<LoadUnits> cached_peak_load_;
   int64_t first_block_ = 0;
   size_t present_slot_ = 0;  // Within block 0.
   SlotLoad reserved_;
-  std::optional<LoadUnits> cached_peak_load_;
   BackupLedger backups_;
 };
 

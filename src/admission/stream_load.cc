@@ -9,75 +9,93 @@ namespace {
 
 constexpr int kLagSlotCount = kMaxFailoverLag / kSlotDuration;
 
-// Writes the excess of one schedule over its floor into the slots from a block boundary on.
+static_assert(kStartTolerance <= kSlotDuration,
+              "a step may overlap only two slots of earlier ones");
+
+// Converts one schedule to its excess over the floor, in the slots from a block boundary on.
 class SlotWriter {
  public:
   // `base_clock` is the stream clock at the start of slot 0.
-  SlotWriter(Duration base_clock, LoadScale scale, Rate min_rate, SlotLoad& load)
+  SlotWriter(Duration base_clock, LoadScale scale, LoadUnits floor, Rate min_rate)
       : base_clock_(base_clock),
         units_per_slope_(static_cast<double>(kBytePerMicrosecond) /
                          static_cast<double>(scale.ConvertToAmount(1))),
-        floor_(load.floor()),
-        min_units_(std::max(floor_, scale.ConvertLoad(min_rate.count()))),
-        slots_(load.excess) {}
+        floor_(floor),
+        min_units_(std::max(floor_, scale.ConvertLoad(min_rate.count()))) {}
 
-  void WriteSchedule(const HopSchedule& schedule) {
-    const int64_t slot_count = FindEndSlot(schedule.GetEndPoint().time);
-    slots_.assign((slot_count + kSlotsPerBlock - 1) / kSlotsPerBlock * kSlotsPerBlock, 0);
-    SchedulePoint from = schedule.prefix.front();
-    for (const SchedulePoint to : std::span(schedule.prefix).subspan(1)) {
-      WriteSegment(std::exchange(from, to), to);
-    }
-    for (size_t i = schedule.FindFirstStoredIndex(); i < schedule.stored->point_count(); ++i) {
-      const SchedulePoint to = schedule.GetStoredPoint(i);
-      WriteSegment(std::exchange(from, to), to);
-    }
+  // Returns the highest excess within kMaxFailoverLag before slot 0.
+  LoadUnits WriteSchedule(const HopSchedule& schedule, std::vector<LoadUnits>& slots) const {
+    const Duration min_time = base_clock_ - kStartTolerance - kMaxFailoverLag;
+    const size_t max_step_count = schedule.prefix.size() + schedule.stored->point_count();
+    const auto steps = std::make_unique_for_overwrite<LoadStep[]>(max_step_count);
+    steps[0] = {0, FindFirstSlot(schedule.prefix.front().time) + 1, 0};
+    size_t step_count = 1;
+    LoadUnits preceding_peak = 0;
+    VisitSegments(schedule, min_time, [&](SchedulePoint from, SchedulePoint to) {
+      const LoadStep step{FindFirstSlot(from.time), FindEndSlot(to.time), ComputeExcess(from, to)};
+      if (from.time < base_clock_) preceding_peak = std::max(preceding_peak, step.value);
+      if (step.end_slot > 0) steps[step_count++] = step;
+    });
+    const int32_t end_slot = steps[step_count - 1].end_slot;
+    slots.resize(end_slot + kStepRunLength);
+    WriteSteps({steps.get(), step_count}, slots);
+    slots.resize((end_slot + kSlotsPerBlock - 1) / kSlotsPerBlock * kSlotsPerBlock);
+    return preceding_peak;
   }
-
-  // The highest excess within kMaxFailoverLag before slot 0.
-  LoadUnits preceding_peak() const { return preceding_peak_; }
 
  private:
-  int64_t FindEndSlot(Duration clock) const {
-    const Duration end_time = clock + kStartTolerance - base_clock_;
-    return std::max<int64_t>(0, (end_time + kSlotDuration - 1us) / kSlotDuration);
+  // Calls visit(from, to) for each segment that ends after `min_time`.
+  [[gnu::flatten]] static void VisitSegments(const HopSchedule& schedule, Duration min_time,
+                                             auto visit) {
+    SchedulePoint from = schedule.prefix.front();
+    for (const SchedulePoint to : std::span(schedule.prefix).subspan(1)) {
+      if (to.time > min_time) visit(from, to);
+      from = to;
+    }
+    const size_t end_index = schedule.stored->point_count();
+    for (size_t i = schedule.FindFirstStoredIndex(); i < end_index; ++i) {
+      const SchedulePoint to = schedule.GetStoredPoint(i);
+      if (to.time > min_time) visit(from, to);
+      from = to;
+    }
   }
 
-  void WriteSegment(SchedulePoint from, SchedulePoint to) {
-    if (to.time + kStartTolerance + kMaxFailoverLag <= base_clock_) return;
+  int32_t FindFirstSlot(Duration clock) const {
+    return static_cast<int32_t>(std::max(clock - base_clock_, 0us) / kSlotDuration);
+  }
+  int32_t FindEndSlot(Duration clock) const {
+    return FindFirstSlot(clock + kStartTolerance + kSlotDuration - 1us);
+  }
+
+  LoadUnits ComputeExcess(SchedulePoint from, SchedulePoint to) const {
     const double units = units_per_slope_ * static_cast<double>((to.offset - from.offset).count()) /
                          static_cast<double>((to.time - from.time).count());
     const auto rate = static_cast<LoadUnits>(std::min<double>(units + 1, LoadScale::kMaxUnits));
-    const LoadUnits excess = std::max(rate, min_units_) - floor_;
-    if (from.time < base_clock_) preceding_peak_ = std::max(preceding_peak_, excess);
-    const int64_t end_slot = FindEndSlot(to.time);
-    for (int64_t slot = std::max<int64_t>(0, (from.time - base_clock_) / kSlotDuration);
-         slot < end_slot; ++slot) {
-      slots_[slot] = std::max(slots_[slot], excess);
-    }
+    return std::max(rate, min_units_) - floor_;
   }
 
   const Duration base_clock_;
   const double units_per_slope_;
   const LoadUnits floor_;
   const LoadUnits min_units_;
-  std::vector<LoadUnits>& slots_;
-  LoadUnits preceding_peak_ = 0;
 };
 
-// Leaves the past slots of block 0 set. Returns SlotWriter::preceding_peak().
+// Leaves the past slots of block 0 set. Returns the result of SlotWriter::WriteSchedule.
 LoadUnits RasterizeHop(const Reservation& reservation, const std::optional<HopSchedule>& schedule,
                        Rate floor, LoadScale scale, LedgerTime now, SlotLoad& load) {
   load.peaks.floor = scale.ConvertLoad(floor.count());
-  load.peaks.excess.clear();
-  load.excess.clear();
-  if (!schedule) return 0;
+  if (!schedule) {
+    load.peaks.excess.clear();
+    load.excess.clear();
+    return 0;
+  }
   const Rate min_rate = reservation.reserves_curve_rate ? schedule->stored->curve_rate() : Rate();
-  SlotWriter writer(now - now % kBlockDuration - reservation.clock_origin, scale, min_rate, load);
-  writer.WriteSchedule(*schedule);
+  SlotWriter writer(now - now % kBlockDuration - reservation.clock_origin, scale, load.floor(),
+                    min_rate);
+  const LoadUnits preceding_peak = writer.WriteSchedule(*schedule, load.excess);
   load.peaks.excess.resize(load.excess.size() / kSlotsPerBlock);
   ComputeBlockMaxima(load.excess, load.peaks.excess);
-  return writer.preceding_peak();
+  return preceding_peak;
 }
 
 // Extends each peak by kMaxFailoverLag into the next block.
@@ -90,15 +108,6 @@ void ComputeBackupLoad(const SlotLoad& send, LoadUnits preceding_peak, BlockLoad
       backup.excess[block] =
           std::max(backup.excess[block], send.excess[block * kSlotsPerBlock - lag]);
     }
-  }
-}
-
-void ComputeRefetchLoad(const BlockLoad& backup_send, const SlotLoad& fetch, BlockLoad& refetch) {
-  refetch.excess.assign(std::max(backup_send.excess.size(), fetch.peaks.excess.size()), 0);
-  ComputeBlockMinima(fetch.excess, std::span(refetch.excess).first(fetch.peaks.excess.size()));
-  refetch.excess.resize(backup_send.excess.size());
-  for (size_t block = 0; block < refetch.excess.size(); ++block) {
-    refetch.excess[block] = std::max(0, backup_send.excess[block] - refetch.excess[block]);
   }
 }
 
@@ -115,7 +124,8 @@ void StreamLoad::ComputeFetch(const Reservation& reservation, LoadScale scale, L
   RasterizeHop(reservation, reservation.fetch, reservation.fetch_floor, scale, now, fetch);
   backup_fetch = fetch.peaks;
   refetch.excess.clear();
-  if (reservation.fetch) ComputeRefetchLoad(backup_send, fetch, refetch);
+  if (reservation.fetch) refetch.excess = backup_send.excess;
+  SubtractBlockMinima(fetch.excess, refetch.excess);
   fetch.ClearPastSlots(now);
   buffer.peaks.floor = scale.ConvertLoad(reservation.relay_buffer_size.count());
   backup_buffer.floor = scale.ConvertLoad(reservation.backup_buffer_size.count());

@@ -86,10 +86,12 @@ TEST_P(RenegotiationTest, SuspendsOnlyWhatTheFloorsRequireAndResumesAtTheSameOff
   network.RunFor(1s);
   EXPECT_TRUE(ReferenceLedger(network).FitsCapacity());
   // Streams that made room for the others' rendition switches resume after those.
-  network.RunFor(60s);
-  for (const StreamId id : network.FindStreamsInState(pb::STREAM_SUSPENDED)) {
-    network.Confirm(network.planner.Continue(network.planner.EstimateProgress(id, network.now), {},
-                                             network.now));
+  for (int i = 0; i < 20; ++i) {
+    network.RunFor(1s);
+    for (const StreamId id : network.FindStreamsInState(pb::STREAM_SUSPENDED)) {
+      network.Confirm(network.planner.Continue(network.planner.EstimateProgress(id, network.now),
+                                               {}, network.now));
+    }
   }
   const std::vector<StreamId> suspended = network.FindStreamsInState(pb::STREAM_SUSPENDED);
   EXPECT_GT(suspended.size(), 0);

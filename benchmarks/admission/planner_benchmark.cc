@@ -1,0 +1,99 @@
+// The planner's cost on one core, with a ledger and a catalog that exceed the processor's caches.
+#include <benchmark/benchmark.h>
+
+#include "tests/admission/test_network.h"
+
+namespace wavelength {
+namespace {
+
+constexpr AdmissionConfig kConfig{.policy = AdmissionPolicy::kProfile, .max_cache_fraction = 0};
+
+const TitleList& GetCatalog() {
+  static const TitleList titles =
+      OpenCatalogDirectory(
+          BuildGeneratedCatalog({.title_count = 2000}, std::filesystem::temp_directory_path() /
+                                                           "wavelength-planner-benchmark")
+              .value())
+          .value();
+  return titles;
+}
+
+// The calls that a controller makes for one play. Returns whether it was admitted.
+bool Play(TestNetwork& network, pb::StreamPlan& plan) {
+  const auto& title = network.titles[network.random.DrawIndex(network.titles.size())];
+  const double fraction =
+      network.random.DrawBernoulli(0.3) ? network.random.DrawUniform(0, 0.9) : 0;
+  const pb::StreamRequest request =
+      network.MakeRequest(FromSeconds(fraction * ToSeconds(title->title->duration())));
+  const PlanOutcome outcome =
+      network.planner.Admit(++network.last_id, title, request, 0s, network.now);
+  const auto* change = std::get_if<StreamChange>(&outcome);
+  if (change == nullptr) return false;
+  network.planner.WritePlan(*change, plan);
+  network.planner.ReleaseHold(network.planner.Confirm(change->stream_id));
+  return true;
+}
+
+// The argument is the number of regions, each with 30 relays, 4 origins and 20,000 streams.
+void AdmitAndRelease(benchmark::State& state) {
+  const auto region_count = static_cast<NodeIndex>(state.range(0));
+  TestNetwork network(
+      {kConfig, 4 * region_count, 30 * region_count, region_count, 25_Gbps, 4_Gbps, 4_Gbps, 4_GiB},
+      GetCatalog());
+  pb::StreamPlan plan;
+  std::vector<StreamId> ids;
+  for (size_t i = 0; i < size_t{20'000} * region_count; ++i) {
+    network.now += 100us;
+    if (Play(network, plan)) ids.push_back(network.last_id);
+  }
+  for (auto _ : state) {
+    network.now += 50us;
+    if (!Play(network, plan)) return state.SkipWithError("a play was refused");
+    const StreamId id = std::exchange(ids[network.random.DrawIndex(ids.size())], network.last_id);
+    network.planner.End(id, pb::CAUSE_STOP, network.now);
+    network.planner.ReleaseHold(network.planner.Confirm(id));
+  }
+  state.counters["stream_count"] = static_cast<double>(ids.size());
+}
+BENCHMARK(AdmitAndRelease)->Arg(10)->Arg(100)->Iterations(100'000)->Unit(benchmark::kMicrosecond);
+
+void RefuseInFullRegion(benchmark::State& state) {
+  TestNetwork network({kConfig, 4, 30, 1, 25_Gbps, 4_Gbps, 1500_Mbps, 4_GiB}, GetCatalog());
+  network.Saturate();
+  pb::StreamPlan plan;
+  for (auto _ : state) Play(network, plan);
+}
+BENCHMARK(RefuseInFullRegion)->Iterations(100'000)->Unit(benchmark::kMicrosecond);
+
+// Selects and replans streams after the only origin link, which carries 5,000, loses 40%.
+void ClearCapacityDrop(benchmark::State& state) {
+  TestNetwork network({kConfig, 1, 30, 1, 25_Gbps, 4_Gbps, 4_Gbps, 4_GiB}, GetCatalog());
+  pb::StreamPlan plan;
+  for (int i = 0; i < 5000; ++i) {
+    network.now += 20ms;
+    Play(network, plan);
+  }
+  network.SetLimit({0}, Rate(network.planner.GetUsage({0}, network.now).reserved * 6 / 10));
+  std::vector<StreamChange> changes;
+  for (auto _ : state) {
+    std::vector<StreamProgress> reports;
+    for (const StreamId id : network.planner.SelectStreamsToReplan(network.now)) {
+      reports.push_back(network.ReportProgress(id));
+    }
+    changes = network.planner.Replan(reports, network.now);
+  }
+  double quality_sum = 0;
+  for (StreamId id = 1; id <= network.last_id; ++id) {
+    const StreamSummary summary = network.planner.Summarize(id);
+    const RenditionLadder ladder = summary.title->title->renditions();
+    quality_sum += ladder[summary.rendition].mean_rate() / ladder[0].mean_rate();
+  }
+  state.counters["change_count"] = static_cast<double>(changes.size());
+  state.counters["kept_quality"] = quality_sum / static_cast<double>(network.last_id);
+}
+BENCHMARK(ClearCapacityDrop)->Iterations(1)->Unit(benchmark::kMillisecond);
+
+}  // namespace
+}  // namespace wavelength
+
+BENCHMARK_MAIN();
