@@ -5,6 +5,24 @@
 #include "smoothing/taut_string.h"
 
 namespace wavelength {
+namespace {
+
+// Removes the bends of at most one byte that rounded bounds leave in a straight segment.
+void MergeCollinearSegments(Polyline& points) {
+  size_t size = 1;
+  for (size_t index = 1; index < points.size(); ++index) {
+    const SchedulePoint point = points[index];
+    if (index + 1 < points.size()) {
+      const Bytes bend =
+          point.offset - InterpolateOffset(points[size - 1], points[index + 1], point.time);
+      if (bend >= 0_B && bend <= kRoundingMargin) continue;
+    }
+    points[size++] = point;
+  }
+  points.resize(size);
+}
+
+}  // namespace
 
 std::optional<SchedulePoint> FindMeetingPoint(const HopSchedule& hop, SchedulePoint minimum,
                                               std::optional<Rate> max_rate) {
@@ -39,6 +57,7 @@ Polyline ComputePrefix(const HopSchedule& hop, SchedulePoint start, PolylineView
     prefix.pop_back();
     --index;
   }
+  MergeCollinearSegments(prefix);
   return prefix;
 }
 

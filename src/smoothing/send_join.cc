@@ -77,8 +77,9 @@ class SendJoiner {
   Polyline ListStoredPoints(Duration begin_time) const {
     const size_t begin = std::max<size_t>(hop_.stored->FindPointAfter(begin_time), 1) - 1;
     Polyline points(hop_.stored->FindPointAfter(horizon_) - begin);
-    for (size_t index = 0; index < points.size(); ++index)
+    for (size_t index = 0; index < points.size(); ++index) {
       points[index] = hop_.GetStoredPoint(begin + index);
+    }
     return ClipPolyline(std::move(points), begin_time);
   }
 
@@ -162,8 +163,9 @@ class SendJoiner {
   // Empty if no upper bound is known to be both safe and above `lower`.
   std::optional<Polyline> BuildUpperBound(Polyline stored, PolylineView lower) const {
     if (sent_offset_ > stored.front().offset) stored = RaiseToSentOffset(std::move(stored));
-    if (request_.splices.size() == 1 || splice_time_ + kClockTolerance <= playout_time_)
+    if (request_.splices.size() == 1 || splice_time_ + kClockTolerance <= playout_time_) {
       return stored;
+    }
     const Polyline limit = BuildSwitchLimit();
     if (!IsNeverAbove(lower, limit)) return std::nullopt;
     return ComputeLowerEnvelope(stored, limit);

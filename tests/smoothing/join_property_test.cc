@@ -115,6 +115,9 @@ RC_GTEST_PROP(JoinProperty, AnySequenceOfEventsIsSafeOnBothHops, ()) {
     SendJoinRequest request = playback.DrawRequest(event);
     if (random.DrawBernoulli(0.3))
       request.target_guard_time = FromSeconds(random.DrawUniform(0.5, 4));
+    if (random.DrawBernoulli(0.3)) {
+      request.guard_time_before_switch = FromSeconds(random.DrawUniform(0, 3));
+    }
     if (random.DrawBernoulli(0.2)) request.schedule_index = random.DrawIndex(3);
     const auto join = JoinSendSchedule(title.ladder, request);
     if (!join) continue;
