@@ -89,8 +89,16 @@ void Ledger::AddHold(const CapacityHold& hold, int sign) {
 }
 
 bool Ledger::FitsMeasuredCapacity(const Reservation& reservation) {
+  if (!reservation.has_path()) return true;
   const StreamPath& path = reservation.path;
-  return !reservation.has_path() ||
+  const auto keeps_spare = [&](ResourceId id) {
+    auto& [budget, load] = GetResource(id);
+    return budget.measured_decreased_at < reservation.planned_at ||
+           load.FindPeakDemand() <= budget.limit;
+  };
+  const auto backup_resources = ListPathResources(path.backup_relay.value_or(path.relay),
+                                                  path.backup_origin.value_or(path.origin));
+  return std::ranges::all_of(backup_resources, keeps_spare) &&
          std::ranges::all_of(ListPathResources(path.relay, path.origin), [&](ResourceId id) {
            const bool is_origin_hop = id.node == path.origin || id.kind == ResourceKind::kIngress;
            if (is_origin_hop && !reservation.uses_origin()) return true;
@@ -98,7 +106,8 @@ bool Ledger::FitsMeasuredCapacity(const Reservation& reservation) {
            // Without a decrease, the stream has already been checked against the load that is now
            // held.
            const bool has_decreased = budget.measured_decreased_at >= reservation.planned_at;
-           return load.FindPeakLoad() + (has_decreased ? budget.held : 0) <= budget.measured;
+           return load.FindPeakLoad() + (has_decreased ? budget.held : 0) <= budget.measured &&
+                  keeps_spare(id);
          });
 }
 

@@ -28,7 +28,7 @@ class PlanGenerator {
     plan_.network_latency = Choose({100us, 500us, 3000us});
     plan_.store_error_probability = profile == kNone ? 0 : Choose({0.0, 0.02});
     plan_.has_overlapping_faults = profile == kOverlapping;
-    plan_.forbids_suspension = profile != kOverlapping;
+    plan_.checks_targets = profile != kOverlapping;
     if (profile != kNone) DrawFaults();
     return std::move(plan_);
   }
@@ -89,6 +89,7 @@ class PlanGenerator {
     load.client_buffers = {Choose({512_KiB, 1_MiB, 4_MiB}), 4_MiB, Choose({2_MiB, 16_MiB})};
     load.mean_watch_time = 25s;
     load.vanish_fraction = 0.3;
+    load.slow_fraction = Choose({0.0, 0.3});
     load.pauses_per_hour = Choose({0, 100, 600});
     load.mean_pause_time = Choose({100ms, 4000ms});
     load.seeks_per_hour = Choose({0, 100, 600});

@@ -9,12 +9,16 @@
 namespace wavelength {
 namespace {
 
+using enum ViewerProcess::Progress;
+
 // Describes why a condition does not hold; empty if it does.
 using Condition = std::function<std::string()>;
 
 constexpr Duration kPollInterval = 250ms;
 constexpr Duration kLeadershipTimeout = 8s;
 constexpr Duration kPlaybackTimeout = 10s;
+// On a full link, a resumed stream may have to fill its buffer at its floor rate.
+constexpr Duration kMaxStartupDelay = 120s;
 constexpr Duration kReleaseTimeout = 15s;
 // Cache fills in progress can occupy the origins of a small cluster.
 constexpr Duration kAdmissionTimeout = 60s;
@@ -84,7 +88,8 @@ std::string CheckClusterIsEmpty(SimulatedWorld& world) {
   std::vector<const pb::StreamRecord*> fills;
   for (const auto& [id, record] : world.log.streams()) {
     if (record->reservation().state() == pb::STREAM_ENDED) continue;
-    if (record->reservation().fill_rate_bps() == 0) return fmt::format("stream {} remains", id);
+    if (record->reservation().fill_rate_bps() == 0)
+      return fmt::format("stream {:016x} remains", id);
     fills.push_back(record);
   }
   size_t relay_stream_count = 0;
@@ -109,14 +114,14 @@ std::string CheckClusterIsEmpty(SimulatedWorld& world) {
 
 // A viewer that has lost its reservation may have to wait until others leave, so each viewer
 // leaves once it has played.
-std::string StopPlayingViewers(SimulatedWorld& world) {
+std::string StopPlayingViewers(SimulatedWorld& world, bool permits_startup) {
   std::string failure;
   for (const auto& [number, host] : world.viewer_hosts) {
     const auto* viewer = world.FindProcess<ViewerProcess>(host->name());
-    if (viewer == nullptr || viewer->core().is_finished()) continue;
-    const ClientCore& core = viewer->core();
+    const ViewerProcess::Progress progress = viewer ? viewer->GetProgress() : kFinished;
+    if (progress == kFinished || (progress == kStarting && permits_startup)) continue;
     failure = host->name() + " does not play";
-    if (core.is_playing() || core.is_paused() || core.is_queued()) {
+    if (progress == kPlaying || progress == kIdle) {
       ExecuteViewerRequest(world, {world.clock.now(), number, ViewerAction::kStop});
     }
   }
@@ -124,18 +129,20 @@ std::string StopPlayingViewers(SimulatedWorld& world) {
 }
 
 void RequireNewViewerPlays(SimulatedWorld& world, uint32_t region_index) {
-  const ClientCore* client = nullptr;
+  const ViewerProcess* viewer = nullptr;
   RequireWithin(world, kAdmissionTimeout, [&]() -> std::string {
-    if (client == nullptr || client->is_finished()) {
+    if (viewer == nullptr || viewer->GetProgress() == kFinished) {
       const int64_t number =
           world.viewer_hosts.empty() ? 0 : world.viewer_hosts.rbegin()->first + 1;
       ExecuteViewerRequest(world, {.time = world.clock.now(),
                                    .viewer = number,
                                    .region_index = region_index,
                                    .buffer_size = (16_MiB).ScaleBy(world.cluster.byte_scale)});
-      client = &world.FindProcess<ViewerProcess>(world.viewer_hosts.at(number)->name())->core();
+      viewer = world.FindProcess<ViewerProcess>(world.viewer_hosts.at(number)->name());
     }
-    return client->is_playing() ? "" : fmt::format("region {} admits no viewer", region_index);
+    return viewer->GetProgress() == kPlaying
+               ? ""
+               : fmt::format("region {} admits no viewer", region_index);
   });
 }
 
@@ -146,7 +153,10 @@ void CheckRecovery(SimulatedWorld& world) {
     return CheckLeaders(world,
                         [&](const ShardStatus& status) { return CheckNodesAreUp(world, status); });
   });
-  RequireWithin(world, kPlaybackTimeout, [&] { return StopPlayingViewers(world); });
+  RequireWithin(world, kPlaybackTimeout,
+                [&] { return StopPlayingViewers(world, /*permits_startup=*/true); });
+  RequireWithin(world, kMaxStartupDelay,
+                [&] { return StopPlayingViewers(world, /*permits_startup=*/false); });
   RequireWithin(world, kReleaseTimeout, [&] { return CheckClusterIsEmpty(world); });
   for (uint32_t index = 0; index < world.cluster.regions.size(); ++index) {
     RequireNewViewerPlays(world, index);

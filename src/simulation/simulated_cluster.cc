@@ -5,8 +5,9 @@
 #include "capacity/link_rates.h"
 #include "simulation/process/origin_process.h"
 #include "simulation/process/relay_process.h"
+#include "simulation/process/set_top_process.h"
+#include "simulation/process/stock_player_process.h"
 #include "simulation/process/store_process.h"
-#include "simulation/process/viewer_process.h"
 
 namespace wavelength {
 namespace {
@@ -51,11 +52,14 @@ void ExecuteViewerRequest(SimulatedWorld& world, const ViewerRequest& request) {
   if (request.action == ViewerAction::kPlay) {
     // A viewer that plays again does so on a new host.
     const std::string name = host ? host->name() + "+" : fmt::format("viewer-{}", request.viewer);
-    host = &AddProcessHost<ViewerProcess>(world, name, kViewersPeer, request);
+    host = request.is_slow ? &AddProcessHost<StockPlayerProcess>(world, name, kViewersPeer, request)
+                           : &AddProcessHost<SetTopProcess>(world, name, kViewersPeer, request);
     return world.StartHost(*host);
   }
   if (host == nullptr) return;
-  host->Run([&] { world.FindProcess<ViewerProcess>(host->name())->ApplyRequest(request); });
+  host->Run([&world, host, request] {
+    world.FindProcess<ViewerProcess>(host->name())->ApplyRequest(request);
+  });
   if (request.action == ViewerAction::kVanish) {
     host->has_power = false;
     world.KillHost(*host);

@@ -1,10 +1,10 @@
 #include "simulation/simulation.h"
 
 #include "catalog/generated_catalog.h"
-#include "checker/checker.h"
 #include "replication/placement.h"
 #include "scenario/scenario_catalog.h"
 #include "scenario/scenario_cluster.h"
+#include "simulation/history_check.h"
 #include "simulation/recovery_check.h"
 #include "simulation/simulated_cluster.h"
 #include "simulation/simulated_faults.h"
@@ -22,28 +22,6 @@ Result<TitleList> RegisterTitles(const Scenario& scenario, const ClusterConfig& 
         {title, SelectReplicaOrigins(title->id(), origins, cluster.catalog.replica_count)});
   }
   return titles;
-}
-
-void CheckRecordedHistory(const SimulationPlan& plan, History history, SimulatedWorld& world) {
-  history.viewer_events = world.viewer_events;
-  history.shard_logs.resize(world.cluster.GetShardCount());
-  for (const auto& batch : world.log.batches()) {
-    // Simulated controllers get the true time as their Unix time.
-    history.shard_logs[batch->shard()].push_back({Duration(batch->unix_time_us()), batch});
-  }
-  using enum ViolationKind;
-  constexpr std::array kTimedKinds{kStall, kLateQueueReply, kLateFailover, kLateRenegotiation};
-  const HistoryReport report = CheckHistory(std::move(history));
-  if (plan.forbids_suspension && report.suspended_count > 0) {
-    world.ReportViolation(fmt::format("{} streams were suspended", report.suspended_count));
-  }
-  for (std::string& text : report.violations.ListDescriptions()) {
-    const auto has_kind = [&](ViolationKind kind) {
-      return text.find(fmt::format(", {}: ", GetViolationName(kind))) != std::string::npos;
-    };
-    if (plan.has_overlapping_faults && std::ranges::any_of(kTimedKinds, has_kind)) continue;
-    world.violations.push_back(std::move(text));
-  }
 }
 
 SimulationResult SummarizeWorld(SimulatedWorld& world) {

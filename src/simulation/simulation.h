@@ -21,7 +21,8 @@ struct SimulationPlan {
   double store_error_probability = 0;
   // Faults overlap, so only the promises without a time bound must hold.
   bool has_overlapping_faults = false;
-  bool forbids_suspension = false;  // No link loses more than max_capacity_drop.
+  // Also requires what is expected beyond the promises, such as no suspension.
+  bool checks_targets = false;
 };
 
 struct SimulationResult {

@@ -48,7 +48,7 @@ class SimulatedHost {
   // Starts a new program, whose clock reads `clock_offset` more than the true time.
   void Start(Duration clock_offset);
   void Kill();
-  // The host's network stack keeps acknowledging while its program is paused.
+  // The host still accepts connections while its program is paused.
   void Pause() { is_paused_ = true; }
   void Resume();
 

@@ -100,8 +100,9 @@ void SimulatedNetwork::DeliverSegment(SocketId id) {
   if (entry == sockets_.end()) return;
   Socket& socket = entry->second;
   if (socket.segments.empty() || socket.delivery_time > now) return;
+  const bool awaits_peer = !socket.is_established || socket.unconfirmed_size > 0_B;
   if (IsBlocked(*socket.host, *socket.peer) ||
-      (!socket.is_established && IsBlocked(*socket.peer, *socket.host))) {
+      (awaits_peer && IsBlocked(*socket.peer, *socket.host))) {
     // A host gives up a connection that its program has closed before it was established.
     if (!socket.is_open && (!socket.is_established || !socket.peer->has_power)) {
       sockets_.erase(entry);
@@ -130,10 +131,13 @@ void SimulatedNetwork::DeliverMessage(SocketId id, Socket& socket,
     if (!sockets_.contains(peer_id)) NotifyClose(id);
     return;
   }
-  const Bytes size = GetPayloadSize(*message);
-  socket.in_flight_size -= size;
-  socket.unconfirmed_size = IsBlocked(peer, *socket.host) ? socket.unconfirmed_size + size : 0_B;
   peer.Run([this, &peer, peer_id, message] {
+    if (Socket* sender = FindOpenSocket(GetOtherEnd(peer_id))) {
+      const Bytes size = GetPayloadSize(*message);
+      sender->in_flight_size -= size;
+      sender->unconfirmed_size =
+          IsBlocked(peer, *sender->host) ? sender->unconfirmed_size + size : 0_B;
+    }
     if (FindOpenSocket(peer_id) != nullptr) peer.program()->HandleMessage(peer_id, *message);
   });
 }

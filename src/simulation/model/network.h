@@ -43,8 +43,8 @@ class SimulatedNetwork {
     bool is_open = true;
     bool is_established = false;
     Duration delivery_time{};  // Of the first segment.
-    Bytes in_flight_size;
-    Bytes unconfirmed_size;  // Delivered, but the acknowledgement is blocked.
+    Bytes in_flight_size;      // Not yet read by the peer's program: there is no receive buffer.
+    Bytes unconfirmed_size;    // Delivered, but the acknowledgement is blocked.
     std::list<Segment> segments;
   };
 

@@ -99,8 +99,9 @@ void ControllerProcess::SendCommand(ConnectionId connection, const pb::NodeComma
 
 void ControllerProcess::CheckIsLogged(std::string_view action, StreamId id, uint64_t generation) {
   if (world().log.HasGeneration(id, generation)) return;
-  world().ReportViolation(fmt::format("{} {} generation {} of stream {}, which is not in the log",
-                                      host().name(), action, generation, id));
+  world().ReportViolation(
+      fmt::format("{} {} generation {} of stream {:016x}, which is not in the log", host().name(),
+                  action, generation, id));
 }
 
 void ControllerProcess::AppendBatch(std::shared_ptr<const pb::LogBatch> batch) {

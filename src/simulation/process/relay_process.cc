@@ -5,6 +5,10 @@
 namespace wavelength {
 namespace {
 
+constexpr Bytes kSendBufferSize = 512_KiB;
+constexpr Duration kTcpKeepaliveInterval = 4s;
+constexpr Duration kWritablePollInterval = 20ms;
+
 pb::NodeHello MakeHello(const RelayConfig& config) {
   pb::NodeHello hello;
   hello.set_name(config.name);
@@ -65,6 +69,15 @@ void RelayProcess::SetPacingRates(Rate egress, Rate ingress) {
 
 void RelayProcess::AcceptViewer(ViewerConnectionId viewer, const MediaResponse& response) {
   Send(viewer, MediaHeaderMessage{response.clock});
+  host().RunAfter(0s, [this, viewer] { ProbeViewerHost(viewer); });
+}
+
+// TCP keepalive.
+void RelayProcess::ProbeViewerHost(ViewerConnectionId viewer) {
+  const SimulatedHost* peer = world().network.FindPeer(viewer);
+  if (peer == nullptr) return;
+  if (!peer->has_power) return core_.HandleViewerClosed(viewer, now());
+  host().RunAfter(kTcpKeepaliveInterval, [this, viewer] { ProbeViewerHost(viewer); });
 }
 
 void RelayProcess::RefuseViewer(ViewerConnectionId viewer, MediaRefusal refusal) {
@@ -73,12 +86,22 @@ void RelayProcess::RefuseViewer(ViewerConnectionId viewer, MediaRefusal refusal)
 }
 
 Bytes RelayProcess::WriteToViewer(ViewerConnectionId viewer, const MediaWrite& write) {
-  for (const MediaDataMessage& part : pool_.Load(write.range)) Send(viewer, part);
-  return write.range.size;
+  BufferRange range = write.range;
+  range.size =
+      std::min(range.size, kSendBufferSize - world().network.GetUnacknowledgedSize(viewer));
+  for (const MediaDataMessage& part : pool_.Load(range)) Send(viewer, part);
+  if (range.size < write.range.size && full_sockets_.insert(viewer).second) {
+    host().RunAfter(kWritablePollInterval, [this, viewer] {
+      full_sockets_.erase(viewer);
+      core_.HandleViewerWritable(viewer, now());
+    });
+  }
+  return range.size;
 }
 
 ViewerBacklog RelayProcess::GetViewerBacklog(ViewerConnectionId viewer) {
-  return {world().network.GetUnacknowledgedSize(viewer)};
+  const SimulatedHost* peer = world().network.FindPeer(viewer);
+  return {world().network.GetUnacknowledgedSize(viewer), peer != nullptr && peer->is_paused()};
 }
 
 void RelayProcess::CloseViewer(ViewerConnectionId viewer, bool is_complete) {

@@ -31,8 +31,11 @@ class RelayProcess final : public DataNodeProcess, private RelayEffects {
   void SendRead(const std::string& origin, const RangeRead& read) override;
   void CloseOrigin(const std::string& origin) override;
 
+  void ProbeViewerHost(ViewerConnectionId viewer);
+
   std::vector<pb::StreamReport> reports_;
   std::map<std::string, SocketId> origin_sockets_;
+  std::set<SocketId> full_sockets_;
   PoolModel pool_;
   RelayResources resources_;
   RelayCore core_;

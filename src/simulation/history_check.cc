@@ -1,0 +1,68 @@
+#include "simulation/history_check.h"
+
+#include <algorithm>
+
+#include "checker/checker.h"
+#include "protocol/timing.h"
+
+namespace wavelength {
+namespace {
+
+// Whether a violation breaks only a promise that assumes a single failure: a time bound, or spare
+// capacity for the streams that a failure moves.
+bool AssumesSingleFailure(std::string_view description) {
+  constexpr std::array kMarkers{", stall: ", ", late_", " reserved but carries "};
+  return std::ranges::any_of(kMarkers, [&](const char* marker) {
+    return description.find(marker) != std::string_view::npos;
+  });
+}
+
+// Several failures can hide a viewer and its relay from the controller, which cannot be told from a
+// viewer that has vanished.
+void ExcuseHiddenViewers(const DurableLog& log, History& history) {
+  for (ViewerEvent& event : history.viewer_events) {
+    if (event.kind != ViewerEventKind::kLost) continue;
+    const auto is_recent = [&](const NodeFailure& failure) {
+      return failure.start < event.time &&
+             failure.end.value_or(event.time) > event.time - kVanishTimeout;
+    };
+    if (log.streams().at(event.stream_id)->cause() == pb::CAUSE_VANISH &&
+        std::ranges::any_of(history.failures, is_recent)) {
+      event.kind = ViewerEventKind::kEnded;
+    }
+  }
+}
+
+void CheckTargets(const Scenario& scenario, const HistoryReport& report, SimulatedWorld& world) {
+  if (report.suspended_count > 0) {
+    world.ReportViolation(fmt::format("{} streams were suspended", report.suspended_count));
+  }
+  const auto check_duration = [&](std::string_view name, Duration duration, Duration limit) {
+    if (duration > limit)
+      world.ReportViolation(fmt::format("{} is {:.3f}", name, ToSeconds(duration)));
+  };
+  check_duration("max_failover_s", report.max_failover, 2s);
+  check_duration("max_admission_outage_s", report.max_admission_outage, 1500ms);
+  // A takeover restarts the timeouts of vanished viewers.
+  if (scenario.faults.empty()) check_duration("max_reclaim_s", report.max_reclaim, 15s);
+}
+
+}  // namespace
+
+void CheckRecordedHistory(const SimulationPlan& plan, History history, SimulatedWorld& world) {
+  history.viewer_events = world.viewer_events;
+  history.shard_logs.resize(world.cluster.GetShardCount());
+  for (const auto& batch : world.log.batches()) {
+    // Simulated controllers get the true time as their Unix time.
+    history.shard_logs[batch->shard()].push_back({Duration(batch->unix_time_us()), batch});
+  }
+  if (plan.has_overlapping_faults) ExcuseHiddenViewers(world.log, history);
+  const HistoryReport report = CheckHistory(std::move(history));
+  for (std::string& description : report.violations.ListDescriptions()) {
+    if (plan.has_overlapping_faults && AssumesSingleFailure(description)) continue;
+    world.violations.push_back(std::move(description));
+  }
+  if (plan.checks_targets) CheckTargets(plan.scenario, report, world);
+}
+
+}  // namespace wavelength

@@ -1,0 +1,82 @@
+#include "simulation/process/set_top_process.h"
+
+#include "scenario/viewer_commands.h"
+
+namespace wavelength {
+
+SetTopProcess::SetTopProcess(SimulatedWorld& world, SimulatedHost& host, const ViewerRequest& play)
+    : ViewerProcess(world, host, play),
+      controllers_{controller_names().size(), world.random.DrawIndex(controller_names().size())},
+      recorder_(play.viewer, /*is_slow=*/false, now() - world.clock.now()),
+      core_(play_call(), controllers_, *this) {
+  recorder_.SetCommandTime(play.time);
+  core_.Start(now());
+}
+
+ViewerProcess::Progress SetTopProcess::GetProgress() const {
+  if (core_.is_finished()) return Progress::kFinished;
+  if (core_.is_paused() || core_.is_queued()) return Progress::kIdle;
+  if (core_.is_playing()) return Progress::kPlaying;
+  return core_.is_clock_running() ? Progress::kStarting : Progress::kWaiting;
+}
+
+void SetTopProcess::ApplyRequest(const ViewerRequest& request) {
+  recorder_.SetCommandTime(request.time);
+  if (request.action != ViewerAction::kVanish) {
+    return ApplyViewerRequest(request, title().duration(), core_, now());
+  }
+  core_.AdvancePlayout(now());
+  Record(recorder_.MakeVanishEvent(now()));
+}
+
+void SetTopProcess::HandleMessage(SocketId socket, const SimulatedMessage& message) {
+  if (const auto* data = std::get_if<MediaDataMessage>(&message)) {
+    core_.HandleMediaData(data->size, frames_->Consume(*data), data->source.rendition, now());
+  } else if (const auto* header = std::get_if<MediaHeaderMessage>(&message)) {
+    core_.HandleMediaResponse(header->clock, media_request_time_, now());
+  } else if (std::holds_alternative<MediaEndMessage>(message)) {
+    core_.HandleMediaEnd(now());
+  } else if (std::holds_alternative<MediaRefusal>(message)) {
+    core_.HandleMediaFailure(MediaFailure::kRejected, now());
+  } else {
+    CompleteRequest(socket, &message);
+  }
+}
+
+void SetTopProcess::HandleClose(SocketId socket) {
+  if (socket == media_socket_) core_.HandleMediaFailure(MediaFailure::kConnectionLost, now());
+  CompleteRequest(socket, nullptr);
+}
+
+Instant SetTopProcess::Flush() {
+  core_.HandleTimer(now());
+  return core_.GetNextDeadline();
+}
+
+void SetTopProcess::SendCall(CallAttempt attempt, const StreamCall& call, Duration timeout) {
+  SendRequest(controller_names()[attempt.controller_index], call, timeout,
+              [this, attempt](const SimulatedMessage* reply) {
+                if (reply == nullptr) return core_.HandleCallFailure(attempt, "no reply", now());
+                core_.HandleReply(attempt, std::get<StreamReply>(*reply), now());
+              });
+}
+
+void SetTopProcess::OpenMedia(const StreamReply& location, Bytes offset) {
+  media_socket_ = Connect(location.relay);
+  media_request_time_ = now();
+  Send(media_socket_, MediaRequest{location.stream_id, location.generation, offset});
+}
+
+void SetTopProcess::Record(std::optional<ViewerEvent> event) {
+  if (!event) return;
+  if (world().trace != nullptr) {
+    std::string line = FormatViewerEvent(*event);
+    line.pop_back();
+    world().Trace(fmt::format("{} event stream_id: {} {} level: {} playout_us: {}", host().name(),
+                              event->stream_id, line, core_.buffer().level().count(),
+                              core_.buffer().position().count()));
+  }
+  world().viewer_events.push_back(std::move(*event));
+}
+
+}  // namespace wavelength
