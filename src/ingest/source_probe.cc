@@ -37,6 +37,7 @@ struct ProbeOutput {
   std::map<int, SourceTrack> tracks;  // Only streams that have packets.
   std::map<int, std::string> stream_lines;
   std::string format_line;
+  Duration max_packet_interval{};  // Of packets that state no duration.
 
   void AddLine(std::string_view line) {
     if (line.starts_with("format|")) format_line = line;
@@ -44,7 +45,11 @@ struct ProbeOutput {
     if (!line.starts_with("packet|")) return;
     SourceTrack& track = tracks[GetNumber(line, "stream_index")];
     const double time = std::max(GetNumber(line, "pts_time"), GetNumber(line, "dts_time"));
-    track.end = std::max(track.end, FromSeconds(time + GetNumber(line, "duration_time")));
+    const Duration end = FromSeconds(time + GetNumber(line, "duration_time"));
+    if (track.size > 0_B && GetNumber(line, "duration_time") == 0) {
+      max_packet_interval = std::max(max_packet_interval, end - track.end);
+    }
+    track.end = std::max(track.end, end);
     track.size += Bytes(GetNumber(line, "size"));
     track.has_preroll |= GetEntry(line, "flags").find('D') != std::string_view::npos;
   }
@@ -77,10 +82,12 @@ Status CheckComplete(const ProbeOutput& output, std::string_view messages) {
   const Duration stated_duration = GetStatedDuration(output);
   // FFmpeg estimates the duration of these formats, which state none.
   const bool is_estimated = format == "mpeg" || format == "mpegvideo";
-  if ((!is_estimated && end + kDurationTolerance < stated_duration) ||
-      boost::contains(messages, "partial file") || boost::contains(messages, "ended prematurely")) {
+  if (!is_estimated && end + output.max_packet_interval + kDurationTolerance < stated_duration) {
     return MakeInvalidArgument("the file is truncated: it states {:.1f} s but ends after {:.1f} s",
                                ToSeconds(stated_duration), ToSeconds(end));
+  }
+  if (boost::contains(messages, "partial file") || boost::contains(messages, "ended prematurely")) {
+    return MakeInvalidArgument("the file is truncated within a packet at {:.1f} s", ToSeconds(end));
   }
   return {};
 }

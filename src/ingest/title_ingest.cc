@@ -39,7 +39,7 @@ Result<std::string> FetchPublishedVersion(const ClusterAccess& cluster, std::str
   const Result<boost::json::value> title =
       ClusterClient(cluster).FetchJson({.target = "/v1/titles/" + EncodeUrlComponent(title_id)});
   if (!title && title.error().code == ErrorCode::kNotFound) return std::string();
-  WL_RETURN_IF_ERROR(title);
+  if (!title) return title.error();
   std::error_code ignored;
   const boost::json::value* version = title->find_pointer("/version", ignored);
   return std::string(version && version->is_string() ? version->get_string().c_str() : "");

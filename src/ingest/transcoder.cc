@@ -67,6 +67,15 @@ void AddVideoEncoders(FfmpegCommand& command, const SourceMedia& source,
   }
 }
 
+// A browser stalls where a track has no samples, so gaps and an early end are filled with silence.
+std::string BuildAudioFilter(const SourceTrack& track, const SourceTrack& video) {
+  std::string filter = "aresample=48000:async=1";
+  if (track.end + 200ms < video.end) {
+    filter += fmt::format(",apad=whole_dur={}", ToSeconds(video.end - track.start));
+  }
+  return filter;
+}
+
 Status AddAudioTracks(FfmpegCommand& command, const SourceMedia& source, bool may_copy,
                       LadderMultiplex& multiplex) {
   if (source.audio_tracks.size() > kMaxAudioTrackCount) {
@@ -74,17 +83,17 @@ Status AddAudioTracks(FfmpegCommand& command, const SourceMedia& source, bool ma
                                source.audio_tracks.size(), kMaxAudioTrackCount);
   }
   for (const SourceTrack& track : source.audio_tracks) {
+    const size_t index = multiplex.audio_languages.size();
     command.AddArguments(
         {"-map", fmt::format("{}:{}", multiplex.reference_rendition, track.stream_index)});
     multiplex.audio_languages.push_back(track.language);
-    may_copy &= track.codec == "aac";
-  }
-  if (may_copy) {
-    command.AddArguments({"-c:a", "copy"});
-  } else {
+    const bool is_copied = may_copy && track.codec == "aac";
+    command.AddArguments({fmt::format("-c:a:{}", index), is_copied ? "copy" : "aac"});
+    if (is_copied) continue;
     command.AddArguments(
-        {"-c:a", "aac", "-b:a", "96k", "-ac", "2", "-af", "aresample=48000:async=1"});
+        {fmt::format("-filter:a:{}", index), BuildAudioFilter(track, source.video)});
   }
+  command.AddArguments({"-b:a", "96k", "-ac", "2"});
   return {};
 }
 

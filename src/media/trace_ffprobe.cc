@@ -197,7 +197,7 @@ class FfprobeTraceParser {
   }
 
   std::string_view text_;
-  const char* position_ = text_.data();  // The start of the current record.
+  const char* position_ = text_.begin();  // The start of the current record.
   std::optional<std::string_view> stream_index_;
   std::vector<TraceRecord> records_;
 };

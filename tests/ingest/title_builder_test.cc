@@ -69,6 +69,13 @@ TEST_F(TitleBuilderTest, HoldsLastPictureUntilAudioEnds) {
   EXPECT_NEAR(ToSeconds(BuildTitle({"in.mp4"}).value()->duration()), 4, 0.1);
 }
 
+TEST_F(TitleBuilderTest, PadsAudioUntilVideoEnds) {
+  RunScript("generate $V -t 1 $A in.mp4");
+  BuildTitle({"in.mp4"}).value();
+  const std::vector<std::string> times = ProbeValues("a", "packet=pts_time");
+  EXPECT_NEAR(std::stod(times.back()) - std::stod(times.front()), 4, 0.1);
+}
+
 TEST_F(TitleBuilderTest, PutsDefaultAudioTrackFirst) {
   RunScript(
       "generate $V $A -map 0:v -map 1:a -map 1:a -metadata:s:a:0 language=eng "

@@ -1,5 +1,6 @@
 #include "ingest/h264_access_unit.h"
 #include "tests/ingest/media_fixture.h"
+#include "tests/media/mutation.h"
 
 namespace wavelength {
 namespace {
@@ -90,6 +91,18 @@ TEST_F(TsPackagerTest, ParserReportsLostPacketAndTruncation) {
   const std::vector<ParsedFrame> frames = ParseFrames(data);
   EXPECT_TRUE(frames.front().is_corrupt && frames.back().is_corrupt);
   EXPECT_THAT(frames, Contains(Field(&ParsedFrame::is_corrupt, true)).Times(2));
+}
+
+TEST_F(TsPackagerTest, ParserAccountsForEveryByteOfMutatedInput) {
+  RunScript("generate $V $A -t 0.2 -s 16x16 in.mp4");
+  BuildTitle({"in.mp4"}).value();
+  const std::string data = ReadRendition(0);
+  for (uint64_t seed = 0; seed < 5000; ++seed) {
+    const std::string mutant = MutateBytes(data, seed);
+    Bytes total_size;
+    for (const ParsedFrame& frame : ParseFrames(mutant)) total_size += frame.size;
+    ASSERT_EQ(total_size.count(), std::ssize(mutant)) << seed;
+  }
 }
 
 TEST(ParameterSetInserterTest, RepeatsParameterSetsAfterDelimiterOfIdr) {

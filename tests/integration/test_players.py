@@ -1,12 +1,15 @@
 """Unmodified players on /v1/titles/ID/stream.ts."""
 
 import os
+import socket
+import struct
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+from urllib.request import Request, urlopen
 
 import pytest
-from harness import wait_until
+from harness import send_request, wait_until
 from media_support import (FRAME_RATE, force_downgrade, generate_clip, list_causes, run_ingest,
                            set_egress_caps, wait_for_reservation)
 
@@ -18,7 +21,7 @@ PLAYER_COMMANDS = {
     "ffmpeg": "ffmpeg -v error -i {url} -fps_mode passthrough -f rawvideo -",
     "mpv": "mpv --no-config --really-quiet --no-audio --of=rawvideo --ovc=rawvideo --o=- {url}",
     "gstreamer": "gst-launch-1.0 -q uridecodebin uri={url} ! video/x-raw ! fdsink",
-    "vlc": "cvlc -q --no-audio --play-and-exit --no-drop-late-frames --no-skip-frames "
+    "vlc": "cvlc -q --aout dummy --no-sout-audio --play-and-exit "
            "--sout #transcode{{vcodec=I420}}:std{{access=file,mux=raw,dst=-}} {url}",
 }
 
@@ -71,3 +74,42 @@ def test_ffmpeg_continues_across_downgrade_and_relay_kill(start_cluster, tmp_pat
         assert len({after - before for before, after in zip(timestamps, timestamps[1:])}) == 1
     assert list_causes(cluster, "a").count("play") == 1
     wait_until(lambda: "relay_failover" in list_causes(cluster, "a"))
+
+
+def test_probes_share_the_reservation_of_the_playback(cluster):
+    url = get_stream_url(cluster, "title-0", "probing")
+    headers = {"User-Agent": "player-without-cookies"}
+    redirect = send_request("HEAD", url, headers=headers)
+    assert send_request("HEAD", redirect.headers["Location"]).status == 200
+    with urlopen(Request(url, headers={**headers, "Range": "bytes=0-1"})) as probe:
+        prefix = probe.read()
+    with urlopen(Request(url, headers=headers)) as response:
+        assert response.read(2) == prefix
+    assert list_causes(cluster, "probing").count("play") == 1
+
+
+def read_synthetic_frames(response, frame_indexes, interval_s=0):
+    for expected_index in frame_indexes:
+        size, index = struct.unpack("<II", response.read(8))
+        assert index == expected_index
+        response.read(size - 8)
+        time.sleep(interval_s)
+
+
+def open_with_small_socket_buffer(url):
+    response = urlopen(url, timeout=30)
+    with socket.socket(fileno=os.dup(response.fileno())) as connection:
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 65536)
+    return response
+
+
+def test_stopped_and_slow_readers_continue_from_the_next_byte(start_cluster):
+    catalog = {"title_count": 1, "duration_s": 120, "mean_rate": "4 Mb/s"}
+    cluster = start_cluster({"catalog": catalog}, ["--loopback"])
+    with open_with_small_socket_buffer(get_stream_url(cluster, "title-0", "stopped")) as stopped:
+        read_synthetic_frames(stopped, range(30))
+        with open_with_small_socket_buffer(get_stream_url(cluster, "title-0", "slow")) as slow:
+            read_synthetic_frames(slow, range(90), interval_s=5 / 30)
+        assert wait_for_reservation(cluster, "stopped")["state"] == "paused"
+        read_synthetic_frames(stopped, range(30, 480))
+    assert "resume" in list_causes(cluster, "stopped")

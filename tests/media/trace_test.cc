@@ -2,13 +2,15 @@
 
 #include <gmock/gmock.h>
 
+#include "tests/media/mutation.h"
+
 namespace wavelength {
 namespace {
 
 using testing::ElementsAre;
 using testing::HasSubstr;
 
-TEST(TraceTest, ReadsEveryLayoutIdentically) {
+TEST(TraceTest, ReadsEveryLayoutIdenticallyAndSurvivesMutations) {
   const FrameIndex expected{{0ms, 40ms, 80ms}, {900, 300, 100}, {0}, 120ms};
   for (
       const char* text : {
@@ -38,6 +40,11 @@ TEST(TraceTest, ReadsEveryLayoutIdentically) {
     ASSERT_TRUE(trace) << text << trace.error().message;
     EXPECT_EQ(trace->frames, expected) << text;
     EXPECT_THAT(trace->warnings, testing::IsEmpty()) << text;
+    for (uint64_t seed = 0; seed < 300; ++seed) {
+      const Result<ImportedTrace> mutant = ParseTrace(MutateBytes(text, seed));
+      EXPECT_TRUE(mutant ? ValidateFrameIndex(mutant->frames).has_value()
+                         : !mutant.error().message.empty());
+    }
   }
 }
 

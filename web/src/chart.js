@@ -12,14 +12,16 @@ const HEIGHT = 260;
  * @property {string[]} labels Of the x values, and then of each series.
  * @property {Formatter} formatX
  * @property {Formatter} formatY
+ * @property {number} [firstLineWidth] A wide line stays visible behind an equal series.
  * @property {boolean} [isCurve] The x axis is logarithmic. Otherwise it is time, drawn as steps.
  */
 
 /**
  * Adds a chart to the div `containerId`, until `signal` aborts.
- * @param {string} containerId @param {ChartOptions} options @param {AbortSignal} signal
+ * @param {string} containerId @param {ChartOptions} chartOptions @param {AbortSignal} signal
  */
-export function addChart(containerId, { title, labels, formatX, formatY, isCurve }, signal) {
+export function addChart(containerId, chartOptions, signal) {
+  const { title, labels, formatX, formatY, isCurve, firstLineWidth = 2 } = chartOptions;
   const container = getElement("div", containerId);
   /** @param {Formatter} format @param {number | null} value */
   const formatValue = (format, value) => (typeof value === "number" ? format(value) : "");
@@ -44,7 +46,7 @@ export function addChart(containerId, { title, labels, formatX, formatY, isCurve
       label,
       value: (_, value) => formatValue(index === 0 ? formatX : formatY, value),
       stroke: COLORS[(index - 1) % COLORS.length],
-      width: 2,
+      width: index === 1 ? firstLineWidth : 2,
       spanGaps: true,
       points: { show: Boolean(isCurve) },
       paths: isCurve ? undefined : uPlot.paths.stepped?.({ align: 1 }),

@@ -27,12 +27,14 @@ function addResourceCharts(name, signal) {
   const formatY = getAmountFormatter(name);
   const history = {
     title: "Recent history",
+    firstLineWidth: 5,
     labels: ["Time", "Limit", "Measured", "Reserved", "Used"],
     formatX: (/** @type {number} */ seconds) => new Date(seconds * 1000).toLocaleTimeString(),
     formatY,
   };
   const forecast = {
     title: "Future reservations",
+    firstLineWidth: 5,
     labels: ["From now", "Limit", "Measured", "Reserved"],
     formatX: formatDuration,
     formatY,
