@@ -44,6 +44,9 @@ void MapTls(TomlMapper& table, TlsConfig& tls) {
   table.MapRequired("ca_file", tls.ca_file);
   table.MapRequired("certificate_file", tls.certificate_file);
   table.MapRequired("key_file", tls.key_file);
+  table.MapOptional("public_certificate_file", tls.public_certificate_file);
+  table.MapOptional("public_key_file", tls.public_key_file);
+  if (table.HasKey("public_certificate_file")) table.RequireKey("public_key_file");
 }
 
 void MapHttpLimits(TomlMapper& table, HttpLimitsConfig& http) {

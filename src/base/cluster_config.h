@@ -25,6 +25,9 @@ struct TlsConfig {
   std::filesystem::path ca_file;           // Verifies the certificates of other nodes.
   std::filesystem::path certificate_file;  // Valid for this machine's host, as server and client.
   std::filesystem::path key_file;
+  // Optional: presented to clients that ask for one of its names, such as browsers.
+  std::filesystem::path public_certificate_file;
+  std::filesystem::path public_key_file;
 };
 
 struct HttpLimitsConfig {

@@ -2,8 +2,8 @@
 
 #include <fmt/chrono.h>
 #include <google/protobuf/stubs/common.h>
-#include <strings.h>
 
+#include <boost/beast/core/string.hpp>
 #include <boost/url/parse.hpp>
 
 #include "net/http_connection.h"
@@ -33,6 +33,18 @@ std::string SerializeResponse(HttpResponse& response, bool is_head) {
   std::string text = FormatResponseHeader(response.status, response.headers);
   if (!is_head) text += response.body;
   return text;
+}
+
+// RFC 9112, sections 3.2 and 6.3.
+Status ValidateFields(const HttpHead& head) {
+  if (!head.is_http_1_0 && head.headers.Get("Host").empty()) {
+    return MakeInvalidArgument("an HTTP/1.1 request needs a Host field");
+  }
+  const std::string_view coding = head.headers.Get("Transfer-Encoding");
+  if (!coding.empty() && !boost::beast::iequals(coding, "chunked")) {
+    return MakeInvalidArgument("the only supported Transfer-Encoding is chunked");
+  }
+  return {};
 }
 
 // Converts the target to origin form, and checks that it decodes to UTF-8.
@@ -94,6 +106,9 @@ class HttpSession final : ServerRequest {
     Result<HttpHead> head = co_await connection_.ReadHead(HttpParser::Kind::kRequest);
     if (!head) co_return DescribeHeaderError(head.error());
     method = std::move(head->method);
+    if (const Status status = ValidateFields(*head); !status) {
+      co_return MakeErrorResponse(status.error());
+    }
     target = std::move(head->target);
     headers = std::move(head->headers);
     is_http_1_0 = head->is_http_1_0;
@@ -153,8 +168,7 @@ class HttpSession final : ServerRequest {
 
   // A failure of the write shows in the read that follows.
   Task<> SendContinue(Bytes max_size) {
-    const std::string expectation(headers.Get("Expect"));
-    if (strcasecmp(expectation.c_str(), "100-continue") == 0 && !is_http_1_0 &&
+    if (boost::beast::iequals(headers.Get("Expect"), "100-continue") && !is_http_1_0 &&
         connection_.body_size() <= max_size) {
       co_await connection_.Write("HTTP/1.1 100 Continue\r\n\r\n", std::nullopt);
     }

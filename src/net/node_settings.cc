@@ -6,8 +6,14 @@ Result<NodeCredentials> LoadNodeCredentials(const ClusterConfig& config) {
   NodeCredentials credentials;
   WL_ASSIGN_OR_RETURN(credentials.cluster_secret, ReadSecretFile(config.secret_file));
   if (const auto& tls = config.tls) {
-    WL_ASSIGN_OR_RETURN(credentials.tls,
-                        TlsContext::Load(tls->ca_file, tls->certificate_file, tls->key_file));
+    std::shared_ptr<const TlsContext> public_context;
+    if (!tls->public_certificate_file.empty()) {
+      WL_ASSIGN_OR_RETURN(
+          public_context,
+          TlsContext::Load(tls->ca_file, tls->public_certificate_file, tls->public_key_file));
+    }
+    WL_ASSIGN_OR_RETURN(credentials.tls, TlsContext::Load(tls->ca_file, tls->certificate_file,
+                                                          tls->key_file, public_context));
   }
   return credentials;
 }

@@ -12,6 +12,17 @@
 namespace wavelength {
 namespace {
 
+int SelectCertificate(SSL* session, int* /*alert*/, void* alternative) {
+  const char* name = SSL_get_servername(session, TLSEXT_NAMETYPE_host_name);
+  const auto has_name = [name](const SSL_CTX* context) {
+    return X509_check_host(SSL_CTX_get0_certificate(context), name, 0, 0, nullptr) == 1;
+  };
+  if (name && !has_name(SSL_get_SSL_CTX(session)) && has_name(static_cast<SSL_CTX*>(alternative))) {
+    SSL_set_SSL_CTX(session, static_cast<SSL_CTX*>(alternative));
+  }
+  return SSL_TLSEXT_ERR_OK;
+}
+
 Error MakeLoadError(std::string_view description, const std::filesystem::path& path) {
   return MakeInvalidArgument("cannot load the TLS {} {}: {}", description, path.string(),
                              TakeTlsError());
@@ -23,7 +34,7 @@ void TlsSessionDeleter::operator()(SSL* session) const { SSL_free(session); }
 
 Result<std::shared_ptr<const TlsContext>> TlsContext::Load(
     const std::filesystem::path& ca_file, const std::filesystem::path& certificate_file,
-    const std::filesystem::path& key_file) {
+    const std::filesystem::path& key_file, std::shared_ptr<const TlsContext> alternative) {
   std::signal(SIGPIPE, SIG_IGN);
   auto result = std::make_shared<TlsContext>();
   SSL_CTX* context = SSL_CTX_new(TLS_method());
@@ -47,6 +58,11 @@ Result<std::shared_ptr<const TlsContext>> TlsContext::Load(
   if (SSL_CTX_use_PrivateKey_file(context, key_file.c_str(), SSL_FILETYPE_PEM) != 1 ||
       SSL_CTX_check_private_key(context) != 1) {
     return MakeLoadError("key", key_file);
+  }
+  if (alternative) {
+    SSL_CTX_set_tlsext_servername_callback(context, SelectCertificate);
+    SSL_CTX_set_tlsext_servername_arg(context, alternative->context_.get());
+    result->alternative_ = std::move(alternative);
   }
   return result;
 }

@@ -21,10 +21,12 @@ class TlsContext {
  public:
   // All files are PEM. An empty `ca_file` selects the system's authorities; a process that accepts
   // no connections needs no certificate or key. Makes the process ignore SIGPIPE, which OpenSSL's
-  // writes would raise.
+  // writes would raise. A server presents the certificate of `alternative` to a client that asks
+  // for a name that only it has.
   static Result<std::shared_ptr<const TlsContext>> Load(
       const std::filesystem::path& ca_file, const std::filesystem::path& certificate_file = {},
-      const std::filesystem::path& key_file = {});
+      const std::filesystem::path& key_file = {},
+      std::shared_ptr<const TlsContext> alternative = nullptr);
 
   TlsSession CreateServerSession() const;
   // The handshake fails unless the server's certificate is valid for `host`.
@@ -32,6 +34,7 @@ class TlsContext {
 
  private:
   std::shared_ptr<ssl_ctx_st> context_;
+  std::shared_ptr<const TlsContext> alternative_;
 };
 
 // Describes and clears the calling thread's OpenSSL error.

@@ -1,5 +1,6 @@
 #include "protocol/tokens.h"
 
+#include <google/protobuf/stubs/common.h>
 #include <openssl/core_names.h>
 #include <openssl/crypto.h>
 #include <openssl/evp.h>
@@ -128,6 +129,10 @@ Result<std::string> VerifyViewerToken(const Signer& signer, std::string_view tex
   if (expiry <= now) {
     return MakeError(ErrorCode::kPermissionDenied, "the viewer token expired {} s ago",
                      (now - expiry).count());
+  }
+  // The viewer goes into the log, whose parser rejects other encodings.
+  if (!google::protobuf::internal::IsStructurallyValidUTF8(std::string(viewer))) {
+    return MakeInvalidArgument("the viewer of the viewer token is not UTF-8");
   }
   return std::string(viewer);
 }

@@ -40,6 +40,7 @@ TEST(TokensTest, ViewerTokenExpires) {
   const std::string text = SignViewerToken(signer, "a.b@example.org", 100s);
   EXPECT_EQ(VerifyViewerToken(signer, text, 99s).value(), "a.b@example.org");
   EXPECT_FALSE(VerifyViewerToken(signer, text, 100s));
+  EXPECT_FALSE(VerifyViewerToken(signer, SignViewerToken(signer, "\xe9", 100s), 0s));
   for (const auto& corrupt : ListCorruptions(text)) {
     EXPECT_FALSE(VerifyViewerToken(signer, corrupt, 0s));
   }

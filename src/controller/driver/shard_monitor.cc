@@ -5,7 +5,8 @@
 namespace wavelength {
 namespace {
 
-constexpr Duration kMaxStatusAge = 200ms;
+constexpr int kIntervalPerCost = 20;  // Observers get 5% of the core thread.
+constexpr Duration kMaxStatusInterval = 1s;
 constexpr std::chrono::seconds kSampleInterval = 2s;
 constexpr size_t kMaxSampleCount = 10min / kSampleInterval;
 
@@ -16,14 +17,15 @@ ShardMonitor::ShardMonitor(CoreRunner& core) : core_(core) {
 }
 
 Result<std::shared_ptr<const ShardStatus>> ShardMonitor::GetStatus() {
+  const Instant call_time = ReadClock();
   const std::lock_guard lock(status_mutex_);
-  if (is_status_valid_.exchange(true) && status_ && ReadClock() - status_time_ <= kMaxStatusAge) {
-    return status_;
-  }
-  status_.reset();
-  status_time_ = ReadClock();
+  if (status_time_ > call_time) return status_;
+  std::this_thread::sleep_until(status_time_ +
+                                std::min(status_cost_ * kIntervalPerCost, kMaxStatusInterval));
   WL_RETURN_IF_ERROR(core_.InspectCore([&](ControllerCore& core) {
-    status_ = std::make_shared<ShardStatus>(core.GetStatus(ReadClock()));
+    status_time_ = ReadClock();
+    status_ = std::make_shared<ShardStatus>(core.GetStatus(status_time_));
+    status_cost_ = ReadClock() - status_time_;
   }));
   return status_;
 }

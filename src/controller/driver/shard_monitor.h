@@ -23,10 +23,8 @@ class ShardMonitor {
  public:
   explicit ShardMonitor(CoreRunner& core);
 
-  // At most 200 ms old. Blocks.
+  // Blocks. The status is taken after the call begins; concurrent callers share one.
   Result<std::shared_ptr<const ShardStatus>> GetStatus();
-  // Makes the next GetStatus show the commands that have been executed.
-  void InvalidateStatus() { is_status_valid_ = false; }
 
   // The last 10 minutes, oldest first.
   std::deque<ResourceSample> GetHistory(const std::string& resource) const;
@@ -38,10 +36,11 @@ class ShardMonitor {
   Task<> SampleResources();
 
   CoreRunner& core_;
-  std::atomic<bool> is_status_valid_ = false;
+
   std::mutex status_mutex_;
   std::shared_ptr<const ShardStatus> status_;
   Instant status_time_;
+  Duration status_cost_{};  // On the core thread.
   mutable std::mutex history_mutex_;
   std::map<std::string, std::deque<ResourceSample>> histories_;
   EventLoop loop_{"monitor"};

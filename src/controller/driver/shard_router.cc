@@ -49,9 +49,14 @@ std::vector<uint32_t> ShardRouter::ListShards(const ServerRequest& request) cons
 
 Task<HttpResponse> ShardRouter::RouteToLeader(uint32_t shard, ServerRequest& request,
                                               const HttpHandler& handler) {
+  const bool is_forwarded = FindForwardedIp(request).has_value();
+  // Either happens only if the shards of the configuration have changed.
+  if (is_forwarded ? shard != self_.shard : shard >= config_.GetShardCount()) {
+    co_return MakeNoLeaderResponse(shard);
+  }
   std::optional<Instant> deadline;  // Counts from the first failure, since a call may long-poll.
   while (!request.IsAbandoned()) {
-    if (FindForwardedIp(request)) co_return co_await handler(request);
+    if (is_forwarded) co_return co_await handler(request);
     std::optional<HttpResponse> response = co_await TryLeader(shard, request, handler);
     if (response) co_return std::move(*response);
     if (!deadline) deadline = ReadClock() + kTakeoverTimeout;

@@ -39,6 +39,12 @@ std::string_view GetAvailabilityName(NodeAvailability availability) {
   return "down";
 }
 
+// Relays first; "relay-9" precedes "relay-10".
+std::tuple<int, size_t, std::string_view> GetDisplayOrder(const NodeStatus& node) {
+  const pb::NodeHello& hello = node.record.hello();
+  return {hello.role(), hello.name().size(), hello.name()};
+}
+
 json::object DescribeNode(const NodeStatus& node) {
   const pb::NodeHello& hello = node.record.hello();
   const ResourceUsage& egress = node.resources.front().usage;
@@ -111,7 +117,10 @@ json::object DescribeShardStatus(const ShardStatus& status) {
                                 {"suspended_count", status.suspended_count}});
   json::array nodes;
   json::array resources;
-  for (const NodeStatus& node : status.nodes) {
+  std::vector<std::reference_wrapper<const NodeStatus>> sorted_nodes(status.nodes.begin(),
+                                                                     status.nodes.end());
+  std::ranges::sort(sorted_nodes, {}, GetDisplayOrder);
+  for (const NodeStatus& node : sorted_nodes) {
     nodes.push_back(DescribeNode(node));
     for (const auto& resource : node.resources)
       resources.push_back(DescribeResource(node, resource));

@@ -117,7 +117,6 @@ Task<HttpResponse> ChangeSetting(const ApiContext& context, ServerRequest& reque
   if (!setting) co_return MakeErrorResponse(setting.error());
   const HttpHandler execute = [&](ServerRequest&) -> Task<HttpResponse> {
     const StreamReply reply = co_await context.core.ExecuteOperatorCommand(*setting);
-    context.monitor.InvalidateStatus();
     if (reply.problem) co_return EncodeProblem(*reply.problem);
     co_return MakeEmptyResponse();
   };

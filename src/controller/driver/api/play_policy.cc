@@ -25,7 +25,8 @@ std::array<unsigned char, 16> GetPrefix(const ip::address_v6& address, int lengt
 std::string FormatQuotaSubject(const std::string& text) {
   const ip::address_v6 address = ParseAddress(text);
   const int length = address.is_v4_mapped() ? kAddressBitCount : kHouseholdPrefixLength;
-  return fmt::to_string(fmt::join(GetPrefix(address, length), "."));
+  const auto prefix = GetPrefix(address, length);
+  return {prefix.begin(), prefix.end()};
 }
 
 }  // namespace

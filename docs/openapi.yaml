@@ -1,0 +1,487 @@
+openapi: 3.1.0
+info:
+  title: Wavelength controller API
+  version: "1"
+  description: Any controller accepts any request. api.md explains the behavior.
+
+paths:
+  /v1/streams:
+    post:
+      summary: Admit, queue or refuse a stream
+      security: [{}, {viewerToken: []}]
+      parameters:
+        - {name: Idempotency-Key, in: header, schema: {type: string}}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [title, buffer_bytes]
+              additionalProperties: false
+              properties:
+                title: {type: string}
+                buffer_bytes: {type: integer, minimum: 1}
+                region: {type: string}
+                position_s: {type: number, minimum: 0}
+                max_rate_bps: {type: integer, minimum: 1}
+                max_wait_s: {type: number, minimum: 0}
+                viewer: {type: [string, integer], maxLength: 256}
+                stock_player: {type: boolean}
+      responses:
+        "201": {$ref: "#/components/responses/Stream"}
+        "202": {$ref: "#/components/responses/Stream"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/streams/{id}:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    get:
+      summary: A stream's state, reservation and changes; waits while it is queued
+      parameters:
+        - {name: changes, in: query, schema: {enum: [0, 1], default: 1}}
+      responses:
+        "200": {$ref: "#/components/responses/Stream"}
+        default: {$ref: "#/components/responses/Problem"}
+    patch:
+      summary: Pause, resume or seek
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              oneOf: [{required: [paused]}, {required: [position_s]}]
+              additionalProperties: false
+              properties:
+                paused: {type: boolean}
+                position_s: {type: number, minimum: 0}
+                sequence: {type: integer, minimum: 0}
+                offset_bytes: {type: integer, minimum: 0}
+                playout_us: {type: integer}
+                rendition: {type: integer, minimum: 0}
+                playing: {type: boolean}
+      responses:
+        "200": {$ref: "#/components/responses/Stream"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      summary: Release the stream
+      requestBody: {$ref: "#/components/requestBodies/PlaybackReport"}
+      responses:
+        "204": {description: Released}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/streams/{id}/heartbeat:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    post:
+      summary: Keep a stream that has no media connection
+      requestBody: {$ref: "#/components/requestBodies/PlaybackReport"}
+      responses:
+        "200": {$ref: "#/components/responses/Stream"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/streams/{id}/media/{playback}:
+    get:
+      summary: The stream's media_url
+      parameters:
+        - $ref: "#/components/parameters/id"
+        - {name: playback, in: path, required: true, schema: {type: integer}}
+        - {name: Range, in: header, schema: {type: string}}
+        - {name: playing, in: query, schema: {enum: [0, 1]}}
+        - {name: playout_us, in: query, schema: {type: integer}}
+        - {name: rendition, in: query, schema: {type: integer}}
+        - {name: failed_relay, in: query, schema: {type: string}}
+        - {name: sequence, in: query, schema: {type: integer}}
+      responses:
+        "302": {description: Location is a signed URL on a relay}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/titles:
+    get:
+      summary: A page of the catalog
+      parameters:
+        - {name: q, in: query, schema: {type: string, maxLength: 256}}
+        - {name: offset, in: query, schema: {type: integer, default: 0}}
+        - {name: limit, in: query, schema: {type: integer, default: 50, maximum: 1000}}
+      responses:
+        "200":
+          description: Titles in the order of their IDs
+          content:
+            application/json:
+              schema:
+                required: [titles, total_count]
+                properties:
+                  titles: {type: array, items: {$ref: "#/components/schemas/Title"}}
+                  total_count: {type: integer}
+                  next_offset: {type: integer}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/titles/{id}:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    get:
+      summary: A title with its renditions and curves
+      responses:
+        "200":
+          description: The title's current version
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Title", required: [renditions]}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/titles/{id}/schedule:
+    get:
+      summary: The optimal schedule for the largest precomputed buffer that fits buffer_bytes
+      parameters:
+        - $ref: "#/components/parameters/id"
+        - {name: rendition, in: query, schema: {type: integer, default: 0}}
+        - {name: buffer_bytes, in: query, schema: {type: integer}}
+      responses:
+        "200":
+          description: The bytes sent (points) and decoded (keyframes) over time
+          content:
+            application/json:
+              schema:
+                required: [buffer_bytes, rate_bps, points, keyframes]
+                properties:
+                  buffer_bytes: {type: integer}
+                  rate_bps: {type: integer}
+                  points: {$ref: "#/components/schemas/Polyline"}
+                  keyframes: {$ref: "#/components/schemas/Polyline"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/titles/{id}/subtitles/{language}.vtt:
+    get:
+      summary: Subtitles
+      parameters:
+        - $ref: "#/components/parameters/id"
+        - {name: language, in: path, required: true, schema: {type: string}}
+      responses:
+        "200": {description: WebVTT, content: {text/vtt: {}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/titles/{id}/stream.ts:
+    get:
+      summary: Play in a stock player
+      parameters:
+        - $ref: "#/components/parameters/id"
+        - {name: region, in: query, schema: {type: string}}
+        - {name: buffer_bytes, in: query, schema: {type: integer, default: 4194304}}
+        - {name: position_s, in: query, schema: {type: number}}
+        - {name: max_rate_bps, in: query, schema: {type: integer}}
+        - {name: max_wait_s, in: query, schema: {type: number}}
+        - {name: viewer, in: query, schema: {type: string}}
+        - {name: token, in: query, schema: {type: string}}
+      responses:
+        "302": {description: Sets a cookie; Location is a signed URL on a relay}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/regions:
+    get:
+      summary: The configured regions
+      responses:
+        "200":
+          description: Their names
+          content:
+            application/json:
+              schema: {properties: {regions: {$ref: "#/components/schemas/Strings"}}}
+  /v1/leader:
+    get:
+      summary: The author of the newest log batch that this controller knows
+      responses:
+        "200":
+          description: An empty leader means that it knows no batch
+          content:
+            application/json:
+              schema:
+                properties:
+                  shard: {type: integer}
+                  leader: {type: string}
+                  sequence: {type: integer}
+  /v1/resources:
+    get:
+      summary: Capacity and reservations, summed over the shards
+      security: [{operatorToken: []}]
+      responses:
+        "200":
+          description: The present state
+          content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/resources/{node}/{kind}:
+    get:
+      summary: One resource with its history and future reservations
+      security: [{operatorToken: []}]
+      parameters:
+        - $ref: "#/components/parameters/node"
+        - {name: kind, in: path, required: true, schema: {enum: [egress, ingress, buffer]}}
+      responses:
+        "200":
+          description: The resource
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Resource", required: [history]}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/nodes/{node}/streams:
+    get:
+      summary: The streams that use a node, up to limit from each shard
+      security: [{operatorToken: []}]
+      parameters:
+        - $ref: "#/components/parameters/node"
+        - {name: limit, in: query, schema: {type: integer, default: 100, maximum: 10000}}
+      responses:
+        "200":
+          description: Their viewer references
+          content:
+            application/json:
+              schema:
+                properties:
+                  viewers_by_stream: {type: object, additionalProperties: {type: string}}
+                  unreachable_shards: {$ref: "#/components/schemas/Integers"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/settings/{kind}/{target}:
+    parameters:
+      - {name: kind, in: path, required: true, schema: {enum: [drain, cap, close, pin]}}
+      - {name: target, in: path, required: true, schema: {type: string}}
+    put:
+      summary: Drain a node, cap a link, close a region or pin a title
+      security: [{operatorToken: []}]
+      requestBody:
+        description: Only for cap
+        content:
+          application/json:
+            schema: {properties: {rate_bps: {type: integer, minimum: 1}}}
+      responses:
+        "204": {description: Recorded}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      summary: Undo a setting
+      security: [{operatorToken: []}]
+      responses:
+        "204": {description: Recorded}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/events:
+    get:
+      summary: A page of the audit record
+      security: [{operatorToken: []}]
+      parameters:
+        - {name: viewer, in: query, schema: {type: string}}
+        - {name: stream, in: query, schema: {type: string}}
+        - {name: type, in: query, schema: {$ref: "#/components/schemas/EventType"}}
+        - {name: since, in: query, description: RFC 3339 or Unix seconds, schema: {type: string}}
+        - {name: until, in: query, description: RFC 3339 or Unix seconds, schema: {type: string}}
+        - {name: order, in: query, schema: {enum: [newest, oldest], default: newest}}
+        - {name: limit, in: query, schema: {type: integer, default: 100, maximum: 1000}}
+        - {name: cursor, in: query, description: From the previous page, schema: {type: string}}
+      responses:
+        "200":
+          description: The events of all shards
+          content:
+            application/json:
+              schema:
+                required: [events, cursor, has_more]
+                properties:
+                  events: {type: array, items: {$ref: "#/components/schemas/Event"}}
+                  cursor: {type: string}
+                  has_more: {type: boolean}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/log:
+    get:
+      summary: About 4 MiB of a shard's archived batches
+      security: [{operatorToken: []}]
+      parameters:
+        - {name: shard, in: query, schema: {type: integer}}
+        - {name: after, in: query, schema: {type: integer, default: 0}}
+        - {name: before, in: query, schema: {type: integer}}
+      responses:
+        "200":
+          description: Length-delimited LogBatch messages; empty if there is none
+          content: {application/octet-stream: {}}
+        default: {$ref: "#/components/responses/Problem"}
+  /metrics:
+    get:
+      summary: Prometheus metrics
+      responses:
+        "200": {description: The text exposition format, content: {text/plain: {}}}
+  /healthz:
+    get:
+      summary: Whether the controller has its catalog and follows its log
+      responses:
+        "200": {description: Healthy, content: {text/plain: {}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+components:
+  securitySchemes:
+    operatorToken: {type: http, scheme: bearer}
+    viewerToken: {type: http, scheme: bearer}
+  parameters:
+    id: {name: id, in: path, required: true, schema: {type: string}}
+    node: {name: node, in: path, required: true, schema: {type: string}}
+  requestBodies:
+    PlaybackReport:
+      description: What the client observed since its previous report
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: false
+            properties:
+              startup_s: {type: number}
+              stall_count: {type: integer}
+              stall_s: {type: number}
+  responses:
+    Problem:
+      description: An error or a refusal (RFC 9457)
+      content:
+        application/problem+json:
+          schema:
+            required: [status, title, reason, detail]
+            properties:
+              status: {type: integer}
+              title: {type: string}
+              reason: {type: string}
+              detail: {type: string}
+              resource: {type: string}
+    Stream:
+      description: The stream
+      content:
+        application/json:
+          schema:
+            required: [id, state]
+            oneOf:
+              - required: [wait_s]
+              - required: [media_url, rendition, relay, origin, protected, startup_delay_ms]
+            properties:
+              id: {type: string}
+              state: {$ref: "#/components/schemas/State"}
+              wait_s: {type: number}
+              media_url: {type: string}
+              rendition: {type: integer}
+              relay: {type: string}
+              origin: {type: string}
+              protected: {type: boolean}
+              startup_delay_ms: {type: integer}
+              playback_index: {type: integer}
+              first_frame_index: {type: integer}
+              position_s: {type: number}
+              title_version: {type: string}
+              synthetic: {type: boolean}
+              frame_count: {type: integer}
+              duration_s: {type: number}
+              reservation: {$ref: "#/components/schemas/Reservation"}
+              changes: {type: array, items: {$ref: "#/components/schemas/Event"}}
+  schemas:
+    Strings: {type: array, items: {type: string}}
+    Integers: {type: array, items: {type: integer}}
+    State: {enum: [admitted, queued, paused, parked, suspended, ended]}
+    Availability: {enum: [up, unreachable, draining, down]}
+    EventType: {enum: [stream, switch_applied, refusal, node, operator, playback]}
+    Polyline:
+      description: Pairs of a time in seconds and a byte offset
+      type: array
+      items: {type: array, prefixItems: [{type: number}, {type: integer}]}
+    CurvePoint:
+      properties:
+        curve_index: {type: integer}
+        buffer_bytes: {type: integer}
+        rate_bps: {type: integer}
+    Title:
+      required: [id, version, name, description, duration_s, synthetic]
+      properties:
+        id: {type: string}
+        version: {type: string}
+        name: {type: string}
+        description: {type: string}
+        duration_s: {type: number}
+        synthetic: {type: boolean}
+        content_hash: {type: string}
+        frame_count: {type: integer}
+        audio_languages: {$ref: "#/components/schemas/Strings"}
+        subtitle_languages: {$ref: "#/components/schemas/Strings"}
+        origins: {$ref: "#/components/schemas/Strings"}
+        renditions:
+          type: array
+          items:
+            properties:
+              size_bytes: {type: integer}
+              mean_rate_bps: {type: integer}
+              curve: {type: array, items: {$ref: "#/components/schemas/CurvePoint"}}
+    Reservation:
+      required: [state]
+      properties:
+        state: {$ref: "#/components/schemas/State"}
+        relay: {type: string}
+        origin: {type: string}
+        backup_relay: {type: string}
+        backup_origin: {type: string}
+        relay_buffer_bytes: {type: integer}
+        floor_bps: {type: integer}
+        cached: {type: boolean}
+        rendition: {type: integer}
+        first_frame_index: {type: integer, description: Where this rendition starts}
+        position_s: {type: number}
+        send_schedule: {$ref: "#/components/schemas/CurvePoint"}
+        fetch_schedule: {$ref: "#/components/schemas/CurvePoint"}
+    Event:
+      description: audit.md lists the further fields of each type
+      required: [time, shard, sequence, index, type]
+      additionalProperties: true
+      properties:
+        time: {type: string, format: date-time}
+        shard: {type: integer}
+        sequence: {type: integer}
+        index: {type: integer}
+        type: {$ref: "#/components/schemas/EventType"}
+        stream: {type: string}
+        viewer: {type: string}
+        cause: {type: string}
+        reservation: {$ref: "#/components/schemas/Reservation"}
+        previous_reservation: {$ref: "#/components/schemas/Reservation"}
+    Resource:
+      required: [name, node, availability, overcommitted, stream_count]
+      patternProperties:
+        "^(measured|limit|reserved|used|backup_spare|floor)_(bps|bytes)$": {type: integer}
+        "^forecast_(bps|bytes)$": {$ref: "#/components/schemas/Integers"}
+      properties:
+        name: {type: string}
+        node: {type: string}
+        availability: {$ref: "#/components/schemas/Availability"}
+        overcommitted: {type: boolean}
+        stream_count: {type: integer}
+        unprotected_count: {type: integer}
+        forecast_interval_s: {type: number}
+        history:
+          description: The measured, limit, reserved and used amounts by Unix time
+          additionalProperties: {type: object, additionalProperties: {type: integer}}
+        unreachable_shards: {$ref: "#/components/schemas/Integers"}
+    Status:
+      required: [shards, unreachable_shards, nodes, resources, settings, refusals]
+      properties:
+        unreachable_shards: {$ref: "#/components/schemas/Integers"}
+        resources: {type: array, items: {$ref: "#/components/schemas/Resource"}}
+        shards:
+          type: array
+          items:
+            patternProperties: {"^(stream|queued|paused|suspended)_count$": {type: integer}}
+            properties:
+              name: {type: string}
+              shard: {type: integer}
+              leader: {type: string}
+              available: {type: boolean}
+              epoch: {type: integer}
+              sequence: {type: integer}
+        nodes:
+          type: array
+          items:
+            patternProperties: {"^(stream|unprotected)_count$": {type: integer}}
+            properties:
+              name: {type: string}
+              role: {enum: [relay, origin]}
+              region: {type: string}
+              url: {type: string}
+              availability: {$ref: "#/components/schemas/Availability"}
+        settings:
+          type: array
+          items:
+            properties:
+              name: {type: string}
+              kind: {type: string}
+              target: {type: string}
+              enabled: {type: boolean}
+              rate_bps: {type: number}
+        refusals:
+          type: array
+          items:
+            properties:
+              name: {type: string}
+              reason: {type: string}
+              resource: {type: string}
+              count: {type: integer}

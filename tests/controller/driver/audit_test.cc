@@ -1,0 +1,202 @@
+#include <gmock/gmock.h>
+
+#include <fstream>
+#include <numeric>
+
+#include "base/file.h"
+#include "controller/driver/audit/audit_recorder.h"
+#include "controller/driver/audit/event_query.h"
+
+namespace wavelength {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+const Duration kLogStartTime = ReadUnixTime();
+
+// Batch n is written n seconds after kLogStartTime. It has a seek of stream n % 10 + 1.
+pb::LogBatch MakeAuditBatch(uint64_t sequence) {
+  pb::LogBatch batch;
+  batch.set_sequence(sequence);
+  batch.set_unix_time_us((kLogStartTime + 1s * static_cast<int>(sequence)).count());
+  pb::StreamRecord& record = *batch.add_records()->mutable_stream();
+  record.set_stream_id(sequence % 10 + 1);
+  record.set_viewer(fmt::format("viewer-{}", sequence % 50));
+  record.set_cause(pb::CAUSE_SEEK);
+  record.mutable_reservation()->add_splices()->set_frame_index(sequence);
+  return batch;
+}
+
+std::vector<uint64_t> ListSequences(const AuditArchive& archive, const BatchQuery& query = {}) {
+  std::vector<uint64_t> sequences;
+  const Status status = archive.VisitBatches(query, [&](const pb::LogBatch& batch) {
+    sequences.push_back(batch.sequence());
+    return true;
+  });
+  EXPECT_TRUE(status) << status.error().message;
+  return sequences;
+}
+
+std::vector<uint64_t> ExpandRange(SequenceRange range) {
+  std::vector<uint64_t> sequences(range.end - range.begin);
+  std::iota(sequences.begin(), sequences.end(), range.begin);
+  return sequences;
+}
+
+void AppendBatches(AuditArchive& archive, SequenceRange range) {
+  for (const uint64_t sequence : ExpandRange(range))
+    archive.Append(MakeAuditBatch(sequence)).value();
+}
+
+class AuditArchiveTest : public testing::Test {
+ protected:
+  // Each segment holds about 40 batches.
+  AuditArchive OpenArchive() const { return {directory, {.max_size = 48_KiB}}; }
+
+  const TemporaryDirectory parent = TemporaryDirectory::Create().value();
+  const std::filesystem::path directory = parent.path() / "audit";
+  const std::filesystem::path first_file = directory / "00000000000000000001.log";
+};
+
+TEST_F(AuditArchiveTest, FindsBatchesByKeyTimeAndSequenceAfterReopening) {
+  AuditArchive writer = OpenArchive();
+  AppendBatches(writer, {1, 151});
+  AuditArchive reader = OpenArchive();
+  for (const AuditArchive* archive : {&writer, &reader}) {
+    EXPECT_THAT(
+        ListSequences(*archive, {.key = MakeViewerKey("viewer-7"), .is_newest_first = true}),
+        ElementsAre(107, 57, 7));
+    EXPECT_EQ(ListSequences(*archive, {.sequences = {30, 130}}), ExpandRange({30, 130}));
+    EXPECT_EQ(ListSequences(*archive, {.since = kLogStartTime + 9s, .until = kLogStartTime + 99s}),
+              ExpandRange({9, 100}));
+  }
+}
+
+TEST_F(AuditArchiveTest, ReportsAndFillsGaps) {
+  AuditArchive archive = OpenArchive();
+  AppendBatches(archive, {60, 70});
+  AppendBatches(archive, {10, 20});
+  EXPECT_THAT(archive.ListGaps({0, 80}),
+              ElementsAre(SequenceRange{1, 10}, SequenceRange{20, 60}, SequenceRange{70, 80}));
+  AppendBatches(archive, {1, 80});
+  EXPECT_EQ(ListSequences(OpenArchive()), ExpandRange({1, 80}));
+}
+
+TEST_F(AuditArchiveTest, ContinuesAfterATornWrite) {
+  AuditArchive archive = OpenArchive();
+  AppendBatches(archive, {1, 11});
+  std::filesystem::resize_file(first_file, std::filesystem::file_size(first_file) - 5);
+  AuditArchive reopened = OpenArchive();
+  EXPECT_EQ(ListSequences(reopened), ExpandRange({1, 10}));
+  AppendBatches(reopened, {1, 20});
+  EXPECT_EQ(ListSequences(OpenArchive()), ExpandRange({1, 20}));
+}
+
+TEST_F(AuditArchiveTest, NamesADamagedFile) {
+  AuditArchive archive = OpenArchive();
+  AppendBatches(archive, {1, 100});
+  std::fstream(first_file).seekp(30).write("damage", 6);
+  const Status status = archive.VisitBatches({}, [](const pb::LogBatch&) { return true; });
+  EXPECT_EQ(status.error().code, ErrorCode::kDataLoss);
+  EXPECT_THAT(status.error().message, testing::HasSubstr(first_file.filename().string()));
+}
+
+TEST_F(AuditArchiveTest, RetentionDeletesTheOldestBatches) {
+  AuditArchive archive = OpenArchive();
+  AppendBatches(archive, {1, 1000});
+  archive.EnforceRetention(kLogStartTime);
+  uintmax_t size = 0;
+  for (const auto& file : std::filesystem::directory_iterator(directory)) size += file.file_size();
+  EXPECT_THAT(size, testing::AllOf(testing::Gt(40 * 1024), testing::Le(48 * 1024)));
+  EXPECT_EQ(ListSequences(archive).back(), 999);
+  EXPECT_THAT(archive.ListGaps({0, 1000}), IsEmpty());
+
+  archive.EnforceRetention(kLogStartTime + AuditConfig().retention + 900s);
+  EXPECT_THAT(ListSequences(archive).front(), testing::AllOf(testing::Gt(850), testing::Le(900)));
+}
+
+TEST_F(AuditArchiveTest, KeepsTheArchiveOfAReplacedLog) {
+  AuditArchive archive = OpenArchive();
+  AppendBatches(archive, {1, 20});
+  pb::LogBatch batch = MakeAuditBatch(1000);
+  batch.set_sequence(1);
+  archive.Append(batch).value();
+  EXPECT_THAT(ListSequences(archive), ElementsAre(1));
+  const AuditArchive old(fmt::format("{}.before-{}", directory.string(), batch.unix_time_us()), {});
+  EXPECT_EQ(ListSequences(old), ExpandRange({1, 20}));
+}
+
+TEST_F(AuditArchiveTest, EventsHaveThePreviousReservation) {
+  AuditArchive archive = OpenArchive();
+  AppendBatches(archive, {1, 100});
+  const TitleRegistry titles;
+  const EventQuery query{.stream_id = 4, .after = EventPosition{53, 0}, .limit = 1};
+  const boost::json::value events = FindEvents(archive, EventFormatter(titles), query).value();
+  EXPECT_EQ(events.at_pointer("/0/reservation/first_frame_index"), 43);
+  EXPECT_EQ(events.at_pointer("/0/previous_reservation/first_frame_index"), 33);
+}
+
+class AuditRecorderTest : public AuditArchiveTest {
+ protected:
+  static Result<LogPage> ReadOneBatch(SequenceRange range) {
+    return LogPage{{std::make_shared<pb::LogBatch>(MakeAuditBatch(range.begin))}};
+  }
+
+  // The last batch completes a snapshot that it also starts.
+  static void AddBatchesWithSnapshot(AuditRecorder& recorder, SequenceRange range) {
+    for (const uint64_t sequence : ExpandRange(range)) {
+      auto batch = std::make_shared<pb::LogBatch>(MakeAuditBatch(sequence));
+      if (sequence + 1 == range.end) batch->set_snapshot_start_sequence(sequence);
+      recorder.AddBatch(std::move(batch));
+    }
+  }
+
+  static bool WaitUntil(const std::function<bool()>& condition) {
+    const Instant deadline = ReadClock() + 30s;
+    while (!condition() && ReadClock() < deadline) std::this_thread::sleep_for(10ms);
+    return condition();
+  }
+
+  std::atomic<uint64_t> trimmed_sequence = 0;
+  MetricRegistry metrics;
+  AuditRecorderOptions options{.directory = directory,
+                               .read_log = ReadOneBatch,
+                               .trim_log_before =
+                                   [this](uint64_t sequence) {
+                                     trimmed_sequence = sequence;
+                                     return Status();
+                                   },
+                               .trim_delay = 0s};
+};
+
+TEST_F(AuditRecorderTest, FetchesTrimmedBatchesFromAPeer) {
+  options.peers = {ReadOneBatch};
+  AuditRecorder recorder(options, metrics);
+  AddBatchesWithSnapshot(recorder, {10, 20});
+  EXPECT_TRUE(
+      WaitUntil([&] { return ListSequences(recorder.WaitForArchive()) == ExpandRange({1, 20}); }));
+}
+
+TEST_F(AuditRecorderTest, TrimsOnlyOnceTheBatchesAreArchived) {
+  WriteFileAtomically(directory, "a file blocks the directory").value();
+  AuditRecorder recorder(options, metrics);
+  AddBatchesWithSnapshot(recorder, {1, 10});
+  ASSERT_TRUE(
+      WaitUntil([&] { return metrics.GetGauge("audit_missing_batches", "").Value() == 9; }));
+  EXPECT_EQ(trimmed_sequence, 0);
+  std::filesystem::remove(directory);
+  ASSERT_TRUE(WaitUntil([&] { return trimmed_sequence == 9; }));
+  EXPECT_EQ(ListSequences(recorder.WaitForArchive(), {.sequences = {1, 9}}), ExpandRange({1, 9}));
+}
+
+TEST_F(AuditRecorderTest, TrimsUnarchivedBatchesBeforeTheStoreFills) {
+  WriteFileAtomically(directory, "a file blocks the directory").value();
+  options.max_trimmable_size = 100_B;
+  AuditRecorder recorder(options, metrics);
+  AddBatchesWithSnapshot(recorder, {1, 10});
+  EXPECT_TRUE(WaitUntil([&] { return trimmed_sequence == 9; }));
+}
+
+}  // namespace
+}  // namespace wavelength

@@ -1,0 +1,37 @@
+"""Helpers of the tests that call the controllers' HTTP API."""
+
+import json
+
+CATALOG = {"title_count": 4, "duration_s": 600, "mean_rate": "1 Mb/s"}
+PLAY = {"title": "title-0", "buffer_bytes": 4 << 20}
+
+
+def admit_stream(cluster, **fields):
+    response = cluster.send_request("POST", "/v1/streams", PLAY | fields)
+    assert response.status == 201, response.body
+    return response.json()
+
+
+def get_reason(response):
+    assert response.headers["Content-Type"] == "application/problem+json", response.body
+    return response.status, response.json()["reason"]
+
+
+def get_status(cluster):
+    return json.loads(cluster.run_command("status", "--json").stdout)
+
+
+def list_events(cluster, *filters):
+    output = cluster.run_command("events", "--all", "--json", *filters).stdout
+    return [json.loads(line) for line in output.splitlines()]
+
+
+def select_standby(cluster):
+    """Directs the cluster's requests to a controller that does not lead shard 0.
+
+    Returns the name of the leader.
+    """
+    leader = get_status(cluster)["shards"][0]["leader"]
+    leader_url = cluster.get_node(leader)["url"]
+    cluster.url = [url for url in cluster.controller_urls if url != leader_url][-1]
+    return leader
