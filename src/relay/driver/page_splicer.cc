@@ -13,7 +13,7 @@ namespace wavelength {
 namespace {
 
 // Far longer than a packet waits in a device queue.
-constexpr Duration kReleaseDelay = 10s;
+constexpr Duration kReleaseDelay = 2s;
 
 // Below this, a copy costs less than the additional system calls.
 constexpr Bytes kMinSpliceSize = 16_KiB;

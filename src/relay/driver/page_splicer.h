@@ -28,8 +28,8 @@ class PageSplicer {
   // Returns the size that `socket` accepted, and retains its blocks in `retained_blocks`.
   Bytes Send(int socket, BufferRange range, std::vector<BlockIndex>& retained_blocks);
 
-  // Both clear `blocks`. The second is for a socket that closes with unacknowledged bytes, whose
-  // packets may still be queued for the network device.
+  // Both clear `blocks`. The second is for pages that the kernel may still refer to, such as the
+  // queued packets of a closed socket.
   void ReleaseBlocks(std::vector<BlockIndex>& blocks);
   void ReleaseBlocksLater(std::vector<BlockIndex>& blocks);
 

@@ -120,7 +120,13 @@ ViewerBacklog ViewerConnection::PollBacklog() {
     }
   }
   unacknowledged_size_ = GetUnacknowledgedSize(descriptor());
-  if (unacknowledged_size_ <= size_since_splice_) splicer_->ReleaseBlocks(retained_blocks_);
+  if (unacknowledged_size_ <= size_since_splice_ && !retained_blocks_.empty()) {
+    if (options_.unsafe_local_zero_copy) {
+      splicer_->ReleaseBlocksLater(retained_blocks_);
+    } else {
+      splicer_->ReleaseBlocks(retained_blocks_);
+    }
+  }
   const Bytes size = unacknowledged_size_ + Bytes(std::ssize(pending_output_));
   return {size, size > 0_B && IsPeerWindowClosed(descriptor())};
 }
