@@ -68,7 +68,7 @@ TEST_F(JoinTest, FailoverRebuildsTheGuardTimeUnlessTheTargetIsLow) {
 TEST_F(JoinTest, RefusesUnsafeRequests) {
   EXPECT_FALSE(JoinSendSchedule(title_.ladder, MakeRequest(10s, kTopRate * 10s, true)));
   SendJoinRequest request = MakeRequest(0s, 0_B, false);
-  request.schedule_index = *title_.ladder[0].FindScheduleIndex(8_MiB);
+  request.schedule_index = title_.ladder[0].FindScheduleIndex(8_MiB);
   EXPECT_FALSE(JoinSendSchedule(title_.ladder, request));
   request.schedule_index.reset();
   request.client_buffer_size = 64_KiB;
@@ -88,7 +88,7 @@ TEST_F(JoinTest, NoSwitchFollowsTheLastKeyframe) {
 
 TEST_F(JoinTest, StreamAheadOfItsScheduleKeepsSending) {
   SendJoinRequest request = MakeRequest(100s, kTopRate * 114s, true);
-  request.schedule_index = *title_.ladder[0].FindScheduleIndex(1_MiB);
+  request.schedule_index = title_.ladder[0].FindScheduleIndex(1_MiB);
   const HopSchedule send = Join(request).schedule;
   for (Duration clock = 100s; clock < 130s; clock += 500ms) {
     EXPECT_GT(send.EvaluateOffset(clock + 500ms), send.EvaluateOffset(clock));
