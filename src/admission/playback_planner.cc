@@ -110,6 +110,13 @@ PlacementFailure PlanContinuation(PlannerState& state, const PlannedStream& stre
       rules.required_relay = path.relay;  // It is draining, and no other relay has room.
       if (!PlanRendition(state, edit, position, position.rendition(), rules)) return std::nullopt;
     }
+  } else if (stream.reservation.send && position.offset > 0_B) {
+    // An interrupted playback recovers as a failover does. Its origin's failure may have used the
+    // spare.
+    rules.priority = Priority::kUrgent;
+    if (!PlanRendition(state, edit, position, position.rendition(), rules,
+                       {.guard_time = kFailoverGuardTime}))
+      return std::nullopt;
   }
   if (!PlanLowerRate(state, edit, position, rules)) return std::nullopt;
 

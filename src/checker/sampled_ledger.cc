@@ -76,7 +76,8 @@ void SampledLedger::ApplyStreamRecord(const pb::StreamRecord& record) {
     violations_.Add(ViolationKind::kUnrecordedChange, batch_time_,
                     "the schedule of stream {:016x} is not in the catalog", record.stream_id());
   }
-  if (previous) return;
+  // A suspended stream that resumes is not a new admission, and may use the spare.
+  if (previous || record.cause() == pb::CAUSE_RESUME) return;
   for (const Claim& claim : claims) {
     const std::optional<std::string> excess = FindExcess(claim);
     if (!excess) continue;

@@ -118,11 +118,13 @@ std::string StopPlayingViewers(SimulatedWorld& world, bool permits_startup) {
   std::string failure;
   for (const auto& [number, host] : world.viewer_hosts) {
     const auto* viewer = world.FindProcess<ViewerProcess>(host->name());
+    host->Resume();
     const ViewerProcess::Progress progress = viewer ? viewer->GetProgress() : kFinished;
     if (progress == kFinished || (progress == kStarting && permits_startup)) continue;
-    failure = host->name() + " does not play";
     if (progress == kPlaying || progress == kIdle) {
       ExecuteViewerRequest(world, {world.clock.now(), number, ViewerAction::kStop});
+    } else {
+      failure = host->name() + " does not play";
     }
   }
   return failure;

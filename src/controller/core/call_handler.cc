@@ -181,6 +181,8 @@ void CallHandler::ExecuteResume(CallId id, const StreamCall& call, const StreamE
     if (answers.empty() && current->is_connected && sessions_.IsUp(*current->relay)) {
       return HandleRefusal(id, {RefusalReason::kNodeUnavailable, {}, "the relay did not answer"});
     }
+    // Without a connection, the relay does not know which bytes the viewer has.
+    if (!answers.empty() && !answers[0].progress.is_connected) answers.clear();
     const LedgerTime now = context_.ledger_time();
     const StreamProgress progress =
         answers.empty() ? context_.planner.EstimateProgress(stream_id, now) : answers[0].progress;
