@@ -96,6 +96,14 @@ TEST_F(RelayCoreTest, ContinuesFromTheBackupOfASilentOrigin) {
   EXPECT_EQ(GetReports(pb::REPORT_OFF_PLAN).at(0).origin(), "origin-1");
 }
 
+TEST_F(RelayCoreTest, DisconnectsTheViewerWhenBothOriginsAreSilent) {
+  Play(MakePlan(1));
+  RunFor(10s);
+  silent_origins_ = {"origin-0", "origin-1"};
+  RunFor(2500ms);
+  EXPECT_THAT(GetReports(pb::REPORT_DISCONNECTED), SizeIs(1));
+}
+
 TEST_F(RelayCoreTest, ContinuesFromTheBackupOfAnOriginWithoutTheTitle) {
   origins_without_title_ = {"origin-0"};
   const Viewer& viewer = Play(MakePlan(1));

@@ -209,6 +209,7 @@ void CallHandler::ContinueFromClient(CallId id, const StreamCall& call, const St
                                       call.client_position->offset.count())});
   }
   const auto failed_relay = FindFailedRelay(context_, entry, call);
+  if (failed_relay && failed_relay == entry.relay) quarantine_.RecordFailure(call.stream_id, entry);
   HandleOutcome(id, context_.planner.Continue(*progress, failed_relay, context_.ledger_time()),
                 SpliceList());
 }

@@ -6,6 +6,7 @@
 #include "controller/core/call_table.h"
 #include "controller/core/change_pipeline.h"
 #include "controller/core/progress_queries.h"
+#include "controller/core/relay_quarantine.h"
 
 namespace wavelength {
 
@@ -14,13 +15,14 @@ namespace wavelength {
 class CallHandler {
  public:
   CallHandler(LeaderContext& context, CallTable& calls, LogWriter& log, NodeSessions& sessions,
-              ChangePipeline& changes, ProgressQueries& queries)
+              ChangePipeline& changes, ProgressQueries& queries, RelayQuarantine& quarantine)
       : context_(context),
         calls_(calls),
         log_(log),
         sessions_(sessions),
         changes_(changes),
-        queries_(queries) {}
+        queries_(queries),
+        quarantine_(quarantine) {}
 
   // Does nothing if the call was answered.
   void Execute(CallId id);
@@ -54,6 +56,7 @@ class CallHandler {
   NodeSessions& sessions_;
   ChangePipeline& changes_;
   ProgressQueries& queries_;
+  RelayQuarantine& quarantine_;
 
   std::vector<CallId> retries_;
   std::multimap<StreamId, CallId> long_polls_;

@@ -93,7 +93,9 @@ void Leader::HandleOperatorCommand(CallId id, const pb::OperatorRecord& command,
 void Leader::HandleHello(ConnectionId connection, const pb::NodeHello& hello, Instant now) {
   AdvanceClock(now);
   sessions_.Open(connection, hello);
-  viewers_.DisconnectRelay(*sessions_.FindNode(connection));
+  const NodeIndex node = *sessions_.FindNode(connection);
+  viewers_.DisconnectRelay(node);
+  quarantine_.ResetNode(node);
 }
 
 void Leader::HandleNodeMessage(ConnectionId connection, const pb::NodeMessage& message,
@@ -132,6 +134,7 @@ void Leader::RunTimers() {
   sessions_.RunTimers();
   shares_.RunTimers();
   queries_.RunTimers();
+  quarantine_.RunTimers();
   if (sessions_.HasSettled() && !log_.IsStalled()) RunMaintenance();
   call_handler_.RunTimers();
   snapshots_.RunTimers();

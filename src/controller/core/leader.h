@@ -49,7 +49,8 @@ class Leader {
   Replanner replanner_{context_, queries_, changes_};
   ReportHandler report_handler_{context_, log_,     sessions_, viewers_,
                                 changes_, queries_, replanner_};
-  CallHandler call_handler_{context_, calls_, log_, sessions_, changes_, queries_};
+  RelayQuarantine quarantine_{context_};
+  CallHandler call_handler_{context_, calls_, log_, sessions_, changes_, queries_, quarantine_};
   SnapshotWriter snapshots_{context_, log_, changes_};
   Instant next_timer_time_ = context_.now;
 };

@@ -25,9 +25,12 @@ NodeDescription NodeEntry::Describe() const {
           .buffer_size = Bytes(record.hello().buffer_bytes()),
           .egress = ComputeBudget(record.capacity().egress(), egress_cap, record.share_ppm()),
           .ingress = ComputeBudget(record.capacity().ingress(), ingress_cap, record.share_ppm()),
-          .availability = is_draining && reachability == NodeAvailability::kUp
-                              ? NodeAvailability::kDraining
-                              : reachability};
+          .availability = GetAvailability()};
+}
+
+NodeAvailability NodeEntry::GetAvailability() const {
+  const bool is_up = reachability == NodeAvailability::kUp;
+  return is_up && (is_draining || is_quarantined) ? NodeAvailability::kDraining : reachability;
 }
 
 void NodeTable::PutRecord(const pb::NodeRecord& record, LedgerTime now) {
@@ -49,6 +52,11 @@ void NodeTable::SetReachability(NodeIndex index, NodeAvailability reachability, 
 
 void NodeTable::SetDraining(NodeIndex index, bool is_draining, LedgerTime now) {
   nodes_[index].is_draining = is_draining;
+  UpdatePlanner(index, now);
+}
+
+void NodeTable::SetQuarantined(NodeIndex index, bool is_quarantined, LedgerTime now) {
+  nodes_[index].is_quarantined = is_quarantined;
   UpdatePlanner(index, now);
 }
 

@@ -21,12 +21,14 @@ struct NodeEntry {
   std::optional<Rate> ingress_cap;
   // What this controller observes; not in the log. Never kDraining.
   NodeAvailability reachability = NodeAvailability::kUnreachable;
+  bool is_quarantined = false;  // See RelayQuarantine.
 
   const std::string& name() const { return record.hello().name(); }
   bool is_relay() const { return record.hello().role() == pb::ROLE_RELAY; }
 
   // The node as the planner sees it: with the shard's share and the operator's settings applied.
   NodeDescription Describe() const;
+  NodeAvailability GetAvailability() const;
 };
 
 // The data nodes of a shard. Every change is passed on to the planner.
@@ -38,6 +40,7 @@ class NodeTable {
   void PutRecord(const pb::NodeRecord& record, LedgerTime now);
   void SetReachability(NodeIndex index, NodeAvailability reachability, LedgerTime now);
   void SetDraining(NodeIndex index, bool is_draining, LedgerTime now);
+  void SetQuarantined(NodeIndex index, bool is_quarantined, LedgerTime now);
   void SetLinkCap(ResourceId link, std::optional<Rate> cap, LedgerTime now);
 
   // Increases with every change.

@@ -26,6 +26,13 @@ void OriginFetcher::Enqueue(RelayStream& stream, Instant now) {
   queue_.Push(stream.GetDeadline(window.fetched_offset(), now), stream.id());
 }
 
+bool OriginFetcher::IsCutOff(RelayStream& stream) const {
+  const RelayPlan& plan = stream.plan();
+  return monitor_.down_count() >= 2 && !plan.backup_origin.empty() &&
+         monitor_.IsDown(plan.origin) && monitor_.IsDown(plan.backup_origin) &&
+         stream.GetFetchTarget() > stream.window().fetched_offset();
+}
+
 std::optional<BufferRange> OriginFetcher::FindReadDestination(const std::string& origin,
                                                               ReadId id) {
   RelayStream* stream = FindReader(reads_by_origin_[origin], id);

@@ -25,12 +25,15 @@ void OriginMonitor::RecordRequest(const std::string& origin, Instant now) {
 
 void OriginMonitor::RecordActivity(const std::string& origin, bool has_pending_reads, Instant now) {
   const Duration interval = has_pending_reads ? kOriginKeepaliveInterval : kIdleKeepaliveInterval;
-  origins_[origin] = {.keepalive_time = now + interval};
+  const Origin active{.keepalive_time = now + interval};
+  down_count_ -= std::exchange(origins_[origin], active).is_down;
 }
 
 bool OriginMonitor::RecordFailure(const std::string& origin, Instant now) {
   const Origin failed{.is_down = true, .keepalive_time = now + kReconnectInterval};
-  return !std::exchange(origins_[origin], failed).is_down;
+  const bool was_up = !std::exchange(origins_[origin], failed).is_down;
+  down_count_ += was_up;
+  return was_up;
 }
 
 bool OriginMonitor::IsDown(const std::string& origin) const {

@@ -29,6 +29,7 @@ class OriginMonitor {
   // Requests the due keepalives, and returns the origins that have been silent for too long.
   std::vector<std::string> Poll(Instant now);
 
+  int down_count() const { return down_count_; }
   bool empty() const { return origins_.empty(); }
 
  private:
@@ -42,6 +43,7 @@ class OriginMonitor {
 
   RelayEffects& effects_;
   std::map<std::string, Origin> origins_;
+  int down_count_ = 0;
 };
 
 }  // namespace wavelength

@@ -46,10 +46,10 @@ Instant RelayCore::Flush(Instant now) {
 void RelayCore::Step(RelayStream& stream, Instant now) {
   const ViewerVerdict verdict = PollViewer(stream, now);
   const bool is_complete = verdict == ViewerVerdict::kComplete;
-  if ((is_complete || verdict == ViewerVerdict::kVanished) &&
-      !DisconnectViewer(stream, is_complete, now)) {
-    return;
-  }
+  // A closed connection makes the viewer fail over while its own buffer is still full.
+  const bool is_aborted =
+      verdict == ViewerVerdict::kVanished || (fetcher_.IsCutOff(stream) && stream.viewer());
+  if ((is_complete || is_aborted) && !DisconnectViewer(stream, is_complete, now)) return;
   stream.AdvanceTargets(now);
   sender_.HandleStep(stream, now);
   fetcher_.Enqueue(stream, now);

@@ -1,0 +1,52 @@
+#include <gtest/gtest.h>
+
+#include "tests/controller/core/scripted_shard.h"
+
+namespace wavelength {
+namespace {
+
+class RelayQuarantineTest : public ::testing::Test {
+ protected:
+  // Admits 30 streams, and reports the failure of relay-0 for at most `max_count` of its streams.
+  void ReportFailures(int max_count, uint64_t quota_key) {
+    std::vector<StreamId> ids;
+    for (StreamId id = 1; id <= 30; ++id) {
+      StreamCall play = MakePlayCall(id);
+      play.quota_key = quota_key;
+      if (shard_.ExecuteCall(play).relay == "relay-0" && max_count-- > 0) ids.push_back(id);
+    }
+    for (const StreamId id : ids) {
+      const StreamCall locate{
+          .kind = StreamCallKind::kLocate, .stream_id = id, .failed_relay = "relay-0"};
+      EXPECT_NE(shard_.ExecuteCall(locate).relay, "relay-0");
+    }
+  }
+
+  NodeAvailability GetAvailability() {
+    return shard_.controllers[0].core->GetStatus(shard_.now).nodes.at(2).availability;
+  }
+
+  ScriptedShard shard_;
+};
+
+TEST_F(RelayQuarantineTest, AvoidsARelayThatFailsManyClientsForALimitedTime) {
+  ReportFailures(30, 0);
+  for (StreamId id = 100; id < 110; ++id)
+    EXPECT_NE(shard_.ExecuteCall(MakePlayCall(id)).relay, "relay-0");
+  EXPECT_EQ(GetAvailability(), NodeAvailability::kDraining);
+  shard_.RunFor(5s);
+  EXPECT_EQ(GetAvailability(), NodeAvailability::kUp);
+}
+
+TEST_F(RelayQuarantineTest, IgnoresTwoClients) {
+  ReportFailures(2, 0);
+  EXPECT_EQ(GetAvailability(), NodeAvailability::kUp);
+}
+
+TEST_F(RelayQuarantineTest, IgnoresManyStreamsOfOneClient) {
+  ReportFailures(30, 7);
+  EXPECT_EQ(GetAvailability(), NodeAvailability::kUp);
+}
+
+}  // namespace
+}  // namespace wavelength

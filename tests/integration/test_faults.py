@@ -1,0 +1,67 @@
+"""Faults on a saturated cluster. run_bench fails if the history checker finds any violation."""
+
+import tomllib
+
+import pytest
+from harness import REPOSITORY
+
+CONTROLLER_LEADER = "controller-leader:region-0"
+
+
+def make_fault(at_s, action, target, **keys):
+    return {"at_s": at_s, "action": action, "target": target, **keys}
+
+
+def make_scenario(*faults):
+    scenario = tomllib.loads((REPOSITORY / "scenarios/saturated.toml").read_text())
+    return {**scenario, "duration_s": faults[-1]["at_s"] + 6, "fault": list(faults)}
+
+
+@pytest.mark.parametrize("target", ["relay-1", "origin-1", CONTROLLER_LEADER, "store-leader"])
+def test_each_failure_of_one_node_keeps_every_promise(run_bench, target):
+    report = run_bench(make_scenario(
+        make_fault(8, "kill", target), make_fault(9, "restart", target),
+        make_fault(13, "pause", target), make_fault(16, "resume", target),
+        make_fault(19, "isolate", target), make_fault(22, "heal", target),
+        make_fault(26, "restart", target, disk="old"),
+        make_fault(31, "restart", target, disk="empty")))
+    assert report["refused_count"] > 0
+    assert report["min_playing_count"] > 300
+    assert report["failover_count"] > 0 or "leader" in target
+
+
+@pytest.mark.parametrize("peers", ["controllers", "origins", "viewers"])
+def test_partly_isolated_relay_keeps_every_promise(run_bench, peers):
+    report = run_bench(make_scenario(
+        make_fault(10, "isolate", "relay-1", peers=peers), make_fault(18, "heal", "relay-1")))
+    assert (report["failover_count"] == 0) == (peers == "controllers")
+
+
+def test_failover_works_after_clock_jumps_and_a_takeover(run_bench):
+    report = run_bench(make_scenario(
+        make_fault(6, "jump_clock", "controllers", offset_s=3600),
+        make_fault(7, "jump_clock", "relays", offset_s=-7200),
+        make_fault(9, "kill", CONTROLLER_LEADER),
+        make_fault(12, "kill", "relay-1")))
+    assert report["failover_count"] > 50
+
+
+def test_old_disk_beside_a_lagging_member_loses_no_admission(run_bench):
+    """Only store-0 has the admissions from 2 s to 6 s, and it is the last to return."""
+    report = run_bench(make_scenario(
+        make_fault(2, "isolate", "store-1"),
+        make_fault(6, "kill", "store-0"),
+        make_fault(6, "restart", "store-2", disk="old"),
+        make_fault(6, "heal", "store-1"),
+        make_fault(10, "restart", "store-0")), check=False)
+    assert report["admitted_count"] > 300
+    assert report["lost_admission_count"] == report["fencing_violation_count"] == 0
+    assert report["overbooking_count"] == 0
+
+
+def test_power_loss_of_every_node_loses_only_time(run_bench):
+    scenario = make_scenario(make_fault(8, "power_loss", "all"), make_fault(9, "restart", "all"))
+    report = run_bench(
+        {**scenario, "duration_s": 25, "measurement_window_s": [24, 25]}, check=False)
+    assert report["violation_count"] == report["stall_count"] + report["late_failover_count"]
+    assert report["min_playing_count"] > 300
