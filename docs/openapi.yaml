@@ -191,6 +191,8 @@ paths:
     get:
       summary: Capacity and reservations, summed over the shards
       security: [{operatorToken: []}]
+      parameters:
+        - {name: shard, in: query, description: Only this shard, schema: {type: integer}}
       responses:
         "200":
           description: The present state

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <string>
 #include <string_view>
 
@@ -52,5 +53,8 @@ boost::json::object DescribeStream(const ApiReply& reply);
 std::string_view GetReasonName(ProblemReason reason);
 std::string GetStateName(pb::StreamState state);
 std::string GetCauseName(pb::ChangeCause cause);
+// Indexed by StreamCallKind.
+inline constexpr auto kCallNames = std::to_array<const char*>(
+    {"play", "get", "pause", "resume", "seek", "stop", "locate", "heartbeat"});
 
 }  // namespace wavelength

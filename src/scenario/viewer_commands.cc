@@ -6,13 +6,10 @@
 #include "scenario/scenario_cluster.h"
 
 namespace wavelength {
-namespace {
 
-Duration ComputePosition(const ViewerRequest& request, Duration title_duration) {
+Duration ComputeRequestPosition(const ViewerRequest& request, Duration title_duration) {
   return std::min(FromSeconds(request.position * ToSeconds(title_duration)), title_duration - 1ms);
 }
-
-}  // namespace
 
 StreamCall MakePlayCall(const ViewerRequest& request, Duration title_duration) {
   return {.kind = StreamCallKind::kPlay,
@@ -20,7 +17,7 @@ StreamCall MakePlayCall(const ViewerRequest& request, Duration title_duration) {
           .region = FormatRegionName(request.region_index),
           .buffer_size = request.buffer_size,
           .viewer = fmt::format("viewer-{}", request.viewer),
-          .position = ComputePosition(request, title_duration)};
+          .position = ComputeRequestPosition(request, title_duration)};
 }
 
 void ApplyViewerRequest(const ViewerRequest& request, Duration title_duration, ClientCore& client,
@@ -29,7 +26,7 @@ void ApplyViewerRequest(const ViewerRequest& request, Duration title_duration, C
   if (client.is_queued()) return;
   if (request.action == ViewerAction::kPause) return client.Pause(now);
   if (request.action == ViewerAction::kResume) return client.Resume(now);
-  client.Seek(ComputePosition(request, title_duration), now);
+  client.Seek(ComputeRequestPosition(request, title_duration), now);
 }
 
 }  // namespace wavelength

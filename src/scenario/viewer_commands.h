@@ -7,6 +7,8 @@
 // title.
 namespace wavelength {
 
+Duration ComputeRequestPosition(const ViewerRequest& request, Duration title_duration);
+
 StreamCall MakePlayCall(const ViewerRequest& request, Duration title_duration);
 
 // Executes kPause, kResume, kSeek or kStop.

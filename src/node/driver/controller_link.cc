@@ -10,14 +10,16 @@ constexpr Duration kReconnectDelay = 200ms;
 
 }  // namespace
 
-ControllerLink::ControllerLink(pb::NodeHello hello, NodeCredentials credentials)
+ControllerLink::ControllerLink(pb::NodeHello hello, NodeCredentials credentials,
+                               std::shared_ptr<EventLoop> loop)
     : credentials_(std::move(credentials)),
       session_(std::move(hello), {},
                [this](ControllerConnectionId id, const pb::NodeMessage& message) {
                  if (const auto connection = connections_.at(id).lock()) {
                    connection->Send(message.SerializeAsString());
                  }
-               }) {}
+               }),
+      loop_(std::move(loop)) {}
 
 void ControllerLink::Connect(const ControllerConfig& controller, CommandHandler handler) {
   SpawnTask(executor(), MaintainConnection(controller, std::move(handler)));

@@ -26,13 +26,15 @@ class ControllerLink {
   // Called on the link's thread. Handles must be released in the order of their arrival.
   using CommandHandler = std::function<void(const CommandHandle&)>;
 
-  ControllerLink(pb::NodeHello hello, NodeCredentials credentials);
+  // Links may share a `loop`, which must then be stopped before the first is destroyed.
+  ControllerLink(pb::NodeHello hello, NodeCredentials credentials,
+                 std::shared_ptr<EventLoop> loop = std::make_shared<EventLoop>("control"));
 
   // Connects, and reconnects after each failure.
   void Connect(const ControllerConfig& controller, CommandHandler handler);
   // Joins the thread, so that no handler and no task of executor() runs afterwards.
-  void Stop() { loop_.Stop(); }
-  Executor executor() const { return loop_.executor(); }
+  void Stop() { loop_->Stop(); }
+  Executor executor() const { return loop_->executor(); }
 
   // ControllerSession documents these.
   void SendReports(std::vector<pb::StreamReport> reports);
@@ -51,7 +53,7 @@ class ControllerLink {
   ControllerSession session_;
   std::map<ControllerConnectionId, std::weak_ptr<RpcConnection>> connections_;
   ControllerConnectionId last_connection_id_ = 0;
-  EventLoop loop_{"control"};
+  std::shared_ptr<EventLoop> loop_;
 };
 
 }  // namespace wavelength

@@ -72,7 +72,10 @@ Status CheckShardAdmits(const LocalCluster& cluster, uint32_t shard) {
 }  // namespace
 
 Status WaitUntilAdmitting(LocalCluster& cluster) {
-  const std::vector<const NodeConfig*> nodes = cluster.config().ListNodes();
+  std::vector<const NodeConfig*> nodes = cluster.config().ListNodes();
+  if (cluster.IsEmulated("relay")) {
+    nodes.resize(cluster.config().stores.size() + cluster.config().controllers.size());
+  }
   size_t healthy_count = 0;
   return RetryWhileUnavailable(kStartupTimeout, [&]() -> Status {
     WL_RETURN_IF_ERROR(cluster.CheckUnexpectedExits());

@@ -76,11 +76,12 @@ Status LocalCluster::AssignAddresses() {
 
   for (const auto& [role, node, ports] : ListNodeSlots(options_.config)) {
     node->data_directory = std::filesystem::path("data") / node->name;
+    if (IsEmulated(role)) node->host = node->name + ".invalid";
     std::vector<uint16_t>& preferred_ports = previous_ports[node->name];
     preferred_ports.resize(ports.size());
     for (size_t index = 0; index < ports.size(); ++index) {
       *ports[index] = kFirstPrivatePort + index;
-      if (network() != nullptr) continue;
+      if (network() != nullptr || IsEmulated(role)) continue;
       WL_ASSIGN_OR_RETURN(*ports[index], host_ports_.ReservePort(preferred_ports[index]));
     }
     if (network() == nullptr) continue;
@@ -110,7 +111,12 @@ Status LocalCluster::AssignAddresses() {
 Status LocalCluster::StartNodes() {
   const std::filesystem::path config_file = options_.state_directory / kClusterConfigFileName;
   WL_RETURN_IF_ERROR(WriteFileAtomically(config_file, FormatClusterConfig(config())));
-  for (const auto& [role, node, ports] : ListNodeSlots(options_.config)) {
+  std::vector<NodeSlot> slots = ListNodeSlots(options_.config);
+  NodeConfig emulator{.name = "emulator", .data_directory = "data/emulator"};
+  if (std::erase_if(slots, [&](const NodeSlot& slot) { return IsEmulated(slot.role); }) > 0) {
+    slots.push_back({emulator.name, &emulator});
+  }
+  for (const auto& [role, node, ports] : slots) {
     NodeProcess& process = nodes_.emplace_back(NodeProcessOptions{
         .role = std::string(role),
         .name = node->name,

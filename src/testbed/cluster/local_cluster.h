@@ -24,6 +24,8 @@ struct LocalClusterOptions {
   // With `network`: makes each node's public URL a forwarded loopback port of the host.
   bool forwards_http_ports = false;
   std::set<std::string> adjustable_clock_nodes;
+  // Without `network`: one process, "emulator", replaces all relays and origins.
+  bool emulates_data_nodes = false;
 };
 
 // A cluster whose nodes are child processes. Destruction kills them, and so does the death of this
@@ -45,6 +47,9 @@ class LocalCluster {
   // A port for the launcher's own listener, which the host reaches on its loopback interface.
   uint16_t launcher_port() const { return launcher_port_; }
 
+  bool IsEmulated(std::string_view role) const {
+    return options_.emulates_data_nodes && (role == "relay" || role == "origin");
+  }
   // The node must exist.
   NodeProcess& GetNode(std::string_view name);
   // The internal URLs of the shard's controllers, and the operator token.

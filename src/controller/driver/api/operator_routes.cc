@@ -74,17 +74,21 @@ Result<HttpResponse> ListNodeStreams(const ApiContext& context, const ServerRequ
 // Merges what `handler` responds on each shard. Fails only if no shard has an answer.
 Task<HttpResponse> QueryAllShards(ShardRouter& shard_router, const HttpHandler& handler,
                                   ServerRequest& request) {
+  const auto selected_shard = FindIntegerParameter(request.target, "shard");
+  if (!selected_shard) co_return MakeErrorResponse(selected_shard.error());
   json::value total;
   json::array unreachable_shards;
-  HttpResponse failure;
+  HttpResponse failure = MakeErrorResponse(
+      MakeInvalidArgument("shard {} does not exist", selected_shard->value_or(0)));
   for (const uint32_t shard : shard_router.ListShards(request)) {
+    if (selected_shard->value_or(shard) != shard) continue;
     HttpResponse response = co_await shard_router.RouteToShard(shard, request, handler);
     const Result<json::value> part = ParseJson(response.body);
     if (response.status == 200 && part) {
       MergeShardReports(total, *part);
     } else {
       if (response.status >= 500) unreachable_shards.push_back(shard);
-      if (response.status > failure.status) failure = std::move(response);
+      if (response.status >= failure.status) failure = std::move(response);
     }
   }
   if (!total.is_object()) co_return failure;

@@ -22,9 +22,6 @@ class StreamService {
   Task<ApiReply> LocateMedia(ServerRequest& request, StreamCall call) const;
 
  private:
-  static constexpr auto kCallNames = std::to_array<const char*>(
-      {"play", "get", "pause", "resume", "seek", "stop", "locate", "heartbeat"});
-
   Task<ApiReply> WaitForRelay(ServerRequest& request, StreamCall call) const;
 
   const ApiContext& context_;

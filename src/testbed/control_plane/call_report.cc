@@ -1,0 +1,78 @@
+#include "testbed/control_plane/call_report.h"
+
+#include <boost/json/array.hpp>
+
+namespace wavelength {
+namespace {
+
+namespace json = boost::json;
+
+// Calls that overlap this time after a fault are reported apart from the others.
+constexpr Duration kRecoveryTime = 3s;
+
+using CallClass = std::pair<StreamCallKind, std::string_view>;
+using LatenciesByClass = std::map<CallClass, std::vector<Duration>>;
+
+double ToMilliseconds(Duration duration) { return static_cast<double>(duration.count()) / 1000; }
+
+json::object DescribeLatencies(std::vector<Duration>& latencies) {
+  std::ranges::sort(latencies);
+  const size_t count = latencies.size();
+  return {{"count", count},
+          {"p50_ms", ToMilliseconds(latencies[count / 2])},
+          {"p99_ms", ToMilliseconds(latencies[count * 99 / 100])},
+          {"p99.9_ms", ToMilliseconds(latencies[count * 999 / 1000])},
+          {"max_ms", ToMilliseconds(latencies.back())}};
+}
+
+json::object DescribeClasses(LatenciesByClass& classes) {
+  json::object description;
+  for (auto& [key, latencies] : classes) {
+    description[fmt::format("{} {}", kCallNames[static_cast<size_t>(key.first)], key.second)] =
+        DescribeLatencies(latencies);
+  }
+  return description;
+}
+
+bool OverlapsFault(const Scenario& scenario, const CallSample& sample) {
+  return std::ranges::any_of(scenario.faults, [&](const Fault& fault) {
+    return sample.start_time + sample.latency >= fault.time &&
+           sample.start_time <= fault.time + kRecoveryTime;
+  });
+}
+
+}  // namespace
+
+json::object SummarizeCalls(const Scenario& scenario, std::vector<CallSample> samples) {
+  std::ranges::sort(samples, {}, &CallSample::start_time);
+  LatenciesByClass window;
+  LatenciesByClass recovery;
+  std::map<int64_t, LatenciesByClass> seconds;
+  int64_t stream_count = 0;
+  std::optional<int64_t> min_stream_count;
+  for (const CallSample& sample : samples) {
+    const CallClass key(sample.kind, sample.outcome);
+    if (key == CallClass(StreamCallKind::kPlay, "ok")) ++stream_count;
+    if (key == CallClass(StreamCallKind::kStop, "ok")) --stream_count;
+    seconds[sample.start_time / 1s][key].push_back(sample.latency);
+    if (OverlapsFault(scenario, sample)) {
+      recovery[key].push_back(sample.latency);
+    } else if (sample.start_time >= scenario.measurement_window.low &&
+               sample.start_time < scenario.measurement_window.high) {
+      window[key].push_back(sample.latency);
+      min_stream_count = std::min(min_stream_count.value_or(stream_count), stream_count);
+    }
+  }
+  json::object timeline;
+  for (auto& [second, classes] : seconds)
+    timeline[std::to_string(second)] = DescribeClasses(classes);
+  return {
+      {"min_stream_count", min_stream_count.value_or(0)},
+      {"final_stream_count", stream_count},
+      {"lost_admission_count", std::ranges::count(samples, "unknown_stream", &CallSample::outcome)},
+      {"calls", DescribeClasses(window)},
+      {"calls_during_recovery", DescribeClasses(recovery)},
+      {"calls_by_second", std::move(timeline)}};
+}
+
+}  // namespace wavelength

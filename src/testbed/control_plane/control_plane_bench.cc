@@ -1,0 +1,114 @@
+#include "testbed/control_plane/control_plane_bench.h"
+
+#include <spdlog/spdlog.h>
+
+#include <future>
+
+#include "base/file.h"
+#include "net/server_process.h"
+#include "protocol/json_text.h"
+#include "scenario/scenario_catalog.h"
+#include "scenario/scenario_cluster.h"
+#include "testbed/bench/usage_meter.h"
+#include "testbed/cluster/cluster_queries.h"
+#include "testbed/cluster/fault_injector.h"
+#include "testbed/cluster/interruption.h"
+#include "testbed/control_plane/call_report.h"
+
+namespace wavelength {
+namespace {
+
+constexpr int kLoadThreadCount = 6;
+constexpr Duration kLoadStartDelay = 500ms;
+
+Status ValidateFaults(const Scenario& scenario) {
+  for (const Fault& fault : scenario.faults) {
+    if (fault.target.starts_with("controller") || fault.target.starts_with("store")) continue;
+    return MakeInvalidArgument("fault target \"{}\" is neither a controller nor a store",
+                               fault.target);
+  }
+  return {};
+}
+
+Result<std::vector<Duration>> ListTitleDurations(const Scenario& scenario) {
+  WL_ASSIGN_OR_RETURN(const GeneratedCatalogSpec spec, MakeCatalogSpec(scenario));
+  const TitleGenerator generator(spec);
+  std::vector<Duration> durations(scenario.catalog.title_count);
+  for (size_t index = 0; index < durations.size(); ++index) {
+    durations[index] = generator.DrawRecipe(index).parameters.duration;
+  }
+  return durations;
+}
+
+// Applies the faults at their times, and returns the resource usage of each role.
+Result<boost::json::object> RunTimeline(const Scenario& scenario, LocalCluster& cluster,
+                                        Instant start_time) {
+  FaultInjector injector(cluster);
+  const UsageMeter meter;
+  for (const Fault& fault : scenario.faults) {
+    WL_RETURN_IF_ERROR(SleepUnlessInterrupted(start_time + fault.time));
+    WL_ASSIGN_OR_RETURN(const FaultTarget target, injector.ResolveTarget(fault));
+    WL_RETURN_IF_ERROR(injector.ApplyFault(fault, target));
+    spdlog::info("{} {}", GetFaultActionName(fault.action), fmt::join(target.nodes, ", "));
+  }
+  WL_RETURN_IF_ERROR(SleepUnlessInterrupted(start_time + scenario.duration));
+  WL_RETURN_IF_ERROR(cluster.CheckUnexpectedExits());
+  std::map<pid_t, std::string> group_roles;
+  for (const NodeProcess& node : cluster.nodes()) group_roles[node.pid()] = node.role();
+  return meter.MeasureRoles(group_roles);
+}
+
+Result<boost::json::object> MeasureCluster(const Scenario& scenario, LocalCluster& cluster) {
+  WL_ASSIGN_OR_RETURN(const auto title_durations, ListTitleDurations(scenario));
+  std::vector<std::unique_ptr<RequestSource>> sources(kLoadThreadCount);
+  for (auto& source : sources) {
+    WL_ASSIGN_OR_RETURN(source, OpenRequestSource(scenario));
+  }
+  const Instant start_time = ReadClock() + kLoadStartDelay;
+  std::stop_source cancellation;
+  const auto run_part = [&](int index) {
+    ApiLoad load(cluster.config(), title_durations, index, kLoadThreadCount);
+    return RunBlocking(load.Run(std::move(sources[index]), start_time, cancellation.get_token()));
+  };
+  std::vector<std::future<std::deque<CallSample>>> parts(kLoadThreadCount);
+  for (int i = 0; i < kLoadThreadCount; ++i) parts[i] = std::async(std::launch::async, run_part, i);
+  spdlog::info("Running the load for {} s", ToSeconds(scenario.duration));
+
+  const Result<boost::json::object> usage = RunTimeline(scenario, cluster, start_time);
+  if (!usage) {
+    cancellation.request_stop();
+    return usage.error();
+  }
+  std::vector<CallSample> samples;
+  for (auto& part : parts) std::ranges::copy(part.get(), std::back_inserter(samples));
+  WL_ASSIGN_OR_RETURN(
+      const boost::json::value status,
+      ClusterClient(cluster.GetShardAccess(0)).FetchJson({.target = "/v1/resources"}));
+  boost::json::object report = SummarizeCalls(scenario, std::move(samples));
+  report["shards"] = status.at("shards");
+  report["refusals"] = status.at("refusals");
+  report["roles"] = *usage;
+  return report;
+}
+
+}  // namespace
+
+Result<boost::json::object> RunControlPlaneBench(const Scenario& scenario,
+                                                 const std::filesystem::path& output_directory) {
+  WL_RETURN_IF_ERROR(ValidateFaults(scenario));
+  LocalClusterOptions options{.config = DescribeScenarioCluster(scenario),
+                              .log_directory = output_directory / "logs",
+                              .emulates_data_nodes = true};
+  WL_ASSIGN_OR_RETURN(options.config.catalog.directory, BuildScenarioCatalog(scenario));
+  WL_RETURN_IF_ERROR(CreateDirectories(output_directory));
+  InitializeServerProcess("bench-control");
+  WL_ASSIGN_OR_RETURN(const auto state_directory, TemporaryDirectory::Create(output_directory));
+  options.state_directory = std::filesystem::absolute(state_directory.path());
+  WL_ASSIGN_OR_RETURN(const auto cluster, LocalCluster::Start(std::move(options)));
+  WL_RETURN_IF_ERROR(WaitUntilAdmitting(*cluster));
+  WL_ASSIGN_OR_RETURN(boost::json::object report, MeasureCluster(scenario, *cluster));
+  WL_RETURN_IF_ERROR(WriteFileAtomically(output_directory / "report.json", FormatJson(report)));
+  return report;
+}
+
+}  // namespace wavelength

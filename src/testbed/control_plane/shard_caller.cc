@@ -1,0 +1,46 @@
+#include "testbed/control_plane/shard_caller.h"
+
+namespace wavelength {
+namespace {
+
+constexpr Duration kCallTimeout = 10s;
+constexpr Duration kRetryDelay = 10ms;
+
+}  // namespace
+
+Task<Result<ApiReply>> ShardCaller::SendCall(const StreamCall& call,
+                                             const StreamCredentials& credentials) {
+  if (free_connection_count_-- <= 0) {
+    AsyncEvent connection_freed;
+    waiters_.push_back(&connection_freed);
+    co_await connection_freed.WaitIndefinitely();
+  }
+  const HttpRequest request = EncodeStreamCall(call, credentials);
+  Result<ApiReply> reply = co_await SendUntilAnswered(request);
+  if (++free_connection_count_ <= 0) {
+    waiters_.front()->Notify();
+    waiters_.pop_front();
+  }
+  co_return reply;
+}
+
+Task<Result<ApiReply>> ShardCaller::SendUntilAnswered(const HttpRequest& request) {
+  const Instant deadline = ReadClock() + kCallTimeout;
+  const HttpCallOptions options{.timeout = kCallTimeout};
+  for (bool is_retry = false;; is_retry = true) {
+    const size_t index = url_index_;
+    const Result<HttpResponse> response = co_await client_.Send(urls_[index], request, options);
+    if (response) {
+      const auto leader = std::ranges::find(urls_, response->headers.Get("Wavelength-Leader"));
+      if (leader != urls_.end()) url_index_ = leader - urls_.begin();
+      // The first attempt may have stopped the stream.
+      if (is_retry && request.method == "DELETE" && response->status == 404) co_return ApiReply();
+      co_return DecodeStreamReply(*response);
+    }
+    if (ReadClock() >= deadline) co_return response.error();
+    url_index_ = (index + 1) % urls_.size();
+    co_await SleepFor(kRetryDelay);
+  }
+}
+
+}  // namespace wavelength

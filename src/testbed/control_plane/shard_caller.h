@@ -1,0 +1,30 @@
+#pragma once
+
+#include <deque>
+
+#include "net/async_event.h"
+#include "net/http_client.h"
+#include "protocol/api_codec.h"
+
+namespace wavelength {
+
+// Sends the stream calls of many viewers to one shard over a bounded number of connections. It
+// follows the leader, and repeats a call that got no response. Used on one executor.
+class ShardCaller {
+ public:
+  ShardCaller(std::vector<std::string> urls, int max_connection_count)
+      : urls_(std::move(urls)), free_connection_count_(max_connection_count) {}
+
+  Task<Result<ApiReply>> SendCall(const StreamCall& call, const StreamCredentials& credentials);
+
+ private:
+  Task<Result<ApiReply>> SendUntilAnswered(const HttpRequest& request);
+
+  const std::vector<std::string> urls_;
+  size_t url_index_ = 0;
+  int free_connection_count_;
+  std::deque<AsyncEvent*> waiters_;
+  HttpClient client_;
+};
+
+}  // namespace wavelength

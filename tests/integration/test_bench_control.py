@@ -1,0 +1,20 @@
+import json
+
+from api_support import CATALOG
+from harness import format_toml, run_wavelength
+
+
+def test_two_shards_keep_every_admission_across_a_takeover(tmp_path):
+    scenario_file = tmp_path / "scenario.toml"
+    scenario_file.write_text(format_toml({
+        "duration_s": 7,
+        "catalog": CATALOG,
+        "topology": {"relay_count": 10, "region_count": 2, "shard_count": 2},
+        "load": {"plays_per_second": 15, "early_stop_fraction": 1, "mean_watch_s": 3,
+                 "seeks_per_hour": 600},
+        "fault": [{"at_s": 2, "action": "kill", "target": "controller-leader:region-1"}]}))
+    run_wavelength("bench-control", scenario_file, "--output", tmp_path)
+    report = json.loads((tmp_path / "report.json").read_text())
+    assert {"play ok", "locate ok", "stop ok"} <= set(report["calls"])
+    assert report["shards"][1]["epoch"] > 1
+    assert sum(shard["stream_count"] for shard in report["shards"]) == report["final_stream_count"]
