@@ -33,3 +33,9 @@ Only the last was built.
 The unit tests switch rendition at every keyframe, and require no FFmpeg warning, every frame, and
 decoded audio identical to that of an unspliced rendition. ffmpeg, mpv, VLC, GStreamer and Chromium
 each played across a live downgrade.
+
+## Tried without gain
+
+Small clips were slow on a busy machine, and FFmpeg's 32 threads for each filter and encoder were
+the suspect. With one thread each, a 4 s clip took 1.5, 1.2 and 1.4 s against 1.8, 1.3 and 1.1 s, so
+FFmpeg's defaults stay.
