@@ -108,7 +108,7 @@ struct ClusterConfig {
 
   double byte_scale = 1;
   // If false, nodes send no probes and report their configured rates, so a drop goes unnoticed.
-  bool measure_capacity = false;
+  bool measure_capacity = true;
   std::optional<TlsConfig> tls;
   HttpLimitsConfig http;
   AuditConfig audit;

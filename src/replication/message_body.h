@@ -1,7 +1,5 @@
 #pragma once
 
-#include <functional>
-
 #include "net/http_router.h"
 
 // Protobuf messages as HTTP bodies.
@@ -21,21 +19,9 @@ HttpResponse MakeMessageResponse(const Message& message) {
   return MakeTextResponse(kBinaryContentType, message.SerializeAsString());
 }
 
-inline HttpResponse ToHttpResponse(Result<HttpResponse> result) {
-  return result ? std::move(*result) : MakeErrorResponse(result.error());
-}
-
-// Adapts a function that blocks and may fail.
-inline HttpHandler MakeFallibleHandler(
-    std::function<Result<HttpResponse>(const ServerRequest&)> function) {
-  return MakeBlockingHandler([function = std::move(function)](const ServerRequest& request) {
-    return ToHttpResponse(function(request));
-  });
-}
-
 // Adapts a task that may fail.
 inline Task<HttpResponse> AwaitHttpResponse(Task<Result<HttpResponse>> task) {
-  co_return ToHttpResponse(co_await std::move(task));
+  co_return ToResponse(co_await std::move(task));
 }
 
 }  // namespace wavelength

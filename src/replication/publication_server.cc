@@ -23,7 +23,7 @@ void PublicationServer::AddRoutes(HttpRouter& router) {
   const auto add_route = [&](const char* method, const char* pattern, auto handler) {
     router.AddRoute(method, pattern,
                     RequireBearerToken(context_.operator_token,
-                                       MakeFallibleHandler(std::bind_front(handler, this))));
+                                       MakeBlockingHandler(std::bind_front(handler, this))));
   };
   add_route("GET", "/v1/publications/{id}/origins", &PublicationServer::GetUploadPlan);
   add_route("PUT", "/v1/publications/{id}", &PublicationServer::PublishVersion);

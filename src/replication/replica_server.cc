@@ -29,7 +29,7 @@ ReplicaServer::ReplicaServer(ReplicaDirectory& directory, Rate egress)
 }
 
 void ReplicaServer::AddRoutes(HttpRouter& router, const std::string& operator_token) {
-  const auto install = MakeFallibleHandler(std::bind_front(&ReplicaServer::InstallReplica, this));
+  const auto install = MakeBlockingHandler(std::bind_front(&ReplicaServer::InstallReplica, this));
   const auto receive = [this](ServerRequest& request) {
     return AwaitHttpResponse(ReceiveFile(request));
   };

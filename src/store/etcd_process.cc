@@ -56,7 +56,9 @@ std::filesystem::path GetEtcdDirectory(const StoreConfig& store) {
 
 Result<ChildProcess> StartEtcdProcess(const ClusterConfig& config, const StoreConfig& store,
                                       const EtcdBootstrap& bootstrap) {
-  return ChildProcess::Start({.arguments = BuildArguments(config, store, bootstrap)});
+  // Fewer garbage collections shorten the slowest commits; see journal/store-log.md.
+  return ChildProcess::Start(
+      {.arguments = BuildArguments(config, store, bootstrap), .environment = {"GOGC=400"}});
 }
 
 }  // namespace wavelength

@@ -20,6 +20,8 @@ constexpr Duration kPollInterval = 50ms;
 constexpr Duration kMaintenanceInterval = 500ms;
 constexpr Duration kPeerTimeout = 1s;
 constexpr Duration kMaxRestartDelay = 10s;
+// New members that start together each wait 1 s for an answer from the other.
+constexpr Duration kStartStagger = 120ms;
 constexpr int kFailingExitCount = 3;
 
 boost::json::value EncodeState(const StoreMemberState& state) {
@@ -193,6 +195,8 @@ Result<EtcdBootstrap> StoreSupervisor::PrepareStart() {
   }
   EtcdBootstrap bootstrap{.is_new_cluster = true};
   for (const StoreConfig& store : config_.stores) {
+    if (store.name == store_.name)
+      std::this_thread::sleep_for(kStartStagger * bootstrap.members.size());
     bootstrap.members.push_back(DescribeMember(config_, store));
   }
   const RaftPosition position = GetState().position;

@@ -11,17 +11,20 @@ Problem MakeNotLeaderProblem() {
   return MakeTransientProblem(ProblemReason::kNotLeader, "this controller does not lead its shard");
 }
 
-NodeStatus DescribeNode(ShardState& state, NodeIndex index, LedgerTime now) {
+NodeStatus DescribeNode(ShardState& state, NodeIndex index, const pb::NodeCapacity& reported,
+                        LedgerTime now) {
   const NodeEntry& node = state.nodes()[index];
   const NodeDescription description = node.Describe();
   NodeStatus status{.record = node.record, .availability = description.availability};
-  const auto add_resource = [&](ResourceKind kind, auto measured, auto limit) {
+  const auto add_resource = [&](ResourceKind kind, auto measured, auto limit, int64_t used = 0) {
     status.resources.push_back({state.nodes().FormatResource({index, kind}), kind, measured.count(),
-                                limit.count(), state.planner().GetUsage({index, kind}, now)});
+                                limit.count(), state.planner().GetUsage({index, kind}, now), used});
   };
-  add_resource(ResourceKind::kEgress, description.egress.measured, description.egress.limit);
+  add_resource(ResourceKind::kEgress, description.egress.measured, description.egress.limit,
+               reported.egress().used_bps());
   if (node.is_relay()) {
-    add_resource(ResourceKind::kIngress, description.ingress.measured, description.ingress.limit);
+    add_resource(ResourceKind::kIngress, description.ingress.measured, description.ingress.limit,
+                 reported.ingress().used_bps());
     add_resource(ResourceKind::kBuffer, description.buffer_size, description.buffer_size);
   }
   return status;
@@ -132,7 +135,9 @@ ShardStatus ControllerCore::GetStatus(Instant now) {
       .paused_count = state.CountStreams(pb::STREAM_PAUSED),
       .suspended_count = state.CountStreams(pb::STREAM_SUSPENDED)};
   for (NodeIndex index = 0; index < state.nodes().size(); ++index) {
-    status.nodes.push_back(DescribeNode(state, index, status.ledger_time));
+    const pb::NodeCapacity reported =
+        leader_ ? leader_->sessions().GetReportedCapacity(index) : pb::NodeCapacity();
+    status.nodes.push_back(DescribeNode(state, index, reported, status.ledger_time));
   }
   for (const auto& [key, command] : state.operator_settings()) {
     status.operator_settings.push_back(command);

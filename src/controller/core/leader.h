@@ -28,6 +28,7 @@ class Leader {
 
   const LeaderContext& context() const { return context_; }
   bool is_append_pending() const { return log_.is_append_pending(); }
+  const NodeSessions& sessions() const { return sessions_; }
   bool is_log_stalled() const { return log_.IsStalled(); }
 
  private:

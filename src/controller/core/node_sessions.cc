@@ -90,6 +90,7 @@ void NodeSessions::PutNodeRecord(pb::NodeRecord record, LogWriter::Callback on_d
 }
 
 void NodeSessions::UpdateCapacity(NodeIndex node, const pb::NodeCapacity& capacity) {
+  sessions_[node].capacity = capacity;
   // Versions restart with the node, so the rates are compared.
   const pb::NodeRecord& current = context_.nodes[node].record;
   if (HaveSameRates(current.capacity().egress(), capacity.egress()) &&

@@ -42,6 +42,8 @@ class NodeSessions {
   }
   // False for a short time after a takeover, while connected nodes have not answered yet.
   bool HasSettled() const;
+  // The node's newest report, whose used rates the log does not follow. Empty if there is none.
+  pb::NodeCapacity GetReportedCapacity(NodeIndex node) const { return sessions_[node].capacity; }
   size_t up_count() const { return up_count_; }
 
  private:
@@ -67,6 +69,7 @@ class NodeSessions {
     uint64_t last_sequence = 0;
     Instant last_sent;
     Instant last_seen;  // By this controller or by a data peer.
+    pb::NodeCapacity capacity;
     std::vector<NodeIndex> peers;
     uint64_t peer_revision = 0;
     uint64_t hello_revision = 0;  // The peer_revision_ at which the node's addresses changed.

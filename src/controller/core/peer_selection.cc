@@ -23,7 +23,8 @@ PeerSelection::PeerSelection(const NodeTable& nodes) {
 std::vector<NodeIndex> PeerSelection::SelectPeers(NodeIndex node) const {
   const auto origin = std::ranges::lower_bound(origins_, node);
   const bool is_origin = origin != origins_.end() && *origin == node;
-  std::vector<NodeIndex> peers = is_origin ? std::vector<NodeIndex>() : origins_;
+  std::vector<NodeIndex> peers = origins_;
+  std::erase(peers, node);
   const size_t first = is_origin ? (origin - origins_.begin()) * kProbePeersPerOrigin
                                  : std::ranges::upper_bound(relays_, node) - relays_.begin();
   const size_t count = is_origin ? kProbePeersPerOrigin : kProbePeersPerRelay;

@@ -6,8 +6,8 @@
 
 namespace wavelength {
 
-// Chooses the nodes that each node is told about: the origins for a relay, and for any node a few
-// relays as probe peers, spread so that each relay serves about as many as the others.
+// Chooses the nodes that each node is told about: all origins, and a few relays as
+// probe peers, spread so that each relay serves about as many as the others.
 class PeerSelection {
  public:
   explicit PeerSelection(const NodeTable& nodes);

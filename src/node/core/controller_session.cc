@@ -85,8 +85,7 @@ void ControllerSession::SendReports(std::vector<pb::StreamReport> reports) {
 }
 
 void ControllerSession::SetCapacity(const pb::NodeCapacity& capacity) {
-  if (capacity.version() == capacity_.version()) return;
-  capacity_ = capacity;
+  if (std::exchange(capacity_, capacity).version() == capacity.version()) return;
   pb::NodeMessage message;
   *message.mutable_capacity() = capacity_;
   for (const auto& [connection, shard] : shard_by_connection_) Send(connection, message);

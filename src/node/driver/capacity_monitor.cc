@@ -1,30 +1,193 @@
 #include "node/driver/capacity_monitor.h"
 
+#include <spdlog/spdlog.h>
+
+#include <list>
+
+#include "base/unit_text.h"
+#include "capacity/link_estimator.h"
 #include "capacity/link_rates.h"
+#include "net/event_loop.h"
+#include "node/driver/probe/probe_pool.h"
+#include "node/driver/probe/probe_server.h"
 
 namespace wavelength {
 namespace {
 
-class ConfiguredCapacityMonitor final : public CapacityMonitor {
+// A reading that took longer has no exact time. A repetition is faster, as it skips idle flows.
+constexpr Duration kMaxReadingTime = 500us;
+constexpr int kMaxReadingCount = 3;
+
+struct LinkMeters {
+  explicit LinkMeters(LinkDirection direction) : media(direction), padding(direction) {}
+
+  TrafficMeter media;
+  TrafficMeter padding;
+};
+
+// Reports the configured rates.
+class PassiveMonitor : public CapacityMonitor {
  public:
-  void SetDemand(Rate, Rate) override {}
-  void SetPeers(const pb::PeerList&) override {}
-  TrafficMeter& GetMeter(LinkDirection direction) override {
+  void SetDemand(Rate /*egress*/, Rate /*ingress*/) override {}
+  void SetPeers(const pb::PeerList& /*peers*/) override {}
+  TrafficMeter& GetMeter(LinkDirection direction) final { return GetMeters(direction).media; }
+
+ protected:
+  LinkMeters& GetMeters(LinkDirection direction) {
     return direction == LinkDirection::kEgress ? egress_ : ingress_;
   }
 
  private:
-  TrafficMeter egress_{LinkDirection::kEgress};
-  TrafficMeter ingress_{LinkDirection::kIngress};
+  LinkMeters egress_{LinkDirection::kEgress};
+  LinkMeters ingress_{LinkDirection::kIngress};
+};
+
+struct MeasuredLink {
+  MeasuredLink(const Executor& executor, LinkDirection direction, LinkMeters& link_meters,
+               const CapacityMonitorOptions& options, double byte_scale)
+      : is_egress(direction == LinkDirection::kEgress),
+        meters(link_meters),
+        estimator(is_egress ? options.egress : options.ingress, byte_scale),
+        pool(executor, is_egress ? ProbeMode::kPush : ProbeMode::kPull, options.credentials,
+             meters.padding, std::hash<std::string>()(options.node_name)) {}
+
+  const char* name() const { return is_egress ? "egress" : "ingress"; }
+
+  LinkSample TakeSample() {
+    LinkSample sample{.padding = pool.UpdateStatus(ReadClock())};
+    for (int count = 0; count < kMaxReadingCount; ++count) {
+      const Instant start = ReadClock();
+      const TrafficMeter::Reading media = meters.media.Read();
+      sample.media_delivered = media.delivered;
+      sample.is_media_backlogged |= media.is_backlogged;
+      sample.padding_delivered = meters.padding.Read().delivered;
+      sample.time = ReadClock();
+      if (sample.time - start <= kMaxReadingTime) break;
+    }
+    return sample;
+  }
+
+  // Thread-safe. Wakes the monitor's thread only if that may start a probe.
+  void SetDemand(Rate rate) {
+    if (demand.exchange(rate) < rate && rate > wake_demand.load()) demand_event.Notify();
+  }
+
+  const bool is_egress;
+  LinkMeters& meters;
+  LinkEstimator estimator;
+  ProbePool pool;
+  std::atomic<Rate> demand;
+  std::atomic<Rate> wake_demand;
+  AsyncEvent demand_event;
+};
+
+class ProbingMonitor final : public PassiveMonitor {
+ public:
+  ProbingMonitor(const CapacityMonitorOptions& options, double byte_scale, Listener listener)
+      : node_name_(options.node_name),
+        listener_(std::move(listener)),
+        probe_server_(GetMeters(LinkDirection::kEgress).padding,
+                      GetMeters(LinkDirection::kIngress).padding) {
+    for (const LinkDirection direction : {LinkDirection::kEgress, LinkDirection::kIngress}) {
+      if (direction == LinkDirection::kIngress && options.ingress == Rate()) continue;
+      MeasuredLink& link = links_.emplace_back(loop_.executor(), direction, GetMeters(direction),
+                                               options, byte_scale);
+      GetReportedCapacity(link) = link.estimator.GetCapacity();
+    }
+  }
+
+  ~ProbingMonitor() override { loop_.Stop(); }
+
+  Status StartProbing(const CapacityMonitorOptions& options) {
+    const auto serve = [this](StreamSocket socket, const std::string& /*peer_ip*/) {
+      return probe_server_.ServeConnection(std::move(socket));
+    };
+    WL_ASSIGN_OR_RETURN(tcp_server_,
+                        StartAuthenticatedServer({options.listen_address, options.credentials.tls},
+                                                 options.credentials.cluster_secret, serve));
+    capacity_.set_version(1);
+    listener_(capacity_);
+    for (MeasuredLink& link : links_) SpawnTask(loop_.executor(), MeasureLink(link));
+    return {};
+  }
+
+  void SetDemand(Rate egress, Rate ingress) override {
+    for (MeasuredLink& link : links_) link.SetDemand(link.is_egress ? egress : ingress);
+  }
+
+  void SetPeers(const pb::PeerList& peers) override {
+    pb::PeerList others;
+    for (const pb::NodeHello& peer : peers.peers()) {
+      if (peer.name() != node_name_) *others.add_peers() = peer;
+    }
+    PostFunction(loop_.executor(), [this, others = std::move(others)] {
+      for (MeasuredLink& link : links_) link.pool.SetPeers(others);
+    });
+  }
+
+ private:
+  Task<> MeasureLink(MeasuredLink& link) {
+    while (true) {
+      link.wake_demand = link.estimator.GetMaxCoveredDemand();
+      link.estimator.SetDemand(link.demand);
+      if (const Duration delay = link.estimator.GetNextSampleTime() - ReadClock(); delay > 0us) {
+        co_await link.demand_event.Wait(delay);
+        continue;
+      }
+      const LinkSample sample = link.TakeSample();
+      spdlog::trace(
+          "{} sample: time_us {} media {} padding {} state {} outstanding {} backlog {:d}",
+          link.name(), sample.time.time_since_epoch().count(), sample.media_delivered.count(),
+          sample.padding_delivered.count(), fmt::underlying(sample.padding.state),
+          sample.padding.outstanding.count(), sample.is_media_backlogged);
+      link.pool.OrderPadding(link.estimator.HandleSample(sample), sample.time);
+      ReportCapacity(link);
+    }
+  }
+
+  pb::LinkCapacity& GetReportedCapacity(const MeasuredLink& link) {
+    return link.is_egress ? *capacity_.mutable_egress() : *capacity_.mutable_ingress();
+  }
+
+  void ReportCapacity(const MeasuredLink& link) {
+    const pb::LinkCapacity current = link.estimator.GetCapacity();
+    const Rate limit(current.limit_bps());
+    if (link.is_egress) probe_server_.SetEgressRates(limit, link.estimator.GetIdleRate());
+    const pb::LinkCapacity former = std::exchange(GetReportedCapacity(link), current);
+    if (current.limit_bps() != former.limit_bps()) {
+      spdlog::warn("The {} limit changed from {} to {}", link.name(),
+                   FormatRate(Rate(former.limit_bps())), FormatRate(limit));
+    }
+    if (current.limit_bps() != former.limit_bps() ||
+        current.measured_bps() != former.measured_bps()) {
+      capacity_.set_version(capacity_.version() + 1);
+    } else if (current.used_bps() == former.used_bps()) {
+      return;
+    }
+    listener_(capacity_);
+  }
+
+  const std::string node_name_;
+  const Listener listener_;
+  ProbeServer probe_server_;
+  std::unique_ptr<TcpServer> tcp_server_;
+  EventLoop loop_{"capacity"};     // Outlives the sockets of links_.
+  std::list<MeasuredLink> links_;  // Used on loop_, like capacity_.
+  pb::NodeCapacity capacity_;
 };
 
 }  // namespace
 
-Result<std::unique_ptr<CapacityMonitor>> CapacityMonitor::Start(const ClusterConfig&,
+Result<std::unique_ptr<CapacityMonitor>> CapacityMonitor::Start(const ClusterConfig& config,
                                                                 CapacityMonitorOptions options,
                                                                 Listener listener) {
-  listener(MakeConfiguredCapacity(options.egress, options.ingress));
-  return std::make_unique<ConfiguredCapacityMonitor>();
+  if (!config.measure_capacity) {
+    listener(MakeConfiguredCapacity(options.egress, options.ingress));
+    return std::make_unique<PassiveMonitor>();
+  }
+  auto monitor = std::make_unique<ProbingMonitor>(options, config.byte_scale, std::move(listener));
+  WL_RETURN_IF_ERROR(monitor->StartProbing(options));
+  return monitor;
 }
 
 }  // namespace wavelength

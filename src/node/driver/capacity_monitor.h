@@ -31,7 +31,7 @@ class CapacityMonitor {
                                                         Listener listener);
   virtual ~CapacityMonitor() = default;
 
-  // The sums of the demands in the newest NodeCommand of each shard. Cheap.
+  // The rates that probes should confirm. Cheap.
   virtual void SetDemand(Rate egress, Rate ingress) = 0;
   // The union of the shards' peer lists.
   virtual void SetPeers(const pb::PeerList& peers) = 0;

@@ -35,6 +35,7 @@ Result<std::unique_ptr<DataNode>> DataNode::Create(const ClusterConfig& cluster,
   const auto apply_capacity = [options, &node = *node](const pb::NodeCapacity& capacity) {
     ApplyLinkCapacity(capacity.egress(), "egress", options.egress_pacer, node.metrics_);
     ApplyLinkCapacity(capacity.ingress(), "ingress", options.ingress_pacer, node.metrics_);
+    node.egress_limit_ = Rate(capacity.egress().limit_bps());
     node.link_.SetCapacity(capacity);
   };
   const CapacityMonitorOptions monitor_options{
@@ -97,9 +98,11 @@ void DataNode::UpdateShardState(const pb::NodeCommand& command) {
   state.ingress_demand = Rate(command.ingress_demand_bps());
   ShardState total;
   for (const auto& [index, shard] : shards_) {
-    total.egress_demand += shard.egress_demand;
-    total.ingress_demand += shard.ingress_demand;
+    // Each shard extrapolates its demand from its share to the whole link.
+    total.egress_demand = std::max(total.egress_demand, shard.egress_demand);
+    total.ingress_demand = std::max(total.ingress_demand, shard.ingress_demand);
   }
+  egress_demand_ = total.egress_demand;
   monitor_->SetDemand(total.egress_demand, total.ingress_demand);
 
   if (!command.has_peer_list()) return;

@@ -43,6 +43,7 @@ class DataNode {
   const std::string& name() const { return name_; }
   const NodeCredentials& credentials() const { return credentials_; }
   ControllerLink& link() { return link_; }
+  Rate GetUnreservedEgress() const { return egress_limit_.load() - egress_demand_.load(); }
   TrafficMeter& GetMeter(LinkDirection direction) { return monitor_->GetMeter(direction); }
 
   // Absent unless a controller has listed the origin as a peer.
@@ -66,6 +67,8 @@ class DataNode {
   const NodeCredentials credentials_;
   std::vector<ControllerConfig> controllers_;
   MetricRegistry metrics_;
+  std::atomic<Rate> egress_limit_;
+  std::atomic<Rate> egress_demand_;
   mutable std::mutex mutex_;  // Guards the next two members.
   std::map<uint32_t, ShardState> shards_;
   std::map<std::string, pb::NodeHello> peers_;

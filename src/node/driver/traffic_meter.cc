@@ -1,9 +1,23 @@
 #include "node/driver/traffic_meter.h"
 
+#include <utility>
+
 namespace wavelength {
+namespace {
+
+// A flow counts as active for this long after a write.
+constexpr Duration kActivityWindow = 1s;
+// A peer that acknowledges nothing for longer may have vanished, which says nothing of the link.
+constexpr Duration kMaxAcknowledgementAge = 250ms;
+
+}  // namespace
 
 TrafficMeter::Flow::Flow(TrafficMeter& meter, int descriptor)
-    : meter_(meter), descriptor_(descriptor) {
+    : meter_(meter),
+      descriptor_(descriptor),
+      statistics_(ReadTcpStatistics(descriptor)),
+      delivered_(meter.direction_ == LinkDirection::kEgress ? statistics_.acknowledged
+                                                            : statistics_.received) {
   const std::scoped_lock lock(meter_.mutex_);
   index_ = meter_.flows_.size();
   meter_.flows_.push_back(this);
@@ -11,9 +25,55 @@ TrafficMeter::Flow::Flow(TrafficMeter& meter, int descriptor)
 
 TrafficMeter::Flow::~Flow() {
   const std::scoped_lock lock(meter_.mutex_);
+  UpdateDelivered();
   meter_.flows_.back()->index_ = index_;
   meter_.flows_[index_] = meter_.flows_.back();
   meter_.flows_.pop_back();
+}
+
+TrafficMeter::Reading TrafficMeter::Read() {
+  const std::scoped_lock lock(mutex_);
+  if (direction_ == LinkDirection::kIngress) {
+    for (Flow* flow : flows_) flow->UpdateDelivered();
+    return {delivered_};
+  }
+  const Instant now = ReadClock();
+  int active_count = 0;
+  int backlogged_count = 0;
+  for (Flow* flow : flows_) {
+    const bool is_written = flow->is_written_.load(std::memory_order_relaxed);
+    if (is_written) flow->is_written_ = false;
+    if (is_written || flow->statistics_.has_outstanding_data) {
+      flow->active_time_ = now;
+      backlogged_count += flow->UpdateDelivered();
+    }
+    active_count += now - flow->active_time_ < kActivityWindow;
+  }
+  return {delivered_, backlogged_count > 1 && backlogged_count * 4 > active_count};
+}
+
+bool TrafficMeter::Flow::UpdateDelivered() {
+  const TcpStatistics former = std::exchange(statistics_, ReadTcpStatistics(descriptor_));
+  const Bytes delivered = meter_.direction_ == LinkDirection::kEgress ? statistics_.acknowledged
+                                                                      : EstimateReceived(former);
+  meter_.delivered_ += delivered - std::exchange(delivered_, delivered);
+  return former.has_outstanding_data && statistics_.has_outstanding_data &&
+         !statistics_.is_peer_window_full &&
+         statistics_.acknowledgement_age < kMaxAcknowledgementAge;
+}
+
+// Segments that wait behind a lost one have crossed the link too, but the kernel reports only their
+// number. Each term is an upper bound.
+Bytes TrafficMeter::Flow::EstimateReceived(const TcpStatistics& former) const {
+  const TcpStatistics& current = statistics_;
+  const Bytes arrived =
+      current.received_segment_size * (current.segment_count - former.segment_count);
+  const Bytes reordered = current.received_segment_size *
+                          (current.out_of_order_segment_count - former.out_of_order_segment_count);
+  const Bytes estimate =
+      delivered_ + std::min(arrived, current.received - former.received + reordered);
+  if (estimate <= current.received) return current.received;
+  return std::min(estimate, current.received + GetReceiveMemorySize(descriptor_));
 }
 
 }  // namespace wavelength

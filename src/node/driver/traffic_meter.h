@@ -5,7 +5,7 @@
 #include <mutex>
 #include <vector>
 
-#include "base/units.h"
+#include "node/driver/tcp_statistics.h"
 
 namespace wavelength {
 
@@ -28,18 +28,25 @@ class TrafficMeter {
    private:
     friend class TrafficMeter;
 
+    // Adds the new bytes to the meter, whose mutex must be locked. Returns whether it is
+    // backlogged.
+    bool UpdateDelivered();
+    Bytes EstimateReceived(const TcpStatistics& former) const;
+
     TrafficMeter& meter_;
     const int descriptor_;
     std::atomic<bool> is_written_ = false;
     // Guarded by the meter's mutex.
     size_t index_ = 0;
+    TcpStatistics statistics_;
     Bytes delivered_;
-    bool has_outstanding_data_ = false;
+    Instant active_time_;
   };
 
   struct Reading {
     Bytes delivered;  // By all flows, including former ones.
-    // Egress only: most active flows have had undelivered data since the previous reading.
+    // Egress only: since the previous reading, the network has delayed a quarter of the active
+    // flows.
     bool is_backlogged = false;
   };
 

@@ -45,9 +45,10 @@ Status OriginServer::StartListeners(const OriginConfig& config) {
                                std::bind_front(&OriginServer::HandleConnection, this)));
   HttpRouter router;
   titles_->AddRoutes(router);
-  // An origin keeps no stream state, so it only acknowledges commands.
-  return node_->Start(std::move(router), std::bind_front(&OriginServer::UpdateMetrics, this),
-                      [](const CommandHandle&) {});
+  // An origin keeps no stream state, so a command tells it only the demand.
+  return node_->Start(
+      std::move(router), std::bind_front(&OriginServer::UpdateMetrics, this),
+      [this](const CommandHandle&) { titles_->SetUnreservedEgress(node_->GetUnreservedEgress()); });
 }
 
 Task<> OriginServer::HandleConnection(StreamSocket socket, std::string peer_ip) {

@@ -21,18 +21,33 @@ std::string FormatClassCommand(std::string_view verb, std::string_view device, R
       std::max(rate * kBurstTime, kMinBurstSize).count());
 }
 
+// Class 1:0 is htb's unshaped queue.
+std::string FormatBypassFilter(std::string_view device, std::string_view selector) {
+  return fmt::format("filter add dev {} parent 1: protocol ip prio 1 u32 match {} flowid 1:0\n",
+                     device, selector);
+}
+
 }  // namespace
 
 std::string FormatShaperCreation(std::string_view device, std::string_view selector, Rate rate) {
-  // Class 1:0 is htb's unshaped queue. Offset 2 of an IP header is the packet's length.
-  return fmt::format(
+  std::string script = fmt::format(
       "qdisc add dev {0} root handle 1: htb direct_qlen 100000\n"
       "{1}"
       "qdisc add dev {0} parent 1:1 bfifo limit {2}\n"
-      "filter add dev {0} parent 1: protocol ip prio 1 u32 match u16 0 0xff80 at 2 flowid 1:0\n"
-      "filter add dev {0} parent 1: protocol ip prio 1 u32 match {3} flowid 1:1\n",
+      "filter add dev {0} parent 1: protocol ip prio 2 u32 match {3} flowid 1:1\n",
       device, FormatClassCommand("add", device, rate),
       std::clamp(rate * kQueueTime, kMinQueueSize, 1_GiB).count(), selector);
+  // Offset 2 holds the packet's length, and offset 32 the TCP header's, which is 8 words without
+  // selective acknowledgements.
+  for (const int word_count : {8, 11, 13, 15}) {
+    script += FormatBypassFilter(device, fmt::format("u16 {} 0xffff at 2 match u8 {} 0xf0 at 32",
+                                                     20 + 4 * word_count, word_count << 4));
+  }
+  return script;
+}
+
+std::string FormatRequestBypass(std::string_view device, std::string_view selector) {
+  return FormatBypassFilter(device, fmt::format("u16 0 0xff80 at 2 match {}", selector));
 }
 
 std::string FormatShaperChange(std::string_view device, Rate rate) {

@@ -9,9 +9,13 @@
 namespace wavelength {
 
 // Shapes the packets that match `selector`, a u32 expression such as "ip dst 10.4.0.0/14". Other
-// packets bypass the shaper, as do those under 128 bytes (TCP acknowledgements), because
-// byte_scale does not reduce control traffic.
+// packets bypass the shaper, as do TCP acknowledgements without data, because byte_scale does
+// not reduce control traffic.
 std::string FormatShaperCreation(std::string_view device, std::string_view selector, Rate rate);
+
+// Lets the packets under 128 bytes that match `selector` bypass the shaper. They overtake the
+// queued packets of their connection, which TCP then retransmits, so this must not select media.
+std::string FormatRequestBypass(std::string_view device, std::string_view selector);
 
 // Changes the rate, and keeps the size of the queue.
 std::string FormatShaperChange(std::string_view device, Rate rate);

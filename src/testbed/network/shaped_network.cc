@@ -14,6 +14,7 @@ constexpr int kDataNodeSubnet = 2;
 constexpr int kViewerSubnet = 3;
 constexpr std::string_view kEgressSelector = "ip dst 10.2.0.0/15";
 constexpr std::string_view kIngressSelector = "ip src 10.2.0.0/16";
+constexpr std::string_view kRelayRequestSelector = "ip dst 10.2.0.0/16";
 constexpr std::string_view kViewerAddresses = "10.3.0.0/16";
 constexpr std::string_view kRouterAddress = "10.3.255.254";
 
@@ -105,7 +106,9 @@ Status ShapedNetwork::ConfigureHost(const Host& host) {
                                           "route add default via {2} dev {0} onlink\n",
                                           kHostDevice, host.address, kRouterAddress)));
   if (!host.egress) return {};
-  return network.RunScript("tc", FormatShaperCreation(kHostDevice, kEgressSelector, *host.egress));
+  std::string script = FormatShaperCreation(kHostDevice, kEgressSelector, *host.egress);
+  if (host.ingress) script += FormatRequestBypass(kHostDevice, kRelayRequestSelector);
+  return network.RunScript("tc", script);
 }
 
 Status ShapedNetwork::SetEgressRate(const std::string& node, Rate rate) const {

@@ -1,0 +1,187 @@
+#include "capacity/link_estimator.h"
+
+#include <algorithm>
+
+#include "capacity/link_rates.h"
+
+namespace wavelength {
+namespace {
+
+// Headroom covers the admissions that arrive while a higher probe runs.
+constexpr double kHeadroomFraction = 0.2;
+constexpr Rate kMinHeadroom = 500_Mbps;
+constexpr Rate kMaxHeadroom = 2_Gbps;
+constexpr double kMinMarginFraction = 2.0 / 3;  // Of the headroom. Less starts a higher probe.
+
+// From the end of one probe to the start of the next. A link is loaded above half of its limit.
+constexpr Duration kLoadedProbeInterval = 250ms;
+constexpr Duration kUnloadedProbeInterval = 450ms;
+constexpr Duration kUnconnectedPollInterval = 50ms;
+constexpr Duration kMeasurementLifetime = 1s;
+constexpr Duration kMaxRaiseDelay = 4s;
+
+// A smaller change of the limit is within the measurement error, and is ignored.
+constexpr double kMinLimitChange = 0.035;
+// A smaller drop is measured twice before it is reported.
+constexpr double kMinImmediateDrop = 0.15;
+
+constexpr Duration kRecoveryProbeInterval = 1s;
+constexpr double kRecoveryOfferedRatio = 1.25;
+constexpr double kRecoveryRequiredRatio = 1.12;
+constexpr Duration kMinHoldDown = 4s;
+// Finds the increases that recovery probes cannot resolve. Also bounds the hold-down.
+constexpr Duration kRemeasurementInterval = 20s;
+
+}  // namespace
+
+LinkEstimator::LinkEstimator(Rate configured_wire_rate, double byte_scale)
+    : configured_(ConvertWireRateToGoodput(configured_wire_rate)),
+      headroom_(std::clamp(configured_.ScaleBy(kHeadroomFraction), kMinHeadroom.ScaleBy(byte_scale),
+                           kMaxHeadroom.ScaleBy(byte_scale))),
+      limit_(configured_),
+      hold_down_(kMinHoldDown) {}
+
+void LinkEstimator::SetDemand(Rate demand) { demand_ = demand.ScaleBy(1 / kUsableGoodputFraction); }
+
+Rate LinkEstimator::GetMaxCoveredDemand() const {
+  return (measured_ - headroom_.ScaleBy(kMinMarginFraction)).ScaleBy(kUsableGoodputFraction);
+}
+
+Instant LinkEstimator::GetNextSampleTime() const {
+  const bool needs_raise = !probe_ && measured_ > Rate() && ComputeTarget() > measured_;
+  return needs_raise ? std::clamp(next_raise_time_, measurement_time_, next_probe_time_)
+                     : next_probe_time_;
+}
+
+PaddingOrder LinkEstimator::HandleSample(const LinkSample& sample) {
+  if (sample.time - measurement_time_ > kMeasurementLifetime) measured_ = Rate();
+  if (probe_) {
+    if (const std::optional<ProbeResult> result = probe_->AddSample(sample)) {
+      FinishProbe(*result, sample.time);
+      return {};
+    }
+  } else if (sample.padding.state == PaddingState::kUnconnected && demand_ == Rate()) {
+    measured_ = Rate();
+    next_probe_time_ = sample.time + kUnconnectedPollInterval;
+    return {};
+  } else {
+    StartProbe(sample);
+  }
+  next_probe_time_ = sample.time + LinkProbe::kSampleInterval;
+  return probe_->ComputeOrder(sample.padding);
+}
+
+pb::LinkCapacity LinkEstimator::GetCapacity() const {
+  pb::LinkCapacity capacity = MakeLinkCapacity(measured_, limit_);
+  capacity.set_used_bps(media_rate_.count());
+  return capacity;
+}
+
+Rate LinkEstimator::ComputeTarget() const {
+  const Rate margin = measured_ - demand_;
+  if (margin >= headroom_.ScaleBy(kMinMarginFraction) && margin <= headroom_ * 2) return measured_;
+  return std::min(demand_ + headroom_, limit_);
+}
+
+void LinkEstimator::StartProbe(const LinkSample& sample) {
+  const Instant now = sample.time;
+  if (probe_start_) {
+    media_rate_ =
+        (sample.media_delivered - probe_start_->media_delivered) / (now - probe_start_->time);
+  }
+  const Rate target = now >= next_raise_time_
+                          ? ComputeTarget()
+                          : std::min(ComputeTarget(), std::max(measured_, demand_));
+  ProbeGoal goal{target, target, media_rate_};
+  if (limit_ < configured_) {
+    if (now >= next_remeasurement_time_ ||
+        (recovery_start_ && now - *recovery_start_ >= hold_down_)) {
+      // With a margin over the limit alone, a link that stays slow gets little padding.
+      goal.offered = goal.required =
+          recovery_start_ ? configured_
+                          : std::min(limit_.ScaleBy(kRecoveryRequiredRatio), configured_);
+      next_remeasurement_time_ = now + kRemeasurementInterval;
+      recovery_start_.reset();
+    } else if (now >= next_recovery_probe_time_) {
+      goal.offered = limit_.ScaleBy(kRecoveryOfferedRatio);
+      goal.required = limit_;
+      next_recovery_probe_time_ = now + kRecoveryProbeInterval;
+    }
+  }
+  probe_.emplace(goal, sample);
+  probe_start_ = sample;
+}
+
+void LinkEstimator::FinishProbe(const ProbeResult& result, Instant now) {
+  const ProbeGoal goal = probe_->goal();
+  probe_.reset();
+  measurement_time_ = now;
+  next_probe_time_ = now + (demand_ > limit_ / 2 ? kLoadedProbeInterval : kUnloadedProbeInterval);
+  const std::optional<Rate> previous_rate = std::exchange(unconfirmed_limit_, std::nullopt);
+  switch (result.kind) {
+    case ProbeResult::Kind::kPassed:
+      return HandlePass(goal, result.rate, now);
+    case ProbeResult::Kind::kSaturated:
+    case ProbeResult::Kind::kSaturatedUnsteady:
+      return HandleSaturation(result, previous_rate, now);
+    case ProbeResult::Kind::kLimitedByEndpoints:
+      return HandleLowerBound(result.rate, now);
+  }
+}
+
+void LinkEstimator::HandlePass(const ProbeGoal& goal, Rate rate, Instant now) {
+  if (goal.required > limit_) SetLimit(goal.required, now);
+  if (goal.offered > goal.required) {
+    const bool exceeds_limit = rate >= limit_.ScaleBy(kRecoveryRequiredRatio);
+    // A remeasurement must not bypass the hold-down.
+    if (exceeds_limit) next_remeasurement_time_ = now + kRemeasurementInterval;
+    recovery_start_ = exceeds_limit ? std::optional(recovery_start_.value_or(now)) : std::nullopt;
+  }
+  if (goal.required >= ComputeTarget()) raise_delay_ = {};
+  measured_ = std::min(goal.required, ComputeTarget());
+}
+
+void LinkEstimator::HandleSaturation(const ProbeResult& result, std::optional<Rate> previous_rate,
+                                     Instant now) {
+  const bool is_certain = result.kind == ProbeResult::Kind::kSaturated &&
+                          result.rate < limit_.ScaleBy(1 - kMinImmediateDrop);
+  const Rate rate =
+      is_certain ? result.rate : std::max(result.rate, previous_rate.value_or(Rate()));
+  if (rate > limit_.ScaleBy(1 + kMinLimitChange)) {
+    SetLimit(rate < configured_.ScaleBy(1 - kMinLimitChange) ? rate : configured_, now);
+  } else if (rate < limit_.ScaleBy(1 - kMinLimitChange)) {
+    if (!is_certain && !previous_rate) {
+      unconfirmed_limit_ = rate;
+      measured_ = std::min(measured_, rate);
+      next_probe_time_ = now;
+      return;
+    }
+    SetLimit(rate, now);
+  }
+  measured_ = ComputeTarget();
+}
+
+void LinkEstimator::HandleLowerBound(Rate rate, Instant now) {
+  // Only half of the margin over the demand is claimed, so that the following probes pass.
+  measured_ = std::min({rate, (rate + demand_) / 2, ComputeTarget()});
+  next_raise_time_ = now + raise_delay_;
+  raise_delay_ = std::clamp(raise_delay_ * 2, kLoadedProbeInterval, kMaxRaiseDelay);
+}
+
+void LinkEstimator::SetLimit(Rate limit, Instant now) {
+  if (limit > limit_) {
+    last_increase_time_ = now;
+  } else {
+    const bool is_flapping =
+        last_increase_time_ && now - *last_increase_time_ < kRemeasurementInterval;
+    hold_down_ = is_flapping ? kRemeasurementInterval : kMinHoldDown;
+  }
+  // The floor keeps the padding of recovery probes above zero.
+  limit_ = std::max(limit, configured_ / 100);
+  measured_ = std::min(measured_, limit_);
+  recovery_start_.reset();
+  next_recovery_probe_time_ = now + kRecoveryProbeInterval;
+  next_remeasurement_time_ = now + kRemeasurementInterval;
+}
+
+}  // namespace wavelength

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <optional>
+
+#include "capacity/link_probe.h"
+#include "protocol/node.pb.h"
+
+namespace wavelength {
+
+// Schedules the probes of one link and derives its capacity from them; see docs/capacity.md.
+// Deterministic, with no I/O and no clock. Not thread-safe.
+class LinkEstimator {
+ public:
+  LinkEstimator(Rate configured_wire_rate, double byte_scale);
+
+  // The rate that controllers have reserved or want to reserve. May advance GetNextSampleTime().
+  void SetDemand(Rate demand);
+
+  // A higher demand may need a probe at once.
+  Rate GetMaxCoveredDemand() const;
+
+  Instant GetNextSampleTime() const;
+  // Call at GetNextSampleTime(), and execute the order at once.
+  PaddingOrder HandleSample(const LinkSample& sample);
+
+  pb::LinkCapacity GetCapacity() const;
+  // The goodput that media has recently left unused.
+  Rate GetIdleRate() const { return std::max(limit_ - media_rate_, Rate()); }
+
+ private:
+  // The rate that probes should confirm: the demand plus headroom, changed only in large steps.
+  Rate ComputeTarget() const;
+  void StartProbe(const LinkSample& sample);
+  void FinishProbe(const ProbeResult& result, Instant now);
+  void HandlePass(const ProbeGoal& goal, Rate rate, Instant now);
+  void HandleSaturation(const ProbeResult& result, std::optional<Rate> previous_rate, Instant now);
+  void HandleLowerBound(Rate rate, Instant now);
+  void SetLimit(Rate limit, Instant now);
+
+  // All rates are goodput, before the slack is subtracted.
+  Rate configured_;
+  Rate headroom_;
+  Rate demand_;
+  Rate measured_;
+  Rate limit_;
+  Rate media_rate_;
+
+  std::optional<LinkProbe> probe_;
+  std::optional<LinkSample> probe_start_;  // Of the current or last probe.
+  std::optional<Rate>
+      unconfirmed_limit_;     // The result of the last probe, if it needs a second one.
+  Instant measurement_time_;  // When the last probe ended.
+  Instant next_probe_time_;
+
+  // Delays the next attempt at a target that the endpoints could not supply.
+  Instant next_raise_time_;
+  Duration raise_delay_{};
+
+  // While limit_ is below configured_.
+  Instant next_recovery_probe_time_;
+  std::optional<Instant> recovery_start_;  // Since then, probes have exceeded the limit.
+  Instant next_remeasurement_time_;
+  std::optional<Instant> last_increase_time_;
+  Duration hold_down_;
+};
+
+}  // namespace wavelength

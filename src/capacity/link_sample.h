@@ -1,0 +1,37 @@
+#pragma once
+
+#include "base/units.h"
+
+// What a LinkEstimator and its driver exchange.
+namespace wavelength {
+
+// The connections that carry the estimator's padding, since the previous sample.
+enum class PaddingState {
+  kUnconnected,
+  kDraining,    // Enough of them delivered all their padding, or were limited by their peer.
+  kBacklogged,  // Most were limited by the network.
+  kStalled,     // None delivered anything.
+};
+
+struct PaddingStatus {
+  PaddingState state = PaddingState::kUnconnected;
+  Bytes outstanding;      // Ordered and still expected to be delivered.
+  Duration round_trip{};  // To a typical peer, without queueing.
+};
+
+struct LinkSample {
+  Instant time;
+  // Totals of the bytes that the link has delivered. Padding includes that of other nodes' probes.
+  Bytes media_delivered;
+  Bytes padding_delivered;
+  bool is_media_backlogged = false;
+  PaddingStatus padding;
+};
+
+struct PaddingOrder {
+  Bytes size;  // To transfer now, in addition to what is outstanding.
+  // Otherwise a few peers suffice, which costs less.
+  bool uses_all_peers = false;
+};
+
+}  // namespace wavelength

@@ -1,0 +1,98 @@
+#include "node/driver/probe/probe_connection.h"
+
+#include <sys/socket.h>
+
+#include <numeric>
+
+#include "node/driver/tcp_options.h"
+#include "node/driver/tcp_statistics.h"
+
+namespace wavelength {
+namespace {
+
+constexpr Duration kStallTimeout = 100ms;
+// A new connection recovers sooner than one whose retransmission timer has backed off.
+constexpr Duration kReconnectTimeout = 2s;
+// A receiver may delay the acknowledgement of one segment.
+constexpr Bytes kMaxDrainedSize = 1500_B;
+
+}  // namespace
+
+Task<> ProbeConnection::Run(std::shared_ptr<ProbeConnection> connection) {
+  SetResetOnClose(connection->socket_.descriptor(), true);
+  SpawnTask(co_await kCurrentExecutor, ReceiveUntilClosed(connection));
+  co_await connection->SendOrders();
+  connection->Close();
+}
+
+void ProbeConnection::Close() {
+  is_closed_ = true;
+  ::shutdown(socket_.descriptor(), SHUT_RDWR);
+  order_event_.Notify();
+}
+
+void ProbeConnection::UpdateStatus(Instant now) {
+  if (status_.outstanding == 0_B) return;
+  const TcpStatistics statistics = ReadTcpStatistics(socket_.descriptor());
+  Bytes outstanding = std::accumulate(requests_.begin(), requests_.end(), unsent_ + unreceived_);
+  bool is_limited_by_endpoint = false;
+  if (mode_ == ProbeMode::kPush) {
+    outstanding += GetUnacknowledgedSize(socket_.descriptor());
+    is_limited_by_endpoint = statistics.is_peer_window_full || !statistics.has_outstanding_data;
+  } else {
+    const Bytes unread = GetUnreadSize(socket_.descriptor());
+    outstanding = std::max(outstanding - unread, 0_B);
+    is_limited_by_endpoint = is_source_busy_ || unread > PaddingSocket::kReceiveBatchSize * 2;
+  }
+
+  if (outstanding < status_.outstanding) progress_time_ = now;
+  status_ = {PaddingState::kBacklogged, outstanding, statistics.min_round_trip};
+  if (is_limited_by_endpoint || outstanding <= kMaxDrainedSize)
+    status_.state = PaddingState::kDraining;
+  if (now - progress_time_ > kStallTimeout + status_.round_trip)
+    status_.state = PaddingState::kStalled;
+  if (now - progress_time_ > kReconnectTimeout) Close();
+}
+
+void ProbeConnection::OrderPadding(Bytes size, Instant now) {
+  if (status_.outstanding == 0_B) progress_time_ = now;
+  status_.outstanding += size;
+  unsent_ += size;
+  order_event_.Notify();
+}
+
+// A peer sends nothing on a kPush connection, so there this only detects the end.
+Task<> ProbeConnection::ReceiveUntilClosed(std::shared_ptr<ProbeConnection> connection) {
+  co_await connection->ReceiveGrants();
+  connection->Close();
+}
+
+Task<Status> ProbeConnection::SendOrders() {
+  WL_CO_RETURN_IF_ERROR(co_await socket_.SendMode(mode_));
+  while (!is_closed_) {
+    if (unsent_ == 0_B) {
+      co_await order_event_.Wait(1h);
+    } else if (mode_ == ProbeMode::kPush) {
+      WL_CO_RETURN_IF_ERROR(co_await socket_.SendPadding(unsent_));
+    } else {
+      const Bytes size = requests_.emplace_back(std::min(unsent_, kMaxPaddingRequest));
+      unsent_ -= size;
+      WL_CO_RETURN_IF_ERROR(co_await socket_.SendWord(size.count()));
+    }
+  }
+  co_return Status();
+}
+
+Task<Status> ProbeConnection::ReceiveGrants() {
+  while (true) {
+    WL_CO_ASSIGN_OR_RETURN(const uint32_t reply, co_await socket_.ReceiveWord());
+    if (requests_.empty()) co_return MakeInvalidArgument("received padding without a request");
+    unreceived_ = Bytes(reply & ~kSourceBusyFlag);
+    is_source_busy_ = (reply & kSourceBusyFlag) != 0;
+    is_throttled_ = unreceived_ < requests_.front();
+    requests_.pop_front();
+    WL_CO_RETURN_IF_ERROR(co_await socket_.DiscardPadding(unreceived_));
+  }
+}
+
+}  // namespace wavelength

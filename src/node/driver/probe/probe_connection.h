@@ -1,0 +1,54 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <string>
+
+#include "capacity/link_sample.h"
+#include "net/async_event.h"
+#include "node/driver/probe/padding_socket.h"
+
+namespace wavelength {
+
+// A connection that this node opened to push padding through its egress or pull padding through its
+// ingress. Used on one executor.
+class ProbeConnection {
+ public:
+  ProbeConnection(const Executor& executor, StreamSocket socket, ProbeMode mode,
+                  TrafficMeter& meter)
+      : mode_(mode), socket_(executor, std::move(socket), meter) {}
+
+  // Transfers the ordered padding until the connection fails or is closed.
+  static Task<> Run(std::shared_ptr<ProbeConnection> connection);
+  void Close();
+
+  // Updates status(). Call before each order.
+  void UpdateStatus(Instant now);
+  const PaddingStatus& status() const { return status_; }
+
+  void OrderPadding(Bytes size, Instant now);
+
+  // Whether the peer granted less than the last request.
+  bool is_throttled() const { return is_throttled_; }
+
+ private:
+  static Task<> ReceiveUntilClosed(std::shared_ptr<ProbeConnection> connection);
+  Task<Status> SendOrders();
+  Task<Status> ReceiveGrants();
+
+  const ProbeMode mode_;
+  PaddingSocket socket_;
+  AsyncEvent order_event_;
+  bool is_closed_ = false;
+
+  Bytes unsent_;                // Ordered, and neither written nor requested yet.
+  std::deque<Bytes> requests_;  // Not answered yet.
+  Bytes unreceived_;            // Of the current grant.
+  bool is_throttled_ = false;
+  bool is_source_busy_ = false;
+
+  PaddingStatus status_{.state = PaddingState::kDraining};
+  Instant progress_time_;
+};
+
+}  // namespace wavelength

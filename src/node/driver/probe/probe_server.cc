@@ -1,0 +1,54 @@
+#include "node/driver/probe/probe_server.h"
+
+namespace wavelength {
+namespace {
+
+constexpr Duration kModeTimeout = 5s;
+constexpr Duration kMaxQueueTime = 40ms;   // At the idle rate.
+constexpr Duration kBusyQueueTime = 10ms;  // At the link's rate.
+
+}  // namespace
+
+Task<> ProbeServer::ServeConnection(StreamSocket stream) {
+  const Executor executor = co_await kCurrentExecutor;
+  AsyncSocket unmetered(executor, std::move(stream));
+  char mode = 0;
+  if (!co_await unmetered.ReadExactly(std::span(&mode, 1), ReadClock() + kModeTimeout)) co_return;
+  const bool is_pull = static_cast<ProbeMode>(mode) == ProbeMode::kPull;
+  PaddingSocket socket(executor, unmetered.Release(), is_pull ? egress_meter_ : ingress_meter_);
+  if (is_pull) {
+    co_await ServePulls(socket);
+  } else {
+    Bytes unlimited(INT64_MAX);
+    co_await socket.DiscardPadding(unlimited);
+  }
+}
+
+void ProbeServer::SetEgressRates(Rate limit, Rate idle_rate) {
+  const std::scoped_lock lock(mutex_);
+  limit_ = limit;
+  idle_rate_ = idle_rate;
+}
+
+Task<Status> ProbeServer::ServePulls(PaddingSocket& socket) {
+  while (true) {
+    WL_CO_ASSIGN_OR_RETURN(const uint32_t requested, co_await socket.ReceiveWord());
+    const uint32_t reply = GrantPadding(std::min(Bytes(requested), kMaxPaddingRequest));
+    Bytes granted(reply & ~kSourceBusyFlag);
+    WL_CO_RETURN_IF_ERROR(co_await socket.SendWord(reply));
+    WL_CO_RETURN_IF_ERROR(co_await socket.SendPadding(granted));
+  }
+}
+
+uint32_t ProbeServer::GrantPadding(Bytes requested) {
+  const std::scoped_lock lock(mutex_);
+  const Instant now = ReadClock();
+  const Duration elapsed = now - std::exchange(queued_time_, now);
+  queued_ = elapsed < kMaxQueueTime ? std::max(queued_ - idle_rate_ * elapsed, 0_B) : 0_B;
+  const Bytes granted = std::clamp(idle_rate_ * kMaxQueueTime - queued_, 0_B, requested);
+  queued_ += granted;
+  const bool is_busy = granted < requested && queued_ > limit_ * kBusyQueueTime;
+  return static_cast<uint32_t>(granted.count()) | (is_busy ? kSourceBusyFlag : 0);
+}
+
+}  // namespace wavelength

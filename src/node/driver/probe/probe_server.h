@@ -1,0 +1,35 @@
+#pragma once
+
+#include <mutex>
+
+#include "node/driver/probe/padding_socket.h"
+
+namespace wavelength {
+
+// Serves the probes of other nodes: discards the padding that they push, and sends the padding that
+// they pull, as far as media leaves this node's egress idle. Thread-safe.
+class ProbeServer {
+ public:
+  // The meters count padding, and must outlive the connections.
+  ProbeServer(TrafficMeter& egress_meter, TrafficMeter& ingress_meter)
+      : egress_meter_(egress_meter), ingress_meter_(ingress_meter) {}
+
+  Task<> ServeConnection(StreamSocket stream);
+
+  void SetEgressRates(Rate limit, Rate idle_rate);
+
+ private:
+  Task<Status> ServePulls(PaddingSocket& socket);
+  // Returns the word that answers a request.
+  uint32_t GrantPadding(Bytes requested);
+
+  TrafficMeter& egress_meter_;
+  TrafficMeter& ingress_meter_;
+  std::mutex mutex_;  // Guards the following members.
+  Rate limit_;
+  Rate idle_rate_;
+  Bytes queued_;  // Granted padding that the idle rate had not covered at queued_time_.
+  Instant queued_time_;
+};
+
+}  // namespace wavelength

@@ -1,0 +1,177 @@
+#include "capacity/link_estimator.h"
+
+#include <gtest/gtest.h>
+
+#include "capacity/link_rates.h"
+
+namespace wavelength {
+namespace {
+
+const Rate kFullRate = ConvertWireRateToGoodput(10_Gbps);
+
+// An estimator on a fluid link that media and padding share in proportion to their backlogs.
+class ModelLink {
+ public:
+  ModelLink(double demand_fraction, double media_fraction) {
+    SetLoad(demand_fraction, media_fraction);
+    RunFor(2s);
+  }
+
+  // The fractions are of the usable part of kFullRate.
+  void SetLoad(double demand_fraction, double media_fraction) {
+    estimator_.SetDemand(kFullRate.ScaleBy(demand_fraction * kUsableGoodputFraction));
+    media_rate_ = kFullRate.ScaleBy(media_fraction * kUsableGoodputFraction);
+  }
+
+  void RunFor(Duration duration, bool takes_samples = true) {
+    for (const Instant end = sample_.time + duration; sample_.time < end; sample_.time += 1ms) {
+      if (takes_samples && sample_.time >= estimator_.GetNextSampleTime()) {
+        const double former_limit = GetLimit();
+        sample_.padding.outstanding += estimator_.HandleSample(sample_).size;
+        limit_change_count += GetLimit() != former_limit;
+      }
+      TransferFor(1ms);
+    }
+  }
+
+  double GetLimit() const { return ToFraction(estimator_.GetCapacity().limit_bps()); }
+  double GetMeasured() const { return ToFraction(estimator_.GetCapacity().measured_bps()); }
+  Bytes padding_delivered() const { return sample_.padding_delivered; }
+
+  double capacity = 1;
+  double peer_capacity = 100;  // The peers report that they limit the padding to this.
+  int limit_change_count = 0;
+  Bytes media_backlog;
+
+ private:
+  static double ToFraction(int64_t bps) {
+    return Rate(bps) / kFullRate.ScaleBy(kUsableGoodputFraction);
+  }
+
+  void TransferFor(Duration step) {
+    PaddingStatus& padding = sample_.padding;
+    media_backlog += media_rate_ * step;
+    const Bytes budget = kFullRate.ScaleBy(capacity) * step;
+    const Bytes peer_budget = kFullRate.ScaleBy(peer_capacity) * step;
+    const double share = budget / std::max(media_backlog + padding.outstanding, budget);
+    const Bytes padding_size = std::min(padding.outstanding.ScaleBy(share), peer_budget);
+    const Bytes media_size = std::min(media_backlog, budget - padding_size);
+    media_backlog -= media_size;
+    padding.outstanding -= padding_size;
+    sample_.media_delivered += media_size;
+    sample_.padding_delivered += padding_size;
+    sample_.is_media_backlogged = media_backlog > media_rate_ * 20ms;
+    const bool is_backlogged = padding.outstanding > 0_B && padding_size < peer_budget;
+    padding.state = is_backlogged ? PaddingState::kBacklogged : PaddingState::kDraining;
+    if (peer_capacity == 0) padding = {PaddingState::kStalled};
+  }
+
+  LinkEstimator estimator_{10_Gbps, 1};
+  LinkSample sample_{.time = Instant(1h)};
+  Rate media_rate_;
+};
+
+TEST(LinkEstimatorTest, MeasuresTheDemandWithHeadroomAndFollowsABurst) {
+  EXPECT_EQ(LinkEstimator(10_Gbps, 1).GetCapacity().measured_bps(), 0);
+  ModelLink link(0, 0);
+  EXPECT_NEAR(link.GetMeasured(), 0.2, 0.001);
+  link.SetLoad(0.05, 0);
+  link.RunFor(8s);
+  EXPECT_NEAR(link.GetMeasured(), 0.2, 0.001);
+  EXPECT_LT(link.padding_delivered() / 10s / kFullRate, 0.02);
+  link.SetLoad(0.7, 0);
+  link.RunFor(100ms);
+  EXPECT_NEAR(link.GetMeasured(), 0.9, 0.001);
+}
+
+TEST(LinkEstimatorTest, DetectsADropWithinOneSecondAtAnyPhase) {
+  for (const double capacity : {0.9, 0.6, 0.1}) {
+    for (const double media_fraction : {0.0, 0.5, 1.0}) {
+      for (Duration phase{}; phase < 300ms; phase += 10ms) {
+        ModelLink link(1, media_fraction);
+        link.RunFor(phase);
+        link.capacity = capacity;
+        link.RunFor(1s);
+        ASSERT_NEAR(link.GetLimit(), capacity, 0.01) << media_fraction << " " << phase.count();
+        ASSERT_LE(link.GetMeasured(), link.GetLimit());
+      }
+    }
+  }
+}
+
+TEST(LinkEstimatorTest, ABurstDiscoversADropOfAnIdleLink) {
+  ModelLink link(0, 0);
+  link.capacity = 0.6;
+  link.SetLoad(1, 0);
+  for (int step = 0; step < 100; ++step) {
+    link.RunFor(10ms);
+    ASSERT_LE(link.GetMeasured(), 0.601);
+  }
+  EXPECT_NEAR(link.GetMeasured(), 0.6, 0.01);
+}
+
+TEST(LinkEstimatorTest, SlowOrDeadPeersLowerOnlyTheMeasuredCapacity) {
+  for (const double peer_capacity : {0.0, 0.1}) {
+    ModelLink link(1, 0.5);
+    link.peer_capacity = peer_capacity;
+    link.RunFor(10s);
+    EXPECT_NEAR(link.GetMeasured(), 0.5 + peer_capacity, 0.03);
+    link.peer_capacity = 100;
+    link.RunFor(1s);
+    EXPECT_NEAR(link.GetMeasured(), 1, 0.001);
+    EXPECT_EQ(link.limit_change_count, 0);
+  }
+}
+
+TEST(LinkEstimatorTest, BackloggedMediaRevealsADropWithoutPeers) {
+  ModelLink link(1, 1);
+  link.peer_capacity = 0;
+  link.capacity = 0.6;
+  link.RunFor(1s);
+  EXPECT_NEAR(link.GetLimit(), 0.6, 0.01);
+}
+
+TEST(LinkEstimatorTest, APausedMachineIsNotADrop) {
+  ModelLink link(1, 0.5);
+  for (Duration phase{}; phase < 300ms; phase += 10ms) {
+    link.RunFor(1s + phase);
+    link.capacity = 0;
+    link.RunFor(1100ms, /*takes_samples=*/false);
+    link.capacity = 1;
+    link.RunFor(1ms);
+    ASSERT_LT(link.GetMeasured(), 0.1);
+    link.RunFor(2s);
+  }
+  EXPECT_EQ(link.limit_change_count, 0);
+}
+
+TEST(LinkEstimatorTest, RecoversAfterTheHoldDownWithoutDelayingMedia) {
+  for (const double capacity : {0.65, 0.8, 1.0}) {
+    ModelLink link(0.6, 0.6);
+    link.capacity = 0.6;
+    link.RunFor(65s);
+    EXPECT_LT(link.media_backlog / kFullRate, 50ms);
+    link.capacity = capacity;
+    link.RunFor(3s);
+    EXPECT_NEAR(link.GetLimit(), 0.6, 0.01);
+    link.RunFor(capacity > 0.7 ? 4s : 20s);
+    EXPECT_NEAR(link.GetLimit(), capacity, 0.01);
+  }
+}
+
+TEST(LinkEstimatorTest, AFlappingLinkKeepsItsLowerLimit) {
+  for (const Duration half_period : {1s, 2s, 3s, 7s}) {
+    ModelLink link(0.6, 0.5);
+    for (Duration time{}; time < 120s; time += half_period) {
+      link.capacity = link.capacity == 1 ? 0.6 : 1;
+      link.RunFor(half_period);
+    }
+    EXPECT_LE(link.limit_change_count, 3) << ToSeconds(half_period);
+    link.capacity = 1;
+    link.RunFor(25s);
+    EXPECT_EQ(link.GetLimit(), 1);
+  }
+}
+
+}  // namespace
+}  // namespace wavelength
