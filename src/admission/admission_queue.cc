@@ -10,7 +10,8 @@ namespace {
 constexpr Duration kRetryInterval = 100ms;
 constexpr size_t kMaxChangesPerCall = 256;
 
-// The stated wait is the forecast for this multiple of the demand, plus the margin.
+// A request is queued if the forecast for this multiple of the demand ahead of it, plus the margin,
+// is within its max_wait. The stated wait is about twice that, if max_wait permits.
 constexpr double kDemandSafetyFactor = 1.3;
 constexpr Duration kWaitMargin = 3s;
 // A timeout is decided this long before the deadline, so that its answer is on time even across a
@@ -128,8 +129,11 @@ Duration AdmissionQueue::ForecastWait(QueueKey key, Rate demand, Duration horizo
 std::optional<Refusal> AdmissionQueue::Enqueue(const PlannedStream& stream,
                                                const Shortage& shortage, Duration max_wait) {
   const QueueKey key = ChooseQueue(stream, shortage);
-  const Rate demand = queues_[key].demand.ScaleBy(kDemandSafetyFactor) + GetRequestedRate(stream);
-  const Duration forecast = ForecastWait(key, demand, std::max(max_wait, kMaxRetryAfter));
+  const Queue& queue = queues_[key];
+  const Rate demand = queue.demand.ScaleBy(kDemandSafetyFactor) + GetRequestedRate(stream);
+  Duration forecast = ForecastWait(key, demand, std::max(max_wait, kMaxRetryAfter));
+  // The oldest request shows delays that the ledger cannot predict, such as a missing backup.
+  if (!queue.arrivals.empty()) forecast = std::max(forecast, 2 * (state_.now() - queue.arrivals.begin()->first));
   const Duration min_wait = forecast + kWaitMargin;
   if (min_wait > max_wait) return Refusal{shortage.reason, shortage.resource, "", forecast};
   if (std::ssize(queue_keys_) >= state_.config.max_queue_length) {
@@ -138,7 +142,7 @@ std::optional<Refusal> AdmissionQueue::Enqueue(const PlannedStream& stream,
 
   Reservation queued =
       DraftStopped(stream, pb::STREAM_QUEUED, MakeStartPosition(stream, stream.requested_position));
-  queued.queue_deadline = state_.now() + std::min(max_wait, 2 * min_wait);
+  queued.queue_deadline = state_.now() + std::min(max_wait, 2 * (min_wait + kWaitMargin));
   state_.streams.Replace(stream, std::move(queued));
   LeaveQueue(stream);
   JoinQueue(stream, shortage);

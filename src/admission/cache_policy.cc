@@ -33,10 +33,6 @@ std::vector<uint32_t> ListCachedRenditions(const PlacedTitle& title) {
 
 Rate GetTopRate(const PlacedTitle& title) { return title.title->renditions()[0].mean_rate(); }
 
-int64_t GetLimit(PlannerState& state, NodeIndex node, ResourceKind kind) {
-  return state.ledger.scale().ConvertToAmount(state.ledger.GetResource({node, kind}).budget.limit);
-}
-
 }  // namespace
 
 void CachePolicy::SetTitlePinned(std::shared_ptr<const PlacedTitle> title, bool is_pinned) {
@@ -49,14 +45,15 @@ void CachePolicy::CountRequest(const PlannedStream& stream) {
   const DemandKey key{stream.title_version(), stream.region->index};
   const int64_t count = ++request_counts_[key];
   if (count % kRequestsPerPopularityTest == 0 && IsPopular(*stream.title, count)) {
-    popular_titles_.try_emplace(key, PopularTitle{stream.title, stream.region});
+    const PopularTitle popular{stream.title, stream.region};
+    if (popular_titles_.emplace(key, popular).second) AddCopies(popular, ComputeCopyCount(popular, count));
   }
 }
 
 Rate CachePolicy::SumOriginLimits(const PlacedTitle& title) {
   Rate sum;
   for (const NodeIndex origin : state_.topology.FindOrigins(title)) {
-    sum += Rate(GetLimit(state_, origin, ResourceKind::kEgress));
+    sum += Rate(state_.ledger.GetLimit({origin, ResourceKind::kEgress}));
   }
   return sum;
 }
@@ -87,12 +84,13 @@ void CachePolicy::MaintainFills(std::vector<StreamChange>& changes) {
   RetireFills(changes);
   for (const auto& [version, title] : pinned_titles_) {
     for (const auto& [name, region] : state_.topology.regions()) {
-      AddCopies({title, &region}, region.relays.size(), changes);
+      AddCopies({title, &region}, region.relays.size());
     }
   }
   for (const auto& [key, popular] : popular_titles_) {
-    AddCopies(popular, ComputeCopyCount(popular, request_counts_[key]), changes);
+    AddCopies(popular, ComputeCopyCount(popular, request_counts_[key]));
   }
+  std::ranges::copy(std::exchange(started_fills_, {}), std::back_inserter(changes));
 }
 
 size_t CachePolicy::ComputeCopyCount(const PopularTitle& popular, int64_t request_count) {
@@ -100,14 +98,13 @@ size_t CachePolicy::ComputeCopyCount(const PopularTitle& popular, int64_t reques
   size_t copy_count = 1;  // For the backups.
   for (const NodeIndex relay : popular.region->relays) {
     if (demand <= Rate()) break;
-    demand -= Rate(GetLimit(state_, relay, ResourceKind::kEgress)).ScaleBy(kEgressFractionPerCopy);
+    demand -= Rate(state_.ledger.GetLimit({relay, ResourceKind::kEgress})).ScaleBy(kEgressFractionPerCopy);
     ++copy_count;
   }
   return copy_count;
 }
 
-void CachePolicy::AddCopies(const PopularTitle& popular, size_t copy_count,
-                            std::vector<StreamChange>& changes) {
+void CachePolicy::AddCopies(const PopularTitle& popular, size_t copy_count) {
   std::vector<NodeIndex> relays = popular.region->relays;
   std::erase_if(relays, [&](NodeIndex relay) { return !state_.topology.IsUp(relay); });
   std::ranges::stable_sort(relays, {}, [&](NodeIndex relay) {
@@ -115,12 +112,11 @@ void CachePolicy::AddCopies(const PopularTitle& popular, size_t copy_count,
     return has_copy ? Bytes(-1) : state_.cache.GetCachedSize(relay);
   });
   for (const NodeIndex relay : relays) {
-    if (copy_count > 0 && CompleteCopy(popular, relay, changes)) --copy_count;
+    if (copy_count > 0 && CompleteCopy(popular, relay)) --copy_count;
   }
 }
 
-bool CachePolicy::CompleteCopy(const PopularTitle& popular, NodeIndex relay,
-                               std::vector<StreamChange>& changes) {
+bool CachePolicy::CompleteCopy(const PopularTitle& popular, NodeIndex relay) {
   const Title& title = *popular.title->title;
   std::vector<uint32_t> renditions = ListCachedRenditions(*popular.title);
   if (const CachedCopy* copy = state_.cache.FindCopy(title.version(), relay)) {
@@ -128,22 +124,21 @@ bool CachePolicy::CompleteCopy(const PopularTitle& popular, NodeIndex relay,
   }
   Bytes cached_size = state_.cache.GetCachedSize(relay);
   for (const uint32_t rendition : renditions) cached_size += title.renditions()[rendition].size();
-  const Bytes buffer_size(GetLimit(state_, relay, ResourceKind::kBuffer));
+  const Bytes buffer_size(state_.ledger.GetLimit({relay, ResourceKind::kBuffer}));
   return cached_size <= buffer_size.ScaleBy(state_.config.max_cache_fraction) &&
          std::ranges::all_of(renditions, [&](uint32_t rendition) {
-           return StartFill(popular, relay, rendition, changes);
+           return StartFill(popular, relay, rendition);
          });
 }
 
 double CachePolicy::ChooseFillSpeed(const PlacedTitle& title, NodeIndex relay) {
   const Rate link_rate = std::min(SumOriginLimits(title) / state_.topology.relay_count(),
-                                  Rate(GetLimit(state_, relay, ResourceKind::kIngress)));
+                                  Rate(state_.ledger.GetLimit({relay, ResourceKind::kIngress})));
   return std::clamp(kFillLinkFraction * (link_rate / GetTopRate(title)), kMinFillSpeed,
                     kMaxFillSpeed);
 }
 
-bool CachePolicy::StartFill(const PopularTitle& popular, NodeIndex relay, uint32_t rendition,
-                            std::vector<StreamChange>& changes) {
+bool CachePolicy::StartFill(const PopularTitle& popular, NodeIndex relay, uint32_t rendition) {
   StreamId id = 0;
   while (id == 0 || state_.streams.Find(id) != nullptr) {
     id = MakeStreamId(shard_, DeriveSeed(state_.random.DrawBits(), state_.now().count()));
@@ -160,7 +155,7 @@ bool CachePolicy::StartFill(const PopularTitle& popular, NodeIndex relay, uint32
   const auto failure =
       PlaceStream(state_, fill, draft, {Priority::kUpgrade, FetchChoice::kUnchanged, relay});
   if (!failure) {
-    changes.push_back({id, pb::CAUSE_CACHE_FILL, pb::CLOCK_STARTS_ON_CONNECT});
+    started_fills_.push_back({id, pb::CAUSE_CACHE_FILL, pb::CLOCK_STARTS_ON_CONNECT});
     return true;
   }
   state_.streams.Erase(id);

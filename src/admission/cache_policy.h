@@ -15,7 +15,8 @@ class CachePolicy {
   CachePolicy(PlannerState& state, uint32_t shard) : state_(state), shard_(shard) {}
 
   void SetTitlePinned(std::shared_ptr<const PlacedTitle> title, bool is_pinned);
-  // Counts a play request, whatever its outcome.
+  // Counts a play request, whatever its outcome. If that makes the title popular, its first fills
+  // are reserved at once, before a burst of requests takes the origin links.
   void CountRequest(const PlannedStream& stream);
   // Starts, completes and evicts cache fills.
   void MaintainFills(std::vector<StreamChange>& changes);
@@ -32,15 +33,12 @@ class CachePolicy {
   bool IsPopular(const PlacedTitle& title, int64_t request_count);
   void DecayRequestCounts();
   size_t ComputeCopyCount(const PopularTitle& popular, int64_t request_count);
-  void AddCopies(const PopularTitle& popular, size_t copy_count,
-                 std::vector<StreamChange>& changes);
+  void AddCopies(const PopularTitle& popular, size_t copy_count);
   // Starts the fills that the relay's copy lacks. False if it remains incomplete.
-  bool CompleteCopy(const PopularTitle& popular, NodeIndex relay,
-                    std::vector<StreamChange>& changes);
+  bool CompleteCopy(const PopularTitle& popular, NodeIndex relay);
   // How many times faster than playback a fill on `relay` runs.
   double ChooseFillSpeed(const PlacedTitle& title, NodeIndex relay);
-  bool StartFill(const PopularTitle& popular, NodeIndex relay, uint32_t rendition,
-                 std::vector<StreamChange>& changes);
+  bool StartFill(const PopularTitle& popular, NodeIndex relay, uint32_t rendition);
   void RetireFills(std::vector<StreamChange>& changes);
   bool ShouldEvict(const PlannedStream& fill, const CachedCopy& copy) const;
 
@@ -49,6 +47,7 @@ class CachePolicy {
   boost::unordered_flat_map<DemandKey, int64_t> request_counts_;
   std::map<DemandKey, PopularTitle> popular_titles_;
   std::map<uint64_t, std::shared_ptr<const PlacedTitle>> pinned_titles_;
+  std::vector<StreamChange> started_fills_;  // Until MaintainFills reports them.
   LedgerTime next_maintenance_time_{};
   LedgerTime next_decay_time_{};
 };

@@ -15,6 +15,10 @@ constexpr Duration kRetention = kMaxWriteInterval + 250ms;
 // each new stream on it would take all of the free buffer.
 constexpr double kLinkTurnoverFraction = 0.1;
 
+// What filling one byte of relay buffer adds to a reserved schedule, in bits per second: the buffer
+// is half full on average, and is filled again after each start and seek, about every 400 s.
+constexpr double kPrefetchRatePerByte = 8 * 0.5 / 400;
+
 Bytes ComputeBufferSize(const HopSchedule& send, const StoredSchedule& curve_point,
                         Bytes fetched_offset) {
   return ComputeRelayBufferSize(send, curve_point, fetched_offset, kDefaultOriginLead, kRetention);
@@ -68,10 +72,15 @@ const StoredSchedule& ChooseBalancedCurvePoint(PlannerState& state, const Planne
       std::min(FindFreeAmount(state, path.relay, ResourceKind::kIngress),
                FindFreeAmount(state, path.origin, ResourceKind::kEgress) * origins_per_relay);
   const double free_buffer = FindFreeAmount(state, path.relay, ResourceKind::kBuffer);
-  const double egress_share = static_cast<double>(draft.send->stored->curve_rate().count()) /
+  const auto mean_rate = static_cast<double>(stream.ladder[draft.rendition()].mean_rate().count());
+  // The peaks of n summed schedules add up to about the square root of n single peaks.
+  const double link_limit = static_cast<double>(std::min(state.ledger.GetLimit({path.relay, ResourceKind::kIngress}), state.ledger.GetLimit({path.origin, ResourceKind::kEgress})));
+  const double peak_weight = std::sqrt(mean_rate / std::max(link_limit, mean_rate));
+  const double egress_share = (draft.reserves_curve_rate ? static_cast<double>(draft.send->stored->curve_rate().count()) : mean_rate) /
                               FindFreeAmount(state, path.relay, ResourceKind::kEgress);
   return ChooseCurvePoint(stream, draft, fetched_offset, [&](double rate, double buffer_size) {
     if (buffer_size > free_buffer) return std::numeric_limits<double>::infinity();
+    if (!draft.reserves_curve_rate) rate = mean_rate + peak_weight * (rate - mean_rate) + kPrefetchRatePerByte * buffer_size;
     return std::max({rate / free_rate, buffer_size / free_buffer, egress_share});
   });
 }

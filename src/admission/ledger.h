@@ -64,6 +64,8 @@ class Ledger {
     resource.load.AdvanceTo(now_);
     return resource;
   }
+  // In bits per second or bytes.
+  int64_t GetLimit(ResourceId id) { return scale_.ConvertToAmount(GetResource(id).budget.limit); }
   NodeIndex node_count() const { return static_cast<NodeIndex>(nodes_.size()); }
 
   void SetCapacity(NodeIndex node, const NodeDescription& description);

@@ -11,14 +11,14 @@ bool LacksSchedule(const PlacementFailure& failure) {
   return failure && failure->reason == kNoSchedule.reason;
 }
 
-constexpr SendOptions kFloorOptions{.guard_time = kFailoverGuardTime, .is_limited_to_floor = true};
+constexpr SendOptions kFloorOptions{.guard_time = kDowngradeOptions.guard_time, .is_limited_to_floor = true, .guard_time_before_switch = kDowngradeOptions.guard_time_before_switch};
 
 // Tries each rendition below position.rendition(), and then the floor.
 PlacementFailure PlanLowerRate(PlannerState& state, ReservationEdit& edit,
                                const PlaybackPosition& position, PlacementRules rules) {
   const uint32_t lowest = edit.stream().renditions.lowest;
   for (uint32_t rendition = position.rendition() + 1; rendition <= lowest; ++rendition) {
-    if (!PlanRendition(state, edit, position, rendition, rules)) return std::nullopt;
+    if (!PlanRendition(state, edit, position, rendition, rules, kDowngradeOptions)) return std::nullopt;
   }
   rules.fetch_choice = FetchChoice::kSameAsSend;
   // Playing without a backup is better than staying suspended.

@@ -8,8 +8,6 @@ namespace wavelength {
 namespace {
 
 constexpr Duration kRoundInterval = 100ms;
-// Twice the interval at which a relay writes.
-constexpr Duration kGuardTimeBeforeSwitch = 1s;
 // A link on which nothing else has helped for this long is cleared by suspension.
 constexpr Duration kMaxTimeWithoutProgress = 700ms;
 // The selected streams could release this multiple of the overcommitment, and this many are added.
@@ -197,11 +195,10 @@ class LinkRelief {
       position.min_switch_offset = std::max(position.min_switch_offset, position.fetched_offset);
     }
     const PlacementRules rules{.priority = Priority::kUrgent, .relieved_link = link_};
-    const SendOptions options{.guard_time = kFailoverGuardTime,
-                              .guard_time_before_switch = kGuardTimeBeforeSwitch};
+    
     ReservationEdit edit(state_.streams, stream);
     for (; rendition <= lowest; ++rendition) {
-      if (!PlanRendition(state_, edit, position, rendition, rules, options)) {
+      if (!PlanRendition(state_, edit, position, rendition, rules, kDowngradeOptions)) {
         return reported.RecordChange(pb::CAUSE_CAPACITY_DROP);
       }
     }

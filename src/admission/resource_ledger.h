@@ -43,6 +43,8 @@ class ResourceLedger {
     if (!cached_imminent_demand_) cached_imminent_demand_ = ComputeImminentDemand(exact_above);
     return *cached_imminent_demand_;
   }
+  // The load that the failure of `node` would move here in the next block.
+  LoadUnits GetImminentBackup(NodeIndex node) { return backups_.GetLoad(node).GetBlock(1); }
   LoadUnits FindPresentSpare() { return backups_.ComputeSpare(0); }
   // An upper bound of the reserved load plus spare at any time.
   LoadUnits FindPeakDemand();

@@ -2,6 +2,7 @@
 
 #include "admission/planner_state.h"
 #include "admission/playback_position.h"
+#include "protocol/timing.h"
 
 // Drafts: reservations whose last hop is decided, and whose path and origin hop are not.
 namespace wavelength {
@@ -16,6 +17,9 @@ struct SendOptions {
   bool is_limited_to_floor = false;      // Lengthens the startup delay of a stopped clock.
   std::optional<Duration> guard_time_before_switch;  // See SendJoinRequest.
 };
+
+// The rate falls at once, and buffered video lasts until the switch with two writes to spare.
+inline constexpr SendOptions kDowngradeOptions{.guard_time = kFailoverGuardTime, .guard_time_before_switch = 2 * kMaxWriteInterval};
 
 // Joins the stored schedule of position.rendition(). Empty if the client's buffer or access rate
 // does not permit that.
