@@ -14,8 +14,8 @@ constexpr Duration kIdleCopyLifetime = 2min;
 
 // A title is popular once its recent requests would take this fraction of its origins' links.
 constexpr double kPopularLinkFraction = 0.25;
-// Popularity is tested at multiples of this many requests.
-constexpr int64_t kRequestsPerPopularityTest = 8;
+// With fewer requests, two copies cost more than they save.
+constexpr int64_t kMinPopularRequestCount = 8;
 // A region gets one more copy for each such fraction of a relay's egress that the requests need.
 constexpr double kEgressFractionPerCopy = 0.15;
 
@@ -44,9 +44,11 @@ void CachePolicy::SetTitlePinned(std::shared_ptr<const PlacedTitle> title, bool 
 void CachePolicy::CountRequest(const PlannedStream& stream) {
   const DemandKey key{stream.title_version(), stream.region->index};
   const int64_t count = ++request_counts_[key];
-  if (count % kRequestsPerPopularityTest == 0 && IsPopular(*stream.title, count)) {
+  if (count >= kMinPopularRequestCount && state_.config.max_cache_fraction > 0 &&
+      IsPopular(*stream.title, count)) {
     const PopularTitle popular{stream.title, stream.region};
-    if (popular_titles_.emplace(key, popular).second) AddCopies(popular, ComputeCopyCount(popular, count));
+    if (popular_titles_.emplace(key, popular).second)
+      AddCopies(popular, ComputeCopyCount(popular, count));
   }
 }
 
@@ -98,7 +100,8 @@ size_t CachePolicy::ComputeCopyCount(const PopularTitle& popular, int64_t reques
   size_t copy_count = 1;  // For the backups.
   for (const NodeIndex relay : popular.region->relays) {
     if (demand <= Rate()) break;
-    demand -= Rate(state_.ledger.GetLimit({relay, ResourceKind::kEgress})).ScaleBy(kEgressFractionPerCopy);
+    demand -= Rate(state_.ledger.GetLimit({relay, ResourceKind::kEgress}))
+                  .ScaleBy(kEgressFractionPerCopy);
     ++copy_count;
   }
   return copy_count;
@@ -126,9 +129,8 @@ bool CachePolicy::CompleteCopy(const PopularTitle& popular, NodeIndex relay) {
   for (const uint32_t rendition : renditions) cached_size += title.renditions()[rendition].size();
   const Bytes buffer_size(state_.ledger.GetLimit({relay, ResourceKind::kBuffer}));
   return cached_size <= buffer_size.ScaleBy(state_.config.max_cache_fraction) &&
-         std::ranges::all_of(renditions, [&](uint32_t rendition) {
-           return StartFill(popular, relay, rendition);
-         });
+         std::ranges::all_of(
+             renditions, [&](uint32_t rendition) { return StartFill(popular, relay, rendition); });
 }
 
 double CachePolicy::ChooseFillSpeed(const PlacedTitle& title, NodeIndex relay) {

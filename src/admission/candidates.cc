@@ -175,7 +175,7 @@ NodeList RankBackupRelays(PlannerState& state, const PlannedStream& stream,
   }
 
   const std::vector<NodeIndex>& relays = stream.region->relays;
-  const std::span<const LoadUnits> weights = state.ledger.GetBackupWeights(primary);
+  const std::span<const float> shares = state.ledger.GetBackupShares(primary);
   TopNodes best(kMaxRankedRelayCount);
   size_t index = std::ranges::lower_bound(relays, primary) - relays.begin();
   size_t partner_count = 0;
@@ -184,11 +184,24 @@ NodeList RankBackupRelays(PlannerState& state, const PlannedStream& stream,
     const NodeIndex relay = relays[index];
     if (!IsEligible(state, relay, rules) || !can_supply(relay)) continue;
     ++partner_count;
+    const double score = -shares[relay];
+    if (!best.Accepts(score)) continue;
     LedgerResource& egress = state.ledger.GetResource({relay, ResourceKind::kEgress});
-    const double score = -weights[relay] / std::max<double>(egress.budget.limit, 1);
-    if (best.Accepts(score)) best.Add(relay, egress.FindHeadroom() < 0 ? score - 1 : score);
+    best.Add(relay, egress.budget.measured == 0 || egress.FindHeadroom() < 0 ? score - 1 : score);
   }
   return best.AppendTo(std::move(ranked));
+}
+
+NodeList RankBackupOrigins(PlannerState& state, const PlannedStream& stream, NodeIndex primary,
+                           NodeList origins) {
+  std::erase(origins, primary);
+  const std::span<const float> shares = state.ledger.GetBackupShares(primary);
+  const StreamPath& former = stream.reservation.path;
+  std::ranges::sort(origins, {}, [&](NodeIndex origin) {
+    const bool is_kept = former.origin == primary && former.backup_origin == origin;
+    return std::tuple(!is_kept, shares[origin], origin);
+  });
+  return origins;
 }
 
 PlacementFailure CheckHeadroom(PlannerState& state, const PlannedStream& stream,

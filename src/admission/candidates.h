@@ -14,6 +14,10 @@ NodeList RankOrigins(PlannerState& state, const PlannedStream& stream, const Pla
 NodeList RankBackupRelays(PlannerState& state, const PlannedStream& stream,
                           const Reservation& draft, const PlacementRules& rules);
 
+// `origins` without `primary`, by how little of its load they back up already.
+NodeList RankBackupOrigins(PlannerState& state, const PlannedStream& stream, NodeIndex primary,
+                           NodeList origins);
+
 // A quick test, before any schedule is joined: the shortage if every relay or every origin lacks
 // room for even the floor of a stream that has no path.
 PlacementFailure CheckHeadroom(PlannerState& state, const PlannedStream& stream, Priority priority);

@@ -49,11 +49,7 @@ void Ledger::AddReservation(const Reservation& reservation, const StreamLoad& lo
   GetResource({path.relay, ResourceKind::kIngress}).load.AddLoad(load.fetch, sign);
   GetResource({path.relay, ResourceKind::kBuffer}).load.AddLoad(load.buffer, sign);
   GetResource({path.origin, ResourceKind::kEgress}).load.AddLoad(load.fetch, sign);
-  if (path.backup_relay) AddBackupRelay(reservation, load, sign);
-  if (path.backup_origin) {
-    GetResource({*path.backup_origin, ResourceKind::kEgress})
-        .load.AddBackup(path.origin, load.backup_fetch, sign);
-  }
+  AddBackups(reservation, load, sign);
   for (const NodeIndex index : {path.relay, path.origin}) {
     if (index == path.origin && !reservation.uses_origin()) continue;
     Node& node = GetNode(index);
@@ -62,22 +58,25 @@ void Ledger::AddReservation(const Reservation& reservation, const StreamLoad& lo
   }
 }
 
-void Ledger::AddBackupRelay(const Reservation& reservation, const StreamLoad& load, int sign) {
-  const StreamPath& path = reservation.path;
-  const auto add_backup = [&](NodeIndex node, ResourceKind kind, const BlockLoad& backup_load) {
-    GetResource({node, kind}).load.AddBackup(path.relay, backup_load, sign);
+void Ledger::AddBackups(const Reservation& reservation, const StreamLoad& load, int sign) {
+  const auto [relay, origin, backup_relay, backup_origin] = reservation.path;
+  const auto add = [&](NodeIndex failed_node, ResourceId id, const BlockLoad& backup_load) {
+    return GetResource(id).load.AddBackup(failed_node, backup_load, sign);
   };
-  add_backup(*path.backup_relay, ResourceKind::kEgress, load.backup_send);
-  add_backup(*path.backup_relay, ResourceKind::kBuffer, load.backup_buffer);
-  if (!reservation.is_cached()) {
-    add_backup(*path.backup_relay, ResourceKind::kIngress, load.backup_send);
-    add_backup(path.origin, ResourceKind::kEgress, load.refetch);
-  }
-  std::vector<LoadUnits>& weights = GetNode(path.relay).backup_weights;
-  ExtendSeries(weights, nodes_.size());
-  const Rate rate = reservation.send ? reservation.send->stored->curve_rate() : Rate();
-  weights[*path.backup_relay] +=
-      sign * scale_.ConvertLoad(std::max(rate, reservation.send_floor).count());
+  const auto add_egress = [&](NodeIndex failed_node, NodeIndex backup,
+                              const BlockLoad& backup_load) {
+    const ResourceId link{backup, ResourceKind::kEgress};
+    GetBackupShares(failed_node)[backup] =
+        static_cast<float>(add(failed_node, link, backup_load)) /
+        static_cast<float>(std::max(GetResource(link).budget.limit, 1));
+  };
+  if (backup_origin) add_egress(origin, *backup_origin, load.backup_fetch);
+  if (!backup_relay) return;
+  add_egress(relay, *backup_relay, load.backup_send);
+  add(relay, {*backup_relay, ResourceKind::kBuffer}, load.backup_buffer);
+  if (reservation.is_cached()) return;
+  add(relay, {*backup_relay, ResourceKind::kIngress}, load.backup_send);
+  add(relay, {origin, ResourceKind::kEgress}, load.refetch);
 }
 
 void Ledger::AddHold(const CapacityHold& hold, int sign) {
@@ -111,10 +110,10 @@ bool Ledger::FitsMeasuredCapacity(const Reservation& reservation) {
          });
 }
 
-std::span<const LoadUnits> Ledger::GetBackupWeights(NodeIndex relay) {
-  std::vector<LoadUnits>& weights = GetNode(relay).backup_weights;
-  ExtendSeries(weights, nodes_.size());
-  return weights;
+std::span<float> Ledger::GetBackupShares(NodeIndex node) {
+  std::vector<float>& shares = GetNode(node).backup_shares;
+  shares.resize(nodes_.size());
+  return shares;
 }
 
 void Ledger::CloseToAdmissions(ResourceId id) {

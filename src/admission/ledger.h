@@ -79,8 +79,9 @@ class Ledger {
 
   // The number of streams whose primary path includes `node`.
   int64_t GetStreamCount(NodeIndex node) { return GetNode(node).stream_count; }
-  // Element i is proportional to the load that the failure of `relay` moves to node i.
-  std::span<const LoadUnits> GetBackupWeights(NodeIndex relay);
+  // Element i is the fraction of node i's egress that the failure of `node` would take, as of the
+  // last change to that pair. It guides the choice of backups, and no check relies on it.
+  std::span<float> GetBackupShares(NodeIndex node);
 
   // Keeps new admissions off the resource for a short time. The caller repeats it while it waits.
   void CloseToAdmissions(ResourceId id);
@@ -94,7 +95,7 @@ class Ledger {
     std::array<LedgerResource, 3> resources;  // By ResourceKind.
     int64_t stream_count = 0;
     int64_t unprotected_count = 0;
-    std::vector<LoadUnits> backup_weights;
+    std::vector<float> backup_shares;
   };
 
   Node& GetNode(NodeIndex index) {
@@ -102,7 +103,7 @@ class Ledger {
     return *nodes_[index];
   }
   void SetBudget(ResourceId id, int64_t measured, int64_t limit);
-  void AddBackupRelay(const Reservation& reservation, const StreamLoad& load, int sign);
+  void AddBackups(const Reservation& reservation, const StreamLoad& load, int sign);
 
   LoadScale scale_;
   LedgerTime now_{};

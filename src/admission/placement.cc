@@ -133,8 +133,7 @@ class PathSearch {
   }
 
   PlacementFailure ChooseBackupOrigin() {
-    NodeList origins = origins_;
-    origins.erase(std::ranges::find(origins, draft_.path.origin));
+    const NodeList origins = RankBackupOrigins(state_, stream_, draft_.path.origin, origins_);
     const auto failure = TryNodes(origins, {RefusalReason::kNoBackup}, [&](NodeIndex origin) {
       draft_.path.backup_origin = origin;
       const bool is_kept = KeepsOrigin() && former_.path.backup_origin == origin;

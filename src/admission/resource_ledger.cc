@@ -47,9 +47,10 @@ void ResourceLedger::AddLoad(const SlotLoad& load, int sign) {
   cached_peak_load_ = reserved_.peaks.FindPeak();
 }
 
-void ResourceLedger::AddBackup(NodeIndex failed_node, const BlockLoad& load, int sign) {
+LoadUnits ResourceLedger::AddBackup(NodeIndex failed_node, const BlockLoad& load, int sign) {
   cached_imminent_demand_.reset();
   backups_.Add(failed_node, load, sign);
+  return backups_.GetLoad(failed_node).GetBlock(1);
 }
 
 bool ResourceLedger::FitsPeaks(const BlockLoad& load, LoadUnits capacity) {

@@ -22,7 +22,8 @@ class ResourceLedger {
 
   // `sign` is 1 or -1.
   void AddLoad(const SlotLoad& load, int sign);
-  void AddBackup(NodeIndex failed_node, const BlockLoad& load, int sign);
+  // Returns the new sum for that node in the next block.
+  LoadUnits AddBackup(NodeIndex failed_node, const BlockLoad& load, int sign);
   const SlotLoad& reserved() const { return reserved_; }
 
   // True if the reserved load, `load` and the spare are within `capacity` in every slot in which
@@ -43,8 +44,6 @@ class ResourceLedger {
     if (!cached_imminent_demand_) cached_imminent_demand_ = ComputeImminentDemand(exact_above);
     return *cached_imminent_demand_;
   }
-  // The load that the failure of `node` would move here in the next block.
-  LoadUnits GetImminentBackup(NodeIndex node) { return backups_.GetLoad(node).GetBlock(1); }
   LoadUnits FindPresentSpare() { return backups_.ComputeSpare(0); }
   // An upper bound of the reserved load plus spare at any time.
   LoadUnits FindPeakDemand();

@@ -22,6 +22,14 @@ CapacityHold ComputeHold(const StreamPath& former_path, const StreamLoad& former
            FindMaxDifference(former_load.fetch, on_origin.fetch)}};
 }
 
+CapacityHold ComputeBackupHold(const StreamPath& path, const StreamLoad& load) {
+  const LoadUnits send = path.backup_relay ? load.backup_send.FindPeak() : 0;
+  return {path.backup_relay.value_or(0),
+          path.backup_origin.value_or(0),
+          {send, send, path.backup_relay ? load.backup_buffer.floor : 0,
+           path.backup_origin ? load.backup_fetch.FindPeak() : 0}};
+}
+
 }  // namespace
 
 bool LacksLead(const Reservation& reservation) {
@@ -125,12 +133,19 @@ void StreamTable::RecordChange(StreamId id, Reservation reservation, const Strea
   if (std::exchange(entry.is_pending, true)) {
     // One batch has changed the stream twice. The hold is relative to what the relay executes.
     ledger_.AddHold(change.hold, -1);
+    ledger_.AddHold(std::exchange(change.backup_hold, {}), -1);
     load_.Compute(change.confirmed, ledger_.scale(), ledger_.now());
   } else {
     change.confirmed = std::move(former);
   }
   if (!change.confirmed.has_path()) return;
   change.hold = ComputeHold(change.confirmed.path, load_, entry.stream->reservation, load);
+  // Such a change waits for its relay, so a later admission can reach the log before it does.
+  if (entry.stream->reservation.state == pb::STREAM_ADMITTED) {
+    change.hold.amounts.back() += load_.refetch.FindPeak();
+    change.backup_hold = ComputeBackupHold(change.confirmed.path, load_);
+    ledger_.AddHold(change.backup_hold, 1);
+  }
   ledger_.AddHold(change.hold, 1);
 }
 
@@ -139,6 +154,7 @@ StreamTable::PendingChange StreamTable::TakePendingChange(StreamId id) {
   WL_CHECK(pending != pending_changes_.end());
   PendingChange change = std::move(pending->second);
   pending_changes_.erase(pending);
+  ledger_.AddHold(change.backup_hold, -1);
   GetEntry(id).is_pending = false;
   return change;
 }

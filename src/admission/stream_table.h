@@ -73,6 +73,7 @@ class StreamTable {
   struct PendingChange {
     Reservation confirmed;
     CapacityHold hold;
+    CapacityHold backup_hold;  // Ends with the change: a backup node has nothing to stop.
   };
 
   // Computes `load_` and adds it to the ledger with `sign`.

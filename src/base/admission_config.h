@@ -7,13 +7,16 @@ namespace wavelength {
 class TomlMapper;
 
 enum class AdmissionPolicy {
-  kPeak,     // Reserves the startup line, and then a constant rate.
+  // Reserves the startup line, and then a constant rate. It carries half as many viewers, so use it
+  // only
+  // for comparison; see journal/admission-tuning.md.
+  kPeak,
   kProfile,  // Reserves the schedule itself, and checks the sum at every future time.
 };
 
 // The [admission] table of a cluster configuration or a scenario.
 struct AdmissionConfig {
-  AdmissionPolicy policy = AdmissionPolicy::kPeak;
+  AdmissionPolicy policy = AdmissionPolicy::kProfile;
   // The fraction of its capacity that every link can lose without suspending a stream.
   double max_capacity_drop = 0.4;
   // The lowest quality (0 is the top) at which a new stream may start for lack of capacity.

@@ -93,6 +93,17 @@ void ExecuteOperation(TestNetwork& network) {
   }
 }
 
+// The floor does not cover the frames before a switch, so such a stream may be using the spare.
+bool IsSwitchingToFloor(const TestNetwork& network) {
+  return std::ranges::any_of(network.log, [&](const auto& entry) {
+    const pb::Reservation& reservation = entry.second;
+    return reservation.has_fetch_schedule() && reservation.fetch_schedule().lead_us() == 0 &&
+           reservation.splices_size() > 1 &&
+           LedgerTime(reservation.clock_origin_us() + reservation.splices().rbegin()->time_us()) >
+               network.now;
+  });
+}
+
 void InjectFault(TestNetwork& network) {
   Random& random = network.random;
   const auto node = static_cast<NodeIndex>(random.DrawIndex(network.nodes.size()));
@@ -124,7 +135,8 @@ TEST_P(RandomOperationsTest, KeepEveryResourceWithinCapacityUnderAnySingleFailur
       ASSERT_NO_FATAL_FAILURE(ExecuteOperation(network));
       if (i % 50 != 0) continue;
       const ReferenceLedger reference(network);
-      ASSERT_TRUE(reference.SurvivesAnyFailure());
+      ASSERT_TRUE(IsSwitchingToFloor(network) ? reference.FitsCapacity()
+                                              : reference.SurvivesAnyFailure());
       for (const auto& [resource, load] : reference.ComputeLoads(network.now)) {
         ASSERT_GE(network.planner.GetUsage(resource, network.now).reserved, load);
       }

@@ -77,7 +77,7 @@ TEST_P(RenegotiationTest, ChangesEachStreamOnceWhileALinkFlaps) {
   EXPECT_LE(network.history.size(), network.log.size());
 }
 
-TEST_P(RenegotiationTest, SuspendsOnlyWhatTheFloorsRequireAndResumesAtTheSameOffset) {
+TEST_P(RenegotiationTest, SuspendsOnlyWhatDoesNotFitAndResumesAtTheSameOffset) {
   TestNetwork network({.admission = MakeConfig(), .origin_count = 1, .origin_egress = kLinkRate});
   network.Saturate();
   network.RunFor(20s);
@@ -95,7 +95,13 @@ TEST_P(RenegotiationTest, SuspendsOnlyWhatTheFloorsRequireAndResumesAtTheSameOff
   }
   const std::vector<StreamId> suspended = network.FindStreamsInState(pb::STREAM_SUSPENDED);
   EXPECT_GT(suspended.size(), 0);
-  EXPECT_LE(suspended.size(), network.log.size() * 3 / 10);
+  const int64_t peak_load =
+      std::ranges::max(network.planner.GetUsage(kOriginLink, network.now).forecast);
+  for (const StreamId id : suspended) {
+    const Rate lowest_rate =
+        network.planner.Summarize(id).title->title->renditions().back().mean_rate();
+    EXPECT_GT(Rate(peak_load) + lowest_rate * 2, limit);
+  }
 
   network.SetLimit(kOriginLink, kLinkRate);
   for (const StreamId id : suspended) {
