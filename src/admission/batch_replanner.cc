@@ -86,8 +86,8 @@ std::vector<StreamChange> BatchReplanner::ReplanStreams(std::span<const StreamPr
   std::vector<StreamChange> changes;
   renegotiator_.ClearOvercommitments(streams, changes);
   for (ReportedStream& reported : streams) {
-    if (reported.change) {
-      // The renegotiator has changed it.
+    if (state_.streams.GetEntry(reported.stream->id).is_pending) {
+      // The renegotiator has changed it, or evicted it if it is a cache fill.
     } else if (reported.progress->is_off_plan) {
       ReplanOffPlanStream(reported);
     } else if (IsDraining(state_, reported.stream->reservation.path.relay)) {

@@ -15,7 +15,8 @@ using enum ViewerProcess::Progress;
 using Condition = std::function<std::string()>;
 
 constexpr Duration kPollInterval = 250ms;
-constexpr Duration kLeadershipTimeout = 8s;
+// Includes the longest quarantine of a relay.
+constexpr Duration kLeadershipTimeout = 40s;
 constexpr Duration kPlaybackTimeout = 10s;
 // On a full link, a resumed stream may have to fill its buffer at its floor rate.
 constexpr Duration kMaxStartupDelay = 120s;

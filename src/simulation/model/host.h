@@ -5,6 +5,7 @@
 #include <memory>
 #include <string>
 
+#include "simulation/model/link.h"
 #include "simulation/model/message.h"
 #include "simulation/model/virtual_clock.h"
 
@@ -23,17 +24,6 @@ class HostProgram {
   virtual void HandleClose(SocketId socket) = 0;
   // Runs after each event, and at the returned time of the host's clock.
   virtual Instant Flush() = 0;
-};
-
-// A shaped link with a first-in, first-out queue.
-struct SimulatedLink {
-  // Returns when the last of `size` bytes has been transmitted.
-  Duration Transmit(Bytes size, Duration now) {
-    return idle_time = std::max(idle_time, now) + size / goodput;
-  }
-
-  Rate goodput = 1000_Gbps;
-  Duration idle_time = Duration::min();
 };
 
 // A machine with its own clock, which runs one program at a time.

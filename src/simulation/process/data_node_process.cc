@@ -6,29 +6,37 @@ namespace wavelength {
 namespace {
 
 constexpr Duration kReconnectDelay = 200ms;
-constexpr Duration kMeasurementInterval = 500ms;
 
-pb::NodeCapacity DescribeCapacity(const SimulatedHost& host, Random& random) {
+std::vector<LinkEstimator> CreateEstimators(const std::vector<Rate>& wire_rates,
+                                            double byte_scale) {
+  std::vector<LinkEstimator> estimators;
+  estimators.reserve(wire_rates.size());
+  // Simulated links are small. The lower scale gives their probes the headroom of a real link's.
+  for (const Rate rate : wire_rates)
+    estimators.emplace_back(rate, std::min(byte_scale, rate / 2_Gbps));
+  return estimators;
+}
+
+pb::NodeCapacity DescribeCapacity(const std::vector<LinkEstimator>& estimators, uint64_t version) {
   pb::NodeCapacity capacity;
-  capacity.set_version(random.DrawBits());
-  *capacity.mutable_egress() = MakeLinkCapacity(host.egress.goodput, host.egress.goodput);
-  *capacity.mutable_ingress() = MakeLinkCapacity(host.ingress.goodput, host.ingress.goodput);
+  capacity.set_version(version);
+  *capacity.mutable_egress() = estimators.front().GetCapacity();
+  if (estimators.size() > 1) *capacity.mutable_ingress() = estimators.back().GetCapacity();
   return capacity;
 }
 
 }  // namespace
 
 DataNodeProcess::DataNodeProcess(SimulatedWorld& world, SimulatedHost& host, pb::NodeHello hello,
-                                 std::optional<uint32_t> shard)
+                                 std::optional<uint32_t> shard, const std::vector<Rate>& wire_rates)
     : SimulatedProcess(world, host),
-      egress_goodput_(host.egress.goodput),
-      ingress_goodput_(host.ingress.goodput),
-      session_(std::move(hello), DescribeCapacity(host, world.random),
+      estimators_(CreateEstimators(wire_rates, world.cluster.byte_scale)),
+      capacity_(DescribeCapacity(estimators_, 1)),
+      session_(std::move(hello), capacity_,
                [this](SocketId socket, const pb::NodeMessage& message) { Send(socket, message); }) {
   for (const ControllerConfig& controller : world.cluster.controllers) {
     if (controller.shard == shard.value_or(controller.shard)) ConnectToController(controller);
   }
-  host.RunAfter(kMeasurementInterval, [this] { MeasureCapacity(); });
 }
 
 void DataNodeProcess::HandleMessage(SocketId socket, const SimulatedMessage& message) {
@@ -39,6 +47,7 @@ void DataNodeProcess::HandleMessage(SocketId socket, const SimulatedMessage& mes
   controller_sockets_.RecordActivity(socket);
   const auto* command = std::get_if<pb::NodeCommand>(&message);
   if (command != nullptr && session_.AcceptCommand(socket, *command, now())) {
+    UpdateDemand(*command);
     session_.Acknowledge(socket, *command, ExecuteCommand(*command), now());
   }
 }
@@ -59,14 +68,42 @@ void DataNodeProcess::ConnectToController(const ControllerConfig& controller) {
   session_.HandleConnect(socket, controller.shard);
 }
 
-void DataNodeProcess::MeasureCapacity() {
-  host().RunAfter(kMeasurementInterval, [this] { MeasureCapacity(); });
-  if (egress_goodput_ == host().egress.goodput && ingress_goodput_ == host().ingress.goodput)
-    return;
-  egress_goodput_ = host().egress.goodput;
-  ingress_goodput_ = host().ingress.goodput;
-  SetPacingRates(egress_goodput_, ingress_goodput_);
-  session_.SetCapacity(DescribeCapacity(host(), world().random));
+Instant DataNodeProcess::Flush() {
+  Instant next_time = FlushData();
+  for (LinkEstimator& estimator : estimators_) {
+    if (now() >= estimator.GetNextSampleTime()) {
+      SimulatedLink& link = &estimator == &estimators_.front() ? host().egress : host().ingress;
+      LinkSample sample = link.TakeSample(world().clock.now());
+      sample.time = now();
+      link.Transmit(estimator.HandleSample(sample).size, world().clock.now(), /*is_padding=*/true);
+      ReportCapacity();
+    }
+    next_time = std::min(next_time, estimator.GetNextSampleTime());
+  }
+  return next_time;
+}
+
+void DataNodeProcess::UpdateDemand(const pb::NodeCommand& command) {
+  demands_by_shard_[command.shard()] = {Rate(command.egress_demand_bps()),
+                                        Rate(command.ingress_demand_bps())};
+  for (size_t index = 0; index < estimators_.size(); ++index) {
+    Rate sum;
+    for (const auto& [shard, demands] : demands_by_shard_) sum += demands.at(index);
+    estimators_[index].SetDemand(sum);
+  }
+}
+
+void DataNodeProcess::ReportCapacity() {
+  const auto list_rates = [](const pb::NodeCapacity& capacity) {
+    return std::array{capacity.egress().measured_bps(), capacity.egress().limit_bps(),
+                      capacity.ingress().measured_bps(), capacity.ingress().limit_bps()};
+  };
+  const pb::NodeCapacity capacity = DescribeCapacity(estimators_, capacity_.version() + 1);
+  if (list_rates(capacity) == list_rates(capacity_)) return;
+  capacity_ = capacity;
+  SetPacingRates(Rate(capacity.egress().limit_bps()).ScaleBy(1 / kUsableGoodputFraction),
+                 Rate(capacity.ingress().limit_bps()).ScaleBy(1 / kUsableGoodputFraction));
+  session_.SetCapacity(capacity);
 }
 
 }  // namespace wavelength

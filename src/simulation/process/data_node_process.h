@@ -1,34 +1,40 @@
 #pragma once
 
+#include "capacity/link_estimator.h"
 #include "node/core/controller_session.h"
 #include "simulation/process/keepalive_monitor.h"
 
 namespace wavelength {
 
-// What a simulated relay and origin share: their controller connections and capacity reports.
+// What a simulated relay and origin share: their controller connections and link estimators.
 class DataNodeProcess : public SimulatedProcess {
  public:
   void HandleMessage(SocketId socket, const SimulatedMessage& message) final;
   void HandleClose(SocketId socket) final;
+  Instant Flush() final;
 
  protected:
-  // Connects to the controllers of `shard`, or of all shards.
+  // Connects to the controllers of `shard`, or of all shards. `wire_rates` are the configured
+  // rates of the egress link and, for a relay, of the ingress link.
   DataNodeProcess(SimulatedWorld& world, SimulatedHost& host, pb::NodeHello hello,
-                  std::optional<uint32_t> shard);
+                  std::optional<uint32_t> shard, const std::vector<Rate>& wire_rates);
 
   virtual std::vector<pb::StreamReport> ExecuteCommand(const pb::NodeCommand& command) = 0;
   virtual void HandleDataMessage(SocketId socket, const SimulatedMessage& message) = 0;
   virtual void HandleDataClose(SocketId socket) = 0;
+  virtual Instant FlushData() = 0;
   virtual void SetPacingRates(Rate egress, Rate ingress) = 0;
 
   ControllerSession& session() { return session_; }
 
  private:
   void ConnectToController(const ControllerConfig& controller);
-  void MeasureCapacity();
+  void UpdateDemand(const pb::NodeCommand& command);
+  void ReportCapacity();
 
-  Rate egress_goodput_;
-  Rate ingress_goodput_;
+  std::vector<LinkEstimator> estimators_;  // In the order of wire_rates.
+  std::map<uint32_t, std::array<Rate, 2>> demands_by_shard_;
+  pb::NodeCapacity capacity_;
   std::map<SocketId, const ControllerConfig*> controllers_;
   KeepaliveMonitor controller_sockets_{world().network, host()};
   ControllerSession session_;

@@ -20,11 +20,11 @@ pb::NodeHello MakeHello(const OriginConfig& config) {
 }  // namespace
 
 OriginProcess::OriginProcess(SimulatedWorld& world, SimulatedHost& host, const OriginConfig& config)
-    : DataNodeProcess(world, host, MakeHello(config), std::nullopt),
+    : DataNodeProcess(world, host, MakeHello(config), std::nullopt, {config.egress}),
       pacer_(host.egress.goodput),
       core_(pacer_, *this) {}
 
-Instant OriginProcess::Flush() {
+Instant OriginProcess::FlushData() {
   const auto try_drain = [this](SocketId socket) {
     if (world().network.GetUnacknowledgedSize(socket) > kSocketBufferSize) return false;
     core_.HandleDrained(socket);

@@ -10,12 +10,11 @@ class OriginProcess final : public DataNodeProcess, private OriginEffects {
  public:
   OriginProcess(SimulatedWorld& world, SimulatedHost& host, const OriginConfig& config);
 
-  Instant Flush() override;
-
  private:
   std::vector<pb::StreamReport> ExecuteCommand(const pb::NodeCommand&) override { return {}; }
   void HandleDataMessage(SocketId socket, const SimulatedMessage& message) override;
   void HandleDataClose(SocketId socket) override { core_.HandleDisconnect(socket); }
+  Instant FlushData() override;
   void SetPacingRates(Rate egress, Rate /*ingress*/) override { pacer_.SetRate(egress); }
   void SendReply(RelayConnectionId connection, const RangeRead& read) override;
 

@@ -21,12 +21,13 @@ pb::NodeHello MakeHello(const RelayConfig& config) {
 }  // namespace
 
 RelayProcess::RelayProcess(SimulatedWorld& world, SimulatedHost& host, const RelayConfig& config)
-    : DataNodeProcess(world, host, MakeHello(config), world.GetShardOfRegion(config.region)),
+    : DataNodeProcess(world, host, MakeHello(config), world.GetShardOfRegion(config.region),
+                      {config.egress, config.ingress}),
       resources_(config.buffer_size, host.ingress.goodput, host.egress.goodput,
                  world.cluster.byte_scale),
       core_({.seed = world.random.DrawBits()}, resources_, *this) {}
 
-Instant RelayProcess::Flush() {
+Instant RelayProcess::FlushData() {
   const int64_t exhaustion_count = core_.counters().pool_exhaustion_count;
   const Instant next_time = core_.Flush(now());
   session().SendReports(std::exchange(reports_, {}));

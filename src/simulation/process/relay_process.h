@@ -11,8 +11,6 @@ class RelayProcess final : public DataNodeProcess, private RelayEffects {
  public:
   RelayProcess(SimulatedWorld& world, SimulatedHost& host, const RelayConfig& config);
 
-  Instant Flush() override;
-
   const RelayCore& core() const { return core_; }
   Bytes GetAllocatedSize() { return resources_.allocator().GetAllocatedSize(); }
 
@@ -20,6 +18,7 @@ class RelayProcess final : public DataNodeProcess, private RelayEffects {
   std::vector<pb::StreamReport> ExecuteCommand(const pb::NodeCommand& command) override;
   void HandleDataMessage(SocketId socket, const SimulatedMessage& message) override;
   void HandleDataClose(SocketId socket) override;
+  Instant FlushData() override;
   void SetPacingRates(Rate egress, Rate ingress) override;
 
   void SendReport(pb::StreamReport report) override { reports_.push_back(std::move(report)); }

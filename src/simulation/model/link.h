@@ -1,0 +1,34 @@
+#pragma once
+
+#include <deque>
+
+#include "capacity/link_sample.h"
+
+namespace wavelength {
+
+// A shaped link with a first-in, first-out queue.
+class SimulatedLink {
+ public:
+  // Returns when the last of `size` bytes has been transmitted.
+  Duration Transmit(Bytes size, Duration now, bool is_padding = false);
+
+  // What a node can observe of the link at the true time `now`. The caller sets `time`.
+  LinkSample TakeSample(Duration now);
+
+  Rate goodput = 1000_Gbps;
+
+ private:
+  struct Transfer {
+    Duration end_time;
+    Bytes remaining_size;
+    bool is_padding;
+  };
+
+  void DeliverUntil(Duration now);
+
+  std::deque<Transfer> queue_;
+  Duration delivery_time_{};
+  LinkSample sample_;
+};
+
+}  // namespace wavelength
