@@ -53,10 +53,11 @@ bool RaiseToSchedule(const pb::Reservation& reservation, const pb::ReservedSched
     const SchedulePoint& end = points[segment];
     if (end.time <= start.time) continue;
     while (first_index < times.size() && times[first_index] <= origin + start.time) ++first_index;
+    const Duration end_time = origin + end.time + kStartTolerance;
+    if (first_index == times.size() || times[first_index] >= end_time) continue;
     const int64_t slope = MultiplyDivideFloor((end.offset - start.offset).count(),
                                               kBytePerMicrosecond, (end.time - start.time).count());
-    for (size_t index = first_index;
-         index < times.size() && times[index] < origin + end.time + kStartTolerance; ++index) {
+    for (size_t index = first_index; index < times.size() && times[index] < end_time; ++index) {
       rates[index] = std::max({rates[index], slope, min_rate.count()});
     }
   }

@@ -1,3 +1,4 @@
+#include "base/logging.h"
 #include "cli/cluster_options.h"
 #include "cli/command.h"
 #include "protocol/json_text.h"
@@ -27,8 +28,8 @@ void PrintSummary(const boost::json::object& report,
   fmt::print("Report: {}\n", (output_directory / "report.html").string());
 }
 
-Status RunBenchCommand(const BenchOptions& options) {
-  WL_ASSIGN_OR_RETURN(const auto report, RunBench(options.scenario_file, options.output_directory));
+// Fails if the report shows a broken promise.
+Status PrintReport(const BenchOptions& options, const boost::json::object& report) {
   if (options.prints_json) {
     fmt::print("{}\n", FormatJson(report));
   } else {
@@ -42,22 +43,57 @@ Status RunBenchCommand(const BenchOptions& options) {
                    violation_count, crash_count);
 }
 
-CommandAction ConfigureBench(CLI::App& command) {
+std::shared_ptr<BenchOptions> AddBenchOptions(CLI::App& command) {
   auto options = std::make_shared<BenchOptions>();
   command.add_option("SCENARIO", options->scenario_file, "The scenario file")
       ->type_name("FILE")
       ->required();
   command
       .add_option("--output", options->output_directory,
-                  "Write report.json, report.html, history/ and logs/ here")
+                  "Write report.json, report.html and the history here")
       ->type_name("DIR")
       ->required();
   AddJsonFlag(command, options->prints_json);
-  return [options] { return RunBenchCommand(*options); };
+  return options;
 }
 
-const CommandRegistration kRegistration(
+CommandAction ConfigureBench(CLI::App& command) {
+  return [options = AddBenchOptions(command)]() -> Status {
+    WL_ASSIGN_OR_RETURN(const auto report,
+                        RunBench(options->scenario_file, options->output_directory));
+    return PrintReport(*options, report);
+  };
+}
+
+struct CheckOptions {
+  ClusterOptions cluster;
+  int64_t start_unix_us = 0;
+  std::vector<std::filesystem::path> viewer_files;
+};
+
+CommandAction ConfigureCheck(CLI::App& command) {
+  const auto options = AddBenchOptions(command);
+  const auto check = std::make_shared<CheckOptions>();
+  command.add_option("VIEWERS", check->viewer_files, "The output of each `wavelength load`")
+      ->type_name("FILE")
+      ->required();
+  command.add_option("--start-unix-us", check->start_unix_us, "As given to `wavelength load`")
+      ->required();
+  AddClusterOptions(command, check->cluster);
+  return [options, check]() -> Status {
+    ConfigureLogging("check");
+    WL_ASSIGN_OR_RETURN(ClusterAccess access, ResolveClusterAccess(check->cluster));
+    const ExternalRun run{std::move(access), Duration(check->start_unix_us), check->viewer_files};
+    WL_ASSIGN_OR_RETURN(const auto report,
+                        CheckExternalRun(options->scenario_file, run, options->output_directory));
+    return PrintReport(*options, report);
+  };
+}
+
+const CommandRegistration kBenchRegistration(
     "bench", "Run a scenario on a new local cluster and check every promise", ConfigureBench);
+const CommandRegistration kCheckRegistration(
+    "check", "Check every promise of a finished `load` run on any cluster", ConfigureCheck);
 
 }  // namespace
 }  // namespace wavelength

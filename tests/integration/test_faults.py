@@ -1,9 +1,12 @@
 """Faults on a saturated cluster. run_bench fails if the history checker finds any violation."""
 
+import json
+import subprocess
+import time
 import tomllib
 
 import pytest
-from harness import REPOSITORY
+from harness import EXECUTABLE, REPOSITORY, wait_until
 
 CONTROLLER_LEADER = "controller-leader:region-0"
 
@@ -63,5 +66,33 @@ def test_power_loss_of_every_node_loses_only_time(run_bench):
     scenario = make_scenario(make_fault(8, "power_loss", "all"), make_fault(9, "restart", "all"))
     report = run_bench(
         {**scenario, "duration_s": 25, "measurement_window_s": [24, 25]}, check=False)
-    assert report["violation_count"] == report["stall_count"] + report["late_failover_count"]
+    delay_keys = ["stall_count", "late_failover_count", "late_queue_reply_count"]
+    assert report["violation_count"] == sum(report[key] for key in delay_keys)
     assert report["min_playing_count"] > 300
+
+
+def test_rolling_restart_stalls_nobody(start_cluster, tmp_path):
+    cluster = start_cluster({
+        "duration_s": 30, "byte_scale": 0.0625,
+        "load": {"initial_viewer_count": 200, "ramp_s": 3, "plays_per_second": 5}})
+
+    def is_up(name):
+        nodes = cluster.send_request("GET", "/v1/resources", as_operator=True).json()["nodes"]
+        return any(node["name"] == name and node["availability"] == "up" for node in nodes)
+
+    history_file = tmp_path / "viewers.csv"
+    start_option = f"--start-unix-us={int((time.time() + 1) * 1e6)}"
+    with subprocess.Popen([EXECUTABLE, "load", cluster.scenario_file, "--cluster",
+                           cluster.directory, "--output", history_file, start_option]) as load:
+        time.sleep(5)
+        for name in [f"{role}-{index}" for role in ("relay", "origin") for index in range(3)]:
+            cluster.run_command("drain", name)
+            cluster.run_command("fault", "restart", name)
+            cluster.run_command("drain", name, "--undo")
+            wait_until(lambda: is_up(name))
+    assert load.returncode == 0
+    report = json.loads(cluster.run_command(
+        "check", cluster.scenario_file, history_file, start_option, "--output", tmp_path / "output",
+        "--json", check=False).stdout)
+    assert report["first_violations"] == []
+    assert report["changes_by_cause"]["drain"] > report["admitted_count"] > 200

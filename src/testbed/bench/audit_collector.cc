@@ -11,16 +11,25 @@ namespace {
 constexpr Duration kPollInterval = 100ms;
 constexpr Duration kPageTimeout = 1s;
 
+std::vector<Duration> ListClockOffsets(const std::vector<Fault>& faults) {
+  std::vector<Duration> offsets;
+  for (const Fault& fault : faults) {
+    if (fault.action == FaultAction::kJumpClock) offsets.push_back(fault.clock_offset);
+  }
+  return offsets;
+}
+
 }  // namespace
 
 AuditCollector::AuditCollector(ClusterAccess controllers, uint32_t shard,
-                               std::filesystem::path output_file,
-                               std::vector<Duration> clock_offsets)
+                               const std::vector<Fault>& faults,
+                               const std::filesystem::path& history_directory)
     : controllers_(std::move(controllers)),
       shard_(shard),
-      clock_offsets_(std::move(clock_offsets)),
+      clock_offsets_(ListClockOffsets(faults)),
+      client_(controllers_.tls),
       result_(std::async(std::launch::async, &AuditCollector::CollectUntilFinishing, this,
-                         std::move(output_file))) {}
+                         history_directory / fmt::format("shard-{}.binpb", shard))) {}
 
 Result<std::vector<TimedBatch>> AuditCollector::FinishCollecting(Duration start_unix_time) {
   is_finishing_ = true;
@@ -78,17 +87,22 @@ Status AuditCollector::AppendPage(std::string_view page, GapPolicy gap_policy) {
     records.erase(
         std::remove_if(records.begin(), records.end(), std::mem_fn(&pb::LogRecord::is_snapshot)),
         records.end());
-    batches_.push_back({RemoveClockOffset(Duration(batch->unix_time_us())), batch});
+    batches_.push_back({ComputeUnixTime(*batch), batch});
   }
   return WriteAll(output_.get(), page.substr(0, accepted_size));
 }
 
-// A batch is read soon after it is written, so the right offset gives the time closest to now.
-Duration AuditCollector::RemoveClockOffset(Duration leader_time) const {
-  const Duration now = ReadUnixTime();
+// The right offset gives the time that agrees best with the ledger time since the previous batch.
+Duration AuditCollector::ComputeUnixTime(const pb::LogBatch& batch) const {
+  const Duration leader_time(batch.unix_time_us());
+  if (batches_.empty()) return leader_time;
+  const TimedBatch& previous = batches_.back();
+  const Duration expected_time =
+      previous.time + Duration(batch.ledger_time_us() - previous.batch->ledger_time_us());
   Duration best_time = leader_time;
   for (const Duration offset : clock_offsets_) {
-    if (abs(leader_time - offset - now) < abs(best_time - now)) best_time = leader_time - offset;
+    const Duration time = leader_time - offset;
+    if (abs(time - expected_time) < abs(best_time - expected_time)) best_time = time;
   }
   return best_time;
 }

@@ -6,6 +6,7 @@
 
 #include "checker/history.h"
 #include "net/cluster_client.h"
+#include "scenario/fault.h"
 
 namespace wavelength {
 
@@ -13,10 +14,10 @@ namespace wavelength {
 // erase their disks. It uses a thread of its own.
 class AuditCollector {
  public:
-  // `output_file` gets the length-delimited batches. `clock_offsets` holds every offset that a
-  // fault gives to a controller's wall clock.
-  AuditCollector(ClusterAccess controllers, uint32_t shard, std::filesystem::path output_file,
-                 std::vector<Duration> clock_offsets);
+  // Writes the length-delimited batches to shard-N.binpb in `history_directory`. The batches' times
+  // are corrected for the clock jumps among `faults`.
+  AuditCollector(ClusterAccess controllers, uint32_t shard, const std::vector<Fault>& faults,
+                 const std::filesystem::path& history_directory);
   ~AuditCollector() { is_finishing_ = true; }
 
   // Reads the rest of the log and returns all of it, timed from `start_unix_time`. Call once.
@@ -29,7 +30,7 @@ class AuditCollector {
   Status ReadNewBatches(const std::string& url, GapPolicy gap_policy);
   Status AppendPage(std::string_view page, GapPolicy gap_policy);
   uint64_t GetLastSequence() const;
-  Duration RemoveClockOffset(Duration leader_time) const;
+  Duration ComputeUnixTime(const pb::LogBatch& batch) const;
 
   ClusterAccess controllers_;
   uint32_t shard_;

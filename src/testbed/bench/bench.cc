@@ -1,12 +1,19 @@
 #include "testbed/bench/bench.h"
 
+#include <spdlog/spdlog.h>
+
 #include <boost/json/value_from.hpp>
 
 #include "base/file.h"
 #include "catalog/catalog_file.h"
 #include "checker/checker.h"
 #include "protocol/json_text.h"
+#include "scenario/scenario_catalog.h"
+#include "scenario/scenario_cluster.h"
+#include "testbed/bench/audit_collector.h"
+#include "testbed/bench/fault_history.h"
 #include "testbed/bench/html_report.h"
+#include "testbed/bench/load_processes.h"
 #include "testbed/bench/scenario_run.h"
 
 namespace wavelength {
@@ -20,23 +27,17 @@ std::string FormatReportJson(const boost::json::object& json) {
   return fmt::format("{{\n{}\n}}\n", fmt::join(lines, ",\n"));
 }
 
-}  // namespace
-
-Result<boost::json::object> RunBench(const std::filesystem::path& scenario_file,
-                                     const std::filesystem::path& output_directory) {
-  WL_ASSIGN_OR_RETURN(const Scenario scenario, LoadScenario(scenario_file));
-  if (!scenario.load && scenario.requests_file.empty()) {
-    return MakeInvalidArgument("{}: the key requests or a [load] table is required",
-                               scenario_file.string());
-  }
-  WL_ASSIGN_OR_RETURN(ScenarioRecord record,
-                      RunScenario(scenario, std::filesystem::absolute(scenario_file),
-                                  std::filesystem::current_path() / output_directory));
+Result<boost::json::object> WriteReports(const Scenario& scenario,
+                                         const std::filesystem::path& scenario_file,
+                                         ScenarioRecord record,
+                                         const std::filesystem::path& output_directory) {
   if (const std::filesystem::path& directory = record.history.cluster.catalog.directory;
       !directory.empty()) {
     WL_ASSIGN_OR_RETURN(record.history.titles, OpenCatalogDirectory(directory));
   }
+  const Instant start_time = ReadClock();
   const HistoryReport report = CheckHistory(std::move(record.history));
+  spdlog::info("Checked the history in {:.1f} s", ToSeconds(ReadClock() - start_time));
 
   boost::json::object json = ConvertReportToJson(report);
   json["crash_count"] = record.crashes.size();
@@ -51,6 +52,47 @@ Result<boost::json::object> RunBench(const std::filesystem::path& scenario_file,
                           FormatHtmlReport(scenario_file.filename().string(), report, json)));
   WL_RETURN_IF_ERROR(WriteFileAtomically(output_directory / "report.json", FormatReportJson(json)));
   return json;
+}
+
+}  // namespace
+
+Result<boost::json::object> RunBench(const std::filesystem::path& scenario_file,
+                                     const std::filesystem::path& output_directory) {
+  WL_ASSIGN_OR_RETURN(const Scenario scenario, LoadScenario(scenario_file));
+  if (!scenario.load && scenario.requests_file.empty()) {
+    return MakeInvalidArgument("{}: the key requests or a [load] table is required",
+                               scenario_file.string());
+  }
+  WL_ASSIGN_OR_RETURN(ScenarioRecord record,
+                      RunScenario(scenario, std::filesystem::absolute(scenario_file),
+                                  std::filesystem::current_path() / output_directory));
+  return WriteReports(scenario, scenario_file, std::move(record), output_directory);
+}
+
+Result<boost::json::object> CheckExternalRun(const std::filesystem::path& scenario_file,
+                                             const ExternalRun& run,
+                                             const std::filesystem::path& output_directory) {
+  WL_ASSIGN_OR_RETURN(const Scenario scenario, LoadScenario(scenario_file));
+  History history{DescribeScenarioCluster(scenario), scenario.duration,
+                  scenario.measurement_window};
+  for (const std::filesystem::path& file : run.viewer_files) {
+    WL_RETURN_IF_ERROR(AppendViewerEvents(file, history.viewer_events));
+  }
+  WL_ASSIGN_OR_RETURN(history.cluster.catalog.directory, BuildScenarioCatalog(scenario));
+  for (const Fault& fault : scenario.faults) {
+    WL_ASSIGN_OR_RETURN(const FaultTarget target, ParseFaultTarget(history.cluster, fault.target));
+    RecordFault(fault, target, {fault.time, fault.time}, history);
+  }
+
+  // A collector ignores failed requests, so this reports a wrong URL or token.
+  WL_RETURN_IF_ERROR(ClusterClient(run.cluster).FetchJson({.target = "/v1/resources"}));
+  WL_RETURN_IF_ERROR(CreateDirectories(output_directory / "history"));
+  for (uint32_t shard = 0; shard < history.cluster.GetShardCount(); ++shard) {
+    AuditCollector collector(run.cluster, shard, scenario.faults, output_directory / "history");
+    WL_ASSIGN_OR_RETURN(history.shard_logs.emplace_back(),
+                        collector.FinishCollecting(run.start_unix_time));
+  }
+  return WriteReports(scenario, scenario_file, {std::move(history)}, output_directory);
 }
 
 }  // namespace wavelength

@@ -4,6 +4,7 @@
 #include <filesystem>
 
 #include "base/result.h"
+#include "net/cluster_client.h"
 
 namespace wavelength {
 
@@ -11,5 +12,17 @@ namespace wavelength {
 // `output_directory`. Returns the contents of report.json; a broken promise is not an error here.
 Result<boost::json::object> RunBench(const std::filesystem::path& scenario_file,
                                      const std::filesystem::path& output_directory);
+
+// A finished run of `wavelength load` against a cluster that is still running.
+struct ExternalRun {
+  ClusterAccess cluster;
+  Duration start_unix_time{};
+  std::vector<std::filesystem::path> viewer_files;
+};
+
+// Like RunBench, but only checks the run. The scenario's faults state what was done to the cluster.
+Result<boost::json::object> CheckExternalRun(const std::filesystem::path& scenario_file,
+                                             const ExternalRun& run,
+                                             const std::filesystem::path& output_directory);
 
 }  // namespace wavelength

@@ -36,6 +36,14 @@ Result<int> ChooseLoadProcessCount(const Scenario& scenario) {
       std::ceil(std::max({1.0, viewer_count / kViewersPerProcess, media_rate / kRatePerProcess})));
 }
 
+Status AppendViewerEvents(const std::filesystem::path& file, std::vector<ViewerEvent>& events) {
+  WL_ASSIGN_OR_RETURN(const std::string text, ReadFile(file, 16_GiB));
+  Result<std::vector<ViewerEvent>> parsed = ParseViewerEvents(text);
+  if (!parsed) return parsed.error().WithContext(file.string());
+  std::ranges::move(*parsed, std::back_inserter(events));
+  return {};
+}
+
 Result<LoadProcesses> LoadProcesses::Start(const LocalCluster& cluster,
                                            LoadProcessOptions options) {
   std::vector<std::string> common_arguments = {
@@ -69,10 +77,8 @@ Result<std::vector<ViewerEvent>> LoadProcesses::CollectEvents() {
       return MakeError(ErrorCode::kTimeout, "{} did not exit after the scenario's end", host);
     if (*exit_status != 0)
       return MakeExitError(host, *exit_status, options_.log_directory / (host + ".log"));
-    WL_ASSIGN_OR_RETURN(const std::string text,
-                        ReadFile(options_.history_directory / (host + ".csv"), 16_GiB));
-    WL_ASSIGN_OR_RETURN(std::vector<ViewerEvent> events, ParseViewerEvents(text));
-    std::ranges::move(events, std::back_inserter(all_events));
+    WL_RETURN_IF_ERROR(
+        AppendViewerEvents(options_.history_directory / (host + ".csv"), all_events));
   }
   return all_events;
 }

@@ -13,6 +13,9 @@ namespace wavelength {
 // of descriptors or of its one core. This also validates the requests.
 Result<int> ChooseLoadProcessCount(const Scenario& scenario);
 
+// Reads the output of one such process.
+Status AppendViewerEvents(const std::filesystem::path& file, std::vector<ViewerEvent>& events);
+
 struct LoadProcessOptions {
   std::filesystem::path scenario_file;
   int process_count = 1;  // The cluster's network must have as many viewer hosts.

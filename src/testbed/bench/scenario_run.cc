@@ -20,10 +20,15 @@
 namespace wavelength {
 namespace {
 
-// For the load processes to read the scenario, its traces and its requests.
-constexpr Duration kLoadStartDelay = 1500ms;
 // The last usage sample is this much before the end, while the load processes still exist.
 constexpr Duration kUsageSampleMargin = 200ms;
+
+// The time that the load processes need to read the scenario, its traces and its requests.
+Duration EstimateLoadStartDelay(const Scenario& scenario) {
+  constexpr Rate kParsingRate = 5_MiB / 1s;
+  const auto size = scenario.requests_file.empty() ? 0 : file_size(scenario.requests_file);
+  return 1500ms + Bytes(static_cast<int64_t>(size)) / kParsingRate;
+}
 
 // Returns every node that a fault which satisfies `predicate` can select.
 std::set<std::string> ListCandidateNodes(const Scenario& scenario, const ClusterConfig& config,
@@ -124,19 +129,15 @@ class Timeline {
 
 Result<ScenarioRecord> RecordRun(const Scenario& scenario, LocalCluster& cluster,
                                  LoadProcessOptions load_options) {
-  std::vector<Duration> clock_offsets;
-  for (const Fault& fault : scenario.faults) {
-    if (IsClockJump(fault)) clock_offsets.push_back(fault.clock_offset);
-  }
   std::deque<AuditCollector> collectors;
   for (uint32_t shard = 0; shard < cluster.config().GetShardCount(); ++shard) {
-    collectors.emplace_back(cluster.GetShardAccess(shard), shard,
-                            load_options.history_directory / fmt::format("shard-{}.binpb", shard),
-                            clock_offsets);
+    collectors.emplace_back(cluster.GetShardAccess(shard), shard, scenario.faults,
+                            load_options.history_directory);
   }
 
-  const Instant start_time = ReadClock() + kLoadStartDelay;
-  load_options.start_unix_time = ReadUnixTime() + kLoadStartDelay;
+  const Duration start_delay = EstimateLoadStartDelay(scenario);
+  const Instant start_time = ReadClock() + start_delay;
+  load_options.start_unix_time = ReadUnixTime() + start_delay;
   WL_ASSIGN_OR_RETURN(LoadProcesses load, LoadProcesses::Start(cluster, load_options));
   spdlog::info("Running {} nodes and {} load processes for {} s", cluster.nodes().size(),
                load_options.process_count, ToSeconds(scenario.duration));

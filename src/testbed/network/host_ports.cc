@@ -11,6 +11,7 @@ namespace {
 
 // Small buffers, because a relay counts the bytes in them as delivered to the viewer.
 constexpr int kForwarderBufferSize = 64 << 10;
+constexpr int kForwarderThreadCount = 4;
 constexpr Duration kConnectTimeout = 30s;
 constexpr Duration kTransferTimeout = 24h;
 
@@ -82,9 +83,10 @@ Result<uint16_t> HostPorts::ForwardPort(uint16_t preferred_port,
                                                                      std::string /*peer_ip*/) {
     return ForwardConnection(std::move(socket), target_namespace, target_address);
   };
-  WL_ASSIGN_OR_RETURN(
-      forwarders_.emplace_back(),
-      TcpServer::Start({.address = FormatLoopbackAddress(port)}, handle_connection));
+  WL_ASSIGN_OR_RETURN(forwarders_.emplace_back(),
+                      TcpServer::Start({.address = FormatLoopbackAddress(port),
+                                        .thread_count = kForwarderThreadCount},
+                                       handle_connection));
   return port;
 }
 
