@@ -56,6 +56,7 @@ Result<HttpResponse> PublicationServer::PublishVersion(const ServerRequest& requ
     return MakeInvalidArgument("{} is not a version of title {}", FormatHash(number),
                                QuoteText(title_id));
   }
+  WL_RETURN_IF_ERROR(title->Verify());
   WL_RETURN_IF_ERROR(context_.store.UpdateRecord(
       title_id, [&](pb::TitleRecord& record) { SetCurrentVersion(record, version); }));
   spdlog::info("Published version {} of title {}", FormatHash(number), QuoteText(title_id));
