@@ -18,6 +18,20 @@ Bytes ComputeMinClientBufferSize(const Rendition& rendition) {
   return std::max(rendition.min_buffer_size(), rendition.mean_rate() * kMinBufferDuration);
 }
 
+// The schedule that buffers as many seconds as the best rendition's did. Filling the whole buffer
+// with a lower rendition would take rate from a link that has none to spare. Empty for the largest
+// schedule, which has the lowest curve rate.
+std::optional<size_t> ChooseDowngradeSchedule(const PlannerState& state,
+                                              const PlannedStream& stream, uint32_t rendition) {
+  if (state.config.policy == AdmissionPolicy::kPeak || rendition == stream.renditions.lowest)
+    return std::nullopt;
+  const double ratio =
+      stream.ladder[rendition].size() / stream.ladder[stream.renditions.best].size();
+  const Bytes size = stream.client_buffer_size.ScaleBy(ratio);
+  if (size < stream.ladder[rendition].mean_rate() * (3 * kFullGuardTime)) return std::nullopt;
+  return stream.ladder[rendition].FindScheduleIndex(size);
+}
+
 }  // namespace
 
 std::variant<RenditionRange, Refusal> FindPlayableRenditions(RenditionLadder ladder,
@@ -53,14 +67,18 @@ std::optional<Reservation> DraftJoinedSend(const PlannerState& state, const Plan
                                            const SendOptions& options) {
   const Rate floor = stream.GetCurveRate(stream.renditions.lowest);
   auto join = JoinSendSchedule(
-      stream.ladder, {.splices = position.splices,
-                      .clock = position.clock,
-                      .is_clock_running = position.clock_origin.has_value(),
-                      .sent_offset = position.offset,
-                      .client_buffer_size = stream.client_buffer_size,
-                      .max_rate = options.is_limited_to_floor ? floor : stream.access_rate,
-                      .target_guard_time = options.guard_time,
-                      .guard_time_before_switch = options.guard_time_before_switch});
+      stream.ladder,
+      {.splices = position.splices,
+       .clock = position.clock,
+       .is_clock_running = position.clock_origin.has_value(),
+       .sent_offset = position.offset,
+       .client_buffer_size = stream.client_buffer_size,
+       .schedule_index = options.guard_time_before_switch
+                             ? ChooseDowngradeSchedule(state, stream, position.rendition())
+                             : std::nullopt,
+       .max_rate = options.is_limited_to_floor ? floor : stream.access_rate,
+       .target_guard_time = options.guard_time,
+       .guard_time_before_switch = options.guard_time_before_switch});
   if (!join) return std::nullopt;
   // Offsets are whole bytes, so a prefix can exceed its max_rate slightly.
   constexpr double kRateTolerance = 1.001;
