@@ -32,3 +32,4 @@ wavelength_add_layer(cli)
 
 add_subdirectory(benchmarks)
 add_subdirectory(packaging)
+add_subdirectory(tests/fuzz)

@@ -9,3 +9,5 @@ foreach(source ${sources})
   target_link_libraries(${name} PRIVATE wavelength_${module} benchmark::benchmark)
   add_dependencies(benchmarks ${name})
 endforeach()
+
+add_subdirectory(hls)

@@ -63,10 +63,7 @@ Status FaultInjector::ApplyToNetwork(const Fault& fault, const FaultTarget& targ
     return network->IsolateNodes(target.nodes, ExpandPeerGroups(cluster_.config(), fault),
                                  fault.direction);
   }
-  const Rate rate = fault.capacity->ScaleBy(cluster_.config().byte_scale);
-  return target.kind == FaultTargetKind::kEgress
-             ? network->SetEgressRate(target.nodes.front(), rate)
-             : network->SetIngressRate(target.nodes.front(), rate);
+  return network->SetLinkRate(target, fault.capacity->ScaleBy(cluster_.config().byte_scale));
 }
 
 Status FaultInjector::ApplyToProcess(const Fault& fault, NodeProcess& node) {

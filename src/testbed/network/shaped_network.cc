@@ -111,12 +111,11 @@ Status ShapedNetwork::ConfigureHost(const Host& host) {
   return network.RunScript("tc", script);
 }
 
-Status ShapedNetwork::SetEgressRate(const std::string& node, Rate rate) const {
-  return hosts_.at(node).network_namespace.RunScript("tc", FormatShaperChange(kHostDevice, rate));
-}
-
-Status ShapedNetwork::SetIngressRate(const std::string& node, Rate rate) const {
-  return router_.RunScript("tc", FormatShaperChange(hosts_.at(node).router_device, rate));
+Status ShapedNetwork::SetLinkRate(const FaultTarget& link, Rate rate) const {
+  const Host& host = hosts_.at(link.nodes.front());
+  return link.kind == FaultTargetKind::kEgress
+             ? host.network_namespace.RunScript("tc", FormatShaperChange(kHostDevice, rate))
+             : router_.RunScript("tc", FormatShaperChange(host.router_device, rate));
 }
 
 // Each isolated node has a table in the router, named after its device. The prerouting hook sees

@@ -32,8 +32,8 @@ class ShapedNetwork {
     return hosts_.at(host).network_namespace.descriptor();
   }
 
-  Status SetEgressRate(const std::string& node, Rate rate) const;
-  Status SetIngressRate(const std::string& node, Rate rate) const;
+  // link.kind is kEgress or kIngress.
+  Status SetLinkRate(const FaultTarget& link, Rate rate) const;
 
   // Silently drops packets between `nodes` and `peers`, in addition to what earlier calls drop.
   // `peers` holds node names and kViewersPeer, or is empty for every address.

@@ -1,0 +1,134 @@
+#include "benchmarks/hls/hls_viewer.h"
+
+#include <sys/socket.h>
+
+#include "benchmarks/hls/nginx_cluster.h"
+#include "net/http_client.h"
+#include "net/tcp.h"
+
+namespace wavelength {
+namespace {
+
+constexpr Duration kPollInterval = 100ms;
+constexpr Duration kDownloadTimeout = 10s;
+// A download is abandoned for a lower rendition when the buffer level falls to this.
+constexpr Duration kAbandonLevel = 1500ms;
+constexpr Duration kMinAbandonTimeout = 1s;
+
+}  // namespace
+
+HlsViewer::HlsViewer(const HlsViewerOptions& options, const ViewerRequest& play, const Title& title,
+                     std::string relay_address)
+    : start_time_(options.start_time),
+      title_(title),
+      relay_address_(std::move(relay_address)),
+      buffer_size_(play.buffer_size),
+      playout_(play.viewer, play.time, options.measurement_window),
+      selector_(options.selector, title.renditions().back().mean_rate(),
+                title.renditions().front().mean_rate()),
+      segment_index_(FindSegmentIndex(play.position)),
+      previous_rendition_(title.rendition_count() - 1) {}
+
+Task<> HlsViewer::DownloadSegments() {
+  for (AdvancePlayout(); status_ && !playout_.has_ended(); AdvancePlayout()) {
+    if (segment_index_ < GetKeyframes(0).size()) {
+      const HlsSegment segment = SelectSegment();
+      const Bytes buffered_size = playout_.buffered_size();
+      if (buffered_size == 0_B || buffered_size + segment.size <= buffer_size_) {
+        co_await BufferSegment(segment);
+        continue;
+      }
+    }
+    co_await request_event_.Wait(kPollInterval);
+  }
+  connection_.reset();
+}
+
+void HlsViewer::ApplyRequest(const ViewerRequest& request) {
+  AdvancePlayout();
+  if (playout_.has_ended()) return;
+  if (request.action == ViewerAction::kPause) return playout_.PausePlayback();
+  if (request.action == ViewerAction::kResume) return playout_.ResumePlayback(request.time);
+  if (request.action == ViewerAction::kSeek) {
+    playout_.StartSeek(request.time);
+    segment_index_ = FindSegmentIndex(request.position);
+  } else {
+    playout_.EndPlayback(request.action == ViewerAction::kStop ? "stop" : "vanish");
+  }
+  if (std::exchange(is_download_current_, false) && connection_) {
+    ::shutdown(connection_->socket().stream().descriptor(), SHUT_RDWR);
+  }
+  request_event_.Notify();
+}
+
+const KeyframeTable& HlsViewer::GetKeyframes(int rendition) const {
+  return title_.renditions()[rendition].keyframes();
+}
+
+size_t HlsViewer::FindSegmentIndex(double position) const {
+  return GetKeyframes(0).FindAtOrBeforeTime(FromSeconds(position * ToSeconds(title_.duration())));
+}
+
+HlsSegment HlsViewer::SelectSegment() const {
+  std::vector<Bytes> sizes;
+  for (const Rendition& rendition : title_.renditions()) {
+    const KeyframeTable& keyframes = rendition.keyframes();
+    sizes.push_back(keyframes[segment_index_ + 1].offset - keyframes[segment_index_].offset);
+  }
+  const KeyframeTable& timeline = GetKeyframes(0);
+  const Duration duration = timeline[segment_index_ + 1].time - timeline[segment_index_].time;
+  const int rendition =
+      selector_.SelectRendition(sizes, duration, playout_.buffered_duration(), previous_rendition_);
+  return {rendition, sizes[rendition], duration, segment_index_ + 1 == timeline.size()};
+}
+
+void HlsViewer::AdvancePlayout() { playout_.AdvanceTo(ReadClock() - start_time_); }
+
+Task<> HlsViewer::BufferSegment(HlsSegment segment) {
+  const bool is_lowest = segment.rendition == title_.rendition_count() - 1;
+  const Duration timeout = std::max(playout_.buffered_duration() - kAbandonLevel,
+                                    is_lowest ? kDownloadTimeout : kMinAbandonTimeout);
+  const Instant request_time = ReadClock();
+  is_download_current_ = true;
+  const Status status = co_await FetchSegment(segment, timeout);
+  const bool is_cancelled = !std::exchange(is_download_current_, false);
+  if (is_cancelled || !status) connection_.reset();
+  if (is_cancelled) co_return;
+
+  // After a timeout, this is an upper bound of the throughput.
+  selector_.RecordThroughput(segment.size / (ReadClock() - request_time + 1us));
+  if (!status) co_return;
+  AdvancePlayout();
+  playout_.AddSegment(segment);
+  previous_rendition_ = segment.rendition;
+  ++segment_index_;
+}
+
+Task<Status> HlsViewer::FetchSegment(HlsSegment segment, Duration timeout) {
+  const Bytes offset = GetKeyframes(segment.rendition)[segment_index_].offset;
+  const HttpRequest request{
+      .target = FormatSegmentTarget(title_, segment.rendition, offset, segment.size)};
+  if (!connection_) {
+    const Executor executor = co_await kCurrentExecutor;
+    WL_CO_ASSIGN_OR_RETURN(StreamSocket socket,
+                           co_await ConnectTcp(relay_address_, nullptr, timeout));
+    if (!is_download_current_) co_return Status();
+    connection_ = std::make_unique<HttpConnection>(executor, std::move(socket));
+  }
+  connection_->StartTimeout(timeout);
+  const std::string header = FormatRequestHeader(request, relay_address_);
+  WL_CO_RETURN_IF_ERROR(co_await connection_->Write(header, request.file));
+  WL_CO_ASSIGN_OR_RETURN(const HttpHead head,
+                         co_await connection_->ReadHead(HttpParser::Kind::kResponse));
+  if (head.status != 206 || head.content_length != segment.size) {
+    status_ = MakeError(ErrorCode::kIo, "GET {}: status {} with {} bytes; expected 206 with {}",
+                        request.target, head.status, connection_->body_size().count(),
+                        segment.size.count());
+    co_return status_;
+  }
+  std::string body;
+  body.reserve(segment.size.count());
+  co_return co_await connection_->ReadBody(body, segment.size);
+}
+
+}  // namespace wavelength

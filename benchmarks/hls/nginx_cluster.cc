@@ -1,0 +1,141 @@
+#include "benchmarks/hls/nginx_cluster.h"
+
+#include <fcntl.h>
+
+#include "base/file.h"
+#include "net/tcp.h"
+#include "testbed/cluster/interruption.h"
+
+namespace wavelength {
+namespace {
+
+constexpr Duration kStartTimeout = 30s;
+
+constexpr std::string_view kConfigFormat = R"(
+daemon off;
+user root;
+pid nginx.pid;
+events {{ worker_connections 8192; }}
+http {{
+  access_log off;
+  client_body_temp_path temp;
+  fastcgi_temp_path temp;
+  proxy_temp_path temp;
+  scgi_temp_path temp;
+  uwsgi_temp_path temp;
+  sendfile on;
+  tcp_nopush on;
+  keepalive_requests 1000000;
+  {role_directives}
+}}
+)";
+
+constexpr std::string_view kOriginDirectives = "server { listen 80 backlog=4096; root ../media; }";
+
+constexpr std::string_view kRelayDirectivesFormat = R"(
+  proxy_cache_path cache keys_zone=segments:16m max_size={cache_size} inactive=1d
+                   use_temp_path=off manager_files=10000;
+  upstream origins {{
+    {origin_servers}
+    keepalive 256;
+    keepalive_requests 1000000;
+  }}
+  server {{
+    listen 80 backlog=4096;
+    location ~ ^(?<file>.+)/(?<byte_range>\d+-\d+)$ {{
+      proxy_pass http://origins$file;
+      proxy_http_version 1.1;
+      proxy_set_header Connection "";
+      proxy_set_header Range bytes=$byte_range;
+      proxy_buffer_size 64k;
+      proxy_buffers 8 64k;
+      proxy_cache segments;
+      proxy_cache_key $uri;
+      proxy_cache_valid 206 1d;
+      proxy_cache_lock on;
+    }}
+  }}
+)";
+
+std::string FormatMediaFileName(const Title& title, int rendition) {
+  return fmt::format("{}-{}.ts", title.id(), rendition);
+}
+
+Status CreateMediaFiles(const TitleList& titles, const std::filesystem::path& directory) {
+  WL_RETURN_IF_ERROR(CreateDirectories(directory));
+  for (const auto& title : titles) {
+    WL_RETURN_IF_ERROR(title->Verify());
+    for (int rendition = 0; rendition < title->rendition_count(); ++rendition) {
+      WL_ASSIGN_OR_RETURN(
+          const FileDescriptor file,
+          OpenFile(directory / FormatMediaFileName(*title, rendition), O_CREAT | O_WRONLY));
+      if (::ftruncate(file.get(), title->renditions()[rendition].size().count()) != 0) {
+        return MakeSystemError("ftruncate");
+      }
+    }
+  }
+  return {};
+}
+
+// The cache manager needs nginx's master process. A PID namespace makes its children exit with it.
+Result<ChildProcess> StartNginx(std::string_view role_directives, int namespace_descriptor,
+                                const std::filesystem::path& directory) {
+  WL_RETURN_IF_ERROR(CreateDirectories(directory));
+  WL_RETURN_IF_ERROR(WriteFileAtomically(
+      directory / "nginx.conf",
+      fmt::format(kConfigFormat, fmt::arg("role_directives", role_directives))));
+  return ChildProcess::Start({.arguments = {"unshare", "--pid", "--kill-child", "/usr/sbin/nginx",
+                                            "-p", directory, "-c", "nginx.conf", "-e", "stderr"},
+                              .network_namespace_descriptor = namespace_descriptor,
+                              .is_group_leader = true});
+}
+
+Status WaitUntilListening(const std::string& address) {
+  const Instant deadline = ReadClock() + kStartTimeout;
+  while (true) {
+    const Result<StreamSocket> socket = RunBlocking(ConnectTcp(address, nullptr, kStartTimeout));
+    if (socket) return {};
+    if (ReadClock() > deadline) return socket.error().WithContext("nginx did not start");
+    WL_RETURN_IF_ERROR(SleepUnlessInterrupted(ReadClock() + 50ms));
+  }
+}
+
+}  // namespace
+
+Result<std::vector<ChildProcess>> StartNginxCluster(const ClusterConfig& cluster,
+                                                    const ShapedNetwork& network,
+                                                    const TitleList& titles,
+                                                    const std::filesystem::path& directory) {
+  WL_RETURN_IF_ERROR(CreateMediaFiles(titles, directory / "media"));
+  std::vector<ChildProcess> processes;
+  const auto start_node = [&](const std::string& name, std::string_view directives) -> Status {
+    WL_ASSIGN_OR_RETURN(
+        ChildProcess process,
+        StartNginx(directives, network.GetNamespaceDescriptor(name), directory / name));
+    processes.push_back(std::move(process));
+    return WaitUntilListening(FormatNginxAddress(network, name));
+  };
+  std::string origin_servers;
+  for (const OriginConfig& origin : cluster.origins) {
+    WL_RETURN_IF_ERROR(start_node(origin.name, kOriginDirectives));
+    origin_servers += fmt::format("server {};", FormatNginxAddress(network, origin.name));
+  }
+  for (const RelayConfig& relay : cluster.relays) {
+    WL_RETURN_IF_ERROR(start_node(
+        relay.name,
+        fmt::format(kRelayDirectivesFormat, fmt::arg("cache_size", relay.buffer_size.count()),
+                    fmt::arg("origin_servers", origin_servers))));
+  }
+  return processes;
+}
+
+std::string FormatNginxAddress(const ShapedNetwork& network, const std::string& node) {
+  return network.GetAddress(node) + ":80";
+}
+
+std::string FormatSegmentTarget(const Title& title, int rendition, Bytes offset, Bytes size) {
+  return fmt::format("/{}/{}-{}", FormatMediaFileName(title, rendition), offset.count(),
+                     (offset + size).count() - 1);
+}
+
+}  // namespace wavelength
