@@ -24,12 +24,16 @@ pb::StreamRequest MakeStreamRequest(const StreamCall& call, const PlacedTitle* t
   return request;
 }
 
-// Whether the call, or a later one of its client, has already changed the stream.
+uint32_t GetAnsweredSequence(const StreamEntry& entry) {
+  return std::max(entry.revision.call_sequence, entry.located_sequence);
+}
+
+// Whether the call, or a later one of its client, has already been executed.
 bool IsSuperseded(const StreamCall& call, const StreamEntry& entry) {
   if (call.sequence == 0) return false;
   // The reply to a kLocate can get lost, and then its plan may be too old to use.
   const bool may_repeat = call.kind == StreamCallKind::kLocate && !entry.is_connected;
-  return call.sequence < entry.revision.call_sequence + (may_repeat ? 0 : 1);
+  return call.sequence < GetAnsweredSequence(entry) + (may_repeat ? 0 : 1);
 }
 
 }  // namespace
@@ -193,9 +197,10 @@ void CallHandler::ExecuteResume(CallId id, const StreamCall& call, const StreamE
   });
 }
 
-void CallHandler::ExecuteLocate(CallId id, const StreamCall& call, const StreamEntry& entry) {
-  if (CanUseCurrentPlan(context_, entry, call)) return calls_.ReplyWithStream(id);
-  ContinueFromClient(id, call, entry);
+void CallHandler::ExecuteLocate(CallId id, const StreamCall& call, StreamEntry& entry) {
+  if (!CanUseCurrentPlan(context_, entry, call)) return ContinueFromClient(id, call, entry);
+  entry.located_sequence = std::max(entry.located_sequence, call.sequence);
+  calls_.ReplyWithStream(id);
 }
 
 void CallHandler::ContinueFromClient(CallId id, const StreamCall& call, const StreamEntry& entry) {
@@ -210,15 +215,29 @@ void CallHandler::ContinueFromClient(CallId id, const StreamCall& call, const St
   }
   const auto failed_relay = FindFailedRelay(context_, entry, call);
   if (failed_relay && failed_relay == entry.relay) quarantine_.RecordFailure(call.stream_id, entry);
-  HandleOutcome(id, context_.planner.Continue(*progress, failed_relay, context_.ledger_time()),
-                SpliceList());
+  Planner& planner = context_.planner;
+  const LedgerTime now = context_.ledger_time();
+  const PlanOutcome outcome = planner.Continue(*progress, failed_relay, now);
+
+  // The client may be reading from an earlier answer to this call, far past the position that the
+  // call states. A second answer must therefore not change the stream's bytes.
+  const bool is_repeated = call.sequence != 0 && call.sequence == GetAnsweredSequence(entry);
+  if (is_repeated && entry.state == pb::STREAM_ADMITTED &&
+      std::holds_alternative<StreamChange>(outcome) &&
+      !HaveSameLastSplice(progress->splices,
+                          planner.EstimateProgress(call.stream_id, now).splices)) {
+    planner.Abort(call.stream_id, now);
+    return calls_.ReplyWithStream(id);
+  }
+  HandleOutcome(id, outcome, progress->splices, /*is_reconnect=*/true);
 }
 
 void CallHandler::HandleOutcome(CallId id, const PlanOutcome& outcome,
-                                std::optional<SpliceList> live_splices) {
+                                std::optional<SpliceList> live_splices, bool is_reconnect) {
   if (const auto* refusal = std::get_if<Refusal>(&outcome)) return HandleRefusal(id, *refusal);
   changes_.Submit(
-      std::get<StreamChange>(outcome), {calls_.Find(id)->call.sequence, std::move(live_splices)},
+      std::get<StreamChange>(outcome),
+      {calls_.Find(id)->call.sequence, std::move(live_splices), is_reconnect},
       [this, id](bool is_durable) {
         if (is_durable) return calls_.ReplyWithStream(id);
         HandleRefusal(id, {RefusalReason::kNodeUnavailable, {}, "a node did not confirm the plan"});

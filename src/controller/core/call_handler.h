@@ -38,11 +38,12 @@ class CallHandler {
   void ExecuteStop(CallId id, const StreamCall& call);
   void ExecutePause(CallId id, const StreamCall& call, const StreamEntry& entry);
   void ExecuteResume(CallId id, const StreamCall& call, const StreamEntry& entry);
-  void ExecuteLocate(CallId id, const StreamCall& call, const StreamEntry& entry);
+  void ExecuteLocate(CallId id, const StreamCall& call, StreamEntry& entry);
   void ContinueFromClient(CallId id, const StreamCall& call, const StreamEntry& entry);
 
   // Answers the call once the change is durable, or retries or refuses it.
-  void HandleOutcome(CallId id, const PlanOutcome& outcome, std::optional<SpliceList> live_splices);
+  void HandleOutcome(CallId id, const PlanOutcome& outcome, std::optional<SpliceList> live_splices,
+                     bool is_reconnect = false);
   void HandleRefusal(CallId id, const Refusal& refusal);
   void RetryOrRefuse(CallId id, Duration timeout, Problem problem);
   // Answers after the next append: a deposed leader must not deny what its successor knows.

@@ -11,9 +11,11 @@ namespace wavelength {
 struct ChangeDetails {
   uint32_t call_sequence = 0;
   // The splices that the stream's present plan may keep sending if the relay misses the change.
-  // Empty if the viewer has left its connection. Absent if the change does not depend on the
+  // Empty if the viewer takes no more of its bytes. Absent if the change does not depend on the
   // viewer's position, so that an unresolved switch stays so.
   std::optional<SpliceList> live_splices;
+  bool is_reconnect =
+      false;  // The viewer asks for a new connection; implied by empty live_splices.
 };
 
 // Carries the planner's changes through confirmation: the relay prepares the plan, the path's nodes

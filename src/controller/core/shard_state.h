@@ -35,6 +35,7 @@ struct StreamEntry {
   // The leader's own observations.
   bool is_connected = false;
   std::optional<pb::ClockMode> unused_plan;  // Of a plan whose viewer has not connected yet.
+  uint32_t located_sequence = 0;             // Of the last kLocate that needed no change.
   Instant last_heard;
   Instant next_check = Instant::max();
 };

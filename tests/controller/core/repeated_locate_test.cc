@@ -1,0 +1,45 @@
+#include <gtest/gtest.h>
+
+#include "tests/controller/core/scripted_shard.h"
+
+namespace wavelength {
+namespace {
+
+// A stream whose locate call has been answered, and whose next plan needs a lower rendition.
+class RepeatedLocateTest : public ::testing::Test {
+ protected:
+  RepeatedLocateTest() {
+    shard_.ExecuteCall(MakePlayCall(1));
+    first_generation_ = shard_.ExecuteCall(locate_).generation;
+    shard_.RunFor(1s);
+    for (ScriptedNode& node : shard_.nodes) node.link_rate = 1900_kbps;
+    shard_.RunFor(1s);
+  }
+
+  ScriptedShard shard_;
+  StreamCall locate_{.kind = StreamCallKind::kLocate,
+                     .stream_id = 1,
+                     .sequence = 2,
+                     .client_position = ClientPosition{1_MiB, 1s, 0}};
+  uint64_t first_generation_ = 0;
+};
+
+TEST_F(RepeatedLocateTest, DuplicateDoesNotChangeTheBytes) {
+  EXPECT_EQ(shard_.ExecuteCall(locate_).generation, first_generation_);
+  ++locate_.sequence;
+  EXPECT_GT(shard_.ExecuteCall(locate_).rendition, 0);
+}
+
+TEST_F(RepeatedLocateTest, ClientThatReadPastAnUnusedSpliceKeepsItsBytes) {
+  ++locate_.sequence;
+  shard_.ExecuteCall(locate_);
+  ++locate_.sequence;
+  locate_.client_position = {4_MiB, 12s, 0};
+  shard_.ExecuteCall(locate_);
+  const StreamReply stream = shard_.ExecuteCall({.kind = StreamCallKind::kGet, .stream_id = 1});
+  ASSERT_EQ(stream.reservation->splices_size(), 2);
+  EXPECT_GE(stream.reservation->splices(1).stream_offset(), (4_MiB).count());
+}
+
+}  // namespace
+}  // namespace wavelength
