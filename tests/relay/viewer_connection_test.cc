@@ -64,6 +64,7 @@ TEST_P(ViewerConnectionTest, RetainsSplicedBlocksUntilTheyAreAcknowledged) {
   EXPECT_EQ(splicer_->sent_size(), GetParam() ? 20_KiB : 0_B);
   EXPECT_EQ(allocator_.GetAllocatedSize(), splicer_->sent_size());
   EXPECT_TRUE(ReadUntilAcknowledged() == "5000\r\n" + media_);
+  splicer_->ReleaseExpiredBlocks(ReadClock() + 1h);
   EXPECT_EQ(allocator_.GetAllocatedSize(), 0_B);
 }
 

@@ -21,13 +21,6 @@ void SetOption(int descriptor, int level, int name, T value) {
   setsockopt(descriptor, level, name, &value, sizeof(value));
 }
 
-tcp_info GetTcpInfo(int descriptor) {
-  tcp_info info{};
-  socklen_t size = sizeof(info);
-  getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size);
-  return info;
-}
-
 }  // namespace
 
 void LimitUnsentSize(int descriptor, Bytes size) {
@@ -51,12 +44,14 @@ Bytes GetUnacknowledgedSize(int descriptor) {
   return Bytes(size);
 }
 
-bool IsPeerWindowClosed(int descriptor) {
-  const tcp_info info = GetTcpInfo(descriptor);
-  return info.tcpi_snd_wnd < info.tcpi_snd_mss && info.tcpi_probes < kMaxUnansweredProbeCount;
+TcpSendState GetTcpSendState(int descriptor) {
+  tcp_info info{};
+  socklen_t info_size = sizeof(info);
+  getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &info_size);
+  const bool is_drained = info.tcpi_unacked == 0 && info.tcpi_notsent_bytes == 0;
+  return {is_drained ? 0_B : GetUnacknowledgedSize(descriptor), Bytes(info.tcpi_snd_wnd),
+          info.tcpi_snd_wnd < info.tcpi_snd_mss && info.tcpi_probes < kMaxUnansweredProbeCount};
 }
-
-Bytes GetPeerWindow(int descriptor) { return Bytes(GetTcpInfo(descriptor).tcpi_snd_wnd); }
 
 size_t SendLocalityProbe(int descriptor, std::string_view data) {
   SetOption(descriptor, SOL_SOCKET, SO_ZEROCOPY, 1);

@@ -26,11 +26,12 @@ void EnableTcpKeepalive(int descriptor);
 // The bytes written that the peer has not acknowledged.
 Bytes GetUnacknowledgedSize(int descriptor);
 
-// True if the peer has no room for a segment, and still answers window probes.
-bool IsPeerWindowClosed(int descriptor);
-
-// The bytes that the peer has promised to accept, unacknowledged ones included.
-Bytes GetPeerWindow(int descriptor);
+struct TcpSendState {
+  Bytes unacknowledged_size;
+  Bytes window_size;  // What the peer has promised to accept, unacknowledged bytes included.
+  bool is_window_closed = false;  // The peer has no room for a segment, but answers window probes.
+};
+TcpSendState GetTcpSendState(int descriptor);
 
 // Sends `data`, which must never change, with MSG_ZEROCOPY and MSG_MORE. Returns the size sent,
 // which is 0 if the system does not permit this.

@@ -33,7 +33,10 @@ class WorkerThread {
 
   // Starts the thread, which calls nothing before the first Post. Declare it as the last member of
   // the handler, so that it stops first.
-  WorkerThread(const std::string& name, Handler& handler);
+  //
+  // During a burst, socket events accumulate for `coalescing_time`, so that the burst costs a few
+  // wakeups instead of one for each segment. Posts and timers are not delayed.
+  WorkerThread(const std::string& name, Handler& handler, Duration coalescing_time);
   ~WorkerThread();
 
   // Thread-safe. Functions run in order, and each is destroyed before the next one runs.
@@ -45,9 +48,11 @@ class WorkerThread {
 
  private:
   void Run();
+  void WaitForPost(Instant deadline);
   void RunPostedFunctions();
 
   Handler& handler_;
+  const Duration coalescing_time_;
   FileDescriptor epoll_;
   FileDescriptor wakeup_event_;
   std::mutex mutex_;

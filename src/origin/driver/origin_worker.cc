@@ -10,7 +10,7 @@ OriginWorker::OriginWorker(DataNode& node, MediaLibrary& library, LinkPacer& pac
       library_(library),
       counters_(counters),
       core_(pacer, *this),
-      thread_("origin-worker", *this) {}
+      thread_("origin-worker", *this, /*coalescing_time=*/0ms) {}
 
 void OriginWorker::PostConnection(ReadConnection connection) {
   thread_.Post([this, accepted = std::make_shared<ReadConnection>(std::move(connection))](Instant) {

@@ -58,14 +58,14 @@ Bytes ViewerConnection::WriteBody(const PoolMemory& memory, BufferRange range) {
   if (size < range.size) size += CopyBody(memory, range.DropPrefix(size));
   flow_.MarkWritten();
   remaining_chunk_size_ -= size;
-  unacknowledged_size_ += size;
+  free_window_size_ -= size;
   return size;
 }
 
 Bytes ViewerConnection::SpliceBody(BufferRange range) {
   if (send_mode_ != SendMode::kSplice || !retained_blocks_.empty()) return 0_B;
   // Bytes within the window are acknowledged even if the viewer stops reading.
-  range.size = std::min(range.size, GetPeerWindow(descriptor()) - unacknowledged_size_);
+  range.size = std::min(range.size, free_window_size_);
   if (!splicer_->CanSend(range.size)) return 0_B;
   const ssize_t framing_size =
       send(descriptor(), pending_output_.data(), pending_output_.size(), MSG_MORE | MSG_NOSIGNAL);
@@ -119,16 +119,17 @@ ViewerBacklog ViewerConnection::PollBacklog() {
       send_mode_ = can_splice ? SendMode::kSplice : SendMode::kCopy;
     }
   }
-  unacknowledged_size_ = GetUnacknowledgedSize(descriptor());
-  if (unacknowledged_size_ <= size_since_splice_ && !retained_blocks_.empty()) {
+  const TcpSendState state = GetTcpSendState(descriptor());
+  free_window_size_ = state.window_size - state.unacknowledged_size;
+  if (state.unacknowledged_size <= size_since_splice_ && !retained_blocks_.empty()) {
     if (options_.unsafe_local_zero_copy) {
       splicer_->ReleaseBlocksLater(retained_blocks_);
     } else {
       splicer_->ReleaseBlocks(retained_blocks_);
     }
   }
-  const Bytes size = unacknowledged_size_ + Bytes(std::ssize(pending_output_));
-  return {size, size > 0_B && IsPeerWindowClosed(descriptor())};
+  const Bytes size = state.unacknowledged_size + Bytes(std::ssize(pending_output_));
+  return {size, size > 0_B && state.is_window_closed};
 }
 
 }  // namespace wavelength

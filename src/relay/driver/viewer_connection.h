@@ -61,8 +61,8 @@ class ViewerConnection {
   PageSplicer* splicer_ = nullptr;
   // Of one spliced write. Later writes are copied until the viewer has acknowledged it.
   std::vector<BlockIndex> retained_blocks_;
-  Bytes size_since_splice_;    // At most what the socket has accepted after that write.
-  Bytes unacknowledged_size_;  // At the last poll, plus the body written since.
+  Bytes size_since_splice_;  // At most what the socket has accepted after that write.
+  Bytes free_window_size_;   // At the last poll, less the body written since.
 };
 
 }  // namespace wavelength
