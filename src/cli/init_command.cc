@@ -55,6 +55,11 @@ CommandAction ConfigureInit(CLI::App& command) {
   AddQuantityOption(command, "--relay-buffer", options->relay_buffer, ParseBytes,
                     "Each relay's buffer (default: 1 GiB)");
   command
+      .add_option("--scenario", options->scenario_file,
+                  "Configure a test cluster for this scenario, and write its titles to catalog/")
+      ->type_name("FILE")
+      ->excludes("--origin-link", "--relay-ingress", "--relay-egress", "--relay-buffer");
+  command
       .add_option("--first-port", options->first_port,
                   "Each host's ports are consecutive from this one")
       ->check(CLI::Range(1, 64'000))

@@ -1,8 +1,9 @@
 import contextlib
 import random
 import subprocess
+import tomllib
 
-from harness import EXECUTABLE, run_wavelength, wait_until
+from harness import EXECUTABLE, format_toml, run_wavelength, wait_until
 
 
 def test_local_configuration_is_private_and_never_replaced(tmp_path):
@@ -48,3 +49,21 @@ def test_multi_machine_configuration_runs_with_tls(tmp_path):
         credentials = ["--cert", host_directory / "node.pem", "--key", host_directory / "node.key"]
         assert subprocess.run(etcd_request + credentials).returncode == 0
         assert subprocess.run(etcd_request).returncode != 0
+
+
+def test_scenario_supplies_links_regions_and_titles(tmp_path):
+    scenario_file = tmp_path / "scenario.toml"
+    scenario_file.write_text(format_toml({
+        "catalog": {"title_count": 2, "duration_s": 10},
+        "topology": {"origin_count": 1, "relay_count": 2, "region_count": 2,
+                     "relay_egress": "70 Mb/s"}}))
+    command = ["init", tmp_path / "site", "--scenario", scenario_file, "--store=a",
+               "--controller=b", "--origin=c"]
+    result = run_wavelength(*command, "--relay=d", check=False)
+    assert "--relay has 1 hosts, but the scenario's topology.relay_count = 2" in result.stderr
+
+    run_wavelength(*command, "--relay=d,e")
+    config = tomllib.loads((tmp_path / "site/hosts/e/cluster.toml").read_text())
+    relay = config["relay"][1]
+    assert (relay["host"], relay["region"], relay["egress"]) == ("e", "region-1", "70 Mb/s")
+    assert list((tmp_path / "site" / config["catalog"]["directory"]).iterdir())

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/file.h"
+#include "scenario/scenario_catalog.h"
 #include "scenario/scenario_cluster.h"
 #include "testbed/cluster/cluster_setup.h"
 #include "testbed/init/certificates.h"
@@ -31,17 +32,42 @@ Result<std::vector<std::string>> ListHostOptions(const InitOptions& options) {
   return MakeInvalidArgument("{} is required when another role has hosts", missing_option);
 }
 
-ClusterConfig DescribeNodes(const InitOptions& options, const std::vector<std::string>& hosts) {
+Scenario MakeScenarioFromOptions(const InitOptions& options) {
   Scenario scenario{.topology = {.origin_link = options.origin_link,
                                  .relay_ingress = options.relay_ingress,
                                  .relay_egress = options.relay_egress,
                                  .relay_buffer = options.relay_buffer},
                     .admission = {}};
-  if (hosts.empty()) return DescribeScenarioCluster(scenario);
-
+  if (options.origin_hosts.empty()) return scenario;
   scenario.topology.origin_count = static_cast<int>(options.origin_hosts.size());
   scenario.topology.relay_count = static_cast<int>(options.relay_hosts.size());
-  ClusterConfig config = DescribeScenarioCluster(scenario);
+  return scenario;
+}
+
+Result<Scenario> LoadMatchingScenario(const InitOptions& options) {
+  WL_ASSIGN_OR_RETURN(Scenario scenario, LoadScenario(options.scenario_file));
+  const ScenarioTopology& topology = scenario.topology;
+  for (const auto& [role, host_count, node_count] :
+       {std::tuple("origin", std::ssize(options.origin_hosts), topology.origin_count),
+        {"relay", std::ssize(options.relay_hosts), topology.relay_count}}) {
+    if (host_count == 0 || host_count == node_count) continue;
+    return MakeInvalidArgument("--{0} has {1} hosts, but the scenario's topology.{0}_count = {2}",
+                               role, host_count, node_count);
+  }
+  return scenario;
+}
+
+Status CopyScenarioCatalog(const Scenario& scenario, const std::filesystem::path& target) {
+  WL_ASSIGN_OR_RETURN(const std::filesystem::path source, BuildScenarioCatalog(scenario));
+  std::error_code error;
+  std::filesystem::copy(source, target, error);
+  if (!error) return {};
+  return MakeError(ErrorCode::kIo, "cannot copy the catalog to {}: {}", target.string(),
+                   error.message());
+}
+
+void AssignHosts(const InitOptions& options, const std::vector<std::string>& hosts,
+                 ClusterConfig& config) {
   config.stores.resize(options.store_hosts.size());
   config.controllers.resize(options.controller_hosts.size());
   std::map<std::string_view, int> role_counts;
@@ -53,7 +79,7 @@ ClusterConfig DescribeNodes(const InitOptions& options, const std::vector<std::s
     ++host;
   }
 
-  config.regions.clear();
+  if (options.scenario_file.empty()) config.regions.clear();
   for (size_t index = 0; index < config.relays.size(); ++index) {
     RelayConfig& relay = config.relays[index];
     const std::string& option = options.relay_hosts[index];
@@ -61,11 +87,16 @@ ClusterConfig DescribeNodes(const InitOptions& options, const std::vector<std::s
     if (!FindConfigEntry(config.regions, "region", relay.region))
       config.regions.push_back({relay.region});
   }
-  return config;
 }
 
 Status WriteNewConfig(const InitOptions& options, const std::vector<std::string>& hosts) {
-  ClusterConfig config = DescribeNodes(options, hosts);
+  WL_ASSIGN_OR_RETURN(const Scenario scenario, options.scenario_file.empty()
+                                                   ? MakeScenarioFromOptions(options)
+                                                   : LoadMatchingScenario(options));
+  ClusterConfig config = DescribeScenarioCluster(scenario);
+  if (!hosts.empty()) AssignHosts(options, hosts, config);
+  const bool has_catalog = !options.scenario_file.empty() && scenario.catalog.title_count > 0;
+  if (has_catalog) config.catalog.directory = "catalog";
   const bool is_local = std::ranges::all_of(
       config.ListNodes(), [](const NodeConfig* node) { return node->host == kLoopbackHost; });
   if (options.uses_tls || !is_local) config.tls = {"ca.pem", "node.pem", "node.key"};
@@ -85,6 +116,9 @@ Status WriteNewConfig(const InitOptions& options, const std::vector<std::string>
   const std::string text = FormatClusterConfig(config);
   WL_RETURN_IF_ERROR(ParseClusterConfig(text, options.directory));
   WL_RETURN_IF_ERROR(CreateDirectories(options.directory));
+  if (has_catalog) {
+    WL_RETURN_IF_ERROR(CopyScenarioCatalog(scenario, options.directory / config.catalog.directory));
+  }
   WL_RETURN_IF_ERROR(CreateMissingSecrets(options.directory, config));
   return WriteFileAtomically(options.directory / kClusterConfigFileName, text);
 }

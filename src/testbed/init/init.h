@@ -16,6 +16,9 @@ struct InitOptions {
   std::vector<std::string> origin_hosts;
   std::vector<std::string> relay_hosts;  // "HOST" or "HOST=REGION".
 
+  // If not empty, this scenario supplies the links, buffers, regions, admission settings and
+  // generated titles of a test cluster.
+  std::filesystem::path scenario_file;
   Rate origin_link = 1_Gbps;
   Rate relay_ingress = 1_Gbps;
   Rate relay_egress = 1_Gbps;
