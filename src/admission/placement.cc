@@ -142,6 +142,12 @@ class PathSearch {
                                           is_kept ? &edit_.former_load().backup_fetch : nullptr)};
     });
     if (!failure) return std::nullopt;
+    // An unreachable origin may have failed, and then the relay must be able to leave it.
+    if (!origins.empty() && !state_.topology.AcceptsPlans(draft_.path.origin) &&
+        rules_.priority >= Priority::kUrgent) {
+      draft_.path.backup_origin = origins.front();
+      return std::nullopt;
+    }
     draft_.path.backup_origin.reset();
     const bool is_required =
         draft_.uses_origin() &&

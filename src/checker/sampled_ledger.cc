@@ -77,7 +77,7 @@ void SampledLedger::ApplyStreamRecord(const pb::StreamRecord& record) {
                     "the schedule of stream {:016x} is not in the catalog", record.stream_id());
   }
   // A suspended stream that resumes is not a new admission, and may use the spare.
-  if (previous || record.cause() == pb::CAUSE_RESUME) return;
+  if (previous || record.cause() == pb::CAUSE_RESUME || record.cause() == pb::CAUSE_SEEK) return;
   for (const Claim& claim : claims) {
     const std::optional<std::string> excess = FindExcess(claim);
     if (!excess) continue;

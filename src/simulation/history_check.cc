@@ -33,6 +33,18 @@ void ExcuseHiddenViewers(const DurableLog& log, History& history) {
   }
 }
 
+Duration GetFailoverTarget(const Scenario& scenario) {
+  using enum FaultAction;
+  Duration target = 500ms;
+  for (const Fault& fault : scenario.faults) {
+    if (fault.action != kPause && fault.action != kIsolate && fault.action != kPowerLoss) continue;
+    // A relay that only stops receiving goes silent after one more write.
+    const bool sends_again = fault.direction == IsolationDirection::kInbound;
+    target = std::max(target, 2s + (sends_again ? kMaxWriteInterval : 0s));
+  }
+  return target;
+}
+
 void CheckTargets(const Scenario& scenario, const HistoryReport& report, SimulatedWorld& world) {
   if (report.suspended_count > 0) {
     world.ReportViolation(fmt::format("{} streams were suspended", report.suspended_count));
@@ -41,7 +53,7 @@ void CheckTargets(const Scenario& scenario, const HistoryReport& report, Simulat
     if (duration > limit)
       world.ReportViolation(fmt::format("{} is {:.3f}", name, ToSeconds(duration)));
   };
-  check_duration("max_failover_s", report.max_failover, 2s);
+  check_duration("max_failover_s", report.max_failover, GetFailoverTarget(scenario));
   check_duration("max_admission_outage_s", report.max_admission_outage, 1500ms);
   // A takeover restarts the timeouts of vanished viewers.
   if (scenario.faults.empty()) check_duration("max_reclaim_s", report.max_reclaim, 15s);
