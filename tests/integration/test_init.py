@@ -39,8 +39,8 @@ def test_multi_machine_configuration_runs_with_tls(tmp_path):
                 stack.callback(
                     stack.enter_context(subprocess.Popen([EXECUTABLE, *line.split()[1:]])).kill)
 
-        status_command = ["status", "--url", lines[-1].split()[-1], "--ca-file",
-                          tmp_path / "ca.pem", "--token-file", tmp_path / "operator_token", "--json"]
+        status_command = ["status", "--json", "--url", lines[-1].split()[-1], "--ca-file",
+                          tmp_path / "ca.pem", "--token-file", tmp_path / "operator_token"]
         wait_until(lambda: "relay-1" in run_wavelength(*status_command, check=False).stdout, 120)
 
         etcd_request = ["curl", "--silent", "--fail", "--noproxy", "*", "--cacert",

@@ -1,0 +1,51 @@
+# Partial partitions and duplicate calls
+
+Three defects that faults on a saturated cluster exposed. The runs had 5 relays, 4 origins, about 480
+viewers and `byte_scale` 1/16, on a shared machine. Each figure is one run, and other parts changed
+between runs.
+
+## A relay without origins
+
+The relay served its buffer and then went silent, and each client waited 1.2 s more with a buffer that
+was already draining. The relay now closes a viewer's connection once both origins of the stream are
+down.
+
+| | `max_failover_s` | Stalls that break P4 |
+|---|---|---|
+| Before | 2.86 | 2 |
+| Closing at once | 1.47 | 0 |
+
+The cost: if both origins have really failed, the viewer loses what the relay had buffered.
+
+## A relay without viewers
+
+The relay still answered the controller. Once its viewers had left it was the emptiest relay, so it
+drew new streams and reconnections, each of which waited 1.2 s for silence. One stream failed over,
+reconnected to the same relay and stalled for 1.9 s. `RelayQuarantine` now drains a relay for 4 to 32 s
+when a quarter of its clients report it within 2 s.
+
+- Marking the relay unreachable was rejected without a trial. A congested relay can also draw reports,
+  and the streams of an unreachable relay cannot be renegotiated.
+- The first version never triggered. It counted clients by quota key, and all simulated viewers share
+  an address. It now counts streams when the quota is off.
+- The gain is the missing stall, and not startup time. `startup_p99_ms` was 2,024 without the
+  quarantine and 1,806 with it, because streams still go to the relay until the reports arrive, and
+  again at each trial.
+
+## Wrong bytes after a duplicate call
+
+After a power loss of the whole cluster, viewers received 241 corrupt frames. A client had hedged a
+locate call and was reading from the first answer. The duplicate was planned later, from the position
+that both stated, and that plan added a rendition switch. The client had already read past the switch,
+so its next relay continued in mid-frame with the other rendition.
+
+The controller had assumed that a client that asks for a relay is receiving nothing. Now a second
+answer to one call never changes the stream's splices. A switch that a reconnection adds also stays
+unresolved until the relay reports the viewer, which covers a duplicate that reaches a new leader.
+Both tests of `repeated_locate_test.cc` failed before these changes.
+
+## Not changed
+
+A takeover restarts the 9 s timeout of silent viewers, so `max_reclaim_s` rose from 13.8 s to 20-22 s in
+runs with a takeover. A shorter timeout would free a few reservations sooner, at the risk of ending the
+streams of viewers that could not reach a controller.
