@@ -9,6 +9,8 @@ namespace http = boost::beast::http;
 using boost::beast::error_code;
 using boost::beast::string_view;
 
+constexpr std::string_view kShortestChunkedBody = "0\r\n\r\n";
+
 template <bool kIsRequest>
 class BeastParser final : public HttpParser, http::basic_parser<kIsRequest> {
   using Base = http::basic_parser<kIsRequest>;
@@ -22,6 +24,8 @@ class BeastParser final : public HttpParser, http::basic_parser<kIsRequest> {
 
   Result<size_t> Parse(std::string_view input, const BodySink& sink) override {
     if (input.empty() || is_done()) return 0;
+    // Beast 1.81 fails an assertion if it gets a prefix of an empty chunked body twice.
+    if (expects_first_chunk_ && input.size() < kShortestChunkedBody.size()) return 0;
     sink_ = &sink;
     Base::eager(is_header_done());
     error_code error;
@@ -68,6 +72,7 @@ class BeastParser final : public HttpParser, http::basic_parser<kIsRequest> {
 
   void on_header_impl(error_code&) override {
     head_.keeps_alive = Base::keep_alive();
+    expects_first_chunk_ = Base::chunked();
     if (const auto length = Base::content_length()) {
       head_.content_length = Bytes(static_cast<int64_t>(*length));
     }
@@ -83,11 +88,14 @@ class BeastParser final : public HttpParser, http::basic_parser<kIsRequest> {
   }
 
   void on_body_init_impl(const boost::optional<uint64_t>&, error_code&) override {}
-  void on_chunk_header_impl(uint64_t, string_view, error_code&) override {}
+  void on_chunk_header_impl(uint64_t, string_view, error_code&) override {
+    expects_first_chunk_ = false;
+  }
   void on_finish_impl(error_code&) override {}
 
   HttpHead head_;
   size_t fields_size_ = 0;
+  bool expects_first_chunk_ = false;
   const BodySink* sink_ = nullptr;
 };
 
