@@ -9,7 +9,7 @@
 namespace wavelength {
 namespace {
 
-constexpr Rate kTypicalReservedRate = 3_Mbps;
+constexpr Rate kMeanTitleRate = 1600_kbps;
 // After a repair: for detecting the node, re-protecting streams and rebuilding their guard time.
 constexpr Duration kRecoveryInterval = 15s;
 
@@ -52,24 +52,26 @@ class PlanGenerator {
   void DrawCluster() {
     scenario_.catalog = {.title_count = DrawInteger(1, 6),
                          .duration = {15s, 120s},
-                         .mean_rate = {800_kbps, 2400_kbps},
+                         .mean_rate = {kMeanTitleRate / 2, kMeanTitleRate * 3 / 2},
                          .replica_count = DrawInteger(2, 3),
                          .keyframe_interval = Choose({1s, 2s})};
-    viewer_count_ = DrawInteger(15, 60);
+    viewer_count_ = DrawInteger(20, 100);
     ScenarioTopology& topology = scenario_.topology;
     topology.region_count = Choose({1, 1, 1, 2});
     topology.shard_count = DrawInteger(1, topology.region_count);
     topology.origin_count = DrawInteger(2, 4);
     topology.relay_count = topology.region_count * DrawInteger(2, 4);
-    // Each resource is scarce in some plans and ample in others.
-    const auto draw_link = [this](int node_count) {
-      return std::max(
-          (kTypicalReservedRate * viewer_count_ / node_count).ScaleBy(Choose({1.0, 2.0, 6.0})),
-          30_Mbps);
+    // The load fills one class of links; each other class is nearly full or ample.
+    bottleneck_index_ = DrawInteger(0, 2);
+    const auto draw_link = [this](int class_index, int node_count) {
+      const double factor =
+          class_index == bottleneck_index_ ? Choose({0.6, 1.0, 1.5}) : Choose({1.5, 3.0, 8.0});
+      return std::max((kMeanTitleRate * viewer_count_ / node_count).ScaleBy(factor), 20_Mbps);
     };
-    topology.origin_link = draw_link(topology.origin_count) * topology.shard_count;
-    topology.relay_ingress = draw_link(topology.relay_count);
-    topology.relay_egress = draw_link(topology.relay_count);
+    topology.origin_link =
+        std::max(draw_link(0, topology.origin_count), 20_Mbps * topology.shard_count);
+    topology.relay_ingress = draw_link(1, topology.relay_count);
+    topology.relay_egress = draw_link(2, topology.relay_count);
     topology.relay_buffer = Choose({32_MiB, 128_MiB, 1_GiB});
 
     AdmissionConfig& admission = scenario_.admission;
@@ -105,7 +107,7 @@ class PlanGenerator {
     const double max_gap_seconds = Choose({1.0, 4.0, 10.0});
     for (Duration time = DrawDuration(1, 12); time < last_repair_time;) {
       const Duration repair_time =
-          std::min(time + DrawDuration(0.01, Choose({0.5, 3.0, 15.0})), last_repair_time);
+          std::min(time + DrawDuration(0.01, Choose({0.5, 3.0, 15.0, 15.0})), last_repair_time);
       DrawFault(time, repair_time);
       time = plan_.has_overlapping_faults ? time + DrawDuration(0, max_gap_seconds)
                                           : repair_time + kRecoveryInterval;
@@ -158,9 +160,10 @@ class PlanGenerator {
   std::pair<std::string, Rate> DrawLink() {
     const RelayConfig relay = Choose(cluster_.relays);
     const OriginConfig origin = Choose(cluster_.origins);
-    return Choose<std::pair<std::string, Rate>>({{origin.name + "/egress", origin.egress},
-                                                 {relay.name + "/ingress", relay.ingress},
-                                                 {relay.name + "/egress", relay.egress}});
+    const std::vector<std::pair<std::string, Rate>> links{{origin.name + "/egress", origin.egress},
+                                                          {relay.name + "/ingress", relay.ingress},
+                                                          {relay.name + "/egress", relay.egress}};
+    return links[Choose({bottleneck_index_, bottleneck_index_, DrawInteger(0, 2)})];
   }
 
   Rate DrawReducedRate(Rate rate) {
@@ -190,6 +193,7 @@ class PlanGenerator {
   Scenario& scenario_ = plan_.scenario;
   ClusterConfig cluster_;
   int viewer_count_ = 0;
+  int bottleneck_index_ = 0;  // Origin egress, relay ingress or relay egress.
 };
 
 }  // namespace

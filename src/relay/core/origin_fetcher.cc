@@ -104,6 +104,9 @@ bool OriginFetcher::TrySwitchOrigin(RelayStream& stream, Instant now) {
   if (monitor_.IsDown(stream.alternate_origin())) return false;
   stream.SwitchOrigin(now);
   ++counters_.origin_switch_count;
+  if (!stream.plan().is_excerpt && stream.TakeOffPlanReport(now)) {
+    effects_.SendReport(stream.MakeReport(pb::REPORT_OFF_PLAN, now));
+  }
   return true;
 }
 
