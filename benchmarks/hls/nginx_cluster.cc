@@ -15,6 +15,7 @@ constexpr std::string_view kConfigFormat = R"(
 daemon off;
 user root;
 pid nginx.pid;
+error_log stderr emerg;  # The cache loader reports each file that is evicted during its scan.
 events {{ worker_connections 8192; }}
 http {{
   access_log off;

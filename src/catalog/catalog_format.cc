@@ -127,6 +127,11 @@ Result<TitleIndexEntry> ReadIndexEntry(WordReader& reader, std::span<const Packe
                              QuoteText(entry.metadata.id));
   }
   if (auto& recipe = entry.metadata.recipe) {
+    if (entry.rendition_count < 1 || entry.rendition_count > kMaxSyntheticRenditionCount) {
+      return MakeDataLossError("synthetic title {} has {} renditions; expected 1 to {}",
+                               QuoteText(entry.metadata.id), entry.rendition_count,
+                               kMaxSyntheticRenditionCount);
+    }
     if (trace_number != 0) recipe->trace = traces[trace_number - 1];
     WL_RETURN_IF_ERROR(ValidateSyntheticRecipe(*recipe));
   }
@@ -158,7 +163,10 @@ Result<TitleList> DecodeCatalog(WordSpan words, const std::shared_ptr<const void
   WL_ASSIGN_OR_RETURN(const WordSpan index, ReadVerifiedIndex(file_reader));
   WordReader index_reader(index);
   std::vector<PackedTrace> traces(index_reader.ReadCount());
-  for (PackedTrace& trace : traces) trace = index_reader.ReadWords(index_reader.ReadWord());
+  for (PackedTrace& trace : traces) {
+    trace = index_reader.ReadWords(index_reader.ReadWord());
+    WL_RETURN_IF_ERROR(ValidatePackedTrace(trace));
+  }
 
   TitleList titles(index_reader.ReadCount());
   for (auto& title : titles) {

@@ -1,5 +1,7 @@
 #include "media/synthetic_recipe.h"
 
+#include <algorithm>
+
 #include "media/synthetic_cursor.h"
 #include "media/synthetic_frame.h"
 
@@ -10,6 +12,16 @@ std::vector<uint64_t> PackTrace(const FrameIndex& trace) {
   for (const uint64_t size : trace.frame_sizes) entries.push_back(entries.back() + 2 * size);
   for (const uint32_t keyframe : trace.keyframes) entries[keyframe] |= 1;
   return entries;
+}
+
+Status ValidatePackedTrace(PackedTrace trace) {
+  const auto get_offset = [](uint64_t entry) { return Bytes(static_cast<int64_t>(entry / 2)); };
+  if (trace.empty() || !std::ranges::is_sorted(trace, {}, get_offset) ||
+      get_offset(trace.back()) > kMaxRenditionSize) {
+    return MakeError(ErrorCode::kDataLoss, "a trace's offsets do not ascend to at most {} bytes",
+                     kMaxRenditionSize.count());
+  }
+  return {};
 }
 
 Status ValidateSyntheticRecipe(const SyntheticRecipe& recipe) {

@@ -38,6 +38,8 @@ using PackedTrace = std::span<const uint64_t>;
 
 // `trace` must satisfy ValidateFrameIndex.
 std::vector<uint64_t> PackTrace(const FrameIndex& trace);
+// Checks every entry of a trace that was read from a file.
+Status ValidatePackedTrace(PackedTrace trace);
 
 // Determines each frame size of a synthetic title, identically on every machine and release.
 // All renditions have the same keyframes.

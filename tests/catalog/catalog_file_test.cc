@@ -86,6 +86,23 @@ TEST_F(CatalogFileTest, DetectsEveryTruncationAndChangedWord) {
   }
 }
 
+TEST_F(CatalogFileTest, RefusesAnInvalidRecipeWithACorrectChecksum) {
+  const auto decode_title = [](PackedTrace trace, int rendition_count) {
+    PrecomputedTitle title = MakeShortTitle({.id = "a"});
+    title.entry.metadata.recipe = {{.duration = 6s, .frame_count = 150}, trace};
+    title.entry.rendition_count = rendition_count;
+    return DecodeCatalog(EncodeCatalog({&title, 1}), nullptr);
+  };
+  EXPECT_THAT(decode_title({{1, 80, 40}}, 2).error().message, HasSubstr("do not ascend"));
+  EXPECT_THAT(decode_title({{1, 40, 80}}, 9).error().message, HasSubstr("has 9 renditions"));
+}
+
+TEST_F(CatalogFileTest, RefusesALadderWithZeroDuration) {
+  std::vector<uint64_t> words = MakeShortTitle({.id = "a"}).ladder_words;
+  *std::ranges::find(words, Duration(2s).count()) = 0;  // The step of the keyframe times.
+  EXPECT_FALSE(DecodeLadder(words));
+}
+
 TEST_F(CatalogFileTest, ErrorsNameTheFileAndTheCause) {
   std::vector<uint64_t> newer = EncodeCatalog(MakeTitles());
   newer[1] = 99;

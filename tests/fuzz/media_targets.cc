@@ -2,6 +2,8 @@
 
 #include <sys/socket.h>
 
+#include <ranges>
+
 #include "catalog/generated_catalog.h"
 #include "ingest/h264_access_unit.h"
 #include "ingest/ts_writer.h"
@@ -33,10 +35,12 @@ std::vector<ParsedFrame> ParseFrames(const FrameParserOptions& options, std::str
   return frames;
 }
 
-// The frames cover the input, and do not depend on how it is divided into reads.
+// The frames cover the input. Up to the first corrupt one, they do not depend on the read size.
 bool CheckFrameParser(const FrameParserOptions& options, std::string_view input) {
   const std::vector<ParsedFrame> frames = ParseFrames(options, input, input.size());
-  WL_CHECK(frames == ParseFrames(options, input, 1 + input.size() % 200));
+  const std::vector<ParsedFrame> split_frames = ParseFrames(options, input, 1 + input.size() % 200);
+  const auto valid_prefix = std::views::take_while(std::not_fn(&ParsedFrame::is_corrupt));
+  WL_CHECK(std::ranges::equal(frames | valid_prefix, split_frames | valid_prefix));
   Bytes total_size;
   for (const ParsedFrame& frame : frames) total_size += frame.size;
   WL_CHECK(total_size == Bytes(std::ssize(input)));

@@ -69,6 +69,7 @@ SeedInputs MakeCatalogFileSeeds() {
 
 const FuzzRegistration kCatalogFile("catalog_file", {FuzzCatalogFile, MakeCatalogFileSeeds});
 
+// Lookups must stay in bounds. Only the checksum protects the values between a column's ends.
 bool FuzzCatalogLadder(std::string_view input) {
   const std::vector<uint64_t> words = CopyToWords(input);
   const Result<std::vector<Rendition>> ladder = DecodeLadder(words);
@@ -76,11 +77,11 @@ bool FuzzCatalogLadder(std::string_view input) {
   for (const Rendition& rendition : *ladder) {
     const KeyframeTable& keyframes = rendition.keyframes();
     const Duration time = rendition.duration() / 2;
-    WL_CHECK(rendition.mean_rate() > Rate());
+    WL_CHECK(rendition.mean_rate() >= Rate());
     WL_CHECK(keyframes.FindAtOrBeforeTime(time) < keyframes.size());
     WL_CHECK(keyframes.FindAtOrAfterOffset(rendition.size() / 2) <= keyframes.size());
     for (const StoredSchedule& schedule : rendition.schedules()) {
-      WL_CHECK(schedule.EvaluateOffset(time) >= 0_B);
+      WL_CHECK(schedule.FindPointAfter(time) <= schedule.point_count());
     }
   }
   return true;

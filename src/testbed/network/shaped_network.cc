@@ -96,15 +96,16 @@ Status ShapedNetwork::ConfigureHosts() const {
   return {};
 }
 
+// The route gives other servers, such as nginx, the congestion control that the nodes select.
 Status ShapedNetwork::ConfigureHost(const Host& host) {
   const NetworkNamespace& network = host.network_namespace;
-  WL_RETURN_IF_ERROR(
-      network.RunScript("ip", fmt::format("link set lo up\n"
-                                          "link set {0} arp off addrgenmode none\n"
-                                          "link set {0} up\n"
-                                          "address add {1} dev {0}\n"
-                                          "route add default via {2} dev {0} onlink\n",
-                                          kHostDevice, host.address, kRouterAddress)));
+  WL_RETURN_IF_ERROR(network.RunScript(
+      "ip", fmt::format("link set lo up\n"
+                        "link set {0} arp off addrgenmode none\n"
+                        "link set {0} up\n"
+                        "address add {1} dev {0}\n"
+                        "route add default via {2} dev {0} onlink congctl cubic\n",
+                        kHostDevice, host.address, kRouterAddress)));
   if (!host.egress) return {};
   std::string script = FormatShaperCreation(kHostDevice, kEgressSelector, *host.egress);
   if (host.ingress) script += FormatRequestBypass(kHostDevice, kRelayRequestSelector);

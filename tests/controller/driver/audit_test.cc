@@ -102,6 +102,19 @@ TEST_F(AuditArchiveTest, NamesADamagedFile) {
   EXPECT_THAT(status.error().message, testing::HasSubstr(first_file.filename().string()));
 }
 
+TEST_F(AuditArchiveTest, RebuildsAnIndexWithADamagedSummary) {
+  AuditArchive archive = OpenArchive();
+  AppendBatches(archive, {1, 100});
+  const auto index_file = std::filesystem::path(first_file).replace_extension(".index");
+  // The high bytes of both sequences, the least time, the data size and the entry count.
+  for (const int offset : {15, 23, 31, 47, 55}) {
+    std::fstream(index_file).seekp(offset).put(0x40);
+    AuditArchive reopened = OpenArchive();
+    reopened.EnforceRetention(kLogStartTime);
+    EXPECT_EQ(ListSequences(reopened), ExpandRange({1, 100})) << offset;
+  }
+}
+
 TEST_F(AuditArchiveTest, RetentionDeletesTheOldestBatches) {
   AuditArchive archive = OpenArchive();
   AppendBatches(archive, {1, 1000});

@@ -50,6 +50,10 @@ Status CheckMagic(const FileDescriptor& file, std::string_view expected) {
   return MakeError(ErrorCode::kDataLoss, "the file does not start with {}", expected);
 }
 
+std::string FormatDataFileName(uint64_t begin_sequence) {
+  return fmt::format("{:020}.log", begin_sequence);
+}
+
 Bytes GetEntryOffset(size_t index) {
   return kMagicSize +
          1_B * (sizeof(AuditSegment::Summary) + index * sizeof(AuditSegment::IndexEntry));
@@ -64,7 +68,7 @@ Bytes AuditSegment::Summary::GetTotalSize() const {
 Result<std::shared_ptr<AuditSegment>> AuditSegment::Create(const std::filesystem::path& directory,
                                                            const pb::LogBatch& first_batch) {
   auto segment = std::make_shared<AuditSegment>();
-  segment->data_path_ = directory / fmt::format("{:020}.log", first_batch.sequence());
+  segment->data_path_ = directory / FormatDataFileName(first_batch.sequence());
   segment->summary_.data_size = kMagicSize;
   const auto write_file = [&]() -> Status {
     WL_ASSIGN_OR_RETURN(segment->file_,
@@ -183,8 +187,20 @@ Status AuditSegment::LoadSummary() {
   WL_ASSIGN_OR_RETURN(const FileDescriptor file, OpenFile(GetIndexPath(), O_RDONLY));
   WL_RETURN_IF_ERROR(CheckMagic(file, kIndexMagic));
   WL_RETURN_IF_ERROR(ReadAt(file, kMagicSize, &summary_, 1));
-  IndexEntry last_entry;
-  return ReadAt(file, GetEntryOffset(summary_.entry_count - 1), &last_entry, 1);
+  // The summary has no checksum. A wrong one would hide batches, or make retention delete them.
+  std::error_code error;
+  const uintmax_t data_size = std::filesystem::file_size(data_path_, error);
+  const uintmax_t entries_size =
+      std::filesystem::file_size(GetIndexPath(), error) - GetEntryOffset(0).count();
+  if (data_path_.filename() != FormatDataFileName(summary_.begin_sequence) ||
+      summary_.entry_count != entries_size / sizeof(IndexEntry) ||
+      summary_.end_sequence <= summary_.begin_sequence ||
+      summary_.end_sequence - summary_.begin_sequence > summary_.entry_count ||
+      summary_.min_time > summary_.max_time || summary_.data_size < kMagicSize ||
+      std::cmp_greater(summary_.data_size.count(), data_size)) {
+    return MakeError(ErrorCode::kDataLoss, "the summary contradicts the segment's files");
+  }
+  return {};
 }
 
 void AuditSegment::IndexBatch(const pb::LogBatch& batch, Bytes end_offset) {
