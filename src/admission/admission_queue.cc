@@ -12,7 +12,7 @@ constexpr size_t kMaxChangesPerCall = 256;
 
 // A request is queued if the forecast for this multiple of the demand ahead of it, plus the margin,
 // is within its max_wait. The stated wait is about twice that, if max_wait permits.
-constexpr double kDemandSafetyFactor = 1.3;
+constexpr double kDemandSafetyFactor = 2;
 constexpr Duration kWaitMargin = 3s;
 // A timeout is decided this long before the deadline, so that its answer is on time even across a
 // controller takeover.
@@ -89,9 +89,7 @@ void AdmissionQueue::JoinQueue(const PlannedStream& stream, const Shortage& shor
   queue.arrivals.emplace(stream.reservation.planned_at, stream.id);
   queue.demand += GetRequestedRate(stream);
   if (shortage.resource) queue.shortage = shortage;
-  if (key != MakeRegionKey(*stream.region)) {
-    ++state_.ledger.GetResource(*shortage.resource).budget.queue_length;
-  }
+  if (key != MakeRegionKey(*stream.region)) PublishFirstArrival(queue);
 }
 
 void AdmissionQueue::LeaveQueue(const PlannedStream& stream) {
@@ -100,9 +98,13 @@ void AdmissionQueue::LeaveQueue(const PlannedStream& stream) {
   Queue& queue = queues_.at(key);
   queue.arrivals.erase({stream.reservation.planned_at, stream.id});
   queue.demand -= GetRequestedRate(stream);
-  if (key != MakeRegionKey(*stream.region)) {
-    --state_.ledger.GetResource(*queue.shortage.resource).budget.queue_length;
-  }
+  if (key != MakeRegionKey(*stream.region)) PublishFirstArrival(queue);
+}
+
+void AdmissionQueue::PublishFirstArrival(const Queue& origin_queue) {
+  const auto& arrivals = origin_queue.arrivals;
+  state_.ledger.GetResource(*origin_queue.shortage.resource).budget.first_arrival_time =
+      arrivals.empty() ? LedgerTime::max() : arrivals.begin()->first;
 }
 
 PlacementFailure AdmissionQueue::FindWaitingShortage(const Region& region) const {
@@ -112,28 +114,33 @@ PlacementFailure AdmissionQueue::FindWaitingShortage(const Region& region) const
   return queue->second.shortage;
 }
 
-Duration AdmissionQueue::ForecastWait(QueueKey key, Rate demand, Duration horizon) {
-  const Rate departures_per_second =
-      queues_[key]
-          .GetDepartedRate(state_.now())
-          .ScaleBy(kTrustedDepartureFraction / ToSeconds(kDepartureTimeConstant));
+Duration AdmissionQueue::ForecastWait(const PlannedStream& stream, const Shortage& shortage,
+                                      Duration horizon) {
+  const LedgerTime now = state_.now();
+  const QueueKey key = ChooseQueue(stream, shortage);
+  const Queue& queue = queues_[key];
+  const Rate departures_per_second = queue.GetDepartedRate(now).ScaleBy(
+      kTrustedDepartureFraction / ToSeconds(kDepartureTimeConstant));
+  // The full link stands for each of the links that the queue waits for.
+  const size_t link_count = key == MakeRegionKey(*stream.region) ? stream.region->relays.size() : 1;
+
+  Rate demand = queue.demand.ScaleBy(kDemandSafetyFactor) + GetRequestedRate(stream);
   Duration wait{};
   for (; demand > Rate() && wait < horizon; wait += 1s) {
     demand -= departures_per_second;
-    const auto entry = ending_rates_.find({key, (state_.now() + wait) / 1s});
+    const auto entry = ending_rates_.find({key, (now + wait) / 1s});
     if (entry != ending_rates_.end()) demand -= entry->second;
+    if (wait == kLoadDeclineTime && shortage.resource) {
+      demand -= state_.ledger.FindLoadDecline(*shortage.resource) * link_count;
+    }
   }
-  return wait;
+  // The oldest request shows delays that the ledger cannot predict, such as a missing backup.
+  return queue.arrivals.empty() ? wait : std::max(wait, 2 * (now - queue.arrivals.begin()->first));
 }
 
 std::optional<Refusal> AdmissionQueue::Enqueue(const PlannedStream& stream,
                                                const Shortage& shortage, Duration max_wait) {
-  const QueueKey key = ChooseQueue(stream, shortage);
-  const Queue& queue = queues_[key];
-  const Rate demand = queue.demand.ScaleBy(kDemandSafetyFactor) + GetRequestedRate(stream);
-  Duration forecast = ForecastWait(key, demand, std::max(max_wait, kMaxRetryAfter));
-  // The oldest request shows delays that the ledger cannot predict, such as a missing backup.
-  if (!queue.arrivals.empty()) forecast = std::max(forecast, 2 * (state_.now() - queue.arrivals.begin()->first));
+  const Duration forecast = ForecastWait(stream, shortage, std::max(max_wait, kMaxRetryAfter));
   const Duration min_wait = forecast + kWaitMargin;
   if (min_wait > max_wait) return Refusal{shortage.reason, shortage.resource, "", forecast};
   if (std::ssize(queue_keys_) >= state_.config.max_queue_length) {
@@ -153,9 +160,7 @@ bool AdmissionQueue::ServeHead(QueueKey key, Queue& queue, std::vector<StreamCha
   const StreamEntry& entry = state_.streams.GetEntry(queue.arrivals.begin()->second);
   if (entry.is_pending) return false;
   const PlannedStream& stream = *entry.stream;
-  const bool is_origin_queue = key != MakeRegionKey(*stream.region);
-  const auto failure = PlanAdmission(
-      state_, stream, is_origin_queue ? Priority::kOriginQueue : Priority::kAdmission);
+  const auto failure = PlanAdmission(state_, stream);
   if (!failure) {
     changes.push_back({stream.id, pb::CAUSE_DEQUEUE, pb::CLOCK_STARTS_ON_CONNECT});
     return true;

@@ -52,8 +52,10 @@ class AdmissionQueue final : public ReservationObserver {
   void JoinQueue(const PlannedStream& stream, const Shortage& shortage);
   void LeaveQueue(const PlannedStream& stream);
   void CountEndTime(QueueKey key, const PlannedStream& stream, int sign);
-  // How long until streams of a total rate of `demand` have ended. The result is at most `horizon`.
-  Duration ForecastWait(QueueKey key, Rate demand, Duration horizon);
+  void PublishFirstArrival(const Queue& origin_queue);
+  // How long until enough capacity is freed for `stream` and the requests ahead of it. It looks no
+  // further than `horizon`.
+  Duration ForecastWait(const PlannedStream& stream, const Shortage& shortage, Duration horizon);
   // False if the request stays at the head of the queue.
   bool ServeHead(QueueKey key, Queue& queue, std::vector<StreamChange>& changes);
 

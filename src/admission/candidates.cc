@@ -50,19 +50,19 @@ class TopNodes {
 };
 
 // The free fraction of the resource; below -1 if it is closed or has not been measured.
-double ScoreResource(PlannerState& state, ResourceId id, Priority priority) {
+double ScoreResource(PlannerState& state, ResourceId id, const PlacementRules& rules) {
   LedgerResource& resource = state.ledger.GetResource(id);
   const ResourceBudget& budget = resource.budget;
   const double free_fraction = resource.FindHeadroom() / std::max<double>(budget.limit, 1);
-  const bool is_blocked = budget.measured == 0 || IsClosed(budget, priority, state.now());
+  const bool is_blocked = budget.measured == 0 || IsClosed(budget, rules, state.now());
   return is_blocked ? free_fraction - 2 : free_fraction;
 }
 
 double ScoreRelay(PlannerState& state, const PlannedStream& stream, NodeIndex relay,
-                  Priority priority) {
+                  const PlacementRules& rules) {
   double score = 1;
   for (const ResourceKind kind : kRelayResourceKinds) {
-    score = std::min(score, ScoreResource(state, {relay, kind}, priority));
+    score = std::min(score, ScoreResource(state, {relay, kind}, rules));
   }
   if (score > 0 && state.cache.FindCopy(stream.title_version(), relay) != nullptr) {
     const LoadUnits rate =
@@ -80,21 +80,21 @@ bool IsEligible(const PlannerState& state, std::optional<NodeIndex> node,
 // The shortage if each of `nodes` is not up, or lacks `floor` on one of its `links`.
 PlacementFailure CheckAnyNode(PlannerState& state, std::span<const NodeIndex> nodes,
                               std::span<const ResourceKind> links, LoadUnits floor,
-                              Priority priority) {
+                              const PlacementRules& rules) {
   Shortage shortage{RefusalReason::kNodeUnavailable};
-  int min_queue_length = std::numeric_limits<int>::max();
+  LedgerTime latest_arrival = LedgerTime::min();  // Identifies the queue with the shortest wait.
   for (const NodeIndex node : nodes) {
     if (!state.topology.IsUp(node)) continue;
     const auto full_link = std::ranges::find_if(links, [&](ResourceKind kind) {
       LedgerResource& link = state.ledger.GetResource({node, kind});
-      return IsClosed(link.budget, priority, state.now()) ||
-             link.FindHeadroom() < floor + ComputeSeekHeadroom(link.budget, {priority});
+      return IsClosed(link.budget, rules, state.now()) ||
+             link.FindHeadroom() < floor + ComputeSeekHeadroom(link.budget, rules);
     });
     if (full_link == links.end()) return std::nullopt;
     const ResourceId id{node, *full_link};
-    const int queue_length = state.ledger.GetResource(id).budget.queue_length;
-    if (queue_length < min_queue_length) shortage = {RefusalReason::kNoCapacity, id};
-    min_queue_length = std::min(min_queue_length, queue_length);
+    const LedgerTime arrival = state.ledger.GetResource(id).budget.first_arrival_time;
+    if (arrival > latest_arrival) shortage = {RefusalReason::kNoCapacity, id};
+    latest_arrival = std::max(latest_arrival, arrival);
   }
   return shortage;
 }
@@ -120,7 +120,7 @@ NodeList RankRelays(PlannerState& state, const PlannedStream& stream, const Plac
   for (size_t i = 0; i < relays.size(); ++i) {
     if (++index == relays.size()) index = 0;
     if (!IsEligible(state, relays[index], rules)) continue;
-    const double score = ScoreRelay(state, stream, relays[index], rules.priority);
+    const double score = ScoreRelay(state, stream, relays[index], rules);
     best.Add(relays[index], score);
     if (score > 0 && ++compared_count == kMaxComparedRelayCount) break;
     if (score > ample_score && ++ample_count == kMaxRankedRelayCount) break;
@@ -150,7 +150,7 @@ NodeList RankOrigins(PlannerState& state, const PlannedStream& stream,
   TopNodes best(origins.size());
   for (const NodeIndex origin : origins) {
     if (!IsEligible(state, origin, rules)) continue;
-    best.Add(origin, ScoreResource(state, {origin, ResourceKind::kEgress}, rules.priority));
+    best.Add(origin, ScoreResource(state, {origin, ResourceKind::kEgress}, rules));
   }
   ranked = best.AppendTo(std::move(ranked));
   if (ranked.empty() && former.has_path() && state.topology.AcceptsPlans(former.path.origin)) {
@@ -205,16 +205,16 @@ NodeList RankBackupOrigins(PlannerState& state, const PlannedStream& stream, Nod
 }
 
 PlacementFailure CheckHeadroom(PlannerState& state, const PlannedStream& stream,
-                               Priority priority) {
+                               const PlacementRules& rules) {
   const LoadUnits floor =
       state.ledger.scale().ConvertLoad(stream.GetCurveRate(stream.renditions.lowest).count());
   const std::span links(kRelayResourceKinds);
-  if (auto failure = CheckAnyNode(state, stream.region->relays, links.first(2), floor, priority)) {
+  if (auto failure = CheckAnyNode(state, stream.region->relays, links.first(2), floor, rules)) {
     return failure;
   }
   if (state.cache.copies_by_title().contains(stream.title_version())) return std::nullopt;
   const NodeList origins = state.topology.FindOrigins(*stream.title);
-  return CheckAnyNode(state, origins, links.first(1), floor, priority);
+  return CheckAnyNode(state, origins, links.first(1), floor, rules);
 }
 
 }  // namespace wavelength

@@ -20,6 +20,7 @@ NodeList RankBackupOrigins(PlannerState& state, const PlannedStream& stream, Nod
 
 // A quick test, before any schedule is joined: the shortage if every relay or every origin lacks
 // room for even the floor of a stream that has no path.
-PlacementFailure CheckHeadroom(PlannerState& state, const PlannedStream& stream, Priority priority);
+PlacementFailure CheckHeadroom(PlannerState& state, const PlannedStream& stream,
+                               const PlacementRules& rules);
 
 }  // namespace wavelength

@@ -13,13 +13,13 @@ constexpr LoadUnits kMaxSeekHeadroom = 12'000;
 LoadUnits ComputeSeekHeadroom(const ResourceBudget& link, const PlacementRules& rules) {
   const LoadUnits headroom =
       std::min(kMaxSeekHeadroom, static_cast<LoadUnits>(kSeekHeadroomFraction * link.limit));
-  if (rules.priority <= Priority::kOriginQueue) return headroom;
+  if (rules.priority == Priority::kAdmission) return headroom;
   return rules.priority <= Priority::kChange && !rules.is_lowest_rendition ? headroom / 3 : 0;
 }
 
-bool IsClosed(const ResourceBudget& budget, Priority priority, LedgerTime now) {
-  return (priority <= Priority::kOriginQueue && now < budget.closed_until) ||
-         (priority == Priority::kAdmission && budget.queue_length > 0);
+bool IsClosed(const ResourceBudget& budget, const PlacementRules& rules, LedgerTime now) {
+  return rules.priority == Priority::kAdmission &&
+         (now < budget.closed_until || budget.first_arrival_time < rules.arrival_time);
 }
 
 PlacementFailure CapacityCheck::CheckCapacities(Shortage shortage, const BlockLoad& load,
@@ -51,7 +51,7 @@ PlacementFailure CapacityCheck::CheckLoad(ResourceId id, const SlotLoad& load,
   }
   LedgerResource& resource = state_.ledger.GetResource(id);
   const Shortage shortage{RefusalReason::kNoCapacity, id};
-  if (IsClosed(resource.budget, rules_.priority, state_.now())) return shortage;
+  if (IsClosed(resource.budget, rules_, state_.now())) return shortage;
 
   const bool is_urgent = rules_.priority == Priority::kUrgent;
   const bool adds_floor = replaced == nullptr || load.floor() > replaced->floor();
@@ -70,7 +70,7 @@ PlacementFailure CapacityCheck::CheckBackup(ResourceId id, NodeIndex failed_node
   LedgerResource& resource = state_.ledger.GetResource(id);
   // On a closed resource, a new stream's backup may share the spare but not enlarge it.
   const bool is_closed =
-      IsClosed(resource.budget, std::max(rules_.priority, Priority::kOriginQueue), state_.now());
+      rules_.priority == Priority::kAdmission && state_.now() < resource.budget.closed_until;
   const LoadUnits max_capacity = resource.budget.limit - (is_closed ? resource.FindHeadroom() : 0);
   return CheckCapacities({RefusalReason::kNoBackup, id}, load, [&](LoadUnits capacity) {
     return resource.load.FitsBackup(failed_node, load, replaced, std::min(capacity, max_capacity));

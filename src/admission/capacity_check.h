@@ -17,7 +17,7 @@ struct FitResult {
 };
 
 // True if streams of a higher priority are waiting for the resource.
-bool IsClosed(const ResourceBudget& budget, Priority priority, LedgerTime now);
+bool IsClosed(const ResourceBudget& budget, const PlacementRules& rules, LedgerTime now);
 
 // The part of a link that a change under `rules` must leave free for seeks and resumes.
 LoadUnits ComputeSeekHeadroom(const ResourceBudget& link, const PlacementRules& rules);

@@ -32,7 +32,7 @@ void Ledger::SetCapacity(NodeIndex node, const NodeDescription& description) {
 void Ledger::SetBudget(ResourceId id, int64_t measured, int64_t limit) {
   ResourceBudget& budget = GetResource(id).budget;
   const LoadUnits measured_units = scale_.ConvertCapacity(std::min(measured, limit));
-  if (measured_units < budget.measured) budget.measured_decreased_at = now_;
+  if (measured_units < budget.measured) budget.capacity_lost_at = now_;
   budget.measured = measured_units;
   budget.limit = scale_.ConvertCapacity(limit);
   if (std::abs(budget.limit - budget.limit_at_hold_down) >
@@ -87,27 +87,26 @@ void Ledger::AddHold(const CapacityHold& hold, int sign) {
   }
 }
 
+void Ledger::RecordUrgentChange(const StreamPath& path) {
+  for (const ResourceId id : ListPathResources(path.relay, path.origin)) {
+    GetResource(id).budget.capacity_lost_at = now_;
+  }
+}
+
 bool Ledger::FitsMeasuredCapacity(const Reservation& reservation) {
-  if (!reservation.has_path()) return true;
   const StreamPath& path = reservation.path;
-  const auto keeps_spare = [&](ResourceId id) {
+  const auto fits = [&](ResourceId id) {
+    const bool is_origin_hop = id.node == path.origin || id.node == path.backup_origin ||
+                               id.kind == ResourceKind::kIngress;
     auto& [budget, load] = GetResource(id);
-    return budget.measured_decreased_at < reservation.planned_at ||
-           load.FindPeakDemand() <= budget.limit;
+    return budget.capacity_lost_at < reservation.planned_at ||
+           (is_origin_hop && !reservation.uses_origin()) ||
+           load.FitsWithSpare(budget.measured - budget.held);
   };
-  const auto backup_resources = ListPathResources(path.backup_relay.value_or(path.relay),
-                                                  path.backup_origin.value_or(path.origin));
-  return std::ranges::all_of(backup_resources, keeps_spare) &&
-         std::ranges::all_of(ListPathResources(path.relay, path.origin), [&](ResourceId id) {
-           const bool is_origin_hop = id.node == path.origin || id.kind == ResourceKind::kIngress;
-           if (is_origin_hop && !reservation.uses_origin()) return true;
-           auto& [budget, load] = GetResource(id);
-           // Without a decrease, the stream has already been checked against the load that is now
-           // held.
-           const bool has_decreased = budget.measured_decreased_at >= reservation.planned_at;
-           return load.FindPeakLoad() + (has_decreased ? budget.held : 0) <= budget.measured &&
-                  keeps_spare(id);
-         });
+  return std::ranges::all_of(ListPathResources(path.relay, path.origin), fits) &&
+         std::ranges::all_of(ListPathResources(path.backup_relay.value_or(path.relay),
+                                               path.backup_origin.value_or(path.origin)),
+                             fits);
 }
 
 std::span<float> Ledger::GetBackupShares(NodeIndex node) {
@@ -129,6 +128,13 @@ void Ledger::AddUnmeasuredDemand(ResourceId link, LoadUnits load) {
   if (now_ >= budget.unmeasured_demand_until) budget.unmeasured_demand = 0;
   budget.unmeasured_demand = std::min(budget.limit, budget.unmeasured_demand + load);
   budget.unmeasured_demand_until = now_ + kUnmeasuredDemandLifetime;
+}
+
+Rate Ledger::FindLoadDecline(ResourceId id) {
+  const std::span peaks(GetResource(id).load.reserved().peaks.excess);
+  const auto later_peaks = peaks.subspan(
+      std::min<size_t>(peaks.size(), (now_ % kBlockDuration + kLoadDeclineTime) / kBlockDuration));
+  return Rate(scale_.ConvertToAmount(FindMaximum(peaks) - FindMaximum(later_peaks)));
 }
 
 Rate Ledger::GetDemand(ResourceId link) {

@@ -16,12 +16,13 @@ struct ResourceBudget {
 
   // Until then, free capacity is kept for streams that have priority over new admissions.
   LedgerTime closed_until = LedgerTime::min();
-  // The number of queued requests that wait for this origin link, ahead of new requests.
-  int queue_length = 0;
+  // The arrival of the oldest request that is queued for this origin link. Later ones must wait.
+  LedgerTime first_arrival_time = LedgerTime::max();
   // Until then, the limit has changed too recently for an upgrade.
   LedgerTime hold_down_until = LedgerTime::min();
   LoadUnits limit_at_hold_down = 0;
-  LedgerTime measured_decreased_at = LedgerTime::min();
+  // When the measurement last fell, or an urgent change last added load.
+  LedgerTime capacity_lost_at = LedgerTime::min();
 
   // The load of recent requests that fitted only the limit.
   LoadUnits unmeasured_demand = 0;
@@ -47,6 +48,8 @@ inline std::array<ResourceId, 4> ListPathResources(NodeIndex relay, NodeIndex or
            {relay, ResourceKind::kBuffer},
            {origin, ResourceKind::kEgress}}};
 }
+
+inline constexpr Duration kLoadDeclineTime = 20s;
 
 // The sum of all reservations of a shard, on every resource and at every future time. It records
 // load and enforces no limit.
@@ -74,7 +77,9 @@ class Ledger {
   void AddReservation(const Reservation& reservation, const StreamLoad& load, int sign);
   void AddHold(const CapacityHold& hold, int sign);
 
-  // True if the resources that `reservation` uses are within their measured capacity.
+  // Records that a change on `path` was checked without the spare, or not at all.
+  void RecordUrgentChange(const StreamPath& path);
+  // False if a resource of `reservation` has lost capacity since it was planned, and is now short.
   bool FitsMeasuredCapacity(const Reservation& reservation);
 
   // The number of streams whose primary path includes `node`.
@@ -87,6 +92,8 @@ class Ledger {
   void CloseToAdmissions(ResourceId id);
   void StartHoldDown(ResourceId link);
   void AddUnmeasuredDemand(ResourceId link, LoadUnits load);
+  // By how much the reserved load falls for good within kLoadDeclineTime, as startups end.
+  Rate FindLoadDecline(ResourceId id);
   Rate GetDemand(ResourceId link);
   ResourceUsage GetUsage(ResourceId id);
 

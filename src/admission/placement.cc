@@ -30,6 +30,7 @@ class PathSearch {
     load_.ComputeSend(draft_, state_.ledger.scale(), state_.now());
     for (const NodeIndex relay : RankRelays(state_, stream_, rules_)) {
       if (TryRelay(relay)) {
+        if (rules_.priority >= Priority::kUrgent) state_.ledger.RecordUrgentChange(draft_.path);
         edit_.Commit(std::move(draft_), load_);
         return std::nullopt;
       }
@@ -157,7 +158,7 @@ class PathSearch {
 
   bool RequiresBackup(size_t configured_node_count, const NodeList& candidates,
                       std::optional<NodeIndex> former_backup) const {
-    if (rules_.priority <= Priority::kOriginQueue) return configured_node_count > 1;
+    if (rules_.priority == Priority::kAdmission) return configured_node_count > 1;
     return rules_.priority < Priority::kUrgent && !candidates.empty() &&
            (former_backup || !former_.has_path());
   }

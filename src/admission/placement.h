@@ -10,7 +10,6 @@ enum class Priority {
   // Measured capacity, less holds and the spare, on resources for which nobody waits. Every backup
   // that the configuration permits is required.
   kAdmission,
-  kOriginQueue,  // The same, ahead of the requests that are queued for an origin.
   // As kChange, but within measured capacity less holds.
   kUpgrade,
   // The limit less the spare. The stream keeps each backup unless no node could provide it.
@@ -37,8 +36,9 @@ struct PlacementRules {
   std::optional<NodeIndex> avoided_node;  // An urgent change uses it if no other node is up.
   // The overcommitted link that the change relieves. It is not checked.
   std::optional<ResourceId> relieved_link;
-  Bytes fetched_offset;              // The end of the valid bytes on required_relay.
-  bool is_lowest_rendition = false;  // The alternative is a longer startup delay.
+  Bytes fetched_offset;                         // The end of the valid bytes on required_relay.
+  LedgerTime arrival_time = LedgerTime::max();  // Of a queued request.
+  bool is_lowest_rendition = false;             // The alternative is a longer startup delay.
 };
 
 // Why a reservation could not be placed.

@@ -78,7 +78,7 @@ struct Planner::Components {
   // Leaves a pending change unless it returns a refusal.
   std::optional<Refusal> AdmitOrQueue(const PlannedStream& stream, Duration max_wait) {
     PlacementFailure failure = queue.FindWaitingShortage(*stream.region);
-    if (!failure) failure = PlanAdmission(state, stream, Priority::kAdmission);
+    if (!failure) failure = PlanAdmission(state, stream);
     const bool is_final = !failure || failure->reason != RefusalReason::kUnmeasured;
     if (is_final) cache_policy.CountRequest(stream);
     if (!failure) return std::nullopt;

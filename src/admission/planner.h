@@ -50,7 +50,8 @@ class Planner {
 
   // For a pending change: sets every field but the two generations.
   void WritePlan(const StreamChange& change, pb::StreamPlan& plan) const;
-  // True if the stream's resources, with holds, are within their measured capacity (P1).
+  // False if capacity that the stream needs has been lost since it was planned, to a lower
+  // measurement or to a failover (P1, P2).
   bool FitsMeasuredCapacity(StreamId id, LedgerTime now);
   CapacityHold Confirm(StreamId id);           // The change is in the log.
   void ReleaseHold(const CapacityHold& hold);  // The old relay has stopped or is fenced.

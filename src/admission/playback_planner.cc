@@ -11,14 +11,25 @@ bool LacksSchedule(const PlacementFailure& failure) {
   return failure && failure->reason == kNoSchedule.reason;
 }
 
-constexpr SendOptions kFloorOptions{.guard_time = kDowngradeOptions.guard_time, .is_limited_to_floor = true, .guard_time_before_switch = kDowngradeOptions.guard_time_before_switch};
+constexpr SendOptions kFloorOptions{
+    .guard_time = kDowngradeOptions.guard_time,
+    .is_limited_to_floor = true,
+    .guard_time_before_switch = kDowngradeOptions.guard_time_before_switch};
 
-// Tries each rendition below position.rendition(), and then the floor.
+// Tries each rendition below position.rendition(), which had `failure`, and then the floor.
 PlacementFailure PlanLowerRate(PlannerState& state, ReservationEdit& edit,
-                               const PlaybackPosition& position, PlacementRules rules) {
+                               const PlaybackPosition& position, PlacementRules rules,
+                               PlacementFailure failure) {
   const uint32_t lowest = edit.stream().renditions.lowest;
   for (uint32_t rendition = position.rendition() + 1; rendition <= lowest; ++rendition) {
-    if (!PlanRendition(state, edit, position, rendition, rules, kDowngradeOptions)) return std::nullopt;
+    failure = PlanRendition(state, edit, position, rendition, rules, kDowngradeOptions);
+    if (!failure) return std::nullopt;
+  }
+  // If a capacity drop or a failure has taken the spare, a long startup delay does not restore it.
+  if (failure->resource && state.ledger.GetResource(*failure->resource).FindHeadroom() < 0) {
+    rules.priority = Priority::kUrgent;
+    if (!PlanRendition(state, edit, position, lowest, rules, kDowngradeOptions))
+      return std::nullopt;
   }
   rules.fetch_choice = FetchChoice::kSameAsSend;
   // Playing without a backup is better than staying suspended.
@@ -57,16 +68,18 @@ PlacementFailure PlanRendition(PlannerState& state, ReservationEdit& edit,
   return PlaceStream(state, edit, *std::move(draft), rules);
 }
 
-PlacementFailure PlanAdmission(PlannerState& state, const PlannedStream& stream,
-                               Priority priority) {
-  PlacementFailure failure = CheckHeadroom(state, stream, priority);
+PlacementFailure PlanAdmission(PlannerState& state, const PlannedStream& stream) {
+  PlacementRules rules;
+  if (stream.reservation.state == pb::STREAM_QUEUED)
+    rules.arrival_time = stream.reservation.planned_at;
+  PlacementFailure failure = CheckHeadroom(state, stream, rules);
   if (failure) return failure;
   const auto [best, lowest] = stream.renditions;
   const auto last = std::clamp<uint32_t>(state.config.max_initial_rendition, best, lowest);
   const PlaybackPosition position = MakeStartPosition(stream, stream.requested_position);
   ReservationEdit edit(state.streams, stream);
   for (uint32_t rendition = best; rendition <= last; ++rendition) {
-    failure = PlanRendition(state, edit, position, rendition, {.priority = priority});
+    failure = PlanRendition(state, edit, position, rendition, rules);
     if (!failure || failure->reason == RefusalReason::kUnmeasured) break;
   }
   return failure;
@@ -118,7 +131,7 @@ PlacementFailure PlanContinuation(PlannerState& state, const PlannedStream& stre
                        {.guard_time = kFailoverGuardTime}))
       return std::nullopt;
   }
-  if (!PlanLowerRate(state, edit, position, rules)) return std::nullopt;
+  if (!PlanLowerRate(state, edit, position, rules, failure)) return std::nullopt;
 
   const bool has_floor =
       has_path && (!leaves_relay || rules.required_relay ||

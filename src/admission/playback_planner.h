@@ -13,7 +13,7 @@ PlacementFailure PlanRendition(PlannerState& state, ReservationEdit& edit,
                                PlacementRules rules, const SendOptions& options = {});
 
 // Starts a new or queued stream at its requested position.
-PlacementFailure PlanAdmission(PlannerState& state, const PlannedStream& stream, Priority priority);
+PlacementFailure PlanAdmission(PlannerState& state, const PlannedStream& stream);
 
 // Moves a stream off its relay with its rendition unchanged, into the spare if need be.
 PlacementFailure PlanFailover(PlannerState& state, ReservationEdit& edit,

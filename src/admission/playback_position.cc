@@ -124,6 +124,10 @@ std::optional<PlaybackPosition> SwitchRendition(const PlannedStream& stream,
   return position;
 }
 
+Duration EstimateBufferedTime(RenditionLadder ladder, const PlaybackPosition& position) {
+  return EstimateDecodeTime(ladder, position.splices, position.offset) - position.clock;
+}
+
 SchedulePoint EstimatePosition(const Reservation& reservation, LedgerTime now) {
   if (!reservation.send) return reservation.stopped_position;
   const Duration clock = now - reservation.clock_origin;

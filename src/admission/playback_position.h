@@ -36,6 +36,9 @@ PlaybackPosition ResolveReconnectPosition(const PlannedStream& stream, StreamPro
 std::optional<PlaybackPosition> SwitchRendition(const PlannedStream& stream,
                                                 PlaybackPosition position, uint32_t rendition);
 
+// How much video the client has, if it has every byte before position.offset.
+Duration EstimateBufferedTime(RenditionLadder ladder, const PlaybackPosition& position);
+
 // Where the reservation says that the stream is at `now`.
 SchedulePoint EstimatePosition(const Reservation& reservation, LedgerTime now);
 

@@ -8,6 +8,8 @@ namespace wavelength {
 namespace {
 
 constexpr Duration kRoundInterval = 100ms;
+// Covers the reconnection, and a drop on the new relay that has not been reported yet.
+constexpr Duration kMinBufferedTimeForMove = 3500ms;
 // A link on which nothing else has helped for this long is cleared by suspension.
 constexpr Duration kMaxTimeWithoutProgress = 700ms;
 // The selected streams could release this multiple of the overcommitment, and this many are added.
@@ -155,7 +157,10 @@ class LinkRelief {
     const PlannedStream& stream = *reported.stream;
     if (stream.reservation.path.relay == link_.node) {
       // A stock player may not reconnect.
-      return stream.is_stock_player ? std::nullopt : std::optional(MoveToOtherRelay(reported));
+      const bool may_move =
+          !stream.is_stock_player &&
+          EstimateBufferedTime(stream.ladder, reported.position) >= kMinBufferedTimeForMove;
+      return may_move ? std::optional(MoveToOtherRelay(reported)) : std::nullopt;
     }
     const LoadUnits mean_rate = state_.ledger.scale().ConvertLoad(
         stream.ladder[stream.reservation.rendition()].mean_rate().count());
@@ -195,7 +200,7 @@ class LinkRelief {
       position.min_switch_offset = std::max(position.min_switch_offset, position.fetched_offset);
     }
     const PlacementRules rules{.priority = Priority::kUrgent, .relieved_link = link_};
-    
+
     ReservationEdit edit(state_.streams, stream);
     for (; rendition <= lowest; ++rendition) {
       if (!PlanRendition(state_, edit, position, rendition, rules, kDowngradeOptions)) {

@@ -91,6 +91,11 @@ bool ResourceLedger::FitsBackup(NodeIndex failed_node, const BlockLoad& load,
       [&](size_t block) { return load.GetBlock(block) <= former.GetBlock(block); });
 }
 
+bool ResourceLedger::FitsWithSpare(LoadUnits capacity) {
+  // FitsLoad checks only the slots to which something is added.
+  return FitsLoad({.peaks = {.floor = 1}}, nullptr, capacity + 1, {});
+}
+
 LoadUnits ResourceLedger::FindPeakLoad() {
   if (!cached_peak_load_) cached_peak_load_ = reserved_.peaks.FindPeak();
   return *cached_peak_load_;

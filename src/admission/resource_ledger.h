@@ -34,6 +34,9 @@ class ResourceLedger {
   bool FitsBackup(NodeIndex failed_node, const BlockLoad& load, const BlockLoad* replaced,
                   LoadUnits capacity);
 
+  // True if the reserved load and the spare are within `capacity` at all times.
+  bool FitsWithSpare(LoadUnits capacity);
+
   LoadUnits GetPresentLoad() const { return reserved_.GetSlot(present_slot_); }
   // The highest reserved load at any time, and how long from now the first such slot starts.
   LoadUnits FindPeakLoad();

@@ -14,22 +14,23 @@ namespace {
 // relay.
 constexpr Duration kMinBufferDuration = 2 * (kRelaySilenceTimeout + kMaxWriteInterval);
 
+// Where schedules are summed, filling more of a client's buffer costs more rate than its smoothing
+// saves; see journal/admission-tuning.md.
+constexpr Duration kMaxUsefulBufferDuration = 17s;
+
 Bytes ComputeMinClientBufferSize(const Rendition& rendition) {
   return std::max(rendition.min_buffer_size(), rendition.mean_rate() * kMinBufferDuration);
 }
 
-// The schedule that buffers as many seconds as the best rendition's did. Filling the whole buffer
-// with a lower rendition would take rate from a link that has none to spare. Empty for the largest
-// schedule, which has the lowest curve rate.
-std::optional<size_t> ChooseDowngradeSchedule(const PlannerState& state,
-                                              const PlannedStream& stream, uint32_t rendition) {
-  if (state.config.policy == AdmissionPolicy::kPeak || rendition == stream.renditions.lowest)
+// Empty for the largest schedule that fits, which is needed wherever the curve rate is the limit.
+std::optional<size_t> ChooseSendSchedule(const PlannerState& state, const PlannedStream& stream,
+                                         uint32_t rendition) {
+  if (state.config.policy == AdmissionPolicy::kPeak || stream.access_rate ||
+      rendition == stream.renditions.lowest)
     return std::nullopt;
-  const double ratio =
-      stream.ladder[rendition].size() / stream.ladder[stream.renditions.best].size();
-  const Bytes size = stream.client_buffer_size.ScaleBy(ratio);
-  if (size < stream.ladder[rendition].mean_rate() * (3 * kFullGuardTime)) return std::nullopt;
-  return stream.ladder[rendition].FindScheduleIndex(size);
+  const Bytes useful_size = stream.ladder[rendition].mean_rate() * kMaxUsefulBufferDuration;
+  return stream.ladder[rendition].FindScheduleIndex(
+      std::min(stream.client_buffer_size, useful_size));
 }
 
 }  // namespace
@@ -67,18 +68,15 @@ std::optional<Reservation> DraftJoinedSend(const PlannerState& state, const Plan
                                            const SendOptions& options) {
   const Rate floor = stream.GetCurveRate(stream.renditions.lowest);
   auto join = JoinSendSchedule(
-      stream.ladder,
-      {.splices = position.splices,
-       .clock = position.clock,
-       .is_clock_running = position.clock_origin.has_value(),
-       .sent_offset = position.offset,
-       .client_buffer_size = stream.client_buffer_size,
-       .schedule_index = options.guard_time_before_switch
-                             ? ChooseDowngradeSchedule(state, stream, position.rendition())
-                             : std::nullopt,
-       .max_rate = options.is_limited_to_floor ? floor : stream.access_rate,
-       .target_guard_time = options.guard_time,
-       .guard_time_before_switch = options.guard_time_before_switch});
+      stream.ladder, {.splices = position.splices,
+                      .clock = position.clock,
+                      .is_clock_running = position.clock_origin.has_value(),
+                      .sent_offset = position.offset,
+                      .client_buffer_size = stream.client_buffer_size,
+                      .schedule_index = ChooseSendSchedule(state, stream, position.rendition()),
+                      .max_rate = options.is_limited_to_floor ? floor : stream.access_rate,
+                      .target_guard_time = options.guard_time,
+                      .guard_time_before_switch = options.guard_time_before_switch});
   if (!join) return std::nullopt;
   // Offsets are whole bytes, so a prefix can exceed its max_rate slightly.
   constexpr double kRateTolerance = 1.001;

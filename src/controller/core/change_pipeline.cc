@@ -47,7 +47,7 @@ void ChangePipeline::Submit(const StreamChange& change, ChangeDetails details, C
 
   AwaitAcknowledgement(id, pending, *pending.relay);
   // A stream that reads from a cache fill can be admitted while its origin is not up.
-  if (pending.node_table_revision && sessions_.IsUp(summary.path->origin)) {
+  if (pending.is_admission && sessions_.IsUp(summary.path->origin)) {
     AwaitAcknowledgement(id, pending, summary.path->origin);
   }
 }
@@ -64,7 +64,7 @@ ChangePipeline::PendingChange& ChangePipeline::CreatePendingChange(const StreamC
   pending.clock_mode = change.clock_mode;
   pending.is_ending = summary.state == pb::STREAM_ENDED;
   if (summary.path) pending.relay = summary.path->relay;
-  if (summary.path && !entry->relay) pending.node_table_revision = context_.nodes.revision();
+  pending.is_admission = summary.path && !entry->relay;
 
   StreamRevision& revision = pending.revision = entry->revision;
   revision.generation = ++last_generation_;
@@ -116,8 +116,7 @@ ChangePipeline::PendingChange* ChangePipeline::FindUnloggedChange(StreamId id,
 void ChangePipeline::AppendToLog(StreamId id, PendingChange& pending) {
   // Capacities enter the log as they arrive, so this admission is checked against exactly the
   // capacity records that precede it.
-  if (pending.node_table_revision && *pending.node_table_revision != context_.nodes.revision() &&
-      !context_.planner.FitsMeasuredCapacity(id, context_.ledger_time())) {
+  if (pending.is_admission && !context_.planner.FitsMeasuredCapacity(id, context_.ledger_time())) {
     return Abort(id);
   }
   log_.Append(std::move(pending.record), [this, id] { Commit(id); });

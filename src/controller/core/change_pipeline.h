@@ -43,8 +43,8 @@ class ChangePipeline {
     pb::ClockMode clock_mode = pb::CLOCK_STARTS_ON_CONNECT;
     std::optional<NodeIndex> relay;
     bool is_ending = false;
-    // Present for an admission, which must fit again if a capacity changes before it is logged.
-    std::optional<uint64_t> node_table_revision;
+    // An admission must fit again if a capacity changes before it is logged.
+    bool is_admission = false;
     int missing_acknowledgement_count = 0;
     boost::container::small_vector<Callback, 1> callbacks;
   };

@@ -87,7 +87,6 @@ std::string NodeTable::FormatResource(ResourceId resource) const {
 }
 
 void NodeTable::UpdatePlanner(NodeIndex index, LedgerTime now) {
-  ++revision_;
   planner_.SetNode(index, nodes_[index].Describe(), now);
 }
 

@@ -43,8 +43,6 @@ class NodeTable {
   void SetQuarantined(NodeIndex index, bool is_quarantined, LedgerTime now);
   void SetLinkCap(ResourceId link, std::optional<Rate> cap, LedgerTime now);
 
-  // Increases with every change.
-  uint64_t revision() const { return revision_; }
   NodeIndex size() const { return nodes_.size(); }
   const NodeEntry& operator[](NodeIndex index) const { return nodes_[index]; }
   std::optional<NodeIndex> FindNode(std::string_view name) const;
@@ -60,7 +58,6 @@ class NodeTable {
   std::vector<NodeEntry> nodes_;
   std::map<std::string, NodeIndex, std::less<>> index_by_name_;
   std::set<std::string, std::less<>> regions_;
-  uint64_t revision_ = 0;
 };
 
 }  // namespace wavelength
