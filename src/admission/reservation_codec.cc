@@ -93,6 +93,11 @@ Bytes ComputeMaxEndOffset(RenditionLadder ladder) {
   return sum;
 }
 
+void EncodeInitialGuard(const InitialGuard& guard, auto& message) {
+  message.set_initial_guard_us(guard.guard_time.count());
+  message.set_guard_growth_clock_us(guard.growth_clock.count());
+}
+
 }  // namespace
 
 pb::Splice EncodeSplice(RenditionLadder ladder, const StreamSplice& splice) {
@@ -134,6 +139,7 @@ void EncodeReservation(const PlannedStream& stream, pb::Reservation& message) {
   message.set_backup_buffer_bytes(reservation.backup_buffer_size.count());
   message.set_planned_at_us(reservation.planned_at.count());
   message.set_startup_delay_us(reservation.startup_delay.count());
+  EncodeInitialGuard(reservation.initial_guard, message);
   message.set_cache_fill_id(reservation.cache_fill_id);
   message.set_stopped_clock_us(reservation.stopped_position.time.count());
   message.set_stopped_offset(reservation.stopped_position.offset.count());
@@ -153,6 +159,8 @@ Reservation DecodeReservation(RenditionLadder ladder, const pb::Reservation& mes
       .backup_buffer_size = Bytes(message.backup_buffer_bytes()),
       .planned_at = LedgerTime(message.planned_at_us()),
       .startup_delay = Duration(message.startup_delay_us()),
+      .initial_guard = {Duration(message.initial_guard_us()),
+                        Duration(message.guard_growth_clock_us())},
       .cache_fill_id = message.cache_fill_id(),
       .stopped_position = {Duration(message.stopped_clock_us()), Bytes(message.stopped_offset())},
       .queue_deadline = LedgerTime(message.queue_deadline_us()),
@@ -204,6 +212,7 @@ void EncodePlan(const PlannedStream& stream, pb::ClockMode clock_mode, const Top
     plan.set_backup_origin(topology.GetName(*reservation.path.backup_origin));
   }
   plan.set_is_cache_fill(reservation.is_cache_fill());
+  EncodeInitialGuard(reservation.initial_guard, plan);
   plan.set_cache_fill_id(reservation.cache_fill_id);
 }
 

@@ -91,7 +91,8 @@ std::optional<Reservation> DraftJoinedSend(const PlannerState& state, const Plan
                      .send = std::move(join->schedule),
                      .reserves_curve_rate = state.config.policy == AdmissionPolicy::kPeak,
                      .send_floor = floor,
-                     .startup_delay = join->startup_delay};
+                     .startup_delay = join->startup_delay,
+                     .initial_guard = join->initial_guard};
 }
 
 std::optional<Reservation> DraftDelayedSend(const PlannerState& state, const PlannedStream& stream,
@@ -109,6 +110,7 @@ std::optional<Reservation> DraftDelayedSend(const PlannerState& state, const Pla
 
   Reservation draft = DraftRemainder(stream, interrupted_at);
   if (draft.send->prefix.front().offset > position.offset) return std::nullopt;
+  draft.initial_guard = {};
   if (position.clock_origin) {
     draft.clock_origin = *position.clock_origin;
     draft.send->prefix = ShiftPolyline(std::move(draft.send->prefix), lag, 0_B);

@@ -29,6 +29,7 @@ struct Reservation {
   Bytes backup_buffer_size;
   LedgerTime planned_at{};
   Duration startup_delay{};
+  InitialGuard initial_guard;
   StreamId cache_fill_id = 0;
 
   SchedulePoint stopped_position;

@@ -21,7 +21,8 @@ constexpr Duration kMeasurementLifetime = 1s;
 constexpr Duration kMaxRaiseDelay = 4s;
 
 // A smaller change of the limit is within the measurement error, and is ignored.
-constexpr double kMinLimitChange = 0.035;
+constexpr double kMinLimitDecrease = 0.035;
+constexpr double kMinLimitIncrease = 0.06;
 // A smaller drop is measured twice before it is reported.
 constexpr double kMinImmediateDrop = 0.15;
 
@@ -147,9 +148,9 @@ void LinkEstimator::HandleSaturation(const ProbeResult& result, std::optional<Ra
                           result.rate < limit_.ScaleBy(1 - kMinImmediateDrop);
   const Rate rate =
       is_certain ? result.rate : std::max(result.rate, previous_rate.value_or(Rate()));
-  if (rate > limit_.ScaleBy(1 + kMinLimitChange)) {
-    SetLimit(rate < configured_.ScaleBy(1 - kMinLimitChange) ? rate : configured_, now);
-  } else if (rate < limit_.ScaleBy(1 - kMinLimitChange)) {
+  if (rate > limit_.ScaleBy(1 + kMinLimitIncrease)) {
+    SetLimit(rate < configured_.ScaleBy(1 - kMinLimitDecrease) ? rate : configured_, now);
+  } else if (rate < limit_.ScaleBy(1 - kMinLimitDecrease)) {
     if (!is_certain && !previous_rate) {
       unconfirmed_limit_ = rate;
       measured_ = std::min(measured_, rate);

@@ -10,7 +10,6 @@ namespace {
 // Guard time gained per second of video sent: up to kFailoverGuardTime, and above it.
 constexpr double kFastGrowth = ToSeconds(kFailoverGuardTime - kMinGuardTime) /
                                ToSeconds(kGuardRampTime + kFailoverGuardTime - kMinGuardTime);
-constexpr double kSlowGrowth = 0.1;
 
 Duration ScaleDuration(Duration duration, double factor) {
   return std::chrono::duration_cast<Duration>(duration * factor);
@@ -38,7 +37,7 @@ class GuardFunction {
     const Duration gain =
         decode_time < fast_end_time()
             ? ScaleDuration(decode_time - fast_begin_time(), kFastGrowth)
-            : fast_gain_ + ScaleDuration(decode_time - fast_end_time(), kSlowGrowth);
+            : fast_gain_ + ScaleDuration(decode_time - fast_end_time(), kSlowGuardGrowth);
     return std::min(ramp_.initial_guard_time + gain, ramp_.target_guard_time);
   }
 

@@ -20,6 +20,18 @@ inline constexpr Duration kFullGuardTime = 4s;
 inline constexpr Duration kFailoverGuardTime = 2500ms;
 inline constexpr Duration kGuardRampTime = 5s;
 
+// Guard time gained per second of video above kFailoverGuardTime.
+inline constexpr double kSlowGuardGrowth = 0.1;
+
+// A send schedule keeps at least `guard_time`, which grows once the stream clock has passed
+// `growth_clock`.
+struct InitialGuard {
+  Duration guard_time{};  // 0 if it is unknown.
+  Duration growth_clock{};
+
+  bool operator==(const InitialGuard&) const = default;
+};
+
 // The guard time of a stream's first frame, which can be most of the first kMinGuardTime of video.
 inline constexpr Duration kFirstFrameGuardTime = 300ms;
 

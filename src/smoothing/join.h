@@ -49,6 +49,7 @@ struct SendJoinRequest {
 struct SendJoin {
   HopSchedule schedule;      // The stream clock starts at schedule.prefix.front().time.
   Duration startup_delay{};  // From then until playout continues. Zero for a running clock.
+  InitialGuard initial_guard;
 };
 
 // Plans the hop from the relay to the client. A client that receives exactly this schedule neither

@@ -53,7 +53,12 @@ class SendJoiner {
 
     const Duration delay =
         request_.is_clock_running ? 0us : ChooseStartupDelay(buffered_time, lower, *upper);
-    return MakeResult(ComputePrefix(hop_, GetStartPoint(delay), lower, *upper), delay);
+    SendJoin join = MakeResult(ComputePrefix(hop_, GetStartPoint(delay), lower, *upper), delay);
+    const GuardRamp ramp = MakeGuardRamp(buffered_time);
+    join.initial_guard = {
+        ramp.initial_guard_time,
+        std::max(playout_time_, ramp.growth_start_time - ramp.initial_guard_time)};
+    return join;
   }
 
  private:
@@ -120,11 +125,15 @@ class SendJoiner {
     const Duration delay = std::min(ComputePreferredDelay(buffered_time), kDefaultStartupDelay);
     const Duration max_initial_time =
         std::clamp(request_.guard_time_before_switch.value_or(target), kMinGuardTime, target);
+    const Duration initial_time = std::clamp(retained_time, min_guard_time, max_initial_time);
+    // A stream with less guard time than that cannot wait for the switch to build it.
+    const bool defers_growth =
+        request_.guard_time_before_switch && initial_time == max_initial_time;
     return {.playout_time = playout_time_,
             .first_frame_guard_time =
                 kFirstFrameGuardTime * delay.count() / kDefaultStartupDelay.count(),
-            .initial_guard_time = std::clamp(retained_time, min_guard_time, max_initial_time),
-            .growth_start_time = request_.guard_time_before_switch ? splice_time_ : playout_time_,
+            .initial_guard_time = initial_time,
+            .growth_start_time = defers_growth ? splice_time_ : playout_time_,
             .target_guard_time = target,
             .max_guard_size = hop_.stored->buffer_size() / 2};
   }

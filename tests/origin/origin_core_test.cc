@@ -45,6 +45,16 @@ TEST_F(OriginCoreTest, FullConnectionDelaysNoOther) {
   EXPECT_THAT(reply_ids_, ElementsAre(1, 3, 2));
 }
 
+TEST_F(OriginCoreTest, BlockedConnectionKeepsItsReadsInDeadlineOrder) {
+  core_.HandleBlocked(1);
+  Request(1, 1, 1_KiB, 2s);
+  core_.Flush(now_);
+  Request(1, 2, 1_KiB, 1s);
+  core_.HandleDrained(1);
+  core_.Flush(now_);
+  EXPECT_THAT(reply_ids_, ElementsAre(2, 1));
+}
+
 TEST_F(OriginCoreTest, PacesRepliesAndSendsKeepalivesToAWaitingRelay) {
   pacer_.SetRate(8_Mbps);
   const Instant start_time = now_;

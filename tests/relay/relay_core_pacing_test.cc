@@ -33,6 +33,17 @@ TEST_F(RelayCoreTest, WritesMoreOftenToASmallClientBuffer) {
   EXPECT_EQ(viewer.write_times.back() - viewer.write_times.end()[-2], 120ms);
 }
 
+TEST_F(RelayCoreTest, WritesMoreOftenWhileThePlanKeepsLittleGuardTime) {
+  pb::StreamPlan plan = MakePlan(1);
+  plan.set_initial_guard_us(Duration(600ms).count());
+  plan.set_guard_growth_clock_us(Duration(20s).count());
+  const Viewer& viewer = Play(plan);
+  RunFor(20s);
+  EXPECT_EQ(viewer.write_times.back() - viewer.write_times.end()[-2], 120ms);
+  RunFor(10s);
+  EXPECT_GT(viewer.write_times.back() - viewer.write_times.end()[-2], 400ms);
+}
+
 TEST_F(RelayCoreTest, MergesReadsWithinALargeRelayBuffer) {
   const Viewer& viewer = Play(MakeConstantRatePlan(1, kRate, 120s, /*lead=*/10s));
   RunFor(40s);

@@ -19,13 +19,15 @@ class LinkPacer {
 
   void SetRate(Rate rate) { rate_.store(std::max(rate, 1_kbps), std::memory_order_relaxed); }
 
+  Rate GetRate() const { return rate_.load(std::memory_order_relaxed); }
+
   bool IsReady(Instant now) const { return GetIdleTime() <= now + kMaxBurst; }
 
   // When a caller that found the pacer not ready should continue, to keep the link busy.
   Instant GetResumeTime() const { return GetIdleTime() - kMaxBurst / 2; }
 
   void Consume(Bytes size, Instant now) {
-    const Duration cost = size / rate_.load(std::memory_order_relaxed);
+    const Duration cost = size / GetRate();
     Instant idle_time = GetIdleTime();
     while (!idle_time_.compare_exchange_weak(idle_time, std::max(idle_time, now) + cost,
                                              std::memory_order_relaxed)) {

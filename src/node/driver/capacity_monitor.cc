@@ -96,8 +96,6 @@ class ProbingMonitor final : public PassiveMonitor {
     }
   }
 
-  ~ProbingMonitor() override { loop_.Stop(); }
-
   Status StartProbing(const CapacityMonitorOptions& options) {
     const auto serve = [this](StreamSocket socket, const std::string& /*peer_ip*/) {
       return probe_server_.ServeConnection(std::move(socket));
@@ -171,9 +169,9 @@ class ProbingMonitor final : public PassiveMonitor {
   const Listener listener_;
   ProbeServer probe_server_;
   std::unique_ptr<TcpServer> tcp_server_;
-  EventLoop loop_{"capacity"};     // Outlives the sockets of links_.
   std::list<MeasuredLink> links_;  // Used on loop_, like capacity_.
   pb::NodeCapacity capacity_;
+  EventLoop loop_{"capacity"};
 };
 
 }  // namespace

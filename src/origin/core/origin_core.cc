@@ -26,6 +26,12 @@ void OriginCore::HandleDrained(RelayConnectionId id) {
   AddToReady(id, entry->second);
 }
 
+void OriginCore::HandleBlocked(RelayConnectionId id) {
+  Connection& connection = connections_[id];
+  RemoveFromReady(id, connection);
+  connection.output_size = kMaxOutputSize;
+}
+
 void OriginCore::HandleDisconnect(RelayConnectionId id) {
   const auto entry = connections_.find(id);
   if (entry == connections_.end()) return;

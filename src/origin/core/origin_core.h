@@ -36,12 +36,13 @@ class OriginCore {
   // Returns false if the connection has kMaxQueuedReadCount reads; the driver then closes it.
   bool HandleRead(RelayConnectionId id, const RangeRead& read, Instant now);
   void HandleDrained(RelayConnectionId id);
+  // The connection's socket is full. It gets no reply until HandleDrained.
+  void HandleBlocked(RelayConnectionId id);
   void HandleDisconnect(RelayConnectionId id);
 
   // Emits replies. Call after each group of events, and at the returned time, which may be
   // Instant::max().
   Instant Flush(Instant now);
-
 
  private:
   struct Connection {

@@ -10,13 +10,14 @@ OriginWorker::OriginWorker(DataNode& node, MediaLibrary& library, LinkPacer& pac
       library_(library),
       counters_(counters),
       core_(pacer, *this),
+      max_unsent_size_(std::clamp(pacer.GetRate() * 250us, 16_KiB, 256_KiB)),
       thread_("origin-worker", *this, /*coalescing_time=*/0ms) {}
 
 void OriginWorker::PostConnection(ReadConnection connection) {
   thread_.Post([this, accepted = std::make_shared<ReadConnection>(std::move(connection))](Instant) {
     const RelayConnectionId id = ++last_connection_id_;
     if (thread_.AddSocket(accepted->socket.descriptor(), EPOLLIN | EPOLLOUT, id)) {
-      relays_.try_emplace(id, *accepted, node_);
+      relays_.try_emplace(id, *accepted, node_, max_unsent_size_);
     }
   });
 }
@@ -88,7 +89,8 @@ void OriginWorker::SendReplies(RelayConnectionId id) {
   if (entry == relays_.end()) return;
   RelayConnection& connection = entry->second.connection;
   if (!connection.SendReplies()) return Close(id);
-  if (connection.reply_count() == 0) core_.HandleDrained(id);
+  if (connection.reply_count() > 0) return core_.HandleBlocked(id);
+  core_.HandleDrained(id);
 }
 
 void OriginWorker::Close(RelayConnectionId id) {

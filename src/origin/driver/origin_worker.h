@@ -32,8 +32,9 @@ class OriginWorker final : OriginEffects, WorkerThread::Handler {
 
  private:
   struct Relay {
-    Relay(ReadConnection& accepted, DataNode& node)
-        : connection(std::move(accepted.socket), node.GetMeter(LinkDirection::kEgress)),
+    Relay(ReadConnection& accepted, DataNode& node, Bytes max_unsent_size)
+        : connection(std::move(accepted.socket), node.GetMeter(LinkDirection::kEgress),
+                     max_unsent_size),
           activity_reporter(node.link(), accepted.relay_name) {}
 
     RelayConnection connection;
@@ -59,6 +60,8 @@ class OriginWorker final : OriginEffects, WorkerThread::Handler {
   MediaLibrary& library_;
   OriginCounters& counters_;
   OriginCore core_;
+  // For each socket. Urgent replies wait behind these bytes, so a slow link gets few.
+  const Bytes max_unsent_size_;
   std::unordered_map<RelayConnectionId, Relay> relays_;
   RelayConnectionId last_connection_id_ = 0;
   std::vector<RelayConnectionId> writable_connections_;  // They have replies, and may have room.

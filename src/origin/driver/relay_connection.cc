@@ -12,8 +12,6 @@
 namespace wavelength {
 namespace {
 
-constexpr Bytes kMaxUnsentSize = 256_KiB;
-
 // TLS encrypts in user space, from a copy of this much of a file at a time.
 constexpr Bytes kFileCopySize = 64_KiB;
 
@@ -24,9 +22,9 @@ IoResult ConvertSendResult(ssize_t size) {
 
 }  // namespace
 
-RelayConnection::RelayConnection(StreamSocket socket, TrafficMeter& meter)
+RelayConnection::RelayConnection(StreamSocket socket, TrafficMeter& meter, Bytes max_unsent_size)
     : socket_(std::move(socket)), flow_(meter, socket_.descriptor()) {
-  LimitUnsentSize(descriptor(), kMaxUnsentSize);
+  LimitUnsentSize(descriptor(), max_unsent_size);
   EnableTcpKeepalive(descriptor());
 }
 
@@ -92,7 +90,8 @@ IoResult RelayConnection::SendGathered() {
       return ConvertSendResult(sendmsg(descriptor(), &message, MSG_MORE | MSG_NOSIGNAL));
     }
     if (reply.source->file_descriptor() >= 0) {
-      const std::span part = std::span(file_copy).first(std::min(reply.size, kFileCopySize).count());
+      const std::span part =
+          std::span(file_copy).first(std::min(reply.size, kFileCopySize).count());
       if (!reply.source->Read(reply.offset, part)) return {IoStatus::kFailed};
       list.iovecs.push_back({part.data(), part.size()});
       break;

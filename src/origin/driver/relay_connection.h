@@ -15,7 +15,7 @@ namespace wavelength {
 // of its replies are in the page cache. Used by one thread at a time.
 class RelayConnection {
  public:
-  RelayConnection(StreamSocket socket, TrafficMeter& meter);
+  RelayConnection(StreamSocket socket, TrafficMeter& meter, Bytes max_unsent_size);
 
   int descriptor() const { return socket_.descriptor(); }
   size_t reply_count() const { return replies_.size(); }

@@ -3,6 +3,17 @@
 #include <algorithm>
 
 namespace wavelength {
+namespace {
+
+// An unknown guard time is treated like that of a stream that starts.
+InitialGuard GetInitialGuard(const pb::StreamPlan& plan) {
+  constexpr Duration kStartupEstimate = 800ms;
+  if (plan.initial_guard_us() <= 0)
+    return {kMinGuardTime, Duration(plan.clock_us()) + kStartupEstimate};
+  return {Duration(plan.initial_guard_us()), Duration(plan.guard_growth_clock_us())};
+}
+
+}  // namespace
 
 std::optional<RelayPlan> RelayPlan::Parse(const pb::StreamPlan& plan, Instant arrival_time) {
   auto splice_map = SpliceMap::Parse(plan.splices());
@@ -35,6 +46,7 @@ std::optional<RelayPlan> RelayPlan::Parse(const pb::StreamPlan& plan, Instant ar
       .backup_origin = plan.backup_origin(),
       .is_cache_fill = plan.is_cache_fill(),
       .cache_fill_id = plan.cache_fill_id(),
+      .initial_guard = GetInitialGuard(plan),
   };
 }
 

@@ -8,6 +8,7 @@
 #include "protocol/stream_id.h"
 #include "relay/core/splice_map.h"
 #include "relay/core/transfer_schedule.h"
+#include "smoothing/guard_time.h"
 
 namespace wavelength {
 
@@ -34,6 +35,7 @@ struct RelayPlan {
   std::string backup_origin;
   bool is_cache_fill = false;
   StreamId cache_fill_id = 0;
+  InitialGuard initial_guard;
   // The plan serves a few bytes of another stream to a player that probes it. It exists only in
   // the relay, and ends with its request.
   bool is_excerpt = false;

@@ -11,9 +11,6 @@ namespace {
 constexpr Duration kBlockedTimeout = 2s;
 constexpr Duration kOffPlanReportInterval = 1s;
 
-// A plan's guard time starts to grow when playback does, about this long after the plan starts.
-constexpr Duration kStartupEstimate = 800ms;
-
 // A hop that is behind runs at up to this multiple of its scheduled rate.
 constexpr int kCatchUpFactor = 2;
 
@@ -66,7 +63,6 @@ void RelayStream::Activate(RelayPlan plan, Instant now) {
 
 void RelayStream::ApplyClockMode(Instant now) {
   if (plan_.clock_mode == pb::CLOCK_UNCHANGED) return;
-  guard_start_clock_ = plan_.clock + kStartupEstimate;
   clock_.Stop(plan_.clock);
   if (plan_.clock_mode == pb::CLOCK_RUNNING) return StartClock(plan_.arrival_time);
   if (plan_.is_cache_fill) return StartClock(now);
@@ -108,9 +104,8 @@ ViewerVerdict RelayStream::UpdateViewer(const ViewerBacklog& backlog, Instant no
     return ViewerVerdict::kComplete;
   }
   if (backlog.is_window_closed) return HandleClosedWindow(now);
-  return now - viewer_->progress_time >= kViewerSilenceTimeout
-             ? ViewerVerdict::kVanished
-             : ViewerVerdict::kUnchanged;
+  return now - viewer_->progress_time >= kViewerSilenceTimeout ? ViewerVerdict::kVanished
+                                                               : ViewerVerdict::kUnchanged;
 }
 
 ViewerVerdict RelayStream::HandleClosedWindow(Instant now) {
@@ -151,9 +146,15 @@ void RelayStream::AdvanceTargets(Instant now) {
 }
 
 Duration RelayStream::EstimateGuardTime(Duration clock) const {
-  const Duration growth = (clock - guard_start_clock_) * (kFailoverGuardTime - kMinGuardTime).count() / kGuardRampTime.count();
-  const Duration guard =
-      std::clamp(kMinGuardTime + growth, kMinGuardTime, kFullGuardTime);
+  const auto [initial, growth_clock] = plan_.initial_guard;
+  const Duration elapsed = std::max(clock - growth_clock, 0us);
+  const double fast_growth =
+      ToSeconds(kFailoverGuardTime - kMinGuardTime) / ToSeconds(kGuardRampTime);
+  const double fast_seconds =
+      std::clamp(ToSeconds(kFailoverGuardTime - initial) / fast_growth, 0.0, ToSeconds(elapsed));
+  const Duration growth = FromSeconds(fast_seconds * fast_growth +
+                                      (ToSeconds(elapsed) - fast_seconds) * kSlowGuardGrowth);
+  const Duration guard = std::min(initial + growth, kFullGuardTime);
   if (plan_.is_cache_fill) return kMinGuardTime;  // It may supply streams that just started.
   // The guard is also at most half of the client's buffer.
   const Bytes recent_size = plan_.send_schedule.GetOffset(clock) -

@@ -107,7 +107,6 @@ class RelayStream {
 
   StreamClock clock_;
   ClockState clock_state_ = ClockState::kPaused;
-  Duration guard_start_clock_{};  // From here, the viewer builds its guard time.
   Duration guard_time_{};
 
   Instant advance_time_{};

@@ -99,9 +99,10 @@ Task<> ProbePool::KeepConnected(std::shared_ptr<Slot> slot) {
     Result<StreamSocket> socket =
         co_await ConnectAuthenticated(slot->address, credentials_, kConnectTimeout);
     if (socket && !slot->is_removed) {
-      slot->connection =
+      const auto connection =
           std::make_shared<ProbeConnection>(executor_, std::move(*socket), mode_, meter_);
-      co_await ProbeConnection::Run(slot->connection);
+      slot->connection = connection.get();
+      co_await ProbeConnection::Run(connection);
       slot->connection = nullptr;
     }
     co_await SleepFor(kReconnectDelay);
@@ -112,7 +113,7 @@ std::vector<ProbeConnection*> ProbePool::SelectConnections(const PaddingOrder& o
   std::vector<ProbeConnection*> preferred;
   std::vector<ProbeConnection*> responsive;
   for (const auto& slot : slots_) {
-    ProbeConnection* connection = slot->connection.get();
+    ProbeConnection* connection = slot->connection;
     if (connection == nullptr || connection->status().state == PaddingState::kStalled) continue;
     responsive.push_back(connection);
     // No media enters an origin, so padding that is pushed there delays none.

@@ -35,7 +35,7 @@ class ProbePool {
     std::string address;
     bool is_origin = false;
     bool is_removed = false;
-    std::shared_ptr<ProbeConnection> connection;  // Null while connecting.
+    ProbeConnection* connection = nullptr;  // Owned by KeepConnected. Null while connecting.
   };
 
   std::vector<std::string> SelectAddresses(const pb::PeerList& peers, pb::NodeRole role) const;
