@@ -8,6 +8,7 @@
 
 #include "base/result.h"
 #include "base/units.h"
+#include "protocol/stream_id.h"
 
 // The results of checking a history. docs/testbed.md defines each figure.
 namespace wavelength {
@@ -87,6 +88,7 @@ struct HistoryReport {
   int64_t failover_count = 0;
   int64_t failover_stall_count = 0;
   Duration max_failover{};
+  StreamId slowest_failover_stream = 0;
   Duration max_origin_change{};
   Duration max_admission_outage{};
   Duration max_reclaim{};

@@ -132,7 +132,7 @@ class PlayChecker {
       ++report_.failover_stall_count;
       // An origin's failure causes no reconnection that would time the next frame.
       if (FindConfigEntry(history_.cluster.origins, "origin", failure->node)) {
-        report_.max_failover = std::max(report_.max_failover, time - failure->start);
+        RecordFailoverDelay(time - failure->start);
       }
       return;
     }
@@ -186,10 +186,16 @@ class PlayChecker {
     }
   }
 
+  void RecordFailoverDelay(Duration delay) {
+    if (delay <= report_.max_failover) return;
+    report_.max_failover = delay;
+    report_.slowest_failover_stream = stream_id_;
+  }
+
   void RecordRelayFailover(const NodeFailure& failure, Duration time) {
     const Duration delay = time - failure.start;
     ++report_.failover_count;
-    report_.max_failover = std::max(report_.max_failover, delay);
+    RecordFailoverDelay(delay);
     if (delay <= kFailoverBound) return;
     AddViolation(
         ViolationKind::kLateFailover, time,

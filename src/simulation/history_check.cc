@@ -53,7 +53,8 @@ void CheckTargets(const Scenario& scenario, const HistoryReport& report, Simulat
     if (duration > limit)
       world.ReportViolation(fmt::format("{} is {:.3f}", name, ToSeconds(duration)));
   };
-  check_duration("max_failover_s", report.max_failover, GetFailoverTarget(scenario));
+  check_duration(fmt::format("max_failover_s (stream {:016x})", report.slowest_failover_stream),
+                 report.max_failover, GetFailoverTarget(scenario));
   check_duration("max_admission_outage_s", report.max_admission_outage, 1500ms);
   // A takeover restarts the timeouts of vanished viewers.
   if (scenario.faults.empty()) check_duration("max_reclaim_s", report.max_reclaim, 15s);

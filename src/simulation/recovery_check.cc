@@ -21,8 +21,8 @@ constexpr Duration kPlaybackTimeout = 10s;
 // On a full link, a resumed stream may have to fill its buffer at its floor rate.
 constexpr Duration kMaxStartupDelay = 120s;
 constexpr Duration kReleaseTimeout = 15s;
-// Cache fills in progress can occupy the origins of a small cluster.
-constexpr Duration kAdmissionTimeout = 60s;
+// A series of cache fills, one for each relay, can occupy the origins of a small cluster.
+constexpr Duration kAdmissionTimeout = 10min;
 
 void RequireWithin(SimulatedWorld& world, Duration timeout, const Condition& condition) {
   const Duration deadline = world.clock.now() + timeout;

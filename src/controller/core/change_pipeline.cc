@@ -148,7 +148,8 @@ void ChangePipeline::Commit(StreamId id) {
     } else {
       entry.unused_plan.reset();
     }
-    if (entry.state != previous_state) {
+    // Parking is no sign of the viewer, so it does not restart the vanish timeout.
+    if (entry.state != previous_state && entry.state != pb::STREAM_PARKED) {
       viewers_.SetConnected(id, entry, entry.is_connected || entry.is_cache_fill);
     }
   }

@@ -9,7 +9,7 @@ namespace {
 
 using Lines = std::vector<std::string>;
 
-constexpr int kMaxDescribedPointCount = 6;
+constexpr int kMaxDescribedPointCount = 10;
 
 void TruncatePolyline(pb::Polyline& polyline) {
   const int count = std::min(polyline.time_us_size(), kMaxDescribedPointCount);
