@@ -13,7 +13,7 @@
 #include "base/units.h"
 
 namespace boost::json {
-class object;
+class object;  // NOLINT(readability-identifier-naming)
 class value;
 }  // namespace boost::json
 

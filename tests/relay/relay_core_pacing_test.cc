@@ -82,9 +82,11 @@ TEST_F(RelayCoreTest, ServesYoungStreamsFirstWhenTheLinkIsTooSlow) {
 }
 
 TEST_F(RelayCoreTest, CatchesUpAtTwiceItsRateAtMost) {
-  const Viewer& viewer = Play(MakePlan(1));
+  pb::StreamPlan plan = MakePlan(1);
+  plan.clear_backup_origin();
+  const Viewer& viewer = Play(plan);
   RunFor(10s);
-  silent_origins_ = {"origin-0", "origin-1"};
+  silent_origins_ = {"origin-0"};
   RunFor(10s);
   silent_origins_.clear();
   const Bytes size = viewer.size();

@@ -84,6 +84,7 @@ void RelayStream::AttachViewer(ViewerConnectionId id, const MediaRequest& reques
   viewer_ = Viewer{id, request.generation, request.end_offset.value_or(kUnboundedOffset), now};
   window_.Seek(request.offset);
   acknowledged_offset_ = request.offset;
+  if (request.offset > 0_B) reconnect_time_ = now;
   advance_time_ = now;
   if (clock_state_ == ClockState::kPaused) return MarkOffPlan(now);
   if (clock_state_ == ClockState::kRunning) return LimitLag(kFullGuardTime, now);

@@ -63,6 +63,8 @@ class RelayStream {
 
   // An estimate of how long a byte may be later than the send schedule without a stall.
   Duration guard_time() const { return guard_time_; }
+  // When a viewer last connected in the middle of the stream.
+  Instant reconnect_time() const { return reconnect_time_; }
   // When the viewer would stall without the byte at `offset`.
   Instant GetDeadline(Bytes offset, Instant now) const;
 
@@ -108,6 +110,7 @@ class RelayStream {
   StreamClock clock_;
   ClockState clock_state_ = ClockState::kPaused;
   Duration guard_time_{};
+  Instant reconnect_time_ = Instant::min();
 
   Instant advance_time_{};
   Bytes send_target_;

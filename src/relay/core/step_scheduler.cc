@@ -14,6 +14,8 @@ static_assert(StepScheduler::kTick * StepScheduler::kPhaseCount <= kMaxWriteInte
 // The lag that the step interval causes uses at most this fraction of the guard time.
 constexpr int kGuardToIntervalRatio = 4;
 constexpr int kMinIntervalTickCount = 3;
+// After a failover, steps are as short as possible, so that they do not delay the next frame.
+constexpr Duration kReconnectPeriod = 600ms;
 
 // Coprime with the phase count, and large, to spread the phases of one origin over the interval.
 constexpr int kPhaseStride = 7;
@@ -36,9 +38,11 @@ void StepScheduler::ReleasePhase(RelayStream& stream) {
 }
 
 void StepScheduler::ScheduleNextStep(RelayStream& stream, Instant now) {
+  const bool has_reconnected = now < stream.reconnect_time() + kReconnectPeriod;
+  const Duration guard_time = has_reconnected ? 0s : stream.guard_time();
   int tick_count = kPhaseCount;
   while (tick_count > kMinIntervalTickCount &&
-         kTick * tick_count * kGuardToIntervalRatio > stream.guard_time()) {
+         kTick * tick_count * kGuardToIntervalRatio > guard_time) {
     tick_count /= 2;
   }
   RelayStream::QueueState& state = stream.queue_state();
