@@ -25,7 +25,7 @@ Result<TitleList> RegisterTitles(const Scenario& scenario, const ClusterConfig& 
 }
 
 SimulationResult SummarizeWorld(SimulatedWorld& world) {
-  SimulationResult result{std::move(world.violations)};
+  SimulationResult result{std::move(world.violations), std::move(world.missed_target)};
   const auto add_to_hash = [&](const std::string& text) {
     result.history_hash = MixBits(result.history_hash + std::hash<std::string>()(text));
   };

@@ -15,6 +15,8 @@ namespace {
 
 // A stopped clock restarts with no delay if this much video is buffered.
 constexpr Duration kImmediateResumeGuardTime = 1s;
+// Exceeds the interval between a relay's writes, for a switch to the last frames of a title.
+constexpr Duration kSwitchGuardTime = 750ms;
 constexpr Duration kMinStartupDelay = 1ms;
 // A stream that is at most this far ahead of the stored schedule waits for it.
 constexpr Duration kMaxIdleTime = 200ms;
@@ -143,9 +145,11 @@ class SendJoiner {
       // `stored` is constant before the switch. A stream that reached it early would have to idle.
       stored.insert(stored.begin(),
                     {{playout_time_ - kMinJoinDuration, request_.splices.back().stream_offset},
-                     {splice_time_ - kFirstFrameGuardTime, stored[0].offset}});
+                     {splice_time_ - kSwitchGuardTime, stored[0].offset}});
     }
-    return ComputeLowerEnvelope(ApplyGuardRamp(decoded, MakeGuardRamp(buffered_time)), stored);
+    // Nothing is due before the ramp's first point, although `stored` may start earlier.
+    const Polyline ramp = ApplyGuardRamp(decoded, MakeGuardRamp(buffered_time));
+    return ClipPolyline(ComputeLowerEnvelope(ramp, stored), ramp.front().time);
   }
 
   // The overflow limit until the last splice. It does not hold a client with a full buffer idle.
