@@ -34,7 +34,7 @@ class HlsViewer {
 
   HlsPlayout& playout() { return playout_; }
   // An error means that nginx is misconfigured, and that the run is invalid.
-  const Status& status() const { return status_; }
+  Status status() const { return status_; }
 
  private:
   const KeyframeTable& GetKeyframes(int rendition) const;

@@ -13,6 +13,7 @@
 #include <charconv>
 
 #include "base/file.h"
+#include "base/quoted_text.h"
 #include "protocol/json_reader.h"
 #include "protocol/json_text.h"
 
@@ -104,7 +105,7 @@ HttpResponse MakeProblemResponse(int status, std::string_view reason, std::strin
   boost::json::object problem{{"status", status},
                               {"title", GetReasonPhrase(status)},
                               {"reason", reason},
-                              {"detail", detail}};
+                              {"detail", RemoveInvalidUtf8(detail)}};
   if (!resource.empty()) problem["resource"] = resource;
   HttpResponse response = MakeTextResponse("application/problem+json", FormatJson(problem), status);
   if (status == 401) response.headers.Add("WWW-Authenticate", "Bearer");

@@ -141,11 +141,14 @@ KeyframeTable KeyframeTable::Decode(WordReader& reader, const KeyframeTimeline& 
   table.excesses_ = PackedColumn::Decode(reader);
   table.deficits_ = PackedColumn::Decode(reader);
   const size_t size = table.size();
-  if (reader.has_failed() || table.offsets_.size() != size + 1 ||
-      table.excesses_.size() != 2 * size - 1 || table.deficits_.size() != size) {
+  if (table.offsets_.size() != size + 1 || table.excesses_.size() != 2 * size - 1 ||
+      table.deficits_.size() != size) {
     reader.MarkFailed();
-  } else if (const Keyframe end = table[size]; end.time <= 0s || end.time > kMaxTitleDuration ||
-                                               end.offset < 0_B || end.offset > kMaxRenditionSize) {
+  }
+  if (reader.has_failed()) return table;
+  const Keyframe end = table[size];
+  if (end.time <= 0s || end.time > kMaxTitleDuration || end.offset < 0_B ||
+      end.offset > kMaxRenditionSize) {
     reader.MarkFailed();
   }
   return table;

@@ -115,7 +115,7 @@ bool FuzzOriginReads(std::string_view input) {
   WL_CHECK(::socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, descriptors.data()) == 0);
   const FileDescriptor relay_socket(descriptors[0]);
   TrafficMeter meter(LinkDirection::kEgress);
-  RelayConnection connection(StreamSocket(FileDescriptor{descriptors[1]}), meter);
+  RelayConnection connection(StreamSocket(FileDescriptor{descriptors[1]}), meter, 256_KiB);
   const SyntheticOriginTitles titles;
   MediaLibrary library(titles);
 

@@ -137,7 +137,7 @@ Status ReadAuditSegment(const std::filesystem::path& path) {
   const FileDescriptor file = OpenFile(path, O_RDONLY).value();
   const auto entries = segment->FindEntries(kEveryBatchKey);
   segment->RemoveFiles();
-  WL_RETURN_IF_ERROR(entries);
+  if (!entries) return entries.error();
   WL_CHECK(segment->summary().GetTotalSize() > 0_B);
   const TitleRegistry titles;
   EventFormatter formatter(titles);

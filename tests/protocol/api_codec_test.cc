@@ -115,6 +115,10 @@ TEST(HttpMessageTest, FieldValuesCannotEndTheirLine) {
   EXPECT_EQ(headers.Get("name"), "a  b: c");
 }
 
+TEST(HttpMessageTest, ProblemIsValidJsonForAnyDetail) {
+  EXPECT_TRUE(ParseJson(MakeProblemResponse(400, "invalid_request", "a\x8d").body));
+}
+
 TEST(JsonTextTest, WritesPlainDecimals) {
   const std::string text = R"({"a":[12.5,{},[],"\","],"b":null})";
   EXPECT_EQ(FormatJson(ParseJson(text).value()), text);
