@@ -12,11 +12,14 @@ bool StaysBehindFill(const HopSchedule& send, LedgerTime clock_origin, const Cac
   const Duration clock = now - clock_origin;
   const Duration completion_clock = fill.ComputeArrivalTime(fill.size) - clock_origin;
   if (clock >= completion_clock) return true;
-  const Polyline points = ClipPolyline(send.ListPoints(completion_clock), clock);
-  return std::ranges::all_of(points, [&](SchedulePoint point) {
+  const auto is_behind = [&](SchedulePoint point) {
     const Bytes source_offset = std::max(point.offset - send.offset_shift, 0_B);
     return clock_origin + point.time >= fill.ComputeArrivalTime(source_offset);
-  });
+  };
+  if (!is_behind({clock, send.EvaluateOffset(clock)})) return false;
+  if (send.ComputeMaxRate() <= fill.rate) return true;
+  const Polyline points = ClipPolyline(send.ListPoints(completion_clock), clock);
+  return std::ranges::all_of(points, is_behind);
 }
 
 }  // namespace

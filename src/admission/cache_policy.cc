@@ -18,9 +18,15 @@ constexpr double kPopularLinkFraction = 0.25;
 constexpr int64_t kMinPopularRequestCount = 8;
 // A region gets one more copy for each such fraction of a relay's egress that the requests need.
 constexpr double kEgressFractionPerCopy = 0.15;
+// The same for a title whose requests exceed its origins' links.
+constexpr double kEgressFractionPerPremiereCopy = 0.03;
 
 // The fills of one title on all relays together take about this fraction of each link.
 constexpr double kFillLinkFraction = 0.2;
+// A region's first copies, a primary and a backup, take this fraction of an origin's headroom. They
+// soon serve the bookmarks and seeks that are ahead of the other copies.
+constexpr int kFastCopyCount = 2;
+constexpr double kFastFillHeadroomFraction = 0.15;
 // Slower fills are overtaken by the startup of most streams.
 constexpr double kMinFillSpeed = 2.5;
 constexpr double kMaxFillSpeed = 30;
@@ -97,11 +103,14 @@ void CachePolicy::MaintainFills(std::vector<StreamChange>& changes) {
 
 size_t CachePolicy::ComputeCopyCount(const PopularTitle& popular, int64_t request_count) {
   Rate demand = GetTopRate(*popular.title) * request_count;
+  const double egress_fraction =
+      demand * state_.topology.regions().size() > SumOriginLimits(*popular.title)
+          ? kEgressFractionPerPremiereCopy
+          : kEgressFractionPerCopy;
   size_t copy_count = 1;  // For the backups.
   for (const NodeIndex relay : popular.region->relays) {
     if (demand <= Rate()) break;
-    demand -= Rate(state_.ledger.GetLimit({relay, ResourceKind::kEgress}))
-                  .ScaleBy(kEgressFractionPerCopy);
+    demand -= Rate(state_.ledger.GetLimit({relay, ResourceKind::kEgress})).ScaleBy(egress_fraction);
     ++copy_count;
   }
   return copy_count;
@@ -133,10 +142,25 @@ bool CachePolicy::CompleteCopy(const PopularTitle& popular, NodeIndex relay) {
              renditions, [&](uint32_t rendition) { return StartFill(popular, relay, rendition); });
 }
 
-double CachePolicy::ChooseFillSpeed(const PlacedTitle& title, NodeIndex relay) {
-  const Rate link_rate = std::min(SumOriginLimits(title) / state_.topology.relay_count(),
-                                  Rate(state_.ledger.GetLimit({relay, ResourceKind::kIngress})));
-  return std::clamp(kFillLinkFraction * (link_rate / GetTopRate(title)), kMinFillSpeed,
+double CachePolicy::ChooseFillSpeed(const PopularTitle& popular, NodeIndex relay) {
+  const PlacedTitle& title = *popular.title;
+  Rate origin_rate =
+      SumOriginLimits(title).ScaleBy(kFillLinkFraction) / state_.topology.relay_count();
+  const auto other_copy_count = std::ranges::count_if(popular.region->relays, [&](NodeIndex other) {
+    return other != relay && state_.cache.FindCopy(title.title->version(), other) != nullptr;
+  });
+  if (other_copy_count < kFastCopyCount) {
+    for (const NodeIndex origin : state_.topology.FindOrigins(title)) {
+      const LoadUnits headroom =
+          state_.ledger.GetResource({origin, ResourceKind::kEgress}).FindHeadroom();
+      const Rate free_rate(state_.ledger.scale().ConvertToAmount(headroom));
+      origin_rate = std::max(origin_rate, free_rate.ScaleBy(kFastFillHeadroomFraction) /
+                                              state_.topology.regions().size());
+    }
+  }
+  const Rate ingress_rate =
+      Rate(state_.ledger.GetLimit({relay, ResourceKind::kIngress})).ScaleBy(kFillLinkFraction);
+  return std::clamp(std::min(origin_rate, ingress_rate) / GetTopRate(title), kMinFillSpeed,
                     kMaxFillSpeed);
 }
 
@@ -147,7 +171,7 @@ bool CachePolicy::StartFill(const PopularTitle& popular, NodeIndex relay, uint32
   }
   const RenditionLadder ladder = popular.title->title->renditions();
   const PlannedStream& fill = state_.streams.Insert({id, popular.title, ladder, popular.region});
-  const Rate rate = ladder[rendition].mean_rate().ScaleBy(ChooseFillSpeed(*popular.title, relay));
+  const Rate rate = ladder[rendition].mean_rate().ScaleBy(ChooseFillSpeed(popular, relay));
   const Reservation draft{.state = pb::STREAM_ADMITTED,
                           .splices = {{0_B, rendition, 0}},
                           .clock_origin = state_.now(),

@@ -37,7 +37,7 @@ class CachePolicy {
   // Starts the fills that the relay's copy lacks. False if it remains incomplete.
   bool CompleteCopy(const PopularTitle& popular, NodeIndex relay);
   // How many times faster than playback a fill on `relay` runs.
-  double ChooseFillSpeed(const PlacedTitle& title, NodeIndex relay);
+  double ChooseFillSpeed(const PopularTitle& popular, NodeIndex relay);
   bool StartFill(const PopularTitle& popular, NodeIndex relay, uint32_t rendition);
   void RetireFills(std::vector<StreamChange>& changes);
   bool ShouldEvict(const PlannedStream& fill, const CachedCopy& copy) const;

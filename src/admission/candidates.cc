@@ -58,23 +58,33 @@ double ScoreResource(PlannerState& state, ResourceId id, const PlacementRules& r
   return is_blocked ? free_fraction - 2 : free_fraction;
 }
 
-double ScoreRelay(PlannerState& state, const PlannedStream& stream, NodeIndex relay,
-                  const PlacementRules& rules) {
+bool IsEligible(const PlannerState& state, std::optional<NodeIndex> node,
+                const PlacementRules& rules) {
+  return node && node != rules.avoided_node && state.topology.IsUp(*node);
+}
+
+double ScoreRelay(PlannerState& state, NodeIndex relay, const PlacementRules& rules) {
   double score = 1;
   for (const ResourceKind kind : kRelayResourceKinds) {
     score = std::min(score, ScoreResource(state, {relay, kind}, rules));
   }
-  if (score > 0 && state.cache.FindCopy(stream.title_version(), relay) != nullptr) {
-    const LoadUnits rate =
-        state.ledger.scale().ConvertLoad(stream.GetCurveRate(stream.renditions.best).count());
-    if (state.ledger.GetResource({relay, ResourceKind::kEgress}).FindHeadroom() > rate) ++score;
-  }
   return score;
 }
 
-bool IsEligible(const PlannerState& state, std::optional<NodeIndex> node,
-                const PlacementRules& rules) {
-  return node && node != rules.avoided_node && state.topology.IsUp(*node);
+// The relays whose cache can supply `draft`, by their room at the peak: the viewers of a premiere
+// reach each demanding scene together.
+TopNodes RankCachingRelays(PlannerState& state, const PlannedStream& stream,
+                           const Reservation& draft, const PlacementRules& rules) {
+  TopNodes best(kMaxRankedRelayCount);
+  for (const NodeIndex relay : stream.region->relays) {
+    if (!IsEligible(state, relay, rules)) continue;
+    LedgerResource& egress = state.ledger.GetResource({relay, ResourceKind::kEgress});
+    const double score = -egress.FindOvercommitment();
+    if (best.Accepts(score) && !IsClosed(egress.budget, rules, state.now()) &&
+        state.cache.FindUsableFill(stream, draft, relay) != 0)
+      best.Add(relay, score);
+  }
+  return best;
 }
 
 // The shortage if each of `nodes` is not up, or lacks `floor` on one of its `links`.
@@ -101,7 +111,8 @@ PlacementFailure CheckAnyNode(PlannerState& state, std::span<const NodeIndex> no
 
 }  // namespace
 
-NodeList RankRelays(PlannerState& state, const PlannedStream& stream, const PlacementRules& rules) {
+NodeList RankRelays(PlannerState& state, const PlannedStream& stream, const Reservation& draft,
+                    const PlacementRules& rules) {
   if (rules.required_relay) return {*rules.required_relay};
   NodeList ranked;
   if (const Reservation& former = stream.reservation; former.has_path()) {
@@ -110,20 +121,22 @@ NodeList RankRelays(PlannerState& state, const PlannedStream& stream, const Plac
     }
   }
 
+  if (state.cache.copies_by_title().contains(stream.title_version())) {
+    ranked = RankCachingRelays(state, stream, draft, rules).AppendTo(std::move(ranked));
+  }
+
   const std::vector<NodeIndex>& relays = stream.region->relays;
   TopNodes best(kMaxRankedRelayCount);
   size_t index = state.random.DrawIndex(relays.size());
   size_t compared_count = 0;
   size_t ample_count = 0;
-  const double ample_score =
-      kAmpleFreeFraction + (state.cache.copies_by_title().contains(stream.title_version()) ? 1 : 0);
   for (size_t i = 0; i < relays.size(); ++i) {
     if (++index == relays.size()) index = 0;
     if (!IsEligible(state, relays[index], rules)) continue;
-    const double score = ScoreRelay(state, stream, relays[index], rules);
+    const double score = ScoreRelay(state, relays[index], rules);
     best.Add(relays[index], score);
     if (score > 0 && ++compared_count == kMaxComparedRelayCount) break;
-    if (score > ample_score && ++ample_count == kMaxRankedRelayCount) break;
+    if (score > kAmpleFreeFraction && ++ample_count == kMaxRankedRelayCount) break;
   }
   ranked = best.AppendTo(std::move(ranked));
   if (ranked.empty() && rules.priority >= Priority::kUrgent && rules.avoided_node &&

@@ -5,7 +5,8 @@
 // The nodes that PlaceStream tries, best first. The stream's former nodes come before others.
 namespace wavelength {
 
-NodeList RankRelays(PlannerState& state, const PlannedStream& stream, const PlacementRules& rules);
+NodeList RankRelays(PlannerState& state, const PlannedStream& stream, const Reservation& draft,
+                    const PlacementRules& rules);
 
 NodeList RankOrigins(PlannerState& state, const PlannedStream& stream, const PlacementRules& rules);
 

@@ -28,7 +28,7 @@ class PathSearch {
   PlacementFailure Run() {
     if (origins_.empty()) return shortage_;
     load_.ComputeSend(draft_, state_.ledger.scale(), state_.now());
-    for (const NodeIndex relay : RankRelays(state_, stream_, rules_)) {
+    for (const NodeIndex relay : RankRelays(state_, stream_, draft_, rules_)) {
       if (TryRelay(relay)) {
         if (rules_.priority >= Priority::kUrgent) state_.ledger.RecordUrgentChange(draft_.path);
         edit_.Commit(std::move(draft_), load_);
@@ -78,6 +78,9 @@ class PathSearch {
         fit.Merge(CheckRelayLoad(ResourceKind::kIngress, &StreamLoad::fetch)) &&
         fit.Merge(ChooseBackupRelay())) {
       are_origins_full_ |= !fit.Merge(ChooseOrigin());
+      // A relay has room, so the request must not wait in the queue of the whole region.
+      if (!fit.fits_limit() && shortage_.reason != RefusalReason::kUnmeasured)
+        shortage_ = *fit.failure;
     }
     return Accept(fit);
   }

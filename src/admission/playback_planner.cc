@@ -11,10 +11,10 @@ bool LacksSchedule(const PlacementFailure& failure) {
   return failure && failure->reason == kNoSchedule.reason;
 }
 
-constexpr SendOptions kFloorOptions{
-    .guard_time = kDowngradeOptions.guard_time,
-    .is_limited_to_floor = true,
-    .guard_time_before_switch = kDowngradeOptions.guard_time_before_switch};
+// Near a demanding scene, the floor itself needs a full buffer first, which can take a minute.
+constexpr std::array kFloorMultiples{2.0, 1.4, 1.0};
+// A viewer without a reservation asks again instead of waiting longer, as capacity may return.
+constexpr Duration kMaxUnreservedStartupDelay = 10s;
 
 // Tries each rendition below position.rendition(), which had `failure`, and then the floor.
 PlacementFailure PlanLowerRate(PlannerState& state, ReservationEdit& edit,
@@ -34,7 +34,14 @@ PlacementFailure PlanLowerRate(PlannerState& state, ReservationEdit& edit,
   rules.fetch_choice = FetchChoice::kSameAsSend;
   // Playing without a backup is better than staying suspended.
   if (edit.stream().reservation.state == pb::STREAM_SUSPENDED) rules.priority = Priority::kUrgent;
-  return PlanRendition(state, edit, position, lowest, rules, kFloorOptions);
+  const Duration max_delay =
+      edit.stream().reservation.has_path() ? Duration::max() : kMaxUnreservedStartupDelay;
+  for (const double multiple : kFloorMultiples) {
+    failure =
+        PlanRendition(state, edit, position, lowest, rules, MakeFloorOptions(multiple, max_delay));
+    if (!failure) break;
+  }
+  return failure;
 }
 
 // The floor does not cover the frames before a switch, so a stream may have to exceed it briefly.
@@ -46,9 +53,9 @@ PlacementFailure ForcePlan(PlannerState& state, ReservationEdit& edit,
   rules.fetch_choice =
       stream.reservation.is_cached() ? FetchChoice::kCacheOnly : FetchChoice::kSameAsSend;
   const auto failure =
-      PlanRendition(state, edit, position, stream.renditions.lowest, rules, kFloorOptions);
+      PlanRendition(state, edit, position, stream.renditions.lowest, rules, MakeFloorOptions());
   if (!LacksSchedule(failure)) return failure;
-  return PlanRendition(state, edit, position, position.rendition(), rules, kFloorOptions);
+  return PlanRendition(state, edit, position, position.rendition(), rules, MakeFloorOptions());
 }
 
 }  // namespace

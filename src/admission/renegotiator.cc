@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kRoundInterval = 100ms;
 // Covers the reconnection, and a drop on the new relay that has not been reported yet.
 constexpr Duration kMinBufferedTimeForMove = 3500ms;
+// If the floors take more than this fraction of a link, its streams are lowered to their floors.
+constexpr double kSevereFloorFraction = 0.8;
 // A link on which nothing else has helped for this long is cleared by suspension.
 constexpr Duration kMaxTimeWithoutProgress = 700ms;
 // The selected streams could release this multiple of the overcommitment, and this many are added.
@@ -116,8 +118,10 @@ class LinkRelief {
            reported.CanChangeSchedule();
   }
   bool CanDowngrade(const ReportedStream& reported) {
+    const Reservation& reservation = reported.stream->reservation;
     return IsChangeable(reported) &&
-           reported.stream->reservation.rendition() < reported.stream->renditions.lowest;
+           (reservation.rendition() < reported.stream->renditions.lowest ||
+            reservation.send->stored->curve_rate() > reservation.send_floor);
   }
   bool IsLastHop(const PlannedStream& stream) const {
     return link_ == ResourceId{stream.reservation.path.relay, ResourceKind::kEgress};
@@ -191,7 +195,7 @@ class LinkRelief {
     const uint32_t lowest = stream.renditions.lowest;
     const Rate max_rate =
         stream.ladder[stream.reservation.rendition()].mean_rate().ScaleBy(max_rate_fraction);
-    uint32_t rendition = stream.reservation.rendition() + 1;
+    uint32_t rendition = std::min(stream.reservation.rendition() + 1, lowest);
     while (rendition < lowest && stream.ladder[rendition].mean_rate() > max_rate) ++rendition;
 
     // What the relay has fetched no longer loads the origin hop, so the viewer still gets it.
@@ -202,8 +206,14 @@ class LinkRelief {
     const PlacementRules rules{.priority = Priority::kUrgent, .relieved_link = link_};
 
     ReservationEdit edit(state_.streams, stream);
+    // A buffer that is full of the lowest rendition delays the upgrade by a minute or more.
+    const bool needs_floor =
+        stream.reservation.rendition() == lowest ||
+        resource_.load.reserved().floor() > kSevereFloorFraction * resource_.budget.limit;
     for (; rendition <= lowest; ++rendition) {
-      if (!PlanRendition(state_, edit, position, rendition, rules, kDowngradeOptions)) {
+      const SendOptions options =
+          needs_floor && rendition == lowest ? MakeFloorOptions() : kDowngradeOptions;
+      if (!PlanRendition(state_, edit, position, rendition, rules, options)) {
         return reported.RecordChange(pb::CAUSE_CAPACITY_DROP);
       }
     }

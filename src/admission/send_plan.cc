@@ -22,17 +22,6 @@ Bytes ComputeMinClientBufferSize(const Rendition& rendition) {
   return std::max(rendition.min_buffer_size(), rendition.mean_rate() * kMinBufferDuration);
 }
 
-// Empty for the largest schedule that fits, which is needed wherever the curve rate is the limit.
-std::optional<size_t> ChooseSendSchedule(const PlannerState& state, const PlannedStream& stream,
-                                         uint32_t rendition) {
-  if (state.config.policy == AdmissionPolicy::kPeak || stream.access_rate ||
-      rendition == stream.renditions.lowest)
-    return std::nullopt;
-  const Bytes useful_size = stream.ladder[rendition].mean_rate() * kMaxUsefulBufferDuration;
-  return stream.ladder[rendition].FindScheduleIndex(
-      std::min(stream.client_buffer_size, useful_size));
-}
-
 }  // namespace
 
 std::variant<RenditionRange, Refusal> FindPlayableRenditions(RenditionLadder ladder,
@@ -67,20 +56,31 @@ std::optional<Reservation> DraftJoinedSend(const PlannerState& state, const Plan
                                            const PlaybackPosition& position,
                                            const SendOptions& options) {
   const Rate floor = stream.GetCurveRate(stream.renditions.lowest);
+  std::optional<Rate> max_rate = stream.access_rate;
+  if (options.max_floor_multiple) {
+    const Rate limit = floor.ScaleBy(*options.max_floor_multiple);
+    max_rate = std::min(max_rate.value_or(limit), limit);
+  }
+  const bool needs_curve_rate = max_rate || state.config.policy == AdmissionPolicy::kPeak;
+  const Rendition& rendition = stream.ladder[position.rendition()];
+  const Bytes useful_buffer_size =
+      std::min(stream.client_buffer_size, rendition.mean_rate() * kMaxUsefulBufferDuration);
   auto join = JoinSendSchedule(
-      stream.ladder, {.splices = position.splices,
-                      .clock = position.clock,
-                      .is_clock_running = position.clock_origin.has_value(),
-                      .sent_offset = position.offset,
-                      .client_buffer_size = stream.client_buffer_size,
-                      .schedule_index = ChooseSendSchedule(state, stream, position.rendition()),
-                      .max_rate = options.is_limited_to_floor ? floor : stream.access_rate,
-                      .target_guard_time = options.guard_time,
-                      .guard_time_before_switch = options.guard_time_before_switch});
-  if (!join) return std::nullopt;
+      stream.ladder,
+      {.splices = position.splices,
+       .clock = position.clock,
+       .is_clock_running = position.clock_origin.has_value(),
+       .sent_offset = position.offset,
+       .client_buffer_size = stream.client_buffer_size,
+       .schedule_index =
+           needs_curve_rate ? std::nullopt : rendition.FindScheduleIndex(useful_buffer_size),
+       .max_rate = max_rate,
+       .target_guard_time = options.guard_time,
+       .guard_time_before_switch = options.guard_time_before_switch});
+  if (!join || join->startup_delay > options.max_startup_delay) return std::nullopt;
   // Offsets are whole bytes, so a prefix can exceed its max_rate slightly.
   constexpr double kRateTolerance = 1.001;
-  if (stream.access_rate && !options.is_limited_to_floor &&
+  if (stream.access_rate && options.max_floor_multiple != 1 &&
       join->schedule.ComputeMaxRate() / *stream.access_rate > kRateTolerance) {
     return std::nullopt;
   }

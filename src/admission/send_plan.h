@@ -13,13 +13,23 @@ std::variant<RenditionRange, Refusal> FindPlayableRenditions(RenditionLadder lad
                                                              std::optional<Rate> access_rate);
 
 struct SendOptions {
-  Duration guard_time = kFullGuardTime;  // A lower value gives a lower rate at first.
-  bool is_limited_to_floor = false;      // Lengthens the startup delay of a stopped clock.
+  Duration guard_time = kFullGuardTime;              // A lower value gives a lower rate at first.
   std::optional<Duration> guard_time_before_switch;  // See SendJoinRequest.
+  // Uses the whole client buffer, and lengthens the startup delay of a stopped clock to keep the
+  // rate within this multiple of the floor.
+  std::optional<double> max_floor_multiple;
+  Duration max_startup_delay = Duration::max();
 };
 
 // The rate falls at once, and buffered video lasts until the switch with two writes to spare.
-inline constexpr SendOptions kDowngradeOptions{.guard_time = kFailoverGuardTime, .guard_time_before_switch = 2 * kMaxWriteInterval};
+inline constexpr SendOptions kDowngradeOptions{.guard_time = kFailoverGuardTime,
+                                               .guard_time_before_switch = 2 * kMaxWriteInterval};
+
+constexpr SendOptions MakeFloorOptions(double max_floor_multiple = 1,
+                                       Duration max_startup_delay = Duration::max()) {
+  return {kDowngradeOptions.guard_time, kDowngradeOptions.guard_time_before_switch,
+          max_floor_multiple, max_startup_delay};
+}
 
 // Joins the stored schedule of position.rendition(). Empty if the client's buffer or access rate
 // does not permit that.

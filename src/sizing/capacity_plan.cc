@@ -127,7 +127,10 @@ class CapacityRun {
 
   void Apply(const PlanOutcome& outcome) {
     const auto* change = std::get_if<StreamChange>(&outcome);
-    if (change == nullptr) return;
+    if (change == nullptr) {
+      if (std::get<Refusal>(outcome).resource) ++report_.refused_seek_count;
+      return;
+    }
     const StreamId id = change->stream_id;
     const StreamSummary summary = planner_.Summarize(id);
     if (summary.is_cache_fill) return planner_.ReleaseHold(planner_.Confirm(id));
