@@ -8,6 +8,7 @@
 #include <boost/asio/redirect_error.hpp>
 #include <boost/asio/use_awaitable.hpp>
 #include <deque>
+#include <mutex>
 
 #include "net/async_socket.h"
 #include "net/event_loop.h"
@@ -48,6 +49,11 @@ void EnableSocketOption(const FileDescriptor& socket, int level, int option) {
   setsockopt(socket.get(), level, option, &enabled, sizeof enabled);
 }
 
+bool SetCongestionControl(int descriptor, std::string_view algorithm) {
+  return setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, algorithm.data(), algorithm.size()) ==
+         0;
+}
+
 Result<FileDescriptor> OpenSocket(const Endpoint& endpoint) {
   FileDescriptor descriptor(
       socket(endpoint.protocol().family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
@@ -57,8 +63,7 @@ Result<FileDescriptor> OpenSocket(const Endpoint& endpoint) {
   EnableSocketOption(descriptor, SOL_SOCKET, SO_REUSEADDR);
   // BBR paces each connection with timers and hides a capacity drop for up to a second. If the
   // system does not permit CUBIC, its default remains.
-  constexpr std::string_view kAlgorithm = "cubic";
-  setsockopt(descriptor.get(), IPPROTO_TCP, TCP_CONGESTION, kAlgorithm.data(), kAlgorithm.size());
+  SetCongestionControl(descriptor.get(), "cubic");
   return descriptor;
 }
 
@@ -166,6 +171,16 @@ std::string GetAddressHost(std::string_view address) {
   std::string_view host = address.substr(0, address.rfind(':'));
   if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
   return std::string(host);
+}
+
+void UseLossTolerantCongestionControl(int descriptor) {
+  if (SetCongestionControl(descriptor, "bbr")) return;
+  static std::once_flag warning_flag;
+  std::call_once(warning_flag, [] {
+    spdlog::warn(
+        "BBR is unavailable, so packet loss will limit the rate to distant nodes and stall "
+        "streams; run `modprobe tcp_bbr` and restart this node");
+  });
 }
 
 Task<Result<StreamSocket>> ConnectTcp(std::string address, std::shared_ptr<const TlsContext> tls,

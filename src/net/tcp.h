@@ -14,6 +14,9 @@ namespace wavelength {
 // The host of `address`, without brackets.
 std::string GetAddressHost(std::string_view address);
 
+// Replaces CUBIC, with which every socket starts, by BBR. Logs one warning if the system lacks it.
+void UseLossTolerantCongestionControl(int descriptor);
+
 // Connects, with TLS unless `tls` is null. Every failure is kUnavailable.
 Task<Result<StreamSocket>> ConnectTcp(std::string address, std::shared_ptr<const TlsContext> tls,
                                       Duration timeout);

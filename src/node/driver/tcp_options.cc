@@ -11,10 +11,14 @@
 #include <array>
 #include <cstring>
 
+#include "net/tcp.h"
+#include "node/driver/tcp_statistics.h"
+
 namespace wavelength {
 namespace {
 
 constexpr int kMaxUnansweredProbeCount = 3;
+constexpr Duration kMinDistantRoundTrip = 2ms;
 
 template <typename T>
 void SetOption(int descriptor, int level, int name, T value) {
@@ -36,6 +40,12 @@ void EnableTcpKeepalive(int descriptor) {
   SetOption(descriptor, IPPROTO_TCP, TCP_KEEPINTVL, 1);
   SetOption(descriptor, IPPROTO_TCP, TCP_KEEPCNT, kMaxUnansweredProbeCount);
   SetOption(descriptor, SOL_SOCKET, SO_KEEPALIVE, 1);
+}
+
+void SelectCongestionControl(int descriptor) {
+  if (ReadTcpStatistics(descriptor).min_round_trip >= kMinDistantRoundTrip) {
+    UseLossTolerantCongestionControl(descriptor);
+  }
 }
 
 Bytes GetUnacknowledgedSize(int descriptor) {

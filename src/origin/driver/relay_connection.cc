@@ -26,6 +26,7 @@ RelayConnection::RelayConnection(StreamSocket socket, TrafficMeter& meter, Bytes
     : socket_(std::move(socket)), flow_(meter, socket_.descriptor()) {
   LimitUnsentSize(descriptor(), max_unsent_size);
   EnableTcpKeepalive(descriptor());
+  SelectCongestionControl(descriptor());
 }
 
 void RelayConnection::QueueReply(const RangeRead& read, std::shared_ptr<const MediaSource> source) {

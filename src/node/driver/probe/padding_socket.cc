@@ -40,6 +40,7 @@ IoResult MakeIoResult(ssize_t size, IoStatus status_if_blocked) {
 PaddingSocket::PaddingSocket(const Executor& executor, StreamSocket socket, TrafficMeter& meter)
     : socket_(executor, std::move(socket)), flow_(meter, descriptor()) {
   EnableTcpKeepalive(descriptor());
+  SelectCongestionControl(descriptor());
 }
 
 Task<Status> PaddingSocket::SendMode(ProbeMode mode) {
