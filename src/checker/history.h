@@ -13,6 +13,9 @@
 // Everything that is recorded about one run. All times count from the start of the load.
 namespace wavelength {
 
+// The error with which two processes of one machine convert their clocks to the history's.
+inline constexpr Duration kLocalClockTolerance = 1ms;
+
 // An interval in which a node was dead, paused or cut off. A relay or origin that is cut off only
 // from controllers has not failed, because its streams must continue.
 struct NodeFailure {
@@ -43,6 +46,8 @@ struct History {
   std::vector<std::vector<TimedBatch>> shard_logs;
   std::vector<NodeFailure> failures;
   std::vector<ShaperChange> shaper_changes;  // Ascending in time.
+  // A record may seem this much later than a viewer's event that it preceded.
+  Duration clock_tolerance = kLocalClockTolerance;
 };
 
 // The TCP payload that a link carries in 1,500-byte packets.

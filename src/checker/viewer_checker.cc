@@ -5,9 +5,6 @@
 namespace wavelength {
 namespace {
 
-// The error with which two processes convert their clocks to the history's.
-constexpr Duration kClockTolerance = 1ms;
-
 // Follows the events of one play request.
 class PlayChecker {
  public:
@@ -84,7 +81,7 @@ class PlayChecker {
   // Whether a state that was current at some time in [start, end] satisfies `predicate`.
   bool HasState(Duration start, Duration end, auto predicate) const {
     for (size_t index = 0; index < states_.size(); ++index) {
-      if (states_[index].time > end + kClockTolerance) break;
+      if (states_[index].time > end + history_.clock_tolerance) break;
       const bool was_replaced = index + 1 < states_.size() && states_[index + 1].time < start;
       if (!was_replaced && predicate(states_[index])) return true;
     }

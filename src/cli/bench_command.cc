@@ -68,6 +68,7 @@ CommandAction ConfigureBench(CLI::App& command) {
 struct CheckOptions {
   ClusterOptions cluster;
   int64_t start_unix_us = 0;
+  int max_clock_offset_ms = 0;
   std::vector<std::filesystem::path> viewer_files;
 };
 
@@ -79,11 +80,17 @@ CommandAction ConfigureCheck(CLI::App& command) {
       ->required();
   command.add_option("--start-unix-us", check->start_unix_us, "As given to `wavelength load`")
       ->required();
+  command
+      .add_option("--max-clock-offset-ms", check->max_clock_offset_ms,
+                  "How far the clocks of a load machine and a controller may differ")
+      ->check(CLI::Range(0, 1000))
+      ->capture_default_str();
   AddClusterOptions(command, check->cluster);
   return [options, check]() -> Status {
     ConfigureLogging("check");
     WL_ASSIGN_OR_RETURN(ClusterAccess access, ResolveClusterAccess(check->cluster));
-    const ExternalRun run{std::move(access), Duration(check->start_unix_us), check->viewer_files};
+    const ExternalRun run{std::move(access), Duration(check->start_unix_us), check->viewer_files,
+                          1ms * check->max_clock_offset_ms};
     WL_ASSIGN_OR_RETURN(const auto report,
                         CheckExternalRun(options->scenario_file, run, options->output_directory));
     return PrintReport(*options, report);

@@ -80,6 +80,8 @@ TEST_F(ViewerCheckerTest, CatchesAnEarlyConfirmation) {
   AddEvent(5s, kAdmitted);
   LogStream(5005ms, 2, 1_Mbps);
   EXPECT_THAT(CountViolations(), IsOnly("lost_admission"));
+  history.clock_tolerance = 5ms;
+  EXPECT_THAT(CountViolations(), testing::IsEmpty());
 }
 
 TEST_F(ViewerCheckerTest, CatchesAForgottenStream) {

@@ -75,12 +75,18 @@ Result<boost::json::object> CheckExternalRun(const std::filesystem::path& scenar
   WL_ASSIGN_OR_RETURN(const Scenario scenario, LoadScenario(scenario_file));
   History history{DescribeScenarioCluster(scenario), scenario.duration,
                   scenario.measurement_window};
+  history.clock_tolerance += run.max_clock_offset;
   for (const std::filesystem::path& file : run.viewer_files) {
     WL_RETURN_IF_ERROR(AppendViewerEvents(file, history.viewer_events));
   }
   WL_ASSIGN_OR_RETURN(history.cluster.catalog.directory, BuildScenarioCatalog(scenario));
   for (const Fault& fault : scenario.faults) {
     WL_ASSIGN_OR_RETURN(const FaultTarget target, ParseFaultTarget(history.cluster, fault.target));
+    if (target.kind == FaultTargetKind::kControllerLeader ||
+        target.kind == FaultTargetKind::kStoreLeader) {
+      return MakeInvalidArgument(
+          "fault.target = \"{}\": expected the name of the node that was the leader", fault.target);
+    }
     RecordFault(fault, target, {fault.time, fault.time}, history);
   }
 

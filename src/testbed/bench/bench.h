@@ -18,6 +18,7 @@ struct ExternalRun {
   ClusterAccess cluster;
   Duration start_unix_time{};
   std::vector<std::filesystem::path> viewer_files;
+  Duration max_clock_offset{};  // Between a load machine and a controller.
 };
 
 // Like RunBench, but only checks the run. The scenario's faults state what was done to the cluster.
