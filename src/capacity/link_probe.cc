@@ -1,6 +1,7 @@
 #include "capacity/link_probe.h"
 
 #include <algorithm>
+#include <boost/math/statistics/linear_regression.hpp>
 
 #include "capacity/link_rates.h"
 
@@ -73,11 +74,18 @@ size_t LinkProbe::FindPoint(Duration age) const {
   return index;
 }
 
+// The least-squares slope, which one jump in the counters disturbs less than a difference.
 Rate LinkProbe::ComputeRate(size_t first_index, size_t last_index) const {
   const Point& first = points_[first_index];
-  const Point& last = points_[last_index];
-  return std::max(last.delivered - first.delivered, 0_B) /
-         std::max(last.time - first.time, Duration(1));
+  if (points_[last_index].time == first.time) return {};
+  std::vector<double> seconds;
+  std::vector<double> bits;
+  for (size_t index = first_index; index <= last_index; ++index) {
+    seconds.push_back(ToSeconds(points_[index].time - first.time));
+    bits.push_back(8 * static_cast<double>((points_[index].delivered - first.delivered).count()));
+  }
+  const double slope = boost::math::statistics::simple_ordinary_least_squares(seconds, bits).second;
+  return Rate(std::llround(std::max(slope, 0.0)));
 }
 
 ProbeResult LinkProbe::MeasureWindow() const {
