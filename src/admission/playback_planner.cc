@@ -113,6 +113,7 @@ PlacementFailure PlanContinuation(PlannerState& state, const PlannedStream& stre
       has_path && path.relay != avoided_node && state.topology.AcceptsPlans(path.relay);
   const bool leaves_relay = has_path && !position.is_connected &&
                             (path.relay == avoided_node || !state.topology.IsUp(path.relay));
+  const bool has_backup = path.backup_relay && state.topology.IsUp(*path.backup_relay);
 
   ReservationEdit edit(state.streams, stream);
   PlacementRules rules{.priority = Priority::kChange, .avoided_node = avoided_node};
@@ -126,8 +127,9 @@ PlacementFailure PlanContinuation(PlannerState& state, const PlannedStream& stre
   if (leaves_relay) {
     if (!PlanFailover(state, edit, position)) return std::nullopt;
     rules = {.priority = Priority::kUrgent, .avoided_node = path.relay};
-    if (path.relay != avoided_node && state.topology.AcceptsPlans(path.relay)) {
-      rules.required_relay = path.relay;  // It is draining, and no other relay has room.
+    if ((path.relay != avoided_node || !has_backup) && state.topology.AcceptsPlans(path.relay)) {
+      // No other relay has room. This one is draining, or was only silent because of its origin.
+      rules.required_relay = path.relay;
       if (!PlanRendition(state, edit, position, position.rendition(), rules)) return std::nullopt;
     }
   } else if (stream.reservation.send && position.offset > 0_B) {
@@ -140,9 +142,7 @@ PlacementFailure PlanContinuation(PlannerState& state, const PlannedStream& stre
   }
   if (!PlanLowerRate(state, edit, position, rules, failure)) return std::nullopt;
 
-  const bool has_floor =
-      has_path && (!leaves_relay || rules.required_relay ||
-                   (path.backup_relay && state.topology.IsUp(*path.backup_relay)));
+  const bool has_floor = has_path && (!leaves_relay || rules.required_relay || has_backup);
   return has_floor && !ForcePlan(state, edit, position, rules) ? std::nullopt : failure;
 }
 

@@ -160,7 +160,9 @@ void CheckRecovery(SimulatedWorld& world) {
                 [&] { return StopPlayingViewers(world, /*permits_startup=*/true); });
   RequireWithin(world, kMaxStartupDelay,
                 [&] { return StopPlayingViewers(world, /*permits_startup=*/false); });
-  RequireWithin(world, kReleaseTimeout, [&] { return CheckClusterIsEmpty(world); });
+  // A viewer that vanishes while it is queued is admitted before it is released.
+  RequireWithin(world, world.cluster.admission.default_queue_wait + kReleaseTimeout,
+                [&] { return CheckClusterIsEmpty(world); });
   for (uint32_t index = 0; index < world.cluster.regions.size(); ++index) {
     RequireNewViewerPlays(world, index);
   }
