@@ -145,6 +145,7 @@ void ChangePipeline::Commit(StreamId id) {
     context_.state.SetRevision(id, std::move(pending->revision));
     if (needs_new_connection) {
       entry.unused_plan = pending->clock_mode;
+      entry.last_seen_on_relay = context_.now;
     } else {
       entry.unused_plan.reset();
     }

@@ -94,6 +94,7 @@ void Leader::HandleHello(ConnectionId connection, const pb::NodeHello& hello, In
   AdvanceClock(now);
   sessions_.Open(connection, hello);
   const NodeIndex node = *sessions_.FindNode(connection);
+  context_.nodes.SetConnectTime(node, context_.now);
   viewers_.DisconnectRelay(node);
   quarantine_.ResetNode(node);
 }

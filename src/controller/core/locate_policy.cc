@@ -11,6 +11,14 @@ constexpr Duration kMaxWaitingPlanAge = kStartTolerance / 2;
 constexpr Duration kMaxRunningPlanAge = kStartTolerance;
 constexpr Duration kConnectTimeout = 900ms;
 
+// Whether the stream's relay is back after a restart. It reports all its streams before it is up.
+bool HasRelayRestarted(const LeaderContext& context, const StreamEntry& entry) {
+  if (!entry.relay) return false;
+  const NodeEntry& relay = context.nodes[*entry.relay];
+  return relay.reachability == NodeAvailability::kUp &&
+         entry.last_seen_on_relay < relay.connect_time;
+}
+
 }  // namespace
 
 bool CanUseCurrentPlan(const LeaderContext& context, const StreamEntry& entry,
@@ -41,6 +49,8 @@ bool CanUseCurrentPlan(const LeaderContext& context, const StreamEntry& entry,
 
 std::optional<NodeIndex> FindFailedRelay(const LeaderContext& context, const StreamEntry& entry,
                                          const StreamCall& call) {
+  // The reservation there is intact, and the backups have room for the streams of only one relay.
+  if (HasRelayRestarted(context, entry)) return std::nullopt;
   if (!call.failed_relay.empty()) return context.nodes.FindNode(call.failed_relay);
   // A stock player names no relay. It has failed if the player returns without having connected.
   const Duration age = context.ledger_time() - context.planner.Summarize(call.stream_id).planned_at;

@@ -22,6 +22,7 @@ struct NodeEntry {
   // What this controller observes; not in the log. Never kDraining.
   NodeAvailability reachability = NodeAvailability::kUnreachable;
   bool is_quarantined = false;  // See RelayQuarantine.
+  Instant connect_time;         // Of its current connection to this leader.
 
   const std::string& name() const { return record.hello().name(); }
   bool is_relay() const { return record.hello().role() == pb::ROLE_RELAY; }
@@ -39,6 +40,7 @@ class NodeTable {
   // Replaces a node's record, or adds a node if record.index() is size().
   void PutRecord(const pb::NodeRecord& record, LedgerTime now);
   void SetReachability(NodeIndex index, NodeAvailability reachability, LedgerTime now);
+  void SetConnectTime(NodeIndex index, Instant time) { nodes_[index].connect_time = time; }
   void SetDraining(NodeIndex index, bool is_draining, LedgerTime now);
   void SetQuarantined(NodeIndex index, bool is_quarantined, LedgerTime now);
   void SetLinkCap(ResourceId link, std::optional<Rate> cap, LedgerTime now);

@@ -12,6 +12,7 @@ void ReportHandler::HandleReport(NodeIndex relay, const pb::StreamReport& report
     if (report.generation() != 0) sessions_.SendRelease(relay, id, report.generation());
     return;
   }
+  if (report.generation() != 0) entry->last_seen_on_relay = context_.now;
   UpdateConnection(*entry, report);
   ResolveSwitch(*entry, report);
 

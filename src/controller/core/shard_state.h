@@ -37,6 +37,7 @@ struct StreamEntry {
   std::optional<pb::ClockMode> unused_plan;  // Of a plan whose viewer has not connected yet.
   uint32_t located_sequence = 0;             // Of the last kLocate that needed no change.
   Instant last_heard;
+  Instant last_seen_on_relay;  // When its relay last reported it or accepted a plan.
   Instant next_check = Instant::max();
 };
 

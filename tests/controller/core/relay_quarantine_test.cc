@@ -38,6 +38,21 @@ TEST_F(RelayQuarantineTest, AvoidsARelayThatFailsManyClientsForALimitedTime) {
   EXPECT_EQ(GetAvailability(), NodeAvailability::kUp);
 }
 
+TEST_F(RelayQuarantineTest, StreamsReturnToTheirRelaysAfterTheWholeClusterRestarts) {
+  std::map<StreamId, std::string> relays;
+  for (StreamId id = 1; id <= 30; ++id) relays[id] = shard_.ExecuteCall(MakePlayCall(id)).relay;
+  shard_.controllers[1].core.reset();
+  shard_.RestartController(0);  // Scripted relays report no streams.
+  shard_.RunFor(2s);
+  int returned_count = 0;
+  for (const auto& [id, relay] : relays) {
+    const StreamCall locate{
+        .kind = StreamCallKind::kLocate, .stream_id = id, .failed_relay = relay};
+    returned_count += shard_.ExecuteCall(locate).relay == relay;
+  }
+  EXPECT_EQ(returned_count, 30);
+}
+
 TEST_F(RelayQuarantineTest, IgnoresTwoClients) {
   ReportFailures(2, 0);
   EXPECT_EQ(GetAvailability(), NodeAvailability::kUp);
