@@ -7,3 +7,8 @@ set_source_files_properties(main.cc PROPERTIES
 foreach(module ${WAVELENGTH_LOWER_MODULES})
   target_link_libraries(wavelength PRIVATE $<TARGET_NAME_IF_EXISTS:wavelength_${module}>)
 endforeach()
+# glibc's allocator takes a third of the controller's core thread (journal/control-plane-speed.md).
+# Sanitizers need their own.
+if(NOT CMAKE_CXX_FLAGS MATCHES "-fsanitize")
+  target_link_libraries(wavelength PRIVATE PkgConfig::tcmalloc)
+endif()

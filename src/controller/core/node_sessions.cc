@@ -6,6 +6,8 @@ namespace wavelength {
 namespace {
 
 constexpr Duration kCommandInterval = 180ms;
+// A busy node gets hundreds of commands a second, and computing its demand reads its whole ledger.
+constexpr Duration kDemandLifetime = 50ms;
 // Covers one retransmission on a congested link.
 constexpr Duration kAcknowledgementTimeout = 400ms;
 // A node that neither this controller nor a data peer has seen for this long is down.
@@ -241,12 +243,17 @@ void NodeSessions::SendNextCommand(NodeIndex node) {
     return MultiplyDivideCeil(context_.planner.GetDemand({node, kind}, ledger_time).count(),
                               kWholeSharePpm, share_ppm);
   };
+  if (context_.now >= session.demand_expiry) {
+    session.demand_expiry = context_.now + kDemandLifetime;
+    session.egress_demand_bps = get_demand(ResourceKind::kEgress);
+    if (is_relay) session.ingress_demand_bps = get_demand(ResourceKind::kIngress);
+  }
   command.set_shard(context_.options.shard);
   command.set_epoch(context_.epoch);
   command.set_sequence(++session.last_sequence);
   command.set_ledger_time_us(ledger_time.count());
-  command.set_egress_demand_bps(get_demand(ResourceKind::kEgress));
-  if (is_relay) command.set_ingress_demand_bps(get_demand(ResourceKind::kIngress));
+  command.set_egress_demand_bps(session.egress_demand_bps);
+  command.set_ingress_demand_bps(session.ingress_demand_bps);
   for (const NodeIndex peer : silent_nodes_) {
     if (context_.nodes[peer].is_relay() != is_relay) {
       command.add_unreachable_peers(context_.nodes[peer].name());

@@ -68,6 +68,9 @@ class NodeSessions {
     std::vector<CapacityHold> unconfirmed_holds;  // Their commands may have been lost.
     uint64_t last_sequence = 0;
     Instant last_sent;
+    int64_t egress_demand_bps = 0;
+    int64_t ingress_demand_bps = 0;
+    Instant demand_expiry = Instant::min();
     Instant last_seen;  // By this controller or by a data peer.
     pb::NodeCapacity capacity;
     std::vector<NodeIndex> peers;

@@ -15,8 +15,8 @@ struct QueueLimits {
 constexpr std::array<QueueLimits, 4> kLimits{{
     {16, Duration::max(), 16},
     {100'000, Duration::max(), 4096},
-    {100'000, 2s, 512},
-    {4096, 100ms, 64},
+    {100'000, 2s, 128},
+    {4096, 100ms, 16},
 }};
 
 }  // namespace
@@ -49,6 +49,11 @@ std::vector<CoreQueue::Job> CoreQueue::TakeJobs(Duration timeout) {
     }
   }
   return jobs;
+}
+
+bool CoreQueue::IsEmpty() {
+  const std::lock_guard lock(mutex_);
+  return std::ranges::all_of(queues_, &std::deque<Entry>::empty);
 }
 
 }  // namespace wavelength

@@ -31,6 +31,8 @@ class CoreQueue {
   // Waits up to `timeout` for a job, and then takes a bounded number of each priority.
   std::vector<Job> TakeJobs(Duration timeout);
 
+  bool IsEmpty();
+
  private:
   struct Entry {
     Job job;

@@ -10,6 +10,8 @@ namespace wavelength {
 namespace {
 
 constexpr Duration kMaxFlushInterval = 5ms;
+// Lets jobs accumulate, so that they share wakeups and commands.
+constexpr Duration kMinIdleTurnTime = 500us;
 constexpr std::string_view kOverloadMessage = "the controller is overloaded";
 
 }  // namespace
@@ -90,8 +92,18 @@ Task<StreamReply> CoreRunner::AwaitReply(CorePriority priority,
 void CoreRunner::RunCore(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "core");
   while (!stop.stop_requested()) {
-    for (const CoreQueue::Job& job : queue_.TakeJobs(kMaxFlushInterval)) job();
+    std::vector<CoreQueue::Job> jobs = queue_.TakeJobs(kMaxFlushInterval);
+    const Instant start_time = ReadClock();
+    for (const CoreQueue::Job& job : jobs) job();
     core_.Flush(ReadClock(), ReadUnixTime());
+    if (!jobs.empty() || !outputs_.empty()) {
+      // The other thread wakes the receivers and frees the jobs' messages.
+      PostFunction(output_loop_.executor(),
+                   [jobs = std::move(jobs), outputs = std::exchange(outputs_, {})] {
+                     for (const auto& output : outputs) output();
+                   });
+    }
+    if (queue_.IsEmpty()) std::this_thread::sleep_until(start_time + kMinIdleTurnTime);
   }
 }
 
@@ -114,22 +126,26 @@ void CoreRunner::PushStoreResult(CoreQueue::Job job) {
 }
 
 void CoreRunner::SendReply(CallId call, StreamReply reply) {
-  const auto pending = pending_calls_.extract(call);
+  auto pending = pending_calls_.extract(call);
   WL_CHECK(!pending.empty());
-  pending.mapped()->reply = std::move(reply);
-  pending.mapped()->replied.Notify();
+  outputs_.emplace_back([call = std::move(pending.mapped()), reply = std::move(reply)]() mutable {
+    call->reply = std::move(reply);
+    call->replied.Notify();
+  });
 }
 
 void CoreRunner::SendCommand(ConnectionId connection, const pb::NodeCommand& command) {
-  nodes_.SendCommand(connection, command);
+  outputs_.emplace_back([this, connection, data = command.SerializeAsString()] {
+    nodes_.SendCommand(connection, data);
+  });
 }
 
 void CoreRunner::AppendBatch(std::shared_ptr<const pb::LogBatch> batch) {
-  SpawnTask(log_loop_.executor(), RunAppend(std::move(batch)));
+  SpawnTask(output_loop_.executor(), RunAppend(std::move(batch)));
 }
 
 void CoreRunner::ReadBatches(uint64_t sequence) {
-  SpawnTask(log_loop_.executor(), RunRead(sequence));
+  SpawnTask(output_loop_.executor(), RunRead(sequence));
 }
 
 void CoreRunner::PublishBatch(std::shared_ptr<const pb::LogBatch> batch) {

@@ -56,8 +56,9 @@ class CoreRunner final : ControllerEffects {
   ControllerCore core_;
   CallId last_call_id_ = 0;
   std::unordered_map<CallId, std::shared_ptr<PendingCall>> pending_calls_;
+  std::vector<std::function<void()>> outputs_;  // The effects of the current turn.
 
-  EventLoop log_loop_{"log"};
+  EventLoop output_loop_{"output"};  // Runs outputs_ and the requests to the store.
   std::jthread core_thread_;
 };
 

@@ -27,11 +27,10 @@ Task<ConnectionId> NodeConnections::ServeConnection(StreamSocket socket, Message
   co_return id;
 }
 
-void NodeConnections::SendCommand(ConnectionId id, const pb::NodeCommand& command) {
-  const std::string data = command.SerializeAsString();
+void NodeConnections::SendCommand(ConnectionId id, std::string_view serialized_command) {
   const std::lock_guard lock(mutex_);
   const auto connection = connections_.find(id);
-  if (connection != connections_.end()) connection->second.Send(data);
+  if (connection != connections_.end()) connection->second.Send(serialized_command);
 }
 
 }  // namespace wavelength

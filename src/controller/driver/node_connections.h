@@ -20,7 +20,7 @@ class NodeConnections {
   Task<ConnectionId> ServeConnection(StreamSocket socket, MessageHandler handler);
 
   // Does nothing if the connection has closed.
-  void SendCommand(ConnectionId id, const pb::NodeCommand& command);
+  void SendCommand(ConnectionId id, std::string_view serialized_command);
 
  private:
   std::mutex mutex_;
