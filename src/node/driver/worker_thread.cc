@@ -1,6 +1,5 @@
 #include "node/driver/worker_thread.h"
 
-#include <poll.h>
 #include <pthread.h>
 #include <sys/eventfd.h>
 
@@ -15,9 +14,6 @@ namespace {
 
 constexpr uint64_t kWakeupTag = 0;
 
-// Socket events that follow each other within this time are part of a burst.
-constexpr Duration kShortWaitTime = 250us;
-
 int GetTimeoutMilliseconds(Instant deadline) {
   if (deadline == Instant::max()) return -1;
   const Duration timeout = std::clamp<Duration>(deadline - ReadClock(), 0s, 1h);
@@ -26,9 +22,8 @@ int GetTimeoutMilliseconds(Instant deadline) {
 
 }  // namespace
 
-WorkerThread::WorkerThread(const std::string& name, Handler& handler, Duration coalescing_time)
+WorkerThread::WorkerThread(const std::string& name, Handler& handler)
     : handler_(handler),
-      coalescing_time_(coalescing_time),
       epoll_(epoll_create1(EPOLL_CLOEXEC)),
       wakeup_event_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
   WL_CHECK(AddSocket(wakeup_event_.get(), EPOLLIN, kWakeupTag));
@@ -46,6 +41,7 @@ void WorkerThread::Post(std::function<void(Instant)> function) {
   const bool needs_wakeup = posted_functions_.empty();
   posted_functions_.push_back(std::move(function));
   lock.unlock();
+  // Each write is an edge, so the counter is never read.
   if (needs_wakeup) eventfd_write(wakeup_event_.get(), 1);
 }
 
@@ -59,37 +55,24 @@ void WorkerThread::Run() {
   std::array<epoll_event, 1024> events{};
   Instant flush_time = Instant::max();
   while (!is_stopped_) {
-    const Instant wait_time = ReadClock();
     const int count =
         epoll_wait(epoll_.get(), events.data(), events.size(), GetTimeoutMilliseconds(flush_time));
     // After SIGCONT, the input that arrived meanwhile must be read before any timeout is judged.
     if (count < 0) continue;
     Instant now = ReadClock();
-    const bool was_wait_short = now - wait_time < kShortWaitTime;
-    bool has_socket_events = false;
     for (const epoll_event& event : std::span(events).first(count)) {
       if (event.data.u64 == kWakeupTag) {
         RunPostedFunctions();
         now = ReadClock();
       } else {
         handler_.HandleSocketEvents(event.data.u64, event.events, now);
-        has_socket_events = true;
       }
     }
     flush_time = handler_.Flush(now);
-    if (was_wait_short && has_socket_events)
-      WaitForPost(std::min(flush_time, now + coalescing_time_));
   }
 }
 
-void WorkerThread::WaitForPost(Instant deadline) {
-  pollfd request{.fd = wakeup_event_.get(), .events = POLLIN};
-  if (const int timeout = GetTimeoutMilliseconds(deadline)) poll(&request, 1, timeout);
-}
-
 void WorkerThread::RunPostedFunctions() {
-  eventfd_t post_count = 0;
-  eventfd_read(wakeup_event_.get(), &post_count);
   std::unique_lock lock(mutex_);
   auto functions = std::exchange(posted_functions_, {});
   lock.unlock();

@@ -33,10 +33,7 @@ class WorkerThread {
 
   // Starts the thread, which calls nothing before the first Post. Declare it as the last member of
   // the handler, so that it stops first.
-  //
-  // During a burst, socket events accumulate for `coalescing_time`, so that the burst costs a few
-  // wakeups instead of one for each segment. Posts and timers are not delayed.
-  WorkerThread(const std::string& name, Handler& handler, Duration coalescing_time);
+  WorkerThread(const std::string& name, Handler& handler);
   ~WorkerThread();
 
   // Thread-safe. Functions run in order, and each is destroyed before the next one runs.
@@ -48,11 +45,9 @@ class WorkerThread {
 
  private:
   void Run();
-  void WaitForPost(Instant deadline);
   void RunPostedFunctions();
 
   Handler& handler_;
-  const Duration coalescing_time_;
   FileDescriptor epoll_;
   FileDescriptor wakeup_event_;
   std::mutex mutex_;

@@ -17,7 +17,7 @@ RelayWorker::RelayWorker(const RelayCoreOptions& options, DataNode& node, RelayR
       memory_(memory),
       splicer_(std::move(splicer)),
       core_(options, resources, *this),
-      thread_("relay-worker", *this, /*coalescing_time=*/3ms) {}
+      thread_("relay-worker", *this) {}
 
 void RelayWorker::PostCommand(CommandHandle command) {
   thread_.Post([this, command = std::move(command)](Instant now) {
