@@ -6,13 +6,11 @@ namespace {
 
 // Enough for the startup of one or two streams on a large link; see journal/admission-tuning.md.
 constexpr double kSeekHeadroomFraction = 0.004;
-constexpr LoadUnits kMaxSeekHeadroom = 12'000;
 
 }  // namespace
 
 LoadUnits ComputeSeekHeadroom(const ResourceBudget& link, const PlacementRules& rules) {
-  const LoadUnits headroom =
-      std::min(kMaxSeekHeadroom, static_cast<LoadUnits>(kSeekHeadroomFraction * link.limit));
+  const auto headroom = static_cast<LoadUnits>(kSeekHeadroomFraction * link.limit);
   if (rules.priority == Priority::kAdmission) return headroom;
   return rules.priority <= Priority::kChange && !rules.is_lowest_rendition ? headroom / 3 : 0;
 }
@@ -26,10 +24,8 @@ PlacementFailure CapacityCheck::CheckCapacities(Shortage shortage, const BlockLo
                                                 auto fits) {
   const ResourceBudget& budget = state_.ledger.GetResource(*shortage.resource).budget;
   const bool needs_measurement = rules_.priority <= Priority::kUpgrade;
-  const bool is_primary_link = shortage.reason == RefusalReason::kNoCapacity &&
-                               shortage.resource->kind != ResourceKind::kBuffer;
-  const LoadUnits limit =
-      budget.limit - (is_primary_link ? ComputeSeekHeadroom(budget, rules_) : 0);
+  const bool is_link = shortage.resource->kind != ResourceKind::kBuffer;
+  const LoadUnits limit = budget.limit - (is_link ? ComputeSeekHeadroom(budget, rules_) : 0);
   if (fits(needs_measurement ? std::min(budget.measured, limit) - budget.held : limit))
     return std::nullopt;
   if (needs_measurement && budget.measured < limit && fits(limit - budget.held)) {
