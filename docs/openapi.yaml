@@ -38,6 +38,7 @@ paths:
       summary: A stream's state, reservation and changes; waits while it is queued
       parameters:
         - {name: changes, in: query, schema: {enum: [0, 1], default: 1}}
+        - {name: max_wait_s, in: query, schema: {type: integer, minimum: 0}}
       responses:
         "200": {$ref: "#/components/responses/Stream"}
         default: {$ref: "#/components/responses/Problem"}

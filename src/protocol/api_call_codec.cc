@@ -79,7 +79,8 @@ HttpRequest EncodeStreamCall(const StreamCall& call, const StreamCredentials& cr
     case StreamCallKind::kPlay:
       break;
     case StreamCallKind::kGet:
-      return {.target = path + "?changes=0"};
+      if (!call.max_wait) return {.target = path + "?changes=0"};
+      return {.target = fmt::format("{}?changes=0&max_wait_s={}", path, *call.max_wait / 1s)};
     case StreamCallKind::kPause:
     case StreamCallKind::kResume:
     case StreamCallKind::kSeek:
@@ -170,6 +171,9 @@ Result<StreamCall> DecodeLocateCall(const HttpRequest& request) {
 
 Result<StreamCall> DecodeReportCall(StreamCallKind kind, const HttpRequest& request) {
   StreamCall call{.kind = kind};
+  WL_ASSIGN_OR_RETURN(const auto max_wait_s,
+                      FindIntegerParameter(request.target, "max_wait_s", 0, kMaxCount));
+  if (max_wait_s) call.max_wait = *max_wait_s * 1s;
   if (request.body.empty()) return call;
   JsonReader body(request.body);
   body.RejectOtherFields({"startup_s", "stall_count", "stall_s"});

@@ -25,6 +25,8 @@ constexpr auto kReasonEncodings = std::to_array<ReasonEncoding>({
     {ProblemReason::kBufferTooSmall, 422, "buffer_too_small"},
     {ProblemReason::kAccessRateTooLow, 422, "access_rate_too_low"},
     {ProblemReason::kIdempotencyMismatch, 422, "idempotency_mismatch"},
+    {ProblemReason::kUnauthorized, 401, "unauthorized"},
+    {ProblemReason::kInvalidRequest, 400, "invalid_request"},
     {ProblemReason::kStalePlayback, 410, "stale_playback"},
     {ProblemReason::kSwitchUnresolved, 409, "switch_unresolved"},
     {ProblemReason::kQuotaExceeded, 429, "quota_exceeded"},

@@ -41,7 +41,7 @@ struct StreamCall {
   StreamCallKind kind = StreamCallKind::kGet;
   // For kPlay, the controller's driver chooses it, as a function of the idempotency key if any.
   StreamId stream_id = 0;
-  // Optional (header Wavelength-Sequence): increases with each call of a client, and is equal in
+  // Optional: increases with each call of a client, and is equal in
   // the attempts of one call. A call below the highest sequence seen changes nothing, nor does the
   // repetition of a call that was applied: both get the stream's current state.
   uint32_t sequence = 0;
@@ -51,7 +51,7 @@ struct StreamCall {
   std::string region;
   Bytes buffer_size;
   std::optional<Rate> max_rate;
-  std::optional<Duration> max_wait;
+  std::optional<Duration> max_wait;  // Also limits the wait of a kGet.
   std::string viewer;
   uint64_t quota_key = 0;  // Equal for streams that count against one limit; 0 for no limit.
   bool is_stock_player = false;
@@ -72,6 +72,8 @@ enum class ProblemReason {
   kBufferTooSmall,       // 422
   kAccessRateTooLow,     // 422
   kIdempotencyMismatch,  // 422
+  kUnauthorized,         // 401
+  kInvalidRequest,       // 400
   kStalePlayback,        // 410: a seek has replaced this media_url
   kSwitchUnresolved,     // 409
   kQuotaExceeded,        // 429

@@ -94,6 +94,13 @@ def test_ffmpeg_plays_every_frame_over_tls(secure_cluster):
     assert frames.count("\n0,") == 3 * FRAME_RATE
 
 
+def test_play_command_over_tls(secure_cluster, tmp_path):
+    command = ["play", "clip", *secure_cluster.options, "--output", tmp_path / "clip.ts"]
+    assert "token" in run_wavelength(*command, check=False).stderr
+    (tmp_path / "token").write_text(sign_viewer_token("set-top"))
+    assert "ended" in run_wavelength(*command, "--viewer-token-file", tmp_path / "token").stderr
+
+
 def test_public_name_gets_the_public_certificate(secure_cluster):
     address = f"{PUBLIC_NAME}:{secure_cluster.port}"
     assert subprocess.check_output(

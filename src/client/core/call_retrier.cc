@@ -9,12 +9,9 @@ namespace {
 constexpr Duration kLocateHedgeDelay = 150ms;
 constexpr Duration kHedgeDelay = 300ms;
 constexpr Duration kAttemptTimeout = 2s;
-// A controller holds kGet while the stream is queued.
-constexpr Duration kLongPollHedgeDelay = 3s;
-constexpr Duration kLongPollTimeout = 7s;
 
 Duration GetHedgeDelay(StreamCallKind kind) {
-  if (kind == StreamCallKind::kGet) return kLongPollHedgeDelay;
+  if (kind == StreamCallKind::kGet) return kLongPollDuration + kHedgeDelay;
   return kind == StreamCallKind::kLocate ? kLocateHedgeDelay : kHedgeDelay;
 }
 
@@ -60,7 +57,7 @@ void CallRetrier::CompleteCall(CallAttempt attempt) {
 }
 
 Duration CallRetrier::GetAttemptTimeout() const {
-  return kind_ == StreamCallKind::kGet ? kLongPollTimeout : kAttemptTimeout;
+  return kAttemptTimeout + (kind_ == StreamCallKind::kGet ? kLongPollDuration : 0s);
 }
 
 }  // namespace wavelength

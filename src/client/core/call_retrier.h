@@ -7,6 +7,9 @@
 
 namespace wavelength {
 
+// How long a controller may hold the kGet of a queued stream.
+inline constexpr Duration kLongPollDuration = 2s;
+
 // Which controller to call first. The clients of one thread may share it, so that only one of them
 // has to discover a failure.
 struct ControllerSelection {

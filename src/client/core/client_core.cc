@@ -251,6 +251,7 @@ StreamCall ClientCore::BuildCall(CallAttempt attempt) const {
   call.kind = *retrier_.kind();
   call.sequence = attempt.sequence;
   call.report = call_report_;
+  if (call.kind == StreamCallKind::kGet) call.max_wait = kLongPollDuration;
   if (call.kind == StreamCallKind::kSeek) {
     call.position = std::max(std::min(*seek_position_, stream_->title_duration - 1ms), 0us);
   }

@@ -140,6 +140,11 @@ void CallHandler::ExecuteRepeatedPlay(CallId id, const StreamCall& call, const S
 
 void CallHandler::ExecuteGet(CallId id, const StreamCall& call, const StreamEntry& entry) {
   if (entry.state != pb::STREAM_QUEUED) return calls_.ReplyWithStream(id);
+  if (call.max_wait && *call.max_wait < context_.options.admission.max_queue_wait) {
+    const Instant deadline = calls_.Find(id)->arrival_time + *call.max_wait;
+    if (deadline <= context_.now) return calls_.ReplyWithStream(id);
+    long_poll_deadlines_.emplace(deadline, id);
+  }
   if (long_polls_.count(call.stream_id) == kMaxLongPollsPerStream) {
     calls_.ReplyWithStream(long_polls_.extract(long_polls_.lower_bound(call.stream_id)).mapped());
   }
@@ -308,7 +313,21 @@ void CallHandler::WakeLongPolls(StreamId stream_id) {
   for (const CallId id : polls) Execute(id);
 }
 
+void CallHandler::ExpireLongPoll(CallId id) {
+  const OpenCall* open = calls_.Find(id);
+  if (!open) return;
+  const auto [first, last] = long_polls_.equal_range(open->call.stream_id);
+  const auto poll =
+      std::find_if(first, last, [id](const auto& entry) { return entry.second == id; });
+  if (poll == last) return;
+  long_polls_.erase(poll);
+  Execute(id);
+}
+
 void CallHandler::RunTimers() {
+  while (!long_poll_deadlines_.empty() && long_poll_deadlines_.begin()->first <= context_.now) {
+    ExpireLongPoll(long_poll_deadlines_.extract(long_poll_deadlines_.begin()).mapped());
+  }
   for (const CallId id : std::exchange(retries_, {})) Execute(id);
   while (!timed_out_expiry_.empty() && timed_out_expiry_.front().first <= context_.now) {
     timed_out_streams_.erase(timed_out_expiry_.front().second);

@@ -50,6 +50,7 @@ class CallHandler {
   void Refuse(CallId id, Problem problem);
   void RecordPlayback(const StreamCall& call, const StreamEntry& entry);
   void WakeLongPolls(StreamId stream_id);
+  void ExpireLongPoll(CallId id);
 
   LeaderContext& context_;
   CallTable& calls_;
@@ -61,6 +62,7 @@ class CallHandler {
 
   std::vector<CallId> retries_;
   std::multimap<StreamId, CallId> long_polls_;
+  std::multimap<Instant, CallId> long_poll_deadlines_;
   // Streams that timed out in the queue, so that a later poll learns why they are gone.
   boost::unordered_flat_set<StreamId> timed_out_streams_;
   std::deque<std::pair<Instant, StreamId>> timed_out_expiry_;
