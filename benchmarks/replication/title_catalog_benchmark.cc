@@ -26,6 +26,7 @@ void PublishTitles(const TestReplicationCluster& cluster, size_t title_count) {
 
 void RunBenchmark(size_t title_count) {
   TestReplicationCluster cluster(1);
+  cluster.media_size = 100;
   const auto restart_controller = [&] {
     cluster.StartController(1);
     WL_CHECK(WaitUntil([&] { return cluster.registry().GetTitleCount() == title_count; }, 1h));

@@ -29,6 +29,8 @@ constexpr double kMinImmediateDrop = 0.15;
 constexpr Duration kRecoveryProbeInterval = 1s;
 constexpr double kRecoveryOfferedRatio = 1.25;
 constexpr double kRecoveryRequiredRatio = 1.12;
+// A recovery probe that ends with less backlog has not found the limit.
+constexpr Duration kMinBacklogTime = 3ms;
 constexpr Duration kMinHoldDown = 4s;
 // Finds the increases that recovery probes cannot resolve. Also bounds the hold-down.
 constexpr Duration kRemeasurementInterval = 20s;
@@ -121,7 +123,7 @@ void LinkEstimator::FinishProbe(const ProbeResult& result, Instant now) {
   const std::optional<Rate> previous_rate = std::exchange(unconfirmed_limit_, std::nullopt);
   switch (result.kind) {
     case ProbeResult::Kind::kPassed:
-      return HandlePass(goal, result.rate, now);
+      return HandlePass(goal, result, now);
     case ProbeResult::Kind::kSaturated:
     case ProbeResult::Kind::kSaturatedUnsteady:
       return HandleSaturation(result, previous_rate, now);
@@ -130,13 +132,15 @@ void LinkEstimator::FinishProbe(const ProbeResult& result, Instant now) {
   }
 }
 
-void LinkEstimator::HandlePass(const ProbeGoal& goal, Rate rate, Instant now) {
+void LinkEstimator::HandlePass(const ProbeGoal& goal, const ProbeResult& result, Instant now) {
   if (goal.required > limit_) SetLimit(goal.required, now);
   if (goal.offered > goal.required) {
-    const bool exceeds_limit = rate >= limit_.ScaleBy(kRecoveryRequiredRatio);
-    // A remeasurement must not bypass the hold-down.
-    if (exceeds_limit) next_remeasurement_time_ = now + kRemeasurementInterval;
-    recovery_start_ = exceeds_limit ? std::optional(recovery_start_.value_or(now)) : std::nullopt;
+    if (result.rate >= limit_.ScaleBy(kRecoveryRequiredRatio)) {
+      recovery_start_ = recovery_start_.value_or(now);
+      next_remeasurement_time_ = now + kRemeasurementInterval;  // It must not bypass the hold-down.
+    } else if (result.undelivered_padding > limit_ * kMinBacklogTime) {
+      recovery_start_.reset();
+    }
   }
   if (goal.required >= ComputeTarget()) raise_delay_ = {};
   measured_ = std::min(goal.required, ComputeTarget());

@@ -32,7 +32,7 @@ class LinkEstimator {
   Rate ComputeTarget() const;
   void StartProbe(const LinkSample& sample);
   void FinishProbe(const ProbeResult& result, Instant now);
-  void HandlePass(const ProbeGoal& goal, Rate rate, Instant now);
+  void HandlePass(const ProbeGoal& goal, const ProbeResult& result, Instant now);
   void HandleSaturation(const ProbeResult& result, std::optional<Rate> previous_rate, Instant now);
   void HandleLowerBound(Rate rate, Instant now);
   void SetLimit(Rate limit, Instant now);

@@ -37,7 +37,7 @@ std::optional<ProbeResult> LinkProbe::AddSample(const LinkSample& sample) {
   const Rate rate = (points_.back().delivered - first.delivered) /
                     std::max(sample.time - first.time, kMinPassWindow);
   if (rate >= goal_.required.ScaleBy(kUsableGoodputFraction)) {
-    return ProbeResult{ProbeResult::Kind::kPassed, rate};
+    return ProbeResult{ProbeResult::Kind::kPassed, rate, sample.padding.outstanding};
   }
   if (elapsed < kMinMeasurementTime) return std::nullopt;
   const ProbeResult result = MeasureWindow();

@@ -23,6 +23,7 @@ struct ProbeResult {
 
   Kind kind = Kind::kPassed;
   Rate rate;
+  Bytes undelivered_padding;  // Only if kPassed.
 };
 
 // One test of a link. It ends after 40 ms if the link carries the required rate, and otherwise

@@ -3,6 +3,9 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 
+#include <atomic>
+#include <thread>
+
 #include "replication/title_manifest.h"
 
 namespace wavelength {
@@ -12,6 +15,7 @@ namespace fs = std::filesystem;
 
 constexpr char kManifestName[] = ".manifest";  // Not a valid name for a title's own file.
 constexpr Duration kIncomingFileRetention = 24h;
+constexpr size_t kLoadThreadCount = 8;
 
 // The files were verified before the manifest was written, so only a newer one is read again.
 Status CheckInstalledFiles(const fs::path& directory) {
@@ -48,12 +52,18 @@ Status ReplicaDirectory::Load() {
     WL_RETURN_IF_ERROR(SyncPath(titles_path_ / "../.."));
   }
   WL_ASSIGN_OR_RETURN(const auto paths, ListDirectory(titles_path_));
-  for (const fs::path& path : paths) {
-    Status status = CheckInstalledFiles(path);
-    if (status) status = RegisterReplica(path);
-    // The files stay until an intact copy replaces them, because this may be the last one.
-    if (!status) spdlog::error("Ignoring replica {}: {}", path.native(), status.error().message);
-  }
+  std::atomic<size_t> next_index = 0;
+  const auto load_replicas = [&] {
+    for (size_t index = next_index++; index < paths.size(); index = next_index++) {
+      const fs::path& path = paths[index];
+      Status status = CheckInstalledFiles(path);
+      if (status) status = RegisterReplica(path);
+      // The files stay until an intact copy replaces them, because this may be the last one.
+      if (!status) spdlog::error("Ignoring replica {}: {}", path.native(), status.error().message);
+    }
+  };
+  std::array<std::jthread, kLoadThreadCount> threads;
+  for (std::jthread& thread : threads) thread = std::jthread(load_replicas);
   return {};
 }
 

@@ -59,7 +59,7 @@ struct TestReplicationCluster : TestStore {
             .value()};
     const uint64_t version = titles[0].entry.version;
     TestTitle title{directory.path() / std::to_string(version), version};
-    while (title.media.size() < 200'000)
+    while (title.media.size() < media_size)
       title.media += content + std::to_string(title.media.size());
     CreateDirectories(title.directory).value();
     WriteCatalogFile(title.directory / "title.catalog", titles).value();
@@ -90,6 +90,7 @@ struct TestReplicationCluster : TestStore {
   // Of the controller that does not receive the publisher's requests.
   const TitleRegistry& registry() const { return controllers.at(1).titles->registry(); }
 
+  size_t media_size = 200'000;
   ClusterAccess access;
   std::map<int, TestTitleNode<OriginTitles>> origins;
   std::map<int, TestTitleNode<ControllerTitles>> controllers;

@@ -10,6 +10,7 @@ constexpr Duration kMaxWaitingPlanAge = kStartTolerance / 2;
 // A relay must catch up on the time for which a running plan had no viewer.
 constexpr Duration kMaxRunningPlanAge = kStartTolerance;
 constexpr Duration kConnectTimeout = 900ms;
+constexpr Duration kCongestionPeriod = 3s;
 
 // Whether the stream's relay is back after a restart. It reports all its streams before it is up.
 bool HasRelayRestarted(const LeaderContext& context, const StreamEntry& entry) {
@@ -17,6 +18,17 @@ bool HasRelayRestarted(const LeaderContext& context, const StreamEntry& entry) {
   const NodeEntry& relay = context.nodes[*entry.relay];
   return relay.reachability == NodeAvailability::kUp &&
          entry.last_seen_on_relay < relay.connect_time;
+}
+
+// Whether a severe capacity drop on the stream's path explains the silence of a responsive relay.
+bool IsPathCongested(const LeaderContext& context, StreamId id) {
+  const std::optional<StreamPath> path = context.planner.Summarize(id).path;
+  const auto has_dropped = [&](NodeIndex node) {
+    const std::optional<LedgerTime>& time = context.nodes[node].severe_drop_time;
+    return time && context.ledger_time() - *time < kCongestionPeriod;
+  };
+  return path && context.nodes[path->relay].reachability == NodeAvailability::kUp &&
+         (has_dropped(path->relay) || has_dropped(path->origin));
 }
 
 }  // namespace
@@ -51,6 +63,7 @@ std::optional<NodeIndex> FindFailedRelay(const LeaderContext& context, const Str
                                          const StreamCall& call) {
   // The reservation there is intact, and the backups have room for the streams of only one relay.
   if (HasRelayRestarted(context, entry)) return std::nullopt;
+  if (IsPathCongested(context, call.stream_id)) return std::nullopt;
   if (!call.failed_relay.empty()) return context.nodes.FindNode(call.failed_relay);
   // A stock player names no relay. It has failed if the player returns without having connected.
   const Duration age = context.ledger_time() - context.planner.Summarize(call.stream_id).planned_at;

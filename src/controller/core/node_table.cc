@@ -40,6 +40,11 @@ void NodeTable::PutRecord(const pb::NodeRecord& record, LedgerTime now) {
     index_by_name_[record.hello().name()] = record.index();
   }
   NodeEntry& node = nodes_[record.index()];
+  const pb::NodeCapacity& former = node.record.capacity();
+  if (record.capacity().egress().limit_bps() < former.egress().limit_bps() / 2 ||
+      record.capacity().ingress().limit_bps() < former.ingress().limit_bps() / 2) {
+    node.severe_drop_time = now;
+  }
   node.record = record;
   if (node.is_relay()) regions_.insert(record.hello().region());
   UpdatePlanner(record.index(), now);

@@ -53,6 +53,16 @@ TEST_F(RelayQuarantineTest, StreamsReturnToTheirRelaysAfterTheWholeClusterRestar
   EXPECT_EQ(returned_count, 30);
 }
 
+TEST_F(RelayQuarantineTest, SilenceAfterASevereDropIsNotARelayFailure) {
+  const std::string relay = shard_.ExecuteCall(MakePlayCall(1)).relay;
+  for (ScriptedNode& node : shard_.nodes) node.link_rate = node.link_rate / 3;
+  shard_.RunFor(1s);
+  const StreamCall locate{.kind = StreamCallKind::kLocate, .stream_id = 1, .failed_relay = relay};
+  EXPECT_EQ(shard_.ExecuteCall(locate).relay, relay);
+  shard_.RunFor(3s);
+  EXPECT_NE(shard_.ExecuteCall(locate).relay, relay);
+}
+
 TEST_F(RelayQuarantineTest, IgnoresTwoClients) {
   ReportFailures(2, 0);
   EXPECT_EQ(GetAvailability(), NodeAvailability::kUp);
