@@ -157,7 +157,7 @@ std::optional<Refusal> AdmissionQueue::Enqueue(const PlannedStream& stream,
 }
 
 bool AdmissionQueue::ServeHead(QueueKey key, Queue& queue, std::vector<StreamChange>& changes) {
-  const StreamEntry& entry = state_.streams.GetEntry(queue.arrivals.begin()->second);
+  const StreamTableEntry& entry = state_.streams.GetEntry(queue.arrivals.begin()->second);
   if (entry.is_pending) return false;
   const PlannedStream& stream = *entry.stream;
   const auto failure = PlanAdmission(state_, stream);
@@ -185,7 +185,7 @@ void AdmissionQueue::ServeRequests(std::vector<StreamChange>& changes) {
   }
   for (auto next = deadlines_.begin();
        next != deadlines_.end() && next->first - kAnswerTime <= state_.now();) {
-    const StreamEntry& entry = state_.streams.GetEntry((next++)->second);
+    const StreamTableEntry& entry = state_.streams.GetEntry((next++)->second);
     if (entry.is_pending) continue;
     changes.push_back(EndStream(state_, *entry.stream, pb::CAUSE_QUEUE_TIMEOUT));
   }

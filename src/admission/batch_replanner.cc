@@ -23,7 +23,7 @@ bool IsLagging(const PlannedStream& stream) { return stream.reservation.send->le
 std::vector<StreamId> BatchReplanner::SelectStreams() {
   std::vector<StreamId> ids;
   ExpectedLoads expected_loads;
-  scan_.VisitEntries(state_.streams, state_.now(), [&](StreamEntry& entry) {
+  scan_.VisitEntries(state_.streams, state_.now(), [&](StreamTableEntry& entry) {
     const bool is_draining = IsDraining(state_, entry.path.relay);
     const bool may_improve = entry.is_degraded && state_.topology.IsUp(entry.path.relay);
     if (entry.is_playing && (is_draining || may_improve) &&

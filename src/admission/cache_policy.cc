@@ -210,7 +210,7 @@ void CachePolicy::RetireFills(std::vector<StreamChange>& changes) {
   for (const auto& [version, copies] : state_.cache.copies_by_title()) {
     for (const auto& [relay, copy] : copies) {
       for (const CacheFill& fill : copy.fills) {
-        const StreamEntry& entry = state_.streams.GetEntry(fill.id);
+        const StreamTableEntry& entry = state_.streams.GetEntry(fill.id);
         if (entry.is_pending) continue;
         if (ShouldEvict(*entry.stream, copy)) {
           evicted_fills.push_back(entry.stream.get());

@@ -6,7 +6,7 @@ namespace wavelength {
 namespace {
 
 constexpr Duration kRetryInterval = 700ms;
-constexpr size_t kMaxAttemptsPerCall = 128;
+constexpr size_t kMaxAttemptsPerCall = 64;
 
 }  // namespace
 
@@ -26,7 +26,7 @@ StreamChange MakePathChange(const PlannedStream& stream, pb::ChangeCause cause) 
 
 void PathRepair::RepairPaths(std::vector<StreamChange>& changes) {
   attempt_count_ = 0;
-  scan_.VisitEntries(state_.streams, state_.now(), [&](StreamEntry& entry) {
+  scan_.VisitEntries(state_.streams, state_.now(), [&](StreamTableEntry& entry) {
     const Repair repair = state_.now() >= entry.next_repair_time ? ChooseRepair(entry) : nullptr;
     if (repair == nullptr) return true;
     entry.next_repair_time = state_.now() + kRetryInterval;
@@ -37,7 +37,7 @@ void PathRepair::RepairPaths(std::vector<StreamChange>& changes) {
   });
 }
 
-PathRepair::Repair PathRepair::ChooseRepair(const StreamEntry& entry) const {
+PathRepair::Repair PathRepair::ChooseRepair(const StreamTableEntry& entry) const {
   const StreamPath& path = entry.path;
   const bool is_paused = !entry.is_playing && !entry.is_cache_fill;
   if (is_paused && !IsUsable(path.relay)) return &PathRepair::MovePausedStream;

@@ -25,7 +25,7 @@ class PathRepair {
  private:
   // Each returns the cause of the change that it made, if it made one.
   using Repair = std::optional<pb::ChangeCause> (PathRepair::*)(const PlannedStream&);
-  Repair ChooseRepair(const StreamEntry& entry) const;
+  Repair ChooseRepair(const StreamTableEntry& entry) const;
   std::optional<pb::ChangeCause> MovePausedStream(const PlannedStream& stream);
   std::optional<pb::ChangeCause> MoveOrigin(const PlannedStream& stream);
   std::optional<pb::ChangeCause> MoveToCacheFill(const PlannedStream& stream);

@@ -20,7 +20,7 @@ constexpr size_t kExtraSelectedCount = 16;
 // A step that keeps the rendition is abandoned once its failures exceed its successes by this many.
 constexpr int kMaxExcessFailureCount = 64;
 
-bool UsesLink(const StreamEntry& entry, ResourceId link) {
+bool UsesLink(const StreamTableEntry& entry, ResourceId link) {
   if (!entry.has_path) return false;
   if (entry.path.relay == link.node) return link.kind == ResourceKind::kEgress || entry.uses_origin;
   return entry.path.origin == link.node && entry.uses_origin;
@@ -68,7 +68,7 @@ class LinkRelief {
     const auto floors_fit = [&] {
       return resource_.load.reserved().floor() <= resource_.budget.limit;
     };
-    for (const StreamEntry& entry : state_.streams.entries()) {
+    for (const StreamTableEntry& entry : state_.streams.entries()) {
       if (floors_fit()) return;
       if (!UsesLink(entry, link_) || entry.is_playing || entry.is_pending) continue;
       other_changes.push_back(entry.is_cache_fill
@@ -276,7 +276,7 @@ void Renegotiator::SelectStreamsOnLink(ResourceId link, std::vector<StreamId>& i
   LedgerResource& resource = state_.ledger.GetResource(link);
   const LedgerTime peak_time = state_.now() + resource.load.FindPeakDelay();
   std::vector<std::pair<Contribution, StreamId>> streams;
-  for (const StreamEntry& entry : state_.streams.entries()) {
+  for (const StreamTableEntry& entry : state_.streams.entries()) {
     if (UsesLink(entry, link) && entry.is_playing && !entry.is_pending &&
         state_.topology.AcceptsPlans(entry.path.relay)) {
       streams.emplace_back(Contribution(*entry.stream, link, peak_time), entry.stream->id);

@@ -44,14 +44,14 @@ bool IsDegraded(const PlannedStream& stream) {
 const PlannedStream& StreamTable::Insert(PlannedStream stream) {
   const bool is_new = entry_indices_.emplace(stream.id, entries_.size()).second;
   WL_CHECK(is_new && stream.reservation.state == pb::STREAM_ENDED);
-  StreamEntry& entry = entries_.emplace_back();
+  StreamTableEntry& entry = entries_.emplace_back();
   entry.title_version = stream.title_version();
   entry.stream = std::make_unique<PlannedStream>(std::move(stream));
   return *entry.stream;
 }
 
 void StreamTable::Erase(StreamId id) {
-  StreamEntry& entry = GetEntry(id);
+  StreamTableEntry& entry = GetEntry(id);
   if (entry.is_pending) ledger_.AddHold(TakePendingChange(id).hold, -1);
   if (entry.stream->reservation.state != pb::STREAM_ENDED) Restore(id, {});
   entry_indices_[entries_.back().stream->id] = &entry - entries_.data();
@@ -71,7 +71,7 @@ const PlannedStream& StreamTable::Get(StreamId id) const {
   return *stream;
 }
 
-StreamEntry& StreamTable::GetEntry(StreamId id) {
+StreamTableEntry& StreamTable::GetEntry(StreamId id) {
   const auto index = entry_indices_.find(id);
   WL_CHECK(index != entry_indices_.end());
   return entries_[index->second];
@@ -84,7 +84,7 @@ void StreamTable::Replace(const PlannedStream& stream, Reservation reservation) 
 }
 
 void StreamTable::Restore(StreamId id, Reservation reservation) {
-  StreamEntry& entry = GetEntry(id);
+  StreamTableEntry& entry = GetEntry(id);
   AddToLedger(ExchangeReservation(entry, std::move(reservation)), -1);
   AddToLedger(entry.stream->reservation, 1);
 }
@@ -108,7 +108,7 @@ void StreamTable::AddToLedger(const Reservation& reservation, int sign) {
   ledger_.AddReservation(reservation, load_, sign);
 }
 
-Reservation StreamTable::ExchangeReservation(StreamEntry& entry, Reservation reservation) {
+Reservation StreamTable::ExchangeReservation(StreamTableEntry& entry, Reservation reservation) {
   PlannedStream& stream = *entry.stream;
   for (ReservationObserver* observer : observers_) observer->CountReservation(stream, -1);
   std::swap(stream.reservation, reservation);
@@ -124,7 +124,7 @@ Reservation StreamTable::ExchangeReservation(StreamEntry& entry, Reservation res
 }
 
 void StreamTable::RecordChange(StreamId id, Reservation reservation, const StreamLoad& load) {
-  StreamEntry& entry = GetEntry(id);
+  StreamTableEntry& entry = GetEntry(id);
   reservation.planned_at = ledger_.now();
   ledger_.AddReservation(reservation, load, 1);
   Reservation former = ExchangeReservation(entry, std::move(reservation));

@@ -20,7 +20,7 @@ class ReservationObserver {
 };
 
 // What background scans need to know of a stream, stored contiguously.
-struct StreamEntry {
+struct StreamTableEntry {
   std::unique_ptr<PlannedStream> stream;
   StreamPath path;
   uint64_t title_version = 0;
@@ -54,9 +54,9 @@ class StreamTable {
   void Erase(StreamId id);
   const PlannedStream* Find(StreamId id) const;
   const PlannedStream& Get(StreamId id) const;
-  StreamEntry& GetEntry(StreamId id);
+  StreamTableEntry& GetEntry(StreamId id);
   // Insert and Erase invalidate the result.
-  std::span<StreamEntry> entries() { return entries_; }
+  std::span<StreamTableEntry> entries() { return entries_; }
 
   // Sets a reservation with no capacity check, as a pending change.
   void Replace(const PlannedStream& stream, Reservation reservation);
@@ -79,13 +79,13 @@ class StreamTable {
   // Computes `load_` and adds it to the ledger with `sign`.
   void AddToLedger(const Reservation& reservation, int sign);
   // Returns the former reservation. Leaves the ledger unchanged.
-  Reservation ExchangeReservation(StreamEntry& entry, Reservation reservation);
+  Reservation ExchangeReservation(StreamTableEntry& entry, Reservation reservation);
   void RecordChange(StreamId id, Reservation reservation, const StreamLoad& load);
   PendingChange TakePendingChange(StreamId id);
 
   Ledger& ledger_;
   std::vector<ReservationObserver*> observers_;
-  std::vector<StreamEntry> entries_;
+  std::vector<StreamTableEntry> entries_;
   boost::unordered_flat_map<StreamId, uint32_t> entry_indices_;
   boost::unordered_flat_map<StreamId, PendingChange> pending_changes_;
   StreamLoad load_;
@@ -118,14 +118,14 @@ class StreamScan {
   // Calls `visit` with each due entry that has a path and no pending change, until it returns
   // false. `visit` must not insert or erase a stream.
   void VisitEntries(StreamTable& table, LedgerTime now, auto visit) {
-    const std::span<StreamEntry> entries = table.entries();
+    const std::span<StreamTableEntry> entries = table.entries();
     const Duration elapsed = std::min(kPeriod, now - std::exchange(last_time_, now));
     due_count_ = std::min<size_t>(entries.size(),
                                   due_count_ + std::ssize(entries) * elapsed / kPeriod + kMinCount);
     while (due_count_ > 0) {
       --due_count_;
       if (++index_ >= entries.size()) index_ = 0;
-      StreamEntry& entry = entries[index_];
+      StreamTableEntry& entry = entries[index_];
       if (entry.has_path && !entry.is_pending && !visit(entry)) return;
     }
   }
