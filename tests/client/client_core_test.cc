@@ -160,6 +160,19 @@ TEST_F(ClientCoreTest, RejectsARelayClockPastItsStoppedPosition) {
   EXPECT_EQ(calls.size(), 3);
 }
 
+TEST_F(ClientCoreTest, LateFirstFramesLengthenTheStartup) {
+  core.Start(now);
+  SendReply(MakeAdmission());
+  AcceptConnection(-kStartupDelay);
+  AdvanceClock(kStartupDelay + 100ms);
+  DeliverFrames(1);
+  AcceptConnection(-kStartupDelay);
+  DeliverFrames(10);
+  AdvanceClock(kStartupDelay);
+  EXPECT_THAT(event_times[kPlaybackStarted], ElementsAre(2 * kStartupDelay + 100ms));
+  EXPECT_THAT(event_times[kStalled], IsEmpty());
+}
+
 TEST_F(ClientCoreTest, ALongFrameIntervalOfRealMediaIsNoStallButALateFrameIs) {
   StreamReply admission = MakeAdmission();
   admission.is_synthetic = false;

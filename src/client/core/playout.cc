@@ -4,6 +4,13 @@
 #include <utility>
 
 namespace wavelength {
+namespace {
+
+// A schedule delivers three times as much video before playback starts. With less than this, the
+// delivery is late, and a longer startup is better than a stall within the first frames.
+constexpr Duration kMinStartDuration = 100ms;
+
+}  // namespace
 
 void Playout::BeginPlayback(const StreamReply& stream) {
   StopClock();
@@ -33,20 +40,23 @@ void Playout::Advance(Instant now) {
   const Duration clock = now - *clock_zero_;
   if (clock < buffer_.position()) return;
   const Duration underrun_clock = GetUnderrunClock().value_or(Duration::max());
-  if (!is_playing_ && underrun_clock > buffer_.position()) {
+  const bool has_all_frames = is_complete_ || buffer_.next_frame_index() >= frame_count_;
+  if (!is_playing_) {
+    if (!has_all_frames && underrun_clock - buffer_.position() < kMinStartDuration)
+      return StopClock();
     is_playing_ = true;
     listener_.HandlePlayoutEvent(ClientEventKind::kPlaybackStarted,
                                  *clock_zero_ + buffer_.position());
   }
-  if (is_playing_) PlayUntil(std::min(clock, underrun_clock));
+  PlayUntil(std::min(clock, underrun_clock));
   if (clock <= underrun_clock) return;
 
-  if (is_complete_ || buffer_.next_frame_index() >= frame_count_) {
+  if (has_all_frames) {
     buffer_.PlayRemainder();
     has_ended_ = true;
     StopClock();
   } else {
-    Interrupt(underrun_clock);
+    BeginStall(underrun_clock);
   }
 }
 
@@ -57,9 +67,8 @@ void Playout::PlayUntil(Duration clock) {
   }
 }
 
-// Before playback has started, a missing frame lengthens the startup and is no stall.
-void Playout::Interrupt(Duration clock) {
-  if (is_playing_) listener_.HandlePlayoutEvent(ClientEventKind::kStalled, *clock_zero_ + clock);
+void Playout::BeginStall(Duration clock) {
+  listener_.HandlePlayoutEvent(ClientEventKind::kStalled, *clock_zero_ + clock);
   StopClock();
 }
 
@@ -87,7 +96,7 @@ void Playout::CheckFrame(const ParsedFrame& frame, Instant now) {
     const bool is_gap = frame.index > buffer_.next_frame_index();
     listener_.HandlePlayoutEvent(is_gap ? ClientEventKind::kGap : ClientEventKind::kDuplicate, now);
   }
-  if (is_playing_ && *clock_zero_ + frame.decode_time < now) Interrupt(frame.decode_time);
+  if (is_playing_ && *clock_zero_ + frame.decode_time < now) BeginStall(frame.decode_time);
 }
 
 void Playout::CompleteData(Instant now) {

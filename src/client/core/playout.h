@@ -51,7 +51,7 @@ class Playout {
   // The clock reading at which the buffer runs empty, if it is known.
   std::optional<Duration> GetUnderrunClock() const;
   void PlayUntil(Duration clock);
-  void Interrupt(Duration clock);
+  void BeginStall(Duration clock);
   void CheckFrame(const ParsedFrame& frame, Instant now);
 
   Bytes buffer_size_;
