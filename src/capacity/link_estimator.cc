@@ -103,6 +103,7 @@ void LinkEstimator::StartProbe(const LinkSample& sample) {
       goal.offered = goal.required =
           recovery_start_ ? configured_
                           : std::min(limit_.ScaleBy(kRecoveryRequiredRatio), configured_);
+      goal.is_remeasurement = true;
       next_remeasurement_time_ = now + kRemeasurementInterval;
       recovery_start_.reset();
     } else if (now >= next_recovery_probe_time_) {
@@ -121,6 +122,7 @@ void LinkEstimator::FinishProbe(const ProbeResult& result, Instant now) {
   measurement_time_ = now;
   next_probe_time_ = now + (demand_ > limit_ / 2 ? kLoadedProbeInterval : kUnloadedProbeInterval);
   const std::optional<Rate> previous_rate = std::exchange(unconfirmed_limit_, std::nullopt);
+  if (goal.is_remeasurement) return HandleRemeasurement(result.rate, now);
   switch (result.kind) {
     case ProbeResult::Kind::kPassed:
       return HandlePass(goal, result, now);
@@ -133,7 +135,6 @@ void LinkEstimator::FinishProbe(const ProbeResult& result, Instant now) {
 }
 
 void LinkEstimator::HandlePass(const ProbeGoal& goal, const ProbeResult& result, Instant now) {
-  if (goal.required > limit_) SetLimit(goal.required, now);
   if (goal.offered > goal.required) {
     if (result.rate >= limit_.ScaleBy(kRecoveryRequiredRatio)) {
       recovery_start_ = recovery_start_.value_or(now);
@@ -152,9 +153,7 @@ void LinkEstimator::HandleSaturation(const ProbeResult& result, std::optional<Ra
                           result.rate < limit_.ScaleBy(1 - kMinImmediateDrop);
   const Rate rate =
       is_certain ? result.rate : std::max(result.rate, previous_rate.value_or(Rate()));
-  if (rate > limit_.ScaleBy(1 + kMinLimitIncrease)) {
-    SetLimit(rate < configured_.ScaleBy(1 - kMinLimitDecrease) ? rate : configured_, now);
-  } else if (rate < limit_.ScaleBy(1 - kMinLimitDecrease)) {
+  if (rate < limit_.ScaleBy(1 - kMinLimitDecrease)) {
     if (!is_certain && !previous_rate) {
       unconfirmed_limit_ = rate;
       measured_ = std::min(measured_, rate);
@@ -164,6 +163,15 @@ void LinkEstimator::HandleSaturation(const ProbeResult& result, std::optional<Ra
     SetLimit(rate, now);
   }
   measured_ = ComputeTarget();
+}
+
+void LinkEstimator::HandleRemeasurement(Rate rate, Instant now) {
+  if (rate >= configured_.ScaleBy(1 - kMinLimitDecrease)) {
+    SetLimit(configured_, now);
+  } else if (rate > limit_.ScaleBy(1 + kMinLimitIncrease)) {
+    SetLimit(rate, now);
+  }
+  next_probe_time_ = now;  // An ordinary probe confirms measured_, or finds a drop.
 }
 
 void LinkEstimator::HandleLowerBound(Rate rate, Instant now) {

@@ -34,6 +34,7 @@ class LinkEstimator {
   void FinishProbe(const ProbeResult& result, Instant now);
   void HandlePass(const ProbeGoal& goal, const ProbeResult& result, Instant now);
   void HandleSaturation(const ProbeResult& result, std::optional<Rate> previous_rate, Instant now);
+  void HandleRemeasurement(Rate rate, Instant now);
   void HandleLowerBound(Rate rate, Instant now);
   void SetLimit(Rate limit, Instant now);
 

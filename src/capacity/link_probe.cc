@@ -36,12 +36,14 @@ std::optional<ProbeResult> LinkProbe::AddSample(const LinkSample& sample) {
   const Point& first = points_[first_index];
   const Rate rate = (points_.back().delivered - first.delivered) /
                     std::max(sample.time - first.time, kMinPassWindow);
-  if (rate >= goal_.required.ScaleBy(kUsableGoodputFraction)) {
+  if (!goal_.is_remeasurement && rate >= goal_.required.ScaleBy(kUsableGoodputFraction)) {
     return ProbeResult{ProbeResult::Kind::kPassed, rate, sample.padding.outstanding};
   }
   if (elapsed < kMinMeasurementTime) return std::nullopt;
   const ProbeResult result = MeasureWindow();
-  if (result.kind == ProbeResult::Kind::kSaturated || elapsed >= kMaxMeasurementTime) return result;
+  if (goal_.is_remeasurement || result.kind == ProbeResult::Kind::kSaturated ||
+      elapsed >= kMaxMeasurementTime)
+    return result;
   return std::nullopt;
 }
 
@@ -49,8 +51,9 @@ PaddingOrder LinkProbe::ComputeOrder(const PaddingStatus& padding) const {
   const Duration elapsed = GetElapsedTime();
   const bool is_overdue = elapsed >= kMinPassWindow + padding.round_trip;
   const Duration lookahead =
-      padding.round_trip +
-      (is_overdue ? kLongLookahead : std::max(kMinPassWindow - elapsed, kShortLookahead));
+      padding.round_trip + (is_overdue && !goal_.is_remeasurement
+                                ? kLongLookahead
+                                : std::max(kMinPassWindow - elapsed, kShortLookahead));
   const Bytes delivered = points_.back().delivered - points_.front().delivered;
   const Bytes deficit = goal_.offered * (elapsed + lookahead) - goal_.media * lookahead - delivered;
   // Padding that is outstanding at the end delays media, so it is bounded by the actual rate.

@@ -11,6 +11,8 @@ struct ProbeGoal {
   Rate offered;   // Padding fills the link up to this rate.
   Rate required;  // The probe passes as soon as the link has carried this rate.
   Rate media;     // The part of `offered` that media is expected to supply.
+  // The probe may raise the limit. It then never passes early, and keeps the queue short.
+  bool is_remeasurement = false;
 };
 
 struct ProbeResult {

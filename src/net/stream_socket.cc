@@ -13,11 +13,6 @@
 namespace wavelength {
 namespace {
 
-IoResult ConvertSystemResult(ssize_t size, IoStatus status_if_blocked) {
-  if (size >= 0) return {IoStatus::kOk, static_cast<size_t>(size)};
-  return {errno == EAGAIN || errno == EINTR ? status_if_blocked : IoStatus::kFailed};
-}
-
 IoStatus ConvertTlsResult(SSL* session, int result) {
   switch (SSL_get_error(session, result)) {
     case SSL_ERROR_NONE:
@@ -80,6 +75,11 @@ IoResult WriteRecords(SSL* session, std::span<const iovec> buffers) {
 }
 
 }  // namespace
+
+IoResult ConvertSystemResult(ssize_t size, IoStatus status_if_blocked) {
+  if (size >= 0) return {IoStatus::kOk, static_cast<size_t>(size)};
+  return {errno == EAGAIN || errno == EINTR ? status_if_blocked : IoStatus::kFailed};
+}
 
 StreamSocket::StreamSocket(FileDescriptor descriptor, TlsSession session)
     : descriptor_(std::move(descriptor)), session_(std::move(session)) {

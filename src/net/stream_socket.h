@@ -23,6 +23,9 @@ struct IoResult {
   size_t size = 0;  // The bytes transferred, if kOk.
 };
 
+// Converts the result of a non-blocking system call, with errno.
+IoResult ConvertSystemResult(ssize_t size, IoStatus status_if_blocked = IoStatus::kWantWrite);
+
 // A connected, non-blocking TCP socket with optional TLS, registered with no event loop, so it can
 // be moved to any thread and polled by any means. Used by one thread at a time.
 //

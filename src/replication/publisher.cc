@@ -59,9 +59,9 @@ Result<pb::VersionRecord> UploadReplicas(ReplicaClient& client, const pb::Upload
     }
   }
   if (std::cmp_equal(version.origins_size(), plan.replica_count())) return version;
-  const Error error = MakeError(ErrorCode::kUnavailable, "only {} of {} origins stored title {}{}",
-                                version.origins_size(), plan.replica_count(),
-                                QuoteText(manifest.title_id()), failures);
+  Error error = MakeError(ErrorCode::kUnavailable, "only {} of {} origins stored title {}{}",
+                          version.origins_size(), plan.replica_count(),
+                          QuoteText(manifest.title_id()), failures);
   if (std::cmp_less(version.origins_size(), plan.min_replica_count())) return error;
   spdlog::warn("{}", error.message);
   return version;

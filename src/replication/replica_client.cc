@@ -49,7 +49,7 @@ Status ReplicaClient::Download(const pb::VersionRecord& version, const OriginAdd
       if (status) break;
       status = status.error().WithContext(source->first);
     }
-    WL_RETURN_IF_ERROR(status);
+    if (!status) return status;
   }
   return directory.Install(manifest);
 }

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/random.h"
 #include "capacity/link_rates.h"
 
 namespace wavelength {
@@ -27,7 +28,9 @@ class ModelLink {
     for (const Instant end = sample_.time + duration; sample_.time < end; sample_.time += 1ms) {
       if (takes_samples && sample_.time >= estimator_.GetNextSampleTime()) {
         const double former_limit = GetLimit();
-        sample_.padding.outstanding += estimator_.HandleSample(sample_).size;
+        LinkSample observed = sample_;
+        observed.media_delivered -= max_counter_lag.ScaleBy(random_.DrawUniform());
+        sample_.padding.outstanding += estimator_.HandleSample(observed).size;
         limit_change_count += GetLimit() != former_limit;
       }
       TransferFor(1ms);
@@ -40,6 +43,7 @@ class ModelLink {
 
   double capacity = 1;
   double peer_capacity = 100;  // The peers report that they limit the padding to this.
+  Bytes max_counter_lag;
   int limit_change_count = 0;
   Bytes media_backlog;
 
@@ -69,6 +73,7 @@ class ModelLink {
   LinkEstimator estimator_{10_Gbps, 1};
   LinkSample sample_{.time = Instant(1h)};
   Rate media_rate_;
+  Random random_{1};
 };
 
 TEST(LinkEstimatorTest, MeasuresTheDemandWithHeadroomAndFollowsABurst) {
@@ -157,6 +162,15 @@ TEST(LinkEstimatorTest, RecoversAfterTheHoldDownWithoutDelayingMedia) {
     link.RunFor(capacity > 0.7 ? 4s : 20s);
     EXPECT_NEAR(link.GetLimit(), capacity, 0.01);
   }
+}
+
+TEST(LinkEstimatorTest, JumpsInTheCountersDoNotChangeTheLimit) {
+  ModelLink link(0.6, 0.5);
+  link.capacity = 0.6;
+  link.RunFor(1s);
+  link.max_counter_lag = kFullRate * 5ms;
+  link.RunFor(600s);
+  EXPECT_EQ(link.limit_change_count, 1);
 }
 
 TEST(LinkEstimatorTest, AFlappingLinkKeepsItsLowerLimit) {

@@ -63,7 +63,9 @@ std::optional<NodeIndex> FindFailedRelay(const LeaderContext& context, const Str
                                          const StreamCall& call) {
   // The reservation there is intact, and the backups have room for the streams of only one relay.
   if (HasRelayRestarted(context, entry)) return std::nullopt;
-  if (IsPathCongested(context, call.stream_id)) return std::nullopt;
+  // Only once, so that a relay that has failed as well is left after a second silence timeout.
+  if (entry.revision.cause != pb::CAUSE_RECONNECT && IsPathCongested(context, call.stream_id))
+    return std::nullopt;
   if (!call.failed_relay.empty()) return context.nodes.FindNode(call.failed_relay);
   // A stock player names no relay. It has failed if the player returns without having connected.
   const Duration age = context.ledger_time() - context.planner.Summarize(call.stream_id).planned_at;

@@ -19,7 +19,8 @@ struct NodeEntry {
   bool is_draining = false;
   std::optional<Rate> egress_cap;
   std::optional<Rate> ingress_cap;
-  std::optional<LedgerTime> severe_drop_time;  // When a link last lost over half of its capacity.
+  std::optional<LedgerTime>
+      severe_drop_time;  // When a link last lost over a sixth of its capacity.
   // What this controller observes; not in the log. Never kDraining.
   NodeAvailability reachability = NodeAvailability::kUnreachable;
   bool is_quarantined = false;  // See RelayQuarantine.

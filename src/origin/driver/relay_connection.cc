@@ -15,11 +15,6 @@ namespace {
 // TLS encrypts in user space, from a copy of this much of a file at a time.
 constexpr Bytes kFileCopySize = 64_KiB;
 
-IoResult ConvertSendResult(ssize_t size) {
-  if (size > 0) return {IoStatus::kOk, static_cast<size_t>(size)};
-  return {size < 0 && errno == EAGAIN ? IoStatus::kWantWrite : IoStatus::kFailed};
-}
-
 }  // namespace
 
 RelayConnection::RelayConnection(StreamSocket socket, TrafficMeter& meter, Bytes max_unsent_size)
@@ -74,7 +69,7 @@ bool RelayConnection::UsesSendfile(const Reply& reply) const {
 
 IoResult RelayConnection::SendFile(const Reply& reply) {
   off_t offset = reply.offset.count();
-  return ConvertSendResult(
+  return ConvertSystemResult(
       sendfile(descriptor(), reply.source->file_descriptor(), &offset, reply.size.count()));
 }
 
@@ -88,7 +83,7 @@ IoResult RelayConnection::SendGathered() {
     if (reply.size == 0_B) continue;
     if (UsesSendfile(reply)) {
       const msghdr message{.msg_iov = list.iovecs.data(), .msg_iovlen = list.iovecs.size()};
-      return ConvertSendResult(sendmsg(descriptor(), &message, MSG_MORE | MSG_NOSIGNAL));
+      return ConvertSystemResult(sendmsg(descriptor(), &message, MSG_MORE | MSG_NOSIGNAL));
     }
     if (reply.source->file_descriptor() >= 0) {
       const std::span part =

@@ -44,11 +44,6 @@ void RelayStream::Activate(RelayPlan plan, Instant now) {
   if (plan.is_cache_fill && !plan_.is_cache_fill) window_.PublishAsCacheFill(plan);
   if (plan.splice_map.splices().empty()) plan.splice_map = plan_.splice_map;
   window_.Truncate(plan_.splice_map.FindFirstDifference(plan.splice_map));
-  const bool keeps_buffer = plan.clock_mode == pb::CLOCK_UNCHANGED && KeepsViewer(plan);
-  buffered_clock_ = keeps_buffer ? std::min(plan_.send_schedule.GetTime(window_.sent_offset()),
-                                            clock_.Read(advance_time_)) +
-                                       guard_time_
-                                 : plan.clock;
   plan_ = std::move(plan);
   uses_backup_origin_ = false;
   off_plan_report_time_ = Instant::max();
@@ -160,8 +155,7 @@ Duration RelayStream::EstimateGuardTime(Duration clock) const {
       std::clamp(ToSeconds(kFailoverGuardTime - initial) / fast_growth, 0.0, ToSeconds(elapsed));
   const Duration growth = FromSeconds(fast_seconds * fast_growth +
                                       (ToSeconds(elapsed) - fast_seconds) * kSlowGuardGrowth);
-  const Duration guard =
-      std::min(std::max(initial + growth, buffered_clock_ - clock), kFullGuardTime);
+  const Duration guard = std::min(initial + growth, kFullGuardTime);
   if (plan_.is_cache_fill) return kMinGuardTime;  // It may supply streams that just started.
   // The guard is also at most half of the client's buffer.
   const Bytes recent_size = plan_.send_schedule.GetOffset(clock) -

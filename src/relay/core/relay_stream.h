@@ -110,7 +110,6 @@ class RelayStream {
   StreamClock clock_;
   ClockState clock_state_ = ClockState::kPaused;
   Duration guard_time_{};
-  Duration buffered_clock_{};  // The bytes sent under earlier plans last until here.
   Instant reconnect_time_ = Instant::min();
 
   Instant advance_time_{};

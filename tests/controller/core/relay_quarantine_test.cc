@@ -59,7 +59,6 @@ TEST_F(RelayQuarantineTest, SilenceAfterASevereDropIsNotARelayFailure) {
   shard_.RunFor(1s);
   const StreamCall locate{.kind = StreamCallKind::kLocate, .stream_id = 1, .failed_relay = relay};
   EXPECT_EQ(shard_.ExecuteCall(locate).relay, relay);
-  shard_.RunFor(3s);
   EXPECT_NE(shard_.ExecuteCall(locate).relay, relay);
 }
 

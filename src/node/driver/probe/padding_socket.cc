@@ -29,12 +29,6 @@ int GetZeroFile() {
   return file.get();
 }
 
-IoResult MakeIoResult(ssize_t size, IoStatus status_if_blocked) {
-  if (size > 0) return {IoStatus::kOk, static_cast<size_t>(size)};
-  if (size == 0) return {IoStatus::kClosed};
-  return {errno == EAGAIN ? status_if_blocked : IoStatus::kFailed};
-}
-
 }  // namespace
 
 PaddingSocket::PaddingSocket(const Executor& executor, StreamSocket socket, TrafficMeter& meter)
@@ -88,8 +82,8 @@ IoResult PaddingSocket::SendSome(Bytes max_size) {
     return socket_.stream().Write(std::string_view(zeros).substr(0, max_size.count()));
   }
   off_t offset = 0;
-  return MakeIoResult(::sendfile(descriptor(), GetZeroFile(), &offset, max_size.count()),
-                      IoStatus::kWantWrite);
+  return ConvertSystemResult(::sendfile(descriptor(), GetZeroFile(), &offset, max_size.count()),
+                             IoStatus::kWantWrite);
 }
 
 IoResult PaddingSocket::DiscardSome(Bytes max_size) {
@@ -99,9 +93,9 @@ IoResult PaddingSocket::DiscardSome(Bytes max_size) {
         {buffer.data(), std::min<size_t>(buffer.size(), max_size.count())});
   }
   // Not recv(), whose wrapper in sanitizer builds assumes that the buffer is written.
-  return MakeIoResult(
-      ::syscall(SYS_recvfrom, descriptor(), nullptr, max_size.count(), MSG_TRUNC, nullptr, nullptr),
-      IoStatus::kWantRead);
+  const ssize_t size =
+      ::syscall(SYS_recvfrom, descriptor(), nullptr, max_size.count(), MSG_TRUNC, nullptr, nullptr);
+  return size == 0 ? IoResult{IoStatus::kClosed} : ConvertSystemResult(size, IoStatus::kWantRead);
 }
 
 void PaddingSocket::SetReceiveThreshold(Bytes size) {

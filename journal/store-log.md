@@ -1,0 +1,32 @@
+# The log on etcd: fence, failover and latency
+
+## The fence
+
+A head key with the last sequence number needs two puts for each batch. Requiring that key N - 1
+exists and key N does not needs one. It survives trimming, because a trim deletes only a prefix, and
+it makes the append idempotent, because the failure branch reads key N back.
+
+## Failover
+
+A follower forwards a write to a dead leader and then neither answers nor fails for seconds, and a
+paused member accepts connections. A short timeout for each attempt would never finish on a slow disk.
+So attempts overlap: one more every 150 ms, and the first reply wins. The election timeout is 400 ms.
+
+With requests arriving in `bench`, the longest admission outage was 0.63 s over five kills of etcd's
+leader, and 0.76 s over five pauses. The target is 1.5 s.
+
+## Latency
+
+The floor is one `fdatasync` on two members and etcd's own request path. Our client uses 0.26 ms of CPU
+for a 4 KiB append that takes 3 ms or more, so the rest is etcd's and only its settings were tried.
+`shard_log_benchmark`, p50 / p99 in ms, three alternating rounds on a machine whose load average
+reached 90 on 32 cores:
+
+| Setting | One shard, 4 KiB | Six shards, 8 KiB |
+|---|---|---|
+| Default | 4.5 / 18.8, 4.8 / 19.3, 3.1 / 8.2 | 14.8 / 44.0, 11.2 / 35.3, 4.2 / 13.0 |
+| `GOGC=400` | 4.1 / 16.3, 4.1 / 16.5, 3.0 / 4.5 | 12.3 / 41.5, 10.2 / 30.2, 3.8 / 8.4 |
+| `GOMAXPROCS=4` | 4.0 / 19.7, 3.3 / 8.0, 4.3 / 13.9 | 11.5 / 35.1, 4.8 / 13.5, 8.0 / 23.6 |
+
+`GOGC=400` beat the default in every pair and is set. `GOMAXPROCS` went both ways. A native gRPC client
+would save the gateway's hop inside etcd; it was not tried.
