@@ -11,7 +11,7 @@ argument, so the simulation needs only drivers for them.
 - **Three fault profiles.** With overlapping faults no time bound can be required, so alone they would
   miss every stall. Single faults find stalls; overlapping ones find wrong bytes and crashes.
 
-A seed cost 0.09 core-seconds with up to 60 viewers. The profile is flat: the event heap takes 14% and
+A seed cost 0.09 core-seconds with up to 60 viewers, and 0.11 with up to 100. The profile is flat: the event heap takes 14% and
 no other function more than 4%. It was not optimized.
 
 ## Its own blind spots
@@ -33,6 +33,7 @@ which gave failovers of 3.8 s across a one-way partition that TCP would not give
 | The controller aborted | 1 of about 700 overlapping | One batch evicted a cache fill and then replanned it. |
 | An admission's backup did not fit | 4 of 300 overlapping | After a capacity change, only the primary path was checked again. |
 | The same, without a capacity change | 1 of 700 single; 3 of 2,000 overlapping | Changes reach the log in another order than they are planned. Freed backup load is now held, and an admission that a failover overtakes is checked again. |
+| A cache fill exceeded the measured rate or the spare | 3 of about 16,000 | Seeks and resumes, which need to fit only the limit, overtook it. A fill is now always checked again. |
 | A stall of 8 s after an origin failure | 1 of 700 single | The reconnect had to leave spare for another failure, so it fell to the floor rate. It now has a failover's priority. |
 | A stall after an origin failure | 1 of 1,500 single | The viewer changed relays, and its new plan kept the unreachable origin and dropped the backup. |
 | A refused reconnect after an origin failure | 1 of 3,000 single | The viewer named its healthy relay as failed, and no backup was usable. It may now return. |
@@ -56,7 +57,6 @@ failure; a missed target is now printed as a note.
 
 ## Open
 
-In the last two sweeps, of 20,000 and of about 16,000 seeds, 1 and 3 seeds failed, all with an
-overbooking in the log. Three were cache fills. Two of those exceeded the measured rate of a relay's
-ingress; the other two cases exceeded the backup spare by 0.5% at most. One is explained: resumes, which
-need to fit only the limit, overtook the fill on its way to the log.
+One seed in a sweep of 20,000 logged an admission whose backup exceeded a relay's egress limit by 0.5%,
+in a run with two controller takeovers. Its cause is unknown. It did not recur in about 16,000 further
+seeds.

@@ -99,7 +99,8 @@ bool Ledger::FitsMeasuredCapacity(const Reservation& reservation) {
     const bool is_origin_hop = id.node == path.origin || id.node == path.backup_origin ||
                                id.kind == ResourceKind::kIngress;
     auto& [budget, load] = GetResource(id);
-    return budget.capacity_lost_at < reservation.planned_at ||
+    // A cache fill can wait long enough for seeks and resumes to overtake it.
+    return (budget.capacity_lost_at < reservation.planned_at && !reservation.is_cache_fill()) ||
            (is_origin_hop && !reservation.uses_origin()) ||
            load.FitsWithSpare(budget.measured - budget.held);
   };
