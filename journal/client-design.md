@@ -46,3 +46,6 @@ The profile had 13% in context switches, 11% in the kernel's copy and 4% in the 
 wakeups looked like the next gain. It was a wrong guess: system time more than doubled. That variant
 removed the inner epoll descriptor from Asio's set and added it again after each idle poll. The likely
 cause, not verified, is that the kernel then walks all 6,000 sockets to check for loops. It was dropped.
+
+At `byte_scale` 1, 4,810 playing viewers cost 0.18 user and 0.37 system cores in one run, which scales
+to 2.9 cores for 25,000.
