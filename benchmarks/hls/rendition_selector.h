@@ -9,8 +9,8 @@ namespace wavelength {
 
 // journal/compare-hls.md has the trials behind the defaults.
 struct RenditionSelectorOptions {
-  Duration reservoir = 4s;  // Up to this buffer level, the map gives the lowest rendition.
-  Duration cushion = 10s;   // This much higher, it gives the top rendition's mean rate.
+  Duration reservoir = 8s;  // Up to this buffer level, the map gives the lowest rendition.
+  Duration cushion = 8s;    // This much higher, it gives the top rendition's mean rate.
   // The fraction of the buffer level that a download may take at the measured throughput.
   double max_download_fraction = 0.5;
 };

@@ -31,13 +31,14 @@ def draw_sweep(results_file: Path, plot_file: Path) -> None:
                 axes.plot([int(row["load_percent"]) for row in series],
                           [float(row[metric]) for row in series],
                           label=f"{system_label}, {links_label}", color=color, marker=marker,
-                          linestyle=line_style, fillstyle=fill_style, clip_on=False)
+                          linestyle=line_style, fillstyle=fill_style, clip_on=False,
+                          in_layout=False)
         axes.set_title(title, fontsize="medium")
         axes.set_xticks(sorted({int(row["load_percent"]) for row in rows}))
         axes.set_ylim(0, 1.03 * axes.get_ylim()[1])
         axes.grid(color="#e5e5e5")
     for axes in panels[-1]:
         axes.set_xlabel("Offered load (% of goodput before the drop)")
-    panels.flat[0].legend(loc="lower right", fontsize="small")
+    panels.flat[0].legend(loc="upper left", fontsize="small")
     with matplotlib.rc_context({"svg.fonttype": "none", "svg.hashsalt": "compare_hls"}):
         figure.savefig(plot_file, metadata={"Date": None})
