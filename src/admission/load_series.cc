@@ -77,6 +77,16 @@ WL_VECTORIZED void WriteSteps(std::span<const LoadStep> steps, std::span<LoadUni
   }
 }
 
+WL_VECTORIZED LoadUnits FindPeakSum(const BlockLoad& first, const BlockLoad& second) {
+  const size_t common_size = std::min(first.excess.size(), second.excess.size());
+  LoadUnits excess = std::max(FindMaximum(std::span(first.excess).subspan(common_size)),
+                              FindMaximum(std::span(second.excess).subspan(common_size)));
+  for (size_t i = 0; i < common_size; ++i) {
+    excess = std::max(excess, first.excess[i] + second.excess[i]);
+  }
+  return std::max(0, first.floor + second.floor + excess);
+}
+
 WL_VECTORIZED LoadUnits FindMaxDifference(const SlotLoad& first, const SlotLoad& second) {
   const size_t common_size = std::min(first.excess.size(), second.excess.size());
   LoadUnits difference =

@@ -105,6 +105,9 @@ inline constexpr int kStepRunLength = 32;
 // of each overlap earlier steps.
 void WriteSteps(std::span<const LoadStep> steps, std::span<LoadUnits> slots);
 
+// The highest sum of the two loads in any block, or 0.
+LoadUnits FindPeakSum(const BlockLoad& first, const BlockLoad& second);
+
 // The most by which `first` exceeds `second` in any slot, or 0.
 LoadUnits FindMaxDifference(const SlotLoad& first, const SlotLoad& second);
 

@@ -120,12 +120,7 @@ LoadUnits ResourceLedger::FindPeakDemand() {
   const BlockLoad& spare = backups_.spare_bound();
   // Bounds the effect of streams that have ended, without a full recomputation on every call.
   if (backups_.peak_spare_bound() > FindPeakLoad()) backups_.ComputeSpare(spare.excess.size());
-  LoadUnits demand = 0;
-  const size_t last_block = std::max(reserved_.peaks.excess.size(), spare.excess.size());
-  for (size_t block = 0; block <= last_block; ++block) {
-    demand = std::max(demand, reserved_.peaks.GetBlock(block) + spare.GetBlock(block));
-  }
-  return demand;
+  return FindPeakSum(reserved_.peaks, spare);
 }
 
 }  // namespace wavelength

@@ -47,6 +47,7 @@ void TitleRegistry::Put(PlacedTitle placed) {
   const std::unique_lock lock(mutex_);
   titles_by_version_[title.version()] = shared;
   titles_by_id_[title.id()] = {shared, std::move(text)};
+  hashed_titles_by_id_[title.id()] = shared;
 }
 
 void TitleRegistry::PutRetired(PlacedTitle placed) {
@@ -72,14 +73,15 @@ void TitleRegistry::RemoveIfCurrent(uint64_t version) {
   if (known == titles_by_version_.end()) return;
   const auto current = titles_by_id_.find(known->second->title->id());
   if (current != titles_by_id_.end() && current->second.placed == known->second) {
+    hashed_titles_by_id_.erase(current->first);
     titles_by_id_.erase(current);
   }
 }
 
 std::shared_ptr<const PlacedTitle> TitleRegistry::FindById(std::string_view id) const {
   std::shared_lock lock(mutex_);
-  const auto entry = titles_by_id_.find(std::string(id));
-  auto placed = entry == titles_by_id_.end() ? nullptr : entry->second.placed;
+  const auto entry = hashed_titles_by_id_.find(std::string(id));
+  auto placed = entry == hashed_titles_by_id_.end() ? nullptr : entry->second;
   lock.unlock();  // Verification may read the disk.
   return KeepIfVerified(std::move(placed));
 }

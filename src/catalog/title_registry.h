@@ -65,6 +65,8 @@ class TitleRegistry {
 
   mutable std::shared_mutex mutex_;
   std::map<std::string, CurrentTitle, NaturalOrder> titles_by_id_;
+  // The same titles, for lookups that cannot afford NaturalOrder.
+  std::unordered_map<std::string, std::shared_ptr<const PlacedTitle>> hashed_titles_by_id_;
   std::unordered_map<uint64_t, std::shared_ptr<const PlacedTitle>> titles_by_version_;
 };
 

@@ -37,6 +37,8 @@ Status StreamService::PreparePlay(ServerRequest& request, StreamCall& call) cons
 Task<ApiReply> StreamService::ExecuteCall(StreamCall call) const {
   const StreamCallKind kind = call.kind;
   const Instant start_time = ReadClock();
+  // The first lookup of a title reads and verifies it, which must not delay the core thread.
+  if (kind == StreamCallKind::kPlay) context_.titles.registry().FindById(call.title);
   ApiReply reply;
   reply.stream = co_await context_.core.ExecuteCall(std::move(call));
   latencies_[static_cast<size_t>(kind)]->Observe(ToSeconds(ReadClock() - start_time));
