@@ -3,7 +3,6 @@
 
 #include <fcntl.h>
 #include <gmock/gmock.h>
-#include <netinet/in.h>
 
 #include <thread>
 
@@ -11,7 +10,7 @@
 #include "net/http_client.h"
 #include "net/http_parser.h"
 #include "origin/driver/origin_server.h"
-#include "tests/net/transport_fixture.h"
+#include "tests/node/data_node_fixture.h"
 #include "tests/node/fake_controller.h"
 #include "tests/origin/fake_origin_titles.h"
 #include "tests/relay/test_plans.h"
@@ -22,7 +21,6 @@ namespace {
 constexpr Rate kRate = 16_Mbps;
 constexpr Duration kDuration = 1s;
 constexpr Bytes kSize = kRate * kDuration;
-constexpr std::string_view kSecret = "the secret of the test cluster";
 
 // A viewer that reads only when the test tells it to.
 class ManualViewer {
@@ -55,7 +53,7 @@ class ManualViewer {
   std::string body_;
 };
 
-class RelayServerTest : public testing::TestWithParam<bool> {
+class RelayServerTest : public DataNodeTest {
  protected:
   RelayServerTest() {
     for (const OriginConfig& origin : config_.origins) {
@@ -91,37 +89,6 @@ class RelayServerTest : public testing::TestWithParam<bool> {
     return {RunBlocking(ConnectTcp(address, credentials_.tls, 30s)).value(), MakeRequest()};
   }
 
-  // The socket stays bound, so that no other process gets the port.
-  uint16_t ReservePort() {
-    const int descriptor = port_reservations_.emplace_back(socket(AF_INET, SOCK_STREAM, 0)).get();
-    const int is_enabled = 1;
-    setsockopt(descriptor, SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof(is_enabled));
-    sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
-    socklen_t size = sizeof(address);
-    WL_CHECK(bind(descriptor, reinterpret_cast<sockaddr*>(&address), size) == 0);
-    getsockname(descriptor, reinterpret_cast<sockaddr*>(&address), &size);
-    return ntohs(address.sin_port);
-  }
-
-  DataNodeConfig MakeNodeConfig(const std::string& name) {
-    return {{.name = name, .http_port = ReservePort()}, ReservePort(), 1_Gbps, /*worker_count=*/2};
-  }
-
-  ClusterConfig MakeConfig() {
-    ClusterConfig config{.secret_file = directory_.path() / "secret", .regions = {{"region-0"}}};
-    WriteFileAtomically(config.secret_file, kSecret).value();
-    if (GetParam()) config.tls = WriteSelfSignedCertificate(directory_);
-    config.controllers.emplace_back().control_port = ReservePort();
-    config.origins = {{MakeNodeConfig("origin-0"), ReservePort()},
-                      {MakeNodeConfig("origin-1"), ReservePort()}};
-    config.relays = {{MakeNodeConfig("relay-0"), "region-0", 1_Gbps, 16_MiB}};
-    return config;
-  }
-
-  TemporaryDirectory directory_ = TemporaryDirectory::Create().value();
-  std::vector<FileDescriptor> port_reservations_;
-  ClusterConfig config_ = MakeConfig();
-  NodeCredentials credentials_ = LoadNodeCredentials(config_).value();
   FakeController controller_{config_};
   std::unique_ptr<RelayServer> relay_ = RelayServer::Start(config_, "relay-0").value();
   std::vector<std::unique_ptr<OriginServer>> origins_;

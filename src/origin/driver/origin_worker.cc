@@ -37,9 +37,10 @@ void OriginWorker::HandleSocketEvents(RelayConnectionId id, uint32_t events, Ins
 }
 
 Instant OriginWorker::Flush(Instant now) {
+  const Instant load_deadline = ExpireLoads(now);
   while (true) {
     const Instant flush_time = core_.Flush(now);
-    if (writable_connections_.empty()) return flush_time;
+    if (writable_connections_.empty()) return std::min(flush_time, load_deadline);
     for (const RelayConnectionId id : writable_connections_) SendReplies(id);
     writable_connections_.clear();
   }
@@ -53,10 +54,7 @@ bool OriginWorker::ReceiveReads(RelayConnectionId id, Relay& relay, Instant now)
   relay.activity_reporter.Report(now);
   for (const RangeRead& read : received_reads_) {
     if (library_.NeedsLoad(read, now)) {
-      ++counters_.disk_read_count;
-      library_.Load(read, [this, id, read](bool is_loaded) {
-        thread_.Post([=, this](Instant time) { HandleLoaded(id, read, is_loaded, time); });
-      });
+      StartLoad(id, read, now);
     } else if (!core_.HandleRead(id, read, now)) {
       return false;
     }
@@ -64,8 +62,30 @@ bool OriginWorker::ReceiveReads(RelayConnectionId id, Relay& relay, Instant now)
   return true;
 }
 
-void OriginWorker::HandleLoaded(RelayConnectionId id, const RangeRead& read, bool is_loaded,
-                                Instant now) {
+void OriginWorker::StartLoad(RelayConnectionId id, const RangeRead& read, Instant now) {
+  // After this the read is refused, so that a failing disk sends its streams to their backups.
+  constexpr Duration kLoadTimeout = 1s;
+  ++counters_.disk_read_count;
+  const uint64_t load_id = ++last_load_id_;
+  pending_loads_.emplace(load_id, PendingLoad{id, read, now + kLoadTimeout});
+  library_.Load(read, [this, load_id](bool is_loaded) {
+    thread_.Post([=, this](Instant time) { FinishLoad(load_id, is_loaded, time); });
+  });
+}
+
+Instant OriginWorker::ExpireLoads(Instant now) {
+  while (!pending_loads_.empty()) {
+    const auto& [load_id, load] = *pending_loads_.begin();
+    if (load.deadline > now) return load.deadline;
+    FinishLoad(load_id, /*is_loaded=*/false, now);
+  }
+  return Instant::max();
+}
+
+void OriginWorker::FinishLoad(uint64_t load_id, bool is_loaded, Instant now) {
+  const auto load = pending_loads_.extract(load_id);
+  if (!load) return;
+  const auto& [id, read, deadline] = load.mapped();
   if (!relays_.contains(id)) return;
   if (!is_loaded) return QueueReply(id, read, nullptr);
   if (!core_.HandleRead(id, read, now)) Close(id);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <map>
 #include <unordered_map>
 #include <vector>
 
@@ -41,6 +42,13 @@ class OriginWorker final : OriginEffects, WorkerThread::Handler {
     PeerActivityReporter activity_reporter;
   };
 
+  // A read that waits for the disk.
+  struct PendingLoad {
+    RelayConnectionId connection;
+    RangeRead read;
+    Instant deadline;
+  };
+
   // OriginEffects.
   void SendReply(RelayConnectionId id, const RangeRead& read) override;
 
@@ -50,7 +58,10 @@ class OriginWorker final : OriginEffects, WorkerThread::Handler {
 
   // Returns false if the connection must be closed.
   bool ReceiveReads(RelayConnectionId id, Relay& relay, Instant now);
-  void HandleLoaded(RelayConnectionId id, const RangeRead& read, bool is_loaded, Instant now);
+  void StartLoad(RelayConnectionId id, const RangeRead& read, Instant now);
+  void FinishLoad(uint64_t load_id, bool is_loaded, Instant now);
+  // Fails the overdue loads, and returns the next deadline or Instant::max().
+  Instant ExpireLoads(Instant now);
   void QueueReply(RelayConnectionId id, const RangeRead& read,
                   std::shared_ptr<const MediaSource> source);
   void SendReplies(RelayConnectionId id);
@@ -66,6 +77,8 @@ class OriginWorker final : OriginEffects, WorkerThread::Handler {
   RelayConnectionId last_connection_id_ = 0;
   std::vector<RelayConnectionId> writable_connections_;  // They have replies, and may have room.
   std::vector<RangeRead> received_reads_;
+  std::map<uint64_t, PendingLoad> pending_loads_;
+  uint64_t last_load_id_ = 0;
   WorkerThread thread_;
 };
 
