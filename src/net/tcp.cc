@@ -22,6 +22,10 @@ using Endpoint = ip::tcp::endpoint;
 
 constexpr Duration kHandshakeTimeout = 5s;
 constexpr Duration kAcceptRetryDelay = 100ms;
+// Of the process's descriptor limit. Accepted connections leave room for initiated ones, and both
+// leave room for files and event loops.
+constexpr double kAcceptedDescriptorShare = 0.94;
+constexpr double kSocketDescriptorShare = 0.97;
 
 Task<Result<std::vector<Endpoint>>> ResolveAddress(const std::string& address) {
   const std::string host = GetAddressHost(address);
@@ -54,10 +58,21 @@ bool SetCongestionControl(int descriptor, std::string_view algorithm) {
          0;
 }
 
+// The kernel assigns the lowest free number, so every descriptor below a new one is in use.
+bool ExceedsDescriptorShare(const FileDescriptor& descriptor, double share) {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  return descriptor.get() >= share * static_cast<double>(limit.rlim_cur);
+}
+
 Result<FileDescriptor> OpenSocket(const Endpoint& endpoint) {
   FileDescriptor descriptor(
       socket(endpoint.protocol().family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!descriptor) return MakeSystemError("socket");
+  if (ExceedsDescriptorShare(descriptor, kSocketDescriptorShare)) {
+    return MakeError(ErrorCode::kIo, "{} open descriptors are too near the limit",
+                     descriptor.get());
+  }
   EnableSocketOption(descriptor, IPPROTO_TCP, TCP_NODELAY);  // Accepted sockets inherit it.
   // Also on initiated connections, whose local port would otherwise block a restarting listener.
   EnableSocketOption(descriptor, SOL_SOCKET, SO_REUSEADDR);
@@ -88,13 +103,6 @@ std::string FormatIpAddress(const ip::address& address) {
   return address.to_string();
 }
 
-// Leaves a tenth of the descriptors for files and initiated connections.
-int64_t GetDescriptorBudget() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  return static_cast<int64_t>(std::min<rlim_t>(limit.rlim_cur, INT32_MAX)) * 9 / 10;
-}
-
 class ThreadedTcpServer final : public TcpServer {
  public:
   ThreadedTcpServer(const ListenOptions& options, FileDescriptor listener, std::string address,
@@ -103,8 +111,7 @@ class ThreadedTcpServer final : public TcpServer {
         tls_(options.tls),
         handler_(std::move(handler)),
         refusal_(tls_ ? "" : std::move(refusal)),
-        max_connection_count_(
-            std::min<int64_t>(options.max_connection_count, GetDescriptorBudget())) {
+        max_connection_count_(options.max_connection_count) {
     for (int i = 0; i < std::max(1, options.thread_count); ++i) loops_.emplace_back("server");
     SpawnTask(loops_.front().executor(), AcceptConnections(std::move(listener)));
   }
@@ -135,7 +142,8 @@ class ThreadedTcpServer final : public TcpServer {
   }
 
   void DispatchConnection(FileDescriptor connection, const Endpoint& peer) {
-    if (connection_count_ >= max_connection_count_) {
+    if (connection_count_ >= max_connection_count_ ||
+        ExceedsDescriptorShare(connection, kAcceptedDescriptorShare)) {
       // Discards what has arrived, since closing with unread input would reset the connection.
       recv(connection.get(), nullptr, INT32_MAX, MSG_TRUNC);
       StreamSocket(std::move(connection)).Write(refusal_);

@@ -25,7 +25,7 @@ struct ListenOptions {
   std::string address = "127.0.0.1:0";    // Port 0 selects a free port.
   std::shared_ptr<const TlsContext> tls;  // Null for plaintext.
   int thread_count = 1;
-  // Connections whose handler is running. Lowered to fit the process's descriptor limit.
+  // Connections whose handler is running. A process near its descriptor limit refuses sooner.
   int max_connection_count = 100'000;
 };
 

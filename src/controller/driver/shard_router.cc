@@ -14,6 +14,7 @@ constexpr Duration kTakeoverTimeout = 2500ms;
 constexpr Duration kRetryDelay = 25ms;
 constexpr Duration kConnectTimeout = 500ms;
 constexpr Duration kQueryTimeout = 10s;
+constexpr int kMaxForwardedCount = 2048;  // Each request takes a second descriptor.
 
 HttpResponse MakeNoLeaderResponse(uint32_t shard) {
   return EncodeProblem(MakeTransientProblem(
@@ -116,6 +117,10 @@ Task<std::optional<HttpResponse>> ShardRouter::TryLeader(uint32_t shard, ServerR
 Task<Result<HttpResponse>> ShardRouter::Forward(const ControllerConfig& target,
                                                 const ServerRequest& request,
                                                 const HttpCallOptions& options) {
+  if (forwarded_count_ >= kMaxForwardedCount) {
+    co_return MakeOverloadResponse(
+        fmt::format("{} requests already wait for another controller", kMaxForwardedCount));
+  }
   HttpRequest forwarded{.method = request.method, .target = request.target, .body = request.body};
   for (const char* name : {"Authorization", "Cookie", "Idempotency-Key", "Range", "User-Agent"}) {
     const std::string_view value = request.headers.Get(name);
@@ -123,7 +128,10 @@ Task<Result<HttpResponse>> ShardRouter::Forward(const ControllerConfig& target,
   }
   forwarded.headers.Add(kForwardedHeader, SignClientIp(request.peer_ip));
   const std::string url = config_.GetInternalUrl(target);
-  WL_CO_ASSIGN_OR_RETURN(HttpResponse response, co_await client_.Send(url, forwarded, options));
+  ++forwarded_count_;
+  Result<HttpResponse> result = co_await client_.Send(url, forwarded, options);
+  --forwarded_count_;
+  WL_CO_ASSIGN_OR_RETURN(HttpResponse response, std::move(result));
   for (const char* name : {"Connection", "Content-Length", "Date"}) response.headers.Remove(name);
   co_return response;
 }

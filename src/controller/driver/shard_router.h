@@ -40,6 +40,7 @@ class ShardRouter {
   const LeaderDirectory& leaders_;
   const Signer signer_;
   HttpClient client_;
+  std::atomic<int> forwarded_count_ = 0;  // In progress.
 };
 
 }  // namespace wavelength
