@@ -1,6 +1,6 @@
 # Stalls and false failovers after a capacity drop
 
-**Problem.** With a 40% drop detected in 0.5 s and cleared in 0.7 s, five of six runs on an origin link
+**Problem.** With a 40% drop detected in 0.5 s and cleared in 0.7 s, five of six runs on a full origin link
 still had 1 to 6 stalls. Those that we traced were in streams a few seconds old. Runs are `bench` on a
 shared, overloaded machine, at `byte_scale` 1/16 unless stated.
 
@@ -32,3 +32,6 @@ for that. They made things worse. What worked was in the controller: for 3 s aft
 path, a client that reports a responsive relay is sent back to it. The 70% drop then had no failover or
 quarantine, and 8 and 11 stalls, all within 1.2 s of the drop. A client is now sent back only once, so
 that a relay that has failed as well is still left within 3 s.
+
+With that rule, three runs of the 40% drop had no failover, no stall and one schedule change at most
+for any stream. Between 56 and 72 clients still reconnect to their relay.
