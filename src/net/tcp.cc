@@ -181,14 +181,20 @@ std::string GetAddressHost(std::string_view address) {
   return std::string(host);
 }
 
-void UseLossTolerantCongestionControl(int descriptor) {
-  if (SetCongestionControl(descriptor, "bbr")) return;
+bool StartBbr(int descriptor) {
+  if (SetCongestionControl(descriptor, "bbr")) return true;
   static std::once_flag warning_flag;
   std::call_once(warning_flag, [] {
     spdlog::warn(
         "BBR is unavailable, so packet loss will limit the rate to distant nodes and stall "
         "streams; run `modprobe tcp_bbr` and restart this node");
   });
+  return false;
+}
+
+void RestartBbr(int descriptor) {
+  SetCongestionControl(descriptor, "reno");  // Setting the current algorithm has no effect.
+  StartBbr(descriptor);
 }
 
 Task<Result<StreamSocket>> ConnectTcp(std::string address, std::shared_ptr<const TlsContext> tls,

@@ -14,8 +14,11 @@ namespace wavelength {
 // The host of `address`, without brackets.
 std::string GetAddressHost(std::string_view address);
 
-// Replaces CUBIC, with which every socket starts, by BBR. Logs one warning if the system lacks it.
-void UseLossTolerantCongestionControl(int descriptor);
+// Sets the congestion control to BBR, in its startup phase. Logs one warning if the system lacks
+// it.
+bool StartBbr(int descriptor);
+// Returns a socket that uses BBR to that phase. It keeps its congestion window.
+void RestartBbr(int descriptor);
 
 // Connects, with TLS unless `tls` is null. Every failure is kUnavailable.
 Task<Result<StreamSocket>> ConnectTcp(std::string address, std::shared_ptr<const TlsContext> tls,

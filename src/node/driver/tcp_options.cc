@@ -42,10 +42,9 @@ void EnableTcpKeepalive(int descriptor) {
   SetOption(descriptor, SOL_SOCKET, SO_KEEPALIVE, 1);
 }
 
-void SelectCongestionControl(int descriptor) {
-  if (ReadTcpStatistics(descriptor).min_round_trip >= kMinDistantRoundTrip) {
-    UseLossTolerantCongestionControl(descriptor);
-  }
+bool UseBbrIfDistant(int descriptor) {
+  return ReadTcpStatistics(descriptor).min_round_trip >= kMinDistantRoundTrip &&
+         StartBbr(descriptor);
 }
 
 Bytes GetUnacknowledgedSize(int descriptor) {

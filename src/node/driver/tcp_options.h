@@ -23,9 +23,9 @@ void SetResetOnClose(int descriptor, bool is_enabled);
 // Makes an idle connection fail within about 6 s after its peer's host has vanished.
 void EnableTcpKeepalive(int descriptor);
 
-// Selects BBR if the peer is distant. With a 20 ms round trip and 0.1% loss, a CUBIC connection
-// carries only about 20 Mb/s; see journal/separate-machines.md.
-void SelectCongestionControl(int descriptor);
+// Returns whether the socket now uses BBR. With a 20 ms round trip and 0.1% loss, a CUBIC
+// connection carries only about 20 Mb/s; see journal/separate-machines.md.
+bool UseBbrIfDistant(int descriptor);
 
 // The bytes written that the peer has not acknowledged.
 Bytes GetUnacknowledgedSize(int descriptor);

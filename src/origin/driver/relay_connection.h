@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -38,6 +39,7 @@ class RelayConnection {
     Bytes size;
   };
 
+  void RestartBbrIfDue();
   bool UsesSendfile(const Reply& reply) const;
   IoResult SendFile(const Reply& reply);
   // Sends the replies up to the next payload that needs a call of its own.
@@ -46,6 +48,7 @@ class RelayConnection {
 
   StreamSocket socket_;
   TrafficMeter::Flow flow_;
+  std::optional<Instant> bbr_start_time_;  // Absent if the socket uses another algorithm.
   std::string partial_request_;
   std::deque<Reply> replies_;
 };

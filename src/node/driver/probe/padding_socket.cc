@@ -34,7 +34,7 @@ int GetZeroFile() {
 PaddingSocket::PaddingSocket(const Executor& executor, StreamSocket socket, TrafficMeter& meter)
     : socket_(executor, std::move(socket)), flow_(meter, descriptor()) {
   EnableTcpKeepalive(descriptor());
-  SelectCongestionControl(descriptor());
+  UseBbrIfDistant(descriptor());
 }
 
 Task<Status> PaddingSocket::SendMode(ProbeMode mode) {
