@@ -10,6 +10,7 @@ ClusterClient::ClusterClient(ClusterAccess access)
 Result<HttpResponse> ClusterClient::Send(HttpRequest request, const HttpCallOptions& options) {
   if (!access_.operator_token.empty()) AddBearerToken(request, access_.operator_token);
   const std::vector<std::string>& urls = access_.controller_urls;
+  if (urls.size() > 1) std::call_once(preference_flag_, [this] { PreferResponsiveController(); });
   const size_t first_index = preferred_index_;
   Error error = MakeInvalidArgument("no controller URL is given");
   for (size_t attempt = 0; attempt < urls.size(); ++attempt) {
@@ -30,6 +31,16 @@ Result<boost::json::value> ClusterClient::FetchJson(HttpRequest request,
   WL_RETURN_IF_ERROR(CheckHttpStatus(response));
   if (response.body.empty()) return boost::json::value();
   return ParseJson(response.body);
+}
+
+void ClusterClient::PreferResponsiveController() {
+  for (size_t index = 0; index < access_.controller_urls.size(); ++index) {
+    if (client_.SendBlocking(access_.controller_urls[index], {.target = "/healthz"},
+                             {.timeout = 500ms})) {
+      preferred_index_ = index;
+      return;
+    }
+  }
 }
 
 }  // namespace wavelength

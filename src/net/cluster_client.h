@@ -2,6 +2,7 @@
 
 #include <boost/json/value.hpp>
 #include <memory>
+#include <mutex>
 #include <string>
 #include <vector>
 
@@ -27,8 +28,12 @@ class ClusterClient {
   Result<boost::json::value> FetchJson(HttpRequest request, const HttpCallOptions& options = {});
 
  private:
+  // Keeps a paused controller from delaying the first request by its whole timeout.
+  void PreferResponsiveController();
+
   ClusterAccess access_;
   HttpClient client_;
+  std::once_flag preference_flag_;
   std::atomic<size_t> preferred_index_ = 0;  // Of the controller that responded last.
 };
 
