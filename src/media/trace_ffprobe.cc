@@ -138,7 +138,7 @@ class FfprobeTraceParser {
     const Status status = has_keys ? ParseKeyedFormat() : ParseCsvFormat();
     if (status) return std::move(records_);
     return status.error().WithContext(
-        fmt::format("line {}", 1 + std::count(text_.data(), position_, '\n')));
+        fmt::format("line {}", 1 + std::count(text_.begin(), position_, '\n')));
   }
 
  private:
