@@ -27,6 +27,7 @@ void CheckBatchOrder(const pb::LogBatch& previous, const TimedBatch& entry,
 }
 
 AuditedState ExtractState(const pb::StreamRecord& record, Duration time,
+                          const TitlesByVersion& titles,
                           std::map<uint32_t, std::string_view>& node_names) {
   const pb::Reservation& reservation = record.reservation();
   AuditedState state{time, record.generation(), record.cause(), reservation.state()};
@@ -38,11 +39,17 @@ AuditedState ExtractState(const pb::StreamRecord& record, Duration time,
     if (splice.rendition() < state.renditions.size()) state.renditions.set(splice.rendition());
     state.last_rendition = splice.rendition();
   }
+  state.floor = Rate(reservation.send_floor_bps());
+  const auto title = titles.find(reservation.request().title_version());
+  if (state.state == pb::STREAM_ADMITTED && title != titles.end() && state.last_rendition &&
+      *state.last_rendition < title->second->renditions().size()) {
+    state.mean_rate = title->second->renditions()[*state.last_rendition].mean_rate();
+  }
   return state;
 }
 
-void IndexShardLog(const std::vector<TimedBatch>& log, Duration duration, AuditIndex& index,
-                   HistoryReport& report) {
+void IndexShardLog(const std::vector<TimedBatch>& log, Duration duration,
+                   const TitlesByVersion& titles, AuditIndex& index, HistoryReport& report) {
   std::map<uint32_t, std::string_view> node_names;
   const pb::LogBatch* previous = &pb::LogBatch::default_instance();
   Duration previous_time{};
@@ -55,7 +62,7 @@ void IndexShardLog(const std::vector<TimedBatch>& log, Duration duration, AuditI
       if (record.has_node()) node_names[record.node().index()] = record.node().hello().name();
       if (!record.has_stream() || record.is_snapshot()) continue;
       index[record.stream().stream_id()].push_back(
-          ExtractState(record.stream(), entry.time, node_names));
+          ExtractState(record.stream(), entry.time, titles, node_names));
     }
   }
 }
@@ -115,7 +122,9 @@ void MeasureOriginFailovers(const History& history, const AuditIndex& index,
 
 AuditIndex IndexAuditRecord(const History& history, HistoryReport& report) {
   AuditIndex index;
-  for (const auto& log : history.shard_logs) IndexShardLog(log, history.duration, index, report);
+  const TitlesByVersion titles = IndexTitles(history);
+  for (const auto& log : history.shard_logs)
+    IndexShardLog(log, history.duration, titles, index, report);
   for (const auto& [id, states] : index) CountStreamChanges(id, states, history.duration, report);
   MeasureOriginFailovers(history, index, report);
   return index;

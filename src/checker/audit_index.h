@@ -21,6 +21,8 @@ struct AuditedState {
   std::string_view origin;
   std::bitset<64> renditions;  // Of all its splices.
   std::optional<uint32_t> last_rendition;
+  Rate mean_rate;  // Of the last rendition, or 0 unless the stream is admitted.
+  Rate floor;
 };
 
 // The states of each stream in log order. Names point into the history.

@@ -128,8 +128,7 @@ std::map<std::string, LinkChecker> CreateLinkCheckers(const History& history,
 }  // namespace
 
 void CheckCapacity(const History& history, HistoryReport& report) {
-  TitlesByVersion titles;
-  for (const auto& title : history.titles) titles[title->version()] = title.get();
+  const TitlesByVersion titles = IndexTitles(history);
   std::deque<SampledLedger> ledgers;
   // Equal times keep their order of insertion, and so each log keeps its own order.
   std::multimap<Duration, std::pair<SampledLedger*, const TimedBatch*>> batches;

@@ -2,6 +2,7 @@
 
 #include "checker/audit_index.h"
 #include "checker/capacity_checker.h"
+#include "checker/drop_statistics.h"
 #include "checker/viewer_checker.h"
 #include "checker/viewer_statistics.h"
 
@@ -14,6 +15,7 @@ HistoryReport CheckHistory(History history) {
   CheckViewers(history, audit, report);
   ComputeViewerStatistics(history, report);
   CheckCapacity(history, report);
+  ComputeDropStatistics(history, audit, report);
   return report;
 }
 

@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <string>
+#include <unordered_map>
 #include <vector>
 
 #include "base/cluster_config.h"
@@ -49,6 +50,14 @@ struct History {
   // A record may seem this much later than a viewer's event that it preceded.
   Duration clock_tolerance = kLocalClockTolerance;
 };
+
+using TitlesByVersion = std::unordered_map<uint64_t, const Title*>;
+
+inline TitlesByVersion IndexTitles(const History& history) {
+  TitlesByVersion titles;
+  for (const auto& title : history.titles) titles[title->version()] = title.get();
+  return titles;
+}
 
 // The TCP payload that a link carries in 1,500-byte packets.
 inline Rate ToGoodput(Rate wire_rate) { return wire_rate.ScaleBy(1448.0 / 1514); }

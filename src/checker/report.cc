@@ -96,7 +96,11 @@ boost::json::object ConvertReportToJson(const HistoryReport& report) {
                {"suspended_count", report.suspended_count},
                {"max_schedule_change_count", report.max_schedule_change_count},
                {"max_drop_detection_s", ToSeconds(report.max_drop_detection)},
-               {"max_overcommit_s", ToSeconds(report.max_overcommit)}});
+               {"max_overcommit_s", ToSeconds(report.max_overcommit)},
+               {"max_estimate_error", report.max_estimate_error},
+               {"max_quality_removal_ratio", report.max_quality_removal_ratio},
+               {"required_suspension_count", report.required_suspension_count},
+               {"max_quality_recovery_s", ToSeconds(report.max_quality_recovery)}});
   AddPercentiles("decision", report.decision_latencies, json);
   AddPercentiles("decision_outside_takeover", report.decision_latencies_outside_takeover, json);
   AddPercentiles("startup", report.startup_latencies, json);

@@ -101,6 +101,10 @@ struct HistoryReport {
   std::map<std::string, int64_t> change_counts;  // By cause.
   Duration max_drop_detection{};
   Duration max_overcommit{};
+  double max_estimate_error = 0;
+  double max_quality_removal_ratio = 0;
+  int64_t required_suspension_count = 0;
+  Duration max_quality_recovery{};
   // Of the links whose shaper changed, and of the first link of each class.
   std::map<std::string, std::vector<LinkRateSample>> link_rates;
 };

@@ -10,8 +10,6 @@
 
 namespace wavelength {
 
-using TitlesByVersion = std::unordered_map<uint64_t, const Title*>;
-
 // The checker's own account of one shard's reservations. It sums their exact rates at sample times:
 // densely while the log lasts, and then at growing intervals until the longest title has ended. So
 // each excess that it reports is real. The constructor's arguments must outlive it.

@@ -50,6 +50,14 @@ enum class ViewerEventKind : uint8_t {
   kOverflow,
 };
 
+// ViewerEventKind groups its enumerators by their effect.
+constexpr bool StartsPlayout(ViewerEventKind kind) {
+  return kind >= ViewerEventKind::kStarted && kind <= ViewerEventKind::kRenditionChanged;
+}
+constexpr bool StopsPlayout(ViewerEventKind kind) {
+  return kind >= ViewerEventKind::kSeekStarted && kind <= ViewerEventKind::kEnded;
+}
+
 // The events of one viewer are recorded in the order in which they occurred.
 struct ViewerEvent {
   Duration time{};  // Since the start of the load.

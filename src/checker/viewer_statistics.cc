@@ -10,10 +10,6 @@ constexpr int kViewerCountSampleCount = 600;
 // An abandoned startup or seek counts with the time that it took so far, once that is too long.
 constexpr Duration kMinAbandonedLatency = 1s;
 
-// ViewerEventKind groups its enumerators by their effect.
-bool StartsPlayout(ViewerEventKind kind) { return kind >= kStarted && kind <= kRenditionChanged; }
-bool StopsPlayout(ViewerEventKind kind) { return kind >= kSeekStarted && kind <= kEnded; }
-
 bool IsFirstDecision(const ViewerEvent& event, const ViewerEvent* previous) {
   const bool was_queued = previous != nullptr && previous->kind == kQueued;
   return !was_queued &&

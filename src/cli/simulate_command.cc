@@ -1,6 +1,7 @@
 #include <thread>
 
 #include "cli/command.h"
+#include "protocol/json_text.h"
 #include "simulation/random_plan.h"
 #include "simulation/seed_sweep.h"
 
@@ -12,14 +13,14 @@ struct SimulateArguments {
   std::optional<uint64_t> seed;
   std::optional<FaultProfile> profile;
   bool prints_trace = false;
+  bool prints_json = false;
   SeedSweep sweep{.thread_count = std::thread::hardware_concurrency()};
 };
 
-// Returns false if the simulation failed.
-bool PrintResult(uint64_t seed, const Result<SimulationResult>& result, bool is_verbose) {
+void PrintResult(uint64_t seed, const Result<SimulationResult>& result, bool is_verbose) {
   if (!result) {
     fmt::print("seed {}: {}\n", seed, result.error().message);
-    return false;
+    return;
   }
   for (const std::string& violation : result->violations) {
     fmt::print("seed {}: {}\n", seed, violation);
@@ -32,7 +33,6 @@ bool PrintResult(uint64_t seed, const Result<SimulationResult>& result, bool is_
                result->admitted_count, result->stream_change_count, result->history_hash);
   }
   std::fflush(stdout);
-  return result->violations.empty();
 }
 
 Status ExecuteSimulate(const SimulateArguments& arguments) {
@@ -51,14 +51,19 @@ Status ExecuteSimulate(const SimulateArguments& arguments) {
   };
   uint64_t failure_count = 0;
   sweep.report_result = [&](uint64_t seed, const Result<SimulationResult>& result) {
-    if (!PrintResult(seed, result, sweep.seed_count == 1)) ++failure_count;
+    if (!result || !result->violations.empty()) ++failure_count;
+    if (result && arguments.prints_json) {
+      fmt::print("{}\n", FormatJson(ConvertReportToJson(result->report)));
+    } else {
+      PrintResult(seed, result, sweep.seed_count == 1);
+    }
   };
   RunSeedSweep(sweep);
   if (failure_count > 0) {
     return MakeError(ErrorCode::kConflict, "{} of {} seeds failed", failure_count,
                      sweep.seed_count);
   }
-  fmt::print("{0} of {0} seeds passed\n", sweep.seed_count);
+  if (!arguments.prints_json) fmt::print("{0} of {0} seeds passed\n", sweep.seed_count);
   return {};
 }
 
@@ -86,9 +91,12 @@ CommandAction ConfigureSimulate(CLI::App& command) {
       ->excludes(scenario);
   command.add_option("--threads", arguments->sweep.thread_count, "Seeds that run in parallel")
       ->check(CLI::Range(1, 1024));
-  command
-      .add_flag("--trace", arguments->prints_trace, "Print every message, fault and viewer event")
-      ->excludes(seed_count);
+  CLI::Option* trace = command
+                           .add_flag("--trace", arguments->prints_trace,
+                                     "Print every message, fault and viewer event")
+                           ->excludes(seed_count);
+  command.add_flag("--json", arguments->prints_json, "Print the report of bench for the seed")
+      ->excludes(seed_count, trace);
   return [arguments] { return ExecuteSimulate(*arguments); };
 }
 

@@ -65,7 +65,8 @@ void CheckTargets(const Scenario& scenario, const HistoryReport& report, Simulat
 
 }  // namespace
 
-void CheckRecordedHistory(const SimulationPlan& plan, History history, SimulatedWorld& world) {
+HistoryReport CheckRecordedHistory(const SimulationPlan& plan, History history,
+                                   SimulatedWorld& world) {
   history.viewer_events = world.viewer_events;
   history.shard_logs.resize(world.cluster.GetShardCount());
   for (const auto& batch : world.log.batches()) {
@@ -73,12 +74,13 @@ void CheckRecordedHistory(const SimulationPlan& plan, History history, Simulated
     history.shard_logs[batch->shard()].push_back({Duration(batch->unix_time_us()), batch});
   }
   if (plan.has_overlapping_faults) ExcuseHiddenViewers(world.log, history);
-  const HistoryReport report = CheckHistory(std::move(history));
+  HistoryReport report = CheckHistory(std::move(history));
   for (std::string& description : report.violations.ListDescriptions()) {
     if (plan.has_overlapping_faults && AssumesSingleFailure(description)) continue;
     world.violations.push_back(std::move(description));
   }
   if (plan.checks_targets) CheckTargets(plan.scenario, report, world);
+  return report;
 }
 
 }  // namespace wavelength

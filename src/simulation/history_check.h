@@ -8,6 +8,7 @@ namespace wavelength {
 
 // Completes `history` with the world's viewer events and log, runs the history checker, and reports
 // the violations of those promises that must hold under the plan's faults.
-void CheckRecordedHistory(const SimulationPlan& plan, History history, SimulatedWorld& world);
+HistoryReport CheckRecordedHistory(const SimulationPlan& plan, History history,
+                                   SimulatedWorld& world);
 
 }  // namespace wavelength

@@ -24,8 +24,10 @@ Result<TitleList> RegisterTitles(const Scenario& scenario, const ClusterConfig& 
   return titles;
 }
 
-SimulationResult SummarizeWorld(SimulatedWorld& world) {
-  SimulationResult result{std::move(world.violations), std::move(world.missed_target)};
+SimulationResult SummarizeWorld(SimulatedWorld& world, HistoryReport report) {
+  SimulationResult result{.violations = std::move(world.violations),
+                          .missed_target = std::move(world.missed_target),
+                          .report = std::move(report)};
   const auto add_to_hash = [&](const std::string& text) {
     result.history_hash = MixBits(result.history_hash + std::hash<std::string>()(text));
   };
@@ -66,11 +68,11 @@ Result<SimulationResult> RunSimulation(const SimulationPlan& plan, std::FILE* tr
     ExecuteViewerRequest(world, *request);
   }
   world.clock.RunUntil(scenario.duration);
-  CheckRecordedHistory(plan, std::move(history), world);
+  HistoryReport report = CheckRecordedHistory(plan, std::move(history), world);
 
   faults.RepairAll();
   CheckRecovery(world);
-  return SummarizeWorld(world);
+  return SummarizeWorld(world, std::move(report));
 }
 
 }  // namespace wavelength

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "checker/report.h"
 #include "protocol/log.pb.h"
 #include "scenario/scenario.h"
 
@@ -32,6 +33,7 @@ struct SimulationResult {
   uint64_t history_hash = 0;  // Of the log and of the viewers' events.
   int64_t admitted_count = 0;
   int64_t stream_change_count = 0;
+  HistoryReport report;  // Of the scenario, without the recovery.
 };
 
 // Runs the real cores through `plan` on a virtual clock. It then repairs every fault and requires

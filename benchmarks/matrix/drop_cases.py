@@ -1,0 +1,115 @@
+"""The cases of drop_matrix: their scenarios, and the highest acceptable value of each figure."""
+
+from dataclasses import dataclass, field, replace
+from pathlib import Path
+
+from matrix.scenario_runner import format_fault, format_keys
+
+DROP_TIME_S = 16
+ORIGIN, INGRESS, EGRESS = "origin-0/egress", "relay-0/ingress", "relay-0/egress"
+TOPOLOGY_KEYS = {ORIGIN: "origin_link", INGRESS: "relay_ingress", EGRESS: "relay_egress"}
+DEMAND_RATIO = 1.1
+
+# A string names another figure of the report.
+Targets = dict[str, float | str]
+PROMISE_TARGETS: Targets = {"exit_status": 0, "violation_count": 0, "suspended_count": 0}
+DROP_TARGETS = PROMISE_TARGETS | {
+    "max_drop_detection_s": 1, "max_overcommit_s": 2, "max_estimate_error": 0.05,
+    "max_schedule_change_count": 2, "max_quality_removal_ratio": 1.1}
+FAILURE_TARGETS = PROMISE_TARGETS | {"max_overcommit_s": 5, "max_failover_s": 3}
+RECOVERY_TARGETS = DROP_TARGETS | {"max_schedule_change_count": 4, "max_quality_recovery_s": 60}
+
+
+@dataclass(frozen=True)
+class DropCase:
+    """More demand than the links of one class can carry. `link` is one of them."""
+
+    link: str = ORIGIN
+    link_mbps: int = 1000
+    origin_count: int = 1
+    relay_count: int = 4
+    title_mbps: float = 2
+    byte_scale: float = 1 / 16
+    duration_s: int = DROP_TIME_S + 12
+    # The fraction of link_mbps that `link` has from each time on, in seconds after DROP_TIME_S.
+    capacities: dict[float, float] = field(default_factory=lambda: {0: 0.6})
+    node_faults: str = ""
+    load: dict[str, object] = field(default_factory=dict)
+    targets: Targets = field(default_factory=DROP_TARGETS.copy)
+
+    def format_scenario(self, policy: str, seed: int, traces: list[Path]) -> str:
+        total_mbps = self.link_mbps * (self.origin_count if self.link == ORIGIN else self.relay_count)
+        viewer_count = round(DEMAND_RATIO * total_mbps / self.title_mbps)
+        link_mbps = {ORIGIN: 3 * total_mbps // self.origin_count,
+                     **dict.fromkeys([INGRESS, EGRESS], 4 * total_mbps // self.relay_count),
+                     self.link: self.link_mbps}
+        tables = {
+            "catalog": format_keys(
+                title_count=60, duration_s=[900, 1800], mean_rate=f"{self.title_mbps} Mb/s",
+                replica_count=min(self.origin_count, 3),
+                traces=[str(path.resolve()) for path in traces]),
+            "topology": format_keys(
+                origin_count=self.origin_count, relay_count=self.relay_count, relay_buffer="3 GiB",
+                **{TOPOLOGY_KEYS[link]: f"{mbps} Mb/s" for link, mbps in link_mbps.items()}),
+            "admission": format_keys(policy=policy, max_cache_fraction=0),
+            "load": format_keys(**{"initial_viewer_count": viewer_count, "ramp_s": 8,
+                                   "plays_per_second": viewer_count / 30, **self.load})}
+        return "".join([
+            format_keys(seed=seed, duration_s=self.duration_s, byte_scale=self.byte_scale),
+            *(f"\n[{name}]\n{keys}" for name, keys in tables.items()),
+            *(format_fault(DROP_TIME_S + delay_s, "set_capacity", self.link,
+                           capacity=f"{round(fraction * self.link_mbps)} Mb/s")
+              for delay_s, fraction in self.capacities.items()),
+            self.node_faults])
+
+
+def list_cases() -> dict[str, DropCase]:
+    origin = DropCase()
+    egress = DropCase(EGRESS, origin_count=2, relay_count=3)
+    relay_kill = format_fault(DROP_TIME_S + 0.5, "kill", "relay-1")
+    leader_kill = format_fault(DROP_TIME_S + 0.4, "kill", "controller-leader:region-0")
+    # With three links in a class, a third of each is spare for failover. With ten, it is a tenth.
+    egress10 = replace(egress, relay_count=10, link_mbps=600)
+    topologies = {
+        "origin1": origin, "origin3": replace(origin, origin_count=3, relay_count=2),
+        "ingress3": replace(egress, link=INGRESS), "ingress10": replace(egress10, link=INGRESS),
+        "egress3": egress, "egress10": egress10}
+    cases = {}
+    for name, base in topologies.items():
+        variants = {
+            "drop": base,
+            "two_drops": replace(base, capacities={0: 0.8, 1.5: 0.6}),
+            "new_streams": replace(base, load={"ramp_s": 2 * DROP_TIME_S}),
+            "idle_drop": replace(base, capacities={-DROP_TIME_S: 0.6}, load={"ramp_s": 0.5},
+                                 duration_s=12, targets=PROMISE_TARGETS),
+            "takeover": replace(base, node_faults=leader_kill, targets=FAILURE_TARGETS),
+            "relay_kill": replace(base, node_faults=relay_kill, targets=FAILURE_TARGETS),
+            "flapping": replace(
+                base, capacities={3 * index: 1 if index % 2 else 0.6 for index in range(8)},
+                duration_s=DROP_TIME_S + 85, targets=RECOVERY_TARGETS),
+            "slow_flapping": replace(base, capacities={0: 0.6, 7: 1, 14: 0.6, 21: 1, 28: 0.6, 60: 1},
+                                     duration_s=DROP_TIME_S + 124, targets=RECOVERY_TARGETS),
+            "deep_drop": replace(
+                base, capacities={0: 0.2, 10: 1}, duration_s=DROP_TIME_S + 74,
+                targets=PROMISE_TARGETS | {"suspended_count": "required_suspension_count",
+                                           "max_overcommit_s": 2, "max_quality_recovery_s": 60})}
+        for size_kib in (512, 1024):
+            small = replace(base, load={"client_buffers": [f"{size_kib} KiB"]})
+            variants[f"drop_{size_kib}k"] = small
+            variants[f"kill_{size_kib}k"] = replace(
+                small, capacities={}, node_faults=relay_kill,
+                targets=PROMISE_TARGETS | {"max_failover_s": 3, "failover_stall_count": 0})
+        cases |= {f"{name}_{variant}": case for variant, case in variants.items()}
+
+    cases["spare_origins"] = replace(
+        origin, origin_count=6, load={"initial_viewer_count": 1500, "plays_per_second": 5},
+        targets=DROP_TARGETS | {"downgrade_count": 0})
+    cases["steady"] = replace(
+        egress, capacities={}, duration_s=620,
+        load={"slow_fraction": 0.025, "vanish_fraction": 0.05, "plays_per_second": 3},
+        targets=PROMISE_TARGETS | {"renegotiated_count": 0, "queue_timeout_fraction": 0.05})
+    cases["full_size"] = replace(
+        origin, link_mbps=10_000, relay_count=8, title_mbps=0.9, byte_scale=1,
+        load={"ramp_s": 14, "plays_per_second": 50},
+        targets=DROP_TARGETS | {"decision_p99_ms": 25})
+    return cases
