@@ -39,6 +39,6 @@ def draw_sweep(results_file: Path, plot_file: Path) -> None:
         axes.grid(color="#e5e5e5")
     for axes in panels[-1]:
         axes.set_xlabel("Offered load (% of goodput before the drop)")
-    panels.flat[0].legend(loc="upper left", fontsize="small")
+    panels.flat[0].legend(loc="lower right", fontsize="small")
     with matplotlib.rc_context({"svg.fonttype": "none", "svg.hashsalt": "compare_hls"}):
         figure.savefig(plot_file, metadata={"Date": None})
