@@ -94,7 +94,7 @@ struct RelayConfig : DataNodeConfig {
   Rate ingress;
   Bytes buffer_size;
   // Sends without copying also to viewers on the relay's own machine, as it does to all others,
-  // which saves up to a third of its CPU time. Off, because such a viewer gets wrong bytes if it
+  // which saves a fifth of its CPU time. Off, because such a viewer gets wrong bytes if it
   // reads 2 s late. Turn it on only to measure a relay over loopback; see
   // journal/relay-data-path.md.
   bool unsafe_local_zero_copy = false;
