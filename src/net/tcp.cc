@@ -12,6 +12,7 @@
 
 #include "net/async_socket.h"
 #include "net/event_loop.h"
+#include "net/lifo_mutex.h"
 #include "protocol/http_message.h"
 
 namespace wavelength {
@@ -21,6 +22,7 @@ namespace ip = boost::asio::ip;
 using Endpoint = ip::tcp::endpoint;
 
 constexpr Duration kHandshakeTimeout = 5s;
+constexpr Duration kOverloadedHandshakeDelay = 1s;
 constexpr Duration kAcceptRetryDelay = 100ms;
 // Of the process's descriptor limit. Accepted connections leave room for initiated ones, and both
 // leave room for files and event loops.
@@ -110,9 +112,11 @@ class ThreadedTcpServer final : public TcpServer {
       : address_(std::move(address)),
         tls_(options.tls),
         handler_(std::move(handler)),
+        overload_listener_(options.overload_listener),
         refusal_(tls_ ? "" : std::move(refusal)),
-        max_connection_count_(options.max_connection_count) {
-    for (int i = 0; i < std::max(1, options.thread_count); ++i) loops_.emplace_back("server");
+        max_connection_count_(options.max_connection_count),
+        handshake_mutexes_(std::max(1, options.thread_count)) {
+    while (loops_.size() < handshake_mutexes_.size()) loops_.emplace_back("server");
     SpawnTask(loops_.front().executor(), AcceptConnections(std::move(listener)));
   }
 
@@ -144,6 +148,7 @@ class ThreadedTcpServer final : public TcpServer {
   void DispatchConnection(FileDescriptor connection, const Endpoint& peer) {
     if (connection_count_ >= max_connection_count_ ||
         ExceedsDescriptorShare(connection, kAcceptedDescriptorShare)) {
+      overload_listener_();
       // Discards what has arrived, since closing with unread input would reset the connection.
       recv(connection.get(), nullptr, INT32_MAX, MSG_TRUNC);
       StreamSocket(std::move(connection)).Write(refusal_);
@@ -151,14 +156,34 @@ class ThreadedTcpServer final : public TcpServer {
     }
     ++connection_count_;
     next_loop_index_ = (next_loop_index_ + 1) % loops_.size();
-    SpawnTask(loops_[next_loop_index_].executor(), ServeConnection(std::move(connection), peer));
+    SpawnTask(loops_[next_loop_index_].executor(),
+              ServeConnection(std::move(connection), peer, handshake_mutexes_[next_loop_index_]));
   }
 
-  Task<> ServeConnection(FileDescriptor connection, Endpoint peer) {
+  // The first step of a handshake is expensive, so a loop runs one in each of its
+  // iterations. Otherwise a burst of them delays every request past its client's timeout, and the
+  // clients' retries sustain the burst.
+  Task<Status> AcceptHandshake(AsyncSocket& socket, LifoMutex& mutex) {
+    if (!tls_) co_return Status();
+    const Instant deadline = ReadClock() + kHandshakeTimeout;
+    WL_CO_RETURN_IF_ERROR(co_await socket.WaitUntilReady(IoStatus::kWantRead, deadline));
+    const Instant arrival_time = ReadClock();
+    const bool is_locked = co_await mutex.TryLockFor(deadline - arrival_time);
+    if (ReadClock() - arrival_time > kOverloadedHandshakeDelay) overload_listener_();
+    if (!is_locked) co_return MakeError(ErrorCode::kTimeout, "too many TLS handshakes are waiting");
+    const IoStatus status =
+        socket.stream().HasPeerClosed() ? IoStatus::kClosed : socket.stream().ContinueHandshake();
+    co_await SleepFor(0s);
+    mutex.Unlock();
+    if (status == IoStatus::kClosed || status == IoStatus::kFailed) co_return MakePeerClosedError();
+    co_return co_await socket.CompleteHandshake(deadline);
+  }
+
+  Task<> ServeConnection(FileDescriptor connection, Endpoint peer, LifoMutex& handshake_mutex) {
     const Executor executor = co_await kCurrentExecutor;
     AsyncSocket socket(executor, StreamSocket(std::move(connection),
                                               tls_ ? tls_->CreateServerSession() : nullptr));
-    const Status handshake = co_await socket.CompleteHandshake(ReadClock() + kHandshakeTimeout);
+    const Status handshake = co_await AcceptHandshake(socket, handshake_mutex);
     if (handshake) co_await handler_(socket.Release(), FormatIpAddress(peer.address()));
     --connection_count_;
   }
@@ -166,10 +191,12 @@ class ThreadedTcpServer final : public TcpServer {
   const std::string address_;
   const std::shared_ptr<const TlsContext> tls_;
   const Handler handler_;
+  const std::function<void()> overload_listener_;
   const std::string refusal_;
   const int64_t max_connection_count_;
   std::atomic<int64_t> connection_count_ = 0;
   size_t next_loop_index_ = 0;
+  std::vector<LifoMutex> handshake_mutexes_;  // One for each loop.
   std::deque<EventLoop> loops_;
 };
 

@@ -30,6 +30,8 @@ struct ListenOptions {
   int thread_count = 1;
   // Connections whose handler is running. A process near its descriptor limit refuses sooner.
   int max_connection_count = 100'000;
+  // Called on the server's threads for each connection that is refused or long delayed.
+  std::function<void()> overload_listener = [] {};
 };
 
 // Accepts connections and runs a handler for each on one of its own threads. Destruction joins the

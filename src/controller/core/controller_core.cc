@@ -46,6 +46,10 @@ void ControllerCore::HandleCall(CallId id, StreamCall call, Instant now) {
   leader_->HandleCall(id, std::move(call), now);
 }
 
+void ControllerCore::HandleDroppedCalls() {
+  if (leader_) leader_->HandleDroppedCalls();
+}
+
 void ControllerCore::HandleOperatorCommand(CallId id, const pb::OperatorRecord& command,
                                            Instant now) {
   if (!leader_) return effects_.SendReply(id, {.problem = MakeNotLeaderProblem()});

@@ -25,6 +25,8 @@ class ControllerCore {
   ~ControllerCore();
 
   void HandleCall(CallId id, StreamCall call, Instant now);
+  // Overload has kept calls from the core, so a viewer's silence does not mean that it has left.
+  void HandleDroppedCalls();
   // Only `problem` matters in the reply.
   void HandleOperatorCommand(CallId id, const pb::OperatorRecord& command, Instant now);
   void HandleNodeMessage(ConnectionId connection, const pb::NodeMessage& message, Instant now);

@@ -16,6 +16,7 @@ class Leader {
          Instant now);
 
   void HandleCall(CallId id, StreamCall call, Instant now);
+  void HandleDroppedCalls() { viewers_.PostponeVanishing(); }
   void HandleOperatorCommand(CallId id, const pb::OperatorRecord& command, Instant now);
   void HandleHello(ConnectionId connection, const pb::NodeHello& hello, Instant now);
   void HandleNodeMessage(ConnectionId connection, const pb::NodeMessage& message, Instant now);

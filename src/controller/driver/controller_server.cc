@@ -52,6 +52,7 @@ class RunningController final : public ControllerServer {
 
     HttpServerOptions http_options = MakeHttpServerOptions(config_, self_, credentials);
     http_options.listen.thread_count = thread_count;
+    http_options.listen.overload_listener = [this] { core_.ReportDroppedCall(); };
     http_options.allows_cross_origin = true;
     WL_ASSIGN_OR_RETURN(http_server_, StartHttpServer(http_options, MakeRouter()));
     return {};

@@ -95,6 +95,7 @@ void CoreRunner::RunCore(const std::stop_token& stop) {
     std::vector<CoreQueue::Job> jobs = queue_.TakeJobs(kMaxFlushInterval);
     const Instant start_time = ReadClock();
     for (const CoreQueue::Job& job : jobs) job();
+    if (has_dropped_call_.exchange(false)) core_.HandleDroppedCalls();
     core_.Flush(ReadClock(), ReadUnixTime());
     if (!jobs.empty() || !outputs_.empty()) {
       // The other thread wakes the receivers and frees the jobs' messages.

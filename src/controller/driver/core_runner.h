@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <thread>
 
 #include "controller/core/controller_core.h"
@@ -28,6 +29,8 @@ class CoreRunner final : ControllerEffects {
   // Runs `function` on the core thread and blocks until it returns. Fails under overload.
   Status InspectCore(const std::function<void(ControllerCore&)>& function);
 
+  void ReportDroppedCall() { has_dropped_call_ = true; }
+
   // Serves the authenticated connection of a relay or an origin until it closes.
   Task<> ServeNode(StreamSocket socket);
 
@@ -51,6 +54,7 @@ class CoreRunner final : ControllerEffects {
   const BatchListener listener_;
   NodeConnections nodes_;
   CoreQueue queue_;
+  std::atomic<bool> has_dropped_call_ = false;
 
   // Used only by core_thread_.
   ControllerCore core_;

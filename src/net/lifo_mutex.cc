@@ -1,0 +1,22 @@
+#include "net/lifo_mutex.h"
+
+#include <utility>
+
+namespace wavelength {
+
+Task<bool> LifoMutex::TryLockFor(Duration timeout) {
+  if (!std::exchange(is_locked_, true)) co_return true;
+  AsyncEvent unlock_event;
+  const uint64_t id = ++last_waiter_id_;
+  waiters_.emplace(id, &unlock_event);
+  co_await unlock_event.Wait(timeout);
+  // Unlock removes the waiter that it selects, possibly just after the timeout.
+  co_return waiters_.erase(id) == 0;
+}
+
+void LifoMutex::Unlock() {
+  is_locked_ = !waiters_.empty();
+  if (is_locked_) waiters_.extract(std::prev(waiters_.end())).mapped()->Notify();
+}
+
+}  // namespace wavelength

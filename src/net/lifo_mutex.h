@@ -1,0 +1,24 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+
+#include "net/async_event.h"
+
+namespace wavelength {
+
+// A mutex for the tasks of one executor that prefers its newest waiter. Under overload, that is the
+// one whose client is most likely to be still waiting.
+class LifoMutex {
+ public:
+  // Returns false after `timeout`.
+  Task<bool> TryLockFor(Duration timeout);
+  void Unlock();
+
+ private:
+  bool is_locked_ = false;
+  uint64_t last_waiter_id_ = 0;
+  std::map<uint64_t, AsyncEvent*> waiters_;
+};
+
+}  // namespace wavelength

@@ -1,0 +1,35 @@
+#include "net/lifo_mutex.h"
+
+#include <gmock/gmock.h>
+
+namespace wavelength {
+namespace {
+
+Task<> AppendWhenLocked(LifoMutex& mutex, std::vector<int>& order, int index) {
+  const bool is_locked = co_await mutex.TryLockFor(1h);
+  EXPECT_TRUE(is_locked);
+  order.push_back(index);
+  mutex.Unlock();
+}
+
+Task<std::vector<int>> RunThreeWaiters(LifoMutex& mutex) {
+  std::vector<int> order;
+  const Executor executor = co_await kCurrentExecutor;
+  co_await mutex.TryLockFor(0s);
+  for (int index = 0; index < 3; ++index)
+    SpawnTask(executor, AppendWhenLocked(mutex, order, index));
+  const bool is_locked_twice = co_await mutex.TryLockFor(20ms);
+  EXPECT_FALSE(is_locked_twice);
+  mutex.Unlock();
+  while (order.size() < 3) co_await SleepFor(1ms);
+  co_return order;
+}
+
+TEST(LifoMutexTest, ServesTheNewestWaiterFirstAndSkipsOneThatTimedOut) {
+  LifoMutex mutex;
+  EXPECT_THAT(RunBlocking(RunThreeWaiters(mutex)), testing::ElementsAre(2, 1, 0));
+  EXPECT_TRUE(RunBlocking(mutex.TryLockFor(0s)));
+}
+
+}  // namespace
+}  // namespace wavelength
