@@ -19,8 +19,9 @@ Result<ClusterAccess> PrepareClientAccess(ClusterAccess access);
 // A thread, and what the StreamClients that run on it share. To end them from another thread, call
 // loop.Stop(), destroy the clients, and then destroy the context.
 struct ClientContext {
-  // `cluster` is a result of PrepareClientAccess.
-  explicit ClientContext(ClusterAccess cluster) : access(std::move(cluster)) {}
+  // `cluster` is a result of PrepareClientAccess. SocketPoller documents `poll_interval`.
+  explicit ClientContext(ClusterAccess cluster, Duration poll_interval = 0s)
+      : access(std::move(cluster)), poller(loop.executor(), poll_interval) {}
   ~ClientContext() { loop.Stop(); }
 
   // Regions of different shards have different leaders.
@@ -33,7 +34,7 @@ struct ClientContext {
   std::vector<char> read_buffer = std::vector<char>(256 * 1024);
   std::vector<ParsedFrame> frames;
   EventLoop loop{"client"};
-  SocketPoller poller{loop.executor()};
+  SocketPoller poller;
 };
 
 }  // namespace wavelength

@@ -9,6 +9,9 @@
 namespace wavelength {
 namespace {
 
+// Viewers see their media up to this much after its arrival.
+constexpr Duration kMediaPollInterval = 4ms;
+
 Task<> SleepUntil(Instant time) {
   const Duration remaining = time - ReadClock();
   if (remaining > 0s) co_await SleepFor(remaining);
@@ -62,7 +65,8 @@ Status RunLoad(const LoadOptions& options) {
   WL_ASSIGN_OR_RETURN(const auto requests, OpenRequestSource(options.scenario));
   WL_ASSIGN_OR_RETURN(ClusterAccess access, PrepareClientAccess(options.cluster));
   std::promise<void> finished;
-  ViewerPopulation population{options.start_time, ClientContext(std::move(access))};
+  ViewerPopulation population{options.start_time,
+                              ClientContext(std::move(access), kMediaPollInterval)};
   if (!options.output_file.empty())
     WL_RETURN_IF_ERROR(population.history.Open(options.output_file));
 
