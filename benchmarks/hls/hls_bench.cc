@@ -163,7 +163,7 @@ Status RunHlsBench(const std::filesystem::path& scenario_file,
   WL_ASSIGN_OR_RETURN(const auto state_directory, TemporaryDirectory::Create("/dev/shm"));
   WL_RETURN_IF_ERROR(RemoveDirectoryAfterExit(state_directory.path()));
   WL_RETURN_IF_ERROR(AcquireNetworkPrivileges());
-  WL_ASSIGN_OR_RETURN(const auto network, ShapedNetwork::Create(cluster, /*viewer_host_count=*/0));
+  WL_ASSIGN_OR_RETURN(const auto network, ShapedNetwork::Create(cluster));
   WL_RETURN_IF_ERROR(network->router().MoveThreadInside());
   WL_ASSIGN_OR_RETURN(const auto servers,
                       StartNginxCluster(cluster, *network, titles, state_directory.path()));

@@ -25,7 +25,7 @@ constexpr Duration kExitPollInterval = 100ms;
 std::unique_ptr<ShapedNetwork> TryCreateNetwork(const ClusterConfig& config) {
   const auto create_network = [&]() -> Result<std::unique_ptr<ShapedNetwork>> {
     WL_RETURN_IF_ERROR(AcquireNetworkPrivileges());
-    return ShapedNetwork::Create(config, 0);
+    return ShapedNetwork::Create(config);
   };
   Result<std::unique_ptr<ShapedNetwork>> network = create_network();
   if (network) return std::move(*network);

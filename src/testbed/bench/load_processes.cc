@@ -11,6 +11,8 @@ constexpr double kViewersPerProcess = 8000;
 constexpr Rate kRatePerProcess = 2_Gbps;
 constexpr Duration kExitTimeout = 60s;
 
+std::string FormatProcessName(int index) { return fmt::format("viewers-{}", index); }
+
 // An upper bound, since it ignores refusals and titles that end.
 Result<int64_t> CountPeakViewers(const Scenario& scenario) {
   WL_ASSIGN_OR_RETURN(const auto requests, OpenRequestSource(scenario));
@@ -54,15 +56,15 @@ Result<LoadProcesses> LoadProcesses::Start(const LocalCluster& cluster,
   }
   LoadProcesses load(options);
   for (int index = 0; index < options.process_count; ++index) {
-    const std::string host = ShapedNetwork::FormatViewerHostName(index);
+    const std::string name = FormatProcessName(index);
     ProcessOptions process_options{
         .arguments = common_arguments,
-        .network_namespace_descriptor = cluster.network()->GetNamespaceDescriptor(host)};
+        .network_namespace_descriptor = cluster.network()->router().descriptor()};
     process_options.arguments.push_back(fmt::format("--part-index={}", index));
     process_options.arguments.push_back("--output=" +
-                                        (options.history_directory / (host + ".csv")).string());
+                                        (options.history_directory / (name + ".csv")).string());
     WL_ASSIGN_OR_RETURN(ChildProcess process,
-                        StartSubcommand(process_options, options.log_directory / (host + ".log")));
+                        StartSubcommand(process_options, options.log_directory / (name + ".log")));
     load.processes_.push_back(std::move(process));
   }
   return load;
@@ -71,14 +73,14 @@ Result<LoadProcesses> LoadProcesses::Start(const LocalCluster& cluster,
 Result<std::vector<ViewerEvent>> LoadProcesses::CollectEvents() {
   std::vector<ViewerEvent> all_events;
   for (int index = 0; index < options_.process_count; ++index) {
-    const std::string host = ShapedNetwork::FormatViewerHostName(index);
+    const std::string name = FormatProcessName(index);
     const std::optional<int> exit_status = processes_[index].WaitForExit(kExitTimeout);
     if (!exit_status)
-      return MakeError(ErrorCode::kTimeout, "{} did not exit after the scenario's end", host);
+      return MakeError(ErrorCode::kTimeout, "{} did not exit after the scenario's end", name);
     if (*exit_status != 0)
-      return MakeExitError(host, *exit_status, options_.log_directory / (host + ".log"));
+      return MakeExitError(name, *exit_status, options_.log_directory / (name + ".log"));
     WL_RETURN_IF_ERROR(
-        AppendViewerEvents(options_.history_directory / (host + ".csv"), all_events));
+        AppendViewerEvents(options_.history_directory / (name + ".csv"), all_events));
   }
   return all_events;
 }

@@ -47,12 +47,11 @@ bool IsClockJump(const Fault& fault) { return fault.action == FaultAction::kJump
 bool NeedsOldDisk(const Fault& fault) { return fault.disk == RestartDisk::kOld; }
 
 Result<std::unique_ptr<LocalCluster>> StartCluster(const Scenario& scenario,
-                                                   LocalClusterOptions options,
-                                                   int viewer_host_count) {
+                                                   LocalClusterOptions options) {
   if (const Status status = AcquireNetworkPrivileges(); !status) {
     return status.error().WithContext("shaped links need root or unprivileged user namespaces");
   }
-  WL_ASSIGN_OR_RETURN(options.network, ShapedNetwork::Create(options.config, viewer_host_count));
+  WL_ASSIGN_OR_RETURN(options.network, ShapedNetwork::Create(options.config));
   options.adjustable_clock_nodes = ListCandidateNodes(scenario, options.config, IsClockJump);
   WL_ASSIGN_OR_RETURN(auto cluster, LocalCluster::Start(std::move(options)));
   WL_RETURN_IF_ERROR(WaitUntilAdmitting(*cluster));
@@ -187,8 +186,7 @@ Result<ScenarioRecord> RunScenario(const Scenario& scenario,
                       TemporaryDirectory::Create(output_directory));
   WL_RETURN_IF_ERROR(RemoveDirectoryAfterExit(state_directory.path()));
   cluster_options.state_directory = state_directory.path();
-  WL_ASSIGN_OR_RETURN(const auto cluster, StartCluster(scenario, std::move(cluster_options),
-                                                       load_options.process_count));
+  WL_ASSIGN_OR_RETURN(const auto cluster, StartCluster(scenario, std::move(cluster_options)));
   return RecordRun(scenario, *cluster, load_options);
 }
 

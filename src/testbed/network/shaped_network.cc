@@ -11,7 +11,6 @@ namespace {
 // The second byte of a host's address. Shapers select traffic by prefixes of these subnets.
 constexpr int kControlSubnet = 1;
 constexpr int kDataNodeSubnet = 2;
-constexpr int kViewerSubnet = 3;
 constexpr std::string_view kEgressSelector = "ip dst 10.2.0.0/15";
 constexpr std::string_view kIngressSelector = "ip src 10.2.0.0/16";
 constexpr std::string_view kRelayRequestSelector = "ip dst 10.2.0.0/16";
@@ -24,21 +23,16 @@ constexpr std::string_view kMacAddress = "02:00:00:00:00:01";
 
 }  // namespace
 
-Result<std::unique_ptr<ShapedNetwork>> ShapedNetwork::Create(const ClusterConfig& cluster,
-                                                             int viewer_host_count) {
+Result<std::unique_ptr<ShapedNetwork>> ShapedNetwork::Create(const ClusterConfig& cluster) {
   WL_ASSIGN_OR_RETURN(NetworkNamespace router, NetworkNamespace::Create());
   auto network = std::make_unique<ShapedNetwork>(std::move(router));
-  WL_RETURN_IF_ERROR(network->AddHosts(cluster, viewer_host_count));
+  WL_RETURN_IF_ERROR(network->AddHosts(cluster));
   WL_RETURN_IF_ERROR(network->ConfigureRouter());
   WL_RETURN_IF_ERROR(network->ConfigureHosts());
   return network;
 }
 
-std::string ShapedNetwork::FormatViewerHostName(int index) {
-  return fmt::format("viewers-{}", index);
-}
-
-Status ShapedNetwork::AddHosts(const ClusterConfig& cluster, int viewer_host_count) {
+Status ShapedNetwork::AddHosts(const ClusterConfig& cluster) {
   const auto add_host = [&](const std::string& name, int subnet, std::optional<Rate> egress = {},
                             std::optional<Rate> ingress = {}) -> Status {
     WL_ASSIGN_OR_RETURN(NetworkNamespace network_namespace, NetworkNamespace::Create());
@@ -57,9 +51,6 @@ Status ShapedNetwork::AddHosts(const ClusterConfig& cluster, int viewer_host_cou
   }
   for (const auto& relay : cluster.relays) {
     WL_RETURN_IF_ERROR(add_host(relay.name, kDataNodeSubnet, relay.egress, relay.ingress));
-  }
-  for (int index = 0; index < viewer_host_count; ++index) {
-    WL_RETURN_IF_ERROR(add_host(FormatViewerHostName(index), kViewerSubnet));
   }
   return {};
 }
@@ -80,6 +71,8 @@ Status ShapedNetwork::ConfigureRouter() const {
       shapers += FormatShaperCreation(host.router_device, kIngressSelector, *host.ingress);
   }
   WL_RETURN_IF_ERROR(router_.SetKernelParameter("ipv4/ip_forward", "1"));
+  // All viewers share the router's address.
+  WL_RETURN_IF_ERROR(router_.SetKernelParameter("ipv4/ip_local_port_range", "10000 65535"));
   WL_RETURN_IF_ERROR(router_.RunScript("ip", links));
   return router_.RunScript("tc", shapers);
 }

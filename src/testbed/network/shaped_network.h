@@ -11,22 +11,19 @@
 
 namespace wavelength {
 
-// A private star network. Each node and each viewer host has a namespace, which a veth link joins
-// to a router's namespace. Origin egress, relay ingress and relay egress are shaped to their
-// configured rates. Sockets in the router's namespace count as viewers. Not thread-safe.
+// A private star network. Each node has a namespace, which a veth link joins to a router's
+// namespace. Origin egress, relay ingress and relay egress are shaped to their configured rates.
+// Sockets in the router's namespace count as viewers. Not thread-safe.
 class ShapedNetwork {
  public:
   // Needs AcquireNetworkPrivileges.
-  static Result<std::unique_ptr<ShapedNetwork>> Create(const ClusterConfig& cluster,
-                                                       int viewer_host_count);
-
-  static std::string FormatViewerHostName(int index);
+  static Result<std::unique_ptr<ShapedNetwork>> Create(const ClusterConfig& cluster);
 
   explicit ShapedNetwork(NetworkNamespace router) : router_(std::move(router)) {}
 
   const NetworkNamespace& router() const { return router_; }
 
-  // `host` is the name of a node or of a viewer host.
+  // `host` is the name of a node.
   const std::string& GetAddress(const std::string& host) const { return hosts_.at(host).address; }
   int GetNamespaceDescriptor(const std::string& host) const {
     return hosts_.at(host).network_namespace.descriptor();
@@ -50,7 +47,7 @@ class ShapedNetwork {
     std::optional<Rate> ingress;
   };
 
-  Status AddHosts(const ClusterConfig& cluster, int viewer_host_count);
+  Status AddHosts(const ClusterConfig& cluster);
   Status ConfigureRouter() const;
   Status ConfigureHosts() const;
   static Status ConfigureHost(const Host& host);
