@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/container/flat_map.hpp>
 #include <map>
 #include <set>
 #include <unordered_map>
@@ -26,7 +27,8 @@ class SampledLedger {
     int64_t limit = 0;
     int64_t share_ppm = 0;
     LoadSeries load;
-    std::map<uint32_t, LoadSeries> failure_loads;  // What the failure of each node adds to `load`.
+    // What the failure of each node adds to `load`.
+    boost::container::flat_map<uint32_t, LoadSeries> failure_loads;
   };
 
   SampledLedger(const std::vector<TimedBatch>& log, const TitlesByVersion& titles,
