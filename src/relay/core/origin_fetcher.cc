@@ -12,6 +12,9 @@ constexpr Duration kMonitorPollInterval = 3 * StepScheduler::kTick;
 // A read is postponed, to merge it with the next, while the window holds this many times its size.
 constexpr int kMinWindowToReadRatio = 3;
 
+// An origin that has owed a reply for longer is asked only for bytes that are due.
+constexpr Duration kCongestedReadTime = 100ms;
+
 }  // namespace
 
 void OriginFetcher::WatchOrigins(const RelayPlan& plan, Instant now) {
@@ -46,7 +49,7 @@ void OriginFetcher::HandleActivity(const std::string& origin, Instant now) {
 void OriginFetcher::HandleFailure(const std::string& origin, Instant now) {
   effects_.CloseOrigin(origin);
   const PendingReads reads = std::exchange(reads_by_origin_[origin], {});
-  for (const auto& [id, stream_id] : reads) {
+  for (const auto& [id, read] : reads) {
     RelayStream* stream = FindReader(reads, id);
     if (!stream) continue;
     stream->window().CancelRead();
@@ -92,7 +95,8 @@ Instant OriginFetcher::Flush(Instant now) {
 
 RelayStream* OriginFetcher::FindReader(const PendingReads& reads, ReadId id) {
   const auto entry = reads.find(id);
-  RelayStream* stream = entry == reads.end() ? nullptr : FindStream(streams_, entry->second);
+  RelayStream* stream =
+      entry == reads.end() ? nullptr : FindStream(streams_, entry->second.stream_id);
   return stream && stream->window().FindReadDestination(id) ? stream : nullptr;
 }
 
@@ -110,25 +114,36 @@ bool OriginFetcher::TrySwitchOrigin(RelayStream& stream, Instant now) {
   return true;
 }
 
+Bytes OriginFetcher::ChooseReadSize(RelayStream& stream, Bytes due_size, Instant now) {
+  if (stream.plan().is_cache_fill) return due_size;
+  const Bytes offset = stream.window().fetched_offset();
+  const Bytes max_size = resources_.max_transfer_size();
+  const bool has_slack = offset - stream.GetSendTarget() >= due_size * kMinWindowToReadRatio;
+  if (has_slack && due_size < max_size * 3 / 4) return 0_B;
+  const PendingReads& reads = reads_by_origin_[stream.origin()];
+  if (!reads.empty() && now - reads.begin()->second.request_time > kCongestedReadTime) {
+    return due_size;
+  }
+  return std::clamp(stream.GetReadAheadTarget(now) - offset, due_size, max_size);
+}
+
 void OriginFetcher::Read(RelayStream& stream, Instant now) {
   StreamWindow& window = stream.window();
   const Bytes offset = window.fetched_offset();
-  const Bytes max_size = resources_.max_transfer_size();
-  const Bytes due_size = std::min(stream.GetFetchTarget() - offset, max_size);
+  const Bytes due_size = std::min(stream.GetFetchTarget() - offset, resources_.max_transfer_size());
   if (due_size <= 0_B || !SelectOrigin(stream, now)) return;
-  const bool has_slack = offset - stream.GetSendTarget() >= due_size * kMinWindowToReadRatio;
-  if (has_slack && due_size < max_size * 3 / 4 && !stream.plan().is_cache_fill) return;
+  const Bytes end_offset = offset + ChooseReadSize(stream, due_size, now);
+  if (end_offset == offset) return;
 
   const SpliceMap& splice_map = stream.plan().splice_map;
   const ReadId id = ++last_read_id_;
-  const Bytes size =
-      window.BeginRead(id, std::min(offset + due_size, splice_map.FindNextSplice(offset)));
+  const Bytes size = window.BeginRead(id, std::min(end_offset, splice_map.FindNextSplice(offset)));
   if (size == 0_B) {
     ++counters_.pool_exhaustion_count;
     return;
   }
   const SourcePosition source = *splice_map.Locate(offset);
-  reads_by_origin_[stream.origin()].emplace(id, stream.id());
+  reads_by_origin_[stream.origin()].emplace(id, PendingRead{stream.id(), now});
   monitor_.RecordRequest(stream.origin(), now);
   resources_.ingress_pacer().Consume(size, now);
   ++counters_.read_count;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/container/flat_map.hpp>
 #include <optional>
 #include <string>
 #include <unordered_map>
@@ -44,13 +44,19 @@ class OriginFetcher {
   Instant Flush(Instant now);
 
  private:
-  using PendingReads = boost::unordered_flat_map<ReadId, StreamId>;
+  struct PendingRead {
+    StreamId stream_id = 0;
+    Instant request_time;
+  };
+  using PendingReads = boost::container::flat_map<ReadId, PendingRead>;  // The oldest is first.
 
   // Null if the read is unknown or was cancelled.
   RelayStream* FindReader(const PendingReads& reads, ReadId id);
   // Returns false if both origins of the stream are down.
   bool SelectOrigin(RelayStream& stream, Instant now);
   bool TrySwitchOrigin(RelayStream& stream, Instant now);
+  // Returns 0 to postpone the read of `due_size` bytes.
+  Bytes ChooseReadSize(RelayStream& stream, Bytes due_size, Instant now);
   void Read(RelayStream& stream, Instant now);
 
   RelayStreamTable& streams_;

@@ -138,12 +138,16 @@ void RelayStream::AdvanceTargets(Instant now) {
       std::min(plan_.send_schedule.GetOffset(clock),
                window_.sent_offset() + GetCatchUpSize(plan_.send_schedule, clock, elapsed));
 
-  const Duration fetch_clock = viewer_ || plan_.is_cache_fill ? clock : plan_.clock;
+  const Duration fetch_clock = ReadFetchClock(now);
   // The fetcher postpones small reads, so the target may accumulate up to one full read.
   const Bytes fetch_base = std::clamp(fetch_target_, window_.fetched_offset(),
                                       window_.fetched_offset() + max_transfer_size_);
   fetch_target_ = std::min(plan_.fetch_schedule.GetOffset(fetch_clock),
                            fetch_base + GetCatchUpSize(plan_.fetch_schedule, fetch_clock, elapsed));
+}
+
+Duration RelayStream::ReadFetchClock(Instant now) const {
+  return viewer_ || plan_.is_cache_fill ? clock_.Read(now) : plan_.clock;
 }
 
 Duration RelayStream::EstimateGuardTime(Duration clock) const {
@@ -183,6 +187,12 @@ Bytes RelayStream::GetFetchTarget() const {
   // Bytes that are already due pass through without occupying the reserved buffer.
   const Bytes target = std::max(std::min(fetch_target_, buffer_end), GetSendTarget());
   return std::min(target, window_.GetFetchEnd(plan_));
+}
+
+Bytes RelayStream::GetReadAheadTarget(Instant now) const {
+  const Duration horizon = std::max(guard_time_ / 2, kFirstFrameGuardTime);
+  return std::min({plan_.fetch_schedule.GetOffset(ReadFetchClock(now) + horizon),
+                   window_.sent_offset() + plan_.relay_buffer_size, window_.GetFetchEnd(plan_)});
 }
 
 Instant RelayStream::GetDeadline(Bytes offset, Instant now) const {

@@ -60,6 +60,9 @@ class RelayStream {
   // The offsets up to which each hop may transfer now.
   Bytes GetSendTarget() const;
   Bytes GetFetchTarget() const;
+  // How far a due read may be extended to replace the following ones. It fits the reserved buffer,
+  // and delays no read by more than its guard time even if every stream of a full link uses it.
+  Bytes GetReadAheadTarget(Instant now) const;
 
   // An estimate of how long a byte may be later than the send schedule without a stall.
   Duration guard_time() const { return guard_time_; }
@@ -96,6 +99,7 @@ class RelayStream {
   // `max_lag` past that.
   void LimitLag(Duration max_lag, Instant now);
   ViewerVerdict HandleClosedWindow(Instant now);
+  Duration ReadFetchClock(Instant now) const;
   Duration EstimateGuardTime(Duration clock) const;
   Bytes GetCatchUpSize(const TransferSchedule& schedule, Duration clock, Duration elapsed) const;
 
