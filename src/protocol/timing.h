@@ -8,17 +8,23 @@ namespace wavelength {
 // A reservation covers a stream whose clock is at most this much later than planned.
 inline constexpr Duration kStartTolerance = 500ms;
 
-// A relay writes to a playing viewer at least this often.
+// A relay writes to a playing viewer at least this often, unless it has kAmpleBufferTime.
 inline constexpr Duration kMaxWriteInterval = 500ms;
 
 // A client that receives nothing for this long asks a controller for another relay.
 inline constexpr Duration kRelaySilenceTimeout = 1200ms;
 
+// These replace the two limits above for a viewer that holds kAmpleBufferTime of video after a
+// write. Most of a relay's CPU time is proportional to the number of writes.
+inline constexpr Duration kAmpleBufferTime = 2500ms;
+inline constexpr Duration kAmpleBufferWriteInterval = 1s;
+inline constexpr Duration kAmpleBufferSilenceTimeout = 1600ms;
+
 // A client without a media connection sends a heartbeat this often.
 inline constexpr Duration kViewerHeartbeatInterval = 3s;
 
 // A relay disconnects a viewer whose host acknowledges nothing for this long.
-inline constexpr Duration kViewerSilenceTimeout = 4s;
+inline constexpr Duration kViewerSilenceTimeout = 3800ms;
 
 // A controller releases a stream that has had no connection and no call for this long.
 inline constexpr Duration kVanishTimeout = 9s;

@@ -109,7 +109,7 @@ TEST_F(ClientCoreTest, PlaysFromAPositionToTheEndAndReleasesTheStream) {
 }
 
 TEST_F(ClientCoreTest, FailsOverFromTheNextByteWithoutChangingItsClock) {
-  StartPlayback(30);
+  StartPlayback(20);
   core.HandleMediaData(17_B, {}, 1, now);
   AdvanceClock(kRelaySilenceTimeout);
   EXPECT_FALSE(media_offset);
@@ -119,9 +119,18 @@ TEST_F(ClientCoreTest, FailsOverFromTheNextByteWithoutChangingItsClock) {
   EXPECT_EQ(position.rendition, 1);
   EXPECT_TRUE(position.is_playing);
   AcceptConnection(1s);
-  EXPECT_EQ(media_offset, kFrameSize * 30 + 17_B);
+  EXPECT_EQ(media_offset, kFrameSize * 20 + 17_B);
   AdvanceClock(100ms);
   EXPECT_EQ(core.buffer().position(), kRelaySilenceTimeout + 100ms);
+}
+
+TEST_F(ClientCoreTest, AllowsALongerSilenceWithAnAmpleBuffer) {
+  StartPlayback(30);
+  core.HandleMediaData(17_B, {}, 1, now);
+  AdvanceClock(kAmpleBufferSilenceTimeout - 10ms);
+  EXPECT_TRUE(media_offset);
+  AdvanceClock(10ms);
+  EXPECT_EQ(GetLastCall().failed_relay, "relay-0");
 }
 
 TEST_F(ClientCoreTest, HedgesACallToASilentControllerAndIgnoresItsLateReply) {

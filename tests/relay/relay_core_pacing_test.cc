@@ -11,14 +11,15 @@ TEST_F(RelayCoreTest, SendsEveryByteWithinOneIntervalOfTheScheduleAndNeverAhead)
   const Viewer& viewer = Play(MakePlan(1));
   for (Duration clock = 10ms; clock <= 60s; clock += 10ms) {
     RunFor(10ms);
-    const Duration max_lag = (clock < 1500ms ? 120ms : kMaxWriteInterval) + kRoundTrip;
+    const Duration max_interval = clock < 8s ? kMaxWriteInterval : kAmpleBufferWriteInterval;
+    const Duration max_lag = (clock < 1200ms ? 120ms : max_interval) + kRoundTrip;
     ASSERT_LE(viewer.size(), kRate * clock);
     ASSERT_GE(viewer.size() + kRate * max_lag, kRate * clock);
     ASSERT_LE(read_sizes_["origin-0"], kRate * (clock + 50ms));
   }
-  RunFor(1500ms);
+  RunFor(2s);
   EXPECT_TRUE(viewer.body == MakeMedia(0, 0_B, kRate * 60s));
-  EXPECT_LT(viewer.write_times.size(), 150);
+  EXPECT_LT(viewer.write_times.size(), 90);
   EXPECT_EQ(viewer.is_complete, true);
   EXPECT_THAT(GetReports(pb::REPORT_DISCONNECTED), SizeIs(1));
   EXPECT_THAT(GetReports(pb::REPORT_OFF_PLAN), IsEmpty());
@@ -53,8 +54,18 @@ TEST_F(RelayCoreTest, MergesReadsWithinALargeRelayBuffer) {
     ASSERT_LE(resources_.allocator().GetAllocatedSize(), kRate * 10s + 4_KiB);
     ASSERT_GE(read_sizes_["origin-0"] - viewer.size(), kRate * 7s);
   }
-  EXPECT_LE((core_.counters().read_count - before.read_count) * 3,
-            core_.counters().write_count - before.write_count);
+  EXPECT_LE(core_.counters().read_count - before.read_count, 27);
+}
+
+TEST_F(RelayCoreTest, ReadsAheadByHalfOfTheGuardTimeWithinItsReservedBuffer) {
+  pb::StreamPlan plan = MakePlan(1);
+  plan.set_relay_buffer_bytes((kRate * 5s).count());
+  Play(plan);
+  for (Duration clock = 100ms; clock <= 50s; clock += 100ms) {
+    RunFor(100ms);
+    ASSERT_LE(read_sizes_["origin-0"], kRate * (clock + (clock < 1s ? 500ms : 2050ms)));
+  }
+  EXPECT_LE(core_.counters().read_count, 40);
 }
 
 TEST_F(RelayCoreTest, FetchesOnlyTheLeadBeforeTheViewerConnects) {
@@ -101,9 +112,9 @@ TEST_F(RelayCoreTest, ContinuesFromTheBackupOfASilentOrigin) {
   const Viewer& viewer = Play(MakePlan(1));
   RunFor(10s);
   silent_origins_ = {"origin-0"};
-  RunFor(1400ms);
+  RunFor(kAmpleBufferWriteInterval + 900ms);
   EXPECT_GT(read_sizes_["origin-1"], 0_B);
-  RunFor(3600ms);
+  RunFor(3100ms);
   EXPECT_GE(viewer.size(), kRate * 14s);
   EXPECT_TRUE(viewer.body == MakeMedia(0, 0_B, viewer.size()));
   EXPECT_EQ(GetReports(pb::REPORT_OFF_PLAN).at(0).origin(), "origin-1");
@@ -137,7 +148,7 @@ TEST_F(RelayCoreTest, TreatsAViewerThatStopsReadingAsPaused) {
   RunFor(300s);
   EXPECT_THAT(GetReports(pb::REPORT_BLOCKED), SizeIs(1));
   EXPECT_THAT(GetReports(pb::REPORT_OFF_PLAN), IsEmpty());
-  EXPECT_LE(resources_.allocator().GetAllocatedSize(), kRate * 1500ms);
+  EXPECT_LE(resources_.allocator().GetAllocatedSize(), kRate * 2500ms);
 
   viewer.acknowledgement_limit = 1_GiB;
   RunFor(5s);
@@ -161,7 +172,7 @@ TEST_F(RelayCoreTest, DisconnectsAViewerThatAcknowledgesNothing) {
   Viewer& viewer = Play(MakePlan(1));
   viewer.acknowledgement_limit = kRate * 10s;
   viewer.is_reachable = false;
-  RunFor(10s + kViewerSilenceTimeout + 1500ms);
+  RunFor(10s + kViewerSilenceTimeout + 2 * kAmpleBufferWriteInterval);
   EXPECT_EQ(viewer.is_complete, false);
   EXPECT_EQ(Bytes(GetReports(pb::REPORT_DISCONNECTED).at(0).acknowledged_offset()), kRate * 10s);
 }

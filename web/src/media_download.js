@@ -3,7 +3,7 @@
 import { ApiError, buildUrl, checkResponse } from "./api.js";
 
 const TS_PACKET_SIZE = 188;
-const RELAY_SILENCE_TIMEOUT_MS = 1200;
+const RELAY_SILENCE_TIMEOUT_MS = 1600;
 // Longer, because a controller holds a request until a relay is ready.
 const RESPONSE_TIMEOUT_MS = 4000;
 const MAX_RETRY_DELAY_MS = 1000;

@@ -99,7 +99,7 @@ void ClientCore::HandleReply(CallAttempt attempt, const StreamReply& reply, Inst
 void ClientCore::Connect(const StreamReply& location, Instant now) {
   stream_->relay = location.relay;
   EnterPhase(Phase::kConnecting, now);
-  last_media_time_ = now;
+  silence_deadline_ = now + kRelaySilenceTimeout;
   effects_.OpenMedia(location, buffer().received_offset());
 }
 
@@ -162,14 +162,17 @@ void ClientCore::HandleMediaResponse(Duration relay_clock, Instant request_time,
     playout_.StartClock(relay_clock, request_time);
   }
   phase_ = Phase::kReceiving;
-  last_media_time_ = now;
+  silence_deadline_ = now + kRelaySilenceTimeout;
 }
 
 void ClientCore::HandleMediaData(Bytes size, std::span<const ParsedFrame> frames,
                                  std::optional<int> rendition, Instant now) {
   AdvancePlayout(now);
   if (phase_ != Phase::kReceiving) return;
-  last_media_time_ = now;
+  const Duration buffered_end =
+      frames.empty() ? buffer().last_frame_time().value_or(0s) : frames.back().decode_time;
+  const bool has_ample_buffer = buffered_end - buffer().position() >= kAmpleBufferTime;
+  silence_deadline_ = now + (has_ample_buffer ? kAmpleBufferSilenceTimeout : kRelaySilenceTimeout);
   received_rendition_ = rendition;
   if (!frames.empty() && !playout_.is_connected()) {
     playout_.set_connected(true);
@@ -200,15 +203,14 @@ void ClientCore::HandleMediaFailure(MediaFailure failure, Instant now) {
 
 void ClientCore::HandleTimer(Instant now) {
   AdvancePlayout(now);
-  if (has_connection() && now >= last_media_time_ + kRelaySilenceTimeout) {
+  if (has_connection() && now >= silence_deadline_) {
     HandleMediaFailure(MediaFailure::kConnectionLost, now);
   }
   SendDueAttempt(now);
 }
 
 Instant ClientCore::GetNextDeadline() const {
-  const Instant silence_deadline =
-      has_connection() ? last_media_time_ + kRelaySilenceTimeout : Instant::max();
+  const Instant silence_deadline = has_connection() ? silence_deadline_ : Instant::max();
   return std::min({silence_deadline, playout_.GetNextDeadline(), retrier_.next_attempt_time()});
 }
 

@@ -96,7 +96,7 @@ class ClientCore final : private PlayoutListener {
   ClientEffects& effects_;
   Phase phase_ = Phase::kRequesting;
   Playout playout_;
-  Instant last_media_time_;
+  Instant silence_deadline_;  // Of the media connection.
   std::optional<int> received_rendition_;
   // Since the last frame that arrived on a connection's clock.
   size_t reconnect_count_ = 0;

@@ -7,7 +7,7 @@
 namespace wavelength {
 namespace {
 
-constexpr Duration kMonitorPollInterval = 3 * StepScheduler::kTick;
+constexpr Duration kMonitorPollInterval = 2 * StepScheduler::kTick;
 
 // A read is postponed, to merge it with the next, while the window holds this many times its size.
 constexpr int kMinWindowToReadRatio = 3;

@@ -111,7 +111,8 @@ ViewerVerdict RelayStream::UpdateViewer(const ViewerBacklog& backlog, Instant no
 
 ViewerVerdict RelayStream::HandleClosedWindow(Instant now) {
   if (now - viewer_->progress_time < kBlockedTimeout) {
-    if (clock_state_ == ClockState::kRunning) LimitLag(kBlockedTimeout, now);
+    if (clock_state_ == ClockState::kRunning)
+      LimitLag(kBlockedTimeout + kAmpleBufferWriteInterval, now);
     return ViewerVerdict::kUnchanged;
   }
   viewer_->is_blocked = true;

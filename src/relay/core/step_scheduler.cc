@@ -9,11 +9,15 @@
 namespace wavelength {
 namespace {
 
-static_assert(StepScheduler::kTick * StepScheduler::kPhaseCount <= kMaxWriteInterval);
-
 // The lag that the step interval causes uses at most this fraction of the guard time.
-constexpr int kGuardToIntervalRatio = 4;
-constexpr int kMinIntervalTickCount = 3;
+constexpr int kGuardToIntervalRatio = 3;
+constexpr int kMinIntervalTickCount = 2;
+
+constexpr Duration kLongestInterval = StepScheduler::kTick * StepScheduler::kPhaseCount;
+static_assert(kLongestInterval <= kAmpleBufferWriteInterval);
+static_assert(kLongestInterval / 2 <= kMaxWriteInterval);
+static_assert(kLongestInterval * kGuardToIntervalRatio > kAmpleBufferTime);
+
 // After a failover, steps are as short as possible, so that they do not delay the next frame.
 constexpr Duration kReconnectPeriod = 600ms;
 

@@ -15,8 +15,8 @@ namespace wavelength {
 // that their reads travel together.
 class StepScheduler {
  public:
-  static constexpr Duration kTick = 20ms;
-  static constexpr int kPhaseCount = 24;
+  static constexpr Duration kTick = 30ms;
+  static constexpr int kPhaseCount = 32;
 
   // Relays with different seeds read from one origin in different phases.
   StepScheduler(RelayStreamTable& streams, uint64_t seed)

@@ -90,6 +90,7 @@ Status ShapedNetwork::ConfigureHosts() const {
 }
 
 // The route gives other servers, such as nginx, the congestion control that the nodes select.
+// TCP returns to initcwnd between a relay's writes, and limits a packet to half of the window.
 Status ShapedNetwork::ConfigureHost(const Host& host) {
   const NetworkNamespace& network = host.network_namespace;
   WL_RETURN_IF_ERROR(network.RunScript(
@@ -97,7 +98,7 @@ Status ShapedNetwork::ConfigureHost(const Host& host) {
                         "link set {0} arp off addrgenmode none\n"
                         "link set {0} up\n"
                         "address add {1} dev {0}\n"
-                        "route add default via {2} dev {0} onlink congctl cubic\n",
+                        "route add default via {2} dev {0} onlink congctl cubic initcwnd 32\n",
                         kHostDevice, host.address, kRouterAddress)));
   if (!host.egress) return {};
   std::string script = FormatShaperCreation(kHostDevice, kEgressSelector, *host.egress);
