@@ -15,6 +15,12 @@ LoadUnits ComputeSeekHeadroom(const ResourceBudget& link, const PlacementRules& 
   return rules.priority <= Priority::kChange && !rules.is_lowest_rendition ? headroom / 3 : 0;
 }
 
+double ComputeFloorLimit(const AdmissionConfig& config, const ResourceBudget& link) {
+  // The rest is for the error of the new estimate, and for the frames before each stream's switch.
+  constexpr double kMaxFloorFractionAfterDrop = 0.9;
+  return kMaxFloorFractionAfterDrop * (1 - config.max_capacity_drop) * link.limit;
+}
+
 bool IsClosed(const ResourceBudget& budget, const PlacementRules& rules, LedgerTime now) {
   return rules.priority == Priority::kAdmission &&
          (now < budget.closed_until || budget.first_arrival_time < rules.arrival_time);
@@ -36,8 +42,7 @@ PlacementFailure CapacityCheck::CheckCapacities(Shortage shortage, const BlockLo
 }
 
 bool CapacityCheck::ExceedsFloorLimit(const LedgerResource& link, LoadUnits floor) const {
-  return link.load.reserved().floor() + floor >
-         (1 - state_.config.max_capacity_drop) * link.budget.limit;
+  return link.load.reserved().floor() + floor > ComputeFloorLimit(state_.config, link.budget);
 }
 
 PlacementFailure CapacityCheck::CheckLoad(ResourceId id, const SlotLoad& load,

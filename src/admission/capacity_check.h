@@ -22,6 +22,9 @@ bool IsClosed(const ResourceBudget& budget, const PlacementRules& rules, LedgerT
 // The part of a link that a change under `rules` must leave free for seeks and resumes.
 LoadUnits ComputeSeekHeadroom(const ResourceBudget& link, const PlacementRules& rules);
 
+// The highest sum of floors on a link that a drop of max_capacity_drop leaves room for.
+double ComputeFloorLimit(const AdmissionConfig& config, const ResourceBudget& link);
+
 // Checks single loads against the capacity that a priority permits. `replaced` is the same stream's
 // former load in the same role on the resource, or null. A load that fits only the limit is added
 // to the link's probe demand.

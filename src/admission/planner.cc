@@ -5,6 +5,7 @@
 #include "admission/admission_queue.h"
 #include "admission/batch_replanner.h"
 #include "admission/cache_policy.h"
+#include "admission/capacity_check.h"
 #include "admission/path_repair.h"
 #include "admission/reservation_codec.h"
 
@@ -290,7 +291,7 @@ double Planner::GetRequiredFraction(ResourceId link, LedgerTime now) {
   const auto& [budget, load] = state.ledger.GetResource(link);
   if (budget.measured == 0) return 1;
   const double demand = state.ledger.scale().ConvertLoad(state.ledger.GetDemand(link).count());
-  const double floor_limit = (1 - state.config.max_capacity_drop) * budget.limit;
+  const double floor_limit = ComputeFloorLimit(state.config, budget);
   // One unit covers the rounding of a reduced budget.
   return std::max((demand + budget.held + 1) / budget.measured,
                   (load.reserved().floor() + 1) / floor_limit);

@@ -14,6 +14,8 @@ constexpr Duration kMinBufferedTimeForMove = 3500ms;
 constexpr double kSevereFloorFraction = 0.8;
 // A link on which nothing else has helped for this long is cleared by suspension.
 constexpr Duration kMaxTimeWithoutProgress = 700ms;
+// Under severe floors, this much of the limit is too large an excess to wait for other changes.
+constexpr double kMaxToleratedExcessFraction = 0.1;
 // The selected streams could release this multiple of the overcommitment, and this many are added.
 constexpr int64_t kSelectionFactor = 3;
 constexpr size_t kExtraSelectedCount = 16;
@@ -28,7 +30,9 @@ bool UsesLink(const StreamTableEntry& entry, ResourceId link) {
 
 // How much a stream adds to the peak of a link.
 struct Contribution {
-  Contribution(const PlannedStream& stream, ResourceId link, LedgerTime peak_time) {
+  // No downgrade takes the stream below `min_rate` at that time.
+  Contribution(const PlannedStream& stream, ResourceId link, LedgerTime peak_time,
+               Rate min_rate = {}) {
     const Reservation& reservation = stream.reservation;
     const bool is_last_hop = link == ResourceId{reservation.path.relay, ResourceKind::kEgress};
     const HopSchedule& hop = is_last_hop ? *reservation.send : *reservation.fetch;
@@ -36,12 +40,12 @@ struct Contribution {
     rate = (hop.EvaluateOffset(clock + kSlotDuration) - hop.EvaluateOffset(clock)) / kSlotDuration;
     if (reservation.reserves_curve_rate) rate = std::max(rate, hop.stored->curve_rate());
     rate = std::max(rate, reservation.send_floor);
-    excess = rate - reservation.send_floor;
-    efficiency = excess / stream.ladder[reservation.rendition()].mean_rate();
+    excess = rate - std::max(reservation.send_floor, min_rate);
+    efficiency = excess / stream.ladder[stream.renditions.best].mean_rate();
   }
 
   Rate rate;
-  Rate excess;        // Above the floor.
+  Rate excess;        // Above the floor and min_rate.
   double efficiency;  // Proportional to the rate that a downgrade frees for the quality it removes.
 };
 
@@ -53,7 +57,7 @@ class LinkRelief {
     const LedgerTime peak_time = state.now() + resource_.load.FindPeakDelay();
     for (ReportedStream& reported : streams) {
       if (!IsChangeable(reported)) continue;
-      candidates_.push_back({&reported, {*reported.stream, link, peak_time}});
+      candidates_.push_back(MakeCandidate(reported, peak_time));
     }
     SortCandidates([](const Candidate& candidate) { return candidate.contribution.efficiency; });
   }
@@ -81,19 +85,12 @@ class LinkRelief {
     SuspendUntil(floors_fit);
   }
 
-  // Gives each stream the best rendition that removes its share of what is still to be removed.
   void LowerRenditions() {
-    Rate remaining_rate;
-    for (const auto& [reported, contribution] : candidates_) {
-      if (CanDowngrade(*reported)) remaining_rate += contribution.rate;
-    }
-    for (const auto& [reported, contribution] : candidates_) {
-      if (IsCleared()) return;
-      if (!CanDowngrade(*reported)) continue;
-      const Rate excess(state_.ledger.scale().ConvertToAmount(resource_.FindOvercommitment()));
-      Downgrade(*reported, 1 - excess / remaining_rate);
-      remaining_rate -= contribution.rate;
-    }
+    // The second pass corrects for streams that released less than their ladders predicted.
+    DowngradeCandidates();
+    DowngradeCandidates();
+    for (Candidate& candidate : candidates_) candidate.lowest_useful_rendition.reset();
+    DowngradeCandidates();
   }
 
   void SuspendLargestStreams() {
@@ -102,12 +99,59 @@ class LinkRelief {
   }
 
   bool IsCleared() { return resource_.FindOvercommitment() <= 0; }
+  bool IsFarOvercommitted() {
+    return HasSevereFloors() &&
+           resource_.FindOvercommitment() > kMaxToleratedExcessFraction * resource_.budget.limit;
+  }
 
  private:
   struct Candidate {
     ReportedStream* reported;
     Contribution contribution;
+    // A lower one frees no more at the peak, because of the frames before the switch.
+    std::optional<uint32_t> lowest_useful_rendition;
   };
+
+  Candidate MakeCandidate(ReportedStream& reported, LedgerTime peak_time) const {
+    const PlannedStream& stream = *reported.stream;
+    const Rate min_rate = EstimateRateBeforeSwitch(reported, peak_time);
+    Candidate candidate{&reported, {stream, link_, peak_time, min_rate}};
+    const uint32_t current = stream.reservation.rendition();
+    for (uint32_t rendition = stream.renditions.lowest; rendition-- > current + 1;) {
+      const double fraction =
+          stream.ladder[rendition].mean_rate() / stream.ladder[current].mean_rate();
+      if (candidate.contribution.rate.ScaleBy(fraction) > min_rate) break;
+      candidate.lowest_useful_rendition = rendition;
+    }
+    return candidate;
+  }
+
+  // The least rate at `time` of a stream that is downgraded now, or 0 if it has switched by then.
+  Rate EstimateRateBeforeSwitch(const ReportedStream& reported, LedgerTime time) const {
+    const PlannedStream& stream = *reported.stream;
+    const PlaybackPosition position = GetDowngradePosition(reported);
+    const auto splice = FindSwitchSplice(stream.ladder, position.splices.back(),
+                                         position.min_switch_offset, stream.renditions.lowest);
+    if (!splice) return {};
+    const Duration duration = GetSpliceKeyframe(stream.ladder, *splice).time - position.clock -
+                              *kDowngradeOptions.guard_time_before_switch;
+    if (state_.now() + duration <= time) return {};
+    const Bytes offset = IsLastHop(stream) ? position.offset : position.fetched_offset;
+    return (splice->stream_offset - offset) / duration;
+  }
+
+  // What the relay has fetched no longer loads the origin hop, so the viewer still gets it.
+  PlaybackPosition GetDowngradePosition(const ReportedStream& reported) const {
+    PlaybackPosition position = reported.position;
+    if (!IsLastHop(*reported.stream) && position.splices == reported.stream->reservation.splices) {
+      position.min_switch_offset = std::max(position.min_switch_offset, position.fetched_offset);
+    }
+    return position;
+  }
+
+  bool HasSevereFloors() const {
+    return resource_.load.reserved().floor() > kSevereFloorFraction * resource_.budget.limit;
+  }
 
   void SortCandidates(auto get_key) {
     std::ranges::stable_sort(candidates_, std::greater(), get_key);
@@ -117,9 +161,10 @@ class LinkRelief {
     return UsesLink(state_.streams.GetEntry(reported.stream->id), link_) &&
            reported.CanChangeSchedule();
   }
-  bool CanDowngrade(const ReportedStream& reported) {
+  bool CanDowngrade(const Candidate& candidate) {
+    const ReportedStream& reported = *candidate.reported;
     const Reservation& reservation = reported.stream->reservation;
-    return IsChangeable(reported) &&
+    return IsChangeable(reported) && reservation.rendition() != candidate.lowest_useful_rendition &&
            (reservation.rendition() < reported.stream->renditions.lowest ||
             reservation.send->stored->curve_rate() > reservation.send_floor);
   }
@@ -160,9 +205,10 @@ class LinkRelief {
   std::optional<bool> MoveStream(ReportedStream& reported) {
     const PlannedStream& stream = *reported.stream;
     if (stream.reservation.path.relay == link_.node) {
-      // A stock player may not reconnect.
+      // A stock player may not reconnect. A downgraded stream frees little for another change.
       const bool may_move =
           !stream.is_stock_player &&
+          stream.reservation.rendition() <= stream.reservation.splices.front().rendition &&
           EstimateBufferedTime(stream.ladder, reported.position) >= kMinBufferedTimeForMove;
       return may_move ? std::optional(MoveToOtherRelay(reported)) : std::nullopt;
     }
@@ -190,26 +236,38 @@ class LinkRelief {
     return true;
   }
 
-  void Downgrade(ReportedStream& reported, double max_rate_fraction) {
+  // Gives each stream the best rendition that removes its share of what is still to be removed.
+  void DowngradeCandidates() {
+    Rate remaining_rate;
+    for (const Candidate& candidate : candidates_) {
+      if (CanDowngrade(candidate)) remaining_rate += candidate.contribution.rate;
+    }
+    for (const Candidate& candidate : candidates_) {
+      if (IsCleared()) return;
+      if (!CanDowngrade(candidate)) continue;
+      const Rate excess(state_.ledger.scale().ConvertToAmount(resource_.FindOvercommitment()));
+      Downgrade(candidate, 1 - excess / remaining_rate);
+      remaining_rate -= candidate.contribution.rate;
+    }
+  }
+
+  void Downgrade(const Candidate& candidate, double max_rate_fraction) {
+    ReportedStream& reported = *candidate.reported;
     const PlannedStream& stream = *reported.stream;
     const uint32_t lowest = stream.renditions.lowest;
     const Rate max_rate =
         stream.ladder[stream.reservation.rendition()].mean_rate().ScaleBy(max_rate_fraction);
     uint32_t rendition = std::min(stream.reservation.rendition() + 1, lowest);
-    while (rendition < lowest && stream.ladder[rendition].mean_rate() > max_rate) ++rendition;
+    while (rendition < candidate.lowest_useful_rendition.value_or(lowest) &&
+           stream.ladder[rendition].mean_rate() > max_rate)
+      ++rendition;
 
-    // What the relay has fetched no longer loads the origin hop, so the viewer still gets it.
-    PlaybackPosition position = reported.position;
-    if (!IsLastHop(stream) && position.splices == stream.reservation.splices) {
-      position.min_switch_offset = std::max(position.min_switch_offset, position.fetched_offset);
-    }
+    const PlaybackPosition position = GetDowngradePosition(reported);
     const PlacementRules rules{.priority = Priority::kUrgent, .relieved_link = link_};
 
     ReservationEdit edit(state_.streams, stream);
     // A buffer that is full of the lowest rendition delays the upgrade by a minute or more.
-    const bool needs_floor =
-        stream.reservation.rendition() == lowest ||
-        resource_.load.reserved().floor() > kSevereFloorFraction * resource_.budget.limit;
+    const bool needs_floor = stream.reservation.rendition() == lowest || HasSevereFloors();
     for (; rendition <= lowest; ++rendition) {
       const SendOptions options =
           needs_floor && rendition == lowest ? MakeFloorOptions() : kDowngradeOptions;
@@ -305,13 +363,13 @@ void Renegotiator::ClearOvercommitments(std::span<ReportedStream> streams,
     LinkRelief relief(state_, link, streams);
     relief.KeepRenditions();
     relief.ShedFloors(other_changes);
-    // The second pass corrects for streams that released less than their ladders predicted.
     relief.LowerRenditions();
-    relief.LowerRenditions();
-    if (resource.FindOvercommitment() < initial_excess) {
+    if (resource.FindOvercommitment() < initial_excess)
       overcommitment.last_progress_time = state_.now();
-    } else if (state_.now() - overcommitment.last_progress_time > kMaxTimeWithoutProgress) {
-      relief.SuspendLargestStreams();
+    if (relief.IsFarOvercommitted() ||
+        state_.now() - overcommitment.last_progress_time > kMaxTimeWithoutProgress) {
+      // The downgrades have changed the peak, and each stream's part in it.
+      LinkRelief(state_, link, streams).SuspendLargestStreams();
     }
   }
 }

@@ -18,8 +18,23 @@ constexpr Duration kMinBufferDuration = 2 * (kRelaySilenceTimeout + kMaxWriteInt
 // saves; see journal/admission-tuning.md.
 constexpr Duration kMaxUsefulBufferDuration = 17s;
 
+// A viewer sees an upgrade only after playing what it has buffered of the lower rendition.
+constexpr Duration kMaxDowngradedBufferDuration = 25s;
+
 Bytes ComputeMinClientBufferSize(const Rendition& rendition) {
   return std::max(rendition.min_buffer_size(), rendition.mean_rate() * kMinBufferDuration);
+}
+
+std::optional<size_t> ChooseScheduleIndex(const PlannerState& state, const PlannedStream& stream,
+                                          uint32_t rendition_index) {
+  const Rendition& rendition = stream.ladder[rendition_index];
+  Bytes size = stream.client_buffer_size;
+  if (state.config.policy == AdmissionPolicy::kProfile) {
+    size = std::min(size, rendition.mean_rate() * kMaxUsefulBufferDuration);
+  } else if (rendition_index > stream.renditions.best) {
+    size = std::min(size, rendition.mean_rate() * kMaxDowngradedBufferDuration);
+  }
+  return rendition.FindScheduleIndex(size);
 }
 
 }  // namespace
@@ -61,10 +76,6 @@ std::optional<Reservation> DraftJoinedSend(const PlannerState& state, const Plan
     const Rate limit = floor.ScaleBy(*options.max_floor_multiple);
     max_rate = std::min(max_rate.value_or(limit), limit);
   }
-  const bool needs_curve_rate = max_rate || state.config.policy == AdmissionPolicy::kPeak;
-  const Rendition& rendition = stream.ladder[position.rendition()];
-  const Bytes useful_buffer_size =
-      std::min(stream.client_buffer_size, rendition.mean_rate() * kMaxUsefulBufferDuration);
   auto join = JoinSendSchedule(
       stream.ladder,
       {.splices = position.splices,
@@ -73,7 +84,7 @@ std::optional<Reservation> DraftJoinedSend(const PlannerState& state, const Plan
        .sent_offset = position.offset,
        .client_buffer_size = stream.client_buffer_size,
        .schedule_index =
-           needs_curve_rate ? std::nullopt : rendition.FindScheduleIndex(useful_buffer_size),
+           max_rate ? std::nullopt : ChooseScheduleIndex(state, stream, position.rendition()),
        .max_rate = max_rate,
        .target_guard_time = options.guard_time,
        .guard_time_before_switch = options.guard_time_before_switch});
