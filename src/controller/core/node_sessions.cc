@@ -184,6 +184,9 @@ void NodeSessions::SetReachability(NodeIndex node, NodeAvailability reachability
   if (previous == NodeAvailability::kDown || reachability == NodeAvailability::kDown) {
     InvalidatePeerSelection();
   }
+  // The viewers of a relay that is down count as disconnected. If it returns on the same
+  // connection, it must report them again, or they would be released while they play.
+  if (reachability == NodeAvailability::kDown) GetNextCommand(node).set_query_all_streams(true);
   context_.nodes.SetReachability(node, reachability, context_.ledger_time());
 }
 

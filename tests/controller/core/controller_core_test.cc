@@ -185,6 +185,15 @@ TEST(ControllerCoreTest, RelayKeepsItsStreamsWhileItsPeersReachIt) {
   EXPECT_EQ(CountStreams(shard), 0);
 }
 
+TEST(ControllerCoreTest, RelayThatWasDownMustReportItsViewersAgain) {
+  ScriptedShard shard;
+  ScriptedNode& relay = shard.GetNode(PlayAndConnect(shard, 1).relay);
+  relay.is_responsive = relay.is_seen_by_peers = false;
+  shard.RunFor(3s);
+  EXPECT_THAT(relay.unanswered_commands,
+              testing::Contains(testing::Property(&pb::NodeCommand::query_all_streams, true)));
+}
+
 TEST(ControllerCoreTest, LongPauseKeepsOnlyThePosition) {
   ScriptedShard shard;
   PlayAndConnect(shard, 1);

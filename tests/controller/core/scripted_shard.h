@@ -19,6 +19,7 @@ struct ScriptedNode {
   bool is_seen_by_peers = true;
   uint64_t epoch = 0;
   std::vector<pb::NodeCommand> commands;
+  std::vector<pb::NodeCommand> unanswered_commands;
   std::vector<pb::StreamReport> next_reports;
 };
 
@@ -140,7 +141,10 @@ class ScriptedShard {
   void DeliverCommands(ScriptedController& controller) {
     for (const auto& [connection, command] : std::exchange(controller.commands, {})) {
       ScriptedNode& node = nodes[connection - 1];
-      if (!node.is_responsive) continue;
+      if (!node.is_responsive) {
+        node.unanswered_commands.push_back(command);
+        continue;
+      }
       pb::NodeMessage message;
       node.epoch = std::max(node.epoch, command.epoch());
       message.set_epoch(node.epoch);
