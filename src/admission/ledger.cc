@@ -18,6 +18,12 @@ constexpr Duration kUnmeasuredDemandLifetime = 1s;
 constexpr size_t kBlocksPerForecastInterval = 4;
 constexpr size_t kForecastIntervalCount = 60;
 
+// A missing backup is replaced by the primary node.
+auto ListBackupResources(const StreamPath& path) {
+  return ListPathResources(path.backup_relay.value_or(path.relay),
+                           path.backup_origin.value_or(path.origin));
+}
+
 }  // namespace
 
 void Ledger::SetCapacity(NodeIndex node, const NodeDescription& description) {
@@ -87,9 +93,10 @@ void Ledger::AddHold(const CapacityHold& hold, int sign) {
   }
 }
 
-void Ledger::RecordUrgentChange(const StreamPath& path) {
-  for (const ResourceId id : ListPathResources(path.relay, path.origin)) {
-    GetResource(id).budget.capacity_lost_at = now_;
+void Ledger::RecordPriorityChange(const StreamPath& path) {
+  for (const auto& resources :
+       {ListPathResources(path.relay, path.origin), ListBackupResources(path)}) {
+    for (const ResourceId id : resources) GetResource(id).budget.capacity_lost_at = now_;
   }
 }
 
@@ -105,9 +112,7 @@ bool Ledger::FitsMeasuredCapacity(const Reservation& reservation) {
            load.FitsWithSpare(budget.measured - budget.held);
   };
   return std::ranges::all_of(ListPathResources(path.relay, path.origin), fits) &&
-         std::ranges::all_of(ListPathResources(path.backup_relay.value_or(path.relay),
-                                               path.backup_origin.value_or(path.origin)),
-                             fits);
+         std::ranges::all_of(ListBackupResources(path), fits);
 }
 
 std::span<float> Ledger::GetBackupShares(NodeIndex node) {

@@ -21,7 +21,7 @@ struct ResourceBudget {
   // Until then, the limit has changed too recently for an upgrade.
   LedgerTime hold_down_until = LedgerTime::min();
   LoadUnits limit_at_hold_down = 0;
-  // When the measurement last fell, or an urgent change last added load.
+  // When the measurement last fell, or a change with priority over admissions last added load.
   LedgerTime capacity_lost_at = LedgerTime::min();
 
   // The load of recent requests that fitted only the limit.
@@ -77,8 +77,8 @@ class Ledger {
   void AddReservation(const Reservation& reservation, const StreamLoad& load, int sign);
   void AddHold(const CapacityHold& hold, int sign);
 
-  // Records that a change on `path` was checked without the spare, or not at all.
-  void RecordUrgentChange(const StreamPath& path);
+  // Records that a change on `path` was checked without the holds, the spare, or at all.
+  void RecordPriorityChange(const StreamPath& path);
   // False if a resource of `reservation` has lost capacity since it was planned, and is now short.
   bool FitsMeasuredCapacity(const Reservation& reservation);
 

@@ -30,10 +30,7 @@ class PathSearch {
     load_.ComputeSend(draft_, state_.ledger.scale(), state_.now());
     for (const NodeIndex relay : RankRelays(state_, stream_, draft_, rules_)) {
       if (TryRelay(relay)) {
-        const bool changes_relay = former_.has_path() && !KeepsRelay();
-        if (rules_.priority >= Priority::kUrgent || changes_relay) {
-          state_.ledger.RecordUrgentChange(draft_.path);
-        }
+        if (rules_.priority >= Priority::kChange) state_.ledger.RecordPriorityChange(draft_.path);
         edit_.Commit(std::move(draft_), load_);
         return std::nullopt;
       }

@@ -54,8 +54,15 @@ PlacementFailure ForcePlan(PlannerState& state, ReservationEdit& edit,
       stream.reservation.is_cached() ? FetchChoice::kCacheOnly : FetchChoice::kSameAsSend;
   const auto failure =
       PlanRendition(state, edit, position, stream.renditions.lowest, rules, MakeFloorOptions());
-  if (!LacksSchedule(failure)) return failure;
-  return PlanRendition(state, edit, position, position.rendition(), rules, MakeFloorOptions());
+  if (LacksSchedule(failure))
+    return PlanRendition(state, edit, position, position.rendition(), rules, MakeFloorOptions());
+  if (!failure || !stream.reservation.is_cached()) return failure;
+  // The position is ahead of an unfinished fill. The stream has no floor on an origin's link, so it
+  // takes the spare there.
+  rules.priority = Priority::kUrgent;
+  rules.fetch_choice = FetchChoice::kSameAsSend;
+  return PlanRendition(state, edit, position, stream.renditions.lowest, rules,
+                       MakeFloorOptions(kFloorMultiples.front()));
 }
 
 }  // namespace

@@ -96,7 +96,7 @@ void CountStreamChanges(StreamId id, const std::vector<AuditedState>& states, Du
 }
 
 // A relay changes a stream's origin at the stream's next read, which can be seconds away when its
-// buffer is full. So the first change after a failure times the failover, and not the last.
+// buffer is full. So the first change after a failure times the detection, and not the last.
 void MeasureOriginFailovers(const History& history, const AuditIndex& index,
                             HistoryReport& report) {
   std::map<const NodeFailure*, Duration> first_delays;
@@ -114,7 +114,7 @@ void MeasureOriginFailovers(const History& history, const AuditIndex& index,
     }
   }
   for (const auto& [failure, delay] : first_delays) {
-    report.max_failover = std::max(report.max_failover, delay);
+    report.max_origin_detection = std::max(report.max_origin_detection, delay);
   }
 }
 

@@ -11,6 +11,10 @@ namespace {
 
 constexpr Duration kDetectionBound = 1s;
 constexpr Duration kClearingBound = 2s;
+// What a concurrent failure adds to both: no stream can change during a takeover, and none on a
+// silent node until it has failed over.
+constexpr Duration kTakeoverExtension = 1500ms;
+constexpr Duration kFailoverExtension = 2s;
 constexpr Duration kLinkSampleInterval = 100ms;
 
 // Compares the reservations of all shards on one link with what its shaper really passes.
@@ -41,12 +45,7 @@ class LinkChecker {
         std::exchange(detection_time_, std::nullopt).value_or(time) - *start;
     report_.max_drop_detection = std::max(report_.max_drop_detection, detection_delay);
     report_.max_overcommit = std::max(report_.max_overcommit, time - *start);
-    // A node that fails during the renegotiation extends both bounds by P5's.
-    const auto is_concurrent = [&](const NodeFailure& failure) {
-      return failure.start + kFailoverBound > *start && failure.start < *start + kClearingBound;
-    };
-    const Duration extension =
-        std::ranges::any_of(history_.failures, is_concurrent) ? kFailoverBound : 0s;
+    const Duration extension = ComputeExtension(*start, time);
     if (detection_delay <= kDetectionBound + extension &&
         time - *start <= kClearingBound + extension)
       return;
@@ -57,6 +56,17 @@ class LinkChecker {
   }
 
  private:
+  Duration ComputeExtension(Duration start, Duration end) const {
+    Duration extension{};
+    for (const NodeFailure& failure : history_.failures) {
+      const Duration delay = history_.cluster.IsControlPlaneNode(failure.node) ? kTakeoverExtension
+                                                                               : kFailoverExtension;
+      if (failure.start + delay > start && failure.start < std::min(end, start + kClearingBound))
+        extension = std::max(extension, delay);
+    }
+    return extension;
+  }
+
   void SumShards(Duration time) {
     state_ = {.time = time, .shaper = state_.shaper};
     int64_t share_ppm = 0;

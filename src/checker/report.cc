@@ -85,22 +85,23 @@ boost::json::object ConvertReportToJson(const HistoryReport& report) {
     const auto kind = static_cast<ViolationKind>(index);
     json[fmt::format("{}_count", GetViolationName(kind))] = report.violations.GetCount(kind);
   }
-  json.insert({{"failover_count", report.failover_count},
-               {"failover_stall_count", report.failover_stall_count},
-               {"max_failover_s", ToSeconds(report.max_failover)},
-               {"max_origin_change_s", ToSeconds(report.max_origin_change)},
-               {"max_admission_outage_s", ToSeconds(report.max_admission_outage)},
-               {"max_reclaim_s", ToSeconds(report.max_reclaim)},
-               {"downgrade_count", report.downgrade_count},
-               {"upgrade_count", report.upgrade_count},
-               {"suspended_count", report.suspended_count},
-               {"max_schedule_change_count", report.max_schedule_change_count},
-               {"max_drop_detection_s", ToSeconds(report.max_drop_detection)},
-               {"max_overcommit_s", ToSeconds(report.max_overcommit)},
-               {"max_estimate_error", report.max_estimate_error},
-               {"max_quality_removal_ratio", report.max_quality_removal_ratio},
-               {"required_suspension_count", report.required_suspension_count},
-               {"max_quality_recovery_s", ToSeconds(report.max_quality_recovery)}});
+  json.insert(
+      {{"failover_count", report.failover_count},
+       {"failover_stall_count", report.failover_stall_count},
+       {"max_failover_s", ToSeconds(std::max(report.max_failover, report.max_origin_detection))},
+       {"max_origin_change_s", ToSeconds(report.max_origin_change)},
+       {"max_admission_outage_s", ToSeconds(report.max_admission_outage)},
+       {"max_reclaim_s", ToSeconds(report.max_reclaim)},
+       {"downgrade_count", report.downgrade_count},
+       {"upgrade_count", report.upgrade_count},
+       {"suspended_count", report.suspended_count},
+       {"max_schedule_change_count", report.max_schedule_change_count},
+       {"max_drop_detection_s", ToSeconds(report.max_drop_detection)},
+       {"max_overcommit_s", ToSeconds(report.max_overcommit)},
+       {"max_estimate_error", report.max_estimate_error},
+       {"max_quality_removal_ratio", report.max_quality_removal_ratio},
+       {"required_suspension_count", report.required_suspension_count},
+       {"max_quality_recovery_s", ToSeconds(report.max_quality_recovery)}});
   AddPercentiles("decision", report.decision_latencies, json);
   AddPercentiles("decision_outside_takeover", report.decision_latencies_outside_takeover, json);
   AddPercentiles("startup", report.startup_latencies, json);

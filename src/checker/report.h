@@ -89,6 +89,7 @@ struct HistoryReport {
   int64_t failover_stall_count = 0;
   Duration max_failover{};
   StreamId slowest_failover_stream = 0;
+  Duration max_origin_detection{};  // max_failover covers only viewers that had to reconnect.
   Duration max_origin_change{};
   Duration max_admission_outage{};
   Duration max_reclaim{};

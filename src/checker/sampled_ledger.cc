@@ -26,6 +26,10 @@ std::vector<Duration> ChooseSampleTimes(const std::vector<TimedBatch>& log,
   return times;
 }
 
+int64_t ComputeShare(const SampledLedger::Resource& resource, int64_t capacity) {
+  return MultiplyDivideCeil(capacity, resource.share_ppm, 1'000'000);
+}
+
 }  // namespace
 
 SampledLedger::SampledLedger(const std::vector<TimedBatch>& log, const TitlesByVersion& titles,
@@ -76,9 +80,13 @@ void SampledLedger::ApplyStreamRecord(const pb::StreamRecord& record) {
     violations_.Add(ViolationKind::kUnrecordedChange, batch_time_,
                     "the schedule of stream {:016x} is not in the catalog", record.stream_id());
   }
-  // A suspended stream that resumes is not a new admission, and may use the spare.
-  if (previous || record.cause() == pb::CAUSE_RESUME || record.cause() == pb::CAUSE_SEEK) return;
+  if (previous) return;
+  // A suspended or parked stream that returns may use the spare, but must fit the limit.
+  const bool may_use_spare = record.cause() == pb::CAUSE_RESUME || record.cause() == pb::CAUSE_SEEK;
   for (const Claim& claim : claims) {
+    const Resource& resource = *claim.resource;
+    const bool fits_limit = resource.load.peak <= ComputeShare(resource, resource.limit);
+    if (may_use_spare && (claim.failed_node || fits_limit)) continue;
     const std::optional<std::string> excess = FindExcess(claim);
     if (!excess) continue;
     violations_.Add(ViolationKind::kOverbooking, batch_time_, "with stream {:016x}, {}",
@@ -139,8 +147,8 @@ void SampledLedger::AddLoad(const Claim& claim, std::span<const int64_t> samples
 
 std::optional<std::string> SampledLedger::FindExcess(const Claim& claim) {
   const Resource& resource = *claim.resource;
-  const int64_t measured = MultiplyDivideCeil(resource.measured, resource.share_ppm, 1'000'000);
-  const int64_t limit = MultiplyDivideCeil(resource.limit, resource.share_ppm, 1'000'000);
+  const int64_t measured = ComputeShare(resource, resource.measured);
+  const int64_t limit = ComputeShare(resource, resource.limit);
   if (!claim.failed_node && resource.load.peak > measured) {
     return fmt::format("{} has {} reserved of {} measured", resource.name, resource.load.peak,
                        measured);

@@ -109,11 +109,16 @@ class PlayChecker {
   void HandleInterruption(const ViewerEvent& event) {
     EndWaiting(event.time);
     relay_failure_ = nullptr;
+    disconnection_time_.reset();
     if (event.kind == ViewerEventKind::kSeekStarted) has_new_playback_ = true;
     if (event.kind != ViewerEventKind::kEnded || states_.empty()) return;
     const bool is_released = states_.back().state == pb::STREAM_ENDED;
     const Duration release_time = is_released ? states_.back().time : history_.duration;
-    report_.max_reclaim = std::max(report_.max_reclaim, release_time - event.time);
+    // A viewer that vanishes in the queue has no reservation until it is admitted.
+    const auto admission = std::ranges::find(states_, pb::STREAM_ADMITTED, &AuditedState::state);
+    if (admission == states_.end()) return;
+    report_.max_reclaim =
+        std::max(report_.max_reclaim, release_time - std::max(event.time, admission->time));
   }
 
   void EndWaiting(Duration time) {
@@ -125,12 +130,8 @@ class PlayChecker {
     }
     const ViewerEvent* stall = std::exchange(stall_, nullptr);
     if (stall == nullptr || is_slow_) return;
-    if (const NodeFailure* failure = FindExcusingFailure(stall->time, time)) {
+    if (FindExcusingFailure(stall->time, time) != nullptr) {
       ++report_.failover_stall_count;
-      // An origin's failure causes no reconnection that would time the next frame.
-      if (FindConfigEntry(history_.cluster.origins, "origin", failure->node)) {
-        RecordFailoverDelay(time - failure->start);
-      }
       return;
     }
     AddViolation(ViolationKind::kStall, stall->time,
@@ -169,13 +170,18 @@ class PlayChecker {
                       next_frame_index_));
     }
     if (const NodeFailure* failure = std::exchange(relay_failure_, nullptr)) {
-      RecordRelayFailover(*failure, event.time);
+      ++report_.failover_count;
+      CheckFailoverDelay(*failure, event.time);
+    } else if (disconnection_time_) {
+      RecordOriginInterruption(*disconnection_time_, event.time);
     }
+    disconnection_time_.reset();
   }
 
   void HandleDisconnection(const ViewerEvent& event) {
     next_frame_index_ = event.value + 1;
     if (connection_ == nullptr || has_new_playback_ || is_slow_) return;
+    disconnection_time_ = event.time;
     relay_failure_ = FindRecentFailure(history_, connection_->detail, event.time);
     if (relay_failure_ != nullptr && relay_failure_->end &&
         *relay_failure_->end < connection_->time) {
@@ -183,16 +189,25 @@ class PlayChecker {
     }
   }
 
-  void RecordFailoverDelay(Duration delay) {
-    if (delay <= report_.max_failover) return;
-    report_.max_failover = delay;
-    report_.slowest_failover_stream = stream_id_;
+  // A viewer whom an origin's failure leaves without bytes reconnects, as after a relay's. One that
+  // the controller has moved finds its plan already logged, under another cause.
+  void RecordOriginInterruption(Duration disconnection_time, Duration time) {
+    const NodeFailure* failure = FindExcusingFailure(disconnection_time, disconnection_time);
+    const auto is_recovery = [](const AuditedState& state) {
+      return state.cause == pb::CAUSE_RELAY_FAILOVER || state.cause == pb::CAUSE_RECONNECT;
+    };
+    if (failure != nullptr && FindConfigEntry(history_.cluster.origins, "origin", failure->node) &&
+        HasState(disconnection_time, time, is_recovery)) {
+      CheckFailoverDelay(*failure, time);
+    }
   }
 
-  void RecordRelayFailover(const NodeFailure& failure, Duration time) {
+  void CheckFailoverDelay(const NodeFailure& failure, Duration time) {
     const Duration delay = time - failure.start;
-    ++report_.failover_count;
-    RecordFailoverDelay(delay);
+    if (delay > report_.max_failover) {
+      report_.max_failover = delay;
+      report_.slowest_failover_stream = stream_id_;
+    }
     if (delay <= kFailoverBound) return;
     AddViolation(
         ViolationKind::kLateFailover, time,
@@ -210,6 +225,7 @@ class PlayChecker {
   const ViewerEvent* stall_ = nullptr;          // Until the stall ends.
   const ViewerEvent* connection_ = nullptr;     // The latest kConnected.
   const NodeFailure* relay_failure_ = nullptr;  // From the disconnection until the next frame.
+  std::optional<Duration> disconnection_time_;  // Likewise.
   bool has_new_playback_ = true;                // The next connection may start at any frame.
   int64_t next_frame_index_ = 0;
 };

@@ -26,8 +26,6 @@ void PrintResult(uint64_t seed, const Result<SimulationResult>& result, bool is_
     fmt::print("seed {}: {}\n", seed, violation);
     if (!is_verbose) break;
   }
-  if (!result->missed_target.empty())
-    fmt::print("note: in seed {}, {}\n", seed, result->missed_target);
   if (is_verbose) {
     fmt::print("seed {}: {} admissions, {} stream changes, history hash {:016x}\n", seed,
                result->admitted_count, result->stream_change_count, result->history_hash);

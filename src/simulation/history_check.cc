@@ -27,7 +27,7 @@ void ExcuseHiddenViewers(const DurableLog& log, History& history) {
              failure.end.value_or(event.time) > event.time - kVanishTimeout;
     };
     if (log.streams().at(event.stream_id)->cause() == pb::CAUSE_VANISH &&
-        std::ranges::any_of(history.failures, is_recent)) {
+        std::ranges::count_if(history.failures, is_recent) > 1) {
       event.kind = ViewerEventKind::kEnded;
     }
   }
@@ -53,11 +53,8 @@ void CheckTargets(const Scenario& scenario, const HistoryReport& report, Simulat
     if (duration > limit)
       world.ReportViolation(fmt::format("{} is {:.3f}", name, ToSeconds(duration)));
   };
-  if (report.max_failover > GetFailoverTarget(scenario)) {
-    world.missed_target =
-        fmt::format("stream {:016x} missed the failover target with {:.3f} s",
-                    report.slowest_failover_stream, ToSeconds(report.max_failover));
-  }
+  check_duration(fmt::format("max_failover_s (stream {:016x})", report.slowest_failover_stream),
+                 report.max_failover, GetFailoverTarget(scenario));
   check_duration("max_admission_outage_s", report.max_admission_outage, 1500ms);
   // A takeover restarts the timeouts of vanished viewers.
   if (scenario.faults.empty()) check_duration("max_reclaim_s", report.max_reclaim, 15s);

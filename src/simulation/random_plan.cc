@@ -128,11 +128,6 @@ class PlanGenerator {
       fault.direction = Choose({kBoth, kBoth, kInbound, kOutbound});
       if (random_.DrawBernoulli(0.5)) {
         fault.peers = {Choose({"controllers", "origins", "relays", "stores", "viewers"})};
-        // To a relay that loses all origins, each of them has failed.
-        const bool is_multiple_failure =
-            fault.peers[0] == "origins" && fault.target.starts_with("relay");
-        if (is_multiple_failure && !plan_.has_overlapping_faults)
-          fault.peers = {Choose(cluster_.origins).name};
       }
     } else if (fault.action == kSetCapacity) {
       const auto [link, rate] = DrawLink();

@@ -15,14 +15,14 @@ using enum ViewerProcess::Progress;
 using Condition = std::function<std::string()>;
 
 constexpr Duration kPollInterval = 250ms;
-// Includes the longest quarantine of a relay.
-constexpr Duration kLeadershipTimeout = 40s;
+constexpr Duration kLeadershipTimeout = 8s;
+constexpr Duration kMaxQuarantineDuration = 32s;
 constexpr Duration kPlaybackTimeout = 10s;
 // On a full link, a resumed stream may have to fill its buffer at its floor rate.
 constexpr Duration kMaxStartupDelay = 120s;
 constexpr Duration kReleaseTimeout = 15s;
-// A series of cache fills, one for each relay, can occupy the origins of a small cluster.
-constexpr Duration kAdmissionTimeout = 10min;
+// Cache fills in progress can occupy the origins of a small cluster.
+constexpr Duration kAdmissionTimeout = 60s;
 
 void RequireWithin(SimulatedWorld& world, Duration timeout, const Condition& condition) {
   const Duration deadline = world.clock.now() + timeout;
@@ -43,7 +43,8 @@ std::string CheckLeaders(SimulatedWorld& world,
   return {};
 }
 
-std::string CheckNodesAreUp(SimulatedWorld& world, const ShardStatus& status) {
+std::string CheckNodesAreUp(SimulatedWorld& world, const ShardStatus& status,
+                            bool permits_quarantine) {
   for (pb::OperatorRecord setting : status.operator_settings) {
     setting.set_is_enabled(false);
     ExecuteOperatorCommand(world, setting);
@@ -51,6 +52,7 @@ std::string CheckNodesAreUp(SimulatedWorld& world, const ShardStatus& status) {
   if (status.is_log_stalled) return "the log is stalled";
   if (!status.operator_settings.empty()) return "an operator's setting remains";
   for (const NodeStatus& node : status.nodes) {
+    if (permits_quarantine && node.availability == NodeAvailability::kDraining) continue;
     if (node.availability != NodeAvailability::kUp)
       return node.record.hello().name() + " is not up";
   }
@@ -81,6 +83,14 @@ std::string CheckLedgerIsEmpty(const ShardStatus& status,
                            usage.backup_spare, usage.floor_sum);
       }
     }
+  }
+  return {};
+}
+
+std::string CheckQueueIsEmpty(const SimulatedWorld& world) {
+  for (const auto& [id, record] : world.log.streams()) {
+    if (record->reservation().state() == pb::STREAM_QUEUED)
+      return fmt::format("stream {:016x} is still queued", id);
   }
   return {};
 }
@@ -152,17 +162,21 @@ void RequireNewViewerPlays(SimulatedWorld& world, uint32_t region_index) {
 }  // namespace
 
 void CheckRecovery(SimulatedWorld& world) {
-  RequireWithin(world, kLeadershipTimeout, [&] {
-    return CheckLeaders(world,
-                        [&](const ShardStatus& status) { return CheckNodesAreUp(world, status); });
-  });
+  for (const bool permits_quarantine : {true, false}) {
+    RequireWithin(world, permits_quarantine ? kLeadershipTimeout : kMaxQuarantineDuration, [&] {
+      return CheckLeaders(world, [&](const ShardStatus& status) {
+        return CheckNodesAreUp(world, status, permits_quarantine);
+      });
+    });
+  }
   RequireWithin(world, kPlaybackTimeout,
                 [&] { return StopPlayingViewers(world, /*permits_startup=*/true); });
   RequireWithin(world, kMaxStartupDelay,
                 [&] { return StopPlayingViewers(world, /*permits_startup=*/false); });
-  // A viewer that vanishes while it is queued is admitted before it is released.
-  RequireWithin(world, world.cluster.admission.default_queue_wait + kReleaseTimeout,
-                [&] { return CheckClusterIsEmpty(world); });
+  // A viewer that vanishes while it is queued has no reservation to release until it is admitted.
+  RequireWithin(world, world.cluster.admission.default_queue_wait,
+                [&] { return CheckQueueIsEmpty(world); });
+  RequireWithin(world, kReleaseTimeout, [&] { return CheckClusterIsEmpty(world); });
   for (uint32_t index = 0; index < world.cluster.regions.size(); ++index) {
     RequireNewViewerPlays(world, index);
   }

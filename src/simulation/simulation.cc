@@ -25,9 +25,7 @@ Result<TitleList> RegisterTitles(const Scenario& scenario, const ClusterConfig& 
 }
 
 SimulationResult SummarizeWorld(SimulatedWorld& world, HistoryReport report) {
-  SimulationResult result{.violations = std::move(world.violations),
-                          .missed_target = std::move(world.missed_target),
-                          .report = std::move(report)};
+  SimulationResult result{.violations = std::move(world.violations), .report = std::move(report)};
   const auto add_to_hash = [&](const std::string& text) {
     result.history_hash = MixBits(result.history_hash + std::hash<std::string>()(text));
   };

@@ -28,8 +28,6 @@ struct SimulationPlan {
 
 struct SimulationResult {
   std::vector<std::string> violations;
-  // Describes a failover that was slower than its target, which is below the promise. May be empty.
-  std::string missed_target;
   uint64_t history_hash = 0;  // Of the log and of the viewers' events.
   int64_t admitted_count = 0;
   int64_t stream_change_count = 0;

@@ -62,5 +62,22 @@ TEST(CacheTest, ReservesTheOriginForAStreamAheadOfTheFill) {
   EXPECT_NE(network.log.at(2).cache_fill_id(), 0);
 }
 
+TEST(CacheTest, ServesSeeksAheadOfTheFillWhileTheOriginsAdmitNobody) {
+  TestNetwork network({.origin_egress = 60_Mbps, .relay_egress = 1500_Mbps});
+  network.planner.SetTitlePinned(network.titles[0], true);
+  network.RunFor(2s);
+  constexpr StreamId kCachedCount = 20;
+  for (StreamId id = 1; id <= kCachedCount; ++id) network.Play(0, network.MakeRequest(0s));
+  network.Saturate();
+  for (StreamId id = 1; id <= kCachedCount; ++id) {
+    ASSERT_NE(network.log.at(id).cache_fill_id(), 0);
+    const PlanOutcome outcome = network.planner.Seek(id, 280s, network.now);
+    ASSERT_EQ(GetRefusalReason(outcome), std::nullopt);
+    network.Confirm(outcome);
+    EXPECT_TRUE(network.log.at(id).has_fetch_schedule());
+  }
+  EXPECT_TRUE(ReferenceLedger(network).FitsCapacity());
+}
+
 }  // namespace
 }  // namespace wavelength

@@ -93,15 +93,20 @@ void ExecuteOperation(TestNetwork& network) {
   }
 }
 
-// The floor does not cover the frames before a switch, so such a stream may be using the spare.
-bool IsSwitchingToFloor(const TestNetwork& network) {
-  return std::ranges::any_of(network.log, [&](const auto& entry) {
-    const pb::Reservation& reservation = entry.second;
-    return reservation.has_fetch_schedule() && reservation.fetch_schedule().lead_us() == 0 &&
-           reservation.splices_size() > 1 &&
-           LedgerTime(reservation.clock_origin_us() + reservation.splices().rbegin()->time_us()) >
-               network.now;
-  });
+// The floor does not cover the frames before a switch, so such a stream may exceed it within the
+// spare. Returns the log with those streams at their floors.
+auto ReduceSwitchingStreamsToFloors(const TestNetwork& network) {
+  auto log = network.log;
+  for (auto& [id, reservation] : log) {
+    if (reservation.has_fetch_schedule() && reservation.fetch_schedule().lead_us() == 0 &&
+        reservation.splices_size() > 1 &&
+        LedgerTime(reservation.clock_origin_us() + reservation.splices().rbegin()->time_us()) >
+            network.now) {
+      reservation.clear_send_schedule();
+      reservation.clear_fetch_schedule();
+    }
+  }
+  return log;
 }
 
 void InjectFault(TestNetwork& network) {
@@ -135,8 +140,9 @@ TEST_P(RandomOperationsTest, KeepEveryResourceWithinCapacityUnderAnySingleFailur
       ASSERT_NO_FATAL_FAILURE(ExecuteOperation(network));
       if (i % 50 != 0) continue;
       const ReferenceLedger reference(network);
-      ASSERT_TRUE(IsSwitchingToFloor(network) ? reference.FitsCapacity()
-                                              : reference.SurvivesAnyFailure());
+      ASSERT_TRUE(reference.FitsCapacity());
+      ASSERT_TRUE(
+          ReferenceLedger(network, ReduceSwitchingStreamsToFloors(network)).SurvivesAnyFailure());
       for (const auto& [resource, load] : reference.ComputeLoads(network.now)) {
         ASSERT_GE(network.planner.GetUsage(resource, network.now).reserved, load);
       }

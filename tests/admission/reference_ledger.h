@@ -10,8 +10,10 @@ namespace wavelength {
 // The load that reservation.proto defines, computed directly and with no slots.
 class ReferenceLedger {
  public:
-  explicit ReferenceLedger(const TestNetwork& network) : network_(network) {
-    for (const auto& [id, reservation] : network.log) {
+  explicit ReferenceLedger(const TestNetwork& network) : ReferenceLedger(network, network.log) {}
+  ReferenceLedger(const TestNetwork& network, const decltype(TestNetwork::log)& log)
+      : network_(network) {
+    for (const auto& [id, reservation] : log) {
       if (!reservation.has_path()) continue;
       const Title& title = *network.planner.Summarize(id).title->title;
       const Rendition& rendition = title.renditions()[reservation.splices().rbegin()->rendition()];

@@ -67,6 +67,17 @@ TEST_F(CapacityCheckerTest, CatchesAnAdmissionThatTakesBackupCapacity) {
               ElementsAre(HasSubstr("needs 10000000 of 9000000 if relay-1 fails")));
 }
 
+TEST_F(CapacityCheckerTest, LetsASuspendedStreamResumeWithinTheSpareButNotPastTheLimit) {
+  LogStream(5s, 2, 4_Mbps, kRelay1, kOrigin1)
+      .mutable_reservation()
+      ->mutable_path()
+      ->set_backup_relay(kRelay0);
+  LogStream(6s, 3, 5_Mbps).set_cause(pb::CAUSE_RESUME);
+  EXPECT_THAT(CountViolations(), IsEmpty());
+  LogStream(7s, 4, Rate(1)).set_cause(pb::CAUSE_SEEK);
+  EXPECT_THAT(CountViolations(), IsOnly("overbooking"));
+}
+
 TEST_F(CapacityCheckerTest, SumsSchedulesAtEachFutureTime) {
   LogBurst(2, 10s);
   LogBurst(3, 13s);
@@ -96,6 +107,14 @@ TEST_F(CapacityCheckerTest, CatchesALateDetection) {
 
 TEST_F(CapacityCheckerTest, CatchesALateRenegotiation) {
   DropCapacity(20600ms, 22100ms);
+  EXPECT_THAT(CountViolations(), IsOnly("late_renegotiation"));
+}
+
+TEST_F(CapacityCheckerTest, ExtendsTheBoundsByWhatAConcurrentFailureTakes) {
+  DropCapacity(20600ms, 23600ms);
+  history.failures.push_back({"relay-1", 20500ms});
+  EXPECT_THAT(CountViolations(), IsEmpty());
+  history.failures.back().node = history.cluster.controllers.emplace_back().name = "controller-0";
   EXPECT_THAT(CountViolations(), IsOnly("late_renegotiation"));
 }
 

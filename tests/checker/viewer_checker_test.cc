@@ -45,6 +45,13 @@ TEST_F(ViewerCheckerTest, CatchesALateFailover) {
   EXPECT_THAT(CountViolations(), IsOnly("late_failover"));
 }
 
+TEST_F(ViewerCheckerTest, TimesAnOriginFailureToTheNextFrameOfAViewerThatReconnects) {
+  FailOver(21500ms, 701);
+  history.failures.back().node = "origin-0";
+  EXPECT_THAT(CountViolations(), IsEmpty());
+  EXPECT_EQ(report.max_failover, 1500ms);
+}
+
 TEST_F(ViewerCheckerTest, CatchesALateFrame) {
   AddStall(30s, 30001ms);
   EXPECT_THAT(CountViolations(), IsOnly("stall"));

@@ -1,5 +1,6 @@
 """Faults on a saturated cluster. run_bench fails if the history checker finds any violation."""
 
+import csv
 import json
 import subprocess
 import time
@@ -62,13 +63,24 @@ def test_old_disk_beside_a_lagging_member_loses_no_admission(run_bench):
     assert report["overbooking_count"] == 0
 
 
-def test_power_loss_of_every_node_loses_only_time(run_bench):
+def test_power_loss_of_every_node_loses_only_time(run_bench, tmp_path):
     scenario = make_scenario(make_fault(8, "power_loss", "all"), make_fault(9, "restart", "all"))
     report = run_bench(
         {**scenario, "duration_s": 25, "measurement_window_s": [24, 25]}, check=False)
     delay_keys = ["stall_count", "late_failover_count", "late_queue_reply_count"]
     assert report["violation_count"] == sum(report[key] for key in delay_keys)
     assert report["min_playing_count"] > 300
+
+    # A queue reply may be late only because of the outage, and must come soon after it.
+    deadlines = {}
+    for history_file in (tmp_path / "output/history").glob("viewers-*.csv"):
+        for row in csv.DictReader(history_file.read_text().splitlines()):
+            seconds = int(row["time_us"]) / 1e6
+            assert seconds <= deadlines.pop(row["viewer"], seconds), row
+            if row["event"] == "queued":
+                deadlines[row["viewer"]] = max(
+                    seconds + int(row["value"]) / 1e6, 8 + report["max_admission_outage_s"] + 3)
+    assert min(deadlines.values(), default=25) >= 25
 
 
 def test_rolling_restart_stalls_nobody(start_cluster, tmp_path):

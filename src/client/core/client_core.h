@@ -50,6 +50,7 @@ class ClientCore final : private PlayoutListener {
   Bytes GetFreeSpace() const { return std::max(request_.buffer_size - buffer().level(), 0_B); }
   const PlayoutBuffer& buffer() const { return playout_.buffer(); }
   bool is_playing() const { return playout_.is_playing(); }
+  bool is_stalled() const { return phase_ == Phase::kReceiving && !is_clock_running(); }
   bool is_clock_running() const { return playout_.is_clock_running(); }
   bool is_paused() const { return is_pause_requested_; }
   bool is_queued() const { return phase_ == Phase::kQueued; }

@@ -121,8 +121,11 @@ void StreamClient::HandleReadable() {
 }
 
 void StreamClient::ReadMedia() {
+  if (connection_) core_.AdvancePlayout(ReadClock());
   while (connection_) {
-    const size_t max_size = applies_backpressure_ ? core_.GetFreeSpace().count() : SIZE_MAX;
+    // The relay's schedule does not know of a stall, so its backlog can exceed the buffer.
+    const bool is_limited = applies_backpressure_ || core_.is_stalled();
+    const size_t max_size = is_limited ? core_.GetFreeSpace().count() : SIZE_MAX;
     SetPolling(max_size > 0);
     if (max_size == 0 || !ReadOnce(max_size)) return;
   }

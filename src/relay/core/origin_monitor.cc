@@ -8,6 +8,8 @@ namespace {
 // Below the window of NodeMessage.reachable_peers.
 constexpr Duration kIdleKeepaliveInterval = 1500ms;
 constexpr Duration kReconnectInterval = 250ms;
+constexpr Duration kKeepaliveTimeout = kOriginSilenceTimeout - kOriginKeepaliveInterval;
+constexpr Duration kMaxRoundTrip = 100ms;
 
 }  // namespace
 
@@ -42,8 +44,14 @@ bool OriginMonitor::IsDown(const std::string& origin) const {
 }
 
 std::vector<std::string> OriginMonitor::Poll(Instant now) {
+  // If this relay is the one that is cut off, the backups must not time out one after another.
+  const bool has_unanswered_keepalive = std::ranges::any_of(origins_, [&](const auto& entry) {
+    return !entry.second.is_down &&
+           entry.second.timeout_time < now + kKeepaliveTimeout - kMaxRoundTrip;
+  });
   std::vector<std::string> silent_origins;
   for (auto& [name, origin] : origins_) {
+    if (has_unanswered_keepalive && !origin.is_down) origin.keepalive_time = now;
     if (now >= origin.timeout_time) {
       silent_origins.push_back(name);
     } else if (now >= origin.keepalive_time && origin.timeout_time == Instant::max()) {
@@ -54,7 +62,7 @@ std::vector<std::string> OriginMonitor::Poll(Instant now) {
 }
 
 void OriginMonitor::RequestKeepalive(const std::string& name, Origin& origin, Instant now) {
-  origin.timeout_time = now + kOriginSilenceTimeout - kOriginKeepaliveInterval;
+  origin.timeout_time = now + kKeepaliveTimeout;
   effects_.SendRead(name, RangeRead{});
 }
 

@@ -48,7 +48,6 @@ struct SimulatedWorld {
   DurableLog log;
   std::vector<ViewerEvent> viewer_events;
   std::vector<std::string> violations;
-  std::string missed_target;
   std::map<std::string, SimulatedHost> hosts;
   std::map<int64_t, SimulatedHost*> viewer_hosts;
 };
