@@ -76,6 +76,21 @@ With 35%, viewers first collapsed to 4,420: a request that the few caching relay
 waited at the head of the region's queue. It now waits for its origin. Relay egress fills to only
 about half in a premiere, because its viewers reach each demanding scene together.
 
+## On the testbed
+
+`wavelength bench`, `byte_scale` 1/16, a shared machine, one run each, a relay kill after the window,
+no violation:
+
+| Scenario | `profile` | Played | `peak` | Ratio |
+|---|---|---|---|---|
+| `full_relays.toml` | 19,438 | 89.6% | 9,470 | 2.05 |
+| The same on real traces | 18,602 | 86.9% | 9,274 | 2.01 |
+| `full_origins.toml` | 17,532 | 85.9% | | |
+| `premiere.toml` | 11,608 | | | |
+
+The `peak` figures come from running all four `full_relays` clusters at once. That overloaded the
+machine: both `profile` runs had hundreds or thousands of violations, and were repeated alone.
+
 ## Still short
 
 - Cold, with Zipf titles, 40 origins and no cache fills, 79% is played. The origins of the most
