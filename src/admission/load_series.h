@@ -85,8 +85,13 @@ void AddSeries(std::span<const LoadUnits> values, int sign, std::span<LoadUnits>
 // Raises each maxima[i] to floor + excess[i], where `excess` continues with zeros.
 void RaiseSeries(LoadUnits floor, std::span<const LoadUnits> excess, std::span<LoadUnits> maxima);
 
-// Each element of the result is the maximum of the corresponding block of `slots`.
+// Each element of the result is the maximum of the corresponding block of `slots`, which are not
+// negative.
 void ComputeBlockMaxima(std::span<const LoadUnits> slots, std::span<LoadUnits> maxima);
+
+// Adds `sign` times the excess of `load` to `sum`, which is at least as long, and updates its peaks
+// in the same pass.
+void AddSlotExcess(const SlotLoad& load, int sign, SlotLoad& sum);
 
 // Lowers each element of `blocks` by the minimum of the corresponding block of `slots`, down to 0.
 void SubtractBlockMinima(std::span<const LoadUnits> slots, std::span<LoadUnits> blocks);

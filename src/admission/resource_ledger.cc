@@ -41,9 +41,7 @@ void ResourceLedger::AddLoad(const SlotLoad& load, int sign) {
   reserved_.peaks.floor += sign * load.floor();
   ExtendSeries(reserved_.excess, load.excess.size());
   ExtendSeries(reserved_.peaks.excess, load.peaks.excess.size());
-  AddSeries(load.excess, sign, reserved_.excess);
-  ComputeBlockMaxima(reserved_.excess,
-                     std::span(reserved_.peaks.excess).first(load.peaks.excess.size()));
+  AddSlotExcess(load, sign, reserved_);
   cached_peak_load_ = reserved_.peaks.FindPeak();
 }
 

@@ -28,6 +28,11 @@ LogWriter::LogWriter(LeaderContext& context, uint64_t last_sequence)
       sealed_at_(context.now),
       retry_time_(context.now) {}
 
+std::shared_ptr<pb::LogBatch> LogWriter::MakeArenaBatch() {
+  const auto arena = std::make_shared<google::protobuf::Arena>();
+  return {arena, google::protobuf::Arena::CreateMessage<pb::LogBatch>(arena.get())};
+}
+
 LogWriter::QueuedBatch& LogWriter::GetOpenBatch() {
   if (batches_.empty() || batches_.back().is_sealed ||
       batches_.back().byte_count >= kTargetBatchBytes) {

@@ -46,8 +46,12 @@ class LogWriter {
   int64_t entry_count() const { return entry_count_; }
 
  private:
+  // Another thread frees the batch. Records are copied to its arena, so that the core thread frees
+  // their many small allocations itself and reuses them while they are in cache.
+  static std::shared_ptr<pb::LogBatch> MakeArenaBatch();
+
   struct QueuedBatch {
-    std::shared_ptr<pb::LogBatch> batch = std::make_shared<pb::LogBatch>();
+    std::shared_ptr<pb::LogBatch> batch = MakeArenaBatch();
     size_t byte_count = 0;
     std::vector<Callback> callbacks;
     bool is_sealed = false;

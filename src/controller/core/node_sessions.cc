@@ -12,6 +12,10 @@ constexpr Duration kDemandLifetime = 50ms;
 constexpr Duration kAcknowledgementTimeout = 400ms;
 // A node that neither this controller nor a data peer has seen for this long is down.
 constexpr Duration kDownTimeout = 2s;
+// After a takeover, each relay's first answer reports all of its streams. Calls wait for as long as
+// such answers arrive at most this far apart, and no longer than kMaxSettleTime.
+constexpr Duration kMaxFirstAnswerGap = 150ms;
+constexpr Duration kMaxSettleTime = 1500ms;
 constexpr size_t kMaxSilentNodesPerCommand = 64;
 constexpr Duration kLedgerTimeAdoptionPeriod = 3s;
 
@@ -26,7 +30,8 @@ void SetStreamGeneration(StreamId id, uint64_t generation, pb::StreamGeneration&
 
 }  // namespace
 
-NodeSessions::NodeSessions(LeaderContext& context, LogWriter& log) : context_(context), log_(log) {
+NodeSessions::NodeSessions(LeaderContext& context, LogWriter& log)
+    : context_(context), log_(log), settle_deadline_(context.start_time + kAcknowledgementTimeout) {
   while (sessions_.size() < context.nodes.size()) sessions_.emplace_back().last_seen = context.now;
 }
 
@@ -120,6 +125,10 @@ void NodeSessions::HandleAcknowledgement(NodeIndex node, uint64_t sequence) {
   }
   if (IsUp(node) || IsOverdue(session)) return;
 
+  if (!HasSettled()) {
+    settle_deadline_ = std::clamp<Instant>(context_.now + kMaxFirstAnswerGap, settle_deadline_,
+                                           context_.start_time + kMaxSettleTime);
+  }
   SetReachability(node, NodeAvailability::kUp);
   // The next command releases whatever stale streams the node has just reported.
   for (const CapacityHold& hold : std::exchange(session.unconfirmed_holds, {})) {
@@ -159,8 +168,7 @@ bool NodeSessions::IsOverdue(const Session& session) const {
 }
 
 bool NodeSessions::HasSettled() const {
-  return up_count_ == sessions_.size() ||
-         context_.now - context_.start_time > kAcknowledgementTimeout;
+  return up_count_ == sessions_.size() || context_.now > settle_deadline_;
 }
 
 void NodeSessions::MarkUnreachable(NodeIndex node) {

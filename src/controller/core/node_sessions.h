@@ -97,6 +97,7 @@ class NodeSessions {
   std::optional<PeerSelection> peer_selection_;
   uint64_t peer_revision_ = 1;
   size_t up_count_ = 0;
+  Instant settle_deadline_;
 };
 
 }  // namespace wavelength

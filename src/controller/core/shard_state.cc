@@ -60,6 +60,7 @@ StreamEntry& ShardState::AddStream(StreamId id, std::string viewer, uint64_t quo
   const auto [position, is_new] = streams_.try_emplace(id, std::make_unique<StreamEntry>());
   WL_CHECK(is_new);
   StreamEntry& entry = *position->second;
+  entry.id = id;
   entry.viewer = std::move(viewer);
   entry.quota_key = quota_key;
   ++state_counts_[entry.state];

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/intrusive/list_hook.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 #include <memory>
@@ -24,6 +25,7 @@ struct StreamRevision {
 
 // What the controller knows about a stream beyond the planner's reservation.
 struct StreamEntry {
+  StreamId id = 0;
   // These reflect the log: unlike the planner, they do not show a pending change.
   StreamRevision revision;
   pb::StreamState state = pb::STREAM_ENDED;  // Until the first record is durable.
@@ -39,6 +41,9 @@ struct StreamEntry {
   Instant last_heard;
   Instant last_seen_on_relay;  // When its relay last reported it or accepted a plan.
   Instant next_check = Instant::max();
+  // Links the connected streams of one relay.
+  boost::intrusive::list_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>
+      connection_hook;
 };
 
 // The state of a shard that its log determines. A standby builds it by replay; the leader changes

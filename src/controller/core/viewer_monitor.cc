@@ -12,12 +12,23 @@ constexpr int kMaxChecksPerCall = 2000;
 
 ViewerMonitor::ViewerMonitor(LeaderContext& context)
     : context_(context), earliest_last_heard_(context.now) {
-  for (const auto& [id, entry] : context.state.streams()) SetConnected(id, *entry, false);
+  inherited_streams_.reserve(context.state.streams().size());
+  for (const auto& [id, entry] : context.state.streams()) inherited_streams_.push_back(id);
+}
+
+void ViewerMonitor::ScheduleInheritedChecks() {
+  for (int count = 0; count < kMaxChecksPerCall && !inherited_streams_.empty(); ++count) {
+    const StreamId id = inherited_streams_.back();
+    inherited_streams_.pop_back();
+    if (StreamEntry* entry = context_.state.FindStream(id)) {
+      ScheduleCheck(id, *entry, std::min(GetVanishTime(*entry), GetParkTime(id, *entry)));
+    }
+  }
 }
 
 void ViewerMonitor::SetConnected(StreamId id, StreamEntry& entry, bool is_connected) {
-  if (is_connected && !entry.is_connected) connected_by_relay_[*entry.relay].insert(id);
-  if (!is_connected && entry.is_connected) connected_by_relay_[*entry.relay].erase(id);
+  if (is_connected && !entry.is_connected) connected_by_relay_[*entry.relay].push_back(entry);
+  if (!is_connected) entry.connection_hook.unlink();
   if (is_connected) entry.unused_plan.reset();
   entry.is_connected = is_connected;
   entry.last_heard = context_.now;
@@ -25,9 +36,8 @@ void ViewerMonitor::SetConnected(StreamId id, StreamEntry& entry, bool is_connec
 }
 
 void ViewerMonitor::DisconnectRelay(NodeIndex relay) {
-  for (const StreamId id : std::exchange(connected_by_relay_[relay], {})) {
-    SetConnected(id, *context_.state.FindStream(id), false);
-  }
+  ConnectionList& streams = connected_by_relay_[relay];
+  while (!streams.empty()) SetConnected(streams.front().id, streams.front(), false);
 }
 
 void ViewerMonitor::ScheduleCheck(StreamId id, StreamEntry& entry, Instant time) {
@@ -50,6 +60,7 @@ Instant ViewerMonitor::GetParkTime(StreamId id, const StreamEntry& entry) const 
 }
 
 std::vector<ExpiredStream> ViewerMonitor::CollectExpiredStreams() {
+  ScheduleInheritedChecks();
   for (const auto& [relay, streams] : connected_by_relay_) {
     if (!streams.empty() && context_.nodes[relay].reachability == NodeAvailability::kDown) {
       DisconnectRelay(relay);

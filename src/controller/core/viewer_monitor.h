@@ -1,6 +1,6 @@
 #pragma once
 
-#include <boost/unordered/unordered_flat_set.hpp>
+#include <boost/intrusive/list.hpp>
 #include <queue>
 
 #include "controller/core/leader_context.h"
@@ -30,14 +30,23 @@ class ViewerMonitor {
 
  private:
   using Check = std::pair<Instant, StreamId>;
+  using ConnectionList = boost::intrusive::list<
+      StreamEntry,
+      boost::intrusive::member_hook<StreamEntry, decltype(StreamEntry::connection_hook),
+                                    &StreamEntry::connection_hook>,
+      boost::intrusive::constant_time_size<false>>;
 
+  void ScheduleInheritedChecks();
   void ScheduleCheck(StreamId id, StreamEntry& entry, Instant time);
   Instant GetVanishTime(const StreamEntry& entry) const;
   Instant GetParkTime(StreamId id, const StreamEntry& entry) const;
 
   LeaderContext& context_;
   std::priority_queue<Check, std::vector<Check>, std::greater<>> checks_;
-  std::map<NodeIndex, boost::unordered_flat_set<StreamId>> connected_by_relay_;
+  std::map<NodeIndex, ConnectionList> connected_by_relay_;
+  // The former leader's streams that have no check yet. Most are reported as connected before
+  // their turn, and then need none.
+  std::vector<StreamId> inherited_streams_;
   Instant earliest_last_heard_;
 };
 

@@ -1,5 +1,7 @@
 #include "controller/driver/core_runner.h"
 
+#include <sys/resource.h>
+
 #include <future>
 
 #include "base/check.h"
@@ -13,12 +15,17 @@ constexpr Duration kMaxFlushInterval = 5ms;
 // Lets jobs accumulate, so that they share wakeups and commands.
 constexpr Duration kMinIdleTurnTime = 500us;
 constexpr std::string_view kOverloadMessage = "the controller is overloaded";
+constexpr int kSerialThreadNiceValue = -10;
+
+// Every call passes through the core thread and the output thread, so the many server threads must
+// not preempt them. Has no effect unless RLIMIT_NICE or CAP_SYS_NICE permits it.
+void RaiseThreadPriority() { setpriority(PRIO_PROCESS, gettid(), kSerialThreadNiceValue); }
 
 }  // namespace
 
 struct CoreRunner::PendingCall {
   std::function<void(CallId)> start;
-  StreamReply reply;
+  std::optional<StreamReply> reply;
   AsyncEvent replied;
 };
 
@@ -81,31 +88,45 @@ Task<StreamReply> CoreRunner::AwaitReply(CorePriority priority,
     call->start(last_call_id_);
   };
   if (!queue_.TryPush(priority, std::move(job), ReadClock())) {
-    call->reply.problem =
+    call->reply.emplace().problem =
         MakeTransientProblem(ProblemReason::kOverloaded, std::string(kOverloadMessage));
   } else {
     co_await call->replied.WaitIndefinitely();
   }
-  co_return std::move(call->reply);
+  co_return std::move(*call->reply);
 }
 
 void CoreRunner::RunCore(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "core");
+  RaiseThreadPriority();
+  PostFunction(output_loop_.executor(), RaiseThreadPriority);
   while (!stop.stop_requested()) {
     std::vector<CoreQueue::Job> jobs = queue_.TakeJobs(kMaxFlushInterval);
     const Instant start_time = ReadClock();
     for (const CoreQueue::Job& job : jobs) job();
     if (has_dropped_call_.exchange(false)) core_.HandleDroppedCalls();
     core_.Flush(ReadClock(), ReadUnixTime());
-    if (!jobs.empty() || !outputs_.empty()) {
+    if (!jobs.empty() || !output_.replied_calls.empty() || !output_.command_sizes.empty()) {
+      TurnOutput output{std::exchange(output_.replied_calls, {}), output_.command_sizes,
+                        output_.command_data};
+      output_.command_sizes.clear();
+      output_.command_data.clear();
       // The other thread wakes the receivers and frees the jobs' messages.
-      PostFunction(output_loop_.executor(),
-                   [jobs = std::move(jobs), outputs = std::exchange(outputs_, {})] {
-                     for (const auto& output : outputs) output();
-                   });
+      PostFunction(
+          output_loop_.executor(),
+          [this, jobs = std::move(jobs), output = std::move(output)] { DeliverOutput(output); });
     }
     if (queue_.IsEmpty()) std::this_thread::sleep_until(start_time + kMinIdleTurnTime);
   }
+}
+
+void CoreRunner::DeliverOutput(const TurnOutput& output) {
+  std::string_view data = output.command_data;
+  for (const auto& [connection, size] : output.command_sizes) {
+    nodes_.SendCommand(connection, data.substr(0, size));
+    data.remove_prefix(size);
+  }
+  for (const auto& call : output.replied_calls) call->replied.Notify();
 }
 
 Task<> CoreRunner::RunAppend(std::shared_ptr<const pb::LogBatch> batch) {
@@ -127,18 +148,16 @@ void CoreRunner::PushStoreResult(CoreQueue::Job job) {
 }
 
 void CoreRunner::SendReply(CallId call, StreamReply reply) {
-  auto pending = pending_calls_.extract(call);
-  WL_CHECK(!pending.empty());
-  outputs_.emplace_back([call = std::move(pending.mapped()), reply = std::move(reply)]() mutable {
-    call->reply = std::move(reply);
-    call->replied.Notify();
-  });
+  const auto pending = pending_calls_.find(call);
+  WL_CHECK(pending != pending_calls_.end());
+  pending->second->reply.emplace(std::move(reply));
+  output_.replied_calls.push_back(std::move(pending->second));
+  pending_calls_.erase(pending);
 }
 
 void CoreRunner::SendCommand(ConnectionId connection, const pb::NodeCommand& command) {
-  outputs_.emplace_back([this, connection, data = command.SerializeAsString()] {
-    nodes_.SendCommand(connection, data);
-  });
+  command.AppendToString(&output_.command_data);
+  output_.command_sizes.emplace_back(connection, command.GetCachedSize());
 }
 
 void CoreRunner::AppendBatch(std::shared_ptr<const pb::LogBatch> batch) {

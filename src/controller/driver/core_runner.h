@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <thread>
 
 #include "controller/core/controller_core.h"
@@ -37,8 +38,17 @@ class CoreRunner final : ControllerEffects {
  private:
   struct PendingCall;
 
+  // The effects of one turn of the core. Memory that another thread frees returns to the core
+  // thread out of cache, so they take a few allocations in all instead of some for each effect.
+  struct TurnOutput {
+    std::vector<std::shared_ptr<PendingCall>> replied_calls;
+    std::vector<std::pair<ConnectionId, size_t>> command_sizes;
+    std::string command_data;  // The serialized commands, concatenated.
+  };
+
   Task<StreamReply> AwaitReply(CorePriority priority, std::function<void(CallId)> start_call);
   void RunCore(const std::stop_token& stop);
+  void DeliverOutput(const TurnOutput& output);
   Task<> RunAppend(std::shared_ptr<const pb::LogBatch> batch);
   Task<> RunRead(uint64_t sequence);
   void PushStoreResult(CoreQueue::Job job);
@@ -59,10 +69,10 @@ class CoreRunner final : ControllerEffects {
   // Used only by core_thread_.
   ControllerCore core_;
   CallId last_call_id_ = 0;
-  std::unordered_map<CallId, std::shared_ptr<PendingCall>> pending_calls_;
-  std::vector<std::function<void()>> outputs_;  // The effects of the current turn.
+  boost::unordered_flat_map<CallId, std::shared_ptr<PendingCall>> pending_calls_;
+  TurnOutput output_;
 
-  EventLoop output_loop_{"output"};  // Runs outputs_ and the requests to the store.
+  EventLoop output_loop_{"output"};  // Delivers output_ and runs the requests to the store.
   std::jthread core_thread_;
 };
 

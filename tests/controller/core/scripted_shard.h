@@ -21,6 +21,7 @@ struct ScriptedNode {
   std::vector<pb::NodeCommand> commands;
   std::vector<pb::NodeCommand> unanswered_commands;
   std::vector<pb::StreamReport> next_reports;
+  std::vector<pb::ShareNotice> share_notices;  // Of other shards; the answer to each notice.
 };
 
 // A controller core whose effects wait until ScriptedShard delivers them.
@@ -46,7 +47,9 @@ class ScriptedController final : public ControllerEffects {
 // Controller 0 leads at first.
 class ScriptedShard {
  public:
-  explicit ScriptedShard(int relay_count = 3, Rate relay_rate = 1_Gbps) {
+  explicit ScriptedShard(int relay_count = 3, Rate relay_rate = 1_Gbps,
+                         ControllerOptions options = {})
+      : options_(std::move(options)) {
     GeneratedCatalogSpec spec;
     spec.min_duration = spec.max_duration = 300s;
     titles_.Put({GenerateTitles(spec).value().front(), {"origin-0", "origin-1"}});
@@ -59,7 +62,8 @@ class ScriptedShard {
   }
 
   void RestartController(size_t index) {
-    ControllerOptions options{.name = fmt::format("controller-{}", index)};
+    ControllerOptions options = options_;
+    options.name = fmt::format("controller-{}", index);
     options.admission.default_queue_wait = 0s;
     options.admission.pause_timeout = 20s;
     options.min_snapshot_interval = 20;
@@ -163,11 +167,15 @@ class ScriptedShard {
       link->set_limit_bps(node.link_rate.count());
     }
     for (const auto& report : std::exchange(node.next_reports, {})) *message.add_reports() = report;
+    if (command.has_share_notice()) {
+      message.mutable_share_notices()->Add(node.share_notices.begin(), node.share_notices.end());
+    }
     for (const std::string& peer : command.unreachable_peers()) {
       if (GetNode(peer).is_seen_by_peers) message.add_reachable_peers(peer);
     }
   }
 
+  ControllerOptions options_;
   TitleRegistry titles_;
   CallId last_call_id_ = 0;
 };
