@@ -43,9 +43,7 @@ bool BatchReplanner::MayUpgrade(const PlannedStream& stream, ExpectedLoads& expe
   const Reservation& reservation = stream.reservation;
   if (state_.now() >= reservation.clock_origin + reservation.send->GetEndPoint().time) return false;
   // During a startup the clock does not tell the playout position, and the new plan could idle.
-  if (state_.now() <
-      reservation.clock_origin + reservation.GetStartPoint().time + reservation.startup_delay)
-    return false;
+  if (state_.now() < reservation.GetStartupEndTime()) return false;
   if (IsLagging(stream)) return true;
 
   const Rate added_rate = stream.ladder[stream.renditions.best].mean_rate() -

@@ -9,7 +9,7 @@ namespace {
 // Longer than the interval at which a waiting stream is retried.
 constexpr Duration kClosureDuration = 1500ms;
 
-// A limit that changes by this fraction blocks upgrades for this long.
+// A limit that falls by this fraction blocks upgrades for this long.
 constexpr double kHoldDownThreshold = 0.1;
 constexpr Duration kHoldDownDuration = 15s;
 
@@ -43,7 +43,8 @@ void Ledger::SetBudget(ResourceId id, int64_t measured, int64_t limit) {
   budget.limit = scale_.ConvertCapacity(limit);
   if (std::abs(budget.limit - budget.limit_at_hold_down) >
       kHoldDownThreshold * budget.limit_at_hold_down) {
-    if (budget.limit_at_hold_down > 0) StartHoldDown(id);
+    // The node has already held an increase down.
+    if (budget.limit < budget.limit_at_hold_down) StartHoldDown(id);
     budget.limit_at_hold_down = budget.limit;
   }
 }
@@ -123,6 +124,12 @@ std::span<float> Ledger::GetBackupShares(NodeIndex node) {
 
 void Ledger::CloseToAdmissions(ResourceId id) {
   GetResource(id).budget.closed_until = now_ + kClosureDuration;
+}
+
+void Ledger::CloseToAdmissionsAndUpgrades(ResourceId id) {
+  CloseToAdmissions(id);
+  ResourceBudget& budget = GetResource(id).budget;
+  budget.hold_down_until = std::max(budget.hold_down_until, budget.closed_until);
 }
 
 void Ledger::StartHoldDown(ResourceId link) {

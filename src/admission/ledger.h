@@ -18,7 +18,7 @@ struct ResourceBudget {
   LedgerTime closed_until = LedgerTime::min();
   // The arrival of the oldest request that is queued for this origin link. Later ones must wait.
   LedgerTime first_arrival_time = LedgerTime::max();
-  // Until then, the limit has changed too recently for an upgrade.
+  // Until then, the limit has fallen too recently for an upgrade.
   LedgerTime hold_down_until = LedgerTime::min();
   LoadUnits limit_at_hold_down = 0;
   // When the measurement last fell, or a change with priority over admissions last added load.
@@ -90,6 +90,7 @@ class Ledger {
 
   // Keeps new admissions off the resource for a short time. The caller repeats it while it waits.
   void CloseToAdmissions(ResourceId id);
+  void CloseToAdmissionsAndUpgrades(ResourceId id);
   void StartHoldDown(ResourceId link);
   void AddUnmeasuredDemand(ResourceId link, LoadUnits load);
   // By how much the reserved load falls for good within kLoadDeclineTime, as startups end.

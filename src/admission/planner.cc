@@ -158,10 +158,7 @@ PlanOutcome Planner::Continue(const StreamProgress& progress, std::optional<Node
   }
   if (auto failure = PlanContinuation(state, stream, position, failed_relay)) {
     // The viewer will ask again, and has priority over admissions and upgrades.
-    if (failure->resource) {
-      state.ledger.CloseToAdmissions(*failure->resource);
-      state.ledger.StartHoldDown(*failure->resource);
-    }
+    if (failure->resource) state.ledger.CloseToAdmissionsAndUpgrades(*failure->resource);
     return MakeRefusal(*failure);
   }
   return StreamChange{stream.id, cause, position.GetClockMode(),

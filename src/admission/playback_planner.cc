@@ -139,7 +139,8 @@ PlacementFailure PlanContinuation(PlannerState& state, const PlannedStream& stre
       rules.required_relay = path.relay;
       if (!PlanRendition(state, edit, position, position.rendition(), rules)) return std::nullopt;
     }
-  } else if (stream.reservation.send && position.offset > 0_B) {
+  } else if (stream.reservation.send && position.offset > 0_B &&
+             state.now() >= stream.reservation.GetStartupEndTime()) {
     // An interrupted playback recovers as a failover does. Its origin's failure may have used the
     // spare.
     rules.priority = Priority::kUrgent;

@@ -16,6 +16,8 @@ constexpr double kSevereFloorFraction = 0.8;
 constexpr Duration kMaxTimeWithoutProgress = 700ms;
 // Under severe floors, this much of the limit is too large an excess to wait for other changes.
 constexpr double kMaxToleratedExcessFraction = 0.1;
+// After a drop that requires suspensions, reads of the former plans delay others by up to this.
+constexpr Duration kBacklogDrainTime = 1500ms;
 // The selected streams could release this multiple of the overcommitment, and this many are added.
 constexpr int64_t kSelectionFactor = 3;
 constexpr size_t kExtraSelectedCount = 16;
@@ -67,22 +69,15 @@ class LinkRelief {
     ApplyStep(&LinkRelief::MoveStream);
   }
 
-  // Removes streams until the floors, and so the lowest renditions, fit.
-  void ShedFloors(std::vector<StreamChange>& other_changes) {
-    const auto floors_fit = [&] {
-      return resource_.load.reserved().floor() <= resource_.budget.limit;
-    };
+  // Removes paused streams and cache fills until the floors fit.
+  void ShedIdleFloors(std::vector<StreamChange>& other_changes) {
     for (const StreamTableEntry& entry : state_.streams.entries()) {
-      if (floors_fit()) return;
+      if (FitsFloors()) return;
       if (!UsesLink(entry, link_) || entry.is_playing || entry.is_pending) continue;
       other_changes.push_back(entry.is_cache_fill
                                   ? EndStream(state_, *entry.stream, pb::CAUSE_CACHE_EVICTION)
                                   : ParkStream(state_, *entry.stream, pb::CAUSE_CAPACITY_DROP));
     }
-    SortCandidates([](const Candidate& candidate) {
-      return candidate.reported->stream->reservation.send_floor;
-    });
-    SuspendUntil(floors_fit);
   }
 
   void LowerRenditions() {
@@ -93,13 +88,23 @@ class LinkRelief {
     DowngradeCandidates();
   }
 
-  void SuspendLargestStreams() {
-    SortCandidates([](const Candidate& candidate) { return candidate.contribution.rate; });
-    SuspendUntil([&] { return IsCleared(); });
+  // Starts with the streams that would stall anyway, and continues with the largest.
+  void SuspendStreams() {
+    SortCandidates([](const Candidate& candidate) {
+      const ReportedStream& reported = *candidate.reported;
+      return std::pair(
+          EstimateBufferedTime(reported.stream->ladder, reported.position) < kBacklogDrainTime,
+          candidate.contribution.rate);
+    });
+    for (const Candidate& candidate : candidates_) {
+      if (IsCleared()) return;
+      Suspend(*candidate.reported);
+    }
   }
 
   bool IsCleared() { return resource_.FindOvercommitment() <= 0; }
   bool IsFarOvercommitted() {
+    if (!FitsFloors()) return true;
     return HasSevereFloors() &&
            resource_.FindOvercommitment() > kMaxToleratedExcessFraction * resource_.budget.limit;
   }
@@ -149,6 +154,7 @@ class LinkRelief {
     return position;
   }
 
+  bool FitsFloors() const { return resource_.load.reserved().floor() <= resource_.budget.limit; }
   bool HasSevereFloors() const {
     return resource_.load.reserved().floor() > kSevereFloorFraction * resource_.budget.limit;
   }
@@ -277,19 +283,13 @@ class LinkRelief {
     }
   }
 
-  void SuspendUntil(auto is_done) {
-    for (const Candidate& candidate : candidates_) {
-      if (is_done()) return;
-      ReportedStream& reported = *candidate.reported;
-      if (!IsChangeable(reported)) continue;
-      const PlannedStream& stream = *reported.stream;
-      const bool may_move = stream.is_stock_player && stream.reservation.path.relay == link_.node;
-      if (!may_move || !MoveToOtherRelay(reported)) {
-        state_.streams.Replace(stream,
-                               DraftStopped(stream, pb::STREAM_SUSPENDED, reported.position));
-      }
-      reported.RecordChange(pb::CAUSE_CAPACITY_DROP);
+  void Suspend(ReportedStream& reported) {
+    const PlannedStream& stream = *reported.stream;
+    const bool may_move = stream.is_stock_player && stream.reservation.path.relay == link_.node;
+    if (!may_move || !MoveToOtherRelay(reported)) {
+      state_.streams.Replace(stream, DraftStopped(stream, pb::STREAM_SUSPENDED, reported.position));
     }
+    reported.RecordChange(pb::CAUSE_CAPACITY_DROP);
   }
 
   PlannerState& state_;
@@ -362,14 +362,14 @@ void Renegotiator::ClearOvercommitments(std::span<ReportedStream> streams,
 
     LinkRelief relief(state_, link, streams);
     relief.KeepRenditions();
-    relief.ShedFloors(other_changes);
+    relief.ShedIdleFloors(other_changes);
     relief.LowerRenditions();
     if (resource.FindOvercommitment() < initial_excess)
       overcommitment.last_progress_time = state_.now();
     if (relief.IsFarOvercommitted() ||
         state_.now() - overcommitment.last_progress_time > kMaxTimeWithoutProgress) {
       // The downgrades have changed the peak, and each stream's part in it.
-      LinkRelief(state_, link, streams).SuspendLargestStreams();
+      LinkRelief(state_, link, streams).SuspendStreams();
     }
   }
 }

@@ -45,6 +45,10 @@ struct Reservation {
   }
   uint32_t rendition() const { return splices.empty() ? 0 : splices.back().rendition; }
   SchedulePoint GetStartPoint() const { return send ? send->prefix.front() : stopped_position; }
+  // Requires a send schedule.
+  LedgerTime GetStartupEndTime() const {
+    return clock_origin + GetStartPoint().time + startup_delay;
+  }
 };
 
 // The renditions that a client's buffer and access rate permit. Index 0 is the top rendition.

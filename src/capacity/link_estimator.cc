@@ -105,7 +105,7 @@ void LinkEstimator::StartProbe(const LinkSample& sample) {
                           : std::min(limit_.ScaleBy(kRecoveryRequiredRatio), configured_);
       goal.is_remeasurement = true;
       next_remeasurement_time_ = now + kRemeasurementInterval;
-      recovery_start_.reset();
+      PostponeRecovery(now);
     } else if (now >= next_recovery_probe_time_) {
       goal.offered = limit_.ScaleBy(kRecoveryOfferedRatio);
       goal.required = limit_;
@@ -140,7 +140,7 @@ void LinkEstimator::HandlePass(const ProbeGoal& goal, const ProbeResult& result,
       recovery_start_ = recovery_start_.value_or(now);
       next_remeasurement_time_ = now + kRemeasurementInterval;  // It must not bypass the hold-down.
     } else if (result.undelivered_padding > limit_ * kMinBacklogTime) {
-      recovery_start_.reset();
+      PostponeRecovery(now);
     }
   }
   if (goal.required >= ComputeTarget()) raise_delay_ = {};
@@ -179,6 +179,11 @@ void LinkEstimator::HandleLowerBound(Rate rate, Instant now) {
   measured_ = std::min({rate, (rate + demand_) / 2, ComputeTarget()});
   next_raise_time_ = now + raise_delay_;
   raise_delay_ = std::clamp(raise_delay_ * 2, kLoadedProbeInterval, kMaxRaiseDelay);
+}
+
+// One low probe may be noise, so it costs only a part of a long hold-down.
+void LinkEstimator::PostponeRecovery(Instant now) {
+  if (recovery_start_ && (*recovery_start_ += kMinHoldDown) >= now) recovery_start_.reset();
 }
 
 void LinkEstimator::SetLimit(Rate limit, Instant now) {

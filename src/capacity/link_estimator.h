@@ -36,6 +36,7 @@ class LinkEstimator {
   void HandleSaturation(const ProbeResult& result, std::optional<Rate> previous_rate, Instant now);
   void HandleRemeasurement(Rate rate, Instant now);
   void HandleLowerBound(Rate rate, Instant now);
+  void PostponeRecovery(Instant now);
   void SetLimit(Rate limit, Instant now);
 
   // All rates are goodput, before the slack is subtracted.

@@ -10,6 +10,16 @@ using testing::IsEmpty;
 constexpr Rate kLinkRate = 300_Mbps;
 constexpr ResourceId kOriginLink{0, ResourceKind::kEgress};
 
+void RetrySuspendedStreams(TestNetwork& network, Duration duration) {
+  for (Duration elapsed{}; elapsed < duration; elapsed += 1s) {
+    network.RunFor(1s);
+    for (const StreamId id : network.FindStreamsInState(pb::STREAM_SUSPENDED)) {
+      network.Confirm(network.planner.Continue(network.planner.EstimateProgress(id, network.now),
+                                               {}, network.now));
+    }
+  }
+}
+
 using RenegotiationTest = PolicyTest;
 INSTANTIATE_TEST_SUITE_P(Policies, RenegotiationTest, ListPolicies());
 
@@ -37,6 +47,34 @@ TEST_P(RenegotiationTest, ClearsADropOnEachKindOfLinkInOneBatchAndUpgradesAfterR
     EXPECT_THAT(network.FindDowngradedStreams(), IsEmpty());
     EXPECT_TRUE(ReferenceLedger(network).FitsCapacity());
   }
+}
+
+TEST_P(RenegotiationTest, ShortensAStartupAtTheFloorOnceCapacityIsFree) {
+  TestNetwork network({.admission = MakeConfig(), .origin_count = 1, .origin_egress = kLinkRate});
+  network.Saturate();
+  network.RunFor(20s);
+  const std::vector<StreamId> ids = network.FindStreamsInState(pb::STREAM_ADMITTED);
+  for (const StreamId id : ids) {
+    network.Confirm(
+        network.planner.Pause(network.planner.EstimateProgress(id, network.now), network.now));
+  }
+  network.SetLimit(kOriginLink, Rate(network.planner.GetUsage(kOriginLink, network.now).floor_sum));
+  network.Confirm(network.planner.Seek(ids[0], 100s, network.now));
+  const auto get_startup_delay = [&] { return network.planner.Summarize(ids[0]).startup_delay; };
+  const auto replan_after = [&](Duration duration) {
+    network.RunFor(duration);
+    StreamProgress progress = network.planner.EstimateProgress(ids[0], network.now);
+    progress.clock = network.planner.Summarize(ids[0]).first_frame_time;
+    progress.is_clock_running = false;
+    network.Confirm(network.planner.Continue(progress, {}, network.now));
+  };
+  const Duration first_delay = get_startup_delay();
+  ASSERT_GT(first_delay, 3s);
+  replan_after(1s);
+  EXPECT_NEAR(ToSeconds(get_startup_delay()), ToSeconds(first_delay - 1s), 0.1);
+  network.SetLimit(kOriginLink, kLinkRate);
+  replan_after(1s);
+  EXPECT_LT(get_startup_delay(), 1s);
 }
 
 TEST_P(RenegotiationTest, MovesStreamsToSpareCapacityInsteadOfDowngrading) {
@@ -86,14 +124,8 @@ TEST_P(RenegotiationTest, SuspendsOnlyWhatDoesNotFitAndResumesAtTheSameOffset) {
   network.RunFor(1s);
   EXPECT_TRUE(ReferenceLedger(network).FitsCapacity());
   // Streams that made room for the others' rendition switches resume after those.
-  for (int i = 0; i < 20; ++i) {
-    network.RunFor(1s);
-    for (const StreamId id : network.FindStreamsInState(pb::STREAM_SUSPENDED)) {
-      network.Confirm(network.planner.Continue(network.planner.EstimateProgress(id, network.now),
-                                               {}, network.now));
-    }
-  }
-  const std::vector<StreamId> suspended = network.FindStreamsInState(pb::STREAM_SUSPENDED);
+  RetrySuspendedStreams(network, 20s);
+  std::vector<StreamId> suspended = network.FindStreamsInState(pb::STREAM_SUSPENDED);
   EXPECT_GT(suspended.size(), 0);
   const int64_t peak_load =
       std::ranges::max(network.planner.GetUsage(kOriginLink, network.now).forecast);
@@ -102,6 +134,10 @@ TEST_P(RenegotiationTest, SuspendsOnlyWhatDoesNotFitAndResumesAtTheSameOffset) {
         network.planner.Summarize(id).title->title->renditions().back().mean_rate();
     EXPECT_GT(Rate(peak_load) + lowest_rate * 2, limit);
   }
+  // The others exceed their floors until they have filled their buffers with the lowest rendition.
+  RetrySuspendedStreams(network, 100s);
+  suspended = network.FindStreamsInState(pb::STREAM_SUSPENDED);
+  EXPECT_LE(suspended.size(), network.log.size() * 3 / 10);
 
   network.SetLimit(kOriginLink, kLinkRate);
   for (const StreamId id : suspended) {

@@ -173,6 +173,19 @@ TEST(LinkEstimatorTest, JumpsInTheCountersDoNotChangeTheLimit) {
   EXPECT_EQ(link.limit_change_count, 1);
 }
 
+TEST(LinkEstimatorTest, OneLowRecoveryProbeDoesNotRestartALongHoldDown) {
+  ModelLink link(0.6, 0.5);
+  for (const auto& [capacity, duration] :
+       {std::pair(0.6, 2s), {1, 7s}, {0.6, 2s}, {1, 17s}, {0.6, 1s}}) {
+    link.capacity = capacity;
+    link.RunFor(duration);
+  }
+  EXPECT_LT(link.GetLimit(), 0.7);
+  link.capacity = 1;
+  link.RunFor(10s);
+  EXPECT_EQ(link.GetLimit(), 1);
+}
+
 TEST(LinkEstimatorTest, AFlappingLinkKeepsItsLowerLimit) {
   for (const Duration half_period : {1s, 2s, 3s, 7s}) {
     ModelLink link(0.6, 0.5);

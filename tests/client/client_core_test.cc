@@ -133,6 +133,23 @@ TEST_F(ClientCoreTest, AllowsALongerSilenceWithAnAmpleBuffer) {
   EXPECT_EQ(GetLastCall().failed_relay, "relay-0");
 }
 
+TEST_F(ClientCoreTest, AsksForANewPlanDuringALongStartup) {
+  core.Start(now);
+  SendReply(MakeAdmission());
+  AcceptConnection(-60s);
+  for (int second = 0; second < 3; ++second) {
+    EXPECT_TRUE(media_offset);
+    AdvanceClock(1s);
+    DeliverFrames(2);
+  }
+  EXPECT_FALSE(media_offset);
+  EXPECT_THAT(GetLastCall().failed_relay, IsEmpty());
+  AcceptConnection(-kStartupDelay);
+  EXPECT_EQ(media_offset, kFrameSize * 6);
+  AdvanceClock(kStartupDelay);
+  EXPECT_THAT(event_times[kPlaybackStarted], ElementsAre(3s + kStartupDelay));
+}
+
 TEST_F(ClientCoreTest, HedgesACallToASilentControllerAndIgnoresItsLateReply) {
   StartPlayback(30);
   core.HandleMediaFailure(MediaFailure::kConnectionLost, now);

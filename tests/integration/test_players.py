@@ -10,8 +10,8 @@ from urllib.request import Request, urlopen
 
 import pytest
 from harness import send_request, wait_until
-from media_support import (FRAME_RATE, force_downgrade, generate_clip, list_causes, run_ingest,
-                           set_egress_caps, wait_for_reservation)
+from media_support import (FRAME_RATE, force_downgrade, generate_clip, list_causes, list_events,
+                           run_ingest, set_egress_caps, wait_for_reservation)
 
 SHORT_DURATION_S = 4
 PICTURE_SIZE = 320 * 180 * 3 // 2
@@ -56,6 +56,33 @@ def test_player_decodes_every_frame_with_one_reservation(cluster, short_title, p
     assert list_causes(cluster, player).count("play") == 1
 
 
+def assert_no_missing_frame(video, audio, duration_s):
+    assert len(video) == duration_s * FRAME_RATE
+    for lines in (video, audio):
+        timestamps = [int(line.split(",")[2]) for line in lines]
+        assert len({after - before for before, after in zip(timestamps, timestamps[1:])}) == 1
+
+
+def test_ffmpeg_decodes_across_downgrade_and_upgrade(start_cluster, tmp_path):
+    cluster = start_cluster()
+    run_ingest(cluster, generate_clip(tmp_path / "long.mp4", 34))
+    url = get_stream_url(cluster, "long", "a")
+    with ThreadPoolExecutor() as executor:
+        decoding = executor.submit(decode_with_reconnection, url)
+        wait_for_reservation(cluster, "a")
+        time.sleep(2)
+        force_downgrade(cluster, "a", "long")
+        set_egress_caps(cluster, "DELETE")
+        assert_no_missing_frame(*decoding.result(), duration_s=34)
+    assert list_causes(cluster, "a").count("play") == 1
+    renditions = {event["generation"]: event.get("reservation", {}).get("rendition")
+                  for event in list_events(cluster, "a")}
+    switches = cluster.send_request(
+        "GET", "/v1/events?order=oldest&type=switch_applied", as_operator=True).json()["events"]
+    applied_renditions = [renditions[switch["generation"]] for switch in switches]
+    assert applied_renditions[0] > 0 and applied_renditions[-1] == 0
+
+
 def test_ffmpeg_continues_across_downgrade_and_relay_kill(start_cluster, tmp_path):
     cluster = start_cluster()
     run_ingest(cluster, generate_clip(tmp_path / "long.mp4", 30))
@@ -67,11 +94,7 @@ def test_ffmpeg_continues_across_downgrade_and_relay_kill(start_cluster, tmp_pat
         time.sleep(5)
         set_egress_caps(cluster, "DELETE")
         cluster.run_command("fault", "kill", wait_for_reservation(cluster, "a")["relay"])
-        video, audio = decoding.result()
-    assert len(video) == 30 * FRAME_RATE
-    for lines in (video, audio):
-        timestamps = [int(line.split(",")[2]) for line in lines]
-        assert len({after - before for before, after in zip(timestamps, timestamps[1:])}) == 1
+        assert_no_missing_frame(*decoding.result(), duration_s=30)
     assert list_causes(cluster, "a").count("play") == 1
     wait_until(lambda: "relay_failover" in list_causes(cluster, "a"))
 

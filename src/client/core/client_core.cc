@@ -15,6 +15,9 @@ constexpr Duration kQueuePollDelay = 20ms;
 // The client's clock leads the relay's by up to the round trip, at the expense of the guard time.
 constexpr Duration kMaxClockUncertainty = 300ms;
 
+// A long startup runs at the floor rate, and a new plan shortens it if capacity has become free.
+constexpr Duration kStartupReplanInterval = 3s;
+
 // Whether another attempt of the same call can get another answer soon.
 bool IsRetryable(StreamCallKind kind, ProblemReason reason) {
   if (kind == StreamCallKind::kPlay) {
@@ -182,6 +185,10 @@ void ClientCore::HandleMediaData(Bytes size, std::span<const ParsedFrame> frames
   // After a stall the relay's clock is ahead, and its schedule would overflow the buffer.
   if (!playout_.is_clock_running()) return Reconnect(now);
   if (!frames.empty()) reconnect_count_ = 0;
+  if (!is_playing() && now >= retrier_.start_time() + kStartupReplanInterval &&
+      playout_.GetNextDeadline() >= now + kStartupReplanInterval) {
+    Locate(now);
+  }
 }
 
 void ClientCore::HandleMediaEnd(Instant now) {
