@@ -194,6 +194,7 @@ paths:
       security: [{operatorToken: []}]
       parameters:
         - {name: shard, in: query, description: Only this shard, schema: {type: integer}}
+        - {name: catalog, in: query, description: Count the titles, schema: {enum: [0, 1]}}
       responses:
         "200":
           description: The present state
@@ -288,6 +289,52 @@ paths:
         "200":
           description: Length-delimited LogBatch messages; empty if there is none
           content: {application/octet-stream: {}}
+        default: {$ref: "#/components/responses/Problem"}
+  # These bodies are messages of src/protocol/title.proto; see replication.md.
+  /v1/publications/{id}/origins:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    get:
+      summary: The origins to upload a title to
+      security: [{operatorToken: []}]
+      responses:
+        "200": {description: An UploadPlan message, content: {application/octet-stream: {}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/publications/{id}:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    put:
+      summary: Publish an uploaded version
+      security: [{operatorToken: []}]
+      requestBody: {description: A VersionRecord message, content: {application/octet-stream: {}}}
+      responses:
+        "204": {description: Published}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      summary: Remove a title; playing streams finish
+      security: [{operatorToken: []}]
+      responses:
+        "204": {description: Removed}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/catalog/refresh:
+    post:
+      summary: Load the newest title records
+      security: [{operatorToken: []}]
+      responses:
+        "204": {description: Loaded}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/catalog/backup:
+    get:
+      summary: The records of all published titles
+      security: [{operatorToken: []}]
+      responses:
+        "200": {description: A StoreBackup message, content: {application/octet-stream: {}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/catalog/restore:
+    post:
+      summary: Publish the titles that have no current version
+      security: [{operatorToken: []}]
+      requestBody: {description: A StoreBackup message, content: {application/octet-stream: {}}}
+      responses:
+        "200": {description: A RestoreReply message, content: {application/octet-stream: {}}}
         default: {$ref: "#/components/responses/Problem"}
   /metrics:
     get:
@@ -450,6 +497,12 @@ components:
       properties:
         unreachable_shards: {$ref: "#/components/schemas/Integers"}
         resources: {type: array, items: {$ref: "#/components/schemas/Resource"}}
+        unregistered_nodes: {type: array, items: {properties: {name: {type: string}}}}
+        catalog:
+          properties:
+            title_count: {type: integer}
+            under_replicated_count: {type: integer}
+            unavailable_count: {type: integer}
         shards:
           type: array
           items:

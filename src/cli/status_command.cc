@@ -35,6 +35,14 @@ std::string DiagnoseResource(const json::object& resource) {
   return measured && *measured == 0 ? "no measured capacity" : "";
 }
 
+json::object DescribeProblem(const json::value& resource, std::string_view diagnosis,
+                             const json::value& stream_count) {
+  return {{"resource", resource},
+          {"problem", diagnosis},
+          {"stream_count", stream_count},
+          {"viewers_by_stream", json::object()}};
+}
+
 // The failing resources, with the first of their viewers.
 Result<json::array> ListProblems(ClusterClient& client, const json::value& status,
                                  int viewer_limit) {
@@ -43,10 +51,8 @@ Result<json::array> ListProblems(ClusterClient& client, const json::value& statu
   for (const json::value& resource : status.at("resources").as_array()) {
     const std::string diagnosis = DiagnoseResource(resource.as_object());
     if (diagnosis.empty()) continue;
-    json::object problem{{"resource", resource.at("name")},
-                         {"problem", diagnosis},
-                         {"stream_count", resource.at("stream_count")},
-                         {"viewers_by_stream", json::object()}};
+    json::object problem =
+        DescribeProblem(resource.at("name"), diagnosis, resource.at("stream_count"));
     const std::string_view node = resource.at("node").as_string();
     if (resource.at("stream_count") != 0 && !viewers_by_node.contains(node) &&
         viewers_by_node.size() < kMaxListedProblemCount) {
@@ -58,12 +64,15 @@ Result<json::array> ListProblems(ClusterClient& client, const json::value& statu
     if (viewers_by_node.contains(node)) problem["viewers_by_stream"] = viewers_by_node[node];
     problems.push_back(std::move(problem));
   }
+  for (const json::value& node : status.at("unregistered_nodes").as_array()) {
+    problems.push_back(DescribeProblem(node.at("name"), "configured, but never connected", 0));
+  }
   return problems;
 }
 
 void PrintResources(const json::array& resources) {
   constexpr std::string_view kRow = "{:<22} {:<11} {:>7} {:>12} {:>12} {:>12} {:>12}\n";
-  fmt::print(kRow, "RESOURCE", "NODE", "STREAMS", "USED", "RESERVED", "MEASURED", "LIMIT");
+  fmt::print(kRow, "RESOURCE", "STATE", "STREAMS", "USED", "RESERVED", "MEASURED", "LIMIT");
   for (const json::value& resource : resources) {
     const std::string unit = resource.as_object().contains("limit_bps") ? "_bps" : "_bytes";
     const auto field = std::bind_front(FormatField, std::cref(resource));
@@ -91,6 +100,12 @@ void PrintShards(const json::value& status) {
   }
 }
 
+void PrintCatalog(const json::value& catalog) {
+  fmt::print("Catalog: {} titles ({} under-replicated, {} on no connected origin)\n",
+             FormatField(catalog, "title_count"), FormatField(catalog, "under_replicated_count"),
+             FormatField(catalog, "unavailable_count"));
+}
+
 void PrintProblems(const json::array& problems) {
   if (problems.empty()) fmt::print("No resource is failing.\n");
   for (const json::value& problem : problems) {
@@ -110,7 +125,7 @@ void PrintProblems(const json::array& problems) {
 Status RunStatus(const StatusOptions& options) {
   WL_ASSIGN_OR_RETURN(ClusterAccess access, ResolveClusterAccess(options.cluster));
   ClusterClient client(std::move(access));
-  WL_ASSIGN_OR_RETURN(json::value status, client.FetchJson({.target = "/v1/resources"}));
+  WL_ASSIGN_OR_RETURN(json::value status, client.FetchJson({.target = "/v1/resources?catalog=1"}));
   WL_ASSIGN_OR_RETURN(const json::array problems,
                       ListProblems(client, status, options.viewer_limit));
   if (options.prints_json) {
@@ -120,6 +135,7 @@ Status RunStatus(const StatusOptions& options) {
   }
   PrintResources(status.at("resources").as_array());
   fmt::print("\n");
+  if (const auto* catalog = status.as_object().if_contains("catalog")) PrintCatalog(*catalog);
   PrintShards(status);
   PrintProblems(problems);
   return {};

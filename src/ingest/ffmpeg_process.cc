@@ -71,6 +71,11 @@ Result<std::string> FfmpegCommand::Run(const LineVisitor& visit_line) const {
   const int exit_status = process.WaitForExit();
   WL_ASSIGN_OR_RETURN(std::string messages,
                       ReadFile(fmt::format("/proc/self/fd/{}", error_file.get())));
+  // FFmpeg exits with status 0 if only its last write fails.
+  if (const size_t index = messages.find("Error writing trailer"); index != std::string::npos) {
+    return MakeError(ErrorCode::kIo, "{}: {}", arguments_[0],
+                     SummarizeFfmpegErrors(messages.substr(index)));
+  }
   if (exit_status == 0) return messages;
   return MakeError(ErrorCode::kIo, "{} exited with status {}: {}", arguments_[0], exit_status,
                    SummarizeFfmpegErrors(messages));
@@ -79,6 +84,12 @@ Result<std::string> FfmpegCommand::Run(const LineVisitor& visit_line) const {
 std::string SummarizeFfmpegErrors(std::string_view messages) {
   return boost::replace_all_copy(
       boost::trim_copy(std::string(messages.substr(0, kMaxSummaryLength))), "\n", "; ");
+}
+
+bool ReportsIncompleteInput(const std::string& messages) {
+  // The line of a read error starts with the input's URL.
+  return boost::contains('\n' + messages, "\nfile:") || boost::contains(messages, "partial file") ||
+         boost::contains(messages, "ended prematurely");
 }
 
 std::optional<double> ParseFfmpegNumber(std::string_view text) {

@@ -36,6 +36,10 @@ class FfmpegCommand {
 // The first few of FFmpeg's messages, on one line.
 std::string SummarizeFfmpegErrors(std::string_view messages);
 
+// Whether `messages` report a read error or a premature end of an input. FFmpeg treats both as the
+// end of the input, and exits with status 0.
+bool ReportsIncompleteInput(const std::string& messages);
+
 // Returns nullopt for "N/A" or any other text that is not a number.
 std::optional<double> ParseFfmpegNumber(std::string_view text);
 

@@ -55,7 +55,11 @@ std::span<const TableColumn> GetManifestColumns() {
 }
 
 bool IsManifest(const fs::path& path) {
-  return IsTextFile(path) && HasTableHeader(ReadPrefix(path), GetManifestColumns());
+  if (!IsTextFile(path)) return false;
+  const std::string prefix = boost::to_lower_copy(ReadPrefix(path));
+  // The search for a header parses every line with every delimiter, so traces are excluded first.
+  return (boost::contains(prefix, "file") || boost::contains(prefix, "path")) &&
+         HasTableHeader(prefix, GetManifestColumns());
 }
 
 // Replaces each run of ASCII characters that a title ID cannot contain with a hyphen.
@@ -232,7 +236,10 @@ Result<IngestJobList> ListIngestJobs(const IngestInputs& inputs) {
   IngestJobList list = JobCollector(inputs).CollectJobs();
   const size_t title_count = list.jobs.size() + list.errors.size();
   if (title_count == 0) {
-    return MakeInvalidArgument("{} contains no media file or trace", inputs.paths[0].string());
+    return MakeInvalidArgument(
+        "{} contains no media file or trace with a known extension; name each file, or list them "
+        "in a manifest",
+        inputs.paths[0].string());
   }
   if (title_count > 1 && (inputs.title_id || inputs.name || inputs.description)) {
     return MakeInvalidArgument(

@@ -69,7 +69,7 @@ Duration GetStatedDuration(const ProbeOutput& output) {
 }
 
 // FFmpeg exits with status 0 at the end of a truncated file.
-Status CheckComplete(const ProbeOutput& output, std::string_view messages) {
+Status CheckComplete(const ProbeOutput& output, const std::string& messages) {
   const std::string_view format = GetEntry(output.format_line, "format_name");
   if (format == "mpegts") {
     const auto size = static_cast<int64_t>(GetNumber(output.format_line, "size"));
@@ -86,7 +86,7 @@ Status CheckComplete(const ProbeOutput& output, std::string_view messages) {
     return MakeInvalidArgument("the file is truncated: it states {:.1f} s but ends after {:.1f} s",
                                ToSeconds(stated_duration), ToSeconds(end));
   }
-  if (boost::contains(messages, "partial file") || boost::contains(messages, "ended prematurely")) {
+  if (ReportsIncompleteInput(messages)) {
     return MakeInvalidArgument("the file is truncated within a packet at {:.1f} s", ToSeconds(end));
   }
   return {};

@@ -15,6 +15,9 @@ struct LadderStep {
 };
 constexpr std::array<LadderStep, 4> kLadderSteps{{{0, 1.0}, {3, 0.7}, {7, 0.45}, {12, 0.25}}};
 
+// FFmpeg's last progress report may precede the end of a complete source by this much.
+constexpr Duration kDurationTolerance = 1s;
+
 // Bounds the top rendition's rate over a few seconds; 8.3 Mb/s at 1080p.
 Rate ChooseMaxVideoRate(int64_t pixel_count) {
   return std::max(1_Mbps, Rate(4) * std::min<int64_t>(pixel_count, 1920 * 1080));
@@ -104,13 +107,19 @@ Status RunMultiplexer(FfmpegCommand& command, const LadderMultiplex& multiplex, 
       .AddArguments({"-mpegts_start_pid", std::to_string(LadderMultiplex::kFirstPid)})
       .AddArguments({"-progress", "pipe:1", "-nostdin"})
       .AddOutput(multiplex.path);
+  Duration output_time{};
   const auto parse_progress = [&](std::string_view line) {
     constexpr std::string_view kPrefix = "out_time_us=";
     if (!line.starts_with(kPrefix) || duration <= 0s) return;
     const double time = ParseFfmpegNumber(line.substr(kPrefix.size())).value_or(0);
+    output_time = Duration(static_cast<int64_t>(time));
     observer.report_progress(std::clamp(time / duration.count(), 0.0, 1.0));
   };
   WL_ASSIGN_OR_RETURN(const std::string messages, command.Run(parse_progress));
+  if (ReportsIncompleteInput(messages) && output_time + kDurationTolerance < duration) {
+    return MakeError(ErrorCode::kIo, "reading failed after {:.1f} s of {:.1f} s: {}",
+                     ToSeconds(output_time), ToSeconds(duration), SummarizeFfmpegErrors(messages));
+  }
   if (!messages.empty()) {
     observer.report_warning("the source has errors: " + SummarizeFfmpegErrors(messages));
   }

@@ -35,13 +35,19 @@ std::string SerializeResponse(HttpResponse& response, bool is_head) {
   return text;
 }
 
+int64_t CountFields(const HttpHeaders& headers, std::string_view name) {
+  return std::ranges::count_if(
+      headers, [&](const auto& field) { return boost::beast::iequals(field.first, name); });
+}
+
 // RFC 9112, sections 3.2 and 6.3.
 Status ValidateFields(const HttpHead& head) {
-  if (!head.is_http_1_0 && head.headers.Get("Host").empty()) {
-    return MakeInvalidArgument("an HTTP/1.1 request needs a Host field");
+  if (!head.is_http_1_0 && CountFields(head.headers, "Host") != 1) {
+    return MakeInvalidArgument("an HTTP/1.1 request needs exactly one Host field");
   }
   const std::string_view coding = head.headers.Get("Transfer-Encoding");
-  if (!coding.empty() && !boost::beast::iequals(coding, "chunked")) {
+  if (CountFields(head.headers, "Transfer-Encoding") > 1 ||
+      (!coding.empty() && !boost::beast::iequals(coding, "chunked"))) {
     return MakeInvalidArgument("the only supported Transfer-Encoding is chunked");
   }
   return {};

@@ -29,7 +29,7 @@ IoResult ConvertSystemResult(ssize_t size, IoStatus status_if_blocked = IoStatus
 // A connected, non-blocking TCP socket with optional TLS, registered with no event loop, so it can
 // be moved to any thread and polled by any means. Used by one thread at a time.
 //
-// Unless is_encrypted(), the descriptor may also be used directly (io_uring, splice, sendfile).
+// Unless is_encrypted(), the descriptor may also be used directly (splice, sendfile).
 // With TLS:
 // - Read until kWantRead before polling, because the session buffers part of a record.
 // - After a write that was not complete, the next one must start with the unwritten bytes, and

@@ -28,6 +28,10 @@ constexpr Duration kAcceptRetryDelay = 100ms;
 // leave room for files and event loops.
 constexpr double kAcceptedDescriptorShare = 0.94;
 constexpr double kSocketDescriptorShare = 0.97;
+// accept(2) reports these for one pending connection, so the next one is accepted without a delay.
+constexpr std::array kConnectionErrors{ECONNABORTED, EHOSTDOWN,   EHOSTUNREACH,
+                                       ENETDOWN,     ENETUNREACH, ENONET,
+                                       ENOPROTOOPT,  EOPNOTSUPP,  EPROTO};
 
 Task<Result<std::vector<Endpoint>>> ResolveAddress(const std::string& address) {
   const std::string host = GetAddressHost(address);
@@ -138,7 +142,7 @@ class ThreadedTcpServer final : public TcpServer {
         DispatchConnection(std::move(connection), peer);
       } else if (errno == EAGAIN) {
         co_await listener.WaitUntilReady(IoStatus::kWantRead, ReadClock() + 1h);
-      } else if (errno != ECONNABORTED) {
+      } else if (std::ranges::count(kConnectionErrors, errno) == 0) {
         spdlog::warn("{}: {}", address_, MakeSystemError("accept").message);
         co_await SleepFor(kAcceptRetryDelay);
       }
@@ -231,8 +235,12 @@ Task<Result<StreamSocket>> ConnectTcp(std::string address, std::shared_ptr<const
   Error error = endpoints.error();
   for (size_t i = 0; endpoints && i < endpoints->size(); ++i) {
     TlsSession session = tls ? tls->CreateClientSession(GetAddressHost(address)) : nullptr;
+    // An address that drops packets must leave time for the host's other addresses.
+    const Instant now = ReadClock();
+    const Instant attempt_deadline =
+        now + (deadline - now) / static_cast<int>(endpoints->size() - i);
     Result<StreamSocket> socket =
-        co_await ConnectEndpoint((*endpoints)[i], std::move(session), deadline);
+        co_await ConnectEndpoint((*endpoints)[i], std::move(session), attempt_deadline);
     if (socket) co_return socket;
     error = socket.error();
   }

@@ -189,6 +189,8 @@ Result<UrlParts> SplitUrl(std::string_view url) {
 }
 
 std::optional<HttpByteRange> FindByteRange(const HttpRequest& request) {
+  // RFC 9110, sections 14.2 and 13.1.5. No response has a validator that If-Range could match.
+  if (request.method != "GET" || !request.headers.Get("If-Range").empty()) return std::nullopt;
   std::string_view text = request.headers.Get("Range");
   if (!ConsumePrefixIgnoringCase(text, "bytes=")) return std::nullopt;
   const size_t dash = text.find('-');
@@ -206,7 +208,8 @@ void AddBearerToken(HttpRequest& request, std::string_view token) {
 
 std::string_view GetBearerToken(const HttpRequest& request) {
   std::string_view value = request.headers.Get("Authorization");
-  return ConsumePrefixIgnoringCase(value, "Bearer ") ? value : std::string_view();
+  if (!ConsumePrefixIgnoringCase(value, "Bearer ")) return {};
+  return value.substr(std::min(value.find_first_not_of(' '), value.size()));
 }
 
 }  // namespace wavelength

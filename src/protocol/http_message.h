@@ -103,7 +103,7 @@ struct HttpByteRange {
   Bytes first;
   std::optional<Bytes> last;  // Inclusive.
 };
-// Absent if `request` has no Range field or one of another form, which a server may ignore.
+// Absent if `request` has no Range field, or one that a server may or must ignore.
 std::optional<HttpByteRange> FindByteRange(const HttpRequest& request);
 
 void AddBearerToken(HttpRequest& request, std::string_view token);

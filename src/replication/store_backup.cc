@@ -56,17 +56,24 @@ Result<pb::StoreBackup> ReadBackup(const TitleStore& store) {
 
 Result<int> RestoreBackup(const TitleStore& store, const pb::StoreBackup& backup) {
   WL_RETURN_IF_ERROR(ValidateBackup(backup));
-  int restored_count = 0;
-  for (const pb::VersionRecord& title : backup.titles()) {
-    bool is_restored = false;
-    WL_RETURN_IF_ERROR(
-        store.UpdateRecord(title.manifest().title_id(), [&](pb::TitleRecord& record) {
-          is_restored = record.current_version() == 0;
-          if (is_restored) SetCurrentVersion(record, title);
-        }));
-    restored_count += is_restored;
+  std::map<std::string, const pb::VersionRecord*> versions;
+  for (const pb::VersionRecord& title : backup.titles())
+    versions.emplace(title.manifest().title_id(), &title);
+  std::set<std::string> restored_ids;
+  const auto restore_record = [&](pb::TitleRecord& record) {
+    if (record.current_version() != 0) return;
+    SetCurrentVersion(record, *versions.at(record.title_id()));
+    restored_ids.insert(record.title_id());
+  };
+  for (auto version = versions.begin(); version != versions.end();) {
+    std::set<std::string> title_ids;
+    for (; version != versions.end() && title_ids.size() < TitleStore::kMaxUpdatedRecordCount;
+         ++version) {
+      title_ids.insert(version->first);
+    }
+    WL_RETURN_IF_ERROR(store.UpdateRecords(title_ids, restore_record));
   }
-  return restored_count;
+  return static_cast<int>(restored_ids.size());
 }
 
 }  // namespace wavelength

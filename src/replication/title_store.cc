@@ -3,6 +3,7 @@
 #include <set>
 #include <thread>
 
+#include "base/check.h"
 #include "base/quoted_text.h"
 #include "base/random.h"
 #include "replication/title_manifest.h"
@@ -83,11 +84,12 @@ Result<std::vector<Message>> TitleStore::ReadMessages(const EtcdQuery& query) co
   return messages;
 }
 
-Status TitleStore::UpdateRecord(const std::string& title_id,
-                                const std::function<void(pb::TitleRecord&)>& modify) const {
+Status TitleStore::UpdateRecords(const std::set<std::string>& title_ids,
+                                 const RecordModifier& modify) const {
+  WL_CHECK(!title_ids.empty() && title_ids.size() <= kMaxUpdatedRecordCount);
   Random random(ReadClock().time_since_epoch().count());
   for (int attempt = 1;; ++attempt) {
-    const Status status = TryUpdateRecord(title_id, modify);
+    const Status status = TryUpdateRecords(title_ids, modify);
     if (status || status.error().code != ErrorCode::kConflict ||
         attempt == kMaxUpdateAttemptCount) {
       return status;
@@ -96,24 +98,33 @@ Status TitleStore::UpdateRecord(const std::string& title_id,
   }
 }
 
-// Every update increments the change count, so an unchanged count implies an unchanged record.
-Status TitleStore::TryUpdateRecord(const std::string& title_id,
-                                   const std::function<void(pb::TitleRecord&)>& modify) const {
-  const std::string key = kRecordPrefix + title_id;
+// Every update raises the change count, so an unchanged count implies unchanged records.
+Status TitleStore::TryUpdateRecords(const std::set<std::string>& title_ids,
+                                    const RecordModifier& modify) const {
   WL_ASSIGN_OR_RETURN(const ChangeCount count, ReadChangeCount(etcd_));
-  WL_ASSIGN_OR_RETURN(auto records, ReadMessages<pb::TitleRecord>({{key}}));
-  if (records.empty()) records.emplace_back().set_title_id(title_id);
-  const std::string old_value = records[0].SerializeAsString();
-  modify(records[0]);
-  const std::string new_value = records[0].SerializeAsString();
-  if (new_value == old_value) return {};
+  const EtcdKeyRange keys{kRecordPrefix + *title_ids.begin(),
+                          kRecordPrefix + *title_ids.rbegin() + '\0'};
+  WL_ASSIGN_OR_RETURN(const auto records, ReadMessages<pb::TitleRecord>({keys}));
 
-  EtcdTransaction transaction{.conditions = {{{kChangeCountKey}, count.key_revision}},
-                              .puts = {{FormatChangeKey(count.value), new_value},
-                                       {key, new_value},
-                                       {kChangeCountKey, FormatHash(count.value + 1)}}};
-  if (count.value >= kRetainedChangeCount) {
-    transaction.deletions.push_back({FormatChangeKey(count.value - kRetainedChangeCount)});
+  EtcdTransaction transaction{.conditions = {{{kChangeCountKey}, count.key_revision}}};
+  uint64_t new_count = count.value;
+  for (const std::string& title_id : title_ids) {
+    const auto existing = std::ranges::find(records, title_id, &pb::TitleRecord::title_id);
+    pb::TitleRecord record = existing != records.end() ? *existing : pb::TitleRecord();
+    record.set_title_id(title_id);
+    const std::string old_value = record.SerializeAsString();
+    modify(record);
+    const std::string new_value = record.SerializeAsString();
+    if (new_value == old_value) continue;
+    transaction.puts.push_back({FormatChangeKey(new_count++), new_value});
+    transaction.puts.push_back({kRecordPrefix + title_id, new_value});
+  }
+  if (transaction.puts.empty()) return {};
+
+  transaction.puts.push_back({kChangeCountKey, FormatHash(new_count)});
+  if (new_count > kRetainedChangeCount) {
+    transaction.deletions.push_back(
+        {FormatChangeKey(0), FormatChangeKey(new_count - kRetainedChangeCount)});
   }
   return RunBlocking(etcd_.Commit(std::move(transaction)));
 }
@@ -121,12 +132,13 @@ Status TitleStore::TryUpdateRecord(const std::string& title_id,
 Result<TitleChanges> TitleStore::ReadChanges(std::optional<uint64_t> change_count) const {
   WL_ASSIGN_OR_RETURN(const ChangeCount count, ReadChangeCount(etcd_));
   if (change_count == count.value) return TitleChanges{.change_count = count.value};
-  EtcdQuery query{.keys = EtcdKeyRange::FromPrefix(kRecordPrefix),
-                  .revision = count.store_revision,
-                  .timeout = kPageTimeout};
+  // Reading all records can outlast etcd's history, so it uses no fixed revision. The next call
+  // returns each record that changed meanwhile.
+  EtcdQuery query{.keys = EtcdKeyRange::FromPrefix(kRecordPrefix), .timeout = kPageTimeout};
   if (change_count && *change_count < count.value &&
       count.value - *change_count <= kRetainedChangeCount) {
     query.keys = {FormatChangeKey(*change_count), FormatChangeKey(count.value)};
+    query.revision = count.store_revision;
   }
   WL_ASSIGN_OR_RETURN(auto records, ReadMessages<pb::TitleRecord>(query));
   return TitleChanges{std::move(records), count.value};

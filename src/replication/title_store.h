@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -30,12 +31,19 @@ struct TitleChanges {
 // Thread-safe; copies share their connections.
 class TitleStore {
  public:
+  using RecordModifier = std::function<void(pb::TitleRecord&)>;
+
+  // A record takes two of the 128 operations that etcd allows in a transaction.
+  static constexpr size_t kMaxUpdatedRecordCount = 60;
+
   explicit TitleStore(EtcdClient etcd) : etcd_(std::move(etcd)) {}
 
-  // Atomically applies `modify` to the title's record, which is empty at first. `modify` runs again
-  // if another writer intervenes.
-  Status UpdateRecord(const std::string& title_id,
-                      const std::function<void(pb::TitleRecord&)>& modify) const;
+  // Atomically applies `modify` to each title's record, which is empty at first. `modify` runs
+  // again if another writer intervenes. Reads every record between the first and the last ID.
+  Status UpdateRecords(const std::set<std::string>& title_ids, const RecordModifier& modify) const;
+  Status UpdateRecord(const std::string& title_id, const RecordModifier& modify) const {
+    return UpdateRecords({title_id}, modify);
+  }
 
   // The records written after the first `change_count` changes. All records if that is absent or
   // too far in the past.
@@ -47,8 +55,8 @@ class TitleStore {
   Result<OriginAddressMap> ListOrigins() const;
 
  private:
-  Status TryUpdateRecord(const std::string& title_id,
-                         const std::function<void(pb::TitleRecord&)>& modify) const;
+  Status TryUpdateRecords(const std::set<std::string>& title_ids,
+                          const RecordModifier& modify) const;
   template <typename Message>
   Result<std::vector<Message>> ReadMessages(const EtcdQuery& query) const;
 

@@ -88,7 +88,6 @@ Task<Status> EtcdClient::VisitEntries(EtcdQuery query,
   for (bool has_more = true; has_more;) {
     WL_CO_ASSIGN_OR_RETURN(EtcdPage page, co_await ReadPage(query));
     has_more = page.has_more;
-    if (query.revision == 0) query.revision = page.store_revision;
     for (EtcdEntry& entry : page.entries) {
       query.keys.begin = entry.key + '\0';
       WL_CO_RETURN_IF_ERROR(visit(std::move(entry)));

@@ -63,7 +63,8 @@ class EtcdClient {
 
   // Reads are linearizable, so they need a quorum.
   Task<Result<EtcdPage>> ReadPage(EtcdQuery query) const;
-  // Passes every entry of one revision to `visit`, and stops at its first error.
+  // Passes every entry to `visit`, and stops at its first error. Without `query.revision`, each
+  // page is current when it is read. With it, the call fails once etcd has compacted that revision.
   Task<Status> VisitEntries(EtcdQuery query, std::function<Status(EtcdEntry)> visit) const;
 
   // Applies the transaction atomically if all its conditions hold. Otherwise returns kConflict,

@@ -10,7 +10,7 @@ namespace {
 
 using namespace etcd_json;
 
-// A paged read must finish within this time, because it reads one revision.
+// A paged read of one revision must finish within this time.
 constexpr Duration kHistoryRetention = 15s;
 // Defragmentation blocks the member, so it runs only near the quota.
 constexpr double kShrinkQuotaFraction = 0.8;

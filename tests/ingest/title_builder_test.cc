@@ -1,3 +1,4 @@
+#include "ingest/ffmpeg_process.h"
 #include "tests/ingest/media_fixture.h"
 
 namespace wavelength {
@@ -31,6 +32,25 @@ TEST_F(TitleBuilderTest, KeepsVariableFrameRate) {
   EXPECT_EQ(frames[9].decode_time - frames[6].decode_time, 25ms);
   EXPECT_EQ(frames[40].decode_time - frames[39].decode_time, 100ms);
   EXPECT_LE(std::stoi(ProbeValues("v", "stream=level")[0]), 30);
+}
+
+TEST_F(TitleBuilderTest, FailsIfTheSourceEndsEarlyDuringTheEncode) {
+  RunScript("generate $V $A -movflags faststart in.mp4");
+  const SourceMedia source = ProbeSource(GetPath("in.mp4")).value();
+  resize_file(source.path, file_size(source.path) / 2);
+  EXPECT_THAT(EncodeLadder(source, {}, GetPath("out.ts"), {}).error().message,
+              HasSubstr("reading failed after"));
+}
+
+TEST_F(TitleBuilderTest, FailsIfTheLastWriteFails) {
+  RunScript("generate_base");
+  const Result<std::string> result =
+      FfmpegCommand("ffmpeg")
+          .AddInput(GetPath("base.mp4"))
+          .AddArguments({"-c", "copy", "-f", "mpegts", "-flush_packets", "0"})
+          .AddOutput("/dev/full")
+          .Run();
+  EXPECT_THAT(result.error().message, HasSubstr("No space left"));
 }
 
 TEST_F(TitleBuilderTest, RefusesTruncatedFiles) {

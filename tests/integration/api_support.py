@@ -35,3 +35,10 @@ def select_standby(cluster):
     leader_url = cluster.get_node(leader)["url"]
     cluster.url = [url for url in cluster.controller_urls if url != leader_url][-1]
     return leader
+
+
+def write_trace(path, frame_count=250):
+    """Writes a trace of 25 frames a second at 1 Mb/s, and returns `path`."""
+    rows = (f"{index / 25},5000,{int(index % 25 == 0)}\n" for index in range(frame_count))
+    path.write_text("time_s,size_bytes,keyframe\n" + "".join(rows))
+    return path

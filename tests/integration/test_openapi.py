@@ -3,7 +3,7 @@
 import jsonschema
 import yaml
 
-from api_support import PLAY
+from api_support import PLAY, write_trace
 from harness import REPOSITORY
 
 METHODS = ("get", "post", "put", "patch", "delete")
@@ -40,7 +40,7 @@ class CheckedClient:
         self.unused_operations.discard((method, path))
         operation = self.document["paths"][path][method]
         request = (method.upper(), path.format(**parameters), body)
-        if body is not None:
+        if isinstance(body, dict):
             content = self.resolve_reference(operation["requestBody"])["content"]
             self.validate_value(body, content["application/json"])
         as_operator = operation.get("security") == [{"operatorToken": []}]
@@ -57,7 +57,8 @@ class CheckedClient:
         return response
 
 
-def test_every_operation_matches_its_description(cluster):
+def test_every_operation_matches_its_description(cluster, tmp_path):
+    cluster.run_command("ingest", write_trace(tmp_path / "trace.csv"), "--work-directory", tmp_path)
     client = CheckedClient(cluster)
     call = client.call_operation
     stream_id = call("post", "/v1/streams", 201, PLAY | {"viewer": 7}).json()["id"]
@@ -79,6 +80,12 @@ def test_every_operation_matches_its_description(cluster):
     for name in ("titles", "regions", "leader", "resources", "events", "log"):
         call("get", f"/v1/{name}", 200)
     call("delete", "/v1/settings/{kind}/{target}", 204, **setting)
+    call("get", "/v1/publications/{id}/origins", 200, id="trace")
+    call("put", "/v1/publications/{id}", 400, id="trace")
+    call("post", "/v1/catalog/refresh", 204)
+    backup = call("get", "/v1/catalog/backup", 200).body
+    call("delete", "/v1/publications/{id}", 204, id="trace")
+    call("post", "/v1/catalog/restore", 200, backup)
     call("get", "/metrics", 200)
     call("get", "/healthz", 200)
     assert not client.unused_operations

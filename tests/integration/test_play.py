@@ -97,7 +97,7 @@ def test_example_builds_against_the_installed_package(cluster, tmp_path):
         pytest.skip("the target wavelength_client_shared is not built")
     for arguments in (
             ["--install", build_directory, "--component", "client", "--prefix", tmp_path],
-            [REPOSITORY / "examples/c_player", f"-DCMAKE_PREFIX_PATH={tmp_path}"],
+            [REPOSITORY / "examples/c_player", "-GNinja", f"-DCMAKE_PREFIX_PATH={tmp_path}"],
             ["--build", "."]):
         subprocess.run(["cmake", *arguments], cwd=tmp_path, check=True)
     media = subprocess.check_output([tmp_path / "c_player", "title-0", *cluster.controller_urls])

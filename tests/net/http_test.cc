@@ -100,8 +100,9 @@ TEST_P(HttpTest, RefusesRequestsPastItsLimits) {
   EXPECT_EQ(Send({.method = "POST", .target = "/echo/a", .body = MakePayload(65'536)}).status, 200);
   EXPECT_EQ(Send({.method = "POST", .target = "/echo/a", .body = MakePayload(65'537)}).status, 413);
   EXPECT_EQ(Send({.target = "/echo/" + MakePayload(20'000)}).status, 431);
-  for (const std::string header : {"not a request", "GET /echo/a HTTP/1.1",
-                                   "POST /echo/a HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: gzip"}) {
+  for (const std::string header :
+       {"not a request", "GET /echo/a HTTP/1.1", "GET /echo/a HTTP/1.1\r\nHost: a\r\nHost: b",
+        "POST /echo/a HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: gzip"}) {
     EXPECT_THAT(SendRaw(header + "\r\n\r\n"), StartsWith("HTTP/1.1 400"));
   }
 }

@@ -109,6 +109,21 @@ TEST(HttpMessageTest, ParsesOnlySingleRangesWithAStart) {
   }
 }
 
+TEST(HttpMessageTest, IgnoresTheRangeOfHeadAndIfRangeRequests) {
+  HttpRequest request{.method = "HEAD"};
+  request.headers.Add("Range", "bytes=5-");
+  EXPECT_FALSE(FindByteRange(request));
+  request.method = "GET";
+  request.headers.Add("If-Range", "\"tag\"");
+  EXPECT_FALSE(FindByteRange(request));
+}
+
+TEST(HttpMessageTest, AllowsSeveralSpacesBeforeABearerToken) {
+  HttpRequest request;
+  request.headers.Add("Authorization", "bearer  token");
+  EXPECT_EQ(GetBearerToken(request), "token");
+}
+
 TEST(HttpMessageTest, FieldValuesCannotEndTheirLine) {
   HttpHeaders headers;
   headers.Add("Name", "a\r\nb: c");

@@ -2,6 +2,7 @@
 
 #include <future>
 
+#include "replication/store_backup.h"
 #include "tests/replication/test_replication_cluster.h"
 
 namespace wavelength {
@@ -100,6 +101,26 @@ TEST(PublisherTest, RestoresTheTitlesOfALostStore) {
 
   resize_file(path, file_size(path) - 1);
   EXPECT_THAT(RestoreBackupFile(cluster.access, path).error().message, HasSubstr("truncated"));
+}
+
+TEST(PublisherTest, RestoresMoreTitlesThanOneTransactionHolds) {
+  TestReplicationCluster cluster(1);
+  cluster.AddTitle("film");
+  cluster.origins.clear();
+  cluster.controllers.clear();
+  const TitleStore store{EtcdClient(LoadEtcdEndpoints(cluster.config).value())};
+  pb::StoreBackup backup = ReadBackup(store).value();
+  const uint64_t change_count = store.ReadChanges(std::nullopt)->change_count;
+  constexpr int kCopyCount = 2 * TitleStore::kMaxUpdatedRecordCount + 1;
+  for (int index = 0; index < kCopyCount; ++index) {
+    pb::VersionRecord copy = backup.titles(0);
+    copy.mutable_manifest()->set_title_id(fmt::format("title-{}", index));
+    *backup.add_titles() = copy;
+  }
+  EXPECT_EQ(RestoreBackup(store, backup).value(), kCopyCount);
+  EXPECT_EQ(RestoreBackup(store, backup).value(), 0);
+  EXPECT_EQ(ReadBackup(store)->titles_size(), kCopyCount + 1);
+  EXPECT_EQ(store.ReadChanges(change_count)->records.size(), kCopyCount);
 }
 
 }  // namespace

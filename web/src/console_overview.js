@@ -43,6 +43,7 @@ function showProblems(status) {
   const problems = [
     ...status.unreachable_shards.map((shard) => `shard-${shard} is unreachable`),
     ...status.shards.filter((shard) => !shard.available).map(({ name }) => `${name} cannot admit`),
+    ...status.unregistered_nodes.map(({ name }) => `${name} is configured, but never connected`),
     ...status.nodes
       .filter((node) => node.availability !== "up")
       .map((node) => describeState(node, node.availability)),

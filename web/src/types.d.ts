@@ -69,6 +69,7 @@ type ShardCounts = Record<`${"stream" | "queued" | "paused" | "suspended"}_count
 interface ClusterStatus {
   shards: (ShardCounts & { name: string; available: boolean })[];
   unreachable_shards: number[];
+  unregistered_nodes: { name: string }[];
   nodes: { name: string; role: string; availability: string; stream_count: number }[];
   resources: Resource[];
   settings: { name: string }[];

@@ -16,7 +16,7 @@ NodeStatus DescribeNode(ShardState& state, NodeIndex index, const pb::NodeCapaci
   const NodeEntry& node = state.nodes()[index];
   const NodeDescription description = node.Describe();
   NodeStatus status{.record = node.record, .availability = description.availability};
-  const auto add_resource = [&](ResourceKind kind, auto measured, auto limit, int64_t used = 0) {
+  const auto add_resource = [&](ResourceKind kind, auto measured, auto limit, int64_t used) {
     status.resources.push_back({state.nodes().FormatResource({index, kind}), kind, measured.count(),
                                 limit.count(), state.planner().GetUsage({index, kind}, now), used});
   };
@@ -25,7 +25,8 @@ NodeStatus DescribeNode(ShardState& state, NodeIndex index, const pb::NodeCapaci
   if (node.is_relay()) {
     add_resource(ResourceKind::kIngress, description.ingress.measured, description.ingress.limit,
                  reported.ingress().used_bps());
-    add_resource(ResourceKind::kBuffer, description.buffer_size, description.buffer_size);
+    add_resource(ResourceKind::kBuffer, description.buffer_size, description.buffer_size,
+                 reported.used_buffer_bytes());
   }
   return status;
 }

@@ -32,6 +32,19 @@ bool HasTarget(ShardState& state, const pb::OperatorRecord& command) {
   }
 }
 
+std::string_view DescribeTargetKind(pb::OperatorRecord::Kind kind) {
+  switch (kind) {
+    case pb::OperatorRecord::DRAIN_NODE:
+      return "a known relay or origin";
+    case pb::OperatorRecord::CAP_LINK:
+      return "a known link (NODE/egress or RELAY/ingress)";
+    case pb::OperatorRecord::CLOSE_REGION:
+      return "a known region";
+    default:
+      return "a known title";
+  }
+}
+
 }  // namespace
 
 Leader::Leader(const ControllerOptions& options, ControllerEffects& effects,
@@ -81,7 +94,8 @@ void Leader::HandleOperatorCommand(CallId id, const pb::OperatorRecord& command,
   if (!AcceptCall(id, {})) return;
   if (!HasTarget(*state_, command)) {
     return calls_.Fail(id, {.reason = ProblemReason::kUnknownResource,
-                            .detail = fmt::format("target \"{}\" does not exist", command.target()),
+                            .detail = fmt::format("\"{}\" is not {}", command.target(),
+                                                  DescribeTargetKind(command.kind())),
                             .resource = command.target()});
   }
   state_->ApplyOperatorCommand(command, context_.ledger_time());

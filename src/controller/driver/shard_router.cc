@@ -122,7 +122,8 @@ Task<Result<HttpResponse>> ShardRouter::Forward(const ControllerConfig& target,
         fmt::format("{} requests already wait for another controller", kMaxForwardedCount));
   }
   HttpRequest forwarded{.method = request.method, .target = request.target, .body = request.body};
-  for (const char* name : {"Authorization", "Cookie", "Idempotency-Key", "Range", "User-Agent"}) {
+  for (const char* name :
+       {"Authorization", "Cookie", "Idempotency-Key", "If-Range", "Range", "User-Agent"}) {
     const std::string_view value = request.headers.Get(name);
     if (!value.empty()) forwarded.headers.Add(name, std::string(value));
   }

@@ -57,6 +57,17 @@ json::object DescribeNode(const NodeStatus& node) {
           {"unprotected_count", egress.unprotected_count}};
 }
 
+// A node that stopped after a drain has been removed or is under maintenance; it has not failed.
+bool IsRemoved(const ShardStatus& status, const NodeStatus& node) {
+  const auto is_drain_of_node = [&](const pb::OperatorRecord& setting) {
+    return setting.kind() == pb::OperatorRecord::DRAIN_NODE &&
+           setting.target() == node.record.hello().name();
+  };
+  return node.availability != NodeAvailability::kDraining &&
+         node.resources.front().usage.stream_count == 0 &&
+         std::ranges::any_of(status.operator_settings, is_drain_of_node);
+}
+
 void MergeArrays(json::array& total, const json::array& part) {
   const auto get_key = [](const json::value& element, size_t index) {
     return element.is_object() ? std::string(element.at("name").as_string())
@@ -121,6 +132,7 @@ json::object DescribeShardStatus(const ShardStatus& status) {
                                                                      status.nodes.end());
   std::ranges::sort(sorted_nodes, {}, GetDisplayOrder);
   for (const NodeStatus& node : sorted_nodes) {
+    if (IsRemoved(status, node)) continue;
     nodes.push_back(DescribeNode(node));
     for (const auto& resource : node.resources)
       resources.push_back(DescribeResource(node, resource));
@@ -164,6 +176,7 @@ std::string FormatStatusMetrics(const ShardStatus& status) {
   set_gauge("paused_streams", "Paused streams that hold a reservation", status.paused_count);
   set_gauge("suspended_streams", "Streams stopped by a capacity drop", status.suspended_count);
   for (const NodeStatus& node : status.nodes) {
+    if (IsRemoved(status, node)) continue;
     set_gauge("node_streams", "Streams on the node", node.resources.front().usage.stream_count,
               {{"node", node.record.hello().name()},
                {"availability", std::string(GetAvailabilityName(node.availability))}});

@@ -32,10 +32,11 @@ Result<std::unique_ptr<DataNode>> DataNode::Create(const ClusterConfig& cluster,
   options.hello.set_probe_address(config.FormatAddress(config.probe_port));
   std::unique_ptr<DataNode> node(new DataNode(cluster, config, options, credentials));
 
-  const auto apply_capacity = [options, &node = *node](const pb::NodeCapacity& capacity) {
+  const auto apply_capacity = [options, &node = *node](pb::NodeCapacity capacity) {
     ApplyLinkCapacity(capacity.egress(), "egress", options.egress_pacer, node.metrics_);
     ApplyLinkCapacity(capacity.ingress(), "ingress", options.ingress_pacer, node.metrics_);
     node.egress_limit_ = Rate(capacity.egress().limit_bps());
+    capacity.set_used_buffer_bytes(options.get_used_buffer_size().count());
     node.link_.SetCapacity(capacity);
   };
   const CapacityMonitorOptions monitor_options{

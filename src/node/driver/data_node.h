@@ -22,7 +22,8 @@ struct DataNodeOptions {
   Rate ingress;                   // The configured wire rate; 0 for an origin.
   // These follow the measured capacity, and must outlive the node.
   LinkPacer* egress_pacer = nullptr;
-  LinkPacer* ingress_pacer = nullptr;  // Null for an origin.
+  LinkPacer* ingress_pacer = nullptr;                                // Null for an origin.
+  std::function<Bytes()> get_used_buffer_size = [] { return 0_B; };  // Must be thread-safe.
 };
 
 // What a relay and an origin have in common: controller connections, capacity measurement and the

@@ -56,6 +56,7 @@ Status RelayServer::CreateNode(const ClusterConfig& cluster, const RelayConfig& 
                           .ingress = config.ingress,
                           .egress_pacer = &resources_.egress_pacer(),
                           .ingress_pacer = &resources_.ingress_pacer()};
+  options.get_used_buffer_size = [this] { return resources_.allocator().GetAllocatedSize(); };
   options.hello.set_role(pb::ROLE_RELAY);
   options.hello.set_region(config.region);
   options.hello.set_buffer_bytes(config.buffer_size.count());

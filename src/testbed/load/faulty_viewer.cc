@@ -1,11 +1,13 @@
 #include "testbed/load/faulty_viewer.h"
 
 #include <linux/filter.h>
+#include <spdlog/spdlog.h>
 #include <sys/socket.h>
 
+#include <mutex>
 #include <vector>
 
-#include "base/check.h"
+#include "base/result.h"
 
 namespace wavelength {
 namespace {
@@ -18,8 +20,15 @@ constexpr Duration kSlowReadInterval = 100ms;
 Task<> SilenceSocket(StreamSocket socket) {
   sock_filter drop_packet{.code = BPF_RET | BPF_K, .k = 0};
   const sock_fprog program{1, &drop_packet};
-  WL_CHECK(setsockopt(socket.descriptor(), SOL_SOCKET, SO_ATTACH_FILTER, &program,
-                      sizeof(program)) == 0);
+  if (setsockopt(socket.descriptor(), SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof(program)) !=
+      0) {
+    static std::once_flag warning_flag;
+    std::call_once(warning_flag, [error = MakeSystemError("SO_ATTACH_FILTER")] {
+      spdlog::warn("Vanishing viewers close their connections instead of dropping packets ({})",
+                   error.message);
+    });
+    co_return;
+  }
   co_await SleepFor(kSilenceDuration);
 }
 

@@ -1,3 +1,5 @@
+#include <set>
+
 #include "controller/driver/api/api_context.h"
 #include "controller/driver/status_format.h"
 #include "protocol/api_codec.h"
@@ -11,13 +13,6 @@ namespace json = boost::json;
 
 constexpr int64_t kDefaultStreamLimit = 100;
 constexpr int64_t kMaxStreamLimit = 10'000;
-
-Result<HttpResponse> ListResources(const ApiContext& context, const ServerRequest&) {
-  WL_ASSIGN_OR_RETURN(const auto status, context.monitor.GetStatus());
-  json::object body = DescribeShardStatus(*status);
-  body["refusals"] = context.statistics.DescribeRefusals();
-  return MakeJsonResponse(body);
-}
 
 json::object DescribeHistory(const std::deque<ResourceSample>& samples, ResourceKind kind) {
   json::object history;
@@ -36,6 +31,58 @@ Result<const NodeStatus*> FindNodeStatus(const ShardStatus& status, const std::s
     if (node.record.hello().name() == name) return &node;
   }
   return MakeError(ErrorCode::kNotFound, "there is no relay or origin \"{:.80}\"", name);
+}
+
+// The configured nodes of the shard that have never connected to it.
+json::array ListUnregisteredNodes(const ClusterConfig& config, const ShardStatus& status) {
+  std::set<std::string_view> names;
+  for (const OriginConfig& origin : config.origins) names.insert(origin.name);
+  for (const RelayConfig& relay : config.relays) {
+    const auto region = FindConfigEntry(config.regions, "region", relay.region);
+    if (region && (*region)->shard == status.shard) names.insert(relay.name);
+  }
+  for (const NodeStatus& node : status.nodes) names.erase(node.record.hello().name());
+  json::array nodes;
+  for (const std::string_view name : names) nodes.push_back(json::object{{"name", name}});
+  return nodes;
+}
+
+json::object CountTitlesByReplicas(const ApiContext& context, const ShardStatus& status) {
+  std::set<std::string_view> origins;
+  for (const NodeStatus& node : status.nodes) {
+    const bool is_connected = node.availability == NodeAvailability::kUp ||
+                              node.availability == NodeAvailability::kDraining;
+    if (is_connected && node.record.hello().role() == pb::ROLE_ORIGIN)
+      origins.insert(node.record.hello().name());
+  }
+  const int64_t expected_count =
+      std::min<int64_t>(context.config.catalog.replica_count,
+                        std::max(std::ssize(origins), std::ssize(context.config.origins)));
+  const TitlePage page = context.titles.registry().ListTitles({.limit = SIZE_MAX});
+  int64_t under_replicated_count = 0;
+  int64_t unavailable_count = 0;
+  for (const auto& placed : page.titles) {
+    const int64_t count = std::ranges::count_if(
+        placed->origins, [&](const std::string& name) { return origins.contains(name); });
+    under_replicated_count += count < expected_count;
+    unavailable_count += count == 0;
+  }
+  return {{"title_count", page.total_count},
+          {"under_replicated_count", under_replicated_count},
+          {"unavailable_count", unavailable_count}};
+}
+
+Result<HttpResponse> ListResources(const ApiContext& context, const ServerRequest& request) {
+  WL_ASSIGN_OR_RETURN(const auto status, context.monitor.GetStatus());
+  json::object body = DescribeShardStatus(*status);
+  body["refusals"] = context.statistics.DescribeRefusals();
+  body["unregistered_nodes"] = ListUnregisteredNodes(context.config, *status);
+  // All shards have the same catalog, and only a leader observes the origins.
+  if (status->shard == 0 && status->is_leader &&
+      FindQueryParameter(request.target, "catalog") == "1") {
+    body["catalog"] = CountTitlesByReplicas(context, *status);
+  }
+  return MakeJsonResponse(body);
 }
 
 Result<HttpResponse> GetResource(const ApiContext& context, const ServerRequest& request) {
