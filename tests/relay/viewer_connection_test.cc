@@ -78,6 +78,19 @@ TEST_P(ViewerConnectionTest, DelaysTheReleaseOfAClosedConnectionsBlocks) {
   EXPECT_EQ(allocator_.GetAllocatedSize(), 0_B);
 }
 
+TEST_P(ViewerConnectionTest, ContinuesPastTheEndOfAPartlyWrittenChunk) {
+  StreamBuffer buffer(allocator_);
+  const BufferRange chunk{&buffer, 0_B, buffer.Extend(20_KiB)};
+  while (connection_->WriteBody(memory_, chunk) == chunk.size) {
+  }
+  std::string input(1 << 16, '\0');
+  while (connection_->PollBacklog().unacknowledged_size > 0_B) {
+    viewer_.Read(input);
+    connection_->WritePendingOutput();
+  }
+  WriteBody(media_ + media_);
+}
+
 TEST_P(ViewerConnectionTest, CopiesWhileThePoolIsNearlyFull) {
   StreamBuffer other_streams(allocator_);
   other_streams.Extend(512_KiB);

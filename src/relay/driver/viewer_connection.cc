@@ -45,7 +45,14 @@ void ViewerConnection::BeginResponse(const MediaResponse& response, std::string_
   WritePendingOutput();
 }
 
+// A short write must mean a full socket, because the caller then waits until it is writable.
 Bytes ViewerConnection::WriteBody(const PoolMemory& memory, BufferRange range) {
+  const Bytes size = WriteWithinChunk(memory, range);
+  const bool needs_next_chunk = is_chunked_ && remaining_chunk_size_ == 0_B && size < range.size;
+  return needs_next_chunk ? size + WriteWithinChunk(memory, range.DropPrefix(size)) : size;
+}
+
+Bytes ViewerConnection::WriteWithinChunk(const PoolMemory& memory, BufferRange range) {
   if (is_chunked_) {
     if (remaining_chunk_size_ == 0_B) {
       remaining_chunk_size_ = range.size;

@@ -43,7 +43,8 @@ class ViewerConnection {
  private:
   enum class SendMode { kCopy, kAwaitingProbe, kSplice };
 
-  // These two return the size accepted.
+  // These return the size accepted.
+  Bytes WriteWithinChunk(const PoolMemory& memory, BufferRange range);
   Bytes SpliceBody(BufferRange range);
   Bytes CopyBody(const PoolMemory& memory, BufferRange range);
   // Moves up to one TLS record of `range` to pending_output_, and returns its size.
