@@ -2,9 +2,13 @@
 
 #include <spdlog/spdlog.h>
 
+#include "node/driver/tcp_options.h"
+
 namespace wavelength {
 
 Task<ConnectionId> NodeConnections::ServeConnection(StreamSocket socket, MessageHandler handler) {
+  // A renegotiation's plans must cross the congested link itself.
+  UseBbrIfDistant(socket.descriptor());
   std::unique_lock lock(mutex_);
   const ConnectionId id = ++last_id_;
   RpcConnection& connection =
