@@ -67,7 +67,8 @@ reads showed 1 timeout and 154 probes in 2,560 cases. In the slowest, the pacing
 | Run 8 | 256 | 135 | 20 | 2 | 0.52 s |
 
 A new stream has 0.3-0.5 s of guard time, so the remaining tail can still stall one. The cause of
-the two stalls without a fault in run 13 was not traced.
+the two stalls without a fault in run 13 was not traced, and is probably another: both streams were
+over 30 s old, and had been upgraded to the top rendition 24-25 s earlier.
 
 **Commands share the congested link.** In run 11 the leader's connection to the capped relay had a
 window of 3-7 segments and an 85 ms round trip. 45 KB of plans took 1 s, far past the 400 ms for an
