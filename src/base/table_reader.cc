@@ -5,11 +5,11 @@
 
 #include <algorithm>
 #include <boost/algorithm/string.hpp>
-#include <charconv>
 #include <cmath>
 #include <regex>
 
 #include "base/check.h"
+#include "base/number_text.h"
 #include "base/quoted_text.h"
 
 namespace wavelength {
@@ -157,10 +157,8 @@ bool IsBlankOrComment(std::string_view line, char delimiter) {
 
 std::optional<double> ParsePlainNumber(std::string_view text) {
   if (text.starts_with('+')) text.remove_prefix(1);
-  double value = 0;
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
-  if (error != std::errc() || end != text.end() || !std::isfinite(value)) return std::nullopt;
-  return value;
+  const std::optional<double> value = ParseNumber<double>(text);
+  return value && std::isfinite(*value) ? value : std::nullopt;
 }
 
 // Parses a number with `decimal_mark`, in which the other mark, spaces or apostrophes group digits.

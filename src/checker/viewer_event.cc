@@ -2,8 +2,8 @@
 
 #include <algorithm>
 #include <array>
-#include <charconv>
 
+#include "base/number_text.h"
 #include "base/table_reader.h"
 
 namespace wavelength {
@@ -25,14 +25,11 @@ Result<ViewerEvent> ParseViewerEvent(const TableRow& row) {
   WL_ASSIGN_OR_RETURN(const int64_t value, row.GetInteger("value"));
   const auto* kind_name = std::ranges::find(kKindNames, row.GetText("event"));
   if (kind_name == kKindNames.end()) return row.MakeCellError("event", "is unknown");
-  const std::string_view id_text = row.GetText("stream_id");
-  StreamId stream_id = 0;
-  if (std::from_chars(id_text.begin(), id_text.end(), stream_id, 16).ec != std::errc()) {
-    return row.MakeCellError("stream_id", "is not hexadecimal");
-  }
+  const auto stream_id = ParseNumber<StreamId>(row.GetText("stream_id"), 16);
+  if (!stream_id) return row.MakeCellError("stream_id", "is not hexadecimal");
   return ViewerEvent{.time = Duration(time_us),
                      .viewer = viewer,
-                     .stream_id = stream_id,
+                     .stream_id = *stream_id,
                      .kind = static_cast<ViewerEventKind>(kind_name - kKindNames.begin()),
                      .latency = Duration(latency_us),
                      .value = value,

@@ -6,10 +6,11 @@
 #include <algorithm>
 #include <array>
 #include <boost/algorithm/string.hpp>
-#include <charconv>
 #include <csignal>
 
+#include "base/number_text.h"
 #include "base/quoted_text.h"
+#include "net/server_process.h"
 
 namespace wavelength {
 namespace {
@@ -60,9 +61,8 @@ Result<Duration> ParsePosition(std::string_view text) {
   boost::split(fields, text, boost::is_any_of(":"));
   double seconds = 0;
   for (const std::string_view field : fields) {
-    double value = -1;
-    const char* end = std::from_chars(field.begin(), field.end(), value).ptr;
-    if (fields.size() > 3 || end != field.end() || !(value >= 0 && value <= 1e6)) {
+    const double value = ParseNumber<double>(field).value_or(-1);
+    if (fields.size() > 3 || !(value >= 0 && value <= 1e6)) {
       return MakeInvalidArgument("{} is not a position such as 90 or 1:30", QuoteText(text));
     }
     seconds = seconds * 60 + value;
@@ -73,10 +73,7 @@ Result<Duration> ParsePosition(std::string_view text) {
 PlayControls::PlayControls() {
   // In the background, a read from the terminal then fails instead of stopping the process.
   std::signal(SIGTTIN, SIG_IGN);
-  sigset_t signals;
-  sigemptyset(&signals);
-  sigaddset(&signals, SIGINT);
-  sigaddset(&signals, SIGTERM);
+  const sigset_t signals = GetTerminationSignals();
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   signals_.reset(signalfd(-1, &signals, SFD_CLOEXEC));
 }

@@ -1,11 +1,11 @@
 #include <algorithm>
 #include <array>
 #include <boost/algorithm/string/predicate.hpp>
-#include <charconv>
 #include <cmath>
 #include <map>
 #include <span>
 
+#include "base/number_text.h"
 #include "base/quoted_text.h"
 #include "media/trace_record.h"
 
@@ -115,9 +115,8 @@ Result<Entries> ParseCsvLine(std::string_view line) {
 
 template <typename Number>
 Result<Number> ParseValue(std::string_view name, std::string_view text, Number low, Number high) {
-  Number value{};
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
-  if (error == std::errc() && end == text.end() && value >= low && value <= high) return value;
+  const std::optional<Number> value = ParseNumber<Number>(text);
+  if (value && *value >= low && *value <= high) return *value;
   return MakeInvalidArgument("{} {} is not a number between {} and {}", name, QuoteText(text), low,
                              high);
 }

@@ -3,12 +3,9 @@
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
-#include <csignal>
-
 #include "base/logging.h"
 
 namespace wavelength {
-namespace {
 
 sigset_t GetTerminationSignals() {
   sigset_t signals;
@@ -17,8 +14,6 @@ sigset_t GetTerminationSignals() {
   sigaddset(&signals, SIGTERM);
   return signals;
 }
-
-}  // namespace
 
 void InitializeServerProcess(std::string_view node_name) {
   ConfigureLogging(node_name);

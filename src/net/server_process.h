@@ -1,5 +1,6 @@
 #pragma once
 
+#include <csignal>
 #include <string_view>
 
 namespace wavelength {
@@ -9,6 +10,9 @@ namespace wavelength {
 void InitializeServerProcess(std::string_view node_name);
 
 void RaiseDescriptorLimit();
+
+// SIGINT and SIGTERM.
+sigset_t GetTerminationSignals();
 
 // Blocks until the process receives SIGINT or SIGTERM.
 void WaitForTerminationSignal();

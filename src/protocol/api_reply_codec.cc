@@ -3,6 +3,7 @@
 #include <boost/algorithm/string/case_conv.hpp>
 
 #include "base/check.h"
+#include "base/number_text.h"
 #include "protocol/api_codec.h"
 #include "protocol/json_reader.h"
 #include "protocol/tokens.h"
@@ -118,7 +119,7 @@ boost::json::object DescribeStream(const ApiReply& reply) {
   body["playback_index"] = stream.playback_index;
   body["first_frame_index"] = stream.first_frame_index;
   body["position_s"] = ToSeconds(stream.first_frame_time);
-  body["title_version"] = fmt::format("{:016x}", stream.title_version);
+  body["title_version"] = FormatHexWord(stream.title_version);
   body["synthetic"] = stream.is_synthetic;
   body["frame_count"] = stream.frame_count;
   body["duration_s"] = ToSeconds(stream.title_duration);

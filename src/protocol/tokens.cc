@@ -8,15 +8,13 @@
 
 #include <array>
 #include <boost/algorithm/hex.hpp>
-#include <charconv>
 
 #include "base/check.h"
+#include "base/number_text.h"
 #include "protocol/http_message.h"
 
 namespace wavelength {
 namespace {
-
-constexpr size_t kHexWordLength = 16;
 
 std::string EncodeHex(const unsigned char* bytes, size_t size) {
   std::string text(size * 2, '\0');
@@ -25,13 +23,9 @@ std::string EncodeHex(const unsigned char* bytes, size_t size) {
 }
 
 // Parses the 64-bit word at `index` of a sequence of hexadecimal words.
-std::optional<uint64_t> ParseHexWord(std::string_view text, size_t index) {
+std::optional<uint64_t> ParseHexWordAt(std::string_view text, size_t index) {
   if (text.size() < (index + 1) * kHexWordLength) return std::nullopt;
-  const char* start = text.data() + index * kHexWordLength;
-  const char* end = start + kHexWordLength;
-  uint64_t word = 0;
-  if (std::from_chars(start, end, word, 16).ptr != end) return std::nullopt;
-  return word;
+  return ParseHexWord(text.substr(index * kHexWordLength, kHexWordLength));
 }
 
 }  // namespace
@@ -73,7 +67,7 @@ std::string Signer::Sign(std::string_view purpose, std::string_view message) con
 }
 
 uint64_t Signer::Hash(std::string_view purpose, std::string_view message) const {
-  return *ParseHexWord(Sign(purpose, message), 0);
+  return *ParseHexWordAt(Sign(purpose, message), 0);
 }
 
 std::string SignStreamId(const Signer& signer, StreamId id) {
@@ -87,13 +81,13 @@ std::optional<StreamId> VerifyStreamId(const Signer& signer, std::string_view pu
   return id;
 }
 
-std::string FormatStreamId(StreamId id) { return fmt::format("{:016x}", id); }
+std::string FormatStreamId(StreamId id) { return FormatHexWord(id); }
 
 std::optional<StreamId> ParseStreamId(std::string_view text) {
   if (text.size() != kHexWordLength && text.size() != kHexWordLength + Signer::kSignatureLength) {
     return std::nullopt;
   }
-  return ParseHexWord(text, 0);
+  return ParseHexWordAt(text, 0);
 }
 
 std::string SignMediaToken(const Signer& signer, const MediaToken& token, std::string_view relay) {
@@ -104,9 +98,9 @@ std::string SignMediaToken(const Signer& signer, const MediaToken& token, std::s
 
 std::optional<MediaToken> VerifyMediaToken(const Signer& signer, std::string_view text,
                                            std::string_view relay) {
-  const MediaToken token{.stream_id = ParseHexWord(text, 0).value_or(0),
-                         .generation = ParseHexWord(text, 1).value_or(0),
-                         .expiry = Duration(ParseHexWord(text, 2).value_or(0))};
+  const MediaToken token{.stream_id = ParseHexWordAt(text, 0).value_or(0),
+                         .generation = ParseHexWordAt(text, 1).value_or(0),
+                         .expiry = Duration(ParseHexWordAt(text, 2).value_or(0))};
   if (!AreSecretsEqual(text, SignMediaToken(signer, token, relay))) return std::nullopt;
   return token;
 }

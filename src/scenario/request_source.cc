@@ -1,9 +1,9 @@
 #include "scenario/request_source.h"
 
 #include <boost/algorithm/string/predicate.hpp>
-#include <charconv>
 
 #include "base/file.h"
+#include "base/number_text.h"
 #include "base/table_reader.h"
 #include "scenario/request_generator.h"
 
@@ -32,9 +32,8 @@ Result<uint32_t> ParseIndexedName(const TableRow& row, std::string_view column, 
   const std::string_view text = row.GetText(column);
   const std::string prefix = fmt::format("{}-", column);
   if (boost::istarts_with(text, prefix)) {
-    uint32_t index = 0;
-    const auto [end, error] = std::from_chars(text.begin() + prefix.size(), text.end(), index);
-    if (error == std::errc() && end == text.end() && index < count) return index;
+    const auto index = ParseNumber<uint32_t>(text.substr(prefix.size()));
+    if (index && *index < count) return *index;
   }
   return row.MakeCellError(
       column,

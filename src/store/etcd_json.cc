@@ -2,7 +2,7 @@
 
 #include <openssl/evp.h>
 
-#include <charconv>
+#include "base/number_text.h"
 
 namespace wavelength::etcd_json {
 namespace {
@@ -39,10 +39,7 @@ std::string_view GetString(const boost::json::object& message, std::string_view 
 }
 
 uint64_t GetInteger(const boost::json::object& message, std::string_view field) {
-  const std::string_view text = GetString(message, field);
-  uint64_t number = 0;
-  std::from_chars(text.begin(), text.end(), number);
-  return number;
+  return ParseNumber<uint64_t>(GetString(message, field)).value_or(0);
 }
 
 bool GetBool(const boost::json::object& message, std::string_view field) {

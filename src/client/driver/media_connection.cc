@@ -1,8 +1,8 @@
 #include "client/driver/media_connection.h"
 
 #include <algorithm>
-#include <charconv>
 
+#include "base/number_text.h"
 #include "net/http_client.h"
 
 namespace wavelength {
@@ -62,12 +62,9 @@ std::optional<Duration> MediaConnection::ValidateHeader() const {
       head.status == 206
           ? head.headers.Get("Content-Range").starts_with(fmt::format("bytes {}-", offset_.count()))
           : head.status == 200 && offset_ == 0_B;
-  const std::string_view text = head.headers.Get("Wavelength-Clock-Us");
-  int64_t clock_us = 0;
-  if (!starts_at_offset || std::from_chars(text.begin(), text.end(), clock_us).ec != std::errc()) {
-    return std::nullopt;
-  }
-  return Duration(clock_us);
+  const auto clock_us = ParseNumber<int64_t>(head.headers.Get("Wavelength-Clock-Us"));
+  if (!starts_at_offset || !clock_us) return std::nullopt;
+  return Duration(*clock_us);
 }
 
 }  // namespace wavelength

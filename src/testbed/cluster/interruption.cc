@@ -7,14 +7,12 @@
 #include <csignal>
 
 #include "base/file_descriptor.h"
+#include "net/server_process.h"
 
 namespace wavelength {
 
 Status SleepUnlessInterrupted(Instant deadline) {
-  sigset_t signals;
-  sigemptyset(&signals);
-  sigaddset(&signals, SIGINT);
-  sigaddset(&signals, SIGTERM);
+  const sigset_t signals = GetTerminationSignals();
   do {
     const std::chrono::nanoseconds remaining = std::max(deadline - ReadClock(), Duration());
     const timespec timeout{remaining / 1s, (remaining % 1s).count()};

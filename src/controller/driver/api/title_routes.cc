@@ -1,5 +1,6 @@
 #include <boost/json/value_from.hpp>
 
+#include "base/number_text.h"
 #include "controller/driver/api/api_context.h"
 #include "media/title_files.h"
 #include "protocol/api_codec.h"
@@ -14,7 +15,7 @@ constexpr size_t kMaxSearchLength = 256;
 
 json::object SummarizeTitle(const Title& title) {
   return {{"id", title.id()},
-          {"version", fmt::format("{:016x}", title.version())},
+          {"version", FormatHexWord(title.version())},
           {"name", title.name()},
           {"description", title.description()},
           {"duration_s", ToSeconds(title.duration())},
@@ -49,7 +50,7 @@ Result<HttpResponse> ListTitles(const TitleRegistry& registry, const ServerReque
 Result<HttpResponse> GetTitle(const ServerRequest&, const PlacedTitle& placed) {
   const Title& title = *placed.title;
   json::object body = SummarizeTitle(title);
-  body["content_hash"] = fmt::format("{:016x}", title.metadata().content_hash);
+  body["content_hash"] = FormatHexWord(title.metadata().content_hash);
   body["frame_count"] = title.frame_count();
   body["audio_languages"] = json::value_from(title.metadata().audio_languages);
   body["subtitle_languages"] = json::value_from(title.metadata().subtitle_languages);

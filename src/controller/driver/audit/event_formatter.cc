@@ -2,6 +2,7 @@
 
 #include <fmt/chrono.h>
 
+#include "base/number_text.h"
 #include "controller/driver/audit/audit_keys.h"
 #include "controller/driver/status_format.h"
 #include "protocol/api_codec.h"
@@ -125,7 +126,7 @@ json::object EventFormatter::DescribeRequest(const pb::StreamRequest& request) c
   if (const auto title = titles_.FindByVersion(request.title_version())) {
     fields["title"] = title->title->id();
   }
-  fields["title_version"] = fmt::format("{:016x}", request.title_version());
+  fields["title_version"] = FormatHexWord(request.title_version());
   fields["region"] = request.region();
   fields["buffer_bytes"] = request.client_buffer_bytes();
   return fields;
