@@ -4,9 +4,10 @@
 #include <future>
 #include <iterator>
 #include <mutex>
-#include <thread>
 
 #include "base/file.h"
+#include "base/number_text.h"
+#include "base/parallel_for.h"
 
 namespace wavelength {
 namespace {
@@ -27,46 +28,20 @@ class BatchGenerator {
   }
 
   Result<std::vector<PrecomputedTitle>> GenerateBatch(size_t first_index) const {
-    Batch batch{.first_index = first_index};
-    batch.titles.resize(GetBatchSize(first_index));
-    const size_t thread_count =
-        options_.thread_count != 0 ? options_.thread_count : std::thread::hardware_concurrency();
-    std::vector<std::jthread> threads(std::clamp<size_t>(thread_count, 1, batch.titles.size()));
-    for (std::jthread& thread : threads) thread = std::jthread([&] { RunWorker(batch); });
-    threads.clear();
-    WL_RETURN_IF_ERROR(batch.status);
-    return std::move(batch.titles);
+    std::vector<PrecomputedTitle> titles(GetBatchSize(first_index));
+    std::mutex progress_mutex;
+    size_t finished_count = first_index;
+    const auto generate_title = [&](size_t index) -> Status {
+      WL_ASSIGN_OR_RETURN(titles[index], generator_.GenerateTitle(first_index + index));
+      const std::lock_guard lock(progress_mutex);
+      if (options_.report_progress) options_.report_progress(++finished_count, title_count_);
+      return {};
+    };
+    WL_RETURN_IF_ERROR(TryRunInParallel(titles.size(), options_.thread_count, generate_title));
+    return titles;
   }
 
  private:
-  struct Batch {
-    size_t first_index = 0;
-    std::mutex mutex;  // Guards the fields below.
-    std::vector<PrecomputedTitle> titles;
-    size_t started_count = 0;
-    size_t finished_count = 0;
-    Status status;
-  };
-
-  void RunWorker(Batch& batch) const {
-    std::unique_lock lock(batch.mutex);
-    while (batch.status && batch.started_count < batch.titles.size()) {
-      const size_t index = batch.started_count++;
-      lock.unlock();
-      Result<PrecomputedTitle> title = generator_.GenerateTitle(batch.first_index + index);
-      lock.lock();
-      if (!title) {
-        batch.status = title.error();
-        return;
-      }
-      batch.titles[index] = std::move(*title);
-      ++batch.finished_count;
-      if (options_.report_progress) {
-        options_.report_progress(batch.first_index + batch.finished_count, title_count_);
-      }
-    }
-  }
-
   TitleGenerator generator_;
   const CatalogBuildOptions& options_;
   size_t title_count_;
@@ -105,7 +80,7 @@ Result<std::filesystem::path> BuildGeneratedCatalog(const GeneratedCatalogSpec& 
   WL_RETURN_IF_ERROR(ValidateCatalogSpec(spec));
   const BatchGenerator batches(spec, options);
   WL_ASSIGN_OR_RETURN(const uint64_t fingerprint, batches.generator().ComputeFingerprint());
-  std::filesystem::path directory = cache_directory / fmt::format("{:016x}", fingerprint);
+  std::filesystem::path directory = cache_directory / FormatHexWord(fingerprint);
   WL_RETURN_IF_ERROR(CreateDirectories(directory));
   WL_ASSIGN_OR_RETURN(const FileDescriptor lock, LockDirectory(directory));
   RemovePartialFiles(directory);

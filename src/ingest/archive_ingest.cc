@@ -1,7 +1,8 @@
 #include "ingest/archive_ingest.h"
 
 #include <atomic>
-#include <thread>
+
+#include "base/parallel_for.h"
 
 namespace wavelength {
 namespace {
@@ -30,21 +31,15 @@ std::vector<Result<IngestOutcome>> IngestArchive(const ClusterAccess& cluster,
                                                  const IngestOptions& options,
                                                  size_t thread_count) {
   std::vector<Result<IngestOutcome>> results(jobs.size());
-  std::atomic<size_t> started_count = 0;
   std::atomic<size_t> finished_count = 0;
-  const auto run_jobs = [&] {
-    for (size_t index = started_count++; index < jobs.size(); index = started_count++) {
-      const IngestJob& job = jobs[index];
-      Result<IngestOutcome>& result = results[index];
-      result = IngestTitle(cluster, job, options, MakePrintingObserver(job));
-      if (!result) result = result.error().WithContext(job.files.front().string());
-      fmt::print(stderr, "[{}/{}] {}: {}{}\n", ++finished_count, jobs.size(), job.title_id,
-                 FormatIngestResult(result), result ? "" : ": " + result.error().message);
-    }
-  };
-  std::vector<std::jthread> threads(std::min(thread_count, jobs.size()));
-  for (std::jthread& thread : threads) thread = std::jthread(run_jobs);
-  threads.clear();
+  RunInParallel(jobs.size(), thread_count, [&](size_t index) {
+    const IngestJob& job = jobs[index];
+    Result<IngestOutcome>& result = results[index];
+    result = IngestTitle(cluster, job, options, MakePrintingObserver(job));
+    if (!result) result = result.error().WithContext(job.files.front().string());
+    fmt::print(stderr, "[{}/{}] {}: {}{}\n", ++finished_count, jobs.size(), job.title_id,
+               FormatIngestResult(result), result ? "" : ": " + result.error().message);
+  });
   return results;
 }
 

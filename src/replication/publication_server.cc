@@ -2,8 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include <thread>
-
+#include "base/parallel_for.h"
 #include "base/quoted_text.h"
 #include "replication/message_body.h"
 #include "replication/placement.h"
@@ -103,16 +102,13 @@ Result<OriginAddressMap> PublicationServer::ListOrigins() const {
 }
 
 void PublicationServer::RefreshControllers() {
-  std::vector<std::jthread> requests;
-  requests.reserve(context_.config.controllers.size());
-  for (const ControllerConfig& controller : context_.config.controllers) {
+  const std::vector<ControllerConfig>& controllers = context_.config.controllers;
+  RunInParallel(controllers.size(), controllers.size(), [&](size_t index) {
     // A controller that misses this request finds the change by polling.
-    requests.emplace_back([&] {
-      std::ignore = context_.client.Send(context_.config.GetInternalUrl(controller),
-                                         {.method = "POST", .target = "/v1/catalog/refresh"},
-                                         {.timeout = kRefreshTimeout});
-    });
-  }
+    std::ignore = context_.client.Send(context_.config.GetInternalUrl(controllers[index]),
+                                       {.method = "POST", .target = "/v1/catalog/refresh"},
+                                       {.timeout = kRefreshTimeout});
+  });
 }
 
 }  // namespace wavelength

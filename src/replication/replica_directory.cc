@@ -3,9 +3,7 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 
-#include <atomic>
-#include <thread>
-
+#include "base/parallel_for.h"
 #include "replication/title_manifest.h"
 
 namespace wavelength {
@@ -52,18 +50,13 @@ Status ReplicaDirectory::Load() {
     WL_RETURN_IF_ERROR(SyncPath(titles_path_ / "../.."));
   }
   WL_ASSIGN_OR_RETURN(const auto paths, ListDirectory(titles_path_));
-  std::atomic<size_t> next_index = 0;
-  const auto load_replicas = [&] {
-    for (size_t index = next_index++; index < paths.size(); index = next_index++) {
-      const fs::path& path = paths[index];
-      Status status = CheckInstalledFiles(path);
-      if (status) status = RegisterReplica(path);
-      // The files stay until an intact copy replaces them, because this may be the last one.
-      if (!status) spdlog::error("Ignoring replica {}: {}", path.native(), status.error().message);
-    }
-  };
-  std::array<std::jthread, kLoadThreadCount> threads;
-  for (std::jthread& thread : threads) thread = std::jthread(load_replicas);
+  RunInParallel(paths.size(), kLoadThreadCount, [&](size_t index) {
+    const fs::path& path = paths[index];
+    Status status = CheckInstalledFiles(path);
+    if (status) status = RegisterReplica(path);
+    // The files stay until an intact copy replaces them, because this may be the last one.
+    if (!status) spdlog::error("Ignoring replica {}: {}", path.native(), status.error().message);
+  });
   return {};
 }
 

@@ -2,10 +2,10 @@
 
 #include <unistd.h>
 
-#include <atomic>
 #include <csignal>
 #include <mutex>
-#include <thread>
+
+#include "base/parallel_for.h"
 
 namespace wavelength {
 namespace {
@@ -23,21 +23,16 @@ void PrintCrashMessage(int signal_number) {
 void RunSeedSweep(const SeedSweep& sweep) {
   for (const int signal_number : {SIGABRT, SIGSEGV, SIGFPE})
     std::signal(signal_number, PrintCrashMessage);
-  std::atomic<uint64_t> next_index = 0;
   std::mutex report_mutex;
-  const auto run_seeds = [&] {
-    for (uint64_t index = next_index++; index < sweep.seed_count; index = next_index++) {
-      const uint64_t seed = sweep.first_seed + index;
-      const std::string message = fmt::format("seed {}: crashed\n", seed);
-      crash_message = message;
-      const Result<SimulationResult> result = RunSimulation(sweep.make_plan(seed), sweep.trace);
-      crash_message = {};
-      const std::lock_guard lock(report_mutex);
-      sweep.report_result(seed, result);
-    }
-  };
-  std::vector<std::jthread> threads(sweep.thread_count);
-  for (std::jthread& thread : threads) thread = std::jthread(run_seeds);
+  RunInParallel(sweep.seed_count, sweep.thread_count, [&](size_t index) {
+    const uint64_t seed = sweep.first_seed + index;
+    const std::string message = fmt::format("seed {}: crashed\n", seed);
+    crash_message = message;
+    const Result<SimulationResult> result = RunSimulation(sweep.make_plan(seed), sweep.trace);
+    crash_message = {};
+    const std::lock_guard lock(report_mutex);
+    sweep.report_result(seed, result);
+  });
 }
 
 }  // namespace wavelength

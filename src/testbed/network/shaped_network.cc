@@ -1,8 +1,6 @@
 #include "testbed/network/shaped_network.h"
 
-#include <deque>
-#include <future>
-
+#include "base/parallel_for.h"
 #include "testbed/network/link_shaper.h"
 
 namespace wavelength {
@@ -78,15 +76,9 @@ Status ShapedNetwork::ConfigureRouter() const {
 }
 
 Status ShapedNetwork::ConfigureHosts() const {
-  std::deque<std::future<Status>> pending;
-  for (const auto& [name, host] : hosts_) {
-    pending.push_back(std::async(std::launch::async, ConfigureHost, std::cref(host)));
-    if (pending.size() <= std::thread::hardware_concurrency()) continue;
-    WL_RETURN_IF_ERROR(pending.front().get());
-    pending.pop_front();
-  }
-  for (std::future<Status>& result : pending) WL_RETURN_IF_ERROR(result.get());
-  return {};
+  return TryRunInParallel(hosts_.size(), /*thread_count=*/0, [this](size_t index) {
+    return ConfigureHost(std::next(hosts_.begin(), static_cast<ptrdiff_t>(index))->second);
+  });
 }
 
 // The route gives other servers, such as nginx, the congestion control that the nodes select.
