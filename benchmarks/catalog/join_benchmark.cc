@@ -6,6 +6,7 @@
 #include <array>
 #include <numeric>
 
+#include "base/percentile.h"
 #include "base/unit_text.h"
 #include "catalog/title_generator.h"
 #include "media/trace.h"
@@ -28,9 +29,8 @@ struct EventSamples {
 
 std::string FormatMeanAndP99(std::vector<double> values) {
   if (values.empty()) return "-";
-  std::ranges::sort(values);
-  return fmt::format("{:.2f}/{:.2f}", std::reduce(values.begin(), values.end()) / values.size(),
-                     values[values.size() * 99 / 100]);
+  const double mean = std::reduce(values.begin(), values.end()) / values.size();
+  return fmt::format("{:.2f}/{:.2f}", mean, ComputePercentile(values, 990));
 }
 
 // The frame-by-frame checks empty the caches, so an untimed call comes first.

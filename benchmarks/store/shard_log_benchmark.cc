@@ -1,6 +1,7 @@
 // The latency of appends to a supervised three-member etcd on this machine. Each thread is a shard.
 #include <benchmark/benchmark.h>
 
+#include "base/percentile.h"
 #include "store/shard_log.h"
 #include "tests/store/test_store.h"
 
@@ -23,10 +24,9 @@ void AppendBatches(benchmark::State& state) {
     }
   };
   RunBlocking(append_batches());
-  std::ranges::sort(latencies_ms);
   for (const int percentile : {50, 99}) {
     state.counters[fmt::format("p{}_ms", percentile)] = {
-        latencies_ms[latencies_ms.size() * percentile / 100], benchmark::Counter::kAvgThreads};
+        ComputePercentile(latencies_ms, 10 * percentile), benchmark::Counter::kAvgThreads};
   }
   state.SetBytesProcessed(state.iterations() * state.range(0));
 }

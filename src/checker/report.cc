@@ -3,6 +3,8 @@
 #include <boost/json/value_from.hpp>
 #include <numeric>
 
+#include "base/percentile.h"
+
 namespace wavelength {
 namespace {
 
@@ -27,15 +29,6 @@ constexpr std::array<ViolationLabel, kViolationKindCount> kViolationLabels = {{
     {"unrecorded_change", "P7"},
     {"fencing_violation", "P1"},
 }};
-
-// The nearest-rank percentile, or 0 without samples.
-double ComputePercentileMs(std::vector<Duration>& samples, int per_mille) {
-  if (samples.empty()) return 0;
-  const auto sample =
-      samples.begin() + MultiplyDivideCeil(std::ssize(samples), per_mille, 1000) - 1;
-  std::nth_element(samples.begin(), sample, samples.end());
-  return static_cast<double>(sample->count()) / 1000;
-}
 
 void AddPercentiles(std::string_view name, std::vector<Duration> samples,
                     boost::json::object& json) {

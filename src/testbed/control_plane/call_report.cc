@@ -2,6 +2,8 @@
 
 #include <boost/json/array.hpp>
 
+#include "base/percentile.h"
+
 namespace wavelength {
 namespace {
 
@@ -13,16 +15,12 @@ constexpr Duration kRecoveryTime = 3s;
 using CallClass = std::pair<StreamCallKind, std::string_view>;
 using LatenciesByClass = std::map<CallClass, std::vector<Duration>>;
 
-double ToMilliseconds(Duration duration) { return static_cast<double>(duration.count()) / 1000; }
-
 json::object DescribeLatencies(std::vector<Duration>& latencies) {
-  std::ranges::sort(latencies);
-  const size_t count = latencies.size();
-  return {{"count", count},
-          {"p50_ms", ToMilliseconds(latencies[count / 2])},
-          {"p99_ms", ToMilliseconds(latencies[count * 99 / 100])},
-          {"p99.9_ms", ToMilliseconds(latencies[count * 999 / 1000])},
-          {"max_ms", ToMilliseconds(latencies.back())}};
+  return {{"count", latencies.size()},
+          {"p50_ms", ComputePercentileMs(latencies, 500)},
+          {"p99_ms", ComputePercentileMs(latencies, 990)},
+          {"p99.9_ms", ComputePercentileMs(latencies, 999)},
+          {"max_ms", ComputePercentileMs(latencies, 1000)}};
 }
 
 json::object DescribeClasses(LatenciesByClass& classes) {
