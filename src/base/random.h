@@ -2,7 +2,6 @@
 
 #include <cmath>
 #include <cstdint>
-#include <numbers>
 
 namespace wavelength {
 
@@ -41,12 +40,6 @@ class Random {
   bool DrawBernoulli(double probability) { return DrawUniform() < probability; }
 
   double DrawExponential(double mean) { return -mean * std::log1p(-DrawUniform()); }
-
-  // Standard normal, by the Box-Muller transform.
-  double DrawNormal() {
-    const double radius = std::sqrt(DrawExponential(2));
-    return radius * std::cos(DrawUniform(0, 2 * std::numbers::pi));
-  }
 
  private:
   uint64_t state_;

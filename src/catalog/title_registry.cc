@@ -57,11 +57,6 @@ void TitleRegistry::PutRetired(PlacedTitle placed) {
   titles_by_version_[version] = std::make_shared<const PlacedTitle>(std::move(placed));
 }
 
-void TitleRegistry::Retire(uint64_t version) {
-  const std::unique_lock lock(mutex_);
-  RemoveIfCurrent(version);
-}
-
 void TitleRegistry::Erase(uint64_t version) {
   const std::unique_lock lock(mutex_);
   RemoveIfCurrent(version);

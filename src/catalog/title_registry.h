@@ -36,10 +36,9 @@ class TitleRegistry {
   // Adds a version or replaces its placement, and makes it current. That retires the ID's
   // previous version.
   void Put(PlacedTitle placed);
-  // Adds a version or replaces its placement, and leaves it retired.
+  // Adds a version or replaces its placement, and leaves it retired: only FindByVersion returns it.
   void PutRetired(PlacedTitle placed);
-  // Only FindByVersion returns a retired version. Both ignore an unknown version.
-  void Retire(uint64_t version);
+  // Ignores an unknown version.
   void Erase(uint64_t version);
 
   // Null if there is no such title, or if it fails Title::Verify, which logs the reason.

@@ -31,11 +31,6 @@ FrameWindow FindMaxBacklogWindow(const FrameIndex& index, Rate rate) {
 
 }  // namespace
 
-Bytes ComputeMinBuffer(const FrameIndex& index, Rate rate) {
-  const FrameWindow window = FindMaxBacklogWindow(index, rate);
-  return window.size - rate * window.duration;
-}
-
 // Dinkelbach's method: the window with the largest backlog gives the next, higher rate.
 std::optional<Rate> ComputeMinRate(const FrameIndex& index, Bytes buffer_size) {
   Rate rate;

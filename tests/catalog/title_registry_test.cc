@@ -35,7 +35,7 @@ TEST(TitleRegistry, KeepsAReplacedVersionUntilItIsErased) {
   EXPECT_EQ(registry.FindByVersion(first->version()), nullptr);
   EXPECT_EQ(registry.FindById("film")->title, second);
 
-  registry.Retire(second->version());
+  registry.PutRetired({second});
   EXPECT_EQ(registry.FindById("film"), nullptr);
   EXPECT_EQ(registry.GetTitleCount(), 0);
   EXPECT_EQ(registry.FindByVersion(second->version())->title, second);

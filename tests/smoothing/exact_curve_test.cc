@@ -22,17 +22,6 @@ void VisitWindows(const FrameIndex& index, const auto& visit) {
   }
 }
 
-RC_GTEST_PROP(ExactCurve, MinBufferMatchesBruteForce, ()) {
-  Random random = MakePropertyRandom();
-  const FrameIndex index = DrawRandomLadder(random, *rc::gen::inRange(1, 150), 1, 9000)[0];
-  const Rate rate(random.DrawIndex(4'000'000));
-  Bytes expected;
-  VisitWindows(index, [&](Bytes size, Duration duration) {
-    expected = std::max(expected, size - rate * duration);
-  });
-  RC_ASSERT(ComputeMinBuffer(index, rate) == expected);
-}
-
 RC_GTEST_PROP(ExactCurve, MinRateMatchesBruteForce, ()) {
   Random random = MakePropertyRandom();
   const FrameIndex index = DrawRandomLadder(random, *rc::gen::inRange(1, 150), 1, 9000)[0];
