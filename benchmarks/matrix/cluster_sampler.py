@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import re
 import subprocess
 import tomllib
 from pathlib import Path
@@ -20,14 +21,13 @@ def measure_disk_mib(directory: Path) -> float:
 
 def find_processes(state_directory: Path) -> dict[str, psutil.Process]:
     """Returns the processes by node name. The etcd of store-N is named etcd-N."""
-    processes = {}
-    for process in psutil.process_iter():
-        with contextlib.suppress(psutil.Error):
-            match process.cmdline():
-                case [_, _, "--config", path, "--name", name] if str(state_directory) in path:
-                    processes[name] = process
-                case ["etcd", name, path, *_] if str(state_directory) in path:
-                    processes[name.replace("--name=store", "etcd")] = process
+    processes: dict[str, psutil.Process] = {}
+    for process in psutil.process_iter(["cmdline"]):
+        command = " ".join(process.info["cmdline"] or [])
+        match = re.search(r"--name[ =](\S+)", command)
+        if match and str(state_directory) in command:
+            is_etcd = command.startswith("etcd ")
+            processes[match[1].replace("store", "etcd") if is_etcd else match[1]] = process
     return processes
 
 
