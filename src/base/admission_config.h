@@ -8,8 +8,7 @@ class TomlMapper;
 
 enum class AdmissionPolicy {
   // Reserves the startup line, and then a constant rate. It carries half as many viewers, so use it
-  // only
-  // for comparison; see journal/admission-tuning.md.
+  // only for comparison; see journal/admission-tuning.md.
   kPeak,
   kProfile,  // Reserves the schedule itself, and checks the sum at every future time.
 };

@@ -196,6 +196,10 @@ uint32_t ClusterConfig::GetShardCount() const {
   return count;
 }
 
+uint32_t ClusterConfig::GetShardOfRegion(std::string_view region) const {
+  return FindConfigEntry(regions, "region", region).value()->shard;
+}
+
 std::vector<const NodeConfig*> ClusterConfig::ListNodes() const {
   std::vector<const NodeConfig*> nodes;
   const auto append_nodes = [&](const auto& group) {

@@ -124,6 +124,9 @@ struct ClusterConfig {
   // Shards are numbered from 0, and each has at least one controller.
   uint32_t GetShardCount() const;
 
+  // `region` must be the name of one of `regions`.
+  uint32_t GetShardOfRegion(std::string_view region) const;
+
   // Stores, controllers, origins and relays, in this order. The pointers point into this object.
   std::vector<const NodeConfig*> ListNodes() const;
 

@@ -13,6 +13,16 @@
 #include "base/unit_text.h"
 
 namespace wavelength {
+namespace {
+
+Result<FileDescriptor> OpenAndLockDirectory(const std::filesystem::path& directory, int operation) {
+  WL_ASSIGN_OR_RETURN(FileDescriptor descriptor, OpenFile(directory, O_RDONLY | O_DIRECTORY));
+  if (::flock(descriptor.get(), operation) == 0) return descriptor;
+  if (errno != EWOULDBLOCK) return MakeSystemError("flock " + directory.string());
+  return MakeError(ErrorCode::kConflict, "{} is in use by another process", directory.string());
+}
+
+}  // namespace
 
 Result<FileDescriptor> OpenFile(const std::filesystem::path& path, int flags, mode_t mode) {
   FileDescriptor file(::open(path.c_str(), flags | O_CLOEXEC, mode));
@@ -121,10 +131,11 @@ Result<std::filesystem::path> GetCacheDirectory() {
 }
 
 Result<FileDescriptor> LockDirectory(const std::filesystem::path& directory) {
-  WL_ASSIGN_OR_RETURN(FileDescriptor descriptor, OpenFile(directory, O_RDONLY | O_DIRECTORY));
-  if (::flock(descriptor.get(), LOCK_EX) != 0)
-    return MakeSystemError("flock " + directory.string());
-  return descriptor;
+  return OpenAndLockDirectory(directory, LOCK_EX);
+}
+
+Result<FileDescriptor> TryLockDirectory(const std::filesystem::path& directory) {
+  return OpenAndLockDirectory(directory, LOCK_EX | LOCK_NB);
 }
 
 Result<TemporaryDirectory> TemporaryDirectory::Create(const std::filesystem::path& parent) {

@@ -52,6 +52,9 @@ Result<std::filesystem::path> GetCacheDirectory();
 // Waits for an exclusive flock(2), which lasts as long as the returned descriptor.
 Result<FileDescriptor> LockDirectory(const std::filesystem::path& directory);
 
+// The same, but fails with kConflict instead of waiting.
+Result<FileDescriptor> TryLockDirectory(const std::filesystem::path& directory);
+
 // A new private directory that is removed, with its contents, on destruction.
 class TemporaryDirectory {
  public:

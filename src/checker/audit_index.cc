@@ -1,6 +1,6 @@
 #include "checker/audit_index.h"
 
-#include <boost/algorithm/string/case_conv.hpp>
+#include "protocol/api_codec.h"
 
 namespace wavelength {
 namespace {
@@ -69,14 +69,12 @@ void IndexShardLog(const std::vector<TimedBatch>& log, Duration duration,
 
 void CountStreamChanges(StreamId id, const std::vector<AuditedState>& states, Duration duration,
                         HistoryReport& report) {
-  constexpr size_t kCausePrefixLength = std::string_view("CAUSE_").size();
   const AuditedState* previous = nullptr;
   std::optional<uint32_t> rendition;
   int64_t imposed_count = 0;
   for (const AuditedState& state : states) {
     if (state.time > duration) break;
-    ++report.change_counts[boost::to_lower_copy(
-        pb::ChangeCause_Name(state.cause).substr(kCausePrefixLength))];
+    ++report.change_counts[GetCauseName(state.cause)];
     if (previous != nullptr && state.generation <= previous->generation) {
       report.violations.Add(ViolationKind::kFencing, state.time,
                             "stream {:016x} has generation {} after {}", id, state.generation,

@@ -45,13 +45,6 @@ Result<std::string> FetchPublishedVersion(const ClusterAccess& cluster, std::str
   return std::string(version && version->is_string() ? version->get_string().c_str() : "");
 }
 
-Status RemoveRecursively(const fs::path& path) {
-  std::error_code error;
-  fs::remove_all(path, error);
-  if (error) return MakeError(ErrorCode::kIo, "remove {}: {}", path.string(), error.message());
-  return {};
-}
-
 // Returns the version, once the files are durable.
 Result<uint64_t> RebuildFiles(const IngestJob& job, const TitleBuildOptions& options,
                               const fs::path& directory, const IngestObserver& observer) {
@@ -62,10 +55,8 @@ Result<uint64_t> RebuildFiles(const IngestJob& job, const TitleBuildOptions& opt
     WL_RETURN_IF_ERROR(RemoveRecursively(directory));
     return version;
   }
-  std::error_code error;
-  for (const auto& entry : fs::directory_iterator(directory, error)) {
-    WL_RETURN_IF_ERROR(SyncPath(entry.path()));
-  }
+  WL_ASSIGN_OR_RETURN(const std::vector<fs::path> files, ListDirectory(directory));
+  for (const fs::path& file : files) WL_RETURN_IF_ERROR(SyncPath(file));
   WL_RETURN_IF_ERROR(SyncPath(directory));
   return version;
 }

@@ -1,8 +1,6 @@
 #include "store/store_supervisor.h"
 
-#include <fcntl.h>
 #include <spdlog/spdlog.h>
-#include <sys/file.h>
 
 #include <boost/json/parse.hpp>
 
@@ -65,10 +63,9 @@ Status DiscardEtcdDirectory(const StoreConfig& store) {
 // A second supervisor would replace the running member and delete its files.
 Result<FileDescriptor> LockDataDirectory(const std::filesystem::path& path) {
   WL_RETURN_IF_ERROR(CreateDirectories(path));
-  WL_ASSIGN_OR_RETURN(FileDescriptor directory, OpenFile(path, O_RDONLY));
-  if (::flock(directory.get(), LOCK_EX | LOCK_NB) == 0) return directory;
-  return MakeError(ErrorCode::kConflict, "data_directory {} is in use by another process",
-                   path.native());
+  Result<FileDescriptor> lock = TryLockDirectory(path);
+  if (!lock) return lock.error().WithContext("data_directory");
+  return lock;
 }
 
 }  // namespace

@@ -29,10 +29,6 @@ void SimulatedWorld::KillHost(SimulatedHost& host) {
   network.ResetAll(host);
 }
 
-uint32_t SimulatedWorld::GetShardOfRegion(std::string_view region) const {
-  return FindConfigEntry(cluster.regions, "region", region).value()->shard;
-}
-
 std::vector<std::string> SimulatedWorld::ListControllers(uint32_t shard) const {
   std::vector<std::string> names;
   for (const ControllerConfig& controller : cluster.controllers) {

@@ -33,7 +33,6 @@ struct SimulatedWorld {
     return dynamic_cast<Process*>(hosts.at(host_name).program());
   }
 
-  uint32_t GetShardOfRegion(std::string_view region) const;
   std::vector<std::string> ListControllers(uint32_t shard) const;
 
   void Trace(std::string_view text) const;

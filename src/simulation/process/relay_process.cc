@@ -21,7 +21,7 @@ pb::NodeHello MakeHello(const RelayConfig& config) {
 }  // namespace
 
 RelayProcess::RelayProcess(SimulatedWorld& world, SimulatedHost& host, const RelayConfig& config)
-    : DataNodeProcess(world, host, MakeHello(config), world.GetShardOfRegion(config.region),
+    : DataNodeProcess(world, host, MakeHello(config), world.cluster.GetShardOfRegion(config.region),
                       {config.egress, config.ingress}),
       resources_(config.buffer_size, host.ingress.goodput, host.egress.goodput,
                  world.cluster.byte_scale),

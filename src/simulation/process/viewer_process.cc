@@ -9,7 +9,7 @@ ViewerProcess::ViewerProcess(SimulatedWorld& world, SimulatedHost& host, const V
     : RequestingProcess(world, host),
       title_(world.titles.FindById(FormatGeneratedTitleId(play.title_index))->title),
       play_call_(MakePlayCall(play, title_->duration())) {
-  const uint32_t shard = world.GetShardOfRegion(play_call_.region);
+  const uint32_t shard = world.cluster.GetShardOfRegion(play_call_.region);
   play_call_.stream_id = MakeStreamId(shard, world.random.DrawBits());
   controller_names_ = world.ListControllers(shard);
 }

@@ -54,7 +54,7 @@ Status CheckShardAdmits(const LocalCluster& cluster, uint32_t shard) {
   for (const OriginConfig& origin : config.origins)
     unmeasured_links.insert(origin.name + "/egress");
   for (const RelayConfig& relay : config.relays) {
-    if (FindConfigEntry(config.regions, "region", relay.region).value()->shard != shard) continue;
+    if (config.GetShardOfRegion(relay.region) != shard) continue;
     unmeasured_links.insert({relay.name + "/ingress", relay.name + "/egress"});
   }
   WL_ASSIGN_OR_RETURN(const boost::json::value status, FetchShardStatus(cluster, shard));

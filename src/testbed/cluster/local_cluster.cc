@@ -1,7 +1,5 @@
 #include "testbed/cluster/local_cluster.h"
 
-#include <fcntl.h>
-#include <sys/file.h>
 #include <sys/prctl.h>
 
 #include <csignal>
@@ -54,10 +52,11 @@ Status LocalCluster::PrepareStateDirectory() {
   const std::filesystem::path& directory = options_.state_directory;
   WL_RETURN_IF_ERROR(CreateDirectories(directory));
   WL_RETURN_IF_ERROR(CreateDirectories(options_.log_directory));
-  WL_ASSIGN_OR_RETURN(state_lock_, OpenFile(directory, O_RDONLY | O_DIRECTORY));
-  if (::flock(state_lock_.get(), LOCK_EX | LOCK_NB) != 0) {
-    return MakeError(ErrorCode::kConflict, "another cluster is running in {}", directory.string());
+  Result<FileDescriptor> lock = TryLockDirectory(directory);
+  if (!lock && lock.error().code == ErrorCode::kConflict) {
+    return lock.error().WithContext("another cluster is running");
   }
+  WL_ASSIGN_OR_RETURN(state_lock_, std::move(lock));
   ::unlink((directory / kClusterManifestFileName).c_str());
   SetSecretFileNames(options_.config);
   WL_RETURN_IF_ERROR(CreateMissingSecrets(directory, options_.config));

@@ -100,9 +100,7 @@ Status NodeProcess::SaveOldDisk() {
 }
 
 Status NodeProcess::ReplaceDisk(RestartDisk disk) const {
-  std::error_code error;
-  if (disk != RestartDisk::kKept) std::filesystem::remove_all(options_.data_directory, error);
-  if (error) return MakeError(ErrorCode::kIo, "erase the disk of {}: {}", name(), error.message());
+  if (disk != RestartDisk::kKept) WL_RETURN_IF_ERROR(RemoveRecursively(options_.data_directory));
   if (disk == RestartDisk::kOld)
     return CopyDirectory(GetSiblingPath(".old"), options_.data_directory);
   return CreateDirectories(options_.data_directory);

@@ -89,7 +89,7 @@ class RunningNodes final : public EmulatedNodes {
       hello.set_region(relay.region);
       hello.set_buffer_bytes(relay.buffer_size.count());
       add_node(relay, hello, relay.ingress);
-      const uint32_t shard = FindConfigEntry(config.regions, "region", relay.region).value()->shard;
+      const uint32_t shard = config.GetShardOfRegion(relay.region);
       for (const auto& controller : config.controllers) {
         if (controller.shard == shard) nodes_.back().Connect(controller);
       }
