@@ -40,12 +40,15 @@ void ShardState::ReplayStream(const pb::StreamRecord& record,
                               std::shared_ptr<const PlacedTitle> title, LedgerTime now) {
   const StreamId id = record.stream_id();
   const bool is_ended = record.reservation().state() == pb::STREAM_ENDED;
-  if (!FindStream(id)) {
+  const StreamEntry* entry = FindStream(id);
+  // A snapshot repeats reservations faster than a standby could restore them.
+  const bool is_known = entry && entry->revision.generation == record.generation();
+  if (!entry) {
     // Replay from a snapshot can meet the end of a stream before any other record of it.
     if (is_ended) return;
     AddStream(id, record.viewer(), record.quota_key());
   }
-  planner_.Restore(id, std::move(title), record.reservation(), now);
+  if (!is_known) planner_.Restore(id, std::move(title), record.reservation(), now);
   if (is_ended) return EraseStream(id);
   SetRevision(id, {.generation = record.generation(),
                    .min_token_generation = record.min_token_generation(),
