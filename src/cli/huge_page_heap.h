@@ -2,8 +2,9 @@
 
 namespace wavelength {
 
-// Asks the kernel to back the heap's future growth with transparent huge pages; see
-// journal/control-plane-speed.md. Call it at most once. Does nothing in a sanitizer build.
+// Backs the heap's future growth with transparent huge pages, which a thread populates in advance;
+// see journal/control-plane-speed.md. Call it at most once. Does nothing in a sanitizer build, or
+// if the process's address space is limited.
 void EnableHugePageHeap();
 
 }  // namespace wavelength
