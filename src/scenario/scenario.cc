@@ -37,7 +37,6 @@ void MapTopology(TomlMapper& table, ScenarioTopology& topology) {
   table.MapOptional("relay_ingress", topology.relay_ingress, kLinkRateRange);
   table.MapOptional("relay_egress", topology.relay_egress, kLinkRateRange);
   table.MapOptional("relay_buffer", topology.relay_buffer, {1024, 6e11});
-  table.MapOptional("unsafe_local_zero_copy", topology.unsafe_local_zero_copy);
 }
 
 void MapScenario(TomlMapper& table, Scenario& scenario) {

@@ -34,7 +34,6 @@ struct ScenarioTopology {
   Rate relay_ingress = 1_Gbps;
   Rate relay_egress = 1_Gbps;
   Bytes relay_buffer = 1_GiB;
-  bool unsafe_local_zero_copy = false;  // See RelayConfig.
 };
 
 struct Scenario {

@@ -48,7 +48,6 @@ ClusterConfig DescribeScenarioCluster(const Scenario& scenario) {
     relay.region = FormatRegionName(index * topology.region_count / topology.relay_count);
     relay.ingress = topology.relay_ingress.ScaleBy(scale);
     relay.buffer_size = topology.relay_buffer.ScaleBy(scale);
-    relay.unsafe_local_zero_copy = topology.unsafe_local_zero_copy;
   }
   return cluster;
 }
