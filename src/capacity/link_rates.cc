@@ -1,8 +1,21 @@
 #include "capacity/link_rates.h"
 
 namespace wavelength {
+namespace {
 
-Rate ConvertWireRateToGoodput(Rate wire_rate) { return wire_rate * 1448 / 1514; }
+constexpr int64_t kSegmentPayloadSize = 1448;
+constexpr int64_t kEthernetFrameSize = 1514;
+
+}  // namespace
+
+Rate ConvertWireRateToGoodput(Rate wire_rate) {
+  return wire_rate * kSegmentPayloadSize / kEthernetFrameSize;
+}
+
+Bytes ComputeShortSegmentOverhead(Bytes size, int64_t segment_count) {
+  const Bytes unused_size = std::max(Bytes(segment_count * kSegmentPayloadSize) - size, 0_B);
+  return unused_size * (kEthernetFrameSize - kSegmentPayloadSize) / kEthernetFrameSize;
+}
 
 pb::LinkCapacity MakeLinkCapacity(Rate measured, Rate limit) {
   pb::LinkCapacity capacity;

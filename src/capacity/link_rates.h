@@ -11,6 +11,10 @@ inline constexpr double kUsableGoodputFraction = 0.97;
 // The TCP payload rate of Ethernet with an MTU of 1,500 bytes, IPv4 and TCP timestamps.
 Rate ConvertWireRateToGoodput(Rate wire_rate);
 
+// The payload that a link could have carried in addition, had `size` bytes been sent in full
+// segments instead of `segment_count` shorter ones.
+Bytes ComputeShortSegmentOverhead(Bytes size, int64_t segment_count);
+
 // Subtracts the slack from two goodputs.
 pb::LinkCapacity MakeLinkCapacity(Rate measured, Rate limit);
 

@@ -18,6 +18,7 @@ TcpStatistics ReadTcpStatistics(int descriptor) {
   const Bytes segment_size(info.tcpi_snd_mss);
   return {.acknowledged = 1_B * info.tcpi_bytes_acked + segment_size * info.tcpi_sacked,
           .received = 1_B * info.tcpi_bytes_received,
+          .acknowledged_segment_count = info.tcpi_delivered,
           .segment_count = info.tcpi_data_segs_in,
           .out_of_order_segment_count = info.tcpi_rcv_ooopack,
           .received_segment_size = Bytes(info.tcpi_rcv_mss),

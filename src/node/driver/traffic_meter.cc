@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "capacity/link_rates.h"
+
 namespace wavelength {
 namespace {
 
@@ -57,6 +59,12 @@ bool TrafficMeter::Flow::UpdateDelivered() {
   const Bytes delivered = meter_.direction_ == LinkDirection::kEgress ? statistics_.acknowledged
                                                                       : EstimateReceived(former);
   meter_.delivered_ += delivered - std::exchange(delivered_, delivered);
+  if (meter_.direction_ == LinkDirection::kEgress) {
+    // Otherwise many small writes read as a capacity drop; see journal/mass-seek.md.
+    meter_.delivered_ += ComputeShortSegmentOverhead(
+        statistics_.acknowledged - former.acknowledged,
+        statistics_.acknowledged_segment_count - former.acknowledged_segment_count);
+  }
   return former.has_outstanding_data && statistics_.has_outstanding_data &&
          !statistics_.is_peer_window_full &&
          statistics_.acknowledgement_age < kMaxAcknowledgementAge;
