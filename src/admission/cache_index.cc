@@ -2,10 +2,14 @@
 
 #include <algorithm>
 
+#include "admission/playback_position.h"
 #include "protocol/timing.h"
 
 namespace wavelength {
 namespace {
+
+// How far a relay's writes can be behind the reserved schedule.
+constexpr Duration kMaxSendLag = kStartTolerance + kAmpleBufferWriteInterval;
 
 bool StaysBehindFill(const HopSchedule& send, LedgerTime clock_origin, const CacheFill& fill,
                      LedgerTime now) {
@@ -22,10 +26,32 @@ bool StaysBehindFill(const HopSchedule& send, LedgerTime clock_origin, const Cac
   return std::ranges::all_of(points, is_behind);
 }
 
+// True if `copy` has each unsent byte before the last splice by the time that it is due.
+bool SuppliesEarlierSplices(const CachedCopy& copy, RenditionLadder ladder,
+                            const Reservation& reservation, LedgerTime now) {
+  const std::vector<StreamSplice>& splices = reservation.splices;
+  if (splices.size() == 1) return true;
+  const Bytes sent_offset = EstimatePosition(reservation, now - kMaxSendLag).offset;
+  for (size_t i = splices.size() - 1; i > 0 && splices[i].stream_offset > sent_offset; --i) {
+    const CacheFill* fill = copy.FindFill(splices[i - 1].rendition);
+    const Bytes end_offset = splices[i].stream_offset;
+    LedgerTime due_time = now;
+    if (const auto& send = reservation.send) {
+      due_time =
+          std::max(now, reservation.clock_origin + FindLastTimeAtOffset(send->prefix, end_offset));
+    }
+    if (fill == nullptr ||
+        fill->ComputeArrivalTime(end_offset - GetOffsetShift(ladder, splices[i - 1])) > due_time) {
+      return false;
+    }
+  }
+  return true;
+}
+
 }  // namespace
 
 LedgerTime CacheFill::ComputeArrivalTime(Bytes offset) const {
-  return start_time + kStartTolerance + offset / rate;
+  return start_time + kStartTolerance + std::min(offset, size) / rate;
 }
 
 const CacheFill* CachedCopy::FindFill(uint32_t rendition) const {
@@ -78,11 +104,31 @@ StreamId CacheIndex::FindUsableFill(const PlannedStream& stream, const Reservati
   const CachedCopy* copy = FindCopy(stream.title_version(), relay);
   if (copy == nullptr || copy->FindFill(stream.renditions.lowest) == nullptr) return 0;
   const CacheFill* fill = copy->FindFill(reservation.rendition());
-  if (fill == nullptr) return 0;
-  const bool is_usable =
-      !reservation.send ||
-      StaysBehindFill(*reservation.send, reservation.clock_origin, *fill, ledger_.now());
+  const LedgerTime now = ledger_.now();
+  if (fill == nullptr || !SuppliesEarlierSplices(*copy, stream.ladder, reservation, now)) return 0;
+  if (reservation.send) {
+    return StaysBehindFill(*reservation.send, reservation.clock_origin, *fill, now) ? fill->id : 0;
+  }
+  // A paused stream keeps its floor on the origin link until the fill has passed its position.
+  const Bytes offset = reservation.stopped_position.offset -
+                       GetOffsetShift(stream.ladder, reservation.splices.back());
+  const bool is_usable = stream.reservation.is_cached() ||
+                         now >= fill->ComputeArrivalTime(offset + stream.client_buffer_size);
   return is_usable ? fill->id : 0;
+}
+
+Duration CacheIndex::ComputeFillDelay(const PlannedStream& stream, uint32_t keyframe_index) const {
+  const uint32_t lowest = stream.renditions.lowest;
+  const Bytes offset =
+      stream.ladder[lowest].keyframes()[keyframe_index].offset + stream.client_buffer_size;
+  const StreamPath& path = stream.reservation.path;
+  Duration delay{};
+  for (const NodeIndex relay : {path.relay, path.backup_relay.value_or(path.relay)}) {
+    const CachedCopy* copy = FindCopy(stream.title_version(), relay);
+    const CacheFill* fill = copy == nullptr ? nullptr : copy->FindFill(lowest);
+    if (fill != nullptr) delay = std::max(delay, fill->ComputeArrivalTime(offset) - ledger_.now());
+  }
+  return delay;
 }
 
 }  // namespace wavelength

@@ -42,9 +42,14 @@ class CacheIndex final : public ReservationObserver {
   Bytes GetCachedSize(NodeIndex relay) const;
 
   // The ID of a fill on `relay` that `reservation` never overtakes, or 0. The relay must also cache
-  // the lowest rendition, which a capacity drop or a seek on a full link may need.
+  // the lowest rendition, which a capacity drop or a seek on a full link may need, and the unsent
+  // frames before a switch.
   StreamId FindUsableFill(const PlannedStream& stream, const Reservation& reservation,
                           NodeIndex relay) const;
+
+  // How long until the relay and the backup relay of a cached stream can start its lowest rendition
+  // at `keyframe_index`. 0 if they can now.
+  Duration ComputeFillDelay(const PlannedStream& stream, uint32_t keyframe_index) const;
 
  private:
   void UpdateCopy(const PlannedStream& stream, NodeIndex relay, auto update);

@@ -91,9 +91,12 @@ std::optional<pb::ChangeCause> PathRepair::VerifyCacheFills(const PlannedStream&
   const auto find_fill = [&](NodeIndex relay) {
     return state_.cache.FindUsableFill(stream, reservation, relay);
   };
-  if (find_fill(path.relay) == reservation.cache_fill_id &&
-      (!path.backup_relay || find_fill(*path.backup_relay) != 0)) {
-    return Reprotect(stream);
+  if (find_fill(path.relay) == reservation.cache_fill_id) {
+    if (!IsUsable(path.backup_relay) || find_fill(*path.backup_relay) != 0)
+      return Reprotect(stream);
+    ++attempt_count_;
+    if (ChangePath(state_, stream, Priority::kUrgent, std::nullopt)) return std::nullopt;
+    return pb::CAUSE_REPROTECTION;
   }
   // A relay that has lost the fill reads from the origin, whether or not that is reserved.
   ++attempt_count_;

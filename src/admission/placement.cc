@@ -118,6 +118,11 @@ class PathSearch {
     });
     if (!failure) return std::nullopt;
     draft_.path.backup_relay.reset();
+    // A stream does not give up its backup for the only fill that has reached its position.
+    if (draft_.is_cached() && former_.path.backup_relay &&
+        state_.topology.IsUp(*former_.path.backup_relay) && rules_.priority < Priority::kUrgent) {
+      return failure;
+    }
     return RequiresBackup(stream_.region->relays.size(), relays, former_.path.backup_relay)
                ? failure
                : std::nullopt;

@@ -18,6 +18,7 @@ constexpr Duration kTickInterval = 100ms;
 constexpr int kWindowSampleCount = 200;
 constexpr int kTimelineSampleCount = 120;
 constexpr int kTitleRateRangeCount = 4;
+constexpr Duration kSeekPollInterval = 500ms;
 
 // The mean rate between the two keyframes around `clock`.
 Rate ComputeDecodeRate(const Rendition& rendition, Duration clock) {
@@ -59,6 +60,7 @@ class CapacityRun {
     int rendition = 0;
     LedgerTime clock_origin{};
     LedgerTime timer = LedgerTime::max();  // The end of playback, or the pause timeout.
+    std::optional<LedgerTime> seek_time;   // While a seek waits for a cache fill.
     bool has_vanished = false;
   };
 
@@ -83,7 +85,7 @@ class CapacityRun {
       Apply(planner_.Seek(id, ConvertPosition(*viewer.title, request), now_));
     } else if (request.action == ViewerAction::kPause && is_playing) {
       Apply(planner_.Pause(planner_.EstimateProgress(id, now_), now_));
-    } else if (request.action == ViewerAction::kResume && !is_playing) {
+    } else if (request.action == ViewerAction::kResume && !is_playing && !viewer.seek_time) {
       Apply(planner_.Continue(planner_.EstimateProgress(id, now_), std::nullopt, now_));
     }
   }
@@ -140,10 +142,14 @@ class CapacityRun {
     viewer.state = summary.state;
     viewer.rendition = summary.rendition;
     CountViewer(viewer, 1);
+    if (summary.state != pb::STREAM_PAUSED) viewer.seek_time.reset();
     if (summary.state == pb::STREAM_ADMITTED) {
       viewer.clock_origin = now_ - *planner_.EstimateProgress(id, now_).clock;
       SetTimer(id, viewer, viewer.clock_origin + viewer.title->duration());
-    } else if (summary.state == pb::STREAM_PAUSED) {
+    } else if (change->cause == pb::CAUSE_SEEK) {
+      viewer.seek_time = now_;
+      SetTimer(id, viewer, now_ + kSeekPollInterval);
+    } else if (summary.state == pb::STREAM_PAUSED && !viewer.seek_time) {
       SetTimer(id, viewer, now_ + scenario_.admission.pause_timeout);
     } else if (summary.state == pb::STREAM_ENDED) {
       viewers_.erase(id);
@@ -162,9 +168,21 @@ class CapacityRun {
       const auto [time, id] = timers_.top();
       const auto entry = viewers_.find(id);
       if (entry == viewers_.end() || entry->second.timer != time) continue;
+      if (entry->second.seek_time && !entry->second.has_vanished) {
+        PollSeek(id, entry->second);
+        continue;
+      }
       const bool parks = entry->second.state == pb::STREAM_PAUSED && !entry->second.has_vanished;
       Apply(parks ? planner_.Park(id, now_) : planner_.End(id, pb::CAUSE_STOP, now_));
     }
+  }
+
+  void PollSeek(StreamId id, Viewer& viewer) {
+    const PlanOutcome outcome =
+        planner_.Continue(planner_.EstimateProgress(id, now_), std::nullopt, now_);
+    if (std::holds_alternative<StreamChange>(outcome)) return Apply(outcome);
+    report_.max_startup_delay = std::max(report_.max_startup_delay, now_ - *viewer.seek_time);
+    SetTimer(id, viewer, now_ + kSeekPollInterval);
   }
 
   void RunBackgroundChanges() {
@@ -184,7 +202,10 @@ class CapacityRun {
 
   void CountChange(const Viewer& viewer, pb::ChangeCause cause, const StreamSummary& summary) {
     const bool is_admitted = summary.state == pb::STREAM_ADMITTED;
-    report_.max_startup_delay = std::max(report_.max_startup_delay, summary.startup_delay);
+    if (is_admitted) {
+      const Duration delay = now_ - viewer.seek_time.value_or(now_) + summary.startup_delay;
+      report_.max_startup_delay = std::max(report_.max_startup_delay, delay);
+    }
     if (cause == pb::CAUSE_PLAY || cause == pb::CAUSE_DEQUEUE) {
       CountDecision(viewer,
                     is_admitted ? &DecisionCounts::admitted_count : &DecisionCounts::queued_count);

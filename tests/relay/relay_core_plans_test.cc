@@ -72,6 +72,25 @@ TEST_F(RelayCoreTest, SwitchKeepsTheBufferedBytesThatAreStillValid) {
   EXPECT_LE(read_sizes_["origin-0"], kRate * 64s);
 }
 
+TEST_F(RelayCoreTest, SwitchBetweenCachedRenditionsReadsNothingFromTheOrigin) {
+  for (const uint32_t rendition : {0, 1}) {
+    pb::StreamPlan fill = MakeConstantRatePlan(100 + rendition, kRate * 4, 20s, /*lead=*/1s);
+    fill.set_is_cache_fill(true);
+    fill.set_origin("origin-2");
+    fill.mutable_splices(0)->set_rendition(rendition);
+    Install(fill);
+  }
+  pb::StreamPlan plan = MakePlan(1);
+  plan.set_cache_fill_id(100);
+  const Viewer& viewer = Play(plan);
+  RunFor(10s);
+  plan.set_cache_fill_id(101);
+  Install(MakeSwitchPlan(plan, kRate * 14s));
+  RunFor(52s);
+  EXPECT_TRUE(viewer.body == MakeSwitchedMedia(kRate * 14s, kRate * 60s));
+  EXPECT_EQ(read_sizes_["origin-0"], 0_B);
+}
+
 TEST_F(RelayCoreTest, SwitchAtASentByteIsRejectedOrMissed) {
   const Viewer& viewer = Play(MakePlan(1));
   RunFor(5s);

@@ -260,6 +260,10 @@ void CallHandler::HandleRefusal(CallId id, const Refusal& refusal) {
       problem.reason >= ProblemReason::kNoCapacity) {
     problem.reason = ProblemReason::kSuspended;
   }
+  // A paused stream lacks capacity only while a seek waits for a cache fill. Its client must poll.
+  if (entry && entry->state == pb::STREAM_PAUSED && refusal.resource) {
+    problem.reason = ProblemReason::kSuspended;
+  }
   if (!is_transient) return Refuse(id, std::move(problem));
   problem.retry_after = std::max<Duration>(problem.retry_after, 1s);
   const bool is_play = open->call.kind == StreamCallKind::kPlay;

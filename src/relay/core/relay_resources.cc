@@ -41,4 +41,16 @@ std::shared_ptr<const CachedRendition> RelayResources::FindCacheFill(StreamId id
   return entry == cache_fills_.end() ? nullptr : entry->second;
 }
 
+std::shared_ptr<const CachedRendition> RelayResources::FindCacheFill(uint64_t title_version,
+                                                                     SourcePosition source) const {
+  const std::lock_guard lock(cache_mutex_);
+  for (const auto& [id, fill] : cache_fills_) {
+    if (fill->Covers(title_version, source) &&
+        source.offset <= fill->start.offset + fill->filled_size.load()) {
+      return fill;
+    }
+  }
+  return nullptr;
+}
+
 }  // namespace wavelength

@@ -19,6 +19,12 @@ struct CachedRendition {
   CachedRendition(BlockAllocator& allocator, uint64_t title_version, SourcePosition start)
       : title_version(title_version), start(start), buffer(allocator) {}
 
+  // True if the fill holds or will hold the bytes from `source`.
+  bool Covers(uint64_t source_title_version, SourcePosition source) const {
+    return title_version == source_title_version && start.rendition == source.rendition &&
+           start.offset <= source.offset;
+  }
+
   const uint64_t title_version;
   const SourcePosition start;  // The source of the buffer's offset 0.
   StreamBuffer buffer;
@@ -40,6 +46,9 @@ class RelayResources {
   void PublishCacheFill(StreamId id, std::shared_ptr<const CachedRendition> cache);
   void EraseCacheFill(StreamId id);
   std::shared_ptr<const CachedRendition> FindCacheFill(StreamId id) const;  // Null if unknown.
+  // A fill that has reached `source`, or null.
+  std::shared_ptr<const CachedRendition> FindCacheFill(uint64_t title_version,
+                                                       SourcePosition source) const;
 
  private:
   BlockAllocator allocator_;

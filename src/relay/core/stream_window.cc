@@ -1,15 +1,9 @@
 #include "relay/core/stream_window.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace wavelength {
-namespace {
-
-Bytes GetLastSpliceOffset(const RelayPlan& plan) {
-  return Bytes(plan.splice_map.splices().back().stream_offset());
-}
-
-}  // namespace
 
 StreamWindow::~StreamWindow() {
   if (published_fill_) resources_.EraseCacheFill(id_);
@@ -41,26 +35,40 @@ void StreamWindow::PublishAsCacheFill(const RelayPlan& plan) {
 }
 
 void StreamWindow::ResolveCacheFill(const RelayPlan& plan) {
-  source_fill_ = nullptr;
+  cached_splices_.clear();
   if (plan.cache_fill_id == 0 || plan.clock_mode == pb::CLOCK_STOPPED) return;
-  auto fill = resources_.FindCacheFill(plan.cache_fill_id);
-  const Bytes splice_offset = GetLastSpliceOffset(plan);
-  const SourcePosition source = *plan.splice_map.Locate(splice_offset);
-  if (!fill || fill->title_version != plan.title_version ||
-      fill->start.rendition != source.rendition || fill->start.offset > source.offset) {
-    return;
+  for (const pb::Splice& splice : std::views::reverse(plan.splice_map.splices())) {
+    const Bytes splice_offset(splice.stream_offset());
+    const Bytes offset = std::max(splice_offset, sent_offset_);
+    const SourcePosition source = *plan.splice_map.Locate(offset);
+    auto fill = cached_splices_.empty() ? resources_.FindCacheFill(plan.cache_fill_id)
+                                        : resources_.FindCacheFill(plan.title_version, source);
+    if (!fill || !fill->Covers(plan.title_version, source)) return;
+    const Bytes shift = source.offset - fill->start.offset - offset;
+    cached_splices_.push_back({splice_offset, shift, std::move(fill)});
+    if (splice_offset <= sent_offset_) return;
   }
-  source_fill_shift_ = source.offset - fill->start.offset - splice_offset;
-  source_fill_ = std::move(fill);
+}
+
+const StreamWindow::CachedSplice* StreamWindow::FindCachedSplice(Bytes offset) const {
+  const auto splice = std::ranges::lower_bound(cached_splices_, offset, std::greater(),
+                                               &CachedSplice::stream_offset);
+  return splice == cached_splices_.end() ? nullptr : &*splice;
 }
 
 Bytes StreamWindow::GetFetchEnd(const RelayPlan& plan) const {
-  return source_fill_ ? GetLastSpliceOffset(plan) : plan.end_offset;
+  return cached_splices_.empty() ? plan.end_offset : cached_splices_.back().stream_offset;
 }
 
 Bytes StreamWindow::GetAvailableEnd(const RelayPlan& plan) const {
-  if (!source_fill_ || fetched_offset_ < GetLastSpliceOffset(plan)) return fetched_offset_;
-  return std::max(fetched_offset_, source_fill_->filled_size.load() - source_fill_shift_);
+  Bytes offset = fetched_offset_;
+  while (const CachedSplice* splice = FindCachedSplice(offset)) {
+    const Bytes filled_end = splice->fill->filled_size.load() - splice->shift;
+    const Bytes splice_end = plan.splice_map.FindNextSplice(offset);
+    if (filled_end < splice_end) return std::max(offset, filled_end);
+    offset = splice_end;
+  }
+  return offset;
 }
 
 std::optional<MediaWrite> StreamWindow::GetNextWrite(const RelayPlan& plan,
@@ -73,9 +81,9 @@ std::optional<MediaWrite> StreamWindow::GetNextWrite(const RelayPlan& plan,
     const Bytes size = std::min(end_offset, fetched_offset_) - sent_offset_;
     return MediaWrite{{&own_buffer_, sent_offset_, size}, source};
   }
-  return MediaWrite{
-      {&source_fill_->buffer, sent_offset_ + source_fill_shift_, end_offset - sent_offset_},
-      source};
+  const CachedSplice& splice = *FindCachedSplice(sent_offset_);
+  return MediaWrite{{&splice.fill->buffer, sent_offset_ + splice.shift, end_offset - sent_offset_},
+                    source};
 }
 
 Bytes StreamWindow::BeginRead(ReadId id, Bytes end_offset) {

@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "base/units.h"
 #include "relay/core/relay_effects.h"
@@ -11,7 +12,7 @@
 namespace wavelength {
 
 // The bytes of one stream that the relay holds and has not sent: its own, from sent_offset() to
-// fetched_offset(), and those of the cache fill that supplies its last splice. Each `plan` argument
+// fetched_offset(), and those of the cache fills that supply its last splices. Each `plan` argument
 // is the stream's active plan.
 class StreamWindow {
  public:
@@ -31,7 +32,8 @@ class StreamWindow {
 
   // Makes the window, which must be new, a cache fill that other streams can find.
   void PublishAsCacheFill(const RelayPlan& plan);
-  // Looks up the plan's cache fill. While there is none, the bytes come from the origin.
+  // Looks up the plan's cache fill, and those of the unsent splices directly before the last.
+  // All other bytes come from the origin.
   void ResolveCacheFill(const RelayPlan& plan);
 
   // The end of the bytes that have to be fetched from an origin.
@@ -51,6 +53,14 @@ class StreamWindow {
   void CancelRead() { read_id_.reset(); }
 
  private:
+  struct CachedSplice {
+    Bytes stream_offset;
+    Bytes shift;  // Added to a stream offset, it gives the offset in `fill`.
+    std::shared_ptr<const CachedRendition> fill;
+  };
+
+  // Null if no cache fill supplies the byte at `offset`.
+  const CachedSplice* FindCachedSplice(Bytes offset) const;
   StreamBuffer& GetFetchBuffer() { return published_fill_ ? published_fill_->buffer : own_buffer_; }
 
   const StreamId id_;
@@ -61,8 +71,7 @@ class StreamWindow {
   std::optional<ReadId> read_id_;
   Bytes read_end_offset_;
   std::shared_ptr<CachedRendition> published_fill_;
-  std::shared_ptr<const CachedRendition> source_fill_;
-  Bytes source_fill_shift_;  // Added to a stream offset, it gives the offset in source_fill_.
+  std::vector<CachedSplice> cached_splices_;  // By descending stream offset.
 };
 
 }  // namespace wavelength
