@@ -1,7 +1,5 @@
 #include "controller/driver/core_runner.h"
 
-#include <sys/resource.h>
-
 #include <future>
 
 #include "base/check.h"
@@ -15,11 +13,6 @@ constexpr Duration kMaxFlushInterval = 5ms;
 // Lets jobs accumulate, so that they share wakeups and commands.
 constexpr Duration kMinIdleTurnTime = 500us;
 constexpr std::string_view kOverloadMessage = "the controller is overloaded";
-constexpr int kSerialThreadNiceValue = -10;
-
-// Every call passes through the core thread and the output thread, so the many server threads must
-// not preempt them. Has no effect unless RLIMIT_NICE or CAP_SYS_NICE permits it.
-void RaiseThreadPriority() { setpriority(PRIO_PROCESS, gettid(), kSerialThreadNiceValue); }
 
 }  // namespace
 
@@ -98,8 +91,6 @@ Task<StreamReply> CoreRunner::AwaitReply(CorePriority priority,
 
 void CoreRunner::RunCore(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "core");
-  RaiseThreadPriority();
-  PostFunction(output_loop_.executor(), RaiseThreadPriority);
   while (!stop.stop_requested()) {
     std::vector<CoreQueue::Job> jobs = queue_.TakeJobs(kMaxFlushInterval);
     const Instant start_time = ReadClock();
