@@ -1,0 +1,175 @@
+"""Checks the records of black_box_client.py against docs/promises.md.
+
+Each check yields one description for each violation.
+"""
+
+import bisect
+import functools
+import itertools
+import zlib
+from dataclasses import dataclass, field
+from datetime import datetime
+
+from black_box_client import FRAME_HEADER
+
+FRAME_RATE = 30
+FAILOVER_BOUND = 3
+CLEARING_BOUND = 2
+GOODPUT_FRACTION = 1448 / 1514
+
+
+@dataclass
+class Record:
+    node_names: dict  # By HTTP address.
+    capacities: dict  # For each resource, (time, wire bits per second or buffer bytes) pairs.
+    viewers: list = field(default_factory=list)
+    failures: list = field(default_factory=list)  # (node, earliest time, latest time)
+    resource_replies: list = field(default_factory=list)
+
+    def list_playbacks(self):
+        return [(viewer, playback) for viewer in self.viewers for playback in viewer.playbacks]
+
+
+def mix_bits(value):
+    """The SplitMix64 finalizer."""
+    value = (value ^ value >> 30) * 0xBF58476D1CE4E5B9 % 2**64
+    value = (value ^ value >> 27) * 0x94D049BB133111EB % 2**64
+    return value ^ value >> 31
+
+
+@functools.cache
+def build_payload_pattern():
+    return bytes(mix_bits(index + 1) % 256 for index in range(65536)) * 32
+
+
+def check_reservations(record):
+    """P1 and P3: reservations fit the real capacity, except just after it falls."""
+    for reply in record.resource_replies:
+        for resource in reply.body.get("resources", []):
+            changes = record.capacities[resource["name"]]
+            end_times = [time for time, _ in changes[1:]] + [reply.reply_time]
+            capacity = max(value for (start, value), end in zip(changes, end_times) if
+                           start <= reply.reply_time and reply.request_time < end + CLEARING_BOUND)
+            reserved = resource.get("reserved_bytes") or (
+                resource.get("reserved_bps", 0) / GOODPUT_FRACTION)
+            if reserved > capacity:
+                yield f"P1/P3: {resource['name']} has {reserved:.0f} reserved of {capacity:.0f}"
+
+
+def check_admissions_survive(record):
+    """P2: no call about an admitted stream finds it missing, and no seek is refused."""
+    for viewer in record.viewers:
+        for exchange in viewer.exchanges if viewer.playbacks else []:
+            is_missing = (exchange.body or {}).get("reason") == "unknown_stream"
+            if (is_missing and exchange.method == "GET"
+                    or exchange.method == "PATCH" and exchange.status != 200):
+                yield f"P2: {exchange}"
+
+
+def check_frame_content(record):
+    """P4: consecutive and intact frames, whose rendition changes only at a keyframe."""
+    for _, playback in record.list_playbacks():
+        version = int(playback.stream["title_version"], 16)
+        rendition = None
+        for index, frame in enumerate(playback.frames, playback.stream["first_frame_index"]):
+            check_value = mix_bits((mix_bits(version ^ (index << 32 | frame.size))
+                                    + (frame.flags << 16 | frame.rendition)) % 2**64) % 2**32
+            start = check_value % 65536
+            crc = zlib.crc32(build_payload_pattern()[start:start + frame.size - FRAME_HEADER.size])
+            if ((frame.index, frame.check_value, frame.payload_crc) != (index, check_value, crc)
+                    or frame.rendition != rendition and not frame.flags & 1):
+                yield f"P4: {playback.stream['id']} got {frame} as frame {index}"
+                break
+            rendition = frame.rendition
+
+
+def check_deadlines(record):
+    """P4: each frame arrives by its decode time, or within 3 s of a failure on its path."""
+    for viewer, playback in record.list_playbacks():
+        if not playback.first_response:
+            continue
+        start = playback.first_response.reply_time + playback.stream["startup_delay_ms"] / 1000
+        path_nodes = {change["reservation"].get(role) for _, change in list_changes(viewer)
+                      for role in ("relay", "origin")}
+        arrival_times = [frame.arrival_time for frame in playback.frames] + [playback.end_time]
+        for index, time in enumerate(arrival_times):
+            lateness = time - start - index / FRAME_RATE
+            if lateness > 0 and not any(
+                    node in path_nodes and earliest <= time <= latest + FAILOVER_BOUND
+                    for node, earliest, latest in record.failures):
+                yield f"P4: frame {index} of {playback.stream['id']} was {lateness:.3f} s late"
+                break
+            start += max(lateness, 0)  # A stall delays the later frames' decode times.
+
+
+def check_buffer_levels(record):
+    """P4: the frames that have arrived and are not yet due fit buffer_bytes."""
+    for viewer, playback in record.list_playbacks():
+        offsets = [0, *itertools.accumulate(frame.size for frame in playback.frames)]
+        for count, frame in enumerate(playback.frames, 1):
+            clock = (frame.arrival_time - playback.first_response.request_time
+                     - playback.stream["startup_delay_ms"] / 1000)
+            level = offsets[count] - offsets[min(max(int(clock * FRAME_RATE + 1), 0), count)]
+            if level > viewer.request["buffer_bytes"]:
+                yield f"P4: {playback.stream['id']} buffered {level} bytes for {viewer.request}"
+                break
+
+
+def list_failover_times(record):
+    """The time from each relay failure to each of its viewers' next frame."""
+    for (node, earliest, latest), (viewer, playback) in itertools.product(
+            record.failures, record.list_playbacks()):
+        times = [frame.arrival_time for frame in playback.frames] + [playback.end_time]
+        index = bisect.bisect(times, earliest)
+        if (0 < index < len(times) and latest < playback.end_time
+                and record.node_names[playback.frames[index - 1].relay_address] == node):
+            # Frames that were in transit at the failure do not end the failover.
+            reconnect_time = min((exchange.reply_time for exchange in viewer.exchanges
+                                  if exchange.status == 302 and exchange.reply_time > earliest),
+                                 default=playback.end_time)
+            next_index = bisect.bisect(times, reconnect_time, hi=len(times) - 1)
+            yield times[next_index] - latest, playback.stream["id"]
+
+
+def check_failovers(record):
+    for delay, stream_id in list_failover_times(record):
+        if delay > FAILOVER_BOUND:
+            yield f"P5: {stream_id} got its next frame after {delay:.3f} s"
+
+
+def check_decisions(record):
+    """P6: a play is admitted, refused with a reason, or answered within its stated wait."""
+    for viewer in record.viewers:
+        for first in viewer.decisions[:1]:
+            if first.status == 202:
+                last = viewer.decisions[1] if len(viewer.decisions) > 1 else viewer.exchanges[-1]
+                if last.reply_time - first.reply_time > first.body["wait_s"]:
+                    yield f"P6: {first} was followed by {last}"
+            elif first.status != 201 and not (first.status == 503 and first.body["reason"]
+                                              and "retry-after" in first.headers):
+                yield f"P6: {first}"
+
+
+def list_changes(viewer):
+    """The (time, event) pairs of the last description of the viewer's stream."""
+    histories = [exchange.body["changes"] for exchange in viewer.exchanges
+                 if "changes" in (exchange.body or {})]
+    return [(datetime.fromisoformat(change["time"]).timestamp(), change)
+            for history in histories[-1:] for change in history if "reservation" in change]
+
+
+def check_changes_are_recorded(record):
+    """P7: each relay and rendition was recorded before its first frame arrived."""
+    for viewer, playback in record.list_playbacks():
+        for key, get_value in [("relay", lambda frame: record.node_names[frame.relay_address]),
+                               ("rendition", lambda frame: frame.rendition)]:
+            for value, (frame, *_) in itertools.groupby(playback.frames, get_value):
+                if not any(time <= frame.arrival_time and change["reservation"].get(key) == value
+                           for time, change in list_changes(viewer)):
+                    yield f"P7: {playback.stream['id']} has no record of {key} {value}"
+
+
+def list_violations(record):
+    checks = [check_reservations, check_admissions_survive, check_frame_content, check_deadlines,
+              check_buffer_levels, check_failovers, check_decisions, check_changes_are_recorded]
+    return [violation for check in checks for violation in check(record)]
