@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kMaintenanceInterval = 200ms;
 constexpr Duration kRequestCountHalfLife = 5min;
 constexpr Duration kIdleCopyLifetime = 2min;
+// Fills have priority over plays, so a title that is no longer requested gets no more copies.
+constexpr Duration kDemandTimeout = 10s;
 
 // A title is popular once its recent requests would take this fraction of its origins' links.
 constexpr double kPopularLinkFraction = 0.25;
@@ -52,8 +54,8 @@ void CachePolicy::CountRequest(const PlannedStream& stream) {
   const int64_t count = ++request_counts_[key];
   if (count >= kMinPopularRequestCount && state_.config.max_cache_fraction > 0 &&
       IsPopular(*stream.title, count)) {
-    const PopularTitle popular{stream.title, stream.region};
-    if (popular_titles_.emplace(key, popular).second)
+    const PopularTitle popular{stream.title, stream.region, state_.now()};
+    if (popular_titles_.insert_or_assign(key, popular).second)
       AddCopies(popular, ComputeCopyCount(popular, count));
   }
 }
@@ -96,6 +98,7 @@ void CachePolicy::MaintainFills(std::vector<StreamChange>& changes) {
     }
   }
   for (const auto& [key, popular] : popular_titles_) {
+    if (now - popular.last_request_time > kDemandTimeout) continue;
     AddCopies(popular, ComputeCopyCount(popular, request_counts_[key]));
   }
   std::ranges::copy(std::exchange(started_fills_, {}), std::back_inserter(changes));

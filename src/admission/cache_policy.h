@@ -27,6 +27,7 @@ class CachePolicy {
   struct PopularTitle {
     std::shared_ptr<const PlacedTitle> title;
     const Region* region = nullptr;
+    LedgerTime last_request_time{};
   };
 
   Rate SumOriginLimits(const PlacedTitle& title);

@@ -206,7 +206,8 @@ void EncodePlan(const PlannedStream& stream, pb::ClockMode clock_mode, const Top
     AppendPoint({end_offset / reservation.fill_rate, end_offset}, *plan.mutable_fetch_schedule());
   }
   plan.set_relay_buffer_bytes(reservation.relay_buffer_size.count());
-  plan.set_client_buffer_bytes(stream.client_buffer_size.count());
+  if (reservation.send)
+    plan.set_client_buffer_bytes(reservation.send->stored->buffer_size().count());
   plan.set_origin(topology.GetName(reservation.path.origin));
   if (reservation.path.backup_origin) {
     plan.set_backup_origin(topology.GetName(*reservation.path.backup_origin));

@@ -40,7 +40,7 @@ Duration GetFailoverTarget(const Scenario& scenario) {
     if (fault.action != kPause && fault.action != kIsolate && fault.action != kPowerLoss) continue;
     // A relay that only stops receiving goes silent after one more write.
     const bool sends_again = fault.direction == IsolationDirection::kInbound;
-    target = std::max(target, 2s + (sends_again ? kMaxWriteInterval : 0s));
+    target = std::max(target, 2s + (sends_again ? kAmpleBufferWriteInterval : 0s));
   }
   return target;
 }

@@ -11,7 +11,6 @@ constexpr Duration kHedgeDelay = 300ms;
 constexpr Duration kAttemptTimeout = 2s;
 
 Duration GetHedgeDelay(StreamCallKind kind) {
-  if (kind == StreamCallKind::kGet) return kLongPollDuration + kHedgeDelay;
   return kind == StreamCallKind::kLocate ? kLocateHedgeDelay : kHedgeDelay;
 }
 
@@ -21,12 +20,13 @@ Duration ComputeRetryDelay(size_t failure_count) {
   return failure_count <= 1 ? 0ms : 25ms * (1 << std::min<size_t>(failure_count - 2, 3));
 }
 
-void CallRetrier::BeginCall(StreamCallKind kind, Instant start_time) {
+void CallRetrier::BeginCall(StreamCallKind kind, Instant start_time, Duration long_poll_duration) {
   kind_ = kind;
   ++sequence_;
   failure_count_ = 0;
   next_index_ = selection_.preferred_index;
   start_time_ = start_time;
+  long_poll_duration_ = long_poll_duration;
   next_attempt_time_ = start_time;
   pending_indexes_.clear();
 }
@@ -42,12 +42,17 @@ std::optional<CallAttempt> CallRetrier::TakeDueAttempt(Instant now) {
   while (std::ranges::count(pending_indexes_, next_index_ % count) > 0) ++next_index_;
   pending_indexes_.push_back(next_index_++ % count);
   const bool can_hedge = pending_indexes_.size() < std::min(count, kMaxPendingAttempts);
-  next_attempt_time_ = can_hedge ? now + GetHedgeDelay(*kind_) : Instant::max();
+  next_attempt_time_ =
+      can_hedge ? now + long_poll_duration_ + GetHedgeDelay(*kind_) : Instant::max();
   return CallAttempt{sequence_, pending_indexes_.back()};
 }
 
-void CallRetrier::FailAttempt(CallAttempt attempt, Instant now) {
+void CallRetrier::DropAttempt(CallAttempt attempt) {
   pending_indexes_.erase(std::ranges::find(pending_indexes_, attempt.controller_index));
+}
+
+void CallRetrier::FailAttempt(CallAttempt attempt, Instant now) {
+  DropAttempt(attempt);
   next_attempt_time_ = std::min(next_attempt_time_, now + ComputeRetryDelay(++failure_count_));
 }
 
@@ -56,8 +61,6 @@ void CallRetrier::CompleteCall(CallAttempt attempt) {
   CancelCall();
 }
 
-Duration CallRetrier::GetAttemptTimeout() const {
-  return kAttemptTimeout + (kind_ == StreamCallKind::kGet ? kLongPollDuration : 0s);
-}
+Duration CallRetrier::GetAttemptTimeout() const { return kAttemptTimeout + long_poll_duration_; }
 
 }  // namespace wavelength

@@ -7,9 +7,6 @@
 
 namespace wavelength {
 
-// How long a controller may hold the kGet of a queued stream.
-inline constexpr Duration kLongPollDuration = 2s;
-
 // Which controller to call first. The clients of one thread may share it, so that only one of them
 // has to discover a failure.
 struct ControllerSelection {
@@ -24,8 +21,9 @@ class CallRetrier {
   // `selection` must outlive this object.
   explicit CallRetrier(ControllerSelection& selection) : selection_(selection) {}
 
-  // Replaces the current call with a new one, whose first attempt is due at `start_time`.
-  void BeginCall(StreamCallKind kind, Instant start_time);
+  // Replaces the current call with a new one, whose first attempt is due at `start_time`. A
+  // controller may hold each attempt for `long_poll_duration`.
+  void BeginCall(StreamCallKind kind, Instant start_time, Duration long_poll_duration);
   void CancelCall();
 
   // Returns the attempt that is due, if any.
@@ -34,10 +32,13 @@ class CallRetrier {
   bool IsCurrent(CallAttempt attempt) const { return kind_ && attempt.sequence == sequence_; }
   // These require IsCurrent(attempt).
   void FailAttempt(CallAttempt attempt, Instant now);
+  void DropAttempt(CallAttempt attempt);  // Schedules no retry.
   void CompleteCall(CallAttempt attempt);
 
   Duration GetAttemptTimeout() const;
   std::optional<StreamCallKind> kind() const { return kind_; }
+  Duration long_poll_duration() const { return long_poll_duration_; }
+  size_t pending_attempt_count() const { return pending_indexes_.size(); }
   Instant start_time() const { return start_time_; }
   Instant next_attempt_time() const { return next_attempt_time_; }
 
@@ -50,6 +51,7 @@ class CallRetrier {
   size_t failure_count_ = 0;
   size_t next_index_ = 0;
   Instant start_time_;
+  Duration long_poll_duration_{};
   Instant next_attempt_time_ = Instant::max();
   boost::container::static_vector<size_t, kMaxPendingAttempts> pending_indexes_;
 };

@@ -12,6 +12,9 @@ using enum ClientEventKind;
 
 constexpr Duration kSuspendedPollInterval = 500ms;
 constexpr Duration kQueuePollDelay = 20ms;
+// A silent controller is noticed only when its long poll ends, so the polls shorten near wait_s.
+constexpr Duration kLongPollDuration = 2s;
+constexpr Duration kFinalLongPollDuration = 500ms;
 // The client's clock leads the relay's by up to the round trip, at the expense of the guard time.
 constexpr Duration kMaxClockUncertainty = 300ms;
 
@@ -112,6 +115,7 @@ void ClientCore::HandleDecision(Instant now) {
     return Finish(kRefused, now, &problem);
   }
   const bool is_admitted = stream_->state != pb::STREAM_QUEUED;
+  if (phase_ == Phase::kRequesting) queue_deadline_ = now + stream_->wait;
   if (is_admitted || phase_ == Phase::kRequesting) {
     ReportEvent(is_admitted ? kAdmitted : kQueued, now);
   }
@@ -137,6 +141,10 @@ void ClientCore::HandleProblem(CallAttempt attempt, const Problem& problem, Inst
     return BeginCall(kind, now, kSuspendedPollInterval);
   }
   const Duration timeout = GetRetryTimeout(kind) + (is_queued() ? stream_->wait : 0s);
+  // Another attempt of a shed play may still be admitted, and must not be abandoned.
+  const bool awaits_other_attempt =
+      problem.reason == ProblemReason::kOverloaded && retrier_.pending_attempt_count() > 1;
+  if (awaits_other_attempt && kind == StreamCallKind::kPlay) return retrier_.DropAttempt(attempt);
   if (IsRetryable(kind, problem.reason) && now - retrier_.start_time() < timeout) {
     retrier_.FailAttempt(attempt, now);
     return SendDueAttempt(now);
@@ -242,7 +250,9 @@ void ClientCore::AdvancePlayout(Instant now) {
 
 void ClientCore::BeginCall(StreamCallKind kind, Instant now, Duration delay) {
   call_report_.reset();
-  retrier_.BeginCall(kind, now + delay);
+  const bool is_answer_due = now + 2 * kLongPollDuration > queue_deadline_;
+  const Duration poll_duration = is_answer_due ? kFinalLongPollDuration : kLongPollDuration;
+  retrier_.BeginCall(kind, now + delay, kind == StreamCallKind::kGet ? poll_duration : 0s);
   SendDueAttempt(now);
 }
 
@@ -260,7 +270,7 @@ StreamCall ClientCore::BuildCall(CallAttempt attempt) const {
   call.kind = *retrier_.kind();
   call.sequence = attempt.sequence;
   call.report = call_report_;
-  if (call.kind == StreamCallKind::kGet) call.max_wait = kLongPollDuration;
+  if (call.kind == StreamCallKind::kGet) call.max_wait = retrier_.long_poll_duration();
   if (call.kind == StreamCallKind::kSeek) {
     call.position = std::max(std::min(*seek_position_, stream_->title_duration - 1ms), 0us);
   }

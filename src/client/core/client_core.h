@@ -111,6 +111,7 @@ class ClientCore final : private PlayoutListener {
   CallRetrier retrier_;
   StreamCall request_;
   std::optional<StreamReply> stream_;
+  Instant queue_deadline_;
 
   PlaybackReporter reporter_;
   std::optional<PlaybackReport> call_report_;  // Of the current call.

@@ -135,6 +135,7 @@ void RelayStream::AdvanceTargets(Instant now) {
   const Duration clock = clock_.Read(now);
   window_.ResolveCacheFill(plan_);
   guard_time_ = EstimateGuardTime(clock);
+  if (HasJustReconnected(now)) guard_time_ = std::min(guard_time_, kMinGuardTime);
   send_target_ =
       std::min(plan_.send_schedule.GetOffset(clock),
                window_.sent_offset() + GetCatchUpSize(plan_.send_schedule, clock, elapsed));

@@ -66,8 +66,9 @@ class RelayStream {
 
   // An estimate of how long a byte may be later than the send schedule without a stall.
   Duration guard_time() const { return guard_time_; }
-  // When a viewer last connected in the middle of the stream.
-  Instant reconnect_time() const { return reconnect_time_; }
+  // Whether a viewer has just connected in the middle of the stream, and waits for its next frame.
+  // The stream then has the shortest steps, and the deadlines of a stream that starts.
+  bool HasJustReconnected(Instant now) const { return now < reconnect_time_ + 600ms; }
   // When the viewer would stall without the byte at `offset`.
   Instant GetDeadline(Bytes offset, Instant now) const;
 

@@ -18,9 +18,6 @@ static_assert(kLongestInterval <= kAmpleBufferWriteInterval);
 static_assert(kLongestInterval / 2 <= kMaxWriteInterval);
 static_assert(kLongestInterval * kGuardToIntervalRatio > kAmpleBufferTime);
 
-// After a failover, steps are as short as possible, so that they do not delay the next frame.
-constexpr Duration kReconnectPeriod = 600ms;
-
 // Coprime with the phase count, and large, to spread the phases of one origin over the interval.
 constexpr int kPhaseStride = 7;
 
@@ -42,8 +39,7 @@ void StepScheduler::ReleasePhase(RelayStream& stream) {
 }
 
 void StepScheduler::ScheduleNextStep(RelayStream& stream, Instant now) {
-  const bool has_reconnected = now < stream.reconnect_time() + kReconnectPeriod;
-  const Duration guard_time = has_reconnected ? 0s : stream.guard_time();
+  const Duration guard_time = stream.HasJustReconnected(now) ? 0s : stream.guard_time();
   int tick_count = kPhaseCount;
   while (tick_count > kMinIntervalTickCount &&
          kTick * tick_count * kGuardToIntervalRatio > guard_time) {
