@@ -7,7 +7,8 @@ namespace wavelength {
 // Which capacity a reservation may take. Load that the stream already has on a resource always
 // fits.
 enum class Priority {
-  // Measured capacity, less holds and the spare, on resources for which nobody waits. Every backup
+  // Measured capacity, less holds and the spare, on resources for which no request waits. Every
+  // backup
   // that the configuration permits is required.
   kAdmission,
   // As kChange, but within measured capacity less holds.

@@ -161,8 +161,7 @@ PlanOutcome Planner::Continue(const StreamProgress& progress, std::optional<Node
     if (failure->resource) state.ledger.CloseToAdmissionsAndUpgrades(*failure->resource);
     return MakeRefusal(*failure);
   }
-  return StreamChange{stream.id, cause, position.GetClockMode(),
-                      position.is_connected && stream.reservation.splices != position.splices};
+  return StreamChange{stream.id, cause, position.GetClockMode()};
 }
 
 StreamChange Planner::Pause(const StreamProgress& progress, LedgerTime now) {

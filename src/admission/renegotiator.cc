@@ -307,8 +307,7 @@ bool ReportedStream::CanChangeSchedule() const {
 
 void ReportedStream::RecordChange(pb::ChangeCause cause) {
   const Reservation& reservation = stream->reservation;
-  change = {stream->id, cause, reservation.send ? position.GetClockMode() : pb::CLOCK_STOPPED,
-            position.is_connected && reservation.splices != position.splices};
+  change = {stream->id, cause, reservation.send ? position.GetClockMode() : pb::CLOCK_STOPPED};
 }
 
 void Renegotiator::SelectStreams(std::vector<StreamId>& ids) {

@@ -63,7 +63,6 @@ struct StreamChange {
   StreamId stream_id = 0;
   pb::ChangeCause cause = pb::CAUSE_PLAY;
   pb::ClockMode clock_mode = pb::CLOCK_STARTS_ON_CONNECT;
-  bool adds_splice = false;  // A rendition switch on a connected stream.
 };
 
 using PlanOutcome = std::variant<StreamChange, Refusal>;

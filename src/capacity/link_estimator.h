@@ -13,7 +13,7 @@ class LinkEstimator {
  public:
   LinkEstimator(Rate configured_wire_rate, double byte_scale);
 
-  // The rate that controllers have reserved or want to reserve. May advance GetNextSampleTime().
+  // The rate that controllers have reserved or requested. May advance GetNextSampleTime().
   void SetDemand(Rate demand);
 
   // A higher demand may need a probe at once.

@@ -17,7 +17,7 @@ namespace wavelength {
 // The error with which two processes of one machine convert their clocks to the history's.
 inline constexpr Duration kLocalClockTolerance = 1ms;
 
-// An interval in which a node was dead, paused or cut off. A relay or origin that is cut off only
+// An interval in which a node was down, paused or isolated. A relay or origin that is isolated only
 // from controllers has not failed, because its streams must continue.
 struct NodeFailure {
   std::string node;

@@ -1,23 +1,12 @@
 #include "cli/cluster_options.h"
 
 #include <boost/algorithm/string/trim.hpp>
-#include <boost/json/value_to.hpp>
 
 #include "base/file.h"
-#include "protocol/json_text.h"
+#include "testbed/cluster/cluster_manifest.h"
 
 namespace wavelength {
 namespace {
-
-Result<std::vector<std::string>> ReadControllerUrls(const std::filesystem::path& path) {
-  WL_ASSIGN_OR_RETURN(const std::string text, ReadFile(path));
-  WL_ASSIGN_OR_RETURN(const boost::json::value cluster, ParseJson(text));
-  boost::json::error_code error;
-  if (const boost::json::value* field = cluster.find_pointer("/controller_urls", error)) {
-    if (auto urls = boost::json::try_value_to<std::vector<std::string>>(*field)) return *urls;
-  }
-  return MakeInvalidArgument("{} has no list controller_urls", path.string());
-}
 
 // Returns `explicit_path`, or else the cluster directory's file `name` if it exists.
 std::filesystem::path SelectFile(const ClusterOptions& options, const std::string& explicit_path,
@@ -47,7 +36,7 @@ void AddClusterOptions(CLI::App& command, ClusterOptions& options) {
 Result<ClusterAccess> ResolveClusterAccess(const ClusterOptions& options) {
   ClusterAccess access{.controller_urls = options.urls};
   if (!options.directory.empty()) {
-    auto urls = ReadControllerUrls(std::filesystem::path(options.directory) / "cluster.json");
+    auto urls = ReadControllerUrls(options.directory);
     if (!urls) return urls.error().WithContext("--cluster names no running cluster");
     access.controller_urls = std::move(*urls);
   }

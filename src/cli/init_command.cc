@@ -32,9 +32,7 @@ Status RunInit(const InitOptions& options) {
   return {};
 }
 
-CommandAction ConfigureInit(CLI::App& command) {
-  auto options = std::make_shared<InitOptions>();
-  command.add_option("DIRECTORY", options->directory, "Where to write the files")->required();
+void AddHostOptions(CLI::App& command, InitOptions& options) {
   const auto add_hosts = [&](const char* name, std::vector<std::string>& hosts,
                              const char* description) {
     return command.add_option(name, hosts, description)
@@ -42,18 +40,28 @@ CommandAction ConfigureInit(CLI::App& command) {
         ->delimiter(',')
         ->allow_extra_args(false);
   };
-  add_hosts("--store", options->store_hosts, "The hosts of the stores, usually three");
-  add_hosts("--controller", options->controller_hosts, "The hosts of the controllers, usually two");
-  add_hosts("--origin", options->origin_hosts, "The hosts of the origins");
-  add_hosts("--relay", options->relay_hosts, "The hosts of the relays")->type_name("HOST[=REGION]");
-  AddQuantityOption(command, "--origin-link", options->origin_link, ParseRate,
+  add_hosts("--store", options.store_hosts, "The hosts of the stores, usually three");
+  add_hosts("--controller", options.controller_hosts, "The hosts of the controllers, usually two");
+  add_hosts("--origin", options.origin_hosts, "The hosts of the origins");
+  add_hosts("--relay", options.relay_hosts, "The hosts of the relays")->type_name("HOST[=REGION]");
+}
+
+void AddCapacityOptions(CLI::App& command, InitOptions& options) {
+  AddQuantityOption(command, "--origin-link", options.origin_link, ParseRate,
                     "Each origin's egress rate (default: 1 Gb/s)");
-  AddQuantityOption(command, "--relay-ingress", options->relay_ingress, ParseRate,
+  AddQuantityOption(command, "--relay-ingress", options.relay_ingress, ParseRate,
                     "Each relay's ingress rate (default: 1 Gb/s)");
-  AddQuantityOption(command, "--relay-egress", options->relay_egress, ParseRate,
+  AddQuantityOption(command, "--relay-egress", options.relay_egress, ParseRate,
                     "Each relay's egress rate (default: 1 Gb/s)");
-  AddQuantityOption(command, "--relay-buffer", options->relay_buffer, ParseBytes,
+  AddQuantityOption(command, "--relay-buffer", options.relay_buffer, ParseBytes,
                     "Each relay's buffer (default: 1 GiB)");
+}
+
+CommandAction ConfigureInit(CLI::App& command) {
+  auto options = std::make_shared<InitOptions>();
+  command.add_option("DIRECTORY", options->directory, "Where to write the files")->required();
+  AddHostOptions(command, *options);
+  AddCapacityOptions(command, *options);
   command
       .add_option("--scenario", options->scenario_file,
                   "Configure a test cluster for this scenario, and write its titles to catalog/")

@@ -26,7 +26,7 @@ struct PlayArguments {
 };
 
 template <typename T>
-Result<T> NameOption(std::string_view option, Result<T> result) {
+Result<T> AddOptionContext(std::string_view option, Result<T> result) {
   return result ? std::move(result) : result.error().WithContext(option);
 }
 
@@ -35,11 +35,12 @@ Result<PlayerOptions> BuildPlayerOptions(const PlayArguments& arguments) {
   WL_ASSIGN_OR_RETURN(options.cluster, ResolveClusterAccess(arguments.cluster));
   StreamCall& request = options.stream.request = arguments.request;
   WL_ASSIGN_OR_RETURN(request.buffer_size,
-                      NameOption("--buffer", ParseBytes(arguments.buffer_size)));
+                      AddOptionContext("--buffer", ParseBytes(arguments.buffer_size)));
   WL_ASSIGN_OR_RETURN(request.position,
-                      NameOption("--position", ParsePosition(arguments.position)));
+                      AddOptionContext("--position", ParsePosition(arguments.position)));
   if (!arguments.max_rate.empty()) {
-    WL_ASSIGN_OR_RETURN(request.max_rate, NameOption("--max-rate", ParseRate(arguments.max_rate)));
+    WL_ASSIGN_OR_RETURN(request.max_rate,
+                        AddOptionContext("--max-rate", ParseRate(arguments.max_rate)));
   }
   if (arguments.max_wait_s) request.max_wait = FromSeconds(*arguments.max_wait_s);
   if (!arguments.viewer_token_file.empty()) {

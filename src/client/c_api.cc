@@ -9,7 +9,7 @@ constexpr double kMaxSeconds = 1e9;
 thread_local std::string error_message;
 
 // WavelengthPlayer is never defined; its pointers are those of Player.
-Player* Unwrap(WavelengthPlayer* player) { return reinterpret_cast<Player*>(player); }
+Player* UnwrapPlayer(WavelengthPlayer* player) { return reinterpret_cast<Player*>(player); }
 
 std::string CopyText(const char* text) { return text == nullptr ? "" : text; }
 
@@ -78,20 +78,20 @@ WavelengthResult wavelength_player_read(WavelengthPlayer* player, void* buffer, 
   *size = 0;
   return CallFromC([&]() -> Status {
     if (capacity == 0) return MakeInvalidArgument("capacity is 0");
-    WL_ASSIGN_OR_RETURN(*size, Unwrap(player)->Read({static_cast<char*>(buffer), capacity}));
+    WL_ASSIGN_OR_RETURN(*size, UnwrapPlayer(player)->Read({static_cast<char*>(buffer), capacity}));
     return {};
   });
 }
 
-void wavelength_player_pause(WavelengthPlayer* player) { Unwrap(player)->Pause(); }
-void wavelength_player_resume(WavelengthPlayer* player) { Unwrap(player)->Resume(); }
-void wavelength_player_stop(WavelengthPlayer* player) { Unwrap(player)->Stop(); }
-void wavelength_player_close(WavelengthPlayer* player) { delete Unwrap(player); }
+void wavelength_player_pause(WavelengthPlayer* player) { UnwrapPlayer(player)->Pause(); }
+void wavelength_player_resume(WavelengthPlayer* player) { UnwrapPlayer(player)->Resume(); }
+void wavelength_player_stop(WavelengthPlayer* player) { UnwrapPlayer(player)->Stop(); }
+void wavelength_player_close(WavelengthPlayer* player) { delete UnwrapPlayer(player); }
 
 WavelengthResult wavelength_player_seek(WavelengthPlayer* player, double position_s) {
   return CallFromC([&]() -> Status {
     WL_ASSIGN_OR_RETURN(const Duration position, ConvertSeconds("position_s", position_s));
-    Unwrap(player)->Seek(position);
+    UnwrapPlayer(player)->Seek(position);
     return {};
   });
 }

@@ -25,12 +25,17 @@ Result<HttpResponse> ClusterClient::Send(HttpRequest request, const HttpCallOpti
   return error;
 }
 
+Result<std::string> ClusterClient::FetchBody(HttpRequest request, const HttpCallOptions& options) {
+  WL_ASSIGN_OR_RETURN(HttpResponse response, Send(std::move(request), options));
+  WL_RETURN_IF_ERROR(CheckHttpStatus(response));
+  return std::move(response.body);
+}
+
 Result<boost::json::value> ClusterClient::FetchJson(HttpRequest request,
                                                     const HttpCallOptions& options) {
-  WL_ASSIGN_OR_RETURN(const HttpResponse response, Send(std::move(request), options));
-  WL_RETURN_IF_ERROR(CheckHttpStatus(response));
-  if (response.body.empty()) return boost::json::value();
-  return ParseJson(response.body);
+  WL_ASSIGN_OR_RETURN(const std::string body, FetchBody(std::move(request), options));
+  if (body.empty()) return boost::json::value();
+  return ParseJson(body);
 }
 
 void ClusterClient::PreferResponsiveController() {

@@ -24,7 +24,9 @@ class ClusterClient {
 
   // Tries each controller in turn until one responds, so `request` must be safe to repeat.
   Result<HttpResponse> Send(HttpRequest request, const HttpCallOptions& options = {});
-  // Also fails unless the status is 2xx. An empty body gives null.
+  // These also fail unless the status is 2xx.
+  Result<std::string> FetchBody(HttpRequest request, const HttpCallOptions& options = {});
+  // An empty body gives null.
   Result<boost::json::value> FetchJson(HttpRequest request, const HttpCallOptions& options = {});
 
  private:

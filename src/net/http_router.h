@@ -42,7 +42,7 @@ HttpResponse MakeOverloadResponse(std::string_view detail);
 HttpHandler MakeSyncHandler(std::function<HttpResponse(ServerRequest&)> function);
 // Adapts a function that blocks or computes for long. Each call gets a thread, up to a limit.
 HttpHandler MakeBlockingHandler(std::function<Result<HttpResponse>(const ServerRequest&)> function);
-// Answers 401 unless the request carries `token`. An empty `token` authorizes nobody.
+// Answers 401 unless the request carries `token`. An empty `token` authorizes no request.
 HttpHandler RequireBearerToken(std::string token, HttpHandler handler);
 
 // Maps a method and a path to a handler. In a pattern such as "/v1/streams/{id}", a placeholder

@@ -18,6 +18,10 @@ enum class IoStatus {
   kFailed,
 };
 
+constexpr bool IsConnectionLost(IoStatus status) {
+  return status == IoStatus::kClosed || status == IoStatus::kFailed;
+}
+
 struct IoResult {
   IoStatus status = IoStatus::kOk;
   size_t size = 0;  // The bytes transferred, if kOk.

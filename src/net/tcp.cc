@@ -10,10 +10,10 @@
 #include <deque>
 #include <mutex>
 
+#include "base/number_text.h"
 #include "net/async_socket.h"
 #include "net/event_loop.h"
 #include "net/lifo_mutex.h"
-#include "protocol/http_message.h"
 
 namespace wavelength {
 namespace {
@@ -33,9 +33,16 @@ constexpr std::array kConnectionErrors{ECONNABORTED, EHOSTDOWN,   EHOSTUNREACH,
                                        ENETDOWN,     ENETUNREACH, ENONET,
                                        ENOPROTOOPT,  EOPNOTSUPP,  EPROTO};
 
+// Without the brackets of an IPv6 address.
+std::string GetAddressHost(std::string_view address) {
+  std::string_view host = address.substr(0, address.rfind(':'));
+  if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
+  return std::string(host);
+}
+
 Task<Result<std::vector<Endpoint>>> ResolveAddress(const std::string& address) {
   const std::string host = GetAddressHost(address);
-  const auto port = ParseDecimalInteger(std::string_view(address).substr(address.rfind(':') + 1));
+  const auto port = ParseNumber<int64_t>(std::string_view(address).substr(address.rfind(':') + 1));
   if (host.empty() || !port || *port < 0 || *port > UINT16_MAX) {
     co_return MakeInvalidArgument("the address \"{}\" is not of the form HOST:PORT", address);
   }
@@ -179,7 +186,7 @@ class ThreadedTcpServer final : public TcpServer {
         socket.stream().HasPeerClosed() ? IoStatus::kClosed : socket.stream().ContinueHandshake();
     co_await SleepFor(0s);
     mutex.Unlock();
-    if (status == IoStatus::kClosed || status == IoStatus::kFailed) co_return MakePeerClosedError();
+    if (IsConnectionLost(status)) co_return MakePeerClosedError();
     co_return co_await socket.CompleteHandshake(deadline);
   }
 
@@ -205,12 +212,6 @@ class ThreadedTcpServer final : public TcpServer {
 };
 
 }  // namespace
-
-std::string GetAddressHost(std::string_view address) {
-  std::string_view host = address.substr(0, address.rfind(':'));
-  if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
-  return std::string(host);
-}
 
 bool StartBbr(int descriptor) {
   if (SetCongestionControl(descriptor, "bbr")) return true;

@@ -11,9 +11,6 @@
 // Addresses are "host:port", with an IPv6 host in brackets. All sockets have TCP_NODELAY.
 namespace wavelength {
 
-// The host of `address`, without brackets.
-std::string GetAddressHost(std::string_view address);
-
 // Sets the congestion control to BBR, in its startup phase. Logs one warning if the system lacks
 // it.
 bool StartBbr(int descriptor);

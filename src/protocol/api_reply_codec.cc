@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/number_text.h"
 #include "protocol/api_codec.h"
+#include "protocol/header_names.h"
 #include "protocol/json_reader.h"
 #include "protocol/tokens.h"
 
@@ -44,8 +45,6 @@ constexpr auto kReasonEncodings = std::to_array<ReasonEncoding>({
     {ProblemReason::kNotLeader, 503, "not_leader"},
 });
 
-constexpr std::string_view kRelayHeader = "Wavelength-Relay";
-
 const ReasonEncoding& GetReasonEncoding(ProblemReason reason) {
   const auto* encoding = std::ranges::find(kReasonEncodings, reason, &ReasonEncoding::reason);
   WL_CHECK(encoding != kReasonEncodings.end());
@@ -57,7 +56,7 @@ Result<ApiReply> DecodeProblem(const HttpResponse& response) {
   const std::string name = body.GetString("reason").value_or("");
   const auto* encoding = std::ranges::find(kReasonEncodings, name, &ReasonEncoding::name);
   if (encoding == kReasonEncodings.end()) return CheckHttpStatus(response).error();
-  const auto retry_after = ParseDecimalInteger(response.headers.Get("Retry-After"));
+  const auto retry_after = ParseNumber<int64_t>(response.headers.Get("Retry-After"));
   ApiReply reply;
   reply.stream.problem =
       Problem{.reason = encoding->reason,
@@ -136,7 +135,7 @@ HttpResponse EncodeStreamReply(StreamCallKind kind, const ApiReply& reply) {
   } else if (kind == StreamCallKind::kLocate) {
     response.status = 302;
     response.headers.Add("Location", reply.location);
-    response.headers.Add(std::string(kRelayHeader), reply.stream.relay);
+    response.headers.Add(kRelayHeader, reply.stream.relay);
   } else if (kind == StreamCallKind::kPlay) {
     response = MakeJsonResponse(DescribeStream(reply),
                                 reply.stream.state == pb::STREAM_QUEUED ? 202 : 201);

@@ -10,9 +10,9 @@
 #include <boost/url/encode.hpp>
 #include <boost/url/parse.hpp>
 #include <boost/url/rfc/unreserved_chars.hpp>
-#include <charconv>
 
 #include "base/file.h"
+#include "base/number_text.h"
 #include "base/quoted_text.h"
 #include "protocol/json_reader.h"
 #include "protocol/json_text.h"
@@ -135,13 +135,6 @@ std::string_view GetReasonPhrase(int status) {
   return obsolete_reason(boost::beast::http::int_to_status(status));
 }
 
-std::optional<int64_t> ParseDecimalInteger(std::string_view text) {
-  int64_t number = 0;
-  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), number);
-  if (error != std::errc() || end != text.data() + text.size()) return std::nullopt;
-  return number;
-}
-
 std::string EncodeUrlComponent(std::string_view text) {
   return boost::urls::encode(text, boost::urls::unreserved_chars);
 }
@@ -163,10 +156,10 @@ Result<std::optional<int64_t>> FindIntegerParameter(std::string_view target, std
                                                     int64_t min, int64_t max) {
   const std::optional<std::string> text = FindQueryParameter(target, name);
   if (!text) return std::optional<int64_t>();
-  const std::optional<int64_t> number = ParseDecimalInteger(*text);
+  const std::optional<int64_t> number = ParseNumber<int64_t>(*text);
   if (!number || *number < min || *number > max) {
-    return MakeInvalidArgument("{} must be an integer from {} to {}, not \"{:.80}\"", name, min,
-                               max, *text);
+    return MakeInvalidArgument("{} must be an integer from {} to {}, not {}", name, min, max,
+                               QuoteText(*text));
   }
   return number;
 }
@@ -194,10 +187,10 @@ std::optional<HttpByteRange> FindByteRange(const HttpRequest& request) {
   std::string_view text = request.headers.Get("Range");
   if (!ConsumePrefixIgnoringCase(text, "bytes=")) return std::nullopt;
   const size_t dash = text.find('-');
-  const std::optional<int64_t> first = ParseDecimalInteger(text.substr(0, dash));
+  const std::optional<int64_t> first = ParseNumber<int64_t>(text.substr(0, dash));
   if (!first || dash == std::string_view::npos) return std::nullopt;
   if (dash + 1 == text.size()) return HttpByteRange{.first = Bytes(*first)};
-  const std::optional<int64_t> last = ParseDecimalInteger(text.substr(dash + 1));
+  const std::optional<int64_t> last = ParseNumber<int64_t>(text.substr(dash + 1));
   if (!last || *last < *first) return std::nullopt;
   return HttpByteRange{Bytes(*first), Bytes(*last)};
 }

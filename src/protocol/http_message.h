@@ -78,9 +78,6 @@ Status CheckHttpStatus(const HttpResponse& response);
 
 std::string_view GetReasonPhrase(int status);
 
-// Absent unless all of `text` is an integer.
-std::optional<int64_t> ParseDecimalInteger(std::string_view text);
-
 // Encodes `text` for use as one path segment or one query value.
 std::string EncodeUrlComponent(std::string_view text);
 // The decoded value of a query parameter of `target`.

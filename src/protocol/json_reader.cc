@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/quoted_text.h"
 #include "protocol/json_text.h"
 
 namespace wavelength {
@@ -32,7 +33,7 @@ void JsonReader::RejectOtherFields(std::initializer_list<std::string_view> names
   for (const auto& field : object_) {
     const std::string_view name = field.key();
     if (status_ && std::ranges::find(names, name) == names.end()) {
-      status_ = MakeInvalidArgument("unknown field \"{:.80}\"; the fields are {}", name,
+      status_ = MakeInvalidArgument("unknown field {}; the fields are {}", QuoteText(name),
                                     fmt::join(names, ", "));
     }
   }

@@ -116,7 +116,7 @@ Result<std::string> VerifyViewerToken(const Signer& signer, std::string_view tex
   const std::string_view claims = text.substr(0, text.rfind('.'));
   const size_t separator = claims.rfind('.');
   const std::string_view viewer = claims.substr(0, separator);
-  const std::chrono::seconds expiry(ParseDecimalInteger(claims.substr(separator + 1)).value_or(0));
+  const std::chrono::seconds expiry(ParseNumber<int64_t>(claims.substr(separator + 1)).value_or(0));
   if (!AreSecretsEqual(text, SignViewerToken(signer, viewer, expiry))) {
     return MakeError(ErrorCode::kPermissionDenied, "the viewer token is missing or invalid");
   }

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/number_text.h"
 #include "base/parallel_for.h"
 #include "base/quoted_text.h"
 #include "replication/message_body.h"
@@ -52,13 +53,13 @@ Result<HttpResponse> PublicationServer::PublishVersion(const ServerRequest& requ
   const uint64_t number = version.manifest().version();
   const auto title = context_.directory.FindTitle(number);
   if (!title || title->id() != title_id) {
-    return MakeInvalidArgument("{} is not a version of title {}", FormatHash(number),
+    return MakeInvalidArgument("{} is not a version of title {}", FormatHexWord(number),
                                QuoteText(title_id));
   }
   WL_RETURN_IF_ERROR(title->Verify());
   WL_RETURN_IF_ERROR(context_.store.UpdateRecord(
       title_id, [&](pb::TitleRecord& record) { SetCurrentVersion(record, version); }));
-  spdlog::info("Published version {} of title {}", FormatHash(number), QuoteText(title_id));
+  spdlog::info("Published version {} of title {}", FormatHexWord(number), QuoteText(title_id));
   RefreshControllers();
   return MakeEmptyResponse();
 }

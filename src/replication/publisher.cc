@@ -17,10 +17,7 @@ constexpr Duration kControllerTimeout = 30s;
 constexpr Bytes kRestoreRequestSize = 16_KiB;  // Well within a controller's request size limit.
 
 Result<std::string> CallController(ClusterClient& controllers, HttpRequest request) {
-  WL_ASSIGN_OR_RETURN(HttpResponse response,
-                      controllers.Send(std::move(request), {.timeout = kControllerTimeout}));
-  WL_RETURN_IF_ERROR(CheckHttpStatus(response));
-  return std::move(response.body);
+  return controllers.FetchBody(std::move(request), {.timeout = kControllerTimeout});
 }
 
 template <typename Message>

@@ -1,5 +1,6 @@
 #include "replication/replica_client.h"
 
+#include "base/number_text.h"
 #include "replication/message_body.h"
 #include "replication/title_manifest.h"
 
@@ -10,7 +11,7 @@ constexpr Duration kRequestTimeout = 5s;
 // An origin verifies and syncs an uploaded file before it responds.
 constexpr Rate kMinDiskRate = 40_Mbps;
 
-std::string FormatReplicaPath(uint64_t version) { return "/v1/replicas/" + FormatHash(version); }
+std::string FormatReplicaPath(uint64_t version) { return "/v1/replicas/" + FormatHexWord(version); }
 
 }  // namespace
 
@@ -21,7 +22,7 @@ Status ReplicaClient::Upload(const std::string& origin_url, const pb::TitleManif
     HttpRequest request{
         .method = "PUT",
         .target = fmt::format("{}/{}?checksum={}", FormatReplicaPath(manifest.version()),
-                              file.name(), FormatHash(file.checksum()))};
+                              file.name(), FormatHexWord(file.checksum()))};
     WL_ASSIGN_OR_RETURN(request.file, FileBody::Open(directory / file.name()));
     const Duration timeout = kRequestTimeout + Bytes(file.size_bytes()) / kMinDiskRate;
     WL_RETURN_IF_ERROR(Send(origin_url, request, {.timeout = timeout}));

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 
+#include "base/number_text.h"
 #include "base/parallel_for.h"
 #include "replication/title_manifest.h"
 
@@ -67,7 +68,7 @@ std::shared_ptr<const Title> ReplicaDirectory::FindTitle(uint64_t version) const
 }
 
 fs::path ReplicaDirectory::GetPath(uint64_t version) const {
-  return titles_path_ / FormatHash(version);
+  return titles_path_ / FormatHexWord(version);
 }
 
 std::vector<pb::TitleFile> ReplicaDirectory::ListMissingFiles(
@@ -149,8 +150,8 @@ void ReplicaDirectory::RemoveStaleIncomingFiles() const {
 }
 
 fs::path ReplicaDirectory::GetStagedPath(uint64_t version, const pb::TitleFile& file) const {
-  return incoming_path_ /
-         fmt::format("{}-{}-{}", FormatHash(version), FormatHash(file.checksum()), file.name());
+  return incoming_path_ / fmt::format("{}-{}-{}", FormatHexWord(version),
+                                      FormatHexWord(file.checksum()), file.name());
 }
 
 Status ReplicaDirectory::AssembleReplica(const pb::TitleManifest& manifest,
@@ -169,7 +170,7 @@ Status ReplicaDirectory::RegisterReplica(const fs::path& path) {
   WL_ASSIGN_OR_RETURN(const auto title, OpenTitleDirectory(path));
   if (path != GetPath(title->version())) {
     return MakeError(ErrorCode::kDataLoss, "the catalog file has version {} instead of {}",
-                     FormatHash(title->version()), path.filename().native());
+                     FormatHexWord(title->version()), path.filename().native());
   }
   const std::scoped_lock lock(mutex_);
   replicas_[title->version()] = {title};

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/number_text.h"
 #include "base/quoted_text.h"
 #include "replication/placement.h"
 #include "replication/title_manifest.h"
@@ -13,7 +14,7 @@ constexpr Duration kPollInterval = 500ms;
 constexpr Duration kRegistrationInterval = 1min;
 
 std::string DescribeVersion(const pb::TitleManifest& manifest) {
-  return fmt::format("version {} of title {}", FormatHash(manifest.version()),
+  return fmt::format("version {} of title {}", FormatHexWord(manifest.version()),
                      QuoteText(manifest.title_id()));
 }
 

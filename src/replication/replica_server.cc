@@ -1,5 +1,6 @@
 #include "replication/replica_server.h"
 
+#include "base/number_text.h"
 #include "replication/message_body.h"
 #include "replication/title_manifest.h"
 
@@ -79,7 +80,7 @@ Task<Result<HttpResponse>> ReplicaServer::SendBlock(ServerRequest& request) {
   WL_CO_ASSIGN_OR_RETURN(const uint64_t version, ParseFilePath(request));
   WL_CO_ASSIGN_OR_RETURN(const auto offset, FindIntegerParameter(request.target, "offset"));
   if (!directory_.FindTitle(version)) {
-    co_return MakeError(ErrorCode::kNotFound, "no replica of version {}", FormatHash(version));
+    co_return MakeError(ErrorCode::kNotFound, "no replica of version {}", FormatHexWord(version));
   }
   const std::string& name = request.path_parameters[1];
   WL_CO_ASSIGN_OR_RETURN(FileBody block, FileBody::Open(directory_.GetPath(version) / name));

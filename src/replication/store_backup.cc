@@ -2,6 +2,7 @@
 
 #include <xxhash.h>
 
+#include "base/number_text.h"
 #include "base/quoted_text.h"
 #include "replication/title_manifest.h"
 
@@ -11,7 +12,8 @@ namespace {
 constexpr std::string_view kSignature = "wavelength-backup 1 ";
 
 std::string FormatHeader(std::string_view payload) {
-  return fmt::format("{}{}\n", kSignature, FormatHash(XXH3_64bits(payload.data(), payload.size())));
+  return fmt::format("{}{}\n", kSignature,
+                     FormatHexWord(XXH3_64bits(payload.data(), payload.size())));
 }
 
 Status ValidateBackup(const pb::StoreBackup& backup) {

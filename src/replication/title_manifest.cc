@@ -7,9 +7,9 @@
 
 #include <algorithm>
 #include <cctype>
-#include <charconv>
 
 #include "base/file.h"
+#include "base/number_text.h"
 #include "base/quoted_text.h"
 #include "catalog/catalog_file.h"
 
@@ -37,12 +37,9 @@ Result<pb::TitleFile> DescribeTitleFile(const std::filesystem::path& path) {
 
 }  // namespace
 
-std::string FormatHash(uint64_t hash) { return fmt::format("{:016x}", hash); }
-
 Result<uint64_t> ParseHash(std::string_view text) {
-  uint64_t hash = 0;
-  std::from_chars(text.begin(), text.end(), hash, 16);
-  if (FormatHash(hash) == text) return hash;
+  const uint64_t hash = ParseHexWord(text).value_or(0);
+  if (FormatHexWord(hash) == text) return hash;
   return MakeInvalidArgument("{} is not 16 hexadecimal digits", QuoteText(text));
 }
 
@@ -79,7 +76,7 @@ Status VerifyTitleFile(const std::filesystem::path& path, const pb::TitleFile& e
   WL_ASSIGN_OR_RETURN(const pb::TitleFile actual, DescribeTitleFile(path));
   if (actual.checksum() == expected.checksum()) return {};
   return MakeError(ErrorCode::kDataLoss, "{} has checksum {} instead of {}", expected.name(),
-                   FormatHash(actual.checksum()), FormatHash(expected.checksum()));
+                   FormatHexWord(actual.checksum()), FormatHexWord(expected.checksum()));
 }
 
 Result<std::shared_ptr<const Title>> OpenTitleDirectory(const std::filesystem::path& directory) {

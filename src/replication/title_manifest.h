@@ -9,8 +9,7 @@
 
 namespace wavelength {
 
-// 16 hexadecimal digits: a title version or a checksum in a path or URL.
-std::string FormatHash(uint64_t hash);
+// Parses a title version or a checksum in a path or URL. Only FormatHexWord's spelling is valid.
 Result<uint64_t> ParseHash(std::string_view text);
 
 // Only origins store media; controllers cache the other files.

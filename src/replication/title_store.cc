@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "base/check.h"
+#include "base/number_text.h"
 #include "base/quoted_text.h"
 #include "base/random.h"
 #include "replication/title_manifest.h"
@@ -22,7 +23,7 @@ constexpr Duration kConflictDelayStep = 10ms;
 constexpr auto kRegistrationLifetime = 30min;
 constexpr Duration kPageTimeout = 6s;
 
-std::string FormatChangeKey(uint64_t index) { return kChangePrefix + FormatHash(index); }
+std::string FormatChangeKey(uint64_t index) { return kChangePrefix + FormatHexWord(index); }
 
 struct ChangeCount {
   uint64_t value = 0;
@@ -121,7 +122,7 @@ Status TitleStore::TryUpdateRecords(const std::set<std::string>& title_ids,
   }
   if (transaction.puts.empty()) return {};
 
-  transaction.puts.push_back({kChangeCountKey, FormatHash(new_count)});
+  transaction.puts.push_back({kChangeCountKey, FormatHexWord(new_count)});
   if (new_count > kRetainedChangeCount) {
     transaction.deletions.push_back(
         {FormatChangeKey(0), FormatChangeKey(new_count - kRetainedChangeCount)});

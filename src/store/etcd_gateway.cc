@@ -11,7 +11,7 @@
 namespace wavelength {
 namespace {
 
-// A member neither answers nor fails a request that it forwarded to a dead leader, so only a
+// A member neither answers nor fails a request that it forwarded to a failed leader, so only a
 // repetition reaches the new leader.
 constexpr Duration kRepeatInterval = 150ms;
 // A large request is repeated later, so that duplicates do not overload a slow disk.

@@ -51,10 +51,10 @@ Status EtcdMaintainer::CompactHistory(const EtcdStatus& status, Instant now) {
     revisions_.pop_front();
   }
   if (expired_revision == 0 || !status.is_leader) return {};
-  return Compact(expired_revision, /*waits_for_completion=*/false);
+  return CompactToRevision(expired_revision, /*waits_for_completion=*/false);
 }
 
-Status EtcdMaintainer::Compact(EtcdRevision revision, bool waits_for_completion) const {
+Status EtcdMaintainer::CompactToRevision(EtcdRevision revision, bool waits_for_completion) const {
   const auto reply = RunBlocking(
       member_.Call("kv/compaction", {{"revision", revision}, {"physical", waits_for_completion}},
                    waits_for_completion ? kShrinkTimeout : EtcdGateway::kDefaultTimeout));
@@ -66,7 +66,7 @@ Status EtcdMaintainer::Compact(EtcdRevision revision, bool waits_for_completion)
 Status EtcdMaintainer::ShrinkDatabase(const EtcdStatus& status) const {
   spdlog::warn("Defragmenting etcd's database, which has {} of a quota of {}",
                FormatBytes(status.database_size), FormatBytes(quota_));
-  WL_RETURN_IF_ERROR(Compact(status.revision, /*waits_for_completion=*/true));
+  WL_RETURN_IF_ERROR(CompactToRevision(status.revision, /*waits_for_completion=*/true));
   WL_RETURN_IF_ERROR(RunBlocking(member_.Call("maintenance/defragment", {}, kShrinkTimeout)));
   return {};
 }

@@ -27,7 +27,7 @@ class EtcdMaintainer {
 
  private:
   Status CompactHistory(const EtcdStatus& status, Instant now);
-  Status Compact(EtcdRevision revision, bool waits_for_completion) const;
+  Status CompactToRevision(EtcdRevision revision, bool waits_for_completion) const;
   Status ShrinkDatabase(const EtcdStatus& status) const;
   Status ClearSpaceAlarms() const;
 

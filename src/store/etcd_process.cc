@@ -5,6 +5,17 @@
 namespace wavelength {
 namespace {
 
+void AppendTlsArguments(const TlsConfig& tls, std::vector<std::string>& arguments) {
+  // A peer with several addresses may connect from one that its certificate does not name.
+  arguments.emplace_back("--experimental-peer-skip-client-san-verification=true");
+  for (const std::string prefix : {"--", "--peer-"}) {
+    arguments.push_back(prefix + "trusted-ca-file=" + tls.ca_file.native());
+    arguments.push_back(prefix + "cert-file=" + tls.certificate_file.native());
+    arguments.push_back(prefix + "key-file=" + tls.key_file.native());
+    arguments.push_back(prefix + "client-cert-auth=true");
+  }
+}
+
 std::vector<std::string> BuildArguments(const ClusterConfig& config, const StoreConfig& store,
                                         const EtcdBootstrap& bootstrap) {
   StoreConfig listener = store;
@@ -36,15 +47,7 @@ std::vector<std::string> BuildArguments(const ClusterConfig& config, const Store
       "--logger=zap",
       "--log-level=error",
   };
-  if (!config.tls) return arguments;
-  // A peer with several addresses may connect from one that its certificate does not name.
-  arguments.emplace_back("--experimental-peer-skip-client-san-verification=true");
-  for (const std::string prefix : {"--", "--peer-"}) {
-    arguments.push_back(prefix + "trusted-ca-file=" + config.tls->ca_file.native());
-    arguments.push_back(prefix + "cert-file=" + config.tls->certificate_file.native());
-    arguments.push_back(prefix + "key-file=" + config.tls->key_file.native());
-    arguments.push_back(prefix + "client-cert-auth=true");
-  }
+  if (config.tls) AppendTlsArguments(*config.tls, arguments);
   return arguments;
 }
 

@@ -1,10 +1,10 @@
 #include "testbed/fault_request.h"
 
-#include <boost/json.hpp>
+#include <boost/json/value_to.hpp>
 
-#include "base/file.h"
 #include "base/toml_mapper.h"
 #include "net/cluster_client.h"
+#include "testbed/cluster/cluster_manifest.h"
 #include "testbed/cluster/cluster_setup.h"
 
 namespace wavelength {
@@ -13,17 +13,11 @@ namespace {
 constexpr Duration kFaultTimeout = 60s;
 
 Result<ClusterAccess> ReadLauncherAccess(const std::filesystem::path& state_directory) {
-  WL_ASSIGN_OR_RETURN(const std::string text, ReadFile(state_directory / kClusterManifestFileName));
-  boost::system::error_code error;
-  const boost::json::value manifest = boost::json::parse(text, error);
-  const boost::json::value* url = manifest.find_pointer(fmt::format("/{}", kLauncherUrlKey), error);
-  if (url == nullptr || !url->is_string()) {
-    return MakeInvalidArgument("{} has no {}", kClusterManifestFileName, kLauncherUrlKey);
-  }
+  WL_ASSIGN_OR_RETURN(const std::string url, ReadLauncherUrl(state_directory));
   WL_ASSIGN_OR_RETURN(const ClusterConfig config,
                       LoadClusterConfig(state_directory / kClusterConfigFileName));
   WL_ASSIGN_OR_RETURN(std::string token, ReadSecretFile(config.operator_token_file));
-  return ClusterAccess{{std::string(url->get_string())}, std::move(token)};
+  return ClusterAccess{{url}, std::move(token)};
 }
 
 }  // namespace

@@ -12,7 +12,6 @@
 namespace wavelength {
 
 inline constexpr std::string_view kFaultPath = "/v1/faults";
-inline constexpr std::string_view kLauncherUrlKey = "launcher_url";  // In cluster.json.
 
 // A fault as typed on the command line; the launcher validates it. Empty fields are not sent.
 struct FaultArguments {

@@ -10,6 +10,7 @@
 #include "net/server_process.h"
 #include "scenario/scenario_catalog.h"
 #include "scenario/scenario_cluster.h"
+#include "testbed/cluster/cluster_manifest.h"
 #include "testbed/cluster/cluster_queries.h"
 #include "testbed/cluster/cluster_setup.h"
 #include "testbed/cluster/fault_injector.h"
@@ -96,7 +97,7 @@ class ClusterSupervisor {
                                           {"url", config.GetPublicUrl(*node)}});
     }
     const boost::json::object manifest{
-        {"controller_urls", controller_urls},
+        {kControllerUrlsKey, controller_urls},
         {"nodes", nodes},
         {kLauncherUrlKey, "http://" + FormatLoopbackAddress(cluster_.launcher_port())},
         {"is_shaped", cluster_.network() != nullptr}};

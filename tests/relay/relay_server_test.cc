@@ -34,7 +34,7 @@ class ManualViewer {
     std::array<char, 1 << 16> buffer{};
     while (std::ssize(body_) < min_size.count()) {
       const IoResult result = socket_.Read(buffer);
-      if (result.status == IoStatus::kClosed || result.status == IoStatus::kFailed) break;
+      if (IsConnectionLost(result.status)) break;
       if (result.size == 0) std::this_thread::sleep_for(1ms);
       input_.append(buffer.data(), result.size);
       for (size_t size = 1; size > 0 && !input_.empty(); input_.erase(0, size)) {

@@ -4,6 +4,7 @@
 
 #include "base/number_text.h"
 #include "net/http_client.h"
+#include "protocol/header_names.h"
 
 namespace wavelength {
 
@@ -30,7 +31,7 @@ MediaRead MediaConnection::Read(std::span<char> buffer, size_t max_size) {
   if (result.status == IoStatus::kOk) {
     ParseInput({buffer.data(), prefix_size + result.size}, read);
   } else {
-    const bool is_lost = result.status == IoStatus::kClosed || result.status == IoStatus::kFailed;
+    const bool is_lost = IsConnectionLost(result.status);
     read.state = is_lost ? kLost : kDrained;
   }
   return read;
@@ -62,7 +63,7 @@ std::optional<Duration> MediaConnection::ValidateHeader() const {
       head.status == 206
           ? head.headers.Get("Content-Range").starts_with(fmt::format("bytes {}-", offset_.count()))
           : head.status == 200 && offset_ == 0_B;
-  const auto clock_us = ParseNumber<int64_t>(head.headers.Get("Wavelength-Clock-Us"));
+  const auto clock_us = ParseNumber<int64_t>(head.headers.Get(kStreamClockHeader));
   if (!starts_at_offset || !clock_us) return std::nullopt;
   return Duration(*clock_us);
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "net/tcp.h"
+#include "protocol/header_names.h"
 #include "protocol/timing.h"
 #include "protocol/tokens.h"
 
@@ -63,7 +64,7 @@ void StreamClient::HandleResponse(CallAttempt attempt, const Result<HttpResponse
   core_.HandleReply(attempt, reply->stream, ReadClock());
 
   const std::vector<std::string>& urls = context_.access.controller_urls;
-  const auto leader = std::ranges::find(urls, response->headers.Get("Wavelength-Leader"));
+  const auto leader = std::ranges::find(urls, response->headers.Get(kLeaderHeader));
   if (leader != urls.end()) controllers_.preferred_index = leader - urls.begin();
 }
 

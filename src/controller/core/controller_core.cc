@@ -77,18 +77,18 @@ void ControllerCore::HandleAppendResult(const Status& status, Instant now) {
   if (follower_) {
     const auto claim = follower_->HandleAppendResult(status, now);
     if (!claim) return;
-    Publish(claim);
+    PublishNewBatch(claim);
     BecomeLeader(*claim, now);
   } else if (!status && status.error().code == ErrorCode::kConflict) {
     BecomeFollower(now);
     is_former_append_pending_ = false;
   } else if (const auto batch = leader_->HandleAppendResult(status, now)) {
-    Publish(batch);
+    PublishNewBatch(batch);
   }
 }
 
 void ControllerCore::HandleReadResult(const Result<LogPage>& page, Instant now) {
-  for (const auto& batch : follower_->HandleReadResult(page, now)) Publish(batch);
+  for (const auto& batch : follower_->HandleReadResult(page, now)) PublishNewBatch(batch);
 }
 
 void ControllerCore::Flush(Instant now, Duration unix_time) {
@@ -115,7 +115,7 @@ void ControllerCore::BecomeFollower(Instant now) {
 }
 
 // A former leader replays batches that it has already published.
-void ControllerCore::Publish(const std::shared_ptr<const pb::LogBatch>& batch) {
+void ControllerCore::PublishNewBatch(const std::shared_ptr<const pb::LogBatch>& batch) {
   if (batch->sequence() <= published_sequence_) return;
   published_sequence_ = batch->sequence();
   effects_.PublishBatch(batch);

@@ -48,7 +48,7 @@ class ControllerCore {
  private:
   void BecomeLeader(const pb::LogBatch& claim, Instant now);
   void BecomeFollower(Instant now);
-  void Publish(const std::shared_ptr<const pb::LogBatch>& batch);
+  void PublishNewBatch(const std::shared_ptr<const pb::LogBatch>& batch);
 
   const ControllerOptions options_;
   const TitleRegistry& titles_;

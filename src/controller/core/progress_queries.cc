@@ -40,10 +40,10 @@ void ProgressQueries::Query(std::span<const StreamId> ids, Callback callback) {
       const auto found = queries_.find(query_id);
       if (found == queries_.end()) return;
       found->second.relays.erase(relay);
-      if (found->second.relays.empty()) Finish(query_id);
+      if (found->second.relays.empty()) FinishQuery(query_id);
     });
   }
-  if (query.relays.empty()) Finish(query_id);
+  if (query.relays.empty()) FinishQuery(query_id);
 }
 
 void ProgressQueries::HandleReport(NodeIndex relay, const pb::StreamReport& report) {
@@ -64,11 +64,11 @@ void ProgressQueries::HandleReport(NodeIndex relay, const pb::StreamReport& repo
 
 void ProgressQueries::RunTimers() {
   while (!queries_.empty() && queries_.begin()->second.deadline <= context_.now) {
-    Finish(queries_.begin()->first);
+    FinishQuery(queries_.begin()->first);
   }
 }
 
-void ProgressQueries::Finish(uint64_t query_id) {
+void ProgressQueries::FinishQuery(uint64_t query_id) {
   PendingQuery query = std::move(queries_.extract(query_id).mapped());
   // An answer is void if the relay lacks the stream, or if the stream has changed since the query.
   std::erase_if(query.answers, [&](const ReportedProgress& answer) {

@@ -38,7 +38,7 @@ class ProgressQueries {
     Callback callback;
   };
 
-  void Finish(uint64_t query_id);
+  void FinishQuery(uint64_t query_id);
 
   LeaderContext& context_;
   NodeSessions& sessions_;

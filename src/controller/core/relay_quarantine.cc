@@ -4,7 +4,7 @@ namespace wavelength {
 namespace {
 
 constexpr Duration kReportWindow = 2s;
-// Reports cannot be verified, so one client, or one street's outage, must not suffice.
+// Reports cannot be verified, so one client, or one local access outage, must not suffice.
 constexpr size_t kMinClientCount = 3;
 constexpr size_t kStreamsPerRequiredClient = 4;
 // The duration doubles while the relay keeps failing, since each trial delays some startups.

@@ -44,7 +44,7 @@ void Replanner::FinishRound(const Requests& requests, std::vector<ReportedProgre
     if (found == index_and_request.end()) {
       changes_.Submit(change);
     } else {
-      Submit(change, streams[found->second.first], found->second.second);
+      SubmitChange(change, streams[found->second.first], found->second.second);
     }
   }
 
@@ -62,21 +62,21 @@ bool Replanner::ChangePauseState(const Request& request, const ReportedProgress&
   if (!progress.is_connected) return is_paused;
 
   if (is_paused ? answer.relay_generation < answer.logged_generation : is_blocked) {
-    Submit(context_.planner.Pause(progress, now), progress, &request);
+    SubmitChange(context_.planner.Pause(progress, now), progress, &request);
     return true;
   }
   if (is_paused && request.reason == ReplanReason::kOffPlan &&
       request.generation == answer.logged_generation) {
     const PlanOutcome outcome = context_.planner.Continue(progress, std::nullopt, now);
     if (const auto* change = std::get_if<StreamChange>(&outcome)) {
-      Submit(*change, progress, &request);
+      SubmitChange(*change, progress, &request);
     }
   }
   return is_paused;
 }
 
-void Replanner::Submit(const StreamChange& change, const StreamProgress& progress,
-                       const Request* request) {
+void Replanner::SubmitChange(const StreamChange& change, const StreamProgress& progress,
+                             const Request* request) {
   ChangePipeline::Callback on_done;
   if (request) {
     on_done = [this, id = change.stream_id, reason = request->reason](bool is_durable) {

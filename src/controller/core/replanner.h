@@ -34,7 +34,8 @@ class Replanner {
   void FinishRound(const Requests& requests, std::vector<ReportedProgress> answers);
   // Handles a request that pauses or resumes its stream; returns false for any other.
   bool ChangePauseState(const Request& request, const ReportedProgress& answer);
-  void Submit(const StreamChange& change, const StreamProgress& progress, const Request* request);
+  void SubmitChange(const StreamChange& change, const StreamProgress& progress,
+                    const Request* request);
 
   LeaderContext& context_;
   ProgressQueries& queries_;

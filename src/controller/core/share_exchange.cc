@@ -91,7 +91,7 @@ void ShareExchange::HandleMessage(NodeIndex node, const pb::NodeMessage& message
     if (!link.is_debit_pending) DonateSurplus(node, link);
   }
 
-  // A link whose capacity fell admits nobody until every shard fits its share again.
+  // A link whose capacity fell admits no stream until every shard fits its share again.
   const int64_t limit_bps = context_.nodes[node].record.capacity().egress().limit_bps();
   const auto is_overcommitted = [&](const pb::ShareNotice& notice) {
     return notice.peak_load_bps() >

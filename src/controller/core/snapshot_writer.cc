@@ -16,7 +16,7 @@ void SnapshotWriter::RunTimers() {
         std::max(context_.options.min_snapshot_interval,
                  kEntriesPerSnapshotRecord * std::ssize(context_.state.streams()));
     if (log_.entry_count() - entry_count_at_finish_ < interval) return;
-    Start();
+    StartSnapshot();
   }
 
   for (size_t count = std::min(kStreamsPerStep, remaining_streams_.size()); count > 0; --count) {
@@ -36,7 +36,7 @@ void SnapshotWriter::RunTimers() {
   entry_count_at_finish_ = log_.entry_count();
 }
 
-void SnapshotWriter::Start() {
+void SnapshotWriter::StartSnapshot() {
   start_sequence_ = log_.StartSnapshot();
   for (NodeIndex node = 0; node < context_.nodes.size(); ++node) {
     pb::LogRecord record;

@@ -16,7 +16,7 @@ class SnapshotWriter {
   void RunTimers();
 
  private:
-  void Start();
+  void StartSnapshot();
   void AppendRecord(pb::LogRecord record);
 
   LeaderContext& context_;

@@ -4,6 +4,7 @@
 
 #include "controller/core/problems.h"
 #include "protocol/api_codec.h"
+#include "protocol/header_names.h"
 
 namespace wavelength {
 namespace {
@@ -76,7 +77,7 @@ Task<HttpResponse> ShardRouter::RouteToShard(uint32_t shard, ServerRequest& requ
         .timeout = kQueryTimeout, .connect_timeout = kConnectTimeout, .is_cancelled = [&] {
           return !leaders_.IsReachable(*controller);
         }};
-    Result<HttpResponse> response = co_await Forward(*controller, request, options);
+    Result<HttpResponse> response = co_await ForwardRequest(*controller, request, options);
     if (response) co_return std::move(*response);
   }
   co_return MakeNoLeaderResponse(shard);
@@ -107,16 +108,16 @@ Task<std::optional<HttpResponse>> ShardRouter::TryLeader(uint32_t shard, ServerR
           return leaders_.FindLeader(shard) != leader || !leaders_.IsReachable(*leader) ||
                  request.IsAbandoned();
         }};
-    response = co_await Forward(*leader, request, options);
-    if (response) response->headers.Add("Wavelength-Leader", config_.GetPublicUrl(*leader));
+    response = co_await ForwardRequest(*leader, request, options);
+    if (response) response->headers.Add(kLeaderHeader, config_.GetPublicUrl(*leader));
   }
   if (!response || IsFromFormerLeader(*response)) co_return std::nullopt;
   co_return std::move(*response);
 }
 
-Task<Result<HttpResponse>> ShardRouter::Forward(const ControllerConfig& target,
-                                                const ServerRequest& request,
-                                                const HttpCallOptions& options) {
+Task<Result<HttpResponse>> ShardRouter::ForwardRequest(const ControllerConfig& target,
+                                                       const ServerRequest& request,
+                                                       const HttpCallOptions& options) {
   if (forwarded_count_ >= kMaxForwardedCount) {
     co_return MakeOverloadResponse(
         fmt::format("{} requests already wait for another controller", kMaxForwardedCount));

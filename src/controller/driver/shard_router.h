@@ -32,8 +32,9 @@ class ShardRouter {
   // Absent if the attempt should be repeated.
   Task<std::optional<HttpResponse>> TryLeader(uint32_t shard, ServerRequest& request,
                                               const HttpHandler& handler);
-  Task<Result<HttpResponse>> Forward(const ControllerConfig& target, const ServerRequest& request,
-                                     const HttpCallOptions& options);
+  Task<Result<HttpResponse>> ForwardRequest(const ControllerConfig& target,
+                                            const ServerRequest& request,
+                                            const HttpCallOptions& options);
 
   const ClusterConfig& config_;
   const ControllerConfig& self_;

@@ -27,7 +27,7 @@ void ControllerSession::HandleConnect(ControllerConnectionId connection, uint32_
   pb::NodeMessage message;
   *message.mutable_hello() = hello_;
   *message.mutable_capacity() = capacity_;
-  Send(connection, message);
+  SendMessage(connection, message);
 }
 
 void ControllerSession::HandleDisconnect(ControllerConnectionId connection) {
@@ -39,7 +39,7 @@ bool ControllerSession::AcceptCommand(ControllerConnectionId connection,
   Shard& shard = shards_[command.shard()];
   if (command.epoch() < shard.epoch) {
     pb::NodeMessage message;
-    Send(connection, message);
+    SendMessage(connection, message);
     return false;
   }
   shard.epoch = command.epoch();
@@ -62,7 +62,7 @@ void ControllerSession::Acknowledge(ControllerConnectionId connection,
     }
   }
   if (command.has_share_notice()) ExchangeShareNotices(command.share_notice(), now, message);
-  Send(connection, message);
+  SendMessage(connection, message);
 }
 
 void ControllerSession::ExchangeShareNotices(const pb::ShareNotice& notice, Instant now,
@@ -81,14 +81,14 @@ void ControllerSession::ExchangeShareNotices(const pb::ShareNotice& notice, Inst
 void ControllerSession::SendReports(std::vector<pb::StreamReport> reports) {
   if (reports.empty()) return;
   pb::NodeMessage message = MakeReportMessage(std::move(reports));
-  Send(leader_connection_, message);
+  SendMessage(leader_connection_, message);
 }
 
 void ControllerSession::SetCapacity(const pb::NodeCapacity& capacity) {
   if (std::exchange(capacity_, capacity).version() == capacity.version()) return;
   pb::NodeMessage message;
   *message.mutable_capacity() = capacity_;
-  for (const auto& [connection, shard] : shard_by_connection_) Send(connection, message);
+  for (const auto& [connection, shard] : shard_by_connection_) SendMessage(connection, message);
 }
 
 void ControllerSession::RecordPeerActivity(const std::string& peer, Instant time) {
@@ -102,7 +102,7 @@ std::optional<Duration> ControllerSession::GetLedgerTime(uint32_t shard, Instant
   return now - entry->second.ledger_origin;
 }
 
-void ControllerSession::Send(ControllerConnectionId connection, pb::NodeMessage& message) {
+void ControllerSession::SendMessage(ControllerConnectionId connection, pb::NodeMessage& message) {
   const auto entry = shard_by_connection_.find(connection);
   if (entry == shard_by_connection_.end()) return;
   const auto shard = shards_.find(entry->second);

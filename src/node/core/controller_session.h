@@ -59,7 +59,7 @@ class ControllerSession {
 
   void ExchangeShareNotices(const pb::ShareNotice& notice, Instant now, pb::NodeMessage& message);
   // Adds the epoch. Does nothing if `connection` is closed.
-  void Send(ControllerConnectionId connection, pb::NodeMessage& message);
+  void SendMessage(ControllerConnectionId connection, pb::NodeMessage& message);
 
   pb::NodeHello hello_;
   pb::NodeCapacity capacity_;

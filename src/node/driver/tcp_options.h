@@ -4,14 +4,9 @@
 #include <string_view>
 
 #include "base/units.h"
-#include "net/stream_socket.h"
 
 // Options and state of the TCP sockets that carry media.
 namespace wavelength {
-
-constexpr bool IsConnectionLost(IoStatus status) {
-  return status == IoStatus::kClosed || status == IoStatus::kFailed;
-}
 
 // Makes the socket refuse writes while it holds `size` unsent bytes, so that later bytes wait where
 // their deadlines are known.

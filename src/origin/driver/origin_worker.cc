@@ -29,11 +29,11 @@ void OriginWorker::SendReply(RelayConnectionId id, const RangeRead& read) {
 void OriginWorker::HandleSocketEvents(RelayConnectionId id, uint32_t events, Instant now) {
   const auto entry = relays_.find(id);
   if (entry == relays_.end()) return;
-  if ((events & kSocketClosedEvents) != 0) return Close(id);
+  if ((events & kSocketClosedEvents) != 0) return CloseConnection(id);
   if ((events & EPOLLOUT) != 0 && entry->second.connection.reply_count() > 0) {
     writable_connections_.push_back(id);
   }
-  if ((events & EPOLLIN) != 0 && !ReceiveReads(id, entry->second, now)) Close(id);
+  if ((events & EPOLLIN) != 0 && !ReceiveReads(id, entry->second, now)) CloseConnection(id);
 }
 
 Instant OriginWorker::Flush(Instant now) {
@@ -88,7 +88,7 @@ void OriginWorker::FinishLoad(uint64_t load_id, bool is_loaded, Instant now) {
   const auto& [id, read, deadline] = load.mapped();
   if (!relays_.contains(id)) return;
   if (!is_loaded) return QueueReply(id, read, nullptr);
-  if (!core_.HandleRead(id, read, now)) Close(id);
+  if (!core_.HandleRead(id, read, now)) CloseConnection(id);
 }
 
 void OriginWorker::QueueReply(RelayConnectionId id, const RangeRead& read,
@@ -108,12 +108,12 @@ void OriginWorker::SendReplies(RelayConnectionId id) {
   const auto entry = relays_.find(id);
   if (entry == relays_.end()) return;
   RelayConnection& connection = entry->second.connection;
-  if (!connection.SendReplies()) return Close(id);
+  if (!connection.SendReplies()) return CloseConnection(id);
   if (connection.reply_count() > 0) return core_.HandleBlocked(id);
   core_.HandleDrained(id);
 }
 
-void OriginWorker::Close(RelayConnectionId id) {
+void OriginWorker::CloseConnection(RelayConnectionId id) {
   core_.HandleDisconnect(id);
   relays_.erase(id);
 }

@@ -65,7 +65,7 @@ class OriginWorker final : OriginEffects, WorkerThread::Handler {
   void QueueReply(RelayConnectionId id, const RangeRead& read,
                   std::shared_ptr<const MediaSource> source);
   void SendReplies(RelayConnectionId id);
-  void Close(RelayConnectionId id);
+  void CloseConnection(RelayConnectionId id);
 
   DataNode& node_;
   MediaLibrary& library_;

@@ -71,7 +71,7 @@ bool RelayConnection::SendReplies() {
         reply.frame_size == 0 && UsesSendfile(reply) ? SendFile(reply) : SendGathered();
     if (result.status != IoStatus::kOk) return !IsConnectionLost(result.status);
     flow_.MarkWritten();
-    Consume(result.size);
+    ConsumeSentBytes(result.size);
   }
   return true;
 }
@@ -110,7 +110,7 @@ IoResult RelayConnection::SendGathered() {
   return socket_.WriteVector({list.iovecs.data(), list.iovecs.size()});
 }
 
-void RelayConnection::Consume(size_t size) {
+void RelayConnection::ConsumeSentBytes(size_t size) {
   while (size > 0) {
     Reply& reply = replies_.front();
     const size_t frame_size = std::min(size, reply.frame_size);

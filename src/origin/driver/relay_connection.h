@@ -44,7 +44,7 @@ class RelayConnection {
   IoResult SendFile(const Reply& reply);
   // Sends the replies up to the next payload that needs a call of its own.
   IoResult SendGathered();
-  void Consume(size_t size);
+  void ConsumeSentBytes(size_t size);
 
   StreamSocket socket_;
   TrafficMeter::Flow flow_;

@@ -88,7 +88,8 @@ Instant OriginFetcher::Flush(Instant now) {
   while (!queue_.empty()) {
     if (!pacer.IsReady(now)) return std::min(pacer.GetResumeTime(), poll_time_);
     RelayStream* stream = FindStream(streams_, queue_.Pop());
-    if (stream && std::exchange(stream->queue_state().is_read_queued, false)) Read(*stream, now);
+    if (stream && std::exchange(stream->queue_state().is_read_queued, false))
+      RequestNextRange(*stream, now);
   }
   return monitor_.empty() ? Instant::max() : poll_time_;
 }
@@ -127,7 +128,7 @@ Bytes OriginFetcher::ChooseReadSize(RelayStream& stream, Bytes due_size, Instant
   return std::clamp(stream.GetReadAheadTarget(now) - offset, due_size, max_size);
 }
 
-void OriginFetcher::Read(RelayStream& stream, Instant now) {
+void OriginFetcher::RequestNextRange(RelayStream& stream, Instant now) {
   StreamWindow& window = stream.window();
   const Bytes offset = window.fetched_offset();
   const Bytes due_size = std::min(stream.GetFetchTarget() - offset, resources_.max_transfer_size());

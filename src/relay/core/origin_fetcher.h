@@ -57,7 +57,7 @@ class OriginFetcher {
   bool TrySwitchOrigin(RelayStream& stream, Instant now);
   // Returns 0 to postpone the read of `due_size` bytes.
   Bytes ChooseReadSize(RelayStream& stream, Bytes due_size, Instant now);
-  void Read(RelayStream& stream, Instant now);
+  void RequestNextRange(RelayStream& stream, Instant now);
 
   RelayStreamTable& streams_;
   RelayResources& resources_;

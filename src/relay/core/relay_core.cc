@@ -32,8 +32,8 @@ void RelayCore::HandleOriginFailure(const std::string& origin, Instant now) {
 }
 
 Instant RelayCore::Flush(Instant now) {
-  while (expirations_.GetEarliestDeadline() <= now) Expire(expirations_.Pop(), now);
-  while (RelayStream* stream = steps_.PopDueStream(now)) Step(*stream, now);
+  while (expirations_.GetEarliestDeadline() <= now) ExpirePendingState(expirations_.Pop(), now);
+  while (RelayStream* stream = steps_.PopDueStream(now)) StepStream(*stream, now);
   // Writes come first, because they free the buffer that the reads fill.
   const Instant send_time = sender_.Flush(now);
   const Instant fetch_time = fetcher_.Flush(now);
@@ -43,7 +43,7 @@ Instant RelayCore::Flush(Instant now) {
   return std::min({send_time, fetch_time, expiration_time, steps_.GetNextStepTime()});
 }
 
-void RelayCore::Step(RelayStream& stream, Instant now) {
+void RelayCore::StepStream(RelayStream& stream, Instant now) {
   const ViewerVerdict verdict = PollViewer(stream, now);
   const bool is_complete = verdict == ViewerVerdict::kComplete;
   // A closed connection makes the viewer fail over while its own buffer is still full.
@@ -57,7 +57,7 @@ void RelayCore::Step(RelayStream& stream, Instant now) {
   steps_.ScheduleNextStep(stream, now);
 }
 
-void RelayCore::Expire(StreamId id, Instant now) {
+void RelayCore::ExpirePendingState(StreamId id, Instant now) {
   const auto plan = prepared_plans_.find(id);
   if (plan != prepared_plans_.end() && now - plan->second.arrival_time >= kPreparedPlanLifetime) {
     prepared_plans_.erase(plan);
@@ -69,7 +69,7 @@ void RelayCore::Expire(StreamId id, Instant now) {
   }
 }
 
-void RelayCore::Erase(RelayStream& stream) {
+void RelayCore::EraseStream(RelayStream& stream) {
   CloseViewer(stream, /*is_complete=*/false);
   steps_.ReleasePhase(stream);
   streams_.erase(stream.id());

@@ -66,12 +66,13 @@ class RelayCore {
   };
 
   // Commands, in relay_core_commands.cc.
-  void Prepare(const pb::StreamPlan& message, Instant now);
-  void Commit(StreamId id, uint64_t generation, Instant now);
-  void Release(StreamId id, uint64_t generation);
+  void PreparePlan(const pb::StreamPlan& message, Instant now);
+  void CommitPlan(StreamId id, uint64_t generation, Instant now);
+  void ReleaseStream(StreamId id, uint64_t generation);
   bool CanActivate(StreamId id, const RelayPlan& plan);
-  RelayStream& Activate(StreamId id, RelayPlan plan, Instant now);
-  void Report(StreamId id, pb::ReportKind kind, uint64_t subject_generation, Instant now);
+  RelayStream& ActivatePlan(StreamId id, RelayPlan plan, Instant now);
+  void SendCommandReport(StreamId id, pb::ReportKind kind, uint64_t subject_generation,
+                         Instant now);
 
   // Viewers, in relay_core_viewers.cc.
   void HoldRequest(ViewerConnectionId viewer, const MediaRequest& request);
@@ -84,9 +85,9 @@ class RelayCore {
   // Closes the viewer and reports it. Returns false if that has erased the stream.
   bool DisconnectViewer(RelayStream& stream, bool is_complete, Instant now);
 
-  void Step(RelayStream& stream, Instant now);
-  void Expire(StreamId id, Instant now);
-  void Erase(RelayStream& stream);
+  void StepStream(RelayStream& stream, Instant now);
+  void ExpirePendingState(StreamId id, Instant now);
+  void EraseStream(RelayStream& stream);
   void SendReport(const RelayStream& stream, pb::ReportKind kind, Instant now);
 
   static constexpr Duration kPreparedPlanLifetime = 10s;

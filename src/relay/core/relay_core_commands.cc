@@ -8,32 +8,32 @@ void RelayCore::HandleCommand(const pb::NodeCommand& command, Instant now) {
     return GetWorkerOfStream(id, options_.worker_count) == options_.worker_index;
   };
   for (const pb::StreamGeneration& commit : command.commits()) {
-    if (is_owned(commit.stream_id())) Commit(commit.stream_id(), commit.generation(), now);
+    if (is_owned(commit.stream_id())) CommitPlan(commit.stream_id(), commit.generation(), now);
   }
   for (const pb::StreamGeneration& release : command.releases()) {
-    if (is_owned(release.stream_id())) Release(release.stream_id(), release.generation());
+    if (is_owned(release.stream_id())) ReleaseStream(release.stream_id(), release.generation());
   }
   for (const pb::StreamPlan& plan : command.prepares()) {
-    if (is_owned(plan.stream_id())) Prepare(plan, now);
+    if (is_owned(plan.stream_id())) PreparePlan(plan, now);
   }
   for (const StreamId id : command.progress_queries()) {
-    if (is_owned(id)) Report(id, pb::REPORT_PROGRESS, 0, now);
+    if (is_owned(id)) SendCommandReport(id, pb::REPORT_PROGRESS, 0, now);
   }
   if (command.query_all_streams()) {
     for (const auto& [id, stream] : streams_) {
-      if (!stream.plan().is_excerpt) Report(id, pb::REPORT_PROGRESS, 0, now);
+      if (!stream.plan().is_excerpt) SendCommandReport(id, pb::REPORT_PROGRESS, 0, now);
     }
   }
 }
 
-void RelayCore::Prepare(const pb::StreamPlan& message, Instant now) {
+void RelayCore::PreparePlan(const pb::StreamPlan& message, Instant now) {
   const StreamId id = message.stream_id();
   std::optional<RelayPlan> plan = RelayPlan::Parse(message, now);
   const RelayStream* stream = FindStream(streams_, id);
   // A new leader may repeat the plan that is already active.
   if (stream && stream->plan().generation == message.generation()) return;
   if (!plan || !CanActivate(id, *plan)) {
-    return Report(id, pb::REPORT_REJECTED, message.generation(), now);
+    return SendCommandReport(id, pb::REPORT_REJECTED, message.generation(), now);
   }
   fetcher_.WatchOrigins(*plan, now);
   prepared_plans_.insert_or_assign(id, std::move(*plan));
@@ -41,30 +41,30 @@ void RelayCore::Prepare(const pb::StreamPlan& message, Instant now) {
   ResumeHeldRequest(id, now);
 }
 
-void RelayCore::Commit(StreamId id, uint64_t generation, Instant now) {
+void RelayCore::CommitPlan(StreamId id, uint64_t generation, Instant now) {
   const RelayStream* stream = FindStream(streams_, id);
   if (stream && stream->plan().generation >= generation) return;
   const auto prepared = prepared_plans_.find(id);
   if (prepared == prepared_plans_.end() || prepared->second.generation != generation) {
-    return Report(id, pb::REPORT_MISSED, generation, now);
+    return SendCommandReport(id, pb::REPORT_MISSED, generation, now);
   }
   RelayPlan plan = std::move(prepared_plans_.extract(prepared).mapped());
-  if (!CanActivate(id, plan)) return Report(id, pb::REPORT_MISSED, generation, now);
+  if (!CanActivate(id, plan)) return SendCommandReport(id, pb::REPORT_MISSED, generation, now);
 
   const bool is_switch =
       stream && (stream->KeepsViewer(plan) || plan.clock_mode == pb::CLOCK_UNCHANGED) &&
       stream->plan().splice_map.FindFirstDifference(plan.splice_map) != kUnboundedOffset;
-  Step(Activate(id, std::move(plan), now), now);
-  if (is_switch) Report(id, pb::REPORT_APPLIED, generation, now);
+  StepStream(ActivatePlan(id, std::move(plan), now), now);
+  if (is_switch) SendCommandReport(id, pb::REPORT_APPLIED, generation, now);
 }
 
-void RelayCore::Release(StreamId id, uint64_t generation) {
+void RelayCore::ReleaseStream(StreamId id, uint64_t generation) {
   const auto prepared = prepared_plans_.find(id);
   if (prepared != prepared_plans_.end() && prepared->second.generation <= generation) {
     prepared_plans_.erase(prepared);
   }
   RelayStream* stream = FindStream(streams_, id);
-  if (stream && stream->plan().generation <= generation) Erase(*stream);
+  if (stream && stream->plan().generation <= generation) EraseStream(*stream);
 }
 
 bool RelayCore::CanActivate(StreamId id, const RelayPlan& plan) {
@@ -74,7 +74,7 @@ bool RelayCore::CanActivate(StreamId id, const RelayPlan& plan) {
   return plan.generation > stream->plan().generation && stream->CanActivate(plan);
 }
 
-RelayStream& RelayCore::Activate(StreamId id, RelayPlan plan, Instant now) {
+RelayStream& RelayCore::ActivatePlan(StreamId id, RelayPlan plan, Instant now) {
   const auto [entry, is_new] = streams_.try_emplace(id, id, resources_);
   RelayStream& stream = entry->second;
   if (!stream.KeepsViewer(plan)) CloseViewer(stream, /*is_complete=*/false);
@@ -84,7 +84,8 @@ RelayStream& RelayCore::Activate(StreamId id, RelayPlan plan, Instant now) {
   return stream;
 }
 
-void RelayCore::Report(StreamId id, pb::ReportKind kind, uint64_t subject_generation, Instant now) {
+void RelayCore::SendCommandReport(StreamId id, pb::ReportKind kind, uint64_t subject_generation,
+                                  Instant now) {
   pb::StreamReport report;
   if (RelayStream* stream = FindStream(streams_, id)) {
     // This refreshes the acknowledged offset. The next step acts on a completion or a timeout.

@@ -14,7 +14,7 @@ void RelayCore::HandleMediaRequest(ViewerConnectionId viewer, const MediaRequest
   // A token is issued only for a logged plan, so it can stand in for a delayed commit.
   const auto prepared = prepared_plans_.find(request.stream_id);
   if (prepared != prepared_plans_.end() && prepared->second.generation == request.generation) {
-    Commit(request.stream_id, request.generation, now);
+    CommitPlan(request.stream_id, request.generation, now);
   }
   RelayStream* stream = FindStream(streams_, request.stream_id);
   if (!stream || request.generation > stream->plan().generation) {
@@ -72,20 +72,20 @@ void RelayCore::ServeRequest(RelayStream& stream, ViewerConnectionId viewer,
   stream_by_viewer_[viewer] = stream.id();
   effects_.AcceptViewer(viewer, stream.MakeResponse(request));
   SendReport(stream, pb::REPORT_CONNECTED, now);
-  Step(stream, now);
+  StepStream(stream, now);
 }
 
 // An excerpt is a stream of its own, under the complement of the ID, whose bytes are all due.
 RelayStream& RelayCore::CreateExcerpt(const RelayStream& stream, Bytes end_offset, Instant now) {
   const StreamId id = ~stream.id();
-  if (RelayStream* previous = FindStream(streams_, id)) Erase(*previous);
+  if (RelayStream* previous = FindStream(streams_, id)) EraseStream(*previous);
   RelayPlan plan = stream.plan();
   plan.is_excerpt = true;
   plan.clock_mode = pb::CLOCK_STARTS_ON_CONNECT;
   plan.send_schedule = TransferSchedule(end_offset);
   plan.fetch_schedule = TransferSchedule();
   plan.cache_fill_id = 0;
-  return Activate(id, std::move(plan), now);
+  return ActivatePlan(id, std::move(plan), now);
 }
 
 ViewerVerdict RelayCore::PollViewer(RelayStream& stream, Instant now) {
@@ -109,7 +109,7 @@ void RelayCore::CloseViewer(RelayStream& stream, bool is_complete) {
 bool RelayCore::DisconnectViewer(RelayStream& stream, bool is_complete, Instant now) {
   CloseViewer(stream, is_complete);
   if (stream.plan().is_excerpt) {
-    Erase(stream);
+    EraseStream(stream);
     return false;
   }
   SendReport(stream, pb::REPORT_DISCONNECTED, now);

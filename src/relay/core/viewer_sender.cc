@@ -36,12 +36,12 @@ Instant ViewerSender::Flush(Instant now) {
     RelayStream* stream = FindStream(streams_, queue_.Pop());
     if (!stream || !std::exchange(stream->queue_state().is_write_queued, false)) continue;
     counters_.late_write_count += is_late;
-    Write(*stream, now);
+    WriteNextRange(*stream, now);
   }
   return Instant::max();
 }
 
-void ViewerSender::Write(RelayStream& stream, Instant now) {
+void ViewerSender::WriteNextRange(RelayStream& stream, Instant now) {
   StreamWindow& window = stream.window();
   const Bytes end_offset =
       std::min(stream.GetSendTarget(), window.sent_offset() + resources_.max_transfer_size());

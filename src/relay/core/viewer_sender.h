@@ -25,7 +25,7 @@ class ViewerSender {
   Instant Flush(Instant now);
 
  private:
-  void Write(RelayStream& stream, Instant now);
+  void WriteNextRange(RelayStream& stream, Instant now);
 
   RelayStreamTable& streams_;
   RelayResources& resources_;

@@ -1,6 +1,7 @@
 #include "relay/driver/media_http.h"
 
 #include "net/http_server.h"
+#include "protocol/header_names.h"
 
 namespace wavelength {
 namespace {
@@ -9,7 +10,7 @@ std::string FormatHeader(int status, HttpHeaders headers, std::string_view relay
   AddCorsHeaders(headers);
   headers.Add("Cache-Control", "no-store");
   headers.Add("Connection", "close");
-  headers.Add("Wavelength-Relay", std::string(relay));
+  headers.Add(kRelayHeader, std::string(relay));
   return FormatResponseHeader(status, headers);
 }
 
@@ -46,12 +47,13 @@ std::string FormatMediaHeader(const MediaResponse& response, std::string_view re
   HttpHeaders headers;
   headers.Add("Content-Type", std::string(response.content_type));
   headers.Add("Accept-Ranges", "bytes");
-  headers.Add("Wavelength-Clock-Us", std::to_string(response.clock.count()));
+  headers.Add(kStreamClockHeader, std::to_string(response.clock.count()));
   const bool is_partial = response.offset > 0_B || response.end_offset;
   if (is_partial) {
     const Bytes end_offset = response.end_offset.value_or(response.max_end_offset);
-    headers.Add("Content-Range", fmt::format("bytes {}-{}/{}", response.offset.count(),
-                                             end_offset.count() - 1, response.max_end_offset.count()));
+    headers.Add("Content-Range",
+                fmt::format("bytes {}-{}/{}", response.offset.count(), end_offset.count() - 1,
+                            response.max_end_offset.count()));
   }
   if (response.end_offset) {
     headers.Add("Content-Length", std::to_string((*response.end_offset - response.offset).count()));

@@ -50,7 +50,7 @@ bool OriginConnection::ReceiveReplies(Instant now) {
     const IoResult result = socket_.ReadVector({iovecs.data(), iovecs.size()});
     if (result.status != IoStatus::kOk) return !IsConnectionLost(result.status);
     activity_reporter_.Report(now);
-    if (!Consume(Bytes(static_cast<int64_t>(result.size)), now)) return false;
+    if (!ConsumeReceivedBytes(Bytes(static_cast<int64_t>(result.size)), now)) return false;
     if (result.size < capacity) break;
   }
   if (remaining_payload_size_ > 0_B) core_.HandleOriginActivity(origin_, now);
@@ -66,7 +66,7 @@ void OriginConnection::AppendPayloadIovecs(TransferIovecs& iovecs) {
   iovecs.push_back({discarded_payload.data(), discarded_payload.size()});
 }
 
-bool OriginConnection::Consume(Bytes size, Instant now) {
+bool OriginConnection::ConsumeReceivedBytes(Bytes size, Instant now) {
   const auto deliver_if_complete = [&] {
     if (remaining_payload_size_ == 0_B)
       core_.HandleReadReply(origin_, reply_.id, reply_.status, now);

@@ -35,7 +35,7 @@ class OriginConnection {
   void AppendPayloadIovecs(TransferIovecs& iovecs);
   // Accounts for received bytes: the rest of the payload, then the next frame. Returns false if
   // that frame is invalid.
-  bool Consume(Bytes size, Instant now);
+  bool ConsumeReceivedBytes(Bytes size, Instant now);
 
   const std::string origin_;
   TrafficMeter& meter_;

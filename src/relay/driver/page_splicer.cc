@@ -18,7 +18,7 @@ constexpr Duration kReleaseDelay = 2s;
 // Below this, a copy costs less than the additional system calls.
 constexpr Bytes kMinSpliceSize = 16_KiB;
 
-int64_t Splice(int input, int output, int64_t size) {
+int64_t SpliceBytes(int input, int output, int64_t size) {
   return std::max<int64_t>(splice(input, nullptr, output, nullptr, size, SPLICE_F_NONBLOCK), 0);
 }
 
@@ -44,9 +44,9 @@ Bytes PageSplicer::Send(int socket, BufferRange range, std::vector<BlockIndex>& 
   const int64_t piped_size =
       vmsplice(pipe_writer_.get(), iovecs.data(), iovecs.size(), SPLICE_F_NONBLOCK);
   if (piped_size <= 0) return 0_B;
-  const Bytes size(Splice(pipe_reader_.get(), socket, piped_size));
+  const Bytes size(SpliceBytes(pipe_reader_.get(), socket, piped_size));
   if (const int64_t unsent_size = piped_size - size.count(); unsent_size > 0) {
-    WL_CHECK(Splice(pipe_reader_.get(), null_device_.get(), unsent_size) == unsent_size);
+    WL_CHECK(SpliceBytes(pipe_reader_.get(), null_device_.get(), unsent_size) == unsent_size);
   }
   for (Bytes offset = range.offset; offset < range.offset + size;) {
     const PoolExtent extent = range.buffer->Locate(offset);

@@ -103,7 +103,7 @@ void SimulatedNetwork::DeliverSegment(SocketId id) {
   const bool awaits_peer = !socket.is_established || socket.unconfirmed_size > 0_B;
   if (IsBlocked(*socket.host, *socket.peer) ||
       (awaits_peer && IsBlocked(*socket.peer, *socket.host))) {
-    // A host gives up a connection that its program has closed before it was established.
+    // A host aborts a connection that its program has closed before it was established.
     if (!socket.is_open && (!socket.is_established || !socket.peer->has_power)) {
       sockets_.erase(entry);
       return;

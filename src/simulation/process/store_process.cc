@@ -32,25 +32,25 @@ void StoreProcess::SetMemberFailed(const std::string& member, bool has_failed) {
 void StoreProcess::HandleMessage(SocketId socket, const SimulatedMessage& message) {
   const Duration latency =
       kMinLatency + FromSeconds(world().random.DrawExponential(kMeanExtraLatencySeconds));
-  host().RunAfter(latency, [this, socket, message] { Execute(socket, message); });
+  host().RunAfter(latency, [this, socket, message] { ExecuteRequest(socket, message); });
 }
 
-void StoreProcess::Execute(SocketId socket, const SimulatedMessage& operation) {
+void StoreProcess::ExecuteRequest(SocketId socket, const SimulatedMessage& operation) {
   Random& random = world().random;
   if (!HasQuorum() || now() < election_end_time_) {
     if (!HasQuorum() && random.DrawBernoulli(kProposalLossProbability)) return;
     return host().RunAfter(kProposalRetryInterval,
-                           [this, socket, operation] { Execute(socket, operation); });
+                           [this, socket, operation] { ExecuteRequest(socket, operation); });
   }
   const Error unknown_outcome{ErrorCode::kTimeout, "injected store error"};
   const bool is_request_lost = random.DrawBernoulli(error_probability_ / 2);
-  Result<LogPage> result = is_request_lost ? unknown_outcome : Apply(operation);
+  Result<LogPage> result = is_request_lost ? unknown_outcome : ApplyRequest(operation);
   if (random.DrawBernoulli(error_probability_ / 2)) result = unknown_outcome;
   Send(socket, std::move(result));
   Close(socket);
 }
 
-Result<LogPage> StoreProcess::Apply(const SimulatedMessage& operation) {
+Result<LogPage> StoreProcess::ApplyRequest(const SimulatedMessage& operation) {
   if (const auto* read = std::get_if<LogReadMessage>(&operation)) {
     return world().log.Read(read->shard, read->sequence,
                             1 + world().random.DrawIndex(kMaxPageSize));

@@ -24,8 +24,8 @@ class StoreProcess final : public SimulatedProcess {
 
  private:
   bool HasQuorum() const { return failed_members_.size() * 2 < world().cluster.stores.size(); }
-  void Execute(SocketId socket, const SimulatedMessage& operation);
-  Result<LogPage> Apply(const SimulatedMessage& operation);
+  void ExecuteRequest(SocketId socket, const SimulatedMessage& operation);
+  Result<LogPage> ApplyRequest(const SimulatedMessage& operation);
 
   const double error_probability_;
   std::set<std::string> failed_members_;

@@ -28,12 +28,10 @@ auto RetryWhileUnavailable(Duration timeout, Function attempt) -> decltype(attem
 Result<std::string> FetchBody(const LocalCluster& cluster, const NodeConfig& node,
                               std::string target) {
   ClusterClient client({{cluster.config().GetInternalUrl(node)}, cluster.operator_token()});
-  const Result<HttpResponse> response =
-      client.Send({.target = std::move(target)}, {.timeout = kRequestTimeout});
-  const Status status = response ? CheckHttpStatus(*response) : response.error();
-  if (!status)
-    return MakeError(ErrorCode::kUnavailable, "{}: {}", node.name, status.error().message);
-  return response->body;
+  Result<std::string> body =
+      client.FetchBody({.target = std::move(target)}, {.timeout = kRequestTimeout});
+  if (!body) return MakeError(ErrorCode::kUnavailable, "{}: {}", node.name, body.error().message);
+  return body;
 }
 
 // Returns GET /v1/resources of a shard whose leader can write to the log.

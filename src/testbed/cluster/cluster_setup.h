@@ -10,8 +10,6 @@
 namespace wavelength {
 
 inline constexpr std::string_view kClusterConfigFileName = "cluster.toml";
-// The URLs that the --cluster option reads.
-inline constexpr std::string_view kClusterManifestFileName = "cluster.json";
 
 // Points to the settings of one node that depend on where it runs.
 struct NodeSlot {

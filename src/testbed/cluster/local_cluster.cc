@@ -6,7 +6,7 @@
 
 #include "base/check.h"
 #include "base/file.h"
-#include "testbed/cluster/cluster_setup.h"
+#include "testbed/cluster/cluster_manifest.h"
 
 namespace wavelength {
 namespace {
@@ -73,23 +73,8 @@ Status LocalCluster::AssignAddresses() {
   std::map<std::string, std::vector<uint16_t>> previous_ports;
   if (previous) previous_ports = ListHostPorts(*previous);
 
-  for (const auto& [role, node, ports] : ListNodeSlots(options_.config)) {
-    node->data_directory = std::filesystem::path("data") / node->name;
-    if (IsEmulated(role)) node->host = node->name + ".invalid";
-    std::vector<uint16_t>& preferred_ports = previous_ports[node->name];
-    preferred_ports.resize(ports.size());
-    for (size_t index = 0; index < ports.size(); ++index) {
-      *ports[index] = kFirstPrivatePort + index;
-      if (network() != nullptr || IsEmulated(role)) continue;
-      WL_ASSIGN_OR_RETURN(*ports[index], host_ports_.ReservePort(preferred_ports[index]));
-    }
-    if (network() == nullptr) continue;
-    node->host = node->bind_address = network()->GetAddress(node->name);
-    if (!options_.forwards_http_ports) continue;
-    WL_ASSIGN_OR_RETURN(const uint16_t port,
-                        host_ports_.ForwardPort(preferred_ports.front(), network()->router(),
-                                                node->FormatAddress(node->http_port)));
-    node->public_url = "http://" + FormatLoopbackAddress(port);
+  for (const NodeSlot& slot : ListNodeSlots(options_.config)) {
+    WL_RETURN_IF_ERROR(AssignNodeAddresses(slot, previous_ports[slot.node->name]));
   }
 
   if (previous && previous->stores.front().host != config().stores.front().host) {
@@ -104,6 +89,27 @@ Status LocalCluster::AssignAddresses() {
     WL_RETURN_IF_ERROR(host_ports_.ForwardPort(launcher_port_, network()->router(),
                                                FormatLoopbackAddress(launcher_port_)));
   }
+  return {};
+}
+
+Status LocalCluster::AssignNodeAddresses(const NodeSlot& slot,
+                                         std::vector<uint16_t> preferred_ports) {
+  const auto& [role, node, ports] = slot;
+  node->data_directory = std::filesystem::path("data") / node->name;
+  if (IsEmulated(role)) node->host = node->name + ".invalid";
+  preferred_ports.resize(ports.size());
+  for (size_t index = 0; index < ports.size(); ++index) {
+    *ports[index] = kFirstPrivatePort + index;
+    if (network() != nullptr || IsEmulated(role)) continue;
+    WL_ASSIGN_OR_RETURN(*ports[index], host_ports_.ReservePort(preferred_ports[index]));
+  }
+  if (network() == nullptr) return {};
+  node->host = node->bind_address = network()->GetAddress(node->name);
+  if (!options_.forwards_http_ports) return {};
+  WL_ASSIGN_OR_RETURN(const uint16_t port,
+                      host_ports_.ForwardPort(preferred_ports.front(), network()->router(),
+                                              node->FormatAddress(node->http_port)));
+  node->public_url = "http://" + FormatLoopbackAddress(port);
   return {};
 }
 

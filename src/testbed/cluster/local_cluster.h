@@ -7,6 +7,7 @@
 
 #include "base/cluster_config.h"
 #include "net/cluster_client.h"
+#include "testbed/cluster/cluster_setup.h"
 #include "testbed/cluster/node_process.h"
 #include "testbed/network/host_ports.h"
 #include "testbed/network/shaped_network.h"
@@ -60,6 +61,7 @@ class LocalCluster {
  private:
   Status PrepareStateDirectory();
   Status AssignAddresses();
+  Status AssignNodeAddresses(const NodeSlot& slot, std::vector<uint16_t> preferred_ports);
   Status StartNodes();
 
   FileDescriptor state_lock_;

@@ -27,7 +27,7 @@ struct NodeProcessOptions {
 };
 
 // One node of a local cluster, with its descendants (a store's etcd), and the faults that need no
-// network. Not thread-safe. The node dies with the thread that last started it.
+// network. Not thread-safe. The node is killed when the thread that last started it exits.
 class NodeProcess {
  public:
   explicit NodeProcess(NodeProcessOptions options) : options_(std::move(options)) {}

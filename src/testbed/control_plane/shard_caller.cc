@@ -1,5 +1,7 @@
 #include "testbed/control_plane/shard_caller.h"
 
+#include "protocol/header_names.h"
+
 namespace wavelength {
 namespace {
 
@@ -31,7 +33,7 @@ Task<Result<ApiReply>> ShardCaller::SendUntilAnswered(const HttpRequest& request
     const size_t index = url_index_;
     const Result<HttpResponse> response = co_await client_.Send(urls_[index], request, options);
     if (response) {
-      const auto leader = std::ranges::find(urls_, response->headers.Get("Wavelength-Leader"));
+      const auto leader = std::ranges::find(urls_, response->headers.Get(kLeaderHeader));
       if (leader != urls_.end()) url_index_ = leader - urls_.begin();
       // The first attempt may have stopped the stream.
       if (is_retry && request.method == "DELETE" && response->status == 404) co_return ApiReply();

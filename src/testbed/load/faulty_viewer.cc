@@ -40,7 +40,7 @@ Task<> ReadSlowly(StreamSocket socket, Rate rate, std::weak_ptr<void> owner) {
   std::vector<char> buffer((rate * kSlowReadInterval).count() + 1);
   while (!owner.expired()) {
     const IoStatus status = socket.Read(buffer).status;
-    if (status == IoStatus::kClosed || status == IoStatus::kFailed) break;
+    if (IsConnectionLost(status)) break;
     co_await SleepFor(kSlowReadInterval);
   }
 }

@@ -3,6 +3,8 @@
 
 #include <boost/algorithm/string.hpp>
 
+#include "base/number_text.h"
+#include "base/quoted_text.h"
 #include "controller/driver/api/api_context.h"
 #include "controller/driver/audit/event_query.h"
 #include "net/cluster_client.h"
@@ -26,10 +28,10 @@ Result<EventCursor> ParseCursor(const std::string& text) {
   EventCursor cursor;
   for (size_t i = 0; i < parts.size(); i += 3) {
     const auto parse_part = [&](size_t index) {
-      return index < parts.size() ? ParseDecimalInteger(parts[index]).value_or(-1) : -1;
+      return index < parts.size() ? ParseNumber<int64_t>(parts[index]).value_or(-1) : -1;
     };
     if (std::min({parse_part(i), parse_part(i + 1), parse_part(i + 2)}) < 0) {
-      return MakeInvalidArgument("cursor \"{:.80}\" is not from an earlier page", text);
+      return MakeInvalidArgument("cursor {} is not from an earlier page", QuoteText(text));
     }
     cursor[parse_part(i)] = {static_cast<uint64_t>(parse_part(i + 1)),
                              static_cast<int>(parse_part(i + 2))};
@@ -49,12 +51,13 @@ Status ReadTimeParameter(std::string_view target, std::string_view name, Duratio
   const std::optional<std::string> text = FindQueryParameter(target, name);
   if (!text) return {};
   protobuf::Timestamp timestamp;
-  if (const auto seconds = ParseDecimalInteger(*text);
+  if (const auto seconds = ParseNumber<int64_t>(*text);
       seconds && std::in_range<uint32_t>(*seconds)) {
     timestamp.set_seconds(*seconds);
   } else if (!protobuf::util::TimeUtil::FromString(*text, &timestamp)) {
     return MakeInvalidArgument(
-        "{} must be Unix seconds or a time like 2030-01-31T20:15:00Z, not \"{:.80}\"", name, *text);
+        "{} must be Unix seconds or a time like 2030-01-31T20:15:00Z, not {}", name,
+        QuoteText(*text));
   }
   time = Duration(protobuf::util::TimeUtil::TimestampToMicroseconds(timestamp));
   return {};
@@ -64,17 +67,18 @@ Result<EventQuery> DecodeEventQuery(std::string_view target) {
   EventQuery query{.viewer = FindQueryParameter(target, "viewer").value_or(""),
                    .type = FindQueryParameter(target, "type").value_or("")};
   if (!query.type.empty() && std::ranges::find(kEventTypes, query.type) == kEventTypes.end()) {
-    return MakeInvalidArgument("type must be one of {}, not \"{:.80}\"",
-                               fmt::join(kEventTypes, ", "), query.type);
+    return MakeInvalidArgument("type must be one of {}, not {}", fmt::join(kEventTypes, ", "),
+                               QuoteText(query.type));
   }
   if (const auto text = FindQueryParameter(target, "stream")) {
     query.stream_id = ParseStreamId(*text).value_or(0);
-    if (query.stream_id == 0) return MakeInvalidArgument("stream \"{:.80}\" is not an ID", *text);
+    if (query.stream_id == 0)
+      return MakeInvalidArgument("stream {} is not an ID", QuoteText(*text));
   }
   const std::string order = FindQueryParameter(target, "order").value_or("newest");
   query.is_newest_first = order == "newest";
   if (!query.is_newest_first && order != "oldest") {
-    return MakeInvalidArgument("order must be newest or oldest, not \"{:.80}\"", order);
+    return MakeInvalidArgument("order must be newest or oldest, not {}", QuoteText(order));
   }
   WL_RETURN_IF_ERROR(ReadTimeParameter(target, "since", query.since));
   WL_RETURN_IF_ERROR(ReadTimeParameter(target, "until", query.until));
@@ -162,13 +166,11 @@ Task<HttpResponse> GetLog(const ApiContext& context, ServerRequest& request) {
 Result<LogPage> FetchLogPage(const std::shared_ptr<ClusterClient>& peer, SequenceRange range) {
   const HttpRequest request{
       .target = fmt::format("/v1/log?after={}&before={}", range.begin - 1, range.end)};
-  WL_ASSIGN_OR_RETURN(const HttpResponse response,
-                      peer->Send(request, {.timeout = 3s, .connect_timeout = 1s}));
-  WL_RETURN_IF_ERROR(CheckHttpStatus(response));
-  protobuf::io::ArrayInputStream stream(response.body.data(),
-                                        static_cast<int>(response.body.size()));
+  WL_ASSIGN_OR_RETURN(const std::string body,
+                      peer->FetchBody(request, {.timeout = 3s, .connect_timeout = 1s}));
+  protobuf::io::ArrayInputStream stream(body.data(), static_cast<int>(body.size()));
   LogPage page;
-  while (stream.ByteCount() < std::ssize(response.body)) {
+  while (stream.ByteCount() < std::ssize(body)) {
     auto batch = std::make_shared<pb::LogBatch>();
     if (!protobuf::util::ParseDelimitedFromZeroCopyStream(batch.get(), &stream, nullptr)) {
       return MakeError(ErrorCode::kDataLoss, "{} returned a malformed batch", request.target);

@@ -1,5 +1,6 @@
 #include <set>
 
+#include "base/quoted_text.h"
 #include "controller/driver/api/api_context.h"
 #include "controller/driver/status_format.h"
 #include "protocol/api_codec.h"
@@ -30,7 +31,7 @@ Result<const NodeStatus*> FindNodeStatus(const ShardStatus& status, const std::s
   for (const NodeStatus& node : status.nodes) {
     if (node.record.hello().name() == name) return &node;
   }
-  return MakeError(ErrorCode::kNotFound, "there is no relay or origin \"{:.80}\"", name);
+  return MakeError(ErrorCode::kNotFound, "there is no relay or origin {}", QuoteText(name));
 }
 
 // The configured nodes of the shard that have never connected to it.
@@ -91,7 +92,7 @@ Result<HttpResponse> GetResource(const ApiContext& context, const ServerRequest&
   const std::string name = fmt::to_string(fmt::join(request.path_parameters, "/"));
   const auto resource = std::ranges::find(node->resources, name, &ResourceStatus::name);
   if (resource == node->resources.end()) {
-    return MakeError(ErrorCode::kNotFound, "there is no resource \"{:.80}\"", name);
+    return MakeError(ErrorCode::kNotFound, "there is no resource {}", QuoteText(name));
   }
   const ResourceUsage& usage = resource->usage;
   json::object body = DescribeResource(*node, *resource);
@@ -146,8 +147,8 @@ Task<HttpResponse> QueryAllShards(ShardRouter& shard_router, const HttpHandler& 
 Result<pb::OperatorRecord> DecodeSetting(const ServerRequest& request) {
   const auto* kind = std::ranges::find(kSettingKinds, request.path_parameters[0]);
   if (kind == kSettingKinds.end()) {
-    return MakeError(ErrorCode::kNotFound, "the setting \"{:.80}\" is not one of {}",
-                     request.path_parameters[0], fmt::join(kSettingKinds, ", "));
+    return MakeError(ErrorCode::kNotFound, "the setting {} is not one of {}",
+                     QuoteText(request.path_parameters[0]), fmt::join(kSettingKinds, ", "));
   }
   pb::OperatorRecord setting;
   setting.set_kind(static_cast<pb::OperatorRecord::Kind>(kind - kSettingKinds.begin()));

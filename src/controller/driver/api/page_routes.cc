@@ -1,3 +1,4 @@
+#include "base/quoted_text.h"
 #include "controller/driver/api/api_context.h"
 
 namespace wavelength {
@@ -39,7 +40,7 @@ HttpResponse ServeFile(const std::string& name) {
     response.headers.Add("Cache-Control", "max-age=60");
     return response;
   }
-  return MakeErrorResponse(MakeError(ErrorCode::kNotFound, "there is no file \"{:.80}\"", name));
+  return MakeErrorResponse(MakeError(ErrorCode::kNotFound, "there is no file {}", QuoteText(name)));
 }
 
 }  // namespace

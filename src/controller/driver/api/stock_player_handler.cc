@@ -39,7 +39,9 @@ class StockPlayerHandler {
   Task<HttpResponse> HandleRequest(ServerRequest& request) {
     const Result<Calls> calls = DecodeCalls(request);
     if (!calls) co_return MakeErrorResponse(calls.error());
-    const HttpHandler execute = [&](ServerRequest& routed) { return Redirect(routed, *calls); };
+    const HttpHandler execute = [&](ServerRequest& routed) {
+      return RedirectToRelay(routed, *calls);
+    };
     co_return co_await context_.shard_router.RouteToLeader(GetShardOfStream(calls->play.stream_id),
                                                            request, execute);
   }
@@ -64,7 +66,7 @@ class StockPlayerHandler {
     return calls;
   }
 
-  Task<HttpResponse> Redirect(ServerRequest& request, Calls calls) {
+  Task<HttpResponse> RedirectToRelay(ServerRequest& request, Calls calls) {
     const std::optional<StreamId> probed_id = TakeProbedStream(request);
     std::optional<StreamId> id = FindCookieStream(request);
     if (!id) id = probed_id;

@@ -1,3 +1,5 @@
+#include "base/number_text.h"
+#include "base/quoted_text.h"
 #include "controller/driver/api/stock_player_handler.h"
 #include "controller/driver/api/stream_service.h"
 #include "controller/driver/audit/event_query.h"
@@ -12,10 +14,10 @@ using CallDecoder = std::function<Result<StreamCall>(const ServerRequest&)>;
 
 Result<StreamCall> DecodeMediaRequest(const ServerRequest& request) {
   WL_ASSIGN_OR_RETURN(StreamCall call, DecodeLocateCall(request));
-  const std::optional<int64_t> index = ParseDecimalInteger(request.path_parameters[1]);
+  const std::optional<int64_t> index = ParseNumber<int64_t>(request.path_parameters[1]);
   if (!index || !std::in_range<uint32_t>(*index)) {
-    return MakeError(ErrorCode::kNotFound, "\"{:.80}\" is not a playback index",
-                     request.path_parameters[1]);
+    return MakeError(ErrorCode::kNotFound, "{} is not a playback index",
+                     QuoteText(request.path_parameters[1]));
   }
   call.playback_index = *index;
   return call;

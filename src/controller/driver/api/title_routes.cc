@@ -1,6 +1,7 @@
 #include <boost/json/value_from.hpp>
 
 #include "base/number_text.h"
+#include "base/quoted_text.h"
 #include "controller/driver/api/api_context.h"
 #include "media/title_files.h"
 #include "protocol/api_codec.h"
@@ -99,7 +100,7 @@ Result<HttpResponse> GetSubtitles(const ControllerTitles& titles, const ServerRe
   const std::string& name = request.path_parameters[1];
   const std::vector<std::string>& languages = placed.title->metadata().subtitle_languages;
   if (std::ranges::find(languages, name, GetSubtitleFileName) == languages.end()) {
-    return MakeError(ErrorCode::kNotFound, "the title has no subtitles \"{:.80}\"", name);
+    return MakeError(ErrorCode::kNotFound, "the title has no subtitles {}", QuoteText(name));
   }
   WL_ASSIGN_OR_RETURN(FileBody file,
                       FileBody::Open(titles.GetTitleDirectory(placed.title->version()) / name));
@@ -117,7 +118,7 @@ void AddTitleRoutes(HttpRouter& router, const ApiContext& context) {
       if (const auto placed = titles.registry().FindById(id)) return respond(request, *placed);
       WL_RETURN_IF_ERROR(titles.CheckReady());
       return EncodeProblem({ProblemReason::kUnknownTitle,
-                            fmt::format("title \"{:.80}\" is not in the catalog", id)});
+                            fmt::format("title {} is not in the catalog", QuoteText(id))});
     };
     router.AddRoute("GET", pattern, MakeBlockingHandler(find_title));
   };

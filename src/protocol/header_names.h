@@ -1,0 +1,16 @@
+#pragma once
+
+namespace wavelength {
+
+// The HTTP response fields that one role writes and another reads; see docs/api.md.
+
+// The public URL of the leader, on the response to a forwarded request.
+inline constexpr const char* kLeaderHeader = "Wavelength-Leader";
+
+// The name of the relay that serves the stream.
+inline constexpr const char* kRelayHeader = "Wavelength-Relay";
+
+// The stream clock, in microseconds, when the relay received the media request.
+inline constexpr const char* kStreamClockHeader = "Wavelength-Clock-Us";
+
+}  // namespace wavelength
