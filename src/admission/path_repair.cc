@@ -8,6 +8,12 @@ namespace {
 constexpr Duration kRetryInterval = 700ms;
 constexpr size_t kMaxAttemptsPerCall = 64;
 
+void RefreshOrigins(const TitleRegistry& titles, PlannedStream& stream) {
+  auto newest = titles.FindByVersion(stream.title_version());
+  // The stream's schedules point into its Title, so that object must stay the same.
+  if (newest && newest->title == stream.title->title) stream.title = std::move(newest);
+}
+
 }  // namespace
 
 PlacementFailure ChangePath(PlannerState& state, const PlannedStream& stream, Priority priority,
@@ -30,6 +36,7 @@ void PathRepair::RepairPaths(std::vector<StreamChange>& changes) {
     const Repair repair = state_.now() >= entry.next_repair_time ? ChooseRepair(entry) : nullptr;
     if (repair == nullptr) return true;
     entry.next_repair_time = state_.now() + kRetryInterval;
+    if (state_.titles) RefreshOrigins(*state_.titles, *entry.stream);
     if (const auto cause = (this->*repair)(*entry.stream)) {
       changes.push_back(MakePathChange(*entry.stream, *cause));
     }

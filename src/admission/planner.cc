@@ -104,6 +104,8 @@ Planner::Planner(Planner&&) noexcept = default;
 Planner& Planner::operator=(Planner&&) noexcept = default;
 Planner::~Planner() = default;
 
+void Planner::SetTitleRegistry(const TitleRegistry& titles) { components_->state.titles = &titles; }
+
 void Planner::SetNode(NodeIndex index, const NodeDescription& node, LedgerTime now) {
   PlannerState& state = components_->AdvanceTo(now);
   state.topology.SetNode(index, node);

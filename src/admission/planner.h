@@ -9,6 +9,8 @@
 
 namespace wavelength {
 
+class TitleRegistry;
+
 // Decides the path, rendition and schedules of every stream of one shard. Deterministic and
 // single-threaded, with no I/O and no clock. Abort, Confirm and the queries require a known stream.
 class Planner {
@@ -17,6 +19,9 @@ class Planner {
   Planner(Planner&&) noexcept;
   Planner& operator=(Planner&&) noexcept;
   ~Planner();
+
+  // Lets streams use replicas that are added after their admission. `titles` must outlive this.
+  void SetTitleRegistry(const TitleRegistry& titles);
 
   void SetNode(NodeIndex index, const NodeDescription& node, LedgerTime now);
   void SetTitlePinned(std::shared_ptr<const PlacedTitle> title, bool is_pinned);

@@ -26,6 +26,7 @@ struct PlannerState {
 
   const AdmissionConfig config;
   Random random;
+  const TitleRegistry* titles = nullptr;  // Null if no title's origins ever change.
   Topology topology;
   Ledger ledger;
   CacheIndex cache;

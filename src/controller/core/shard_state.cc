@@ -5,7 +5,9 @@
 namespace wavelength {
 
 ShardState::ShardState(const ControllerOptions& options, const TitleRegistry& titles)
-    : titles_(titles), planner_(options.admission, options.shard, options.seed) {}
+    : titles_(titles), planner_(options.admission, options.shard, options.seed) {
+  planner_.SetTitleRegistry(titles);
+}
 
 bool ShardState::ReplayBatch(const pb::LogBatch& batch) {
   std::vector<std::shared_ptr<const PlacedTitle>> titles(batch.records_size());
