@@ -14,7 +14,7 @@ constexpr Duration kMinBufferedTimeForMove = 3500ms;
 constexpr double kSevereFloorFraction = 0.8;
 // A link on which nothing else has helped for this long is cleared by suspension.
 constexpr Duration kMaxTimeWithoutProgress = 700ms;
-// Under severe floors, this much of the limit is too large an excess to wait for other changes.
+// After the downgrades, this much of the limit is too large an excess to wait for other changes.
 constexpr double kMaxToleratedExcessFraction = 0.1;
 // After a drop that requires suspensions, reads of the former plans delay others by up to this.
 constexpr Duration kBacklogDrainTime = 1500ms;
@@ -105,7 +105,11 @@ class LinkRelief {
   bool IsCleared() { return resource_.FindOvercommitment() <= 0; }
   bool IsFarOvercommitted() {
     if (!FitsFloors()) return true;
-    return HasSevereFloors() &&
+    // The streams of a failed relay are not candidates, and their failovers will lower their rates.
+    const bool has_most_streams = static_cast<double>(candidates_.size()) >=
+                                  (1 - kMaxToleratedExcessFraction) *
+                                      static_cast<double>(state_.ledger.GetStreamCount(link_.node));
+    return (HasSevereFloors() || has_most_streams) &&
            resource_.FindOvercommitment() > kMaxToleratedExcessFraction * resource_.budget.limit;
   }
 
@@ -363,7 +367,10 @@ void Renegotiator::ClearOvercommitments(std::span<ReportedStream> streams,
     relief.KeepRenditions();
     relief.ShedIdleFloors(other_changes);
     relief.LowerRenditions();
-    if (resource.FindOvercommitment() < initial_excess)
+    // Small gains must not postpone the suspensions that a large excess needs.
+    const double max_excess =
+        std::max(initial_excess / 2.0, kMaxToleratedExcessFraction * resource.budget.limit);
+    if (resource.FindOvercommitment() < std::min<double>(initial_excess, max_excess))
       overcommitment.last_progress_time = state_.now();
     if (relief.IsFarOvercommitted() ||
         state_.now() - overcommitment.last_progress_time > kMaxTimeWithoutProgress) {

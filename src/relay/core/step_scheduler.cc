@@ -50,13 +50,21 @@ void StepScheduler::ScheduleNextStep(RelayStream& stream, Instant now) {
   const Instant time =
       now - (now.time_since_epoch() + kTick * state.step_phase) % interval + interval;
   if (std::exchange(state.step_time, time) != time) queue_.Push(time, stream.id());
+  // Two of the longest intervals without a write would exceed the client's silence timeout.
+  const Instant deferral_end = time - kLongestInterval / 2;
+  if (state.is_write_deferred && deferral_end > now) queue_.Push(deferral_end, stream.id());
 }
 
 RelayStream* StepScheduler::PopDueStream(Instant now) {
   while (queue_.GetEarliestDeadline() <= now) {
     const Instant time = queue_.GetEarliestDeadline();
     RelayStream* stream = FindStream(streams_, queue_.Pop());
-    if (stream && stream->queue_state().step_time == time) return stream;
+    if (!stream) continue;
+    const RelayStream::QueueState& state = stream->queue_state();
+    if (state.step_time == time ||
+        (state.is_write_deferred && state.step_time == time + kLongestInterval / 2)) {
+      return stream;
+    }
   }
   return nullptr;
 }
