@@ -67,7 +67,7 @@ struct StreamChange {
 
 using PlanOutcome = std::variant<StreamChange, Refusal>;
 
-// `title` and `region` are valid until the stream is erased.
+// `title` and `region` are valid until the next call that changes the planner.
 struct StreamSummary {
   pb::StreamState state = pb::STREAM_ADMITTED;
   std::optional<StreamPath> path;  // Only if admitted or paused.
