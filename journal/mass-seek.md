@@ -5,7 +5,7 @@
 `scenarios/mass_pause_and_seek.toml` had 10 and 11 stalls on `bench` and none in `simulate`. A 55 s
 version had 30 at `byte_scale` 1/16 and none at 1/4. All runs here are at 1/16 on a shared machine.
 
-## Evidence
+## First cause: probes on a link with short segments
 
 - The stalls came 0.6-2.0 s after a seek's playback began, in groups on a few relays.
 - In both failing runs examined, two or three relays reported a capacity drop of 4-5%. No shaper had
@@ -18,8 +18,6 @@ A probe passes at 97% of the goodput of full segments, and counted only payload.
 it could not pass. It then saturated the link for up to 500 ms, and again to confirm, exactly while
 every stream had only 0.5 s of guard time.
 
-## Change
-
 The egress meter now adds the headers of short segments, from `tcpi_delivered`.
 
 | 55 s version, 30 relays | Shaper drops before the seek | In the 7 s around it | Stalls |
@@ -28,7 +26,17 @@ The egress meter now adds the headers of short segments, from `tcpi_delivered`.
 | With headers | 750 | 89 | 0 |
 
 The stalls are intermittent: the old code passed that version twice on the day of this comparison. So
-the drops, from one pair of runs, are the direct evidence, and the runs below are consistent with it.
+the drops, from one pair of runs, are the only direct evidence.
+
+## Second cause: hedged locates
+
+On an 8-core machine whose CPU saturated, the scenario had 458 stalls. The three streams examined
+each had two plans for one call sequence number, 0.4-0.6 s apart. A client hedges a locate after
+150 ms. The duplicate found the first plan older than 250 ms and its connection not yet reported, so it
+made a new plan, which fenced that connection just after playback began. The duplicate of the next
+locate did the same: 5,050 relay failovers, of which the relay kill explains about 200.
+
+A repeated locate now keeps a plan for 2 s.
 
 ## Wrong guesses and other options
 

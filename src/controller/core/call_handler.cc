@@ -24,10 +24,6 @@ pb::StreamRequest MakeStreamRequest(const StreamCall& call, const PlacedTitle* t
   return request;
 }
 
-uint32_t GetAnsweredSequence(const StreamEntry& entry) {
-  return std::max(entry.revision.call_sequence, entry.located_sequence);
-}
-
 // Whether the call, or a later one of its client, has already been executed.
 bool IsSuperseded(const StreamCall& call, const StreamEntry& entry) {
   if (call.sequence == 0) return false;
@@ -226,8 +222,7 @@ void CallHandler::ContinueFromClient(CallId id, const StreamCall& call, const St
 
   // The client may be reading from an earlier answer to this call, far past the position that the
   // call states. A second answer must therefore not change the stream's bytes.
-  const bool is_repeated = call.sequence != 0 && call.sequence == GetAnsweredSequence(entry);
-  if (is_repeated && entry.state == pb::STREAM_ADMITTED &&
+  if (IsRepeatedCall(call, entry) && entry.state == pb::STREAM_ADMITTED &&
       std::holds_alternative<StreamChange>(outcome) &&
       !HaveSameLastSplice(progress->splices,
                           planner.EstimateProgress(call.stream_id, now).splices)) {

@@ -9,6 +9,9 @@ namespace {
 constexpr Duration kMaxWaitingPlanAge = kStartTolerance / 2;
 // A relay must catch up on the time for which a running plan had no viewer.
 constexpr Duration kMaxRunningPlanAge = kStartTolerance;
+// A new plan for a hedged attempt would close the connection that the first answer has opened. By
+// this age the relay has reported that connection; see journal/mass-seek.md.
+constexpr Duration kMaxRepeatedPlanAge = 2s;
 constexpr Duration kConnectTimeout = 900ms;
 constexpr Duration kCongestionPeriod = 3s;
 
@@ -33,6 +36,14 @@ bool IsPathCongested(const LeaderContext& context, StreamId id) {
 
 }  // namespace
 
+uint32_t GetAnsweredSequence(const StreamEntry& entry) {
+  return std::max(entry.revision.call_sequence, entry.located_sequence);
+}
+
+bool IsRepeatedCall(const StreamCall& call, const StreamEntry& entry) {
+  return call.sequence != 0 && call.sequence == GetAnsweredSequence(entry);
+}
+
 bool CanUseCurrentPlan(const LeaderContext& context, const StreamEntry& entry,
                        const StreamCall& call) {
   if (entry.state != pb::STREAM_ADMITTED || !entry.unused_plan) return false;
@@ -52,11 +63,12 @@ bool CanUseCurrentPlan(const LeaderContext& context, const StreamEntry& entry,
 
   const StreamSummary summary = context.planner.Summarize(call.stream_id);
   const Duration age = now - summary.planned_at;
+  const bool may_be_in_use = IsRepeatedCall(call, entry) && age <= kMaxRepeatedPlanAge;
   if (entry.unused_plan == pb::CLOCK_RUNNING) {
     return position.is_playing && position.offset >= summary.start_offset &&
-           age <= kMaxRunningPlanAge;
+           (age <= kMaxRunningPlanAge || may_be_in_use);
   }
-  return position.offset == summary.start_offset && age <= kMaxWaitingPlanAge;
+  return position.offset == summary.start_offset && (age <= kMaxWaitingPlanAge || may_be_in_use);
 }
 
 std::optional<NodeIndex> FindFailedRelay(const LeaderContext& context, const StreamEntry& entry,

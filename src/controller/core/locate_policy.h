@@ -6,6 +6,12 @@
 // without a pending change.
 namespace wavelength {
 
+// The sequence number of the stream's latest call that has been answered.
+uint32_t GetAnsweredSequence(const StreamEntry& entry);
+
+// Whether `call` is a retry or a hedged attempt of that call.
+bool IsRepeatedCall(const StreamCall& call, const StreamEntry& entry);
+
 // Whether the stream has a plan, with no connection yet, that serves a kLocate call as it is.
 bool CanUseCurrentPlan(const LeaderContext& context, const StreamEntry& entry,
                        const StreamCall& call);

@@ -41,5 +41,21 @@ TEST_F(RepeatedLocateTest, ClientThatReadPastAnUnusedSpliceKeepsItsBytes) {
   EXPECT_GE(stream.reservation->splices(1).stream_offset(), (4_MiB).count());
 }
 
+TEST(HedgedLocateTest, LateDuplicateDoesNotFenceTheFirstAnswer) {
+  // With the second delay, the first locate needs a new plan.
+  for (const Duration locate_delay : {0ms, 400ms}) {
+    ScriptedShard shard;
+    shard.ExecuteCall(MakePlayCall(1));
+    shard.RunFor(locate_delay);
+    StreamCall locate{.kind = StreamCallKind::kLocate, .stream_id = 1, .sequence = 2};
+    locate.client_position = ClientPosition{};
+    const uint64_t generation = shard.ExecuteCall(locate).generation;
+    shard.RunFor(600ms);
+    EXPECT_EQ(shard.ExecuteCall(locate).generation, generation);
+    ++locate.sequence;
+    EXPECT_GT(shard.ExecuteCall(locate).generation, generation);
+  }
+}
+
 }  // namespace
 }  // namespace wavelength
