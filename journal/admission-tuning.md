@@ -75,6 +75,7 @@ copies run faster, to serve seeks. For `scenarios/premiere.toml`:
 With 35%, viewers first collapsed to 4,420: a request that the few caching relays could not take
 waited at the head of the region's queue. It now waits for its origin. Relay egress fills to only
 about half in a premiere, because its viewers reach each demanding scene together.
+[Seeks ahead of a fill](seeks-ahead-of-a-fill.md) later replaced these fill rates.
 
 ## On the testbed
 
@@ -97,6 +98,3 @@ machine: both `profile` runs had hundreds or thousands of violations, and were r
   popular titles need a large spare, and every client is still filling its buffer.
 - `bench`, 60-120 s after an empty start: 18,332 against 9,414 viewers, 1.95 times (before the 17 s
   limit). `scenarios/full_relays.toml` now measures 100-150 s, when most buffers are full.
-- `scenarios/mass_pause_and_seek.toml` had 11 and 10 stalls on `bench`, and none in `simulate`. Those
-  examined were of streams about 1.5 s after the seek. A shorter version had 30 at `byte_scale` 1/16
-  and none at 1/4. The likely cause is the header overhead of small writes, together with probes.

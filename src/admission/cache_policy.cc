@@ -25,10 +25,14 @@ constexpr double kEgressFractionPerPremiereCopy = 0.03;
 
 // The fills of one title on all relays together take about this fraction of each link.
 constexpr double kFillLinkFraction = 0.2;
-// A region's first copies, a primary and a backup, take this fraction of an origin's headroom. They
-// soon serve the bookmarks and seeks that are ahead of the other copies.
+// The lowest rendition of a region's first copies, a primary and a backup, takes this fraction of
+// an origin's headroom. It soon serves the seeks that are ahead of the other copies.
 constexpr int kFastCopyCount = 2;
-constexpr double kFastFillHeadroomFraction = 0.15;
+constexpr Duration kMinFastFillDuration = 10s;
+constexpr double kFastFillHeadroomFraction = 0.3;
+// The egress kept for such seeks, as a fraction of the lowest rendition's mean rate for each user
+// of an unfinished copy; see journal/seeks-ahead-of-a-fill.md.
+constexpr double kSeekEgressFraction = 0.5;
 // Slower fills are overtaken by the startup of most streams.
 constexpr double kMinFillSpeed = 2.5;
 constexpr double kMaxFillSpeed = 30;
@@ -129,6 +133,32 @@ void CachePolicy::AddCopies(const PopularTitle& popular, size_t copy_count) {
   for (const NodeIndex relay : relays) {
     if (copy_count > 0 && CompleteCopy(popular, relay)) --copy_count;
   }
+  ReserveEgressForSeeks(popular);
+}
+
+void CachePolicy::ReserveEgressForSeeks(const PopularTitle& popular) {
+  const Title& title = *popular.title->title;
+  const uint32_t lowest = ListCachedRenditions(*popular.title).front();
+  NodeList finished_relays;
+  Rate demand;
+  for (const NodeIndex relay : popular.region->relays) {
+    const CachedCopy* copy = state_.cache.FindCopy(title.version(), relay);
+    const CacheFill* fill = copy == nullptr ? nullptr : copy->FindFill(lowest);
+    if (fill == nullptr) continue;
+    if (state_.now() >= fill->ComputeArrivalTime(fill->size)) {
+      finished_relays.push_back(relay);
+    } else {
+      demand += title.renditions()[lowest].mean_rate() * copy->user_count;
+    }
+  }
+  if (demand == Rate()) return;
+  for (const NodeIndex relay : finished_relays) {
+    const ResourceId egress{relay, ResourceKind::kEgress};
+    const Rate free_rate = Rate(state_.ledger.GetLimit(egress)) - state_.ledger.GetDemand(egress);
+    if (free_rate * finished_relays.size() < demand.ScaleBy(kSeekEgressFraction)) {
+      state_.ledger.CloseToAdmissions(egress);
+    }
+  }
 }
 
 bool CachePolicy::CompleteCopy(const PopularTitle& popular, NodeIndex relay) {
@@ -145,26 +175,32 @@ bool CachePolicy::CompleteCopy(const PopularTitle& popular, NodeIndex relay) {
              renditions, [&](uint32_t rendition) { return StartFill(popular, relay, rendition); });
 }
 
-double CachePolicy::ChooseFillSpeed(const PopularTitle& popular, NodeIndex relay) {
+Rate CachePolicy::ChooseFillRate(const PopularTitle& popular, NodeIndex relay, uint32_t rendition) {
   const PlacedTitle& title = *popular.title;
-  Rate origin_rate =
+  const Rate origin_rate =
       SumOriginLimits(title).ScaleBy(kFillLinkFraction) / state_.topology.relay_count();
+  const Rate ingress_rate =
+      Rate(state_.ledger.GetLimit({relay, ResourceKind::kIngress})).ScaleBy(kFillLinkFraction);
+  const double speed = std::clamp(std::min(origin_rate, ingress_rate) / GetTopRate(title),
+                                  kMinFillSpeed, kMaxFillSpeed);
+  const Rate normal_rate = title.title->renditions()[rendition].mean_rate().ScaleBy(speed);
   const auto other_copy_count = std::ranges::count_if(popular.region->relays, [&](NodeIndex other) {
     return other != relay && state_.cache.FindCopy(title.title->version(), other) != nullptr;
   });
-  if (other_copy_count < kFastCopyCount) {
-    for (const NodeIndex origin : state_.topology.FindOrigins(title)) {
-      const LoadUnits headroom =
-          state_.ledger.GetResource({origin, ResourceKind::kEgress}).FindHeadroom();
-      const Rate free_rate(state_.ledger.scale().ConvertToAmount(headroom));
-      origin_rate = std::max(origin_rate, free_rate.ScaleBy(kFastFillHeadroomFraction) /
-                                              state_.topology.regions().size());
-    }
+  if (other_copy_count >= kFastCopyCount || rendition != ListCachedRenditions(title).front()) {
+    return normal_rate;
   }
-  const Rate ingress_rate =
-      Rate(state_.ledger.GetLimit({relay, ResourceKind::kIngress})).ScaleBy(kFillLinkFraction);
-  return std::clamp(std::min(origin_rate, ingress_rate) / GetTopRate(title), kMinFillSpeed,
-                    kMaxFillSpeed);
+
+  LoadUnits headroom = 0;
+  for (const NodeIndex origin : state_.topology.FindOrigins(title)) {
+    headroom = std::max(headroom,
+                        state_.ledger.GetResource({origin, ResourceKind::kEgress}).FindHeadroom());
+  }
+  const Rate fast_rate =
+      Rate(state_.ledger.scale().ConvertToAmount(headroom)).ScaleBy(kFastFillHeadroomFraction) /
+      state_.topology.regions().size();
+  const Rate max_rate = title.title->renditions()[rendition].size() / kMinFastFillDuration;
+  return std::max(normal_rate, std::min({fast_rate, ingress_rate, max_rate}));
 }
 
 bool CachePolicy::StartFill(const PopularTitle& popular, NodeIndex relay, uint32_t rendition) {
@@ -174,7 +210,7 @@ bool CachePolicy::StartFill(const PopularTitle& popular, NodeIndex relay, uint32
   }
   const RenditionLadder ladder = popular.title->title->renditions();
   const PlannedStream& fill = state_.streams.Insert({id, popular.title, ladder, popular.region});
-  const Rate rate = ladder[rendition].mean_rate().ScaleBy(ChooseFillSpeed(popular, relay));
+  const Rate rate = ChooseFillRate(popular, relay, rendition);
   const Reservation draft{.state = pb::STREAM_ADMITTED,
                           .splices = {{0_B, rendition, 0}},
                           .clock_origin = state_.now(),

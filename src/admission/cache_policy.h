@@ -37,8 +37,10 @@ class CachePolicy {
   void AddCopies(const PopularTitle& popular, size_t copy_count);
   // Starts the fills that the relay's copy lacks. False if it remains incomplete.
   bool CompleteCopy(const PopularTitle& popular, NodeIndex relay);
-  // How many times faster than playback a fill on `relay` runs.
-  double ChooseFillSpeed(const PopularTitle& popular, NodeIndex relay);
+  // While some fills of the lowest rendition are unfinished, the relays with finished ones keep
+  // egress free for the seeks of the other relays' viewers.
+  void ReserveEgressForSeeks(const PopularTitle& popular);
+  Rate ChooseFillRate(const PopularTitle& popular, NodeIndex relay, uint32_t rendition);
   bool StartFill(const PopularTitle& popular, NodeIndex relay, uint32_t rendition);
   void RetireFills(std::vector<StreamChange>& changes);
   bool ShouldEvict(const PlannedStream& fill, const CachedCopy& copy) const;

@@ -138,11 +138,9 @@ PlanOutcome Planner::Seek(StreamId id, Duration position, LedgerTime now) {
   PlannerState& state = components_->AdvanceTo(now);
   const PlannedStream& stream = state.streams.Get(id);
   if (auto refusal = CheckPosition(*stream.title->title, position)) return *refusal;
-  PlaybackPosition start = MakeStartPosition(stream, position);
-  if (auto failure = PlanContinuation(state, stream, start, std::nullopt)) {
-    return MakeRefusal(*failure);
-  }
-  return StreamChange{id, pb::CAUSE_SEEK, pb::CLOCK_STARTS_ON_CONNECT};
+  const auto outcome = PlanSeek(state, stream, position);
+  if (const auto* shortage = std::get_if<Shortage>(&outcome)) return MakeRefusal(*shortage);
+  return std::get<StreamChange>(outcome);
 }
 
 PlanOutcome Planner::Continue(const StreamProgress& progress, std::optional<NodeIndex> failed_relay,

@@ -31,7 +31,8 @@ class Planner {
                     const pb::StreamRequest& request, Duration max_wait, LedgerTime now);
   // Seek and Continue are refused for capacity only if the stream is parked or suspended. They
   // leave a relay that is not kUp, and Continue leaves `failed_relay`, using the reserved backup if
-  // needed.
+  // needed. A seek that must wait for a cache fill leaves the stream paused at its new position,
+  // and Continue is then refused until a fill or an origin can supply it.
   PlanOutcome Seek(StreamId id, Duration position, LedgerTime now);
   // Resume, reconnect or failover.
   PlanOutcome Continue(const StreamProgress& progress, std::optional<NodeIndex> failed_relay,

@@ -44,25 +44,33 @@ PlacementFailure PlanLowerRate(PlannerState& state, ReservationEdit& edit,
   return failure;
 }
 
+bool AwaitsFill(const PlannerState& state, const PlannedStream& stream,
+                const PlaybackPosition& position) {
+  return stream.reservation.is_cached() && position.offset == 0_B &&
+         state.cache.ComputeFillDelay(stream, position.splices.front().keyframe_index) > 0s;
+}
+
 // The floor does not cover the frames before a switch, so a stream may have to exceed it briefly.
 // The renegotiator clears any overcommitment that results.
 PlacementFailure ForcePlan(PlannerState& state, ReservationEdit& edit,
                            const PlaybackPosition& position, PlacementRules rules) {
   const PlannedStream& stream = edit.stream();
   rules.priority = Priority::kForced;
-  rules.fetch_choice =
-      stream.reservation.is_cached() ? FetchChoice::kCacheOnly : FetchChoice::kSameAsSend;
+  rules.fetch_choice = FetchChoice::kSameAsSend;
+  if (stream.reservation.is_cached()) {
+    // It has a floor on no origin link, and on no other relay.
+    if (AwaitsFill(state, stream, position)) return Shortage();
+    const StreamPath& path = stream.reservation.path;
+    rules.fetch_choice = FetchChoice::kCacheOnly;
+    if (!rules.required_relay) {
+      rules.required_relay = rules.avoided_node == path.relay ? path.backup_relay : path.relay;
+    }
+  }
   const auto failure =
       PlanRendition(state, edit, position, stream.renditions.lowest, rules, MakeFloorOptions());
   if (LacksSchedule(failure))
     return PlanRendition(state, edit, position, position.rendition(), rules, MakeFloorOptions());
-  if (!failure || !stream.reservation.is_cached()) return failure;
-  // The position is ahead of an unfinished fill. The stream has no floor on an origin's link, so it
-  // takes the spare there.
-  rules.priority = Priority::kUrgent;
-  rules.fetch_choice = FetchChoice::kSameAsSend;
-  return PlanRendition(state, edit, position, stream.renditions.lowest, rules,
-                       MakeFloorOptions(kFloorMultiples.front()));
+  return failure;
 }
 
 }  // namespace
@@ -152,6 +160,23 @@ PlacementFailure PlanContinuation(PlannerState& state, const PlannedStream& stre
 
   const bool has_floor = has_path && (!leaves_relay || rules.required_relay || has_backup);
   return has_floor && !ForcePlan(state, edit, position, rules) ? std::nullopt : failure;
+}
+
+std::variant<StreamChange, Shortage> PlanSeek(PlannerState& state, const PlannedStream& stream,
+                                              Duration time) {
+  PlaybackPosition start = MakeStartPosition(stream, time);
+  const PlacementFailure failure = PlanContinuation(state, stream, start, std::nullopt);
+  if (!failure) return StreamChange{stream.id, pb::CAUSE_SEEK, pb::CLOCK_STARTS_ON_CONNECT};
+  if (!AwaitsFill(state, stream, start)) return *failure;
+  Reservation paused = DraftStopped(stream, pb::STREAM_PAUSED, start);
+  paused.startup_delay = state.cache.ComputeFillDelay(stream, start.splices.front().keyframe_index);
+  if (const StreamId fill_id = state.cache.FindUsableFill(stream, paused, paused.path.relay)) {
+    paused.cache_fill_id = fill_id;
+  } else {
+    paused.splices.front().rendition = stream.reservation.rendition();
+  }
+  state.streams.Replace(stream, std::move(paused));
+  return StreamChange{stream.id, pb::CAUSE_SEEK, pb::CLOCK_STOPPED};
 }
 
 StreamChange ParkStream(PlannerState& state, const PlannedStream& stream, pb::ChangeCause cause) {

@@ -27,6 +27,11 @@ PlacementFailure PlanContinuation(PlannerState& state, const PlannedStream& stre
                                   PlaybackPosition& position,
                                   std::optional<NodeIndex> avoided_node);
 
+// Starts a new playback at `time`. If no cache fill has reached it and no origin has room, a cached
+// stream is paused there, and its startup delay states when its own fills arrive.
+std::variant<StreamChange, Shortage> PlanSeek(PlannerState& state, const PlannedStream& stream,
+                                              Duration time);
+
 // Releases all of the stream's capacity. A parked stream keeps its position.
 StreamChange ParkStream(PlannerState& state, const PlannedStream& stream, pb::ChangeCause cause);
 StreamChange EndStream(PlannerState& state, const PlannedStream& stream, pb::ChangeCause cause);

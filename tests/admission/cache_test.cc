@@ -62,21 +62,49 @@ TEST(CacheTest, ReservesTheOriginForAStreamAheadOfTheFill) {
   EXPECT_NE(network.log.at(2).cache_fill_id(), 0);
 }
 
-TEST(CacheTest, ServesSeeksAheadOfTheFillWhileTheOriginsAdmitNobody) {
+TEST(CacheTest, StartsEverySeekAheadOfTheFillWithinItsStatedDelayAndKeepsTheSpare) {
   TestNetwork network({.origin_egress = 60_Mbps, .relay_egress = 1500_Mbps});
   network.planner.SetTitlePinned(network.titles[0], true);
   network.RunFor(2s);
-  constexpr StreamId kCachedCount = 20;
+  constexpr StreamId kCachedCount = 200;
   for (StreamId id = 1; id <= kCachedCount; ++id) network.Play(0, network.MakeRequest(0s));
   network.Saturate();
+  std::map<StreamId, LedgerTime> deadlines;
   for (StreamId id = 1; id <= kCachedCount; ++id) {
     ASSERT_NE(network.log.at(id).cache_fill_id(), 0);
-    const PlanOutcome outcome = network.planner.Seek(id, 280s, network.now);
-    ASSERT_EQ(GetRefusalReason(outcome), std::nullopt);
-    network.Confirm(outcome);
-    EXPECT_TRUE(network.log.at(id).has_fetch_schedule());
+    ASSERT_EQ(GetRefusalReason(network.Confirm(network.planner.Seek(id, 280s, network.now))),
+              std::nullopt);
+    const StreamSummary summary = network.planner.Summarize(id);
+    if (summary.state == pb::STREAM_PAUSED) deadlines[id] = network.now + summary.startup_delay;
   }
-  EXPECT_TRUE(ReferenceLedger(network).FitsCapacity());
+  ASSERT_FALSE(deadlines.empty());
+  EXPECT_TRUE(ReferenceLedger(network).SurvivesAnyFailure());
+
+  while (!deadlines.empty()) {
+    network.RunFor(2s);
+    std::erase_if(deadlines, [&](const auto& entry) {
+      const StreamProgress progress = network.planner.EstimateProgress(entry.first, network.now);
+      return !GetRefusalReason(
+          network.Confirm(network.planner.Continue(progress, std::nullopt, network.now)));
+    });
+    for (const auto& [id, deadline] : deadlines) ASSERT_LT(network.now, deadline);
+  }
+  EXPECT_TRUE(ReferenceLedger(network).SurvivesAnyFailure());
+  EXPECT_THAT(
+      network.FindStreams([](const StreamSummary& summary) { return !summary.is_protected; }),
+      IsEmpty());
+}
+
+TEST(CacheTest, KeepsTheOriginFloorOfAStreamThatIsPausedAheadOfTheFill) {
+  TestNetwork network({});
+  network.planner.SetTitlePinned(network.titles[0], true);
+  network.RunFor(1s);
+  network.Play(0, network.MakeRequest(280s));
+  network.Confirm(network.planner.Pause(network.ReportProgress(1), network.now));
+  network.RunFor(3s);
+  EXPECT_GT(network.log.at(1).fetch_floor_bps(), 0);
+  network.RunFor(30s);
+  EXPECT_EQ(network.log.at(1).fetch_floor_bps(), 0);
 }
 
 }  // namespace

@@ -12,7 +12,7 @@ constexpr int kGenerationCounterBits = 40;
 // Whether the viewer must get a new media token and connection for the changed stream.
 bool NeedsNewConnection(const StreamChange& change, const ChangeDetails& details,
                         bool keeps_relay) {
-  if (!keeps_relay || details.is_reconnect) return true;
+  if (!keeps_relay || details.is_reconnect || change.cause == pb::CAUSE_SEEK) return true;
   return change.clock_mode != pb::CLOCK_STOPPED && details.live_splices &&
          details.live_splices->empty();
 }
