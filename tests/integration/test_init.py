@@ -47,7 +47,8 @@ def test_multi_machine_configuration_runs_with_tls(tmp_path):
                         tmp_path / "ca.pem", f"https://{subnet}.1:7401/version"]
         host_directory = tmp_path / "hosts" / f"{subnet}.2"
         credentials = ["--cert", host_directory / "node.pem", "--key", host_directory / "node.key"]
-        assert subprocess.run(etcd_request + credentials).returncode == 0
+        # The other two members form a quorum, so this one may still be starting.
+        wait_until(lambda: subprocess.run(etcd_request + credentials).returncode == 0)
         assert subprocess.run(etcd_request).returncode != 0
 
 
