@@ -39,7 +39,7 @@ The last step does not keep those streams playing. It tells their viewers, and g
 others. We infer that the backlog consists of the suspended streams' pending reads, which a relay cannot
 cancel. With three origins or relays the first-batch rule did not apply, because the floors were under
 80% of the limit. Small gains then postponed the suspensions for up to 2.9 s, and `bench` had up to 23
-violations. The rule now applies whenever the batch has 90% of the link's streams.
+violations. The rule now applies to every drop that is well beyond `max_capacity_drop`.
 
 Far more streams are suspended than the floors require: 109 to 151 against 10 to 14. A floor is the rate
 of a client whose buffer is full of the lowest rendition, and after a switch it is not. In a unit test
@@ -62,6 +62,12 @@ Several cases had not recovered after 64 s, for three reasons that were fixed to
 
 Eight `bench` runs of a link that flaps every 3 s, on real traces, then had no stall and recovered in 8
 to 35 s.
+
+## An estimate that was too high
+
+One run on an 8-core machine detected a drop in 0.22 s, read 4.6% too much, and stayed overcommitted for
+10 s. That is sooner than the 240 ms window, which must have begun before the drop. A window whose rate
+falls by over 6% now continues. A unit test reproduces an overestimate past the slack without that rule.
 
 ## Decision latency
 

@@ -103,14 +103,13 @@ class LinkRelief {
   }
 
   bool IsCleared() { return resource_.FindOvercommitment() <= 0; }
-  bool IsFarOvercommitted() {
+  bool IsFarOvercommitted(LoadUnits initial_excess) {
     if (!FitsFloors()) return true;
-    // The streams of a failed relay are not candidates, and their failovers will lower their rates.
-    const bool has_most_streams = static_cast<double>(candidates_.size()) >=
-                                  (1 - kMaxToleratedExcessFraction) *
-                                      static_cast<double>(state_.ledger.GetStreamCount(link_.node));
-    return (HasSevereFloors() || has_most_streams) &&
-           resource_.FindOvercommitment() > kMaxToleratedExcessFraction * resource_.budget.limit;
+    // After a drop within max_capacity_drop, the excess of startups and switches ends by itself.
+    const double limit = resource_.budget.limit;
+    const bool is_deep_drop = (1 - state_.config.max_capacity_drop) * (limit + initial_excess) >
+                              (1 + kMaxToleratedExcessFraction) * limit;
+    return is_deep_drop && resource_.FindOvercommitment() > kMaxToleratedExcessFraction * limit;
   }
 
  private:
@@ -372,7 +371,7 @@ void Renegotiator::ClearOvercommitments(std::span<ReportedStream> streams,
         std::max(initial_excess / 2.0, kMaxToleratedExcessFraction * resource.budget.limit);
     if (resource.FindOvercommitment() < std::min<double>(initial_excess, max_excess))
       overcommitment.last_progress_time = state_.now();
-    if (relief.IsFarOvercommitted() ||
+    if (relief.IsFarOvercommitted(initial_excess) ||
         state_.now() - overcommitment.last_progress_time > kMaxTimeWithoutProgress) {
       // The downgrades have changed the peak, and each stream's part in it.
       LinkRelief(state_, link, streams).SuspendStreams();

@@ -22,6 +22,8 @@ constexpr Duration kLongLookahead = 50ms;
 
 constexpr double kMinSaturatedTimeFraction = 0.8;
 constexpr double kMinSteadyRateRatio = 0.85;  // Between the halves of the window.
+// A window that began before the drop would overestimate the link by more than its slack.
+constexpr double kMinFallingRateRatio = 0.94;
 
 }  // namespace
 
@@ -107,9 +109,10 @@ ProbeResult LinkProbe::MeasureWindow() const {
       (points_.back().time - points_[first_index].time) * kMinSaturatedTimeFraction) {
     return {ProbeResult::Kind::kLimitedByEndpoints, rate};
   }
-  const auto [slower, faster] =
-      std::minmax({ComputeRate(first_index, middle_index), ComputeRate(middle_index, last_index)});
-  const bool is_steady = slower >= faster.ScaleBy(kMinSteadyRateRatio);
+  const Rate earlier = ComputeRate(first_index, middle_index);
+  const Rate later = ComputeRate(middle_index, last_index);
+  const bool is_steady = earlier >= later.ScaleBy(kMinSteadyRateRatio) &&
+                         later >= earlier.ScaleBy(kMinFallingRateRatio);
   return {is_steady ? ProbeResult::Kind::kSaturated : ProbeResult::Kind::kSaturatedUnsteady, rate};
 }
 

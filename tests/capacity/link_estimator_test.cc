@@ -173,6 +173,18 @@ TEST(LinkEstimatorTest, JumpsInTheCountersDoNotChangeTheLimit) {
   EXPECT_EQ(link.limit_change_count, 1);
 }
 
+TEST(LinkEstimatorTest, ADropDuringAProbeIsNotOverestimatedByMoreThanTheSlack) {
+  for (Duration delay{}; delay < 600ms; delay += 10ms) {
+    ModelLink link(0.9, 0.5);
+    link.capacity = 0.8;
+    link.RunFor(delay);
+    if (link.limit_change_count > 0) break;
+    link.capacity = 0.6;
+    link.RunFor(1500ms);
+    EXPECT_LE(link.GetLimit() * kUsableGoodputFraction, 0.6) << ToSeconds(delay);
+  }
+}
+
 TEST(LinkEstimatorTest, OneLowRecoveryProbeDoesNotRestartALongHoldDown) {
   ModelLink link(0.6, 0.5);
   for (const auto& [capacity, duration] :
