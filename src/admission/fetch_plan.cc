@@ -74,13 +74,18 @@ const StoredSchedule& ChooseBalancedCurvePoint(PlannerState& state, const Planne
   const double free_buffer = FindFreeAmount(state, path.relay, ResourceKind::kBuffer);
   const auto mean_rate = static_cast<double>(stream.ladder[draft.rendition()].mean_rate().count());
   // The peaks of n summed schedules add up to about the square root of n single peaks.
-  const double link_limit = static_cast<double>(std::min(state.ledger.GetLimit({path.relay, ResourceKind::kIngress}), state.ledger.GetLimit({path.origin, ResourceKind::kEgress})));
+  const double link_limit =
+      static_cast<double>(std::min(state.ledger.GetLimit({path.relay, ResourceKind::kIngress}),
+                                   state.ledger.GetLimit({path.origin, ResourceKind::kEgress})));
   const double peak_weight = std::sqrt(mean_rate / std::max(link_limit, mean_rate));
-  const double egress_share = (draft.reserves_curve_rate ? static_cast<double>(draft.send->stored->curve_rate().count()) : mean_rate) /
-                              FindFreeAmount(state, path.relay, ResourceKind::kEgress);
+  const double egress_share =
+      (draft.reserves_curve_rate ? static_cast<double>(draft.send->stored->curve_rate().count())
+                                 : mean_rate) /
+      FindFreeAmount(state, path.relay, ResourceKind::kEgress);
   return ChooseCurvePoint(stream, draft, fetched_offset, [&](double rate, double buffer_size) {
     if (buffer_size > free_buffer) return std::numeric_limits<double>::infinity();
-    if (!draft.reserves_curve_rate) rate = mean_rate + peak_weight * (rate - mean_rate) + kPrefetchRatePerByte * buffer_size;
+    if (!draft.reserves_curve_rate)
+      rate = mean_rate + peak_weight * (rate - mean_rate) + kPrefetchRatePerByte * buffer_size;
     return std::max({rate / free_rate, buffer_size / free_buffer, egress_share});
   });
 }

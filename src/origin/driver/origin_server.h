@@ -15,9 +15,9 @@ class OriginServer {
   // Starts the origin of `cluster` that is called `name`, with its replicas.
   static Result<std::unique_ptr<OriginServer>> Start(const ClusterConfig& cluster,
                                                      std::string_view name);
-  static Result<std::unique_ptr<OriginServer>> StartWithTitles(const ClusterConfig& cluster,
-                                                               const OriginConfig& config,
-                                                               std::unique_ptr<OriginTitles> titles);
+  static Result<std::unique_ptr<OriginServer>> StartWithTitles(
+      const ClusterConfig& cluster, const OriginConfig& config,
+      std::unique_ptr<OriginTitles> titles);
   ~OriginServer();
 
  private:
