@@ -64,6 +64,8 @@ One shard held 1,000,000 streams in 1.4 GB. A takeover at 890,000 streams delaye
 Meanwhile 1,482 plays were refused with `no_backup`, probably because a relay does not count as up
 until its report has been processed.
 
+core-thread-memory.md and large-takeover.md continue from here.
+
 ## Running out of descriptors
 
 An overloaded full-size run aborted a controller that could not open an event loop. It may accept

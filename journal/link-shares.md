@@ -26,3 +26,14 @@ The first version gave each shard `1 / shard_count` when it first saw an origin.
 running cluster would then make the fractions sum to more than 1, because the old shards keep what
 their logs say. Now shard 0 starts with the whole link and every other fraction comes from a
 transfer.
+
+## What sharding costs
+
+`wavelength simulate scenarios/sharded_origins.toml --seed 1 --json` saturates three origin links,
+with 40% of the requests in one of four regions, at `byte_scale` 1/16. Each cell is one run's fewest
+viewers playing in the window. The limit is a loss of 3%.
+
+| Origin link | One shard | Four shards | Loss |
+|---|---|---|---|
+| 10 Gb/s | 8,210 | 8,130 | 1.0% |
+| 1 Gb/s, with a tenth of the requests | 803 | 791 | 1.5% |

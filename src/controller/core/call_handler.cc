@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kPlayRetryTimeout = 1s;
 constexpr Duration kStreamRetryTimeout = 2500ms;
 constexpr Duration kTimedOutRetention = 5min;
+// Thousands of calls wait through a takeover, and the oldest are answered before all are planned.
+constexpr ptrdiff_t kMaxRetriesPerFlush = 1024;
 constexpr size_t kMaxLongPollsPerStream = 4;
 
 pb::StreamRequest MakeStreamRequest(const StreamCall& call, const PlacedTitle* title) {
@@ -327,7 +329,11 @@ void CallHandler::RunTimers() {
   while (!long_poll_deadlines_.empty() && long_poll_deadlines_.begin()->first <= context_.now) {
     ExpireLongPoll(long_poll_deadlines_.extract(long_poll_deadlines_.begin()).mapped());
   }
-  for (const CallId id : std::exchange(retries_, {})) Execute(id);
+  const ptrdiff_t max_retry_count = sessions_.HasSettled() ? kMaxRetriesPerFlush : 0;
+  const auto retries_end = retries_.begin() + std::min(std::ssize(retries_), max_retry_count);
+  const std::vector<CallId> due_retries(retries_.begin(), retries_end);
+  retries_.erase(retries_.begin(), retries_end);
+  for (const CallId id : due_retries) Execute(id);
   while (!timed_out_expiry_.empty() && timed_out_expiry_.front().first <= context_.now) {
     timed_out_streams_.erase(timed_out_expiry_.front().second);
     timed_out_expiry_.pop_front();

@@ -118,6 +118,15 @@ void Leader::HandleNodeMessage(ConnectionId connection, const pb::NodeMessage& m
   AdvanceClock(now);
   const auto node = sessions_.FindNode(connection);
   if (!node) return;
+  // After a takeover a message reports thousands of streams. This pass overlaps their cache misses.
+  for (const pb::StreamReport& report : message.reports()) {
+    if (const StreamEntry* entry = state_->FindStream(report.stream_id())) {
+      __builtin_prefetch(&entry->revision);
+      __builtin_prefetch(&entry->relay);
+      __builtin_prefetch(&entry->is_connected);
+      __builtin_prefetch(&entry->connection_hook);
+    }
+  }
   for (const pb::StreamReport& report : message.reports()) {
     report_handler_.HandleReport(*node, report);
   }
