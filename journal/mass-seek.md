@@ -47,8 +47,16 @@ A repeated locate now keeps a plan for 2 s.
 - Not built: charging headers in the relay's pacer, or fewer writes for starting streams. At the full
   bit rate a write is 24 KB, and the overhead 0.2%.
 
-## What remains
+## Result
 
-The controller needs over a second for 6,000 simultaneous seeks, while the links idle. By then most
-plans are older than the 250 ms that a locate accepts, and are made again: 9,255 reconnections in one
-run. That, not link capacity, sets the seek time of about 2.5 s.
+The full scenario, one run each. The second also includes other changes, among them the client's
+replanning of long startups, which may explain the shorter resumes.
+
+| Version | Violations | Failovers in the log (of the killed relay) | Downgrades | Seek p50, p99 | Resume p50, p99 |
+|---|---|---|---|---|---|
+| Headers counted | 0 | 253 (186) | 4,970 | 2.2, 2.5 s | 0.25, 18.4 s |
+| + repeated locates keep their plan | 0 | 193 (192) | 4,832 | 1.6, 1.8 s | 0.23, 6.4 s |
+
+The controller needs about a second for 6,000 simultaneous seeks, while the links idle. By then most
+plans are older than the 250 ms that a first locate accepts, and are made again: 6,333 reconnections
+in the last run. That, not link capacity, sets the seek time.
