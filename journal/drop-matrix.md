@@ -40,6 +40,8 @@ others. We infer that the backlog consists of the suspended streams' pending rea
 cancel. With three origins or relays the first-batch rule did not apply, because the floors were under
 80% of the limit. Small gains then postponed the suspensions for up to 2.9 s, and `bench` had up to 23
 violations. The rule now applies to every drop that is well beyond `max_capacity_drop`.
+Such runs then cleared in 0.5 and 0.7 s, but still had 27 and 18 violations. On an egress, the detection
+took over 1.2 s, no stream was renegotiated, and quality had not recovered after 64 s. Both are open.
 
 Far more streams are suspended than the floors require: 109 to 151 against 10 to 14. A floor is the rate
 of a client whose buffer is full of the lowest rendition, and after a switch it is not. In a unit test
@@ -61,7 +63,7 @@ Several cases had not recovered after 64 s, for three reasons that were fixed to
 - Under `peak`, a client buffered up to 67 s of a low rendition. It now buffers 25 s.
 
 Eight `bench` runs of a link that flaps every 3 s, on real traces, then had no stall and recovered in 8
-to 35 s.
+to 35 s. Two that flap every 7 s recovered in 46 and 50 s.
 
 ## An estimate that was too high
 

@@ -38,11 +38,15 @@ class DropCase:
     targets: Targets = field(default_factory=DROP_TARGETS.copy)
 
     def format_scenario(self, policy: str, seed: int, traces: list[Path]) -> str:
-        total_mbps = self.link_mbps * (self.origin_count if self.link == ORIGIN else self.relay_count)
+        link_count = self.origin_count if self.link == ORIGIN else self.relay_count
+        total_mbps = self.link_mbps * link_count
         viewer_count = round(DEMAND_RATIO * total_mbps / self.title_mbps)
         link_mbps = {ORIGIN: 3 * total_mbps // self.origin_count,
                      **dict.fromkeys([INGRESS, EGRESS], 4 * total_mbps // self.relay_count),
                      self.link: self.link_mbps}
+        default_load: dict[str, object] = {
+            "initial_viewer_count": viewer_count, "ramp_s": 8,
+            "plays_per_second": viewer_count / 30}
         tables = {
             "catalog": format_keys(
                 title_count=60, duration_s=[900, 1800], mean_rate=f"{self.title_mbps} Mb/s",
@@ -52,8 +56,7 @@ class DropCase:
                 origin_count=self.origin_count, relay_count=self.relay_count, relay_buffer="3 GiB",
                 **{TOPOLOGY_KEYS[link]: f"{mbps} Mb/s" for link, mbps in link_mbps.items()}),
             "admission": format_keys(policy=policy, max_cache_fraction=0),
-            "load": format_keys(**{"initial_viewer_count": viewer_count, "ramp_s": 8,
-                                   "plays_per_second": viewer_count / 30, **self.load})}
+            "load": format_keys(**(default_load | self.load))}
         return "".join([
             format_keys(seed=seed, duration_s=self.duration_s, byte_scale=self.byte_scale),
             *(f"\n[{name}]\n{keys}" for name, keys in tables.items()),
@@ -74,7 +77,7 @@ def list_cases() -> dict[str, DropCase]:
         "origin1": origin, "origin3": replace(origin, origin_count=3, relay_count=2),
         "ingress3": replace(egress, link=INGRESS), "ingress10": replace(egress10, link=INGRESS),
         "egress3": egress, "egress10": egress10}
-    cases = {}
+    cases: dict[str, DropCase] = {}
     for name, base in topologies.items():
         variants = {
             "drop": base,
@@ -87,8 +90,9 @@ def list_cases() -> dict[str, DropCase]:
             "flapping": replace(
                 base, capacities={3 * index: 1 if index % 2 else 0.6 for index in range(8)},
                 duration_s=DROP_TIME_S + 85, targets=RECOVERY_TARGETS),
-            "slow_flapping": replace(base, capacities={0: 0.6, 7: 1, 14: 0.6, 21: 1, 28: 0.6, 60: 1},
-                                     duration_s=DROP_TIME_S + 124, targets=RECOVERY_TARGETS),
+            "slow_flapping": replace(
+                base, capacities={0: 0.6, 7: 1, 14: 0.6, 21: 1, 28: 0.6, 60: 1},
+                duration_s=DROP_TIME_S + 124, targets=RECOVERY_TARGETS),
             "deep_drop": replace(
                 base, capacities={0: 0.2, 10: 1}, duration_s=DROP_TIME_S + 74,
                 targets=PROMISE_TARGETS | {"suspended_count": "required_suspension_count",

@@ -183,7 +183,9 @@ void LinkEstimator::HandleLowerBound(Rate rate, Instant now) {
 
 // One low probe may be noise, so it costs only a part of a long hold-down.
 void LinkEstimator::PostponeRecovery(Instant now) {
-  if (recovery_start_ && (*recovery_start_ += kMinHoldDown) >= now) recovery_start_.reset();
+  if (!recovery_start_) return;
+  *recovery_start_ += kMinHoldDown;
+  if (*recovery_start_ >= now) recovery_start_.reset();
 }
 
 void LinkEstimator::SetLimit(Rate limit, Instant now) {
