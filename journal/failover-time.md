@@ -16,3 +16,22 @@ running side by side on a shared machine at a load average near 68:
 
 What remains is the keyframe's own transfer time, so the target can still be missed. No viewer stalled
 in these runs. Sending the first frame in a burst would exceed the reservation, and was not tried.
+
+## The keyframe was not the main cause
+
+Traces of simulated kills on saturated clusters with real frame sizes showed the slowest viewers getting
+their *first byte* after 0.5 to 0.6 s. Reads are served by deadline, and a stream with 4 s of guard time
+waited behind every other read. For those 600 ms a stream now has the deadlines of one that starts.
+
+A burst was tried first: four times the schedule's speed for 0.3 s, then half speed, within the client's
+free buffer. `max_failover_s` in eight simulated scenarios with 2 to 30 relays:
+
+| Version | Values | Over 0.5 s |
+|---|---|---|
+| Short steps only | 0.43, 0.53, 0.27, 0.21, 0.54, 0.44, 0.36, 0.66 | 3 |
+| With the burst | 0.50, 0.89, 0.52, 0.54, 0.75, 0.45, 0.38, 0.69 | 6 |
+| With early deadlines (kept) | 0.19, 0.17, 0.17, 0.21, 0.32, 0.20, 0.34, 0.20 | 0 |
+| With both | 0.20, 0.21, 0.15, 0.13, 0.21, 0.22, 0.36, 0.18 | 0 |
+
+The burst lengthens the queue in which the slowest streams wait. In two sweeps of the same single-fault
+seeds, stopped after 80 s, one missed a target with early deadlines and four with both. It was removed.

@@ -53,10 +53,5 @@ before the disconnection.
 The targets of 0.5 s and 2 s were first checked as failures. Between 0.1% and 0.7% of single-fault seeds
 missed them, depending on the version, mostly by under 0.3 s. The kills that were examined were waiting
 for one large frame, which a relay may send only at the reserved rate. The promise of 3 s is still a
-failure; a missed target is now printed as a note.
-
-## Open
-
-One seed in a sweep of 20,000 logged an admission whose backup exceeded a relay's egress limit by 0.5%,
-in a run with two controller takeovers. Its cause is unknown. It did not recur in about 16,000 further
-seeds.
+failure. A missed target is counted and printed. [A review](relaxed-tests.md) found another cause. That
+review also covers one seed of 20,000 in which an admission exceeded the backup spare by 0.5%.

@@ -155,7 +155,7 @@ class PlayChecker {
   }
 
   void HandleConnection(const ViewerEvent& event) {
-    connection_ = &event;
+    const ViewerEvent* previous_connection = std::exchange(connection_, &event);
     const auto uses_relay = [&](const AuditedState& state) { return state.relay == event.detail; };
     if (!HasState(event.time - kFailoverBound, event.time, uses_relay)) {
       AddViolation(
@@ -173,7 +173,7 @@ class PlayChecker {
       ++report_.failover_count;
       CheckFailoverDelay(*failure, event.time);
     } else if (disconnection_time_) {
-      RecordOriginInterruption(*disconnection_time_, event.time);
+      RecordOriginInterruption(previous_connection->time, *disconnection_time_, event.time);
     }
     disconnection_time_.reset();
   }
@@ -191,12 +191,14 @@ class PlayChecker {
 
   // A viewer whom an origin's failure leaves without bytes reconnects, as after a relay's. One that
   // the controller has moved finds its plan already logged, under another cause.
-  void RecordOriginInterruption(Duration disconnection_time, Duration time) {
+  void RecordOriginInterruption(Duration connection_time, Duration disconnection_time,
+                                Duration time) {
     const NodeFailure* failure = FindExcusingFailure(disconnection_time, disconnection_time);
     const auto is_recovery = [](const AuditedState& state) {
       return state.cause == pb::CAUSE_RELAY_FAILOVER || state.cause == pb::CAUSE_RECONNECT;
     };
-    if (failure != nullptr && FindConfigEntry(history_.cluster.origins, "origin", failure->node) &&
+    if (failure != nullptr && failure->start > connection_time &&
+        FindConfigEntry(history_.cluster.origins, "origin", failure->node) &&
         HasState(disconnection_time, time, is_recovery)) {
       CheckFailoverDelay(*failure, time);
     }

@@ -83,20 +83,34 @@ def check_frame_content(record):
             rendition = frame.rendition
 
 
+def is_within_failover(record, viewer, time):
+    path_nodes = {change["reservation"].get(role) for _, change in list_changes(viewer)
+                  for role in ("relay", "origin")}
+    return any(node in path_nodes and earliest <= time <= latest + FAILOVER_BOUND
+               for node, earliest, latest in record.failures)
+
+
 def check_deadlines(record):
-    """P4: each frame arrives by its decode time, or within 3 s of a failure on its path."""
+    """P4: playback stalls only within 3 s of a failure on its path.
+
+    A relay that restarts the playout clock at a failover stalls the viewer by the difference.
+    """
     for viewer, playback in record.list_playbacks():
-        if not playback.first_response:
+        if not playback.responses:
             continue
-        start = playback.first_response.reply_time + playback.stream["startup_delay_ms"] / 1000
-        path_nodes = {change["reservation"].get(role) for _, change in list_changes(viewer)
-                      for role in ("relay", "origin")}
+        first_response, *reconnections = playback.responses
+        start = first_response.reply_time + playback.stream["startup_delay_ms"] / 1000
         arrival_times = [frame.arrival_time for frame in playback.frames] + [playback.end_time]
         for index, time in enumerate(arrival_times):
+            while reconnections and reconnections[0].reply_time <= time:
+                response = reconnections.pop(0)
+                relay_start = (response.request_time + playback.stream["position_s"]
+                               - int(response.headers["wavelength-clock-us"]) / 1e6)
+                position = min(index / FRAME_RATE, response.request_time - start)
+                if is_within_failover(record, viewer, relay_start + position):
+                    start = max(start, relay_start)
             lateness = time - start - index / FRAME_RATE
-            if lateness > 0 and not any(
-                    node in path_nodes and earliest <= time <= latest + FAILOVER_BOUND
-                    for node, earliest, latest in record.failures):
+            if lateness > 0 and not is_within_failover(record, viewer, time):
                 yield f"P4: frame {index} of {playback.stream['id']} was {lateness:.3f} s late"
                 break
             start += max(lateness, 0)  # A stall delays the later frames' decode times.
@@ -107,7 +121,7 @@ def check_buffer_levels(record):
     for viewer, playback in record.list_playbacks():
         offsets = [0, *itertools.accumulate(frame.size for frame in playback.frames)]
         for count, frame in enumerate(playback.frames, 1):
-            clock = (frame.arrival_time - playback.first_response.request_time
+            clock = (frame.arrival_time - playback.responses[0].request_time
                      - playback.stream["startup_delay_ms"] / 1000)
             level = offsets[count] - offsets[min(max(int(clock * FRAME_RATE + 1), 0), count)]
             if level > viewer.request["buffer_bytes"]:

@@ -49,7 +49,7 @@ class Frame:
 class Playback:
     """The bytes that follow one play or seek."""
     stream: dict
-    first_response: Exchange = None
+    responses: list = field(default_factory=list)  # Of relays.
     end_time: float = None
     frames: list = field(default_factory=list)
     received_size: int = 0
@@ -202,7 +202,7 @@ class Viewer:
             self.exchanges.append(response)
             if response.status not in (200, 206):
                 return
-            playback.first_response = playback.first_response or response
+            playback.responses.append(response)
             async for data in body_parts:
                 playback.add_bytes(data, urlsplit(url).netloc)
                 if not timeout.expired():

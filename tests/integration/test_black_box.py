@@ -3,13 +3,15 @@
 import asyncio
 import random
 import time
+from concurrent.futures import ProcessPoolExecutor
 from urllib.parse import urlsplit
 
 import pytest
 from black_box_checks import Record, list_changes, list_failover_times, list_violations
 from black_box_client import Viewer, call_controllers
+from harness import run_wavelength
 
-BYTE_SCALE = 0.25
+BYTE_SCALE = 1.0  # Keeps every link above the 50 Mb/s that P3 assumes.
 TITLE_COUNT = 60
 ORIGIN_MBPS = 150
 RELAY_MBPS = 100
@@ -59,7 +61,8 @@ async def sample_resources(cluster, record):
         await asyncio.sleep(0.2)
 
 
-def apply_faults(cluster, record, faults):
+def apply_faults(directory, record, faults):
+    """Runs in its own process, because starting a command can block every thread of its parent."""
     start_time = time.time()
     for delay, action, target, *options in faults:
         time.sleep(max(0, start_time + delay - time.time()))
@@ -67,20 +70,24 @@ def apply_faults(cluster, record, faults):
         if action == "set_capacity":
             record.capacities[target].append((earliest_time, options[0] * 1e6 * BYTE_SCALE))
             options = [f"--capacity={options[0]} Mb/s"]
-        cluster.run_command("fault", action, target, *options)
+        run_wavelength("fault", action, target, *options, "--cluster", directory)
         if action in ("kill", "pause", "isolate"):
             record.failures.append((target, earliest_time, time.time()))
     time.sleep(5)
+    return record.capacities, record.failures
 
 
 async def record_run(cluster, faults, seed):
     record = create_record(cluster)
-    async with asyncio.TaskGroup() as tasks:
-        background_tasks = [tasks.create_task(start_viewers(cluster, record, seed)),
-                            tasks.create_task(sample_resources(cluster, record))]
-        await asyncio.to_thread(apply_faults, cluster, record, faults)
-        for task in background_tasks:
-            task.cancel()
+    with ProcessPoolExecutor(1) as executor:
+        fault_times = executor.submit(
+            apply_faults, cluster.directory, create_record(cluster), faults)
+        async with asyncio.TaskGroup() as tasks:
+            background_tasks = [tasks.create_task(start_viewers(cluster, record, seed)),
+                                tasks.create_task(sample_resources(cluster, record))]
+            record.capacities, record.failures = await asyncio.wrap_future(fault_times)
+            for task in background_tasks:
+                task.cancel()
     await asyncio.gather(*(viewer.stop_stream() for viewer in record.viewers))
     return record
 

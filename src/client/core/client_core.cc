@@ -17,6 +17,9 @@ constexpr Duration kLongPollDuration = 2s;
 constexpr Duration kFinalLongPollDuration = 500ms;
 // The client's clock leads the relay's by up to the round trip, at the expense of the guard time.
 constexpr Duration kMaxClockUncertainty = 300ms;
+// A controller sends a viewer back to a silent relay once, if congestion may explain the silence. A
+// second full silence timeout would exceed the failover bound.
+constexpr Duration kReturnConnectTimeout = 400ms;
 
 // A long startup runs at the floor rate, and a new plan shortens it if capacity has become free.
 constexpr Duration kStartupReplanInterval = 3s;
@@ -94,8 +97,8 @@ void ClientCore::HandleReply(CallAttempt attempt, const StreamReply& reply, Inst
     return BeginCall(StreamCallKind::kHeartbeat, now, kViewerHeartbeatInterval);
   }
   if (std::exchange(is_suspended_, false)) ReportEvent(kUnsuspended, now);
-  has_relay_failed_ = false;
   if (phase_ == Phase::kLocating) return Connect(reply, now);
+  has_relay_failed_ = false;
   stream_ = reply;
   if (is_undecided()) return HandleDecision(now);
   seek_position_.reset();
@@ -103,9 +106,12 @@ void ClientCore::HandleReply(CallAttempt attempt, const StreamReply& reply, Inst
 }
 
 void ClientCore::Connect(const StreamReply& location, Instant now) {
+  const bool returns_to_failed_relay = std::exchange(has_relay_failed_, false) &&
+                                       location.relay == stream_->relay && reconnect_count_ == 1;
   stream_->relay = location.relay;
   EnterPhase(Phase::kConnecting, now);
-  silence_deadline_ = now + kRelaySilenceTimeout;
+  silence_deadline_ =
+      now + (returns_to_failed_relay ? kReturnConnectTimeout : kRelaySilenceTimeout);
   effects_.OpenMedia(location, buffer().received_offset());
 }
 

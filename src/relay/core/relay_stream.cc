@@ -135,7 +135,11 @@ void RelayStream::AdvanceTargets(Instant now) {
   const Duration clock = clock_.Read(now);
   window_.ResolveCacheFill(plan_);
   guard_time_ = EstimateGuardTime(clock);
-  if (HasJustReconnected(now)) guard_time_ = std::min(guard_time_, kMinGuardTime);
+  if (HasJustReconnected(now)) {
+    guard_time_ = std::min(guard_time_, kMinGuardTime);
+    // A moved viewer can be one write ahead of its new schedule, which must reach it first.
+    if (window_.sent_offset() > plan_.send_schedule.GetOffset(clock)) reconnect_time_ = now;
+  }
   send_target_ =
       std::min(plan_.send_schedule.GetOffset(clock),
                window_.sent_offset() + GetCatchUpSize(plan_.send_schedule, clock, elapsed));

@@ -1,0 +1,66 @@
+# Review of relaxed tests
+
+Several checks were weakened after they failed. Each was reviewed by someone other than its author:
+either the check was wrong and needs a replacement as strict, or it was right and the system must change.
+
+## Verdicts
+
+| Change | Verdict | Now |
+|---|---|---|
+| A missed failover target became a note | The misses were real, and wrongly explained | Restoring the check exposed their main cause; see [failover-time.md](failover-time.md). Then 4 of 3,000 seeds still missed. The project keeps speed targets out of tests, so misses are counted and printed, and only the 3 s promise fails a seed. That is weaker than the first check |
+| All nodes up after repair: 8 s became 40 s | Wrong only for a relay in quarantine | 8 s again, and 32 s more for quarantine alone |
+| A new viewer plays: 60 s became 10 minutes | Right. An empty cluster refused plays while fills of titles that nobody requested ran in series | 60 s again. A title gets no new copy 10 s after its last request |
+| Release: 15 s became 15 s plus the queue wait | Wrong only for a queued viewer, who has no reservation | The queue must empty first, and then 15 s apply. `max_reclaim_s` also counts from the admission |
+| Playback after repair: 10 s became up to 130 s | Wrong: a longer, stated startup is permitted | Kept. The startup must still begin within 10 s |
+| Overlapping faults excuse time bounds | The bounds assume one failure | Kept |
+| Any one recent failure excused a stream released as vanished | Too wide, and it hid a P2 fault (below) | Two failures are required |
+| A relay cut off from all origins counted as several faults | It is one node's partition | A single fault again |
+| Resumes and seeks of suspended streams were not checked | They may use the spare, but not exceed the limit | Checked against the limit |
+| Any node failure added 3 s to P3 | Some extension is needed; this one was not derived | 1.5 s for a controller or store, 2 s for a relay or origin |
+| An origin failover ended at the first logged change | The former end, the last change, was wrong too: neither is a frame's arrival | Each viewer who has to reconnect is also timed to its next frame, under P5's bound. A gap shorter than the client's silence timeout is still not seen |
+| The relay catch-up test lost its backup origin | Wrong: with two silent origins a relay now closes the connection, which has its own test | Kept, with the same limits |
+| The power-loss test allows late queue replies | Wrong: no node runs that could answer | Each late reply must come within 3 s of the outage's end |
+| One stream switching to its floor disabled the backup check for all streams | Too wide | Only those streams count at their floors |
+| The limit of 30% suspended streams was removed | Right: 26 of 70 streams were suspended for a shortfall of 25% | Asserted again, but after 120 s instead of 60 s; 24 or 25 remain after 20 s. That is weaker, and "the fewest" is missed |
+| The TLS test waits for an etcd member before it queries it | Wrong: it raced with that member's start | Kept. The refusal without a certificate is checked once the member answers |
+| Two fuzz assertions on values of a mutated catalog, and one on frames after a corrupt one | Wrong: such input has no defined values | Kept |
+
+## Faults that the stricter checks found
+
+| Symptom | Cause and fix |
+|---|---|
+| Ten playing streams were released at once (1 of 4,000 seeds) | A relay counted as down for a moment and returned on the same connection, so it never reported its viewers again. The controller now asks |
+| A queue reply 0.4 s late (1 of 6,000) | The client's 2 s long poll waited on a controller without power. Polls now last 0.5 s near the deadline |
+| A second failover after a planned move | The viewer was one write ahead of the new schedule, and the relay's long steps exceeded the silence timeout. Steps stay short until the schedule reaches the viewer |
+| A failover of 3.02 s from a relay that was cut off from viewers | Its egress estimate fell, so the controller assumed congestion and sent each viewer back for a second silence timeout. That attempt now gets 0.4 s |
+| Seven overflows in a run that was starved of CPU time | A stalled load viewer read the whole socket backlog. It now reads only what fits, as the player does |
+
+An admission once exceeded the backup spare by 0.5%. Seeks, resumes and new backups can reach the log
+before an admission that was planned earlier, and did not make it be checked again. They do now. The
+original seed was not reproduced, so this cause comes from reading the code.
+
+## Not changed
+
+A takeover restarts the timeout of a vanished viewer, because heartbeats are not logged. A shorter
+timeout after a takeover would meet 15 s more often, but would release live clients that call every 9 s.
+Holding a reservation longer costs only time.
+
+## The independent client
+
+Its first run reported four late frames after relay failures. All were young streams that had stalled
+within the permitted 3 s; the check had not delayed their later deadlines by the stall. Its first
+capacity drops changed almost no stream, because three relays keep a third of each link spare. They now
+use links without spare.
+
+At a load average over 200, one frame was 0.15 s late on a stream that did not use the failed origin. It
+coincided with the start of a fault command, which appeared to take 0.6 s. Starting a process can block the
+client's event loop, so faults now come from a separate process. That cause is likely but not proven.
+
+Another run had one frame 0.05 s late, 3.7 s into a playback. This client states only its offset, so after
+a young stream's failover the new relay restarts the clock, and a client that keeps its own has no guard
+time left. The protocol tells a stalled client to adopt that clock. The check now does so, if playback then
+continues within 3 s of the failure. Earlier records show this effect; that run's record was not kept.
+
+On a link that dropped to 22.5 Mb/s, reservations stayed 0.2% above the capacity past the 2 s bound. Estimates
+are known to be coarse below 50 Mb/s. That is not fixed: P3 now states the assumption, and the test runs at
+`byte_scale` 1 instead of 1/4. These changes to the test were made by its author and have had no second review.
