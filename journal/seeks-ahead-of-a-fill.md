@@ -40,6 +40,13 @@ for each user of an unfinished copy.
 The choice costs 4% of the viewers at 60 s, and 21% if an unpinned premiere starts on loaded origins.
 Seeks have priority over new requests, so we accept that. A title that was pinned in time pays nothing.
 
+## Result
+
+The longest startup is sensitive to small changes: with the final code, `plan` gives 6.7 s and 17.7 s.
+One run of `bench` (`byte_scale` 1/16, a shared machine) had 11,582 top-rendition viewers, no violation,
+and failovers of at most 0.31 s. Seeks took 0.81 s at the median, but **16 s at p99**, against a target
+of 1 s. Why `bench` is worse than `plan` has not been established.
+
 ## Other faults found by reading
 
 - After a switch, a relay read the frames before the keyframe from the origin, unreserved. It now
