@@ -81,7 +81,8 @@ void CollectPlaybackLatencies(const History& history, HistoryReport& report) {
     if (event.kind == kAdmitted) is_slow = event.value != 0;
     if (is_slow) return;
     if (StopsPlayout(event.kind)) abandon_pending(event.time);
-    if (StartsPlayout(event.kind)) pending = nullptr;
+    // A viewer may seek before its play is refused, and then has no playback to wait for.
+    if (StartsPlayout(event.kind) || event.kind == kRefused) pending = nullptr;
     if (event.kind == kAdmitted || event.kind == kSeekStarted) pending = &event;
     if (event.kind == kStarted) report.startup_latencies.push_back(event.latency);
     if (event.kind == kSeekCompleted) report.seek_latencies.push_back(event.latency);

@@ -141,6 +141,14 @@ TEST_F(ViewerCheckerTest, RequiresAnAnswerWithinTheStatedWait) {
   EXPECT_EQ(json.at("decision_p99_ms"), 12.0);
 }
 
+TEST_F(ViewerCheckerTest, IgnoresTheSeekOfAViewerThatIsThenRefused) {
+  viewer = 2;
+  AddEvent(5s, kSeekStarted);
+  AddEvent(5100ms, kRefused, 0, "no_capacity");
+  EXPECT_THAT(CountViolations(), IsEmpty());
+  EXPECT_THAT(report.seek_latencies, IsEmpty());
+}
+
 TEST_F(ViewerCheckerTest, CountsAStartupThatNeverCompletes) {
   viewer = 2;
   LogStream(49s, 2, 1_Mbps);
