@@ -1,0 +1,80 @@
+# The evening peak on one machine
+
+**Problem.** `evening_peak.toml` should carry 200,000 viewers at `byte_scale` 1/16 on 32 cores. A first
+ramp used 21 cores in relays, origins and viewers at about 50,000. The cost of a viewer was halved, and
+the target is still missed. Each figure below is from one run on a 32-core EPYC virtual machine, with
+2,000 titles unless stated.
+
+## Roofline
+
+200,000 viewers receive 2.8 GB/s, which is copied four times: 11 GB/s, or about one core of `memcpy`.
+So messages set the limit. Decision latency rises steeply above about 22 busy cores. With 4 for the
+control plane, that leaves 90 µs for each viewer-second. A prototype on loopback needed 45 µs at one
+write a second and 60 µs at two, without shapers, probes or starts. The system needed 435 µs.
+
+## Changes
+
+The slice has 30 relays, 40 origins, 19,000 viewers and 200 plays a second. The machine was busy with
+other work, so the counts are firmer than the cores. Rows are cumulative. The changes within a row
+were not measured separately.
+
+| Change | Writes; reads for each stream-second | Relay packets sent a second | Relay, origin, viewer cores | µs for each viewer-second |
+|---|---|---|---|---|
+| None | 2.32; 2.29 | 115,000 | 4.71, 2.29, 1.21 | 435 |
+| Extend reads by half of the guard time; poll viewers' sockets every 4 ms; run viewers in the router's namespace | 2.27; 0.72 | 103,000 | 3.09, 1.16, 0.76 | 265 |
+| Write every 960 ms, and within a third of the guard time instead of a quarter; `initcwnd 32` | 1.37; 0.77 | 58,000 | 2.26, 1.02, 0.53 | 205 |
+
+We had assumed that reads were already merged. They were not: the planner keeps only a 0.5 s lead, so
+every write had its own round trip to the origin. A longer reserved lead was not built, because it
+takes 22 s to reach 2 s and is charged to the relay's buffer at the startup rate. Reading ahead stays
+within the reserved buffer, and stops once an origin has owed a reply for 100 ms.
+
+The remaining profile is flat. No function has over 6% of a relay worker's time, and single hash table
+lookups are among the largest, which suggests cache and TLB misses.
+
+Larger writes exposed a bug. After a partial write, the next write stopped at the end of the HTTP
+chunk, which the core mistook for a full socket. A run at `byte_scale` 1 had 72 stalls, and a second
+run showed that they recur at the same frames. The simulation could not reproduce them, because it has
+no HTTP framing.
+
+## Results at `byte_scale` 1/16
+
+| Relays, origins | Faults | Fewest playing | Peak busy cores (most stolen by the host) | Violations | Decision p99, p99.9 ms outside a takeover | Startup p99 ms |
+|---|---|---|---|---|---|---|
+| 75, 13 | 4 | 47,418 | 15.7 (0.1) | 0 | 29, 202 | 823 |
+| 112, 20: `reduced_peak.toml` | 4 | 75,167 | 23.3 (0.1) | 0 | 43, 286 | 837 |
+| 120, 26, with the same requests and a later build | 4 | 75,075 | 27.5 (3.3) | 3,563 | 1,910, 3,148 | 6,437 |
+| 300, 40: the first 100 s of `evening_peak.toml` | 0 | 87,726 at 55 s | 27.7 (1.0) | 78 | 631, 952 | 2,563 |
+| The first 40 s of it | 0 | 42,507 | 28.6 (6.5) | 14,765 | 5,013, 7,374 | 8,960 |
+
+In the first two rows, decision p99 was 12 to 24 ms until the origin links were full. The full
+topology uses 13.6 cores in its first 10 s, so starts and the nodes' fixed costs matter as much as
+steady streams. By extrapolation, 200,000 viewers need 45 to 50 busy cores.
+
+With this churn a 10 Gb/s origin was full at about 3,800 viewers, so 40 origins would probably not
+admit 200,000 on any machine.
+
+## Results at `byte_scale` 1
+
+No run passed. About 21,000 viewers used 24.5 cores, and had the 72 stalls above. Every run aimed at
+25,000 (`full_bit_rate.toml`) saturated the machine and had tens of thousands of stalls. In a profile,
+the kernel's zeroing of socket pages took 17% of the relay workers' time and 31% of the origin workers',
+and timer interrupts, in which the shapers release packets, took 22% of both.
+
+| Tried | Result |
+|---|---|
+| A 100 s ramp with a fifth of the churn | Saturated at 70 s; 31,189 violations |
+| `unsafe_local_zero_copy` | Saturated as well, and 73 frames were corrupt because viewers read late. Removed |
+| Pinning each data node to two CPUs, at `byte_scale` 1/16 | Worse, but the host stole up to 9 cores, so it is inconclusive |
+
+## Open: overload sustains itself
+
+When all relays are short of CPU, their viewers time out and fail over to relays that are equally slow.
+Each failover discards a relay's buffer and restarts with short steps. One run had 108,864 relay
+failovers for 33,720 admissions. Admission counts links and buffers, but not CPU time.
+
+## The checker
+
+A profile put much of its time in iterating a `std::map` of failure loads, which is now a flat map. It
+checked 270,000 stream records in 3.5 s on a quiet machine. The earlier 20 s for 135,000 was on a busy
+one, so the two are not comparable.
