@@ -24,12 +24,16 @@ releases stale streams before new ones are admitted.
 ## Result
 
 `bench-control`, one shard, 750 relays and 400 origins (emulated), 3,000 titles of 6 minutes,
-`byte_scale` 1/16, on a shared machine. 20,000 plays a second were offered, twice what it admitted.
+`byte_scale` 1/16, on a shared machine. 20,000 plays a second were offered, more than it admitted.
 
 | Version | Streams | Longest delay of a play | `no_backup` | Lost |
 |---|---|---|---|---|
 | Before | 890,000 | 2.8 s | 1,482 | not recorded |
 | After | about 1,030,000 | 2.1 s | 0 | 0 |
+| + at most 1,024 waiting calls between two flushes | about 1,100,000 | 1.7 s | 0 | 0 |
+
+Each row is one run. The last had more of the machine (it admitted 16,000 plays a second before the
+kill, against 10,000), so part of its gain is not the change's.
 
 ## Four shards
 
