@@ -10,6 +10,8 @@ namespace {
 
 constexpr Duration kPollInterval = 100ms;
 constexpr Duration kPageTimeout = 1s;
+// A smaller difference may be a preemption between the readings of the two clocks.
+constexpr Duration kMinWallClockStep = 100ms;
 
 std::vector<Duration> ListClockOffsets(const std::vector<Fault>& faults) {
   std::vector<Duration> offsets;
@@ -64,6 +66,7 @@ Status AuditCollector::ReadNewBatches(const std::string& url, GapPolicy gap_poli
     const Result<HttpResponse> response =
         client_.SendBlocking(url, request, {.timeout = kPageTimeout});
     if (!response || !CheckHttpStatus(*response)) return {};
+    RecordWallClockStep();
     WL_RETURN_IF_ERROR(AppendPage(response->body, gap_policy));
     if (GetLastSequence() == last_sequence || batches_.back().time > start_time) return {};
   }
@@ -90,6 +93,13 @@ Status AuditCollector::AppendPage(std::string_view page, GapPolicy gap_policy) {
     batches_.push_back({ComputeUnixTime(*batch), batch});
   }
   return WriteAll(output_.get(), page.substr(0, accepted_size));
+}
+
+void AuditCollector::RecordWallClockStep() {
+  const Duration step = ReadUnixTime() - (ReadClock() - unix_epoch_);
+  if (abs(step - wall_clock_step_) < kMinWallClockStep) return;
+  wall_clock_step_ = step;
+  clock_offsets_.push_back(step);
 }
 
 // The right offset gives the time that agrees best with the ledger time since the previous batch.

@@ -15,7 +15,7 @@ namespace wavelength {
 class AuditCollector {
  public:
   // Writes the length-delimited batches to shard-N.binpb in `history_directory`. The batches' times
-  // are corrected for the clock jumps among `faults`.
+  // are corrected for the clock jumps among `faults`, and for steps of this machine's wall clock.
   AuditCollector(ClusterAccess controllers, uint32_t shard, const std::vector<Fault>& faults,
                  const std::filesystem::path& history_directory);
   ~AuditCollector() { is_finishing_ = true; }
@@ -30,11 +30,14 @@ class AuditCollector {
   Status ReadNewBatches(const std::string& url, GapPolicy gap_policy);
   Status AppendPage(std::string_view page, GapPolicy gap_policy);
   uint64_t GetLastSequence() const;
+  void RecordWallClockStep();
   Duration ComputeUnixTime(const pb::LogBatch& batch) const;
 
   ClusterAccess controllers_;
   uint32_t shard_;
   std::vector<Duration> clock_offsets_;
+  const Instant unix_epoch_ = ReadClock() - ReadUnixTime();  // Before any step.
+  Duration wall_clock_step_{};
   HttpClient client_;
   FileDescriptor output_;
   std::vector<TimedBatch> batches_;  // Timed from the Unix epoch.
