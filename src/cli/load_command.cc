@@ -10,6 +10,7 @@ struct LoadArguments {
   std::string scenario_file;
   ClusterOptions cluster;
   std::optional<int64_t> start_unix_us;
+  std::optional<int64_t> start_monotonic_us;
   LoadOptions load;
 };
 
@@ -25,6 +26,8 @@ Status ExecuteLoad(LoadArguments& arguments) {
   const Duration unix_time = ReadUnixTime();
   load.start_time =
       ReadClock() + (arguments.start_unix_us ? Duration(*arguments.start_unix_us) - unix_time : 1s);
+  if (arguments.start_monotonic_us)
+    load.start_time = Instant(Duration(*arguments.start_monotonic_us));
   return RunLoad(load);
 }
 
@@ -47,6 +50,10 @@ CommandAction ConfigureLoad(CLI::App& command) {
       ->check(CLI::NonNegativeNumber);
   command.add_option("--start-unix-us", arguments->start_unix_us,
                      "Time 0 of the scenario, in microseconds since 1970 (default: in 1 s)");
+  command
+      .add_option("--start-monotonic-us", arguments->start_monotonic_us,
+                  "The same on this machine's monotonic clock")
+      ->excludes("--start-unix-us");
   return [arguments] { return ExecuteLoad(*arguments); };
 }
 

@@ -10,8 +10,6 @@ namespace {
 
 constexpr Duration kPollInterval = 100ms;
 constexpr Duration kPageTimeout = 1s;
-// A smaller difference may be a preemption between the readings of the two clocks.
-constexpr Duration kMinWallClockStep = 100ms;
 
 std::vector<Duration> ListClockOffsets(const std::vector<Fault>& faults) {
   std::vector<Duration> offsets;
@@ -65,8 +63,8 @@ Status AuditCollector::ReadNewBatches(const std::string& url, GapPolicy gap_poli
     AddBearerToken(request, controllers_.operator_token);
     const Result<HttpResponse> response =
         client_.SendBlocking(url, request, {.timeout = kPageTimeout});
+    SampleWallClock();
     if (!response || !CheckHttpStatus(*response)) return {};
-    RecordWallClockStep();
     WL_RETURN_IF_ERROR(AppendPage(response->body, gap_policy));
     if (GetLastSequence() == last_sequence || batches_.back().time > start_time) return {};
   }
@@ -95,23 +93,34 @@ Status AuditCollector::AppendPage(std::string_view page, GapPolicy gap_policy) {
   return WriteAll(output_.get(), page.substr(0, accepted_size));
 }
 
-void AuditCollector::RecordWallClockStep() {
-  const Duration step = ReadUnixTime() - (ReadClock() - unix_epoch_);
-  if (abs(step - wall_clock_step_) < kMinWallClockStep) return;
-  wall_clock_step_ = step;
-  clock_offsets_.push_back(step);
+void AuditCollector::SampleWallClock() {
+  const Instant start_time = ReadClock();
+  const Duration unix_time = ReadUnixTime();
+  const bool was_preempted = ReadClock() - start_time > 100us;
+  if (!was_preempted) wall_clock_errors_[unix_time] = unix_time - (start_time - unix_epoch_);
+}
+
+Duration AuditCollector::RemoveWallClockError(Duration unix_time) const {
+  auto nearest = wall_clock_errors_.lower_bound(unix_time);
+  if (nearest == wall_clock_errors_.begin()) return unix_time;
+  const auto previous = std::prev(nearest);
+  if (nearest == wall_clock_errors_.end() ||
+      unix_time - previous->first < nearest->first - unix_time) {
+    nearest = previous;
+  }
+  return unix_time - nearest->second;
 }
 
 // The right offset gives the time that agrees best with the ledger time since the previous batch.
 Duration AuditCollector::ComputeUnixTime(const pb::LogBatch& batch) const {
   const Duration leader_time(batch.unix_time_us());
-  if (batches_.empty()) return leader_time;
+  Duration best_time = RemoveWallClockError(leader_time);
+  if (batches_.empty()) return best_time;
   const TimedBatch& previous = batches_.back();
   const Duration expected_time =
       previous.time + Duration(batch.ledger_time_us() - previous.batch->ledger_time_us());
-  Duration best_time = leader_time;
   for (const Duration offset : clock_offsets_) {
-    const Duration time = leader_time - offset;
+    const Duration time = RemoveWallClockError(leader_time - offset);
     if (abs(time - expected_time) < abs(best_time - expected_time)) best_time = time;
   }
   return best_time;

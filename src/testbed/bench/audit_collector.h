@@ -3,6 +3,7 @@
 #include <atomic>
 #include <filesystem>
 #include <future>
+#include <map>
 
 #include "checker/history.h"
 #include "net/cluster_client.h"
@@ -15,7 +16,8 @@ namespace wavelength {
 class AuditCollector {
  public:
   // Writes the length-delimited batches to shard-N.binpb in `history_directory`. The batches' times
-  // are corrected for the clock jumps among `faults`, and for steps of this machine's wall clock.
+  // are corrected for the clock jumps among `faults`, and for drift and steps of this machine's
+  // wall clock.
   AuditCollector(ClusterAccess controllers, uint32_t shard, const std::vector<Fault>& faults,
                  const std::filesystem::path& history_directory);
   ~AuditCollector() { is_finishing_ = true; }
@@ -30,14 +32,16 @@ class AuditCollector {
   Status ReadNewBatches(const std::string& url, GapPolicy gap_policy);
   Status AppendPage(std::string_view page, GapPolicy gap_policy);
   uint64_t GetLastSequence() const;
-  void RecordWallClockStep();
+  void SampleWallClock();
+  Duration RemoveWallClockError(Duration unix_time) const;
   Duration ComputeUnixTime(const pb::LogBatch& batch) const;
 
   ClusterAccess controllers_;
   uint32_t shard_;
   std::vector<Duration> clock_offsets_;
-  const Instant unix_epoch_ = ReadClock() - ReadUnixTime();  // Before any step.
-  Duration wall_clock_step_{};
+  const Instant unix_epoch_ = ReadClock() - ReadUnixTime();
+  // By wall-clock reading: what that clock had gained on the monotonic one since construction.
+  std::map<Duration, Duration> wall_clock_errors_;
   HttpClient client_;
   FileDescriptor output_;
   std::vector<TimedBatch> batches_;  // Timed from the Unix epoch.

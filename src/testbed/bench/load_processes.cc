@@ -50,7 +50,7 @@ Result<LoadProcesses> LoadProcesses::Start(const LocalCluster& cluster,
                                            LoadProcessOptions options) {
   std::vector<std::string> common_arguments = {
       "load", options.scenario_file, fmt::format("--part-count={}", options.process_count),
-      fmt::format("--start-unix-us={}", options.start_unix_time.count())};
+      fmt::format("--start-monotonic-us={}", options.start_time.time_since_epoch().count())};
   for (const ControllerConfig& controller : cluster.config().controllers) {
     common_arguments.push_back("--url=" + cluster.config().GetPublicUrl(controller));
   }

@@ -19,7 +19,7 @@ Status AppendViewerEvents(const std::filesystem::path& file, std::vector<ViewerE
 struct LoadProcessOptions {
   std::filesystem::path scenario_file;
   int process_count = 1;  // The cluster's network must have as many viewer hosts.
-  Duration start_unix_time{};
+  Instant start_time;
   std::filesystem::path history_directory;
   std::filesystem::path log_directory;
 };

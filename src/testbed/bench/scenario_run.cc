@@ -136,7 +136,8 @@ Result<ScenarioRecord> RecordRun(const Scenario& scenario, LocalCluster& cluster
 
   const Duration start_delay = EstimateLoadStartDelay(scenario);
   const Instant start_time = ReadClock() + start_delay;
-  load_options.start_unix_time = ReadUnixTime() + start_delay;
+  const Duration start_unix_time = ReadUnixTime() + start_delay;
+  load_options.start_time = start_time;
   WL_ASSIGN_OR_RETURN(LoadProcesses load, LoadProcesses::Start(cluster, load_options));
   spdlog::info("Running {} nodes and {} load processes for {} s", cluster.nodes().size(),
                load_options.process_count, ToSeconds(scenario.duration));
@@ -147,7 +148,7 @@ Result<ScenarioRecord> RecordRun(const Scenario& scenario, LocalCluster& cluster
   WL_ASSIGN_OR_RETURN(record.history.viewer_events, load.CollectEvents());
   for (AuditCollector& collector : collectors) {
     WL_ASSIGN_OR_RETURN(record.history.shard_logs.emplace_back(),
-                        collector.FinishCollecting(load_options.start_unix_time));
+                        collector.FinishCollecting(start_unix_time));
   }
   return record;
 }
