@@ -61,6 +61,9 @@ The three streams had started or sought under 3 s before the fault, and so had l
 **A queue timeout answered 0.39 s and 0.21 s after the stated wait.** Each deadline fell within 2 s
 after a controller fault.
 
+Since these runs, a client waits only 0.4 s for a relay to which it is sent back, and polls every 0.5 s
+near its queue deadline. The soak was not repeated with these changes.
+
 ## A wrong figure
 
 The 15-minute run reported a p99.9 seek time of 498 s. A viewer that sought before its play was
