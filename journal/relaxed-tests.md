@@ -19,7 +19,7 @@ either the check was wrong and needs a replacement as strict, or it was right an
 | Any node failure added 3 s to P3 | Some extension is needed; this one was not derived | 1.5 s for a controller or store, 2 s for a relay or origin |
 | An origin failover ended at the first logged change | The former end, the last change, was wrong too: neither is a frame's arrival | Each viewer who has to reconnect is also timed to its next frame, under P5's bound. A gap shorter than the client's silence timeout is still not seen |
 | The relay catch-up test lost its backup origin | Wrong: with two silent origins a relay now closes the connection, which has its own test | Kept, with the same limits |
-| The power-loss test allows late queue replies | Wrong: no node runs that could answer | Each late reply must come within 3 s of the outage's end |
+| The power-loss test allows late queue replies | Wrong: no node runs that could answer | Only a wait that the outage interrupted may be late: by the outage's length, or until 3 s after it. A first replacement allowed only the 3 s and failed, because ledger time stands still while no node runs |
 | One stream switching to its floor disabled the backup check for all streams | Too wide | Only those streams count at their floors |
 | The limit of 30% suspended streams was removed | Right: 26 of 70 streams were suspended for a shortfall of 25% | Asserted again, but after 120 s instead of 60 s; 24 or 25 remain after 20 s. That is weaker, and "the fewest" is missed |
 | The TLS test waits for an etcd member before it queries it | Wrong: it raced with that member's start | Kept. The refusal without a certificate is checked once the member answers |
@@ -64,3 +64,7 @@ continues within 3 s of the failure. Earlier records show this effect; that run'
 On a link that dropped to 22.5 Mb/s, reservations stayed 0.2% above the capacity past the 2 s bound. Estimates
 are known to be coarse below 50 Mb/s. That is not fixed: P3 now states the assumption, and the test runs at
 `byte_scale` 1 instead of 1/4. These changes to the test were made by its author and have had no second review.
+
+The client first used the wall clock. When the virtual machine was suspended, that clock stepped by 20 s and
+every stream seemed 17 s late. It now uses the monotonic clock. `bench` still places log records by wall-clock
+time, so such a step makes it report admissions that were "not in the log".

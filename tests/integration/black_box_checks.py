@@ -165,7 +165,7 @@ def check_decisions(record):
 
 
 def list_changes(viewer):
-    """The (time, event) pairs of the last description of the viewer's stream."""
+    """The (Unix time, event) pairs of the last description of the viewer's stream."""
     histories = [exchange.body["changes"] for exchange in viewer.exchanges
                  if "changes" in (exchange.body or {})]
     return [(datetime.fromisoformat(change["time"]).timestamp(), change)
@@ -178,7 +178,8 @@ def check_changes_are_recorded(record):
         for key, get_value in [("relay", lambda frame: record.node_names[frame.relay_address]),
                                ("rendition", lambda frame: frame.rendition)]:
             for value, (frame, *_) in itertools.groupby(playback.frames, get_value):
-                if not any(time <= frame.arrival_time and change["reservation"].get(key) == value
+                if not any(time <= frame.arrival_unix_time
+                           and change["reservation"].get(key) == value
                            for time, change in list_changes(viewer)):
                     yield f"P7: {playback.stream['id']} has no record of {key} {value}"
 

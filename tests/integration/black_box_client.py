@@ -1,7 +1,7 @@
 """A recording client for the public HTTP API. It shares no code with the product.
 
 It knows only the documented replies, `Range` and the synthetic frame header. It makes no judgement:
-black_box_checks.py examines the records afterwards. All times are Unix seconds.
+black_box_checks.py examines the records afterwards. Times are monotonic seconds.
 """
 
 import asyncio
@@ -36,6 +36,7 @@ class Exchange:
 @dataclass
 class Frame:
     arrival_time: float
+    arrival_unix_time: float  # Only for comparison with the audit record.
     relay_address: str
     size: int
     index: int
@@ -64,7 +65,8 @@ class Playback:
             if len(self.partial_frame) < size:
                 return
             crc = zlib.crc32(self.partial_frame[FRAME_HEADER.size:size])
-            self.frames.append(Frame(time.time(), relay_address, size, *fields, crc))
+            self.frames.append(
+                Frame(time.monotonic(), time.time(), relay_address, size, *fields, crc))
             del self.partial_frame[:size]
 
 
@@ -78,13 +80,13 @@ async def open_exchange(method, url, body=None, headers=None):
         f"{name}: {value}\r\n" for name, value in headers.items())
     reader, writer = await asyncio.open_connection(parts.hostname, parts.port)
     with contextlib.closing(writer):
-        request_time = time.time()
+        request_time = time.monotonic()
         writer.write(head.encode() + b"\r\n" + content)
         status_line, *lines = (await reader.readuntil(b"\r\n\r\n")).decode().strip().split("\r\n")
         fields = {name.lower(): value for name, value in (line.split(": ", 1) for line in lines)}
         status = int(status_line.split()[1])
         async with contextlib.aclosing(read_body(reader, status, fields)) as body_parts:
-            yield Exchange(method, url, request_time, time.time(), status, fields), body_parts
+            yield Exchange(method, url, request_time, time.monotonic(), status, fields), body_parts
 
 
 async def read_body(reader, status, headers):
@@ -194,7 +196,7 @@ class Viewer:
                 with contextlib.suppress(*NETWORK_ERRORS):
                     await self.read_relay(playback, redirect.headers["location"], headers)
         finally:
-            playback.end_time = time.time()
+            playback.end_time = time.monotonic()
 
     async def read_relay(self, playback, url, headers):
         async with (asyncio.timeout(SILENCE_TIMEOUT) as timeout,

@@ -63,16 +63,16 @@ async def sample_resources(cluster, record):
 
 def apply_faults(directory, record, faults):
     """Runs in its own process, because starting a command can block every thread of its parent."""
-    start_time = time.time()
+    start_time = time.monotonic()
     for delay, action, target, *options in faults:
-        time.sleep(max(0, start_time + delay - time.time()))
-        earliest_time = time.time()
+        time.sleep(max(0, start_time + delay - time.monotonic()))
+        earliest_time = time.monotonic()
         if action == "set_capacity":
             record.capacities[target].append((earliest_time, options[0] * 1e6 * BYTE_SCALE))
             options = [f"--capacity={options[0]} Mb/s"]
         run_wavelength("fault", action, target, *options, "--cluster", directory)
         if action in ("kill", "pause", "isolate"):
-            record.failures.append((target, earliest_time, time.time()))
+            record.failures.append((target, earliest_time, time.monotonic()))
     time.sleep(5)
     return record.capacities, record.failures
 

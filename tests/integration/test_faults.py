@@ -71,15 +71,19 @@ def test_power_loss_of_every_node_loses_only_time(run_bench, tmp_path):
     assert report["violation_count"] == sum(report[key] for key in delay_keys)
     assert report["min_playing_count"] > 300
 
-    # A queue reply may be late only because of the outage, and must come soon after it.
+    # Ledger time stands still while no node runs, so the outage extends the waits that it
+    # interrupts. A client's poll of a controller without power takes up to 3 s to time out.
+    outage = report["max_admission_outage_s"]
     deadlines = {}
     for history_file in (tmp_path / "output/history").glob("viewers-*.csv"):
         for row in csv.DictReader(history_file.read_text().splitlines()):
             seconds = int(row["time_us"]) / 1e6
             assert seconds <= deadlines.pop(row["viewer"], seconds), row
             if row["event"] == "queued":
-                deadlines[row["viewer"]] = max(
-                    seconds + int(row["value"]) / 1e6, 8 + report["max_admission_outage_s"] + 3)
+                deadline = seconds + int(row["value"]) / 1e6
+                is_interrupted = seconds < 9
+                deadlines[row["viewer"]] = (
+                    max(deadline, 8 + 3) + outage if is_interrupted else deadline)
     assert min(deadlines.values(), default=25) >= 25
 
 
