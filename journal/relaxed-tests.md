@@ -66,5 +66,4 @@ are known to be coarse below 50 Mb/s. That is not fixed: P3 now states the assum
 `byte_scale` 1 instead of 1/4. These changes to the test were made by its author and have had no second review.
 
 The client first used the wall clock. When the virtual machine was suspended, that clock stepped by 20 s and
-every stream seemed 17 s late. It now uses the monotonic clock. `bench` still places log records by wall-clock
-time, so such a step makes it report admissions that were "not in the log".
+every stream seemed 17 s late. It now uses the monotonic clock.
