@@ -97,6 +97,7 @@ def test_rolling_restart_stalls_nobody(start_cluster, tmp_path):
         return any(node["name"] == name and node["availability"] == "up" for node in nodes)
 
     history_file = tmp_path / "viewers.csv"
+    initial_clock_offset = time.time() - time.monotonic()
     start_option = f"--start-unix-us={int((time.time() + 1) * 1e6)}"
     with subprocess.Popen([EXECUTABLE, "load", cluster.scenario_file, "--cluster",
                            cluster.directory, "--output", history_file, start_option]) as load:
@@ -107,8 +108,10 @@ def test_rolling_restart_stalls_nobody(start_cluster, tmp_path):
             cluster.run_command("drain", name, "--undo")
             wait_until(lambda: is_up(name))
     assert load.returncode == 0
+    # Viewers' events have monotonic times, and the log has wall-clock times.
+    drift_ms = round(abs(time.time() - time.monotonic() - initial_clock_offset) * 1000)
     report = json.loads(cluster.run_command(
         "check", cluster.scenario_file, history_file, start_option, "--output", tmp_path / "output",
-        "--json", check=False).stdout)
+        f"--max-clock-offset-ms={drift_ms}", "--json", check=False).stdout)
     assert report["first_violations"] == []
     assert report["changes_by_cause"]["drain"] > report["admitted_count"] > 200
