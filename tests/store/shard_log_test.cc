@@ -93,11 +93,18 @@ TEST_F(ShardLogTest, FailsOverFromSilentAndDeadMembers) {
 TEST(EtcdMaintainerTest, RecoversFromAnExceededQuota) {
   const TestStore store(1, 4_MiB);
   const EtcdClient etcd(store.GetEndpoints());
-  const EtcdTransaction overwrite{.puts = {{"key", std::string((512_KiB).count(), 'x')}}};
-  ASSERT_TRUE(WaitUntil([&] {
-    return RunBlocking(etcd.Commit(overwrite)).error().message.ends_with("database space exceeded");
-  }));
-  EXPECT_TRUE(WaitUntil([&] { return RunBlocking(etcd.Commit(overwrite)).has_value(); }));
+  // Distinct keys, so that the quota is exceeded even if compaction is faster than the writes.
+  int key_index = 0;
+  const auto put_new_key = [&] {
+    const EtcdTransaction put{
+        .puts = {{fmt::format("key/{}", key_index++), std::string((512_KiB).count(), 'x')}}};
+    return RunBlocking(etcd.Commit(put));
+  };
+  ASSERT_TRUE(WaitUntil(
+      [&] { return put_new_key().error().message.ends_with("database space exceeded"); }));
+  const EtcdTransaction deletion{.deletions = {EtcdKeyRange::FromPrefix("key/")}};
+  ASSERT_TRUE(WaitUntil([&] { return RunBlocking(etcd.Commit(deletion)).has_value(); }));
+  EXPECT_TRUE(WaitUntil([&] { return put_new_key().has_value(); }));
 }
 
 }  // namespace
