@@ -1,5 +1,6 @@
 import contextlib
 import json
+import shutil
 import subprocess
 
 import pytest
@@ -7,6 +8,24 @@ import pytest
 pytest.register_assert_rewrite("harness")
 
 from harness import Cluster, format_toml, run_wavelength  # noqa: E402
+
+
+def remove_write_ahead_logs(directory):
+    """etcd preallocates 128 MB for each member, which would add up to 18 GB for the suite."""
+    for wal_directory in list(directory.glob("**/member/wal")):
+        shutil.rmtree(wal_directory)
+
+
+@pytest.fixture
+def tmp_path(tmp_path):
+    yield tmp_path
+    remove_write_ahead_logs(tmp_path)
+
+
+@pytest.fixture(scope="module", autouse=True)
+def clean_module_directories(tmp_path_factory):
+    yield
+    remove_write_ahead_logs(tmp_path_factory.getbasetemp())
 
 
 @pytest.fixture(scope="session")

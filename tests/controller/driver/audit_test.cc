@@ -6,6 +6,7 @@
 #include "base/file.h"
 #include "controller/driver/audit/audit_recorder.h"
 #include "controller/driver/audit/event_query.h"
+#include "tests/base/wait_until.h"
 
 namespace wavelength {
 namespace {
@@ -163,12 +164,6 @@ class AuditRecorderTest : public AuditArchiveTest {
       if (sequence + 1 == range.end) batch->set_snapshot_start_sequence(sequence);
       recorder.AddBatch(std::move(batch));
     }
-  }
-
-  static bool WaitUntil(const std::function<bool()>& condition) {
-    const Instant deadline = ReadClock() + 30s;
-    while (!condition() && ReadClock() < deadline) std::this_thread::sleep_for(10ms);
-    return condition();
   }
 
   std::atomic<uint64_t> trimmed_sequence = 0;
