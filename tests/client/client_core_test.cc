@@ -124,6 +124,19 @@ TEST_F(ClientCoreTest, FailsOverFromTheNextByteWithoutChangingItsClock) {
   EXPECT_EQ(core.buffer().position(), kRelaySilenceTimeout + 100ms);
 }
 
+TEST_F(ClientCoreTest, AdoptsTheStartupDelayOfAFailoverThatItsBufferCannotCover) {
+  StartPlayback(15);
+  core.HandleMediaData(17_B, {}, 0, now);
+  AdvanceClock(kRelaySilenceTimeout);
+  AcceptConnection(kRelaySilenceTimeout - kStartupDelay);
+  const Duration stall_time = now.time_since_epoch();
+  DeliverFrames(5);
+  AdvanceClock(kStartupDelay);
+  EXPECT_THAT(event_times[kStalled], ElementsAre(stall_time));
+  EXPECT_EQ(event_times[kPlaybackStarted].back(), stall_time + kStartupDelay);
+  EXPECT_TRUE(media_offset);
+}
+
 TEST_F(ClientCoreTest, AllowsALongerSilenceWithAnAmpleBuffer) {
   StartPlayback(30);
   core.HandleMediaData(17_B, {}, 1, now);

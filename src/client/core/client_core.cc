@@ -172,6 +172,7 @@ void ClientCore::HandleProblem(CallAttempt attempt, const Problem& problem, Inst
 void ClientCore::HandleMediaResponse(Duration relay_clock, Instant request_time, Instant now) {
   AdvancePlayout(now);
   if (phase_ != Phase::kConnecting) return;
+  playout_.StallIfAheadOfRelay(relay_clock, request_time);
   if (!playout_.is_clock_running()) {
     // The plan assumes that this client has kept playing.
     if (relay_clock > buffer().position()) return Reconnect(now);

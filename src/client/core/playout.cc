@@ -28,6 +28,14 @@ void Playout::StopClock() {
   is_playing_ = false;
 }
 
+void Playout::StallIfAheadOfRelay(Duration relay_clock, Instant time) {
+  if (!is_playing_) return;
+  const Duration lead = time - *clock_zero_ - relay_clock;
+  if (buffer_.position() + lead > GetUnderrunClock().value_or(Duration::max())) {
+    BeginStall(buffer_.position());
+  }
+}
+
 std::optional<Duration> Playout::GetUnderrunClock() const {
   if (!buffer_.last_frame_time()) return buffer_.position();
   // With a variable frame rate, only the next frame itself tells whether it is late.

@@ -28,6 +28,9 @@ class Playout {
   // Sets the clock to `clock` as of `time`. Playback starts when it reaches buffer().position().
   void StartClock(Duration clock, Instant time);
   void StopClock();
+  // Begins a stall if the buffer cannot last until a relay's clock, which read `relay_clock` at
+  // `time`, reaches the position. The stall then ends sooner than one that follows an underrun.
+  void StallIfAheadOfRelay(Duration relay_clock, Instant time);
 
   // Must precede any other call at `now`. Stops the clock if the buffer has run empty.
   void Advance(Instant now);
