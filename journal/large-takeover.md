@@ -45,9 +45,8 @@ In the last 20 s the median was 220 ms and the p99 11.8 s, including the wait fo
 generator's connections. The standby claimed the log 0.66 s after the kill. 373 plays got `no_backup`.
 
 22 calls named a stream that the controllers no longer had, which fails the run. Each spanned the
-takeover or followed it by a second, and took at least 13.5 s. So these viewers had probably not
-connected within the 9 s vanish timeout, and were released by design. The run keeps no log, so that is
-not confirmed.
+takeover or followed it by a second, and took at least 13.5 s. slow-controller-and-vanishing.md has
+the cause.
 
 A cost that short runs do not show: with 750 relays in a region, looking for the cached copies of
 popular titles took a fifth of the busiest core thread.

@@ -9,6 +9,8 @@ constexpr Duration kTimerInterval = 15ms;
 // New plays are shed first, so that admitted streams can always fail over.
 constexpr size_t kMaxOpenCallsForPlay = 50'000;
 constexpr size_t kMaxOpenCalls = 200'000;
+// After a longer time without an event, the controller was not running and has unread input.
+constexpr Duration kMaxEventInterval = 1s;
 
 Problem MakeStoreProblem() {
   return MakeTransientProblem(ProblemReason::kStoreUnavailable,
@@ -65,7 +67,7 @@ Leader::Leader(const ControllerOptions& options, ControllerEffects& effects,
 // Runs before each event, so that a leader that was paused fails its old calls before the result
 // of an old append can confirm them.
 void Leader::AdvanceClock(Instant now) {
-  context_.now = now;
+  if (now - std::exchange(context_.now, now) > kMaxEventInterval) viewers_.PostponeVanishing();
   if (!log_.IsStalled()) return;
   viewers_.PostponeVanishing();
   if (calls_.size() > 0) calls_.FailAll(MakeStoreProblem());
@@ -77,6 +79,7 @@ bool Leader::AcceptCall(CallId id, StreamCall call) {
   if (log_.IsStalled()) {
     calls_.Fail(id, MakeStoreProblem());
   } else if (calls_.size() > limit) {
+    if (limit == kMaxOpenCalls) viewers_.PostponeVanishing();
     calls_.Fail(id, MakeTransientProblem(ProblemReason::kOverloaded,
                                          fmt::format("{} calls are already waiting", limit)));
   }

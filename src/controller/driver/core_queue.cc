@@ -1,13 +1,14 @@
 #include "controller/driver/core_queue.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace wavelength {
 namespace {
 
 struct QueueLimits {
   size_t max_length;
-  Duration max_delay;
+  Duration max_burst_time;   // A queue that is not empty for longer has an eighth of max_length.
   size_t max_jobs_per_turn;  // Bounds the time between two flushes of the core.
 };
 
@@ -19,6 +20,8 @@ constexpr std::array<QueueLimits, 4> kLimits{{
     {4096, 100ms, 16},
 }};
 
+constexpr Duration kMaxInputDelay = 1s;
+
 }  // namespace
 
 bool CoreQueue::TryPush(CorePriority priority, Job job, Instant now) {
@@ -26,10 +29,12 @@ bool CoreQueue::TryPush(CorePriority priority, Job job, Instant now) {
   {
     const std::lock_guard lock(mutex_);
     std::deque<Entry>& queue = queues_[index];
-    // A short queue behind one slow turn of the core is not an overload.
-    const bool is_delayed = queue.size() >= kLimits[index].max_length / 8 &&
-                            now - queue.front().arrival_time > kLimits[index].max_delay;
-    if (is_delayed || queue.size() >= kLimits[index].max_length) return false;
+    if (queue.empty()) last_empty_times_[index] = now;
+    const bool is_burst = now - last_empty_times_[index] <= kLimits[index].max_burst_time;
+    if (queue.size() >= kLimits[index].max_length / (is_burst ? 1 : 8)) {
+      has_refused_input_ |= priority != CorePriority::kPlay;
+      return false;
+    }
     queue.push_back({std::move(job), now});
   }
   job_added_.notify_one();
@@ -54,6 +59,16 @@ std::vector<CoreQueue::Job> CoreQueue::TakeJobs(Duration timeout) {
 bool CoreQueue::IsEmpty() {
   const std::lock_guard lock(mutex_);
   return std::ranges::all_of(queues_, &std::deque<Entry>::empty);
+}
+
+bool CoreQueue::CheckForMissedInput(Instant now) {
+  const std::lock_guard lock(mutex_);
+  const auto is_overdue = [&](CorePriority priority) {
+    const std::deque<Entry>& queue = queues_[static_cast<size_t>(priority)];
+    return !queue.empty() && now - queue.front().arrival_time > kMaxInputDelay;
+  };
+  return std::exchange(has_refused_input_, false) || is_overdue(CorePriority::kNodeMessage) ||
+         is_overdue(CorePriority::kCall);
 }
 
 }  // namespace wavelength

@@ -25,13 +25,18 @@ class CoreQueue {
  public:
   using Job = std::function<void()>;
 
-  // Returns false, without adding `job`, if its queue is too long or its oldest job too old.
+  // Returns false, without adding `job`, if its queue is too long. A queue may grow longer in a
+  // burst than under a lasting overload, where its length adds only delay.
   bool TryPush(CorePriority priority, Job job, Instant now);
 
   // Waits up to `timeout` for a job, and then takes a bounded number of each priority.
   std::vector<Job> TakeJobs(Duration timeout);
 
   bool IsEmpty();
+
+  // True if a node message or a kCall job is overdue, or was refused since the last call. Either
+  // may be a viewer's only sign of activity.
+  bool CheckForMissedInput(Instant now);
 
  private:
   struct Entry {
@@ -42,6 +47,8 @@ class CoreQueue {
   std::mutex mutex_;
   std::condition_variable job_added_;
   std::array<std::deque<Entry>, 4> queues_;
+  std::array<Instant, 4> last_empty_times_;
+  bool has_refused_input_ = false;
 };
 
 }  // namespace wavelength

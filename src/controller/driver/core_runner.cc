@@ -95,7 +95,9 @@ void CoreRunner::RunCore(const std::stop_token& stop) {
     std::vector<CoreQueue::Job> jobs = queue_.TakeJobs(kMaxFlushInterval);
     const Instant start_time = ReadClock();
     for (const CoreQueue::Job& job : jobs) job();
-    if (has_dropped_call_.exchange(false)) core_.HandleDroppedCalls();
+    if (has_dropped_call_.exchange(false) || queue_.CheckForMissedInput(start_time)) {
+      core_.HandleDroppedCalls();
+    }
     core_.Flush(ReadClock(), ReadUnixTime());
     if (!jobs.empty() || !output_.replied_calls.empty() || !output_.command_sizes.empty()) {
       TurnOutput output{std::exchange(output_.replied_calls, {}), output_.command_sizes,

@@ -34,6 +34,9 @@ class EmulatedNode {
   // Commands arrive at least every 200 ms, so viewers need no timer.
   void ExecuteCommand(const pb::NodeCommand& command) {
     const Instant now = ReadClock();
+    // A real viewer asks again if a takeover loses its commit. Here a report of generation 0 makes
+    // the new leader repeat the commit.
+    for (const pb::StreamPlan& plan : command.prepares()) generations_.emplace(plan.stream_id(), 0);
     for (const pb::StreamGeneration& commit : command.commits()) {
       generations_[commit.stream_id()] = commit.generation();
       expected_viewers_.push_back({now + kStartTolerance, commit.stream_id()});

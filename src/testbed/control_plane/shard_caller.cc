@@ -14,14 +14,16 @@ Task<Result<ApiReply>> ShardCaller::SendCall(const StreamCall& call,
                                              const StreamCredentials& credentials) {
   if (free_connection_count_-- <= 0) {
     AsyncEvent connection_freed;
-    waiters_.push_back(&connection_freed);
+    (call.kind == StreamCallKind::kPlay ? waiting_plays_ : waiting_calls_)
+        .push_back(&connection_freed);
     co_await connection_freed.WaitIndefinitely();
   }
   const HttpRequest request = EncodeStreamCall(call, credentials);
   Result<ApiReply> reply = co_await SendUntilAnswered(request);
   if (++free_connection_count_ <= 0) {
-    waiters_.front()->Notify();
-    waiters_.pop_front();
+    std::deque<AsyncEvent*>& waiters = waiting_calls_.empty() ? waiting_plays_ : waiting_calls_;
+    waiters.front()->Notify();
+    waiters.pop_front();
   }
   co_return reply;
 }

@@ -23,7 +23,10 @@ class ShardCaller {
   const std::vector<std::string> urls_;
   size_t url_index_ = 0;
   int free_connection_count_;
-  std::deque<AsyncEvent*> waiters_;
+  // Calls of admitted viewers go first. A viewer that waited here for kVanishTimeout would be
+  // silent for the controller, and lose its stream.
+  std::deque<AsyncEvent*> waiting_calls_;
+  std::deque<AsyncEvent*> waiting_plays_;
   HttpClient client_;
 };
 

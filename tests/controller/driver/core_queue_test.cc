@@ -32,5 +32,29 @@ TEST(CoreQueueTest, ShedsPlaysOnlyBehindALongDelayedQueue) {
   EXPECT_FALSE(push_play(1s));
 }
 
+TEST(CoreQueueTest, KeepsThePlayQueueShortUnderALastingOverload) {
+  CoreQueue queue;
+  size_t length = 0;
+  for (Instant now; now < Instant(1s); now += 1ms) {
+    for (int i = 0; i < 32; ++i) length += queue.TryPush(CorePriority::kPlay, [] {}, now) ? 1 : 0;
+    length -= queue.TakeJobs(0s).size();
+    ASSERT_GT(length, 0);
+  }
+  EXPECT_LE(length, 512);
+}
+
+TEST(CoreQueueTest, ReportsDelayedAndRefusedCallsButNotPlays) {
+  CoreQueue queue;
+  const auto fill_queue = [&](CorePriority priority) {
+    while (queue.TryPush(priority, [] {}, Instant())) continue;
+  };
+  fill_queue(CorePriority::kPlay);
+  EXPECT_FALSE(queue.CheckForMissedInput(Instant(5s)));
+  fill_queue(CorePriority::kCall);
+  EXPECT_TRUE(queue.CheckForMissedInput(Instant()));
+  EXPECT_FALSE(queue.CheckForMissedInput(Instant()));
+  EXPECT_TRUE(queue.CheckForMissedInput(Instant(5s)));
+}
+
 }  // namespace
 }  // namespace wavelength

@@ -1,0 +1,35 @@
+# Viewers released while the controller was the slow party
+
+## Problem
+
+In the overloaded tenfold run, 22 calls named a confirmed stream that no controller had
+(large-takeover.md). Either the takeover had lost log records, or the streams had been released.
+
+## Reproduction
+
+One shard, 3,000 titles, 20,000 plays a second offered, the leader killed at 22 s, and the load
+generator cut from 8,000 connections to 1,200. A temporary log line described each vanished stream.
+
+92 streams vanished, and exactly 92 redirects got `unknown_stream`. The first 20, which were read,
+had one history: admitted by the old leader, answered by the new one 0.07 s after its start, never
+reported by a relay, and released at 9.07 s. So the log had lost nothing. Two things had combined:
+
+- The old leader died before it sent the commit, and an emulated relay connects a viewer only after a
+  commit.
+- The viewer's redirect, which would have got a new plan, waited 26 s for a connection of the load
+  generator, behind new plays. For the controller the viewer was silent.
+
+The generator now serves admitted viewers first, and an emulated relay reports its uncommitted plans.
+
+## The same fault in the controller
+
+Reading the vanish rule for this showed three ways in which a controller counted its own slowness as
+a viewer's silence. None caused the 92, and each now restarts the vanish timeouts.
+
+| Cause | Test |
+|---|---|
+| The leader does not run for 9 s and no standby takes over. Its timers ran before it had read the waiting heartbeats | `SlowLeaderTest`, which failed before |
+| A call about a stream is shed, by the core's queue or by its table of open calls | `CoreQueueTest` for the queue |
+| A call or a node's report waits in the core's queue for over a second | `CoreQueueTest` |
+
+A shed play restarts nothing. Otherwise a lasting overload would never release a vanished viewer.
