@@ -26,11 +26,11 @@ bool Play(TestNetwork& network, pb::StreamPlan& plan) {
   const pb::StreamRequest request =
       network.MakeRequest(FromSeconds(fraction * ToSeconds(title->title->duration())));
   const PlanOutcome outcome =
-      network.planner.Admit(++network.last_id, title, request, 0s, network.now);
+      network.planner.AdmitStream(++network.last_id, title, request, 0s, network.now);
   const auto* change = std::get_if<StreamChange>(&outcome);
   if (change == nullptr) return false;
   network.planner.WritePlan(*change, plan);
-  network.planner.ReleaseHold(network.planner.Confirm(change->stream_id));
+  network.planner.ReleaseHold(network.planner.ConfirmChange(change->stream_id));
   return true;
 }
 
@@ -50,8 +50,8 @@ void AdmitAndRelease(benchmark::State& state) {
     network.now += 50us;
     if (!Play(network, plan)) return state.SkipWithError("a play was refused");
     const StreamId id = std::exchange(ids[network.random.DrawIndex(ids.size())], network.last_id);
-    network.planner.End(id, pb::CAUSE_STOP, network.now);
-    network.planner.ReleaseHold(network.planner.Confirm(id));
+    network.planner.EndStream(id, pb::CAUSE_STOP, network.now);
+    network.planner.ReleaseHold(network.planner.ConfirmChange(id));
   }
   state.counters["stream_count"] = static_cast<double>(ids.size());
 }
@@ -59,7 +59,7 @@ BENCHMARK(AdmitAndRelease)->Arg(10)->Arg(100)->Iterations(100'000)->Unit(benchma
 
 void RefuseInFullRegion(benchmark::State& state) {
   TestNetwork network({kConfig, 4, 30, 1, 25_Gbps, 4_Gbps, 1500_Mbps, 4_GiB}, GetCatalog());
-  network.Saturate();
+  network.SaturateLinks();
   pb::StreamPlan plan;
   for (auto _ : state) Play(network, plan);
 }
@@ -80,11 +80,11 @@ void ClearCapacityDrop(benchmark::State& state) {
     for (const StreamId id : network.planner.SelectStreamsToReplan(network.now)) {
       reports.push_back(network.ReportProgress(id));
     }
-    changes = network.planner.Replan(reports, network.now);
+    changes = network.planner.ReplanStreams(reports, network.now);
   }
   double quality_sum = 0;
   for (StreamId id = 1; id <= network.last_id; ++id) {
-    const StreamSummary summary = network.planner.Summarize(id);
+    const StreamSummary summary = network.planner.SummarizeStream(id);
     const RenditionLadder ladder = summary.title->title->renditions();
     quality_sum += ladder[summary.rendition].mean_rate() / ladder[0].mean_rate();
   }

@@ -65,7 +65,7 @@ std::string FormatMediaFileName(const Title& title, int rendition) {
 Status CreateMediaFiles(const TitleList& titles, const std::filesystem::path& directory) {
   WL_RETURN_IF_ERROR(CreateDirectories(directory));
   for (const auto& title : titles) {
-    WL_RETURN_IF_ERROR(title->Verify());
+    WL_RETURN_IF_ERROR(title->VerifyChecksums());
     for (int rendition = 0; rendition < title->rendition_count(); ++rendition) {
       WL_ASSIGN_OR_RETURN(
           const FileDescriptor file,

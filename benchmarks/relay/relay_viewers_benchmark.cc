@@ -129,7 +129,7 @@ void RunViewers(const Options& options) {
     HttpRequest request{.target = "/rendition-0.ts"};
     if (controller) {
       const StreamId id = index + 1;
-      controller->Execute(MakePrepareCommand(MakePlan(options, id, 1_B * offset)));
+      controller->ExecuteCommand(MakePrepareCommand(MakePlan(options, id, 1_B * offset)));
       request.target =
           std::string(kRelayMediaPath) + SignMediaToken(*signer, {id, 1, 1h}, "relay-0");
     } else {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "admission/playback_planner.h"
+#include "admission/placement/playback_planner.h"
 
 namespace wavelength {
 namespace {
@@ -150,7 +150,7 @@ std::optional<Refusal> AdmissionQueue::Enqueue(const PlannedStream& stream,
   Reservation queued =
       DraftStopped(stream, pb::STREAM_QUEUED, MakeStartPosition(stream, stream.requested_position));
   queued.queue_deadline = state_.now() + std::min(max_wait, 2 * (min_wait + kWaitMargin));
-  state_.streams.Replace(stream, std::move(queued));
+  state_.streams.ReplaceReservation(stream, std::move(queued));
   LeaveQueue(stream);
   JoinQueue(stream, shortage);
   return std::nullopt;

@@ -4,7 +4,7 @@
 #include <map>
 #include <set>
 
-#include "admission/placement.h"
+#include "admission/placement/placement.h"
 
 namespace wavelength {
 

@@ -3,10 +3,10 @@
 #include <fmt/format.h>
 
 #include "admission/admission_queue.h"
-#include "admission/batch_replanner.h"
-#include "admission/cache_policy.h"
-#include "admission/capacity_check.h"
-#include "admission/path_repair.h"
+#include "admission/cache/cache_policy.h"
+#include "admission/placement/capacity_check.h"
+#include "admission/replanning/batch_replanner.h"
+#include "admission/replanning/path_repair.h"
 #include "admission/reservation_codec.h"
 
 namespace wavelength {
@@ -116,8 +116,9 @@ void Planner::SetTitlePinned(std::shared_ptr<const PlacedTitle> title, bool is_p
   components_->cache_policy.SetTitlePinned(std::move(title), is_pinned);
 }
 
-PlanOutcome Planner::Admit(StreamId id, std::shared_ptr<const PlacedTitle> title,
-                           const pb::StreamRequest& request, Duration max_wait, LedgerTime now) {
+PlanOutcome Planner::AdmitStream(StreamId id, std::shared_ptr<const PlacedTitle> title,
+                                 const pb::StreamRequest& request, Duration max_wait,
+                                 LedgerTime now) {
   PlannerState& state = components_->AdvanceTo(now);
   PlannedStream stream = MakeStream(state, id, std::move(title), request);
   if (auto refusal = CheckPosition(*stream.title->title, stream.requested_position))
@@ -134,7 +135,7 @@ PlanOutcome Planner::Admit(StreamId id, std::shared_ptr<const PlacedTitle> title
   return StreamChange{id, pb::CAUSE_PLAY, pb::CLOCK_STARTS_ON_CONNECT};
 }
 
-PlanOutcome Planner::Seek(StreamId id, Duration position, LedgerTime now) {
+PlanOutcome Planner::SeekStream(StreamId id, Duration position, LedgerTime now) {
   PlannerState& state = components_->AdvanceTo(now);
   const PlannedStream& stream = state.streams.Get(id);
   if (auto refusal = CheckPosition(*stream.title->title, position)) return *refusal;
@@ -143,8 +144,8 @@ PlanOutcome Planner::Seek(StreamId id, Duration position, LedgerTime now) {
   return std::get<StreamChange>(outcome);
 }
 
-PlanOutcome Planner::Continue(const StreamProgress& progress, std::optional<NodeIndex> failed_relay,
-                              LedgerTime now) {
+PlanOutcome Planner::ContinueStream(const StreamProgress& progress,
+                                    std::optional<NodeIndex> failed_relay, LedgerTime now) {
   PlannerState& state = components_->AdvanceTo(now);
   const PlannedStream& stream = state.streams.Get(progress.stream_id);
   PlaybackPosition position = ResolvePosition(stream, progress, now);
@@ -164,25 +165,25 @@ PlanOutcome Planner::Continue(const StreamProgress& progress, std::optional<Node
   return StreamChange{stream.id, cause, position.GetClockMode()};
 }
 
-StreamChange Planner::Pause(const StreamProgress& progress, LedgerTime now) {
+StreamChange Planner::PauseStream(const StreamProgress& progress, LedgerTime now) {
   PlannerState& state = components_->AdvanceTo(now);
   const PlannedStream& stream = state.streams.Get(progress.stream_id);
   const auto next_state = stream.reservation.has_path() ? pb::STREAM_PAUSED : pb::STREAM_PARKED;
-  state.streams.Replace(stream,
-                        DraftStopped(stream, next_state, ResolvePosition(stream, progress, now)));
+  state.streams.ReplaceReservation(
+      stream, DraftStopped(stream, next_state, ResolvePosition(stream, progress, now)));
   return {stream.id, pb::CAUSE_PAUSE, pb::CLOCK_STOPPED};
 }
 
-StreamChange Planner::Park(StreamId id, LedgerTime now) {
+StreamChange Planner::ParkStream(StreamId id, LedgerTime now) {
   PlannerState& state = components_->AdvanceTo(now);
-  return ParkStream(state, state.streams.Get(id), pb::CAUSE_PAUSE_TIMEOUT);
+  return wavelength::ParkStream(state, state.streams.Get(id), pb::CAUSE_PAUSE_TIMEOUT);
 }
 
-StreamChange Planner::End(StreamId id, pb::ChangeCause cause, LedgerTime now) {
+StreamChange Planner::EndStream(StreamId id, pb::ChangeCause cause, LedgerTime now) {
   PlannerState& state = components_->AdvanceTo(now);
   const PlannedStream& stream = state.streams.Get(id);
   components_->queue.CountDeparture(stream);
-  return EndStream(state, stream, cause);
+  return wavelength::EndStream(state, stream, cause);
 }
 
 StreamProgress Planner::EstimateProgress(StreamId id, LedgerTime now) const {
@@ -200,7 +201,7 @@ StreamProgress Planner::EstimateProgress(StreamId id, LedgerTime now) const {
   return progress;
 }
 
-std::vector<StreamChange> Planner::Maintain(LedgerTime now) {
+std::vector<StreamChange> Planner::RunMaintenance(LedgerTime now) {
   components_->AdvanceTo(now);
   std::vector<StreamChange> changes;
   components_->path_repair.RepairPaths(changes);
@@ -214,7 +215,8 @@ std::vector<StreamId> Planner::SelectStreamsToReplan(LedgerTime now) {
   return components_->replanner.SelectStreams();
 }
 
-std::vector<StreamChange> Planner::Replan(std::span<const StreamProgress> streams, LedgerTime now) {
+std::vector<StreamChange> Planner::ReplanStreams(std::span<const StreamProgress> streams,
+                                                 LedgerTime now) {
   components_->AdvanceTo(now);
   return components_->replanner.ReplanStreams(streams);
 }
@@ -229,13 +231,17 @@ bool Planner::FitsMeasuredCapacity(StreamId id, LedgerTime now) {
   return state.ledger.FitsMeasuredCapacity(state.streams.Get(id).reservation);
 }
 
-CapacityHold Planner::Confirm(StreamId id) { return components_->state.streams.Confirm(id); }
+CapacityHold Planner::ConfirmChange(StreamId id) {
+  return components_->state.streams.ConfirmChange(id);
+}
 
 void Planner::ReleaseHold(const CapacityHold& hold) { components_->state.ledger.AddHold(hold, -1); }
 
-void Planner::Abort(StreamId id, LedgerTime now) { components_->AdvanceTo(now).streams.Abort(id); }
+void Planner::AbortChange(StreamId id, LedgerTime now) {
+  components_->AdvanceTo(now).streams.AbortChange(id);
+}
 
-StreamSummary Planner::Summarize(StreamId id) const {
+StreamSummary Planner::SummarizeStream(StreamId id) const {
   const PlannedStream& stream = components_->state.streams.Get(id);
   const Reservation& reservation = stream.reservation;
   const Keyframe first_frame = reservation.splices.empty()
@@ -261,8 +267,8 @@ void Planner::WriteReservation(StreamId id, pb::Reservation& reservation) const 
   EncodeReservation(components_->state.streams.Get(id), reservation);
 }
 
-void Planner::Restore(StreamId id, std::shared_ptr<const PlacedTitle> title,
-                      const pb::Reservation& reservation, LedgerTime now) {
+void Planner::RestoreStream(StreamId id, std::shared_ptr<const PlacedTitle> title,
+                            const pb::Reservation& reservation, LedgerTime now) {
   PlannerState& state = components_->AdvanceTo(now);
   if (state.streams.Find(id) != nullptr) state.streams.Erase(id);
   if (reservation.state() == pb::STREAM_ENDED) return;
@@ -275,7 +281,7 @@ void Planner::Restore(StreamId id, std::shared_ptr<const PlacedTitle> title,
   // A cache fill has no client.
   stream.renditions = range ? *range : RenditionRange{decoded.rendition(), decoded.rendition()};
   state.streams.Insert(std::move(stream));
-  state.streams.Restore(id, std::move(decoded));
+  state.streams.RestoreReservation(id, std::move(decoded));
 }
 
 Rate Planner::GetDemand(ResourceId link, LedgerTime now) {

@@ -12,7 +12,8 @@ namespace wavelength {
 class TitleRegistry;
 
 // Decides the path, rendition and schedules of every stream of one shard. Deterministic and
-// single-threaded, with no I/O and no clock. Abort, Confirm and the queries require a known stream.
+// single-threaded, with no I/O and no clock. AbortChange, ConfirmChange and the queries require a
+// known stream.
 class Planner {
  public:
   Planner(const AdmissionConfig& config, uint32_t shard, uint64_t seed);
@@ -27,49 +28,50 @@ class Planner {
   void SetTitlePinned(std::shared_ptr<const PlacedTitle> title, bool is_pinned);
 
   // The new state is STREAM_ADMITTED or STREAM_QUEUED.
-  PlanOutcome Admit(StreamId id, std::shared_ptr<const PlacedTitle> title,
-                    const pb::StreamRequest& request, Duration max_wait, LedgerTime now);
-  // Seek and Continue are refused for capacity only if the stream is parked or suspended. They
-  // leave a relay that is not kUp, and Continue leaves `failed_relay`, using the reserved backup if
-  // needed. A seek that must wait for a cache fill leaves the stream paused at its new position,
-  // and Continue is then refused until a fill or an origin can supply it.
-  PlanOutcome Seek(StreamId id, Duration position, LedgerTime now);
+  PlanOutcome AdmitStream(StreamId id, std::shared_ptr<const PlacedTitle> title,
+                          const pb::StreamRequest& request, Duration max_wait, LedgerTime now);
+  // SeekStream and ContinueStream are refused for capacity only if the stream is parked or
+  // suspended. They leave a relay that is not kUp, and ContinueStream leaves `failed_relay`, using
+  // the reserved backup if needed. A seek that must wait for a cache fill leaves the stream paused
+  // at its new position, and ContinueStream is then refused until a fill or an origin can supply
+  // it.
+  PlanOutcome SeekStream(StreamId id, Duration position, LedgerTime now);
   // Resume, reconnect or failover.
-  PlanOutcome Continue(const StreamProgress& progress, std::optional<NodeIndex> failed_relay,
-                       LedgerTime now);
-  StreamChange Pause(const StreamProgress& progress, LedgerTime now);  // Stores the position.
-  StreamChange Park(StreamId id, LedgerTime now);
-  StreamChange End(StreamId id, pb::ChangeCause cause,
-                   LedgerTime now);  // Confirm erases the stream.
+  PlanOutcome ContinueStream(const StreamProgress& progress, std::optional<NodeIndex> failed_relay,
+                             LedgerTime now);
+  StreamChange PauseStream(const StreamProgress& progress, LedgerTime now);  // Stores the position.
+  StreamChange ParkStream(StreamId id, LedgerTime now);
+  StreamChange EndStream(StreamId id, pb::ChangeCause cause,
+                         LedgerTime now);  // ConfirmChange erases the stream.
   // Where the reservation says that the stream is, with its splices; the stored position if it is
   // not playing.
   StreamProgress EstimateProgress(StreamId id, LedgerTime now) const;
 
   // Called every 20 ms and after a capacity change, on the leader. Bounded work per call.
   // Changes that need no progress: dequeues, queue timeouts, re-protection, cache fills, evictions.
-  std::vector<StreamChange> Maintain(LedgerTime now);
+  std::vector<StreamChange> RunMaintenance(LedgerTime now);
   // Streams to replan for an overcommitment, a drain or an upgrade. The caller asks their relays
-  // and passes the answers that come within 100 ms (and streams that are off plan) to Replan, and
-  // does not call this again before then.
+  // and passes the answers that come within 100 ms (and streams that are off plan) to
+  // ReplanStreams, and does not call this again before then.
   std::vector<StreamId> SelectStreamsToReplan(LedgerTime now);
-  std::vector<StreamChange> Replan(std::span<const StreamProgress> streams, LedgerTime now);
+  std::vector<StreamChange> ReplanStreams(std::span<const StreamProgress> streams, LedgerTime now);
 
   // For a pending change: sets every field but the two generations.
   void WritePlan(const StreamChange& change, pb::StreamPlan& plan) const;
   // False if capacity that the stream needs has been lost since it was planned, to a lower
   // measurement or to a failover (P1, P2).
   bool FitsMeasuredCapacity(StreamId id, LedgerTime now);
-  CapacityHold Confirm(StreamId id);           // The change is in the log.
+  CapacityHold ConfirmChange(StreamId id);     // The change is in the log.
   void ReleaseHold(const CapacityHold& hold);  // The old relay has stopped or is fenced.
-  void Abort(StreamId id,
-             LedgerTime now);  // Restores the previous reservation; erases a new stream.
+  void AbortChange(StreamId id,
+                   LedgerTime now);  // Restores the previous reservation; erases a new stream.
 
   // These see a pending change.
-  StreamSummary Summarize(StreamId id) const;
+  StreamSummary SummarizeStream(StreamId id) const;
   void WriteReservation(StreamId id, pb::Reservation& reservation) const;
   // Log replay: inserts, replaces or (STREAM_ENDED) erases, with no planning and no capacity check.
-  void Restore(StreamId id, std::shared_ptr<const PlacedTitle> title,
-               const pb::Reservation& reservation, LedgerTime now);
+  void RestoreStream(StreamId id, std::shared_ptr<const PlacedTitle> title,
+                     const pb::Reservation& reservation, LedgerTime now);
 
   // The rate that probes should confirm: the peak of reserved plus backup load, plus recent
   // kUnmeasured refusals. Cheap: called for each command to a node.

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "admission/cache_index.h"
-#include "admission/ledger.h"
+#include "admission/cache/cache_index.h"
+#include "admission/ledger/ledger.h"
 #include "admission/stream_table.h"
 #include "admission/topology.h"
 #include "base/admission_config.h"

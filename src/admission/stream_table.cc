@@ -53,7 +53,7 @@ const PlannedStream& StreamTable::Insert(PlannedStream stream) {
 void StreamTable::Erase(StreamId id) {
   StreamTableEntry& entry = GetEntry(id);
   if (entry.is_pending) ledger_.AddHold(TakePendingChange(id).hold, -1);
-  if (entry.stream->reservation.state != pb::STREAM_ENDED) Restore(id, {});
+  if (entry.stream->reservation.state != pb::STREAM_ENDED) RestoreReservation(id, {});
   entry_indices_[entries_.back().stream->id] = &entry - entries_.data();
   entry_indices_.erase(id);
   std::swap(entry, entries_.back());
@@ -77,28 +77,28 @@ StreamTableEntry& StreamTable::GetEntry(StreamId id) {
   return entries_[index->second];
 }
 
-void StreamTable::Replace(const PlannedStream& stream, Reservation reservation) {
+void StreamTable::ReplaceReservation(const PlannedStream& stream, Reservation reservation) {
   StreamLoad load;
   if (reservation.has_path()) load.Compute(reservation, ledger_.scale(), ledger_.now());
   ReservationEdit(*this, stream).Commit(std::move(reservation), load);
 }
 
-void StreamTable::Restore(StreamId id, Reservation reservation) {
+void StreamTable::RestoreReservation(StreamId id, Reservation reservation) {
   StreamTableEntry& entry = GetEntry(id);
   AddToLedger(ExchangeReservation(entry, std::move(reservation)), -1);
   AddToLedger(entry.stream->reservation, 1);
 }
 
-CapacityHold StreamTable::Confirm(StreamId id) {
+CapacityHold StreamTable::ConfirmChange(StreamId id) {
   const CapacityHold hold = TakePendingChange(id).hold;
   if (Get(id).reservation.state == pb::STREAM_ENDED) Erase(id);
   return hold;
 }
 
-void StreamTable::Abort(StreamId id) {
+void StreamTable::AbortChange(StreamId id) {
   PendingChange change = TakePendingChange(id);
   ledger_.AddHold(change.hold, -1);
-  Restore(id, std::move(change.confirmed));
+  RestoreReservation(id, std::move(change.confirmed));
   if (Get(id).reservation.state == pb::STREAM_ENDED) Erase(id);
 }
 

@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "admission/ledger.h"
+#include "admission/ledger/ledger.h"
 
 namespace wavelength {
 
@@ -59,13 +59,13 @@ class StreamTable {
   std::span<StreamTableEntry> entries() { return entries_; }
 
   // Sets a reservation with no capacity check, as a pending change.
-  void Replace(const PlannedStream& stream, Reservation reservation);
+  void ReplaceReservation(const PlannedStream& stream, Reservation reservation);
   // Sets a reservation that is already in the log.
-  void Restore(StreamId id, Reservation reservation);
+  void RestoreReservation(StreamId id, Reservation reservation);
 
   // End a pending change. Each erases a stream that is left in STREAM_ENDED.
-  CapacityHold Confirm(StreamId id);
-  void Abort(StreamId id);
+  CapacityHold ConfirmChange(StreamId id);
+  void AbortChange(StreamId id);
 
  private:
   friend class ReservationEdit;

@@ -45,7 +45,7 @@ struct StreamProgress {
   Bytes fetched_offset;
   std::vector<pb::Splice> splices;  // What the client really gets; overrides the reservation's.
   std::optional<NodeIndex> origin;  // The origin in use, if known.
-  bool is_off_plan = false;         // Replan must give this stream a new plan.
+  bool is_off_plan = false;         // ReplanStreams must give this stream a new plan.
 };
 
 // What a change took out of the ledger. Until ReleaseHold, it is not available to new admissions,
@@ -58,7 +58,8 @@ struct CapacityHold {
 };
 
 // A decision that is already applied to the ledger. The caller ends it with exactly one of
-// Confirm(stream_id) and Abort(stream_id); until then the planner leaves that stream alone.
+// ConfirmChange(stream_id) and AbortChange(stream_id); until then the planner leaves that stream
+// alone.
 struct StreamChange {
   StreamId stream_id = 0;
   pb::ChangeCause cause = pb::CAUSE_PLAY;

@@ -27,7 +27,7 @@ Result<std::vector<Rendition>> VerifyAndDecodeLadder(const TitleIndexEntry& entr
 Title::Title(TitleIndexEntry entry, WordSpan ladder_words, std::shared_ptr<const void> storage)
     : entry_(std::move(entry)), ladder_words_(ladder_words), storage_(std::move(storage)) {}
 
-Status Title::Verify() const {
+Status Title::VerifyChecksums() const {
   if (const auto& renditions = LoadRenditions(); !renditions) return renditions.error();
   return {};
 }

@@ -54,8 +54,9 @@ class Title {
   const SyntheticRecipe& recipe() const { return entry_.metadata.recipe.value(); }
 
   // Checks the checksum and structure of the precomputed data. Only the first call reads it.
-  Status Verify() const;
-  // Calls Verify(), and is empty if that fails. A title from a TitleRegistry lookup has passed it.
+  Status VerifyChecksums() const;
+  // Calls VerifyChecksums(), and is empty if that fails. A title from a TitleRegistry lookup has
+  // passed it.
   RenditionLadder renditions() const;
 
  private:

@@ -27,7 +27,7 @@ std::set<std::string> SplitSearchWords(const std::string& text) {
 }
 
 std::shared_ptr<const PlacedTitle> KeepIfVerified(std::shared_ptr<const PlacedTitle> placed) {
-  return placed && placed->title->Verify() ? std::move(placed) : nullptr;
+  return placed && placed->title->VerifyChecksums() ? std::move(placed) : nullptr;
 }
 
 }  // namespace

@@ -41,7 +41,7 @@ class TitleRegistry {
   // Ignores an unknown version.
   void Erase(uint64_t version);
 
-  // Null if there is no such title, or if it fails Title::Verify, which logs the reason.
+  // Null if there is no such title, or if it fails Title::VerifyChecksums, which logs the reason.
   std::shared_ptr<const PlacedTitle> FindById(std::string_view id) const;
   std::shared_ptr<const PlacedTitle> FindByVersion(uint64_t version) const;
 

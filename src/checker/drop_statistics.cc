@@ -10,7 +10,7 @@ constexpr Duration kSettlingTime = 5s;
 
 // Consecutive decreases of one link's shaper.
 struct CapacityDrop {
-  bool Affects(const AuditedState& state) const {
+  bool AffectsStream(const AuditedState& state) const {
     const std::string_view node = std::string_view(link).substr(0, link.find('/'));
     return state.state == pb::STREAM_ADMITTED && (state.relay == node || state.origin == node);
   }
@@ -72,7 +72,7 @@ void MeasureDrop(const CapacityDrop& drop, const AuditIndex& audit, HistoryRepor
   Duration first_change_time = drop.end;
   for (const auto& [id, states] : audit) {
     for (auto state = states.begin() + 1; state < states.end(); ++state) {
-      if (state->cause != pb::CAUSE_CAPACITY_DROP || !drop.Affects(state[-1])) continue;
+      if (state->cause != pb::CAUSE_CAPACITY_DROP || !drop.AffectsStream(state[-1])) continue;
       if (state->time < drop.start || state->time >= drop.end) continue;
       first_change_time = std::min(first_change_time, state->time);
       removed_rate += state[-1].mean_rate - state->mean_rate;
@@ -83,7 +83,7 @@ void MeasureDrop(const CapacityDrop& drop, const AuditIndex& audit, HistoryRepor
   std::vector<Rate> floors;
   for (const auto& [id, states] : audit) {
     const AuditedState state = FindLastBefore(states, first_change_time);
-    if (!drop.Affects(state)) continue;
+    if (!drop.AffectsStream(state)) continue;
     video_rate += state.mean_rate;
     floors.push_back(state.floor);
   }

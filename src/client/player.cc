@@ -69,7 +69,7 @@ PlayerStatus Player::GetStatus() const {
 void Player::PostCommand(StreamClient::Command command) {
   PostFunction(context_.loop.executor(), [this, command = std::move(command)] {
     is_waiting_for_reader_ = false;
-    client_->Execute(command);
+    client_->ExecuteCommand(command);
   });
 }
 
@@ -80,7 +80,7 @@ Task<> Player::RunPlayout() {
     PublishPlayedBytes();
   };
   while (!client_->core().is_finished()) {
-    client_->Execute(advance);
+    client_->ExecuteCommand(advance);
     co_await SleepFor(kPlayoutInterval);
   }
 }

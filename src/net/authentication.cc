@@ -26,8 +26,8 @@ Task<Result<StreamSocket>> AuthenticatePeer(StreamSocket stream, const Signer& s
   }
 
   const std::string nonces = is_server ? peer_challenge + challenge : challenge + peer_challenge;
-  const std::string proof = signer.Sign(is_server ? "server" : "client", nonces);
-  const std::string expected_proof = signer.Sign(is_server ? "client" : "server", nonces);
+  const std::string proof = signer.SignMessage(is_server ? "server" : "client", nonces);
+  const std::string expected_proof = signer.SignMessage(is_server ? "client" : "server", nonces);
   std::string peer_proof(proof.size(), '\0');
   WL_CO_RETURN_IF_ERROR(co_await socket.WriteAll(proof, deadline));
   WL_CO_RETURN_IF_ERROR(co_await socket.ReadExactly(peer_proof, deadline));

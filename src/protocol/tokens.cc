@@ -53,7 +53,7 @@ Signer::Signer(std::string_view secret) {
                         key.size(), parameters.data()) == 1);
 }
 
-std::string Signer::Sign(std::string_view purpose, std::string_view message) const {
+std::string Signer::SignMessage(std::string_view purpose, std::string_view message) const {
   const std::unique_ptr<EVP_MAC_CTX, decltype(&EVP_MAC_CTX_free)> context(
       EVP_MAC_CTX_dup(keyed_context_.get()), EVP_MAC_CTX_free);
   for (const std::string_view part : {purpose, std::string_view(":"), message}) {
@@ -66,13 +66,13 @@ std::string Signer::Sign(std::string_view purpose, std::string_view message) con
   return EncodeHex(code.data(), kSignatureLength / 2);
 }
 
-uint64_t Signer::Hash(std::string_view purpose, std::string_view message) const {
-  return *ParseHexWordAt(Sign(purpose, message), 0);
+uint64_t Signer::HashMessage(std::string_view purpose, std::string_view message) const {
+  return *ParseHexWordAt(SignMessage(purpose, message), 0);
 }
 
 std::string SignStreamId(const Signer& signer, StreamId id) {
   const std::string digits = FormatStreamId(id);
-  return digits + signer.Sign("stream", digits);
+  return digits + signer.SignMessage("stream", digits);
 }
 
 std::optional<StreamId> VerifyStreamId(const Signer& signer, std::string_view public_id) {
@@ -93,7 +93,7 @@ std::optional<StreamId> ParseStreamId(std::string_view text) {
 std::string SignMediaToken(const Signer& signer, const MediaToken& token, std::string_view relay) {
   const std::string fields = fmt::format("{:016x}{:016x}{:016x}", token.stream_id, token.generation,
                                          static_cast<uint64_t>(token.expiry.count()));
-  return fields + signer.Sign("media", fields + std::string(relay));
+  return fields + signer.SignMessage("media", fields + std::string(relay));
 }
 
 std::optional<MediaToken> VerifyMediaToken(const Signer& signer, std::string_view text,
@@ -108,7 +108,7 @@ std::optional<MediaToken> VerifyMediaToken(const Signer& signer, std::string_vie
 std::string SignViewerToken(const Signer& signer, std::string_view viewer,
                             std::chrono::seconds expiry) {
   const std::string claims = fmt::format("{}.{}", viewer, expiry.count());
-  return fmt::format("{}.{}", claims, signer.Sign("viewer", claims));
+  return fmt::format("{}.{}", claims, signer.SignMessage("viewer", claims));
 }
 
 Result<std::string> VerifyViewerToken(const Signer& signer, std::string_view text,

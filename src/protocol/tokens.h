@@ -27,9 +27,9 @@ class Signer {
   explicit Signer(std::string_view secret);
 
   // Returns 128 bits as hexadecimal digits. A signature is valid only for its `purpose`.
-  std::string Sign(std::string_view purpose, std::string_view message) const;
+  std::string SignMessage(std::string_view purpose, std::string_view message) const;
   // The first 64 bits of the same code.
-  uint64_t Hash(std::string_view purpose, std::string_view message) const;
+  uint64_t HashMessage(std::string_view purpose, std::string_view message) const;
 
  private:
   std::shared_ptr<evp_mac_ctx_st> keyed_context_;

@@ -56,7 +56,7 @@ Result<HttpResponse> PublicationServer::PublishVersion(const ServerRequest& requ
     return MakeInvalidArgument("{} is not a version of title {}", FormatHexWord(number),
                                QuoteText(title_id));
   }
-  WL_RETURN_IF_ERROR(title->Verify());
+  WL_RETURN_IF_ERROR(title->VerifyChecksums());
   WL_RETURN_IF_ERROR(context_.store.UpdateRecord(
       title_id, [&](pb::TitleRecord& record) { SetCurrentVersion(record, version); }));
   spdlog::info("Published version {} of title {}", FormatHexWord(number), QuoteText(title_id));
@@ -106,9 +106,9 @@ void PublicationServer::RefreshControllers() {
   const std::vector<ControllerConfig>& controllers = context_.config.controllers;
   RunInParallel(controllers.size(), controllers.size(), [&](size_t index) {
     // A controller that misses this request finds the change by polling.
-    std::ignore = context_.client.Send(context_.config.GetInternalUrl(controllers[index]),
-                                       {.method = "POST", .target = "/v1/catalog/refresh"},
-                                       {.timeout = kRefreshTimeout});
+    std::ignore = context_.client.SendRequest(context_.config.GetInternalUrl(controllers[index]),
+                                              {.method = "POST", .target = "/v1/catalog/refresh"},
+                                              {.timeout = kRefreshTimeout});
   });
 }
 

@@ -41,8 +41,8 @@ Result<pb::VersionRecord> UploadReplicas(ReplicaClient& client, const pb::Upload
   const auto start_next_upload = [&] {
     if (std::ssize(uploads) == plan.origins_size()) return;
     const std::string& url = plan.origins(static_cast<int>(uploads.size())).public_url();
-    uploads.push_back(
-        std::async(std::launch::async, &ReplicaClient::Upload, &client, url, manifest, directory));
+    uploads.push_back(std::async(std::launch::async, &ReplicaClient::UploadVersion, &client, url,
+                                 manifest, directory));
   };
   for (uint32_t count = 0; count < plan.replica_count(); ++count) start_next_upload();
 

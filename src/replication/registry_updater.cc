@@ -9,7 +9,7 @@ Duration RegistryUpdater::RunStep() {
   constexpr Duration kPollInterval = 250ms;
   constexpr Duration kBusyInterval = 1ms;  // Lets another caller take the mutex.
   const std::scoped_lock lock(mutex_);
-  if (!failures_.CheckStatus(follower_.Poll(), "read the title records")) return kPollInterval;
+  if (!failures_.CheckStatus(follower_.PollStore(), "read the title records")) return kPollInterval;
   follower_.ProcessQueue(std::bind_front(&RegistryUpdater::ApplyRecord, this));
   if (follower_.has_queued_records()) return kBusyInterval;
   is_ready_ = true;
@@ -21,7 +21,7 @@ Status RegistryUpdater::CacheVersion(pb::VersionRecord version,
   auto& files = *version.mutable_manifest()->mutable_files();
   files.erase(std::ranges::remove_if(files, IsMediaFileName, &pb::TitleFile::name).begin(),
               files.end());
-  return context_.client.Download(version, origins, context_.directory);
+  return context_.client.DownloadVersion(version, origins, context_.directory);
 }
 
 bool RegistryUpdater::ApplyRecord(const pb::TitleRecord& record) {

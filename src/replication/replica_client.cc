@@ -15,8 +15,9 @@ std::string FormatReplicaPath(uint64_t version) { return "/v1/replicas/" + Forma
 
 }  // namespace
 
-Status ReplicaClient::Upload(const std::string& origin_url, const pb::TitleManifest& manifest,
-                             const std::filesystem::path& directory) {
+Status ReplicaClient::UploadVersion(const std::string& origin_url,
+                                    const pb::TitleManifest& manifest,
+                                    const std::filesystem::path& directory) {
   WL_ASSIGN_OR_RETURN(pb::TitleManifest missing, OfferManifest(origin_url, manifest));
   for (const pb::TitleFile& file : missing.files()) {
     HttpRequest request{
@@ -25,7 +26,7 @@ Status ReplicaClient::Upload(const std::string& origin_url, const pb::TitleManif
                               file.name(), FormatHexWord(file.checksum()))};
     WL_ASSIGN_OR_RETURN(request.file, FileBody::Open(directory / file.name()));
     const Duration timeout = kRequestTimeout + Bytes(file.size_bytes()) / kMinDiskRate;
-    WL_RETURN_IF_ERROR(Send(origin_url, request, {.timeout = timeout}));
+    WL_RETURN_IF_ERROR(SendRequest(origin_url, request, {.timeout = timeout}));
   }
   WL_ASSIGN_OR_RETURN(missing, OfferManifest(origin_url, manifest));
   if (missing.files().empty()) return {};
@@ -33,8 +34,9 @@ Status ReplicaClient::Upload(const std::string& origin_url, const pb::TitleManif
                    missing.files(0).name());
 }
 
-Status ReplicaClient::Download(const pb::VersionRecord& version, const OriginAddressMap& origins,
-                               ReplicaDirectory& directory, const std::stop_token& stop) {
+Status ReplicaClient::DownloadVersion(const pb::VersionRecord& version,
+                                      const OriginAddressMap& origins, ReplicaDirectory& directory,
+                                      const std::stop_token& stop) {
   const pb::TitleManifest& manifest = version.manifest();
   WL_RETURN_IF_ERROR(ValidateManifest(manifest));
   const int source_count = version.origins_size();
@@ -52,7 +54,7 @@ Status ReplicaClient::Download(const pb::VersionRecord& version, const OriginAdd
     }
     if (!status) return status;
   }
-  return directory.Install(manifest);
+  return directory.InstallVersion(manifest);
 }
 
 bool ReplicaClient::HasReplica(const std::string& origin_url, const pb::TitleManifest& manifest) {
@@ -60,8 +62,8 @@ bool ReplicaClient::HasReplica(const std::string& origin_url, const pb::TitleMan
   return missing && missing->files().empty();
 }
 
-Result<HttpResponse> ReplicaClient::Send(const std::string& url, HttpRequest request,
-                                         const HttpCallOptions& options) {
+Result<HttpResponse> ReplicaClient::SendRequest(const std::string& url, HttpRequest request,
+                                                const HttpCallOptions& options) {
   AddBearerToken(request, operator_token_);
   WL_ASSIGN_OR_RETURN(HttpResponse response, http_.SendBlocking(url, request, options));
   WL_RETURN_IF_ERROR(CheckHttpStatus(response));
@@ -74,7 +76,7 @@ Result<pb::TitleManifest> ReplicaClient::OfferManifest(const std::string& origin
                             .target = FormatReplicaPath(manifest.version()),
                             .body = manifest.SerializeAsString()};
   WL_ASSIGN_OR_RETURN(const HttpResponse response,
-                      Send(origin_url, request, {.timeout = kRequestTimeout}));
+                      SendRequest(origin_url, request, {.timeout = kRequestTimeout}));
   return ParseMessageBody<pb::TitleManifest>(response.body);
 }
 
@@ -87,7 +89,7 @@ Status ReplicaClient::DownloadFile(const std::string& origin_url, uint64_t versi
     const HttpRequest request{
         .target = fmt::format("{}/{}?offset={}", FormatReplicaPath(version), file.name(), offset)};
     WL_ASSIGN_OR_RETURN(const HttpResponse block,
-                        Send(origin_url, request, {.timeout = kRequestTimeout}));
+                        SendRequest(origin_url, request, {.timeout = kRequestTimeout}));
     if (block.body.empty()) break;  // The source is truncated, so verification fails.
     WL_RETURN_IF_ERROR(WriteAll(incoming.descriptor.get(), block.body));
     offset += std::ssize(block.body);

@@ -16,18 +16,18 @@ class ReplicaClient {
 
   // Sends the files that the origin lacks from `directory`, and returns once its replica is
   // durable.
-  Status Upload(const std::string& origin_url, const pb::TitleManifest& manifest,
-                const std::filesystem::path& directory);
+  Status UploadVersion(const std::string& origin_url, const pb::TitleManifest& manifest,
+                       const std::filesystem::path& directory);
 
   // Installs `version` in `directory` from any of its origins that has intact files.
-  Status Download(const pb::VersionRecord& version, const OriginAddressMap& origins,
-                  ReplicaDirectory& directory, const std::stop_token& stop = {});
+  Status DownloadVersion(const pb::VersionRecord& version, const OriginAddressMap& origins,
+                         ReplicaDirectory& directory, const std::stop_token& stop = {});
 
   bool HasReplica(const std::string& origin_url, const pb::TitleManifest& manifest);
 
   // Any request with the operator token. Fails unless the status is 2xx.
-  Result<HttpResponse> Send(const std::string& url, HttpRequest request,
-                            const HttpCallOptions& options);
+  Result<HttpResponse> SendRequest(const std::string& url, HttpRequest request,
+                                   const HttpCallOptions& options);
 
  private:
   // The origin installs the version if it can. Returns the files that it lacks.

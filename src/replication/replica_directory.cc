@@ -43,7 +43,7 @@ ReplicaDirectory::ReplicaDirectory(const fs::path& data_directory, bool is_durab
       incoming_path_(data_directory / "incoming"),
       is_durable_(is_durable) {}
 
-Status ReplicaDirectory::Load() {
+Status ReplicaDirectory::LoadVersions() {
   WL_RETURN_IF_ERROR(CreateDirectories(titles_path_));
   WL_RETURN_IF_ERROR(CreateDirectories(incoming_path_));
   if (is_durable_) {
@@ -98,7 +98,7 @@ Status ReplicaDirectory::StageFile(const IncomingFile& incoming, uint64_t versio
   return MakeSystemError("rename");
 }
 
-Status ReplicaDirectory::Install(const pb::TitleManifest& manifest) {
+Status ReplicaDirectory::InstallVersion(const pb::TitleManifest& manifest) {
   const std::scoped_lock lock(installation_mutex_);
   CancelExpiry(manifest.version());
   if (FindTitle(manifest.version())) return {};

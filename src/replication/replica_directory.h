@@ -30,19 +30,19 @@ class ReplicaDirectory {
   ReplicaDirectory(const std::filesystem::path& data_directory, bool is_durable);
 
   // Finds the installed versions, and omits those with a missing or modified file. Call first.
-  Status Load();
+  Status LoadVersions();
 
   // Null unless the version is installed. Does no I/O.
   std::shared_ptr<const Title> FindTitle(uint64_t version) const;
   std::filesystem::path GetPath(uint64_t version) const;
 
-  // The files that Install still needs.
+  // The files that InstallVersion still needs.
   std::vector<pb::TitleFile> ListMissingFiles(const pb::TitleManifest& manifest) const;
   Result<IncomingFile> CreateIncomingFile() const;
   // kDataLoss unless `incoming` has the checksum of `expected`.
   Status StageFile(const IncomingFile& incoming, uint64_t version, const pb::TitleFile& expected);
   // For an installed version, only cancels its expiry.
-  Status Install(const pb::TitleManifest& manifest);
+  Status InstallVersion(const pb::TitleManifest& manifest);
 
   // Sets the time from which RemoveIfExpired deletes a version, unless one is set. Returns whether
   // that time has come.

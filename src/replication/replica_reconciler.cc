@@ -37,7 +37,7 @@ Status ReplicaReconciler::PollStore() {
     next_registration_time_ = ReadClock() + kRegistrationInterval;
     context_.directory.RemoveStaleIncomingFiles();
   }
-  WL_RETURN_IF_ERROR(follower_.Poll());
+  WL_RETURN_IF_ERROR(follower_.PollStore());
   if (follower_.origins().contains(origin_.name())) return {};
   return MakeError(ErrorCode::kUnavailable, "this origin's registration has expired");
 }
@@ -73,7 +73,7 @@ bool ReplicaReconciler::CopyIfAssigned(const pb::VersionRecord& version,
   if (follower_.has_queued_records()) return false;  // Their updates take far less time.
   const std::string description = DescribeVersion(version.manifest());
   if (failures_.CheckStatus(
-          context_.client.Download(version, follower_.origins(), context_.directory, stop),
+          context_.client.DownloadVersion(version, follower_.origins(), context_.directory, stop),
           "copy " + description)) {
     spdlog::info("Copied {}", description);
   }

@@ -54,7 +54,7 @@ Result<HttpResponse> ReplicaServer::InstallReplica(const ServerRequest& request)
   pb::TitleManifest missing;
   for (const pb::TitleFile& file : directory_.ListMissingFiles(manifest))
     *missing.add_files() = file;
-  if (missing.files().empty()) WL_RETURN_IF_ERROR(directory_.Install(manifest));
+  if (missing.files().empty()) WL_RETURN_IF_ERROR(directory_.InstallVersion(manifest));
   return MakeMessageResponse(missing);
 }
 

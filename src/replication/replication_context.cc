@@ -15,7 +15,7 @@ Result<std::unique_ptr<ReplicationContext>> ReplicationContext::Create(const Clu
       ReplicaDirectory(
           node.data_directory,
           /*is_durable=*/FindConfigEntry(config.origins, "origin", node.name).has_value())});
-  WL_RETURN_IF_ERROR(context->directory.Load());
+  WL_RETURN_IF_ERROR(context->directory.LoadVersions());
   return context;
 }
 

@@ -8,7 +8,7 @@ constexpr Duration kRetryDelay = 1s;
 
 }  // namespace
 
-Status TitleFollower::Poll() {
+Status TitleFollower::PollStore() {
   WL_ASSIGN_OR_RETURN(TitleChanges changes, store_.ReadChanges(change_count_));
   // Read second, so that it includes each origin that registered before it changed a record.
   WL_ASSIGN_OR_RETURN(OriginAddressMap origins, store_.ListOrigins());
@@ -16,10 +16,10 @@ Status TitleFollower::Poll() {
   for (pb::TitleRecord& record : changes.records) {
     Entry& entry = entries_[record.title_id()];
     entry.record = std::move(record);
-    Enqueue(entry, /*is_urgent=*/true);
+    EnqueueEntry(entry, /*is_urgent=*/true);
   }
   if (ListOriginNames(origins) != ListOriginNames(origins_)) {
-    for (auto& [title_id, entry] : entries_) Enqueue(entry, /*is_urgent=*/false);
+    for (auto& [title_id, entry] : entries_) EnqueueEntry(entry, /*is_urgent=*/false);
   }
   origins_ = std::move(origins);
   return {};
@@ -46,7 +46,7 @@ void TitleFollower::ProcessQueue(const Handler& handler) {
   }
 }
 
-void TitleFollower::Enqueue(Entry& entry, bool is_urgent) {
+void TitleFollower::EnqueueEntry(Entry& entry, bool is_urgent) {
   if (std::exchange(entry.is_queued, true)) return;
   queue_.insert(is_urgent ? queue_.begin() : queue_.end(), &entry);
 }

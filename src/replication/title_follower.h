@@ -18,7 +18,7 @@ class TitleFollower {
   explicit TitleFollower(TitleStore store) : store_(std::move(store)) {}
 
   // Reads the store. Queues the changed records first, and all others if the origins have changed.
-  Status Poll();
+  Status PollStore();
 
   // Handles queued records until none is left or a fraction of a second has passed.
   void ProcessQueue(const Handler& handler);
@@ -33,7 +33,7 @@ class TitleFollower {
     bool is_deferred = false;
   };
 
-  void Enqueue(Entry& entry, bool is_urgent);
+  void EnqueueEntry(Entry& entry, bool is_urgent);
 
   const TitleStore store_;
   std::optional<uint64_t> change_count_;

@@ -87,7 +87,7 @@ Result<std::shared_ptr<const Title>> OpenTitleDirectory(const std::filesystem::p
 
 Result<pb::TitleManifest> BuildTitleManifest(const std::filesystem::path& directory) {
   WL_ASSIGN_OR_RETURN(const auto title, OpenTitleDirectory(directory));
-  WL_RETURN_IF_ERROR(title->Verify());
+  WL_RETURN_IF_ERROR(title->VerifyChecksums());
   pb::TitleManifest manifest;
   manifest.set_format_version(kManifestFormatVersion);
   manifest.set_title_id(title->id());

@@ -127,7 +127,7 @@ Status TitleStore::TryUpdateRecords(const std::set<std::string>& title_ids,
     transaction.deletions.push_back(
         {FormatChangeKey(0), FormatChangeKey(new_count - kRetainedChangeCount)});
   }
-  return RunBlocking(etcd_.Commit(std::move(transaction)));
+  return RunBlocking(etcd_.CommitTransaction(std::move(transaction)));
 }
 
 Result<TitleChanges> TitleStore::ReadChanges(std::optional<uint64_t> change_count) const {

@@ -19,14 +19,14 @@ class PlanGenerator {
 
   SimulationPlan DrawPlan(std::optional<FaultProfile> requested_profile) {
     using enum FaultProfile;
-    const FaultProfile profile =
-        requested_profile.value_or(Choose({kNone, kSingle, kSingle, kOverlapping, kOverlapping}));
+    const FaultProfile profile = requested_profile.value_or(
+        ChooseOption({kNone, kSingle, kSingle, kOverlapping, kOverlapping}));
     scenario_.duration = DrawDuration(25, 50);
     scenario_.measurement_window = {0s, scenario_.duration};
     DrawCluster();
     DrawLoad();
-    plan_.network_latency = Choose({100us, 500us, 3000us});
-    plan_.store_error_probability = profile == kNone ? 0 : Choose({0.0, 0.02});
+    plan_.network_latency = ChooseOption({100us, 500us, 3000us});
+    plan_.store_error_probability = profile == kNone ? 0 : ChooseOption({0.0, 0.02});
     plan_.has_overlapping_faults = profile == kOverlapping;
     plan_.checks_targets = profile != kOverlapping;
     if (profile != kNone) DrawFaults();
@@ -35,11 +35,11 @@ class PlanGenerator {
 
  private:
   template <typename T>
-  const T& Choose(const std::vector<T>& options) {
+  const T& ChooseOption(const std::vector<T>& options) {
     return options[random_.DrawIndex(options.size())];
   }
   template <typename T>
-  T Choose(std::initializer_list<T> options) {
+  T ChooseOption(std::initializer_list<T> options) {
     return options.begin()[random_.DrawIndex(options.size())];
   }
   int DrawInteger(int min, int max) {
@@ -54,60 +54,61 @@ class PlanGenerator {
                          .duration = {15s, 120s},
                          .mean_rate = {kMeanTitleRate / 2, kMeanTitleRate * 3 / 2},
                          .replica_count = DrawInteger(2, 3),
-                         .keyframe_interval = Choose({1s, 2s})};
+                         .keyframe_interval = ChooseOption({1s, 2s})};
     viewer_count_ = DrawInteger(20, 100);
     ScenarioTopology& topology = scenario_.topology;
-    topology.region_count = Choose({1, 1, 1, 2});
+    topology.region_count = ChooseOption({1, 1, 1, 2});
     topology.shard_count = DrawInteger(1, topology.region_count);
     topology.origin_count = DrawInteger(2, 4);
     topology.relay_count = topology.region_count * DrawInteger(2, 4);
     // The load fills one class of links; each other class is nearly full or ample.
     bottleneck_index_ = DrawInteger(0, 2);
     const auto draw_link = [this](int class_index, int node_count) {
-      const double factor =
-          class_index == bottleneck_index_ ? Choose({0.6, 1.0, 1.5}) : Choose({1.5, 3.0, 8.0});
+      const double factor = class_index == bottleneck_index_ ? ChooseOption({0.6, 1.0, 1.5})
+                                                             : ChooseOption({1.5, 3.0, 8.0});
       return std::max((kMeanTitleRate * viewer_count_ / node_count).ScaleBy(factor), 20_Mbps);
     };
     topology.origin_link =
         std::max(draw_link(0, topology.origin_count), 20_Mbps * topology.shard_count);
     topology.relay_ingress = draw_link(1, topology.relay_count);
     topology.relay_egress = draw_link(2, topology.relay_count);
-    topology.relay_buffer = Choose({32_MiB, 128_MiB, 1_GiB});
+    topology.relay_buffer = ChooseOption({32_MiB, 128_MiB, 1_GiB});
 
     AdmissionConfig& admission = scenario_.admission;
-    admission.policy = Choose({AdmissionPolicy::kPeak, AdmissionPolicy::kProfile});
-    admission.max_initial_rendition = Choose({0, 0, 3});
-    admission.default_queue_wait = Choose({0s, 3s, 10s});
-    admission.max_cache_fraction *= Choose({0, 0, 1});
-    admission.pause_timeout = Choose({4s, 1800s, 1800s});
+    admission.policy = ChooseOption({AdmissionPolicy::kPeak, AdmissionPolicy::kProfile});
+    admission.max_initial_rendition = ChooseOption({0, 0, 3});
+    admission.default_queue_wait = ChooseOption({0s, 3s, 10s});
+    admission.max_cache_fraction *= ChooseOption({0, 0, 1});
+    admission.pause_timeout = ChooseOption({4s, 1800s, 1800s});
     cluster_ = DescribeScenarioCluster(scenario_);
   }
 
   void DrawLoad() {
     LoadModel& load = scenario_.load.emplace();
     load.initial_viewer_count = viewer_count_ * 2 / 3;
-    load.ramp = Choose({5ms, 1000ms, 5000ms});
+    load.ramp = ChooseOption({5ms, 1000ms, 5000ms});
     load.plays_per_second = viewer_count_ / 50.0;
-    load.client_buffers = {Choose({512_KiB, 1_MiB, 4_MiB}), 4_MiB, Choose({2_MiB, 16_MiB})};
+    load.client_buffers = {ChooseOption({512_KiB, 1_MiB, 4_MiB}), 4_MiB,
+                           ChooseOption({2_MiB, 16_MiB})};
     load.mean_watch_time = 25s;
     load.vanish_fraction = 0.3;
-    load.slow_fraction = Choose({0.0, 0.3});
-    load.pauses_per_hour = Choose({0, 100, 600});
-    load.mean_pause_time = Choose({100ms, 4000ms});
-    load.seeks_per_hour = Choose({0, 100, 600});
+    load.slow_fraction = ChooseOption({0.0, 0.3});
+    load.pauses_per_hour = ChooseOption({0, 100, 600});
+    load.mean_pause_time = ChooseOption({100ms, 4000ms});
+    load.seeks_per_hour = ChooseOption({0, 100, 600});
     if (random_.DrawBernoulli(0.3)) {
       load.mass_events.push_back({.time = DrawDuration(8, 20),
-                                  .action = Choose({MassAction::kPause, MassAction::kSeek}),
+                                  .action = ChooseOption({MassAction::kPause, MassAction::kSeek}),
                                   .pause_duration = 3s});
     }
   }
 
   void DrawFaults() {
     const Duration last_repair_time = scenario_.duration - 5s;
-    const double max_gap_seconds = Choose({1.0, 4.0, 10.0});
+    const double max_gap_seconds = ChooseOption({1.0, 4.0, 10.0});
     for (Duration time = DrawDuration(1, 12); time < last_repair_time;) {
-      const Duration repair_time =
-          std::min(time + DrawDuration(0.01, Choose({0.5, 3.0, 15.0, 15.0})), last_repair_time);
+      const Duration repair_time = std::min(
+          time + DrawDuration(0.01, ChooseOption({0.5, 3.0, 15.0, 15.0})), last_repair_time);
       DrawFault(time, repair_time);
       time = plan_.has_overlapping_faults ? time + DrawDuration(0, max_gap_seconds)
                                           : repair_time + kRecoveryInterval;
@@ -118,16 +119,17 @@ class PlanGenerator {
   void DrawFault(Duration time, Duration repair_time) {
     using enum FaultAction;
     if (random_.DrawBernoulli(0.15)) return DrawOperatorAction(time, repair_time);
-    Fault fault{time,
-                Choose({kKill, kPowerLoss, kPause, kIsolate, kIsolate, kSetCapacity, kSetCapacity}),
-                DrawNodeTarget()};
+    Fault fault{
+        time,
+        ChooseOption({kKill, kPowerLoss, kPause, kIsolate, kIsolate, kSetCapacity, kSetCapacity}),
+        DrawNodeTarget()};
     Fault repair{repair_time, fault.action == kPause ? kResume : kRestart, fault.target};
     if (fault.action == kIsolate) {
       using enum IsolationDirection;
       repair.action = kHeal;
-      fault.direction = Choose({kBoth, kBoth, kInbound, kOutbound});
+      fault.direction = ChooseOption({kBoth, kBoth, kInbound, kOutbound});
       if (random_.DrawBernoulli(0.5)) {
-        fault.peers = {Choose({"controllers", "origins", "relays", "stores", "viewers"})};
+        fault.peers = {ChooseOption({"controllers", "origins", "relays", "stores", "viewers"})};
       }
     } else if (fault.action == kSetCapacity) {
       const auto [link, rate] = DrawLink();
@@ -140,25 +142,26 @@ class PlanGenerator {
 
   std::string DrawNodeTarget() {
     if (plan_.has_overlapping_faults && random_.DrawBernoulli(0.1)) {
-      return Choose({"all", "stores", "controllers", "origins", "relays"});
+      return ChooseOption({"all", "stores", "controllers", "origins", "relays"});
     }
-    const std::string leader = "controller-leader:" + Choose(cluster_.regions).name;
-    return Choose<std::string>({DrawDataNode(), DrawDataNode(), DrawDataNode(), DrawDataNode(),
-                                leader, leader, Choose(cluster_.controllers).name, "store-leader"});
+    const std::string leader = "controller-leader:" + ChooseOption(cluster_.regions).name;
+    return ChooseOption<std::string>({DrawDataNode(), DrawDataNode(), DrawDataNode(),
+                                      DrawDataNode(), leader, leader,
+                                      ChooseOption(cluster_.controllers).name, "store-leader"});
   }
 
   std::string DrawDataNode() {
-    return random_.DrawBernoulli(0.6) ? Choose(cluster_.relays).name
-                                      : Choose(cluster_.origins).name;
+    return random_.DrawBernoulli(0.6) ? ChooseOption(cluster_.relays).name
+                                      : ChooseOption(cluster_.origins).name;
   }
 
   std::pair<std::string, Rate> DrawLink() {
-    const RelayConfig relay = Choose(cluster_.relays);
-    const OriginConfig origin = Choose(cluster_.origins);
+    const RelayConfig relay = ChooseOption(cluster_.relays);
+    const OriginConfig origin = ChooseOption(cluster_.origins);
     const std::vector<std::pair<std::string, Rate>> links{{origin.name + "/egress", origin.egress},
                                                           {relay.name + "/ingress", relay.ingress},
                                                           {relay.name + "/egress", relay.egress}};
-    return links[Choose({bottleneck_index_, bottleneck_index_, DrawInteger(0, 2)})];
+    return links[ChooseOption({bottleneck_index_, bottleneck_index_, DrawInteger(0, 2)})];
   }
 
   Rate DrawReducedRate(Rate rate) {
@@ -168,11 +171,11 @@ class PlanGenerator {
   void DrawOperatorAction(Duration time, Duration undo_time) {
     using Record = pb::OperatorRecord;
     const auto [link, rate] = DrawLink();
-    const auto [kind, target] = Choose<std::pair<Record::Kind, std::string>>(
+    const auto [kind, target] = ChooseOption<std::pair<Record::Kind, std::string>>(
         {{Record::DRAIN_NODE, DrawDataNode()},
          {Record::DRAIN_NODE, DrawDataNode()},
          {Record::CAP_LINK, link},
-         {Record::CLOSE_REGION, Choose(cluster_.regions).name},
+         {Record::CLOSE_REGION, ChooseOption(cluster_.regions).name},
          {Record::PIN_TITLE, FormatGeneratedTitleId(0)}});
     Record command;
     command.set_kind(kind);

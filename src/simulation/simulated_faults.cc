@@ -11,10 +11,10 @@ void SimulatedFaults::ApplyFault(const Fault& fault) {
   const FaultTarget target = ParseFaultTarget(world_.cluster, fault.target).value();
   for (const std::string& node : SelectNodes(fault, target)) {
     RecordFault(fault, {target.kind, {node}}, {fault.time, fault.time}, history_);
-    world_.Trace(fmt::format("FAULT {} {} ({}) peers: [{}] direction: {} capacity: {}",
-                             GetFaultActionName(fault.action), fault.target, node,
-                             fmt::join(fault.peers, " "), static_cast<int>(fault.direction),
-                             fault.capacity.value_or(Rate()).count()));
+    world_.WriteTrace(fmt::format("FAULT {} {} ({}) peers: [{}] direction: {} capacity: {}",
+                                  GetFaultActionName(fault.action), fault.target, node,
+                                  fmt::join(fault.peers, " "), static_cast<int>(fault.direction),
+                                  fault.capacity.value_or(Rate()).count()));
     if (const auto host = world_.hosts.find(node); host != world_.hosts.end()) {
       ApplyToHost(fault, target.kind, host->second);
     } else if (fault.action != FaultAction::kJumpClock) {
@@ -31,7 +31,7 @@ void SimulatedFaults::RepairAll() {
   }
   for (auto& [name, host] : world_.hosts) {
     if (host.group() == kViewersPeer) continue;
-    world_.network.Heal(name);
+    world_.network.UnblockTraffic(name);
     host.Resume();
     if (host.program() == nullptr) world_.StartHost(host);
   }
@@ -72,15 +72,15 @@ void SimulatedFaults::ApplyToHost(const Fault& fault, FaultTargetKind kind, Simu
     case FaultAction::kResume:
       return host.Resume();
     case FaultAction::kIsolate:
-      return Isolate(fault, host.name());
+      return IsolateNode(fault, host.name());
     case FaultAction::kHeal:
-      return world_.network.Heal(host.name());
+      return world_.network.UnblockTraffic(host.name());
     default:
       return;
   }
 }
 
-void SimulatedFaults::Isolate(const Fault& fault, const std::string& node) {
+void SimulatedFaults::IsolateNode(const Fault& fault, const std::string& node) {
   const std::vector<std::string> everything{"all", std::string(kViewersPeer)};
   for (const std::string& peer : fault.peers.empty() ? everything : fault.peers) {
     const std::vector<std::string> names =
@@ -88,8 +88,10 @@ void SimulatedFaults::Isolate(const Fault& fault, const std::string& node) {
     for (const std::string& name : names) {
       const bool is_store_member = name != kViewersPeer && !world_.hosts.contains(name);
       const std::string& group = is_store_member ? kStoreHostName : name;
-      if (fault.direction != IsolationDirection::kInbound) world_.network.Block(node, node, group);
-      if (fault.direction != IsolationDirection::kOutbound) world_.network.Block(node, group, node);
+      if (fault.direction != IsolationDirection::kInbound)
+        world_.network.BlockTraffic(node, node, group);
+      if (fault.direction != IsolationDirection::kOutbound)
+        world_.network.BlockTraffic(node, group, node);
     }
   }
 }

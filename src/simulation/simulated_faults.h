@@ -24,7 +24,7 @@ class SimulatedFaults {
  private:
   std::vector<std::string> SelectNodes(const Fault& fault, const FaultTarget& target);
   void ApplyToHost(const Fault& fault, FaultTargetKind kind, SimulatedHost& host);
-  void Isolate(const Fault& fault, const std::string& node);
+  void IsolateNode(const Fault& fault, const std::string& node);
 
   SimulatedWorld& world_;
   History& history_;

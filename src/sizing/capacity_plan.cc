@@ -46,7 +46,7 @@ class CapacityRun {
       now_ = tick;
       EndFinishedStreams();
       RunBackgroundChanges();
-      Measure();
+      MeasureLoad();
     }
     report_.resource_classes = network_.ComputeMeanUsage();
     return std::move(report_);
@@ -66,11 +66,12 @@ class CapacityRun {
 
   void ExecuteRequest(const ViewerRequest& request) {
     const StreamId id = request.viewer + 1;
-    if (request.action == ViewerAction::kPlay) return Play(id, request);
+    if (request.action == ViewerAction::kPlay) return RequestPlay(id, request);
     const auto entry = viewers_.find(id);
     if (entry == viewers_.end() || entry->second.has_vanished) return;
     Viewer& viewer = entry->second;
-    if (request.action == ViewerAction::kStop) return Apply(planner_.End(id, pb::CAUSE_STOP, now_));
+    if (request.action == ViewerAction::kStop)
+      return ApplyOutcome(planner_.EndStream(id, pb::CAUSE_STOP, now_));
     if (request.action == ViewerAction::kVanish) {
       SetTimer(id, viewer, now_ + kVanishTimeout);
       viewer.has_vanished = true;
@@ -82,11 +83,12 @@ class CapacityRun {
   void ControlPlayback(StreamId id, const Viewer& viewer, const ViewerRequest& request) {
     const bool is_playing = viewer.state == pb::STREAM_ADMITTED;
     if (request.action == ViewerAction::kSeek) {
-      Apply(planner_.Seek(id, ConvertPosition(*viewer.title, request), now_));
+      ApplyOutcome(planner_.SeekStream(id, ConvertPosition(*viewer.title, request), now_));
     } else if (request.action == ViewerAction::kPause && is_playing) {
-      Apply(planner_.Pause(planner_.EstimateProgress(id, now_), now_));
+      ApplyOutcome(planner_.PauseStream(planner_.EstimateProgress(id, now_), now_));
     } else if (request.action == ViewerAction::kResume && !is_playing && !viewer.seek_time) {
-      Apply(planner_.Continue(planner_.EstimateProgress(id, now_), std::nullopt, now_));
+      ApplyOutcome(
+          planner_.ContinueStream(planner_.EstimateProgress(id, now_), std::nullopt, now_));
     }
   }
 
@@ -94,8 +96,8 @@ class CapacityRun {
     return FromSeconds(request.position * ToSeconds(title.duration()));
   }
 
-  void Play(StreamId id, const ViewerRequest& request) {
-    if (viewers_.contains(id)) Apply(planner_.End(id, pb::CAUSE_STOP, now_));
+  void RequestPlay(StreamId id, const ViewerRequest& request) {
+    if (viewers_.contains(id)) ApplyOutcome(planner_.EndStream(id, pb::CAUSE_STOP, now_));
     const auto placed = titles_.FindById(FormatGeneratedTitleId(request.title_index));
     if (!placed) return;
     const Viewer viewer{placed->title.get(), request.buffer_size};
@@ -107,35 +109,35 @@ class CapacityRun {
     message.set_position_us(ConvertPosition(*viewer.title, request).count());
     if (!report_.first_bottleneck) FindBottleneck(id, placed, message);
     const PlanOutcome outcome =
-        planner_.Admit(id, placed, message, scenario_.admission.default_queue_wait, now_);
+        planner_.AdmitStream(id, placed, message, scenario_.admission.default_queue_wait, now_);
     if (const auto* refusal = std::get_if<Refusal>(&outcome)) {
       if (refusal->resource) network_.CountRefusal(*refusal->resource);
       return CountDecision(viewer, &DecisionCounts::refused_count);
     }
     viewers_[id] = viewer;
-    Apply(outcome);
+    ApplyOutcome(outcome);
   }
 
   // Only a refusal names a resource, so this tries the request without the queue.
   void FindBottleneck(StreamId id, const std::shared_ptr<const PlacedTitle>& title,
                       const pb::StreamRequest& request) {
-    const PlanOutcome outcome = planner_.Admit(id, title, request, 0s, now_);
+    const PlanOutcome outcome = planner_.AdmitStream(id, title, request, 0s, now_);
     const auto* refusal = std::get_if<Refusal>(&outcome);
-    if (refusal == nullptr) return planner_.Abort(id, now_);
+    if (refusal == nullptr) return planner_.AbortChange(id, now_);
     if (refusal->resource) {
       report_.first_bottleneck = {now_, network_.FormatResource(*refusal->resource)};
     }
   }
 
-  void Apply(const PlanOutcome& outcome) {
+  void ApplyOutcome(const PlanOutcome& outcome) {
     const auto* change = std::get_if<StreamChange>(&outcome);
     if (change == nullptr) {
       if (std::get<Refusal>(outcome).resource) ++report_.refused_seek_count;
       return;
     }
     const StreamId id = change->stream_id;
-    const StreamSummary summary = planner_.Summarize(id);
-    if (summary.is_cache_fill) return planner_.ReleaseHold(planner_.Confirm(id));
+    const StreamSummary summary = planner_.SummarizeStream(id);
+    if (summary.is_cache_fill) return planner_.ReleaseHold(planner_.ConfirmChange(id));
     Viewer& viewer = viewers_.at(id);
     CountChange(viewer, change->cause, summary);
     CountViewer(viewer, -1);
@@ -154,7 +156,7 @@ class CapacityRun {
     } else if (summary.state == pb::STREAM_ENDED) {
       viewers_.erase(id);
     }
-    planner_.ReleaseHold(planner_.Confirm(id));
+    planner_.ReleaseHold(planner_.ConfirmChange(id));
   }
 
   void SetTimer(StreamId id, Viewer& viewer, LedgerTime time) {
@@ -173,14 +175,15 @@ class CapacityRun {
         continue;
       }
       const bool parks = entry->second.state == pb::STREAM_PAUSED && !entry->second.has_vanished;
-      Apply(parks ? planner_.Park(id, now_) : planner_.End(id, pb::CAUSE_STOP, now_));
+      ApplyOutcome(parks ? planner_.ParkStream(id, now_)
+                         : planner_.EndStream(id, pb::CAUSE_STOP, now_));
     }
   }
 
   void PollSeek(StreamId id, Viewer& viewer) {
     const PlanOutcome outcome =
-        planner_.Continue(planner_.EstimateProgress(id, now_), std::nullopt, now_);
-    if (std::holds_alternative<StreamChange>(outcome)) return Apply(outcome);
+        planner_.ContinueStream(planner_.EstimateProgress(id, now_), std::nullopt, now_);
+    if (std::holds_alternative<StreamChange>(outcome)) return ApplyOutcome(outcome);
     report_.max_startup_delay = std::max(report_.max_startup_delay, now_ - *viewer.seek_time);
     SetTimer(id, viewer, now_ + kSeekPollInterval);
   }
@@ -190,8 +193,8 @@ class CapacityRun {
     for (const StreamId id : planner_.SelectStreamsToReplan(now_)) {
       reports.emplace_back(planner_.EstimateProgress(id, now_)).is_connected = true;
     }
-    for (const StreamChange& change : planner_.Replan(reports, now_)) Apply(change);
-    for (const StreamChange& change : planner_.Maintain(now_)) Apply(change);
+    for (const StreamChange& change : planner_.ReplanStreams(reports, now_)) ApplyOutcome(change);
+    for (const StreamChange& change : planner_.RunMaintenance(now_)) ApplyOutcome(change);
   }
 
   void CountViewer(const Viewer& viewer, int sign) {
@@ -240,7 +243,7 @@ class CapacityRun {
     return sum;
   }
 
-  void Measure() {
+  void MeasureLoad() {
     if (now_ >= scenario_.duration * (std::ssize(report_.samples) + 1) / kTimelineSampleCount) {
       report_.samples.push_back({now_, playing_count_, top_rendition_count_,
                                  SumPlayedRate().ScaleBy(1 / scenario_.byte_scale)});

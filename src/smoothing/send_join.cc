@@ -35,7 +35,7 @@ class SendJoiner {
         playout_time_(std::max(clock_, GetSpliceKeyframe(ladder, request.splices.front()).time)),
         splice_time_(GetSpliceKeyframe(ladder, request.splices.back()).time) {}
 
-  std::optional<SendJoin> Join() {
+  std::optional<SendJoin> ComputeJoin() {
     if (sent_offset_ == end_offset_) return MakeResult({GetStartPoint(0us)}, 0us);
     const Duration stored_begin_time = std::max(playout_time_, splice_time_);
     const auto meeting_point =
@@ -220,7 +220,7 @@ std::optional<SendJoin> JoinSendSchedule(RenditionLadder ladder, const SendJoinR
   const std::optional<size_t> max_index = rendition.FindScheduleIndex(request.client_buffer_size);
   if (!max_index || request.schedule_index > max_index) return std::nullopt;
   const StoredSchedule& stored = rendition.schedules()[request.schedule_index.value_or(*max_index)];
-  return SendJoiner(ladder, request, stored).Join();
+  return SendJoiner(ladder, request, stored).ComputeJoin();
 }
 
 }  // namespace wavelength

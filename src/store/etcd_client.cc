@@ -79,7 +79,7 @@ Task<Result<EtcdPage>> EtcdClient::ReadPage(EtcdQuery query) const {
   request["limit"] = query.page_size;
   request["revision"] = query.revision;
   WL_CO_ASSIGN_OR_RETURN(const auto reply,
-                         co_await gateway_.Call("kv/range", request, query.timeout));
+                         co_await gateway_.CallMethod("kv/range", request, query.timeout));
   co_return DecodePage(reply);
 }
 
@@ -96,9 +96,9 @@ Task<Status> EtcdClient::VisitEntries(EtcdQuery query,
   co_return Status();
 }
 
-Task<Status> EtcdClient::Commit(EtcdTransaction transaction) const {
+Task<Status> EtcdClient::CommitTransaction(EtcdTransaction transaction) const {
   const boost::json::object request = EncodeTransaction(transaction);
-  WL_CO_ASSIGN_OR_RETURN(const auto reply, co_await gateway_.Call("kv/txn", request));
+  WL_CO_ASSIGN_OR_RETURN(const auto reply, co_await gateway_.CallMethod("kv/txn", request));
   if (IsCommitted(transaction, reply)) co_return Status();
   co_return MakeError(ErrorCode::kConflict, "another writer changed a key of the transaction");
 }
@@ -106,10 +106,10 @@ Task<Status> EtcdClient::Commit(EtcdTransaction transaction) const {
 Task<Status> EtcdClient::PutExpiring(EtcdEntry entry, std::chrono::seconds lifetime) const {
   boost::json::object grant;
   grant["TTL"] = lifetime.count();
-  WL_CO_ASSIGN_OR_RETURN(const auto lease, co_await gateway_.Call("lease/grant", grant));
+  WL_CO_ASSIGN_OR_RETURN(const auto lease, co_await gateway_.CallMethod("lease/grant", grant));
   boost::json::object put = EncodePut(entry);
   put["lease"] = GetString(lease, "ID");
-  WL_CO_RETURN_IF_ERROR(co_await gateway_.Call("kv/put", put));
+  WL_CO_RETURN_IF_ERROR(co_await gateway_.CallMethod("kv/put", put));
   co_return Status();
 }
 

@@ -70,7 +70,7 @@ class EtcdClient {
   // Applies the transaction atomically if all its conditions hold. Otherwise returns kConflict,
   // unless the key of the first put already has that value, which means that an earlier execution
   // of the same transaction succeeded.
-  Task<Status> Commit(EtcdTransaction transaction) const;
+  Task<Status> CommitTransaction(EtcdTransaction transaction) const;
 
   // etcd deletes the entry after `lifetime`, or later if its leader changes.
   Task<Status> PutExpiring(EtcdEntry entry, std::chrono::seconds lifetime) const;

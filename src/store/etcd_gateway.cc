@@ -107,9 +107,9 @@ EtcdGateway::EtcdGateway(EtcdEndpoints endpoints)
   WL_CHECK(!members_->urls.empty());
 }
 
-Task<Result<boost::json::object>> EtcdGateway::Call(std::string_view method,
-                                                    const boost::json::object& request,
-                                                    Duration timeout) const {
+Task<Result<boost::json::object>> EtcdGateway::CallMethod(std::string_view method,
+                                                          const boost::json::object& request,
+                                                          Duration timeout) const {
   const Executor executor = co_await kCurrentExecutor;
   const size_t member_count = members_->urls.size();
   const size_t first_index = members_->preferred_index;

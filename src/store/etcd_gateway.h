@@ -35,9 +35,9 @@ class EtcdGateway {
 
   // `method` is the path after "/v3/". kInvalidArgument means that etcd refused the request; after
   // any other error the outcome is unknown.
-  Task<Result<boost::json::object>> Call(std::string_view method,
-                                         const boost::json::object& request,
-                                         Duration timeout = kDefaultTimeout) const;
+  Task<Result<boost::json::object>> CallMethod(std::string_view method,
+                                               const boost::json::object& request,
+                                               Duration timeout = kDefaultTimeout) const;
 
  private:
   struct Members;

@@ -20,14 +20,14 @@ constexpr Duration kShrinkTimeout = 10min;
 }  // namespace
 
 Result<EtcdStatus> EtcdMaintainer::ReadStatus() const {
-  WL_ASSIGN_OR_RETURN(const auto reply, RunBlocking(member_.Call("maintenance/status", {})));
+  WL_ASSIGN_OR_RETURN(const auto reply, RunBlocking(member_.CallMethod("maintenance/status", {})));
   return EtcdStatus{.is_leader = IsLeaderStatus(reply),
                     .has_alarm = !GetList(reply, "errors").empty(),
                     .revision = GetInteger(GetMessage(reply, "header"), "revision"),
                     .database_size = Bytes(static_cast<int64_t>(GetInteger(reply, "dbSize")))};
 }
 
-Status EtcdMaintainer::Maintain(const EtcdStatus& status, Instant now) {
+Status EtcdMaintainer::RunMaintenance(const EtcdStatus& status, Instant now) {
   if (status.database_size > quota_.ScaleBy(kShrinkQuotaFraction)) {
     if (now >= next_shrink_time_) {
       const Status shrink_status = ShrinkDatabase(status);
@@ -55,9 +55,9 @@ Status EtcdMaintainer::CompactHistory(const EtcdStatus& status, Instant now) {
 }
 
 Status EtcdMaintainer::CompactToRevision(EtcdRevision revision, bool waits_for_completion) const {
-  const auto reply = RunBlocking(
-      member_.Call("kv/compaction", {{"revision", revision}, {"physical", waits_for_completion}},
-                   waits_for_completion ? kShrinkTimeout : EtcdGateway::kDefaultTimeout));
+  const auto reply = RunBlocking(member_.CallMethod(
+      "kv/compaction", {{"revision", revision}, {"physical", waits_for_completion}},
+      waits_for_completion ? kShrinkTimeout : EtcdGateway::kDefaultTimeout));
   // etcd refuses a revision that is already compacted.
   if (reply || reply.error().code == ErrorCode::kInvalidArgument) return {};
   return reply.error();
@@ -67,7 +67,7 @@ Status EtcdMaintainer::ShrinkDatabase(const EtcdStatus& status) const {
   spdlog::warn("Defragmenting etcd's database, which has {} of a quota of {}",
                FormatBytes(status.database_size), FormatBytes(quota_));
   WL_RETURN_IF_ERROR(CompactToRevision(status.revision, /*waits_for_completion=*/true));
-  WL_RETURN_IF_ERROR(RunBlocking(member_.Call("maintenance/defragment", {}, kShrinkTimeout)));
+  WL_RETURN_IF_ERROR(RunBlocking(member_.CallMethod("maintenance/defragment", {}, kShrinkTimeout)));
   return {};
 }
 
@@ -75,11 +75,11 @@ Status EtcdMaintainer::ShrinkDatabase(const EtcdStatus& status) const {
 // quota raises its alarm again.
 Status EtcdMaintainer::ClearSpaceAlarms() const {
   WL_ASSIGN_OR_RETURN(const auto reply,
-                      RunBlocking(member_.Call("maintenance/alarm", {{"alarm", "NOSPACE"}})));
+                      RunBlocking(member_.CallMethod("maintenance/alarm", {{"alarm", "NOSPACE"}})));
   for (const boost::json::value& alarm : GetList(reply, "alarms")) {
     boost::json::object request = ToMessage(alarm);
     request["action"] = "DEACTIVATE";
-    WL_RETURN_IF_ERROR(RunBlocking(member_.Call("maintenance/alarm", request)));
+    WL_RETURN_IF_ERROR(RunBlocking(member_.CallMethod("maintenance/alarm", request)));
     spdlog::info("Cleared etcd's NOSPACE alarm");
   }
   return {};

@@ -21,7 +21,7 @@ class EtcdMaintainer {
   EtcdMaintainer(EtcdGateway member, Bytes quota) : member_(std::move(member)), quota_(quota) {}
 
   // Call about once a second while the member has a quorum.
-  Status Maintain(const EtcdStatus& status, Instant now);
+  Status RunMaintenance(const EtcdStatus& status, Instant now);
 
   Result<EtcdStatus> ReadStatus() const;
 

@@ -26,15 +26,17 @@ Result<std::vector<EtcdMember>> CallMemberMethod(const EtcdGateway& gateway,
                                                  const std::string& method,
                                                  const boost::json::object& request,
                                                  Duration timeout = kChangeTimeout) {
-  WL_ASSIGN_OR_RETURN(const boost::json::object reply,
-                      RunBlocking(gateway.Call("cluster/member/" + method, request, timeout)));
+  WL_ASSIGN_OR_RETURN(
+      const boost::json::object reply,
+      RunBlocking(gateway.CallMethod("cluster/member/" + method, request, timeout)));
   return DecodeMembers(reply);
 }
 
 }  // namespace
 
 bool HasQuorum(const EtcdGateway& gateway, Duration timeout) {
-  return RunBlocking(gateway.Call("kv/range", {{"key", EncodeBytes("/")}}, timeout)).has_value();
+  return RunBlocking(gateway.CallMethod("kv/range", {{"key", EncodeBytes("/")}}, timeout))
+      .has_value();
 }
 
 Result<std::vector<EtcdMember>> ReplaceEtcdMember(const EtcdGateway& gateway,
@@ -60,8 +62,8 @@ Status TransferEtcdLeadership(const EtcdGateway& leader, std::string_view leader
   for (const EtcdMember& member : members) {
     if (member.name == leader_name) continue;
     const auto reply =
-        RunBlocking(leader.Call("maintenance/transfer-leadership",
-                                {{"targetID", std::to_string(member.id)}}, kTransferTimeout));
+        RunBlocking(leader.CallMethod("maintenance/transfer-leadership",
+                                      {{"targetID", std::to_string(member.id)}}, kTransferTimeout));
     if (reply) return {};
     status = reply.error();
   }

@@ -44,7 +44,7 @@ Task<Status> ShardLog::Append(std::shared_ptr<const pb::LogBatch> batch) {
                               {.keys = {FormatKey(sequence)}}};
   }
   transaction.puts.push_back({FormatKey(sequence), batch->SerializeAsString()});
-  return etcd_.Commit(std::move(transaction));
+  return etcd_.CommitTransaction(std::move(transaction));
 }
 
 Task<Result<LogPage>> ShardLog::Read(uint64_t sequence) {
@@ -67,7 +67,7 @@ Task<Status> ShardLog::TrimBefore(uint64_t sequence) {
     deletion.begin = FormatKey(end);
     end = std::min(end + kTrimStepBatchCount, sequence);
     deletion.end = FormatKey(end);
-    const Status status = co_await etcd_.Commit(transaction);
+    const Status status = co_await etcd_.CommitTransaction(transaction);
     if (status) continue;
     if (status.error().code != ErrorCode::kConflict) co_return status;
     break;

@@ -160,7 +160,7 @@ Duration StoreSupervisor::MonitorMember() {
   exit_count_ = 0;
   metrics_.GetGauge("store_database_bytes", "The size of etcd's database")
       .Set(static_cast<double>(status->database_size.count()));
-  if (const Status result = maintainer_.Maintain(*status, ReadClock()); !result) {
+  if (const Status result = maintainer_.RunMaintenance(*status, ReadClock()); !result) {
     spdlog::warn("Maintenance of etcd failed: {}", result.error().message);
   }
   return kMaintenanceInterval;

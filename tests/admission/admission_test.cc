@@ -8,9 +8,9 @@ INSTANTIATE_TEST_SUITE_P(Policies, AdmissionTest, ListPolicies());
 
 TEST_P(AdmissionTest, PlansAProtectedStreamToTheEndOfItsTitle) {
   TestNetwork network({MakeConfig()});
-  const auto change = std::get<StreamChange>(network.Play(0, network.MakeRequest(61s)));
+  const auto change = std::get<StreamChange>(network.PlayTitle(0, network.MakeRequest(61s)));
 
-  const StreamSummary summary = network.planner.Summarize(change.stream_id);
+  const StreamSummary summary = network.planner.SummarizeStream(change.stream_id);
   EXPECT_TRUE(summary.is_protected);
   EXPECT_NE(summary.path->backup_relay, summary.path->relay);
   EXPECT_NE(summary.path->backup_origin, summary.path->origin);
@@ -29,32 +29,32 @@ TEST_P(AdmissionTest, PlansAProtectedStreamToTheEndOfItsTitle) {
 
 TEST_P(AdmissionTest, RefusesRequestsThatCanNeverFit) {
   TestNetwork network({MakeConfig()});
-  EXPECT_EQ(GetRefusalReason(network.Play(0, network.MakeRequest(1h))),
+  EXPECT_EQ(GetRefusalReason(network.PlayTitle(0, network.MakeRequest(1h))),
             RefusalReason::kPositionPastEnd);
-  EXPECT_EQ(GetRefusalReason(network.Play(0, network.MakeRequest(0s, 64_KiB))),
+  EXPECT_EQ(GetRefusalReason(network.PlayTitle(0, network.MakeRequest(0s, 64_KiB))),
             RefusalReason::kBufferTooSmall);
   pb::StreamRequest request = network.MakeRequest();
   request.set_max_rate_bps(100'000);
-  EXPECT_EQ(GetRefusalReason(network.Play(0, request)), RefusalReason::kAccessRateTooLow);
+  EXPECT_EQ(GetRefusalReason(network.PlayTitle(0, request)), RefusalReason::kAccessRateTooLow);
 }
 
 TEST_P(AdmissionTest, GivesALowerRenditionToASmallBufferOrASlowLine) {
   TestNetwork network({MakeConfig()});
-  network.Play(0, network.MakeRequest(0s, 512_KiB));
+  network.PlayTitle(0, network.MakeRequest(0s, 512_KiB));
   pb::StreamRequest request = network.MakeRequest();
   request.set_max_rate_bps(1'500'000);
-  network.Play(0, request);
+  network.PlayTitle(0, request);
   EXPECT_EQ(network.FindDowngradedStreams().size(), 2);
 }
 
 TEST_P(AdmissionTest, RequiresABackupOnlyIfOneIsConfigured) {
   TestNetwork single({.admission = MakeConfig(), .origin_count = 1, .relay_count = 1});
-  single.Play(0, single.MakeRequest());
-  EXPECT_FALSE(single.planner.Summarize(single.last_id).is_protected);
+  single.PlayTitle(0, single.MakeRequest());
+  EXPECT_FALSE(single.planner.SummarizeStream(single.last_id).is_protected);
 
   TestNetwork pair({.admission = MakeConfig(), .relay_count = 2});
   pair.SetAvailability(pair.GetRelay(1), NodeAvailability::kDown);
-  EXPECT_EQ(GetRefusalReason(pair.Play(0, pair.MakeRequest())), RefusalReason::kNoBackup);
+  EXPECT_EQ(GetRefusalReason(pair.PlayTitle(0, pair.MakeRequest())), RefusalReason::kNoBackup);
 }
 
 TEST_P(AdmissionTest, OverbooksNoKindOfResource) {
@@ -65,7 +65,7 @@ TEST_P(AdmissionTest, OverbooksNoKindOfResource) {
                                        {.admission = config, .relay_egress = 100_Mbps},
                                        {.admission = config, .relay_buffer = 24_MiB}}) {
     TestNetwork network(options);
-    network.Saturate();
+    network.SaturateLinks();
     EXPECT_GT(network.log.size(), 30);
     EXPECT_TRUE(ReferenceLedger(network).SurvivesAnyFailure());
   }
@@ -75,12 +75,12 @@ TEST_P(AdmissionTest, AsksForAProbeBeforeUsingUnmeasuredCapacity) {
   TestNetwork network({.admission = MakeConfig(), .origin_count = 1});
   network.nodes[0].egress.measured = 1_Mbps;
   network.planner.SetNode(0, network.nodes[0], network.now);
-  EXPECT_EQ(GetRefusalReason(network.Play(0, network.MakeRequest(), 30s)),
+  EXPECT_EQ(GetRefusalReason(network.PlayTitle(0, network.MakeRequest(), 30s)),
             RefusalReason::kUnmeasured);
 
   network.nodes[0].egress.measured = network.planner.GetDemand({0}, network.now);
   network.planner.SetNode(0, network.nodes[0], network.now);
-  EXPECT_EQ(GetRefusalReason(network.Play(0, network.MakeRequest())), std::nullopt);
+  EXPECT_EQ(GetRefusalReason(network.PlayTitle(0, network.MakeRequest())), std::nullopt);
   EXPECT_TRUE(network.planner.FitsMeasuredCapacity(network.last_id, network.now));
   network.SetLimit({0}, 1_Mbps);
   EXPECT_FALSE(network.planner.FitsMeasuredCapacity(network.last_id, network.now));
@@ -88,30 +88,30 @@ TEST_P(AdmissionTest, AsksForAProbeBeforeUsingUnmeasuredCapacity) {
 
 TEST_P(AdmissionTest, FreesCapacityOnlyWhenItsHoldIsReleased) {
   TestNetwork network({.admission = MakeConfig(), .relay_count = 1, .relay_egress = 30_Mbps});
-  while (!GetRefusalReason(network.Play(0, network.MakeRequest()))) {
+  while (!GetRefusalReason(network.PlayTitle(0, network.MakeRequest()))) {
   }
-  network.planner.End(1, pb::CAUSE_STOP, network.now);
-  const CapacityHold hold = network.planner.Confirm(1);
-  EXPECT_EQ(std::get<Refusal>(network.Play(0, network.MakeRequest())).resource,
+  network.planner.EndStream(1, pb::CAUSE_STOP, network.now);
+  const CapacityHold hold = network.planner.ConfirmChange(1);
+  EXPECT_EQ(std::get<Refusal>(network.PlayTitle(0, network.MakeRequest())).resource,
             (ResourceId{network.GetRelay(0), ResourceKind::kEgress}));
   network.planner.ReleaseHold(hold);
-  EXPECT_EQ(GetRefusalReason(network.Play(0, network.MakeRequest())), std::nullopt);
+  EXPECT_EQ(GetRefusalReason(network.PlayTitle(0, network.MakeRequest())), std::nullopt);
 }
 
 TEST_P(AdmissionTest, NeverRefusesASeekOrAResumeOnAFullLink) {
   TestNetwork network({.admission = MakeConfig(), .relay_egress = 100_Mbps});
-  network.Saturate();
+  network.SaturateLinks();
   network.RunFor(20s);
   const std::vector<StreamId> ids = network.FindStreamsInState(pb::STREAM_ADMITTED);
   for (const StreamId id : ids) {
-    network.Confirm(network.planner.Pause(network.ReportProgress(id), network.now));
+    network.ConfirmOutcome(network.planner.PauseStream(network.ReportProgress(id), network.now));
   }
-  network.Saturate();
+  network.SaturateLinks();
   for (const StreamId id : ids) {
     const StreamProgress progress = network.planner.EstimateProgress(id, network.now);
-    EXPECT_EQ(GetRefusalReason(network.Confirm(
-                  id % 2 == 0 ? network.planner.Seek(id, 150s, network.now)
-                              : network.planner.Continue(progress, {}, network.now))),
+    EXPECT_EQ(GetRefusalReason(network.ConfirmOutcome(
+                  id % 2 == 0 ? network.planner.SeekStream(id, 150s, network.now)
+                              : network.planner.ContinueStream(progress, {}, network.now))),
               std::nullopt);
   }
   EXPECT_TRUE(ReferenceLedger(network).SurvivesAnyFailure());
@@ -122,7 +122,7 @@ TEST(RelayBufferTest, IsTradedAgainstOriginRate) {
     TestNetwork network({.admission = {.policy = AdmissionPolicy::kPeak},
                          .origin_egress = origin_egress,
                          .relay_buffer = relay_buffer});
-    network.Play(0, network.MakeRequest());
+    network.PlayTitle(0, network.MakeRequest());
     const pb::Reservation& reservation = network.log.at(1);
     return std::pair(
         ReferenceLedger(network).ComputeLoads(network.now + 100s)[{reservation.path().origin()}],

@@ -14,7 +14,7 @@ std::vector<StreamId> FindFills(const TestNetwork& network) {
 TEST(CacheTest, CarriesAPremiereFarBeyondItsOriginsAndThroughARelayFailure) {
   TestNetwork network({.relay_count = 4, .origin_egress = 30_Mbps, .relay_egress = 1500_Mbps});
   for (int i = 0; i < 600; ++i) {
-    network.Play(0, network.MakeRequest());
+    network.PlayTitle(0, network.MakeRequest());
     network.RunFor(100ms);
   }
   EXPECT_GE(network.log.size() - FindFills(network).size(), 10 * (3 * 30 / 2));
@@ -25,7 +25,7 @@ TEST(CacheTest, CarriesAPremiereFarBeyondItsOriginsAndThroughARelayFailure) {
   network.RunFor(200ms);
   for (const StreamId id : network.FindStreamsOn(relay)) {
     const StreamProgress progress = network.planner.EstimateProgress(id, network.now);
-    network.Confirm(network.planner.Continue(progress, relay, network.now));
+    network.ConfirmOutcome(network.planner.ContinueStream(progress, relay, network.now));
   }
   EXPECT_THAT(network.FindStreamsOn(relay), IsEmpty());
   EXPECT_THAT(network.FindDowngradedStreams(), IsEmpty());
@@ -37,7 +37,7 @@ TEST(CacheTest, PreloadsAPinnedTitleAndEvictsOnlyUnusedCopies) {
   network.planner.SetTitlePinned(network.titles[0], true);
   network.RunFor(3min);
   EXPECT_EQ(FindFills(network).size(), 3 * 2);
-  network.Play(0, network.MakeRequest(100s));
+  network.PlayTitle(0, network.MakeRequest(100s));
   for (NodeIndex origin = 0; origin < 3; ++origin) {
     EXPECT_EQ(network.planner.GetUsage({origin}, network.now).reserved, 0);
   }
@@ -45,7 +45,7 @@ TEST(CacheTest, PreloadsAPinnedTitleAndEvictsOnlyUnusedCopies) {
   network.planner.SetTitlePinned(network.titles[0], false);
   network.RunFor(3min);
   EXPECT_EQ(FindFills(network).size(), 2 * 2);
-  network.Confirm(network.planner.End(network.last_id, pb::CAUSE_STOP, network.now));
+  network.ConfirmOutcome(network.planner.EndStream(network.last_id, pb::CAUSE_STOP, network.now));
   network.RunFor(3min);
   EXPECT_THAT(network.log, IsEmpty());
 }
@@ -54,8 +54,8 @@ TEST(CacheTest, ReservesTheOriginForAStreamAheadOfTheFill) {
   TestNetwork network({});
   network.planner.SetTitlePinned(network.titles[0], true);
   network.RunFor(2s);
-  network.Play(0, network.MakeRequest(0s));
-  network.Play(0, network.MakeRequest(250s));
+  network.PlayTitle(0, network.MakeRequest(0s));
+  network.PlayTitle(0, network.MakeRequest(250s));
   EXPECT_NE(network.log.at(1).cache_fill_id(), 0);
   EXPECT_TRUE(network.log.at(2).has_fetch_schedule());
   network.RunFor(30s);
@@ -67,14 +67,15 @@ TEST(CacheTest, StartsEverySeekAheadOfTheFillWithinItsStatedDelayAndKeepsTheSpar
   network.planner.SetTitlePinned(network.titles[0], true);
   network.RunFor(2s);
   constexpr StreamId kCachedCount = 200;
-  for (StreamId id = 1; id <= kCachedCount; ++id) network.Play(0, network.MakeRequest(0s));
-  network.Saturate();
+  for (StreamId id = 1; id <= kCachedCount; ++id) network.PlayTitle(0, network.MakeRequest(0s));
+  network.SaturateLinks();
   std::map<StreamId, LedgerTime> deadlines;
   for (StreamId id = 1; id <= kCachedCount; ++id) {
     ASSERT_NE(network.log.at(id).cache_fill_id(), 0);
-    ASSERT_EQ(GetRefusalReason(network.Confirm(network.planner.Seek(id, 280s, network.now))),
-              std::nullopt);
-    const StreamSummary summary = network.planner.Summarize(id);
+    ASSERT_EQ(
+        GetRefusalReason(network.ConfirmOutcome(network.planner.SeekStream(id, 280s, network.now))),
+        std::nullopt);
+    const StreamSummary summary = network.planner.SummarizeStream(id);
     if (summary.state == pb::STREAM_PAUSED) deadlines[id] = network.now + summary.startup_delay;
   }
   ASSERT_FALSE(deadlines.empty());
@@ -84,8 +85,8 @@ TEST(CacheTest, StartsEverySeekAheadOfTheFillWithinItsStatedDelayAndKeepsTheSpar
     network.RunFor(2s);
     std::erase_if(deadlines, [&](const auto& entry) {
       const StreamProgress progress = network.planner.EstimateProgress(entry.first, network.now);
-      return !GetRefusalReason(
-          network.Confirm(network.planner.Continue(progress, std::nullopt, network.now)));
+      return !GetRefusalReason(network.ConfirmOutcome(
+          network.planner.ContinueStream(progress, std::nullopt, network.now)));
     });
     for (const auto& [id, deadline] : deadlines) ASSERT_LT(network.now, deadline);
   }
@@ -99,8 +100,8 @@ TEST(CacheTest, KeepsTheOriginFloorOfAStreamThatIsPausedAheadOfTheFill) {
   TestNetwork network({});
   network.planner.SetTitlePinned(network.titles[0], true);
   network.RunFor(1s);
-  network.Play(0, network.MakeRequest(280s));
-  network.Confirm(network.planner.Pause(network.ReportProgress(1), network.now));
+  network.PlayTitle(0, network.MakeRequest(280s));
+  network.ConfirmOutcome(network.planner.PauseStream(network.ReportProgress(1), network.now));
   network.RunFor(3s);
   EXPECT_GT(network.log.at(1).fetch_floor_bps(), 0);
   network.RunFor(30s);

@@ -13,7 +13,7 @@ INSTANTIATE_TEST_SUITE_P(Policies, FailoverTest, ListPolicies());
 // Saturates again after the startups have ended, and lets every stream build its guard time.
 void ReachFullLoad(TestNetwork& network) {
   for (int i = 0; i < 3; ++i) {
-    network.Saturate();
+    network.SaturateLinks();
     network.RunFor(10s);
   }
 }
@@ -38,7 +38,7 @@ TEST_P(FailoverTest, KeepsEveryRenditionWhenARelayOfAFullRegionGoesSilent) {
       StreamProgress progress = network.planner.EstimateProgress(id, failure_time);
       *progress.clock += kRelaySilenceTimeout;
       const PlanOutcome outcome =
-          network.Confirm(network.planner.Continue(progress, relay, network.now));
+          network.ConfirmOutcome(network.planner.ContinueStream(progress, relay, network.now));
       EXPECT_EQ(std::get<StreamChange>(outcome).clock_mode, pb::CLOCK_RUNNING);
     }
     EXPECT_THAT(network.FindStreamsOn(relay), IsEmpty());
@@ -59,29 +59,30 @@ TEST_P(FailoverTest, MovesStreamsOffAFullOriginThatIsDown) {
 
 TEST_P(FailoverTest, FollowsARelayThatChangedToTheBackupOrigin) {
   TestNetwork network({MakeConfig()});
-  network.Play(0, network.MakeRequest());
+  network.PlayTitle(0, network.MakeRequest());
   network.RunFor(5s);
   StreamProgress progress = network.ReportProgress(1);
-  progress.origin = network.planner.Summarize(1).path->backup_origin;
+  progress.origin = network.planner.SummarizeStream(1).path->backup_origin;
   progress.is_off_plan = true;
-  const auto changes = network.planner.Replan({&progress, 1}, network.now);
+  const auto changes = network.planner.ReplanStreams({&progress, 1}, network.now);
   ASSERT_EQ(changes.size(), 1);
   EXPECT_EQ(changes[0].cause, pb::CAUSE_ORIGIN_FAILOVER);
-  EXPECT_EQ(network.planner.Summarize(1).path->origin, progress.origin);
+  EXPECT_EQ(network.planner.SummarizeStream(1).path->origin, progress.origin);
 }
 
 TEST_P(FailoverTest, DrainsAFullRelayAndReprotectsBeforeAdmitting) {
   TestNetwork network({.admission = MakeConfig(), .relay_egress = 100_Mbps});
   ReachFullLoad(network);
   const NodeIndex relay = network.GetRelay(0);
-  network.Confirm(
-      network.planner.Pause(network.ReportProgress(network.FindStreamsOn(relay)[0]), network.now));
+  network.ConfirmOutcome(network.planner.PauseStream(
+      network.ReportProgress(network.FindStreamsOn(relay)[0]), network.now));
   network.SetAvailability(relay, NodeAvailability::kDraining);
   network.RunFor(2s);
   EXPECT_THAT(network.FindStreamsOn(relay), IsEmpty());
   EXPECT_THAT(network.FindDowngradedStreams(), IsEmpty());
   EXPECT_FALSE(FindUnprotectedStreams(network).empty());
-  EXPECT_EQ(GetRefusalReason(network.Play(0, network.MakeRequest())), RefusalReason::kNoCapacity);
+  EXPECT_EQ(GetRefusalReason(network.PlayTitle(0, network.MakeRequest())),
+            RefusalReason::kNoCapacity);
 
   network.SetAvailability(relay, NodeAvailability::kUp);
   network.RunFor(2s);

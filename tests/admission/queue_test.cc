@@ -7,14 +7,15 @@ namespace {
 class QueueTest : public testing::Test {
  protected:
   QueueTest() {
-    while (!GetRefusalReason(Play(0s))) {
+    while (!GetRefusalReason(PlayWithMaxWait(0s))) {
     }
   }
 
-  PlanOutcome Play(Duration max_wait) {
-    return network.Play(0, network.MakeRequest(GetTestTitles()[0]->duration() - 20s), max_wait);
+  PlanOutcome PlayWithMaxWait(Duration max_wait) {
+    return network.PlayTitle(0, network.MakeRequest(GetTestTitles()[0]->duration() - 20s),
+                             max_wait);
   }
-  pb::StreamState GetState(StreamId id) const { return network.planner.Summarize(id).state; }
+  pb::StreamState GetState(StreamId id) const { return network.planner.SummarizeStream(id).state; }
 
   TestNetwork network{{.admission = {.policy = AdmissionPolicy::kPeak, .max_queue_length = 2},
                        .relay_count = 1,
@@ -22,40 +23,40 @@ class QueueTest : public testing::Test {
 };
 
 TEST_F(QueueTest, RefusesIfTheForecastExceedsMaxWait) {
-  const auto refusal = std::get<Refusal>(Play(5s));
+  const auto refusal = std::get<Refusal>(PlayWithMaxWait(5s));
   EXPECT_EQ(refusal.reason, RefusalReason::kNoCapacity);
   EXPECT_NEAR(ToSeconds(refusal.retry_after), 22, 3);
 }
 
 TEST_F(QueueTest, RefusesPastItsBound) {
-  Play(60s);
-  Play(60s);
-  EXPECT_EQ(GetRefusalReason(Play(60s)), RefusalReason::kQueueFull);
+  PlayWithMaxWait(60s);
+  PlayWithMaxWait(60s);
+  EXPECT_EQ(GetRefusalReason(PlayWithMaxWait(60s)), RefusalReason::kQueueFull);
 }
 
 TEST_F(QueueTest, AdmitsInArrivalOrderAheadOfNewRequests) {
-  const StreamId first = std::get<StreamChange>(Play(60s)).stream_id;
-  network.Confirm(network.planner.End(1, pb::CAUSE_STOP, network.now));
-  const StreamId second = std::get<StreamChange>(Play(60s)).stream_id;
+  const StreamId first = std::get<StreamChange>(PlayWithMaxWait(60s)).stream_id;
+  network.ConfirmOutcome(network.planner.EndStream(1, pb::CAUSE_STOP, network.now));
+  const StreamId second = std::get<StreamChange>(PlayWithMaxWait(60s)).stream_id;
   network.RunBackgroundChanges();
   EXPECT_EQ(GetState(first), pb::STREAM_ADMITTED);
   EXPECT_EQ(GetState(second), pb::STREAM_QUEUED);
 }
 
 TEST_F(QueueTest, KeepsARequestWhoseAdmissionIsAborted) {
-  const StreamId id = std::get<StreamChange>(Play(60s)).stream_id;
-  network.Confirm(network.planner.End(1, pb::CAUSE_STOP, network.now));
-  ASSERT_EQ(network.planner.Maintain(network.now).size(), 1);
-  network.planner.Abort(id, network.now);
+  const StreamId id = std::get<StreamChange>(PlayWithMaxWait(60s)).stream_id;
+  network.ConfirmOutcome(network.planner.EndStream(1, pb::CAUSE_STOP, network.now));
+  ASSERT_EQ(network.planner.RunMaintenance(network.now).size(), 1);
+  network.planner.AbortChange(id, network.now);
   EXPECT_EQ(GetState(id), pb::STREAM_QUEUED);
   network.RunBackgroundChanges();
   EXPECT_EQ(GetState(id), pb::STREAM_ADMITTED);
 }
 
 TEST_F(QueueTest, AnswersBeforeTheDeadline) {
-  const StreamId id = std::get<StreamChange>(Play(60s)).stream_id;
+  const StreamId id = std::get<StreamChange>(PlayWithMaxWait(60s)).stream_id;
   network.SetAvailability(network.GetRelay(0), NodeAvailability::kUnreachable);
-  network.RunFor(network.planner.Summarize(id).queue_deadline - network.now - 500ms);
+  network.RunFor(network.planner.SummarizeStream(id).queue_deadline - network.now - 500ms);
   EXPECT_EQ(network.history.back().cause, pb::CAUSE_QUEUE_TIMEOUT);
   EXPECT_FALSE(network.log.contains(id));
 }
@@ -63,11 +64,11 @@ TEST_F(QueueTest, AnswersBeforeTheDeadline) {
 TEST(OriginQueueTest, DoesNotDelayTitlesOfOtherOrigins) {
   TestNetwork network({.origin_count = 6, .origin_egress = 50_Mbps});
   const pb::StreamRequest request = network.MakeRequest(GetTestTitles()[0]->duration() - 20s);
-  while (!GetRefusalReason(network.Play(0, request, 60s))) {
+  while (!GetRefusalReason(network.PlayTitle(0, request, 60s))) {
   }
   ASSERT_FALSE(network.FindStreamsInState(pb::STREAM_QUEUED).empty());
-  network.Play(3, network.MakeRequest());
-  EXPECT_EQ(network.planner.Summarize(network.last_id).state, pb::STREAM_ADMITTED);
+  network.PlayTitle(3, network.MakeRequest());
+  EXPECT_EQ(network.planner.SummarizeStream(network.last_id).state, pb::STREAM_ADMITTED);
 }
 
 }  // namespace

@@ -33,7 +33,7 @@ Polyline DecodePolyline(const pb::Polyline& message) {
 
 // Checks the relay's buffer at every point, and the client's at every keyframe of the last splice.
 void ExpectValidPlan(const TestNetwork& network, const StreamChange& change) {
-  const StreamSummary summary = network.planner.Summarize(change.stream_id);
+  const StreamSummary summary = network.planner.SummarizeStream(change.stream_id);
   if (summary.state != pb::STREAM_ADMITTED) return;
   pb::StreamPlan plan;
   network.planner.WritePlan(change, plan);
@@ -67,26 +67,27 @@ PlanOutcome DrawOperation(TestNetwork& network) {
   const Duration position = FromSeconds(random.DrawUniform(0, 310));
   if (network.log.empty() || random.DrawBernoulli(0.5)) {
     const Bytes buffer_size = 512_KiB * (1 + random.DrawIndex(16));
-    return planner.Admit(++network.last_id, network.titles[random.DrawIndex(network.titles.size())],
-                         network.MakeRequest(position, buffer_size), 30s, network.now);
+    return planner.AdmitStream(++network.last_id,
+                               network.titles[random.DrawIndex(network.titles.size())],
+                               network.MakeRequest(position, buffer_size), 30s, network.now);
   }
   const auto& [id, reservation] =
       *std::next(network.log.begin(), random.DrawIndex(network.log.size()));
   if (reservation.state() == pb::STREAM_QUEUED || random.DrawBernoulli(0.2)) {
-    return planner.End(id, pb::CAUSE_STOP, network.now);
+    return planner.EndStream(id, pb::CAUSE_STOP, network.now);
   }
-  if (random.DrawBernoulli(0.3)) return planner.Seek(id, position, network.now);
+  if (random.DrawBernoulli(0.3)) return planner.SeekStream(id, position, network.now);
   StreamProgress progress = planner.EstimateProgress(id, network.now);
   progress.is_connected = random.DrawBernoulli(0.5);
-  if (random.DrawBernoulli(0.6)) return planner.Continue(progress, {}, network.now);
-  return reservation.state() == pb::STREAM_ADMITTED ? planner.Pause(progress, network.now)
-                                                    : planner.Park(id, network.now);
+  if (random.DrawBernoulli(0.6)) return planner.ContinueStream(progress, {}, network.now);
+  return reservation.state() == pb::STREAM_ADMITTED ? planner.PauseStream(progress, network.now)
+                                                    : planner.ParkStream(id, network.now);
 }
 
 void ExecuteOperation(TestNetwork& network) {
   network.now += FromSeconds(network.random.DrawExponential(0.2));
   network.history.clear();
-  network.Confirm(DrawOperation(network));
+  network.ConfirmOutcome(DrawOperation(network));
   network.RunBackgroundChanges();
   for (const StreamChange& change : network.history) {
     if (network.log.contains(change.stream_id)) ExpectValidPlan(network, change);
@@ -161,21 +162,22 @@ TEST_P(RandomOperationsTest, AreUndoneByAbortAndReproducedByRestore) {
       const std::vector<int64_t> usage = ListUsage(network.planner, network);
       const PlanOutcome outcome = DrawOperation(network);
       if (const auto* change = std::get_if<StreamChange>(&outcome)) {
-        network.planner.Abort(change->stream_id, network.now);
+        network.planner.AbortChange(change->stream_id, network.now);
       }
       ASSERT_EQ(ListUsage(network.planner, network), usage);
     }
 
     Planner restored(MakeConfig(), 0, 2);
     for (const auto& [id, reservation] : network.log) {
-      const auto title = std::make_shared<PlacedTitle>(*network.planner.Summarize(id).title);
-      restored.Restore(id, title, reservation, network.now);
+      const auto title = std::make_shared<PlacedTitle>(*network.planner.SummarizeStream(id).title);
+      restored.RestoreStream(id, title, reservation, network.now);
     }
     ASSERT_EQ(ListUsage(restored, network), ListUsage(network.planner, network));
 
     while (!network.log.empty()) {
       network.now += 300ms;
-      network.Confirm(network.planner.End(network.log.begin()->first, pb::CAUSE_STOP, network.now));
+      network.ConfirmOutcome(
+          network.planner.EndStream(network.log.begin()->first, pb::CAUSE_STOP, network.now));
     }
     const std::vector<int64_t> usage = ListUsage(network.planner, network);
     ASSERT_EQ(usage, std::vector<int64_t>(usage.size()));

@@ -15,7 +15,7 @@ class ReferenceLedger {
       : network_(network) {
     for (const auto& [id, reservation] : log) {
       if (!reservation.has_path()) continue;
-      const Title& title = *network.planner.Summarize(id).title->title;
+      const Title& title = *network.planner.SummarizeStream(id).title->title;
       const Rendition& rendition = title.renditions()[reservation.splices().rbegin()->rendition()];
       streams_.push_back({reservation,
                           ListSteps(reservation, reservation.send_schedule(), rendition),

@@ -14,8 +14,8 @@ void RetrySuspendedStreams(TestNetwork& network, Duration duration) {
   for (Duration elapsed{}; elapsed < duration; elapsed += 1s) {
     network.RunFor(1s);
     for (const StreamId id : network.FindStreamsInState(pb::STREAM_SUSPENDED)) {
-      network.Confirm(network.planner.Continue(network.planner.EstimateProgress(id, network.now),
-                                               {}, network.now));
+      network.ConfirmOutcome(network.planner.ContinueStream(
+          network.planner.EstimateProgress(id, network.now), {}, network.now));
     }
   }
 }
@@ -29,9 +29,9 @@ TEST_P(RenegotiationTest, ClearsADropOnEachKindOfLinkInOneBatchAndUpgradesAfterR
     TestNetwork network({.admission = MakeConfig(), .origin_count = 1, .relay_count = 1});
     SCOPED_TRACE(FormatResourceName(network.nodes[link.node].name, link.kind));
     network.SetLimit(link, kLinkRate);
-    network.Saturate();
+    network.SaturateLinks();
     network.RunFor(20s);
-    network.Saturate();
+    network.SaturateLinks();
     network.RunFor(200ms);
 
     network.SetLimit(link, kLinkRate * 6 / 10);
@@ -42,7 +42,8 @@ TEST_P(RenegotiationTest, ClearsADropOnEachKindOfLinkInOneBatchAndUpgradesAfterR
     network.RunFor(5s);
     network.SetLimit(link, kLinkRate);
     network.RunFor(5s);
-    EXPECT_EQ(GetRefusalReason(network.Play(0, network.MakeRequest())), RefusalReason::kNoCapacity);
+    EXPECT_EQ(GetRefusalReason(network.PlayTitle(0, network.MakeRequest())),
+              RefusalReason::kNoCapacity);
     network.RunFor(30s);
     EXPECT_THAT(network.FindDowngradedStreams(), IsEmpty());
     EXPECT_TRUE(ReferenceLedger(network).FitsCapacity());
@@ -51,22 +52,24 @@ TEST_P(RenegotiationTest, ClearsADropOnEachKindOfLinkInOneBatchAndUpgradesAfterR
 
 TEST_P(RenegotiationTest, ShortensAStartupAtTheFloorOnceCapacityIsFree) {
   TestNetwork network({.admission = MakeConfig(), .origin_count = 1, .origin_egress = kLinkRate});
-  network.Saturate();
+  network.SaturateLinks();
   network.RunFor(20s);
   const std::vector<StreamId> ids = network.FindStreamsInState(pb::STREAM_ADMITTED);
   for (const StreamId id : ids) {
-    network.Confirm(
-        network.planner.Pause(network.planner.EstimateProgress(id, network.now), network.now));
+    network.ConfirmOutcome(network.planner.PauseStream(
+        network.planner.EstimateProgress(id, network.now), network.now));
   }
   network.SetLimit(kOriginLink, Rate(network.planner.GetUsage(kOriginLink, network.now).floor_sum));
-  network.Confirm(network.planner.Seek(ids[0], 100s, network.now));
-  const auto get_startup_delay = [&] { return network.planner.Summarize(ids[0]).startup_delay; };
+  network.ConfirmOutcome(network.planner.SeekStream(ids[0], 100s, network.now));
+  const auto get_startup_delay = [&] {
+    return network.planner.SummarizeStream(ids[0]).startup_delay;
+  };
   const auto replan_after = [&](Duration duration) {
     network.RunFor(duration);
     StreamProgress progress = network.planner.EstimateProgress(ids[0], network.now);
-    progress.clock = network.planner.Summarize(ids[0]).first_frame_time;
+    progress.clock = network.planner.SummarizeStream(ids[0]).first_frame_time;
     progress.is_clock_running = false;
-    network.Confirm(network.planner.Continue(progress, {}, network.now));
+    network.ConfirmOutcome(network.planner.ContinueStream(progress, {}, network.now));
   };
   const Duration first_delay = get_startup_delay();
   ASSERT_GT(first_delay, 3s);
@@ -81,7 +84,7 @@ TEST_P(RenegotiationTest, MovesStreamsToSpareCapacityInsteadOfDowngrading) {
   for (const NodeIndex first_node : {0, 3}) {
     TestNetwork network({MakeConfig()});
     for (NodeIndex i = 0; i < 3; ++i) network.SetLimit({first_node + i}, kLinkRate);
-    network.Saturate();
+    network.SaturateLinks();
     network.RunFor(10s);
     for (NodeIndex i = 1; i < 3; ++i) network.SetLimit({first_node + i}, kLinkRate * 3);
     network.SetLimit({first_node}, kLinkRate / 3);
@@ -93,7 +96,7 @@ TEST_P(RenegotiationTest, MovesStreamsToSpareCapacityInsteadOfDowngrading) {
 
 TEST_P(RenegotiationTest, DowngradesStockPlayersOnTheirRelay) {
   TestNetwork network({.admission = MakeConfig(), .relay_egress = kLinkRate});
-  network.Saturate(/*is_stock_player=*/true);
+  network.SaturateLinks(/*is_stock_player=*/true);
   network.RunFor(10s);
   const std::vector<StreamId> ids = network.FindStreamsOn(network.GetRelay(0));
   for (NodeIndex i = 1; i < 3; ++i) network.SetLimit({network.GetRelay(i)}, kLinkRate * 3);
@@ -105,7 +108,7 @@ TEST_P(RenegotiationTest, DowngradesStockPlayersOnTheirRelay) {
 
 TEST_P(RenegotiationTest, ChangesEachStreamOnceWhileALinkFlaps) {
   TestNetwork network({.admission = MakeConfig(), .origin_count = 1, .origin_egress = kLinkRate});
-  network.Saturate();
+  network.SaturateLinks();
   network.history.clear();
   for (int i = 0; i < 12; ++i) {
     network.RunFor(4s);
@@ -117,7 +120,7 @@ TEST_P(RenegotiationTest, ChangesEachStreamOnceWhileALinkFlaps) {
 
 TEST_P(RenegotiationTest, SuspendsOnlyWhatDoesNotFitAndResumesAtTheSameOffset) {
   TestNetwork network({.admission = MakeConfig(), .origin_count = 1, .origin_egress = kLinkRate});
-  network.Saturate();
+  network.SaturateLinks();
   network.RunFor(20s);
   const Rate limit(network.planner.GetUsage(kOriginLink, network.now).floor_sum * 3 / 4);
   network.SetLimit(kOriginLink, limit);
@@ -131,7 +134,7 @@ TEST_P(RenegotiationTest, SuspendsOnlyWhatDoesNotFitAndResumesAtTheSameOffset) {
       std::ranges::max(network.planner.GetUsage(kOriginLink, network.now).forecast);
   for (const StreamId id : suspended) {
     const Rate lowest_rate =
-        network.planner.Summarize(id).title->title->renditions().back().mean_rate();
+        network.planner.SummarizeStream(id).title->title->renditions().back().mean_rate();
     EXPECT_GT(Rate(peak_load) + lowest_rate * 2, limit);
   }
   // The others exceed their floors until they have filled their buffers with the lowest rendition.
@@ -142,8 +145,8 @@ TEST_P(RenegotiationTest, SuspendsOnlyWhatDoesNotFitAndResumesAtTheSameOffset) {
   network.SetLimit(kOriginLink, kLinkRate);
   for (const StreamId id : suspended) {
     const StreamProgress progress = network.planner.EstimateProgress(id, network.now);
-    network.Confirm(network.planner.Continue(progress, {}, network.now));
-    EXPECT_EQ(network.planner.Summarize(id).start_offset, progress.sent_offset);
+    network.ConfirmOutcome(network.planner.ContinueStream(progress, {}, network.now));
+    EXPECT_EQ(network.planner.SummarizeStream(id).start_offset, progress.sent_offset);
   }
   EXPECT_THAT(network.FindStreamsInState(pb::STREAM_SUSPENDED), IsEmpty());
 }

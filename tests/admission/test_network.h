@@ -68,27 +68,29 @@ class TestNetwork {
     return request;
   }
 
-  PlanOutcome Play(size_t title_index, const pb::StreamRequest& request, Duration max_wait = 0s) {
-    return Confirm(planner.Admit(++last_id, titles[title_index], request, max_wait, now));
+  PlanOutcome PlayTitle(size_t title_index, const pb::StreamRequest& request,
+                        Duration max_wait = 0s) {
+    return ConfirmOutcome(
+        planner.AdmitStream(++last_id, titles[title_index], request, max_wait, now));
   }
 
   // Requests random titles and positions until many in a row are refused.
-  void Saturate(bool is_stock_player = false) {
+  void SaturateLinks(bool is_stock_player = false) {
     for (int refusal_count = 0; refusal_count < 20;) {
       pb::StreamRequest request = MakeRequest(FromSeconds(random.DrawUniform(0, 100)));
       request.set_is_stock_player(is_stock_player);
-      const PlanOutcome outcome = Play(random.DrawIndex(titles.size()), request);
+      const PlanOutcome outcome = PlayTitle(random.DrawIndex(titles.size()), request);
       refusal_count = std::holds_alternative<Refusal>(outcome) ? refusal_count + 1 : 0;
     }
   }
 
-  PlanOutcome Confirm(PlanOutcome outcome) {
+  PlanOutcome ConfirmOutcome(PlanOutcome outcome) {
     if (const auto* change = std::get_if<StreamChange>(&outcome)) {
       const StreamId id = change->stream_id;
       history.push_back(*change);
       planner.WriteReservation(id, log[id]);
       if (log[id].state() == pb::STREAM_ENDED) log.erase(id);
-      planner.ReleaseHold(planner.Confirm(id));
+      planner.ReleaseHold(planner.ConfirmChange(id));
     }
     return outcome;
   }
@@ -104,8 +106,8 @@ class TestNetwork {
     for (const StreamId id : planner.SelectStreamsToReplan(now)) {
       reports.push_back(ReportProgress(id));
     }
-    for (const StreamChange& change : planner.Replan(reports, now)) Confirm(change);
-    for (const StreamChange& change : planner.Maintain(now)) Confirm(change);
+    for (const StreamChange& change : planner.ReplanStreams(reports, now)) ConfirmOutcome(change);
+    for (const StreamChange& change : planner.RunMaintenance(now)) ConfirmOutcome(change);
   }
 
   void RunFor(Duration duration) {
@@ -130,7 +132,7 @@ class TestNetwork {
   std::vector<StreamId> FindStreams(auto predicate) const {
     std::vector<StreamId> ids;
     for (const auto& [id, reservation] : log) {
-      if (predicate(planner.Summarize(id))) ids.push_back(id);
+      if (predicate(planner.SummarizeStream(id))) ids.push_back(id);
     }
     return ids;
   }

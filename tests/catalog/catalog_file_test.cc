@@ -41,8 +41,8 @@ void ExpectIsFilm(const Title& title) {
 
 bool IsUsable(WordSpan words) {
   const Result<TitleList> titles = DecodeCatalog(words, nullptr);
-  return titles &&
-         std::ranges::all_of(*titles, [](auto& title) { return title->Verify().has_value(); });
+  return titles && std::ranges::all_of(
+                       *titles, [](auto& title) { return title->VerifyChecksums().has_value(); });
 }
 
 class CatalogFileTest : public testing::Test {

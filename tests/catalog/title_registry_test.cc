@@ -70,7 +70,7 @@ TEST(TitleRegistry, WithholdsOnlyTheCorruptTitleOfAFile) {
   EXPECT_NE(registry.FindById("intact"), nullptr);
   EXPECT_EQ(registry.FindById("corrupt"), nullptr);
   EXPECT_EQ(registry.FindByVersion(titles[1]->version()), nullptr);
-  EXPECT_EQ(titles[1]->Verify().error().code, ErrorCode::kDataLoss);
+  EXPECT_EQ(titles[1]->VerifyChecksums().error().code, ErrorCode::kDataLoss);
 }
 
 TEST(TitleRegistry, LookupsSucceedDuringReplacement) {

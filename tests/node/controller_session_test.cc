@@ -45,7 +45,7 @@ TEST_F(ControllerSessionTest, AcknowledgesWithLedgerTimeAndReachablePeers) {
   pb::NodeCommand command = MakeCommand(0, 2, 40s);
   for (const char* peer : {"origin-0", "origin-1", "origin-2"}) command.add_unreachable_peers(peer);
   session_.AcceptCommand(2, command, now_ + 1s);
-  session_.Acknowledge(2, command, {}, now_ + 1s);
+  session_.AcknowledgeBatch(2, command, {}, now_ + 1s);
   EXPECT_EQ(last_messages_[2].acknowledged_sequence(), 7);
   EXPECT_EQ(Duration(last_messages_[2].ledger_time_us()), 51s);
   EXPECT_THAT(last_messages_[2].reachable_peers(), testing::ElementsAre("origin-1"));

@@ -25,14 +25,15 @@ class FakeController {
     }
     const NodeCredentials credentials = LoadNodeCredentials(config).value();
     const ControllerConfig& controller = config.controllers.front();
-    server_ = StartAuthenticatedServer(
-                  MakeListenOptions(controller, controller.control_port, credentials),
-                  credentials.cluster_secret, std::bind_front(&FakeController::Serve, this))
-                  .value();
+    server_ =
+        StartAuthenticatedServer(
+            MakeListenOptions(controller, controller.control_port, credentials),
+            credentials.cluster_secret, std::bind_front(&FakeController::ServeConnection, this))
+            .value();
   }
 
   // Returns once the relay has acknowledged `command`.
-  void Execute(pb::NodeCommand command) {
+  void ExecuteCommand(pb::NodeCommand command) {
     std::unique_lock lock(mutex_);
     WL_CHECK(changed_.wait_for(lock, kTimeout, [&] { return !relay_.expired(); }));
     command.set_epoch(1);
@@ -51,7 +52,7 @@ class FakeController {
  private:
   static constexpr Duration kTimeout = 30s;
 
-  Task<> Serve(StreamSocket socket, std::string /*peer_ip*/) {
+  Task<> ServeConnection(StreamSocket socket, std::string /*peer_ip*/) {
     const auto connection = std::make_shared<RpcConnection>();
     const RpcConnection::MessageHandler handler = [&](std::string_view bytes) {
       pb::NodeMessage message;

@@ -14,7 +14,7 @@ class OriginCoreTest : public testing::Test, public OriginEffects {
     if (read.id != kKeepaliveReadId) reply_ids_.push_back(read.id);
   }
 
-  bool Request(RelayConnectionId connection, ReadId id, Bytes size, Duration time_to_deadline) {
+  bool RequestRead(RelayConnectionId connection, ReadId id, Bytes size, Duration time_to_deadline) {
     return core_.HandleRead(connection,
                             {.id = id, .size = size, .time_to_deadline = time_to_deadline}, now_);
   }
@@ -27,17 +27,17 @@ class OriginCoreTest : public testing::Test, public OriginEffects {
 };
 
 TEST_F(OriginCoreTest, RepliesEarliestDeadlineFirstAcrossConnections) {
-  Request(1, 1, 1_KiB, 3s);
-  Request(2, 2, 1_KiB, 2s);
-  Request(1, 3, 1_KiB, -1s);
+  RequestRead(1, 1, 1_KiB, 3s);
+  RequestRead(2, 2, 1_KiB, 2s);
+  RequestRead(1, 3, 1_KiB, -1s);
   EXPECT_EQ(core_.Flush(now_), Instant::max());
   EXPECT_THAT(reply_ids_, ElementsAre(3, 2, 1));
 }
 
 TEST_F(OriginCoreTest, FullConnectionDelaysNoOther) {
-  Request(1, 1, kMaxReadSize, 1s);
-  Request(1, 2, 1_KiB, 2s);
-  Request(2, 3, 1_KiB, 3s);
+  RequestRead(1, 1, kMaxReadSize, 1s);
+  RequestRead(1, 2, 1_KiB, 2s);
+  RequestRead(2, 3, 1_KiB, 3s);
   core_.Flush(now_);
   EXPECT_THAT(reply_ids_, ElementsAre(1, 3));
   core_.HandleDrained(1);
@@ -47,9 +47,9 @@ TEST_F(OriginCoreTest, FullConnectionDelaysNoOther) {
 
 TEST_F(OriginCoreTest, BlockedConnectionKeepsItsReadsInDeadlineOrder) {
   core_.HandleBlocked(1);
-  Request(1, 1, 1_KiB, 2s);
+  RequestRead(1, 1, 1_KiB, 2s);
   core_.Flush(now_);
-  Request(1, 2, 1_KiB, 1s);
+  RequestRead(1, 2, 1_KiB, 1s);
   core_.HandleDrained(1);
   core_.Flush(now_);
   EXPECT_THAT(reply_ids_, ElementsAre(2, 1));
@@ -58,8 +58,8 @@ TEST_F(OriginCoreTest, BlockedConnectionKeepsItsReadsInDeadlineOrder) {
 TEST_F(OriginCoreTest, PacesRepliesAndSendsKeepalivesToAWaitingRelay) {
   pacer_.SetRate(8_Mbps);
   const Instant start_time = now_;
-  for (ReadId id = 1; id <= 200; ++id) Request(1, id, 10'000_B, 1s);
-  Request(2, 201, 1_KiB, 10s);
+  for (ReadId id = 1; id <= 200; ++id) RequestRead(1, id, 10'000_B, 1s);
+  RequestRead(2, 201, 1_KiB, 10s);
   for (Instant time = now_; time != Instant::max(); time = core_.Flush(now_)) {
     now_ = time;
     core_.HandleDrained(1);
@@ -74,9 +74,9 @@ TEST_F(OriginCoreTest, PacesRepliesAndSendsKeepalivesToAWaitingRelay) {
 
 TEST_F(OriginCoreTest, BoundsTheQueueAndDropsItOnDisconnect) {
   for (ReadId id = 1; id <= OriginCore::kMaxQueuedReadCount; ++id) {
-    ASSERT_TRUE(Request(1, id, 1_KiB, 1s));
+    ASSERT_TRUE(RequestRead(1, id, 1_KiB, 1s));
   }
-  EXPECT_FALSE(Request(1, 0, 0_B, 1s));
+  EXPECT_FALSE(RequestRead(1, 0, 0_B, 1s));
   core_.HandleDisconnect(1);
   core_.Flush(now_);
   EXPECT_TRUE(reply_ids_.empty());

@@ -38,18 +38,18 @@ class RelayCoreTest : public testing::Test, public RelayEffects {
     return plan;
   }
 
-  void Prepare(const pb::StreamPlan& plan) { Execute(MakePrepareCommand(plan)); }
-  void Commit(const pb::StreamPlan& plan) { Execute(MakeCommitCommand(plan)); }
-  void Install(const pb::StreamPlan& plan) {
-    Prepare(plan);
-    Commit(plan);
+  void PreparePlan(const pb::StreamPlan& plan) { ExecuteCommand(MakePrepareCommand(plan)); }
+  void CommitPlan(const pb::StreamPlan& plan) { ExecuteCommand(MakeCommitCommand(plan)); }
+  void InstallPlan(const pb::StreamPlan& plan) {
+    PreparePlan(plan);
+    CommitPlan(plan);
   }
-  void Execute(const pb::NodeCommand& command) {
+  void ExecuteCommand(const pb::NodeCommand& command) {
     core_.HandleCommand(command, now_);
     RunFor(0s);
   }
 
-  Viewer& Connect(MediaRequest request) {
+  Viewer& ConnectViewer(MediaRequest request) {
     request.arrival_time = now_;
     const ViewerConnectionId id = viewers_.size() + 1;
     Viewer& viewer = viewers_[id];
@@ -57,9 +57,9 @@ class RelayCoreTest : public testing::Test, public RelayEffects {
     RunFor(0s);
     return viewer;
   }
-  Viewer& Play(const pb::StreamPlan& plan) {
-    Install(plan);
-    return Connect({plan.stream_id(), plan.generation()});
+  Viewer& PlayStream(const pb::StreamPlan& plan) {
+    InstallPlan(plan);
+    return ConnectViewer({plan.stream_id(), plan.generation()});
   }
 
   // Calls Flush only when the core asks for it or a reply arrives.
@@ -104,7 +104,7 @@ class RelayCoreTest : public testing::Test, public RelayEffects {
   }
 
   char& GetPoolByte(const BufferRange& range, size_t index) {
-    return pool_.at(range.buffer->Locate(range.offset + 1_B * index).offset.count());
+    return pool_.at(range.buffer->LocateOffset(range.offset + 1_B * index).offset.count());
   }
 
   void SendReport(pb::StreamReport report) override { reports_.push_back(std::move(report)); }

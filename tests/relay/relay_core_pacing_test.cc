@@ -8,7 +8,7 @@ using testing::IsEmpty;
 using testing::SizeIs;
 
 TEST_F(RelayCoreTest, SendsEveryByteWithinOneIntervalOfTheScheduleAndNeverAhead) {
-  const Viewer& viewer = Play(MakePlan(1));
+  const Viewer& viewer = PlayStream(MakePlan(1));
   for (Duration clock = 10ms; clock <= 60s; clock += 10ms) {
     RunFor(10ms);
     const Duration max_interval = clock < 8s ? kMaxWriteInterval : kAmpleBufferWriteInterval;
@@ -29,7 +29,7 @@ TEST_F(RelayCoreTest, SendsEveryByteWithinOneIntervalOfTheScheduleAndNeverAhead)
 TEST_F(RelayCoreTest, WritesMoreOftenToASmallClientBuffer) {
   pb::StreamPlan plan = MakePlan(1);
   plan.set_client_buffer_bytes((kRate * 1200ms).count());
-  const Viewer& viewer = Play(plan);
+  const Viewer& viewer = PlayStream(plan);
   RunFor(20s);
   EXPECT_EQ(viewer.write_times.back() - viewer.write_times.end()[-2], 120ms);
 }
@@ -38,7 +38,7 @@ TEST_F(RelayCoreTest, WritesMoreOftenWhileThePlanKeepsLittleGuardTime) {
   pb::StreamPlan plan = MakePlan(1);
   plan.set_initial_guard_us(Duration(600ms).count());
   plan.set_guard_growth_clock_us(Duration(20s).count());
-  const Viewer& viewer = Play(plan);
+  const Viewer& viewer = PlayStream(plan);
   RunFor(20s);
   EXPECT_EQ(viewer.write_times.back() - viewer.write_times.end()[-2], 120ms);
   RunFor(10s);
@@ -46,7 +46,7 @@ TEST_F(RelayCoreTest, WritesMoreOftenWhileThePlanKeepsLittleGuardTime) {
 }
 
 TEST_F(RelayCoreTest, MergesReadsWithinALargeRelayBuffer) {
-  const Viewer& viewer = Play(MakeConstantRatePlan(1, kRate, 120s, /*lead=*/10s));
+  const Viewer& viewer = PlayStream(MakeConstantRatePlan(1, kRate, 120s, /*lead=*/10s));
   RunFor(40s);
   const RelayCounters before = core_.counters();
   for (int i = 0; i < 400; ++i) {
@@ -60,7 +60,7 @@ TEST_F(RelayCoreTest, MergesReadsWithinALargeRelayBuffer) {
 TEST_F(RelayCoreTest, ReadsAheadByHalfOfTheGuardTimeWithinItsReservedBuffer) {
   pb::StreamPlan plan = MakePlan(1);
   plan.set_relay_buffer_bytes((kRate * 5s).count());
-  Play(plan);
+  PlayStream(plan);
   for (Duration clock = 100ms; clock <= 50s; clock += 100ms) {
     RunFor(100ms);
     ASSERT_LE(read_sizes_["origin-0"], kRate * (clock + (clock < 1s ? 500ms : 2050ms)));
@@ -69,21 +69,21 @@ TEST_F(RelayCoreTest, ReadsAheadByHalfOfTheGuardTimeWithinItsReservedBuffer) {
 }
 
 TEST_F(RelayCoreTest, FetchesOnlyTheLeadBeforeTheViewerConnects) {
-  Install(MakePlan(1));
+  InstallPlan(MakePlan(1));
   RunFor(3s);
   EXPECT_EQ(read_sizes_["origin-0"], kRate * 50ms);
-  EXPECT_EQ(Connect({1, 1}).response->clock, 0s);
+  EXPECT_EQ(ConnectViewer({1, 1}).response->clock, 0s);
   RunFor(2900ms);
   EXPECT_THAT(GetReports(pb::REPORT_OFF_PLAN), SizeIs(3));
 }
 
 TEST_F(RelayCoreTest, ServesYoungStreamsFirstWhenTheLinkIsTooSlow) {
   std::vector<const Viewer*> old_viewers;
-  for (StreamId id = 1; id <= 48; ++id) old_viewers.push_back(&Play(MakePlan(id)));
+  for (StreamId id = 1; id <= 48; ++id) old_viewers.push_back(&PlayStream(MakePlan(id)));
   RunFor(12s);
   resources_.egress_pacer().SetRate(kRate * 30);
   RunFor(1s);
-  const Viewer& young_viewer = Play(MakePlan(99));
+  const Viewer& young_viewer = PlayStream(MakePlan(99));
   RunFor(2s);
   EXPECT_GE(young_viewer.size(), kRate * 1700ms);
   for (const Viewer* viewer : old_viewers) {
@@ -95,7 +95,7 @@ TEST_F(RelayCoreTest, ServesYoungStreamsFirstWhenTheLinkIsTooSlow) {
 TEST_F(RelayCoreTest, CatchesUpAtTwiceItsRateAtMost) {
   pb::StreamPlan plan = MakePlan(1);
   plan.clear_backup_origin();
-  const Viewer& viewer = Play(plan);
+  const Viewer& viewer = PlayStream(plan);
   RunFor(10s);
   silent_origins_ = {"origin-0"};
   RunFor(10s);
@@ -109,7 +109,7 @@ TEST_F(RelayCoreTest, CatchesUpAtTwiceItsRateAtMost) {
 }
 
 TEST_F(RelayCoreTest, ContinuesFromTheBackupOfASilentOrigin) {
-  const Viewer& viewer = Play(MakePlan(1));
+  const Viewer& viewer = PlayStream(MakePlan(1));
   RunFor(10s);
   silent_origins_ = {"origin-0"};
   RunFor(kAmpleBufferWriteInterval + 900ms);
@@ -121,7 +121,7 @@ TEST_F(RelayCoreTest, ContinuesFromTheBackupOfASilentOrigin) {
 }
 
 TEST_F(RelayCoreTest, DisconnectsTheViewerWhenBothOriginsAreSilent) {
-  Play(MakePlan(1));
+  PlayStream(MakePlan(1));
   RunFor(10s);
   silent_origins_ = {"origin-0", "origin-1"};
   RunFor(2500ms);
@@ -130,20 +130,20 @@ TEST_F(RelayCoreTest, DisconnectsTheViewerWhenBothOriginsAreSilent) {
 
 TEST_F(RelayCoreTest, ContinuesFromTheBackupOfAnOriginWithoutTheTitle) {
   origins_without_title_ = {"origin-0"};
-  const Viewer& viewer = Play(MakePlan(1));
+  const Viewer& viewer = PlayStream(MakePlan(1));
   RunFor(400ms);
   EXPECT_GE(viewer.size(), kRate * 250ms);
 }
 
 TEST_F(RelayCoreTest, RetriesSlowlyWhenNoOriginHasTheTitle) {
   origins_without_title_ = {"origin-0", "origin-1"};
-  Play(MakePlan(1));
+  PlayStream(MakePlan(1));
   RunFor(10s);
   EXPECT_LT(core_.counters().read_count, 100);
 }
 
 TEST_F(RelayCoreTest, TreatsAViewerThatStopsReadingAsPaused) {
-  Viewer& viewer = Play(MakePlan(1));
+  Viewer& viewer = PlayStream(MakePlan(1));
   viewer.acknowledgement_limit = kRate * 10s;
   RunFor(300s);
   EXPECT_THAT(GetReports(pb::REPORT_BLOCKED), SizeIs(1));
@@ -158,7 +158,7 @@ TEST_F(RelayCoreTest, TreatsAViewerThatStopsReadingAsPaused) {
 }
 
 TEST_F(RelayCoreTest, BoundsTheBufferOfASlowReader) {
-  Viewer& viewer = Play(MakeConstantRatePlan(1, kRate, 120s, /*lead=*/2s));
+  Viewer& viewer = PlayStream(MakeConstantRatePlan(1, kRate, 120s, /*lead=*/2s));
   for (Duration clock = 1s; clock < 60s; clock += 1s) {
     viewer.acknowledgement_limit = kRate * (clock / 5);
     RunFor(1s);
@@ -169,7 +169,7 @@ TEST_F(RelayCoreTest, BoundsTheBufferOfASlowReader) {
 }
 
 TEST_F(RelayCoreTest, DisconnectsAViewerThatAcknowledgesNothing) {
-  Viewer& viewer = Play(MakePlan(1));
+  Viewer& viewer = PlayStream(MakePlan(1));
   viewer.acknowledgement_limit = kRate * 10s;
   viewer.is_reachable = false;
   RunFor(10s + kViewerSilenceTimeout + 2 * kAmpleBufferWriteInterval);
@@ -181,18 +181,18 @@ TEST_F(RelayCoreTest, ServesStreamsFromACacheFillAndFromTheOriginAfterItsRelease
   pb::StreamPlan fill = MakeConstantRatePlan(100, kRate * 2, 30s, /*lead=*/1s);
   fill.set_is_cache_fill(true);
   fill.set_origin("origin-2");
-  Install(fill);
+  InstallPlan(fill);
   std::vector<const Viewer*> viewers;
   for (StreamId id = 1; id <= 3; ++id) {
     pb::StreamPlan plan = MakePlan(id);
     plan.set_cache_fill_id(100);
-    viewers.push_back(&Play(plan));
+    viewers.push_back(&PlayStream(plan));
   }
   RunFor(40s);
   EXPECT_EQ(read_sizes_["origin-0"], 0_B);
   EXPECT_EQ(read_sizes_["origin-2"], kRate * 60s);
 
-  Execute(MakeReleaseCommand(fill));
+  ExecuteCommand(MakeReleaseCommand(fill));
   RunFor(22s);
   for (const Viewer* viewer : viewers) EXPECT_TRUE(viewer->body == MakeMedia(0, 0_B, kRate * 60s));
   EXPECT_EQ(resources_.allocator().GetAllocatedSize(), 0_B);
@@ -201,7 +201,7 @@ TEST_F(RelayCoreTest, ServesStreamsFromACacheFillAndFromTheOriginAfterItsRelease
 TEST_F(RelayCoreTest, WaitsWhileThePoolIsExhausted) {
   StreamBuffer whole_pool(resources_.allocator());
   whole_pool.Extend(resources_.allocator().pool_size());
-  const Viewer& viewer = Play(MakePlan(1));
+  const Viewer& viewer = PlayStream(MakePlan(1));
   RunFor(1s);
   EXPECT_GT(core_.counters().pool_exhaustion_count, 0);
   whole_pool.Reset(0_B);

@@ -7,10 +7,10 @@ using testing::IsEmpty;
 using testing::SizeIs;
 
 TEST_F(RelayCoreTest, PreparedPlanHasNoEffectAndExpires) {
-  Prepare(MakePlan(1));
+  PreparePlan(MakePlan(1));
   RunFor(11s);
   EXPECT_EQ(core_.counters().read_count, 0);
-  Commit(MakePlan(1));
+  CommitPlan(MakePlan(1));
   EXPECT_EQ(GetReports(pb::REPORT_MISSED).at(0).subject_generation(), 1);
   EXPECT_EQ(core_.stream_count(), 0);
 }
@@ -21,51 +21,51 @@ TEST_F(RelayCoreTest, RejectsMalformedPlans) {
   pb::StreamPlan without_splices = MakePlan(2);
   without_splices.clear_splices();
   const pb::StreamPlan without_predecessor = MakeSwitchPlan(MakePlan(3), 1_KiB);
-  for (const auto& plan : {descending, without_splices, without_predecessor}) Prepare(plan);
+  for (const auto& plan : {descending, without_splices, without_predecessor}) PreparePlan(plan);
   EXPECT_THAT(GetReports(pb::REPORT_REJECTED), SizeIs(3));
 }
 
 TEST_F(RelayCoreTest, HoldsARequestUntilItsPlanArrivesAndTakesTheTokenAsTheCommit) {
-  const Viewer& viewer = Connect({1, 1});
-  const Viewer& viewer_without_plan = Connect({2, 1});
+  const Viewer& viewer = ConnectViewer({1, 1});
+  const Viewer& viewer_without_plan = ConnectViewer({2, 1});
   RunFor(300ms);
-  Prepare(MakePlan(1));
+  PreparePlan(MakePlan(1));
   EXPECT_EQ(viewer.response->clock, -300ms);
-  Commit(MakePlan(1));
+  CommitPlan(MakePlan(1));
   EXPECT_THAT(GetReports(pb::REPORT_MISSED), IsEmpty());
   RunFor(700ms);
   EXPECT_EQ(viewer_without_plan.refusal, MediaRefusal::kUnknownStream);
 }
 
 TEST_F(RelayCoreTest, SeekFencesTheOldConnectionAndToken) {
-  const Viewer& old_viewer = Play(MakePlan(1));
+  const Viewer& old_viewer = PlayStream(MakePlan(1));
   RunFor(2s);
   pb::StreamPlan seek = MakePlan(1, 2);
   seek.set_min_token_generation(2);
   seek.mutable_splices(0)->set_source_offset(7777);
-  const Viewer& viewer = Play(seek);
+  const Viewer& viewer = PlayStream(seek);
   EXPECT_EQ(old_viewer.is_complete, false);
-  EXPECT_EQ(Connect({1, 1}).refusal, MediaRefusal::kStaleToken);
+  EXPECT_EQ(ConnectViewer({1, 1}).refusal, MediaRefusal::kStaleToken);
   RunFor(2s);
   EXPECT_GT(viewer.size(), kRate * 1s);
   EXPECT_TRUE(viewer.body == MakeMedia(0, 7777_B, viewer.size()));
 }
 
 TEST_F(RelayCoreTest, ReleaseSparesANewerGeneration) {
-  const Viewer& viewer = Play(MakePlan(1, 2));
+  const Viewer& viewer = PlayStream(MakePlan(1, 2));
   RunFor(1s);
-  Execute(MakeReleaseCommand(MakePlan(1, 1)));
+  ExecuteCommand(MakeReleaseCommand(MakePlan(1, 1)));
   EXPECT_FALSE(viewer.is_complete.has_value());
-  Execute(MakeReleaseCommand(MakePlan(1, 2)));
+  ExecuteCommand(MakeReleaseCommand(MakePlan(1, 2)));
   EXPECT_EQ(viewer.is_complete, false);
   EXPECT_EQ(resources_.allocator().GetAllocatedSize(), 0_B);
 }
 
 TEST_F(RelayCoreTest, SwitchKeepsTheBufferedBytesThatAreStillValid) {
   const pb::StreamPlan plan = MakeConstantRatePlan(1, kRate, 60s, /*lead=*/8s);
-  const Viewer& viewer = Play(plan);
+  const Viewer& viewer = PlayStream(plan);
   RunFor(20s);
-  Install(MakeSwitchPlan(plan, kRate * 24s));
+  InstallPlan(MakeSwitchPlan(plan, kRate * 24s));
   RunFor(42s);
   EXPECT_EQ(GetReports(pb::REPORT_APPLIED).at(0).subject_generation(), 2);
   EXPECT_TRUE(viewer.body == MakeSwitchedMedia(kRate * 24s, kRate * 60s));
@@ -78,30 +78,30 @@ TEST_F(RelayCoreTest, SwitchBetweenCachedRenditionsReadsNothingFromTheOrigin) {
     fill.set_is_cache_fill(true);
     fill.set_origin("origin-2");
     fill.mutable_splices(0)->set_rendition(rendition);
-    Install(fill);
+    InstallPlan(fill);
   }
   pb::StreamPlan plan = MakePlan(1);
   plan.set_cache_fill_id(100);
-  const Viewer& viewer = Play(plan);
+  const Viewer& viewer = PlayStream(plan);
   RunFor(10s);
   plan.set_cache_fill_id(101);
-  Install(MakeSwitchPlan(plan, kRate * 14s));
+  InstallPlan(MakeSwitchPlan(plan, kRate * 14s));
   RunFor(52s);
   EXPECT_TRUE(viewer.body == MakeSwitchedMedia(kRate * 14s, kRate * 60s));
   EXPECT_EQ(read_sizes_["origin-0"], 0_B);
 }
 
 TEST_F(RelayCoreTest, SwitchAtASentByteIsRejectedOrMissed) {
-  const Viewer& viewer = Play(MakePlan(1));
+  const Viewer& viewer = PlayStream(MakePlan(1));
   RunFor(5s);
-  Prepare(MakeSwitchPlan(MakePlan(1), viewer.size() - 1_B));
+  PreparePlan(MakeSwitchPlan(MakePlan(1), viewer.size() - 1_B));
   EXPECT_THAT(GetReports(pb::REPORT_REJECTED), SizeIs(1));
 
   const pb::StreamPlan plan = MakeSwitchPlan(MakePlan(1), viewer.size());
-  Prepare(plan);
+  PreparePlan(plan);
   EXPECT_THAT(GetReports(pb::REPORT_REJECTED), SizeIs(1));
   RunFor(1s);
-  Commit(plan);
+  CommitPlan(plan);
   EXPECT_EQ(GetReports(pb::REPORT_MISSED).at(0).generation(), 1);
   RunFor(5s);
   EXPECT_TRUE(viewer.body == MakeMedia(0, 0_B, viewer.size()));
@@ -111,10 +111,10 @@ TEST_F(RelayCoreTest, SwitchesAtRandomTimesDeliverTheRightBytes) {
   Random random(1);
   for (StreamId id = 1; id <= 60; ++id) {
     const auto plan = MakeConstantRatePlan(id, kRate, 3s, FromSeconds(random.DrawUniform(0, 1)));
-    const Viewer& viewer = Play(plan);
+    const Viewer& viewer = PlayStream(plan);
     RunFor(FromSeconds(random.DrawUniform(0, 1)));
     const Bytes offset = viewer.size() + 1_B * random.DrawIndex(8000);
-    Install(MakeSwitchPlan(plan, offset));
+    InstallPlan(MakeSwitchPlan(plan, offset));
     RunFor(4s);
     ASSERT_TRUE(viewer.body == MakeSwitchedMedia(offset, kRate * 3s)) << "stream " << id;
   }
@@ -124,20 +124,20 @@ TEST_F(RelayCoreTest, ContinuesAFailedOverStreamFromAnyByte) {
   pb::StreamPlan plan = MakePlan(1);
   plan.set_clock_mode(pb::CLOCK_RUNNING);
   plan.set_clock_us(Duration(30s).count());
-  Install(plan);
+  InstallPlan(plan);
   RunFor(100ms);
   const Bytes offset = kRate * 29s + 13_B;
-  const Viewer& viewer = Connect({1, 1, offset});
+  const Viewer& viewer = ConnectViewer({1, 1, offset});
   EXPECT_EQ(viewer.response->clock, 30100ms);
   RunFor(32s);
   EXPECT_TRUE(viewer.body == MakeMedia(0, offset, kRate * 60s - offset));
-  EXPECT_EQ(Connect({1, 1, kRate * 60s}).refusal, MediaRefusal::kOffsetOutOfRange);
+  EXPECT_EQ(ConnectViewer({1, 1, kRate * 60s}).refusal, MediaRefusal::kOffsetOutOfRange);
 }
 
 TEST_F(RelayCoreTest, NewConnectionReplacesTheOldOneAndAnEarlyOffsetCausesNoBurst) {
-  const Viewer& old_viewer = Play(MakePlan(1));
+  const Viewer& old_viewer = PlayStream(MakePlan(1));
   RunFor(30s);
-  const Viewer& viewer = Connect({1, 1});
+  const Viewer& viewer = ConnectViewer({1, 1});
   RunFor(5s);
   EXPECT_EQ(old_viewer.is_complete, false);
   EXPECT_NEAR(viewer.size() / (kRate * 1s), 4.7, 0.3);
@@ -145,9 +145,9 @@ TEST_F(RelayCoreTest, NewConnectionReplacesTheOldOneAndAnEarlyOffsetCausesNoBurs
 }
 
 TEST_F(RelayCoreTest, ProbesDoNotDisturbTheStream) {
-  const Viewer& viewer = Play(MakePlan(1));
-  const Viewer& head = Connect({.stream_id = 1, .generation = 1, .is_head = true});
-  const Viewer& excerpt = Connect({1, 1, 900'000_B, 900'002_B});
+  const Viewer& viewer = PlayStream(MakePlan(1));
+  const Viewer& head = ConnectViewer({.stream_id = 1, .generation = 1, .is_head = true});
+  const Viewer& excerpt = ConnectViewer({1, 1, 900'000_B, 900'002_B});
   RunFor(1s);
   EXPECT_EQ(head.is_complete, true);
   EXPECT_EQ(excerpt.is_complete, true);
@@ -158,13 +158,13 @@ TEST_F(RelayCoreTest, ProbesDoNotDisturbTheStream) {
 }
 
 TEST_F(RelayCoreTest, PauseFreesTheBufferAndKeepsTheConnection) {
-  const Viewer& viewer = Play(MakeConstantRatePlan(1, kRate, 60s, /*lead=*/4s));
+  const Viewer& viewer = PlayStream(MakeConstantRatePlan(1, kRate, 60s, /*lead=*/4s));
   RunFor(10s);
   pb::StreamPlan pause;
   pause.set_stream_id(1);
   pause.set_generation(2);
   pause.set_clock_mode(pb::CLOCK_STOPPED);
-  Install(pause);
+  InstallPlan(pause);
   const Bytes size = viewer.size();
   RunFor(60s);
   EXPECT_EQ(viewer.size(), size);
@@ -172,18 +172,18 @@ TEST_F(RelayCoreTest, PauseFreesTheBufferAndKeepsTheConnection) {
 
   pb::StreamPlan resume = MakePlan(1, 3);
   resume.set_clock_us(Duration(10s).count());
-  Install(resume);
+  InstallPlan(resume);
   RunFor(52s);
   EXPECT_TRUE(viewer.body == MakeMedia(0, 0_B, kRate * 60s));
 }
 
 TEST_F(RelayCoreTest, AnswersProgressQueriesAlsoForUnknownStreams) {
-  const Viewer& viewer = Play(MakePlan(1));
+  const Viewer& viewer = PlayStream(MakePlan(1));
   RunFor(3s);
   pb::NodeCommand command;
   command.add_progress_queries(2);
   command.set_query_all_streams(true);
-  Execute(command);
+  ExecuteCommand(command);
   const auto reports = GetReports(pb::REPORT_PROGRESS);
   ASSERT_THAT(reports, SizeIs(2));
   EXPECT_EQ(reports[0].generation(), 0);

@@ -66,8 +66,8 @@ class RelayServerTest : public DataNodeTest {
       posix_fadvise(OpenFile(path, O_RDONLY)->get(), 0, 0, POSIX_FADV_DONTNEED);
     }
     plan_.set_backup_origin("origin-1");
-    controller_.Execute(MakePrepareCommand(plan_));
-    controller_.Execute(MakeCommitCommand(plan_));
+    controller_.ExecuteCommand(MakePrepareCommand(plan_));
+    controller_.ExecuteCommand(MakeCommitCommand(plan_));
   }
 
   static HttpRequest MakeRequest(const std::string& range = "", MediaToken token = {1, 1, 1h},
@@ -132,8 +132,8 @@ TEST_P(RelayServerTest, ContinuesAViewerThatStoppedReadingAcrossASwitchAndAnOrig
   ASSERT_TRUE(controller_.WaitForReport(pb::REPORT_BLOCKED));
   const Bytes switch_offset = kSize * 9 / 10;
   const pb::StreamPlan plan = MakeSwitchPlan(plan_, switch_offset);
-  controller_.Execute(MakePrepareCommand(plan));
-  controller_.Execute(MakeCommitCommand(plan));
+  controller_.ExecuteCommand(MakePrepareCommand(plan));
+  controller_.ExecuteCommand(MakeCommitCommand(plan));
   origins_.front() = nullptr;
   EXPECT_TRUE(viewer.ReadBody() == MakeSwitchedMedia(switch_offset, kSize));
   EXPECT_TRUE(viewer.is_complete());
@@ -142,7 +142,7 @@ TEST_P(RelayServerTest, ContinuesAViewerThatStoppedReadingAcrossASwitchAndAnOrig
 TEST_P(RelayServerTest, ReleaseTruncatesTheResponse) {
   ManualViewer viewer = ConnectViewer();
   viewer.ReadBody(1_B);
-  controller_.Execute(MakeReleaseCommand(plan_));
+  controller_.ExecuteCommand(MakeReleaseCommand(plan_));
   EXPECT_TRUE(MakeMedia(0, 0_B, kSize).starts_with(viewer.ReadBody()));
   EXPECT_FALSE(viewer.is_complete());
 }

@@ -23,10 +23,10 @@ class JoinTest : public testing::Test {
             .sent_offset = sent_offset,
             .client_buffer_size = 4_MiB};
   }
-  SendJoin Join(const SendJoinRequest& request) const {
+  SendJoin ComputeJoin(const SendJoinRequest& request) const {
     return JoinSendSchedule(title_.ladder, request).value();
   }
-  HopSchedule JoinFromStart() const { return Join(MakeRequest(0s, 0_B, false)).schedule; }
+  HopSchedule JoinFromStart() const { return ComputeJoin(MakeRequest(0s, 0_B, false)).schedule; }
 
   ModelTitle title_{
       {MakeConstantRateFrames(600s, kTopRate), MakeConstantRateFrames(600s, kLowRate)}};
@@ -46,23 +46,24 @@ TEST_F(JoinTest, StartFollowsTheGuardRampAtNearlyTheLeastRate) {
 TEST_F(JoinTest, RateLimitLengthensTheStartup) {
   SendJoinRequest request = MakeRequest(0s, 0_B, false);
   request.max_rate = kTopRate;
-  const SendJoin join = Join(request);
+  const SendJoin join = ComputeJoin(request);
   EXPECT_EQ(join.schedule.ComputeMaxRate(), kTopRate);
   EXPECT_GE(join.startup_delay, kFullGuardTime);
   EXPECT_LE(join.startup_delay, 4_MiB / kTopRate / 2);
 }
 
 TEST_F(JoinTest, ResumeDelayFallsWithTheBufferedVideo) {
-  EXPECT_EQ(Join(MakeRequest(10s, kTopRate * 10s, false)).startup_delay, kDefaultStartupDelay);
-  EXPECT_LT(Join(MakeRequest(10s, kTopRate * 10'600ms, false)).startup_delay, 400ms);
-  EXPECT_EQ(Join(MakeRequest(10s, kTopRate * 12s, false)).startup_delay, 0s);
+  EXPECT_EQ(ComputeJoin(MakeRequest(10s, kTopRate * 10s, false)).startup_delay,
+            kDefaultStartupDelay);
+  EXPECT_LT(ComputeJoin(MakeRequest(10s, kTopRate * 10'600ms, false)).startup_delay, 400ms);
+  EXPECT_EQ(ComputeJoin(MakeRequest(10s, kTopRate * 12s, false)).startup_delay, 0s);
 }
 
 TEST_F(JoinTest, FailoverRebuildsTheGuardTimeUnlessTheTargetIsLow) {
   SendJoinRequest request = MakeRequest(100s, kTopRate * 101s, true);
-  EXPECT_GE(Join(request).schedule.EvaluateOffset(106s), kTopRate * 108'500ms);
+  EXPECT_GE(ComputeJoin(request).schedule.EvaluateOffset(106s), kTopRate * 108'500ms);
   request.target_guard_time = kMinGuardTime;
-  EXPECT_LE(Join(request).schedule.ComputeMaxRate() / kTopRate, 1.02);
+  EXPECT_LE(ComputeJoin(request).schedule.ComputeMaxRate() / kTopRate, 1.02);
 }
 
 TEST_F(JoinTest, RefusesUnsafeRequests) {
@@ -79,7 +80,8 @@ TEST_F(JoinTest, DowngradeLowersTheRateBeforeTheKeyframe) {
   const Bytes sent_offset = kTopRate * 112'100ms;
   splices_.push_back(FindSwitchSplice(title_.ladder, splices_[0], sent_offset, 1).value());
   EXPECT_EQ(splices_[1].stream_offset, kTopRate * 114s);
-  EXPECT_LE(Join(MakeRequest(100s, sent_offset, true)).schedule.ComputeMaxRate() / kLowRate, 1.02);
+  EXPECT_LE(ComputeJoin(MakeRequest(100s, sent_offset, true)).schedule.ComputeMaxRate() / kLowRate,
+            1.02);
 }
 
 TEST_F(JoinTest, NoSwitchFollowsTheLastKeyframe) {
@@ -89,7 +91,7 @@ TEST_F(JoinTest, NoSwitchFollowsTheLastKeyframe) {
 TEST_F(JoinTest, StreamAheadOfItsScheduleKeepsSending) {
   SendJoinRequest request = MakeRequest(100s, kTopRate * 114s, true);
   request.schedule_index = title_.ladder[0].FindScheduleIndex(1_MiB);
-  const HopSchedule send = Join(request).schedule;
+  const HopSchedule send = ComputeJoin(request).schedule;
   for (Duration clock = 100s; clock < 130s; clock += 500ms) {
     EXPECT_GT(send.EvaluateOffset(clock + 500ms), send.EvaluateOffset(clock));
   }

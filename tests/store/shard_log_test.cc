@@ -98,12 +98,12 @@ TEST(EtcdMaintainerTest, RecoversFromAnExceededQuota) {
   const auto put_new_key = [&] {
     const EtcdTransaction put{
         .puts = {{fmt::format("key/{}", key_index++), std::string((512_KiB).count(), 'x')}}};
-    return RunBlocking(etcd.Commit(put));
+    return RunBlocking(etcd.CommitTransaction(put));
   };
   ASSERT_TRUE(WaitUntil(
       [&] { return put_new_key().error().message.ends_with("database space exceeded"); }));
   const EtcdTransaction deletion{.deletions = {EtcdKeyRange::FromPrefix("key/")}};
-  ASSERT_TRUE(WaitUntil([&] { return RunBlocking(etcd.Commit(deletion)).has_value(); }));
+  ASSERT_TRUE(WaitUntil([&] { return RunBlocking(etcd.CommitTransaction(deletion)).has_value(); }));
   EXPECT_TRUE(WaitUntil([&] { return put_new_key().has_value(); }));
 }
 

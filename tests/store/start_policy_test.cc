@@ -51,10 +51,10 @@ TEST(EtcdWalTest, ReadsThePositionThatEtcdReported) {
   TestStore store;
   const EtcdClient etcd(store.GetEndpoints());
   for (size_t size = 0; size < 9; ++size) {  // Covers each amount of padding.
-    ASSERT_TRUE(RunBlocking(etcd.Commit({.puts = {{"key", std::string(size, 'x')}}})));
+    ASSERT_TRUE(RunBlocking(etcd.CommitTransaction({.puts = {{"key", std::string(size, 'x')}}})));
   }
   const auto status =
-      RunBlocking(EtcdGateway(store.GetEndpoints()).Call("maintenance/status", {})).value();
+      RunBlocking(EtcdGateway(store.GetEndpoints()).CallMethod("maintenance/status", {})).value();
   store.Stop();
   const RaftPosition position = ReadLastRaftPosition(GetEtcdDirectory(store.config.stores[0]));
   EXPECT_EQ(position.term, etcd_json::GetInteger(status, "raftTerm"));

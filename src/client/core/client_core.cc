@@ -66,7 +66,7 @@ void ClientCore::Resume(Instant now) {
   if (playout_.is_complete()) {
     playout_.StartClock(buffer().position(), now);
   } else {
-    Locate(now);
+    LocateStream(now);
   }
 }
 
@@ -83,7 +83,7 @@ void ClientCore::Stop(Instant now) {
   AdvancePlayout(now);
   is_stop_requested_ = true;
   // A request without a reply has no stream ID to release yet.
-  if (phase_ != Phase::kRequesting && phase_ < Phase::kReleasing) Finish(kStopped, now);
+  if (phase_ != Phase::kRequesting && phase_ < Phase::kReleasing) FinishPlayback(kStopped, now);
 }
 
 void ClientCore::HandleReply(CallAttempt attempt, const StreamReply& reply, Instant now) {
@@ -97,7 +97,7 @@ void ClientCore::HandleReply(CallAttempt attempt, const StreamReply& reply, Inst
     return BeginCall(StreamCallKind::kHeartbeat, now, kViewerHeartbeatInterval);
   }
   if (std::exchange(is_suspended_, false)) ReportEvent(kUnsuspended, now);
-  if (phase_ == Phase::kLocating) return Connect(reply, now);
+  if (phase_ == Phase::kLocating) return ConnectToRelay(reply, now);
   has_relay_failed_ = false;
   stream_ = reply;
   if (is_undecided()) return HandleDecision(now);
@@ -105,7 +105,7 @@ void ClientCore::HandleReply(CallAttempt attempt, const StreamReply& reply, Inst
   BeginPlayback(now);
 }
 
-void ClientCore::Connect(const StreamReply& location, Instant now) {
+void ClientCore::ConnectToRelay(const StreamReply& location, Instant now) {
   const bool returns_to_failed_relay = std::exchange(has_relay_failed_, false) &&
                                        location.relay == stream_->relay && reconnect_count_ == 1;
   stream_->relay = location.relay;
@@ -118,14 +118,14 @@ void ClientCore::Connect(const StreamReply& location, Instant now) {
 void ClientCore::HandleDecision(Instant now) {
   if (stream_->state == pb::STREAM_ENDED) {
     const Problem problem{ProblemReason::kQueueTimeout, "The request left the queue unadmitted"};
-    return Finish(kRefused, now, &problem);
+    return FinishPlayback(kRefused, now, &problem);
   }
   const bool is_admitted = stream_->state != pb::STREAM_QUEUED;
   if (phase_ == Phase::kRequesting) queue_deadline_ = now + stream_->wait;
   if (is_admitted || phase_ == Phase::kRequesting) {
     ReportEvent(is_admitted ? kAdmitted : kQueued, now);
   }
-  if (is_stop_requested_) return Finish(kStopped, now);
+  if (is_stop_requested_) return FinishPlayback(kStopped, now);
   if (!is_admitted) {
     EnterPhase(Phase::kQueued, now);
     return BeginCall(StreamCallKind::kGet, now, kQueuePollDelay);
@@ -166,7 +166,7 @@ void ClientCore::HandleProblem(CallAttempt attempt, const Problem& problem, Inst
     seek_position_ = buffer().position();
     return BeginSeek(now);
   }
-  Finish(is_undecided() ? kRefused : kFailed, now, &problem);
+  FinishPlayback(is_undecided() ? kRefused : kFailed, now, &problem);
 }
 
 void ClientCore::HandleMediaResponse(Duration relay_clock, Instant request_time, Instant now) {
@@ -175,8 +175,9 @@ void ClientCore::HandleMediaResponse(Duration relay_clock, Instant request_time,
   playout_.StallIfAheadOfRelay(relay_clock, request_time);
   if (!playout_.is_clock_running()) {
     // The plan assumes that this client has kept playing.
-    if (relay_clock > buffer().position()) return Reconnect(now);
-    if (now - request_time > kMaxClockUncertainty && reconnect_count_ == 0) return Reconnect(now);
+    if (relay_clock > buffer().position()) return ReconnectMedia(now);
+    if (now - request_time > kMaxClockUncertainty && reconnect_count_ == 0)
+      return ReconnectMedia(now);
     playout_.StartClock(relay_clock, request_time);
   }
   phase_ = Phase::kReceiving;
@@ -198,11 +199,11 @@ void ClientCore::HandleMediaData(Bytes size, std::span<const ParsedFrame> frames
   }
   playout_.AddData(size, frames, now);
   // After a stall the relay's clock is ahead, and its schedule would overflow the buffer.
-  if (!playout_.is_clock_running()) return Reconnect(now);
+  if (!playout_.is_clock_running()) return ReconnectMedia(now);
   if (!frames.empty()) reconnect_count_ = 0;
   if (!is_playing() && now >= retrier_.start_time() + kStartupReplanInterval &&
       playout_.GetNextDeadline() >= now + kStartupReplanInterval) {
-    Locate(now);
+    LocateStream(now);
   }
 }
 
@@ -220,7 +221,7 @@ void ClientCore::HandleMediaFailure(MediaFailure failure, Instant now) {
   if (!has_connection()) return;
   // One rejection usually means that a newer plan has replaced the token.
   has_relay_failed_ = failure == MediaFailure::kConnectionLost || reconnect_count_ > 0;
-  Reconnect(now);
+  ReconnectMedia(now);
 }
 
 void ClientCore::HandleTimer(Instant now) {
@@ -246,10 +247,10 @@ void ClientCore::ReportEvent(ClientEventKind kind, Instant time, const Problem* 
 
 void ClientCore::AdvancePlayout(Instant now) {
   if (!playout_.is_clock_running()) return;
-  playout_.Advance(now);
-  if (playout_.has_ended()) return Finish(kEnded, now);
+  playout_.AdvanceClock(now);
+  if (playout_.has_ended()) return FinishPlayback(kEnded, now);
   // The pending call states that the clock is running.
-  if (!playout_.is_clock_running() && phase_ == Phase::kLocating) return Locate(now);
+  if (!playout_.is_clock_running() && phase_ == Phase::kLocating) return LocateStream(now);
   if (phase_ == Phase::kReceiving && reporter_.has_unreported_stall() && !retrier_.kind()) {
     BeginCall(StreamCallKind::kHeartbeat, now);
   }
@@ -298,7 +299,7 @@ void ClientCore::BeginPlayback(Instant now) {
   reconnect_count_ = 0;
   effects_.BeginPlayback(*stream_);
   if (is_pause_requested_) return BeginPause(now);
-  Locate(now);
+  LocateStream(now);
 }
 
 void ClientCore::BeginSeek(Instant now) {
@@ -314,15 +315,17 @@ void ClientCore::BeginPause(Instant now) {
   BeginCall(StreamCallKind::kPause, now);
 }
 
-void ClientCore::Locate(Instant now, Duration delay) {
+void ClientCore::LocateStream(Instant now, Duration delay) {
   if (!is_playing()) playout_.StopClock();
   EnterPhase(Phase::kLocating, now);
   BeginCall(StreamCallKind::kLocate, now, delay);
 }
 
-void ClientCore::Reconnect(Instant now) { Locate(now, ComputeRetryDelay(++reconnect_count_)); }
+void ClientCore::ReconnectMedia(Instant now) {
+  LocateStream(now, ComputeRetryDelay(++reconnect_count_));
+}
 
-void ClientCore::Finish(ClientEventKind kind, Instant now, const Problem* problem) {
+void ClientCore::FinishPlayback(ClientEventKind kind, Instant now, const Problem* problem) {
   playout_.StopClock();
   EnterPhase(stream_ ? Phase::kReleasing : Phase::kFinished, now);
   ReportEvent(kind, now, problem);

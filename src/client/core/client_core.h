@@ -82,10 +82,10 @@ class ClientCore final : private PlayoutListener {
   void BeginPlayback(Instant now);
   void BeginSeek(Instant now);
   void BeginPause(Instant now);
-  void Locate(Instant now, Duration delay = {});
-  void Connect(const StreamReply& location, Instant now);
-  void Reconnect(Instant now);
-  void Finish(ClientEventKind kind, Instant now, const Problem* problem = nullptr);
+  void LocateStream(Instant now, Duration delay = {});
+  void ConnectToRelay(const StreamReply& location, Instant now);
+  void ReconnectMedia(Instant now);
+  void FinishPlayback(ClientEventKind kind, Instant now, const Problem* problem = nullptr);
   void EnterPhase(Phase phase, Instant now);
 
   bool is_undecided() const { return phase_ <= Phase::kQueued; }

@@ -43,7 +43,7 @@ std::optional<Duration> Playout::GetUnderrunClock() const {
   return std::max(buffer_.position(), *buffer_.last_frame_time() + mean_frame_interval_);
 }
 
-void Playout::Advance(Instant now) {
+void Playout::AdvanceClock(Instant now) {
   if (!clock_zero_) return;
   const Duration clock = now - *clock_zero_;
   if (clock < buffer_.position()) return;

@@ -14,8 +14,8 @@ class PlayoutListener {
 };
 
 // The playout clock, and the checks of each frame's order and deadline and of the buffer level. It
-// needs no timer for each frame: Advance derives what has happened since its previous call, with
-// the exact times.
+// needs no timer for each frame: AdvanceClock derives what has happened since its previous call,
+// with the exact times.
 class Playout {
  public:
   // `listener` must outlive this object.
@@ -33,8 +33,8 @@ class Playout {
   void StallIfAheadOfRelay(Duration relay_clock, Instant time);
 
   // Must precede any other call at `now`. Stops the clock if the buffer has run empty.
-  void Advance(Instant now);
-  // The next time at which Advance changes is_playing() or is_clock_running().
+  void AdvanceClock(Instant now);
+  // The next time at which AdvanceClock changes is_playing() or is_clock_running().
   Instant GetNextDeadline() const;
 
   // `frames` are those that the `size` new bytes complete. A late one stops the clock.

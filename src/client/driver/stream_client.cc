@@ -29,7 +29,7 @@ StreamClient::StreamClient(ClientContext& context, const StreamClientOptions& op
 
 StreamClient::~StreamClient() { SetPolling(false); }
 
-void StreamClient::Execute(const Command& command) {
+void StreamClient::ExecuteCommand(const Command& command) {
   command(core_, ReadClock());
   ScheduleTimer();
 }

@@ -45,8 +45,8 @@ class StreamClient final : public std::enable_shared_from_this<StreamClient>,
                StreamObserver& observer);
   ~StreamClient() override;
 
-  // For example, Execute(&ClientCore::Start).
-  void Execute(const Command& command);
+  // For example, ExecuteCommand(&ClientCore::Start).
+  void ExecuteCommand(const Command& command);
 
   // Takes the media socket, if there is one, from a client that is about to be destroyed.
   std::optional<StreamSocket> DetachSocket();

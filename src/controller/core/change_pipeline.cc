@@ -27,9 +27,10 @@ ChangePipeline::ChangePipeline(LeaderContext& context, LogWriter& log, NodeSessi
       viewers_(viewers),
       last_generation_(context.epoch << kGenerationCounterBits) {}
 
-void ChangePipeline::Submit(const StreamChange& change, ChangeDetails details, Callback on_done) {
+void ChangePipeline::SubmitChange(const StreamChange& change, ChangeDetails details,
+                                  Callback on_done) {
   const StreamId id = change.stream_id;
-  const StreamSummary summary = context_.planner.Summarize(id);
+  const StreamSummary summary = context_.planner.SummarizeStream(id);
   PendingChange& pending = CreatePendingChange(change, summary, std::move(details));
   if (on_done) pending.callbacks.push_back(std::move(on_done));
 
@@ -41,7 +42,7 @@ void ChangePipeline::Submit(const StreamChange& change, ChangeDetails details, C
     plan.set_generation(pending.revision.generation);
     plan.set_min_token_generation(pending.revision.min_token_generation);
   } else if (needs_relay) {
-    return Abort(id);
+    return AbortChange(id);
   }
   if (!needs_relay) return AppendToLog(id, pending);
 
@@ -95,13 +96,13 @@ void ChangePipeline::AwaitAcknowledgement(StreamId id, PendingChange& pending, N
       node, [this, id, generation = pending.revision.generation](bool is_acknowledged) {
         PendingChange* change = FindUnloggedChange(id, generation);
         if (!change) return;
-        if (!is_acknowledged) return Abort(id);
+        if (!is_acknowledged) return AbortChange(id);
         if (--change->missing_acknowledgement_count == 0) AppendToLog(id, *change);
       });
 }
 
 void ChangePipeline::HandleRejection(StreamId id, uint64_t generation) {
-  if (FindUnloggedChange(id, generation)) Abort(id);
+  if (FindUnloggedChange(id, generation)) AbortChange(id);
 }
 
 ChangePipeline::PendingChange* ChangePipeline::FindUnloggedChange(StreamId id,
@@ -117,19 +118,19 @@ void ChangePipeline::AppendToLog(StreamId id, PendingChange& pending) {
   // Capacities enter the log as they arrive, so this admission is checked against exactly the
   // capacity records that precede it.
   if (pending.is_admission && !context_.planner.FitsMeasuredCapacity(id, context_.ledger_time())) {
-    return Abort(id);
+    return AbortChange(id);
   }
-  log_.Append(std::move(pending.record), [this, id] { Commit(id); });
+  log_.Append(std::move(pending.record), [this, id] { CommitChange(id); });
 }
 
-void ChangePipeline::Commit(StreamId id) {
+void ChangePipeline::CommitChange(StreamId id) {
   const std::unique_ptr<PendingChange> pending = ExtractChange(id);
   StreamEntry& entry = *context_.state.FindStream(id);
   const uint64_t generation = pending->revision.generation;
   const bool needs_new_connection = pending->revision.min_token_generation == generation;
   if (needs_new_connection && entry.is_connected) viewers_.SetConnected(id, entry, false);
 
-  const CapacityHold hold = context_.planner.Confirm(id);
+  const CapacityHold hold = context_.planner.ConfirmChange(id);
   if (pending->relay) sessions_.SendCommit(*pending->relay, id, generation);
   if (entry.relay) {
     if (entry.relay != pending->relay) sessions_.SendRelease(*entry.relay, id, generation);
@@ -157,9 +158,9 @@ void ChangePipeline::Commit(StreamId id) {
   for (const Callback& callback : pending->callbacks) callback(true);
 }
 
-void ChangePipeline::Abort(StreamId id) {
+void ChangePipeline::AbortChange(StreamId id) {
   const std::unique_ptr<PendingChange> pending = ExtractChange(id);
-  context_.planner.Abort(id, context_.ledger_time());
+  context_.planner.AbortChange(id, context_.ledger_time());
   if (context_.state.FindStream(id)->revision.generation == 0) context_.state.EraseStream(id);
   for (const Callback& callback : pending->callbacks) callback(false);
 }

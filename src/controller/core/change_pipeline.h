@@ -3,7 +3,7 @@
 #include <boost/container/small_vector.hpp>
 #include <functional>
 
-#include "controller/core/node_sessions.h"
+#include "controller/core/nodes/node_sessions.h"
 #include "controller/core/viewer_monitor.h"
 
 namespace wavelength {
@@ -28,8 +28,9 @@ class ChangePipeline {
   ChangePipeline(LeaderContext& context, LogWriter& log, NodeSessions& sessions,
                  ViewerMonitor& viewers);
 
-  // Adds a StreamEntry if the stream has none. `on_done` may run before Submit returns.
-  void Submit(const StreamChange& change, ChangeDetails details = {}, Callback on_done = nullptr);
+  // Adds a StreamEntry if the stream has none. `on_done` may run before SubmitChange returns.
+  void SubmitChange(const StreamChange& change, ChangeDetails details = {},
+                    Callback on_done = nullptr);
   // Calls back after the stream's pending change.
   void AwaitChange(StreamId id, Callback on_done);
   void HandleRejection(StreamId id, uint64_t generation);
@@ -54,8 +55,8 @@ class ChangePipeline {
   void AwaitAcknowledgement(StreamId id, PendingChange& pending, NodeIndex node);
   PendingChange* FindUnloggedChange(StreamId id, uint64_t generation);
   void AppendToLog(StreamId id, PendingChange& pending);
-  void Commit(StreamId id);
-  void Abort(StreamId id);
+  void CommitChange(StreamId id);
+  void AbortChange(StreamId id);
   std::unique_ptr<PendingChange> ExtractChange(StreamId id);
 
   LeaderContext& context_;

@@ -1,8 +1,8 @@
 #include "controller/core/controller_core.h"
 
+#include "controller/core/calls/problems.h"
 #include "controller/core/follower.h"
 #include "controller/core/leader.h"
-#include "controller/core/problems.h"
 
 namespace wavelength {
 namespace {
@@ -14,7 +14,7 @@ Problem MakeNotLeaderProblem() {
 NodeStatus DescribeNode(ShardState& state, NodeIndex index, const pb::NodeCapacity& reported,
                         LedgerTime now) {
   const NodeEntry& node = state.nodes()[index];
-  const NodeDescription description = node.Describe();
+  const NodeDescription description = node.DescribeNode();
   NodeStatus status{.record = node.record, .availability = description.availability};
   const auto add_resource = [&](ResourceKind kind, auto measured, auto limit, int64_t used) {
     status.resources.push_back({state.nodes().FormatResource({index, kind}), kind, measured.count(),
@@ -159,7 +159,7 @@ std::vector<StreamViewer> ControllerCore::ListStreamsOfNode(std::string_view nod
   std::vector<StreamViewer> streams;
   for (const auto& [id, entry] : state.streams()) {
     if (streams.size() == limit) break;
-    const auto path = is_relay ? std::nullopt : state.planner().Summarize(id).path;
+    const auto path = is_relay ? std::nullopt : state.planner().SummarizeStream(id).path;
     if (entry->relay == node || (path && path->origin == node))
       streams.push_back({id, entry->viewer});
   }

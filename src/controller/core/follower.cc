@@ -1,6 +1,6 @@
 #include "controller/core/follower.h"
 
-#include "controller/core/log_writer.h"
+#include "controller/core/log/log_writer.h"
 
 namespace wavelength {
 namespace {

@@ -1,6 +1,6 @@
 #include "controller/core/leader.h"
 
-#include "controller/core/problems.h"
+#include "controller/core/calls/problems.h"
 
 namespace wavelength {
 namespace {
@@ -77,11 +77,11 @@ bool Leader::AcceptCall(CallId id, StreamCall call) {
   const size_t limit = call.kind == StreamCallKind::kPlay ? kMaxOpenCallsForPlay : kMaxOpenCalls;
   calls_.Add(id, std::move(call));
   if (log_.IsStalled()) {
-    calls_.Fail(id, MakeStoreProblem());
+    calls_.FailCall(id, MakeStoreProblem());
   } else if (calls_.size() > limit) {
     if (limit == kMaxOpenCalls) viewers_.PostponeVanishing();
-    calls_.Fail(id, MakeTransientProblem(ProblemReason::kOverloaded,
-                                         fmt::format("{} calls are already waiting", limit)));
+    calls_.FailCall(id, MakeTransientProblem(ProblemReason::kOverloaded,
+                                             fmt::format("{} calls are already waiting", limit)));
   }
   return calls_.Find(id) != nullptr;
 }
@@ -89,22 +89,22 @@ bool Leader::AcceptCall(CallId id, StreamCall call) {
 void Leader::HandleCall(CallId id, StreamCall call, Instant now) {
   AdvanceClock(now);
   if (call.kind == StreamCallKind::kLocate && !call.client_position) call.client_position.emplace();
-  if (AcceptCall(id, std::move(call))) call_handler_.Execute(id);
+  if (AcceptCall(id, std::move(call))) call_handler_.ExecuteCall(id);
 }
 
 void Leader::HandleOperatorCommand(CallId id, const pb::OperatorRecord& command, Instant now) {
   AdvanceClock(now);
   if (!AcceptCall(id, {})) return;
   if (!HasTarget(*state_, command)) {
-    return calls_.Fail(id, {.reason = ProblemReason::kUnknownResource,
-                            .detail = fmt::format("\"{}\" is not {}", command.target(),
-                                                  DescribeTargetKind(command.kind())),
-                            .resource = command.target()});
+    return calls_.FailCall(id, {.reason = ProblemReason::kUnknownResource,
+                                .detail = fmt::format("\"{}\" is not {}", command.target(),
+                                                      DescribeTargetKind(command.kind())),
+                                .resource = command.target()});
   }
   state_->ApplyOperatorCommand(command, context_.ledger_time());
   pb::LogRecord record;
   *record.mutable_operator_command() = command;
-  log_.Append(std::move(record), [this, id] { calls_.Reply(id, {}); });
+  log_.Append(std::move(record), [this, id] { calls_.SendReply(id, {}); });
 }
 
 void Leader::HandleHello(ConnectionId connection, const pb::NodeHello& hello, Instant now) {
@@ -172,15 +172,16 @@ void Leader::RunMaintenance() {
   const LedgerTime ledger_time = context_.ledger_time();
   for (const auto& [id, cause] : viewers_.CollectExpiredStreams()) {
     if (changes_.IsPending(id)) continue;
-    changes_.Submit(cause == pb::CAUSE_PAUSE_TIMEOUT ? planner.Park(id, ledger_time)
-                                                     : planner.End(id, cause, ledger_time));
+    changes_.SubmitChange(cause == pb::CAUSE_PAUSE_TIMEOUT
+                              ? planner.ParkStream(id, ledger_time)
+                              : planner.EndStream(id, cause, ledger_time));
   }
   replanner_.StartRound();
-  for (const StreamChange& change : planner.Maintain(ledger_time)) {
+  for (const StreamChange& change : planner.RunMaintenance(ledger_time)) {
     if (change.cause == pb::CAUSE_DEQUEUE || change.cause == pb::CAUSE_QUEUE_TIMEOUT) {
       call_handler_.SubmitQueueDecision(change);
     } else {
-      changes_.Submit(change);
+      changes_.SubmitChange(change);
     }
   }
 }

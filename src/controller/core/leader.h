@@ -1,9 +1,9 @@
 #pragma once
 
-#include "controller/core/call_handler.h"
-#include "controller/core/report_handler.h"
+#include "controller/core/calls/call_handler.h"
+#include "controller/core/log/snapshot_writer.h"
+#include "controller/core/nodes/report_handler.h"
 #include "controller/core/share_exchange.h"
-#include "controller/core/snapshot_writer.h"
 
 namespace wavelength {
 

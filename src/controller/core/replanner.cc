@@ -14,7 +14,7 @@ void Replanner::StartRound() {
   for (const auto& [id, request] : requests_) ids.push_back(id);
   if (ids.empty()) return;
   is_round_running_ = true;
-  queries_.Query(ids, [this, requests = std::exchange(requests_, {})](auto answers) {
+  queries_.QueryStreams(ids, [this, requests = std::exchange(requests_, {})](auto answers) {
     FinishRound(requests, std::move(answers));
   });
 }
@@ -39,10 +39,11 @@ void Replanner::FinishRound(const Requests& requests, std::vector<ReportedProgre
     streams.push_back(std::move(answer.progress));
   }
 
-  for (const StreamChange& change : context_.planner.Replan(streams, context_.ledger_time())) {
+  for (const StreamChange& change :
+       context_.planner.ReplanStreams(streams, context_.ledger_time())) {
     const auto found = index_and_request.find(change.stream_id);
     if (found == index_and_request.end()) {
-      changes_.Submit(change);
+      changes_.SubmitChange(change);
     } else {
       SubmitChange(change, streams[found->second.first], found->second.second);
     }
@@ -62,12 +63,12 @@ bool Replanner::ChangePauseState(const Request& request, const ReportedProgress&
   if (!progress.is_connected) return is_paused;
 
   if (is_paused ? answer.relay_generation < answer.logged_generation : is_blocked) {
-    SubmitChange(context_.planner.Pause(progress, now), progress, &request);
+    SubmitChange(context_.planner.PauseStream(progress, now), progress, &request);
     return true;
   }
   if (is_paused && request.reason == ReplanReason::kOffPlan &&
       request.generation == answer.logged_generation) {
-    const PlanOutcome outcome = context_.planner.Continue(progress, std::nullopt, now);
+    const PlanOutcome outcome = context_.planner.ContinueStream(progress, std::nullopt, now);
     if (const auto* change = std::get_if<StreamChange>(&outcome)) {
       SubmitChange(*change, progress, &request);
     }
@@ -84,7 +85,7 @@ void Replanner::SubmitChange(const StreamChange& change, const StreamProgress& p
     };
   }
   // Even a viewer that is not connected may connect with its token before the commit.
-  changes_.Submit(change, {.live_splices = progress.splices}, std::move(on_done));
+  changes_.SubmitChange(change, {.live_splices = progress.splices}, std::move(on_done));
 }
 
 }  // namespace wavelength

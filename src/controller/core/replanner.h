@@ -3,7 +3,7 @@
 #include <map>
 
 #include "controller/core/change_pipeline.h"
-#include "controller/core/progress_queries.h"
+#include "controller/core/nodes/progress_queries.h"
 
 namespace wavelength {
 

@@ -50,7 +50,7 @@ void ShardState::ReplayStream(const pb::StreamRecord& record,
     if (is_ended) return;
     AddStream(id, record.viewer(), record.quota_key());
   }
-  if (!is_known) planner_.Restore(id, std::move(title), record.reservation(), now);
+  if (!is_known) planner_.RestoreStream(id, std::move(title), record.reservation(), now);
   if (is_ended) return EraseStream(id);
   SetRevision(id, {.generation = record.generation(),
                    .min_token_generation = record.min_token_generation(),
@@ -87,7 +87,7 @@ StreamEntry* ShardState::FindStream(StreamId id) const {
 }
 
 void ShardState::SetRevision(StreamId id, StreamRevision revision) {
-  const StreamSummary summary = planner_.Summarize(id);
+  const StreamSummary summary = planner_.SummarizeStream(id);
   StreamEntry& entry = *FindStream(id);
   entry.revision = std::move(revision);
   --state_counts_[std::exchange(entry.state, summary.state)];

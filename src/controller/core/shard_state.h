@@ -8,7 +8,7 @@
 #include "admission/planner.h"
 #include "catalog/title_registry.h"
 #include "controller/core/controller_options.h"
-#include "controller/core/node_table.h"
+#include "controller/core/nodes/node_table.h"
 #include "controller/core/splice_resolution.h"
 
 namespace wavelength {
@@ -38,7 +38,7 @@ struct StreamEntry {
   bool is_connected = false;
   std::optional<pb::ClockMode> unused_plan;  // Of a plan whose viewer has not connected yet.
   uint32_t located_sequence = 0;             // Of the last kLocate that needed no change.
-  Instant last_heard;
+  Instant last_contact_time;
   Instant last_seen_on_relay;  // When its relay last reported it or accepted a plan.
   Instant next_check = Instant::max();
   // Links the connected streams of one relay.

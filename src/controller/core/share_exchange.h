@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "controller/core/node_sessions.h"
+#include "controller/core/nodes/node_sessions.h"
 
 namespace wavelength {
 

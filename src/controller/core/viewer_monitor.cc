@@ -11,7 +11,7 @@ constexpr int kMaxChecksPerCall = 2000;
 }  // namespace
 
 ViewerMonitor::ViewerMonitor(LeaderContext& context)
-    : context_(context), earliest_last_heard_(context.now) {
+    : context_(context), earliest_contact_time_(context.now) {
   inherited_streams_.reserve(context.state.streams().size());
   for (const auto& [id, entry] : context.state.streams()) inherited_streams_.push_back(id);
 }
@@ -31,7 +31,7 @@ void ViewerMonitor::SetConnected(StreamId id, StreamEntry& entry, bool is_connec
   if (!is_connected) entry.connection_hook.unlink();
   if (is_connected) entry.unused_plan.reset();
   entry.is_connected = is_connected;
-  entry.last_heard = context_.now;
+  entry.last_contact_time = context_.now;
   ScheduleCheck(id, entry, std::min(GetVanishTime(entry), GetParkTime(id, entry)));
 }
 
@@ -49,13 +49,13 @@ void ViewerMonitor::ScheduleCheck(StreamId id, StreamEntry& entry, Instant time)
 Instant ViewerMonitor::GetVanishTime(const StreamEntry& entry) const {
   // The queue bounds the life of a queued stream.
   if (entry.is_connected || entry.state == pb::STREAM_QUEUED) return Instant::max();
-  if (entry.is_cache_fill) return entry.last_heard;
-  return std::max(entry.last_heard, earliest_last_heard_) + kVanishTimeout;
+  if (entry.is_cache_fill) return entry.last_contact_time;
+  return std::max(entry.last_contact_time, earliest_contact_time_) + kVanishTimeout;
 }
 
 Instant ViewerMonitor::GetParkTime(StreamId id, const StreamEntry& entry) const {
   if (entry.state != pb::STREAM_PAUSED) return Instant::max();
-  return context_.ledger_origin + context_.planner.Summarize(id).planned_at +
+  return context_.ledger_origin + context_.planner.SummarizeStream(id).planned_at +
          context_.options.admission.pause_timeout;
 }
 

@@ -23,7 +23,7 @@ class ViewerMonitor {
   // The relay is down, or is about to report all of its connections anew.
   void DisconnectRelay(NodeIndex relay);
   // Restarts every vanish timeout, because viewers' calls could not be answered.
-  void PostponeVanishing() { earliest_last_heard_ = context_.now; }
+  void PostponeVanishing() { earliest_contact_time_ = context_.now; }
 
   // Returns a stream again later for as long as it exists and remains expired.
   std::vector<ExpiredStream> CollectExpiredStreams();
@@ -47,7 +47,7 @@ class ViewerMonitor {
   // The former leader's streams that have no check yet. Most are reported as connected before
   // their turn, and then need none.
   std::vector<StreamId> inherited_streams_;
-  Instant earliest_last_heard_;
+  Instant earliest_contact_time_;
 };
 
 }  // namespace wavelength

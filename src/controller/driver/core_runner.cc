@@ -3,7 +3,7 @@
 #include <future>
 
 #include "base/check.h"
-#include "controller/core/problems.h"
+#include "controller/core/calls/problems.h"
 #include "net/async_event.h"
 
 namespace wavelength {

@@ -2,7 +2,7 @@
 
 #include <numeric>
 
-#include "controller/core/problems.h"
+#include "controller/core/calls/problems.h"
 #include "protocol/api_codec.h"
 #include "protocol/header_names.h"
 
@@ -84,7 +84,7 @@ Task<HttpResponse> ShardRouter::RouteToShard(uint32_t shard, ServerRequest& requ
 }
 
 std::string ShardRouter::SignClientIp(std::string_view ip) const {
-  return fmt::format("{} {}", ip, signer_.Sign("forward", ip));
+  return fmt::format("{} {}", ip, signer_.SignMessage("forward", ip));
 }
 
 std::optional<std::string_view> ShardRouter::FindForwardedIp(const ServerRequest& request) const {

@@ -48,9 +48,9 @@ bool ControllerSession::AcceptCommand(ControllerConnectionId connection,
   return true;
 }
 
-void ControllerSession::Acknowledge(ControllerConnectionId connection,
-                                    const pb::NodeCommand& command,
-                                    std::vector<pb::StreamReport> reports, Instant now) {
+void ControllerSession::AcknowledgeBatch(ControllerConnectionId connection,
+                                         const pb::NodeCommand& command,
+                                         std::vector<pb::StreamReport> reports, Instant now) {
   pb::NodeMessage message = MakeReportMessage(std::move(reports));
   message.set_acknowledged_sequence(command.sequence());
   *message.mutable_capacity() = capacity_;

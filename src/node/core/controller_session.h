@@ -33,8 +33,8 @@ class ControllerSession {
   // Returns false for a command of a fenced epoch, and tells its sender the current one.
   bool AcceptCommand(ControllerConnectionId connection, const pb::NodeCommand& command,
                      Instant now);
-  void Acknowledge(ControllerConnectionId connection, const pb::NodeCommand& command,
-                   std::vector<pb::StreamReport> reports, Instant now);
+  void AcknowledgeBatch(ControllerConnectionId connection, const pb::NodeCommand& command,
+                        std::vector<pb::StreamReport> reports, Instant now);
 
   // Sends to the connection of the last accepted command. If that is closed, the reports are
   // dropped: a leader queries all streams after it connects.

@@ -26,7 +26,7 @@ class LinkPacer {
   // When a caller that found the pacer not ready should continue, to keep the link busy.
   Instant GetResumeTime() const { return GetIdleTime() - kMaxBurst / 2; }
 
-  void Consume(Bytes size, Instant now) {
+  void ConsumeBytes(Bytes size, Instant now) {
     const Duration cost = size / GetRate();
     Instant idle_time = GetIdleTime();
     while (!idle_time_.compare_exchange_weak(idle_time, std::max(idle_time, now) + cost,

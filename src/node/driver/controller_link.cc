@@ -97,7 +97,7 @@ CommandHandle ControllerLink::AcceptCommand(ControllerConnectionId id,
   const auto acknowledge = [this, id](pb::NodeCommand* pointer) {
     const std::unique_ptr<pb::NodeCommand> executed_command(pointer);
     const std::lock_guard lock(mutex_);
-    session_.Acknowledge(id, *executed_command, {}, ReadClock());
+    session_.AcknowledgeBatch(id, *executed_command, {}, ReadClock());
   };
   return {command.release(), acknowledge};
 }

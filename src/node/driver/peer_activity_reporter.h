@@ -12,7 +12,7 @@ class PeerActivityReporter {
   PeerActivityReporter(ControllerLink& link, std::string peer)
       : link_(link), peer_(std::move(peer)) {}
 
-  void Report(Instant now) {
+  void ReportActivity(Instant now) {
     if (now - report_time_ < 200ms) return;
     report_time_ = now;
     link_.RecordPeerActivity(peer_, now);

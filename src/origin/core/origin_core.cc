@@ -63,7 +63,7 @@ void OriginCore::AddToReady(RelayConnectionId id, const Connection& connection) 
 
 void OriginCore::SendReply(RelayConnectionId id, Connection& connection, const RangeRead& read,
                            Instant now) {
-  pacer_.Consume(read.size, now);
+  pacer_.ConsumeBytes(read.size, now);
   connection.output_size += read.size;
   connection.reply_time = now;
   effects_.SendReply(id, read);

@@ -30,7 +30,7 @@ bool MediaLibrary::NeedsLoad(const RangeRead& read, Instant now) {
   return !file || (IsWithin(file->source(), read) && !file->IsInPageCache(read.offset, read.size));
 }
 
-void MediaLibrary::Load(const RangeRead& read, std::function<void(bool)> on_done) {
+void MediaLibrary::LoadRange(const RangeRead& read, std::function<void(bool)> on_done) {
   const std::lock_guard lock(mutex_);
   if (is_stopped_) return;
   if (pending_load_count_ >= kMaxPendingLoadCount) return on_done(false);

@@ -25,7 +25,7 @@ class MediaLibrary {
 
   // Opens the file and reads the range into the page cache on another thread, which then calls
   // `on_done`. If the queue is full, it calls `on_done` at once.
-  void Load(const RangeRead& read, std::function<void(bool is_loaded)> on_done);
+  void LoadRange(const RangeRead& read, std::function<void(bool is_loaded)> on_done);
 
   // Null if the origin cannot serve `read`.
   std::shared_ptr<const MediaSource> FindSource(const RangeRead& read, Instant now);

@@ -51,7 +51,7 @@ bool OriginWorker::ReceiveReads(RelayConnectionId id, Relay& relay, Instant now)
   if (relay.connection.reply_count() > OriginCore::kMaxQueuedReadCount) return false;
   received_reads_.clear();
   if (!relay.connection.ReceiveReads(received_reads_)) return false;
-  relay.activity_reporter.Report(now);
+  relay.activity_reporter.ReportActivity(now);
   for (const RangeRead& read : received_reads_) {
     if (library_.NeedsLoad(read, now)) {
       StartLoad(id, read, now);
@@ -68,7 +68,7 @@ void OriginWorker::StartLoad(RelayConnectionId id, const RangeRead& read, Instan
   ++counters_.disk_read_count;
   const uint64_t load_id = ++last_load_id_;
   pending_loads_.emplace(load_id, PendingLoad{id, read, now + kLoadTimeout});
-  library_.Load(read, [this, load_id](bool is_loaded) {
+  library_.LoadRange(read, [this, load_id](bool is_loaded) {
     thread_.Post([=, this](Instant time) { FinishLoad(load_id, is_loaded, time); });
   });
 }

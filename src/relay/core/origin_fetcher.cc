@@ -18,11 +18,11 @@ constexpr Duration kCongestedReadTime = 100ms;
 }  // namespace
 
 void OriginFetcher::WatchOrigins(const RelayPlan& plan, Instant now) {
-  monitor_.Watch(plan.origin, now);
-  monitor_.Watch(plan.backup_origin, now);
+  monitor_.WatchOrigin(plan.origin, now);
+  monitor_.WatchOrigin(plan.backup_origin, now);
 }
 
-void OriginFetcher::Enqueue(RelayStream& stream, Instant now) {
+void OriginFetcher::EnqueueStream(RelayStream& stream, Instant now) {
   const StreamWindow& window = stream.window();
   if (window.has_pending_read()) return;
   if (std::exchange(stream.queue_state().is_read_queued, true)) return;
@@ -53,7 +53,7 @@ void OriginFetcher::HandleFailure(const std::string& origin, Instant now) {
     RelayStream* stream = FindReader(reads, id);
     if (!stream) continue;
     stream->window().CancelRead();
-    Enqueue(*stream, now);
+    EnqueueStream(*stream, now);
   }
   counters_.origin_failure_count += monitor_.RecordFailure(origin, now);
 }
@@ -70,19 +70,19 @@ RelayStream* OriginFetcher::HandleReply(const std::string& origin, ReadId id, Re
     window.CancelRead();
     // Only the primary's refusal is retried at once, so that two refusing origins cause no loop.
     const bool is_switched = origin == stream->origin() && TrySwitchOrigin(*stream, now);
-    if (is_switched && origin == stream->plan().origin) Enqueue(*stream, now);
+    if (is_switched && origin == stream->plan().origin) EnqueueStream(*stream, now);
     return nullptr;
   }
   counters_.fetched_byte_count += window.FindReadDestination(id)->size.count();
   window.CompleteRead();
-  if (stream->GetFetchTarget() > window.fetched_offset()) Enqueue(*stream, now);
+  if (stream->GetFetchTarget() > window.fetched_offset()) EnqueueStream(*stream, now);
   return stream;
 }
 
 Instant OriginFetcher::Flush(Instant now) {
   if (now >= poll_time_) {
     poll_time_ = now - now.time_since_epoch() % kMonitorPollInterval + kMonitorPollInterval;
-    for (const std::string& origin : monitor_.Poll(now)) HandleFailure(origin, now);
+    for (const std::string& origin : monitor_.PollOrigins(now)) HandleFailure(origin, now);
   }
   const LinkPacer& pacer = resources_.ingress_pacer();
   while (!queue_.empty()) {
@@ -143,10 +143,10 @@ void OriginFetcher::RequestNextRange(RelayStream& stream, Instant now) {
     ++counters_.pool_exhaustion_count;
     return;
   }
-  const SourcePosition source = *splice_map.Locate(offset);
+  const SourcePosition source = *splice_map.LocateOffset(offset);
   reads_by_origin_[stream.origin()].emplace(id, PendingRead{stream.id(), now});
   monitor_.RecordRequest(stream.origin(), now);
-  resources_.ingress_pacer().Consume(size, now);
+  resources_.ingress_pacer().ConsumeBytes(size, now);
   ++counters_.read_count;
   effects_.SendRead(stream.origin(), {id, stream.plan().title_version, source.rendition,
                                       source.offset, size, stream.GetDeadline(offset, now) - now});

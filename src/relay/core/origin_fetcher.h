@@ -28,7 +28,7 @@ class OriginFetcher {
   // Must precede the activation of `plan`.
   void WatchOrigins(const RelayPlan& plan, Instant now);
   // Queues a read if the stream has enough due bytes.
-  void Enqueue(RelayStream& stream, Instant now);
+  void EnqueueStream(RelayStream& stream, Instant now);
   // Whether the stream has bytes to read, and both its origin and its backup origin are down. After
   // a single failure, this means that the relay itself is cut off.
   bool IsCutOff(RelayStream& stream) const;

@@ -13,7 +13,7 @@ constexpr Duration kMaxRoundTrip = 100ms;
 
 }  // namespace
 
-void OriginMonitor::Watch(const std::string& origin, Instant now) {
+void OriginMonitor::WatchOrigin(const std::string& origin, Instant now) {
   if (origin.empty()) return;
   const auto [entry, is_new] = origins_.try_emplace(origin);
   if (is_new) RequestKeepalive(origin, entry->second, now);
@@ -43,7 +43,7 @@ bool OriginMonitor::IsDown(const std::string& origin) const {
   return entry == origins_.end() || entry->second.is_down;
 }
 
-std::vector<std::string> OriginMonitor::Poll(Instant now) {
+std::vector<std::string> OriginMonitor::PollOrigins(Instant now) {
   // If this relay is the one that is cut off, the backups must not time out one after another.
   const bool has_unanswered_keepalive = std::ranges::any_of(origins_, [&](const auto& entry) {
     return !entry.second.is_down &&

@@ -16,7 +16,7 @@ class OriginMonitor {
   explicit OriginMonitor(RelayEffects& effects) : effects_(effects) {}
 
   // Starts monitoring `origin` if it is new, which opens its connection before a stream needs it.
-  void Watch(const std::string& origin, Instant now);
+  void WatchOrigin(const std::string& origin, Instant now);
 
   void RecordRequest(const std::string& origin, Instant now);
   // `has_pending_reads`: the origin still owes replies.
@@ -27,7 +27,7 @@ class OriginMonitor {
   bool IsDown(const std::string& origin) const;
 
   // Requests the due keepalives, and returns the origins that have been silent for too long.
-  std::vector<std::string> Poll(Instant now);
+  std::vector<std::string> PollOrigins(Instant now);
 
   int down_count() const { return down_count_; }
   bool empty() const { return origins_.empty(); }

@@ -44,15 +44,15 @@ Instant RelayCore::Flush(Instant now) {
 }
 
 void RelayCore::StepStream(RelayStream& stream, Instant now) {
-  const ViewerVerdict verdict = PollViewer(stream, now);
-  const bool is_complete = verdict == ViewerVerdict::kComplete;
+  const ViewerStatus viewer_status = PollViewer(stream, now);
+  const bool is_complete = viewer_status == ViewerStatus::kComplete;
   // A closed connection makes the viewer fail over while its own buffer is still full.
   const bool is_aborted =
-      verdict == ViewerVerdict::kVanished || (fetcher_.IsCutOff(stream) && stream.viewer());
+      viewer_status == ViewerStatus::kVanished || (fetcher_.IsCutOff(stream) && stream.viewer());
   if ((is_complete || is_aborted) && !DisconnectViewer(stream, is_complete, now)) return;
   stream.AdvanceTargets(now);
   sender_.HandleStep(stream, now);
-  fetcher_.Enqueue(stream, now);
+  fetcher_.EnqueueStream(stream, now);
   if (stream.TakeOffPlanReport(now)) SendReport(stream, pb::REPORT_OFF_PLAN, now);
   steps_.ScheduleNextStep(stream, now);
 }

@@ -80,7 +80,7 @@ class RelayCore {
   void ServeRequest(RelayStream& stream, ViewerConnectionId viewer, const MediaRequest& request,
                     Instant now);
   RelayStream& CreateExcerpt(const RelayStream& stream, Bytes end_offset, Instant now);
-  ViewerVerdict PollViewer(RelayStream& stream, Instant now);
+  ViewerStatus PollViewer(RelayStream& stream, Instant now);
   void CloseViewer(RelayStream& stream, bool is_complete);
   // Closes the viewer and reports it. Returns false if that has erased the stream.
   bool DisconnectViewer(RelayStream& stream, bool is_complete, Instant now);

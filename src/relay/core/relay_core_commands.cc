@@ -79,7 +79,7 @@ RelayStream& RelayCore::ActivatePlan(StreamId id, RelayPlan plan, Instant now) {
   RelayStream& stream = entry->second;
   if (!stream.KeepsViewer(plan)) CloseViewer(stream, /*is_complete=*/false);
   if (!is_new) steps_.ReleasePhase(stream);
-  stream.Activate(std::move(plan), now);
+  stream.ActivatePlan(std::move(plan), now);
   steps_.AssignPhase(stream);
   return stream;
 }

@@ -24,7 +24,7 @@ void RelayCore::HandleMediaRequest(ViewerConnectionId viewer, const MediaRequest
   if (request.generation < plan.min_token_generation || plan.is_cache_fill) {
     return effects_.RefuseViewer(viewer, MediaRefusal::kStaleToken);
   }
-  if (request.offset >= plan.end_offset || !plan.splice_map.Locate(request.offset)) {
+  if (request.offset >= plan.end_offset || !plan.splice_map.LocateOffset(request.offset)) {
     return effects_.RefuseViewer(viewer, MediaRefusal::kOffsetOutOfRange);
   }
   if (request.is_head) {
@@ -39,7 +39,7 @@ void RelayCore::HandleMediaRequest(ViewerConnectionId viewer, const MediaRequest
 
 void RelayCore::HandleViewerWritable(ViewerConnectionId viewer, Instant now) {
   const auto entry = stream_by_viewer_.find(viewer);
-  if (entry != stream_by_viewer_.end()) sender_.Enqueue(streams_.at(entry->second), now);
+  if (entry != stream_by_viewer_.end()) sender_.EnqueueStream(streams_.at(entry->second), now);
 }
 
 void RelayCore::HandleViewerClosed(ViewerConnectionId viewer, Instant now) {
@@ -88,14 +88,14 @@ RelayStream& RelayCore::CreateExcerpt(const RelayStream& stream, Bytes end_offse
   return ActivatePlan(id, std::move(plan), now);
 }
 
-ViewerVerdict RelayCore::PollViewer(RelayStream& stream, Instant now) {
-  if (!stream.viewer()) return ViewerVerdict::kUnchanged;
+ViewerStatus RelayCore::PollViewer(RelayStream& stream, Instant now) {
+  if (!stream.viewer()) return ViewerStatus::kUnchanged;
   const ViewerBacklog backlog = stream.HasUnacknowledgedBytes()
                                     ? effects_.GetViewerBacklog(*stream.viewer())
                                     : ViewerBacklog{};
-  const ViewerVerdict verdict = stream.UpdateViewer(backlog, now);
-  if (verdict == ViewerVerdict::kBlocked) SendReport(stream, pb::REPORT_BLOCKED, now);
-  return verdict;
+  const ViewerStatus viewer_status = stream.UpdateViewer(backlog, now);
+  if (viewer_status == ViewerStatus::kBlocked) SendReport(stream, pb::REPORT_BLOCKED, now);
+  return viewer_status;
 }
 
 void RelayCore::CloseViewer(RelayStream& stream, bool is_complete) {

@@ -24,7 +24,7 @@ std::optional<RelayPlan> RelayPlan::Parse(const pb::StreamPlan& plan, Instant ar
     return std::nullopt;
   }
   if (plan.clock_mode() != pb::CLOCK_STOPPED && plan.splices().empty()) return std::nullopt;
-  if (plan.is_cache_fill() && (plan.splices_size() != 1 || !splice_map->Locate(0_B))) {
+  if (plan.is_cache_fill() && (plan.splices_size() != 1 || !splice_map->LocateOffset(0_B))) {
     return std::nullopt;
   }
   return RelayPlan{

@@ -45,7 +45,7 @@ std::shared_ptr<const CachedRendition> RelayResources::FindCacheFill(uint64_t ti
                                                                      SourcePosition source) const {
   const std::lock_guard lock(cache_mutex_);
   for (const auto& [id, fill] : cache_fills_) {
-    if (fill->Covers(title_version, source) &&
+    if (fill->CoversPosition(title_version, source) &&
         source.offset <= fill->start.offset + fill->filled_size.load()) {
       return fill;
     }

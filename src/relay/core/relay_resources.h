@@ -20,7 +20,7 @@ struct CachedRendition {
       : title_version(title_version), start(start), buffer(allocator) {}
 
   // True if the fill holds or will hold the bytes from `source`.
-  bool Covers(uint64_t source_title_version, SourcePosition source) const {
+  bool CoversPosition(uint64_t source_title_version, SourcePosition source) const {
     return title_version == source_title_version && start.rendition == source.rendition &&
            start.offset <= source.offset;
   }

@@ -33,14 +33,14 @@ bool RelayStream::CanActivate(const RelayPlan& plan) const {
       KeepsViewer(plan) || (!viewer_ && plan.clock_mode == pb::CLOCK_UNCHANGED);
   if (!continues_playback || plan.splice_map.splices().empty()) return true;
   return window_.sent_offset() <= first_difference &&
-         plan.splice_map.Locate(window_.sent_offset()).has_value();
+         plan.splice_map.LocateOffset(window_.sent_offset()).has_value();
 }
 
 bool RelayStream::KeepsViewer(const RelayPlan& plan) const {
   return viewer_ && viewer_->token_generation >= plan.min_token_generation;
 }
 
-void RelayStream::Activate(RelayPlan plan, Instant now) {
+void RelayStream::ActivatePlan(RelayPlan plan, Instant now) {
   if (plan.is_cache_fill && !plan_.is_cache_fill) window_.PublishAsCacheFill(plan);
   if (plan.splice_map.splices().empty()) plan.splice_map = plan_.splice_map;
   window_.Truncate(plan_.splice_map.FindFirstDifference(plan.splice_map));
@@ -92,7 +92,7 @@ void RelayStream::AttachViewer(ViewerConnectionId id, const MediaRequest& reques
   StartClock(now);
 }
 
-ViewerVerdict RelayStream::UpdateViewer(const ViewerBacklog& backlog, Instant now) {
+ViewerStatus RelayStream::UpdateViewer(const ViewerBacklog& backlog, Instant now) {
   const Bytes offset = window_.sent_offset() - backlog.unacknowledged_size;
   if (offset > acknowledged_offset_ || backlog.unacknowledged_size == 0_B) {
     acknowledged_offset_ = offset;
@@ -102,25 +102,25 @@ ViewerVerdict RelayStream::UpdateViewer(const ViewerBacklog& backlog, Instant no
   }
   if (clock_state_ != ClockState::kPaused &&
       acknowledged_offset_ >= std::min(viewer_->end_offset, plan_.end_offset)) {
-    return ViewerVerdict::kComplete;
+    return ViewerStatus::kComplete;
   }
   if (backlog.is_window_closed) return HandleClosedWindow(now);
-  return now - viewer_->progress_time >= kViewerSilenceTimeout ? ViewerVerdict::kVanished
-                                                               : ViewerVerdict::kUnchanged;
+  return now - viewer_->progress_time >= kViewerSilenceTimeout ? ViewerStatus::kVanished
+                                                               : ViewerStatus::kUnchanged;
 }
 
-ViewerVerdict RelayStream::HandleClosedWindow(Instant now) {
+ViewerStatus RelayStream::HandleClosedWindow(Instant now) {
   if (now - viewer_->progress_time < kBlockedTimeout) {
     if (clock_state_ == ClockState::kRunning)
       LimitLag(kBlockedTimeout + kAmpleBufferWriteInterval, now);
-    return ViewerVerdict::kUnchanged;
+    return ViewerStatus::kUnchanged;
   }
   viewer_->is_blocked = true;
-  if (clock_state_ != ClockState::kRunning) return ViewerVerdict::kUnchanged;
+  if (clock_state_ != ClockState::kRunning) return ViewerStatus::kUnchanged;
   clock_.Stop(std::min(clock_.Read(now), plan_.send_schedule.GetTime(window_.sent_offset())));
   clock_state_ = ClockState::kBlocked;
   off_plan_report_time_ = Instant::max();
-  return ViewerVerdict::kBlocked;
+  return ViewerStatus::kBlocked;
 }
 
 void RelayStream::LimitLag(Duration max_lag, Instant now) {

@@ -14,7 +14,7 @@
 namespace wavelength {
 
 // What a stream concludes from its viewer's acknowledgements.
-enum class ViewerVerdict {
+enum class ViewerStatus {
   kUnchanged,
   kBlocked,   // It stopped reading, and the stream stopped its clock.
   kVanished,  // Its host acknowledges nothing.
@@ -48,12 +48,12 @@ class RelayStream {
   // True if the stream has a viewer whose token is valid under `plan`.
   bool KeepsViewer(const RelayPlan& plan) const;
   // Requires CanActivate, and that a viewer that `plan` does not keep has been detached.
-  void Activate(RelayPlan plan, Instant now);
+  void ActivatePlan(RelayPlan plan, Instant now);
 
   void AttachViewer(ViewerConnectionId id, const MediaRequest& request, Instant now);
   void DetachViewer() { viewer_.reset(); }
   bool HasUnacknowledgedBytes() const { return acknowledged_offset_ < window_.sent_offset(); }
-  ViewerVerdict UpdateViewer(const ViewerBacklog& backlog, Instant now);
+  ViewerStatus UpdateViewer(const ViewerBacklog& backlog, Instant now);
 
   // Moves both targets along their schedules. A hop that is behind gains at a bounded rate.
   void AdvanceTargets(Instant now);
@@ -99,7 +99,7 @@ class RelayStream {
   // Sets the clock back to where the schedule is at the sent offset, if it is more than
   // `max_lag` past that.
   void LimitLag(Duration max_lag, Instant now);
-  ViewerVerdict HandleClosedWindow(Instant now);
+  ViewerStatus HandleClosedWindow(Instant now);
   Duration ReadFetchClock(Instant now) const;
   Duration EstimateGuardTime(Duration clock) const;
   Bytes GetCatchUpSize(const TransferSchedule& schedule, Duration clock, Duration elapsed) const;

@@ -16,7 +16,7 @@ std::optional<SpliceMap> SpliceMap::Parse(
   return map;
 }
 
-std::optional<SourcePosition> SpliceMap::Locate(Bytes stream_offset) const {
+std::optional<SourcePosition> SpliceMap::LocateOffset(Bytes stream_offset) const {
   const auto next = FindUpperBound(stream_offset);
   if (next == splices_.begin()) return std::nullopt;
   const pb::Splice& splice = *std::prev(next);
@@ -32,8 +32,8 @@ Bytes SpliceMap::FindNextSplice(Bytes stream_offset) const {
 Bytes SpliceMap::FindFirstDifference(const SpliceMap& other) const {
   Bytes offset;
   while (offset != kUnboundedOffset) {
-    const auto position = Locate(offset);
-    const auto other_position = other.Locate(offset);
+    const auto position = LocateOffset(offset);
+    const auto other_position = other.LocateOffset(offset);
     if (position && other_position && position != other_position) break;
     offset = std::min(FindNextSplice(offset), other.FindNextSplice(offset));
   }

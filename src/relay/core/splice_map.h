@@ -27,7 +27,7 @@ class SpliceMap {
       const google::protobuf::RepeatedPtrField<pb::Splice>& splices);
 
   // Absent before the first splice.
-  std::optional<SourcePosition> Locate(Bytes stream_offset) const;
+  std::optional<SourcePosition> LocateOffset(Bytes stream_offset) const;
 
   // The first splice after `stream_offset`, or kUnboundedOffset.
   Bytes FindNextSplice(Bytes stream_offset) const;

@@ -29,7 +29,7 @@ void StreamBuffer::DiscardBefore(Bytes offset) {
   }
 }
 
-PoolExtent StreamBuffer::Locate(Bytes offset) const {
+PoolExtent StreamBuffer::LocateOffset(Bytes offset) const {
   const Bytes block_size = allocator_.block_size();
   const int64_t block_number = (offset - base_offset_).count() / block_size.count();
   const Bytes offset_in_block = offset - base_offset_ - block_size * block_number;

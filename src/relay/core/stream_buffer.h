@@ -32,10 +32,10 @@ class StreamBuffer {
   void DiscardBefore(Bytes offset);
 
   // The bytes from `offset`, which is in the window, to the end of its block.
-  PoolExtent Locate(Bytes offset) const;
+  PoolExtent LocateOffset(Bytes offset) const;
 
-  // After this, and until the window exceeds `size` or shrinks, other threads may call Locate for
-  // offsets that an earlier Extend reached.
+  // After this, and until the window exceeds `size` or shrinks, other threads may call LocateOffset
+  // for offsets that an earlier Extend reached.
   void Reserve(Bytes size);
 
  private:

@@ -29,7 +29,7 @@ void StreamWindow::Truncate(Bytes offset) {
 
 void StreamWindow::PublishAsCacheFill(const RelayPlan& plan) {
   published_fill_ = std::make_shared<CachedRendition>(resources_.allocator(), plan.title_version,
-                                                      *plan.splice_map.Locate(0_B));
+                                                      *plan.splice_map.LocateOffset(0_B));
   published_fill_->buffer.Reserve(plan.end_offset);
   resources_.PublishCacheFill(id_, published_fill_);
 }
@@ -40,10 +40,10 @@ void StreamWindow::ResolveCacheFill(const RelayPlan& plan) {
   for (const pb::Splice& splice : std::views::reverse(plan.splice_map.splices())) {
     const Bytes splice_offset(splice.stream_offset());
     const Bytes offset = std::max(splice_offset, sent_offset_);
-    const SourcePosition source = *plan.splice_map.Locate(offset);
+    const SourcePosition source = *plan.splice_map.LocateOffset(offset);
     auto fill = cached_splices_.empty() ? resources_.FindCacheFill(plan.cache_fill_id)
                                         : resources_.FindCacheFill(plan.title_version, source);
-    if (!fill || !fill->Covers(plan.title_version, source)) return;
+    if (!fill || !fill->CoversPosition(plan.title_version, source)) return;
     const Bytes shift = source.offset - fill->start.offset - offset;
     cached_splices_.push_back({splice_offset, shift, std::move(fill)});
     if (splice_offset <= sent_offset_) return;
@@ -76,7 +76,7 @@ std::optional<MediaWrite> StreamWindow::GetNextWrite(const RelayPlan& plan,
   end_offset =
       std::min({end_offset, GetAvailableEnd(plan), plan.splice_map.FindNextSplice(sent_offset_)});
   if (end_offset <= sent_offset_) return std::nullopt;
-  const SourcePosition source = *plan.splice_map.Locate(sent_offset_);
+  const SourcePosition source = *plan.splice_map.LocateOffset(sent_offset_);
   if (sent_offset_ < fetched_offset_) {
     const Bytes size = std::min(end_offset, fetched_offset_) - sent_offset_;
     return MediaWrite{{&own_buffer_, sent_offset_, size}, source};

@@ -10,18 +10,18 @@ void ViewerSender::HandleStep(RelayStream& stream, Instant now) {
   bool& is_deferred = stream.queue_state().is_write_deferred;
   const bool is_incomplete =
       stream.window().GetAvailableEnd(stream.plan()) < stream.GetSendTarget();
-  if (!is_incomplete || is_deferred) Enqueue(stream, now);
+  if (!is_incomplete || is_deferred) EnqueueStream(stream, now);
   is_deferred = is_incomplete;
 }
 
 void ViewerSender::HandleFetched(RelayStream& stream, Instant now) {
   bool& is_deferred = stream.queue_state().is_write_deferred;
   if (!is_deferred) return;
-  Enqueue(stream, now);
+  EnqueueStream(stream, now);
   is_deferred = stream.window().GetAvailableEnd(stream.plan()) < stream.GetSendTarget();
 }
 
-void ViewerSender::Enqueue(RelayStream& stream, Instant now) {
+void ViewerSender::EnqueueStream(RelayStream& stream, Instant now) {
   const Bytes offset = stream.window().sent_offset();
   if (offset >= stream.GetSendTarget()) return;
   if (std::exchange(stream.queue_state().is_write_queued, true)) return;
@@ -49,10 +49,10 @@ void ViewerSender::WriteNextRange(RelayStream& stream, Instant now) {
   if (!write) return;
   const Bytes size = effects_.WriteToViewer(*stream.viewer(), *write);
   window.Seek(window.sent_offset() + size);
-  resources_.egress_pacer().Consume(size, now);
+  resources_.egress_pacer().ConsumeBytes(size, now);
   counters_.sent_byte_count += size.count();
   ++counters_.write_count;
-  if (size == write->range.size) Enqueue(stream, now);
+  if (size == write->range.size) EnqueueStream(stream, now);
 }
 
 }  // namespace wavelength

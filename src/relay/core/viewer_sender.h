@@ -19,7 +19,7 @@ class ViewerSender {
   // Call after a read has added to the stream's window.
   void HandleFetched(RelayStream& stream, Instant now);
   // Queues a write if the stream has due bytes.
-  void Enqueue(RelayStream& stream, Instant now);
+  void EnqueueStream(RelayStream& stream, Instant now);
 
   // Writes what the link allows. Returns when to continue, or Instant::max().
   Instant Flush(Instant now);

@@ -15,7 +15,7 @@ OriginConnection::OriginConnection(std::string origin, DataNode& node, const Poo
       core_(core),
       activity_reporter_(node.link(), origin_) {}
 
-void OriginConnection::Attach(StreamSocket socket) {
+void OriginConnection::AttachSocket(StreamSocket socket) {
   socket_ = std::move(socket);
   flow_.emplace(meter_, socket_.descriptor());
 }
@@ -49,7 +49,7 @@ bool OriginConnection::ReceiveReplies(Instant now) {
     const size_t capacity = remaining_payload_size_.count() + iovecs.back().iov_len;
     const IoResult result = socket_.ReadVector({iovecs.data(), iovecs.size()});
     if (result.status != IoStatus::kOk) return !IsConnectionLost(result.status);
-    activity_reporter_.Report(now);
+    activity_reporter_.ReportActivity(now);
     if (!ConsumeReceivedBytes(Bytes(static_cast<int64_t>(result.size)), now)) return false;
     if (result.size < capacity) break;
   }

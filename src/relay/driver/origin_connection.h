@@ -20,7 +20,7 @@ class OriginConnection {
   const std::string& origin() const { return origin_; }
   bool is_connected() const { return flow_.has_value(); }
 
-  void Attach(StreamSocket socket);
+  void AttachSocket(StreamSocket socket);
   // Closes the socket, and drops the queued requests and any partial reply.
   void Close();
 

@@ -49,7 +49,7 @@ Bytes PageSplicer::Send(int socket, BufferRange range, std::vector<BlockIndex>& 
     WL_CHECK(SpliceBytes(pipe_reader_.get(), null_device_.get(), unsent_size) == unsent_size);
   }
   for (Bytes offset = range.offset; offset < range.offset + size;) {
-    const PoolExtent extent = range.buffer->Locate(offset);
+    const PoolExtent extent = range.buffer->LocateOffset(offset);
     allocator_.Retain(retained_blocks.emplace_back(extent.block));
     offset += extent.size;
   }

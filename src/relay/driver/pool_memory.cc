@@ -21,7 +21,7 @@ Result<PoolMemory> PoolMemory::Map(Bytes size) {
 
 void PoolMemory::AppendIovecs(BufferRange range, TransferIovecs& iovecs) const {
   while (range.size > 0_B) {
-    const PoolExtent extent = range.buffer->Locate(range.offset);
+    const PoolExtent extent = range.buffer->LocateOffset(range.offset);
     const Bytes size = std::min(extent.size, range.size);
     iovecs.push_back({memory_.get() + extent.offset.count(), static_cast<size_t>(size.count())});
     range = range.DropPrefix(size);

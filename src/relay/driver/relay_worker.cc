@@ -51,7 +51,7 @@ void RelayWorker::AcceptViewer(ViewerConnectionId viewer, const MediaResponse& r
 }
 
 void RelayWorker::RefuseViewer(ViewerConnectionId viewer, MediaRefusal refusal) {
-  viewers_.extract(viewer).mapped()->Refuse(refusal, node_.name());
+  viewers_.extract(viewer).mapped()->RefuseRequest(refusal, node_.name());
 }
 
 Bytes RelayWorker::WriteToViewer(ViewerConnectionId viewer, const MediaWrite& write) {
@@ -139,7 +139,7 @@ void RelayWorker::HandleOriginConnect(size_t index, Result<StreamSocket>& socket
   const Status status =
       socket ? thread_.AddSocket(socket->descriptor(), EPOLLIN | EPOLLOUT, kFirstOriginTag + index)
              : socket.error();
-  if (status) return origin.connection.Attach(std::move(*socket));
+  if (status) return origin.connection.AttachSocket(std::move(*socket));
   const std::string& name = origin.connection.origin();
   spdlog::debug("cannot connect to origin {}: {}", name, status.error().message);
   core_.HandleOriginFailure(name, now);

@@ -27,7 +27,7 @@ ViewerConnection::~ViewerConnection() {
   if (!retained_blocks_.empty()) splicer_->ReleaseBlocksLater(retained_blocks_);
 }
 
-void ViewerConnection::Refuse(MediaRefusal refusal, std::string_view relay) {
+void ViewerConnection::RefuseRequest(MediaRefusal refusal, std::string_view relay) {
   pending_output_ = FormatMediaRefusal(refusal, relay, /*has_body=*/!options_.is_head);
   EndResponse();
 }

@@ -26,7 +26,7 @@ class ViewerConnection {
 
   int descriptor() const { return socket_.descriptor(); }
 
-  void Refuse(MediaRefusal refusal, std::string_view relay);
+  void RefuseRequest(MediaRefusal refusal, std::string_view relay);
   // `splicer` must outlive the connection.
   void BeginResponse(const MediaResponse& response, std::string_view relay, PageSplicer& splicer);
   // Returns the size accepted. A failed connection accepts nothing, and its poller reports it.

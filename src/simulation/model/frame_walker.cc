@@ -6,7 +6,7 @@
 
 namespace wavelength {
 
-std::vector<ParsedFrame> FrameWalker::Consume(const MediaDataMessage& data) {
+std::vector<ParsedFrame> FrameWalker::ConsumeData(const MediaDataMessage& data) {
   const int rendition = static_cast<int>(data.source.rendition);
   is_frame_corrupt_ |= data.title_version != title_.version();
   if (!cursor_ || data.source != next_position_) {

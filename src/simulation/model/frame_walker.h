@@ -18,7 +18,7 @@ class FrameWalker {
   explicit FrameWalker(const Title& title) : title_(title) {}
 
   // Returns the frames that `data` completes.
-  std::vector<ParsedFrame> Consume(const MediaDataMessage& data);
+  std::vector<ParsedFrame> ConsumeData(const MediaDataMessage& data);
 
  private:
   const Title& title_;

@@ -9,7 +9,7 @@ constexpr Duration kMinBacklogDelay = 20ms;
 
 }  // namespace
 
-Duration SimulatedLink::Transmit(Bytes size, Duration now, bool is_padding) {
+Duration SimulatedLink::TransmitBytes(Bytes size, Duration now, bool is_padding) {
   DeliverUntil(now);
   const Duration end_time = (queue_.empty() ? now : queue_.back().end_time) + size / goodput;
   if (size > 0_B) queue_.push_back({end_time, size, is_padding});

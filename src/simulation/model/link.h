@@ -10,7 +10,7 @@ namespace wavelength {
 class SimulatedLink {
  public:
   // Returns when the last of `size` bytes has been transmitted.
-  Duration Transmit(Bytes size, Duration now, bool is_padding = false);
+  Duration TransmitBytes(Bytes size, Duration now, bool is_padding = false);
 
   // What a node can observe of the link at the true time `now`. The caller sets `time`.
   LinkSample TakeSample(Duration now);

@@ -19,18 +19,18 @@ SocketId SimulatedNetwork::Connect(SimulatedHost& client, SimulatedHost& server)
 
 void SimulatedNetwork::Send(SocketId socket, SimulatedMessage message) {
   if (Socket* sender = FindOpenSocket(socket)) {
-    Enqueue(socket, *sender, std::make_shared<const SimulatedMessage>(std::move(message)));
+    EnqueueMessage(socket, *sender, std::make_shared<const SimulatedMessage>(std::move(message)));
   }
 }
 
 void SimulatedNetwork::Close(SocketId socket) {
   if (Socket* sender = FindOpenSocket(socket)) {
     sender->is_open = false;
-    Enqueue(socket, *sender, nullptr);
+    EnqueueMessage(socket, *sender, nullptr);
   }
 }
 
-void SimulatedNetwork::Reset(SocketId socket) {
+void SimulatedNetwork::ResetSocket(SocketId socket) {
   if (Socket* sender = FindOpenSocket(socket)) sender->segments.clear();
   Close(socket);
 }
@@ -40,7 +40,7 @@ void SimulatedNetwork::ResetAll(const SimulatedHost& host) {
     std::erase_if(sockets_, [&](const auto& entry) { return entry.second.host == &host; });
   }
   for (const auto& [id, socket] : sockets_) {
-    if (socket.host == &host) Reset(id);
+    if (socket.host == &host) ResetSocket(id);
   }
 }
 
@@ -56,12 +56,12 @@ const SimulatedHost* SimulatedNetwork::FindPeer(SocketId socket) const {
   return entry != sockets_.end() && entry->second.is_open ? entry->second.peer : nullptr;
 }
 
-void SimulatedNetwork::Block(const std::string& cause, const std::string& from_group,
-                             const std::string& to_group) {
+void SimulatedNetwork::BlockTraffic(const std::string& cause, const std::string& from_group,
+                                    const std::string& to_group) {
   blocks_by_cause_.emplace(cause, std::pair(from_group, to_group));
 }
 
-void SimulatedNetwork::Heal(const std::string& cause) { blocks_by_cause_.erase(cause); }
+void SimulatedNetwork::UnblockTraffic(const std::string& cause) { blocks_by_cause_.erase(cause); }
 
 SimulatedNetwork::Socket* SimulatedNetwork::FindOpenSocket(SocketId id) {
   const auto entry = sockets_.find(id);
@@ -75,12 +75,12 @@ bool SimulatedNetwork::IsBlocked(const SimulatedHost& from, const SimulatedHost&
          });
 }
 
-void SimulatedNetwork::Enqueue(SocketId id, Socket& socket,
-                               std::shared_ptr<const SimulatedMessage> message) {
+void SimulatedNetwork::EnqueueMessage(SocketId id, Socket& socket,
+                                      std::shared_ptr<const SimulatedMessage> message) {
   Duration time = clock_.now();
   if (const Bytes size = message ? GetPayloadSize(*message) : 0_B; size > 0_B) {
-    time = std::max(socket.host->egress.Transmit(size, time),
-                    socket.peer->ingress.Transmit(size, time));
+    time = std::max(socket.host->egress.TransmitBytes(size, time),
+                    socket.peer->ingress.TransmitBytes(size, time));
     socket.in_flight_size += size;
   }
   const int trip_count = socket.is_established ? 1 : 3;

@@ -20,16 +20,17 @@ class SimulatedNetwork {
   // These three ignore a closed socket.
   void Send(SocketId socket, SimulatedMessage message);
   void Close(SocketId socket);
-  void Reset(SocketId socket);  // Also drops what has not arrived yet.
+  void ResetSocket(SocketId socket);  // Also drops what has not arrived yet.
   // Resets the sockets of a program that has died.
   void ResetAll(const SimulatedHost& host);
 
   Bytes GetUnacknowledgedSize(SocketId socket);
   const SimulatedHost* FindPeer(SocketId socket) const;  // Null if `socket` is closed.
 
-  // Drops the packets from one group of hosts to another, until Heal of the same `cause`.
-  void Block(const std::string& cause, const std::string& from_group, const std::string& to_group);
-  void Heal(const std::string& cause);
+  // Drops the packets from one group of hosts to another, until UnblockTraffic of the same `cause`.
+  void BlockTraffic(const std::string& cause, const std::string& from_group,
+                    const std::string& to_group);
+  void UnblockTraffic(const std::string& cause);
 
  private:
   struct Segment {
@@ -50,7 +51,7 @@ class SimulatedNetwork {
 
   Socket* FindOpenSocket(SocketId id);
   bool IsBlocked(const SimulatedHost& from, const SimulatedHost& to) const;
-  void Enqueue(SocketId id, Socket& socket, std::shared_ptr<const SimulatedMessage> message);
+  void EnqueueMessage(SocketId id, Socket& socket, std::shared_ptr<const SimulatedMessage> message);
   void ScheduleDelivery(SocketId id, Socket& socket, Duration time);
   void DeliverSegment(SocketId id);
   void DeliverMessage(SocketId id, Socket& socket,

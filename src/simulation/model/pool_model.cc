@@ -6,7 +6,7 @@ namespace wavelength {
 
 void PoolModel::Store(const BufferRange& destination, const RangeRead& read) {
   for (Bytes done; done < destination.size;) {
-    const PoolExtent extent = destination.buffer->Locate(destination.offset + done);
+    const PoolExtent extent = destination.buffer->LocateOffset(destination.offset + done);
     const Bytes end_offset = extent.offset + std::min(extent.size, destination.size - done);
     const auto next = contents_.upper_bound(end_offset);
     const auto end = contents_.try_emplace(next, end_offset, std::prev(next)->second);
@@ -21,7 +21,7 @@ void PoolModel::Store(const BufferRange& destination, const RangeRead& read) {
 std::vector<MediaDataMessage> PoolModel::Load(const BufferRange& range) const {
   std::vector<MediaDataMessage> parts;
   for (Bytes done; done < range.size;) {
-    const PoolExtent extent = range.buffer->Locate(range.offset + done);
+    const PoolExtent extent = range.buffer->LocateOffset(range.offset + done);
     const auto next = contents_.upper_bound(extent.offset);
     const Content& content = std::prev(next)->second;
     Bytes size = std::min(extent.size, range.size - done);

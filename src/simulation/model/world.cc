@@ -37,12 +37,12 @@ std::vector<std::string> SimulatedWorld::ListControllers(uint32_t shard) const {
   return names;
 }
 
-void SimulatedWorld::Trace(std::string_view text) const {
+void SimulatedWorld::WriteTrace(std::string_view text) const {
   if (trace != nullptr) fmt::print(trace, "{:10.6f} {}\n", ToSeconds(clock.now()), text);
 }
 
 void SimulatedWorld::ReportViolation(std::string_view text) {
-  Trace(fmt::format("VIOLATION {}", text));
+  WriteTrace(fmt::format("VIOLATION {}", text));
   if (violations.size() < kMaxViolationCount) {
     violations.push_back(fmt::format("{} (at {:.3f} s)", text, ToSeconds(clock.now())));
   }
@@ -55,7 +55,7 @@ SocketId SimulatedProcess::Connect(const std::string& host_name) {
 void SimulatedProcess::Send(SocketId socket, SimulatedMessage message) {
   if (const SimulatedHost* peer = world_.trace ? world_.network.FindPeer(socket) : nullptr) {
     for (const std::string& line : DescribeMessage(message)) {
-      world_.Trace(fmt::format("{} > {} {}", host_.name(), peer->name(), line));
+      world_.WriteTrace(fmt::format("{} > {} {}", host_.name(), peer->name(), line));
     }
   }
   world_.network.Send(socket, std::move(message));

@@ -35,7 +35,7 @@ struct SimulatedWorld {
 
   std::vector<std::string> ListControllers(uint32_t shard) const;
 
-  void Trace(std::string_view text) const;
+  void WriteTrace(std::string_view text) const;
   void ReportViolation(std::string_view text);
 
   const ClusterConfig cluster;

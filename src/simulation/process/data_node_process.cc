@@ -48,7 +48,7 @@ void DataNodeProcess::HandleMessage(SocketId socket, const SimulatedMessage& mes
   const auto* command = std::get_if<pb::NodeCommand>(&message);
   if (command != nullptr && session_.AcceptCommand(socket, *command, now())) {
     UpdateDemand(*command);
-    session_.Acknowledge(socket, *command, ExecuteCommand(*command), now());
+    session_.AcknowledgeBatch(socket, *command, ExecuteCommand(*command), now());
   }
 }
 
@@ -75,7 +75,8 @@ Instant DataNodeProcess::Flush() {
       SimulatedLink& link = &estimator == &estimators_.front() ? host().egress : host().ingress;
       LinkSample sample = link.TakeSample(world().clock.now());
       sample.time = now();
-      link.Transmit(estimator.HandleSample(sample).size, world().clock.now(), /*is_padding=*/true);
+      link.TransmitBytes(estimator.HandleSample(sample).size, world().clock.now(),
+                         /*is_padding=*/true);
       ReportCapacity();
     }
     next_time = std::min(next_time, estimator.GetNextSampleTime());

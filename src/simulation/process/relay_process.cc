@@ -106,7 +106,7 @@ ViewerBacklog RelayProcess::GetViewerBacklog(ViewerConnectionId viewer) {
 }
 
 void RelayProcess::CloseViewer(ViewerConnectionId viewer, bool is_complete) {
-  if (!is_complete) return world().network.Reset(viewer);
+  if (!is_complete) return world().network.ResetSocket(viewer);
   Send(viewer, MediaEndMessage());
   Close(viewer);
 }
@@ -118,7 +118,8 @@ void RelayProcess::SendRead(const std::string& origin, const RangeRead& read) {
 }
 
 void RelayProcess::CloseOrigin(const std::string& origin) {
-  if (const auto entry = origin_sockets_.extract(origin)) world().network.Reset(entry.mapped());
+  if (const auto entry = origin_sockets_.extract(origin))
+    world().network.ResetSocket(entry.mapped());
 }
 
 }  // namespace wavelength

@@ -26,12 +26,12 @@ void SetTopProcess::ApplyRequest(const ViewerRequest& request) {
     return ApplyViewerRequest(request, title().duration(), core_, now());
   }
   core_.AdvancePlayout(now());
-  Record(recorder_.MakeVanishEvent(now()));
+  RecordEvent(recorder_.MakeVanishEvent(now()));
 }
 
 void SetTopProcess::HandleMessage(SocketId socket, const SimulatedMessage& message) {
   if (const auto* data = std::get_if<MediaDataMessage>(&message)) {
-    core_.HandleMediaData(data->size, frames_->Consume(*data), data->source.rendition, now());
+    core_.HandleMediaData(data->size, frames_->ConsumeData(*data), data->source.rendition, now());
   } else if (const auto* header = std::get_if<MediaHeaderMessage>(&message)) {
     core_.HandleMediaResponse(header->clock, media_request_time_, now());
   } else if (std::holds_alternative<MediaEndMessage>(message)) {
@@ -67,14 +67,14 @@ void SetTopProcess::OpenMedia(const StreamReply& location, Bytes offset) {
   Send(media_socket_, MediaRequest{location.stream_id, location.generation, offset});
 }
 
-void SetTopProcess::Record(std::optional<ViewerEvent> event) {
+void SetTopProcess::RecordEvent(std::optional<ViewerEvent> event) {
   if (!event) return;
   if (world().trace != nullptr) {
     std::string line = FormatViewerEvent(*event);
     line.pop_back();
-    world().Trace(fmt::format("{} event stream_id: {} {} level: {} playout_us: {}", host().name(),
-                              event->stream_id, line, core_.buffer().level().count(),
-                              core_.buffer().position().count()));
+    world().WriteTrace(fmt::format(
+        "{} event stream_id: {} {} level: {} playout_us: {}", host().name(), event->stream_id, line,
+        core_.buffer().level().count(), core_.buffer().position().count()));
   }
   world().viewer_events.push_back(std::move(*event));
 }

@@ -25,9 +25,11 @@ class SetTopProcess final : public ViewerProcess, private ClientEffects {
   void OpenMedia(const StreamReply& location, Bytes offset) override;
   void CloseMedia() override { Close(media_socket_); }
   void BeginPlayback(const StreamReply& /*stream*/) override { frames_.emplace(title()); }
-  void ReportEvent(const ClientEvent& event) override { Record(recorder_.TranslateEvent(event)); }
+  void ReportEvent(const ClientEvent& event) override {
+    RecordEvent(recorder_.TranslateEvent(event));
+  }
 
-  void Record(std::optional<ViewerEvent> event);
+  void RecordEvent(std::optional<ViewerEvent> event);
 
   ControllerSelection controllers_;
   ViewerRecorder recorder_;

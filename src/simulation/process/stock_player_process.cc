@@ -104,7 +104,7 @@ void StockPlayerProcess::HandleReply(StreamCallKind kind, const StreamReply& rep
 void StockPlayerProcess::HandleData(const MediaDataMessage& data) {
   last_data_time_ = now();
   offset_ += data.size;
-  for (const ParsedFrame& frame : frames_->Consume(data)) {
+  for (const ParsedFrame& frame : frames_->ConsumeData(data)) {
     if (frame.is_corrupt || frame.index != next_frame_index_++) {
       world().ReportViolation(fmt::format("stock player {} (stream {:016x}) got a wrong frame {}",
                                           host().name(), play_call().stream_id, frame.index));

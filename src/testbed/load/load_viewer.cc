@@ -17,7 +17,7 @@ LoadViewer::LoadViewer(const ViewerRequest& play, const SyntheticParameters& tit
   client_ = std::make_shared<StreamClient>(population.context, options,
                                            static_cast<StreamObserver&>(*this));
   recorder_.SetCommandTime(play.time);
-  client_->Execute(&ClientCore::Start);
+  client_->ExecuteCommand(&ClientCore::Start);
 }
 
 void LoadViewer::ApplyRequest(const ViewerRequest& request) {
@@ -27,14 +27,14 @@ void LoadViewer::ApplyRequest(const ViewerRequest& request) {
     return;
   }
   recorder_.SetCommandTime(request.time);
-  client_->Execute([&](ClientCore& core, Instant now) {
+  client_->ExecuteCommand([&](ClientCore& core, Instant now) {
     ApplyViewerRequest(request, title_duration_, core, now);
   });
 }
 
 void LoadViewer::AdvancePlayout() {
   if (!client_) return;
-  client_->Execute(&ClientCore::AdvancePlayout);
+  client_->ExecuteCommand(&ClientCore::AdvancePlayout);
   CountPlayedBytes();
 }
 

@@ -2,7 +2,7 @@
 
 #include <ranges>
 
-#include "controller/core/node_table.h"
+#include "controller/core/nodes/node_table.h"
 #include "tests/controller/core/scripted_shard.h"
 
 namespace wavelength {

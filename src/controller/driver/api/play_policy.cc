@@ -56,13 +56,13 @@ Status PlayPolicy::CompleteCall(const PlayCaller& caller, StreamCall& call) cons
     WL_ASSIGN_OR_RETURN(call.region, FindRegion(caller.ip));
   }
   const std::string subject = viewer_signer_ ? call.viewer : FormatQuotaSubject(caller.ip);
-  call.quota_key = cluster_signer_.Hash("quota", subject) | 1;
+  call.quota_key = cluster_signer_.HashMessage("quota", subject) | 1;
   // Shard 0 knows whether a relay of a region that this configuration lacks has since joined.
   const auto shard = shards_by_region_.find(call.region);
   const std::string identity =
       fmt::format("{}\n{}\n{}", call.quota_key, caller.idempotency_key, call.viewer);
   call.stream_id = MakeStreamId(shard == shards_by_region_.end() ? 0 : shard->second,
-                                cluster_signer_.Hash("idempotency", identity));
+                                cluster_signer_.HashMessage("idempotency", identity));
   return {};
 }
 

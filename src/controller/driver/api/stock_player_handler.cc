@@ -108,7 +108,8 @@ class StockPlayerHandler {
 
   // The cookie is valid for one URL, so another title or position gets another stream.
   std::string FormatCookiePrefix(const ServerRequest& request) const {
-    return fmt::format("wavelength_stream={:016x}.", context_.signer.Hash("url", request.target));
+    return fmt::format("wavelength_stream={:016x}.",
+                       context_.signer.HashMessage("url", request.target));
   }
 
   std::optional<StreamId> FindCookieStream(const ServerRequest& request) const {
@@ -121,9 +122,9 @@ class StockPlayerHandler {
   }
 
   uint64_t ComputePlayerKey(const ServerRequest& request) const {
-    return context_.signer.Hash("player",
-                                fmt::format("{} {} {}", context_.shard_router.GetClientIp(request),
-                                            request.target, request.headers.Get("User-Agent")));
+    return context_.signer.HashMessage(
+        "player", fmt::format("{} {} {}", context_.shard_router.GetClientIp(request),
+                              request.target, request.headers.Get("User-Agent")));
   }
 
   void PutProbedStream(const ServerRequest& request, StreamId id) {

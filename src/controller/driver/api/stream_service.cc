@@ -1,6 +1,6 @@
 #include "controller/driver/api/stream_service.h"
 
-#include "controller/core/problems.h"
+#include "controller/core/calls/problems.h"
 
 namespace wavelength {
 namespace {

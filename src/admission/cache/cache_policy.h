@@ -1,0 +1,58 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
+
+#include "admission/placement/placement.h"
+
+namespace wavelength {
+
+// Decides which relays cache which titles: pinned titles on all, and popular titles on enough for
+// their demand. It caches the top and the lowest rendition, and never evicts a copy that is in use.
+class CachePolicy {
+ public:
+  // `state` must outlive this object.
+  CachePolicy(PlannerState& state, uint32_t shard) : state_(state), shard_(shard) {}
+
+  void SetTitlePinned(std::shared_ptr<const PlacedTitle> title, bool is_pinned);
+  // Counts a play request, whatever its outcome. If that makes the title popular, its first fills
+  // are reserved at once, before a burst of requests takes the origin links.
+  void CountRequest(const PlannedStream& stream);
+  // Starts, completes and evicts cache fills.
+  void MaintainFills(std::vector<StreamChange>& changes);
+
+ private:
+  using DemandKey = std::pair<uint64_t, uint32_t>;  // A title version and a region index.
+
+  struct PopularTitle {
+    std::shared_ptr<const PlacedTitle> title;
+    const Region* region = nullptr;
+    LedgerTime last_request_time{};
+  };
+
+  Rate SumOriginLimits(const PlacedTitle& title);
+  bool IsPopular(const PlacedTitle& title, int64_t request_count);
+  void DecayRequestCounts();
+  size_t ComputeCopyCount(const PopularTitle& popular, int64_t request_count);
+  void AddCopies(const PopularTitle& popular, size_t copy_count);
+  // Starts the fills that the relay's copy lacks. False if it remains incomplete.
+  bool CompleteCopy(const PopularTitle& popular, NodeIndex relay);
+  // While some fills of the lowest rendition are unfinished, the relays with finished ones keep
+  // egress free for the seeks of the other relays' viewers.
+  void ReserveEgressForSeeks(const PopularTitle& popular);
+  Rate ChooseFillRate(const PopularTitle& popular, NodeIndex relay, uint32_t rendition);
+  bool StartFill(const PopularTitle& popular, NodeIndex relay, uint32_t rendition);
+  void RetireFills(std::vector<StreamChange>& changes);
+  bool ShouldEvict(const PlannedStream& fill, const CachedCopy& copy) const;
+
+  PlannerState& state_;
+  const uint32_t shard_;
+  boost::unordered_flat_map<DemandKey, int64_t> request_counts_;
+  std::map<DemandKey, PopularTitle> popular_titles_;
+  std::map<uint64_t, std::shared_ptr<const PlacedTitle>> pinned_titles_;
+  std::vector<StreamChange> started_fills_;  // Until MaintainFills reports them.
+  LedgerTime next_maintenance_time_{};
+  LedgerTime next_decay_time_{};
+};
+
+}  // namespace wavelength

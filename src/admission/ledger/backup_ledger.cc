@@ -1,0 +1,72 @@
+#include "admission/ledger/backup_ledger.h"
+
+#include <algorithm>
+#include <limits>
+
+namespace wavelength {
+namespace {
+
+// One cache line of each failure's load.
+constexpr size_t kMinRecomputedBlockCount = 16;
+
+// Changes the floor, and so the value past the last block, and no other value.
+void RebaseFloor(BlockLoad& load, LoadUnits floor) {
+  if (floor == load.floor) return;
+  const LoadUnits shift = std::exchange(load.floor, floor) - floor;
+  for (LoadUnits& excess : load.excess) excess += shift;
+}
+
+}  // namespace
+
+void BackupLedger::AdvanceTo(int64_t first_block) {
+  DropFront(spare_.excess, first_block - first_block_);
+  first_block_ = first_block;
+  exact_block_count_ = 0;
+}
+
+BlockLoad& BackupLedger::AdvanceLoad(FailureLoad& failure) const {
+  DropFront(failure.load.excess, first_block_ - failure.first_block);
+  failure.first_block = first_block_;
+  return failure.load;
+}
+
+void BackupLedger::AddLoad(NodeIndex failed_node, const BlockLoad& load, int sign) {
+  BlockLoad& sum = AdvanceLoad(failures_[failed_node]);
+  sum.floor += sign * load.floor;
+  ExtendSeries(sum.excess, load.excess.size());
+  AddSeries(load.excess, sign, sum.excess);
+  if (sign < 0) {
+    exact_block_count_ = 0;
+    return;
+  }
+  ExtendSeries(spare_.excess, sum.excess.size());
+  RebaseFloor(spare_, std::max(spare_.floor, sum.floor));
+  RaiseSeries(sum.floor - spare_.floor, sum.excess, spare_.excess);
+  peak_spare_ = spare_.FindPeak();
+}
+
+const BlockLoad& BackupLedger::GetLoad(NodeIndex failed_node) {
+  return AdvanceLoad(failures_[failed_node]);
+}
+
+LoadUnits BackupLedger::ComputeSpare(size_t block) {
+  if (block >= exact_block_count_) RecomputeSpare(std::max(kMinRecomputedBlockCount, 2 * block));
+  return spare_.GetBlock(block);
+}
+
+void BackupLedger::RecomputeSpare(size_t block_count) {
+  const bool is_complete = block_count > spare_.excess.size();
+  const std::span excess(spare_.excess.data(), std::min(block_count, spare_.excess.size()));
+  std::ranges::fill(excess, -spare_.floor);
+  LoadUnits max_floor = 0;
+  for (auto& [node, failure] : failures_) {
+    const BlockLoad& load = AdvanceLoad(failure);
+    RaiseSeries(load.floor - spare_.floor, load.excess, excess);
+    max_floor = std::max(max_floor, load.floor);
+  }
+  if (is_complete) RebaseFloor(spare_, max_floor);
+  peak_spare_ = spare_.FindPeak();
+  exact_block_count_ = is_complete ? std::numeric_limits<size_t>::max() : block_count;
+}
+
+}  // namespace wavelength

@@ -1,0 +1,177 @@
+#include "admission/ledger/ledger.h"
+
+#include <algorithm>
+#include <cstdlib>
+
+namespace wavelength {
+namespace {
+
+// Longer than the interval at which a waiting stream is retried.
+constexpr Duration kClosureDuration = 1500ms;
+
+// A limit that falls by this fraction blocks upgrades for this long.
+constexpr double kHoldDownThreshold = 0.1;
+constexpr Duration kHoldDownDuration = 15s;
+
+constexpr Duration kUnmeasuredDemandLifetime = 1s;
+
+constexpr size_t kBlocksPerForecastInterval = 4;
+constexpr size_t kForecastIntervalCount = 60;
+
+// A missing backup is replaced by the primary node.
+auto ListBackupResources(const StreamPath& path) {
+  return ListPathResources(path.backup_relay.value_or(path.relay),
+                           path.backup_origin.value_or(path.origin));
+}
+
+}  // namespace
+
+void Ledger::SetCapacity(NodeIndex node, const NodeDescription& description) {
+  SetBudget({node, ResourceKind::kEgress}, description.egress.measured.count(),
+            description.egress.limit.count());
+  SetBudget({node, ResourceKind::kIngress}, description.ingress.measured.count(),
+            description.ingress.limit.count());
+  SetBudget({node, ResourceKind::kBuffer}, description.buffer_size.count(),
+            description.buffer_size.count());
+}
+
+void Ledger::SetBudget(ResourceId id, int64_t measured, int64_t limit) {
+  ResourceBudget& budget = GetResource(id).budget;
+  const LoadUnits measured_units = scale_.ConvertCapacity(std::min(measured, limit));
+  if (measured_units < budget.measured) budget.capacity_lost_at = now_;
+  budget.measured = measured_units;
+  budget.limit = scale_.ConvertCapacity(limit);
+  if (std::abs(budget.limit - budget.limit_at_hold_down) >
+      kHoldDownThreshold * budget.limit_at_hold_down) {
+    // The node has already held an increase down.
+    if (budget.limit < budget.limit_at_hold_down) StartHoldDown(id);
+    budget.limit_at_hold_down = budget.limit;
+  }
+}
+
+void Ledger::AddReservation(const Reservation& reservation, const StreamLoad& load, int sign) {
+  if (!reservation.has_path()) return;
+  const StreamPath& path = reservation.path;
+  GetResource({path.relay, ResourceKind::kEgress}).load.AddLoad(load.send, sign);
+  GetResource({path.relay, ResourceKind::kIngress}).load.AddLoad(load.fetch, sign);
+  GetResource({path.relay, ResourceKind::kBuffer}).load.AddLoad(load.buffer, sign);
+  GetResource({path.origin, ResourceKind::kEgress}).load.AddLoad(load.fetch, sign);
+  AddBackups(reservation, load, sign);
+  for (const NodeIndex index : {path.relay, path.origin}) {
+    if (index == path.origin && !reservation.uses_origin()) continue;
+    Node& node = GetNode(index);
+    node.stream_count += sign;
+    if (!reservation.is_protected()) node.unprotected_count += sign;
+  }
+}
+
+void Ledger::AddBackups(const Reservation& reservation, const StreamLoad& load, int sign) {
+  const auto [relay, origin, backup_relay, backup_origin] = reservation.path;
+  const auto add = [&](NodeIndex failed_node, ResourceId id, const BlockLoad& backup_load) {
+    return GetResource(id).load.AddBackup(failed_node, backup_load, sign);
+  };
+  const auto add_egress = [&](NodeIndex failed_node, NodeIndex backup,
+                              const BlockLoad& backup_load) {
+    const ResourceId link{backup, ResourceKind::kEgress};
+    GetBackupShares(failed_node)[backup] =
+        static_cast<float>(add(failed_node, link, backup_load)) /
+        static_cast<float>(std::max(GetResource(link).budget.limit, 1));
+  };
+  if (backup_origin) add_egress(origin, *backup_origin, load.backup_fetch);
+  if (!backup_relay) return;
+  add_egress(relay, *backup_relay, load.backup_send);
+  add(relay, {*backup_relay, ResourceKind::kBuffer}, load.backup_buffer);
+  if (reservation.is_cached()) return;
+  add(relay, {*backup_relay, ResourceKind::kIngress}, load.backup_send);
+  add(relay, {origin, ResourceKind::kEgress}, load.refetch);
+}
+
+void Ledger::AddHold(const CapacityHold& hold, int sign) {
+  const auto resources = ListPathResources(hold.relay, hold.origin);
+  for (size_t i = 0; i < resources.size(); ++i) {
+    if (hold.amounts[i] == 0) continue;
+    GetResource(resources[i]).budget.held += static_cast<LoadUnits>(sign * hold.amounts[i]);
+  }
+}
+
+void Ledger::RecordPriorityChange(const StreamPath& path) {
+  for (const auto& resources :
+       {ListPathResources(path.relay, path.origin), ListBackupResources(path)}) {
+    for (const ResourceId id : resources) GetResource(id).budget.capacity_lost_at = now_;
+  }
+}
+
+bool Ledger::FitsMeasuredCapacity(const Reservation& reservation) {
+  const StreamPath& path = reservation.path;
+  const auto fits = [&](ResourceId id) {
+    const bool is_origin_hop = id.node == path.origin || id.node == path.backup_origin ||
+                               id.kind == ResourceKind::kIngress;
+    auto& [budget, load] = GetResource(id);
+    // A cache fill can wait long enough for seeks and resumes to overtake it.
+    return (budget.capacity_lost_at < reservation.planned_at && !reservation.is_cache_fill()) ||
+           (is_origin_hop && !reservation.uses_origin()) ||
+           load.FitsWithSpare(budget.measured - budget.held);
+  };
+  return std::ranges::all_of(ListPathResources(path.relay, path.origin), fits) &&
+         std::ranges::all_of(ListBackupResources(path), fits);
+}
+
+std::span<float> Ledger::GetBackupShares(NodeIndex node) {
+  std::vector<float>& shares = GetNode(node).backup_shares;
+  shares.resize(nodes_.size());
+  return shares;
+}
+
+void Ledger::CloseToAdmissions(ResourceId id) {
+  GetResource(id).budget.closed_until = now_ + kClosureDuration;
+}
+
+void Ledger::CloseToAdmissionsAndUpgrades(ResourceId id) {
+  CloseToAdmissions(id);
+  ResourceBudget& budget = GetResource(id).budget;
+  budget.hold_down_until = std::max(budget.hold_down_until, budget.closed_until);
+}
+
+void Ledger::StartHoldDown(ResourceId link) {
+  GetResource(link).budget.hold_down_until = now_ + kHoldDownDuration;
+}
+
+void Ledger::AddUnmeasuredDemand(ResourceId link, LoadUnits load) {
+  ResourceBudget& budget = GetResource(link).budget;
+  if (now_ >= budget.unmeasured_demand_until) budget.unmeasured_demand = 0;
+  budget.unmeasured_demand = std::min(budget.limit, budget.unmeasured_demand + load);
+  budget.unmeasured_demand_until = now_ + kUnmeasuredDemandLifetime;
+}
+
+Rate Ledger::FindLoadDecline(ResourceId id) {
+  const std::span peaks(GetResource(id).load.reserved().peaks.excess);
+  const auto later_peaks = peaks.subspan(
+      std::min<size_t>(peaks.size(), (now_ % kBlockDuration + kLoadDeclineTime) / kBlockDuration));
+  return Rate(scale_.ConvertToAmount(FindMaximum(peaks) - FindMaximum(later_peaks)));
+}
+
+Rate Ledger::GetDemand(ResourceId link) {
+  auto& [budget, load] = GetResource(link);
+  const LoadUnits unmeasured = now_ < budget.unmeasured_demand_until ? budget.unmeasured_demand : 0;
+  return Rate(scale_.ConvertToAmount(load.FindPeakDemand() + unmeasured));
+}
+
+ResourceUsage Ledger::GetUsage(ResourceId id) {
+  ResourceLedger& load = GetResource(id).load;
+  ResourceUsage usage{
+      .reserved = scale_.ConvertToAmount(load.GetPresentLoad()),
+      .backup_spare = scale_.ConvertToAmount(load.FindPresentSpare()),
+      .floor_sum = scale_.ConvertToAmount(load.reserved().floor()),
+      .stream_count = GetNode(id.node).stream_count,
+      .unprotected_count = GetNode(id.node).unprotected_count,
+      .forecast_interval = kBlocksPerForecastInterval * kBlockDuration,
+      .forecast = std::vector<int64_t>(kForecastIntervalCount),
+  };
+  for (size_t block = 0; block < kForecastIntervalCount * kBlocksPerForecastInterval; ++block) {
+    int64_t& peak = usage.forecast[block / kBlocksPerForecastInterval];
+    peak = std::max(peak, scale_.ConvertToAmount(load.reserved().peaks.GetBlock(block)));
+  }
+  return usage;
+}
+
+}  // namespace wavelength

@@ -1,0 +1,124 @@
+#include "admission/ledger/resource_ledger.h"
+
+#include <algorithm>
+
+namespace wavelength {
+namespace {
+
+const BlockLoad kNoLoad;
+
+// True if `is_acceptable` holds for each block in which the three loads sum to more than
+// `capacity`. The block after the longest load stands for all later ones.
+bool CheckFullBlocks(const BlockLoad& reserved, const BlockLoad& spare, const BlockLoad& load,
+                     LoadUnits capacity, auto is_acceptable) {
+  const size_t last_block =
+      std::max({reserved.excess.size(), spare.excess.size(), load.excess.size()});
+  for (size_t block = 0; block <= last_block; ++block) {
+    const LoadUnits sum = reserved.GetBlock(block) + spare.GetBlock(block) + load.GetBlock(block);
+    if (sum > capacity && !is_acceptable(block)) return false;
+  }
+  return true;
+}
+
+}  // namespace
+
+void ResourceLedger::AdvanceSlot(LedgerTime now) {
+  if (const int64_t block_count = now / kBlockDuration - first_block_; block_count > 0) {
+    first_block_ += block_count;
+    DropFront(reserved_.peaks.excess, block_count);
+    DropFront(reserved_.excess, block_count * kSlotsPerBlock);
+    backups_.AdvanceTo(first_block_);
+  }
+  present_slot_ = now % kBlockDuration / kSlotDuration;
+  slot_end_ = now - now % kSlotDuration + kSlotDuration;
+  reserved_.ClearPastSlots(now);
+  cached_imminent_demand_.reset();
+  cached_peak_load_.reset();
+}
+
+void ResourceLedger::AddLoad(const SlotLoad& load, int sign) {
+  cached_imminent_demand_.reset();
+  reserved_.peaks.floor += sign * load.floor();
+  ExtendSeries(reserved_.excess, load.excess.size());
+  ExtendSeries(reserved_.peaks.excess, load.peaks.excess.size());
+  AddSlotExcess(load, sign, reserved_);
+  cached_peak_load_ = reserved_.peaks.FindPeak();
+}
+
+LoadUnits ResourceLedger::AddBackup(NodeIndex failed_node, const BlockLoad& load, int sign) {
+  cached_imminent_demand_.reset();
+  backups_.AddLoad(failed_node, load, sign);
+  return backups_.GetLoad(failed_node).GetBlock(1);
+}
+
+bool ResourceLedger::FitsPeaks(const BlockLoad& load, LoadUnits capacity) {
+  return FindPeakLoad() + backups_.peak_spare_bound() + load.FindPeak() <= capacity;
+}
+
+bool ResourceLedger::FitsLoad(const SlotLoad& load, const SlotLoad* replaced, LoadUnits capacity,
+                              const SpareRule& rule) {
+  if (FitsPeaks(load.peaks, capacity)) return true;
+  const BlockLoad* spare = &backups_.spare_bound();
+  if (!rule.covers_any_failure) {
+    spare = rule.failed_node ? &backups_.GetLoad(*rule.failed_node) : &kNoLoad;
+  }
+  return CheckFullBlocks(reserved_.peaks, *spare, load.peaks, capacity, [&](size_t block) {
+    return FitsSlots(block, load, replaced, capacity - spare->GetBlock(block)) ||
+           (rule.covers_any_failure &&
+            FitsSlots(block, load, replaced, capacity - backups_.ComputeSpare(block)));
+  });
+}
+
+bool ResourceLedger::FitsSlots(size_t block, const SlotLoad& load, const SlotLoad* replaced,
+                               LoadUnits capacity) const {
+  const size_t end_slot = (block + 1) * kSlotsPerBlock;
+  for (size_t slot = std::max(present_slot_, block * kSlotsPerBlock); slot < end_slot; ++slot) {
+    const LoadUnits added = load.GetSlot(slot);
+    const bool is_increase = added > (replaced != nullptr ? replaced->GetSlot(slot) : 0);
+    if (is_increase && reserved_.GetSlot(slot) + added > capacity) return false;
+  }
+  return true;
+}
+
+bool ResourceLedger::FitsBackup(NodeIndex failed_node, const BlockLoad& load,
+                                const BlockLoad* replaced, LoadUnits capacity) {
+  if (FitsPeaks(load, capacity)) return true;
+  const BlockLoad& former = replaced != nullptr ? *replaced : kNoLoad;
+  return CheckFullBlocks(
+      reserved_.peaks, backups_.GetLoad(failed_node), load, capacity,
+      [&](size_t block) { return load.GetBlock(block) <= former.GetBlock(block); });
+}
+
+bool ResourceLedger::FitsWithSpare(LoadUnits capacity) {
+  // FitsLoad checks only the slots to which something is added.
+  return FitsLoad({.peaks = {.floor = 1}}, nullptr, capacity + 1, {});
+}
+
+LoadUnits ResourceLedger::FindPeakLoad() {
+  if (!cached_peak_load_) cached_peak_load_ = reserved_.peaks.FindPeak();
+  return *cached_peak_load_;
+}
+
+Duration ResourceLedger::FindPeakDelay() const {
+  const size_t slot = std::ranges::max_element(reserved_.excess) - reserved_.excess.begin();
+  return static_cast<int64_t>(std::max(slot, present_slot_) - present_slot_) * kSlotDuration;
+}
+
+LoadUnits ResourceLedger::ComputeImminentDemand(LoadUnits exact_above) {
+  const auto compute_bound = [&] {
+    const BlockLoad& spare = backups_.spare_bound();
+    return std::max(reserved_.peaks.GetBlock(0) + spare.GetBlock(0),
+                    reserved_.peaks.GetBlock(1) + spare.GetBlock(1));
+  };
+  if (compute_bound() > exact_above) backups_.ComputeSpare(1);
+  return compute_bound();
+}
+
+LoadUnits ResourceLedger::FindPeakDemand() {
+  const BlockLoad& spare = backups_.spare_bound();
+  // Bounds the effect of streams that have ended, without a full recomputation on every call.
+  if (backups_.peak_spare_bound() > FindPeakLoad()) backups_.ComputeSpare(spare.excess.size());
+  return FindPeakSum(reserved_.peaks, spare);
+}
+
+}  // namespace wavelength

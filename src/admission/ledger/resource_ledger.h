@@ -1,0 +1,71 @@
+#pragma once
+
+#include <optional>
+
+#include "admission/ledger/backup_ledger.h"
+
+namespace wavelength {
+
+// What must stay free on a resource besides its reserved load.
+struct SpareRule {
+  bool covers_any_failure = true;
+  std::optional<NodeIndex> failed_node;  // Otherwise only this node's backup load, if any.
+};
+
+// The reserved and the backup load of one link or buffer, from the present on.
+class ResourceLedger {
+ public:
+  // Every load passed to the other methods must have been computed for the same time.
+  void AdvanceTo(LedgerTime now) {
+    if (now >= slot_end_) AdvanceSlot(now);
+  }
+
+  // `sign` is 1 or -1.
+  void AddLoad(const SlotLoad& load, int sign);
+  // Returns the new sum for that node in the next block.
+  LoadUnits AddBackup(NodeIndex failed_node, const BlockLoad& load, int sign);
+  const SlotLoad& reserved() const { return reserved_; }
+
+  // True if the reserved load, `load` and the spare are within `capacity` in every slot in which
+  // `load` exceeds `replaced`. That is the same stream's former load here; it may be null.
+  bool FitsLoad(const SlotLoad& load, const SlotLoad* replaced, LoadUnits capacity,
+                const SpareRule& rule);
+  // The same for the blocks of a load that arrives when `failed_node` fails.
+  bool FitsBackup(NodeIndex failed_node, const BlockLoad& load, const BlockLoad* replaced,
+                  LoadUnits capacity);
+
+  // True if the reserved load and the spare are within `capacity` at all times.
+  bool FitsWithSpare(LoadUnits capacity);
+
+  LoadUnits GetPresentLoad() const { return reserved_.GetSlot(present_slot_); }
+  // The highest reserved load at any time, and how long from now the first such slot starts.
+  LoadUnits FindPeakLoad();
+  Duration FindPeakDelay() const;
+  // The highest reserved load plus spare within this block and the next. The result is an upper
+  // bound, and exact if it exceeds `exact_above`.
+  LoadUnits FindImminentDemand(LoadUnits exact_above) {
+    if (!cached_imminent_demand_) cached_imminent_demand_ = ComputeImminentDemand(exact_above);
+    return *cached_imminent_demand_;
+  }
+  LoadUnits FindPresentSpare() { return backups_.ComputeSpare(0); }
+  // An upper bound of the reserved load plus spare at any time.
+  LoadUnits FindPeakDemand();
+
+ private:
+  void AdvanceSlot(LedgerTime now);
+  LoadUnits ComputeImminentDemand(LoadUnits exact_above);
+  // A sufficient test that reads no series of this resource.
+  bool FitsPeaks(const BlockLoad& load, LoadUnits capacity);
+  bool FitsSlots(size_t block, const SlotLoad& load, const SlotLoad* replaced,
+                 LoadUnits capacity) const;
+
+  LedgerTime slot_end_{};
+  std::optional<LoadUnits> cached_imminent_demand_;
+  std::optional<LoadUnits> cached_peak_load_;
+  int64_t first_block_ = 0;
+  size_t present_slot_ = 0;  // Within block 0.
+  SlotLoad reserved_;
+  BackupLedger backups_;
+};
+
+}  // namespace wavelength

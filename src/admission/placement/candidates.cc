@@ -1,0 +1,233 @@
+#include "admission/placement/candidates.h"
+
+#include <algorithm>
+
+#include "admission/placement/capacity_check.h"
+
+namespace wavelength {
+namespace {
+
+constexpr size_t kMaxRankedRelayCount = 4;
+// A request compares consecutive relays from a random one on, until it has seen this many with any
+// room, or kMaxRankedRelayCount with the given fraction free.
+constexpr size_t kMaxComparedRelayCount = 32;
+constexpr double kAmpleFreeFraction = 0.1;
+// A relay's backups go to at most this many of the relays after it. That bounds the ledger's
+// memory, which grows with the number of such pairs, and leaves a spare of about 2%.
+constexpr size_t kMaxBackupPartnerCount = 64;
+
+constexpr std::array kRelayResourceKinds{ResourceKind::kEgress, ResourceKind::kIngress,
+                                         ResourceKind::kBuffer};
+
+// Keeps the nodes with the highest scores; of equal ones, the first.
+class TopNodes {
+ public:
+  explicit TopNodes(size_t max_size) : max_size_(max_size) { nodes_.reserve(max_size); }
+
+  bool AcceptsScore(double score) const {
+    return nodes_.size() < max_size_ || score > nodes_.back().first;
+  }
+
+  void Add(NodeIndex node, double score) {
+    if (!AcceptsScore(score)) return;
+    if (nodes_.size() == max_size_) nodes_.pop_back();
+    const auto is_worse = [score](const auto& entry) { return entry.first < score; };
+    nodes_.emplace(std::ranges::find_if(nodes_, is_worse), score, node);
+  }
+
+  // Appends those that `list` lacks.
+  NodeList AppendTo(NodeList list) const {
+    list.reserve(list.size() + nodes_.size());
+    for (const auto& [score, node] : nodes_) {
+      if (std::ranges::count(list, node) == 0) list.push_back(node);
+    }
+    return list;
+  }
+
+ private:
+  size_t max_size_;
+  std::vector<std::pair<double, NodeIndex>> nodes_;
+};
+
+// The free fraction of the resource; below -1 if it is closed or has not been measured.
+double ScoreResource(PlannerState& state, ResourceId id, const PlacementRules& rules) {
+  LedgerResource& resource = state.ledger.GetResource(id);
+  const ResourceBudget& budget = resource.budget;
+  const double free_fraction = resource.FindHeadroom() / std::max<double>(budget.limit, 1);
+  const bool is_blocked = budget.measured == 0 || IsClosed(budget, rules, state.now());
+  return is_blocked ? free_fraction - 2 : free_fraction;
+}
+
+bool IsEligible(const PlannerState& state, std::optional<NodeIndex> node,
+                const PlacementRules& rules) {
+  return node && node != rules.avoided_node && state.topology.IsUp(*node);
+}
+
+double ScoreRelay(PlannerState& state, NodeIndex relay, const PlacementRules& rules) {
+  double score = 1;
+  for (const ResourceKind kind : kRelayResourceKinds) {
+    score = std::min(score, ScoreResource(state, {relay, kind}, rules));
+  }
+  return score;
+}
+
+// The relays whose cache can supply `draft`, by their room at the peak: the viewers of a premiere
+// reach each demanding scene together.
+TopNodes RankCachingRelays(PlannerState& state, const PlannedStream& stream,
+                           const Reservation& draft, const PlacementRules& rules) {
+  TopNodes best(kMaxRankedRelayCount);
+  for (const NodeIndex relay : stream.region->relays) {
+    if (!IsEligible(state, relay, rules)) continue;
+    LedgerResource& egress = state.ledger.GetResource({relay, ResourceKind::kEgress});
+    const double score = -egress.FindOvercommitment();
+    if (best.AcceptsScore(score) && !IsClosed(egress.budget, rules, state.now()) &&
+        state.cache.FindUsableFill(stream, draft, relay) != 0)
+      best.Add(relay, score);
+  }
+  return best;
+}
+
+// The shortage if each of `nodes` is not up, or lacks `floor` on one of its `links`.
+PlacementFailure CheckAnyNode(PlannerState& state, std::span<const NodeIndex> nodes,
+                              std::span<const ResourceKind> links, LoadUnits floor,
+                              const PlacementRules& rules) {
+  Shortage shortage{RefusalReason::kNodeUnavailable};
+  LedgerTime latest_arrival = LedgerTime::min();  // Identifies the queue with the shortest wait.
+  for (const NodeIndex node : nodes) {
+    if (!state.topology.IsUp(node)) continue;
+    const auto full_link = std::ranges::find_if(links, [&](ResourceKind kind) {
+      LedgerResource& link = state.ledger.GetResource({node, kind});
+      return IsClosed(link.budget, rules, state.now()) ||
+             link.FindHeadroom() < floor + ComputeSeekHeadroom(link.budget, rules);
+    });
+    if (full_link == links.end()) return std::nullopt;
+    const ResourceId id{node, *full_link};
+    const LedgerTime arrival = state.ledger.GetResource(id).budget.first_arrival_time;
+    if (arrival > latest_arrival) shortage = {RefusalReason::kNoCapacity, id};
+    latest_arrival = std::max(latest_arrival, arrival);
+  }
+  return shortage;
+}
+
+}  // namespace
+
+NodeList RankRelays(PlannerState& state, const PlannedStream& stream, const Reservation& draft,
+                    const PlacementRules& rules) {
+  if (rules.required_relay) return {*rules.required_relay};
+  NodeList ranked;
+  if (const Reservation& former = stream.reservation; former.has_path()) {
+    for (const auto relay : {std::optional(former.path.relay), former.path.backup_relay}) {
+      if (IsEligible(state, relay, rules)) ranked.push_back(*relay);
+    }
+  }
+
+  if (state.cache.copies_by_title().contains(stream.title_version())) {
+    ranked = RankCachingRelays(state, stream, draft, rules).AppendTo(std::move(ranked));
+  }
+
+  const std::vector<NodeIndex>& relays = stream.region->relays;
+  TopNodes best(kMaxRankedRelayCount);
+  size_t index = state.random.DrawIndex(relays.size());
+  size_t compared_count = 0;
+  size_t ample_count = 0;
+  for (size_t i = 0; i < relays.size(); ++i) {
+    if (++index == relays.size()) index = 0;
+    if (!IsEligible(state, relays[index], rules)) continue;
+    const double score = ScoreRelay(state, relays[index], rules);
+    best.Add(relays[index], score);
+    if (score > 0 && ++compared_count == kMaxComparedRelayCount) break;
+    if (score > kAmpleFreeFraction && ++ample_count == kMaxRankedRelayCount) break;
+  }
+  ranked = best.AppendTo(std::move(ranked));
+  if (ranked.empty() && rules.priority >= Priority::kUrgent && rules.avoided_node &&
+      state.topology.IsUp(*rules.avoided_node) &&
+      std::ranges::binary_search(relays, *rules.avoided_node)) {
+    ranked.push_back(*rules.avoided_node);
+  }
+  return ranked;
+}
+
+NodeList RankOrigins(PlannerState& state, const PlannedStream& stream,
+                     const PlacementRules& rules) {
+  const Reservation& former = stream.reservation;
+  NodeList ranked;
+  if (former.uses_origin()) {
+    const StreamPath& path = former.path;
+    for (const auto origin : {std::optional(path.origin), path.backup_origin}) {
+      if (origin && origin != rules.avoided_node && state.topology.KeepsStreams(*origin)) {
+        ranked.push_back(*origin);
+      }
+    }
+  }
+  const NodeList origins = state.topology.FindOrigins(*stream.title);
+  TopNodes best(origins.size());
+  for (const NodeIndex origin : origins) {
+    if (!IsEligible(state, origin, rules)) continue;
+    best.Add(origin, ScoreResource(state, {origin, ResourceKind::kEgress}, rules));
+  }
+  ranked = best.AppendTo(std::move(ranked));
+  if (ranked.empty() && former.has_path() && state.topology.AcceptsPlans(former.path.origin)) {
+    ranked.push_back(former.path.origin);
+  }
+  return ranked;
+}
+
+NodeList RankBackupRelays(PlannerState& state, const PlannedStream& stream,
+                          const Reservation& draft, const PlacementRules& rules) {
+  const NodeIndex primary = draft.path.relay;
+  const auto can_supply = [&](NodeIndex relay) {
+    return !draft.is_cached() || state.cache.FindUsableFill(stream, draft, relay) != 0;
+  };
+  NodeList ranked;
+  if (const Reservation& former = stream.reservation;
+      former.has_path() && former.path.relay == primary) {
+    const auto backup = former.path.backup_relay;
+    if (backup && state.topology.KeepsStreams(*backup) && can_supply(*backup)) {
+      ranked.push_back(*backup);
+    }
+  }
+
+  const std::vector<NodeIndex>& relays = stream.region->relays;
+  const std::span<const float> shares = state.ledger.GetBackupShares(primary);
+  TopNodes best(kMaxRankedRelayCount);
+  size_t index = std::ranges::lower_bound(relays, primary) - relays.begin();
+  size_t partner_count = 0;
+  for (size_t i = 1; i < relays.size() && partner_count < kMaxBackupPartnerCount; ++i) {
+    if (++index >= relays.size()) index = 0;
+    const NodeIndex relay = relays[index];
+    if (!IsEligible(state, relay, rules) || !can_supply(relay)) continue;
+    ++partner_count;
+    const double score = -shares[relay];
+    if (!best.AcceptsScore(score)) continue;
+    LedgerResource& egress = state.ledger.GetResource({relay, ResourceKind::kEgress});
+    best.Add(relay, egress.budget.measured == 0 || egress.FindHeadroom() < 0 ? score - 1 : score);
+  }
+  return best.AppendTo(std::move(ranked));
+}
+
+NodeList RankBackupOrigins(PlannerState& state, const PlannedStream& stream, NodeIndex primary,
+                           NodeList origins) {
+  std::erase(origins, primary);
+  const std::span<const float> shares = state.ledger.GetBackupShares(primary);
+  const StreamPath& former = stream.reservation.path;
+  std::ranges::sort(origins, {}, [&](NodeIndex origin) {
+    const bool is_kept = former.origin == primary && former.backup_origin == origin;
+    return std::tuple(!is_kept, shares[origin], origin);
+  });
+  return origins;
+}
+
+PlacementFailure CheckHeadroom(PlannerState& state, const PlannedStream& stream,
+                               const PlacementRules& rules) {
+  const LoadUnits floor =
+      state.ledger.scale().ConvertLoad(stream.GetCurveRate(stream.renditions.lowest).count());
+  const std::span links(kRelayResourceKinds);
+  if (auto failure = CheckAnyNode(state, stream.region->relays, links.first(2), floor, rules)) {
+    return failure;
+  }
+  if (state.cache.copies_by_title().contains(stream.title_version())) return std::nullopt;
+  const NodeList origins = state.topology.FindOrigins(*stream.title);
+  return CheckAnyNode(state, origins, links.first(1), floor, rules);
+}
+
+}  // namespace wavelength

@@ -1,0 +1,81 @@
+#include "admission/placement/capacity_check.h"
+
+namespace wavelength {
+
+namespace {
+
+// Enough for the startup of one or two streams on a large link; see journal/admission-tuning.md.
+constexpr double kSeekHeadroomFraction = 0.004;
+
+}  // namespace
+
+LoadUnits ComputeSeekHeadroom(const ResourceBudget& link, const PlacementRules& rules) {
+  const auto headroom = static_cast<LoadUnits>(kSeekHeadroomFraction * link.limit);
+  if (rules.priority == Priority::kAdmission) return headroom;
+  return rules.priority <= Priority::kChange && !rules.is_lowest_rendition ? headroom / 3 : 0;
+}
+
+double ComputeFloorLimit(const AdmissionConfig& config, const ResourceBudget& link) {
+  // The rest is for the error of the new estimate, and for the frames before each stream's switch.
+  constexpr double kMaxFloorFractionAfterDrop = 0.9;
+  return kMaxFloorFractionAfterDrop * (1 - config.max_capacity_drop) * link.limit;
+}
+
+bool IsClosed(const ResourceBudget& budget, const PlacementRules& rules, LedgerTime now) {
+  return rules.priority == Priority::kAdmission &&
+         (now < budget.closed_until || budget.first_arrival_time < rules.arrival_time);
+}
+
+PlacementFailure CapacityCheck::CheckCapacities(Shortage shortage, const BlockLoad& load,
+                                                auto fits) {
+  const ResourceBudget& budget = state_.ledger.GetResource(*shortage.resource).budget;
+  const bool needs_measurement = rules_.priority <= Priority::kUpgrade;
+  const bool is_link = shortage.resource->kind != ResourceKind::kBuffer;
+  const LoadUnits limit = budget.limit - (is_link ? ComputeSeekHeadroom(budget, rules_) : 0);
+  if (fits(needs_measurement ? std::min(budget.measured, limit) - budget.held : limit))
+    return std::nullopt;
+  if (needs_measurement && budget.measured < limit && fits(limit - budget.held)) {
+    state_.ledger.AddUnmeasuredDemand(*shortage.resource, load.FindPeak());
+    shortage.reason = RefusalReason::kUnmeasured;
+  }
+  return shortage;
+}
+
+bool CapacityCheck::ExceedsFloorLimit(const LedgerResource& link, LoadUnits floor) const {
+  return link.load.reserved().floor() + floor > ComputeFloorLimit(state_.config, link.budget);
+}
+
+PlacementFailure CapacityCheck::CheckLoad(ResourceId id, const SlotLoad& load,
+                                          const SlotLoad* replaced) {
+  if (load.floor() == 0 || rules_.priority == Priority::kForced || id == rules_.relieved_link) {
+    return std::nullopt;
+  }
+  LedgerResource& resource = state_.ledger.GetResource(id);
+  const Shortage shortage{RefusalReason::kNoCapacity, id};
+  if (IsClosed(resource.budget, rules_, state_.now())) return shortage;
+
+  const bool is_urgent = rules_.priority == Priority::kUrgent;
+  const bool adds_floor = replaced == nullptr || load.floor() > replaced->floor();
+  if (!is_urgent && adds_floor && id.kind != ResourceKind::kBuffer &&
+      ExceedsFloorLimit(resource, load.floor())) {
+    return shortage;
+  }
+  const SpareRule spare{.covers_any_failure = !is_urgent, .failed_node = rules_.avoided_node};
+  return CheckCapacities(shortage, load.peaks, [&](LoadUnits capacity) {
+    return resource.load.FitsLoad(load, replaced, capacity, spare);
+  });
+}
+
+PlacementFailure CapacityCheck::CheckBackup(ResourceId id, NodeIndex failed_node,
+                                            const BlockLoad& load, const BlockLoad* replaced) {
+  LedgerResource& resource = state_.ledger.GetResource(id);
+  // On a closed resource, a new stream's backup may share the spare but not enlarge it.
+  const bool is_closed =
+      rules_.priority == Priority::kAdmission && state_.now() < resource.budget.closed_until;
+  const LoadUnits max_capacity = resource.budget.limit - (is_closed ? resource.FindHeadroom() : 0);
+  return CheckCapacities({RefusalReason::kNoBackup, id}, load, [&](LoadUnits capacity) {
+    return resource.load.FitsBackup(failed_node, load, replaced, std::min(capacity, max_capacity));
+  });
+}
+
+}  // namespace wavelength

@@ -1,0 +1,128 @@
+#include "admission/placement/fetch_plan.h"
+
+#include <algorithm>
+
+#include "protocol/timing.h"
+#include "smoothing/join.h"
+
+namespace wavelength {
+namespace {
+
+// How long a relay may keep a byte after its scheduled send time.
+constexpr Duration kRetention = kMaxWriteInterval + 250ms;
+
+// A full link counts as having this fraction free, since streams end and are replaced. Otherwise
+// each new stream on it would take all of the free buffer.
+constexpr double kLinkTurnoverFraction = 0.1;
+
+// What filling one byte of relay buffer adds to a reserved schedule, in bits per second: the buffer
+// is half full on average, and is filled again after each start and seek, about every 400 s.
+constexpr double kPrefetchRatePerByte = 8 * 0.5 / 400;
+
+Bytes ComputeBufferSize(const HopSchedule& send, const StoredSchedule& curve_point,
+                        Bytes fetched_offset) {
+  return ComputeRelayBufferSize(send, curve_point, fetched_offset, kDefaultOriginLead, kRetention);
+}
+
+// In bits per second or bytes, and at least 1.
+double FindFreeAmount(PlannerState& state, NodeIndex node, ResourceKind kind) {
+  LedgerResource& resource = state.ledger.GetResource({node, kind});
+  const double turnover = kind == ResourceKind::kBuffer ? 0 : kLinkTurnoverFraction;
+  const double units = std::max(resource.FindHeadroom(), 0) + turnover * resource.budget.limit;
+  return std::max(1.0, units * static_cast<double>(state.ledger.scale().ConvertToAmount(1)));
+}
+
+// Of the points from the send schedule's on, the first with the least compute_cost(rate, buffer).
+const StoredSchedule& ChooseCurvePoint(const PlannedStream& stream, const Reservation& draft,
+                                       Bytes fetched_offset, auto compute_cost) {
+  const auto curve = stream.ladder[draft.rendition()].schedules();
+  const StoredSchedule* best = draft.send->stored;
+  double best_cost = std::numeric_limits<double>::infinity();
+  for (const StoredSchedule& point : curve.subspan(best - curve.data())) {
+    const Bytes buffer_size = ComputeBufferSize(*draft.send, point, fetched_offset);
+    const double cost = compute_cost(static_cast<double>(point.curve_rate().count()),
+                                     static_cast<double>(buffer_size.count()));
+    if (cost > best_cost) break;
+    if (cost < std::exchange(best_cost, cost)) best = &point;
+  }
+  return *best;
+}
+
+// Sets the fetch floor, and the buffer sizes of a relay that fetches nothing ahead.
+void SetSource(Reservation& draft, StreamId cache_fill_id) {
+  draft.cache_fill_id = cache_fill_id;
+  draft.fetch_floor = draft.is_cached() ? Rate() : draft.send_floor;
+  Bytes size = ComputeFloorBufferSize(draft.send_floor);
+  if (const auto& send = draft.send) {
+    size = std::max(size, ComputeRelayBufferSize(*send, *send->stored, 0_B, 0s, kRetention));
+  }
+  draft.relay_buffer_size = draft.backup_buffer_size = size;
+}
+
+}  // namespace
+
+Bytes ComputeFloorBufferSize(Rate floor) { return floor * (kDefaultOriginLead + kRetention); }
+
+const StoredSchedule& ChooseBalancedCurvePoint(PlannerState& state, const PlannedStream& stream,
+                                               const Reservation& draft, Bytes fetched_offset) {
+  const StreamPath& path = draft.path;
+  const double origins_per_relay = static_cast<double>(state.topology.origin_count()) /
+                                   static_cast<double>(state.topology.relay_count());
+  const double free_rate =
+      std::min(FindFreeAmount(state, path.relay, ResourceKind::kIngress),
+               FindFreeAmount(state, path.origin, ResourceKind::kEgress) * origins_per_relay);
+  const double free_buffer = FindFreeAmount(state, path.relay, ResourceKind::kBuffer);
+  const auto mean_rate = static_cast<double>(stream.ladder[draft.rendition()].mean_rate().count());
+  // The peaks of n summed schedules add up to about the square root of n single peaks.
+  const double link_limit =
+      static_cast<double>(std::min(state.ledger.GetLimit({path.relay, ResourceKind::kIngress}),
+                                   state.ledger.GetLimit({path.origin, ResourceKind::kEgress})));
+  const double peak_weight = std::sqrt(mean_rate / std::max(link_limit, mean_rate));
+  const double egress_share =
+      (draft.reserves_curve_rate ? static_cast<double>(draft.send->stored->curve_rate().count())
+                                 : mean_rate) /
+      FindFreeAmount(state, path.relay, ResourceKind::kEgress);
+  return ChooseCurvePoint(stream, draft, fetched_offset, [&](double rate, double buffer_size) {
+    if (buffer_size > free_buffer) return std::numeric_limits<double>::infinity();
+    if (!draft.reserves_curve_rate)
+      rate = mean_rate + peak_weight * (rate - mean_rate) + kPrefetchRatePerByte * buffer_size;
+    return std::max({rate / free_rate, buffer_size / free_buffer, egress_share});
+  });
+}
+
+const StoredSchedule& ChooseLowestCurvePoint(PlannerState& state, const PlannedStream& stream,
+                                             const Reservation& draft, Bytes fetched_offset) {
+  // A stream takes up to a few times its share of the free buffer, since the gain diminishes.
+  constexpr double kMaxShareCount = 4;
+  const NodeIndex relay = draft.path.relay;
+  const double share =
+      std::min(1.0, kMaxShareCount / static_cast<double>(state.ledger.GetStreamCount(relay) + 1));
+  const auto own_buffer = static_cast<double>(stream.reservation.relay_buffer_size.count());
+  const double max_buffer =
+      own_buffer + share * (FindFreeAmount(state, relay, ResourceKind::kBuffer) - own_buffer);
+  return ChooseCurvePoint(stream, draft, fetched_offset, [&](double rate, double buffer_size) {
+    return buffer_size > max_buffer ? std::numeric_limits<double>::infinity() : rate;
+  });
+}
+
+void PlanSmoothedFetch(Reservation& draft, const StoredSchedule& curve_point,
+                       Bytes fetched_offset) {
+  const HopSchedule& send = *draft.send;
+  SetSource(draft, 0);
+  draft.fetch = JoinFetchSchedule(send, curve_point, fetched_offset, kDefaultOriginLead,
+                                  send.ComputeMaxRate());
+  draft.relay_buffer_size =
+      std::max(draft.relay_buffer_size, ComputeBufferSize(send, curve_point, fetched_offset));
+}
+
+void PlanUnbufferedFetch(Reservation& draft) {
+  SetSource(draft, 0);
+  draft.fetch = draft.send;
+}
+
+void PlanCachedFetch(Reservation& draft, StreamId cache_fill_id) {
+  SetSource(draft, cache_fill_id);
+  draft.fetch.reset();
+}
+
+}  // namespace wavelength

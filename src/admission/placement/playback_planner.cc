@@ -1,0 +1,197 @@
+#include "admission/placement/playback_planner.h"
+
+#include "admission/placement/candidates.h"
+
+namespace wavelength {
+namespace {
+
+constexpr Shortage kNoSchedule{RefusalReason::kBufferTooSmall};
+
+bool LacksSchedule(const PlacementFailure& failure) {
+  return failure && failure->reason == kNoSchedule.reason;
+}
+
+// Near a demanding scene, the floor itself needs a full buffer first, which can take a minute.
+constexpr std::array kFloorMultiples{2.0, 1.4, 1.0};
+// A viewer without a reservation asks again instead of waiting longer, as capacity may return.
+constexpr Duration kMaxUnreservedStartupDelay = 10s;
+
+// Tries each rendition below position.rendition(), which had `failure`, and then the floor.
+PlacementFailure PlanLowerRate(PlannerState& state, ReservationEdit& edit,
+                               const PlaybackPosition& position, PlacementRules rules,
+                               PlacementFailure failure) {
+  const uint32_t lowest = edit.stream().renditions.lowest;
+  for (uint32_t rendition = position.rendition() + 1; rendition <= lowest; ++rendition) {
+    failure = PlanRendition(state, edit, position, rendition, rules, kDowngradeOptions);
+    if (!failure) return std::nullopt;
+  }
+  // If a capacity drop or a failure has taken the spare, a long startup delay does not restore it.
+  if (failure->resource && state.ledger.GetResource(*failure->resource).FindHeadroom() < 0) {
+    rules.priority = Priority::kUrgent;
+    if (!PlanRendition(state, edit, position, lowest, rules, kDowngradeOptions))
+      return std::nullopt;
+  }
+  rules.fetch_choice = FetchChoice::kSameAsSend;
+  // Playing without a backup is better than staying suspended.
+  if (edit.stream().reservation.state == pb::STREAM_SUSPENDED) rules.priority = Priority::kUrgent;
+  const Duration max_delay =
+      edit.stream().reservation.has_path() ? Duration::max() : kMaxUnreservedStartupDelay;
+  for (const double multiple : kFloorMultiples) {
+    failure =
+        PlanRendition(state, edit, position, lowest, rules, MakeFloorOptions(multiple, max_delay));
+    if (!failure) break;
+  }
+  return failure;
+}
+
+bool AwaitsFill(const PlannerState& state, const PlannedStream& stream,
+                const PlaybackPosition& position) {
+  return stream.reservation.is_cached() && position.offset == 0_B &&
+         state.cache.ComputeFillDelay(stream, position.splices.front().keyframe_index) > 0s;
+}
+
+// The floor does not cover the frames before a switch, so a stream may have to exceed it briefly.
+// The renegotiator clears any overcommitment that results.
+PlacementFailure ForcePlan(PlannerState& state, ReservationEdit& edit,
+                           const PlaybackPosition& position, PlacementRules rules) {
+  const PlannedStream& stream = edit.stream();
+  rules.priority = Priority::kForced;
+  rules.fetch_choice = FetchChoice::kSameAsSend;
+  if (stream.reservation.is_cached()) {
+    // It has a floor on no origin link, and on no other relay.
+    if (AwaitsFill(state, stream, position)) return Shortage();
+    const StreamPath& path = stream.reservation.path;
+    rules.fetch_choice = FetchChoice::kCacheOnly;
+    if (!rules.required_relay) {
+      rules.required_relay = rules.avoided_node == path.relay ? path.backup_relay : path.relay;
+    }
+  }
+  const auto failure =
+      PlanRendition(state, edit, position, stream.renditions.lowest, rules, MakeFloorOptions());
+  if (LacksSchedule(failure))
+    return PlanRendition(state, edit, position, position.rendition(), rules, MakeFloorOptions());
+  return failure;
+}
+
+}  // namespace
+
+PlacementFailure PlanRendition(PlannerState& state, ReservationEdit& edit,
+                               const PlaybackPosition& position, uint32_t rendition,
+                               PlacementRules rules, const SendOptions& options) {
+  const PlannedStream& stream = edit.stream();
+  const auto switched = SwitchRendition(stream, position, rendition);
+  auto draft = switched ? DraftJoinedSend(state, stream, *switched, options) : std::nullopt;
+  if (!draft) return kNoSchedule;
+  rules.is_lowest_rendition = rendition == stream.renditions.lowest;
+  if (position.is_connected) {
+    rules.required_relay = stream.reservation.path.relay;
+    rules.fetched_offset = switched->fetched_offset;
+  }
+  return PlaceStream(state, edit, *std::move(draft), rules);
+}
+
+PlacementFailure PlanAdmission(PlannerState& state, const PlannedStream& stream) {
+  PlacementRules rules;
+  if (stream.reservation.state == pb::STREAM_QUEUED)
+    rules.arrival_time = stream.reservation.planned_at;
+  PlacementFailure failure = CheckHeadroom(state, stream, rules);
+  if (failure) return failure;
+  const auto [best, lowest] = stream.renditions;
+  const auto last = std::clamp<uint32_t>(state.config.max_initial_rendition, best, lowest);
+  const PlaybackPosition position = MakeStartPosition(stream, stream.requested_position);
+  ReservationEdit edit(state.streams, stream);
+  for (uint32_t rendition = best; rendition <= last; ++rendition) {
+    failure = PlanRendition(state, edit, position, rendition, rules);
+    if (!failure || failure->reason == RefusalReason::kUnmeasured) break;
+  }
+  return failure;
+}
+
+PlacementFailure PlanFailover(PlannerState& state, ReservationEdit& edit,
+                              const PlaybackPosition& position) {
+  PlacementRules rules{.priority = Priority::kUrgent,
+                       .avoided_node = edit.stream().reservation.path.relay};
+  const auto failure = PlanRendition(state, edit, position, position.rendition(), rules,
+                                     {.guard_time = kFailoverGuardTime});
+  if (!failure || LacksSchedule(failure)) return failure;
+  auto draft = DraftDelayedSend(state, edit.stream(), position);
+  rules.fetch_choice = FetchChoice::kSameAsSend;
+  return draft ? PlaceStream(state, edit, *std::move(draft), rules) : failure;
+}
+
+PlacementFailure PlanContinuation(PlannerState& state, const PlannedStream& stream,
+                                  PlaybackPosition& position,
+                                  std::optional<NodeIndex> avoided_node) {
+  const bool has_path = stream.reservation.has_path();
+  const StreamPath path = stream.reservation.path;
+  position.is_connected &=
+      has_path && path.relay != avoided_node && state.topology.AcceptsPlans(path.relay);
+  const bool leaves_relay = has_path && !position.is_connected &&
+                            (path.relay == avoided_node || !state.topology.IsUp(path.relay));
+  const bool has_backup = path.backup_relay && state.topology.IsUp(*path.backup_relay);
+
+  ReservationEdit edit(state.streams, stream);
+  PlacementRules rules{.priority = Priority::kChange, .avoided_node = avoided_node};
+  PlacementFailure failure = PlanRendition(state, edit, position, position.rendition(), rules);
+  if (LacksSchedule(failure) && position.clock_origin) {
+    position.clock_origin.reset();
+    failure = PlanRendition(state, edit, position, position.rendition(), rules);
+  }
+  if (!failure) return std::nullopt;
+
+  if (leaves_relay) {
+    if (!PlanFailover(state, edit, position)) return std::nullopt;
+    rules = {.priority = Priority::kUrgent, .avoided_node = path.relay};
+    if ((path.relay != avoided_node || !has_backup) && state.topology.AcceptsPlans(path.relay)) {
+      // No other relay has room. This one is draining, or was only silent because of its origin.
+      rules.required_relay = path.relay;
+      if (!PlanRendition(state, edit, position, position.rendition(), rules)) return std::nullopt;
+    }
+  } else if (stream.reservation.send && position.offset > 0_B &&
+             state.now() >= stream.reservation.GetStartupEndTime()) {
+    // An interrupted playback recovers as a failover does. Its origin's failure may have used the
+    // spare.
+    rules.priority = Priority::kUrgent;
+    if (!PlanRendition(state, edit, position, position.rendition(), rules,
+                       {.guard_time = kFailoverGuardTime}))
+      return std::nullopt;
+  }
+  if (!PlanLowerRate(state, edit, position, rules, failure)) return std::nullopt;
+
+  const bool has_floor = has_path && (!leaves_relay || rules.required_relay || has_backup);
+  return has_floor && !ForcePlan(state, edit, position, rules) ? std::nullopt : failure;
+}
+
+std::variant<StreamChange, Shortage> PlanSeek(PlannerState& state, const PlannedStream& stream,
+                                              Duration time) {
+  PlaybackPosition start = MakeStartPosition(stream, time);
+  const PlacementFailure failure = PlanContinuation(state, stream, start, std::nullopt);
+  if (!failure) return StreamChange{stream.id, pb::CAUSE_SEEK, pb::CLOCK_STARTS_ON_CONNECT};
+  if (!AwaitsFill(state, stream, start)) return *failure;
+  Reservation paused = DraftStopped(stream, pb::STREAM_PAUSED, start);
+  paused.startup_delay = state.cache.ComputeFillDelay(stream, start.splices.front().keyframe_index);
+  if (const StreamId fill_id = state.cache.FindUsableFill(stream, paused, paused.path.relay)) {
+    paused.cache_fill_id = fill_id;
+  } else {
+    paused.splices.front().rendition = stream.reservation.rendition();
+  }
+  state.streams.ReplaceReservation(stream, std::move(paused));
+  return StreamChange{stream.id, pb::CAUSE_SEEK, pb::CLOCK_STOPPED};
+}
+
+StreamChange ParkStream(PlannerState& state, const PlannedStream& stream, pb::ChangeCause cause) {
+  const Reservation& former = stream.reservation;
+  state.streams.ReplaceReservation(stream,
+                                   {.state = pb::STREAM_PARKED,
+                                    .splices = former.splices,
+                                    .stopped_position = EstimatePosition(former, state.now())});
+  return {stream.id, cause, pb::CLOCK_STOPPED};
+}
+
+StreamChange EndStream(PlannerState& state, const PlannedStream& stream, pb::ChangeCause cause) {
+  state.streams.ReplaceReservation(
+      stream, {.state = pb::STREAM_ENDED, .fill_rate = stream.reservation.fill_rate});
+  return {stream.id, cause, pb::CLOCK_STOPPED};
+}
+
+}  // namespace wavelength

@@ -1,0 +1,159 @@
+#include "admission/placement/send_plan.h"
+
+#include <fmt/format.h>
+
+#include "admission/placement/fetch_plan.h"
+#include "base/unit_text.h"
+#include "protocol/timing.h"
+#include "smoothing/join.h"
+
+namespace wavelength {
+namespace {
+
+// The guard time is at most half of the buffer, and it must outlast the detection of a silent
+// relay.
+constexpr Duration kMinBufferDuration = 2 * (kRelaySilenceTimeout + kMaxWriteInterval);
+
+// Where schedules are summed, filling more of a client's buffer costs more rate than its smoothing
+// saves; see journal/admission-tuning.md.
+constexpr Duration kMaxUsefulBufferDuration = 17s;
+
+// A viewer sees an upgrade only after playing what it has buffered of the lower rendition.
+constexpr Duration kMaxDowngradedBufferDuration = 25s;
+
+Bytes ComputeMinClientBufferSize(const Rendition& rendition) {
+  return std::max(rendition.min_buffer_size(), rendition.mean_rate() * kMinBufferDuration);
+}
+
+std::optional<size_t> ChooseScheduleIndex(const PlannerState& state, const PlannedStream& stream,
+                                          uint32_t rendition_index) {
+  const Rendition& rendition = stream.ladder[rendition_index];
+  Bytes size = stream.client_buffer_size;
+  if (state.config.policy == AdmissionPolicy::kProfile) {
+    size = std::min(size, rendition.mean_rate() * kMaxUsefulBufferDuration);
+  } else if (rendition_index > stream.renditions.best) {
+    size = std::min(size, rendition.mean_rate() * kMaxDowngradedBufferDuration);
+  }
+  return rendition.FindScheduleIndex(size);
+}
+
+}  // namespace
+
+std::variant<RenditionRange, Refusal> FindPlayableRenditions(RenditionLadder ladder,
+                                                             Bytes client_buffer_size,
+                                                             std::optional<Rate> access_rate) {
+  const auto get_rate = [&](const Rendition& rendition) {
+    return rendition.schedules()[*rendition.FindScheduleIndex(client_buffer_size)].curve_rate();
+  };
+  const auto is_playable = [&](const Rendition& rendition) {
+    return client_buffer_size >= ComputeMinClientBufferSize(rendition) &&
+           (!access_rate || get_rate(rendition) <= *access_rate);
+  };
+  if (const auto best = std::ranges::find_if(ladder, is_playable); best != ladder.end()) {
+    const auto lowest = std::find_if(ladder.rbegin(), ladder.rend(), is_playable);
+    return RenditionRange{static_cast<uint32_t>(best - ladder.begin()),
+                          static_cast<uint32_t>(ladder.rend() - lowest - 1)};
+  }
+  if (const Bytes min_size = ComputeMinClientBufferSize(ladder.back());
+      client_buffer_size < min_size) {
+    return Refusal{.reason = RefusalReason::kBufferTooSmall,
+                   .detail = fmt::format("buffer_bytes is {}, and the lowest rendition needs {}",
+                                         client_buffer_size.count(), min_size.count())};
+  }
+  return Refusal{
+      .reason = RefusalReason::kAccessRateTooLow,
+      .detail = fmt::format(
+          "max_rate_bps is {}, and the lowest rendition needs {} with a {} buffer",
+          access_rate->count(), get_rate(ladder.back()).count(), FormatBytes(client_buffer_size))};
+}
+
+std::optional<Reservation> DraftJoinedSend(const PlannerState& state, const PlannedStream& stream,
+                                           const PlaybackPosition& position,
+                                           const SendOptions& options) {
+  const Rate floor = stream.GetCurveRate(stream.renditions.lowest);
+  std::optional<Rate> max_rate = stream.access_rate;
+  if (options.max_floor_multiple) {
+    const Rate limit = floor.ScaleBy(*options.max_floor_multiple);
+    max_rate = std::min(max_rate.value_or(limit), limit);
+  }
+  auto join = JoinSendSchedule(
+      stream.ladder,
+      {.splices = position.splices,
+       .clock = position.clock,
+       .is_clock_running = position.clock_origin.has_value(),
+       .sent_offset = position.offset,
+       .client_buffer_size = stream.client_buffer_size,
+       .schedule_index =
+           max_rate ? std::nullopt : ChooseScheduleIndex(state, stream, position.rendition()),
+       .max_rate = max_rate,
+       .target_guard_time = options.guard_time,
+       .guard_time_before_switch = options.guard_time_before_switch});
+  if (!join || join->startup_delay > options.max_startup_delay) return std::nullopt;
+  // Offsets are whole bytes, so a prefix can exceed its max_rate slightly.
+  constexpr double kRateTolerance = 1.001;
+  if (stream.access_rate && options.max_floor_multiple != 1 &&
+      join->schedule.ComputeMaxRate() / *stream.access_rate > kRateTolerance) {
+    return std::nullopt;
+  }
+  const Duration start_clock = join->schedule.prefix.front().time;
+  return Reservation{.state = pb::STREAM_ADMITTED,
+                     .splices = position.splices,
+                     .clock_origin = position.clock_origin.value_or(state.now() - start_clock),
+                     .send = std::move(join->schedule),
+                     .reserves_curve_rate = state.config.policy == AdmissionPolicy::kPeak,
+                     .send_floor = floor,
+                     .startup_delay = join->startup_delay,
+                     .initial_guard = join->initial_guard};
+}
+
+std::optional<Reservation> DraftDelayedSend(const PlannerState& state, const PlannedStream& stream,
+                                            const PlaybackPosition& position) {
+  const Reservation& former = stream.reservation;
+  if (!former.send || former.splices != position.splices ||
+      position.offset > former.send->EvaluateOffset(position.clock + kStartTolerance)) {
+    return std::nullopt;
+  }
+  const Duration interrupted_at =
+      std::min(position.clock,
+               FindLastTimeAtOffset(former.send->ListPoints(position.clock), position.offset));
+  const Duration lag = position.clock - interrupted_at;
+  if (lag > kMaxFailoverLag) return std::nullopt;
+
+  Reservation draft = DraftRemainder(stream, interrupted_at);
+  if (draft.send->prefix.front().offset > position.offset) return std::nullopt;
+  draft.initial_guard = {};
+  if (position.clock_origin) {
+    draft.clock_origin = *position.clock_origin;
+    draft.send->prefix = ShiftPolyline(std::move(draft.send->prefix), lag, 0_B);
+    draft.send->lead -= lag;
+  } else {
+    draft.clock_origin = state.now() - interrupted_at;
+    draft.startup_delay = lag;
+  }
+  return draft;
+}
+
+Reservation DraftRemainder(const PlannedStream& stream, Duration clock) {
+  Reservation draft = stream.reservation;
+  draft.send->prefix = ClipPolyline(draft.send->ListPoints(clock), clock);
+  draft.startup_delay = {};
+  return draft;
+}
+
+Reservation DraftStopped(const PlannedStream& stream, pb::StreamState state,
+                         PlaybackPosition position) {
+  const Reservation& former = stream.reservation;
+  Reservation draft{.state = state,
+                    .splices = std::move(position.splices),
+                    .stopped_position = {position.clock, position.offset}};
+  if (state == pb::STREAM_PAUSED) {
+    draft.path = former.path;
+    draft.send_floor = former.send_floor;
+    draft.fetch_floor = former.fetch_floor;
+    draft.relay_buffer_size = draft.backup_buffer_size = ComputeFloorBufferSize(former.send_floor);
+    draft.cache_fill_id = former.cache_fill_id;
+  }
+  return draft;
+}
+
+}  // namespace wavelength

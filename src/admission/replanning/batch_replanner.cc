@@ -1,0 +1,158 @@
+#include "admission/replanning/batch_replanner.h"
+
+#include <algorithm>
+
+#include "admission/replanning/path_repair.h"
+
+namespace wavelength {
+namespace {
+
+constexpr Duration kRetryInterval = 700ms;
+// Paces drains and upgrades, and bounds the time for which they delay other calls.
+constexpr size_t kMaxSelectedPerCall = 64;
+
+bool IsDraining(const PlannerState& state, NodeIndex node) {
+  return state.topology.GetAvailability(node) == NodeAvailability::kDraining;
+}
+
+// A failover has taken some of the stream's guard time.
+bool IsLagging(const PlannedStream& stream) { return stream.reservation.send->lead < 0s; }
+
+}  // namespace
+
+std::vector<StreamId> BatchReplanner::SelectStreams() {
+  std::vector<StreamId> ids;
+  ExpectedLoads expected_loads;
+  scan_.VisitEntries(state_.streams, state_.now(), [&](StreamTableEntry& entry) {
+    const bool is_draining = IsDraining(state_, entry.path.relay);
+    const bool may_improve = entry.is_degraded && state_.topology.IsUp(entry.path.relay);
+    if (entry.is_playing && (is_draining || may_improve) &&
+        state_.now() >= entry.next_replan_time) {
+      entry.next_replan_time = state_.now() + kRetryInterval;
+      if (is_draining || MayUpgrade(*entry.stream, expected_loads)) ids.push_back(entry.stream->id);
+    }
+    return ids.size() < kMaxSelectedPerCall;
+  });
+  renegotiator_.SelectStreams(ids);
+  std::ranges::sort(ids);
+  ids.erase(std::unique(ids.begin(), ids.end()), ids.end());
+  return ids;
+}
+
+bool BatchReplanner::MayUpgrade(const PlannedStream& stream, ExpectedLoads& expected_loads) {
+  const Reservation& reservation = stream.reservation;
+  if (state_.now() >= reservation.clock_origin + reservation.send->GetEndPoint().time) return false;
+  // During a startup the clock does not tell the playout position, and the new plan could idle.
+  if (state_.now() < reservation.GetStartupEndTime()) return false;
+  if (IsLagging(stream)) return true;
+
+  const Rate added_rate = stream.ladder[stream.renditions.best].mean_rate() -
+                          stream.ladder[reservation.rendition()].mean_rate();
+  // The buffered video of the lower rendition lets an upgrade start below the mean rate.
+  const LoadUnits added_load = state_.ledger.scale().ConvertLoad(added_rate.count() / 2);
+  const auto [egress, ingress, buffer, origin] =
+      ListPathResources(reservation.path.relay, reservation.path.origin);
+  const std::array all_links{egress, ingress, origin};
+  const auto links = std::span(all_links).first(reservation.uses_origin() ? all_links.size() : 1);
+  for (const ResourceId id : links) {
+    LedgerResource& link = state_.ledger.GetResource(id);
+    if (state_.now() < link.budget.hold_down_until ||
+        link.FindHeadroom() < expected_loads[id] + added_load) {
+      CloseForUpgrade(stream, id);
+      return false;
+    }
+  }
+  for (const ResourceId id : links) expected_loads[id] += added_load;
+  return true;
+}
+
+void BatchReplanner::CloseForUpgrade(const PlannedStream& stream, ResourceId resource) {
+  const uint32_t acceptable_rendition =
+      std::max<uint32_t>(stream.renditions.best, state_.config.max_initial_rendition);
+  if (stream.reservation.rendition() > acceptable_rendition || IsLagging(stream)) {
+    state_.ledger.CloseToAdmissions(resource);
+  }
+}
+
+std::vector<StreamChange> BatchReplanner::ReplanStreams(std::span<const StreamProgress> reports) {
+  std::vector<ReportedStream> streams;
+  streams.reserve(reports.size());
+  for (const StreamProgress& progress : reports) {
+    const PlannedStream* stream = state_.streams.Find(progress.stream_id);
+    if (stream != nullptr && stream->reservation.state == pb::STREAM_ADMITTED &&
+        !state_.streams.GetEntry(stream->id).is_pending) {
+      streams.push_back({stream, &progress, ResolvePosition(*stream, progress, state_.now())});
+    }
+  }
+
+  std::vector<StreamChange> changes;
+  renegotiator_.ClearOvercommitments(streams, changes);
+  for (ReportedStream& reported : streams) {
+    if (state_.streams.GetEntry(reported.stream->id).is_pending) {
+      // The renegotiator has changed it, or evicted it if it is a cache fill.
+    } else if (reported.progress->is_off_plan) {
+      ReplanOffPlanStream(reported);
+    } else if (IsDraining(state_, reported.stream->reservation.path.relay)) {
+      DrainStream(reported);
+    } else if (IsDegraded(*reported.stream)) {
+      UpgradeStream(reported);
+    }
+    if (reported.change) changes.push_back(*reported.change);
+  }
+  return changes;
+}
+
+void BatchReplanner::ReplanOffPlanStream(ReportedStream& reported) {
+  const PlannedStream& stream = *reported.stream;
+  const Reservation& reservation = stream.reservation;
+  const NodeIndex origin = reservation.path.origin;
+  pb::ChangeCause cause = pb::CAUSE_OFF_PLAN;
+  if (reported.progress->origin.value_or(origin) != origin &&
+      (!ChangePath(state_, stream, Priority::kUrgent, origin) ||
+       !ChangePath(state_, stream, Priority::kForced, origin))) {
+    cause = pb::CAUSE_ORIGIN_FAILOVER;
+  }
+
+  const bool keeps_schedules =
+      !reservation.send || (reported.position.splices == reservation.splices &&
+                            reported.position.clock_origin == reservation.clock_origin);
+  if (!keeps_schedules && !PlanContinuation(state_, stream, reported.position, std::nullopt)) {
+    reported.RecordChange(cause);
+  } else if (keeps_schedules || cause == pb::CAUSE_ORIGIN_FAILOVER) {
+    // The relay stops reporting only when it gets a plan, even an unchanged one.
+    if (cause == pb::CAUSE_OFF_PLAN) state_.streams.ReplaceReservation(stream, reservation);
+    reported.change = MakePathChange(stream, cause);
+  }
+}
+
+void BatchReplanner::DrainStream(ReportedStream& reported) {
+  if (!reported.CanChangeSchedule()) return;
+  const PlannedStream& stream = *reported.stream;
+  const PlaybackPosition& position = reported.position =
+      ResolveReconnectPosition(stream, *reported.progress, state_.now());
+  ReservationEdit edit(state_.streams, stream);
+  if (!PlanRendition(state_, edit, position, position.rendition(), {Priority::kChange}) ||
+      !PlanFailover(state_, edit, position)) {
+    reported.RecordChange(pb::CAUSE_DRAIN);
+  }
+}
+
+void BatchReplanner::UpgradeStream(ReportedStream& reported) {
+  const PlannedStream& stream = *reported.stream;
+  ExpectedLoads no_loads;
+  if (!reported.CanChangeSchedule() || !MayUpgrade(stream, no_loads)) return;
+  // Lost guard time is rebuilt first, from the spare if need be.
+  const bool is_lagging = IsLagging(stream);
+  ReservationEdit edit(state_.streams, stream);
+  const auto failure =
+      PlanRendition(state_, edit, reported.position,
+                    is_lagging ? reported.position.rendition() : stream.renditions.best,
+                    {is_lagging ? Priority::kUrgent : Priority::kUpgrade});
+  if (!failure) {
+    reported.RecordChange(pb::CAUSE_UPGRADE);
+  } else if (failure->resource) {
+    CloseForUpgrade(stream, *failure->resource);
+  }
+}
+
+}  // namespace wavelength

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <map>
+
+#include "admission/replanning/renegotiator.h"
+
+namespace wavelength {
+
+// Makes the background changes that start from a relay's report: renegotiation, new plans for
+// streams that are off plan, moves off draining relays, and upgrades.
+class BatchReplanner {
+ public:
+  // `state` must outlive this object.
+  explicit BatchReplanner(PlannerState& state) : state_(state), renegotiator_(state) {}
+
+  std::vector<StreamId> SelectStreams();
+  std::vector<StreamChange> ReplanStreams(std::span<const StreamProgress> reports);
+
+ private:
+  // The headroom of each link that the upgrades selected so far are expected to take.
+  using ExpectedLoads = std::map<ResourceId, LoadUnits>;
+
+  bool MayUpgrade(const PlannedStream& stream, ExpectedLoads& expected_loads);
+  void CloseForUpgrade(const PlannedStream& stream, ResourceId resource);
+  void ReplanOffPlanStream(ReportedStream& reported);
+  void DrainStream(ReportedStream& reported);
+  void UpgradeStream(ReportedStream& reported);
+
+  PlannerState& state_;
+  Renegotiator renegotiator_;
+  StreamScan scan_;
+};
+
+}  // namespace wavelength

@@ -1,0 +1,143 @@
+#include "admission/replanning/path_repair.h"
+
+#include <algorithm>
+
+namespace wavelength {
+namespace {
+
+constexpr Duration kRetryInterval = 700ms;
+constexpr size_t kMaxAttemptsPerCall = 64;
+
+void RefreshOrigins(const TitleRegistry& titles, PlannedStream& stream) {
+  auto newest = titles.FindByVersion(stream.title_version());
+  // The stream's schedules point into its Title, so that object must stay the same.
+  if (newest && newest->title == stream.title->title) stream.title = std::move(newest);
+}
+
+}  // namespace
+
+PlacementFailure ChangePath(PlannerState& state, const PlannedStream& stream, Priority priority,
+                            std::optional<NodeIndex> avoided_origin) {
+  return PlaceStream(state, stream, stream.reservation,
+                     {.priority = priority,
+                      .fetch_choice = FetchChoice::kUnchanged,
+                      .required_relay = stream.reservation.path.relay,
+                      .avoided_node = avoided_origin});
+}
+
+StreamChange MakePathChange(const PlannedStream& stream, pb::ChangeCause cause) {
+  const bool is_admitted = stream.reservation.state == pb::STREAM_ADMITTED;
+  return {stream.id, cause, is_admitted ? pb::CLOCK_UNCHANGED : pb::CLOCK_STOPPED};
+}
+
+void PathRepair::RepairPaths(std::vector<StreamChange>& changes) {
+  attempt_count_ = 0;
+  scan_.VisitEntries(state_.streams, state_.now(), [&](StreamTableEntry& entry) {
+    const Repair repair = state_.now() >= entry.next_repair_time ? ChooseRepair(entry) : nullptr;
+    if (repair == nullptr) return true;
+    entry.next_repair_time = state_.now() + kRetryInterval;
+    if (state_.titles) RefreshOrigins(*state_.titles, *entry.stream);
+    if (const auto cause = (this->*repair)(*entry.stream)) {
+      changes.push_back(MakePathChange(*entry.stream, *cause));
+    }
+    return attempt_count_ < kMaxAttemptsPerCall;
+  });
+}
+
+PathRepair::Repair PathRepair::ChooseRepair(const StreamTableEntry& entry) const {
+  const StreamPath& path = entry.path;
+  const bool is_paused = !entry.is_playing && !entry.is_cache_fill;
+  if (is_paused && !IsUsable(path.relay)) return &PathRepair::MovePausedStream;
+  if (!state_.topology.AcceptsPlans(path.relay)) return nullptr;
+  if (entry.uses_origin && !IsUsable(path.origin)) return &PathRepair::MoveOrigin;
+  if (entry.is_cached) return &PathRepair::VerifyCacheFills;
+  if (!entry.is_cache_fill && state_.cache.FindCopy(entry.title_version, path.relay) != nullptr) {
+    return &PathRepair::MoveToCacheFill;
+  }
+  const bool is_protected = (entry.is_cache_fill || IsUsable(path.backup_relay)) &&
+                            (!entry.uses_origin || IsUsable(path.backup_origin));
+  return is_protected ? nullptr : &PathRepair::ReprotectStream;
+}
+
+std::optional<pb::ChangeCause> PathRepair::MovePausedStream(const PlannedStream& stream) {
+  const NodeIndex relay = stream.reservation.path.relay;
+  ++attempt_count_;
+  if (PlaceStream(state_, stream, stream.reservation,
+                  {.priority = Priority::kUrgent, .avoided_node = relay})) {
+    return std::nullopt;
+  }
+  return state_.topology.AcceptsPlans(relay) ? pb::CAUSE_DRAIN : pb::CAUSE_RELAY_FAILOVER;
+}
+
+std::optional<pb::ChangeCause> PathRepair::MoveOrigin(const PlannedStream& stream) {
+  const NodeIndex origin = stream.reservation.path.origin;
+  const bool is_draining = state_.topology.AcceptsPlans(origin);
+  ++attempt_count_;
+  if (ChangePath(state_, stream, Priority::kUrgent, origin) &&
+      (is_draining || ChangePath(state_, stream, Priority::kForced, origin))) {
+    return std::nullopt;
+  }
+  return is_draining ? pb::CAUSE_DRAIN : pb::CAUSE_ORIGIN_FAILOVER;
+}
+
+std::optional<pb::ChangeCause> PathRepair::MoveToCacheFill(const PlannedStream& stream) {
+  const NodeIndex relay = stream.reservation.path.relay;
+  if (state_.cache.FindUsableFill(stream, stream.reservation, relay) != 0) {
+    ++attempt_count_;
+    if (!PlaceStream(state_, stream, stream.reservation,
+                     {Priority::kChange, FetchChoice::kCacheOnly, relay})) {
+      return pb::CAUSE_CACHE_FILL;
+    }
+  }
+  return ReprotectStream(stream);
+}
+
+std::optional<pb::ChangeCause> PathRepair::VerifyCacheFills(const PlannedStream& stream) {
+  const Reservation& reservation = stream.reservation;
+  const StreamPath& path = reservation.path;
+  const auto find_fill = [&](NodeIndex relay) {
+    return state_.cache.FindUsableFill(stream, reservation, relay);
+  };
+  if (find_fill(path.relay) == reservation.cache_fill_id) {
+    if (!IsUsable(path.backup_relay) || find_fill(*path.backup_relay) != 0)
+      return ReprotectStream(stream);
+    ++attempt_count_;
+    if (ChangePath(state_, stream, Priority::kUrgent, std::nullopt)) return std::nullopt;
+    return pb::CAUSE_REPROTECTION;
+  }
+  // A relay that has lost the fill reads from the origin, whether or not that is reserved.
+  ++attempt_count_;
+  if (PlaceStream(state_, stream, reservation,
+                  {Priority::kForced, FetchChoice::kSameAsSend, path.relay})) {
+    return std::nullopt;
+  }
+  return pb::CAUSE_CACHE_EVICTION;
+}
+
+std::optional<pb::ChangeCause> PathRepair::ReprotectStream(const PlannedStream& stream) {
+  const Reservation& reservation = stream.reservation;
+  const StreamPath& path = reservation.path;
+  const auto awaits_backup_relay = [&] {
+    return !reservation.is_cache_fill() && !IsUsable(path.backup_relay) &&
+           (path.backup_relay || HasOtherUpNode(stream.region->relays, path.relay));
+  };
+  const auto awaits_backup_origin = [&] {
+    if (!reservation.uses_origin() || IsUsable(path.backup_origin)) return false;
+    const NodeList origins = state_.topology.FindOrigins(*stream.title);
+    return path.backup_origin || HasOtherUpNode(origins, path.origin);
+  };
+  if (!awaits_backup_relay() && !awaits_backup_origin()) return std::nullopt;
+
+  ++attempt_count_;
+  const auto failure = ChangePath(state_, stream, Priority::kUrgent, std::nullopt);
+  if (awaits_backup_relay()) state_.ledger.CloseToAdmissions({path.relay, ResourceKind::kEgress});
+  if (awaits_backup_origin()) state_.ledger.CloseToAdmissions({path.origin, ResourceKind::kEgress});
+  return failure ? std::nullopt : std::optional(pb::CAUSE_REPROTECTION);
+}
+
+bool PathRepair::HasOtherUpNode(std::span<const NodeIndex> nodes, NodeIndex primary) const {
+  return std::ranges::any_of(
+      nodes, [&](NodeIndex node) { return node != primary && state_.topology.IsUp(node); });
+}
+
+}  // namespace wavelength

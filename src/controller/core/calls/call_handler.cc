@@ -1,0 +1,348 @@
+#include "controller/core/calls/call_handler.h"
+
+#include "controller/core/calls/locate_policy.h"
+#include "controller/core/calls/problems.h"
+#include "protocol/api_codec.h"
+
+namespace wavelength {
+namespace {
+
+// How long a call is retried while a probe runs or a node does not answer.
+constexpr Duration kPlayRetryTimeout = 1s;
+constexpr Duration kStreamRetryTimeout = 2500ms;
+constexpr Duration kTimedOutRetention = 5min;
+// Thousands of calls wait through a takeover, and the oldest are answered before all are planned.
+constexpr ptrdiff_t kMaxRetriesPerFlush = 1024;
+constexpr size_t kMaxLongPollsPerStream = 4;
+
+pb::StreamRequest MakeStreamRequest(const StreamCall& call, const PlacedTitle* title) {
+  pb::StreamRequest request;
+  if (title) request.set_title_version(title->title->version());
+  request.set_region(call.region);
+  request.set_client_buffer_bytes(call.buffer_size.count());
+  request.set_max_rate_bps(call.max_rate.value_or(Rate()).count());
+  request.set_position_us(call.position.count());
+  request.set_is_stock_player(call.is_stock_player);
+  return request;
+}
+
+// Whether the call, or a later one of its client, has already been executed.
+bool IsSuperseded(const StreamCall& call, const StreamEntry& entry) {
+  if (call.sequence == 0) return false;
+  // The reply to a kLocate can get lost, and then its plan may be too old to use.
+  const bool may_repeat = call.kind == StreamCallKind::kLocate && !entry.is_connected;
+  return call.sequence < GetAnsweredSequence(entry) + (may_repeat ? 0 : 1);
+}
+
+}  // namespace
+
+void CallHandler::ExecuteCall(CallId id) {
+  const OpenCall* open = calls_.Find(id);
+  if (!open) return;
+  const StreamCall& call = open->call;
+  if (!sessions_.HasSettled()) return retries_.push_back(id);
+  if (changes_.IsPending(call.stream_id)) {
+    return changes_.AwaitChange(call.stream_id, [this, id](bool) { ExecuteCall(id); });
+  }
+
+  if (StreamEntry* entry = context_.state.FindStream(call.stream_id)) {
+    ExecuteOnStream(id, call, *entry);
+  } else if (call.kind == StreamCallKind::kPlay) {
+    ExecutePlay(id, call);
+  } else if (timed_out_streams_.contains(call.stream_id)) {
+    calls_.FailCall(id, MakeTransientProblem(ProblemReason::kQueueTimeout,
+                                             "no capacity became free within wait_s"));
+  } else {
+    RefuseCall(id, {ProblemReason::kUnknownStream, "the stream has ended or never existed"});
+  }
+}
+
+void CallHandler::ExecuteOnStream(CallId id, const StreamCall& call, StreamEntry& entry) {
+  entry.last_contact_time = context_.now;
+  if (call.report) RecordPlayback(call, entry);
+  switch (call.kind) {
+    case StreamCallKind::kPlay:
+      return ExecuteRepeatedPlay(id, call, entry);
+    case StreamCallKind::kGet:
+      return ExecuteGet(id, call, entry);
+    case StreamCallKind::kHeartbeat:
+      return calls_.ReplyWithStream(id);
+    case StreamCallKind::kStop:
+      return ExecuteStop(id, call);
+    default:
+      break;
+  }
+
+  if (entry.state == pb::STREAM_QUEUED) {
+    RefuseCall(id, MakeTransientProblem(ProblemReason::kQueued, "the stream is still queued"));
+  } else if (call.playback_index && *call.playback_index != entry.revision.playback_index) {
+    RefuseCall(id, {ProblemReason::kStalePlayback, "a seek has replaced this media_url"});
+  } else if (IsSuperseded(call, entry)) {
+    calls_.ReplyWithStream(id);
+  } else if (call.kind == StreamCallKind::kPause) {
+    ExecutePause(id, call, entry);
+  } else if (call.kind == StreamCallKind::kResume) {
+    ExecuteResume(id, call, entry);
+  } else if (call.kind == StreamCallKind::kLocate) {
+    ExecuteLocate(id, call, entry);
+  } else {
+    HandleOutcome(
+        id, context_.planner.SeekStream(call.stream_id, call.position, context_.ledger_time()),
+        SpliceList());
+  }
+}
+
+void CallHandler::ExecutePlay(CallId id, const StreamCall& call) {
+  const AdmissionConfig& config = context_.options.admission;
+  std::shared_ptr<const PlacedTitle> title = context_.state.titles().FindById(call.title);
+  if (!title) {
+    return RefuseCall(id, {ProblemReason::kUnknownTitle,
+                           fmt::format("title \"{}\" is not in the catalog", call.title)});
+  }
+  if (!context_.nodes.HasRegion(call.region)) {
+    return RefuseCall(id, {ProblemReason::kUnknownRegion,
+                           fmt::format("region \"{}\" has no relay", call.region)});
+  }
+  if (context_.state.operator_settings().contains(
+          {pb::OperatorRecord::CLOSE_REGION, call.region})) {
+    return RefuseCall(id,
+                      {.reason = ProblemReason::kRegionClosed,
+                       .detail = fmt::format("an operator has closed region \"{}\"", call.region),
+                       .retry_after = 1min});
+  }
+  if (config.max_streams_per_viewer > 0 &&
+      context_.state.CountStreamsInQuota(call.quota_key) >= config.max_streams_per_viewer) {
+    return RefuseCall(id,
+                      {ProblemReason::kQuotaExceeded,
+                       fmt::format("the limit of {} concurrent streams for one viewer is reached",
+                                   config.max_streams_per_viewer)});
+  }
+
+  const pb::StreamRequest request = MakeStreamRequest(call, title.get());
+  const Duration max_wait =
+      std::min(call.max_wait.value_or(config.default_queue_wait), config.max_queue_wait);
+  const PlanOutcome outcome = context_.planner.AdmitStream(
+      call.stream_id, std::move(title), request, max_wait, context_.ledger_time());
+  if (std::holds_alternative<StreamChange>(outcome)) {
+    context_.state.AddStream(call.stream_id, call.viewer, call.quota_key);
+  }
+  HandleOutcome(id, outcome, SpliceList());
+}
+
+void CallHandler::ExecuteRepeatedPlay(CallId id, const StreamCall& call, const StreamEntry& entry) {
+  const StreamSummary summary = context_.planner.SummarizeStream(call.stream_id);
+  if (summary.title->title->id() == call.title && summary.region == call.region &&
+      summary.client_buffer_size == call.buffer_size && entry.viewer == call.viewer) {
+    return calls_.ReplyWithStream(id);
+  }
+  calls_.FailCall(id, {ProblemReason::kIdempotencyMismatch,
+                       "Idempotency-Key was already used for a request with other parameters"});
+}
+
+void CallHandler::ExecuteGet(CallId id, const StreamCall& call, const StreamEntry& entry) {
+  if (entry.state != pb::STREAM_QUEUED) return calls_.ReplyWithStream(id);
+  if (call.max_wait && *call.max_wait < context_.options.admission.max_queue_wait) {
+    const Instant deadline = calls_.Find(id)->arrival_time + *call.max_wait;
+    if (deadline <= context_.now) return calls_.ReplyWithStream(id);
+    long_poll_deadlines_.emplace(deadline, id);
+  }
+  if (long_polls_.count(call.stream_id) == kMaxLongPollsPerStream) {
+    calls_.ReplyWithStream(long_polls_.extract(long_polls_.lower_bound(call.stream_id)).mapped());
+  }
+  long_polls_.emplace(call.stream_id, id);
+}
+
+void CallHandler::ExecuteStop(CallId id, const StreamCall& call) {
+  const StreamId stream_id = call.stream_id;
+  changes_.SubmitChange(
+      context_.planner.EndStream(stream_id, pb::CAUSE_STOP, context_.ledger_time()), {},
+      [this, id, stream_id](bool) {
+        calls_.SendReply(id, {.stream_id = stream_id, .state = pb::STREAM_ENDED});
+        WakeLongPolls(stream_id);
+      });
+}
+
+void CallHandler::ExecutePause(CallId id, const StreamCall& call, const StreamEntry& entry) {
+  if (entry.state != pb::STREAM_ADMITTED) return calls_.ReplyWithStream(id);
+  const LedgerTime now = context_.ledger_time();
+  std::optional<StreamProgress> progress;
+  if (call.client_position) {
+    progress = DeriveClientProgress(context_, entry, call.stream_id, *call.client_position);
+  }
+  if (progress)
+    return HandleOutcome(id, context_.planner.PauseStream(*progress, now), SpliceList());
+
+  // The relay keeps the exact position, and a resume asks for it.
+  StreamProgress estimate = context_.planner.EstimateProgress(call.stream_id, now);
+  estimate.is_connected = entry.is_connected;
+  HandleOutcome(id, context_.planner.PauseStream(estimate, now), std::nullopt);
+}
+
+void CallHandler::ExecuteResume(CallId id, const StreamCall& call, const StreamEntry& entry) {
+  if (entry.state == pb::STREAM_ADMITTED) return calls_.ReplyWithStream(id);
+  if (call.client_position) return ContinueFromClient(id, call, entry);
+
+  const StreamId stream_id = call.stream_id;
+  const uint64_t generation = entry.revision.generation;
+  queries_.QueryStreams({&stream_id, 1}, [this, id, stream_id, generation](auto answers) {
+    const StreamEntry* current = context_.state.FindStream(stream_id);
+    if (!calls_.Find(id) || !current || current->revision.generation != generation ||
+        changes_.IsPending(stream_id)) {
+      return ExecuteCall(id);
+    }
+    if (answers.empty() && current->is_connected && sessions_.IsUp(*current->relay)) {
+      return HandleRefusal(id, {RefusalReason::kNodeUnavailable, {}, "the relay did not answer"});
+    }
+    // Without a connection, the relay does not know which bytes the viewer has.
+    if (!answers.empty() && !answers[0].progress.is_connected) answers.clear();
+    const LedgerTime now = context_.ledger_time();
+    const StreamProgress progress =
+        answers.empty() ? context_.planner.EstimateProgress(stream_id, now) : answers[0].progress;
+    HandleOutcome(id, context_.planner.ContinueStream(progress, std::nullopt, now),
+                  answers.empty() && !current->revision.previous_splices.empty()
+                      ? std::nullopt
+                      : std::optional(progress.splices));
+  });
+}
+
+void CallHandler::ExecuteLocate(CallId id, const StreamCall& call, StreamEntry& entry) {
+  if (!CanUseCurrentPlan(context_, entry, call)) return ContinueFromClient(id, call, entry);
+  entry.located_sequence = std::max(entry.located_sequence, call.sequence);
+  calls_.ReplyWithStream(id);
+}
+
+void CallHandler::ContinueFromClient(CallId id, const StreamCall& call, const StreamEntry& entry) {
+  const auto progress =
+      DeriveClientProgress(context_, entry, call.stream_id, *call.client_position);
+  if (!progress) {
+    return RetryOrRefuse(id, entry.relay && sessions_.IsUp(*entry.relay) ? 200ms : 0ms,
+                         {ProblemReason::kSwitchUnresolved,
+                          fmt::format("offset {} lies past a rendition switch whose outcome is "
+                                      "unknown; name the rendition or seek",
+                                      call.client_position->offset.count())});
+  }
+  const auto failed_relay = FindFailedRelay(context_, entry, call);
+  if (failed_relay && failed_relay == entry.relay) quarantine_.RecordFailure(call.stream_id, entry);
+  Planner& planner = context_.planner;
+  const LedgerTime now = context_.ledger_time();
+  const PlanOutcome outcome = planner.ContinueStream(*progress, failed_relay, now);
+
+  // The client may be reading from an earlier answer to this call, far past the position that the
+  // call states. A second answer must therefore not change the stream's bytes.
+  if (IsRepeatedCall(call, entry) && entry.state == pb::STREAM_ADMITTED &&
+      std::holds_alternative<StreamChange>(outcome) &&
+      !HaveSameLastSplice(progress->splices,
+                          planner.EstimateProgress(call.stream_id, now).splices)) {
+    planner.AbortChange(call.stream_id, now);
+    return calls_.ReplyWithStream(id);
+  }
+  HandleOutcome(id, outcome, progress->splices, /*is_reconnect=*/true);
+}
+
+void CallHandler::HandleOutcome(CallId id, const PlanOutcome& outcome,
+                                std::optional<SpliceList> live_splices, bool is_reconnect) {
+  if (const auto* refusal = std::get_if<Refusal>(&outcome)) return HandleRefusal(id, *refusal);
+  changes_.SubmitChange(
+      std::get<StreamChange>(outcome),
+      {calls_.Find(id)->call.sequence, std::move(live_splices), is_reconnect},
+      [this, id](bool is_durable) {
+        if (is_durable) return calls_.ReplyWithStream(id);
+        HandleRefusal(id, {RefusalReason::kNodeUnavailable, {}, "a node did not confirm the plan"});
+      });
+}
+
+void CallHandler::HandleRefusal(CallId id, const Refusal& refusal) {
+  const OpenCall* open = calls_.Find(id);
+  if (!open) return;
+  const bool is_transient = refusal.reason == RefusalReason::kUnmeasured ||
+                            refusal.reason == RefusalReason::kNodeUnavailable;
+  Problem problem = ToProblem(refusal, context_.nodes);
+  const StreamEntry* entry = context_.state.FindStream(open->call.stream_id);
+  if (entry && entry->state == pb::STREAM_SUSPENDED &&
+      problem.reason >= ProblemReason::kNoCapacity) {
+    problem.reason = ProblemReason::kSuspended;
+  }
+  // A paused stream lacks capacity only while a seek waits for a cache fill. Its client must poll.
+  if (entry && entry->state == pb::STREAM_PAUSED && refusal.resource) {
+    problem.reason = ProblemReason::kSuspended;
+  }
+  if (!is_transient) return RefuseCall(id, std::move(problem));
+  problem.retry_after = std::max<Duration>(problem.retry_after, 1s);
+  const bool is_play = open->call.kind == StreamCallKind::kPlay;
+  RetryOrRefuse(id, is_play ? kPlayRetryTimeout : kStreamRetryTimeout, std::move(problem));
+}
+
+void CallHandler::RetryOrRefuse(CallId id, Duration timeout, Problem problem) {
+  if (context_.now - calls_.Find(id)->arrival_time < timeout) return retries_.push_back(id);
+  RefuseCall(id, std::move(problem));
+}
+
+void CallHandler::RefuseCall(CallId id, Problem problem) {
+  const StreamCall& call = calls_.Find(id)->call;
+  if (call.kind == StreamCallKind::kPlay) {
+    pb::LogRecord record;
+    pb::RefusalRecord& refusal = *record.mutable_refusal();
+    refusal.set_stream_id(call.stream_id);
+    *refusal.mutable_request() =
+        MakeStreamRequest(call, context_.state.titles().FindById(call.title).get());
+    refusal.set_reason(std::string(GetReasonName(problem.reason)));
+    refusal.set_resource(problem.resource);
+    refusal.set_viewer(call.viewer);
+    log_.Append(std::move(record));
+  }
+  log_.AppendBarrier([this, id, problem = std::move(problem)] { calls_.FailCall(id, problem); });
+}
+
+void CallHandler::RecordPlayback(const StreamCall& call, const StreamEntry& entry) {
+  pb::LogRecord record;
+  pb::PlaybackRecord& playback = *record.mutable_playback();
+  playback.set_stream_id(call.stream_id);
+  playback.set_viewer(entry.viewer);
+  playback.set_startup_us(call.report->startup.count());
+  playback.set_stall_count(call.report->stall_count);
+  playback.set_stall_us(call.report->stall_time.count());
+  log_.Append(std::move(record));
+}
+
+void CallHandler::SubmitQueueDecision(const StreamChange& change) {
+  const StreamId stream_id = change.stream_id;
+  if (change.cause == pb::CAUSE_QUEUE_TIMEOUT) {
+    timed_out_streams_.insert(stream_id);
+    timed_out_expiry_.emplace_back(context_.now + kTimedOutRetention, stream_id);
+  }
+  changes_.SubmitChange(change, {}, [this, stream_id](bool) { WakeLongPolls(stream_id); });
+}
+
+void CallHandler::WakeLongPolls(StreamId stream_id) {
+  std::vector<CallId> polls;
+  while (auto poll = long_polls_.extract(stream_id)) polls.push_back(poll.mapped());
+  for (const CallId id : polls) ExecuteCall(id);
+}
+
+void CallHandler::ExpireLongPoll(CallId id) {
+  const OpenCall* open = calls_.Find(id);
+  if (!open) return;
+  const auto [first, last] = long_polls_.equal_range(open->call.stream_id);
+  const auto poll =
+      std::find_if(first, last, [id](const auto& entry) { return entry.second == id; });
+  if (poll == last) return;
+  long_polls_.erase(poll);
+  ExecuteCall(id);
+}
+
+void CallHandler::RunTimers() {
+  while (!long_poll_deadlines_.empty() && long_poll_deadlines_.begin()->first <= context_.now) {
+    ExpireLongPoll(long_poll_deadlines_.extract(long_poll_deadlines_.begin()).mapped());
+  }
+  const ptrdiff_t max_retry_count = sessions_.HasSettled() ? kMaxRetriesPerFlush : 0;
+  const auto retries_end = retries_.begin() + std::min(std::ssize(retries_), max_retry_count);
+  const std::vector<CallId> due_retries(retries_.begin(), retries_end);
+  retries_.erase(retries_.begin(), retries_end);
+  for (const CallId id : due_retries) ExecuteCall(id);
+  while (!timed_out_expiry_.empty() && timed_out_expiry_.front().first <= context_.now) {
+    timed_out_streams_.erase(timed_out_expiry_.front().second);
+    timed_out_expiry_.pop_front();
+  }
+}
+
+}  // namespace wavelength

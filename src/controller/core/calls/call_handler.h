@@ -1,0 +1,71 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "controller/core/calls/call_table.h"
+#include "controller/core/calls/relay_quarantine.h"
+#include "controller/core/change_pipeline.h"
+#include "controller/core/nodes/progress_queries.h"
+
+namespace wavelength {
+
+// Executes clients' calls. A call that must wait (for its stream's pending change, a node, a probe
+// or the queue) is later executed again from the start.
+class CallHandler {
+ public:
+  CallHandler(LeaderContext& context, CallTable& calls, LogWriter& log, NodeSessions& sessions,
+              ChangePipeline& changes, ProgressQueries& queries, RelayQuarantine& quarantine)
+      : context_(context),
+        calls_(calls),
+        log_(log),
+        sessions_(sessions),
+        changes_(changes),
+        queries_(queries),
+        quarantine_(quarantine) {}
+
+  // Does nothing if the call was answered.
+  void ExecuteCall(CallId id);
+  // Submits a change that takes a stream out of the queue, and answers its long polls.
+  void SubmitQueueDecision(const StreamChange& change);
+  void RunTimers();
+
+ private:
+  void ExecuteOnStream(CallId id, const StreamCall& call, StreamEntry& entry);
+  void ExecutePlay(CallId id, const StreamCall& call);
+  void ExecuteRepeatedPlay(CallId id, const StreamCall& call, const StreamEntry& entry);
+  void ExecuteGet(CallId id, const StreamCall& call, const StreamEntry& entry);
+  void ExecuteStop(CallId id, const StreamCall& call);
+  void ExecutePause(CallId id, const StreamCall& call, const StreamEntry& entry);
+  void ExecuteResume(CallId id, const StreamCall& call, const StreamEntry& entry);
+  void ExecuteLocate(CallId id, const StreamCall& call, StreamEntry& entry);
+  void ContinueFromClient(CallId id, const StreamCall& call, const StreamEntry& entry);
+
+  // Answers the call once the change is durable, or retries or refuses it.
+  void HandleOutcome(CallId id, const PlanOutcome& outcome, std::optional<SpliceList> live_splices,
+                     bool is_reconnect = false);
+  void HandleRefusal(CallId id, const Refusal& refusal);
+  void RetryOrRefuse(CallId id, Duration timeout, Problem problem);
+  // Answers after the next append: a deposed leader must not deny what its successor knows.
+  void RefuseCall(CallId id, Problem problem);
+  void RecordPlayback(const StreamCall& call, const StreamEntry& entry);
+  void WakeLongPolls(StreamId stream_id);
+  void ExpireLongPoll(CallId id);
+
+  LeaderContext& context_;
+  CallTable& calls_;
+  LogWriter& log_;
+  NodeSessions& sessions_;
+  ChangePipeline& changes_;
+  ProgressQueries& queries_;
+  RelayQuarantine& quarantine_;
+
+  std::vector<CallId> retries_;
+  std::multimap<StreamId, CallId> long_polls_;
+  std::multimap<Instant, CallId> long_poll_deadlines_;
+  // Streams that timed out in the queue, so that a later poll learns why they are gone.
+  boost::unordered_flat_set<StreamId> timed_out_streams_;
+  std::deque<std::pair<Instant, StreamId>> timed_out_expiry_;
+};
+
+}  // namespace wavelength

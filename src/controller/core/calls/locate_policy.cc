@@ -1,0 +1,107 @@
+#include "controller/core/calls/locate_policy.h"
+
+#include "protocol/timing.h"
+
+namespace wavelength {
+namespace {
+
+// The rest of kStartTolerance is for the redirect and the connection to the relay.
+constexpr Duration kMaxWaitingPlanAge = kStartTolerance / 2;
+// A relay must catch up on the time for which a running plan had no viewer.
+constexpr Duration kMaxRunningPlanAge = kStartTolerance;
+// A new plan for a hedged attempt would close the connection that the first answer has opened. By
+// this age the relay has reported that connection; see journal/mass-seek.md.
+constexpr Duration kMaxRepeatedPlanAge = 2s;
+constexpr Duration kConnectTimeout = 900ms;
+constexpr Duration kCongestionPeriod = 3s;
+
+// Whether the stream's relay is back after a restart. It reports all its streams before it is up.
+bool HasRelayRestarted(const LeaderContext& context, const StreamEntry& entry) {
+  if (!entry.relay) return false;
+  const NodeEntry& relay = context.nodes[*entry.relay];
+  return relay.reachability == NodeAvailability::kUp &&
+         entry.last_seen_on_relay < relay.connect_time;
+}
+
+// Whether a severe capacity drop on the stream's path explains the silence of a responsive relay.
+bool IsPathCongested(const LeaderContext& context, StreamId id) {
+  const std::optional<StreamPath> path = context.planner.SummarizeStream(id).path;
+  const auto has_dropped = [&](NodeIndex node) {
+    const std::optional<LedgerTime>& time = context.nodes[node].severe_drop_time;
+    return time && context.ledger_time() - *time < kCongestionPeriod;
+  };
+  return path && context.nodes[path->relay].reachability == NodeAvailability::kUp &&
+         (has_dropped(path->relay) || has_dropped(path->origin));
+}
+
+}  // namespace
+
+uint32_t GetAnsweredSequence(const StreamEntry& entry) {
+  return std::max(entry.revision.call_sequence, entry.located_sequence);
+}
+
+bool IsRepeatedCall(const StreamCall& call, const StreamEntry& entry) {
+  return call.sequence != 0 && call.sequence == GetAnsweredSequence(entry);
+}
+
+bool CanUseCurrentPlan(const LeaderContext& context, const StreamEntry& entry,
+                       const StreamCall& call) {
+  if (entry.state != pb::STREAM_ADMITTED || !entry.unused_plan) return false;
+  const NodeEntry& relay = context.nodes[*entry.relay];
+  if (relay.reachability != NodeAvailability::kUp) return false;
+  // The plan for a retried call has already taken the failure into account.
+  const bool is_retry = call.sequence != 0 && call.sequence == entry.revision.call_sequence;
+  if (relay.name() == call.failed_relay && !is_retry) return false;
+
+  const ClientPosition& position = *call.client_position;
+  const LedgerTime now = context.ledger_time();
+  if (!entry.revision.previous_splices.empty()) {
+    const SpliceList splices = context.planner.EstimateProgress(call.stream_id, now).splices;
+    const auto resolved = ResolveSplices(splices, entry.revision.previous_splices, position);
+    if (!resolved || !HaveSameLastSplice(*resolved, splices)) return false;
+  }
+
+  const StreamSummary summary = context.planner.SummarizeStream(call.stream_id);
+  const Duration age = now - summary.planned_at;
+  const bool may_be_in_use = IsRepeatedCall(call, entry) && age <= kMaxRepeatedPlanAge;
+  if (entry.unused_plan == pb::CLOCK_RUNNING) {
+    return position.is_playing && position.offset >= summary.start_offset &&
+           (age <= kMaxRunningPlanAge || may_be_in_use);
+  }
+  return position.offset == summary.start_offset && (age <= kMaxWaitingPlanAge || may_be_in_use);
+}
+
+std::optional<NodeIndex> FindFailedRelay(const LeaderContext& context, const StreamEntry& entry,
+                                         const StreamCall& call) {
+  // The reservation there is intact, and the backups have room for the streams of only one relay.
+  if (HasRelayRestarted(context, entry)) return std::nullopt;
+  // Only once, so that a relay that has failed as well is left after a second silence timeout.
+  if (entry.revision.cause != pb::CAUSE_RECONNECT && IsPathCongested(context, call.stream_id))
+    return std::nullopt;
+  if (!call.failed_relay.empty()) return context.nodes.FindNode(call.failed_relay);
+  // A stock player names no relay. It has failed if the player returns without having connected.
+  const Duration age =
+      context.ledger_time() - context.planner.SummarizeStream(call.stream_id).planned_at;
+  const bool is_second_attempt = entry.unused_plan && entry.revision.cause == pb::CAUSE_RECONNECT;
+  return is_second_attempt && age > kConnectTimeout ? entry.relay : std::nullopt;
+}
+
+std::optional<StreamProgress> DeriveClientProgress(const LeaderContext& context,
+                                                   const StreamEntry& entry, StreamId id,
+                                                   const ClientPosition& position) {
+  const StreamProgress estimate = context.planner.EstimateProgress(id, context.ledger_time());
+  auto splices = ResolveSplices(estimate.splices, entry.revision.previous_splices, position);
+  if (!splices) return std::nullopt;
+  // A client without a byte cannot be playing. A stock player does not say whether it is.
+  const bool is_playing = position.is_playing && position.offset > 0_B &&
+                          (position.playout || entry.state == pb::STREAM_ADMITTED);
+  return StreamProgress{.stream_id = id,
+                        .clock = position.playout,
+                        .is_clock_running = is_playing,
+                        .acknowledged_offset = position.offset,
+                        .sent_offset = position.offset,
+                        .fetched_offset = position.offset,
+                        .splices = std::move(*splices)};
+}
+
+}  // namespace wavelength

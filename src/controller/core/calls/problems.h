@@ -1,0 +1,14 @@
+#pragma once
+
+#include "admission/stream_types.h"
+#include "controller/core/nodes/node_table.h"
+#include "protocol/stream_api.h"
+
+namespace wavelength {
+
+Problem ToProblem(const Refusal& refusal, const NodeTable& nodes);
+
+// A problem that is expected to pass within a second.
+Problem MakeTransientProblem(ProblemReason reason, std::string detail);
+
+}  // namespace wavelength

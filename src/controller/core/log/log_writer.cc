@@ -1,0 +1,102 @@
+#include "controller/core/log/log_writer.h"
+
+namespace wavelength {
+namespace {
+
+constexpr size_t kTargetBatchBytes = size_t{512} << 10;
+constexpr Duration kLogHeartbeatInterval = 100ms;
+constexpr Duration kAppendRetryInterval = 20ms;
+// Longer than an election in the store, so that requests wait through one.
+constexpr Duration kStallTimeout = 1200ms;
+
+}  // namespace
+
+void WriteBatchHeader(const ControllerOptions& options, LogPosition position,
+                      LedgerTime ledger_time, Duration unix_time, pb::LogBatch& batch) {
+  batch.set_format_version(kLogFormatVersion);
+  batch.set_shard(options.shard);
+  batch.set_leader(options.name);
+  batch.set_sequence(position.sequence);
+  batch.set_epoch(position.epoch);
+  batch.set_ledger_time_us(ledger_time.count());
+  batch.set_unix_time_us(unix_time.count());
+}
+
+LogWriter::LogWriter(LeaderContext& context, uint64_t last_sequence)
+    : context_(context),
+      last_sequence_(last_sequence),
+      sealed_at_(context.now),
+      retry_time_(context.now) {}
+
+std::shared_ptr<pb::LogBatch> LogWriter::MakeArenaBatch() {
+  const auto arena = std::make_shared<google::protobuf::Arena>();
+  return {arena, google::protobuf::Arena::CreateMessage<pb::LogBatch>(arena.get())};
+}
+
+LogWriter::QueuedBatch& LogWriter::GetOpenBatch() {
+  if (batches_.empty() || batches_.back().is_sealed ||
+      batches_.back().byte_count >= kTargetBatchBytes) {
+    batches_.emplace_back();
+  }
+  return batches_.back();
+}
+
+void LogWriter::Append(pb::LogRecord record, Callback on_durable) {
+  QueuedBatch& open = GetOpenBatch();
+  open.byte_count += record.ByteSizeLong();
+  *open.batch->add_records() = std::move(record);
+  if (on_durable) open.callbacks.push_back(std::move(on_durable));
+  ++entry_count_;
+}
+
+void LogWriter::AppendBarrier(Callback on_durable) {
+  GetOpenBatch().callbacks.push_back(std::move(on_durable));
+}
+
+uint64_t LogWriter::StartSnapshot() {
+  batches_.emplace_back().batch->set_starts_snapshot(true);
+  return last_sequence_ + batches_.size();
+}
+
+void LogWriter::FinishSnapshot(uint64_t start_sequence) {
+  GetOpenBatch().batch->set_snapshot_start_sequence(start_sequence);
+}
+
+void LogWriter::Flush(size_t reachable_node_count, Duration unix_time) {
+  if (is_append_pending_ || context_.now < retry_time_) return;
+  if (batches_.empty()) {
+    if (context_.now - sealed_at_ < kLogHeartbeatInterval) return;
+    batches_.emplace_back();
+  }
+  QueuedBatch& first = batches_.front();
+  if (!first.is_sealed) {
+    WriteBatchHeader(context_.options, {last_sequence_ + 1, context_.epoch}, context_.ledger_time(),
+                     unix_time, *first.batch);
+    first.batch->set_reachable_node_count(reachable_node_count);
+    first.is_sealed = true;
+    sealed_at_ = context_.now;
+    ++entry_count_;
+  }
+  is_append_pending_ = true;
+  context_.effects.AppendBatch(first.batch);
+}
+
+std::shared_ptr<const pb::LogBatch> LogWriter::HandleAppendResult(const Status& status) {
+  is_append_pending_ = false;
+  if (!status) {
+    retry_time_ = context_.now + kAppendRetryInterval;
+    return nullptr;
+  }
+  const QueuedBatch durable = std::move(batches_.front());
+  batches_.pop_front();
+  ++last_sequence_;
+  for (const Callback& callback : durable.callbacks) callback();
+  return durable.batch;
+}
+
+bool LogWriter::IsStalled() const {
+  return !batches_.empty() && batches_.front().is_sealed &&
+         context_.now - sealed_at_ > kStallTimeout;
+}
+
+}  // namespace wavelength

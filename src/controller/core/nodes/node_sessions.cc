@@ -1,0 +1,291 @@
+#include "controller/core/nodes/node_sessions.h"
+
+#include "base/check.h"
+
+namespace wavelength {
+namespace {
+
+constexpr Duration kCommandInterval = 180ms;
+// A busy node gets hundreds of commands a second, and computing its demand reads its whole ledger.
+constexpr Duration kDemandLifetime = 50ms;
+// Covers one retransmission on a congested link.
+constexpr Duration kAcknowledgementTimeout = 400ms;
+// A node that neither this controller nor a data peer has seen for this long is down.
+constexpr Duration kDownTimeout = 2s;
+// After a takeover, each relay's first answer reports all of its streams. Calls wait for as long as
+// such answers arrive at most this far apart, and no longer than kMaxSettleTime.
+constexpr Duration kMaxFirstAnswerGap = 150ms;
+constexpr Duration kMaxSettleTime = 1500ms;
+constexpr size_t kMaxSilentNodesPerCommand = 64;
+constexpr Duration kLedgerTimeAdoptionPeriod = 3s;
+
+bool HaveSameRates(const pb::LinkCapacity& left, const pb::LinkCapacity& right) {
+  return left.measured_bps() == right.measured_bps() && left.limit_bps() == right.limit_bps();
+}
+
+void SetStreamGeneration(StreamId id, uint64_t generation, pb::StreamGeneration& message) {
+  message.set_stream_id(id);
+  message.set_generation(generation);
+}
+
+}  // namespace
+
+NodeSessions::NodeSessions(LeaderContext& context, LogWriter& log)
+    : context_(context), log_(log), settle_deadline_(context.start_time + kAcknowledgementTimeout) {
+  while (sessions_.size() < context.nodes.size()) sessions_.emplace_back().last_seen = context.now;
+}
+
+void NodeSessions::Open(ConnectionId connection, const pb::NodeHello& hello) {
+  const NodeIndex node = context_.nodes.FindNode(hello.name()).value_or(context_.nodes.size());
+  pb::NodeRecord record;
+  if (node < context_.nodes.size()) {
+    record = context_.nodes[node].record;
+    Close(sessions_[node].connection);
+  } else {
+    record.set_index(node);
+    const bool owns_links = hello.role() == pb::ROLE_RELAY || context_.options.shard == 0;
+    record.set_share_ppm(owns_links ? kWholeSharePpm : 0);
+    sessions_.emplace_back();
+  }
+
+  Session& session = sessions_[node];
+  if (record.hello().SerializeAsString() != hello.SerializeAsString()) {
+    *record.mutable_hello() = hello;
+    PutNodeRecord(std::move(record));
+    InvalidatePeerSelection();
+    session.hello_revision = peer_revision_;
+  }
+  node_by_connection_[connection] = node;
+  session.connection = connection;
+  session.last_seen = context_.now;
+  session.peers.clear();
+  session.peer_revision = 0;
+  GetNextCommand(node).set_query_all_streams(true);
+}
+
+void NodeSessions::Close(ConnectionId connection) {
+  const auto node = FindNode(connection);
+  if (!node) return;
+  node_by_connection_.erase(connection);
+  sessions_[*node].connection = 0;
+  MarkUnreachable(*node);
+  sessions_[*node].unacknowledged.clear();
+}
+
+std::optional<NodeIndex> NodeSessions::FindNode(ConnectionId connection) const {
+  const auto found = node_by_connection_.find(connection);
+  if (found == node_by_connection_.end()) return std::nullopt;
+  return found->second;
+}
+
+void NodeSessions::HandleMessage(NodeIndex node, const pb::NodeMessage& message) {
+  sessions_[node].last_seen = context_.now;
+  for (const std::string& name : message.reachable_peers()) {
+    if (const auto peer = context_.nodes.FindNode(name)) sessions_[*peer].last_seen = context_.now;
+  }
+  if (message.has_capacity()) UpdateCapacity(node, message.capacity());
+  if (message.acknowledged_sequence() == 0) return;
+  AdoptLedgerTime(LedgerTime(message.ledger_time_us()));
+  HandleAcknowledgement(node, message.acknowledged_sequence());
+}
+
+void NodeSessions::PutNodeRecord(pb::NodeRecord record, LogWriter::Callback on_durable) {
+  context_.nodes.PutRecord(record, context_.ledger_time());
+  pb::LogRecord log_record;
+  *log_record.mutable_node() = std::move(record);
+  log_.Append(std::move(log_record), std::move(on_durable));
+}
+
+void NodeSessions::UpdateCapacity(NodeIndex node, const pb::NodeCapacity& capacity) {
+  sessions_[node].capacity = capacity;
+  // Versions restart with the node, so the rates are compared.
+  const pb::NodeRecord& current = context_.nodes[node].record;
+  if (HaveSameRates(current.capacity().egress(), capacity.egress()) &&
+      HaveSameRates(current.capacity().ingress(), capacity.ingress())) {
+    return;
+  }
+  pb::NodeRecord record = current;
+  *record.mutable_capacity() = capacity;
+  PutNodeRecord(std::move(record));
+}
+
+// Streams keep playing while no controller runs, and only their nodes know for how long.
+void NodeSessions::AdoptLedgerTime(LedgerTime node_estimate) {
+  if (context_.now - context_.start_time > kLedgerTimeAdoptionPeriod && up_count_ > 0) return;
+  context_.ledger_origin = std::min(context_.ledger_origin, context_.now - node_estimate);
+}
+
+void NodeSessions::HandleAcknowledgement(NodeIndex node, uint64_t sequence) {
+  Session& session = sessions_[node];
+  while (!session.unacknowledged.empty() && session.unacknowledged.front().sequence <= sequence) {
+    const CommandDependents dependents = std::move(session.unacknowledged.front().dependents);
+    session.unacknowledged.pop_front();
+    for (const CapacityHold& hold : dependents.holds) context_.planner.ReleaseHold(hold);
+    for (const AcknowledgementCallback& callback : dependents.callbacks) callback(true);
+  }
+  if (IsUp(node) || IsOverdue(session)) return;
+
+  if (!HasSettled()) {
+    settle_deadline_ = std::clamp<Instant>(context_.now + kMaxFirstAnswerGap, settle_deadline_,
+                                           context_.start_time + kMaxSettleTime);
+  }
+  SetReachability(node, NodeAvailability::kUp);
+  // The next command releases whatever stale streams the node has just reported.
+  for (const CapacityHold& hold : std::exchange(session.unconfirmed_holds, {})) {
+    ReleaseHoldAfterNextCommand(node, hold);
+  }
+}
+
+pb::NodeCommand& NodeSessions::GetNextCommand(NodeIndex node) {
+  Session& session = sessions_[node];
+  if (!std::exchange(session.has_next_command, true)) nodes_with_commands_.push_back(node);
+  return session.next_command;
+}
+
+void NodeSessions::SendCommit(NodeIndex node, StreamId id, uint64_t generation) {
+  SetStreamGeneration(id, generation, *GetNextCommand(node).add_commits());
+}
+
+void NodeSessions::SendRelease(NodeIndex node, StreamId id, uint64_t generation) {
+  SetStreamGeneration(id, generation, *GetNextCommand(node).add_releases());
+}
+
+void NodeSessions::AwaitAcknowledgement(NodeIndex node, AcknowledgementCallback callback) {
+  WL_CHECK(IsUp(node));
+  GetNextCommand(node);
+  sessions_[node].next_dependents.callbacks.push_back(std::move(callback));
+}
+
+void NodeSessions::ReleaseHoldAfterNextCommand(NodeIndex relay, const CapacityHold& hold) {
+  if (!IsUp(relay)) return sessions_[relay].unconfirmed_holds.push_back(hold);
+  GetNextCommand(relay);
+  sessions_[relay].next_dependents.holds.push_back(hold);
+}
+
+bool NodeSessions::IsOverdue(const Session& session) const {
+  return !session.unacknowledged.empty() &&
+         context_.now - session.unacknowledged.front().sent_at > kAcknowledgementTimeout;
+}
+
+bool NodeSessions::HasSettled() const {
+  return up_count_ == sessions_.size() || context_.now > settle_deadline_;
+}
+
+void NodeSessions::MarkUnreachable(NodeIndex node) {
+  if (!IsUp(node)) return;
+  SetReachability(node, NodeAvailability::kUnreachable);
+  Session& session = sessions_[node];
+  const auto fail_dependents = [&](CommandDependents& slot) {
+    const CommandDependents dependents = std::exchange(slot, {});
+    std::ranges::copy(dependents.holds, std::back_inserter(session.unconfirmed_holds));
+    for (const AcknowledgementCallback& callback : dependents.callbacks) callback(false);
+  };
+  for (SentCommand& command : session.unacknowledged) fail_dependents(command.dependents);
+  fail_dependents(session.next_dependents);
+}
+
+void NodeSessions::SetReachability(NodeIndex node, NodeAvailability reachability) {
+  const NodeAvailability previous = context_.nodes[node].reachability;
+  if (previous == reachability) return;
+  if (previous == NodeAvailability::kUp) --up_count_;
+  if (reachability == NodeAvailability::kUp) ++up_count_;
+  if (previous == NodeAvailability::kDown || reachability == NodeAvailability::kDown) {
+    InvalidatePeerSelection();
+  }
+  // The viewers of a relay that is down count as disconnected. If it returns on the same
+  // connection, it must report them again, or they would be released while they play.
+  if (reachability == NodeAvailability::kDown) GetNextCommand(node).set_query_all_streams(true);
+  context_.nodes.SetReachability(node, reachability, context_.ledger_time());
+}
+
+void NodeSessions::RunTimers() {
+  silent_nodes_.clear();
+  for (NodeIndex node = 0; node < sessions_.size(); ++node) {
+    Session& session = sessions_[node];
+    if (IsOverdue(session)) {
+      MarkUnreachable(node);
+    } else if (session.connection != 0 && context_.now - session.last_sent >= kCommandInterval) {
+      GetNextCommand(node);
+    }
+    if (IsUp(node)) continue;
+
+    if (context_.now - session.last_seen <= kDownTimeout) {
+      SetReachability(node, NodeAvailability::kUnreachable);
+      if (HasSettled() && silent_nodes_.size() < kMaxSilentNodesPerCommand) {
+        silent_nodes_.push_back(node);
+      }
+      continue;
+    }
+    SetReachability(node, NodeAvailability::kDown);
+    for (const CapacityHold& hold : std::exchange(session.unconfirmed_holds, {})) {
+      context_.planner.ReleaseHold(hold);
+    }
+  }
+}
+
+void NodeSessions::InvalidatePeerSelection() {
+  peer_selection_.reset();
+  ++peer_revision_;
+}
+
+void NodeSessions::AddPeerList(NodeIndex node, pb::NodeCommand& command) {
+  Session& session = sessions_[node];
+  const uint64_t known_revision = std::exchange(session.peer_revision, peer_revision_);
+  if (known_revision == peer_revision_) return;
+  if (!peer_selection_) peer_selection_.emplace(context_.nodes);
+  std::vector<NodeIndex> peers = peer_selection_->SelectPeers(node);
+  const auto has_changed = [&](NodeIndex peer) {
+    return sessions_[peer].hello_revision > known_revision;
+  };
+  if (peers == session.peers && std::ranges::none_of(peers, has_changed)) return;
+  pb::PeerList& list = *command.mutable_peer_list();
+  for (const NodeIndex peer : peers) *list.add_peers() = context_.nodes[peer].record.hello();
+  session.peers = std::move(peers);
+}
+
+void NodeSessions::SendNextCommand(NodeIndex node) {
+  Session& session = sessions_[node];
+  pb::NodeCommand& command = session.next_command;
+  const LedgerTime ledger_time = context_.ledger_time();
+  const bool is_relay = context_.nodes[node].is_relay();
+  const auto get_demand = [&](ResourceKind kind) {
+    // An origin probes for all shards, whose demands are about proportional to their shares.
+    const int64_t share_ppm = std::max(context_.nodes[node].record.share_ppm(), 1U);
+    return MultiplyDivideCeil(context_.planner.GetDemand({node, kind}, ledger_time).count(),
+                              kWholeSharePpm, share_ppm);
+  };
+  if (context_.now >= session.demand_expiry) {
+    session.demand_expiry = context_.now + kDemandLifetime;
+    session.egress_demand_bps = get_demand(ResourceKind::kEgress);
+    if (is_relay) session.ingress_demand_bps = get_demand(ResourceKind::kIngress);
+  }
+  command.set_shard(context_.options.shard);
+  command.set_epoch(context_.epoch);
+  command.set_sequence(++session.last_sequence);
+  command.set_ledger_time_us(ledger_time.count());
+  command.set_egress_demand_bps(session.egress_demand_bps);
+  command.set_ingress_demand_bps(session.ingress_demand_bps);
+  for (const NodeIndex peer : silent_nodes_) {
+    if (context_.nodes[peer].is_relay() != is_relay) {
+      command.add_unreachable_peers(context_.nodes[peer].name());
+    }
+  }
+  AddPeerList(node, command);
+
+  context_.effects.SendCommand(session.connection, command);
+  session.last_sent = context_.now;
+  session.unacknowledged.push_back(
+      {command.sequence(), context_.now, std::exchange(session.next_dependents, {})});
+}
+
+void NodeSessions::Flush() {
+  for (const NodeIndex node : nodes_with_commands_) {
+    Session& session = sessions_[node];
+    if (session.connection != 0) SendNextCommand(node);
+    session.next_command.Clear();
+    session.has_next_command = false;
+  }
+  nodes_with_commands_.clear();
+}
+
+}  // namespace wavelength

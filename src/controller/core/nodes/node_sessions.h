@@ -1,0 +1,103 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+
+#include "controller/core/log/log_writer.h"
+#include "controller/core/nodes/peer_selection.h"
+
+namespace wavelength {
+
+// The leader's conversation with each data node: batches commands, matches acknowledgements, logs
+// capacities and decides whether the node is up, unreachable or down.
+class NodeSessions {
+ public:
+  using AcknowledgementCallback = std::function<void(bool is_acknowledged)>;
+
+  NodeSessions(LeaderContext& context, LogWriter& log);
+
+  // Starts a session, which replaces the node's previous one, with a query of all its streams.
+  void Open(ConnectionId connection, const pb::NodeHello& hello);
+  void Close(ConnectionId connection);
+  std::optional<NodeIndex> FindNode(ConnectionId connection) const;
+  // Handles everything in `message` but the stream reports, which the caller handles first.
+  void HandleMessage(NodeIndex node, const pb::NodeMessage& message);
+  // Applies the record at once, and logs it.
+  void PutNodeRecord(pb::NodeRecord record, LogWriter::Callback on_durable = nullptr);
+
+  // The command that the next Flush sends. It is dropped if the node has no session.
+  pb::NodeCommand& GetNextCommand(NodeIndex node);
+  void SendCommit(NodeIndex node, StreamId id, uint64_t generation);
+  void SendRelease(NodeIndex node, StreamId id, uint64_t generation);
+  // Calls back when the node, which must be up, acknowledges the next command or fails to.
+  void AwaitAcknowledgement(NodeIndex node, AcknowledgementCallback callback);
+  // Releases `hold` when the relay has executed the next command, or is down.
+  void ReleaseHoldAfterNextCommand(NodeIndex relay, const CapacityHold& hold);
+
+  void RunTimers();
+  void Flush();
+
+  bool IsUp(NodeIndex node) const {
+    return context_.nodes[node].reachability == NodeAvailability::kUp;
+  }
+  // False for a short time after a takeover, while connected nodes have not answered yet.
+  bool HasSettled() const;
+  // The node's newest report, whose used rates the log does not follow. Empty if there is none.
+  pb::NodeCapacity GetReportedCapacity(NodeIndex node) const { return sessions_[node].capacity; }
+  size_t up_count() const { return up_count_; }
+
+ private:
+  // What depends on the execution of one command.
+  struct CommandDependents {
+    std::vector<AcknowledgementCallback> callbacks;
+    std::vector<CapacityHold> holds;
+  };
+
+  struct SentCommand {
+    uint64_t sequence = 0;
+    Instant sent_at;
+    CommandDependents dependents;
+  };
+
+  struct Session {
+    ConnectionId connection = 0;
+    pb::NodeCommand next_command;
+    CommandDependents next_dependents;
+    bool has_next_command = false;
+    std::deque<SentCommand> unacknowledged;
+    std::vector<CapacityHold> unconfirmed_holds;  // Their commands may have been lost.
+    uint64_t last_sequence = 0;
+    Instant last_sent;
+    int64_t egress_demand_bps = 0;
+    int64_t ingress_demand_bps = 0;
+    Instant demand_expiry = Instant::min();
+    Instant last_seen;  // By this controller or by a data peer.
+    pb::NodeCapacity capacity;
+    std::vector<NodeIndex> peers;
+    uint64_t peer_revision = 0;
+    uint64_t hello_revision = 0;  // The peer_revision_ at which the node's addresses changed.
+  };
+
+  void UpdateCapacity(NodeIndex node, const pb::NodeCapacity& capacity);
+  void HandleAcknowledgement(NodeIndex node, uint64_t sequence);
+  void AdoptLedgerTime(LedgerTime node_estimate);
+  bool IsOverdue(const Session& session) const;
+  void MarkUnreachable(NodeIndex node);
+  void SetReachability(NodeIndex node, NodeAvailability reachability);
+  void InvalidatePeerSelection();
+  void AddPeerList(NodeIndex node, pb::NodeCommand& command);
+  void SendNextCommand(NodeIndex node);
+
+  LeaderContext& context_;
+  LogWriter& log_;
+  std::deque<Session> sessions_;  // By NodeIndex.
+  boost::unordered_flat_map<ConnectionId, NodeIndex> node_by_connection_;
+  std::vector<NodeIndex> nodes_with_commands_;
+  std::vector<NodeIndex> silent_nodes_;  // Their peers are asked about them.
+  std::optional<PeerSelection> peer_selection_;
+  uint64_t peer_revision_ = 1;
+  size_t up_count_ = 0;
+  Instant settle_deadline_;
+};
+
+}  // namespace wavelength

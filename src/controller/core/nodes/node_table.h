@@ -1,0 +1,67 @@
+#pragma once
+
+#include <array>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "admission/planner.h"
+#include "protocol/log.pb.h"
+
+namespace wavelength {
+
+inline constexpr uint32_t kWholeSharePpm = 1'000'000;
+
+struct NodeEntry {
+  pb::NodeRecord record;
+  bool is_draining = false;
+  std::optional<Rate> egress_cap;
+  std::optional<Rate> ingress_cap;
+  std::optional<LedgerTime>
+      severe_drop_time;  // When a link last lost over a sixth of its capacity.
+  // What this controller observes; not in the log. Never kDraining.
+  NodeAvailability reachability = NodeAvailability::kUnreachable;
+  bool is_quarantined = false;  // See RelayQuarantine.
+  Instant connect_time;         // Of its current connection to this leader.
+
+  const std::string& name() const { return record.hello().name(); }
+  bool is_relay() const { return record.hello().role() == pb::ROLE_RELAY; }
+
+  // The node as the planner sees it: with the shard's share and the operator's settings applied.
+  NodeDescription DescribeNode() const;
+  NodeAvailability GetAvailability() const;
+};
+
+// The data nodes of a shard. Every change is passed on to the planner.
+class NodeTable {
+ public:
+  explicit NodeTable(Planner& planner) : planner_(planner) {}
+
+  // Replaces a node's record, or adds a node if record.index() is size().
+  void PutRecord(const pb::NodeRecord& record, LedgerTime now);
+  void SetReachability(NodeIndex index, NodeAvailability reachability, LedgerTime now);
+  void SetConnectTime(NodeIndex index, Instant time) { nodes_[index].connect_time = time; }
+  void SetDraining(NodeIndex index, bool is_draining, LedgerTime now);
+  void SetQuarantined(NodeIndex index, bool is_quarantined, LedgerTime now);
+  void SetLinkCap(ResourceId link, std::optional<Rate> cap, LedgerTime now);
+
+  NodeIndex size() const { return nodes_.size(); }
+  const NodeEntry& operator[](NodeIndex index) const { return nodes_[index]; }
+  std::optional<NodeIndex> FindNode(std::string_view name) const;
+  // `name` is "NODE/egress" or "RELAY/ingress".
+  std::optional<ResourceId> FindLink(std::string_view name) const;
+  std::string FormatResource(ResourceId resource) const;
+  bool HasRegion(std::string_view region) const { return regions_.contains(region); }
+
+ private:
+  void UpdatePlanner(NodeIndex index, LedgerTime now);
+
+  Planner& planner_;
+  std::vector<NodeEntry> nodes_;
+  std::map<std::string, NodeIndex, std::less<>> index_by_name_;
+  std::set<std::string, std::less<>> regions_;
+};
+
+}  // namespace wavelength

@@ -1,0 +1,82 @@
+#include "controller/core/nodes/progress_queries.h"
+
+namespace wavelength {
+namespace {
+
+// Older answers no longer describe what a stream has buffered.
+constexpr Duration kQueryTimeout = 100ms;
+
+StreamProgress ToStreamProgress(const pb::StreamReport& report, const NodeTable& nodes) {
+  return {.stream_id = report.stream_id(),
+          .clock = Duration(report.clock_us()),
+          .is_clock_running = report.is_clock_running(),
+          .is_connected = report.is_connected(),
+          .acknowledged_offset = Bytes(report.acknowledged_offset()),
+          .sent_offset = Bytes(report.sent_offset()),
+          .fetched_offset = Bytes(report.fetched_offset()),
+          .splices = {report.splices().begin(), report.splices().end()},
+          .origin = nodes.FindNode(report.origin())};
+}
+
+}  // namespace
+
+void ProgressQueries::QueryStreams(std::span<const StreamId> ids, Callback callback) {
+  const uint64_t query_id = ++last_query_id_;
+  PendingQuery& query = queries_[query_id];
+  query.deadline = context_.now + kQueryTimeout;
+  query.callback = std::move(callback);
+  for (const StreamId id : ids) {
+    const StreamEntry* entry = context_.state.FindStream(id);
+    if (!entry || !entry->relay || !sessions_.IsUp(*entry->relay)) continue;
+    const NodeIndex relay = *entry->relay;
+    if (!query.unanswered.emplace(id, entry->revision.generation).second) continue;
+    sessions_.GetNextCommand(relay).add_progress_queries(id);
+    if (!query.relays.insert(relay).second) continue;
+
+    const auto position = queries_by_relay_.emplace(relay, query_id);
+    sessions_.AwaitAcknowledgement(relay, [this, position](bool) {
+      const auto [relay, query_id] = *position;
+      queries_by_relay_.erase(position);
+      const auto found = queries_.find(query_id);
+      if (found == queries_.end()) return;
+      found->second.relays.erase(relay);
+      if (found->second.relays.empty()) FinishQuery(query_id);
+    });
+  }
+  if (query.relays.empty()) FinishQuery(query_id);
+}
+
+void ProgressQueries::HandleReport(NodeIndex relay, const pb::StreamReport& report) {
+  // A relay answers in order, so a report belongs to the oldest query that names its stream.
+  const auto [first, last] = queries_by_relay_.equal_range(relay);
+  for (auto position = first; position != last; ++position) {
+    const auto query = queries_.find(position->second);
+    if (query == queries_.end()) return;  // It may answer this query, which timed out.
+    auto& unanswered = query->second.unanswered;
+    const auto found = unanswered.find(report.stream_id());
+    if (found == unanswered.end()) continue;
+    query->second.answers.push_back(
+        {ToStreamProgress(report, context_.nodes), report.generation(), found->second});
+    unanswered.erase(found);
+    return;
+  }
+}
+
+void ProgressQueries::RunTimers() {
+  while (!queries_.empty() && queries_.begin()->second.deadline <= context_.now) {
+    FinishQuery(queries_.begin()->first);
+  }
+}
+
+void ProgressQueries::FinishQuery(uint64_t query_id) {
+  PendingQuery query = std::move(queries_.extract(query_id).mapped());
+  // An answer is void if the relay lacks the stream, or if the stream has changed since the query.
+  std::erase_if(query.answers, [&](const ReportedProgress& answer) {
+    const StreamEntry* entry = context_.state.FindStream(answer.progress.stream_id);
+    return answer.relay_generation == 0 || !entry ||
+           entry->revision.generation != answer.logged_generation;
+  });
+  query.callback(std::move(query.answers));
+}
+
+}  // namespace wavelength

@@ -1,0 +1,73 @@
+#include "controller/core/nodes/report_handler.h"
+
+namespace wavelength {
+
+void ReportHandler::HandleReport(NodeIndex relay, const pb::StreamReport& report) {
+  const StreamId id = report.stream_id();
+  if (report.kind() == pb::REPORT_REJECTED) {
+    return changes_.HandleRejection(id, report.subject_generation());
+  }
+  StreamEntry* entry = context_.state.FindStream(id);
+  if (!entry || entry->relay != relay) {
+    if (report.generation() != 0) sessions_.SendRelease(relay, id, report.generation());
+    return;
+  }
+  if (report.generation() != 0) entry->last_seen_on_relay = context_.now;
+  UpdateConnection(*entry, report);
+  ResolveSwitch(*entry, report);
+
+  const uint64_t generation = entry->revision.generation;
+  switch (report.kind()) {
+    case pb::REPORT_PROGRESS:
+      if (!sessions_.IsUp(relay)) return HandleInitialReport(relay, *entry, report);
+      return queries_.HandleReport(relay, report);
+    case pb::REPORT_MISSED:
+      if (report.subject_generation() != generation) return;
+      entry->unused_plan.reset();
+      return replanner_.RequestReplan(id, ReplanReason::kMissedPlan);
+    case pb::REPORT_BLOCKED:
+      return replanner_.RequestReplan(id, ReplanReason::kBlocked);
+    case pb::REPORT_OFF_PLAN:
+      if (report.generation() != generation) return;
+      return replanner_.RequestReplan(id, ReplanReason::kOffPlan);
+    default:
+      return;
+  }
+}
+
+void ReportHandler::UpdateConnection(StreamEntry& entry, const pb::StreamReport& report) {
+  const bool is_current = report.generation() >= entry.revision.min_token_generation;
+  const bool is_connected = is_current && (report.is_connected() || entry.is_cache_fill);
+  if (is_connected != entry.is_connected) {
+    viewers_.SetConnected(report.stream_id(), entry, is_connected);
+  }
+  // The relay has lost the plan that should have closed an earlier playback's connection.
+  if (!is_current && report.generation() != 0 && report.kind() == pb::REPORT_MISSED) {
+    sessions_.SendRelease(*entry.relay, report.stream_id(), report.generation());
+  }
+}
+
+void ReportHandler::ResolveSwitch(StreamEntry& entry, const pb::StreamReport& report) {
+  if (entry.revision.previous_splices.empty() || !report.is_connected() ||
+      report.generation() != entry.revision.generation) {
+    return;
+  }
+  entry.revision.previous_splices.clear();
+  pb::LogRecord record;
+  record.mutable_switch_applied()->set_stream_id(report.stream_id());
+  record.mutable_switch_applied()->set_generation(report.generation());
+  log_.Append(std::move(record));
+}
+
+// Repairs what was lost with the relay's previous session: commits, and the relay's own reports.
+void ReportHandler::HandleInitialReport(NodeIndex relay, const StreamEntry& entry,
+                                        const pb::StreamReport& report) {
+  if (report.generation() < entry.revision.generation) {
+    sessions_.SendCommit(relay, report.stream_id(), entry.revision.generation);
+  } else if (entry.state == pb::STREAM_ADMITTED && report.is_connected() &&
+             !report.is_clock_running()) {
+    replanner_.RequestReplan(report.stream_id(), ReplanReason::kBlocked);
+  }
+}
+
+}  // namespace wavelength
