@@ -28,5 +28,22 @@ reached 90 on 32 cores:
 | `GOGC=400` | 4.1 / 16.3, 4.1 / 16.5, 3.0 / 4.5 | 12.3 / 41.5, 10.2 / 30.2, 3.8 / 8.4 |
 | `GOMAXPROCS=4` | 4.0 / 19.7, 3.3 / 8.0, 4.3 / 13.9 | 11.5 / 35.1, 4.8 / 13.5, 8.0 / 23.6 |
 
-`GOGC=400` beat the default in every pair and is set. `GOMAXPROCS` went both ways. A native gRPC client
-would save the gateway's hop inside etcd; it was not tried.
+`GOGC=400` beat the default in every pair and is set. `GOMAXPROCS` went both ways.
+
+## gRPC for reads and writes
+
+At 6,000 plays a second the decision p99 was 79 ms, and the core thread was the suspect. A log of slow
+turns and appends showed otherwise: no turn near the slow plays reached 7 ms, but an append took 20 to
+30 us for each record, and a snapshot made batches of 1,000. At that cost, 40,000 records a second
+cannot be logged at all. The time goes to etcd's JSON gateway, which parses the base64 text and then
+calls its own gRPC service.
+
+`shard_log_benchmark`, 64 KiB batches, p50 / p99 in ms, alternating on a shared machine:
+
+| Interface | Three rounds |
+|---|---|
+| JSON | 8.5 / 17.8, 8.6 / 17.7, 8.1 / 46.4 |
+| gRPC | 3.3 / 15.9, 3.6 / 16.0, 2.1 / 7.2 |
+
+The client is nghttp2 on this project's sockets. The gRPC library was not tried: it brings its own
+threads, TLS configuration and reconnection policy for the sake of two unary methods.

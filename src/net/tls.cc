@@ -4,6 +4,7 @@
 #include <openssl/ssl.h>
 #include <openssl/x509v3.h>
 
+#include <array>
 #include <csignal>
 #include <cstring>
 
@@ -67,6 +68,12 @@ Result<std::shared_ptr<const TlsContext>> TlsContext::Load(
   return result;
 }
 
+std::shared_ptr<const TlsContext> TlsContext::CopyForHttp2() const {
+  auto copy = std::make_shared<TlsContext>(*this);
+  copy->requests_http2_ = true;
+  return copy;
+}
+
 TlsSession TlsContext::CreateServerSession() const {
   TlsSession session(SSL_new(context_.get()));
   SSL_set_accept_state(session.get());
@@ -76,6 +83,10 @@ TlsSession TlsContext::CreateServerSession() const {
 TlsSession TlsContext::CreateClientSession(const std::string& host) const {
   TlsSession session(SSL_new(context_.get()));
   SSL_set_connect_state(session.get());
+  if (requests_http2_) {
+    constexpr std::array<unsigned char, 3> kProtocols{2, 'h', '2'};
+    SSL_set_alpn_protos(session.get(), kProtocols.data(), kProtocols.size());
+  }
   SSL_set_verify(session.get(), SSL_VERIFY_PEER, nullptr);
   if (X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(session.get()), host.c_str()) != 1) {
     WL_CHECK(SSL_set1_host(session.get(), host.c_str()) == 1);

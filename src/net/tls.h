@@ -28,6 +28,9 @@ class TlsContext {
       const std::filesystem::path& key_file = {},
       std::shared_ptr<const TlsContext> alternative = nullptr);
 
+  // Returns a context whose client sessions negotiate HTTP/2.
+  std::shared_ptr<const TlsContext> CopyForHttp2() const;
+
   TlsSession CreateServerSession() const;
   // The handshake fails unless the server's certificate is valid for `host`.
   TlsSession CreateClientSession(const std::string& host) const;
@@ -35,6 +38,7 @@ class TlsContext {
  private:
   std::shared_ptr<ssl_ctx_st> context_;
   std::shared_ptr<const TlsContext> alternative_;
+  bool requests_http2_ = false;
 };
 
 // Describes and clears the calling thread's OpenSSL error.

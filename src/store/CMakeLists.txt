@@ -1,1 +1,1 @@
-wavelength_add_module(store MODULES base protocol net)
+wavelength_add_module(store MODULES base protocol net LIBRARIES PkgConfig::nghttp2)

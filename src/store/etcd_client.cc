@@ -1,5 +1,6 @@
 #include "store/etcd_client.h"
 
+#include "protocol/etcd.pb.h"
 #include "store/etcd_json.h"
 
 namespace wavelength {
@@ -7,63 +8,48 @@ namespace {
 
 using namespace etcd_json;
 
-boost::json::object EncodeKeys(const EtcdKeyRange& keys) {
-  return {{"key", EncodeBytes(keys.begin)}, {"range_end", EncodeBytes(keys.end)}};
+void EncodeKeys(const EtcdKeyRange& keys, auto& message) {
+  message.set_key(keys.begin);
+  message.set_range_end(keys.end);
 }
 
-boost::json::object EncodePut(const EtcdEntry& entry) {
-  return {{"key", EncodeBytes(entry.key)}, {"value", EncodeBytes(entry.value)}};
-}
-
-boost::json::object EncodeOperation(std::string_view kind, boost::json::object request) {
-  boost::json::object operation;
-  operation[kind] = std::move(request);
-  return operation;
-}
-
-boost::json::object EncodeTransaction(const EtcdTransaction& transaction) {
-  boost::json::array comparisons;
+pb::etcd::TransactionRequest EncodeTransaction(const EtcdTransaction& transaction) {
+  using pb::etcd::Comparison;
+  pb::etcd::TransactionRequest request;
   for (const EtcdCondition& condition : transaction.conditions) {
-    boost::json::object comparison = EncodeKeys(condition.keys);
-    comparison["target"] = "MOD";
-    comparison["result"] = condition.is_negated ? "NOT_EQUAL" : "EQUAL";
-    comparison["mod_revision"] = condition.revision;
-    comparisons.push_back(std::move(comparison));
+    Comparison& comparison = *request.add_comparisons();
+    EncodeKeys(condition.keys, comparison);
+    comparison.set_target(Comparison::MOD_REVISION);
+    comparison.set_relation(condition.is_negated ? Comparison::NOT_EQUAL : Comparison::EQUAL);
+    comparison.set_revision(condition.revision);
   }
-  boost::json::array writes;
   for (const EtcdEntry& entry : transaction.puts) {
-    writes.push_back(EncodeOperation("request_put", EncodePut(entry)));
+    pb::etcd::PutRequest& put = *request.add_on_success()->mutable_put();
+    put.set_key(entry.key);
+    put.set_value(entry.value);
   }
   for (const EtcdKeyRange& keys : transaction.deletions) {
-    writes.push_back(EncodeOperation("request_delete_range", EncodeKeys(keys)));
+    EncodeKeys(keys, *request.add_on_success()->mutable_deletion());
   }
-  boost::json::object request;
-  request["compare"] = std::move(comparisons);
-  request["success"] = std::move(writes);
   if (!transaction.puts.empty()) {
-    request["failure"].emplace_array().push_back(
-        EncodeOperation("request_range", EncodeKeys({transaction.puts.front().key})));
+    request.add_on_failure()->mutable_read()->set_key(transaction.puts.front().key);
   }
   return request;
 }
 
-EtcdPage DecodePage(const boost::json::object& reply) {
-  EtcdPage page{.has_more = GetBool(reply, "more"),
-                .store_revision = GetInteger(GetMessage(reply, "header"), "revision")};
-  for (const boost::json::value& element : GetList(reply, "kvs")) {
-    const boost::json::object& entry = ToMessage(element);
-    page.entries.push_back(
-        {GetBytes(entry, "key"), GetBytes(entry, "value"), GetInteger(entry, "mod_revision")});
+EtcdPage DecodePage(pb::etcd::RangeReply reply) {
+  EtcdPage page{.has_more = reply.has_more_entries(), .store_revision = reply.header().revision()};
+  for (pb::etcd::Entry& entry : *reply.mutable_entries()) {
+    page.entries.push_back({entry.key(), std::move(*entry.mutable_value()), entry.mod_revision()});
   }
   return page;
 }
 
-bool IsCommitted(const EtcdTransaction& transaction, const boost::json::object& reply) {
-  if (GetBool(reply, "succeeded")) return true;
-  const boost::json::array& reads = GetList(reply, "responses");
-  if (reads.empty() || transaction.puts.empty()) return false;
-  const EtcdPage current = DecodePage(GetMessage(ToMessage(reads.front()), "response_range"));
-  return !current.entries.empty() && current.entries[0].value == transaction.puts[0].value;
+bool IsCommitted(const EtcdTransaction& transaction, const pb::etcd::TransactionReply& reply) {
+  if (reply.succeeded()) return true;
+  if (reply.replies().empty() || transaction.puts.empty()) return false;
+  const auto& entries = reply.replies(0).read().entries();
+  return !entries.empty() && entries[0].value() == transaction.puts[0].value;
 }
 
 }  // namespace
@@ -75,12 +61,12 @@ EtcdKeyRange EtcdKeyRange::FromPrefix(const std::string& prefix) {
 }
 
 Task<Result<EtcdPage>> EtcdClient::ReadPage(EtcdQuery query) const {
-  boost::json::object request = EncodeKeys(query.keys);
-  request["limit"] = query.page_size;
-  request["revision"] = query.revision;
-  WL_CO_ASSIGN_OR_RETURN(const auto reply,
-                         co_await gateway_.CallMethod("kv/range", request, query.timeout));
-  co_return DecodePage(reply);
+  pb::etcd::RangeRequest request;
+  EncodeKeys(query.keys, request);
+  request.set_limit(query.page_size);
+  request.set_revision(query.revision);
+  WL_CO_ASSIGN_OR_RETURN(auto reply, co_await gateway_.ReadRange(request, query.timeout));
+  co_return DecodePage(std::move(reply));
 }
 
 Task<Status> EtcdClient::VisitEntries(EtcdQuery query,
@@ -97,8 +83,8 @@ Task<Status> EtcdClient::VisitEntries(EtcdQuery query,
 }
 
 Task<Status> EtcdClient::CommitTransaction(EtcdTransaction transaction) const {
-  const boost::json::object request = EncodeTransaction(transaction);
-  WL_CO_ASSIGN_OR_RETURN(const auto reply, co_await gateway_.CallMethod("kv/txn", request));
+  const pb::etcd::TransactionRequest request = EncodeTransaction(transaction);
+  WL_CO_ASSIGN_OR_RETURN(const auto reply, co_await gateway_.ExecuteTransaction(request));
   if (IsCommitted(transaction, reply)) co_return Status();
   co_return MakeError(ErrorCode::kConflict, "another writer changed a key of the transaction");
 }
@@ -107,7 +93,9 @@ Task<Status> EtcdClient::PutExpiring(EtcdEntry entry, std::chrono::seconds lifet
   boost::json::object grant;
   grant["TTL"] = lifetime.count();
   WL_CO_ASSIGN_OR_RETURN(const auto lease, co_await gateway_.CallMethod("lease/grant", grant));
-  boost::json::object put = EncodePut(entry);
+  boost::json::object put;
+  put["key"] = EncodeBytes(entry.key);
+  put["value"] = EncodeBytes(entry.value);
   put["lease"] = GetString(lease, "ID");
   WL_CO_RETURN_IF_ERROR(co_await gateway_.CallMethod("kv/put", put));
   co_return Status();

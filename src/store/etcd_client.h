@@ -56,7 +56,7 @@ struct EtcdTransaction {
 };
 
 // etcd's key-value operations. Thread-safe and tied to no executor; copies share their connections.
-// Errors are those of EtcdGateway::Call.
+// Errors are those of EtcdGateway.
 class EtcdClient {
  public:
   explicit EtcdClient(EtcdEndpoints endpoints) : gateway_(std::move(endpoints)) {}

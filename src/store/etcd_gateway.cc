@@ -6,7 +6,9 @@
 #include "base/check.h"
 #include "net/async_event.h"
 #include "net/http_client.h"
+#include "protocol/etcd.pb.h"
 #include "store/etcd_json.h"
+#include "store/grpc_client.h"
 
 namespace wavelength {
 namespace {
@@ -16,17 +18,21 @@ namespace {
 constexpr Duration kRepeatInterval = 150ms;
 // A large request is repeated later, so that duplicates do not overload a slow disk.
 constexpr Rate kMinWriteRate = 40_Mbps;
+constexpr int kReadBackoffFactor = 3;
 constexpr Duration kLeaderSearchInterval = 5s;
 constexpr Duration kStatusTimeout = 500ms;
 
-Result<boost::json::object> ParseReply(const Result<HttpResponse>& response) {
-  if (!response) return Error{ErrorCode::kTimeout, response.error().message};
+boost::json::object ParseJsonReply(std::string_view body) {
   boost::json::error_code error;
-  boost::json::value body = boost::json::parse(response->body, error);
-  if (response->status == 200 && body.is_object()) return std::move(body.get_object());
-  return MakeError(response->status == 400 ? ErrorCode::kInvalidArgument : ErrorCode::kTimeout,
+  return etcd_json::ToMessage(boost::json::parse(body, error));
+}
+
+Result<std::string> TakeJsonBody(Result<HttpResponse> response) {
+  if (!response) return Error{ErrorCode::kIo, response.error().message};
+  if (response->status == 200) return std::move(response->body);
+  return MakeError(response->status == 400 ? ErrorCode::kInvalidArgument : ErrorCode::kIo,
                    "status {}: {}", response->status,
-                   etcd_json::GetString(etcd_json::ToMessage(body), "error"));
+                   etcd_json::GetString(ParseJsonReply(response->body), "error"));
 }
 
 }  // namespace
@@ -48,8 +54,11 @@ Result<EtcdEndpoints> LoadEtcdEndpoints(const ClusterConfig& config) {
 }
 
 struct EtcdGateway::Members {
-  explicit Members(EtcdEndpoints endpoints)
-      : urls(std::move(endpoints.urls)), http(std::move(endpoints.tls)) {}
+  explicit Members(EtcdEndpoints endpoints) : urls(std::move(endpoints.urls)), http(endpoints.tls) {
+    for (const std::string& url : urls) {
+      grpc.emplace_back(url.substr(url.find("//") + 2), endpoints.tls);
+    }
+  }
 
   // A request to the leader saves the round trip from a follower.
   static Task<> PreferIfLeader(std::shared_ptr<Members> members, size_t index) {
@@ -57,22 +66,15 @@ struct EtcdGateway::Members {
         MakeJsonRequest("POST", "/v3/maintenance/status", boost::json::object());
     const HttpCallOptions options{.timeout = kStatusTimeout};
     const auto status =
-        ParseReply(co_await members->http.Send(members->urls[index], request, options));
-    if (status && etcd_json::IsLeaderStatus(*status)) members->preferred_index = index;
-  }
-
-  bool IsLeaderSearchDue(const boost::json::object& reply) {
-    const uint64_t reply_term =
-        etcd_json::GetInteger(etcd_json::GetMessage(reply, "header"), "raft_term");
-    const Instant now = ReadClock();
-    if (urls.size() == 1 || (reply_term == term && now < next_search_time.load())) return false;
-    term = reply_term;
-    next_search_time = now + kLeaderSearchInterval;
-    return true;
+        TakeJsonBody(co_await members->http.Send(members->urls[index], request, options));
+    if (status && etcd_json::IsLeaderStatus(ParseJsonReply(*status))) {
+      members->preferred_index = index;
+    }
   }
 
   const std::vector<std::string> urls;
   HttpClient http;
+  std::deque<GrpcClient> grpc;  // One for each URL.
   // Hints: a race between threads costs at most a forwarded request or a redundant search.
   std::atomic<size_t> preferred_index = 0;
   std::atomic<uint64_t> term = 0;
@@ -85,8 +87,13 @@ struct EtcdGateway::PendingCall {
                            size_t index) {
     HttpCallOptions options{.timeout = call->deadline - ReadClock()};
     options.is_cancelled = [&call] { return call->is_answered; };
-    auto reply =
-        ParseReply(co_await members->http.Send(members->urls[index], call->request, options));
+    const HttpRequest& request = call->request;
+    Result<std::string> reply;
+    if (call->is_grpc) {
+      reply = co_await members->grpc[index].CallMethod(request.target, request.body, options);
+    } else {
+      reply = TakeJsonBody(co_await members->http.Send(members->urls[index], request, options));
+    }
     if (call->is_answered) co_return;
     call->is_answered = reply || reply.error().code == ErrorCode::kInvalidArgument;
     call->member_index = index;
@@ -95,11 +102,12 @@ struct EtcdGateway::PendingCall {
   }
 
   HttpRequest request;
+  bool is_grpc = false;
   Instant deadline;
   AsyncEvent attempt_ended;
   bool is_answered = false;
   size_t member_index = 0;  // The source of `result`.
-  Result<boost::json::object> result = Error{ErrorCode::kTimeout, "no reply"};
+  Result<std::string> result = Error{ErrorCode::kTimeout, "no reply"};
 };
 
 EtcdGateway::EtcdGateway(EtcdEndpoints endpoints)
@@ -110,16 +118,56 @@ EtcdGateway::EtcdGateway(EtcdEndpoints endpoints)
 Task<Result<boost::json::object>> EtcdGateway::CallMethod(std::string_view method,
                                                           const boost::json::object& request,
                                                           Duration timeout) const {
+  const auto call = std::make_shared<PendingCall>();
+  call->request = MakeJsonRequest("POST", fmt::format("/v3/{}", method), request);
+  WL_CO_ASSIGN_OR_RETURN(const std::string body, co_await SendUntilAnswered(call, timeout));
+  boost::json::object reply = ParseJsonReply(body);
+  if (!body.starts_with('{'))
+    co_return MakeError(ErrorCode::kTimeout, "etcd's reply to {} is not JSON", method);
+  const Executor executor = co_await kCurrentExecutor;
+  UpdateLeader(executor,
+               etcd_json::GetInteger(etcd_json::GetMessage(reply, "header"), "raft_term"));
+  co_return reply;
+}
+
+template <typename Reply>
+Task<Result<Reply>> EtcdGateway::CallKvMethod(std::string_view method, std::string request,
+                                              Duration timeout) const {
+  const auto call = std::make_shared<PendingCall>();
+  call->request.target = fmt::format("/etcdserverpb.KV/{}", method);
+  call->request.body = std::move(request);
+  call->is_grpc = true;
+  WL_CO_ASSIGN_OR_RETURN(const std::string body, co_await SendUntilAnswered(call, timeout));
+  Reply reply;
+  if (!reply.ParseFromString(body) || !reply.has_header()) {
+    co_return MakeError(ErrorCode::kTimeout, "etcd's reply to {} is malformed", method);
+  }
+  const Executor executor = co_await kCurrentExecutor;
+  UpdateLeader(executor, reply.header().raft_term());
+  co_return reply;
+}
+
+Task<Result<pb::etcd::RangeReply>> EtcdGateway::ReadRange(const pb::etcd::RangeRequest& request,
+                                                          Duration timeout) const {
+  return CallKvMethod<pb::etcd::RangeReply>("Range", request.SerializeAsString(), timeout);
+}
+
+Task<Result<pb::etcd::TransactionReply>> EtcdGateway::ExecuteTransaction(
+    const pb::etcd::TransactionRequest& request) const {
+  return CallKvMethod<pb::etcd::TransactionReply>("Txn", request.SerializeAsString(),
+                                                  kDefaultTimeout);
+}
+
+Task<Result<std::string>> EtcdGateway::SendUntilAnswered(std::shared_ptr<PendingCall> call,
+                                                         Duration timeout) const {
   const Executor executor = co_await kCurrentExecutor;
   const size_t member_count = members_->urls.size();
   const size_t first_index = members_->preferred_index;
-  const auto call = std::make_shared<PendingCall>();
-  call->request = MakeJsonRequest("POST", fmt::format("/v3/{}", method), request);
   call->deadline = ReadClock() + timeout;
   call->member_index = first_index;
   // A caller that allows more time expects a slower reply.
-  const Duration interval = kRepeatInterval * std::max<int64_t>(timeout / kDefaultTimeout, 1) +
-                            Bytes(std::ssize(call->request.body)) / kMinWriteRate;
+  Duration interval = kRepeatInterval * std::max<int64_t>(timeout / kDefaultTimeout, 1) +
+                      Bytes(std::ssize(call->request.body)) / kMinWriteRate;
 
   for (size_t attempt = 0; !call->is_answered && ReadClock() < call->deadline; ++attempt) {
     SpawnTask(executor,
@@ -129,18 +177,28 @@ Task<Result<boost::json::object>> EtcdGateway::CallMethod(std::string_view metho
       co_await call->attempt_ended.Wait(repeat_time - ReadClock());
       if (attempt + 1 < member_count) break;  // After a failure, try each other member at once.
     }
+    // A read can be slow because its reply is large, and each duplicate then slows it further.
+    const bool is_read = call->request.target.ends_with("/Range");
+    if (is_read && attempt + 1 >= member_count) interval *= kReadBackoffFactor;
   }
   if (!call->result) {
-    co_return call->result.error().WithContext("etcd at " + members_->urls[call->member_index]);
+    Error error = call->result.error().WithContext("etcd at " + members_->urls[call->member_index]);
+    if (!call->is_answered) error.code = ErrorCode::kTimeout;
+    co_return error;
   }
-
   if (call->member_index != first_index) members_->preferred_index = call->member_index;
-  if (members_->IsLeaderSearchDue(*call->result)) {
-    for (size_t index = 0; index < member_count; ++index) {
-      SpawnTask(executor, Members::PreferIfLeader(members_, index));
-    }
-  }
   co_return std::move(call->result);
+}
+
+void EtcdGateway::UpdateLeader(const Executor& executor, uint64_t raft_term) const {
+  const Instant now = ReadClock();
+  const bool is_current = raft_term == members_->term && now < members_->next_search_time.load();
+  if (is_current || members_->urls.size() == 1) return;
+  members_->term = raft_term;
+  members_->next_search_time = now + kLeaderSearchInterval;
+  for (size_t index = 0; index < members_->urls.size(); ++index) {
+    SpawnTask(executor, Members::PreferIfLeader(members_, index));
+  }
 }
 
 }  // namespace wavelength

@@ -12,6 +12,13 @@
 
 namespace wavelength {
 
+namespace pb::etcd {
+class RangeReply;
+class RangeRequest;
+class TransactionReply;
+class TransactionRequest;
+}  // namespace pb::etcd
+
 struct EtcdEndpoints {
   std::vector<std::string> urls;          // The client URL of each member; not empty.
   std::shared_ptr<const TlsContext> tls;  // Null for plaintext.
@@ -21,10 +28,11 @@ struct EtcdEndpoints {
 std::string FormatEtcdUrl(const ClusterConfig& config, const StoreConfig& store, uint16_t port);
 Result<EtcdEndpoints> LoadEtcdEndpoints(const ClusterConfig& config);
 
-// Calls to etcd's JSON gateway, with failover between members. A call goes to the etcd leader, and
+// Calls to etcd, with failover between members. A call goes to the etcd leader, and
 // is repeated on the next member whenever it has been unanswered for a short interval; the first
 // reply wins. A request can therefore be executed more than once, even after the call returns, so
-// every write must be conditional or idempotent.
+// every write must be conditional or idempotent. kInvalidArgument means that etcd refused the
+// request; after any other error the outcome is unknown.
 //
 // Thread-safe and tied to no executor. Copies share their connections.
 class EtcdGateway {
@@ -33,15 +41,29 @@ class EtcdGateway {
 
   explicit EtcdGateway(EtcdEndpoints endpoints);
 
-  // `method` is the path after "/v3/". kInvalidArgument means that etcd refused the request; after
-  // any other error the outcome is unknown.
+  // Uses etcd's JSON interface. `method` is the path after "/v3/".
   Task<Result<boost::json::object>> CallMethod(std::string_view method,
                                                const boost::json::object& request,
                                                Duration timeout = kDefaultTimeout) const;
 
+  // These use gRPC, because etcd converts large values from JSON slowly.
+  Task<Result<pb::etcd::RangeReply>> ReadRange(const pb::etcd::RangeRequest& request,
+                                               Duration timeout) const;
+  Task<Result<pb::etcd::TransactionReply>> ExecuteTransaction(
+      const pb::etcd::TransactionRequest& request) const;
+
  private:
   struct Members;
   struct PendingCall;
+
+  // Returns the body of the first reply.
+  Task<Result<std::string>> SendUntilAnswered(std::shared_ptr<PendingCall> call,
+                                              Duration timeout) const;
+  template <typename Reply>
+  Task<Result<Reply>> CallKvMethod(std::string_view method, std::string request,
+                                   Duration timeout) const;
+  // Asks each member whether it leads, if `raft_term` is new or the last search is old.
+  void UpdateLeader(const Executor& executor, uint64_t raft_term) const;
 
   std::shared_ptr<Members> members_;
 };

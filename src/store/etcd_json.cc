@@ -23,16 +23,6 @@ std::string EncodeBytes(std::string_view bytes) {
   return text;
 }
 
-std::string GetBytes(const boost::json::object& message, std::string_view field) {
-  const std::string_view text = GetString(message, field);
-  std::string bytes(text.size() / 4 * 3, '\0');
-  const int padded_size = EVP_DecodeBlock(reinterpret_cast<unsigned char*>(bytes.data()),
-                                          reinterpret_cast<const unsigned char*>(text.data()),
-                                          static_cast<int>(text.size()));
-  bytes.resize(std::max(padded_size - text.ends_with("=") - text.ends_with("=="), 0));
-  return bytes;
-}
-
 std::string_view GetString(const boost::json::object& message, std::string_view field) {
   const boost::json::string* text = GetField(message, field).if_string();
   return text != nullptr ? std::string_view(*text) : std::string_view();

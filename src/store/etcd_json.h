@@ -11,7 +11,6 @@ namespace wavelength::etcd_json {
 
 std::string EncodeBytes(std::string_view bytes);
 
-std::string GetBytes(const boost::json::object& message, std::string_view field);
 std::string_view GetString(const boost::json::object& message, std::string_view field);
 uint64_t GetInteger(const boost::json::object& message, std::string_view field);
 bool GetBool(const boost::json::object& message, std::string_view field);

@@ -90,6 +90,17 @@ TEST_F(ShardLogTest, FailsOverFromSilentAndDeadMembers) {
   EXPECT_EQ(ReadSequences(log, 1).size(), 1);
 }
 
+TEST(EtcdGatewayTest, RepeatsASlowReadWithBackoff) {
+  std::atomic<int> request_count = 0;
+  const auto slow_member = TcpServer::Start({}, [&](StreamSocket, std::string) -> Task<> {
+                             ++request_count;
+                             co_await SleepFor(1h);
+                           }).value();
+  ShardLog log(EtcdClient({{"http://" + slow_member->address()}}), 1);
+  EXPECT_EQ(RunBlocking(log.Read(1)).error().code, ErrorCode::kTimeout);
+  EXPECT_LE(request_count, 4);
+}
+
 TEST(EtcdMaintainerTest, RecoversFromAnExceededQuota) {
   const TestStore store(1, 4_MiB);
   const EtcdClient etcd(store.GetEndpoints());
