@@ -53,7 +53,12 @@ class TopNodes {
 double ScoreResource(PlannerState& state, ResourceId id, const PlacementRules& rules) {
   LedgerResource& resource = state.ledger.GetResource(id);
   const ResourceBudget& budget = resource.budget;
-  const double free_fraction = resource.FindHeadroom() / std::max<double>(budget.limit, 1);
+  const double limit = std::max(budget.limit, 1);
+  double free_fraction = resource.FindHeadroom() / limit;
+  // What a nearly full link can still take depends on its peak, which may be minutes ahead.
+  if (free_fraction < kAmpleFreeFraction) {
+    free_fraction = (budget.limit - resource.load.FindPeakDemand()) / limit;
+  }
   const bool is_blocked = budget.measured == 0 || IsClosed(budget, rules, state.now());
   return is_blocked ? free_fraction - 2 : free_fraction;
 }
@@ -69,6 +74,18 @@ double ScoreRelay(PlannerState& state, NodeIndex relay, const PlacementRules& ru
     score = std::min(score, ScoreResource(state, {relay, kind}, rules));
   }
   return score;
+}
+
+// The least load that the failure of `primary` moves to another of `origins`, as a fraction of that
+// link. The spare is the most that any pair moves, so a stream should go to a pair that moves
+// little.
+double FindMinBackupShare(PlannerState& state, NodeIndex primary, const NodeList& origins) {
+  const std::span<const float> shares = state.ledger.GetBackupShares(primary);
+  float min_share = 1;
+  for (const NodeIndex origin : origins) {
+    if (origin != primary) min_share = std::min(min_share, shares[origin]);
+  }
+  return min_share;
 }
 
 // The relays whose cache can supply `draft`, by their room at the peak: the viewers of a premiere
@@ -163,7 +180,8 @@ NodeList RankOrigins(PlannerState& state, const PlannedStream& stream,
   TopNodes best(origins.size());
   for (const NodeIndex origin : origins) {
     if (!IsEligible(state, origin, rules)) continue;
-    best.Add(origin, ScoreResource(state, {origin, ResourceKind::kEgress}, rules));
+    best.Add(origin, ScoreResource(state, {origin, ResourceKind::kEgress}, rules) -
+                         FindMinBackupShare(state, origin, origins));
   }
   ranked = best.AppendTo(std::move(ranked));
   if (ranked.empty() && former.has_path() && state.topology.AcceptsPlans(former.path.origin)) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "admission/placement/link_price.h"
 #include "protocol/timing.h"
 #include "smoothing/join.h"
 
@@ -14,10 +15,6 @@ constexpr Duration kRetention = kMaxWriteInterval + 250ms;
 // A full link counts as having this fraction free, since streams end and are replaced. Otherwise
 // each new stream on it would take all of the free buffer.
 constexpr double kLinkTurnoverFraction = 0.1;
-
-// What filling one byte of relay buffer adds to a reserved schedule, in bits per second: the buffer
-// is half full on average, and is filled again after each start and seek, about every 400 s.
-constexpr double kPrefetchRatePerByte = 8 * 0.5 / 400;
 
 Bytes ComputeBufferSize(const HopSchedule& send, const StoredSchedule& curve_point,
                         Bytes fetched_offset) {
@@ -32,7 +29,7 @@ double FindFreeAmount(PlannerState& state, NodeIndex node, ResourceKind kind) {
   return std::max(1.0, units * static_cast<double>(state.ledger.scale().ConvertToAmount(1)));
 }
 
-// Of the points from the send schedule's on, the first with the least compute_cost(rate, buffer).
+// Of the points from the send schedule's on, the first with the least compute_cost(point, buffer).
 const StoredSchedule& ChooseCurvePoint(const PlannedStream& stream, const Reservation& draft,
                                        Bytes fetched_offset, auto compute_cost) {
   const auto curve = stream.ladder[draft.rendition()].schedules();
@@ -40,8 +37,7 @@ const StoredSchedule& ChooseCurvePoint(const PlannedStream& stream, const Reserv
   double best_cost = std::numeric_limits<double>::infinity();
   for (const StoredSchedule& point : curve.subspan(best - curve.data())) {
     const Bytes buffer_size = ComputeBufferSize(*draft.send, point, fetched_offset);
-    const double cost = compute_cost(static_cast<double>(point.curve_rate().count()),
-                                     static_cast<double>(buffer_size.count()));
+    const double cost = compute_cost(point, static_cast<double>(buffer_size.count()));
     if (cost > best_cost) break;
     if (cost < std::exchange(best_cost, cost)) best = &point;
   }
@@ -68,9 +64,13 @@ const StoredSchedule& ChooseBalancedCurvePoint(PlannerState& state, const Planne
   const StreamPath& path = draft.path;
   const double origins_per_relay = static_cast<double>(state.topology.origin_count()) /
                                    static_cast<double>(state.topology.relay_count());
-  const double free_rate =
-      std::min(FindFreeAmount(state, path.relay, ResourceKind::kIngress),
-               FindFreeAmount(state, path.origin, ResourceKind::kEgress) * origins_per_relay);
+  const double free_ingress = FindFreeAmount(state, path.relay, ResourceKind::kIngress);
+  const double free_rate = std::min(
+      free_ingress, FindFreeAmount(state, path.origin, ResourceKind::kEgress) * origins_per_relay);
+  const ResourceId scarce_link = free_rate < free_ingress
+                                     ? ResourceId{path.origin, ResourceKind::kEgress}
+                                     : ResourceId{path.relay, ResourceKind::kIngress};
+  const auto price = LinkPrice::Create(state.ledger, scarce_link);
   const double free_buffer = FindFreeAmount(state, path.relay, ResourceKind::kBuffer);
   const auto mean_rate = static_cast<double>(stream.ladder[draft.rendition()].mean_rate().count());
   // The peaks of n summed schedules add up to about the square root of n single peaks.
@@ -82,12 +82,19 @@ const StoredSchedule& ChooseBalancedCurvePoint(PlannerState& state, const Planne
       (draft.reserves_curve_rate ? static_cast<double>(draft.send->stored->curve_rate().count())
                                  : mean_rate) /
       FindFreeAmount(state, path.relay, ResourceKind::kEgress);
-  return ChooseCurvePoint(stream, draft, fetched_offset, [&](double rate, double buffer_size) {
-    if (buffer_size > free_buffer) return std::numeric_limits<double>::infinity();
-    if (!draft.reserves_curve_rate)
-      rate = mean_rate + peak_weight * (rate - mean_rate) + kPrefetchRatePerByte * buffer_size;
-    return std::max({rate / free_rate, buffer_size / free_buffer, egress_share});
-  });
+  return ChooseCurvePoint(
+      stream, draft, fetched_offset, [&](const StoredSchedule& point, double buffer_size) {
+        if (buffer_size > free_buffer) return std::numeric_limits<double>::infinity();
+        auto rate = static_cast<double>(point.curve_rate().count());
+        if (!draft.reserves_curve_rate) {
+          const double weighted_rate =
+              price ? price->ComputeWeightedRate(point, state.now() - draft.clock_origin)
+                    : mean_rate;
+          rate =
+              weighted_rate + peak_weight * (rate - mean_rate) + kPrefetchRatePerByte * buffer_size;
+        }
+        return std::max({rate / free_rate, buffer_size / free_buffer, egress_share});
+      });
 }
 
 const StoredSchedule& ChooseLowestCurvePoint(PlannerState& state, const PlannedStream& stream,
@@ -100,9 +107,11 @@ const StoredSchedule& ChooseLowestCurvePoint(PlannerState& state, const PlannedS
   const auto own_buffer = static_cast<double>(stream.reservation.relay_buffer_size.count());
   const double max_buffer =
       own_buffer + share * (FindFreeAmount(state, relay, ResourceKind::kBuffer) - own_buffer);
-  return ChooseCurvePoint(stream, draft, fetched_offset, [&](double rate, double buffer_size) {
-    return buffer_size > max_buffer ? std::numeric_limits<double>::infinity() : rate;
-  });
+  return ChooseCurvePoint(
+      stream, draft, fetched_offset, [&](const StoredSchedule& point, double buffer_size) {
+        return buffer_size > max_buffer ? std::numeric_limits<double>::infinity()
+                                        : static_cast<double>(point.curve_rate().count());
+      });
 }
 
 void PlanSmoothedFetch(Reservation& draft, const StoredSchedule& curve_point,

@@ -2,7 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <ranges>
+
 #include "admission/placement/fetch_plan.h"
+#include "admission/placement/link_price.h"
 #include "base/unit_text.h"
 #include "protocol/timing.h"
 #include "smoothing/join.h"
@@ -15,7 +18,7 @@ namespace {
 constexpr Duration kMinBufferDuration = 2 * (kRelaySilenceTimeout + kMaxWriteInterval);
 
 // Where schedules are summed, filling more of a client's buffer costs more rate than its smoothing
-// saves; see journal/admission-tuning.md.
+// saves, unless that lowers a peak of the sum; see journal/admission-tuning.md.
 constexpr Duration kMaxUsefulBufferDuration = 17s;
 
 // A viewer sees an upgrade only after playing what it has buffered of the lower rendition.
@@ -25,16 +28,31 @@ Bytes ComputeMinClientBufferSize(const Rendition& rendition) {
   return std::max(rendition.min_buffer_size(), rendition.mean_rate() * kMinBufferDuration);
 }
 
-std::optional<size_t> ChooseScheduleIndex(const PlannerState& state, const PlannedStream& stream,
-                                          uint32_t rendition_index) {
-  const Rendition& rendition = stream.ladder[rendition_index];
-  Bytes size = stream.client_buffer_size;
-  if (state.config.policy == AdmissionPolicy::kProfile) {
-    size = std::min(size, rendition.mean_rate() * kMaxUsefulBufferDuration);
-  } else if (rendition_index > stream.renditions.best) {
-    size = std::min(size, rendition.mean_rate() * kMaxDowngradedBufferDuration);
+std::optional<size_t> ChooseScheduleIndex(PlannerState& state, const PlannedStream& stream,
+                                          const PlaybackPosition& position) {
+  const Rendition& rendition = stream.ladder[position.rendition()];
+  const auto find_index = [&](Duration max_buffer_duration) {
+    return rendition.FindScheduleIndex(
+        std::min(stream.client_buffer_size, rendition.mean_rate() * max_buffer_duration));
+  };
+  const bool is_downgraded = position.rendition() > stream.renditions.best;
+  if (state.config.policy == AdmissionPolicy::kPeak) {
+    return is_downgraded ? find_index(kMaxDowngradedBufferDuration) : std::nullopt;
   }
-  return rendition.FindScheduleIndex(size);
+
+  const auto first = find_index(kMaxUsefulBufferDuration);
+  const auto last = find_index(2 * kMaxUsefulBufferDuration);
+  const std::vector<NodeIndex>& relays = stream.region->relays;
+  if (is_downgraded || !first || first == last || relays.empty()) return first;
+  // The relay is not chosen yet, but the peaks of popular titles are common to a region's relays.
+  const NodeIndex relay = relays[stream.id % relays.size()];
+  const auto price = LinkPrice::Create(state.ledger, {relay, ResourceKind::kEgress});
+  if (!price) return first;
+  return std::ranges::min(std::views::iota(*first, *last + 1), {}, [&](size_t index) {
+    const StoredSchedule& schedule = rendition.schedules()[index];
+    return price->ComputeWeightedRate(schedule, position.clock) +
+           kPrefetchRatePerByte * static_cast<double>(schedule.buffer_size().count());
+  });
 }
 
 }  // namespace
@@ -67,7 +85,7 @@ std::variant<RenditionRange, Refusal> FindPlayableRenditions(RenditionLadder lad
           access_rate->count(), get_rate(ladder.back()).count(), FormatBytes(client_buffer_size))};
 }
 
-std::optional<Reservation> DraftJoinedSend(const PlannerState& state, const PlannedStream& stream,
+std::optional<Reservation> DraftJoinedSend(PlannerState& state, const PlannedStream& stream,
                                            const PlaybackPosition& position,
                                            const SendOptions& options) {
   const Rate floor = stream.GetCurveRate(stream.renditions.lowest);
@@ -83,8 +101,7 @@ std::optional<Reservation> DraftJoinedSend(const PlannerState& state, const Plan
        .is_clock_running = position.clock_origin.has_value(),
        .sent_offset = position.offset,
        .client_buffer_size = stream.client_buffer_size,
-       .schedule_index =
-           max_rate ? std::nullopt : ChooseScheduleIndex(state, stream, position.rendition()),
+       .schedule_index = max_rate ? std::nullopt : ChooseScheduleIndex(state, stream, position),
        .max_rate = max_rate,
        .target_guard_time = options.guard_time,
        .guard_time_before_switch = options.guard_time_before_switch});

@@ -33,7 +33,7 @@ constexpr SendOptions MakeFloorOptions(double max_floor_multiple = 1,
 
 // Joins the stored schedule of position.rendition(). Empty if the client's buffer or access rate
 // does not permit that.
-std::optional<Reservation> DraftJoinedSend(const PlannerState& state, const PlannedStream& stream,
+std::optional<Reservation> DraftJoinedSend(PlannerState& state, const PlannedStream& stream,
                                            const PlaybackPosition& position,
                                            const SendOptions& options = {});
 
