@@ -50,6 +50,19 @@ TEST(CacheTest, PreloadsAPinnedTitleAndEvictsOnlyUnusedCopies) {
   EXPECT_THAT(network.log, IsEmpty());
 }
 
+TEST(CacheTest, EvictsAPopularTitleTwoMinutesAfterItsLastRequestAndViewer) {
+  TestNetwork network({.origin_egress = 30_Mbps});
+  for (int i = 0; i < 200; ++i) network.PlayTitle(0, network.MakeRequest());
+  network.RunFor(1s);
+  ASSERT_FALSE(FindFills(network).empty());
+  for (const StreamId id :
+       network.FindStreams([](const StreamSummary& summary) { return !summary.is_cache_fill; })) {
+    network.ConfirmOutcome(network.planner.EndStream(id, pb::CAUSE_STOP, network.now));
+  }
+  network.RunFor(121s);
+  EXPECT_THAT(network.log, IsEmpty());
+}
+
 TEST(CacheTest, ReservesTheOriginForAStreamAheadOfTheFill) {
   TestNetwork network({});
   network.planner.SetTitlePinned(network.titles[0], true);

@@ -63,7 +63,11 @@ void CacheIndex::UpdateCopy(const PlannedStream& stream, NodeIndex relay, auto u
   Copies& copies = copies_by_title_[stream.title_version()];
   CachedCopy& copy = copies[relay];
   update(copy);
-  copy.last_use_time = std::max(copy.last_use_time, stream.reservation.planned_at);
+  const Reservation& reservation = stream.reservation;
+  // A fill's completion or change of origin is not a use.
+  const LedgerTime use_time =
+      reservation.is_cache_fill() ? reservation.clock_origin : reservation.planned_at;
+  copy.last_use_time = std::max(copy.last_use_time, use_time);
   if (copy.fills.empty() && copy.user_count == 0) copies.erase(relay);
   if (copies.empty()) copies_by_title_.erase(stream.title_version());
 }

@@ -94,6 +94,9 @@ void CachePolicy::MaintainFills(std::vector<StreamChange>& changes) {
     next_decay_time_ = now + kRequestCountHalfLife;
     DecayRequestCounts();
   }
+  std::erase_if(popular_titles_, [&](const auto& entry) {
+    return now - entry.second.last_request_time > kIdleCopyLifetime;
+  });
 
   RetireFills(changes);
   for (const auto& [version, title] : pinned_titles_) {

@@ -17,7 +17,8 @@ namespace json = boost::json;
 namespace protobuf = google::protobuf;
 
 constexpr int64_t kMaxEventCount = 1000;
-constexpr size_t kLogPageSize = 4 << 20;
+// A reply takes several times its size of heap, which the allocator keeps; see journal/soak.md.
+constexpr size_t kLogPageSize = 480 << 10;
 
 // The last event that the earlier pages had of each shard: "SHARD.SEQUENCE.INDEX", joined by dots.
 using EventCursor = std::map<uint32_t, EventPosition>;

@@ -14,6 +14,8 @@ namespace {
 constexpr Bytes kMaxSegmentSize = 32_MiB;
 constexpr Duration kMaxSegmentDuration = 1h;
 constexpr int kMinSegmentCount = 8;
+// An open segment's index is in memory. This keeps it under 2 MiB.
+constexpr uint64_t kMaxIndexEntryCount = 120'000;
 
 // Returns false once `visit` does.
 Result<bool> VisitSegment(const AuditSegment& segment, const BatchQuery& query,
@@ -116,7 +118,8 @@ Status AuditArchive::VisitBatches(const BatchQuery& query,
 }
 
 bool AuditArchive::IsFull(const AuditSegment::Summary& summary) const {
-  return summary.GetTotalSize() >= std::min(kMaxSegmentSize, config_.max_size / kMinSegmentCount) ||
+  return summary.entry_count >= kMaxIndexEntryCount ||
+         summary.GetTotalSize() >= std::min(kMaxSegmentSize, config_.max_size / kMinSegmentCount) ||
          summary.max_time - summary.min_time >=
              std::min(kMaxSegmentDuration, config_.retention / kMinSegmentCount);
 }
