@@ -13,6 +13,8 @@ namespace wavelength {
 namespace {
 
 constexpr Duration kMinRetryAfter = 1s;
+// The load of a node with fewer streams comes from other programs, so refusals would not lower it.
+constexpr int64_t kMinOverloadedStreamCount = 100;
 
 // Leaves `renditions` unset.
 PlannedStream MakeStream(PlannerState& state, StreamId id, std::shared_ptr<const PlacedTitle> title,
@@ -42,6 +44,8 @@ const char* DescribeShortage(RefusalReason reason) {
       return "buffer_bytes is too small for the frames at this position";
     case RefusalReason::kNoBackup:
       return "no backup path has room for the stream";
+    case RefusalReason::kNoCpuTime:
+      return "a node of the path exceeds max_worker_load";
     case RefusalReason::kQueueFull:
       return "the queue has reached max_queue_length";
     case RefusalReason::kNodeUnavailable:
@@ -83,6 +87,10 @@ struct Planner::Components {
     const bool is_final = !failure || failure->reason != RefusalReason::kUnmeasured;
     if (is_final) cache_policy.CountRequest(stream);
     if (!failure) return std::nullopt;
+    // Such a request is not queued, because a queue would start all of its streams at once.
+    if (failure->resource && state.now() < overload_end_times[failure->resource->node]) {
+      failure->reason = RefusalReason::kNoCpuTime;
+    }
     const bool can_wait = failure->reason == RefusalReason::kNoCapacity ||
                           (failure->reason == RefusalReason::kNoBackup && failure->resource);
     if (!can_wait) return MakeRefusal(*failure);
@@ -96,6 +104,7 @@ struct Planner::Components {
   AdmissionQueue queue{state};
   PathRepair path_repair{state};
   BatchReplanner replanner{state};
+  boost::unordered_flat_map<NodeIndex, LedgerTime> overload_end_times;
 };
 
 Planner::Planner(const AdmissionConfig& config, uint32_t shard, uint64_t seed)
@@ -306,6 +315,15 @@ Rate Planner::GetPeakLoad(ResourceId link, LedgerTime now) {
 
 void Planner::CloseLink(ResourceId link, LedgerTime now) {
   components_->AdvanceTo(now).ledger.CloseToAdmissions(link);
+}
+
+void Planner::RecordWorkerLoad(NodeIndex node, double load, LedgerTime now) {
+  if (load <= components_->state.config.max_worker_load) return;
+  Ledger& ledger = components_->AdvanceTo(now).ledger;
+  const ResourceId egress{node, ResourceKind::kEgress};
+  if (ledger.GetUsage(egress).stream_count < kMinOverloadedStreamCount) return;
+  ledger.CloseToAdmissions(egress);
+  components_->overload_end_times[node] = ledger.GetResource(egress).budget.closed_until;
 }
 
 ResourceUsage Planner::GetUsage(ResourceId resource, LedgerTime now) {

@@ -86,6 +86,10 @@ class Planner {
   // Keeps new admissions off the link for about a second.
   void CloseLink(ResourceId link, LedgerTime now);
 
+  // Takes a node's pb::NodeMessage::worker_load. Above max_worker_load, the node gets no new
+  // streams for about a second, and requests that need it are refused with kNoCpuTime.
+  void RecordWorkerLoad(NodeIndex node, double load, LedgerTime now);
+
  private:
   struct Components;
   std::unique_ptr<Components> components_;

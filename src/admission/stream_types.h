@@ -22,6 +22,7 @@ enum class RefusalReason {
   kAccessRateTooLow,
   kNoCapacity,
   kNoBackup,
+  kNoCpuTime,
   kQueueFull,
   kNodeUnavailable,
   kUnmeasured,  // Fits `limit` but not `measured`. GetDemand now includes it; the caller retries.

@@ -22,6 +22,8 @@ struct AdmissionConfig {
   int max_initial_rendition = 0;
   // The fraction of a relay's buffer that may cache popular and pinned titles.
   double max_cache_fraction = 0.5;
+  // A node gets no new streams while its pb::NodeMessage::worker_load exceeds this. 1 is no limit.
+  double max_worker_load = 0.7;
 
   Duration default_queue_wait = 30s;  // For a request without max_wait_s.
   Duration max_queue_wait = 300s;     // A greater max_wait_s is reduced to this.

@@ -34,6 +34,7 @@ constexpr auto kReasonEncodings = std::to_array<ReasonEncoding>({
     {ProblemReason::kQuotaExceeded, 429, "quota_exceeded"},
     {ProblemReason::kNoCapacity, 503, "no_capacity"},
     {ProblemReason::kNoBackup, 503, "no_backup"},
+    {ProblemReason::kNoCpuTime, 503, "no_cpu_time"},
     {ProblemReason::kQueueFull, 503, "queue_full"},
     {ProblemReason::kQueueTimeout, 503, "queue_timeout"},
     {ProblemReason::kQueued, 503, "queued"},

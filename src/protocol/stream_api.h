@@ -79,6 +79,7 @@ enum class ProblemReason {
   kQuotaExceeded,        // 429
   kNoCapacity,           // 503, as are the rest
   kNoBackup,
+  kNoCpuTime,
   kQueueFull,
   kQueueTimeout,
   kQueued,

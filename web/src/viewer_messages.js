@@ -9,6 +9,7 @@ const UNAVAILABLE = "The service is not available at the moment. Please try agai
 const MESSAGES_BY_REASON = {
   no_capacity: FULL,
   no_backup: FULL,
+  no_cpu_time: FULL,
   queue_full: FULL,
   queue_timeout: FULL,
   region_closed: "The service is closed in your area at the moment. Please try again later.",

@@ -35,6 +35,11 @@ void ControllerLink::SetCapacity(const pb::NodeCapacity& capacity) {
   session_.SetCapacity(capacity);
 }
 
+void ControllerLink::SetWorkerLoad(double load) {
+  const std::lock_guard lock(mutex_);
+  session_.SetWorkerLoad(load);
+}
+
 void ControllerLink::RecordPeerActivity(const std::string& peer, Instant time) {
   const std::lock_guard lock(mutex_);
   session_.RecordPeerActivity(peer, time);

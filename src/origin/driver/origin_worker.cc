@@ -11,7 +11,9 @@ OriginWorker::OriginWorker(DataNode& node, MediaLibrary& library, LinkPacer& pac
       counters_(counters),
       core_(pacer, *this),
       max_unsent_size_(std::clamp(pacer.GetRate() * 250us, 16_KiB, 256_KiB)),
-      thread_("origin-worker", *this) {}
+      thread_("origin-worker", *this) {
+  thread_.Post([this](Instant) { node_.load_meter().AddCallingThread(); });
+}
 
 void OriginWorker::PostConnection(ReadConnection connection) {
   thread_.Post([this, accepted = std::make_shared<ReadConnection>(std::move(connection))](Instant) {

@@ -5,6 +5,7 @@
 #include <boost/container/static_vector.hpp>
 #include <memory>
 
+#include "base/huge_page_mapping.h"
 #include "base/result.h"
 #include "relay/core/stream_buffer.h"
 
@@ -13,7 +14,7 @@ namespace wavelength {
 // Holds the blocks of the largest transfer, and its framing.
 using TransferIovecs = boost::container::static_vector<iovec, 32>;
 
-// The memory behind a BlockAllocator. A page becomes resident when it is first written.
+// The memory behind a BlockAllocator. A page becomes resident shortly before its first use.
 class PoolMemory {
  public:
   static Result<PoolMemory> Map(Bytes size);
@@ -22,7 +23,7 @@ class PoolMemory {
   void AppendIovecs(BufferRange range, TransferIovecs& iovecs) const;
 
  private:
-  std::shared_ptr<char> memory_;
+  std::shared_ptr<HugePageMapping> mapping_;
 };
 
 }  // namespace wavelength

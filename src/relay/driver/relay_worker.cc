@@ -17,7 +17,9 @@ RelayWorker::RelayWorker(const RelayCoreOptions& options, DataNode& node, RelayR
       memory_(memory),
       splicer_(std::move(splicer)),
       core_(options, resources, *this),
-      thread_("relay-worker", *this) {}
+      thread_("relay-worker", *this) {
+  thread_.Post([this](Instant) { node_.load_meter().AddCallingThread(); });
+}
 
 void RelayWorker::PostCommand(CommandHandle command) {
   thread_.Post([this, command = std::move(command)](Instant now) {

@@ -13,6 +13,8 @@ ProblemReason ToProblemReason(RefusalReason reason) {
       return ProblemReason::kAccessRateTooLow;
     case RefusalReason::kNoBackup:
       return ProblemReason::kNoBackup;
+    case RefusalReason::kNoCpuTime:
+      return ProblemReason::kNoCpuTime;
     case RefusalReason::kQueueFull:
       return ProblemReason::kQueueFull;
     case RefusalReason::kNodeUnavailable:

@@ -1,0 +1,55 @@
+#include <gtest/gtest.h>
+
+#include "tests/admission/test_network.h"
+
+namespace wavelength {
+namespace {
+
+class WorkerLoadTest : public testing::Test {
+ protected:
+  // Returns the reason of the first refusal.
+  std::optional<RefusalReason> PlayStreams(int stream_count) {
+    for (int index = 0; index < stream_count; ++index) {
+      const PlanOutcome outcome =
+          network_.PlayTitle(index % network_.titles.size(), network_.MakeRequest(), 300s);
+      if (const auto* refusal = std::get_if<Refusal>(&outcome)) return refusal->reason;
+    }
+    return std::nullopt;
+  }
+
+  void RecordLoad(NodeIndex node, double load) {
+    network_.planner.RecordWorkerLoad(node, load, network_.now);
+  }
+
+  TestNetwork network_{{.admission = {.max_cache_fraction = 0}, .origin_count = 1}};
+};
+
+TEST_F(WorkerLoadTest, NewStreamsAvoidAnOverloadedRelay) {
+  ASSERT_EQ(PlayStreams(400), std::nullopt);
+  const NodeIndex relay = network_.GetRelay(0);
+  const std::vector<StreamId> expected_streams = network_.FindStreamsOn(relay);
+  RecordLoad(relay, 0.95);
+  EXPECT_EQ(PlayStreams(30), std::nullopt);
+  EXPECT_EQ(network_.FindStreamsOn(relay), expected_streams);
+}
+
+TEST_F(WorkerLoadTest, RefusesPlaysButNotSeeksUntilTheLoadFalls) {
+  ASSERT_EQ(PlayStreams(100), std::nullopt);
+  RecordLoad(0, 0.95);
+  EXPECT_EQ(PlayStreams(1), RefusalReason::kNoCpuTime);
+  EXPECT_TRUE(
+      std::holds_alternative<StreamChange>(network_.planner.SeekStream(1, 60s, network_.now)));
+
+  network_.RunFor(2s);
+  RecordLoad(0, 0.3);
+  EXPECT_EQ(PlayStreams(1), std::nullopt);
+}
+
+TEST_F(WorkerLoadTest, IgnoresTheLoadOfANodeWithFewStreams) {
+  ASSERT_EQ(PlayStreams(99), std::nullopt);
+  RecordLoad(0, 1);
+  EXPECT_EQ(PlayStreams(1), std::nullopt);
+}
+
+}  // namespace
+}  // namespace wavelength
