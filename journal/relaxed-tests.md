@@ -71,8 +71,8 @@ every stream seemed 17 s late. It now uses the monotonic clock.
 ## Later changes
 
 A second reader went through the independent client's checks and the power-loss bound. The power-loss
-bound follows from ledger time standing still. Running the drop at `byte_scale` 1 avoids a known miss
-instead of fixing it.
+bound follows from ledger time standing still. Running the drop at `byte_scale` 1 avoided a known miss
+instead of fixing it. [The estimate has been fixed since](slow-links.md), and the test runs at 1/4 again.
 
 Two changes have had no second review. The rolling-restart test gives `check` the measured drift of the
 wall clock, which is 0 on a steady one. The quota test writes distinct keys and then deletes them,

@@ -11,9 +11,11 @@ namespace {
 constexpr double kHeadroomFraction = 0.2;
 constexpr Rate kMinHeadroom = 500_Mbps;
 constexpr Rate kMaxHeadroom = 2_Gbps;
+// A burst is admitted up to the headroom without a new probe, so that must fit after a drop.
+constexpr double kMaxHeadroomFraction = 0.25;
 constexpr double kMinMarginFraction = 2.0 / 3;  // Of the headroom. Less starts a higher probe.
 
-// From the end of one probe to the start of the next. A link is loaded above half of its limit.
+// From the end of one probe to the start of the next.
 constexpr Duration kLoadedProbeInterval = 250ms;
 constexpr Duration kUnloadedProbeInterval = 450ms;
 constexpr Duration kUnconnectedPollInterval = 50ms;
@@ -35,13 +37,19 @@ constexpr Duration kMinHoldDown = 4s;
 // Finds the increases that recovery probes cannot resolve. Also bounds the hold-down.
 constexpr Duration kRemeasurementInterval = 20s;
 
+Rate ComputeHeadroom(Rate goodput, double byte_scale) {
+  return std::min(std::clamp(goodput.ScaleBy(kHeadroomFraction), kMinHeadroom.ScaleBy(byte_scale),
+                             kMaxHeadroom.ScaleBy(byte_scale)),
+                  goodput.ScaleBy(kMaxHeadroomFraction));
+}
+
 }  // namespace
 
 LinkEstimator::LinkEstimator(Rate configured_wire_rate, double byte_scale)
     : configured_(ConvertWireRateToGoodput(configured_wire_rate)),
-      headroom_(std::clamp(configured_.ScaleBy(kHeadroomFraction), kMinHeadroom.ScaleBy(byte_scale),
-                           kMaxHeadroom.ScaleBy(byte_scale))),
+      headroom_(ComputeHeadroom(configured_, byte_scale)),
       limit_(configured_),
+      pacing_(configured_),
       hold_down_(kMinHoldDown) {}
 
 void LinkEstimator::SetDemand(Rate demand) { demand_ = demand.ScaleBy(1 / kUsableGoodputFraction); }
@@ -58,6 +66,7 @@ Instant LinkEstimator::GetNextSampleTime() const {
 
 PaddingOrder LinkEstimator::HandleSample(const LinkSample& sample) {
   if (sample.time - measurement_time_ > kMeasurementLifetime) measured_ = Rate();
+  pacing_.AddSample(sample);
   if (probe_) {
     if (const std::optional<ProbeResult> result = probe_->AddSample(sample)) {
       FinishProbe(*result, sample.time);
@@ -71,6 +80,7 @@ PaddingOrder LinkEstimator::HandleSample(const LinkSample& sample) {
     StartProbe(sample);
   }
   next_probe_time_ = sample.time + LinkProbe::kSampleInterval;
+  ApplyProvisionalRate();
   return probe_->ComputeOrder(sample.padding);
 }
 
@@ -95,7 +105,8 @@ void LinkEstimator::StartProbe(const LinkSample& sample) {
   const Rate target = now >= next_raise_time_
                           ? ComputeTarget()
                           : std::min(ComputeTarget(), std::max(measured_, demand_));
-  ProbeGoal goal{target, target, media_rate_};
+  ProbeGoal goal{
+      .offered = target, .required = target, .media = media_rate_, .is_loaded = IsLoaded()};
   if (limit_ < configured_) {
     if (now >= next_remeasurement_time_ ||
         (recovery_start_ && now - *recovery_start_ >= hold_down_)) {
@@ -116,18 +127,26 @@ void LinkEstimator::StartProbe(const LinkSample& sample) {
   probe_start_ = sample;
 }
 
+// Stops admissions and slows media. Both end with the probe if the rate proves wrong.
+void LinkEstimator::ApplyProvisionalRate() {
+  const std::optional<Rate> rate =
+      unconfirmed_limit_ ? unconfirmed_limit_ : probe_->EstimateProvisionalRate();
+  pacing_.SetProvisionalRate(rate);
+  if (rate && *rate < measured_.ScaleBy(1 - kMinImmediateDrop)) measured_ = *rate;
+}
+
 void LinkEstimator::FinishProbe(const ProbeResult& result, Instant now) {
   const ProbeGoal goal = probe_->goal();
   probe_.reset();
+  pacing_.SetProvisionalRate(std::nullopt);
   measurement_time_ = now;
-  next_probe_time_ = now + (demand_ > limit_ / 2 ? kLoadedProbeInterval : kUnloadedProbeInterval);
+  next_probe_time_ = now + (IsLoaded() ? kLoadedProbeInterval : kUnloadedProbeInterval);
   const std::optional<Rate> previous_rate = std::exchange(unconfirmed_limit_, std::nullopt);
   if (goal.is_remeasurement) return HandleRemeasurement(result.rate, now);
   switch (result.kind) {
     case ProbeResult::Kind::kPassed:
       return HandlePass(goal, result, now);
     case ProbeResult::Kind::kSaturated:
-    case ProbeResult::Kind::kSaturatedUnsteady:
       return HandleSaturation(result, previous_rate, now);
     case ProbeResult::Kind::kLimitedByEndpoints:
       return HandleLowerBound(result.rate, now);
@@ -143,14 +162,14 @@ void LinkEstimator::HandlePass(const ProbeGoal& goal, const ProbeResult& result,
       PostponeRecovery(now);
     }
   }
+  pacing_.HandlePass(media_rate_);
   if (goal.required >= ComputeTarget()) raise_delay_ = {};
   measured_ = std::min(goal.required, ComputeTarget());
 }
 
 void LinkEstimator::HandleSaturation(const ProbeResult& result, std::optional<Rate> previous_rate,
                                      Instant now) {
-  const bool is_certain = result.kind == ProbeResult::Kind::kSaturated &&
-                          result.rate < limit_.ScaleBy(1 - kMinImmediateDrop);
+  const bool is_certain = result.max_rate < limit_.ScaleBy(1 - kMinImmediateDrop);
   const Rate rate =
       is_certain ? result.rate : std::max(result.rate, previous_rate.value_or(Rate()));
   if (rate < limit_.ScaleBy(1 - kMinLimitDecrease)) {
@@ -199,6 +218,7 @@ void LinkEstimator::SetLimit(Rate limit, Instant now) {
   // The floor keeps the padding of recovery probes above zero.
   limit_ = std::max(limit, configured_ / 100);
   measured_ = std::min(measured_, limit_);
+  pacing_.SetLimit(limit_);
   recovery_start_.reset();
   next_recovery_probe_time_ = now + kRecoveryProbeInterval;
   next_remeasurement_time_ = now + kRemeasurementInterval;

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "capacity/link_probe.h"
+#include "capacity/pacing_policy.h"
 #include "protocol/node.pb.h"
 
 namespace wavelength {
@@ -24,13 +25,17 @@ class LinkEstimator {
   PaddingOrder HandleSample(const LinkSample& sample);
 
   pb::LinkCapacity GetCapacity() const;
+  // The goodput at which media may be sent now. It can change with each sample.
+  Rate GetPacingRate() const { return pacing_.GetRate(); }
   // The goodput that media has recently left unused.
-  Rate GetIdleRate() const { return std::max(limit_ - media_rate_, Rate()); }
+  Rate GetIdleRate() const { return std::max(GetPacingRate() - media_rate_, Rate()); }
 
  private:
+  bool IsLoaded() const { return demand_ > limit_ / 2; }
   // The rate that probes should confirm: the demand plus headroom, changed only in large steps.
   Rate ComputeTarget() const;
   void StartProbe(const LinkSample& sample);
+  void ApplyProvisionalRate();
   void FinishProbe(const ProbeResult& result, Instant now);
   void HandlePass(const ProbeGoal& goal, const ProbeResult& result, Instant now);
   void HandleSaturation(const ProbeResult& result, std::optional<Rate> previous_rate, Instant now);
@@ -46,6 +51,7 @@ class LinkEstimator {
   Rate measured_;
   Rate limit_;
   Rate media_rate_;
+  PacingPolicy pacing_;
 
   std::optional<LinkProbe> probe_;
   std::optional<LinkSample> probe_start_;  // Of the current or last probe.

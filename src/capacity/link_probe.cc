@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <boost/math/statistics/linear_regression.hpp>
+#include <cmath>
+#include <span>
 
 #include "capacity/link_rates.h"
 
@@ -10,59 +12,106 @@ namespace {
 
 // Long against a shaper's burst, which inflates the rate at the start of a probe.
 constexpr Duration kMinPassWindow = 40ms;
+// Counters advance by up to 64 KiB at once, the size of a segmentation-offload packet.
+constexpr Bytes kMinLoadedPassSize = 256_KiB;
+constexpr Duration kMaxPassWindow = 100ms;
 // Acknowledgements arrive in jumps after a loss, so a saturated link needs a longer window.
-constexpr Duration kMeasurementWindow = 240ms;
-constexpr Duration kMinMeasurementTime = 300ms;
+constexpr Duration kMinMeasurementWindow = 240ms;
+constexpr Duration kRampTime = 60ms;  // Until all connections carry padding.
 constexpr Duration kMaxMeasurementTime = 500ms;
+constexpr Duration kMinProvisionalWindow = 60ms;
 
 // The padding that is ordered ahead: little while the probe is likely to pass, and then enough to
 // keep the link busy although samples are late and connections share it unevenly.
 constexpr Duration kShortLookahead = 25ms;
 constexpr Duration kLongLookahead = 50ms;
 
+// The padding that keeps a saturated link busy, as a multiple of the link's rate: with no media,
+// and with media that fills the link. More would delay media, and overflow the link's queue.
+constexpr double kMaxPaddingRatio = 1.25;
+constexpr double kMinPaddingRatio = 0.5;
+
 constexpr double kMinSaturatedTimeFraction = 0.8;
-constexpr double kMinSteadyRateRatio = 0.85;  // Between the halves of the window.
-// A window that began before the drop would overestimate the link by more than its slack.
-constexpr double kMinFallingRateRatio = 0.94;
+// Of the offered rate. A pacer charges a transfer at its current rate, so 0 would block it for
+// long.
+constexpr double kMinProvisionalFraction = 0.1;
+// The slack covers this standard error. A larger one prolongs the probe, and then lowers its
+// result.
+constexpr double kMaxRelativeError = 0.008;
+// If the rate changes within a window, the fit can be this many standard errors from either rate.
+constexpr double kMaxErrorMultiple = 8;
+
+Duration ComputePassWindow(const ProbeGoal& goal) {
+  if (!goal.is_loaded) return kMinPassWindow;
+  const Duration time = kMinLoadedPassSize / std::max(goal.required, 1_kbps);
+  return std::clamp(time - time % LinkProbe::kSampleInterval, kMinPassWindow, kMaxPassWindow);
+}
 
 }  // namespace
 
-LinkProbe::LinkProbe(const ProbeGoal& goal, const LinkSample& first_sample) : goal_(goal) {
+LinkProbe::LinkProbe(const ProbeGoal& goal, const LinkSample& first_sample)
+    : goal_(goal), pass_window_(ComputePassWindow(goal)) {
   AppendPoint(first_sample);
 }
 
 std::optional<ProbeResult> LinkProbe::AddSample(const LinkSample& sample) {
   AppendPoint(sample);
+  if (const auto result = CheckPass(sample.padding)) return result;
   const Duration elapsed = GetElapsedTime();
-  const size_t first_index = FindPoint(std::max(kMinPassWindow, elapsed / 2));
-  const Point& first = points_[first_index];
-  const Rate rate = (points_.back().delivered - first.delivered) /
-                    std::max(sample.time - first.time, kMinPassWindow);
-  if (!goal_.is_remeasurement && rate >= goal_.required.ScaleBy(kUsableGoodputFraction)) {
-    return ProbeResult{ProbeResult::Kind::kPassed, rate, sample.padding.outstanding};
+  if (elapsed < kRampTime + kMinMeasurementWindow) return std::nullopt;
+  const std::optional<RateFit> fit = FitBestWindow();
+  const bool is_final = fit ? fit->relative_error <= kMaxRelativeError : goal_.is_remeasurement;
+  if (!is_final && elapsed < kMaxMeasurementTime) return std::nullopt;
+  if (!fit) {
+    return ProbeResult{ProbeResult::Kind::kLimitedByEndpoints,
+                       FitRate(FindPoint(kMinMeasurementWindow)).rate};
   }
-  if (elapsed < kMinMeasurementTime) return std::nullopt;
-  const ProbeResult result = MeasureWindow();
-  if (goal_.is_remeasurement || result.kind == ProbeResult::Kind::kSaturated ||
-      elapsed >= kMaxMeasurementTime)
-    return result;
-  return std::nullopt;
+  const double excess_error = std::max(fit->relative_error - kMaxRelativeError, 0.0);
+  const Rate recent_rate = FitRate(FindPoint(kMinMeasurementWindow / 2)).rate;
+  return ProbeResult{
+      .kind = ProbeResult::Kind::kSaturated,
+      .rate = fit->rate.ScaleBy(1 / (1 + excess_error)),
+      .max_rate =
+          std::max(fit->rate, recent_rate).ScaleBy(1 + kMaxErrorMultiple * fit->relative_error)};
+}
+
+std::optional<ProbeResult> LinkProbe::CheckPass(const PaddingStatus& padding) const {
+  if (goal_.is_remeasurement) return std::nullopt;
+  const Point& first = points_[FindPoint(std::max(pass_window_, GetElapsedTime() / 2))];
+  const Point& last = points_.back();
+  const Rate rate =
+      (last.delivered - first.delivered) / std::max(last.time - first.time, pass_window_);
+  if (rate < goal_.required.ScaleBy(kUsableGoodputFraction)) return std::nullopt;
+  return ProbeResult{ProbeResult::Kind::kPassed, rate, padding.outstanding};
 }
 
 PaddingOrder LinkProbe::ComputeOrder(const PaddingStatus& padding) const {
   const Duration elapsed = GetElapsedTime();
-  const bool is_overdue = elapsed >= kMinPassWindow + padding.round_trip;
+  const bool is_overdue = elapsed >= pass_window_ + padding.round_trip;
   const Duration lookahead =
-      padding.round_trip + (is_overdue && !goal_.is_remeasurement
-                                ? kLongLookahead
-                                : std::max(kMinPassWindow - elapsed, kShortLookahead));
+      padding.round_trip +
+      (is_overdue ? kLongLookahead : std::max(kMinPassWindow - elapsed, kShortLookahead));
   const Bytes delivered = points_.back().delivered - points_.front().delivered;
   const Bytes deficit = goal_.offered * (elapsed + lookahead) - goal_.media * lookahead - delivered;
   // Padding that is outstanding at the end delays media, so it is bounded by the actual rate.
-  const Rate max_rate = is_overdue
-                            ? std::clamp(delivered / elapsed * 2, goal_.offered / 16, goal_.offered)
-                            : goal_.offered;
+  Rate max_rate = goal_.offered;
+  if (is_overdue) {
+    const Rate rate = delivered / elapsed;
+    const Rate media_rate = points_.back().is_saturated ? goal_.media : Rate();
+    max_rate = std::max({rate.ScaleBy(kMaxPaddingRatio) - media_rate,
+                         rate.ScaleBy(kMinPaddingRatio), goal_.offered / 32});
+  }
   return {std::max(std::min(deficit, max_rate * lookahead) - padding.outstanding, 0_B), is_overdue};
+}
+
+std::optional<Rate> LinkProbe::EstimateProvisionalRate() const {
+  // While the padding is stalled, the backlog of media is the only evidence, and must remain.
+  if (GetElapsedTime() < kMinPassWindow + kMinProvisionalWindow ||
+      points_.back().is_padding_stalled ||
+      !IsSaturated(FindPoint(std::max(kMinProvisionalWindow, GetElapsedTime() / 2)))) {
+    return std::nullopt;
+  }
+  return std::max(FitRate(0).rate, goal_.offered.ScaleBy(kMinProvisionalFraction));
 }
 
 void LinkProbe::AppendPoint(const LinkSample& sample) {
@@ -70,7 +119,14 @@ void LinkProbe::AppendPoint(const LinkSample& sample) {
   const bool is_saturated =
       sample.padding.state == PaddingState::kBacklogged ||
       (sample.padding.state != PaddingState::kDraining && sample.is_media_backlogged);
-  points_.push_back({sample.time, sample.media_delivered + sample.padding_delivered, is_saturated});
+  // Padding that arrives late, and is still backlogged then, was stalled only by the link's queue.
+  if (sample.padding.state == PaddingState::kBacklogged) {
+    for (auto point = points_.rbegin(); point != points_.rend() && point->is_padding_stalled;
+         ++point)
+      point->is_saturated = true;
+  }
+  points_.push_back({sample.time, sample.media_delivered + sample.padding_delivered, is_saturated,
+                     sample.padding.state == PaddingState::kStalled});
 }
 
 size_t LinkProbe::FindPoint(Duration age) const {
@@ -80,40 +136,53 @@ size_t LinkProbe::FindPoint(Duration age) const {
 }
 
 // The least-squares slope, which one jump in the counters disturbs less than a difference.
-Rate LinkProbe::ComputeRate(size_t first_index, size_t last_index) const {
+LinkProbe::RateFit LinkProbe::FitRate(size_t first_index) const {
   const Point& first = points_[first_index];
-  if (points_[last_index].time == first.time) return {};
+  if (points_.back().time == first.time) return {};
   std::vector<double> seconds;
   std::vector<double> bits;
-  for (size_t index = first_index; index <= last_index; ++index) {
-    seconds.push_back(ToSeconds(points_[index].time - first.time));
-    bits.push_back(8 * static_cast<double>((points_[index].delivered - first.delivered).count()));
+  for (const Point& point : std::span(points_).subspan(first_index)) {
+    seconds.push_back(ToSeconds(point.time - first.time));
+    bits.push_back(8 * static_cast<double>((point.delivered - first.delivered).count()));
   }
-  const double slope = boost::math::statistics::simple_ordinary_least_squares(seconds, bits).second;
-  return Rate(std::llround(std::max(slope, 0.0)));
+  const auto [intercept, slope, r_squared] =
+      boost::math::statistics::simple_ordinary_least_squares_with_R_squared(seconds, bits);
+  if (slope <= 0 || r_squared <= 0) return {};
+  const double degrees_of_freedom = std::max(static_cast<double>(seconds.size()) - 2, 1.0);
+  return {Rate(std::llround(slope)),
+          std::sqrt(std::max(1 / r_squared - 1, 0.0) / degrees_of_freedom)};
 }
 
-ProbeResult LinkProbe::MeasureWindow() const {
-  const size_t first_index = FindPoint(kMeasurementWindow);
-  const size_t middle_index = FindPoint(kMeasurementWindow / 2);
-  const size_t last_index = points_.size() - 1;
-  const Rate rate = ComputeRate(first_index, last_index);
-
+bool LinkProbe::IsSaturated(size_t first_index) const {
   Duration saturated_time{};
-  for (size_t index = first_index + 1; index <= last_index; ++index) {
+  Duration unsaturated_time{};
+  for (size_t index = first_index + 1; index < points_.size(); ++index) {
+    const Point& point = points_[index];
     // A long gap between samples means that this machine was overloaded or paused.
-    const Duration interval = points_[index].time - points_[index - 1].time;
-    if (points_[index].is_saturated && interval <= kLongLookahead) saturated_time += interval;
+    const Duration interval = point.time - points_[index - 1].time;
+    if (interval > kLongLookahead || !(point.is_saturated || point.is_padding_stalled)) {
+      unsaturated_time += interval;
+    } else if (point.is_saturated) {
+      saturated_time += interval;
+    }
   }
-  if (saturated_time <
-      (points_.back().time - points_[first_index].time) * kMinSaturatedTimeFraction) {
-    return {ProbeResult::Kind::kLimitedByEndpoints, rate};
+  // Stalled padding is no evidence either way, provided that the rest fills a minimal window.
+  const Duration min_time =
+      std::min(points_.back().time - points_[first_index].time, kMinMeasurementWindow);
+  return saturated_time >=
+         std::max(saturated_time + unsaturated_time, min_time) * kMinSaturatedTimeFraction;
+}
+
+// A longer window averages out the jumps of the counters, and a shorter one excludes a change.
+std::optional<LinkProbe::RateFit> LinkProbe::FitBestWindow() const {
+  const size_t last_index = FindPoint(kMinMeasurementWindow);
+  std::optional<RateFit> best;
+  for (size_t index = FindPoint(GetElapsedTime() - kRampTime); index <= last_index; ++index) {
+    if (!IsSaturated(index)) continue;
+    const RateFit fit = FitRate(index);
+    if (!best || fit.relative_error < best->relative_error) best = fit;
   }
-  const Rate earlier = ComputeRate(first_index, middle_index);
-  const Rate later = ComputeRate(middle_index, last_index);
-  const bool is_steady = earlier >= later.ScaleBy(kMinSteadyRateRatio) &&
-                         later >= earlier.ScaleBy(kMinFallingRateRatio);
-  return {is_steady ? ProbeResult::Kind::kSaturated : ProbeResult::Kind::kSaturatedUnsteady, rate};
+  return best;
 }
 
 }  // namespace wavelength

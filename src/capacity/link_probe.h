@@ -11,21 +11,23 @@ struct ProbeGoal {
   Rate offered;   // Padding fills the link up to this rate.
   Rate required;  // The probe passes as soon as the link has carried this rate.
   Rate media;     // The part of `offered` that media is expected to supply.
-  // The probe may raise the limit. It then never passes early, and keeps the queue short.
+  // The probe may raise the limit. It then never passes early.
   bool is_remeasurement = false;
+  // A false pass would hide an overcommitment, so a slow link must carry several packets to pass.
+  bool is_loaded = false;
 };
 
 struct ProbeResult {
   enum class Kind {
     kPassed,
-    kSaturated,           // The link was the bottleneck, at a steady rate.
-    kSaturatedUnsteady,   // The same, but the rate varied.
+    kSaturated,           // The link was the bottleneck.
     kLimitedByEndpoints,  // Peers or a CPU were the bottleneck, so `rate` is only a lower bound.
   };
 
   Kind kind = Kind::kPassed;
   Rate rate;
   Bytes undelivered_padding;  // Only if kPassed.
+  Rate max_rate;  // Only if kSaturated: an upper bound, even if the rate was noisy or changing.
 };
 
 // One test of a link. It ends after 40 ms if the link carries the required rate, and otherwise
@@ -42,6 +44,9 @@ class LinkProbe {
   // The padding to order after the newest sample.
   PaddingOrder ComputeOrder(const PaddingStatus& padding) const;
 
+  // A coarse estimate that is available before the result, while padding finds the link saturated.
+  std::optional<Rate> EstimateProvisionalRate() const;
+
   const ProbeGoal& goal() const { return goal_; }
 
  private:
@@ -49,16 +54,27 @@ class LinkProbe {
     Instant time;
     Bytes delivered;
     bool is_saturated = false;
+    bool is_padding_stalled = false;
+  };
+
+  struct RateFit {
+    Rate rate;
+    double relative_error = 0;  // The standard error, as a fraction of `rate`.
   };
 
   void AppendPoint(const LinkSample& sample);
   Duration GetElapsedTime() const { return points_.back().time - points_.front().time; }
   // The index of the newest point that is at least `age` older than the last one, or 0.
   size_t FindPoint(Duration age) const;
-  Rate ComputeRate(size_t first_index, size_t last_index) const;
-  ProbeResult MeasureWindow() const;
+  std::optional<ProbeResult> CheckPass(const PaddingStatus& padding) const;
+  // These take the window from `first_index` to the last point.
+  RateFit FitRate(size_t first_index) const;
+  bool IsSaturated(size_t first_index) const;
+  // Of the saturated windows, the one with the least error.
+  std::optional<RateFit> FitBestWindow() const;
 
   ProbeGoal goal_;
+  Duration pass_window_;
   std::vector<Point> points_;
 };
 

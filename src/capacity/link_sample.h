@@ -30,7 +30,8 @@ struct LinkSample {
 
 struct PaddingOrder {
   Bytes size;  // To transfer now, in addition to what is outstanding.
-  // Otherwise a few peers suffice, which costs less.
+  // Each connection then carries some padding, even if `size` is 0, so that a single slow peer is
+  // told apart from a slow link. Otherwise a few peers suffice, which costs less.
   bool uses_all_peers = false;
 };
 

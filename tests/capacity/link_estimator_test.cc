@@ -13,15 +13,16 @@ const Rate kFullRate = ConvertWireRateToGoodput(10_Gbps);
 // An estimator on a fluid link that media and padding share in proportion to their backlogs.
 class ModelLink {
  public:
-  ModelLink(double demand_fraction, double media_fraction) {
+  ModelLink(double demand_fraction, double media_fraction, Rate wire_rate = 10_Gbps)
+      : full_rate_(ConvertWireRateToGoodput(wire_rate)), estimator_(wire_rate, 1) {
     SetLoad(demand_fraction, media_fraction);
     RunFor(2s);
   }
 
-  // The fractions are of the usable part of kFullRate.
+  // The fractions are of the usable part of the configured rate.
   void SetLoad(double demand_fraction, double media_fraction) {
-    estimator_.SetDemand(kFullRate.ScaleBy(demand_fraction * kUsableGoodputFraction));
-    media_rate_ = kFullRate.ScaleBy(media_fraction * kUsableGoodputFraction);
+    estimator_.SetDemand(full_rate_.ScaleBy(demand_fraction * kUsableGoodputFraction));
+    media_rate_ = full_rate_.ScaleBy(media_fraction * kUsableGoodputFraction);
   }
 
   void RunFor(Duration duration, bool takes_samples = true) {
@@ -30,6 +31,9 @@ class ModelLink {
         const double former_limit = GetLimit();
         LinkSample observed = sample_;
         observed.media_delivered -= max_counter_lag.ScaleBy(random_.DrawUniform());
+        const Bytes total = sample_.media_delivered + sample_.padding_delivered;
+        observed.media_delivered -= Bytes(total.count() % packet_size.count());
+        if (is_padding_stalled) observed.padding.state = PaddingState::kStalled;
         sample_.padding.outstanding += estimator_.HandleSample(observed).size;
         limit_change_count += GetLimit() != former_limit;
       }
@@ -39,24 +43,28 @@ class ModelLink {
 
   double GetLimit() const { return ToFraction(estimator_.GetCapacity().limit_bps()); }
   double GetMeasured() const { return ToFraction(estimator_.GetCapacity().measured_bps()); }
+  double GetPacingRate() const { return estimator_.GetPacingRate() / full_rate_; }
+  Bytes media_delivered() const { return sample_.media_delivered; }
   Bytes padding_delivered() const { return sample_.padding_delivered; }
 
   double capacity = 1;
-  double peer_capacity = 100;  // The peers report that they limit the padding to this.
+  double peer_capacity = 100;       // The peers report that they limit the padding to this.
+  bool is_padding_stalled = false;  // As the estimator observes it.
   Bytes max_counter_lag;
+  Bytes packet_size = 1_B;  // The counters advance in steps of this size.
   int limit_change_count = 0;
   Bytes media_backlog;
 
  private:
-  static double ToFraction(int64_t bps) {
-    return Rate(bps) / kFullRate.ScaleBy(kUsableGoodputFraction);
+  double ToFraction(int64_t bps) const {
+    return Rate(bps) / full_rate_.ScaleBy(kUsableGoodputFraction);
   }
 
   void TransferFor(Duration step) {
     PaddingStatus& padding = sample_.padding;
-    media_backlog += media_rate_ * step;
-    const Bytes budget = kFullRate.ScaleBy(capacity) * step;
-    const Bytes peer_budget = kFullRate.ScaleBy(peer_capacity) * step;
+    media_backlog += std::min(media_rate_, estimator_.GetPacingRate()) * step;
+    const Bytes budget = full_rate_.ScaleBy(capacity) * step;
+    const Bytes peer_budget = full_rate_.ScaleBy(peer_capacity) * step;
     const double share = budget / std::max(media_backlog + padding.outstanding, budget);
     const Bytes padding_size = std::min(padding.outstanding.ScaleBy(share), peer_budget);
     const Bytes media_size = std::min(media_backlog, budget - padding_size);
@@ -70,7 +78,8 @@ class ModelLink {
     if (peer_capacity == 0) padding = {PaddingState::kStalled};
   }
 
-  LinkEstimator estimator_{10_Gbps, 1};
+  const Rate full_rate_;
+  LinkEstimator estimator_;
   LinkSample sample_{.time = Instant(1h)};
   Rate media_rate_;
   Random random_{1};
@@ -113,6 +122,68 @@ TEST(LinkEstimatorTest, ABurstDiscoversADropOfAnIdleLink) {
     ASSERT_LE(link.GetMeasured(), 0.601);
   }
   EXPECT_NEAR(link.GetMeasured(), 0.6, 0.01);
+}
+
+TEST(LinkEstimatorTest, AnIdleLinkOffersNoMoreThanADropLeaves) {
+  for (const Rate wire_rate : {20_Mbps, 600_Mbps, 10_Gbps}) {
+    EXPECT_LE(ModelLink(0, 0, wire_rate).GetMeasured(), 0.251);
+  }
+}
+
+TEST(LinkEstimatorTest, LargePacketsOnASlowLinkDoNotRaiseTheLimitAboveTheCapacity) {
+  for (Duration phase{}; phase < 400ms; phase += 3ms) {
+    ModelLink link(1, 0.9, 25_Mbps);
+    link.packet_size = 64_KiB;
+    link.RunFor(phase);
+    link.capacity = 0.6;
+    link.RunFor(1s);
+    ASSERT_LE(link.GetLimit() * kUsableGoodputFraction, 0.6) << phase.count();
+    ASSERT_GE(link.GetLimit(), 0.6 * 0.95) << phase.count();
+  }
+}
+
+TEST(LinkEstimatorTest, PaddingThatStallsInALongQueueDoesNotDelayTheDetection) {
+  for (Duration phase{}; phase < 300ms; phase += 10ms) {
+    ModelLink link(1, 0);
+    link.RunFor(phase);
+    link.capacity = 0.2;
+    for (int index = 0; index < 5; ++index) {
+      link.RunFor(120ms);
+      link.is_padding_stalled = true;
+      link.RunFor(80ms);
+      link.is_padding_stalled = false;
+    }
+    ASSERT_NEAR(link.GetLimit(), 0.2, 0.01) << phase.count();
+  }
+}
+
+TEST(LinkEstimatorTest, SlowsMediaAndAdmissionsBeforeADropIsCertain) {
+  ModelLink link(1, 1);
+  link.capacity = 0.6;
+  while (link.GetPacingRate() == 1) link.RunFor(1ms);
+  const Bytes media_size = link.media_delivered();
+  link.RunFor(150ms);
+  EXPECT_EQ(link.limit_change_count, 0);
+  EXPECT_NEAR(link.GetPacingRate(), 0.6, 0.01);
+  EXPECT_NEAR(link.GetMeasured(), 0.6, 0.01);
+  EXPECT_GT((link.media_delivered() - media_size) / 150ms / kFullRate, 0.6 * 0.8);
+
+  link.capacity = 1;
+  link.RunFor(1s);
+  EXPECT_EQ(link.limit_change_count, 0);
+  EXPECT_EQ(link.GetPacingRate(), 1);
+  EXPECT_EQ(link.GetMeasured(), 1);
+}
+
+TEST(LinkEstimatorTest, DrainsTheBacklogOfADropAlthoughMediaExceedsTheLimit) {
+  for (Duration phase{}; phase < 300ms; phase += 10ms) {
+    ModelLink link(1, 1);
+    link.RunFor(phase);
+    link.capacity = 0.6;
+    link.RunFor(2s);
+    ASSERT_LT(link.media_backlog / kFullRate, 20ms) << phase.count();
+    ASSERT_NEAR(link.GetPacingRate(), 0.6, 0.01);
+  }
 }
 
 TEST(LinkEstimatorTest, SlowOrDeadPeersLowerOnlyTheMeasuredCapacity) {

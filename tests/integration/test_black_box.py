@@ -11,7 +11,7 @@ from black_box_checks import Record, list_changes, list_failover_times, list_vio
 from black_box_client import Viewer, call_controllers
 from harness import run_wavelength
 
-BYTE_SCALE = 1.0  # Keeps every link above the 50 Mb/s that P3 assumes.
+BYTE_SCALE = 0.25
 TITLE_COUNT = 60
 ORIGIN_MBPS = 150
 RELAY_MBPS = 100

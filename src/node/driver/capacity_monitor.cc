@@ -47,6 +47,7 @@ struct MeasuredLink {
                const CapacityMonitorOptions& options, double byte_scale)
       : is_egress(direction == LinkDirection::kEgress),
         meters(link_meters),
+        pacer(is_egress ? *options.egress_pacer : *options.ingress_pacer),
         estimator(is_egress ? options.egress : options.ingress, byte_scale),
         pool(executor, is_egress ? ProbeMode::kPush : ProbeMode::kPull, options.credentials,
              meters.padding, std::hash<std::string>()(options.node_name)) {}
@@ -74,6 +75,7 @@ struct MeasuredLink {
 
   const bool is_egress;
   LinkMeters& meters;
+  LinkPacer& pacer;
   LinkEstimator estimator;
   ProbePool pool;
   std::atomic<Rate> demand;
@@ -134,11 +136,14 @@ class ProbingMonitor final : public PassiveMonitor {
       }
       const LinkSample sample = link.TakeSample();
       spdlog::trace(
-          "{} sample: time_us {} media {} padding {} state {} outstanding {} backlog {:d}",
+          "{} sample: time_us {} media {} padding {} state {} outstanding {} backlog {:d} "
+          "pacing_bps {}",
           link.name(), sample.time.time_since_epoch().count(), sample.media_delivered.count(),
           sample.padding_delivered.count(), fmt::underlying(sample.padding.state),
-          sample.padding.outstanding.count(), sample.is_media_backlogged);
+          sample.padding.outstanding.count(), sample.is_media_backlogged,
+          link.pacer.GetRate().count());
       link.pool.OrderPadding(link.estimator.HandleSample(sample), sample.time);
+      link.pacer.SetRate(link.estimator.GetPacingRate());
       ReportCapacity(link);
     }
   }

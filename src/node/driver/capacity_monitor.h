@@ -5,6 +5,7 @@
 
 #include "base/cluster_config.h"
 #include "net/authentication.h"
+#include "node/core/link_pacer.h"
 #include "node/driver/traffic_meter.h"
 #include "protocol/node.pb.h"
 
@@ -16,6 +17,9 @@ struct CapacityMonitorOptions {
   NodeCredentials credentials;
   Rate egress;   // Configured wire rates.
   Rate ingress;  // 0 for an origin.
+  // The monitor sets their rates. They must outlive it.
+  LinkPacer* egress_pacer = nullptr;
+  LinkPacer* ingress_pacer = nullptr;  // Null for an origin.
 };
 
 // Measures a node's links on a thread of its own, and serves the probes of other nodes.

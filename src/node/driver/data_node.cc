@@ -8,11 +8,8 @@
 namespace wavelength {
 namespace {
 
-void ApplyLinkCapacity(const pb::LinkCapacity& capacity, const std::string& link, LinkPacer* pacer,
-                       MetricRegistry& metrics) {
-  if (pacer == nullptr) return;
-  const Rate limit(capacity.limit_bps());
-  if (limit > Rate()) pacer->SetRate(limit.ScaleBy(1 / kUsableGoodputFraction));
+void ExportLinkCapacity(const pb::LinkCapacity& capacity, const std::string& link,
+                        MetricRegistry& metrics) {
   const MetricRegistry::Labels labels{{"link", link}};
   metrics.GetGauge("node_link_limit_bps", "The most that may be reserved on the link", labels)
       .Set(static_cast<double>(capacity.limit_bps()));
@@ -33,8 +30,8 @@ Result<std::unique_ptr<DataNode>> DataNode::Create(const ClusterConfig& cluster,
   std::unique_ptr<DataNode> node(new DataNode(cluster, config, options, credentials));
 
   const auto apply_capacity = [options, &node = *node](pb::NodeCapacity capacity) {
-    ApplyLinkCapacity(capacity.egress(), "egress", options.egress_pacer, node.metrics_);
-    ApplyLinkCapacity(capacity.ingress(), "ingress", options.ingress_pacer, node.metrics_);
+    ExportLinkCapacity(capacity.egress(), "egress", node.metrics_);
+    if (capacity.has_ingress()) ExportLinkCapacity(capacity.ingress(), "ingress", node.metrics_);
     node.egress_limit_ = Rate(capacity.egress().limit_bps());
     capacity.set_used_buffer_bytes(options.get_used_buffer_size().count());
     node.link_.SetCapacity(capacity);
@@ -44,7 +41,9 @@ Result<std::unique_ptr<DataNode>> DataNode::Create(const ClusterConfig& cluster,
       .listen_address = MakeListenOptions(config, config.probe_port, credentials).address,
       .credentials = credentials,
       .egress = config.egress,
-      .ingress = options.ingress};
+      .ingress = options.ingress,
+      .egress_pacer = options.egress_pacer,
+      .ingress_pacer = options.ingress_pacer};
   WL_ASSIGN_OR_RETURN(node->monitor_,
                       CapacityMonitor::Start(cluster, monitor_options, apply_capacity));
   return node;

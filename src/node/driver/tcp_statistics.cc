@@ -26,6 +26,7 @@ TcpStatistics ReadTcpStatistics(int descriptor) {
           .is_peer_window_full = info.tcpi_notsent_bytes > 0 &&
                                  segment_size * (info.tcpi_unacked + 1) > Bytes(info.tcpi_snd_wnd),
           .acknowledgement_age = 1ms * info.tcpi_last_ack_recv,
+          .received_data_age = 1ms * info.tcpi_last_data_recv,
           .min_round_trip = Duration(std::min(info.tcpi_min_rtt, info.tcpi_rtt))};
 }
 

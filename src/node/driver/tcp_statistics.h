@@ -16,6 +16,7 @@ struct TcpStatistics {
   bool has_outstanding_data = false;
   bool is_peer_window_full = false;
   Duration acknowledgement_age{};
+  Duration received_data_age{};
   Duration min_round_trip{};
 };
 

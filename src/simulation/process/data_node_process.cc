@@ -11,9 +11,7 @@ std::vector<LinkEstimator> CreateEstimators(const std::vector<Rate>& wire_rates,
                                             double byte_scale) {
   std::vector<LinkEstimator> estimators;
   estimators.reserve(wire_rates.size());
-  // Simulated links are small. The lower scale gives their probes the headroom of a real link's.
-  for (const Rate rate : wire_rates)
-    estimators.emplace_back(rate, std::min(byte_scale, rate / 2_Gbps));
+  for (const Rate rate : wire_rates) estimators.emplace_back(rate, byte_scale);
   return estimators;
 }
 
@@ -77,6 +75,7 @@ Instant DataNodeProcess::Flush() {
       sample.time = now();
       link.TransmitBytes(estimator.HandleSample(sample).size, world().clock.now(),
                          /*is_padding=*/true);
+      SetPacingRates(estimators_.front().GetPacingRate(), estimators_.back().GetPacingRate());
       ReportCapacity();
     }
     next_time = std::min(next_time, estimator.GetNextSampleTime());
@@ -102,8 +101,6 @@ void DataNodeProcess::ReportCapacity() {
   const pb::NodeCapacity capacity = DescribeCapacity(estimators_, capacity_.version() + 1);
   if (list_rates(capacity) == list_rates(capacity_)) return;
   capacity_ = capacity;
-  SetPacingRates(Rate(capacity.egress().limit_bps()).ScaleBy(1 / kUsableGoodputFraction),
-                 Rate(capacity.ingress().limit_bps()).ScaleBy(1 / kUsableGoodputFraction));
   session_.SetCapacity(capacity);
 }
 

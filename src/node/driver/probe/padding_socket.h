@@ -11,7 +11,7 @@ namespace wavelength {
 // sends a mode byte. After kPush it sends only padding. After kPull it sends sizes, and the peer
 // answers each with the size that it grants, possibly with kSourceBusyFlag, and that much padding.
 enum class ProbeMode : char { kPush = 1, kPull = 2 };
-inline constexpr uint32_t kSourceBusyFlag = 1U << 31;  // The source's own link delays the padding.
+inline constexpr uint32_t kSourceBusyFlag = 1U << 31;  // Its own link or CPU delays the source.
 inline constexpr Bytes kMaxPaddingRequest = 1_GiB;
 
 // One end of a probe connection, on one executor. Without TLS it never copies padding. One send and

@@ -15,6 +15,9 @@ constexpr Duration kStallTimeout = 100ms;
 constexpr Duration kReconnectTimeout = 2s;
 // A receiver may delay the acknowledgement of one segment.
 constexpr Bytes kMaxDrainedSize = 1500_B;
+constexpr Bytes kMinObservableSize = 2896_B;  // Two segments.
+// Padding that takes this much longer than a round trip has waited in a queue.
+constexpr Duration kMinQueueingDelay = 10ms;
 
 }  // namespace
 
@@ -32,7 +35,10 @@ void ProbeConnection::Close() {
 }
 
 void ProbeConnection::UpdateStatus(Instant now) {
-  if (status_.outstanding == 0_B) return;
+  if (status_.outstanding == 0_B) {
+    status_.state = PaddingState::kDraining;
+    return;
+  }
   const TcpStatistics statistics = ReadTcpStatistics(socket_.descriptor());
   Bytes outstanding = std::accumulate(requests_.begin(), requests_.end(), unsent_ + unreceived_);
   bool is_limited_by_endpoint = false;
@@ -45,16 +51,38 @@ void ProbeConnection::UpdateStatus(Instant now) {
     is_limited_by_endpoint = is_source_busy_ || unread > PaddingSocket::kReceiveBatchSize * 2;
   }
 
-  if (outstanding < status_.outstanding) progress_time_ = now;
-  status_ = {PaddingState::kBacklogged, outstanding, statistics.min_round_trip};
-  if (is_limited_by_endpoint || outstanding <= kMaxDrainedSize)
-    status_.state = PaddingState::kDraining;
+  // Segments that arrive behind a lost one do not lower `outstanding`.
+  const uint32_t segment_count =
+      mode_ == ProbeMode::kPush ? statistics.acknowledged_segment_count : statistics.segment_count;
+  if (std::exchange(segment_count_, segment_count) != segment_count ||
+      outstanding < status_.outstanding) {
+    progress_time_ = now;
+  }
+  status_.outstanding = outstanding;
+  status_.round_trip = statistics.min_round_trip;
+  status_.state = UpdateBacklog(now) && !is_limited_by_endpoint ? PaddingState::kBacklogged
+                                                                : PaddingState::kDraining;
   if (now - progress_time_ > kStallTimeout + status_.round_trip)
     status_.state = PaddingState::kStalled;
   if (now - progress_time_ > kReconnectTimeout) Close();
 }
 
+bool ProbeConnection::UpdateBacklog(Instant now) {
+  const size_t due_count = std::erase_if(recent_orders_, [&](const Order& order) {
+    return now - order.time >= status_.round_trip + kMinQueueingDelay || status_.outstanding == 0_B;
+  });
+  Bytes overdue_size = status_.outstanding;
+  for (const Order& order : recent_orders_) overdue_size -= order.size;
+  return overdue_size > kMaxDrainedSize ||
+         (due_count == 0 && status_.state != PaddingState::kDraining);
+}
+
+void ProbeConnection::KeepBusy(Instant now) {
+  if (status_.outstanding <= kMaxDrainedSize) OrderPadding(kMinObservableSize, now);
+}
+
 void ProbeConnection::OrderPadding(Bytes size, Instant now) {
+  recent_orders_.push_back({now, size});
   if (status_.outstanding == 0_B) progress_time_ = now;
   status_.outstanding += size;
   unsent_ += size;

@@ -27,11 +27,20 @@ class ProbeConnection {
   const PaddingStatus& status() const { return status_; }
 
   void OrderPadding(Bytes size, Instant now);
+  // Orders the least padding whose delay can be observed, unless that much is outstanding.
+  void KeepBusy(Instant now);
 
   // Whether the peer granted less than the last request.
   bool is_throttled() const { return is_throttled_; }
 
  private:
+  struct Order {
+    Instant time;
+    Bytes size;
+  };
+
+  // Whether the network delays the padding. Only a recent order can show that it no longer does.
+  bool UpdateBacklog(Instant now);
   static Task<> ReceiveUntilClosed(std::shared_ptr<ProbeConnection> connection);
   Task<Status> SendOrders();
   Task<Status> ReceiveGrants();
@@ -48,6 +57,8 @@ class ProbeConnection {
   bool is_source_busy_ = false;
 
   PaddingStatus status_{.state = PaddingState::kDraining};
+  std::deque<Order> recent_orders_;  // Too recent to have been delivered.
+  uint32_t segment_count_ = 0;       // Delivered, as of the last UpdateStatus.
   Instant progress_time_;
 };
 

@@ -63,7 +63,7 @@ PaddingStatus ProbePool::UpdateStatus(Instant now) {
 
 // Equalizes the outstanding padding, so that each connection gets what it has delivered.
 void ProbePool::OrderPadding(const PaddingOrder& order, Instant now) {
-  if (order.size == 0_B) return;
+  if (order.size == 0_B && !order.uses_all_peers) return;
   std::vector<ProbeConnection*> connections = SelectConnections(order);
   std::ranges::sort(connections, {}, GetOutstanding);
   Bytes total = order.size;
@@ -74,6 +74,8 @@ void ProbePool::OrderPadding(const PaddingOrder& order, Instant now) {
   for (ProbeConnection* connection : std::span(connections).first(count)) {
     connection->OrderPadding(total / count - GetOutstanding(connection), now);
   }
+  if (!order.uses_all_peers) return;
+  for (ProbeConnection* connection : connections) connection->KeepBusy(now);
 }
 
 std::vector<std::string> ProbePool::SelectAddresses(const pb::PeerList& peers,

@@ -6,6 +6,13 @@ namespace {
 constexpr Duration kModeTimeout = 5s;
 constexpr Duration kMaxQueueTime = 40ms;   // At the idle rate.
 constexpr Duration kBusyQueueTime = 10ms;  // At the link's rate.
+constexpr Duration kMaxRequestAge = 10ms;
+
+// Whether this thread was late in reading a request. The peer must not blame its ingress for that.
+bool IsReadLate(int descriptor) {
+  return GetUnreadSize(descriptor) > 0_B ||
+         ReadTcpStatistics(descriptor).received_data_age > kMaxRequestAge;
+}
 
 }  // namespace
 
@@ -33,7 +40,8 @@ void ProbeServer::SetEgressRates(Rate limit, Rate idle_rate) {
 Task<Status> ProbeServer::ServePulls(PaddingSocket& socket) {
   while (true) {
     WL_CO_ASSIGN_OR_RETURN(const uint32_t requested, co_await socket.ReceiveWord());
-    const uint32_t reply = GrantPadding(std::min(Bytes(requested), kMaxPaddingRequest));
+    uint32_t reply = GrantPadding(std::min(Bytes(requested), kMaxPaddingRequest));
+    if (IsReadLate(socket.descriptor())) reply |= kSourceBusyFlag;
     Bytes granted(reply & ~kSourceBusyFlag);
     WL_CO_RETURN_IF_ERROR(co_await socket.SendWord(reply));
     WL_CO_RETURN_IF_ERROR(co_await socket.SendPadding(granted));
@@ -46,8 +54,9 @@ uint32_t ProbeServer::GrantPadding(Bytes requested) {
   const Duration elapsed = now - std::exchange(queued_time_, now);
   queued_ = elapsed < kMaxQueueTime ? std::max(queued_ - idle_rate_ * elapsed, 0_B) : 0_B;
   const Bytes granted = std::clamp(idle_rate_ * kMaxQueueTime - queued_, 0_B, requested);
+  // A grant in full has waited only for the earlier ones.
+  const bool is_busy = queued_ + (granted < requested ? granted : 0_B) > limit_ * kBusyQueueTime;
   queued_ += granted;
-  const bool is_busy = granted < requested && queued_ > limit_ * kBusyQueueTime;
   return static_cast<uint32_t>(granted.count()) | (is_busy ? kSourceBusyFlag : 0);
 }
 
