@@ -41,9 +41,10 @@ AuditedState ExtractState(const pb::StreamRecord& record, Duration time,
   }
   state.floor = Rate(reservation.send_floor_bps());
   const auto title = titles.find(reservation.request().title_version());
-  if (state.state == pb::STREAM_ADMITTED && title != titles.end() && state.last_rendition &&
-      *state.last_rendition < title->second->renditions().size()) {
-    state.mean_rate = title->second->renditions()[*state.last_rendition].mean_rate();
+  if (title != titles.end()) state.title = title->second;
+  if (state.state == pb::STREAM_ADMITTED && state.title != nullptr && state.last_rendition &&
+      *state.last_rendition < state.title->renditions().size()) {
+    state.mean_rate = state.title->renditions()[*state.last_rendition].mean_rate();
   }
   return state;
 }

@@ -19,7 +19,8 @@ struct AuditedState {
   pb::StreamState state = pb::STREAM_ADMITTED;
   std::string_view relay;  // Both are empty without a path.
   std::string_view origin;
-  std::bitset<64> renditions;  // Of all its splices.
+  const Title* title = nullptr;  // Null if the record names none of the history's titles.
+  std::bitset<64> renditions;    // Of all its splices.
   std::optional<uint32_t> last_rendition;
   Rate mean_rate;  // Of the last rendition, or 0 unless the stream is admitted.
   Rate floor;

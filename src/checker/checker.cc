@@ -13,7 +13,7 @@ HistoryReport CheckHistory(History history) {
   HistoryReport report;
   const AuditIndex audit = IndexAuditRecord(history, report);
   CheckViewers(history, audit, report);
-  ComputeViewerStatistics(history, report);
+  ComputeViewerStatistics(history, audit, report);
   CheckCapacity(history, report);
   ComputeDropStatistics(history, audit, report);
   return report;

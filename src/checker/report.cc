@@ -102,6 +102,10 @@ boost::json::object ConvertReportToJson(const HistoryReport& report) {
   AddPercentiles("resume", report.resume_latencies, json);
   json["played_bps"] = report.played_rate.count();
   json["played_share"] = boost::json::value_from(report.played_shares);
+  json["busiest_title"] = {
+      {"id", report.busiest_title.id},
+      {"min_top_rendition_count", report.busiest_title.min_top_rendition_count},
+      {"max_unshared_count", report.busiest_title.max_unshared_count}};
   json["refusals_by_reason"] = boost::json::value_from(report.refusal_counts);
   json["changes_by_cause"] = boost::json::value_from(report.change_counts);
   json["first_violations"] = boost::json::value_from(report.violations.ListDescriptions());

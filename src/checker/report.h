@@ -65,6 +65,14 @@ struct LinkRateSample {
   Rate reserved;
 };
 
+// The title with the most admissions.
+struct BusiestTitle {
+  std::string id;
+  int64_t min_top_rendition_count = 0;
+  int64_t max_unshared_count =
+      0;  // The streams at its mean rate that its origins' links can carry.
+};
+
 struct HistoryReport {
   ViolationLog violations;
 
@@ -93,6 +101,7 @@ struct HistoryReport {
   Duration max_origin_change{};
   Duration max_admission_outage{};
   Duration max_reclaim{};
+  BusiestTitle busiest_title;
 
   // From the audit record.
   int64_t downgrade_count = 0;

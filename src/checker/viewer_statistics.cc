@@ -1,5 +1,7 @@
 #include "checker/viewer_statistics.h"
 
+#include <numeric>
+
 namespace wavelength {
 namespace {
 
@@ -92,13 +94,13 @@ void CollectPlaybackLatencies(const History& history, HistoryReport& report) {
 }
 
 // Each element is a change of the two counts. Ascending in time.
-std::vector<ViewerCountSample> ListViewerCountChanges(const History& history) {
+std::vector<ViewerCountSample> ListViewerCountChanges(const History& history, auto is_counted) {
   std::vector<ViewerCountSample> changes;
   ViewerCountSample state;
   VisitEvents(history, [&](const ViewerEvent& event, const ViewerEvent* previous) {
     if (previous == nullptr) state = {};
-    const bool is_playing = StartsPlayout(event.kind);
-    if (!is_playing && !StopsPlayout(event.kind)) return;
+    if (!StartsPlayout(event.kind) && !StopsPlayout(event.kind)) return;
+    const bool is_playing = StartsPlayout(event.kind) && is_counted(event.stream_id);
     const ViewerCountSample next{event.time, is_playing, is_playing && event.value == 0};
     changes.push_back({event.time, next.playing_count - state.playing_count,
                        next.top_rendition_count - state.top_rendition_count});
@@ -108,30 +110,73 @@ std::vector<ViewerCountSample> ListViewerCountChanges(const History& history) {
   return changes;
 }
 
-void CountPlayingViewers(const History& history, HistoryReport& report) {
-  // Each element holds from its time until the next one's.
-  std::vector<ViewerCountSample> counts{{Duration::min()}};
-  for (const ViewerCountSample& change : ListViewerCountChanges(history)) {
-    if (change.time > counts.back().time) counts.push_back(counts.back());
-    counts.back().time = change.time;
-    counts.back().playing_count += change.playing_count;
-    counts.back().top_rendition_count += change.top_rendition_count;
+// The playing viewers over time, of the streams for which is_counted(stream ID) is true.
+class ViewerCounts {
+ public:
+  ViewerCounts(const History& history, auto is_counted) : window_(history.measurement_window) {
+    for (const ViewerCountSample& change : ListViewerCountChanges(history, is_counted)) {
+      if (change.time > counts_.back().time) counts_.push_back(counts_.back());
+      counts_.back().time = change.time;
+      counts_.back().playing_count += change.playing_count;
+      counts_.back().top_rendition_count += change.top_rendition_count;
+    }
   }
-  const auto find_counts = [&](Duration time) {
-    return std::prev(std::ranges::upper_bound(counts, time, {}, &ViewerCountSample::time));
-  };
-  // Viewers that stop exactly at the window's end played throughout it.
-  const auto [start, end] = history.measurement_window;
-  const std::ranges::subrange window(find_counts(start),
-                                     find_counts(std::max(start, end - 1us)) + 1);
-  report.min_playing_count =
-      std::ranges::min(window, {}, &ViewerCountSample::playing_count).playing_count;
+
+  const ViewerCountSample& FindSample(Duration time) const {
+    return *std::prev(std::ranges::upper_bound(counts_, time, {}, &ViewerCountSample::time));
+  }
+
+  int64_t FindWindowMinimum(int64_t ViewerCountSample::* count) const {
+    // Viewers that stop exactly at the window's end played throughout it.
+    const auto [start, end] = window_;
+    const std::ranges::subrange samples(&FindSample(start),
+                                        &FindSample(std::max(start, end - 1us)) + 1);
+    return std::ranges::min(samples, {}, count).*count;
+  }
+
+ private:
+  ValueInterval<Duration> window_;
+  // Each element holds from its time until the next one's.
+  std::vector<ViewerCountSample> counts_{{Duration::min()}};
+};
+
+void CountPlayingViewers(const History& history, HistoryReport& report) {
+  const ViewerCounts counts(history, [](StreamId) { return true; });
+  report.min_playing_count = counts.FindWindowMinimum(&ViewerCountSample::playing_count);
   report.min_top_rendition_count =
-      std::ranges::min(window, {}, &ViewerCountSample::top_rendition_count).top_rendition_count;
+      counts.FindWindowMinimum(&ViewerCountSample::top_rendition_count);
   for (int index = 0; index <= kViewerCountSampleCount; ++index) {
     const Duration time = history.duration * index / kViewerCountSampleCount;
-    report.viewer_counts.emplace_back(*find_counts(time)).time = time;
+    report.viewer_counts.emplace_back(counts.FindSample(time)).time = time;
   }
+}
+
+// The most goodput that the replicas of one title can have together.
+Rate SumReplicaGoodput(const ClusterConfig& cluster) {
+  std::vector<Rate> rates;
+  rates.reserve(cluster.origins.size());
+  for (const OriginConfig& origin : cluster.origins) rates.push_back(ToGoodput(origin.egress));
+  std::ranges::sort(rates, std::greater());
+  rates.resize(cluster.catalog.replica_count);
+  return std::reduce(rates.begin(), rates.end());
+}
+
+void MeasureBusiestTitle(const History& history, const AuditIndex& audit, HistoryReport& report) {
+  const auto find_title = [&](StreamId id) {
+    const auto states = audit.find(id);
+    return states == audit.end() ? nullptr : states->second.front().title;
+  };
+  std::unordered_map<const Title*, int64_t> admission_counts;
+  for (const ViewerEvent& event : history.viewer_events) {
+    if (event.kind == kAdmitted) ++admission_counts[find_title(event.stream_id)];
+  }
+  if (history.titles.empty()) return;
+  const Title& title = **std::ranges::max_element(
+      history.titles, {}, [&](const auto& candidate) { return admission_counts[candidate.get()]; });
+  const ViewerCounts counts(history, [&](StreamId id) { return find_title(id) == &title; });
+  report.busiest_title = {
+      std::string(title.id()), counts.FindWindowMinimum(&ViewerCountSample::top_rendition_count),
+      static_cast<int64_t>(SumReplicaGoodput(history.cluster) / title.renditions()[0].mean_rate())};
 }
 
 // The payload that the link's shaper would have passed during the measurement window.
@@ -173,11 +218,13 @@ void MeasurePlayedVideo(const History& history, HistoryReport& report) {
 
 }  // namespace
 
-void ComputeViewerStatistics(const History& history, HistoryReport& report) {
+void ComputeViewerStatistics(const History& history, const AuditIndex& audit,
+                             HistoryReport& report) {
   CountDecisions(history, report);
   MeasureAdmissionOutage(history, report);
   CollectPlaybackLatencies(history, report);
   CountPlayingViewers(history, report);
+  MeasureBusiestTitle(history, audit, report);
   MeasurePlayedVideo(history, report);
 }
 

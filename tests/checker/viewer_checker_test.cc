@@ -1,3 +1,4 @@
+#include "catalog/generated_catalog.h"
 #include "tests/checker/history_fixture.h"
 
 namespace wavelength {
@@ -28,6 +29,27 @@ TEST_F(ViewerCheckerTest, AcceptsACorrectFailover) {
   EXPECT_EQ(report.failover_count, 1);
   EXPECT_EQ(report.max_failover, 300ms);
   EXPECT_EQ(report.min_top_rendition_count, 1);
+}
+
+TEST_F(ViewerCheckerTest, ComparesTheBusiestTitleWithItsOriginLinks) {
+  history.titles =
+      GenerateTitles({.title_count = 2, .min_duration = 10s, .max_duration = 10s}).value();
+  history.cluster.catalog.replica_count = 1;
+  const Title& busiest = *history.titles[1];
+  history.cluster.origins[1].egress = busiest.renditions()[0].mean_rate() * 100;
+  for (viewer = 2; viewer <= 6; ++viewer) {
+    LogStream(2s, viewer, 1_Mbps)
+        .mutable_reservation()
+        ->mutable_request()
+        ->set_title_version(history.titles[viewer == 2 ? 0 : 1]->version());
+    AddEvent(2s, kAdmitted);
+    AddEvent(3s, kStarted, viewer == 3 ? 1 : 0);
+    if (viewer == 4) AddEvent(30s, kPaused);
+  }
+  report = CheckHistory(history);
+  EXPECT_EQ(report.busiest_title.id, busiest.id());
+  EXPECT_EQ(report.busiest_title.min_top_rendition_count, 2);
+  EXPECT_EQ(report.busiest_title.max_unshared_count, 95);
 }
 
 TEST_F(ViewerCheckerTest, CatchesASkippedFrame) {
