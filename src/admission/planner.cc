@@ -115,6 +115,8 @@ Planner::~Planner() = default;
 
 void Planner::SetTitleRegistry(const TitleRegistry& titles) { components_->state.titles = &titles; }
 
+void Planner::StartLedgerWorker() { components_->state.ledger.StartWorker(); }
+
 void Planner::SetNode(NodeIndex index, const NodeDescription& node, LedgerTime now) {
   PlannerState& state = components_->AdvanceTo(now);
   state.topology.SetNode(index, node);
@@ -299,18 +301,19 @@ Rate Planner::GetDemand(ResourceId link, LedgerTime now) {
 
 double Planner::GetRequiredFraction(ResourceId link, LedgerTime now) {
   PlannerState& state = components_->AdvanceTo(now);
-  const auto& [budget, load] = state.ledger.GetResource(link);
+  LedgerResource& resource = state.ledger.GetResource(link);
+  const ResourceBudget& budget = resource.budget;
   if (budget.measured == 0) return 1;
   const double demand = state.ledger.scale().ConvertLoad(state.ledger.GetDemand(link).count());
   const double floor_limit = ComputeFloorLimit(state.config, budget);
   // One unit covers the rounding of a reduced budget.
   return std::max((demand + budget.held + 1) / budget.measured,
-                  (load.reserved().floor() + 1) / floor_limit);
+                  (resource.GetBounds().floor + 1) / floor_limit);
 }
 
 Rate Planner::GetPeakLoad(ResourceId link, LedgerTime now) {
   Ledger& ledger = components_->AdvanceTo(now).ledger;
-  return Rate(ledger.scale().ConvertToAmount(ledger.GetResource(link).load.FindPeakLoad()));
+  return Rate(ledger.scale().ConvertToAmount(ledger.GetResource(link).FindPeakLoad()));
 }
 
 void Planner::CloseLink(ResourceId link, LedgerTime now) {

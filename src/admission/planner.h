@@ -23,6 +23,10 @@ class Planner {
 
   // Lets streams use replicas that are added after their admission. `titles` must outlive this.
   void SetTitleRegistry(const TitleRegistry& titles);
+  // Moves the ledger's updates of paths with ample room to another thread. Every capacity rule
+  // still holds, but the choice among paths with room then depends on timing, so a simulation does
+  // not call this. See journal/deferred-ledger-updates.md.
+  void StartLedgerWorker();
 
   void SetNode(NodeIndex index, const NodeDescription& node, LedgerTime now);
   void SetTitlePinned(std::shared_ptr<const PlacedTitle> title, bool is_pinned);

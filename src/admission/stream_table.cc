@@ -80,13 +80,14 @@ StreamTableEntry& StreamTable::GetEntry(StreamId id) {
 void StreamTable::ReplaceReservation(const PlannedStream& stream, Reservation reservation) {
   StreamLoad load;
   if (reservation.has_path()) load.Compute(reservation, ledger_.scale(), ledger_.now());
-  ReservationEdit(*this, stream).Commit(std::move(reservation), load);
+  ReservationEdit(*this, stream).Commit(std::move(reservation), &load);
 }
 
 void StreamTable::RestoreReservation(StreamId id, Reservation reservation) {
   StreamTableEntry& entry = GetEntry(id);
-  AddToLedger(ExchangeReservation(entry, std::move(reservation)), -1);
-  AddToLedger(entry.stream->reservation, 1);
+  AddToLedger(*entry.stream, -1);
+  ExchangeReservation(entry, std::move(reservation));
+  AddToLedger(*entry.stream, 1);
 }
 
 CapacityHold StreamTable::ConfirmChange(StreamId id) {
@@ -102,10 +103,18 @@ void StreamTable::AbortChange(StreamId id) {
   if (Get(id).reservation.state == pb::STREAM_ENDED) Erase(id);
 }
 
-void StreamTable::AddToLedger(const Reservation& reservation, int sign) {
+void StreamTable::AddToLedger(const PlannedStream& stream, int sign) {
+  const Reservation& reservation = stream.reservation;
+  has_load_ = false;
   if (!reservation.has_path()) return;
+  const bool is_deferred = ledger_.CanDeferUpdate(reservation.path.relay, reservation.path.origin);
+  ledger_.AddReservation(stream, is_deferred ? nullptr : &ComputeLoad(reservation), sign);
+}
+
+const StreamLoad& StreamTable::ComputeLoad(const Reservation& reservation) {
   load_.Compute(reservation, ledger_.scale(), ledger_.now());
-  ledger_.AddReservation(reservation, load_, sign);
+  has_load_ = true;
+  return load_;
 }
 
 Reservation StreamTable::ExchangeReservation(StreamTableEntry& entry, Reservation reservation) {
@@ -123,30 +132,45 @@ Reservation StreamTable::ExchangeReservation(StreamTableEntry& entry, Reservatio
   return reservation;
 }
 
-void StreamTable::RecordChange(StreamId id, Reservation reservation, const StreamLoad& load) {
+void StreamTable::RecordChange(StreamId id, Reservation reservation, const StreamLoad* load) {
   StreamTableEntry& entry = GetEntry(id);
   reservation.planned_at = ledger_.now();
-  ledger_.AddReservation(reservation, load, 1);
   Reservation former = ExchangeReservation(entry, std::move(reservation));
+  ledger_.AddReservation(*entry.stream, load, 1);
 
   PendingChange& change = pending_changes_[id];
   if (std::exchange(entry.is_pending, true)) {
     // One batch has changed the stream twice. The hold is relative to what the relay executes.
     ledger_.AddHold(change.hold, -1);
     ledger_.AddHold(std::exchange(change.backup_hold, {}), -1);
-    load_.Compute(change.confirmed, ledger_.scale(), ledger_.now());
+    ComputeLoad(change.confirmed);
   } else {
     change.confirmed = std::move(former);
   }
   if (!change.confirmed.has_path()) return;
-  change.hold = ComputeHold(change.confirmed.path, load_, entry.stream->reservation, load);
-  // Such a change waits for its relay, so a later admission can reach the log before it does.
-  if (entry.stream->reservation.state == pb::STREAM_ADMITTED) {
-    change.hold.amounts.back() += load_.refetch.FindPeak();
-    change.backup_hold = ComputeBackupHold(change.confirmed.path, load_);
-    ledger_.AddHold(change.backup_hold, 1);
-  }
+  SetHolds(entry.stream->reservation, load, change);
   ledger_.AddHold(change.hold, 1);
+  ledger_.AddHold(change.backup_hold, 1);
+}
+
+void StreamTable::SetHolds(const Reservation& next, const StreamLoad* next_load,
+                           PendingChange& change) const {
+  const StreamPath& path = change.confirmed.path;
+  // Such a change waits for its relay, so a later admission can reach the log before it does.
+  const bool holds_backups = next.state == pb::STREAM_ADMITTED;
+  if (!has_load_) {
+    change.hold = {path.relay, path.origin};
+    std::ranges::copy(BoundPathLoads(change.confirmed, ledger_.scale()),
+                      change.hold.amounts.begin());
+    if (!holds_backups) return;
+    change.backup_hold = {path.backup_relay.value_or(path.relay),
+                          path.backup_origin.value_or(path.origin), change.hold.amounts};
+    return;
+  }
+  change.hold = ComputeHold(path, load_, next, next_load != nullptr ? *next_load : kNoStreamLoad);
+  if (!holds_backups) return;
+  change.hold.amounts.back() += load_.refetch.FindPeak();
+  change.backup_hold = ComputeBackupHold(path, load_);
 }
 
 StreamTable::PendingChange StreamTable::TakePendingChange(StreamId id) {
@@ -161,14 +185,15 @@ StreamTable::PendingChange StreamTable::TakePendingChange(StreamId id) {
 
 ReservationEdit::ReservationEdit(StreamTable& table, const PlannedStream& stream)
     : table_(table), stream_(stream) {
-  table_.AddToLedger(stream_.reservation, -1);
+  table_.AddToLedger(stream_, -1);
 }
 
 ReservationEdit::~ReservationEdit() {
-  if (!is_committed_) table_.ledger_.AddReservation(stream_.reservation, former_load(), 1);
+  if (!is_committed_)
+    table_.ledger_.AddReservation(stream_, table_.has_load_ ? &table_.load_ : nullptr, 1);
 }
 
-void ReservationEdit::Commit(Reservation reservation, const StreamLoad& load) {
+void ReservationEdit::Commit(Reservation reservation, const StreamLoad* load) {
   WL_CHECK(!is_committed_);
   is_committed_ = true;
   table_.RecordChange(stream_.id, std::move(reservation), load);

@@ -76,11 +76,15 @@ class StreamTable {
     CapacityHold backup_hold;  // Ends with the change: a backup node has nothing to stop.
   };
 
-  // Computes `load_` and adds it to the ledger with `sign`.
-  void AddToLedger(const Reservation& reservation, int sign);
+  // Adds the stream's reservation with `sign`. Leaves its load in load_, unless the ledger's worker
+  // takes the update.
+  void AddToLedger(const PlannedStream& stream, int sign);
+  const StreamLoad& ComputeLoad(const Reservation& reservation);
+  // Sets the holds of a change whose confirmed reservation has a path.
+  void SetHolds(const Reservation& next, const StreamLoad* next_load, PendingChange& change) const;
   // Returns the former reservation. Leaves the ledger unchanged.
   Reservation ExchangeReservation(StreamTableEntry& entry, Reservation reservation);
-  void RecordChange(StreamId id, Reservation reservation, const StreamLoad& load);
+  void RecordChange(StreamId id, Reservation reservation, const StreamLoad* load);
   PendingChange TakePendingChange(StreamId id);
 
   Ledger& ledger_;
@@ -89,6 +93,7 @@ class StreamTable {
   boost::unordered_flat_map<StreamId, uint32_t> entry_indices_;
   boost::unordered_flat_map<StreamId, PendingChange> pending_changes_;
   StreamLoad load_;
+  bool has_load_ = false;
 };
 
 // Takes a stream's load out of the ledger, so that a replacement can be checked against the rest.
@@ -101,10 +106,13 @@ class ReservationEdit {
   ~ReservationEdit();
 
   const PlannedStream& stream() const { return stream_; }
-  const StreamLoad& former_load() const { return table_.load_; }
+  const StreamLoad& former_load() const {
+    return table_.has_load_ ? table_.load_ : table_.ComputeLoad(stream_.reservation);
+  }
 
-  // Makes `reservation`, whose load is `load`, a pending change. Call it at most once.
-  void Commit(Reservation reservation, const StreamLoad& load);
+  // Makes `reservation`, whose load is `load`, a pending change. A null `load` defers the ledger's
+  // update. Call it at most once.
+  void Commit(Reservation reservation, const StreamLoad* load);
 
  private:
   StreamTable& table_;

@@ -26,7 +26,7 @@ class LinkPriceTest : public testing::Test {
     load.peaks.excess.push_back(units);
     load.excess.resize(excess_block * kSlotsPerBlock);
     load.excess.resize((excess_block + 1) * kSlotsPerBlock, units);
-    ledger_.GetResource(kLink).load.AddLoad(load, 1);
+    ledger_.GetResource(kLink).GetLoad().AddLoad(load, 1);
   }
 
   double ComputeWeightedMbps(Duration clock) {

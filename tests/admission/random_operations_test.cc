@@ -6,7 +6,9 @@ namespace {
 using RandomOperationsTest = PolicyTest;
 INSTANTIATE_TEST_SUITE_P(Policies, RandomOperationsTest, ListPolicies());
 
-constexpr int kSeedCount = 6;
+// The seeds from kFirstWorkerSeed on have a ledger worker, and links that start with ample room.
+constexpr int kFirstWorkerSeed = 6;
+constexpr int kSeedCount = 10;
 constexpr int kOperationCount = 500;
 
 // Every figure that the planner reports about every resource.
@@ -121,7 +123,10 @@ void InjectFault(TestNetwork& network) {
 
 TestNetwork DrawNetwork(const AdmissionConfig& config, uint64_t seed) {
   Random random(seed);
-  const auto draw_rate = [&] { return (100_Mbps).ScaleBy(random.DrawUniform(0.3, 1)); };
+  const bool has_worker = seed >= kFirstWorkerSeed;
+  const auto draw_rate = [&] {
+    return (has_worker ? 300_Mbps : 100_Mbps).ScaleBy(random.DrawUniform(0.3, 1));
+  };
   TestNetwork network({.admission = config,
                        .origin_count = static_cast<NodeIndex>(2 + random.DrawIndex(3)),
                        .relay_count = static_cast<NodeIndex>(2 + random.DrawIndex(3)),
@@ -130,6 +135,7 @@ TestNetwork DrawNetwork(const AdmissionConfig& config, uint64_t seed) {
                        .relay_egress = draw_rate(),
                        .relay_buffer = 16_MiB * (1 + random.DrawIndex(16))});
   network.random = random;
+  if (has_worker) network.planner.StartLedgerWorker();
   return network;
 }
 

@@ -26,6 +26,9 @@ auto ListBackupResources(const StreamPath& path) {
 
 }  // namespace
 
+Ledger::Ledger(double byte_scale)
+    : scale_(byte_scale), updater_(scale_, std::bind_front(&Ledger::UpdateBackupShares, this)) {}
+
 void Ledger::SetCapacity(NodeIndex node, const NodeDescription& description) {
   SetBudget({node, ResourceKind::kEgress}, description.egress.measured.count(),
             description.egress.limit.count());
@@ -38,7 +41,7 @@ void Ledger::SetCapacity(NodeIndex node, const NodeDescription& description) {
 void Ledger::SetBudget(ResourceId id, int64_t measured, int64_t limit) {
   ResourceBudget& budget = GetResource(id).budget;
   const LoadUnits measured_units = scale_.ConvertCapacity(std::min(measured, limit));
-  if (measured_units < budget.measured) budget.capacity_lost_at = now_;
+  if (measured_units < budget.measured) budget.capacity_lost_at = now();
   budget.measured = measured_units;
   budget.limit = scale_.ConvertCapacity(limit);
   if (std::abs(budget.limit - budget.limit_at_hold_down) >
@@ -49,14 +52,31 @@ void Ledger::SetBudget(ResourceId id, int64_t measured, int64_t limit) {
   }
 }
 
-void Ledger::AddReservation(const Reservation& reservation, const StreamLoad& load, int sign) {
+PathResources Ledger::GetPathResources(const StreamPath& path) {
+  const auto get_resource = [this](ResourceId id) { return &GetResource(id); };
+  PathResources resources{};
+  std::ranges::transform(ListPathResources(path.relay, path.origin), resources.primary.begin(),
+                         get_resource);
+  std::ranges::transform(ListBackupResources(path), resources.backup.begin(), get_resource);
+  return resources;
+}
+
+bool Ledger::CanDeferUpdate(NodeIndex relay, NodeIndex origin) {
+  return has_worker() && std::ranges::all_of(ListPathResources(relay, origin), [&](ResourceId id) {
+           LedgerResource& resource = GetResource(id);
+           return resource.GetBounds().peak_demand <= resource.GetAmpleLimit();
+         });
+}
+
+void Ledger::AddReservation(const PlannedStream& stream, const StreamLoad* load, int sign) {
+  const Reservation& reservation = stream.reservation;
   if (!reservation.has_path()) return;
   const StreamPath& path = reservation.path;
-  GetResource({path.relay, ResourceKind::kEgress}).load.AddLoad(load.send, sign);
-  GetResource({path.relay, ResourceKind::kIngress}).load.AddLoad(load.fetch, sign);
-  GetResource({path.relay, ResourceKind::kBuffer}).load.AddLoad(load.buffer, sign);
-  GetResource({path.origin, ResourceKind::kEgress}).load.AddLoad(load.fetch, sign);
-  AddBackups(reservation, load, sign);
+  if (load != nullptr) {
+    updater_.ApplyUpdate(GetPathResources(path), reservation, *load, sign);
+  } else {
+    updater_.DeferUpdate(GetPathResources(path), stream, sign);
+  }
   for (const NodeIndex index : {path.relay, path.origin}) {
     if (index == path.origin && !reservation.uses_origin()) continue;
     Node& node = GetNode(index);
@@ -65,25 +85,14 @@ void Ledger::AddReservation(const Reservation& reservation, const StreamLoad& lo
   }
 }
 
-void Ledger::AddBackups(const Reservation& reservation, const StreamLoad& load, int sign) {
-  const auto [relay, origin, backup_relay, backup_origin] = reservation.path;
-  const auto add = [&](NodeIndex failed_node, ResourceId id, const BlockLoad& backup_load) {
-    return GetResource(id).load.AddBackup(failed_node, backup_load, sign);
-  };
-  const auto add_egress = [&](NodeIndex failed_node, NodeIndex backup,
-                              const BlockLoad& backup_load) {
-    const ResourceId link{backup, ResourceKind::kEgress};
+void Ledger::UpdateBackupShares(const StreamPath& path, BackupSums sums) {
+  const auto set_share = [&](NodeIndex failed_node, NodeIndex backup, LoadUnits sum) {
+    const LoadUnits limit = GetResource({backup, ResourceKind::kEgress}).budget.limit;
     GetBackupShares(failed_node)[backup] =
-        static_cast<float>(add(failed_node, link, backup_load)) /
-        static_cast<float>(std::max(GetResource(link).budget.limit, 1));
+        static_cast<float>(sum) / static_cast<float>(std::max(limit, 1));
   };
-  if (backup_origin) add_egress(origin, *backup_origin, load.backup_fetch);
-  if (!backup_relay) return;
-  add_egress(relay, *backup_relay, load.backup_send);
-  add(relay, {*backup_relay, ResourceKind::kBuffer}, load.backup_buffer);
-  if (reservation.is_cached()) return;
-  add(relay, {*backup_relay, ResourceKind::kIngress}, load.backup_send);
-  add(relay, {origin, ResourceKind::kEgress}, load.refetch);
+  if (path.backup_origin) set_share(path.origin, *path.backup_origin, sums.origin);
+  if (path.backup_relay) set_share(path.relay, *path.backup_relay, sums.relay);
 }
 
 void Ledger::AddHold(const CapacityHold& hold, int sign) {
@@ -97,7 +106,7 @@ void Ledger::AddHold(const CapacityHold& hold, int sign) {
 void Ledger::RecordPriorityChange(const StreamPath& path) {
   for (const auto& resources :
        {ListPathResources(path.relay, path.origin), ListBackupResources(path)}) {
-    for (const ResourceId id : resources) GetResource(id).budget.capacity_lost_at = now_;
+    for (const ResourceId id : resources) GetResource(id).budget.capacity_lost_at = now();
   }
 }
 
@@ -106,11 +115,13 @@ bool Ledger::FitsMeasuredCapacity(const Reservation& reservation) {
   const auto fits = [&](ResourceId id) {
     const bool is_origin_hop = id.node == path.origin || id.node == path.backup_origin ||
                                id.kind == ResourceKind::kIngress;
-    auto& [budget, load] = GetResource(id);
+    LedgerResource& resource = GetResource(id);
+    const ResourceBudget& budget = resource.budget;
     // A cache fill can wait long enough for seeks and resumes to overtake it.
     return (budget.capacity_lost_at < reservation.planned_at && !reservation.is_cache_fill()) ||
            (is_origin_hop && !reservation.uses_origin()) ||
-           load.FitsWithSpare(budget.measured - budget.held);
+           (has_worker() && resource.GetBounds().peak_demand <= budget.measured - budget.held) ||
+           resource.GetLoad().FitsWithSpare(budget.measured - budget.held);
   };
   return std::ranges::all_of(ListPathResources(path.relay, path.origin), fits) &&
          std::ranges::all_of(ListBackupResources(path), fits);
@@ -123,7 +134,7 @@ std::span<float> Ledger::GetBackupShares(NodeIndex node) {
 }
 
 void Ledger::CloseToAdmissions(ResourceId id) {
-  GetResource(id).budget.closed_until = now_ + kClosureDuration;
+  GetResource(id).budget.closed_until = now() + kClosureDuration;
 }
 
 void Ledger::CloseToAdmissionsAndUpgrades(ResourceId id) {
@@ -133,31 +144,33 @@ void Ledger::CloseToAdmissionsAndUpgrades(ResourceId id) {
 }
 
 void Ledger::StartHoldDown(ResourceId link) {
-  GetResource(link).budget.hold_down_until = now_ + kHoldDownDuration;
+  GetResource(link).budget.hold_down_until = now() + kHoldDownDuration;
 }
 
 void Ledger::AddUnmeasuredDemand(ResourceId link, LoadUnits load) {
   ResourceBudget& budget = GetResource(link).budget;
-  if (now_ >= budget.unmeasured_demand_until) budget.unmeasured_demand = 0;
+  if (now() >= budget.unmeasured_demand_until) budget.unmeasured_demand = 0;
   budget.unmeasured_demand = std::min(budget.limit, budget.unmeasured_demand + load);
-  budget.unmeasured_demand_until = now_ + kUnmeasuredDemandLifetime;
+  budget.unmeasured_demand_until = now() + kUnmeasuredDemandLifetime;
 }
 
 Rate Ledger::FindLoadDecline(ResourceId id) {
-  const std::span peaks(GetResource(id).load.reserved().peaks.excess);
+  const std::span peaks(GetResource(id).GetLoad().reserved().peaks.excess);
   const auto later_peaks = peaks.subspan(
-      std::min<size_t>(peaks.size(), (now_ % kBlockDuration + kLoadDeclineTime) / kBlockDuration));
+      std::min<size_t>(peaks.size(), (now() % kBlockDuration + kLoadDeclineTime) / kBlockDuration));
   return Rate(scale_.ConvertToAmount(FindMaximum(peaks) - FindMaximum(later_peaks)));
 }
 
 Rate Ledger::GetDemand(ResourceId link) {
-  auto& [budget, load] = GetResource(link);
-  const LoadUnits unmeasured = now_ < budget.unmeasured_demand_until ? budget.unmeasured_demand : 0;
-  return Rate(scale_.ConvertToAmount(load.FindPeakDemand() + unmeasured));
+  LedgerResource& resource = GetResource(link);
+  const ResourceBudget& budget = resource.budget;
+  const LoadUnits unmeasured =
+      now() < budget.unmeasured_demand_until ? budget.unmeasured_demand : 0;
+  return Rate(scale_.ConvertToAmount(resource.FindPeakDemand() + unmeasured));
 }
 
 ResourceUsage Ledger::GetUsage(ResourceId id) {
-  ResourceLedger& load = GetResource(id).load;
+  ResourceLedger& load = GetResource(id).GetLoad();
   ResourceUsage usage{
       .reserved = scale_.ConvertToAmount(load.GetPresentLoad()),
       .backup_spare = scale_.ConvertToAmount(load.FindPresentSpare()),

@@ -3,43 +3,9 @@
 #include <array>
 #include <memory>
 
-#include "admission/ledger/resource_ledger.h"
-#include "admission/ledger/stream_load.h"
+#include "admission/ledger/ledger_resource.h"
 
 namespace wavelength {
-
-// The capacity of one resource, and the claims on it that are not reservations.
-struct ResourceBudget {
-  LoadUnits measured = 0;
-  LoadUnits limit = 0;
-  LoadUnits held = 0;  // The sum of the CapacityHolds.
-
-  // Until then, free capacity is kept for streams that have priority over new admissions.
-  LedgerTime closed_until = LedgerTime::min();
-  // The arrival of the oldest request that is queued for this origin link. Later ones must wait.
-  LedgerTime first_arrival_time = LedgerTime::max();
-  // Until then, the limit has fallen too recently for an upgrade.
-  LedgerTime hold_down_until = LedgerTime::min();
-  LoadUnits limit_at_hold_down = 0;
-  // When the measurement last fell, or a change with priority over admissions last added load.
-  LedgerTime capacity_lost_at = LedgerTime::min();
-
-  // The load of recent requests that fitted only the limit.
-  LoadUnits unmeasured_demand = 0;
-  LedgerTime unmeasured_demand_until = LedgerTime::min();
-};
-
-struct LedgerResource {
-  // The capacity that neither reservations nor the spare need in the near future. Exact if small.
-  LoadUnits FindHeadroom() {
-    return budget.limit - load.FindImminentDemand(budget.limit - budget.limit / 8);
-  }
-  // By how much the peak of the reserved load exceeds the limit; not positive if it does not.
-  LoadUnits FindOvercommitment() { return load.FindPeakLoad() - budget.limit; }
-
-  ResourceBudget budget;
-  ResourceLedger load;
-};
 
 // The resources of a path, in the order of CapacityHold::amounts.
 inline std::array<ResourceId, 4> ListPathResources(NodeIndex relay, NodeIndex origin) {
@@ -55,26 +21,32 @@ inline constexpr Duration kLoadDeclineTime = 20s;
 // load and enforces no limit.
 class Ledger {
  public:
-  explicit Ledger(double byte_scale) : scale_(byte_scale) {}
+  explicit Ledger(double byte_scale);
 
-  void AdvanceTo(LedgerTime now) { now_ = std::max(now_, now); }
-  LedgerTime now() const { return now_; }
+  // See LedgerUpdater.
+  void StartWorker() { updater_.StartWorker(); }
+  bool has_worker() const { return updater_.has_worker(); }
+
+  void AdvanceTo(LedgerTime now) { updater_.AdvanceTo(now); }
+  LedgerTime now() const { return updater_.now(); }
   LoadScale scale() const { return scale_; }
 
-  // The result is advanced to now(), and is valid for the lifetime of this object.
+  // The results are valid for the lifetime of this object.
   LedgerResource& GetResource(ResourceId id) {
-    LedgerResource& resource = GetNode(id.node).resources[static_cast<size_t>(id.kind)];
-    resource.load.AdvanceTo(now_);
-    return resource;
+    return GetNode(id.node).resources[static_cast<size_t>(id.kind)];
   }
+  PathResources GetPathResources(const StreamPath& path);
   // In bits per second or bytes.
   int64_t GetLimit(ResourceId id) { return scale_.ConvertToAmount(GetResource(id).budget.limit); }
   NodeIndex node_count() const { return static_cast<NodeIndex>(nodes_.size()); }
 
   void SetCapacity(NodeIndex node, const NodeDescription& description);
 
-  // `load` is that of `reservation` at now(). `sign` is 1 or -1.
-  void AddReservation(const Reservation& reservation, const StreamLoad& load, int sign);
+  // True if there is a worker, and no resource of the primary path is nearly full.
+  bool CanDeferUpdate(NodeIndex relay, NodeIndex origin);
+  // Adds the stream's reservation, whose load at now() is `load`. If that is null, the worker adds
+  // it. `sign` is 1 or -1.
+  void AddReservation(const PlannedStream& stream, const StreamLoad* load, int sign);
   void AddHold(const CapacityHold& hold, int sign);
 
   // Records that a change on `path` was checked without the holds, the spare, or at all.
@@ -100,6 +72,9 @@ class Ledger {
 
  private:
   struct Node {
+    explicit Node(LedgerUpdater& updater)
+        : resources{LedgerResource(updater), LedgerResource(updater), LedgerResource(updater)} {}
+
     std::array<LedgerResource, 3> resources;  // By ResourceKind.
     int64_t stream_count = 0;
     int64_t unprotected_count = 0;
@@ -107,15 +82,15 @@ class Ledger {
   };
 
   Node& GetNode(NodeIndex index) {
-    while (index >= nodes_.size()) nodes_.push_back(std::make_unique<Node>());
+    while (index >= nodes_.size()) nodes_.push_back(std::make_unique<Node>(updater_));
     return *nodes_[index];
   }
   void SetBudget(ResourceId id, int64_t measured, int64_t limit);
-  void AddBackups(const Reservation& reservation, const StreamLoad& load, int sign);
+  void UpdateBackupShares(const StreamPath& path, BackupSums sums);
 
   LoadScale scale_;
-  LedgerTime now_{};
   std::vector<std::unique_ptr<Node>> nodes_;
+  LedgerUpdater updater_;  // Last, because its worker uses nodes_.
 };
 
 }  // namespace wavelength

@@ -104,14 +104,21 @@ Duration ResourceLedger::FindPeakDelay() const {
   return static_cast<int64_t>(std::max(slot, present_slot_) - present_slot_) * kSlotDuration;
 }
 
+LoadUnits ResourceLedger::BoundImminentDemand() const {
+  const BlockLoad& spare = backups_.spare_bound();
+  return std::max(reserved_.peaks.GetBlock(0) + spare.GetBlock(0),
+                  reserved_.peaks.GetBlock(1) + spare.GetBlock(1));
+}
+
 LoadUnits ResourceLedger::ComputeImminentDemand(LoadUnits exact_above) {
-  const auto compute_bound = [&] {
-    const BlockLoad& spare = backups_.spare_bound();
-    return std::max(reserved_.peaks.GetBlock(0) + spare.GetBlock(0),
-                    reserved_.peaks.GetBlock(1) + spare.GetBlock(1));
-  };
-  if (compute_bound() > exact_above) backups_.ComputeSpare(1);
-  return compute_bound();
+  if (BoundImminentDemand() > exact_above) backups_.ComputeSpare(1);
+  return BoundImminentDemand();
+}
+
+LoadBounds ResourceLedger::ComputeBounds() {
+  const LoadUnits peak_load = FindPeakLoad();
+  return {reserved_.floor(), peak_load, peak_load + backups_.peak_spare_bound(),
+          BoundImminentDemand()};
 }
 
 LoadUnits ResourceLedger::FindPeakDemand() {

@@ -12,6 +12,14 @@ struct SpareRule {
   std::optional<NodeIndex> failed_node;  // Otherwise only this node's backup load, if any.
 };
 
+// Upper bounds of the load on a resource. A demand is the reserved load plus the spare.
+struct LoadBounds {
+  LoadUnits floor = 0;
+  LoadUnits peak_load = 0;
+  LoadUnits peak_demand = 0;
+  LoadUnits imminent_demand = 0;  // Within this block and the next.
+};
+
 // The reserved and the backup load of one link or buffer, from the present on.
 class ResourceLedger {
  public:
@@ -50,8 +58,10 @@ class ResourceLedger {
   LoadUnits FindPresentSpare() { return backups_.ComputeSpare(0); }
   // An upper bound of the reserved load plus spare at any time.
   LoadUnits FindPeakDemand();
+  LoadBounds ComputeBounds();
 
  private:
+  LoadUnits BoundImminentDemand() const;
   void AdvanceSlot(LedgerTime now);
   LoadUnits ComputeImminentDemand(LoadUnits exact_above);
   // A sufficient test that reads no series of this resource.

@@ -138,4 +138,17 @@ BlockLoad StreamLoad::ComputeOriginLoadAfterFailover() const {
   return sum;
 }
 
+std::array<LoadUnits, 4> BoundPathLoads(const Reservation& reservation, LoadScale scale) {
+  const auto bound_hop = [&](const std::optional<HopSchedule>& schedule, Rate floor) {
+    // One unit covers the rounding of SlotWriter's floating-point rates.
+    return std::max(schedule ? scale.ConvertLoad(schedule->ComputeMaxRate().count()) + 1 : 0,
+                    scale.ConvertLoad(floor.count()));
+  };
+  const LoadUnits send = bound_hop(reservation.send, reservation.send_floor);
+  const LoadUnits fetch = bound_hop(reservation.fetch, reservation.fetch_floor);
+  const Bytes buffer_size = std::max(reservation.relay_buffer_size, reservation.backup_buffer_size);
+  const LoadUnits refetch = reservation.is_cached() ? 0 : send;
+  return {send, std::max(fetch, refetch), scale.ConvertLoad(buffer_size.count()), fetch + refetch};
+}
+
 }  // namespace wavelength

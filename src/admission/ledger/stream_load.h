@@ -32,4 +32,9 @@ struct StreamLoad {
   BlockLoad refetch;
 };
 
+// For each resource of a path, in the order of CapacityHold::amounts: an upper bound of what the
+// reservation adds to its load and spare together, as the primary or as the backup. It reads no
+// stored schedule.
+std::array<LoadUnits, 4> BoundPathLoads(const Reservation& reservation, LoadScale scale);
+
 }  // namespace wavelength

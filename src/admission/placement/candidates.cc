@@ -57,7 +57,7 @@ double ScoreResource(PlannerState& state, ResourceId id, const PlacementRules& r
   double free_fraction = resource.FindHeadroom() / limit;
   // What a nearly full link can still take depends on its peak, which may be minutes ahead.
   if (free_fraction < kAmpleFreeFraction) {
-    free_fraction = (budget.limit - resource.load.FindPeakDemand()) / limit;
+    free_fraction = (budget.limit - resource.FindPeakDemand()) / limit;
   }
   const bool is_blocked = budget.measured == 0 || IsClosed(budget, rules, state.now());
   return is_blocked ? free_fraction - 2 : free_fraction;

@@ -41,8 +41,8 @@ PlacementFailure CapacityCheck::CheckCapacities(Shortage shortage, const BlockLo
   return shortage;
 }
 
-bool CapacityCheck::ExceedsFloorLimit(const LedgerResource& link, LoadUnits floor) const {
-  return link.load.reserved().floor() + floor > ComputeFloorLimit(state_.config, link.budget);
+bool CapacityCheck::ExceedsFloorLimit(LedgerResource& link, LoadUnits floor) const {
+  return link.GetLoad().reserved().floor() + floor > ComputeFloorLimit(state_.config, link.budget);
 }
 
 PlacementFailure CapacityCheck::CheckLoad(ResourceId id, const SlotLoad& load,
@@ -62,7 +62,7 @@ PlacementFailure CapacityCheck::CheckLoad(ResourceId id, const SlotLoad& load,
   }
   const SpareRule spare{.covers_any_failure = !is_urgent, .failed_node = rules_.avoided_node};
   return CheckCapacities(shortage, load.peaks, [&](LoadUnits capacity) {
-    return resource.load.FitsLoad(load, replaced, capacity, spare);
+    return resource.GetLoad().FitsLoad(load, replaced, capacity, spare);
   });
 }
 
@@ -74,8 +74,32 @@ PlacementFailure CapacityCheck::CheckBackup(ResourceId id, NodeIndex failed_node
       rules_.priority == Priority::kAdmission && state_.now() < resource.budget.closed_until;
   const LoadUnits max_capacity = resource.budget.limit - (is_closed ? resource.FindHeadroom() : 0);
   return CheckCapacities({RefusalReason::kNoBackup, id}, load, [&](LoadUnits capacity) {
-    return resource.load.FitsBackup(failed_node, load, replaced, std::min(capacity, max_capacity));
+    return resource.GetLoad().FitsBackup(failed_node, load, replaced,
+                                         std::min(capacity, max_capacity));
   });
+}
+
+bool CapacityCheck::HasAmpleRoom(const Reservation& reservation) {
+  const auto has_room = [&](LedgerResource& resource, ResourceKind kind, LoadUnits peak) {
+    const ResourceBudget& budget = resource.budget;
+    const LoadBounds bounds = resource.GetBounds();
+    return !IsClosed(budget, rules_, state_.now()) &&
+           bounds.peak_demand + peak + budget.held <=
+               std::min(budget.measured, resource.GetAmpleLimit()) &&
+           (kind == ResourceKind::kBuffer ||
+            bounds.floor + peak <= ComputeFloorLimit(state_.config, budget));
+  };
+  const StreamPath& path = reservation.path;
+  const auto ids = ListPathResources(path.relay, path.origin);
+  const PathResources resources = state_.ledger.GetPathResources(path);
+  const auto peaks = BoundPathLoads(reservation, state_.ledger.scale());
+  for (size_t i = 0; i < ids.size(); ++i) {
+    if (!has_room(*resources.primary[i], ids[i].kind, peaks[i]) ||
+        !has_room(*resources.backup[i], ids[i].kind, peaks[i])) {
+      return false;
+    }
+  }
+  return true;
 }
 
 }  // namespace wavelength

@@ -36,9 +36,12 @@ class CapacityCheck {
   PlacementFailure CheckLoad(ResourceId id, const SlotLoad& load, const SlotLoad* replaced);
   PlacementFailure CheckBackup(ResourceId id, NodeIndex failed_node, const BlockLoad& load,
                                const BlockLoad* replaced);
+  // A sufficient test, from bounds alone, that `reservation` passes every check and leaves no
+  // resource of its path nearly full.
+  bool HasAmpleRoom(const Reservation& reservation);
 
  private:
-  bool ExceedsFloorLimit(const LedgerResource& link, LoadUnits floor) const;
+  bool ExceedsFloorLimit(LedgerResource& link, LoadUnits floor) const;
   PlacementFailure CheckCapacities(Shortage shortage, const BlockLoad& load, auto fits);
 
   PlannerState& state_;

@@ -27,18 +27,42 @@ class PathSearch {
 
   PlacementFailure Run() {
     if (origins_.empty()) return shortage_;
+    const NodeList relays = RankRelays(state_, stream_, draft_, rules_);
+    if (!relays.empty() && TryAmplePath(relays.front())) return CommitDraft(nullptr);
     load_.ComputeSend(draft_, state_.ledger.scale(), state_.now());
-    for (const NodeIndex relay : RankRelays(state_, stream_, draft_, rules_)) {
-      if (TryRelay(relay)) {
-        if (rules_.priority >= Priority::kChange) state_.ledger.RecordPriorityChange(draft_.path);
-        edit_.Commit(std::move(draft_), load_);
-        return std::nullopt;
-      }
+    for (const NodeIndex relay : relays) {
+      if (TryRelay(relay)) return CommitDraft(&load_);
     }
     return shortage_;
   }
 
  private:
+  PlacementFailure CommitDraft(const StreamLoad* load) {
+    if (rules_.priority >= Priority::kChange) state_.ledger.RecordPriorityChange(draft_.path);
+    edit_.Commit(std::move(draft_), load);
+    return std::nullopt;
+  }
+
+  // The first path that TryRelay would try, if bounds show that it fits. That needs no load series.
+  bool TryAmplePath(NodeIndex relay) {
+    const NodeIndex origin = origins_.front();
+    if (rules_.fetch_choice != FetchChoice::kBalanced || origins_.size() == 1 ||
+        !state_.ledger.CanDeferUpdate(relay, origin)) {
+      return false;
+    }
+    draft_.path = {.relay = relay, .origin = origin};
+    if (const StreamId fill_id = state_.cache.FindUsableFill(stream_, draft_, relay)) {
+      PlanCachedFetch(draft_, fill_id);
+    } else if (!PlanOriginFetch()) {
+      return false;
+    }
+    const NodeList backup_relays = RankBackupRelays(state_, stream_, draft_, rules_);
+    if (backup_relays.empty()) return false;
+    draft_.path.backup_relay = backup_relays.front();
+    draft_.path.backup_origin = RankBackupOrigins(state_, stream_, origin, origins_).front();
+    return check_.HasAmpleRoom(draft_);
+  }
+
   bool TryRelay(NodeIndex relay) {
     draft_.path = {.relay = relay, .origin = origins_.front()};
     FitResult fit;

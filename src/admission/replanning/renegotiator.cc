@@ -56,7 +56,7 @@ class LinkRelief {
  public:
   LinkRelief(PlannerState& state, ResourceId link, std::span<ReportedStream> streams)
       : state_(state), link_(link), resource_(state.ledger.GetResource(link)) {
-    const LedgerTime peak_time = state.now() + resource_.load.FindPeakDelay();
+    const LedgerTime peak_time = state.now() + resource_.GetLoad().FindPeakDelay();
     for (ReportedStream& reported : streams) {
       if (!IsChangeable(reported)) continue;
       candidates_.push_back(MakeCandidate(reported, peak_time));
@@ -157,9 +157,11 @@ class LinkRelief {
     return position;
   }
 
-  bool FitsFloors() const { return resource_.load.reserved().floor() <= resource_.budget.limit; }
+  bool FitsFloors() const {
+    return resource_.GetLoad().reserved().floor() <= resource_.budget.limit;
+  }
   bool HasSevereFloors() const {
-    return resource_.load.reserved().floor() > kSevereFloorFraction * resource_.budget.limit;
+    return resource_.GetLoad().reserved().floor() > kSevereFloorFraction * resource_.budget.limit;
   }
 
   void SortCandidates(auto get_key) {
@@ -335,7 +337,7 @@ void Renegotiator::SelectStreams(std::vector<StreamId>& ids) {
 
 void Renegotiator::SelectStreamsOnLink(ResourceId link, std::vector<StreamId>& ids) {
   LedgerResource& resource = state_.ledger.GetResource(link);
-  const LedgerTime peak_time = state_.now() + resource.load.FindPeakDelay();
+  const LedgerTime peak_time = state_.now() + resource.GetLoad().FindPeakDelay();
   std::vector<std::pair<Contribution, StreamId>> streams;
   for (const StreamTableEntry& entry : state_.streams.entries()) {
     if (UsesLink(entry, link) && entry.is_playing && !entry.is_pending &&

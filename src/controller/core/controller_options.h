@@ -12,6 +12,7 @@ struct ControllerOptions {
   uint32_t shard_count = 1;
   AdmissionConfig admission;
   uint64_t seed = 0;
+  bool has_ledger_worker = false;  // A server sets it; see Planner::StartLedgerWorker.
   // The least number of batches and records between two snapshots.
   int64_t min_snapshot_interval = 20'000;
 };

@@ -7,6 +7,7 @@ namespace wavelength {
 ShardState::ShardState(const ControllerOptions& options, const TitleRegistry& titles)
     : titles_(titles), planner_(options.admission, options.shard, options.seed) {
   planner_.SetTitleRegistry(titles);
+  if (options.has_ledger_worker) planner_.StartLedgerWorker();
 }
 
 bool ShardState::ReplayBatch(const pb::LogBatch& batch) {

@@ -82,7 +82,8 @@ class RunningController final : public ControllerServer {
             .shard = self_.shard,
             .shard_count = config_.GetShardCount(),
             .admission = config_.admission,
-            .seed = std::random_device()()};
+            .seed = std::random_device()(),
+            .has_ledger_worker = true};
   }
 
   AuditRecorderOptions MakeRecorderOptions() {

@@ -1,0 +1,64 @@
+#include "admission/ledger/deferred_queue.h"
+#include "admission/ledger/stream_load.h"
+#include "admission/reservation_codec.h"
+#include "tests/admission/reference_ledger.h"
+
+namespace wavelength {
+namespace {
+
+using LedgerWorkerTest = PolicyTest;
+INSTANTIATE_TEST_SUITE_P(Policies, LedgerWorkerTest, ListPolicies());
+
+TEST(DeferredQueueTest, ExecutesAndCollectsEveryJobInOrder) {
+  struct Job {
+    int input = 0;
+    int execution_index = 0;
+  };
+  int executed_count = 0;
+  int collected_count = 0;
+  DeferredQueue<Job> queue(
+      "test", [&](Job& job) { job.execution_index = executed_count++; },
+      [&](const Job& job) {
+        EXPECT_EQ(job.input, job.execution_index);
+        EXPECT_EQ(job.input, collected_count++);
+      });
+  constexpr int kJobCount = 20'001;
+  for (int i = 0; i < kJobCount; ++i) queue.PushJob([i](Job& job) { job.input = i; });
+  queue.FinishJobs();
+  EXPECT_EQ(collected_count, kJobCount);
+}
+
+TEST_P(LedgerWorkerTest, BoundsCoverTheExactLoadOfEveryReservation) {
+  TestNetwork network({.admission = MakeConfig(), .origin_egress = 500_Mbps});
+  network.SaturateLinks();
+  ASSERT_GT(network.log.size(), 100);
+  const LoadScale scale(1);
+  for (const auto& [id, message] : network.log) {
+    const RenditionLadder ladder = network.planner.SummarizeStream(id).title->title->renditions();
+    const Reservation reservation = DecodeReservation(ladder, message);
+    StreamLoad load;
+    load.Compute(reservation, scale, network.now);
+    const auto [egress, ingress, buffer, origin] = BoundPathLoads(reservation, scale);
+    EXPECT_GE(egress, load.backup_send.FindPeak());
+    EXPECT_GE(ingress, std::max(load.backup_send.FindPeak(), load.backup_fetch.FindPeak()));
+    EXPECT_GE(buffer, std::max(load.buffer.floor(), load.backup_buffer.floor));
+    EXPECT_GE(origin, load.backup_fetch.FindPeak() + load.refetch.FindPeak());
+  }
+}
+
+TEST_P(LedgerWorkerTest, ABurstFillsTheLinksAsFarAsWithoutAWorkerAndOverbooksNone) {
+  const TestNetworkOptions options{.admission = MakeConfig(), .relay_egress = 1_Gbps};
+  TestNetwork expected(options);
+  expected.SaturateLinks();
+  TestNetwork network(options);
+  network.planner.StartLedgerWorker();
+  network.SaturateLinks();
+
+  EXPECT_GE(network.log.size(), expected.log.size() * 95 / 100);
+  const ReferenceLedger reference(network);
+  EXPECT_TRUE(reference.FitsCapacity());
+  EXPECT_TRUE(reference.SurvivesAnyFailure());
+}
+
+}  // namespace
+}  // namespace wavelength
