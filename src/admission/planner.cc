@@ -13,8 +13,6 @@ namespace wavelength {
 namespace {
 
 constexpr Duration kMinRetryAfter = 1s;
-// The load of a node with fewer streams comes from other programs, so refusals would not lower it.
-constexpr int64_t kMinOverloadedStreamCount = 100;
 
 // Leaves `renditions` unset.
 PlannedStream MakeStream(PlannerState& state, StreamId id, std::shared_ptr<const PlacedTitle> title,
@@ -45,7 +43,7 @@ const char* DescribeShortage(RefusalReason reason) {
     case RefusalReason::kNoBackup:
       return "no backup path has room for the stream";
     case RefusalReason::kNoCpuTime:
-      return "a node of the path exceeds max_worker_load";
+      return "a node of the path exceeds max_cpu_load";
     case RefusalReason::kQueueFull:
       return "the queue has reached max_queue_length";
     case RefusalReason::kNodeUnavailable:
@@ -320,11 +318,14 @@ void Planner::CloseLink(ResourceId link, LedgerTime now) {
   components_->AdvanceTo(now).ledger.CloseToAdmissions(link);
 }
 
-void Planner::RecordWorkerLoad(NodeIndex node, double load, LedgerTime now) {
-  if (load <= components_->state.config.max_worker_load) return;
-  Ledger& ledger = components_->AdvanceTo(now).ledger;
+void Planner::RecordCpuLoad(NodeIndex node, double load, LedgerTime now) {
+  PlannerState& state = components_->AdvanceTo(now);
+  if (load <= state.config.max_cpu_load ||
+      std::ssize(state.streams.entries()) < state.config.min_streams_for_cpu_limit) {
+    return;
+  }
+  Ledger& ledger = state.ledger;
   const ResourceId egress{node, ResourceKind::kEgress};
-  if (ledger.GetUsage(egress).stream_count < kMinOverloadedStreamCount) return;
   ledger.CloseToAdmissions(egress);
   components_->overload_end_times[node] = ledger.GetResource(egress).budget.closed_until;
 }

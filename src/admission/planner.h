@@ -90,9 +90,9 @@ class Planner {
   // Keeps new admissions off the link for about a second.
   void CloseLink(ResourceId link, LedgerTime now);
 
-  // Takes a node's pb::NodeMessage::worker_load. Above max_worker_load, the node gets no new
+  // Takes a node's pb::NodeMessage::cpu_load. Above max_cpu_load, the node gets no new
   // streams for about a second, and requests that need it are refused with kNoCpuTime.
-  void RecordWorkerLoad(NodeIndex node, double load, LedgerTime now);
+  void RecordCpuLoad(NodeIndex node, double load, LedgerTime now);
 
  private:
   struct Components;

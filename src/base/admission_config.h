@@ -22,8 +22,11 @@ struct AdmissionConfig {
   int max_initial_rendition = 0;
   // The fraction of a relay's buffer that may cache popular and pinned titles.
   double max_cache_fraction = 0.5;
-  // A node gets no new streams while its pb::NodeMessage::worker_load exceeds this. 1 is no limit.
-  double max_worker_load = 0.7;
+  // A node gets no new streams while its pb::NodeMessage::cpu_load exceeds this. 1 is no limit.
+  double max_cpu_load = 0.8;
+  // A shard with fewer streams ignores max_cpu_load. They need about one core, so a high load then
+  // comes from other programs, and refusals would not lower it.
+  int min_streams_for_cpu_limit = 2000;
 
   Duration default_queue_wait = 30s;  // For a request without max_wait_s.
   Duration max_queue_wait = 300s;     // A greater max_wait_s is reduced to this.

@@ -33,13 +33,11 @@ def test_reports_what_the_viewers_of_a_requests_file_observed(run_bench, tmp_pat
         "report.json", "report.html", "history", "logs"}
 
 
-def test_nodes_above_max_worker_load_get_no_new_streams(run_bench):
+def test_nodes_above_max_cpu_load_get_no_new_streams(run_bench):
     report = run_bench({
-        **SCENARIO, "admission": {"max_worker_load": 0, "max_cache_fraction": 0},
-        "topology": {"origin_count": 1, "relay_count": 2},
-        "catalog": {**SCENARIO["catalog"], "replica_count": 1},
-        "load": {"initial_viewer_count": 300, "ramp_s": 8}})
-    assert report["admitted_count"] >= 100
+        **SCENARIO, "admission": {"max_cpu_load": 0, "min_streams_for_cpu_limit": 20},
+        "load": {"initial_viewer_count": 60, "ramp_s": 8}})
+    assert report["admitted_count"] >= 20
     assert list(report["refusals_by_reason"]) == ["no_cpu_time"]
 
 

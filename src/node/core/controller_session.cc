@@ -54,7 +54,7 @@ void ControllerSession::AcknowledgeBatch(ControllerConnectionId connection,
   pb::NodeMessage message = MakeReportMessage(std::move(reports));
   message.set_acknowledged_sequence(command.sequence());
   *message.mutable_capacity() = capacity_;
-  message.set_worker_load(static_cast<float>(worker_load_));
+  message.set_cpu_load(static_cast<float>(cpu_load_));
   message.set_ledger_time_us(GetLedgerTime(command.shard(), now).value_or(0us).count());
   for (const std::string& peer : command.unreachable_peers()) {
     const auto activity = peer_activity_times_.find(peer);

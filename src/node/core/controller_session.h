@@ -44,7 +44,7 @@ class ControllerSession {
   void SetCapacity(const pb::NodeCapacity& capacity);
 
   // Later acknowledgements carry `load`.
-  void SetWorkerLoad(double load) { worker_load_ = load; }
+  void SetCpuLoad(double load) { cpu_load_ = load; }
 
   // Records that data from `peer` arrived at `time`.
   void RecordPeerActivity(const std::string& peer, Instant time);
@@ -66,7 +66,7 @@ class ControllerSession {
 
   pb::NodeHello hello_;
   pb::NodeCapacity capacity_;
-  double worker_load_ = 0;
+  double cpu_load_ = 0;
   MessageSender send_message_;
   std::map<uint32_t, Shard> shards_;
   std::map<ControllerConnectionId, uint32_t> shard_by_connection_;

@@ -35,9 +35,9 @@ void ControllerLink::SetCapacity(const pb::NodeCapacity& capacity) {
   session_.SetCapacity(capacity);
 }
 
-void ControllerLink::SetWorkerLoad(double load) {
+void ControllerLink::SetCpuLoad(double load) {
   const std::lock_guard lock(mutex_);
-  session_.SetWorkerLoad(load);
+  session_.SetCpuLoad(load);
 }
 
 void ControllerLink::RecordPeerActivity(const std::string& peer, Instant time) {

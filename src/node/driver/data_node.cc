@@ -65,8 +65,7 @@ Status DataNode::Start(HttpRouter router, std::function<void(MetricRegistry&)> u
                        ControllerLink::CommandHandler handle_command) {
   const auto serialize_metrics = [this, update_metrics] {
     update_metrics(metrics_);
-    metrics_
-        .GetGauge("node_worker_load", "Fraction of time in which the busiest worker is runnable")
+    metrics_.GetGauge("node_cpu_load", "Utilization of the busiest worker or of all CPUs")
         .Set(load_meter_.MeasureLoad(ReadClock()));
     return metrics_.Serialize();
   };
@@ -76,7 +75,7 @@ Status DataNode::Start(HttpRouter router, std::function<void(MetricRegistry&)> u
   for (const ControllerConfig& controller : controllers_) {
     link_.Connect(controller, [this, handle_command](const CommandHandle& command) {
       UpdateShardState(*command);
-      link_.SetWorkerLoad(load_meter_.MeasureLoad(ReadClock()));
+      link_.SetCpuLoad(load_meter_.MeasureLoad(ReadClock()));
       handle_command(command);
     });
   }

@@ -13,7 +13,7 @@
 #include "node/core/link_pacer.h"
 #include "node/driver/capacity_monitor.h"
 #include "node/driver/controller_link.h"
-#include "node/driver/worker_load_meter.h"
+#include "node/driver/cpu_load_meter.h"
 
 namespace wavelength {
 
@@ -46,7 +46,7 @@ class DataNode {
   const NodeCredentials& credentials() const { return credentials_; }
   ControllerLink& link() { return link_; }
   // Every worker thread must add itself.
-  WorkerLoadMeter& load_meter() { return load_meter_; }
+  CpuLoadMeter& load_meter() { return load_meter_; }
   Rate GetUnreservedEgress() const { return egress_limit_.load() - egress_demand_.load(); }
   TrafficMeter& GetMeter(LinkDirection direction) { return monitor_->GetMeter(direction); }
 
@@ -71,7 +71,7 @@ class DataNode {
   const NodeCredentials credentials_;
   std::vector<ControllerConfig> controllers_;
   MetricRegistry metrics_;
-  WorkerLoadMeter load_meter_;
+  CpuLoadMeter load_meter_;
   std::atomic<Rate> egress_limit_;
   std::atomic<Rate> egress_demand_;
   mutable std::mutex mutex_;  // Guards the next two members.

@@ -71,6 +71,8 @@ Status ShapedNetwork::ConfigureRouter() const {
   WL_RETURN_IF_ERROR(router_.SetKernelParameter("ipv4/ip_forward", "1"));
   // All viewers share the router's address.
   WL_RETURN_IF_ERROR(router_.SetKernelParameter("ipv4/ip_local_port_range", "10000 65535"));
+  // Otherwise a mass reconnection leaves all of its ports in TIME_WAIT.
+  WL_RETURN_IF_ERROR(router_.SetKernelParameter("ipv4/tcp_max_tw_buckets", "4096"));
   WL_RETURN_IF_ERROR(router_.RunScript("ip", links));
   return router_.RunScript("tc", shapers);
 }

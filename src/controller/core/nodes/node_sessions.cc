@@ -86,7 +86,7 @@ void NodeSessions::HandleMessage(NodeIndex node, const pb::NodeMessage& message)
   if (message.has_capacity()) UpdateCapacity(node, message.capacity());
   if (message.acknowledged_sequence() == 0) return;
   AdoptLedgerTime(LedgerTime(message.ledger_time_us()));
-  context_.planner.RecordWorkerLoad(node, message.worker_load(), context_.ledger_time());
+  context_.planner.RecordCpuLoad(node, message.cpu_load(), context_.ledger_time());
   HandleAcknowledgement(node, message.acknowledged_sequence());
 }
 

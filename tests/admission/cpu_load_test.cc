@@ -5,7 +5,7 @@
 namespace wavelength {
 namespace {
 
-class WorkerLoadTest : public testing::Test {
+class CpuLoadTest : public testing::Test {
  protected:
   // Returns the reason of the first refusal.
   std::optional<RefusalReason> PlayStreams(int stream_count) {
@@ -18,14 +18,15 @@ class WorkerLoadTest : public testing::Test {
   }
 
   void RecordLoad(NodeIndex node, double load) {
-    network_.planner.RecordWorkerLoad(node, load, network_.now);
+    network_.planner.RecordCpuLoad(node, load, network_.now);
   }
 
-  TestNetwork network_{{.admission = {.max_cache_fraction = 0}, .origin_count = 1}};
+  TestNetwork network_{{.admission = {.max_cache_fraction = 0, .min_streams_for_cpu_limit = 100},
+                        .origin_count = 1}};
 };
 
-TEST_F(WorkerLoadTest, NewStreamsAvoidAnOverloadedRelay) {
-  ASSERT_EQ(PlayStreams(400), std::nullopt);
+TEST_F(CpuLoadTest, NewStreamsAvoidAnOverloadedRelay) {
+  ASSERT_EQ(PlayStreams(100), std::nullopt);
   const NodeIndex relay = network_.GetRelay(0);
   const std::vector<StreamId> expected_streams = network_.FindStreamsOn(relay);
   RecordLoad(relay, 0.95);
@@ -33,7 +34,7 @@ TEST_F(WorkerLoadTest, NewStreamsAvoidAnOverloadedRelay) {
   EXPECT_EQ(network_.FindStreamsOn(relay), expected_streams);
 }
 
-TEST_F(WorkerLoadTest, RefusesPlaysButNotSeeksUntilTheLoadFalls) {
+TEST_F(CpuLoadTest, RefusesPlaysButNotSeeksUntilTheLoadFalls) {
   ASSERT_EQ(PlayStreams(100), std::nullopt);
   RecordLoad(0, 0.95);
   EXPECT_EQ(PlayStreams(1), RefusalReason::kNoCpuTime);
@@ -45,7 +46,7 @@ TEST_F(WorkerLoadTest, RefusesPlaysButNotSeeksUntilTheLoadFalls) {
   EXPECT_EQ(PlayStreams(1), std::nullopt);
 }
 
-TEST_F(WorkerLoadTest, IgnoresTheLoadOfANodeWithFewStreams) {
+TEST_F(CpuLoadTest, IgnoresTheLoadInAShardWithFewStreams) {
   ASSERT_EQ(PlayStreams(99), std::nullopt);
   RecordLoad(0, 1);
   EXPECT_EQ(PlayStreams(1), std::nullopt);
