@@ -250,6 +250,10 @@ void Planner::AbortChange(StreamId id, LedgerTime now) {
   components_->AdvanceTo(now).streams.AbortChange(id);
 }
 
+void Planner::PrefetchStreams(std::span<const StreamId> ids) const {
+  components_->state.streams.PrefetchStreams(ids);
+}
+
 StreamSummary Planner::SummarizeStream(StreamId id) const {
   const PlannedStream& stream = components_->state.streams.Get(id);
   const Reservation& reservation = stream.reservation;

@@ -70,6 +70,8 @@ class Planner {
   void AbortChange(StreamId id,
                    LedgerTime now);  // Restores the previous reservation; erases a new stream.
 
+  // A hint that these streams are about to be used. Ignores unknown IDs.
+  void PrefetchStreams(std::span<const StreamId> ids) const;
   // These see a pending change.
   StreamSummary SummarizeStream(StreamId id) const;
   void WriteReservation(StreamId id, pb::Reservation& reservation) const;

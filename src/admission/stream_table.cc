@@ -1,6 +1,7 @@
 #include "admission/stream_table.h"
 
 #include "base/check.h"
+#include "base/prefetch.h"
 
 namespace wavelength {
 namespace {
@@ -75,6 +76,29 @@ StreamTableEntry& StreamTable::GetEntry(StreamId id) {
   const auto index = entry_indices_.find(id);
   WL_CHECK(index != entry_indices_.end());
   return entries_[index->second];
+}
+
+// Each pass follows one more pointer, so that no load waits for another within a pass.
+void StreamTable::PrefetchStreams(std::span<const StreamId> ids) const {
+  std::vector<const StreamTableEntry*> entries;
+  entries.reserve(ids.size());
+  for (const StreamId id : ids) {
+    const auto index = entry_indices_.find(id);
+    if (index == entry_indices_.end()) continue;
+    PrefetchObject(*entries.emplace_back(&entries_[index->second]));
+  }
+  for (const StreamTableEntry* entry : entries) PrefetchObject(*entry->stream);
+  for (const StreamTableEntry* entry : entries) {
+    const PlannedStream& stream = *entry->stream;
+    __builtin_prefetch(stream.title.get());
+    __builtin_prefetch(stream.reservation.splices.data());
+    for (const auto* schedule : {&stream.reservation.send, &stream.reservation.fetch}) {
+      if (!*schedule) continue;
+      const Polyline& prefix = (*schedule)->prefix;
+      PrefetchBytes(prefix.data(), std::span(prefix).size_bytes());
+      __builtin_prefetch((*schedule)->stored);
+    }
+  }
 }
 
 void StreamTable::ReplaceReservation(const PlannedStream& stream, Reservation reservation) {

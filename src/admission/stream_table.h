@@ -55,6 +55,8 @@ class StreamTable {
   const PlannedStream* Find(StreamId id) const;
   const PlannedStream& Get(StreamId id) const;
   StreamTableEntry& GetEntry(StreamId id);
+  // Ignores unknown IDs.
+  void PrefetchStreams(std::span<const StreamId> ids) const;
   // Insert and Erase invalidate the result.
   std::span<StreamTableEntry> entries() { return entries_; }
 
@@ -125,11 +127,13 @@ class StreamScan {
  public:
   // Calls `visit` with each due entry that has a path and no pending change, until it returns
   // false. `visit` must not insert or erase a stream.
-  void VisitEntries(StreamTable& table, LedgerTime now, auto visit) {
+  void VisitEntries(StreamTable& table, LedgerTime now, auto visit,
+                    ptrdiff_t max_count_per_period = PTRDIFF_MAX) {
     const std::span<StreamTableEntry> entries = table.entries();
     const Duration elapsed = std::min(kPeriod, now - std::exchange(last_time_, now));
+    const ptrdiff_t count_per_period = std::min(std::ssize(entries), max_count_per_period);
     due_count_ = std::min<size_t>(entries.size(),
-                                  due_count_ + std::ssize(entries) * elapsed / kPeriod + kMinCount);
+                                  due_count_ + count_per_period * elapsed / kPeriod + kMinCount);
     while (due_count_ > 0) {
       --due_count_;
       if (++index_ >= entries.size()) index_ = 0;

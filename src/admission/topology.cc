@@ -13,6 +13,7 @@ void Topology::SetNode(NodeIndex index, const NodeDescription& description) {
     relay_regions_.resize(index + 1);
   }
   names_[index] = description.name;
+  if (availabilities_[index] != description.availability) ++availability_change_count_;
   availabilities_[index] = description.availability;
   if (description.role == pb::ROLE_ORIGIN) {
     origins_by_name_[description.name] = index;

@@ -45,6 +45,7 @@ class Topology {
   const std::map<std::string, Region>& regions() const { return regions_; }
   size_t relay_count() const { return relay_count_; }
   size_t origin_count() const { return origins_by_name_.size(); }
+  uint64_t availability_change_count() const { return availability_change_count_; }
 
  private:
   void AssignRegion(NodeIndex relay, Region& region);
@@ -55,6 +56,7 @@ class Topology {
   std::map<std::string, Region> regions_;
   boost::unordered_flat_map<std::string, NodeIndex> origins_by_name_;
   size_t relay_count_ = 0;
+  uint64_t availability_change_count_ = 0;
 };
 
 }  // namespace wavelength

@@ -107,8 +107,11 @@ Result<std::vector<Rendition>> DecodeLadder(WordSpan words) {
     const KeyframeTable keyframes = KeyframeTable::Decode(reader, timeline);
     std::vector<StoredSchedule> schedules(reader.ReadCount());
     for (StoredSchedule& schedule : schedules) schedule = StoredSchedule::Decode(reader);
-    if (schedules.empty()) reader.MarkFailed();
-    renditions.emplace_back(keyframes, std::move(schedules));
+    if (reader.has_failed() || schedules.empty() || keyframes[keyframes.size()].time <= 0s) {
+      reader.MarkFailed();
+    } else {
+      renditions.emplace_back(keyframes, std::move(schedules));
+    }
   }
   if (reader.has_failed() || renditions.empty()) {
     return MakeError(ErrorCode::kDataLoss, "the ladder of {} words is malformed", words.size());

@@ -13,12 +13,16 @@ namespace wavelength {
 // decoded from must outlive it; a Title guarantees that for its renditions.
 class Rendition {
  public:
+  // The duration of `keyframes` must be positive.
   Rendition(KeyframeTable keyframes, std::vector<StoredSchedule> schedules)
-      : keyframes_(keyframes), schedules_(std::move(schedules)) {}
+      : keyframes_(keyframes),
+        schedules_(std::move(schedules)),
+        size_(keyframes[keyframes.size()].offset),
+        mean_rate_(size_ / duration()) {}
 
-  Bytes size() const { return keyframes_[keyframes_.size()].offset; }
+  Bytes size() const { return size_; }
   Duration duration() const { return keyframes_[keyframes_.size()].time; }
-  Rate mean_rate() const { return size() / duration(); }
+  Rate mean_rate() const { return mean_rate_; }
   const KeyframeTable& keyframes() const { return keyframes_; }
 
   // The curve: at least one schedule, by ascending buffer_size and non-increasing curve_rate.
@@ -33,6 +37,9 @@ class Rendition {
  private:
   KeyframeTable keyframes_;
   std::vector<StoredSchedule> schedules_;
+  // Every admission reads these, and the end of the keyframe table is seldom in the cache.
+  Bytes size_;
+  Rate mean_rate_;
 };
 
 // The renditions of one title. Index 0 is the top rendition.

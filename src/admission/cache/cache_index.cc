@@ -98,6 +98,16 @@ const CachedCopy* CacheIndex::FindCopy(uint64_t title_version, NodeIndex relay) 
   return copy == copies->second.end() ? nullptr : &copy->second;
 }
 
+NodeList CacheIndex::ListRelaysWithCopy(uint64_t title_version, const Region& region) const {
+  NodeList relays;
+  const auto copies = copies_by_title_.find(title_version);
+  if (copies == copies_by_title_.end()) return relays;
+  for (const auto& [relay, copy] : copies->second) {
+    if (std::ranges::binary_search(region.relays, relay)) relays.push_back(relay);
+  }
+  return relays;
+}
+
 Bytes CacheIndex::GetCachedSize(NodeIndex relay) const {
   const auto size = cached_sizes_.find(relay);
   return size == cached_sizes_.end() ? 0_B : size->second;

@@ -39,6 +39,8 @@ class CacheIndex final : public ReservationObserver {
 
   const std::map<uint64_t, Copies>& copies_by_title() const { return copies_by_title_; }
   const CachedCopy* FindCopy(uint64_t title_version, NodeIndex relay) const;
+  // In ascending order.
+  NodeList ListRelaysWithCopy(uint64_t title_version, const Region& region) const;
   Bytes GetCachedSize(NodeIndex relay) const;
 
   // The ID of a fill on `relay` that `reservation` never overtakes, or 0. The relay must also cache

@@ -127,14 +127,20 @@ size_t CachePolicy::ComputeCopyCount(const PopularTitle& popular, int64_t reques
 }
 
 void CachePolicy::AddCopies(const PopularTitle& popular, size_t copy_count) {
-  std::vector<NodeIndex> relays = popular.region->relays;
-  std::erase_if(relays, [&](NodeIndex relay) { return !state_.topology.IsUp(relay); });
-  std::ranges::stable_sort(relays, {}, [&](NodeIndex relay) {
-    const bool has_copy = state_.cache.FindCopy(popular.title->title->version(), relay) != nullptr;
-    return has_copy ? Bytes(-1) : state_.cache.GetCachedSize(relay);
-  });
-  for (const NodeIndex relay : relays) {
-    if (copy_count > 0 && CompleteCopy(popular, relay)) --copy_count;
+  const auto complete_copy = [&](NodeIndex relay) {
+    if (copy_count > 0 && state_.topology.IsUp(relay) && CompleteCopy(popular, relay)) --copy_count;
+  };
+  const NodeList caching_relays =
+      state_.cache.ListRelaysWithCopy(popular.title->title->version(), *popular.region);
+  std::ranges::for_each(caching_relays, complete_copy);
+  if (copy_count > 0) {
+    std::vector<std::pair<Bytes, NodeIndex>> other_relays;
+    for (const NodeIndex relay : popular.region->relays) {
+      if (std::ranges::binary_search(caching_relays, relay)) continue;
+      other_relays.emplace_back(state_.cache.GetCachedSize(relay), relay);
+    }
+    std::ranges::sort(other_relays);
+    for (const auto& [cached_size, relay] : other_relays) complete_copy(relay);
   }
   ReserveEgressForSeeks(popular);
 }
@@ -144,9 +150,9 @@ void CachePolicy::ReserveEgressForSeeks(const PopularTitle& popular) {
   const uint32_t lowest = ListCachedRenditions(*popular.title).front();
   NodeList finished_relays;
   Rate demand;
-  for (const NodeIndex relay : popular.region->relays) {
+  for (const NodeIndex relay : state_.cache.ListRelaysWithCopy(title.version(), *popular.region)) {
     const CachedCopy* copy = state_.cache.FindCopy(title.version(), relay);
-    const CacheFill* fill = copy == nullptr ? nullptr : copy->FindFill(lowest);
+    const CacheFill* fill = copy->FindFill(lowest);
     if (fill == nullptr) continue;
     if (state_.now() >= fill->ComputeArrivalTime(fill->size)) {
       finished_relays.push_back(relay);

@@ -59,9 +59,12 @@ void BackupLedger::RecomputeSpare(size_t block_count) {
   const std::span excess(spare_.excess.data(), std::min(block_count, spare_.excess.size()));
   std::ranges::fill(excess, -spare_.floor);
   LoadUnits max_floor = 0;
-  for (auto& [node, failure] : failures_) {
-    const BlockLoad& load = AdvanceLoad(failure);
-    RaiseSeries(load.floor - spare_.floor, load.excess, excess);
+  for (const auto& [node, failure] : failures_) {
+    // Advancing the load would move all of it, and usually only its first blocks are needed.
+    const BlockLoad& load = failure.load;
+    const int64_t past_count =
+        std::min(first_block_ - failure.first_block, std::ssize(load.excess));
+    RaiseSeries(load.floor - spare_.floor, std::span(load.excess).subspan(past_count), excess);
     max_floor = std::max(max_floor, load.floor);
   }
   if (is_complete) RebaseFloor(spare_, max_floor);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "admission/ledger/ledger_updater.h"
+#include "base/prefetch.h"
 
 namespace wavelength {
 

@@ -13,8 +13,6 @@ template <typename Job>
 class DeferredQueue;
 class LedgerResource;
 
-inline constexpr size_t kCacheLineSize = 64;
-
 // The resources that one reservation loads. Each array is in the order of ListPathResources, and a
 // missing backup is replaced by the primary node.
 struct PathResources {

@@ -93,7 +93,8 @@ double FindMinBackupShare(PlannerState& state, NodeIndex primary, const NodeList
 TopNodes RankCachingRelays(PlannerState& state, const PlannedStream& stream,
                            const Reservation& draft, const PlacementRules& rules) {
   TopNodes best(kMaxRankedRelayCount);
-  for (const NodeIndex relay : stream.region->relays) {
+  for (const NodeIndex relay :
+       state.cache.ListRelaysWithCopy(stream.title_version(), *stream.region)) {
     if (!IsEligible(state, relay, rules)) continue;
     LedgerResource& egress = state.ledger.GetResource({relay, ResourceKind::kEgress});
     const double score = -egress.FindOvercommitment();
@@ -205,15 +206,19 @@ NodeList RankBackupRelays(PlannerState& state, const PlannedStream& stream,
     }
   }
 
-  const std::vector<NodeIndex>& relays = stream.region->relays;
+  NodeList caching_relays;
+  if (draft.is_cached()) {
+    caching_relays = state.cache.ListRelaysWithCopy(stream.title_version(), *stream.region);
+  }
+  const NodeList& relays = draft.is_cached() ? caching_relays : stream.region->relays;
   const std::span<const float> shares = state.ledger.GetBackupShares(primary);
   TopNodes best(kMaxRankedRelayCount);
-  size_t index = std::ranges::lower_bound(relays, primary) - relays.begin();
+  size_t index = std::ranges::upper_bound(relays, primary) - relays.begin();
   size_t partner_count = 0;
-  for (size_t i = 1; i < relays.size() && partner_count < kMaxBackupPartnerCount; ++i) {
-    if (++index >= relays.size()) index = 0;
-    const NodeIndex relay = relays[index];
-    if (!IsEligible(state, relay, rules) || !can_supply(relay)) continue;
+  for (size_t i = 0; i < relays.size() && partner_count < kMaxBackupPartnerCount; ++i) {
+    if (index == relays.size()) index = 0;
+    const NodeIndex relay = relays[index++];
+    if (relay == primary || !IsEligible(state, relay, rules) || !can_supply(relay)) continue;
     ++partner_count;
     const double score = -shares[relay];
     if (!best.AcceptsScore(score)) continue;

@@ -7,6 +7,10 @@ namespace {
 
 constexpr Duration kRetryInterval = 700ms;
 constexpr size_t kMaxAttemptsPerCall = 64;
+// Checking a million streams twice a second takes a fifth of the thread. A large shard does so only
+// for kFastScanTime after a node's availability has changed or a stream has needed a repair.
+constexpr ptrdiff_t kSlowScanCountPerPeriod = 50'000;
+constexpr Duration kFastScanTime = 3s;
 
 void RefreshOrigins(const TitleRegistry& titles, PlannedStream& stream) {
   auto newest = titles.FindByVersion(stream.title_version());
@@ -32,16 +36,24 @@ StreamChange MakePathChange(const PlannedStream& stream, pb::ChangeCause cause) 
 
 void PathRepair::RepairPaths(std::vector<StreamChange>& changes) {
   attempt_count_ = 0;
-  scan_.VisitEntries(state_.streams, state_.now(), [&](StreamTableEntry& entry) {
+  const uint64_t change_count = state_.topology.availability_change_count();
+  bool is_repair_needed = std::exchange(availability_change_count_, change_count) != change_count;
+  const auto visit = [&](StreamTableEntry& entry) {
     const Repair repair = state_.now() >= entry.next_repair_time ? ChooseRepair(entry) : nullptr;
     if (repair == nullptr) return true;
     entry.next_repair_time = state_.now() + kRetryInterval;
     if (state_.titles) RefreshOrigins(*state_.titles, *entry.stream);
+    const size_t former_attempt_count = attempt_count_;
     if (const auto cause = (this->*repair)(*entry.stream)) {
       changes.push_back(MakePathChange(*entry.stream, *cause));
     }
+    is_repair_needed |=
+        attempt_count_ > former_attempt_count && repair != &PathRepair::MoveToCacheFill;
     return attempt_count_ < kMaxAttemptsPerCall;
-  });
+  };
+  scan_.VisitEntries(state_.streams, state_.now(), visit,
+                     state_.now() < fast_scan_until_ ? PTRDIFF_MAX : kSlowScanCountPerPeriod);
+  if (is_repair_needed) fast_scan_until_ = state_.now() + kFastScanTime;
 }
 
 PathRepair::Repair PathRepair::ChooseRepair(const StreamTableEntry& entry) const {

@@ -39,6 +39,8 @@ class PathRepair {
 
   PlannerState& state_;
   StreamScan scan_;
+  uint64_t availability_change_count_ = 0;
+  LedgerTime fast_scan_until_{};
   size_t attempt_count_ = 0;  // Within the current call.
 };
 

@@ -82,7 +82,6 @@ ChangePipeline::PendingChange& ChangePipeline::CreatePendingChange(const StreamC
                             context_.planner.EstimateProgress(id, context_.ledger_time()).splices);
     revision.previous_splices = is_switch ? std::move(*details.live_splices) : SpliceList();
   }
-  WriteStreamRecord(context_.state, id, revision, *pending.record.mutable_stream());
   return pending;
 }
 
@@ -120,7 +119,10 @@ void ChangePipeline::AppendToLog(StreamId id, PendingChange& pending) {
   if (pending.is_admission && !context_.planner.FitsMeasuredCapacity(id, context_.ledger_time())) {
     return AbortChange(id);
   }
-  log_.Append(std::move(pending.record), [this, id] { CommitChange(id); });
+  const auto write_record = [&](pb::LogRecord& record) {
+    WriteStreamRecord(context_.state, id, pending.revision, *record.mutable_stream());
+  };
+  log_.AppendInPlace(write_record, [this, id] { CommitChange(id); });
 }
 
 void ChangePipeline::CommitChange(StreamId id) {

@@ -40,7 +40,6 @@ class ChangePipeline {
  private:
   struct PendingChange {
     StreamRevision revision;
-    pb::LogRecord record;
     pb::ClockMode clock_mode = pb::CLOCK_STARTS_ON_CONNECT;
     std::optional<NodeIndex> relay;
     bool is_ending = false;

@@ -42,6 +42,10 @@ ControllerCore::ControllerCore(ControllerOptions options, const TitleRegistry& t
 
 ControllerCore::~ControllerCore() = default;
 
+void ControllerCore::PrefetchStreams(std::span<const StreamId> ids) const {
+  if (leader_) leader_->context().state.PrefetchStreams(ids);
+}
+
 void ControllerCore::HandleCall(CallId id, StreamCall call, Instant now) {
   if (!leader_) return effects_.SendReply(id, {.problem = MakeNotLeaderProblem()});
   leader_->HandleCall(id, std::move(call), now);
@@ -125,7 +129,7 @@ const std::string& ControllerCore::leader_name() const {
   return leader_ ? options_.name : follower_->leader_name();
 }
 
-ShardStatus ControllerCore::GetStatus(Instant now) {
+ShardStatus ControllerCore::GetStatus(Instant now, NodeIndex first_node, size_t max_node_count) {
   ShardState& state = leader_ ? leader_->context().state : follower_->state();
   ShardStatus status{
       .shard = options_.shard,
@@ -139,7 +143,8 @@ ShardStatus ControllerCore::GetStatus(Instant now) {
       .queued_count = state.CountStreams(pb::STREAM_QUEUED),
       .paused_count = state.CountStreams(pb::STREAM_PAUSED),
       .suspended_count = state.CountStreams(pb::STREAM_SUSPENDED)};
-  for (NodeIndex index = 0; index < state.nodes().size(); ++index) {
+  for (NodeIndex index = first_node;
+       index < state.nodes().size() && status.nodes.size() < max_node_count; ++index) {
     const pb::NodeCapacity reported =
         leader_ ? leader_->sessions().GetReportedCapacity(index) : pb::NodeCapacity();
     status.nodes.push_back(DescribeNode(state, index, reported, status.ledger_time));

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <span>
 
 #include "base/result.h"
 #include "controller/core/controller_effects.h"
@@ -24,6 +25,8 @@ class ControllerCore {
   ControllerCore& operator=(const ControllerCore&) = delete;
   ~ControllerCore();
 
+  // A hint that calls about these streams follow. It has no effect but on speed.
+  void PrefetchStreams(std::span<const StreamId> ids) const;
   void HandleCall(CallId id, StreamCall call, Instant now);
   // Overload has kept calls from the core, so a viewer's silence does not mean that it has left.
   void HandleDroppedCalls();
@@ -41,7 +44,8 @@ class ControllerCore {
   bool is_leader() const { return leader_ != nullptr; }
   // The author of the newest known batch; may be empty.
   const std::string& leader_name() const;
-  ShardStatus GetStatus(Instant now);
+  // The result has at most `max_node_count` nodes, from index `first_node` on.
+  ShardStatus GetStatus(Instant now, NodeIndex first_node = 0, size_t max_node_count = SIZE_MAX);
   // Up to `limit` streams whose relay or origin is `node_name`. It may visit every stream.
   std::vector<StreamViewer> ListStreamsOfNode(std::string_view node_name, size_t limit);
 

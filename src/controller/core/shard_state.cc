@@ -1,6 +1,7 @@
 #include "controller/core/shard_state.h"
 
 #include "base/check.h"
+#include "base/prefetch.h"
 
 namespace wavelength {
 
@@ -85,6 +86,13 @@ void ShardState::EraseStream(StreamId id) {
 StreamEntry* ShardState::FindStream(StreamId id) const {
   const auto found = streams_.find(id);
   return found == streams_.end() ? nullptr : found->second.get();
+}
+
+void ShardState::PrefetchStreams(std::span<const StreamId> ids) const {
+  for (const StreamId id : ids) {
+    if (const StreamEntry* entry = FindStream(id)) PrefetchObject(*entry);
+  }
+  planner_.PrefetchStreams(ids);
 }
 
 void ShardState::SetRevision(StreamId id, StreamRevision revision) {

@@ -61,6 +61,7 @@ class ShardState {
   StreamEntry& AddStream(StreamId id, std::string viewer, uint64_t quota_key);
   void EraseStream(StreamId id);
   StreamEntry* FindStream(StreamId id) const;
+  void PrefetchStreams(std::span<const StreamId> ids) const;
   // Records that the planner's present reservation of the stream is in the log.
   void SetRevision(StreamId id, StreamRevision revision);
   size_t CountStreams(pb::StreamState state) const { return state_counts_[state]; }

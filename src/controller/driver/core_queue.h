@@ -4,6 +4,7 @@
 #include <condition_variable>
 #include <deque>
 #include <functional>
+#include <memory>
 #include <mutex>
 #include <vector>
 
@@ -23,7 +24,13 @@ enum class CorePriority {
 // Thread-safe.
 class CoreQueue {
  public:
-  using Job = std::function<void()>;
+  struct Job {
+    std::function<void()> run;
+    // Optional. What `run` will read, so that the core thread can prefetch it.
+    std::shared_ptr<const void> input;
+    size_t input_size = 0;
+    uint64_t stream_id = 0;
+  };
 
   // Returns false, without adding `job`, if its queue is too long. A queue may grow longer in a
   // burst than under a lasting overload, where its length adds only delay.

@@ -3,6 +3,7 @@
 #include <future>
 
 #include "base/check.h"
+#include "base/prefetch.h"
 #include "controller/core/calls/problems.h"
 #include "net/async_event.h"
 
@@ -12,12 +13,14 @@ namespace {
 constexpr Duration kMaxFlushInterval = 5ms;
 // Lets jobs accumulate, so that they share wakeups and commands.
 constexpr Duration kMinIdleTurnTime = 500us;
+constexpr size_t kJobsPerPrefetch = 32;
 constexpr std::string_view kOverloadMessage = "the controller is overloaded";
 
 }  // namespace
 
-struct CoreRunner::PendingCall {
-  std::function<void(CallId)> start;
+struct CoreRunner::PendingCall : std::enable_shared_from_this<PendingCall> {
+  StreamCall call;
+  std::unique_ptr<pb::OperatorRecord> operator_command;  // Replaces `call` if it is not null.
   std::optional<StreamReply> reply;
   AsyncEvent replied;
 };
@@ -35,21 +38,21 @@ CoreRunner::~CoreRunner() = default;
 Task<StreamReply> CoreRunner::ExecuteCall(StreamCall call) {
   const auto priority =
       call.kind == StreamCallKind::kPlay ? CorePriority::kPlay : CorePriority::kCall;
-  return AwaitReply(priority, [this, call = std::move(call)](CallId id) mutable {
-    core_.HandleCall(id, std::move(call), ReadClock());
-  });
+  auto pending = std::make_shared<PendingCall>();
+  pending->call = std::move(call);
+  return AwaitReply(priority, std::move(pending));
 }
 
 Task<StreamReply> CoreRunner::ExecuteOperatorCommand(pb::OperatorRecord command) {
-  return AwaitReply(CorePriority::kCall, [this, command = std::move(command)](CallId id) {
-    core_.HandleOperatorCommand(id, command, ReadClock());
-  });
+  auto pending = std::make_shared<PendingCall>();
+  pending->operator_command = std::make_unique<pb::OperatorRecord>(std::move(command));
+  return AwaitReply(CorePriority::kCall, std::move(pending));
 }
 
 Status CoreRunner::InspectCore(const std::function<void(ControllerCore&)>& function) {
   const auto task = std::make_shared<std::packaged_task<void(ControllerCore&)>>(function);
   std::future<void> completion = task->get_future();
-  if (!queue_.TryPush(CorePriority::kCall, [this, task] { (*task)(core_); }, ReadClock())) {
+  if (!queue_.TryPush(CorePriority::kCall, {[this, task] { (*task)(core_); }}, ReadClock())) {
     return MakeError(ErrorCode::kUnavailable, kOverloadMessage);
   }
   completion.get();
@@ -57,29 +60,25 @@ Status CoreRunner::InspectCore(const std::function<void(ControllerCore&)>& funct
 }
 
 Task<> CoreRunner::ServeNode(StreamSocket socket) {
-  const NodeConnections::MessageHandler push_message = [this](ConnectionId id,
-                                                              pb::NodeMessage message) -> Status {
-    CoreQueue::Job job = [this, id, message = std::move(message)] {
-      core_.HandleNodeMessage(id, message, ReadClock());
-    };
+  const NodeConnections::MessageHandler push_message =
+      [this](std::shared_ptr<const ReceivedNodeMessage> received) -> Status {
+    CoreQueue::Job job{[this, &input = *received] {
+                         core_.HandleNodeMessage(input.connection, *input.message, ReadClock());
+                       },
+                       std::move(received), sizeof(ReceivedNodeMessage)};
     if (queue_.TryPush(CorePriority::kNodeMessage, std::move(job), ReadClock())) return {};
     return MakeError(ErrorCode::kUnavailable, kOverloadMessage);
   };
   const ConnectionId id = co_await nodes_.ServeConnection(std::move(socket), push_message);
-  const CoreQueue::Job disconnect = [this, id] { core_.HandleDisconnect(id, ReadClock()); };
+  const CoreQueue::Job disconnect{[this, id] { core_.HandleDisconnect(id, ReadClock()); }};
   while (!queue_.TryPush(CorePriority::kNodeMessage, disconnect, ReadClock())) {
     co_await SleepFor(kMaxFlushInterval);
   }
 }
 
-Task<StreamReply> CoreRunner::AwaitReply(CorePriority priority,
-                                         std::function<void(CallId)> start_call) {
-  const auto call = std::make_shared<PendingCall>();
-  call->start = std::move(start_call);
-  CoreQueue::Job job = [this, call] {
-    pending_calls_.emplace(++last_call_id_, call);
-    call->start(last_call_id_);
-  };
+Task<StreamReply> CoreRunner::AwaitReply(CorePriority priority, std::shared_ptr<PendingCall> call) {
+  CoreQueue::Job job{[this, &input = *call] { StartCall(input); }, call, sizeof(PendingCall),
+                     call->call.stream_id};
   if (!queue_.TryPush(priority, std::move(job), ReadClock())) {
     call->reply.emplace().problem =
         MakeTransientProblem(ProblemReason::kOverloaded, std::string(kOverloadMessage));
@@ -89,12 +88,37 @@ Task<StreamReply> CoreRunner::AwaitReply(CorePriority priority,
   co_return std::move(*call->reply);
 }
 
+void CoreRunner::StartCall(PendingCall& call) {
+  pending_calls_.emplace(++last_call_id_, call.shared_from_this());
+  if (call.operator_command) {
+    core_.HandleOperatorCommand(last_call_id_, *call.operator_command, ReadClock());
+  } else {
+    core_.HandleCall(last_call_id_, std::move(call.call), ReadClock());
+  }
+}
+
+void CoreRunner::RunJobs(std::span<const CoreQueue::Job> jobs) {
+  std::vector<StreamId> stream_ids;
+  stream_ids.reserve(kJobsPerPrefetch);
+  while (!jobs.empty()) {
+    const auto group = jobs.first(std::min(jobs.size(), kJobsPerPrefetch));
+    jobs = jobs.subspan(group.size());
+    stream_ids.clear();
+    for (const CoreQueue::Job& job : group) {
+      PrefetchBytes(job.input.get(), job.input_size);
+      if (job.stream_id != 0) stream_ids.push_back(job.stream_id);
+    }
+    core_.PrefetchStreams(stream_ids);
+    for (const CoreQueue::Job& job : group) job.run();
+  }
+}
+
 void CoreRunner::RunCore(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "core");
   while (!stop.stop_requested()) {
     std::vector<CoreQueue::Job> jobs = queue_.TakeJobs(kMaxFlushInterval);
     const Instant start_time = ReadClock();
-    for (const CoreQueue::Job& job : jobs) job();
+    RunJobs(jobs);
     if (has_dropped_call_.exchange(false) || queue_.CheckForMissedInput(start_time)) {
       core_.HandleDroppedCalls();
     }
@@ -135,9 +159,9 @@ Task<> CoreRunner::RunRead(uint64_t sequence) {
   PushStoreResult([this, page = std::move(page)] { core_.HandleReadResult(page, ReadClock()); });
 }
 
-void CoreRunner::PushStoreResult(CoreQueue::Job job) {
+void CoreRunner::PushStoreResult(std::function<void()> handler) {
   // The core has one request to the store pending at a time.
-  WL_CHECK(queue_.TryPush(CorePriority::kStoreResult, std::move(job), ReadClock()));
+  WL_CHECK(queue_.TryPush(CorePriority::kStoreResult, {std::move(handler)}, ReadClock()));
 }
 
 void CoreRunner::SendReply(CallId call, StreamReply reply) {

@@ -46,12 +46,14 @@ class CoreRunner final : ControllerEffects {
     std::string command_data;  // The serialized commands, concatenated.
   };
 
-  Task<StreamReply> AwaitReply(CorePriority priority, std::function<void(CallId)> start_call);
+  Task<StreamReply> AwaitReply(CorePriority priority, std::shared_ptr<PendingCall> call);
+  void StartCall(PendingCall& call);
   void RunCore(const std::stop_token& stop);
+  void RunJobs(std::span<const CoreQueue::Job> jobs);
   void DeliverOutput(const TurnOutput& output);
   Task<> RunAppend(std::shared_ptr<const pb::LogBatch> batch);
   Task<> RunRead(uint64_t sequence);
-  void PushStoreResult(CoreQueue::Job job);
+  void PushStoreResult(std::function<void()> handler);
 
   void SendReply(CallId call, StreamReply reply) override;
   void SendCommand(ConnectionId connection, const pb::NodeCommand& command) override;

@@ -17,12 +17,14 @@ Task<ConnectionId> NodeConnections::ServeConnection(StreamSocket socket, Message
 
   std::string node_name;
   const RpcConnection::MessageHandler parse_message = [&](std::string_view data) -> Status {
-    pb::NodeMessage message;
+    auto received = std::make_shared<ReceivedNodeMessage>();
+    received->connection = id;
+    pb::NodeMessage& message = *received->message;
     if (!message.ParseFromArray(data.data(), static_cast<int>(data.size()))) {
       return MakeInvalidArgument("a message of {} bytes is not a NodeMessage", data.size());
     }
     if (message.has_hello()) node_name = message.hello().name();
-    return handler(id, std::move(message));
+    return handler(std::move(received));
   };
   const Error error = co_await connection.Run(std::move(socket), parse_message);
   spdlog::info("The connection of {} ended: {}", node_name, error.message);

@@ -10,11 +10,19 @@
 
 namespace wavelength {
 
+// A typical message lies wholly within this object, so the core thread can prefetch it.
+struct ReceivedNodeMessage {
+  ConnectionId connection = 0;
+  alignas(void*) std::array<char, 640> storage;
+  google::protobuf::Arena arena{storage.data(), storage.size()};
+  pb::NodeMessage* message = google::protobuf::Arena::CreateMessage<pb::NodeMessage>(&arena);
+};
+
 // The control connections of relays and origins. Thread-safe.
 class NodeConnections {
  public:
   // An error closes the connection.
-  using MessageHandler = std::function<Status(ConnectionId, pb::NodeMessage)>;
+  using MessageHandler = std::function<Status(std::shared_ptr<const ReceivedNodeMessage>)>;
 
   // Serves an authenticated socket until it closes, and returns the ID that it had.
   Task<ConnectionId> ServeConnection(StreamSocket socket, MessageHandler handler);

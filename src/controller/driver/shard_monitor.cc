@@ -6,6 +6,9 @@ namespace wavelength {
 namespace {
 
 constexpr int kIntervalPerCost = 20;  // Observers get 5% of the core thread.
+// Describing 1,000 nodes takes up to 100 ms, so the core does it in steps between its decisions.
+constexpr size_t kNodesPerStep = 16;
+constexpr int kPausePerStepCost = 3;
 constexpr Duration kMaxStatusInterval = 1s;
 constexpr std::chrono::seconds kSampleInterval = 2s;
 constexpr size_t kMaxSampleCount = 10min / kSampleInterval;
@@ -22,12 +25,30 @@ Result<std::shared_ptr<const ShardStatus>> ShardMonitor::GetStatus() {
   if (status_time_ > call_time) return status_;
   std::this_thread::sleep_until(status_time_ +
                                 std::min(status_cost_ * kIntervalPerCost, kMaxStatusInterval));
-  WL_RETURN_IF_ERROR(core_.InspectCore([&](ControllerCore& core) {
-    status_time_ = ReadClock();
-    status_ = std::make_shared<ShardStatus>(core.GetStatus(status_time_));
-    status_cost_ = ReadClock() - status_time_;
-  }));
+  const Instant start_time = ReadClock();
+  WL_ASSIGN_OR_RETURN(ShardStatus status, CollectStatus());
+  status_ = std::make_shared<ShardStatus>(std::move(status));
+  status_time_ = start_time;
   return status_;
+}
+
+Result<ShardStatus> ShardMonitor::CollectStatus() {
+  std::vector<NodeStatus> nodes;
+  ShardStatus status;
+  Duration step_cost{};
+  status_cost_ = {};
+  do {
+    std::this_thread::sleep_for(step_cost * kPausePerStepCost);
+    WL_RETURN_IF_ERROR(core_.InspectCore([&](ControllerCore& core) {
+      const Instant now = ReadClock();
+      status = core.GetStatus(now, nodes.size(), kNodesPerStep);
+      step_cost = ReadClock() - now;
+    }));
+    status_cost_ += step_cost;
+    std::ranges::move(status.nodes, std::back_inserter(nodes));
+  } while (status.nodes.size() == kNodesPerStep);
+  status.nodes = std::move(nodes);
+  return status;
 }
 
 std::deque<ResourceSample> ShardMonitor::GetHistory(const std::string& resource) const {

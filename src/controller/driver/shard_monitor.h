@@ -33,6 +33,7 @@ class ShardMonitor {
   std::string SerializeMetrics();
 
  private:
+  Result<ShardStatus> CollectStatus();
   Task<> SampleResources();
 
   CoreRunner& core_;

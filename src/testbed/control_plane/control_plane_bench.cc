@@ -18,7 +18,7 @@
 namespace wavelength {
 namespace {
 
-constexpr int kLoadThreadCount = 6;
+constexpr int kLoadThreadCount = 8;
 constexpr Duration kLoadStartDelay = 500ms;
 
 Status ValidateFaults(const Scenario& scenario) {

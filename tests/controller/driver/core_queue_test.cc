@@ -9,13 +9,13 @@ TEST(CoreQueueTest, ShedsPlaysAndStillServesOtherCallsFirst) {
   CoreQueue queue;
   std::vector<CorePriority> executed;
   const auto push_job = [&](CorePriority priority) {
-    return queue.TryPush(priority, [&, priority] { executed.push_back(priority); }, Instant());
+    return queue.TryPush(priority, {[&, priority] { executed.push_back(priority); }}, Instant());
   };
   size_t play_count = 0;
   while (push_job(CorePriority::kPlay)) ASSERT_LT(++play_count, 10'000);
   ASSERT_TRUE(push_job(CorePriority::kCall));
 
-  for (const CoreQueue::Job& job : queue.TakeJobs(0s)) job();
+  for (const CoreQueue::Job& job : queue.TakeJobs(0s)) job.run();
   EXPECT_EQ(executed.front(), CorePriority::kCall);
   EXPECT_LT(executed.size(), play_count);
   EXPECT_TRUE(push_job(CorePriority::kPlay));
@@ -24,7 +24,7 @@ TEST(CoreQueueTest, ShedsPlaysAndStillServesOtherCallsFirst) {
 TEST(CoreQueueTest, ShedsPlaysOnlyBehindALongDelayedQueue) {
   CoreQueue queue;
   const auto push_play = [&](Duration time) {
-    return queue.TryPush(CorePriority::kPlay, [] {}, Instant(time));
+    return queue.TryPush(CorePriority::kPlay, {}, Instant(time));
   };
   EXPECT_TRUE(push_play(0s));
   EXPECT_TRUE(push_play(1s));
@@ -36,7 +36,7 @@ TEST(CoreQueueTest, KeepsThePlayQueueShortUnderALastingOverload) {
   CoreQueue queue;
   size_t length = 0;
   for (Instant now; now < Instant(1s); now += 1ms) {
-    for (int i = 0; i < 32; ++i) length += queue.TryPush(CorePriority::kPlay, [] {}, now) ? 1 : 0;
+    for (int i = 0; i < 32; ++i) length += queue.TryPush(CorePriority::kPlay, {}, now) ? 1 : 0;
     length -= queue.TakeJobs(0s).size();
     ASSERT_GT(length, 0);
   }
@@ -46,7 +46,7 @@ TEST(CoreQueueTest, KeepsThePlayQueueShortUnderALastingOverload) {
 TEST(CoreQueueTest, ReportsDelayedAndRefusedCallsButNotPlays) {
   CoreQueue queue;
   const auto fill_queue = [&](CorePriority priority) {
-    while (queue.TryPush(priority, [] {}, Instant())) continue;
+    while (queue.TryPush(priority, {}, Instant())) continue;
   };
   fill_queue(CorePriority::kPlay);
   EXPECT_FALSE(queue.CheckForMissedInput(Instant(5s)));

@@ -29,7 +29,9 @@ LogWriter::LogWriter(LeaderContext& context, uint64_t last_sequence)
       retry_time_(context.now) {}
 
 std::shared_ptr<pb::LogBatch> LogWriter::MakeArenaBatch() {
-  const auto arena = std::make_shared<google::protobuf::Arena>();
+  google::protobuf::ArenaOptions options;
+  options.max_block_size = size_t{64} << 10;
+  const auto arena = std::make_shared<google::protobuf::Arena>(options);
   return {arena, google::protobuf::Arena::CreateMessage<pb::LogBatch>(arena.get())};
 }
 
@@ -42,11 +44,7 @@ LogWriter::QueuedBatch& LogWriter::GetOpenBatch() {
 }
 
 void LogWriter::Append(pb::LogRecord record, Callback on_durable) {
-  QueuedBatch& open = GetOpenBatch();
-  open.byte_count += record.ByteSizeLong();
-  *open.batch->add_records() = std::move(record);
-  if (on_durable) open.callbacks.push_back(std::move(on_durable));
-  ++entry_count_;
+  AppendInPlace([&](pb::LogRecord& target) { target = std::move(record); }, std::move(on_durable));
 }
 
 void LogWriter::AppendBarrier(Callback on_durable) {
@@ -90,6 +88,7 @@ std::shared_ptr<const pb::LogBatch> LogWriter::HandleAppendResult(const Status& 
   const QueuedBatch durable = std::move(batches_.front());
   batches_.pop_front();
   ++last_sequence_;
+  context_.state.PrefetchStreams(durable.stream_ids);
   for (const Callback& callback : durable.callbacks) callback();
   return durable.batch;
 }

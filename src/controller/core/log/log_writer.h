@@ -27,6 +27,16 @@ class LogWriter {
 
   // Callbacks run in the order of their records, once those are durable.
   void Append(pb::LogRecord record, Callback on_durable = nullptr);
+  // The same for a record that `write` fills in, which saves its allocations and a copy.
+  void AppendInPlace(auto write, Callback on_durable = nullptr) {
+    QueuedBatch& open = GetOpenBatch();
+    pb::LogRecord& record = *open.batch->add_records();
+    write(record);
+    open.byte_count += record.ByteSizeLong();
+    if (on_durable && record.has_stream()) open.stream_ids.push_back(record.stream().stream_id());
+    if (on_durable) open.callbacks.push_back(std::move(on_durable));
+    ++entry_count_;
+  }
   // Runs `on_durable` after the next append, which proves that this controller is still the leader.
   void AppendBarrier(Callback on_durable);
   // Opens a batch that starts a snapshot, and returns its sequence number.
@@ -46,14 +56,14 @@ class LogWriter {
   int64_t entry_count() const { return entry_count_; }
 
  private:
-  // Another thread frees the batch. Records are copied to its arena, so that the core thread frees
-  // their many small allocations itself and reuses them while they are in cache.
+  // Another thread frees the batch, and an arena makes that a few allocations.
   static std::shared_ptr<pb::LogBatch> MakeArenaBatch();
 
   struct QueuedBatch {
     std::shared_ptr<pb::LogBatch> batch = MakeArenaBatch();
     size_t byte_count = 0;
     std::vector<Callback> callbacks;
+    std::vector<StreamId> stream_ids;  // Those that the callbacks will use.
     bool is_sealed = false;
   };
 

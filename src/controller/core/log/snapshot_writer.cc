@@ -5,7 +5,8 @@ namespace {
 
 // Snapshots make up at most a quarter of the log.
 constexpr int64_t kEntriesPerSnapshotRecord = 3;
-constexpr size_t kStreamsPerStep = 400;
+// Larger steps delay the decisions that share their batches.
+constexpr ptrdiff_t kStreamsPerStep = 100;
 
 }  // namespace
 
@@ -19,16 +20,20 @@ void SnapshotWriter::RunTimers() {
     StartSnapshot();
   }
 
-  for (size_t count = std::min(kStreamsPerStep, remaining_streams_.size()); count > 0; --count) {
-    const StreamId id = remaining_streams_.front();
-    remaining_streams_.pop_front();
+  const auto step_end =
+      remaining_streams_.begin() + std::min(kStreamsPerStep, std::ssize(remaining_streams_));
+  const std::vector<StreamId> ids(remaining_streams_.begin(), step_end);
+  remaining_streams_.erase(remaining_streams_.begin(), step_end);
+  context_.state.PrefetchStreams(ids);
+  for (const StreamId id : ids) {
     if (changes_.IsPending(id)) {
       // The planner shows a reservation that may never reach the log.
       remaining_streams_.push_back(id);
     } else if (const StreamEntry* entry = context_.state.FindStream(id)) {
-      pb::LogRecord record;
-      WriteStreamRecord(context_.state, id, entry->revision, *record.mutable_stream());
-      AppendRecord(std::move(record));
+      log_.AppendInPlace([&](pb::LogRecord& record) {
+        record.set_is_snapshot(true);
+        WriteStreamRecord(context_.state, id, entry->revision, *record.mutable_stream());
+      });
     }
   }
   if (!remaining_streams_.empty()) return;

@@ -98,7 +98,11 @@ void NodeSessions::PutNodeRecord(pb::NodeRecord record, LogWriter::Callback on_d
 }
 
 void NodeSessions::UpdateCapacity(NodeIndex node, const pb::NodeCapacity& capacity) {
-  sessions_[node].capacity = capacity;
+  // Assigning the whole message would reallocate its links at every acknowledgement.
+  pb::NodeCapacity& reported = sessions_[node].capacity;
+  *reported.mutable_egress() = capacity.egress();
+  *reported.mutable_ingress() = capacity.ingress();
+  reported.set_used_buffer_bytes(capacity.used_buffer_bytes());
   // Versions restart with the node, so the rates are compared.
   const pb::NodeRecord& current = context_.nodes[node].record;
   if (HaveSameRates(current.capacity().egress(), capacity.egress()) &&
