@@ -77,3 +77,16 @@ instead of fixing it. [The estimate has been fixed since](slow-links.md), and th
 Two changes have had no second review. The rolling-restart test gives `check` the measured drift of the
 wall clock, which is 0 on a steady one. The quota test writes distinct keys and then deletes them,
 because under ThreadSanitizer compaction freed overwritten values faster than the test wrote them.
+
+## Checks that failing seeds showed to be wrong
+
+These were changed by the author of the failover fixes.
+
+| Seed | The check | Now |
+|---|---|---|
+| 9096584, overbooking | It counted stored segments after a prefix that had already sent every byte. No relay gets such segments | They are not counted |
+| 9051053, lost admission | Both controllers were cut off from viewers for 11 s, which excuses a release. Resuming one from a pause had ended its partition in the record | A partition and a pause of one node are two failures |
+| 9029810 and 9087818, late failover | A partition between relays counted as a relay failure | Only a partition from media peers counts. This excuses fewer stalls |
+| The same two | A client that closed a working connection to shorten its startup was timed from the fault, 8 to 10 s earlier | The client marks that disconnection, and it is not timed. Its frames are still checked |
+| 9032768, late failover | The network model held a reset until earlier data was acknowledged. TCP does not | A reset passes |
+| 235633, a stream remained | A model stock player repeated its play request after it had stopped | It does not |

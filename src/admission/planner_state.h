@@ -24,6 +24,17 @@ struct PlannerState {
 
   LedgerTime now() const { return ledger.now(); }
 
+  // A relay's clients detect its failure at different times, and the last must still find their
+  // backup capacity.
+  void RecordFailover(NodeIndex relay) {
+    constexpr Duration kMaxDetectionSpread = 2s;
+    failed_relay = relay;
+    failover_end_time = now() + kMaxDetectionSpread;
+  }
+  std::optional<NodeIndex> FindFailedRelay() const {
+    return now() < failover_end_time ? failed_relay : std::nullopt;
+  }
+
   const AdmissionConfig config;
   Random random;
   const TitleRegistry* titles = nullptr;  // Null if no title's origins ever change.
@@ -31,6 +42,8 @@ struct PlannerState {
   Ledger ledger;
   CacheIndex cache;
   StreamTable streams;
+  std::optional<NodeIndex> failed_relay;  // Of the latest failover.
+  LedgerTime failover_end_time{};
   StreamLoad draft_load;  // Scratch space of PlaceStream.
 };
 

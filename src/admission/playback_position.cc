@@ -109,8 +109,12 @@ std::optional<PlaybackPosition> SwitchRendition(const PlannedStream& stream,
                                                 PlaybackPosition position, uint32_t rendition) {
   std::vector<StreamSplice>& splices = position.splices;
   if (rendition == position.rendition()) return position;
+  // A switch to `rendition` that is already planned stays at its keyframe. A client names only its
+  // rendition, which could not tell two such switches apart.
   while (splices.size() > 1 && splices.back().stream_offset >= position.min_switch_offset) {
+    position.fetched_offset = std::min(position.fetched_offset, splices.back().stream_offset);
     splices.pop_back();
+    if (rendition == position.rendition()) return position;
   }
   if (position.min_switch_offset == 0_B) {
     splices.front().rendition = rendition;

@@ -93,6 +93,17 @@ Bytes ComputeMaxEndOffset(RenditionLadder ladder) {
   return sum;
 }
 
+// A relay must be able to leave a failed origin even if no other has capacity reserved.
+std::optional<NodeIndex> FindAlternateOrigin(const PlannedStream& stream,
+                                             const Topology& topology) {
+  const StreamPath& path = stream.reservation.path;
+  if (path.backup_origin) return path.backup_origin;
+  NodeList origins = topology.FindOrigins(*stream.title);
+  std::erase(origins, path.origin);
+  if (origins.empty()) return std::nullopt;
+  return std::ranges::max(origins, {}, [&](NodeIndex origin) { return topology.IsUp(origin); });
+}
+
 void EncodeInitialGuard(const InitialGuard& guard, auto& message) {
   message.set_initial_guard_us(guard.guard_time.count());
   message.set_guard_growth_clock_us(guard.growth_clock.count());
@@ -209,9 +220,10 @@ void EncodePlan(const PlannedStream& stream, pb::ClockMode clock_mode, const Top
   if (reservation.send)
     plan.set_client_buffer_bytes(reservation.send->stored->buffer_size().count());
   plan.set_origin(topology.GetName(reservation.path.origin));
-  if (reservation.path.backup_origin) {
-    plan.set_backup_origin(topology.GetName(*reservation.path.backup_origin));
+  if (const auto origin = FindAlternateOrigin(stream, topology)) {
+    plan.set_backup_origin(topology.GetName(*origin));
   }
+  plan.set_is_stock_player(stream.is_stock_player);
   plan.set_is_cache_fill(reservation.is_cache_fill());
   EncodeInitialGuard(reservation.initial_guard, plan);
   plan.set_cache_fill_id(reservation.cache_fill_id);

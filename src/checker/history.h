@@ -18,11 +18,12 @@ namespace wavelength {
 inline constexpr Duration kLocalClockTolerance = 1ms;
 
 // An interval in which a node was down, paused or isolated. A relay or origin that is isolated only
-// from controllers has not failed, because its streams must continue.
+// from nodes with which it exchanges no media has not failed, because its streams must continue.
 struct NodeFailure {
   std::string node;
   Duration start{};
   std::optional<Duration> end;  // Absent if the node did not return.
+  bool is_partition = false;    // It is repaired independently of the node's other failures.
 };
 
 struct ShaperChange {

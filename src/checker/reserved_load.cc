@@ -29,6 +29,8 @@ std::vector<SchedulePoint> ListPoints(const pb::ReservedSchedule& schedule,
   }
   const Duration lead(schedule.lead_us());
   const Bytes shift(splice.stream_offset() - splice.source_offset());
+  const Bytes end_offset = stored.GetPoint(stored.point_count() - 1).offset + shift;
+  if (last.offset >= end_offset) return points;
   for (size_t index = stored.FindPointAfter(last.time + lead); index < stored.point_count();
        ++index) {
     const SchedulePoint point = stored.GetPoint(index);

@@ -180,7 +180,8 @@ class PlayChecker {
 
   void HandleDisconnection(const ViewerEvent& event) {
     next_frame_index_ = event.value + 1;
-    if (connection_ == nullptr || has_new_playback_ || is_slow_) return;
+    if (connection_ == nullptr || has_new_playback_ || is_slow_ || event.detail == kReplanDetail)
+      return;
     disconnection_time_ = event.time;
     relay_failure_ = FindRecentFailure(history_, connection_->detail, event.time);
     if (relay_failure_ != nullptr && relay_failure_->end &&

@@ -58,6 +58,9 @@ constexpr bool StopsPlayout(ViewerEventKind kind) {
   return kind >= ViewerEventKind::kSeekStarted && kind <= ViewerEventKind::kEnded;
 }
 
+// The detail of a kDisconnected if the client closed a working connection to shorten its startup.
+inline constexpr std::string_view kReplanDetail = "replan";
+
 // The events of one viewer are recorded in the order in which they occurred.
 struct ViewerEvent {
   Duration time{};  // Since the start of the load.

@@ -21,7 +21,11 @@ std::optional<ViewerEvent> ViewerRecorder::TranslateEvent(const ClientEvent& eve
     case ClientEventKind::kMediaStarted:
       return MakeEvent(kConnected, event.time, event.frame_index, event.stream->relay);
     case ClientEventKind::kMediaClosed:
-      return MakeEvent(kDisconnected, event.time, event.frame_index - 1);
+      return MakeEvent(kDisconnected, event.time, event.frame_index - 1,
+                       std::exchange(is_replanning_startup_, false) ? kReplanDetail : "");
+    case ClientEventKind::kStartupReplanned:
+      is_replanning_startup_ = true;
+      return std::nullopt;
     case ClientEventKind::kSuspended:
       is_suspended_ = true;
       return MakeEvent(kSuspended, event.time);

@@ -38,6 +38,7 @@ class ViewerRecorder {
   bool has_left_ = false;
   bool was_queued_ = false;
   bool is_suspended_ = false;
+  bool is_replanning_startup_ = false;
   // How the next start of playout is recorded, and the time from which its latency counts.
   std::optional<ViewerEventKind> start_kind_;
   std::optional<Duration> start_request_time_;

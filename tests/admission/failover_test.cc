@@ -22,6 +22,14 @@ std::vector<StreamId> FindUnprotectedStreams(const TestNetwork& network) {
   return network.FindStreams([](const StreamSummary& summary) { return !summary.is_protected; });
 }
 
+// Continues a stream whose relay has been silent since `failure_time`.
+PlanOutcome FailOver(TestNetwork& network, StreamId id, LedgerTime failure_time) {
+  StreamProgress progress = network.planner.EstimateProgress(id, failure_time);
+  *progress.clock += network.now - failure_time;
+  const NodeIndex relay = network.planner.SummarizeStream(id).path->relay;
+  return network.ConfirmOutcome(network.planner.ContinueStream(progress, relay, network.now));
+}
+
 TEST_P(FailoverTest, KeepsEveryRenditionWhenARelayOfAFullRegionGoesSilent) {
   const AdmissionConfig config = MakeConfig();
   for (const TestNetworkOptions& options : std::vector<TestNetworkOptions>{
@@ -35,16 +43,39 @@ TEST_P(FailoverTest, KeepsEveryRenditionWhenARelayOfAFullRegionGoesSilent) {
     const NodeIndex relay = network.GetRelay(0);
     const LedgerTime failure_time = std::exchange(network.now, network.now + kRelaySilenceTimeout);
     for (const StreamId id : network.FindStreamsOn(relay)) {
-      StreamProgress progress = network.planner.EstimateProgress(id, failure_time);
-      *progress.clock += kRelaySilenceTimeout;
-      const PlanOutcome outcome =
-          network.ConfirmOutcome(network.planner.ContinueStream(progress, relay, network.now));
+      const PlanOutcome outcome = FailOver(network, id, failure_time);
       EXPECT_EQ(std::get<StreamChange>(outcome).clock_mode, pb::CLOCK_RUNNING);
     }
     EXPECT_THAT(network.FindStreamsOn(relay), IsEmpty());
     EXPECT_THAT(network.FindDowngradedStreams(), IsEmpty());
     EXPECT_TRUE(ReferenceLedger(network).FitsCapacity());
   }
+}
+
+TEST_P(FailoverTest, EarlyFailoversLeaveTheBackupCapacityOfLaterOnes) {
+  TestNetwork network({.admission = MakeConfig(), .relay_count = 2, .relay_egress = 100_Mbps});
+  network.SaturateLinks();
+  network.RunFor(4s);
+  const LedgerTime failure_time = std::exchange(network.now, network.now + 1s);
+  const std::vector<StreamId> ids = network.FindStreamsOn(network.GetRelay(0));
+  for (const StreamId id : ids) {
+    if (id == ids.end()[-3]) network.RunFor(200ms);  // The moved streams rebuild their guard time.
+    FailOver(network, id, failure_time);
+    EXPECT_LE(network.planner.SummarizeStream(id).startup_delay, kRelaySilenceTimeout);
+  }
+  EXPECT_TRUE(ReferenceLedger(network).FitsCapacity());
+}
+
+TEST_P(FailoverTest, PlanWithoutABackupOriginStillNamesAnotherReplica) {
+  TestNetwork network({.admission = MakeConfig(), .origin_count = 2});
+  network.PlayTitle(0, network.MakeRequest());
+  const NodeIndex origin = network.planner.SummarizeStream(1).path->origin;
+  network.SetAvailability(origin, NodeAvailability::kDown);
+  network.RunFor(500ms);
+  ASSERT_FALSE(network.planner.SummarizeStream(1).path->backup_origin);
+  pb::StreamPlan plan;
+  network.planner.WritePlan(network.history.back(), plan);
+  EXPECT_EQ(plan.backup_origin(), network.nodes[origin].name);
 }
 
 TEST_P(FailoverTest, MovesStreamsOffAFullOriginThatIsDown) {

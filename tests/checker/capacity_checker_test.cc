@@ -1,4 +1,5 @@
 #include "catalog/generated_catalog.h"
+#include "checker/reserved_load.h"
 #include "tests/checker/history_fixture.h"
 
 namespace wavelength {
@@ -124,6 +125,15 @@ TEST_F(CapacityCheckerTest, RelatesPlayedVideoToTheShapersGoodput) {
   const HistoryReport result = CheckHistory(history);
   EXPECT_NEAR(result.played_shares.at("relay_egress"), 0.3, 1e-6);
   EXPECT_NEAR(result.played_shares.at("origin_egress"), 0.2, 1e-6);
+}
+
+TEST_F(CapacityCheckerTest, CountsNoStoredSegmentAfterAPrefixThatSendsEveryByte) {
+  LogBurst(2, 10s);
+  const pb::Reservation& reservation =
+      history.shard_logs[0].back().batch->records(0).stream().reservation();
+  const std::vector<Duration> times{11s, 20s, 40s, 60s};
+  EXPECT_THAT(SampleReservedRates(reservation, history.titles[0].get(), times)->send,
+              ElementsAre((6_Mbps).count(), 0, 0, 0));
 }
 
 }  // namespace

@@ -74,6 +74,12 @@ TEST_F(ViewerCheckerTest, TimesAnOriginFailureToTheNextFrameOfAViewerThatReconne
   EXPECT_EQ(report.max_failover, 1500ms);
 }
 
+TEST_F(ViewerCheckerTest, DoesNotTimeAStartupReplanAsAFailoverButChecksItsFrames) {
+  FailOver(24s, 702);
+  history.viewer_events.end()[-2].detail = kReplanDetail;
+  EXPECT_THAT(CountViolations(), IsOnly("gap"));
+}
+
 TEST_F(ViewerCheckerTest, CatchesALateFrame) {
   AddStall(30s, 30001ms);
   EXPECT_THAT(CountViolations(), IsOnly("stall"));

@@ -1,3 +1,5 @@
+#include <span>
+
 #include "protocol/timing.h"
 #include "tests/relay/relay_core_fixture.h"
 
@@ -207,6 +209,61 @@ TEST_F(RelayCoreTest, WaitsWhileThePoolIsExhausted) {
   whole_pool.Reset(0_B);
   RunFor(2s);
   EXPECT_GE(viewer.size(), kRate * 2500ms);
+}
+
+TEST_F(RelayCoreTest, DisconnectsSetTopViewersSoonerWhenNoViewerAcknowledges) {
+  std::vector<Viewer*> viewers;
+  for (StreamId id = 1; id <= 4; ++id) {
+    pb::StreamPlan plan = MakePlan(id);
+    plan.set_is_stock_player(id == 4);
+    viewers.push_back(&PlayStream(plan));
+  }
+  const auto stop_acknowledging = [&](size_t first_index) {
+    for (Viewer* viewer : std::span(viewers).subspan(first_index, 2)) {
+      viewer->acknowledgement_limit = viewer->size();
+      viewer->is_reachable = false;
+    }
+    RunFor(1700ms);
+  };
+  RunFor(20s);
+  stop_acknowledging(0);
+  EXPECT_THAT(GetReports(pb::REPORT_DISCONNECTED), IsEmpty());
+  stop_acknowledging(2);
+  EXPECT_THAT(GetReports(pb::REPORT_DISCONNECTED), SizeIs(3));
+  EXPECT_FALSE(viewers.back()->is_complete.has_value());
+}
+
+TEST_F(RelayCoreTest, WritesMoreOftenWhileAViewerIsBehindItsSchedule) {
+  pb::StreamPlan plan = MakePlan(1);
+  plan.clear_backup_origin();
+  const Viewer& viewer = PlayStream(plan);
+  RunFor(30s);
+  silent_origins_ = {"origin-0"};
+  RunFor(6s);
+  silent_origins_.clear();
+  RunFor(1500ms);
+  for (int i = 0; i < 4; ++i) {
+    const Bytes size = viewer.size();
+    RunFor(kMaxWriteInterval);
+    EXPECT_GT(viewer.size(), size);
+  }
+}
+
+TEST_F(RelayCoreTest, KeepsWritingToAViewerWithGuardTimeWhileItsOriginIsSlow) {
+  pb::StreamPlan plan = MakePlan(1);
+  plan.clear_backup_origin();
+  const Viewer& viewer = PlayStream(plan);
+  RunFor(30s);
+  silent_origins_ = {"origin-0"};
+  for (int i = 0; i < 30; ++i) {
+    RunFor(100ms);
+    ASSERT_LT(now_ - viewer.write_times.back(), kAmpleBufferSilenceTimeout);
+  }
+}
+
+TEST(RelayResourcesTest, LimitsTheTimeOfOneTransferOnASlowLink) {
+  EXPECT_EQ(RelayResources(4_MiB, 1_Gbps, 20_Mbps, 1).max_transfer_size(), 20_Mbps * 40ms);
+  EXPECT_EQ(RelayResources(4_MiB, 1_Gbps, 1_Gbps, 1).max_transfer_size(), kMaxReadSize);
 }
 
 }  // namespace

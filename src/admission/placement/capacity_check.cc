@@ -54,13 +54,16 @@ PlacementFailure CapacityCheck::CheckLoad(ResourceId id, const SlotLoad& load,
   const Shortage shortage{RefusalReason::kNoCapacity, id};
   if (IsClosed(resource.budget, rules_, state_.now())) return shortage;
 
-  const bool is_urgent = rules_.priority == Priority::kUrgent;
+  const bool is_urgent = rules_.priority >= Priority::kUrgent;
   const bool adds_floor = replaced == nullptr || load.floor() > replaced->floor();
   if (!is_urgent && adds_floor && id.kind != ResourceKind::kBuffer &&
       ExceedsFloorLimit(resource, load.floor())) {
     return shortage;
   }
-  const SpareRule spare{.covers_any_failure = !is_urgent, .failed_node = rules_.avoided_node};
+  SpareRule spare{.covers_any_failure = !is_urgent};
+  if (rules_.priority == Priority::kUrgent) {
+    spare.failed_node = rules_.avoided_node ? rules_.avoided_node : state_.FindFailedRelay();
+  }
   return CheckCapacities(shortage, load.peaks, [&](LoadUnits capacity) {
     return resource.GetLoad().FitsLoad(load, replaced, capacity, spare);
   });

@@ -155,6 +155,8 @@ class PathSearch {
 
   PlacementFailure ChooseOrigin() {
     return TryNodes(origins_, {}, [&](NodeIndex origin) {
+      // An unreachable origin may have failed, so it is only the last resort of its own streams.
+      if (origin != origins_.front() && !state_.topology.IsUp(origin)) return FitResult{Shortage()};
       draft_.path.origin = origin;
       FitResult fit;
       if (fit.MergeFailure(
@@ -177,12 +179,6 @@ class PathSearch {
                                           is_kept ? &edit_.former_load().backup_fetch : nullptr)};
     });
     if (!failure) return std::nullopt;
-    // An unreachable origin may have failed, and then the relay must be able to leave it.
-    if (!origins.empty() && !state_.topology.AcceptsPlans(draft_.path.origin) &&
-        rules_.priority >= Priority::kUrgent) {
-      draft_.path.backup_origin = origins.front();
-      return std::nullopt;
-    }
     draft_.path.backup_origin.reset();
     const bool is_required =
         draft_.uses_origin() &&

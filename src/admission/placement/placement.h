@@ -15,8 +15,11 @@ enum class Priority {
   kUpgrade,
   // The limit less the spare. The stream keeps each backup unless no node could provide it.
   kChange,
-  // The limit, less only the backups of `avoided_node`. Backups are optional.
+  // The limit, less only the backups of `avoided_node`, or else of the relay whose streams are
+  // failing over. Backups are optional.
   kUrgent,
+  // The whole limit, where the alternative is a long stall. Backups are optional.
+  kCritical,
   // The first path, even if that overcommits it. Backups are optional.
   kForced,
 };

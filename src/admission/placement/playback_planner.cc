@@ -11,10 +11,27 @@ bool LacksSchedule(const PlacementFailure& failure) {
   return failure && failure->reason == kNoSchedule.reason;
 }
 
+// The lowest rate at which a running clock does not underflow.
+constexpr SendOptions kMinGuardOptions{.guard_time = kMinGuardTime};
+// With less video buffered, a schedule that runs late is likely to underflow.
+constexpr Duration kMinBufferedTimeForLag = 1s;
+// The interruption and an equally long stall must end within 3 s.
+constexpr Duration kMaxLagForStall = 1450ms;
+
 // Near a demanding scene, the floor itself needs a full buffer first, which can take a minute.
 constexpr std::array kFloorMultiples{2.0, 1.4, 1.0};
 // A viewer without a reservation asks again instead of waiting longer, as capacity may return.
 constexpr Duration kMaxUnreservedStartupDelay = 10s;
+
+// Keeps the rendition if no switch is possible, as after the last keyframe.
+PlacementFailure PlanLowestRendition(PlannerState& state, ReservationEdit& edit,
+                                     const PlaybackPosition& position, const PlacementRules& rules,
+                                     const SendOptions& options) {
+  const auto failure =
+      PlanRendition(state, edit, position, edit.stream().renditions.lowest, rules, options);
+  if (!LacksSchedule(failure)) return failure;
+  return PlanRendition(state, edit, position, position.rendition(), rules, options);
+}
 
 // Tries each rendition below position.rendition(), which had `failure`, and then the floor.
 PlacementFailure PlanLowerRate(PlannerState& state, ReservationEdit& edit,
@@ -25,15 +42,17 @@ PlacementFailure PlanLowerRate(PlannerState& state, ReservationEdit& edit,
     failure = PlanRendition(state, edit, position, rendition, rules, kDowngradeOptions);
     if (!failure) return std::nullopt;
   }
-  // If a capacity drop or a failure has taken the spare, a long startup delay does not restore it.
-  if (failure->resource && state.ledger.GetResource(*failure->resource).FindHeadroom() < 0) {
-    rules.priority = Priority::kUrgent;
-    if (!PlanRendition(state, edit, position, lowest, rules, kDowngradeOptions))
-      return std::nullopt;
+  // Playing without a backup is better than staying suspended. If a capacity drop or a failure has
+  // taken the spare, a long startup delay does not restore it.
+  const bool is_interrupted = rules.priority == Priority::kUrgent;
+  if (is_interrupted || edit.stream().reservation.state == pb::STREAM_SUSPENDED ||
+      (failure->resource && state.ledger.GetResource(*failure->resource).FindHeadroom() < 0)) {
+    rules.priority = is_interrupted ? Priority::kCritical : Priority::kUrgent;
+    for (const SendOptions& options : {kDowngradeOptions, kMinGuardOptions}) {
+      if (!PlanLowestRendition(state, edit, position, rules, options)) return std::nullopt;
+    }
   }
   rules.fetch_choice = FetchChoice::kSameAsSend;
-  // Playing without a backup is better than staying suspended.
-  if (edit.stream().reservation.state == pb::STREAM_SUSPENDED) rules.priority = Priority::kUrgent;
   const Duration max_delay =
       edit.stream().reservation.has_path() ? Duration::max() : kMaxUnreservedStartupDelay;
   for (const double multiple : kFloorMultiples) {
@@ -42,6 +61,31 @@ PlacementFailure PlanLowerRate(PlannerState& state, ReservationEdit& edit,
     if (!failure) break;
   }
   return failure;
+}
+
+// As PlanFailover, for a stream whose relay has stopped sending. If too little video is buffered to
+// run the former schedule late, the stream catches up, or else stalls at once: a stall that began
+// with the underflow would end too late.
+PlacementFailure PlanInterruptedFailover(PlannerState& state, ReservationEdit& edit,
+                                         PlaybackPosition& position) {
+  const PlannedStream& stream = edit.stream();
+  const bool is_buffer_low = EstimateBufferedTime(stream.ladder, position) < kMinBufferedTimeForLag;
+  const auto delayed = is_buffer_low ? DraftDelayedSend(state, stream, position) : std::nullopt;
+  const Duration lag = delayed ? -delayed->send->lead : 0s;
+  if (lag <= kMinGuardTime) return PlanFailover(state, edit, position);
+
+  for (const Priority priority : {Priority::kUrgent, Priority::kCritical}) {
+    const PlacementRules rules{.priority = priority,
+                               .fetch_choice = FetchChoice::kSameAsSend,
+                               .avoided_node = stream.reservation.path.relay};
+    for (uint32_t index = position.rendition(); index <= stream.renditions.lowest; ++index) {
+      for (const SendOptions& options : {kDowngradeOptions, kMinGuardOptions}) {
+        if (!PlanRendition(state, edit, position, index, rules, options)) return std::nullopt;
+      }
+    }
+  }
+  if (lag <= kMaxLagForStall) position.clock_origin.reset();
+  return PlanFailover(state, edit, position);
 }
 
 bool AwaitsFill(const PlannerState& state, const PlannedStream& stream,
@@ -66,11 +110,7 @@ PlacementFailure ForcePlan(PlannerState& state, ReservationEdit& edit,
       rules.required_relay = rules.avoided_node == path.relay ? path.backup_relay : path.relay;
     }
   }
-  const auto failure =
-      PlanRendition(state, edit, position, stream.renditions.lowest, rules, MakeFloorOptions());
-  if (LacksSchedule(failure))
-    return PlanRendition(state, edit, position, position.rendition(), rules, MakeFloorOptions());
-  return failure;
+  return PlanLowestRendition(state, edit, position, rules, MakeFloorOptions());
 }
 
 }  // namespace
@@ -129,6 +169,7 @@ PlacementFailure PlanContinuation(PlannerState& state, const PlannedStream& stre
   const bool leaves_relay = has_path && !position.is_connected &&
                             (path.relay == avoided_node || !state.topology.IsUp(path.relay));
   const bool has_backup = path.backup_relay && state.topology.IsUp(*path.backup_relay);
+  if (leaves_relay) state.RecordFailover(path.relay);
 
   ReservationEdit edit(state.streams, stream);
   PlacementRules rules{.priority = Priority::kChange, .avoided_node = avoided_node};
@@ -140,7 +181,7 @@ PlacementFailure PlanContinuation(PlannerState& state, const PlannedStream& stre
   if (!failure) return std::nullopt;
 
   if (leaves_relay) {
-    if (!PlanFailover(state, edit, position)) return std::nullopt;
+    if (!PlanInterruptedFailover(state, edit, position)) return std::nullopt;
     rules = {.priority = Priority::kUrgent, .avoided_node = path.relay};
     if ((path.relay != avoided_node || !has_backup) && state.topology.AcceptsPlans(path.relay)) {
       // No other relay has room. This one is draining, or was only silent because of its origin.

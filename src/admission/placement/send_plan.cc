@@ -112,6 +112,9 @@ std::optional<Reservation> DraftJoinedSend(PlannerState& state, const PlannedStr
       join->schedule.ComputeMaxRate() / *stream.access_rate > kRateTolerance) {
     return std::nullopt;
   }
+  if (options.guard_time < kFailoverGuardTime) {
+    join->initial_guard.growth_clock = join->schedule.prefix.back().time;
+  }
   const Duration start_clock = join->schedule.prefix.front().time;
   return Reservation{.state = pb::STREAM_ADMITTED,
                      .splices = position.splices,
@@ -138,8 +141,14 @@ std::optional<Reservation> DraftDelayedSend(const PlannerState& state, const Pla
 
   Reservation draft = DraftRemainder(stream, interrupted_at);
   if (draft.send->prefix.front().offset > position.offset) return std::nullopt;
-  draft.initial_guard = {};
   if (position.clock_origin) {
+    // The guard time that remains does not grow.
+    const StoredSchedule& stored = *former.send->stored;
+    const Duration stored_guard_time =
+        std::min(kFullGuardTime, stored.buffer_size() / 2 / stored.curve_rate());
+    const Duration guard_time =
+        std::min(stored_guard_time - lag, EstimateBufferedTime(stream.ladder, position));
+    draft.initial_guard = {std::max(guard_time, kMinGuardTime), stream.ladder[0].duration()};
     draft.clock_origin = *position.clock_origin;
     draft.send->prefix = ShiftPolyline(std::move(draft.send->prefix), lag, 0_B);
     draft.send->lead -= lag;

@@ -203,6 +203,7 @@ void ClientCore::HandleMediaData(Bytes size, std::span<const ParsedFrame> frames
   if (!frames.empty()) reconnect_count_ = 0;
   if (!is_playing() && now >= retrier_.start_time() + kStartupReplanInterval &&
       playout_.GetNextDeadline() >= now + kStartupReplanInterval) {
+    if (playout_.is_connected()) ReportEvent(kStartupReplanned, now);
     LocateStream(now);
   }
 }

@@ -11,8 +11,9 @@ namespace wavelength {
 enum class ClientEventKind : uint8_t {
   kQueued,
   kAdmitted,
-  kMediaStarted,  // A media connection delivered its first frame.
-  kMediaClosed,   // The end of a connection that had kMediaStarted.
+  kMediaStarted,      // A media connection delivered its first frame.
+  kMediaClosed,       // The end of a connection that had kMediaStarted.
+  kStartupReplanned,  // The client is about to close a working connection, to shorten a startup.
   kSuspended,
   kUnsuspended,
   kPlaybackStarted,  // After a play, a resume, a seek or a stall.

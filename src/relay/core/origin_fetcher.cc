@@ -31,9 +31,9 @@ void OriginFetcher::EnqueueStream(RelayStream& stream, Instant now) {
 
 bool OriginFetcher::IsCutOff(RelayStream& stream) const {
   const RelayPlan& plan = stream.plan();
-  return monitor_.down_count() >= 2 && !plan.backup_origin.empty() &&
-         monitor_.IsDown(plan.origin) && monitor_.IsDown(plan.backup_origin) &&
-         stream.GetFetchTarget() > stream.window().fetched_offset();
+  return MayBeCutOff() && !plan.backup_origin.empty() && monitor_.IsDown(plan.origin) &&
+         monitor_.IsDown(plan.backup_origin) && plan.clock_mode != pb::CLOCK_STOPPED &&
+         stream.window().GetAvailableEnd(plan) < plan.end_offset;
 }
 
 std::optional<BufferRange> OriginFetcher::FindReadDestination(const std::string& origin,

@@ -29,9 +29,11 @@ class OriginFetcher {
   void WatchOrigins(const RelayPlan& plan, Instant now);
   // Queues a read if the stream has enough due bytes.
   void EnqueueStream(RelayStream& stream, Instant now);
-  // Whether the stream has bytes to read, and both its origin and its backup origin are down. After
-  // a single failure, this means that the relay itself is cut off.
+  // Whether the stream or its cache fill has bytes to read, and both its origin and its backup
+  // origin are down. After a single failure, this means that the relay itself is cut off.
   bool IsCutOff(RelayStream& stream) const;
+  // False if IsCutOff is false for every stream.
+  bool MayBeCutOff() const { return monitor_.down_count() >= 2; }
 
   // RelayCore documents these.
   std::optional<BufferRange> FindReadDestination(const std::string& origin, ReadId id);

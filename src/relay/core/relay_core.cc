@@ -37,6 +37,7 @@ Instant RelayCore::Flush(Instant now) {
   // Writes come first, because they free the buffer that the reads fill.
   const Instant send_time = sender_.Flush(now);
   const Instant fetch_time = fetcher_.Flush(now);
+  DisconnectCutOffViewers(now);
   // A prepared plan can expire late, and so causes no wakeup.
   const Instant expiration_time =
       held_requests_.empty() ? Instant::max() : expirations_.GetEarliestDeadline();
@@ -46,7 +47,6 @@ Instant RelayCore::Flush(Instant now) {
 void RelayCore::StepStream(RelayStream& stream, Instant now) {
   const ViewerStatus viewer_status = PollViewer(stream, now);
   const bool is_complete = viewer_status == ViewerStatus::kComplete;
-  // A closed connection makes the viewer fail over while its own buffer is still full.
   const bool is_aborted =
       viewer_status == ViewerStatus::kVanished || (fetcher_.IsCutOff(stream) && stream.viewer());
   if ((is_complete || is_aborted) && !DisconnectViewer(stream, is_complete, now)) return;

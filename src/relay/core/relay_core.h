@@ -84,6 +84,7 @@ class RelayCore {
   void CloseViewer(RelayStream& stream, bool is_complete);
   // Closes the viewer and reports it. Returns false if that has erased the stream.
   bool DisconnectViewer(RelayStream& stream, bool is_complete, Instant now);
+  void DisconnectCutOffViewers(Instant now);
 
   void StepStream(RelayStream& stream, Instant now);
   void ExpirePendingState(StreamId id, Instant now);
@@ -102,6 +103,8 @@ class RelayCore {
   std::unordered_map<StreamId, RelayPlan> prepared_plans_;
   std::unordered_map<StreamId, HeldRequest> held_requests_;
   DeadlineQueue<StreamId> expirations_;  // Of prepared plans and held requests.
+  Instant acknowledgement_time_{};       // When a poll last found that any viewer had progressed.
+  Instant cut_off_check_time_{};
   StepScheduler steps_;
   ViewerSender sender_;
   OriginFetcher fetcher_;

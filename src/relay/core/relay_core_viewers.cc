@@ -7,6 +7,12 @@ namespace {
 
 constexpr size_t kMaxHeldRequestCount = 4096;
 
+constexpr Duration kCutOffCheckInterval = 100ms;
+// A relay is cut off from its viewers if none acknowledges a byte for this long, although several
+// owe acknowledgements. One silent viewer is more likely to have a fault of its own.
+constexpr Duration kCutOffTimeout = 600ms;
+constexpr ptrdiff_t kMinSilentViewerCount = 2;
+
 }  // namespace
 
 void RelayCore::HandleMediaRequest(ViewerConnectionId viewer, const MediaRequest& request,
@@ -93,7 +99,9 @@ ViewerStatus RelayCore::PollViewer(RelayStream& stream, Instant now) {
   const ViewerBacklog backlog = stream.HasUnacknowledgedBytes()
                                     ? effects_.GetViewerBacklog(*stream.viewer())
                                     : ViewerBacklog{};
+  const Bytes previous_offset = stream.acknowledged_offset();
   const ViewerStatus viewer_status = stream.UpdateViewer(backlog, now);
+  if (stream.acknowledged_offset() > previous_offset) acknowledgement_time_ = now;
   if (viewer_status == ViewerStatus::kBlocked) SendReport(stream, pb::REPORT_BLOCKED, now);
   return viewer_status;
 }
@@ -114,6 +122,32 @@ bool RelayCore::DisconnectViewer(RelayStream& stream, bool is_complete, Instant 
   }
   SendReport(stream, pb::REPORT_DISCONNECTED, now);
   return true;
+}
+
+// A relay that is cut off from its origins, or from its viewers' acknowledgements, can still send.
+// A reset makes each viewer fail over at once, instead of one silence timeout after the last write.
+void RelayCore::DisconnectCutOffViewers(Instant now) {
+  const auto lacks_acknowledgements = [&] { return now - acknowledgement_time_ >= kCutOffTimeout; };
+  if (now < cut_off_check_time_ || !(lacks_acknowledgements() || fetcher_.MayBeCutOff())) return;
+  cut_off_check_time_ = now + kCutOffCheckInterval;
+
+  const auto is_silent = [&](const RelayStream& stream) {
+    return stream.GetViewerSilenceTime(now) >= kCutOffTimeout;
+  };
+  ptrdiff_t silent_count = 0;
+  for (auto& [id, stream] : streams_) {
+    if (!lacks_acknowledgements()) break;
+    PollViewer(stream, now);
+    silent_count += is_silent(stream);
+  }
+  const bool lacks_viewers = lacks_acknowledgements() && silent_count >= kMinSilentViewerCount;
+  for (auto entry = streams_.begin(); entry != streams_.end();) {
+    RelayStream& stream = (entry++)->second;  // DisconnectViewer can erase it.
+    if ((lacks_viewers && is_silent(stream) && !stream.plan().is_stock_player) ||
+        (stream.viewer() && fetcher_.IsCutOff(stream))) {
+      DisconnectViewer(stream, /*is_complete=*/false, now);
+    }
+  }
 }
 
 }  // namespace wavelength

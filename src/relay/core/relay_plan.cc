@@ -47,6 +47,7 @@ std::optional<RelayPlan> RelayPlan::Parse(const pb::StreamPlan& plan, Instant ar
       .is_cache_fill = plan.is_cache_fill(),
       .cache_fill_id = plan.cache_fill_id(),
       .initial_guard = GetInitialGuard(plan),
+      .is_stock_player = plan.is_stock_player(),
   };
 }
 

@@ -36,6 +36,7 @@ struct RelayPlan {
   bool is_cache_fill = false;
   StreamId cache_fill_id = 0;
   InitialGuard initial_guard;
+  bool is_stock_player = false;
   // The plan serves a few bytes of another stream to a player that probes it. It exists only in
   // the relay, and ends with its request.
   bool is_excerpt = false;

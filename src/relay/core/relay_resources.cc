@@ -15,6 +15,13 @@ Bytes ScaleSize(Bytes size, double byte_scale) {
   return std::clamp(size.ScaleBy(byte_scale), kMinBlockSize, size);
 }
 
+// A transfer cannot be preempted, so on a slow link a large one would delay more urgent ones.
+Bytes ComputeMaxTransferSize(Rate link_rate, double byte_scale) {
+  constexpr Duration kMaxTransferTime = 40ms;
+  return std::clamp(link_rate * kMaxTransferTime, ScaleSize(kBlockSize, byte_scale),
+                    ScaleSize(kMaxReadSize, byte_scale));
+}
+
 }  // namespace
 
 RelayResources::RelayResources(Bytes buffer_size, Rate ingress_rate, Rate egress_rate,
@@ -23,7 +30,7 @@ RelayResources::RelayResources(Bytes buffer_size, Rate ingress_rate, Rate egress
                  buffer_size + ScaleSize(kPoolHeadroom, byte_scale)),
       ingress_pacer_(ingress_rate),
       egress_pacer_(egress_rate),
-      max_transfer_size_(ScaleSize(kMaxReadSize, byte_scale)) {}
+      max_transfer_size_(ComputeMaxTransferSize(std::min(ingress_rate, egress_rate), byte_scale)) {}
 
 void RelayResources::PublishCacheFill(StreamId id, std::shared_ptr<const CachedRendition> cache) {
   const std::lock_guard lock(cache_mutex_);

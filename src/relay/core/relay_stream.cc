@@ -11,6 +11,9 @@ namespace {
 constexpr Duration kBlockedTimeout = 2s;
 constexpr Duration kOffPlanReportInterval = 1s;
 
+constexpr Bytes kKeepaliveReserve = 4_B;
+constexpr Duration kKeepaliveInterval = 400ms;
+
 // A hop that is behind runs at up to this multiple of its scheduled rate.
 constexpr int kCatchUpFactor = 2;
 
@@ -56,7 +59,8 @@ void RelayStream::ActivatePlan(RelayPlan plan, Instant now) {
     acknowledged_offset_ = std::max(plan_.send_schedule.first_offset(), first_splice_offset);
     window_.Seek(acknowledged_offset_);
   }
-  advance_time_ = now;
+  // Bytes that were due under the former plan must not wait for the next step.
+  advance_time_ = now - (plan_.clock_mode == pb::CLOCK_UNCHANGED ? kMaxWriteInterval : 0s);
   fetch_target_ = window_.fetched_offset();
   AdvanceTargets(now);
 }
@@ -92,6 +96,30 @@ void RelayStream::AttachViewer(ViewerConnectionId id, const MediaRequest& reques
   StartClock(now);
 }
 
+void RelayStream::RecordWrite(Instant now) {
+  if (!HasUnacknowledgedBytes()) viewer_->progress_time = now;
+  viewer_->write_time = now;
+}
+
+// A congested origin serves the streams with the most guard time last. Their viewers must not take
+// that for a failure of the relay, so the last available bytes are sent one at a time.
+Bytes RelayStream::GetWriteEnd(Instant now) const {
+  const Bytes target = GetSendTarget();
+  const Bytes available_end = window_.GetAvailableEnd(plan_);
+  if (guard_time_ < kRelaySilenceTimeout ||
+      available_end >= std::min(viewer_->end_offset, plan_.end_offset)) {
+    return target;
+  }
+  const bool is_keepalive_due = now - viewer_->write_time >= kKeepaliveInterval;
+  return std::min(target, std::max(available_end - kKeepaliveReserve,
+                                   window_.sent_offset() + (is_keepalive_due ? 1_B : 0_B)));
+}
+
+Duration RelayStream::GetViewerSilenceTime(Instant now) const {
+  if (!viewer_ || viewer_->is_window_closed || !HasUnacknowledgedBytes()) return 0s;
+  return now - viewer_->progress_time;
+}
+
 ViewerStatus RelayStream::UpdateViewer(const ViewerBacklog& backlog, Instant now) {
   const Bytes offset = window_.sent_offset() - backlog.unacknowledged_size;
   if (offset > acknowledged_offset_ || backlog.unacknowledged_size == 0_B) {
@@ -104,9 +132,10 @@ ViewerStatus RelayStream::UpdateViewer(const ViewerBacklog& backlog, Instant now
       acknowledged_offset_ >= std::min(viewer_->end_offset, plan_.end_offset)) {
     return ViewerStatus::kComplete;
   }
+  viewer_->is_window_closed = backlog.is_window_closed;
   if (backlog.is_window_closed) return HandleClosedWindow(now);
-  return now - viewer_->progress_time >= kViewerSilenceTimeout ? ViewerStatus::kVanished
-                                                               : ViewerStatus::kUnchanged;
+  return GetViewerSilenceTime(now) >= kViewerSilenceTimeout ? ViewerStatus::kVanished
+                                                            : ViewerStatus::kUnchanged;
 }
 
 ViewerStatus RelayStream::HandleClosedWindow(Instant now) {
@@ -140,9 +169,12 @@ void RelayStream::AdvanceTargets(Instant now) {
     // A moved viewer can be one write ahead of its new schedule, which must reach it first.
     if (window_.sent_offset() > plan_.send_schedule.GetOffset(clock)) reconnect_time_ = now;
   }
+  const Bytes scheduled_offset = plan_.send_schedule.GetOffset(clock);
   send_target_ =
-      std::min(plan_.send_schedule.GetOffset(clock),
+      std::min(scheduled_offset,
                window_.sent_offset() + GetCatchUpSize(plan_.send_schedule, clock, elapsed));
+  const bool is_behind = viewer_ && send_target_ < scheduled_offset;
+  send_lag_ = is_behind ? clock - plan_.send_schedule.GetTime(send_target_) : 0s;
 
   const Duration fetch_clock = ReadFetchClock(now);
   // The fetcher postpones small reads, so the target may accumulate up to one full read.
@@ -196,7 +228,9 @@ Bytes RelayStream::GetFetchTarget() const {
 }
 
 Bytes RelayStream::GetReadAheadTarget(Instant now) const {
-  const Duration horizon = std::max(guard_time_ / 2, kFirstFrameGuardTime);
+  // After a relay's failure, the first frames of all its streams are due at once.
+  const Duration horizon =
+      HasJustReconnected(now) ? 0s : std::max(guard_time_ / 2, kFirstFrameGuardTime);
   return std::min({plan_.fetch_schedule.GetOffset(ReadFetchClock(now) + horizon),
                    window_.sent_offset() + plan_.relay_buffer_size, window_.GetFetchEnd(plan_)});
 }

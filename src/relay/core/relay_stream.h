@@ -52,6 +52,11 @@ class RelayStream {
 
   void AttachViewer(ViewerConnectionId id, const MediaRequest& request, Instant now);
   void DetachViewer() { viewer_.reset(); }
+  Bytes acknowledged_offset() const { return acknowledged_offset_; }
+  // Must precede each write to the viewer.
+  void RecordWrite(Instant now);
+  // For how long the viewer's host has owed an acknowledgement, as of the last UpdateViewer.
+  Duration GetViewerSilenceTime(Instant now) const;
   bool HasUnacknowledgedBytes() const { return acknowledged_offset_ < window_.sent_offset(); }
   ViewerStatus UpdateViewer(const ViewerBacklog& backlog, Instant now);
 
@@ -60,12 +65,16 @@ class RelayStream {
   // The offsets up to which each hop may transfer now.
   Bytes GetSendTarget() const;
   Bytes GetFetchTarget() const;
+  // The send target, less any bytes that are withheld as keepalives. Requires a viewer.
+  Bytes GetWriteEnd(Instant now) const;
   // How far a due read may be extended to replace the following ones. It fits the reserved buffer,
   // and delays no read by more than its guard time even if every stream of a full link uses it.
   Bytes GetReadAheadTarget(Instant now) const;
 
   // An estimate of how long a byte may be later than the send schedule without a stall.
   Duration guard_time() const { return guard_time_; }
+  // How far the send target is behind the send schedule.
+  Duration send_lag() const { return send_lag_; }
   // Whether a viewer has just connected in the middle of the stream, and waits for its next frame.
   // The stream then has the shortest steps, and the deadlines of a stream that starts.
   bool HasJustReconnected(Instant now) const { return now < reconnect_time_ + 600ms; }
@@ -90,7 +99,9 @@ class RelayStream {
     uint64_t token_generation = 0;
     Bytes end_offset;
     Instant progress_time{};  // When it last acknowledged a byte or had none to acknowledge.
+    Instant write_time{};
     bool is_blocked = false;
+    bool is_window_closed = false;
   };
 
   void ApplyClockMode(Instant now);
@@ -115,6 +126,7 @@ class RelayStream {
   StreamClock clock_;
   ClockState clock_state_ = ClockState::kPaused;
   Duration guard_time_{};
+  Duration send_lag_{};
   Instant reconnect_time_ = Instant::min();
 
   Instant advance_time_{};

@@ -40,7 +40,10 @@ void StepScheduler::ReleasePhase(RelayStream& stream) {
 
 void StepScheduler::ScheduleNextStep(RelayStream& stream, Instant now) {
   const Duration guard_time = stream.HasJustReconnected(now) ? 0s : stream.guard_time();
-  int tick_count = kPhaseCount;
+  // A viewer that is behind its schedule may lack the ample buffer that the longest interval needs.
+  const bool has_ample_buffer =
+      guard_time - stream.send_lag() >= kLongestInterval * kGuardToIntervalRatio;
+  int tick_count = has_ample_buffer ? kPhaseCount : kPhaseCount / 2;
   while (tick_count > kMinIntervalTickCount &&
          kTick * tick_count * kGuardToIntervalRatio > guard_time) {
     tick_count /= 2;

@@ -42,11 +42,13 @@ Instant ViewerSender::Flush(Instant now) {
 }
 
 void ViewerSender::WriteNextRange(RelayStream& stream, Instant now) {
+  if (!stream.viewer()) return;
   StreamWindow& window = stream.window();
   const Bytes end_offset =
-      std::min(stream.GetSendTarget(), window.sent_offset() + resources_.max_transfer_size());
+      std::min(stream.GetWriteEnd(now), window.sent_offset() + resources_.max_transfer_size());
   const std::optional<MediaWrite> write = window.GetNextWrite(stream.plan(), end_offset);
   if (!write) return;
+  stream.RecordWrite(now);
   const Bytes size = effects_.WriteToViewer(*stream.viewer(), *write);
   window.Seek(window.sent_offset() + size);
   resources_.egress_pacer().ConsumeBytes(size, now);

@@ -31,7 +31,10 @@ void SimulatedNetwork::Close(SocketId socket) {
 }
 
 void SimulatedNetwork::ResetSocket(SocketId socket) {
-  if (Socket* sender = FindOpenSocket(socket)) sender->segments.clear();
+  if (Socket* sender = FindOpenSocket(socket)) {
+    sender->segments.clear();
+    sender->unconfirmed_size = 0_B;  // A reset does not wait for acknowledgements.
+  }
   Close(socket);
 }
 

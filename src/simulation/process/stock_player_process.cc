@@ -68,6 +68,7 @@ StreamCall StockPlayerProcess::MakeCall(StreamCallKind kind) const {
 }
 
 void StockPlayerProcess::SendCall(const StreamCall& call) {
+  if (is_finished_) return;
   is_call_pending_ = true;
   const std::string& controller =
       controller_names()[world().random.DrawIndex(controller_names().size())];

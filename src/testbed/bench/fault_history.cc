@@ -13,7 +13,10 @@ bool CausesFailure(const ClusterConfig& cluster, const Fault& fault, std::string
            fault.action == FaultAction::kPause || fault.action == FaultAction::kPowerLoss;
   }
   const auto carries_media = [&](const std::string& peer) {
-    return !IsControlPlane(cluster, peer);
+    if (FindConfigEntry(cluster.relays, "relay", node)) {
+      return !IsControlPlane(cluster, peer) && peer != "relays";
+    }
+    return !IsControlPlane(cluster, peer) && peer != "origins" && peer != kViewersPeer;
   };
   return fault.peers.empty() || IsControlPlane(cluster, node) ||
          std::ranges::any_of(fault.peers, carries_media);
@@ -29,11 +32,14 @@ void RecordFault(const Fault& fault, const FaultTarget& target, ValueInterval<Du
     return;
   }
   std::vector<NodeFailure>& failures = history.failures;
+  const bool is_partition =
+      fault.action == FaultAction::kIsolate || fault.action == FaultAction::kHeal;
   for (const std::string& node : target.nodes) {
-    auto ongoing = std::ranges::find_if(
-        failures, [&](const NodeFailure& failure) { return failure.node == node && !failure.end; });
+    auto ongoing = std::ranges::find_if(failures, [&](const NodeFailure& failure) {
+      return failure.node == node && failure.is_partition == is_partition && !failure.end;
+    });
     if (ongoing == failures.end() && CausesFailure(history.cluster, fault, node)) {
-      ongoing = failures.insert(ongoing, {node, interval.low});
+      ongoing = failures.insert(ongoing, {node, interval.low, std::nullopt, is_partition});
     }
     if (ongoing != failures.end() && IsRecoveryAction(fault.action)) ongoing->end = interval.high;
   }

@@ -57,5 +57,32 @@ TEST(HedgedLocateTest, LateDuplicateDoesNotFenceTheFirstAnswer) {
   }
 }
 
+StreamCall MakePlayingLocate(uint32_t sequence, Bytes offset) {
+  return {.kind = StreamCallKind::kLocate,
+          .stream_id = 1,
+          .sequence = sequence,
+          .client_position = ClientPosition{offset, 1s, 0}};
+}
+
+TEST(LocateTest, ClientAheadOfARunningPlanGetsANewOne) {
+  ScriptedShard shard;
+  shard.ExecuteCall(MakePlayCall(1));
+  const uint64_t generation = shard.ExecuteCall(MakePlayingLocate(2, 1_MiB)).generation;
+  EXPECT_EQ(shard.ExecuteCall(MakePlayingLocate(3, 1_MiB)).generation, generation);
+  EXPECT_GT(shard.ExecuteCall(MakePlayingLocate(4, 1300_KiB)).generation, generation);
+}
+
+TEST(LocateTest, PlanIncludesTheTimeForWhichTheCallWaited) {
+  ScriptedShard shard;
+  shard.GetNode(shard.ExecuteCall(MakePlayCall(1)).relay).is_responsive = false;
+  const Instant call_time = shard.now;
+  shard.ExecuteCall(MakePlayingLocate(2, 1_MiB));
+  const Duration wait_time = shard.now - call_time;
+  ASSERT_GT(wait_time, 300ms);
+  const StreamReply stream = shard.ExecuteCall({.kind = StreamCallKind::kGet, .stream_id = 1});
+  const Duration start_clock(stream.reservation->send_schedule().prefix_time_deltas_us(0));
+  EXPECT_NEAR(ToSeconds(start_clock), ToSeconds(1s + wait_time), 0.02);
+}
+
 }  // namespace
 }  // namespace wavelength

@@ -212,8 +212,12 @@ void CallHandler::ExecuteLocate(CallId id, const StreamCall& call, StreamEntry& 
 }
 
 void CallHandler::ContinueFromClient(CallId id, const StreamCall& call, const StreamEntry& entry) {
-  const auto progress =
-      DeriveClientProgress(context_, entry, call.stream_id, *call.client_position);
+  ClientPosition position = *call.client_position;
+  // The client has kept playing while its call waited.
+  if (position.is_playing && position.playout) {
+    *position.playout += context_.now - calls_.Find(id)->arrival_time;
+  }
+  const auto progress = DeriveClientProgress(context_, entry, call.stream_id, position);
   if (!progress) {
     return RetryOrRefuse(id, entry.relay && sessions_.IsUp(*entry.relay) ? 200ms : 0ms,
                          {ProblemReason::kSwitchUnresolved,

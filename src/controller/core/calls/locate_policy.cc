@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kMaxWaitingPlanAge = kStartTolerance / 2;
 // A relay must catch up on the time for which a running plan had no viewer.
 constexpr Duration kMaxRunningPlanAge = kStartTolerance;
+// How long a viewer may wait for a running plan to reach its offset.
+constexpr Duration kMaxIdleTime = 100ms;
 // A new plan for a hedged attempt would close the connection that the first answer has opened. By
 // this age the relay has reported that connection; see journal/mass-seek.md.
 constexpr Duration kMaxRepeatedPlanAge = 2s;
@@ -65,8 +67,11 @@ bool CanUseCurrentPlan(const LeaderContext& context, const StreamEntry& entry,
   const Duration age = now - summary.planned_at;
   const bool may_be_in_use = IsRepeatedCall(call, entry) && age <= kMaxRepeatedPlanAge;
   if (entry.unused_plan == pb::CLOCK_RUNNING) {
+    // A moved viewer can have received writes that its relay had not seen acknowledged.
+    const Bytes max_offset =
+        context.planner.EstimateProgress(call.stream_id, now + kMaxIdleTime).sent_offset;
     return position.is_playing && position.offset >= summary.start_offset &&
-           (age <= kMaxRunningPlanAge || may_be_in_use);
+           ((age <= kMaxRunningPlanAge && position.offset <= max_offset) || may_be_in_use);
   }
   return position.offset == summary.start_offset && (age <= kMaxWaitingPlanAge || may_be_in_use);
 }
