@@ -18,7 +18,7 @@ inline constexpr Duration kRelaySilenceTimeout = 1200ms;
 // write. Most of a relay's CPU time is proportional to the number of writes.
 inline constexpr Duration kAmpleBufferTime = 2500ms;
 inline constexpr Duration kAmpleBufferWriteInterval = 1s;
-inline constexpr Duration kAmpleBufferSilenceTimeout = 1600ms;
+inline constexpr Duration kAmpleBufferSilenceTimeout = 1500ms;
 
 // A client without a media connection sends a heartbeat this often.
 inline constexpr Duration kViewerHeartbeatInterval = 3s;

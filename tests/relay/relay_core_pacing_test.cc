@@ -261,6 +261,21 @@ TEST_F(RelayCoreTest, KeepsWritingToAViewerWithGuardTimeWhileItsOriginIsSlow) {
   }
 }
 
+TEST_F(RelayCoreTest, NewPlanDoesNotPostponeBytesThatAreAlreadyDue) {
+  pb::StreamPlan plan = MakePlan(1);
+  const Viewer& viewer = PlayStream(plan);
+  RunFor(30s);
+  silent_origins_ = {"origin-0"};
+  while (GetReports(pb::REPORT_OFF_PLAN).empty()) RunFor(5ms);
+  const Bytes size = viewer.size();
+  plan.set_generation(2);
+  plan.set_clock_mode(pb::CLOCK_UNCHANGED);
+  plan.set_origin("origin-1");
+  InstallPlan(plan);
+  RunFor(3 * kRoundTrip);
+  EXPECT_GE(viewer.size() - size, kRate * 800ms);
+}
+
 TEST(RelayResourcesTest, LimitsTheTimeOfOneTransferOnASlowLink) {
   EXPECT_EQ(RelayResources(4_MiB, 1_Gbps, 20_Mbps, 1).max_transfer_size(), 20_Mbps * 40ms);
   EXPECT_EQ(RelayResources(4_MiB, 1_Gbps, 1_Gbps, 1).max_transfer_size(), kMaxReadSize);

@@ -59,8 +59,8 @@ void RelayStream::ActivatePlan(RelayPlan plan, Instant now) {
     acknowledged_offset_ = std::max(plan_.send_schedule.first_offset(), first_splice_offset);
     window_.Seek(acknowledged_offset_);
   }
-  // Bytes that were due under the former plan must not wait for the next step.
-  advance_time_ = now - (plan_.clock_mode == pb::CLOCK_UNCHANGED ? kMaxWriteInterval : 0s);
+  if (plan_.clock_mode != pb::CLOCK_UNCHANGED) send_target_ = window_.sent_offset();
+  advance_time_ = now;
   fetch_target_ = window_.fetched_offset();
   AdvanceTargets(now);
 }
@@ -87,7 +87,7 @@ void RelayStream::StartClock(Instant now) {
 void RelayStream::AttachViewer(ViewerConnectionId id, const MediaRequest& request, Instant now) {
   viewer_ = Viewer{id, request.generation, request.end_offset.value_or(kUnboundedOffset), now};
   window_.Seek(request.offset);
-  acknowledged_offset_ = request.offset;
+  acknowledged_offset_ = send_target_ = request.offset;
   if (request.offset > 0_B) reconnect_time_ = now;
   advance_time_ = now;
   if (clock_state_ == ClockState::kPaused) return MarkOffPlan(now);
@@ -170,9 +170,10 @@ void RelayStream::AdvanceTargets(Instant now) {
     if (window_.sent_offset() > plan_.send_schedule.GetOffset(clock)) reconnect_time_ = now;
   }
   const Bytes scheduled_offset = plan_.send_schedule.GetOffset(clock);
-  send_target_ =
-      std::min(scheduled_offset,
-               window_.sent_offset() + GetCatchUpSize(plan_.send_schedule, clock, elapsed));
+  // Bytes that were due at the previous step, even under another plan, stay due.
+  const Bytes catch_up_offset =
+      window_.sent_offset() + GetCatchUpSize(plan_.send_schedule, clock, elapsed);
+  send_target_ = std::min(scheduled_offset, std::max(send_target_, catch_up_offset));
   const bool is_behind = viewer_ && send_target_ < scheduled_offset;
   send_lag_ = is_behind ? clock - plan_.send_schedule.GetTime(send_target_) : 0s;
 
@@ -200,8 +201,10 @@ Duration RelayStream::EstimateGuardTime(Duration clock) const {
   const Duration guard = std::min(initial + growth, kFullGuardTime);
   if (plan_.is_cache_fill) return kMinGuardTime;  // It may supply streams that just started.
   // The guard is also at most half of the client's buffer.
-  const Bytes recent_size = plan_.send_schedule.GetOffset(clock) -
-                            plan_.send_schedule.GetOffset(clock - kMaxWriteInterval);
+  const TransferSchedule& schedule = plan_.send_schedule;
+  const Duration start = std::max(clock - kMaxWriteInterval, schedule.first_time());
+  const Bytes recent_size =
+      schedule.GetOffset(start + kMaxWriteInterval) - schedule.GetOffset(start);
   if (recent_size == 0_B) return guard;
   return std::min(guard, plan_.client_buffer_size / 2 / (recent_size / kMaxWriteInterval));
 }

@@ -21,6 +21,18 @@ static_assert(kLongestInterval * kGuardToIntervalRatio > kAmpleBufferTime);
 // Coprime with the phase count, and large, to spread the phases of one origin over the interval.
 constexpr int kPhaseStride = 7;
 
+// Two of the longest intervals without a write would exceed the client's silence timeout, so a
+// deferred write gets an extra step this long before the next.
+constexpr Duration kDeferralLead = kLongestInterval * 3 / 4;
+
+Duration GetRemainingGuardTime(const RelayStream& stream, Instant now) {
+  // All streams of a congested link lag, and the shortest steps for all would overload the CPU.
+  constexpr Duration kMinGuardTimeAfterLag = 750ms;
+  if (stream.HasJustReconnected(now)) return 0s;
+  return std::min(stream.guard_time(),
+                  std::max(stream.guard_time() - stream.send_lag(), kMinGuardTimeAfterLag));
+}
+
 }  // namespace
 
 // Each origin has its own order of the phases; a stream takes the first that is not overloaded.
@@ -39,11 +51,8 @@ void StepScheduler::ReleasePhase(RelayStream& stream) {
 }
 
 void StepScheduler::ScheduleNextStep(RelayStream& stream, Instant now) {
-  const Duration guard_time = stream.HasJustReconnected(now) ? 0s : stream.guard_time();
-  // A viewer that is behind its schedule may lack the ample buffer that the longest interval needs.
-  const bool has_ample_buffer =
-      guard_time - stream.send_lag() >= kLongestInterval * kGuardToIntervalRatio;
-  int tick_count = has_ample_buffer ? kPhaseCount : kPhaseCount / 2;
+  const Duration guard_time = GetRemainingGuardTime(stream, now);
+  int tick_count = kPhaseCount;
   while (tick_count > kMinIntervalTickCount &&
          kTick * tick_count * kGuardToIntervalRatio > guard_time) {
     tick_count /= 2;
@@ -53,8 +62,7 @@ void StepScheduler::ScheduleNextStep(RelayStream& stream, Instant now) {
   const Instant time =
       now - (now.time_since_epoch() + kTick * state.step_phase) % interval + interval;
   if (std::exchange(state.step_time, time) != time) queue_.Push(time, stream.id());
-  // Two of the longest intervals without a write would exceed the client's silence timeout.
-  const Instant deferral_end = time - kLongestInterval / 2;
+  const Instant deferral_end = time - kDeferralLead;
   if (state.is_write_deferred && deferral_end > now) queue_.Push(deferral_end, stream.id());
 }
 
@@ -65,7 +73,7 @@ RelayStream* StepScheduler::PopDueStream(Instant now) {
     if (!stream) continue;
     const RelayStream::QueueState& state = stream->queue_state();
     if (state.step_time == time ||
-        (state.is_write_deferred && state.step_time == time + kLongestInterval / 2)) {
+        (state.is_write_deferred && state.step_time == time + kDeferralLead)) {
       return stream;
     }
   }

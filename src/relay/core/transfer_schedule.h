@@ -22,6 +22,7 @@ class TransferSchedule {
   // The last clock value at which the schedule is at most `offset`, within the polyline's times.
   Duration GetTime(Bytes offset) const;
 
+  Duration first_time() const { return points_.front().time; }
   Bytes first_offset() const { return points_.front().offset; }
   Rate mean_rate() const { return mean_rate_; }
 
