@@ -10,6 +10,7 @@ from pathlib import Path
 import psutil
 
 MIB = 1 << 20
+METRICS_BY_GAUGE = {"heap_allocated_bytes": "heap_mib", "relay_buffer_used_bytes": "pool_mib"}
 
 # Values by "PROCESS/METRIC".
 Sample = dict[str, float]
@@ -31,20 +32,40 @@ def find_processes(state_directory: Path) -> dict[str, psutil.Process]:
     return processes
 
 
-def sample_ledger(state_directory: Path, controller_pid: int) -> Sample:
-    """Queries controller-0 in its network namespace. The result is empty if it does not answer."""
-    controller = tomllib.loads((state_directory / "cluster.toml").read_text())["controller"][0]
+def measure_pool_mib(relay_pid: int) -> float:
+    """The resident part of a relay's block pool, its only mapping with MADV_HUGEPAGE."""
+    mappings = re.findall(r"(?ms)^Rss: +(\d+) kB.*?^VmFlags:(.*?)$",
+                          Path(f"/proc/{relay_pid}/smaps").read_text())
+    return sum(int(size_kib) for size_kib, flags in mappings if "hg" in flags.split()) / 1024
+
+
+def fetch_text(state_directory: Path, name: str, pid: int, path: str) -> str:
+    """Queries a node in its network namespace. Returns "" if it does not answer."""
+    role, index = name.split("-")
+    node = tomllib.loads((state_directory / "cluster.toml").read_text())[role][int(index)]
     token = (state_directory / "operator_token").read_text().strip()
-    shares_user_namespace = Path(f"/proc/{controller_pid}/ns/user").samefile("/proc/self/ns/user")
+    shares_user_namespace = Path(f"/proc/{pid}/ns/user").samefile("/proc/self/ns/user")
     result = subprocess.run(
-        ["nsenter", f"--target={controller_pid}", "--net",
+        ["nsenter", f"--target={pid}", "--net",
          *([] if shares_user_namespace else ["--user", "--preserve-credentials"]),
          "curl", "--fail", "--max-time", "2", "--noproxy", "*", "--header", "@-",
-         f"http://{controller['host']}:{controller['http_port']}/v1/resources"],
+         f"http://{node['host']}:{node['http_port']}{path}"],
         input=f"Authorization: Bearer {token}", capture_output=True, text=True)
-    if result.returncode:
+    return "" if result.returncode else result.stdout
+
+
+def sample_gauges(state_directory: Path, name: str, pid: int) -> Sample:
+    text = fetch_text(state_directory, name, pid, "/metrics")
+    values = dict(re.findall(r"(?m)^wavelength_(\w+) (\S+)", text))
+    return {f"{name}/{metric}": float(values[gauge]) / MIB
+            for gauge, metric in METRICS_BY_GAUGE.items() if gauge in values}
+
+
+def sample_ledger(state_directory: Path, controller_pid: int) -> Sample:
+    text = fetch_text(state_directory, "controller-0", controller_pid, "/v1/resources")
+    if not text:
         return {}
-    status = json.loads(result.stdout)
+    status = json.loads(text)
     return {"ledger/stream_count": sum(shard["stream_count"] for shard in status["shards"]),
             **{f"ledger/{key}": sum(abs(resource.get(key, 0)) for resource in status["resources"])
                for amount in ("reserved", "backup_spare", "floor")
@@ -56,10 +77,14 @@ def sample_cluster(state_directory: Path) -> Sample:
     sample: Sample = {}
     for name, process in find_processes(state_directory).items():
         data_directory = state_directory / "data" / name
-        with contextlib.suppress(psutil.Error, FileNotFoundError):
+        with contextlib.suppress(psutil.Error, FileNotFoundError, ProcessLookupError):
             memory = process.memory_info()
             # Mapped files, such as the catalog, are page cache and cannot leak.
-            sample[f"{name}/memory_mib"] = (memory.rss - memory.shared) / MIB
+            memory_mib = (memory.rss - memory.shared) / MIB
+            if name.startswith("relay"):
+                # The fixed pool stays resident up to its peak use. pool_mib shows its leaks.
+                memory_mib -= measure_pool_mib(process.pid)
+            sample[f"{name}/memory_mib"] = memory_mib
             sample[f"{name}/descriptor_count"] = process.num_fds()
             if data_directory.exists():
                 archive_mib = measure_disk_mib(data_directory / "audit")
@@ -70,4 +95,6 @@ def sample_cluster(state_directory: Path) -> Sample:
                 sample[f"{name}/database_mib"] = database.stat().st_size / MIB
             if name == "controller-0":
                 sample |= sample_ledger(state_directory, process.pid)
+            if name.startswith("controller") or name == "relay-0":
+                sample |= sample_gauges(state_directory, name, process.pid)
     return sample

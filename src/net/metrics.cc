@@ -1,9 +1,13 @@
 #include "net/metrics.h"
 
+#include <gperftools/malloc_extension_c.h>
 #include <prometheus/registry.h>
 #include <prometheus/text_serializer.h>
 
 #include "net/http_router.h"
+
+// Null unless the executable is linked with tcmalloc.
+#pragma weak MallocExtension_GetNumericProperty
 
 namespace wavelength {
 namespace {
@@ -12,6 +16,18 @@ template <typename Builder>
 auto& GetFamily(Builder builder, const std::string& name, const std::string& help,
                 prometheus::Registry& registry) {
   return builder.Name("wavelength_" + name).Help(help).Register(registry);
+}
+
+std::string SerializeHeapMetrics() {
+  size_t size = 0;
+  if (MallocExtension_GetNumericProperty == nullptr ||
+      MallocExtension_GetNumericProperty("generic.current_allocated_bytes", &size) == 0) {
+    return {};
+  }
+  MetricRegistry metrics;
+  metrics.GetGauge("heap_allocated_bytes", "Heap in use, without the allocator's free lists")
+      .Set(static_cast<double>(size));
+  return metrics.Serialize();
 }
 
 }  // namespace
@@ -46,7 +62,7 @@ void AddMonitoringRoutes(HttpRouter& router, std::function<std::string()> serial
                          std::function<Status()> check_health) {
   router.AddRoute("GET", "/metrics", MakeBlockingHandler([serialize_metrics](const ServerRequest&) {
                     return MakeTextResponse("text/plain; version=0.0.4; charset=utf-8",
-                                            serialize_metrics());
+                                            serialize_metrics() + SerializeHeapMetrics());
                   }));
   router.AddRoute("GET", "/healthz", MakeSyncHandler([check_health](ServerRequest&) {
                     const Status health = check_health();

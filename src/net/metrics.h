@@ -43,8 +43,8 @@ class MetricRegistry {
   std::unique_ptr<prometheus::Registry> registry_;
 };
 
-// Adds GET /metrics, which returns `serialize_metrics()`, and GET /healthz, which returns 200, or
-// 503 with the error of `check_health()`. Both must be thread-safe.
+// Adds GET /metrics, which returns `serialize_metrics()` and the heap size, and GET /healthz, which
+// returns 200, or 503 with the error of `check_health()`. Both must be thread-safe.
 void AddMonitoringRoutes(HttpRouter& router, std::function<std::string()> serialize_metrics,
                          std::function<Status()> check_health);
 

@@ -21,6 +21,8 @@ bool ShardState::ReplayBatch(const pb::LogBatch& batch) {
     if (!titles[index]) return false;
   }
 
+  replayed_entry_count_ += 1 + batch.records_size();
+  if (batch.snapshot_start_sequence() != 0) replayed_entry_count_ = 0;
   const LedgerTime now(batch.ledger_time_us());
   for (int index = 0; index < batch.records_size(); ++index) {
     const pb::LogRecord& record = batch.records(index);

@@ -56,6 +56,8 @@ class ShardState {
 
   // Returns false, and changes nothing, if the batch needs a title that is not registered yet.
   bool ReplayBatch(const pb::LogBatch& batch);
+  // The replayed batches and records after the last complete snapshot.
+  int64_t replayed_entry_count() const { return replayed_entry_count_; }
 
   // The entry's address is stable until EraseStream.
   StreamEntry& AddStream(StreamId id, std::string viewer, uint64_t quota_key);
@@ -87,6 +89,7 @@ class ShardState {
   boost::unordered_flat_map<uint64_t, int> quota_counts_;
   std::array<size_t, pb::StreamState_ARRAYSIZE> state_counts_{};
   std::map<std::pair<int, std::string>, pb::OperatorRecord> operator_settings_;
+  int64_t replayed_entry_count_ = 0;
 };
 
 // Fills `record` with the planner's present reservation of the stream.

@@ -26,7 +26,8 @@ LogWriter::LogWriter(LeaderContext& context, uint64_t last_sequence)
     : context_(context),
       last_sequence_(last_sequence),
       sealed_at_(context.now),
-      retry_time_(context.now) {}
+      retry_time_(context.now),
+      entry_count_(context.state.replayed_entry_count()) {}
 
 std::shared_ptr<pb::LogBatch> LogWriter::MakeArenaBatch() {
   google::protobuf::ArenaOptions options;

@@ -52,7 +52,7 @@ class LogWriter {
   bool IsStalled() const;
   bool HasBacklog() const { return batches_.size() > 2; }
   bool is_append_pending() const { return is_append_pending_; }
-  // The number of batches and records that this leader has written.
+  // The number of batches and records since the last snapshot of an earlier leader.
   int64_t entry_count() const { return entry_count_; }
 
  private:
@@ -75,7 +75,7 @@ class LogWriter {
   bool is_append_pending_ = false;
   Instant sealed_at_;
   Instant retry_time_;
-  int64_t entry_count_ = 0;
+  int64_t entry_count_;
 };
 
 }  // namespace wavelength
