@@ -32,6 +32,11 @@ when a quarter of its clients report it within 2 s.
   quarantine and 1,806 with it, because streams still go to the relay until the reports arrive, and
   again at each trial.
 
+Such a relay can also measure a lower capacity, and a controller sends viewers back to a congested relay
+once. That probably explains one run with 2.27 s, in which reconnections took 0.55 to 0.73 s. A congested
+relay sees the client close its connection, so the controller now waits 50 ms for that report, and otherwise
+takes the relay as failed. The gain is not measured: two runs just before this change took 1.67 and 1.70 s.
+
 ## Wrong bytes after a duplicate call
 
 After a power loss of the whole cluster, viewers received 241 corrupt frames. A client had hedged a

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "admission/ledger/stream_load.h"
 #include "tests/admission/reference_ledger.h"
 
 namespace wavelength {
@@ -52,18 +53,35 @@ TEST_P(FailoverTest, KeepsEveryRenditionWhenARelayOfAFullRegionGoesSilent) {
   }
 }
 
-TEST_P(FailoverTest, EarlyFailoversLeaveTheBackupCapacityOfLaterOnes) {
-  TestNetwork network({.admission = MakeConfig(), .relay_count = 2, .relay_egress = 100_Mbps});
-  network.SaturateLinks();
-  network.RunFor(4s);
-  const LedgerTime failure_time = std::exchange(network.now, network.now + 1s);
-  const std::vector<StreamId> ids = network.FindStreamsOn(network.GetRelay(0));
-  for (const StreamId id : ids) {
-    if (id == ids.end()[-3]) network.RunFor(200ms);  // The moved streams rebuild their guard time.
-    FailOver(network, id, failure_time);
-    EXPECT_LE(network.planner.SummarizeStream(id).startup_delay, kRelaySilenceTimeout);
+TEST_P(FailoverTest, LaggingStreamsLeaveTheBackupCapacityOfLaterFailovers) {
+  for (const Rate rate : {30_Mbps, 50_Mbps, 100_Mbps, 200_Mbps}) {
+    TestNetwork network({.admission = MakeConfig(), .relay_count = 2, .relay_egress = rate});
+    ReachFullLoad(network);
+    network.SaturateLinks();
+    const LedgerTime failure_time = std::exchange(network.now, network.now + kMaxFailoverLag - 1ms);
+    const std::vector<StreamId> ids = network.FindStreamsOn(network.GetRelay(0));
+    for (size_t i = 0; i < ids.size() * 3 / 4; ++i) FailOver(network, ids[i], failure_time);
+    network.RunFor(500ms);
+    EXPECT_LE(network.planner.GetDemand({network.GetRelay(1), ResourceKind::kEgress}, network.now),
+              rate);
   }
-  EXPECT_TRUE(ReferenceLedger(network).FitsCapacity());
+}
+
+TEST_P(FailoverTest, YoungStreamsOfAFullRegionNeitherRunLateNorRestartSlowly) {
+  for (const Duration age : {1500ms, 2000ms, 2500ms, 3000ms}) {
+    TestNetwork network({.admission = MakeConfig(), .relay_count = 2, .relay_egress = 100_Mbps});
+    network.SaturateLinks();
+    network.RunFor(age);
+    const LedgerTime failure_time = std::exchange(network.now, network.now + kRelaySilenceTimeout);
+    for (const StreamId id : network.FindStreamsOn(network.GetRelay(0))) {
+      FailOver(network, id, failure_time);
+      const pb::Reservation& reservation = network.log[id];
+      EXPECT_LE(Duration(reservation.startup_delay_us()), kRelaySilenceTimeout + 10ms);
+      EXPECT_TRUE(reservation.send_schedule().lead_us() == 0 ||
+                  Duration(reservation.initial_guard_us()) >= 1s);
+    }
+    EXPECT_TRUE(ReferenceLedger(network).FitsCapacity());
+  }
 }
 
 TEST_P(FailoverTest, PlanWithoutABackupOriginStillNamesAnotherReplica) {

@@ -31,6 +31,32 @@ StreamReply PlayAndConnect(ScriptedShard& shard, StreamId id) {
   return reply;
 }
 
+TEST(ControllerCoreTest, ViewerReturnsToARelayThatLostCapacityOnlyIfItSawTheDisconnection) {
+  for (const bool sees_disconnection : {false, true}) {
+    ScriptedShard shard;
+    const StreamReply admission = PlayAndConnect(shard, 1);
+    ScriptedNode& relay = shard.GetNode(admission.relay);
+    relay.link_rate = 500_Mbps;
+    shard.RunFor(400ms);
+    const CallId call = shard.StartCall({.kind = StreamCallKind::kLocate,
+                                         .stream_id = 1,
+                                         .client_position = ClientPosition{1_MiB, 1s, 0},
+                                         .failed_relay = admission.relay});
+    shard.RunFor(20ms);
+    pb::NodeMessage message;
+    message.set_epoch(relay.epoch);
+    pb::StreamReport& report = *message.add_reports();
+    report.set_kind(pb::REPORT_DISCONNECTED);
+    report.set_stream_id(1);
+    report.set_generation(admission.generation);
+    const ConnectionId connection = &relay - shard.nodes.data() + 1;
+    if (sees_disconnection) {
+      shard.controllers[0].core->HandleNodeMessage(connection, message, shard.now);
+    }
+    EXPECT_EQ(shard.WaitForReply(call).relay == admission.relay, sees_disconnection);
+  }
+}
+
 TEST(ControllerCoreTest, NothingTakesEffectBeforeItIsDurable) {
   ScriptedShard shard;
   shard.has_quorum = false;

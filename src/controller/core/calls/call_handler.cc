@@ -206,6 +206,9 @@ void CallHandler::ExecuteResume(CallId id, const StreamCall& call, const StreamE
 }
 
 void CallHandler::ExecuteLocate(CallId id, const StreamCall& call, StreamEntry& entry) {
+  if (AwaitsDisconnectReport(context_, entry, calls_.Find(id)->arrival_time)) {
+    return retries_.push_back(id);
+  }
   if (!CanUseCurrentPlan(context_, entry, call)) return ContinueFromClient(id, call, entry);
   entry.located_sequence = std::max(entry.located_sequence, call.sequence);
   calls_.ReplyWithStream(id);

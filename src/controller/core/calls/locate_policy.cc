@@ -16,6 +16,7 @@ constexpr Duration kMaxIdleTime = 100ms;
 constexpr Duration kMaxRepeatedPlanAge = 2s;
 constexpr Duration kConnectTimeout = 900ms;
 constexpr Duration kCongestionPeriod = 3s;
+constexpr Duration kDisconnectReportTimeout = 50ms;
 
 // Whether the stream's relay is back after a restart. It reports all its streams before it is up.
 bool HasRelayRestarted(const LeaderContext& context, const StreamEntry& entry) {
@@ -34,6 +35,11 @@ bool IsPathCongested(const LeaderContext& context, StreamId id) {
   };
   return path && context.nodes[path->relay].reachability == NodeAvailability::kUp &&
          (has_dropped(path->relay) || has_dropped(path->origin));
+}
+
+// Only once, so that a relay that has failed as well is left after a second silence timeout.
+bool MayBeCongested(const LeaderContext& context, const StreamEntry& entry) {
+  return entry.revision.cause != pb::CAUSE_RECONNECT && IsPathCongested(context, entry.id);
 }
 
 }  // namespace
@@ -76,13 +82,17 @@ bool CanUseCurrentPlan(const LeaderContext& context, const StreamEntry& entry,
   return position.offset == summary.start_offset && (age <= kMaxWaitingPlanAge || may_be_in_use);
 }
 
+bool AwaitsDisconnectReport(const LeaderContext& context, const StreamEntry& entry,
+                            Instant call_time) {
+  return entry.is_connected && context.now - call_time < kDisconnectReportTimeout &&
+         MayBeCongested(context, entry);
+}
+
 std::optional<NodeIndex> FindFailedRelay(const LeaderContext& context, const StreamEntry& entry,
                                          const StreamCall& call) {
   // The reservation there is intact, and the backups have room for the streams of only one relay.
   if (HasRelayRestarted(context, entry)) return std::nullopt;
-  // Only once, so that a relay that has failed as well is left after a second silence timeout.
-  if (entry.revision.cause != pb::CAUSE_RECONNECT && IsPathCongested(context, call.stream_id))
-    return std::nullopt;
+  if (MayBeCongested(context, entry) && !entry.is_connected) return std::nullopt;
   if (!call.failed_relay.empty()) return context.nodes.FindNode(call.failed_relay);
   // A stock player names no relay. It has failed if the player returns without having connected.
   const Duration age =

@@ -16,6 +16,11 @@ bool IsRepeatedCall(const StreamCall& call, const StreamEntry& entry);
 bool CanUseCurrentPlan(const LeaderContext& context, const StreamEntry& entry,
                        const StreamCall& call);
 
+// Whether FindFailedRelay must wait. A congested relay sees the client close its connection, and a
+// relay that is cut off from viewers does not, although both measure a lower capacity.
+bool AwaitsDisconnectReport(const LeaderContext& context, const StreamEntry& entry,
+                            Instant call_time);
+
 // The relay that a kLocate call shows to be unusable for its client.
 std::optional<NodeIndex> FindFailedRelay(const LeaderContext& context, const StreamEntry& entry,
                                          const StreamCall& call);

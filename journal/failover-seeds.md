@@ -1,0 +1,45 @@
+# Failover defects from seed sweeps
+
+A sweep of 100,000 seeds had 35 failures, and 54 seeds missed a failover target. Each trace was read
+for the one stream concerned. Some were errors of a check; see [relaxed-tests.md](relaxed-tests.md).
+
+## Causes
+
+| Seed | Symptom | Cause | Change |
+|---|---|---|---|
+| 9030582 | Duplicate frames | Cancelling a switch added a splice from rendition 3 to rendition 3. The client's rendition matched both splice lists, so it got 409 and sought back. The first guess, that the client had named no rendition, was wrong: the trace does not print it | A return to a planned rendition adds no splice |
+| 7019513 | A stall ends at 3.04 s | The plan had a startup delay. The playing client ignored it, underflowed and started again | The client stalls at once if its lead exceeds its buffer |
+| 7014008, 9021311 | A 3 s restart at the floor rate | The backup relay's load and remaining backups exceeded its limit. Urgent changes of other streams ignored all backups | For 2 s after a failover they leave that relay's backups. A stalled stream may use the whole limit before it gets the floor |
+| 9052166, 9087879 | An underflow seconds after the failover | The old schedule ran 1.2 s late with about as much guard time, and the relay assumed that this guard time grew | With under 1 s buffered the stream catches up, in a lower rendition if need be, or stalls at once. The plan states its real guard time |
+| 9066349, 9093693 | The new relay is silent for 1 s | A move was planned from the acknowledged offset, and the viewer had more | Such a viewer gets a new plan |
+| 9010722, 9032768 | A relay without origins keeps its viewers | It checked only at a stream's steps, and only if the plan still had a backup origin. An origin failover had just removed that | Every plan names a second replica. The check runs every 100 ms, and covers unfinished cache fills |
+| 9091208 | A timeout on a healthy relay | A new plan reset the send target, and the next step was 1.4 s away | Due bytes stay due, and lag shortens the steps |
+| 106759 with `--faults single` | The same | After an origin failure, the stream with the most guard time waited 1.5 s for one read | The relay withholds 4 bytes as keepalives |
+
+Three changes came from reading these traces, without a seed that failed for them. A locate call that
+waited is planned from the client's present position. A stream does not move to an unreachable origin. A
+transfer takes 40 ms of the link at most, and a reconnected stream does not read ahead: on a 20 Mb/s link
+one 512 KiB transfer takes 0.2 s.
+
+## Results
+
+`simulate --faults single --seed 100000 --seed-count 40000`. The changes were measured in groups, and
+other parts changed between the rows, so no row is the gain of one change.
+
+| Version | Stalls | Late failovers | Missed targets |
+|---|---|---|---|
+| Before | 15 | 12 | 60 |
+| The first version of most changes above | 11 | 2 | 22 |
+| With keepalive bytes, the immediate stall and unfinished fills | 3 | 0 | 12 |
+
+The last 3 stalls follow capacity drops. The second row has stalls that a fix caused: a schedule that
+catches up with the least guard time was also assumed to grow it, so it got 480 ms steps. A first fix for the
+reset send target backdated the previous step. It did nothing, because a commit steps the stream again at once.
+
+## Options not taken
+
+- **Capping a read's deadline at the client's silence timeout**, instead of keepalive bytes. In a capacity
+  drop, old streams would then no longer yield to young ones. Not tried.
+- **A short acknowledgement timeout for each viewer.** It needs a second system call for each write, and
+  resets viewers with a lossy access link. The relay instead disconnects early only when no viewer at all
+  acknowledges, which costs a busy relay one comparison. Not tried.
