@@ -72,6 +72,7 @@ struct PlannedStream {
   Reservation reservation;
 
   uint64_t title_version() const { return title->title->version(); }
+  Rate GetMeanRate() const { return ladder[reservation.rendition()].mean_rate(); }
   // The last hop's curve rate. The client's buffer must hold `rendition`.
   Rate GetCurveRate(uint32_t rendition) const {
     const size_t index = *ladder[rendition].FindScheduleIndex(client_buffer_size);

@@ -15,6 +15,12 @@ namespace wavelength {
 inline constexpr Duration kDefaultStartupDelay = 800ms;
 inline constexpr Duration kDefaultOriginLead = 500ms;
 
+// Spends buffered video to lower the rate at the start of a prefix.
+struct SendDeferral {
+  Duration duration{};
+  Rate rate;  // Exceeded only as far as the initial guard time requires.
+};
+
 //                      splices            clock              is_clock_running  sent_offset
 //   start, seek        one                the keyframe time  false             0
 //   resume, stall      the playback's     the playout time   false             the client's
@@ -44,6 +50,8 @@ struct SendJoinRequest {
   // If set, the frames before the last splice keep at most this guard time, and it is rebuilt from
   // there. So the rate of a downgrade falls at once, and buffered video lasts until the keyframe.
   std::optional<Duration> guard_time_before_switch;
+  // For a running clock. The guard time is rebuilt only some time after the deferral.
+  SendDeferral deferral;
 };
 
 struct SendJoin {

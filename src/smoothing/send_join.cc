@@ -15,13 +15,15 @@ namespace {
 
 // A stopped clock restarts with no delay if this much video is buffered.
 constexpr Duration kImmediateResumeGuardTime = 1s;
-// Exceeds the interval between a relay's writes, for a switch to the last frames of a title.
+// How long before a switch the prefix must have reached the new rendition's stored schedule.
 constexpr Duration kSwitchGuardTime = 750ms;
 constexpr Duration kMinStartupDelay = 1ms;
 // A stream that is at most this far ahead of the stored schedule waits for it.
 constexpr Duration kMaxIdleTime = 200ms;
 // One that is farther ahead spreads this much of the stored schedule over the wait.
 constexpr Duration kMaxAdvanceTime = 1s;
+// The guard time grows from this multiple of a deferral on, which spreads the deferred bytes.
+constexpr int kDeferralRecoveryFactor = 2;
 
 class SendJoiner {
  public:
@@ -33,7 +35,8 @@ class SendJoiner {
         sent_offset_(std::clamp(request.sent_offset, 0_B, end_offset_)),
         clock_(std::clamp(request.clock, -kMaxTitleDuration, kMaxTitleDuration)),
         playout_time_(std::max(clock_, GetSpliceKeyframe(ladder, request.splices.front()).time)),
-        splice_time_(GetSpliceKeyframe(ladder, request.splices.back()).time) {}
+        splice_time_(GetSpliceKeyframe(ladder, request.splices.back()).time),
+        title_duration_(ladder[0].duration()) {}
 
   std::optional<SendJoin> ComputeJoin() {
     if (sent_offset_ == end_offset_) return MakeResult({GetStartPoint(0us)}, 0us);
@@ -50,8 +53,9 @@ class SendJoiner {
     Polyline stored = ListStoredPoints(stored_begin_time);
     Polyline lower = BuildLowerBound(decoded, buffered_time, stored);
     TruncateLowerBound(lower, meeting_point);
-    const std::optional<Polyline> upper = BuildUpperBound(std::move(stored), lower);
+    std::optional<Polyline> upper = BuildUpperBound(std::move(stored), lower);
     if (!upper) return std::nullopt;
+    if (request_.deferral.duration > 0us) upper = ApplyDeferral(lower, *std::move(upper));
 
     const Duration delay =
         request_.is_clock_running ? 0us : ChooseStartupDelay(buffered_time, lower, *upper);
@@ -131,11 +135,13 @@ class SendJoiner {
     // A stream with less guard time than that cannot wait for the switch to build it.
     const bool defers_growth =
         request_.guard_time_before_switch && initial_time == max_initial_time;
+    const Duration deferred_growth_time = std::max(
+        splice_time_, playout_time_ + request_.deferral.duration * kDeferralRecoveryFactor);
     return {.playout_time = playout_time_,
             .first_frame_guard_time =
                 kFirstFrameGuardTime * delay.count() / kDefaultStartupDelay.count(),
             .initial_guard_time = initial_time,
-            .growth_start_time = defers_growth ? splice_time_ : playout_time_,
+            .growth_start_time = defers_growth ? deferred_growth_time : playout_time_,
             .target_guard_time = target,
             .max_guard_size = hop_.stored->buffer_size() / 2};
   }
@@ -143,9 +149,12 @@ class SendJoiner {
   Polyline BuildLowerBound(const Polyline& decoded, Duration buffered_time, Polyline stored) const {
     if (splice_time_ > playout_time_) {
       // `stored` is constant before the switch. A stream that reached it early would have to idle.
+      // The last frames of a title need the full guard time, since no later ones provide it.
+      const Duration arrival_time =
+          std::min(splice_time_ - kSwitchGuardTime, title_duration_ - kFullGuardTime);
       stored.insert(stored.begin(),
                     {{playout_time_ - kMinJoinDuration, request_.splices.back().stream_offset},
-                     {splice_time_ - kSwitchGuardTime, stored[0].offset}});
+                     {arrival_time, stored[0].offset}});
     }
     // Nothing is due before the ramp's first point, although `stored` may start earlier.
     const Polyline ramp = ApplyGuardRamp(decoded, MakeGuardRamp(buffered_time));
@@ -184,6 +193,28 @@ class SendJoiner {
     return ComputeLowerEnvelope(stored, limit);
   }
 
+  // Lowers `upper` to the least constant rate that `lower` and the deferral's rate permit.
+  Polyline ApplyDeferral(PolylineView lower, Polyline upper) const {
+    const SchedulePoint start = GetStartPoint(0us);
+    auto [duration, rate] = request_.deferral;
+    const Duration end_time = start.time + duration;
+    if (end_time >= lower.back().time) return upper;
+    rate = std::max(rate, (std::max(EvaluatePolyline(lower, end_time), start.offset) +
+                           kRoundingMargin - start.offset) /
+                              duration);
+    for (const SchedulePoint point : lower) {
+      if (point.time >= end_time) break;
+      if (point.offset <= start.offset) continue;
+      if (point.time <= start.time) return upper;
+      rate = std::max(rate, ComputeSegmentRate(start, point));
+    }
+    const Bytes offset = start.offset + kRoundingMargin * 2;
+    const SchedulePoint end{end_time, offset + rate * duration};
+    return ComputeLowerEnvelope(
+        upper,
+        Polyline{{start.time, offset}, end, {end_time + 1us, end.offset + kMaxRenditionSize}});
+  }
+
   Duration ChooseStartupDelay(Duration buffered_time, PolylineView lower,
                               PolylineView upper) const {
     const Duration delay = ComputePreferredDelay(buffered_time);
@@ -210,6 +241,7 @@ class SendJoiner {
   Duration clock_;
   Duration playout_time_;  // Frames before this time have been decoded, or are not in the stream.
   Duration splice_time_;   // Of the last splice.
+  Duration title_duration_;
   Duration horizon_{};
 };
 

@@ -94,6 +94,83 @@ TEST_P(RenegotiationTest, MovesStreamsToSpareCapacityInsteadOfDowngrading) {
   }
 }
 
+TEST_P(RenegotiationTest, MovesStreamsIntoTheirBackupsAfterADeepDrop) {
+  for (const NodeIndex first_node : {0, 3}) {
+    TestNetwork network({MakeConfig()});
+    for (NodeIndex i = 0; i < 3; ++i) network.SetLimit({first_node + i}, kLinkRate);
+    network.SaturateLinks();
+    network.RunFor(2s);
+    network.SetLimit({first_node}, kLinkRate / 5);
+    network.RunBackgroundChanges();
+    EXPECT_LE(network.planner.GetPeakLoad({first_node}, network.now), kLinkRate / 5);
+    EXPECT_THAT(network.FindStreamsInState(pb::STREAM_SUSPENDED), IsEmpty());
+    EXPECT_THAT(network.FindDowngradedStreams(), IsEmpty());
+  }
+}
+
+TEST_P(RenegotiationTest, UpgradesOnAnotherNodeWhileTheDropLasts) {
+  for (const NodeIndex first_node : {0, 3}) {
+    TestNetwork network({MakeConfig()});
+    for (NodeIndex i = 0; i < 3; ++i) network.SetLimit({first_node + i}, kLinkRate);
+    network.SaturateLinks();
+    network.RunFor(2s);
+    network.SetLimit({first_node}, kLinkRate * 45 / 100);
+    network.RunFor(1s);
+    ASSERT_FALSE(network.FindDowngradedStreams().empty());
+    for (NodeIndex i = 1; i < 3; ++i) network.SetLimit({first_node + i}, kLinkRate * 3);
+    network.RunFor(60s);
+    EXPECT_THAT(network.FindDowngradedStreams(), IsEmpty());
+  }
+}
+
+// The frames before the first switch keyframe take most of such a link.
+TEST_P(RenegotiationTest, SuspendsNoStreamOfASmallLinkOnWhichAllHaveJustStarted) {
+  for (Duration age = 100ms; age < 3s; age += 200ms) {
+    SCOPED_TRACE(ToSeconds(age));
+    TestNetwork network({.admission = MakeConfig(), .origin_count = 1, .origin_egress = 30_Mbps});
+    network.SaturateLinks();
+    network.RunFor(age);
+    network.history.clear();
+    network.SetLimit(kOriginLink, 18_Mbps);
+    network.RunFor(1s);
+    EXPECT_LE(network.planner.GetPeakLoad(kOriginLink, network.now), 18_Mbps);
+    EXPECT_THAT(network.FindStreamsInState(pb::STREAM_SUSPENDED), IsEmpty());
+    EXPECT_LE(network.history.size(), 2 * network.log.size());
+  }
+}
+
+TEST_P(RenegotiationTest, ClearsALargeLinkInEqualBatchesAndRemovesLittleQuality) {
+  constexpr Rate kRate = 3_Gbps;
+  TestNetwork network({.admission = MakeConfig(), .origin_count = 1, .origin_egress = kRate});
+  while (std::holds_alternative<StreamChange>(network.PlayTitle(
+      network.random.DrawIndex(network.titles.size()),
+      network.MakeRequest(FromSeconds(network.random.DrawUniform(0, 100)), 1_MiB)))) {
+    network.now += 10ms;
+  }
+  network.RunFor(5s);
+  const auto sum_mean_rates = [&] {
+    Rate sum;
+    for (const auto& [id, reservation] : network.log) {
+      const StreamSummary summary = network.planner.SummarizeStream(id);
+      sum += summary.title->title->renditions()[summary.rendition].mean_rate();
+    }
+    return sum;
+  };
+  const Rate former_rate = sum_mean_rates();
+  const Rate limit = network.planner.GetPeakLoad(kOriginLink, network.now) * 6 / 10;
+  network.SetLimit(kOriginLink, limit);
+  network.history.clear();
+  network.RunBackgroundChanges();
+  EXPECT_LE(network.history.size(), network.log.size() / 2);
+  network.RunFor(200ms);
+  EXPECT_LE(network.planner.GetPeakLoad(kOriginLink, network.now), limit);
+  EXPECT_LE(network.history.size(), network.log.size());
+  // Under `peak`, a stream cannot defer below its curve rate; see journal/renegotiation.md.
+  if (GetParam() == AdmissionPolicy::kProfile) {
+    EXPECT_LE(1 - sum_mean_rates() / former_rate, 1.1 * 0.4);
+  }
+}
+
 TEST_P(RenegotiationTest, DowngradesStockPlayersOnTheirRelay) {
   TestNetwork network({.admission = MakeConfig(), .relay_egress = kLinkRate});
   network.SaturateLinks(/*is_stock_player=*/true);
@@ -138,7 +215,7 @@ TEST_P(RenegotiationTest, SuspendsOnlyWhatDoesNotFitAndResumesAtTheSameOffset) {
     EXPECT_GT(Rate(peak_load) + lowest_rate * 2, limit);
   }
   // The others exceed their floors until they have filled their buffers with the lowest rendition.
-  RetrySuspendedStreams(network, 100s);
+  RetrySuspendedStreams(network, 40s);
   suspended = network.FindStreamsInState(pb::STREAM_SUSPENDED);
   EXPECT_LE(suspended.size(), network.log.size() * 3 / 10);
 

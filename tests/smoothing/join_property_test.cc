@@ -118,6 +118,10 @@ RC_GTEST_PROP(JoinProperty, AnySequenceOfEventsIsSafeOnBothHops, ()) {
     if (random.DrawBernoulli(0.3)) {
       request.guard_time_before_switch = FromSeconds(random.DrawUniform(0, 3));
     }
+    if (request.is_clock_running && random.DrawBernoulli(0.3)) {
+      request.deferral = {FromSeconds(random.DrawUniform(1, 10)),
+                          title.ladder.back().mean_rate().ScaleBy(random.DrawUniform(0.5, 2))};
+    }
     if (random.DrawBernoulli(0.2)) request.schedule_index = random.DrawIndex(3);
     const auto join = JoinSendSchedule(title.ladder, request);
     if (!join) continue;

@@ -84,6 +84,26 @@ TEST_F(JoinTest, DowngradeLowersTheRateBeforeTheKeyframe) {
             1.02);
 }
 
+TEST_F(JoinTest, DeferralSpendsBufferedVideoDownToTheGuardTime) {
+  const auto compute_deferred_rate = [&](Duration buffered_time) {
+    SendJoinRequest request = MakeRequest(100s, kTopRate * (100s + buffered_time), true);
+    request.guard_time_before_switch = 1s;
+    request.deferral = {8s, kLowRate};
+    return (ComputeJoin(request).schedule.EvaluateOffset(108s) - request.sent_offset) / 8s;
+  };
+  EXPECT_NEAR(compute_deferred_rate(10s) / kLowRate, 1, 0.01);
+  EXPECT_NEAR(compute_deferred_rate(5s) / kTopRate, 0.5, 0.02);
+}
+
+TEST_F(JoinTest, SwitchAtTheLastKeyframeKeepsTheFullGuardTime) {
+  const ModelTitle title{
+      {MakeConstantRateFrames(60'100ms, kTopRate), MakeConstantRateFrames(60'100ms, kLowRate)}};
+  splices_ = {{0_B, 1, 0}};
+  splices_.push_back(FindSwitchSplice(title.ladder, splices_[0], kLowRate * 59s, 0).value());
+  const auto join = JoinSendSchedule(title.ladder, MakeRequest(50s, kLowRate * 59s, true));
+  EXPECT_LE(join.value().schedule.GetEndPoint().time, 60'100ms - kFullGuardTime);
+}
+
 TEST_F(JoinTest, NoSwitchFollowsTheLastKeyframe) {
   EXPECT_FALSE(FindSwitchSplice(title_.ladder, splices_[0], kTopRate * 599s, 1));
 }

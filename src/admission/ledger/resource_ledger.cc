@@ -89,6 +89,24 @@ bool ResourceLedger::FitsBackup(NodeIndex failed_node, const BlockLoad& load,
       [&](size_t block) { return load.GetBlock(block) <= former.GetBlock(block); });
 }
 
+bool ResourceLedger::ReducesExcess(const SlotLoad& load, const SlotLoad& replaced,
+                                   LoadUnits capacity) const {
+  const auto sum_squared_excess = [&](const SlotLoad& added) {
+    double sum = 0;
+    CheckFullBlocks(reserved_.peaks, kNoLoad, added.peaks, capacity, [&](size_t block) {
+      int64_t block_sum = 0;
+      for (size_t slot = block * kSlotsPerBlock; slot < (block + 1) * kSlotsPerBlock; ++slot) {
+        const int64_t excess = reserved_.GetSlot(slot) + added.GetSlot(slot) - capacity;
+        if (excess > 0 && slot >= present_slot_) block_sum += excess * excess;
+      }
+      sum += static_cast<double>(block_sum);
+      return true;
+    });
+    return sum;
+  };
+  return sum_squared_excess(load) < sum_squared_excess(replaced);
+}
+
 bool ResourceLedger::FitsWithSpare(LoadUnits capacity) {
   // FitsLoad checks only the slots to which something is added.
   return FitsLoad({.peaks = {.floor = 1}}, nullptr, capacity + 1, {});
@@ -99,9 +117,27 @@ LoadUnits ResourceLedger::FindPeakLoad() {
   return *cached_peak_load_;
 }
 
-Duration ResourceLedger::FindPeakDelay() const {
-  const size_t slot = std::ranges::max_element(reserved_.excess) - reserved_.excess.begin();
-  return static_cast<int64_t>(std::max(slot, present_slot_) - present_slot_) * kSlotDuration;
+std::vector<PeakSlot> ResourceLedger::FindPeakSlots(Duration min_delay, size_t max_count) const {
+  const auto search_rest_of_block = [&](size_t peak_slot) {
+    for (size_t slot = peak_slot + 1; slot % kSlotsPerBlock != 0; ++slot) {
+      if (reserved_.GetSlot(slot) > reserved_.GetSlot(peak_slot)) peak_slot = slot;
+    }
+    return PeakSlot{static_cast<int64_t>(peak_slot - present_slot_) * kSlotDuration,
+                    reserved_.GetSlot(peak_slot)};
+  };
+  const size_t first_slot = present_slot_ + min_delay / kSlotDuration;
+  std::vector<PeakSlot> peaks{search_rest_of_block(first_slot)};
+  for (size_t block = first_slot / kSlotsPerBlock + 1; block < reserved_.peaks.excess.size();
+       ++block) {
+    const LoadUnits load = reserved_.peaks.GetBlock(block);
+    if (peaks.size() == max_count) {
+      if (load <= peaks.back().load) continue;
+      peaks.pop_back();
+    }
+    peaks.insert(std::ranges::upper_bound(peaks, load, std::greater(), &PeakSlot::load),
+                 search_rest_of_block(block * kSlotsPerBlock));
+  }
+  return peaks;
 }
 
 LoadUnits ResourceLedger::BoundImminentDemand() const {

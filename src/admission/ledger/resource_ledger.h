@@ -20,6 +20,11 @@ struct LoadBounds {
   LoadUnits imminent_demand = 0;  // Within this block and the next.
 };
 
+struct PeakSlot {
+  Duration delay{};  // After the present slot.
+  LoadUnits load = 0;
+};
+
 // The reserved and the backup load of one link or buffer, from the present on.
 class ResourceLedger {
  public:
@@ -42,13 +47,20 @@ class ResourceLedger {
   bool FitsBackup(NodeIndex failed_node, const BlockLoad& load, const BlockLoad* replaced,
                   LoadUnits capacity);
 
+  // True if the reserved load exceeds `capacity` less with `load` than with `replaced`, by the sum
+  // over all slots of the squared excess.
+  bool ReducesExcess(const SlotLoad& load, const SlotLoad& replaced, LoadUnits capacity) const;
+
   // True if the reserved load and the spare are within `capacity` at all times.
   bool FitsWithSpare(LoadUnits capacity);
 
   LoadUnits GetPresentLoad() const { return reserved_.GetSlot(present_slot_); }
-  // The highest reserved load at any time, and how long from now the first such slot starts.
+  // The highest reserved load at any time.
   LoadUnits FindPeakLoad();
-  Duration FindPeakDelay() const;
+  // The first slot with the highest load, of those at least `min_delay` after the present one.
+  PeakSlot FindPeakSlot(Duration min_delay) const { return FindPeakSlots(min_delay, 1).front(); }
+  // The same for each of the `max_count` highest blocks, in descending order of load.
+  std::vector<PeakSlot> FindPeakSlots(Duration min_delay, size_t max_count) const;
   // The highest reserved load plus spare within this block and the next. The result is an upper
   // bound, and exact if it exceeds `exact_above`.
   LoadUnits FindImminentDemand(LoadUnits exact_above) {

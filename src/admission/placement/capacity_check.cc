@@ -47,12 +47,15 @@ bool CapacityCheck::ExceedsFloorLimit(LedgerResource& link, LoadUnits floor) con
 
 PlacementFailure CapacityCheck::CheckLoad(ResourceId id, const SlotLoad& load,
                                           const SlotLoad* replaced) {
-  if (load.floor() == 0 || rules_.priority == Priority::kForced || id == rules_.relieved_link) {
-    return std::nullopt;
-  }
+  if (load.floor() == 0 || rules_.priority == Priority::kForced) return std::nullopt;
   LedgerResource& resource = state_.ledger.GetResource(id);
   const Shortage shortage{RefusalReason::kNoCapacity, id};
   if (IsClosed(resource.budget, rules_, state_.now())) return shortage;
+  if (id == rules_.relieved_link && replaced != nullptr) {
+    if (resource.GetLoad().ReducesExcess(load, *replaced, resource.budget.limit))
+      return std::nullopt;
+    return shortage;
+  }
 
   const bool is_urgent = rules_.priority >= Priority::kUrgent;
   const bool adds_floor = replaced == nullptr || load.floor() > replaced->floor();

@@ -38,7 +38,7 @@ struct PlacementRules {
   FetchChoice fetch_choice = FetchChoice::kBalanced;
   std::optional<NodeIndex> required_relay;
   std::optional<NodeIndex> avoided_node;  // An urgent change uses it if no other node is up.
-  // The overcommitted link that the change relieves. It is not checked.
+  // The overcommitted link that the change relieves. The change need only reduce its excess.
   std::optional<ResourceId> relieved_link;
   Bytes fetched_offset;                         // The end of the valid bytes on required_relay.
   LedgerTime arrival_time = LedgerTime::max();  // Of a queued request.

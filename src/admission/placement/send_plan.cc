@@ -104,7 +104,8 @@ std::optional<Reservation> DraftJoinedSend(PlannerState& state, const PlannedStr
        .schedule_index = max_rate ? std::nullopt : ChooseScheduleIndex(state, stream, position),
        .max_rate = max_rate,
        .target_guard_time = options.guard_time,
-       .guard_time_before_switch = options.guard_time_before_switch});
+       .guard_time_before_switch = options.guard_time_before_switch,
+       .deferral = {options.deferral_duration, floor}});
   if (!join || join->startup_delay > options.max_startup_delay) return std::nullopt;
   // Offsets are whole bytes, so a prefix can exceed its max_rate slightly.
   constexpr double kRateTolerance = 1.001;

@@ -19,6 +19,8 @@ struct SendOptions {
   // rate within this multiple of the floor.
   std::optional<double> max_floor_multiple;
   Duration max_startup_delay = Duration::max();
+  // For this long, a playing stream spends its guard time to stay as near its floor as it can.
+  Duration deferral_duration{};
 };
 
 // The rate falls at once, and buffered video lasts until the switch with two writes to spare.

@@ -52,18 +52,43 @@ bool BatchReplanner::MayUpgrade(const PlannedStream& stream, ExpectedLoads& expe
   const LoadUnits added_load = state_.ledger.scale().ConvertLoad(added_rate.count() / 2);
   const auto [egress, ingress, buffer, origin] =
       ListPathResources(reservation.path.relay, reservation.path.origin);
-  const std::array all_links{egress, ingress, origin};
+  std::array all_links{egress, ingress, origin};
   const auto links = std::span(all_links).first(reservation.uses_origin() ? all_links.size() : 1);
-  for (const ResourceId id : links) {
-    LedgerResource& link = state_.ledger.GetResource(id);
-    if (state_.now() < link.budget.hold_down_until ||
-        link.FindHeadroom() < expected_loads[id] + added_load) {
+  for (ResourceId& id : links) {
+    const auto link = FindUpgradeLink(stream, id, added_load, expected_loads);
+    if (!link) {
       CloseForUpgrade(stream, id);
       return false;
     }
+    id = *link;
   }
   for (const ResourceId id : links) expected_loads[id] += added_load;
   return true;
+}
+
+std::optional<ResourceId> BatchReplanner::FindUpgradeLink(const PlannedStream& stream,
+                                                          ResourceId link, LoadUnits added_load,
+                                                          const ExpectedLoads& expected_loads) {
+  const auto has_room = [&](ResourceId id, LoadUnits load) {
+    LedgerResource& resource = state_.ledger.GetResource(id);
+    const auto expected = expected_loads.find(id);
+    return state_.now() >= resource.budget.hold_down_until &&
+           resource.FindHeadroom() >=
+               load + (expected == expected_loads.end() ? 0 : expected->second);
+  };
+  if (has_room(link, added_load)) return link;
+  LedgerResource& resource = state_.ledger.GetResource(link);
+  if (state_.now() < resource.budget.hold_down_until) return std::nullopt;
+  const LoadUnits whole_load =
+      state_.ledger.scale().ConvertLoad(stream.ladder[stream.renditions.best].mean_rate().count());
+  const NodeList origins = state_.topology.FindOrigins(*stream.title);
+  std::span<const NodeIndex> nodes = origins;
+  if (link.node == stream.reservation.path.relay) nodes = stream.region->relays;
+  for (const NodeIndex node : nodes) {
+    if (state_.topology.IsUp(node) && has_room({node, link.kind}, whole_load))
+      return ResourceId{node, link.kind};
+  }
+  return std::nullopt;
 }
 
 void BatchReplanner::CloseForUpgrade(const PlannedStream& stream, ResourceId resource) {
@@ -143,12 +168,17 @@ void BatchReplanner::UpgradeStream(ReportedStream& reported) {
   if (!reported.CanChangeSchedule() || !MayUpgrade(stream, no_loads)) return;
   // Lost guard time is rebuilt first, from the spare if need be.
   const bool is_lagging = IsLagging(stream);
-  ReservationEdit edit(state_.streams, stream);
-  const auto failure =
-      PlanRendition(state_, edit, reported.position,
-                    is_lagging ? reported.position.rendition() : stream.renditions.best,
-                    {is_lagging ? Priority::kUrgent : Priority::kUpgrade});
-  if (!failure) {
+  const auto upgrade_on_same_relay = [&] {
+    ReservationEdit edit(state_.streams, stream);
+    return PlanRendition(state_, edit, reported.position,
+                         is_lagging ? reported.position.rendition() : stream.renditions.best,
+                         {is_lagging ? Priority::kUrgent : Priority::kUpgrade});
+  };
+  const PlacementFailure failure = upgrade_on_same_relay();
+  const bool may_move =
+      failure && failure->reason == RefusalReason::kNoCapacity && reported.CanChangeRelay();
+  if (!failure || (may_move && !MoveToOtherRelay(state_, reported, stream.renditions.best,
+                                                 Priority::kUpgrade))) {
     reported.RecordChange(pb::CAUSE_UPGRADE);
   } else if (failure->resource) {
     CloseForUpgrade(stream, *failure->resource);

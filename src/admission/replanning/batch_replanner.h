@@ -21,6 +21,10 @@ class BatchReplanner {
   using ExpectedLoads = std::map<ResourceId, LoadUnits>;
 
   bool MayUpgrade(const PlannedStream& stream, ExpectedLoads& expected_loads);
+  // `link` if it has room for `added_load`, or else that of another node with room for the stream.
+  std::optional<ResourceId> FindUpgradeLink(const PlannedStream& stream, ResourceId link,
+                                            LoadUnits added_load,
+                                            const ExpectedLoads& expected_loads);
   void CloseForUpgrade(const PlannedStream& stream, ResourceId resource);
   void ReplanOffPlanStream(ReportedStream& reported);
   void DrainStream(ReportedStream& reported);

@@ -2,44 +2,41 @@
 
 #include <map>
 
-#include "admission/placement/playback_planner.h"
+#include "admission/replanning/reported_stream.h"
 
 namespace wavelength {
 
-// A stream whose relay has reported its progress, within one batch of replanning.
-struct ReportedStream {
-  const PlannedStream* stream = nullptr;
-  const StreamProgress* progress = nullptr;
-  PlaybackPosition position;
-  std::optional<StreamChange> change;
-
-  // True if the viewer is connected and playing, and bytes remain to be sent.
-  bool CanChangeSchedule() const;
-  // Records the pending change that the stream has just been given.
-  void RecordChange(pb::ChangeCause cause);
-};
-
-// Clears the overcommitment of links, with the least harm first: more relay buffer, another node,
-// a lower rendition, and suspension.
+// Clears the overcommitment of links with the steps of LinkRelief. A large link takes several
+// batches in a row, so that other calls are served between them.
 class Renegotiator {
  public:
   // `state` must outlive this object.
   explicit Renegotiator(PlannerState& state) : state_(state) {}
 
-  // Appends enough streams of each overcommitted link to clear it.
+  // Appends the next batch of streams of each overcommitted link.
   void SelectStreams(std::vector<StreamId>& ids);
-  // Changes streams until no link is overcommitted, or none of them can help. The changes of
+  // Removes that batch's share of each overcommitment, as far as its streams can. The changes of
   // paused streams, which are not among `streams`, are appended to `other_changes`.
   void ClearOvercommitments(std::span<ReportedStream> streams,
                             std::vector<StreamChange>& other_changes);
 
  private:
+  // One attempt to clear a link.
+  struct Round {
+    LedgerTime start_time = LedgerTime::min();
+    std::vector<StreamId> remaining_ids;  // Of the later batches.
+    size_t batch_size = 0;                // Of the present batch.
+    double video_fraction = 0;            // See LinkRelief::LowerRates.
+    bool is_deep_drop = false;            // The link has lost more than max_capacity_drop.
+    bool is_final = false;                // It may suspend streams.
+  };
   struct Overcommitment {
-    LedgerTime last_progress_time{};
-    LedgerTime next_round_time{};
+    LedgerTime start_time{};
+    Round round;
   };
 
-  void SelectStreamsOnLink(ResourceId link, std::vector<StreamId>& ids);
+  Round StartRound(ResourceId link, LedgerTime overcommitted_since);
+  void TakeBatch(Round& round, std::vector<StreamId>& ids) const;
 
   PlannerState& state_;
   std::map<ResourceId, Overcommitment> overcommitments_;

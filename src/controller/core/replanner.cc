@@ -84,8 +84,12 @@ void Replanner::SubmitChange(const StreamChange& change, const StreamProgress& p
       if (!is_durable) RequestReplan(id, reason);
     };
   }
+  // A viewer learns of a longer startup only when it connects.
+  const bool is_reconnect =
+      change.cause == pb::CAUSE_CAPACITY_DROP && change.clock_mode == pb::CLOCK_STARTS_ON_CONNECT;
   // Even a viewer that is not connected may connect with its token before the commit.
-  changes_.SubmitChange(change, {.live_splices = progress.splices}, std::move(on_done));
+  changes_.SubmitChange(change, {.live_splices = progress.splices, .is_reconnect = is_reconnect},
+                        std::move(on_done));
 }
 
 }  // namespace wavelength

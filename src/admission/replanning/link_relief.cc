@@ -1,0 +1,304 @@
+#include "admission/replanning/link_relief.h"
+
+#include <algorithm>
+
+#include "admission/replanning/path_repair.h"
+
+namespace wavelength {
+namespace {
+
+// By then, the startups and the rendition switches of the present have ended.
+constexpr Duration kTransientDuration = 16s;
+constexpr Duration kDeferralDuration = kTransientDuration / 2;
+// Downgrades remove up to this fraction of the excess's share of the video before streams spend
+// their guard time.
+constexpr double kDowngradeShare = 0.9;
+// By then, most streams at their floors have buffered enough for their demanding scenes.
+constexpr Duration kFloorSettlingTime = 48s;
+// After a drop that requires suspensions, reads of the former plans delay others by up to this.
+constexpr Duration kBacklogDrainTime = 1500ms;
+
+// A stream's score is a weighted sum over this many of the link's highest peaks.
+constexpr size_t kScoredPeakCount = 8;
+// One step scores about this many streams, if the peak moves that often.
+constexpr size_t kMaxScoredStreamCount = 4096;
+// A step is abandoned once its failures exceed its successes by this many.
+constexpr int kMaxExcessFailureCount = 64;
+
+constexpr SendOptions AddDeferral(SendOptions options) {
+  options.deferral_duration = kDeferralDuration;
+  return options;
+}
+
+bool IsLastHop(const Reservation& reservation, ResourceId link) {
+  return link == ResourceId{reservation.path.relay, ResourceKind::kEgress};
+}
+
+double ComputeRelativeExcess(const PlannedStream& stream, ResourceId link, LedgerTime time) {
+  return ComputeExcessRate(stream.reservation, link, time) / stream.GetMeanRate();
+}
+
+}  // namespace
+
+bool UsesLink(const StreamTableEntry& entry, ResourceId link) {
+  if (!entry.has_path) return false;
+  if (entry.path.relay == link.node) return link.kind == ResourceKind::kEgress || entry.uses_origin;
+  return entry.path.origin == link.node && entry.uses_origin;
+}
+
+Rate ComputeExcessRate(const Reservation& reservation, ResourceId link, LedgerTime time) {
+  const HopSchedule& hop = IsLastHop(reservation, link) ? *reservation.send : *reservation.fetch;
+  const Duration clock = std::max(time - reservation.clock_origin, hop.prefix.front().time);
+  Rate rate =
+      (hop.EvaluateOffset(clock + kSlotDuration) - hop.EvaluateOffset(clock)) / kSlotDuration;
+  if (reservation.reserves_curve_rate) rate = std::max(rate, hop.stored->curve_rate());
+  return std::max(rate - reservation.send_floor, Rate());
+}
+
+Rate LinkRelief::FindExcess(Duration min_delay) const {
+  const LoadUnits peak_load =
+      min_delay > 0s ? GetLoad().FindPeakSlot(min_delay).load : GetLoad().FindPeakLoad();
+  return Rate(state_.ledger.scale().ConvertToAmount(peak_load - target_load_));
+}
+
+bool LinkRelief::IsChangeable(const ReportedStream& reported) const {
+  return UsesLink(state_.streams.GetEntry(reported.stream->id), link_) &&
+         reported.CanChangeSchedule();
+}
+
+// Calls try_change(stream) at most once for each stream, until the load from `min_delay` on fits.
+// The highest compute_score(stream, peak_time) comes first, and a score of 0 skips the stream.
+void LinkRelief::ChangeStreams(Duration min_delay, auto compute_score, auto try_change) {
+  if (FindExcess(min_delay) <= Rate()) return;
+  std::vector<std::pair<double, ReportedStream*>> ranking;
+  for (ReportedStream& reported : streams_) {
+    if (IsChangeable(reported)) ranking.emplace_back(0, &reported);
+  }
+  // Returns whether any stream has a score.
+  const auto rank_streams = [&] {
+    // The present peak is by far the highest until it is cleared.
+    auto peaks = GetLoad().FindPeakSlots(min_delay, min_delay > 0s ? kScoredPeakCount : 1);
+    std::erase_if(peaks, [&](PeakSlot peak) { return peak.load <= target_load_; });
+    const LedgerTime slot_start = state_.now() - state_.now() % kSlotDuration;
+    for (auto& [score, reported] : ranking) {
+      score = 0;
+      for (const auto [delay, load] : peaks) {
+        score += (load - target_load_) * compute_score(*reported, slot_start + delay);
+      }
+    }
+    std::ranges::sort(ranking);
+    return !ranking.empty() && ranking.back().first > 0;
+  };
+
+  const size_t attempts_per_ranking = 1 + ranking.size() * ranking.size() / kMaxScoredStreamCount;
+  for (int excess_failure_count = 0; rank_streams();) {
+    for (size_t count = std::min(attempts_per_ranking, ranking.size());
+         count > 0 && ranking.back().first > 0; --count) {
+      ReportedStream& reported = *ranking.back().second;
+      ranking.pop_back();
+      const bool is_changed = try_change(reported);
+      if (is_changed) reported.RecordChange(pb::CAUSE_CAPACITY_DROP);
+      excess_failure_count = std::max(0, excess_failure_count + (is_changed ? -1 : 1));
+      if (FindExcess(min_delay) <= Rate() || excess_failure_count == kMaxExcessFailureCount) return;
+    }
+  }
+}
+
+void LinkRelief::AddRelayBuffers() {
+  const auto compute_score = [&](const ReportedStream& reported, LedgerTime time) {
+    const PlannedStream& stream = *reported.stream;
+    const Reservation& reservation = stream.reservation;
+    // Any other stream would first have to reserve more, to fill the buffer.
+    const bool has_unused_rate =
+        reservation.reserves_curve_rate || stream.GetMeanRate() <= reservation.send_floor;
+    if (IsLastHop(reservation, link_) || !has_unused_rate || LacksLead(reservation) ||
+        reported.progress->is_off_plan) {
+      return 0.0;
+    }
+    return ComputeRelativeExcess(stream, link_, time);
+  };
+  ChangeStreams(0s, compute_score, [&](const ReportedStream& reported) {
+    const PlannedStream& stream = *reported.stream;
+    return !PlaceStream(state_, stream, DraftRemainder(stream, reported.position.clock),
+                        {.priority = Priority::kChange,
+                         .fetch_choice = FetchChoice::kLowestRate,
+                         .required_relay = stream.reservation.path.relay,
+                         .relieved_link = link_,
+                         .fetched_offset = reported.position.fetched_offset});
+  });
+}
+
+void LinkRelief::MoveStreams(Priority priority) {
+  const auto compute_score = [&](const ReportedStream& reported, LedgerTime time) {
+    const PlannedStream& stream = *reported.stream;
+    const Reservation& reservation = stream.reservation;
+    const bool changes_relay = reservation.path.relay == link_.node;
+    if (reported.progress->is_off_plan || (changes_relay && stream.is_stock_player)) return 0.0;
+    // The link's backlog would stall the streams that have buffered least.
+    if (priority == Priority::kUrgent) {
+      return 1 / ToSeconds(std::max(EstimateBufferedTime(stream.ladder, reported.position), 1us));
+    }
+    // A downgraded stream frees little for another change.
+    const bool is_downgraded = reservation.rendition() > reservation.splices.front().rendition;
+    if (changes_relay && (is_downgraded || !reported.CanChangeRelay())) return 0.0;
+    return 1 + ComputeRelativeExcess(stream, link_, time);
+  };
+  ChangeStreams(0s, compute_score,
+                [&](ReportedStream& reported) { return MoveStream(reported, priority); });
+}
+
+bool LinkRelief::MoveStream(ReportedStream& reported, Priority priority) {
+  const PlannedStream& stream = *reported.stream;
+  return stream.reservation.path.relay == link_.node
+             ? !MoveToOtherRelay(state_, reported, stream.reservation.rendition(), priority)
+             : !ChangePath(state_, stream, priority, link_.node);
+}
+
+// The lasting load determines the renditions. Buffered video covers the transient, and only if it
+// cannot are renditions lowered further.
+void LinkRelief::LowerRates(double video_fraction) {
+  const Rate share = FindExcess().ScaleBy(kDowngradeShare * video_fraction);
+  const Rate removed_rate = DowngradeStreams(kTransientDuration, kDowngradeOptions);
+  DowngradeStreams(0s, kDowngradeOptions, share - removed_rate);
+  DeferStreams(AddDeferral(kDowngradeOptions));
+  while (DowngradeStreams(0s, AddDeferral(kDowngradeOptions)) > Rate()) {
+  }
+  // This is last because a buffer full of the lowest rendition delays an upgrade by a minute.
+  DeferStreams(AddDeferral(MakeFloorOptions()));
+}
+
+// Gives each stream the best rendition that removes its share of what is still to be removed.
+Rate LinkRelief::DowngradeStreams(Duration min_delay, const SendOptions& options,
+                                  std::optional<Rate> max_removed_rate) {
+  if (FindExcess(min_delay) <= Rate()) return {};
+  const auto can_downgrade = [](const PlannedStream& stream) {
+    return stream.reservation.rendition() < stream.renditions.lowest;
+  };
+  const LedgerTime peak_time = state_.now() + GetLoad().FindPeakSlot(0s).delay;
+  const auto compute_peak_rate = [&](const PlannedStream& stream) {
+    return stream.reservation.send_floor + ComputeExcessRate(stream.reservation, link_, peak_time);
+  };
+  Rate remaining_rate;
+  for (const ReportedStream& reported : streams_) {
+    if (can_downgrade(*reported.stream) && IsChangeable(reported))
+      remaining_rate += compute_peak_rate(*reported.stream);
+  }
+
+  const auto compute_score = [&](const ReportedStream& reported, LedgerTime time) {
+    const PlannedStream& stream = *reported.stream;
+    if (!can_downgrade(stream)) return 0.0;
+    return ComputeExcessRate(stream.reservation, link_, time) /
+           stream.ladder[stream.renditions.best].mean_rate();
+  };
+  Rate removed_rate;
+  ChangeStreams(min_delay, compute_score, [&](const ReportedStream& reported) {
+    if (max_removed_rate && removed_rate >= *max_removed_rate) return false;
+    const PlannedStream& stream = *reported.stream;
+    const Rate former_rate = stream.GetMeanRate();
+    const Rate max_rate = former_rate.ScaleBy(1 - FindExcess() / remaining_rate);
+    remaining_rate -= compute_peak_rate(stream);
+    const uint32_t lowest = stream.renditions.lowest;
+    for (uint32_t rendition = stream.reservation.rendition() + 1; rendition <= lowest;
+         ++rendition) {
+      if (rendition < lowest && stream.ladder[rendition].mean_rate() > max_rate) continue;
+      if (!ReplanStream(stream, reported.position, rendition, options)) continue;
+      removed_rate += former_rate - stream.GetMeanRate();
+      return true;
+    }
+    return false;
+  });
+  return removed_rate;
+}
+
+// Keeps each stream's rendition.
+void LinkRelief::DeferStreams(const SendOptions& options) {
+  const auto compute_score = [&](const ReportedStream& reported, LedgerTime time) {
+    const PlannedStream& stream = *reported.stream;
+    return ComputeRelativeExcess(stream, link_, time) *
+           ToSeconds(EstimateBufferedTime(stream.ladder, reported.position) + kMinGuardTime);
+  };
+  ChangeStreams(0s, compute_score, [&](const ReportedStream& reported) {
+    const PlannedStream& stream = *reported.stream;
+    return ReplanStream(stream, reported.position, stream.reservation.rendition(), options);
+  });
+}
+
+void LinkRelief::ExtendStartups() {
+  const auto compute_score = [&](const ReportedStream& reported, LedgerTime time) {
+    const PlannedStream& stream = *reported.stream;
+    if (!reported.CanExtendStartup()) return 0.0;
+    return ComputeRelativeExcess(stream, link_, time);
+  };
+  ChangeStreams(0s, compute_score,
+                [&](ReportedStream& reported) { return !ExtendStartup(state_, reported, link_); });
+}
+
+void LinkRelief::AdvanceSwitches() {
+  SendOptions options = AddDeferral(MakeFloorOptions());
+  options.guard_time_before_switch = kMinGuardTime;
+  const auto compute_score = [&](const ReportedStream& reported, LedgerTime time) {
+    const PlannedStream& stream = *reported.stream;
+    return ComputeRelativeExcess(stream, link_, time);
+  };
+  ChangeStreams(0s, compute_score, [&](const ReportedStream& reported) {
+    PlaybackPosition position = reported.position;
+    position.min_switch_offset = position.offset;
+    return ReplanStream(*reported.stream, std::move(position), reported.stream->renditions.lowest,
+                        options);
+  });
+}
+
+bool LinkRelief::ReplanStream(const PlannedStream& stream, PlaybackPosition position,
+                              uint32_t rendition, const SendOptions& options) {
+  PlacementRules rules{.priority = Priority::kUrgent, .relieved_link = link_};
+  if (!IsLastHop(stream.reservation, link_)) {
+    // What the relay has fetched no longer loads the link, so the viewer still gets it, unless a
+    // switch is already ahead.
+    if (position.splices.back().stream_offset < position.min_switch_offset) {
+      position.min_switch_offset = std::max(position.min_switch_offset, position.fetched_offset);
+    }
+    // Fetching ahead would undo a deferral, but a reserved curve rate needs its relay buffer.
+    if (options.deferral_duration > 0s && !stream.reservation.reserves_curve_rate) {
+      rules.fetch_choice = FetchChoice::kSameAsSend;
+    }
+  }
+  ReservationEdit edit(state_.streams, stream);
+  return !PlanRendition(state_, edit, position, rendition, rules, options);
+}
+
+void LinkRelief::ShedIdleFloors(std::vector<StreamChange>& changes) {
+  for (const StreamTableEntry& entry : state_.streams.entries()) {
+    if (!UsesLink(entry, link_) || entry.is_playing || entry.is_pending) continue;
+    if (entry.is_cache_fill && IsLastHop(entry.stream->reservation, link_)) continue;
+    if (FindExcess() <= Rate()) return;
+    changes.push_back(entry.is_cache_fill
+                          ? EndStream(state_, *entry.stream, pb::CAUSE_CACHE_EVICTION)
+                          : ParkStream(state_, *entry.stream, pb::CAUSE_CAPACITY_DROP));
+  }
+}
+
+// Starts with the streams that would stall anyway, and continues with the largest.
+void LinkRelief::SuspendStreams() {
+  const auto compute_score = [&](const ReportedStream& reported, LedgerTime time) {
+    constexpr double kStallWeight = 1000;
+    const PlannedStream& stream = *reported.stream;
+    const Rate rate =
+        stream.reservation.send_floor + ComputeExcessRate(stream.reservation, link_, time);
+    const bool may_stall =
+        EstimateBufferedTime(stream.ladder, reported.position) < kBacklogDrainTime;
+    return static_cast<double>(rate.count()) * (may_stall ? kStallWeight : 1);
+  };
+  const auto suspend_stream = [&](ReportedStream& reported) {
+    const PlannedStream& stream = *reported.stream;
+    if (!MoveStream(reported, Priority::kUrgent)) {
+      state_.streams.ReplaceReservation(
+          stream, DraftStopped(stream, pb::STREAM_SUSPENDED, reported.position));
+    }
+    return true;
+  };
+  // Those that only make room for the transient can resume after it.
+  ChangeStreams(kFloorSettlingTime, compute_score, suspend_stream);
+  ChangeStreams(0s, compute_score, suspend_stream);
+}
+
+}  // namespace wavelength

@@ -1,0 +1,57 @@
+#pragma once
+
+#include "admission/replanning/reported_stream.h"
+
+namespace wavelength {
+
+bool UsesLink(const StreamTableEntry& entry, ResourceId link);
+
+// The rate above its floor that a playing stream reserves on `link` at `time`.
+Rate ComputeExcessRate(const Reservation& reservation, ResourceId link, LedgerTime time);
+
+// The steps that lower the load of an overcommitted link within one batch, in order of harm. Each
+// ends as soon as the link's peak is within the target. See journal/renegotiation.md.
+class LinkRelief {
+ public:
+  // `state` and `streams` must outlive this object.
+  LinkRelief(PlannerState& state, ResourceId link, LoadUnits target_load,
+             std::span<ReportedStream> streams)
+      : state_(state), link_(link), target_load_(target_load), streams_(streams) {}
+
+  void AddRelayBuffers();
+  // Moves streams to other origins or relays: with kUrgent, also into their backup capacity.
+  void MoveStreams(Priority priority);
+  // Lowers renditions and spends guard time. `video_fraction` is the mean rate of the link's video
+  // divided by its peak load.
+  void LowerRates(double video_fraction);
+  // Gives viewers whose playback has not begun a lower rate and a longer startup.
+  void ExtendStartups();
+  // Switches to the lowest rendition with the least guard time, and at the very next keyframe. A
+  // relay that reaches it first rejects the plan.
+  void AdvanceSwitches();
+  // Parks paused streams and evicts cache fills, which are not among `streams`.
+  void ShedIdleFloors(std::vector<StreamChange>& changes);
+  void SuspendStreams();
+
+ private:
+  ResourceLedger& GetLoad() const { return state_.ledger.GetResource(link_).GetLoad(); }
+  // By how much the peak load from `min_delay` after the present on exceeds the target.
+  Rate FindExcess(Duration min_delay = 0s) const;
+  bool IsChangeable(const ReportedStream& reported) const;
+  void ChangeStreams(Duration min_delay, auto compute_score, auto try_change);
+
+  bool MoveStream(ReportedStream& reported, Priority priority);
+  // Returns the mean rate that it has removed.
+  Rate DowngradeStreams(Duration min_delay, const SendOptions& options,
+                        std::optional<Rate> max_removed_rate = std::nullopt);
+  void DeferStreams(const SendOptions& options);
+  bool ReplanStream(const PlannedStream& stream, PlaybackPosition position, uint32_t rendition,
+                    const SendOptions& options);
+
+  PlannerState& state_;
+  const ResourceId link_;
+  const LoadUnits target_load_;
+  const std::span<ReportedStream> streams_;
+};
+
+}  // namespace wavelength

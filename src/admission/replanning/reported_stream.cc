@@ -1,0 +1,65 @@
+#include "admission/replanning/reported_stream.h"
+
+namespace wavelength {
+namespace {
+
+// Covers the reconnection, and a drop on the new relay that has not been reported yet.
+constexpr Duration kMinBufferedTimeForMove = 3500ms;
+// From a relay's report until the viewer has lost its connection.
+constexpr Duration kDisconnectionDelay = 80ms;
+
+// Plans for a viewer that reconnects with the state in `progress`.
+PlacementFailure PlanReconnection(PlannerState& state, ReportedStream& reported,
+                                  const StreamProgress& progress, uint32_t rendition,
+                                  const PlacementRules& rules, const SendOptions& options = {}) {
+  PlaybackPosition position = ResolveReconnectPosition(*reported.stream, progress, state.now());
+  position.min_switch_offset = reported.position.min_switch_offset;
+  ReservationEdit edit(state.streams, *reported.stream);
+  const PlacementFailure failure = PlanRendition(state, edit, position, rendition, rules, options);
+  if (!failure) reported.position = std::move(position);
+  return failure;
+}
+
+}  // namespace
+
+bool ReportedStream::CanChangeSchedule() const {
+  return stream->reservation.send && position.is_connected && position.clock_origin &&
+         position.offset < ComputeEndOffset(stream->ladder, position.splices.back());
+}
+
+bool ReportedStream::CanChangeRelay() const {
+  return !stream->is_stock_player &&
+         EstimateBufferedTime(stream->ladder, position) >= kMinBufferedTimeForMove;
+}
+
+bool ReportedStream::CanExtendStartup() const {
+  const StreamSplice& start = position.splices.front();
+  return !stream->is_stock_player && start.stream_offset == 0_B &&
+         position.clock + kDisconnectionDelay < GetSpliceKeyframe(stream->ladder, start).time;
+}
+
+void ReportedStream::RecordChange(pb::ChangeCause cause) {
+  const Reservation& reservation = stream->reservation;
+  change = {stream->id, cause, reservation.send ? position.GetClockMode() : pb::CLOCK_STOPPED};
+}
+
+PlacementFailure MoveToOtherRelay(PlannerState& state, ReportedStream& reported, uint32_t rendition,
+                                  Priority priority) {
+  return PlanReconnection(
+      state, reported, *reported.progress, rendition,
+      {.priority = priority, .avoided_node = reported.stream->reservation.path.relay});
+}
+
+PlacementFailure ExtendStartup(PlannerState& state, ReportedStream& reported, ResourceId link) {
+  constexpr double kFloorMultiple = 1.4;
+  const PlannedStream& stream = *reported.stream;
+  StreamProgress progress = *reported.progress;
+  progress.is_clock_running = false;
+  return PlanReconnection(state, reported, progress, stream.renditions.lowest,
+                          {.priority = Priority::kUrgent,
+                           .required_relay = stream.reservation.path.relay,
+                           .relieved_link = link},
+                          MakeFloorOptions(kFloorMultiple));
+}
+
+}  // namespace wavelength

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "admission/placement/playback_planner.h"
+
+namespace wavelength {
+
+// A stream whose relay has reported its progress, within one batch of replanning.
+struct ReportedStream {
+  const PlannedStream* stream = nullptr;
+  const StreamProgress* progress = nullptr;
+  PlaybackPosition position;
+  std::optional<StreamChange> change;
+
+  // True if the viewer is connected and playing, and bytes remain to be sent.
+  bool CanChangeSchedule() const;
+  // True if the viewer will reconnect, and has buffered enough to do so without a stall.
+  bool CanChangeRelay() const;
+  // True if the viewer will reconnect, and can do so before it plays its first frame.
+  bool CanExtendStartup() const;
+  // Records the pending change that the stream has just been given.
+  void RecordChange(pb::ChangeCause cause);
+};
+
+// Continues the stream in `rendition` on another relay, and updates reported.position.
+PlacementFailure MoveToOtherRelay(PlannerState& state, ReportedStream& reported, uint32_t rendition,
+                                  Priority priority);
+
+// Plans the rest of the startup for a new connection, at a rate near the floor, if that relieves
+// `link`. Updates reported.position.
+PlacementFailure ExtendStartup(PlannerState& state, ReportedStream& reported, ResourceId link);
+
+}  // namespace wavelength
