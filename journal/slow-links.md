@@ -34,5 +34,30 @@ The first five rows were measured together, as were the two pacing changes.
 
 On slow links, the worst error fell from 10.6% in nine runs, on an overloaded machine, to 1.6% in seven.
 
+In 44 further runs, detection once took 1.03 s. On an origin with three media connections the padding
+got a fair share, and drained in every fourth sample. A single such sample is now ignored.
+
+If 15% of the viewers sought during the probe, the estimate was 2 to 5.5% low in five of seven runs. The
+bytes in flight on their closed connections now count as delivered. One such run had a stall 3.7 s after the
+drop, with the link full since, so the pacer now leaves the slack unused for 5 s.
+
+On an origin, full sockets keep most of the backlog in the deadline queue, so a fixed second of draining
+left the link idle. Draining now ends with the first interval in which the link is not full.
+
 Limiting the testbed's packet size would have hidden the steps, but real network cards batch as well.
 A longer stall timeout was rejected without a trial: a node that loses most of its peers would report a drop.
+
+## Young streams behind a queue
+
+A stream has one pending read, and from a congested origin it read only the bytes that were due. A
+queue of 250 ms then makes it 500 ms late, which is the whole guard time of a young stream. Streams with
+under 1 s now keep reading ahead. In 1,200 simulated drops on slow links, that and a few unrelated changes
+removed the one stall that no suspension had caused.
+
+## Recovery
+
+On a 22 Mb/s link that flapped every 3 s, the limit rose once, and after a lasting recovery it took 30 s
+instead of 20. We attribute both to the same steps of 64 KiB in a 40 ms probe. A recovery probe now carries
+1 MiB or lasts 100 ms, and runs three times a second during the hold-down, which is 12 s after a flap.
+One of five runs then still took 34 s: probes that were short of padding counted as failures if a single
+packet was outstanding at their end. A failure now needs a backlog throughout the last 40 ms.

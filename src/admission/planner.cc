@@ -240,6 +240,22 @@ bool Planner::FitsMeasuredCapacity(StreamId id, LedgerTime now) {
   return state.ledger.FitsMeasuredCapacity(state.streams.Get(id).reservation);
 }
 
+PathLoad Planner::CheckPathLoad(StreamId id, LedgerTime now) {
+  PlannerState& state = components_->AdvanceTo(now);
+  const Reservation& reservation = state.streams.Get(id).reservation;
+  const auto [egress, ingress, buffer, origin] =
+      ListPathResources(reservation.path.relay, reservation.path.origin);
+  PathLoad result = PathLoad::kFits;
+  for (const ResourceId link : {egress, ingress, origin}) {
+    LedgerResource& resource = state.ledger.GetResource(link);
+    const LoadUnits excess = resource.FindOvercommitment();
+    if (excess > 0) return PathLoad::kOvercommitted;
+    if (excess + resource.budget.held > 0) result = PathLoad::kFitsWithoutHolds;
+    if (!reservation.uses_origin()) break;
+  }
+  return result;
+}
+
 CapacityHold Planner::ConfirmChange(StreamId id) {
   return components_->state.streams.ConfirmChange(id);
 }

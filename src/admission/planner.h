@@ -65,8 +65,9 @@ class Planner {
   // False if capacity that the stream needs has been lost since it was planned, to a lower
   // measurement or to a failover (P1, P2).
   bool FitsMeasuredCapacity(StreamId id, LedgerTime now);
-  CapacityHold ConfirmChange(StreamId id);     // The change is in the log.
-  void ReleaseHold(const CapacityHold& hold);  // The old relay has stopped or is fenced.
+  PathLoad CheckPathLoad(StreamId id, LedgerTime now);  // The stream must have a path.
+  CapacityHold ConfirmChange(StreamId id);              // The change is in the log.
+  void ReleaseHold(const CapacityHold& hold);           // The old relay has stopped or is fenced.
   void AbortChange(StreamId id,
                    LedgerTime now);  // Restores the previous reservation; erases a new stream.
 

@@ -67,6 +67,13 @@ struct StreamChange {
   pb::ClockMode clock_mode = pb::CLOCK_STARTS_ON_CONNECT;
 };
 
+// The load of the fullest link on a stream's path, against that link's limit.
+enum class PathLoad {
+  kFits,
+  kFitsWithoutHolds,  // It fits only with capacity that other changes have just released.
+  kOvercommitted,
+};
+
 using PlanOutcome = std::variant<StreamChange, Refusal>;
 
 // `title` and `region` are valid until the next call that changes the planner.

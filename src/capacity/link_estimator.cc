@@ -14,6 +14,10 @@ constexpr Rate kMaxHeadroom = 2_Gbps;
 // A burst is admitted up to the headroom without a new probe, so that must fit after a drop.
 constexpr double kMaxHeadroomFraction = 0.25;
 constexpr double kMinMarginFraction = 2.0 / 3;  // Of the headroom. Less starts a higher probe.
+// A resume waits for no probe, so after a mass pause the former demand is still tested.
+constexpr Duration kDemandRetentionTime = 10s;
+constexpr double kMinRetainedFraction =
+    0.25;  // Of the headroom. A smaller decrease applies at once.
 
 // From the end of one probe to the start of the next.
 constexpr Duration kLoadedProbeInterval = 250ms;
@@ -34,8 +38,12 @@ constexpr double kRecoveryRequiredRatio = 1.12;
 // A recovery probe that ends with less backlog has not found the limit.
 constexpr Duration kMinBacklogTime = 3ms;
 constexpr Duration kMinHoldDown = 4s;
-// Finds the increases that recovery probes cannot resolve. Also bounds the hold-down.
+constexpr Duration kFlappingHoldDown = 12s;
+// One failed recovery probe may be noise. A second within this time restarts the hold-down.
+constexpr Duration kRecoveryFailureWindow = 1500ms;
+// Finds the increases that recovery probes cannot resolve.
 constexpr Duration kRemeasurementInterval = 20s;
+constexpr Duration kRemeasurementRetryDelay = 2s;
 
 Rate ComputeHeadroom(Rate goodput, double byte_scale) {
   return std::min(std::clamp(goodput.ScaleBy(kHeadroomFraction), kMinHeadroom.ScaleBy(byte_scale),
@@ -52,7 +60,10 @@ LinkEstimator::LinkEstimator(Rate configured_wire_rate, double byte_scale)
       pacing_(configured_),
       hold_down_(kMinHoldDown) {}
 
-void LinkEstimator::SetDemand(Rate demand) { demand_ = demand.ScaleBy(1 / kUsableGoodputFraction); }
+void LinkEstimator::SetDemand(Rate demand) {
+  current_demand_ = demand.ScaleBy(1 / kUsableGoodputFraction);
+  demand_ = std::max(demand_, current_demand_);
+}
 
 Rate LinkEstimator::GetMaxCoveredDemand() const {
   return (measured_ - headroom_.ScaleBy(kMinMarginFraction)).ScaleBy(kUsableGoodputFraction);
@@ -102,6 +113,11 @@ void LinkEstimator::StartProbe(const LinkSample& sample) {
     media_rate_ =
         (sample.media_delivered - probe_start_->media_delivered) / (now - probe_start_->time);
   }
+  if (demand_ - current_demand_ < headroom_.ScaleBy(kMinRetainedFraction) ||
+      now - demand_time_ > kDemandRetentionTime) {
+    demand_ = current_demand_;
+    demand_time_ = now;
+  }
   const Rate target = now >= next_raise_time_
                           ? ComputeTarget()
                           : std::min(ComputeTarget(), std::max(measured_, demand_));
@@ -116,8 +132,9 @@ void LinkEstimator::StartProbe(const LinkSample& sample) {
                           : std::min(limit_.ScaleBy(kRecoveryRequiredRatio), configured_);
       goal.is_remeasurement = true;
       next_remeasurement_time_ = now + kRemeasurementInterval;
-      PostponeRecovery(now);
-    } else if (now >= next_recovery_probe_time_) {
+      // If it finds no increase, it is repeated only after further passes.
+      if (recovery_start_) recovery_start_ = now - hold_down_ + kRemeasurementRetryDelay;
+    } else if (recovery_start_ || now >= next_recovery_probe_time_) {
       goal.offered = limit_.ScaleBy(kRecoveryOfferedRatio);
       goal.required = limit_;
       next_recovery_probe_time_ = now + kRecoveryProbeInterval;
@@ -154,12 +171,12 @@ void LinkEstimator::FinishProbe(const ProbeResult& result, Instant now) {
 }
 
 void LinkEstimator::HandlePass(const ProbeGoal& goal, const ProbeResult& result, Instant now) {
-  if (goal.offered > goal.required) {
+  if (goal.tests_recovery()) {
     if (result.rate >= limit_.ScaleBy(kRecoveryRequiredRatio)) {
       recovery_start_ = recovery_start_.value_or(now);
       next_remeasurement_time_ = now + kRemeasurementInterval;  // It must not bypass the hold-down.
     } else if (result.undelivered_padding > limit_ * kMinBacklogTime) {
-      PostponeRecovery(now);
+      HandleRecoveryFailure(now);
     }
   }
   pacing_.HandlePass(media_rate_);
@@ -169,6 +186,7 @@ void LinkEstimator::HandlePass(const ProbeGoal& goal, const ProbeResult& result,
 
 void LinkEstimator::HandleSaturation(const ProbeResult& result, std::optional<Rate> previous_rate,
                                      Instant now) {
+  HandleRecoveryFailure(now);
   const bool is_certain = result.max_rate < limit_.ScaleBy(1 - kMinImmediateDrop);
   const Rate rate =
       is_certain ? result.rate : std::max(result.rate, previous_rate.value_or(Rate()));
@@ -189,6 +207,8 @@ void LinkEstimator::HandleRemeasurement(Rate rate, Instant now) {
     SetLimit(configured_, now);
   } else if (rate > limit_.ScaleBy(1 + kMinLimitIncrease)) {
     SetLimit(rate, now);
+  } else {
+    HandleRecoveryFailure(now);
   }
   next_probe_time_ = now;  // An ordinary probe confirms measured_, or finds a drop.
 }
@@ -200,11 +220,9 @@ void LinkEstimator::HandleLowerBound(Rate rate, Instant now) {
   raise_delay_ = std::clamp(raise_delay_ * 2, kLoadedProbeInterval, kMaxRaiseDelay);
 }
 
-// One low probe may be noise, so it costs only a part of a long hold-down.
-void LinkEstimator::PostponeRecovery(Instant now) {
-  if (!recovery_start_) return;
-  *recovery_start_ += kMinHoldDown;
-  if (*recovery_start_ >= now) recovery_start_.reset();
+void LinkEstimator::HandleRecoveryFailure(Instant now) {
+  if (now - std::exchange(recovery_failure_time_, now) < kRecoveryFailureWindow)
+    recovery_start_.reset();
 }
 
 void LinkEstimator::SetLimit(Rate limit, Instant now) {
@@ -213,7 +231,7 @@ void LinkEstimator::SetLimit(Rate limit, Instant now) {
   } else {
     const bool is_flapping =
         last_increase_time_ && now - *last_increase_time_ < kRemeasurementInterval;
-    hold_down_ = is_flapping ? kRemeasurementInterval : kMinHoldDown;
+    hold_down_ = is_flapping ? kFlappingHoldDown : kMinHoldDown;
   }
   // The floor keeps the padding of recovery probes above zero.
   limit_ = std::max(limit, configured_ / 100);

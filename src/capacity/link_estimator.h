@@ -41,13 +41,15 @@ class LinkEstimator {
   void HandleSaturation(const ProbeResult& result, std::optional<Rate> previous_rate, Instant now);
   void HandleRemeasurement(Rate rate, Instant now);
   void HandleLowerBound(Rate rate, Instant now);
-  void PostponeRecovery(Instant now);
+  void HandleRecoveryFailure(Instant now);
   void SetLimit(Rate limit, Instant now);
 
   // All rates are goodput, before the slack is subtracted.
   Rate configured_;
   Rate headroom_;
-  Rate demand_;
+  Rate current_demand_;
+  Rate demand_;  // The highest since demand_time_.
+  Instant demand_time_;
   Rate measured_;
   Rate limit_;
   Rate media_rate_;
@@ -67,6 +69,7 @@ class LinkEstimator {
   // While limit_ is below configured_.
   Instant next_recovery_probe_time_;
   std::optional<Instant> recovery_start_;  // Since then, probes have exceeded the limit.
+  Instant recovery_failure_time_;
   Instant next_remeasurement_time_;
   std::optional<Instant> last_increase_time_;
   Duration hold_down_;

@@ -14,6 +14,7 @@ namespace {
 constexpr Duration kMinPassWindow = 40ms;
 // Counters advance by up to 64 KiB at once, the size of a segmentation-offload packet.
 constexpr Bytes kMinLoadedPassSize = 256_KiB;
+constexpr Bytes kMinRecoveryPassSize = 1_MiB;
 constexpr Duration kMaxPassWindow = 100ms;
 // Acknowledgements arrive in jumps after a loss, so a saturated link needs a longer window.
 constexpr Duration kMinMeasurementWindow = 240ms;
@@ -35,15 +36,17 @@ constexpr double kMinSaturatedTimeFraction = 0.8;
 // Of the offered rate. A pacer charges a transfer at its current rate, so 0 would block it for
 // long.
 constexpr double kMinProvisionalFraction = 0.1;
-// The slack covers this standard error. A larger one prolongs the probe, and then lowers its
-// result.
+// A larger standard error prolongs the probe.
 constexpr double kMaxRelativeError = 0.008;
+// The slack covers twice this standard error. The rest is subtracted from the result.
+constexpr double kCoveredRelativeError = 0.015;
 // If the rate changes within a window, the fit can be this many standard errors from either rate.
 constexpr double kMaxErrorMultiple = 8;
 
 Duration ComputePassWindow(const ProbeGoal& goal) {
-  if (!goal.is_loaded) return kMinPassWindow;
-  const Duration time = kMinLoadedPassSize / std::max(goal.required, 1_kbps);
+  if (!goal.is_loaded && !goal.tests_recovery()) return kMinPassWindow;
+  const Bytes size = goal.tests_recovery() ? kMinRecoveryPassSize : kMinLoadedPassSize;
+  const Duration time = size / std::max(goal.required, 1_kbps);
   return std::clamp(time - time % LinkProbe::kSampleInterval, kMinPassWindow, kMaxPassWindow);
 }
 
@@ -56,7 +59,7 @@ LinkProbe::LinkProbe(const ProbeGoal& goal, const LinkSample& first_sample)
 
 std::optional<ProbeResult> LinkProbe::AddSample(const LinkSample& sample) {
   AppendPoint(sample);
-  if (const auto result = CheckPass(sample.padding)) return result;
+  if (const auto result = CheckPass()) return result;
   const Duration elapsed = GetElapsedTime();
   if (elapsed < kRampTime + kMinMeasurementWindow) return std::nullopt;
   const std::optional<RateFit> fit = FitBestWindow();
@@ -66,7 +69,7 @@ std::optional<ProbeResult> LinkProbe::AddSample(const LinkSample& sample) {
     return ProbeResult{ProbeResult::Kind::kLimitedByEndpoints,
                        FitRate(FindPoint(kMinMeasurementWindow)).rate};
   }
-  const double excess_error = std::max(fit->relative_error - kMaxRelativeError, 0.0);
+  const double excess_error = std::max(fit->relative_error - kCoveredRelativeError, 0.0);
   const Rate recent_rate = FitRate(FindPoint(kMinMeasurementWindow / 2)).rate;
   return ProbeResult{
       .kind = ProbeResult::Kind::kSaturated,
@@ -75,14 +78,19 @@ std::optional<ProbeResult> LinkProbe::AddSample(const LinkSample& sample) {
           std::max(fit->rate, recent_rate).ScaleBy(1 + kMaxErrorMultiple * fit->relative_error)};
 }
 
-std::optional<ProbeResult> LinkProbe::CheckPass(const PaddingStatus& padding) const {
-  if (goal_.is_remeasurement) return std::nullopt;
+std::optional<ProbeResult> LinkProbe::CheckPass() const {
+  if (goal_.is_remeasurement || (goal_.tests_recovery() && GetElapsedTime() < pass_window_))
+    return std::nullopt;
   const Point& first = points_[FindPoint(std::max(pass_window_, GetElapsedTime() / 2))];
   const Point& last = points_.back();
   const Rate rate =
       (last.delivered - first.delivered) / std::max(last.time - first.time, pass_window_);
   if (rate < goal_.required.ScaleBy(kUsableGoodputFraction)) return std::nullopt;
-  return ProbeResult{ProbeResult::Kind::kPassed, rate, padding.outstanding};
+  const auto recent_points =
+      std::span(points_).subspan(std::max<size_t>(FindPoint(kMinPassWindow), 1));
+  return ProbeResult{
+      ProbeResult::Kind::kPassed, rate,
+      std::ranges::min(recent_points, {}, &Point::undelivered_padding).undelivered_padding};
 }
 
 PaddingOrder LinkProbe::ComputeOrder(const PaddingStatus& padding) const {
@@ -97,7 +105,7 @@ PaddingOrder LinkProbe::ComputeOrder(const PaddingStatus& padding) const {
   Rate max_rate = goal_.offered;
   if (is_overdue) {
     const Rate rate = delivered / elapsed;
-    const Rate media_rate = points_.back().is_saturated ? goal_.media : Rate();
+    const Rate media_rate = points_.back().state == LinkState::kSaturated ? goal_.media : Rate();
     max_rate = std::max({rate.ScaleBy(kMaxPaddingRatio) - media_rate,
                          rate.ScaleBy(kMinPaddingRatio), goal_.offered / 32});
   }
@@ -105,28 +113,40 @@ PaddingOrder LinkProbe::ComputeOrder(const PaddingStatus& padding) const {
 }
 
 std::optional<Rate> LinkProbe::EstimateProvisionalRate() const {
-  // While the padding is stalled, the backlog of media is the only evidence, and must remain.
-  if (GetElapsedTime() < kMinPassWindow + kMinProvisionalWindow ||
-      points_.back().is_padding_stalled ||
-      !IsSaturated(FindPoint(std::max(kMinProvisionalWindow, GetElapsedTime() / 2)))) {
-    return std::nullopt;
-  }
+  if (!has_provisional_rate_) return std::nullopt;
   return std::max(FitRate(0).rate, goal_.offered.ScaleBy(kMinProvisionalFraction));
 }
 
 void LinkProbe::AppendPoint(const LinkSample& sample) {
-  // Thousands of backlogged media connections can starve the padding entirely.
-  const bool is_saturated =
-      sample.padding.state == PaddingState::kBacklogged ||
-      (sample.padding.state != PaddingState::kDraining && sample.is_media_backlogged);
-  // Padding that arrives late, and is still backlogged then, was stalled only by the link's queue.
-  if (sample.padding.state == PaddingState::kBacklogged) {
-    for (auto point = points_.rbegin(); point != points_.rend() && point->is_padding_stalled;
-         ++point)
-      point->is_saturated = true;
+  const bool is_backlogged = sample.padding.state == PaddingState::kBacklogged;
+  // Padding that is backlogged again shows that the link's queue has remained.
+  for (auto point = points_.rbegin();
+       is_backlogged && point != points_.rend() && point->state == LinkState::kUnknown; ++point) {
+    point->state = LinkState::kSaturated;
   }
-  points_.push_back({sample.time, sample.media_delivered + sample.padding_delivered, is_saturated,
-                     sample.padding.state == PaddingState::kStalled});
+  points_.push_back({sample.time, sample.media_delivered + sample.padding_delivered,
+                     sample.padding.outstanding, ClassifySample(sample)});
+  const Duration elapsed = GetElapsedTime();
+  has_provisional_rate_ |= is_backlogged && elapsed >= kMinPassWindow + kMinProvisionalWindow &&
+                           IsSaturated(FindPoint(std::max(kMinProvisionalWindow, elapsed / 2)));
+}
+
+LinkProbe::LinkState LinkProbe::ClassifySample(const LinkSample& sample) const {
+  using enum LinkState;
+  switch (sample.padding.state) {
+    case PaddingState::kBacklogged:
+      return kSaturated;
+    case PaddingState::kDraining:
+      // A few media connections leave the padding a fair share, in which it drains at times.
+      return sample.is_media_backlogged && !points_.empty() && points_.back().state == kSaturated
+                 ? kUnknown
+                 : kUnsaturated;
+    case PaddingState::kStalled:
+      // Thousands of backlogged media connections can starve the padding entirely.
+      return sample.is_media_backlogged ? kSaturated : kUnknown;
+    default:
+      return sample.is_media_backlogged ? kSaturated : kUnsaturated;
+  }
 }
 
 size_t LinkProbe::FindPoint(Duration age) const {
@@ -160,13 +180,13 @@ bool LinkProbe::IsSaturated(size_t first_index) const {
     const Point& point = points_[index];
     // A long gap between samples means that this machine was overloaded or paused.
     const Duration interval = point.time - points_[index - 1].time;
-    if (interval > kLongLookahead || !(point.is_saturated || point.is_padding_stalled)) {
+    if (interval > kLongLookahead || point.state == LinkState::kUnsaturated) {
       unsaturated_time += interval;
-    } else if (point.is_saturated) {
+    } else if (point.state == LinkState::kSaturated) {
       saturated_time += interval;
     }
   }
-  // Stalled padding is no evidence either way, provided that the rest fills a minimal window.
+  // Samples of unknown state are ignored, provided that the rest fills a minimal window.
   const Duration min_time =
       std::min(points_.back().time - points_[first_index].time, kMinMeasurementWindow);
   return saturated_time >=

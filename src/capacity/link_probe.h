@@ -15,6 +15,9 @@ struct ProbeGoal {
   bool is_remeasurement = false;
   // A false pass would hide an overcommitment, so a slow link must carry several packets to pass.
   bool is_loaded = false;
+
+  // The rate of a pass then matters too.
+  bool tests_recovery() const { return offered > required; }
 };
 
 struct ProbeResult {
@@ -26,7 +29,7 @@ struct ProbeResult {
 
   Kind kind = Kind::kPassed;
   Rate rate;
-  Bytes undelivered_padding;  // Only if kPassed.
+  Bytes undelivered_padding;  // Only if kPassed: the least of the last 40 ms.
   Rate max_rate;  // Only if kSaturated: an upper bound, even if the rate was noisy or changing.
 };
 
@@ -44,17 +47,19 @@ class LinkProbe {
   // The padding to order after the newest sample.
   PaddingOrder ComputeOrder(const PaddingStatus& padding) const;
 
-  // A coarse estimate that is available before the result, while padding finds the link saturated.
+  // A coarse estimate that is available before the result, once padding finds the link saturated.
   std::optional<Rate> EstimateProvisionalRate() const;
 
   const ProbeGoal& goal() const { return goal_; }
 
  private:
+  enum class LinkState { kUnsaturated, kSaturated, kUnknown };
+
   struct Point {
     Instant time;
     Bytes delivered;
-    bool is_saturated = false;
-    bool is_padding_stalled = false;
+    Bytes undelivered_padding;
+    LinkState state = LinkState::kUnsaturated;
   };
 
   struct RateFit {
@@ -63,10 +68,11 @@ class LinkProbe {
   };
 
   void AppendPoint(const LinkSample& sample);
+  LinkState ClassifySample(const LinkSample& sample) const;
   Duration GetElapsedTime() const { return points_.back().time - points_.front().time; }
   // The index of the newest point that is at least `age` older than the last one, or 0.
   size_t FindPoint(Duration age) const;
-  std::optional<ProbeResult> CheckPass(const PaddingStatus& padding) const;
+  std::optional<ProbeResult> CheckPass() const;
   // These take the window from `first_index` to the last point.
   RateFit FitRate(size_t first_index) const;
   bool IsSaturated(size_t first_index) const;
@@ -76,6 +82,7 @@ class LinkProbe {
   ProbeGoal goal_;
   Duration pass_window_;
   std::vector<Point> points_;
+  bool has_provisional_rate_ = false;
 };
 
 }  // namespace wavelength

@@ -30,7 +30,7 @@ class PacingPolicy {
   Rate offered_rate_;  // Of media, at the last pass.
   Bytes backlog_;      // Estimated from offered_rate_.
   Rate drain_rate_;
-  Instant drain_end_time_;
+  std::optional<Instant> drop_time_;
 };
 
 }  // namespace wavelength

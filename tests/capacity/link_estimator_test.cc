@@ -182,7 +182,40 @@ TEST(LinkEstimatorTest, DrainsTheBacklogOfADropAlthoughMediaExceedsTheLimit) {
     link.capacity = 0.6;
     link.RunFor(2s);
     ASSERT_LT(link.media_backlog / kFullRate, 20ms) << phase.count();
+    link.RunFor(4s);
     ASSERT_NEAR(link.GetPacingRate(), 0.6, 0.01);
+  }
+}
+
+TEST(LinkEstimatorTest, StopsDrainingOnceTheLinkIsIdle) {
+  ModelLink link(1, 1);
+  link.capacity = 0.6;
+  while (link.limit_change_count == 0) link.RunFor(1ms);
+  EXPECT_LT(link.GetPacingRate(), 0.55);
+  link.media_backlog = 0_B;
+  link.RunFor(600ms);
+  EXPECT_NEAR(link.GetPacingRate(), 0.6 * kUsableGoodputFraction, 0.01);
+}
+
+TEST(LinkEstimatorTest, DetectsADropDuringAMassPause) {
+  ModelLink link(1, 1);
+  link.SetLoad(0.2, 0.1);
+  link.RunFor(3s);
+  link.capacity = 0.6;
+  link.RunFor(1s);
+  EXPECT_NEAR(link.GetLimit(), 0.6, 0.01);
+  link.SetLoad(0, 0);
+  link.RunFor(11s);
+  EXPECT_NEAR(link.GetMeasured(), 0.2, 0.01);
+}
+
+TEST(LinkEstimatorTest, LargePacketsDoNotRaiseTheLimitOfASlowFlappingLink) {
+  ModelLink link(0.6, 0.5, 37_Mbps);
+  link.packet_size = 64_KiB;
+  for (Duration time{}; time < 300s; time += 3s) {
+    link.capacity = link.capacity == 1 ? 0.6 : 1;
+    link.RunFor(3s);
+    ASSERT_NEAR(link.GetLimit(), 0.6, 0.03) << ToSeconds(time);
   }
 }
 
@@ -259,13 +292,13 @@ TEST(LinkEstimatorTest, ADropDuringAProbeIsNotOverestimatedByMoreThanTheSlack) {
 TEST(LinkEstimatorTest, OneLowRecoveryProbeDoesNotRestartALongHoldDown) {
   ModelLink link(0.6, 0.5);
   for (const auto& [capacity, duration] :
-       {std::pair(0.6, 2s), {1, 7s}, {0.6, 2s}, {1, 17s}, {0.6, 1s}}) {
+       {std::pair(0.6, 2000ms), {1, 7s}, {0.6, 2s}, {1, 9s}, {0.6, 250ms}}) {
     link.capacity = capacity;
     link.RunFor(duration);
   }
   EXPECT_LT(link.GetLimit(), 0.7);
   link.capacity = 1;
-  link.RunFor(10s);
+  link.RunFor(6s);
   EXPECT_EQ(link.GetLimit(), 1);
 }
 
@@ -278,7 +311,7 @@ TEST(LinkEstimatorTest, AFlappingLinkKeepsItsLowerLimit) {
     }
     EXPECT_LE(link.limit_change_count, 3) << ToSeconds(half_period);
     link.capacity = 1;
-    link.RunFor(25s);
+    link.RunFor(15s);
     EXPECT_EQ(link.GetLimit(), 1);
   }
 }

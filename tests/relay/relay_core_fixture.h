@@ -84,6 +84,7 @@ class RelayCoreTest : public testing::Test, public RelayEffects {
   Instant now_{1000s};
   RelayResources resources_{4_MiB, 100_Mbps, 100_Mbps, 1.0 / 16};
   RelayCore core_{{}, resources_, *this};
+  Duration queueing_delay_{};  // Of each reply.
   std::set<std::string> silent_origins_;
   std::set<std::string> origins_without_title_;
   std::map<std::string, Bytes> read_sizes_;
@@ -131,7 +132,7 @@ class RelayCoreTest : public testing::Test, public RelayEffects {
     viewers_.at(id).is_complete = is_complete;
   }
   void SendRead(const std::string& origin, const RangeRead& read) override {
-    replies_.Push(now_ + kRoundTrip, {origin, read});
+    replies_.Push(now_ + kRoundTrip + queueing_delay_, {origin, read});
   }
   void CloseOrigin(const std::string&) override {}
 

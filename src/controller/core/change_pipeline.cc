@@ -8,6 +8,8 @@ namespace {
 // A generation is the epoch and a counter, so a plan that a deposed leader prepared and never
 // logged cannot be mistaken for a logged one.
 constexpr int kGenerationCounterBits = 40;
+// Covers two rounds of renegotiation. After that, an overcommitment harms less than a longer wait.
+constexpr Duration kMaxDeferralTime = 250ms;
 
 // Whether the viewer must get a new media token and connection for the changed stream.
 bool NeedsNewConnection(const StreamChange& change, const ChangeDetails& details,
@@ -96,7 +98,7 @@ void ChangePipeline::AwaitAcknowledgement(StreamId id, PendingChange& pending, N
         PendingChange* change = FindUnloggedChange(id, generation);
         if (!change) return;
         if (!is_acknowledged) return AbortChange(id);
-        if (--change->missing_acknowledgement_count == 0) AppendToLog(id, *change);
+        if (--change->missing_acknowledgement_count == 0) HandleAcknowledged(id, *change);
       });
 }
 
@@ -111,6 +113,42 @@ ChangePipeline::PendingChange* ChangePipeline::FindUnloggedChange(StreamId id,
   PendingChange& pending = *found->second;
   const bool is_unlogged = pending.missing_acknowledgement_count > 0;
   return is_unlogged && pending.revision.generation == generation ? &pending : nullptr;
+}
+
+void ChangePipeline::HandleAcknowledged(StreamId id, PendingChange& pending) {
+  if (pending.is_admission || pending.revision.cause == pb::CAUSE_CAPACITY_DROP ||
+      context_.planner.CheckPathLoad(id, context_.ledger_time()) == PathLoad::kFits) {
+    return AppendToLog(id, pending);
+  }
+  deferred_.push_back({.id = id, .deadline = context_.now + kMaxDeferralTime});
+}
+
+void ChangePipeline::RunTimers() {
+  if (deferred_.empty()) return;
+  const uint64_t unacknowledged_generation = FindFirstUnacknowledgedGeneration();
+  for (DeferredChange& change : std::exchange(deferred_, {})) {
+    if (!change.required_generation &&
+        context_.planner.CheckPathLoad(change.id, context_.ledger_time()) !=
+            PathLoad::kOvercommitted) {
+      change.required_generation = last_generation_;
+    }
+    if (change.required_generation.value_or(UINT64_MAX) < unacknowledged_generation ||
+        context_.now >= change.deadline) {
+      AppendToLog(change.id, *pending_.at(change.id));
+    } else {
+      deferred_.push_back(change);
+    }
+  }
+}
+
+// Admissions are ignored, because they release nothing.
+uint64_t ChangePipeline::FindFirstUnacknowledgedGeneration() const {
+  uint64_t generation = last_generation_ + 1;
+  for (const auto& [id, pending] : pending_) {
+    if (pending->missing_acknowledgement_count > 0 && !pending->is_admission)
+      generation = std::min(generation, pending->revision.generation);
+  }
+  return generation;
 }
 
 void ChangePipeline::AppendToLog(StreamId id, PendingChange& pending) {

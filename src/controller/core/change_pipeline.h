@@ -20,7 +20,8 @@ struct ChangeDetails {
 
 // Carries the planner's changes through confirmation: the relay prepares the plan, the path's nodes
 // acknowledge, the log records it, and only then the relay commits it and the old relay releases.
-// A stream has at most one pending change.
+// A stream has at most one pending change. One that needs capacity which other changes must release
+// first is logged after them; see journal/overbooking-without-a-drop.md.
 class ChangePipeline {
  public:
   using Callback = std::function<void(bool is_durable)>;
@@ -34,6 +35,7 @@ class ChangePipeline {
   // Calls back after the stream's pending change.
   void AwaitChange(StreamId id, Callback on_done);
   void HandleRejection(StreamId id, uint64_t generation);
+  void RunTimers();
 
   bool IsPending(StreamId id) const { return pending_.contains(id); }
 
@@ -49,10 +51,20 @@ class ChangePipeline {
     boost::container::small_vector<Callback, 1> callbacks;
   };
 
+  // An acknowledged change that waits for capacity.
+  struct DeferredChange {
+    StreamId id = 0;
+    Instant deadline;
+    // Its path has room once the changes up to this generation are in the log.
+    std::optional<uint64_t> required_generation;
+  };
+
   PendingChange& CreatePendingChange(const StreamChange& change, const StreamSummary& summary,
                                      ChangeDetails details);
   void AwaitAcknowledgement(StreamId id, PendingChange& pending, NodeIndex node);
   PendingChange* FindUnloggedChange(StreamId id, uint64_t generation);
+  void HandleAcknowledged(StreamId id, PendingChange& pending);
+  uint64_t FindFirstUnacknowledgedGeneration() const;
   void AppendToLog(StreamId id, PendingChange& pending);
   void CommitChange(StreamId id);
   void AbortChange(StreamId id);
@@ -64,6 +76,7 @@ class ChangePipeline {
   ViewerMonitor& viewers_;
   uint64_t last_generation_;
   boost::unordered_flat_map<StreamId, std::unique_ptr<PendingChange>> pending_;
+  std::vector<DeferredChange> deferred_;  // Each is in pending_.
 };
 
 }  // namespace wavelength

@@ -162,6 +162,7 @@ void Leader::RunTimers() {
   shares_.RunTimers();
   queries_.RunTimers();
   quarantine_.RunTimers();
+  changes_.RunTimers();
   if (sessions_.HasSettled() && !log_.IsStalled()) RunMaintenance();
   call_handler_.RunTimers();
   snapshots_.RunTimers();

@@ -16,7 +16,8 @@ TcpStatistics ReadTcpStatistics(int descriptor) {
   socklen_t size = sizeof(info);
   getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size);
   const Bytes segment_size(info.tcpi_snd_mss);
-  return {.acknowledged = 1_B * info.tcpi_bytes_acked + segment_size * info.tcpi_sacked,
+  return {.sent = 1_B * (info.tcpi_bytes_sent - info.tcpi_bytes_retrans),
+          .acknowledged = 1_B * info.tcpi_bytes_acked + segment_size * info.tcpi_sacked,
           .received = 1_B * info.tcpi_bytes_received,
           .acknowledged_segment_count = info.tcpi_delivered,
           .segment_count = info.tcpi_data_segs_in,

@@ -14,6 +14,9 @@ constexpr int kMinWindowToReadRatio = 3;
 
 // An origin that has owed a reply for longer is asked only for bytes that are due.
 constexpr Duration kCongestedReadTime = 100ms;
+// A stream has one pending read, so without read-ahead it is late by twice the reply time. With
+// less guard time than this, it reads ahead even from a congested origin.
+constexpr Duration kMinGuardTimeWithoutReadAhead = 1s;
 
 }  // namespace
 
@@ -122,7 +125,8 @@ Bytes OriginFetcher::ChooseReadSize(RelayStream& stream, Bytes due_size, Instant
   const bool has_slack = offset - stream.GetSendTarget() >= due_size * kMinWindowToReadRatio;
   if (has_slack && due_size < max_size * 3 / 4) return 0_B;
   const PendingReads& reads = reads_by_origin_[stream.origin()];
-  if (!reads.empty() && now - reads.begin()->second.request_time > kCongestedReadTime) {
+  if (stream.guard_time() >= kMinGuardTimeWithoutReadAhead && !reads.empty() &&
+      now - reads.begin()->second.request_time > kCongestedReadTime) {
     return due_size;
   }
   return std::clamp(stream.GetReadAheadTarget(now) - offset, due_size, max_size);

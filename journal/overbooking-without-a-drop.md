@@ -1,0 +1,28 @@
+# Overbooking without a capacity drop
+
+**Problem.** In 6 of 100,000 simulation seeds, the logged reservations of a link exceeded its capacity by
+0.4 to 9%, although no link had dropped. All were links of about 20 Mb/s. In three that we traced, the
+next changes were logged about 20 ms later.
+
+| Cause | Why the plan exceeded the link |
+|---|---|
+| A stream resumed on an origin that had just failed, and then moved to its backup | The other streams had taken the spare |
+| A relay that was cut off from all origins moved its streams to their backups | The spare covers one origin's failure, and not two |
+| A stock player resumed with a running clock and almost nothing buffered | The floor does not cover the frames before the switch keyframe |
+| A resume took the capacity that a seek had just released | The seek's relay acknowledged later, so the resume was logged first |
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Refuse such a change | It stalls an admitted viewer, although downgrading another makes room |
+| Reserve the old rendition's frames while a stream is paused | Covers one of the four causes, and costs capacity all the time |
+| Log all changes in the order of planning | Covers one cause, and every seek would wait for the slowest relay |
+| Defer only the changes whose links are full (chosen) | Covers all four |
+
+Only the last was built. The ledger already contains the pending change, so the renegotiator makes room
+as it does after a drop. The change then waits for the earlier ones to be acknowledged. After 250 ms it
+is logged regardless, because its viewer's buffer is draining.
+
+A relay that has lost its origin reads from the backup before any controller knows. The deferral keeps the
+logged reservations within the link in that case, but does not delay the traffic.
