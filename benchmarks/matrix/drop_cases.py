@@ -55,7 +55,8 @@ class DropCase:
             "topology": format_keys(
                 origin_count=self.origin_count, relay_count=self.relay_count, relay_buffer="3 GiB",
                 **{TOPOLOGY_KEYS[link]: f"{mbps} Mb/s" for link, mbps in link_mbps.items()}),
-            "admission": format_keys(policy=policy, max_cache_fraction=0),
+            # Neither a cache nor a refusal for CPU time may keep the link from filling.
+            "admission": format_keys(policy=policy, max_cache_fraction=0, max_cpu_load=1),
             "load": format_keys(**(default_load | self.load))}
         return "".join([
             format_keys(seed=seed, duration_s=self.duration_s, byte_scale=self.byte_scale),

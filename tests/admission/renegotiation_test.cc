@@ -123,6 +123,20 @@ TEST_P(RenegotiationTest, UpgradesOnAnotherNodeWhileTheDropLasts) {
   }
 }
 
+TEST_P(RenegotiationTest, ResumesADowngradedStreamInItsBestRenditionIfThatFits) {
+  TestNetwork network({.admission = MakeConfig(), .origin_count = 1, .origin_egress = kLinkRate});
+  network.SaturateLinks();
+  network.RunFor(10s);
+  network.SetLimit(kOriginLink, kLinkRate * 6 / 10);
+  network.RunFor(10s);
+  const StreamId id = network.FindDowngradedStreams().at(0);
+  const auto estimate_progress = [&] { return network.planner.EstimateProgress(id, network.now); };
+  network.ConfirmOutcome(network.planner.PauseStream(estimate_progress(), network.now));
+  network.SetLimit(kOriginLink, kLinkRate);
+  network.ConfirmOutcome(network.planner.ContinueStream(estimate_progress(), {}, network.now));
+  EXPECT_EQ(network.planner.SummarizeStream(id).rendition, 0);
+}
+
 // The frames before the first switch keyframe take most of such a link.
 TEST_P(RenegotiationTest, SuspendsNoStreamOfASmallLinkOnWhichAllHaveJustStarted) {
   for (Duration age = 100ms; age < 3s; age += 200ms) {

@@ -172,6 +172,13 @@ PlacementFailure PlanContinuation(PlannerState& state, const PlannedStream& stre
   if (leaves_relay) state.RecordFailover(path.relay);
 
   ReservationEdit edit(state.streams, stream);
+  // An upgrade that fits now would otherwise follow the resume as a second change.
+  const uint32_t best = stream.renditions.best;
+  if (stream.reservation.state == pb::STREAM_PAUSED && position.rendition() > best &&
+      !PlanRendition(state, edit, position, best,
+                     {.priority = Priority::kUpgrade, .avoided_node = avoided_node})) {
+    return std::nullopt;
+  }
   PlacementRules rules{.priority = Priority::kChange, .avoided_node = avoided_node};
   PlacementFailure failure = PlanRendition(state, edit, position, position.rendition(), rules);
   if (LacksSchedule(failure) && position.clock_origin) {
