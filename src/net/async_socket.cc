@@ -17,29 +17,56 @@ using Descriptor = asio::posix::stream_descriptor;
 // A socket that is always ready yields to other tasks after this many operations.
 constexpr int kMaxConsecutiveOperations = 32;
 
-// The timeout of the waits in one direction.
-struct WaitTimeout {
-  explicit WaitTimeout(const Executor& executor) : timer(executor) {}
+// The timeout of the waits in one direction. Nearly every wait ends early, so the timer stays armed
+// between waits, and moves to the current deadline only when it expires.
+class WaitTimeout : public std::enable_shared_from_this<WaitTimeout> {
+ public:
+  explicit WaitTimeout(const Executor& executor) : timer_(executor) {}
 
-  asio::steady_timer timer;
-  asio::cancellation_signal cancellation;
-  uint64_t completed_wait_count = 0;
+  // The result is signalled at `deadline`, unless EndWait is called first.
+  asio::cancellation_slot BeginWait(Instant deadline) {
+    deadline_ = deadline;
+    if (!is_armed_ || deadline < timer_.expiry()) ArmTimer();
+    return cancellation_.slot();
+  }
+  void EndWait() { deadline_.reset(); }
+
+ private:
+  void ArmTimer() {
+    is_armed_ = true;
+    timer_.expires_at(*deadline_);
+    timer_.async_wait([owner = weak_from_this()](boost::system::error_code error) {
+      if (const auto self = owner.lock(); self && !error) self->HandleExpiry();
+    });
+  }
+
+  void HandleExpiry() {
+    is_armed_ = false;
+    if (!deadline_) return;
+    if (ReadClock() < *deadline_) return ArmTimer();
+    cancellation_.emit(asio::cancellation_type::all);
+  }
+
+  asio::steady_timer timer_;
+  asio::cancellation_signal cancellation_;
+  std::optional<Instant> deadline_;
+  bool is_armed_ = false;
 };
 
 }  // namespace
 
 struct AsyncSocket::Registration {
-  explicit Registration(const Executor& executor)
-      : descriptor(executor), read_timeout(executor), write_timeout(executor) {}
+  explicit Registration(const Executor& executor) : descriptor(executor) {}
 
   Descriptor descriptor;  // Assigned at the first wait. It does not own the socket.
-  WaitTimeout read_timeout;
-  WaitTimeout write_timeout;
+  // Each is created at its first wait.
+  std::shared_ptr<WaitTimeout> read_timeout;
+  std::shared_ptr<WaitTimeout> write_timeout;
   int consecutive_operation_count = 0;
 };
 
 AsyncSocket::AsyncSocket(const Executor& executor, StreamSocket socket)
-    : socket_(std::move(socket)), registration_(std::make_shared<Registration>(executor)) {}
+    : socket_(std::move(socket)), registration_(std::make_unique<Registration>(executor)) {}
 
 AsyncSocket::~AsyncSocket() { registration_->descriptor.release(); }
 
@@ -92,20 +119,13 @@ Task<Status> AsyncSocket::WaitUntilReady(IoStatus status, Instant deadline) {
   if (error) co_return MakeError(ErrorCode::kIo, "epoll: {}", error.message());
 
   const bool is_read = status == IoStatus::kWantRead;
-  WaitTimeout& timeout = is_read ? registration_->read_timeout : registration_->write_timeout;
-  timeout.timer.expires_at(deadline);
-  timeout.timer.async_wait([owner = registration_, &timeout,
-                            wait_index = timeout.completed_wait_count](boost::system::error_code) {
-    if (timeout.completed_wait_count == wait_index) {
-      timeout.cancellation.emit(asio::cancellation_type::all);
-    }
-  });
+  auto& timeout = is_read ? registration_->read_timeout : registration_->write_timeout;
+  if (!timeout) timeout = std::make_shared<WaitTimeout>(descriptor.get_executor());
   const auto wait_type = is_read ? Descriptor::wait_read : Descriptor::wait_write;
-  auto token = asio::bind_cancellation_slot(timeout.cancellation.slot(),
+  auto token = asio::bind_cancellation_slot(timeout->BeginWait(deadline),
                                             asio::redirect_error(asio::use_awaitable, error));
   co_await descriptor.async_wait(wait_type, std::move(token));
-  ++timeout.completed_wait_count;
-  timeout.timer.cancel();
+  timeout->EndWait();
   registration_->consecutive_operation_count = 0;
   if (error) co_return MakeError(ErrorCode::kTimeout, "the peer did not respond in time");
   co_return Status();

@@ -39,7 +39,7 @@ class AsyncSocket {
   bool CountOperation();
 
   StreamSocket socket_;
-  std::shared_ptr<Registration> registration_;
+  std::unique_ptr<Registration> registration_;
 };
 
 Error MakePeerClosedError();

@@ -32,17 +32,22 @@ BlockLoad& BackupLedger::AdvanceLoad(FailureLoad& failure) const {
 
 void BackupLedger::AddLoad(NodeIndex failed_node, const BlockLoad& load, int sign) {
   BlockLoad& sum = AdvanceLoad(failures_[failed_node]);
+  if (sign < 0) LimitExactBlocks(sum);
   sum.floor += sign * load.floor;
   ExtendSeries(sum.excess, load.excess.size());
   AddSeries(load.excess, sign, sum.excess);
-  if (sign < 0) {
-    exact_block_count_ = 0;
-    return;
-  }
+  if (sign < 0) return;
   ExtendSeries(spare_.excess, sum.excess.size());
   RebaseFloor(spare_, std::max(spare_.floor, sum.floor));
   RaiseSeries(sum.floor - spare_.floor, sum.excess, spare_.excess);
   peak_spare_ = spare_.FindPeak();
+}
+
+void BackupLedger::LimitExactBlocks(const BlockLoad& sum) {
+  // The block after the last stands for all later ones.
+  for (size_t block = 0; block < exact_block_count_ && block <= spare_.excess.size(); ++block) {
+    if (sum.GetBlock(block) == spare_.GetBlock(block)) exact_block_count_ = block;
+  }
 }
 
 const BlockLoad& BackupLedger::GetLoad(NodeIndex failed_node) {

@@ -33,6 +33,9 @@ class BackupLedger {
   };
 
   BlockLoad& AdvanceLoad(FailureLoad& failure) const;
+  // Before a subtraction from `sum`: the spare stays exact up to the first block that it
+  // determines.
+  void LimitExactBlocks(const BlockLoad& sum);
   void RecomputeSpare(size_t block_count);
 
   int64_t first_block_ = 0;

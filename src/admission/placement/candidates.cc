@@ -218,10 +218,12 @@ NodeList RankBackupRelays(PlannerState& state, const PlannedStream& stream,
   for (size_t i = 0; i < relays.size() && partner_count < kMaxBackupPartnerCount; ++i) {
     if (index == relays.size()) index = 0;
     const NodeIndex relay = relays[index++];
-    if (relay == primary || !IsEligible(state, relay, rules) || !can_supply(relay)) continue;
-    ++partner_count;
+    if (relay == primary || !IsEligible(state, relay, rules)) continue;
     const double score = -shares[relay];
-    if (!best.AcceptsScore(score)) continue;
+    const bool is_candidate = best.AcceptsScore(score);
+    if (is_candidate && !can_supply(relay)) continue;
+    ++partner_count;
+    if (!is_candidate) continue;
     LedgerResource& egress = state.ledger.GetResource({relay, ResourceKind::kEgress});
     best.Add(relay, egress.budget.measured == 0 || egress.FindHeadroom() < 0 ? score - 1 : score);
   }

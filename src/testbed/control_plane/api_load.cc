@@ -10,11 +10,8 @@ constexpr int kMaxConnectionCount = 8000;  // Of all parts, to the leaders of al
 }  // namespace
 
 ApiLoad::ApiLoad(const ClusterConfig& cluster, const std::vector<Duration>& title_durations,
-                 int part_index, int part_count)
-    : cluster_(cluster),
-      title_durations_(title_durations),
-      part_index_(part_index),
-      part_count_(part_count) {
+                 int part_count)
+    : cluster_(cluster), title_durations_(title_durations) {
   std::vector<std::vector<std::string>> urls_by_shard(cluster.GetShardCount());
   for (const ControllerConfig& controller : cluster.controllers) {
     urls_by_shard[controller.shard].push_back(cluster.GetPublicUrl(controller));
@@ -24,16 +21,16 @@ ApiLoad::ApiLoad(const ClusterConfig& cluster, const std::vector<Duration>& titl
   }
 }
 
-Task<std::deque<CallSample>> ApiLoad::Run(std::unique_ptr<RequestSource> requests,
-                                          Instant start_time, std::stop_token stop) {
+Task<std::deque<CallSample>> ApiLoad::Run(std::deque<ViewerRequest> requests, Instant start_time,
+                                          std::stop_token stop) {
   start_time_ = start_time;
   const Executor executor = co_await kCurrentExecutor;
-  while (const std::optional<ViewerRequest> request = requests->ReadNext()) {
-    if (request->viewer % part_count_ != part_index_) continue;
-    const Duration delay = start_time + request->time - ReadClock();
+  viewers_.reserve(requests.size());  // Rehashing would delay requests.
+  for (const ViewerRequest& request : requests) {
+    const Duration delay = start_time + request.time - ReadClock();
     if (delay > 0s) co_await SleepFor(delay);
     if (stop.stop_requested()) co_return std::move(samples_);
-    DispatchRequest(*request, executor);
+    DispatchRequest(request, executor);
   }
   while (active_viewer_count_ > 0) co_await SleepFor(10ms);
   co_return std::move(samples_);

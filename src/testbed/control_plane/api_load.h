@@ -1,8 +1,8 @@
 #pragma once
 
 #include <deque>
-#include <map>
 #include <stop_token>
+#include <unordered_map>
 
 #include "scenario/request_source.h"
 #include "testbed/control_plane/shard_caller.h"
@@ -24,10 +24,10 @@ class ApiLoad {
  public:
   // `cluster` and `title_durations` must outlive the load.
   ApiLoad(const ClusterConfig& cluster, const std::vector<Duration>& title_durations,
-          int part_index, int part_count);
+          int part_count);
 
   // Returns once every call has ended. Call once.
-  Task<std::deque<CallSample>> Run(std::unique_ptr<RequestSource> requests, Instant start_time,
+  Task<std::deque<CallSample>> Run(std::deque<ViewerRequest> requests, Instant start_time,
                                    std::stop_token stop);
 
  private:
@@ -47,11 +47,9 @@ class ApiLoad {
 
   const ClusterConfig& cluster_;
   const std::vector<Duration>& title_durations_;
-  const int part_index_;
-  const int part_count_;
   Instant start_time_;
-  std::deque<ShardCaller> callers_;    // By shard.
-  std::map<int64_t, Viewer> viewers_;  // Rehashing a table would delay requests.
+  std::deque<ShardCaller> callers_;  // By shard.
+  std::unordered_map<int64_t, Viewer> viewers_;
   int active_viewer_count_ = 0;
   std::deque<CallSample> samples_;
 };

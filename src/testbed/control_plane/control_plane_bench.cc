@@ -60,15 +60,16 @@ Result<boost::json::object> RunTimeline(const Scenario& scenario, LocalCluster& 
 
 Result<boost::json::object> MeasureCluster(const Scenario& scenario, LocalCluster& cluster) {
   WL_ASSIGN_OR_RETURN(const auto title_durations, ListTitleDurations(scenario));
-  std::vector<std::unique_ptr<RequestSource>> sources(kLoadThreadCount);
-  for (auto& source : sources) {
-    WL_ASSIGN_OR_RETURN(source, OpenRequestSource(scenario));
+  WL_ASSIGN_OR_RETURN(const auto source, OpenRequestSource(scenario));
+  std::vector<std::deque<ViewerRequest>> requests(kLoadThreadCount);
+  while (const std::optional<ViewerRequest> request = source->ReadNext()) {
+    requests[static_cast<uint64_t>(request->viewer) % kLoadThreadCount].push_back(*request);
   }
   const Instant start_time = ReadClock() + kLoadStartDelay;
   std::stop_source cancellation;
   const auto run_part = [&](int index) {
-    ApiLoad load(cluster.config(), title_durations, index, kLoadThreadCount);
-    return RunBlocking(load.Run(std::move(sources[index]), start_time, cancellation.get_token()));
+    ApiLoad load(cluster.config(), title_durations, kLoadThreadCount);
+    return RunBlocking(load.Run(std::move(requests[index]), start_time, cancellation.get_token()));
   };
   std::vector<std::future<std::deque<CallSample>>> parts(kLoadThreadCount);
   for (int i = 0; i < kLoadThreadCount; ++i) parts[i] = std::async(std::launch::async, run_part, i);

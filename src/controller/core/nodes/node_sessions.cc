@@ -17,6 +17,8 @@ constexpr Duration kDownTimeout = 2s;
 constexpr Duration kMaxFirstAnswerGap = 150ms;
 constexpr Duration kMaxSettleTime = 1500ms;
 constexpr size_t kMaxSilentNodesPerCommand = 64;
+// With 400 origins, writing the peer lists of 750 relays at once takes half a second.
+constexpr int kMaxPeerListsPerTimer = 16;
 constexpr Duration kLedgerTimeAdoptionPeriod = 3s;
 
 bool HaveSameRates(const pb::LinkCapacity& left, const pb::LinkCapacity& right) {
@@ -205,6 +207,7 @@ void NodeSessions::SetReachability(NodeIndex node, NodeAvailability reachability
 
 void NodeSessions::RunTimers() {
   silent_nodes_.clear();
+  peer_list_count_ = 0;
   for (NodeIndex node = 0; node < sessions_.size(); ++node) {
     Session& session = sessions_[node];
     if (IsOverdue(session)) {
@@ -212,6 +215,7 @@ void NodeSessions::RunTimers() {
     } else if (session.connection != 0 && context_.now - session.last_sent >= kCommandInterval) {
       GetNextCommand(node);
     }
+    if (session.connection != 0 && session.is_peer_list_delayed) AddPeerList(node);
     if (IsUp(node)) continue;
 
     if (context_.now - session.last_seen <= kDownTimeout) {
@@ -233,17 +237,21 @@ void NodeSessions::InvalidatePeerSelection() {
   ++peer_revision_;
 }
 
-void NodeSessions::AddPeerList(NodeIndex node, pb::NodeCommand& command) {
+void NodeSessions::AddPeerList(NodeIndex node) {
   Session& session = sessions_[node];
+  if (session.peer_revision == peer_revision_) return;
+  session.is_peer_list_delayed = peer_list_count_ == kMaxPeerListsPerTimer;
+  if (session.is_peer_list_delayed) return;
   const uint64_t known_revision = std::exchange(session.peer_revision, peer_revision_);
-  if (known_revision == peer_revision_) return;
   if (!peer_selection_) peer_selection_.emplace(context_.nodes);
   std::vector<NodeIndex> peers = peer_selection_->SelectPeers(node);
   const auto has_changed = [&](NodeIndex peer) {
     return sessions_[peer].hello_revision > known_revision;
   };
   if (peers == session.peers && std::ranges::none_of(peers, has_changed)) return;
-  pb::PeerList& list = *command.mutable_peer_list();
+  ++peer_list_count_;
+  pb::PeerList& list = *GetNextCommand(node).mutable_peer_list();
+  list.Clear();
   for (const NodeIndex peer : peers) *list.add_peers() = context_.nodes[peer].record.hello();
   session.peers = std::move(peers);
 }
@@ -275,7 +283,7 @@ void NodeSessions::SendNextCommand(NodeIndex node) {
       command.add_unreachable_peers(context_.nodes[peer].name());
     }
   }
-  AddPeerList(node, command);
+  AddPeerList(node);
 
   context_.effects.SendCommand(session.connection, command);
   session.last_sent = context_.now;

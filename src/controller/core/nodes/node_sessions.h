@@ -75,6 +75,7 @@ class NodeSessions {
     pb::NodeCapacity capacity;
     std::vector<NodeIndex> peers;
     uint64_t peer_revision = 0;
+    bool is_peer_list_delayed = false;
     uint64_t hello_revision = 0;  // The peer_revision_ at which the node's addresses changed.
   };
 
@@ -85,7 +86,7 @@ class NodeSessions {
   void MarkUnreachable(NodeIndex node);
   void SetReachability(NodeIndex node, NodeAvailability reachability);
   void InvalidatePeerSelection();
-  void AddPeerList(NodeIndex node, pb::NodeCommand& command);
+  void AddPeerList(NodeIndex node);  // To its next command, if the list has changed.
   void SendNextCommand(NodeIndex node);
 
   LeaderContext& context_;
@@ -96,6 +97,7 @@ class NodeSessions {
   std::vector<NodeIndex> silent_nodes_;  // Their peers are asked about them.
   std::optional<PeerSelection> peer_selection_;
   uint64_t peer_revision_ = 1;
+  int peer_list_count_ = 0;  // Written since the last RunTimers.
   size_t up_count_ = 0;
   Instant settle_deadline_;
 };
