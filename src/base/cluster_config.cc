@@ -128,6 +128,7 @@ void MapRelay(TomlMapper& table, RelayConfig& relay) {
   MapDataNode(table, relay);
   table.MapRequired("ingress", relay.ingress, kCapacityRange);
   table.MapRequired("buffer", relay.buffer_size, kCapacityRange);
+  table.MapOptional("preallocated_buffer", relay.preallocated_buffer_size);
   table.MapOptional("unsafe_local_zero_copy", relay.unsafe_local_zero_copy);
   table.MapRequired("region", relay.region);
 }

@@ -98,6 +98,8 @@ struct RelayConfig : DataNodeConfig {
   // reads 2 s late. Turn it on only to measure a relay over loopback; see
   // journal/relay-data-path.md.
   bool unsafe_local_zero_copy = false;
+  // The part of the buffer that the relay makes resident before it serves.
+  Bytes preallocated_buffer_size;
 };
 
 struct ClusterConfig {

@@ -14,16 +14,22 @@ constexpr size_t kMaxLookahead = size_t{256} << 20;
 
 }  // namespace
 
-Result<std::unique_ptr<HugePageMapping>> HugePageMapping::Create(size_t size) {
+Result<std::unique_ptr<HugePageMapping>> HugePageMapping::Create(size_t size, size_t used_size) {
   void* data = mmap(nullptr, size, PROT_READ | PROT_WRITE,
                     MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   if (data == MAP_FAILED) return MakeSystemError(fmt::format("map {} bytes of memory", size));
-  madvise(data, size, MADV_HUGEPAGE);  // Only a hint.
-  return std::unique_ptr<HugePageMapping>(new HugePageMapping(static_cast<char*>(data), size));
+  // Both are only hints.
+  madvise(data, size, MADV_HUGEPAGE);
+  madvise(data, used_size, MADV_POPULATE_WRITE);
+  return std::unique_ptr<HugePageMapping>(
+      new HugePageMapping(static_cast<char*>(data), size, used_size));
 }
 
-HugePageMapping::HugePageMapping(char* data, size_t size)
-    : data_(data), size_(size), thread_(&HugePageMapping::PopulatePagesAhead, this) {}
+HugePageMapping::HugePageMapping(char* data, size_t size, size_t used_size)
+    : data_(data),
+      size_(size),
+      used_size_(used_size),
+      thread_(&HugePageMapping::PopulatePagesAhead, this) {}
 
 HugePageMapping::~HugePageMapping() {
   ExtendUsedSize(size_);

@@ -16,7 +16,8 @@ inline constexpr size_t kHugePageSize = size_t{2} << 20;
 // take 8 ms in a virtual machine. Thread-safe.
 class HugePageMapping {
  public:
-  static Result<std::unique_ptr<HugePageMapping>> Create(size_t size);
+  // The first `used_size` bytes are resident on return.
+  static Result<std::unique_ptr<HugePageMapping>> Create(size_t size, size_t used_size = 0);
   ~HugePageMapping();
 
   char* data() const { return data_; }
@@ -26,13 +27,13 @@ class HugePageMapping {
   void ExtendUsedSize(size_t size);
 
  private:
-  HugePageMapping(char* data, size_t size);
+  HugePageMapping(char* data, size_t size, size_t used_size);
 
   void PopulatePagesAhead();
 
   char* const data_;
   const size_t size_;
-  std::atomic<size_t> used_size_ = 0;  // The thread exits when this reaches size_.
+  std::atomic<size_t> used_size_;  // The thread exits when this reaches size_.
   std::thread thread_;
 };
 

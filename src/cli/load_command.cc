@@ -1,6 +1,7 @@
 #include "cli/cluster_options.h"
 #include "cli/command.h"
 #include "net/server_process.h"
+#include "net/tcp.h"
 #include "testbed/load/load_generator.h"
 
 namespace wavelength {
@@ -9,6 +10,7 @@ namespace {
 struct LoadArguments {
   std::string scenario_file;
   ClusterOptions cluster;
+  std::optional<std::string> source_address;
   std::optional<int64_t> start_unix_us;
   std::optional<int64_t> start_monotonic_us;
   LoadOptions load;
@@ -28,6 +30,7 @@ Status ExecuteLoad(LoadArguments& arguments) {
       ReadClock() + (arguments.start_unix_us ? Duration(*arguments.start_unix_us) - unix_time : 1s);
   if (arguments.start_monotonic_us)
     load.start_time = Instant(Duration(*arguments.start_monotonic_us));
+  if (arguments.source_address) WL_RETURN_IF_ERROR(SetSourceAddress(*arguments.source_address));
   return RunLoad(load);
 }
 
@@ -48,6 +51,10 @@ CommandAction ConfigureLoad(CLI::App& command) {
   command
       .add_option("--part-index", arguments->load.part_index, "The index of this process, from 0")
       ->check(CLI::NonNegativeNumber);
+  command
+      .add_option("--source-address", arguments->source_address,
+                  "The local IP address of this process's connections")
+      ->type_name("IP");
   command.add_option("--start-unix-us", arguments->start_unix_us,
                      "Time 0 of the scenario, in microseconds since 1970 (default: in 1 s)");
   command

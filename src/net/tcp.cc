@@ -95,9 +95,24 @@ Result<FileDescriptor> OpenSocket(const Endpoint& endpoint) {
   return descriptor;
 }
 
+std::optional<Endpoint>& GetSourceEndpoint() {
+  static std::optional<Endpoint> endpoint;
+  return endpoint;
+}
+
+Status BindToSource(const FileDescriptor& socket, const Endpoint& source) {
+  // connect(2) then chooses the port, which connections to different peers can share.
+  EnableSocketOption(socket, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT);
+  if (bind(socket.get(), source.data(), source.size()) == 0) return {};
+  return MakeSystemError("cannot use the source address " + source.address().to_string());
+}
+
 Task<Result<StreamSocket>> ConnectEndpoint(const Endpoint& endpoint, TlsSession session,
                                            Instant deadline) {
   WL_CO_ASSIGN_OR_RETURN(FileDescriptor descriptor, OpenSocket(endpoint));
+  if (const auto& source = GetSourceEndpoint()) {
+    WL_CO_RETURN_IF_ERROR(BindToSource(descriptor, *source));
+  }
   const Executor executor = co_await kCurrentExecutor;
   AsyncSocket socket(executor, StreamSocket(std::move(descriptor), std::move(session)));
   // Once the socket is writable, a second connect(2) returns the result of the first.
@@ -227,6 +242,18 @@ bool StartBbr(int descriptor) {
 void RestartBbr(int descriptor) {
   SetCongestionControl(descriptor, "reno");  // Setting the current algorithm has no effect.
   StartBbr(descriptor);
+}
+
+Status SetSourceAddress(const std::string& ip_address) {
+  boost::system::error_code error;
+  const Endpoint source(ip::make_address(ip_address, error), 0);
+  if (error) {
+    return MakeInvalidArgument("the source address \"{}\" is not an IP address", ip_address);
+  }
+  WL_ASSIGN_OR_RETURN(const FileDescriptor socket, OpenSocket(source));
+  WL_RETURN_IF_ERROR(BindToSource(socket, source));
+  GetSourceEndpoint() = source;
+  return {};
 }
 
 Task<Result<StreamSocket>> ConnectTcp(std::string address, std::shared_ptr<const TlsContext> tls,

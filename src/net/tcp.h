@@ -21,6 +21,9 @@ void RestartBbr(int descriptor);
 Task<Result<StreamSocket>> ConnectTcp(std::string address, std::shared_ptr<const TlsContext> tls,
                                       Duration timeout);
 
+// Makes every later ConnectTcp of this process use the local address `ip_address`. Not thread-safe.
+Status SetSourceAddress(const std::string& ip_address);
+
 struct ListenOptions {
   std::string address = "127.0.0.1:0";    // Port 0 selects a free port.
   std::shared_ptr<const TlsContext> tls;  // Null for plaintext.

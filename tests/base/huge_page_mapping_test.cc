@@ -9,12 +9,13 @@ namespace wavelength {
 namespace {
 
 TEST(HugePageMappingTest, PopulatesOnlyJustBeyondTheUsedSize) {
-  const auto mapping = HugePageMapping::Create(64 * kHugePageSize).value();
+  const auto mapping = HugePageMapping::Create(64 * kHugePageSize, 4 * kHugePageSize).value();
   const auto is_resident = [&](size_t page_index) {
     unsigned char flags = 0;
     EXPECT_EQ(mincore(mapping->data() + page_index * kHugePageSize, 1, &flags), 0);
     return (flags & 1) != 0;
   };
+  EXPECT_TRUE(is_resident(3));
   mapping->ExtendUsedSize(16 * kHugePageSize);
   mapping->ExtendUsedSize(kHugePageSize);
   EXPECT_EQ(mapping->used_size(), 16 * kHugePageSize);

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <gmock/gmock.h>
+#include <netinet/in.h>
 #include <sys/resource.h>
 
 #include "base/file.h"
@@ -32,6 +33,26 @@ TEST_F(LowDescriptorLimitTest, ConnectionsLeaveDescriptorsForFiles) {
   }
   EXPECT_THAT(sockets.back().error().message, testing::HasSubstr("too near the limit"));
   EXPECT_TRUE(OpenFile("/dev/null", O_RDONLY));
+}
+
+TEST(SourceAddressTest, RefusesAHostName) {
+  EXPECT_THAT(SetSourceAddress("localhost").error().message, testing::HasSubstr("\"localhost\""));
+}
+
+[[noreturn]] void ExitWithLastByteOfSourceAddress() {
+  const auto server = TcpServer::Start({}, HoldConnection).value();
+  SetSourceAddress("127.0.0.9").value();
+  const StreamSocket socket = RunBlocking(ConnectTcp(server->address(), nullptr, 10s)).value();
+  sockaddr_in address{};
+  socklen_t size = sizeof(address);
+  getsockname(socket.descriptor(), reinterpret_cast<sockaddr*>(&address), &size);
+  _exit(static_cast<int>(ntohl(address.sin_addr.s_addr) & 0xff));
+}
+
+// The setting lasts for the process, so a child process makes it.
+TEST(SourceAddressDeathTest, AppliesToLaterConnections) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  EXPECT_EXIT(ExitWithLastByteOfSourceAddress(), testing::ExitedWithCode(9), "");
 }
 
 }  // namespace

@@ -50,7 +50,7 @@ class ViewerConnectionTest : public testing::TestWithParam<bool> {
 
   const std::string media_ = MakeMedia(0, 0_B, 20_KiB);
   BlockAllocator allocator_{4_KiB, 1_MiB};
-  PoolMemory memory_ = PoolMemory::Map(1_MiB).value();
+  PoolMemory memory_ = PoolMemory::Map(1_MiB, 0_B).value();
   std::unique_ptr<PageSplicer> splicer_ = PageSplicer::Create(memory_, allocator_, 512_KiB).value();
   TrafficMeter meter_{LinkDirection::kEgress};
   StreamSocket viewer_;

@@ -60,7 +60,8 @@ void StepScheduler::ScheduleNextStep(RelayStream& stream, Instant now) {
   RelayStream::QueueState& state = stream.queue_state();
   const Duration interval = kTick * tick_count;
   const Instant time =
-      now - (now.time_since_epoch() + kTick * state.step_phase) % interval + interval;
+      now - (now.time_since_epoch() + tick_offset_ + kTick * state.step_phase) % interval +
+      interval;
   if (std::exchange(state.step_time, time) != time) queue_.Push(time, stream.id());
   const Instant deferral_end = time - kDeferralLead;
   if (state.is_write_deferred && deferral_end > now) queue_.Push(deferral_end, stream.id());

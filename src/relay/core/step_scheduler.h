@@ -18,9 +18,12 @@ class StepScheduler {
   static constexpr Duration kTick = 30ms;
   static constexpr int kPhaseCount = 32;
 
-  // Relays with different seeds read from one origin in different phases.
+  // Relays with different seeds read from one origin in different phases, and do not all tick
+  // simultaneously if they share a machine.
   StepScheduler(RelayStreamTable& streams, uint64_t seed)
-      : streams_(streams), phase_offset_(seed % kPhaseCount) {}
+      : streams_(streams),
+        phase_offset_(seed % kPhaseCount),
+        tick_offset_(kTick / kTickOffsetCount * (seed / kPhaseCount % kTickOffsetCount)) {}
 
   void AssignPhase(RelayStream& stream);
   void ReleasePhase(RelayStream& stream);
@@ -33,8 +36,12 @@ class StepScheduler {
   Instant GetNextStepTime() const { return queue_.GetEarliestDeadline(); }
 
  private:
+  // Few, so that one wakeup of an origin on the same machine serves several relays.
+  static constexpr int kTickOffsetCount = 6;
+
   RelayStreamTable& streams_;
   const size_t phase_offset_;
+  const Duration tick_offset_;
   DeadlineQueue<StreamId> queue_;
   std::array<int, kPhaseCount> stream_counts_{};
 };

@@ -4,9 +4,10 @@
 
 namespace wavelength {
 
-Result<PoolMemory> PoolMemory::Map(Bytes size) {
+Result<PoolMemory> PoolMemory::Map(Bytes size, Bytes preallocated_size) {
   PoolMemory pool;
-  WL_ASSIGN_OR_RETURN(pool.mapping_, HugePageMapping::Create(size.count()));
+  WL_ASSIGN_OR_RETURN(pool.mapping_, HugePageMapping::Create(
+                                         size.count(), std::min(preallocated_size, size).count()));
   return pool;
 }
 

@@ -17,7 +17,7 @@ using TransferIovecs = boost::container::static_vector<iovec, 32>;
 // The memory behind a BlockAllocator. A page becomes resident shortly before its first use.
 class PoolMemory {
  public:
-  static Result<PoolMemory> Map(Bytes size);
+  static Result<PoolMemory> Map(Bytes size, Bytes preallocated_size);
 
   // `range` must not exceed RelayResources::max_transfer_size().
   void AppendIovecs(BufferRange range, TransferIovecs& iovecs) const;

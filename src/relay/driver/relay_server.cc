@@ -33,7 +33,8 @@ Result<std::unique_ptr<RelayServer>> RelayServer::Start(const ClusterConfig& clu
                                                         std::string_view name) {
   WL_ASSIGN_OR_RETURN(const RelayConfig* config, FindConfigEntry(cluster.relays, "relay", name));
   std::unique_ptr<RelayServer> server(new RelayServer(*config, cluster.byte_scale));
-  WL_ASSIGN_OR_RETURN(server->memory_, PoolMemory::Map(server->resources_.allocator().pool_size()));
+  WL_ASSIGN_OR_RETURN(server->memory_, PoolMemory::Map(server->resources_.allocator().pool_size(),
+                                                       config->preallocated_buffer_size));
   WL_RETURN_IF_ERROR(server->CreateNode(cluster, *config));
   WL_RETURN_IF_ERROR(server->StartWorkers(*config));
   WL_RETURN_IF_ERROR(server->StartNode());

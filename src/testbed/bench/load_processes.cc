@@ -29,13 +29,17 @@ Result<int64_t> CountPeakViewers(const Scenario& scenario) {
 
 }  // namespace
 
-Result<int> ChooseLoadProcessCount(const Scenario& scenario) {
+Result<PeakLoad> EstimatePeakLoad(const Scenario& scenario) {
   WL_ASSIGN_OR_RETURN(const int64_t viewer_count, CountPeakViewers(scenario));
   const Rate media_rate = std::min(scenario.catalog.mean_rate.high * viewer_count,
                                    scenario.topology.relay_egress * scenario.topology.relay_count)
                               .ScaleBy(scenario.byte_scale);
-  return static_cast<int>(
-      std::ceil(std::max({1.0, viewer_count / kViewersPerProcess, media_rate / kRatePerProcess})));
+  return PeakLoad{viewer_count, media_rate};
+}
+
+int ChooseLoadProcessCount(const PeakLoad& load) {
+  return static_cast<int>(std::ceil(
+      std::max({1.0, load.viewer_count / kViewersPerProcess, load.media_rate / kRatePerProcess})));
 }
 
 Status AppendViewerEvents(const std::filesystem::path& file, std::vector<ViewerEvent>& events) {
@@ -61,6 +65,8 @@ Result<LoadProcesses> LoadProcesses::Start(const LocalCluster& cluster,
         .arguments = common_arguments,
         .network_namespace_descriptor = cluster.network()->router().descriptor()};
     process_options.arguments.push_back(fmt::format("--part-index={}", index));
+    process_options.arguments.push_back("--source-address=" +
+                                        ShapedNetwork::FormatViewerAddress(index));
     process_options.arguments.push_back("--output=" +
                                         (options.history_directory / (name + ".csv")).string());
     WL_ASSIGN_OR_RETURN(ChildProcess process,

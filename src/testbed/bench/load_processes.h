@@ -9,16 +9,25 @@
 
 namespace wavelength {
 
-// Returns how many `wavelength load` processes the scenario's requests need, so that none runs out
-// of descriptors or of its one core. This also validates the requests.
-Result<int> ChooseLoadProcessCount(const Scenario& scenario);
+// Upper bounds of a scenario's load.
+struct PeakLoad {
+  int64_t viewer_count = 0;
+  Rate media_rate;  // After byte_scale.
+};
+
+// Also validates the requests.
+Result<PeakLoad> EstimatePeakLoad(const Scenario& scenario);
+
+// Returns how many `wavelength load` processes `load` needs, so that none runs out of descriptors
+// or of its one core.
+int ChooseLoadProcessCount(const PeakLoad& load);
 
 // Reads the output of one such process.
 Status AppendViewerEvents(const std::filesystem::path& file, std::vector<ViewerEvent>& events);
 
 struct LoadProcessOptions {
   std::filesystem::path scenario_file;
-  int process_count = 1;  // The cluster's network must have as many viewer hosts.
+  int process_count = 1;
   Instant start_time;
   std::filesystem::path history_directory;
   std::filesystem::path log_directory;

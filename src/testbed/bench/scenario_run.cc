@@ -42,6 +42,16 @@ std::set<std::string> ListCandidateNodes(const Scenario& scenario, const Cluster
   return nodes;
 }
 
+// A scenario compresses a ramp of hours into seconds, in which page faults would take several
+// cores.
+void PreallocateRelayBuffers(const PeakLoad& load, ClusterConfig& config) {
+  constexpr Duration kTypicalBufferedTime = 1500ms;
+  for (RelayConfig& relay : config.relays) {
+    relay.preallocated_buffer_size =
+        load.media_rate / std::ssize(config.relays) * kTypicalBufferedTime;
+  }
+}
+
 bool IsClockJump(const Fault& fault) { return fault.action == FaultAction::kJumpClock; }
 
 bool NeedsOldDisk(const Fault& fault) { return fault.disk == RestartDisk::kOld; }
@@ -170,9 +180,11 @@ Result<ScenarioRecord> RunScenario(const Scenario& scenario,
   LoadProcessOptions load_options{.scenario_file = scenario_file,
                                   .history_directory = output_directory / "history",
                                   .log_directory = output_directory / "logs"};
-  WL_ASSIGN_OR_RETURN(load_options.process_count, ChooseLoadProcessCount(scenario));
+  WL_ASSIGN_OR_RETURN(const PeakLoad peak_load, EstimatePeakLoad(scenario));
+  load_options.process_count = ChooseLoadProcessCount(peak_load);
   LocalClusterOptions cluster_options{.config = DescribeScenarioCluster(scenario),
                                       .log_directory = load_options.log_directory};
+  PreallocateRelayBuffers(peak_load, cluster_options.config);
   WL_ASSIGN_OR_RETURN(cluster_options.config.catalog.directory, BuildScenarioCatalog(scenario));
   const std::regex output_names(
       R"(report\.(json|html)|(store|controller|origin|relay|viewers|shard)-\d+\.(log|csv|binpb))");

@@ -9,6 +9,7 @@ namespace {
 // The second byte of a host's address. Shapers select traffic by prefixes of these subnets.
 constexpr int kControlSubnet = 1;
 constexpr int kDataNodeSubnet = 2;
+constexpr int kViewerSubnet = 3;
 constexpr std::string_view kEgressSelector = "ip dst 10.2.0.0/15";
 constexpr std::string_view kIngressSelector = "ip src 10.2.0.0/16";
 constexpr std::string_view kRelayRequestSelector = "ip dst 10.2.0.0/16";
@@ -18,6 +19,10 @@ constexpr std::string_view kRouterAddress = "10.3.255.254";
 constexpr std::string_view kHostDevice = "eth0";
 // With one MAC address on both ends, a link needs no ARP, which a fault could disturb.
 constexpr std::string_view kMacAddress = "02:00:00:00:00:01";
+
+std::string FormatHostAddress(int subnet, size_t index) {
+  return fmt::format("10.{}.{}.{}", subnet, index / 250, index % 250 + 1);
+}
 
 }  // namespace
 
@@ -30,13 +35,16 @@ Result<std::unique_ptr<ShapedNetwork>> ShapedNetwork::Create(const ClusterConfig
   return network;
 }
 
+std::string ShapedNetwork::FormatViewerAddress(int index) {
+  return FormatHostAddress(kViewerSubnet, index);
+}
+
 Status ShapedNetwork::AddHosts(const ClusterConfig& cluster) {
   const auto add_host = [&](const std::string& name, int subnet, std::optional<Rate> egress = {},
                             std::optional<Rate> ingress = {}) -> Status {
     WL_ASSIGN_OR_RETURN(NetworkNamespace network_namespace, NetworkNamespace::Create());
     const size_t index = hosts_.size();
-    hosts_.emplace(name, Host{std::move(network_namespace),
-                              fmt::format("10.{}.{}.{}", subnet, index / 250, index % 250 + 1),
+    hosts_.emplace(name, Host{std::move(network_namespace), FormatHostAddress(subnet, index),
                               fmt::format("host{}", index), egress, ingress});
     return {};
   };
@@ -54,7 +62,9 @@ Status ShapedNetwork::AddHosts(const ClusterConfig& cluster) {
 }
 
 Status ShapedNetwork::ConfigureRouter() const {
-  std::string links = fmt::format("link set lo up\naddress add {} dev lo\n", kRouterAddress);
+  std::string links =
+      fmt::format("link set lo up\naddress add {} dev lo\nroute add local {} dev lo\n",
+                  kRouterAddress, kViewerAddresses);
   std::string shapers;
   for (const auto& [name, host] : hosts_) {
     links += fmt::format(
@@ -69,7 +79,7 @@ Status ShapedNetwork::ConfigureRouter() const {
       shapers += FormatShaperCreation(host.router_device, kIngressSelector, *host.ingress);
   }
   WL_RETURN_IF_ERROR(router_.SetKernelParameter("ipv4/ip_forward", "1"));
-  // All viewers share the router's address.
+  // Thousands of viewers share each address.
   WL_RETURN_IF_ERROR(router_.SetKernelParameter("ipv4/ip_local_port_range", "10000 65535"));
   // Otherwise a mass reconnection leaves all of its ports in TIME_WAIT.
   WL_RETURN_IF_ERROR(router_.SetKernelParameter("ipv4/tcp_max_tw_buckets", "4096"));

@@ -24,6 +24,8 @@ class ShapedNetwork {
   const NetworkNamespace& router() const { return router_; }
 
   // `host` is the name of a node.
+  // One of the router's addresses for viewers. A single one has too few ports for their calls.
+  static std::string FormatViewerAddress(int index);
   const std::string& GetAddress(const std::string& host) const { return hosts_.at(host).address; }
   int GetNamespaceDescriptor(const std::string& host) const {
     return hosts_.at(host).network_namespace.descriptor();
