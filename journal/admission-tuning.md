@@ -92,6 +92,59 @@ no violation:
 The `peak` figures come from running all four `full_relays` clusters at once. That overloaded the
 machine: both `profile` runs had hundreds or thousands of violations, and were repeated alone.
 
+## Peaks that are minutes ahead
+
+On real traces, later `bench` runs gave 1.99 times the viewers of `peak`, and `plan` had 3.3% of the
+relays' goodput neither reserved nor spare. A dump of the ledger at 112 s showed why: 28 of 30 relays
+had their peak in the same block, 64 s ahead. Viewers of a popular title who start together reach its
+demanding scenes together. Relays were ranked by the next 32 s, so the four that a request tried were
+often those with no room at that peak, while others had over 2%.
+
+Figures are from `plan` on real traces, for seeds 1 and 2. Each trial is by itself, except that those
+below the third row include it.
+
+| Trial | `full_relays` viewers | `full_origins` played | Kept |
+|---|---|---|---|
+| Before | 18,727; 19,151 | 85.4; 84.9% | |
+| Try all 30 relays | 18,942; 19,442 | 85.4; 84.9% | No: the next gains as much with 4 |
+| Rank by the peak | 18,909; 19,431 | 85.3; 85.0% | Yes |
+| Last hop: price each stored schedule of 17-34 s by the link's load | 19,031; 19,447 | | Yes |
+| The same from 8 s, with each schedule joined and the actual relay | 19,068; 19,468 | | No: several joins a play, and less buffered video |
+| The same from 8 s, without joins | 18,346; 18,747 | | No |
+| Origin hop: price each curve point | | 86.0; 85.8% | Yes |
+| No prefetch into the relay | | 84.5; 83.8% (without the ranking) | No |
+| Backups by the peak of their pair, not its next block | 18,917; 19,446 | 85.4; 84.8% | No |
+| Seek headroom only in the next 32 s | 18,955; 19,473 | | No: 20-70 times the downgrades |
+| All that were kept | 19,031; 19,447 | 86.2; 86.0% | |
+
+Also kept: an origin is preferred if one of its backups carries little for it. With prices, that cut the
+spare from 4.8% to 4.4% and gained 0.3 points, or 1.1 with Zipf titles. The earlier trial of this idea
+had gained nothing. Links under half full are not priced, which costs nothing on relays and 0.1 to 0.3
+points on origins.
+
+What remains, as the viewers gained by removing one part (seed 1, real traces):
+
+| Part | `full_relays` | `full_origins` | Why it stays |
+|---|---|---|---|
+| Backups | 4.3% | The spare is 4.3% of the goodput | P2 and P5 |
+| Slack | 3.0% | 3.1% | The error of the capacity estimate. `peak` pays it too |
+| Correlated viewers (trial: even popularity) | 1.7% | | The workload |
+| Seek headroom | 0.4% | 0.5% | Without it, 324 and 955 downgrades instead of 9 and 53 |
+| Start tolerance | 0.0% | 0.2% | |
+
+**The ratio depends on the catalog.** The seed draws the titles, and so how much `peak` wastes:
+
+| Seed | 1 | 2 | 3 | 4 |
+|---|---|---|---|---|
+| Real: ratio; played by `peak` | 2.05; 43.3% | 1.95; 45.7% | 2.01; 44.4% | 2.03; 43.0% |
+| Generated | 2.05; 43.7% | 1.84; 48.9% | 1.92; 46.4% | 1.88; 47.0% |
+
+Slack and backups leave at most 93.8% to any policy, so no policy can double a `peak` that plays over
+46.9%.
+
+One `bench` run each on real traces, `byte_scale` 1/16, on a shared 32-core machine, had no violation:
+`full_relays` carried 18,911 viewers and played 88.3%, and `full_origins` played 86.2%.
+
 ## Still short
 
 - Cold, with Zipf titles, 40 origins and no cache fills, 79% is played. The origins of the most

@@ -15,7 +15,7 @@ The three origins have about 580 Mb/s beyond their spare. The lowest rendition o
 40 Gb, which takes 70 s even with nothing else on those links. Two copies take 13 s at 100 Mb/s each.
 So early seeks must go to a few relays, and those need free egress.
 
-## Trials
+## First design: two fast copies
 
 A seek now never takes the spare. As a last resort it is accepted as paused, with a stated delay.
 Single seeded runs of `wavelength plan`; each cell is for a premiere at 0 s and at 20 s. Fast fills
@@ -40,12 +40,53 @@ for each user of an unfinished copy.
 The choice costs 4% of the viewers at 60 s, and 21% if an unpinned premiere starts on loaded origins.
 Seeks have priority over new requests, so we accept that. A title that was pinned in time pays nothing.
 
-## Result
+On `bench` (`byte_scale` 1/16), that design had a seek p99 of 16 s and 6.6 s with generated titles, and
+52 s with real traces.
 
-The longest startup is sensitive to small changes: with the final code, `plan` gives 6.7 s and 17.7 s.
-One run of `bench` (`byte_scale` 1/16, a shared machine) had 11,582 top-rendition viewers, no violation,
-and failovers of at most 0.31 s. Seeks took 0.81 s at the median, but **16 s at p99**, against a target
-of 1 s. Why `bench` is worse than `plan` has not been established.
+## Why it failed
+
+`simulate` runs the scenario in a minute, and shows what `plan` does not. I printed the load of the
+three origins by kind of stream.
+
+- **The first 0.7 s.** Plays took 300 Mb/s of the origins before any fill could supply them, and kept it
+  for 25 s. A fast fill got 30% of what was left, 22 Mb/s, and never more. With generated titles the
+  second copy never started in one run, which then carried 3,931 viewers instead of 11,500.
+- **Other titles.** When those plays moved to fills, the 16-minute fills of less popular titles took
+  130 Mb/s of what they freed.
+- **Two copies are too few.** Seeks accumulate for as long as the other fills run. In `plan`, seeks
+  began to wait again after 120 s.
+
+## Second design: seek copies
+
+Each row adds to the one above. Slow seeks are those over 1 s, of about 1,600, in `plan` on real traces
+with seed 1; viewers are those of the premiere at 60 s. The last column is for generated; real titles.
+
+| Change | Slow seeks | Viewers | Seek p99 in `simulate`, s |
+|---|---|---|---|
+| Fills start at the normal rate, and three at a time are accelerated when capacity is free | 12 | 9,156 | 33; not recorded |
+| The same without waiting for a probe (removed) | 7 | 8,914 | 5.4; 21 |
+| Only one copy in five, two at a time; other titles yield; headroom of 0.2 | 0 | 6,258 | 0.83; not finished |
+| Headroom of 0.05 | 0 | 8,474 | |
+| Viewers move from a full origin to caching relays | 0 | 8,497 | 0.83; 0.83 |
+| Fills leave only a third of the headroom, and a missing copy also closes the origins (chosen) | 0 | 8,491 | 0.83; 0.83 |
+
+The headroom is that multiple of the lowest rendition's rate for each user of an unfinished fill.
+
+- I first blamed the probes for the slow acceleration. The origins were simply full, and acceleration
+  at a higher priority starved new copies: 1,500 to 2,900 viewers for a premiere at 20 s.
+- Headroom alone can deadlock. Plays on relays without a copy hold the origin, and the copy that would
+  free it does not fit: one seed had 597 viewers. The moves raised a premiere at 20 s from 3,879 and
+  3,611 viewers to 6,334 and 5,530 (headroom 0.1, seeds 2 and 3). The last row raised generated titles
+  from 3,975 to 7,503.
+- Fills that ignore the headroom brought back 1 to 4 slow seeks in most seeds.
+
+The design costs up to 5% of all viewers for a premiere at 0 s, and gains 14-55% for one at 20 s. Over
+500 s, two of three seeds still had a startup of over 30 s.
+
+One `bench` run on real traces (`byte_scale` 1/16, a shared machine) had no violation, and seeks took
+0.84 s at p99 and 3.0 s at p99.9. The premiere had 8,523 viewers at the top rendition, 19.8 times the 430
+that its origins could carry unshared. An earlier run on an 8-core machine at 95-100% CPU had one
+violation, whose cause was not traced.
 
 ## Other faults found by reading
 

@@ -214,7 +214,8 @@ void EncodePlan(const PlannedStream& stream, pb::ClockMode clock_mode, const Top
     AppendPoint(start, *plan.mutable_fetch_schedule());
   }
   if (reservation.is_cache_fill()) {
-    AppendPoint({end_offset / reservation.fill_rate, end_offset}, *plan.mutable_fetch_schedule());
+    AppendPoint({start.time + (end_offset - start.offset) / reservation.fill_rate, end_offset},
+                *plan.mutable_fetch_schedule());
   }
   plan.set_relay_buffer_bytes(reservation.relay_buffer_size.count());
   if (reservation.send)

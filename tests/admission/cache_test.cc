@@ -32,6 +32,53 @@ TEST(CacheTest, CarriesAPremiereFarBeyondItsOriginsAndThroughARelayFailure) {
   EXPECT_TRUE(ReferenceLedger(network).FitsCapacity());
 }
 
+TEST(CacheTest, StartsEverySeekOfAnUnpinnedPremierePromptly) {
+  const TitleList titles =
+      GenerateTitles({.title_count = 1, .min_duration = 45min, .max_duration = 45min}).value();
+  TestNetwork network(
+      {.relay_count = 20, .origin_egress = 200_Mbps, .relay_egress = 1_Gbps, .relay_buffer = 4_GiB},
+      titles);
+  std::vector<StreamId> viewers;
+  for (int step = 1; step <= 300; ++step) {
+    for (int i = 0; i < 10; ++i) {
+      const PlanOutcome outcome = network.PlayTitle(0, network.MakeRequest());
+      if (!GetRefusalReason(outcome)) viewers.push_back(network.last_id);
+    }
+    network.RunFor(100ms);
+    // Each viewer seeks eight times an hour.
+    if (network.random.DrawIndex(1h / 100ms / 8) >= viewers.size()) continue;
+    const StreamId id = viewers[network.random.DrawIndex(viewers.size())];
+    const Duration position = FromSeconds(network.random.DrawUniform(0, 2400));
+    network.ConfirmOutcome(network.planner.SeekStream(id, position, network.now));
+    ASSERT_LT(network.planner.SummarizeStream(id).startup_delay, 1s) << "in step " << step;
+  }
+  EXPECT_GT(viewers.size(), 2000);
+  EXPECT_TRUE(ReferenceLedger(network).SurvivesAnyFailure());
+}
+
+TEST(CacheTest, ContinuesAnAcceleratedFillFromItsPlannedPosition) {
+  TestNetwork network({.origin_egress = 300_Mbps});
+  network.planner.SetTitlePinned(network.titles[0], true);
+  network.RunFor(100ms);
+  const auto first_records = network.log;
+  network.now += 2s;
+  const std::vector<StreamChange> changes = network.planner.RunMaintenance(network.now);
+  ASSERT_EQ(changes.size(), 2);
+  for (const StreamChange& change : changes) {
+    network.ConfirmOutcome(change);
+    const Rate former_rate(first_records.at(change.stream_id).fill_rate_bps());
+    const Rate rate(network.log.at(change.stream_id).fetch_floor_bps());
+    EXPECT_GT(rate, former_rate);
+    pb::StreamPlan plan;
+    network.planner.WritePlan(change, plan);
+    EXPECT_EQ(plan.clock_mode(), pb::CLOCK_UNCHANGED);
+    const pb::Polyline& fetch = plan.fetch_schedule();
+    EXPECT_THAT(fetch.offset(),
+                testing::ElementsAre((former_rate * 2s).count(), plan.end_offset()));
+    EXPECT_EQ(Duration(fetch.time_us(1)), 2s + Bytes(fetch.offset(1) - fetch.offset(0)) / rate);
+  }
+}
+
 TEST(CacheTest, PreloadsAPinnedTitleAndEvictsOnlyUnusedCopies) {
   TestNetwork network({});
   network.planner.SetTitlePinned(network.titles[0], true);

@@ -50,8 +50,17 @@ bool SuppliesEarlierSplices(const CachedCopy& copy, RenditionLadder ladder,
 
 }  // namespace
 
+SchedulePoint CacheFill::ComputeProgress(LedgerTime time) const {
+  const Duration clock = time - start_time;
+  return {clock, std::min(size, rate_start.offset + rate * (clock - rate_start.time))};
+}
+
 LedgerTime CacheFill::ComputeArrivalTime(Bytes offset) const {
-  return start_time + kStartTolerance + std::min(offset, size) / rate;
+  const Duration clock =
+      offset < rate_start.offset && rate_start.offset > 0_B
+          ? FromSeconds(ToSeconds(rate_start.time) * (offset / rate_start.offset))
+          : rate_start.time + (std::min(offset, size) - rate_start.offset) / rate;
+  return start_time + kStartTolerance + clock;
 }
 
 const CacheFill* CachedCopy::FindFill(uint32_t rendition) const {
@@ -86,7 +95,8 @@ void CacheIndex::CountReservation(const PlannedStream& stream, int sign) {
       std::erase_if(copy.fills, [&](const CacheFill& fill) { return fill.id == stream.id; });
       if (sign < 0) return;
       copy.fills.push_back({stream.id, reservation.rendition(), reservation.clock_origin,
-                            reservation.fill_rate, reservation.relay_buffer_size});
+                            reservation.fill_rate, reservation.relay_buffer_size,
+                            reservation.stopped_position});
     });
   }
 }

@@ -13,7 +13,10 @@ struct CacheFill {
   LedgerTime start_time{};
   Rate rate;
   Bytes size;
+  SchedulePoint rate_start;  // From where `rate` applies. Its time counts from start_time.
 
+  // The planned position at `time`, which is not before rate_start.
+  SchedulePoint ComputeProgress(LedgerTime time) const;
   // When the relay certainly has the rendition up to `offset`.
   LedgerTime ComputeArrivalTime(Bytes offset) const;
 };

@@ -1,7 +1,9 @@
 #include "admission/cache/cache_policy.h"
 
 #include <algorithm>
+#include <ranges>
 
+#include "admission/cache/seek_copies.h"
 #include "admission/placement/playback_planner.h"
 #include "admission/replanning/path_repair.h"
 
@@ -25,14 +27,6 @@ constexpr double kEgressFractionPerPremiereCopy = 0.03;
 
 // The fills of one title on all relays together take about this fraction of each link.
 constexpr double kFillLinkFraction = 0.2;
-// The lowest rendition of a region's first copies, a primary and a backup, takes this fraction of
-// an origin's headroom. It soon serves the seeks that are ahead of the other copies.
-constexpr int kFastCopyCount = 2;
-constexpr Duration kMinFastFillDuration = 10s;
-constexpr double kFastFillHeadroomFraction = 0.3;
-// The egress kept for such seeks, as a fraction of the lowest rendition's mean rate for each user
-// of an unfinished copy; see journal/seeks-ahead-of-a-fill.md.
-constexpr double kSeekEgressFraction = 0.5;
 // Slower fills are overtaken by the startup of most streams.
 constexpr double kMinFillSpeed = 2.5;
 constexpr double kMaxFillSpeed = 30;
@@ -99,16 +93,64 @@ void CachePolicy::MaintainFills(std::vector<StreamChange>& changes) {
   });
 
   RetireFills(changes);
+  const std::vector<TitleDemand> demands = ListDemands();
+  state_.ledger.ClearSeekReserves();
+  for (const TitleDemand& demand : demands) {
+    SeekCopies(state_, *demand.popular.title, *demand.popular.region).ReserveCapacity();
+  }
+  SupplyDemands(demands, changes);
+  std::ranges::copy(std::exchange(started_fills_, {}), std::back_inserter(changes));
+}
+
+std::vector<CachePolicy::TitleDemand> CachePolicy::ListDemands() {
+  std::map<DemandKey, TitleDemand> demands;
   for (const auto& [version, title] : pinned_titles_) {
     for (const auto& [name, region] : state_.topology.regions()) {
-      AddCopies({title, &region}, region.relays.size());
+      demands[{version, region.index}] = {{title, &region}, region.relays.size()};
     }
   }
   for (const auto& [key, popular] : popular_titles_) {
-    if (now - popular.last_request_time > kDemandTimeout) continue;
-    AddCopies(popular, ComputeCopyCount(popular, request_counts_[key]));
+    if (state_.now() - popular.last_request_time > kDemandTimeout) continue;
+    demands.insert({key, {popular, ComputeCopyCount(popular, request_counts_[key])}});
   }
-  std::ranges::copy(std::exchange(started_fills_, {}), std::back_inserter(changes));
+  for (const auto& [version, copies] : state_.cache.copies_by_title()) {
+    for (const auto& [relay, copy] : copies) {
+      if (copy.fills.empty()) continue;
+      const PlannedStream& fill = state_.streams.Get(copy.fills.front().id);
+      TitleDemand& demand = demands[{version, fill.region->index}];
+      if (!demand.popular.title) demand.popular = {fill.title, fill.region};
+      demand.user_count += copy.user_count;
+    }
+  }
+  const auto values = std::views::values(demands);
+  std::vector<TitleDemand> list(values.begin(), values.end());
+  std::ranges::stable_sort(list, std::greater(), &TitleDemand::user_count);
+  return list;
+}
+
+void CachePolicy::SupplyDemands(std::span<const TitleDemand> demands,
+                                std::vector<StreamChange>& changes) {
+  std::map<NodeIndex, uint64_t> waiting_titles;  // By origin, the first that lacked its capacity.
+  for (const TitleDemand& demand : demands) {
+    const PlacedTitle& title = *demand.popular.title;
+    const NodeList origins = state_.topology.FindOrigins(title);
+    const auto has_other_waiting_title = [&](NodeIndex origin) {
+      const auto entry = waiting_titles.find(origin);
+      return entry != waiting_titles.end() && entry->second != title.title->version();
+    };
+    if (std::ranges::any_of(origins, has_other_waiting_title)) continue;
+
+    const Rate origin_rate = SumOriginLimits(title) / state_.topology.regions().size();
+    bool has_capacity = AddCopies(demand.popular, demand.copy_count);
+    has_capacity &=
+        SeekCopies(state_, title, *demand.popular.region).AccelerateFills(origin_rate, changes);
+    // A protected stream is a user of two copies.
+    if (has_capacity || GetTopRate(title) * demand.user_count / 2 < origin_rate) continue;
+    for (const NodeIndex origin : origins) {
+      waiting_titles.emplace(origin, title.title->version());
+      state_.ledger.CloseToAdmissionsAndUpgrades({origin, ResourceKind::kEgress});
+    }
+  }
 }
 
 size_t CachePolicy::ComputeCopyCount(const PopularTitle& popular, int64_t request_count) {
@@ -126,9 +168,16 @@ size_t CachePolicy::ComputeCopyCount(const PopularTitle& popular, int64_t reques
   return copy_count;
 }
 
-void CachePolicy::AddCopies(const PopularTitle& popular, size_t copy_count) {
+bool CachePolicy::AddCopies(const PopularTitle& popular, size_t copy_count) {
+  bool has_origin_capacity = true;
   const auto complete_copy = [&](NodeIndex relay) {
-    if (copy_count > 0 && state_.topology.IsUp(relay) && CompleteCopy(popular, relay)) --copy_count;
+    if (copy_count == 0 || !state_.topology.IsUp(relay)) return;
+    const PlacementFailure failure = CompleteCopy(popular, relay);
+    if (!failure) --copy_count;
+    if (!IsOriginShortage(failure, relay)) return;
+    // A fill serves more viewers than the streams that would take its place on the origin link.
+    state_.ledger.CloseToAdmissions(*failure->resource);
+    has_origin_capacity = false;
   };
   const NodeList caching_relays =
       state_.cache.ListRelaysWithCopy(popular.title->title->version(), *popular.region);
@@ -142,35 +191,10 @@ void CachePolicy::AddCopies(const PopularTitle& popular, size_t copy_count) {
     std::ranges::sort(other_relays);
     for (const auto& [cached_size, relay] : other_relays) complete_copy(relay);
   }
-  ReserveEgressForSeeks(popular);
+  return has_origin_capacity;
 }
 
-void CachePolicy::ReserveEgressForSeeks(const PopularTitle& popular) {
-  const Title& title = *popular.title->title;
-  const uint32_t lowest = ListCachedRenditions(*popular.title).front();
-  NodeList finished_relays;
-  Rate demand;
-  for (const NodeIndex relay : state_.cache.ListRelaysWithCopy(title.version(), *popular.region)) {
-    const CachedCopy* copy = state_.cache.FindCopy(title.version(), relay);
-    const CacheFill* fill = copy->FindFill(lowest);
-    if (fill == nullptr) continue;
-    if (state_.now() >= fill->ComputeArrivalTime(fill->size)) {
-      finished_relays.push_back(relay);
-    } else {
-      demand += title.renditions()[lowest].mean_rate() * copy->user_count;
-    }
-  }
-  if (demand == Rate()) return;
-  for (const NodeIndex relay : finished_relays) {
-    const ResourceId egress{relay, ResourceKind::kEgress};
-    const Rate free_rate = Rate(state_.ledger.GetLimit(egress)) - state_.ledger.GetDemand(egress);
-    if (free_rate * finished_relays.size() < demand.ScaleBy(kSeekEgressFraction)) {
-      state_.ledger.CloseToAdmissions(egress);
-    }
-  }
-}
-
-bool CachePolicy::CompleteCopy(const PopularTitle& popular, NodeIndex relay) {
+PlacementFailure CachePolicy::CompleteCopy(const PopularTitle& popular, NodeIndex relay) {
   const Title& title = *popular.title->title;
   std::vector<uint32_t> renditions = ListCachedRenditions(*popular.title);
   if (const CachedCopy* copy = state_.cache.FindCopy(title.version(), relay)) {
@@ -179,9 +203,11 @@ bool CachePolicy::CompleteCopy(const PopularTitle& popular, NodeIndex relay) {
   Bytes cached_size = state_.cache.GetCachedSize(relay);
   for (const uint32_t rendition : renditions) cached_size += title.renditions()[rendition].size();
   const Bytes buffer_size(state_.ledger.GetLimit({relay, ResourceKind::kBuffer}));
-  return cached_size <= buffer_size.ScaleBy(state_.config.max_cache_fraction) &&
-         std::ranges::all_of(
-             renditions, [&](uint32_t rendition) { return StartFill(popular, relay, rendition); });
+  if (cached_size > buffer_size.ScaleBy(state_.config.max_cache_fraction)) return Shortage();
+  for (const uint32_t rendition : renditions) {
+    if (const auto failure = StartFill(popular, relay, rendition)) return failure;
+  }
+  return std::nullopt;
 }
 
 Rate CachePolicy::ChooseFillRate(const PopularTitle& popular, NodeIndex relay, uint32_t rendition) {
@@ -192,27 +218,11 @@ Rate CachePolicy::ChooseFillRate(const PopularTitle& popular, NodeIndex relay, u
       Rate(state_.ledger.GetLimit({relay, ResourceKind::kIngress})).ScaleBy(kFillLinkFraction);
   const double speed = std::clamp(std::min(origin_rate, ingress_rate) / GetTopRate(title),
                                   kMinFillSpeed, kMaxFillSpeed);
-  const Rate normal_rate = title.title->renditions()[rendition].mean_rate().ScaleBy(speed);
-  const auto other_copy_count = std::ranges::count_if(popular.region->relays, [&](NodeIndex other) {
-    return other != relay && state_.cache.FindCopy(title.title->version(), other) != nullptr;
-  });
-  if (other_copy_count >= kFastCopyCount || rendition != ListCachedRenditions(title).front()) {
-    return normal_rate;
-  }
-
-  LoadUnits headroom = 0;
-  for (const NodeIndex origin : state_.topology.FindOrigins(title)) {
-    headroom = std::max(headroom,
-                        state_.ledger.GetResource({origin, ResourceKind::kEgress}).FindHeadroom());
-  }
-  const Rate fast_rate =
-      Rate(state_.ledger.scale().ConvertToAmount(headroom)).ScaleBy(kFastFillHeadroomFraction) /
-      state_.topology.regions().size();
-  const Rate max_rate = title.title->renditions()[rendition].size() / kMinFastFillDuration;
-  return std::max(normal_rate, std::min({fast_rate, ingress_rate, max_rate}));
+  return title.title->renditions()[rendition].mean_rate().ScaleBy(speed);
 }
 
-bool CachePolicy::StartFill(const PopularTitle& popular, NodeIndex relay, uint32_t rendition) {
+PlacementFailure CachePolicy::StartFill(const PopularTitle& popular, NodeIndex relay,
+                                        uint32_t rendition) {
   StreamId id = 0;
   while (id == 0 || state_.streams.Find(id) != nullptr) {
     id = MakeStreamId(shard_, DeriveSeed(state_.random.DrawBits(), state_.now().count()));
@@ -228,17 +238,12 @@ bool CachePolicy::StartFill(const PopularTitle& popular, NodeIndex relay, uint32
                           .fill_rate = rate};
   const auto failure =
       PlaceStream(state_, fill, draft, {Priority::kUpgrade, FetchChoice::kUnchanged, relay});
-  if (!failure) {
+  if (failure) {
+    state_.streams.Erase(id);
+  } else {
     started_fills_.push_back({id, pb::CAUSE_CACHE_FILL, pb::CLOCK_STARTS_ON_CONNECT});
-    return true;
   }
-  state_.streams.Erase(id);
-  // A fill serves more viewers than the streams that would take its place on the origin link.
-  if (failure->reason != RefusalReason::kUnmeasured && failure->resource &&
-      failure->resource->node != relay) {
-    state_.ledger.CloseToAdmissions(*failure->resource);
-  }
-  return false;
+  return failure;
 }
 
 bool CachePolicy::ShouldEvict(const PlannedStream& fill, const CachedCopy& copy) const {

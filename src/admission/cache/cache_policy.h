@@ -18,7 +18,7 @@ class CachePolicy {
   // Counts a play request, whatever its outcome. If that makes the title popular, its first fills
   // are reserved at once, before a burst of requests takes the origin links.
   void CountRequest(const PlannedStream& stream);
-  // Starts, completes and evicts cache fills.
+  // Starts, accelerates, completes and evicts cache fills.
   void MaintainFills(std::vector<StreamChange>& changes);
 
  private:
@@ -30,18 +30,27 @@ class CachePolicy {
     LedgerTime last_request_time{};
   };
 
+  struct TitleDemand {
+    PopularTitle popular;
+    size_t copy_count = 0;   // That the region should have; 0 if it needs no more.
+    int64_t user_count = 0;  // Of its existing copies.
+  };
+
+  // The pinned, popular and cached titles of each region, those with the most users first.
+  std::vector<TitleDemand> ListDemands();
+  // Adds and accelerates fills. While a title with more viewers than its origins could carry lacks
+  // capacity for that, those origins take no other title's fills, and no plays or upgrades.
+  void SupplyDemands(std::span<const TitleDemand> demands, std::vector<StreamChange>& changes);
   Rate SumOriginLimits(const PlacedTitle& title);
   bool IsPopular(const PlacedTitle& title, int64_t request_count);
   void DecayRequestCounts();
   size_t ComputeCopyCount(const PopularTitle& popular, int64_t request_count);
-  void AddCopies(const PopularTitle& popular, size_t copy_count);
-  // Starts the fills that the relay's copy lacks. False if it remains incomplete.
-  bool CompleteCopy(const PopularTitle& popular, NodeIndex relay);
-  // While some fills of the lowest rendition are unfinished, the relays with finished ones keep
-  // egress free for the seeks of the other relays' viewers.
-  void ReserveEgressForSeeks(const PopularTitle& popular);
+  // Returns false if a fill lacks origin capacity.
+  bool AddCopies(const PopularTitle& popular, size_t copy_count);
+  // Starts the fills that the relay's copy lacks.
+  PlacementFailure CompleteCopy(const PopularTitle& popular, NodeIndex relay);
   Rate ChooseFillRate(const PopularTitle& popular, NodeIndex relay, uint32_t rendition);
-  bool StartFill(const PopularTitle& popular, NodeIndex relay, uint32_t rendition);
+  PlacementFailure StartFill(const PopularTitle& popular, NodeIndex relay, uint32_t rendition);
   void RetireFills(std::vector<StreamChange>& changes);
   bool ShouldEvict(const PlannedStream& fill, const CachedCopy& copy) const;
 

@@ -13,6 +13,8 @@ constexpr Duration kClosureDuration = 1500ms;
 constexpr double kHoldDownThreshold = 0.1;
 constexpr Duration kHoldDownDuration = 15s;
 
+constexpr double kMaxSeekReserveFraction = 0.15;
+
 constexpr Duration kUnmeasuredDemandLifetime = 1s;
 
 constexpr size_t kBlocksPerForecastInterval = 4;
@@ -141,6 +143,18 @@ void Ledger::CloseToAdmissionsAndUpgrades(ResourceId id) {
   CloseToAdmissions(id);
   ResourceBudget& budget = GetResource(id).budget;
   budget.hold_down_until = std::max(budget.hold_down_until, budget.closed_until);
+}
+
+void Ledger::AddSeekReserve(ResourceId link, Rate rate) {
+  ResourceBudget& budget = GetResource(link).budget;
+  budget.seek_reserve = std::min(budget.seek_reserve + scale_.ConvertLoad(rate.count()),
+                                 static_cast<LoadUnits>(kMaxSeekReserveFraction * budget.limit));
+  seek_reserve_links_.push_back(link);
+}
+
+void Ledger::ClearSeekReserves() {
+  for (const ResourceId link : seek_reserve_links_) GetResource(link).budget.seek_reserve = 0;
+  seek_reserve_links_.clear();
 }
 
 void Ledger::StartHoldDown(ResourceId link) {

@@ -63,6 +63,9 @@ class Ledger {
   // Keeps new admissions off the resource for a short time. The caller repeats it while it waits.
   void CloseToAdmissions(ResourceId id);
   void CloseToAdmissionsAndUpgrades(ResourceId id);
+  // The sum on one link is limited to 15% of it.
+  void AddSeekReserve(ResourceId link, Rate rate);
+  void ClearSeekReserves();
   void StartHoldDown(ResourceId link);
   void AddUnmeasuredDemand(ResourceId link, LoadUnits load);
   // By how much the reserved load falls for good within kLoadDeclineTime, as startups end.
@@ -90,6 +93,7 @@ class Ledger {
 
   LoadScale scale_;
   std::vector<std::unique_ptr<Node>> nodes_;
+  std::vector<ResourceId> seek_reserve_links_;
   LedgerUpdater updater_;  // Last, because its worker uses nodes_.
 };
 

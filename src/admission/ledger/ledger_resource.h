@@ -10,6 +10,8 @@ struct ResourceBudget {
   LoadUnits measured = 0;
   LoadUnits limit = 0;
   LoadUnits held = 0;  // The sum of the CapacityHolds.
+  // Kept free for seeks ahead of unfinished cache fills.
+  LoadUnits seek_reserve = 0;
 
   // Until then, free capacity is kept for streams that have priority over new admissions.
   LedgerTime closed_until = LedgerTime::min();

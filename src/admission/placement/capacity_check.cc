@@ -10,7 +10,8 @@ constexpr double kSeekHeadroomFraction = 0.004;
 }  // namespace
 
 LoadUnits ComputeSeekHeadroom(const ResourceBudget& link, const PlacementRules& rules) {
-  const auto headroom = static_cast<LoadUnits>(kSeekHeadroomFraction * link.limit);
+  const auto headroom =
+      static_cast<LoadUnits>(kSeekHeadroomFraction * link.limit) + link.seek_reserve;
   if (rules.priority == Priority::kAdmission) return headroom;
   return rules.priority <= Priority::kChange && !rules.is_lowest_rendition ? headroom / 3 : 0;
 }
@@ -42,7 +43,9 @@ PlacementFailure CapacityCheck::CheckCapacities(Shortage shortage, const BlockLo
 }
 
 bool CapacityCheck::ExceedsFloorLimit(LedgerResource& link, LoadUnits floor) const {
-  return link.GetLoad().reserved().floor() + floor > ComputeFloorLimit(state_.config, link.budget);
+  const LoadUnits seek_floors = ComputeSeekHeadroom(link.budget, rules_) / 2;
+  return link.GetLoad().reserved().floor() + floor + seek_floors >
+         ComputeFloorLimit(state_.config, link.budget);
 }
 
 PlacementFailure CapacityCheck::CheckLoad(ResourceId id, const SlotLoad& load,

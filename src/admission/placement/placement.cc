@@ -69,7 +69,8 @@ class PathSearch {
     if (!fit.MergeFailure(CheckRelayLoad(ResourceKind::kEgress, &StreamLoad::send)))
       return AcceptFit(fit);
     if (rules_.fetch_choice == FetchChoice::kUnchanged) {
-      return TryFetchPlan(fit) && (!former_.has_path() || draft_.path != former_.path);
+      return TryFetchPlan(fit) && (!former_.has_path() || draft_.path != former_.path ||
+                                   draft_.fill_rate != former_.fill_rate);
     }
 
     if (const StreamId fill_id = state_.cache.FindUsableFill(stream_, draft_, relay)) {

@@ -30,7 +30,7 @@ enum class FetchChoice {
   kLowestRate,  // As much relay buffer as is free, if that lowers the stream's curve rate.
   kSameAsSend,  // A cache fill, or else the send schedule itself, which backups and floors cover.
   kCacheOnly,
-  kUnchanged,  // The placement fails unless it changes the path.
+  kUnchanged,  // The placement fails unless it changes the path, or the rate of a cache fill.
 };
 
 struct PlacementRules {

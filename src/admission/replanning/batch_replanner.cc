@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "admission/cache/seek_copies.h"
 #include "admission/replanning/path_repair.h"
 
 namespace wavelength {
@@ -24,12 +25,13 @@ std::vector<StreamId> BatchReplanner::SelectStreams() {
   std::vector<StreamId> ids;
   ExpectedLoads expected_loads;
   scan_.VisitEntries(state_.streams, state_.now(), [&](StreamTableEntry& entry) {
-    const bool is_draining = IsDraining(state_, entry.path.relay);
+    if (!entry.is_playing || state_.now() < entry.next_replan_time) return true;
+    const bool should_move =
+        IsDraining(state_, entry.path.relay) || ShouldMoveToCachingRelay(state_, entry);
     const bool may_improve = entry.is_degraded && state_.topology.IsUp(entry.path.relay);
-    if (entry.is_playing && (is_draining || may_improve) &&
-        state_.now() >= entry.next_replan_time) {
+    if (should_move || may_improve) {
       entry.next_replan_time = state_.now() + kRetryInterval;
-      if (is_draining || MayUpgrade(*entry.stream, expected_loads)) ids.push_back(entry.stream->id);
+      if (should_move || MayUpgrade(*entry.stream, expected_loads)) ids.push_back(entry.stream->id);
     }
     return ids.size() < kMaxSelectedPerCall;
   });
@@ -122,6 +124,7 @@ std::vector<StreamChange> BatchReplanner::ReplanStreams(std::span<const StreamPr
     } else if (IsDegraded(*reported.stream)) {
       UpgradeStream(reported);
     }
+    MoveToCachingRelay(reported);
     if (reported.change) changes.push_back(*reported.change);
   }
   return changes;
@@ -159,6 +162,17 @@ void BatchReplanner::DrainStream(ReportedStream& reported) {
   if (!PlanRendition(state_, edit, position, position.rendition(), {Priority::kChange}) ||
       !PlanFailover(state_, edit, position)) {
     reported.RecordChange(pb::CAUSE_DRAIN);
+  }
+}
+
+void BatchReplanner::MoveToCachingRelay(ReportedStream& reported) {
+  const PlannedStream& stream = *reported.stream;
+  const StreamTableEntry& entry = state_.streams.GetEntry(stream.id);
+  if (!entry.is_pending && ShouldMoveToCachingRelay(state_, entry) &&
+      reported.CanChangeSchedule() && reported.CanChangeRelay() &&
+      !MoveToOtherRelay(state_, reported, stream.reservation.rendition(), Priority::kUpgrade,
+                        FetchChoice::kCacheOnly)) {
+    reported.RecordChange(pb::CAUSE_CACHE_FILL);
   }
 }
 

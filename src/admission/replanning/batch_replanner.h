@@ -7,7 +7,7 @@
 namespace wavelength {
 
 // Makes the background changes that start from a relay's report: renegotiation, new plans for
-// streams that are off plan, moves off draining relays, and upgrades.
+// streams that are off plan, moves off draining relays and onto caching ones, and upgrades.
 class BatchReplanner {
  public:
   // `state` must outlive this object.
@@ -28,6 +28,7 @@ class BatchReplanner {
   void CloseForUpgrade(const PlannedStream& stream, ResourceId resource);
   void ReplanOffPlanStream(ReportedStream& reported);
   void DrainStream(ReportedStream& reported);
+  void MoveToCachingRelay(ReportedStream& reported);
   void UpgradeStream(ReportedStream& reported);
 
   PlannerState& state_;

@@ -44,10 +44,11 @@ void ReportedStream::RecordChange(pb::ChangeCause cause) {
 }
 
 PlacementFailure MoveToOtherRelay(PlannerState& state, ReportedStream& reported, uint32_t rendition,
-                                  Priority priority) {
-  return PlanReconnection(
-      state, reported, *reported.progress, rendition,
-      {.priority = priority, .avoided_node = reported.stream->reservation.path.relay});
+                                  Priority priority, FetchChoice fetch_choice) {
+  return PlanReconnection(state, reported, *reported.progress, rendition,
+                          {.priority = priority,
+                           .fetch_choice = fetch_choice,
+                           .avoided_node = reported.stream->reservation.path.relay});
 }
 
 PlacementFailure ExtendStartup(PlannerState& state, ReportedStream& reported, ResourceId link) {
