@@ -5,6 +5,8 @@ suspensions or the recovery. `benchmarks/drop_matrix` does. Its first simulated 
 82 of 98 cases, in 14 s. Figures are at `byte_scale` 1/16, and simulated unless they say `bench`, which
 ran on a shared machine with a load average of 30 to 120.
 
+[renegotiation.md](renegotiation.md) continues this entry, and replaces several of its mechanisms.
+
 ## The peak is the frames before the switch
 
 After a 40% drop with 1 MiB clients, the load in the next seconds was 0.98, 1.00, 0.96, 0.80 and 0.68

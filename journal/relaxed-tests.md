@@ -21,7 +21,7 @@ either the check was wrong and needs a replacement as strict, or it was right an
 | The relay catch-up test lost its backup origin | Wrong: with two silent origins a relay now closes the connection, which has its own test | Kept, with the same limits |
 | The power-loss test allows late queue replies | Wrong: no node runs that could answer | Only a wait that the outage interrupted may be late: by the outage's length, or until 3 s after it. A first replacement allowed only the 3 s and failed, because ledger time stands still while no node runs |
 | One stream switching to its floor disabled the backup check for all streams | Too wide | Only those streams count at their floors |
-| The limit of 30% suspended streams was removed | Right: 26 of 70 streams were suspended for a shortfall of 25% | Asserted again, but after 120 s instead of 60 s; 24 or 25 remain after 20 s. That is weaker, and "the fewest" is missed |
+| The limit of 30% suspended streams was removed | Right: 26 of 70 streams were suspended for a shortfall of 25% | Asserted again after 60 s, as at first; see [renegotiation.md](renegotiation.md) |
 | The TLS test waits for an etcd member before it queries it | Wrong: it raced with that member's start | Kept. The refusal without a certificate is checked once the member answers |
 | Two fuzz assertions on values of a mutated catalog, and one on frames after a corrupt one | Wrong: such input has no defined values | Kept |
 

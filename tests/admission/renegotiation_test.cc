@@ -20,6 +20,11 @@ void RetrySuspendedStreams(TestNetwork& network, Duration duration) {
   }
 }
 
+void SaturateThreeNodes(TestNetwork& network, NodeIndex first_node) {
+  for (NodeIndex i = 0; i < 3; ++i) network.SetLimit({first_node + i}, kLinkRate);
+  network.SaturateLinks();
+}
+
 using RenegotiationTest = PolicyTest;
 INSTANTIATE_TEST_SUITE_P(Policies, RenegotiationTest, ListPolicies());
 
@@ -83,8 +88,7 @@ TEST_P(RenegotiationTest, ShortensAStartupAtTheFloorOnceCapacityIsFree) {
 TEST_P(RenegotiationTest, MovesStreamsToSpareCapacityInsteadOfDowngrading) {
   for (const NodeIndex first_node : {0, 3}) {
     TestNetwork network({MakeConfig()});
-    for (NodeIndex i = 0; i < 3; ++i) network.SetLimit({first_node + i}, kLinkRate);
-    network.SaturateLinks();
+    SaturateThreeNodes(network, first_node);
     network.RunFor(10s);
     for (NodeIndex i = 1; i < 3; ++i) network.SetLimit({first_node + i}, kLinkRate * 3);
     network.SetLimit({first_node}, kLinkRate / 3);
@@ -97,8 +101,7 @@ TEST_P(RenegotiationTest, MovesStreamsToSpareCapacityInsteadOfDowngrading) {
 TEST_P(RenegotiationTest, MovesStreamsIntoTheirBackupsAfterADeepDrop) {
   for (const NodeIndex first_node : {0, 3}) {
     TestNetwork network({MakeConfig()});
-    for (NodeIndex i = 0; i < 3; ++i) network.SetLimit({first_node + i}, kLinkRate);
-    network.SaturateLinks();
+    SaturateThreeNodes(network, first_node);
     network.RunFor(2s);
     network.SetLimit({first_node}, kLinkRate / 5);
     network.RunBackgroundChanges();
@@ -111,8 +114,7 @@ TEST_P(RenegotiationTest, MovesStreamsIntoTheirBackupsAfterADeepDrop) {
 TEST_P(RenegotiationTest, UpgradesOnAnotherNodeWhileTheDropLasts) {
   for (const NodeIndex first_node : {0, 3}) {
     TestNetwork network({MakeConfig()});
-    for (NodeIndex i = 0; i < 3; ++i) network.SetLimit({first_node + i}, kLinkRate);
-    network.SaturateLinks();
+    SaturateThreeNodes(network, first_node);
     network.RunFor(2s);
     network.SetLimit({first_node}, kLinkRate * 45 / 100);
     network.RunFor(1s);
