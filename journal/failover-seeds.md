@@ -10,7 +10,7 @@ for the one stream concerned. Some were errors of a check; see [relaxed-tests.md
 | 9030582 | Duplicate frames | Cancelling a switch added a splice from rendition 3 to rendition 3. The client's rendition matched both splice lists, so it got 409 and sought back. The first guess, that the client had named no rendition, was wrong: the trace does not print it | A return to a planned rendition adds no splice |
 | 7019513 | A stall ends at 3.04 s | The plan had a startup delay. The playing client ignored it, underflowed and started again | The client stalls at once if its lead exceeds its buffer |
 | 7014008, 9021311 | A 3 s restart at the floor rate | The backup relay's load and remaining backups exceeded its limit. Urgent changes of other streams ignored all backups | For 2 s after a failover they leave that relay's backups. A stalled stream may use the whole limit before it gets the floor |
-| 9052166, 9087879 | An underflow seconds after the failover | The old schedule ran 1.2 s late with about as much guard time, and the relay assumed that this guard time grew | With under 1 s buffered the stream catches up, in a lower rendition if need be, or stalls at once. The plan states its real guard time |
+| 9052166, 9087879 | An underflow seconds after the failover | The old schedule ran 1.2 s late with about as much guard time, and the relay assumed that this guard time grew | With under 1 s left the stream catches up, in a lower rendition if need be, or stalls at once. The plan states its real guard time |
 | 9066349, 9093693 | The new relay is silent for 1 s | A move was planned from the acknowledged offset, and the viewer had more | Such a viewer gets a new plan |
 | 9010722, 9032768 | A relay without origins keeps its viewers | It checked only at a stream's steps, and only if the plan still had a backup origin. An origin failover had just removed that | Every plan names a second replica. The check runs every 100 ms, and covers unfinished cache fills |
 | 9091208 | A timeout on a healthy relay | A new plan reset the send target, and the next step was 1.4 s away | Due bytes stay due, and lag shortens the steps |
@@ -35,6 +35,14 @@ other parts changed between the rows, so no row is the gain of one change.
 The last 3 stalls follow capacity drops. The second row has stalls that a fix caused: a schedule that
 catches up with the least guard time was also assumed to grow it, so it got 480 ms steps. A first fix for the
 reset send target backdated the previous step. It did nothing, because a commit steps the stream again at once.
+
+The first rule for a late schedule tested the video that was buffered at the failover. Two of 25,000 seeds
+then stalled, because their schedules were spending that video before a downgrade. The rule now samples the
+schedule's next 10 s.
+
+The remaining missed targets are not errors of logic. On a full link of 20 Mb/s the first frame waits about
+0.5 s behind streams that are closer to a stall. An earlier deadline for it would delay streams that are
+starting, so missed targets are still counted and do not fail a seed.
 
 ## Options not taken
 

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "admission/ledger/stream_load.h"
+#include "admission/placement/send_plan.h"
 #include "tests/admission/reference_ledger.h"
 
 namespace wavelength {
@@ -82,6 +83,23 @@ TEST_P(FailoverTest, YoungStreamsOfAFullRegionNeitherRunLateNorRestartSlowly) {
     }
     EXPECT_TRUE(ReferenceLedger(network).FitsCapacity());
   }
+}
+
+TEST(DelayedSendTest, StatesTheGuardTimeThatRemainsAtASwitch) {
+  PlannerState state({}, 1);
+  PlannedStream stream{.ladder = GetTestTitles()[0]->renditions(),
+                       .client_buffer_size = 4_MiB,
+                       .renditions = {0, 3}};
+  PlaybackPosition position = MakeStartPosition(stream, 0s);
+  const Keyframe keyframe = stream.ladder[0].keyframes()[5];
+  position.offset = position.min_switch_offset = keyframe.offset - 100_KiB;
+  position.clock = keyframe.time - 4s;
+  position.clock_origin = 0s;
+  position = SwitchRendition(stream, position, 3).value();
+  stream.reservation = DraftJoinedSend(state, stream, position, kDowngradeOptions).value();
+  position.clock += kAmpleBufferSilenceTimeout;
+  EXPECT_LT(DraftDelayedSend(state, stream, position)->initial_guard.guard_time,
+            EstimateBufferedTime(stream.ladder, position) - 300ms);
 }
 
 TEST_P(FailoverTest, PlanWithoutABackupOriginStillNamesAnotherReplica) {

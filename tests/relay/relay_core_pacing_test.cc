@@ -276,6 +276,28 @@ TEST_F(RelayCoreTest, NewPlanDoesNotPostponeBytesThatAreAlreadyDue) {
   EXPECT_GE(viewer.size() - size, kRate * 800ms);
 }
 
+TEST_F(RelayCoreTest, WithoutOriginsKeepsOnlyStreamsThatAreCachedInFull) {
+  std::vector<const Viewer*> viewers;
+  pb::StreamPlan plan;
+  for (const int fill_speed : {2, 10}) {
+    pb::StreamPlan fill =
+        MakeConstantRatePlan(100 + fill_speed, kRate * fill_speed, 60s / fill_speed, /*lead=*/1s);
+    fill.set_is_cache_fill(true);
+    InstallPlan(fill);
+    plan = MakePlan(fill_speed);
+    plan.set_cache_fill_id(fill.stream_id());
+    viewers.push_back(&PlayStream(plan));
+  }
+  RunFor(10s);
+  silent_origins_ = {"origin-0", "origin-1"};
+  RunFor(1500ms);
+  EXPECT_EQ(viewers[0]->is_complete, false);
+  PreparePlan(MakeSwitchPlan(plan, kRate * 20s));
+  EXPECT_THAT(GetReports(pb::REPORT_REJECTED), SizeIs(1));
+  RunFor(52s);
+  EXPECT_EQ(viewers[1]->is_complete, true);
+}
+
 TEST(RelayResourcesTest, LimitsTheTimeOfOneTransferOnASlowLink) {
   EXPECT_EQ(RelayResources(4_MiB, 1_Gbps, 20_Mbps, 1).max_transfer_size(), 20_Mbps * 40ms);
   EXPECT_EQ(RelayResources(4_MiB, 1_Gbps, 1_Gbps, 1).max_transfer_size(), kMaxReadSize);

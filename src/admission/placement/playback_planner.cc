@@ -13,8 +13,8 @@ bool LacksSchedule(const PlacementFailure& failure) {
 
 // The lowest rate at which a running clock does not underflow.
 constexpr SendOptions kMinGuardOptions{.guard_time = kMinGuardTime};
-// With less video buffered, a schedule that runs late is likely to underflow.
-constexpr Duration kMinBufferedTimeForLag = 1s;
+// With less guard time left, a schedule that runs late is likely to underflow.
+constexpr Duration kMinGuardTimeForLag = 1s;
 // The interruption and an equally long stall must end within 3 s.
 constexpr Duration kMaxLagForStall = 1450ms;
 
@@ -63,16 +63,17 @@ PlacementFailure PlanLowerRate(PlannerState& state, ReservationEdit& edit,
   return failure;
 }
 
-// As PlanFailover, for a stream whose relay has stopped sending. If too little video is buffered to
-// run the former schedule late, the stream catches up, or else stalls at once: a stall that began
-// with the underflow would end too late.
+// As PlanFailover, for a stream whose relay has stopped sending. If too little guard time is left
+// to run the former schedule late, the stream catches up, or else stalls at once: a stall that
+// began with the underflow would end too late.
 PlacementFailure PlanInterruptedFailover(PlannerState& state, ReservationEdit& edit,
                                          PlaybackPosition& position) {
   const PlannedStream& stream = edit.stream();
-  const bool is_buffer_low = EstimateBufferedTime(stream.ladder, position) < kMinBufferedTimeForLag;
-  const auto delayed = is_buffer_low ? DraftDelayedSend(state, stream, position) : std::nullopt;
+  const auto delayed = DraftDelayedSend(state, stream, position);
   const Duration lag = delayed ? -delayed->send->lead : 0s;
-  if (lag <= kMinGuardTime) return PlanFailover(state, edit, position);
+  if (lag <= kMinGuardTime || delayed->initial_guard.guard_time >= kMinGuardTimeForLag) {
+    return PlanFailover(state, edit, position);
+  }
 
   for (const Priority priority : {Priority::kUrgent, Priority::kCritical}) {
     const PlacementRules rules{.priority = priority,
@@ -84,7 +85,11 @@ PlacementFailure PlanInterruptedFailover(PlannerState& state, ReservationEdit& e
       }
     }
   }
-  if (lag <= kMaxLagForStall) position.clock_origin.reset();
+  // A client with more video than that would keep playing, and its clock would lead the plan's.
+  if (lag <= kMaxLagForStall &&
+      EstimateBufferedTime(stream.ladder, position) < kMinGuardTimeForLag) {
+    position.clock_origin.reset();
+  }
   return PlanFailover(state, edit, position);
 }
 

@@ -55,6 +55,20 @@ std::optional<size_t> ChooseScheduleIndex(PlannerState& state, const PlannedStre
   });
 }
 
+// The least video that a client of `send` will soon hold, between kMinGuardTime and kFullGuardTime.
+// It can be less than at present, because a schedule spends its guard time before a switch.
+Duration EstimateMinGuardTime(RenditionLadder ladder, PlaybackPosition position,
+                              const HopSchedule& send) {
+  constexpr Duration kHorizon = 10s;
+  Duration guard_time = kFullGuardTime;
+  const Duration end_clock = std::min(position.clock + kHorizon, send.GetEndPoint().time);
+  for (; position.clock < end_clock; position.clock += kMaxWriteInterval) {
+    position.offset = send.EvaluateOffset(position.clock);
+    guard_time = std::min(guard_time, EstimateBufferedTime(ladder, position));
+  }
+  return std::max(guard_time, kMinGuardTime);
+}
+
 }  // namespace
 
 std::variant<RenditionRange, Refusal> FindPlayableRenditions(RenditionLadder ladder,
@@ -143,16 +157,12 @@ std::optional<Reservation> DraftDelayedSend(const PlannerState& state, const Pla
   Reservation draft = DraftRemainder(stream, interrupted_at);
   if (draft.send->prefix.front().offset > position.offset) return std::nullopt;
   if (position.clock_origin) {
-    // The guard time that remains does not grow.
-    const StoredSchedule& stored = *former.send->stored;
-    const Duration stored_guard_time =
-        std::min(kFullGuardTime, stored.buffer_size() / 2 / stored.curve_rate());
-    const Duration guard_time =
-        std::min(stored_guard_time - lag, EstimateBufferedTime(stream.ladder, position));
-    draft.initial_guard = {std::max(guard_time, kMinGuardTime), stream.ladder[0].duration()};
     draft.clock_origin = *position.clock_origin;
     draft.send->prefix = ShiftPolyline(std::move(draft.send->prefix), lag, 0_B);
     draft.send->lead -= lag;
+    // The guard time that remains does not grow.
+    draft.initial_guard = {EstimateMinGuardTime(stream.ladder, position, *draft.send),
+                           stream.ladder[0].duration()};
   } else {
     draft.clock_origin = state.now() - interrupted_at;
     draft.startup_delay = lag;

@@ -32,10 +32,14 @@ void OriginFetcher::EnqueueStream(RelayStream& stream, Instant now) {
   queue_.Push(stream.GetDeadline(window.fetched_offset(), now), stream.id());
 }
 
+bool OriginFetcher::AreOriginsDown(const RelayPlan& plan) const {
+  return MayBeCutOff() && !plan.backup_origin.empty() && monitor_.IsDown(plan.origin) &&
+         monitor_.IsDown(plan.backup_origin);
+}
+
 bool OriginFetcher::IsCutOff(RelayStream& stream) const {
   const RelayPlan& plan = stream.plan();
-  return MayBeCutOff() && !plan.backup_origin.empty() && monitor_.IsDown(plan.origin) &&
-         monitor_.IsDown(plan.backup_origin) && plan.clock_mode != pb::CLOCK_STOPPED &&
+  return AreOriginsDown(plan) && plan.clock_mode != pb::CLOCK_STOPPED &&
          stream.window().GetAvailableEnd(plan) < plan.end_offset;
 }
 

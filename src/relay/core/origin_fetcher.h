@@ -32,6 +32,7 @@ class OriginFetcher {
   // Whether the stream or its cache fill has bytes to read, and both its origin and its backup
   // origin are down. After a single failure, this means that the relay itself is cut off.
   bool IsCutOff(RelayStream& stream) const;
+  bool AreOriginsDown(const RelayPlan& plan) const;
   // False if IsCutOff is false for every stream.
   bool MayBeCutOff() const { return monitor_.down_count() >= 2; }
 

@@ -32,7 +32,12 @@ void RelayCore::PreparePlan(const pb::StreamPlan& message, Instant now) {
   const RelayStream* stream = FindStream(streams_, id);
   // A new leader may repeat the plan that is already active.
   if (stream && stream->plan().generation == message.generation()) return;
-  if (!plan || !CanActivate(id, *plan)) {
+  // A stream that plays from a cache fill needs no origin for as long as it keeps its rendition.
+  const auto is_switch_without_origin = [&] {
+    return stream && stream->KeepsViewer(*plan) && fetcher_.AreOriginsDown(*plan) &&
+           stream->plan().splice_map.FindFirstDifference(plan->splice_map) != kUnboundedOffset;
+  };
+  if (!plan || !CanActivate(id, *plan) || is_switch_without_origin()) {
     return SendCommandReport(id, pb::REPORT_REJECTED, message.generation(), now);
   }
   fetcher_.WatchOrigins(*plan, now);
