@@ -187,6 +187,17 @@ TEST_P(RenegotiationTest, ClearsALargeLinkInEqualBatchesAndRemovesLittleQuality)
   }
 }
 
+TEST_P(RenegotiationTest, ClearsASecondDropThatFollowsTheFirstBatchAtOnce) {
+  TestNetwork network({.admission = MakeConfig(), .origin_count = 1, .origin_egress = kLinkRate});
+  network.SaturateLinks();
+  network.RunFor(10s);
+  for (const int percent : {55, 40}) {
+    network.SetLimit(kOriginLink, kLinkRate * percent / 100);
+    network.RunFor(100ms);
+    EXPECT_TRUE(ReferenceLedger(network).FitsCapacity());
+  }
+}
+
 TEST_P(RenegotiationTest, DowngradesStockPlayersOnTheirRelay) {
   TestNetwork network({.admission = MakeConfig(), .relay_egress = kLinkRate});
   network.SaturateLinks(/*is_stock_player=*/true);

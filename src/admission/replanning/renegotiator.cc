@@ -66,33 +66,37 @@ void Renegotiator::SelectStreams(std::vector<StreamId>& ids) {
         overcommitments_.erase(link);
         continue;
       }
-      auto& [start_time, round] =
+      const LoadUnits limit = state_.ledger.GetResource(link).budget.limit;
+      Overcommitment& overcommitment =
           overcommitments_.try_emplace(link, Overcommitment{now}).first->second;
+      if (limit < std::exchange(overcommitment.limit, limit)) overcommitment.drop_time = now;
+      Round& round = overcommitment.round;
       if (round.remaining_ids.empty() && now >= round.start_time + kRoundInterval) {
-        round = StartRound(link, start_time);
+        round = StartRound(link, overcommitment);
       }
       TakeBatch(round, ids);
     }
   }
 }
 
-Renegotiator::Round Renegotiator::StartRound(ResourceId link, LedgerTime overcommitted_since) {
+Renegotiator::Round Renegotiator::StartRound(ResourceId link,
+                                             const Overcommitment& overcommitment) {
   LedgerResource& resource = state_.ledger.GetResource(link);
   const LoadUnits limit = resource.budget.limit;
   const LoadUnits peak_load = resource.FindPeakLoad();
   Round round{.start_time = state_.now()};
   round.is_deep_drop = (1 - state_.config.max_capacity_drop) * peak_load > kDeepDropFactor * limit;
   round.is_final = round.is_deep_drop || resource.GetLoad().reserved().floor() > limit ||
-                   state_.now() > overcommitted_since + kMaxOvercommitmentDuration;
+                   state_.now() > overcommitment.start_time + kMaxOvercommitmentDuration;
 
   std::vector<const PlannedStream*> candidates;
   Rate video_rate;
   for (const StreamTableEntry& entry : state_.streams.entries()) {
     if (!UsesLink(entry, link) || !entry.is_playing) continue;
     video_rate += entry.stream->GetMeanRate();
-    // Another change of a stream that has just been planned would gain little.
+    // Another change of a stream that was planned for this limit would gain little.
     if (!entry.is_pending && state_.topology.AcceptsPlans(entry.path.relay) &&
-        (round.is_final || entry.stream->reservation.planned_at < overcommitted_since)) {
+        (round.is_final || entry.stream->reservation.planned_at < overcommitment.drop_time)) {
       candidates.push_back(entry.stream.get());
     }
   }

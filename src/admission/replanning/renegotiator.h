@@ -32,10 +32,12 @@ class Renegotiator {
   };
   struct Overcommitment {
     LedgerTime start_time{};
+    LoadUnits limit = 0;
+    LedgerTime drop_time = start_time;  // When the limit fell to that value.
     Round round;
   };
 
-  Round StartRound(ResourceId link, LedgerTime overcommitted_since);
+  Round StartRound(ResourceId link, const Overcommitment& overcommitment);
   void TakeBatch(Round& round, std::vector<StreamId>& ids) const;
 
   PlannerState& state_;
