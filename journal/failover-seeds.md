@@ -15,6 +15,8 @@ for the one stream concerned. Some were errors of a check; see [relaxed-tests.md
 | 9010722, 9032768 | A relay without origins keeps its viewers | It checked only at a stream's steps, and only if the plan still had a backup origin. An origin failover had just removed that | Every plan names a second replica. The check runs every 100 ms, and covers unfinished cache fills |
 | 9091208 | A timeout on a healthy relay | A new plan reset the send target, and the next step was 1.4 s away | Due bytes stay due, and lag shortens the steps |
 | 106759 with `--faults single` | The same | After an origin failure, the stream with the most guard time waited 1.5 s for one read | The relay withholds 4 bytes as keepalives |
+| 406754 with `--faults single` | The first frame on the new relay takes 1.6 s | A relay was quarantined for timeouts of its own 1 s pause. The early deadlines on the full backup expired before any frame was sent | Reports just after an outage do not count. Early deadlines last for 0.5 s of the schedule |
+| 315547 with `--faults overlapping` | A suspended stream never returns | It was planned into the spare, and then aborted like an admission that lacks the spare, every 15 ms | A returning stream must fit only the limit |
 
 Three changes came from reading these traces, without a seed that failed for them. A locate call that
 waited is planned from the client's present position. A stream does not move to an unreachable origin. A

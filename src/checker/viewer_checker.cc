@@ -173,7 +173,7 @@ class PlayChecker {
       ++report_.failover_count;
       CheckFailoverDelay(*failure, event.time);
     } else if (disconnection_time_) {
-      RecordOriginInterruption(previous_connection->time, *disconnection_time_, event.time);
+      RecordOriginInterruption(*previous_connection, *disconnection_time_, event.time);
     }
     disconnection_time_.reset();
   }
@@ -191,14 +191,18 @@ class PlayChecker {
   }
 
   // A viewer whom an origin's failure leaves without bytes reconnects, as after a relay's. One that
-  // the controller has moved finds its plan already logged, under another cause.
-  void RecordOriginInterruption(Duration connection_time, Duration disconnection_time,
+  // the controller has moved finds another relay already logged.
+  void RecordOriginInterruption(const ViewerEvent& connection, Duration disconnection_time,
                                 Duration time) {
     const NodeFailure* failure = FindExcusingFailure(disconnection_time, disconnection_time);
     const auto is_recovery = [](const AuditedState& state) {
       return state.cause == pb::CAUSE_RELAY_FAILOVER || state.cause == pb::CAUSE_RECONNECT;
     };
-    if (failure != nullptr && failure->start > connection_time &&
+    const auto keeps_relay = [&](const AuditedState& state) {
+      return state.relay == connection.detail;
+    };
+    if (failure != nullptr && failure->start > connection.time &&
+        HasState(disconnection_time, disconnection_time, keeps_relay) &&
         FindConfigEntry(history_.cluster.origins, "origin", failure->node) &&
         HasState(disconnection_time, time, is_recovery)) {
       CheckFailoverDelay(*failure, time);

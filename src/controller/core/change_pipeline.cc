@@ -19,6 +19,14 @@ bool NeedsNewConnection(const StreamChange& change, const ChangeDetails& details
          details.live_splices->empty();
 }
 
+// A suspended or parked stream that returns may use the spare, unlike a new one.
+bool FitsAtLogTime(LeaderContext& context, StreamId id, pb::ChangeCause cause) {
+  const LedgerTime now = context.ledger_time();
+  const bool is_returning = cause == pb::CAUSE_RESUME || cause == pb::CAUSE_SEEK;
+  return context.planner.FitsMeasuredCapacity(id, now) ||
+         (is_returning && context.planner.CheckPathLoad(id, now) == PathLoad::kFits);
+}
+
 }  // namespace
 
 ChangePipeline::ChangePipeline(LeaderContext& context, LogWriter& log, NodeSessions& sessions,
@@ -154,7 +162,7 @@ uint64_t ChangePipeline::FindFirstUnacknowledgedGeneration() const {
 void ChangePipeline::AppendToLog(StreamId id, PendingChange& pending) {
   // Capacities enter the log as they arrive, so this admission is checked against exactly the
   // capacity records that precede it.
-  if (pending.is_admission && !context_.planner.FitsMeasuredCapacity(id, context_.ledger_time())) {
+  if (pending.is_admission && !FitsAtLogTime(context_, id, pending.revision.cause)) {
     return AbortChange(id);
   }
   const auto write_record = [&](pb::LogRecord& record) {

@@ -11,6 +11,10 @@ namespace {
 constexpr Duration kBlockedTimeout = 2s;
 constexpr Duration kOffPlanReportInterval = 1s;
 
+// How long a schedule can take to send one keyframe.
+constexpr Duration kMaxFrameSendTime = 500ms;
+constexpr Duration kMaxReconnectTime = 2s;
+
 constexpr Bytes kKeepaliveReserve = 4_B;
 constexpr Duration kKeepaliveInterval = 400ms;
 
@@ -88,7 +92,12 @@ void RelayStream::AttachViewer(ViewerConnectionId id, const MediaRequest& reques
   viewer_ = Viewer{id, request.generation, request.end_offset.value_or(kUnboundedOffset), now};
   window_.Seek(request.offset);
   acknowledged_offset_ = send_target_ = request.offset;
-  if (request.offset > 0_B) reconnect_time_ = now;
+  if (request.offset > 0_B) {
+    const TransferSchedule& schedule = plan_.send_schedule;
+    reconnect_end_offset_ =
+        schedule.GetOffset(schedule.GetTime(request.offset) + kMaxFrameSendTime);
+    reconnect_deadline_ = now + kMaxReconnectTime;
+  }
   advance_time_ = now;
   if (clock_state_ == ClockState::kPaused) return MarkOffPlan(now);
   if (clock_state_ == ClockState::kRunning) return LimitLag(kFullGuardTime, now);
@@ -164,11 +173,7 @@ void RelayStream::AdvanceTargets(Instant now) {
   const Duration clock = clock_.Read(now);
   window_.ResolveCacheFill(plan_);
   guard_time_ = EstimateGuardTime(clock);
-  if (HasJustReconnected(now)) {
-    guard_time_ = std::min(guard_time_, kMinGuardTime);
-    // A moved viewer can be one write ahead of its new schedule, which must reach it first.
-    if (window_.sent_offset() > plan_.send_schedule.GetOffset(clock)) reconnect_time_ = now;
-  }
+  if (HasJustReconnected(now)) guard_time_ = std::min(guard_time_, kMinGuardTime);
   const Bytes scheduled_offset = plan_.send_schedule.GetOffset(clock);
   // Bytes that were due at the previous step, even under another plan, stay due.
   const Bytes catch_up_offset =

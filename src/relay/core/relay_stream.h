@@ -77,7 +77,9 @@ class RelayStream {
   Duration send_lag() const { return send_lag_; }
   // Whether a viewer has just connected in the middle of the stream, and waits for its next frame.
   // The stream then has the shortest steps, and the deadlines of a stream that starts.
-  bool HasJustReconnected(Instant now) const { return now < reconnect_time_ + 600ms; }
+  bool HasJustReconnected(Instant now) const {
+    return now < reconnect_deadline_ && window_.sent_offset() < reconnect_end_offset_;
+  }
   // When the viewer would stall without the byte at `offset`.
   Instant GetDeadline(Bytes offset, Instant now) const;
 
@@ -127,7 +129,8 @@ class RelayStream {
   ClockState clock_state_ = ClockState::kPaused;
   Duration guard_time_{};
   Duration send_lag_{};
-  Instant reconnect_time_ = Instant::min();
+  Instant reconnect_deadline_ = Instant::min();
+  Bytes reconnect_end_offset_;
 
   Instant advance_time_{};
   Bytes send_target_;

@@ -231,6 +231,17 @@ TEST(ControllerCoreTest, LongPauseKeepsOnlyThePosition) {
   EXPECT_EQ(resumed.state, pb::STREAM_ADMITTED);
 }
 
+TEST(ControllerCoreTest, ParkedStreamReturnsAfterADropHasTakenTheSpare) {
+  ScriptedShard shard(2);
+  for (StreamId id = 1; id <= 20; ++id) PlayAndConnect(shard, id);
+  shard.ExecuteCall({.kind = kPause, .stream_id = 1});
+  shard.RunFor(21s);
+  shard.GetNode("relay-0").link_rate = shard.GetNode("relay-1").link_rate = 35_Mbps;
+  shard.RunFor(500ms);
+  ASSERT_EQ(shard.ExecuteCall({.kind = kGet, .stream_id = 1}).state, pb::STREAM_PARKED);
+  EXPECT_FALSE(shard.ExecuteCall({.kind = kResume, .stream_id = 1}).problem);
+}
+
 TEST(ControllerCoreTest, QuotaLimitsConcurrentStreams) {
   ScriptedShard shard;
   const auto play = [&](StreamId id) {

@@ -1,5 +1,7 @@
 #include "controller/core/calls/relay_quarantine.h"
 
+#include "protocol/timing.h"
+
 namespace wavelength {
 namespace {
 
@@ -16,6 +18,9 @@ constexpr Duration kMaxQuarantineDuration = 32s;
 void RelayQuarantine::RecordFailure(StreamId id, const StreamEntry& entry) {
   const NodeIndex relay = *entry.relay;
   if (context_.nodes[relay].GetAvailability() != NodeAvailability::kUp) return;
+  // A short outage explains the timeouts that are reported just after it.
+  const std::optional<LedgerTime> outage_time = context_.nodes[relay].outage_time;
+  if (outage_time && context_.ledger_time() - *outage_time < kAmpleBufferSilenceTimeout) return;
   const Instant now = context_.now;
   FailureRecord& record = records_[relay];
   if (now >= record.window_end) {

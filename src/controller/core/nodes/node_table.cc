@@ -51,6 +51,7 @@ void NodeTable::PutRecord(const pb::NodeRecord& record, LedgerTime now) {
 }
 
 void NodeTable::SetReachability(NodeIndex index, NodeAvailability reachability, LedgerTime now) {
+  if (nodes_[index].reachability == NodeAvailability::kUp) nodes_[index].outage_time = now;
   nodes_[index].reachability = reachability;
   UpdatePlanner(index, now);
 }

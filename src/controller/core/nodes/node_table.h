@@ -23,8 +23,9 @@ struct NodeEntry {
       severe_drop_time;  // When a link last lost over a sixth of its capacity.
   // What this controller observes; not in the log. Never kDraining.
   NodeAvailability reachability = NodeAvailability::kUnreachable;
-  bool is_quarantined = false;  // See RelayQuarantine.
-  Instant connect_time;         // Of its current connection to this leader.
+  std::optional<LedgerTime> outage_time;  // When it last stopped being up.
+  bool is_quarantined = false;            // See RelayQuarantine.
+  Instant connect_time;                   // Of its current connection to this leader.
 
   const std::string& name() const { return record.hello().name(); }
   bool is_relay() const { return record.hello().role() == pb::ROLE_RELAY; }
