@@ -38,7 +38,8 @@ In 44 further runs, detection once took 1.03 s. On an origin with three media co
 got a fair share, and drained in every fourth sample. A single such sample is now ignored.
 
 If 15% of the viewers sought during the probe, the estimate was 2 to 5.5% low in five of seven runs. The
-bytes in flight on their closed connections now count as delivered. One such run had a stall 3.7 s after the
+bytes in flight on their closed connections now count as delivered. A first version took them from the
+total sent, which includes what the shaper dropped, and once read 3.5% too much. One such run had a stall 3.7 s after the
 drop, with the link full since, so the pacer now leaves the slack unused for 5 s.
 
 On an origin, full sockets keep most of the backlog in the deadline queue, so a fixed second of draining
@@ -46,6 +47,13 @@ left the link idle. Draining now ends with the first interval in which the link 
 
 Limiting the testbed's packet size would have hidden the steps, but real network cards batch as well.
 A longer stall timeout was rejected without a trial: a node that loses most of its peers would report a drop.
+
+## A relay without origins
+
+A relay that was cut off from the origins reported drops to 5 and 14 Mb/s on its 23 Mb/s links. Its only
+peers were relays that had just taken its streams, and their queues delayed the padding. With less padding
+outstanding, the same fault read as 1.3 Mb/s, and the pacer then delayed failovers. A relay's backlog now
+counts only while an origin responds.
 
 ## Young streams behind a queue
 

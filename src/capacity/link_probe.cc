@@ -31,6 +31,8 @@ constexpr Duration kLongLookahead = 50ms;
 // and with media that fills the link. More would delay media, and overflow the link's queue.
 constexpr double kMaxPaddingRatio = 1.25;
 constexpr double kMinPaddingRatio = 0.5;
+// With less, the queues of busy peers would hold a probe at whatever low rate it began with.
+constexpr double kMinOfferedFraction = 0.33;
 
 constexpr double kMinSaturatedTimeFraction = 0.8;
 // Of the offered rate. A pacer charges a transfer at its current rate, so 0 would block it for
@@ -106,8 +108,9 @@ PaddingOrder LinkProbe::ComputeOrder(const PaddingStatus& padding) const {
   if (is_overdue) {
     const Rate rate = delivered / elapsed;
     const Rate media_rate = points_.back().state == LinkState::kSaturated ? goal_.media : Rate();
-    max_rate = std::max({rate.ScaleBy(kMaxPaddingRatio) - media_rate,
-                         rate.ScaleBy(kMinPaddingRatio), goal_.offered / 32});
+    const Rate total_rate =
+        std::max(rate.ScaleBy(kMaxPaddingRatio), goal_.offered.ScaleBy(kMinOfferedFraction));
+    max_rate = std::max(total_rate - media_rate, rate.ScaleBy(kMinPaddingRatio));
   }
   return {std::max(std::min(deficit, max_rate * lookahead) - padding.outstanding, 0_B), is_overdue};
 }

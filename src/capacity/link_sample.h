@@ -10,7 +10,7 @@ enum class PaddingState {
   kUnconnected,
   kDraining,    // Enough of them delivered all their padding, or were limited by their peer.
   kBacklogged,  // Most were limited by the network.
-  kStalled,     // None delivered anything.
+  kStalled,     // None that could show a backlog delivered anything.
 };
 
 struct PaddingStatus {

@@ -268,6 +268,16 @@ TEST(LinkEstimatorTest, RecoversAfterTheHoldDownWithoutDelayingMedia) {
   }
 }
 
+TEST(LinkEstimatorTest, ASlowLinkRecoversFromADeepDropInOneStep) {
+  ModelLink link(0.5, 0, 24_Mbps);
+  link.capacity = 0.07;
+  link.RunFor(1s);
+  EXPECT_NEAR(link.GetLimit(), 0.07, 0.01);
+  link.capacity = 1;
+  link.RunFor(7s);
+  EXPECT_EQ(link.GetLimit(), 1);
+}
+
 TEST(LinkEstimatorTest, JumpsInTheCountersDoNotChangeTheLimit) {
   ModelLink link(0.6, 0.5);
   link.capacity = 0.6;

@@ -42,6 +42,14 @@ def test_drop_is_attributed_to_its_link_and_cleared_without_a_stall(run_bench, t
     assert report["suspended_count"] == 0
 
 
+def test_relay_that_reaches_only_full_relays_reports_no_drop(run_bench, tmp_path):
+    isolation = {"at_s": 10, "action": "isolate", "target": "relay-1", "peers": "origins"}
+    scenario = make_scenario("relay_egress", [isolation])
+    scenario["topology"]["relay_ingress"] = "1 Gb/s"
+    assert run_bench(scenario)["failover_count"] > 0
+    assert list_limit_changes(tmp_path) == []
+
+
 def test_failed_peers_and_slow_viewers_are_not_a_drop(run_bench, tmp_path):
     faults = [{"at_s": at_s, "action": action, "target": target} for at_s, action, target in [
         (9, "pause", "origin-1"), (12, "resume", "origin-1"), (15, "kill", "relay-1")]]

@@ -50,7 +50,8 @@ struct MeasuredLink {
         pacer(is_egress ? *options.egress_pacer : *options.ingress_pacer),
         estimator(is_egress ? options.egress : options.ingress, byte_scale),
         pool(executor, is_egress ? ProbeMode::kPush : ProbeMode::kPull, options.credentials,
-             meters.padding, std::hash<std::string>()(options.node_name)) {}
+             meters.padding, std::hash<std::string>()(options.node_name),
+             /*requires_origin=*/options.ingress > Rate()) {}
 
   const char* name() const { return is_egress ? "egress" : "ingress"; }
 

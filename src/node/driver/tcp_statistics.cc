@@ -16,8 +16,14 @@ TcpStatistics ReadTcpStatistics(int descriptor) {
   socklen_t size = sizeof(info);
   getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size);
   const Bytes segment_size(info.tcpi_snd_mss);
-  return {.sent = 1_B * (info.tcpi_bytes_sent - info.tcpi_bytes_retrans),
-          .acknowledged = 1_B * info.tcpi_bytes_acked + segment_size * info.tcpi_sacked,
+  const Bytes acknowledged = 1_B * info.tcpi_bytes_acked + segment_size * info.tcpi_sacked;
+  // Both are upper bounds: segments can be short, and the total includes what a local queue
+  // dropped.
+  const Bytes in_flight =
+      std::min(segment_size * (info.tcpi_unacked - info.tcpi_sacked - info.tcpi_lost),
+               1_B * (info.tcpi_bytes_sent - info.tcpi_bytes_retrans) - acknowledged);
+  return {.in_flight = std::max(in_flight, 0_B),
+          .acknowledged = acknowledged,
           .received = 1_B * info.tcpi_bytes_received,
           .acknowledged_segment_count = info.tcpi_delivered,
           .segment_count = info.tcpi_data_segs_in,

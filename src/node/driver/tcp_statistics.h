@@ -6,7 +6,7 @@ namespace wavelength {
 
 // The kernel's state of one open TCP socket. Sizes include TLS overhead.
 struct TcpStatistics {
-  Bytes sent;          // Without retransmissions.
+  Bytes in_flight;     // Sent, and neither acknowledged nor known to be lost.
   Bytes acknowledged;  // With an estimate of the selectively acknowledged bytes.
   Bytes received;      // In order, whether or not they were read.
   uint32_t acknowledged_segment_count = 0;  // Wraps around.

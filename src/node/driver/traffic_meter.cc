@@ -27,11 +27,12 @@ TrafficMeter::Flow::Flow(TrafficMeter& meter, int descriptor)
 
 TrafficMeter::Flow::~Flow() {
   const std::scoped_lock lock(meter_.mutex_);
+  const Bytes sent = delivered_ + statistics_.in_flight;  // A reset clears the kernel's count.
   UpdateDelivered();
   // A viewer that seeks resets its connection, and never acknowledges what was on the link.
   if (meter_.direction_ == LinkDirection::kEgress &&
       statistics_.acknowledgement_age < kActivityWindow)
-    meter_.delivered_ += std::max(statistics_.sent - delivered_, 0_B);
+    meter_.delivered_ += std::max(sent - delivered_, statistics_.in_flight);
   meter_.flows_.back()->index_ = index_;
   meter_.flows_[index_] = meter_.flows_.back();
   meter_.flows_.pop_back();

@@ -43,6 +43,7 @@ PaddingStatus ProbePool::UpdateStatus(Instant now) {
   PaddingStatus total;
   int responsive_count = 0;
   int backlogged_count = 0;
+  bool has_evidence = !requires_origin_;
   for (const auto& slot : slots_) {
     if (!slot->connection) continue;
     slot->connection->UpdateStatus(now);
@@ -50,13 +51,15 @@ PaddingStatus ProbePool::UpdateStatus(Instant now) {
     total.state = PaddingState::kStalled;
     if (status.state == PaddingState::kStalled) continue;
     ++responsive_count;
+    has_evidence |= slot->is_origin;
     backlogged_count += status.state == PaddingState::kBacklogged;
     total.outstanding += status.outstanding;
     total.round_trip = std::max(total.round_trip, status.round_trip);
   }
   if (responsive_count > 0) {
     const bool is_backlogged = backlogged_count * 3 > responsive_count * 2;
-    total.state = is_backlogged ? PaddingState::kBacklogged : PaddingState::kDraining;
+    if (!is_backlogged) total.state = PaddingState::kDraining;
+    if (is_backlogged && has_evidence) total.state = PaddingState::kBacklogged;
   }
   return total;
 }

@@ -14,14 +14,17 @@ namespace wavelength {
 // stop before the pool is destroyed.
 class ProbePool {
  public:
-  // `seed` should differ between nodes, so that they select different peers.
+  // `seed` should differ between nodes, so that they select different peers. A relay
+  // passes `requires_origin`: other relays' full links also delay padding, so only a backlog
+  // towards an origin shows that its own link is the bottleneck.
   ProbePool(Executor executor, ProbeMode mode, NodeCredentials credentials, TrafficMeter& meter,
-            uint64_t seed)
+            uint64_t seed, bool requires_origin)
       : executor_(std::move(executor)),
         mode_(mode),
         credentials_(std::move(credentials)),
         meter_(meter),
-        seed_(seed) {}
+        seed_(seed),
+        requires_origin_(requires_origin) {}
 
   // Keeps connections to some origins and some relays of `peers`.
   void SetPeers(const pb::PeerList& peers);
@@ -47,6 +50,7 @@ class ProbePool {
   const NodeCredentials credentials_;
   TrafficMeter& meter_;
   const uint64_t seed_;
+  const bool requires_origin_;
   std::vector<std::shared_ptr<Slot>> slots_;
 };
 
