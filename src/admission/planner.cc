@@ -273,9 +273,6 @@ void Planner::PrefetchStreams(std::span<const StreamId> ids) const {
 StreamSummary Planner::SummarizeStream(StreamId id) const {
   const PlannedStream& stream = components_->state.streams.Get(id);
   const Reservation& reservation = stream.reservation;
-  const Keyframe first_frame = reservation.splices.empty()
-                                   ? Keyframe()
-                                   : GetSpliceKeyframe(stream.ladder, reservation.splices.front());
   return {.state = reservation.state,
           .path = reservation.has_path() ? std::optional(reservation.path) : std::nullopt,
           .title = stream.title.get(),
@@ -285,8 +282,8 @@ StreamSummary Planner::SummarizeStream(StreamId id) const {
           .is_protected = reservation.is_protected(),
           .is_cache_fill = reservation.is_cache_fill(),
           .startup_delay = reservation.startup_delay,
-          .first_frame_index = first_frame.frame_index,
-          .first_frame_time = first_frame.time,
+          .first_frame_index = stream.first_keyframe.frame_index,
+          .first_frame_time = stream.first_keyframe.time,
           .start_offset = reservation.GetStartPoint().offset,
           .planned_at = reservation.planned_at,
           .queue_deadline = reservation.queue_deadline};

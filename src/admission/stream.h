@@ -70,6 +70,7 @@ struct PlannedStream {
   RenditionRange renditions;
 
   Reservation reservation;
+  Keyframe first_keyframe;  // Of reservation.splices; StreamTable keeps it, for every reply.
 
   uint64_t title_version() const { return title->title->version(); }
   Rate GetMeanRate() const { return ladder[reservation.rendition()].mean_rate(); }

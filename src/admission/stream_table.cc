@@ -145,6 +145,9 @@ Reservation StreamTable::ExchangeReservation(StreamTableEntry& entry, Reservatio
   PlannedStream& stream = *entry.stream;
   for (ReservationObserver* observer : observers_) observer->CountReservation(stream, -1);
   std::swap(stream.reservation, reservation);
+  const std::vector<StreamSplice>& splices = stream.reservation.splices;
+  stream.first_keyframe =
+      splices.empty() ? Keyframe() : GetSpliceKeyframe(stream.ladder, splices.front());
   for (ReservationObserver* observer : observers_) observer->CountReservation(stream, 1);
   entry.path = stream.reservation.path;
   entry.has_path = stream.reservation.has_path();

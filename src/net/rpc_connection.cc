@@ -15,7 +15,8 @@ namespace {
 // A frame is a message's size and then the message. A keepalive frame has only this header.
 using FrameHeader = boost::endian::little_uint32_buf_t;
 constexpr uint32_t kKeepaliveHeader = UINT32_MAX;
-constexpr Duration kKeepaliveInterval = 250ms;
+// A standby controller has thousands of idle connections, so keepalive frames are a real cost.
+constexpr int kKeepalivesPerSilenceTimeout = 6;
 constexpr size_t kMinInputSize = 64 * 1024;
 
 void AppendFrameHeader(uint32_t value, std::string& output) {
@@ -83,8 +84,10 @@ struct RpcConnection::State {
   }
 
   static Task<> SendMessages(std::shared_ptr<State> state, std::shared_ptr<AsyncSocket> socket) {
+    const Duration keepalive_interval =
+        state->limits.silence_timeout / kKeepalivesPerSilenceTimeout;
     for (std::string frames;;) {
-      const bool is_notified = co_await state->queue_changed.Wait(kKeepaliveInterval);
+      const bool is_notified = co_await state->queue_changed.Wait(keepalive_interval);
       if (!state->TakeFrames(frames)) break;
       if (!is_notified) AppendFrameHeader(kKeepaliveHeader, frames);
       // A peer that stops reading is detected by the queue limit or by its silence.

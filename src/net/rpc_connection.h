@@ -13,7 +13,8 @@ namespace wavelength {
 struct RpcLimits {
   Bytes max_message_size = 64_MiB;
   Bytes max_queue_size = 128_MiB;  // Of messages that the peer has not yet accepted.
-  // The connection fails if nothing arrives for this long. Idle peers exchange keepalive frames.
+  // The connection fails if nothing arrives for this long. Idle peers send six keepalive frames in
+  // that time, so the two ends need similar values.
   Duration silence_timeout = 5s;
 };
 

@@ -1,6 +1,7 @@
 #include "admission/cache/cache_index.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "admission/playback_position.h"
 #include "protocol/timing.h"
@@ -112,9 +113,9 @@ NodeList CacheIndex::ListRelaysWithCopy(uint64_t title_version, const Region& re
   NodeList relays;
   const auto copies = copies_by_title_.find(title_version);
   if (copies == copies_by_title_.end()) return relays;
-  for (const auto& [relay, copy] : copies->second) {
-    if (std::ranges::binary_search(region.relays, relay)) relays.push_back(relay);
-  }
+  relays.reserve(copies->second.size());
+  std::ranges::set_intersection(copies->second | std::views::keys, region.relays,
+                                std::back_inserter(relays));
   return relays;
 }
 

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <atomic>
+#include <chrono>
 #include <functional>
 #include <mutex>
 #include <thread>
@@ -39,7 +40,11 @@ class DeferredQueue {
 
   // Adds the job that `fill` writes.
   void PushJob(auto fill) {
-    if (pushed_count_ - collected_count_ == kCapacity) FinishJobs();
+    // Waiting for all jobs instead would leave first this thread and then the worker idle.
+    while (pushed_count_ - collected_count_ == kCapacity) {
+      std::this_thread::sleep_for(kFullQueueDelay);
+      StartJobs();
+    }
     fill(jobs_[pushed_count_++ % kCapacity]);
     if (pushed_count_ % kJobsPerWakeup == 0) StartJobs();
   }
@@ -59,7 +64,8 @@ class DeferredQueue {
 
  private:
   static constexpr size_t kCapacity = 512;
-  static constexpr size_t kJobsPerWakeup = 32;
+  static constexpr size_t kJobsPerWakeup = 64;
+  static constexpr std::chrono::microseconds kFullQueueDelay{200};
 
   void WakeWorker() {
     has_work_ = 1;

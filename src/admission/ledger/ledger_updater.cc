@@ -57,6 +57,7 @@ struct alignas(kCacheLineSize) LedgerUpdater::Worker {
       return resource->load_;
     };
     const PathResources& resources = update.resources;
+    PrefetchObject(update);
     load.Compute(update.reservation, scale, update.time);
     update.backup_sums = AddPathLoad(resources, update.reservation, load, update.sign, get_load);
     for (size_t i = 0; i < resources.primary.size(); ++i) {
@@ -95,6 +96,7 @@ void LedgerUpdater::ApplyUpdate(const PathResources& resources, const Reservatio
 void LedgerUpdater::DeferUpdate(const PathResources& resources, const PlannedStream& stream,
                                 int sign) {
   queue_->PushJob([&](Update& update) {
+    PrefetchObject(update);
     update.resources = resources;
     update.reservation = stream.reservation;
     update.title = stream.title;
@@ -112,6 +114,7 @@ void LedgerUpdater::DeferUpdate(const PathResources& resources, const PlannedStr
 void LedgerUpdater::FinishUpdates() { queue_->FinishJobs(); }
 
 void LedgerUpdater::CollectUpdate(Update& update) {
+  PrefetchObject(update);
   const PathResources& resources = update.resources;
   for (size_t i = 0; i < resources.primary.size(); ++i) {
     resources.primary[i]->EndUpdate(update.added_peaks[i], update.primary_bounds[i], update.time);

@@ -42,10 +42,9 @@ PlacementFailure CapacityCheck::CheckCapacities(Shortage shortage, const BlockLo
   return shortage;
 }
 
-bool CapacityCheck::ExceedsFloorLimit(LedgerResource& link, LoadUnits floor) const {
-  const LoadUnits seek_floors = ComputeSeekHeadroom(link.budget, rules_) / 2;
-  return link.GetLoad().reserved().floor() + floor + seek_floors >
-         ComputeFloorLimit(state_.config, link.budget);
+bool CapacityCheck::ExceedsFloorLimit(const ResourceBudget& link, LoadUnits floor_sum) const {
+  const LoadUnits seek_floors = ComputeSeekHeadroom(link, rules_) / 2;
+  return floor_sum + seek_floors > ComputeFloorLimit(state_.config, link);
 }
 
 PlacementFailure CapacityCheck::CheckLoad(ResourceId id, const SlotLoad& load,
@@ -63,7 +62,7 @@ PlacementFailure CapacityCheck::CheckLoad(ResourceId id, const SlotLoad& load,
   const bool is_urgent = rules_.priority >= Priority::kUrgent;
   const bool adds_floor = replaced == nullptr || load.floor() > replaced->floor();
   if (!is_urgent && adds_floor && id.kind != ResourceKind::kBuffer &&
-      ExceedsFloorLimit(resource, load.floor())) {
+      ExceedsFloorLimit(resource.budget, resource.GetLoad().reserved().floor() + load.floor())) {
     return shortage;
   }
   SpareRule spare{.covers_any_failure = !is_urgent};
@@ -93,10 +92,9 @@ bool CapacityCheck::HasAmpleRoom(const Reservation& reservation) {
     const ResourceBudget& budget = resource.budget;
     const LoadBounds bounds = resource.GetBounds();
     return !IsClosed(budget, rules_, state_.now()) &&
-           bounds.peak_demand + peak + budget.held <=
+           bounds.peak_demand + peak + budget.held + ComputeSeekHeadroom(budget, rules_) <=
                std::min(budget.measured, resource.GetAmpleLimit()) &&
-           (kind == ResourceKind::kBuffer ||
-            bounds.floor + peak <= ComputeFloorLimit(state_.config, budget));
+           (kind == ResourceKind::kBuffer || !ExceedsFloorLimit(budget, bounds.floor + peak));
   };
   const StreamPath& path = reservation.path;
   const auto ids = ListPathResources(path.relay, path.origin);

@@ -41,7 +41,7 @@ class CapacityCheck {
   bool HasAmpleRoom(const Reservation& reservation);
 
  private:
-  bool ExceedsFloorLimit(LedgerResource& link, LoadUnits floor) const;
+  bool ExceedsFloorLimit(const ResourceBudget& link, LoadUnits floor_sum) const;
   PlacementFailure CheckCapacities(Shortage shortage, const BlockLoad& load, auto fits);
 
   PlannerState& state_;

@@ -11,7 +11,8 @@
 namespace wavelength {
 namespace {
 
-constexpr size_t kMaxThreadCount = 4;
+constexpr size_t kNodesPerThread = 400;
+constexpr size_t kMinThreadCount = 4;
 
 class EmulatedNode {
  public:
@@ -74,10 +75,12 @@ class EmulatedNode {
 class RunningNodes final : public EmulatedNodes {
  public:
   RunningNodes(const ClusterConfig& config, const NodeCredentials& credentials) {
+    const size_t thread_count =
+        std::max(kMinThreadCount, (config.origins.size() + config.relays.size()) / kNodesPerThread);
     const auto add_node = [&](const DataNodeConfig& node, pb::NodeHello hello, Rate ingress) {
       hello.set_name(node.name);
       hello.set_url(config.GetPublicUrl(node));
-      if (loops_.size() < kMaxThreadCount) loops_.push_back(std::make_shared<EventLoop>("nodes"));
+      if (loops_.size() < thread_count) loops_.push_back(std::make_shared<EventLoop>("nodes"));
       nodes_.emplace_back(std::move(hello), MakeConfiguredCapacity(node.egress, ingress),
                           credentials, loops_[nodes_.size() % loops_.size()]);
     };
