@@ -17,6 +17,9 @@ for the one stream concerned. Some were errors of a check; see [relaxed-tests.md
 | 106759 with `--faults single` | The same | After an origin failure, the stream with the most guard time waited 1.5 s for one read | The relay withholds 4 bytes as keepalives |
 | 406754 with `--faults single` | The first frame on the new relay takes 1.6 s | A relay was quarantined for timeouts of its own 1 s pause. The early deadlines on the full backup expired before any frame was sent | Reports just after an outage do not count. Early deadlines last for 0.5 s of the schedule |
 | 315547 with `--faults overlapping` | A suspended stream never returns | It was planned into the spare, and then aborted like an admission that lacks the spare, every 15 ms | A returning stream must fit only the limit |
+| 418030, 425001 with `--faults single` | Stalls on other relays, 2 s after a partition healed | The returning relay's cache fill was seconds overdue, so its origin served it first, at twice its rate | Lag beyond 1 s does not advance a fill's deadlines |
+| 418030 again | A stock player reconnected to a relay without origins every 6 ms | Only a player that never connected was moved | So is one that received nothing |
+| 418863 with `--faults single` | No admission for 1.59 s | Each failed read of the log postponed a takeover by up to 250 ms | Only 250 ms without a successful read does |
 
 Three changes came from reading these traces, without a seed that failed for them. A locate call that
 waited is planned from the client's present position. A stream does not move to an unreachable origin. A

@@ -88,6 +88,7 @@ class RelayCoreTest : public testing::Test, public RelayEffects {
   std::set<std::string> silent_origins_;
   std::set<std::string> origins_without_title_;
   std::map<std::string, Bytes> read_sizes_;
+  RangeRead last_read_;
 
  private:
   void DeliverReply(const std::pair<std::string, RangeRead>& reply) {
@@ -132,6 +133,7 @@ class RelayCoreTest : public testing::Test, public RelayEffects {
     viewers_.at(id).is_complete = is_complete;
   }
   void SendRead(const std::string& origin, const RangeRead& read) override {
+    if (read.size > 0_B) last_read_ = read;
     replies_.Push(now_ + kRoundTrip + queueing_delay_, {origin, read});
   }
   void CloseOrigin(const std::string&) override {}

@@ -298,6 +298,20 @@ TEST_F(RelayCoreTest, WithoutOriginsKeepsOnlyStreamsThatAreCachedInFull) {
   EXPECT_EQ(viewers[1]->is_complete, true);
 }
 
+TEST_F(RelayCoreTest, CacheFillCatchesUpAfterALongOutageWithoutOverdueReads) {
+  pb::StreamPlan fill = MakeConstantRatePlan(100, kRate, 60s, /*lead=*/0s);
+  fill.set_is_cache_fill(true);
+  InstallPlan(fill);
+  silent_origins_ = {"origin-0"};
+  RunFor(10s);
+  silent_origins_.clear();
+  RunFor(4s);
+  EXPECT_GT(last_read_.time_to_deadline, 1s);
+  RunFor(16s);
+  EXPECT_GT(read_sizes_["origin-0"], kRate * 29s);
+  EXPECT_LT(last_read_.time_to_deadline, 1s);
+}
+
 TEST(RelayResourcesTest, LimitsTheTimeOfOneTransferOnASlowLink) {
   EXPECT_EQ(RelayResources(4_MiB, 1_Gbps, 20_Mbps, 1).max_transfer_size(), 20_Mbps * 40ms);
   EXPECT_EQ(RelayResources(4_MiB, 1_Gbps, 1_Gbps, 1).max_transfer_size(), kMaxReadSize);

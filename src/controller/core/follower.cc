@@ -7,8 +7,8 @@ namespace {
 
 constexpr Duration kPollInterval = 25ms;
 constexpr Duration kLeaderSilenceTimeout = 600ms;
-// While the store has no leader, neither controller can append. After a read that took this long,
-// the leader gets this long again to resume.
+// While the store has no leader, neither controller can append. After this long without a
+// successful read, the leader gets this long again to resume.
 constexpr Duration kSlowReadThreshold = 250ms;
 constexpr Duration kOutnumberingTimeout = 1500ms;
 
@@ -29,10 +29,10 @@ std::span<const std::shared_ptr<const pb::LogBatch>> Follower::HandleReadResult(
   is_request_pending_ = false;
   next_request_time_ = now + kPollInterval;
   log_end_seen_at_.reset();
-  if (!page || now - request_time_ > kSlowReadThreshold) {
+  if (!page) return {};
+  if (now - std::exchange(read_success_time_, now) > kSlowReadThreshold) {
     silent_since_ = std::max(silent_since_, now + kSlowReadThreshold - kLeaderSilenceTimeout);
   }
-  if (!page) return {};
 
   size_t count = 0;
   while (count < page->batches.size() && ConsumeBatch(page->batches[count], now)) ++count;

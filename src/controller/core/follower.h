@@ -46,6 +46,7 @@ class Follower {
   bool is_request_pending_ = false;
   Instant request_time_;
   Instant next_request_time_;
+  Instant read_success_time_;
   Instant silent_since_;
   std::optional<Instant> log_end_seen_at_;  // The start of the last read, if it reached the end.
   std::optional<Instant> outnumbering_since_;

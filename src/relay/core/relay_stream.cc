@@ -18,6 +18,10 @@ constexpr Duration kMaxReconnectTime = 2s;
 constexpr Bytes kKeepaliveReserve = 4_B;
 constexpr Duration kKeepaliveInterval = 400ms;
 
+// A cache fill recovers any further lag only from idle capacity. After a long outage its overdue
+// reads would otherwise precede those of every viewer of its origin.
+constexpr Duration kMaxUrgentFillLag = 1s;
+
 // A hop that is behind runs at up to this multiple of its scheduled rate.
 constexpr int kCatchUpFactor = 2;
 
@@ -183,6 +187,10 @@ void RelayStream::AdvanceTargets(Instant now) {
   send_lag_ = is_behind ? clock - plan_.send_schedule.GetTime(send_target_) : 0s;
 
   const Duration fetch_clock = ReadFetchClock(now);
+  if (plan_.is_cache_fill) {
+    const Duration lag = clock - plan_.fetch_schedule.GetTime(window_.fetched_offset());
+    fill_delay_ = lag <= kMaxWriteInterval ? 0us : std::max(fill_delay_, lag - kMaxUrgentFillLag);
+  }
   // The fetcher postpones small reads, so the target may accumulate up to one full read.
   const Bytes fetch_base = std::clamp(fetch_target_, window_.fetched_offset(),
                                       window_.fetched_offset() + max_transfer_size_);
@@ -246,7 +254,7 @@ Bytes RelayStream::GetReadAheadTarget(Instant now) const {
 Instant RelayStream::GetDeadline(Bytes offset, Instant now) const {
   const TransferSchedule& schedule =
       plan_.is_cache_fill ? plan_.fetch_schedule : plan_.send_schedule;
-  return now + (schedule.GetTime(offset) - clock_.Read(now)) + guard_time_;
+  return now + (schedule.GetTime(offset) - clock_.Read(now)) + guard_time_ + fill_delay_;
 }
 
 const std::string& RelayStream::origin() const {

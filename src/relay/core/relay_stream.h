@@ -129,6 +129,7 @@ class RelayStream {
   ClockState clock_state_ = ClockState::kPaused;
   Duration guard_time_{};
   Duration send_lag_{};
+  Duration fill_delay_{};  // Added to the deadlines of a cache fill until it has caught up.
   Instant reconnect_deadline_ = Instant::min();
   Bytes reconnect_end_offset_;
 

@@ -57,6 +57,24 @@ TEST(ControllerCoreTest, ViewerReturnsToARelayThatLostCapacityOnlyIfItSawTheDisc
   }
 }
 
+TEST(ControllerCoreTest, StockPlayerLeavesARelayThatAcceptsItButSendsNothing) {
+  for (const Bytes received_size : {0_B, 1_KiB}) {
+    ScriptedShard shard;
+    PlayAndConnect(shard, 1);
+    StreamCall locate{.kind = kLocate, .stream_id = 1, .client_position = ClientPosition{1_MiB}};
+    const StreamReply location = shard.ExecuteCall(locate);
+    for (const bool is_connected : {true, false}) {
+      pb::StreamReport& report = shard.GetNode(location.relay).next_reports.emplace_back();
+      report.set_stream_id(1);
+      report.set_generation(location.generation);
+      report.set_is_connected(is_connected);
+    }
+    shard.RunFor(200ms);
+    locate.client_position->offset += received_size;
+    EXPECT_EQ(shard.ExecuteCall(locate).relay == location.relay, received_size > 0_B);
+  }
+}
+
 TEST(ControllerCoreTest, NothingTakesEffectBeforeItIsDurable) {
   ScriptedShard shard;
   shard.has_quorum = false;
@@ -163,6 +181,19 @@ TEST(ControllerCoreTest, PausedLeaderConfirmsAndDeniesNothing) {
             ProblemReason::kNotLeader);
   EXPECT_EQ(GetReason(shard.WaitForReply(interrupted)), ProblemReason::kNotLeader);
   EXPECT_EQ(CountStreams(shard, 1), 2);
+}
+
+TEST(ControllerCoreTest, IsolatedReadErrorsDoNotPostponeATakeover) {
+  ScriptedShard shard;
+  shard.controllers[0].core.reset();
+  ScriptedController& standby = shard.controllers[1];
+  for (int i = 0; i < 5; ++i) {
+    shard.RunFor(140ms);
+    while (!standby.read_sequence && !standby.core->is_leader()) shard.RunFor(1ms);
+    if (!std::exchange(standby.read_sequence, std::nullopt)) break;
+    standby.core->HandleReadResult(Error{ErrorCode::kTimeout}, shard.now);
+  }
+  EXPECT_TRUE(standby.core->is_leader());
 }
 
 TEST(ControllerCoreTest, RecoversFromATrimmedLog) {

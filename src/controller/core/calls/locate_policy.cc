@@ -94,11 +94,16 @@ std::optional<NodeIndex> FindFailedRelay(const LeaderContext& context, const Str
   if (HasRelayRestarted(context, entry)) return std::nullopt;
   if (MayBeCongested(context, entry) && !entry.is_connected) return std::nullopt;
   if (!call.failed_relay.empty()) return context.nodes.FindNode(call.failed_relay);
-  // A stock player names no relay. It has failed if the player returns without having connected.
-  const Duration age =
-      context.ledger_time() - context.planner.SummarizeStream(call.stream_id).planned_at;
-  const bool is_second_attempt = entry.unused_plan && entry.revision.cause == pb::CAUSE_RECONNECT;
-  return is_second_attempt && age > kConnectTimeout ? entry.relay : std::nullopt;
+  // A stock player names no relay. It has failed if the player returns without having connected,
+  // or from a connection that delivered nothing.
+  if (entry.revision.cause != pb::CAUSE_RECONNECT) return std::nullopt;
+  const StreamSummary summary = context.planner.SummarizeStream(call.stream_id);
+  const ClientPosition& position = *call.client_position;
+  const bool has_failed =
+      entry.unused_plan
+          ? context.ledger_time() - summary.planned_at > kConnectTimeout
+          : !position.playout && !entry.is_connected && position.offset == summary.start_offset;
+  return has_failed ? entry.relay : std::nullopt;
 }
 
 std::optional<StreamProgress> DeriveClientProgress(const LeaderContext& context,
