@@ -37,6 +37,23 @@ once. That probably explains one run with 2.27 s, in which reconnections took 0.
 relay sees the client close its connection, so the controller now waits 50 ms for that report, and otherwise
 takes the relay as failed. The gain is not measured: two runs just before this change took 1.67 and 1.70 s.
 
+## A relay that receives nothing
+
+It still sends, so each client's silence timeout started up to a second late, and a failover took 2.62 s.
+The relay now resets its viewers as soon as it finds that no origin answers or no viewer acknowledges.
+
+In the first version, 2 of 116 viewers of one run missed the reset and timed out. A reset that overtakes data
+has the wrong sequence number, and the relay never gets the client's challenge acknowledgement. The relay now
+waits 50 ms after a write. `max_failover_s` of `benchmarks/fault_matrix relay_without_inbound` at `byte_scale`
+1/16, alternating, three runs at a time on 8 cores:
+
+| Reset | Six runs |
+|---|---|
+| At once | 1.10, 1.18, 1.19, 1.26, 2.41, 2.47 |
+| 50 ms after the last write | 1.15, 1.17, 1.17, 1.28, 1.30, 1.35 |
+
+A reset that the network loses still costs the full timeout, which is within the 3 s promise.
+
 ## Wrong bytes after a duplicate call
 
 After a power loss of the whole cluster, viewers received 241 corrupt frames. A client had hedged a

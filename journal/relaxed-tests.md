@@ -90,4 +90,5 @@ These were changed by the author of the failover fixes.
 | The same two | A client that closed a working connection to shorten its startup was timed from the fault, 8 to 10 s earlier | The client marks that disconnection, and it is not timed. Its frames are still checked |
 | 9032768, late failover | The network model held a reset until earlier data was acknowledged. TCP does not | A reset passes |
 | 405665 with `--faults single`, a missed target | A planned move 2.9 s after an origin failure was timed as a recovery, because the viewer needed a second plan | A disconnection after another relay was logged is not timed from an origin's failure |
+| 512770, a missed target | An upgrade moved a viewer 2.5 s after its relay had recovered from a 0.1 s pause, and was timed from the pause | An upgrade that is logged after the recovery is not timed |
 | 235633, a stream remained | A model stock player repeated its play request after it had stopped | It does not |

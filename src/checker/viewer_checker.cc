@@ -184,8 +184,13 @@ class PlayChecker {
       return;
     disconnection_time_ = event.time;
     relay_failure_ = FindRecentFailure(history_, connection_->detail, event.time);
-    if (relay_failure_ != nullptr && relay_failure_->end &&
-        *relay_failure_->end < connection_->time) {
+    if (relay_failure_ == nullptr || !relay_failure_->end) return;
+    const auto is_upgrade_move = [&](const AuditedState& state) {
+      return state.cause == pb::CAUSE_UPGRADE && state.relay != connection_->detail &&
+             state.time > *relay_failure_->end;
+    };
+    if (*relay_failure_->end < connection_->time ||
+        HasState(event.time, event.time, is_upgrade_move)) {
       relay_failure_ = nullptr;
     }
   }

@@ -80,6 +80,16 @@ TEST_F(ViewerCheckerTest, DoesNotTimeAStartupReplanAsAFailoverButChecksItsFrames
   EXPECT_THAT(CountViolations(), IsOnly("gap"));
 }
 
+TEST_F(ViewerCheckerTest, TimesAnUpgradeMoveOnlyWhileItsRelayHasNotRecovered) {
+  history.failures.push_back({"relay-0", 20s});
+  LogStream(23s, 1, 4_Mbps, kRelay1).set_cause(pb::CAUSE_UPGRADE);
+  AddEvent(23010ms, kDisconnected, 700);
+  AddEvent(23100ms, kConnected, 701, "relay-1");
+  EXPECT_THAT(CountViolations(), IsOnly("late_failover"));
+  history.failures.back().end = 21s;
+  EXPECT_THAT(CountViolations(), IsEmpty());
+}
+
 TEST_F(ViewerCheckerTest, CatchesALateFrame) {
   AddStall(30s, 30001ms);
   EXPECT_THAT(CountViolations(), IsOnly("stall"));

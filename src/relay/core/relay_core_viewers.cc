@@ -144,7 +144,7 @@ void RelayCore::DisconnectCutOffViewers(Instant now) {
   for (auto entry = streams_.begin(); entry != streams_.end();) {
     RelayStream& stream = (entry++)->second;  // DisconnectViewer can erase it.
     if ((lacks_viewers && is_silent(stream) && !stream.plan().is_stock_player) ||
-        (stream.viewer() && fetcher_.IsCutOff(stream))) {
+        (stream.CanResetViewer(now) && fetcher_.IsCutOff(stream))) {
       DisconnectViewer(stream, /*is_complete=*/false, now);
     }
   }

@@ -53,6 +53,9 @@ class RelayStream {
   void AttachViewer(ViewerConnectionId id, const MediaRequest& request, Instant now);
   void DetachViewer() { viewer_.reset(); }
   Bytes acknowledged_offset() const { return acknowledged_offset_; }
+  // Whether the viewer's connection exists and has had no very recent write. A client ignores a
+  // reset that overtakes data, and a relay that receives nothing cannot repeat the reset.
+  bool CanResetViewer(Instant now) const { return viewer_ && now - viewer_->write_time >= 50ms; }
   // Must precede each write to the viewer.
   void RecordWrite(Instant now);
   // For how long the viewer's host has owed an acknowledgement, as of the last UpdateViewer.
