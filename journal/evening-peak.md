@@ -67,11 +67,47 @@ and timer interrupts, in which the shapers release packets, took 22% of both.
 | `unsafe_local_zero_copy` | Saturated as well, and 73 frames were corrupt because viewers read late. Removed |
 | Pinning each data node to two CPUs, at `byte_scale` 1/16 | Worse, but the host stole up to 9 cores, so it is inconclusive |
 
-## Open: overload sustains itself
+## Overload
 
-When all relays are short of CPU, their viewers time out and fail over to relays that are equally slow.
-Each failover discards a relay's buffer and restarts with short steps. One run had 108,864 relay
-failovers for 33,720 admissions. Admission counts links and buffers, but not CPU time.
+One run had 108,864 relay failovers for 33,720 admissions. cpu-admission.md has the cause and the fix.
+
+## Second attempt
+
+The full topology at 1/16, from 10 to 15 s of the ramp; one run each on a busy machine, without etcd's
+CPU time.
+
+| Change | Cores | Origin workers: cores, wakeups a second | A relay worker's mean wait for a CPU |
+|---|---|---|---|
+| None | 12.1 | 1.6, 8,000 | 0.7 ms |
+| Huge pages for the heaps of relays, origins and viewers | 12.1 | 1.5, 9,000 | 0.6 ms |
+| Workers wake for sockets at most every 5 ms | 11.9 | 1.3, 5,000 | 0.4 ms |
+| Each relay ticks at its own offset | 13.1 | 2.2, 26,000 | 0.1 ms |
+| The last two together | 12.2 | 1.6, 10,000 | 0.1 ms |
+
+Relays on one machine share a clock, so all 300 ticked at once, and every other thread waited behind
+them. They now use six offsets, a compromise that was not timed by itself. The rest was not kept.
+
+At 70,000 viewers a relay makes 1.35 writes and 0.7 reads for each viewer-second, and sends 3 packets.
+One more viewer costs about 150 µs a second: 97 in the relay's worker, 25 in the origin, 18 in the
+viewer and 8 in capacity measurement. Starts at 2,000 a second and fixed costs take about 9 cores. The
+kernel has 72% of a relay worker's time, and no function over 6%. So 200,000 viewers still need about
+40 cores, and only fewer writes, which the failover bound forbids, would change that much.
+
+At `byte_scale` 1, TCP's restart after each idle period split a write into small packets. With 9,500
+viewers, from 11 to 17 s:
+
+| Testbed setting | Relay workers' cores | All cores, without etcd |
+|---|---|---|
+| `initcwnd 32` | 5.0; 5.1 | 9.8; 9.9 |
+| `initcwnd 96` (kept for fast links) | 4.2 | 8.8 |
+| + 1 MiB receive buffers for viewers (not kept: they would hide a slow reader) | 4.0 | 8.4 |
+
+| Scenario, with its faults and `max_cpu_load` 0.8 | Fewest playing | Violations | Decision p99, p99.9 ms outside a takeover | Startup p99 ms |
+|---|---|---|---|---|
+| `evening_peak.toml`, 60,000 titles | 87,580 | 0 | 34, 64 | 1,121 |
+| `full_bit_rate.toml` | 22,178 | 0 | 18, 28 | 833 |
+
+Other work used about 3 cores during both.
 
 ## The checker
 

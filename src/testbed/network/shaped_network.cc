@@ -24,6 +24,14 @@ std::string FormatHostAddress(int subnet, size_t index) {
   return fmt::format("10.{}.{}.{}", subnet, index / 250, index % 250 + 1);
 }
 
+// In segments. TCP returns to this window between a relay's writes, and limits an offloaded packet
+// to half of it. Larger packets cost less CPU time, but a slow link's queue cannot hold their
+// bursts.
+int64_t ChooseInitialWindow(Rate link_rate) {
+  constexpr Bytes kSegmentSize = 1448_B;
+  return std::clamp<int64_t>((link_rate * 500us).count() / kSegmentSize.count(), 32, 96);
+}
+
 }  // namespace
 
 Result<std::unique_ptr<ShapedNetwork>> ShapedNetwork::Create(const ClusterConfig& cluster) {
@@ -94,7 +102,6 @@ Status ShapedNetwork::ConfigureHosts() const {
 }
 
 // The route gives other servers, such as nginx, the congestion control that the nodes select.
-// TCP returns to initcwnd between a relay's writes, and limits a packet to half of the window.
 Status ShapedNetwork::ConfigureHost(const Host& host) {
   const NetworkNamespace& network = host.network_namespace;
   WL_RETURN_IF_ERROR(network.RunScript(
@@ -102,8 +109,9 @@ Status ShapedNetwork::ConfigureHost(const Host& host) {
                         "link set {0} arp off addrgenmode none\n"
                         "link set {0} up\n"
                         "address add {1} dev {0}\n"
-                        "route add default via {2} dev {0} onlink congctl cubic initcwnd 32\n",
-                        kHostDevice, host.address, kRouterAddress)));
+                        "route add default via {2} dev {0} onlink congctl cubic initcwnd {3}\n",
+                        kHostDevice, host.address, kRouterAddress,
+                        ChooseInitialWindow(host.egress.value_or(Rate())))));
   if (!host.egress) return {};
   std::string script = FormatShaperCreation(kHostDevice, kEgressSelector, *host.egress);
   if (host.ingress) script += FormatRequestBypass(kHostDevice, kRelayRequestSelector);

@@ -1,0 +1,59 @@
+# Admission by CPU load
+
+**Problem.** Admission counted links and buffers, but not CPU time. `evening_peak.toml` and
+`full_bit_rate.toml` therefore saturated a 32-core machine, stalled tens of thousands of streams, and
+did not recover. Each figure below is from one run on that machine, with 2,000 titles unless stated,
+while other work used 5 to 20 of its cores.
+
+## The signal
+
+A node reports one number with each acknowledgement. Above `max_cpu_load`, the planner closes the
+node's egress to admissions for 1.5 s, as it does for a link that other streams wait for. The loop is
+stable without tuning, because a starting stream costs several times as much as a steady one: the
+load falls as soon as admissions stop. Refused requests are not queued, since a queue would start
+them all at once.
+
+| Signal and limit | Run | Result |
+|---|---|---|
+| Time in which the busiest worker runs or waits for a CPU, 0.5 | `full_bit_rate` | No violation, but it stopped at 17,412 viewers and 15 cores |
+| | First 60 s of `evening_peak` | No violation, 83,839 viewers |
+| The same, 0.7 | First 100 s of `evening_peak` | The machine was saturated for a minute with only 1,495 such refusals; 90,777 stalls |
+| | About 600 viewers and 8 busy loops on two contended cores | 56 refusals, and no stall |
+| Utilization of the busiest worker or of the machine, 0.8 (chosen) | First 115 s of `evening_peak`, with its four faults | No violation, 61,984 viewers, 109,782 such refusals, 4 to 7 idle cores |
+
+We expected a worker's waiting time to show a saturated machine. It does not: the scheduler is fair,
+so 300 relay workers that each need 3% of a core waited 1.4 ms at a time, while the busier load
+processes waited 3 to 5 ms and fell behind. And a worker with many short wakeups waits for half of its
+time on a machine that is healthy. Utilization has neither fault.
+
+No signal distinguishes a small cluster on a busy machine from a large one that saturates it. The
+stream count does, so a shard with fewer than 2,000 streams ignores the load.
+
+## Recovery
+
+To provoke an overload, all processes of the 340-node cluster were confined to 6 cores for 5 s, at
+40,000 viewers and 2,000 plays a second. Nearly every stream stalled.
+
+| Version | After the cores returned |
+|---|---|
+| Before | 202 viewers played 18 s later |
+| One source address for each load process | Nearly all stalls ended within 15 s; 48,636 played 18 s later |
+| + client retries slow to 1 s once a call is 3 s old | Within 12 s, but 1,267 streams were released as vanished, against 21. Removed |
+
+We had blamed failovers to equally slow relays. They were only 10,667 of about 100,000 new plans in
+the second run, so the failover rule is unchanged. What sustained the overload was the testbed: all
+viewers shared one address, and the load processes spent 96% of their time in `connect`, searching for
+a free port to the controller.
+
+Not built: suspending streams when a node loses CPU time for good. Its viewers stall or fail over.
+
+## Page faults
+
+In this virtual machine the first touch of 2 MiB takes 8 ms as one huge page, and up to 670 ms as small
+pages. During a ramp at `byte_scale` 1, relay workers used 11 cores for about 7,000 viewers and stalled
+them; later they carried 7,700 with 3.4.
+
+| Version | During the ramp |
+|---|---|
+| A thread populates the pool ahead of its use | Workers use 4.2 cores and that thread 1 to 7, depending on the host. Runs with 6 or more still had stalls |
+| + `bench` sets `preallocated_buffer` to 1.5 s of the expected traffic | Under 0.15 cores for page faults. The cluster takes 9 to 41 s to start, instead of 4 |
