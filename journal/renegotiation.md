@@ -41,9 +41,21 @@ downgraded by a seek were on nodes without spare. With upgrades that may move a 
 | And release 80% of each floor | 87, 25 | No: a seek could then be refused |
 | Instead, defer for 8 s and not 3 s | 105, 41 | Yes |
 | And switch at the very next keyframe, at the risk of a rejected plan | 87, 33 | Yes |
-| And keep 0.5 s of guard time, not 1 s | 78, 29 | Yes |
+| And keep 0.5 s of guard time, not 1 s | 78, 29 | Not after a deep drop; see below |
 
 We had expected the floors to be the obstacle. But without them the peak fell only from 2.03 to 1.83.
+
+Seed 1 then had no stall, but other seeds did. Half a second at five times the capacity leaves a backlog
+of 2 s that the ledger does not know. Reconnections took the rate that looked free, and stalled.
+
+| 48 runs of that case | Stalls | Suspended |
+|---|---|---|
+| As above | 27 | 2,991 |
+| No added load for 1.5 s, and no resume of a playing client with under 0.5 s buffered | 14 | 2,991 |
+| And 1 s of guard time again | 4 | 3,348 |
+| And 2 s for the backlog, also in the choice of streams to suspend | 0 | 3,342 |
+
+Those are the seeds that we diagnosed, so the last row is optimistic.
 
 A unit test has a shortfall of 25%. Means of 40 runs:
 
@@ -74,7 +86,8 @@ the load after 16 s.
 | By 32 peaks (reverted) | 0.92 | 1.63 | 1.12 |
 
 Keeping the lead and only postponing its growth gave 1.20 with 1 MiB. Letting more relay buffer cost a
-stream its backup took one case with three origins from 1.36 to 0.66; we kept the backup.
+stream its backup took one case with three origins from 1.36 to 0.66; we kept the backup. Under
+`peak`, giving up the lead in the lowest rendition alone raised three 512 KiB runs by 0.02 to 0.09.
 
 Guard time protects against the next fault, so downgrades still come first up to a ratio of 0.9.
 

@@ -198,6 +198,29 @@ TEST_P(RenegotiationTest, ClearsASecondDropThatFollowsTheFirstBatchAtOnce) {
   }
 }
 
+TEST_P(RenegotiationTest, ResumesNoStreamIntoABacklogOrWithAnAlmostEmptyBuffer) {
+  TestNetwork network({.admission = MakeConfig(), .origin_count = 1, .origin_egress = kLinkRate});
+  network.SaturateLinks();
+  network.RunFor(10s);
+  network.SetLimit(kOriginLink, kLinkRate / 10);
+  network.RunBackgroundChanges();
+  const StreamId id = network.FindStreamsInState(pb::STREAM_SUSPENDED).at(0);
+  StreamProgress progress = network.planner.EstimateProgress(id, network.now);
+  const auto try_resume = [&] {
+    return std::holds_alternative<StreamChange>(
+        network.ConfirmOutcome(network.planner.ContinueStream(progress, {}, network.now)));
+  };
+  network.SetLimit(kOriginLink, kLinkRate);
+  EXPECT_FALSE(try_resume());
+  network.RunFor(2s);
+  progress.acknowledged_offset = 1_B;
+  progress.clock = network.planner.SummarizeStream(id).first_frame_time;
+  progress.is_clock_running = true;
+  EXPECT_FALSE(try_resume());
+  progress.is_clock_running = false;
+  EXPECT_TRUE(try_resume());
+}
+
 TEST_P(RenegotiationTest, DowngradesStockPlayersOnTheirRelay) {
   TestNetwork network({.admission = MakeConfig(), .relay_egress = kLinkRate});
   network.SaturateLinks(/*is_stock_player=*/true);

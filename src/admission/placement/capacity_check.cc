@@ -58,6 +58,10 @@ PlacementFailure CapacityCheck::CheckLoad(ResourceId id, const SlotLoad& load,
       return std::nullopt;
     return shortage;
   }
+  if (state_.now() < resource.budget.backlogged_until &&
+      (replaced == nullptr || FindMaxDifference(load, *replaced) > 0)) {
+    return shortage;
+  }
 
   const bool is_urgent = rules_.priority >= Priority::kUrgent;
   const bool adds_floor = replaced == nullptr || load.floor() > replaced->floor();

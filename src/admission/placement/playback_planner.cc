@@ -167,6 +167,11 @@ PlacementFailure PlanFailover(PlannerState& state, ReservationEdit& edit,
 PlacementFailure PlanContinuation(PlannerState& state, const PlannedStream& stream,
                                   PlaybackPosition& position,
                                   std::optional<NodeIndex> avoided_node) {
+  // Such a viewer would stall before its first byte arrives, and asks again when it does.
+  if (stream.reservation.state == pb::STREAM_SUSPENDED && position.clock_origin &&
+      EstimateBufferedTime(stream.ladder, position) < kMinGuardTime) {
+    return Shortage();
+  }
   const bool has_path = stream.reservation.has_path();
   const StreamPath path = stream.reservation.path;
   position.is_connected &=

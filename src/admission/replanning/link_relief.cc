@@ -15,8 +15,6 @@ constexpr Duration kDeferralDuration = kTransientDuration / 2;
 constexpr double kDowngradeShare = 0.9;
 // By then, most streams at their floors have buffered enough for their demanding scenes.
 constexpr Duration kFloorSettlingTime = 48s;
-// After a drop that requires suspensions, reads of the former plans delay others by up to this.
-constexpr Duration kBacklogDrainTime = 1500ms;
 
 // A stream's score is a weighted sum over this many of the link's highest peaks.
 constexpr size_t kScoredPeakCount = 8;
@@ -235,7 +233,9 @@ void LinkRelief::ExtendStartups() {
 
 void LinkRelief::AdvanceSwitches() {
   SendOptions options = AddDeferral(MakeFloorOptions());
-  options.guard_time_before_switch = kMinGuardTime;
+  if (state_.now() >= state_.ledger.GetResource(link_).budget.backlogged_until) {
+    options.guard_time_before_switch = kMinGuardTime;
+  }
   const auto compute_score = [&](const ReportedStream& reported, LedgerTime time) {
     const PlannedStream& stream = *reported.stream;
     return ComputeRelativeExcess(stream, link_, time);

@@ -4,6 +4,9 @@
 
 namespace wavelength {
 
+// After a deep drop, transfers of the former plans delay others by up to this.
+inline constexpr Duration kBacklogDrainTime = 2s;
+
 bool UsesLink(const StreamTableEntry& entry, ResourceId link);
 
 // The rate above its floor that a playing stream reserves on `link` at `time`.
@@ -26,8 +29,8 @@ class LinkRelief {
   void LowerRates(double video_fraction);
   // Gives viewers whose playback has not begun a lower rate and a longer startup.
   void ExtendStartups();
-  // Switches to the lowest rendition with the least guard time, and at the very next keyframe. A
-  // relay that reaches it first rejects the plan.
+  // Switches to the lowest rendition at the very next keyframe, with the least guard time that is
+  // safe. A relay that reaches it first rejects the plan.
   void AdvanceSwitches();
   // Parks paused streams and evicts cache fills, which are not among `streams`.
   void ShedIdleFloors(std::vector<StreamChange>& changes);

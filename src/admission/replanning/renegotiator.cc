@@ -123,6 +123,7 @@ void Renegotiator::ClearOvercommitments(std::span<ReportedStream> streams,
     const int64_t excess = resource.FindOvercommitment();
     if (excess <= 0) continue;
     state_.ledger.StartHoldDown(link);
+    if (round.is_deep_drop) resource.budget.backlogged_until = state_.now() + kBacklogDrainTime;
 
     const size_t later_count = round.remaining_ids.size();
     const auto later_share = static_cast<LoadUnits>(
