@@ -49,3 +49,11 @@ then wait for a CPU.
 In a run without faults on a shared machine (p99 33 ms, p99.9 74 ms), most seconds with slow plays had
 appends of 10 to 40 ms and no turn over 8 ms, and they began long before any link was full. So the
 delay is mainly etcd and the nodes waiting for a CPU.
+
+With all changes, its four faults and `max_cpu_load = 1`, on a quieter machine, one run had a p99 of
+18 ms and a p99.9 of 62 ms outside the takeover, with 75,636 viewers and no violation.
+
+## Nodes in one shard
+
+One shard with 3,000 relays and 400 origins admitted all of 8,000 plays a second at a p99 of 10 ms, in
+one run of 20 s with 3,000 titles. More nodes were not tried.
