@@ -92,3 +92,7 @@ These were changed by the author of the failover fixes.
 | 405665 with `--faults single`, a missed target | A planned move 2.9 s after an origin failure was timed as a recovery, because the viewer needed a second plan | A disconnection after another relay was logged is not timed from an origin's failure |
 | 512770, a missed target | An upgrade moved a viewer 2.5 s after its relay had recovered from a 0.1 s pause, and was timed from the pause | An upgrade that is logged after the recovery is not timed |
 | 235633, a stream remained | A model stock player repeated its play request after it had stopped | It does not |
+
+The drop in `test_capacity.py` has four origins instead of three. With three, the spare absorbed nearly all
+of an origin's drop: five runs changed 0 to 7 streams, and the test requires at least one. Its bound on
+the estimate went from 10% to 5%.

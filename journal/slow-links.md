@@ -44,6 +44,7 @@ drop, with the link full since, so the pacer now leaves the slack unused for 5 s
 
 On an origin, full sockets keep most of the backlog in the deadline queue, so a fixed second of draining
 left the link idle. Draining now ends with the first interval in which the link is not full.
+That made an estimate of the backlog unnecessary, which had been 0 during a burst of new streams.
 
 Limiting the testbed's packet size would have hidden the steps, but real network cards batch as well.
 A longer stall timeout was rejected without a trial: a node that loses most of its peers would report a drop.
@@ -61,6 +62,9 @@ A stream has one pending read, and from a congested origin it read only the byte
 queue of 250 ms then makes it 500 ms late, which is the whole guard time of a young stream. Streams with
 under 1 s now keep reading ahead. In 1,200 simulated drops on slow links, that and a few unrelated changes
 removed the one stall that no suspension had caused.
+
+In one burst after a drop, eight viewers started late, with 4 to 7 frames, and stalled at once. A client now
+needs 0.25 s of video to start, not 0.1 s.
 
 ## Recovery
 

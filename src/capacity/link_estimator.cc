@@ -179,7 +179,6 @@ void LinkEstimator::HandlePass(const ProbeGoal& goal, const ProbeResult& result,
       HandleRecoveryFailure(now);
     }
   }
-  pacing_.HandlePass(media_rate_);
   if (goal.required >= ComputeTarget()) raise_delay_ = {};
   measured_ = std::min(goal.required, ComputeTarget());
 }

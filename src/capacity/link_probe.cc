@@ -107,7 +107,10 @@ PaddingOrder LinkProbe::ComputeOrder(const PaddingStatus& padding) const {
   Rate max_rate = goal_.offered;
   if (is_overdue) {
     const Rate rate = delivered / elapsed;
-    const Rate media_rate = points_.back().state == LinkState::kSaturated ? goal_.media : Rate();
+    const Bytes media_size = points_.back().media_delivered - points_.front().media_delivered;
+    const Rate media_rate = points_.back().state == LinkState::kSaturated
+                                ? std::max(goal_.media, media_size / elapsed)
+                                : Rate();
     const Rate total_rate =
         std::max(rate.ScaleBy(kMaxPaddingRatio), goal_.offered.ScaleBy(kMinOfferedFraction));
     max_rate = std::max(total_rate - media_rate, rate.ScaleBy(kMinPaddingRatio));
@@ -127,7 +130,7 @@ void LinkProbe::AppendPoint(const LinkSample& sample) {
        is_backlogged && point != points_.rend() && point->state == LinkState::kUnknown; ++point) {
     point->state = LinkState::kSaturated;
   }
-  points_.push_back({sample.time, sample.media_delivered + sample.padding_delivered,
+  points_.push_back({sample.time, sample.GetTotalDelivered(), sample.media_delivered,
                      sample.padding.outstanding, ClassifySample(sample)});
   const Duration elapsed = GetElapsedTime();
   has_provisional_rate_ |= is_backlogged && elapsed >= kMinPassWindow + kMinProvisionalWindow &&

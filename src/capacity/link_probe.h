@@ -58,6 +58,7 @@ class LinkProbe {
   struct Point {
     Instant time;
     Bytes delivered;
+    Bytes media_delivered;
     Bytes undelivered_padding;
     LinkState state = LinkState::kUnsaturated;
   };

@@ -26,6 +26,8 @@ struct LinkSample {
   Bytes padding_delivered;
   bool is_media_backlogged = false;
   PaddingStatus padding;
+
+  Bytes GetTotalDelivered() const { return media_delivered + padding_delivered; }
 };
 
 struct PaddingOrder {

@@ -8,8 +8,8 @@
 namespace wavelength {
 namespace {
 
-constexpr Duration kDrainTime = 1s;
-constexpr double kMaxDrainFraction = 0.4;  // Of the limit.
+constexpr Duration kMaxDrainTime = 1s;
+constexpr double kDrainingRateFraction = 0.65;  // Of the limit.
 // A link that carries less of its limit for such an interval has drained.
 constexpr double kMaxIdleLoadFraction = 0.93;
 constexpr Duration kMinIdleInterval = 200ms;
@@ -21,30 +21,23 @@ constexpr Duration kCatchUpTime = 5s;
 
 void PacingPolicy::AddSample(const LinkSample& sample) {
   const Duration interval = sample.time - last_sample_.time;
-  const Bytes media_size = sample.media_delivered - last_sample_.media_delivered;
-  const Bytes size = media_size + sample.padding_delivered - last_sample_.padding_delivered;
-  backlog_ = std::max(backlog_ + std::min(offered_rate_, GetRate()) * interval - media_size, 0_B);
-  // The backlog is overestimated if full sockets have kept it in the deadline queue.
-  if (interval >= kMinIdleInterval && size < limit_.ScaleBy(kMaxIdleLoadFraction) * interval)
-    drain_rate_ = Rate();
+  const Bytes size = sample.GetTotalDelivered() - last_sample_.GetTotalDelivered();
+  const bool is_idle =
+      interval >= kMinIdleInterval && size < limit_.ScaleBy(kMaxIdleLoadFraction) * interval;
+  is_draining_ = is_draining_ && !is_idle && sample.time - *drop_time_ < kMaxDrainTime;
   last_sample_ = sample;
-}
-
-void PacingPolicy::HandlePass(Rate media_rate) {
-  offered_rate_ = media_rate;
-  backlog_ = 0_B;
 }
 
 void PacingPolicy::SetLimit(Rate limit) {
   if (limit >= std::exchange(limit_, limit)) return;
-  drain_rate_ = std::min(backlog_ / kDrainTime, limit.ScaleBy(kMaxDrainFraction));
+  is_draining_ = true;
   drop_time_ = last_sample_.time;
 }
 
 Rate PacingPolicy::GetRate() const {
-  const Duration age = drop_time_ ? last_sample_.time - *drop_time_ : Duration::max();
-  Rate rate = age < kCatchUpTime ? limit_.ScaleBy(kUsableGoodputFraction) : limit_;
-  if (age < kDrainTime) rate = std::min(rate, limit_ - drain_rate_);
+  Rate rate = limit_;
+  if (drop_time_ && last_sample_.time - *drop_time_ < kCatchUpTime)
+    rate = limit_.ScaleBy(is_draining_ ? kDrainingRateFraction : kUsableGoodputFraction);
   return std::min(rate, provisional_rate_.value_or(rate));
 }
 

@@ -15,8 +15,6 @@ class PacingPolicy {
 
   // Call for each sample, before the other methods.
   void AddSample(const LinkSample& sample);
-  // The link has no backlog, and has recently carried `media_rate`.
-  void HandlePass(Rate media_rate);
   // The rate of the link according to a running probe, if that has found it saturated.
   void SetProvisionalRate(std::optional<Rate> rate) { provisional_rate_ = rate; }
   void SetLimit(Rate limit);
@@ -27,10 +25,8 @@ class PacingPolicy {
   Rate limit_;
   std::optional<Rate> provisional_rate_;
   LinkSample last_sample_;
-  Rate offered_rate_;  // Of media, at the last pass.
-  Bytes backlog_;      // Estimated from offered_rate_.
-  Rate drain_rate_;
   std::optional<Instant> drop_time_;
+  bool is_draining_ = false;
 };
 
 }  // namespace wavelength

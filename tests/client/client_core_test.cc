@@ -212,6 +212,13 @@ TEST_F(ClientCoreTest, LateFirstFramesLengthenTheStartup) {
   EXPECT_THAT(event_times[kStalled], IsEmpty());
 }
 
+TEST_F(ClientCoreTest, DoesNotStartWithLessThanHalfOfTheGuardTime) {
+  StartPlayback(2);
+  AdvanceClock(300ms);
+  EXPECT_THAT(event_times[kPlaybackStarted], IsEmpty());
+  EXPECT_THAT(event_times[kStalled], IsEmpty());
+}
+
 TEST_F(ClientCoreTest, ALongFrameIntervalOfRealMediaIsNoStallButALateFrameIs) {
   StreamReply admission = MakeAdmission();
   admission.is_synthetic = false;

@@ -36,7 +36,8 @@ def list_limit_changes(tmp_path):
 @pytest.mark.parametrize("link", LINK_KEYS)
 def test_drop_is_attributed_to_its_link_and_cleared_without_a_stall(run_bench, tmp_path, link):
     drop = {"at_s": 12, "action": "set_capacity", "target": link, "capacity": "600 Mb/s"}
-    report = run_bench(make_scenario(LINK_KEYS[link], [drop]))
+    # Three origins keep a third of each link spare, which can absorb the drop.
+    report = run_bench(make_scenario(LINK_KEYS[link], [drop], origin_count=4))
     assert dict(list_limit_changes(tmp_path)) == {link: pytest.approx(600, rel=0.05)}
     assert report["changes_by_cause"]["capacity_drop"] > 0
     assert report["suspended_count"] == 0

@@ -6,9 +6,9 @@
 namespace wavelength {
 namespace {
 
-// A schedule delivers three times as much video before playback starts. With less than this, the
+// A schedule delivers twice as much video before playback starts. With less than this, the
 // delivery is late, and a longer startup is better than a stall within the first frames.
-constexpr Duration kMinStartDuration = 100ms;
+constexpr Duration kMinStartDuration = 250ms;
 
 }  // namespace
 
@@ -50,8 +50,9 @@ void Playout::AdvanceClock(Instant now) {
   const Duration underrun_clock = GetUnderrunClock().value_or(Duration::max());
   const bool has_all_frames = is_complete_ || buffer_.next_frame_index() >= frame_count_;
   if (!is_playing_) {
-    if (!has_all_frames && underrun_clock - buffer_.position() < kMinStartDuration)
-      return StopClock();
+    const bool is_filled = buffer_.level() * 2 > buffer_size_ ||
+                           underrun_clock - buffer_.position() >= kMinStartDuration;
+    if (!has_all_frames && !is_filled) return StopClock();
     is_playing_ = true;
     listener_.HandlePlayoutEvent(ClientEventKind::kPlaybackStarted,
                                  *clock_zero_ + buffer_.position());
