@@ -20,6 +20,7 @@ for the one stream concerned. Some were errors of a check; see [relaxed-tests.md
 | 418030, 425001 with `--faults single` | Stalls on other relays, 2 s after a partition healed | The returning relay's cache fill was seconds overdue, so its origin served it first, at twice its rate | Lag beyond 1 s does not advance a fill's deadlines |
 | 418030 again | A stock player reconnected to a relay without origins every 6 ms | Only a player that never connected was moved | So is one that received nothing |
 | 418863 with `--faults single` | No admission for 1.59 s | Each failed read of the log postponed a takeover by up to 250 ms | Only 250 ms without a successful read does |
+| 7018070 | Overbooking | A leader was cut off for 0.4 s during a mass seek. The seeks of two relays went to the first that answered again, and were logged although its link stayed overcommitted. A first guess, forced plans, was wrong | Such a seek is planned again if its own relay is back |
 
 Three changes came from reading these traces, without a seed that failed for them. A locate call that
 waited is planned from the client's present position. A stream does not move to an unreachable origin. A

@@ -140,13 +140,24 @@ void ChangePipeline::RunTimers() {
             PathLoad::kOvercommitted) {
       change.required_generation = last_generation_;
     }
-    if (change.required_generation.value_or(UINT64_MAX) < unacknowledged_generation ||
-        context_.now >= change.deadline) {
+    if (!change.required_generation && context_.now >= change.deadline &&
+        IsOptionalMove(change.id)) {
+      AbortChange(change.id);
+    } else if (change.required_generation.value_or(UINT64_MAX) < unacknowledged_generation ||
+               context_.now >= change.deadline) {
       AppendToLog(change.id, *pending_.at(change.id));
     } else {
       deferred_.push_back(change);
     }
   }
+}
+
+// A seek to another relay can be planned again on the present one, where it still has its floor.
+bool ChangePipeline::IsOptionalMove(StreamId id) const {
+  const PendingChange& pending = *pending_.at(id);
+  const std::optional<NodeIndex> relay = context_.state.FindStream(id)->relay;
+  return pending.revision.cause == pb::CAUSE_SEEK && relay && relay != pending.relay &&
+         sessions_.IsUp(*relay);
 }
 
 // Admissions are ignored, because they release nothing.

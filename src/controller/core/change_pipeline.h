@@ -64,6 +64,7 @@ class ChangePipeline {
   void AwaitAcknowledgement(StreamId id, PendingChange& pending, NodeIndex node);
   PendingChange* FindUnloggedChange(StreamId id, uint64_t generation);
   void HandleAcknowledged(StreamId id, PendingChange& pending);
+  bool IsOptionalMove(StreamId id) const;
   uint64_t FindFirstUnacknowledgedGeneration() const;
   void AppendToLog(StreamId id, PendingChange& pending);
   void CommitChange(StreamId id);

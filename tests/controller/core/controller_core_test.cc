@@ -75,6 +75,19 @@ TEST(ControllerCoreTest, StockPlayerLeavesARelayThatAcceptsItButSendsNothing) {
   }
 }
 
+TEST(ControllerCoreTest, SeekReturnsToItsRelayInsteadOfOverbookingAnother) {
+  ScriptedShard shard(2);
+  const StreamReply admission = PlayAndConnect(shard, 1);
+  ScriptedNode& relay = shard.GetNode(admission.relay);
+  relay.is_responsive = false;
+  shard.RunFor(700ms);
+  shard.GetNode(admission.relay == "relay-0" ? "relay-1" : "relay-0").link_rate = 10_kbps;
+  const CallId seek = shard.StartCall({.kind = kSeek, .stream_id = 1, .position = 60s});
+  shard.RunFor(50ms);
+  shard.ResumeNode(relay);
+  EXPECT_EQ(shard.WaitForReply(seek).relay, admission.relay);
+}
+
 TEST(ControllerCoreTest, NothingTakesEffectBeforeItIsDurable) {
   ScriptedShard shard;
   shard.has_quorum = false;

@@ -65,10 +65,7 @@ TEST_F(RelayQuarantineTest, SilenceAfterASevereDropIsNotARelayFailure) {
 TEST_F(RelayQuarantineTest, IgnoresTimeoutsJustAfterAShortOutage) {
   shard_.GetNode("relay-0").is_responsive = false;
   shard_.RunFor(800ms);
-  shard_.GetNode("relay-0").is_responsive = true;
-  for (const pb::NodeCommand& command : shard_.GetNode("relay-0").unanswered_commands) {
-    shard_.controllers[0].commands.emplace_back(/*connection=*/3, command);
-  }
+  shard_.ResumeNode(shard_.GetNode("relay-0"));
   shard_.RunFor(10ms);
   ReportFailures(30, 0);
   EXPECT_EQ(GetAvailability(), NodeAvailability::kUp);

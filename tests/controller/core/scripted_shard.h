@@ -107,6 +107,14 @@ class ScriptedShard {
     return *std::ranges::find(nodes, name, [](const auto& node) { return node.hello.name(); });
   }
 
+  // The node answers again, beginning with the commands of controller 0 that it has missed.
+  void ResumeNode(ScriptedNode& node) {
+    node.is_responsive = true;
+    for (const pb::NodeCommand& command : std::exchange(node.unanswered_commands, {})) {
+      controllers[0].commands.emplace_back(&node - nodes.data() + 1, command);
+    }
+  }
+
   Instant now{1000s};
   bool has_quorum = true;
   std::array<ScriptedController, 2> controllers;
