@@ -26,3 +26,8 @@ is logged regardless, because its viewer's buffer is draining.
 
 A relay that has lost its origin reads from the backup before any controller knows. The deferral keeps the
 logged reservations within the link in that case, but does not delay the traffic.
+
+## Result
+
+A sweep of 30,000 new seeds had no overbooking. A later, shorter one had one: a relay without origins moved its
+streams to a backup origin, and nothing made room there within 250 ms. Cache fills were evicted 0.15 s later.

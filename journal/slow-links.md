@@ -36,6 +36,9 @@ On slow links, the worst error fell from 10.6% in nine runs, on an overloaded ma
 
 In 44 further runs, detection once took 1.03 s. On an origin with three media connections the padding
 got a fair share, and drained in every fourth sample. A single such sample is now ignored.
+That explanation was incomplete. An 80% egress drop later took 1.04 s, because a connection that had just
+finished an old order counted as limited by its sender, and so as draining. Without that rule, six such
+drops took 0.46 to 0.63 s, with errors of at most 1.7%, and no viewer failed over. Before, 2 to 66 did.
 
 If 15% of the viewers sought during the probe, the estimate was 2 to 5.5% low in five of seven runs. The
 bytes in flight on their closed connections now count as delivered. A first version took them from the

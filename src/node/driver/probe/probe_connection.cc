@@ -44,7 +44,8 @@ void ProbeConnection::UpdateStatus(Instant now) {
   bool is_limited_by_endpoint = false;
   if (mode_ == ProbeMode::kPush) {
     outstanding += GetUnacknowledgedSize(socket_.descriptor());
-    is_limited_by_endpoint = statistics.is_peer_window_full || !statistics.has_outstanding_data;
+    is_limited_by_endpoint =
+        statistics.is_peer_window_full || (unsent_ > 0_B && !statistics.has_outstanding_data);
   } else {
     const Bytes unread = GetUnreadSize(socket_.descriptor());
     outstanding = std::max(outstanding - unread, 0_B);
