@@ -21,9 +21,11 @@ for the one stream concerned. Some were errors of a check; see [relaxed-tests.md
 | 418030 again | A stock player reconnected to a relay without origins every 6 ms | Only a player that never connected was moved | So is one that received nothing |
 | 418863 with `--faults single` | No admission for 1.59 s | Each failed read of the log postponed a takeover by up to 250 ms | Only 250 ms without a successful read does |
 | 7018070 | Overbooking | A leader was cut off for 0.4 s during a mass seek. The seeks of two relays went to the first that answered again, and were logged although its link stayed overcommitted. A first guess, forced plans, was wrong | Such a seek is planned again if its own relay is back |
+| 11000805 | Overbooking after an origin kill | A renegotiation moved streams to the dead origin, their backup, and they were forced back | Only a forced change moves to an unreachable origin, and a resume there needs a backup |
+| 11065891 | An origin never came up | The hello of a dead process arrived after its successor's, and replaced that session | When a session closes, the node's other connection gets one |
 
-Three changes came from reading these traces, without a seed that failed for them. A locate call that
-waited is planned from the client's present position. A stream does not move to an unreachable origin. A
+Two changes came from reading these traces, without a seed that failed for them. A locate call that
+waited is planned from the client's present position. A
 transfer takes 40 ms of the link at most, and a reconnected stream does not read ahead: on a 20 Mb/s link
 one 512 KiB transfer takes 0.2 s.
 

@@ -102,6 +102,36 @@ TEST(DelayedSendTest, StatesTheGuardTimeThatRemainsAtASwitch) {
             EstimateBufferedTime(stream.ladder, position) - 300ms);
 }
 
+TEST_P(FailoverTest, CapacityDropMovesNoStreamToAnUnreachableOrigin) {
+  TestNetwork network({.admission = MakeConfig(), .origin_count = 2, .origin_egress = 100_Mbps});
+  ReachFullLoad(network);
+  const std::vector<StreamId> ids = network.FindStreamsOn(1);
+  network.SetAvailability(1, NodeAvailability::kUnreachable);
+  network.SetLimit({0, ResourceKind::kEgress}, 30_Mbps);
+  network.RunFor(1s);
+  EXPECT_EQ(network.FindStreamsOn(1), ids);
+}
+
+TEST_P(FailoverTest, ResumesOnAnOriginThatHasJustFailedDoNotOverbookItsBackup) {
+  TestNetwork network({.admission = MakeConfig(), .origin_count = 2, .origin_egress = 100_Mbps});
+  ReachFullLoad(network);
+  const std::vector<StreamId> ids = network.FindStreamsOn(0);
+  for (const StreamId id : ids) {
+    network.ConfirmOutcome(network.planner.PauseStream(network.ReportProgress(id), network.now));
+  }
+  ReachFullLoad(network);
+  network.SetAvailability(0, NodeAvailability::kUnreachable);
+  for (const StreamId id : ids) {
+    network.ConfirmOutcome(network.planner.ContinueStream(
+        network.planner.EstimateProgress(id, network.now), std::nullopt, network.now));
+  }
+  network.SetAvailability(0, NodeAvailability::kDown);
+  for (int i = 0; i < 5; ++i) {
+    network.RunFor(100ms);
+    EXPECT_LE(network.planner.GetPeakLoad({1, ResourceKind::kEgress}, network.now), 100_Mbps);
+  }
+}
+
 TEST_P(FailoverTest, PlanWithoutABackupOriginStillNamesAnotherReplica) {
   TestNetwork network({.admission = MakeConfig(), .origin_count = 2});
   network.PlayTitle(0, network.MakeRequest());

@@ -157,8 +157,11 @@ class PathSearch {
 
   PlacementFailure ChooseOrigin() {
     return TryNodes(origins_, {}, [&](NodeIndex origin) {
-      // An unreachable origin may have failed, so it is only the last resort of its own streams.
-      if (origin != origins_.front() && !state_.topology.IsUp(origin)) return FitResult{Shortage()};
+      // An unreachable origin may have failed, so only a forced change moves a stream to it.
+      const bool is_current = former_.has_path() && origin == former_.path.origin;
+      if (!is_current && !state_.topology.IsUp(origin) && rules_.priority != Priority::kForced) {
+        return FitResult{Shortage()};
+      }
       draft_.path.origin = origin;
       FitResult fit;
       if (fit.MergeFailure(
@@ -182,6 +185,11 @@ class PathSearch {
     });
     if (!failure) return std::nullopt;
     draft_.path.backup_origin.reset();
+    // If the unreachable origin has failed, the load that a resume adds must fit another.
+    if (former_.state == pb::STREAM_PAUSED && draft_.fetch && !origins.empty() &&
+        !state_.topology.AcceptsPlans(draft_.path.origin) && rules_.priority != Priority::kForced) {
+      return failure;
+    }
     const bool is_required =
         draft_.uses_origin() &&
         RequiresBackup(stream_.title->origins.size(), origins, former_.path.backup_origin);

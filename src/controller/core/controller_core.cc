@@ -72,8 +72,12 @@ void ControllerCore::HandleNodeMessage(ConnectionId connection, const pb::NodeMe
 }
 
 void ControllerCore::HandleDisconnect(ConnectionId connection, Instant now) {
-  connections_.erase(connection);
-  if (leader_) leader_->HandleDisconnect(connection, now);
+  const auto closed = connections_.extract(connection);
+  if (!closed || !leader_ || !leader_->HandleDisconnect(connection, now)) return;
+  // The late hello of a process that has died can have replaced the session of its successor.
+  for (const auto& [other, hello] : connections_) {
+    if (hello.name() == closed.mapped().name()) leader_->HandleHello(other, hello, now);
+  }
 }
 
 void ControllerCore::HandleAppendResult(const Status& status, Instant now) {

@@ -137,9 +137,11 @@ void Leader::HandleNodeMessage(ConnectionId connection, const pb::NodeMessage& m
   shares_.HandleMessage(*node, message);
 }
 
-void Leader::HandleDisconnect(ConnectionId connection, Instant now) {
+bool Leader::HandleDisconnect(ConnectionId connection, Instant now) {
   AdvanceClock(now);
+  const bool has_session = sessions_.FindNode(connection).has_value();
   sessions_.Close(connection);
+  return has_session;
 }
 
 std::shared_ptr<const pb::LogBatch> Leader::HandleAppendResult(const Status& status, Instant now) {

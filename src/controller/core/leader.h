@@ -20,7 +20,8 @@ class Leader {
   void HandleOperatorCommand(CallId id, const pb::OperatorRecord& command, Instant now);
   void HandleHello(ConnectionId connection, const pb::NodeHello& hello, Instant now);
   void HandleNodeMessage(ConnectionId connection, const pb::NodeMessage& message, Instant now);
-  void HandleDisconnect(ConnectionId connection, Instant now);
+  // Returns whether the connection had a session.
+  bool HandleDisconnect(ConnectionId connection, Instant now);
   // `status` is not a conflict. Returns the batch if it is durable, or null.
   std::shared_ptr<const pb::LogBatch> HandleAppendResult(const Status& status, Instant now);
   void Flush(Instant now, Duration unix_time);

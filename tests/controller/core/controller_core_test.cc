@@ -88,6 +88,16 @@ TEST(ControllerCoreTest, SeekReturnsToItsRelayInsteadOfOverbookingAnother) {
   EXPECT_EQ(shard.WaitForReply(seek).relay, admission.relay);
 }
 
+TEST(ControllerCoreTest, NodeGetsItsSessionBackAfterALateHelloOfItsPredecessor) {
+  ScriptedShard shard(1);
+  pb::NodeMessage message;
+  *message.mutable_hello() = shard.GetNode("relay-0").hello;
+  constexpr ConnectionId kStaleConnection = 99;
+  shard.controllers[0].core->HandleNodeMessage(kStaleConnection, message, shard.now);
+  shard.controllers[0].core->HandleDisconnect(kStaleConnection, shard.now);
+  EXPECT_FALSE(shard.ExecuteCall(MakePlayCall(1)).problem);
+}
+
 TEST(ControllerCoreTest, NothingTakesEffectBeforeItIsDurable) {
   ScriptedShard shard;
   shard.has_quorum = false;
