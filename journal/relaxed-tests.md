@@ -96,3 +96,14 @@ These were changed by the author of the failover fixes.
 The drop in `test_capacity.py` has four origins instead of three. With three, the spare absorbed nearly all
 of an origin's drop: five runs changed 0 to 7 streams, and the test requires at least one. Its bound on
 the estimate went from 10% to 5%.
+
+## The soak's memory checks
+
+These were changed by the author of the soak's fixes, after the old checks had failed; see
+[the soak](soak.md).
+
+| Was | Now |
+|---|---|
+| A controller's resident memory grows by at most 10% + 2 MiB | Its allocated heap does, and resident memory is within 64 MiB of it. The old check would still fail in three of four runs |
+| The same for a relay | Its memory outside the fixed pool does, and relay 0 ends with no allocated block |
+| Reservations are 0 after 80 s | After 200 s, because an unused cache fill stays for 120 s by design |

@@ -85,7 +85,8 @@ The design costs up to 5% of all viewers for a premiere at 0 s, and gains 14-55%
 
 One `bench` run on real traces (`byte_scale` 1/16, a shared machine) had no violation, and seeks took
 0.84 s at p99 and 3.0 s at p99.9. The premiere had 8,523 viewers at the top rendition, 19.8 times the 430
-that its origins could carry unshared. An earlier run on an 8-core machine at 95-100% CPU had one
+that its origins could carry unshared. Generated titles gave 0.83 s, 1.8 s and 16.8 times, also with no
+violation. An earlier run on an 8-core machine at 95-100% CPU had one
 violation, whose cause was not traced.
 
 ## Other faults found by reading

@@ -5,7 +5,7 @@ fault every 20 s, repaired after 5 s, to a saturated cluster: 5 relays, 4 origin
 40 plays a second, `byte_scale` 1/16, about 1 core. Node 0 of each role is never restarted, since a
 restart would hide its leaks. The 32-core machine was shared, at a load average of 65 to 200.
 
-**The 30-minute run (seed 1, 89 faults, 2,582 admissions, 5,443 failovers) did not pass.** No node
+**The first 30-minute run (seed 1, 89 faults, 2,582 admissions, 5,443 failovers) did not pass.** No node
 crashed, no frame was wrong, and nothing was overbooked or lost. It had 4 violations, and failed the
 checks of growth and of remaining reservations.
 
@@ -62,9 +62,37 @@ The three streams had started or sought under 3 s before the fault, and so had l
 after a controller fault.
 
 Since these runs, a client waits only 0.4 s for a relay to which it is sent back, and polls every 0.5 s
-near its queue deadline. The soak was not repeated with these changes.
+near its queue deadline.
 
 ## A wrong figure
 
 The 15-minute run reported a p99.9 seek time of 498 s. A viewer that sought before its play was
 refused counted as waiting until the end of the run. Such a seek is now ignored.
+
+## Later runs
+
+Each took 30 minutes, with three or four at a time on an 8-core virtual machine. In all seven, every
+reservation was 0 at the end. That needed two fixes: a title stayed popular for ten minutes after its
+last request, and a fill's completion counted as a use. The run now also outlasts the eviction delay.
+
+| Code | Seed | Violations | Failed growth checks |
+|---|---|---|---|
+| With those fixes, and smaller audit indexes and log pages | 1, 2, 3 | 0, 0, 0 | Controllers, relays, etcd's memory and database |
+| + snapshots across takeovers, the checks below, and a new link estimator | 1 | 0 | None |
+| | 2 | 63 | A restarted etcd's memory: 114, 98, 126 MiB |
+| | 3 | 285 | None |
+| + seek copies | 4 | 0 | etcd's memory: 137, 132, 149 MiB, against a limit of 147 |
+
+- **The log grew without bound.** etcd's database had medians of 6, 10 and 23 MiB. Each leader counted
+  toward its next snapshot from 0, so frequent takeovers prevented every snapshot. The count now comes
+  from the replayed log, and the database stays at 4.2 to 4.9 MiB. etcd's samples still range from about
+  100 to 165 MiB with no trend, which can exceed the check's 10%.
+- **The controller does not leak.** Its allocated heap stays at 4.5 to 5.9 MiB. Its resident memory has
+  medians of about 30, 44 and 52 MiB, and ends at 52 to 59. The allocator's statistics showed the
+  difference in its thread, transfer and central caches. Bounding the audit index and the log pages
+  did not stop that growth.
+- **A relay's steps are cache fills**, which raise the high-water mark of its pool. The rest of its
+  memory has medians of 8, 9 and 10 MiB, of which 2 are allocated.
+- **The violations** followed a relay's loss of all its origins, which that estimator read as a
+  capacity drop. With only that fault, the same code had 206 violations in 11 faults. After the
+  estimator's fix there was one in 33: a failover of 3.26 s, whose cause was not traced.
