@@ -104,6 +104,6 @@ These were changed by the author of the soak's fixes, after the old checks had f
 
 | Was | Now |
 |---|---|
-| A controller's resident memory grows by at most 10% + 2 MiB | Its allocated heap does, and resident memory is within 64 MiB of it. The old check would still fail in three of four runs |
+| A controller's resident memory grows by at most 10% + 2 MiB | Its allocated heap does, and resident memory is within 64 MiB of it. Controller 0 would still fail the old check in two of four runs |
 | The same for a relay | Its memory outside the fixed pool does, and relay 0 ends with no allocated block |
 | Reservations are 0 after 80 s | After 200 s, because an unused cache fill stays for 120 s by design |
