@@ -109,6 +109,12 @@ viewers, from 11 to 17 s:
 
 Other work used about 3 cores during both.
 
+With `max_cpu_load` 0.9, `full_bit_rate.toml` had no violation, and held about 25,350 admitted streams
+from 30 s until the origin kill. The remaining links then limited it to 23,486. On a second machine, with
+10 origins, that limit gave 23,398, 20,016 and 19,065 viewers with 0, 3,888 and 1,779 violations. The
+host withheld 9, 185 and 174 CPU seconds around those runs. So the scenario keeps the default; we did
+not test whether that margin absorbs such a host.
+
 ## The checker
 
 A profile put much of its time in iterating a `std::map` of failure loads, which is now a flat map. It

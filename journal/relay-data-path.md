@@ -66,6 +66,10 @@ on the quiet one that relay has 1.2. We also expected the copies to dominate. In
 the receive copy is 27%, loopback packet processing (including the viewer's TCP) 25%, and our own code
 12%; the rest is spread over the kernel's socket code.
 
+A later run on a second machine, with 5,000 viewers, measured both send paths: nginx 0.660, 0.666,
+0.684; copying 0.572, 0.540, 0.595; splicing 0.540, 0.465, 0.440. The ratios are 1.16 and 1.43. With
+1,500 viewers on the shared machine nginx cost 1.03 and 1.16, which gives 2.38; we do not count that.
+
 ## Making splicing safe
 
 A spliced page may be reused once it is acknowledged, unless the peer is on the same machine: then
