@@ -87,9 +87,11 @@ TEST_P(FailoverTest, YoungStreamsOfAFullRegionNeitherRunLateNorRestartSlowly) {
 
 TEST(DelayedSendTest, StatesTheGuardTimeThatRemainsAtASwitch) {
   PlannerState state({}, 1);
+  const Region region;
   PlannedStream stream{.ladder = GetTestTitles()[0]->renditions(),
                        .client_buffer_size = 4_MiB,
                        .renditions = {0, 3}};
+  stream.region = &region;
   PlaybackPosition position = MakeStartPosition(stream, 0s);
   const Keyframe keyframe = stream.ladder[0].keyframes()[5];
   position.offset = position.min_switch_offset = keyframe.offset - 100_KiB;
