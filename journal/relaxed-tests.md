@@ -74,8 +74,9 @@ A second reader went through the independent client's checks and the power-loss 
 bound follows from ledger time standing still. Running the drop at `byte_scale` 1 avoided a known miss
 instead of fixing it. [The estimate has been fixed since](slow-links.md), and the test runs at 1/4 again.
 
-Two changes have had no second review. The rolling-restart test gives `check` the measured drift of the
-wall clock, which is 0 on a steady one. The quota test writes distinct keys and then deletes them,
+Two more changes are [reviewed below](#independent-review-of-these-changes). The rolling-restart test gives
+`check` the measured drift of the wall clock, which is 0 on a steady one.
+The quota test writes distinct keys and then deletes them,
 because under ThreadSanitizer compaction freed overwritten values faster than the test wrote them.
 
 ## Checks that failing seeds showed to be wrong
@@ -107,3 +108,31 @@ These were changed by the author of the soak's fixes, after the old checks had f
 | A controller's resident memory grows by at most 10% + 2 MiB | Its allocated heap does, and resident memory is within 64 MiB of it. Controller 0 would still fail the old check in two of four runs |
 | The same for a relay | Its memory outside the fixed pool does, and relay 0 ends with no allocated block |
 | Reservations are 0 after 80 s | After 200 s, because an unused cache fill stays for 120 s by design |
+
+## Independent review of these changes
+
+A model that wrote none of the code read the changes to the tests, the checker, the simulation, the
+benchmarks and the scenarios from `cf91fac` to `4bb51e5`.
+
+| Change | Verdict |
+|---|---|
+| Clock drift in the rolling-restart test | As strict: the tolerance is only the measured drift |
+| Distinct keys in the quota test | As strict: the quota must be exceeded, and writes must then resume |
+| No stored segments after a complete prefix; resets in the network model; the stopped stock player | Corrections of the model |
+| A partition and a pause are two failures | Correct: a resume does not end a partition |
+| A partition from nodes that exchange no media is no failure | Stricter |
+| Startup replans, planned moves and upgrades are not timed as failovers | Accepted: frames and stalls are still checked. The client marks a replan only on receiving data, so a silent relay cannot cause the mark |
+| The black-box test at `byte_scale` 1/4; the estimate within 5%; at most 30% suspended after 40 s, not 100 s; shorter recovery times | Stricter |
+| Four origins in the capacity test | Stricter: less spare absorbs the drop |
+| The low recovery probe lasts 0.25 s, not 1 s | A milder input, with a shorter time for the recovery. A 1 s dip is no longer tested |
+| `drop_matrix` sets `max_cpu_load = 1` | As strict: refusals for CPU time would leave the link partly empty |
+| The soak excludes a relay's pool | Accepted. The new check for allocated blocks is exact, but covers one relay |
+| The soak waits 200 s, not 80 s, for an empty ledger | Needed for cache fills. It also applies to streams, which did not need it |
+| The soak limits the growth of a controller's heap, not of its resident memory | Weaker. It finds leaks, but does not show that resident memory levels off |
+
+The black-box client has these gaps, which only the history checker and the simulation cover:
+
+- For P1 it sees current reservations, not future ones or the backup spare.
+- For P3 it checks the 2 s to clear a drop, not the 1 s to detect it.
+- For P7 it sees changes of relay and rendition, not of origin or rate.
+- It never pauses or vanishes, and does not time admission outages.
