@@ -136,6 +136,11 @@ void Player::HandleData(std::string_view data) {
   bytes_.insert(bytes_.end(), data.begin(), data.end());
 }
 
+void Player::HandleDataDiscarded(Bytes size) {
+  const std::lock_guard lock(mutex_);
+  bytes_.resize(bytes_.size() - size.count());
+}
+
 void Player::HandleFinished() {
   const std::lock_guard lock(mutex_);
   is_released_ = true;

@@ -54,6 +54,7 @@ class Player final : private StreamObserver {
   void HandleEvent(const ClientEvent& event) override;
   void HandlePlaybackBegin() override;
   void HandleData(std::string_view data) override;
+  void HandleDataDiscarded(Bytes size) override;
   void HandleFinished() override;
 
   void PostCommand(StreamClient::Command command);

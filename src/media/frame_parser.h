@@ -39,6 +39,10 @@ class FrameParser {
 
   // The rendition of the latest frame that has stated one, complete or not.
   virtual std::optional<int> GetCurrentRendition() const = 0;
+
+  // Discards the last bytes of the input if they begin a header that may state another rendition,
+  // and returns their size. GetCurrentRendition() is then that of the last remaining byte.
+  virtual Bytes DiscardPartialHeader() = 0;
 };
 
 // The fields of the same names in the reply that started the playback.

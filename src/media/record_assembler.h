@@ -26,6 +26,7 @@ class RecordAssembler {
   }
 
   size_t pending_size() const { return pending_size_; }
+  std::span<const std::byte> pending_bytes() const { return {pending_.data(), pending_size_}; }
 
  private:
   std::array<std::byte, kSize> pending_{};

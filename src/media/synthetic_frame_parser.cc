@@ -26,6 +26,12 @@ std::optional<ParsedFrame> SyntheticFrameParser::Finish() {
   return TakeFrame();
 }
 
+Bytes SyntheticFrameParser::DiscardPartialHeader() {
+  if (received_size_ >= sizeof(header_)) return 0_B;
+  header_assembler_ = {};
+  return Bytes(std::exchange(received_size_, 0));
+}
+
 void SyntheticFrameParser::ParseHeader(std::span<const std::byte>& input) {
   const std::byte* record = header_assembler_.TakeRecord(input);
   received_size_ = record ? sizeof(header_) : header_assembler_.pending_size();

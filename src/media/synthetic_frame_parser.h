@@ -16,6 +16,7 @@ class SyntheticFrameParser final : public FrameParser {
   std::optional<ParsedFrame> ParseNext(std::span<const std::byte>& input) override;
   std::optional<ParsedFrame> Finish() override;
   std::optional<int> GetCurrentRendition() const override { return rendition_; }
+  Bytes DiscardPartialHeader() override;
 
  private:
   void ParseHeader(std::span<const std::byte>& input);

@@ -31,6 +31,16 @@ std::optional<ParsedFrame> TsFrameParser::Finish() {
   return TakeFrame();
 }
 
+Bytes TsFrameParser::DiscardPartialHeader() {
+  // Only a PAT states a rendition, and the low byte of the PID tells it from the other packets.
+  constexpr size_t kPidLowByteIndex = 2;
+  const std::span<const std::byte> pending = packet_assembler_.pending_bytes();
+  if (pending.size() > kPidLowByteIndex && pending[kPidLowByteIndex] != std::byte{kPatPid}) {
+    return 0_B;
+  }
+  return Bytes(std::exchange(packet_assembler_, {}).pending_size());
+}
+
 void TsFrameParser::AddPacket(const TsPacket& packet) {
   bool is_valid = CheckContinuity(packet);
   if (packet.is_unit_start && packet.pid == kPatPid) is_valid &= ParseRendition(packet);

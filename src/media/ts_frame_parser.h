@@ -19,6 +19,7 @@ class TsFrameParser final : public FrameParser {
   std::optional<ParsedFrame> ParseNext(std::span<const std::byte>& input) override;
   std::optional<ParsedFrame> Finish() override;
   std::optional<int> GetCurrentRendition() const override { return rendition_; }
+  Bytes DiscardPartialHeader() override;
 
  private:
   void AddPacket(const TsPacket& packet);

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <utility>
+
 #include "base/unit_text.h"
 #include "protocol/timing.h"
 
@@ -29,6 +31,7 @@ class ClientCoreTest : public testing::Test, public ClientEffects {
   }
   void OpenMedia(const StreamReply&, Bytes offset) override { media_offset = offset; }
   void CloseMedia() override { media_offset.reset(); }
+  Bytes DiscardPartialHeader() override { return std::exchange(partial_header_size, 0_B); }
   void BeginPlayback(const StreamReply& stream) override { next_index = stream.first_frame_index; }
   void ReportEvent(const ClientEvent& event) override {
     event_times[event.kind].push_back(event.time.time_since_epoch());
@@ -82,6 +85,7 @@ class ClientCoreTest : public testing::Test, public ClientEffects {
   std::vector<SentCall> calls;
   std::map<ClientEventKind, std::vector<Duration>> event_times;
   std::optional<Bytes> media_offset;
+  Bytes partial_header_size;
   uint32_t next_index = 0;
   ControllerSelection controllers{.controller_count = 2};
   ClientCore core{{.title = "film", .buffer_size = kFrameSize * 50}, controllers, *this};
@@ -122,6 +126,17 @@ TEST_F(ClientCoreTest, FailsOverFromTheNextByteWithoutChangingItsClock) {
   EXPECT_EQ(media_offset, kFrameSize * 20 + 17_B);
   AdvanceClock(100ms);
   EXPECT_EQ(core.buffer().position(), kRelaySilenceTimeout + 100ms);
+}
+
+TEST_F(ClientCoreTest, FailsOverFromTheStartOfAPartialHeader) {
+  StartPlayback(20);
+  partial_header_size = 5_B;
+  core.HandleMediaData(partial_header_size, {}, 0, now);
+  core.HandleMediaFailure(MediaFailure::kConnectionLost, now);
+  EXPECT_EQ(GetLastCall().client_position->offset, kFrameSize * 20);
+  AcceptConnection(0s);
+  EXPECT_EQ(media_offset, kFrameSize * 20);
+  EXPECT_TRUE(core.is_playing());
 }
 
 TEST_F(ClientCoreTest, AdoptsTheStartupDelayOfAFailoverThatItsBufferCannotCover) {

@@ -335,7 +335,11 @@ void ClientCore::FinishPlayback(ClientEventKind kind, Instant now, const Problem
 
 // Ends the connection and the call of the previous phase.
 void ClientCore::EnterPhase(Phase phase, Instant now) {
-  if (has_connection()) effects_.CloseMedia();
+  if (has_connection()) {
+    effects_.CloseMedia();
+    // The controller resolves a switch by the rendition of the last byte, which must be known.
+    playout_.DiscardBytes(effects_.DiscardPartialHeader());
+  }
   if (playout_.is_connected()) ReportEvent(kMediaClosed, now);
   playout_.set_connected(false);
   retrier_.CancelCall();

@@ -62,6 +62,8 @@ class ClientEffects {
   virtual void OpenMedia(const StreamReply& location, Bytes offset) = 0;
   // The driver reports nothing more about the connection.
   virtual void CloseMedia() = 0;
+  // Follows CloseMedia; see FrameParser::DiscardPartialHeader. These bytes are requested again.
+  virtual Bytes DiscardPartialHeader() = 0;
   // Stream offsets start again at 0, with the frame `stream.first_frame_index`.
   virtual void BeginPlayback(const StreamReply& stream) = 0;
   virtual void ReportEvent(const ClientEvent& event) = 0;

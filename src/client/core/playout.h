@@ -39,6 +39,7 @@ class Playout {
 
   // `frames` are those that the `size` new bytes complete. A late one stops the clock.
   void AddData(Bytes size, std::span<const ParsedFrame> frames, Instant now);
+  void DiscardBytes(Bytes size) { buffer_.DiscardBytes(size); }
   // No more data follows.
   void CompleteData(Instant now);
   void set_connected(bool is_connected) { is_connected_ = is_connected; }

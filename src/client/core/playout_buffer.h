@@ -16,6 +16,8 @@ class PlayoutBuffer {
   PlayoutBuffer(uint32_t first_frame_index, Duration first_frame_time);
 
   void AddBytes(Bytes size) { received_offset_ += size; }
+  // Removes the last `size` added bytes, which must not be part of a complete frame.
+  void DiscardBytes(Bytes size) { received_offset_ -= size; }
   // Marks the next `frame.size` added bytes as a complete frame.
   void AddFrame(const ParsedFrame& frame);
 

@@ -100,6 +100,12 @@ void StreamClient::CloseMedia() {
   connection_.reset();
 }
 
+Bytes StreamClient::DiscardPartialHeader() {
+  const Bytes size = frame_parser_->DiscardPartialHeader();
+  observer_.HandleDataDiscarded(size);
+  return size;
+}
+
 void StreamClient::BeginPlayback(const StreamReply& stream) {
   frame_parser_ =
       MakeFrameParser({stream.is_synthetic, stream.title_version, stream.frame_count,

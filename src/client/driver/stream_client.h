@@ -20,6 +20,8 @@ class StreamObserver {
   // The stream's bytes follow from offset 0.
   virtual void HandlePlaybackBegin() {}
   virtual void HandleData(std::string_view /*data*/) {}
+  // The last `size` bytes, none of them played, are invalid. Later data replaces them.
+  virtual void HandleDataDiscarded(Bytes /*size*/) {}
   // The stream is released. No call follows.
   virtual void HandleFinished() = 0;
 };
@@ -57,6 +59,7 @@ class StreamClient final : public std::enable_shared_from_this<StreamClient>,
   void SendCall(CallAttempt attempt, const StreamCall& call, Duration timeout) override;
   void OpenMedia(const StreamReply& location, Bytes offset) override;
   void CloseMedia() override;
+  Bytes DiscardPartialHeader() override;
   void BeginPlayback(const StreamReply& stream) override;
   void ReportEvent(const ClientEvent& event) override { observer_.HandleEvent(event); }
   void HandleReadable() override;

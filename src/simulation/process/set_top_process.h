@@ -24,6 +24,8 @@ class SetTopProcess final : public ViewerProcess, private ClientEffects {
   void SendCall(CallAttempt attempt, const StreamCall& call, Duration timeout) override;
   void OpenMedia(const StreamReply& location, Bytes offset) override;
   void CloseMedia() override { Close(media_socket_); }
+  // Each simulated data message states its rendition.
+  Bytes DiscardPartialHeader() override { return 0_B; }
   void BeginPlayback(const StreamReply& /*stream*/) override { frames_.emplace(title()); }
   void ReportEvent(const ClientEvent& event) override {
     RecordEvent(recorder_.TranslateEvent(event));
