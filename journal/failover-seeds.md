@@ -23,6 +23,7 @@ for the one stream concerned. Some were errors of a check; see [relaxed-tests.md
 | 7018070 | Overbooking | A leader was cut off for 0.4 s during a mass seek. The seeks of two relays went to the first that answered again, and were logged although its link stayed overcommitted. A first guess, forced plans, was wrong | Such a seek is planned again if its own relay is back |
 | 11000805 | Overbooking after an origin kill | A renegotiation moved streams to the dead origin, their backup, and they were forced back | Only a forced change moves to an unreachable origin, and a resume there needs a backup |
 | 11065891 | An origin never came up | The hello of a dead process arrived after its successor's, and replaced that session | When a session closes, the node's other connection gets one |
+| 12027178 | A 4.4 s stall | Paused streams, whose backups are only floors, resumed on the backup relay like stalled ones, and took the backups of playing streams. Restarts at 2.8 and 4 times the floor, the first attempt, did not fit either | A resume leaves the backups of the failed relay |
 
 Two changes came from reading these traces, without a seed that failed for them. A locate call that
 waited is planned from the client's present position. A

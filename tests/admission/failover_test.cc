@@ -85,6 +85,32 @@ TEST_P(FailoverTest, YoungStreamsOfAFullRegionNeitherRunLateNorRestartSlowly) {
   }
 }
 
+TEST_P(FailoverTest, ResumesFromAFailedRelayLeaveTheBackupCapacityOfPlayingStreams) {
+  TestNetwork network({.admission = MakeConfig(), .relay_count = 2, .relay_egress = 100_Mbps});
+  const NodeIndex relay = network.GetRelay(0);
+  network.SaturateLinks();
+  network.RunFor(800ms);
+  const std::vector<StreamId> paused_ids = network.FindStreamsOn(relay);
+  for (const StreamId id : paused_ids) {
+    network.ConfirmOutcome(network.planner.PauseStream(network.ReportProgress(id), network.now));
+  }
+  network.SaturateLinks();
+  network.RunFor(800ms);
+  const LedgerTime failure_time = network.now;
+  for (const StreamId id : paused_ids) {
+    FailOver(network, id, failure_time);
+    EXPECT_EQ(network.log[id].state(), pb::STREAM_ADMITTED);
+  }
+  const std::vector<StreamId> playing_ids = network.FindStreamsOn(relay);
+  ASSERT_FALSE(playing_ids.empty());
+  for (const StreamId id : playing_ids) {
+    FailOver(network, id, failure_time);
+    EXPECT_EQ(network.planner.SummarizeStream(id).rendition, 0);
+  }
+  EXPECT_THAT(network.FindStreamsOn(relay), IsEmpty());
+  EXPECT_TRUE(ReferenceLedger(network).FitsCapacity());
+}
+
 TEST(DelayedSendTest, StatesTheGuardTimeThatRemainsAtASwitch) {
   PlannerState state({}, 1);
   const Region region;

@@ -42,10 +42,13 @@ PlacementFailure PlanLowerRate(PlannerState& state, ReservationEdit& edit,
     failure = PlanRendition(state, edit, position, rendition, rules, kDowngradeOptions);
     if (!failure) return std::nullopt;
   }
+  // A paused stream's backup is only its floor. It must not take the backups of playing streams.
+  const pb::StreamState stream_state = edit.stream().reservation.state;
+  const bool is_interrupted =
+      rules.priority == Priority::kUrgent && stream_state != pb::STREAM_PAUSED;
   // Playing without a backup is better than staying suspended. If a capacity drop or a failure has
   // taken the spare, a long startup delay does not restore it.
-  const bool is_interrupted = rules.priority == Priority::kUrgent;
-  if (is_interrupted || edit.stream().reservation.state == pb::STREAM_SUSPENDED ||
+  if (is_interrupted || stream_state == pb::STREAM_SUSPENDED ||
       (failure->resource && state.ledger.GetResource(*failure->resource).FindHeadroom() < 0)) {
     rules.priority = is_interrupted ? Priority::kCritical : Priority::kUrgent;
     for (const SendOptions& options : {kDowngradeOptions, kMinGuardOptions}) {
