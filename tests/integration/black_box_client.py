@@ -178,7 +178,7 @@ class Viewer:
 
     async def stop_stream(self):
         if path := self.stream_path:
-            await self.call_api("GET", path)
+            await self.call_api("GET", path + "?max_wait_s=0")
             self.stream_path = None
             await asyncio.shield(self.call_api("DELETE", path))
 
