@@ -24,11 +24,17 @@ for the one stream concerned. Some were errors of a check; see [relaxed-tests.md
 | 11000805 | Overbooking after an origin kill | A renegotiation moved streams to the dead origin, their backup, and they were forced back | Only a forced change moves to an unreachable origin, and a resume there needs a backup |
 | 11065891 | An origin never came up | The hello of a dead process arrived after its successor's, and replaced that session | When a session closes, the node's other connection gets one |
 | 12027178 | A 4.4 s stall | Paused streams, whose backups are only floors, resumed on the backup relay like stalled ones, and took the backups of playing streams. Restarts at 2.8 and 4 times the floor, the first attempt, did not fit either | A resume leaves the backups of the failed relay |
+| 12077451 | A relay's buffer is overbooked in the log | Seeks took the buffer that a failover had released, and were logged before that failover | The check before logging covers the buffer as well as the links |
 
 Two changes came from reading these traces, without a seed that failed for them. A locate call that
 waited is planned from the client's present position. A
 transfer takes 40 ms of the link at most, and a reconnected stream does not read ahead: on a 20 Mb/s link
 one 512 KiB transfer takes 0.2 s.
+
+One defect came from reading the client. If a connection ended inside the first header after an unresolved
+switch, the client named the previous frame's rendition, so the controller chose the wrong splices or
+answered 409. The client now discards a partial header and requests it again. The simulation cannot find
+this, because its data messages state their rendition.
 
 ## Results
 

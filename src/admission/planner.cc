@@ -246,12 +246,12 @@ PathLoad Planner::CheckPathLoad(StreamId id, LedgerTime now) {
   const auto [egress, ingress, buffer, origin] =
       ListPathResources(reservation.path.relay, reservation.path.origin);
   PathLoad result = PathLoad::kFits;
-  for (const ResourceId link : {egress, ingress, origin}) {
-    LedgerResource& resource = state.ledger.GetResource(link);
+  for (const ResourceId resource_id : {egress, buffer, ingress, origin}) {
+    if (resource_id == ingress && !reservation.uses_origin()) break;
+    LedgerResource& resource = state.ledger.GetResource(resource_id);
     const LoadUnits excess = resource.FindOvercommitment();
     if (excess > 0) return PathLoad::kOvercommitted;
     if (excess + resource.budget.held > 0) result = PathLoad::kFitsWithoutHolds;
-    if (!reservation.uses_origin()) break;
   }
   return result;
 }

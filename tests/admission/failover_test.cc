@@ -111,6 +111,20 @@ TEST_P(FailoverTest, ResumesFromAFailedRelayLeaveTheBackupCapacityOfPlayingStrea
   EXPECT_TRUE(ReferenceLedger(network).FitsCapacity());
 }
 
+TEST(PathLoadTest, RelayBufferThatAnUnloggedChangeReleasesIsHeld) {
+  TestNetwork network({.relay_count = 1, .relay_buffer = 32_MiB});
+  network.PlayTitle(0, network.MakeRequest());
+  network.ConfirmOutcome(network.planner.ParkStream(1, network.now));
+  network.SaturateLinks();
+  for (const StreamId id : network.FindStreamsOn(network.GetRelay(0))) {
+    network.planner.EndStream(id, pb::CAUSE_STOP, network.now);
+  }
+  const PlanOutcome outcome = network.planner.ContinueStream(
+      network.planner.EstimateProgress(1, network.now), std::nullopt, network.now);
+  ASSERT_TRUE(std::holds_alternative<StreamChange>(outcome));
+  EXPECT_EQ(network.planner.CheckPathLoad(1, network.now), PathLoad::kFitsWithoutHolds);
+}
+
 TEST(DelayedSendTest, StatesTheGuardTimeThatRemainsAtASwitch) {
   PlannerState state({}, 1);
   const Region region;
