@@ -65,3 +65,8 @@ The drop also exposed faults of ours, with 1 to 5 stalls in each run. Streams wi
 moved to relays whose own drop was not yet reported. A relay's estimate rose from 84 to 94 Mb/s for
 a second on a link that carried 86. And 13 of the 14 stalls of one sweep came within 17 frames of a
 start or seek.
+
+## Runs that share a machine
+
+Three nginx runs on one 8-core machine had 7, 102 and 296 stalled viewers on steady links at 50, 75 and
+100% load. Alone, each had none. The published nginx runs are therefore all from runs alone.

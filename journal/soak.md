@@ -96,3 +96,9 @@ last request, and a fill's completion counted as a use. The run now also outlast
 - **The violations** followed a relay's loss of all its origins, which that estimator read as a
   capacity drop. With only that fault, the same code had 206 violations in 11 faults. After the
   estimator's fix there was one in 33: a failover of 3.26 s, whose cause was not traced.
+
+## Independent runs
+
+Seeds 7701 to 7703 of `d723511` had no violation, and ended with no reservation. The first failed the
+descriptor check: a controller had medians of 71, 54 and 83, varied between 52 and 242, and ended at 55.
+Controller 0's resident memory rose in all three (30-35, 42-44 and 50 MiB) while its heap stayed level.

@@ -35,3 +35,17 @@ that a relay that has failed as well is still left within 3 s.
 
 With that rule, three runs of the 40% drop had no failover, no stall and one schedule change at most
 for any stream. Between 56 and 72 clients still reconnect to their relay.
+
+## Still open
+
+An independent client ran 60 random drops of 15 to 40%. Three had one late playback, by 8, 35 and 60 ms.
+Each had sought between 0.1 s before and 0.3 s after the drop, got the top rendition, and was downgraded
+about 0.6 s later. Simulation seed 12075057 shows the same sequence, with a stall of 0.89 s.
+
+In `compare_hls` at 75% load with seed 7731, two streams stalled four times, 8 to 12 s after the drop. Their
+relay's estimate was 1.8% high, which leaves little of the 3% slack to drain its queue. That is a guess.
+
+Another 80 runs had five with late playbacks, and all nine that we examined followed a seek. In three runs
+it was the first frame, so the start came later than stated: by up to 603 ms after a 15% drop, and by 83 ms
+without a fault. This client does not locate again when too little is buffered at its start, as the
+protocol says. The causes were not traced.
