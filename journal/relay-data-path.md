@@ -69,6 +69,8 @@ the receive copy is 27%, loopback packet processing (including the viewer's TCP)
 A later run on a second machine, with 5,000 viewers, measured both send paths: nginx 0.660, 0.666,
 0.684; copying 0.572, 0.540, 0.595; splicing 0.540, 0.465, 0.440. The ratios are 1.16 and 1.43. With
 1,500 viewers on the shared machine nginx cost 1.03 and 1.16, which gives 2.38; we do not count that.
+Three later attempts on the first machine were void: nginx delivered only 7.9, 9.2 and 8.8 of the required
+10 Gb/s. We did not find the cause.
 
 ## Making splicing safe
 
