@@ -136,3 +136,9 @@ The black-box client has these gaps, which only the history checker and the simu
 - For P3 it checks the 2 s to clear a drop, not the 1 s to detect it.
 - For P7 it sees changes of relay and rendition, not of origin or rate.
 - It never pauses or vanishes, and does not time admission outages.
+
+## Restored
+
+Two checks that the reviews called weaker are as strict as at first again. A missed failover target fails
+its simulation seed, which 7 of 100,000 seeds do. The soak limits the growth of a controller's resident
+memory as well as its heap, which many runs will fail until that growth is fixed.

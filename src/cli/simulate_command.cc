@@ -49,21 +49,15 @@ Status ExecuteSimulate(const SimulateArguments& arguments) {
     return plan;
   };
   uint64_t failure_count = 0;
-  uint64_t miss_count = 0;
   sweep.report_result = [&](uint64_t seed, const Result<SimulationResult>& result) {
     if (!result || !result->violations.empty()) ++failure_count;
     if (result && arguments.prints_json) {
       fmt::print("{}\n", FormatJson(ConvertReportToJson(result->report)));
     } else {
       PrintResult(seed, result, sweep.seed_count == 1);
-      const std::string miss =
-          result ? DescribeMissedTarget(sweep.make_plan(seed), result->report) : "";
-      if (!miss.empty()) fmt::print("note: in seed {}, {}\n", seed, miss);
-      miss_count += !miss.empty();
     }
   };
   RunSeedSweep(sweep);
-  if (miss_count > 0) fmt::print("{} seeds missed a failover target\n", miss_count);
   if (failure_count > 0) {
     return MakeError(ErrorCode::kConflict, "{} of {} seeds failed", failure_count,
                      sweep.seed_count);

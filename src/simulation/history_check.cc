@@ -53,6 +53,8 @@ void CheckTargets(const Scenario& scenario, const HistoryReport& report, Simulat
     if (duration > limit)
       world.ReportViolation(fmt::format("{} is {:.3f}", name, ToSeconds(duration)));
   };
+  check_duration(fmt::format("max_failover_s (stream {:016x})", report.slowest_failover_stream),
+                 report.max_failover, GetFailoverTarget(scenario));
   check_duration("max_admission_outage_s", report.max_admission_outage, 1500ms);
   // A takeover restarts the timeouts of vanished viewers.
   if (scenario.faults.empty()) check_duration("max_reclaim_s", report.max_reclaim, 15s);
@@ -76,12 +78,6 @@ HistoryReport CheckRecordedHistory(const SimulationPlan& plan, History history,
   }
   if (plan.checks_targets) CheckTargets(plan.scenario, report, world);
   return report;
-}
-
-std::string DescribeMissedTarget(const SimulationPlan& plan, const HistoryReport& report) {
-  if (!plan.checks_targets || report.max_failover <= GetFailoverTarget(plan.scenario)) return {};
-  return fmt::format("stream {:016x} missed the failover target with {:.3f} s",
-                     report.slowest_failover_stream, ToSeconds(report.max_failover));
 }
 
 }  // namespace wavelength

@@ -11,7 +11,4 @@ namespace wavelength {
 HistoryReport CheckRecordedHistory(const SimulationPlan& plan, History history,
                                    SimulatedWorld& world);
 
-// Empty unless a failover was slower than its target, which is below the promise.
-std::string DescribeMissedTarget(const SimulationPlan& plan, const HistoryReport& report);
-
 }  // namespace wavelength
