@@ -12,7 +12,7 @@ constexpr Duration kMonitorPollInterval = 2 * StepScheduler::kTick;
 // A read is postponed, to merge it with the next, while the window holds this many times its size.
 constexpr int kMinWindowToReadRatio = 3;
 
-// An origin that has owed a reply for longer is asked only for bytes that are due.
+// Once reads have waited longer, for the pacer or for a reply, only due bytes are requested.
 constexpr Duration kCongestedReadTime = 100ms;
 // A stream has one pending read, so without read-ahead it is late by twice the reply time. With
 // less guard time than this, it reads ahead even from a congested origin.
@@ -28,8 +28,7 @@ void OriginFetcher::WatchOrigins(const RelayPlan& plan, Instant now) {
 void OriginFetcher::EnqueueStream(RelayStream& stream, Instant now) {
   const StreamWindow& window = stream.window();
   if (window.has_pending_read()) return;
-  if (std::exchange(stream.queue_state().is_read_queued, true)) return;
-  queue_.Push(stream.GetDeadline(window.fetched_offset(), now), stream.id());
+  queue_.Push(stream, stream.GetDeadline(window.fetched_offset(), now));
 }
 
 bool OriginFetcher::AreOriginsDown(const RelayPlan& plan) const {
@@ -93,11 +92,13 @@ Instant OriginFetcher::Flush(Instant now) {
   }
   const LinkPacer& pacer = resources_.ingress_pacer();
   while (!queue_.empty()) {
-    if (!pacer.IsReady(now)) return std::min(pacer.GetResumeTime(), poll_time_);
-    RelayStream* stream = FindStream(streams_, queue_.Pop());
-    if (stream && std::exchange(stream->queue_state().is_read_queued, false))
-      RequestNextRange(*stream, now);
+    if (!pacer.IsReady(now)) {
+      backlog_start_time_ = std::min(backlog_start_time_, now);
+      return std::min(pacer.GetResumeTime(), poll_time_);
+    }
+    if (RelayStream* stream = queue_.Pop()) RequestNextRange(*stream, now);
   }
+  backlog_start_time_ = Instant::max();
   return monitor_.empty() ? Instant::max() : poll_time_;
 }
 
@@ -122,15 +123,19 @@ bool OriginFetcher::TrySwitchOrigin(RelayStream& stream, Instant now) {
   return true;
 }
 
+bool OriginFetcher::IsCongested(const std::string& origin, Instant now) {
+  const PendingReads& reads = reads_by_origin_[origin];
+  const Instant request_time = reads.empty() ? now : reads.begin()->second.request_time;
+  return now - std::min(request_time, backlog_start_time_) > kCongestedReadTime;
+}
+
 Bytes OriginFetcher::ChooseReadSize(RelayStream& stream, Bytes due_size, Instant now) {
   if (stream.plan().is_cache_fill) return due_size;
   const Bytes offset = stream.window().fetched_offset();
   const Bytes max_size = resources_.max_transfer_size();
   const bool has_slack = offset - stream.GetSendTarget() >= due_size * kMinWindowToReadRatio;
   if (has_slack && due_size < max_size * 3 / 4) return 0_B;
-  const PendingReads& reads = reads_by_origin_[stream.origin()];
-  if (stream.guard_time() >= kMinGuardTimeWithoutReadAhead && !reads.empty() &&
-      now - reads.begin()->second.request_time > kCongestedReadTime) {
+  if (stream.guard_time() >= kMinGuardTimeWithoutReadAhead && IsCongested(stream.origin(), now)) {
     return due_size;
   }
   return std::clamp(stream.GetReadAheadTarget(now) - offset, due_size, max_size);

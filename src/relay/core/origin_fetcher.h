@@ -5,10 +5,9 @@
 #include <string>
 #include <unordered_map>
 
-#include "node/core/deadline_queue.h"
 #include "relay/core/origin_monitor.h"
 #include "relay/core/relay_counters.h"
-#include "relay/core/relay_stream.h"
+#include "relay/core/transfer_queue.h"
 
 namespace wavelength {
 
@@ -23,7 +22,8 @@ class OriginFetcher {
         resources_(resources),
         effects_(effects),
         counters_(counters),
-        monitor_(effects) {}
+        monitor_(effects),
+        queue_(streams, &RelayStream::QueueState::read_deadline) {}
 
   // Must precede the activation of `plan`.
   void WatchOrigins(const RelayPlan& plan, Instant now);
@@ -58,6 +58,7 @@ class OriginFetcher {
   // Returns false if both origins of the stream are down.
   bool SelectOrigin(RelayStream& stream, Instant now);
   bool TrySwitchOrigin(RelayStream& stream, Instant now);
+  bool IsCongested(const std::string& origin, Instant now);
   // Returns 0 to postpone the read of `due_size` bytes.
   Bytes ChooseReadSize(RelayStream& stream, Bytes due_size, Instant now);
   void RequestNextRange(RelayStream& stream, Instant now);
@@ -68,7 +69,8 @@ class OriginFetcher {
   RelayCounters& counters_;
   OriginMonitor monitor_;
   Instant poll_time_{};
-  DeadlineQueue<StreamId> queue_;
+  TransferQueue queue_;
+  Instant backlog_start_time_ = Instant::max();  // Since when queue_ has waited for the pacer.
   std::unordered_map<std::string, PendingReads> reads_by_origin_;
   ReadId last_read_id_ = kKeepaliveReadId;
 };

@@ -29,9 +29,9 @@ class RelayStream {
   struct QueueState {
     Instant step_time{};
     int step_phase = 0;
-    bool is_write_queued = false;
+    std::optional<Instant> write_deadline;
     bool is_write_deferred = false;  // A due write waits for the origin.
-    bool is_read_queued = false;
+    std::optional<Instant> read_deadline;
   };
 
   // Activate must be the next call. `resources` must outlive the stream.

@@ -24,8 +24,7 @@ void ViewerSender::HandleFetched(RelayStream& stream, Instant now) {
 void ViewerSender::EnqueueStream(RelayStream& stream, Instant now) {
   const Bytes offset = stream.window().sent_offset();
   if (offset >= stream.GetSendTarget()) return;
-  if (std::exchange(stream.queue_state().is_write_queued, true)) return;
-  queue_.Push(stream.GetDeadline(offset, now), stream.id());
+  queue_.Push(stream, stream.GetDeadline(offset, now));
 }
 
 Instant ViewerSender::Flush(Instant now) {
@@ -33,8 +32,8 @@ Instant ViewerSender::Flush(Instant now) {
   while (!queue_.empty()) {
     if (!pacer.IsReady(now)) return pacer.GetResumeTime();
     const bool is_late = queue_.GetEarliestDeadline() < now;
-    RelayStream* stream = FindStream(streams_, queue_.Pop());
-    if (!stream || !std::exchange(stream->queue_state().is_write_queued, false)) continue;
+    RelayStream* stream = queue_.Pop();
+    if (!stream) continue;
     counters_.late_write_count += is_late;
     WriteNextRange(*stream, now);
   }

@@ -1,8 +1,7 @@
 #pragma once
 
-#include "node/core/deadline_queue.h"
 #include "relay/core/relay_counters.h"
-#include "relay/core/relay_stream.h"
+#include "relay/core/transfer_queue.h"
 
 namespace wavelength {
 
@@ -12,7 +11,10 @@ class ViewerSender {
  public:
   ViewerSender(RelayStreamTable& streams, RelayResources& resources, RelayEffects& effects,
                RelayCounters& counters)
-      : streams_(streams), resources_(resources), effects_(effects), counters_(counters) {}
+      : resources_(resources),
+        effects_(effects),
+        counters_(counters),
+        queue_(streams, &RelayStream::QueueState::write_deadline) {}
 
   // Call after the stream's send target has advanced.
   void HandleStep(RelayStream& stream, Instant now);
@@ -27,11 +29,10 @@ class ViewerSender {
  private:
   void WriteNextRange(RelayStream& stream, Instant now);
 
-  RelayStreamTable& streams_;
   RelayResources& resources_;
   RelayEffects& effects_;
   RelayCounters& counters_;
-  DeadlineQueue<StreamId> queue_;
+  TransferQueue queue_;
 };
 
 }  // namespace wavelength
