@@ -28,9 +28,13 @@ most 7/8 full and within their measured capacity, every exact check would pass t
 placed without a series, and the worker computes the series and returns new bounds.
 
 Whatever needs an exact load calls `LedgerResource::GetLoad`, which first finishes the queue. So no
-refusal, downgrade or reported reservation rests on a bound. Only the choice among paths with room
-depends on timing, which is why the simulation runs without the worker. `random_operations_test.cc`
-runs with and without it against the reference ledger.
+refusal, downgrade or reported reservation rests on a bound. `random_operations_test.cc` runs with and
+without the worker against the reference ledger.
+
+At first the core thread collected whatever the worker had finished, so the choice among paths with room
+depended on timing. That seemed harmless, but it made the seeded test a random one: 77 of 4,800 repeats
+failed on plans that its seeds do not otherwise reach (relaxed-tests.md). Results are now collected at
+fixed points: 5 to 10 ms of ledger time after the push, or when the queue is full.
 
 Nothing is gained on a path that is over 7/8 full. Little is gained above half, where `LinkPrice` reads
 the series of a link for each request.
@@ -51,7 +55,7 @@ The third row disappointed. The lookups that it targeted shrank in the profile, 
 reappeared in the next function to touch the stream.
 
 The first queue, when full, made the core thread wait for all 512 jobs. That showed as turns of 15 ms,
-after which the worker had nothing to do. It now waits for one free entry.
+after which the worker had nothing to do. It now waits for the oldest 64.
 
 ## Result
 

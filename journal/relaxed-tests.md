@@ -142,3 +142,14 @@ The black-box client has these gaps, which only the history checker and the simu
 Two checks that the reviews called weaker are as strict as at first again. A missed failover target fails
 its simulation seed, which 7 of 100,000 seeds do. The soak limits the growth of a controller's resident
 memory as well as its heap, which many runs will fail until that growth is fixed.
+
+## The client buffer in `random_operations_test.cc`
+
+The test checked the buffer level at every keyframe from the plan's clock on. A resume with a long
+startup delay sets that clock back, for example from 28.6 s to -0.2 s, and the test then counted 28 s of
+played frames as buffered. In the three plans that were traced, nothing was sent until the real level
+allowed it. The check now starts at the position where the stream stopped; its limit is unchanged.
+
+Of seeds 0 to 999, 14 failed for that reason. Four others still fail, and are not among the test's ten.
+In three, a playing stream reconnects on a full link and takes part of the spare, as its priority allows.
+In one, rounding puts the fetch schedule 2 bytes behind the send schedule, where the test allows 1.

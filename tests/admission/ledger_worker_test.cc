@@ -1,3 +1,5 @@
+#include <latch>
+
 #include "admission/ledger/deferred_queue.h"
 #include "admission/ledger/stream_load.h"
 #include "admission/reservation_codec.h"
@@ -26,6 +28,23 @@ TEST(DeferredQueueTest, ExecutesAndCollectsEveryJobInOrder) {
   for (int i = 0; i < kJobCount; ++i) queue.PushJob([i](Job& job) { job.input = i; });
   queue.FinishJobs();
   EXPECT_EQ(collected_count, kJobCount);
+}
+
+TEST(DeferredQueueTest, CollectsNoJobEarlyBecauseTheWorkerIsFast) {
+  std::latch executed(1);
+  int collected_count = 0;
+  DeferredQueue<int> queue(
+      "test",
+      [&](int job) {
+        if (job == 10) executed.count_down();
+      },
+      [&](int /*job*/) { ++collected_count; });
+  for (int i = 0; i < 100; ++i) queue.PushJob([i](int& job) { job = i; });
+  executed.wait();
+  queue.AdvanceJobs();
+  EXPECT_EQ(collected_count, 0);
+  queue.AdvanceJobs();
+  EXPECT_EQ(collected_count, 100);
 }
 
 TEST_P(LedgerWorkerTest, BoundsCoverTheExactLoadOfEveryReservation) {

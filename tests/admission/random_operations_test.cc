@@ -54,7 +54,9 @@ void ExpectValidPlan(const TestNetwork& network, const StreamChange& change) {
   const pb::Splice& splice = *plan.splices().rbegin();
   const KeyframeTable& keyframes =
       summary.title->title->renditions()[splice.rendition()].keyframes();
-  const Duration start_time(std::max(splice.time_us(), plan.clock_us()));
+  // The startup delay of a resume sets the clock back, to before frames that were already played.
+  const Duration start_time = std::max({Duration(splice.time_us()), Duration(plan.clock_us()),
+                                        network.stopped_clocks.at(change.stream_id)});
   for (size_t i = keyframes.FindAtOrBeforeTime(start_time) + 1; i < keyframes.size(); ++i) {
     const Bytes level = EvaluatePolyline(send, keyframes[i].time) - keyframes[i].offset -
                         Bytes(splice.stream_offset() - splice.source_offset());

@@ -89,6 +89,8 @@ class TestNetwork {
       const StreamId id = change->stream_id;
       history.push_back(*change);
       planner.WriteReservation(id, log[id]);
+      if (change->cause == pb::CAUSE_SEEK) stopped_clocks.erase(id);
+      stopped_clocks[id] = std::max(stopped_clocks[id], Duration(log[id].stopped_clock_us()));
       if (log[id].state() == pb::STREAM_ENDED) log.erase(id);
       planner.ReleaseHold(planner.ConfirmChange(id));
     }
@@ -162,6 +164,8 @@ class TestNetwork {
   std::vector<std::shared_ptr<const PlacedTitle>> titles;
   std::map<StreamId, pb::Reservation> log;  // The newest record of each stream.
   std::vector<StreamChange> history;
+  // The latest playout position at which each stream has stopped since its last seek.
+  std::map<StreamId, Duration> stopped_clocks;
 };
 
 }  // namespace wavelength

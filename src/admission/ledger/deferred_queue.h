@@ -4,16 +4,17 @@
 
 #include <array>
 #include <atomic>
-#include <chrono>
 #include <functional>
 #include <mutex>
 #include <thread>
+#include <utility>
 
 namespace wavelength {
 
 // A bounded queue of jobs that a worker thread executes in order, and whose results the owner's
-// thread then collects in order. Only the owner's thread calls the methods. The jobs are reused, so
-// that their vectors keep their memory.
+// thread then collects in order. Which jobs a call collects does not depend on the worker's speed,
+// so the owner stays deterministic. Only the owner's thread calls the methods. The jobs are reused,
+// so that their vectors keep their memory.
 template <typename Job>
 class DeferredQueue {
  public:
@@ -28,7 +29,8 @@ class DeferredQueue {
           while (!stop.stop_requested()) {
             has_work_.wait(0);
             has_work_ = 0;
-            ExecuteJobs();
+            const std::lock_guard lock(execution_mutex_);
+            ExecuteJobs(started_count_);
           }
         }) {}
   DeferredQueue(const DeferredQueue&) = delete;
@@ -41,47 +43,52 @@ class DeferredQueue {
   // Adds the job that `fill` writes.
   void PushJob(auto fill) {
     // Waiting for all jobs instead would leave first this thread and then the worker idle.
-    while (pushed_count_ - collected_count_ == kCapacity) {
-      std::this_thread::sleep_for(kFullQueueDelay);
-      StartJobs();
+    if (pushed_count_ - collected_count_ == kCapacity) {
+      CollectJobs(collected_count_ + kJobsPerWakeup);
     }
     fill(jobs_[pushed_count_++ % kCapacity]);
     if (pushed_count_ % kJobsPerWakeup == 0) StartJobs();
   }
 
-  // Gives the worker the jobs that it does not have yet, and collects the executed ones.
-  void StartJobs() {
-    if (started_count_.exchange(pushed_count_) != pushed_count_) WakeWorker();
-    CollectJobs();
+  // Gives the worker all jobs, and collects those that were pushed before the previous call.
+  void AdvanceJobs() {
+    StartJobs();
+    CollectJobs(std::exchange(advanced_count_, pushed_count_));
   }
 
-  // Returns once every job is collected. It executes them itself unless the worker is running.
-  void FinishJobs() {
-    started_count_ = pushed_count_;
-    ExecuteJobs();
-    CollectJobs();
-  }
+  void FinishJobs() { CollectJobs(pushed_count_); }
 
  private:
   static constexpr size_t kCapacity = 512;
   static constexpr size_t kJobsPerWakeup = 64;
-  static constexpr std::chrono::microseconds kFullQueueDelay{200};
+
+  void StartJobs() {
+    if (started_count_.exchange(pushed_count_) != pushed_count_) WakeWorker();
+  }
 
   void WakeWorker() {
     has_work_ = 1;
     has_work_.notify_one();
   }
 
-  void ExecuteJobs() {
-    const std::lock_guard lock(execution_mutex_);
-    for (size_t count = executed_count_; count < started_count_;) {
+  // Requires execution_mutex_.
+  void ExecuteJobs(size_t end_count) {
+    for (size_t count = executed_count_; count < end_count;) {
       execute_(jobs_[count % kCapacity]);
       executed_count_.store(++count, std::memory_order_release);
     }
   }
 
-  void CollectJobs() {
-    for (const size_t end = executed_count_; collected_count_ < end; ++collected_count_) {
+  // Executes the missing jobs itself unless the worker is running.
+  void CollectJobs(size_t end_count) {
+    while (executed_count_ < end_count) {
+      if (const std::unique_lock lock(execution_mutex_, std::try_to_lock); lock) {
+        ExecuteJobs(end_count);
+      } else {
+        std::this_thread::yield();
+      }
+    }
+    for (; collected_count_ < end_count; ++collected_count_) {
       collect_(jobs_[collected_count_ % kCapacity]);
     }
   }
@@ -89,6 +96,7 @@ class DeferredQueue {
   const Handler execute_;
   const Handler collect_;
   size_t pushed_count_ = 0;
+  size_t advanced_count_ = 0;
   size_t collected_count_ = 0;
   std::array<Job, kCapacity> jobs_;
   std::atomic<size_t> started_count_ = 0;

@@ -84,7 +84,7 @@ void LedgerUpdater::AdvanceTo(LedgerTime now) {
   now_ = std::max(now_, now);
   if (!queue_ || now_ < next_start_time_) return;
   next_start_time_ = now_ + kMaxStartDelay;
-  queue_->StartJobs();
+  queue_->AdvanceJobs();
 }
 
 void LedgerUpdater::ApplyUpdate(const PathResources& resources, const Reservation& reservation,
