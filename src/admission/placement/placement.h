@@ -8,8 +8,7 @@ namespace wavelength {
 // fits.
 enum class Priority {
   // Measured capacity, less holds and the spare, on resources for which no request waits. Every
-  // backup
-  // that the configuration permits is required.
+  // backup that the configuration permits is required.
   kAdmission,
   // As kChange, but within measured capacity less holds.
   kUpgrade,
