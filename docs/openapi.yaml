@@ -398,6 +398,7 @@ components:
               relay: {type: string}
               origin: {type: string}
               protected: {type: boolean}
+              connected: {type: boolean}
               startup_delay_ms: {type: integer}
               playback_index: {type: integer}
               first_frame_index: {type: integer}

@@ -82,6 +82,7 @@ Result<ApiReply> DecodeStreamBody(const std::string& text) {
   stream.relay = body.GetString("relay").value_or("");
   stream.origin = body.GetString("origin").value_or("");
   stream.is_protected = body.GetBool("protected").value_or(false);
+  stream.is_connected = body.GetBool("connected").value_or(true);
   stream.startup_delay = body.GetDuration("startup_delay_ms", 1ms).value_or(0s);
   stream.first_frame_index = get_count("first_frame_index");
   stream.first_frame_time = body.GetDuration("position_s").value_or(0s);
@@ -114,6 +115,7 @@ boost::json::object DescribeStream(const ApiReply& reply) {
   body["relay"] = stream.relay;
   body["origin"] = stream.origin;
   body["protected"] = stream.is_protected;
+  body["connected"] = stream.is_connected;
   body["startup_delay_ms"] =
       std::chrono::ceil<std::chrono::milliseconds>(stream.startup_delay).count();
   body["playback_index"] = stream.playback_index;

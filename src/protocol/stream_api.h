@@ -114,6 +114,8 @@ struct StreamReply {
   std::string relay_url;
   std::string origin;
   bool is_protected = false;
+  // False if the relay reports no connection of the viewer, or has probably failed.
+  bool is_connected = false;
   Duration startup_delay{};
 
   // The keyframe at stream offset 0.

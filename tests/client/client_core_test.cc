@@ -161,6 +161,29 @@ TEST_F(ClientCoreTest, AllowsALongerSilenceWithAnAmpleBuffer) {
   EXPECT_EQ(GetLastCall().failed_relay, "relay-0");
 }
 
+TEST_F(ClientCoreTest, FailsOverEarlyIfAWriteIsOverdueAndTheRelayHasNoConnection) {
+  StartPlayback(30);
+  DeliverFrames(1);
+  AdvanceClock(kAmpleBufferWriteInterval);
+  EXPECT_EQ(GetLastCall().kind, StreamCallKind::kLocate);
+  AdvanceClock(100ms);
+  ASSERT_EQ(GetLastCall().kind, StreamCallKind::kHeartbeat);
+  SendReply({.is_connected = false});
+  EXPECT_EQ(GetLastCall().failed_relay, "relay-0");
+}
+
+TEST_F(ClientCoreTest, KeepsALateRelayThatHasItsConnectionOrSendsAgain) {
+  StartPlayback(45);
+  for (const bool is_connected : {true, false}) {
+    DeliverFrames(1);
+    AdvanceClock(kAmpleBufferWriteInterval + 100ms);
+    ASSERT_EQ(GetLastCall().kind, StreamCallKind::kHeartbeat);
+    if (!is_connected) DeliverFrames(1);
+    SendReply({.is_connected = is_connected});
+    EXPECT_TRUE(media_offset);
+  }
+}
+
 TEST_F(ClientCoreTest, AsksForANewPlanDuringALongStartup) {
   core.Start(now);
   SendReply(MakeAdmission());

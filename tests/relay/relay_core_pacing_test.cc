@@ -130,6 +130,15 @@ TEST_F(RelayCoreTest, DisconnectsTheViewerWhenBothOriginsAreSilent) {
   EXPECT_THAT(GetReports(pb::REPORT_DISCONNECTED), SizeIs(1));
 }
 
+TEST_F(RelayCoreTest, SwitchesNoOriginWhenAllAreSilent) {
+  const Viewer& viewer = PlayStream(MakePlan(1));
+  RunFor(2s);
+  silent_origins_ = {"origin-0", "origin-1"};
+  RunFor(1s);
+  EXPECT_EQ(viewer.is_complete, false);
+  EXPECT_EQ(core_.counters().origin_switch_count, 0);
+}
+
 TEST_F(RelayCoreTest, ContinuesFromTheBackupOfAnOriginWithoutTheTitle) {
   origins_without_title_ = {"origin-0"};
   const Viewer& viewer = PlayStream(MakePlan(1));

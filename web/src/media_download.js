@@ -3,7 +3,7 @@
 import { ApiError, buildUrl, checkResponse } from "./api.js";
 
 const TS_PACKET_SIZE = 188;
-const RELAY_SILENCE_TIMEOUT_MS = 1600;
+const RELAY_SILENCE_TIMEOUT_MS = 1500;
 // Longer, because a controller holds a request until a relay is ready.
 const RESPONSE_TIMEOUT_MS = 4000;
 const MAX_RETRY_DELAY_MS = 1000;
@@ -21,6 +21,7 @@ export class MediaDownload {
   rendition;
   #path;
   #listener;
+  // The end of the last whole packet. A partial one may be a PAT, so its rendition is unknown.
   #offset = 0;
   #partialPacket = new Uint8Array();
   #failedRelay = "";
@@ -71,6 +72,7 @@ export class MediaDownload {
     const timeout = new AbortController();
     let timer = setTimeout(() => timeout.abort(), RESPONSE_TIMEOUT_MS);
     const reader = await this.#openConnection(AbortSignal.any([signal, timeout.signal]));
+    this.#partialPacket = new Uint8Array();
     this.#needsNewPlan = false;
     while (!this.#needsNewPlan) {
       clearTimeout(timer);
@@ -104,7 +106,6 @@ export class MediaDownload {
     const bytes = new Uint8Array(this.#partialPacket.length + chunk.length);
     bytes.set(this.#partialPacket);
     bytes.set(chunk, this.#partialPacket.length);
-    this.#offset += chunk.length;
 
     const view = new DataView(bytes.buffer);
     let size = 0;
@@ -114,6 +115,7 @@ export class MediaDownload {
     }
     this.#partialPacket = bytes.slice(size);
     if (size === 0) return;
-    this.#listener.handlePackets(bytes.buffer.slice(0, size), this.#offset - bytes.length);
+    this.#offset += size;
+    this.#listener.handlePackets(bytes.buffer.slice(0, size), this.#offset - size);
   }
 }

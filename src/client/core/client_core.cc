@@ -20,6 +20,10 @@ constexpr Duration kMaxClockUncertainty = 300ms;
 // A controller sends a viewer back to a silent relay once, if congestion may explain the silence. A
 // second full silence timeout would exceed the failover bound.
 constexpr Duration kReturnConnectTimeout = 400ms;
+// This long before its silence timeout, a write is already overdue, and the client asks a
+// controller whether the relay still has its connection; see journal/failover-time.md.
+constexpr Duration kSilenceQueryLead = 400ms;
+static_assert(kAmpleBufferSilenceTimeout - kSilenceQueryLead > kAmpleBufferWriteInterval);
 
 // A long startup runs at the floor rate, and a new plan shortens it if capacity has become free.
 constexpr Duration kStartupReplanInterval = 3s;
@@ -92,7 +96,11 @@ void ClientCore::HandleReply(CallAttempt attempt, const StreamReply& reply, Inst
   if (reply.problem) return HandleProblem(attempt, *reply.problem, now);
   retrier_.CompleteCall(attempt);
   if (phase_ == Phase::kReleasing) return EnterPhase(Phase::kFinished, now);
-  if (phase_ == Phase::kReceiving) return;  // The call only carried a report.
+  if (phase_ == Phase::kReceiving) {
+    const bool is_write_overdue = now >= silence_deadline_ - kSilenceQueryLead;
+    if (reply.is_connected || !is_write_overdue) return;
+    return HandleMediaFailure(MediaFailure::kConnectionLost, now);
+  }
   if (phase_ == Phase::kIdle) {
     return BeginCall(StreamCallKind::kHeartbeat, now, kViewerHeartbeatInterval);
   }
@@ -160,8 +168,7 @@ void ClientCore::HandleProblem(CallAttempt attempt, const Problem& problem, Inst
   if (phase_ == Phase::kLocating && problem.reason == ProblemReason::kPositionPastEnd) {
     return HandleMediaEnd(now);
   }
-  if (phase_ == Phase::kLocating && (problem.reason == ProblemReason::kSwitchUnresolved ||
-                                     problem.reason == ProblemReason::kStalePlayback)) {
+  if (phase_ == Phase::kLocating && problem.reason == ProblemReason::kStalePlayback) {
     if (is_playing()) ReportEvent(kStalled, now);
     seek_position_ = buffer().position();
     return BeginSeek(now);
@@ -181,7 +188,12 @@ void ClientCore::HandleMediaResponse(Duration relay_clock, Instant request_time,
     playout_.StartClock(relay_clock, request_time);
   }
   phase_ = Phase::kReceiving;
-  silence_deadline_ = now + kRelaySilenceTimeout;
+  SetSilenceDeadline(now + kRelaySilenceTimeout);
+}
+
+void ClientCore::SetSilenceDeadline(Instant deadline) {
+  silence_deadline_ = deadline;
+  silence_query_time_ = deadline - kSilenceQueryLead;
 }
 
 void ClientCore::HandleMediaData(Bytes size, std::span<const ParsedFrame> frames,
@@ -191,7 +203,7 @@ void ClientCore::HandleMediaData(Bytes size, std::span<const ParsedFrame> frames
   const Duration buffered_end =
       frames.empty() ? buffer().last_frame_time().value_or(0s) : frames.back().decode_time;
   const bool has_ample_buffer = buffered_end - buffer().position() >= kAmpleBufferTime;
-  silence_deadline_ = now + (has_ample_buffer ? kAmpleBufferSilenceTimeout : kRelaySilenceTimeout);
+  SetSilenceDeadline(now + (has_ample_buffer ? kAmpleBufferSilenceTimeout : kRelaySilenceTimeout));
   received_rendition_ = rendition;
   if (!frames.empty() && !playout_.is_connected()) {
     playout_.set_connected(true);
@@ -201,7 +213,7 @@ void ClientCore::HandleMediaData(Bytes size, std::span<const ParsedFrame> frames
   // After a stall the relay's clock is ahead, and its schedule would overflow the buffer.
   if (!playout_.is_clock_running()) return ReconnectMedia(now);
   if (!frames.empty()) reconnect_count_ = 0;
-  if (!is_playing() && now >= retrier_.start_time() + kStartupReplanInterval &&
+  if (!is_playing() && now >= locate_time_ + kStartupReplanInterval &&
       playout_.GetNextDeadline() >= now + kStartupReplanInterval) {
     if (playout_.is_connected()) ReportEvent(kStartupReplanned, now);
     LocateStream(now);
@@ -229,13 +241,17 @@ void ClientCore::HandleTimer(Instant now) {
   AdvancePlayout(now);
   if (has_connection() && now >= silence_deadline_) {
     HandleMediaFailure(MediaFailure::kConnectionLost, now);
+  } else if (now >= silence_query_time_) {
+    silence_query_time_ = Instant::max();
+    if (!retrier_.kind()) BeginCall(StreamCallKind::kHeartbeat, now);
   }
   SendDueAttempt(now);
 }
 
 Instant ClientCore::GetNextDeadline() const {
   const Instant silence_deadline = has_connection() ? silence_deadline_ : Instant::max();
-  return std::min({silence_deadline, playout_.GetNextDeadline(), retrier_.next_attempt_time()});
+  return std::min({silence_deadline, silence_query_time_, playout_.GetNextDeadline(),
+                   retrier_.next_attempt_time()});
 }
 
 void ClientCore::HandlePlayoutEvent(ClientEventKind kind, Instant time) { ReportEvent(kind, time); }
@@ -319,6 +335,7 @@ void ClientCore::BeginPause(Instant now) {
 void ClientCore::LocateStream(Instant now, Duration delay) {
   if (!is_playing()) playout_.StopClock();
   EnterPhase(Phase::kLocating, now);
+  locate_time_ = now + delay;
   BeginCall(StreamCallKind::kLocate, now, delay);
 }
 
@@ -342,6 +359,7 @@ void ClientCore::EnterPhase(Phase phase, Instant now) {
   }
   if (playout_.is_connected()) ReportEvent(kMediaClosed, now);
   playout_.set_connected(false);
+  silence_query_time_ = Instant::max();
   retrier_.CancelCall();
   phase_ = phase;
 }

@@ -84,6 +84,7 @@ class ClientCore final : private PlayoutListener {
   void BeginPause(Instant now);
   void LocateStream(Instant now, Duration delay = {});
   void ConnectToRelay(const StreamReply& location, Instant now);
+  void SetSilenceDeadline(Instant deadline);
   void ReconnectMedia(Instant now);
   void FinishPlayback(ClientEventKind kind, Instant now, const Problem* problem = nullptr);
   void EnterPhase(Phase phase, Instant now);
@@ -97,7 +98,9 @@ class ClientCore final : private PlayoutListener {
   ClientEffects& effects_;
   Phase phase_ = Phase::kRequesting;
   Playout playout_;
-  Instant silence_deadline_;  // Of the media connection.
+  Instant locate_time_;
+  Instant silence_deadline_;                     // Of the media connection.
+  Instant silence_query_time_ = Instant::max();  // When to ask a controller about the silence.
   std::optional<int> received_rendition_;
   // Since the last frame that arrived on a connection's clock.
   size_t reconnect_count_ = 0;

@@ -1,6 +1,9 @@
 #include "controller/core/change_pipeline.h"
 
+#include <ranges>
+
 #include "base/check.h"
+#include "controller/core/calls/locate_policy.h"
 
 namespace wavelength {
 namespace {
@@ -8,7 +11,7 @@ namespace {
 // A generation is the epoch and a counter, so a plan that a deposed leader prepared and never
 // logged cannot be mistaken for a logged one.
 constexpr int kGenerationCounterBits = 40;
-// Covers two rounds of renegotiation. After that, an overcommitment harms less than a longer wait.
+// Covers two rounds of renegotiation. A change that still lacks room is then planned again.
 constexpr Duration kMaxDeferralTime = 250ms;
 
 // Whether the viewer must get a new media token and connection for the changed stream.
@@ -133,18 +136,28 @@ void ChangePipeline::HandleAcknowledged(StreamId id, PendingChange& pending) {
 
 void ChangePipeline::RunTimers() {
   if (deferred_.empty()) return;
-  const uint64_t unacknowledged_generation = FindFirstUnacknowledgedGeneration();
-  for (DeferredChange& change : std::exchange(deferred_, {})) {
-    if (!change.required_generation &&
-        context_.planner.CheckPathLoad(change.id, context_.ledger_time()) !=
-            PathLoad::kOvercommitted) {
-      change.required_generation = last_generation_;
+  // The first change that may yet be aborted, and so release nothing.
+  uint64_t uncertain_generation = FindFirstUnacknowledgedGeneration();
+  // The newest come first, because each abort can make room for the older ones.
+  std::vector<DeferredChange> changes = std::exchange(deferred_, {});
+  for (DeferredChange& change : std::views::reverse(changes)) {
+    const PathLoad load = context_.planner.CheckPathLoad(change.id, context_.ledger_time());
+    const bool is_due = context_.now >= change.deadline;
+    if (load == PathLoad::kFits || (is_due && MayExceedPath(change.id))) {
+      change.required_generation = 0;
+    } else if (load == PathLoad::kFitsWithoutHolds) {
+      change.required_generation = std::min(change.required_generation, last_generation_);
+    } else {
+      change.required_generation = UINT64_MAX;
+      uncertain_generation =
+          std::min(uncertain_generation, pending_.at(change.id)->revision.generation);
+      change.is_aborted = is_due;
+      if (is_due) AbortChange(change.id);
     }
-    if (!change.required_generation && context_.now >= change.deadline &&
-        IsOptionalMove(change.id)) {
-      AbortChange(change.id);
-    } else if (change.required_generation.value_or(UINT64_MAX) < unacknowledged_generation ||
-               context_.now >= change.deadline) {
+  }
+  for (const DeferredChange& change : changes) {
+    if (change.is_aborted) continue;
+    if (change.required_generation < uncertain_generation) {
       AppendToLog(change.id, *pending_.at(change.id));
     } else {
       deferred_.push_back(change);
@@ -152,12 +165,15 @@ void ChangePipeline::RunTimers() {
   }
 }
 
-// A seek to another relay can be planned again on the present one, where it still has its floor.
-bool ChangePipeline::IsOptionalMove(StreamId id) const {
+// After a drop, the log exceeds the link until the renegotiation ends, with or without this change.
+// But a seek to another relay can be planned again on the present one, where it still has its
+// floor.
+bool ChangePipeline::MayExceedPath(StreamId id) const {
   const PendingChange& pending = *pending_.at(id);
   const std::optional<NodeIndex> relay = context_.state.FindStream(id)->relay;
-  return pending.revision.cause == pb::CAUSE_SEEK && relay && relay != pending.relay &&
-         sessions_.IsUp(*relay);
+  const bool is_optional_move = pending.revision.cause == pb::CAUSE_SEEK && relay &&
+                                relay != pending.relay && sessions_.IsUp(*relay);
+  return !is_optional_move && IsPathCongested(context_, id);
 }
 
 // Admissions are ignored, because they release nothing.

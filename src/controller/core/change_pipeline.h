@@ -56,7 +56,8 @@ class ChangePipeline {
     StreamId id = 0;
     Instant deadline;
     // Its path has room once the changes up to this generation are in the log.
-    std::optional<uint64_t> required_generation;
+    uint64_t required_generation = UINT64_MAX;
+    bool is_aborted = false;
   };
 
   PendingChange& CreatePendingChange(const StreamChange& change, const StreamSummary& summary,
@@ -64,7 +65,7 @@ class ChangePipeline {
   void AwaitAcknowledgement(StreamId id, PendingChange& pending, NodeIndex node);
   PendingChange* FindUnloggedChange(StreamId id, uint64_t generation);
   void HandleAcknowledged(StreamId id, PendingChange& pending);
-  bool IsOptionalMove(StreamId id) const;
+  bool MayExceedPath(StreamId id) const;
   uint64_t FindFirstUnacknowledgedGeneration() const;
   void AppendToLog(StreamId id, PendingChange& pending);
   void CommitChange(StreamId id);

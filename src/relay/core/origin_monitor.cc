@@ -27,6 +27,7 @@ void OriginMonitor::RecordRequest(const std::string& origin, Instant now) {
 
 void OriginMonitor::RecordActivity(const std::string& origin, bool has_pending_reads, Instant now) {
   const Duration interval = has_pending_reads ? kOriginKeepaliveInterval : kIdleKeepaliveInterval;
+  activity_time_ = now;
   const Origin active{.keepalive_time = now + interval};
   down_count_ -= std::exchange(origins_[origin], active).is_down;
 }
@@ -44,15 +45,22 @@ bool OriginMonitor::IsDown(const std::string& origin) const {
 }
 
 std::vector<std::string> OriginMonitor::PollOrigins(Instant now) {
-  // If this relay is the one that is cut off, the backups must not time out one after another.
-  const bool has_unanswered_keepalive = std::ranges::any_of(origins_, [&](const auto& entry) {
-    return !entry.second.is_down &&
-           entry.second.timeout_time < now + kKeepaliveTimeout - kMaxRoundTrip;
-  });
+  const auto is_waiting = [now](const Origin& origin, Duration min_duration) {
+    return !origin.is_down && origin.timeout_time <= now + kKeepaliveTimeout - min_duration;
+  };
+  const auto is_any_waiting = [&](Duration min_duration) {
+    return std::ranges::any_of(
+        origins_, [&](const auto& entry) { return is_waiting(entry.second, min_duration); });
+  };
+  // If this relay is the one that is cut off, its origins must time out together. Otherwise the
+  // streams of several would switch to the last one, which has spare capacity for those of one.
+  const bool should_query_all = is_any_waiting(kMaxRoundTrip);
+  const bool is_cut_off =
+      now - activity_time_ >= kKeepaliveTimeout && is_any_waiting(kKeepaliveTimeout);
   std::vector<std::string> silent_origins;
   for (auto& [name, origin] : origins_) {
-    if (has_unanswered_keepalive && !origin.is_down) origin.keepalive_time = now;
-    if (now >= origin.timeout_time) {
+    if (should_query_all && !origin.is_down) origin.keepalive_time = now;
+    if (now >= origin.timeout_time || (is_cut_off && is_waiting(origin, kMaxRoundTrip))) {
       silent_origins.push_back(name);
     } else if (now >= origin.keepalive_time && origin.timeout_time == Instant::max()) {
       RequestKeepalive(name, origin, now);

@@ -44,6 +44,7 @@ class OriginMonitor {
   RelayEffects& effects_;
   std::map<std::string, Origin> origins_;
   int down_count_ = 0;
+  Instant activity_time_{};  // When any origin last sent a byte.
 };
 
 }  // namespace wavelength

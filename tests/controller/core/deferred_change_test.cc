@@ -44,6 +44,15 @@ TEST_F(DeferredChangeTest, ForcedSeekIsNotRefusedIfNothingMakesRoom) {
   EXPECT_LT(shard_.now - start_time, 300ms);
 }
 
+TEST_F(DeferredChangeTest, WithoutARecentDropAForcedSeekWaitsUntilItsPathHasRoom) {
+  shard_.RunFor(3s);
+  const CallId seek = shard_.StartCall({.kind = kSeek, .stream_id = 1});
+  shard_.RunFor(1s);
+  EXPECT_FALSE(IsAnswered(seek));
+  shard_.ExecuteCall({.kind = kStop, .stream_id = 2});
+  EXPECT_FALSE(shard_.WaitForReply(seek).problem);
+}
+
 TEST_F(DeferredChangeTest, SeekIsNotLoggedBeforeTheChangeThatReleasedItsCapacity) {
   shard_.GetNode(second_relay_).is_responsive = false;
   shard_.StartCall({.kind = kSeek, .stream_id = 2});

@@ -2,6 +2,11 @@
 
 #include <gtest/gtest.h>
 
+#include "admission/playback_position.h"
+#include "admission/reservation_codec.h"
+#include "base/random.h"
+#include "catalog/generated_catalog.h"
+
 namespace wavelength {
 namespace {
 
@@ -36,6 +41,46 @@ TEST(SpliceResolutionTest, RenditionDecidesBetweenTwoSwitches) {
   EXPECT_EQ(ResolveLastRendition(current, previous, 150, 0), 2);
   EXPECT_EQ(ResolveLastRendition(current, previous, 150, 1), 1);
   EXPECT_EQ(ResolveLastRendition(current, previous, 250, 0), std::nullopt);
+}
+
+// `switch_unresolved` is impossible for a client that names its rendition, whichever plan it got.
+TEST(SpliceResolutionTest, RenditionResolvesEverySwitchThatThePlannerMakes) {
+  GeneratedCatalogSpec spec;
+  spec.min_duration = spec.max_duration = 30s;
+  const auto title = GenerateTitles(spec).value().front();
+  const PlannedStream stream{.ladder = title->renditions()};
+  const auto encode_splices = [&](const PlaybackPosition& position) {
+    SpliceList splices;
+    for (const StreamSplice& splice : position.splices) {
+      splices.push_back(EncodeSplice(stream.ladder, splice));
+    }
+    return splices;
+  };
+  const auto truncate_splices = [](SpliceList splices, Bytes offset) {
+    while (Bytes(splices.back().stream_offset()) >= offset) splices.pop_back();
+    return splices;
+  };
+  Random random(1);
+  const auto draw_offset = [&] {
+    return 1_B * random.DrawIndex(stream.ladder.back().size().count());
+  };
+
+  PlaybackPosition position = MakeStartPosition(stream, 0s);
+  for (int i = 0; i < 20'000; ++i) {
+    position.min_switch_offset = random.DrawBernoulli(0.05) ? 0_B : draw_offset();
+    const auto next = SwitchRendition(stream, position, random.DrawIndex(stream.ladder.size()));
+    if (!next) continue;
+    const SpliceList previous = encode_splices(std::exchange(position, *next));
+    const SpliceList current = encode_splices(position);
+    for (const SpliceList& sent : {previous, current}) {
+      const Bytes offset = draw_offset() + 1_B;
+      const SpliceList received = truncate_splices(sent, offset);
+      const auto resolved = ResolveSplices(
+          current, previous, {.offset = offset, .rendition = received.back().rendition()});
+      ASSERT_TRUE(resolved);
+      ASSERT_TRUE(HaveSameLastSplice(truncate_splices(*resolved, offset), received));
+    }
+  }
 }
 
 }  // namespace

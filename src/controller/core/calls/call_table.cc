@@ -1,10 +1,13 @@
 #include "controller/core/calls/call_table.h"
 
+#include "controller/core/calls/locate_policy.h"
+
 namespace wavelength {
 namespace {
 
 StreamReply DescribeStream(LeaderContext& context, StreamId id) {
-  const StreamRevision& revision = context.state.FindStream(id)->revision;
+  const StreamEntry& entry = *context.state.FindStream(id);
+  const StreamRevision& revision = entry.revision;
   const StreamSummary summary = context.planner.SummarizeStream(id);
   const Title& title = *summary.title->title;
   StreamReply reply;
@@ -16,6 +19,7 @@ StreamReply DescribeStream(LeaderContext& context, StreamId id) {
   reply.ledger_time = context.ledger_time();
   reply.rendition = summary.rendition;
   reply.is_protected = summary.is_protected;
+  reply.is_connected = IsViewerConnected(context, entry);
   reply.startup_delay = summary.startup_delay;
   reply.first_frame_index = summary.first_frame_index;
   reply.first_frame_time = summary.first_frame_time;

@@ -17,6 +17,11 @@ constexpr Duration kMaxRepeatedPlanAge = 2s;
 constexpr Duration kConnectTimeout = 900ms;
 constexpr Duration kCongestionPeriod = 3s;
 constexpr Duration kDisconnectReportTimeout = 50ms;
+// The nodes of a controller that is cut off become unreachable within one command interval.
+constexpr Duration kMinSuspectedOutageAge = 200ms;
+// A relay that still has viewers this long after it became unreachable is cut off only from the
+// controller.
+constexpr Duration kMaxSuspectedOutageAge = 1200ms;
 
 // Whether the stream's relay is back after a restart. It reports all its streams before it is up.
 bool HasRelayRestarted(const LeaderContext& context, const StreamEntry& entry) {
@@ -26,7 +31,13 @@ bool HasRelayRestarted(const LeaderContext& context, const StreamEntry& entry) {
          entry.last_seen_on_relay < relay.connect_time;
 }
 
-// Whether a severe capacity drop on the stream's path explains the silence of a responsive relay.
+// Only once, so that a relay that has failed as well is left after a second silence timeout.
+bool MayBeCongested(const LeaderContext& context, const StreamEntry& entry) {
+  return entry.revision.cause != pb::CAUSE_RECONNECT && IsPathCongested(context, entry.id);
+}
+
+}  // namespace
+
 bool IsPathCongested(const LeaderContext& context, StreamId id) {
   const std::optional<StreamPath> path = context.planner.SummarizeStream(id).path;
   const auto has_dropped = [&](NodeIndex node) {
@@ -36,13 +47,6 @@ bool IsPathCongested(const LeaderContext& context, StreamId id) {
   return path && context.nodes[path->relay].reachability == NodeAvailability::kUp &&
          (has_dropped(path->relay) || has_dropped(path->origin));
 }
-
-// Only once, so that a relay that has failed as well is left after a second silence timeout.
-bool MayBeCongested(const LeaderContext& context, const StreamEntry& entry) {
-  return entry.revision.cause != pb::CAUSE_RECONNECT && IsPathCongested(context, entry.id);
-}
-
-}  // namespace
 
 uint32_t GetAnsweredSequence(const StreamEntry& entry) {
   return std::max(entry.revision.call_sequence, entry.located_sequence);
@@ -80,6 +84,20 @@ bool CanUseCurrentPlan(const LeaderContext& context, const StreamEntry& entry,
            ((age <= kMaxRunningPlanAge && position.offset <= max_offset) || may_be_in_use);
   }
   return position.offset == summary.start_offset && (age <= kMaxWaitingPlanAge || may_be_in_use);
+}
+
+bool IsViewerConnected(const LeaderContext& context, const StreamEntry& entry) {
+  if (!entry.relay) return false;
+  const NodeEntry& relay = context.nodes[*entry.relay];
+  if (relay.reachability == NodeAvailability::kUp) return entry.is_connected;
+  // If the backup does not answer either, it is probably this controller that is cut off.
+  const std::optional<StreamPath> path = context.planner.SummarizeStream(entry.id).path;
+  const auto backup = path ? path->backup_relay : std::nullopt;
+  if (!backup || context.nodes[*backup].reachability != NodeAvailability::kUp) return true;
+  if (relay.reachability == NodeAvailability::kDown) return false;
+  const LedgerTime now = context.ledger_time();
+  const Duration outage_age = now - relay.outage_time.value_or(now);
+  return outage_age < kMinSuspectedOutageAge || outage_age > kMaxSuspectedOutageAge;
 }
 
 bool AwaitsDisconnectReport(const LeaderContext& context, const StreamEntry& entry,

@@ -2,9 +2,12 @@
 
 #include "controller/core/leader_context.h"
 
-// How a client's stated position relates to its stream's plan. Each function requires a stream
-// without a pending change.
+// How a client's stated position relates to its stream's plan. Each function that takes a
+// StreamEntry requires a stream without a pending change.
 namespace wavelength {
+
+// Whether the stream's relay is up, and its path has just had a severe capacity drop.
+bool IsPathCongested(const LeaderContext& context, StreamId id);
 
 // The sequence number of the stream's latest call that has been answered.
 uint32_t GetAnsweredSequence(const StreamEntry& entry);
@@ -15,6 +18,9 @@ bool IsRepeatedCall(const StreamCall& call, const StreamEntry& entry);
 // Whether the stream has a plan, with no connection yet, that serves a kLocate call as it is.
 bool CanUseCurrentPlan(const LeaderContext& context, const StreamEntry& entry,
                        const StreamCall& call);
+
+// False if a client whose media is overdue should fail over before its silence timeout.
+bool IsViewerConnected(const LeaderContext& context, const StreamEntry& entry);
 
 // Whether FindFailedRelay must wait. A congested relay sees the client close its connection, and a
 // relay that is cut off from viewers does not, although both measure a lower capacity.
