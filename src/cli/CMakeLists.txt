@@ -11,6 +11,6 @@ endforeach()
 # Sanitizers need their own.
 if(NOT CMAKE_CXX_FLAGS MATCHES "-fsanitize")
   target_link_libraries(wavelength PRIVATE PkgConfig::tcmalloc)
-  set_source_files_properties(huge_page_heap.cc PROPERTIES
+  set_source_files_properties(controller_heap.cc PROPERTIES
     COMPILE_DEFINITIONS WAVELENGTH_USES_TCMALLOC)
 endif()

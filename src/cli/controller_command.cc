@@ -1,4 +1,4 @@
-#include "cli/huge_page_heap.h"
+#include "cli/controller_heap.h"
 #include "cli/node_command.h"
 #include "controller/driver/controller_server.h"
 
@@ -6,7 +6,7 @@ namespace wavelength {
 namespace {
 
 auto StartController(const ClusterConfig& config, const std::string& name) {
-  EnableHugePageHeap();
+  ConfigureControllerHeap();
   return ControllerServer::Start(config, name);
 }
 
