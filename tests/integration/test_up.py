@@ -37,6 +37,14 @@ def test_leaves_no_process_or_file(tmp_path, signal_number):
     wait_until(lambda: not list_processes_using(tmp_path) and not list(tmp_path.iterdir()))
 
 
+def test_adjustable_clocks_leave_no_shared_memory(start_cluster):
+    cluster = start_cluster(SCENARIO, ["--adjustable-clocks"])
+    pattern = f"*faketime_*_{cluster.get_node('relay-0')['pid']}"
+    assert list(Path("/dev/shm").glob(pattern))
+    cluster.stop_cluster()
+    assert not list(Path("/dev/shm").glob(pattern))
+
+
 @pytest.mark.parametrize("arguments", [[], ["--loopback"]])
 def test_restart_keeps_urls_and_admissions(start_cluster, arguments):
     first = start_cluster(SCENARIO, arguments)

@@ -1,6 +1,8 @@
 #include "testbed/cluster/node_process.h"
 
 #include <fcntl.h>
+#include <semaphore.h>
+#include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/wait.h>
 
@@ -27,6 +29,12 @@ Result<std::string> FindFaketimeLibrary() {
     if (::access(library.c_str(), R_OK) == 0) return library.string();
   }
   return MakeError(ErrorCode::kNotFound, "action jump_clock needs the package libfaketime");
+}
+
+// libfaketime removes its shared memory only at a normal exit.
+void RemoveFaketimeFiles(pid_t pid) {
+  ::shm_unlink(fmt::format("/faketime_shm_{}", pid).c_str());
+  ::sem_unlink(fmt::format("/faketime_sem_{}", pid).c_str());
 }
 
 }  // namespace
@@ -74,6 +82,7 @@ void NodeProcess::KillAndReap() {
   // The launcher is a subreaper, so it inherits the node's children and can wait for them too.
   while (::waitpid(-process_->pid(), nullptr, 0) > 0) {
   }
+  if (options_.has_adjustable_clock) RemoveFaketimeFiles(pid());
   process_.reset();
 }
 
