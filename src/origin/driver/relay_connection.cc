@@ -82,8 +82,10 @@ bool RelayConnection::UsesSendfile(const Reply& reply) const {
 
 IoResult RelayConnection::SendFile(const Reply& reply) {
   off_t offset = reply.offset.count();
-  return ConvertSystemResult(
-      sendfile(descriptor(), reply.source->file_descriptor(), &offset, reply.size.count()));
+  const ssize_t size =
+      sendfile(descriptor(), reply.source->file_descriptor(), &offset, reply.size.count());
+  // 0 means that the file has been truncated.
+  return size == 0 ? IoResult{IoStatus::kFailed} : ConvertSystemResult(size);
 }
 
 IoResult RelayConnection::SendGathered() {
