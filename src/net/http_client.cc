@@ -1,18 +1,14 @@
 #include "net/http_client.h"
 
-#include <deque>
 #include <map>
 #include <mutex>
 
 #include "net/http_connection.h"
+#include "net/idle_connections.h"
 #include "net/tcp.h"
 
 namespace wavelength {
 namespace {
-
-constexpr Duration kCancellationPollInterval = 50ms;
-constexpr Duration kMaxIdleTime = 20s;  // Below the idle timeout of this project's servers.
-constexpr size_t kMaxIdleConnectionCount = 2048;  // For each server.
 
 // One attempt to send a request and receive its response.
 class HttpExchange {
@@ -99,9 +95,7 @@ class HttpClient::ConnectionPool {
 
   void PutIdle(const UrlParts& url, StreamSocket socket) {
     const std::lock_guard lock(mutex_);
-    std::deque<IdleConnection>& connections = idle_connections_[url.base_url];
-    connections.push_back({std::move(socket), ReadClock() + kMaxIdleTime});
-    if (connections.size() > kMaxIdleConnectionCount) connections.pop_front();
+    idle_connections_[url.base_url].Add(std::move(socket), ReadClock());
   }
 
   Task<Result<StreamSocket>> Connect(const UrlParts& url, Instant deadline) {
@@ -113,20 +107,12 @@ class HttpClient::ConnectionPool {
   }
 
  private:
-  struct IdleConnection {
-    StreamSocket socket;
-    Instant expiry;
-  };
-
   std::optional<StreamSocket> PopNewest(const UrlParts& url) {
     const std::lock_guard lock(mutex_);
-    std::deque<IdleConnection>& connections = idle_connections_[url.base_url];
+    // Covers every server, because a former leader may get no further call.
     const Instant now = ReadClock();
-    while (!connections.empty() && connections.front().expiry < now) connections.pop_front();
-    if (connections.empty()) return std::nullopt;
-    StreamSocket socket = std::move(connections.back().socket);
-    connections.pop_back();
-    return socket;
+    for (auto& [base_url, connections] : idle_connections_) connections.CloseExpired(now);
+    return idle_connections_[url.base_url].TakeNewest();
   }
 
   Result<std::shared_ptr<const TlsContext>> GetTlsContext() {
@@ -139,7 +125,7 @@ class HttpClient::ConnectionPool {
 
   std::mutex mutex_;
   std::shared_ptr<const TlsContext> tls_;
-  std::map<std::string, std::deque<IdleConnection>> idle_connections_;  // Oldest first.
+  std::map<std::string, IdleConnections<StreamSocket>> idle_connections_;
 };
 
 HttpClient::HttpClient(std::shared_ptr<const TlsContext> tls)

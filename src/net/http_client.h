@@ -10,6 +10,8 @@
 
 namespace wavelength {
 
+inline constexpr Duration kCancellationPollInterval = 50ms;
+
 struct HttpCallOptions {
   // For the whole exchange; it restarts with each block of an uploaded or downloaded file.
   Duration timeout = 10s;
@@ -17,7 +19,7 @@ struct HttpCallOptions {
   // If not negative, the body of a 2xx response is written to this file instead of to `body`.
   int output_descriptor = -1;
   Bytes max_body_size = 256_MiB;  // Of a response that is held in memory.
-  // If set, it is polled every 50 ms until the response begins; true ends the call with kTimeout.
+  // If set, it is polled until the response begins; true ends the call with kTimeout.
   std::function<bool()> is_cancelled;
 };
 

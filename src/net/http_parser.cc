@@ -9,6 +9,7 @@ namespace http = boost::beast::http;
 using boost::beast::error_code;
 using boost::beast::string_view;
 
+constexpr std::string_view kEmptyLine = "\r\n";
 constexpr std::string_view kShortestChunkedBody = "0\r\n\r\n";
 
 template <bool kIsRequest>
@@ -24,6 +25,15 @@ class BeastParser final : public HttpParser, http::basic_parser<kIsRequest> {
 
   Result<size_t> Parse(std::string_view input, const BodySink& sink) override {
     if (input.empty() || is_done()) return 0;
+    // RFC 9112, section 2.2: some clients send an empty line after a request's body.
+    if (kIsRequest && !Base::got_some() && !has_skipped_empty_line_) {
+      if (input == "\r") return 0;
+      if (input.starts_with(kEmptyLine)) {
+        has_skipped_empty_line_ = true;
+        WL_ASSIGN_OR_RETURN(const size_t size, Parse(input.substr(kEmptyLine.size()), sink));
+        return kEmptyLine.size() + size;
+      }
+    }
     // Beast 1.81 fails an assertion if it gets a prefix of an empty chunked body twice.
     if (expects_first_chunk_ && input.size() < kShortestChunkedBody.size()) return 0;
     sink_ = &sink;
@@ -95,6 +105,7 @@ class BeastParser final : public HttpParser, http::basic_parser<kIsRequest> {
 
   HttpHead head_;
   size_t fields_size_ = 0;
+  bool has_skipped_empty_line_ = false;
   bool expects_first_chunk_ = false;
   const BodySink* sink_ = nullptr;
 };

@@ -40,14 +40,18 @@ int64_t CountFields(const HttpHeaders& headers, std::string_view name) {
       headers, [&](const auto& field) { return boost::beast::iequals(field.first, name); });
 }
 
-// RFC 9112, sections 3.2 and 6.3.
+// RFC 9112, sections 3.2, 6.1 and 6.3.
 Status ValidateFields(const HttpHead& head) {
-  if (!head.is_http_1_0 && CountFields(head.headers, "Host") != 1) {
-    return MakeInvalidArgument("an HTTP/1.1 request needs exactly one Host field");
+  const int64_t host_count = CountFields(head.headers, "Host");
+  if (host_count > 1 || (host_count == 0 && !head.is_http_1_0)) {
+    return MakeInvalidArgument("the request has {} Host fields, and needs one", host_count);
+  }
+  const int64_t coding_count = CountFields(head.headers, "Transfer-Encoding");
+  if (coding_count > 0 && head.is_http_1_0) {
+    return MakeInvalidArgument("an HTTP/1.0 request cannot have a Transfer-Encoding");
   }
   const std::string_view coding = head.headers.Get("Transfer-Encoding");
-  if (CountFields(head.headers, "Transfer-Encoding") > 1 ||
-      (!coding.empty() && !boost::beast::iequals(coding, "chunked"))) {
+  if (coding_count > 1 || (coding_count == 1 && !boost::beast::iequals(coding, "chunked"))) {
     return MakeInvalidArgument("the only supported Transfer-Encoding is chunked");
   }
   return {};
@@ -184,6 +188,10 @@ class HttpSession final : ServerRequest {
     keeps_alive_ = keeps_alive_ && connection_.is_message_complete();
     if (!keeps_alive_ || is_http_1_0) {
       response.headers.Add("Connection", keeps_alive_ ? "keep-alive" : "close");
+    }
+    // RFC 9110, section 15.1: a cache may otherwise reuse a 200 or a 404 heuristically.
+    if (response.headers.Get("Cache-Control").empty()) {
+      response.headers.Add("Cache-Control", "no-store");
     }
     if (options_.allows_cross_origin && !headers.Get("Origin").empty()) {
       AddCorsHeaders(response.headers);

@@ -146,7 +146,6 @@ HttpResponse EncodeStreamReply(StreamCallKind kind, const ApiReply& reply) {
   } else if (kind != StreamCallKind::kStop) {
     response = MakeJsonResponse(DescribeStream(reply));
   }
-  response.headers.Add("Cache-Control", "no-store");
   return response;
 }
 

@@ -7,8 +7,6 @@
 namespace wavelength {
 namespace {
 
-constexpr Duration kCancellationPollInterval = 50ms;
-constexpr Duration kMaxIdleTime = 20s;
 constexpr size_t kInputSize = size_t{64} << 10;
 
 Task<Status> FinishCall(GrpcSession& session, AsyncSocket& socket, Instant deadline,
@@ -40,7 +38,6 @@ struct GrpcClient::Connection {
 
   StreamSocket socket;
   GrpcSession session;
-  Instant expiry;
 };
 
 GrpcClient::GrpcClient(std::string address, const std::shared_ptr<const TlsContext>& tls)
@@ -63,21 +60,19 @@ Task<Result<std::string>> GrpcClient::CallMethod(std::string_view path, std::str
   WL_CO_RETURN_IF_ERROR(session.StartCall(path, request));
   WL_CO_RETURN_IF_ERROR(co_await FinishCall(session, socket, deadline, options.is_cancelled));
   Result<std::string> reply = session.TakeReply();
+  if (!session.CanStartCall()) co_return reply;
 
   connection->socket = socket.Release();
-  connection->expiry = ReadClock() + kMaxIdleTime;
   const std::lock_guard lock(mutex_);
-  idle_connections_.push_back(std::move(connection));
+  idle_connections_.Add(std::move(connection), ReadClock());
   co_return reply;
 }
 
 std::unique_ptr<GrpcClient::Connection> GrpcClient::TakeIdleConnection() {
   const std::lock_guard lock(mutex_);
-  const Instant now = ReadClock();
-  std::erase_if(idle_connections_, [now](const auto& idle) { return idle->expiry < now; });
-  while (!idle_connections_.empty()) {
-    std::unique_ptr<Connection> connection = std::move(idle_connections_.back());
-    idle_connections_.pop_back();
+  idle_connections_.CloseExpired(ReadClock());
+  while (std::unique_ptr<Connection> connection =
+             idle_connections_.TakeNewest().value_or(nullptr)) {
     if (!connection->socket.HasPeerClosed()) return connection;
   }
   return nullptr;

@@ -1,9 +1,9 @@
 #pragma once
 
-#include <deque>
 #include <mutex>
 
 #include "net/http_client.h"
+#include "net/idle_connections.h"
 
 namespace wavelength {
 
@@ -32,7 +32,7 @@ class GrpcClient {
   const std::string address_;
   const std::shared_ptr<const TlsContext> tls_;
   std::mutex mutex_;
-  std::deque<std::unique_ptr<Connection>> idle_connections_;  // Oldest first.
+  IdleConnections<std::unique_ptr<Connection>> idle_connections_;
 };
 
 }  // namespace wavelength

@@ -24,6 +24,17 @@ std::string_view ViewAsText(const void* data, size_t size) {
   return {static_cast<const char*>(data), size};
 }
 
+std::string FormatMessagePrefix(size_t message_size) {
+  MessagePrefix prefix;
+  prefix.size = message_size;
+  return std::string(ViewAsText(&prefix, sizeof prefix));
+}
+
+bool IsOneMessage(std::string_view body) {
+  return body.size() >= sizeof(MessagePrefix) &&
+         body.starts_with(FormatMessagePrefix(body.size() - sizeof(MessagePrefix)));
+}
+
 nghttp2_nv MakeField(std::string_view name, std::string_view value) {
   // nghttp2 copies the text, and does not modify it.
   const auto get_data = [](std::string_view text) {
@@ -94,10 +105,12 @@ GrpcSession::GrpcSession(std::string authority, bool is_encrypted)
   nghttp2_session_set_local_window_size(session, NGHTTP2_FLAG_NONE, 0, NGHTTP2_MAX_WINDOW_SIZE);
 }
 
+bool GrpcSession::CanStartCall() const {
+  return nghttp2_session_check_request_allowed(session_.get()) != 0;
+}
+
 Status GrpcSession::StartCall(std::string_view path, std::string_view request) {
-  MessagePrefix prefix;
-  prefix.size = request.size();
-  request_body_.assign(ViewAsText(&prefix, sizeof prefix)).append(request);
+  request_body_.assign(FormatMessagePrefix(request.size())).append(request);
   sent_size_ = 0;
   reply_body_.clear();
   status_code_.reset();
@@ -136,8 +149,8 @@ Result<std::string> GrpcSession::TakeReply() {
     return MakeError(is_refusal ? ErrorCode::kInvalidArgument : ErrorCode::kIo,
                      "gRPC status {}: {}", *status_code_, status_message_);
   }
-  if (!status_code_ || reply_body_.size() < sizeof(MessagePrefix)) {
-    return MakeError(ErrorCode::kIo, "the gRPC call ended without a status or a message");
+  if (!status_code_ || !IsOneMessage(reply_body_)) {
+    return MakeError(ErrorCode::kIo, "the gRPC call ended without a status or a complete message");
   }
   return std::move(reply_body_.erase(0, sizeof(MessagePrefix)));
 }

@@ -19,6 +19,8 @@ class GrpcSession {
   GrpcSession(const GrpcSession&) = delete;
   GrpcSession& operator=(const GrpcSession&) = delete;
 
+  // False after a GOAWAY frame, or once the stream IDs are used up.
+  bool CanStartCall() const;
   Status StartCall(std::string_view path, std::string_view request);
   // Returns the bytes to write to the connection.
   std::string TakeOutput();

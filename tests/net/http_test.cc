@@ -79,6 +79,11 @@ TEST_P(HttpTest, RoutesByMethodAndDecodedPath) {
   EXPECT_EQ(response.headers.Get("allow"), "GET, HEAD, POST");
 }
 
+TEST_P(HttpTest, ForbidsCachingByDefault) {
+  EXPECT_EQ(Send({.target = "/echo/a"}).headers.Get("Cache-Control"), "no-store");
+  EXPECT_EQ(Send({.target = "/absent"}).headers.Get("Cache-Control"), "no-store");
+}
+
 TEST_P(HttpTest, HeadHasTheLengthButNoBody) {
   const std::string response = SendRaw("HEAD /echo/abc HTTP/1.0\r\n\r\n");
   EXPECT_THAT(response, HasSubstr("Content-Length: 3\r\n"));
@@ -96,13 +101,22 @@ TEST_P(HttpTest, ServesPipelinedAndChunkedRequestsInOrder) {
   EXPECT_THAT(responses, EndsWith("second"));
 }
 
+TEST_P(HttpTest, IgnoresAnEmptyLineBeforeARequest) {
+  EXPECT_THAT(SendRaw("POST /echo/first HTTP/1.1\r\nHost: a\r\nContent-Length: 1\r\n\r\n!\r\n"
+                      "GET /echo/second HTTP/1.0\r\n\r\n"),
+              EndsWith("second"));
+}
+
 TEST_P(HttpTest, RefusesRequestsPastItsLimits) {
   EXPECT_EQ(Send({.method = "POST", .target = "/echo/a", .body = MakePayload(65'536)}).status, 200);
   EXPECT_EQ(Send({.method = "POST", .target = "/echo/a", .body = MakePayload(65'537)}).status, 413);
   EXPECT_EQ(Send({.target = "/echo/" + MakePayload(20'000)}).status, 431);
   for (const std::string header :
        {"not a request", "GET /echo/a HTTP/1.1", "GET /echo/a HTTP/1.1\r\nHost: a\r\nHost: b",
-        "POST /echo/a HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: gzip"}) {
+        "POST /echo/a HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: gzip",
+        "POST /echo/a HTTP/1.1\r\nHost: a\r\nTransfer-Encoding:",
+        "GET /echo/a HTTP/1.0\r\nHost: a\r\nHost: b",
+        "POST /echo/a HTTP/1.0\r\nTransfer-Encoding: chunked"}) {
     EXPECT_THAT(SendRaw(header + "\r\n\r\n"), StartsWith("HTTP/1.1 400"));
   }
 }

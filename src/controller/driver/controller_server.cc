@@ -114,8 +114,10 @@ class RunningController final : public ControllerServer {
   const Signer signer_{inputs_.credentials.cluster_secret};
   MetricRegistry metrics_;
   ShardLog log_{EtcdClient(inputs_.store), self_.shard};
-  LeaderDirectory leaders_{config_, self_, inputs_.credentials.tls};
-  ShardRouter shard_router_{config_, self_, inputs_.credentials, leaders_};
+  // Shared, so that the directory's polls also close the router's expired connections.
+  HttpClient peer_client_{inputs_.credentials.tls};
+  LeaderDirectory leaders_{config_, self_, peer_client_};
+  ShardRouter shard_router_{config_, self_, signer_, leaders_, peer_client_};
   EventFormatter formatter_{inputs_.titles->registry()};
   LogStatistics statistics_{metrics_};
   AuditRecorder recorder_{MakeRecorderOptions(), metrics_};

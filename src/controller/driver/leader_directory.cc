@@ -15,10 +15,10 @@ constexpr const char* kLeaderPath = "/v1/leader";
 }  // namespace
 
 LeaderDirectory::LeaderDirectory(const ClusterConfig& config, const ControllerConfig& self,
-                                 std::shared_ptr<const TlsContext> tls)
+                                 HttpClient& client)
     : config_(config),
       self_index_(&self - config.controllers.data()),
-      client_(std::move(tls)),
+      client_(client),
       leaders_(config.GetShardCount()),
       reports_(config.controllers.size()) {
   for (size_t index = 0; index < reports_.size(); ++index) {

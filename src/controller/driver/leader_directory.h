@@ -14,11 +14,10 @@ namespace wavelength {
 
 // Tracks the leader of every shard, from this controller's log and by polling the others. Its
 // answers are hints: only the log fences a former leader. Thread-safe. `self` is an element of
-// config.controllers, and `config` must outlive the directory.
+// config.controllers, and `config` and `client` must outlive the directory.
 class LeaderDirectory {
  public:
-  LeaderDirectory(const ClusterConfig& config, const ControllerConfig& self,
-                  std::shared_ptr<const TlsContext> tls);
+  LeaderDirectory(const ClusterConfig& config, const ControllerConfig& self, HttpClient& client);
 
   void HandleBatch(const pb::LogBatch& batch);
 
@@ -49,7 +48,7 @@ class LeaderDirectory {
 
   const ClusterConfig& config_;
   const size_t self_index_;
-  HttpClient client_;
+  HttpClient& client_;
   std::vector<std::atomic<const ControllerConfig*>> leaders_;  // By shard.
   mutable std::mutex mutex_;
   std::vector<Report> reports_;  // Parallel to config_.controllers.

@@ -31,12 +31,8 @@ bool IsFromFormerLeader(const HttpResponse& response) {
 }  // namespace
 
 ShardRouter::ShardRouter(const ClusterConfig& config, const ControllerConfig& self,
-                         const NodeCredentials& credentials, const LeaderDirectory& leaders)
-    : config_(config),
-      self_(self),
-      leaders_(leaders),
-      signer_(credentials.cluster_secret),
-      client_(credentials.tls) {}
+                         const Signer& signer, const LeaderDirectory& leaders, HttpClient& client)
+    : config_(config), self_(self), leaders_(leaders), signer_(signer), client_(client) {}
 
 std::string ShardRouter::GetClientIp(const ServerRequest& request) const {
   return std::string(FindForwardedIp(request).value_or(request.peer_ip));

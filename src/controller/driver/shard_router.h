@@ -1,7 +1,6 @@
 #pragma once
 
 #include "controller/driver/leader_directory.h"
-#include "net/authentication.h"
 #include "protocol/tokens.h"
 
 namespace wavelength {
@@ -10,8 +9,8 @@ namespace wavelength {
 // Thread-safe; the arguments of the constructor must outlive it.
 class ShardRouter {
  public:
-  ShardRouter(const ClusterConfig& config, const ControllerConfig& self,
-              const NodeCredentials& credentials, const LeaderDirectory& leaders);
+  ShardRouter(const ClusterConfig& config, const ControllerConfig& self, const Signer& signer,
+              const LeaderDirectory& leaders, HttpClient& client);
 
   // The address of the client, also if another controller forwarded its request.
   std::string GetClientIp(const ServerRequest& request) const;
@@ -39,8 +38,8 @@ class ShardRouter {
   const ClusterConfig& config_;
   const ControllerConfig& self_;
   const LeaderDirectory& leaders_;
-  const Signer signer_;
-  HttpClient client_;
+  const Signer& signer_;
+  HttpClient& client_;
   std::atomic<int> forwarded_count_ = 0;  // In progress.
 };
 
