@@ -79,11 +79,12 @@ struct Planner::Components {
   }
 
   // Leaves a pending change unless it returns a refusal.
-  std::optional<Refusal> AdmitOrQueue(const PlannedStream& stream, Duration max_wait) {
+  std::optional<Refusal> AdmitOrQueue(const PlannedStream& stream, Duration max_wait,
+                                      uint64_t viewer_key) {
     PlacementFailure failure = queue.FindWaitingShortage(*stream.region);
     if (!failure) failure = PlanAdmission(state, stream);
     const bool is_final = !failure || failure->reason != RefusalReason::kUnmeasured;
-    if (is_final) cache_policy.CountRequest(stream);
+    if (is_final) cache_policy.CountRequest(stream, failure ? viewer_key : 0);
     if (!failure) return std::nullopt;
     // Such a request is not queued, because a queue would start all of its streams at once.
     if (failure->resource && state.now() < overload_end_times[failure->resource->node]) {
@@ -127,7 +128,7 @@ void Planner::SetTitlePinned(std::shared_ptr<const PlacedTitle> title, bool is_p
 
 PlanOutcome Planner::AdmitStream(StreamId id, std::shared_ptr<const PlacedTitle> title,
                                  const pb::StreamRequest& request, Duration max_wait,
-                                 LedgerTime now) {
+                                 LedgerTime now, uint64_t viewer_key) {
   PlannerState& state = components_->AdvanceTo(now);
   PlannedStream stream = MakeStream(state, id, std::move(title), request);
   if (auto refusal = CheckPosition(*stream.title->title, stream.requested_position))
@@ -137,7 +138,8 @@ PlanOutcome Planner::AdmitStream(StreamId id, std::shared_ptr<const PlacedTitle>
   if (const auto* refusal = std::get_if<Refusal>(&renditions)) return *refusal;
   stream.renditions = std::get<RenditionRange>(renditions);
 
-  if (auto refusal = components_->AdmitOrQueue(state.streams.Insert(std::move(stream)), max_wait)) {
+  if (auto refusal = components_->AdmitOrQueue(state.streams.Insert(std::move(stream)), max_wait,
+                                               viewer_key)) {
     state.streams.Erase(id);
     return *std::move(refusal);
   }

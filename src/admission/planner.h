@@ -31,9 +31,11 @@ class Planner {
   void SetNode(NodeIndex index, const NodeDescription& node, LedgerTime now);
   void SetTitlePinned(std::shared_ptr<const PlacedTitle> title, bool is_pinned);
 
-  // The new state is STREAM_ADMITTED or STREAM_QUEUED.
+  // The new state is STREAM_ADMITTED or STREAM_QUEUED. `viewer_key` is equal in the requests of one
+  // viewer, or 0 if the viewer is unknown.
   PlanOutcome AdmitStream(StreamId id, std::shared_ptr<const PlacedTitle> title,
-                          const pb::StreamRequest& request, Duration max_wait, LedgerTime now);
+                          const pb::StreamRequest& request, Duration max_wait, LedgerTime now,
+                          uint64_t viewer_key = 0);
   // SeekStream and ContinueStream are refused for capacity only if the stream is parked or
   // suspended. They leave a relay that is not kUp, and ContinueStream leaves `failed_relay`, using
   // the reserved backup if needed. A seek that must wait for a cache fill leaves the stream paused

@@ -32,6 +32,18 @@ TEST(CacheTest, CarriesAPremiereFarBeyondItsOriginsAndThroughARelayFailure) {
   EXPECT_TRUE(ReferenceLedger(network).FitsCapacity());
 }
 
+TEST(CacheTest, CountsTheRetriesOfARefusedViewerOnce) {
+  for (const bool is_same_viewer : {true, false}) {
+    TestNetwork network({.origin_egress = 20_Mbps, .relay_egress = 1_Mbps});
+    for (StreamId id = 1; id <= 30; ++id) {
+      ASSERT_TRUE(GetRefusalReason(network.planner.AdmitStream(
+          id, network.titles[0], network.MakeRequest(), 0s, network.now, is_same_viewer ? 1 : id)));
+      network.RunFor(200ms);
+    }
+    EXPECT_EQ(FindFills(network).empty(), is_same_viewer);
+  }
+}
+
 TEST(CacheTest, StartsEverySeekOfAnUnpinnedPremierePromptly) {
   const TitleList titles =
       GenerateTitles({.title_count = 1, .min_duration = 45min, .max_duration = 45min}).value();

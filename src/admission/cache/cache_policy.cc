@@ -47,7 +47,12 @@ void CachePolicy::SetTitlePinned(std::shared_ptr<const PlacedTitle> title, bool 
   if (is_pinned) pinned_titles_.emplace(title->title->version(), title);
 }
 
-void CachePolicy::CountRequest(const PlannedStream& stream) {
+void CachePolicy::CountRequest(const PlannedStream& stream, uint64_t retrying_viewer_key) {
+  if (retrying_viewer_key != 0) {
+    const uint64_t hash = DeriveSeed(retrying_viewer_key, stream.title_version());
+    if (std::exchange(unadmitted_requests_[hash % unadmitted_requests_.size()], hash) == hash)
+      return;
+  }
   const DemandKey key{stream.title_version(), stream.region->index};
   const int64_t count = ++request_counts_[key];
   if (count >= kMinPopularRequestCount && state_.config.max_cache_fraction > 0 &&

@@ -16,8 +16,9 @@ class CachePolicy {
 
   void SetTitlePinned(std::shared_ptr<const PlacedTitle> title, bool is_pinned);
   // Counts a play request, whatever its outcome. If that makes the title popular, its first fills
-  // are reserved at once, before a burst of requests takes the origin links.
-  void CountRequest(const PlannedStream& stream);
+  // are reserved at once, before a burst of requests takes the origin links. A request that was not
+  // admitted has its viewer's key, so that the viewer's retries count once; any other has 0.
+  void CountRequest(const PlannedStream& stream, uint64_t retrying_viewer_key);
   // Starts, accelerates, completes and evicts cache fills.
   void MaintainFills(std::vector<StreamChange>& changes);
 
@@ -57,6 +58,8 @@ class CachePolicy {
   PlannerState& state_;
   const uint32_t shard_;
   boost::unordered_flat_map<DemandKey, int64_t> request_counts_;
+  // A direct-mapped cache of the hashes of viewer and title of recent requests without admission.
+  std::vector<uint64_t> unadmitted_requests_ = std::vector<uint64_t>(4096);
   std::map<DemandKey, PopularTitle> popular_titles_;
   std::map<uint64_t, std::shared_ptr<const PlacedTitle>> pinned_titles_;
   std::vector<StreamChange> started_fills_;  // Until MaintainFills reports them.

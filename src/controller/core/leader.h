@@ -46,14 +46,15 @@ class Leader {
   CallTable calls_{context_};
   NodeSessions sessions_{context_, log_};
   ShareExchange shares_{context_, sessions_};
-  ViewerMonitor viewers_{context_};
+  ViewerMonitor viewers_{context_, log_};
   ChangePipeline changes_{context_, log_, sessions_, viewers_};
   ProgressQueries queries_{context_, sessions_};
   Replanner replanner_{context_, queries_, changes_};
   ReportHandler report_handler_{context_, log_,     sessions_, viewers_,
                                 changes_, queries_, replanner_};
   RelayQuarantine quarantine_{context_};
-  CallHandler call_handler_{context_, calls_, log_, sessions_, changes_, queries_, quarantine_};
+  CallHandler call_handler_{context_, calls_,   log_,     sessions_,
+                            viewers_, changes_, queries_, quarantine_};
   SnapshotWriter snapshots_{context_, log_, changes_};
   Instant next_timer_time_ = context_.now;
 };

@@ -4,6 +4,16 @@
 #include "base/prefetch.h"
 
 namespace wavelength {
+namespace {
+
+void ReplaySilence(const ShardState& state, const auto& record) {
+  StreamEntry* entry = state.FindStream(record.stream_id());
+  if (!entry) return;
+  entry->logged_silence_start.reset();
+  if (record.has_silence_start_us()) entry->logged_silence_start.emplace(record.silence_start_us());
+}
+
+}  // namespace
 
 ShardState::ShardState(const ControllerOptions& options, const TitleRegistry& titles)
     : titles_(titles), planner_(options.admission, options.shard, options.seed) {
@@ -33,6 +43,8 @@ bool ShardState::ReplayBatch(const pb::LogBatch& batch) {
       if (entry && entry->revision.generation == record.switch_applied().generation()) {
         entry->revision.previous_splices.clear();
       }
+    } else if (record.has_silence()) {
+      ReplaySilence(*this, record.silence());
     } else if (record.has_node()) {
       nodes_.PutRecord(record.node(), now);
     } else if (record.has_operator_command()) {
@@ -56,6 +68,7 @@ void ShardState::ReplayStream(const pb::StreamRecord& record,
   }
   if (!is_known) planner_.RestoreStream(id, std::move(title), record.reservation(), now);
   if (is_ended) return EraseStream(id);
+  ReplaySilence(*this, record);
   SetRevision(id, {.generation = record.generation(),
                    .min_token_generation = record.min_token_generation(),
                    .playback_index = record.playback_index(),
@@ -138,6 +151,7 @@ void WriteStreamRecord(ShardState& state, StreamId id, const StreamRevision& rev
   record.set_stream_id(id);
   record.set_viewer(entry.viewer);
   record.set_quota_key(entry.quota_key);
+  if (const auto start = entry.logged_silence_start) record.set_silence_start_us(start->count());
   record.set_cause(revision.cause);
   record.set_generation(revision.generation);
   record.set_min_token_generation(revision.min_token_generation);

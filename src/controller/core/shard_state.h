@@ -33,13 +33,15 @@ struct StreamEntry {
   bool is_cache_fill = false;
   std::string viewer;
   uint64_t quota_key = 0;
+  std::optional<LedgerTime> logged_silence_start;
 
   // The leader's own observations.
   bool is_connected = false;
   std::optional<pb::ClockMode> unused_plan;  // Of a plan whose viewer has not connected yet.
   uint32_t located_sequence = 0;             // Of the last kLocate that needed no change.
   Instant last_contact_time;
-  Instant last_seen_on_relay;  // When its relay last reported it or accepted a plan.
+  Duration silence_log_delay{};  // From last_contact_time.
+  Instant last_seen_on_relay;    // When its relay last reported it or accepted a plan.
   Instant next_check = Instant::max();
   // Links the connected streams of one relay.
   boost::intrusive::list_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>

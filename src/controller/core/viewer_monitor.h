@@ -4,6 +4,7 @@
 #include <queue>
 
 #include "controller/core/leader_context.h"
+#include "controller/core/log/log_writer.h"
 
 namespace wavelength {
 
@@ -13,11 +14,14 @@ struct ExpiredStream {
 };
 
 // Tracks which viewers are connected, and finds the streams whose viewers vanished or paused for
-// too long, and the cache fills that their relays lost. Every timeout restarts at a takeover.
+// too long, and the cache fills that their relays lost.
 class ViewerMonitor {
  public:
-  explicit ViewerMonitor(LeaderContext& context);
+  ViewerMonitor(LeaderContext& context, LogWriter& log);
 
+  // Restarts the stream's vanish timeout. Returns true if that appended a record, without which
+  // the next leader would continue the earlier timeout.
+  bool RecordContact(StreamEntry& entry);
   // Also restarts the stream's vanish timeout. The connection is to entry.relay.
   void SetConnected(StreamId id, StreamEntry& entry, bool is_connected);
   // The relay is down, or is about to report all of its connections anew.
@@ -37,17 +41,22 @@ class ViewerMonitor {
       boost::intrusive::constant_time_size<false>>;
 
   void ScheduleInheritedChecks();
-  void ScheduleCheck(StreamId id, StreamEntry& entry, Instant time);
+  void ScheduleCheck(StreamEntry& entry, Instant time);
+  void InheritContactTime(StreamEntry& entry) const;
+  void LogSilence(StreamEntry& entry, std::optional<LedgerTime> start);
+  Instant GetCheckTime(const StreamEntry& entry) const;
+  Instant GetSilenceLogTime(const StreamEntry& entry) const;
   Instant GetVanishTime(const StreamEntry& entry) const;
-  Instant GetParkTime(StreamId id, const StreamEntry& entry) const;
+  Instant GetParkTime(const StreamEntry& entry) const;
 
   LeaderContext& context_;
+  LogWriter& log_;
   std::priority_queue<Check, std::vector<Check>, std::greater<>> checks_;
   std::map<NodeIndex, ConnectionList> connected_by_relay_;
   // The former leader's streams that have no check yet. Most are reported as connected before
   // their turn, and then need none.
   std::vector<StreamId> inherited_streams_;
-  Instant earliest_contact_time_;
+  Instant earliest_contact_time_ = Instant::min();
 };
 
 }  // namespace wavelength

@@ -253,6 +253,23 @@ TEST(ControllerCoreTest, ReclaimsOnlyViewersThatAreNeitherConnectedNorCalling) {
             ProblemReason::kUnknownStream);
 }
 
+TEST(ControllerCoreTest, TakeoverContinuesTheVanishTimeoutUnlessTheViewerHasCalledAgain) {
+  ScriptedShard shard;
+  shard.ExecuteCall(MakePlayCall(1));
+  shard.ExecuteCall(MakePlayCall(2));
+  shard.RunFor(6s);
+  ASSERT_FALSE(shard.ExecuteCall({.kind = kHeartbeat, .stream_id = 2}).problem);
+  shard.controllers[0].core.reset();
+
+  shard.RunFor(2500ms);
+  ASSERT_TRUE(shard.controllers[1].core->is_leader());
+  EXPECT_EQ(CountStreams(shard, 1), 2);
+  shard.RunFor(1s);
+  EXPECT_EQ(CountStreams(shard, 1), 1);
+  shard.RunFor(kVanishTimeout - 3500ms);
+  EXPECT_FALSE(shard.ExecuteCall({.kind = kHeartbeat, .stream_id = 2}, 1).problem);
+}
+
 TEST(ControllerCoreTest, RelayKeepsItsStreamsWhileItsPeersReachIt) {
   ScriptedShard shard;
   ScriptedNode& relay = shard.GetNode(PlayAndConnect(shard, 1).relay);

@@ -40,12 +40,16 @@ void CallHandler::ExecuteCall(CallId id) {
   const OpenCall* open = calls_.Find(id);
   if (!open) return;
   const StreamCall& call = open->call;
+  StreamEntry* entry = context_.state.FindStream(call.stream_id);
+  if (entry && viewers_.RecordContact(*entry)) {
+    return log_.AppendBarrier([this, id] { ExecuteCall(id); });
+  }
   if (!sessions_.HasSettled()) return retries_.push_back(id);
   if (changes_.IsPending(call.stream_id)) {
     return changes_.AwaitChange(call.stream_id, [this, id](bool) { ExecuteCall(id); });
   }
 
-  if (StreamEntry* entry = context_.state.FindStream(call.stream_id)) {
+  if (entry) {
     ExecuteOnStream(id, call, *entry);
   } else if (call.kind == StreamCallKind::kPlay) {
     ExecutePlay(id, call);
@@ -58,7 +62,6 @@ void CallHandler::ExecuteCall(CallId id) {
 }
 
 void CallHandler::ExecuteOnStream(CallId id, const StreamCall& call, StreamEntry& entry) {
-  entry.last_contact_time = context_.now;
   if (call.report) RecordPlayback(call, entry);
   switch (call.kind) {
     case StreamCallKind::kPlay:
@@ -121,8 +124,10 @@ void CallHandler::ExecutePlay(CallId id, const StreamCall& call) {
   const pb::StreamRequest request = MakeStreamRequest(call, title.get());
   const Duration max_wait =
       std::min(call.max_wait.value_or(config.default_queue_wait), config.max_queue_wait);
+  const uint64_t viewer_key =
+      call.quota_key ^ (call.viewer.empty() ? 0 : std::hash<std::string>()(call.viewer));
   const PlanOutcome outcome = context_.planner.AdmitStream(
-      call.stream_id, std::move(title), request, max_wait, context_.ledger_time());
+      call.stream_id, std::move(title), request, max_wait, context_.ledger_time(), viewer_key);
   if (std::holds_alternative<StreamChange>(outcome)) {
     context_.state.AddStream(call.stream_id, call.viewer, call.quota_key);
   }

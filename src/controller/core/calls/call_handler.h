@@ -15,11 +15,13 @@ namespace wavelength {
 class CallHandler {
  public:
   CallHandler(LeaderContext& context, CallTable& calls, LogWriter& log, NodeSessions& sessions,
-              ChangePipeline& changes, ProgressQueries& queries, RelayQuarantine& quarantine)
+              ViewerMonitor& viewers, ChangePipeline& changes, ProgressQueries& queries,
+              RelayQuarantine& quarantine)
       : context_(context),
         calls_(calls),
         log_(log),
         sessions_(sessions),
+        viewers_(viewers),
         changes_(changes),
         queries_(queries),
         quarantine_(quarantine) {}
@@ -56,6 +58,7 @@ class CallHandler {
   CallTable& calls_;
   LogWriter& log_;
   NodeSessions& sessions_;
+  ViewerMonitor& viewers_;
   ChangePipeline& changes_;
   ProgressQueries& queries_;
   RelayQuarantine& quarantine_;
