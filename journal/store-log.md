@@ -28,7 +28,8 @@ reached 90 on 32 cores:
 | `GOGC=400` | 4.1 / 16.3, 4.1 / 16.5, 3.0 / 4.5 | 12.3 / 41.5, 10.2 / 30.2, 3.8 / 8.4 |
 | `GOMAXPROCS=4` | 4.0 / 19.7, 3.3 / 8.0, 4.3 / 13.9 | 11.5 / 35.1, 4.8 / 13.5, 8.0 / 23.6 |
 
-`GOGC=400` beat the default in every pair and is set. `GOMAXPROCS` went both ways.
+`GOGC=400` beat the default in every pair. `GOMAXPROCS` went both ways. With gRPC (below) that gain
+disappeared, and [the setting was removed](soak.md#etcd).
 
 ## gRPC for reads and writes
 

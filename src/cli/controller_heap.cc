@@ -17,7 +17,7 @@ namespace {
 
 constexpr size_t kMaxHeapSize = size_t{1} << 40;
 // The kernel refills the released parts of a huge page, so a small heap uses small pages.
-constexpr size_t kSmallPageHeapSize = size_t{64} << 20;
+constexpr size_t kSmallPageHeapSize = size_t{32} << 20;
 
 // The thread caches, and the free pages, may each have this fraction of the allocated size.
 constexpr size_t kFreeSizeDivisor = 4;

@@ -24,8 +24,8 @@ using Endpoint = ip::tcp::endpoint;
 constexpr Duration kHandshakeTimeout = 5s;
 constexpr Duration kOverloadedHandshakeDelay = 1s;
 constexpr Duration kAcceptRetryDelay = 100ms;
-// Of the process's descriptor limit. Accepted connections leave room for initiated ones, and both
-// leave room for files and event loops.
+// Of the process's descriptor limit. Accepted connections leave descriptors for initiated ones, and
+// both leave some for files and event loops.
 constexpr double kAcceptedDescriptorShare = 0.94;
 constexpr double kSocketDescriptorShare = 0.97;
 // accept(2) reports these for one pending connection, so the next one is accepted without a delay.

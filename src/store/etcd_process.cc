@@ -59,9 +59,7 @@ std::filesystem::path GetEtcdDirectory(const StoreConfig& store) {
 
 Result<ChildProcess> StartEtcdProcess(const ClusterConfig& config, const StoreConfig& store,
                                       const EtcdBootstrap& bootstrap) {
-  // Fewer garbage collections shorten the slowest commits; see journal/store-log.md.
-  return ChildProcess::Start(
-      {.arguments = BuildArguments(config, store, bootstrap), .environment = {"GOGC=400"}});
+  return ChildProcess::Start({.arguments = BuildArguments(config, store, bootstrap)});
 }
 
 }  // namespace wavelength
