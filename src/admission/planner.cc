@@ -234,7 +234,14 @@ std::vector<StreamChange> Planner::ReplanStreams(std::span<const StreamProgress>
 
 void Planner::WritePlan(const StreamChange& change, pb::StreamPlan& plan) const {
   const PlannerState& state = components_->state;
-  EncodePlan(state.streams.Get(change.stream_id), change.clock_mode, state.topology, plan);
+  const PlannedStream& stream = state.streams.Get(change.stream_id);
+  EncodePlan(stream, change.clock_mode, state.topology, plan);
+  // A relay that fails only for its viewers is drained, by its quarantine.
+  const bool is_failover =
+      change.cause == pb::CAUSE_RELAY_FAILOVER || change.cause == pb::CAUSE_DRAIN;
+  if (is_failover && change.clock_mode == pb::CLOCK_RUNNING) {
+    plan.set_lead_end_offset(ComputeLeadEndOffset(stream).count());
+  }
 }
 
 bool Planner::FitsMeasuredCapacity(StreamId id, LedgerTime now) {

@@ -4,6 +4,7 @@
 
 #include "admission/reservation_codec.h"
 #include "protocol/timing.h"
+#include "smoothing/stream_bounds.h"
 
 namespace wavelength {
 namespace {
@@ -136,6 +137,18 @@ SchedulePoint EstimatePosition(const Reservation& reservation, LedgerTime now) {
   if (!reservation.send) return reservation.stopped_position;
   const Duration clock = now - reservation.clock_origin;
   return {clock, reservation.send->EvaluateOffset(clock)};
+}
+
+Bytes ComputeLeadEndOffset(const PlannedStream& stream) {
+  // At the mean rate. Few frames are larger.
+  constexpr Duration kMaxLead = 750ms;
+  auto [clock, offset] = stream.reservation.GetStartPoint();
+  clock =
+      std::max(clock, GetSpliceKeyframe(stream.ladder, stream.reservation.splices.front()).time);
+  const Polyline limit =
+      StreamBounds(stream.ladder, stream.reservation.splices)
+          .BuildOverflowLimit(clock, clock + kMaxLead, stream.client_buffer_size);
+  return std::min(EvaluatePolyline(limit, clock), offset + stream.GetMeanRate() * (2 * kMaxLead));
 }
 
 Bytes ComputeEndOffset(RenditionLadder ladder, const StreamSplice& last_splice) {

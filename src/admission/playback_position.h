@@ -45,4 +45,7 @@ SchedulePoint EstimatePosition(const Reservation& reservation, LedgerTime now);
 // The stream offset after the last byte.
 Bytes ComputeEndOffset(RenditionLadder ladder, const StreamSplice& last_splice);
 
+// See pb::StreamPlan. Requires a send schedule that starts at the client's position.
+Bytes ComputeLeadEndOffset(const PlannedStream& stream);
+
 }  // namespace wavelength

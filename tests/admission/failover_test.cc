@@ -125,6 +125,40 @@ TEST(PathLoadTest, RelayBufferThatAnUnloggedChangeReleasesIsHeld) {
   EXPECT_EQ(network.planner.CheckPathLoad(1, network.now), PathLoad::kFitsWithoutHolds);
 }
 
+TEST_P(FailoverTest, UnprotectedStreamIsDowngradedBeforeItReturnsToAReportedRelay) {
+  TestNetwork network({.admission = MakeConfig(), .relay_count = 4, .relay_egress = 100_Mbps});
+  ReachFullLoad(network);
+  network.SetAvailability(network.GetRelay(0), NodeAvailability::kDown);
+  for (const StreamId id : network.FindStreamsOn(network.GetRelay(0))) {
+    FailOver(network, id, network.now);
+  }
+  network.RunFor(10s);
+
+  const NodeIndex relay = network.GetRelay(1);
+  int downgrade_count = 0;
+  for (const StreamId id : network.FindStreamsOn(relay)) {
+    const StreamSummary former = network.planner.SummarizeStream(id);
+    if (former.path->backup_relay) continue;
+    FailOver(network, id, network.now);
+    const StreamSummary summary = network.planner.SummarizeStream(id);
+    downgrade_count += summary.path->relay != relay && summary.rendition > former.rendition;
+  }
+  EXPECT_GT(downgrade_count, 0);
+}
+
+TEST(LeadEndOffsetTest, IsAheadOfTheClientAndWithinItsBuffer) {
+  const RenditionLadder ladder = GetTestTitles()[0]->renditions();
+  const Keyframe playing = ladder[0].keyframes()[5];
+  PlannedStream stream{.ladder = ladder, .client_buffer_size = 4_MiB};
+  const auto compute_level_at_end = [&](Bytes level) {
+    stream.reservation = {.splices = {{0_B, 0, 0}},
+                          .send = HopSchedule{{{playing.time, playing.offset + level}}}};
+    return ComputeLeadEndOffset(stream) - playing.offset;
+  };
+  EXPECT_GT(compute_level_at_end(1_MiB), 1_MiB + ladder[0].mean_rate() * 1s);
+  EXPECT_LE(compute_level_at_end(4_MiB - 1_KiB), 4_MiB);
+}
+
 TEST(DelayedSendTest, StatesTheGuardTimeThatRemainsAtASwitch) {
   PlannerState state({}, 1);
   const Region region;

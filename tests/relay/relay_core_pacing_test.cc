@@ -130,6 +130,18 @@ TEST_F(RelayCoreTest, DisconnectsTheViewerWhenBothOriginsAreSilent) {
   EXPECT_THAT(GetReports(pb::REPORT_DISCONNECTED), SizeIs(1));
 }
 
+TEST_F(RelayCoreTest, LeadsTheScheduleByHalfOfTheDistanceToTheLeadEndOffset) {
+  pb::StreamPlan plan = MakePlan(1);
+  plan.set_lead_end_offset((kRate * 1500ms).count());
+  const Viewer& viewer = PlayStream(plan);
+  RunFor(300ms);
+  EXPECT_GE(viewer.size(), kRate * 750ms);
+  EXPECT_LE(viewer.size(), kRate * 900ms);
+  RunFor(1200ms);
+  EXPECT_LE(viewer.size(), kRate * 1500ms);
+  EXPECT_LT(now_ - viewer.write_times.back(), kMaxWriteInterval);
+}
+
 TEST_F(RelayCoreTest, SwitchesNoOriginWhenAllAreSilent) {
   const Viewer& viewer = PlayStream(MakePlan(1));
   RunFor(2s);

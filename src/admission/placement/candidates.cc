@@ -218,7 +218,9 @@ NodeList RankBackupRelays(PlannerState& state, const PlannedStream& stream,
   for (size_t i = 0; i < relays.size() && partner_count < kMaxBackupPartnerCount; ++i) {
     if (index == relays.size()) index = 0;
     const NodeIndex relay = relays[index++];
-    if (relay == primary || !IsEligible(state, relay, rules)) continue;
+    if (relay == primary || !state.topology.IsUp(relay)) continue;
+    // The relay that a stream leaves for an upgrade is healthy, and may be the only backup.
+    if (relay == rules.avoided_node && rules.priority != Priority::kUpgrade) continue;
     const double score = -shares[relay];
     const bool is_candidate = best.AcceptsScore(score);
     if (is_candidate && !can_supply(relay)) continue;

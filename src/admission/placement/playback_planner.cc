@@ -204,6 +204,10 @@ PlacementFailure PlanContinuation(PlannerState& state, const PlannedStream& stre
     if (!PlanInterruptedFailover(state, edit, position)) return std::nullopt;
     rules = {.priority = Priority::kUrgent, .avoided_node = path.relay};
     if ((path.relay != avoided_node || !has_backup) && state.topology.AcceptsPlans(path.relay)) {
+      // A lower rendition on another relay is better than a relay that the client has reported.
+      if (path.relay == avoided_node && !PlanLowerRate(state, edit, position, rules, failure)) {
+        return std::nullopt;
+      }
       // No other relay has room. This one is draining, or was only silent because of its origin.
       rules.required_relay = path.relay;
       if (!PlanRendition(state, edit, position, position.rendition(), rules)) return std::nullopt;

@@ -40,6 +40,7 @@ std::optional<RelayPlan> RelayPlan::Parse(const pb::StreamPlan& plan, Instant ar
       .clock = Duration(plan.clock_us()),
       .send_schedule = std::move(*send_schedule),
       .fetch_schedule = std::move(*fetch_schedule),
+      .lead_end_offset = Bytes(plan.lead_end_offset()),
       .relay_buffer_size = Bytes(plan.relay_buffer_bytes()),
       .client_buffer_size = Bytes(plan.client_buffer_bytes()),
       .origin = plan.origin(),

@@ -29,6 +29,7 @@ struct RelayPlan {
   Duration clock{};
   TransferSchedule send_schedule;
   TransferSchedule fetch_schedule;
+  Bytes lead_end_offset;
   Bytes relay_buffer_size;
   Bytes client_buffer_size;
   std::string origin;

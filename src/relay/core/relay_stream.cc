@@ -54,6 +54,7 @@ bool RelayStream::KeepsViewer(const RelayPlan& plan) const {
 void RelayStream::ActivatePlan(RelayPlan plan, Instant now) {
   if (plan.is_cache_fill && !plan_.is_cache_fill) window_.PublishAsCacheFill(plan);
   if (plan.splice_map.splices().empty()) plan.splice_map = plan_.splice_map;
+  if (plan.clock_mode == pb::CLOCK_UNCHANGED) plan.lead_end_offset = plan_.lead_end_offset;
   window_.Truncate(plan_.splice_map.FindFirstDifference(plan.splice_map));
   plan_ = std::move(plan);
   uses_backup_origin_ = false;
@@ -182,7 +183,8 @@ void RelayStream::AdvanceTargets(Instant now) {
   // Bytes that were due at the previous step, even under another plan, stay due.
   const Bytes catch_up_offset =
       window_.sent_offset() + GetCatchUpSize(plan_.send_schedule, clock, elapsed);
-  send_target_ = std::min(scheduled_offset, std::max(send_target_, catch_up_offset));
+  const Bytes lead = std::max(plan_.lead_end_offset - scheduled_offset, 0_B) / 2;
+  send_target_ = std::min(scheduled_offset + lead, std::max(send_target_, catch_up_offset));
   const bool is_behind = viewer_ && send_target_ < scheduled_offset;
   send_lag_ = is_behind ? clock - plan_.send_schedule.GetTime(send_target_) : 0s;
 
