@@ -6,7 +6,6 @@
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
-#include <array>
 #include <boost/algorithm/string/trim.hpp>
 #include <csignal>
 #include <thread>
@@ -69,10 +68,7 @@ Result<ChildProcess> ChildProcess::Start(const ProcessOptions& options) {
   const std::vector<char*> argument_pointers = MakeNullTerminatedArray(options.arguments);
   const std::vector<char*> environment_pointers = MakeNullTerminatedArray(environment);
   // The child writes errno to this pipe if it fails; a successful exec closes it.
-  std::array<int, 2> pipe_ends{};
-  if (::pipe2(pipe_ends.data(), O_CLOEXEC) != 0) return MakeSystemError("pipe");
-  const FileDescriptor error_reader(pipe_ends[0]);
-  FileDescriptor error_writer(pipe_ends[1]);
+  WL_ASSIGN_OR_RETURN(Pipe error_pipe, OpenPipe());
 
   const pid_t parent_pid = ::getpid();
   const pid_t pid = ::fork();
@@ -81,14 +77,15 @@ Result<ChildProcess> ChildProcess::Start(const ProcessOptions& options) {
     if (PrepareChild(options, parent_pid)) {
       ::execvpe(argument_pointers[0], argument_pointers.data(), environment_pointers.data());
     }
-    std::ignore = ::write(error_writer.get(), &errno, sizeof(errno));
+    std::ignore = ::write(error_pipe.writer.get(), &errno, sizeof(errno));
     ::_exit(127);
   }
 
   ChildProcess process(pid, options.is_group_leader);
-  error_writer.reset();
+  error_pipe.writer.reset();
   int error_number = 0;
-  if (TEMP_FAILURE_RETRY(::read(error_reader.get(), &error_number, sizeof(error_number))) > 0) {
+  if (TEMP_FAILURE_RETRY(::read(error_pipe.reader.get(), &error_number, sizeof(error_number))) >
+      0) {
     errno = error_number;
     return MakeSystemError(fmt::format("execute {}", options.arguments[0]));
   }

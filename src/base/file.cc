@@ -24,6 +24,12 @@ Result<FileDescriptor> OpenAndLockDirectory(const std::filesystem::path& directo
 
 }  // namespace
 
+Result<Pipe> OpenPipe() {
+  std::array<int, 2> ends{};
+  if (::pipe2(ends.data(), O_CLOEXEC) != 0) return MakeSystemError("pipe2");
+  return Pipe{FileDescriptor(ends[0]), FileDescriptor(ends[1])};
+}
+
 Result<FileDescriptor> OpenFile(const std::filesystem::path& path, int flags, mode_t mode) {
   FileDescriptor file(::open(path.c_str(), flags | O_CLOEXEC, mode));
   if (file) return file;

@@ -16,6 +16,13 @@ namespace wavelength {
 // open(2) with O_CLOEXEC. A missing file is kNotFound.
 Result<FileDescriptor> OpenFile(const std::filesystem::path& path, int flags, mode_t mode = 0644);
 
+struct Pipe {
+  FileDescriptor reader;
+  FileDescriptor writer;
+};
+// pipe2(2) with O_CLOEXEC.
+Result<Pipe> OpenPipe();
+
 // Reads a file or pipe to its end; refuses one that exceeds `max_size`.
 Result<std::string> ReadFile(const std::filesystem::path& path, Bytes max_size = 256_MiB);
 

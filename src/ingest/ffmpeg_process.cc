@@ -55,19 +55,16 @@ FfmpegCommand& FfmpegCommand::AddOutput(const std::filesystem::path& path) {
 }
 
 Result<std::string> FfmpegCommand::Run(const LineVisitor& visit_line) const {
-  std::array<int, 2> ends{};
-  if (::pipe2(ends.data(), O_CLOEXEC) != 0) return MakeSystemError("pipe2");
-  const FileDescriptor read_end(ends[0]);
-  FileDescriptor write_end(ends[1]);
+  WL_ASSIGN_OR_RETURN(Pipe output, OpenPipe());
   const FileDescriptor error_file(::memfd_create("ffmpeg-errors", MFD_CLOEXEC));
   if (!error_file) return MakeSystemError("memfd_create");
 
   WL_ASSIGN_OR_RETURN(ChildProcess process,
                       ChildProcess::Start({.arguments = arguments_,
-                                           .output_descriptor = write_end.get(),
+                                           .output_descriptor = output.writer.get(),
                                            .error_descriptor = error_file.get()}));
-  write_end.reset();
-  WL_RETURN_IF_ERROR(ReadLines(read_end.get(), visit_line));
+  output.writer.reset();
+  WL_RETURN_IF_ERROR(ReadLines(output.reader.get(), visit_line));
   const int exit_status = process.WaitForExit();
   WL_ASSIGN_OR_RETURN(std::string messages,
                       ReadFile(fmt::format("/proc/self/fd/{}", error_file.get())));

@@ -64,7 +64,7 @@ void ViewerMonitor::LogSilence(StreamEntry& entry, std::optional<LedgerTime> sta
   });
 }
 
-void ViewerMonitor::SetConnected(StreamId /*id*/, StreamEntry& entry, bool is_connected) {
+void ViewerMonitor::SetConnected(StreamEntry& entry, bool is_connected) {
   if (is_connected && !entry.is_connected) connected_by_relay_[*entry.relay].push_back(entry);
   if (!is_connected) entry.connection_hook.unlink();
   if (is_connected) entry.unused_plan.reset();
@@ -76,7 +76,7 @@ void ViewerMonitor::SetConnected(StreamId /*id*/, StreamEntry& entry, bool is_co
 
 void ViewerMonitor::DisconnectRelay(NodeIndex relay) {
   ConnectionList& streams = connected_by_relay_[relay];
-  while (!streams.empty()) SetConnected(streams.front().id, streams.front(), false);
+  while (!streams.empty()) SetConnected(streams.front(), false);
 }
 
 void ViewerMonitor::ScheduleCheck(StreamEntry& entry, Instant time) {

@@ -23,7 +23,7 @@ class ViewerMonitor {
   // the next leader would continue the earlier timeout.
   bool RecordContact(StreamEntry& entry);
   // Also restarts the stream's vanish timeout. The connection is to entry.relay.
-  void SetConnected(StreamId id, StreamEntry& entry, bool is_connected);
+  void SetConnected(StreamEntry& entry, bool is_connected);
   // The relay is down, or is about to report all of its connections anew.
   void DisconnectRelay(NodeIndex relay);
   // Restarts every vanish timeout, because viewers' calls could not be answered.

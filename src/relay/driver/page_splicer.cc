@@ -3,10 +3,8 @@
 #include <fcntl.h>
 
 #include <algorithm>
-#include <array>
 
 #include "base/check.h"
-#include "base/file.h"
 #include "node/core/range_read.h"
 
 namespace wavelength {
@@ -28,12 +26,9 @@ Result<std::unique_ptr<PageSplicer>> PageSplicer::Create(const PoolMemory& memor
                                                          BlockAllocator& allocator,
                                                          Bytes max_allocated_size) {
   std::unique_ptr<PageSplicer> splicer(new PageSplicer(memory, allocator, max_allocated_size));
-  std::array<int, 2> descriptors{};
-  if (pipe2(descriptors.data(), O_CLOEXEC) != 0) return MakeSystemError("pipe2");
-  splicer->pipe_reader_.reset(descriptors[0]);
-  splicer->pipe_writer_.reset(descriptors[1]);
+  WL_ASSIGN_OR_RETURN(splicer->pipe_, OpenPipe());
   // If the system refuses this size, Send accepts less at a time.
-  fcntl(descriptors[1], F_SETPIPE_SZ, static_cast<int>(kMaxReadSize.count()));
+  fcntl(splicer->pipe_.writer.get(), F_SETPIPE_SZ, static_cast<int>(kMaxReadSize.count()));
   WL_ASSIGN_OR_RETURN(splicer->null_device_, OpenFile("/dev/null", O_WRONLY));
   return splicer;
 }
@@ -42,11 +37,11 @@ Bytes PageSplicer::Send(int socket, BufferRange range, std::vector<BlockIndex>& 
   TransferIovecs iovecs;
   memory_.AppendIovecs(range, iovecs);
   const int64_t piped_size =
-      vmsplice(pipe_writer_.get(), iovecs.data(), iovecs.size(), SPLICE_F_NONBLOCK);
+      vmsplice(pipe_.writer.get(), iovecs.data(), iovecs.size(), SPLICE_F_NONBLOCK);
   if (piped_size <= 0) return 0_B;
-  const Bytes size(SpliceBytes(pipe_reader_.get(), socket, piped_size));
+  const Bytes size(SpliceBytes(pipe_.reader.get(), socket, piped_size));
   if (const int64_t unsent_size = piped_size - size.count(); unsent_size > 0) {
-    WL_CHECK(SpliceBytes(pipe_reader_.get(), null_device_.get(), unsent_size) == unsent_size);
+    WL_CHECK(SpliceBytes(pipe_.reader.get(), null_device_.get(), unsent_size) == unsent_size);
   }
   for (Bytes offset = range.offset; offset < range.offset + size;) {
     const PoolExtent extent = range.buffer->LocateOffset(offset);

@@ -4,7 +4,7 @@
 #include <memory>
 #include <vector>
 
-#include "base/file_descriptor.h"
+#include "base/file.h"
 #include "base/result.h"
 #include "relay/driver/pool_memory.h"
 
@@ -45,9 +45,7 @@ class PageSplicer {
   const PoolMemory& memory_;
   BlockAllocator& allocator_;
   const Bytes max_allocated_size_;
-  // The pipe is empty between calls.
-  FileDescriptor pipe_reader_;
-  FileDescriptor pipe_writer_;
+  Pipe pipe_;  // Empty between calls.
   FileDescriptor null_device_;
   std::deque<std::pair<Instant, std::vector<BlockIndex>>> delayed_releases_;
   Bytes sent_size_;

@@ -1,12 +1,10 @@
 #include "testbed/cluster/interruption.h"
 
-#include <fcntl.h>
 #include <unistd.h>
 
-#include <array>
 #include <csignal>
 
-#include "base/file_descriptor.h"
+#include "base/file.h"
 #include "net/server_process.h"
 
 namespace wavelength {
@@ -28,14 +26,13 @@ Status SleepUnlessInterrupted(Instant deadline) {
 // removal because a dying node can still create a file.
 Status RemoveDirectoryAfterExit(const std::filesystem::path& directory) {
   constexpr const char* kScript = R"(read -r _; rm -rf -- "$0" || { sleep 1; rm -rf -- "$0"; })";
-  std::array<int, 2> pipe_ends{};
-  if (::pipe2(pipe_ends.data(), O_CLOEXEC) != 0) return MakeSystemError("pipe");
-  const FileDescriptor reader(pipe_ends[0]);
+  WL_ASSIGN_OR_RETURN(Pipe pipe, OpenPipe());
+  pipe.writer.release();
   const pid_t pid = ::fork();
   if (pid < 0) return MakeSystemError("fork");
   if (pid > 0) return {};
   ::setsid();
-  ::dup2(reader.get(), STDIN_FILENO);
+  ::dup2(pipe.reader.get(), STDIN_FILENO);
   ::execl("/bin/sh", "sh", "-c", kScript, directory.c_str(), nullptr);
   ::_exit(127);
 }

@@ -39,7 +39,7 @@ void ReportHandler::UpdateConnection(StreamEntry& entry, const pb::StreamReport&
   const bool is_current = report.generation() >= entry.revision.min_token_generation;
   const bool is_connected = is_current && (report.is_connected() || entry.is_cache_fill);
   if (is_connected != entry.is_connected) {
-    viewers_.SetConnected(report.stream_id(), entry, is_connected);
+    viewers_.SetConnected(entry, is_connected);
   }
   // The relay has lost the plan that should have closed an earlier playback's connection.
   if (!is_current && report.generation() != 0 && report.kind() == pb::REPORT_MISSED) {

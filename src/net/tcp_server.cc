@@ -1,0 +1,145 @@
+// The part of tcp.h that accepts connections.
+#include <spdlog/spdlog.h>
+
+#include <deque>
+
+#include "net/async_socket.h"
+#include "net/event_loop.h"
+#include "net/lifo_mutex.h"
+#include "net/tcp.h"
+#include "net/tcp_socket.h"
+
+namespace wavelength {
+namespace {
+
+constexpr Duration kHandshakeTimeout = 5s;
+constexpr Duration kOverloadedHandshakeDelay = 1s;
+constexpr Duration kAcceptRetryDelay = 100ms;
+// accept(2) reports these for one pending connection, so the next one is accepted without a delay.
+constexpr std::array kConnectionErrors{ECONNABORTED, EHOSTDOWN,   EHOSTUNREACH,
+                                       ENETDOWN,     ENETUNREACH, ENONET,
+                                       ENOPROTOOPT,  EOPNOTSUPP,  EPROTO};
+
+std::string FormatIpAddress(const boost::asio::ip::address& address) {
+  if (address.is_v6() && address.to_v6().is_v4_mapped()) {
+    return boost::asio::ip::make_address_v4(boost::asio::ip::v4_mapped, address.to_v6())
+        .to_string();
+  }
+  return address.to_string();
+}
+
+class ThreadedTcpServer final : public TcpServer {
+ public:
+  ThreadedTcpServer(const ListenOptions& options, FileDescriptor listener, std::string address,
+                    Handler handler, std::string refusal)
+      : address_(std::move(address)),
+        tls_(options.tls),
+        handler_(std::move(handler)),
+        overload_listener_(options.overload_listener),
+        refusal_(tls_ ? "" : std::move(refusal)),
+        max_connection_count_(options.max_connection_count),
+        handshake_mutexes_(std::max(1, options.thread_count)) {
+    while (loops_.size() < handshake_mutexes_.size()) loops_.emplace_back("server");
+    SpawnTask(loops_.front().executor(), AcceptConnections(std::move(listener)));
+  }
+
+  ~ThreadedTcpServer() override {
+    for (EventLoop& loop : loops_) loop.Stop();
+  }
+
+  const std::string& address() const override { return address_; }
+
+ private:
+  Task<> AcceptConnections(FileDescriptor descriptor) {
+    AsyncSocket listener(loops_.front().executor(), StreamSocket(std::move(descriptor)));
+    while (true) {
+      TcpEndpoint peer;
+      auto peer_size = static_cast<socklen_t>(peer.capacity());
+      FileDescriptor connection(accept4(listener.stream().descriptor(), peer.data(), &peer_size,
+                                        SOCK_NONBLOCK | SOCK_CLOEXEC));
+      if (connection) {
+        DispatchConnection(std::move(connection), peer);
+      } else if (errno == EAGAIN) {
+        co_await listener.WaitUntilReady(IoStatus::kWantRead, ReadClock() + 1h);
+      } else if (std::ranges::count(kConnectionErrors, errno) == 0) {
+        spdlog::warn("{}: {}", address_, MakeSystemError("accept").message);
+        co_await SleepFor(kAcceptRetryDelay);
+      }
+    }
+  }
+
+  void DispatchConnection(FileDescriptor connection, const TcpEndpoint& peer) {
+    if (connection_count_ >= max_connection_count_ ||
+        ExceedsDescriptorShare(connection, kAcceptedDescriptorShare)) {
+      overload_listener_();
+      // Discards what has arrived, since closing with unread input would reset the connection.
+      recv(connection.get(), nullptr, INT32_MAX, MSG_TRUNC);
+      StreamSocket(std::move(connection)).Write(refusal_);
+      return;
+    }
+    ++connection_count_;
+    next_loop_index_ = (next_loop_index_ + 1) % loops_.size();
+    SpawnTask(loops_[next_loop_index_].executor(),
+              ServeConnection(std::move(connection), peer, handshake_mutexes_[next_loop_index_]));
+  }
+
+  // The first step of a handshake is expensive, so a loop runs one in each of its
+  // iterations. Otherwise a burst of them delays every request past its client's timeout, and the
+  // clients' retries sustain the burst.
+  Task<Status> AcceptHandshake(AsyncSocket& socket, LifoMutex& mutex) {
+    if (!tls_) co_return Status();
+    const Instant deadline = ReadClock() + kHandshakeTimeout;
+    WL_CO_RETURN_IF_ERROR(co_await socket.WaitUntilReady(IoStatus::kWantRead, deadline));
+    const Instant arrival_time = ReadClock();
+    const bool is_locked = co_await mutex.TryLockFor(deadline - arrival_time);
+    if (ReadClock() - arrival_time > kOverloadedHandshakeDelay) overload_listener_();
+    if (!is_locked) co_return MakeError(ErrorCode::kTimeout, "too many TLS handshakes are waiting");
+    const IoStatus status =
+        socket.stream().HasPeerClosed() ? IoStatus::kClosed : socket.stream().ContinueHandshake();
+    co_await SleepFor(0s);
+    mutex.Unlock();
+    if (IsConnectionLost(status)) co_return MakePeerClosedError();
+    co_return co_await socket.CompleteHandshake(deadline);
+  }
+
+  Task<> ServeConnection(FileDescriptor connection, TcpEndpoint peer, LifoMutex& handshake_mutex) {
+    const Executor executor = co_await kCurrentExecutor;
+    AsyncSocket socket(executor, StreamSocket(std::move(connection),
+                                              tls_ ? tls_->CreateServerSession() : nullptr));
+    const Status handshake = co_await AcceptHandshake(socket, handshake_mutex);
+    if (handshake) co_await handler_(socket.Release(), FormatIpAddress(peer.address()));
+    --connection_count_;
+  }
+
+  const std::string address_;
+  const std::shared_ptr<const TlsContext> tls_;
+  const Handler handler_;
+  const std::function<void()> overload_listener_;
+  const std::string refusal_;
+  const int64_t max_connection_count_;
+  std::atomic<int64_t> connection_count_ = 0;
+  size_t next_loop_index_ = 0;
+  std::vector<LifoMutex> handshake_mutexes_;  // One for each loop.
+  std::deque<EventLoop> loops_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<TcpServer>> TcpServer::Start(const ListenOptions& options, Handler handler,
+                                                    std::string refusal) {
+  WL_ASSIGN_OR_RETURN(const auto endpoints, RunBlocking(ResolveAddress(options.address)));
+  TcpEndpoint endpoint = endpoints.front();
+  WL_ASSIGN_OR_RETURN(FileDescriptor listener, OpenSocket(endpoint));
+  auto size = static_cast<socklen_t>(endpoint.size());
+  // The kernel lowers the backlog to net.core.somaxconn.
+  if (bind(listener.get(), endpoint.data(), size) != 0 || listen(listener.get(), INT32_MAX) != 0 ||
+      getsockname(listener.get(), endpoint.data(), &size) != 0) {
+    return MakeSystemError(fmt::format("cannot listen on {}", options.address));
+  }
+  std::string address =
+      fmt::format("{}:{}", options.address.substr(0, options.address.rfind(':')), endpoint.port());
+  return std::make_unique<ThreadedTcpServer>(options, std::move(listener), std::move(address),
+                                             std::move(handler), std::move(refusal));
+}
+
+}  // namespace wavelength

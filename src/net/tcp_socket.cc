@@ -1,0 +1,96 @@
+#include "net/tcp_socket.h"
+
+#include <netinet/tcp.h>
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+
+#include <boost/asio/redirect_error.hpp>
+#include <boost/asio/use_awaitable.hpp>
+#include <mutex>
+
+#include "base/number_text.h"
+#include "net/tcp.h"
+
+namespace wavelength {
+namespace {
+
+bool SetCongestionControl(int descriptor, std::string_view algorithm) {
+  return setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, algorithm.data(), algorithm.size()) ==
+         0;
+}
+
+}  // namespace
+
+std::string GetAddressHost(std::string_view address) {
+  std::string_view host = address.substr(0, address.rfind(':'));
+  if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
+  return std::string(host);
+}
+
+Task<Result<std::vector<TcpEndpoint>>> ResolveAddress(const std::string& address) {
+  const std::string host = GetAddressHost(address);
+  const auto port = ParseNumber<int64_t>(std::string_view(address).substr(address.rfind(':') + 1));
+  if (host.empty() || !port || *port < 0 || *port > UINT16_MAX) {
+    co_return MakeInvalidArgument("the address \"{}\" is not of the form HOST:PORT", address);
+  }
+  std::vector<TcpEndpoint> endpoints;
+  boost::system::error_code error;
+  const boost::asio::ip::address numeric_host = boost::asio::ip::make_address(host, error);
+  if (!error) {
+    endpoints.emplace_back(numeric_host, *port);
+    co_return endpoints;
+  }
+  boost::asio::ip::tcp::resolver resolver(co_await kCurrentExecutor);
+  const auto entries =
+      co_await resolver.async_resolve(host, "0", redirect_error(boost::asio::use_awaitable, error));
+  if (error) co_return MakeError(ErrorCode::kIo, "cannot resolve {}: {}", host, error.message());
+  for (const auto& entry : entries) endpoints.emplace_back(entry.endpoint().address(), *port);
+  co_return endpoints;
+}
+
+void EnableSocketOption(const FileDescriptor& socket, int level, int option) {
+  const int enabled = 1;
+  setsockopt(socket.get(), level, option, &enabled, sizeof enabled);
+}
+
+// The kernel assigns the lowest free number, so every descriptor below a new one is in use.
+bool ExceedsDescriptorShare(const FileDescriptor& descriptor, double share) {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  return descriptor.get() >= share * static_cast<double>(limit.rlim_cur);
+}
+
+Result<FileDescriptor> OpenSocket(const TcpEndpoint& endpoint) {
+  FileDescriptor descriptor(
+      socket(endpoint.protocol().family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!descriptor) return MakeSystemError("socket");
+  if (ExceedsDescriptorShare(descriptor, kSocketDescriptorShare)) {
+    return MakeError(ErrorCode::kIo, "{} open descriptors are too near the limit",
+                     descriptor.get());
+  }
+  EnableSocketOption(descriptor, IPPROTO_TCP, TCP_NODELAY);  // Accepted sockets inherit it.
+  // Also on initiated connections, whose local port would otherwise block a restarting listener.
+  EnableSocketOption(descriptor, SOL_SOCKET, SO_REUSEADDR);
+  // BBR paces each connection with timers and hides a capacity drop for up to a second. If the
+  // system does not permit CUBIC, its default remains.
+  SetCongestionControl(descriptor.get(), "cubic");
+  return descriptor;
+}
+
+bool StartBbr(int descriptor) {
+  if (SetCongestionControl(descriptor, "bbr")) return true;
+  static std::once_flag warning_flag;
+  std::call_once(warning_flag, [] {
+    spdlog::warn(
+        "BBR is unavailable, so packet loss will limit the rate to distant nodes and stall "
+        "streams; run `modprobe tcp_bbr` and restart this node");
+  });
+  return false;
+}
+
+void RestartBbr(int descriptor) {
+  SetCongestionControl(descriptor, "reno");  // Setting the current algorithm has no effect.
+  StartBbr(descriptor);
+}
+
+}  // namespace wavelength

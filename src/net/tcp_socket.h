@@ -1,0 +1,28 @@
+#pragma once
+
+#include <boost/asio/ip/tcp.hpp>
+
+#include "base/file_descriptor.h"
+#include "base/result.h"
+#include "net/task.h"
+
+// What this module's TCP client and server share.
+namespace wavelength {
+
+using TcpEndpoint = boost::asio::ip::tcp::endpoint;
+
+// Of the process's descriptor limit. Accepted connections leave descriptors for initiated ones, and
+// both leave some for files and event loops.
+inline constexpr double kAcceptedDescriptorShare = 0.94;
+inline constexpr double kSocketDescriptorShare = 0.97;
+bool ExceedsDescriptorShare(const FileDescriptor& descriptor, double share);
+
+// Without the brackets of an IPv6 address.
+std::string GetAddressHost(std::string_view address);
+Task<Result<std::vector<TcpEndpoint>>> ResolveAddress(const std::string& address);
+
+// A non-blocking socket of the endpoint's family.
+Result<FileDescriptor> OpenSocket(const TcpEndpoint& endpoint);
+void EnableSocketOption(const FileDescriptor& socket, int level, int option);
+
+}  // namespace wavelength
