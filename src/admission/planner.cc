@@ -41,7 +41,7 @@ const char* DescribeShortage(RefusalReason reason) {
     case RefusalReason::kBufferTooSmall:
       return "buffer_bytes is too small for the frames at this position";
     case RefusalReason::kNoBackup:
-      return "no backup path has room for the stream";
+      return "no backup path has capacity for the stream";
     case RefusalReason::kNoCpuTime:
       return "a node of the path exceeds max_cpu_load";
     case RefusalReason::kQueueFull:
@@ -51,7 +51,7 @@ const char* DescribeShortage(RefusalReason reason) {
     case RefusalReason::kUnmeasured:
       return "the capacity that the stream needs has not been measured yet";
     default:
-      return "no path has room for the stream";
+      return "no path has capacity for the stream";
   }
 }
 
@@ -109,7 +109,6 @@ struct Planner::Components {
 Planner::Planner(const AdmissionConfig& config, uint32_t shard, uint64_t seed)
     : components_(std::make_unique<Components>(config, shard, seed)) {}
 Planner::Planner(Planner&&) noexcept = default;
-Planner& Planner::operator=(Planner&&) noexcept = default;
 Planner::~Planner() = default;
 
 void Planner::SetTitleRegistry(const TitleRegistry& titles) { components_->state.titles = &titles; }

@@ -18,14 +18,13 @@ class Planner {
  public:
   Planner(const AdmissionConfig& config, uint32_t shard, uint64_t seed);
   Planner(Planner&&) noexcept;
-  Planner& operator=(Planner&&) noexcept;
   ~Planner();
 
   // Lets streams use replicas that are added after their admission. `titles` must outlive this.
   void SetTitleRegistry(const TitleRegistry& titles);
-  // Moves the ledger's updates of paths with ample room to another thread. Every capacity rule
-  // still holds, but the choice among paths with room then depends on timing, so a simulation does
-  // not call this. See journal/deferred-ledger-updates.md.
+  // Moves the ledger's updates of paths with ample free capacity to another thread. Every capacity
+  // rule still holds, but the choice among paths with free capacity then depends on timing, so a
+  // simulation does not call this. See journal/deferred-ledger-updates.md.
   void StartLedgerWorker();
 
   void SetNode(NodeIndex index, const NodeDescription& node, LedgerTime now);

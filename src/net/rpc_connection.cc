@@ -133,8 +133,4 @@ void RpcConnection::Send(std::string_view message) {
   if (queue_size == 0_B) state_->queue_changed.Notify();
 }
 
-void RpcConnection::Close() {
-  state_->Fail(MakeError(ErrorCode::kIo, "the connection was closed locally"));
-}
-
 }  // namespace wavelength

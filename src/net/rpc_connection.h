@@ -33,7 +33,6 @@ class RpcConnection {
   // Both are thread-safe, never block, and may be called before, during and after Run. A message
   // that exceeds a limit closes the connection, so the peer never sees a gap.
   void Send(std::string_view message);
-  void Close();
 
  private:
   struct State;

@@ -6,7 +6,8 @@ namespace {
 using RandomOperationsTest = PolicyTest;
 INSTANTIATE_TEST_SUITE_P(Policies, RandomOperationsTest, ListPolicies());
 
-// The seeds from kFirstWorkerSeed on have a ledger worker, and links that start with ample room.
+// The seeds from kFirstWorkerSeed on have a ledger worker, and links that start with ample free
+// capacity.
 constexpr int kFirstWorkerSeed = 6;
 constexpr int kSeedCount = 10;
 constexpr int kOperationCount = 500;

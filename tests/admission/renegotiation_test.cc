@@ -253,7 +253,7 @@ TEST_P(RenegotiationTest, SuspendsOnlyWhatDoesNotFitAndResumesAtTheSameOffset) {
   network.SetLimit(kOriginLink, limit);
   network.RunFor(1s);
   EXPECT_TRUE(ReferenceLedger(network).FitsCapacity());
-  // Streams that made room for the others' rendition switches resume after those.
+  // Streams that released capacity for the others' rendition switches resume after those.
   RetrySuspendedStreams(network, 20s);
   std::vector<StreamId> suspended = network.FindStreamsInState(pb::STREAM_SUSPENDED);
   EXPECT_GT(suspended.size(), 0);

@@ -48,10 +48,9 @@ TEST_P(RpcConnectionTest, DeliversMessagesFromAnotherThreadInOrder) {
   std::vector<std::string> received;
   const Error error = RunBlocking(connection.Run(std::move(socket), [&](std::string_view message) {
     received.emplace_back(message);
-    if (received.size() == sent.size()) connection.Close();
-    return Status();
+    return received.size() < sent.size() ? Status() : MakeError(ErrorCode::kIo, "all received");
   }));
-  EXPECT_THAT(error.message, HasSubstr("closed locally"));
+  EXPECT_THAT(error.message, HasSubstr("all received"));
   EXPECT_TRUE(received == sent);
 }
 

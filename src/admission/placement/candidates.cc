@@ -9,7 +9,7 @@ namespace {
 
 constexpr size_t kMaxRankedRelayCount = 4;
 // A request compares consecutive relays from a random one on, until it has seen this many with any
-// room, or kMaxRankedRelayCount with the given fraction free.
+// free capacity, or kMaxRankedRelayCount with the given fraction free.
 constexpr size_t kMaxComparedRelayCount = 32;
 constexpr double kAmpleFreeFraction = 0.1;
 // A relay's backups go to at most this many of the relays after it. That bounds the ledger's
@@ -88,8 +88,8 @@ double FindMinBackupShare(PlannerState& state, NodeIndex primary, const NodeList
   return min_share;
 }
 
-// The relays whose cache can supply `draft`, by their room at the peak: the viewers of a premiere
-// reach each demanding scene together.
+// The relays whose cache can supply `draft`, by their free capacity at the peak: the viewers of a
+// premiere reach each demanding scene together.
 TopNodes RankCachingRelays(PlannerState& state, const PlannedStream& stream,
                            const Reservation& draft, const PlacementRules& rules) {
   TopNodes best(kMaxRankedRelayCount);

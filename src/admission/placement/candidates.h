@@ -20,7 +20,7 @@ NodeList RankBackupOrigins(PlannerState& state, const PlannedStream& stream, Nod
                            NodeList origins);
 
 // A quick test, before any schedule is joined: the shortage if every relay or every origin lacks
-// room for even the floor of a stream that has no path.
+// free capacity for even the floor of a stream that has no path.
 PlacementFailure CheckHeadroom(PlannerState& state, const PlannedStream& stream,
                                const PlacementRules& rules);
 

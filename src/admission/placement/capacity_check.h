@@ -22,7 +22,7 @@ bool IsClosed(const ResourceBudget& budget, const PlacementRules& rules, LedgerT
 // The part of a link that a change under `rules` must leave free for seeks and resumes.
 LoadUnits ComputeSeekHeadroom(const ResourceBudget& link, const PlacementRules& rules);
 
-// The highest sum of floors on a link that a drop of max_capacity_drop leaves room for.
+// The highest sum of floors that a link still carries after a drop of max_capacity_drop.
 double ComputeFloorLimit(const AdmissionConfig& config, const ResourceBudget& link);
 
 // Checks single loads against the capacity that a priority permits. `replaced` is the same stream's

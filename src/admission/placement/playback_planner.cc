@@ -208,7 +208,8 @@ PlacementFailure PlanContinuation(PlannerState& state, const PlannedStream& stre
       if (path.relay == avoided_node && !PlanLowerRate(state, edit, position, rules, failure)) {
         return std::nullopt;
       }
-      // No other relay has room. This one is draining, or was only silent because of its origin.
+      // No other relay has free capacity. This one is draining, or was only silent because of its
+      // origin.
       rules.required_relay = path.relay;
       if (!PlanRendition(state, edit, position, position.rendition(), rules)) return std::nullopt;
     }

@@ -21,14 +21,14 @@ PlacementFailure PlanFailover(PlannerState& state, ReservationEdit& edit,
 
 // Plans a seek, resume, reconnection or failover. Stops the clock of `position` if the client's
 // buffer may be empty. For a stream that has a path, it fails only if no relay can be reached, if a
-// failover finds neither a backup nor room, or if the stream leaves its cache fill for full
-// origins.
+// failover finds neither a backup nor free capacity, or if the stream leaves its cache fill for
+// full origins.
 PlacementFailure PlanContinuation(PlannerState& state, const PlannedStream& stream,
                                   PlaybackPosition& position,
                                   std::optional<NodeIndex> avoided_node);
 
-// Starts a new playback at `time`. If no cache fill has reached it and no origin has room, a cached
-// stream is paused there, and its startup delay states when its own fills arrive.
+// Starts a new playback at `time`. If no cache fill has reached it and no origin has free capacity,
+// a cached stream is paused there, and its startup delay states when its own fills arrive.
 std::variant<StreamChange, Shortage> PlanSeek(PlannerState& state, const PlannedStream& stream,
                                               Duration time);
 

@@ -21,7 +21,8 @@ class BatchReplanner {
   using ExpectedLoads = std::map<ResourceId, LoadUnits>;
 
   bool MayUpgrade(const PlannedStream& stream, ExpectedLoads& expected_loads);
-  // `link` if it has room for `added_load`, or else that of another node with room for the stream.
+  // `link` if it has capacity for `added_load`, or else that of another node with free capacity for
+  // the stream.
   std::optional<ResourceId> FindUpgradeLink(const PlannedStream& stream, ResourceId link,
                                             LoadUnits added_load,
                                             const ExpectedLoads& expected_loads);

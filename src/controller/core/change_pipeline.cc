@@ -11,7 +11,8 @@ namespace {
 // A generation is the epoch and a counter, so a plan that a deposed leader prepared and never
 // logged cannot be mistaken for a logged one.
 constexpr int kGenerationCounterBits = 40;
-// Covers two rounds of renegotiation. A change that still lacks room is then planned again.
+// Covers two rounds of renegotiation. A change that still lacks free capacity is then planned
+// again.
 constexpr Duration kMaxDeferralTime = 250ms;
 
 // Whether the viewer must get a new media token and connection for the changed stream.
@@ -138,7 +139,7 @@ void ChangePipeline::RunTimers() {
   if (deferred_.empty()) return;
   // The first change that may yet be aborted, and so release nothing.
   uint64_t uncertain_generation = FindFirstUnacknowledgedGeneration();
-  // The newest come first, because each abort can make room for the older ones.
+  // The newest come first, because each abort can release capacity for the older ones.
   std::vector<DeferredChange> changes = std::exchange(deferred_, {});
   for (DeferredChange& change : std::views::reverse(changes)) {
     const PathLoad load = context_.planner.CheckPathLoad(change.id, context_.ledger_time());

@@ -55,7 +55,7 @@ class ChangePipeline {
   struct DeferredChange {
     StreamId id = 0;
     Instant deadline;
-    // Its path has room once the changes up to this generation are in the log.
+    // Its path has free capacity once the changes up to this generation are in the log.
     uint64_t required_generation = UINT64_MAX;
     bool is_aborted = false;
   };

@@ -98,7 +98,7 @@ Task<std::optional<HttpResponse>> ShardRouter::TryLeader(uint32_t shard, ServerR
   if (leader == &self_) {
     response = co_await handler(request);
   } else {
-    // The leader bounds its long polls; this side only detects that the leader is gone.
+    // The leader bounds its long polls; this side only detects the leader's failure.
     const HttpCallOptions options{
         .timeout = 24h, .connect_timeout = kConnectTimeout, .is_cancelled = [&] {
           return leaders_.FindLeader(shard) != leader || !leaders_.IsReachable(*leader) ||

@@ -28,7 +28,8 @@ Bytes GetUnacknowledgedSize(int descriptor);
 struct TcpSendState {
   Bytes unacknowledged_size;
   Bytes window_size;  // What the peer has promised to accept, unacknowledged bytes included.
-  bool is_window_closed = false;  // The peer has no room for a segment, but answers window probes.
+  bool is_window_closed =
+      false;  // The peer has no buffer space for a segment, but answers window probes.
 };
 TcpSendState GetTcpSendState(int descriptor);
 

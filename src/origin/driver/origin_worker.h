@@ -75,7 +75,8 @@ class OriginWorker final : OriginEffects, WorkerThread::Handler {
   const Bytes max_unsent_size_;
   std::unordered_map<RelayConnectionId, Relay> relays_;
   RelayConnectionId last_connection_id_ = 0;
-  std::vector<RelayConnectionId> writable_connections_;  // They have replies, and may have room.
+  std::vector<RelayConnectionId>
+      writable_connections_;  // They have replies, and may have buffer space.
   std::vector<RangeRead> received_reads_;
   std::map<uint64_t, PendingLoad> pending_loads_;
   uint64_t last_load_id_ = 0;

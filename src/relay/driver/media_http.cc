@@ -25,7 +25,7 @@ HttpResponse MakeRefusalResponse(MediaRefusal refusal) {
     case MediaRefusal::kOverloaded:
       break;
   }
-  return MakeProblemResponse(503, "overloaded", "too many requests are waiting for their plans");
+  return MakeOverloadResponse("too many requests are waiting for their plans");
 }
 
 }  // namespace

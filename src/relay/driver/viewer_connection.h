@@ -31,7 +31,7 @@ class ViewerConnection {
   void BeginResponse(const MediaResponse& response, std::string_view relay, PageSplicer& splicer);
   // Returns the size accepted. A failed connection accepts nothing, and its poller reports it.
   Bytes WriteBody(const PoolMemory& memory, BufferRange range);
-  // Requires that the viewer has acknowledged the body, so that the socket has room.
+  // Requires that the viewer has acknowledged the body, so that the socket has buffer space.
   void EndResponse();
 
   // Writes output that an earlier call accepted and the socket did not.

@@ -14,7 +14,7 @@ namespace wavelength {
 Status AcquireNetworkPrivileges();
 
 // An unnamed network namespace. It disappears, with its links, when this object and the last
-// process in it are gone.
+// process in it have ended.
 class NetworkNamespace {
  public:
   static Result<NetworkNamespace> Create();

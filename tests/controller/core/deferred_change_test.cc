@@ -7,7 +7,7 @@ namespace {
 
 using enum StreamCallKind;
 
-// Streams 1 and 2 use different relays and origin-0, whose link has room for only their floors.
+// Streams 1 and 2 use different relays and origin-0, whose link has capacity for only their floors.
 class DeferredChangeTest : public ::testing::Test {
  protected:
   DeferredChangeTest() {

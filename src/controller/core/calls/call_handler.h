@@ -66,7 +66,7 @@ class CallHandler {
   std::vector<CallId> retries_;
   std::multimap<StreamId, CallId> long_polls_;
   std::multimap<Instant, CallId> long_poll_deadlines_;
-  // Streams that timed out in the queue, so that a later poll learns why they are gone.
+  // Streams that timed out in the queue, so that a later poll learns why they ended.
   boost::unordered_flat_set<StreamId> timed_out_streams_;
   std::deque<std::pair<Instant, StreamId>> timed_out_expiry_;
 };

@@ -108,7 +108,8 @@ bool AwaitsDisconnectReport(const LeaderContext& context, const StreamEntry& ent
 
 std::optional<NodeIndex> FindFailedRelay(const LeaderContext& context, const StreamEntry& entry,
                                          const StreamCall& call) {
-  // The reservation there is intact, and the backups have room for the streams of only one relay.
+  // The reservation there is intact, and the backups have capacity for the streams of only one
+  // relay.
   if (HasRelayRestarted(context, entry)) return std::nullopt;
   if (MayBeCongested(context, entry) && !entry.is_connected) return std::nullopt;
   if (!call.failed_relay.empty()) return context.nodes.FindNode(call.failed_relay);
