@@ -35,3 +35,55 @@ free buffer. `max_failover_s` in eight simulated scenarios with 2 to 30 relays:
 
 The burst lengthens the queue in which the slowest streams wait. In two sweeps of the same single-fault
 seeds, stopped after 80 s, one missed a target with early deadlines and four with both. It was removed.
+
+## A lead on the schedule, after all
+
+With 650 streams on the killed relay, real runs took 0.92, 0.68 and 0.46 s. The earlier scenarios had too few
+failovers to draw the rare cases. Traces of 3,200 simulated failovers on real frame sizes (6 relays of 1.5 Gb/s,
+`byte_scale` 1/16) had a median of 0.06 s, and two causes of the tail:
+
+- A frame of half a second of the mean rate.
+- A client that was ahead of its new stored schedule, which had a smaller buffer. The join waits 0.2 s and
+  then sends at a fraction of the mean rate. In one trace, a frame took 2.9 s.
+
+| Option | Verdict |
+|---|---|
+| A burst in the reserved schedule | The ledger charges a slot its highest rate, so 0.25 s at three times the rate reserves that rate for two slots. A full region has no such capacity. Not built |
+| Burst exactly one frame | A relay does not know where frames end. Not built |
+| The relay leads the schedule (chosen) | See below |
+
+The plan states an offset, 1.5 s of the mean rate ahead and within the client's buffer. The relay's target is halfway
+between the schedule and that offset, so it never idles while the schedule catches up. The stream is then merely
+behind its target, and the existing catch-up limit and pacers apply.
+
+| `max_failover_s` | Six seeds |
+|---|---|
+| Without the lead | 0.59, 0.36, 0.45, 0.33, 0.50, 0.41 |
+| With it | 0.19, 0.10, 0.08, 0.10, 0.16, 0.15 |
+
+The first burst had probably failed because of another defect. A stream entered the relay's read queue at the commit,
+with a deadline 4 s away, and kept that entry when its viewer connected. In seven of ten traced seeds that missed a
+target, the first byte came 0.5 to 0.9 s after the request.
+
+## Asking before the silence timeout
+
+A silent failure took the client's 1.5 s timeout plus the time of a kill, so it had no margin below 2 s. Writes are
+960 ms apart, and gaps of 1.1 to 1.2 s occur on healthy, full links, so a shorter timeout would cause false failovers.
+Shorter write intervals cost relay CPU time in proportion. Neither was tried.
+
+The controller knows after 0.6 s that a relay does not answer, but that relay may be cut off only from it. Both signs
+together are reliable. So 0.4 s before its timeout a client sends a heartbeat, and fails over if the reply says
+`"connected": false`.
+
+The first version trusted any unreachable relay. In seed 1421 the leader itself was cut off: two clients closed healthy
+connections, could get no plan, and stalled. The reply now also requires that the backup relay still answers 0.2 s later.
+
+Single real runs of `benchmarks/fault_matrix` with both changes, at `byte_scale` 1/16 and a load average near 38:
+
+| Case | `max_failover_s` |
+|---|---|
+| `relay_kill` | 0.21 |
+| `relay_pause` | 1.30 |
+| `relay_without_origins` | 1.13 |
+| `relay_without_inbound` | 1.07 |
+| `relay_without_controllers` | No failover |

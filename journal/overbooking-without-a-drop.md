@@ -21,8 +21,8 @@ next changes were logged about 20 ms later.
 | Defer only the changes whose links are full (chosen) | Covers all four |
 
 Only the last was built. The ledger already contains the pending change, so the renegotiator makes room
-as it does after a drop. The change then waits for the earlier ones to be acknowledged. After 250 ms it
-is logged regardless, because its viewer's buffer is draining.
+as it does after a drop. The change then waits for the earlier ones to be acknowledged. At first it
+was logged regardless after 250 ms, because its viewer's buffer is draining.
 
 A relay that has lost its origin reads from the backup before any controller knows. The deferral keeps the
 logged reservations within the link in that case, but does not delay the traffic.
@@ -31,3 +31,16 @@ logged reservations within the link in that case, but does not delay the traffic
 
 A sweep of 30,000 new seeds had no overbooking. A later, shorter one had one: a relay without origins moved its
 streams to a backup origin, and nothing made room there within 250 ms. Cache fills were evicted 0.15 s later.
+
+## Removing the last case
+
+That seed (22003486) had two causes.
+
+- The relay's origins timed out 0.12 s apart, so the streams of several switched to the last one, which was just as
+  unreachable. They now time out together if none has sent a byte.
+- The deadline logged a change that did not fit. It now aborts the change, and the caller plans it again. The newest is
+  aborted first: pending streams cannot be renegotiated, so the older changes must get into the log to make room.
+
+Waiting for the renegotiator's final round, 700 ms in, was rejected without a trial, because it holds every
+pending stream for that long. Within 3 s of a drop on its path, a change is still logged at the deadline, since P3 covers
+that link. In 4,000 single-fault seeds with only the first fix, no change reached the deadline without room.

@@ -17,6 +17,18 @@ down.
 
 The cost: if both origins have really failed, the viewer loses what the relay had buffered.
 
+A soak later had one failover of 3.26 s in 33 such faults. That run was not traced, and 500 simulated single faults
+had none. With the fault every 20 s for 7 minutes, as in the soak, 5 of 6 seeds failed, for two causes:
+
+| Cause | Change | Seeds that then failed |
+|---|---|---|
+| A stream still lacked a backup after the previous fault. If its rendition fitted no other relay, it returned to the failed one again and again | It first tries lower renditions elsewhere | 1 of 12 |
+| The quarantine drained a stream whose client had a full buffer, and the new schedule sent almost nothing for 3 s | [A lead on the schedule](failover-time.md#a-lead-on-the-schedule-after-all) | 1 of 12 |
+
+In that last seed a cached stream played without interruption until the quarantine drained it, 5.1 s after the fault.
+The checker counts any departure from a failed relay as a failover, from the start of the fault. It was left that strict.
+The same trace showed unprotected cached streams changing their unused origins every 0.7 s; they now keep them.
+
 ## A relay without viewers
 
 The relay still answered the controller. Once its viewers had left it was the emptiest relay, so it

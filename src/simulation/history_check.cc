@@ -35,14 +35,10 @@ void ExcuseHiddenViewers(const DurableLog& log, History& history) {
 
 Duration GetFailoverTarget(const Scenario& scenario) {
   using enum FaultAction;
-  Duration target = 500ms;
-  for (const Fault& fault : scenario.faults) {
-    if (fault.action != kPause && fault.action != kIsolate && fault.action != kPowerLoss) continue;
-    // A relay that only stops receiving goes silent after one more write.
-    const bool sends_again = fault.direction == IsolationDirection::kInbound;
-    target = std::max(target, 2s + (sends_again ? kAmpleBufferWriteInterval : 0s));
-  }
-  return target;
+  const bool has_silent_fault = std::ranges::any_of(scenario.faults, [](const Fault& fault) {
+    return fault.action == kPause || fault.action == kIsolate || fault.action == kPowerLoss;
+  });
+  return has_silent_fault ? 2000ms : 500ms;
 }
 
 void CheckTargets(const Scenario& scenario, const HistoryReport& report, SimulatedWorld& world) {

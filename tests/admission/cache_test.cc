@@ -32,6 +32,25 @@ TEST(CacheTest, CarriesAPremiereFarBeyondItsOriginsAndThroughARelayFailure) {
   EXPECT_TRUE(ReferenceLedger(network).FitsCapacity());
 }
 
+TEST(CacheTest, DoesNotChangeACachedStreamWhileNoBackupRelayHasCapacity) {
+  TestNetwork network({.relay_count = 2, .origin_egress = 100_Mbps});
+  network.planner.SetTitlePinned(network.titles[0], true);
+  network.RunFor(10s);
+  network.PlayTitle(0, network.MakeRequest());
+  const StreamId id = network.last_id;
+  const StreamPath path = *network.planner.SummarizeStream(id).path;
+  network.SetAvailability(*path.backup_relay, NodeAvailability::kDown);
+  network.RunFor(2s);
+  network.SetLimit({*path.backup_relay, ResourceKind::kEgress}, 100_kbps);
+  network.SetAvailability(*path.backup_relay, NodeAvailability::kUp);
+  network.RunFor(2s);
+
+  const StreamPath unprotected_path = *network.planner.SummarizeStream(id).path;
+  network.SetLimit({unprotected_path.origin, ResourceKind::kEgress}, Rate());
+  network.RunFor(2s);
+  EXPECT_EQ(network.planner.SummarizeStream(id).path, unprotected_path);
+}
+
 TEST(CacheTest, CountsTheRetriesOfARefusedViewerOnce) {
   for (const bool is_same_viewer : {true, false}) {
     TestNetwork network({.origin_egress = 20_Mbps, .relay_egress = 1_Mbps});

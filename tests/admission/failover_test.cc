@@ -146,6 +146,21 @@ TEST_P(FailoverTest, UnprotectedStreamIsDowngradedBeforeItReturnsToAReportedRela
   EXPECT_GT(downgrade_count, 0);
 }
 
+TEST_P(FailoverTest, ProtectedStreamRestartsPromptlyEvenIfItsBackupIsFull) {
+  TestNetwork network({.admission = MakeConfig(), .relay_count = 2, .relay_egress = 100_Mbps});
+  ReachFullLoad(network);
+  const StreamId id = network.FindStreamsOn(network.GetRelay(0)).front();
+  network.SetLimit({network.GetRelay(1), ResourceKind::kEgress}, 10_Mbps);
+  StreamProgress progress = network.planner.EstimateProgress(id, network.now);
+  progress.clock = network.planner.SummarizeStream(id).first_frame_time;
+  progress.is_clock_running = false;
+  progress.acknowledged_offset = 1_B;
+  network.ConfirmOutcome(
+      network.planner.ContinueStream(progress, network.GetRelay(0), network.now));
+  EXPECT_EQ(network.planner.SummarizeStream(id).path->relay, network.GetRelay(1));
+  EXPECT_LT(network.planner.SummarizeStream(id).startup_delay, 1s);
+}
+
 TEST(LeadEndOffsetTest, IsAheadOfTheClientAndWithinItsBuffer) {
   const RenditionLadder ladder = GetTestTitles()[0]->renditions();
   const Keyframe playing = ladder[0].keyframes()[5];

@@ -169,7 +169,9 @@ NodeList RankOrigins(PlannerState& state, const PlannedStream& stream,
                      const PlacementRules& rules) {
   const Reservation& former = stream.reservation;
   NodeList ranked;
-  if (former.uses_origin()) {
+  // Otherwise each attempt to protect a cached stream would log a change of its unused origins.
+  const bool keeps_source = former.has_path() && rules.fetch_choice == FetchChoice::kUnchanged;
+  if (former.uses_origin() || keeps_source) {
     const StreamPath& path = former.path;
     for (const auto origin : {std::optional(path.origin), path.backup_origin}) {
       if (origin && origin != rules.avoided_node && state.topology.KeepsStreams(*origin)) {

@@ -23,6 +23,16 @@ constexpr std::array kFloorMultiples{2.0, 1.4, 1.0};
 // A viewer without a reservation asks again instead of waiting longer, as capacity may return.
 constexpr Duration kMaxUnreservedStartupDelay = 10s;
 
+// Such a stream must play again within 3 s, even if earlier failovers have taken its backup
+// capacity to catch up. A start at the floor rate can take much longer.
+bool IsProtectedFailover(const PlannerState& state, const Reservation& reservation,
+                         const PlacementRules& rules) {
+  const StreamPath& path = reservation.path;
+  return reservation.send && state.now() >= reservation.GetStartupEndTime() &&
+         rules.avoided_node == path.relay && !rules.required_relay && path.backup_relay &&
+         state.topology.IsUp(*path.backup_relay);
+}
+
 // Keeps the rendition if no switch is possible, as after the last keyframe.
 PlacementFailure PlanLowestRendition(PlannerState& state, ReservationEdit& edit,
                                      const PlaybackPosition& position, const PlacementRules& rules,
@@ -56,8 +66,9 @@ PlacementFailure PlanLowerRate(PlannerState& state, ReservationEdit& edit,
     }
   }
   rules.fetch_choice = FetchChoice::kSameAsSend;
-  const Duration max_delay =
+  Duration max_delay =
       edit.stream().reservation.has_path() ? Duration::max() : kMaxUnreservedStartupDelay;
+  if (IsProtectedFailover(state, edit.stream().reservation, rules)) max_delay = kMaxLagForStall;
   for (const double multiple : kFloorMultiples) {
     failure =
         PlanRendition(state, edit, position, lowest, rules, MakeFloorOptions(multiple, max_delay));
@@ -107,6 +118,8 @@ bool AwaitsFill(const PlannerState& state, const PlannedStream& stream,
 PlacementFailure ForcePlan(PlannerState& state, ReservationEdit& edit,
                            const PlaybackPosition& position, PlacementRules rules) {
   const PlannedStream& stream = edit.stream();
+  const bool needs_short_startup =
+      !position.clock_origin && IsProtectedFailover(state, stream.reservation, rules);
   rules.priority = Priority::kForced;
   rules.fetch_choice = FetchChoice::kSameAsSend;
   if (stream.reservation.is_cached()) {
@@ -118,7 +131,8 @@ PlacementFailure ForcePlan(PlannerState& state, ReservationEdit& edit,
       rules.required_relay = rules.avoided_node == path.relay ? path.backup_relay : path.relay;
     }
   }
-  return PlanLowestRendition(state, edit, position, rules, MakeFloorOptions());
+  return PlanLowestRendition(state, edit, position, rules,
+                             needs_short_startup ? kMinGuardOptions : MakeFloorOptions());
 }
 
 }  // namespace
