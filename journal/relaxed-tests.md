@@ -153,3 +153,19 @@ allowed it. The check now starts at the position where the stream stopped; its l
 Of seeds 0 to 999, 14 failed for that reason. Four others still fail, and are not among the test's ten.
 In three, a playing stream reconnects on a full link and takes part of the spare, as its priority allows.
 In one, rounding puts the fetch schedule 2 bytes behind the send schedule, where the test allows 1.
+
+## The black-box client's start of playout
+
+These were changed by the author of [the fixes for late seeks](young-streams-in-a-drop.md). The check
+started playout after `startup_delay_ms`. The protocol starts it when the relay's clock reaches the
+position, and only if 0.25 s is buffered.
+
+| Seeds | The check | Now |
+|---|---|---|
+| 770008, 770044, 770054, 780050 | A drop gave a viewer who did not play yet a longer startup, which the relay stated. The check kept the first one | It adopts the stated clock, if the viewer was disconnected before its start and within 2 s of a drop |
+| None on record | A start with under 0.25 s buffered was a stall, although a client locates again instead | Within 2 s of a drop, that start is 0.8 s later, once |
+| 770031 | Nobody reconnects after a pause shorter than the silence timeout, so the failover lasted until the playback's end | It also ends with the first frame that arrives over 1.2 s after the failure |
+
+Within 2 s of a drop, the first two accept starts that the old check rejected, and still fewer than the
+protocol permits. At any other time a late first frame fails as before. The records of seeds 780010,
+780017, 780028 and 780040 still fail.

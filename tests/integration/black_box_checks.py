@@ -10,11 +10,13 @@ import zlib
 from dataclasses import dataclass, field
 from datetime import datetime
 
-from black_box_client import FRAME_HEADER
+from black_box_client import FRAME_HEADER, SILENCE_TIMEOUT
 
 FRAME_RATE = 30
 FAILOVER_BOUND = 3
 CLEARING_BOUND = 2
+MIN_START_FRAME_COUNT = 8  # 0.25 s
+RESTART_DELAY = 0.8
 GOODPUT_FRACTION = 1448 / 1514
 
 
@@ -90,6 +92,35 @@ def is_within_failover(record, viewer, time):
                for node, earliest, latest in record.failures)
 
 
+def is_within_drop(record, time):
+    return any(capacity < former_capacity and 0 <= time - drop_time <= CLEARING_BOUND
+               for changes in record.capacities.values()
+               for (_, former_capacity), (drop_time, capacity) in itertools.pairwise(changes))
+
+
+def find_start_time(record, viewer, playback):
+    """When playout starts: after startup_delay_ms, unless a capacity drop is being cleared.
+
+    Then the set-top protocol's two rules apply. A client that is disconnected before it plays
+    adopts the next response's clock, and one with too few frames starts one RESTART_DELAY later.
+    """
+    start = playback.responses[0].reply_time + playback.stream["startup_delay_ms"] / 1000
+    for former_response, response in itertools.pairwise(playback.responses):
+        locate = viewer.exchanges[viewer.exchanges.index(former_response) + 1]
+        if locate.request_time < start and is_within_drop(record, locate.request_time):
+            start = max(start, compute_clock_start(playback, response))
+    frame_count = sum(frame.arrival_time <= start for frame in playback.frames)
+    if frame_count < MIN_START_FRAME_COUNT and is_within_drop(record, start):
+        start += RESTART_DELAY
+    return start
+
+
+def compute_clock_start(playback, response):
+    """When the clock that a relay states in `response` reaches the playback's first frame."""
+    return (response.request_time + playback.stream["position_s"]
+            - int(response.headers["wavelength-clock-us"]) / 1e6)
+
+
 def check_deadlines(record):
     """P4: playback stalls only within 3 s of a failure on its path.
 
@@ -98,14 +129,13 @@ def check_deadlines(record):
     for viewer, playback in record.list_playbacks():
         if not playback.responses:
             continue
-        first_response, *reconnections = playback.responses
-        start = first_response.reply_time + playback.stream["startup_delay_ms"] / 1000
+        reconnections = playback.responses[1:]
+        start = find_start_time(record, viewer, playback)
         arrival_times = [frame.arrival_time for frame in playback.frames] + [playback.end_time]
         for index, time in enumerate(arrival_times):
             while reconnections and reconnections[0].reply_time <= time:
                 response = reconnections.pop(0)
-                relay_start = (response.request_time + playback.stream["position_s"]
-                               - int(response.headers["wavelength-clock-us"]) / 1e6)
+                relay_start = compute_clock_start(playback, response)
                 position = min(index / FRAME_RATE, response.request_time - start)
                 if is_within_failover(record, viewer, relay_start + position):
                     start = max(start, relay_start)
@@ -138,10 +168,11 @@ def list_failover_times(record):
         if (0 < index < len(times) and latest < playback.end_time
                 and record.node_names[playback.frames[index - 1].relay_address] == node):
             # Frames that were in transit at the failure do not end the failover.
-            reconnect_time = min((exchange.reply_time for exchange in viewer.exchanges
-                                  if exchange.status == 302 and exchange.reply_time > earliest),
-                                 default=playback.end_time)
-            next_index = bisect.bisect(times, reconnect_time, hi=len(times) - 1)
+            reconnect_times = [exchange.reply_time for exchange in viewer.exchanges
+                               if exchange.status == 302 and exchange.reply_time > earliest]
+            # None is in transit for SILENCE_TIMEOUT, so a later one is from a resumed relay.
+            transit_end_time = min([latest + SILENCE_TIMEOUT, *reconnect_times])
+            next_index = bisect.bisect(times, transit_end_time, hi=len(times) - 1)
             yield times[next_index] - latest, playback.stream["id"]
 
 
