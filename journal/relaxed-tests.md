@@ -43,7 +43,7 @@ original seed was not reproduced, so this cause comes from reading the code.
 
 A takeover restarts the timeout of a vanished viewer, because heartbeats are not logged. A shorter
 timeout after a takeover would meet 15 s more often, but would release live clients that call every 9 s.
-Holding a reservation longer costs only time.
+Holding a reservation longer costs only time. [Silences are logged now](slow-controller-and-vanishing.md).
 
 ## The independent client
 
@@ -141,7 +141,7 @@ The black-box client has these gaps, which only the history checker and the simu
 
 Two checks that the reviews called weaker are as strict as at first again. A missed failover target fails
 its simulation seed, which 7 of 100,000 seeds do. The soak limits the growth of a controller's resident
-memory as well as its heap, which many runs will fail until that growth is fixed.
+memory as well as its heap; [that growth is fixed](soak.md#leveling-off).
 
 ## The client buffer in `random_operations_test.cc`
 

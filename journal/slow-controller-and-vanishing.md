@@ -33,3 +33,21 @@ a viewer's silence. None caused the 92, and each now restarts the vanish timeout
 | A call or a node's report waits in the core's queue for over a second | `CoreQueueTest` |
 
 A shed play restarts nothing. Otherwise a lasting overload would never release a vanished viewer.
+
+## Vanish timeouts across a takeover
+
+A takeover restarted every timeout, so a reclaim took up to 23 s against a target of 15 s. The first two
+options were rejected on paper.
+
+| Option | Drawback |
+|---|---|
+| A shorter timeout after a takeover | Releases a live client that calls every 9 s |
+| Log every heartbeat | A record every 3 s for each paused viewer |
+| Log the start of a silence once a live client would have called, and its end | The call that ends a logged silence waits for one more commit |
+
+The first version kept silences out of snapshots. A standby that rebuilt its state from a snapshot then
+forgot them, and 16 of 3,000 seeds took 16.5 to 22.2 s. With the silence in each stream record, none did.
+
+The simulation now applies the 15 s to runs in which only controllers fail. In 3,000 further seeds with
+single faults, four took 17 to 23 s. In each the leader was cut off from the relays, so it could not
+learn of the disconnection. That exception was already documented, and the check omits such runs.

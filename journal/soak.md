@@ -102,3 +102,51 @@ last request, and a fill's completion counted as a use. The run now also outlast
 Seeds 7701 to 7703 of `d723511` had no violation, and ended with no reservation. The first failed the
 descriptor check: a controller had medians of 71, 54 and 83, varied between 52 and 242, and ended at 55.
 Controller 0's resident memory rose in all three (30-35, 42-44 and 50 MiB) while its heap stayed level.
+
+## Leveling off
+
+The checks are unchanged. Runs took 30 minutes, up to seven at a time on the shared 32-core machine.
+
+### Controller memory
+
+tcmalloc may keep 32 MiB in thread caches, and hardly releases free pages. The heap was also on huge pages,
+whose released parts the kernel can fill again. Each second a thread now limits the thread caches and the
+free pages to a quarter of the allocated size each, and the heap's first 32 MiB use small pages. The three
+changes were not tried separately. jemalloc, which does this by itself, had hung under libfaketime.
+
+Controller 0's medians with seed 7701 went from 32, 44 and 50 MiB to 16.4, 17.8 and 18.3.
+
+A large heap is no slower. `bench-control` with one shard, emulated nodes, 3,000 titles, `byte_scale` 1/16
+and 20,000 plays a second offered, in alternating runs of 10 s:
+
+| | Admitted a second | p99, ms |
+|---|---|---|
+| Before | 18,600; 18,200; 19,700 | 103; 76; 57 |
+| After | 18,800; 18,200; 19,900 | 71; 94; 50 |
+
+### Controller descriptors
+
+The plateaus of 200 descriptors lasted 20 s or 60 s. A failover opens a connection for each viewer's call.
+A client's pool kept them for 20 s, and expired them only at its next call to the same server, so after a
+takeover they stayed until the server's 60 s timeout. Now all but the newest connection expire after 2 s,
+and each call expires those of every server.
+
+That was not enough: a controller that became the leader never forwarded again, and kept its pool, partly
+in `CLOSE-WAIT`. Forwarding now shares one client with the 100 ms leader poll. Medians are 61 to 72.
+
+### etcd
+
+Its live heap is level at about 26 MiB, and `GOGC=400` let the garbage reach four times that. The setting
+dates from the JSON interface. `shard_log_benchmark` over gRPC, p50 / p99 in ms, alternating:
+
+| | 4 KiB | 64 KiB | Medians of etcd 0's memory, MiB |
+|---|---|---|---|
+| `GOGC=400` | 1.9 / 5.6; 1.8 / 5.9; 1.8 / 5.2 | 3.0 / 9.4; 2.6 / 9.2; 2.7 / 7.9 | 129, 138, 149 |
+| Default | 1.7 / 6.1; 1.6 / 5.4; 1.8 / 5.0 | 2.5 / 9.7; 2.5 / 9.0; 2.5 / 8.3 | 58, 66, 66 |
+
+It was removed. `--snapshot-count=1000` instead of 5,000 gave 128, 142 and 148 MiB with it, and 53, 63 and
+65 without (another seed), so that was not kept.
+
+Two margins stay narrow, and neither is a leak. A restarted member takes about five minutes to go from 35
+to 60 MiB, so restarts in the middle third lower its limit: one run had 66.2 MiB against 66.9. And etcd's
+leader holds about 11 descriptors more than a follower, where the check allows 13.
