@@ -60,11 +60,12 @@ The remaining missed targets are not errors of logic. On a full link of 20 Mb/s 
 starting, so we accepted these misses. That conclusion was wrong: the first read had a stale deadline; see
 [failover-time.md](failover-time.md#a-lead-on-the-schedule-after-all).
 
-Two stalls from later sweeps:
+Failures from later sweeps:
 
 | Seed | Cause | Change |
 |---|---|---|
 | 32004788 with `--faults single` | In a region of two relays, a move for an upgrade left no backup, because the former relay was excluded. The new relay was cut off from viewers | The former relay may be the backup |
+| 35019300 | A stream with under 1.2 s of guard time withheld no keepalive bytes. Its origin failed, an upgrade raised its guard time, and its next read waited past the client's timeout | Only a stream with the least guard time withholds none |
 | 1 of 12,000 with a relay fault forced into the first 6 s | Young streams took the whole limit to catch up. The last stream to fail over had lost its backup capacity, and got a 9 s startup at the floor rate | It gets a forced plan with a normal startup, and the renegotiator makes room |
 
 ## Options not taken

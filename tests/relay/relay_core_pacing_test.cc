@@ -282,6 +282,19 @@ TEST_F(RelayCoreTest, KeepsWritingToAViewerWithGuardTimeWhileItsOriginIsSlow) {
   }
 }
 
+// Its next plan may state more guard time, and so delay its next read.
+TEST_F(RelayCoreTest, WithholdsKeepaliveBytesFromAViewerWithLittleGuardTime) {
+  pb::StreamPlan plan = MakePlan(1);
+  plan.clear_backup_origin();
+  plan.set_initial_guard_us(Duration(800ms).count());
+  plan.set_guard_growth_clock_us(Duration(60s).count());
+  const Viewer& viewer = PlayStream(plan);
+  RunFor(5s);
+  silent_origins_ = {"origin-0"};
+  RunFor(2s);
+  EXPECT_LT(now_ - viewer.write_times.back(), kRelaySilenceTimeout);
+}
+
 TEST_F(RelayCoreTest, NewPlanDoesNotPostponeBytesThatAreAlreadyDue) {
   pb::StreamPlan plan = MakePlan(1);
   const Viewer& viewer = PlayStream(plan);

@@ -120,7 +120,7 @@ void RelayStream::RecordWrite(Instant now) {
 Bytes RelayStream::GetWriteEnd(Instant now) const {
   const Bytes target = GetSendTarget();
   const Bytes available_end = window_.GetAvailableEnd(plan_);
-  if (guard_time_ < kRelaySilenceTimeout ||
+  if (guard_time_ <= kMinGuardTime ||
       available_end >= std::min(viewer_->end_offset, plan_.end_offset)) {
     return target;
   }
