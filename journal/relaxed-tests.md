@@ -169,3 +169,13 @@ position, and only if 0.25 s is buffered.
 Within 2 s of a drop, the first two accept starts that the old check rejected, and still fewer than the
 protocol permits. At any other time a late first frame fails as before. The records of seeds 780010,
 780017, 780028 and 780040 still fail.
+
+## The reclaim bound under controller faults
+
+The simulation checked `max_reclaim_s` only without faults. The author of the takeover fix extended that to
+controller faults, and then removed two kinds again after seeds failed. This has had no second review.
+
+| Omitted | Seed | Cause |
+|---|---|---|
+| A controller cut off from the relays | 32002346, 23.0 s | It cannot learn that the viewer has disconnected |
+| A paused controller | 41001119, 19.9 s | When it resumes, it forwards a call that is 11 s old, which the leader takes for a sign of the viewer |
