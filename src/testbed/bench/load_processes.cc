@@ -1,5 +1,7 @@
 #include "testbed/bench/load_processes.h"
 
+#include <deque>
+
 #include "base/file.h"
 #include "scenario/request_source.h"
 
@@ -8,38 +10,40 @@ namespace {
 
 // During a failover, a viewer needs a second descriptor for its controller connection.
 constexpr double kViewersPerProcess = 8000;
+// A process that falls behind with its calls reads media late, and then reports stalls.
+constexpr double kPlaysPerSecondPerProcess = 1000;
 constexpr Rate kRatePerProcess = 2_Gbps;
 constexpr Duration kExitTimeout = 60s;
 
 std::string FormatProcessName(int index) { return fmt::format("viewers-{}", index); }
 
-// An upper bound, since it ignores refusals and titles that end.
-Result<int64_t> CountPeakViewers(const Scenario& scenario) {
-  WL_ASSIGN_OR_RETURN(const auto requests, OpenRequestSource(scenario));
-  int64_t viewer_count = 0;
-  int64_t peak_count = 0;
-  while (const std::optional<ViewerRequest> request = requests->ReadNext()) {
-    viewer_count += request->action == ViewerAction::kPlay;
-    viewer_count -=
-        request->action == ViewerAction::kStop || request->action == ViewerAction::kVanish;
-    peak_count = std::max(peak_count, viewer_count);
-  }
-  return peak_count;
-}
-
 }  // namespace
 
+// It ignores refusals and titles that end.
 Result<PeakLoad> EstimatePeakLoad(const Scenario& scenario) {
-  WL_ASSIGN_OR_RETURN(const int64_t viewer_count, CountPeakViewers(scenario));
-  const Rate media_rate = std::min(scenario.catalog.mean_rate.high * viewer_count,
-                                   scenario.topology.relay_egress * scenario.topology.relay_count)
-                              .ScaleBy(scenario.byte_scale);
-  return PeakLoad{viewer_count, media_rate};
+  WL_ASSIGN_OR_RETURN(const auto requests, OpenRequestSource(scenario));
+  PeakLoad peak;
+  int64_t viewer_count = 0;
+  std::deque<Duration> recent_play_times;
+  while (const std::optional<ViewerRequest> request = requests->ReadNext()) {
+    viewer_count -=
+        request->action == ViewerAction::kStop || request->action == ViewerAction::kVanish;
+    if (request->action != ViewerAction::kPlay) continue;
+    peak.viewer_count = std::max(peak.viewer_count, ++viewer_count);
+    recent_play_times.push_back(request->time);
+    while (request->time - recent_play_times.front() >= 1s) recent_play_times.pop_front();
+    peak.plays_per_second = std::max(peak.plays_per_second, std::ssize(recent_play_times));
+  }
+  peak.media_rate = std::min(scenario.catalog.mean_rate.high * peak.viewer_count,
+                             scenario.topology.relay_egress * scenario.topology.relay_count)
+                        .ScaleBy(scenario.byte_scale);
+  return peak;
 }
 
 int ChooseLoadProcessCount(const PeakLoad& load) {
-  return static_cast<int>(std::ceil(
-      std::max({1.0, load.viewer_count / kViewersPerProcess, load.media_rate / kRatePerProcess})));
+  return static_cast<int>(std::ceil(std::max({1.0, load.viewer_count / kViewersPerProcess,
+                                              load.plays_per_second / kPlaysPerSecondPerProcess,
+                                              load.media_rate / kRatePerProcess})));
 }
 
 Status AppendViewerEvents(const std::filesystem::path& file, std::vector<ViewerEvent>& events) {

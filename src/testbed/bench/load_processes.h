@@ -12,6 +12,7 @@ namespace wavelength {
 // Upper bounds of a scenario's load.
 struct PeakLoad {
   int64_t viewer_count = 0;
+  int64_t plays_per_second = 0;
   Rate media_rate;  // After byte_scale.
 };
 
