@@ -179,3 +179,9 @@ controller faults, and then removed two kinds again after seeds failed. This has
 |---|---|---|
 | A controller cut off from the relays | 32002346, 23.0 s | It cannot learn that the viewer has disconnected |
 | A paused controller | 41001119, 19.9 s | When it resumes, it forwards a call that is 11 s old, which the leader takes for a sign of the viewer |
+
+## A resume after a deep drop
+
+`ResumesNoStreamIntoABacklogOrWithAnAlmostEmptyBuffer` expected a resume 2 s after the drop. A link whose
+streams have [released their floors](deep-drop.md) now stays closed for 5 s. The test expects a refusal at
+4.9 s and a resume at 5 s. It was changed by the author of that change.

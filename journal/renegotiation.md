@@ -134,3 +134,5 @@ Two stalls on [separate machines](separate-machines.md) came 25 s after an upgra
 them. In 400,000 random joins, 23 prefixes held only 0.19 to 0.25 of the buffer at some frame, where a relay
 assumes 0.5, because the guard ramp limits its size only at its points. That is close to what a relay's
 writes can lag. It is a possible cause, not a proven one, and is not fixed.
+
+[The suspensions of a deep drop](deep-drop.md) continues this entry, and replaces its figures for one origin.

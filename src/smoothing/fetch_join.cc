@@ -88,8 +88,11 @@ HopSchedule JoinFetchSchedule(const HopSchedule& send, const StoredSchedule& sto
   lower.insert(lower.end(),
                std::ranges::upper_bound(advanced, ramp_end_time, {}, &SchedulePoint::time),
                advanced.end());
-  const Polyline upper = RaisePolyline(
-      ShiftPolyline(std::move(advanced), 0us, GetRelayShare(send, stored)), start.offset);
+  // Without a lead, the bytes that the relay holds are spent gradually, which lowers the peak rate.
+  const Bytes held_size = lead == 0s ? start.offset - send.prefix[0].offset : 0_B;
+  const Bytes max_held_size = std::max(GetRelayShare(send, stored), held_size);
+  const Polyline upper =
+      RaisePolyline(ShiftPolyline(std::move(advanced), 0us, max_held_size), start.offset);
   TruncateLowerBound(lower, meeting_point);
   fetch.prefix = ComputePrefix(fetch, start, lower, upper);
   return fetch;

@@ -181,10 +181,7 @@ TEST_P(RenegotiationTest, ClearsALargeLinkInEqualBatchesAndRemovesLittleQuality)
   network.RunFor(200ms);
   EXPECT_LE(network.planner.GetPeakLoad(kOriginLink, network.now), limit);
   EXPECT_LE(network.history.size(), network.log.size());
-  // Under `peak`, a stream cannot defer below its curve rate; see journal/renegotiation.md.
-  if (GetParam() == AdmissionPolicy::kProfile) {
-    EXPECT_LE(1 - sum_mean_rates() / former_rate, 1.1 * 0.4);
-  }
+  EXPECT_LE(1 - sum_mean_rates() / former_rate, 1.1 * 0.4);
 }
 
 TEST_P(RenegotiationTest, ClearsASecondDropThatFollowsTheFirstBatchAtOnce) {
@@ -212,13 +209,59 @@ TEST_P(RenegotiationTest, ResumesNoStreamIntoABacklogOrWithAnAlmostEmptyBuffer) 
   };
   network.SetLimit(kOriginLink, kLinkRate);
   EXPECT_FALSE(try_resume());
-  network.RunFor(2s);
+  network.RunFor(4900ms);
+  EXPECT_FALSE(try_resume());
+  network.RunFor(100ms);
   progress.acknowledged_offset = 1_B;
   progress.clock = network.planner.SummarizeStream(id).first_frame_time;
   progress.is_clock_running = true;
   EXPECT_FALSE(try_resume());
   progress.is_clock_running = false;
   EXPECT_TRUE(try_resume());
+}
+
+TEST_P(RenegotiationTest, ReleasesFloorsInsteadOfSuspendingAndRestoresThemAfterRecovery) {
+  TestNetwork network({.admission = MakeConfig(), .origin_count = 1, .origin_egress = kLinkRate});
+  network.SaturateLinks();
+  network.RunFor(20s);
+  const auto get_floor_sum = [&] {
+    return Rate(network.planner.GetUsage(kOriginLink, network.now).floor_sum);
+  };
+  const Rate floor_sum = get_floor_sum();
+  network.SetLimit(kOriginLink, floor_sum * 5 / 4);
+  network.RunFor(1s);
+  EXPECT_TRUE(ReferenceLedger(network).FitsCapacity());
+  EXPECT_THAT(network.FindStreamsInState(pb::STREAM_SUSPENDED), IsEmpty());
+  EXPECT_LT(get_floor_sum(), floor_sum);
+
+  network.SetLimit(kOriginLink, kLinkRate * 2);
+  network.RunFor(30s);
+  EXPECT_EQ(get_floor_sum(), floor_sum);
+}
+
+TEST_P(RenegotiationTest, ReleasesFloorsInEachBatchOfALargeLink) {
+  TestNetwork network({.admission = MakeConfig(), .origin_count = 1, .origin_egress = 5_Gbps});
+  network.SaturateLinks();
+  network.RunFor(20s);
+  ASSERT_GT(network.log.size(), 1024);
+  const Rate limit(network.planner.GetUsage(kOriginLink, network.now).floor_sum * 5 / 4);
+  network.SetLimit(kOriginLink, limit);
+  network.RunFor(1s);
+  EXPECT_LE(network.planner.GetPeakLoad(kOriginLink, network.now), limit);
+  EXPECT_LE(network.FindStreamsInState(pb::STREAM_SUSPENDED).size(), network.log.size() / 20);
+}
+
+TEST_P(RenegotiationTest, SuspendsAStreamThatTheBacklogOfADeepDropWouldStall) {
+  TestNetwork network({.admission = MakeConfig(), .origin_count = 1, .origin_egress = kLinkRate});
+  network.SaturateLinks();
+  network.RunFor(20s);
+  const StreamId id = network.log.begin()->first;
+  network.ConfirmOutcome(network.planner.SeekStream(id, 10s, network.now));
+  network.RunFor(1s);
+  const Rate floor_sum(network.planner.GetUsage(kOriginLink, network.now).floor_sum);
+  network.SetLimit(kOriginLink, floor_sum * 5 / 4);
+  network.RunFor(1s);
+  EXPECT_THAT(network.FindStreamsInState(pb::STREAM_SUSPENDED), testing::ElementsAre(id));
 }
 
 TEST_P(RenegotiationTest, DowngradesStockPlayersOnTheirRelay) {

@@ -34,6 +34,16 @@ TEST_F(OriginCoreTest, RepliesEarliestDeadlineFirstAcrossConnections) {
   EXPECT_THAT(reply_ids_, ElementsAre(3, 2, 1));
 }
 
+TEST_F(OriginCoreTest, AnswersACancellationWithAKeepaliveAndSkipsItsRead) {
+  RequestRead(1, 1, 1_KiB, 1s);
+  RequestRead(1, 2, 1_KiB, 2s);
+  RequestRead(2, 1, 1_KiB, 3s);
+  core_.HandleRead(1, MakeReadCancellation(1), now_);
+  core_.Flush(now_);
+  EXPECT_THAT(reply_ids_, ElementsAre(2, 1));
+  EXPECT_EQ(reply_times_[1].size(), 2);
+}
+
 TEST_F(OriginCoreTest, FullConnectionDelaysNoOther) {
   RequestRead(1, 1, kMaxReadSize, 1s);
   RequestRead(1, 2, 1_KiB, 2s);

@@ -35,6 +35,40 @@ TEST_F(RelayCoreTest, ASeekReplacesTheDeadlineOfAQueuedRead) {
   }
 }
 
+TEST_F(RelayCoreTest, CancelsAQueuedReadThatASeekMadeUnnecessary) {
+  queueing_delay_ = 500ms;
+  PlayStream(MakePlan(1));
+  const ReadId id = last_read_.id;
+  RunFor(200ms);
+  EXPECT_THAT(cancelled_read_ids_, testing::IsEmpty());
+  pb::StreamPlan plan = MakePlan(1, /*generation=*/2);
+  plan.set_min_token_generation(2);
+  plan.mutable_splices(0)->set_source_offset(5000);
+  PlayStream(plan);
+  RunFor(100ms);
+  EXPECT_THAT(cancelled_read_ids_, testing::ElementsAre(id));
+}
+
+TEST_F(RelayCoreTest, RepeatsAQueuedReadThatANewPlanNeedsSooner) {
+  pb::StreamPlan plan = MakePlan(1);
+  const Viewer& viewer = PlayStream(plan);
+  RunFor(30s);
+  queueing_delay_ = 500ms;
+  for (const ReadId id = last_read_.id; last_read_.id == id;) RunFor(10ms);
+  const RangeRead queued_read = last_read_;
+  plan.set_generation(2);
+  plan.set_clock_mode(pb::CLOCK_UNCHANGED);
+  plan.set_initial_guard_us(kMinGuardTime.count());
+  plan.set_guard_growth_clock_us(Duration(50s).count());
+  InstallPlan(plan);
+  RunFor(200ms);
+  EXPECT_THAT(cancelled_read_ids_, testing::ElementsAre(queued_read.id));
+  EXPECT_EQ(last_read_.offset, queued_read.offset);
+  EXPECT_LT(last_read_.time_to_deadline, queued_read.time_to_deadline - 3s);
+  RunFor(2s);
+  EXPECT_EQ(viewer.body, MakeMedia(0, 0_B, viewer.size()));
+}
+
 TEST_F(RelayCoreTest, ReadsOnlyDueBytesWhileReadsWaitForThePacer) {
   pb::StreamPlan plan = MakePlan(1);
   plan.set_relay_buffer_bytes((kRate * 5s).count());

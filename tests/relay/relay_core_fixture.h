@@ -89,6 +89,7 @@ class RelayCoreTest : public testing::Test, public RelayEffects {
   std::set<std::string> origins_without_title_;
   std::map<std::string, Bytes> read_sizes_;
   RangeRead last_read_;
+  std::vector<ReadId> cancelled_read_ids_;
 
  private:
   void DeliverReply(const std::pair<std::string, RangeRead>& reply) {
@@ -134,6 +135,7 @@ class RelayCoreTest : public testing::Test, public RelayEffects {
   }
   void SendRead(const std::string& origin, const RangeRead& read) override {
     if (read.size > 0_B) last_read_ = read;
+    if (const ReadId id = GetCancelledReadId(read)) cancelled_read_ids_.push_back(id);
     replies_.Push(now_ + kRoundTrip + queueing_delay_, {origin, read});
   }
   void CloseOrigin(const std::string&) override {}

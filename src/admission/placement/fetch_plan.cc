@@ -114,12 +114,11 @@ const StoredSchedule& ChooseLowestCurvePoint(PlannerState& state, const PlannedS
       });
 }
 
-void PlanSmoothedFetch(Reservation& draft, const StoredSchedule& curve_point,
-                       Bytes fetched_offset) {
+void PlanSmoothedFetch(Reservation& draft, const StoredSchedule& curve_point, Bytes fetched_offset,
+                       Duration lead) {
   const HopSchedule& send = *draft.send;
   SetSource(draft, 0);
-  draft.fetch = JoinFetchSchedule(send, curve_point, fetched_offset, kDefaultOriginLead,
-                                  send.ComputeMaxRate());
+  draft.fetch = JoinFetchSchedule(send, curve_point, fetched_offset, lead, send.ComputeMaxRate());
   draft.relay_buffer_size =
       std::max(draft.relay_buffer_size, ComputeBufferSize(send, curve_point, fetched_offset));
 }

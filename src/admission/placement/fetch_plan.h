@@ -1,6 +1,7 @@
 #pragma once
 
 #include "admission/planner_state.h"
+#include "smoothing/join.h"
 
 // The origin hop of a reservation: the trade between relay buffer and origin rate.
 namespace wavelength {
@@ -17,7 +18,8 @@ const StoredSchedule& ChooseLowestCurvePoint(PlannerState& state, const PlannedS
                                              const Reservation& draft, Bytes fetched_offset);
 
 // Each of these sets the fetch schedule, the fetch floor, the cache fill and both buffer sizes.
-void PlanSmoothedFetch(Reservation& draft, const StoredSchedule& curve_point, Bytes fetched_offset);
+void PlanSmoothedFetch(Reservation& draft, const StoredSchedule& curve_point, Bytes fetched_offset,
+                       Duration lead = kDefaultOriginLead);
 void PlanUnbufferedFetch(Reservation& draft);
 void PlanCachedFetch(Reservation& draft, StreamId cache_fill_id);
 

@@ -86,6 +86,8 @@ class PathSearch {
     if (!draft_.send || rules_.fetch_choice == FetchChoice::kSameAsSend) {
       PlanUnbufferedFetch(draft_);
       draft_.relay_buffer_size += std::max(fetched_offset - draft_.GetStartPoint().offset, 0_B);
+    } else if (rules_.fetch_choice == FetchChoice::kNoLead) {
+      PlanSmoothedFetch(draft_, *draft_.send->stored, fetched_offset, /*lead=*/0s);
     } else if (rules_.fetch_choice == FetchChoice::kBalanced) {
       PlanSmoothedFetch(draft_, ChooseBalancedCurvePoint(state_, stream_, draft_, fetched_offset),
                         fetched_offset);

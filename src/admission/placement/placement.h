@@ -28,6 +28,7 @@ enum class FetchChoice {
   kBalanced,    // A cache fill, or else the curve point that spends least of what is scarce.
   kLowestRate,  // As much relay buffer as is free, if that lowers the stream's curve rate.
   kSameAsSend,  // A cache fill, or else the send schedule itself, which backups and floors cover.
+  kNoLead,      // As kSameAsSend, but the bytes that the relay holds lower the first rates.
   kCacheOnly,
   kUnchanged,  // The placement fails unless it changes the path, or the rate of a cache fill.
 };

@@ -24,17 +24,24 @@ constexpr Duration kMaxUsefulBufferDuration = 17s;
 // A viewer sees an upgrade only after playing what it has buffered of the lower rendition.
 constexpr Duration kMaxDowngradedBufferDuration = 25s;
 
+// A stream that releases its floor keeps this fraction, so that its relay does not fall silent.
+constexpr double kResidualFloorFraction = 0.125;
+
 Bytes ComputeMinClientBufferSize(const Rendition& rendition) {
   return std::max(rendition.min_buffer_size(), rendition.mean_rate() * kMinBufferDuration);
 }
 
 std::optional<size_t> ChooseScheduleIndex(PlannerState& state, const PlannedStream& stream,
-                                          const PlaybackPosition& position) {
+                                          const PlaybackPosition& position,
+                                          const SendOptions& options) {
   const Rendition& rendition = stream.ladder[position.rendition()];
   const auto find_index = [&](Duration max_buffer_duration) {
     return rendition.FindScheduleIndex(
         std::min(stream.client_buffer_size, rendition.mean_rate() * max_buffer_duration));
   };
+  if (stream.access_rate) return std::nullopt;
+  if (options.floorless_buffer_duration) return find_index(*options.floorless_buffer_duration);
+  if (options.max_floor_multiple) return std::nullopt;
   const bool is_downgraded = position.rendition() > stream.renditions.best;
   if (state.config.policy == AdmissionPolicy::kPeak) {
     return is_downgraded ? find_index(kMaxDowngradedBufferDuration) : std::nullopt;
@@ -108,18 +115,19 @@ std::optional<Reservation> DraftJoinedSend(PlannerState& state, const PlannedStr
     const Rate limit = floor.ScaleBy(*options.max_floor_multiple);
     max_rate = std::min(max_rate.value_or(limit), limit);
   }
+  const bool keeps_floor = !options.floorless_buffer_duration;
+  const Rate min_rate = keeps_floor ? floor : floor.ScaleBy(kResidualFloorFraction);
   auto join = JoinSendSchedule(
-      stream.ladder,
-      {.splices = position.splices,
-       .clock = position.clock,
-       .is_clock_running = position.clock_origin.has_value(),
-       .sent_offset = position.offset,
-       .client_buffer_size = stream.client_buffer_size,
-       .schedule_index = max_rate ? std::nullopt : ChooseScheduleIndex(state, stream, position),
-       .max_rate = max_rate,
-       .target_guard_time = options.guard_time,
-       .guard_time_before_switch = options.guard_time_before_switch,
-       .deferral = {options.deferral_duration, floor}});
+      stream.ladder, {.splices = position.splices,
+                      .clock = position.clock,
+                      .is_clock_running = position.clock_origin.has_value(),
+                      .sent_offset = position.offset,
+                      .client_buffer_size = stream.client_buffer_size,
+                      .schedule_index = ChooseScheduleIndex(state, stream, position, options),
+                      .max_rate = max_rate,
+                      .target_guard_time = options.guard_time,
+                      .guard_time_before_switch = options.guard_time_before_switch,
+                      .deferral = {options.deferral_duration, min_rate}});
   if (!join || join->startup_delay > options.max_startup_delay) return std::nullopt;
   // Offsets are whole bytes, so a prefix can exceed its max_rate slightly.
   constexpr double kRateTolerance = 1.001;
@@ -135,8 +143,9 @@ std::optional<Reservation> DraftJoinedSend(PlannerState& state, const PlannedStr
                      .splices = position.splices,
                      .clock_origin = position.clock_origin.value_or(state.now() - start_clock),
                      .send = std::move(join->schedule),
-                     .reserves_curve_rate = state.config.policy == AdmissionPolicy::kPeak,
-                     .send_floor = floor,
+                     .reserves_curve_rate = options.deferral_duration == 0s &&
+                                            state.config.policy == AdmissionPolicy::kPeak,
+                     .send_floor = min_rate,
                      .startup_delay = join->startup_delay,
                      .initial_guard = join->initial_guard};
 }

@@ -20,7 +20,11 @@ struct SendOptions {
   std::optional<double> max_floor_multiple;
   Duration max_startup_delay = Duration::max();
   // For this long, a playing stream spends its guard time to stay as near its floor as it can.
+  // It then reserves the schedule itself under either policy.
   Duration deferral_duration{};
+  // If set, a deferring stream releases its floor, and its schedule buffers at most this much
+  // video.
+  std::optional<Duration> floorless_buffer_duration;
 };
 
 // The rate falls at once, and buffered video lasts until the switch with two writes to spare.

@@ -1,6 +1,8 @@
 #include "admission/replanning/link_relief.h"
 
 #include <algorithm>
+#include <cmath>
+#include <functional>
 
 #include "admission/replanning/path_repair.h"
 
@@ -15,6 +17,13 @@ constexpr Duration kDeferralDuration = kTransientDuration / 2;
 constexpr double kDowngradeShare = 0.9;
 // By then, most streams at their floors have buffered enough for their demanding scenes.
 constexpr Duration kFloorSettlingTime = 48s;
+// The backlog of a deep drop can delay even the most urgent read by this much.
+constexpr Duration kMaxUrgentReadDelay = 1500ms;
+
+// The schedules that a stream without a floor can have. Streams that defer for different durations
+// transfer the frames before their switches at different times.
+constexpr std::array<Duration, 3> kFloorlessBufferDurations{8s, 17s, 4s};
+constexpr std::array<Duration, 4> kFloorlessDeferralDurations{8s, 16s, 4s, 2s};
 
 // A stream's score is a weighted sum over this many of the link's highest peaks.
 constexpr size_t kScoredPeakCount = 8;
@@ -32,8 +41,27 @@ bool IsLastHop(const Reservation& reservation, ResourceId link) {
   return link == ResourceId{reservation.path.relay, ResourceKind::kEgress};
 }
 
-double ComputeRelativeExcess(const PlannedStream& stream, ResourceId link, LedgerTime time) {
-  return ComputeExcessRate(stream.reservation, link, time) / stream.GetMeanRate();
+// The rate that a playing stream reserves on `link` at `time`.
+Rate ComputeReservedRate(const Reservation& reservation, ResourceId link, LedgerTime time) {
+  return reservation.send_floor + ComputeExcessRate(reservation, link, time);
+}
+
+// Postpones a switch to `rendition` to the keyframe that leaves the fewest bytes to fetch. A relay
+// discards what it has fetched past the switch.
+void PostponeSwitch(RenditionLadder ladder, uint32_t rendition, PlaybackPosition& position) {
+  const StreamSplice& last_splice = position.splices.back();
+  if (last_splice.stream_offset >= position.min_switch_offset) return;
+  std::optional<Bytes> min_size;
+  for (Bytes offset = position.min_switch_offset; offset <= position.fetched_offset;) {
+    const auto splice = FindSwitchSplice(ladder, last_splice, offset, rendition);
+    if (!splice) return;
+    const Bytes size = ComputeEndOffset(ladder, *splice) -
+                       std::min(splice->stream_offset, position.fetched_offset);
+    if (min_size && size > *min_size) return;
+    min_size = size;
+    position.min_switch_offset = splice->stream_offset;
+    offset = splice->stream_offset + 1_B;
+  }
 }
 
 }  // namespace
@@ -102,20 +130,27 @@ void LinkRelief::ChangeStreams(Duration min_delay, auto compute_score, auto try_
   }
 }
 
-void LinkRelief::AddRelayBuffers() {
-  const auto compute_score = [&](const ReportedStream& reported, LedgerTime time) {
+// Returns a compute_score for ChangeStreams: get_weight(stream) times the rate above the stream's
+// floor, relative to its mean rate.
+auto LinkRelief::ScoreByExcess(auto get_weight) const {
+  return [link = link_, get_weight](const ReportedStream& reported, LedgerTime time) {
+    const auto weight = static_cast<double>(std::invoke(get_weight, reported));
+    if (weight <= 0) return 0.0;
     const PlannedStream& stream = *reported.stream;
-    const Reservation& reservation = stream.reservation;
-    // Any other stream would first have to reserve more, to fill the buffer.
-    const bool has_unused_rate =
-        reservation.reserves_curve_rate || stream.GetMeanRate() <= reservation.send_floor;
-    if (IsLastHop(reservation, link_) || !has_unused_rate || LacksLead(reservation) ||
-        reported.progress->is_off_plan) {
-      return 0.0;
-    }
-    return ComputeRelativeExcess(stream, link_, time);
+    return weight * (ComputeExcessRate(stream.reservation, link, time) / stream.GetMeanRate());
   };
-  ChangeStreams(0s, compute_score, [&](const ReportedStream& reported) {
+}
+
+void LinkRelief::AddRelayBuffers() {
+  const auto can_fill_buffer = [&](const ReportedStream& reported) {
+    const Reservation& reservation = reported.stream->reservation;
+    // Any other stream would first have to reserve more.
+    const bool has_unused_rate =
+        reservation.reserves_curve_rate || reported.stream->GetMeanRate() <= reservation.send_floor;
+    return has_unused_rate && !IsLastHop(reservation, link_) && !LacksLead(reservation) &&
+           !reported.progress->is_off_plan;
+  };
+  ChangeStreams(0s, ScoreByExcess(can_fill_buffer), [&](const ReportedStream& reported) {
     const PlannedStream& stream = *reported.stream;
     return !PlaceStream(state_, stream, DraftRemainder(stream, reported.position.clock),
                         {.priority = Priority::kChange,
@@ -134,12 +169,12 @@ void LinkRelief::MoveStreams(Priority priority) {
     if (reported.progress->is_off_plan || (changes_relay && stream.is_stock_player)) return 0.0;
     // The link's backlog would stall the streams that have buffered least.
     if (priority == Priority::kUrgent) {
-      return 1 / ToSeconds(std::max(EstimateBufferedTime(stream.ladder, reported.position), 1us));
+      return 1 / ToSeconds(std::max(reported.EstimateBufferedTime(), 1us));
     }
     // A downgraded stream frees little for another change.
     const bool is_downgraded = reservation.rendition() > reservation.splices.front().rendition;
     if (changes_relay && (is_downgraded || !reported.CanChangeRelay())) return 0.0;
-    return 1 + ComputeRelativeExcess(stream, link_, time);
+    return 1 + ComputeExcessRate(reservation, link_, time) / stream.GetMeanRate();
   };
   ChangeStreams(0s, compute_score,
                 [&](ReportedStream& reported) { return MoveStream(reported, priority); });
@@ -173,28 +208,25 @@ Rate LinkRelief::DowngradeStreams(Duration min_delay, const SendOptions& options
     return stream.reservation.rendition() < stream.renditions.lowest;
   };
   const LedgerTime peak_time = state_.now() + GetLoad().FindPeakSlot(0s).delay;
-  const auto compute_peak_rate = [&](const PlannedStream& stream) {
-    return stream.reservation.send_floor + ComputeExcessRate(stream.reservation, link_, peak_time);
-  };
   Rate remaining_rate;
   for (const ReportedStream& reported : streams_) {
     if (can_downgrade(*reported.stream) && IsChangeable(reported))
-      remaining_rate += compute_peak_rate(*reported.stream);
+      remaining_rate += ComputeReservedRate(reported.stream->reservation, link_, peak_time);
   }
 
-  const auto compute_score = [&](const ReportedStream& reported, LedgerTime time) {
+  const auto get_weight = [&](const ReportedStream& reported) {
     const PlannedStream& stream = *reported.stream;
     if (!can_downgrade(stream)) return 0.0;
-    return ComputeExcessRate(stream.reservation, link_, time) /
-           stream.ladder[stream.renditions.best].mean_rate();
+    // A second drop takes quality from other streams than the first did.
+    return std::pow(stream.GetMeanRate() / stream.ladder[stream.renditions.best].mean_rate(), 3);
   };
   Rate removed_rate;
-  ChangeStreams(min_delay, compute_score, [&](const ReportedStream& reported) {
+  ChangeStreams(min_delay, ScoreByExcess(get_weight), [&](const ReportedStream& reported) {
     if (max_removed_rate && removed_rate >= *max_removed_rate) return false;
     const PlannedStream& stream = *reported.stream;
     const Rate former_rate = stream.GetMeanRate();
     const Rate max_rate = former_rate.ScaleBy(1 - FindExcess() / remaining_rate);
-    remaining_rate -= compute_peak_rate(stream);
+    remaining_rate -= ComputeReservedRate(stream.reservation, link_, peak_time);
     const uint32_t lowest = stream.renditions.lowest;
     for (uint32_t rendition = stream.reservation.rendition() + 1; rendition <= lowest;
          ++rendition) {
@@ -210,24 +242,17 @@ Rate LinkRelief::DowngradeStreams(Duration min_delay, const SendOptions& options
 
 // Keeps each stream's rendition.
 void LinkRelief::DeferStreams(const SendOptions& options) {
-  const auto compute_score = [&](const ReportedStream& reported, LedgerTime time) {
-    const PlannedStream& stream = *reported.stream;
-    return ComputeRelativeExcess(stream, link_, time) *
-           ToSeconds(EstimateBufferedTime(stream.ladder, reported.position) + kMinGuardTime);
+  const auto get_weight = [](const ReportedStream& reported) {
+    return ToSeconds(reported.EstimateBufferedTime() + kMinGuardTime);
   };
-  ChangeStreams(0s, compute_score, [&](const ReportedStream& reported) {
+  ChangeStreams(0s, ScoreByExcess(get_weight), [&](const ReportedStream& reported) {
     const PlannedStream& stream = *reported.stream;
     return ReplanStream(stream, reported.position, stream.reservation.rendition(), options);
   });
 }
 
 void LinkRelief::ExtendStartups() {
-  const auto compute_score = [&](const ReportedStream& reported, LedgerTime time) {
-    const PlannedStream& stream = *reported.stream;
-    if (!reported.CanExtendStartup()) return 0.0;
-    return ComputeRelativeExcess(stream, link_, time);
-  };
-  ChangeStreams(0s, compute_score,
+  ChangeStreams(0s, ScoreByExcess(&ReportedStream::CanExtendStartup),
                 [&](ReportedStream& reported) { return !ExtendStartup(state_, reported, link_); });
 }
 
@@ -236,31 +261,24 @@ void LinkRelief::AdvanceSwitches() {
   if (state_.now() >= state_.ledger.GetResource(link_).budget.backlogged_until) {
     options.guard_time_before_switch = kMinGuardTime;
   }
-  const auto compute_score = [&](const ReportedStream& reported, LedgerTime time) {
-    const PlannedStream& stream = *reported.stream;
-    return ComputeRelativeExcess(stream, link_, time);
-  };
-  ChangeStreams(0s, compute_score, [&](const ReportedStream& reported) {
-    PlaybackPosition position = reported.position;
-    position.min_switch_offset = position.offset;
-    return ReplanStream(*reported.stream, std::move(position), reported.stream->renditions.lowest,
-                        options);
-  });
+  ChangeStreams(0s, ScoreByExcess(&ReportedStream::CanChangeSchedule),
+                [&](const ReportedStream& reported) { return AdvanceSwitch(reported, options); });
+}
+
+bool LinkRelief::AdvanceSwitch(const ReportedStream& reported, const SendOptions& options) {
+  PlaybackPosition position = reported.position;
+  position.min_switch_offset = position.offset;
+  return ReplanStream(*reported.stream, std::move(position), reported.stream->renditions.lowest,
+                      options);
 }
 
 bool LinkRelief::ReplanStream(const PlannedStream& stream, PlaybackPosition position,
                               uint32_t rendition, const SendOptions& options) {
   PlacementRules rules{.priority = Priority::kUrgent, .relieved_link = link_};
   if (!IsLastHop(stream.reservation, link_)) {
-    // What the relay has fetched no longer loads the link, so the viewer still gets it, unless a
-    // switch is already ahead.
-    if (position.splices.back().stream_offset < position.min_switch_offset) {
-      position.min_switch_offset = std::max(position.min_switch_offset, position.fetched_offset);
-    }
-    // Fetching ahead would undo a deferral, but a reserved curve rate needs its relay buffer.
-    if (options.deferral_duration > 0s && !stream.reservation.reserves_curve_rate) {
-      rules.fetch_choice = FetchChoice::kSameAsSend;
-    }
+    PostponeSwitch(stream.ladder, rendition, position);
+    // Fetching ahead would undo a deferral.
+    if (options.deferral_duration > 0s) rules.fetch_choice = FetchChoice::kNoLead;
   }
   ReservationEdit edit(state_.streams, stream);
   return !PlanRendition(state_, edit, position, rendition, rules, options);
@@ -277,28 +295,61 @@ void LinkRelief::ShedIdleFloors(std::vector<StreamChange>& changes) {
   }
 }
 
-// Starts with the streams that would stall anyway, and continues with the largest.
+void LinkRelief::SuspendStallingStreams() {
+  for (ReportedStream& reported : streams_) {
+    // That includes a stream whose startup has just been extended: it may begin to play first.
+    const bool is_candidate = UsesLink(state_.streams.GetEntry(reported.stream->id), link_) &&
+                              (reported.change || reported.CanChangeSchedule());
+    if (!is_candidate || reported.EstimateBufferedTime() >= kMaxUrgentReadDelay) continue;
+    MoveOrSuspendStream(reported);
+    reported.RecordChange(pb::CAUSE_CAPACITY_DROP);
+  }
+}
+
+void LinkRelief::ReleaseFloors() {
+  const auto compute_score = [&](const ReportedStream& reported, LedgerTime time) {
+    return static_cast<double>(
+        ComputeReservedRate(reported.stream->reservation, link_, time).count());
+  };
+  SendOptions options = MakeFloorOptions();
+  const auto release_floor = [&](const ReportedStream& reported) {
+    // A backlog drains in deadline order, so it delays the streams that keep more guard time.
+    options.guard_time_before_switch =
+        std::clamp(reported.EstimateBufferedTime() / 2, *kDowngradeOptions.guard_time_before_switch,
+                   kFailoverGuardTime);
+    return AdvanceSwitch(reported, options);
+  };
+  for (const Duration buffer_duration : kFloorlessBufferDurations) {
+    for (const Duration deferral_duration : kFloorlessDeferralDurations) {
+      options.floorless_buffer_duration = buffer_duration;
+      options.deferral_duration = deferral_duration;
+      ChangeStreams(0s, compute_score, release_floor);
+    }
+  }
+}
+
+// Starts with the streams that may stall anyway, and continues with the largest.
 void LinkRelief::SuspendStreams() {
   const auto compute_score = [&](const ReportedStream& reported, LedgerTime time) {
     constexpr double kStallWeight = 1000;
-    const PlannedStream& stream = *reported.stream;
-    const Rate rate =
-        stream.reservation.send_floor + ComputeExcessRate(stream.reservation, link_, time);
-    const bool may_stall =
-        EstimateBufferedTime(stream.ladder, reported.position) < kBacklogDrainTime;
+    const Rate rate = ComputeReservedRate(reported.stream->reservation, link_, time);
+    const bool may_stall = reported.EstimateBufferedTime() < kBacklogDrainTime;
     return static_cast<double>(rate.count()) * (may_stall ? kStallWeight : 1);
   };
   const auto suspend_stream = [&](ReportedStream& reported) {
-    const PlannedStream& stream = *reported.stream;
-    if (!MoveStream(reported, Priority::kUrgent)) {
-      state_.streams.ReplaceReservation(
-          stream, DraftStopped(stream, pb::STREAM_SUSPENDED, reported.position));
-    }
+    MoveOrSuspendStream(reported);
     return true;
   };
   // Those that only make room for the transient can resume after it.
   ChangeStreams(kFloorSettlingTime, compute_score, suspend_stream);
   ChangeStreams(0s, compute_score, suspend_stream);
+}
+
+void LinkRelief::MoveOrSuspendStream(ReportedStream& reported) {
+  if (MoveStream(reported, Priority::kUrgent)) return;
+  const PlannedStream& stream = *reported.stream;
+  state_.streams.ReplaceReservation(stream,
+                                    DraftStopped(stream, pb::STREAM_SUSPENDED, reported.position));
 }
 
 }  // namespace wavelength

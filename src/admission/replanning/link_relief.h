@@ -21,6 +21,9 @@ class LinkRelief {
              std::span<ReportedStream> streams)
       : state_(state), link_(link), target_load_(target_load), streams_(streams) {}
 
+  // By how much the peak load from `min_delay` after the present on exceeds the target.
+  Rate FindExcess(Duration min_delay = 0s) const;
+
   void AddRelayBuffers();
   // Moves streams to other origins or relays: with kUrgent, also into their backup capacity.
   void MoveStreams(Priority priority);
@@ -34,20 +37,25 @@ class LinkRelief {
   void AdvanceSwitches();
   // Parks paused streams and evicts cache fills, which are not among `streams`.
   void ShedIdleFloors(std::vector<StreamChange>& changes);
+  // Suspends every stream that the backlog of a deep drop would stall, whatever the load is.
+  void SuspendStallingStreams();
+  // Leaves playing streams only the rate that their lowest rendition needs at each time.
+  void ReleaseFloors();
   void SuspendStreams();
 
  private:
   ResourceLedger& GetLoad() const { return state_.ledger.GetResource(link_).GetLoad(); }
-  // By how much the peak load from `min_delay` after the present on exceeds the target.
-  Rate FindExcess(Duration min_delay = 0s) const;
   bool IsChangeable(const ReportedStream& reported) const;
   void ChangeStreams(Duration min_delay, auto compute_score, auto try_change);
+  auto ScoreByExcess(auto get_weight) const;
 
   bool MoveStream(ReportedStream& reported, Priority priority);
+  void MoveOrSuspendStream(ReportedStream& reported);
   // Returns the mean rate that it has removed.
   Rate DowngradeStreams(Duration min_delay, const SendOptions& options,
                         std::optional<Rate> max_removed_rate = std::nullopt);
   void DeferStreams(const SendOptions& options);
+  bool AdvanceSwitch(const ReportedStream& reported, const SendOptions& options);
   bool ReplanStream(const PlannedStream& stream, PlaybackPosition position, uint32_t rendition,
                     const SendOptions& options);
 

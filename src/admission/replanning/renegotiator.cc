@@ -15,6 +15,11 @@ constexpr Duration kMaxOvercommitmentDuration = 700ms;
 // does.
 constexpr double kDeepDropFactor = 1.1;
 
+// After a deep drop, streams are behind their plans, and transfers that were under way have
+// deadlines of up to kFullGuardTime. A link that stays full keeps this fraction free for them.
+constexpr double kBacklogFraction = 0.15;
+constexpr Duration kBacklogDuration = kFullGuardTime + kSlotDuration;
+
 // The selected streams could release this multiple of the overcommitment, or fill one batch.
 constexpr int64_t kSelectionFactor = 3;
 
@@ -52,6 +57,28 @@ std::vector<StreamId> SelectCandidates(PlannerState& state, ResourceId link,
     std::swap(ids.back(), ids[state.random.DrawIndex(ids.size())]);
   }
   return ids;
+}
+
+// What a batch adds to the link's load while it sheds streams: `backlog` for kBacklogDuration, less
+// the `later_fraction` of each slot's excess that later batches remove. With one allowance for all
+// slots, every batch would defer into the same seconds.
+SlotLoad ComputeLoadAdjustment(LedgerResource& link, LoadUnits backlog, double later_fraction,
+                               LedgerTime now) {
+  const auto compute_later_share = [&](LoadUnits load) {
+    return static_cast<LoadUnits>(later_fraction * std::max(load - link.budget.limit, 0));
+  };
+  const size_t last_backlog_slot = (now % kBlockDuration + kBacklogDuration) / kSlotDuration;
+  const SlotLoad& reserved = link.GetLoad().reserved();
+  SlotLoad adjustment = reserved;
+  adjustment.peaks.floor = -compute_later_share(reserved.floor());
+  for (size_t slot = 0; slot < adjustment.excess.size(); ++slot) {
+    const LoadUnits added = slot <= last_backlog_slot ? backlog : 0;
+    adjustment.excess[slot] =
+        added - compute_later_share(reserved.GetSlot(slot) + added) - adjustment.floor();
+  }
+  ComputeBlockMaxima(adjustment.excess, adjustment.peaks.excess);
+  adjustment.ClearPastSlots(now);
+  return adjustment;
 }
 
 }  // namespace
@@ -118,29 +145,53 @@ void Renegotiator::TakeBatch(Round& round, std::vector<StreamId>& ids) const {
 void Renegotiator::ClearOvercommitments(std::span<ReportedStream> streams,
                                         std::vector<StreamChange>& other_changes) {
   for (const auto& [link, overcommitment] : overcommitments_) {
-    const Round& round = overcommitment.round;
-    LedgerResource& resource = state_.ledger.GetResource(link);
-    const int64_t excess = resource.FindOvercommitment();
-    if (excess <= 0) continue;
-    state_.ledger.StartHoldDown(link);
-    if (round.is_deep_drop) resource.budget.backlogged_until = state_.now() + kBacklogDrainTime;
-
-    const size_t later_count = round.remaining_ids.size();
-    const auto later_share = static_cast<LoadUnits>(
-        excess * later_count / std::max<size_t>(later_count + round.batch_size, 1));
-    LinkRelief relief(state_, link, resource.budget.limit + later_share, streams);
-    if (!round.is_deep_drop) relief.AddRelayBuffers();
-    // A deep drop is a partial failure of the node, for which its streams have backups.
-    relief.MoveStreams(round.is_deep_drop ? Priority::kUrgent : Priority::kChange);
-    relief.LowerRates(round.video_fraction);
-    relief.ExtendStartups();
-    relief.AdvanceSwitches();
-    if (round.is_final) {
-      relief.MoveStreams(Priority::kUrgent);
-      relief.ShedIdleFloors(other_changes);
-      relief.SuspendStreams();
-    }
+    RelieveLink(link, overcommitment.round, streams, other_changes);
   }
+}
+
+void Renegotiator::RelieveLink(ResourceId link, const Round& round,
+                               std::span<ReportedStream> streams,
+                               std::vector<StreamChange>& other_changes) {
+  LedgerResource& resource = state_.ledger.GetResource(link);
+  const LoadUnits excess = resource.FindOvercommitment();
+  if (excess <= 0) return;
+  state_.ledger.StartHoldDown(link);
+  LedgerTime& backlogged_until = resource.budget.backlogged_until;
+  if (round.is_deep_drop)
+    backlogged_until = std::max(backlogged_until, state_.now() + kBacklogDrainTime);
+
+  const LoadUnits limit = resource.budget.limit;
+  const double later_fraction = round.GetLaterFraction();
+  const auto backlog = static_cast<LoadUnits>(round.is_deep_drop ? kBacklogFraction * limit : 0);
+  const SlotLoad adjustment =
+      ComputeLoadAdjustment(resource, backlog, later_fraction, state_.now());
+
+  LinkRelief relief(state_, link, limit + static_cast<LoadUnits>(later_fraction * excess), streams);
+  if (!round.is_deep_drop) relief.AddRelayBuffers();
+  // A deep drop is a partial failure of the node, for which its streams have backups.
+  relief.MoveStreams(round.is_deep_drop ? Priority::kUrgent : Priority::kChange);
+  relief.LowerRates(round.video_fraction);
+  relief.ExtendStartups();
+  relief.AdvanceSwitches();
+  if (!round.is_final) return;
+  relief.MoveStreams(Priority::kUrgent);
+  relief.ShedIdleFloors(other_changes);
+  if (relief.FindExcess() <= Rate()) return;
+
+  resource.GetLoad().AddLoad(adjustment, 1);
+  LinkRelief final_relief(state_, link, limit, streams);
+  if (round.is_deep_drop) {
+    backlogged_until = state_.now() + kBacklogDuration;
+    final_relief.SuspendStallingStreams();
+  }
+  final_relief.ReleaseFloors();
+  final_relief.SuspendStreams();
+  resource.GetLoad().AddLoad(adjustment, -1);
+}
+
+double Renegotiator::Round::GetLaterFraction() const {
+  const auto later_count = static_cast<double>(remaining_ids.size());
+  return later_count / std::max(later_count + static_cast<double>(batch_size), 1.0);
 }
 
 }  // namespace wavelength

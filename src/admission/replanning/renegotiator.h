@@ -23,6 +23,9 @@ class Renegotiator {
  private:
   // One attempt to clear a link.
   struct Round {
+    // The share of the overcommitment that the batches after the present one remove.
+    double GetLaterFraction() const;
+
     LedgerTime start_time = LedgerTime::min();
     std::vector<StreamId> remaining_ids;  // Of the later batches.
     size_t batch_size = 0;                // Of the present batch.
@@ -39,6 +42,8 @@ class Renegotiator {
 
   Round StartRound(ResourceId link, const Overcommitment& overcommitment);
   void TakeBatch(Round& round, std::vector<StreamId>& ids) const;
+  void RelieveLink(ResourceId link, const Round& round, std::span<ReportedStream> streams,
+                   std::vector<StreamChange>& other_changes);
 
   PlannerState& state_;
   std::map<ResourceId, Overcommitment> overcommitments_;

@@ -28,8 +28,7 @@ bool ReportedStream::CanChangeSchedule() const {
 }
 
 bool ReportedStream::CanChangeRelay() const {
-  return !stream->is_stock_player &&
-         EstimateBufferedTime(stream->ladder, position) >= kMinBufferedTimeForMove;
+  return !stream->is_stock_player && EstimateBufferedTime() >= kMinBufferedTimeForMove;
 }
 
 bool ReportedStream::CanExtendStartup() const {

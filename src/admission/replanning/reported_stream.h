@@ -11,6 +11,9 @@ struct ReportedStream {
   PlaybackPosition position;
   std::optional<StreamChange> change;
 
+  Duration EstimateBufferedTime() const {
+    return wavelength::EstimateBufferedTime(stream->ladder, position);
+  }
   // True if the viewer is connected and playing, and bytes remain to be sent.
   bool CanChangeSchedule() const;
   // True if the viewer will reconnect, and has buffered enough to do so without a stall.

@@ -30,6 +30,16 @@ struct RangeRead {
   Duration time_to_deadline{};  // Until the viewer stalls without the first byte; may be negative.
 };
 
+// A keepalive request whose offset names a read that the origin need not answer any more.
+inline RangeRead MakeReadCancellation(ReadId id) {
+  return {.offset = Bytes(static_cast<int64_t>(id))};
+}
+
+// kKeepaliveReadId if `read` is no cancellation.
+inline ReadId GetCancelledReadId(const RangeRead& read) {
+  return read.id == kKeepaliveReadId ? static_cast<ReadId>(read.offset.count()) : kKeepaliveReadId;
+}
+
 enum class ReadStatus : uint32_t {
   kOk,           // The reply carries the whole range.
   kUnavailable,  // The origin lacks the title, rendition or range. The reply has no payload.

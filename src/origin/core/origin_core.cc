@@ -13,6 +13,12 @@ constexpr Bytes kMaxOutputSize = 256_KiB;
 bool OriginCore::HandleRead(RelayConnectionId id, const RangeRead& read, Instant now) {
   Connection& connection = connections_[id];
   if (connection.reads.size() >= kMaxQueuedReadCount) return false;
+  if (const ReadId cancelled_id = GetCancelledReadId(read); cancelled_id != kKeepaliveReadId) {
+    if (connection.reads.empty() || connection.cancelled_ids.size() >= kMaxQueuedReadCount) {
+      connection.cancelled_ids.clear();
+    }
+    connection.cancelled_ids.insert(cancelled_id);
+  }
   RemoveFromReady(id, connection);
   connection.reads.Push(now + read.time_to_deadline, read);
   AddToReady(id, connection);
@@ -44,7 +50,8 @@ Instant OriginCore::Flush(Instant now) {
     const RelayConnectionId id = ready_.begin()->second;
     Connection& connection = connections_.at(id);
     ready_.erase(ready_.begin());
-    SendReply(id, connection, connection.reads.Pop(), now);
+    const RangeRead read = connection.reads.Pop();
+    if (connection.cancelled_ids.erase(read.id) == 0) SendReply(id, connection, read, now);
     AddToReady(id, connection);
   }
   if (ready_.empty()) return Instant::max();

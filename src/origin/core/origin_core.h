@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <cstdint>
 #include <set>
 #include <unordered_map>
@@ -47,6 +48,7 @@ class OriginCore {
  private:
   struct Connection {
     DeadlineQueue<RangeRead> reads;
+    boost::unordered_flat_set<ReadId> cancelled_ids;  // Some may have been answered already.
     Bytes output_size;  // Payload emitted since the last HandleDrained.
     Instant reply_time{};
   };

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/timing.h"
 #include "relay/core/step_scheduler.h"
 
 namespace wavelength {
@@ -17,6 +18,13 @@ constexpr Duration kCongestedReadTime = 100ms;
 // A stream has one pending read, so without read-ahead it is late by twice the reply time. With
 // less guard time than this, it reads ahead even from a congested origin.
 constexpr Duration kMinGuardTimeWithoutReadAhead = 1s;
+
+// Whether the stream's pending read is due soon, and well before the deadline that it stated.
+bool IsNeededSooner(RelayStream& stream, Instant stated_deadline, Instant now) {
+  const Instant deadline = stream.GetDeadline(stream.window().fetched_offset(), now);
+  return deadline <
+         std::min(now + kMinGuardTimeWithoutReadAhead, stated_deadline - kMaxWriteInterval);
+}
 
 }  // namespace
 
@@ -89,6 +97,7 @@ Instant OriginFetcher::Flush(Instant now) {
   if (now >= poll_time_) {
     poll_time_ = now - now.time_since_epoch() % kMonitorPollInterval + kMonitorPollInterval;
     for (const std::string& origin : monitor_.PollOrigins(now)) HandleFailure(origin, now);
+    for (auto& [origin, reads] : reads_by_origin_) CancelStaleReads(origin, reads, now);
   }
   const LinkPacer& pacer = resources_.ingress_pacer();
   while (!queue_.empty()) {
@@ -129,6 +138,22 @@ bool OriginFetcher::IsCongested(const std::string& origin, Instant now) {
   return now - std::min(request_time, backlog_start_time_) > kCongestedReadTime;
 }
 
+void OriginFetcher::CancelStaleReads(const std::string& origin, PendingReads& reads, Instant now) {
+  for (auto entry = reads.begin();
+       entry != reads.end() && now - entry->second.request_time > kCongestedReadTime;) {
+    RelayStream* stream = FindReader(reads, entry->first);
+    if (stream && !IsNeededSooner(*stream, entry->second.deadline, now)) {
+      ++entry;
+      continue;
+    }
+    effects_.SendRead(origin, MakeReadCancellation(entry->first));
+    entry = reads.erase(entry);
+    if (!stream) continue;
+    stream->window().CancelRead();
+    EnqueueStream(*stream, now);
+  }
+}
+
 Bytes OriginFetcher::ChooseReadSize(RelayStream& stream, Bytes due_size, Instant now) {
   if (stream.plan().is_cache_fill) return due_size;
   const Bytes offset = stream.window().fetched_offset();
@@ -157,12 +182,13 @@ void OriginFetcher::RequestNextRange(RelayStream& stream, Instant now) {
     return;
   }
   const SourcePosition source = *splice_map.LocateOffset(offset);
-  reads_by_origin_[stream.origin()].emplace(id, PendingRead{stream.id(), now});
+  const Instant deadline = stream.GetDeadline(offset, now);
+  reads_by_origin_[stream.origin()].emplace(id, PendingRead{stream.id(), now, deadline});
   monitor_.RecordRequest(stream.origin(), now);
   resources_.ingress_pacer().ConsumeBytes(size, now);
   ++counters_.read_count;
   effects_.SendRead(stream.origin(), {id, stream.plan().title_version, source.rendition,
-                                      source.offset, size, stream.GetDeadline(offset, now) - now});
+                                      source.offset, size, deadline - now});
 }
 
 }  // namespace wavelength

@@ -50,6 +50,7 @@ class OriginFetcher {
   struct PendingRead {
     StreamId stream_id = 0;
     Instant request_time;
+    Instant deadline;
   };
   using PendingReads = boost::container::flat_map<ReadId, PendingRead>;  // The oldest is first.
 
@@ -59,6 +60,9 @@ class OriginFetcher {
   bool SelectOrigin(RelayStream& stream, Instant now);
   bool TrySwitchOrigin(RelayStream& stream, Instant now);
   bool IsCongested(const std::string& origin, Instant now);
+  // Cancels the queued reads that no stream needs any more, and repeats those that a new plan needs
+  // sooner. After a deep drop, they would occupy the link and block their streams for seconds.
+  void CancelStaleReads(const std::string& origin, PendingReads& reads, Instant now);
   // Returns 0 to postpone the read of `due_size` bytes.
   Bytes ChooseReadSize(RelayStream& stream, Bytes due_size, Instant now);
   void RequestNextRange(RelayStream& stream, Instant now);
