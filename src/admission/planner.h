@@ -22,9 +22,8 @@ class Planner {
 
   // Lets streams use replicas that are added after their admission. `titles` must outlive this.
   void SetTitleRegistry(const TitleRegistry& titles);
-  // Moves the ledger's updates of paths with ample free capacity to another thread. Every capacity
-  // rule still holds, but the choice among paths with free capacity then depends on timing, so a
-  // simulation does not call this. See journal/deferred-ledger-updates.md.
+  // Moves the ledger's updates of paths with ample free capacity to another thread. Such paths are
+  // then compared by upper bounds of their load. See journal/deferred-ledger-updates.md.
   void StartLedgerWorker();
 
   void SetNode(NodeIndex index, const NodeDescription& node, LedgerTime now);
