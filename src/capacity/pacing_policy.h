@@ -27,6 +27,8 @@ class PacingPolicy {
   LinkSample last_sample_;
   std::optional<Instant> drop_time_;
   bool is_draining_ = false;
+  bool is_full_ = false;  // Between the last two probes.
+  Instant backoff_end_time_ = Instant::min();
 };
 
 }  // namespace wavelength

@@ -187,6 +187,17 @@ TEST(LinkEstimatorTest, DrainsTheBacklogOfADropAlthoughMediaExceedsTheLimit) {
   }
 }
 
+TEST(LinkEstimatorTest, ProbesAndAHighEstimateBuildNoBacklogAfterADrop) {
+  ModelLink link(1, 1);
+  link.capacity = 0.6;
+  link.RunFor(2s);
+  link.capacity = 0.6 / 1.02;
+  for (int second = 2; second < 14; ++second) {
+    link.RunFor(1s);
+    ASSERT_LT(link.media_backlog / kFullRate, 50ms) << second;
+  }
+}
+
 TEST(LinkEstimatorTest, StopsDrainingOnceTheLinkIsIdle) {
   ModelLink link(1, 1);
   link.capacity = 0.6;
