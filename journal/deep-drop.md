@@ -4,7 +4,7 @@
 about 345 streams under `profile`, where the floors required 0 to 30, and 37 to 56 under `peak`, where they
 required none. We had blamed the frames before the switch keyframes.
 
-Figures are at `byte_scale` 1/16, and simulated unless they say `bench`, which ran 4 to 7 cases at a time on a
+Figures are at `byte_scale` 1/16, and simulated unless they say `bench`, which ran 4 to 9 cases at a time on a
 shared machine, for 10 to 12 s after the drop.
 
 ## The bound
@@ -53,21 +53,33 @@ which the backlog drained, and the surplus suspensions had covered every stream 
 | 10% | | Yes | 3 of 7 | 5 |
 | 10% | 1.5 s | Yes | 0 of 7 | 0 |
 | 15% | 1 s | Yes | 1 of 7 | 3 |
-| 15% (kept) | 1.5 s | Yes | 2 of 38 | 5 |
+| 15% | 1.5 s | Yes | 2 of 38 | 5 |
+| 22% (kept) | 1.5 s | Yes | 0 of 34 | 0 |
+| Before all of this | | No | 2 of 9 | 8 |
 
 We had guessed that more free capacity would end the stalls, and it did not. They came 4 to 5 s after the drop,
 in well-buffered streams. A stream has one pending read, and that read still waited at the origin with the
 deadline of the old plan, behind every new one. Relays now cancel such a read and repeat it, and cancel those
 that a switch or a suspension made unnecessary.
 
-The result is 27 to 58 suspensions under `profile` and 23 to 32 under `peak` (8 seeds), and 39 to 62 and 18 to
-48 in `bench`. **That is still more than the floors require.** We chose fewer stalls over that count: without
+With 15%, `bench` suspended 39 to 62 streams under `profile` and 18 to 48 under `peak`. With 22% it suspends 50 to
+79 and 17 to 61, where it had suspended 78 to 109 and 46 to 58.
+**That is still more than the floors require.** We chose fewer stalls over that count: without
 the 1.5 s rule, two of three `peak` runs suspended nobody, and one of those stalled three streams for 6 to 9 s.
 A faster detection would lower both.
 
 On a link with 1,600 streams, the first version suspended a whole batch of 400, because it computed the batch's
 share after the downgrades. The share is now that of each second's excess when the batch begins. Three seeds
-suspend 80 to 142 instead of 268 to 372, and one of them stalls one stream.
+suspend 80 to 142 instead of 268 to 372, and one of them stalls one stream (with 15%).
+
+A drop from 10 to 2 Gb/s under 8,200 streams then took too long to plan: 0.36 s for downgrades that the release
+of floors replaced, and 0.33 s for that. Later batches now skip the downgrades, and try 8 schedules, not 12.
+
+| `bench` at `byte_scale` 1, one run each; no stall | Cleared after | Suspended |
+|---|---|---|
+| Before | 1.24 s | 2,286 |
+| With 15% free | 1.99 s | 1,747 |
+| With 22% free, and less planning | 1.31 s | 2,021 |
 
 ## Small buffers
 

@@ -185,3 +185,6 @@ controller faults, and then removed two kinds again after seeds failed. This has
 `ResumesNoStreamIntoABacklogOrWithAnAlmostEmptyBuffer` expected a resume 2 s after the drop. A link whose
 streams have [released their floors](deep-drop.md) now stays closed for 5 s. The test expects a refusal at
 4.9 s and a resume at 5 s. It was changed by the author of that change.
+
+`ReleasesFloorsInEachBatchOfALargeLink` allowed 5% of suspensions while such a link kept 15% free. With 22%
+free it has up to 6.6%, and allows 10%. The defect that it covers suspended a whole batch, which is a third.

@@ -22,7 +22,7 @@ constexpr Duration kMaxUrgentReadDelay = 1500ms;
 
 // The schedules that a stream without a floor can have. Streams that defer for different durations
 // transfer the frames before their switches at different times.
-constexpr std::array<Duration, 3> kFloorlessBufferDurations{8s, 17s, 4s};
+constexpr std::array<Duration, 2> kFloorlessBufferDurations{8s, 17s};
 constexpr std::array<Duration, 4> kFloorlessDeferralDurations{8s, 16s, 4s, 2s};
 
 // A stream's score is a weighted sum over this many of the link's highest peaks.

@@ -17,7 +17,7 @@ constexpr double kDeepDropFactor = 1.1;
 
 // After a deep drop, streams are behind their plans, and transfers that were under way have
 // deadlines of up to kFullGuardTime. A link that stays full keeps this fraction free for them.
-constexpr double kBacklogFraction = 0.15;
+constexpr double kBacklogFraction = 0.22;
 constexpr Duration kBacklogDuration = kFullGuardTime + kSlotDuration;
 
 // The selected streams could release this multiple of the overcommitment, or fill one batch.
@@ -144,13 +144,12 @@ void Renegotiator::TakeBatch(Round& round, std::vector<StreamId>& ids) const {
 
 void Renegotiator::ClearOvercommitments(std::span<ReportedStream> streams,
                                         std::vector<StreamChange>& other_changes) {
-  for (const auto& [link, overcommitment] : overcommitments_) {
+  for (auto& [link, overcommitment] : overcommitments_) {
     RelieveLink(link, overcommitment.round, streams, other_changes);
   }
 }
 
-void Renegotiator::RelieveLink(ResourceId link, const Round& round,
-                               std::span<ReportedStream> streams,
+void Renegotiator::RelieveLink(ResourceId link, Round& round, std::span<ReportedStream> streams,
                                std::vector<StreamChange>& other_changes) {
   LedgerResource& resource = state_.ledger.GetResource(link);
   const LoadUnits excess = resource.FindOvercommitment();
@@ -170,9 +169,12 @@ void Renegotiator::RelieveLink(ResourceId link, const Round& round,
   if (!round.is_deep_drop) relief.AddRelayBuffers();
   // A deep drop is a partial failure of the node, for which its streams have backups.
   relief.MoveStreams(round.is_deep_drop ? Priority::kUrgent : Priority::kChange);
-  relief.LowerRates(round.video_fraction);
-  relief.ExtendStartups();
-  relief.AdvanceSwitches();
+  // ReleaseFloors would replace the plans of these steps, which take half of the planning time.
+  if (!round.has_exhausted_floors) {
+    relief.LowerRates(round.video_fraction);
+    relief.ExtendStartups();
+    relief.AdvanceSwitches();
+  }
   if (!round.is_final) return;
   relief.MoveStreams(Priority::kUrgent);
   relief.ShedIdleFloors(other_changes);
@@ -185,6 +187,7 @@ void Renegotiator::RelieveLink(ResourceId link, const Round& round,
     final_relief.SuspendStallingStreams();
   }
   final_relief.ReleaseFloors();
+  round.has_exhausted_floors = final_relief.FindExcess() > Rate();
   final_relief.SuspendStreams();
   resource.GetLoad().AddLoad(adjustment, -1);
 }

@@ -32,6 +32,7 @@ class Renegotiator {
     double video_fraction = 0;            // See LinkRelief::LowerRates.
     bool is_deep_drop = false;            // The link has lost more than max_capacity_drop.
     bool is_final = false;                // It may suspend streams.
+    bool has_exhausted_floors = false;    // A batch did not fit even without its floors.
   };
   struct Overcommitment {
     LedgerTime start_time{};
@@ -42,7 +43,7 @@ class Renegotiator {
 
   Round StartRound(ResourceId link, const Overcommitment& overcommitment);
   void TakeBatch(Round& round, std::vector<StreamId>& ids) const;
-  void RelieveLink(ResourceId link, const Round& round, std::span<ReportedStream> streams,
+  void RelieveLink(ResourceId link, Round& round, std::span<ReportedStream> streams,
                    std::vector<StreamChange>& other_changes);
 
   PlannerState& state_;
