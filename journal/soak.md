@@ -150,3 +150,17 @@ It was removed. `--snapshot-count=1000` instead of 5,000 gave 128, 142 and 148 M
 Two margins stay narrow, and neither is a leak. A restarted member takes about five minutes to go from 35
 to 60 MiB, so restarts in the middle third lower its limit: one run had 66.2 MiB against 66.9. And etcd's
 leader holds about 11 descriptors more than a follower, where the check allows 13.
+
+### Results
+
+No run had a violation, a crash or a remaining reservation.
+
+| Code | Seeds | Growth checks |
+|---|---|---|
+| The heap and pool changes, with `--snapshot-count=1000` | 7701, 7702 | Pass |
+| + the shared client, with etcd's default collection and 5,000 | 7701, 7703 | Pass |
+| `f58741d` | 7702, 1 | Pass |
+| | 2 | **etcd 1's memory fails**: 54.0, 49.2 and 57.8 MiB, against a limit of 56.1 |
+
+That member was restarted six times in the middle third and never in the last. It ended below the size that
+members reach without restarts, but such a schedule still fails the check. This is not fixed.
