@@ -87,3 +87,8 @@ Single real runs of `benchmarks/fault_matrix` with both changes, at `byte_scale`
 | `relay_without_origins` | 1.13 |
 | `relay_without_inbound` | 1.07 |
 | `relay_without_controllers` | No failover |
+| `relay_isolate`, `relay_without_outbound`, `relay_without_viewers` | 1.25, 1.23, 1.59 |
+| `origin_kill`, `origin_pause` | 0.03, 0.82 |
+
+The scenario with 650 streams on the killed relay took 0.47, 0.22 and 0.21 s, also on a shared machine. In the first
+run all but one viewer took at most 0.25 s; that one was not traced.

@@ -135,6 +135,43 @@ PlacementFailure ForcePlan(PlannerState& state, ReservationEdit& edit,
                              needs_short_startup ? kMinGuardOptions : MakeFloorOptions());
 }
 
+// The rest of PlanContinuation, after the stream's rendition had `failure` under `rules`.
+PlacementFailure PlanAfterShortage(PlannerState& state, ReservationEdit& edit,
+                                   PlaybackPosition& position, PlacementRules rules,
+                                   PlacementFailure failure, bool leaves_relay) {
+  const PlannedStream& stream = edit.stream();
+  const StreamPath path = stream.reservation.path;
+  const bool is_reported = path.relay == rules.avoided_node;
+  const bool has_backup = path.backup_relay && state.topology.IsUp(*path.backup_relay);
+  if (leaves_relay) {
+    if (!PlanInterruptedFailover(state, edit, position)) return std::nullopt;
+    rules = {.priority = Priority::kUrgent, .avoided_node = path.relay};
+    if ((!is_reported || !has_backup) && state.topology.AcceptsPlans(path.relay)) {
+      // A lower rendition on another relay is better than a relay that the client has reported.
+      if (is_reported && !PlanLowerRate(state, edit, position, rules, failure)) {
+        return std::nullopt;
+      }
+      // No other relay has free capacity. This one is draining, or was only silent because of its
+      // origin.
+      rules.required_relay = path.relay;
+      if (!PlanRendition(state, edit, position, position.rendition(), rules)) return std::nullopt;
+    }
+  } else if (stream.reservation.send && position.offset > 0_B &&
+             state.now() >= stream.reservation.GetStartupEndTime()) {
+    // An interrupted playback recovers as a failover does. Its origin's failure may have used the
+    // spare.
+    rules.priority = Priority::kUrgent;
+    if (!PlanRendition(state, edit, position, position.rendition(), rules,
+                       {.guard_time = kFailoverGuardTime}))
+      return std::nullopt;
+  }
+  if (!PlanLowerRate(state, edit, position, rules, failure)) return std::nullopt;
+
+  const bool has_floor =
+      stream.reservation.has_path() && (!leaves_relay || rules.required_relay || has_backup);
+  return has_floor && !ForcePlan(state, edit, position, rules) ? std::nullopt : failure;
+}
+
 }  // namespace
 
 PlacementFailure PlanRendition(PlannerState& state, ReservationEdit& edit,
@@ -195,7 +232,6 @@ PlacementFailure PlanContinuation(PlannerState& state, const PlannedStream& stre
       has_path && path.relay != avoided_node && state.topology.AcceptsPlans(path.relay);
   const bool leaves_relay = has_path && !position.is_connected &&
                             (path.relay == avoided_node || !state.topology.IsUp(path.relay));
-  const bool has_backup = path.backup_relay && state.topology.IsUp(*path.backup_relay);
   if (leaves_relay) state.RecordFailover(path.relay);
 
   ReservationEdit edit(state.streams, stream);
@@ -213,33 +249,7 @@ PlacementFailure PlanContinuation(PlannerState& state, const PlannedStream& stre
     failure = PlanRendition(state, edit, position, position.rendition(), rules);
   }
   if (!failure) return std::nullopt;
-
-  if (leaves_relay) {
-    if (!PlanInterruptedFailover(state, edit, position)) return std::nullopt;
-    rules = {.priority = Priority::kUrgent, .avoided_node = path.relay};
-    if ((path.relay != avoided_node || !has_backup) && state.topology.AcceptsPlans(path.relay)) {
-      // A lower rendition on another relay is better than a relay that the client has reported.
-      if (path.relay == avoided_node && !PlanLowerRate(state, edit, position, rules, failure)) {
-        return std::nullopt;
-      }
-      // No other relay has free capacity. This one is draining, or was only silent because of its
-      // origin.
-      rules.required_relay = path.relay;
-      if (!PlanRendition(state, edit, position, position.rendition(), rules)) return std::nullopt;
-    }
-  } else if (stream.reservation.send && position.offset > 0_B &&
-             state.now() >= stream.reservation.GetStartupEndTime()) {
-    // An interrupted playback recovers as a failover does. Its origin's failure may have used the
-    // spare.
-    rules.priority = Priority::kUrgent;
-    if (!PlanRendition(state, edit, position, position.rendition(), rules,
-                       {.guard_time = kFailoverGuardTime}))
-      return std::nullopt;
-  }
-  if (!PlanLowerRate(state, edit, position, rules, failure)) return std::nullopt;
-
-  const bool has_floor = has_path && (!leaves_relay || rules.required_relay || has_backup);
-  return has_floor && !ForcePlan(state, edit, position, rules) ? std::nullopt : failure;
+  return PlanAfterShortage(state, edit, position, rules, failure, leaves_relay);
 }
 
 std::variant<StreamChange, Shortage> PlanSeek(PlannerState& state, const PlannedStream& stream,
