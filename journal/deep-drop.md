@@ -102,7 +102,8 @@ not, because a 40% drop must leave every seek its floor.
 ## Third changes, and downgrades beside spare origins
 
 The one stream with three changes that we traced was downgraded by both drops, sought, got a lower rendition
-and was upgraded. A second drop now prefers streams that the first one spared.
+and was upgraded. A second drop now prefers streams that the first one spared. In `bench`,
+`egress10_two_drops` with seed 7711 still has a third change, which its simulation does not reproduce.
 
 The downgrades of `spare_origins` under `peak` were seeks in both runs that we traced, one of them 5 s before
 the drop. That case's 1,500 viewers fill the origins under `peak`, so it has no spare capacity. The renegotiation
