@@ -158,17 +158,16 @@ In one, rounding puts the fetch schedule 2 bytes behind the send schedule, where
 
 These were changed by the author of [the fixes for late seeks](young-streams-in-a-drop.md). The check
 started playout after `startup_delay_ms`. The protocol starts it when the relay's clock reaches the
-position, and only if 0.25 s is buffered.
+position.
 
 | Seeds | The check | Now |
 |---|---|---|
-| 770008, 770044, 770054, 780050 | A drop gave a viewer who did not play yet a longer startup, which the relay stated. The check kept the first one | It adopts the stated clock, if the viewer was disconnected before its start and within 2 s of a drop |
-| None on record | A start with under 0.25 s buffered was a stall, although a client locates again instead | Within 2 s of a drop, that start is 0.8 s later, once |
+| 770008, 770044, 770054, 780050 | A drop gave a viewer who did not play yet a longer startup, which the relay stated. The check kept the first one | It adopts the stated clock, if the viewer was disconnected before its start and within 2 s of a drop. The buffer check uses that start too |
 | 770031 | Nobody reconnects after a pause shorter than the silence timeout, so the failover lasted until the playback's end | It also ends with the first frame that arrives over 1.2 s after the failure |
 
-Within 2 s of a drop, the first two accept starts that the old check rejected, and still fewer than the
-protocol permits. At any other time a late first frame fails as before. The records of seeds 780010,
-780017, 780028 and 780040 still fail.
+The records of seeds 780010, 780017, 780028 and 780040 still fail. A model that wrote none of the code
+accepted both changes, and asked for the one to the buffer check. It rejected a third, which is removed: 0.8 s
+more for a start with too little buffered during a drop. That assumed a second locate that this client never makes.
 
 ## The reclaim bound under controller faults
 

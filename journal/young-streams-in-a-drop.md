@@ -36,16 +36,44 @@ that a relay that has failed as well is still left within 3 s.
 With that rule, three runs of the 40% drop had no failover, no stall and one schedule change at most
 for any stream. Between 56 and 72 clients still reconnect to their relay.
 
-## Still open
+## Late frames after a seek
 
-An independent client ran 60 random drops of 15 to 40%. Three had one late playback, by 8, 35 and 60 ms.
-Each had sought between 0.1 s before and 0.3 s after the drop, got the top rendition, and was downgraded
-about 0.6 s later. Simulation seed 12075057 shows the same sequence, with a stall of 0.89 s.
+An independent client saw late frames in 8 of 200 random runs, always after a seek, and simulation seed
+12075057 had a stall. We had guessed that the rendition was chosen before the drop was detected. The
+arrival times of the frames showed other causes.
 
-In `compare_hls` at 75% load with seed 7731, two streams stalled four times, 8 to 12 s after the drop. Their
-relay's estimate was 1.8% high, which leaves little of the 3% slack to drain its queue. That is a guess.
+| Seeds | Cause | Change |
+|---|---|---|
+| 770008, 770044, 770054, 780050 | The renegotiation stated a startup of up to 4.3 s, which the check ignored | [To the check](relaxed-tests.md) |
+| 780010, 780028, 780040 | No frame for 0.8 to 1.4 s. A stream had one entry in the relay's read queue, so on a full ingress link the first read after a seek kept the deadline of bytes far ahead. A unit test reproduces this; that these runs hit it is inferred | A new deadline replaces the entry |
+| 12075057, and probably 780017 | A stream that has just reconnected is urgent and reads little. When that ended, it kept its urgent entry and read up to 241 kB ahead. Read-ahead stopped only for a slow origin, although the backlog was at the relay's own pacer | The same, and that backlog stops read-ahead too |
 
-Another 80 runs had five with late playbacks, and all nine that we examined followed a seek. In three runs
-it was the first frame, so the start came later than stated: by up to 603 ms after a 15% drop, and by 83 ms
-without a fault. This client does not locate again when too little is buffered at its start, as the
-protocol says. The causes were not traced.
+The two relay changes were measured together. All these seeds then passed, and so did 15,000 new simulation
+seeds with single faults. The start rule and the planner did not have to change.
+
+## Stalls seconds after an egress drop
+
+In `compare_hls` with seed 7731, two streams stalled 8 to 12 s after the drop, on a relay whose estimate was
+1.8% high. We forced such an error on all 12 relays of a shorter scenario with more seeks, at `byte_scale` 1.
+Probe samples showed backlogged media sockets for 10 s or more, while padding took 3 to 8% of the link. The same
+young streams stalled repeatedly. We infer that they got only TCP's equal share.
+
+| Pacing | Stalls per run, 2% high | 3% high |
+|---|---|---|
+| Unchanged | 2, 1, 0, 5 | 24, 14 |
+| 88% after a backlog at a probe's first sample | | 20 |
+| 85% after a backlog at the latest sample | | 8 |
+| And no recovery probe during a backlog | 4 | 13 |
+| And never over 97% | 3 | 12 |
+| The same with 93%; with 90% | | 3; 0 |
+| Only 90% for 3 s after a backlog, within 12 s of the drop (chosen) | 0, 0, 0, 0 | 7 |
+
+A permanent 90% is less than may be reserved. The backoff is limited in time because slow access links
+would look like a backlog. An error of 3% remains open: it needs probes that add less to a full link.
+
+## Stalls in a burst of plays
+
+Four viewers stalled in one `idle_drop` run, three of them on a relay without a drop. The one load process
+was saturated by the burst, and read media only about every 0.6 s. `bench` now starts a process for each
+1,000 plays a second. In three runs the median decision fell from 651 ms to under 30, reconnections from
+2,466 to 0, and nobody stalled. They ran on another machine than the failed run.

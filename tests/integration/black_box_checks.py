@@ -15,8 +15,6 @@ from black_box_client import FRAME_HEADER, SILENCE_TIMEOUT
 FRAME_RATE = 30
 FAILOVER_BOUND = 3
 CLEARING_BOUND = 2
-MIN_START_FRAME_COUNT = 8  # 0.25 s
-RESTART_DELAY = 0.8
 GOODPUT_FRACTION = 1448 / 1514
 
 
@@ -98,20 +96,16 @@ def is_within_drop(record, time):
                for (_, former_capacity), (drop_time, capacity) in itertools.pairwise(changes))
 
 
-def find_start_time(record, viewer, playback):
-    """When playout starts: after startup_delay_ms, unless a capacity drop is being cleared.
+def find_start_time(record, viewer, playback, connect_time):
+    """When playout starts: startup_delay_ms after `connect_time`.
 
-    Then the set-top protocol's two rules apply. A client that is disconnected before it plays
-    adopts the next response's clock, and one with too few frames starts one RESTART_DELAY later.
+    A client that a capacity drop disconnects before it plays adopts the next response's clock.
     """
-    start = playback.responses[0].reply_time + playback.stream["startup_delay_ms"] / 1000
+    start = connect_time + playback.stream["startup_delay_ms"] / 1000
     for former_response, response in itertools.pairwise(playback.responses):
         locate = viewer.exchanges[viewer.exchanges.index(former_response) + 1]
         if locate.request_time < start and is_within_drop(record, locate.request_time):
             start = max(start, compute_clock_start(playback, response))
-    frame_count = sum(frame.arrival_time <= start for frame in playback.frames)
-    if frame_count < MIN_START_FRAME_COUNT and is_within_drop(record, start):
-        start += RESTART_DELAY
     return start
 
 
@@ -130,7 +124,7 @@ def check_deadlines(record):
         if not playback.responses:
             continue
         reconnections = playback.responses[1:]
-        start = find_start_time(record, viewer, playback)
+        start = find_start_time(record, viewer, playback, playback.responses[0].reply_time)
         arrival_times = [frame.arrival_time for frame in playback.frames] + [playback.end_time]
         for index, time in enumerate(arrival_times):
             while reconnections and reconnections[0].reply_time <= time:
@@ -149,10 +143,12 @@ def check_deadlines(record):
 def check_buffer_levels(record):
     """P4: the frames that have arrived and are not yet due fit buffer_bytes."""
     for viewer, playback in record.list_playbacks():
+        if not playback.responses:
+            continue
+        start = find_start_time(record, viewer, playback, playback.responses[0].request_time)
         offsets = [0, *itertools.accumulate(frame.size for frame in playback.frames)]
         for count, frame in enumerate(playback.frames, 1):
-            clock = (frame.arrival_time - playback.responses[0].request_time
-                     - playback.stream["startup_delay_ms"] / 1000)
+            clock = frame.arrival_time - start
             level = offsets[count] - offsets[min(max(int(clock * FRAME_RATE + 1), 0), count)]
             if level > viewer.request["buffer_bytes"]:
                 yield f"P4: {playback.stream['id']} buffered {level} bytes for {viewer.request}"
