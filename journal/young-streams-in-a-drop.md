@@ -77,3 +77,10 @@ Four viewers stalled in one `idle_drop` run, three of them on a relay without a 
 was saturated by the burst, and read media only about every 0.6 s. `bench` now starts a process for each
 1,000 plays a second. In three runs the median decision fell from 651 ms to under 30, reconnections from
 2,466 to 0, and nobody stalled. They ran on another machine than the failed run.
+
+## Still open
+
+One of 20 further random runs with many seeks (seed 792038) had six late playbacks, 3 to 6 s after a 40% drop
+of the only origin, which supplied cache fills. Streams got no frame for 1.2 to 1.8 s. A fill that is behind
+catches up at twice its rate, with deadlines up to 0.5 s in the past, so it precedes viewers who are about to
+stall. That is read from the code, not traced. A later deadline would delay the viewers of the fill instead.
