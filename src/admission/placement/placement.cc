@@ -107,7 +107,7 @@ class PathSearch {
         fit.MergeFailure(CheckRelayLoad(ResourceKind::kIngress, &StreamLoad::fetch)) &&
         fit.MergeFailure(ChooseBackupRelay())) {
       are_origins_full_ |= !fit.MergeFailure(ChooseOrigin());
-      // A relay has room, so the request must not wait in the queue of the whole region.
+      // A relay has capacity, so the request must not wait in the queue of the whole region.
       if (!fit.fits_limit() && shortage_.reason != RefusalReason::kUnmeasured)
         shortage_ = *fit.failure;
     }

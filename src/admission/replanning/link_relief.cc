@@ -340,7 +340,7 @@ void LinkRelief::SuspendStreams() {
     MoveOrSuspendStream(reported);
     return true;
   };
-  // Those that only make room for the transient can resume after it.
+  // Those that only free capacity for the transient can resume after it.
   ChangeStreams(kFloorSettlingTime, compute_score, suspend_stream);
   ChangeStreams(0s, compute_score, suspend_stream);
 }
