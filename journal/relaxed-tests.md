@@ -172,7 +172,7 @@ more for a start with too little buffered during a drop. That assumed a second l
 ## The reclaim bound under controller faults
 
 The simulation checked `max_reclaim_s` only without faults. The author of the takeover fix extended that to
-controller faults, and then removed two kinds again after seeds failed. This has had no second review.
+controller faults, and then removed two kinds again after seeds failed.
 
 | Omitted | Seed | Cause |
 |---|---|---|
@@ -187,3 +187,22 @@ streams have [released their floors](deep-drop.md) now stays closed for 5 s. The
 
 `ReleasesFloorsInEachBatchOfALargeLink` allowed 5% of suspensions while such a link kept 15% free. With 22%
 free it has up to 6.6%, and allows 10%. The defect that it covers suspended a whole batch, which is a third.
+
+## Independent review of the changes after `f934aed`
+
+A model that wrote none of the code read every later change to the tests, the checker, the simulation,
+the testbed, the benchmarks and the scenarios.
+
+| Change | Was the old check wrong? | Verdict |
+|---|---|---|
+| The simulation's 2 s failover target has no allowance for a relay that only stops receiving | No | Stricter |
+| The limit on removed quality also applies to `peak` | No | Stricter |
+| The reclaim bound covers some controller faults | No | Stricter than at `f934aed`. But seed 41001119 is a real miss after a pause, which was excluded and not fixed. The promise now names that cause |
+| The client buffer is checked from the stop position | Yes: it counted played frames | As strict for the frames that are buffered |
+| The black-box check adopts a relay's clock during a drop | Yes: the protocol already had that rule | Accepted once the buffer check used the same start. The added startup has no bound; it reaches 4.1 s in the records |
+| 0.8 s more for a start with too little buffered | No: nine stored records get the same verdicts without it | Rejected and removed: it moved every later deadline too |
+| A failover also ends with a frame from a resumed relay | Yes | As strict: a relay that stays silent still fails at 3 s |
+| A resume after a deep drop at 5 s, not 2 s | No: the behavior changed | The test is more exact, and suspended viewers wait 3 s longer |
+| 10% of suspensions in a deep drop, not 5% | No: the product now suspends more, to stall fewer | Weaker. It is 7% after the review |
+| More load processes for a burst of plays | The generator itself read late | As strict: the requests and deadlines are the same |
+| The RPC test ends its connection with an error, since `Close` is removed | No | As strict |
