@@ -78,9 +78,27 @@ was saturated by the burst, and read media only about every 0.6 s. `bench` now s
 1,000 plays a second. In three runs the median decision fell from 651 ms to under 30, reconnections from
 2,466 to 0, and nobody stalled. They ran on another machine than the failed run.
 
-## Still open
+## Cache fills in a drop of their origin
 
 One of 20 further random runs with many seeks (seed 792038) had six late playbacks, 3 to 6 s after a 40% drop
-of the only origin, which supplied cache fills. Streams got no frame for 1.2 to 1.8 s. A fill that is behind
-catches up at twice its rate, with deadlines up to 0.5 s in the past, so it precedes viewers who are about to
-stall. That is read from the code, not traced. A later deadline would delay the viewers of the fill instead.
+of the only origin. We traced every read of another failing run of that seed. The fills took 26 Mb/s before
+the drop, and 26 to 34 Mb/s of the remaining 42 from 0.5 to 4 s after it. Viewers fell from about 30 Mb/s to
+between 4 and 12, and their reads waited up to 3.4 s. A fill always had the deadline of a stream that has just
+started, whether or not any stream was near its end. So viewers spent all of their guard time first.
+
+A later deadline alone would delay the viewers of the fill, so we made three changes, measured together:
+
+- On a congested path, a fill's deadline is at least 2.5 s away.
+- Streams record in the fill what they send within 2 s, and the fill is urgent up to there.
+- A stream that is ahead of its fill reads from the origin, because admission assumes that fills are on time.
+  Those reads have no reservation, but each is slower than the fill that yielded.
+
+| Runs of seed 792038 with late frames, on a shared machine | Before | After |
+|---|---|---|
+| 32 cores; two overlapping batches of 10 before, batches of 8 after | 4 of 20 | 0 of 24 |
+| 4 at once on 4 cores | 2 of 4, both after the drop | 1 of 4: one first frame, 11 s before the drop |
+| 4 at once on 2 cores | 3 of 4; 14 playbacks after the drop, 15 before | 4 of 4; 4 after, 59 before |
+| 20 at once, load average 94 | Not run | 17 of 20 had violations, up to 12 s late |
+
+We attribute the last two rows to CPU starvation, without a trace. Twelve other seeds with a popular title and
+a drop of the origin passed.

@@ -346,6 +346,43 @@ TEST_F(RelayCoreTest, CacheFillCatchesUpAfterALongOutageWithoutOverdueReads) {
   EXPECT_LT(last_read_.time_to_deadline, 1s);
 }
 
+TEST_F(RelayCoreTest, CacheFillYieldsACongestedOriginUntilAStreamNeedsItsNextBytes) {
+  queueing_delay_ = 600ms;
+  pb::StreamPlan uncached_plan = MakePlan(1);
+  uncached_plan.mutable_splices(0)->set_rendition(1);
+  PlayStream(uncached_plan);
+  RunFor(200ms);
+  pb::StreamPlan fill = MakeConstantRatePlan(100, kRate * 2, 30s, /*lead=*/0s);
+  fill.set_is_cache_fill(true);
+  InstallPlan(fill);
+  RunFor(150ms);
+  ASSERT_EQ(last_read_.rendition, 0);
+  EXPECT_GE(last_read_.time_to_deadline, kFailoverGuardTime);
+
+  pb::StreamPlan cached_plan = MakePlan(2);
+  cached_plan.set_cache_fill_id(100);
+  PlayStream(cached_plan);
+  RunFor(200ms);
+  ASSERT_EQ(last_read_.rendition, 0);
+  EXPECT_LE(last_read_.time_to_deadline, kMinGuardTime);
+}
+
+TEST_F(RelayCoreTest, StreamAheadOfItsCacheFillReadsFromTheOriginUntilTheFillReachesIt) {
+  pb::StreamPlan fill = MakeConstantRatePlan(100, kRate * 2, 40s, /*lead=*/0s);
+  fill.set_is_cache_fill(true);
+  fill.set_origin("origin-2");
+  InstallPlan(fill);
+  pb::StreamPlan plan = MakePlan(1);
+  plan.set_cache_fill_id(100);
+  plan.mutable_splices(0)->set_source_offset((kRate * 10s).count());
+  const Viewer& viewer = PlayStream(plan);
+  RunFor(2s);
+  EXPECT_GE(viewer.size(), kRate * 1500ms);
+  RunFor(60s);
+  EXPECT_TRUE(viewer.body == MakeMedia(0, kRate * 10s, kRate * 60s));
+  EXPECT_LT(read_sizes_["origin-0"], kRate * 14s);
+}
+
 TEST(RelayResourcesTest, LimitsTheTimeOfOneTransferOnASlowLink) {
   EXPECT_EQ(RelayResources(4_MiB, 1_Gbps, 20_Mbps, 1).max_transfer_size(), 20_Mbps * 40ms);
   EXPECT_EQ(RelayResources(4_MiB, 1_Gbps, 1_Gbps, 1).max_transfer_size(), kMaxReadSize);

@@ -4,6 +4,7 @@
 
 #include "protocol/timing.h"
 #include "relay/core/step_scheduler.h"
+#include "smoothing/guard_time.h"
 
 namespace wavelength {
 namespace {
@@ -19,9 +20,8 @@ constexpr Duration kCongestedReadTime = 100ms;
 // less guard time than this, it reads ahead even from a congested origin.
 constexpr Duration kMinGuardTimeWithoutReadAhead = 1s;
 
-// Whether the stream's pending read is due soon, and well before the deadline that it stated.
-bool IsNeededSooner(RelayStream& stream, Instant stated_deadline, Instant now) {
-  const Instant deadline = stream.GetDeadline(stream.window().fetched_offset(), now);
+// Whether a pending read's current `deadline` is soon, and well before its `stated_deadline`.
+bool IsNeededSooner(Instant deadline, Instant stated_deadline, Instant now) {
   return deadline <
          std::min(now + kMinGuardTimeWithoutReadAhead, stated_deadline - kMaxWriteInterval);
 }
@@ -34,9 +34,7 @@ void OriginFetcher::WatchOrigins(const RelayPlan& plan, Instant now) {
 }
 
 void OriginFetcher::EnqueueStream(RelayStream& stream, Instant now) {
-  const StreamWindow& window = stream.window();
-  if (window.has_pending_read()) return;
-  queue_.Push(stream, stream.GetDeadline(window.fetched_offset(), now));
+  if (!stream.window().has_pending_read()) queue_.Push(stream, ComputeReadDeadline(stream, now));
 }
 
 bool OriginFetcher::AreOriginsDown(const RelayPlan& plan) const {
@@ -138,11 +136,19 @@ bool OriginFetcher::IsCongested(const std::string& origin, Instant now) {
   return now - std::min(request_time, backlog_start_time_) > kCongestedReadTime;
 }
 
+Instant OriginFetcher::ComputeReadDeadline(RelayStream& stream, Instant now) {
+  const StreamWindow& window = stream.window();
+  const Instant deadline = stream.GetDeadline(window.fetched_offset(), now);
+  const bool should_yield = stream.plan().is_cache_fill && !window.HasUnmetCacheDemand() &&
+                            IsCongested(stream.origin(), now);
+  return should_yield ? std::max(deadline, now + kFailoverGuardTime) : deadline;
+}
+
 void OriginFetcher::CancelStaleReads(const std::string& origin, PendingReads& reads, Instant now) {
   for (auto entry = reads.begin();
        entry != reads.end() && now - entry->second.request_time > kCongestedReadTime;) {
     RelayStream* stream = FindReader(reads, entry->first);
-    if (stream && !IsNeededSooner(*stream, entry->second.deadline, now)) {
+    if (stream && !IsNeededSooner(ComputeReadDeadline(*stream, now), entry->second.deadline, now)) {
       ++entry;
       continue;
     }
@@ -182,7 +188,7 @@ void OriginFetcher::RequestNextRange(RelayStream& stream, Instant now) {
     return;
   }
   const SourcePosition source = *splice_map.LocateOffset(offset);
-  const Instant deadline = stream.GetDeadline(offset, now);
+  const Instant deadline = ComputeReadDeadline(stream, now);
   reads_by_origin_[stream.origin()].emplace(id, PendingRead{stream.id(), now, deadline});
   monitor_.RecordRequest(stream.origin(), now);
   resources_.ingress_pacer().ConsumeBytes(size, now);

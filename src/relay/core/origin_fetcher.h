@@ -60,6 +60,9 @@ class OriginFetcher {
   bool SelectOrigin(RelayStream& stream, Instant now);
   bool TrySwitchOrigin(RelayStream& stream, Instant now);
   bool IsCongested(const std::string& origin, Instant now);
+  // The deadline of the stream's next or pending read. On a congested path, a cache fill yields to
+  // viewers until a stream is about to send its next bytes.
+  Instant ComputeReadDeadline(RelayStream& stream, Instant now);
   // Cancels the queued reads that no stream needs any more, and repeats those that a new plan needs
   // sooner. After a deep drop, they would occupy the link and block their streams for seconds.
   void CancelStaleReads(const std::string& origin, PendingReads& reads, Instant now);

@@ -29,6 +29,8 @@ struct CachedRendition {
   const SourcePosition start;  // The source of the buffer's offset 0.
   StreamBuffer buffer;
   std::atomic<Bytes> filled_size{};
+  // The end of the bytes that streams are about to send. Any reader may increase it.
+  mutable std::atomic<Bytes> demanded_size{};
 };
 
 // What the workers of one relay share. Thread-safe; it must outlive their cores.

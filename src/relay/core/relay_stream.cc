@@ -21,6 +21,8 @@ constexpr Duration kKeepaliveInterval = 400ms;
 // A cache fill recovers any further lag only from idle capacity. After a long outage its overdue
 // reads would otherwise precede those of every viewer of its origin.
 constexpr Duration kMaxUrgentFillLag = 1s;
+// A stream demands cached bytes this long before they are due, which covers two of its steps.
+constexpr Duration kCacheDemandHorizon = 2 * kAmpleBufferWriteInterval;
 
 // A hop that is behind runs at up to this multiple of its scheduled rate.
 constexpr int kCatchUpFactor = 2;
@@ -177,6 +179,9 @@ void RelayStream::AdvanceTargets(Instant now) {
   const Duration elapsed = now - std::exchange(advance_time_, now);
   const Duration clock = clock_.Read(now);
   window_.ResolveCacheFill(plan_);
+  if (plan_.cache_fill_id != 0) {
+    window_.RecordCacheDemand(plan_, plan_.send_schedule.GetOffset(clock + kCacheDemandHorizon));
+  }
   guard_time_ = EstimateGuardTime(clock);
   if (HasJustReconnected(now)) guard_time_ = std::min(guard_time_, kMinGuardTime);
   const Bytes scheduled_offset = plan_.send_schedule.GetOffset(clock);
@@ -256,7 +261,9 @@ Bytes RelayStream::GetReadAheadTarget(Instant now) const {
 Instant RelayStream::GetDeadline(Bytes offset, Instant now) const {
   const TransferSchedule& schedule =
       plan_.is_cache_fill ? plan_.fetch_schedule : plan_.send_schedule;
-  return now + (schedule.GetTime(offset) - clock_.Read(now)) + guard_time_ + fill_delay_;
+  const Instant deadline = now + (schedule.GetTime(offset) - clock_.Read(now)) + guard_time_;
+  if (!window_.HasUnmetCacheDemand()) return deadline + fill_delay_;
+  return std::max(deadline, now + guard_time_ - kMaxUrgentFillLag);
 }
 
 const std::string& RelayStream::origin() const {

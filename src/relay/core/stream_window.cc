@@ -45,8 +45,20 @@ void StreamWindow::ResolveCacheFill(const RelayPlan& plan) {
                                         : resources_.FindCacheFill(plan.title_version, source);
     if (!fill || !fill->CoversPosition(plan.title_version, source)) return;
     const Bytes shift = source.offset - fill->start.offset - offset;
+    if (offset == sent_offset_ && offset + shift > fill->filled_size.load()) return;
     cached_splices_.push_back({splice_offset, shift, std::move(fill)});
     if (splice_offset <= sent_offset_) return;
+  }
+}
+
+void StreamWindow::RecordCacheDemand(const RelayPlan& plan, Bytes end_offset) {
+  for (const auto& [offset, shift, fill] : cached_splices_) {
+    if (offset >= end_offset) continue;
+    const Bytes size = std::min(end_offset, plan.splice_map.FindNextSplice(offset)) + shift;
+    Bytes demanded_size = fill->demanded_size.load();
+    while (demanded_size < size &&
+           !fill->demanded_size.compare_exchange_weak(demanded_size, size)) {
+    }
   }
 }
 

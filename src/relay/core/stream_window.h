@@ -33,8 +33,14 @@ class StreamWindow {
   // Makes the window, which must be new, a cache fill that other streams can find.
   void PublishAsCacheFill(const RelayPlan& plan);
   // Looks up the plan's cache fill, and those of the unsent splices directly before the last.
-  // All other bytes come from the origin.
+  // All other bytes come from the origin, as do those of a stream that is ahead of its fill.
   void ResolveCacheFill(const RelayPlan& plan);
+  // Records in the resolved fills that the stream is about to send the bytes before `end_offset`.
+  void RecordCacheDemand(const RelayPlan& plan, Bytes end_offset);
+  // Whether the window is a cache fill that lacks bytes which a stream is about to send.
+  bool HasUnmetCacheDemand() const {
+    return published_fill_ && published_fill_->demanded_size.load() > fetched_offset_;
+  }
 
   // The end of the bytes that have to be fetched from an origin.
   Bytes GetFetchEnd(const RelayPlan& plan) const;
