@@ -3,8 +3,21 @@
 ## Interfaces
 
 The gRPC client, the HTTP server and client, the store supervisor, the socket code of the media path
-and the FFmpeg commands were read for their handling of limits, errors, pages and retries. nghttp2's
-reference was opened; the other rules were checked from the reviewing model's knowledge of them.
+and the FFmpeg commands were read for their handling of limits, errors, pages and retries. The first pass
+opened only nghttp2's reference, and took the other rules from the reviewing model's knowledge. A second
+pass compared the code with these texts:
+
+| Text | Parts read |
+|---|---|
+| etcd 3.4.23, source | Error codes; the limits of 128 operations and 1.5 MiB; the field numbers of ranges, comparisons and transactions; `more`; compaction; alarms; status; the bounds of a lease's TTL; the validation of membership changes |
+| RFC 9110 and 9112, in the HTTP working group's editor's copy | The MUST and SHOULD paragraphs of 9110, 13.1.1, 13.1.2, 13.2.1, 14.4 and 15.5.17, and of 9112, 2.2, 3.2 (without subsections) and 6.1 |
+| Linux | An early revision of `msg_zerocopy.rst`; the errors of `accept(2)`; the errors and notes of `sendfile(2)`; `MSG_NOSIGNAL` in `send(2)`; the later fields of `tcp_info` in `linux/tcp.h` |
+| FFmpeg 5.1, manual | `-fps_mode`, `-enc_time_base`, `-muxdelay`, `-autoscale`, `prev_forced_t`, and `eval` of `scale` and `pad` |
+
+Still from knowledge alone: gRPC's wire format, the other sections of both RFCs, the kernel's accounting
+behind `TCP_INFO`, and FFmpeg's other options.
+
+These mismatches were fixed:
 
 | Interface | Mismatch | Test |
 |---|---|---|
@@ -16,7 +29,16 @@ reference was opened; the other rules were checked from the reviewing model's kn
 | `sendfile(2)` | It returns 0 at the end of a truncated file, and the origin's worker then repeated it forever | `RelayConnectionTest` |
 | libfaketime | It removes its shared memory only at a normal exit. The launcher now does, unless it is itself killed with SIGKILL | `test_up.py` |
 
-Nothing was found in etcd's paging, compaction, leases, alarms or membership, or in the zero-copy sends.
+Nothing was found in etcd's paging, compaction or leases, in the zero-copy sends, in `accept` or in the
+handling of SIGPIPE. The second pass found these mismatches by reading. They remain:
+
+| Interface | Mismatch | Effect |
+|---|---|---|
+| etcd transactions | A failed transaction counts as an earlier success if its first put alone has the expected value | Of two concurrent restores of the catalog whose batches start with the same record, one can omit its other records |
+| etcd membership | A change is repeated after 150 ms without a reply, but is not idempotent | The duplicate can fail an attempt to rejoin |
+| etcd status | `errors` also lists "no leader", which is taken for an alarm | A needless alarm query, which fails with a warning |
+| RFC 9110, 14.4 | A 206 states an upper bound as the complete length, where an unknown length is `*` | The body of an unbounded range can be shorter than stated |
+| RFC 9112, 3.2 and 6.1 | The value of `Host` is not validated, and an unknown transfer coding gets a 400, not a 501 | None known |
 
 These remain, and are documented:
 
