@@ -43,8 +43,6 @@ handling of SIGPIPE. The second pass found these mismatches by reading. They rem
 These remain, and are documented:
 
 - `If-Match` and `If-None-Match` are ignored, and a 416 has no `Content-Range`.
-- In a source that changes from 4:3 to 16:9 at one picture size, the filter graph kept the first aspect
-  ratio. When the size changed too, the output's sample aspect ratio followed.
 
 ## Structure
 

@@ -29,11 +29,47 @@ Duration GetEndTime(const SourceMedia& source) {
   return end;
 }
 
+struct PictureSize {
+  int width = 0;
+  int height = 0;
+};
+
+// The size of the first picture in square pixels, after FFmpeg has rotated it, within 1920 x 1080.
+Result<PictureSize> ChooseOutputSize(const SourceMedia& source) {
+  FfmpegCommand command("ffmpeg");
+  command.AddInput(source.path)
+      .AddArguments({"-map", fmt::format("0:{}", source.video.stream_index), "-frames:v", "1"})
+      .AddArguments(
+          {"-vf", "scale=w='2*round(oh*dar/2)':h='2*trunc(min(min(ih,1080),1920/dar)/2+0.01)'"})
+      .AddArguments({"-nostdin", "-f", "framecrc", "pipe:1"});
+  PictureSize size;
+  const auto parse_dimensions = [&](std::string_view line) {
+    constexpr std::string_view kPrefix = "#dimensions 0: ";
+    if (!line.starts_with(kPrefix)) return;
+    size.width = static_cast<int>(ParseFfmpegNumber(line.substr(kPrefix.size())).value_or(0));
+    size.height = static_cast<int>(ParseFfmpegNumber(line.substr(line.find('x') + 1)).value_or(0));
+  };
+  WL_ASSIGN_OR_RETURN(const std::string messages, command.Run(parse_dimensions));
+  if (size.width > 0 && size.height > 0) return size;
+  return MakeInvalidArgument("the video track has no decodable frame: {}",
+                             SummarizeFfmpegErrors(messages));
+}
+
+// Scales each picture to fit `size`, and adds black bars where the aspect ratio has changed. The
+// tolerance of one pixel covers the rounding of size.width.
+std::string BuildScaleAndPadFilters(PictureSize size) {
+  return fmt::format(
+      "scale=eval=frame:w='min({0},2*round({1}*dar/2))':"
+      "h='if(lte({1}*dar,{0}+1),{1},2*round({0}/dar/2))',"
+      "pad={0}:{1}:-1:-1:eval=frame,setsar=1",
+      size.width, size.height);
+}
+
 // Every rendition has the same picture size, so that a switch never reconfigures a decoder.
-std::string BuildFilterGraph(const SourceMedia& source) {
+std::string BuildFilterGraph(const SourceMedia& source, PictureSize output_size) {
   std::string graph = fmt::format("[0:{}]yadif=deint={}", source.video.stream_index,
                                   source.is_interlaced ? "all" : "interlaced");
-  graph += ",scale=w='2*round(oh*dar/2)':h='2*trunc(min(min(ih,1080),1920/dar)/2+0.01)',setsar=1";
+  graph += ',' + BuildScaleAndPadFilters(output_size);
   if (source.is_high_dynamic_range) {
     graph +=
         ",zscale=t=linear,format=gbrpf32le,zscale=p=bt709,tonemap=hable,"
@@ -49,9 +85,10 @@ std::string BuildFilterGraph(const SourceMedia& source) {
   return graph;
 }
 
-void AddVideoEncoders(FfmpegCommand& command, const SourceMedia& source,
-                      const EncoderSettings& settings) {
-  command.AddArguments({"-filter_complex", BuildFilterGraph(source)})
+Status AddVideoEncoders(FfmpegCommand& command, const SourceMedia& source,
+                        const EncoderSettings& settings) {
+  WL_ASSIGN_OR_RETURN(const PictureSize output_size, ChooseOutputSize(source));
+  command.AddArguments({"-filter_complex", BuildFilterGraph(source, output_size)})
       .AddArguments({"-c:v", "libx264", "-preset", settings.preset})
       .AddArguments({"-fps_mode", "vfr", "-enc_time_base:v", "1:90000"})
       .AddArguments({"-force_key_frames:v", "expr:not(n)+gte(t,prev_forced_t+1.999)"})
@@ -68,6 +105,7 @@ void AddVideoEncoders(FfmpegCommand& command, const SourceMedia& source,
     add_option("maxrate", max_rate.count());
     add_option("bufsize", max_rate.count());
   }
+  return {};
 }
 
 // A browser stalls where a track has no samples, so gaps and an early end are filled with silence.
@@ -134,7 +172,7 @@ Result<LadderMultiplex> EncodeLadder(const SourceMedia& source, const EncoderSet
   LadderMultiplex multiplex{.path = output_file, .rendition_count = kLadderSteps.size()};
   FfmpegCommand command("ffmpeg");
   command.AddInput(source.path);
-  AddVideoEncoders(command, source, settings);
+  WL_RETURN_IF_ERROR(AddVideoEncoders(command, source, settings));
   WL_RETURN_IF_ERROR(AddAudioTracks(command, source, /*may_copy=*/false, multiplex));
   WL_RETURN_IF_ERROR(RunMultiplexer(command, multiplex, GetEndTime(source), observer));
   return multiplex;

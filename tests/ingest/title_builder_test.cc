@@ -75,6 +75,27 @@ TEST_F(TitleBuilderTest, DeinterlacesAndSquaresPixels) {
   EXPECT_THAT(ProbeValues("v", "stream=width"), Each("160"));
 }
 
+TEST_F(TitleBuilderTest, PadsPicturesAfterAnAspectRatioChange) {
+  RunScript(R"(append_segment() {
+        generate -f lavfi -i color=white:s=$1:d=0.4 -aspect $2 -output_ts_offset $3 \
+            -f mpegts - >> in.ts
+      }
+      append_segment 128x90 16:9 1; append_segment 128x90 4:3 1.4
+      append_segment 64x48 16:9 1.8; append_segment 64x48 2.21 2.2)");
+  BuildTitle({"in.ts"}).value();
+  EXPECT_THAT(ProbeValues("v", "frame=width"), Each("160"));
+  EXPECT_THAT(ProbeValues("v", "frame=sample_aspect_ratio"), Each("1:1"));
+  EXPECT_EQ(RunScript("ffmpeg -i title/" + GetRenditionFileName(0) +
+                      " -vf bbox=100 -f null - 2>&1 | grep -o 'crop=[0-9:]*' | uniq"),
+            "crop=160:90:0:0\ncrop=120:90:20:0\ncrop=160:90:0:0\ncrop=160:72:0:8\n");
+}
+
+TEST_F(TitleBuilderTest, TakesTheOutputSizeFromTheRotatedPicture) {
+  RunScript("generate_base; generate -i base.mp4 -t 0.4 -c copy -metadata:s:v rotate=90 in.mp4");
+  BuildTitle({"in.mp4"}).value();
+  EXPECT_THAT(ProbeValues("v", "stream=height"), Each("160"));
+}
+
 TEST_F(TitleBuilderTest, ConvertsHighDynamicRangeAndOddDimensions) {
   RunScript(
       "generate $V -t 0.4 -vf scale=161:91 -pix_fmt yuv444p10le -c:v ffv1 -color_trc smpte2084 "
