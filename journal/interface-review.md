@@ -42,7 +42,7 @@ handling of SIGPIPE. The second pass found these mismatches by reading. They rem
 
 These remain, and are documented:
 
-- `If-Match` and `If-None-Match` are ignored, and a 416 has no `Content-Range`.
+- `If-None-Match` is ignored, and a 412 precedes a route's 302, 401 or 404, contrary to RFC 9110, 13.2.1.
 
 ## Structure
 

@@ -165,7 +165,8 @@ PlanOutcome Planner::ContinueStream(const StreamProgress& progress,
   if (progress.acknowledged_offset >= end_offset + (cause == pb::CAUSE_RESUME ? 1_B : 0_B)) {
     return Refusal{.reason = RefusalReason::kPositionPastEnd,
                    .detail = fmt::format("the offset is {}, and the stream ends at {}",
-                                         progress.acknowledged_offset.count(), end_offset.count())};
+                                         progress.acknowledged_offset.count(), end_offset.count()),
+                   .stream_size = end_offset};
   }
   if (auto failure = PlanContinuation(state, stream, position, failed_relay)) {
     // The viewer will ask again, and has priority over admissions and upgrades.

@@ -33,6 +33,7 @@ struct Refusal {
   std::optional<ResourceId> resource;
   std::string detail;
   Duration retry_after{};
+  Bytes stream_size;  // kPositionPastEnd for a byte offset: the current end offset.
 };
 
 // The actual state of a stream, from its relay or from its client.

@@ -129,6 +129,11 @@ class HttpSession final : ServerRequest {
 
     const HttpRouter::Route* route = router_.FindRoute(*this);
     if (!route) co_return HandleUnroutedRequest();
+    // RFC 9110, section 13.1.1. No response has an entity tag, so only "*" can match.
+    if (CountFields(headers, "If-Match") > 0 && headers.Get("If-Match") != "*") {
+      co_return MakeProblemResponse(412, "precondition_failed",
+                                    "If-Match cannot match: the resource has no entity tag");
+    }
     if (!route->is_upload && !connection_.is_message_complete()) {
       co_await SendContinue(options_.max_body_size);
       const Status status = co_await connection_.ReadBody(body, options_.max_body_size);

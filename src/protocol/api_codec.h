@@ -46,6 +46,8 @@ Result<StreamCall> DecodeLocateCall(const HttpRequest& request);
 Result<StreamCall> DecodeReportCall(StreamCallKind kind, const HttpRequest& request);
 HttpResponse EncodeStreamReply(StreamCallKind kind, const ApiReply& reply);
 HttpResponse EncodeProblem(const Problem& problem);
+// A 416 whose Content-Range states the current `stream_size` (RFC 9110, section 15.5.17).
+HttpResponse MakeUnsatisfiableRangeResponse(Bytes stream_size, std::string_view detail);
 // The JSON body of a successful reply.
 boost::json::object DescribeStream(const ApiReply& reply);
 

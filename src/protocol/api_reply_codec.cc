@@ -133,7 +133,7 @@ HttpResponse EncodeStreamReply(StreamCallKind kind, const ApiReply& reply) {
   if (const auto& problem = reply.stream.problem) {
     response = EncodeProblem(*problem);
     if (kind == StreamCallKind::kLocate && problem->reason == ProblemReason::kPositionPastEnd) {
-      response = MakeProblemResponse(416, GetReasonName(problem->reason), problem->detail);
+      response = MakeUnsatisfiableRangeResponse(problem->stream_size, problem->detail);
     }
   } else if (kind == StreamCallKind::kLocate) {
     response.status = 302;
@@ -157,6 +157,13 @@ HttpResponse EncodeProblem(const Problem& problem) {
     const auto delay = std::max(1s, std::chrono::ceil<std::chrono::seconds>(problem.retry_after));
     response.headers.Add("Retry-After", std::to_string(delay.count()));
   }
+  return response;
+}
+
+HttpResponse MakeUnsatisfiableRangeResponse(Bytes stream_size, std::string_view detail) {
+  HttpResponse response =
+      MakeProblemResponse(416, GetReasonName(ProblemReason::kPositionPastEnd), detail);
+  response.headers.Add("Content-Range", fmt::format("bytes */{}", stream_size.count()));
   return response;
 }
 

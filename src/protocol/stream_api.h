@@ -96,6 +96,7 @@ struct Problem {
   std::string detail;
   std::string resource;  // The resource that did not fit, such as "relay-3/egress".
   Duration retry_after{};
+  Bytes stream_size;  // kPositionPastEnd for a byte offset: the current end offset.
 };
 
 struct StreamReply {

@@ -88,6 +88,15 @@ def test_stock_player_continues_only_with_its_cookie(cluster):
     assert count_plays(cluster, "cookie") == 2
 
 
+def test_range_past_the_end_states_the_stream_length(cluster):
+    path = "/v1/titles/title-0/stream.ts?viewer=past-end"
+    cookie = {"Cookie": cluster.send_request("GET", path).headers["Set-Cookie"].split(";")[0]}
+    response = cluster.send_request("GET", path, headers=cookie | {"Range": f"bytes={2**40}-"})
+    assert get_reason(response) == (416, "position_past_end")
+    end_offset = response.json()["detail"].split()[-1]
+    assert response.headers["Content-Range"] == f"bytes */{end_offset}"
+
+
 def test_titles_are_paged(cluster):
     page = cluster.send_request("GET", "/v1/titles?limit=4&offset=4").json()
     assert [title["id"] for title in page["titles"]] == [f"title-{i}" for i in range(4, 8)]

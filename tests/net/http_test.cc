@@ -84,6 +84,17 @@ TEST_P(HttpTest, ForbidsCachingByDefault) {
   EXPECT_EQ(Send({.target = "/absent"}).headers.Get("Cache-Control"), "no-store");
 }
 
+TEST_P(HttpTest, RefusesIfMatchWithAnEntityTagBeforeCallingTheHandler) {
+  for (HttpRequest request : {HttpRequest{.target = "/slow"},
+                              HttpRequest{.method = "POST", .target = "/echo/a", .body = "b"}}) {
+    request.headers.Add("If-Match", R"("first", "*")");
+    EXPECT_EQ(Send(request).status, 412) << request.method;
+  }
+  EXPECT_THAT(SendRaw("GET /echo/a HTTP/1.0\r\nif-match: \"tag\"\r\n\r\n"),
+              StartsWith("HTTP/1.1 412 Precondition Failed"));
+  EXPECT_THAT(SendRaw("GET /echo/a HTTP/1.0\r\nIf-Match: *\r\n\r\n"), StartsWith("HTTP/1.1 200"));
+}
+
 TEST_P(HttpTest, HeadHasTheLengthButNoBody) {
   const std::string response = SendRaw("HEAD /echo/abc HTTP/1.0\r\n\r\n");
   EXPECT_THAT(response, HasSubstr("Content-Length: 3\r\n"));

@@ -130,6 +130,14 @@ TEST(HttpMessageTest, FieldValuesCannotEndTheirLine) {
   EXPECT_EQ(headers.Get("name"), "a  b: c");
 }
 
+TEST(ApiCodecTest, UnsatisfiableRangeStatesTheStreamSize) {
+  ApiReply reply;
+  reply.stream.problem = Problem{.reason = ProblemReason::kPositionPastEnd, .stream_size = 1880_B};
+  const HttpResponse response = EncodeStreamReply(kLocate, reply);
+  EXPECT_EQ(response.status, 416);
+  EXPECT_EQ(response.headers.Get("Content-Range"), "bytes */1880");
+}
+
 TEST(HttpMessageTest, ProblemIsValidJsonForAnyDetail) {
   EXPECT_TRUE(ParseJson(MakeProblemResponse(400, "invalid_request", "a\x8d").body));
 }

@@ -21,7 +21,7 @@ class RelayCoreTest : public testing::Test, public RelayEffects {
 
   struct Viewer {
     std::optional<MediaResponse> response;
-    std::optional<MediaRefusal> refusal;
+    std::optional<MediaRefusalReason> refusal;
     std::optional<bool> is_complete;  // Set when the relay closes.
     std::string body;
     std::vector<Instant> write_times;
@@ -115,7 +115,7 @@ class RelayCoreTest : public testing::Test, public RelayEffects {
     viewers_.at(id).response = response;
   }
   void RefuseViewer(ViewerConnectionId id, MediaRefusal refusal) override {
-    viewers_.at(id).refusal = refusal;
+    viewers_.at(id).refusal = refusal.reason;
   }
   Bytes WriteToViewer(ViewerConnectionId id, const MediaWrite& write) override {
     Viewer& viewer = viewers_.at(id);

@@ -34,7 +34,7 @@ TEST_F(RelayCoreTest, HoldsARequestUntilItsPlanArrivesAndTakesTheTokenAsTheCommi
   CommitPlan(MakePlan(1));
   EXPECT_THAT(GetReports(pb::REPORT_MISSED), IsEmpty());
   RunFor(700ms);
-  EXPECT_EQ(viewer_without_plan.refusal, MediaRefusal::kUnknownStream);
+  EXPECT_EQ(viewer_without_plan.refusal, MediaRefusalReason::kUnknownStream);
 }
 
 TEST_F(RelayCoreTest, SeekFencesTheOldConnectionAndToken) {
@@ -45,7 +45,7 @@ TEST_F(RelayCoreTest, SeekFencesTheOldConnectionAndToken) {
   seek.mutable_splices(0)->set_source_offset(7777);
   const Viewer& viewer = PlayStream(seek);
   EXPECT_EQ(old_viewer.is_complete, false);
-  EXPECT_EQ(ConnectViewer({1, 1}).refusal, MediaRefusal::kStaleToken);
+  EXPECT_EQ(ConnectViewer({1, 1}).refusal, MediaRefusalReason::kStaleToken);
   RunFor(2s);
   EXPECT_GT(viewer.size(), kRate * 1s);
   EXPECT_TRUE(viewer.body == MakeMedia(0, 7777_B, viewer.size()));
@@ -131,7 +131,7 @@ TEST_F(RelayCoreTest, ContinuesAFailedOverStreamFromAnyByte) {
   EXPECT_EQ(viewer.response->clock, 30100ms);
   RunFor(32s);
   EXPECT_TRUE(viewer.body == MakeMedia(0, offset, kRate * 60s - offset));
-  EXPECT_EQ(ConnectViewer({1, 1, kRate * 60s}).refusal, MediaRefusal::kOffsetOutOfRange);
+  EXPECT_EQ(ConnectViewer({1, 1, kRate * 60s}).refusal, MediaRefusalReason::kOffsetOutOfRange);
 }
 
 TEST_F(RelayCoreTest, NewConnectionReplacesTheOldOneAndAnEarlyOffsetCausesNoBurst) {

@@ -125,6 +125,7 @@ TEST_P(RelayServerTest, RefusesBadTokensAndRanges) {
   EXPECT_EQ(Send(MakeRequest("", {1, 1, 0s})).status, 403);
   EXPECT_EQ(Send(MakeRequest("", {1, 0, 1h})).status, 410);
   EXPECT_EQ(Send(MakeRequest("bytes=2000000-")).status, 416);
+  EXPECT_EQ(Send(MakeRequest("bytes=3000000-")).headers.Get("Content-Range"), "bytes */2000000");
 }
 
 TEST_P(RelayServerTest, ContinuesAViewerThatStoppedReadingAcrossASwitchAndAnOriginFailure) {

@@ -64,7 +64,7 @@ void RelayCore::ExpirePendingState(StreamId id, Instant now) {
   }
   const auto held = held_requests_.find(id);
   if (held != held_requests_.end() && now - held->second.request.arrival_time >= kMaxHoldTime) {
-    effects_.RefuseViewer(held->second.viewer, MediaRefusal::kUnknownStream);
+    effects_.RefuseViewer(held->second.viewer, {MediaRefusalReason::kUnknownStream});
     held_requests_.erase(held);
   }
 }

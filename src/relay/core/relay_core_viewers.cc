@@ -28,10 +28,10 @@ void RelayCore::HandleMediaRequest(ViewerConnectionId viewer, const MediaRequest
   }
   const RelayPlan& plan = stream->plan();
   if (request.generation < plan.min_token_generation || plan.is_cache_fill) {
-    return effects_.RefuseViewer(viewer, MediaRefusal::kStaleToken);
+    return effects_.RefuseViewer(viewer, {MediaRefusalReason::kStaleToken});
   }
   if (request.offset >= plan.end_offset || !plan.splice_map.LocateOffset(request.offset)) {
-    return effects_.RefuseViewer(viewer, MediaRefusal::kOffsetOutOfRange);
+    return effects_.RefuseViewer(viewer, {MediaRefusalReason::kOffsetOutOfRange, plan.end_offset});
   }
   if (request.is_head) {
     effects_.AcceptViewer(viewer, stream->MakeResponse(request));
@@ -56,10 +56,10 @@ void RelayCore::HandleViewerClosed(ViewerConnectionId viewer, Instant now) {
 
 void RelayCore::HoldRequest(ViewerConnectionId viewer, const MediaRequest& request) {
   if (const auto replaced = held_requests_.extract(request.stream_id)) {
-    effects_.RefuseViewer(replaced.mapped().viewer, MediaRefusal::kUnknownStream);
+    effects_.RefuseViewer(replaced.mapped().viewer, {MediaRefusalReason::kUnknownStream});
   }
   if (held_requests_.size() >= kMaxHeldRequestCount) {
-    return effects_.RefuseViewer(viewer, MediaRefusal::kOverloaded);
+    return effects_.RefuseViewer(viewer, {MediaRefusalReason::kOverloaded});
   }
   held_requests_.emplace(request.stream_id, HeldRequest{viewer, request});
   expirations_.Push(request.arrival_time + kMaxHoldTime, request.stream_id);

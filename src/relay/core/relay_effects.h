@@ -35,11 +35,16 @@ struct MediaResponse {
   Duration clock{};                 // The stream clock at the request's arrival_time.
 };
 
-enum class MediaRefusal {
+enum class MediaRefusalReason {
   kUnknownStream,  // No plan of the token's generation arrived in time.
   kStaleToken,
   kOffsetOutOfRange,
   kOverloaded,  // Too many requests are waiting for their plans.
+};
+
+struct MediaRefusal {
+  MediaRefusalReason reason = MediaRefusalReason::kUnknownStream;
+  Bytes stream_size;  // kOffsetOutOfRange: the end offset of the current plan.
 };
 
 // Consecutive stream bytes that come from one rendition.

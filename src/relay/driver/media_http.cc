@@ -1,6 +1,7 @@
 #include "relay/driver/media_http.h"
 
 #include "net/http_server.h"
+#include "protocol/api_codec.h"
 #include "protocol/header_names.h"
 
 namespace wavelength {
@@ -15,14 +16,14 @@ std::string FormatHeader(int status, HttpHeaders headers, std::string_view relay
 }
 
 HttpResponse MakeRefusalResponse(MediaRefusal refusal) {
-  switch (refusal) {
-    case MediaRefusal::kUnknownStream:
+  switch (refusal.reason) {
+    case MediaRefusalReason::kUnknownStream:
       return MakeProblemResponse(404, "unknown_stream", "this relay does not serve the stream");
-    case MediaRefusal::kStaleToken:
+    case MediaRefusalReason::kStaleToken:
       return MakeProblemResponse(410, "stale_token", "a newer plan has replaced this media token");
-    case MediaRefusal::kOffsetOutOfRange:
-      return MakeProblemResponse(416, "position_past_end", "Range starts outside the stream");
-    case MediaRefusal::kOverloaded:
+    case MediaRefusalReason::kOffsetOutOfRange:
+      return MakeUnsatisfiableRangeResponse(refusal.stream_size, "Range starts outside the stream");
+    case MediaRefusalReason::kOverloaded:
       break;
   }
   return MakeOverloadResponse("too many requests are waiting for their plans");

@@ -77,7 +77,9 @@ Lines Describe(const MediaRequest& request) {
                       request.generation, request.offset.count())};
 }
 
-Lines Describe(MediaRefusal refusal) { return {fmt::format("media refusal {}", int(refusal))}; }
+Lines Describe(MediaRefusal refusal) {
+  return {fmt::format("media refusal {}", int(refusal.reason))};
+}
 
 Lines Describe(const MediaHeaderMessage& header) {
   return {fmt::format("media header clock_us: {}", header.clock.count())};

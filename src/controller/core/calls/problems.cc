@@ -32,7 +32,8 @@ Problem ToProblem(const Refusal& refusal, const NodeTable& nodes) {
   return {.reason = ToProblemReason(refusal.reason),
           .detail = refusal.detail,
           .resource = refusal.resource ? nodes.FormatResource(*refusal.resource) : "",
-          .retry_after = refusal.retry_after};
+          .retry_after = refusal.retry_after,
+          .stream_size = refusal.stream_size};
 }
 
 Problem MakeTransientProblem(ProblemReason reason, std::string detail) {
