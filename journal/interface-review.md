@@ -21,6 +21,7 @@ These mismatches were fixed:
 
 | Interface | Mismatch | Test |
 |---|---|---|
+| etcd | A failed transaction counted as an earlier success if its first put alone had the expected value | `EtcdTransactionTest` |
 | HTTP/2 | A connection returned to the pool after a GOAWAY, although nghttp2 then starts no request on it | `GrpcSessionTest` |
 | gRPC | The length and compression flag of a reply's message were not checked | `GrpcSessionTest` |
 | RFC 9110, 15.1 | Only stream replies forbade caching, so a proxy could keep `/healthz`, the catalog or a title's 404 | `HttpTest` |
@@ -34,7 +35,6 @@ handling of SIGPIPE. The second pass found these mismatches by reading. They rem
 
 | Interface | Mismatch | Effect |
 |---|---|---|
-| etcd transactions | A failed transaction counts as an earlier success if its first put alone has the expected value | Of two concurrent restores of the catalog whose batches start with the same record, one can omit its other records |
 | etcd membership | A change is repeated after 150 ms without a reply, but is not idempotent | The duplicate can fail an attempt to rejoin |
 | etcd status | `errors` also lists "no leader", which is taken for an alarm | A needless alarm query, which fails with a warning |
 | RFC 9110, 14.4 | A 206 states an upper bound as the complete length, where an unknown length is `*` | The body of an unbounded range can be shorter than stated |

@@ -1,5 +1,7 @@
 #include "store/etcd_client.h"
 
+#include <algorithm>
+
 #include "protocol/etcd.pb.h"
 #include "store/etcd_json.h"
 
@@ -27,12 +29,10 @@ pb::etcd::TransactionRequest EncodeTransaction(const EtcdTransaction& transactio
     pb::etcd::PutRequest& put = *request.add_on_success()->mutable_put();
     put.set_key(entry.key);
     put.set_value(entry.value);
+    request.add_on_failure()->mutable_read()->set_key(entry.key);
   }
   for (const EtcdKeyRange& keys : transaction.deletions) {
     EncodeKeys(keys, *request.add_on_success()->mutable_deletion());
-  }
-  if (!transaction.puts.empty()) {
-    request.add_on_failure()->mutable_read()->set_key(transaction.puts.front().key);
   }
   return request;
 }
@@ -47,9 +47,12 @@ EtcdPage DecodePage(pb::etcd::RangeReply reply) {
 
 bool IsCommitted(const EtcdTransaction& transaction, const pb::etcd::TransactionReply& reply) {
   if (reply.succeeded()) return true;
-  if (reply.replies().empty() || transaction.puts.empty()) return false;
-  const auto& entries = reply.replies(0).read().entries();
-  return !entries.empty() && entries[0].value() == transaction.puts[0].value;
+  const auto is_applied = [](const EtcdEntry& put, const pb::etcd::OperationReply& operation) {
+    const auto& entries = operation.read().entries();
+    return !entries.empty() && entries[0].value() == put.value;
+  };
+  return !transaction.puts.empty() &&
+         std::ranges::equal(transaction.puts, reply.replies(), is_applied);
 }
 
 }  // namespace

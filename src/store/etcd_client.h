@@ -68,7 +68,7 @@ class EtcdClient {
   Task<Status> VisitEntries(EtcdQuery query, std::function<Status(EtcdEntry)> visit) const;
 
   // Applies the transaction atomically if all its conditions hold. Otherwise returns kConflict,
-  // unless the key of the first put already has that value, which means that an earlier execution
+  // unless the key of every put already has its value, which means that an earlier execution
   // of the same transaction succeeded.
   Task<Status> CommitTransaction(EtcdTransaction transaction) const;
 

@@ -101,6 +101,18 @@ TEST(EtcdGatewayTest, RepeatsASlowReadWithBackoff) {
   EXPECT_LE(request_count, 4);
 }
 
+TEST(EtcdTransactionTest, ConflictsIfAnotherWriterAppliedOnlyItsFirstPut) {
+  const TestStore store(1);
+  const EtcdClient etcd(store.GetEndpoints());
+  EtcdTransaction transaction{.conditions = {{.keys = {"first"}}}, .puts = {{"first", "1"}}};
+  ASSERT_TRUE(RunBlocking(etcd.CommitTransaction(transaction)));
+  EXPECT_TRUE(RunBlocking(etcd.CommitTransaction(transaction)));
+  transaction.puts.push_back({"second", "2"});
+  const Status status = RunBlocking(etcd.CommitTransaction(transaction));
+  ASSERT_FALSE(status);
+  EXPECT_EQ(status.error().code, ErrorCode::kConflict);
+}
+
 TEST(EtcdMaintainerTest, RecoversFromAnExceededQuota) {
   const TestStore store(1, 4_MiB);
   const EtcdClient etcd(store.GetEndpoints());
