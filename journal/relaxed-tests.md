@@ -206,3 +206,10 @@ the testbed, the benchmarks and the scenarios.
 | 10% of suspensions in a deep drop, not 5% | No: the product now suspends more, to stall fewer | Weaker. It is 7% after the review |
 | More load processes for a burst of plays | The generator itself read late | As strict: the requests and deadlines are the same |
 | The RPC test ends its connection with an error, since `Close` is removed | No | As strict |
+
+## A black-box seek during an admission outage
+
+With seed 793029, a seek met the pause of the store leader and got 503 `store_unavailable`. The client
+gave up and went silent, so its stream was released as vanished, and the check reported P2 and P7. The
+protocol says to retry, which the client now does. The check accepts such a reply only within the
+promised 1.5 s after a controller or store failure. Any other refusal of a seek fails as before.

@@ -10,11 +10,12 @@ import zlib
 from dataclasses import dataclass, field
 from datetime import datetime
 
-from black_box_client import FRAME_HEADER, SILENCE_TIMEOUT
+from black_box_client import FRAME_HEADER, OUTAGE_REASONS, SILENCE_TIMEOUT
 
 FRAME_RATE = 30
 FAILOVER_BOUND = 3
 CLEARING_BOUND = 2
+OUTAGE_BOUND = 1.5
 GOODPUT_FRACTION = 1448 / 1514
 
 
@@ -56,13 +57,20 @@ def check_reservations(record):
                 yield f"P1/P3: {resource['name']} has {reserved:.0f} reserved of {capacity:.0f}"
 
 
+def is_permitted_outage(record, exchange):
+    return (exchange.body or {}).get("reason") in OUTAGE_REASONS and any(
+        node.startswith(("controller", "store"))
+        and earliest <= exchange.reply_time <= latest + OUTAGE_BOUND
+        for node, earliest, latest in record.failures)
+
+
 def check_admissions_survive(record):
     """P2: no call about an admitted stream finds it missing, and no seek is refused."""
     for viewer in record.viewers:
         for exchange in viewer.exchanges if viewer.playbacks else []:
             is_missing = (exchange.body or {}).get("reason") == "unknown_stream"
-            if (is_missing and exchange.method == "GET"
-                    or exchange.method == "PATCH" and exchange.status != 200):
+            is_refused = exchange.status != 200 and not is_permitted_outage(record, exchange)
+            if is_missing and exchange.method == "GET" or is_refused and exchange.method == "PATCH":
                 yield f"P2: {exchange}"
 
 

@@ -20,6 +20,7 @@ SILENCE_TIMEOUT = 1.2
 HEDGE_DELAY = 0.15
 CALL_TIMEOUT = 8
 NETWORK_ERRORS = (OSError, EOFError, ValueError)
+OUTAGE_REASONS = ("not_leader", "store_unavailable", "unavailable")
 
 
 @dataclass
@@ -155,10 +156,17 @@ class Viewer:
                 await asyncio.wait_for(self.receive_playback(stream), watch_time)
             if seek_position is None:
                 return await self.stop_stream()
-            seek = await self.call_api(
-                "PATCH", self.stream_path, {"position_s": seek_position, "sequence": 1})
+            seek = await self.request_seek(seek_position)
             if seek.status == 200:
                 await self.receive_playback(seek.body)
+
+    async def request_seek(self, position):
+        while True:
+            reply = await self.call_api(
+                "PATCH", self.stream_path, {"position_s": position, "sequence": 1})
+            if reply.body.get("reason") not in OUTAGE_REASONS:
+                return reply
+            await asyncio.sleep(0.1)
 
     async def request_admission(self):
         reply = await self.call_api(
@@ -168,8 +176,7 @@ class Viewer:
             return None
         self.stream_path = f"/v1/streams/{reply.body['id']}"
         if reply.status == 202:
-            while reply.body.get("state") == "queued" or reply.body.get("reason") in (
-                    "not_leader", "store_unavailable", "unavailable"):
+            while reply.body.get("state") == "queued" or reply.body.get("reason") in OUTAGE_REASONS:
                 reply = await self.call_api("GET", self.stream_path + "?max_wait_s=1")
             self.decisions.append(reply)
         if reply.body.get("state") == "admitted":
