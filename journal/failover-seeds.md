@@ -67,6 +67,7 @@ Failures from later sweeps:
 | 32004788 with `--faults single` | In a region of two relays, a move for an upgrade left no backup, because the former relay was excluded. The new relay was cut off from viewers | The former relay may be the backup |
 | 35019300 | A stream with under 1.2 s of guard time withheld no keepalive bytes. Its origin failed, an upgrade raised its guard time, and its next read waited past the client's timeout | Only a stream with the least guard time withholds none |
 | 1 of 12,000 with a relay fault forced into the first 6 s | Young streams took the whole limit to catch up. The last stream to fail over had lost its backup capacity, and got a 9 s startup at the floor rate | It gets a forced plan with a normal startup, and the renegotiator makes room |
+| 830021 of the black-box client | A relay was killed 0.3 s into a 0.8 s startup. For a locate with only `Range`, the estimated clock was never before the first frame, so it advanced by 0.49 s and the buffer later overflowed by 1.6% | A running clock keeps its planned value if the offset is within the plan or the buffer |
 
 ## Options not taken
 

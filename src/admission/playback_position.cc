@@ -36,12 +36,16 @@ void EstimateClock(const PlannedStream& stream, LedgerTime now, PlaybackPosition
   const auto find_time = [&](Bytes offset) {
     return EstimateDecodeTime(stream.ladder, position.splices, offset);
   };
-  const Duration expected = EstimatePosition(stream.reservation, now).time;
+  const auto [expected, planned_offset] = EstimatePosition(stream.reservation, now);
   const Duration latest = find_time(position.offset);
   if (expected > latest || std::max(expected, find_time(0_B)) <
                                find_time(position.offset - stream.client_buffer_size * 2)) {
     position.clock = latest;
     is_running = false;
+  } else if (is_running && position.offset <= std::max(planned_offset, stream.client_buffer_size)) {
+    // The offset fits the buffer at the planned clock, which precedes the first frame during a
+    // startup. A schedule for a later clock would overflow the buffer.
+    position.clock = expected;
   } else {
     position.clock = std::max(expected, find_time(position.offset - stream.client_buffer_size));
   }

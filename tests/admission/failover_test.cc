@@ -161,6 +161,21 @@ TEST_P(FailoverTest, ProtectedStreamRestartsPromptlyEvenIfItsBackupIsFull) {
   EXPECT_LT(network.planner.SummarizeStream(id).startup_delay, 1s);
 }
 
+TEST_P(FailoverTest, DoesNotAdvanceTheClockOfAViewerThatReportsOnlyItsOffset) {
+  for (Duration age = 300ms; age < 60s; age += age / 4) {
+    TestNetwork network({.admission = MakeConfig()});
+    network.PlayTitle(0, network.MakeRequest(100s, 1_MiB));
+    const int64_t clock_origin_us = network.log[1].clock_origin_us();
+    network.now += age;
+    StreamProgress progress = network.planner.EstimateProgress(1, network.now);
+    progress.clock.reset();
+    const NodeIndex relay = network.planner.SummarizeStream(1).path->relay;
+    network.ConfirmOutcome(network.planner.ContinueStream(progress, relay, network.now));
+    ASSERT_NE(network.planner.SummarizeStream(1).path->relay, relay);
+    EXPECT_GE(network.log[1].clock_origin_us(), clock_origin_us) << "age " << ToSeconds(age);
+  }
+}
+
 TEST(LeadEndOffsetTest, IsAheadOfTheClientAndWithinItsBuffer) {
   const RenditionLadder ladder = GetTestTitles()[0]->renditions();
   const Keyframe playing = ladder[0].keyframes()[5];
