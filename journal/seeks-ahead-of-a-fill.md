@@ -89,6 +89,17 @@ that its origins could carry unshared. Generated titles gave 0.83 s, 1.8 s and 1
 violation. An earlier run on an 8-core machine at 95-100% CPU had one
 violation, whose cause was not traced.
 
+## A locate without a reply for 8 s
+
+The black-box client timed out on a locate after a seek (seed 830016: one origin, a 40% drop, Zipf
+exponent 2). The first guess was that a change without free capacity was replanned forever. In four
+more runs with a longer timeout, all eight calls that took over 4 s were seeks ahead of a fill, in the state
+`paused` with stated waits of 5 to 48 s. One was still waiting after 8 s. That client omits `playing`, so it
+is held like a stock player instead of getting 503 `suspended`. Nothing was changed.
+
+The black-box checks do not model such a seek: they take its stated wait for a startup delay, and reported four
+overflows in those runs. Measured from the relay's clock, which the protocol prescribes, there were none.
+
 ## Other faults found by reading
 
 - After a switch, a relay read the frames before the keyframe from the origin, unreserved. It now
