@@ -213,3 +213,18 @@ With seed 793029, a seek met the pause of the store leader and got 503 `store_un
 gave up and went silent, so its stream was released as vanished, and the check reported P2 and P7. The
 protocol says to retry, which the client now does. The check accepts such a reply only within the
 promised 1.5 s after a controller or store failure. Any other refusal of a seek fails as before.
+The independent review found the new check as strict.
+
+## A black-box start just before a drop
+
+With seeds 830012, 830040 and 830076, playback was due just after a drop with under 0.25 s buffered, and
+frames 2 to 4 were up to 0.1 s late. The protocol says to locate again, which the client now does if one
+of its first eight frames is late. The check adopts the new clock only within 2 s of a drop, so any other
+late start fails as before. In 24 runs of those seeds, two playbacks restarted and passed. One run still
+failed, correctly: ten frames were buffered at the start, and frame 13 was 18 ms late.
+
+## The proof that the black-box check of P5 can fail
+
+The test moved the failure's latest time 4 s back. Once a failover also ended 1.2 s after that time, this
+no longer made a reliable violation, and the test failed in four of five runs. The review had missed that.
+The test now delays every frame that follows the failure, to 3.1 s after it.

@@ -10,9 +10,8 @@ import zlib
 from dataclasses import dataclass, field
 from datetime import datetime
 
-from black_box_client import FRAME_HEADER, OUTAGE_REASONS, SILENCE_TIMEOUT
+from black_box_client import FRAME_HEADER, FRAME_RATE, OUTAGE_REASONS, SILENCE_TIMEOUT
 
-FRAME_RATE = 30
 FAILOVER_BOUND = 3
 CLEARING_BOUND = 2
 OUTAGE_BOUND = 1.5
@@ -107,12 +106,13 @@ def is_within_drop(record, time):
 def find_start_time(record, viewer, playback, connect_time):
     """When playout starts: startup_delay_ms after `connect_time`.
 
-    A client that a capacity drop disconnects before it plays adopts the next response's clock.
+    During a capacity drop, a client that reconnects before it plays adopts the response's clock.
     """
     start = connect_time + playback.stream["startup_delay_ms"] / 1000
     for former_response, response in itertools.pairwise(playback.responses):
         locate = viewer.exchanges[viewer.exchanges.index(former_response) + 1]
-        if locate.request_time < start and is_within_drop(record, locate.request_time):
+        is_waiting = locate.request_time < start or "playing=0" in locate.url
+        if is_waiting and is_within_drop(record, locate.request_time):
             start = max(start, compute_clock_start(playback, response))
     return start
 

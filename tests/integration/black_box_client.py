@@ -16,6 +16,8 @@ from dataclasses import dataclass, field
 from urllib.parse import urlsplit
 
 FRAME_HEADER = struct.Struct("<IIHHI")
+FRAME_RATE = 30
+MIN_START_FRAME_COUNT = 8  # 0.25 s
 SILENCE_TIMEOUT = 1.2
 HEDGE_DELAY = 0.15
 CALL_TIMEOUT = 8
@@ -56,6 +58,7 @@ class Playback:
     frames: list = field(default_factory=list)
     received_size: int = 0
     partial_frame: bytearray = field(default_factory=bytearray)
+    locate_query: str = ""
 
     def add_bytes(self, data, relay_address):
         self.received_size += len(data)
@@ -69,6 +72,20 @@ class Playback:
             self.frames.append(
                 Frame(time.monotonic(), time.time(), relay_address, size, *fields, crc))
             del self.partial_frame[:size]
+
+    def has_missed_start(self):
+        """Whether the first connection is late with a frame that playout needs to start."""
+        start_time = self.responses[0].reply_time + self.stream["startup_delay_ms"] / 1000
+        return (len(self.responses) == 1 and len(self.frames) < MIN_START_FRAME_COUNT
+                and time.monotonic() > start_time + len(self.frames) / FRAME_RATE)
+
+    def prepare_restart(self):
+        """Discards the partial frame, whose rendition may be unknown."""
+        self.received_size -= len(self.partial_frame)
+        self.partial_frame.clear()
+        self.locate_query = f"?playing=0&playout_us={round(self.stream['position_s'] * 1e6)}"
+        if self.frames:
+            self.locate_query += f"&rendition={self.frames[-1].rendition}"
 
 
 @contextlib.asynccontextmanager
@@ -196,7 +213,8 @@ class Viewer:
             while True:
                 headers = {"Range": f"bytes={playback.received_size}-"}
                 redirect = await self.call_api(
-                    "GET", urlsplit(stream["media_url"]).path, None, headers)
+                    "GET", urlsplit(stream["media_url"]).path + playback.locate_query,
+                    None, headers)
                 if redirect.status != 302:
                     await asyncio.sleep(0.1)
                     continue
@@ -212,7 +230,10 @@ class Viewer:
             if response.status not in (200, 206):
                 return
             playback.responses.append(response)
+            playback.locate_query = ""
             async for data in body_parts:
+                if playback.has_missed_start():
+                    return playback.prepare_restart()
                 playback.add_bytes(data, urlsplit(url).netloc)
                 if not timeout.expired():
                     timeout.reschedule(asyncio.get_running_loop().time() + SILENCE_TIMEOUT)

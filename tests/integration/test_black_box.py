@@ -139,7 +139,14 @@ def test_checks_detect_a_violation_of_each_promise(run_faults):
     viewer.decisions[0].status = 500
     del playback.frames[10]
     playback.end_time += 100
-    record.failures = [(node, earliest, latest - 4) for node, earliest, latest in record.failures]
     text = "\n".join(list_violations(record))
-    for marker in ["P1", "P2", "as frame", "s late", "buffered", "P5", "P6", "P7"]:
+    for marker in ["P1", "P2", "as frame", "s late", "buffered", "P6", "P7"]:
         assert marker in text
+
+    [(_, earliest_time, latest_time)] = record.failures
+    delay = latest_time - earliest_time + 3.1
+    for _, playback in record.list_playbacks():
+        playback.end_time += delay
+        for frame in playback.frames:
+            frame.arrival_time += delay if frame.arrival_time > earliest_time else 0
+    assert "P5" in "\n".join(list_violations(record))
