@@ -76,3 +76,17 @@ A machine of the same kind that ran nothing else, alternating with the earlier c
 At 20,000 a second the core thread is close to its limit, so p99 varies around the 25 ms target. The
 largest parts that could still leave it are the startup schedule (about 12%) and the encoding of a
 relay's plan (about 7%).
+
+## Cost of collecting at fixed points
+
+`control_plane_shard.toml`, alternating, on a machine that also compiled. The ranges overlap.
+
+| Version | Admitted a second | p99, ms |
+|---|---|---|
+| `289af32` | 17,342; 18,508; 16,473 | 67; 56; 65 |
+| The same with the former queue | 17,379; 16,844; 17,338 | 67; 74; 63 |
+| A build from before that change, the silence records and the heap trimming | 17,896; 18,240; 17,695 | 66; 53; 65 |
+
+`d723511` had admitted 19,673 a second on the same machine, and had a p99 of 57 ms in
+`control_plane_tenfold.toml`. In one pair of tenfold runs, the last row's build now had 129 ms and
+`289af32` had 162 ms. So most of the loss is the machine's, but a small regression is not excluded.
