@@ -1,0 +1,39 @@
+# The final audit
+
+A model that wrote none of the product's code ran it with new seeds on virtual machines of 2 to 8 cores,
+and checked the records against [the promises](../docs/promises.md). The soak and most matrix cases use
+`byte_scale` 1/16, the black-box client 1/4 to 1, and the other real-time runs 1.
+
+| Run | `289af32` | `6e3dd30` |
+|---|---|---|
+| Simulation | 1 of 100,000 seeds fails | 2 of 50,000 fail |
+| `fault_matrix` | No violation in 36 cases | The same |
+| Black-box client, 80 random workloads | 4 break P4; 1 aborted on a seek that waited for a cache fill | 1 false overflow |
+| `drop_matrix` | 153 of 162 meet every target; 2 have stalls | |
+| 50 machines | One drop detected late. A power loss of all servers stalls streams, and loses nothing | |
+| Soak, two seeds | No violation; one failed check of descriptors | |
+| `compare_hls` | One stall in ten runs | |
+
+## Findings
+
+| Promise | Finding | Outcome |
+|---|---|---|
+| P4 | Seed 830021: a failover during a startup advanced the clock by 0.49 s, and overflowed the buffer | Fixed in `6e3dd30` |
+| P4 | A start within 0.5 s before a 40% drop gets an early frame up to 0.1 s late | Remains, unless [the client locates again](relaxed-tests.md#a-black-box-start-just-before-a-drop) |
+| P4 | Three new streams in two runs stalled for 0.6 to 0.8 s at frames 10 to 13, before a drop or 40 s after it | Cause unknown |
+| P4 | 237 stalls while over 60 threads were runnable on 8 cores | That case alone had none |
+| P3 | With both directions of a relay capped, its egress drop was detected in 1.38 s | Remains; nobody stalled |
+| P5 | The longest failovers of the soaks took 2.23 and 2.66 s, and seeds 83087054 and 84014082 report 2.64 and 2.04 s | Within the promise, but over the target. The soaks' histories were not kept |
+| P2 | Seed 84027744: one controller has no power, and the other is cut off from viewers for 14.7 s. A viewer in a seek is released as vanished | Remains; P2 covers one failure |
+
+The failed soak check saw a relay's median descriptor count go from 213 to 194 to 230. It ended at 57,
+like every relay's, so nothing leaked.
+
+Repeating the black-box test of controller faults 72 times gave five failures. In four, the client did not
+retry a 503 when it read a stream's changes. In one, a frame was 0.19 s late, for an unknown reason.
+
+## Wrong guesses
+
+- Connections took 250 ms after a drop, which suggested a standing queue. They take 200 ms without one.
+- A decision p99 of 69 ms at full size suggested a regression. Alternating runs on another machine gave
+  17/19/20 ms, against 23/14/21 ms for `3ee2aaf`.
