@@ -228,3 +228,8 @@ failed, correctly: ten frames were buffered at the start, and frame 13 was 18 ms
 The test moved the failure's latest time 4 s back. Once a failover also ended 1.2 s after that time, this
 no longer made a reliable violation, and the test failed in four of five runs. The review had missed that.
 The test now delays every frame that follows the failure, to 3.1 s after it.
+
+The same client did not retry the `GET` that fetches a stream's records before it stops, so a takeover
+gave a false P7 in 4 of 72 runs. It now retries, and 24 of 24 runs pass. The independent audit made that
+change and one more, and both were reviewed: after a seek that is answered `paused`, `startup_delay_ms` is
+only an upper bound, so the checks take the start from the relay's clock.

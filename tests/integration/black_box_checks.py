@@ -109,6 +109,8 @@ def find_start_time(record, viewer, playback, connect_time):
     During a capacity drop, a client that reconnects before it plays adopts the response's clock.
     """
     start = connect_time + playback.stream["startup_delay_ms"] / 1000
+    if playback.stream["state"] == "paused":  # startup_delay_ms only bounds the wait for a relay.
+        start = compute_clock_start(playback, playback.responses[0])
     for former_response, response in itertools.pairwise(playback.responses):
         locate = viewer.exchanges[viewer.exchanges.index(former_response) + 1]
         is_waiting = locate.request_time < start or "playing=0" in locate.url

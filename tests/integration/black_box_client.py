@@ -173,14 +173,14 @@ class Viewer:
                 await asyncio.wait_for(self.receive_playback(stream), watch_time)
             if seek_position is None:
                 return await self.stop_stream()
-            seek = await self.request_seek(seek_position)
+            seek = await self.call_with_retries(
+                "PATCH", self.stream_path, {"position_s": seek_position, "sequence": 1})
             if seek.status == 200:
                 await self.receive_playback(seek.body)
 
-    async def request_seek(self, position):
+    async def call_with_retries(self, method, path, body=None):
         while True:
-            reply = await self.call_api(
-                "PATCH", self.stream_path, {"position_s": position, "sequence": 1})
+            reply = await self.call_api(method, path, body)
             if reply.body.get("reason") not in OUTAGE_REASONS:
                 return reply
             await asyncio.sleep(0.1)
@@ -202,7 +202,7 @@ class Viewer:
 
     async def stop_stream(self):
         if path := self.stream_path:
-            await self.call_api("GET", path + "?max_wait_s=0")
+            await self.call_with_retries("GET", path + "?max_wait_s=0")
             self.stream_path = None
             await asyncio.shield(self.call_api("DELETE", path))
 
