@@ -179,6 +179,8 @@ controller faults, and then removed two kinds again after seeds failed.
 | A controller cut off from the relays | 32002346, 23.0 s | It cannot learn that the viewer has disconnected |
 | A paused controller | 41001119, 19.9 s | When it resumes, it forwards a call that is 11 s old, which the leader takes for a sign of the viewer |
 
+Pauses are checked again, so such a seed fails until that defect is fixed.
+
 ## A resume after a deep drop
 
 `ResumesNoStreamIntoABacklogOrWithAnAlmostEmptyBuffer` expected a resume 2 s after the drop. A link whose
@@ -186,7 +188,7 @@ streams have [released their floors](deep-drop.md) now stays closed for 5 s. The
 4.9 s and a resume at 5 s. It was changed by the author of that change.
 
 `ReleasesFloorsInEachBatchOfALargeLink` allowed 5% of suspensions while such a link kept 15% free. With 22%
-free it has up to 6.6%, and allows 10%. The defect that it covers suspended a whole batch, which is a third.
+free it has up to 6.6%, and allows 7%. The defect that it covers suspended a whole batch, which is a third.
 
 ## Independent review of the changes after `f934aed`
 
@@ -215,6 +217,11 @@ protocol says to retry, which the client now does. The check accepts such a repl
 promised 1.5 s after a controller or store failure. Any other refusal of a seek fails as before.
 The independent review found the new check as strict.
 
+The same client did not retry the `GET` that fetches a stream's records before it stops, so a takeover
+gave a false P7 in 4 of 72 runs. It now retries, and 24 of 24 runs pass. The independent audit made that
+change and one more, and both were reviewed: after a seek that is answered `paused`, `startup_delay_ms` is
+only an upper bound, so the checks take the start from the relay's clock.
+
 ## A black-box start just before a drop
 
 With seeds 830012, 830040 and 830076, playback was due just after a drop with under 0.25 s buffered, and
@@ -228,8 +235,3 @@ failed, correctly: ten frames were buffered at the start, and frame 13 was 18 ms
 The test moved the failure's latest time 4 s back. Once a failover also ended 1.2 s after that time, this
 no longer made a reliable violation, and the test failed in four of five runs. The review had missed that.
 The test now delays every frame that follows the failure, to 3.1 s after it.
-
-The same client did not retry the `GET` that fetches a stream's records before it stops, so a takeover
-gave a false P7 in 4 of 72 runs. It now retries, and 24 of 24 runs pass. The independent audit made that
-change and one more, and both were reviewed: after a seek that is answered `paused`, `startup_delay_ms` is
-only an upper bound, so the checks take the start from the relay's clock.

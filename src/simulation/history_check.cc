@@ -52,11 +52,9 @@ void CheckTargets(const Scenario& scenario, const HistoryReport& report, Simulat
   check_duration(fmt::format("max_failover_s (stream {:016x})", report.slowest_failover_stream),
                  report.max_failover, GetFailoverTarget(scenario));
   check_duration("max_admission_outage_s", report.max_admission_outage, 1500ms);
-  // A failed or unreachable relay, or a stalled log, delays the release of vanished viewers. So
-  // does an old call that a controller forwards after a pause.
+  // A failed or unreachable relay, or a stalled log, delays the release of vanished viewers.
   const auto is_controller_fault = [](const Fault& fault) {
-    return fault.target.starts_with("controller") && fault.action != FaultAction::kPause &&
-           std::ranges::count(fault.peers, "relays") == 0;
+    return fault.target.starts_with("controller") && std::ranges::count(fault.peers, "relays") == 0;
   };
   if (std::ranges::all_of(scenario.faults, is_controller_fault)) {
     check_duration("max_reclaim_s", report.max_reclaim, 15s);
