@@ -103,6 +103,7 @@ struct EtcdGateway::PendingCall {
 
   HttpRequest request;
   bool is_grpc = false;
+  bool is_idempotent = true;
   Instant deadline;
   AsyncEvent attempt_ended;
   bool is_answered = false;
@@ -118,7 +119,21 @@ EtcdGateway::EtcdGateway(EtcdEndpoints endpoints)
 Task<Result<boost::json::object>> EtcdGateway::CallMethod(std::string_view method,
                                                           const boost::json::object& request,
                                                           Duration timeout) const {
+  return CallJsonMethod(method, request, timeout, /*is_idempotent=*/true);
+}
+
+Task<Result<boost::json::object>> EtcdGateway::CallMethodOnce(std::string_view method,
+                                                              const boost::json::object& request,
+                                                              Duration timeout) const {
+  return CallJsonMethod(method, request, timeout, /*is_idempotent=*/false);
+}
+
+Task<Result<boost::json::object>> EtcdGateway::CallJsonMethod(std::string_view method,
+                                                              const boost::json::object& request,
+                                                              Duration timeout,
+                                                              bool is_idempotent) const {
   const auto call = std::make_shared<PendingCall>();
+  call->is_idempotent = is_idempotent;
   call->request = MakeJsonRequest("POST", fmt::format("/v3/{}", method), request);
   WL_CO_ASSIGN_OR_RETURN(const std::string body, co_await SendUntilAnswered(call, timeout));
   boost::json::object reply = ParseJsonReply(body);
@@ -169,7 +184,9 @@ Task<Result<std::string>> EtcdGateway::SendUntilAnswered(std::shared_ptr<Pending
   Duration interval = kRepeatInterval * std::max<int64_t>(timeout / kDefaultTimeout, 1) +
                       Bytes(std::ssize(call->request.body)) / kMinWriteRate;
 
-  for (size_t attempt = 0; !call->is_answered && ReadClock() < call->deadline; ++attempt) {
+  if (!call->is_idempotent) co_await PendingCall::RunAttempt(call, members_, first_index);
+  for (size_t attempt = 0;
+       call->is_idempotent && !call->is_answered && ReadClock() < call->deadline; ++attempt) {
     SpawnTask(executor,
               PendingCall::RunAttempt(call, members_, (first_index + attempt) % member_count));
     const Instant repeat_time = std::min(ReadClock() + interval, call->deadline);

@@ -45,6 +45,10 @@ class EtcdGateway {
   Task<Result<boost::json::object>> CallMethod(std::string_view method,
                                                const boost::json::object& request,
                                                Duration timeout = kDefaultTimeout) const;
+  // For a method that is not idempotent: one attempt, on the member that answered last.
+  Task<Result<boost::json::object>> CallMethodOnce(std::string_view method,
+                                                   const boost::json::object& request,
+                                                   Duration timeout) const;
 
   // These use gRPC, because etcd converts large values from JSON slowly.
   Task<Result<pb::etcd::RangeReply>> ReadRange(const pb::etcd::RangeRequest& request,
@@ -59,6 +63,9 @@ class EtcdGateway {
   // Returns the body of the first reply.
   Task<Result<std::string>> SendUntilAnswered(std::shared_ptr<PendingCall> call,
                                               Duration timeout) const;
+  Task<Result<boost::json::object>> CallJsonMethod(std::string_view method,
+                                                   const boost::json::object& request,
+                                                   Duration timeout, bool is_idempotent) const;
   template <typename Reply>
   Task<Result<Reply>> CallKvMethod(std::string_view method, std::string request,
                                    Duration timeout) const;

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "base/unit_text.h"
 #include "store/etcd_json.h"
 
@@ -17,12 +19,17 @@ constexpr double kShrinkQuotaFraction = 0.8;
 constexpr Duration kMinShrinkInterval = 2s;
 constexpr Duration kShrinkTimeout = 10min;
 
+// A status lists each alarm as "memberID:ID alarm:TYPE", and also the lack of a leader.
+bool IsSpaceAlarm(const boost::json::value& error) {
+  return error.is_string() && error.get_string().find("alarm:NOSPACE") != boost::json::string::npos;
+}
+
 }  // namespace
 
 Result<EtcdStatus> EtcdMaintainer::ReadStatus() const {
   WL_ASSIGN_OR_RETURN(const auto reply, RunBlocking(member_.CallMethod("maintenance/status", {})));
   return EtcdStatus{.is_leader = IsLeaderStatus(reply),
-                    .has_alarm = !GetList(reply, "errors").empty(),
+                    .has_space_alarm = std::ranges::any_of(GetList(reply, "errors"), IsSpaceAlarm),
                     .revision = GetInteger(GetMessage(reply, "header"), "revision"),
                     .database_size = Bytes(static_cast<int64_t>(GetInteger(reply, "dbSize")))};
 }
@@ -35,7 +42,7 @@ Status EtcdMaintainer::RunMaintenance(const EtcdStatus& status, Instant now) {
       next_shrink_time_ = now + std::max(kMinShrinkInterval, (ReadClock() - now) * 10);
       return shrink_status;
     }
-  } else if (status.has_alarm) {
+  } else if (status.has_space_alarm) {
     WL_RETURN_IF_ERROR(ClearSpaceAlarms());
   }
   return CompactHistory(status, now);

@@ -8,7 +8,7 @@ namespace wavelength {
 
 struct EtcdStatus {
   bool is_leader = false;
-  bool has_alarm = false;
+  bool has_space_alarm = false;
   EtcdRevision revision = 0;
   Bytes database_size;
 };

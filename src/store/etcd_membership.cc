@@ -22,13 +22,18 @@ std::vector<EtcdMember> DecodeMembers(const boost::json::object& reply) {
   return members;
 }
 
-Result<std::vector<EtcdMember>> CallMemberMethod(const EtcdGateway& gateway,
-                                                 const std::string& method,
-                                                 const boost::json::object& request,
-                                                 Duration timeout = kChangeTimeout) {
+Result<std::vector<EtcdMember>> ListMembers(const EtcdGateway& gateway, Duration timeout) {
+  WL_ASSIGN_OR_RETURN(const boost::json::object reply,
+                      RunBlocking(gateway.CallMethod("cluster/member/list", {}, timeout)));
+  return DecodeMembers(reply);
+}
+
+// etcd refuses a duplicate of a change, and that refusal could overtake the first reply.
+Result<std::vector<EtcdMember>> ChangeMembers(const EtcdGateway& gateway, const std::string& method,
+                                              const boost::json::object& request) {
   WL_ASSIGN_OR_RETURN(
       const boost::json::object reply,
-      RunBlocking(gateway.CallMethod("cluster/member/" + method, request, timeout)));
+      RunBlocking(gateway.CallMethodOnce("cluster/member/" + method, request, kChangeTimeout)));
   return DecodeMembers(reply);
 }
 
@@ -41,14 +46,14 @@ bool HasQuorum(const EtcdGateway& gateway, Duration timeout) {
 
 Result<std::vector<EtcdMember>> ReplaceEtcdMember(const EtcdGateway& gateway,
                                                   const EtcdMember& member) {
-  WL_ASSIGN_OR_RETURN(std::vector<EtcdMember> members, CallMemberMethod(gateway, "list", {}));
+  WL_ASSIGN_OR_RETURN(std::vector<EtcdMember> members, ListMembers(gateway, kChangeTimeout));
   for (const EtcdMember& former : members) {
     if (former.peer_url != member.peer_url) continue;
-    WL_RETURN_IF_ERROR(CallMemberMethod(gateway, "remove", {{"ID", std::to_string(former.id)}}));
+    WL_RETURN_IF_ERROR(ChangeMembers(gateway, "remove", {{"ID", std::to_string(former.id)}}));
   }
   boost::json::object addition;
   addition["peerURLs"].emplace_array().emplace_back(member.peer_url);
-  WL_ASSIGN_OR_RETURN(members, CallMemberMethod(gateway, "add", addition));
+  WL_ASSIGN_OR_RETURN(members, ChangeMembers(gateway, "add", addition));
   for (EtcdMember& current : members) {  // A member has no name until it has started.
     if (current.peer_url == member.peer_url) current.name = member.name;
     if (current.name.empty()) current.name = std::to_string(current.id);
@@ -57,7 +62,7 @@ Result<std::vector<EtcdMember>> ReplaceEtcdMember(const EtcdGateway& gateway,
 }
 
 Status TransferEtcdLeadership(const EtcdGateway& leader, std::string_view leader_name) {
-  WL_ASSIGN_OR_RETURN(const auto members, CallMemberMethod(leader, "list", {}, kTransferTimeout));
+  WL_ASSIGN_OR_RETURN(const auto members, ListMembers(leader, kTransferTimeout));
   Status status;
   for (const EtcdMember& member : members) {
     if (member.name == leader_name) continue;
