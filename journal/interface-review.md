@@ -28,21 +28,22 @@ These mismatches were fixed:
 | RFC 9112, 2.2 | An empty line before a request got a 400 | `HttpTest` |
 | RFC 9112, 3.2 and 6.1 | HTTP/1.0 requests with two `Host` fields or a `Transfer-Encoding` were accepted, and so was an empty `Transfer-Encoding` | `HttpTest` |
 | `sendfile(2)` | It returns 0 at the end of a truncated file, and the origin's worker then repeated it forever | `RelayConnectionTest` |
+| etcd membership | A change without a reply was repeated, and the refusal of the duplicate could fail an attempt to rejoin | `EtcdStubTest` |
+| etcd status | `errors` also lists "no leader", which was taken for an alarm | `EtcdStubTest` |
+| RFC 9110, 13.1.2 and 13.2.1 | `If-None-Match` was ignored, and a 412 preceded a 401 and the redirects and errors of a read | `HttpTest` |
+| RFC 9112, 3.2 and 6.1 | The value of `Host` was not validated, and an unknown transfer coding got a 400, not a 501 | `HttpTest` |
 | libfaketime | It removes its shared memory only at a normal exit. The launcher now does, unless it is itself killed with SIGKILL | `test_up.py` |
 
 Nothing was found in etcd's paging, compaction or leases, in the zero-copy sends, in `accept` or in the
-handling of SIGPIPE. The second pass found these mismatches by reading. They remain:
+handling of SIGPIPE.
 
-| Interface | Mismatch | Effect |
-|---|---|---|
-| etcd membership | A change is repeated after 150 ms without a reply, but is not idempotent | The duplicate can fail an attempt to rejoin |
-| etcd status | `errors` also lists "no leader", which is taken for an alarm | A needless alarm query, which fails with a warning |
-| RFC 9110, 14.4 | A 206 states an upper bound as the complete length, where an unknown length is `*` | The body of an unbounded range can be shorter than stated |
-| RFC 9112, 3.2 and 6.1 | The value of `Host` is not validated, and an unknown transfer coding gets a 400, not a 501 | None known |
+One departure is deliberate. A 206 states an upper bound as the complete length, where RFC 9110, 14.4 has `*`
+for an unknown one. We served a 500-frame clip from a stub that disconnects twice. `ffmpeg -reconnect 1` decoded
+all 500 frames with the bound. With `*` it decoded 337, because it did not reconnect the second time.
 
-These remain, and are documented:
-
-- `If-None-Match` is ignored, and a 412 precedes a route's 302, 401 or 404, contrary to RFC 9110, 13.2.1.
+For a membership change we considered accepting etcd's refusal of the duplicate, if the member list then showed
+an unstarted member. But etcd 3.4 can answer with a stale list, and that member could be an older one that has
+voted. So the change is sent once, and a failure repeats the whole replacement.
 
 ## Structure
 

@@ -107,11 +107,15 @@ class HttpClient::ConnectionPool {
   }
 
  private:
+  static constexpr Duration kExpiryInterval = 100ms;
+
   std::optional<StreamSocket> PopNewest(const UrlParts& url) {
     const std::lock_guard lock(mutex_);
     // Covers every server, because a former leader may get no further call.
-    const Instant now = ReadClock();
-    for (auto& [base_url, connections] : idle_connections_) connections.CloseExpired(now);
+    if (const Instant now = ReadClock(); now >= next_expiry_time_) {
+      next_expiry_time_ = now + kExpiryInterval;
+      for (auto& [base_url, connections] : idle_connections_) connections.CloseExpired(now);
+    }
     return idle_connections_[url.base_url].TakeNewest();
   }
 
@@ -126,6 +130,7 @@ class HttpClient::ConnectionPool {
   std::mutex mutex_;
   std::shared_ptr<const TlsContext> tls_;
   std::map<std::string, IdleConnections<StreamSocket>> idle_connections_;
+  Instant next_expiry_time_;
 };
 
 HttpClient::HttpClient(std::shared_ptr<const TlsContext> tls)

@@ -82,7 +82,8 @@ class BeastParser final : public HttpParser, http::basic_parser<kIsRequest> {
 
   void on_header_impl(error_code&) override {
     head_.keeps_alive = Base::keep_alive();
-    expects_first_chunk_ = Base::chunked();
+    head_.is_chunked = Base::chunked();
+    expects_first_chunk_ = head_.is_chunked;
     if (const auto length = Base::content_length()) {
       head_.content_length = Bytes(static_cast<int64_t>(*length));
     }

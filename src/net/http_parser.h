@@ -20,6 +20,7 @@ struct HttpHead {
   HttpHeaders headers;
   std::optional<Bytes> content_length;
   bool is_http_1_0 = false;
+  bool is_chunked = false;
   bool keeps_alive = false;
 };
 

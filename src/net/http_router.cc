@@ -72,21 +72,15 @@ HttpHandler MakeBlockingHandler(
   return std::bind_front(CallInBackground, std::move(function));
 }
 
-HttpHandler RequireBearerToken(std::string token, HttpHandler handler) {
-  return [token = std::move(token), handler = std::move(handler)](ServerRequest& request) {
-    if (!token.empty() && AreSecretsEqual(GetBearerToken(request), token)) return handler(request);
-    return ReturnResponse(MakeErrorResponse(
-        MakeError(ErrorCode::kPermissionDenied, "the bearer token is missing or wrong")));
-  };
+bool HttpRouter::Route::IsAuthorized(const HttpRequest& request) const {
+  const std::optional<std::string>& token = options.bearer_token;
+  return !token || (!token->empty() && AreSecretsEqual(GetBearerToken(request), *token));
 }
 
-void HttpRouter::AddRoute(std::string method, std::string pattern, HttpHandler handler) {
-  routes_.push_back({std::move(method), std::move(pattern), std::move(handler)});
-}
-
-void HttpRouter::AddUploadRoute(std::string method, std::string pattern, HttpHandler handler) {
-  AddRoute(std::move(method), std::move(pattern), std::move(handler));
-  routes_.back().is_upload = true;
+void HttpRouter::AddRoute(std::string method, std::string pattern, HttpHandler handler,
+                          RouteOptions options) {
+  routes_.push_back(
+      {std::move(method), std::move(pattern), std::move(handler), std::move(options)});
 }
 
 const HttpRouter::Route* HttpRouter::FindRoute(ServerRequest& request) const {

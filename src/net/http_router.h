@@ -22,7 +22,8 @@ class ServerRequest : public HttpRequest {
   virtual Task<Result<Bytes>> SaveBody(int descriptor, Bytes max_size) = 0;
 
   // Takes the connection from the server, which then discards the handler's response. The new
-  // owner writes its own (see FormatResponseHeader) and closes the connection after it.
+  // owner writes its own (see FormatResponseHeader) and closes the connection after it. The
+  // handler must call EvaluatePreconditions first.
   virtual StreamSocket TakeSocket() = 0;
 
   // True if the client has closed the connection, and so no longer waits for the response.
@@ -42,8 +43,13 @@ HttpResponse MakeOverloadResponse(std::string_view detail);
 HttpHandler MakeSyncHandler(std::function<HttpResponse(ServerRequest&)> function);
 // Adapts a function that blocks or computes for long. Each call gets a thread, up to a limit.
 HttpHandler MakeBlockingHandler(std::function<Result<HttpResponse>(const ServerRequest&)> function);
-// Answers 401 unless the request carries `token`. An empty `token` authorizes no request.
-HttpHandler RequireBearerToken(std::string token, HttpHandler handler);
+
+struct RouteOptions {
+  // A request without this token gets a 401. An empty token authorizes no request.
+  std::optional<std::string> bearer_token;
+  // The handler is called after the header, and receives the body with SaveBody.
+  bool is_upload = false;
+};
 
 // Maps a method and a path to a handler. In a pattern such as "/v1/streams/{id}", a placeholder
 // matches one segment. The first match wins. A GET route also serves HEAD.
@@ -53,12 +59,13 @@ class HttpRouter {
     std::string method;
     std::string pattern;
     HttpHandler handler;
-    bool is_upload = false;
+    RouteOptions options;
+
+    bool IsAuthorized(const HttpRequest& request) const;
   };
 
-  void AddRoute(std::string method, std::string pattern, HttpHandler handler);
-  // The handler is called after the header, and receives the body with SaveBody.
-  void AddUploadRoute(std::string method, std::string pattern, HttpHandler handler);
+  void AddRoute(std::string method, std::string pattern, HttpHandler handler,
+                RouteOptions options = {});
 
   // Returns the route, and sets request.path_parameters; null if there is none.
   const Route* FindRoute(ServerRequest& request) const;

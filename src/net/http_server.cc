@@ -6,6 +6,7 @@
 #include <boost/beast/core/string.hpp>
 #include <boost/url/parse.hpp>
 
+#include "base/quoted_text.h"
 #include "net/http_connection.h"
 
 namespace wavelength {
@@ -35,26 +36,32 @@ std::string SerializeResponse(HttpResponse& response, bool is_head) {
   return text;
 }
 
-int64_t CountFields(const HttpHeaders& headers, std::string_view name) {
-  return std::ranges::count_if(
-      headers, [&](const auto& field) { return boost::beast::iequals(field.first, name); });
+bool IsValidHost(std::string_view host) {
+  const auto authority = boost::urls::parse_authority(host);
+  return authority && !authority->has_userinfo();
 }
 
 // RFC 9112, sections 3.2, 6.1 and 6.3.
 Status ValidateFields(const HttpHead& head) {
-  const int64_t host_count = CountFields(head.headers, "Host");
+  const int64_t host_count = head.headers.Count("Host");
   if (host_count > 1 || (host_count == 0 && !head.is_http_1_0)) {
     return MakeInvalidArgument("the request has {} Host fields, and needs one", host_count);
   }
-  const int64_t coding_count = CountFields(head.headers, "Transfer-Encoding");
-  if (coding_count > 0 && head.is_http_1_0) {
+  if (const std::string_view host = head.headers.Get("Host"); !host.empty() && !IsValidHost(host)) {
+    return MakeInvalidArgument("Host must be HOST[:PORT], not {}", QuoteText(host));
+  }
+  if (head.headers.Count("Transfer-Encoding") == 0) return {};
+  if (head.is_http_1_0) {
     return MakeInvalidArgument("an HTTP/1.0 request cannot have a Transfer-Encoding");
   }
-  const std::string_view coding = head.headers.Get("Transfer-Encoding");
-  if (coding_count > 1 || (coding_count == 1 && !boost::beast::iequals(coding, "chunked"))) {
-    return MakeInvalidArgument("the only supported Transfer-Encoding is chunked");
-  }
+  if (!head.is_chunked) return MakeInvalidArgument("Transfer-Encoding must end with chunked");
   return {};
+}
+
+bool HasUnknownTransferCoding(const HttpHead& head) {
+  return head.is_chunked &&
+         (head.headers.Count("Transfer-Encoding") > 1 ||
+          !boost::beast::iequals(head.headers.Get("Transfer-Encoding"), "chunked"));
 }
 
 // Converts the target to origin form, and checks that it decodes to UTF-8.
@@ -119,6 +126,10 @@ class HttpSession final : ServerRequest {
     if (const Status status = ValidateFields(*head); !status) {
       co_return MakeErrorResponse(status.error());
     }
+    if (HasUnknownTransferCoding(*head)) {
+      co_return MakeProblemResponse(501, "not_implemented",
+                                    "the only supported Transfer-Encoding is chunked");
+    }
     target = std::move(head->target);
     headers = std::move(head->headers);
     is_http_1_0 = head->is_http_1_0;
@@ -129,17 +140,27 @@ class HttpSession final : ServerRequest {
 
     const HttpRouter::Route* route = router_.FindRoute(*this);
     if (!route) co_return HandleUnroutedRequest();
-    // RFC 9110, section 13.1.1. No response has an entity tag, so only "*" can match.
-    if (CountFields(headers, "If-Match") > 0 && headers.Get("If-Match") != "*") {
-      co_return MakeProblemResponse(412, "precondition_failed",
-                                    "If-Match cannot match: the resource has no entity tag");
+    if (!route->IsAuthorized(*this)) {
+      co_return MakeErrorResponse(
+          MakeError(ErrorCode::kPermissionDenied, "the bearer token is missing or wrong"));
     }
-    if (!route->is_upload && !connection_.is_message_complete()) {
+    co_return co_await CallHandler(*route);
+  }
+
+  // A failed precondition prevents a write. It replaces only the success of a read, because
+  // redirects and errors take precedence (RFC 9110, section 13.2.1).
+  Task<HttpResponse> CallHandler(const HttpRouter::Route& route) {
+    std::optional<HttpResponse> precondition_failure = EvaluatePreconditions(*this);
+    if (precondition_failure && !IsReadRequest(*this)) co_return std::move(*precondition_failure);
+    if (!route.options.is_upload && !connection_.is_message_complete()) {
       co_await SendContinue(options_.max_body_size);
       const Status status = co_await connection_.ReadBody(body, options_.max_body_size);
       if (!status) co_return DescribeBodyError(status.error());
     }
-    co_return co_await route->handler(*this);
+    HttpResponse response = co_await route.handler(*this);
+    if (precondition_failure && response.status / 100 == 2)
+      co_return std::move(*precondition_failure);
+    co_return response;
   }
 
   HttpResponse DescribeHeaderError(const Error& error) const {

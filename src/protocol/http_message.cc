@@ -63,6 +63,11 @@ std::string_view HttpHeaders::Get(std::string_view name) const {
   return {};
 }
 
+int64_t HttpHeaders::Count(std::string_view name) const {
+  return std::ranges::count_if(
+      fields_, [&](const auto& field) { return boost::beast::iequals(field.first, name); });
+}
+
 Result<FileBody> FileBody::Open(const std::filesystem::path& path) {
   WL_ASSIGN_OR_RETURN(FileDescriptor descriptor, OpenFile(path, O_RDONLY));
   struct stat metadata{};
@@ -179,6 +184,21 @@ Result<UrlParts> SplitUrl(std::string_view url) {
   parts.base_url = (is_https ? "https://" : "http://") + parts.address;
   if (!parts.target.starts_with('/')) parts.target = '/' + parts.target;
   return parts;
+}
+
+bool IsReadRequest(const HttpRequest& request) {
+  return request.method == "GET" || request.method == "HEAD";
+}
+
+std::optional<HttpResponse> EvaluatePreconditions(const HttpRequest& request) {
+  const HttpHeaders& headers = request.headers;
+  if (headers.Count("If-Match") > 0 && headers.Get("If-Match") != "*") {
+    return MakeProblemResponse(412, "precondition_failed",
+                               "If-Match cannot match: the resource has no entity tag");
+  }
+  if (headers.Get("If-None-Match") != "*") return std::nullopt;
+  if (IsReadRequest(request)) return MakeEmptyResponse(304);
+  return MakeProblemResponse(412, "precondition_failed", "If-None-Match: * matches the resource");
 }
 
 std::optional<HttpByteRange> FindByteRange(const HttpRequest& request) {

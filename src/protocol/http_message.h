@@ -28,6 +28,7 @@ class HttpHeaders {
   void Remove(std::string_view name);
   // The value of the first field with that name; empty if there is none.
   std::string_view Get(std::string_view name) const;
+  int64_t Count(std::string_view name) const;
 
   auto begin() const { return fields_.begin(); }
   auto end() const { return fields_.end(); }
@@ -94,6 +95,12 @@ struct UrlParts {
   bool is_https = false;
 };
 Result<UrlParts> SplitUrl(std::string_view url);
+
+// GET or HEAD.
+bool IsReadRequest(const HttpRequest& request);
+// The 412 or 304 for a false If-Match or If-None-Match (RFC 9110, section 13.2.2). No response has
+// an entity tag, so only "*" matches.
+std::optional<HttpResponse> EvaluatePreconditions(const HttpRequest& request);
 
 // "bytes=first-" or "bytes=first-last".
 struct HttpByteRange {

@@ -21,9 +21,8 @@ constexpr Duration kRefreshTimeout = 2s;
 
 void PublicationServer::AddRoutes(HttpRouter& router) {
   const auto add_route = [&](const char* method, const char* pattern, auto handler) {
-    router.AddRoute(method, pattern,
-                    RequireBearerToken(context_.operator_token,
-                                       MakeBlockingHandler(std::bind_front(handler, this))));
+    router.AddRoute(method, pattern, MakeBlockingHandler(std::bind_front(handler, this)),
+                    {.bearer_token = context_.operator_token});
   };
   add_route("GET", "/v1/publications/{id}/origins", &PublicationServer::GetUploadPlan);
   add_route("PUT", "/v1/publications/{id}", &PublicationServer::PublishVersion);

@@ -38,9 +38,10 @@ void ReplicaServer::AddRoutes(HttpRouter& router, const std::string& operator_to
     return AwaitHttpResponse(SendBlock(request));
   };
   const std::string file_pattern = "/v1/replicas/{version}/{file}";
-  router.AddRoute("PUT", "/v1/replicas/{version}", RequireBearerToken(operator_token, install));
-  router.AddUploadRoute("PUT", file_pattern, RequireBearerToken(operator_token, receive));
-  router.AddRoute("GET", file_pattern, RequireBearerToken(operator_token, send));
+  router.AddRoute("PUT", "/v1/replicas/{version}", install, {.bearer_token = operator_token});
+  router.AddRoute("PUT", file_pattern, receive,
+                  {.bearer_token = operator_token, .is_upload = true});
+  router.AddRoute("GET", file_pattern, send, {.bearer_token = operator_token});
 }
 
 void ReplicaServer::SetUnreservedEgress(Rate rate) {

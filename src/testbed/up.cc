@@ -56,8 +56,8 @@ class ClusterSupervisor {
       return target ? MakeJsonResponse(boost::json::value_from(target->nodes))
                     : MakeErrorResponse(target.error());
     });
-    router.AddRoute("POST", std::string(kFaultPath),
-                    RequireBearerToken(cluster_.operator_token(), std::move(handler)));
+    router.AddRoute("POST", std::string(kFaultPath), std::move(handler),
+                    {.bearer_token = cluster_.operator_token()});
     const HttpServerOptions options{.listen = {FormatLoopbackAddress(cluster_.launcher_port())}};
     WL_ASSIGN_OR_RETURN(server_, StartHttpServer(options, std::move(router)));
     const std::scoped_lock lock(mutex_);

@@ -23,7 +23,8 @@ class HttpTest : public TransportTest {
     });
     router.AddRoute("GET", "/echo/{text}", echo);
     router.AddRoute("POST", "/echo/{text}", echo);
-    router.AddRoute("GET", "/private/{text}", RequireBearerToken("token", echo));
+    router.AddRoute("GET", "/private/{text}", echo, {.bearer_token = "token"});
+    router.AddRoute("POST", "/private/{text}", echo, {.bearer_token = "token"});
     router.AddRoute("GET", "/slow", [](ServerRequest&) -> Task<HttpResponse> {
       co_await SleepFor(1h);
       co_return MakeEmptyResponse();
@@ -84,12 +85,32 @@ TEST_P(HttpTest, ForbidsCachingByDefault) {
   EXPECT_EQ(Send({.target = "/absent"}).headers.Get("Cache-Control"), "no-store");
 }
 
-TEST_P(HttpTest, RefusesIfMatchWithAnEntityTagBeforeCallingTheHandler) {
-  for (HttpRequest request : {HttpRequest{.target = "/slow"},
-                              HttpRequest{.method = "POST", .target = "/echo/a", .body = "b"}}) {
-    request.headers.Add("If-Match", R"("first", "*")");
-    EXPECT_EQ(Send(request).status, 412) << request.method;
+TEST_P(HttpTest, FailedPreconditionPreventsAWrite) {
+  router.AddRoute("PUT", "/value", MakeSyncHandler([](ServerRequest&) {
+                    ADD_FAILURE() << "the handler was called";
+                    return MakeEmptyResponse();
+                  }));
+  for (const std::string field : {R"(If-Match: "first", "*")", "If-None-Match: *"}) {
+    EXPECT_THAT(SendRaw("PUT /value HTTP/1.0\r\n" + field + "\r\n\r\n"),
+                StartsWith("HTTP/1.1 412"));
   }
+}
+
+TEST_P(HttpTest, RedirectsAndErrorsTakePrecedenceOverPreconditions) {
+  router.AddRoute("GET", "/moved",
+                  MakeSyncHandler([](ServerRequest&) { return MakeEmptyResponse(302); }));
+  HttpHeaders headers;
+  headers.Add("If-Match", R"("tag")");
+  EXPECT_EQ(Send({.target = "/moved", .headers = headers}).status, 302);
+  EXPECT_EQ(Send({.target = "/absent", .headers = headers}).status, 404);
+  EXPECT_EQ(Send({.method = "POST", .target = "/private/a", .headers = headers}).status, 401);
+}
+
+TEST_P(HttpTest, EvaluatesThePreconditionsOfARead) {
+  EXPECT_THAT(SendRaw("GET /echo/a HTTP/1.0\r\nIf-None-Match: *\r\n\r\n"),
+              StartsWith("HTTP/1.1 304"));
+  EXPECT_THAT(SendRaw("GET /echo/a HTTP/1.0\r\nIf-None-Match: \"tag\"\r\n\r\n"),
+              StartsWith("HTTP/1.1 200"));
   EXPECT_THAT(SendRaw("GET /echo/a HTTP/1.0\r\nif-match: \"tag\"\r\n\r\n"),
               StartsWith("HTTP/1.1 412 Precondition Failed"));
   EXPECT_THAT(SendRaw("GET /echo/a HTTP/1.0\r\nIf-Match: *\r\n\r\n"), StartsWith("HTTP/1.1 200"));
@@ -126,10 +147,18 @@ TEST_P(HttpTest, RefusesRequestsPastItsLimits) {
        {"not a request", "GET /echo/a HTTP/1.1", "GET /echo/a HTTP/1.1\r\nHost: a\r\nHost: b",
         "POST /echo/a HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: gzip",
         "POST /echo/a HTTP/1.1\r\nHost: a\r\nTransfer-Encoding:",
-        "GET /echo/a HTTP/1.0\r\nHost: a\r\nHost: b",
+        "GET /echo/a HTTP/1.0\r\nHost: a\r\nHost: b", "GET /echo/a HTTP/1.1\r\nHost: a/b",
+        "GET /echo/a HTTP/1.1\r\nHost: user@a",
         "POST /echo/a HTTP/1.0\r\nTransfer-Encoding: chunked"}) {
     EXPECT_THAT(SendRaw(header + "\r\n\r\n"), StartsWith("HTTP/1.1 400"));
   }
+}
+
+TEST_P(HttpTest, AnswersAnUnknownTransferCodingWith501) {
+  EXPECT_THAT(
+      SendRaw(
+          "POST /echo/a HTTP/1.1\r\nHost: [::1]:80\r\nTransfer-Encoding: gzip, chunked\r\n\r\n"),
+      StartsWith("HTTP/1.1 501"));
 }
 
 TEST_P(HttpTest, ClosesIdleAndIncompleteConnections) {
@@ -171,11 +200,12 @@ TEST_P(HttpTest, StreamsFilesInBothDirections) {
   WriteFileAtomically(path / "source", payload).value();
   const FileDescriptor uploaded = OpenFile(path / "uploaded", O_CREAT | O_WRONLY).value();
   const FileDescriptor downloaded = OpenFile(path / "downloaded", O_CREAT | O_WRONLY).value();
-  router.AddUploadRoute("PUT", "/file", [&](ServerRequest& request) -> Task<HttpResponse> {
+  const auto receive = [&](ServerRequest& request) -> Task<HttpResponse> {
     const Result<Bytes> size = co_await request.SaveBody(uploaded.get(), 4_MiB);
     EXPECT_EQ(size.value().count(), payload.size());
     co_return MakeFileResponse("video/mp2t", FileBody::Open(path / "uploaded").value());
-  });
+  };
+  router.AddRoute("PUT", "/file", receive, {.is_upload = true});
   HttpRequest request{"PUT", "/file", {}, {}, FileBody::Open(path / "source").value()};
   EXPECT_EQ(Send(request, {.output_descriptor = downloaded.get()}).status, 200);
   EXPECT_TRUE(ReadFile(path / "downloaded").value() == payload);

@@ -128,6 +128,12 @@ TEST_P(RelayServerTest, RefusesBadTokensAndRanges) {
   EXPECT_EQ(Send(MakeRequest("bytes=3000000-")).headers.Get("Content-Range"), "bytes */2000000");
 }
 
+TEST_P(RelayServerTest, EvaluatesPreconditionsBeforeItSendsMedia) {
+  HttpRequest request = MakeRequest();
+  request.headers.Add("If-Match", R"("tag")");
+  EXPECT_EQ(Send(request).status, 412);
+}
+
 TEST_P(RelayServerTest, ContinuesAViewerThatStoppedReadingAcrossASwitchAndAnOriginFailure) {
   ManualViewer viewer = ConnectViewer();
   ASSERT_TRUE(controller_.WaitForReport(pb::REPORT_BLOCKED));

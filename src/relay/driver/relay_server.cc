@@ -104,6 +104,7 @@ HttpResponse RelayServer::HandleMediaRequest(const Signer& signer, ServerRequest
   if (node_->link().GetLedgerTime(GetShardOfStream(token->stream_id), now) > token->expiry) {
     return MakeProblemResponse(403, "expired_token", "the media token has expired");
   }
+  if (std::optional<HttpResponse> failure = EvaluatePreconditions(request)) return *failure;
   const MediaRequest media_request = ParseMediaRequest(request, *token, now);
   const ViewerConnection::Options options{media_request.is_head, request.is_http_1_0,
                                           resources_.max_transfer_size() / 2,

@@ -186,9 +186,8 @@ Result<LogPage> FetchLogPage(const std::shared_ptr<ClusterClient>& peer, Sequenc
 void AddAuditRoutes(HttpRouter& router, const ApiContext& context) {
   for (const auto& [path, handler] :
        {std::pair("/v1/events", &GetEvents), std::pair("/v1/log", &GetLog)}) {
-    router.AddRoute(
-        "GET", path,
-        RequireBearerToken(context.operator_token, std::bind_front(handler, std::cref(context))));
+    router.AddRoute("GET", path, std::bind_front(handler, std::cref(context)),
+                    {.bearer_token = context.operator_token});
   }
 }
 

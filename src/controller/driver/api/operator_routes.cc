@@ -184,7 +184,7 @@ Task<HttpResponse> ChangeSetting(const ApiContext& context, ServerRequest& reque
 
 void AddOperatorRoutes(HttpRouter& router, const ApiContext& context) {
   const auto add_route = [&](const char* method, const char* pattern, HttpHandler handler) {
-    router.AddRoute(method, pattern, RequireBearerToken(context.operator_token, handler));
+    router.AddRoute(method, pattern, std::move(handler), {.bearer_token = context.operator_token});
   };
   const auto add_query = [&](const char* pattern, auto query_shard) {
     add_route(
