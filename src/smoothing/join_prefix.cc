@@ -7,17 +7,20 @@
 namespace wavelength {
 namespace {
 
-// Removes the bends of at most one byte that rounded bounds leave in a straight segment.
+// Removes the bends of at most one byte that rounded bounds leave in a straight segment. Each
+// removed point is compared with the final segment, so that the errors do not add up.
 void MergeCollinearSegments(Polyline& points) {
   size_t size = 1;
-  for (size_t index = 1; index < points.size(); ++index) {
-    const SchedulePoint point = points[index];
-    if (index + 1 < points.size()) {
-      const Bytes bend =
-          point.offset - InterpolateOffset(points[size - 1], points[index + 1], point.time);
-      if (bend >= 0_B && bend <= kRoundingMargin) continue;
-    }
-    points[size++] = point;
+  auto first_removed = points.begin() + 1;
+  for (auto point = first_removed; point != points.end(); ++point) {
+    const auto next = point + 1;
+    const auto is_on_segment = [&](SchedulePoint removed) {
+      const Bytes bend = removed.offset - InterpolateOffset(points[size - 1], *next, removed.time);
+      return bend >= 0_B && bend <= kRoundingMargin;
+    };
+    if (next != points.end() && std::all_of(first_removed, next, is_on_segment)) continue;
+    points[size++] = *point;
+    first_removed = next;
   }
   points.resize(size);
 }

@@ -1,3 +1,5 @@
+#include <numeric>
+
 #include "tests/admission/reference_ledger.h"
 
 namespace wavelength {
@@ -6,11 +8,19 @@ namespace {
 using RandomOperationsTest = PolicyTest;
 INSTANTIATE_TEST_SUITE_P(Policies, RandomOperationsTest, ListPolicies());
 
-// The seeds from kFirstWorkerSeed on have a ledger worker, and links that start with ample free
-// capacity.
-constexpr int kFirstWorkerSeed = 6;
-constexpr int kSeedCount = 10;
+// A seed whose last digit is at least this has a ledger worker, and links that start with ample
+// free capacity.
+constexpr int kFirstWorkerDigit = 6;
 constexpr int kOperationCount = 500;
+
+// --gtest_random_seed=N selects 1,000 seeds from N. The default seeds above 9 have found defects.
+std::vector<uint64_t> ListSeeds() {
+  const int first_seed = GTEST_FLAG_GET(random_seed);
+  if (first_seed == 0) return {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 43, 161, 782, 955, 1054, 1874};
+  std::vector<uint64_t> seeds(1000);
+  std::iota(seeds.begin(), seeds.end(), first_seed);
+  return seeds;
+}
 
 // Every figure that the planner reports about every resource.
 std::vector<int64_t> ListUsage(Planner& planner, const TestNetwork& network) {
@@ -126,7 +136,7 @@ void InjectFault(TestNetwork& network) {
 
 TestNetwork DrawNetwork(const AdmissionConfig& config, uint64_t seed) {
   Random random(seed);
-  const bool has_worker = seed >= kFirstWorkerSeed;
+  const bool has_worker = seed % 10 >= kFirstWorkerDigit;
   const auto draw_rate = [&] {
     return (has_worker ? 300_Mbps : 100_Mbps).ScaleBy(random.DrawUniform(0.3, 1));
   };
@@ -143,7 +153,7 @@ TestNetwork DrawNetwork(const AdmissionConfig& config, uint64_t seed) {
 }
 
 TEST_P(RandomOperationsTest, KeepEveryResourceWithinCapacityUnderAnySingleFailure) {
-  for (uint64_t seed = 0; seed < kSeedCount; ++seed) {
+  for (const uint64_t seed : ListSeeds()) {
     SCOPED_TRACE(seed);
     TestNetwork network = DrawNetwork(MakeConfig(), seed);
     for (int i = 1; i <= kOperationCount; ++i) {
@@ -161,7 +171,7 @@ TEST_P(RandomOperationsTest, KeepEveryResourceWithinCapacityUnderAnySingleFailur
 }
 
 TEST_P(RandomOperationsTest, AreUndoneByAbortAndReproducedByRestore) {
-  for (uint64_t seed = 0; seed < kSeedCount; ++seed) {
+  for (const uint64_t seed : ListSeeds()) {
     SCOPED_TRACE(seed);
     TestNetwork network = DrawNetwork(MakeConfig(), seed);
     for (int i = 1; i <= kOperationCount; ++i) {

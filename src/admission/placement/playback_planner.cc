@@ -11,6 +11,10 @@ bool LacksSchedule(const PlacementFailure& failure) {
   return failure && failure->reason == kNoSchedule.reason;
 }
 
+bool LacksSpare(PlannerState& state, const Shortage& shortage) {
+  return shortage.resource && state.ledger.GetResource(*shortage.resource).FindHeadroom() < 0;
+}
+
 // The lowest rate at which a running clock does not underflow.
 constexpr SendOptions kMinGuardOptions{.guard_time = kMinGuardTime};
 // With less guard time left, a schedule that runs late is likely to underflow.
@@ -58,8 +62,7 @@ PlacementFailure PlanLowerRate(PlannerState& state, ReservationEdit& edit,
       rules.priority == Priority::kUrgent && stream_state != pb::STREAM_PAUSED;
   // Playing without a backup is better than staying suspended. If a capacity drop or a failure has
   // taken the spare, a long startup delay does not restore it.
-  if (is_interrupted || stream_state == pb::STREAM_SUSPENDED ||
-      (failure->resource && state.ledger.GetResource(*failure->resource).FindHeadroom() < 0)) {
+  if (is_interrupted || stream_state == pb::STREAM_SUSPENDED || LacksSpare(state, *failure)) {
     rules.priority = is_interrupted ? Priority::kCritical : Priority::kUrgent;
     for (const SendOptions& options : {kDowngradeOptions, kMinGuardOptions}) {
       if (!PlanLowestRendition(state, edit, position, rules, options)) return std::nullopt;
@@ -105,6 +108,38 @@ PlacementFailure PlanInterruptedFailover(PlannerState& state, ReservationEdit& e
     position.clock_origin.reset();
   }
   return PlanFailover(state, edit, position);
+}
+
+// Whether a node that the stream could use has failed, or `shortage` names a resource whose spare a
+// failure or a capacity drop has already taken.
+bool IsSpareInUse(PlannerState& state, const PlannedStream& stream, const Shortage& shortage) {
+  const auto is_up = [&](NodeIndex node) { return state.topology.IsUp(node); };
+  return !std::ranges::all_of(state.topology.FindOrigins(*stream.title), is_up) ||
+         !std::ranges::all_of(stream.region->relays, is_up) || LacksSpare(state, shortage);
+}
+
+// A playing stream reconnects to a relay that has not failed. It recovers as in a failover, but
+// prefers a lower rendition to the backup capacity of other streams.
+PlacementFailure PlanReconnect(PlannerState& state, ReservationEdit& edit,
+                               const PlaybackPosition& position, PlacementRules rules,
+                               const Shortage& shortage) {
+  if (IsSpareInUse(state, edit.stream(), shortage)) {
+    rules.priority = Priority::kUrgent;
+    return PlanRendition(state, edit, position, position.rendition(), rules,
+                         {.guard_time = kFailoverGuardTime});
+  }
+  for (uint32_t index = position.rendition(); index <= edit.stream().renditions.lowest; ++index) {
+    for (const FetchChoice choice : {FetchChoice::kBalanced, FetchChoice::kSameAsSend}) {
+      rules.fetch_choice = choice;
+      if (!PlanRendition(state, edit, position, index, rules, kDowngradeOptions))
+        return std::nullopt;
+    }
+  }
+  // The floor covers the lowest rendition, but not always the frames before the switch to it.
+  const SendOptions options = MakeFloorOptions(1, kMaxLagForStall);
+  if (!PlanLowestRendition(state, edit, position, rules, options)) return std::nullopt;
+  rules.priority = Priority::kUrgent;
+  return PlanLowestRendition(state, edit, position, rules, options);
 }
 
 bool AwaitsFill(const PlannerState& state, const PlannedStream& stream,
@@ -158,12 +193,8 @@ PlacementFailure PlanAfterShortage(PlannerState& state, ReservationEdit& edit,
     }
   } else if (stream.reservation.send && position.offset > 0_B &&
              state.now() >= stream.reservation.GetStartupEndTime()) {
-    // An interrupted playback recovers as a failover does. Its origin's failure may have used the
-    // spare.
+    if (!PlanReconnect(state, edit, position, rules, *failure)) return std::nullopt;
     rules.priority = Priority::kUrgent;
-    if (!PlanRendition(state, edit, position, position.rendition(), rules,
-                       {.guard_time = kFailoverGuardTime}))
-      return std::nullopt;
   }
   if (!PlanLowerRate(state, edit, position, rules, failure)) return std::nullopt;
 

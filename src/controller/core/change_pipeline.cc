@@ -3,7 +3,6 @@
 #include <ranges>
 
 #include "base/check.h"
-#include "controller/core/calls/locate_policy.h"
 
 namespace wavelength {
 namespace {
@@ -141,6 +140,7 @@ void ChangePipeline::RunTimers() {
   uint64_t uncertain_generation = FindFirstUnacknowledgedGeneration();
   // The newest come first, because each abort can release capacity for the older ones.
   std::vector<DeferredChange> changes = std::exchange(deferred_, {});
+  std::vector<DeferredChange> remaining_changes;  // The newest first.
   for (DeferredChange& change : std::views::reverse(changes)) {
     const PathLoad load = context_.planner.CheckPathLoad(change.id, context_.ledger_time());
     const bool is_due = context_.now >= change.deadline;
@@ -152,12 +152,14 @@ void ChangePipeline::RunTimers() {
       change.required_generation = UINT64_MAX;
       uncertain_generation =
           std::min(uncertain_generation, pending_.at(change.id)->revision.generation);
-      change.is_aborted = is_due;
-      if (is_due) AbortChange(change.id);
+      if (is_due) {
+        AbortChange(change.id);
+        continue;
+      }
     }
+    remaining_changes.push_back(change);
   }
-  for (const DeferredChange& change : changes) {
-    if (change.is_aborted) continue;
+  for (const DeferredChange& change : std::views::reverse(remaining_changes)) {
     if (change.required_generation < uncertain_generation) {
       AppendToLog(change.id, *pending_.at(change.id));
     } else {
@@ -174,7 +176,8 @@ bool ChangePipeline::MayExceedPath(StreamId id) const {
   const std::optional<NodeIndex> relay = context_.state.FindStream(id)->relay;
   const bool is_optional_move = pending.revision.cause == pb::CAUSE_SEEK && relay &&
                                 relay != pending.relay && sessions_.IsUp(*relay);
-  return !is_optional_move && IsPathCongested(context_, id);
+  const StreamPath path = *context_.planner.SummarizeStream(id).path;
+  return !is_optional_move && context_.nodes.IsPathCongested(path, context_.ledger_time());
 }
 
 // Admissions are ignored, because they release nothing.

@@ -57,7 +57,6 @@ class ChangePipeline {
     Instant deadline;
     // Its path has free capacity once the changes up to this generation are in the log.
     uint64_t required_generation = UINT64_MAX;
-    bool is_aborted = false;
   };
 
   PendingChange& CreatePendingChange(const StreamChange& change, const StreamSummary& summary,

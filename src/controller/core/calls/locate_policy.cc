@@ -15,7 +15,6 @@ constexpr Duration kMaxIdleTime = 100ms;
 // this age the relay has reported that connection; see journal/mass-seek.md.
 constexpr Duration kMaxRepeatedPlanAge = 2s;
 constexpr Duration kConnectTimeout = 900ms;
-constexpr Duration kCongestionPeriod = 3s;
 constexpr Duration kDisconnectReportTimeout = 50ms;
 // The nodes of a controller that is cut off become unreachable within one command interval.
 constexpr Duration kMinSuspectedOutageAge = 200ms;
@@ -33,20 +32,12 @@ bool HasRelayRestarted(const LeaderContext& context, const StreamEntry& entry) {
 
 // Only once, so that a relay that has failed as well is left after a second silence timeout.
 bool MayBeCongested(const LeaderContext& context, const StreamEntry& entry) {
-  return entry.revision.cause != pb::CAUSE_RECONNECT && IsPathCongested(context, entry.id);
+  const std::optional<StreamPath> path = context.planner.SummarizeStream(entry.id).path;
+  return entry.revision.cause != pb::CAUSE_RECONNECT && path &&
+         context.nodes.IsPathCongested(*path, context.ledger_time());
 }
 
 }  // namespace
-
-bool IsPathCongested(const LeaderContext& context, StreamId id) {
-  const std::optional<StreamPath> path = context.planner.SummarizeStream(id).path;
-  const auto has_dropped = [&](NodeIndex node) {
-    const std::optional<LedgerTime>& time = context.nodes[node].severe_drop_time;
-    return time && context.ledger_time() - *time < kCongestionPeriod;
-  };
-  return path && context.nodes[path->relay].reachability == NodeAvailability::kUp &&
-         (has_dropped(path->relay) || has_dropped(path->origin));
-}
 
 uint32_t GetAnsweredSequence(const StreamEntry& entry) {
   return std::max(entry.revision.call_sequence, entry.located_sequence);

@@ -6,9 +6,6 @@
 // StreamEntry requires a stream without a pending change.
 namespace wavelength {
 
-// Whether the stream's relay is up, and its path has just had a severe capacity drop.
-bool IsPathCongested(const LeaderContext& context, StreamId id);
-
 // The sequence number of the stream's latest call that has been answered.
 uint32_t GetAnsweredSequence(const StreamEntry& entry);
 

@@ -7,6 +7,8 @@
 namespace wavelength {
 namespace {
 
+constexpr Duration kCongestionPeriod = 3s;
+
 LinkBudget ComputeBudget(const pb::LinkCapacity& capacity, std::optional<Rate> cap,
                          uint32_t share_ppm) {
   const auto compute_share = [&](int64_t rate_bps) {
@@ -90,6 +92,15 @@ std::optional<ResourceId> NodeTable::FindLink(std::string_view name) const {
 
 std::string NodeTable::FormatResource(ResourceId resource) const {
   return FormatResourceName(nodes_[resource.node].name(), resource.kind);
+}
+
+bool NodeTable::IsPathCongested(const StreamPath& path, LedgerTime now) const {
+  const auto has_dropped = [&](NodeIndex node) {
+    const std::optional<LedgerTime>& time = nodes_[node].severe_drop_time;
+    return time && now - *time < kCongestionPeriod;
+  };
+  return nodes_[path.relay].reachability == NodeAvailability::kUp &&
+         (has_dropped(path.relay) || has_dropped(path.origin));
 }
 
 void NodeTable::UpdatePlanner(NodeIndex index, LedgerTime now) {
