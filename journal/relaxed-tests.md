@@ -235,3 +235,8 @@ failed, correctly: ten frames were buffered at the start, and frame 13 was 18 ms
 The test moved the failure's latest time 4 s back. Once a failover also ended 1.2 s after that time, this
 no longer made a reliable violation, and the test failed in four of five runs. The review had missed that.
 The test now delays every frame that follows the failure, to 3.1 s after it.
+
+## The soak's baseline
+
+The growth check compared the last third with the middle one, which restarts can lower. It now uses the
+higher of the first two; see [the soak](soak.md#results).
