@@ -179,7 +179,8 @@ controller faults, and then removed two kinds again after seeds failed.
 | A controller cut off from the relays | 32002346, 23.0 s | It cannot learn that the viewer has disconnected |
 | A paused controller | 41001119, 19.9 s | When it resumes, it forwards a call that is 11 s old, which the leader takes for a sign of the viewer |
 
-Pauses are checked again, so such a seed fails until that defect is fixed.
+That defect is [fixed](slow-controller-and-vanishing.md#evidence-with-an-age), and the check now covers every fault
+that does not cut a running relay off from a controller.
 
 ## A resume after a deep drop
 

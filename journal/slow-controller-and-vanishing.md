@@ -51,3 +51,37 @@ forgot them, and 16 of 3,000 seeds took 16.5 to 22.2 s. With the silence in each
 The simulation now applies the 15 s to runs in which only controllers fail. In 3,000 further seeds with
 single faults, four took 17 to 23 s. In each the leader was cut off from the relays, so it could not
 learn of the disconnection. That exception was already documented, and the check omits such runs.
+
+## Evidence with an age
+
+Three reclaims still missed 15 s, and had one cause: the controller dated each sign of a viewer by when it
+learned of it. Each sign now carries an age, which one machine measures on its own monotonic clock.
+
+| Case | Before | The timeout now counts from |
+|---|---|---|
+| A paused controller forwards an 11 s old call (seed 41001119, single faults) | 19.9 s | When the forwarder's kernel received the call, by `TCP_INFO` |
+| The viewer's relay fails, and is declared down 4 s later | 16.3 s in both soaks | When the relay stopped answering |
+| A relay reports a disconnection after a pause or a partition | Up to 9 s after the report | The time that the report states |
+
+Ignoring calls with an old sequence number was rejected on paper. Stock players have none, and a live
+client repeats one number for up to two minutes.
+
+With the 15 s check applied to every single fault, 11 of 2,500 seeds then failed. In 9 of the 10 that were
+traced, the viewer had disconnected long before, and the release waited only because its relay had just become unreachable. A
+stock player can reconnect with its token, so that wait is necessary for it. A set-top client locates
+first, so it is now released. In the tenth, a paused controller forwarded a hedged play after its stream had
+ended, which admitted it again; so old a play is now refused. After both changes 2 of 6,000 seeds failed, each with
+the leader cut off from all relays for over 12 s. A controller cannot know of a disconnection then.
+
+## A viewer that reaches no controller
+
+In seed 84027744 the only running controller was cut off from viewers for 14.7 s, and released a viewer in
+a seek. On its own, a controller cannot tell that from a viewer that has vanished.
+
+| Option | Verdict |
+|---|---|
+| Suspend the timeouts while no call at all arrives | A quiet shard, or one whose viewers all vanish, would release nothing. Not built |
+| Keep the media connection until a seek is answered | Does not cover paused viewers. Not built |
+| Send heartbeats through the last relay (chosen) | Costs nothing while any controller answers |
+
+The relay accepts an expired token for this, because a token lasts 5 minutes and a connection for hours.

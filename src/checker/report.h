@@ -101,6 +101,7 @@ struct HistoryReport {
   Duration max_origin_change{};
   Duration max_admission_outage{};
   Duration max_reclaim{};
+  StreamId slowest_reclaim_stream = 0;
   BusiestTitle busiest_title;
 
   // From the audit record.

@@ -117,8 +117,10 @@ class PlayChecker {
     // A viewer that vanishes in the queue has no reservation until it is admitted.
     const auto admission = std::ranges::find(states_, pb::STREAM_ADMITTED, &AuditedState::state);
     if (admission == states_.end()) return;
-    report_.max_reclaim =
-        std::max(report_.max_reclaim, release_time - std::max(event.time, admission->time));
+    const Duration delay = release_time - std::max(event.time, admission->time);
+    if (delay <= report_.max_reclaim) return;
+    report_.max_reclaim = delay;
+    report_.slowest_reclaim_stream = stream_id_;
   }
 
   void EndWaiting(Duration time) {

@@ -28,6 +28,8 @@ class ServerRequest : public HttpRequest {
 
   // True if the client has closed the connection, and so no longer waits for the response.
   virtual bool IsAbandoned() = 0;
+  // The time since the request arrived, including any for which this process did not run.
+  virtual Duration GetAge() = 0;
 
  protected:
   ~ServerRequest() = default;

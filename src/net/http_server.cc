@@ -115,6 +115,7 @@ class HttpSession final : ServerRequest {
   }
 
   bool IsAbandoned() override { return connection_.socket().stream().HasPeerClosed(); }
+  Duration GetAge() override { return connection_.socket().stream().GetReceiveIdleTime(); }
 
   Task<HttpResponse> HandleRequest() {
     static_cast<HttpRequest&>(*this) = HttpRequest();

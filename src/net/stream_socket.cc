@@ -1,5 +1,7 @@
 #include "net/stream_socket.h"
 
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 #include <poll.h>
@@ -118,6 +120,13 @@ IoResult StreamSocket::WriteVector(std::span<const iovec> buffers) {
 void StreamSocket::ShutdownWrite() {
   if (session_) SSL_shutdown(session_.get());
   shutdown(descriptor(), SHUT_WR);
+}
+
+Duration StreamSocket::GetReceiveIdleTime() const {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  getsockopt(descriptor(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  return std::chrono::milliseconds(info.tcpi_last_data_recv);
 }
 
 bool StreamSocket::HasPeerClosed() const {

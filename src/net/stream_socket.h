@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "base/file_descriptor.h"
+#include "base/units.h"
 #include "net/tls.h"
 
 namespace wavelength {
@@ -61,6 +62,8 @@ class StreamSocket {
 
   // True once a FIN or a reset has arrived, even if unread bytes precede it.
   bool HasPeerClosed() const;
+  // The time since the kernel last received data, whether or not that has been read.
+  Duration GetReceiveIdleTime() const;
 
  private:
   FileDescriptor descriptor_;

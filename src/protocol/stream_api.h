@@ -45,6 +45,7 @@ struct StreamCall {
   // the attempts of one call. A call below the highest sequence seen changes nothing, nor does the
   // repetition of a call that was applied: both get the stream's current state.
   uint32_t sequence = 0;
+  Duration forwarding_delay{};  // How long the call waited at the controller that forwarded it.
 
   // kPlay.
   std::string title;

@@ -23,8 +23,14 @@ inline constexpr Duration kAmpleBufferSilenceTimeout = 1500ms;
 // A client without a media connection sends a heartbeat this often.
 inline constexpr Duration kViewerHeartbeatInterval = 3s;
 
+// A node that neither the controller nor a data peer has seen for this long is down.
+inline constexpr Duration kNodeDownTimeout = 2s;
+
 // A relay disconnects a viewer whose host acknowledges nothing for this long.
 inline constexpr Duration kViewerSilenceTimeout = 3800ms;
+
+// A data node reports a peer as reachable for this long after it has heard that peer.
+inline constexpr Duration kPeerActivityWindow = 2s;
 
 // A controller releases a stream that has had no connection and no call for this long.
 inline constexpr Duration kVanishTimeout = 9s;

@@ -41,6 +41,16 @@ Duration GetFailoverTarget(const Scenario& scenario) {
   return has_silent_fault ? 2000ms : 500ms;
 }
 
+// Whether a relay stops answering a controller although its origins still hear it. It may then be
+// serving its viewers, so their streams are kept.
+bool HidesViewersFromControllers(const Fault& fault) {
+  const auto has_peer = [&](const char* peer) { return std::ranges::count(fault.peers, peer) > 0; };
+  if (fault.target.starts_with("controller")) return has_peer("relays");
+  const bool receives_nothing =
+      fault.peers.empty() && fault.direction == IsolationDirection::kInbound;
+  return fault.target.starts_with("relay") && (has_peer("controllers") || receives_nothing);
+}
+
 void CheckTargets(const Scenario& scenario, const HistoryReport& report, SimulatedWorld& world) {
   if (report.suspended_count > 0) {
     world.ReportViolation(fmt::format("{} streams were suspended", report.suspended_count));
@@ -52,12 +62,9 @@ void CheckTargets(const Scenario& scenario, const HistoryReport& report, Simulat
   check_duration(fmt::format("max_failover_s (stream {:016x})", report.slowest_failover_stream),
                  report.max_failover, GetFailoverTarget(scenario));
   check_duration("max_admission_outage_s", report.max_admission_outage, 1500ms);
-  // A failed or unreachable relay, or a stalled log, delays the release of vanished viewers.
-  const auto is_controller_fault = [](const Fault& fault) {
-    return fault.target.starts_with("controller") && std::ranges::count(fault.peers, "relays") == 0;
-  };
-  if (std::ranges::all_of(scenario.faults, is_controller_fault)) {
-    check_duration("max_reclaim_s", report.max_reclaim, 15s);
+  if (std::ranges::none_of(scenario.faults, HidesViewersFromControllers)) {
+    check_duration(fmt::format("max_reclaim_s (stream {:016x})", report.slowest_reclaim_stream),
+                   report.max_reclaim, 15s);
   }
 }
 

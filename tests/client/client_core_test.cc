@@ -30,6 +30,7 @@ class ClientCoreTest : public testing::Test, public ClientEffects {
     calls.push_back({attempt, call});
   }
   void OpenMedia(const StreamReply&, Bytes offset) override { media_offset = offset; }
+  void SendRelayHeartbeat() override { ++relay_heartbeat_count; }
   void CloseMedia() override { media_offset.reset(); }
   Bytes DiscardPartialHeader() override { return std::exchange(partial_header_size, 0_B); }
   void BeginPlayback(const StreamReply& stream) override { next_index = stream.first_frame_index; }
@@ -85,11 +86,28 @@ class ClientCoreTest : public testing::Test, public ClientEffects {
   std::vector<SentCall> calls;
   std::map<ClientEventKind, std::vector<Duration>> event_times;
   std::optional<Bytes> media_offset;
+  int relay_heartbeat_count = 0;
   Bytes partial_header_size;
   uint32_t next_index = 0;
   ControllerSelection controllers{.controller_count = 2};
   ClientCore core{{.title = "film", .buffer_size = kFrameSize * 50}, controllers, *this};
 };
+
+TEST_F(ClientCoreTest, SendsHeartbeatsToItsLastRelayOnlyWhileNoControllerAnswers) {
+  StartPlayback(20);
+  core.Pause(now);
+  for (int call_count = 0; call_count < 4; ++call_count) {
+    SendReply({});
+    AdvanceClock(kViewerHeartbeatInterval);
+  }
+  EXPECT_EQ(relay_heartbeat_count, 0);
+  core.Seek(5s, now);
+  AdvanceClock(kVanishTimeout - kViewerHeartbeatInterval);
+  EXPECT_EQ(relay_heartbeat_count, 2);
+  core.Stop(now);
+  AdvanceClock(kVanishTimeout);
+  EXPECT_EQ(relay_heartbeat_count, 2);
+}
 
 TEST_F(ClientCoreTest, PlaysFromAPositionToTheEndAndReleasesTheStream) {
   core.Start(now);

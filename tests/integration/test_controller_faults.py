@@ -1,5 +1,8 @@
 """Forwarding across takeovers and shards, and the audit archive after disk faults."""
 
+import time
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 
 from api_support import (CATALOG, PLAY, admit_stream, get_reason, get_status, list_events,
@@ -26,6 +29,18 @@ def test_request_is_held_across_a_takeover(start_cluster, fault):
     admit_stream(cluster)
     assert cluster.send_request("GET", f"/v1/streams/{stream['id']}").json()["state"] == "admitted"
     assert get_status(cluster)["shards"][0]["leader"] != leader
+
+
+def test_paused_controller_forwards_a_play_with_its_age(start_cluster):
+    cluster = start_cluster({"catalog": CATALOG})
+    standby = ({"controller-0", "controller-1"} - {select_standby(cluster)}).pop()
+    cluster.run_command("fault", "pause", standby)
+    with ThreadPoolExecutor() as executor:
+        play = executor.submit(cluster.send_request, "POST", "/v1/streams", PLAY)
+        time.sleep(12)
+        cluster.run_command("fault", "resume", standby)
+    assert get_reason(play.result()) == (503, "overloaded")
+    admit_stream(cluster)
 
 
 def test_without_a_quorum_plays_are_refused_and_queries_work(start_cluster):

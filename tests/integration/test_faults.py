@@ -41,6 +41,15 @@ def test_partly_isolated_relay_keeps_every_promise(run_bench, peers):
     assert (report["failover_count"] == 0) == (peers == "controllers")
 
 
+def test_paused_viewers_keep_their_streams_while_they_reach_no_controller(run_bench):
+    scenario = make_scenario(make_fault(4, "isolate", "controllers", peers="viewers"),
+                             make_fault(17, "heal", "controllers"))
+    pause = {"at_s": 5, "action": "pause", "viewer_fraction": 1, "pause_s": 13}
+    report = run_bench(
+        {**scenario, "load": {"initial_viewer_count": 10, "ramp_s": 1, "mass_event": [pause]}})
+    assert report["changes_by_cause"]["resume"] > 0
+
+
 def test_failover_works_after_clock_jumps_and_a_takeover(run_bench):
     report = run_bench(make_scenario(
         make_fault(6, "jump_clock", "controllers", offset_s=3600),

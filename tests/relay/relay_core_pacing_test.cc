@@ -200,6 +200,30 @@ TEST_F(RelayCoreTest, DisconnectsAViewerThatAcknowledgesNothing) {
   EXPECT_EQ(Bytes(GetReports(pb::REPORT_DISCONNECTED).at(0).acknowledged_offset()), kRate * 10s);
 }
 
+TEST_F(RelayCoreTest, ResetsASoleViewerThatAcknowledgesNothingWithinTheFailoverTarget) {
+  Viewer& viewer = PlayStream(MakePlan(1));
+  RunFor(20s);
+  viewer.acknowledgement_limit = viewer.size();
+  viewer.is_reachable = false;
+  RunFor(1700ms);
+  EXPECT_EQ(viewer.is_complete, false);
+}
+
+TEST_F(RelayCoreTest, ExcludesItsOwnPauseFromTheConnectedTimeOfASilentViewer) {
+  pb::StreamPlan plan = MakePlan(1);
+  plan.set_is_stock_player(true);
+  Viewer& viewer = PlayStream(plan);
+  RunFor(20s);
+  viewer.acknowledgement_limit = viewer.size();
+  viewer.is_reachable = false;
+  now_ += 5s;
+  RunFor(kViewerSilenceTimeout - 100ms);
+  EXPECT_THAT(GetReports(pb::REPORT_DISCONNECTED), IsEmpty());
+  RunFor(2s);
+  const Duration age(GetReports(pb::REPORT_DISCONNECTED).at(0).disconnected_us());
+  EXPECT_NEAR(ToSeconds(age), 5, ToSeconds(kAmpleBufferWriteInterval));
+}
+
 TEST_F(RelayCoreTest, ServesStreamsFromACacheFillAndFromTheOriginAfterItsRelease) {
   pb::StreamPlan fill = MakeConstantRatePlan(100, kRate * 2, 30s, /*lead=*/1s);
   fill.set_is_cache_fill(true);

@@ -154,6 +154,15 @@ TEST_P(RelayServerTest, ReleaseTruncatesTheResponse) {
   EXPECT_FALSE(viewer.is_complete());
 }
 
+TEST_P(RelayServerTest, ReportsAHeartbeatWhoseTokenIsSignedForItEvenIfExpired) {
+  const auto send_heartbeat = [&](std::string_view relay) {
+    return Send({.method = "POST", .target = MakeRequest("", {1, 1, 0s}, relay).target}).status;
+  };
+  EXPECT_EQ(send_heartbeat("relay-1"), 403);
+  EXPECT_EQ(send_heartbeat("relay-0"), 204);
+  EXPECT_TRUE(controller_.WaitForReport(pb::REPORT_HEARTBEAT));
+}
+
 TEST_P(RelayServerTest, ReportsAViewerThatCloses) {
   ConnectViewer().ReadBody(1_B);
   EXPECT_TRUE(controller_.WaitForReport(pb::REPORT_DISCONNECTED));

@@ -25,6 +25,18 @@ TEST(SimulationTest, OneSeedGivesOneHistory) {
   EXPECT_EQ(compute_hash(1), hash);
 }
 
+TEST(SimulationTest, PausedViewersKeepTheirStreamsWhileTheyReachNoController) {
+  SimulationPlan plan = DrawSimulationPlan(1, FaultProfile::kNone);
+  LoadModel& load = plan.scenario.load.value();
+  load.slow_fraction = 0;
+  load.pauses_per_hour = 0;  // A viewer that pauses before its first connection knows no relay.
+  load.mass_events = {{.time = 8s, .action = MassAction::kPause, .pause_duration = 14s}};
+  plan.scenario.faults = {
+      {.time = 7s, .action = FaultAction::kIsolate, .target = "controllers", .peers = {"viewers"}},
+      {20s, FaultAction::kHeal, "controllers"}};
+  EXPECT_THAT(RunSimulation(plan).value().violations, Not(Contains(HasSubstr("lost_admission"))));
+}
+
 TEST(SimulationTest, ReportsStallsWhenEveryRelayDies) {
   SimulationPlan plan = DrawSimulationPlan(1, FaultProfile::kNone);
   plan.scenario.faults = {{8s, FaultAction::kKill, "relays"}};

@@ -25,6 +25,11 @@ constexpr Duration kReturnConnectTimeout = 400ms;
 constexpr Duration kSilenceQueryLead = 400ms;
 static_assert(kAmpleBufferSilenceTimeout - kSilenceQueryLead > kAmpleBufferWriteInterval);
 
+// A client that no controller has answered for this long keeps its stream through its last relay.
+constexpr Duration kRelayHeartbeatInterval = 4s;
+static_assert(kRelayHeartbeatInterval > kViewerHeartbeatInterval &&
+              2 * kRelayHeartbeatInterval < kVanishTimeout);
+
 // A long startup runs at the floor rate, and a new plan shortens it if capacity has become free.
 constexpr Duration kStartupReplanInterval = 3s;
 
@@ -94,7 +99,7 @@ void ClientCore::HandleReply(CallAttempt attempt, const StreamReply& reply, Inst
   AdvancePlayout(now);
   if (!retrier_.IsCurrent(attempt)) return;
   if (reply.problem) return HandleProblem(attempt, *reply.problem, now);
-  retrier_.CompleteCall(attempt);
+  CompleteCall(attempt, now);
   if (phase_ == Phase::kReleasing) return EnterPhase(Phase::kFinished, now);
   if (phase_ == Phase::kReceiving) {
     const bool is_write_overdue = now >= silence_deadline_ - kSilenceQueryLead;
@@ -151,7 +156,7 @@ void ClientCore::HandleProblem(CallAttempt attempt, const Problem& problem, Inst
   if (problem.reason == ProblemReason::kSuspended) {
     if (!std::exchange(is_suspended_, true)) ReportEvent(kSuspended, now);
     has_relay_failed_ = false;
-    retrier_.CompleteCall(attempt);
+    CompleteCall(attempt, now);
     return BeginCall(kind, now, kSuspendedPollInterval);
   }
   const Duration timeout = GetRetryTimeout(kind) + (is_queued() ? stream_->wait : 0s);
@@ -245,13 +250,17 @@ void ClientCore::HandleTimer(Instant now) {
     silence_query_time_ = Instant::max();
     if (!retrier_.kind()) BeginCall(StreamCallKind::kHeartbeat, now);
   }
+  if (relay_heartbeat_time_ && now >= *relay_heartbeat_time_) {
+    relay_heartbeat_time_ = now + kRelayHeartbeatInterval;
+    effects_.SendRelayHeartbeat();
+  }
   SendDueAttempt(now);
 }
 
 Instant ClientCore::GetNextDeadline() const {
   const Instant silence_deadline = has_connection() ? silence_deadline_ : Instant::max();
   return std::min({silence_deadline, silence_query_time_, playout_.GetNextDeadline(),
-                   retrier_.next_attempt_time()});
+                   retrier_.next_attempt_time(), relay_heartbeat_time_.value_or(Instant::max())});
 }
 
 void ClientCore::HandlePlayoutEvent(ClientEventKind kind, Instant time) { ReportEvent(kind, time); }
@@ -279,6 +288,11 @@ void ClientCore::BeginCall(StreamCallKind kind, Instant now, Duration delay) {
   const Duration poll_duration = is_answer_due ? kFinalLongPollDuration : kLongPollDuration;
   retrier_.BeginCall(kind, now + delay, kind == StreamCallKind::kGet ? poll_duration : 0s);
   SendDueAttempt(now);
+}
+
+void ClientCore::CompleteCall(CallAttempt attempt, Instant now) {
+  retrier_.CompleteCall(attempt);
+  if (relay_heartbeat_time_) relay_heartbeat_time_ = now + kRelayHeartbeatInterval;
 }
 
 void ClientCore::SendDueAttempt(Instant now) {
@@ -356,7 +370,9 @@ void ClientCore::EnterPhase(Phase phase, Instant now) {
     effects_.CloseMedia();
     // The controller resolves a switch by the rendition of the last byte, which must be known.
     playout_.DiscardBytes(effects_.DiscardPartialHeader());
+    relay_heartbeat_time_ = now + kRelayHeartbeatInterval;
   }
+  if (phase == Phase::kConnecting || phase >= Phase::kReleasing) relay_heartbeat_time_.reset();
   if (playout_.is_connected()) ReportEvent(kMediaClosed, now);
   playout_.set_connected(false);
   silence_query_time_ = Instant::max();

@@ -74,6 +74,7 @@ class ClientCore final : private PlayoutListener {
   void ReportEvent(ClientEventKind kind, Instant time, const Problem* problem = nullptr);
 
   void BeginCall(StreamCallKind kind, Instant now, Duration delay = {});
+  void CompleteCall(CallAttempt attempt, Instant now);
   void SendDueAttempt(Instant now);
   StreamCall BuildCall(CallAttempt attempt) const;
 
@@ -101,6 +102,8 @@ class ClientCore final : private PlayoutListener {
   Instant locate_time_;
   Instant silence_deadline_;                     // Of the media connection.
   Instant silence_query_time_ = Instant::max();  // When to ask a controller about the silence.
+  // Set while the stream has had a relay and has no connection. Each answered call postpones it.
+  std::optional<Instant> relay_heartbeat_time_;
   std::optional<int> received_rendition_;
   // Since the last frame that arrived on a connection's clock.
   size_t reconnect_count_ = 0;

@@ -60,6 +60,8 @@ class ClientEffects {
   virtual void SendCall(CallAttempt attempt, const StreamCall& call, Duration timeout) = 0;
   // Requests the stream from `offset` at the relay that `location` redirects to.
   virtual void OpenMedia(const StreamReply& location, Bytes offset) = 0;
+  // Sends a heartbeat to the location of the last OpenMedia, and ignores the outcome.
+  virtual void SendRelayHeartbeat() = 0;
   // The driver reports nothing more about the connection.
   virtual void CloseMedia() = 0;
   // Follows CloseMedia; see FrameParser::DiscardPartialHeader. These bytes are requested again.

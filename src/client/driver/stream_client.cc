@@ -15,6 +15,12 @@ using TimerResolution = std::chrono::duration<int64_t, std::ratio<2, 1000>>;
 
 constexpr Duration kFullBufferPollInterval = 10ms;
 
+Task<> PostHeartbeat(HttpClient& client, UrlParts url) {
+  const HttpRequest request{.method = "POST", .target = url.target};
+  const HttpCallOptions options{.timeout = kViewerHeartbeatInterval, .max_body_size = 1_MiB};
+  std::ignore = co_await client.Send(url.base_url, request, options);
+}
+
 }  // namespace
 
 StreamClient::StreamClient(ClientContext& context, const StreamClientOptions& options,
@@ -69,8 +75,15 @@ void StreamClient::HandleResponse(CallAttempt attempt, const Result<HttpResponse
 }
 
 void StreamClient::OpenMedia(const StreamReply& /*location*/, Bytes offset) {
+  media_location_ = std::move(location_);
   SpawnTask(context_.loop.executor(), RunConnect(weak_from_this(), context_.access.tls,
-                                                 close_count_, std::move(location_), offset));
+                                                 close_count_, media_location_, offset));
+}
+
+void StreamClient::SendRelayHeartbeat() {
+  if (Result<UrlParts> url = SplitUrl(media_location_)) {
+    SpawnTask(context_.loop.executor(), PostHeartbeat(context_.http_client, *std::move(url)));
+  }
 }
 
 Task<> StreamClient::RunConnect(std::weak_ptr<StreamClient> client,

@@ -58,6 +58,7 @@ class StreamClient final : public std::enable_shared_from_this<StreamClient>,
  private:
   void SendCall(CallAttempt attempt, const StreamCall& call, Duration timeout) override;
   void OpenMedia(const StreamReply& location, Bytes offset) override;
+  void SendRelayHeartbeat() override;
   void CloseMedia() override;
   Bytes DiscardPartialHeader() override;
   void BeginPlayback(const StreamReply& stream) override;
@@ -94,7 +95,8 @@ class StreamClient final : public std::enable_shared_from_this<StreamClient>,
   boost::asio::steady_timer timer_;
   uint64_t close_count_ = 0;  // Invalidates a pending connect.
   StreamCredentials credentials_;
-  std::string location_;
+  std::string location_;        // Of the last reply.
+  std::string media_location_;  // Of the last OpenMedia.
 };
 
 }  // namespace wavelength

@@ -207,7 +207,7 @@ void ChangePipeline::CommitChange(StreamId id) {
   StreamEntry& entry = *context_.state.FindStream(id);
   const uint64_t generation = pending->revision.generation;
   const bool needs_new_connection = pending->revision.min_token_generation == generation;
-  if (needs_new_connection && entry.is_connected) viewers_.SetConnected(entry, false);
+  if (needs_new_connection && entry.is_connected) viewers_.RecordDisconnection(entry, context_.now);
 
   const CapacityHold hold = context_.planner.ConfirmChange(id);
   if (pending->relay) sessions_.SendCommit(*pending->relay, id, generation);
@@ -229,10 +229,7 @@ void ChangePipeline::CommitChange(StreamId id) {
     } else {
       entry.unused_plan.reset();
     }
-    // Parking is no sign of the viewer, so it does not restart the vanish timeout.
-    if (entry.state != previous_state && entry.state != pb::STREAM_PARKED) {
-      viewers_.SetConnected(entry, entry.is_connected || entry.is_cache_fill);
-    }
+    if (entry.state != previous_state) viewers_.HandleStateChange(entry, previous_state);
   }
   for (const Callback& callback : pending->callbacks) callback(true);
 }

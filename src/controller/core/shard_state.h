@@ -39,8 +39,9 @@ struct StreamEntry {
   bool is_connected = false;
   std::optional<pb::ClockMode> unused_plan;  // Of a plan whose viewer has not connected yet.
   uint32_t located_sequence = 0;             // Of the last kLocate that needed no change.
-  Instant last_contact_time;
-  Duration silence_log_delay{};  // From last_contact_time.
+  Instant last_contact_time;     // Of its last call, or of an event that may have hidden one.
+  Instant disconnection_time;    // An estimate, until its relay reports it.
+  Duration silence_log_delay{};  // From the later of those two.
   Instant last_seen_on_relay;    // When its relay last reported it or accepted a plan.
   Instant next_check = Instant::max();
   // Links the connected streams of one relay.

@@ -11,10 +11,18 @@ constexpr int kMaxChecksPerCall = 2000;
 // A client that is alive calls or connects within these times after a call and a disconnection.
 constexpr Duration kLogDelayAfterCall = kViewerHeartbeatInterval + 500ms;
 constexpr Duration kLogDelayAfterDisconnection = 500ms;
-// For a call that the former leader did not answer.
-constexpr Duration kMinTimeoutAfterTakeover = 1s;
+// For a viewer whose call the former leader did not answer, or a paused controller delayed.
+constexpr Duration kMinRemainingTimeout = 1s;
+// Two reports of one disconnection differ by their transit times.
+constexpr Duration kMaxReportJitter = 100ms;
+// From a locate call until its connection is reported, or the relay counts as unreachable.
+constexpr Duration kMaxConnectionReportDelay = 4s;
 // After a longer silence, the stream remains only because calls could not be answered.
 constexpr Duration kMaxInheritedSilence = kVanishTimeout + 1500ms;
+
+Instant GetSilenceStart(const StreamEntry& entry) {
+  return std::max(entry.last_contact_time, entry.disconnection_time);
+}
 
 }  // namespace
 
@@ -40,20 +48,28 @@ void ViewerMonitor::InheritContactTime(StreamEntry& entry) const {
   if (entry.logged_silence_start) {
     const Duration silence = time - context_.ledger_origin - *entry.logged_silence_start;
     if (silence <= kMaxInheritedSilence) {
-      time -= std::min(silence, kVanishTimeout - kMinTimeoutAfterTakeover);
+      time -= std::min(silence, kVanishTimeout - kMinRemainingTimeout);
     }
   }
   entry.last_contact_time = std::max(entry.last_contact_time, time);
   entry.silence_log_delay = kLogDelayAfterCall;
 }
 
-bool ViewerMonitor::RecordContact(StreamEntry& entry) {
-  const bool ends_logged_silence = entry.logged_silence_start.has_value();
-  if (ends_logged_silence) LogSilence(entry, std::nullopt);
-  entry.last_contact_time = context_.now;
-  entry.silence_log_delay = kLogDelayAfterCall;
+bool ViewerMonitor::RecordContact(StreamEntry& entry, Duration age) {
+  const Instant time = context_.now - std::min(age, kVanishTimeout - kMinRemainingTimeout);
+  const bool ends_logged_silence = RestartSilence(entry, time, kLogDelayAfterCall);
+  entry.last_contact_time = std::max(entry.last_contact_time, time);
   ScheduleCheck(entry, GetSilenceLogTime(entry));
   return ends_logged_silence;
+}
+
+// Does nothing if the silence started after `time`. Returns true if it ends a logged silence.
+bool ViewerMonitor::RestartSilence(StreamEntry& entry, Instant time, Duration log_delay) {
+  if (time < GetSilenceStart(entry)) return false;
+  entry.silence_log_delay = log_delay;
+  if (!entry.logged_silence_start) return false;
+  LogSilence(entry, std::nullopt);
+  return true;
 }
 
 void ViewerMonitor::LogSilence(StreamEntry& entry, std::optional<LedgerTime> start) {
@@ -64,19 +80,40 @@ void ViewerMonitor::LogSilence(StreamEntry& entry, std::optional<LedgerTime> sta
   });
 }
 
-void ViewerMonitor::SetConnected(StreamEntry& entry, bool is_connected) {
-  if (is_connected && !entry.is_connected) connected_by_relay_[*entry.relay].push_back(entry);
-  if (!is_connected) entry.connection_hook.unlink();
-  if (is_connected) entry.unused_plan.reset();
-  const bool was_connected = std::exchange(entry.is_connected, is_connected);
-  RecordContact(entry);
-  if (was_connected) entry.silence_log_delay = kLogDelayAfterDisconnection;
+void ViewerMonitor::RecordConnection(StreamEntry& entry) {
+  if (!std::exchange(entry.is_connected, true)) connected_by_relay_[*entry.relay].push_back(entry);
+  entry.unused_plan.reset();
+  RestartSilence(entry, context_.now, kLogDelayAfterDisconnection);
+}
+
+void ViewerMonitor::RecordDisconnection(StreamEntry& entry, Instant time) {
+  entry.connection_hook.unlink();
+  entry.is_connected = false;
+  const auto& logged_start = entry.logged_silence_start;
+  if (!logged_start || time > context_.ledger_origin + *logged_start + kMaxReportJitter) {
+    RestartSilence(entry, time, kLogDelayAfterDisconnection);
+  }
+  entry.disconnection_time = time;
+  ScheduleCheck(entry, GetCheckTime(entry));
+}
+
+void ViewerMonitor::HandleStateChange(StreamEntry& entry, pb::StreamState previous_state) {
+  if (entry.is_connected || entry.is_cache_fill) RecordConnection(entry);
+  // Any other change follows a call, which has already counted, or is no sign of the viewer.
+  if (previous_state == pb::STREAM_ENDED || previous_state == pb::STREAM_QUEUED)
+    RecordContact(entry);
   ScheduleCheck(entry, GetCheckTime(entry));
 }
 
 void ViewerMonitor::DisconnectRelay(NodeIndex relay) {
+  // An unreachable relay may have served its viewers for as long as its peers heard it.
+  const LedgerTime now = context_.ledger_time();
+  const LedgerTime failure_time = std::max(context_.nodes[relay].outage_time.value_or(now),
+                                           now - kPeerActivityWindow - kNodeDownTimeout);
   ConnectionList& streams = connected_by_relay_[relay];
-  while (!streams.empty()) SetConnected(streams.front(), false);
+  while (!streams.empty()) {
+    RecordDisconnection(streams.front(), context_.ledger_origin + failure_time);
+  }
 }
 
 void ViewerMonitor::ScheduleCheck(StreamEntry& entry, Instant time) {
@@ -100,14 +137,25 @@ Instant ViewerMonitor::GetSilenceLogTime(const StreamEntry& entry) const {
 Instant ViewerMonitor::GetVanishTime(const StreamEntry& entry) const {
   // The queue bounds the life of a queued stream.
   if (entry.is_connected || entry.state == pb::STREAM_QUEUED) return Instant::max();
-  if (entry.is_cache_fill) return entry.last_contact_time;
-  return std::max(entry.last_contact_time, earliest_contact_time_) + kVanishTimeout;
+  if (entry.is_cache_fill) return GetSilenceStart(entry);
+  return std::max(GetSilenceStart(entry), earliest_contact_time_) + kVanishTimeout;
 }
 
 Instant ViewerMonitor::GetParkTime(const StreamEntry& entry) const {
   if (entry.state != pb::STREAM_PAUSED) return Instant::max();
   return context_.ledger_origin + context_.planner.SummarizeStream(entry.id).planned_at +
          context_.options.admission.pause_timeout;
+}
+
+// A relay that only the controller cannot reach may still be serving the viewer. But a client that
+// numbers its locate calls follows the set-top protocol, and connects only just after such a call.
+bool ViewerMonitor::MayHaveUnreportedConnection(const StreamEntry& entry) const {
+  if (!entry.relay) return false;
+  const NodeEntry& relay = context_.nodes[*entry.relay];
+  if (relay.reachability != NodeAvailability::kUnreachable) return false;
+  return entry.located_sequence == 0 || !relay.outage_time ||
+         context_.ledger_origin + *relay.outage_time <
+             GetSilenceStart(entry) + kMaxConnectionReportDelay;
 }
 
 std::vector<ExpiredStream> ViewerMonitor::CollectExpiredStreams() {
@@ -126,6 +174,8 @@ std::vector<ExpiredStream> ViewerMonitor::CollectExpiredStreams() {
     checks_.pop();
     StreamEntry* entry = context_.state.FindStream(id);
     if (!entry || entry->next_check != time) continue;
+    // A report can schedule a check before ScheduleInheritedChecks reaches the stream.
+    if (!inherited_streams_.empty()) InheritContactTime(*entry);
 
     const Instant vanish_time = GetVanishTime(*entry);
     if (GetSilenceLogTime(*entry) <= now) {
@@ -133,11 +183,7 @@ std::vector<ExpiredStream> ViewerMonitor::CollectExpiredStreams() {
     }
     entry->next_check = Instant::max();
     ScheduleCheck(*entry, std::max(GetCheckTime(*entry), now + kRecheckInterval));
-    // A relay that only the controller cannot reach may still be serving the viewer.
-    if (entry->relay &&
-        context_.nodes[*entry->relay].reachability == NodeAvailability::kUnreachable) {
-      continue;
-    }
+    if (MayHaveUnreportedConnection(*entry)) continue;
     if (vanish_time <= now) {
       expired.push_back({id, entry->is_cache_fill ? pb::CAUSE_CACHE_EVICTION : pb::CAUSE_VANISH});
     } else if (GetParkTime(*entry) <= now) {

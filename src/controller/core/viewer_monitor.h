@@ -19,11 +19,14 @@ class ViewerMonitor {
  public:
   ViewerMonitor(LeaderContext& context, LogWriter& log);
 
-  // Restarts the stream's vanish timeout. Returns true if that appended a record, without which
-  // the next leader would continue the earlier timeout.
-  bool RecordContact(StreamEntry& entry);
-  // Also restarts the stream's vanish timeout. The connection is to entry.relay.
-  void SetConnected(StreamEntry& entry, bool is_connected);
+  // Restarts the stream's vanish timeout, as of `age` ago. Returns true if that appended a record,
+  // without which the next leader would continue the earlier timeout.
+  bool RecordContact(StreamEntry& entry, Duration age = {});
+  void RecordConnection(StreamEntry& entry);  // To entry.relay.
+  // The vanish timeout counts from `time`, unless the viewer has called since.
+  void RecordDisconnection(StreamEntry& entry, Instant time);
+  // Must follow each change of entry.state.
+  void HandleStateChange(StreamEntry& entry, pb::StreamState previous_state);
   // The relay is down, or is about to report all of its connections anew.
   void DisconnectRelay(NodeIndex relay);
   // Restarts every vanish timeout, because viewers' calls could not be answered.
@@ -43,7 +46,9 @@ class ViewerMonitor {
   void ScheduleInheritedChecks();
   void ScheduleCheck(StreamEntry& entry, Instant time);
   void InheritContactTime(StreamEntry& entry) const;
+  bool RestartSilence(StreamEntry& entry, Instant time, Duration log_delay);
   void LogSilence(StreamEntry& entry, std::optional<LedgerTime> start);
+  bool MayHaveUnreportedConnection(const StreamEntry& entry) const;
   Instant GetCheckTime(const StreamEntry& entry) const;
   Instant GetSilenceLogTime(const StreamEntry& entry) const;
   Instant GetVanishTime(const StreamEntry& entry) const;

@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "base/number_text.h"
 #include "controller/core/calls/problems.h"
 #include "protocol/api_codec.h"
 #include "protocol/header_names.h"
@@ -11,6 +12,7 @@ namespace {
 
 // "IP SIGNATURE". Marks a forwarded request.
 constexpr const char* kForwardedHeader = "Wavelength-Forwarded-For";
+constexpr const char* kForwardingDelayHeader = "Wavelength-Forwarding-Delay-Us";
 constexpr Duration kTakeoverTimeout = 2500ms;
 constexpr Duration kRetryDelay = 25ms;
 constexpr Duration kConnectTimeout = 500ms;
@@ -36,6 +38,11 @@ ShardRouter::ShardRouter(const ClusterConfig& config, const ControllerConfig& se
 
 std::string ShardRouter::GetClientIp(const ServerRequest& request) const {
   return std::string(FindForwardedIp(request).value_or(request.peer_ip));
+}
+
+Duration ShardRouter::GetForwardingDelay(const ServerRequest& request) const {
+  const auto delay_us = ParseNumber<int64_t>(request.headers.Get(kForwardingDelayHeader));
+  return delay_us > 0 && FindForwardedIp(request) ? Duration(*delay_us) : 0us;
 }
 
 std::vector<uint32_t> ShardRouter::ListShards(const ServerRequest& request) const {
@@ -112,7 +119,7 @@ Task<std::optional<HttpResponse>> ShardRouter::TryLeader(uint32_t shard, ServerR
 }
 
 Task<Result<HttpResponse>> ShardRouter::ForwardRequest(const ControllerConfig& target,
-                                                       const ServerRequest& request,
+                                                       ServerRequest& request,
                                                        const HttpCallOptions& options) {
   if (forwarded_count_ >= kMaxForwardedCount) {
     co_return MakeOverloadResponse(
@@ -125,6 +132,7 @@ Task<Result<HttpResponse>> ShardRouter::ForwardRequest(const ControllerConfig& t
     if (!value.empty()) forwarded.headers.Add(name, std::string(value));
   }
   forwarded.headers.Add(kForwardedHeader, SignClientIp(request.peer_ip));
+  forwarded.headers.Add(kForwardingDelayHeader, std::to_string(request.GetAge().count()));
   const std::string url = config_.GetInternalUrl(target);
   ++forwarded_count_;
   Result<HttpResponse> result = co_await client_.Send(url, forwarded, options);

@@ -14,6 +14,8 @@ class ShardRouter {
 
   // The address of the client, also if another controller forwarded its request.
   std::string GetClientIp(const ServerRequest& request) const;
+  // How long the request waited at the controller that forwarded it; 0 if none did.
+  Duration GetForwardingDelay(const ServerRequest& request) const;
   // The shards that a request about the whole cluster covers: only this one if it was forwarded.
   std::vector<uint32_t> ListShards(const ServerRequest& request) const;
 
@@ -31,8 +33,7 @@ class ShardRouter {
   // Absent if the attempt should be repeated.
   Task<std::optional<HttpResponse>> TryLeader(uint32_t shard, ServerRequest& request,
                                               const HttpHandler& handler);
-  Task<Result<HttpResponse>> ForwardRequest(const ControllerConfig& target,
-                                            const ServerRequest& request,
+  Task<Result<HttpResponse>> ForwardRequest(const ControllerConfig& target, ServerRequest& request,
                                             const HttpCallOptions& options);
 
   const ClusterConfig& config_;

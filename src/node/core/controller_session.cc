@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/timing.h"
+
 namespace wavelength {
 namespace {
-
-constexpr Duration kPeerActivityWindow = 2s;
 
 pb::NodeMessage MakeReportMessage(std::vector<pb::StreamReport> reports) {
   pb::NodeMessage message;

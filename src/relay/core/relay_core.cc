@@ -69,8 +69,8 @@ void RelayCore::ExpirePendingState(StreamId id, Instant now) {
   }
 }
 
-void RelayCore::EraseStream(RelayStream& stream) {
-  CloseViewer(stream, /*is_complete=*/false);
+void RelayCore::EraseStream(RelayStream& stream, Instant now) {
+  CloseViewer(stream, /*is_complete=*/false, now);
   steps_.ReleasePhase(stream);
   streams_.erase(stream.id());
 }

@@ -37,6 +37,8 @@ class RelayCore {
   void HandleCommand(const pb::NodeCommand& command, Instant now);
 
   void HandleMediaRequest(ViewerConnectionId viewer, const MediaRequest& request, Instant now);
+  // Passes a viewer's heartbeat on to the controller. The stream may have moved to another relay.
+  void HandleViewerHeartbeat(StreamId id);
   // These two ignore a viewer that is not accepted and open.
   void HandleViewerWritable(ViewerConnectionId viewer, Instant now);
   void HandleViewerClosed(ViewerConnectionId viewer, Instant now);
@@ -68,7 +70,7 @@ class RelayCore {
   // Commands, in relay_core_commands.cc.
   void PreparePlan(const pb::StreamPlan& message, Instant now);
   void CommitPlan(StreamId id, uint64_t generation, Instant now);
-  void ReleaseStream(StreamId id, uint64_t generation);
+  void ReleaseStream(StreamId id, uint64_t generation, Instant now);
   bool CanActivate(StreamId id, const RelayPlan& plan);
   RelayStream& ActivatePlan(StreamId id, RelayPlan plan, Instant now);
   void SendCommandReport(StreamId id, pb::ReportKind kind, uint64_t subject_generation,
@@ -81,14 +83,14 @@ class RelayCore {
                     Instant now);
   RelayStream& CreateExcerpt(const RelayStream& stream, Bytes end_offset, Instant now);
   ViewerStatus PollViewer(RelayStream& stream, Instant now);
-  void CloseViewer(RelayStream& stream, bool is_complete);
+  void CloseViewer(RelayStream& stream, bool is_complete, Instant now);
   // Closes the viewer and reports it. Returns false if that has erased the stream.
   bool DisconnectViewer(RelayStream& stream, bool is_complete, Instant now);
   void DisconnectCutOffViewers(Instant now);
 
   void StepStream(RelayStream& stream, Instant now);
   void ExpirePendingState(StreamId id, Instant now);
-  void EraseStream(RelayStream& stream);
+  void EraseStream(RelayStream& stream, Instant now);
   void SendReport(const RelayStream& stream, pb::ReportKind kind, Instant now);
 
   static constexpr Duration kPreparedPlanLifetime = 10s;

@@ -11,7 +11,8 @@ void RelayCore::HandleCommand(const pb::NodeCommand& command, Instant now) {
     if (is_owned(commit.stream_id())) CommitPlan(commit.stream_id(), commit.generation(), now);
   }
   for (const pb::StreamGeneration& release : command.releases()) {
-    if (is_owned(release.stream_id())) ReleaseStream(release.stream_id(), release.generation());
+    if (is_owned(release.stream_id()))
+      ReleaseStream(release.stream_id(), release.generation(), now);
   }
   for (const pb::StreamPlan& plan : command.prepares()) {
     if (is_owned(plan.stream_id())) PreparePlan(plan, now);
@@ -63,13 +64,13 @@ void RelayCore::CommitPlan(StreamId id, uint64_t generation, Instant now) {
   if (is_switch) SendCommandReport(id, pb::REPORT_APPLIED, generation, now);
 }
 
-void RelayCore::ReleaseStream(StreamId id, uint64_t generation) {
+void RelayCore::ReleaseStream(StreamId id, uint64_t generation, Instant now) {
   const auto prepared = prepared_plans_.find(id);
   if (prepared != prepared_plans_.end() && prepared->second.generation <= generation) {
     prepared_plans_.erase(prepared);
   }
   RelayStream* stream = FindStream(streams_, id);
-  if (stream && stream->plan().generation <= generation) EraseStream(*stream);
+  if (stream && stream->plan().generation <= generation) EraseStream(*stream, now);
 }
 
 bool RelayCore::CanActivate(StreamId id, const RelayPlan& plan) {
@@ -82,7 +83,7 @@ bool RelayCore::CanActivate(StreamId id, const RelayPlan& plan) {
 RelayStream& RelayCore::ActivatePlan(StreamId id, RelayPlan plan, Instant now) {
   const auto [entry, is_new] = streams_.try_emplace(id, id, resources_);
   RelayStream& stream = entry->second;
-  if (!stream.KeepsViewer(plan)) CloseViewer(stream, /*is_complete=*/false);
+  if (!stream.KeepsViewer(plan)) CloseViewer(stream, /*is_complete=*/false, now);
   if (!is_new) steps_.ReleasePhase(stream);
   stream.ActivatePlan(std::move(plan), now);
   steps_.AssignPhase(stream);

@@ -8,10 +8,9 @@ namespace {
 constexpr size_t kMaxHeldRequestCount = 4096;
 
 constexpr Duration kCutOffCheckInterval = 100ms;
-// A relay is cut off from its viewers if none acknowledges a byte for this long, although several
-// owe acknowledgements. One silent viewer is more likely to have a fault of its own.
+// A relay is cut off from its viewers if none acknowledges a byte for this long, although one
+// owes an acknowledgement. If the fault is that of a sole viewer, the reset costs it one locate.
 constexpr Duration kCutOffTimeout = 600ms;
-constexpr ptrdiff_t kMinSilentViewerCount = 2;
 
 }  // namespace
 
@@ -41,6 +40,13 @@ void RelayCore::HandleMediaRequest(ViewerConnectionId viewer, const MediaRequest
     stream = &CreateExcerpt(*stream, *request.end_offset, now);
   }
   ServeRequest(*stream, viewer, request, now);
+}
+
+void RelayCore::HandleViewerHeartbeat(StreamId id) {
+  pb::StreamReport report;
+  report.set_kind(pb::REPORT_HEARTBEAT);
+  report.set_stream_id(id);
+  effects_.SendReport(std::move(report));
 }
 
 void RelayCore::HandleViewerWritable(ViewerConnectionId viewer, Instant now) {
@@ -73,7 +79,7 @@ void RelayCore::ResumeHeldRequest(StreamId id, Instant now) {
 
 void RelayCore::ServeRequest(RelayStream& stream, ViewerConnectionId viewer,
                              const MediaRequest& request, Instant now) {
-  CloseViewer(stream, /*is_complete=*/false);
+  CloseViewer(stream, /*is_complete=*/false, now);
   stream.AttachViewer(viewer, request, now);
   stream_by_viewer_[viewer] = stream.id();
   effects_.AcceptViewer(viewer, stream.MakeResponse(request));
@@ -84,7 +90,7 @@ void RelayCore::ServeRequest(RelayStream& stream, ViewerConnectionId viewer,
 // An excerpt is a stream of its own, under the complement of the ID, whose bytes are all due.
 RelayStream& RelayCore::CreateExcerpt(const RelayStream& stream, Bytes end_offset, Instant now) {
   const StreamId id = ~stream.id();
-  if (RelayStream* previous = FindStream(streams_, id)) EraseStream(*previous);
+  if (RelayStream* previous = FindStream(streams_, id)) EraseStream(*previous, now);
   RelayPlan plan = stream.plan();
   plan.is_excerpt = true;
   plan.clock_mode = pb::CLOCK_STARTS_ON_CONNECT;
@@ -106,18 +112,18 @@ ViewerStatus RelayCore::PollViewer(RelayStream& stream, Instant now) {
   return viewer_status;
 }
 
-void RelayCore::CloseViewer(RelayStream& stream, bool is_complete) {
+void RelayCore::CloseViewer(RelayStream& stream, bool is_complete, Instant now) {
   const std::optional<ViewerConnectionId> viewer = stream.viewer();
   if (!viewer) return;
-  stream.DetachViewer();
+  stream.DetachViewer(now);
   stream_by_viewer_.erase(*viewer);
   effects_.CloseViewer(*viewer, is_complete);
 }
 
 bool RelayCore::DisconnectViewer(RelayStream& stream, bool is_complete, Instant now) {
-  CloseViewer(stream, is_complete);
+  CloseViewer(stream, is_complete, now);
   if (stream.plan().is_excerpt) {
-    EraseStream(stream);
+    EraseStream(stream, now);
     return false;
   }
   SendReport(stream, pb::REPORT_DISCONNECTED, now);
@@ -131,19 +137,15 @@ void RelayCore::DisconnectCutOffViewers(Instant now) {
   if (now < cut_off_check_time_ || !(lacks_acknowledgements() || fetcher_.MayBeCutOff())) return;
   cut_off_check_time_ = now + kCutOffCheckInterval;
 
-  const auto is_silent = [&](const RelayStream& stream) {
-    return stream.GetViewerSilenceTime(now) >= kCutOffTimeout;
-  };
-  ptrdiff_t silent_count = 0;
   for (auto& [id, stream] : streams_) {
     if (!lacks_acknowledgements()) break;
     PollViewer(stream, now);
-    silent_count += is_silent(stream);
   }
-  const bool lacks_viewers = lacks_acknowledgements() && silent_count >= kMinSilentViewerCount;
+  const bool lacks_viewers = lacks_acknowledgements();
   for (auto entry = streams_.begin(); entry != streams_.end();) {
     RelayStream& stream = (entry++)->second;  // DisconnectViewer can erase it.
-    if ((lacks_viewers && is_silent(stream) && !stream.plan().is_stock_player) ||
+    const bool is_silent = stream.GetViewerSilenceTime(now) >= kCutOffTimeout;
+    if ((lacks_viewers && is_silent && !stream.plan().is_stock_player) ||
         (stream.CanResetViewer(now) && fetcher_.IsCutOff(stream))) {
       DisconnectViewer(stream, /*is_complete=*/false, now);
     }

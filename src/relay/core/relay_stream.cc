@@ -96,7 +96,7 @@ void RelayStream::StartClock(Instant now) {
 }
 
 void RelayStream::AttachViewer(ViewerConnectionId id, const MediaRequest& request, Instant now) {
-  viewer_ = Viewer{id, request.generation, request.end_offset.value_or(kUnboundedOffset), now};
+  viewer_ = Viewer{id, request.generation, request.end_offset.value_or(kUnboundedOffset), now, now};
   window_.Seek(request.offset);
   acknowledged_offset_ = send_target_ = request.offset;
   if (request.offset > 0_B) {
@@ -110,6 +110,14 @@ void RelayStream::AttachViewer(ViewerConnectionId id, const MediaRequest& reques
   if (clock_state_ == ClockState::kRunning) return LimitLag(kFullGuardTime, now);
   if (now - plan_.arrival_time > kStartTolerance) MarkOffPlan(now);
   StartClock(now);
+}
+
+void RelayStream::DetachViewer(Instant now) {
+  // A relay that was paused detects a silent viewer later than this.
+  const Instant detection_time =
+      viewer_->alive_time + kAmpleBufferWriteInterval + kViewerSilenceTimeout;
+  disconnection_time_ = GetViewerSilenceTime(now) > 0s ? std::min(now, detection_time) : now;
+  viewer_.reset();
 }
 
 void RelayStream::RecordWrite(Instant now) {
@@ -141,6 +149,8 @@ ViewerStatus RelayStream::UpdateViewer(const ViewerBacklog& backlog, Instant now
   if (offset > acknowledged_offset_ || backlog.unacknowledged_size == 0_B) {
     acknowledged_offset_ = offset;
     viewer_->progress_time = now;
+    viewer_->alive_time =
+        HasUnacknowledgedBytes() ? now : std::max(viewer_->alive_time, viewer_->write_time);
     if (std::exchange(viewer_->is_blocked, false)) MarkOffPlan(now);
     if (clock_state_ == ClockState::kBlocked) StartClock(now);
   }
@@ -155,6 +165,7 @@ ViewerStatus RelayStream::UpdateViewer(const ViewerBacklog& backlog, Instant now
 }
 
 ViewerStatus RelayStream::HandleClosedWindow(Instant now) {
+  viewer_->alive_time = now;
   if (now - viewer_->progress_time < kBlockedTimeout) {
     if (clock_state_ == ClockState::kRunning)
       LimitLag(kBlockedTimeout + kAmpleBufferWriteInterval, now);
@@ -303,6 +314,9 @@ pb::StreamReport RelayStream::MakeReport(pb::ReportKind kind, Instant now) const
   report.set_generation(plan_.generation);
   report.set_is_connected(viewer_.has_value());
   if (kind == pb::REPORT_CONNECTED) return report;
+  if (!viewer_ && disconnection_time_) {
+    report.set_disconnected_us((now - *disconnection_time_).count());
+  }
   report.set_is_clock_running(clock_.is_running());
   report.set_clock_us(clock_.Read(now).count());
   report.set_acknowledged_offset(acknowledged_offset_.count());

@@ -51,7 +51,7 @@ class RelayStream {
   void ActivatePlan(RelayPlan plan, Instant now);
 
   void AttachViewer(ViewerConnectionId id, const MediaRequest& request, Instant now);
-  void DetachViewer() { viewer_.reset(); }
+  void DetachViewer(Instant now);
   Bytes acknowledged_offset() const { return acknowledged_offset_; }
   // Whether the viewer's connection exists and has had no very recent write. A client ignores a
   // reset that overtakes data, and a relay that receives nothing cannot repeat the reset.
@@ -104,6 +104,7 @@ class RelayStream {
     uint64_t token_generation = 0;
     Bytes end_offset;
     Instant progress_time{};  // When it last acknowledged a byte or had none to acknowledge.
+    Instant alive_time{};     // The latest time at which its host certainly responded.
     Instant write_time{};
     bool is_blocked = false;
     bool is_window_closed = false;
@@ -126,6 +127,7 @@ class RelayStream {
   StreamWindow window_;
   QueueState queue_state_;
   std::optional<Viewer> viewer_;
+  std::optional<Instant> disconnection_time_;  // Of the previous viewer.
   Bytes acknowledged_offset_;
 
   StreamClock clock_;

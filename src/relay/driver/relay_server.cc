@@ -81,10 +81,12 @@ Status RelayServer::StartWorkers(const RelayConfig& config) {
 Status RelayServer::StartNode() {
   HttpRouter router;
   const Signer signer(node_->credentials().cluster_secret);
-  router.AddRoute("GET", std::string(kRelayMediaPath) + "{token}",
-                  MakeSyncHandler([this, signer](ServerRequest& request) {
-                    return HandleMediaRequest(signer, request);
-                  }));
+  for (const char* method : {"GET", "POST"}) {
+    router.AddRoute(method, std::string(kRelayMediaPath) + "{token}",
+                    MakeSyncHandler([this, signer](ServerRequest& request) {
+                      return HandleMediaRequest(signer, request);
+                    }));
+  }
   return node_->Start(std::move(router), std::bind_front(&RelayServer::UpdateMetrics, this),
                       std::bind_front(&RelayServer::HandleCommand, this));
 }
@@ -100,6 +102,12 @@ HttpResponse RelayServer::HandleMediaRequest(const Signer& signer, ServerRequest
   if (!token) {
     return MakeProblemResponse(403, "invalid_token", "the media token is not valid on this relay");
   }
+  RelayWorker& worker = *workers_[GetWorkerOfStream(token->stream_id, workers_.size())];
+  // A heartbeat gets no media, and its token has expired if the connection lasted for long.
+  if (request.method == "POST") {
+    worker.PostHeartbeat(token->stream_id);
+    return {.status = 204};
+  }
   const Instant now = ReadClock();
   if (node_->link().GetLedgerTime(GetShardOfStream(token->stream_id), now) > token->expiry) {
     return MakeProblemResponse(403, "expired_token", "the media token has expired");
@@ -109,10 +117,9 @@ HttpResponse RelayServer::HandleMediaRequest(const Signer& signer, ServerRequest
   const ViewerConnection::Options options{media_request.is_head, request.is_http_1_0,
                                           resources_.max_transfer_size() / 2,
                                           unsafe_local_zero_copy_};
-  workers_[GetWorkerOfStream(token->stream_id, workers_.size())]->PostRequest(
-      std::make_shared<ViewerConnection>(request.TakeSocket(), options,
-                                         node_->GetMeter(LinkDirection::kEgress)),
-      media_request);
+  worker.PostRequest(std::make_shared<ViewerConnection>(request.TakeSocket(), options,
+                                                        node_->GetMeter(LinkDirection::kEgress)),
+                     media_request);
   return {};
 }
 

@@ -37,6 +37,10 @@ void RelayWorker::PostRequest(std::shared_ptr<ViewerConnection> connection,
   });
 }
 
+void RelayWorker::PostHeartbeat(StreamId id) {
+  thread_.Post([this, id](Instant) { core_.HandleViewerHeartbeat(id); });
+}
+
 RelayWorkerStatus RelayWorker::GetStatus() const {
   const std::lock_guard lock(status_mutex_);
   return status_;

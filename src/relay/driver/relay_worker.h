@@ -32,6 +32,7 @@ class RelayWorker final : RelayEffects, WorkerThread::Handler {
 
   void PostCommand(CommandHandle command);
   void PostRequest(std::shared_ptr<ViewerConnection> connection, const MediaRequest& request);
+  void PostHeartbeat(StreamId id);
   RelayWorkerStatus GetStatus() const;
 
  private:

@@ -77,6 +77,10 @@ Lines Describe(const MediaRequest& request) {
                       request.generation, request.offset.count())};
 }
 
+Lines Describe(RelayHeartbeatMessage heartbeat) {
+  return {fmt::format("heartbeat stream_id: {}", heartbeat.stream_id)};
+}
+
 Lines Describe(MediaRefusal refusal) {
   return {fmt::format("media refusal {}", int(refusal.reason))};
 }

@@ -31,6 +31,10 @@ struct MediaDataMessage {
 struct MediaEndMessage {};
 struct KeepaliveMessage {};
 
+struct RelayHeartbeatMessage {
+  StreamId stream_id = 0;
+};
+
 struct LogAppendMessage {
   std::shared_ptr<const pb::LogBatch> batch;
 };
@@ -43,8 +47,8 @@ struct LogReadMessage {
 using SimulatedMessage =
     std::variant<StreamCall, StreamReply, pb::NodeCommand, pb::NodeMessage, RangeRead,
                  ReadReplyMessage, MediaRequest, MediaRefusal, MediaHeaderMessage, MediaDataMessage,
-                 MediaEndMessage, KeepaliveMessage, LogAppendMessage, LogReadMessage,
-                 Result<LogPage>>;
+                 MediaEndMessage, KeepaliveMessage, RelayHeartbeatMessage, LogAppendMessage,
+                 LogReadMessage, Result<LogPage>>;
 
 // The bytes that occupy a link. Only media does.
 Bytes GetPayloadSize(const SimulatedMessage& message);

@@ -134,6 +134,7 @@ void SimulatedNetwork::DeliverMessage(SocketId id, Socket& socket,
     if (!sockets_.contains(peer_id)) NotifyClose(id);
     return;
   }
+  sockets_.at(peer_id).receive_time = clock_.now();
   peer.Run([this, &peer, peer_id, message] {
     if (Socket* sender = FindOpenSocket(GetOtherEnd(peer_id))) {
       const Bytes size = GetPayloadSize(*message);

@@ -25,6 +25,10 @@ class SimulatedNetwork {
   void ResetAll(const SimulatedHost& host);
 
   Bytes GetUnacknowledgedSize(SocketId socket);
+  // The time since a message last arrived at the host of `socket`, which must be open.
+  Duration GetReceiveIdleTime(SocketId socket) const {
+    return clock_.now() - sockets_.at(socket).receive_time;
+  }
   const SimulatedHost* FindPeer(SocketId socket) const;  // Null if `socket` is closed.
 
   // Drops the packets from one group of hosts to another, until UnblockTraffic of the same `cause`.
@@ -44,8 +48,9 @@ class SimulatedNetwork {
     bool is_open = true;
     bool is_established = false;
     Duration delivery_time{};  // Of the first segment.
-    Bytes in_flight_size;      // Not yet read by the peer's program: there is no receive buffer.
-    Bytes unconfirmed_size;    // Delivered, but the acknowledgement is blocked.
+    Duration receive_time{};
+    Bytes in_flight_size;    // Not yet read by the peer's program: there is no receive buffer.
+    Bytes unconfirmed_size;  // Delivered, but the acknowledgement is blocked.
     std::list<Segment> segments;
   };
 

@@ -70,7 +70,8 @@ void ControllerProcess::HandleCall(SocketId socket, const StreamCall& call) {
   core_.HandleCall(socket, call, now());
 }
 
-void ControllerProcess::ForwardCall(SocketId socket, const StreamCall& call) {
+void ControllerProcess::ForwardCall(SocketId socket, StreamCall call) {
+  call.forwarding_delay = world().network.GetReceiveIdleTime(socket);
   forward_sockets_.push_back(SendRequest(core_.leader_name(), call, kForwardTimeout,
                                          [this, socket](const SimulatedMessage* reply) {
                                            if (reply != nullptr) Send(socket, *reply);

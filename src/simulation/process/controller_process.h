@@ -29,7 +29,7 @@ class ControllerProcess final : public RequestingProcess, private ControllerEffe
   void PublishBatch(std::shared_ptr<const pb::LogBatch> batch) override;
 
   void HandleCall(SocketId socket, const StreamCall& call);
-  void ForwardCall(SocketId socket, const StreamCall& call);
+  void ForwardCall(SocketId socket, StreamCall call);
   void CheckIsLogged(std::string_view action, StreamId id, uint64_t generation);
 
   const uint32_t shard_;

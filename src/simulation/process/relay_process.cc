@@ -48,6 +48,10 @@ void RelayProcess::HandleDataMessage(SocketId socket, const SimulatedMessage& me
     request.arrival_time = now();
     return core_.HandleMediaRequest(socket, request, now());
   }
+  if (const auto* heartbeat = std::get_if<RelayHeartbeatMessage>(&message)) {
+    core_.HandleViewerHeartbeat(heartbeat->stream_id);
+    return Close(socket);
+  }
   const auto& [read, status] = std::get<ReadReplyMessage>(message);
   const std::string& origin = world().network.FindPeer(socket)->name();
   if (const auto destination = core_.FindReadDestination(origin, read.id)) {

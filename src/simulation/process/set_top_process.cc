@@ -1,5 +1,6 @@
 #include "simulation/process/set_top_process.h"
 
+#include "protocol/timing.h"
 #include "scenario/viewer_commands.h"
 
 namespace wavelength {
@@ -62,9 +63,16 @@ void SetTopProcess::SendCall(CallAttempt attempt, const StreamCall& call, Durati
 }
 
 void SetTopProcess::OpenMedia(const StreamReply& location, Bytes offset) {
-  media_socket_ = Connect(location.relay);
+  stream_id_ = location.stream_id;
+  relay_ = location.relay;
+  media_socket_ = Connect(relay_);
   media_request_time_ = now();
   Send(media_socket_, MediaRequest{location.stream_id, location.generation, offset});
+}
+
+void SetTopProcess::SendRelayHeartbeat() {
+  SendRequest(relay_, RelayHeartbeatMessage{stream_id_}, kViewerHeartbeatInterval,
+              [](const SimulatedMessage*) {});
 }
 
 void SetTopProcess::RecordEvent(std::optional<ViewerEvent> event) {

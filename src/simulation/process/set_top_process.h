@@ -23,6 +23,7 @@ class SetTopProcess final : public ViewerProcess, private ClientEffects {
  private:
   void SendCall(CallAttempt attempt, const StreamCall& call, Duration timeout) override;
   void OpenMedia(const StreamReply& location, Bytes offset) override;
+  void SendRelayHeartbeat() override;
   void CloseMedia() override { Close(media_socket_); }
   // Each simulated data message states its rendition.
   Bytes DiscardPartialHeader() override { return 0_B; }
@@ -36,6 +37,8 @@ class SetTopProcess final : public ViewerProcess, private ClientEffects {
   ControllerSelection controllers_;
   ViewerRecorder recorder_;
   std::optional<FrameWalker> frames_;
+  StreamId stream_id_ = 0;
+  std::string relay_;  // Of the last OpenMedia.
   SocketId media_socket_ = 0;
   Instant media_request_time_;
   ClientCore core_;

@@ -3,6 +3,7 @@
 #include "controller/core/calls/locate_policy.h"
 #include "controller/core/calls/problems.h"
 #include "protocol/api_codec.h"
+#include "protocol/timing.h"
 
 namespace wavelength {
 namespace {
@@ -41,7 +42,7 @@ void CallHandler::ExecuteCall(CallId id) {
   if (!open) return;
   const StreamCall& call = open->call;
   StreamEntry* entry = context_.state.FindStream(call.stream_id);
-  if (entry && viewers_.RecordContact(*entry)) {
+  if (entry && viewers_.RecordContact(*entry, call.forwarding_delay)) {
     return log_.AppendBarrier([this, id] { ExecuteCall(id); });
   }
   if (!sessions_.HasSettled()) return retries_.push_back(id);
@@ -96,6 +97,13 @@ void CallHandler::ExecuteOnStream(CallId id, const StreamCall& call, StreamEntry
 }
 
 void CallHandler::ExecutePlay(CallId id, const StreamCall& call) {
+  // Another attempt of so old a call may have started a stream that has ended since.
+  if (call.forwarding_delay >= kVanishTimeout) {
+    return RefuseCall(id, MakeTransientProblem(
+                              ProblemReason::kOverloaded,
+                              fmt::format("the request waited for {:.1f} s at another controller",
+                                          ToSeconds(call.forwarding_delay))));
+  }
   const AdmissionConfig& config = context_.options.admission;
   std::shared_ptr<const PlacedTitle> title = context_.state.titles().FindById(call.title);
   if (!title) {

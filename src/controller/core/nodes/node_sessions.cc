@@ -1,6 +1,7 @@
 #include "controller/core/nodes/node_sessions.h"
 
 #include "base/check.h"
+#include "protocol/timing.h"
 
 namespace wavelength {
 namespace {
@@ -10,8 +11,6 @@ constexpr Duration kCommandInterval = 180ms;
 constexpr Duration kDemandLifetime = 50ms;
 // Covers one retransmission on a congested link.
 constexpr Duration kAcknowledgementTimeout = 400ms;
-// A node that neither this controller nor a data peer has seen for this long is down.
-constexpr Duration kDownTimeout = 2s;
 // After a takeover, each relay's first answer reports all of its streams. Calls wait for as long as
 // such answers arrive at most this far apart, and no longer than kMaxSettleTime.
 constexpr Duration kMaxFirstAnswerGap = 150ms;
@@ -218,7 +217,7 @@ void NodeSessions::RunTimers() {
     if (session.connection != 0 && session.is_peer_list_delayed) AddPeerList(node);
     if (IsUp(node)) continue;
 
-    if (context_.now - session.last_seen <= kDownTimeout) {
+    if (context_.now - session.last_seen <= kNodeDownTimeout) {
       SetReachability(node, NodeAvailability::kUnreachable);
       if (HasSettled() && silent_nodes_.size() < kMaxSilentNodesPerCommand) {
         silent_nodes_.push_back(node);

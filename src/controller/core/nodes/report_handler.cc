@@ -8,6 +8,10 @@ void ReportHandler::HandleReport(NodeIndex relay, const pb::StreamReport& report
     return changes_.HandleRejection(id, report.subject_generation());
   }
   StreamEntry* entry = context_.state.FindStream(id);
+  if (entry && report.kind() == pb::REPORT_HEARTBEAT) {
+    viewers_.RecordContact(*entry);
+    return;
+  }
   if (!entry || entry->relay != relay) {
     if (report.generation() != 0) sessions_.SendRelease(relay, id, report.generation());
     return;
@@ -38,8 +42,9 @@ void ReportHandler::HandleReport(NodeIndex relay, const pb::StreamReport& report
 void ReportHandler::UpdateConnection(StreamEntry& entry, const pb::StreamReport& report) {
   const bool is_current = report.generation() >= entry.revision.min_token_generation;
   const bool is_connected = is_current && (report.is_connected() || entry.is_cache_fill);
-  if (is_connected != entry.is_connected) {
-    viewers_.SetConnected(entry, is_connected);
+  if (is_connected && !entry.is_connected) viewers_.RecordConnection(entry);
+  if (!is_connected && (entry.is_connected || report.has_disconnected_us())) {
+    viewers_.RecordDisconnection(entry, context_.now - Duration(report.disconnected_us()));
   }
   // The relay has lost the plan that should have closed an earlier playback's connection.
   if (!is_current && report.generation() != 0 && report.kind() == pb::REPORT_MISSED) {

@@ -38,6 +38,7 @@ class StreamRoutes {
     } else {
       co_return EncodeProblem({ProblemReason::kUnknownStream, "the stream ID is not valid"});
     }
+    call->forwarding_delay = context_.shard_router.GetForwardingDelay(request);
     const HttpHandler execute = [&](ServerRequest& routed) { return ExecuteCall(routed, *call); };
     co_return co_await context_.shard_router.RouteToLeader(GetShardOfStream(call->stream_id),
                                                            request, execute);

@@ -89,6 +89,7 @@ Task<ApiReply> StreamService::WaitForRelay(ServerRequest& request, StreamCall ca
     }
     co_await SleepFor(kLocateRetryDelay);
     if (ReadClock() >= deadline || request.IsAbandoned()) co_return reply;
+    call.forwarding_delay = {};  // The client still waits, so its stream must not be released.
   }
 }
 
