@@ -6,6 +6,7 @@ install(TARGETS wavelength)
 install(DIRECTORY ${PROJECT_BINARY_DIR}/share/wavelength DESTINATION share OPTIONAL)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/scenarios DESTINATION share/wavelength)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs TYPE DOC)
+install(DIRECTORY sysctl.d DESTINATION lib)
 foreach(ROLE store controller origin relay)
   configure_file(systemd/wavelength-role@.service.in wavelength-${ROLE}@.service @ONLY)
   install(FILES ${CMAKE_CURRENT_BINARY_DIR}/wavelength-${ROLE}@.service

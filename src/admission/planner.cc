@@ -239,7 +239,8 @@ void Planner::WritePlan(const StreamChange& change, pb::StreamPlan& plan) const 
   // A relay that fails only for its viewers is drained, by its quarantine.
   const bool is_failover =
       change.cause == pb::CAUSE_RELAY_FAILOVER || change.cause == pb::CAUSE_DRAIN;
-  if (is_failover && change.clock_mode == pb::CLOCK_RUNNING) {
+  if (stream.reservation.send && change.clock_mode != pb::CLOCK_UNCHANGED &&
+      (is_failover || stream.reservation.startup_delay > 0s)) {
     plan.set_lead_end_offset(ComputeLeadEndOffset(stream).count());
   }
 }

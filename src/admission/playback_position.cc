@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "admission/reservation_codec.h"
+#include "protocol/send_lead.h"
 #include "protocol/timing.h"
 #include "smoothing/stream_bounds.h"
 
@@ -13,12 +14,24 @@ namespace {
 constexpr Duration kMaxReportAge = 100ms;
 // From a relay's report until it has the committed plan, also in a large batch.
 constexpr Duration kMaxCommitDelay = 500ms;
+// A relay leads a schedule with a startup delay for this long, and by at most half of it. The
+// schedule's own guard time then exceeds 1 s; see journal/startup-stalls.md.
+constexpr Duration kStartupLeadDuration = 2500ms;
+
+// The offset at which the startup lead ends, unless the client's buffer ends it earlier; or 0.
+Bytes GetStartupLeadEndOffset(const Reservation& reservation) {
+  if (reservation.startup_delay == 0s) return 0_B;
+  return reservation.send->EvaluateOffset(reservation.GetStartPoint().time + kStartupLeadDuration);
+}
+
+const StreamSplice& FindSplice(std::span<const StreamSplice> splices, Bytes offset) {
+  return std::ranges::upper_bound(splices.subspan(1), offset, {}, &StreamSplice::stream_offset)[-1];
+}
 
 // The decode time of a stream offset, interpolated between two keyframes.
 Duration EstimateDecodeTime(RenditionLadder ladder, std::span<const StreamSplice> splices,
                             Bytes offset) {
-  const StreamSplice& splice =
-      std::ranges::upper_bound(splices.subspan(1), offset, {}, &StreamSplice::stream_offset)[-1];
+  const StreamSplice& splice = FindSplice(splices, offset);
   const Rendition& rendition = ladder[splice.rendition];
   const Bytes source_offset = std::max(offset, 0_B) - GetOffsetShift(ladder, splice);
   const size_t index =
@@ -99,7 +112,7 @@ PlaybackPosition ResolvePosition(const PlannedStream& stream, const StreamProgre
   position.clock_origin = ChooseClockOrigin(reservation, progress, now - position.clock);
   if (progress.is_connected && reservation.send) {
     position.min_switch_offset = std::max(
-        position.offset, reservation.send->EvaluateOffset(position.clock + kMaxCommitDelay));
+        position.offset, ComputeMaxSentOffset(reservation, position.clock + kMaxCommitDelay));
   }
   return position;
 }
@@ -143,6 +156,10 @@ SchedulePoint EstimatePosition(const Reservation& reservation, LedgerTime now) {
   return {clock, reservation.send->EvaluateOffset(clock)};
 }
 
+Bytes ComputeMaxSentOffset(const Reservation& reservation, Duration clock) {
+  return AddSendLead(reservation.send->EvaluateOffset(clock), GetStartupLeadEndOffset(reservation));
+}
+
 Bytes ComputeLeadEndOffset(const PlannedStream& stream) {
   // At the mean rate. Few frames are larger.
   constexpr Duration kMaxLead = 750ms;
@@ -152,7 +169,11 @@ Bytes ComputeLeadEndOffset(const PlannedStream& stream) {
   const Polyline limit =
       StreamBounds(stream.ladder, stream.reservation.splices)
           .BuildOverflowLimit(clock, clock + kMaxLead, stream.client_buffer_size);
-  return std::min(EvaluatePolyline(limit, clock), offset + stream.GetMeanRate() * (2 * kMaxLead));
+  const Rate rate =
+      stream.ladder[FindSplice(stream.reservation.splices, offset).rendition].mean_rate();
+  return std::min(
+      EvaluatePolyline(limit, clock),
+      std::max(offset + rate * (2 * kMaxLead), GetStartupLeadEndOffset(stream.reservation)));
 }
 
 Bytes ComputeEndOffset(RenditionLadder ladder, const StreamSplice& last_splice) {

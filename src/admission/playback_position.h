@@ -42,6 +42,9 @@ Duration EstimateBufferedTime(RenditionLadder ladder, const PlaybackPosition& po
 // Where the reservation says that the stream is at `now`.
 SchedulePoint EstimatePosition(const Reservation& reservation, LedgerTime now);
 
+// The most that a relay may have sent at `clock`, with its startup lead. Requires a send schedule.
+Bytes ComputeMaxSentOffset(const Reservation& reservation, Duration clock);
+
 // The stream offset after the last byte.
 Bytes ComputeEndOffset(RenditionLadder ladder, const StreamSplice& last_splice);
 

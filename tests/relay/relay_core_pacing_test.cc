@@ -142,6 +142,36 @@ TEST_F(RelayCoreTest, LeadsTheScheduleByHalfOfTheDistanceToTheLeadEndOffset) {
   EXPECT_LT(now_ - viewer.write_times.back(), kMaxWriteInterval);
 }
 
+TEST_F(RelayCoreTest, LeadsDelayNoDueBytesWhenEveryStreamOfAFullLinkStarts) {
+  constexpr int kStreamCount = 30;
+  constexpr Rate kLowRate = kRate / 4;
+  resources_.egress_pacer().SetRate(kLowRate * kStreamCount);
+  std::vector<const Viewer*> viewers;
+  for (StreamId id = 1; id <= kStreamCount; ++id) {
+    pb::StreamPlan plan = MakeConstantRatePlan(id, kLowRate, 60s, /*lead=*/0s);
+    plan.set_lead_end_offset((kLowRate * 2500ms).count());
+    viewers.push_back(&PlayStream(plan));
+  }
+  for (Duration clock = 100ms; clock <= 1500ms; clock += 100ms) {
+    RunFor(100ms);
+    for (const Viewer* viewer : viewers)
+      ASSERT_GE(viewer->size() + kLowRate * kFirstFrameGuardTime, kLowRate * clock);
+  }
+}
+
+TEST_F(RelayCoreTest, LeadsGrowAtATenthOfTheLinkRateInTotal) {
+  constexpr int kStreamCount = 300;
+  for (StreamId id = 1; id <= kStreamCount; ++id) {
+    pb::StreamPlan plan = MakePlan(id);
+    plan.set_lead_end_offset((kRate * 2500ms).count());
+    PlayStream(plan);
+  }
+  RunFor(600ms);
+  const Bytes scheduled_size = kRate * kStreamCount * 600ms;
+  EXPECT_GT(Bytes(core_.counters().sent_byte_count), scheduled_size);
+  EXPECT_LE(Bytes(core_.counters().sent_byte_count), scheduled_size + 10_Mbps * 600ms);
+}
+
 TEST_F(RelayCoreTest, SwitchesNoOriginWhenAllAreSilent) {
   const Viewer& viewer = PlayStream(MakePlan(1));
   RunFor(2s);

@@ -154,7 +154,7 @@ std::optional<Reservation> DraftDelayedSend(const PlannerState& state, const Pla
                                             const PlaybackPosition& position) {
   const Reservation& former = stream.reservation;
   if (!former.send || former.splices != position.splices ||
-      position.offset > former.send->EvaluateOffset(position.clock + kStartTolerance)) {
+      position.offset > ComputeMaxSentOffset(former, position.clock + kStartTolerance)) {
     return std::nullopt;
   }
   const Duration interrupted_at =

@@ -4,12 +4,14 @@
 #include <linux/sockios.h>
 #include <linux/tcp.h>
 #include <netinet/in.h>
+#include <spdlog/spdlog.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <algorithm>
 #include <array>
 #include <cstring>
+#include <fstream>
 
 #include "net/tcp.h"
 #include "node/driver/tcp_statistics.h"
@@ -26,6 +28,17 @@ void SetOption(int descriptor, int level, int name, T value) {
 }
 
 }  // namespace
+
+void CheckOffloadSegmentCount() {
+  int count = 0;
+  if (std::ifstream("/proc/sys/net/ipv4/tcp_min_tso_segs") >> count &&
+      count < kMinOffloadSegmentCount) {
+    spdlog::warn(
+        "net.ipv4.tcp_min_tso_segs is {}, so streams that start while the link is backlogged can "
+        "stall; run `sysctl net.ipv4.tcp_min_tso_segs={}`",
+        count, kMinOffloadSegmentCount);
+  }
+}
 
 void LimitUnsentSize(int descriptor, Bytes size) {
   SetOption(descriptor, IPPROTO_TCP, TCP_NOTSENT_LOWAT, static_cast<int>(size.count()));

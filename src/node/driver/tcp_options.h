@@ -8,6 +8,14 @@
 // Options and state of the TCP sockets that carry media.
 namespace wavelength {
 
+// The least value of net.ipv4.tcp_min_tso_segs for a relay's host. Linux lets a connection queue
+// two packets for a device, and by default gives them two segments each if the connection has never
+// had a short round trip. One that opens behind a 50 ms queue then carries under 1 Mb/s.
+inline constexpr int kMinOffloadSegmentCount = 16;
+
+// Logs a warning if this host's setting is below kMinOffloadSegmentCount. No socket option sets it.
+void CheckOffloadSegmentCount();
+
 // Makes the socket refuse writes while it holds `size` unsent bytes, so that later bytes wait where
 // their deadlines are known.
 void LimitUnsentSize(int descriptor, Bytes size);

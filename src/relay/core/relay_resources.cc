@@ -10,6 +10,9 @@ namespace {
 constexpr Bytes kBlockSize = 32_KiB;
 constexpr Bytes kMinBlockSize = 1_KiB;
 constexpr Bytes kPoolHeadroom = 48_MiB;
+// Of the slower link. Leads are not reserved, and would saturate it when many streams start at
+// once.
+constexpr double kLeadRateFraction = 0.1;
 
 Bytes ScaleSize(Bytes size, double byte_scale) {
   return std::clamp(size.ScaleBy(byte_scale), kMinBlockSize, size);
@@ -30,6 +33,7 @@ RelayResources::RelayResources(Bytes buffer_size, Rate ingress_rate, Rate egress
                  buffer_size + ScaleSize(kPoolHeadroom, byte_scale)),
       ingress_pacer_(ingress_rate),
       egress_pacer_(egress_rate),
+      lead_pacer_(std::min(ingress_rate, egress_rate).ScaleBy(kLeadRateFraction)),
       max_transfer_size_(ComputeMaxTransferSize(std::min(ingress_rate, egress_rate), byte_scale)) {}
 
 void RelayResources::PublishCacheFill(StreamId id, std::shared_ptr<const CachedRendition> cache) {

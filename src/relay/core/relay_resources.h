@@ -42,6 +42,8 @@ class RelayResources {
   BlockAllocator& allocator() { return allocator_; }
   LinkPacer& ingress_pacer() { return ingress_pacer_; }
   LinkPacer& egress_pacer() { return egress_pacer_; }
+  // Limits how fast starting streams gain on their schedules, in total.
+  LinkPacer& lead_pacer() { return lead_pacer_; }
   // The largest read from an origin, and the largest write to a viewer.
   Bytes max_transfer_size() const { return max_transfer_size_; }
 
@@ -56,6 +58,7 @@ class RelayResources {
   BlockAllocator allocator_;
   LinkPacer ingress_pacer_;
   LinkPacer egress_pacer_;
+  LinkPacer lead_pacer_;
   const Bytes max_transfer_size_;
   mutable std::mutex cache_mutex_;
   std::unordered_map<StreamId, std::shared_ptr<const CachedRendition>> cache_fills_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/send_lead.h"
 #include "protocol/timing.h"
 #include "smoothing/guard_time.h"
 
@@ -26,11 +27,18 @@ constexpr Duration kCacheDemandHorizon = 2 * kAmpleBufferWriteInterval;
 
 // A hop that is behind runs at up to this multiple of its scheduled rate.
 constexpr int kCatchUpFactor = 2;
+// The most of its schedule that a leading stream writes in one step. If every stream of a full link
+// leads, each waits this long for the writes of the others.
+constexpr Duration kMaxLeadWriteDuration = 250ms;
+static_assert(kMaxLeadWriteDuration < kFirstFrameGuardTime);
 
 }  // namespace
 
 RelayStream::RelayStream(StreamId id, RelayResources& resources)
-    : id_(id), max_transfer_size_(resources.max_transfer_size()), window_(id, resources) {}
+    : id_(id),
+      max_transfer_size_(resources.max_transfer_size()),
+      lead_pacer_(resources.lead_pacer()),
+      window_(id, resources) {}
 
 std::optional<ViewerConnectionId> RelayStream::viewer() const {
   return viewer_ ? std::optional(viewer_->id) : std::nullopt;
@@ -199,8 +207,7 @@ void RelayStream::AdvanceTargets(Instant now) {
   // Bytes that were due at the previous step, even under another plan, stay due.
   const Bytes catch_up_offset =
       window_.sent_offset() + GetCatchUpSize(plan_.send_schedule, clock, elapsed);
-  const Bytes lead = std::max(plan_.lead_end_offset - scheduled_offset, 0_B) / 2;
-  send_target_ = std::min(scheduled_offset + lead, std::max(send_target_, catch_up_offset));
+  send_target_ = std::min(ExtendLead(elapsed, now), std::max(send_target_, catch_up_offset));
   const bool is_behind = viewer_ && send_target_ < scheduled_offset;
   send_lag_ = is_behind ? clock - plan_.send_schedule.GetTime(send_target_) : 0s;
 
@@ -214,6 +221,23 @@ void RelayStream::AdvanceTargets(Instant now) {
                                       window_.fetched_offset() + max_transfer_size_);
   fetch_target_ = std::min(plan_.fetch_schedule.GetOffset(fetch_clock),
                            fetch_base + GetCatchUpSize(plan_.fetch_schedule, fetch_clock, elapsed));
+}
+
+Bytes RelayStream::ExtendLead(Duration elapsed, Instant now) {
+  const TransferSchedule& schedule = plan_.send_schedule;
+  const Duration clock = clock_.Read(now);
+  const Bytes scheduled_offset = schedule.GetOffset(clock);
+  const Bytes max_offset = AddSendLead(scheduled_offset, plan_.lead_end_offset);
+  if (max_offset == scheduled_offset || !viewer_ || HasJustReconnected(now)) return max_offset;
+
+  const Duration end_clock = schedule.GetTime(window_.sent_offset()) + kMaxLeadWriteDuration;
+  const Bytes extended_offset =
+      std::clamp(schedule.GetOffset(end_clock), scheduled_offset, max_offset);
+  const Bytes lead = std::max(send_target_ - schedule.GetOffset(clock - elapsed), 0_B);
+  const Bytes growth = std::max(extended_offset - scheduled_offset - lead, 0_B);
+  if (!lead_pacer_.IsReady(now)) return extended_offset - growth;
+  lead_pacer_.ConsumeBytes(growth, now);
+  return extended_offset;
 }
 
 Duration RelayStream::ReadFetchClock(Instant now) const {

@@ -117,12 +117,16 @@ class RelayStream {
   // `max_lag` past that.
   void LimitLag(Duration max_lag, Instant now);
   ViewerStatus HandleClosedWindow(Instant now);
+  // Returns how far the stream may send, with the lead that its plan and lead_pacer_ permit.
+  // `elapsed` is the age of send_target_.
+  Bytes ExtendLead(Duration elapsed, Instant now);
   Duration ReadFetchClock(Instant now) const;
   Duration EstimateGuardTime(Duration clock) const;
   Bytes GetCatchUpSize(const TransferSchedule& schedule, Duration clock, Duration elapsed) const;
 
   const StreamId id_;
   const Bytes max_transfer_size_;
+  LinkPacer& lead_pacer_;
   RelayPlan plan_;
   StreamWindow window_;
   QueueState queue_state_;

@@ -1,6 +1,7 @@
 #include "relay/driver/relay_server.h"
 
 #include "capacity/link_rates.h"
+#include "node/driver/tcp_options.h"
 #include "relay/driver/media_http.h"
 
 namespace wavelength {
@@ -32,6 +33,7 @@ constexpr CounterMetric kCounterMetrics[] = {
 Result<std::unique_ptr<RelayServer>> RelayServer::Start(const ClusterConfig& cluster,
                                                         std::string_view name) {
   WL_ASSIGN_OR_RETURN(const RelayConfig* config, FindConfigEntry(cluster.relays, "relay", name));
+  CheckOffloadSegmentCount();
   std::unique_ptr<RelayServer> server(new RelayServer(*config, cluster.byte_scale));
   WL_ASSIGN_OR_RETURN(server->memory_, PoolMemory::Map(server->resources_.allocator().pool_size(),
                                                        config->preallocated_buffer_size));
