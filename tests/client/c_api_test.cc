@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include <atomic>
+#include <future>
 
 #include "client/include/wavelength/client.h"
 #include "media/synthetic_frame.h"
@@ -37,11 +38,13 @@ class CApiTest : public testing::Test {
   CApiTest() {
     HttpRouter router;
     router.AddRoute("POST", "/v1/streams", MakeSyncHandler(HandlePlay));
-    router.AddRoute("GET", "/v1/streams/{id}/media/{playback}",
-                    MakeSyncHandler([](ServerRequest& request) {
-                      const auto url = fmt::format("http://{}/media", request.headers.Get("Host"));
-                      return EncodeStreamReply(StreamCallKind::kLocate, {.location = url});
-                    }));
+    router.AddRoute(
+        "GET", "/v1/streams/{id}/media/{playback}", MakeSyncHandler([this](ServerRequest& request) {
+          const auto url = uses_first_location.exchange(false)
+                               ? first_location
+                               : fmt::format("http://{}/media", request.headers.Get("Host"));
+          return EncodeStreamReply(StreamCallKind::kLocate, {.location = url});
+        }));
     router.AddRoute("DELETE", "/v1/streams/{id}", MakeSyncHandler([this](ServerRequest&) {
                       is_released = true;
                       return MakeEmptyResponse();
@@ -83,8 +86,8 @@ class CApiTest : public testing::Test {
   }
 
   // The first controller accepts connections and never answers.
-  WavelengthResult OpenPlayer(const char* title) {
-    const std::array urls{"http://" + silent_server->address(), "http://" + server->address()};
+  WavelengthResult OpenPlayer(const char* title, const char* first_scheme = "http://") {
+    const std::array urls{first_scheme + silent_server->address(), "http://" + server->address()};
     const std::array pointers{urls[0].c_str(), urls[1].c_str()};
     const WavelengthOptions options{.controller_urls = pointers.data(),
                                     .controller_url_count = pointers.size(),
@@ -99,6 +102,8 @@ class CApiTest : public testing::Test {
 
   static constexpr int64_t kBufferSize = 10 * kFrameSize;
   const std::string media = BuildMedia();
+  std::string first_location;
+  std::atomic<bool> uses_first_location = false;
   std::atomic<bool> is_released = false;
   std::unique_ptr<TcpServer> silent_server = TcpServer::Start({}, HoldConnection).value();
   std::unique_ptr<TcpServer> server;
@@ -119,6 +124,19 @@ TEST_F(CApiTest, OutputIsExactAcrossBrokenConnectionsAndNeverExceedsTheBuffer) {
   EXPECT_TRUE(output == media) << output.size();
   wavelength_player_close(std::exchange(player, nullptr));
   EXPECT_TRUE(is_released);
+}
+
+TEST_F(CApiTest, OpensASecondConnectionToARelayThatDoesNotCompleteTheHandshake) {
+  std::atomic<int> connection_count = 0;
+  std::promise<void> second_connection;
+  const auto relay = TcpServer::Start({}, [&](StreamSocket socket, std::string peer_ip) {
+                       if (++connection_count == 2) second_connection.set_value();
+                       return HoldConnection(std::move(socket), std::move(peer_ip));
+                     }).value();
+  first_location = "https://" + relay->address() + "/media";
+  uses_first_location = true;
+  ASSERT_EQ(OpenPlayer("film", "https://"), WAVELENGTH_OK);
+  EXPECT_EQ(second_connection.get_future().wait_for(30s), std::future_status::ready);
 }
 
 TEST_F(CApiTest, ReadReportsARefusal) {

@@ -239,6 +239,28 @@ TEST_F(RelayCoreTest, ResetsASoleViewerThatAcknowledgesNothingWithinTheFailoverT
   EXPECT_EQ(viewer.is_complete, false);
 }
 
+TEST_F(RelayCoreTest, ResetsAllViewersIfManyAreSilentButNoneJustAfterAWrite) {
+  std::vector<Viewer*> viewers;
+  for (StreamId id = 1; id <= 50; ++id) {
+    pb::StreamPlan plan = MakePlan(id);
+    plan.set_origin("origin-" + std::to_string(id));  // Spreads the writes over the interval.
+    viewers.push_back(&PlayStream(plan));
+    RunFor(400ms);
+  }
+  for (Viewer* viewer : viewers) {
+    viewer->acknowledgement_limit = viewer->size();
+    viewer->is_reachable = false;
+  }
+  for (Duration time = 0s; time < 900ms; time += 1ms) {
+    RunFor(1ms);
+    std::erase_if(viewers, [&](const Viewer* viewer) {
+      EXPECT_TRUE(!viewer->is_complete || now_ - viewer->write_times.back() >= 50ms);
+      return viewer->is_complete.has_value();
+    });
+  }
+  EXPECT_THAT(viewers, IsEmpty());
+}
+
 TEST_F(RelayCoreTest, ExcludesItsOwnPauseFromTheConnectedTimeOfASilentViewer) {
   pb::StreamPlan plan = MakePlan(1);
   plan.set_is_stock_player(true);

@@ -14,6 +14,9 @@ namespace {
 using TimerResolution = std::chrono::duration<int64_t, std::ratio<2, 1000>>;
 
 constexpr Duration kFullBufferPollInterval = 10ms;
+// TCP repeats a lost handshake only after 1 s, and a relay's queue is often full during a failover.
+// So a second connection is tried after this long; see journal/failover-time.md.
+constexpr Duration kConnectHedgeDelay = 250ms;
 
 Task<> PostHeartbeat(HttpClient& client, UrlParts url) {
   const HttpRequest request{.method = "POST", .target = url.target};
@@ -76,6 +79,18 @@ void StreamClient::HandleResponse(CallAttempt attempt, const Result<HttpResponse
 
 void StreamClient::OpenMedia(const StreamReply& /*location*/, Bytes offset) {
   media_location_ = std::move(location_);
+  SpawnConnect(offset);
+  SpawnTask(context_.loop.executor(), HedgeConnect(weak_from_this(), close_count_, offset));
+}
+
+Task<> StreamClient::HedgeConnect(std::weak_ptr<StreamClient> client, uint64_t close_count,
+                                  Bytes offset) {
+  co_await SleepFor(kConnectHedgeDelay);
+  if (const auto self = client.lock(); self && self->IsConnecting(close_count))
+    self->SpawnConnect(offset);
+}
+
+void StreamClient::SpawnConnect(Bytes offset) {
   SpawnTask(context_.loop.executor(), RunConnect(weak_from_this(), context_.access.tls,
                                                  close_count_, media_location_, offset));
 }
@@ -96,7 +111,7 @@ Task<> StreamClient::RunConnect(std::weak_ptr<StreamClient> client,
     socket = co_await ConnectTcp(url->address, tls, kRelaySilenceTimeout);
   }
   const auto self = client.lock();
-  if (!self || self->close_count_ != close_count) co_return;
+  if (!self || !self->IsConnecting(close_count)) co_return;
   if (!socket || !self->StartConnection(std::move(*socket), *url, offset)) {
     self->core_.HandleMediaFailure(MediaFailure::kConnectionLost, ReadClock());
   }

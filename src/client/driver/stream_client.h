@@ -70,6 +70,13 @@ class StreamClient final : public std::enable_shared_from_this<StreamClient>,
   static Task<> RunConnect(std::weak_ptr<StreamClient> client,
                            std::shared_ptr<const TlsContext> tls, uint64_t close_count,
                            std::string location, Bytes offset);
+  static Task<> HedgeConnect(std::weak_ptr<StreamClient> client, uint64_t close_count,
+                             Bytes offset);
+  void SpawnConnect(Bytes offset);
+  // Whether the OpenMedia that saw `close_count` still needs a connection.
+  bool IsConnecting(uint64_t close_count) const {
+    return close_count == close_count_ && !connection_;
+  }
   void HandleResponse(CallAttempt attempt, const Result<HttpResponse>& response);
   bool StartConnection(StreamSocket socket, const UrlParts& url, Bytes offset);
 

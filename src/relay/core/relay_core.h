@@ -86,6 +86,9 @@ class RelayCore {
   void CloseViewer(RelayStream& stream, bool is_complete, Instant now);
   // Closes the viewer and reports it. Returns false if that has erased the stream.
   bool DisconnectViewer(RelayStream& stream, bool is_complete, Instant now);
+  void RecordViewerActivity(Instant time);
+  bool ShouldResetViewer(RelayStream& stream, Instant now) const;
+  void DetectViewerCutOff(Instant now);
   void DisconnectCutOffViewers(Instant now);
 
   void StepStream(RelayStream& stream, Instant now);
@@ -105,8 +108,10 @@ class RelayCore {
   std::unordered_map<StreamId, RelayPlan> prepared_plans_;
   std::unordered_map<StreamId, HeldRequest> held_requests_;
   DeadlineQueue<StreamId> expirations_;  // Of prepared plans and held requests.
-  Instant acknowledgement_time_{};       // When a poll last found that any viewer had progressed.
+  Instant acknowledgement_time_{};       // The latest time at which any viewer certainly responded.
   Instant cut_off_check_time_{};
+  // Set while no viewer acknowledges: how long one must have been silent to be reset.
+  std::optional<Duration> reset_silence_time_;
   StepScheduler steps_;
   ViewerSender sender_;
   OriginFetcher fetcher_;

@@ -1,5 +1,6 @@
 // The part of RelayCore that accepts, observes and closes viewers' connections.
 #include "protocol/api_codec.h"
+#include "protocol/timing.h"
 #include "relay/core/relay_core.h"
 
 namespace wavelength {
@@ -8,9 +9,11 @@ namespace {
 constexpr size_t kMaxHeldRequestCount = 4096;
 
 constexpr Duration kCutOffCheckInterval = 100ms;
-// A relay is cut off from its viewers if none acknowledges a byte for this long, although one
-// owes an acknowledgement. If the fault is that of a sole viewer, the reset costs it one locate.
+// A relay is cut off from its viewers if none acknowledges a byte for this long, although many owe
+// acknowledgements. If only a few do, it waits until every viewer has had a write, and resets only
+// those few. If the fault is that of a sole viewer, the reset costs it one locate.
 constexpr Duration kCutOffTimeout = 600ms;
+constexpr ptrdiff_t kConclusiveSilentViewerCount = 16;
 
 }  // namespace
 
@@ -81,6 +84,7 @@ void RelayCore::ServeRequest(RelayStream& stream, ViewerConnectionId viewer,
                              const MediaRequest& request, Instant now) {
   CloseViewer(stream, /*is_complete=*/false, now);
   stream.AttachViewer(viewer, request, now);
+  RecordViewerActivity(now);
   stream_by_viewer_[viewer] = stream.id();
   effects_.AcceptViewer(viewer, stream.MakeResponse(request));
   SendReport(stream, pb::REPORT_CONNECTED, now);
@@ -106,8 +110,10 @@ ViewerStatus RelayCore::PollViewer(RelayStream& stream, Instant now) {
                                     ? effects_.GetViewerBacklog(*stream.viewer())
                                     : ViewerBacklog{};
   const Bytes previous_offset = stream.acknowledged_offset();
+  // An acknowledgement that is found a whole step after its write may be that old.
+  const Instant write_time = now - stream.GetViewerSilenceTime(now);
   const ViewerStatus viewer_status = stream.UpdateViewer(backlog, now);
-  if (stream.acknowledged_offset() > previous_offset) acknowledgement_time_ = now;
+  if (stream.acknowledged_offset() > previous_offset) RecordViewerActivity(write_time);
   if (viewer_status == ViewerStatus::kBlocked) SendReport(stream, pb::REPORT_BLOCKED, now);
   return viewer_status;
 }
@@ -130,25 +136,46 @@ bool RelayCore::DisconnectViewer(RelayStream& stream, bool is_complete, Instant 
   return true;
 }
 
+void RelayCore::RecordViewerActivity(Instant time) {
+  acknowledgement_time_ = std::max(acknowledgement_time_, time);
+  reset_silence_time_.reset();
+}
+
 // A relay that is cut off from its origins, or from its viewers' acknowledgements, can still send.
 // A reset makes each viewer fail over at once, instead of one silence timeout after the last write.
-void RelayCore::DisconnectCutOffViewers(Instant now) {
-  const auto lacks_acknowledgements = [&] { return now - acknowledgement_time_ >= kCutOffTimeout; };
-  if (now < cut_off_check_time_ || !(lacks_acknowledgements() || fetcher_.MayBeCutOff())) return;
-  cut_off_check_time_ = now + kCutOffCheckInterval;
+bool RelayCore::ShouldResetViewer(RelayStream& stream, Instant now) const {
+  const bool is_silent = reset_silence_time_ && !stream.plan().is_stock_player &&
+                         stream.plan().clock_mode != pb::CLOCK_STOPPED &&
+                         stream.GetViewerSilenceTime(now) >= *reset_silence_time_;
+  return (is_silent || fetcher_.IsCutOff(stream)) && stream.CanResetViewer(now);
+}
 
+void RelayCore::DetectViewerCutOff(Instant now) {
+  ptrdiff_t silent_count = 0;
+  Duration max_silence_time{};
   for (auto& [id, stream] : streams_) {
-    if (!lacks_acknowledgements()) break;
     PollViewer(stream, now);
+    if (now - acknowledgement_time_ < kCutOffTimeout) return;
+    const Duration silence_time = stream.GetViewerSilenceTime(now);
+    silent_count += silence_time >= kCutOffCheckInterval;
+    max_silence_time = std::max(max_silence_time, silence_time);
   }
-  const bool lacks_viewers = lacks_acknowledgements();
+  if (max_silence_time < kCutOffTimeout) return;
+  if (silent_count >= kConclusiveSilentViewerCount) {
+    reset_silence_time_ = 0us;
+  } else if (!reset_silence_time_ && now - acknowledgement_time_ > kAmpleBufferWriteInterval) {
+    reset_silence_time_ = kCutOffTimeout;
+  }
+}
+
+void RelayCore::DisconnectCutOffViewers(Instant now) {
+  if (now < cut_off_check_time_) return;
+  cut_off_check_time_ = now + kCutOffCheckInterval;
+  if (now - acknowledgement_time_ >= kCutOffTimeout) DetectViewerCutOff(now);
+  if (!reset_silence_time_ && !fetcher_.MayBeCutOff()) return;
   for (auto entry = streams_.begin(); entry != streams_.end();) {
     RelayStream& stream = (entry++)->second;  // DisconnectViewer can erase it.
-    const bool is_silent = stream.GetViewerSilenceTime(now) >= kCutOffTimeout;
-    if ((lacks_viewers && is_silent && !stream.plan().is_stock_player) ||
-        (stream.CanResetViewer(now) && fetcher_.IsCutOff(stream))) {
-      DisconnectViewer(stream, /*is_complete=*/false, now);
-    }
+    if (ShouldResetViewer(stream, now)) DisconnectViewer(stream, /*is_complete=*/false, now);
   }
 }
 

@@ -20,7 +20,7 @@ constexpr Duration kDisconnectReportTimeout = 50ms;
 constexpr Duration kMinSuspectedOutageAge = 200ms;
 // A relay that still has viewers this long after it became unreachable is cut off only from the
 // controller.
-constexpr Duration kMaxSuspectedOutageAge = 1200ms;
+constexpr Duration kMaxSuspectedOutageAge = 1600ms;
 
 // Whether the stream's relay is back after a restart. It reports all its streams before it is up.
 bool HasRelayRestarted(const LeaderContext& context, const StreamEntry& entry) {
