@@ -26,11 +26,17 @@ constexpr Duration kUnconnectedPollInterval = 50ms;
 constexpr Duration kMeasurementLifetime = 1s;
 constexpr Duration kMaxRaiseDelay = 4s;
 
+constexpr Duration kBacklogCheckInterval = 50ms;
+// Slow peers cause a backlog too, and must not multiply the probes.
+constexpr Duration kMinEarlyProbeInterval = 1500ms;
+
 // A smaller change of the limit is within the measurement error, and is ignored.
 constexpr double kMinLimitDecrease = 0.035;
 constexpr double kMinLimitIncrease = 0.06;
 // A smaller drop is measured twice before it is reported.
 constexpr double kMinImmediateDrop = 0.15;
+// For this long, a drop of the opposite direction counts as the second measurement.
+constexpr Duration kRecentDropTime = 600ms;
 
 constexpr Duration kRecoveryProbeInterval = 1s;
 constexpr double kRecoveryOfferedRatio = 1.25;
@@ -70,16 +76,40 @@ Rate LinkEstimator::GetMaxCoveredDemand() const {
 }
 
 Instant LinkEstimator::GetNextSampleTime() const {
+  return IsLoaded() ? std::min(GetProbeTime(), next_backlog_check_time_) : GetProbeTime();
+}
+
+Instant LinkEstimator::GetProbeTime() const {
   const bool needs_raise = !probe_ && measured_ > Rate() && ComputeTarget() > measured_;
   return needs_raise ? std::clamp(next_raise_time_, measurement_time_, next_probe_time_)
                      : next_probe_time_;
 }
 
+// Both directions often drop together. Each one's queue then delays the other's acknowledgements,
+// which makes results uncertain and lets probes pass by chance.
+void LinkEstimator::HandleOppositeDrop(Instant now) {
+  next_probe_time_ = now;
+  if (!unconfirmed_limit_ || !probe_) return;
+  FinishProbe({.kind = ProbeResult::Kind::kSaturated, .rate = *unconfirmed_limit_}, now);
+}
+
+bool LinkEstimator::HasRecentDrop(Instant now) const {
+  return pacing_.HasDropSince(now - kRecentDropTime);
+}
+
 PaddingOrder LinkEstimator::HandleSample(const LinkSample& sample) {
+  next_backlog_check_time_ = sample.time + kBacklogCheckInterval;
   if (sample.time - measurement_time_ > kMeasurementLifetime) measured_ = Rate();
   pacing_.AddSample(sample);
+  if (sample.has_opposite_drop && !pacing_.HasDropSince(sample.time - kMinHoldDown))
+    HandleOppositeDrop(sample.time);
+  if (sample.time < GetProbeTime()) {
+    if (sample.time < next_early_probe_time_ || !pacing_.HasUnexplainedBacklog()) return {};
+    next_early_probe_time_ = sample.time + kMinEarlyProbeInterval;
+  }
   if (probe_) {
-    if (const std::optional<ProbeResult> result = probe_->AddSample(sample)) {
+    if (const std::optional<ProbeResult> result =
+            probe_->AddSample(sample, pacing_.HasUnexplainedBacklog())) {
       FinishProbe(*result, sample.time);
       return {};
     }
@@ -98,6 +128,7 @@ PaddingOrder LinkEstimator::HandleSample(const LinkSample& sample) {
 pb::LinkCapacity LinkEstimator::GetCapacity() const {
   pb::LinkCapacity capacity = MakeLinkCapacity(measured_, limit_);
   capacity.set_used_bps(media_rate_.count());
+  capacity.set_queue_delay_us(pacing_.GetQueueDelay().count());
   return capacity;
 }
 
@@ -140,7 +171,7 @@ void LinkEstimator::StartProbe(const LinkSample& sample) {
       next_recovery_probe_time_ = now + kRecoveryProbeInterval;
     }
   }
-  probe_.emplace(goal, sample);
+  probe_.emplace(goal, sample, pacing_.HasUnexplainedBacklog());
   probe_start_ = sample;
 }
 
@@ -155,19 +186,19 @@ void LinkEstimator::ApplyProvisionalRate() {
 void LinkEstimator::FinishProbe(const ProbeResult& result, Instant now) {
   const ProbeGoal goal = probe_->goal();
   probe_.reset();
-  pacing_.SetProvisionalRate(std::nullopt);
   measurement_time_ = now;
   next_probe_time_ = now + (IsLoaded() ? kLoadedProbeInterval : kUnloadedProbeInterval);
   const std::optional<Rate> previous_rate = std::exchange(unconfirmed_limit_, std::nullopt);
-  if (goal.is_remeasurement) return HandleRemeasurement(result.rate, now);
-  switch (result.kind) {
-    case ProbeResult::Kind::kPassed:
-      return HandlePass(goal, result, now);
-    case ProbeResult::Kind::kSaturated:
-      return HandleSaturation(result, previous_rate, now);
-    case ProbeResult::Kind::kLimitedByEndpoints:
-      return HandleLowerBound(result.rate, now);
+  if (goal.is_remeasurement) {
+    HandleRemeasurement(result.rate, now);
+  } else if (result.kind == ProbeResult::Kind::kPassed) {
+    HandlePass(goal, result, now);
+  } else if (result.kind == ProbeResult::Kind::kSaturated) {
+    HandleSaturation(result, previous_rate, now);
+  } else {
+    HandleLowerBound(result.rate, now);
   }
+  if (!unconfirmed_limit_) pacing_.EndProbe();
 }
 
 void LinkEstimator::HandlePass(const ProbeGoal& goal, const ProbeResult& result, Instant now) {

@@ -27,6 +27,8 @@ class LinkEstimator {
   pb::LinkCapacity GetCapacity() const;
   // The goodput at which media may be sent now. It can change with each sample.
   Rate GetPacingRate() const { return pacing_.GetRate(); }
+  // The value of LinkSample::has_opposite_drop for the node's other link.
+  bool HasRecentDrop(Instant now) const;
   // The goodput that media has recently left unused.
   Rate GetIdleRate() const { return std::max(GetPacingRate() - media_rate_, Rate()); }
 
@@ -34,6 +36,8 @@ class LinkEstimator {
   bool IsLoaded() const { return demand_ > limit_ / 2; }
   // The rate that probes should confirm: the demand plus headroom, changed only in large steps.
   Rate ComputeTarget() const;
+  Instant GetProbeTime() const;
+  void HandleOppositeDrop(Instant now);
   void StartProbe(const LinkSample& sample);
   void ApplyProvisionalRate();
   void FinishProbe(const ProbeResult& result, Instant now);
@@ -57,10 +61,14 @@ class LinkEstimator {
 
   std::optional<LinkProbe> probe_;
   std::optional<LinkSample> probe_start_;  // Of the current or last probe.
-  std::optional<Rate>
-      unconfirmed_limit_;     // The result of the last probe, if it needs a second one.
+  // The result of the last probe, if it needs a second one.
+  std::optional<Rate> unconfirmed_limit_;
   Instant measurement_time_;  // When the last probe ended.
   Instant next_probe_time_;
+
+  // A loaded link is sampled between probes too. An unexplained backlog starts the next one early.
+  Instant next_backlog_check_time_;
+  Instant next_early_probe_time_;
 
   // Delays the next attempt at a target that the endpoints could not supply.
   Instant next_raise_time_;

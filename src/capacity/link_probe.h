@@ -34,15 +34,17 @@ struct ProbeResult {
 };
 
 // One test of a link. It ends after 40 ms if the link carries the required rate, and otherwise
-// continues for 300 to 500 ms to measure what the link does carry.
+// continues for 200 to 900 ms to measure what the link does carry: the deeper the drop and the
+// steadier the rate, the sooner it ends.
 class LinkProbe {
  public:
   static constexpr Duration kSampleInterval = 20ms;
 
-  LinkProbe(const ProbeGoal& goal, const LinkSample& first_sample);
+  // `has_backlog` is PacingPolicy::HasUnexplainedBacklog() as of the sample.
+  LinkProbe(const ProbeGoal& goal, const LinkSample& first_sample, bool has_backlog);
 
   // Returns a result once the probe has ended.
-  std::optional<ProbeResult> AddSample(const LinkSample& sample);
+  std::optional<ProbeResult> AddSample(const LinkSample& sample, bool has_backlog);
 
   // The padding to order after the newest sample.
   PaddingOrder ComputeOrder(const PaddingStatus& padding) const;
@@ -61,6 +63,9 @@ class LinkProbe {
     Bytes media_delivered;
     Bytes undelivered_padding;
     LinkState state = LinkState::kUnsaturated;
+    bool has_backlog = false;
+
+    bool IsDrained() const { return state == LinkState::kUnsaturated && !has_backlog; }
   };
 
   struct RateFit {
@@ -68,17 +73,25 @@ class LinkProbe {
     double relative_error = 0;  // The standard error, as a fraction of `rate`.
   };
 
-  void AppendPoint(const LinkSample& sample);
+  void AppendPoint(const LinkSample& sample, bool has_backlog);
+  // For a sample whose padding is not backlogged.
   LinkState ClassifySample(const LinkSample& sample) const;
   Duration GetElapsedTime() const { return points_.back().time - points_.front().time; }
   // The index of the newest point that is at least `age` older than the last one, or 0.
   size_t FindPoint(Duration age) const;
+  // The index of the newest drained point, or 0.
+  size_t FindBacklogStart() const;
   std::optional<ProbeResult> CheckPass() const;
   // These take the window from `first_index` to the last point.
   RateFit FitRate(size_t first_index) const;
+  Rate ComputeMaxMeanRate(size_t first_index) const;
   bool IsSaturated(size_t first_index) const;
-  // Of the saturated windows, the one with the least error.
+  // Of the saturated windows that are long enough for their rate, the one with the least error.
   std::optional<RateFit> FitBestWindow() const;
+  bool IsPrecise(const RateFit& fit) const;
+  bool IsConclusive(const RateFit& fit) const;
+  Rate ComputeCapacity(const RateFit& fit) const;
+  Rate ComputeMaxCapacity(const RateFit& fit) const;
 
   ProbeGoal goal_;
   Duration pass_window_;

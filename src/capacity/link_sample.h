@@ -24,7 +24,11 @@ struct LinkSample {
   // Totals of the bytes that the link has delivered. Padding includes that of other nodes' probes.
   Bytes media_delivered;
   Bytes padding_delivered;
+  // The total that the node has sent or requested. It drifts from `media_delivered`, by headers and
+  // by cancelled transfers.
+  Bytes media_submitted;
   bool is_media_backlogged = false;
+  bool has_opposite_drop = false;  // The limit of the node's other link has just fallen.
   PaddingStatus padding;
 
   Bytes GetTotalDelivered() const { return media_delivered + padding_delivered; }

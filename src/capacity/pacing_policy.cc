@@ -8,11 +8,13 @@
 namespace wavelength {
 namespace {
 
-constexpr Duration kMaxDrainTime = 1s;
-constexpr double kDrainingRateFraction = 0.65;  // Of the limit.
-// A link that carries less of its limit for such an interval has drained.
-constexpr double kMaxIdleLoadFraction = 0.93;
-constexpr Duration kMinIdleInterval = 200ms;
+// The rate leaves room to drain the queue in this time, but keeps the fraction of the limit.
+constexpr Duration kDrainTimeConstant = 100ms;
+constexpr double kMinDrainingRateFraction = 0.65;
+constexpr Duration kMaxUnexplainedBacklogTime = 25ms;
+// A link that carries this fraction of its limit for such an interval is full.
+constexpr double kMinFullLoadFraction = 0.93;
+constexpr Duration kMinLoadInterval = 200ms;
 // For this long, streams that catch up keep the link full. The slack stays unused meanwhile,
 // because headers or an error of the limit would otherwise fill the queues again.
 constexpr Duration kCatchUpTime = 5s;
@@ -20,20 +22,31 @@ constexpr Duration kCatchUpTime = 5s;
 // again. TCP then shares the link equally, which stalls the streams that start at a high rate.
 constexpr double kBackoffRateFraction = 0.9;
 constexpr Duration kBackoffTime = 3s;
+constexpr Duration kMinBackoffStartDelay = 1200ms;  // Until then, the queue of the drop drains.
 // Slow access links look like such a backlog, and a lasting backoff would starve the reservations.
 constexpr Duration kMaxBackoffStartDelay = 12s;
 
 }  // namespace
 
 void PacingPolicy::AddSample(const LinkSample& sample) {
-  const Duration interval = sample.time - last_sample_.time;
-  const Bytes size = sample.GetTotalDelivered() - last_sample_.GetTotalDelivered();
-  const bool is_idle =
-      interval >= kMinIdleInterval && size < limit_.ScaleBy(kMaxIdleLoadFraction) * interval;
-  is_draining_ = is_draining_ && !is_idle && sample.time - *drop_time_ < kMaxDrainTime;
-  if (interval >= kMinIdleInterval) is_full_ = !is_idle;
-  if (is_full_ && sample.is_media_backlogged && !is_draining_ && drop_time_ &&
-      sample.time - *drop_time_ < kMaxBackoffStartDelay) {
+  const Bytes submitted = sample.media_submitted - last_sample_.media_submitted;
+  const Bytes media = sample.media_delivered - last_sample_.media_delivered;
+  const Bytes padding = sample.padding_delivered - last_sample_.padding_delivered;
+  const Duration interval = std::min<Duration>(sample.time - last_sample_.time, 1min);
+  const Bytes drained = std::max(limit_ * interval, media + padding);
+  queue_size_ = std::max(queue_size_ + submitted + padding - drained, 0_B);
+  media_backlog_ = std::max(media_backlog_ + submitted - media, 0_B);
+
+  if (const Duration time = sample.time - load_interval_start_.time; time >= kMinLoadInterval) {
+    const Bytes size = sample.GetTotalDelivered() - load_interval_start_.GetTotalDelivered();
+    is_full_ = size / time >= limit_.ScaleBy(kMinFullLoadFraction);
+    load_interval_start_ = sample;
+    // The backlog of a drop includes transfers that were cancelled since.
+    if (!is_full_ && HasDropSince(sample.time - kCatchUpTime))
+      media_backlog_ -= std::min(media_backlog_, std::exchange(queue_size_, 0_B));
+  }
+  if (is_full_ && sample.is_media_backlogged && HasDropSince(sample.time - kMaxBackoffStartDelay) &&
+      !HasDropSince(sample.time - kMinBackoffStartDelay)) {
     backoff_end_time_ = sample.time + kBackoffTime;
   }
   last_sample_ = sample;
@@ -41,14 +54,24 @@ void PacingPolicy::AddSample(const LinkSample& sample) {
 
 void PacingPolicy::SetLimit(Rate limit) {
   if (limit >= std::exchange(limit_, limit)) return;
-  is_draining_ = true;
+  queue_size_ = media_backlog_;
   drop_time_ = last_sample_.time;
 }
 
+void PacingPolicy::EndProbe() {
+  provisional_rate_.reset();
+  media_backlog_ = queue_size_;
+}
+
+bool PacingPolicy::HasUnexplainedBacklog() const {
+  return media_backlog_ - queue_size_ > limit_ * kMaxUnexplainedBacklogTime;
+}
+
 Rate PacingPolicy::GetRate() const {
-  Rate rate = limit_;
-  if (drop_time_ && last_sample_.time - *drop_time_ < kCatchUpTime)
-    rate = limit_.ScaleBy(is_draining_ ? kDrainingRateFraction : kUsableGoodputFraction);
+  Rate rate =
+      std::max(limit_ - queue_size_ / kDrainTimeConstant, limit_.ScaleBy(kMinDrainingRateFraction));
+  if (HasDropSince(last_sample_.time - kCatchUpTime))
+    rate = std::min(rate, limit_.ScaleBy(kUsableGoodputFraction));
   if (last_sample_.time < backoff_end_time_)
     rate = std::min(rate, limit_.ScaleBy(kBackoffRateFraction));
   return std::min(rate, provisional_rate_.value_or(rate));

@@ -7,8 +7,8 @@
 namespace wavelength {
 
 // Chooses the rate at which a node hands media to a link. Socket queues know no deadlines and
-// overflow, so this rate falls before a drop is certain, and afterwards stays below the limit until
-// those queues have drained. Not thread-safe.
+// overflow, so this rate falls before a drop is certain, and stays below the limit until the queue
+// that a drop or padding has left is drained. Not thread-safe.
 class PacingPolicy {
  public:
   explicit PacingPolicy(Rate limit) : limit_(limit) {}
@@ -18,16 +18,25 @@ class PacingPolicy {
   // The rate of the link according to a running probe, if that has found it saturated.
   void SetProvisionalRate(std::optional<Rate> rate) { provisional_rate_ = rate; }
   void SetLimit(Rate limit);
+  // Call after SetLimit, if the probe changed the limit.
+  void EndProbe();
 
   Rate GetRate() const;
+  Duration GetQueueDelay() const { return queue_size_ / limit_; }
+  bool HasDropSince(Instant time) const { return drop_time_ > time; }
+  // Whether more media is undelivered than a link at its limit would hold. The cause is a drop or
+  // a slow peer.
+  bool HasUnexplainedBacklog() const;
 
  private:
   Rate limit_;
   std::optional<Rate> provisional_rate_;
   LinkSample last_sample_;
-  std::optional<Instant> drop_time_;
-  bool is_draining_ = false;
-  bool is_full_ = false;  // Between the last two probes.
+  Instant drop_time_ = Instant::min();
+  Bytes queue_size_;     // Of a link that carries its limit, so slow peers do not raise it.
+  Bytes media_backlog_;  // Measured. It drifts, so each probe resets it to queue_size_.
+  LinkSample load_interval_start_;
+  bool is_full_ = false;  // In the interval that ended there.
   Instant backoff_end_time_ = Instant::min();
 };
 

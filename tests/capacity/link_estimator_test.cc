@@ -2,6 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include <cmath>
+#include <deque>
+#include <numbers>
+
 #include "base/random.h"
 #include "capacity/link_rates.h"
 
@@ -9,6 +13,7 @@ namespace wavelength {
 namespace {
 
 const Rate kFullRate = ConvertWireRateToGoodput(10_Gbps);
+constexpr Duration kMaxAcknowledgementDelay = 50ms;
 
 // An estimator on a fluid link that media and padding share in proportion to their backlogs.
 class ModelLink {
@@ -27,9 +32,16 @@ class ModelLink {
 
   void RunFor(Duration duration, bool takes_samples = true) {
     for (const Instant end = sample_.time + duration; sample_.time < end; sample_.time += 1ms) {
+      history_.push_front(sample_);
+      history_.resize(kMaxAcknowledgementDelay / 1ms + 1, sample_);
       if (takes_samples && sample_.time >= estimator_.GetNextSampleTime()) {
         const double former_limit = GetLimit();
         LinkSample observed = sample_;
+        const LinkSample& acknowledged = history_.at(acknowledgement_delay / 1ms);
+        observed.media_delivered = acknowledged.media_delivered;
+        observed.padding_delivered = acknowledged.padding_delivered;
+        observed.has_opposite_drop = has_opposite_drop;
+        observed.is_media_backlogged &= reports_media_backlog;
         observed.media_delivered -= max_counter_lag.ScaleBy(random_.DrawUniform());
         const Bytes total = sample_.media_delivered + sample_.padding_delivered;
         observed.media_delivered -= Bytes(total.count() % packet_size.count());
@@ -48,8 +60,11 @@ class ModelLink {
   Bytes padding_delivered() const { return sample_.padding_delivered; }
 
   double capacity = 1;
-  double peer_capacity = 100;       // The peers report that they limit the padding to this.
-  bool is_padding_stalled = false;  // As the estimator observes it.
+  double peer_capacity = 100;         // The peers report that they limit the padding to this.
+  bool is_padding_stalled = false;    // As the estimator observes it.
+  bool reports_media_backlog = true;  // An ingress link does not.
+  Duration acknowledgement_delay{};
+  bool has_opposite_drop = false;
   Bytes max_counter_lag;
   Bytes packet_size = 1_B;  // The counters advance in steps of this size.
   int limit_change_count = 0;
@@ -62,7 +77,9 @@ class ModelLink {
 
   void TransferFor(Duration step) {
     PaddingStatus& padding = sample_.padding;
-    media_backlog += std::min(media_rate_, estimator_.GetPacingRate()) * step;
+    const Bytes submitted = std::min(media_rate_, estimator_.GetPacingRate()) * step;
+    media_backlog += submitted;
+    sample_.media_submitted += submitted;
     const Bytes budget = full_rate_.ScaleBy(capacity) * step;
     const Bytes peer_budget = full_rate_.ScaleBy(peer_capacity) * step;
     const double share = budget / std::max(media_backlog + padding.outstanding, budget);
@@ -81,6 +98,7 @@ class ModelLink {
   const Rate full_rate_;
   LinkEstimator estimator_;
   LinkSample sample_{.time = Instant(1h)};
+  std::deque<LinkSample> history_;  // One for each millisecond, newest first.
   Rate media_rate_;
   Random random_{1};
 };
@@ -110,6 +128,84 @@ TEST(LinkEstimatorTest, DetectsADropWithinOneSecondAtAnyPhase) {
         ASSERT_LE(link.GetMeasured(), link.GetLimit());
       }
     }
+  }
+}
+
+TEST(LinkEstimatorTest, DetectsADeepDropWithin350MillisecondsAtAnyPhase) {
+  for (Duration phase{}; phase < 300ms; phase += 5ms) {
+    ModelLink link(1, 0.9);
+    link.RunFor(phase);
+    link.capacity = 0.2;
+    link.RunFor(350ms);
+    ASSERT_NEAR(link.GetLimit(), 0.2, 0.2 * 0.03) << phase.count();
+  }
+}
+
+TEST(LinkEstimatorTest, AShortOutageIsNotADrop) {
+  for (Duration phase{}; phase < 300ms; phase += 5ms) {
+    ModelLink link(1, 0.9);
+    link.RunFor(phase);
+    link.capacity = 0;
+    link.RunFor(250ms);
+    link.capacity = 1;
+    link.RunFor(1s);
+    ASSERT_EQ(link.limit_change_count, 0) << phase.count();
+  }
+}
+
+TEST(LinkEstimatorTest, DetectsADropWhileTheOppositeDirectionQueuesAcknowledgements) {
+  for (const Duration period : {250ms, 300ms, 400ms}) {
+    for (Duration phase{}; phase < 300ms; phase += 10ms) {
+      ModelLink link(1, 0.7, 130_Mbps);
+      link.RunFor(phase);
+      link.capacity = 0.6;
+      for (Duration time{}; time < 1s; time += 1ms) {
+        link.has_opposite_drop = time > 500ms;
+        const double fraction =
+            std::pow(std::sin(std::numbers::pi * ToSeconds(time) / ToSeconds(period)), 2);
+        link.acknowledgement_delay =
+            std::chrono::round<Duration>(kMaxAcknowledgementDelay * fraction);
+        link.RunFor(1ms);
+      }
+      SCOPED_TRACE(testing::Message() << period.count() << " " << phase.count());
+      ASSERT_LE(link.GetLimit() * kUsableGoodputFraction, 0.6);
+      ASSERT_GE(link.GetLimit(), 0.6 * 0.7);
+    }
+  }
+}
+
+TEST(LinkEstimatorTest, ADropOfTheOppositeDirectionReplacesTheSecondProbe) {
+  for (const double capacity : {0.9, 1.0}) {
+    ModelLink link(1, 0.7);
+    link.capacity = capacity;
+    link.has_opposite_drop = true;
+    link.RunFor(500ms);
+    EXPECT_NEAR(link.GetLimit(), capacity, 0.01);
+  }
+}
+
+TEST(LinkEstimatorTest, DetectsADropWhoseFullQueueDropsAllPadding) {
+  for (Duration phase{}; phase < 300ms; phase += 10ms) {
+    ModelLink link(1, 0.9);
+    link.reports_media_backlog = false;
+    link.RunFor(phase);
+    link.capacity = 0.2;
+    link.is_padding_stalled = true;
+    link.RunFor(1s);
+    ASSERT_NEAR(link.GetLimit(), 0.2, 0.01) << phase.count();
+  }
+}
+
+TEST(LinkEstimatorTest, ProbesOfAFullLinkLeaveNoStandingQueue) {
+  ModelLink link(0.6, 0.6);
+  link.capacity = 0.6;
+  link.RunFor(15s);
+  Duration queueing_time{};
+  for (Duration time{}; time < 30s; time += 10ms) {
+    link.RunFor(10ms);
+    const bool is_queued = link.media_backlog > kFullRate.ScaleBy(0.6) * 10ms;
+    queueing_time = is_queued ? queueing_time + 10ms : 0ms;
+    ASSERT_LT(queueing_time, 500ms) << ToSeconds(time);
   }
 }
 

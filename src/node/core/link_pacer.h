@@ -26,7 +26,10 @@ class LinkPacer {
   // When a caller that found the pacer not ready should continue, to keep the link busy.
   Instant GetResumeTime() const { return GetIdleTime() - kMaxBurst / 2; }
 
+  Bytes GetConsumedSize() const { return Bytes(consumed_size_.load(std::memory_order_relaxed)); }
+
   void ConsumeBytes(Bytes size, Instant now) {
+    consumed_size_.fetch_add(size.count(), std::memory_order_relaxed);
     const Duration cost = size / GetRate();
     Instant idle_time = GetIdleTime();
     while (!idle_time_.compare_exchange_weak(idle_time, std::max(idle_time, now) + cost,
@@ -38,6 +41,7 @@ class LinkPacer {
   Instant GetIdleTime() const { return idle_time_.load(std::memory_order_relaxed); }
 
   std::atomic<Rate> rate_;
+  std::atomic<int64_t> consumed_size_ = 0;
   std::atomic<Instant> idle_time_{};  // When the link has transmitted all consumed bytes.
 };
 

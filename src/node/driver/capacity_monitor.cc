@@ -57,6 +57,7 @@ struct MeasuredLink {
 
   LinkSample TakeSample() {
     LinkSample sample{.padding = pool.UpdateStatus(ReadClock())};
+    sample.media_submitted = pacer.GetConsumedSize();
     for (int count = 0; count < kMaxReadingCount; ++count) {
       const Instant start = ReadClock();
       const TrafficMeter::Reading media = meters.media.Read();
@@ -135,7 +136,10 @@ class ProbingMonitor final : public PassiveMonitor {
         co_await link.demand_event.Wait(delay);
         continue;
       }
-      const LinkSample sample = link.TakeSample();
+      LinkSample sample = link.TakeSample();
+      sample.has_opposite_drop = std::ranges::any_of(links_, [&](const MeasuredLink& other) {
+        return &other != &link && other.estimator.HasRecentDrop(sample.time);
+      });
       spdlog::trace(
           "{} sample: time_us {} media {} padding {} state {} outstanding {} backlog {:d} "
           "pacing_bps {}",

@@ -13,7 +13,7 @@ Duration SimulatedLink::TransmitBytes(Bytes size, Duration now, bool is_padding)
   DeliverUntil(now);
   const Duration end_time = (queue_.empty() ? now : queue_.back().end_time) + size / goodput;
   if (size > 0_B) queue_.push_back({end_time, size, is_padding});
-  if (is_padding) sample_.padding.outstanding += size;
+  (is_padding ? sample_.padding.outstanding : sample_.media_submitted) += size;
   return end_time;
 }
 

@@ -73,6 +73,9 @@ Instant DataNodeProcess::Flush() {
       SimulatedLink& link = &estimator == &estimators_.front() ? host().egress : host().ingress;
       LinkSample sample = link.TakeSample(world().clock.now());
       sample.time = now();
+      sample.has_opposite_drop = std::ranges::any_of(estimators_, [&](const LinkEstimator& other) {
+        return &other != &estimator && other.HasRecentDrop(now());
+      });
       link.TransmitBytes(estimator.HandleSample(sample).size, world().clock.now(),
                          /*is_padding=*/true);
       SetPacingRates(estimators_.front().GetPacingRate(), estimators_.back().GetPacingRate());

@@ -29,6 +29,8 @@ std::string FormatBypassFilter(std::string_view device, std::string_view selecto
 
 }  // namespace
 
+Bytes ComputeMaxPacketSize(Rate rate) { return std::clamp(rate * kBurstTime, 8_KiB, 64_KiB); }
+
 std::string FormatShaperCreation(std::string_view device, std::string_view selector, Rate rate) {
   std::string script = fmt::format(
       "qdisc add dev {0} root handle 1: htb direct_qlen 100000\n"

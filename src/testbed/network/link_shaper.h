@@ -8,6 +8,10 @@
 // The tc scripts that limit what a device sends.
 namespace wavelength {
 
+// The largest segmentation-offload packet for a shaper of `rate`. A shaper releases a packet at
+// once, where a real link would deliver its segments one by one. Smaller ones cost more CPU time.
+Bytes ComputeMaxPacketSize(Rate rate);
+
 // Shapes the packets that match `selector`, a u32 expression such as "ip dst 10.4.0.0/14". Other
 // packets bypass the shaper, as do TCP acknowledgements without data, because byte_scale does
 // not reduce control traffic.

@@ -1,6 +1,7 @@
 #include "testbed/network/shaped_network.h"
 
 #include "base/parallel_for.h"
+#include "node/driver/tcp_options.h"
 #include "testbed/network/link_shaper.h"
 
 namespace wavelength {
@@ -96,23 +97,32 @@ Status ShapedNetwork::ConfigureRouter() const {
 }
 
 Status ShapedNetwork::ConfigureHosts() const {
-  return TryRunInParallel(hosts_.size(), /*thread_count=*/0, [this](size_t index) {
-    return ConfigureHost(std::next(hosts_.begin(), static_cast<ptrdiff_t>(index))->second);
+  Rate min_rate = 1000_Gbps;
+  for (const auto& [name, host] : hosts_) {
+    min_rate =
+        std::min({min_rate, host.egress.value_or(min_rate), host.ingress.value_or(min_rate)});
+  }
+  return TryRunInParallel(hosts_.size(), /*thread_count=*/0, [&](size_t index) {
+    return ConfigureHost(std::next(hosts_.begin(), static_cast<ptrdiff_t>(index))->second,
+                         ComputeMaxPacketSize(min_rate));
   });
 }
 
 // The route gives other servers, such as nginx, the congestion control that the nodes select.
-Status ShapedNetwork::ConfigureHost(const Host& host) {
+Status ShapedNetwork::ConfigureHost(const Host& host, Bytes max_packet_size) {
   const NetworkNamespace& network = host.network_namespace;
   WL_RETURN_IF_ERROR(network.RunScript(
-      "ip", fmt::format("link set lo up\n"
-                        "link set {0} arp off addrgenmode none\n"
-                        "link set {0} up\n"
-                        "address add {1} dev {0}\n"
-                        "route add default via {2} dev {0} onlink congctl cubic initcwnd {3}\n",
-                        kHostDevice, host.address, kRouterAddress,
-                        ChooseInitialWindow(host.egress.value_or(Rate())))));
+      "ip",
+      fmt::format("link set lo up\n"
+                  "link set {0} arp off addrgenmode none\n"
+                  "link set {0} gso_max_size {4} up\n"
+                  "address add {1} dev {0}\n"
+                  "route add default via {2} dev {0} onlink congctl cubic initcwnd {3}\n",
+                  kHostDevice, host.address, kRouterAddress,
+                  ChooseInitialWindow(host.egress.value_or(Rate())), max_packet_size.count())));
   if (!host.egress) return {};
+  WL_RETURN_IF_ERROR(
+      network.SetKernelParameter("ipv4/tcp_min_tso_segs", std::to_string(kMinOffloadSegmentCount)));
   std::string script = FormatShaperCreation(kHostDevice, kEgressSelector, *host.egress);
   if (host.ingress) script += FormatRequestBypass(kHostDevice, kRelayRequestSelector);
   return network.RunScript("tc", script);

@@ -52,7 +52,7 @@ class ShapedNetwork {
   Status AddHosts(const ClusterConfig& cluster);
   Status ConfigureRouter() const;
   Status ConfigureHosts() const;
-  static Status ConfigureHost(const Host& host);
+  static Status ConfigureHost(const Host& host, Bytes max_packet_size);
 
   NetworkNamespace router_;
   std::map<std::string, Host> hosts_;
