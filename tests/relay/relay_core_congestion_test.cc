@@ -49,6 +49,19 @@ TEST_F(RelayCoreTest, CancelsAQueuedReadThatASeekMadeUnnecessary) {
   EXPECT_THAT(cancelled_read_ids_, testing::ElementsAre(id));
 }
 
+TEST_F(RelayCoreTest, KeepsAQueuedReadThatBeginsBeforeASwitch) {
+  const pb::StreamPlan plan = MakePlan(1);
+  const Viewer& viewer = PlayStream(plan);
+  RunFor(30s);
+  queueing_delay_ = 500ms;
+  for (const ReadId id = last_read_.id; last_read_.id == id;) RunFor(10ms);
+  const Bytes switch_offset = last_read_.offset + last_read_.size / 2;
+  InstallPlan(MakeSwitchPlan(plan, switch_offset));
+  RunFor(35s);
+  EXPECT_THAT(cancelled_read_ids_, testing::IsEmpty());
+  EXPECT_TRUE(viewer.body == MakeSwitchedMedia(switch_offset, kRate * 60s));
+}
+
 TEST_F(RelayCoreTest, RepeatsAQueuedReadThatANewPlanNeedsSooner) {
   pb::StreamPlan plan = MakePlan(1);
   const Viewer& viewer = PlayStream(plan);

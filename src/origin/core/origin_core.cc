@@ -5,8 +5,14 @@
 namespace wavelength {
 namespace {
 
-// Output is no longer ordered by deadline, so it is only large enough to amortize a system call.
+constexpr Bytes kMinOutputSize = 16_KiB;
 constexpr Bytes kMaxOutputSize = 256_KiB;
+
+// Output is no longer ordered by deadline, so it is only large enough to amortize a system call.
+// After a capacity drop, the output of all connections delays even the most urgent read.
+Bytes ComputeOutputLimit(Rate link_rate) {
+  return std::clamp(link_rate * 2ms, kMinOutputSize, kMaxOutputSize);
+}
 
 }  // namespace
 
@@ -64,7 +70,8 @@ void OriginCore::RemoveFromReady(RelayConnectionId id, const Connection& connect
 }
 
 void OriginCore::AddToReady(RelayConnectionId id, const Connection& connection) {
-  if (connection.reads.empty() || connection.output_size >= kMaxOutputSize) return;
+  if (connection.reads.empty() || connection.output_size >= ComputeOutputLimit(pacer_.GetRate()))
+    return;
   ready_.emplace(connection.reads.GetEarliestDeadline(), id);
 }
 

@@ -23,7 +23,8 @@ void StreamWindow::Seek(Bytes offset) {
 }
 
 void StreamWindow::Truncate(Bytes offset) {
-  if (offset < read_end_offset_) CancelRead();
+  if (offset <= fetched_offset_) CancelRead();
+  valid_read_end_offset_ = std::min(valid_read_end_offset_, offset);
   fetched_offset_ = std::clamp(offset, sent_offset_, fetched_offset_);
 }
 
@@ -99,7 +100,7 @@ std::optional<MediaWrite> StreamWindow::GetNextWrite(const RelayPlan& plan,
 }
 
 Bytes StreamWindow::BeginRead(ReadId id, Bytes end_offset) {
-  read_end_offset_ = GetFetchBuffer().Extend(end_offset);
+  valid_read_end_offset_ = read_end_offset_ = GetFetchBuffer().Extend(end_offset);
   if (read_end_offset_ > fetched_offset_) read_id_ = id;
   return read_end_offset_ - fetched_offset_;
 }
@@ -111,7 +112,7 @@ std::optional<BufferRange> StreamWindow::FindReadDestination(ReadId id) {
 
 void StreamWindow::CompleteRead() {
   read_id_.reset();
-  fetched_offset_ = read_end_offset_;
+  fetched_offset_ = valid_read_end_offset_;
   if (published_fill_) published_fill_->filled_size.store(fetched_offset_);
 }
 

@@ -49,7 +49,7 @@ class StreamWindow {
   // The next bytes to send, up to `end_offset` or the next splice. Absent if there are none.
   std::optional<MediaWrite> GetNextWrite(const RelayPlan& plan, Bytes end_offset) const;
 
-  // One read at a time appends to the window. Dropping bytes that it would supply cancels it.
+  // One read at a time appends to the window. Dropping all bytes that it would supply cancels it.
   bool has_pending_read() const { return read_id_.has_value(); }
   // Allocates space up to `end_offset` and returns the size to read; 0 if the pool is exhausted.
   Bytes BeginRead(ReadId id, Bytes end_offset);
@@ -76,6 +76,7 @@ class StreamWindow {
   Bytes fetched_offset_;  // At least sent_offset_.
   std::optional<ReadId> read_id_;
   Bytes read_end_offset_;
+  Bytes valid_read_end_offset_;  // Truncate has dropped the rest of the pending read.
   std::shared_ptr<CachedRendition> published_fill_;
   std::vector<CachedSplice> cached_splices_;  // By descending stream offset.
 };

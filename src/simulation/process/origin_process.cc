@@ -7,8 +7,12 @@
 namespace wavelength {
 namespace {
 
-constexpr Bytes kSocketBufferSize = 1_MiB;
 constexpr Duration kDrainPollInterval = 5ms;
+
+// A real socket holds little more than what is in flight, which scales with the link's rate.
+Bytes GetSocketBufferSize(double byte_scale) {
+  return std::max(1_KiB * std::llround(1024 * byte_scale), 128_KiB);
+}
 
 pb::NodeHello MakeHello(const OriginConfig& config) {
   pb::NodeHello hello;
@@ -26,7 +30,9 @@ OriginProcess::OriginProcess(SimulatedWorld& world, SimulatedHost& host, const O
 
 Instant OriginProcess::FlushData() {
   const auto try_drain = [this](SocketId socket) {
-    if (world().network.GetUnacknowledgedSize(socket) > kSocketBufferSize) return false;
+    if (world().network.GetUnacknowledgedSize(socket) >
+        GetSocketBufferSize(world().cluster.byte_scale))
+      return false;
     core_.HandleDrained(socket);
     return true;
   };
