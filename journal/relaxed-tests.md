@@ -241,3 +241,29 @@ The test now delays every frame that follows the failure, to 3.1 s after it.
 
 The growth check compared the last third with the middle one, which restarts can lower. It now uses the
 higher of the first two; see [the soak](soak.md#results).
+
+## Targets of the drop matrix
+
+**Schedule changes.** The target of two changes for a drop was compared with every change of the run that the
+viewer had not requested. In 300 simulated `two_drops` runs, two streams had a third change of this kind:
+
+| Stream | Changes; the drops were at 16 and 17.5 s |
+|---|---|
+| 1 | Seek at 12.5 s, **upgrade** at 13.3 s, **downgrades** at 16.4 and 17.8 s |
+| 2 | Seek at 9.3 s, **upgrade** at 10.8 s, **downgrade** at 17.9 s, seek at 18.5 s, **upgrade** at 20.1 s |
+
+A seek on a full link starts in a lower rendition, and the upgrade completes it. Three seeks exceed that count
+with no drop at all, and the planner could avoid it only by withholding quality. The target now applies to
+`max_imposed_change_count`, which omits at most one upgrade for each seek, and none that follows a downgrade or a
+failover. `max_schedule_change_count` is unchanged, and the matrix still prints it. In a third run, a relay
+was quarantined 5 s after the drops, and its streams had up to four changes. Both counts include those.
+
+**`spare_origins`.** It required no downgrade in the whole run. Under `peak` its origins are full, so seeks were
+downgraded, even before the drop. It now requires that the drop removes no quality, and also that it moves
+streams. The new `ample_origins` adds the former target, with 1,300 viewers instead of 1,500 under `peak`.
+
+## The simulated origin's socket
+
+It held 1 MiB at every `byte_scale`, which four relays need 2.9 s to drain after an 80% drop at 1/16. A real socket
+there holds 16 KiB and its part of the shaper's queue, about 110 KiB. The size now scales, down to 128 KiB. At
+the detection, the simulated queue is still twice the real one: 0.3 to 0.4 s against 0.1 to 0.2 s.

@@ -15,9 +15,13 @@ Targets = dict[str, float | str]
 PROMISE_TARGETS: Targets = {"exit_status": 0, "violation_count": 0, "suspended_count": 0}
 DROP_TARGETS = PROMISE_TARGETS | {
     "max_drop_detection_s": 1, "max_overcommit_s": 2, "max_estimate_error": 0.05,
-    "max_schedule_change_count": 2, "max_quality_removal_ratio": 1.1}
+    "max_imposed_change_count": 2, "max_quality_removal_ratio": 1.1}
 FAILURE_TARGETS = PROMISE_TARGETS | {"max_overcommit_s": 5, "max_failover_s": 3}
-RECOVERY_TARGETS = DROP_TARGETS | {"max_schedule_change_count": 4, "max_quality_recovery_s": 60}
+RECOVERY_TARGETS = DROP_TARGETS | {"max_imposed_change_count": 4, "max_quality_recovery_s": 60}
+DEEP_DROP_TARGETS = PROMISE_TARGETS | {
+    "suspended_count": "required_suspension_count",
+    "lasting_suspension_count": "required_suspension_count",
+    "max_overcommit_s": 2, "max_quality_recovery_s": 60}
 
 
 @dataclass(frozen=True)
@@ -35,6 +39,7 @@ class DropCase:
     capacities: dict[float, float] = field(default_factory=lambda: {0: 0.6})
     node_faults: str = ""
     load: dict[str, object] = field(default_factory=dict)
+    load_by_policy: dict[str, dict[str, object]] = field(default_factory=dict)  # Overrides `load`.
     targets: Targets = field(default_factory=DROP_TARGETS.copy)
 
     def format_scenario(self, policy: str, seed: int, traces: list[Path]) -> str:
@@ -57,7 +62,7 @@ class DropCase:
                 **{TOPOLOGY_KEYS[link]: f"{mbps} Mb/s" for link, mbps in link_mbps.items()}),
             # Neither a cache nor a refusal for CPU time may keep the link from filling.
             "admission": format_keys(policy=policy, max_cache_fraction=0, max_cpu_load=1),
-            "load": format_keys(**(default_load | self.load))}
+            "load": format_keys(**(default_load | self.load | self.load_by_policy.get(policy, {})))}
         return "".join([
             format_keys(seed=seed, duration_s=self.duration_s, byte_scale=self.byte_scale),
             *(f"\n[{name}]\n{keys}" for name, keys in tables.items()),
@@ -96,8 +101,7 @@ def list_cases() -> dict[str, DropCase]:
                 duration_s=DROP_TIME_S + 124, targets=RECOVERY_TARGETS),
             "deep_drop": replace(
                 base, capacities={0: 0.2, 10: 1}, duration_s=DROP_TIME_S + 74,
-                targets=PROMISE_TARGETS | {"suspended_count": "required_suspension_count",
-                                           "max_overcommit_s": 2, "max_quality_recovery_s": 60})}
+                targets=DEEP_DROP_TARGETS)}
         for size_kib in (512, 1024):
             small = replace(base, load={"client_buffers": [f"{size_kib} KiB"]})
             variants[f"drop_{size_kib}k"] = small
@@ -106,9 +110,16 @@ def list_cases() -> dict[str, DropCase]:
                 targets=PROMISE_TARGETS | {"max_failover_s": 3, "failover_stall_count": 0})
         cases |= {f"{name}_{variant}": case for variant, case in variants.items()}
 
+    # The floors need twice what is left of the link.
+    cases["origin1_deep_drop_90"] = replace(cases["origin1_deep_drop"], capacities={0: 0.1, 10: 1})
+    # Under `peak` these viewers fill the origins, so a seek can get a lower rendition at any time.
+    move_targets = DROP_TARGETS | {"max_quality_removal_ratio": 0, "has_no_move": 0}
     cases["spare_origins"] = replace(
         origin, origin_count=6, load={"initial_viewer_count": 1500, "plays_per_second": 5},
-        targets=DROP_TARGETS | {"downgrade_count": 0})
+        targets=move_targets)
+    cases["ample_origins"] = replace(
+        cases["spare_origins"], load_by_policy={"peak": {"initial_viewer_count": 1300}},
+        targets=move_targets | {"downgrade_count": 0})
     cases["steady"] = replace(
         egress, capacities={}, duration_s=620,
         load={"slow_fraction": 0.025, "vanish_fraction": 0.05, "plays_per_second": 3},

@@ -6,11 +6,28 @@ namespace wavelength {
 namespace {
 
 // Whether the cluster, and not the viewer, asked for a new schedule.
-bool IsImposedChange(const AuditedState& state) {
+bool IsUnrequestedChange(const AuditedState& state) {
   constexpr std::array kCauses = {pb::CAUSE_RELAY_FAILOVER, pb::CAUSE_ORIGIN_FAILOVER,
                                   pb::CAUSE_CAPACITY_DROP,  pb::CAUSE_UPGRADE,
                                   pb::CAUSE_DRAIN,          pb::CAUSE_OFF_PLAN};
   return std::ranges::count(kCauses, state.cause) > 0;
+}
+
+// The upgrades of a playback that the viewer started with a seek, and that the cluster has not
+// changed since. On a full link, a seek starts in a lower rendition whether or not anything failed.
+int64_t CountSeekUpgrades(std::span<const AuditedState> states) {
+  int64_t count = 0;
+  bool follows_seek = false;
+  for (const AuditedState& state : states) {
+    count += follows_seek && state.cause == pb::CAUSE_UPGRADE;
+    follows_seek = state.cause == pb::CAUSE_SEEK || (follows_seek && !IsUnrequestedChange(state));
+  }
+  return count;
+}
+
+bool IsMoveByDrop(const AuditedState& previous, const AuditedState& state) {
+  return state.cause == pb::CAUSE_CAPACITY_DROP && state.state == pb::STREAM_ADMITTED &&
+         (state.relay != previous.relay || state.origin != previous.origin);
 }
 
 void CheckBatchOrder(const pb::LogBatch& previous, const TimedBatch& entry,
@@ -40,6 +57,7 @@ AuditedState ExtractState(const pb::StreamRecord& record, Duration time,
     state.last_rendition = splice.rendition();
   }
   state.floor = Rate(reservation.send_floor_bps());
+  state.is_cached = reservation.cache_fill_id() != 0;
   const auto title = titles.find(reservation.request().title_version());
   if (title != titles.end()) state.title = title->second;
   if (state.state == pb::STREAM_ADMITTED && state.title != nullptr && state.last_rendition &&
@@ -68,13 +86,11 @@ void IndexShardLog(const std::vector<TimedBatch>& log, Duration duration,
   }
 }
 
-void CountStreamChanges(StreamId id, const std::vector<AuditedState>& states, Duration duration,
-                        HistoryReport& report) {
+void CountStreamChanges(StreamId id, std::span<const AuditedState> states, HistoryReport& report) {
   const AuditedState* previous = nullptr;
   std::optional<uint32_t> rendition;
-  int64_t imposed_count = 0;
+  int64_t unrequested_count = 0;
   for (const AuditedState& state : states) {
-    if (state.time > duration) break;
     ++report.change_counts[GetCauseName(state.cause)];
     if (previous != nullptr && state.generation <= previous->generation) {
       report.violations.Add(ViolationKind::kFencing, state.time,
@@ -88,10 +104,13 @@ void CountStreamChanges(StreamId id, const std::vector<AuditedState>& states, Du
     if (state.last_rendition) rendition = state.last_rendition;
     const bool is_new_state = previous == nullptr || previous->state != state.state;
     report.suspended_count += is_new_state && state.state == pb::STREAM_SUSPENDED;
-    imposed_count += IsImposedChange(state);
+    report.moved_count += previous != nullptr && IsMoveByDrop(*previous, state);
+    unrequested_count += IsUnrequestedChange(state);
     previous = &state;
   }
-  report.max_schedule_change_count = std::max(report.max_schedule_change_count, imposed_count);
+  report.max_schedule_change_count = std::max(report.max_schedule_change_count, unrequested_count);
+  report.max_imposed_change_count =
+      std::max(report.max_imposed_change_count, unrequested_count - CountSeekUpgrades(states));
 }
 
 // A relay changes a stream's origin at the stream's next read, which can be seconds away when its
@@ -124,7 +143,11 @@ AuditIndex IndexAuditRecord(const History& history, HistoryReport& report) {
   const TitlesByVersion titles = IndexTitles(history);
   for (const auto& log : history.shard_logs)
     IndexShardLog(log, history.duration, titles, index, report);
-  for (const auto& [id, states] : index) CountStreamChanges(id, states, history.duration, report);
+  for (const auto& [id, states] : index) {
+    const auto end = std::ranges::find_if(
+        states, [&](const AuditedState& state) { return state.time > history.duration; });
+    CountStreamChanges(id, {states.begin(), end}, report);
+  }
   MeasureOriginFailovers(history, index, report);
   return index;
 }

@@ -24,6 +24,7 @@ struct AuditedState {
   std::optional<uint32_t> last_rendition;
   Rate mean_rate;  // Of the last rendition, or 0 unless the stream is admitted.
   Rate floor;
+  bool is_cached = false;
 };
 
 // The states of each stream in log order. Names point into the history.

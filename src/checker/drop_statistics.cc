@@ -98,6 +98,12 @@ void MeasureDrop(const CapacityDrop& drop, const AuditIndex& audit, HistoryRepor
       std::max(report.max_quality_removal_ratio, removed_rate / video_rate / required_fraction);
 }
 
+int64_t CountSuspendedStreams(const AuditIndex& audit, Duration time) {
+  return std::ranges::count_if(audit, [&](const auto& entry) {
+    return FindLastBefore(entry.second, time).state == pb::STREAM_SUSPENDED;
+  });
+}
+
 // Returns when one play last returned to the rendition that it started with, or left that playback.
 // Only degradations that were planned before `recovery_time` count.
 Duration FindFullQualityTime(std::span<const ViewerEvent> events,
@@ -144,6 +150,8 @@ void MeasureRecovery(const History& history, const AuditIndex& audit, Duration r
 void ComputeDropStatistics(const History& history, const AuditIndex& audit, HistoryReport& report) {
   const auto [drops, last_increase_time] = BuildShaperTimeline(history, report);
   for (const CapacityDrop& drop : drops) MeasureDrop(drop, audit, report);
+  report.lasting_suspension_count =
+      CountSuspendedStreams(audit, last_increase_time.value_or(history.duration));
   if (last_increase_time) MeasureRecovery(history, audit, *last_increase_time, report);
 }
 

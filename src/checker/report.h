@@ -109,6 +109,9 @@ struct HistoryReport {
   int64_t upgrade_count = 0;
   int64_t suspended_count = 0;
   int64_t max_schedule_change_count = 0;
+  int64_t max_imposed_change_count = 0;  // Without the upgrades that complete a seek.
+  int64_t moved_count = 0;
+  int64_t lasting_suspension_count = 0;
   std::map<std::string, int64_t> change_counts;  // By cause.
   Duration max_drop_detection{};
   Duration max_overcommit{};

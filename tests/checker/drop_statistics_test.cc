@@ -33,6 +33,32 @@ TEST_F(DropStatisticsTest, ComparesTheResponseWithTheLeastRequired) {
   EXPECT_EQ(report.required_suspension_count, 1);
 }
 
+TEST_F(DropStatisticsTest, CountsAnUpgradeAsImposedUnlessItCompletesASeek) {
+  LogRendition(5s, 2_Mbps, 2, pb::CAUSE_SEEK);
+  LogRendition(6s, 2_Mbps, 2, pb::CAUSE_REPROTECTION);
+  LogRendition(7s, 4_Mbps, 0, pb::CAUSE_UPGRADE);
+  LogRendition(10s, 4_Mbps, 0, pb::CAUSE_SEEK);
+  LogRendition(21s, 2_Mbps, 2, pb::CAUSE_CAPACITY_DROP);
+  LogRendition(35s, 4_Mbps, 0, pb::CAUSE_UPGRADE);
+  report = CheckHistory(history);
+  EXPECT_EQ(report.max_schedule_change_count, 3);
+  EXPECT_EQ(report.max_imposed_change_count, 2);
+  EXPECT_EQ(report.moved_count, 0);
+}
+
+TEST_F(DropStatisticsTest, CountsMovesAndTheSuspensionsThatLastUntilTheRecovery) {
+  LogStream(21s, 1, 4_Mbps, kRelay1).set_cause(pb::CAUSE_CAPACITY_DROP);
+  for (const StreamId id : {2, 3}) {
+    LogStream(22s, id, Rate()).mutable_reservation()->set_state(pb::STREAM_SUSPENDED);
+  }
+  LogStream(27s, 2, 1_Mbps);
+  LogStream(31s, 3, 1_Mbps);
+  report = CheckHistory(history);
+  EXPECT_EQ(report.moved_count, 1);
+  EXPECT_EQ(report.suspended_count, 2);
+  EXPECT_EQ(report.lasting_suspension_count, 1);
+}
+
 TEST_F(DropStatisticsTest, TimesTheRecoveryUntilTheViewerPlaysTheUpgrade) {
   LogRendition(21s, 2_Mbps, 2, pb::CAUSE_CAPACITY_DROP);
   LogRendition(35s, 4_Mbps, 0, pb::CAUSE_UPGRADE);
