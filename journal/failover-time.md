@@ -92,3 +92,41 @@ Single real runs of `benchmarks/fault_matrix` with both changes, at `byte_scale`
 
 The scenario with 650 streams on the killed relay took 0.47, 0.22 and 0.21 s, also on a shared machine. In the first
 run all but one viewer took at most 0.25 s; that one was not traced.
+
+## Reserving the lead
+
+The lead is not in the ledger. A temporary patch granted it only while the new relay's two links had room for
+it, counted optimistically as the stream's mean rate in the present slot. `max_failover_s` of simulated kills of one of 6 full
+relays, with about 520 streams, real frame sizes and `byte_scale` 1/16:
+
+| Lead | Six seeds |
+|---|---|
+| Always (kept) | 0.08, 0.09, 0.14, 0.12, 0.13, 0.14 |
+| Where it fits: 60% of the failovers | 0.30, 0.22, 0.47, 0.58, 0.38, 0.54 |
+| Never | 0.29, 0.32, 0.45, 0.57, 0.39, 0.53 |
+
+The target is a maximum, so a lead for some streams gains almost nothing. Room for all would have to be
+added to every backup reservation. The lead therefore stays unreserved: the relay's pacers keep it within
+the link, and writes with earlier deadlines go first.
+
+## A kill during a drop
+
+In 48 simulated runs of six `drop_matrix` cases with a relay kill, two failovers took 0.74 and 0.96 s. The slower was traced. Its
+plan also had a downgrade, and the lead was sized for the lowest rendition although the next frame was of the
+top one. With the lead sized for the rendition being sent, and other changes to pacing, the slowest of the 48 took 0.35 s.
+
+## The soaks' failovers of 2.23 and 2.66 s
+
+On the virtual clock, the two soaks' scenarios and faults gave 1.54 and 1.69 s, so the cause was in something that
+is not modeled. Real runs with their histories kept, on a shared machine, showed two delays:
+
+| Observation | Cause | Change |
+|---|---|---|
+| In two faults, a few viewers got their first frame 1.1 s after disconnecting, and the others after 0.1 s. Where the log was read, their plans were in it at once | By its length, a lost handshake, which TCP repeats after 1 s. Added to a disconnection at 1.1 or 1.5 s, that gives both soak figures | The client opens a second connection after 250 ms |
+| A relay that received nothing reset some viewers only after 1.6 s | It dated an acknowledgement by when it polled, up to a write interval late. It then reset each viewer 0.6 s after its own write | An acknowledgement has the time of its write. Many silent viewers cause a reset of all |
+
+With `benchmarks/soak relay_without_inbound --minutes 8 --seed 8301`, which has 23 faults, the slowest failover took
+1.90 s before these changes and 1.25 s after them. Eight faults had one over 1.5 s before, and none after. Each is one run.
+
+Seeds 84014082 and 52020717 took 2.04 and 2.08 s, because a relay reset nobody unless two viewers were silent.
+It now resets a sole viewer too.

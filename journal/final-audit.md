@@ -23,8 +23,8 @@ and checked the records against [the promises](../docs/promises.md). The soak an
 | P4 | Three new streams in two runs stalled for 0.6 to 0.8 s at frames 10 to 13, before a drop or 40 s after it | Cause unknown |
 | P4 | 237 stalls while over 60 threads were runnable on 8 cores | That case alone had none |
 | P3 | With both directions of a relay capped, its egress drop was detected in 1.38 s | Remains; nobody stalled |
-| P5 | The longest failovers of the soaks took 2.23 and 2.66 s, and seeds 83087054 and 84014082 report 2.64 and 2.04 s | Within the promise, but over the target. The soaks' histories were not kept |
-| P2 | Seed 84027744: one controller has no power, and the other is cut off from viewers for 14.7 s. A viewer in a seek is released as vanished | Remains; P2 covers one failure |
+| P5 | The longest failovers of the soaks took 2.23 and 2.66 s, and seeds 83087054 and 84014082 report 2.64 and 2.04 s | [Causes and fixes](failover-time.md#the-soaks-failovers-of-223-and-266-s). Seed 83087054 was [an error of the check](relaxed-tests.md#a-cached-stream-that-is-drained) |
+| P2 | Seed 84027744: one controller has no power, and the other is cut off from viewers for 14.7 s. A viewer in a seek is released as vanished | [Fixed](slow-controller-and-vanishing.md#a-viewer-that-reaches-no-controller) |
 
 The failed soak check saw a relay's median descriptor count go from 213 to 194 to 230. It ended at 57,
 like every relay's, so nothing leaked.

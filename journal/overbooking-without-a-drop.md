@@ -44,3 +44,10 @@ That seed (22003486) had two causes.
 Waiting for the renegotiator's final round, 700 ms in, was rejected without a trial, because it holds every
 pending stream for that long. Within 3 s of a drop on its path, a change is still logged at the deadline, since P3 covers
 that link. In 4,000 single-fault seeds with only the first fix, no change reached the deadline without room.
+
+## A reconnection in the spare
+
+`RandomOperationsTest` failed in 5 of 1,500 seeds. In four, a playing stream reconnected on a full link, and was
+planned like a failover, within the spare, although no node had failed. It now takes a lower rendition first.
+In the fifth, a fetch schedule was 2 bytes behind its send schedule: each merge of two almost collinear segments
+could lose a byte, and the losses added up. Seeds 0 to 6,000 then passed.

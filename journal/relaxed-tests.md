@@ -182,6 +182,15 @@ controller faults, and then removed two kinds again after seeds failed.
 That defect is [fixed](slow-controller-and-vanishing.md#evidence-with-an-age), and the check now covers every fault
 that does not cut a running relay off from a controller.
 
+## A cached stream that is drained
+
+In seed 83087054 a relay lost its origins, and served a cached stream without a gap until it was drained
+2.6 s later. The next frame came 27 ms after that, but the checker counted from the fault.
+
+If a stream was cached on a partitioned relay, and a drain ended its connection, the time now counts from
+1.5 s before the disconnection. That is the client's longest silence timeout, so the figure is still an upper bound
+of the time without bytes. This change awaits an independent review.
+
 ## A resume after a deep drop
 
 `ResumesNoStreamIntoABacklogOrWithAnAlmostEmptyBuffer` expected a resume 2 s after the drop. A link whose

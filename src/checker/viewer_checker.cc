@@ -2,6 +2,8 @@
 
 #include <span>
 
+#include "protocol/timing.h"
+
 namespace wavelength {
 namespace {
 
@@ -173,7 +175,8 @@ class PlayChecker {
     }
     if (const NodeFailure* failure = std::exchange(relay_failure_, nullptr)) {
       ++report_.failover_count;
-      CheckFailoverDelay(*failure, event.time);
+      CheckFailoverDelay(*failure, FindInterruptionStart(*failure, *disconnection_time_),
+                         event.time);
     } else if (disconnection_time_) {
       RecordOriginInterruption(*previous_connection, *disconnection_time_, event.time);
     }
@@ -212,12 +215,28 @@ class PlayChecker {
         HasState(disconnection_time, disconnection_time, keeps_relay) &&
         FindConfigEntry(history_.cluster.origins, "origin", failure->node) &&
         HasState(disconnection_time, time, is_recovery)) {
-      CheckFailoverDelay(*failure, time);
+      CheckFailoverDelay(*failure, failure->start, time);
     }
   }
 
-  void CheckFailoverDelay(const NodeFailure& failure, Duration time) {
-    const Duration delay = time - failure.start;
+  // A relay without origins serves a cached stream until the controller drains it. The viewer's
+  // last byte is then at most one silence timeout old, or the viewer would have left by itself.
+  Duration FindInterruptionStart(const NodeFailure& failure, Duration disconnection_time) const {
+    const auto is_cached = [&](const AuditedState& state) {
+      return state.is_cached && state.relay == failure.node;
+    };
+    const auto is_drained = [&](const AuditedState& state) {
+      return state.cause == pb::CAUSE_DRAIN && state.relay != failure.node;
+    };
+    if (!failure.is_partition || !HasState(failure.start, failure.start, is_cached) ||
+        !HasState(disconnection_time, disconnection_time, is_drained)) {
+      return failure.start;
+    }
+    return std::max(failure.start, disconnection_time - kAmpleBufferSilenceTimeout);
+  }
+
+  void CheckFailoverDelay(const NodeFailure& failure, Duration start, Duration time) {
+    const Duration delay = time - start;
     if (delay > report_.max_failover) {
       report_.max_failover = delay;
       report_.slowest_failover_stream = stream_id_;

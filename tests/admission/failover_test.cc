@@ -189,6 +189,17 @@ TEST(LeadEndOffsetTest, IsAheadOfTheClientAndWithinItsBuffer) {
   EXPECT_LE(compute_level_at_end(4_MiB - 1_KiB), 4_MiB);
 }
 
+TEST(LeadEndOffsetTest, IsSizedForTheRenditionBeingSentBeforeADowngrade) {
+  const RenditionLadder ladder = GetTestTitles()[0]->renditions();
+  const Keyframe playing = ladder[0].keyframes()[5];
+  const PlannedStream stream{
+      .ladder = ladder,
+      .client_buffer_size = 4_MiB,
+      .reservation = {.splices = {{0_B, 0, 0}, {ladder[0].keyframes()[9].offset, 3, 9}},
+                      .send = HopSchedule{{{playing.time, playing.offset}}}}};
+  EXPECT_GT(ComputeLeadEndOffset(stream) - playing.offset, ladder[0].mean_rate() * 1s);
+}
+
 TEST(DelayedSendTest, StatesTheGuardTimeThatRemainsAtASwitch) {
   PlannerState state({}, 1);
   const Region region;

@@ -90,6 +90,20 @@ TEST_F(ViewerCheckerTest, TimesAnUpgradeMoveOnlyWhileItsRelayHasNotRecovered) {
   EXPECT_THAT(CountViolations(), IsEmpty());
 }
 
+TEST_F(ViewerCheckerTest, TimesADrainFromTheLastByteOnlyForACachedStreamOnAPartitionedRelay) {
+  history.failures.push_back({.node = "relay-0", .start = 20s, .is_partition = true});
+  pb::Reservation& former = *LogStream(10s, 1, 4_Mbps).mutable_reservation();
+  LogStream(23s, 1, 4_Mbps, kRelay1).set_cause(pb::CAUSE_DRAIN);
+  AddEvent(23010ms, kDisconnected, 700);
+  AddEvent(23100ms, kConnected, 701, "relay-1");
+  EXPECT_THAT(CountViolations(), IsOnly("late_failover"));
+  former.set_cache_fill_id(2);
+  EXPECT_THAT(CountViolations(), IsEmpty());
+  EXPECT_EQ(report.max_failover, 1590ms);
+  history.failures.back().is_partition = false;
+  EXPECT_THAT(CountViolations(), IsOnly("late_failover"));
+}
+
 TEST_F(ViewerCheckerTest, CatchesALateFrame) {
   AddStall(30s, 30001ms);
   EXPECT_THAT(CountViolations(), IsOnly("stall"));
