@@ -94,6 +94,25 @@ TEST_F(RelayCoreTest, ServesYoungStreamsFirstWhenTheLinkIsTooSlow) {
   }
 }
 
+TEST_F(RelayCoreTest, KeepsTheDeadlineOfLateBytesWhileTheGuardTimeGrows) {
+  constexpr int kStreamCount = 30;
+  constexpr Duration kGuardTime = 2500ms;
+  for (StreamId id = 1; id <= kStreamCount; ++id) {
+    pb::StreamPlan plan = MakePlan(id);
+    plan.set_initial_guard_us(kGuardTime.count());
+    plan.set_guard_growth_clock_us(Duration(60s).count());
+    PlayStream(plan);
+  }
+  const Viewer& young_viewer = PlayStream(MakePlan(99));
+  resources_.egress_pacer().SetRate(kRate * kStreamCount / 2);
+  RunFor(4s);
+  const Bytes other_size = Bytes(core_.counters().sent_byte_count) - young_viewer.size();
+  const Duration other_deadline = other_size / (kRate * kStreamCount) + kGuardTime;
+  // The young stream's guard time grows by 0.4 s in each second of its schedule.
+  const Duration young_deadline = young_viewer.size() / kRate * 7 / 5 + kMinGuardTime;
+  EXPECT_GE(young_deadline, other_deadline - 200ms);
+}
+
 TEST_F(RelayCoreTest, CatchesUpAtTwiceItsRateAtMost) {
   pb::StreamPlan plan = MakePlan(1);
   plan.clear_backup_origin();

@@ -72,8 +72,11 @@ TcpSendState GetTcpSendState(int descriptor) {
   getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &info_size);
   const bool is_drained = info.tcpi_unacked == 0 && info.tcpi_notsent_bytes == 0;
   return {is_drained ? 0_B : GetUnacknowledgedSize(descriptor), Bytes(info.tcpi_snd_wnd),
-          info.tcpi_snd_wnd < info.tcpi_snd_mss && info.tcpi_probes < kMaxUnansweredProbeCount};
+          info.tcpi_snd_wnd < info.tcpi_snd_mss && info.tcpi_probes < kMaxUnansweredProbeCount,
+          !is_drained && info.tcpi_unacked == 0};
 }
+
+void PushUnsentBytes(int descriptor) { SetOption(descriptor, IPPROTO_TCP, TCP_NODELAY, 1); }
 
 size_t SendLocalityProbe(int descriptor, std::string_view data) {
   SetOption(descriptor, SOL_SOCKET, SO_ZEROCOPY, 1);

@@ -38,8 +38,13 @@ struct TcpSendState {
   Bytes window_size;  // What the peer has promised to accept, unacknowledged bytes included.
   bool is_window_closed =
       false;  // The peer has no buffer space for a segment, but answers window probes.
+  bool is_transmission_deferred = false;  // Bytes are unsent, and none is in flight.
 };
 TcpSendState GetTcpSendState(int descriptor);
+
+// Makes TCP transmit its unsent bytes. If this host's full queue has rejected them while none was
+// in flight, Linux otherwise retries only after 200 ms, and then every 500 ms.
+void PushUnsentBytes(int descriptor);
 
 // Sends `data`, which must never change, with MSG_ZEROCOPY and MSG_MORE. Returns the size sent,
 // which is 0 if the system does not permit this.

@@ -32,6 +32,19 @@ constexpr int kCatchUpFactor = 2;
 constexpr Duration kMaxLeadWriteDuration = 250ms;
 static_assert(kMaxLeadWriteDuration < kFirstFrameGuardTime);
 
+// The guard time of the bytes that a schedule sends at `clock`, if the client's buffer permits it.
+Duration EvaluateGuardRamp(InitialGuard initial_guard, Duration clock) {
+  const auto [initial, growth_clock] = initial_guard;
+  const Duration elapsed = std::max(clock - growth_clock, 0us);
+  const double fast_growth =
+      ToSeconds(kFailoverGuardTime - kMinGuardTime) / ToSeconds(kGuardRampTime);
+  const double fast_seconds =
+      std::clamp(ToSeconds(kFailoverGuardTime - initial) / fast_growth, 0.0, ToSeconds(elapsed));
+  const Duration growth = FromSeconds(fast_seconds * fast_growth +
+                                      (ToSeconds(elapsed) - fast_seconds) * kSlowGuardGrowth);
+  return std::min(initial + growth, kFullGuardTime);
+}
+
 }  // namespace
 
 RelayStream::RelayStream(StreamId id, RelayResources& resources)
@@ -245,15 +258,7 @@ Duration RelayStream::ReadFetchClock(Instant now) const {
 }
 
 Duration RelayStream::EstimateGuardTime(Duration clock) const {
-  const auto [initial, growth_clock] = plan_.initial_guard;
-  const Duration elapsed = std::max(clock - growth_clock, 0us);
-  const double fast_growth =
-      ToSeconds(kFailoverGuardTime - kMinGuardTime) / ToSeconds(kGuardRampTime);
-  const double fast_seconds =
-      std::clamp(ToSeconds(kFailoverGuardTime - initial) / fast_growth, 0.0, ToSeconds(elapsed));
-  const Duration growth = FromSeconds(fast_seconds * fast_growth +
-                                      (ToSeconds(elapsed) - fast_seconds) * kSlowGuardGrowth);
-  const Duration guard = std::min(initial + growth, kFullGuardTime);
+  const Duration guard = EvaluateGuardRamp(plan_.initial_guard, clock);
   if (plan_.is_cache_fill) return kMinGuardTime;  // It may supply streams that just started.
   // The guard is also at most half of the client's buffer.
   const TransferSchedule& schedule = plan_.send_schedule;
@@ -296,7 +301,11 @@ Bytes RelayStream::GetReadAheadTarget(Instant now) const {
 Instant RelayStream::GetDeadline(Bytes offset, Instant now) const {
   const TransferSchedule& schedule =
       plan_.is_cache_fill ? plan_.fetch_schedule : plan_.send_schedule;
-  const Instant deadline = now + (schedule.GetTime(offset) - clock_.Read(now)) + guard_time_;
+  const Duration due_clock = schedule.GetTime(offset);
+  // A late byte has only the guard time of the time at which it was due.
+  const Duration guard_time =
+      std::min(guard_time_, EvaluateGuardRamp(plan_.initial_guard, due_clock));
+  const Instant deadline = now + (due_clock - clock_.Read(now)) + guard_time;
   if (!window_.HasUnmetCacheDemand()) return deadline + fill_delay_;
   return std::max(deadline, now + guard_time_ - kMaxUrgentFillLag);
 }

@@ -127,6 +127,7 @@ ViewerBacklog ViewerConnection::PollBacklog() {
     }
   }
   const TcpSendState state = GetTcpSendState(descriptor());
+  if (state.is_transmission_deferred && !state.is_window_closed) PushUnsentBytes(descriptor());
   free_window_size_ = state.window_size - state.unacknowledged_size;
   if (state.unacknowledged_size <= size_since_splice_ && !retained_blocks_.empty()) {
     if (options_.unsafe_local_zero_copy) {
