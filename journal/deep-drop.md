@@ -108,3 +108,6 @@ and was upgraded. A second drop now prefers streams that the first one spared. I
 The downgrades of `spare_origins` under `peak` were seeks in both runs that we traced, one of them 5 s before
 the drop. That case's 1,500 viewers fill the origins under `peak`, so it has no spare capacity. The renegotiation
 itself only moved streams.
+
+[The backlog of a deep drop](deep-drop-backlog.md) and [the entry on small clients](small-buffer-drops.md) continue
+this one, and replace its figures.

@@ -29,6 +29,7 @@ class DropCase:
     """More demand than the links of one class can carry. `link` is one of them."""
 
     link: str = ORIGIN
+    other_links: tuple[str, ...] = ()  # Of other classes, with the same rate and the same drops.
     link_mbps: int = 1000
     origin_count: int = 1
     relay_count: int = 4
@@ -46,9 +47,10 @@ class DropCase:
         link_count = self.origin_count if self.link == ORIGIN else self.relay_count
         total_mbps = self.link_mbps * link_count
         viewer_count = round(DEMAND_RATIO * total_mbps / self.title_mbps)
+        links = [self.link, *self.other_links]
         link_mbps = {ORIGIN: 3 * total_mbps // self.origin_count,
                      **dict.fromkeys([INGRESS, EGRESS], 4 * total_mbps // self.relay_count),
-                     self.link: self.link_mbps}
+                     **dict.fromkeys(links, self.link_mbps)}
         default_load: dict[str, object] = {
             "initial_viewer_count": viewer_count, "ramp_s": 8,
             "plays_per_second": viewer_count / 30}
@@ -66,9 +68,9 @@ class DropCase:
         return "".join([
             format_keys(seed=seed, duration_s=self.duration_s, byte_scale=self.byte_scale),
             *(f"\n[{name}]\n{keys}" for name, keys in tables.items()),
-            *(format_fault(DROP_TIME_S + delay_s, "set_capacity", self.link,
+            *(format_fault(DROP_TIME_S + delay_s, "set_capacity", link,
                            capacity=f"{round(fraction * self.link_mbps)} Mb/s")
-              for delay_s, fraction in self.capacities.items()),
+              for delay_s, fraction in self.capacities.items() for link in links),
             self.node_faults])
 
 
@@ -110,6 +112,7 @@ def list_cases() -> dict[str, DropCase]:
                 targets=PROMISE_TARGETS | {"max_failover_s": 3, "failover_stall_count": 0})
         cases |= {f"{name}_{variant}": case for variant, case in variants.items()}
 
+    cases["both_directions"] = replace(egress10, other_links=(INGRESS,))
     # The floors need twice what is left of the link.
     cases["origin1_deep_drop_90"] = replace(cases["origin1_deep_drop"], capacities={0: 0.1, 10: 1})
     # Under `peak` these viewers fill the origins, so a seek can get a lower rendition at any time.

@@ -41,6 +41,7 @@ enum class NodeAvailability {
 struct LinkBudget {
   Rate measured;
   Rate limit;
+  Duration queue_delay{};
 };
 
 struct NodeDescription {

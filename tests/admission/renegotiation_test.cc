@@ -20,6 +20,13 @@ void RetrySuspendedStreams(TestNetwork& network, Duration duration) {
   }
 }
 
+void DropOriginLink(TestNetwork& network, Rate limit, Duration queue_delay) {
+  NodeDescription& origin = network.nodes[kOriginLink.node];
+  origin.egress = {limit, limit, queue_delay};
+  network.planner.SetNode(kOriginLink.node, origin, network.now);
+  network.RunBackgroundChanges();
+}
+
 void SaturateThreeNodes(TestNetwork& network, NodeIndex first_node) {
   for (NodeIndex i = 0; i < 3; ++i) network.SetLimit({first_node + i}, kLinkRate);
   network.SaturateLinks();
@@ -251,17 +258,66 @@ TEST_P(RenegotiationTest, ReleasesFloorsInEachBatchOfALargeLink) {
   EXPECT_LE(network.FindStreamsInState(pb::STREAM_SUSPENDED).size(), network.log.size() * 7 / 100);
 }
 
-TEST_P(RenegotiationTest, SuspendsAStreamThatTheBacklogOfADeepDropWouldStall) {
+TEST_P(RenegotiationTest, SuspendsAYoungStreamOnlyIfTheBacklogOfADeepDropWouldStallIt) {
+  for (const Duration queue_delay : {0ms, 800ms}) {
+    TestNetwork network({.admission = MakeConfig(), .origin_count = 1, .origin_egress = kLinkRate});
+    network.SaturateLinks();
+    network.RunFor(20s);
+    const StreamId id = network.log.begin()->first;
+    network.ConfirmOutcome(network.planner.SeekStream(id, 10s, network.now));
+    network.RunFor(1s);
+    const Rate floor_sum(network.planner.GetUsage(kOriginLink, network.now).floor_sum);
+    DropOriginLink(network, floor_sum * 6 / 5, queue_delay);
+    network.RunFor(1s);
+    EXPECT_EQ(network.FindStreamsInState(pb::STREAM_SUSPENDED),
+              queue_delay > 0s ? std::vector{id} : std::vector<StreamId>());
+  }
+}
+
+TEST_P(RenegotiationTest, KeepsCapacityFreeForTheMeasuredBacklog) {
+  const auto measure_load = [&](Duration queue_delay) {
+    TestNetwork network({.admission = MakeConfig(), .origin_count = 1, .origin_egress = kLinkRate});
+    network.SaturateLinks();
+    network.RunFor(20s);
+    const Rate limit(network.planner.GetUsage(kOriginLink, network.now).floor_sum);
+    DropOriginLink(network, limit, queue_delay);
+    int64_t peak_load = 0;
+    for (Duration delay{}; delay < 5s; delay += 1s) {
+      peak_load =
+          std::max(peak_load, network.planner.GetUsage(kOriginLink, network.now + delay).reserved);
+    }
+    return Rate(peak_load) / limit;
+  };
+  EXPECT_GT(measure_load(0s), 0.9);
+  EXPECT_LE(measure_load(1s), 0.8);
+}
+
+TEST_P(RenegotiationTest, SmoothsSmallClientsWithRelayBuffersBeforeItDowngradesThem) {
   TestNetwork network({.admission = MakeConfig(), .origin_count = 1, .origin_egress = kLinkRate});
-  network.SaturateLinks();
+  const auto set_buffer_sizes = [&](Bytes size) {
+    for (NodeIndex relay = network.GetRelay(0); relay < network.nodes.size(); ++relay) {
+      network.nodes[relay].buffer_size = size;
+      network.planner.SetNode(relay, network.nodes[relay], network.now);
+    }
+  };
+  set_buffer_sizes(12_MiB);
+  for (size_t index = 0; index < 100; ++index) {
+    network.PlayTitle(index % network.titles.size(), network.MakeRequest(1s * index, 512_KiB));
+  }
+  set_buffer_sizes(1_GiB);
   network.RunFor(20s);
-  const StreamId id = network.log.begin()->first;
-  network.ConfirmOutcome(network.planner.SeekStream(id, 10s, network.now));
-  network.RunFor(1s);
-  const Rate floor_sum(network.planner.GetUsage(kOriginLink, network.now).floor_sum);
-  network.SetLimit(kOriginLink, floor_sum * 5 / 4);
-  network.RunFor(1s);
-  EXPECT_THAT(network.FindStreamsInState(pb::STREAM_SUSPENDED), testing::ElementsAre(id));
+  const auto former_log = network.log;
+  network.SetLimit(kOriginLink, network.planner.GetPeakLoad(kOriginLink, network.now) * 9 / 10);
+  network.RunBackgroundChanges();
+  EXPECT_TRUE(ReferenceLedger(network).FitsCapacity());
+  int smoothed_count = 0;
+  for (const auto& [id, reservation] : network.log) {
+    smoothed_count += reservation.splices_size() == 1 &&
+                      reservation.fetch_schedule().stored_schedule_index() >
+                          former_log.at(id).fetch_schedule().stored_schedule_index();
+    EXPECT_TRUE(reservation.path().has_backup_relay());
+  }
+  EXPECT_GE(smoothed_count, 10);
 }
 
 TEST_P(RenegotiationTest, DowngradesStockPlayersOnTheirRelay) {

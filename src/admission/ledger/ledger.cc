@@ -38,6 +38,8 @@ void Ledger::SetCapacity(NodeIndex node, const NodeDescription& description) {
             description.ingress.limit.count());
   SetBudget({node, ResourceKind::kBuffer}, description.buffer_size.count(),
             description.buffer_size.count());
+  GetResource({node, ResourceKind::kEgress}).budget.queue_delay = description.egress.queue_delay;
+  GetResource({node, ResourceKind::kIngress}).budget.queue_delay = description.ingress.queue_delay;
 }
 
 void Ledger::SetBudget(ResourceId id, int64_t measured, int64_t limit) {

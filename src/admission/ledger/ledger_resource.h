@@ -20,6 +20,8 @@ struct ResourceBudget {
   // Until then, the limit has fallen too recently for an upgrade.
   LedgerTime hold_down_until = LedgerTime::min();
   LoadUnits limit_at_hold_down = 0;
+  // How long the bytes that the node had handed to the link at its last report delay later ones.
+  Duration queue_delay{};
   // Until then, the backlog of a deep drop needs all of the rate that is not reserved.
   LedgerTime backlogged_until = LedgerTime::min();
   // When the measurement last fell, or a change with priority over admissions last added load.

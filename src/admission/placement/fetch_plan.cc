@@ -16,6 +16,12 @@ constexpr Duration kRetention = kMaxWriteInterval + 250ms;
 // each new stream on it would take all of the free buffer.
 constexpr double kLinkTurnoverFraction = 0.1;
 
+// A curve point must lower the rate to this fraction to be worth a schedule change.
+constexpr double kMaxUsefulRateFraction = 0.95;
+// Filling a larger buffer may raise a stream's load in the next seconds by this factor. A full link
+// can compensate for more only with downgrades.
+constexpr double kMaxPrefetchLoadFactor = 1.2;
+
 Bytes ComputeBufferSize(const HopSchedule& send, const StoredSchedule& curve_point,
                         Bytes fetched_offset) {
   return ComputeRelayBufferSize(send, curve_point, fetched_offset, kDefaultOriginLead, kRetention);
@@ -97,8 +103,9 @@ const StoredSchedule& ChooseBalancedCurvePoint(PlannerState& state, const Planne
       });
 }
 
-const StoredSchedule& ChooseLowestCurvePoint(PlannerState& state, const PlannedStream& stream,
-                                             const Reservation& draft, Bytes fetched_offset) {
+const StoredSchedule* ChooseRelievingCurvePoint(PlannerState& state, const PlannedStream& stream,
+                                                Reservation draft, Bytes fetched_offset,
+                                                ResourceId link, const SlotLoad& former_load) {
   // A stream takes up to a few times its share of the free buffer, since the gain diminishes.
   constexpr double kMaxShareCount = 4;
   const NodeIndex relay = draft.path.relay;
@@ -107,11 +114,27 @@ const StoredSchedule& ChooseLowestCurvePoint(PlannerState& state, const PlannedS
   const auto own_buffer = static_cast<double>(stream.reservation.relay_buffer_size.count());
   const double max_buffer =
       own_buffer + share * (FindFreeAmount(state, relay, ResourceKind::kBuffer) - own_buffer);
-  return ChooseCurvePoint(
-      stream, draft, fetched_offset, [&](const StoredSchedule& point, double buffer_size) {
-        return buffer_size > max_buffer ? std::numeric_limits<double>::infinity()
-                                        : static_cast<double>(point.curve_rate().count());
-      });
+
+  LedgerResource& resource = state.ledger.GetResource(link);
+  const StoredSchedule* best = nullptr;
+  SlotLoad best_load = former_load;
+  const size_t near_slot = (state.now() % kBlockDuration + 2s) / kSlotDuration;
+  const Rate max_curve_rate =
+      stream.reservation.fetch->stored->curve_rate().ScaleBy(kMaxUsefulRateFraction);
+  StreamLoad load;
+  for (const StoredSchedule& point : stream.ladder[draft.rendition()].schedules()) {
+    if (point.curve_rate() > max_curve_rate) continue;
+    PlanSmoothedFetch(draft, point, fetched_offset);
+    if (static_cast<double>(draft.relay_buffer_size.count()) > max_buffer) break;
+    load.ComputeFetch(draft, state.ledger.scale(), state.now());
+    if (load.fetch.GetSlot(near_slot) > kMaxPrefetchLoadFactor * former_load.GetSlot(near_slot) ||
+        !resource.GetLoad().ReducesExcess(load.fetch, best_load, resource.budget.limit)) {
+      continue;
+    }
+    best = &point;
+    best_load = load.fetch;
+  }
+  return best;
 }
 
 void PlanSmoothedFetch(Reservation& draft, const StoredSchedule& curve_point, Bytes fetched_offset,

@@ -13,9 +13,12 @@ Bytes ComputeFloorBufferSize(Rate floor);
 const StoredSchedule& ChooseBalancedCurvePoint(PlannerState& state, const PlannedStream& stream,
                                                const Reservation& draft, Bytes fetched_offset);
 
-// The curve point with the lowest rate whose buffer is free on draft.path.relay.
-const StoredSchedule& ChooseLowestCurvePoint(PlannerState& state, const PlannedStream& stream,
-                                             const Reservation& draft, Bytes fetched_offset);
+// Of the points above the stream's whose buffer is free on draft.path.relay, the one that lowers
+// the excess of `link` most. Null if none is better than `former_load`, which must not be in the
+// ledger.
+const StoredSchedule* ChooseRelievingCurvePoint(PlannerState& state, const PlannedStream& stream,
+                                                Reservation draft, Bytes fetched_offset,
+                                                ResourceId link, const SlotLoad& former_load);
 
 // Each of these sets the fetch schedule, the fetch floor, the cache fill and both buffer sizes.
 void PlanSmoothedFetch(Reservation& draft, const StoredSchedule& curve_point, Bytes fetched_offset,

@@ -7,9 +7,6 @@
 namespace wavelength {
 namespace {
 
-// A curve point must lower the rate to this fraction to be worth a schedule change.
-constexpr double kMaxUsefulRateFraction = 0.95;
-
 // One call of PlaceStream. The methods fill in draft_ and its load as they go.
 class PathSearch {
  public:
@@ -92,11 +89,11 @@ class PathSearch {
       PlanSmoothedFetch(draft_, ChooseBalancedCurvePoint(state_, stream_, draft_, fetched_offset),
                         fetched_offset);
     } else {
-      const StoredSchedule& point = ChooseLowestCurvePoint(state_, stream_, draft_, fetched_offset);
-      const Rate former_rate = former_.fetch->stored->curve_rate();
-      if (point.curve_rate() / former_rate > kMaxUsefulRateFraction) return false;
-      PlanSmoothedFetch(draft_, point, fetched_offset);
-      return draft_.fetch->ComputeMaxRate() / former_rate <= kMaxUsefulRateFraction;
+      const StoredSchedule* point =
+          ChooseRelievingCurvePoint(state_, stream_, draft_, fetched_offset, *rules_.relieved_link,
+                                    edit_.former_load().fetch);
+      if (point == nullptr) return false;
+      PlanSmoothedFetch(draft_, *point, fetched_offset);
     }
     return true;
   }
@@ -205,9 +202,11 @@ class PathSearch {
            (former_backup || !former_.has_path());
   }
 
-  // After the relay fails, the origin carries the fetch load and the refetch load.
+  // After the relay fails, the origin carries the fetch load and the refetch load. An
+  // overcommitted link has no spare for that, with or without the change.
   PlacementFailure CheckRefetch() {
-    if (!draft_.path.backup_relay || !draft_.fetch || rules_.priority >= Priority::kUrgent) {
+    if (!draft_.path.backup_relay || !draft_.fetch || rules_.priority >= Priority::kUrgent ||
+        rules_.relieved_link == ResourceId{draft_.path.origin, ResourceKind::kEgress}) {
       return std::nullopt;
     }
     std::optional<BlockLoad> replaced;

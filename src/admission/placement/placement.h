@@ -26,7 +26,7 @@ enum class Priority {
 // How the origin hop is planned.
 enum class FetchChoice {
   kBalanced,    // A cache fill, or else the curve point that spends least of what is scarce.
-  kLowestRate,  // As much relay buffer as is free, if that lowers the stream's curve rate.
+  kLowestRate,  // The larger relay buffer that lowers the excess of relieved_link most.
   kSameAsSend,  // A cache fill, or else the send schedule itself, which backups and floors cover.
   kNoLead,      // As kSameAsSend, but the bytes that the relay holds lower the first rates.
   kCacheOnly,

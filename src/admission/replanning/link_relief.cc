@@ -4,6 +4,7 @@
 #include <cmath>
 #include <functional>
 
+#include "admission/replanning/deadline_check.h"
 #include "admission/replanning/path_repair.h"
 
 namespace wavelength {
@@ -17,16 +18,17 @@ constexpr Duration kDeferralDuration = kTransientDuration / 2;
 constexpr double kDowngradeShare = 0.9;
 // By then, most streams at their floors have buffered enough for their demanding scenes.
 constexpr Duration kFloorSettlingTime = 48s;
-// The backlog of a deep drop can delay even the most urgent read by this much.
-constexpr Duration kMaxUrgentReadDelay = 1500ms;
+// A stream with a higher mean rate is rarely below its floor, so it cannot fill a relay buffer from
+// the unused rate.
+constexpr double kMaxMeanToFloorRatioForPrefetch = 1.3;
 
 // The schedules that a stream without a floor can have. Streams that defer for different durations
 // transfer the frames before their switches at different times.
-constexpr std::array<Duration, 2> kFloorlessBufferDurations{8s, 17s};
+constexpr Duration kFloorlessBufferDuration = 8s;
 constexpr std::array<Duration, 4> kFloorlessDeferralDurations{8s, 16s, 4s, 2s};
 
 // A stream's score is a weighted sum over this many of the link's highest peaks.
-constexpr size_t kScoredPeakCount = 8;
+constexpr size_t kScoredPeakCount = 16;
 // One step scores about this many streams, if the peak moves that often.
 constexpr size_t kMaxScoredStreamCount = 4096;
 // A step is abandoned once its failures exceed its successes by this many.
@@ -37,13 +39,17 @@ constexpr SendOptions AddDeferral(SendOptions options) {
   return options;
 }
 
-bool IsLastHop(const Reservation& reservation, ResourceId link) {
-  return link == ResourceId{reservation.path.relay, ResourceKind::kEgress};
-}
-
 // The rate that a playing stream reserves on `link` at `time`.
 Rate ComputeReservedRate(const Reservation& reservation, ResourceId link, LedgerTime time) {
   return reservation.send_floor + ComputeExcessRate(reservation, link, time);
+}
+
+// Returns a compute_score for LinkRelief::ChangeStreams.
+auto ScoreByReservedRate(ResourceId link) {
+  return [link](const ReportedStream& reported, LedgerTime time) {
+    return static_cast<double>(
+        ComputeReservedRate(reported.stream->reservation, link, time).count());
+  };
 }
 
 // Postpones a switch to `rendition` to the keyframe that leaves the fewest bytes to fetch. A relay
@@ -73,7 +79,7 @@ bool UsesLink(const StreamTableEntry& entry, ResourceId link) {
 }
 
 Rate ComputeExcessRate(const Reservation& reservation, ResourceId link, LedgerTime time) {
-  const HopSchedule& hop = IsLastHop(reservation, link) ? *reservation.send : *reservation.fetch;
+  const HopSchedule& hop = GetHopSchedule(reservation, link);
   const Duration clock = std::max(time - reservation.clock_origin, hop.prefix.front().time);
   Rate rate =
       (hop.EvaluateOffset(clock + kSlotDuration) - hop.EvaluateOffset(clock)) / kSlotDuration;
@@ -84,7 +90,7 @@ Rate ComputeExcessRate(const Reservation& reservation, ResourceId link, LedgerTi
 Rate LinkRelief::FindExcess(Duration min_delay) const {
   const LoadUnits peak_load =
       min_delay > 0s ? GetLoad().FindPeakSlot(min_delay).load : GetLoad().FindPeakLoad();
-  return Rate(state_.ledger.scale().ConvertToAmount(peak_load - target_load_));
+  return Rate(state_.ledger.scale().ConvertToAmount(peak_load - GetLimit()));
 }
 
 bool LinkRelief::IsChangeable(const ReportedStream& reported) const {
@@ -104,12 +110,12 @@ void LinkRelief::ChangeStreams(Duration min_delay, auto compute_score, auto try_
   const auto rank_streams = [&] {
     // The present peak is by far the highest until it is cleared.
     auto peaks = GetLoad().FindPeakSlots(min_delay, min_delay > 0s ? kScoredPeakCount : 1);
-    std::erase_if(peaks, [&](PeakSlot peak) { return peak.load <= target_load_; });
+    std::erase_if(peaks, [&](PeakSlot peak) { return peak.load <= GetLimit(); });
     const LedgerTime slot_start = state_.now() - state_.now() % kSlotDuration;
     for (auto& [score, reported] : ranking) {
       score = 0;
       for (const auto [delay, load] : peaks) {
-        score += (load - target_load_) * compute_score(*reported, slot_start + delay);
+        score += (load - GetLimit()) * compute_score(*reported, slot_start + delay);
       }
     }
     std::ranges::sort(ranking);
@@ -144,21 +150,22 @@ auto LinkRelief::ScoreByExcess(auto get_weight) const {
 void LinkRelief::AddRelayBuffers() {
   const auto can_fill_buffer = [&](const ReportedStream& reported) {
     const Reservation& reservation = reported.stream->reservation;
-    // Any other stream would first have to reserve more.
     const bool has_unused_rate =
-        reservation.reserves_curve_rate || reported.stream->GetMeanRate() <= reservation.send_floor;
+        reservation.reserves_curve_rate ||
+        reported.stream->GetMeanRate() / reservation.send_floor <= kMaxMeanToFloorRatioForPrefetch;
     return has_unused_rate && !IsLastHop(reservation, link_) && !LacksLead(reservation) &&
            !reported.progress->is_off_plan;
   };
-  ChangeStreams(0s, ScoreByExcess(can_fill_buffer), [&](const ReportedStream& reported) {
-    const PlannedStream& stream = *reported.stream;
-    return !PlaceStream(state_, stream, DraftRemainder(stream, reported.position.clock),
-                        {.priority = Priority::kChange,
-                         .fetch_choice = FetchChoice::kLowestRate,
-                         .required_relay = stream.reservation.path.relay,
-                         .relieved_link = link_,
-                         .fetched_offset = reported.position.fetched_offset});
-  });
+  ChangeStreams(
+      kTransientDuration, ScoreByExcess(can_fill_buffer), [&](const ReportedStream& reported) {
+        const PlannedStream& stream = *reported.stream;
+        return !PlaceStream(state_, stream, DraftRemainder(stream, reported.position.clock),
+                            {.priority = Priority::kChange,
+                             .fetch_choice = FetchChoice::kLowestRate,
+                             .required_relay = stream.reservation.path.relay,
+                             .relieved_link = link_,
+                             .fetched_offset = reported.position.fetched_offset});
+      });
 }
 
 void LinkRelief::MoveStreams(Priority priority) {
@@ -295,23 +302,9 @@ void LinkRelief::ShedIdleFloors(std::vector<StreamChange>& changes) {
   }
 }
 
-void LinkRelief::SuspendStallingStreams() {
-  for (ReportedStream& reported : streams_) {
-    // That includes a stream whose startup has just been extended: it may begin to play first.
-    const bool is_candidate = UsesLink(state_.streams.GetEntry(reported.stream->id), link_) &&
-                              (reported.change || reported.CanChangeSchedule());
-    if (!is_candidate || reported.EstimateBufferedTime() >= kMaxUrgentReadDelay) continue;
-    MoveOrSuspendStream(reported);
-    reported.RecordChange(pb::CAUSE_CAPACITY_DROP);
-  }
-}
-
 void LinkRelief::ReleaseFloors() {
-  const auto compute_score = [&](const ReportedStream& reported, LedgerTime time) {
-    return static_cast<double>(
-        ComputeReservedRate(reported.stream->reservation, link_, time).count());
-  };
   SendOptions options = MakeFloorOptions();
+  options.floorless_buffer_duration = kFloorlessBufferDuration;
   const auto release_floor = [&](const ReportedStream& reported) {
     // A backlog drains in deadline order, so it delays the streams that keep more guard time.
     options.guard_time_before_switch =
@@ -319,30 +312,43 @@ void LinkRelief::ReleaseFloors() {
                    kFailoverGuardTime);
     return AdvanceSwitch(reported, options);
   };
-  for (const Duration buffer_duration : kFloorlessBufferDurations) {
-    for (const Duration deferral_duration : kFloorlessDeferralDurations) {
-      options.floorless_buffer_duration = buffer_duration;
-      options.deferral_duration = deferral_duration;
-      ChangeStreams(0s, compute_score, release_floor);
-    }
+  for (const Duration deferral_duration : kFloorlessDeferralDurations) {
+    options.deferral_duration = deferral_duration;
+    ChangeStreams(0s, ScoreByReservedRate(link_), release_floor);
   }
 }
 
-// Starts with the streams that may stall anyway, and continues with the largest.
 void LinkRelief::SuspendStreams() {
-  const auto compute_score = [&](const ReportedStream& reported, LedgerTime time) {
-    constexpr double kStallWeight = 1000;
-    const Rate rate = ComputeReservedRate(reported.stream->reservation, link_, time);
-    const bool may_stall = reported.EstimateBufferedTime() < kBacklogDrainTime;
-    return static_cast<double>(rate.count()) * (may_stall ? kStallWeight : 1);
-  };
-  const auto suspend_stream = [&](ReportedStream& reported) {
-    MoveOrSuspendStream(reported);
-    return true;
+  const auto suspend_largest_streams = [&](Duration min_delay, Rate remaining_excess) {
+    ChangeStreams(min_delay, ScoreByReservedRate(link_), [&](ReportedStream& reported) {
+      if (FindExcess() <= remaining_excess) return false;
+      MoveOrSuspendStream(reported);
+      return true;
+    });
   };
   // Those that only free capacity for the transient can resume after it.
-  ChangeStreams(kFloorSettlingTime, compute_score, suspend_stream);
-  ChangeStreams(0s, compute_score, suspend_stream);
+  const Rate half_excess = FindExcess() / 2;
+  suspend_largest_streams(kFloorSettlingTime, half_excess);
+  suspend_largest_streams(0s, half_excess);
+  // A suspension also frees the seconds around a peak, to which other streams can then defer.
+  ReleaseFloors();
+  suspend_largest_streams(0s, Rate());
+}
+
+void LinkRelief::SuspendLateStreams() {
+  std::vector<ReportedStream*> candidates;
+  for (ReportedStream& reported : streams_) {
+    // That includes a stream whose startup has just been extended: it may begin to play first.
+    if (UsesLink(state_.streams.GetEntry(reported.stream->id), link_) &&
+        (reported.change || reported.CanChangeSchedule())) {
+      candidates.push_back(&reported);
+    }
+  }
+  const Duration queue_delay = state_.ledger.GetResource(link_).budget.queue_delay;
+  for (ReportedStream* reported : SelectLateStreams(candidates, link_, queue_delay, state_.now())) {
+    MoveOrSuspendStream(*reported);
+    reported->RecordChange(pb::CAUSE_CAPACITY_DROP);
+  }
 }
 
 void LinkRelief::MoveOrSuspendStream(ReportedStream& reported) {

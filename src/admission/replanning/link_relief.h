@@ -4,24 +4,20 @@
 
 namespace wavelength {
 
-// After a deep drop, transfers of the former plans delay others by up to this.
-inline constexpr Duration kBacklogDrainTime = 2s;
-
 bool UsesLink(const StreamTableEntry& entry, ResourceId link);
 
 // The rate above its floor that a playing stream reserves on `link` at `time`.
 Rate ComputeExcessRate(const Reservation& reservation, ResourceId link, LedgerTime time);
 
 // The steps that lower the load of an overcommitted link within one batch, in order of harm. Each
-// ends as soon as the link's peak is within the target. See journal/renegotiation.md.
+// ends as soon as the link's peak is within its limit. See journal/renegotiation.md.
 class LinkRelief {
  public:
   // `state` and `streams` must outlive this object.
-  LinkRelief(PlannerState& state, ResourceId link, LoadUnits target_load,
-             std::span<ReportedStream> streams)
-      : state_(state), link_(link), target_load_(target_load), streams_(streams) {}
+  LinkRelief(PlannerState& state, ResourceId link, std::span<ReportedStream> streams)
+      : state_(state), link_(link), streams_(streams) {}
 
-  // By how much the peak load from `min_delay` after the present on exceeds the target.
+  // By how much the peak load from `min_delay` after the present on exceeds the limit.
   Rate FindExcess(Duration min_delay = 0s) const;
 
   void AddRelayBuffers();
@@ -37,14 +33,16 @@ class LinkRelief {
   void AdvanceSwitches();
   // Parks paused streams and evicts cache fills, which are not among `streams`.
   void ShedIdleFloors(std::vector<StreamChange>& changes);
-  // Suspends every stream that the backlog of a deep drop would stall, whatever the load is.
-  void SuspendStallingStreams();
   // Leaves playing streams only the rate that their lowest rendition needs at each time.
   void ReleaseFloors();
+  // Suspends the streams that SelectLateStreams returns, whatever the load is.
+  void SuspendLateStreams();
+  // Suspends the streams that reserve most.
   void SuspendStreams();
 
  private:
   ResourceLedger& GetLoad() const { return state_.ledger.GetResource(link_).GetLoad(); }
+  LoadUnits GetLimit() const { return state_.ledger.GetResource(link_).budget.limit; }
   bool IsChangeable(const ReportedStream& reported) const;
   void ChangeStreams(Duration min_delay, auto compute_score, auto try_change);
   auto ScoreByExcess(auto get_weight) const;
@@ -61,7 +59,6 @@ class LinkRelief {
 
   PlannerState& state_;
   const ResourceId link_;
-  const LoadUnits target_load_;
   const std::span<ReportedStream> streams_;
 };
 

@@ -15,10 +15,10 @@ constexpr Duration kMaxOvercommitmentDuration = 700ms;
 // does.
 constexpr double kDeepDropFactor = 1.1;
 
-// After a deep drop, streams are behind their plans, and transfers that were under way have
-// deadlines of up to kFullGuardTime. A link that stays full keeps this fraction free for them.
-constexpr double kBacklogFraction = 0.22;
-constexpr Duration kBacklogDuration = kFullGuardTime + kSlotDuration;
+// After a deep drop, the link takes no added load while its streams catch up with their plans. If
+// it stays full, transfers that were under way wait until their deadlines.
+constexpr Duration kBacklogDrainTime = 2s;
+constexpr Duration kFullLinkBacklogDrainTime = kFullGuardTime + kSlotDuration;
 
 // The selected streams could release this multiple of the overcommitment, or fill one batch.
 constexpr int64_t kSelectionFactor = 3;
@@ -59,26 +59,35 @@ std::vector<StreamId> SelectCandidates(PlannerState& state, ResourceId link,
   return ids;
 }
 
-// What a batch adds to the link's load while it sheds streams: `backlog` for kBacklogDuration, less
-// the `later_fraction` of each slot's excess that later batches remove. With one allowance for all
-// slots, every batch would defer into the same seconds.
-SlotLoad ComputeLoadAdjustment(LedgerResource& link, LoadUnits backlog, double later_fraction,
-                               LedgerTime now) {
+// The `later_fraction` of each slot's excess, which later batches remove, as a negative load. With
+// one allowance for all slots, every batch would defer into the same seconds, and the last batch
+// would have to remove most of the lasting excess.
+SlotLoad ComputeLoadAdjustment(LedgerResource& link, double later_fraction, LedgerTime now) {
   const auto compute_later_share = [&](LoadUnits load) {
     return static_cast<LoadUnits>(later_fraction * std::max(load - link.budget.limit, 0));
   };
-  const size_t last_backlog_slot = (now % kBlockDuration + kBacklogDuration) / kSlotDuration;
   const SlotLoad& reserved = link.GetLoad().reserved();
   SlotLoad adjustment = reserved;
   adjustment.peaks.floor = -compute_later_share(reserved.floor());
   for (size_t slot = 0; slot < adjustment.excess.size(); ++slot) {
-    const LoadUnits added = slot <= last_backlog_slot ? backlog : 0;
-    adjustment.excess[slot] =
-        added - compute_later_share(reserved.GetSlot(slot) + added) - adjustment.floor();
+    adjustment.excess[slot] = -compute_later_share(reserved.GetSlot(slot)) - adjustment.floor();
   }
   ComputeBlockMaxima(adjustment.excess, adjustment.peaks.excess);
   adjustment.ClearPastSlots(now);
   return adjustment;
+}
+
+// The load that transfers `batch_fraction` of the link's queue in kFullLinkBacklogDrainTime.
+SlotLoad ComputeBacklogLoad(const ResourceBudget& link, double batch_fraction, LedgerTime now) {
+  const double fraction =
+      batch_fraction * ToSeconds(link.queue_delay) / ToSeconds(kFullLinkBacklogDrainTime);
+  const size_t slot_count = (now % kBlockDuration + kFullLinkBacklogDrainTime) / kSlotDuration + 1;
+  SlotLoad load{.excess = std::vector(slot_count, static_cast<LoadUnits>(fraction * link.limit))};
+  load.peaks.excess.resize(slot_count / kSlotsPerBlock + 1);
+  load.excess.resize(load.peaks.excess.size() * kSlotsPerBlock);
+  ComputeBlockMaxima(load.excess, load.peaks.excess);
+  load.ClearPastSlots(now);
+  return load;
 }
 
 }  // namespace
@@ -145,30 +154,31 @@ void Renegotiator::TakeBatch(Round& round, std::vector<StreamId>& ids) const {
 void Renegotiator::ClearOvercommitments(std::span<ReportedStream> streams,
                                         std::vector<StreamChange>& other_changes) {
   for (auto& [link, overcommitment] : overcommitments_) {
-    RelieveLink(link, overcommitment.round, streams, other_changes);
+    LedgerResource& resource = state_.ledger.GetResource(link);
+    if (resource.FindOvercommitment() <= 0) continue;
+    state_.ledger.StartHoldDown(link);
+    Round& round = overcommitment.round;
+    const SlotLoad adjustment =
+        ComputeLoadAdjustment(resource, round.GetLaterFraction(), state_.now());
+    resource.GetLoad().AddLoad(adjustment, 1);
+    RelieveLink(link, round, streams, other_changes);
+    resource.GetLoad().AddLoad(adjustment, -1);
   }
 }
 
 void Renegotiator::RelieveLink(ResourceId link, Round& round, std::span<ReportedStream> streams,
                                std::vector<StreamChange>& other_changes) {
+  LinkRelief relief(state_, link, streams);
   LedgerResource& resource = state_.ledger.GetResource(link);
-  const LoadUnits excess = resource.FindOvercommitment();
-  if (excess <= 0) return;
-  state_.ledger.StartHoldDown(link);
   LedgerTime& backlogged_until = resource.budget.backlogged_until;
-  if (round.is_deep_drop)
+  if (round.is_deep_drop) {
     backlogged_until = std::max(backlogged_until, state_.now() + kBacklogDrainTime);
-
-  const LoadUnits limit = resource.budget.limit;
-  const double later_fraction = round.GetLaterFraction();
-  const auto backlog = static_cast<LoadUnits>(round.is_deep_drop ? kBacklogFraction * limit : 0);
-  const SlotLoad adjustment =
-      ComputeLoadAdjustment(resource, backlog, later_fraction, state_.now());
-
-  LinkRelief relief(state_, link, limit + static_cast<LoadUnits>(later_fraction * excess), streams);
-  if (!round.is_deep_drop) relief.AddRelayBuffers();
-  // A deep drop is a partial failure of the node, for which its streams have backups.
-  relief.MoveStreams(round.is_deep_drop ? Priority::kUrgent : Priority::kChange);
+    // A deep drop is a partial failure of the node, for which its streams have backups.
+    relief.MoveStreams(Priority::kUrgent);
+  } else {
+    relief.AddRelayBuffers();
+    relief.MoveStreams(Priority::kChange);
+  }
   // ReleaseFloors would replace the plans of these steps, which take half of the planning time.
   if (!round.has_exhausted_floors) {
     relief.LowerRates(round.video_fraction);
@@ -180,16 +190,17 @@ void Renegotiator::RelieveLink(ResourceId link, Round& round, std::span<Reported
   relief.ShedIdleFloors(other_changes);
   if (relief.FindExcess() <= Rate()) return;
 
-  resource.GetLoad().AddLoad(adjustment, 1);
-  LinkRelief final_relief(state_, link, limit, streams);
+  const SlotLoad backlog =
+      ComputeBacklogLoad(resource.budget, 1 - round.GetLaterFraction(), state_.now());
+  resource.GetLoad().AddLoad(backlog, 1);
+  relief.ReleaseFloors();
+  round.has_exhausted_floors = relief.FindExcess() > Rate();
   if (round.is_deep_drop) {
-    backlogged_until = state_.now() + kBacklogDuration;
-    final_relief.SuspendStallingStreams();
+    backlogged_until = state_.now() + kFullLinkBacklogDrainTime;
+    relief.SuspendLateStreams();
   }
-  final_relief.ReleaseFloors();
-  round.has_exhausted_floors = final_relief.FindExcess() > Rate();
-  final_relief.SuspendStreams();
-  resource.GetLoad().AddLoad(adjustment, -1);
+  relief.SuspendStreams();
+  resource.GetLoad().AddLoad(backlog, -1);
 }
 
 double Renegotiator::Round::GetLaterFraction() const {

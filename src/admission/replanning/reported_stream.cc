@@ -22,6 +22,14 @@ PlacementFailure PlanReconnection(PlannerState& state, ReportedStream& reported,
 
 }  // namespace
 
+bool IsLastHop(const Reservation& reservation, ResourceId link) {
+  return link == ResourceId{reservation.path.relay, ResourceKind::kEgress};
+}
+
+const HopSchedule& GetHopSchedule(const Reservation& reservation, ResourceId link) {
+  return IsLastHop(reservation, link) ? *reservation.send : *reservation.fetch;
+}
+
 bool ReportedStream::CanChangeSchedule() const {
   return stream->reservation.send && position.is_connected && position.clock_origin &&
          position.offset < ComputeEndOffset(stream->ladder, position.splices.back());

@@ -4,6 +4,12 @@
 
 namespace wavelength {
 
+// True if `link` is the egress of the stream's relay, and not on its origin hop.
+bool IsLastHop(const Reservation& reservation, ResourceId link);
+
+// The schedule of a playing stream that uses `link`.
+const HopSchedule& GetHopSchedule(const Reservation& reservation, ResourceId link);
+
 // A stream whose relay has reported its progress, within one batch of replanning.
 struct ReportedStream {
   const PlannedStream* stream = nullptr;

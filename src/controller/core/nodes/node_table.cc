@@ -8,6 +8,9 @@ namespace wavelength {
 namespace {
 
 constexpr Duration kCongestionPeriod = 3s;
+// A longer queue of an ingress link consists of reads that still wait at the origins in deadline
+// order.
+constexpr Duration kMaxQueueDelay = 1500ms;
 
 LinkBudget ComputeBudget(const pb::LinkCapacity& capacity, std::optional<Rate> cap,
                          uint32_t share_ppm) {
@@ -15,7 +18,8 @@ LinkBudget ComputeBudget(const pb::LinkCapacity& capacity, std::optional<Rate> c
     if (cap) rate_bps = std::min(rate_bps, cap->count());
     return Rate(MultiplyDivideFloor(rate_bps, share_ppm, kWholeSharePpm));
   };
-  return {compute_share(capacity.measured_bps()), compute_share(capacity.limit_bps())};
+  return {compute_share(capacity.measured_bps()), compute_share(capacity.limit_bps()),
+          std::clamp(Duration(capacity.queue_delay_us()), 0us, kMaxQueueDelay)};
 }
 
 }  // namespace

@@ -1,0 +1,78 @@
+# The backlog of a deep drop
+
+**Problem.** [Two constants](deep-drop.md#no-stalls) prevented stalls after an 80% drop of the only origin: 22% of the
+link stayed free for 5 s, and every stream with under 1.5 s buffered was suspended. Together they suspended 34 to 72 of
+about 345 streams under `profile`, where the floors required 0 to 30, and 23 to 49 under `peak`, where they
+required none.
+
+Figures are for `drop_matrix origin1_deep_drop` at `byte_scale` 1/16, until 11 s after the drop. They are simulated
+unless they say `bench`, which ran 12 cases at a time on a shared machine.
+
+## Why streams stalled
+
+Without both constants, the streams that stalled had nearly all started just before the drop. Their reads have the
+earliest deadlines, so they should have been served first. Traces showed two reasons why they were not:
+
+- A switch cancelled a pending read that extended past its keyframe. The bytes before the keyframe were already on
+  the link, and the stream queued for them again.
+- An origin kept up to 256 KiB of output for each relay, in no order. Four of those take 0.7 s at the new rate.
+
+| Without both constants; 24 simulated or 12 real runs | Runs that stall | Stalls |
+|---|---|---|
+| Before | 14 | 108 |
+| Keep such a read | 12 | 77 |
+| And 16 KiB of output, with [a socket of realistic size](relaxed-tests.md#the-simulated-origins-socket) | 0 | 0 |
+| `bench`: keep such a read | 6 | 30 |
+| `bench`: and 16 KiB of output | 2 | 4 |
+
+The output is now limited to 2 ms of the link's rate, between 16 and 256 KiB.
+
+## The condition
+
+Every new schedule starts from the bytes that the stream really has, and their sum fits the limit. So the ledger is
+already a feasibility check, except that the link first has to transmit its queue. Let that take `d`.
+
+- `SelectLateStreams` compares the bytes that the schedules supply, `d` late, with the bytes that the keyframe tables
+  say are due. At the first deadline that fails, it selects the streams with the largest deficits. In the runs that we
+  traced, only the very first deadline failed, which means under `d` + 0.3 s of buffered video.
+- `d` / 5 s of the link stays free for 5 s. The fluid check alone is optimistic: a stream has one pending read, and a
+  relay knows only a lower bound of its guard time.
+
+We first estimated `d` as the streams' median lag behind their schedules, which needs no new report. With a detection
+of 0.6 s and no free capacity, 5 of 24 `bench` runs stalled, one of them 76 times after a limit that was 5% too high.
+Then the detection became twice as fast. Relays read ahead by about as much, so the lag no longer showed the queue.
+Scaling it by the depth of the drop changed nothing. Nodes now report the queue.
+
+| 90% drop, 24 runs | Runs that stall | Stalls |
+|---|---|---|
+| The two constants, the slower detection and the larger socket | 16 | 170 |
+| `d` from the lag | 16 | 36 |
+| The same, scaled by the depth | 17 | 37 |
+| `d` from the node's report (kept) | 3 | 3 |
+
+| Free capacity, and margin; means of 18 other seeds | 80% `profile` | 80% `peak` | 90% `profile` | Stalls in 36 runs at 90% |
+|---|---|---|---|---|
+| The floors require | 10.3 | 0 | 165.7 | |
+| `d` / 5 s, 0.3 s (kept) | 16.1 | 1.2 | 167.5 | 10 |
+| `d` / 5 s, 0.15 s | 15.7 | 0.7 | 168.2 | 15 |
+| `d` / 10 s, 0.3 s | 11.5 | 0.8 | 161.8 | 19 |
+| None, 0.3 s | 8.1 | 0.8 | 160.1 | 32 |
+| None, 0.15 s | 7.9 | 0.2 | 159.8 | 60 |
+
+We chose fewer stalls over the count again. With the final pacing, the kept row has one stall.
+
+## Fitting the first seconds
+
+Under `profile`, the lowest renditions alone take 86 to 100% of the reduced link, and the frames before the switches
+come on top. Sums of 12 seeds without both constants, where the floors require 100:
+
+| Change | Suspended | Kept |
+|---|---|---|
+| None | 210 | |
+| Only schedules with 8 s of buffer, not also 17 s | 216 | Yes: half of the planning time |
+| Only 17 s; also 4 s | 409; 192 | No |
+| Nine deferral durations instead of four | 206 | No |
+| A residual floor of 3% instead of 12.5% | 208 | No |
+| Suspend for half of the excess, choose the deferrals again, then suspend the rest | 195 | Yes |
+| The same three times | 171 | No: planning time |
+| 1 s of guard time for all, not half of what is buffered | 156 | No: relays could not tell which streams can wait |
