@@ -69,10 +69,21 @@ come on top. Sums of 12 seeds without both constants, where the floors require 1
 | Change | Suspended | Kept |
 |---|---|---|
 | None | 210 | |
-| Only schedules with 8 s of buffer, not also 17 s | 216 | Yes: half of the planning time |
+| Only schedules with 8 s of buffer, not also 17 s | 216 | Partly, for planning time; see below |
 | Only 17 s; also 4 s | 409; 192 | No |
 | Nine deferral durations instead of four | 206 | No |
 | A residual floor of 3% instead of 12.5% | 208 | No |
 | Suspend for half of the excess, choose the deferrals again, then suspend the rest | 195 | Yes |
 | The same three times | 171 | No: planning time |
 | 1 s of guard time for all, not half of what is buffered | 156 | No: relays could not tell which streams can wait |
+
+Dropping the 17 s schedules was a mistake that only another workload showed. With 0.9 Mb/s titles, 8 s of the lowest
+rendition is a much smaller buffer. One such schedule restores nearly all of the gain:
+
+| 10 to 2 Gb/s at `byte_scale` 1, seed 1 | `profile`, about 8,200 streams | `peak` |
+|---|---|---|
+| The floors require | 183 | 0 |
+| The two constants | 1,888 | 324 |
+| Four schedules with 8 s | 1,311 | 402 |
+| And four with 17 s | 849 | 7 |
+| And only one with 17 s (kept) | 853 | 22 |

@@ -24,8 +24,12 @@ constexpr double kMaxMeanToFloorRatioForPrefetch = 1.3;
 
 // The schedules that a stream without a floor can have. Streams that defer for different durations
 // transfer the frames before their switches at different times.
-constexpr Duration kFloorlessBufferDuration = 8s;
-constexpr std::array<Duration, 4> kFloorlessDeferralDurations{8s, 16s, 4s, 2s};
+struct FloorlessSchedule {
+  Duration buffer_duration;
+  Duration deferral_duration;
+};
+constexpr std::array<FloorlessSchedule, 5> kFloorlessSchedules{
+    {{8s, 8s}, {8s, 16s}, {8s, 4s}, {8s, 2s}, {17s, 16s}}};
 
 // A stream's score is a weighted sum over this many of the link's highest peaks.
 constexpr size_t kScoredPeakCount = 16;
@@ -304,7 +308,6 @@ void LinkRelief::ShedIdleFloors(std::vector<StreamChange>& changes) {
 
 void LinkRelief::ReleaseFloors() {
   SendOptions options = MakeFloorOptions();
-  options.floorless_buffer_duration = kFloorlessBufferDuration;
   const auto release_floor = [&](const ReportedStream& reported) {
     // A backlog drains in deadline order, so it delays the streams that keep more guard time.
     options.guard_time_before_switch =
@@ -312,7 +315,8 @@ void LinkRelief::ReleaseFloors() {
                    kFailoverGuardTime);
     return AdvanceSwitch(reported, options);
   };
-  for (const Duration deferral_duration : kFloorlessDeferralDurations) {
+  for (const auto [buffer_duration, deferral_duration] : kFloorlessSchedules) {
+    options.floorless_buffer_duration = buffer_duration;
     options.deferral_duration = deferral_duration;
     ChangeStreams(0s, ScoreByReservedRate(link_), release_floor);
   }

@@ -190,8 +190,9 @@ void Renegotiator::RelieveLink(ResourceId link, Round& round, std::span<Reported
   relief.ShedIdleFloors(other_changes);
   if (relief.FindExcess() <= Rate()) return;
 
-  const SlotLoad backlog =
-      ComputeBacklogLoad(resource.budget, 1 - round.GetLaterFraction(), state_.now());
+  // A drop within max_capacity_drop must suspend no stream, and the link's slack drains its queue.
+  const double backlog_fraction = round.is_deep_drop ? 1 - round.GetLaterFraction() : 0;
+  const SlotLoad backlog = ComputeBacklogLoad(resource.budget, backlog_fraction, state_.now());
   resource.GetLoad().AddLoad(backlog, 1);
   relief.ReleaseFloors();
   round.has_exhausted_floors = relief.FindExcess() > Rate();
