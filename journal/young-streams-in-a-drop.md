@@ -69,7 +69,7 @@ young streams stalled repeatedly. We infer that they got only TCP's equal share.
 | Only 90% for 3 s after a backlog, within 12 s of the drop (chosen) | 0, 0, 0, 0 | 7 |
 
 A permanent 90% is less than may be reserved. The backoff is limited in time because slow access links
-would look like a backlog. An error of 3% remains open: it needs probes that add less to a full link.
+would look like a backlog. The cause of the stalls at 3% was [found later](startup-stalls.md).
 
 ## Stalls in a burst of plays
 
