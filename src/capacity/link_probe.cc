@@ -105,7 +105,9 @@ Rate LinkProbe::ComputeCapacity(const RateFit& fit) const {
       IsPrecise(fit)
           ? ComputeMaxMeanRate(std::min(FindBacklogStart(), FindPoint(kMinMeasurementWindow)))
           : ComputeMaxMeanRate(0).ScaleBy(1 / (1 + kImpreciseErrorMultiple * fit.relative_error));
-  return std::min(fit.rate.ScaleBy(1 / (1 + fit.relative_error)), max_rate);
+  // The few samples of a short window can understate their error.
+  const double margin = fit.relative_error / ComputeTimeFraction(goal_, fit.rate);
+  return std::min(fit.rate.ScaleBy(1 / (1 + margin)), max_rate);
 }
 
 Rate LinkProbe::ComputeMaxCapacity(const RateFit& fit) const {

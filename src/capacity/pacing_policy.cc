@@ -8,9 +8,10 @@
 namespace wavelength {
 namespace {
 
-// The rate leaves room to drain the queue in this time, but keeps the fraction of the limit.
+// Media leaves unused the rate that would drain the queue in this time.
 constexpr Duration kDrainTimeConstant = 100ms;
-constexpr double kMinDrainingRateFraction = 0.65;
+constexpr double kMinDrainingRateFraction = 0.65;  // Of the limit.
+constexpr Duration kMaxSampleInterval = 1min;      // The first sample has no predecessor.
 constexpr Duration kMaxUnexplainedBacklogTime = 25ms;
 // A link that carries this fraction of its limit for such an interval is full.
 constexpr double kMinFullLoadFraction = 0.93;
@@ -18,8 +19,8 @@ constexpr Duration kMinLoadInterval = 200ms;
 // For this long, streams that catch up keep the link full. The slack stays unused meanwhile,
 // because headers or an error of the limit would otherwise fill the queues again.
 constexpr Duration kCatchUpTime = 5s;
-// Probes add about 5% to a full link, and the limit can be too high, so the socket queues can fill
-// again. TCP then shares the link equally, which stalls the streams that start at a high rate.
+// If the limit is too high, the socket queues fill again. TCP then shares the link equally, which
+// stalls the streams that start at a high rate.
 constexpr double kBackoffRateFraction = 0.9;
 constexpr Duration kBackoffTime = 3s;
 constexpr Duration kMinBackoffStartDelay = 1200ms;  // Until then, the queue of the drop drains.
@@ -32,7 +33,7 @@ void PacingPolicy::AddSample(const LinkSample& sample) {
   const Bytes submitted = sample.media_submitted - last_sample_.media_submitted;
   const Bytes media = sample.media_delivered - last_sample_.media_delivered;
   const Bytes padding = sample.padding_delivered - last_sample_.padding_delivered;
-  const Duration interval = std::min<Duration>(sample.time - last_sample_.time, 1min);
+  const Duration interval = std::min(sample.time - last_sample_.time, kMaxSampleInterval);
   const Bytes drained = std::max(limit_ * interval, media + padding);
   queue_size_ = std::max(queue_size_ + submitted + padding - drained, 0_B);
   media_backlog_ = std::max(media_backlog_ + submitted - media, 0_B);
