@@ -87,3 +87,18 @@ rendition is a much smaller buffer. One such schedule restores nearly all of the
 | Four schedules with 8 s | 1,311 | 402 |
 | And four with 17 s | 849 | 7 |
 | And only one with 17 s (kept) | 853 | 22 |
+
+## In real time
+
+| `bench` | Runs | Suspended | Still after 10 s | The floors require | Stalls |
+|---|---|---|---|---|---|
+| 80%, `profile` | 9 | 15-43 | 8-35 | 0-41 | 0 |
+| 80%, `peak` | 9 | 0-7 | 0-3 | 0-5 | 0 |
+| 90%, `profile` | 9 | 148-184 | 147-181 | 151-191 | 0 |
+| 90%, `peak` | 9 | 111-158 | 107-157 | 116-159 | 1 |
+| 10 to 2 Gb/s at `byte_scale` 1, alone, `profile` | 1 | 1,179 | 1,077 | 178 | 0 |
+| The same, `peak` | 1 | 235 | 146 | 0 | 0 |
+
+The first four rows lack the 17 s schedule, and have an earlier version of the faster detection. The stall followed a
+limit that was 2% too high. **Where the floors only just fit, the count still exceeds theirs.** A floor assumes a full
+buffer of the lowest rendition, and these streams hold a few seconds of the top one.

@@ -46,5 +46,22 @@ The two seeds that remain have an excess of a few percent, and the greedy choice
 
 The cost is more changes: a drop beside spare origins under `peak` changes about 100 streams instead of 40, once each.
 
+## A relay's egress still misses the target
+
+A relay buffer cannot smooth the last hop, so `egress3_drop_512k_profile` gained little. Its floors keep the link from
+filling, and a 40% drop leaves an excess of only 5 to 9%. These are the seeds of 1 to 16 that miss:
+
+| Seed | 7 | 9 | 10 | 12 | 13 | 14 | 15 |
+|---|---|---|---|---|---|---|---|
+| The planner before | 1.14 | 1.31 | 1.79 | 1.54 | 1.48 | 1.30 | 1.28 |
+| The planner now | 1.26 | 1.12 | 1.71 | 1.46 | 1.47 | 1.27 | 1.22 |
+| With ten times the rankings, 64 peaks and the load that a downgrade really frees (not kept) | 1.28 | 1.12 | 1.64 | 1.41 | 1.50 | 1.15 | 1.19 |
+| Least with downgrades, after the moves and from 16 s on | 1.03 | 0.38 | 1.57 | 1.34 | 1.13 | 0.66 | 1.06 |
+
+In three of them, no choice of renditions meets the target while streams keep their floors.
+
+With `bench`, seeds 7711 and 8311 and nine runs at a time on a shared machine, the origin and ingress cases gave 0.71 to
+1.14, with one of eight above 1.1. The egress cases gave 1.01 to 1.27, with three of four above it.
+
 We did not release floors, because a 40% drop must leave every seek its floor. Nor did we refuse such clients or admit
 fewer: that would remove more viewers at all times than the drop removes quality.
