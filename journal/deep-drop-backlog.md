@@ -102,3 +102,16 @@ rendition is a much smaller buffer. One such schedule restores nearly all of the
 The first four rows lack the 17 s schedule, and have an earlier version of the faster detection. The stall followed a
 limit that was 2% too high. **Where the floors only just fit, the count still exceeds theirs.** A floor assumes a full
 buffer of the lowest rendition, and these streams hold a few seconds of the top one.
+
+Sixteen more runs at once, with seeds 41, 42, 7711 and 8311 and the final detection:
+
+| `bench` | Suspended | Still after 10 s | The floors require | Stalls |
+|---|---|---|---|---|
+| 80%, `profile` | 26, 10, 13, 9 | 19, 6, 10, 4 | 16, 9, 17, 10 | 0 |
+| 80%, `peak` | 6, 0, 0, 0 | 2, 0, 0, 0 | 0 | 0 |
+| 90%, `profile` | 173, 157, 176, 159 | 171, 152, 174, 157 | 178, 157, 178, 165 | 3, 0, 0, 0 |
+| 90%, `peak` | 155, 121, 133, 128 | 153, 119, 130, 127 | 157, 121, 134, 133 | 1, 0, 0, 0 |
+
+Those stalls were all at the last frame before a switch, and the next bytes came about 0.1 s late. We guessed that the
+relay overestimates the guard time there, and limited read deadlines to the switch's decode time. In the simulation of a
+95% drop, that changed 112 violations to 107, so we did not keep it. The cause is not known.
