@@ -32,7 +32,8 @@ keep them, and the probe then takes as long as it needs.
 A replay of 21 probes chose the accepted standard error. With 0.8, 1.2, 1.6 and 2%, the mean time was 0.33,
 0.28, 0.25 and 0.23 s, and the highest error 0.0, +2.1, +3.2 and +3.4%. In real runs, 1.3% gave -7.8 to +3.0%,
 so it is 1%. With one origin, 1 of 28 runs was still 3.1% high, and 1 of 36 with an earlier version 4.6%,
-which no later probe corrected. A deep drop therefore subtracts 1.6 standard errors.
+which no later probe corrected. A deep drop therefore subtracts 1.6 standard errors. The errors of 28 further runs
+were -5.0 to -0.5%.
 
 One egress took 1.76 s. Its full queue stalled all padding, and too few media connections counted as
 backlogged. Stalled padding now counts as saturation while late media still arrives.
