@@ -73,6 +73,10 @@ first, so it is now released. In the tenth, a paused controller forwarded a hedg
 ended, which admitted it again; so old a play is now refused. After both changes 2 of 6,000 seeds failed, each with
 the leader cut off from all relays for over 12 s. A controller cannot know of a disconnection then.
 
+In 40,000 further seeds, five reclaims took 15.9 to 18.4 s. In three, a relay read a closed connection after its own
+pause; it now backdates that too. One was a play that had waited just under the first limit of 9 s, which is now 5 s.
+Seed 93013677 remains: a forwarded call spent 7 s in a partition between the controllers, which neither can measure.
+
 ## A viewer that reaches no controller
 
 In seed 84027744 the only running controller was cut off from viewers for 14.7 s, and released a viewer in

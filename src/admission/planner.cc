@@ -236,11 +236,9 @@ void Planner::WritePlan(const StreamChange& change, pb::StreamPlan& plan) const 
   const PlannerState& state = components_->state;
   const PlannedStream& stream = state.streams.Get(change.stream_id);
   EncodePlan(stream, change.clock_mode, state.topology, plan);
-  // A relay that fails only for its viewers is drained, by its quarantine.
-  const bool is_failover =
-      change.cause == pb::CAUSE_RELAY_FAILOVER || change.cause == pb::CAUSE_DRAIN;
+  // A playing viewer that needs a new connection waits for its next frame.
   if (stream.reservation.send && change.clock_mode != pb::CLOCK_UNCHANGED &&
-      (is_failover || stream.reservation.startup_delay > 0s)) {
+      (change.clock_mode == pb::CLOCK_RUNNING || stream.reservation.startup_delay > 0s)) {
     plan.set_lead_end_offset(ComputeLeadEndOffset(stream).count());
   }
 }

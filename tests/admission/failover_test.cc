@@ -176,6 +176,17 @@ TEST_P(FailoverTest, DoesNotAdvanceTheClockOfAViewerThatReportsOnlyItsOffset) {
   }
 }
 
+TEST_P(FailoverTest, GivesALeadToAViewerThatReconnectsToTheSameRelay) {
+  TestNetwork network({.admission = MakeConfig(), .relay_count = 1});
+  network.PlayTitle(0, network.MakeRequest());
+  network.now += 20s;
+  const PlanOutcome outcome = network.planner.ContinueStream(
+      network.planner.EstimateProgress(1, network.now), std::nullopt, network.now);
+  pb::StreamPlan plan;
+  network.planner.WritePlan(std::get<StreamChange>(outcome), plan);
+  EXPECT_GT(plan.lead_end_offset(), plan.send_schedule().offset(0));
+}
+
 TEST(LeadEndOffsetTest, IsAheadOfTheClientAndWithinItsBuffer) {
   const RenditionLadder ladder = GetTestTitles()[0]->renditions();
   const Keyframe playing = ladder[0].keyframes()[5];

@@ -280,6 +280,14 @@ TEST_F(RelayCoreTest, ResetsAllViewersIfManyAreSilentButNoneJustAfterAWrite) {
   EXPECT_THAT(viewers, IsEmpty());
 }
 
+TEST_F(RelayCoreTest, BackdatesACloseThatItReadsAfterItsOwnPause) {
+  PlayStream(MakePlan(1));
+  RunFor(20s);
+  now_ += 10s;
+  core_.HandleViewerClosed(/*viewer=*/1, now_);
+  EXPECT_GE(Duration(GetReports(pb::REPORT_DISCONNECTED).at(0).disconnected_us()), 5s);
+}
+
 TEST_F(RelayCoreTest, ExcludesItsOwnPauseFromTheConnectedTimeOfASilentViewer) {
   pb::StreamPlan plan = MakePlan(1);
   plan.set_is_stock_player(true);

@@ -134,10 +134,9 @@ void RelayStream::AttachViewer(ViewerConnectionId id, const MediaRequest& reques
 }
 
 void RelayStream::DetachViewer(Instant now) {
-  // A relay that was paused detects a silent viewer later than this.
-  const Instant detection_time =
-      viewer_->alive_time + kAmpleBufferWriteInterval + kViewerSilenceTimeout;
-  disconnection_time_ = GetViewerSilenceTime(now) > 0s ? std::min(now, detection_time) : now;
+  // A relay that was paused detects a silent viewer or a closed connection later than this.
+  disconnection_time_ =
+      std::min(now, viewer_->alive_time + kAmpleBufferWriteInterval + kViewerSilenceTimeout);
   viewer_.reset();
 }
 
@@ -168,10 +167,9 @@ Duration RelayStream::GetViewerSilenceTime(Instant now) const {
 ViewerStatus RelayStream::UpdateViewer(const ViewerBacklog& backlog, Instant now) {
   const Bytes offset = window_.sent_offset() - backlog.unacknowledged_size;
   if (offset > acknowledged_offset_ || backlog.unacknowledged_size == 0_B) {
+    UpdateAliveTime(offset, now);
     acknowledged_offset_ = offset;
     viewer_->progress_time = now;
-    viewer_->alive_time =
-        HasUnacknowledgedBytes() ? now : std::max(viewer_->alive_time, viewer_->write_time);
     if (std::exchange(viewer_->is_blocked, false)) MarkOffPlan(now);
     if (clock_state_ == ClockState::kBlocked) StartClock(now);
   }
@@ -183,6 +181,19 @@ ViewerStatus RelayStream::UpdateViewer(const ViewerBacklog& backlog, Instant now
   if (backlog.is_window_closed) return HandleClosedWindow(now);
   return GetViewerSilenceTime(now) >= kViewerSilenceTimeout ? ViewerStatus::kVanished
                                                             : ViewerStatus::kUnchanged;
+}
+
+void RelayStream::UpdateAliveTime(Bytes acknowledged_offset, Instant now) {
+  Instant& alive_time = viewer_->alive_time;
+  const Duration elapsed = now - viewer_->progress_time;
+  if (acknowledged_offset > acknowledged_offset_) {
+    const bool is_partial = acknowledged_offset < window_.sent_offset();
+    alive_time = is_partial ? now : std::max(alive_time, viewer_->write_time);
+  } else if (elapsed <= 2 * kAmpleBufferWriteInterval) {
+    // TCP keepalives cover an idle connection. After a pause of the relay their failure may still
+    // be unread, so alive_time catches up only gradually.
+    alive_time = std::min(now, alive_time + 2 * elapsed);
+  }
 }
 
 ViewerStatus RelayStream::HandleClosedWindow(Instant now) {

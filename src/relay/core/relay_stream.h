@@ -116,6 +116,7 @@ class RelayStream {
   // Sets the clock back to where the schedule is at the sent offset, if it is more than
   // `max_lag` past that.
   void LimitLag(Duration max_lag, Instant now);
+  void UpdateAliveTime(Bytes acknowledged_offset, Instant now);
   ViewerStatus HandleClosedWindow(Instant now);
   // Returns how far the stream may send, with the lead that its plan and lead_pacer_ permit.
   // `elapsed` is the age of send_target_.

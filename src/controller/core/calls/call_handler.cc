@@ -3,7 +3,6 @@
 #include "controller/core/calls/locate_policy.h"
 #include "controller/core/calls/problems.h"
 #include "protocol/api_codec.h"
-#include "protocol/timing.h"
 
 namespace wavelength {
 namespace {
@@ -11,6 +10,9 @@ namespace {
 // How long a call is retried while a probe runs or a node does not answer.
 constexpr Duration kPlayRetryTimeout = 1s;
 constexpr Duration kStreamRetryTimeout = 2500ms;
+// Another attempt of an old play may have started a stream that has ended since. Admitting it again
+// after a longer delay would hold its reservation past the 15 s bound of a reclaim.
+constexpr Duration kMaxPlayForwardingDelay = 5s;
 constexpr Duration kTimedOutRetention = 5min;
 // Thousands of calls wait through a takeover, and the oldest are answered before all are planned.
 constexpr ptrdiff_t kMaxRetriesPerFlush = 1024;
@@ -97,8 +99,7 @@ void CallHandler::ExecuteOnStream(CallId id, const StreamCall& call, StreamEntry
 }
 
 void CallHandler::ExecutePlay(CallId id, const StreamCall& call) {
-  // Another attempt of so old a call may have started a stream that has ended since.
-  if (call.forwarding_delay >= kVanishTimeout) {
+  if (call.forwarding_delay > kMaxPlayForwardingDelay) {
     return RefuseCall(id, MakeTransientProblem(
                               ProblemReason::kOverloaded,
                               fmt::format("the request waited for {:.1f} s at another controller",
