@@ -187,9 +187,9 @@ that does not cut a running relay off from a controller.
 In seed 83087054 a relay lost its origins, and served a cached stream without a gap until it was drained
 2.6 s later. The next frame came 27 ms after that, but the checker counted from the fault.
 
-If a stream was cached on a partitioned relay, and a drain ended its connection, the time now counts from
+If a stream was cached on a relay that lost only its origins, and a drain ended its connection, the time now counts from
 1.5 s before the disconnection. That is the client's longest silence timeout, so the figure is still an upper bound
-of the time without bytes. This change awaits an independent review.
+of the time without bytes. The first version covered every partition, which the independent review rejected.
 
 ## A resume after a deep drop
 

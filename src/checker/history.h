@@ -22,8 +22,9 @@ inline constexpr Duration kLocalClockTolerance = 1ms;
 struct NodeFailure {
   std::string node;
   Duration start{};
-  std::optional<Duration> end;  // Absent if the node did not return.
-  bool is_partition = false;    // It is repaired independently of the node's other failures.
+  std::optional<Duration> end;      // Absent if the node did not return.
+  bool is_partition = false;        // It is repaired independently of the node's other failures.
+  bool lacks_only_origins = false;  // A partition from the origins and from nobody else.
 };
 
 struct ShaperChange {

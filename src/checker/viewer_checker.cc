@@ -228,7 +228,7 @@ class PlayChecker {
     const auto is_drained = [&](const AuditedState& state) {
       return state.cause == pb::CAUSE_DRAIN && state.relay != failure.node;
     };
-    if (!failure.is_partition || !HasState(failure.start, failure.start, is_cached) ||
+    if (!failure.lacks_only_origins || !HasState(failure.start, failure.start, is_cached) ||
         !HasState(disconnection_time, disconnection_time, is_drained)) {
       return failure.start;
     }

@@ -90,8 +90,9 @@ TEST_F(ViewerCheckerTest, TimesAnUpgradeMoveOnlyWhileItsRelayHasNotRecovered) {
   EXPECT_THAT(CountViolations(), IsEmpty());
 }
 
-TEST_F(ViewerCheckerTest, TimesADrainFromTheLastByteOnlyForACachedStreamOnAPartitionedRelay) {
-  history.failures.push_back({.node = "relay-0", .start = 20s, .is_partition = true});
+TEST_F(ViewerCheckerTest, TimesADrainFromTheLastByteOnlyForACachedStreamOnARelayWithoutOrigins) {
+  history.failures.push_back(
+      {.node = "relay-0", .start = 20s, .is_partition = true, .lacks_only_origins = true});
   pb::Reservation& former = *LogStream(10s, 1, 4_Mbps).mutable_reservation();
   LogStream(23s, 1, 4_Mbps, kRelay1).set_cause(pb::CAUSE_DRAIN);
   AddEvent(23010ms, kDisconnected, 700);
@@ -100,7 +101,7 @@ TEST_F(ViewerCheckerTest, TimesADrainFromTheLastByteOnlyForACachedStreamOnAParti
   former.set_cache_fill_id(2);
   EXPECT_THAT(CountViolations(), IsEmpty());
   EXPECT_EQ(report.max_failover, 1590ms);
-  history.failures.back().is_partition = false;
+  history.failures.back().lacks_only_origins = false;
   EXPECT_THAT(CountViolations(), IsOnly("late_failover"));
 }
 

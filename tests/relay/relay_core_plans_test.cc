@@ -191,5 +191,12 @@ TEST_F(RelayCoreTest, AnswersProgressQueriesAlsoForUnknownStreams) {
   EXPECT_EQ(Bytes(reports[1].acknowledged_offset()), viewer.size());
 }
 
+TEST_F(RelayCoreTest, ReportsOneHeartbeatOfEachStreamPerSecond) {
+  for (const StreamId id : {1, 2, 1, 1, 2}) core_.HandleViewerHeartbeat(id, now_);
+  EXPECT_EQ(GetReports(pb::REPORT_HEARTBEAT).size(), 2);
+  core_.HandleViewerHeartbeat(1, now_ + 1s);
+  EXPECT_EQ(GetReports(pb::REPORT_HEARTBEAT).size(), 3);
+}
+
 }  // namespace
 }  // namespace wavelength

@@ -154,11 +154,12 @@ TEST_P(RelayServerTest, ReleaseTruncatesTheResponse) {
   EXPECT_FALSE(viewer.is_complete());
 }
 
-TEST_P(RelayServerTest, ReportsAHeartbeatWhoseTokenIsSignedForItEvenIfExpired) {
-  const auto send_heartbeat = [&](std::string_view relay) {
-    return Send({.method = "POST", .target = MakeRequest("", {1, 1, 0s}, relay).target}).status;
+TEST_P(RelayServerTest, ReportsAHeartbeatWhoseTokenIsSignedForItAndExpiredOnlyRecently) {
+  const auto send_heartbeat = [&](std::string_view relay, Duration expiry = 0s) {
+    return Send({.method = "POST", .target = MakeRequest("", {1, 1, expiry}, relay).target}).status;
   };
   EXPECT_EQ(send_heartbeat("relay-1"), 403);
+  EXPECT_EQ(send_heartbeat("relay-0", -12h), 403);
   EXPECT_EQ(send_heartbeat("relay-0"), 204);
   EXPECT_TRUE(controller_.WaitForReport(pb::REPORT_HEARTBEAT));
 }

@@ -27,6 +27,13 @@ TEST_F(FaultHistoryTest, APartitionOutlastsAPauseOfTheSameNode) {
   EXPECT_EQ(history_.failures[1].end, 3s);
 }
 
+TEST_F(FaultHistoryTest, ARelayLacksOnlyOriginsUntilItIsAlsoCutOffFromViewers) {
+  RecordRelayFault(1s, FaultAction::kIsolate, {"origins"});
+  EXPECT_TRUE(history_.failures.at(0).lacks_only_origins);
+  RecordRelayFault(2s, FaultAction::kIsolate, {"viewers"});
+  EXPECT_FALSE(history_.failures.at(0).lacks_only_origins);
+}
+
 TEST_F(FaultHistoryTest, APartitionBetweenRelaysIsNoFailure) {
   RecordRelayFault(1s, FaultAction::kIsolate, {"relays"});
   EXPECT_THAT(history_.failures, testing::IsEmpty());

@@ -3,6 +3,7 @@
 #include <optional>
 #include <string>
 #include <unordered_map>
+#include <unordered_set>
 
 #include "node/core/deadline_queue.h"
 #include "protocol/node.pb.h"
@@ -38,7 +39,8 @@ class RelayCore {
 
   void HandleMediaRequest(ViewerConnectionId viewer, const MediaRequest& request, Instant now);
   // Passes a viewer's heartbeat on to the controller. The stream may have moved to another relay.
-  void HandleViewerHeartbeat(StreamId id);
+  // Those of one stream within one second become one report.
+  void HandleViewerHeartbeat(StreamId id, Instant now);
   // These two ignore a viewer that is not accepted and open.
   void HandleViewerWritable(ViewerConnectionId viewer, Instant now);
   void HandleViewerClosed(ViewerConnectionId viewer, Instant now);
@@ -112,6 +114,8 @@ class RelayCore {
   Instant cut_off_check_time_{};
   // Set while no viewer acknowledges: how long one must have been silent to be reset.
   std::optional<Duration> reset_silence_time_;
+  std::unordered_set<StreamId> heartbeat_streams_;  // Reported in the current window.
+  Instant heartbeat_window_end_ = Instant::min();
   StepScheduler steps_;
   ViewerSender sender_;
   OriginFetcher fetcher_;

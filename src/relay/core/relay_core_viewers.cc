@@ -7,6 +7,8 @@ namespace wavelength {
 namespace {
 
 constexpr size_t kMaxHeldRequestCount = 4096;
+constexpr Duration kHeartbeatWindow = 1s;
+constexpr size_t kMaxHeartbeatsPerWindow = 16'384;
 
 constexpr Duration kCutOffCheckInterval = 100ms;
 // A relay is cut off from its viewers if none acknowledges a byte for this long, although many owe
@@ -45,7 +47,15 @@ void RelayCore::HandleMediaRequest(ViewerConnectionId viewer, const MediaRequest
   ServeRequest(*stream, viewer, request, now);
 }
 
-void RelayCore::HandleViewerHeartbeat(StreamId id) {
+void RelayCore::HandleViewerHeartbeat(StreamId id, Instant now) {
+  if (now >= heartbeat_window_end_) {
+    heartbeat_window_end_ = now + kHeartbeatWindow;
+    heartbeat_streams_.clear();
+  }
+  if (heartbeat_streams_.size() >= kMaxHeartbeatsPerWindow ||
+      !heartbeat_streams_.insert(id).second) {
+    return;
+  }
   pb::StreamReport report;
   report.set_kind(pb::REPORT_HEARTBEAT);
   report.set_stream_id(id);

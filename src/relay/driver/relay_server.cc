@@ -7,6 +7,9 @@
 namespace wavelength {
 namespace {
 
+// A heartbeat gets no media, and has the token of a connection that may have lasted for hours.
+constexpr Duration kHeartbeatTokenExtension = 12h;
+
 struct CounterMetric {
   int64_t RelayCounters::* field;
   const char* name;
@@ -104,15 +107,16 @@ HttpResponse RelayServer::HandleMediaRequest(const Signer& signer, ServerRequest
   if (!token) {
     return MakeProblemResponse(403, "invalid_token", "the media token is not valid on this relay");
   }
+  const bool is_heartbeat = request.method == "POST";
+  const Instant now = ReadClock();
+  const auto expiry = token->expiry + (is_heartbeat ? kHeartbeatTokenExtension : 0us);
+  if (node_->link().GetLedgerTime(GetShardOfStream(token->stream_id), now) > expiry) {
+    return MakeProblemResponse(403, "expired_token", "the media token has expired");
+  }
   RelayWorker& worker = *workers_[GetWorkerOfStream(token->stream_id, workers_.size())];
-  // A heartbeat gets no media, and its token has expired if the connection lasted for long.
-  if (request.method == "POST") {
+  if (is_heartbeat) {
     worker.PostHeartbeat(token->stream_id);
     return {.status = 204};
-  }
-  const Instant now = ReadClock();
-  if (node_->link().GetLedgerTime(GetShardOfStream(token->stream_id), now) > token->expiry) {
-    return MakeProblemResponse(403, "expired_token", "the media token has expired");
   }
   if (std::optional<HttpResponse> failure = EvaluatePreconditions(request)) return *failure;
   const MediaRequest media_request = ParseMediaRequest(request, *token, now);

@@ -38,7 +38,7 @@ void RelayWorker::PostRequest(std::shared_ptr<ViewerConnection> connection,
 }
 
 void RelayWorker::PostHeartbeat(StreamId id) {
-  thread_.Post([this, id](Instant) { core_.HandleViewerHeartbeat(id); });
+  thread_.Post([this, id](Instant now) { core_.HandleViewerHeartbeat(id, now); });
 }
 
 RelayWorkerStatus RelayWorker::GetStatus() const {

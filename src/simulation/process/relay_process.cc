@@ -49,7 +49,7 @@ void RelayProcess::HandleDataMessage(SocketId socket, const SimulatedMessage& me
     return core_.HandleMediaRequest(socket, request, now());
   }
   if (const auto* heartbeat = std::get_if<RelayHeartbeatMessage>(&message)) {
-    core_.HandleViewerHeartbeat(heartbeat->stream_id);
+    core_.HandleViewerHeartbeat(heartbeat->stream_id, now());
     return Close(socket);
   }
   const auto& [read, status] = std::get<ReadReplyMessage>(message);

@@ -38,8 +38,13 @@ void RecordFault(const Fault& fault, const FaultTarget& target, ValueInterval<Du
     auto ongoing = std::ranges::find_if(failures, [&](const NodeFailure& failure) {
       return failure.node == node && failure.is_partition == is_partition && !failure.end;
     });
-    if (ongoing == failures.end() && CausesFailure(history.cluster, fault, node)) {
-      ongoing = failures.insert(ongoing, {node, interval.low, std::nullopt, is_partition});
+    if (CausesFailure(history.cluster, fault, node)) {
+      const bool lacks_only_origins = fault.peers == std::vector<std::string>{"origins"};
+      if (ongoing == failures.end()) {
+        ongoing = failures.insert(
+            ongoing, {node, interval.low, std::nullopt, is_partition, lacks_only_origins});
+      }
+      ongoing->lacks_only_origins &= lacks_only_origins;
     }
     if (ongoing != failures.end() && IsRecoveryAction(fault.action)) ongoing->end = interval.high;
   }
