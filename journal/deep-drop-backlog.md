@@ -114,4 +114,35 @@ Sixteen more runs at once, with seeds 41, 42, 7711 and 8311 and the final detect
 
 Those stalls were all at the last frame before a switch, and the next bytes came about 0.1 s late. We guessed that the
 relay overestimates the guard time there, and limited read deadlines to the switch's decode time. In the simulation of a
-95% drop, that changed 112 violations to 107, so we did not keep it. The cause is not known.
+95% drop, that changed 112 violations to 107, so we did not keep it.
+
+## Two waits for the queue
+
+A log of the reads of five stalled streams showed a different cause. A stream has one pending read. That read waited
+1.2 to 2.2 s behind the link's queue, and only then could the stream request its next bytes, which took another 0.4 to
+0.5 s. The stalls were at a switch because a read ends there. The fluid check had allowed for one wait.
+
+| Each change alone; 48 runs at each depth | Stalls at 90% | Stalls at 95% |
+|---|---|---|
+| None | 3 | 112 |
+| A short read is due 0.4 s sooner; 0.8 s sooner | 4; 3 | 91; 115 |
+| A pending read is repeated when its deadline moves by 0.15 s, not 0.5 s | 6 | 111 |
+| Schedules keep `d` + 0.75 s of guard time | 2 | 60 |
+| Schedules keep three quarters of what is buffered, not half | 4 | 66 |
+| A margin of 0.6 s, not 0.3 s | 1 | 81 |
+| The check assumes 1.5 `d` | 1 | 47 |
+| The check assumes 2 `d` | 0 | 12 |
+
+The last change also suspended fewer streams at 90%: where the floors force suspensions, the margin only decides
+which streams those are. It costs suspensions only where the floors fit.
+
+| 96 other runs at each depth | Stalls at 90% | Stalls at 95% | Suspended at 80%: `profile`, `peak` |
+|---|---|---|---|
+| `d` | 9 | 194 | 729, 29 |
+| 2 `d` | 1 | 5 | 728, 48 |
+| 2.5 `d` | 0 | 0 | 732, 166 |
+| 2 `d`, or 3 `d` with any excess | 0 | 0 | 796, 147 |
+| 2 `d`, or 3 `d` with an excess of 20% (kept) | 0 | 0 | 728, 48 |
+
+Another 48 runs each at 85, 90 and 95% had no stall. At 97%, 48 runs had 906 violations while `d` was limited to 1.5 s, and
+35 with a limit of 4 s for an egress link. At 99% they have 167. The simulated sockets then hold over 6 s of the link.

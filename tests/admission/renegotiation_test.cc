@@ -259,7 +259,7 @@ TEST_P(RenegotiationTest, ReleasesFloorsInEachBatchOfALargeLink) {
 }
 
 TEST_P(RenegotiationTest, SuspendsAYoungStreamOnlyIfTheBacklogOfADeepDropWouldStallIt) {
-  for (const Duration queue_delay : {0ms, 800ms}) {
+  for (const Duration queue_delay : {0ms, 400ms, 800ms}) {
     TestNetwork network({.admission = MakeConfig(), .origin_count = 1, .origin_egress = kLinkRate});
     network.SaturateLinks();
     network.RunFor(20s);

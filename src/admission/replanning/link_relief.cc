@@ -31,6 +31,13 @@ struct FloorlessSchedule {
 constexpr std::array<FloorlessSchedule, 5> kFloorlessSchedules{
     {{8s, 8s}, {8s, 16s}, {8s, 4s}, {8s, 2s}, {17s, 16s}}};
 
+// A stream has one pending read, so its next frames can wait for the link's queue twice.
+constexpr int kQueueWaitCount = 2;
+// If the load exceeds the limit by this ratio, a larger margin only changes which streams are
+// suspended.
+constexpr double kMinLoadRatioForSafeMargin = 1.2;
+constexpr int kSafeQueueWaitCount = 3;
+
 // A stream's score is a weighted sum over this many of the link's highest peaks.
 constexpr size_t kScoredPeakCount = 16;
 // One step scores about this many streams, if the peak moves that often.
@@ -348,8 +355,10 @@ void LinkRelief::SuspendLateStreams() {
       candidates.push_back(&reported);
     }
   }
-  const Duration queue_delay = state_.ledger.GetResource(link_).budget.queue_delay;
-  for (ReportedStream* reported : SelectLateStreams(candidates, link_, queue_delay, state_.now())) {
+  const bool must_suspend_many = GetLoad().FindPeakLoad() > kMinLoadRatioForSafeMargin * GetLimit();
+  const Duration delay = state_.ledger.GetResource(link_).budget.queue_delay *
+                         (must_suspend_many ? kSafeQueueWaitCount : kQueueWaitCount);
+  for (ReportedStream* reported : SelectLateStreams(candidates, link_, delay, state_.now())) {
     MoveOrSuspendStream(*reported);
     reported->RecordChange(pb::CAUSE_CAPACITY_DROP);
   }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/check.h"
+#include "smoothing/guard_time.h"
 
 namespace wavelength {
 namespace {
@@ -10,16 +11,18 @@ namespace {
 constexpr Duration kCongestionPeriod = 3s;
 // A longer queue of an ingress link consists of reads that still wait at the origins in deadline
 // order.
-constexpr Duration kMaxQueueDelay = 1500ms;
+constexpr Duration kMaxIngressQueueDelay = 1500ms;
+// No guard time outlasts a longer queue.
+constexpr Duration kMaxEgressQueueDelay = kFullGuardTime;
 
 LinkBudget ComputeBudget(const pb::LinkCapacity& capacity, std::optional<Rate> cap,
-                         uint32_t share_ppm) {
+                         uint32_t share_ppm, Duration max_queue_delay) {
   const auto compute_share = [&](int64_t rate_bps) {
     if (cap) rate_bps = std::min(rate_bps, cap->count());
     return Rate(MultiplyDivideFloor(rate_bps, share_ppm, kWholeSharePpm));
   };
   return {compute_share(capacity.measured_bps()), compute_share(capacity.limit_bps()),
-          std::clamp(Duration(capacity.queue_delay_us()), 0us, kMaxQueueDelay)};
+          std::clamp(Duration(capacity.queue_delay_us()), 0us, max_queue_delay)};
 }
 
 }  // namespace
@@ -29,8 +32,10 @@ NodeDescription NodeEntry::DescribeNode() const {
           .role = record.hello().role(),
           .region = record.hello().region(),
           .buffer_size = Bytes(record.hello().buffer_bytes()),
-          .egress = ComputeBudget(record.capacity().egress(), egress_cap, record.share_ppm()),
-          .ingress = ComputeBudget(record.capacity().ingress(), ingress_cap, record.share_ppm()),
+          .egress = ComputeBudget(record.capacity().egress(), egress_cap, record.share_ppm(),
+                                  kMaxEgressQueueDelay),
+          .ingress = ComputeBudget(record.capacity().ingress(), ingress_cap, record.share_ppm(),
+                                   kMaxIngressQueueDelay),
           .availability = GetAvailability()};
 }
 
