@@ -25,7 +25,9 @@ earliest deadlines, so they should have been served first. Traces showed two rea
 | `bench`: keep such a read | 6 | 30 |
 | `bench`: and 16 KiB of output | 2 | 4 |
 
-The output is now limited to 2 ms of the link's rate, between 16 and 256 KiB.
+The output is now limited to 2 ms of the link's rate, between 16 and 256 KiB. The first version then served the
+other connections' later reads, and a unit test showed one overtaking reads that were due 9 s sooner. The origin now
+writes the output first, and skips a connection only if its socket is full.
 
 ## The condition
 

@@ -77,8 +77,8 @@ TEST_F(OriginCoreTest, PacesRepliesAndSendsKeepalivesToAWaitingRelay) {
   const Instant start_time = now_;
   for (ReadId id = 1; id <= 200; ++id) RequestRead(1, id, 10'000_B, 1s);
   RequestRead(2, 201, 1_KiB, 10s);
-  for (int flush_count = 0; flush_count < 1000; ++flush_count) {
-    if (const Instant time = core_.Flush(now_); time != Instant::max()) now_ = time;
+  for (Instant time = now_; time != Instant::max(); time = core_.Flush(now_)) {
+    now_ = time;
     core_.HandleDrained(1);
   }
   EXPECT_NEAR(ToSeconds(now_ - start_time), 2, 0.05);

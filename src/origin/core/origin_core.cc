@@ -55,6 +55,11 @@ Instant OriginCore::Flush(Instant now) {
   while (!ready_.empty() && pacer_.IsReady(now)) {
     const RelayConnectionId id = ready_.begin()->second;
     Connection& connection = connections_.at(id);
+    if (connection.output_size >= ComputeOutputLimit(pacer_.GetRate())) {
+      // The less urgent reads of other connections continue only if this output cannot be written.
+      HandleBlocked(id);
+      return now;
+    }
     ready_.erase(ready_.begin());
     const RangeRead read = connection.reads.Pop();
     if (connection.cancelled_ids.erase(read.id) == 0) SendReply(id, connection, read, now);
@@ -70,8 +75,7 @@ void OriginCore::RemoveFromReady(RelayConnectionId id, const Connection& connect
 }
 
 void OriginCore::AddToReady(RelayConnectionId id, const Connection& connection) {
-  if (connection.reads.empty() || connection.output_size >= ComputeOutputLimit(pacer_.GetRate()))
-    return;
+  if (connection.reads.empty() || connection.output_size >= kMaxOutputSize) return;
   ready_.emplace(connection.reads.GetEarliestDeadline(), id);
 }
 
