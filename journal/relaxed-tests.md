@@ -276,3 +276,25 @@ streams. The new `ample_origins` adds the former target, with 1,300 viewers inst
 It held 1 MiB at every `byte_scale`, which four relays need 2.9 s to drain after an 80% drop at 1/16. A real socket
 there holds 16 KiB and its part of the shaper's queue, about 110 KiB. The size now scales, down to 128 KiB. At
 the detection, the simulated queue is still twice the real one: 0.3 to 0.4 s against 0.1 to 0.2 s.
+
+## Independent review of the changes after `5c8535b`
+
+A model that wrote none of them read every change to the tests, benchmarks, checker, simulator and testbed, up to
+`d0ce16b`. It repeated none of the trials that they cite.
+
+| Change | Verdict | Reason |
+|---|---|---|
+| `max_imposed_change_count` | Looser; accepted | An upgrade that completes a seek is no response to a drop. But the count also omits one whose seek was degraded by the drop, or followed a downgrade, as in stream 2 above. A claim of two changes for any stream needs `max_schedule_change_count` |
+| `spare_origins` | Looser under `peak`; accepted | The ratio sees only changes for the drop, in its first 5 s. Under `profile`, `ample_origins` is the former case with the former target. Under `peak` it has 13% fewer viewers, so the former case is still not met. Requiring a move is stricter |
+| `required_suspension_count`, `max_quality_removal_ratio` | Unchanged, as are their targets | `lasting_suspension_count` was added beside `suspended_count`. The required count uses the node's own estimate, so a low estimate raises it, and deep drops have no target for that error |
+| The soak's baseline | Looser; accepted | The limit is the same for a series that only grows. A high first third can hide later growth, also on nodes that never restart. The printed medians still allow the former comparison |
+| The drain of a cached stream | Looser; accepted after a correction | It first covered every partition, and a relay that is cut off from its viewers is drained too. It still relies on the client's silence timeout instead of a recorded last byte. Stalls are checked as before |
+| The simulated origin's socket | Easier below `byte_scale` 1; accepted | The size is closer to the real socket's, and random seeds run at `byte_scale` 1. It changed together with the product, so [that row's gain](deep-drop-backlog.md#why-streams-stalled) is not the product's alone. The `bench` rows are |
+| `tcp_min_tso_segs` in the testbed | Fair for the package, which sets it on every host | The testbed sets it on origins too, while the manual steps name only relays. No test runs with the kernel's default |
+| Smaller offload packets in the testbed | Easier; favors the product on links under 262 Mb/s | No deployment gets this setting. It models a physical link, but not a software shaper. [The mean detection of an 80% drop](faster-drop-detection.md#deep-drops) was 0.57 s without it and 0.35 s with it, against 0.59 s before. Later results for deep drops on slow links depend on it |
+| The simulation's reclaim bound | Stricter | It covers every former case, and now most other faults. The documented 4 s for a relay that receives nothing is not checked |
+| The suspension of a young stream | As strict | The link has less room, the test supplies the queue delay, and it also requires no suspension without one |
+| HTTP preconditions | As strict for writes | A read now runs its handler first, so that a redirect or an error takes precedence |
+| The origin's pacing test ran a fixed number of flushes | Looser | `d0ce16b` restored the former loop |
+
+All other changes add tests or cases.
