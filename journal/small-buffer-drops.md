@@ -65,3 +65,16 @@ With `bench`, seeds 7711 and 8311 and nine runs at a time on a shared machine, t
 
 We did not release floors, because a 40% drop must leave every seek its floor. Nor did we refuse such clients or admit
 fewer: that would remove more viewers at all times than the drop removes quality.
+
+## Undoing downgrades
+
+A downgrade for one peak often lowers earlier ones too. So a batch that has removed more than its share now tries to restore
+each downgraded stream, the largest first, before it submits them. `egress3_drop_512k_profile`, the seeds of 1 to 32 that missed:
+
+| Seed | 7 | 9 | 10 | 12 | 13 | 14 | 15 | 22 | 25 | 27 | 29 | 31 | 32 |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| Before | 1.26 | 1.12 | 1.71 | 1.46 | 1.47 | 1.27 | 1.22 | 1.50 | 1.47 | 1.61 | 1.34 | 1.29 | 1.30 |
+| With `DowngradeRollback` | 1.21 | 0.93 | 1.70 | 1.47 | 1.29 | 1.18 | 1.21 | 1.49 | 1.38 | 1.54 | 1.31 | 1.15 | 1.24 |
+
+The mean falls from 1.39 to 1.32, and **12 of 32 seeds still miss the target**. We had expected more: few single downgrades are
+redundant. We did not try exchanging one stream's downgrade for another's.

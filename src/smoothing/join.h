@@ -52,6 +52,9 @@ struct SendJoinRequest {
   std::optional<Duration> guard_time_before_switch;
   // For a running clock. The guard time is rebuilt only some time after the deferral.
   SendDeferral deferral;
+  // If set, the prefix buffers little more than kFullGuardTime or what the client already holds.
+  // That raises its own peak rate, but lowers the sum of many streams that join at the same time.
+  bool limits_prefetch = false;
 };
 
 struct SendJoin {

@@ -24,6 +24,16 @@ constexpr Duration kMaxIdleTime = 200ms;
 constexpr Duration kMaxAdvanceTime = 1s;
 // The guard time grows from this multiple of a deferral on, which spreads the deferred bytes.
 constexpr int kDeferralRecoveryFactor = 2;
+// The video that a prefix with limits_prefetch may still buffer to smooth single frames.
+constexpr Duration kPrefetchMargin = 500ms;
+
+// Lowers `upper` for SendJoinRequest::limits_prefetch, unless `lower` needs more than that.
+Polyline LimitPrefetch(const Polyline& decoded, Duration buffered_time, PolylineView lower,
+                       const Polyline& upper) {
+  const Duration lead = std::max(buffered_time, kFullGuardTime) + kPrefetchMargin;
+  const Polyline limit = ClipPolyline(ShiftPolyline(decoded, -lead, 0_B), lower.front().time);
+  return IsNeverAbove(lower, limit) ? ComputeLowerEnvelope(upper, limit) : upper;
+}
 
 class SendJoiner {
  public:
@@ -55,6 +65,7 @@ class SendJoiner {
     TruncateLowerBound(lower, meeting_point);
     std::optional<Polyline> upper = BuildUpperBound(std::move(stored), lower);
     if (!upper) return std::nullopt;
+    if (request_.limits_prefetch) upper = LimitPrefetch(decoded, buffered_time, lower, *upper);
     if (request_.deferral.duration > 0us) upper = ApplyDeferral(lower, *std::move(upper));
 
     const Duration delay =

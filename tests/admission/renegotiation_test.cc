@@ -62,6 +62,30 @@ TEST_P(RenegotiationTest, ClearsADropOnEachKindOfLinkInOneBatchAndUpgradesAfterR
   }
 }
 
+TEST(DowngradeRollbackTest, KeepsTheQualityRemovalRatioOfSmallClientsWithinItsTarget) {
+  TestNetwork network({.origin_count = 1, .relay_count = 1});
+  for (int index = 1; index <= 200; ++index) {
+    network.PlayTitle(index % network.titles.size(), network.MakeRequest(500ms * index, 512_KiB));
+  }
+  network.RunFor(30s);
+  const auto sum_video_rates = [&] {
+    Rate sum;
+    for (const StreamId id : network.FindStreamsInState(pb::STREAM_ADMITTED)) {
+      const StreamSummary stream = network.planner.SummarizeStream(id);
+      sum += stream.title->title->renditions()[stream.rendition].mean_rate();
+    }
+    return sum;
+  };
+  const Rate former_rate = sum_video_rates();
+  const ResourceId link{network.GetRelay(0), ResourceKind::kEgress};
+  constexpr double kExcessFraction = 0.1;
+  const Rate peak_load = network.planner.GetPeakLoad(link, network.now);
+  network.SetLimit(link, peak_load.ScaleBy(1 - kExcessFraction));
+  network.RunBackgroundChanges();
+  EXPECT_TRUE(ReferenceLedger(network).FitsCapacity());
+  EXPECT_LE((1 - sum_video_rates() / former_rate) / kExcessFraction, 1.1);
+}
+
 TEST_P(RenegotiationTest, ShortensAStartupAtTheFloorOnceCapacityIsFree) {
   TestNetwork network({.admission = MakeConfig(), .origin_count = 1, .origin_egress = kLinkRate});
   network.SaturateLinks();

@@ -122,6 +122,7 @@ RC_GTEST_PROP(JoinProperty, AnySequenceOfEventsIsSafeOnBothHops, ()) {
       request.deferral = {FromSeconds(random.DrawUniform(1, 10)),
                           title.ladder.back().mean_rate().ScaleBy(random.DrawUniform(0.5, 2))};
     }
+    request.limits_prefetch = random.DrawBernoulli(0.3);
     if (random.DrawBernoulli(0.2)) request.schedule_index = random.DrawIndex(3);
     const auto join = JoinSendSchedule(title.ladder, request);
     if (!join) continue;

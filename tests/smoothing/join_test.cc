@@ -95,6 +95,24 @@ TEST_F(JoinTest, DeferralSpendsBufferedVideoDownToTheGuardTime) {
   EXPECT_NEAR(compute_deferred_rate(5s) / kTopRate, 0.5, 0.02);
 }
 
+TEST_F(JoinTest, LimitedPrefetchDoesNotFillTheBufferBeforeADemandingScene) {
+  FrameIndex frames = MakeConstantRateFrames(600s, kLowRate);
+  for (size_t index = 0; index < frames.frame_count(); ++index) {
+    const Duration time = frames.decode_times[index];
+    if (time >= 130s && time < 160s) frames.frame_sizes[index] *= 3;
+  }
+  const ModelTitle title{{frames}};
+  const auto compute_buffered_time = [&](bool limits_prefetch) {
+    SendJoinRequest request = MakeRequest(100s, kLowRate * 103s, true);
+    request.limits_prefetch = limits_prefetch;
+    const HopSchedule send = JoinSendSchedule(title.ladder, request).value().schedule;
+    EXPECT_TRUE(CheckSendSchedule(title, request, send));
+    return send.EvaluateOffset(120s) / kLowRate - 120s;
+  };
+  EXPECT_GT(compute_buffered_time(false), 15s);
+  EXPECT_LT(compute_buffered_time(true), 5s);
+}
+
 TEST_F(JoinTest, SwitchAtTheLastKeyframeKeepsTheFullGuardTime) {
   const ModelTitle title{
       {MakeConstantRateFrames(60'100ms, kTopRate), MakeConstantRateFrames(60'100ms, kLowRate)}};

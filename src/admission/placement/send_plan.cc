@@ -127,7 +127,8 @@ std::optional<Reservation> DraftJoinedSend(PlannerState& state, const PlannedStr
                       .max_rate = max_rate,
                       .target_guard_time = options.guard_time,
                       .guard_time_before_switch = options.guard_time_before_switch,
-                      .deferral = {options.deferral_duration, min_rate}});
+                      .deferral = {options.deferral_duration, min_rate},
+                      .limits_prefetch = !keeps_floor});
   if (!join || join->startup_delay > options.max_startup_delay) return std::nullopt;
   // Offsets are whole bytes, so a prefix can exceed its max_rate slightly.
   constexpr double kRateTolerance = 1.001;

@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "admission/replanning/deadline_check.h"
+#include "admission/replanning/downgrade_rollback.h"
 #include "admission/replanning/path_repair.h"
 
 namespace wavelength {
@@ -208,14 +209,16 @@ bool LinkRelief::MoveStream(ReportedStream& reported, Priority priority) {
 // The lasting load determines the renditions. Buffered video covers the transient, and only if it
 // cannot are renditions lowered further.
 void LinkRelief::LowerRates(double video_fraction) {
-  const Rate share = FindExcess().ScaleBy(kDowngradeShare * video_fraction);
+  const Rate share = FindExcess().ScaleBy(video_fraction);
+  DowngradeRollback rollback(state_, link_, streams_);
   const Rate removed_rate = DowngradeStreams(kTransientDuration, kDowngradeOptions);
-  DowngradeStreams(0s, kDowngradeOptions, share - removed_rate);
+  DowngradeStreams(0s, kDowngradeOptions, share.ScaleBy(kDowngradeShare) - removed_rate);
   DeferStreams(AddDeferral(kDowngradeOptions));
   while (DowngradeStreams(0s, AddDeferral(kDowngradeOptions)) > Rate()) {
   }
   // This is last because a buffer full of the lowest rendition delays an upgrade by a minute.
   DeferStreams(AddDeferral(MakeFloorOptions()));
+  if (FindExcess() <= Rate()) rollback.RestoreStreams(share);
 }
 
 // Gives each stream the best rendition that removes its share of what is still to be removed.
