@@ -280,7 +280,7 @@ the detection, the simulated queue is still twice the real one: 0.3 to 0.4 s aga
 ## Independent review of the changes after `5c8535b`
 
 A model that wrote none of them read every change to the tests, benchmarks, checker, simulator and testbed, up to
-`d0ce16b`. It repeated none of the trials that they cite.
+`871f652`. It repeated none of the trials that they cite.
 
 | Change | Verdict | Reason |
 |---|---|---|
@@ -298,3 +298,8 @@ A model that wrote none of them read every change to the tests, benchmarks, chec
 | The origin's pacing test ran a fixed number of flushes | Looser | `d0ce16b` restored the former loop |
 
 All other changes add tests or cases.
+
+The next soak, with seed 9101 on `79f49b8`, passes only with the new baseline. The medians of etcd 0's memory were 55.1, 47.4 and
+60.5 MiB, and the former limit would have been 54.1. Two full disks had restarted that member, at 820 and 1,700 s. It
+was near 62 MiB before each restart, as in two earlier soaks, so this is no evidence of a leak. But a restart could
+also hide one: the soak protects node 0 only from faults that name a restart.
