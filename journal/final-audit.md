@@ -43,7 +43,7 @@ figures. No promise was broken within its assumptions.
 |---|---|
 | One failover took 2.005 s, against the 2 s target | 48 viewers reconnected over TLS from a one-core load machine that was 89% busy. That cause is inferred |
 | An egress estimate was 6.7% low after both directions dropped | An imprecise probe subtracts a margin |
-| The soak passes only with [the new baseline](relaxed-tests.md#the-soaks-baseline) | Full disks restarted etcd 0 twice, so its medians were 55, 47 and 61 MiB. It was near 62 MiB before each restart |
+| The soak passed only with [a baseline that was since reverted](relaxed-tests.md#three-targets-restored) | Full disks restarted etcd 0 twice, so its medians were 55, 47 and 61 MiB. It was near 62 MiB before each restart |
 
 A soak of 0.1.0 on a machine without spare CPU time had 149 violations around a 4.5 s pause of all decisions, one of
 them an overbooked link. Its history was not kept. We then simulated 199 single faults, each near a 4.5 s pause of

@@ -303,3 +303,10 @@ The next soak, with seed 9101 on `79f49b8`, passes only with the new baseline. T
 60.5 MiB, and the former limit would have been 54.1. Two full disks had restarted that member, at 820 and 1,700 s. It
 was near 62 MiB before each restart, as in two earlier soaks, so this is no evidence of a leak. But a restart could
 also hide one: the soak protects node 0 only from faults that name a restart.
+
+## Three targets restored
+
+The review found the soak's baseline, `max_imposed_change_count` and `spare_origins` looser, so the benchmarks have their
+former targets again. With them, the last soak fails the check of one restarted etcd's memory, and `both_directions` under
+`peak` has a third change. `spare_origins` under `peak` is expected to miss; its last downgrade count was not kept. The
+system has not been changed to meet any of the three.

@@ -164,5 +164,5 @@ No run had a violation, a crash or a remaining reservation.
 
 That member was restarted six times in the middle third and never in the last. It ended below the size that
 members reach without restarts. A later run failed in the same way on a restarted relay's descriptors: 213, 194
-and 230, ending at 57 like every relay. The check now compares the last median with the higher of the two earlier
-ones. For a series that only grows, as the leak of a node that is never restarted does, the limit is the same.
+and 230, ending at 57 like every relay. We compared the last median with the higher of the two earlier
+ones, but [reverted that](relaxed-tests.md#three-targets-restored), because a high first third can hide growth.

@@ -15,9 +15,9 @@ Targets = dict[str, float | str]
 PROMISE_TARGETS: Targets = {"exit_status": 0, "violation_count": 0, "suspended_count": 0}
 DROP_TARGETS = PROMISE_TARGETS | {
     "max_drop_detection_s": 1, "max_overcommit_s": 2, "max_estimate_error": 0.05,
-    "max_imposed_change_count": 2, "max_quality_removal_ratio": 1.1}
+    "max_schedule_change_count": 2, "max_quality_removal_ratio": 1.1}
 FAILURE_TARGETS = PROMISE_TARGETS | {"max_overcommit_s": 5, "max_failover_s": 3}
-RECOVERY_TARGETS = DROP_TARGETS | {"max_imposed_change_count": 4, "max_quality_recovery_s": 60}
+RECOVERY_TARGETS = DROP_TARGETS | {"max_schedule_change_count": 4, "max_quality_recovery_s": 60}
 DEEP_DROP_TARGETS = PROMISE_TARGETS | {
     "suspended_count": "required_suspension_count",
     "lasting_suspension_count": "required_suspension_count",
@@ -116,13 +116,13 @@ def list_cases() -> dict[str, DropCase]:
     # The floors need twice what is left of the link.
     cases["origin1_deep_drop_90"] = replace(cases["origin1_deep_drop"], capacities={0: 0.1, 10: 1})
     # Under `peak` these viewers fill the origins, so a seek can get a lower rendition at any time.
-    move_targets = DROP_TARGETS | {"max_quality_removal_ratio": 0, "has_no_move": 0}
+    move_targets = DROP_TARGETS | {
+        "max_quality_removal_ratio": 0, "has_no_move": 0, "downgrade_count": 0}
     cases["spare_origins"] = replace(
         origin, origin_count=6, load={"initial_viewer_count": 1500, "plays_per_second": 5},
         targets=move_targets)
     cases["ample_origins"] = replace(
-        cases["spare_origins"], load_by_policy={"peak": {"initial_viewer_count": 1300}},
-        targets=move_targets | {"downgrade_count": 0})
+        cases["spare_origins"], load_by_policy={"peak": {"initial_viewer_count": 1300}})
     cases["steady"] = replace(
         egress, capacities={}, duration_s=620,
         load={"slow_fraction": 0.025, "vanish_fraction": 0.05, "plays_per_second": 3},
