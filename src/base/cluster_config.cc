@@ -4,6 +4,7 @@
 #include <boost/asio/ip/address.hpp>
 #include <boost/asio/ip/network_v4.hpp>
 #include <boost/asio/ip/network_v6.hpp>
+#include <map>
 #include <set>
 
 #include "base/file.h"
@@ -33,11 +34,16 @@ bool IsSubnet(const std::string& text) {
 }
 
 // Names appear in paths, URLs, metric labels and etcd's arguments.
-void MapName(TomlMapper& table, std::string& name) {
-  table.MapRequired("name", name);
+void MapIdentifier(TomlMapper& table, std::string_view key, std::string& name) {
+  table.MapOptional(key, name);
   if (name.size() > kMaxNameLength || !IsAlphanumericOr(name, "-_") || name.starts_with('-')) {
-    table.RejectValue("name", "expected at most 63 letters, digits, '_' and non-leading '-'");
+    table.RejectValue(key, "expected at most 63 letters, digits, '_' and non-leading '-'");
   }
+}
+
+void MapName(TomlMapper& table, std::string& name) {
+  table.RequireKey("name");
+  MapIdentifier(table, "name", name);
 }
 
 void MapTls(TomlMapper& table, TlsConfig& tls) {
@@ -122,6 +128,7 @@ void MapOrigin(TomlMapper& table, OriginConfig& origin) {
   MapDataNode(table, origin);
   table.RequireKey("data_directory");
   table.MapRequired("data_port", origin.data_port, kPortRange);
+  MapIdentifier(table, "site", origin.site);
 }
 
 void MapRelay(TomlMapper& table, RelayConfig& relay) {
@@ -151,6 +158,7 @@ void MapCluster(TomlMapper& table, ClusterConfig& config) {
   table.MapTables("controller", config.controllers, MapController);
   table.MapTables("origin", config.origins, MapOrigin);
   table.MapTables("relay", config.relays, MapRelay);
+  table.MapTables("link", config.declared_links, MapDeclaredLink);
 }
 
 Status CheckUniqueNames(const ClusterConfig& config) {
@@ -180,10 +188,59 @@ Status CheckReferences(const ClusterConfig& config) {
     if (std::ranges::count(config.controllers, shard, &ControllerConfig::shard) > 0) continue;
     return MakeInvalidArgument("no controller has shard = {}", shard);
   }
+  return ValidateDeclaredLinks(config);
+}
+
+Status CheckLinkMembers(const ClusterConfig& config, const SharedLink& link) {
+  for (const std::string& origin : link.origins) {
+    WL_RETURN_IF_ERROR(FindConfigEntry(config.origins, "origin", origin));
+  }
+  for (const std::string& region : link.regions) {
+    WL_RETURN_IF_ERROR(FindConfigEntry(config.regions, "region", region));
+  }
   return {};
 }
 
 }  // namespace
+
+void MapDeclaredLink(TomlMapper& table, SharedLink& link) {
+  MapName(table, link.name);
+  table.MapRequired("rate", link.rate, kCapacityRange);
+  const auto map_members = [&](std::string_view key, std::vector<std::string>& members) {
+    table.MapOptional(key, members);
+    if (table.HasKey(key) && members.empty()) {
+      table.RejectValue(key, "expected at least one name; omit the key to select all");
+    }
+  };
+  map_members("origins", link.origins);
+  map_members("regions", link.regions);
+}
+
+Status ValidateDeclaredLinks(const ClusterConfig& config) {
+  std::set<std::string_view> names;
+  for (const NodeConfig* node : config.ListNodes()) names.insert(node->name);
+  for (const SharedLink& link : config.declared_links) {
+    if (!names.insert(link.name).second) {
+      return MakeInvalidArgument("link \"{}\": a node or another link has that name", link.name);
+    }
+    const Status status = CheckLinkMembers(config, link);
+    if (!status) return MakeInvalidArgument("link \"{}\": {}", link.name, status.error().message);
+  }
+  return {};
+}
+
+std::vector<SharedLink> ClusterConfig::ListSharedLinks() const {
+  std::vector<SharedLink> links = declared_links;
+  std::map<std::string, std::vector<std::string>> origins_by_site;
+  for (const OriginConfig& origin : origins) origins_by_site[origin.site].push_back(origin.name);
+  for (const auto& [site, site_origins] : origins_by_site) {
+    links.push_back({.name = site + "/uplink", .origins = site_origins});
+  }
+  for (const RegionConfig& region : regions) {
+    links.push_back({.name = region.name + "/downlink", .regions = {region.name}});
+  }
+  return links;
+}
 
 std::string NodeConfig::FormatAddress(uint16_t port) const {
   if (host.find(':') != std::string::npos) return fmt::format("[{}]:{}", host, port);

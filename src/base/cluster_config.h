@@ -10,12 +10,15 @@
 
 #include "base/admission_config.h"
 #include "base/result.h"
+#include "base/shared_link.h"
 #include "base/units.h"
 
 // The one configuration file that every node of a cluster reads; see docs/configuration.md.
 // These are plain values. After loading, every path is absolute or empty, and rates and sizes
 // already include byte_scale.
 namespace wavelength {
+
+class TomlMapper;
 
 inline constexpr double kMinByteScale = 1.0 / 1024;
 inline constexpr double kMaxByteScale = 16;
@@ -86,7 +89,8 @@ struct DataNodeConfig : NodeConfig {
 };
 
 struct OriginConfig : DataNodeConfig {
-  uint16_t data_port = 0;  // Range reads from relays.
+  uint16_t data_port = 0;        // Range reads from relays.
+  std::string site = "default";  // Its data center.
 };
 
 struct RelayConfig : DataNodeConfig {
@@ -122,6 +126,10 @@ struct ClusterConfig {
   std::vector<ControllerConfig> controllers;
   std::vector<OriginConfig> origins;
   std::vector<RelayConfig> relays;
+  std::vector<SharedLink> declared_links;
+
+  // The declared links, then "SITE/uplink" for each site and "REGION/downlink" for each region.
+  std::vector<SharedLink> ListSharedLinks() const;
 
   // Shards are numbered from 0, and each has at least one controller.
   uint32_t GetShardCount() const;
@@ -158,6 +166,11 @@ Result<ClusterConfig> ParseClusterConfig(std::string_view text,
 
 // Returns TOML that LoadClusterConfig parses to `config`.
 std::string FormatClusterConfig(ClusterConfig config);
+
+// Reads or writes the keys that a [[link]] table has in both configurations and scenarios.
+void MapDeclaredLink(TomlMapper& table, SharedLink& link);
+// Checks the names of `config.declared_links`, and of the origins and regions that they list.
+Status ValidateDeclaredLinks(const ClusterConfig& config);
 
 bool IsIpAddress(const std::string& text);
 

@@ -60,6 +60,9 @@ Result<FaultTarget> ParseFaultTarget(const ClusterConfig& cluster, std::string_v
     return FindControllers(cluster, text.substr(kLeaderPrefix.size()));
   }
   if (text.find('/') != std::string_view::npos) return ParseLink(cluster, text);
+  if (FindConfigEntry(cluster.declared_links, "link", text)) {
+    return FaultTarget{FaultTargetKind::kSharedLink};
+  }
   const bool is_store_leader = text == "store-leader";
   WL_ASSIGN_OR_RETURN(auto nodes, FindNodeGroup(cluster, is_store_leader ? "stores" : text));
   return FaultTarget{is_store_leader ? FaultTargetKind::kStoreLeader : FaultTargetKind::kNodes,
@@ -69,8 +72,9 @@ Result<FaultTarget> ParseFaultTarget(const ClusterConfig& cluster, std::string_v
 Status ValidateFault(const ClusterConfig& cluster, const Fault& fault) {
   const Result<FaultTarget> target = ParseFaultTarget(cluster, fault.target);
   if (!target) return target.error().WithContext("target");
-  const bool is_link =
-      target->kind == FaultTargetKind::kEgress || target->kind == FaultTargetKind::kIngress;
+  const bool is_link = target->kind == FaultTargetKind::kEgress ||
+                       target->kind == FaultTargetKind::kIngress ||
+                       target->kind == FaultTargetKind::kSharedLink;
   if (is_link != (fault.action == FaultAction::kSetCapacity)) {
     return MakeInvalidArgument("target = \"{}\": action {} needs {}", fault.target,
                                GetFaultActionName(fault.action),

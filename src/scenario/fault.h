@@ -47,11 +47,18 @@ struct Fault {
 
 inline constexpr std::string_view kViewersPeer = "viewers";
 
-enum class FaultTargetKind { kNodes, kEgress, kIngress, kControllerLeader, kStoreLeader };
+enum class FaultTargetKind {
+  kNodes,
+  kEgress,
+  kIngress,
+  kSharedLink,
+  kControllerLeader,
+  kStoreLeader,
+};
 
 struct FaultTarget {
   FaultTargetKind kind = FaultTargetKind::kNodes;
-  // The nodes; the node of a link; or the candidates for a leader.
+  // The nodes; the node whose link it is; the candidates for a leader; or none for kSharedLink.
   std::vector<std::string> nodes;
 };
 
@@ -59,8 +66,8 @@ struct FaultTarget {
 // "relays".
 Result<std::vector<std::string>> FindNodeGroup(const ClusterConfig& cluster, std::string_view name);
 
-// Accepts a node or group, "NODE/egress", "RELAY/ingress", "controller-leader:REGION" or
-// "store-leader".
+// Accepts a node or group, "NODE/egress", "RELAY/ingress", the name of a declared link,
+// "controller-leader:REGION" or "store-leader".
 Result<FaultTarget> ParseFaultTarget(const ClusterConfig& cluster, std::string_view text);
 
 // Checks that the target and peers exist, and that the target suits the action.

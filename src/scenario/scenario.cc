@@ -33,10 +33,32 @@ void MapTopology(TomlMapper& table, ScenarioTopology& topology) {
   if (topology.shard_count > topology.region_count) {
     table.RejectValue("shard_count", "must be at most region_count");
   }
+  table.MapOptional("site_count", topology.site_count, {.min = 1});
+  if (topology.site_count > topology.origin_count) {
+    table.RejectValue("site_count", "must be at most origin_count");
+  }
   table.MapOptional("origin_link", topology.origin_link, kLinkRateRange);
   table.MapOptional("relay_ingress", topology.relay_ingress, kLinkRateRange);
   table.MapOptional("relay_egress", topology.relay_egress, kLinkRateRange);
   table.MapOptional("relay_buffer", topology.relay_buffer, {1024, 6e11});
+}
+
+void MapLink(TomlMapper& table, ScenarioLink& link) {
+  MapDeclaredLink(table, link);
+  table.MapOptional("declared", link.is_declared);
+}
+
+void MapRoundTrip(TomlMapper& table, std::string_view key, Duration& round_trip) {
+  double milliseconds = ToSeconds(round_trip) * 1000;
+  table.MapOptional(key, milliseconds, {0, 1000});
+  round_trip = FromSeconds(milliseconds / 1000);
+}
+
+void MapNetwork(TomlMapper& table, NetworkProfile& network) {
+  MapRoundTrip(table, "backbone_rtt_ms", network.backbone_round_trip);
+  MapRoundTrip(table, "access_rtt_ms", network.access_round_trip);
+  table.MapOptional("access_loss", network.access_loss, {0, 0.5});
+  table.MapOptional("tls", network.uses_tls);
 }
 
 void MapScenario(TomlMapper& table, Scenario& scenario) {
@@ -54,6 +76,8 @@ void MapScenario(TomlMapper& table, Scenario& scenario) {
   }
   table.MapTable("catalog", scenario.catalog, MapCatalog);
   table.MapTable("topology", scenario.topology, MapTopology);
+  table.MapTables("link", scenario.links, MapLink);
+  table.MapTable("network", scenario.network, MapNetwork);
   table.MapTable("admission", scenario.admission, MapAdmissionConfig);
   table.MapTables("fault", scenario.faults, [&](TomlMapper& fault_table, Fault& fault) {
     fault_table.MapRequired("at_s", fault.time);
@@ -80,8 +104,9 @@ Status ValidateLoad(const Scenario& scenario) {
   return {};
 }
 
-Status ValidateFaults(const Scenario& scenario) {
-  const ClusterConfig cluster = DescribeScenarioCluster(scenario);
+Status ValidateLinksAndFaults(const Scenario& scenario) {
+  const ClusterConfig cluster = DescribePhysicalCluster(scenario);
+  WL_RETURN_IF_ERROR(ValidateDeclaredLinks(cluster));
   for (size_t index = 0; index < scenario.faults.size(); ++index) {
     const Status status = ValidateFault(cluster, scenario.faults[index]);
     if (!status) return status.error().WithContext(fmt::format("fault[{}]", index));
@@ -96,7 +121,7 @@ Result<Scenario> ParseScenario(std::string_view text, const std::filesystem::pat
   WL_RETURN_IF_ERROR(
       ParseToml(text, base_directory, [&](TomlMapper& root) { MapScenario(root, scenario); }));
   WL_RETURN_IF_ERROR(ValidateLoad(scenario));
-  WL_RETURN_IF_ERROR(ValidateFaults(scenario));
+  WL_RETURN_IF_ERROR(ValidateLinksAndFaults(scenario));
   std::ranges::stable_sort(scenario.faults, {}, &Fault::time);
   return scenario;
 }

@@ -9,6 +9,7 @@
 #include "base/toml_value.h"
 #include "scenario/fault.h"
 #include "scenario/load_model.h"
+#include "scenario/network_profile.h"
 
 // A scenario file; see docs/testbed.md. Times count from the start of the load. Rates and sizes are
 // as written, before byte_scale.
@@ -30,10 +31,15 @@ struct ScenarioTopology {
   int relay_count = 3;
   int region_count = 1;
   int shard_count = 1;
+  int site_count = 1;
   Rate origin_link = 1_Gbps;
   Rate relay_ingress = 1_Gbps;
   Rate relay_egress = 1_Gbps;
   Bytes relay_buffer = 1_GiB;
+};
+
+struct ScenarioLink : SharedLink {
+  bool is_declared = true;  // If false, the link is shaped, but the cluster is not told of it.
 };
 
 struct Scenario {
@@ -48,6 +54,8 @@ struct Scenario {
 
   ScenarioCatalog catalog;
   ScenarioTopology topology;
+  std::vector<ScenarioLink> links;
+  NetworkProfile network;
   // Simulated viewers share a few addresses, so a scenario limits none of them unless it says so.
   AdmissionConfig admission{.max_streams_per_viewer = 0};
   std::vector<Fault> faults;  // Ascending in time.

@@ -15,6 +15,11 @@ void DescribeDataNode(std::string name, Rate egress, DataNodeConfig& node) {
       std::min(static_cast<int>(std::ceil(egress / kRatePerWorker)), kMaxWorkerCount);
 }
 
+SharedLink ScaleLink(SharedLink link, double byte_scale) {
+  if (link.rate) link.rate = link.rate->ScaleBy(byte_scale);
+  return link;
+}
+
 }  // namespace
 
 std::string FormatRegionName(size_t index) { return fmt::format("region-{}", index); }
@@ -39,8 +44,9 @@ ClusterConfig DescribeScenarioCluster(const Scenario& scenario) {
     controller.shard = index / kControllersPerShard;
   }
   for (int index = 0; index < topology.origin_count; ++index) {
-    DescribeDataNode(fmt::format("origin-{}", index), topology.origin_link.ScaleBy(scale),
-                     cluster.origins.emplace_back());
+    OriginConfig& origin = cluster.origins.emplace_back();
+    DescribeDataNode(fmt::format("origin-{}", index), topology.origin_link.ScaleBy(scale), origin);
+    origin.site = fmt::format("site-{}", index * topology.site_count / topology.origin_count);
   }
   for (int index = 0; index < topology.relay_count; ++index) {
     RelayConfig& relay = cluster.relays.emplace_back();
@@ -49,7 +55,15 @@ ClusterConfig DescribeScenarioCluster(const Scenario& scenario) {
     relay.ingress = topology.relay_ingress.ScaleBy(scale);
     relay.buffer_size = topology.relay_buffer.ScaleBy(scale);
   }
+  for (const ScenarioLink& link : scenario.links) {
+    if (link.is_declared) cluster.declared_links.push_back(ScaleLink(link, scale));
+  }
   return cluster;
+}
+
+ClusterConfig DescribePhysicalCluster(Scenario scenario) {
+  for (ScenarioLink& link : scenario.links) link.is_declared = true;
+  return DescribeScenarioCluster(scenario);
 }
 
 }  // namespace wavelength

@@ -11,4 +11,7 @@ ClusterConfig DescribeScenarioCluster(const Scenario& scenario);
 
 std::string FormatRegionName(size_t index);
 
+// The same with the undeclared links too, for shapers, faults and checks. No node may be given it.
+ClusterConfig DescribePhysicalCluster(Scenario scenario);
+
 }  // namespace wavelength
