@@ -7,8 +7,7 @@
 
 namespace wavelength {
 
-// Which controller to call first. The clients of one thread may share it, so that only one of them
-// has to discover a failure.
+// Which controller to call first.
 struct ControllerSelection {
   size_t controller_count = 1;
   size_t preferred_index = 0;

@@ -14,9 +14,4 @@ Result<ClusterAccess> PrepareClientAccess(ClusterAccess access) {
   return access;
 }
 
-ControllerSelection& ClientContext::GetControllerSelection(const std::string& region) {
-  const ControllerSelection initial{access.controller_urls.size()};
-  return selections.try_emplace(region, initial).first->second;
-}
-
 }  // namespace wavelength

@@ -1,15 +1,11 @@
 #pragma once
 
-#include <map>
-#include <string>
 #include <vector>
 
-#include "client/core/call_retrier.h"
 #include "client/driver/socket_poller.h"
 #include "media/frame_parser.h"
 #include "net/cluster_client.h"
 #include "net/event_loop.h"
-#include "net/http_client.h"
 
 namespace wavelength {
 
@@ -24,12 +20,7 @@ struct ClientContext {
       : access(std::move(cluster)), poller(loop.executor(), poll_interval) {}
   ~ClientContext() { loop.Stop(); }
 
-  // Regions of different shards have different leaders.
-  ControllerSelection& GetControllerSelection(const std::string& region);
-
   const ClusterAccess access;
-  HttpClient http_client{access.tls};
-  std::map<std::string, ControllerSelection> selections;
   // Scratch space of one read. It is small enough to stay in the L2 cache.
   std::vector<char> read_buffer = std::vector<char>(256 * 1024);
   std::vector<ParsedFrame> frames;

@@ -18,10 +18,10 @@ constexpr Duration kFullBufferPollInterval = 10ms;
 // So a second connection is tried after this long; see journal/failover-time.md.
 constexpr Duration kConnectHedgeDelay = 250ms;
 
-Task<> PostHeartbeat(HttpClient& client, UrlParts url) {
+Task<> PostHeartbeat(std::shared_ptr<HttpClient> client, UrlParts url) {
   const HttpRequest request{.method = "POST", .target = url.target};
   const HttpCallOptions options{.timeout = kViewerHeartbeatInterval, .max_body_size = 1_MiB};
-  std::ignore = co_await client.Send(url.base_url, request, options);
+  std::ignore = co_await client->Send(url.base_url, request, options);
 }
 
 }  // namespace
@@ -31,7 +31,8 @@ StreamClient::StreamClient(ClientContext& context, const StreamClientOptions& op
     : context_(context),
       observer_(observer),
       applies_backpressure_(options.applies_backpressure),
-      controllers_(context.GetControllerSelection(options.request.region)),
+      http_client_(std::make_shared<HttpClient>(context.access.tls)),
+      controllers_{context.access.controller_urls.size()},
       core_(options.request, controllers_, *this),
       timer_(context.loop.executor()),
       credentials_{.idempotency_key = GenerateSecret(), .viewer_token = options.viewer_token} {}
@@ -50,15 +51,17 @@ std::optional<StreamSocket> StreamClient::DetachSocket() {
 }
 
 void StreamClient::SendCall(CallAttempt attempt, const StreamCall& call, Duration timeout) {
-  SpawnTask(context_.loop.executor(),
-            RunCall(weak_from_this(), context_, attempt, EncodeStreamCall(call, credentials_),
-                    {.timeout = timeout, .max_body_size = 1_MiB}));
+  SpawnTask(
+      context_.loop.executor(),
+      RunCall(weak_from_this(), http_client_,
+              context_.access.controller_urls[attempt.controller_index], attempt,
+              EncodeStreamCall(call, credentials_), {.timeout = timeout, .max_body_size = 1_MiB}));
 }
 
-Task<> StreamClient::RunCall(std::weak_ptr<StreamClient> client, ClientContext& context,
+Task<> StreamClient::RunCall(std::weak_ptr<StreamClient> client,
+                             std::shared_ptr<HttpClient> http_client, std::string url,
                              CallAttempt attempt, HttpRequest request, HttpCallOptions options) {
-  const Result<HttpResponse> response = co_await context.http_client.Send(
-      context.access.controller_urls[attempt.controller_index], request, options);
+  const Result<HttpResponse> response = co_await http_client->Send(url, request, options);
   if (const auto self = client.lock()) {
     self->HandleResponse(attempt, response);
     self->ScheduleTimer();
@@ -97,7 +100,7 @@ void StreamClient::SpawnConnect(Bytes offset) {
 
 void StreamClient::SendRelayHeartbeat() {
   if (Result<UrlParts> url = SplitUrl(media_location_)) {
-    SpawnTask(context_.loop.executor(), PostHeartbeat(context_.http_client, *std::move(url)));
+    SpawnTask(context_.loop.executor(), PostHeartbeat(http_client_, *std::move(url)));
   }
 }
 

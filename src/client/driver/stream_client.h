@@ -34,8 +34,9 @@ struct StreamClientOptions {
   bool applies_backpressure = true;
 };
 
-// Drives a ClientCore over HTTP. It must be owned by a shared_ptr and used only on the thread of
-// its context. Destruction abandons the stream without a message to any controller.
+// Drives a ClientCore over HTTP, on connections of its own. It must be owned by a shared_ptr and
+// used only on the thread of its context. Destruction abandons the stream without a message to any
+// controller.
 class StreamClient final : public std::enable_shared_from_this<StreamClient>,
                            private ClientEffects,
                            private SocketListener {
@@ -65,8 +66,9 @@ class StreamClient final : public std::enable_shared_from_this<StreamClient>,
   void ReportEvent(const ClientEvent& event) override { observer_.HandleEvent(event); }
   void HandleReadable() override;
 
-  static Task<> RunCall(std::weak_ptr<StreamClient> client, ClientContext& context,
-                        CallAttempt attempt, HttpRequest request, HttpCallOptions options);
+  static Task<> RunCall(std::weak_ptr<StreamClient> client, std::shared_ptr<HttpClient> http_client,
+                        std::string url, CallAttempt attempt, HttpRequest request,
+                        HttpCallOptions options);
   static Task<> RunConnect(std::weak_ptr<StreamClient> client,
                            std::shared_ptr<const TlsContext> tls, uint64_t close_count,
                            std::string location, Bytes offset);
@@ -97,7 +99,8 @@ class StreamClient final : public std::enable_shared_from_this<StreamClient>,
   bool is_polling_ = false;
   bool has_reported_finish_ = false;
   Instant timer_expiry_ = Instant::max();
-  ControllerSelection& controllers_;
+  std::shared_ptr<HttpClient> http_client_;  // Shared with the calls in progress.
+  ControllerSelection controllers_;
   ClientCore core_;
   boost::asio::steady_timer timer_;
   uint64_t close_count_ = 0;  // Invalidates a pending connect.
