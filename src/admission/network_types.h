@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/units.h"
@@ -14,18 +15,27 @@ namespace wavelength {
 
 using LedgerTime = Duration;  // The shard's own timeline. Never decreases; may jump forward.
 using NodeIndex = uint32_t;   // Dense, assigned by the controller, stable in the shard's log.
+using SharedLinkIndex =
+    uint16_t;  // Dense and assigned by the controller. No reservation names one.
+inline constexpr NodeIndex kNoNode = UINT32_MAX;
 
-enum class ResourceKind : uint8_t { kEgress, kIngress, kBuffer };
+enum class ResourceKind : uint8_t { kEgress, kIngress, kBuffer, kSharedLink };
 
-// As in "relay-3/egress".
+// As in "relay-3/egress". `kind` is not kSharedLink.
 inline std::string FormatResourceName(const std::string& node_name, ResourceKind kind) {
   constexpr std::array kSuffixes{"/egress", "/ingress", "/buffer"};
   return node_name + kSuffixes[static_cast<size_t>(kind)];
 }
 
 struct ResourceId {
+  static ResourceId ForSharedLink(SharedLinkIndex index) {
+    return {kNoNode, ResourceKind::kSharedLink, index};
+  }
+  bool is_shared_link() const { return kind == ResourceKind::kSharedLink; }
+
   NodeIndex node = 0;
   ResourceKind kind = ResourceKind::kEgress;
+  SharedLinkIndex shared_link = 0;
 
   auto operator<=>(const ResourceId&) const = default;
 };
@@ -52,7 +62,36 @@ struct NodeDescription {
   LinkBudget egress;
   LinkBudget ingress;
   NodeAvailability availability = NodeAvailability::kUp;
+  std::string site;  // Of an origin.
 };
+
+// A link that carries everything that any of `relays` fetches from any of `origins`.
+struct SharedLinkDescription {
+  std::string name;
+  std::vector<NodeIndex> origins;
+  std::vector<NodeIndex> relays;
+  std::optional<LinkBudget> budget;  // Without one, the link constrains nothing.
+};
+
+// Why a resource takes no new streams, in order of precedence.
+enum class ClosureReason : uint8_t {
+  kCpuLoad,          // The node exceeds max_cpu_load.
+  kLateDelivery,     // Its streams arrive behind their schedules.
+  kShareExchange,    // Another shard needs the capacity.
+  kReturningViewer,  // An admitted viewer waits to continue.
+  kReprotection,     // Its streams lack backups.
+  kCacheFill,        // A cache fill waits for it.
+  kUpgrade,          // Its streams wait for their rendition or guard time.
+  kQueue,            // Earlier requests wait for it.
+};
+
+inline constexpr std::array kClosureReasonNames{
+    "cpu_load",     "late_delivery", "share_exchange", "returning_viewer",
+    "reprotection", "cache_fill",    "upgrade",        "queue"};
+
+inline std::string_view FormatClosureReason(ClosureReason reason) {
+  return kClosureReasonNames[static_cast<size_t>(reason)];
+}
 
 struct StreamPath {
   NodeIndex relay = 0;
@@ -67,6 +106,9 @@ struct StreamPath {
 struct ResourceUsage {
   int64_t reserved = 0;      // At the present time.
   int64_t backup_spare = 0;  // The most that one node's failure moves to this resource.
+  // What admission compares with the limit: the future peak of both together, plus the holds.
+  int64_t peak_demand = 0;
+  std::optional<ClosureReason> closure;
   int64_t floor_sum = 0;
   int64_t stream_count = 0;
   int64_t unprotected_count = 0;

@@ -66,6 +66,8 @@ struct StreamChange {
   StreamId stream_id = 0;
   pb::ChangeCause cause = pb::CAUSE_PLAY;
   pb::ClockMode clock_mode = pb::CLOCK_STARTS_ON_CONNECT;
+  std::string_view plan_option;        // The name of the plan option that it uses, if any.
+  std::optional<ResourceId> resource;  // The overcommitted link that caused it.
 };
 
 // The load of the fullest link on a stream's path, against that link's limit.
