@@ -13,6 +13,7 @@ struct SimulateArguments {
   std::string scenario_file;
   std::optional<uint64_t> seed;
   std::optional<FaultProfile> profile;
+  std::optional<NetworkProfile> network;
   bool prints_trace = false;
   bool prints_json = false;
   SeedSweep sweep{.thread_count = std::thread::hardware_concurrency()};
@@ -43,9 +44,10 @@ Status ExecuteSimulate(const SimulateArguments& arguments) {
   sweep.first_seed = arguments.seed.value_or(scenario ? scenario->seed : 1);
   if (arguments.prints_trace) sweep.trace = stdout;
   sweep.make_plan = [&](uint64_t seed) {
-    if (!scenario) return DrawSimulationPlan(seed, arguments.profile);
+    if (!scenario) return DrawSimulationPlan(seed, arguments.profile, arguments.network);
     SimulationPlan plan{*scenario};
     plan.scenario.seed = seed;
+    plan.scenario.network = arguments.network.value_or(scenario->network);
     return plan;
   };
   uint64_t failure_count = 0;
@@ -88,6 +90,16 @@ CommandAction ConfigureSimulate(CLI::App& command) {
           "The faults of drawn scenarios (default: the seed chooses)")
       ->check(CLI::IsMember(profiles))
       ->excludes(scenario);
+  std::map<std::string, NetworkProfile> networks;
+  for (const auto& [name, network] : kNetworkProfiles) networks.emplace(name, network);
+  command
+      .add_option_function<std::string>(
+          "--network",
+          [arguments, networks](const std::string& name) {
+            arguments->network = networks.at(name);
+          },
+          "The network profile (default: the scenario's, or the seed chooses)")
+      ->check(CLI::IsMember(networks));
   command.add_option("--threads", arguments->sweep.thread_count, "Seeds that run in parallel")
       ->check(CLI::Range(1, 1024));
   CLI::Option* trace = command

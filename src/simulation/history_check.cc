@@ -38,7 +38,10 @@ Duration GetFailoverTarget(const Scenario& scenario) {
   const bool has_silent_fault = std::ranges::any_of(scenario.faults, [](const Fault& fault) {
     return fault.action == kPause || fault.action == kIsolate || fault.action == kPowerLoss;
   });
-  return has_silent_fault ? 2000ms : 500ms;
+  // A locate and a media request on new connections, and the controller's prepare and commit.
+  const NetworkProfile& network = scenario.network;
+  const Duration path_delay = 6 * network.access_round_trip + 6 * network.backbone_round_trip;
+  return (has_silent_fault ? 2000ms : 500ms) + path_delay;
 }
 
 // Whether a relay stops answering a controller although its origins still hear it. It may then be

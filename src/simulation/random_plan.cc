@@ -17,7 +17,8 @@ class PlanGenerator {
  public:
   explicit PlanGenerator(uint64_t seed) : random_(DeriveSeed(seed, 0)) { scenario_.seed = seed; }
 
-  SimulationPlan DrawPlan(std::optional<FaultProfile> requested_profile) {
+  SimulationPlan DrawPlan(std::optional<FaultProfile> requested_profile,
+                          std::optional<NetworkProfile> network) {
     using enum FaultProfile;
     const FaultProfile profile = requested_profile.value_or(
         ChooseOption({kNone, kSingle, kSingle, kOverlapping, kOverlapping}));
@@ -30,6 +31,7 @@ class PlanGenerator {
     plan_.has_overlapping_faults = profile == kOverlapping;
     plan_.checks_targets = profile != kOverlapping;
     if (profile != kNone) DrawFaults();
+    scenario_.network = network.value_or(NetworkProfile());
     return std::move(plan_);
   }
 
@@ -196,8 +198,9 @@ class PlanGenerator {
 
 }  // namespace
 
-SimulationPlan DrawSimulationPlan(uint64_t seed, std::optional<FaultProfile> profile) {
-  return PlanGenerator(seed).DrawPlan(profile);
+SimulationPlan DrawSimulationPlan(uint64_t seed, std::optional<FaultProfile> profile,
+                                  std::optional<NetworkProfile> network) {
+  return PlanGenerator(seed).DrawPlan(profile, network);
 }
 
 }  // namespace wavelength

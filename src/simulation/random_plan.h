@@ -12,8 +12,9 @@ enum class FaultProfile {
   kOverlapping,  // Any number at once.
 };
 
-// Draws a small cluster, its settings, a load near its capacity, and faults. If `profile` is
-// absent, that is drawn too.
-SimulationPlan DrawSimulationPlan(uint64_t seed, std::optional<FaultProfile> profile = {});
+// Draws a small cluster, its settings, a load near its capacity, and faults. An absent `profile`
+// or `network` is drawn too.
+SimulationPlan DrawSimulationPlan(uint64_t seed, std::optional<FaultProfile> profile = {},
+                                  std::optional<NetworkProfile> network = {});
 
 }  // namespace wavelength

@@ -45,6 +45,9 @@ void ResetLinkRates(SimulatedWorld& world) {
     world.hosts.at(relay.name).egress.goodput = ConvertWireRateToGoodput(relay.egress);
     world.hosts.at(relay.name).ingress.goodput = ConvertWireRateToGoodput(relay.ingress);
   }
+  for (const SharedLink& link : world.physical_cluster.declared_links) {
+    world.topology.GetSharedLink(link.name).goodput = ConvertWireRateToGoodput(link.rate.value());
+  }
 }
 
 void ExecuteViewerRequest(SimulatedWorld& world, const ViewerRequest& request) {

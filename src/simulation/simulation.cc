@@ -3,7 +3,6 @@
 #include "catalog/generated_catalog.h"
 #include "replication/placement.h"
 #include "scenario/scenario_catalog.h"
-#include "scenario/scenario_cluster.h"
 #include "simulation/history_check.h"
 #include "simulation/recovery_check.h"
 #include "simulation/simulated_cluster.h"
@@ -47,9 +46,8 @@ SimulationResult SummarizeWorld(SimulatedWorld& world, HistoryReport report) {
 Result<SimulationResult> RunSimulation(const SimulationPlan& plan, std::FILE* trace) {
   const Scenario& scenario = plan.scenario;
   TitleRegistry titles;
-  SimulatedWorld world(DescribeScenarioCluster(scenario), titles, plan.network_latency,
-                       scenario.seed, trace);
-  History history{world.cluster, scenario.duration, scenario.measurement_window};
+  SimulatedWorld world(scenario, titles, plan.network_latency, trace);
+  History history{world.physical_cluster, scenario.duration, scenario.measurement_window};
   WL_ASSIGN_OR_RETURN(history.titles, RegisterTitles(scenario, world.cluster, titles));
   WL_ASSIGN_OR_RETURN(const auto requests, OpenRequestSource(scenario));
   StartSimulatedCluster(world, plan.store_error_probability);

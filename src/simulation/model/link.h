@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 
 #include "capacity/link_sample.h"
@@ -11,6 +12,10 @@ class SimulatedLink {
  public:
   // Returns when the last of `size` bytes has been transmitted.
   Duration TransmitBytes(Bytes size, Duration now, bool is_padding = false);
+
+  Duration GetBacklogDelay(Duration now) const {
+    return queue_.empty() ? 0s : std::max(queue_.back().end_time - now, Duration());
+  }
 
   // What a node can observe of the link at the true time `now`. The caller sets `time`.
   LinkSample TakeSample(Duration now);

@@ -11,10 +11,28 @@ SocketId GetOtherEnd(SocketId id) { return id ^ 1; }
 
 }  // namespace
 
-SocketId SimulatedNetwork::Connect(SimulatedHost& client, SimulatedHost& server) {
+SocketId SimulatedNetwork::Connect(SimulatedHost& client, SimulatedHost& server,
+                                   ConnectionSetup setup) {
   const SocketId id = std::exchange(next_socket_id_, next_socket_id_ + 2);
-  sockets_[id] = {&client, &server};
+  Duration start_time = clock_.now();
+  // A host without a program answers the SYN with a reset, as it does the first message.
+  if (setup == ConnectionSetup::kHandshake && server.program() != nullptr) {
+    const Route route = topology_.FindRoute(client, server);
+    const bool uses_tls = topology_.profile().uses_tls;
+    const Duration round_trip = route.path.round_trip + 2 * latency_ +
+                                route.GetQueueDelay(start_time) +
+                                topology_.FindRoute(server, client).GetQueueDelay(start_time);
+    start_time += round_trip * (uses_tls ? 2 : 1) +
+                  DrawHandshakeRetransmissionDelay(route.path, uses_tls, random_);
+  }
+  AddSocket(id, client, server, start_time);
   return id;
+}
+
+Duration SimulatedNetwork::GetHandshakeDelay(SocketId socket) const {
+  const auto entry = sockets_.find(socket);
+  if (entry == sockets_.end()) return {};
+  return std::max(entry->second.handshake_end_time - clock_.now(), Duration());
 }
 
 void SimulatedNetwork::Send(SocketId socket, SimulatedMessage message) {
@@ -26,13 +44,17 @@ void SimulatedNetwork::Send(SocketId socket, SimulatedMessage message) {
 void SimulatedNetwork::Close(SocketId socket) {
   if (Socket* sender = FindOpenSocket(socket)) {
     sender->is_open = false;
+    if (clock_.now() < sender->handshake_end_time) {
+      // No message has left yet, so the peer's program knows nothing of the connection.
+      sender->queue.Clear();
+    }
     EnqueueMessage(socket, *sender, nullptr);
   }
 }
 
 void SimulatedNetwork::ResetSocket(SocketId socket) {
   if (Socket* sender = FindOpenSocket(socket)) {
-    sender->segments.clear();
+    sender->queue.Clear();
     sender->unconfirmed_size = 0_B;  // A reset does not wait for acknowledgements.
   }
   Close(socket);
@@ -51,7 +73,9 @@ Bytes SimulatedNetwork::GetUnacknowledgedSize(SocketId socket) {
   Socket* sender = FindOpenSocket(socket);
   if (sender == nullptr) return 0_B;
   if (!IsBlocked(*sender->peer, *sender->host)) sender->unconfirmed_size = 0_B;
-  return sender->in_flight_size + sender->unconfirmed_size;
+  AdvanceQueue(socket, *sender);
+  return std::max(sender->in_flight_size + sender->unconfirmed_size,
+                  sender->queue.GetUnacknowledgedSize());
 }
 
 const SimulatedHost* SimulatedNetwork::FindPeer(SocketId socket) const {
@@ -65,6 +89,13 @@ void SimulatedNetwork::BlockTraffic(const std::string& cause, const std::string&
 }
 
 void SimulatedNetwork::UnblockTraffic(const std::string& cause) { blocks_by_cause_.erase(cause); }
+
+SimulatedNetwork::Socket& SimulatedNetwork::AddSocket(SocketId id, SimulatedHost& host,
+                                                      SimulatedHost& peer, Duration start_time) {
+  SendQueue queue(topology_.FindRoute(host, peer), topology_.FindRoute(peer, host), latency_,
+                  start_time, random_.DrawBits());
+  return sockets_.emplace(id, Socket{&host, &peer, std::move(queue), start_time}).first->second;
+}
 
 SimulatedNetwork::Socket* SimulatedNetwork::FindOpenSocket(SocketId id) {
   const auto entry = sockets_.find(id);
@@ -80,16 +111,23 @@ bool SimulatedNetwork::IsBlocked(const SimulatedHost& from, const SimulatedHost&
 
 void SimulatedNetwork::EnqueueMessage(SocketId id, Socket& socket,
                                       std::shared_ptr<const SimulatedMessage> message) {
-  Duration time = clock_.now();
-  if (const Bytes size = message ? GetPayloadSize(*message) : 0_B; size > 0_B) {
-    time = std::max(socket.host->egress.TransmitBytes(size, time),
-                    socket.peer->ingress.TransmitBytes(size, time));
-    socket.in_flight_size += size;
-  }
-  const int trip_count = socket.is_established ? 1 : 3;
-  time += latency_ * trip_count + Duration(random_.DrawIndex(latency_.count()));
-  socket.segments.push_back({time, std::move(message)});
-  if (socket.segments.size() == 1) ScheduleDelivery(id, socket, time);
+  if (message) socket.in_flight_size += GetPayloadSize(*message);
+  socket.queue.PushMessage(std::move(message));
+  AdvanceQueue(id, socket);
+}
+
+void SimulatedNetwork::AdvanceQueue(SocketId id, Socket& socket) {
+  const auto& segments = socket.queue.segments;
+  const bool was_idle = segments.empty();
+  const Duration time = socket.queue.Advance(clock_.now());
+  if (was_idle && !segments.empty()) ScheduleDelivery(id, socket, segments.front().arrival_time);
+  if (std::exchange(socket.advance_time, time) == time || time == Duration::max()) return;
+  clock_.ScheduleAt(time, [this, id] {
+    const auto entry = sockets_.find(id);
+    if (entry == sockets_.end() || entry->second.advance_time > clock_.now()) return;
+    entry->second.advance_time = Duration::max();
+    AdvanceQueue(id, entry->second);
+  });
 }
 
 void SimulatedNetwork::ScheduleDelivery(SocketId id, Socket& socket, Duration time) {
@@ -102,7 +140,8 @@ void SimulatedNetwork::DeliverSegment(SocketId id) {
   const Duration now = clock_.now();
   if (entry == sockets_.end()) return;
   Socket& socket = entry->second;
-  if (socket.segments.empty() || socket.delivery_time > now) return;
+  auto& segments = socket.queue.segments;
+  if (segments.empty() || socket.delivery_time > now) return;
   const bool awaits_peer = !socket.is_established || socket.unconfirmed_size > 0_B;
   if (IsBlocked(*socket.host, *socket.peer) ||
       (awaits_peer && IsBlocked(*socket.peer, *socket.host))) {
@@ -114,9 +153,9 @@ void SimulatedNetwork::DeliverSegment(SocketId id) {
     return ScheduleDelivery(id, socket, now + kRetransmissionTimeout);
   }
 
-  const auto message = std::move(socket.segments.front().message);
-  socket.segments.pop_front();
-  if (!socket.segments.empty()) ScheduleDelivery(id, socket, socket.segments.front().arrival_time);
+  const auto message = std::move(segments.front().message);
+  segments.pop_front();
+  if (!segments.empty()) ScheduleDelivery(id, socket, segments.front().arrival_time);
   if (message) return DeliverMessage(id, socket, message);
   sockets_.erase(entry);
   NotifyClose(GetOtherEnd(id));
@@ -127,11 +166,12 @@ void SimulatedNetwork::DeliverMessage(SocketId id, Socket& socket,
   SimulatedHost& peer = *socket.peer;
   const SocketId peer_id = GetOtherEnd(id);
   if (!std::exchange(socket.is_established, true) && peer.program() != nullptr) {
-    sockets_[peer_id] = {.host = &peer, .peer = socket.host, .is_established = true};
+    AddSocket(peer_id, peer, *socket.host, clock_.now()).is_established = true;
   }
   if (FindOpenSocket(peer_id) == nullptr) {
     // A socket that is still closing sends its remaining segments instead of a reset.
-    if (!sockets_.contains(peer_id)) NotifyClose(id);
+    if (sockets_.contains(peer_id)) return;
+    clock_.ScheduleAfter(socket.queue.route().path.round_trip / 2, [this, id] { NotifyClose(id); });
     return;
   }
   sockets_.at(peer_id).receive_time = clock_.now();

@@ -1,22 +1,29 @@
 #pragma once
 
-#include <list>
 #include <map>
 
 #include "base/random.h"
-#include "simulation/model/host.h"
+#include "simulation/model/send_queue.h"
 
 namespace wavelength {
 
-// TCP connections between simulated hosts: ordered messages, with latency, link rates, resets and
-// partitions. What a partition blocks is retransmitted until it passes.
+enum class ConnectionSetup {
+  kHandshake,  // TCP, and TLS if the network uses it.
+  kKeptAlive,  // The client has a connection from an earlier request.
+};
+
+// TCP connections between simulated hosts: handshakes, ordered messages, resets and partitions.
+// What a partition blocks is retransmitted until it passes.
 class SimulatedNetwork {
  public:
-  // `clock` must outlive the network, as must the hosts.
-  SimulatedNetwork(VirtualClock& clock, Duration latency, uint64_t seed)
-      : clock_(clock), latency_(latency), random_(seed) {}
+  // `clock` and `topology` must outlive the network, as must the hosts. `latency` is the one-way
+  // delay of hosts and switches, to which the topology adds.
+  SimulatedNetwork(VirtualClock& clock, NetworkTopology& topology, Duration latency, uint64_t seed)
+      : clock_(clock), topology_(topology), latency_(latency), random_(seed) {}
 
-  SocketId Connect(SimulatedHost& client, SimulatedHost& server);
+  SocketId Connect(SimulatedHost& client, SimulatedHost& server, ConnectionSetup setup);
+  // The time until the handshakes of `socket` end, unless a partition blocks them; 0 afterwards.
+  Duration GetHandshakeDelay(SocketId socket) const;
   // These three ignore a closed socket.
   void Send(SocketId socket, SimulatedMessage message);
   void Close(SocketId socket);
@@ -37,26 +44,25 @@ class SimulatedNetwork {
   void UnblockTraffic(const std::string& cause);
 
  private:
-  struct Segment {
-    Duration arrival_time;
-    std::shared_ptr<const SimulatedMessage> message;  // Null for the end of the stream.
-  };
-
   struct Socket {
     SimulatedHost* host = nullptr;
     SimulatedHost* peer = nullptr;
+    SendQueue queue;
+    Duration handshake_end_time{};
     bool is_open = true;
     bool is_established = false;
-    Duration delivery_time{};  // Of the first segment.
+    Duration delivery_time{};                 // Of the first segment.
+    Duration advance_time = Duration::max();  // Of the next SendQueue::Advance.
     Duration receive_time{};
     Bytes in_flight_size;    // Not yet read by the peer's program: there is no receive buffer.
     Bytes unconfirmed_size;  // Delivered, but the acknowledgement is blocked.
-    std::list<Segment> segments;
   };
 
+  Socket& AddSocket(SocketId id, SimulatedHost& host, SimulatedHost& peer, Duration start_time);
   Socket* FindOpenSocket(SocketId id);
   bool IsBlocked(const SimulatedHost& from, const SimulatedHost& to) const;
   void EnqueueMessage(SocketId id, Socket& socket, std::shared_ptr<const SimulatedMessage> message);
+  void AdvanceQueue(SocketId id, Socket& socket);
   void ScheduleDelivery(SocketId id, Socket& socket, Duration time);
   void DeliverSegment(SocketId id);
   void DeliverMessage(SocketId id, Socket& socket,
@@ -64,6 +70,7 @@ class SimulatedNetwork {
   void NotifyClose(SocketId id);
 
   VirtualClock& clock_;
+  NetworkTopology& topology_;
   const Duration latency_;
   Random random_;
   SocketId next_socket_id_ = 2;  // The two ends of a connection differ in the lowest bit.

@@ -1,5 +1,7 @@
 #include "simulation/model/world.h"
 
+#include "scenario/scenario_cluster.h"
+
 namespace wavelength {
 namespace {
 
@@ -7,13 +9,15 @@ constexpr size_t kMaxViolationCount = 20;
 
 }  // namespace
 
-SimulatedWorld::SimulatedWorld(ClusterConfig config, const TitleRegistry& title_registry,
-                               Duration latency, uint64_t seed, std::FILE* trace_file)
-    : cluster(std::move(config)),
+SimulatedWorld::SimulatedWorld(const Scenario& scenario, const TitleRegistry& title_registry,
+                               Duration latency, std::FILE* trace_file)
+    : cluster(DescribeScenarioCluster(scenario)),
+      physical_cluster(DescribePhysicalCluster(scenario)),
       titles(title_registry),
       trace(trace_file),
-      random(seed),
-      network(clock, latency, random.DrawBits()) {}
+      random(scenario.seed),
+      topology(physical_cluster, scenario.network),
+      network(clock, topology, latency, random.DrawBits()) {}
 
 SimulatedHost& SimulatedWorld::AddHost(const std::string& name, const std::string& group,
                                        SimulatedHost::ProgramFactory make_program) {
@@ -48,8 +52,8 @@ void SimulatedWorld::ReportViolation(std::string_view text) {
   }
 }
 
-SocketId SimulatedProcess::Connect(const std::string& host_name) {
-  return world_.network.Connect(host_, world_.hosts.at(host_name));
+SocketId SimulatedProcess::Connect(const std::string& host_name, ConnectionSetup setup) {
+  return world_.network.Connect(host_, world_.hosts.at(host_name), setup);
 }
 
 void SimulatedProcess::Send(SocketId socket, SimulatedMessage message) {

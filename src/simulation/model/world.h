@@ -8,6 +8,7 @@
 #include "base/cluster_config.h"
 #include "catalog/title_registry.h"
 #include "checker/viewer_event.h"
+#include "scenario/scenario.h"
 #include "simulation/model/durable_log.h"
 #include "simulation/model/network.h"
 
@@ -19,8 +20,8 @@ inline constexpr Duration kSimulatedWarmup = 3s;
 // Everything that the processes of one simulation share. Single-threaded.
 struct SimulatedWorld {
   // `trace_file` may be null. It and `title_registry` must outlive the world.
-  SimulatedWorld(ClusterConfig config, const TitleRegistry& title_registry, Duration latency,
-                 uint64_t seed, std::FILE* trace_file);
+  SimulatedWorld(const Scenario& scenario, const TitleRegistry& title_registry, Duration latency,
+                 std::FILE* trace_file);
 
   SimulatedHost& AddHost(const std::string& name, const std::string& group,
                          SimulatedHost::ProgramFactory make_program);
@@ -38,11 +39,13 @@ struct SimulatedWorld {
   void WriteTrace(std::string_view text) const;
   void ReportViolation(std::string_view text);
 
-  const ClusterConfig cluster;
+  const ClusterConfig cluster;           // What the nodes are told.
+  const ClusterConfig physical_cluster;  // With the undeclared links too.
   const TitleRegistry& titles;
   std::FILE* const trace;
   Random random;
   VirtualClock clock{-kSimulatedWarmup};
+  NetworkTopology topology;
   SimulatedNetwork network;
   DurableLog log;
   std::vector<ViewerEvent> viewer_events;
@@ -60,7 +63,8 @@ class SimulatedProcess : public HostProgram {
   SimulatedHost& host() const { return host_; }
   Instant now() const { return host_.ReadLocalClock(); }
 
-  SocketId Connect(const std::string& host_name);
+  SocketId Connect(const std::string& host_name,
+                   ConnectionSetup setup = ConnectionSetup::kHandshake);
   void Send(SocketId socket, SimulatedMessage message);
   void Close(SocketId socket) { world_.network.Close(socket); }
 

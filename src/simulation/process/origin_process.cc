@@ -10,8 +10,9 @@ namespace {
 constexpr Duration kDrainPollInterval = 5ms;
 
 // A real socket holds little more than what is in flight, which scales with the link's rate.
-Bytes GetSocketBufferSize(double byte_scale) {
-  return std::max(1_KiB * std::llround(1024 * byte_scale), 128_KiB);
+Bytes GetSocketBufferSize(const SimulatedWorld& world, const SimulatedHost& host) {
+  return std::max(1_KiB * std::llround(1024 * world.cluster.byte_scale), 128_KiB) +
+         host.egress.goodput * world.topology.profile().backbone_round_trip;
 }
 
 pb::NodeHello MakeHello(const OriginConfig& config) {
@@ -30,8 +31,7 @@ OriginProcess::OriginProcess(SimulatedWorld& world, SimulatedHost& host, const O
 
 Instant OriginProcess::FlushData() {
   const auto try_drain = [this](SocketId socket) {
-    if (world().network.GetUnacknowledgedSize(socket) >
-        GetSocketBufferSize(world().cluster.byte_scale))
+    if (world().network.GetUnacknowledgedSize(socket) > GetSocketBufferSize(world(), host()))
       return false;
     core_.HandleDrained(socket);
     return true;

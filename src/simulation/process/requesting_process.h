@@ -7,7 +7,8 @@
 
 namespace wavelength {
 
-// A process that also sends requests, each on its own connection.
+// A process that also sends requests. Each has its own socket, which needs no handshake if an
+// earlier request to that host has left a connection idle.
 class RequestingProcess : public SimulatedProcess {
  protected:
   // Gets null after a timeout or a reset.
@@ -17,9 +18,12 @@ class RequestingProcess : public SimulatedProcess {
 
   SocketId SendRequest(const std::string& host_name, SimulatedMessage request, Duration timeout,
                        ResponseHandler handler) {
-    const SocketId socket = Connect(host_name);
+    const SocketId socket = Connect(host_name, TakeIdleConnection(host_name));
     Send(socket, std::move(request));
-    handlers_[socket] = std::move(handler);
+    handlers_[socket] = [this, host_name, handler = std::move(handler)](const auto* response) {
+      if (response != nullptr) idle_connections_.emplace(host_name, now());
+      handler(response);
+    };
     host().RunAfter(timeout, [this, socket] { CompleteRequest(socket, nullptr); });
     return socket;
   }
@@ -34,6 +38,16 @@ class RequestingProcess : public SimulatedProcess {
   }
 
  private:
+  static constexpr Duration kIdleConnectionTimeout = 60s;
+
+  ConnectionSetup TakeIdleConnection(const std::string& host_name) {
+    std::erase_if(idle_connections_,
+                  [&](const auto& entry) { return now() - entry.second > kIdleConnectionTimeout; });
+    return idle_connections_.extract(host_name) ? ConnectionSetup::kKeptAlive
+                                                : ConnectionSetup::kHandshake;
+  }
+
+  std::multimap<std::string, Instant> idle_connections_;  // The time of the last response.
   std::map<SocketId, ResponseHandler> handlers_;
 };
 

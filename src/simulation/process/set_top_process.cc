@@ -4,6 +4,12 @@
 #include "scenario/viewer_commands.h"
 
 namespace wavelength {
+namespace {
+
+// As in StreamClient: a second connection races a handshake that takes this long.
+constexpr Duration kConnectHedgeDelay = 250ms;
+
+}  // namespace
 
 SetTopProcess::SetTopProcess(SimulatedWorld& world, SimulatedHost& host, const ViewerRequest& play)
     : ViewerProcess(world, host, play),
@@ -65,9 +71,24 @@ void SetTopProcess::SendCall(CallAttempt attempt, const StreamCall& call, Durati
 void SetTopProcess::OpenMedia(const StreamReply& location, Bytes offset) {
   stream_id_ = location.stream_id;
   relay_ = location.relay;
-  media_socket_ = Connect(relay_);
-  media_request_time_ = now();
-  Send(media_socket_, MediaRequest{location.stream_id, location.generation, offset});
+  const MediaRequest request{location.stream_id, location.generation, offset};
+  RequestMedia(Connect(relay_), request);
+  host().RunAfter(kConnectHedgeDelay, [this, request, first_socket = media_socket_] {
+    const SimulatedNetwork& network = world().network;
+    if (media_socket_ != first_socket || network.GetHandshakeDelay(first_socket) == 0s) return;
+    const SocketId socket = Connect(relay_);
+    if (network.GetHandshakeDelay(socket) >= network.GetHandshakeDelay(first_socket)) {
+      return Close(socket);
+    }
+    Close(first_socket);
+    RequestMedia(socket, request);
+  });
+}
+
+void SetTopProcess::RequestMedia(SocketId socket, const MediaRequest& request) {
+  media_socket_ = socket;
+  media_request_time_ = now() + world().network.GetHandshakeDelay(socket);
+  Send(socket, request);
 }
 
 void SetTopProcess::SendRelayHeartbeat() {

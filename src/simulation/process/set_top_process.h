@@ -24,7 +24,7 @@ class SetTopProcess final : public ViewerProcess, private ClientEffects {
   void SendCall(CallAttempt attempt, const StreamCall& call, Duration timeout) override;
   void OpenMedia(const StreamReply& location, Bytes offset) override;
   void SendRelayHeartbeat() override;
-  void CloseMedia() override { Close(media_socket_); }
+  void CloseMedia() override { Close(std::exchange(media_socket_, 0)); }
   // Each simulated data message states its rendition.
   Bytes DiscardPartialHeader() override { return 0_B; }
   void BeginPlayback(const StreamReply& /*stream*/) override { frames_.emplace(title()); }
@@ -32,6 +32,7 @@ class SetTopProcess final : public ViewerProcess, private ClientEffects {
     RecordEvent(recorder_.TranslateEvent(event));
   }
 
+  void RequestMedia(SocketId socket, const MediaRequest& request);
   void RecordEvent(std::optional<ViewerEvent> event);
 
   ControllerSelection controllers_;

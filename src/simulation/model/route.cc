@@ -1,0 +1,72 @@
+#include "simulation/model/route.h"
+
+#include <algorithm>
+
+#include "scenario/fault.h"
+
+namespace wavelength {
+namespace {
+
+// A shaper queues this much. The rest of a link's backlog waits in the senders' sockets.
+constexpr Duration kShaperQueueDelay = 50ms;
+
+// What the product's sockets select.
+constexpr CongestionControl kAccessCongestionControl = CongestionControl::kCubic;
+constexpr CongestionControl kBackboneCongestionControl = CongestionControl::kBbr;
+
+}  // namespace
+
+Duration Route::TransmitBytes(Bytes size, Duration now) const {
+  Duration time = now;
+  for (SimulatedLink* link : links) time = std::max(time, link->TransmitBytes(size, now));
+  return time;
+}
+
+Duration Route::GetQueueDelay(Duration now) const {
+  Duration delay{};
+  for (const SimulatedLink* link : links) {
+    delay += std::min(link->GetBacklogDelay(now), max_queue_delay);
+  }
+  return delay;
+}
+
+NetworkTopology::NetworkTopology(const ClusterConfig& cluster, const NetworkProfile& profile)
+    : cluster_(cluster), profile_(profile) {
+  for (const RelayConfig& relay : cluster.relays) relay_regions_[relay.name] = relay.region;
+}
+
+Route NetworkTopology::FindRoute(SimulatedHost& from, SimulatedHost& to) {
+  const auto [inner_tier, outer_tier] = std::minmax({GetTier(from), GetTier(to)});
+  Route route{.links = {&from.egress, &to.ingress}};
+  if (inner_tier == Tier::kCore && outer_tier != Tier::kCore) {
+    route.path.round_trip = profile_.backbone_round_trip;
+  }
+  if (outer_tier == Tier::kViewer) {
+    route.path = {route.path.round_trip + profile_.access_round_trip, profile_.access_loss};
+  }
+  if (route.path.round_trip > 0s || route.path.loss > 0) {
+    route.congestion_control =
+        outer_tier == Tier::kViewer ? kAccessCongestionControl : kBackboneCongestionControl;
+  }
+  // A scaled link carries media alone, because control traffic does not scale with it.
+  if (cluster_.byte_scale == 1 && profile_ != NetworkProfile()) {
+    route.max_queue_delay = kShaperQueueDelay;
+  }
+  const auto region = relay_regions_.find(to.name());
+  if (region != relay_regions_.end() &&
+      std::ranges::count(cluster_.origins, from.name(), &OriginConfig::name) > 0) {
+    for (const SharedLink& link : cluster_.declared_links) {
+      if (link.CarriesPath(from.name(), region->second)) {
+        route.links.push_back(&GetSharedLink(link.name));
+      }
+    }
+  }
+  return route;
+}
+
+NetworkTopology::Tier NetworkTopology::GetTier(const SimulatedHost& host) const {
+  if (host.group() == kViewersPeer) return Tier::kViewer;
+  return relay_regions_.contains(host.name()) ? Tier::kRelay : Tier::kCore;
+}
+
+}  // namespace wavelength

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/cluster_config.h"
+#include "scenario/network_profile.h"
+#include "simulation/model/host.h"
+#include "simulation/model/tcp_flow.h"
+
+namespace wavelength {
+
+// The way of the packets from one host to another.
+struct Route {
+  // Returns when the last of `size` bytes has passed every link.
+  Duration TransmitBytes(Bytes size, Duration now) const;
+  // The wait of a packet that occupies no link: a control message or an acknowledgement.
+  Duration GetQueueDelay(Duration now) const;
+
+  TcpPath path;
+  CongestionControl congestion_control = CongestionControl::kNone;
+  std::vector<SimulatedLink*> links;
+  Duration max_queue_delay{};  // Of each link.
+};
+
+// The physical network of a cluster: its delays, its loss and its shared links.
+class NetworkTopology {
+ public:
+  // `cluster` includes the undeclared links, and must outlive the topology.
+  NetworkTopology(const ClusterConfig& cluster, const NetworkProfile& profile);
+
+  Route FindRoute(SimulatedHost& from, SimulatedHost& to);
+  SimulatedLink& GetSharedLink(const std::string& name) { return shared_links_[name]; }
+  const NetworkProfile& profile() const { return profile_; }
+
+ private:
+  // A viewer reaches a relay over its access path, and a relay the core over the backbone.
+  enum class Tier { kCore, kRelay, kViewer };
+
+  Tier GetTier(const SimulatedHost& host) const;
+
+  const ClusterConfig& cluster_;
+  const NetworkProfile profile_;
+  std::map<std::string, std::string> relay_regions_;
+  std::map<std::string, SimulatedLink> shared_links_;
+};
+
+}  // namespace wavelength
