@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "admission/network_types.h"
+#include "protocol/path_timing.h"
 #include "protocol/reservation.pb.h"
 #include "protocol/stream_id.h"
 
@@ -48,6 +49,9 @@ struct StreamProgress {
   std::vector<pb::Splice> splices;  // What the client really gets; overrides the reservation's.
   std::optional<NodeIndex> origin;  // The origin in use, if known.
   bool is_off_plan = false;         // ReplanStreams must give this stream a new plan.
+  // Of a relay's report: how long ago the relay wrote it, and the relay's path to the controller.
+  Duration age{};
+  PathTiming control_timing{};
 };
 
 // What a change took out of the ledger. Until ReleaseHold, it is not available to new admissions,
