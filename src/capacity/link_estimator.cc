@@ -126,7 +126,7 @@ PaddingOrder LinkEstimator::HandleSample(const LinkSample& sample) {
 }
 
 pb::LinkCapacity LinkEstimator::GetCapacity() const {
-  pb::LinkCapacity capacity = MakeLinkCapacity(measured_, limit_);
+  pb::LinkCapacity capacity = MakeLinkCapacity(measured_, limit_, configured_);
   capacity.set_used_bps(media_rate_.count());
   capacity.set_queue_delay_us(pacing_.GetQueueDelay().count());
   return capacity;

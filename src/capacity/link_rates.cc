@@ -17,10 +17,11 @@ Bytes ComputeShortSegmentOverhead(Bytes size, int64_t segment_count) {
   return unused_size * (kEthernetFrameSize - kSegmentPayloadSize) / kEthernetFrameSize;
 }
 
-pb::LinkCapacity MakeLinkCapacity(Rate measured, Rate limit) {
+pb::LinkCapacity MakeLinkCapacity(Rate measured, Rate limit, Rate nominal) {
   pb::LinkCapacity capacity;
   capacity.set_measured_bps(measured.ScaleBy(kUsableGoodputFraction).count());
   capacity.set_limit_bps(limit.ScaleBy(kUsableGoodputFraction).count());
+  capacity.set_nominal_bps(nominal.ScaleBy(kUsableGoodputFraction).count());
   return capacity;
 }
 
@@ -29,8 +30,8 @@ pb::NodeCapacity MakeConfiguredCapacity(Rate egress_wire_rate, Rate ingress_wire
   const Rate ingress = ConvertWireRateToGoodput(ingress_wire_rate);
   pb::NodeCapacity capacity;
   capacity.set_version(1);
-  *capacity.mutable_egress() = MakeLinkCapacity(egress, egress);
-  if (ingress > Rate()) *capacity.mutable_ingress() = MakeLinkCapacity(ingress, ingress);
+  *capacity.mutable_egress() = MakeLinkCapacity(egress, egress, egress);
+  if (ingress > Rate()) *capacity.mutable_ingress() = MakeLinkCapacity(ingress, ingress, ingress);
   return capacity;
 }
 

@@ -15,8 +15,8 @@ Rate ConvertWireRateToGoodput(Rate wire_rate);
 // segments instead of `segment_count` shorter ones.
 Bytes ComputeShortSegmentOverhead(Bytes size, int64_t segment_count);
 
-// Subtracts the slack from two goodputs.
-pb::LinkCapacity MakeLinkCapacity(Rate measured, Rate limit);
+// Subtracts the slack from the goodputs.
+pb::LinkCapacity MakeLinkCapacity(Rate measured, Rate limit, Rate nominal);
 
 // The capacity of a node that does not measure. `ingress_wire_rate` is 0 for an origin.
 pb::NodeCapacity MakeConfiguredCapacity(Rate egress_wire_rate, Rate ingress_wire_rate);
