@@ -77,6 +77,14 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Stream"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/streams/{id}/takedown:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    post:
+      summary: End a stream, named by its ID or by the 16 digits in its events
+      security: [{operatorToken: []}]
+      responses:
+        "204": {description: Ended}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/streams/{id}/media/{playback}:
     get:
       summary: The stream's media_url
@@ -233,10 +241,13 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/settings/{kind}/{target}:
     parameters:
-      - {name: kind, in: path, required: true, schema: {enum: [drain, cap, close, pin]}}
+      - name: kind
+        in: path
+        required: true
+        schema: {enum: [drain, cap, close, pin, takedown, revoke]}
       - {name: target, in: path, required: true, schema: {type: string}}
     put:
-      summary: Drain a node, cap a link, close a region or pin a title
+      summary: Drain or revoke a node, cap a link, close a region, or pin or take down a title
       security: [{operatorToken: []}]
       requestBody:
         description: Only for cap

@@ -125,6 +125,10 @@ void Planner::SetTitlePinned(std::shared_ptr<const PlacedTitle> title, bool is_p
   components_->cache_policy.SetTitlePinned(std::move(title), is_pinned);
 }
 
+void Planner::ClearTitleDemand(std::string_view title_id) {
+  components_->cache_policy.ClearTitleDemand(title_id);
+}
+
 PlanOutcome Planner::AdmitStream(StreamId id, std::shared_ptr<const PlacedTitle> title,
                                  const pb::StreamRequest& request, Duration max_wait,
                                  LedgerTime now, uint64_t viewer_key) {

@@ -28,6 +28,8 @@ class Planner {
 
   void SetNode(NodeIndex index, const NodeDescription& node, LedgerTime now);
   void SetTitlePinned(std::shared_ptr<const PlacedTitle> title, bool is_pinned);
+  // Unpins every version of the title and discards its popularity, so that it gets no new fill.
+  void ClearTitleDemand(std::string_view title_id);
 
   // The new state is STREAM_ADMITTED or STREAM_QUEUED. `viewer_key` is equal in the requests of one
   // viewer, or 0 if the viewer is unknown.

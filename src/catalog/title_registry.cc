@@ -89,6 +89,13 @@ std::shared_ptr<const PlacedTitle> TitleRegistry::FindByVersion(uint64_t version
   return KeepIfVerified(std::move(placed));
 }
 
+bool TitleRegistry::HasTitle(std::string_view id) const {
+  const std::shared_lock lock(mutex_);
+  return hashed_titles_by_id_.contains(std::string(id)) ||
+         std::ranges::any_of(titles_by_version_,
+                             [&](const auto& entry) { return entry.second->title->id() == id; });
+}
+
 TitlePage TitleRegistry::ListTitles(const TitleQuery& query) const {
   const std::set<std::string> words = SplitSearchWords(query.search_text);
   TitlePage page;

@@ -22,6 +22,7 @@ struct TitleQuery {
   std::string search_text;
   size_t offset = 0;
   size_t limit = 50;
+  std::vector<std::string> excluded_ids;  // Sorted.
 };
 
 struct TitlePage {
@@ -44,6 +45,8 @@ class TitleRegistry {
   // Null if there is no such title, or if it fails Title::VerifyChecksums, which logs the reason.
   std::shared_ptr<const PlacedTitle> FindById(std::string_view id) const;
   std::shared_ptr<const PlacedTitle> FindByVersion(uint64_t version) const;
+  // Whether the ID has a current or a retired version. It may visit every version.
+  bool HasTitle(std::string_view id) const;
 
   // Current versions by ID, with digits in numeric order. They are not verified.
   TitlePage ListTitles(const TitleQuery& query) const;

@@ -1,4 +1,5 @@
-// The commands that record an operator's setting in the log: drain, cap, close and pin.
+// The commands that record an operator's setting in the log: drain, cap, close, pin, takedown and
+// revoke.
 #include <thread>
 
 #include "base/unit_text.h"
@@ -19,6 +20,7 @@ struct SettingOptions {
   std::string target;
   bool undoes = false;
   bool prints_json = false;
+  bool is_stream = false;      // takedown only.
   std::string rate;            // cap only.
   double timeout_seconds = 0;  // drain only; 0 does not wait.
 };
@@ -54,6 +56,13 @@ Status WaitUntilDrained(ClusterClient& client, const SettingOptions& options) {
   }
 }
 
+HttpRequest MakeRequest(const SettingOptions& options, const json::object& setting) {
+  const std::string target = EncodeUrlComponent(options.target);
+  if (options.is_stream) return {"POST", fmt::format("/v1/streams/{}/takedown", target)};
+  const std::string path = fmt::format("/v1/settings/{}/{}", options.kind, target);
+  return options.undoes ? HttpRequest{"DELETE", path} : MakeJsonRequest("PUT", path, setting);
+}
+
 Status RunSetting(const SettingOptions& options) {
   json::object setting{
       {"kind", options.kind}, {"target", options.target}, {"enabled", !options.undoes}};
@@ -64,10 +73,7 @@ Status RunSetting(const SettingOptions& options) {
   }
   WL_ASSIGN_OR_RETURN(ClusterAccess access, ResolveClusterAccess(options.cluster));
   ClusterClient client(std::move(access));
-  const std::string path =
-      fmt::format("/v1/settings/{}/{}", options.kind, EncodeUrlComponent(options.target));
-  WL_RETURN_IF_ERROR(client.FetchJson(options.undoes ? HttpRequest{"DELETE", path}
-                                                     : MakeJsonRequest("PUT", path, setting)));
+  WL_RETURN_IF_ERROR(client.FetchJson(MakeRequest(options, setting)));
   const bool waits = !options.undoes && options.timeout_seconds > 0;
   if (waits) WL_RETURN_IF_ERROR(WaitUntilDrained(client, options));
   if (options.prints_json) {
@@ -116,6 +122,17 @@ CommandAction ConfigurePin(CLI::App& command) {
   return MakeSettingAction(AddSettingOptions(command, "TITLE", "The title's ID"));
 }
 
+CommandAction ConfigureTakedown(CLI::App& command) {
+  const auto options =
+      AddSettingOptions(command, "TARGET", "The title's ID, or with --stream the stream's");
+  command.add_flag("--stream", options->is_stream, "End one stream, named as in `events`")
+      ->excludes("--undo");
+  return MakeSettingAction(options);
+}
+
+const CommandRegistration kTakedown("takedown",
+                                    "End every stream of a title and refuse it, or end one stream",
+                                    ConfigureTakedown);
 const CommandRegistration kDrain("drain",
                                  "Move every stream off a node, and wait until it is empty",
                                  ConfigureDrain);

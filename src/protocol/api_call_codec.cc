@@ -89,6 +89,8 @@ HttpRequest EncodeStreamCall(const StreamCall& call, const StreamCredentials& cr
       return EncodeReportCall(call, "DELETE", path);
     case StreamCallKind::kLocate:
       return EncodeLocateCall(call, path);
+    case StreamCallKind::kTakeDown:
+      return {.method = "POST", .target = path + "/takedown"};
     case StreamCallKind::kHeartbeat:
       return EncodeReportCall(call, "POST", path + "/heartbeat");
   }

@@ -57,6 +57,6 @@ std::string GetStateName(pb::StreamState state);
 std::string GetCauseName(pb::ChangeCause cause);
 // Indexed by StreamCallKind.
 inline constexpr auto kCallNames = std::to_array<const char*>(
-    {"play", "get", "pause", "resume", "seek", "stop", "locate", "heartbeat"});
+    {"play", "get", "pause", "resume", "seek", "stop", "locate", "heartbeat", "takedown"});
 
 }  // namespace wavelength

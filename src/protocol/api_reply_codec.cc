@@ -20,6 +20,8 @@ struct ReasonEncoding {
 
 constexpr auto kReasonEncodings = std::to_array<ReasonEncoding>({
     {ProblemReason::kUnknownTitle, 404, "unknown_title"},
+    {ProblemReason::kTitleTakenDown, 410, "title_taken_down"},
+    {ProblemReason::kStreamTakenDown, 410, "stream_taken_down"},
     {ProblemReason::kUnknownStream, 404, "unknown_stream"},
     {ProblemReason::kUnknownResource, 404, "unknown_resource"},
     {ProblemReason::kUnknownRegion, 422, "unknown_region"},

@@ -34,6 +34,7 @@ enum class StreamCallKind {
   kStop,       // DELETE /v1/streams/ID
   kLocate,     // GET media_url: find or make a plan that serves the client's position
   kHeartbeat,  // POST /v1/streams/ID/heartbeat
+  kTakeDown,   // POST /v1/streams/ID/takedown, by an operator
 };
 
 // Every call may be repeated after a lost reply.
@@ -66,6 +67,8 @@ struct StreamCall {
 
 enum class ProblemReason {
   kUnknownTitle,         // 404
+  kTitleTakenDown,       // 410
+  kStreamTakenDown,      // 410
   kUnknownStream,        // 404
   kUnknownResource,      // 404
   kUnknownRegion,        // 422

@@ -68,6 +68,8 @@ def test_every_operation_matches_its_description(cluster, tmp_path):
     call("post", "/v1/streams/{id}/heartbeat", 200, {"startup_s": 0.8}, id=stream_id)
     call("get", "/v1/streams/{id}", 200, id=stream_id)
     call("delete", "/v1/streams/{id}", 204, id=stream_id)
+    stream_id = call("post", "/v1/streams", 201, PLAY).json()["id"]
+    call("post", "/v1/streams/{id}/takedown", 204, id=stream_id)
     call("get", "/v1/titles/{id}", 200, id="title-0")
     call("get", "/v1/titles/{id}/schedule", 200, id="title-0")
     call("get", "/v1/titles/{id}/subtitles/{language}.vtt", 404, id="title-0", language="eng")

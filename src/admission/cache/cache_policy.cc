@@ -47,6 +47,13 @@ void CachePolicy::SetTitlePinned(std::shared_ptr<const PlacedTitle> title, bool 
   if (is_pinned) pinned_titles_.emplace(title->title->version(), title);
 }
 
+void CachePolicy::ClearTitleDemand(std::string_view title_id) {
+  std::erase_if(pinned_titles_,
+                [&](const auto& entry) { return entry.second->title->id() == title_id; });
+  std::erase_if(popular_titles_,
+                [&](const auto& entry) { return entry.second.title->title->id() == title_id; });
+}
+
 void CachePolicy::CountRequest(const PlannedStream& stream, uint64_t retrying_viewer_key) {
   if (retrying_viewer_key != 0) {
     const uint64_t hash = DeriveSeed(retrying_viewer_key, stream.title_version());

@@ -15,6 +15,7 @@ class CachePolicy {
   CachePolicy(PlannerState& state, uint32_t shard) : state_(state), shard_(shard) {}
 
   void SetTitlePinned(std::shared_ptr<const PlacedTitle> title, bool is_pinned);
+  void ClearTitleDemand(std::string_view title_id);
   // Counts a play request, whatever its outcome. If that makes the title popular, its first fills
   // are reserved at once, before a burst of requests takes the origin links. A request that was not
   // admitted has its viewer's key, so that the viewer's retries count once; any other has 0.

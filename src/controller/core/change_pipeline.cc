@@ -219,6 +219,7 @@ void ChangePipeline::CommitChange(StreamId id) {
   }
 
   if (pending->is_ending) {
+    context_.state.takedowns().RecordEnd(id, pending->revision.cause, context_.ledger_time());
     context_.state.EraseStream(id);
   } else {
     const pb::StreamState previous_state = entry.state;

@@ -61,6 +61,11 @@ void ControllerCore::HandleOperatorCommand(CallId id, const pb::OperatorRecord& 
   leader_->HandleOperatorCommand(id, command, now);
 }
 
+void ControllerCore::HandleEvents(CallId id, const pb::LogBatch& events, Instant now) {
+  if (!leader_) return effects_.SendReply(id, {.problem = MakeNotLeaderProblem()});
+  leader_->HandleEvents(id, events, now);
+}
+
 void ControllerCore::HandleNodeMessage(ConnectionId connection, const pb::NodeMessage& message,
                                        Instant now) {
   if (message.has_hello()) connections_[connection] = message.hello();

@@ -32,6 +32,8 @@ class ControllerCore {
   void HandleDroppedCalls();
   // Only `problem` matters in the reply.
   void HandleOperatorCommand(CallId id, const pb::OperatorRecord& command, Instant now);
+  // Logs the records of `events`, which change no state. Only `problem` matters in the reply.
+  void HandleEvents(CallId id, const pb::LogBatch& events, Instant now);
   void HandleNodeMessage(ConnectionId connection, const pb::NodeMessage& message, Instant now);
   void HandleDisconnect(ConnectionId connection, Instant now);
   void HandleAppendResult(const Status& status, Instant now);

@@ -28,7 +28,9 @@ bool HasTarget(ShardState& state, const pb::OperatorRecord& command) {
     case pb::OperatorRecord::CLOSE_REGION:
       return state.nodes().HasRegion(command.target());
     case pb::OperatorRecord::PIN_TITLE:
-      return state.titles().FindById(command.target()) != nullptr;
+      return state.titles().FindById(command.target()) && !state.IsTakenDown(command.target());
+    case pb::OperatorRecord::TAKE_DOWN_TITLE:
+      return state.titles().HasTitle(command.target());
     default:
       return false;
   }
@@ -37,6 +39,7 @@ bool HasTarget(ShardState& state, const pb::OperatorRecord& command) {
 std::string_view DescribeTargetKind(pb::OperatorRecord::Kind kind) {
   switch (kind) {
     case pb::OperatorRecord::DRAIN_NODE:
+    case pb::OperatorRecord::REVOKE_NODE:
       return "a known relay or origin";
     case pb::OperatorRecord::CAP_LINK:
       return "a known link (NODE/egress or RELAY/ingress)";
@@ -104,7 +107,19 @@ void Leader::HandleOperatorCommand(CallId id, const pb::OperatorRecord& command,
   state_->ApplyOperatorCommand(command, context_.ledger_time());
   pb::LogRecord record;
   *record.mutable_operator_command() = command;
-  log_.Append(std::move(record), [this, id] { calls_.SendReply(id, {}); });
+  const auto send_reply = [this, id] { calls_.SendReply(id, {}); };
+  if (command.kind() != pb::OperatorRecord::TAKE_DOWN_TITLE || !command.is_enabled()) {
+    return log_.Append(std::move(record), send_reply);
+  }
+  log_.Append(std::move(record));
+  title_enforcer_.StartSweep(send_reply);
+}
+
+void Leader::HandleEvents(CallId id, const pb::LogBatch& events, Instant now) {
+  AdvanceClock(now);
+  if (!AcceptCall(id, {})) return;
+  for (const pb::LogRecord& event : events.records()) log_.Append(event);
+  log_.AppendBarrier([this, id] { calls_.SendReply(id, {}); });
 }
 
 void Leader::HandleHello(ConnectionId connection, const pb::NodeHello& hello, Instant now) {
@@ -179,6 +194,7 @@ void Leader::RunMaintenance() {
                               ? planner.ParkStream(id, ledger_time)
                               : planner.EndStream(id, cause, ledger_time));
   }
+  title_enforcer_.RunTimers();
   replanner_.StartRound();
   for (const StreamChange& change : planner.RunMaintenance(ledger_time)) {
     if (change.cause == pb::CAUSE_DEQUEUE || change.cause == pb::CAUSE_QUEUE_TIMEOUT) {
@@ -186,6 +202,7 @@ void Leader::RunMaintenance() {
     } else {
       changes_.SubmitChange(change);
     }
+    if (change.cause == pb::CAUSE_CACHE_FILL) title_enforcer_.CheckNewStream(change.stream_id);
   }
 }
 

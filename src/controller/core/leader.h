@@ -4,6 +4,7 @@
 #include "controller/core/log/snapshot_writer.h"
 #include "controller/core/nodes/report_handler.h"
 #include "controller/core/share_exchange.h"
+#include "controller/core/title_enforcer.h"
 
 namespace wavelength {
 
@@ -18,6 +19,7 @@ class Leader {
   void HandleCall(CallId id, StreamCall call, Instant now);
   void HandleDroppedCalls() { viewers_.PostponeVanishing(); }
   void HandleOperatorCommand(CallId id, const pb::OperatorRecord& command, Instant now);
+  void HandleEvents(CallId id, const pb::LogBatch& events, Instant now);
   void HandleHello(ConnectionId connection, const pb::NodeHello& hello, Instant now);
   void HandleNodeMessage(ConnectionId connection, const pb::NodeMessage& message, Instant now);
   // Returns whether the connection had a session.
@@ -55,6 +57,7 @@ class Leader {
   RelayQuarantine quarantine_{context_};
   CallHandler call_handler_{context_, calls_,   log_,     sessions_,
                             viewers_, changes_, queries_, quarantine_};
+  TitleEnforcer title_enforcer_{context_, log_, changes_, call_handler_};
   SnapshotWriter snapshots_{context_, log_, changes_};
   Instant next_timer_time_ = context_.now;
 };

@@ -34,6 +34,7 @@ bool ShardState::ReplayBatch(const pb::LogBatch& batch) {
   replayed_entry_count_ += 1 + batch.records_size();
   if (batch.snapshot_start_sequence() != 0) replayed_entry_count_ = 0;
   const LedgerTime now(batch.ledger_time_us());
+  takedowns_.EraseExpired(now);
   for (int index = 0; index < batch.records_size(); ++index) {
     const pb::LogRecord& record = batch.records(index);
     if (record.has_stream()) {
@@ -61,6 +62,7 @@ void ShardState::ReplayStream(const pb::StreamRecord& record,
   const StreamEntry* entry = FindStream(id);
   // A snapshot repeats reservations faster than a standby could restore them.
   const bool is_known = entry && entry->revision.generation == record.generation();
+  if (is_ended) takedowns_.RecordEnd(id, record.cause(), now);
   if (!entry) {
     // Replay from a snapshot can meet the end of a stream before any other record of it.
     if (is_ended) return;
@@ -141,8 +143,25 @@ void ShardState::ApplyOperatorCommand(const pb::OperatorRecord& command, LedgerT
   } else if (command.kind() == pb::OperatorRecord::PIN_TITLE) {
     if (auto title = titles_.FindById(command.target())) {
       planner_.SetTitlePinned(std::move(title), command.is_enabled());
+    } else {
+      planner_.ClearTitleDemand(command.target());
     }
+  } else if (command.kind() == pb::OperatorRecord::TAKE_DOWN_TITLE && command.is_enabled()) {
+    planner_.ClearTitleDemand(command.target());
   }
+}
+
+std::vector<std::string> ShardState::ListSettingTargets(pb::OperatorRecord::Kind kind) const {
+  std::vector<std::string> targets;
+  for (auto setting = operator_settings_.lower_bound({kind, ""});
+       setting != operator_settings_.end() && setting->first.first == kind; ++setting) {
+    targets.push_back(setting->first.second);
+  }
+  return targets;
+}
+
+bool ShardState::IsTakenDown(std::string_view title_id) const {
+  return operator_settings_.contains({pb::OperatorRecord::TAKE_DOWN_TITLE, std::string(title_id)});
 }
 
 void WriteStreamRecord(ShardState& state, StreamId id, const StreamRevision& revision,

@@ -10,6 +10,7 @@
 #include "controller/core/controller_options.h"
 #include "controller/core/nodes/node_table.h"
 #include "controller/core/splice_resolution.h"
+#include "controller/core/takedown_table.h"
 
 namespace wavelength {
 
@@ -73,7 +74,11 @@ class ShardState {
   int CountStreamsInQuota(uint64_t quota_key) const;
 
   void ApplyOperatorCommand(const pb::OperatorRecord& command, LedgerTime now);
+  // The targets of the commands of `kind` that are in force.
+  std::vector<std::string> ListSettingTargets(pb::OperatorRecord::Kind kind) const;
+  bool IsTakenDown(std::string_view title_id) const;
 
+  TakedownTable& takedowns() { return takedowns_; }
   Planner& planner() { return planner_; }
   NodeTable& nodes() { return nodes_; }
   const TitleRegistry& titles() const { return titles_; }
@@ -92,6 +97,7 @@ class ShardState {
   boost::unordered_flat_map<uint64_t, int> quota_counts_;
   std::array<size_t, pb::StreamState_ARRAYSIZE> state_counts_{};
   std::map<std::pair<int, std::string>, pb::OperatorRecord> operator_settings_;
+  TakedownTable takedowns_;
   int64_t replayed_entry_count_ = 0;
 };
 

@@ -102,6 +102,7 @@ class RunningController final : public ControllerServer {
 
   void HandleBatch(std::shared_ptr<const pb::LogBatch> batch) {
     leaders_.HandleBatch(*batch);
+    settings_.HandleBatch(*batch);
     formatter_.HandleBatch(*batch);
     statistics_.HandleBatch(*batch);
     recorder_.AddBatch(std::move(batch));
@@ -118,6 +119,7 @@ class RunningController final : public ControllerServer {
   HttpClient peer_client_{inputs_.credentials.tls};
   LeaderDirectory leaders_{config_, self_, peer_client_};
   ShardRouter shard_router_{config_, self_, signer_, leaders_, peer_client_};
+  SettingsView settings_;
   EventFormatter formatter_{inputs_.titles->registry()};
   LogStatistics statistics_{metrics_};
   AuditRecorder recorder_{MakeRecorderOptions(), metrics_};
@@ -131,6 +133,7 @@ class RunningController final : public ControllerServer {
                             .play_policy = {config_.regions, signer_, inputs_.viewer_signer},
                             .metrics = metrics_,
                             .titles = *inputs_.titles,
+                            .settings = settings_,
                             .core = core_,
                             .shard_router = shard_router_,
                             .monitor = monitor_,

@@ -11,7 +11,7 @@ namespace wavelength {
 
 // The names of the API, indexed by pb::OperatorRecord::Kind.
 inline constexpr auto kSettingKinds =
-    std::to_array<std::string_view>({"drain", "cap", "close", "pin"});
+    std::to_array<std::string_view>({"drain", "cap", "close", "pin", "takedown", "revoke"});
 static_assert(kSettingKinds.size() == pb::OperatorRecord::Kind_ARRAYSIZE);
 
 boost::json::object DescribeSetting(const pb::OperatorRecord& setting);

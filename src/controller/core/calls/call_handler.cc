@@ -54,6 +54,8 @@ void CallHandler::ExecuteCall(CallId id) {
 
   if (entry) {
     ExecuteOnStream(id, call, *entry);
+  } else if (const auto cause = context_.state.takedowns().FindCause(call.stream_id)) {
+    RefuseCall(id, MakeTakedownProblem(*cause));
   } else if (call.kind == StreamCallKind::kPlay) {
     ExecutePlay(id, call);
   } else if (timed_out_streams_.contains(call.stream_id)) {
@@ -74,6 +76,7 @@ void CallHandler::ExecuteOnStream(CallId id, const StreamCall& call, StreamEntry
     case StreamCallKind::kHeartbeat:
       return calls_.ReplyWithStream(id);
     case StreamCallKind::kStop:
+    case StreamCallKind::kTakeDown:
       return ExecuteStop(id, call);
     default:
       break;
@@ -104,6 +107,9 @@ void CallHandler::ExecutePlay(CallId id, const StreamCall& call) {
                               ProblemReason::kOverloaded,
                               fmt::format("the request waited for {:.1f} s at another controller",
                                           ToSeconds(call.forwarding_delay))));
+  }
+  if (context_.state.IsTakenDown(call.title)) {
+    return RefuseCall(id, MakeTakedownProblem(pb::CAUSE_TITLE_TAKEDOWN));
   }
   const AdmissionConfig& config = context_.options.admission;
   std::shared_ptr<const PlacedTitle> title = context_.state.titles().FindById(call.title);
@@ -168,12 +174,13 @@ void CallHandler::ExecuteGet(CallId id, const StreamCall& call, const StreamEntr
 
 void CallHandler::ExecuteStop(CallId id, const StreamCall& call) {
   const StreamId stream_id = call.stream_id;
-  changes_.SubmitChange(
-      context_.planner.EndStream(stream_id, pb::CAUSE_STOP, context_.ledger_time()), {},
-      [this, id, stream_id](bool) {
-        calls_.SendReply(id, {.stream_id = stream_id, .state = pb::STREAM_ENDED});
-        WakeLongPolls(stream_id);
-      });
+  const auto cause =
+      call.kind == StreamCallKind::kStop ? pb::CAUSE_STOP : pb::CAUSE_STREAM_TAKEDOWN;
+  changes_.SubmitChange(context_.planner.EndStream(stream_id, cause, context_.ledger_time()), {},
+                        [this, id, stream_id](bool) {
+                          calls_.SendReply(id, {.stream_id = stream_id, .state = pb::STREAM_ENDED});
+                          WakeLongPolls(stream_id);
+                        });
 }
 
 void CallHandler::ExecutePause(CallId id, const StreamCall& call, const StreamEntry& entry) {

@@ -34,6 +34,12 @@ void SnapshotWriter::RunTimers() {
         record.set_is_snapshot(true);
         WriteStreamRecord(context_.state, id, entry->revision, *record.mutable_stream());
       });
+    } else if (const auto cause = context_.state.takedowns().FindCause(id)) {
+      pb::LogRecord record;
+      record.mutable_stream()->set_stream_id(id);
+      record.mutable_stream()->set_cause(*cause);
+      record.mutable_stream()->mutable_reservation()->set_state(pb::STREAM_ENDED);
+      AppendRecord(std::move(record));
     }
   }
   if (!remaining_streams_.empty()) return;
@@ -54,6 +60,9 @@ void SnapshotWriter::StartSnapshot() {
     AppendRecord(std::move(record));
   }
   for (const auto& [id, entry] : context_.state.streams()) remaining_streams_.push_back(id);
+  for (const auto& [id, cause] : context_.state.takedowns().causes()) {
+    remaining_streams_.push_back(id);
+  }
 }
 
 void SnapshotWriter::AppendRecord(pb::LogRecord record) {

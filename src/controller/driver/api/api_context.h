@@ -5,6 +5,7 @@
 #include "controller/driver/audit/event_formatter.h"
 #include "controller/driver/core_runner.h"
 #include "controller/driver/log_statistics.h"
+#include "controller/driver/settings_view.h"
 #include "controller/driver/shard_monitor.h"
 #include "controller/driver/shard_router.h"
 #include "replication/controller_titles.h"
@@ -20,6 +21,7 @@ struct ApiContext {
   PlayPolicy play_policy;
   MetricRegistry& metrics;
   const ControllerTitles& titles;
+  const SettingsView& settings;
   CoreRunner& core;
   ShardRouter& shard_router;
   ShardMonitor& monitor;

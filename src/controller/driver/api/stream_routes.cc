@@ -44,6 +44,22 @@ class StreamRoutes {
                                                            request, execute);
   }
 
+  // An operator knows a stream by the digits in its events, which have no signature.
+  Task<HttpResponse> TakeDownStream(ServerRequest& request) const {
+    const std::optional<StreamId> id = ParseStreamId(request.path_parameters[0]);
+    if (!id || GetShardOfStream(*id) >= context_.config.GetShardCount()) {
+      co_return EncodeProblem({ProblemReason::kUnknownStream, "the stream ID is not valid"});
+    }
+    const StreamCall call{.kind = StreamCallKind::kTakeDown, .stream_id = *id};
+    const HttpHandler execute = [&](ServerRequest&) -> Task<HttpResponse> {
+      const ApiReply reply = co_await service_.ExecuteCall(call);
+      const std::optional<Problem>& problem = reply.stream.problem;
+      const bool has_ended = !problem || problem->reason == ProblemReason::kStreamTakenDown;
+      co_return has_ended ? MakeEmptyResponse() : EncodeProblem(*problem);
+    };
+    co_return co_await context_.shard_router.RouteToLeader(GetShardOfStream(*id), request, execute);
+  }
+
  private:
   Task<HttpResponse> ExecuteCall(ServerRequest& request, StreamCall call) const {
     const StreamCallKind kind = call.kind;
@@ -92,6 +108,9 @@ void AddStreamRoutes(HttpRouter& router, const ApiContext& context) {
   add_route("PATCH", "/v1/streams/{id}", DecodeUpdateCall);
   add_route("DELETE", "/v1/streams/{id}", std::bind_front(DecodeReportCall, kStop));
   add_route("POST", "/v1/streams/{id}/heartbeat", std::bind_front(DecodeReportCall, kHeartbeat));
+  router.AddRoute("POST", "/v1/streams/{id}/takedown",
+                  std::bind_front(&StreamRoutes::TakeDownStream, routes),
+                  {.bearer_token = context.operator_token});
   router.AddRoute("GET", "/v1/titles/{id}/stream.ts", MakeStockPlayerHandler(context));
 }
 

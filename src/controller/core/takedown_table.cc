@@ -1,0 +1,34 @@
+#include "controller/core/takedown_table.h"
+
+namespace wavelength {
+namespace {
+
+// A paused stock player makes no call until it has played its buffer. Later it gets unknown_stream.
+constexpr Duration kRetention = 1h;
+
+}  // namespace
+
+void TakedownTable::RecordEnd(StreamId id, pb::ChangeCause cause, LedgerTime now) {
+  if (cause != pb::CAUSE_TITLE_TAKEDOWN && cause != pb::CAUSE_STREAM_TAKEDOWN) return;
+  if (causes_.emplace(id, cause).second) expiries_.emplace_back(now + kRetention, id);
+}
+
+void TakedownTable::EraseExpired(LedgerTime now) {
+  for (; !expiries_.empty() && expiries_.front().first <= now; expiries_.pop_front()) {
+    causes_.erase(expiries_.front().second);
+  }
+}
+
+std::optional<pb::ChangeCause> TakedownTable::FindCause(StreamId id) const {
+  const auto found = causes_.find(id);
+  return found == causes_.end() ? std::nullopt : std::optional(found->second);
+}
+
+Problem MakeTakedownProblem(pb::ChangeCause cause) {
+  if (cause == pb::CAUSE_TITLE_TAKEDOWN) {
+    return {ProblemReason::kTitleTakenDown, "an operator has taken the title down"};
+  }
+  return {ProblemReason::kStreamTakenDown, "an operator has ended the stream"};
+}
+
+}  // namespace wavelength
