@@ -1,1 +1,1 @@
-wavelength_add_module(catalog MODULES base smoothing media)
+wavelength_add_module(catalog MODULES base smoothing media LIBRARIES ICU::i18n ICU::uc)

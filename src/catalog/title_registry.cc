@@ -1,30 +1,12 @@
 #include "catalog/title_registry.h"
 
 #include <algorithm>
-#include <boost/locale/encoding_utf.hpp>
 #include <cstring>
-#include <iterator>
-#include <locale>
 #include <mutex>
-#include <set>
-#include <sstream>
+#include <ranges>
 
 namespace wavelength {
 namespace {
-
-std::string ConvertToLowerCase(const std::string& text) {
-  static const std::locale kUnicodeLocale("C.UTF-8");
-  std::wstring characters = boost::locale::conv::utf_to_utf<wchar_t>(text);
-  std::use_facet<std::ctype<wchar_t>>(kUnicodeLocale)
-      .tolower(characters.data(), characters.data() + characters.size());
-  return boost::locale::conv::utf_to_utf<char>(characters);
-}
-
-// Without duplicates, so that repeating a word does not multiply the cost of a search.
-std::set<std::string> SplitSearchWords(const std::string& text) {
-  std::istringstream stream(ConvertToLowerCase(text));
-  return {std::istream_iterator<std::string>(stream), std::istream_iterator<std::string>()};
-}
 
 std::shared_ptr<const PlacedTitle> KeepIfVerified(std::shared_ptr<const PlacedTitle> placed) {
   return placed && placed->title->VerifyChecksums() ? std::move(placed) : nullptr;
@@ -42,11 +24,10 @@ bool TitleRegistry::NaturalOrder::operator()(const std::string& left,
 void TitleRegistry::Put(PlacedTitle placed) {
   const auto shared = std::make_shared<const PlacedTitle>(std::move(placed));
   const Title& title = *shared->title;
-  std::string text =
-      ConvertToLowerCase(fmt::format("{} {} {}", title.id(), title.name(), title.description()));
+  SearchDocument document(title.id(), title.name(), title.description());
   const std::unique_lock lock(mutex_);
   titles_by_version_[title.version()] = shared;
-  titles_by_id_[title.id()] = {shared, std::move(text)};
+  titles_by_id_[title.id()] = {shared, std::move(document)};
   hashed_titles_by_id_[title.id()] = shared;
 }
 
@@ -97,20 +78,32 @@ bool TitleRegistry::HasTitle(std::string_view id) const {
 }
 
 TitlePage TitleRegistry::ListTitles(const TitleQuery& query) const {
-  const std::set<std::string> words = SplitSearchWords(query.search_text);
+  const SearchQuery search(query.search_text);
   TitlePage page;
+  size_t index = 0;
+  const auto add_to_page = [&](const CurrentTitle& title) {
+    if (index++ >= query.offset) page.titles.push_back(title.placed);
+  };
+  const auto is_page_full = [&] { return page.titles.size() == query.limit; };
   const std::shared_lock lock(mutex_);
-  for (const auto& [id, title] : titles_by_id_) {
-    const std::string& text = title.lower_case_text;
-    const auto is_in_text = [&](const std::string& word) { return text.find(word) != text.npos; };
-    if (!std::ranges::all_of(words, is_in_text)) continue;
-    if (page.total_count++ >= query.offset && page.titles.size() < query.limit) {
-      page.titles.push_back(title.placed);
+  if (search.empty()) {
+    page.total_count = titles_by_id_.size();
+    for (const CurrentTitle& title : std::views::values(titles_by_id_)) {
+      if (is_page_full()) break;
+      add_to_page(title);
     }
-    if (words.empty() && page.titles.size() == query.limit) {
-      page.total_count = titles_by_id_.size();
-      break;
+    return page;
+  }
+
+  std::map<SearchRank, std::vector<const CurrentTitle*>> matches;
+  for (const CurrentTitle& title : std::views::values(titles_by_id_)) {
+    if (const auto rank = search.RankDocument(title.search_document)) {
+      matches[*rank].push_back(&title);
     }
+  }
+  for (const CurrentTitle* title : std::views::join(std::views::values(matches))) {
+    ++page.total_count;
+    if (!is_page_full()) add_to_page(*title);
   }
   return page;
 }

@@ -8,6 +8,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "catalog/search_text.h"
 #include "catalog/title.h"
 
 namespace wavelength {
@@ -18,7 +19,7 @@ struct PlacedTitle {
 };
 
 struct TitleQuery {
-  // Words that must each occur in the ID, name or description, in any letter case.
+  // Words that must each occur in the ID, name or description; see SearchQuery.
   std::string search_text;
   size_t offset = 0;
   size_t limit = 50;
@@ -48,7 +49,8 @@ class TitleRegistry {
   // Whether the ID has a current or a retired version. It may visit every version.
   bool HasTitle(std::string_view id) const;
 
-  // Current versions by ID, with digits in numeric order. They are not verified.
+  // Current versions by SearchRank and then by ID, with digits in numeric order. They are not
+  // verified.
   TitlePage ListTitles(const TitleQuery& query) const;
   // The number of current versions.
   size_t GetTitleCount() const;
@@ -59,7 +61,7 @@ class TitleRegistry {
   };
   struct CurrentTitle {
     std::shared_ptr<const PlacedTitle> placed;
-    std::string lower_case_text;
+    SearchDocument search_document;
   };
 
   // Requires an exclusive lock of mutex_.

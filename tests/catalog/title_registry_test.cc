@@ -60,6 +60,35 @@ TEST(TitleRegistry, SearchMatchesEveryWordInAnyLetterCase) {
   EXPECT_THAT(ListIds(registry, {.search_text = "spring\xE9"}), ElementsAre());
 }
 
+TEST(TitleRegistry, SearchIgnoresDiacriticsApostrophesAndNormalizationForm) {
+  const std::vector<std::pair<std::string, std::string>> kEquivalentTexts{
+      {"Amélie", "amelie"},     {"Ame\u0301lie", "AMÉLIE"}, {"Ocean’s", "ocean's"},
+      {"Ocean's", "oceans"},    {"Ocean‘s", "ocean`s"},     {"Brødre", "brodre"},
+      {"Straße", "STRASSE"},    {"Œdipe", "oedipe"},        {"Łódź", "lodz"},
+      {"İstanbul", "istanbul"}, {"Ёлки", "елки"},           {"Οδύσσεια", "ΟΔΥΣΣΕΙΑ"},
+      {"1939–45", "1939-45"},   {"“Up”", "\"up\""},         {"Ｍ\u00A02", "m 2"},
+      {"Ocean´s", "ocean's"}};
+  for (const auto& [first, second] : kEquivalentTexts) {
+    TitleRegistry registry;
+    registry.Put({LoadTitle({.id = "a", .name = first})});
+    registry.Put({LoadTitle({.id = "b", .name = second})});
+    registry.Put({LoadTitle({.id = "c", .name = "Other"})});
+    EXPECT_THAT(ListIds(registry, {.search_text = first}), ElementsAre("a", "b")) << first;
+    EXPECT_THAT(ListIds(registry, {.search_text = second}), ElementsAre("a", "b")) << second;
+  }
+}
+
+TEST(TitleRegistry, SearchRanksNamesFirstAcrossPages) {
+  TitleRegistry registry;
+  registry.Put({LoadTitle({.id = "a", .name = "Rivers", .description = "To the sea"})});
+  registry.Put({LoadTitle({.id = "b", .name = "Under the Sea"})});
+  registry.Put({LoadTitle({.id = "c", .name = "The Sea Wolf"})});
+  registry.Put({LoadTitle({.id = "d", .name = "The Sea"})});
+  EXPECT_THAT(ListIds(registry, {.search_text = " the  sea"}), ElementsAre("d", "c", "b", "a"));
+  EXPECT_THAT(ListIds(registry, {.search_text = "the sea", .offset = 1, .limit = 2}),
+              ElementsAre("c", "b"));
+}
+
 TEST(TitleRegistry, WithholdsOnlyTheCorruptTitleOfAFile) {
   std::vector<uint64_t> words = EncodeCatalog(
       std::vector{MakeShortTitle({.id = "intact"}), MakeShortTitle({.id = "corrupt"})});
