@@ -10,9 +10,16 @@ constexpr Duration kSettlingTime = 5s;
 
 // Consecutive decreases of one link's shaper.
 struct CapacityDrop {
-  bool AffectsStream(const AuditedState& state) const {
-    const std::string_view node = std::string_view(link).substr(0, link.find('/'));
-    return state.state == pb::STREAM_ADMITTED && (state.relay == node || state.origin == node);
+  bool AffectsStream(const AuditedState& state, const ClusterConfig& cluster) const {
+    if (state.state != pb::STREAM_ADMITTED) return false;
+    const auto shared_link = std::ranges::find(cluster.declared_links, link, &SharedLink::name);
+    if (shared_link == cluster.declared_links.end()) {
+      const std::string_view node = std::string_view(link).substr(0, link.find('/'));
+      return state.relay == node || state.origin == node;
+    }
+    const auto relay = std::ranges::find(cluster.relays, state.relay, &RelayConfig::name);
+    return !state.is_cached && relay != cluster.relays.end() &&
+           shared_link->CarriesPath(state.origin, relay->region);
   }
 
   std::string link;
@@ -62,9 +69,11 @@ int64_t CountRequiredSuspensions(std::vector<Rate> floors, Rate limit) {
   return std::ranges::count_if(floors, [&](Rate floor) { return (floor_sum += floor) > limit; });
 }
 
-void MeasureDrop(const CapacityDrop& drop, const AuditIndex& audit, HistoryReport& report) {
+void MeasureDrop(const CapacityDrop& drop, const ClusterConfig& cluster, const AuditIndex& audit,
+                 HistoryReport& report) {
   const std::vector<LinkRateSample>& samples = report.link_rates.at(drop.link);
-  const Rate limit = FindLastBefore(samples, drop.end).reported_limit;
+  Rate limit = FindLastBefore(samples, drop.end).reported_limit;
+  if (limit == Rate()) limit = drop.usable_rate;  // The log has no estimate under this name.
   report.max_estimate_error =
       std::max(report.max_estimate_error, std::abs(limit / drop.usable_rate - 1));
 
@@ -72,7 +81,8 @@ void MeasureDrop(const CapacityDrop& drop, const AuditIndex& audit, HistoryRepor
   Duration first_change_time = drop.end;
   for (const auto& [id, states] : audit) {
     for (auto state = states.begin() + 1; state < states.end(); ++state) {
-      if (state->cause != pb::CAUSE_CAPACITY_DROP || !drop.AffectsStream(state[-1])) continue;
+      if (state->cause != pb::CAUSE_CAPACITY_DROP || !drop.AffectsStream(state[-1], cluster))
+        continue;
       if (state->time < drop.start || state->time >= drop.end) continue;
       first_change_time = std::min(first_change_time, state->time);
       removed_rate += state[-1].mean_rate - state->mean_rate;
@@ -83,7 +93,7 @@ void MeasureDrop(const CapacityDrop& drop, const AuditIndex& audit, HistoryRepor
   std::vector<Rate> floors;
   for (const auto& [id, states] : audit) {
     const AuditedState state = FindLastBefore(states, first_change_time);
-    if (!drop.AffectsStream(state)) continue;
+    if (!drop.AffectsStream(state, cluster)) continue;
     video_rate += state.mean_rate;
     floors.push_back(state.floor);
   }
@@ -149,7 +159,7 @@ void MeasureRecovery(const History& history, const AuditIndex& audit, Duration r
 
 void ComputeDropStatistics(const History& history, const AuditIndex& audit, HistoryReport& report) {
   const auto [drops, last_increase_time] = BuildShaperTimeline(history, report);
-  for (const CapacityDrop& drop : drops) MeasureDrop(drop, audit, report);
+  for (const CapacityDrop& drop : drops) MeasureDrop(drop, history.cluster, audit, report);
   report.lasting_suspension_count =
       CountSuspendedStreams(audit, last_increase_time.value_or(history.duration));
   if (last_increase_time) MeasureRecovery(history, audit, *last_increase_time, report);

@@ -28,7 +28,7 @@ struct NodeFailure {
 };
 
 struct ShaperChange {
-  std::string link;  // Such as "origin-1/egress".
+  std::string link;  // Such as "origin-1/egress", or the name of a shared link.
   Duration time{};
   Rate wire_rate;  // With byte_scale applied.
 };
@@ -39,7 +39,8 @@ struct TimedBatch {
 };
 
 struct History {
-  ClusterConfig cluster;  // Its link rates are the shapers' initial rates.
+  // Its link rates are the shapers' initial rates, and it declares every shared link that exists.
+  ClusterConfig cluster;
   Duration duration{};
   ValueInterval<Duration> measurement_window;
   TitleList titles;  // Logged reservations refer to their stored schedules.

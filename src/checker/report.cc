@@ -55,9 +55,13 @@ void ViolationLog::AddDescription(ViolationKind kind, Duration time, std::string
 
 int64_t ViolationLog::GetTotalCount() const { return std::reduce(counts_.begin(), counts_.end()); }
 
-std::vector<std::string> ViolationLog::ListDescriptions() const {
+std::vector<std::string> ViolationLog::ListDescriptions(
+    std::span<const ViolationKind> excluded_kinds) const {
   std::multimap<Duration, std::string> merged;
-  for (const auto& earliest : descriptions_) merged.insert(earliest.begin(), earliest.end());
+  for (size_t index = 0; index < kViolationKindCount; ++index) {
+    if (std::ranges::count(excluded_kinds, static_cast<ViolationKind>(index)) > 0) continue;
+    merged.insert(descriptions_.at(index).begin(), descriptions_.at(index).end());
+  }
   std::vector<std::string> descriptions;
   descriptions.reserve(merged.size());
   for (const auto& [time, description] : merged) descriptions.push_back(description);

@@ -3,6 +3,7 @@
 #include <array>
 #include <boost/json/object.hpp>
 #include <map>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -40,7 +41,8 @@ class ViolationLog {
   int64_t GetCount(ViolationKind kind) const { return counts_.at(static_cast<size_t>(kind)); }
   int64_t GetTotalCount() const;
   // Ascending in time: "61.204 s, P4, stall: viewer 7 ...".
-  std::vector<std::string> ListDescriptions() const;
+  std::vector<std::string> ListDescriptions(
+      std::span<const ViolationKind> excluded_kinds = {}) const;
 
  private:
   void AddDescription(ViolationKind kind, Duration time, std::string_view description);
@@ -119,7 +121,7 @@ struct HistoryReport {
   double max_quality_removal_ratio = 0;
   int64_t required_suspension_count = 0;
   Duration max_quality_recovery{};
-  // Of the links whose shaper changed, and of the first link of each class.
+  // Of the shared links, the links whose shaper changed, and the first link of each class.
   std::map<std::string, std::vector<LinkRateSample>> link_rates;
 };
 

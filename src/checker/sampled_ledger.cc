@@ -30,13 +30,39 @@ int64_t ComputeShare(const SampledLedger::Resource& resource, int64_t capacity) 
   return MultiplyDivideCeil(capacity, resource.share_ppm, 1'000'000);
 }
 
+// The records that the log takes back before any viewer has heard of them.
+std::unordered_set<const pb::StreamRecord*> FindUndoneAdmissions(
+    const std::vector<TimedBatch>& log) {
+  std::unordered_set<const pb::StreamRecord*> undone_records;
+  std::unordered_map<StreamId, const pb::StreamRecord*> last_records;
+  for (const TimedBatch& entry : log) {
+    for (const pb::LogRecord& record : entry.batch->records()) {
+      if (!record.has_stream() || record.is_snapshot()) continue;
+      const pb::StreamRecord& stream = record.stream();
+      const pb::StreamRecord* previous = std::exchange(last_records[stream.stream_id()], &stream);
+      if (stream.cause() == pb::CAUSE_ROLLBACK) undone_records.insert(previous);
+    }
+  }
+  return undone_records;
+}
+
 }  // namespace
 
-SampledLedger::SampledLedger(const std::vector<TimedBatch>& log, const TitlesByVersion& titles,
+SampledLedger::SampledLedger(const std::vector<TimedBatch>& log, const ClusterConfig& cluster,
+                             const TitlesByVersion& titles, const ConfirmationTimes& confirmations,
                              ViolationLog& violations)
-    : titles_(titles), violations_(violations), sample_times_(ChooseSampleTimes(log, titles)) {}
+    : log_(log),
+      cluster_(cluster),
+      titles_(titles),
+      confirmations_(confirmations),
+      violations_(violations),
+      sample_times_(ChooseSampleTimes(log, titles)),
+      undone_admissions_(FindUndoneAdmissions(log)) {
+  for (const SharedLink& link : cluster.declared_links) shared_links_.push_back({link.name});
+}
 
-std::set<const SampledLedger::Resource*> SampledLedger::ApplyBatch(const TimedBatch& entry) {
+SampledLedger::ResourceChanges SampledLedger::ApplyNextBatch() {
+  const TimedBatch& entry = log_.at(next_batch_index_++);
   batch_time_ = entry.time;
   while (first_future_index_ + 1 < sample_times_.size() &&
          sample_times_[first_future_index_] < Duration(entry.batch->ledger_time_us())) {
@@ -47,19 +73,23 @@ std::set<const SampledLedger::Resource*> SampledLedger::ApplyBatch(const TimedBa
     if (record.has_node()) ApplyNodeRecord(record.node());
     if (record.has_stream()) ApplyStreamRecord(record.stream());
   }
-  return std::exchange(changed_resources_, {});
+  CheckBuffers();
+  return std::exchange(changes_, {});
 }
 
 void SampledLedger::ApplyNodeRecord(const pb::NodeRecord& record) {
   Node& node = nodes_[record.index()];
   node.name = record.hello().name();
+  const auto relay = std::ranges::find(cluster_.relays, node.name, &RelayConfig::name);
+  if (relay != cluster_.relays.end()) node.region = relay->region;
   const auto set_capacity = [&](Resource& resource, std::string_view kind, int64_t measured,
                                 int64_t limit) {
     resource.name = fmt::format("{}/{}", node.name, kind);
+    resource.has_logged_capacity = true;
     resource.measured = measured;
     resource.limit = limit;
     resource.share_ppm = record.share_ppm();
-    changed_resources_.insert(&resource);
+    changes_.try_emplace(&resource);
   };
   const pb::NodeCapacity& capacity = record.capacity();
   set_capacity(node.egress, "egress", capacity.egress().measured_bps(),
@@ -71,8 +101,14 @@ void SampledLedger::ApplyNodeRecord(const pb::NodeRecord& record) {
 }
 
 void SampledLedger::ApplyStreamRecord(const pb::StreamRecord& record) {
+  if (undone_admissions_.contains(&record)) return;
   const auto previous = reservations_.extract(record.stream_id());
-  if (previous) AddReservation(*previous.mapped(), -1);
+  if (previous) {
+    for (const Claim& claim : AddReservation(*previous.mapped(), -1)) {
+      if (!claim.failed_node && record.cause() == pb::CAUSE_CAPACITY_DROP)
+        changes_[claim.resource].sheds_load = true;
+    }
+  }
   if (!record.reservation().has_path()) return;
   reservations_[record.stream_id()] = &record.reservation();
   const std::vector<Claim> claims = AddReservation(record.reservation(), 1);
@@ -81,10 +117,21 @@ void SampledLedger::ApplyStreamRecord(const pb::StreamRecord& record) {
                     "the schedule of stream {:016x} is not in the catalog", record.stream_id());
   }
   if (previous) return;
+  CheckAdmission(record, claims);
+  if (record.cause() != pb::CAUSE_PLAY && record.cause() != pb::CAUSE_DEQUEUE) return;
+  for (const Claim& claim : claims) {
+    if (claim.failed_node) continue;
+    std::optional<Duration>& time = changes_[claim.resource].confirmation_time;
+    time = std::max(time, {FindConfirmationTime(record.stream_id())});
+  }
+}
+
+void SampledLedger::CheckAdmission(const pb::StreamRecord& record, std::span<const Claim> claims) {
   // A suspended or parked stream that returns may use the spare, but must fit the limit.
   const bool may_use_spare = record.cause() == pb::CAUSE_RESUME || record.cause() == pb::CAUSE_SEEK;
   for (const Claim& claim : claims) {
     const Resource& resource = *claim.resource;
+    if (!resource.has_logged_capacity) continue;
     const bool fits_limit = resource.load.peak <= ComputeShare(resource, resource.limit);
     if (may_use_spare && (claim.failed_node || fits_limit)) continue;
     const std::optional<std::string> excess = FindExcess(claim);
@@ -93,6 +140,35 @@ void SampledLedger::ApplyStreamRecord(const pb::StreamRecord& record) {
                     record.stream_id(), *excess);
     return;
   }
+}
+
+// A failover or a seek is no admission, but must not exceed a buffer either.
+void SampledLedger::CheckBuffers() {
+  for (const auto& [resource, change] : changes_) {
+    if (!resource->name.ends_with("/buffer") || change.confirmation_time) continue;
+    if (resource->load.peak <= resource->limit) continue;
+    violations_.Add(ViolationKind::kOverbooking, batch_time_, "{} has {} reserved of {}",
+                    resource->name, resource->load.peak, resource->limit);
+  }
+}
+
+// The current batch was durable when its leader began the next, and when the viewer was answered.
+Duration SampledLedger::FindConfirmationTime(StreamId id) const {
+  const auto confirmation = confirmations_.find(id);
+  if (confirmation == confirmations_.end() || next_batch_index_ == log_.size()) return batch_time_;
+  const TimedBatch& next = log_[next_batch_index_];
+  if (next.batch->epoch() != log_[next_batch_index_ - 1].batch->epoch()) return batch_time_;
+  return std::max(batch_time_, std::min(confirmation->second, next.time));
+}
+
+std::vector<SampledLedger::Resource*> SampledLedger::ListUpstreamLinks(uint32_t origin,
+                                                                       uint32_t relay) {
+  std::vector<Resource*> links{&nodes_[origin].egress};
+  for (size_t index = 0; index < shared_links_.size(); ++index) {
+    if (cluster_.declared_links[index].CarriesPath(nodes_[origin].name, nodes_[relay].region))
+      links.push_back(&shared_links_[index]);
+  }
+  return links;
 }
 
 std::vector<SampledLedger::Claim> SampledLedger::AddReservation(const pb::Reservation& reservation,
@@ -108,16 +184,26 @@ std::vector<SampledLedger::Claim> SampledLedger::AddReservation(const pb::Reserv
   };
 
   const pb::Path& path = reservation.path();
+  // After a failure, the stream leaves its links and takes `new_links`, which can be the same.
+  const std::vector<Resource*> links = ListUpstreamLinks(path.origin(), path.relay());
+  const auto add_backup_claims = [&](uint32_t failed_node, const std::vector<Resource*>& new_links,
+                                     std::span<const int64_t> samples) {
+    for (Resource* link : new_links) add_claim(*link, failed_node, samples);
+    for (Resource* link : links) {
+      if (link != &nodes_[failed_node].egress) AddLoad({link, failed_node}, rates->fetch, -sign);
+    }
+  };
   const bool reads_origin = reservation.cache_fill_id() == 0;
   Node& relay = nodes_[path.relay()];
-  Resource& origin_egress = nodes_[path.origin()].egress;
   if (reservation.fill_rate_bps() == 0) add_claim(relay.egress, {}, rates->send);
   add_claim(relay.buffer, {}, std::array{reservation.relay_buffer_bytes()});
   if (reads_origin) {
     add_claim(relay.ingress, {}, rates->fetch);
-    add_claim(origin_egress, {}, rates->fetch);
-    if (path.has_backup_origin())
-      add_claim(nodes_[path.backup_origin()].egress, path.origin(), rates->fetch);
+    for (Resource* link : links) add_claim(*link, {}, rates->fetch);
+    if (path.has_backup_origin()) {
+      add_backup_claims(path.origin(), ListUpstreamLinks(path.backup_origin(), path.relay()),
+                        rates->fetch);
+    }
   }
   if (!path.has_backup_relay()) return claims;
 
@@ -126,8 +212,8 @@ std::vector<SampledLedger::Claim> SampledLedger::AddReservation(const pb::Reserv
   add_claim(backup.buffer, path.relay(), std::array{reservation.backup_buffer_bytes()});
   if (reads_origin) {
     add_claim(backup.ingress, path.relay(), rates->send);
-    add_claim(origin_egress, path.relay(), rates->send);
-    AddLoad(claims.back(), rates->fetch, -sign);
+    add_backup_claims(path.relay(), ListUpstreamLinks(path.origin(), path.backup_relay()),
+                      rates->send);
   }
   return claims;
 }
@@ -142,7 +228,7 @@ void SampledLedger::AddLoad(const Claim& claim, std::span<const int64_t> samples
     peak = std::max(peak, series.samples[index] += sign * samples[index]);
   }
   series.peak = peak;
-  if (!claim.failed_node) changed_resources_.insert(claim.resource);
+  if (!claim.failed_node) changes_.try_emplace(claim.resource);
 }
 
 std::optional<std::string> SampledLedger::FindExcess(const Claim& claim) {

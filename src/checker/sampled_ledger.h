@@ -2,14 +2,17 @@
 
 #include <boost/container/flat_map.hpp>
 #include <map>
-#include <set>
 #include <unordered_map>
+#include <unordered_set>
 
 #include "checker/history.h"
 #include "checker/report.h"
 #include "checker/reserved_load.h"
 
 namespace wavelength {
+
+// When each viewer first heard of its admission.
+using ConfirmationTimes = std::unordered_map<StreamId, Duration>;
 
 // The checker's own account of one shard's reservations. It sums their exact rates at sample times:
 // densely while the log lasts, and then at growing intervals until the longest title has ended. So
@@ -23,7 +26,8 @@ class SampledLedger {
 
   struct Resource {
     std::string name;
-    int64_t measured = 0;  // As the node reported them, for all shards together.
+    bool has_logged_capacity = false;  // Not for a link of which the cluster does not know.
+    int64_t measured = 0;              // As the node reported them, for all shards together.
     int64_t limit = 0;
     int64_t share_ppm = 0;
     LoadSeries load;
@@ -31,11 +35,21 @@ class SampledLedger {
     boost::container::flat_map<uint32_t, LoadSeries> failure_loads;
   };
 
-  SampledLedger(const std::vector<TimedBatch>& log, const TitlesByVersion& titles,
+  // What one batch did to a resource.
+  struct ResourceChange {
+    bool sheds_load = false;  // A stream that used it was changed because of a capacity drop.
+    // If the batch admits a stream on it: the earliest time at which that can have been confirmed.
+    std::optional<Duration> confirmation_time;
+  };
+  using ResourceChanges = std::map<const Resource*, ResourceChange>;
+
+  // The declared links of `cluster` are those that exist.
+  SampledLedger(const std::vector<TimedBatch>& log, const ClusterConfig& cluster,
+                const TitlesByVersion& titles, const ConfirmationTimes& confirmations,
                 ViolationLog& violations);
 
-  // Applies the log's next batch and checks its admissions. Returns the resources that it changed.
-  std::set<const Resource*> ApplyBatch(const TimedBatch& entry);
+  // Applies the log's next batch and checks its admissions.
+  ResourceChanges ApplyNextBatch();
 
   // The highest load of `resource` from the last batch's time on.
   int64_t ComputeFuturePeak(const Resource& resource) const {
@@ -45,6 +59,7 @@ class SampledLedger {
  private:
   struct Node {
     std::string name;
+    std::string region;  // Of a relay.
     Resource egress;
     Resource ingress;
     Resource buffer;
@@ -58,6 +73,11 @@ class SampledLedger {
 
   void ApplyNodeRecord(const pb::NodeRecord& record);
   void ApplyStreamRecord(const pb::StreamRecord& record);
+  void CheckAdmission(const pb::StreamRecord& record, std::span<const Claim> claims);
+  void CheckBuffers();
+  Duration FindConfirmationTime(StreamId id) const;
+  // The origin's egress and the shared links between the two nodes.
+  std::vector<Resource*> ListUpstreamLinks(uint32_t origin, uint32_t relay);
   // Adds the reservation's load times `sign`. Returns no claims if the reservation is malformed.
   std::vector<Claim> AddReservation(const pb::Reservation& reservation, int sign);
   void AddLoad(const Claim& claim, std::span<const int64_t> samples, int sign);
@@ -65,14 +85,20 @@ class SampledLedger {
   std::optional<std::string> FindExcess(const Claim& claim);
   int64_t ComputeFuturePeak(const LoadSeries& load, const LoadSeries& extra_load) const;
 
+  const std::vector<TimedBatch>& log_;
+  const ClusterConfig& cluster_;
   const TitlesByVersion& titles_;
+  const ConfirmationTimes& confirmations_;
   ViolationLog& violations_;
   std::vector<Duration> sample_times_;
+  std::unordered_set<const pb::StreamRecord*> undone_admissions_;
+  size_t next_batch_index_ = 0;
   size_t first_future_index_ = 0;
   Duration batch_time_{};
   std::map<uint32_t, Node> nodes_;
+  std::vector<Resource> shared_links_;  // In the order of cluster_.declared_links.
   std::unordered_map<StreamId, const pb::Reservation*> reservations_;  // Those that have a path.
-  std::set<const Resource*> changed_resources_;
+  ResourceChanges changes_;
 };
 
 }  // namespace wavelength

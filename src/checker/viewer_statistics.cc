@@ -212,6 +212,9 @@ void MeasurePlayedVideo(const History& history, HistoryReport& report) {
     goodput_sizes["relay_egress"] +=
         IntegrateGoodput(history, relay.name + "/egress", relay.egress);
   }
+  for (const SharedLink& link : history.cluster.declared_links) {
+    goodput_sizes[link.name] = IntegrateGoodput(history, link.name, link.rate.value());
+  }
   for (const auto& [link_class, size] : goodput_sizes)
     report.played_shares[link_class] = played_size / size;
 }

@@ -8,13 +8,23 @@
 namespace wavelength {
 namespace {
 
-// Whether a violation breaks only a promise that assumes a single failure: a time bound, or spare
-// capacity for the streams that a failure moves.
-bool AssumesSingleFailure(std::string_view description) {
-  constexpr std::array kMarkers{", stall: ", ", late_", " reserved but carries "};
-  return std::ranges::any_of(kMarkers, [&](const char* marker) {
-    return description.find(marker) != std::string_view::npos;
-  });
+// Whether `network` is no worse than the rural profile.
+bool SupportsTimeBounds(const NetworkProfile& network) {
+  const NetworkProfile& rural =
+      std::ranges::find(kNetworkProfiles, "rural", &NamedNetworkProfile::name)->profile;
+  return network.backbone_round_trip <= rural.backbone_round_trip &&
+         network.access_round_trip <= rural.access_round_trip &&
+         network.access_loss <= rural.access_loss;
+}
+
+// Time bounds assume one failure at a time, and P3 to P5 a network on which they are promised.
+std::vector<ViolationKind> ListExcusedKinds(const SimulationPlan& plan) {
+  using enum ViolationKind;
+  if (plan.has_overlapping_faults)
+    return {kStall, kLateFailover, kLateRenegotiation, kLateQueueReply};
+  if (!SupportsTimeBounds(plan.scenario.network))
+    return {kStall, kLateFailover, kLateRenegotiation};
+  return {};
 }
 
 // Several failures can hide a viewer and its relay from the controller, which cannot be told from a
@@ -83,11 +93,11 @@ HistoryReport CheckRecordedHistory(const SimulationPlan& plan, History history,
   }
   if (plan.has_overlapping_faults) ExcuseHiddenViewers(world.log, history);
   HistoryReport report = CheckHistory(std::move(history));
-  for (std::string& description : report.violations.ListDescriptions()) {
-    if (plan.has_overlapping_faults && AssumesSingleFailure(description)) continue;
+  for (std::string& description : report.violations.ListDescriptions(ListExcusedKinds(plan))) {
     world.violations.push_back(std::move(description));
   }
-  if (plan.checks_targets) CheckTargets(plan.scenario, report, world);
+  if (plan.checks_targets && SupportsTimeBounds(plan.scenario.network))
+    CheckTargets(plan.scenario, report, world);
   return report;
 }
 

@@ -8,15 +8,15 @@
 namespace wavelength {
 
 void SimulatedFaults::ApplyFault(const Fault& fault) {
-  const FaultTarget target = ParseFaultTarget(world_.cluster, fault.target).value();
+  const FaultTarget target = ParseFaultTarget(world_.physical_cluster, fault.target).value();
+  if (fault.action == FaultAction::kSetCapacity) return SetCapacity(fault, target);
   for (const std::string& node : SelectNodes(fault, target)) {
     RecordFault(fault, {target.kind, {node}}, {fault.time, fault.time}, history_);
-    world_.WriteTrace(fmt::format("FAULT {} {} ({}) peers: [{}] direction: {} capacity: {}",
+    world_.WriteTrace(fmt::format("FAULT {} {} ({}) peers: [{}] direction: {}",
                                   GetFaultActionName(fault.action), fault.target, node,
-                                  fmt::join(fault.peers, " "), static_cast<int>(fault.direction),
-                                  fault.capacity.value_or(Rate()).count()));
+                                  fmt::join(fault.peers, " "), static_cast<int>(fault.direction)));
     if (const auto host = world_.hosts.find(node); host != world_.hosts.end()) {
-      ApplyToHost(fault, target.kind, host->second);
+      ApplyToHost(fault, host->second);
     } else if (fault.action != FaultAction::kJumpClock) {
       world_.FindProcess<StoreProcess>(kStoreHostName)
           ->SetMemberFailed(node, !IsRecoveryAction(fault.action));
@@ -53,12 +53,22 @@ std::vector<std::string> SimulatedFaults::SelectNodes(const Fault& fault,
   return {leader};
 }
 
-void SimulatedFaults::ApplyToHost(const Fault& fault, FaultTargetKind kind, SimulatedHost& host) {
+void SimulatedFaults::SetCapacity(const Fault& fault, const FaultTarget& target) {
+  RecordFault(fault, target, {fault.time, fault.time}, history_);
+  world_.WriteTrace(
+      fmt::format("FAULT set_capacity {} capacity: {}", fault.target, fault.capacity->count()));
+  const auto find_link = [&]() -> SimulatedLink& {
+    if (target.kind == FaultTargetKind::kSharedLink)
+      return world_.topology.GetSharedLink(fault.target);
+    SimulatedHost& host = world_.hosts.at(target.nodes.front());
+    return target.kind == FaultTargetKind::kIngress ? host.ingress : host.egress;
+  };
+  find_link().goodput =
+      ConvertWireRateToGoodput(fault.capacity->ScaleBy(world_.cluster.byte_scale));
+}
+
+void SimulatedFaults::ApplyToHost(const Fault& fault, SimulatedHost& host) {
   switch (fault.action) {
-    case FaultAction::kSetCapacity:
-      (kind == FaultTargetKind::kIngress ? host.ingress : host.egress).goodput =
-          ConvertWireRateToGoodput(fault.capacity->ScaleBy(world_.cluster.byte_scale));
-      return;
     case FaultAction::kPowerLoss:
       host.has_power = false;
       [[fallthrough]];

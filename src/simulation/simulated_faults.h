@@ -23,7 +23,8 @@ class SimulatedFaults {
 
  private:
   std::vector<std::string> SelectNodes(const Fault& fault, const FaultTarget& target);
-  void ApplyToHost(const Fault& fault, FaultTargetKind kind, SimulatedHost& host);
+  void SetCapacity(const Fault& fault, const FaultTarget& target);
+  void ApplyToHost(const Fault& fault, SimulatedHost& host);
   void IsolateNode(const Fault& fault, const std::string& node);
 
   SimulatedWorld& world_;

@@ -119,6 +119,64 @@ TEST_F(CapacityCheckerTest, ExtendsTheBoundsByWhatAConcurrentFailureTakes) {
   EXPECT_THAT(CountViolations(), IsOnly("late_renegotiation"));
 }
 
+TEST_F(CapacityCheckerTest, CatchesAFailoverPastTheShaperAfterAnEarlierDrop) {
+  DropCapacity(20600ms, 20900ms);
+  LogStream(30s, 1, 3500_kbps).set_cause(pb::CAUSE_RELAY_FAILOVER);
+  LogStream(30100ms, 1, 2_Mbps).set_cause(pb::CAUSE_CAPACITY_DROP);
+  EXPECT_THAT(CountViolations(), IsOnly("overbooking"));
+}
+
+TEST_F(CapacityCheckerTest, CatchesAFailoverPastABuffer) {
+  pb::StreamRecord& record = LogStream(5s, 1, 4_Mbps, kRelay1);
+  record.set_cause(pb::CAUSE_RELAY_FAILOVER);
+  record.mutable_reservation()->set_relay_buffer_bytes((11_MiB).count());
+  EXPECT_THAT(DescribeViolations(), ElementsAre(HasSubstr("relay-1/buffer")));
+}
+
+TEST_F(CapacityCheckerTest, CatchesAnAdmissionThatIsConfirmedLongAfterADrop) {
+  LogStream(10s, 2, 4_Mbps);  // The store holds this batch for 12 s.
+  history.shaper_changes.push_back({"origin-0/egress", 15s, 6_Mbps});
+  pb::StreamRecord& next_record = LogStream(22s, 2, {});
+  next_record.mutable_reservation()->clear_path();
+  next_record.set_cause(pb::CAUSE_ROLLBACK);
+  EXPECT_THAT(CountViolations(), IsEmpty());
+  next_record.set_cause(pb::CAUSE_CAPACITY_DROP);
+  viewer = 2;
+  AddEvent(22010ms, kAdmitted);
+  EXPECT_EQ(CountViolations()["overbooking"], 1);
+}
+
+class SharedLinkCheckerTest : public CapacityCheckerTest {
+ protected:
+  // Both origins reach relay-0 through a link that carries 7.65 Mb/s.
+  SharedLinkCheckerTest() {
+    history.cluster.relays[0].region = "north";
+    history.cluster.relays[1].region = "south";
+    history.cluster.declared_links = {{.name = "backbone", .rate = 8_Mbps, .regions = {"north"}}};
+  }
+};
+
+TEST_F(SharedLinkCheckerTest, SumsOnlyTheStreamsThatCrossTheLink) {
+  LogStream(5s, 2, 4_Mbps, kRelay1, kOrigin1);
+  EXPECT_THAT(CountViolations(), IsEmpty());
+  LogStream(6s, 3, 4_Mbps, kRelay0, kOrigin1);
+  EXPECT_THAT(DescribeViolations(), ::testing::Contains(HasSubstr("overbooking: backbone has")));
+}
+
+TEST_F(SharedLinkCheckerTest, TimesADropByTheFirstStreamThatItChanges) {
+  history.shaper_changes.push_back({"backbone", 20s, 3_Mbps});
+  LogStream(20700ms, 1, 3_Mbps).set_cause(pb::CAUSE_CAPACITY_DROP);
+  LogStream(21500ms, 1, 2_Mbps).set_cause(pb::CAUSE_CAPACITY_DROP);
+  EXPECT_THAT(CountViolations(), IsEmpty());
+  EXPECT_EQ(report.max_drop_detection, 700ms);
+  EXPECT_EQ(report.max_overcommit, 1500ms);
+}
+
+TEST_F(SharedLinkCheckerTest, CatchesADropThatNobodyNotices) {
+  history.shaper_changes.push_back({"backbone", 20s, 3_Mbps});
+  EXPECT_THAT(CountViolations(), IsOnly("late_renegotiation"));
+}
+
 TEST_F(CapacityCheckerTest, RelatesPlayedVideoToTheShapersGoodput) {
   history.shaper_changes.push_back({"origin-1/egress", 35s, 30_Mbps});
   AddEvent(60s, kPlayedBytes, (ToGoodput(6_Mbps) * 50s).count());

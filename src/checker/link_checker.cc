@@ -1,0 +1,127 @@
+#include "checker/link_checker.h"
+
+#include "base/unit_text.h"
+
+namespace wavelength {
+namespace {
+
+constexpr Duration kDetectionBound = 1s;
+constexpr Duration kClearingBound = 2s;
+// What a concurrent failure adds to both: no stream can change during a takeover, and none on a
+// silent node until it has failed over.
+constexpr Duration kTakeoverExtension = 1500ms;
+constexpr Duration kFailoverExtension = 2s;
+constexpr Duration kLinkSampleInterval = 100ms;
+
+}  // namespace
+
+LinkChecker::LinkChecker(std::string name, Rate wire_rate, const History& history,
+                         HistoryReport& report)
+    : name_(std::move(name)),
+      initial_wire_rate_(wire_rate),
+      history_(history),
+      report_(report),
+      state_{.shaper = ToGoodput(wire_rate)} {}
+
+void LinkChecker::ChangeShaper(const ShaperChange& change) {
+  if (ToGoodput(change.wire_rate) < state_.shaper) drop_time_ = change.time;
+  state_.shaper = ToGoodput(change.wire_rate);
+  SumShards(change.time);
+  EvaluateState(change.time);
+}
+
+void LinkChecker::UpdateShard(const SampledLedger& ledger, const SampledLedger::Resource& resource,
+                              const SampledLedger::ResourceChange& change, Duration time) {
+  shard_resources_[&ledger] = &resource;
+  // A link without a logged limit shows its detection only in the streams that change.
+  if (change.sheds_load && overcommit_start_ && !detection_time_) detection_time_ = time;
+  const Rate former_reserved = state_.reserved;
+  SumShards(time);
+  if (state_.reserved > former_reserved) CheckOverbooking(time);
+  if (change.confirmation_time) CheckOverbooking(*change.confirmation_time);
+  EvaluateState(time);
+}
+
+void LinkChecker::EndOvercommitment(Duration time) {
+  const std::optional<Duration> start = std::exchange(overcommit_start_, std::nullopt);
+  if (!start) return;
+  has_reported_overbooking_ = false;
+  const Duration detection_delay =
+      std::exchange(detection_time_, std::nullopt).value_or(time) - *start;
+  report_.max_drop_detection = std::max(report_.max_drop_detection, detection_delay);
+  report_.max_overcommit = std::max(report_.max_overcommit, time - *start);
+  const Duration extension = ComputeExtension(*start, time);
+  if (detection_delay <= kDetectionBound + extension && time - *start <= kClearingBound + extension)
+    return;
+  report_.violations.Add(ViolationKind::kLateRenegotiation, *start,
+                         "the overcommitment of {} was undetected for {:.3f} s and lasted {:.3f} s",
+                         name_, ToSeconds(detection_delay), ToSeconds(time - *start));
+}
+
+Duration LinkChecker::ComputeExtension(Duration start, Duration end) const {
+  Duration extension{};
+  for (const NodeFailure& failure : history_.failures) {
+    const Duration delay =
+        history_.cluster.IsControlPlaneNode(failure.node) ? kTakeoverExtension : kFailoverExtension;
+    if (failure.start + delay > start && failure.start < std::min(end, start + kClearingBound))
+      extension = std::max(extension, delay);
+  }
+  return extension;
+}
+
+// The most that a measurement of at most kDetectionBound before `time` can have found.
+Rate LinkChecker::FindRecentMaxGoodput(Duration time) const {
+  Rate wire_rate = initial_wire_rate_;
+  for (const ShaperChange& change : history_.shaper_changes) {
+    if (change.link != name_ || change.time > time) continue;
+    wire_rate = change.time < time - kDetectionBound ? change.wire_rate
+                                                     : std::max(wire_rate, change.wire_rate);
+  }
+  return ToGoodput(wire_rate);
+}
+
+void LinkChecker::SumShards(Duration time) {
+  state_ = {.time = time, .shaper = state_.shaper};
+  int64_t share_ppm = 0;
+  for (const auto& [ledger, resource] : shard_resources_) {
+    state_.reserved += Rate(ledger->ComputeFuturePeak(*resource));
+    state_.reported_limit = std::max(state_.reported_limit, Rate(resource->limit));
+    share_ppm += resource->share_ppm;
+  }
+  if (share_ppm <= 1'000'000) return;
+  report_.violations.Add(ViolationKind::kOverbooking, time, "the shards hold {} millionths of {}",
+                         share_ppm, name_);
+}
+
+void LinkChecker::CheckOverbooking(Duration time) {
+  const Rate goodput = FindRecentMaxGoodput(time);
+  if (state_.reserved <= goodput || std::exchange(has_reported_overbooking_, true)) return;
+  report_.violations.Add(ViolationKind::kOverbooking, time, "{} has {} reserved but carries {}",
+                         name_, FormatRate(state_.reserved), FormatRate(goodput));
+}
+
+void LinkChecker::EvaluateState(Duration time) {
+  RecordSample();
+  if (state_.reserved <= state_.shaper) return EndOvercommitment(time);
+  if (!overcommit_start_) {
+    overcommit_start_ = drop_time_ && time - *drop_time_ <= kDetectionBound ? *drop_time_ : time;
+  }
+  const bool has_limit = std::ranges::any_of(
+      shard_resources_, [](const auto& entry) { return entry.second->has_logged_capacity; });
+  if (!detection_time_ && has_limit && state_.reported_limit < state_.reserved)
+    detection_time_ = time;
+}
+
+// Keeps the last state of each interval.
+void LinkChecker::RecordSample() {
+  const auto series = report_.link_rates.find(name_);
+  if (series == report_.link_rates.end()) return;
+  std::vector<LinkRateSample>& samples = series->second;
+  if (!samples.empty() &&
+      samples.back().time / kLinkSampleInterval == state_.time / kLinkSampleInterval) {
+    samples.pop_back();
+  }
+  samples.push_back(state_);
+}
+
+}  // namespace wavelength

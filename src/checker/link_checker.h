@@ -1,0 +1,39 @@
+#pragma once
+
+#include "checker/sampled_ledger.h"
+
+namespace wavelength {
+
+// Compares the reservations of all shards on one link with what its shaper really passes. The
+// constructor's references must outlive it, and the times of the calls must not decrease.
+class LinkChecker {
+ public:
+  LinkChecker(std::string name, Rate wire_rate, const History& history, HistoryReport& report);
+
+  void ChangeShaper(const ShaperChange& change);
+  // After a batch of `ledger` has changed `resource`.
+  void UpdateShard(const SampledLedger& ledger, const SampledLedger::Resource& resource,
+                   const SampledLedger::ResourceChange& change, Duration time);
+  void EndOvercommitment(Duration time);
+
+ private:
+  Duration ComputeExtension(Duration start, Duration end) const;
+  Rate FindRecentMaxGoodput(Duration time) const;
+  void SumShards(Duration time);
+  void CheckOverbooking(Duration time);
+  void EvaluateState(Duration time);
+  void RecordSample();
+
+  std::string name_;
+  Rate initial_wire_rate_;
+  const History& history_;
+  HistoryReport& report_;
+  std::map<const SampledLedger*, const SampledLedger::Resource*> shard_resources_;
+  LinkRateSample state_;
+  std::optional<Duration> drop_time_;
+  std::optional<Duration> overcommit_start_;
+  std::optional<Duration> detection_time_;
+  bool has_reported_overbooking_ = false;  // Since the reservations last fitted.
+};
+
+}  // namespace wavelength
