@@ -183,6 +183,17 @@ paths:
           content:
             application/json:
               schema: {properties: {regions: {$ref: "#/components/schemas/Strings"}}}
+  /v1/controllers:
+    get:
+      summary: The public URLs of all controllers, for a client that knows only one
+      responses:
+        "200":
+          description: Each URL has no trailing slash
+          content:
+            application/json:
+              schema:
+                properties:
+                  urls: {type: array, items: {type: string}}
   /v1/leader:
     get:
       summary: The author of the newest log batch that this controller knows

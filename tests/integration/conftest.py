@@ -57,6 +57,16 @@ def cluster(tmp_path_factory):
 
 
 @pytest.fixture
+def browser():
+    """A Browser. The test fails if a page raises an exception or violates its security policy."""
+    from browser_support import start_browser  # Only the tests of the pages need Selenium.
+    with start_browser() as instance:
+        yield instance
+        assert [entry for entry in instance.get_log("browser")
+                if entry["source"] in ("javascript", "security")] == []
+
+
+@pytest.fixture
 def run_bench(tmp_path, network_namespaces):
     """Returns a function that runs a scenario dict and returns report.json.
 

@@ -1,58 +1,14 @@
 """The viewer page and the operator console, in Chromium."""
 
-import os
-import shutil
-
 import pytest
 from harness import wait_until
 from media_support import (force_downgrade, generate_clip, list_causes, list_events, run_ingest,
                            wait_for_reservation)
-from selenium import webdriver
-from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
 from selenium.webdriver.support.select import Select
 
 MARKUP_NAME = "<b>Harbour</b> & <script>sea</script>"
 SUBTITLES = "1\n00:00:00,000 --> 00:00:15,000\nEarly\n\n2\n00:00:20,000 --> 00:00:30,000\nLate\n"
-
-
-class Browser(webdriver.Chrome):
-    def find_match(self, selector):
-        """Waits for a visible element."""
-        return wait_until(lambda: self.execute_script(
-            "return [...document.querySelectorAll(arguments[0])].find(e => e.checkVisibility())",
-            selector))
-
-    def wait_for_text(self, selector, text):
-        wait_until(lambda: text in self.find_element(By.CSS_SELECTOR, selector).text)
-
-    def read_video(self, expression):
-        return self.execute_script(f"return document.querySelector('video').{expression}")
-
-    def wait_for_video_time(self, seconds):
-        wait_until(lambda: self.read_video("currentTime") > seconds)
-
-    def play_title(self, cluster, title_id, viewer):
-        self.get(f"{cluster.url}/#title={title_id}&viewer={viewer}")
-        self.find_match("#play").click()
-
-
-def start_browser():
-    options = webdriver.ChromeOptions()
-    for argument in ("headless", "disable-gpu", "disable-background-networking", "disable-sync",
-                     "disable-component-update", "disable-dev-shm-usage", "window-size=1400,1000"):
-        options.add_argument(argument)
-    if os.geteuid() == 0:
-        options.add_argument("no-sandbox")
-    return Browser(options=options, service=Service(shutil.which("chromedriver")))
-
-
-@pytest.fixture
-def browser():
-    with start_browser() as instance:
-        yield instance
-        assert [entry for entry in instance.get_log("browser")
-                if entry["source"] in ("javascript", "security")] == []
 
 
 @pytest.fixture(scope="module")
@@ -119,6 +75,7 @@ def test_viewer_sees_refusal_and_queue_countdown(start_cluster, clip, browser):
         replies.append(cluster.send_request("POST", "/v1/streams", request))
     browser.find_match("#play").click()
     browser.wait_for_text("#message", "The wait is at most")
+    assert "for an answer" in browser.read_text("#message")
     for reply in replies:
         cluster.send_request("DELETE", reply.headers["Location"])
     browser.wait_for_video_time(0.5)

@@ -1,4 +1,7 @@
-// Requests to the controller that served the page.
+// The API's paths and errors. Paths are relative, so the pages work below a proxy's prefix.
+
+// After these, the same request can succeed at once. A proxy's error page has no reason.
+const FAULT_REASONS = ["not_leader", "store_unavailable", "node_unavailable", "unavailable", ""];
 
 /** A problem response of the API. */
 export class ApiError extends Error {
@@ -15,8 +18,37 @@ export async function checkResponse(response) {
   if (!response.ok) throw new ApiError(response.status, await response.json().catch(() => ({})));
 }
 
+/** Whether a request got no response, or was aborted or timed out. @param {unknown} error */
+export function isNetworkError(error) {
+  // fetch() reports a network failure as a TypeError.
+  if (error instanceof TypeError) return true;
+  return error instanceof DOMException && ["AbortError", "TimeoutError"].includes(error.name);
+}
+
+/** Whether the network or a node failed, as opposed to a refusal. @param {unknown} error */
+export function isFault(error) {
+  if (!(error instanceof ApiError)) return isNetworkError(error);
+  return error.status >= 500 && FAULT_REASONS.includes(error.reason);
+}
+
+/** Whether a later attempt can succeed. @param {unknown} error */
+export function isTransient(error) {
+  return error instanceof ApiError ? error.status >= 500 : isNetworkError(error);
+}
+
+/** @param {unknown} error @param {string[]} reasons */
+export function hasReason(error, ...reasons) {
+  return error instanceof ApiError && reasons.includes(error.reason);
+}
+
+/** @param {unknown} error */
+export function isUnauthorized(error) {
+  return error instanceof ApiError && [401, 403].includes(error.status);
+}
+
 /** @param {unknown} error */
 export function getErrorMessage(error) {
+  if (isNetworkError(error)) return "the service does not answer";
   return error instanceof Error ? error.message : String(error);
 }
 
@@ -34,19 +66,5 @@ export function buildUrl(path, parameters) {
 
 /** @param {string} titleId */
 export function getTitlePath(titleId) {
-  return `/v1/titles/${encodeURIComponent(titleId)}`;
-}
-
-/**
- * @param {string} url
- * @param {Omit<RequestInit, "body"> & {body?: object, token?: string | null}} options
- * @returns {Promise<any>}
- */
-export async function fetchJson(url, { body, token, ...options } = {}) {
-  const headers = new Headers(options.headers);
-  if (body) headers.set("Content-Type", "application/json");
-  if (token) headers.set("Authorization", `Bearer ${token}`);
-  const response = await fetch(url, { ...options, headers, body: body && JSON.stringify(body) });
-  await checkResponse(response);
-  return response.status === 204 ? null : response.json();
+  return `v1/titles/${encodeURIComponent(titleId)}`;
 }

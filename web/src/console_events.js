@@ -80,7 +80,7 @@ export function showEvents(signal) {
 
   async function loadPage() {
     moreButton.hidden = true;
-    const url = buildUrl("/v1/events", { ...filters, limit: PAGE_SIZE });
+    const url = buildUrl("v1/events", { ...filters, limit: PAGE_SIZE });
     /** @type {{events: AuditEvent[], cursor: string, has_more: boolean}} */
     const page = await fetchAsOperator(url, signal);
     rows.append(...page.events.map(createEventRow));

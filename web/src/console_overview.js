@@ -139,5 +139,5 @@ export function showOverview(signal) {
     showRefusals(status.refusals);
     getElement("input", "resource-filter").oninput = () => showResourceTable(status.resources);
   }
-  pollUrl("/v1/resources", showStatus, signal);
+  pollUrl("v1/resources", showStatus, signal);
 }

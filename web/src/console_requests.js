@@ -1,6 +1,7 @@
 // Operator requests, and how the console shows their failures.
 
-import { ApiError, fetchJson, getErrorMessage } from "./api.js";
+import { ApiError, getErrorMessage } from "./api.js";
+import { fetchJson } from "./controllers.js";
 import { getElement, takeSessionParameter } from "./dom.js";
 
 const POLL_INTERVAL_MS = 1000;

@@ -71,5 +71,5 @@ export function showResource(signal) {
     ]);
   }
   const path = name.split("/").map(encodeURIComponent).join("/");
-  pollUrl(`/v1/resources/${path}`, showDetail, signal);
+  pollUrl(`v1/resources/${path}`, showDetail, signal);
 }

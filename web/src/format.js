@@ -33,3 +33,13 @@ export function formatCount(count, noun) {
 export function formatIdentifier(identifier) {
   return identifier.replaceAll("_", " ");
 }
+
+/**
+ * Undefined for an undetermined language.
+ * @param {string} language A language tag, followed by a number if the title repeats it.
+ */
+export function formatLanguage(language) {
+  const [tag, ...suffixes] = language.split("-");
+  if (tag === "und") return undefined;
+  return [new Intl.DisplayNames("en", { type: "language" }).of(tag), ...suffixes].join(" ");
+}

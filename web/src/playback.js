@@ -1,104 +1,96 @@
-// Plays one media URL in a video element with mpegts.js. A seek replaces the Playback.
+// Plays one media URL in a video element. A seek replaces the Playback.
 
 import { MediaDownload } from "./media_download.js";
+import { createPushPlayer } from "./push_player.js";
+import { sleepFor } from "./timing.js";
+import { selectAudioTrack } from "./transport_stream.js";
 
 // The demuxer and the decoder need this much video past the picture on screen, so the picture runs
 // this far behind the stream clock.
 const DECODE_LEAD_SECONDS = 0.2;
-
-/** @typedef {InstanceType<typeof mpegts.BaseLoader>} Loader */
-
-/**
- * Creates a player that makes no requests. It receives its bytes through the returned loader.
- * @param {HTMLVideoElement} video @param {string} url
- */
-function createPushPlayer(video, url) {
-  /** @type {(loader: Loader) => void} */
-  let resolveLoader;
-  /** @type {Promise<Loader>} */
-  const loaderPromise = new Promise((resolve) => (resolveLoader = resolve));
-  class PushLoader extends mpegts.BaseLoader {
-    constructor() {
-      super("push-loader");
-    }
-    open() {
-      resolveLoader(this);
-    }
-    abort() {}
-  }
-  const player = mpegts.createPlayer(
-    { type: "mpegts", url },
-    {
-      customLoader: PushLoader,
-      enableStashBuffer: false,
-      lazyLoad: false,
-      autoCleanupSourceBuffer: true,
-      autoCleanupMaxBackwardDuration: 30,
-      autoCleanupMinBackwardDuration: 15,
-    },
-  );
-  player.attachMediaElement(video);
-  player.load();
-  return { player, loaderPromise };
-}
+// About what a new plan costs: a locate, a connection and a startup.
+const REPLAN_SECONDS = 1;
+const BUFFER_POLL_INTERVAL_MS = 20;
 
 /**
- * @typedef {object} PlaybackListener
+ * @typedef {object} PlaybackOptions
+ * @property {number} targetSeconds The first picture to show; not before the stream's keyframe.
+ * @property {number} audioTrackIndex
+ * @property {(parameters: Record<string, unknown>) => string} buildLocateUrl
  * @property {(error: unknown) => void} handleRetry
  * @property {(error: unknown) => void} handleFailure
  */
 
 export class Playback {
   download;
-  #isComplete = false;
   #video;
-  #startSeconds;
-  #listener;
+  #keyframeSeconds;
+  #options;
   #player;
   #loaderPromise;
-  #connection = new AbortController();
+  #isAtTarget = false;
+  #isComplete = false;
+  #shouldPlay = false;
+  /** The performance.now() at which the relay's clock read 0. @type {number | undefined} */
+  #clockOrigin;
+  /** @type {ReturnType<typeof setTimeout> | undefined} */
+  #startTimer;
 
   /** @param {HTMLVideoElement} video @param {StreamReply} stream
-   * @param {PlaybackListener} listener */
-  constructor(video, stream, listener) {
+   * @param {PlaybackOptions} options */
+  constructor(video, stream, options) {
     const { player, loaderPromise } = createPushPlayer(video, stream.media_url);
     this.#video = video;
-    this.#startSeconds = stream.position_s;
-    this.#listener = listener;
+    this.#keyframeSeconds = stream.position_s;
+    this.#options = options;
     this.#player = player;
     this.#loaderPromise = loaderPromise;
-    player.on(mpegts.Events.ERROR, (_, detail) => listener.handleFailure(new Error(detail)));
-    this.download = new MediaDownload(stream.media_url, {
-      getPlayout: () => {
-        const playing = !video.paused && video.readyState >= video.HAVE_FUTURE_DATA;
-        const seconds = this.getPositionSeconds() + (playing ? DECODE_LEAD_SECONDS : 0);
-        return { playout_us: Math.round(seconds * 1e6), playing };
+    player.on(mpegts.Events.ERROR, (_, detail) => options.handleFailure(new Error(detail)));
+    this.download = new MediaDownload({
+      buildLocateUrl: options.buildLocateUrl,
+      getPlayout: () => this.#getPlayout(),
+      handleConnection: (clockSeconds) => {
+        this.#clockOrigin = performance.now() - clockSeconds * 1000;
+        this.#scheduleStart();
       },
-      handleConnection: (clockSeconds) => this.#playAtClock(clockSeconds),
-      handlePackets: async (bytes, offset) => (await loaderPromise).onDataArrival(bytes, offset),
-      handleRetry: listener.handleRetry,
+      handlePackets: async (packets, offset) => {
+        selectAudioTrack(packets, options.audioTrackIndex);
+        (await loaderPromise).onDataArrival(packets, offset);
+      },
+      handleRetry: options.handleRetry,
     });
   }
 
   /** On the title's timeline. */
   getPositionSeconds() {
-    return this.#startSeconds + this.#video.currentTime;
+    const { targetSeconds } = this.#options;
+    if (!this.#isAtTarget) return targetSeconds;
+    return Math.max(targetSeconds, this.#keyframeSeconds + this.#video.currentTime);
   }
 
-  /** Starts or resumes the download, and with it the video. */
-  async startDownload() {
-    this.#connection.abort();
-    const { signal } = (this.#connection = new AbortController());
+  /** The video that has arrived beyond the position. */
+  getBufferedSeconds() {
+    return this.#keyframeSeconds + this.#getBufferedEnd() - this.getPositionSeconds();
+  }
+
+  /** Plays until stopVideo. Resolves after the last byte. @param {AbortSignal} signal */
+  async playToEnd(signal) {
+    this.#shouldPlay = true;
+    if (this.#video.played.length > 0 || this.#isComplete) this.#playVideo();
+    await Promise.all([this.#receiveToEnd(signal), this.#skipToTarget(signal)]);
+    this.#playVideo();
+  }
+
+  /** Downloads until the picture at the position is on screen. @param {AbortSignal} signal */
+  async loadPicture(signal) {
+    if (this.#isAtTarget) return;
+    const loading = new AbortController();
+    const loadingSignal = AbortSignal.any([signal, loading.signal]);
+    const skip = this.#skipToTarget(loadingSignal);
     try {
-      const loader = await this.#loaderPromise;
-      if (this.#isComplete || this.#video.played.length > 0) this.#playVideo(signal);
-      if (this.#isComplete) return;
-      await this.download.receiveToEnd(signal);
-      this.#isComplete = true;
-      loader.onComplete(0, this.download.getPosition().offset_bytes - 1);
-      this.#playVideo(signal);
-    } catch (error) {
-      if (!signal.aborted) this.#listener.handleFailure(error);
+      await Promise.race([skip, this.#receiveToEnd(loadingSignal).then(() => skip)]);
+    } finally {
+      loading.abort();
     }
   }
 
@@ -106,33 +98,84 @@ export class Playback {
   recoverFromStall() {
     if (this.#isComplete) return;
     this.#video.pause();
+    this.#clockOrigin = undefined;
     this.download.requestNewPlan();
   }
 
-  stopDownload() {
-    this.#connection.abort();
+  /** The caller aborts the download. */
+  stopVideo() {
+    this.#shouldPlay = false;
+    this.#clockOrigin = undefined;
+    clearTimeout(this.#startTimer);
     this.#video.pause();
   }
 
   destroyPlayer() {
-    this.stopDownload();
+    this.stopVideo();
     this.#player.destroy();
   }
 
-  /** Plays once the stream clock reaches the position. @param {number} clockSeconds */
-  #playAtClock(clockSeconds) {
-    const { signal } = this.#connection;
-    const delaySeconds = this.getPositionSeconds() + DECODE_LEAD_SECONDS - clockSeconds;
-    setTimeout(() => this.#playVideo(signal), Math.max(0, delaySeconds) * 1000);
+  #getBufferedEnd() {
+    const { buffered } = this.#video;
+    return buffered.length > 0 ? buffered.end(buffered.length - 1) : 0;
+  }
+
+  #getPlayout() {
+    const video = this.#video;
+    const playing = !video.paused && video.readyState >= video.HAVE_FUTURE_DATA;
+    // A plan cannot start past the bytes that have arrived.
+    const seconds = this.getPositionSeconds() + Math.min(0, this.getBufferedSeconds());
+    const leadSeconds = playing ? DECODE_LEAD_SECONDS : 0;
+    return { playout_us: Math.round((seconds + leadSeconds) * 1e6), playing };
   }
 
   /** @param {AbortSignal} signal */
-  async #playVideo(signal) {
+  async #receiveToEnd(signal) {
+    if (this.#isComplete) return;
+    const loader = await this.#loaderPromise;
+    await this.download.receiveToEnd(signal);
+    this.#isComplete = true;
+    loader.onComplete(0, this.download.getPosition().offset_bytes - 1);
+  }
+
+  /** Skips the video between the keyframe and the target. @param {AbortSignal} signal */
+  async #skipToTarget(signal) {
+    if (this.#isAtTarget) return;
+    const video = this.#video;
+    // The duration is finite once the demuxer has flushed the last frame.
+    const hasLastFrame = () => this.#isComplete && Number.isFinite(video.duration);
+    while (this.getBufferedSeconds() < DECODE_LEAD_SECONDS && !hasLastFrame()) {
+      await sleepFor(BUFFER_POLL_INTERVAL_MS, signal);
+    }
+    const time = Math.min(
+      this.#options.targetSeconds - this.#keyframeSeconds,
+      this.#getBufferedEnd() - DECODE_LEAD_SECONDS,
+    );
+    const hasSkipped = video.buffered.length > 0 && time > video.buffered.start(0);
+    if (hasSkipped) video.currentTime = time;
+    this.#isAtTarget = true;
+    if (hasSkipped && this.#getStartDelaySeconds() > REPLAN_SECONDS) this.download.requestNewPlan();
+    this.#scheduleStart();
+  }
+
+  /** Until the relay's clock reaches the position; NaN without a connection. */
+  #getStartDelaySeconds() {
+    const clockSeconds = (performance.now() - (this.#clockOrigin ?? NaN)) / 1000;
+    return this.getPositionSeconds() + DECODE_LEAD_SECONDS - clockSeconds;
+  }
+
+  #scheduleStart() {
+    clearTimeout(this.#startTimer);
+    if (this.#clockOrigin === undefined) return;
+    this.#startTimer = setTimeout(() => this.#playVideo(), this.#getStartDelaySeconds() * 1000);
+  }
+
+  async #playVideo() {
     try {
-      if (!signal.aborted) await this.#video.play();
+      if (this.#shouldPlay && this.#isAtTarget) await this.#video.play();
     } catch (error) {
       const wasPaused = error instanceof DOMException && error.name === "AbortError";
-      if (!wasPaused) this.#listener.handleFailure(error);
+      if (!wasPaused) this.#options.handleFailure(error);
     }
   }
 }

@@ -1,50 +1,69 @@
 // The video element and its controls, for one title.
 
-import { ApiError } from "./api.js";
+import { fillAudioMenu } from "./audio_menu.js";
+import { getBookmarkKey, loadBookmark, saveBookmark } from "./bookmarks.js";
 import { getElement } from "./dom.js";
-import { formatDuration } from "./format.js";
+import { SeekBar } from "./seek_bar.js";
 import { StreamSession } from "./stream_session.js";
 import { SubtitleMenu } from "./subtitles.js";
-import { explainError } from "./viewer_messages.js";
+import {
+  explainError,
+  explainSlowConnection,
+  explainSubtitleError,
+  explainWait,
+} from "./viewer_messages.js";
 
 const REFRESH_INTERVAL_MS = 200;
-// After these a new stream continues from the same position. For example, a browser delays the
-// heartbeats of a paused tab in the background until the controller releases its stream.
-const RESTART_REASONS = ["unknown_stream", "stale_playback", "switch_unresolved"];
+const NOTICE_DURATION_MS = 10000;
 
 const container = getElement("div", "player");
 const video = getElement("video", "video");
 const playButton = getElement("button", "play");
-const seekBar = getElement("input", "seek");
-
-/** @typedef {{region?: string, viewer?: string, token: string | null}} ViewerIdentity */
 
 export class PlayerView {
   #title;
   #identity;
+  #seekBar;
+  #audioMenu;
   #subtitles;
   /** @type {StreamSession | undefined} */
   #session;
-  /** Where a new stream starts. */
-  #positionSeconds = 0;
-  #isDragging = false;
-  #getMessage = () => "";
+  /** Where a new session starts. */
+  #positionSeconds;
+  /** Why there is no session. */
+  #stopMessage = "";
+  #notice = { text: "", endTime: 0 };
+  #bookmarkKey;
+  #savedBookmark = "";
 
   /** @param {Title} title @param {ViewerIdentity} identity @param {AbortSignal} signal */
   constructor(title, identity, signal) {
     this.#title = title;
     this.#identity = identity;
-    this.#subtitles = new SubtitleMenu(getElement("select", "subtitles"), video, title);
-    if (title.synthetic) this.#getMessage = () => "This test title has no picture or sound.";
+    this.#bookmarkKey = getBookmarkKey(title.id, identity);
+    const bookmark = loadBookmark(this.#bookmarkKey);
+    this.#seekBar = new SeekBar(title.duration_s, (seconds) => {
+      this.#positionSeconds = seconds;
+      this.#session?.seekToPosition(seconds);
+    });
+    this.#positionSeconds = this.#seekBar.clampPosition(bookmark.positionSeconds);
+    this.#audioMenu = fillAudioMenu(title, bookmark.audio);
+    this.#subtitles = new SubtitleMenu(title, identity.token, bookmark.subtitles, (error) =>
+      this.#showNotice(explainSubtitleError(error)),
+    );
+    if (title.synthetic) this.#stopMessage = "This test title has no picture or sound.";
     playButton.disabled = title.synthetic;
-    seekBar.max = String(Math.ceil(title.duration_s) - 1);
     this.#bindControls();
+    this.#savedBookmark = JSON.stringify(this.#createBookmark());
     this.#refreshControls();
+
     const timer = setInterval(() => this.#refreshControls(), REFRESH_INTERVAL_MS);
     addEventListener("pagehide", () => this.#stopSession(), { signal });
     signal.addEventListener("abort", () => {
       clearInterval(timer);
       this.#stopSession();
+      this.#subtitles.removeTrack();
+      if (document.fullscreenElement) document.exitFullscreen();
     });
   }
 
@@ -56,14 +75,11 @@ export class PlayerView {
     video.onended = () => {
       this.#stopSession();
       this.#positionSeconds = 0;
+      this.#refreshControls();
     };
-    video.onerror = () => this.#handleFailure(new Error(video.error?.message));
-    seekBar.oninput = () => (this.#isDragging = true);
-    seekBar.onchange = () => {
-      this.#isDragging = false;
-      this.#positionSeconds = seekBar.valueAsNumber;
-      this.#session?.seekToPosition(this.#positionSeconds);
-    };
+    video.onerror = () => this.#stopSession(explainError(new Error(video.error?.message)));
+    this.#audioMenu.onchange = () => this.#session?.setAudioTrack(this.#audioMenu.selectedIndex);
+    getElement("button", "full-quality").onclick = () => this.#session?.setRateLimit(undefined);
     const volumeBar = getElement("input", "volume");
     volumeBar.oninput = () => (video.volume = volumeBar.valueAsNumber);
     getElement("button", "fullscreen").onclick = () =>
@@ -72,72 +88,72 @@ export class PlayerView {
 
   #togglePlayback() {
     if (!this.#session) this.#startSession();
-    else if (this.#session.playback) this.#session.setPaused(!this.#session.isPaused);
+    else if (this.#canPause()) this.#session.setPaused(!this.#session.isPaused);
     else this.#stopSession();
     this.#refreshControls();
   }
 
+  #canPause() {
+    return Boolean(this.#session?.playback && !this.#session.queueDeadline);
+  }
+
   #startSession() {
-    this.#showWhileWaiting("Loading…");
+    this.#stopMessage = "";
     this.#session = new StreamSession(video, {
-      handleQueued: (waitSeconds) => this.#showCountdown(performance.now() + waitSeconds * 1000),
-      handleStart: (positionSeconds) => {
-        this.#subtitles.setStartPosition(positionSeconds);
-        this.#showWhileWaiting("Loading…");
-      },
-      handleRetry: (error) => {
-        const isSuspended = error instanceof ApiError && error.reason === "suspended";
-        this.#showWhileWaiting(isSuspended ? explainError(error) : "Reconnecting…");
-      },
-      handleFailure: (error) => this.#handleFailure(error),
+      title: this.#title,
+      identity: this.#identity,
+      positionSeconds: this.#positionSeconds,
+      audioTrackIndex: Math.max(0, this.#audioMenu.selectedIndex),
+      handleStart: (stream) => this.#subtitles.setStream(stream),
+      handleSlowConnection: (isTooSlow) => this.#showNotice(explainSlowConnection(isTooSlow)),
+      handleFailure: (error) => this.#stopSession(explainError(error)),
     });
-    const { token, ...identity } = this.#identity;
-    const request = { ...identity, title: this.#title.id, position_s: this.#positionSeconds };
-    this.#session.requestStream(request, token);
   }
 
   #stopSession(message = "") {
-    const position = this.#session?.playback?.getPositionSeconds() ?? this.#positionSeconds;
-    this.#positionSeconds = Math.min(position, Number(seekBar.max));
-    this.#session?.releaseStream();
+    if (!this.#session) return;
+    this.#positionSeconds = this.#seekBar.clampPosition(this.#getPositionSeconds());
+    this.#session.releaseStream();
     this.#session = undefined;
-    this.#getMessage = () => message;
+    this.#stopMessage = message;
+    this.#refreshControls();
   }
 
-  /** @param {unknown} error */
-  #handleFailure(error) {
-    const hasPlayed = video.played.length > 0;
-    this.#stopSession(explainError(error));
-    if (hasPlayed && error instanceof ApiError && RESTART_REASONS.includes(error.reason)) {
-      this.#startSession();
-    }
+  #getPositionSeconds() {
+    return this.#session?.getPositionSeconds() ?? this.#positionSeconds;
   }
 
-  /** @param {string} message */
-  #showWhileWaiting(message) {
-    this.#getMessage = () => (video.readyState < video.HAVE_FUTURE_DATA ? message : "");
+  /** @param {string} text */
+  #showNotice(text) {
+    this.#notice = { text, endTime: performance.now() + NOTICE_DURATION_MS };
   }
 
-  /** @param {number} deadline A time of performance.now(). */
-  #showCountdown(deadline) {
-    this.#getMessage = () => {
-      const wait = formatDuration(Math.max(0, Math.ceil((deadline - performance.now()) / 1000)));
-      return `The service is busy, so you are in the queue. The wait is at most ${wait}.`;
+  #createBookmark() {
+    return {
+      positionSeconds: Math.floor(this.#getPositionSeconds()),
+      audio: this.#audioMenu.value,
+      subtitles: this.#subtitles.getLanguage(),
     };
   }
 
   #refreshControls() {
-    const playback = this.#session?.playback;
-    if (!this.#isDragging) {
-      seekBar.valueAsNumber = Math.floor(playback?.getPositionSeconds() ?? this.#positionSeconds);
-    }
-    const times = [seekBar.valueAsNumber, this.#title.duration_s];
-    getElement("span", "time").textContent = times.map(formatDuration).join(" / ");
-    getElement("span", "quality").hidden = !playback?.download.rendition;
-    const activeLabel = playback ? "Pause" : "Cancel";
-    playButton.textContent = this.#session && !this.#session.isPaused ? activeLabel : "Play";
+    const session = this.#session;
+    this.#seekBar.showPosition(this.#getPositionSeconds());
+    getElement("span", "quality").hidden = !session?.playback?.download.rendition;
+    getElement("button", "full-quality").hidden = !session?.rateLimit;
+    const activeLabel = session?.isPaused ? "Play" : "Pause";
+    playButton.textContent = !session ? "Play" : this.#canPause() ? activeLabel : "Cancel";
+
+    const notice = performance.now() < this.#notice.endTime ? this.#notice.text : "";
+    const text = [session ? explainWait(session) : this.#stopMessage, notice].join(" ").trim();
     // A screen reader announces every assignment.
     const message = getElement("p", "message");
-    if (message.textContent !== this.#getMessage()) message.textContent = this.#getMessage();
+    if (message.textContent !== text) message.textContent = text;
+
+    // An idle tab must not overwrite the bookmark of a playing one.
+    const bookmark = this.#createBookmark();
+    if (JSON.stringify(bookmark) === this.#savedBookmark) return;
+    this.#savedBookmark = JSON.stringify(bookmark);
+    saveBookmark(this.#bookmarkKey, bookmark);
   }
 }

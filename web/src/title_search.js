@@ -1,6 +1,7 @@
 // The searchable title list of both pages.
 
-import { buildUrl, fetchJson, getErrorMessage } from "./api.js";
+import { buildUrl, getErrorMessage } from "./api.js";
+import { fetchJson } from "./controllers.js";
 import { createElement, createLink, getElement } from "./dom.js";
 import { formatCount, formatDuration } from "./format.js";
 
@@ -23,7 +24,7 @@ export function startTitleSearch(linkParameters = {}) {
   const input = createElement("input", { type: "search", placeholder: label, ariaLabel: label });
   const summary = createElement("small", { role: "status" });
   const list = createElement("div", { className: "title-list" });
-  const moreButton = createElement("button", { hidden: true }, "Show more");
+  const moreButton = createElement("button", { hidden: true });
   const controls = createElement("div", { className: "controls" }, input, summary);
   getElement("section", "title-search").append(controls, list, moreButton);
 
@@ -31,16 +32,23 @@ export function startTitleSearch(linkParameters = {}) {
   async function loadPage(offset = 0) {
     request.abort();
     const { signal } = (request = new AbortController());
+    summary.textContent = "Searching…";
+    if (offset === 0) moreButton.hidden = true;
     try {
-      const url = buildUrl("/v1/titles", { q: input.value.trim(), offset, limit: PAGE_SIZE });
+      const url = buildUrl("v1/titles", { q: input.value.trim(), offset, limit: PAGE_SIZE });
       /** @type {TitlePage} */
       const page = await fetchJson(url, { signal });
       if (offset === 0) list.replaceChildren();
       list.append(...page.titles.map((title) => createTitleCard(title, linkParameters)));
       summary.textContent = formatCount(page.total_count, "title");
+      moreButton.textContent = "Show more";
       moreButton.hidden = page.next_offset === undefined;
     } catch (error) {
-      if (!signal.aborted) summary.textContent = `The search failed: ${getErrorMessage(error)}`;
+      if (signal.aborted) return;
+      if (offset === 0) list.replaceChildren();
+      summary.textContent = `The search failed: ${getErrorMessage(error)}`;
+      moreButton.textContent = "Try again";
+      moreButton.hidden = false;
     }
   }
   input.oninput = () => loadPage();

@@ -22,7 +22,16 @@ interface CurvePoint {
   rate_bps: number;
 }
 
+interface AudioTrack {
+  language: string;
+  role?: string;
+}
+
 interface Title extends TitleSummary {
+  version: string;
+  audio_languages: string[];
+  /** Absent before release 0.2.0, which another controller may still run. */
+  audio_tracks?: AudioTrack[];
   subtitle_languages: string[];
   origins: string[];
   renditions: { size_bytes: number; mean_rate_bps: number; curve: CurvePoint[] }[];
@@ -36,7 +45,15 @@ interface StreamReply {
   state: string;
   wait_s: number;
   media_url: string;
+  playback_index: number;
+  title_version: string;
   position_s: number;
+}
+
+interface ViewerIdentity {
+  region?: string;
+  viewer?: string;
+  token: string | null;
 }
 
 interface ClientPosition {

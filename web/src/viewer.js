@@ -1,6 +1,7 @@
 // The entry point of the viewer page.
 
-import { fetchJson, getTitlePath } from "./api.js";
+import { getTitlePath } from "./api.js";
+import { discoverControllers, fetchJson } from "./controllers.js";
 import { getElement, getFragmentParameters, startRouter, takeSessionParameter } from "./dom.js";
 import { PlayerView } from "./player_view.js";
 import { startTitleSearch } from "./title_search.js";
@@ -17,6 +18,7 @@ async function showView(signal) {
   getElement("section", "title-search").hidden = Boolean(titleId);
   getElement("section", "title").hidden = true;
   getElement("p", "error").textContent = "";
+  getElement("p", "loading").hidden = !titleId;
   if (!titleId) return;
   try {
     /** @type {Title} */
@@ -29,8 +31,10 @@ async function showView(signal) {
   } catch (error) {
     if (!signal.aborted) getElement("p", "error").textContent = explainError(error);
   }
+  if (!signal.aborted) getElement("p", "loading").hidden = true;
 }
 
 mpegts.LoggingControl.enableVerbose = false;
+discoverControllers();
 startTitleSearch();
 startRouter(showView);

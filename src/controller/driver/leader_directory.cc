@@ -57,6 +57,13 @@ Status LeaderDirectory::CheckLogProgress() const {
 }
 
 void LeaderDirectory::AddRoutes(HttpRouter& router) const {
+  router.AddRoute("GET", "/v1/controllers", MakeSyncHandler([this](ServerRequest&) {
+                    boost::json::array urls;
+                    for (const ControllerConfig& controller : config_.controllers) {
+                      urls.emplace_back(config_.GetPublicUrl(controller));
+                    }
+                    return MakeJsonResponse({{"urls", std::move(urls)}});
+                  }));
   router.AddRoute("GET", kLeaderPath, MakeSyncHandler([this](ServerRequest&) {
                     const std::lock_guard lock(mutex_);
                     const Report& report = reports_[self_index_];

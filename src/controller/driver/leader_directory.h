@@ -30,7 +30,7 @@ class LeaderDirectory {
   // Fails unless this controller has recently read or written a batch.
   Status CheckLogProgress() const;
 
-  // Adds the route that the other controllers poll.
+  // Adds the route that the other controllers poll, and the list of controllers for clients.
   void AddRoutes(HttpRouter& router) const;
 
  private:

@@ -1,0 +1,33 @@
+"""The viewer page in Chromium, on slow connections and behind a reverse proxy."""
+
+import pytest
+from harness import wait_until
+from media_support import generate_clip, list_causes, list_events, run_ingest
+
+
+@pytest.fixture(scope="module")
+def clip(cluster, tmp_path_factory):
+    path = generate_clip(tmp_path_factory.mktemp("clip") / "film.mp4", 40)
+    run_ingest(cluster, path)
+    return path
+
+
+def test_slow_connection_gets_a_lower_rendition_and_stops_stalling(cluster, clip, browser):
+    top_rendition = cluster.send_request("GET", "/v1/titles/film").json()["renditions"][0]
+    browser.get(f"{cluster.url}/#title=film&viewer=slow")
+    play_button = browser.find_match("#play")
+    browser.limit_network(rate_bps=top_rendition["mean_rate_bps"] * 2 // 3)
+    play_button.click()
+    browser.find_match("#quality")
+    browser.wait_for_playback_past(browser.read_position() + 1)
+    browser.execute_script("window.stallCount = 0;"
+                           "document.querySelector('video').onwaiting = () => ++stallCount")
+    browser.wait_for_playback_past(browser.read_position() + 8)
+    assert browser.execute_script("return stallCount") == 0
+    assert sum(event["stall_count"] for event in list_events(cluster, "slow", "playback")) >= 1
+
+    browser.limit_network()
+    browser.find_match("#full-quality").click()
+    wait_until(lambda: browser.read_text("#quality") == "" and not browser.read_video("paused"))
+    causes = list_causes(cluster, "slow")
+    assert causes.count("stop") == causes.count("play") - 1

@@ -1,0 +1,59 @@
+// The position slider and the time beside it.
+
+import { getElement } from "./dom.js";
+import { formatDuration } from "./format.js";
+
+/** @type {Record<string, number | undefined>} */
+const SECONDS_BY_KEY = { ArrowLeft: -5, ArrowDown: -5, ArrowRight: 5, ArrowUp: 5 };
+
+const slider = getElement("input", "seek");
+
+export class SeekBar {
+  #durationSeconds;
+  // While a pointer or an arrow key is held, the slider shows the viewer's choice.
+  /** @type {"pointer" | "key" | undefined} */
+  #heldInput;
+
+  /** @param {number} durationSeconds @param {(seconds: number) => void} handleSeek */
+  constructor(durationSeconds, handleSeek) {
+    this.#durationSeconds = durationSeconds;
+    slider.max = String(Math.ceil(durationSeconds) - 1);
+    slider.onchange = () => {
+      this.#heldInput = undefined;
+      handleSeek(slider.valueAsNumber);
+    };
+    slider.oninput = () => this.#showTime();
+    slider.onpointerdown = () => (this.#heldInput = "pointer");
+    // No change event follows a drag that ends at its start. Otherwise it precedes this timer.
+    slider.onpointerup = slider.onpointercancel = () =>
+      setTimeout(() => (this.#heldInput = undefined));
+    slider.onkeydown = (event) => {
+      const step = SECONDS_BY_KEY[event.key];
+      if (!step || event.altKey || event.metaKey) return;
+      event.preventDefault();
+      this.#heldInput = "key";
+      slider.valueAsNumber += step;
+      this.#showTime();
+    };
+    slider.onkeyup = slider.onblur = () => {
+      if (this.#heldInput === "key") slider.dispatchEvent(new Event("change"));
+    };
+  }
+
+  /** The nearest position from which a stream can start. @param {number} seconds */
+  clampPosition(seconds) {
+    return Math.max(0, Math.min(seconds, Number(slider.max)));
+  }
+
+  /** @param {number} seconds */
+  showPosition(seconds) {
+    if (!this.#heldInput) slider.valueAsNumber = Math.floor(seconds);
+    this.#showTime();
+  }
+
+  #showTime() {
+    const times = [slider.valueAsNumber, this.#durationSeconds].map(formatDuration);
+    getElement("span", "time").textContent = times.join(" / ");
+    slider.ariaValueText = times.join(" of ");
+  }
+}
