@@ -1,5 +1,7 @@
 #include "net/rpc_connection.h"
 
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <sys/socket.h>
 
 #include <boost/endian/buffers.hpp>
@@ -109,6 +111,10 @@ RpcConnection::RpcConnection(const RpcLimits& limits) : state_(std::make_shared<
 Task<Error> RpcConnection::Run(StreamSocket socket, const MessageHandler& handler) {
   const std::shared_ptr<State> state = state_;
   const Executor executor = co_await kCurrentExecutor;
+  // With few segments in flight, only timeouts repair losses. This keeps them from doubling.
+  const int is_enabled = 1;
+  setsockopt(socket.descriptor(), IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, &is_enabled,
+             sizeof is_enabled);
   const auto async_socket = std::make_shared<AsyncSocket>(executor, std::move(socket));
   SpawnTask(executor, State::SendMessages(state, async_socket));
   Error error = co_await ReceiveMessages(*async_socket, state->limits, handler);

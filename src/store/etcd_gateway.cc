@@ -2,11 +2,13 @@
 
 #include <atomic>
 #include <boost/json/parse.hpp>
+#include <mutex>
 
 #include "base/check.h"
 #include "net/async_event.h"
 #include "net/http_client.h"
 #include "protocol/etcd.pb.h"
+#include "protocol/path_timing.h"
 #include "store/etcd_json.h"
 #include "store/grpc_client.h"
 
@@ -14,8 +16,8 @@ namespace wavelength {
 namespace {
 
 // A member neither answers nor fails a request that it forwarded to a failed leader, so only a
-// repetition reaches the new leader.
-constexpr Duration kRepeatInterval = 150ms;
+// repetition reaches the new leader. It follows this long after the measured reply time.
+constexpr Duration kRepeatDelay = 150ms;
 // A large request is repeated later, so that duplicates do not overload a slow disk.
 constexpr Rate kMinWriteRate = 40_Mbps;
 constexpr int kReadBackoffFactor = 3;
@@ -64,12 +66,23 @@ struct EtcdGateway::Members {
   static Task<> PreferIfLeader(std::shared_ptr<Members> members, size_t index) {
     const HttpRequest request =
         MakeJsonRequest("POST", "/v3/maintenance/status", boost::json::object());
-    const HttpCallOptions options{.timeout = kStatusTimeout};
+    const HttpCallOptions options{.timeout = kStatusTimeout + (kHandshakeRoundTripCount + 1) *
+                                                                  members->GetReplyTime()};
     const auto status =
         TakeJsonBody(co_await members->http.Send(members->urls[index], request, options));
     if (status && etcd_json::IsLeaderStatus(ParseJsonReply(*status))) {
       members->preferred_index = index;
     }
+  }
+
+  Duration GetReplyTime() {
+    const std::lock_guard lock(reply_time_mutex);
+    return reply_time.timing().round_trip;
+  }
+
+  void RecordReplyTime(Duration time) {
+    const std::lock_guard lock(reply_time_mutex);
+    reply_time.AddSample(time);
   }
 
   const std::vector<std::string> urls;
@@ -79,6 +92,8 @@ struct EtcdGateway::Members {
   std::atomic<size_t> preferred_index = 0;
   std::atomic<uint64_t> term = 0;
   std::atomic<Instant> next_search_time;
+  std::mutex reply_time_mutex;
+  RoundTripEstimator reply_time{PathTiming()};  // Of the attempts that answered gRPC calls.
 };
 
 // Shared by a call and its attempts, which run on the caller's executor and may outlive the call.
@@ -90,7 +105,9 @@ struct EtcdGateway::PendingCall {
     const HttpRequest& request = call->request;
     Result<std::string> reply;
     if (call->is_grpc) {
+      const Instant start_time = ReadClock();
       reply = co_await members->grpc[index].CallMethod(request.target, request.body, options);
+      if (reply && !call->is_answered) members->RecordReplyTime(ReadClock() - start_time);
     } else {
       reply = TakeJsonBody(co_await members->http.Send(members->urls[index], request, options));
     }
@@ -181,7 +198,8 @@ Task<Result<std::string>> EtcdGateway::SendUntilAnswered(std::shared_ptr<Pending
   call->deadline = ReadClock() + timeout;
   call->member_index = first_index;
   // A caller that allows more time expects a slower reply.
-  Duration interval = kRepeatInterval * std::max<int64_t>(timeout / kDefaultTimeout, 1) +
+  Duration interval = kRepeatDelay * std::max<int64_t>(timeout / kDefaultTimeout, 1) +
+                      members_->GetReplyTime() +
                       Bytes(std::ssize(call->request.body)) / kMinWriteRate;
 
   if (!call->is_idempotent) co_await PendingCall::RunAttempt(call, members_, first_index);

@@ -10,9 +10,8 @@ namespace {
 // A generation is the epoch and a counter, so a plan that a deposed leader prepared and never
 // logged cannot be mistaken for a logged one.
 constexpr int kGenerationCounterBits = 40;
-// Covers two rounds of renegotiation. A change that still lacks free capacity is then planned
-// again.
-constexpr Duration kMaxDeferralTime = 250ms;
+// The relay or the viewer has passed the position of an older plan, and its call has been refused.
+constexpr Duration kMaxPlanAge = 2s;
 
 // Whether the viewer must get a new media token and connection for the changed stream.
 bool NeedsNewConnection(const StreamChange& change, const ChangeDetails& details,
@@ -23,7 +22,7 @@ bool NeedsNewConnection(const StreamChange& change, const ChangeDetails& details
 }
 
 // A suspended or parked stream that returns may use the spare, unlike a new one.
-bool FitsAtLogTime(LeaderContext& context, StreamId id, pb::ChangeCause cause) {
+bool FitsPresentCapacity(LeaderContext& context, StreamId id, pb::ChangeCause cause) {
   const LedgerTime now = context.ledger_time();
   const bool is_returning = cause == pb::CAUSE_RESUME || cause == pb::CAUSE_SEEK;
   return context.planner.FitsMeasuredCapacity(id, now) ||
@@ -57,7 +56,7 @@ void ChangePipeline::SubmitChange(const StreamChange& change, ChangeDetails deta
   } else if (needs_relay) {
     return AbortChange(id);
   }
-  if (!needs_relay) return AppendToLog(id, pending);
+  if (!needs_relay) return acknowledged_ids_.push_back(id);
 
   AwaitAcknowledgement(id, pending, *pending.relay);
   // A stream that reads from a cache fill can be admitted while its origin is not up.
@@ -76,6 +75,7 @@ ChangePipeline::PendingChange& ChangePipeline::CreatePendingChange(const StreamC
   WL_CHECK(is_new);
   PendingChange& pending = *position->second;
   pending.clock_mode = change.clock_mode;
+  pending.submit_time = context_.now;
   pending.is_ending = summary.state == pb::STREAM_ENDED;
   if (summary.path) pending.relay = summary.path->relay;
   pending.is_admission = summary.path && !entry->relay;
@@ -104,12 +104,13 @@ void ChangePipeline::AwaitChange(StreamId id, Callback on_done) {
 
 void ChangePipeline::AwaitAcknowledgement(StreamId id, PendingChange& pending, NodeIndex node) {
   ++pending.missing_acknowledgement_count;
+  pending.consenting_nodes.push_back(node);
   sessions_.AwaitAcknowledgement(
       node, [this, id, generation = pending.revision.generation](bool is_acknowledged) {
         PendingChange* change = FindUnloggedChange(id, generation);
         if (!change) return;
         if (!is_acknowledged) return AbortChange(id);
-        if (--change->missing_acknowledgement_count == 0) HandleAcknowledged(id, *change);
+        if (--change->missing_acknowledgement_count == 0) acknowledged_ids_.push_back(id);
       });
 }
 
@@ -126,58 +127,59 @@ ChangePipeline::PendingChange* ChangePipeline::FindUnloggedChange(StreamId id,
   return is_unlogged && pending.revision.generation == generation ? &pending : nullptr;
 }
 
-void ChangePipeline::HandleAcknowledged(StreamId id, PendingChange& pending) {
-  if (pending.is_admission || pending.revision.cause == pb::CAUSE_CAPACITY_DROP ||
-      context_.planner.CheckPathLoad(id, context_.ledger_time()) == PathLoad::kFits) {
-    return AppendToLog(id, pending);
-  }
-  deferred_.push_back({.id = id, .deadline = context_.now + kMaxDeferralTime});
+bool ChangePipeline::CanConfirmAdmission(const StreamEntry& entry) const {
+  const bool is_committed = entry.revision.generation >> kGenerationCounterBits == context_.epoch ||
+                            entry.last_seen_on_relay >= context_.start_time;
+  return is_committed || !entry.relay ||
+         FitsPresentCapacity(context_, entry.id, entry.revision.cause);
 }
 
-void ChangePipeline::RunTimers() {
-  if (deferred_.empty()) return;
-  // The first change that may yet be aborted, and so release nothing.
-  uint64_t uncertain_generation = FindFirstUnacknowledgedGeneration();
-  // The newest come first, because each abort can release capacity for the older ones.
-  std::vector<DeferredChange> changes = std::exchange(deferred_, {});
-  std::vector<DeferredChange> remaining_changes;  // The newest first.
-  for (DeferredChange& change : std::views::reverse(changes)) {
-    const PathLoad load = context_.planner.CheckPathLoad(change.id, context_.ledger_time());
-    const bool is_due = context_.now >= change.deadline;
-    if (load == PathLoad::kFits || (is_due && MayExceedPath(change.id))) {
-      change.required_generation = 0;
-    } else if (load == PathLoad::kFitsWithoutHolds) {
-      change.required_generation = std::min(change.required_generation, last_generation_);
-    } else {
-      change.required_generation = UINT64_MAX;
-      uncertain_generation =
-          std::min(uncertain_generation, pending_.at(change.id)->revision.generation);
-      if (is_due) {
-        AbortChange(change.id);
-        continue;
-      }
-    }
-    remaining_changes.push_back(change);
-  }
-  for (const DeferredChange& change : std::views::reverse(remaining_changes)) {
-    if (change.required_generation < uncertain_generation) {
-      AppendToLog(change.id, *pending_.at(change.id));
-    } else {
-      deferred_.push_back(change);
-    }
-  }
+bool ChangePipeline::IsExpired(const PendingChange& pending) const {
+  return !pending.consenting_nodes.empty() && context_.now - pending.submit_time > kMaxPlanAge;
 }
 
-// After a drop, the log exceeds the link until the renegotiation ends, with or without this change.
-// But a seek to another relay can be planned again on the present one, where it still has its
-// floor.
-bool ChangePipeline::MayExceedPath(StreamId id) const {
+bool ChangePipeline::IsAdmissionValid(StreamId id, const PendingChange& pending) const {
+  const auto has_current_capacity = [&](NodeIndex node) {
+    return sessions_.HasCurrentCapacity(node);
+  };
+  return !IsExpired(pending) &&
+         std::ranges::all_of(pending.consenting_nodes, has_current_capacity) &&
+         FitsPresentCapacity(context_, id, pending.revision.cause);
+}
+
+void ChangePipeline::LogChanges() {
+  const bool is_wait_list_due = std::exchange(is_wait_list_due_, false);
+  AbortExpiredChanges();
+  // The callback of an aborted change can submit another that needs no acknowledgement.
+  while (!acknowledged_ids_.empty()) {
+    for (const StreamId id : std::exchange(acknowledged_ids_, {})) HandleAcknowledged(id);
+  }
+  if (!is_wait_list_due || wait_list_.empty()) return;
+  wait_list_.ResolveChanges(
+      FindFirstUnacknowledgedGeneration(), [this](StreamId id) { AppendToLog(id); },
+      [this](StreamId id) { AbortChange(id); });
+}
+
+// An abort restores the former reservation, so it precedes the capacity checks of other changes.
+void ChangePipeline::AbortExpiredChanges() {
+  const auto is_expired = [this](StreamId id) { return IsExpired(*pending_.at(id)); };
+  std::vector<StreamId> ids = wait_list_.RemoveChanges(is_expired);
+  std::ranges::copy_if(acknowledged_ids_, std::back_inserter(ids), is_expired);
+  if (ids.empty()) return;
+  std::erase_if(acknowledged_ids_, is_expired);
+  for (const StreamId id : std::views::reverse(ids)) AbortChange(id);
+}
+
+void ChangePipeline::HandleAcknowledged(StreamId id) {
   const PendingChange& pending = *pending_.at(id);
-  const std::optional<NodeIndex> relay = context_.state.FindStream(id)->relay;
-  const bool is_optional_move = pending.revision.cause == pb::CAUSE_SEEK && relay &&
-                                relay != pending.relay && sessions_.IsUp(*relay);
-  const StreamPath path = *context_.planner.SummarizeStream(id).path;
-  return !is_optional_move && context_.nodes.IsPathCongested(path, context_.ledger_time());
+  if (pending.is_admission) {
+    return IsAdmissionValid(id, pending) ? AppendToLog(id) : AbortChange(id);
+  }
+  if (pending.consenting_nodes.empty() || pending.revision.cause == pb::CAUSE_CAPACITY_DROP ||
+      context_.planner.CheckPathLoad(id, context_.ledger_time()) == PathLoad::kFits) {
+    return AppendToLog(id);
+  }
+  wait_list_.AddChange(id, pending.revision);
 }
 
 // Admissions are ignored, because they release nothing.
@@ -190,12 +192,8 @@ uint64_t ChangePipeline::FindFirstUnacknowledgedGeneration() const {
   return generation;
 }
 
-void ChangePipeline::AppendToLog(StreamId id, PendingChange& pending) {
-  // Capacities enter the log as they arrive, so this admission is checked against exactly the
-  // capacity records that precede it.
-  if (pending.is_admission && !FitsAtLogTime(context_, id, pending.revision.cause)) {
-    return AbortChange(id);
-  }
+void ChangePipeline::AppendToLog(StreamId id) {
+  const PendingChange& pending = *pending_.at(id);
   const auto write_record = [&](pb::LogRecord& record) {
     WriteStreamRecord(context_.state, id, pending.revision, *record.mutable_stream());
   };
@@ -203,6 +201,10 @@ void ChangePipeline::AppendToLog(StreamId id, PendingChange& pending) {
 }
 
 void ChangePipeline::CommitChange(StreamId id) {
+  if (const PendingChange& change = *pending_.at(id);
+      change.is_admission && !IsAdmissionValid(id, change)) {
+    return RollBackAdmission(id);
+  }
   const std::unique_ptr<PendingChange> pending = ExtractChange(id);
   StreamEntry& entry = *context_.state.FindStream(id);
   const uint64_t generation = pending->revision.generation;
@@ -233,6 +235,32 @@ void ChangePipeline::CommitChange(StreamId id) {
     if (entry.state != previous_state) viewers_.HandleStateChange(entry, previous_state);
   }
   for (const Callback& callback : pending->callbacks) callback(true);
+}
+
+// Logs the stream's former state. An admission has released nothing that later records could use.
+void ChangePipeline::RollBackAdmission(StreamId id) {
+  const std::unique_ptr<PendingChange> pending = ExtractChange(id);
+  StreamRevision revision = context_.state.FindStream(id)->revision;
+  const bool is_new_stream = revision.generation == 0;
+  revision.generation = ++last_generation_;
+  revision.cause = pb::CAUSE_ROLLBACK;
+
+  pb::LogRecord record;
+  if (is_new_stream) {
+    WriteStreamRecord(context_.state, id, revision, *record.mutable_stream());
+    pb::Reservation ended;
+    ended.set_state(pb::STREAM_ENDED);
+    *ended.mutable_request() = record.stream().reservation().request();
+    *record.mutable_stream()->mutable_reservation() = std::move(ended);
+    context_.planner.AbortChange(id, context_.ledger_time());
+    context_.state.EraseStream(id);
+  } else {
+    context_.planner.AbortChange(id, context_.ledger_time());
+    WriteStreamRecord(context_.state, id, revision, *record.mutable_stream());
+    context_.state.SetRevision(id, std::move(revision));
+  }
+  log_.Append(std::move(record));
+  for (const Callback& callback : pending->callbacks) callback(false);
 }
 
 void ChangePipeline::AbortChange(StreamId id) {

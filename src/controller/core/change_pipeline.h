@@ -1,8 +1,10 @@
 #pragma once
 
 #include <boost/container/small_vector.hpp>
+#include <boost/container/static_vector.hpp>
 #include <functional>
 
+#include "controller/core/capacity_wait_list.h"
 #include "controller/core/nodes/node_sessions.h"
 #include "controller/core/viewer_monitor.h"
 
@@ -20,8 +22,8 @@ struct ChangeDetails {
 
 // Carries the planner's changes through confirmation: the relay prepares the plan, the path's nodes
 // acknowledge, the log records it, and only then the relay commits it and the old relay releases.
-// A stream has at most one pending change. One that needs capacity which other changes must release
-// first is logged after them; see journal/overbooking-without-a-drop.md.
+// A stream has at most one pending change. A change is checked against the capacity when its batch
+// is sealed, and an admission again when that batch is durable; see journal/stale-admissions.md.
 class ChangePipeline {
  public:
   using Callback = std::function<void(bool is_durable)>;
@@ -35,9 +37,14 @@ class ChangePipeline {
   // Calls back after the stream's pending change.
   void AwaitChange(StreamId id, Callback on_done);
   void HandleRejection(StreamId id, uint64_t generation);
-  void RunTimers();
+  void RunTimers() { is_wait_list_due_ = true; }
+  // Logs the acknowledged changes that still fit. Call it just before the log seals a batch.
+  void LogChanges();
 
   bool IsPending(StreamId id) const { return pending_.contains(id); }
+  // False if a former leader logged the stream's admission but may not have confirmed it, and its
+  // path has since lost the capacity. The stream must have no pending change.
+  bool CanConfirmAdmission(const StreamEntry& entry) const;
 
  private:
   struct PendingChange {
@@ -45,29 +52,26 @@ class ChangePipeline {
     pb::ClockMode clock_mode = pb::CLOCK_STARTS_ON_CONNECT;
     std::optional<NodeIndex> relay;
     bool is_ending = false;
-    // An admission must fit again if a capacity changes before it is logged.
-    bool is_admission = false;
+    bool is_admission = false;  // The stream gets a path, and has none in the log.
+    Instant submit_time;
+    // Those that must acknowledge the change. None if it only gives up capacity.
+    boost::container::static_vector<NodeIndex, 2> consenting_nodes;
     int missing_acknowledgement_count = 0;
     boost::container::small_vector<Callback, 1> callbacks;
-  };
-
-  // An acknowledged change that waits for capacity.
-  struct DeferredChange {
-    StreamId id = 0;
-    Instant deadline;
-    // Its path has free capacity once the changes up to this generation are in the log.
-    uint64_t required_generation = UINT64_MAX;
   };
 
   PendingChange& CreatePendingChange(const StreamChange& change, const StreamSummary& summary,
                                      ChangeDetails details);
   void AwaitAcknowledgement(StreamId id, PendingChange& pending, NodeIndex node);
   PendingChange* FindUnloggedChange(StreamId id, uint64_t generation);
-  void HandleAcknowledged(StreamId id, PendingChange& pending);
-  bool MayExceedPath(StreamId id) const;
+  bool IsExpired(const PendingChange& pending) const;
+  bool IsAdmissionValid(StreamId id, const PendingChange& pending) const;
+  void AbortExpiredChanges();
+  void HandleAcknowledged(StreamId id);
   uint64_t FindFirstUnacknowledgedGeneration() const;
-  void AppendToLog(StreamId id, PendingChange& pending);
+  void AppendToLog(StreamId id);
   void CommitChange(StreamId id);
+  void RollBackAdmission(StreamId id);
   void AbortChange(StreamId id);
   std::unique_ptr<PendingChange> ExtractChange(StreamId id);
 
@@ -77,7 +81,10 @@ class ChangePipeline {
   ViewerMonitor& viewers_;
   uint64_t last_generation_;
   boost::unordered_flat_map<StreamId, std::unique_ptr<PendingChange>> pending_;
-  std::vector<DeferredChange> deferred_;  // Each is in pending_.
+  // Each of their changes is in pending_.
+  std::vector<StreamId> acknowledged_ids_;
+  CapacityWaitList wait_list_{context_, sessions_, last_generation_};
+  bool is_wait_list_due_ = false;
 };
 
 }  // namespace wavelength

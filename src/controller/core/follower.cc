@@ -5,12 +5,15 @@
 namespace wavelength {
 namespace {
 
-constexpr Duration kPollInterval = 25ms;
+// The leader's longest pause between two batches is this long plus kAppendsPerSilence appends:
+// see LogWriter::OpenClaimWindow.
 constexpr Duration kLeaderSilenceTimeout = 600ms;
-// While the store has no leader, neither controller can append. After this long without a
-// successful read, the leader gets this long again to resume.
-constexpr Duration kSlowReadThreshold = 250ms;
-constexpr Duration kOutnumberingTimeout = 1500ms;
+constexpr int kAppendsPerSilence = 3;
+// While the store has no leader, neither controller can append. If a successful read comes this
+// much later than the measured read time predicts, the leader gets this long again to resume.
+constexpr Duration kStoreOutageThreshold = 250ms;
+// How long a leader may reach fewer than half as many nodes as the standby.
+constexpr Duration kLowConnectivityTimeout = 1500ms;
 
 }  // namespace
 
@@ -27,12 +30,15 @@ Follower::Follower(const ControllerOptions& options, const TitleRegistry& titles
 std::span<const std::shared_ptr<const pb::LogBatch>> Follower::HandleReadResult(
     const Result<LogPage>& page, Instant now) {
   is_request_pending_ = false;
-  next_request_time_ = now + kPollInterval;
+  next_request_time_ = now + kLogPollInterval;
   log_end_seen_at_.reset();
   if (!page) return {};
-  if (now - std::exchange(read_success_time_, now) > kSlowReadThreshold) {
-    silent_since_ = std::max(silent_since_, now + kSlowReadThreshold - kLeaderSilenceTimeout);
+  const Duration max_read_interval = read_time_.timing().GetMaxRoundTrip() + kStoreOutageThreshold;
+  if (now - std::exchange(read_success_time_, now) > max_read_interval) {
+    silent_since_ = std::max(silent_since_, now + kStoreOutageThreshold - kLeaderSilenceTimeout);
   }
+  // A full page takes longer than the store's round trip.
+  if (!page->has_more) read_time_.AddSample(now - request_time_);
 
   size_t count = 0;
   while (count < page->batches.size() && ConsumeBatch(page->batches[count], now)) ++count;
@@ -65,17 +71,19 @@ bool Follower::ConsumeBatch(const std::shared_ptr<const pb::LogBatch>& batch, In
 
 bool Follower::ShouldClaimLog(size_t connected_node_count, Instant now) {
   if (connected_node_count <= size_t{2} * last_batch_->reachable_node_count()) {
-    outnumbering_since_.reset();
-  } else if (!outnumbering_since_) {
-    outnumbering_since_ = now;
+    low_connectivity_since_.reset();
+  } else if (!low_connectivity_since_) {
+    low_connectivity_since_ = now;
   }
   if (!log_end_seen_at_ || awaits_snapshot_) return false;
   if (last_batch_->sequence() == 0) return true;
-  if (outnumbering_since_ && *log_end_seen_at_ - *outnumbering_since_ >= kOutnumberingTimeout) {
+  if (low_connectivity_since_ &&
+      *log_end_seen_at_ - *low_connectivity_since_ >= kLowConnectivityTimeout) {
     return true;
   }
   // A standby without nodes lets a better connected one go first.
-  const Duration timeout = kLeaderSilenceTimeout * (connected_node_count > 0 ? 1 : 2);
+  const Duration timeout = kLeaderSilenceTimeout * (connected_node_count > 0 ? 1 : 2) +
+                           kAppendsPerSilence * read_time_.timing().round_trip;
   return *log_end_seen_at_ - silent_since_ >= timeout;
 }
 
@@ -105,7 +113,7 @@ std::shared_ptr<const pb::LogBatch> Follower::HandleAppendResult(const Status& s
   if (status) return claim_;
   is_request_pending_ = false;
   if (status.error().code == ErrorCode::kConflict) claim_.reset();
-  next_request_time_ = claim_ ? now + kPollInterval : now;
+  next_request_time_ = claim_ ? now + kLogPollInterval : now;
   return nullptr;
 }
 

@@ -6,6 +6,7 @@
 #include "base/result.h"
 #include "controller/core/controller_effects.h"
 #include "controller/core/shard_state.h"
+#include "protocol/path_timing.h"
 
 namespace wavelength {
 
@@ -49,7 +50,8 @@ class Follower {
   Instant read_success_time_;
   Instant silent_since_;
   std::optional<Instant> log_end_seen_at_;  // The start of the last read, if it reached the end.
-  std::optional<Instant> outnumbering_since_;
+  std::optional<Instant> low_connectivity_since_;  // Of the leader.
+  RoundTripEstimator read_time_{PathTiming()};
   std::shared_ptr<const pb::LogBatch> claim_;  // Repeated until its outcome is known.
 };
 

@@ -170,6 +170,11 @@ void Leader::Flush(Instant now, Duration unix_time) {
     next_timer_time_ = now + kTimerInterval;
     RunTimers();
   }
+  if (log_.CanSealBatch()) {
+    // In this order, a change is checked against exactly the capacity records that precede it.
+    sessions_.LogCapacities();
+    changes_.LogChanges();
+  }
   log_.Flush(sessions_.up_count(), unix_time);
   sessions_.Flush();
 }
@@ -180,7 +185,7 @@ void Leader::RunTimers() {
   queries_.RunTimers();
   quarantine_.RunTimers();
   changes_.RunTimers();
-  if (sessions_.HasSettled() && !log_.IsStalled()) RunMaintenance();
+  if (sessions_.IsTakeoverComplete() && !log_.IsStalled()) RunMaintenance();
   call_handler_.RunTimers();
   snapshots_.RunTimers();
 }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <array>
+#include <functional>
 #include <map>
 
 #include "catalog/generated_catalog.h"
@@ -15,6 +16,8 @@ namespace wavelength {
 struct ScriptedNode {
   pb::NodeHello hello;
   Rate link_rate;
+  Duration round_trip{};  // From a command to its acknowledgement.
+  std::function<void(const pb::NodeCommand&, pb::NodeMessage&)> amend_acknowledgement;
   bool is_responsive = true;
   bool is_seen_by_peers = true;
   uint64_t epoch = 0;
@@ -33,12 +36,27 @@ class ScriptedController final : public ControllerEffects {
   }
   void AppendBatch(std::shared_ptr<const pb::LogBatch> batch) override { append = batch; }
   void ReadBatches(uint64_t sequence) override { read_sequence = sequence; }
-  void PublishBatch(std::shared_ptr<const pb::LogBatch>) override {}
+  void PublishBatch(std::shared_ptr<const pb::LogBatch> batch) override {
+    for (const pb::LogRecord& record : batch->records()) {
+      if (!record.is_snapshot()) records.push_back(record);
+    }
+  }
+
+  // The number of durable stream records with `cause`.
+  int64_t CountChanges(pb::ChangeCause cause) const {
+    return std::ranges::count_if(records, [cause](const pb::LogRecord& record) {
+      return record.has_stream() && record.stream().cause() == cause;
+    });
+  }
 
   std::unique_ptr<ControllerCore> core;
   bool is_paused = false;
   std::map<CallId, StreamReply> replies;
+  std::vector<pb::LogRecord> records;  // The durable ones, without those of snapshots.
   std::vector<std::pair<ConnectionId, pb::NodeCommand>> commands;
+  std::multimap<Instant, std::pair<ConnectionId, pb::NodeCommand>> delayed_commands;
+  std::map<ConnectionId, Instant> last_delivery_times;
+  std::optional<Instant> store_reply_time;  // Of the pending append or read.
   std::shared_ptr<const pb::LogBatch> append;
   std::optional<uint64_t> read_sequence;
 };
@@ -117,6 +135,7 @@ class ScriptedShard {
 
   Instant now{1000s};
   bool has_quorum = true;
+  Duration store_latency{};
   std::array<ScriptedController, 2> controllers;
   std::vector<ScriptedNode> nodes;
   std::map<uint64_t, std::shared_ptr<const pb::LogBatch>> log;  // Trimmed after each snapshot.
@@ -133,6 +152,10 @@ class ScriptedShard {
   }
 
   void DeliverLogRequests(ScriptedController& controller) {
+    if (!controller.append && !controller.read_sequence) return;
+    if (!controller.store_reply_time) controller.store_reply_time = now + store_latency;
+    if (now < *controller.store_reply_time) return;
+    controller.store_reply_time.reset();
     if (const auto batch = std::exchange(controller.append, nullptr)) {
       const bool is_next = batch->sequence() == (log.empty() ? 1 : log.rbegin()->first + 1);
       if (is_next) {
@@ -151,7 +174,14 @@ class ScriptedShard {
   }
 
   void DeliverCommands(ScriptedController& controller) {
-    for (const auto& [connection, command] : std::exchange(controller.commands, {})) {
+    auto& delayed = controller.delayed_commands;
+    for (auto& [connection, command] : std::exchange(controller.commands, {})) {
+      Instant& time = controller.last_delivery_times[connection];
+      time = std::max(time, now + nodes[connection - 1].round_trip);
+      delayed.emplace(time, std::pair(connection, std::move(command)));
+    }
+    while (!delayed.empty() && delayed.begin()->first <= now) {
+      const auto [connection, command] = std::move(delayed.extract(delayed.begin()).mapped());
       ScriptedNode& node = nodes[connection - 1];
       if (!node.is_responsive) {
         node.unanswered_commands.push_back(command);
@@ -181,6 +211,7 @@ class ScriptedShard {
     for (const std::string& peer : command.unreachable_peers()) {
       if (GetNode(peer).is_seen_by_peers) message.add_reachable_peers(peer);
     }
+    if (node.amend_acknowledgement) node.amend_acknowledgement(command, message);
   }
 
   ControllerOptions options_;

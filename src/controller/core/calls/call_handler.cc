@@ -47,7 +47,7 @@ void CallHandler::ExecuteCall(CallId id) {
   if (entry && viewers_.RecordContact(*entry, call.forwarding_delay)) {
     return log_.AppendBarrier([this, id] { ExecuteCall(id); });
   }
-  if (!sessions_.HasSettled()) return retries_.push_back(id);
+  if (!sessions_.IsTakeoverComplete()) return retries_.push_back(id);
   if (changes_.IsPending(call.stream_id)) {
     return changes_.AwaitChange(call.stream_id, [this, id](bool) { ExecuteCall(id); });
   }
@@ -67,6 +67,12 @@ void CallHandler::ExecuteCall(CallId id) {
 }
 
 void CallHandler::ExecuteOnStream(CallId id, const StreamCall& call, StreamEntry& entry) {
+  const bool awaits_admission =
+      call.kind == StreamCallKind::kPlay ||
+      (call.kind == StreamCallKind::kGet && entry.revision.cause == pb::CAUSE_DEQUEUE);
+  if (awaits_admission && !changes_.CanConfirmAdmission(entry)) {
+    return HandleRefusal(id, {RefusalReason::kNodeUnavailable, {}, "the path has lost capacity"});
+  }
   if (call.report) RecordPlayback(call, entry);
   switch (call.kind) {
     case StreamCallKind::kPlay:
@@ -362,7 +368,7 @@ void CallHandler::RunTimers() {
   while (!long_poll_deadlines_.empty() && long_poll_deadlines_.begin()->first <= context_.now) {
     ExpireLongPoll(long_poll_deadlines_.extract(long_poll_deadlines_.begin()).mapped());
   }
-  const ptrdiff_t max_retry_count = sessions_.HasSettled() ? kMaxRetriesPerFlush : 0;
+  const ptrdiff_t max_retry_count = sessions_.IsTakeoverComplete() ? kMaxRetriesPerFlush : 0;
   const auto retries_end = retries_.begin() + std::min(std::ssize(retries_), max_retry_count);
   const std::vector<CallId> due_retries(retries_.begin(), retries_end);
   retries_.erase(retries_.begin(), retries_end);

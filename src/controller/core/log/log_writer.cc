@@ -4,10 +4,12 @@ namespace wavelength {
 namespace {
 
 constexpr size_t kTargetBatchBytes = size_t{512} << 10;
+constexpr size_t kMaxQueuedBatchCount = 64;
 constexpr Duration kLogHeartbeatInterval = 100ms;
 constexpr Duration kAppendRetryInterval = 20ms;
 // Longer than an election in the store, so that requests wait through one.
 constexpr Duration kStallTimeout = 1200ms;
+constexpr Duration kClaimWindowInterval = 1s;
 
 }  // namespace
 
@@ -26,7 +28,8 @@ LogWriter::LogWriter(LeaderContext& context, uint64_t last_sequence)
     : context_(context),
       last_sequence_(last_sequence),
       sealed_at_(context.now),
-      retry_time_(context.now),
+      next_append_time_(context.now),
+      next_claim_window_time_(context.now + kClaimWindowInterval),
       entry_count_(context.state.replayed_entry_count()) {}
 
 std::shared_ptr<pb::LogBatch> LogWriter::MakeArenaBatch() {
@@ -61,8 +64,12 @@ void LogWriter::FinishSnapshot(uint64_t start_sequence) {
   GetOpenBatch().batch->set_snapshot_start_sequence(start_sequence);
 }
 
+bool LogWriter::CanSealBatch() const {
+  return context_.now >= next_append_time_ && (batches_.empty() || !batches_.front().is_sealed);
+}
+
 void LogWriter::Flush(size_t reachable_node_count, Duration unix_time) {
-  if (is_append_pending_ || context_.now < retry_time_) return;
+  if (is_append_pending_ || context_.now < next_append_time_) return;
   if (batches_.empty()) {
     if (context_.now - sealed_at_ < kLogHeartbeatInterval) return;
     batches_.emplace_back();
@@ -83,18 +90,32 @@ void LogWriter::Flush(size_t reachable_node_count, Duration unix_time) {
 std::shared_ptr<const pb::LogBatch> LogWriter::HandleAppendResult(const Status& status) {
   is_append_pending_ = false;
   if (!status) {
-    retry_time_ = context_.now + kAppendRetryInterval;
+    next_append_time_ = context_.now + kAppendRetryInterval;
     return nullptr;
   }
   const QueuedBatch durable = std::move(batches_.front());
   batches_.pop_front();
   ++last_sequence_;
+  OpenClaimWindow(*durable.batch);
   context_.state.PrefetchStreams(durable.stream_ids);
   for (const Callback& callback : durable.callbacks) callback();
   return durable.batch;
 }
 
+// A standby that reaches more nodes needs a read and an append to claim the log, and would never
+// complete both between two consecutive appends of this leader.
+void LogWriter::OpenClaimWindow(const pb::LogBatch& durable_batch) {
+  if (2 * durable_batch.reachable_node_count() >= context_.nodes.size()) {
+    next_claim_window_time_ = context_.now + kClaimWindowInterval;
+  } else if (const Duration append_time = context_.now - sealed_at_;
+             context_.now >= next_claim_window_time_ && append_time <= kStallTimeout) {
+    next_append_time_ = context_.now + kLogPollInterval + 2 * append_time;
+    next_claim_window_time_ = next_append_time_ + kClaimWindowInterval;
+  }
+}
+
 bool LogWriter::IsStalled() const {
+  if (batches_.size() > kMaxQueuedBatchCount) return true;
   return !batches_.empty() && batches_.front().is_sealed &&
          context_.now - sealed_at_ > kStallTimeout;
 }

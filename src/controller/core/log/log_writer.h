@@ -9,6 +9,8 @@
 namespace wavelength {
 
 inline constexpr uint32_t kLogFormatVersion = 1;
+// Between a standby's reads.
+inline constexpr Duration kLogPollInterval = 25ms;
 
 struct LogPosition {
   uint64_t sequence = 0;
@@ -43,12 +45,15 @@ class LogWriter {
   uint64_t StartSnapshot();
   void FinishSnapshot(uint64_t start_sequence);
 
+  // Whether the next Flush can seal a batch, so that a record appended now does not wait.
+  bool CanSealBatch() const;
   // Starts an append if none is pending and there is a record, a barrier or a heartbeat to write.
   void Flush(size_t reachable_node_count, Duration unix_time);
   // `status` is not a conflict. Returns the batch if it is durable, or null.
   std::shared_ptr<const pb::LogBatch> HandleAppendResult(const Status& status);
 
-  // True while one append has been pending for so long that callers should get a refusal.
+  // True while one append has been pending for so long, or the queue is so long, that callers
+  // should get a refusal. The leader then adds no record but the results of earlier work.
   bool IsStalled() const;
   bool HasBacklog() const { return batches_.size() > 2; }
   bool is_append_pending() const { return is_append_pending_; }
@@ -68,13 +73,15 @@ class LogWriter {
   };
 
   QueuedBatch& GetOpenBatch();
+  void OpenClaimWindow(const pb::LogBatch& durable_batch);
 
   LeaderContext& context_;
   uint64_t last_sequence_;
   std::deque<QueuedBatch> batches_;  // Only the first can be sealed.
   bool is_append_pending_ = false;
   Instant sealed_at_;
-  Instant retry_time_;
+  Instant next_append_time_;
+  Instant next_claim_window_time_;
   int64_t entry_count_;
 };
 

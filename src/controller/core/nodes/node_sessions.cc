@@ -9,12 +9,12 @@ namespace {
 constexpr Duration kCommandInterval = 180ms;
 // A busy node gets hundreds of commands a second, and computing its demand reads its whole ledger.
 constexpr Duration kDemandLifetime = 50ms;
-// Covers one retransmission on a congested link.
-constexpr Duration kAcknowledgementTimeout = 400ms;
 // After a takeover, each relay's first answer reports all of its streams. Calls wait for as long as
-// such answers arrive at most this far apart, and no longer than kMaxSettleTime.
+// such answers arrive at most this far apart, plus the round trips that TCP's slow start adds to a
+// long answer, and no longer than kMaxTakeoverTime.
 constexpr Duration kMaxFirstAnswerGap = 150ms;
-constexpr Duration kMaxSettleTime = 1500ms;
+constexpr int kSlowStartRoundTripCount = 3;
+constexpr Duration kMaxTakeoverTime = 1500ms;
 constexpr size_t kMaxSilentNodesPerCommand = 64;
 // With 400 origins, writing the peer lists of 750 relays at once takes half a second.
 constexpr int kMaxPeerListsPerTimer = 16;
@@ -22,6 +22,12 @@ constexpr Duration kLedgerTimeAdoptionPeriod = 3s;
 
 bool HaveSameRates(const pb::LinkCapacity& left, const pb::LinkCapacity& right) {
   return left.measured_bps() == right.measured_bps() && left.limit_bps() == right.limit_bps();
+}
+
+// The command and its acknowledgement may each need a retransmission.
+Duration ComputeAcknowledgementTimeout(PathTiming timing) {
+  return std::min(timing.GetMaxRoundTrip() + 2 * timing.GetRetransmissionTimeout(),
+                  kNodeDownTimeout);
 }
 
 void SetStreamGeneration(StreamId id, uint64_t generation, pb::StreamGeneration& message) {
@@ -32,7 +38,9 @@ void SetStreamGeneration(StreamId id, uint64_t generation, pb::StreamGeneration&
 }  // namespace
 
 NodeSessions::NodeSessions(LeaderContext& context, LogWriter& log)
-    : context_(context), log_(log), settle_deadline_(context.start_time + kAcknowledgementTimeout) {
+    : context_(context),
+      log_(log),
+      takeover_deadline_(context.start_time + ComputeAcknowledgementTimeout(kSlowestBackbonePath)) {
   while (sessions_.size() < context.nodes.size()) sessions_.emplace_back().last_seen = context.now;
 }
 
@@ -88,7 +96,7 @@ void NodeSessions::HandleMessage(NodeIndex node, const pb::NodeMessage& message)
   if (message.acknowledged_sequence() == 0) return;
   AdoptLedgerTime(LedgerTime(message.ledger_time_us()));
   context_.planner.RecordCpuLoad(node, message.cpu_load(), context_.ledger_time());
-  HandleAcknowledgement(node, message.acknowledged_sequence());
+  HandleAcknowledgement(node, message);
 }
 
 void NodeSessions::PutNodeRecord(pb::NodeRecord record, LogWriter::Callback on_durable) {
@@ -112,7 +120,15 @@ void NodeSessions::UpdateCapacity(NodeIndex node, const pb::NodeCapacity& capaci
   }
   pb::NodeRecord record = current;
   *record.mutable_capacity() = capacity;
-  PutNodeRecord(std::move(record));
+  context_.nodes.PutRecord(record, context_.ledger_time());
+  nodes_with_unlogged_capacity_.insert(node);
+}
+
+void NodeSessions::LogCapacities() {
+  for (const NodeIndex node : std::exchange(nodes_with_unlogged_capacity_, {})) {
+    log_.AppendInPlace(
+        [&](pb::LogRecord& record) { *record.mutable_node() = context_.nodes[node].record; });
+  }
 }
 
 // Streams keep playing while no controller runs, and only their nodes know for how long.
@@ -121,25 +137,46 @@ void NodeSessions::AdoptLedgerTime(LedgerTime node_estimate) {
   context_.ledger_origin = std::min(context_.ledger_origin, context_.now - node_estimate);
 }
 
-void NodeSessions::HandleAcknowledgement(NodeIndex node, uint64_t sequence) {
+void NodeSessions::HandleAcknowledgement(NodeIndex node, const pb::NodeMessage& message) {
   Session& session = sessions_[node];
+  const uint64_t sequence = message.acknowledged_sequence();
+  const auto command = std::ranges::find(session.unacknowledged, sequence, &SentCommand::sequence);
+  if (command != session.unacknowledged.end()) {
+    RecordRoundTrip(node, *command, LedgerTime(message.ledger_time_us()));
+  }
   while (!session.unacknowledged.empty() && session.unacknowledged.front().sequence <= sequence) {
     const CommandDependents dependents = std::move(session.unacknowledged.front().dependents);
     session.unacknowledged.pop_front();
     for (const CapacityHold& hold : dependents.holds) context_.planner.ReleaseHold(hold);
     for (const AcknowledgementCallback& callback : dependents.callbacks) callback(true);
   }
-  if (IsUp(node) || IsOverdue(session)) return;
+  if (IsUp(node) || IsOverdue(node)) return;
 
-  if (!HasSettled()) {
-    settle_deadline_ = std::clamp<Instant>(context_.now + kMaxFirstAnswerGap, settle_deadline_,
-                                           context_.start_time + kMaxSettleTime);
+  if (!IsTakeoverComplete()) {
+    const Duration max_gap =
+        kMaxFirstAnswerGap + kSlowStartRoundTripCount * shard_round_trip_.min_round_trip();
+    takeover_deadline_ = std::clamp<Instant>(context_.now + max_gap, takeover_deadline_,
+                                             context_.start_time + kMaxTakeoverTime);
   }
   SetReachability(node, NodeAvailability::kUp);
   // The next command releases whatever stale streams the node has just reported.
   for (const CapacityHold& hold : std::exchange(session.unconfirmed_holds, {})) {
     ReleaseHoldAfterNextCommand(node, hold);
   }
+}
+
+void NodeSessions::RecordRoundTrip(NodeIndex node, const SentCommand& command,
+                                   LedgerTime node_time) {
+  Session& session = sessions_[node];
+  session.last_acknowledged = context_.now;
+  session.acknowledged_command_time = command.sent_at;
+  session.report_time =
+      std::clamp(context_.ledger_origin + node_time, command.sent_at, context_.now);
+  // Neither a report of every stream nor an outage measures the path.
+  const Duration round_trip = context_.now - command.sent_at;
+  if (command.queries_all_streams || round_trip > kNodeDownTimeout) return;
+  context_.nodes.RecordRoundTrip(node, round_trip);
+  shard_round_trip_.AddSample(round_trip);
 }
 
 pb::NodeCommand& NodeSessions::GetNextCommand(NodeIndex node) {
@@ -168,13 +205,29 @@ void NodeSessions::ReleaseHoldAfterNextCommand(NodeIndex relay, const CapacityHo
   sessions_[relay].next_dependents.holds.push_back(hold);
 }
 
-bool NodeSessions::IsOverdue(const Session& session) const {
-  return !session.unacknowledged.empty() &&
-         context_.now - session.unacknowledged.front().sent_at > kAcknowledgementTimeout;
+Duration NodeSessions::GetAcknowledgementTimeout(NodeIndex node) const {
+  return ComputeAcknowledgementTimeout(context_.nodes[node].round_trip.timing());
 }
 
-bool NodeSessions::HasSettled() const {
-  return up_count_ == sessions_.size() || context_.now > settle_deadline_;
+// Each acknowledgement restarts the timeout of a node that is up, so a growing queue on its link
+// does not make it unreachable. Any other node must first catch up with its commands.
+bool NodeSessions::IsOverdue(NodeIndex node) const {
+  const Session& session = sessions_[node];
+  if (session.unacknowledged.empty()) return false;
+  const Duration command_age = context_.now - session.unacknowledged.front().sent_at;
+  const Duration timeout = GetAcknowledgementTimeout(node);
+  if (command_age <= timeout) return false;
+  return !IsUp(node) || command_age > kNodeDownTimeout ||
+         context_.now - session.last_acknowledged > timeout;
+}
+
+bool NodeSessions::HasCurrentCapacity(NodeIndex node) const {
+  return IsUp(node) && context_.now - sessions_[node].acknowledged_command_time <=
+                           kCommandInterval + GetAcknowledgementTimeout(node);
+}
+
+bool NodeSessions::IsTakeoverComplete() const {
+  return up_count_ == sessions_.size() || context_.now > takeover_deadline_;
 }
 
 void NodeSessions::MarkUnreachable(NodeIndex node) {
@@ -209,7 +262,7 @@ void NodeSessions::RunTimers() {
   peer_list_count_ = 0;
   for (NodeIndex node = 0; node < sessions_.size(); ++node) {
     Session& session = sessions_[node];
-    if (IsOverdue(session)) {
+    if (IsOverdue(node)) {
       MarkUnreachable(node);
     } else if (session.connection != 0 && context_.now - session.last_sent >= kCommandInterval) {
       GetNextCommand(node);
@@ -219,7 +272,7 @@ void NodeSessions::RunTimers() {
 
     if (context_.now - session.last_seen <= kNodeDownTimeout) {
       SetReachability(node, NodeAvailability::kUnreachable);
-      if (HasSettled() && silent_nodes_.size() < kMaxSilentNodesPerCommand) {
+      if (IsTakeoverComplete() && silent_nodes_.size() < kMaxSilentNodesPerCommand) {
         silent_nodes_.push_back(node);
       }
       continue;
@@ -286,8 +339,8 @@ void NodeSessions::SendNextCommand(NodeIndex node) {
 
   context_.effects.SendCommand(session.connection, command);
   session.last_sent = context_.now;
-  session.unacknowledged.push_back(
-      {command.sequence(), context_.now, std::exchange(session.next_dependents, {})});
+  session.unacknowledged.push_back({command.sequence(), context_.now, command.query_all_streams(),
+                                    std::exchange(session.next_dependents, {})});
 }
 
 void NodeSessions::Flush() {

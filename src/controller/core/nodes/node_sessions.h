@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <functional>
+#include <set>
 
 #include "controller/core/log/log_writer.h"
 #include "controller/core/nodes/peer_selection.h"
@@ -25,6 +26,10 @@ class NodeSessions {
   // Applies the record at once, and logs it.
   void PutNodeRecord(pb::NodeRecord record, LogWriter::Callback on_durable = nullptr);
 
+  // Logs the newest record of each node whose capacity has changed since the last call. However
+  // long the store takes, a node thus adds one record to the log's queue.
+  void LogCapacities();
+
   // The command that the next Flush sends. It is dropped if the node has no session.
   pb::NodeCommand& GetNextCommand(NodeIndex node);
   void SendCommit(NodeIndex node, StreamId id, uint64_t generation);
@@ -40,8 +45,15 @@ class NodeSessions {
   bool IsUp(NodeIndex node) const {
     return context_.nodes[node].reachability == NodeAvailability::kUp;
   }
+  // Whether the node is up and has acknowledged a recent command, so that its last report of its
+  // capacity is not one that has waited in a queue of the network or of this controller.
+  bool HasCurrentCapacity(NodeIndex node) const;
+  // When the node wrote its last acknowledgement, and the reports before it.
+  Instant GetReportTime(NodeIndex node) const { return sessions_[node].report_time; }
+  // The round trip of the shard's recent commands, to whichever node.
+  PathTiming GetShardTiming() const { return shard_round_trip_.timing(); }
   // False for a short time after a takeover, while connected nodes have not answered yet.
-  bool HasSettled() const;
+  bool IsTakeoverComplete() const;
   // The node's newest report, whose used rates the log does not follow. Empty if there is none.
   pb::NodeCapacity GetReportedCapacity(NodeIndex node) const { return sessions_[node].capacity; }
   size_t up_count() const { return up_count_; }
@@ -56,6 +68,7 @@ class NodeSessions {
   struct SentCommand {
     uint64_t sequence = 0;
     Instant sent_at;
+    bool queries_all_streams = false;
     CommandDependents dependents;
   };
 
@@ -68,6 +81,9 @@ class NodeSessions {
     std::vector<CapacityHold> unconfirmed_holds;  // Their commands may have been lost.
     uint64_t last_sequence = 0;
     Instant last_sent;
+    Instant last_acknowledged;          // When the last acknowledgement arrived.
+    Instant acknowledged_command_time;  // When its command was sent.
+    Instant report_time;
     int64_t egress_demand_bps = 0;
     int64_t ingress_demand_bps = 0;
     Instant demand_expiry = Instant::min();
@@ -80,9 +96,11 @@ class NodeSessions {
   };
 
   void UpdateCapacity(NodeIndex node, const pb::NodeCapacity& capacity);
-  void HandleAcknowledgement(NodeIndex node, uint64_t sequence);
+  void HandleAcknowledgement(NodeIndex node, const pb::NodeMessage& message);
+  void RecordRoundTrip(NodeIndex node, const SentCommand& command, LedgerTime node_time);
   void AdoptLedgerTime(LedgerTime node_estimate);
-  bool IsOverdue(const Session& session) const;
+  Duration GetAcknowledgementTimeout(NodeIndex node) const;
+  bool IsOverdue(NodeIndex node) const;
   void MarkUnreachable(NodeIndex node);
   void SetReachability(NodeIndex node, NodeAvailability reachability);
   void InvalidatePeerSelection();
@@ -99,7 +117,9 @@ class NodeSessions {
   uint64_t peer_revision_ = 1;
   int peer_list_count_ = 0;  // Written since the last RunTimers.
   size_t up_count_ = 0;
-  Instant settle_deadline_;
+  Instant takeover_deadline_;
+  std::set<NodeIndex> nodes_with_unlogged_capacity_;
+  RoundTripEstimator shard_round_trip_{kSlowestBackbonePath};
 };
 
 }  // namespace wavelength

@@ -9,6 +9,7 @@
 
 #include "admission/planner.h"
 #include "protocol/log.pb.h"
+#include "protocol/path_timing.h"
 
 namespace wavelength {
 
@@ -23,9 +24,10 @@ struct NodeEntry {
       severe_drop_time;  // When a link last lost over a sixth of its capacity.
   // What this controller observes; not in the log. Never kDraining.
   NodeAvailability reachability = NodeAvailability::kUnreachable;
-  std::optional<LedgerTime> outage_time;  // When it last stopped being up.
-  bool is_quarantined = false;            // See RelayQuarantine.
-  Instant connect_time;                   // Of its current connection to this leader.
+  std::optional<LedgerTime> outage_time;                // When it last stopped being up.
+  bool is_quarantined = false;                          // See RelayQuarantine.
+  Instant connect_time;                                 // Of its current connection to this leader.
+  RoundTripEstimator round_trip{kSlowestBackbonePath};  // From a command to its acknowledgement.
 
   const std::string& name() const { return record.hello().name(); }
   bool is_relay() const { return record.hello().role() == pb::ROLE_RELAY; }
@@ -44,6 +46,7 @@ class NodeTable {
   void PutRecord(const pb::NodeRecord& record, LedgerTime now);
   void SetReachability(NodeIndex index, NodeAvailability reachability, LedgerTime now);
   void SetConnectTime(NodeIndex index, Instant time) { nodes_[index].connect_time = time; }
+  void RecordRoundTrip(NodeIndex index, Duration time) { nodes_[index].round_trip.AddSample(time); }
   void SetDraining(NodeIndex index, bool is_draining, LedgerTime now);
   void SetQuarantined(NodeIndex index, bool is_quarantined, LedgerTime now);
   void SetLinkCap(ResourceId link, std::optional<Rate> cap, LedgerTime now);

@@ -3,8 +3,8 @@
 namespace wavelength {
 namespace {
 
-// Older answers no longer describe what a stream has buffered.
-constexpr Duration kQueryTimeout = 100ms;
+// For a relay's worker threads to collect the reports of a large query.
+constexpr Duration kMaxProcessingTime = 100ms;
 
 StreamProgress ToStreamProgress(const pb::StreamReport& report, const NodeTable& nodes) {
   return {.stream_id = report.stream_id(),
@@ -23,7 +23,7 @@ StreamProgress ToStreamProgress(const pb::StreamReport& report, const NodeTable&
 void ProgressQueries::QueryStreams(std::span<const StreamId> ids, Callback callback) {
   const uint64_t query_id = ++last_query_id_;
   PendingQuery& query = queries_[query_id];
-  query.deadline = context_.now + kQueryTimeout;
+  query.start_time = context_.now;
   query.callback = std::move(callback);
   for (const StreamId id : ids) {
     const StreamEntry* entry = context_.state.FindStream(id);
@@ -33,12 +33,15 @@ void ProgressQueries::QueryStreams(std::span<const StreamId> ids, Callback callb
     sessions_.GetNextCommand(relay).add_progress_queries(id);
     if (!query.relays.insert(relay).second) continue;
 
+    const Duration round_trip = context_.nodes[relay].round_trip.timing().GetMaxRoundTrip();
+    query.deadline = std::max(query.deadline, context_.now + round_trip + kMaxProcessingTime);
     const auto position = queries_by_relay_.emplace(relay, query_id);
-    sessions_.AwaitAcknowledgement(relay, [this, position](bool) {
+    sessions_.AwaitAcknowledgement(relay, [this, position](bool is_acknowledged) {
       const auto [relay, query_id] = *position;
       queries_by_relay_.erase(position);
       const auto found = queries_.find(query_id);
       if (found == queries_.end()) return;
+      if (is_acknowledged) found->second.report_times[relay] = sessions_.GetReportTime(relay);
       found->second.relays.erase(relay);
       if (found->second.relays.empty()) FinishQuery(query_id);
     });
@@ -63,9 +66,13 @@ void ProgressQueries::HandleReport(NodeIndex relay, const pb::StreamReport& repo
 }
 
 void ProgressQueries::RunTimers() {
-  while (!queries_.empty() && queries_.begin()->second.deadline <= context_.now) {
-    FinishQuery(queries_.begin()->first);
+  std::vector<uint64_t> due_ids;
+  for (const auto& [id, query] : queries_) {
+    if (query.deadline <= context_.now && query.answers.size() > query.unanswered.size()) {
+      due_ids.push_back(id);
+    }
   }
+  for (const uint64_t id : due_ids) FinishQuery(id);
 }
 
 void ProgressQueries::FinishQuery(uint64_t query_id) {
@@ -76,6 +83,12 @@ void ProgressQueries::FinishQuery(uint64_t query_id) {
     return answer.relay_generation == 0 || !entry ||
            entry->revision.generation != answer.logged_generation;
   });
+  for (ReportedProgress& answer : query.answers) {
+    const NodeIndex relay = *context_.state.FindStream(answer.progress.stream_id)->relay;
+    const Instant report_time = query.report_times.emplace(relay, query.start_time).first->second;
+    answer.progress.age = context_.now - report_time;
+    answer.progress.control_timing = context_.nodes[relay].round_trip.timing();
+  }
   query.callback(std::move(query.answers));
 }
 

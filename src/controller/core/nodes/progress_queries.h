@@ -23,7 +23,9 @@ class ProgressQueries {
   ProgressQueries(LeaderContext& context, NodeSessions& sessions)
       : context_(context), sessions_(sessions) {}
 
-  // Calls back once, with the answers that arrive in time; at once if there is no relay to ask.
+  // Calls back once: when every relay has answered or become unreachable, or earlier if most
+  // streams have answers and the other relays are later than their measured round trips predict.
+  // Calls back at once if there is no relay to ask.
   void QueryStreams(std::span<const StreamId> ids, Callback callback);
   // `report` is a REPORT_PROGRESS from the stream's relay.
   void HandleReport(NodeIndex relay, const pb::StreamReport& report);
@@ -34,6 +36,8 @@ class ProgressQueries {
     Instant deadline;
     boost::unordered_flat_map<StreamId, uint64_t> unanswered;  // With the logged generation.
     boost::unordered_flat_set<NodeIndex> relays;               // Those that have not answered.
+    Instant start_time;
+    boost::unordered_flat_map<NodeIndex, Instant> report_times;  // Of those that have.
     std::vector<ReportedProgress> answers;
     Callback callback;
   };
@@ -42,7 +46,7 @@ class ProgressQueries {
 
   LeaderContext& context_;
   NodeSessions& sessions_;
-  std::map<uint64_t, PendingQuery> queries_;  // In deadline order.
+  std::map<uint64_t, PendingQuery> queries_;
   std::multimap<NodeIndex, uint64_t> queries_by_relay_;
   uint64_t last_query_id_ = 0;
 };
