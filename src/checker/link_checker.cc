@@ -1,6 +1,7 @@
 #include "checker/link_checker.h"
 
 #include "base/unit_text.h"
+#include "protocol/api_codec.h"
 
 namespace wavelength {
 namespace {
@@ -33,12 +34,12 @@ void LinkChecker::ChangeShaper(const ShaperChange& change) {
 void LinkChecker::UpdateShard(const SampledLedger& ledger, const SampledLedger::Resource& resource,
                               const SampledLedger::ResourceChange& change, Duration time) {
   shard_resources_[&ledger] = &resource;
-  // A link without a logged limit shows its detection only in the streams that change.
-  if (change.sheds_load && overcommit_start_ && !detection_time_) detection_time_ = time;
+  if (change.detects_excess && overcommit_start_ && !detection_time_) detection_time_ = time;
   const Rate former_reserved = state_.reserved;
   SumShards(time);
-  if (state_.reserved > former_reserved) CheckOverbooking(time);
-  if (change.confirmation_time) CheckOverbooking(*change.confirmation_time);
+  if (state_.reserved > former_reserved) CheckOverbooking(resource, change.cause, time);
+  if (change.confirmation_time)
+    CheckOverbooking(resource, pb::CAUSE_PLAY, *change.confirmation_time);
   EvaluateState(time);
 }
 
@@ -93,11 +94,15 @@ void LinkChecker::SumShards(Duration time) {
                          share_ppm, name_);
 }
 
-void LinkChecker::CheckOverbooking(Duration time) {
+void LinkChecker::CheckOverbooking(const SampledLedger::Resource& resource, pb::ChangeCause cause,
+                                   Duration time) {
   const Rate goodput = FindRecentMaxGoodput(time);
   if (state_.reserved <= goodput || std::exchange(has_reported_overbooking_, true)) return;
-  report_.violations.Add(ViolationKind::kOverbooking, time, "{} has {} reserved but carries {}",
-                         name_, FormatRate(state_.reserved), FormatRate(goodput));
+  report_.violations.Add(
+      ViolationKind::kOverbooking, time,
+      "{} has {} reserved but carries {}, after a {} with {} measured and a limit of {}", name_,
+      FormatRate(state_.reserved), FormatRate(goodput), GetCauseName(cause),
+      FormatRate(Rate(resource.measured)), FormatRate(Rate(resource.limit)));
 }
 
 void LinkChecker::EvaluateState(Duration time) {

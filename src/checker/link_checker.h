@@ -20,7 +20,8 @@ class LinkChecker {
   Duration ComputeExtension(Duration start, Duration end) const;
   Rate FindRecentMaxGoodput(Duration time) const;
   void SumShards(Duration time);
-  void CheckOverbooking(Duration time);
+  void CheckOverbooking(const SampledLedger::Resource& resource, pb::ChangeCause cause,
+                        Duration time);
   void EvaluateState(Duration time);
   void RecordSample();
 

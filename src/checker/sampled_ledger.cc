@@ -57,8 +57,9 @@ SampledLedger::SampledLedger(const std::vector<TimedBatch>& log, const ClusterCo
       confirmations_(confirmations),
       violations_(violations),
       sample_times_(ChooseSampleTimes(log, titles)),
-      undone_admissions_(FindUndoneAdmissions(log)) {
-  for (const SharedLink& link : cluster.declared_links) shared_links_.push_back({link.name});
+      undone_admissions_(FindUndoneAdmissions(log)),
+      link_members_(ListCheckedLinks(cluster, log)) {
+  for (const LinkMembers& link : link_members_) shared_links_.push_back({link.name});
 }
 
 SampledLedger::ResourceChanges SampledLedger::ApplyNextBatch() {
@@ -71,6 +72,7 @@ SampledLedger::ResourceChanges SampledLedger::ApplyNextBatch() {
   for (const pb::LogRecord& record : entry.batch->records()) {
     if (record.is_snapshot()) continue;
     if (record.has_node()) ApplyNodeRecord(record.node());
+    if (record.has_shared_link()) ApplySharedLinkRecord(record.shared_link());
     if (record.has_stream()) ApplyStreamRecord(record.stream());
   }
   CheckBuffers();
@@ -80,8 +82,6 @@ SampledLedger::ResourceChanges SampledLedger::ApplyNextBatch() {
 void SampledLedger::ApplyNodeRecord(const pb::NodeRecord& record) {
   Node& node = nodes_[record.index()];
   node.name = record.hello().name();
-  const auto relay = std::ranges::find(cluster_.relays, node.name, &RelayConfig::name);
-  if (relay != cluster_.relays.end()) node.region = relay->region;
   const auto set_capacity = [&](Resource& resource, std::string_view kind, int64_t measured,
                                 int64_t limit) {
     resource.name = fmt::format("{}/{}", node.name, kind);
@@ -94,10 +94,40 @@ void SampledLedger::ApplyNodeRecord(const pb::NodeRecord& record) {
   const pb::NodeCapacity& capacity = record.capacity();
   set_capacity(node.egress, "egress", capacity.egress().measured_bps(),
                capacity.egress().limit_bps());
-  if (record.hello().role() != pb::ROLE_RELAY) return;
+  if (record.hello().role() != pb::ROLE_RELAY) {
+    return DetectExcess(node.egress, ListLinkMembers(cluster_, SharedLink{.origins = {node.name}}));
+  }
   set_capacity(node.ingress, "ingress", capacity.ingress().measured_bps(),
                capacity.ingress().limit_bps());
   set_capacity(node.buffer, "buffer", record.hello().buffer_bytes(), record.hello().buffer_bytes());
+  LinkMembers paths = ListLinkMembers(cluster_, SharedLink());
+  paths.relays = {node.name};
+  DetectExcess(node.ingress, paths);
+}
+
+void SampledLedger::ApplySharedLinkRecord(const pb::SharedLinkRecord& record) {
+  const LinkMembers members = ListLinkMembers(cluster_, record);
+  for (size_t index = 0; index < shared_links_.size(); ++index) {
+    Resource& link = shared_links_[index];
+    if (link.name != record.name()) continue;
+    link.has_logged_capacity = record.has_capacity() && link_members_[index] == members &&
+                               record.kind() != pb::SharedLinkRecord::REMOVED;
+    link.measured = record.capacity().measured_bps();
+    link.limit = record.capacity().limit_bps();
+    link.share_ppm = record.share_ppm();
+    changes_.try_emplace(&link);
+    if (link.has_logged_capacity) DetectExcess(link, members);
+  }
+}
+
+void SampledLedger::DetectExcess(const Resource& resource, const LinkMembers& paths) {
+  if (resource.load.samples.empty() ||
+      ComputeFuturePeak(resource) <= ComputeShare(resource, resource.limit))
+    return;
+  for (size_t index = 0; index < shared_links_.size(); ++index) {
+    if (link_members_[index].SharesPathWith(paths))
+      changes_[&shared_links_[index]].detects_excess = true;
+  }
 }
 
 void SampledLedger::ApplyStreamRecord(const pb::StreamRecord& record) {
@@ -106,7 +136,7 @@ void SampledLedger::ApplyStreamRecord(const pb::StreamRecord& record) {
   if (previous) {
     for (const Claim& claim : AddReservation(*previous.mapped(), -1)) {
       if (!claim.failed_node && record.cause() == pb::CAUSE_CAPACITY_DROP)
-        changes_[claim.resource].sheds_load = true;
+        changes_[claim.resource].detects_excess = true;
     }
   }
   if (!record.reservation().has_path()) return;
@@ -115,6 +145,9 @@ void SampledLedger::ApplyStreamRecord(const pb::StreamRecord& record) {
   if (claims.empty()) {
     violations_.Add(ViolationKind::kUnrecordedChange, batch_time_,
                     "the schedule of stream {:016x} is not in the catalog", record.stream_id());
+  }
+  for (const Claim& claim : claims) {
+    if (!claim.failed_node) changes_[claim.resource].cause = record.cause();
   }
   if (previous) return;
   CheckAdmission(record, claims);
@@ -165,7 +198,7 @@ std::vector<SampledLedger::Resource*> SampledLedger::ListUpstreamLinks(uint32_t 
                                                                        uint32_t relay) {
   std::vector<Resource*> links{&nodes_[origin].egress};
   for (size_t index = 0; index < shared_links_.size(); ++index) {
-    if (cluster_.declared_links[index].CarriesPath(nodes_[origin].name, nodes_[relay].region))
+    if (link_members_[index].CarriesPath(nodes_[origin].name, nodes_[relay].name))
       links.push_back(&shared_links_[index]);
   }
   return links;

@@ -6,6 +6,7 @@
 #include <unordered_set>
 
 #include "checker/history.h"
+#include "checker/link_members.h"
 #include "checker/report.h"
 #include "checker/reserved_load.h"
 
@@ -37,7 +38,10 @@ class SampledLedger {
 
   // What one batch did to a resource.
   struct ResourceChange {
-    bool sheds_load = false;  // A stream that used it was changed because of a capacity drop.
+    // The batch shows that the cluster knows of an excess: it changes one of the resource's streams
+    // because of a capacity drop, or puts a limit on one of its paths below the reservations.
+    bool detects_excess = false;
+    pb::ChangeCause cause = pb::CAUSE_PLAY;  // Of the last record that put a stream on it.
     // If the batch admits a stream on it: the earliest time at which that can have been confirmed.
     std::optional<Duration> confirmation_time;
   };
@@ -59,7 +63,6 @@ class SampledLedger {
  private:
   struct Node {
     std::string name;
-    std::string region;  // Of a relay.
     Resource egress;
     Resource ingress;
     Resource buffer;
@@ -72,6 +75,9 @@ class SampledLedger {
   };
 
   void ApplyNodeRecord(const pb::NodeRecord& record);
+  void ApplySharedLinkRecord(const pb::SharedLinkRecord& record);
+  // If the limit of `resource`, which carries `paths`, is below its load.
+  void DetectExcess(const Resource& resource, const LinkMembers& paths);
   void ApplyStreamRecord(const pb::StreamRecord& record);
   void CheckAdmission(const pb::StreamRecord& record, std::span<const Claim> claims);
   void CheckBuffers();
@@ -96,7 +102,8 @@ class SampledLedger {
   size_t first_future_index_ = 0;
   Duration batch_time_{};
   std::map<uint32_t, Node> nodes_;
-  std::vector<Resource> shared_links_;  // In the order of cluster_.declared_links.
+  std::vector<LinkMembers> link_members_;
+  std::vector<Resource> shared_links_;  // In the order of link_members_.
   std::unordered_map<StreamId, const pb::Reservation*> reservations_;  // Those that have a path.
   ResourceChanges changes_;
 };

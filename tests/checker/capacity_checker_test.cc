@@ -154,6 +154,16 @@ class SharedLinkCheckerTest : public CapacityCheckerTest {
     history.cluster.relays[1].region = "south";
     history.cluster.declared_links = {{.name = "backbone", .rate = 8_Mbps, .regions = {"north"}}};
   }
+
+  void LogUplink(Duration time, Rate rate) {
+    pb::SharedLinkRecord& record = *LogBatch(time).add_records()->mutable_shared_link();
+    record.set_name("site-0/uplink");
+    record.set_share_ppm(1'000'000);
+    for (const char* origin : {"origin-0", "origin-1"}) record.add_origins(origin);
+    for (const char* region : {"north", "south"}) record.add_regions(region);
+    record.mutable_capacity()->set_measured_bps(rate.count());
+    record.mutable_capacity()->set_limit_bps(rate.count());
+  }
 };
 
 TEST_F(SharedLinkCheckerTest, SumsOnlyTheStreamsThatCrossTheLink) {
@@ -170,6 +180,20 @@ TEST_F(SharedLinkCheckerTest, TimesADropByTheFirstStreamThatItChanges) {
   EXPECT_THAT(CountViolations(), IsEmpty());
   EXPECT_EQ(report.max_drop_detection, 700ms);
   EXPECT_EQ(report.max_overcommit, 1500ms);
+}
+
+TEST_F(SharedLinkCheckerTest, TakesTheLimitOfAnImplicitLinkAsTheDetection) {
+  history.shaper_changes.push_back({"backbone", 20s, 3_Mbps});
+  LogUplink(20400ms, 2800_kbps);
+  LogStream(21500ms, 1, 2_Mbps).set_cause(pb::CAUSE_CAPACITY_DROP);
+  EXPECT_THAT(CountViolations(), IsEmpty());
+  EXPECT_EQ(report.max_drop_detection, 400ms);
+}
+
+TEST_F(SharedLinkCheckerTest, CatchesAnAdmissionPastTheMeasuredCapacityOfAnImplicitLink) {
+  LogUplink(4s, 6_Mbps);
+  LogStream(5s, 2, 3_Mbps, kRelay1, kOrigin1);
+  EXPECT_THAT(DescribeViolations(), ElementsAre(HasSubstr("site-0/uplink has 7000000 reserved")));
 }
 
 TEST_F(SharedLinkCheckerTest, CatchesADropThatNobodyNotices) {
