@@ -26,7 +26,8 @@ PlannedStream MakeStream(PlannerState& state, StreamId id, std::shared_ptr<const
           .client_buffer_size = Bytes(request.client_buffer_bytes()),
           .access_rate = access_rate > Rate() ? std::optional(access_rate) : std::nullopt,
           .requested_position = Duration(request.position_us()),
-          .is_stock_player = request.is_stock_player()};
+          .is_stock_player = request.is_stock_player(),
+          .guard_margin = Duration(request.guard_margin_us())};
 }
 
 std::optional<Refusal> CheckPosition(const Title& title, Duration position) {
@@ -180,6 +181,15 @@ PlanOutcome Planner::ContinueStream(const StreamProgress& progress,
   return StreamChange{stream.id, cause, position.GetClockMode()};
 }
 
+void Planner::SetGuardMargin(StreamId id, Duration margin) {
+  components_->state.streams.GetEntry(id).stream->guard_margin = margin;
+}
+
+Duration Planner::EstimateBufferedTime(const StreamProgress& progress, LedgerTime now) const {
+  const PlannedStream& stream = components_->state.streams.Get(progress.stream_id);
+  return wavelength::EstimateBufferedTime(stream.ladder, ResolvePosition(stream, progress, now));
+}
+
 StreamChange Planner::PauseStream(const StreamProgress& progress, LedgerTime now) {
   PlannerState& state = components_->AdvanceTo(now);
   const PlannedStream& stream = state.streams.Get(progress.stream_id);
@@ -294,6 +304,7 @@ StreamSummary Planner::SummarizeStream(StreamId id) const {
           .is_protected = reservation.is_protected(),
           .is_cache_fill = reservation.is_cache_fill(),
           .startup_delay = reservation.startup_delay,
+          .guard_margin = stream.guard_margin,
           .first_frame_index = stream.first_keyframe.frame_index,
           .first_frame_time = stream.first_keyframe.time,
           .start_offset = reservation.GetStartPoint().offset,

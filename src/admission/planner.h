@@ -45,6 +45,10 @@ class Planner {
   // Resume, reconnect or failover.
   PlanOutcome ContinueStream(const StreamProgress& progress, std::optional<NodeIndex> failed_relay,
                              LedgerTime now);
+  // Applies to the stream's later plans, and enters the log with the next one.
+  void SetGuardMargin(StreamId id, Duration margin);
+  // The video that the client holds at `progress`.
+  Duration EstimateBufferedTime(const StreamProgress& progress, LedgerTime now) const;
   StreamChange PauseStream(const StreamProgress& progress, LedgerTime now);  // Stores the position.
   StreamChange ParkStream(StreamId id, LedgerTime now);
   StreamChange EndStream(StreamId id, pb::ChangeCause cause,

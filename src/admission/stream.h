@@ -67,6 +67,7 @@ struct PlannedStream {
   std::optional<Rate> access_rate;
   Duration requested_position{};
   bool is_stock_player = false;
+  Duration guard_margin{};  // See protocol/guard_margin.h.
   RenditionRange renditions;
 
   Reservation reservation;

@@ -94,6 +94,7 @@ struct StreamSummary {
   bool is_protected = false;
   bool is_cache_fill = false;
   Duration startup_delay{};
+  Duration guard_margin{};
   uint32_t first_frame_index = 0;
   Duration first_frame_time{};
   Bytes start_offset;       // Where the send schedule starts, or where the stream paused.

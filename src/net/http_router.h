@@ -30,6 +30,8 @@ class ServerRequest : public HttpRequest {
   virtual bool IsAbandoned() = 0;
   // The time since the request arrived, including any for which this process did not run.
   virtual Duration GetAge() = 0;
+  // The least round trip of the connection.
+  virtual Duration GetRoundTrip() = 0;
 
  protected:
   ~ServerRequest() = default;

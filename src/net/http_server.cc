@@ -116,6 +116,7 @@ class HttpSession final : ServerRequest {
 
   bool IsAbandoned() override { return connection_.socket().stream().HasPeerClosed(); }
   Duration GetAge() override { return connection_.socket().stream().GetReceiveIdleTime(); }
+  Duration GetRoundTrip() override { return connection_.socket().stream().GetMinRoundTrip(); }
 
   Task<HttpResponse> HandleRequest() {
     static_cast<HttpRequest&>(*this) = HttpRequest();

@@ -1,7 +1,7 @@
 #include "net/stream_socket.h"
 
+#include <linux/tcp.h>
 #include <netinet/in.h>
-#include <netinet/tcp.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 #include <poll.h>
@@ -14,6 +14,13 @@
 
 namespace wavelength {
 namespace {
+
+tcp_info ReadTcpInfo(int descriptor) {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info;
+}
 
 IoStatus ConvertTlsResult(SSL* session, int result) {
   switch (SSL_get_error(session, result)) {
@@ -123,10 +130,12 @@ void StreamSocket::ShutdownWrite() {
 }
 
 Duration StreamSocket::GetReceiveIdleTime() const {
-  tcp_info info{};
-  socklen_t size = sizeof(info);
-  getsockopt(descriptor(), IPPROTO_TCP, TCP_INFO, &info, &size);
-  return std::chrono::milliseconds(info.tcpi_last_data_recv);
+  return std::chrono::milliseconds(ReadTcpInfo(descriptor()).tcpi_last_data_recv);
+}
+
+Duration StreamSocket::GetMinRoundTrip() const {
+  const tcp_info info = ReadTcpInfo(descriptor());
+  return Duration(std::min(info.tcpi_min_rtt, info.tcpi_rtt));
 }
 
 bool StreamSocket::HasPeerClosed() const {

@@ -64,6 +64,8 @@ class StreamSocket {
   bool HasPeerClosed() const;
   // The time since the kernel last received data, whether or not that has been read.
   Duration GetReceiveIdleTime() const;
+  // The least round trip that TCP has measured.
+  Duration GetMinRoundTrip() const;
 
  private:
   FileDescriptor descriptor_;

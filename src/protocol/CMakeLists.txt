@@ -14,4 +14,4 @@ add_library(wavelength_messages STATIC ${generated_files})
 target_include_directories(wavelength_messages SYSTEM PUBLIC ${generated_root})
 target_link_libraries(wavelength_messages PUBLIC protobuf::libprotobuf)
 
-wavelength_add_module(protocol MODULES base LIBRARIES wavelength_messages Boost::url OpenSSL::Crypto)
+wavelength_add_module(protocol MODULES base smoothing LIBRARIES wavelength_messages Boost::url OpenSSL::Crypto)

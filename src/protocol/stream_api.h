@@ -47,6 +47,7 @@ struct StreamCall {
   // repetition of a call that was applied: both get the stream's current state.
   uint32_t sequence = 0;
   Duration forwarding_delay{};  // How long the call waited at the controller that forwarded it.
+  Duration round_trip{};        // Of the client's connection, as the controller's TCP measured it.
 
   // kPlay.
   std::string title;

@@ -40,6 +40,9 @@ struct SendJoinRequest {
 
   // For a stopped clock: the delay with an empty buffer. It falls to zero with 1 s buffered.
   Duration startup_delay = kDefaultStartupDelay;
+  // For a slow or lossy path: added to startup_delay, to the 1 s above, to kMinGuardTime and to
+  // kFirstFrameGuardTime. The stored schedule's own guard time is not raised.
+  Duration guard_margin{};
   // For a stopped clock: lengthens the delay as far as needed to keep the prefix within this rate.
   // That always succeeds at or above the schedule's curve_rate(), if no switch is ahead. In other
   // cases the prefix can exceed the rate, and the caller checks it.

@@ -79,6 +79,8 @@ class SendJoiner {
   }
 
  private:
+  Duration AddMargin(Duration time) const { return time + request_.guard_margin; }
+
   SchedulePoint GetStartPoint(Duration startup_delay) const {
     return {request_.is_clock_running ? clock_ : playout_time_ - startup_delay, sent_offset_};
   }
@@ -123,25 +125,28 @@ class SendJoiner {
   // The time until playout continues, unless max_rate lengthens it.
   Duration ComputePreferredDelay(Duration buffered_time) const {
     if (request_.is_clock_running) return playout_time_ - clock_;
-    const Duration missing_time = kImmediateResumeGuardTime - buffered_time;
+    const Duration resume_guard_time = AddMargin(kImmediateResumeGuardTime);
+    const Duration missing_time = resume_guard_time - buffered_time;
     if (missing_time <= 0us) return 0us;
-    return std::max(kMinStartupDelay, request_.startup_delay * missing_time.count() /
-                                          kImmediateResumeGuardTime.count());
+    return std::max(kMinStartupDelay, AddMargin(request_.startup_delay) * missing_time.count() /
+                                          resume_guard_time.count());
   }
 
   GuardRamp MakeGuardRamp(Duration buffered_time) const {
-    const Duration target = std::clamp(request_.target_guard_time, kMinGuardTime, kFullGuardTime);
+    const Duration least_time = AddMargin(kMinGuardTime);
+    const Duration target = std::clamp(request_.target_guard_time, least_time, kFullGuardTime);
     // A ramp that started exactly at the stream's position would force the prefix to follow the
     // next burst of frames.
     const Duration retained_time = buffered_time - std::min(buffered_time / 2, kMinGuardTime);
-    // A running clock leaves only the rest of its startup delay to reach kMinGuardTime.
+    // A running clock leaves only the rest of its startup delay to reach least_time.
     const Duration min_guard_time =
         request_.is_clock_running
-            ? std::min(retained_time + (playout_time_ - clock_) / 2, kMinGuardTime)
-            : kMinGuardTime;
-    const Duration delay = std::min(ComputePreferredDelay(buffered_time), kDefaultStartupDelay);
+            ? std::min(retained_time + (playout_time_ - clock_) / 2, least_time)
+            : least_time;
+    const Duration full_delay = AddMargin(kDefaultStartupDelay);
+    const Duration delay = std::min(ComputePreferredDelay(buffered_time), full_delay);
     const Duration max_initial_time =
-        std::clamp(request_.guard_time_before_switch.value_or(target), kMinGuardTime, target);
+        std::clamp(request_.guard_time_before_switch.value_or(target), least_time, target);
     const Duration initial_time = std::clamp(retained_time, min_guard_time, max_initial_time);
     // A stream with less guard time than that cannot wait for the switch to build it.
     const bool defers_growth =
@@ -150,7 +155,7 @@ class SendJoiner {
         splice_time_, playout_time_ + request_.deferral.duration * kDeferralRecoveryFactor);
     return {.playout_time = playout_time_,
             .first_frame_guard_time =
-                kFirstFrameGuardTime * delay.count() / kDefaultStartupDelay.count(),
+                AddMargin(kFirstFrameGuardTime) * delay.count() / full_delay.count(),
             .initial_guard_time = initial_time,
             .growth_start_time = defers_growth ? deferred_growth_time : playout_time_,
             .target_guard_time = target,
@@ -239,8 +244,8 @@ class SendJoiner {
           std::max(required_delay, compute_transfer_time(offset) - (time - playout_time_));
     }
     // Once the buffer is full, a longer delay gains nothing.
-    const Duration max_delay =
-        compute_transfer_time(EvaluatePolyline(upper, playout_time_)) + kFirstFrameGuardTime;
+    const Duration max_delay = compute_transfer_time(EvaluatePolyline(upper, playout_time_)) +
+                               AddMargin(kFirstFrameGuardTime);
     return std::max(delay, std::min(required_delay, max_delay));
   }
 

@@ -124,6 +124,7 @@ std::optional<Reservation> DraftJoinedSend(PlannerState& state, const PlannedStr
                       .sent_offset = position.offset,
                       .client_buffer_size = stream.client_buffer_size,
                       .schedule_index = ChooseScheduleIndex(state, stream, position, options),
+                      .guard_margin = stream.guard_margin,
                       .max_rate = max_rate,
                       .target_guard_time = options.guard_time,
                       .guard_time_before_switch = options.guard_time_before_switch,

@@ -13,6 +13,7 @@ namespace {
 // "IP SIGNATURE". Marks a forwarded request.
 constexpr const char* kForwardedHeader = "Wavelength-Forwarded-For";
 constexpr const char* kForwardingDelayHeader = "Wavelength-Forwarding-Delay-Us";
+constexpr const char* kRoundTripHeader = "Wavelength-Round-Trip-Us";
 constexpr Duration kTakeoverTimeout = 2500ms;
 constexpr Duration kRetryDelay = 25ms;
 constexpr Duration kConnectTimeout = 500ms;
@@ -43,6 +44,12 @@ std::string ShardRouter::GetClientIp(const ServerRequest& request) const {
 Duration ShardRouter::GetForwardingDelay(const ServerRequest& request) const {
   const auto delay_us = ParseNumber<int64_t>(request.headers.Get(kForwardingDelayHeader));
   return delay_us > 0 && FindForwardedIp(request) ? Duration(*delay_us) : 0us;
+}
+
+Duration ShardRouter::GetClientRoundTrip(ServerRequest& request) const {
+  const auto round_trip_us = ParseNumber<int64_t>(request.headers.Get(kRoundTripHeader));
+  return round_trip_us > 0 && FindForwardedIp(request) ? Duration(*round_trip_us)
+                                                       : request.GetRoundTrip();
 }
 
 std::vector<uint32_t> ShardRouter::ListShards(const ServerRequest& request) const {
@@ -133,6 +140,7 @@ Task<Result<HttpResponse>> ShardRouter::ForwardRequest(const ControllerConfig& t
   }
   forwarded.headers.Add(kForwardedHeader, SignClientIp(request.peer_ip));
   forwarded.headers.Add(kForwardingDelayHeader, std::to_string(request.GetAge().count()));
+  forwarded.headers.Add(kRoundTripHeader, std::to_string(request.GetRoundTrip().count()));
   const std::string url = config_.GetInternalUrl(target);
   ++forwarded_count_;
   Result<HttpResponse> result = co_await client_.Send(url, forwarded, options);

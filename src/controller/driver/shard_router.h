@@ -16,6 +16,8 @@ class ShardRouter {
   std::string GetClientIp(const ServerRequest& request) const;
   // How long the request waited at the controller that forwarded it; 0 if none did.
   Duration GetForwardingDelay(const ServerRequest& request) const;
+  // The round trip between the client and the controller that it called.
+  Duration GetClientRoundTrip(ServerRequest& request) const;
   // The shards that a request about the whole cluster covers: only this one if it was forwarded.
   std::vector<uint32_t> ListShards(const ServerRequest& request) const;
 

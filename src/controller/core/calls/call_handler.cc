@@ -3,6 +3,7 @@
 #include "controller/core/calls/locate_policy.h"
 #include "controller/core/calls/problems.h"
 #include "protocol/api_codec.h"
+#include "protocol/guard_margin.h"
 
 namespace wavelength {
 namespace {
@@ -26,6 +27,7 @@ pb::StreamRequest MakeStreamRequest(const StreamCall& call, const PlacedTitle* t
   request.set_max_rate_bps(call.max_rate.value_or(Rate()).count());
   request.set_position_us(call.position.count());
   request.set_is_stock_player(call.is_stock_player);
+  request.set_guard_margin_us(ComputeGuardMargin(call.round_trip).count());
   return request;
 }
 
@@ -256,10 +258,16 @@ void CallHandler::ContinueFromClient(CallId id, const StreamCall& call, const St
                                       call.client_position->offset.count())});
   }
   const auto failed_relay = FindFailedRelay(context_, entry, call);
-  if (failed_relay && failed_relay == entry.relay) quarantine_.RecordFailure(call.stream_id, entry);
   Planner& planner = context_.planner;
   const LedgerTime now = context_.ledger_time();
+  planner.SetGuardMargin(call.stream_id, ChooseGuardMargin(context_, entry, call, *progress));
   const PlanOutcome outcome = planner.ContinueStream(*progress, failed_relay, now);
+  // A relay is not at fault for a stream that no origin can supply.
+  const auto* refusal = std::get_if<Refusal>(&outcome);
+  if (failed_relay && failed_relay == entry.relay &&
+      !(refusal && refusal->reason == RefusalReason::kNodeUnavailable)) {
+    quarantine_.RecordFailure(call.stream_id, entry);
+  }
 
   // The client may be reading from an earlier answer to this call, far past the position that the
   // call states. A second answer must therefore not change the stream's bytes.

@@ -1,6 +1,8 @@
 #include "controller/core/calls/locate_policy.h"
 
+#include "protocol/guard_margin.h"
 #include "protocol/timing.h"
+#include "smoothing/guard_time.h"
 
 namespace wavelength {
 namespace {
@@ -35,6 +37,17 @@ bool MayBeCongested(const LeaderContext& context, const StreamEntry& entry) {
   const std::optional<StreamPath> path = context.planner.SummarizeStream(entry.id).path;
   return entry.revision.cause != pb::CAUSE_RECONNECT && path &&
          context.nodes.IsPathCongested(*path, context.ledger_time());
+}
+
+// Whether the client, or a recent change of its stream, names a failed node. Playback must then
+// continue within the bound of a failover.
+bool FollowsFailure(const LeaderContext& context, const StreamEntry& entry, const StreamCall& call,
+                    const StreamSummary& summary) {
+  const pb::ChangeCause cause = entry.revision.cause;
+  return !call.failed_relay.empty() ||
+         context.nodes[summary.path->origin].reachability != NodeAvailability::kUp ||
+         ((cause == pb::CAUSE_ORIGIN_FAILOVER || cause == pb::CAUSE_RELAY_FAILOVER) &&
+          context.ledger_time() - summary.planned_at < kFailoverGuardTime);
 }
 
 }  // namespace
@@ -114,6 +127,20 @@ std::optional<NodeIndex> FindFailedRelay(const LeaderContext& context, const Str
           ? context.ledger_time() - summary.planned_at > kConnectTimeout
           : !position.playout && !entry.is_connected && position.offset == summary.start_offset;
   return has_failed ? entry.relay : std::nullopt;
+}
+
+Duration ChooseGuardMargin(const LeaderContext& context, const StreamEntry& entry,
+                           const StreamCall& call, const StreamProgress& progress) {
+  const StreamSummary summary = context.planner.SummarizeStream(entry.id);
+  if (entry.state != pb::STREAM_ADMITTED || progress.is_clock_running) return summary.guard_margin;
+  if (FollowsFailure(context, entry, call, summary)) return ComputeGuardMargin(call.round_trip);
+  const LedgerTime now = context.ledger_time();
+  // A client that pauses and resumes at once also locates with a stopped clock, but holds video.
+  const bool has_stalled =
+      progress.clock && !entry.unused_plan && !IsRepeatedCall(call, entry) &&
+      now >= summary.planned_at + summary.startup_delay &&
+      context.planner.EstimateBufferedTime(progress, now) < kMinGuardTime + summary.guard_margin;
+  return has_stalled ? RaiseGuardMargin(summary.guard_margin) : summary.guard_margin;
 }
 
 std::optional<StreamProgress> DeriveClientProgress(const LeaderContext& context,

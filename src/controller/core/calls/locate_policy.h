@@ -28,6 +28,11 @@ bool AwaitsDisconnectReport(const LeaderContext& context, const StreamEntry& ent
 std::optional<NodeIndex> FindFailedRelay(const LeaderContext& context, const StreamEntry& entry,
                                          const StreamCall& call);
 
+// The guard margin for the plan that continues a stream at its client's `progress`. It grows with
+// each stall that no failure explains.
+Duration ChooseGuardMargin(const LeaderContext& context, const StreamEntry& entry,
+                           const StreamCall& call, const StreamProgress& progress);
+
 // Returns nullopt if the position lies past an unresolved switch and does not resolve it.
 std::optional<StreamProgress> DeriveClientProgress(const LeaderContext& context,
                                                    const StreamEntry& entry, StreamId id,

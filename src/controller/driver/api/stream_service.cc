@@ -22,6 +22,7 @@ StreamService::StreamService(const ApiContext& context)
 }
 
 Status StreamService::PreparePlay(ServerRequest& request, StreamCall& call) const {
+  call.round_trip = context_.shard_router.GetClientRoundTrip(request);
   PlayCaller caller{.ip = context_.shard_router.GetClientIp(request),
                     .viewer_token = FindQueryParameter(request.target, "token")
                                         .value_or(std::string(GetBearerToken(request))),
@@ -55,6 +56,7 @@ Task<ApiReply> StreamService::ExecuteCall(StreamCall call) const {
 }
 
 Task<ApiReply> StreamService::LocateMedia(ServerRequest& request, StreamCall call) const {
+  call.round_trip = context_.shard_router.GetClientRoundTrip(request);
   ApiReply reply;
   if (IsProbeRequest(request)) {
     call.kind = StreamCallKind::kHeartbeat;
