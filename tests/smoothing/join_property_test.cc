@@ -95,6 +95,7 @@ RC_GTEST_PROP(JoinProperty, StoppedClockAlwaysFitsTheCurveRate, ()) {
     const Rendition& rendition = title.ladder[request.splices.back().rendition];
     const auto schedule_index = rendition.FindScheduleIndex(client_buffer_size);
     if (!schedule_index) continue;
+    if (random.DrawBernoulli(0.3)) request.guard_margin = FromSeconds(random.DrawUniform(0, 2));
     request.max_rate = rendition.schedules()[*schedule_index].curve_rate();
     const auto join = JoinSendSchedule(title.ladder, request);
     RC_ASSERT(join.has_value());
@@ -122,6 +123,7 @@ RC_GTEST_PROP(JoinProperty, AnySequenceOfEventsIsSafeOnBothHops, ()) {
       request.deferral = {FromSeconds(random.DrawUniform(1, 10)),
                           title.ladder.back().mean_rate().ScaleBy(random.DrawUniform(0.5, 2))};
     }
+    if (random.DrawBernoulli(0.3)) request.guard_margin = FromSeconds(random.DrawUniform(0, 2));
     request.limits_prefetch = random.DrawBernoulli(0.3);
     if (random.DrawBernoulli(0.2)) request.schedule_index = random.DrawIndex(3);
     const auto join = JoinSendSchedule(title.ladder, request);

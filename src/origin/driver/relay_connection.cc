@@ -6,7 +6,6 @@
 #include <algorithm>
 #include <cstring>
 
-#include "net/tcp.h"
 #include "node/driver/tcp_options.h"
 #include "origin/core/origin_core.h"
 
@@ -16,30 +15,20 @@ namespace {
 // TLS encrypts in user space, from a copy of this much of a file at a time.
 constexpr Bytes kFileCopySize = 64_KiB;
 
-constexpr Duration kBbrRestartInterval = 250ms;
-
 }  // namespace
 
 RelayConnection::RelayConnection(StreamSocket socket, TrafficMeter& meter, Bytes max_unsent_size)
-    : socket_(std::move(socket)), flow_(meter, socket_.descriptor()) {
+    : socket_(std::move(socket)),
+      flow_(meter, socket_.descriptor()),
+      bbr_restarter_(socket_.descriptor()) {
   LimitUnsentSize(descriptor(), max_unsent_size);
   EnableTcpKeepalive(descriptor());
-  if (UseBbrIfDistant(descriptor())) bbr_start_time_ = ReadClock();
-}
-
-// BBR keeps a rate sample for ten round trips, so between bursts its estimate can fall to a few
-// Mb/s, and outside its startup phase it needs a second to recover. OriginCore limits the total
-// rate.
-void RelayConnection::RestartBbrIfDue() {
-  if (!bbr_start_time_ || ReadClock() - *bbr_start_time_ < kBbrRestartInterval) return;
-  RestartBbr(descriptor());
-  bbr_start_time_ = ReadClock();
 }
 
 void RelayConnection::QueueReply(const RangeRead& read, std::shared_ptr<const MediaSource> source) {
   const Bytes size = source ? read.size : 0_B;
   const ReadStatus status = size == read.size ? ReadStatus::kOk : ReadStatus::kUnavailable;
-  if (replies_.empty()) RestartBbrIfDue();
+  if (replies_.empty()) bbr_restarter_.RestartIfDue(ReadClock());
   replies_.push_back({.frame = {read.id, static_cast<uint32_t>(size.count()), status},
                       .source = std::move(source),
                       .offset = read.offset,

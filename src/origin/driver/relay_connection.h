@@ -2,11 +2,11 @@
 
 #include <deque>
 #include <memory>
-#include <optional>
 #include <string>
 #include <vector>
 
 #include "media/media_source.h"
+#include "node/driver/bbr_restarter.h"
 #include "node/driver/read_protocol.h"
 #include "node/driver/traffic_meter.h"
 
@@ -39,7 +39,6 @@ class RelayConnection {
     Bytes size;
   };
 
-  void RestartBbrIfDue();
   bool UsesSendfile(const Reply& reply) const;
   IoResult SendFile(const Reply& reply);
   // Sends the replies up to the next payload that needs a call of its own.
@@ -48,7 +47,7 @@ class RelayConnection {
 
   StreamSocket socket_;
   TrafficMeter::Flow flow_;
-  std::optional<Instant> bbr_start_time_;  // Absent if the socket uses another algorithm.
+  BbrRestarter bbr_restarter_;
   std::string partial_request_;
   std::deque<Reply> replies_;
 };

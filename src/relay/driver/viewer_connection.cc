@@ -17,7 +17,10 @@ constexpr std::string_view kResponsePrefix = "HTTP/";
 }  // namespace
 
 ViewerConnection::ViewerConnection(StreamSocket socket, const Options& options, TrafficMeter& meter)
-    : socket_(std::move(socket)), flow_(meter, socket_.descriptor()), options_(options) {
+    : socket_(std::move(socket)),
+      flow_(meter, socket_.descriptor()),
+      bbr_restarter_(socket_.descriptor()),
+      options_(options) {
   LimitUnsentSize(descriptor(), options.max_unsent_size);
   SetResetOnClose(descriptor(), true);
   EnableTcpKeepalive(descriptor());
@@ -47,6 +50,7 @@ void ViewerConnection::BeginResponse(const MediaResponse& response, std::string_
 
 // A short write must mean a full socket, because the caller then waits until it is writable.
 Bytes ViewerConnection::WriteBody(const PoolMemory& memory, BufferRange range) {
+  bbr_restarter_.RestartIfDue(ReadClock());
   const Bytes size = WriteWithinChunk(memory, range);
   const bool needs_next_chunk = is_chunked_ && remaining_chunk_size_ == 0_B && size < range.size;
   return needs_next_chunk ? size + WriteWithinChunk(memory, range.DropPrefix(size)) : size;

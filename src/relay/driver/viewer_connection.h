@@ -4,6 +4,7 @@
 #include <string_view>
 
 #include "net/stream_socket.h"
+#include "node/driver/bbr_restarter.h"
 #include "node/driver/traffic_meter.h"
 #include "relay/core/relay_effects.h"
 #include "relay/driver/page_splicer.h"
@@ -52,6 +53,7 @@ class ViewerConnection {
 
   StreamSocket socket_;
   TrafficMeter::Flow flow_;
+  BbrRestarter bbr_restarter_;
   const Options options_;
   bool is_chunked_ = false;
   std::string_view chunk_terminator_;  // Precedes the next chunk size; empty before the first.

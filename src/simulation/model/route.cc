@@ -10,10 +10,6 @@ namespace {
 // A shaper queues this much. The rest of a link's backlog waits in the senders' sockets.
 constexpr Duration kShaperQueueDelay = 50ms;
 
-// What the product's sockets select.
-constexpr CongestionControl kAccessCongestionControl = CongestionControl::kCubic;
-constexpr CongestionControl kBackboneCongestionControl = CongestionControl::kBbr;
-
 }  // namespace
 
 Duration Route::TransmitBytes(Bytes size, Duration now) const {
@@ -45,8 +41,7 @@ Route NetworkTopology::FindRoute(SimulatedHost& from, SimulatedHost& to) {
     route.path = {route.path.round_trip + profile_.access_round_trip, profile_.access_loss};
   }
   if (route.path.round_trip > 0s || route.path.loss > 0) {
-    route.congestion_control =
-        outer_tier == Tier::kViewer ? kAccessCongestionControl : kBackboneCongestionControl;
+    route.congestion_control = CongestionControl::kBbr;  // As BbrRestarter selects.
   }
   // A scaled link carries media alone, because control traffic does not scale with it.
   if (cluster_.byte_scale == 1 && profile_ != NetworkProfile()) {

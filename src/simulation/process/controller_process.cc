@@ -61,9 +61,13 @@ Instant ControllerProcess::Flush() {
   return now() + kFlushInterval;
 }
 
-void ControllerProcess::HandleCall(SocketId socket, const StreamCall& call) {
+void ControllerProcess::HandleCall(SocketId socket, StreamCall call) {
   const std::string& leader = core_.leader_name();
   const bool is_from_viewer = world().network.FindPeer(socket)->group() == kViewersPeer;
+  if (is_from_viewer) {
+    const NetworkProfile& profile = world().topology.profile();
+    call.round_trip = profile.access_round_trip + profile.backbone_round_trip;
+  }
   if (is_from_viewer && !leader.empty() && leader != host().name())
     return ForwardCall(socket, call);
   pending_calls_[socket] = call.stream_id;

@@ -28,7 +28,7 @@ class ControllerProcess final : public RequestingProcess, private ControllerEffe
   void ReadBatches(uint64_t sequence) override;
   void PublishBatch(std::shared_ptr<const pb::LogBatch> batch) override;
 
-  void HandleCall(SocketId socket, const StreamCall& call);
+  void HandleCall(SocketId socket, StreamCall call);
   void ForwardCall(SocketId socket, StreamCall call);
   void CheckIsLogged(std::string_view action, StreamId id, uint64_t generation);
 

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/units.h"
+
+namespace wavelength {
+
+// The congestion control of a socket that carries media in bursts. Random loss limits CUBIC to
+// about 3 Mb/s at 60 ms and 0.5%, so a distant peer gets BBR. BBR keeps a rate sample for ten round
+// trips, so between bursts its estimate decays to the mean rate, and it follows a rising rate
+// seconds late. This class returns it to its startup phase; see journal/lossy-access-paths.md.
+class BbrRestarter {
+ public:
+  // The kernel's state of the connection.
+  struct Sample {
+    uint32_t sent_segment_count = 0;           // Wraps around.
+    uint32_t retransmitted_segment_count = 0;  // Likewise.
+    bool is_path_idle = false;                 // No queue and no loss recovery delays its segments.
+  };
+
+  // Selects BBR if the peer of `descriptor`, which must outlive this object, is distant.
+  explicit BbrRestarter(int descriptor);
+
+  // Call before a burst is written.
+  void RestartIfDue(Instant now);
+
+  // Whether to restart at `sample`. The startup phase overflows the queue of a slow link, so
+  // restarts stop while more is retransmitted than random loss explains.
+  bool EvaluateSample(const Sample& sample);
+
+ private:
+  int descriptor_;
+  Instant due_time_;  // Instant::max() if the socket uses another algorithm.
+  Sample last_sample_;
+  double excess_loss_count_ = 0;  // In segments.
+};
+
+}  // namespace wavelength

@@ -1,0 +1,81 @@
+#include <gtest/gtest.h>
+
+#include "smoothing/join.h"
+#include "tests/controller/core/scripted_shard.h"
+
+namespace wavelength {
+namespace {
+
+constexpr Duration kRuralRoundTrip = 80ms;
+
+class GuardMarginTest : public testing::Test {
+ protected:
+  StreamReply StartStream(Duration round_trip) {
+    StreamCall play = MakePlayCall(1);
+    play.round_trip = round_trip;
+    return shard_.ExecuteCall(play);
+  }
+
+  // The viewer connects, and locates 5 s later with a stopped clock and `offset` bytes.
+  StreamReply Reconnect(const StreamReply& stream, Bytes offset, std::string failed_relay = {}) {
+    pb::StreamReport& report = shard_.GetNode(stream.relay).next_reports.emplace_back();
+    report.set_kind(pb::REPORT_CONNECTED);
+    report.set_stream_id(1);
+    report.set_generation(stream.generation);
+    report.set_is_connected(true);
+    shard_.RunFor(5s);
+    return shard_.ExecuteCall({.kind = StreamCallKind::kLocate,
+                               .stream_id = 1,
+                               .sequence = ++sequence_,
+                               .round_trip = kRuralRoundTrip,
+                               .client_position = ClientPosition{offset, 0s, 0, false},
+                               .failed_relay = std::move(failed_relay)});
+  }
+
+  Duration Seek() {
+    return shard_.ExecuteCall({.kind = StreamCallKind::kSeek, .stream_id = 1}).startup_delay;
+  }
+
+  ScriptedShard shard_;
+  uint32_t sequence_ = 1;
+};
+
+TEST_F(GuardMarginTest, NearViewerGetsTheDefaultStartup) {
+  EXPECT_EQ(StartStream(20ms).startup_delay, kDefaultStartupDelay);
+}
+
+TEST_F(GuardMarginTest, DistantViewerStartsLaterWithMoreGuardTimeAlsoAfterATakeover) {
+  const Duration margin = StartStream(kRuralRoundTrip).startup_delay - kDefaultStartupDelay;
+  EXPECT_GE(margin, 200ms);
+  EXPECT_LE(margin, 400ms);
+  const StreamReply stream = shard_.ExecuteCall({.kind = StreamCallKind::kGet, .stream_id = 1});
+  EXPECT_EQ(Duration(stream.reservation->initial_guard_us()), kMinGuardTime + margin);
+  shard_.controllers[0].is_paused = true;
+  shard_.RunFor(3s);
+  EXPECT_EQ(shard_.ExecuteCall({.kind = StreamCallKind::kSeek, .stream_id = 1}, 1).startup_delay,
+            kDefaultStartupDelay + margin);
+}
+
+TEST_F(GuardMarginTest, EachStallLengthensTheNextStartupUpToALimit) {
+  const StreamReply start = StartStream(kRuralRoundTrip);
+  const StreamReply first = Reconnect(start, 1_B);
+  EXPECT_GE(first.startup_delay, start.startup_delay + kMinGuardTime);
+  StreamReply last = Reconnect(first, 1_B);
+  EXPECT_GE(last.startup_delay, first.startup_delay + kMinGuardTime);
+  for (int i = 0; i < 5; ++i) last = Reconnect(last, 1_B);
+  EXPECT_LE(last.startup_delay, 3s);
+}
+
+TEST_F(GuardMarginTest, StallAfterARelayFailureKeepsTheStartup) {
+  const StreamReply start = StartStream(kRuralRoundTrip);
+  EXPECT_LE(Reconnect(start, 1_B, start.relay).startup_delay, start.startup_delay);
+}
+
+TEST_F(GuardMarginTest, ResumeWithBufferedVideoIsNoStall) {
+  const StreamReply start = StartStream(kRuralRoundTrip);
+  Reconnect(start, 2_MiB);
+  EXPECT_EQ(Seek(), start.startup_delay);
+}
+
+}  // namespace
+}  // namespace wavelength
