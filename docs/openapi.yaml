@@ -153,6 +153,7 @@ paths:
   /v1/titles/{id}/subtitles/{language}.vtt:
     get:
       summary: Subtitles
+      security: [{}, {viewerToken: []}]
       parameters:
         - $ref: "#/components/parameters/id"
         - {name: language, in: path, required: true, schema: {type: string}}
@@ -299,6 +300,13 @@ paths:
                   cursor: {type: string}
                   has_more: {type: boolean}
         default: {$ref: "#/components/responses/Problem"}
+    post:
+      summary: Log another controller's publications and token refusals; not a stable interface
+      security: [{operatorToken: []}]
+      requestBody: {description: A LogBatch message, content: {application/octet-stream: {}}}
+      responses:
+        "204": {description: Recorded}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/log:
     get:
       summary: About 4 MiB of a shard's archived batches
@@ -436,7 +444,8 @@ components:
     Integers: {type: array, items: {type: integer}}
     State: {enum: [admitted, queued, paused, parked, suspended, ended]}
     Availability: {enum: [up, unreachable, draining, down]}
-    EventType: {enum: [stream, switch_applied, refusal, node, operator, playback]}
+    EventType: {enum: [stream, switch_applied, refusal, node, operator, playback, publication,
+                       token_refusal]}
     Polyline:
       description: Pairs of a time in seconds and a byte offset
       type: array

@@ -308,7 +308,7 @@ std::string FormatClusterConfig(ClusterConfig config) {
 }
 
 Result<std::string> ReadSecretFile(const std::filesystem::path& path) {
-  WL_ASSIGN_OR_RETURN(std::string secret, ReadFile(path, 4_KiB));
+  WL_ASSIGN_OR_RETURN(std::string secret, ReadFile(path, 1_MiB));
   boost::trim(secret);
   if (secret.size() >= kMinSecretLength) return secret;
   return MakeInvalidArgument("{}: the secret has {} characters; expected at least {}",

@@ -85,19 +85,23 @@ TitlePage TitleRegistry::ListTitles(const TitleQuery& query) const {
     if (index++ >= query.offset) page.titles.push_back(title.placed);
   };
   const auto is_page_full = [&] { return page.titles.size() == query.limit; };
+  const auto is_excluded = [&](const std::string& id) {
+    return std::ranges::binary_search(query.excluded_ids, id);
+  };
   const std::shared_lock lock(mutex_);
   if (search.empty()) {
     page.total_count = titles_by_id_.size();
-    for (const CurrentTitle& title : std::views::values(titles_by_id_)) {
+    for (const std::string& id : query.excluded_ids) page.total_count -= titles_by_id_.count(id);
+    for (const auto& [id, title] : titles_by_id_) {
       if (is_page_full()) break;
-      add_to_page(title);
+      if (!is_excluded(id)) add_to_page(title);
     }
     return page;
   }
 
   std::map<SearchRank, std::vector<const CurrentTitle*>> matches;
-  for (const CurrentTitle& title : std::views::values(titles_by_id_)) {
-    if (const auto rank = search.RankDocument(title.search_document)) {
+  for (const auto& [id, title] : titles_by_id_) {
+    if (const auto rank = search.RankDocument(title.search_document); rank && !is_excluded(id)) {
       matches[*rank].push_back(&title);
     }
   }

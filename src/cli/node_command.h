@@ -24,11 +24,11 @@ CommandAction MakeNodeAction(CLI::App& command, auto start_node) {
       ->required();
   command.add_option("--name", options->name, "The node's name in that file")->required();
   return [options, start_node]() -> Status {
-    InitializeServerProcess(options->name);
+    InitializeNodeProcess(options->name);
     WL_ASSIGN_OR_RETURN(const ClusterConfig config, LoadClusterConfig(options->config_file));
     WL_ASSIGN_OR_RETURN(const auto node, start_node(config, options->name));
     spdlog::info("started");
-    WaitForTerminationSignal();
+    ServeUntilTermination();
     return {};
   };
 }

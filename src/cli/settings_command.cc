@@ -130,6 +130,12 @@ CommandAction ConfigureTakedown(CLI::App& command) {
   return MakeSettingAction(options);
 }
 
+CommandAction ConfigureRevoke(CLI::App& command) {
+  return MakeSettingAction(AddSettingOptions(command, "NODE", "A relay or an origin"));
+}
+
+const CommandRegistration kRevoke("revoke", "Disconnect a relay or an origin, and refuse its keys",
+                                  ConfigureRevoke);
 const CommandRegistration kTakedown("takedown",
                                     "End every stream of a title and refuse it, or end one stream",
                                     ConfigureTakedown);

@@ -3,68 +3,133 @@
 #include <spdlog/spdlog.h>
 
 #include "net/async_socket.h"
-#include "protocol/tokens.h"
 
+// Each side sends a challenge (a version and a nonce), and then its signature of both challenges.
+// The signature names the signer's role, so it cannot be reflected. A client whose secret is not
+// flat sends kKeyedVersion, and its key's path after the nonce.
 namespace wavelength {
 namespace {
 
-constexpr std::string_view kProtocolVersion = "WLN1";
+constexpr std::string_view kFlatVersion = "WLN1";
+constexpr std::string_view kKeyedVersion = "WLN2";
 constexpr Duration kAcceptTimeout = 5s;
 
-// Each side sends the version and a nonce, and then its signature of both nonces. The signature
-// names the signer's role, so it cannot be reflected.
-Task<Result<StreamSocket>> AuthenticatePeer(StreamSocket stream, const Signer& signer,
-                                            bool is_server, Instant deadline) {
-  const Executor executor = co_await kCurrentExecutor;
-  AsyncSocket socket(executor, std::move(stream));
-  const std::string challenge = fmt::format("{}{}", kProtocolVersion, GenerateSecret());
-  std::string peer_challenge(challenge.size(), '\0');
-  WL_CO_RETURN_IF_ERROR(co_await socket.WriteAll(challenge, deadline));
-  WL_CO_RETURN_IF_ERROR(co_await socket.ReadExactly(peer_challenge, deadline));
-  if (!peer_challenge.starts_with(kProtocolVersion)) {
-    co_return MakeInvalidArgument("the peer does not use the node protocol {}", kProtocolVersion);
-  }
-
-  const std::string nonces = is_server ? peer_challenge + challenge : challenge + peer_challenge;
-  const std::string proof = signer.SignMessage(is_server ? "server" : "client", nonces);
-  const std::string expected_proof = signer.SignMessage(is_server ? "client" : "server", nonces);
-  std::string peer_proof(proof.size(), '\0');
-  WL_CO_RETURN_IF_ERROR(co_await socket.WriteAll(proof, deadline));
-  WL_CO_RETURN_IF_ERROR(co_await socket.ReadExactly(peer_proof, deadline));
-  if (!AreSecretsEqual(peer_proof, expected_proof)) {
-    co_return MakeError(ErrorCode::kPermissionDenied, "the peer has a different cluster secret");
-  }
-  co_return socket.Release();
+std::string MakeChallenge(std::string_view version) {
+  return fmt::format("{}{}", version, GenerateSecret());
 }
 
-Task<> ServePeer(const Signer& signer, const TcpServer::Handler& handler, StreamSocket stream,
-                 std::string peer_ip) {
-  Result<StreamSocket> socket =
-      co_await AuthenticatePeer(std::move(stream), signer, true, ReadClock() + kAcceptTimeout);
-  if (socket) {
-    co_await handler(std::move(*socket), std::move(peer_ip));
-  } else if (socket.error().code == ErrorCode::kPermissionDenied) {
-    spdlog::warn("Refused a node connection from {}: {}", peer_ip, socket.error().message);
+Error MakeProtocolError() {
+  return MakeInvalidArgument("the peer does not use the node protocol {}", kFlatVersion);
+}
+
+Error MakeSecretError() {
+  return MakeError(ErrorCode::kPermissionDenied, "the peer has a different cluster secret");
+}
+
+struct ServerSettings {
+  ClusterSecret cluster_secret;
+  std::string key_path;
+  AuthenticatedHandler handler;
+
+  // Returns the signer of the accepted key with which `peer` has made `proof`.
+  std::optional<Signer> FindSigner(const AuthenticatedPeer& peer, std::string_view challenges,
+                                   std::string_view proof) const {
+    const std::string path = peer.key_path.value_or(key_path);
+    if (!IsWithinKeyPath(path, key_path)) return std::nullopt;
+    const auto trees = cluster_secret.GetTrees();
+    for (const KeyTree& tree : *trees) {
+      const auto key = tree.is_flat() == !peer.key_path ? tree.FindKey(path) : std::nullopt;
+      if (!key) continue;
+      const Signer signer(*key);
+      if (AreSecretsEqual(proof, signer.SignMessage("client", challenges))) return signer;
+    }
+    return std::nullopt;
+  }
+};
+
+// The client's proof comes first, because during a rotation it selects the key.
+Task<Status> AuthenticateClient(AsyncSocket& socket, const ServerSettings& settings,
+                                AuthenticatedPeer& peer) {
+  const Instant deadline = ReadClock() + kAcceptTimeout;
+  const std::string challenge = MakeChallenge(kFlatVersion);
+  std::string client_challenge(challenge.size(), '\0');
+  WL_CO_RETURN_IF_ERROR(co_await socket.WriteAll(challenge, deadline));
+  WL_CO_RETURN_IF_ERROR(co_await socket.ReadExactly(client_challenge, deadline));
+  if (client_challenge.starts_with(kKeyedVersion)) {
+    std::string padded_path(kMaxKeyPathLength, '\0');
+    WL_CO_RETURN_IF_ERROR(co_await socket.ReadExactly(padded_path, deadline));
+    client_challenge += padded_path;
+    peer.key_path = padded_path.substr(0, padded_path.find('\0'));
+  } else if (!client_challenge.starts_with(kFlatVersion)) {
+    co_return MakeProtocolError();
+  }
+
+  std::string client_proof(Signer::kSignatureLength, '\0');
+  WL_CO_RETURN_IF_ERROR(co_await socket.ReadExactly(client_proof, deadline));
+  const std::string challenges = client_challenge + challenge;
+  const std::optional<Signer> signer = settings.FindSigner(peer, challenges, client_proof);
+  // A refused client gets an invalid proof, from which it learns the cause.
+  const std::string proof =
+      signer ? signer->SignMessage("server", challenges) : std::string(client_proof.size(), '-');
+  WL_CO_RETURN_IF_ERROR(co_await socket.WriteAll(proof, deadline));
+  if (!signer) co_return MakeSecretError();
+  co_return Status();
+}
+
+Task<> ServePeer(const ServerSettings& settings, StreamSocket stream, std::string peer_ip) {
+  const Executor executor = co_await kCurrentExecutor;
+  AsyncSocket socket(executor, std::move(stream));
+  AuthenticatedPeer peer{.ip = std::move(peer_ip)};
+  const Status status = co_await AuthenticateClient(socket, settings, peer);
+  if (status) {
+    co_await settings.handler(socket.Release(), std::move(peer));
+  } else if (status.error().code == ErrorCode::kPermissionDenied) {
+    spdlog::warn("Refused a node connection from {}: {}", peer.ip, status.error().message);
   }
 }
 
 }  // namespace
 
 Task<Result<StreamSocket>> ConnectAuthenticated(std::string address, NodeCredentials credentials,
-                                                Duration timeout) {
+                                                std::string key_path, Duration timeout) {
   const Instant deadline = ReadClock() + timeout;
-  WL_CO_ASSIGN_OR_RETURN(StreamSocket socket,
+  const auto trees = credentials.cluster_secret.GetTrees();
+  const std::optional<std::string> key = trees->front().FindKey(key_path);
+  if (!key) co_return MakeError(ErrorCode::kPermissionDenied, "this node has no key {}", key_path);
+  WL_CO_ASSIGN_OR_RETURN(StreamSocket stream,
                          co_await ConnectTcp(address, credentials.tls, timeout));
-  const Signer signer(credentials.cluster_secret);
-  co_return co_await AuthenticatePeer(std::move(socket), signer, false, deadline);
+  const Executor executor = co_await kCurrentExecutor;
+  AsyncSocket socket(executor, std::move(stream));
+
+  const bool is_flat = trees->front().is_flat();
+  std::string challenge = MakeChallenge(is_flat ? kFlatVersion : kKeyedVersion);
+  std::string server_challenge(challenge.size(), '\0');
+  key_path.resize(is_flat ? 0 : kMaxKeyPathLength);
+  challenge += key_path;
+  WL_CO_RETURN_IF_ERROR(co_await socket.WriteAll(challenge, deadline));
+  WL_CO_RETURN_IF_ERROR(co_await socket.ReadExactly(server_challenge, deadline));
+  if (!server_challenge.starts_with(kFlatVersion)) co_return MakeProtocolError();
+
+  const Signer signer(*key);
+  const std::string challenges = challenge + server_challenge;
+  const std::string proof = signer.SignMessage("client", challenges);
+  std::string server_proof(proof.size(), '\0');
+  WL_CO_RETURN_IF_ERROR(co_await socket.WriteAll(proof, deadline));
+  WL_CO_RETURN_IF_ERROR(co_await socket.ReadExactly(server_proof, deadline));
+  if (!AreSecretsEqual(server_proof, signer.SignMessage("server", challenges))) {
+    co_return MakeSecretError();
+  }
+  co_return socket.Release();
 }
 
 Result<std::unique_ptr<TcpServer>> StartAuthenticatedServer(const ListenOptions& options,
-                                                            std::string_view cluster_secret,
-                                                            TcpServer::Handler handler) {
-  return TcpServer::Start(options, [signer = Signer(cluster_secret), handler = std::move(handler)](
-                                       StreamSocket socket, std::string peer_ip) {
-    return ServePeer(signer, handler, std::move(socket), std::move(peer_ip));
+                                                            ClusterSecret cluster_secret,
+                                                            std::string_view key_path,
+                                                            AuthenticatedHandler handler) {
+  const ServerSettings settings{std::move(cluster_secret), std::string(key_path),
+                                std::move(handler)};
+  return TcpServer::Start(options, [settings](StreamSocket socket, std::string peer_ip) {
+    return ServePeer(settings, std::move(socket), std::move(peer_ip));
   });
 }
 

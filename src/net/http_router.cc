@@ -2,8 +2,6 @@
 
 #include <boost/url/pct_string_view.hpp>
 
-#include "protocol/tokens.h"
-
 namespace wavelength {
 namespace {
 
@@ -72,9 +70,11 @@ HttpHandler MakeBlockingHandler(
   return std::bind_front(CallInBackground, std::move(function));
 }
 
-bool HttpRouter::Route::IsAuthorized(const HttpRequest& request) const {
-  const std::optional<std::string>& token = options.bearer_token;
-  return !token || (!token->empty() && AreSecretsEqual(GetBearerToken(request), *token));
+bool HttpRouter::AuthorizeRequest(const Route& route, const ServerRequest& request) const {
+  const std::optional<BearerTokens>& tokens = route.options.bearer_token;
+  if (!tokens || tokens->AcceptsToken(GetBearerToken(request))) return true;
+  if (refusal_listener_) refusal_listener_(request);
+  return false;
 }
 
 void HttpRouter::AddRoute(std::string method, std::string pattern, HttpHandler handler,

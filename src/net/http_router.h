@@ -5,6 +5,7 @@
 #include <string_view>
 #include <vector>
 
+#include "net/bearer_tokens.h"
 #include "net/stream_socket.h"
 #include "net/task.h"
 #include "protocol/http_message.h"
@@ -49,8 +50,8 @@ HttpHandler MakeSyncHandler(std::function<HttpResponse(ServerRequest&)> function
 HttpHandler MakeBlockingHandler(std::function<Result<HttpResponse>(const ServerRequest&)> function);
 
 struct RouteOptions {
-  // A request without this token gets a 401. An empty token authorizes no request.
-  std::optional<std::string> bearer_token;
+  // A request without one of these tokens gets a 401.
+  std::optional<BearerTokens> bearer_token;
   // The handler is called after the header, and receives the body with SaveBody.
   bool is_upload = false;
 };
@@ -64,13 +65,17 @@ class HttpRouter {
     std::string pattern;
     HttpHandler handler;
     RouteOptions options;
-
-    bool IsAuthorized(const HttpRequest& request) const;
   };
 
   void AddRoute(std::string method, std::string pattern, HttpHandler handler,
                 RouteOptions options = {});
 
+  // `listener` is called on the server's threads for each request that AuthorizeRequest refuses.
+  void SetRefusalListener(std::function<void(const ServerRequest&)> listener) {
+    refusal_listener_ = std::move(listener);
+  }
+
+  bool AuthorizeRequest(const Route& route, const ServerRequest& request) const;
   // Returns the route, and sets request.path_parameters; null if there is none.
   const Route* FindRoute(ServerRequest& request) const;
   // The value of the Allow field for `target`; empty if no pattern matches.
@@ -78,6 +83,7 @@ class HttpRouter {
 
  private:
   std::vector<Route> routes_;
+  std::function<void(const ServerRequest&)> refusal_listener_;
 };
 
 }  // namespace wavelength

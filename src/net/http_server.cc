@@ -142,7 +142,7 @@ class HttpSession final : ServerRequest {
 
     const HttpRouter::Route* route = router_.FindRoute(*this);
     if (!route) co_return HandleUnroutedRequest();
-    if (!route->IsAuthorized(*this)) {
+    if (!router_.AuthorizeRequest(*route, *this)) {
       co_return MakeErrorResponse(
           MakeError(ErrorCode::kPermissionDenied, "the bearer token is missing or wrong"));
     }

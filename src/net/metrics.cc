@@ -5,6 +5,7 @@
 #include <prometheus/text_serializer.h>
 
 #include "net/http_router.h"
+#include "net/reloadable.h"
 
 // Null unless the executable is linked with tcmalloc.
 #pragma weak MallocExtension_GetNumericProperty
@@ -16,6 +17,12 @@ template <typename Builder>
 auto& GetFamily(Builder builder, const std::string& name, const std::string& help,
                 prometheus::Registry& registry) {
   return builder.Name("wavelength_" + name).Help(help).Register(registry);
+}
+
+std::string SerializeCredentialMetrics() {
+  MetricRegistry metrics;
+  ExportCredentialMetrics(metrics);
+  return metrics.Serialize();
 }
 
 std::string SerializeHeapMetrics() {
@@ -62,7 +69,8 @@ void AddMonitoringRoutes(HttpRouter& router, std::function<std::string()> serial
                          std::function<Status()> check_health) {
   router.AddRoute("GET", "/metrics", MakeBlockingHandler([serialize_metrics](const ServerRequest&) {
                     return MakeTextResponse("text/plain; version=0.0.4; charset=utf-8",
-                                            serialize_metrics() + SerializeHeapMetrics());
+                                            serialize_metrics() + SerializeCredentialMetrics() +
+                                                SerializeHeapMetrics());
                   }));
   router.AddRoute("GET", "/healthz", MakeSyncHandler([check_health](ServerRequest&) {
                     const Status health = check_health();

@@ -2,18 +2,30 @@
 
 namespace wavelength {
 
-Result<NodeCredentials> LoadNodeCredentials(const ClusterConfig& config) {
+std::vector<std::string> ListKeyPaths(const ClusterConfig& config, std::string_view node_name) {
+  if (FindConfigEntry(config.stores, "store", node_name)) return {};
+  if (FindConfigEntry(config.origins, "origin", node_name)) {
+    return {FormatOriginKeyPath(node_name), std::string(kOriginKeyPath),
+            std::string(kProbeKeyPath)};
+  }
+  if (const auto relay = FindConfigEntry(config.relays, "relay", node_name)) {
+    return {FormatRelayKeyPath(config.GetShardOfRegion((*relay)->region), node_name),
+            FormatReadKeyPath(node_name), std::string(kProbeKeyPath)};
+  }
+  return {std::string(kRootKeyPath)};
+}
+
+Result<NodeCredentials> LoadNodeCredentials(const ClusterConfig& config,
+                                            std::string_view node_name) {
   NodeCredentials credentials;
-  WL_ASSIGN_OR_RETURN(credentials.cluster_secret, ReadSecretFile(config.secret_file));
+  if (const auto key_paths = ListKeyPaths(config, node_name); !key_paths.empty()) {
+    WL_ASSIGN_OR_RETURN(credentials.cluster_secret,
+                        ClusterSecret::Load(config.secret_file, key_paths));
+  }
   if (const auto& tls = config.tls) {
-    std::shared_ptr<const TlsContext> public_context;
-    if (!tls->public_certificate_file.empty()) {
-      WL_ASSIGN_OR_RETURN(
-          public_context,
-          TlsContext::Load(tls->ca_file, tls->public_certificate_file, tls->public_key_file));
-    }
-    WL_ASSIGN_OR_RETURN(credentials.tls, TlsContext::Load(tls->ca_file, tls->certificate_file,
-                                                          tls->key_file, public_context));
+    WL_ASSIGN_OR_RETURN(credentials.tls,
+                        TlsContext::Load(tls->ca_file, tls->certificate_file, tls->key_file,
+                                         tls->public_certificate_file, tls->public_key_file));
   }
   return credentials;
 }

@@ -4,8 +4,30 @@
 #include <sys/resource.h>
 
 #include "base/logging.h"
+#include "net/reloadable.h"
 
 namespace wavelength {
+namespace {
+
+sigset_t GetNodeSignals() {
+  sigset_t signals = GetTerminationSignals();
+  sigaddset(&signals, SIGHUP);
+  return signals;
+}
+
+void WaitForSignals(const sigset_t& signals) {
+  int signal_number = 0;
+  while (sigwait(&signals, &signal_number) == 0 && signal_number == SIGHUP) {
+    if (const Status status = ReloadCredentials()) {
+      spdlog::info("Reloaded the credentials");
+    } else {
+      spdlog::error("Keeping the old credentials: {}", status.error().message);
+    }
+  }
+  spdlog::info("Stopping on signal {}", signal_number);
+}
+
+}  // namespace
 
 sigset_t GetTerminationSignals() {
   sigset_t signals;
@@ -22,6 +44,12 @@ void InitializeServerProcess(std::string_view node_name) {
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
 }
 
+void InitializeNodeProcess(std::string_view node_name) {
+  const sigset_t signals = GetNodeSignals();
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  InitializeServerProcess(node_name);
+}
+
 void RaiseDescriptorLimit() {
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);
@@ -29,11 +57,8 @@ void RaiseDescriptorLimit() {
   setrlimit(RLIMIT_NOFILE, &limit);
 }
 
-void WaitForTerminationSignal() {
-  const sigset_t signals = GetTerminationSignals();
-  int signal_number = 0;
-  sigwait(&signals, &signal_number);
-  spdlog::info("Stopping on signal {}", signal_number);
-}
+void WaitForTerminationSignal() { WaitForSignals(GetTerminationSignals()); }
+
+void ServeUntilTermination() { WaitForSignals(GetNodeSignals()); }
 
 }  // namespace wavelength

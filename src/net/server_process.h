@@ -9,6 +9,9 @@ namespace wavelength {
 // WaitForTerminationSignal. Call before starting threads. Child processes inherit the signal mask.
 void InitializeServerProcess(std::string_view node_name);
 
+// The same for a node, which also keeps SIGHUP for ServeUntilTermination.
+void InitializeNodeProcess(std::string_view node_name);
+
 void RaiseDescriptorLimit();
 
 // SIGINT and SIGTERM.
@@ -16,5 +19,7 @@ sigset_t GetTerminationSignals();
 
 // Blocks until the process receives SIGINT or SIGTERM.
 void WaitForTerminationSignal();
+// The same, and reloads the credentials at each SIGHUP.
+void ServeUntilTermination();
 
 }  // namespace wavelength

@@ -9,62 +9,23 @@
 #include <cstring>
 
 #include "base/check.h"
+#include "net/certificate_set.h"
+#include "net/reloadable.h"
 
 namespace wavelength {
-namespace {
-
-int SelectCertificate(SSL* session, int* /*alert*/, void* alternative) {
-  const char* name = SSL_get_servername(session, TLSEXT_NAMETYPE_host_name);
-  const auto has_name = [name](const SSL_CTX* context) {
-    return X509_check_host(SSL_CTX_get0_certificate(context), name, 0, 0, nullptr) == 1;
-  };
-  if (name && !has_name(SSL_get_SSL_CTX(session)) && has_name(static_cast<SSL_CTX*>(alternative))) {
-    SSL_set_SSL_CTX(session, static_cast<SSL_CTX*>(alternative));
-  }
-  return SSL_TLSEXT_ERR_OK;
-}
-
-Error MakeLoadError(std::string_view description, const std::filesystem::path& path) {
-  return MakeInvalidArgument("cannot load the TLS {} {}: {}", description, path.string(),
-                             TakeTlsError());
-}
-
-}  // namespace
 
 void TlsSessionDeleter::operator()(SSL* session) const { SSL_free(session); }
 
 Result<std::shared_ptr<const TlsContext>> TlsContext::Load(
     const std::filesystem::path& ca_file, const std::filesystem::path& certificate_file,
-    const std::filesystem::path& key_file, std::shared_ptr<const TlsContext> alternative) {
+    const std::filesystem::path& key_file, const std::filesystem::path& public_certificate_file,
+    const std::filesystem::path& public_key_file) {
   std::signal(SIGPIPE, SIG_IGN);
+  const TlsConfig files{ca_file, certificate_file, key_file, public_certificate_file,
+                        public_key_file};
   auto result = std::make_shared<TlsContext>();
-  SSL_CTX* context = SSL_CTX_new(TLS_method());
-  WL_CHECK(context != nullptr);
-  result->context_.reset(context, SSL_CTX_free);
-  SSL_CTX_set_min_proto_version(context, TLS1_2_VERSION);
-  SSL_CTX_set_options(context, SSL_OP_NO_RENEGOTIATION);
-  SSL_CTX_set_mode(context, SSL_MODE_ENABLE_PARTIAL_WRITE | SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER |
-                                SSL_MODE_RELEASE_BUFFERS);
-  // An unread session ticket would make an idle connection readable.
-  SSL_CTX_set_num_tickets(context, 0);
-
-  if ((ca_file.empty() ? SSL_CTX_set_default_verify_paths(context)
-                       : SSL_CTX_load_verify_file(context, ca_file.c_str())) != 1) {
-    return MakeLoadError("certificate authority", ca_file);
-  }
-  if (certificate_file.empty()) return result;
-  if (SSL_CTX_use_certificate_chain_file(context, certificate_file.c_str()) != 1) {
-    return MakeLoadError("certificate", certificate_file);
-  }
-  if (SSL_CTX_use_PrivateKey_file(context, key_file.c_str(), SSL_FILETYPE_PEM) != 1 ||
-      SSL_CTX_check_private_key(context) != 1) {
-    return MakeLoadError("key", key_file);
-  }
-  if (alternative) {
-    SSL_CTX_set_tlsext_servername_callback(context, SelectCertificate);
-    SSL_CTX_set_tlsext_servername_arg(context, alternative->context_.get());
-    result->alternative_ = std::move(alternative);
-  }
+  WL_ASSIGN_OR_RETURN(result->certificates_, Reloadable<CertificateSet>::Load(
+                                                 std::bind_front(CertificateSet::Load, files)));
   return result;
 }
 
@@ -75,13 +36,13 @@ std::shared_ptr<const TlsContext> TlsContext::CopyForHttp2() const {
 }
 
 TlsSession TlsContext::CreateServerSession() const {
-  TlsSession session(SSL_new(context_.get()));
+  TlsSession session(SSL_new(certificates_->GetValue()->context()));
   SSL_set_accept_state(session.get());
   return session;
 }
 
 TlsSession TlsContext::CreateClientSession(const std::string& host) const {
-  TlsSession session(SSL_new(context_.get()));
+  TlsSession session(SSL_new(certificates_->GetValue()->context()));
   SSL_set_connect_state(session.get());
   if (requests_http2_) {
     constexpr std::array<unsigned char, 3> kProtocols{2, 'h', '2'};

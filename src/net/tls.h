@@ -6,27 +6,32 @@
 
 #include "base/result.h"
 
-struct ssl_ctx_st;
 struct ssl_st;
 
 namespace wavelength {
+
+class CertificateSet;
+template <typename T>
+class Reloadable;
 
 struct TlsSessionDeleter {
   void operator()(ssl_st* session) const;
 };
 using TlsSession = std::unique_ptr<ssl_st, TlsSessionDeleter>;
 
-// The certificates of one process, for both accepted and initiated connections. Thread-safe.
+// The certificates of one process, for both accepted and initiated connections. After a
+// reload, new sessions use the new ones. Thread-safe.
 class TlsContext {
  public:
   // All files are PEM. An empty `ca_file` selects the system's authorities; a process that accepts
   // no connections needs no certificate or key. Makes the process ignore SIGPIPE, which OpenSSL's
-  // writes would raise. A server presents the certificate of `alternative` to a client that asks
+  // writes would raise. A server presents the public certificate to a client that asks
   // for a name that only it has.
   static Result<std::shared_ptr<const TlsContext>> Load(
       const std::filesystem::path& ca_file, const std::filesystem::path& certificate_file = {},
       const std::filesystem::path& key_file = {},
-      std::shared_ptr<const TlsContext> alternative = nullptr);
+      const std::filesystem::path& public_certificate_file = {},
+      const std::filesystem::path& public_key_file = {});
 
   // Returns a context whose client sessions negotiate HTTP/2.
   std::shared_ptr<const TlsContext> CopyForHttp2() const;
@@ -36,8 +41,7 @@ class TlsContext {
   TlsSession CreateClientSession(const std::string& host) const;
 
  private:
-  std::shared_ptr<ssl_ctx_st> context_;
-  std::shared_ptr<const TlsContext> alternative_;
+  std::shared_ptr<const Reloadable<CertificateSet>> certificates_;
   bool requests_http2_ = false;
 };
 

@@ -53,6 +53,10 @@ Signer::Signer(std::string_view secret) {
                         key.size(), parameters.data()) == 1);
 }
 
+Signer::Signer(std::span<const std::string> secrets) : Signer(secrets.front()) {
+  if (secrets.size() > 1) alternate_ = std::make_shared<const Signer>(secrets.subspan(1));
+}
+
 std::string Signer::SignMessage(std::string_view purpose, std::string_view message) const {
   const std::unique_ptr<EVP_MAC_CTX, decltype(&EVP_MAC_CTX_free)> context(
       EVP_MAC_CTX_dup(keyed_context_.get()), EVP_MAC_CTX_free);
@@ -77,8 +81,8 @@ std::string SignStreamId(const Signer& signer, StreamId id) {
 
 std::optional<StreamId> VerifyStreamId(const Signer& signer, std::string_view public_id) {
   const std::optional<StreamId> id = ParseStreamId(public_id);
-  if (!id || !AreSecretsEqual(public_id, SignStreamId(signer, *id))) return std::nullopt;
-  return id;
+  const auto sign = [&](const Signer& key) { return SignStreamId(key, *id); };
+  return id && signer.HasSigned(public_id, sign) ? id : std::nullopt;
 }
 
 std::string FormatStreamId(StreamId id) { return FormatHexWord(id); }
@@ -101,7 +105,8 @@ std::optional<MediaToken> VerifyMediaToken(const Signer& signer, std::string_vie
   const MediaToken token{.stream_id = ParseHexWordAt(text, 0).value_or(0),
                          .generation = ParseHexWordAt(text, 1).value_or(0),
                          .expiry = Duration(ParseHexWordAt(text, 2).value_or(0))};
-  if (!AreSecretsEqual(text, SignMediaToken(signer, token, relay))) return std::nullopt;
+  const auto sign = [&](const Signer& key) { return SignMediaToken(key, token, relay); };
+  if (!signer.HasSigned(text, sign)) return std::nullopt;
   return token;
 }
 
@@ -111,24 +116,20 @@ std::string SignViewerToken(const Signer& signer, std::string_view viewer,
   return fmt::format("{}.{}", claims, signer.SignMessage("viewer", claims));
 }
 
-Result<std::string> VerifyViewerToken(const Signer& signer, std::string_view text,
-                                      std::chrono::seconds now) {
+Result<ViewerToken> VerifyViewerToken(const Signer& signer, std::string_view text) {
   const std::string_view claims = text.substr(0, text.rfind('.'));
   const size_t separator = claims.rfind('.');
   const std::string_view viewer = claims.substr(0, separator);
   const std::chrono::seconds expiry(ParseNumber<int64_t>(claims.substr(separator + 1)).value_or(0));
-  if (!AreSecretsEqual(text, SignViewerToken(signer, viewer, expiry))) {
+  const auto sign = [&](const Signer& key) { return SignViewerToken(key, viewer, expiry); };
+  if (!signer.HasSigned(text, sign)) {
     return MakeError(ErrorCode::kPermissionDenied, "the viewer token is missing or invalid");
-  }
-  if (expiry <= now) {
-    return MakeError(ErrorCode::kPermissionDenied, "the viewer token expired {} s ago",
-                     (now - expiry).count());
   }
   // The viewer goes into the log, whose parser rejects other encodings.
   if (!google::protobuf::internal::IsStructurallyValidUTF8(std::string(viewer))) {
     return MakeInvalidArgument("the viewer of the viewer token is not UTF-8");
   }
-  return std::string(viewer);
+  return ViewerToken{std::string(viewer), expiry};
 }
 
 }  // namespace wavelength

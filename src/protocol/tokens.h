@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -25,14 +26,21 @@ class Signer {
   static constexpr size_t kSignatureLength = 32;
 
   explicit Signer(std::string_view secret);
+  // Signs with the first of `secrets`. The others are for verification during a rotation.
+  explicit Signer(std::span<const std::string> secrets);
 
   // Returns 128 bits as hexadecimal digits. A signature is valid only for its `purpose`.
   std::string SignMessage(std::string_view purpose, std::string_view message) const;
   // The first 64 bits of the same code.
   uint64_t HashMessage(std::string_view purpose, std::string_view message) const;
+  // Whether `sign`, which takes a Signer, returns `text` for one of the secrets.
+  bool HasSigned(std::string_view text, const auto& sign) const {
+    return AreSecretsEqual(text, sign(*this)) || (alternate_ && alternate_->HasSigned(text, sign));
+  }
 
  private:
   std::shared_ptr<evp_mac_ctx_st> keyed_context_;
+  std::shared_ptr<const Signer> alternate_;  // For the remaining secrets; may be null.
 };
 
 // The stream ID that viewers see, which authorizes calls about that stream.
@@ -63,8 +71,13 @@ std::optional<MediaToken> VerifyMediaToken(const Signer& signer, std::string_vie
 // Times count from the Unix epoch.
 std::string SignViewerToken(const Signer& signer, std::string_view viewer,
                             std::chrono::seconds expiry);
-// Returns the viewer.
-Result<std::string> VerifyViewerToken(const Signer& signer, std::string_view text,
-                                      std::chrono::seconds now);
+
+struct ViewerToken {
+  std::string viewer;
+  std::chrono::seconds expiry{};
+};
+
+// kPermissionDenied for a wrong signature. The caller checks the expiry.
+Result<ViewerToken> VerifyViewerToken(const Signer& signer, std::string_view text);
 
 }  // namespace wavelength

@@ -30,9 +30,7 @@ class ReplicatedOriginTitles final : public OriginTitles {
 
   void SetUnreservedEgress(Rate rate) override { server_.SetUnreservedEgress(rate); }
 
-  void AddRoutes(HttpRouter& router) override {
-    server_.AddRoutes(router, context_->operator_token);
-  }
+  void AddRoutes(HttpRouter& router) override { server_.AddRoutes(router, context_->route_tokens); }
 
  private:
   const std::unique_ptr<ReplicationContext> context_;

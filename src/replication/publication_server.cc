@@ -22,7 +22,7 @@ constexpr Duration kRefreshTimeout = 2s;
 void PublicationServer::AddRoutes(HttpRouter& router) {
   const auto add_route = [&](const char* method, const char* pattern, auto handler) {
     router.AddRoute(method, pattern, MakeBlockingHandler(std::bind_front(handler, this)),
-                    {.bearer_token = context_.operator_token});
+                    {.bearer_token = context_.route_tokens});
   };
   add_route("GET", "/v1/publications/{id}/origins", &PublicationServer::GetUploadPlan);
   add_route("PUT", "/v1/publications/{id}", &PublicationServer::PublishVersion);
@@ -41,6 +41,7 @@ Result<HttpResponse> PublicationServer::GetUploadPlan(const ServerRequest& reque
   }
   plan.set_replica_count(std::clamp(plan.origins_size(), 1, context_.config.catalog.replica_count));
   plan.set_min_replica_count(std::min<size_t>(plan.replica_count(), kMinDurableReplicaCount));
+  plan.set_upload_token(context_.client.tokens().GetCurrentToken());
   return MakeMessageResponse(plan);
 }
 
@@ -103,11 +104,12 @@ Result<OriginAddressMap> PublicationServer::ListOrigins() const {
 
 void PublicationServer::RefreshControllers() {
   const std::vector<ControllerConfig>& controllers = context_.config.controllers;
+  HttpRequest request{.method = "POST", .target = "/v1/catalog/refresh"};
+  AddBearerToken(request, context_.route_tokens.GetCurrentToken());
   RunInParallel(controllers.size(), controllers.size(), [&](size_t index) {
     // A controller that misses this request finds the change by polling.
     std::ignore = context_.client.SendRequest(context_.config.GetInternalUrl(controllers[index]),
-                                              {.method = "POST", .target = "/v1/catalog/refresh"},
-                                              {.timeout = kRefreshTimeout});
+                                              request, {.timeout = kRefreshTimeout});
   });
 }
 

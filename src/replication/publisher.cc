@@ -72,7 +72,8 @@ Status PublishTitle(const ClusterAccess& cluster, const std::filesystem::path& d
   ClusterClient controllers(cluster);
   WL_ASSIGN_OR_RETURN(const auto plan,
                       FetchMessage<pb::UploadPlan>(controllers, path + "/origins"));
-  ReplicaClient origins(cluster.operator_token, cluster.tls);
+  ReplicaClient origins(plan.upload_token().empty() ? cluster.operator_token : plan.upload_token(),
+                        cluster.tls);
   WL_ASSIGN_OR_RETURN(const auto version, UploadReplicas(origins, plan, manifest, directory));
   WL_RETURN_IF_ERROR(CallController(
       controllers, {.method = "PUT", .target = path, .body = version.SerializeAsString()}));

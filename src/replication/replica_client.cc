@@ -64,7 +64,7 @@ bool ReplicaClient::HasReplica(const std::string& origin_url, const pb::TitleMan
 
 Result<HttpResponse> ReplicaClient::SendRequest(const std::string& url, HttpRequest request,
                                                 const HttpCallOptions& options) {
-  AddBearerToken(request, operator_token_);
+  if (GetBearerToken(request).empty()) AddBearerToken(request, tokens_.GetCurrentToken());
   WL_ASSIGN_OR_RETURN(HttpResponse response, http_.SendBlocking(url, request, options));
   WL_RETURN_IF_ERROR(CheckHttpStatus(response));
   return response;

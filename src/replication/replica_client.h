@@ -2,6 +2,7 @@
 
 #include <stop_token>
 
+#include "net/bearer_tokens.h"
 #include "net/http_client.h"
 #include "replication/replica_directory.h"
 #include "replication/title_store.h"
@@ -11,8 +12,10 @@ namespace wavelength {
 // Requests to the /v1/replicas routes of origins. Every method blocks. Thread-safe.
 class ReplicaClient {
  public:
-  ReplicaClient(std::string operator_token, std::shared_ptr<const TlsContext> tls)
-      : operator_token_(std::move(operator_token)), http_(std::move(tls)) {}
+  ReplicaClient(BearerTokens tokens, std::shared_ptr<const TlsContext> tls)
+      : tokens_(std::move(tokens)), http_(std::move(tls)) {}
+
+  const BearerTokens& tokens() const { return tokens_; }
 
   // Sends the files that the origin lacks from `directory`, and returns once its replica is
   // durable.
@@ -25,7 +28,7 @@ class ReplicaClient {
 
   bool HasReplica(const std::string& origin_url, const pb::TitleManifest& manifest);
 
-  // Any request with the operator token. Fails unless the status is 2xx.
+  // Adds the origins' token to a request that has none. Fails unless the status is 2xx.
   Result<HttpResponse> SendRequest(const std::string& url, HttpRequest request,
                                    const HttpCallOptions& options);
 
@@ -36,7 +39,7 @@ class ReplicaClient {
   Status DownloadFile(const std::string& origin_url, uint64_t version, const pb::TitleFile& file,
                       ReplicaDirectory& directory, const std::stop_token& stop);
 
-  const std::string operator_token_;
+  const BearerTokens tokens_;
   HttpClient http_;
 };
 

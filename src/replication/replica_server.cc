@@ -29,7 +29,7 @@ ReplicaServer::ReplicaServer(ReplicaDirectory& directory, Rate egress)
   SetUnreservedEgress(egress);
 }
 
-void ReplicaServer::AddRoutes(HttpRouter& router, const std::string& operator_token) {
+void ReplicaServer::AddRoutes(HttpRouter& router, const BearerTokens& tokens) {
   const auto install = MakeBlockingHandler(std::bind_front(&ReplicaServer::InstallReplica, this));
   const auto receive = [this](ServerRequest& request) {
     return AwaitHttpResponse(ReceiveFile(request));
@@ -38,10 +38,9 @@ void ReplicaServer::AddRoutes(HttpRouter& router, const std::string& operator_to
     return AwaitHttpResponse(SendBlock(request));
   };
   const std::string file_pattern = "/v1/replicas/{version}/{file}";
-  router.AddRoute("PUT", "/v1/replicas/{version}", install, {.bearer_token = operator_token});
-  router.AddRoute("PUT", file_pattern, receive,
-                  {.bearer_token = operator_token, .is_upload = true});
-  router.AddRoute("GET", file_pattern, send, {.bearer_token = operator_token});
+  router.AddRoute("PUT", "/v1/replicas/{version}", install, {.bearer_token = tokens});
+  router.AddRoute("PUT", file_pattern, receive, {.bearer_token = tokens, .is_upload = true});
+  router.AddRoute("GET", file_pattern, send, {.bearer_token = tokens});
 }
 
 void ReplicaServer::SetUnreservedEgress(Rate rate) {

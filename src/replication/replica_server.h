@@ -13,7 +13,7 @@ class ReplicaServer {
  public:
   ReplicaServer(ReplicaDirectory& directory, Rate egress);
 
-  void AddRoutes(HttpRouter& router, const std::string& operator_token);
+  void AddRoutes(HttpRouter& router, const BearerTokens& tokens);
 
   // Copies of media have no reservation, so they use only a fraction of the unreserved rate.
   void SetUnreservedEgress(Rate rate);

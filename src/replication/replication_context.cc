@@ -3,15 +3,21 @@
 #include <spdlog/spdlog.h>
 
 #include "catalog/catalog_file.h"
+#include "replication/replica_tokens.h"
 
 namespace wavelength {
 
 Result<std::unique_ptr<ReplicationContext>> ReplicationContext::Create(const ClusterConfig& config,
                                                                        const NodeConfig& node) {
-  WL_ASSIGN_OR_RETURN(const std::string token, ReadSecretFile(config.operator_token_file));
+  WL_ASSIGN_OR_RETURN(const BearerTokens replica_tokens, LoadReplicaTokens(config));
+  WL_ASSIGN_OR_RETURN(const BearerTokens route_tokens,
+                      config.IsControlPlaneNode(node.name)
+                          ? BearerTokens::LoadFile(config.operator_token_file)
+                          : replica_tokens);
   WL_ASSIGN_OR_RETURN(const EtcdEndpoints endpoints, LoadEtcdEndpoints(config));
   std::unique_ptr<ReplicationContext> context(new ReplicationContext{
-      config, token, TitleStore(EtcdClient(endpoints)), ReplicaClient(token, endpoints.tls),
+      config, route_tokens, TitleStore(EtcdClient(endpoints)),
+      ReplicaClient(replica_tokens, endpoints.tls),
       ReplicaDirectory(
           node.data_directory,
           /*is_durable=*/FindConfigEntry(config.origins, "origin", node.name).has_value())});

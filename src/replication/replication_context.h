@@ -19,7 +19,8 @@ struct ReplicationContext {
   Result<TitleList> OpenGeneratedTitles() const;
 
   const ClusterConfig config;
-  const std::string operator_token;
+  // Of the node's own routes: a controller's operator tokens, or an origin's replica tokens.
+  const BearerTokens route_tokens;
   const TitleStore store;
   ReplicaClient client;
   ReplicaDirectory directory;

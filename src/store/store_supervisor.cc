@@ -77,7 +77,7 @@ Result<std::unique_ptr<StoreSupervisor>> StoreSupervisor::Start(const ClusterCon
   if (const auto version = RunProcess({.arguments = {"etcd", "--version"}}); !version) {
     return version.error().WithContext("the package etcd-server is required");
   }
-  WL_ASSIGN_OR_RETURN(const NodeCredentials credentials, LoadNodeCredentials(config));
+  WL_ASSIGN_OR_RETURN(const NodeCredentials credentials, LoadNodeCredentials(config, name));
   WL_ASSIGN_OR_RETURN(FileDescriptor lock, LockDataDirectory(store->data_directory));
   std::unique_ptr<StoreSupervisor> supervisor(new StoreSupervisor(config, *store, credentials.tls));
   supervisor->directory_lock_ = std::move(lock);

@@ -128,12 +128,11 @@ SeedInputs MakeTokenSeeds() {
 bool FuzzTokens(std::string_view input) {
   const std::optional<StreamId> stream_id = VerifyStreamId(GetSigner(), input);
   const std::optional<MediaToken> media = VerifyMediaToken(GetSigner(), input, "relay-0");
-  const Result<std::string> viewer = VerifyViewerToken(GetSigner(), input, 50s);
+  const Result<ViewerToken> viewer = VerifyViewerToken(GetSigner(), input);
   WL_CHECK(!stream_id || (*stream_id == 7 && ParseStreamId(input) == stream_id));
   WL_CHECK(!media || (media->stream_id == 7 && media->generation == 2 && media->expiry == 60s));
-  WL_CHECK(!viewer || *viewer == "viewer.1");
+  WL_CHECK(!viewer || (viewer->viewer == "viewer.1" && viewer->expiry == 100s));
   WL_CHECK(!VerifyMediaToken(GetSigner(), input, "relay-1"));
-  WL_CHECK(!VerifyViewerToken(GetSigner(), input, 24h));
   return stream_id || media || viewer;
 }
 

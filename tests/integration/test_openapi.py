@@ -88,6 +88,7 @@ def test_every_operation_matches_its_description(cluster, tmp_path):
     backup = call("get", "/v1/catalog/backup", 200).body
     call("delete", "/v1/publications/{id}", 204, id="trace")
     call("post", "/v1/catalog/restore", 200, backup)
+    call("post", "/v1/events", 400, b"no message")
     call("get", "/metrics", 200)
     call("get", "/healthz", 200)
     assert not client.unused_operations

@@ -23,8 +23,8 @@ class HttpTest : public TransportTest {
     });
     router.AddRoute("GET", "/echo/{text}", echo);
     router.AddRoute("POST", "/echo/{text}", echo);
-    router.AddRoute("GET", "/private/{text}", echo, {.bearer_token = "token"});
-    router.AddRoute("POST", "/private/{text}", echo, {.bearer_token = "token"});
+    router.AddRoute("GET", "/private/{text}", echo, {.bearer_token = std::string("token")});
+    router.AddRoute("POST", "/private/{text}", echo, {.bearer_token = std::string("token")});
     router.AddRoute("GET", "/slow", [](ServerRequest&) -> Task<HttpResponse> {
       co_await SleepFor(1h);
       co_return MakeEmptyResponse();

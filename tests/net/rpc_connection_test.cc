@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "net/authentication.h"
+#include "tests/net/secret_files.h"
 #include "tests/net/transport_fixture.h"
 
 namespace wavelength {
@@ -12,7 +13,7 @@ namespace {
 
 using testing::HasSubstr;
 
-Task<> EchoMessages(StreamSocket socket, std::string) {
+Task<> EchoMessages(StreamSocket socket, AuthenticatedPeer) {
   RpcConnection connection;
   const RpcConnection::MessageHandler echo = [&](std::string_view message) {
     connection.Send(message == "large" ? MakePayload(2000) : message);
@@ -21,15 +22,17 @@ Task<> EchoMessages(StreamSocket socket, std::string) {
   co_await connection.Run(std::move(socket), echo);
 }
 
-Task<> StaySilent(StreamSocket, std::string) { co_await SleepFor(1h); }
+Task<> StaySilent(StreamSocket, AuthenticatedPeer) { co_await SleepFor(1h); }
 
 Status IgnoreMessage(std::string_view) { return {}; }
 
 class RpcConnectionTest : public TransportTest {
  protected:
-  Result<StreamSocket> Connect(TcpServer::Handler handler, const std::string& secret = "secret") {
-    server = StartAuthenticatedServer({.tls = GetTls()}, "secret", std::move(handler)).value();
-    return RunBlocking(ConnectAuthenticated(server->address(), {secret, GetTls()}, 10s));
+  Result<StreamSocket> Connect(AuthenticatedHandler handler) {
+    const SecretFiles files(KeyTree::Generate());
+    server =
+        StartAuthenticatedServer({.tls = GetTls()}, files.secret, "/", std::move(handler)).value();
+    return RunBlocking(ConnectAuthenticated(server->address(), {files.secret, GetTls()}, "/", 10s));
   }
 
   std::unique_ptr<TcpServer> server;
@@ -52,10 +55,6 @@ TEST_P(RpcConnectionTest, DeliversMessagesFromAnotherThreadInOrder) {
   }));
   EXPECT_THAT(error.message, HasSubstr("all received"));
   EXPECT_TRUE(received == sent);
-}
-
-TEST_P(RpcConnectionTest, RejectsAnotherSecret) {
-  EXPECT_EQ(Connect(EchoMessages, "other").error().code, ErrorCode::kPermissionDenied);
 }
 
 TEST_P(RpcConnectionTest, FailsWhenThePeerIsSilent) {

@@ -25,11 +25,11 @@ class FakeController {
     }
     const NodeCredentials credentials = LoadNodeCredentials(config).value();
     const ControllerConfig& controller = config.controllers.front();
-    server_ =
-        StartAuthenticatedServer(
-            MakeListenOptions(controller, controller.control_port, credentials),
-            credentials.cluster_secret, std::bind_front(&FakeController::ServeConnection, this))
-            .value();
+    server_ = StartAuthenticatedServer(
+                  MakeListenOptions(controller, controller.control_port, credentials),
+                  credentials.cluster_secret, kNodeKeyPath,
+                  std::bind_front(&FakeController::ServeConnection, this))
+                  .value();
   }
 
   // Returns once the relay has acknowledged `command`.
@@ -52,7 +52,7 @@ class FakeController {
  private:
   static constexpr Duration kTimeout = 30s;
 
-  Task<> ServeConnection(StreamSocket socket, std::string /*peer_ip*/) {
+  Task<> ServeConnection(StreamSocket socket, AuthenticatedPeer /*peer*/) {
     const auto connection = std::make_shared<RpcConnection>();
     const RpcConnection::MessageHandler handler = [&](std::string_view bytes) {
       pb::NodeMessage message;

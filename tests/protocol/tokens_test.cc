@@ -24,6 +24,13 @@ TEST(TokensTest, StreamIdNeedsItsSignature) {
   for (const auto& corrupt : ListCorruptions(text)) EXPECT_FALSE(VerifyStreamId(signer, corrupt));
 }
 
+TEST(TokensTest, SignsWithTheFirstSecretAndAcceptsAll) {
+  const Signer signer(std::vector<std::string>{"current", "next", "previous"});
+  EXPECT_EQ(SignStreamId(signer, 1), SignStreamId(Signer("current"), 1));
+  EXPECT_EQ(VerifyStreamId(signer, SignStreamId(Signer("previous"), 1)), 1);
+  EXPECT_FALSE(VerifyStreamId(signer, SignStreamId(Signer("other"), 1)));
+}
+
 TEST(TokensTest, MediaTokenIsValidForOneRelay) {
   const Signer signer("secret");
   const std::string text = SignMediaToken(signer, {7, 8, 9s}, "relay-0");
@@ -35,14 +42,14 @@ TEST(TokensTest, MediaTokenIsValidForOneRelay) {
   }
 }
 
-TEST(TokensTest, ViewerTokenExpires) {
+TEST(TokensTest, ViewerTokenSignsViewerAndExpiry) {
   const Signer signer("secret");
   const std::string text = SignViewerToken(signer, "a.b@example.org", 100s);
-  EXPECT_EQ(VerifyViewerToken(signer, text, 99s).value(), "a.b@example.org");
-  EXPECT_FALSE(VerifyViewerToken(signer, text, 100s));
-  EXPECT_FALSE(VerifyViewerToken(signer, SignViewerToken(signer, "\xe9", 100s), 0s));
+  EXPECT_EQ(VerifyViewerToken(signer, text)->viewer, "a.b@example.org");
+  EXPECT_EQ(VerifyViewerToken(signer, text)->expiry, 100s);
+  EXPECT_FALSE(VerifyViewerToken(signer, SignViewerToken(signer, "\xe9", 100s)));
   for (const auto& corrupt : ListCorruptions(text)) {
-    EXPECT_FALSE(VerifyViewerToken(signer, corrupt, 0s));
+    EXPECT_FALSE(VerifyViewerToken(signer, corrupt));
   }
 }
 

@@ -22,6 +22,7 @@ bool HasTarget(ShardState& state, const pb::OperatorRecord& command) {
   if (state.operator_settings().contains({command.kind(), command.target()})) return true;
   switch (command.kind()) {
     case pb::OperatorRecord::DRAIN_NODE:
+    case pb::OperatorRecord::REVOKE_NODE:
       return state.nodes().FindNode(command.target()).has_value();
     case pb::OperatorRecord::CAP_LINK:
       return state.nodes().FindLink(command.target()).has_value();

@@ -135,8 +135,13 @@ void ShardState::ApplyOperatorCommand(const pb::OperatorRecord& command, LedgerT
     operator_settings_.erase(key);
   }
 
-  if (command.kind() == pb::OperatorRecord::DRAIN_NODE) {
-    nodes_.SetDraining(nodes_.FindNode(command.target()).value(), command.is_enabled(), now);
+  if (command.kind() == pb::OperatorRecord::REVOKE_NODE) ++revocation_count_;
+  if (command.kind() == pb::OperatorRecord::DRAIN_NODE ||
+      command.kind() == pb::OperatorRecord::REVOKE_NODE) {
+    const bool is_draining =
+        IsRevoked(key.second) ||
+        operator_settings_.contains({pb::OperatorRecord::DRAIN_NODE, key.second});
+    nodes_.SetDraining(nodes_.FindNode(key.second).value(), is_draining, now);
   } else if (command.kind() == pb::OperatorRecord::CAP_LINK) {
     const auto cap = command.is_enabled() ? std::optional(Rate(command.rate_bps())) : std::nullopt;
     nodes_.SetLinkCap(nodes_.FindLink(command.target()).value(), cap, now);
@@ -162,6 +167,10 @@ std::vector<std::string> ShardState::ListSettingTargets(pb::OperatorRecord::Kind
 
 bool ShardState::IsTakenDown(std::string_view title_id) const {
   return operator_settings_.contains({pb::OperatorRecord::TAKE_DOWN_TITLE, std::string(title_id)});
+}
+
+bool ShardState::IsRevoked(const std::string& node_name) const {
+  return operator_settings_.contains({pb::OperatorRecord::REVOKE_NODE, node_name});
 }
 
 void WriteStreamRecord(ShardState& state, StreamId id, const StreamRevision& revision,

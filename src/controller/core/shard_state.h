@@ -77,6 +77,9 @@ class ShardState {
   // The targets of the commands of `kind` that are in force.
   std::vector<std::string> ListSettingTargets(pb::OperatorRecord::Kind kind) const;
   bool IsTakenDown(std::string_view title_id) const;
+  bool IsRevoked(const std::string& node_name) const;
+  // Increases whenever a node is revoked, or that is undone.
+  int64_t revocation_count() const { return revocation_count_; }
 
   TakedownTable& takedowns() { return takedowns_; }
   Planner& planner() { return planner_; }
@@ -98,6 +101,7 @@ class ShardState {
   std::array<size_t, pb::StreamState_ARRAYSIZE> state_counts_{};
   std::map<std::pair<int, std::string>, pb::OperatorRecord> operator_settings_;
   TakedownTable takedowns_;
+  int64_t revocation_count_ = 0;
   int64_t replayed_entry_count_ = 0;
 };
 

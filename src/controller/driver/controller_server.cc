@@ -11,20 +11,17 @@ namespace {
 // What a controller reads from files before it starts.
 struct ControllerInputs {
   NodeCredentials credentials;
-  std::string operator_token;
-  std::optional<Signer> viewer_signer;
+  BearerTokens operator_token;
+  ViewerTokenKey viewer_token_key;
   EtcdEndpoints store;
   std::unique_ptr<ControllerTitles> titles;
 };
 
 Result<ControllerInputs> LoadInputs(const ClusterConfig& config, const ControllerConfig& self) {
-  ControllerInputs inputs;
-  WL_ASSIGN_OR_RETURN(inputs.credentials, LoadNodeCredentials(config));
-  WL_ASSIGN_OR_RETURN(inputs.operator_token, ReadSecretFile(config.operator_token_file));
-  if (!config.viewer_token_key_file.empty()) {
-    WL_ASSIGN_OR_RETURN(const std::string key, ReadSecretFile(config.viewer_token_key_file));
-    inputs.viewer_signer.emplace(key);
-  }
+  WL_ASSIGN_OR_RETURN(NodeCredentials credentials, LoadNodeCredentials(config, self.name));
+  WL_ASSIGN_OR_RETURN(BearerTokens token, BearerTokens::LoadFile(config.operator_token_file));
+  ControllerInputs inputs{std::move(credentials), std::move(token)};
+  WL_ASSIGN_OR_RETURN(inputs.viewer_token_key, LoadViewerTokenKey(config));
   WL_ASSIGN_OR_RETURN(inputs.store, LoadEtcdEndpoints(config));
   WL_ASSIGN_OR_RETURN(inputs.titles, ControllerTitles::Start(config, self));
   return inputs;
@@ -39,16 +36,17 @@ class RunningController final : public ControllerServer {
 
   Status StartListeners() {
     const NodeCredentials& credentials = inputs_.credentials;
-    const auto serve_node = [this](StreamSocket socket, const std::string&) {
-      return core_.ServeNode(std::move(socket));
+    const auto serve_node = [this](StreamSocket socket, const AuthenticatedPeer& peer) {
+      return core_.ServeNode(std::move(socket), NodeAuthorizer(peer, self_.shard, settings_));
     };
     // Enough to saturate the one core thread.
     const int thread_count =
         std::clamp(static_cast<int>(std::thread::hardware_concurrency()) / 2, 1, 6);
     ListenOptions node_options = MakeListenOptions(self_, self_.control_port, credentials);
     node_options.thread_count = (thread_count + 1) / 2;
-    WL_ASSIGN_OR_RETURN(node_server_, StartAuthenticatedServer(
-                                          node_options, credentials.cluster_secret, serve_node));
+    WL_ASSIGN_OR_RETURN(node_server_,
+                        StartAuthenticatedServer(node_options, credentials.cluster_secret,
+                                                 kNodeKeyPath, serve_node));
 
     HttpServerOptions http_options = MakeHttpServerOptions(config_, self_, credentials);
     http_options.listen.thread_count = thread_count;
@@ -67,6 +65,11 @@ class RunningController final : public ControllerServer {
     AddAuditRoutes(router, context_);
     AddPageRoutes(router);
     leaders_.AddRoutes(router);
+    events_.AddRoutes(router, core_);
+    router.SetRefusalListener([this](const ServerRequest& request) {
+      const char* reason = GetBearerToken(request).empty() ? "missing" : "invalid";
+      events_.ReportTokenRefusal("operator", reason, shard_router_.GetClientIp(request));
+    });
     inputs_.titles->AddRoutes(router);
     AddMonitoringRoutes(
         router, [this] { return metrics_.Serialize() + monitor_.SerializeMetrics(); },
@@ -112,14 +115,15 @@ class RunningController final : public ControllerServer {
   const ClusterConfig config_;
   const ControllerConfig& self_;
   const ControllerInputs inputs_;
-  const Signer signer_{inputs_.credentials.cluster_secret};
+  const ClusterSecret& secret_ = inputs_.credentials.cluster_secret;
   MetricRegistry metrics_;
   ShardLog log_{EtcdClient(inputs_.store), self_.shard};
   // Shared, so that the directory's polls also close the router's expired connections.
   HttpClient peer_client_{inputs_.credentials.tls};
   LeaderDirectory leaders_{config_, self_, peer_client_};
-  ShardRouter shard_router_{config_, self_, signer_, leaders_, peer_client_};
+  ShardRouter shard_router_{config_, self_, secret_, leaders_, peer_client_};
   SettingsView settings_;
+  EventReporter events_{config_, self_, leaders_, peer_client_, inputs_.operator_token, metrics_};
   EventFormatter formatter_{inputs_.titles->registry()};
   LogStatistics statistics_{metrics_};
   AuditRecorder recorder_{MakeRecorderOptions(), metrics_};
@@ -129,8 +133,9 @@ class RunningController final : public ControllerServer {
   const ApiContext context_{.config = config_,
                             .self = self_,
                             .operator_token = inputs_.operator_token,
-                            .signer = signer_,
-                            .play_policy = {config_.regions, signer_, inputs_.viewer_signer},
+                            .secret = secret_,
+                            .viewer_authorizer = {inputs_.viewer_token_key, events_},
+                            .play_policy = PlayPolicy(config_.regions),
                             .metrics = metrics_,
                             .titles = *inputs_.titles,
                             .settings = settings_,

@@ -20,7 +20,7 @@ constexpr std::string_view kOverloadMessage = "the controller is overloaded";
 
 struct CoreRunner::PendingCall : std::enable_shared_from_this<PendingCall> {
   StreamCall call;
-  std::unique_ptr<pb::OperatorRecord> operator_command;  // Replaces `call` if it is not null.
+  std::function<void(CallId)> start;  // Replaces `call` if it is not null.
   std::optional<StreamReply> reply;
   AsyncEvent replied;
 };
@@ -45,7 +45,17 @@ Task<StreamReply> CoreRunner::ExecuteCall(StreamCall call) {
 
 Task<StreamReply> CoreRunner::ExecuteOperatorCommand(pb::OperatorRecord command) {
   auto pending = std::make_shared<PendingCall>();
-  pending->operator_command = std::make_unique<pb::OperatorRecord>(std::move(command));
+  pending->start = [this, command = std::move(command)](CallId id) {
+    core_.HandleOperatorCommand(id, command, ReadClock());
+  };
+  return AwaitReply(CorePriority::kCall, std::move(pending));
+}
+
+Task<StreamReply> CoreRunner::LogEvents(pb::LogBatch events) {
+  auto pending = std::make_shared<PendingCall>();
+  pending->start = [this, events = std::move(events)](CallId id) {
+    core_.HandleEvents(id, events, ReadClock());
+  };
   return AwaitReply(CorePriority::kCall, std::move(pending));
 }
 
@@ -59,7 +69,7 @@ Status CoreRunner::InspectCore(const std::function<void(ControllerCore&)>& funct
   return {};
 }
 
-Task<> CoreRunner::ServeNode(StreamSocket socket) {
+Task<> CoreRunner::ServeNode(StreamSocket socket, NodeAuthorizer authorizer) {
   const NodeConnections::MessageHandler push_message =
       [this](std::shared_ptr<const ReceivedNodeMessage> received) -> Status {
     CoreQueue::Job job{[this, &input = *received] {
@@ -69,7 +79,8 @@ Task<> CoreRunner::ServeNode(StreamSocket socket) {
     if (queue_.TryPush(CorePriority::kNodeMessage, std::move(job), ReadClock())) return {};
     return MakeError(ErrorCode::kUnavailable, kOverloadMessage);
   };
-  const ConnectionId id = co_await nodes_.ServeConnection(std::move(socket), push_message);
+  const ConnectionId id =
+      co_await nodes_.ServeConnection(std::move(socket), std::move(authorizer), push_message);
   const CoreQueue::Job disconnect{[this, id] { core_.HandleDisconnect(id, ReadClock()); }};
   while (!queue_.TryPush(CorePriority::kNodeMessage, disconnect, ReadClock())) {
     co_await SleepFor(kMaxFlushInterval);
@@ -90,8 +101,8 @@ Task<StreamReply> CoreRunner::AwaitReply(CorePriority priority, std::shared_ptr<
 
 void CoreRunner::StartCall(PendingCall& call) {
   pending_calls_.emplace(++last_call_id_, call.shared_from_this());
-  if (call.operator_command) {
-    core_.HandleOperatorCommand(last_call_id_, *call.operator_command, ReadClock());
+  if (call.start) {
+    call.start(last_call_id_);
   } else {
     core_.HandleCall(last_call_id_, std::move(call.call), ReadClock());
   }

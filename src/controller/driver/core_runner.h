@@ -26,6 +26,7 @@ class CoreRunner final : ControllerEffects {
 
   Task<StreamReply> ExecuteCall(StreamCall call);
   Task<StreamReply> ExecuteOperatorCommand(pb::OperatorRecord command);
+  Task<StreamReply> LogEvents(pb::LogBatch events);
 
   // Runs `function` on the core thread and blocks until it returns. Fails under overload.
   Status InspectCore(const std::function<void(ControllerCore&)>& function);
@@ -33,7 +34,7 @@ class CoreRunner final : ControllerEffects {
   void ReportDroppedCall() { has_dropped_call_ = true; }
 
   // Serves the authenticated connection of a relay or an origin until it closes.
-  Task<> ServeNode(StreamSocket socket);
+  Task<> ServeNode(StreamSocket socket, NodeAuthorizer authorizer);
 
  private:
   struct PendingCall;

@@ -6,7 +6,8 @@
 
 namespace wavelength {
 
-Task<ConnectionId> NodeConnections::ServeConnection(StreamSocket socket, MessageHandler handler) {
+Task<ConnectionId> NodeConnections::ServeConnection(StreamSocket socket, NodeAuthorizer authorizer,
+                                                    MessageHandler handler) {
   // A renegotiation's plans must cross the congested link itself.
   UseBbrIfDistant(socket.descriptor());
   std::unique_lock lock(mutex_);
@@ -15,7 +16,6 @@ Task<ConnectionId> NodeConnections::ServeConnection(StreamSocket socket, Message
       connections_.try_emplace(id, RpcLimits{.silence_timeout = 3s}).first->second;
   lock.unlock();
 
-  std::string node_name;
   const RpcConnection::MessageHandler parse_message = [&](std::string_view data) -> Status {
     auto received = std::make_shared<ReceivedNodeMessage>();
     received->connection = id;
@@ -23,11 +23,11 @@ Task<ConnectionId> NodeConnections::ServeConnection(StreamSocket socket, Message
     if (!message.ParseFromArray(data.data(), static_cast<int>(data.size()))) {
       return MakeInvalidArgument("a message of {} bytes is not a NodeMessage", data.size());
     }
-    if (message.has_hello()) node_name = message.hello().name();
+    WL_RETURN_IF_ERROR(authorizer.AuthorizeMessage(message));
     return handler(std::move(received));
   };
   const Error error = co_await connection.Run(std::move(socket), parse_message);
-  spdlog::info("The connection of {} ended: {}", node_name, error.message);
+  spdlog::info("The connection of {} ended: {}", authorizer.node_name(), error.message);
   lock.lock();
   connections_.erase(id);
   co_return id;

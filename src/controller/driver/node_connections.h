@@ -6,6 +6,7 @@
 #include <unordered_map>
 
 #include "controller/core/controller_effects.h"
+#include "controller/driver/node_authorizer.h"
 #include "net/rpc_connection.h"
 
 namespace wavelength {
@@ -25,7 +26,8 @@ class NodeConnections {
   using MessageHandler = std::function<Status(std::shared_ptr<const ReceivedNodeMessage>)>;
 
   // Serves an authenticated socket until it closes, and returns the ID that it had.
-  Task<ConnectionId> ServeConnection(StreamSocket socket, MessageHandler handler);
+  Task<ConnectionId> ServeConnection(StreamSocket socket, NodeAuthorizer authorizer,
+                                     MessageHandler handler);
 
   // Does nothing if the connection has closed.
   void SendCommand(ConnectionId id, std::string_view serialized_command);

@@ -16,6 +16,7 @@ class SettingsView {
   void HandleBatch(const pb::LogBatch& batch);
 
   bool HasSetting(pb::OperatorRecord::Kind kind, const std::string& target) const;
+  // Sorted.
   std::vector<std::string> ListTargets(pb::OperatorRecord::Kind kind) const;
 
  private:

@@ -25,6 +25,10 @@ HttpResponse MakeNoLeaderResponse(uint32_t shard) {
       ProblemReason::kNotLeader, fmt::format("shard {} has no reachable leader", shard)));
 }
 
+std::string SignClientIp(std::string_view ip, const Signer& signer) {
+  return fmt::format("{} {}", ip, signer.SignMessage("forward", ip));
+}
+
 bool IsFromFormerLeader(const HttpResponse& response) {
   if (response.status != 503) return false;
   const Result<ApiReply> reply = DecodeStreamReply(response);
@@ -34,8 +38,9 @@ bool IsFromFormerLeader(const HttpResponse& response) {
 }  // namespace
 
 ShardRouter::ShardRouter(const ClusterConfig& config, const ControllerConfig& self,
-                         const Signer& signer, const LeaderDirectory& leaders, HttpClient& client)
-    : config_(config), self_(self), leaders_(leaders), signer_(signer), client_(client) {}
+                         const ClusterSecret& secret, const LeaderDirectory& leaders,
+                         HttpClient& client)
+    : config_(config), self_(self), leaders_(leaders), secret_(secret), client_(client) {}
 
 std::string ShardRouter::GetClientIp(const ServerRequest& request) const {
   return std::string(FindForwardedIp(request).value_or(request.peer_ip));
@@ -93,14 +98,12 @@ Task<HttpResponse> ShardRouter::RouteToShard(uint32_t shard, ServerRequest& requ
   co_return MakeNoLeaderResponse(shard);
 }
 
-std::string ShardRouter::SignClientIp(std::string_view ip) const {
-  return fmt::format("{} {}", ip, signer_.SignMessage("forward", ip));
-}
-
 std::optional<std::string_view> ShardRouter::FindForwardedIp(const ServerRequest& request) const {
   const std::string_view value = request.headers.Get(kForwardedHeader);
   const std::string_view ip = value.substr(0, value.find(' '));
-  if (value.empty() || !AreSecretsEqual(value, SignClientIp(ip))) return std::nullopt;
+  if (value.empty() ||
+      !secret_.GetSigner(kControllerKeyPath).HasSigned(value, std::bind_front(SignClientIp, ip)))
+    return std::nullopt;
   return ip;
 }
 
@@ -138,7 +141,8 @@ Task<Result<HttpResponse>> ShardRouter::ForwardRequest(const ControllerConfig& t
     const std::string_view value = request.headers.Get(name);
     if (!value.empty()) forwarded.headers.Add(name, std::string(value));
   }
-  forwarded.headers.Add(kForwardedHeader, SignClientIp(request.peer_ip));
+  forwarded.headers.Add(kForwardedHeader,
+                        SignClientIp(request.peer_ip, secret_.GetSigner(kControllerKeyPath)));
   forwarded.headers.Add(kForwardingDelayHeader, std::to_string(request.GetAge().count()));
   forwarded.headers.Add(kRoundTripHeader, std::to_string(request.GetRoundTrip().count()));
   const std::string url = config_.GetInternalUrl(target);

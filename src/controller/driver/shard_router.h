@@ -1,7 +1,7 @@
 #pragma once
 
 #include "controller/driver/leader_directory.h"
-#include "protocol/tokens.h"
+#include "net/cluster_secret.h"
 
 namespace wavelength {
 
@@ -9,8 +9,8 @@ namespace wavelength {
 // Thread-safe; the arguments of the constructor must outlive it.
 class ShardRouter {
  public:
-  ShardRouter(const ClusterConfig& config, const ControllerConfig& self, const Signer& signer,
-              const LeaderDirectory& leaders, HttpClient& client);
+  ShardRouter(const ClusterConfig& config, const ControllerConfig& self,
+              const ClusterSecret& secret, const LeaderDirectory& leaders, HttpClient& client);
 
   // The address of the client, also if another controller forwarded its request.
   std::string GetClientIp(const ServerRequest& request) const;
@@ -30,7 +30,6 @@ class ShardRouter {
                                   const HttpHandler& handler);
 
  private:
-  std::string SignClientIp(std::string_view ip) const;
   std::optional<std::string_view> FindForwardedIp(const ServerRequest& request) const;
   // Absent if the attempt should be repeated.
   Task<std::optional<HttpResponse>> TryLeader(uint32_t shard, ServerRequest& request,
@@ -41,7 +40,7 @@ class ShardRouter {
   const ClusterConfig& config_;
   const ControllerConfig& self_;
   const LeaderDirectory& leaders_;
-  const Signer& signer_;
+  const ClusterSecret& secret_;
   HttpClient& client_;
   std::atomic<int> forwarded_count_ = 0;  // In progress.
 };

@@ -101,12 +101,12 @@ class ProbingMonitor final : public PassiveMonitor {
   }
 
   Status StartProbing(const CapacityMonitorOptions& options) {
-    const auto serve = [this](StreamSocket socket, const std::string& /*peer_ip*/) {
+    const auto serve = [this](StreamSocket socket, const AuthenticatedPeer&) {
       return probe_server_.ServeConnection(std::move(socket));
     };
-    WL_ASSIGN_OR_RETURN(tcp_server_,
-                        StartAuthenticatedServer({options.listen_address, options.credentials.tls},
-                                                 options.credentials.cluster_secret, serve));
+    WL_ASSIGN_OR_RETURN(tcp_server_, StartAuthenticatedServer(
+                                         {options.listen_address, options.credentials.tls},
+                                         options.credentials.cluster_secret, kProbeKeyPath, serve));
     capacity_.set_version(1);
     listener_(capacity_);
     for (MeasuredLink& link : links_) SpawnTask(loop_.executor(), MeasureLink(link));

@@ -12,8 +12,9 @@ constexpr Duration kReconnectDelay = 200ms;
 
 ControllerLink::ControllerLink(pb::NodeHello hello, NodeCredentials credentials,
                                std::shared_ptr<EventLoop> loop)
-    : credentials_(std::move(credentials)),
-      session_(std::move(hello), {},
+    : hello_(std::move(hello)),
+      credentials_(std::move(credentials)),
+      session_(hello_, {},
                [this](ControllerConnectionId id, const pb::NodeMessage& message) {
                  if (const auto connection = connections_.at(id).lock()) {
                    connection->Send(message.SerializeAsString());
@@ -52,10 +53,11 @@ std::optional<Duration> ControllerLink::GetLedgerTime(uint32_t shard, Instant no
 
 Task<> ControllerLink::MaintainConnection(ControllerConfig controller, CommandHandler handler) {
   const std::string address = controller.FormatAddress(controller.control_port);
+  const std::string key_path = FormatNodeKeyPath(controller.shard, hello_);
   std::string logged_message;
   while (true) {
     Result<StreamSocket> socket =
-        co_await ConnectAuthenticated(address, credentials_, kConnectTimeout);
+        co_await ConnectAuthenticated(address, credentials_, key_path, kConnectTimeout);
     if (socket) {
       spdlog::info("connected to controller {}", controller.name);
       logged_message.clear();

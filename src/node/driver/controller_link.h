@@ -49,6 +49,7 @@ class ControllerLink {
   // Null if the command is fenced.
   CommandHandle AcceptCommand(ControllerConnectionId id, std::unique_ptr<pb::NodeCommand> command);
 
+  const pb::NodeHello hello_;
   const NodeCredentials credentials_;
   std::mutex mutex_;  // Guards the next three members.
   ControllerSession session_;

@@ -23,7 +23,7 @@ Result<std::unique_ptr<DataNode>> DataNode::Create(const ClusterConfig& cluster,
                                                    const DataNodeConfig& config,
                                                    DataNodeOptions options) {
   std::signal(SIGPIPE, SIG_IGN);  // sendfile(2) and splice(2) have no MSG_NOSIGNAL.
-  WL_ASSIGN_OR_RETURN(const NodeCredentials credentials, LoadNodeCredentials(cluster));
+  WL_ASSIGN_OR_RETURN(const NodeCredentials credentials, LoadNodeCredentials(cluster, config.name));
   options.hello.set_name(config.name);
   options.hello.set_url(cluster.GetPublicUrl(config));
   options.hello.set_probe_address(config.FormatAddress(config.probe_port));

@@ -30,8 +30,10 @@ RangeRead ReadRequestFrame::Decode() const {
 
 Task<Result<StreamSocket>> ConnectToOrigin(std::string address, NodeCredentials credentials,
                                            std::string relay_name) {
-  WL_CO_ASSIGN_OR_RETURN(StreamSocket stream,
-                         co_await ConnectAuthenticated(address, credentials, kHandshakeTimeout));
+  const std::string key_path = FormatReadKeyPath(relay_name);
+  WL_CO_ASSIGN_OR_RETURN(
+      StreamSocket stream,
+      co_await ConnectAuthenticated(address, credentials, key_path, kHandshakeTimeout));
   const Executor executor = co_await kCurrentExecutor;
   AsyncSocket socket(executor, std::move(stream));
   relay_name.resize(std::min(relay_name.size(), kMaxNameLength));

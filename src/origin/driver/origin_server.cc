@@ -41,23 +41,32 @@ Status OriginServer::StartListeners(const OriginConfig& config) {
   WL_ASSIGN_OR_RETURN(
       data_server_,
       StartAuthenticatedServer(MakeListenOptions(config, config.data_port, node_->credentials()),
-                               node_->credentials().cluster_secret,
+                               node_->credentials().cluster_secret, kReadKeyPath,
                                std::bind_front(&OriginServer::HandleConnection, this)));
   HttpRouter router;
   titles_->AddRoutes(router);
-  // An origin keeps no stream state, so a command tells it only the demand.
-  return node_->Start(
-      std::move(router), std::bind_front(&OriginServer::UpdateMetrics, this),
-      [this](const CommandHandle&) { titles_->SetUnreservedEgress(node_->GetUnreservedEgress()); });
+  return node_->Start(std::move(router), std::bind_front(&OriginServer::UpdateMetrics, this),
+                      std::bind_front(&OriginServer::HandleCommand, this));
 }
 
-Task<> OriginServer::HandleConnection(StreamSocket socket, std::string peer_ip) {
+// An origin keeps no stream state, so a command tells it only the demand and the revocations.
+void OriginServer::HandleCommand(const CommandHandle& command) {
+  titles_->SetUnreservedEgress(node_->GetUnreservedEgress());
+  if (!revoked_nodes_.HandleCommand(*command)) return;
+  for (const auto& worker : workers_) worker->CloseRevokedConnections(revoked_nodes_);
+}
+
+Task<> OriginServer::HandleConnection(StreamSocket socket, AuthenticatedPeer peer) {
   Result<ReadConnection> connection = co_await AcceptRelay(std::move(socket));
+  if (connection && !peer.HasKey(FormatReadKeyPath(connection->relay_name))) {
+    connection = MakeError(ErrorCode::kPermissionDenied, "it has the key of another relay");
+  }
   if (!connection) {
-    spdlog::warn("refused the relay at {}: {}", peer_ip, connection.error().message);
+    spdlog::warn("refused the relay at {}: {}", peer.ip, connection.error().message);
     co_return;
   }
-  workers_[accepted_count_++ % workers_.size()]->PostConnection(std::move(*connection));
+  workers_[accepted_count_++ % workers_.size()]->PostConnection(std::move(*connection),
+                                                                revoked_nodes_);
 }
 
 void OriginServer::UpdateMetrics(MetricRegistry& metrics) {

@@ -6,6 +6,7 @@
 
 #include "base/cluster_config.h"
 #include "origin/driver/origin_worker.h"
+#include "origin/driver/revoked_nodes.h"
 
 namespace wavelength {
 
@@ -24,13 +25,15 @@ class OriginServer {
   OriginServer(const OriginConfig& config, std::unique_ptr<OriginTitles> titles);
 
   Status StartListeners(const OriginConfig& config);
-  Task<> HandleConnection(StreamSocket socket, std::string peer_ip);
+  Task<> HandleConnection(StreamSocket socket, AuthenticatedPeer peer);
+  void HandleCommand(const CommandHandle& command);
   void UpdateMetrics(MetricRegistry& metrics);
 
   std::unique_ptr<OriginTitles> titles_;
   MediaLibrary library_;
   LinkPacer pacer_;
   OriginCounters counters_;
+  RevokedNodes revoked_nodes_;
   std::unique_ptr<DataNode> node_;
   std::vector<std::unique_ptr<OriginWorker>> workers_;
   size_t accepted_count_ = 0;  // Used on the thread of data_server_.

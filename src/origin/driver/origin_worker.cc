@@ -15,12 +15,24 @@ OriginWorker::OriginWorker(DataNode& node, MediaLibrary& library, LinkPacer& pac
   thread_.Post([this](Instant) { node_.load_meter().AddCallingThread(); });
 }
 
-void OriginWorker::PostConnection(ReadConnection connection) {
-  thread_.Post([this, accepted = std::make_shared<ReadConnection>(std::move(connection))](Instant) {
+void OriginWorker::PostConnection(ReadConnection connection, const RevokedNodes& revoked_nodes) {
+  const auto accepted = std::make_shared<ReadConnection>(std::move(connection));
+  thread_.Post([this, accepted, &revoked_nodes](Instant) {
+    if (revoked_nodes.Contains(accepted->relay_name)) return;
     const RelayConnectionId id = ++last_connection_id_;
     if (thread_.AddSocket(accepted->socket.descriptor(), EPOLLIN | EPOLLOUT, id)) {
       relays_.try_emplace(id, *accepted, node_, max_unsent_size_);
     }
+  });
+}
+
+void OriginWorker::CloseRevokedConnections(const RevokedNodes& revoked_nodes) {
+  thread_.Post([this, &revoked_nodes](Instant) {
+    std::vector<RelayConnectionId> ids;
+    for (const auto& [id, relay] : relays_) {
+      if (revoked_nodes.Contains(relay.name)) ids.push_back(id);
+    }
+    for (const RelayConnectionId id : ids) CloseConnection(id);
   });
 }
 

@@ -11,6 +11,7 @@
 #include "origin/core/origin_core.h"
 #include "origin/driver/media_library.h"
 #include "origin/driver/relay_connection.h"
+#include "origin/driver/revoked_nodes.h"
 
 namespace wavelength {
 
@@ -28,16 +29,19 @@ class OriginWorker final : OriginEffects, WorkerThread::Handler {
  public:
   OriginWorker(DataNode& node, MediaLibrary& library, LinkPacer& pacer, OriginCounters& counters);
 
-  // Thread-safe.
-  void PostConnection(ReadConnection connection);
+  // Both are thread-safe. `revoked_nodes` must outlive the worker.
+  void PostConnection(ReadConnection connection, const RevokedNodes& revoked_nodes);
+  void CloseRevokedConnections(const RevokedNodes& revoked_nodes);
 
  private:
   struct Relay {
     Relay(ReadConnection& accepted, DataNode& node, Bytes max_unsent_size)
-        : connection(std::move(accepted.socket), node.GetMeter(LinkDirection::kEgress),
+        : name(accepted.relay_name),
+          connection(std::move(accepted.socket), node.GetMeter(LinkDirection::kEgress),
                      max_unsent_size),
           activity_reporter(node.link(), accepted.relay_name) {}
 
+    std::string name;
     RelayConnection connection;
     PeerActivityReporter activity_reporter;
   };

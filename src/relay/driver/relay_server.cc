@@ -42,7 +42,8 @@ Result<std::unique_ptr<RelayServer>> RelayServer::Start(const ClusterConfig& clu
                                                        config->preallocated_buffer_size));
   WL_RETURN_IF_ERROR(server->CreateNode(cluster, *config));
   WL_RETURN_IF_ERROR(server->StartWorkers(*config));
-  WL_RETURN_IF_ERROR(server->StartNode());
+  WL_RETURN_IF_ERROR(
+      server->StartNode(FormatRelayKeyPath(cluster.GetShardOfRegion(config->region), name)));
   return server;
 }
 
@@ -83,13 +84,13 @@ Status RelayServer::StartWorkers(const RelayConfig& config) {
   return {};
 }
 
-Status RelayServer::StartNode() {
+Status RelayServer::StartNode(const std::string& key_path) {
   HttpRouter router;
-  const Signer signer(node_->credentials().cluster_secret);
   for (const char* method : {"GET", "POST"}) {
     router.AddRoute(method, std::string(kRelayMediaPath) + "{token}",
-                    MakeSyncHandler([this, signer](ServerRequest& request) {
-                      return HandleMediaRequest(signer, request);
+                    MakeSyncHandler([this, key_path](ServerRequest& request) {
+                      const ClusterSecret& secret = node_->credentials().cluster_secret;
+                      return HandleMediaRequest(secret.GetSigner(key_path), request);
                     }));
   }
   return node_->Start(std::move(router), std::bind_front(&RelayServer::UpdateMetrics, this),

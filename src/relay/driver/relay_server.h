@@ -23,7 +23,7 @@ class RelayServer {
 
   Status CreateNode(const ClusterConfig& cluster, const RelayConfig& config);
   Status StartWorkers(const RelayConfig& config);
-  Status StartNode();
+  Status StartNode(const std::string& key_path);
   void HandleCommand(const CommandHandle& command);
   HttpResponse HandleMediaRequest(const Signer& signer, ServerRequest& request);
   void UpdateMetrics(MetricRegistry& metrics);

@@ -5,13 +5,11 @@
 namespace wavelength {
 namespace {
 
-Result<StreamCall> CompletePlay(const PlayCaller& caller,
-                                std::optional<Signer> viewer_signer = {}) {
+Result<StreamCall> CompletePlay(const PlayCaller& caller) {
   const PlayPolicy policy(
-      {{"wide", 0, {"10.0.0.0/8", "2001:db8::/32"}}, {"narrow", 1, {"10.1.2.3/16"}}},
-      Signer("secret"), std::move(viewer_signer));
+      {{"wide", 0, {"10.0.0.0/8", "2001:db8::/32"}}, {"narrow", 1, {"10.1.2.3/16"}}});
   StreamCall call;
-  WL_RETURN_IF_ERROR(policy.CompleteCall(caller, call));
+  WL_RETURN_IF_ERROR(policy.CompleteCall(Signer("secret"), caller, call));
   return call;
 }
 
@@ -24,21 +22,18 @@ TEST(PlayPolicyTest, LongestSubnetSelectsTheRegionAndShard) {
 }
 
 TEST(PlayPolicyTest, StreamIdDependsOnTheKeyAndTheCaller) {
-  const StreamId id = CompletePlay({"10.0.0.1", "", "key"})->stream_id;
-  EXPECT_EQ(CompletePlay({"10.0.0.1", "", "key"})->stream_id, id);
-  EXPECT_NE(CompletePlay({"10.0.0.2", "", "key"})->stream_id, id);
-  EXPECT_NE(CompletePlay({"10.0.0.1", "", "other"})->stream_id, id);
+  const StreamId id = CompletePlay({"10.0.0.1", {}, "key"})->stream_id;
+  EXPECT_EQ(CompletePlay({"10.0.0.1", {}, "key"})->stream_id, id);
+  EXPECT_NE(CompletePlay({"10.0.0.2", {}, "key"})->stream_id, id);
+  EXPECT_NE(CompletePlay({"10.0.0.1", {}, "other"})->stream_id, id);
 }
 
 TEST(PlayPolicyTest, QuotaCoversAnIpv6NetworkOrASignedViewer) {
   EXPECT_EQ(CompletePlay({"2001:db8::1"})->quota_key, CompletePlay({"2001:db8::2"})->quota_key);
   EXPECT_NE(CompletePlay({"2001:db8::1"})->quota_key, CompletePlay({"2001:db8:1::1"})->quota_key);
 
-  const Signer signer("viewer key");
-  const std::string token = SignViewerToken(signer, "viewer", std::chrono::seconds::max());
-  EXPECT_EQ(CompletePlay({"10.0.0.1", token}, signer)->quota_key,
-            CompletePlay({"10.0.0.2", token}, signer)->quota_key);
-  EXPECT_EQ(CompletePlay({"10.0.0.1"}, signer).error().code, ErrorCode::kPermissionDenied);
+  EXPECT_EQ(CompletePlay({"10.0.0.1", "viewer"})->quota_key,
+            CompletePlay({"10.0.0.2", "viewer"})->quota_key);
 }
 
 }  // namespace

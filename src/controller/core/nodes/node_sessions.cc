@@ -69,6 +69,7 @@ void NodeSessions::Open(ConnectionId connection, const pb::NodeHello& hello) {
   session.last_seen = context_.now;
   session.peers.clear();
   session.peer_revision = 0;
+  session.revocation_count.reset();
   GetNextCommand(node).set_query_all_streams(true);
 }
 
@@ -90,6 +91,7 @@ std::optional<NodeIndex> NodeSessions::FindNode(ConnectionId connection) const {
 void NodeSessions::HandleMessage(NodeIndex node, const pb::NodeMessage& message) {
   sessions_[node].last_seen = context_.now;
   for (const std::string& name : message.reachable_peers()) {
+    if (context_.state.IsRevoked(name)) continue;  // It becomes down, and so loses its streams.
     if (const auto peer = context_.nodes.FindNode(name)) sessions_[*peer].last_seen = context_.now;
   }
   if (message.has_capacity()) UpdateCapacity(node, message.capacity());
@@ -308,6 +310,13 @@ void NodeSessions::AddPeerList(NodeIndex node) {
   session.peers = std::move(peers);
 }
 
+void NodeSessions::AddRevokedNodes(Session& session) const {
+  const int64_t count = context_.state.revocation_count();
+  if (std::exchange(session.revocation_count, count) == count) return;
+  const auto names = context_.state.ListSettingTargets(pb::OperatorRecord::REVOKE_NODE);
+  session.next_command.mutable_revoked_nodes()->mutable_names()->Add(names.begin(), names.end());
+}
+
 void NodeSessions::SendNextCommand(NodeIndex node) {
   Session& session = sessions_[node];
   pb::NodeCommand& command = session.next_command;
@@ -336,6 +345,7 @@ void NodeSessions::SendNextCommand(NodeIndex node) {
     }
   }
   AddPeerList(node);
+  if (!is_relay) AddRevokedNodes(session);
 
   context_.effects.SendCommand(session.connection, command);
   session.last_sent = context_.now;

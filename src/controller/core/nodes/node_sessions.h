@@ -91,6 +91,7 @@ class NodeSessions {
     pb::NodeCapacity capacity;
     std::vector<NodeIndex> peers;
     uint64_t peer_revision = 0;
+    std::optional<int64_t> revocation_count;  // Of the revoked nodes that the session was sent.
     bool is_peer_list_delayed = false;
     uint64_t hello_revision = 0;  // The peer_revision_ at which the node's addresses changed.
   };
@@ -104,6 +105,7 @@ class NodeSessions {
   void MarkUnreachable(NodeIndex node);
   void SetReachability(NodeIndex node, NodeAvailability reachability);
   void InvalidatePeerSelection();
+  void AddRevokedNodes(Session& session) const;
   void AddPeerList(NodeIndex node);  // To its next command, if the list has changed.
   void SendNextCommand(NodeIndex node);
 

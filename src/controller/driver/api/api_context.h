@@ -1,6 +1,7 @@
 #pragma once
 
 #include "controller/driver/api/play_policy.h"
+#include "controller/driver/api/viewer_authorizer.h"
 #include "controller/driver/audit/audit_recorder.h"
 #include "controller/driver/audit/event_formatter.h"
 #include "controller/driver/core_runner.h"
@@ -16,8 +17,9 @@ namespace wavelength {
 struct ApiContext {
   const ClusterConfig& config;
   const ControllerConfig& self;
-  std::string operator_token;
-  Signer signer;
+  BearerTokens operator_token;
+  ClusterSecret secret;
+  ViewerAuthorizer viewer_authorizer;
   PlayPolicy play_policy;
   MetricRegistry& metrics;
   const ControllerTitles& titles;
@@ -38,7 +40,7 @@ void AddAuditRoutes(HttpRouter& router, const ApiContext& context);
 void AddPageRoutes(HttpRouter& router);
 
 // Reads the archive of the controller at `url` through its GET /v1/log.
-BatchSource MakePeerBatchSource(std::string url, std::string operator_token,
+BatchSource MakePeerBatchSource(std::string url, BearerTokens operator_token,
                                 std::shared_ptr<const TlsContext> tls);
 
 }  // namespace wavelength

@@ -164,9 +164,11 @@ Task<HttpResponse> GetLog(const ApiContext& context, ServerRequest& request) {
   co_return co_await context.shard_router.RouteToShard(**shard, request, read_page);
 }
 
-Result<LogPage> FetchLogPage(const std::shared_ptr<ClusterClient>& peer, SequenceRange range) {
-  const HttpRequest request{
-      .target = fmt::format("/v1/log?after={}&before={}", range.begin - 1, range.end)};
+Result<LogPage> FetchLogPage(const std::shared_ptr<ClusterClient>& peer,
+                             const BearerTokens& operator_token, SequenceRange range) {
+  HttpRequest request{.target =
+                          fmt::format("/v1/log?after={}&before={}", range.begin - 1, range.end)};
+  AddBearerToken(request, operator_token.GetCurrentToken());
   WL_ASSIGN_OR_RETURN(const std::string body,
                       peer->FetchBody(request, {.timeout = 3s, .connect_timeout = 1s}));
   protobuf::io::ArrayInputStream stream(body.data(), static_cast<int>(body.size()));
@@ -191,10 +193,11 @@ void AddAuditRoutes(HttpRouter& router, const ApiContext& context) {
   }
 }
 
-BatchSource MakePeerBatchSource(std::string url, std::string operator_token,
+BatchSource MakePeerBatchSource(std::string url, BearerTokens operator_token,
                                 std::shared_ptr<const TlsContext> tls) {
-  ClusterAccess access{{std::move(url)}, std::move(operator_token), std::move(tls)};
-  return std::bind_front(FetchLogPage, std::make_shared<ClusterClient>(std::move(access)));
+  ClusterAccess access{.controller_urls = {std::move(url)}, .tls = std::move(tls)};
+  return std::bind_front(FetchLogPage, std::make_shared<ClusterClient>(std::move(access)),
+                         std::move(operator_token));
 }
 
 }  // namespace wavelength

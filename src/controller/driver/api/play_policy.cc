@@ -31,9 +31,7 @@ std::string FormatQuotaSubject(const std::string& text) {
 
 }  // namespace
 
-PlayPolicy::PlayPolicy(const std::vector<RegionConfig>& regions, Signer cluster_signer,
-                       std::optional<Signer> viewer_signer)
-    : cluster_signer_(std::move(cluster_signer)), viewer_signer_(std::move(viewer_signer)) {
+PlayPolicy::PlayPolicy(const std::vector<RegionConfig>& regions) {
   if (!regions.empty()) first_region_ = regions.front().name;
   for (const RegionConfig& region : regions) {
     shards_by_region_[region.name] = region.shard;
@@ -47,22 +45,20 @@ PlayPolicy::PlayPolicy(const std::vector<RegionConfig>& regions, Signer cluster_
   }
 }
 
-Status PlayPolicy::CompleteCall(const PlayCaller& caller, StreamCall& call) const {
-  if (viewer_signer_) {
-    const auto now = std::chrono::floor<std::chrono::seconds>(ReadUnixTime());
-    WL_ASSIGN_OR_RETURN(call.viewer, VerifyViewerToken(*viewer_signer_, caller.viewer_token, now));
-  }
+Status PlayPolicy::CompleteCall(const Signer& signer, const PlayCaller& caller,
+                                StreamCall& call) const {
+  if (caller.viewer) call.viewer = *caller.viewer;
   if (call.region.empty()) {
     WL_ASSIGN_OR_RETURN(call.region, FindRegion(caller.ip));
   }
-  const std::string subject = viewer_signer_ ? call.viewer : FormatQuotaSubject(caller.ip);
-  call.quota_key = cluster_signer_.HashMessage("quota", subject) | 1;
+  const std::string subject = caller.viewer ? call.viewer : FormatQuotaSubject(caller.ip);
+  call.quota_key = signer.HashMessage("quota", subject) | 1;
   // Shard 0 knows whether a relay of a region that this configuration lacks has since joined.
   const auto shard = shards_by_region_.find(call.region);
   const std::string identity =
       fmt::format("{}\n{}\n{}", call.quota_key, caller.idempotency_key, call.viewer);
   call.stream_id = MakeStreamId(shard == shards_by_region_.end() ? 0 : shard->second,
-                                cluster_signer_.HashMessage("idempotency", identity));
+                                signer.HashMessage("idempotency", identity));
   return {};
 }
 

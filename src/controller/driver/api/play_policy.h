@@ -13,27 +13,23 @@ namespace wavelength {
 // What a play request shows about its sender.
 struct PlayCaller {
   std::string ip;
-  std::string viewer_token;
+  std::optional<std::string> viewer;  // Of its viewer token, if tokens are required.
   std::string idempotency_key;
 };
 
 // Derives the parts of a play call that depend on its sender. Immutable.
 class PlayPolicy {
  public:
-  // With `viewer_signer`, every caller needs a viewer token.
-  PlayPolicy(const std::vector<RegionConfig>& regions, Signer cluster_signer,
-             std::optional<Signer> viewer_signer);
+  explicit PlayPolicy(const std::vector<RegionConfig>& regions);
 
   // Sets stream_id and quota_key, the viewer if tokens are required, and an empty region.
-  Status CompleteCall(const PlayCaller& caller, StreamCall& call) const;
+  Status CompleteCall(const Signer& signer, const PlayCaller& caller, StreamCall& call) const;
 
  private:
   using Address = std::array<unsigned char, 16>;  // IPv6, or IPv4-mapped.
 
   Result<std::string> FindRegion(const std::string& ip) const;
 
-  Signer cluster_signer_;
-  std::optional<Signer> viewer_signer_;
   std::map<std::string, uint32_t> shards_by_region_;
   // By prefix length, longest first.
   std::map<int, std::map<Address, std::string>, std::greater<>> regions_by_subnet_;

@@ -83,7 +83,8 @@ class StockPlayerHandler {
     if (IsProbeRequest(request)) PutProbedStream(request, reply.stream.stream_id);
     response.headers.Add("Set-Cookie",
                          fmt::format("{}{}; Path=/; HttpOnly", FormatCookiePrefix(request),
-                                     SignStreamId(context_.signer, reply.stream.stream_id)));
+                                     SignStreamId(context_.secret.GetSigner(kStreamKeyPath),
+                                                  reply.stream.stream_id)));
     co_return response;
   }
 
@@ -108,8 +109,7 @@ class StockPlayerHandler {
 
   // The cookie is valid for one URL, so another title or position gets another stream.
   std::string FormatCookiePrefix(const ServerRequest& request) const {
-    return fmt::format("wavelength_stream={:016x}.",
-                       context_.signer.HashMessage("url", request.target));
+    return fmt::format("wavelength_stream={:016x}.", Signer("").HashMessage("url", request.target));
   }
 
   std::optional<StreamId> FindCookieStream(const ServerRequest& request) const {
@@ -118,11 +118,12 @@ class StockPlayerHandler {
     const size_t start = cookies.find(prefix);
     if (start == std::string_view::npos) return std::nullopt;
     const std::string_view rest = cookies.substr(start + prefix.size());
-    return VerifyStreamId(context_.signer, rest.substr(0, rest.find(';')));
+    return VerifyStreamId(context_.secret.GetSigner(kStreamKeyPath),
+                          rest.substr(0, rest.find(';')));
   }
 
   uint64_t ComputePlayerKey(const ServerRequest& request) const {
-    return context_.signer.HashMessage(
+    return Signer("").HashMessage(
         "player", fmt::format("{} {} {}", context_.shard_router.GetClientIp(request),
                               request.target, request.headers.Get("User-Agent")));
   }

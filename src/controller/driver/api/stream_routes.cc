@@ -33,7 +33,8 @@ class StreamRoutes {
     if (call->kind == StreamCallKind::kPlay) {
       const Status status = service_.PreparePlay(request, *call);
       if (!status) co_return MakeErrorResponse(status.error());
-    } else if (const auto id = VerifyStreamId(context_.signer, request.path_parameters[0])) {
+    } else if (const auto id = VerifyStreamId(context_.secret.GetSigner(kStreamKeyPath),
+                                              request.path_parameters[0])) {
       call->stream_id = *id;
     } else {
       co_return EncodeProblem({ProblemReason::kUnknownStream, "the stream ID is not valid"});

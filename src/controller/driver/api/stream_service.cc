@@ -24,15 +24,16 @@ StreamService::StreamService(const ApiContext& context)
 Status StreamService::PreparePlay(ServerRequest& request, StreamCall& call) const {
   call.round_trip = context_.shard_router.GetClientRoundTrip(request);
   PlayCaller caller{.ip = context_.shard_router.GetClientIp(request),
-                    .viewer_token = FindQueryParameter(request.target, "token")
-                                        .value_or(std::string(GetBearerToken(request))),
                     .idempotency_key = std::string(request.headers.Get("Idempotency-Key"))};
+  WL_ASSIGN_OR_RETURN(caller.viewer,
+                      context_.viewer_authorizer.AuthorizeViewer(request, caller.ip));
   if (caller.idempotency_key.empty()) {
     caller.idempotency_key = GenerateSecret();
     request.headers.Remove("Idempotency-Key");
     request.headers.Add("Idempotency-Key", caller.idempotency_key);
   }
-  return context_.play_policy.CompleteCall(caller, call);
+  return context_.play_policy.CompleteCall(context_.secret.GetSigner(kControllerKeyPath), caller,
+                                           call);
 }
 
 Task<ApiReply> StreamService::ExecuteCall(StreamCall call) const {
@@ -48,7 +49,7 @@ Task<ApiReply> StreamService::ExecuteCall(StreamCall call) const {
   if (stream.problem) {
     if (stream.problem->reason == ProblemReason::kOverloaded) shed_counter_.Increment();
   } else if (kind != StreamCallKind::kStop && kind != StreamCallKind::kLocate) {
-    reply.public_id = SignStreamId(context_.signer, stream.stream_id);
+    reply.public_id = SignStreamId(context_.secret.GetSigner(kStreamKeyPath), stream.stream_id);
     reply.media_url = fmt::format("{}/v1/streams/{}/media/{}", public_url_, reply.public_id,
                                   stream.playback_index);
   }
@@ -75,8 +76,10 @@ Task<ApiReply> StreamService::LocateMedia(ServerRequest& request, StreamCall cal
   if (stream.problem) co_return reply;
   const MediaToken token{stream.stream_id, stream.generation,
                          stream.ledger_time + kMediaTokenLifetime};
+  const Signer signer =
+      context_.secret.GetSigner(FormatRelayKeyPath(context_.self.shard, stream.relay));
   reply.location = fmt::format("{}{}{}", stream.relay_url, kRelayMediaPath,
-                               SignMediaToken(context_.signer, token, stream.relay));
+                               SignMediaToken(signer, token, stream.relay));
   co_return reply;
 }
 

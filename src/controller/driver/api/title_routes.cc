@@ -2,6 +2,7 @@
 
 #include "base/number_text.h"
 #include "base/quoted_text.h"
+#include "controller/core/takedown_table.h"
 #include "controller/driver/api/api_context.h"
 #include "media/title_files.h"
 #include "protocol/api_codec.h"
@@ -28,7 +29,7 @@ json::object DescribeCurvePoint(const StoredSchedule& schedule) {
           {"rate_bps", schedule.curve_rate().count()}};
 }
 
-Result<HttpResponse> ListTitles(const TitleRegistry& registry, const ServerRequest& request) {
+Result<HttpResponse> ListTitles(const ApiContext& context, const ServerRequest& request) {
   TitleQuery query{.search_text = FindQueryParameter(request.target, "q").value_or("")};
   if (query.search_text.size() > kMaxSearchLength) {
     return MakeInvalidArgument("q has {} bytes; the limit is {}", query.search_text.size(),
@@ -39,7 +40,8 @@ Result<HttpResponse> ListTitles(const TitleRegistry& registry, const ServerReque
                       FindIntegerParameter(request.target, "limit", 1, kMaxPageSize));
   query.offset = offset.value_or(query.offset);
   query.limit = limit.value_or(query.limit);
-  const TitlePage page = registry.ListTitles(query);
+  query.excluded_ids = context.settings.ListTargets(pb::OperatorRecord::TAKE_DOWN_TITLE);
+  const TitlePage page = context.titles.registry().ListTitles(query);
   json::array titles;
   for (const auto& placed : page.titles) titles.push_back(SummarizeTitle(*placed->title));
   json::object body{{"titles", std::move(titles)}, {"total_count", page.total_count}};
@@ -95,15 +97,17 @@ Result<HttpResponse> GetSchedule(const ServerRequest& request, const PlacedTitle
   return MakeJsonResponse(body);
 }
 
-Result<HttpResponse> GetSubtitles(const ControllerTitles& titles, const ServerRequest& request,
+Result<HttpResponse> GetSubtitles(const ApiContext& context, const ServerRequest& request,
                                   const PlacedTitle& placed) {
+  WL_RETURN_IF_ERROR(context.viewer_authorizer.AuthorizeViewer(request, request.peer_ip));
   const std::string& name = request.path_parameters[1];
   const std::vector<std::string>& languages = placed.title->metadata().subtitle_languages;
   if (std::ranges::find(languages, name, GetSubtitleFileName) == languages.end()) {
     return MakeError(ErrorCode::kNotFound, "the title has no subtitles {}", QuoteText(name));
   }
-  WL_ASSIGN_OR_RETURN(FileBody file,
-                      FileBody::Open(titles.GetTitleDirectory(placed.title->version()) / name));
+  WL_ASSIGN_OR_RETURN(
+      FileBody file,
+      FileBody::Open(context.titles.GetTitleDirectory(placed.title->version()) / name));
   return MakeFileResponse("text/vtt; charset=utf-8", std::move(file));
 }
 
@@ -112,9 +116,12 @@ Result<HttpResponse> GetSubtitles(const ControllerTitles& titles, const ServerRe
 void AddTitleRoutes(HttpRouter& router, const ApiContext& context) {
   const ControllerTitles& titles = context.titles;
   const auto add_title_route = [&](const char* pattern, auto respond) {
-    const auto find_title = [&titles,
+    const auto find_title = [&context, &titles,
                              respond](const ServerRequest& request) -> Result<HttpResponse> {
       const std::string& id = request.path_parameters[0];
+      if (context.settings.HasSetting(pb::OperatorRecord::TAKE_DOWN_TITLE, id)) {
+        return EncodeProblem(MakeTakedownProblem(pb::CAUSE_TITLE_TAKEDOWN));
+      }
       if (const auto placed = titles.registry().FindById(id)) return respond(request, *placed);
       WL_RETURN_IF_ERROR(titles.CheckReady());
       return EncodeProblem({ProblemReason::kUnknownTitle,
@@ -125,9 +132,9 @@ void AddTitleRoutes(HttpRouter& router, const ApiContext& context) {
   add_title_route("/v1/titles/{id}", GetTitle);
   add_title_route("/v1/titles/{id}/schedule", GetSchedule);
   add_title_route("/v1/titles/{id}/subtitles/{file}",
-                  std::bind_front(GetSubtitles, std::cref(titles)));
+                  std::bind_front(GetSubtitles, std::cref(context)));
   router.AddRoute("GET", "/v1/titles",
-                  MakeBlockingHandler(std::bind_front(ListTitles, std::cref(titles.registry()))));
+                  MakeBlockingHandler(std::bind_front(ListTitles, std::cref(context))));
   router.AddRoute("GET", "/v1/regions", MakeSyncHandler([&context](ServerRequest&) {
                     json::array names;
                     for (const auto& region : context.config.regions)

@@ -29,6 +29,10 @@ EventSubject GetEventSubject(const pb::LogRecord& record) {
       return {"operator"};
     case pb::LogRecord::kPlayback:
       return {"playback", record.playback().stream_id(), record.playback().viewer()};
+    case pb::LogRecord::kPublication:
+      return {"publication"};
+    case pb::LogRecord::kTokenRefusal:
+      return {"token_refusal", 0, record.token_refusal().viewer()};
     default:
       return {};
   }

@@ -17,8 +17,9 @@ using AuditKey = uint32_t;
 inline constexpr AuditKey kEveryBatchKey = 0;
 inline constexpr AuditKey kAnyEventKey = 1;  // Batches with a record that is not a snapshot's.
 
-inline constexpr auto kEventTypes = std::to_array<std::string_view>(
-    {"stream", "switch_applied", "refusal", "node", "operator", "playback"});
+inline constexpr auto kEventTypes =
+    std::to_array<std::string_view>({"stream", "switch_applied", "refusal", "node", "operator",
+                                     "playback", "publication", "token_refusal"});
 
 // What a record is about.
 struct EventSubject {

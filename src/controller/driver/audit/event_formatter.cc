@@ -39,6 +39,23 @@ json::object DescribeNodeRecord(const pb::NodeRecord& node) {
   return description;
 }
 
+json::object DescribePublication(const pb::PublicationRecord& publication) {
+  json::object description{{"action", publication.version() == 0 ? "removed" : "published"},
+                           {"title", publication.title_id()}};
+  if (publication.version() != 0)
+    description["title_version"] = FormatHexWord(publication.version());
+  return description;
+}
+
+json::object DescribeTokenRefusal(const pb::TokenRefusalRecord& refusal) {
+  json::object description{{"token", refusal.token()}, {"count", refusal.count()}};
+  if (!refusal.reason().empty()) {
+    description["reason"] = refusal.reason();
+    description["address"] = refusal.address();
+  }
+  return description;
+}
+
 }  // namespace
 
 void EventFormatter::HandleBatch(const pb::LogBatch& batch) {
@@ -117,6 +134,10 @@ json::object EventFormatter::DescribeRecord(const pb::LogRecord& record) const {
   } else if (record.has_operator_command()) {
     fields = DescribeSetting(record.operator_command());
     fields.stable_erase("name");
+  } else if (record.has_publication()) {
+    fields = DescribePublication(record.publication());
+  } else if (record.has_token_refusal()) {
+    fields = DescribeTokenRefusal(record.token_refusal());
   }
   return fields;
 }

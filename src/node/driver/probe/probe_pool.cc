@@ -101,8 +101,8 @@ std::vector<std::string> ProbePool::SelectAddresses(const pb::PeerList& peers,
 
 Task<> ProbePool::KeepConnected(std::shared_ptr<Slot> slot) {
   while (!slot->is_removed) {
-    Result<StreamSocket> socket =
-        co_await ConnectAuthenticated(slot->address, credentials_, kConnectTimeout);
+    Result<StreamSocket> socket = co_await ConnectAuthenticated(
+        slot->address, credentials_, std::string(kProbeKeyPath), kConnectTimeout);
     if (socket && !slot->is_removed) {
       const auto connection =
           std::make_shared<ProbeConnection>(executor_, std::move(*socket), mode_, meter_);

@@ -1,0 +1,32 @@
+#include "controller/driver/api/viewer_authorizer.h"
+
+#include "net/secret_files.h"
+
+namespace wavelength {
+
+Result<ViewerTokenKey> LoadViewerTokenKey(const ClusterConfig& config) {
+  if (config.viewer_token_key_file.empty()) return ViewerTokenKey();
+  return Reloadable<Signer>::Load([file = config.viewer_token_key_file]() -> Result<Signer> {
+    WL_ASSIGN_OR_RETURN(const std::vector<std::string> keys, ReadAcceptedSecrets(file));
+    return Signer(keys);
+  });
+}
+
+Result<std::optional<std::string>> ViewerAuthorizer::AuthorizeViewer(
+    const HttpRequest& request, const std::string& client_ip) const {
+  if (!key_) return std::nullopt;
+  const std::string text =
+      FindQueryParameter(request.target, "token").value_or(std::string(GetBearerToken(request)));
+  Result<ViewerToken> token = VerifyViewerToken(*key_->GetValue(), text);
+  if (!token) {
+    events_.ReportTokenRefusal("viewer", text.empty() ? "missing" : "invalid", client_ip);
+    return token.error();
+  }
+  const auto now = std::chrono::floor<std::chrono::seconds>(ReadUnixTime());
+  if (token->expiry > now) return std::move(token->viewer);
+  events_.ReportTokenRefusal("viewer", "expired", client_ip, token->viewer);
+  return MakeError(ErrorCode::kPermissionDenied, "the viewer token expired {} s ago",
+                   (now - token->expiry).count());
+}
+
+}  // namespace wavelength

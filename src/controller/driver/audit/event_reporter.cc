@@ -1,0 +1,124 @@
+#include "controller/driver/audit/event_reporter.h"
+
+#include "protocol/api_codec.h"
+#include "replication/message_body.h"
+
+namespace wavelength {
+namespace {
+
+constexpr const char* kEventsPath = "/v1/events";
+constexpr size_t kMaxQueuedCount = 200'000;  // A restore publishes every title of the catalog.
+constexpr size_t kMaxViewerLength = 256;
+constexpr size_t kRecordOverhead = 4;  // Its tag and length in a batch.
+constexpr Duration kSendTimeout = 3s;
+constexpr Duration kRetryDelay = 100ms;
+
+bool IsReportedEvent(const pb::LogRecord& record) {
+  return record.has_publication() || record.has_token_refusal();
+}
+
+Task<HttpResponse> LogEvents(CoreRunner& core, ServerRequest& request) {
+  const Result<pb::LogBatch> events = ParseMessageBody<pb::LogBatch>(request.body);
+  if (!events || !std::ranges::all_of(events->records(), IsReportedEvent)) {
+    co_return MakeErrorResponse(
+        MakeInvalidArgument("the body is not a LogBatch of publications and token refusals"));
+  }
+  const StreamReply reply = co_await core.LogEvents(*events);
+  co_return reply.problem ? EncodeProblem(*reply.problem) : MakeEmptyResponse();
+}
+
+}  // namespace
+
+EventReporter::EventReporter(const ClusterConfig& config, const ControllerConfig& self,
+                             const LeaderDirectory& leaders, HttpClient& client,
+                             BearerTokens operator_token, MetricRegistry& metrics)
+    : config_(config),
+      shard_(self.shard),
+      leaders_(leaders),
+      client_(client),
+      operator_token_(std::move(operator_token)),
+      metrics_(metrics),
+      thread_(std::bind_front(&EventReporter::SendEvents, this)) {}
+
+void EventReporter::ReportPublication(const std::string& title_id, uint64_t version) {
+  pb::LogRecord event;
+  event.mutable_publication()->set_title_id(title_id);
+  event.mutable_publication()->set_version(version);
+  const std::lock_guard lock(mutex_);
+  QueueEvent(std::move(event));
+}
+
+void EventReporter::ReportTokenRefusal(const char* token, const char* reason,
+                                       const std::string& address, const std::string& viewer) {
+  metrics_
+      .GetCounter("token_refusals_total", "Requests refused for their token", {{"token", token}})
+      .Increment();
+  pb::LogRecord event;
+  pb::TokenRefusalRecord& refusal = *event.mutable_token_refusal();
+  refusal.set_token(token);
+  refusal.set_reason(reason);
+  refusal.set_address(address);
+  if (viewer.size() <= kMaxViewerLength) refusal.set_viewer(viewer);
+  refusal.set_count(1);
+  const std::lock_guard lock(mutex_);
+  if (limiter_.AdmitRefusal(refusal)) QueueEvent(std::move(event));
+}
+
+void EventReporter::AddRoutes(HttpRouter& router, CoreRunner& core) const {
+  router.AddRoute("POST", kEventsPath, std::bind_front(LogEvents, std::ref(core)),
+                  {.bearer_token = operator_token_});
+}
+
+void EventReporter::QueueEvent(pb::LogRecord event) {
+  if (events_.size() < kMaxQueuedCount) events_.push_back(std::move(event));
+  changed_.notify_one();
+}
+
+pb::LogBatch EventReporter::CopyOldestEvents() const {
+  pb::LogBatch batch;
+  size_t size = 0;
+  for (const pb::LogRecord& event : events_) {
+    size += event.ByteSizeLong() + kRecordOverhead;
+    if (std::cmp_greater(size, config_.http.max_request_size.count())) break;
+    *batch.add_records() = event;
+  }
+  return batch;
+}
+
+void EventReporter::SendEvents(const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  Instant summary_time = ReadClock() + TokenRefusalLimiter::kInterval;
+  while (!stop.stop_requested()) {
+    if (ReadClock() >= summary_time) {
+      summary_time = ReadClock() + TokenRefusalLimiter::kInterval;
+      for (pb::TokenRefusalRecord& summary : limiter_.TakeSummaries()) {
+        pb::LogRecord event;
+        *event.mutable_token_refusal() = std::move(summary);
+        QueueEvent(std::move(event));
+      }
+    }
+    if (!changed_.wait_for(lock, stop, summary_time - ReadClock(),
+                           [&] { return !events_.empty(); })) {
+      continue;
+    }
+    const pb::LogBatch batch = CopyOldestEvents();
+    lock.unlock();
+    const bool is_durable = SendBatch(batch);
+    if (!is_durable) std::this_thread::sleep_for(kRetryDelay);
+    lock.lock();
+    if (is_durable) events_.erase(events_.begin(), events_.begin() + batch.records_size());
+  }
+}
+
+bool EventReporter::SendBatch(const pb::LogBatch& events) {
+  const ControllerConfig* leader = leaders_.FindLeader(shard_);
+  if (!leader) return false;
+  HttpRequest request{.method = "POST", .target = kEventsPath, .body = events.SerializeAsString()};
+  AddBearerToken(request, operator_token_.GetCurrentToken());
+  const Result<HttpResponse> response =
+      client_.SendBlocking(config_.GetInternalUrl(*leader), request, {.timeout = kSendTimeout});
+  // A batch that can never be accepted must not delay the later events.
+  return response && (response->status == 204 || response->status == 400);
+}
+
+}  // namespace wavelength

@@ -1,0 +1,147 @@
+#include "net/certificate_set.h"
+
+#include <openssl/ssl.h>
+#include <openssl/x509v3.h>
+
+#include "base/check.h"
+#include "net/metrics.h"
+#include "net/tls.h"
+
+namespace wavelength {
+namespace {
+
+using SharedContext = std::shared_ptr<SSL_CTX>;
+
+// The slot in which a context owns the context of the public certificate.
+int GetPublicContextIndex() {
+  static const int index = SSL_CTX_get_ex_new_index(
+      0, nullptr, nullptr, nullptr, [](void*, void* context, CRYPTO_EX_DATA*, int, long, void*) {
+        SSL_CTX_free(static_cast<SSL_CTX*>(context));
+      });
+  return index;
+}
+
+SSL_CTX* FindPublicContext(const SSL_CTX* context) {
+  return static_cast<SSL_CTX*>(SSL_CTX_get_ex_data(context, GetPublicContextIndex()));
+}
+
+int SelectCertificate(SSL* session, int* /*alert*/, void* public_context) {
+  const char* name = SSL_get_servername(session, TLSEXT_NAMETYPE_host_name);
+  const auto has_name = [name](const SSL_CTX* context) {
+    return X509_check_host(SSL_CTX_get0_certificate(context), name, 0, 0, nullptr) == 1;
+  };
+  auto* alternative = static_cast<SSL_CTX*>(public_context);
+  if (name && !has_name(SSL_get_SSL_CTX(session)) && has_name(alternative)) {
+    SSL_set_SSL_CTX(session, alternative);
+  }
+  return SSL_TLSEXT_ERR_OK;
+}
+
+Error MakeLoadError(std::string_view description, const std::filesystem::path& path,
+                    std::string_view cause) {
+  return MakeInvalidArgument("cannot load the TLS {} {}: {}", description, path.string(), cause);
+}
+
+Result<SharedContext> LoadContext(const std::filesystem::path& ca_file,
+                                  const std::filesystem::path& certificate_file,
+                                  const std::filesystem::path& key_file) {
+  SSL_CTX* context = SSL_CTX_new(TLS_method());
+  WL_CHECK(context != nullptr);
+  SharedContext result(context, SSL_CTX_free);
+  SSL_CTX_set_min_proto_version(context, TLS1_2_VERSION);
+  SSL_CTX_set_options(context, SSL_OP_NO_RENEGOTIATION);
+  SSL_CTX_set_mode(context, SSL_MODE_ENABLE_PARTIAL_WRITE | SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER |
+                                SSL_MODE_RELEASE_BUFFERS);
+  // An unread session ticket would make an idle connection readable.
+  SSL_CTX_set_num_tickets(context, 0);
+
+  if ((ca_file.empty() ? SSL_CTX_set_default_verify_paths(context)
+                       : SSL_CTX_load_verify_file(context, ca_file.c_str())) != 1) {
+    return MakeLoadError("certificate authority", ca_file, TakeTlsError());
+  }
+  if (certificate_file.empty()) return result;
+  if (SSL_CTX_use_certificate_chain_file(context, certificate_file.c_str()) != 1) {
+    return MakeLoadError("certificate", certificate_file, TakeTlsError());
+  }
+  if (SSL_CTX_use_PrivateKey_file(context, key_file.c_str(), SSL_FILETYPE_PEM) != 1 ||
+      SSL_CTX_check_private_key(context) != 1) {
+    return MakeLoadError("key", key_file, TakeTlsError());
+  }
+  return result;
+}
+
+// Returns an X509_V_ code.
+int VerifyOwnCertificate(SSL_CTX* context) {
+  const std::unique_ptr<X509_STORE_CTX, decltype(&X509_STORE_CTX_free)> verification(
+      X509_STORE_CTX_new(), X509_STORE_CTX_free);
+  STACK_OF(X509)* chain = nullptr;
+  SSL_CTX_get0_chain_certs(context, &chain);
+  WL_CHECK(X509_STORE_CTX_init(verification.get(), SSL_CTX_get_cert_store(context),
+                               SSL_CTX_get0_certificate(context), chain) == 1);
+  X509_verify_cert(verification.get());
+  return X509_STORE_CTX_get_error(verification.get());
+}
+
+time_t GetExpiry(const X509* certificate) {
+  std::tm time{};
+  ASN1_TIME_to_tm(X509_get0_notAfter(certificate), &time);
+  return timegm(&time);
+}
+
+time_t GetEarliestAuthorityExpiry(const SSL_CTX* context) {
+  STACK_OF(X509)* authorities = X509_STORE_get1_all_certs(SSL_CTX_get_cert_store(context));
+  time_t expiry = std::numeric_limits<time_t>::max();
+  for (int index = 0; index < sk_X509_num(authorities); ++index) {
+    expiry = std::min(expiry, GetExpiry(sk_X509_value(authorities, index)));
+  }
+  sk_X509_pop_free(authorities, X509_free);
+  return expiry;
+}
+
+}  // namespace
+
+Result<CertificateSet> CertificateSet::Load(const TlsConfig& files) {
+  CertificateSet set;
+  set.files_ = files;
+  WL_ASSIGN_OR_RETURN(set.context_,
+                      LoadContext(files.ca_file, files.certificate_file, files.key_file));
+  if (files.public_certificate_file.empty()) return set;
+  WL_ASSIGN_OR_RETURN(
+      const SharedContext public_context,
+      LoadContext(files.ca_file, files.public_certificate_file, files.public_key_file));
+  SSL_CTX_up_ref(public_context.get());
+  SSL_CTX_set_ex_data(set.context(), GetPublicContextIndex(), public_context.get());
+  SSL_CTX_set_tlsext_servername_callback(set.context(), SelectCertificate);
+  SSL_CTX_set_tlsext_servername_arg(set.context(), public_context.get());
+  return set;
+}
+
+Status CertificateSet::ValidateReplacement() const {
+  if (files_.certificate_file.empty()) return {};
+  if (const int code = VerifyOwnCertificate(context()); code != X509_V_OK) {
+    return MakeLoadError("certificate", files_.certificate_file,
+                         X509_verify_cert_error_string(code));
+  }
+  const SSL_CTX* public_context = FindPublicContext(context());
+  if (public_context && GetExpiry(SSL_CTX_get0_certificate(public_context)) <= std::time(nullptr)) {
+    return MakeLoadError("certificate", files_.public_certificate_file, "certificate has expired");
+  }
+  return {};
+}
+
+void CertificateSet::ExportMetrics(MetricRegistry& metrics) const {
+  if (files_.certificate_file.empty()) return;
+  const auto export_expiry = [&](const char* certificate, time_t expiry) {
+    metrics
+        .GetGauge("certificate_expiry_timestamp_seconds", "When a certificate in use expires",
+                  {{"certificate", certificate}})
+        .Set(static_cast<double>(expiry));
+  };
+  export_expiry("node", GetExpiry(SSL_CTX_get0_certificate(context())));
+  export_expiry("authority", GetEarliestAuthorityExpiry(context()));
+  if (const SSL_CTX* public_context = FindPublicContext(context())) {
+    export_expiry("public", GetExpiry(SSL_CTX_get0_certificate(public_context)));
+  }
+}
+
+}  // namespace wavelength

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <memory>
+
+#include "base/cluster_config.h"
+
+struct ssl_ctx_st;
+
+namespace wavelength {
+
+class MetricRegistry;
+
+// The contents of a process's TLS files at one time. Immutable and cheap to copy.
+class CertificateSet {
+ public:
+  // TlsContext::Load describes the files.
+  static Result<CertificateSet> Load(const TlsConfig& files);
+
+  // Fails if the peers would refuse one of the certificates.
+  Status ValidateReplacement() const;
+  void ExportMetrics(MetricRegistry& metrics) const;
+
+  // A session keeps it alive, together with the public certificate.
+  ssl_ctx_st* context() const { return context_.get(); }
+
+ private:
+  TlsConfig files_;
+  std::shared_ptr<ssl_ctx_st> context_;
+};
+
+}  // namespace wavelength
