@@ -226,6 +226,11 @@ StreamProgress Planner::EstimateProgress(StreamId id, LedgerTime now) const {
   return progress;
 }
 
+void Planner::RecordFillProgress(StreamId id, Bytes offset, LedgerTime now) {
+  PlannerState& state = components_->AdvanceTo(now);
+  state.cache.RecordProgress(state.streams.Get(id), {now, offset});
+}
+
 std::vector<StreamChange> Planner::RunMaintenance(LedgerTime now) {
   components_->AdvanceTo(now);
   std::vector<StreamChange> changes;

@@ -57,6 +57,9 @@ class Planner {
   // not playing.
   StreamProgress EstimateProgress(StreamId id, LedgerTime now) const;
 
+  // Takes the offset that the relay of the cache fill `id` has reported.
+  void RecordFillProgress(StreamId id, Bytes offset, LedgerTime now);
+
   // Called every 20 ms and after a capacity change, on the leader. Bounded work per call.
   // Changes that need no progress: dequeues, queue timeouts, re-protection, cache fills, evictions.
   std::vector<StreamChange> RunMaintenance(LedgerTime now);

@@ -14,14 +14,14 @@ namespace {
 constexpr Duration kMaxReportAge = 100ms;
 // From a relay's report until it has the committed plan, also in a large batch.
 constexpr Duration kMaxCommitDelay = 500ms;
-// A relay leads a schedule with a startup delay for this long, and by at most half of it. The
-// schedule's own guard time then exceeds 1 s; see journal/startup-stalls.md.
-constexpr Duration kStartupLeadDuration = 2500ms;
 
-// The offset at which the startup lead ends, unless the client's buffer ends it earlier; or 0.
+// The offset at which the startup lead ends, unless the client's buffer ends it earlier; or 0. The
+// schedule's own guard time covers a failover from there on; see journal/lossy-access-paths.md.
 Bytes GetStartupLeadEndOffset(const Reservation& reservation) {
   if (reservation.startup_delay == 0s) return 0_B;
-  return reservation.send->EvaluateOffset(reservation.GetStartPoint().time + kStartupLeadDuration);
+  return reservation.send->EvaluateOffset(reservation.GetStartPoint().time +
+                                          std::min(reservation.startup_delay, kFailoverGuardTime) +
+                                          kGuardRampTime);
 }
 
 const StreamSplice& FindSplice(std::span<const StreamSplice> splices, Bytes offset) {

@@ -2,29 +2,44 @@
 
 #include <algorithm>
 
-#include "smoothing/guard_time.h"
-
 namespace wavelength {
 namespace {
 
-// Guard time gained per second of video sent: up to kFailoverGuardTime, and above it.
-constexpr double kFastGrowth = ToSeconds(kFailoverGuardTime - kMinGuardTime) /
-                               ToSeconds(kGuardRampTime + kFailoverGuardTime - kMinGuardTime);
+// Guard time gained per second: up to kFailoverGuardTime, and above it.
+struct GuardGrowth {
+  // How long the fast growth lasts.
+  Duration GetFastDuration(Duration initial_guard_time) const {
+    return FromSeconds(std::max(ToSeconds(kFailoverGuardTime - initial_guard_time), 0.0) / fast);
+  }
 
-Duration ScaleDuration(Duration duration, double factor) {
-  return std::chrono::duration_cast<Duration>(duration * factor);
-}
+  Duration GrowGuardTime(Duration initial_guard_time, Duration elapsed) const {
+    const Duration fast_duration = std::min(GetFastDuration(initial_guard_time), elapsed);
+    return initial_guard_time +
+           FromSeconds(ToSeconds(fast_duration) * fast + ToSeconds(elapsed - fast_duration) * slow);
+  }
+
+  double fast = 0;
+  double slow = 0;
+};
+
+// For each second of video sent.
+constexpr GuardGrowth kGrowthByDecodeTime{
+    ToSeconds(kFailoverGuardTime - kMinGuardTime) /
+        ToSeconds(kGuardRampTime + kFailoverGuardTime - kMinGuardTime),
+    kSlowGuardGrowth};
+// For each second of the stream clock, which is the decode time less the guard time.
+constexpr GuardGrowth kGrowthByClock{kGrowthByDecodeTime.fast / (1 - kGrowthByDecodeTime.fast),
+                                     kGrowthByDecodeTime.slow / (1 - kGrowthByDecodeTime.slow)};
 
 // The guard time of a ramp as a function of the decode time.
 class GuardFunction {
  public:
-  explicit GuardFunction(const GuardRamp& ramp)
-      : ramp_(ramp), fast_gain_(std::max(kFailoverGuardTime - ramp.initial_guard_time, 0us)) {}
+  explicit GuardFunction(const GuardRamp& ramp) : ramp_(ramp) {}
 
   Duration initial_end_time() const { return ramp_.playout_time + ramp_.initial_guard_time; }
   Duration fast_begin_time() const { return std::max(initial_end_time(), ramp_.growth_start_time); }
   Duration fast_end_time() const {
-    return fast_begin_time() + ScaleDuration(fast_gain_, 1 / kFastGrowth);
+    return fast_begin_time() + kGrowthByDecodeTime.GetFastDuration(ramp_.initial_guard_time);
   }
 
   Duration ComputeGuardTime(Duration decode_time) const {
@@ -34,16 +49,13 @@ class GuardFunction {
                  (decode_time - ramp_.playout_time).count() / ramp_.initial_guard_time.count();
     }
     if (decode_time < fast_begin_time()) return ramp_.initial_guard_time;
-    const Duration gain =
-        decode_time < fast_end_time()
-            ? ScaleDuration(decode_time - fast_begin_time(), kFastGrowth)
-            : fast_gain_ + ScaleDuration(decode_time - fast_end_time(), kSlowGuardGrowth);
-    return std::min(ramp_.initial_guard_time + gain, ramp_.target_guard_time);
+    return std::min(kGrowthByDecodeTime.GrowGuardTime(ramp_.initial_guard_time,
+                                                      decode_time - fast_begin_time()),
+                    ramp_.target_guard_time);
   }
 
  private:
   GuardRamp ramp_;
-  Duration fast_gain_;
 };
 
 }  // namespace
@@ -81,6 +93,11 @@ Polyline ApplyGuardRamp(const Polyline& decoded, const GuardRamp& ramp) {
   }
   points.resize(output_size);
   return points;
+}
+
+Duration EvaluateGuardRamp(InitialGuard initial_guard, Duration clock) {
+  const Duration elapsed = std::max(clock - initial_guard.growth_clock, 0us);
+  return std::min(kGrowthByClock.GrowGuardTime(initial_guard.guard_time, elapsed), kFullGuardTime);
 }
 
 }  // namespace wavelength

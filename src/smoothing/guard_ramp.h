@@ -1,5 +1,6 @@
 #pragma once
 
+#include "smoothing/guard_time.h"
 #include "smoothing/polyline.h"
 
 namespace wavelength {
@@ -17,5 +18,8 @@ struct GuardRamp {
 // Returns the bytes that must have been sent by each time from ramp.playout_time, given an upper
 // bound of the bytes decoded.
 Polyline ApplyGuardRamp(const Polyline& decoded, const GuardRamp& ramp);
+
+// The guard time of the bytes that such a ramp sends at `clock`, if the client's buffer permits it.
+Duration EvaluateGuardRamp(InitialGuard initial_guard, Duration clock);
 
 }  // namespace wavelength

@@ -153,6 +153,31 @@ TEST(CacheTest, ReservesTheOriginForAStreamAheadOfTheFill) {
   EXPECT_NE(network.log.at(2).cache_fill_id(), 0);
 }
 
+TEST(CacheTest, ReservesTheOriginForALateFillAndItsViewersUntilItsRelayReportsTheBytes) {
+  TestNetwork network({});
+  network.planner.SetTitlePinned(network.titles[0], true);
+  network.RunFor(2s);
+  network.PlayTitle(0, network.MakeRequest(0s));
+  ASSERT_NE(network.log.at(1).cache_fill_id(), 0);
+  const auto run_with_fills_at = [&](Bytes offset, Duration duration) {
+    for (; duration > 0s; duration -= 500ms) {
+      for (const StreamId id : FindFills(network)) {
+        network.planner.RecordFillProgress(id, offset, network.now);
+      }
+      network.RunFor(500ms);
+    }
+  };
+  run_with_fills_at(1_KiB, 3min);
+  EXPECT_TRUE(network.log.at(1).has_fetch_schedule());
+  network.PlayTitle(0, network.MakeRequest(100s));
+  EXPECT_TRUE(network.log.at(2).has_fetch_schedule());
+  for (const StreamId id : FindFills(network)) EXPECT_GT(network.log.at(id).fetch_floor_bps(), 0);
+
+  run_with_fills_at(1_GiB, 5s);
+  EXPECT_NE(network.log.at(2).cache_fill_id(), 0);
+  for (const StreamId id : FindFills(network)) EXPECT_EQ(network.log.at(id).fetch_floor_bps(), 0);
+}
+
 TEST(CacheTest, StartsEverySeekAheadOfTheFillWithinItsStatedDelayAndKeepsTheSpare) {
   TestNetwork network({.origin_egress = 60_Mbps, .relay_egress = 1500_Mbps});
   network.planner.SetTitlePinned(network.titles[0], true);

@@ -84,7 +84,9 @@ class RelayCoreTest : public testing::Test, public RelayEffects {
   Instant now_{1000s};
   RelayResources resources_{4_MiB, 100_Mbps, 100_Mbps, 1.0 / 16};
   RelayCore core_{{}, resources_, *this};
-  Duration queueing_delay_{};  // Of each reply.
+  Duration queueing_delay_{};                  // Of each reply.
+  std::optional<std::string> delayed_origin_;  // If set, queueing_delay_ applies only to it.
+  Duration max_jitter_{};                      // Also added to each reply, at random.
   std::set<std::string> silent_origins_;
   std::set<std::string> origins_without_title_;
   std::map<std::string, Bytes> read_sizes_;
@@ -136,7 +138,9 @@ class RelayCoreTest : public testing::Test, public RelayEffects {
   void SendRead(const std::string& origin, const RangeRead& read) override {
     if (read.size > 0_B) last_read_ = read;
     if (const ReadId id = GetCancelledReadId(read)) cancelled_read_ids_.push_back(id);
-    replies_.Push(now_ + kRoundTrip + queueing_delay_, {origin, read});
+    const Duration delay = delayed_origin_.value_or(origin) == origin ? queueing_delay_ : 0us;
+    const Duration jitter = FromSeconds(random_.DrawUniform(0, ToSeconds(max_jitter_)));
+    replies_.Push(now_ + kRoundTrip + delay + jitter, {origin, read});
   }
   void CloseOrigin(const std::string&) override {}
 
@@ -144,6 +148,7 @@ class RelayCoreTest : public testing::Test, public RelayEffects {
   std::map<ViewerConnectionId, Viewer> viewers_;
   DeadlineQueue<std::pair<std::string, RangeRead>> replies_;
   std::vector<pb::StreamReport> reports_;
+  Random random_{1};
 };
 
 }  // namespace wavelength

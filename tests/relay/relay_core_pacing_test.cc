@@ -178,19 +178,6 @@ TEST_F(RelayCoreTest, LeadsDelayNoDueBytesWhenEveryStreamOfAFullLinkStarts) {
   }
 }
 
-TEST_F(RelayCoreTest, LeadsGrowAtATenthOfTheLinkRateInTotal) {
-  constexpr int kStreamCount = 300;
-  for (StreamId id = 1; id <= kStreamCount; ++id) {
-    pb::StreamPlan plan = MakePlan(id);
-    plan.set_lead_end_offset((kRate * 2500ms).count());
-    PlayStream(plan);
-  }
-  RunFor(600ms);
-  const Bytes scheduled_size = kRate * kStreamCount * 600ms;
-  EXPECT_GT(Bytes(core_.counters().sent_byte_count), scheduled_size);
-  EXPECT_LE(Bytes(core_.counters().sent_byte_count), scheduled_size + 10_Mbps * 600ms);
-}
-
 TEST_F(RelayCoreTest, SwitchesNoOriginWhenAllAreSilent) {
   const Viewer& viewer = PlayStream(MakePlan(1));
   RunFor(2s);
@@ -468,22 +455,6 @@ TEST_F(RelayCoreTest, CacheFillYieldsACongestedOriginUntilAStreamNeedsItsNextByt
   RunFor(200ms);
   ASSERT_EQ(last_read_.rendition, 0);
   EXPECT_LE(last_read_.time_to_deadline, kMinGuardTime);
-}
-
-TEST_F(RelayCoreTest, StreamAheadOfItsCacheFillReadsFromTheOriginUntilTheFillReachesIt) {
-  pb::StreamPlan fill = MakeConstantRatePlan(100, kRate * 2, 40s, /*lead=*/0s);
-  fill.set_is_cache_fill(true);
-  fill.set_origin("origin-2");
-  InstallPlan(fill);
-  pb::StreamPlan plan = MakePlan(1);
-  plan.set_cache_fill_id(100);
-  plan.mutable_splices(0)->set_source_offset((kRate * 10s).count());
-  const Viewer& viewer = PlayStream(plan);
-  RunFor(2s);
-  EXPECT_GE(viewer.size(), kRate * 1500ms);
-  RunFor(60s);
-  EXPECT_TRUE(viewer.body == MakeMedia(0, kRate * 10s, kRate * 60s));
-  EXPECT_LT(read_sizes_["origin-0"], kRate * 14s);
 }
 
 TEST(RelayResourcesTest, LimitsTheTimeOfOneTransferOnASlowLink) {

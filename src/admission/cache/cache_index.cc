@@ -12,6 +12,14 @@ namespace {
 // How far a relay's writes can be behind the reserved schedule.
 constexpr Duration kMaxSendLag = kStartTolerance + kAmpleBufferWriteInterval;
 
+LedgerTime ComputePlannedTime(const CacheFill& fill, Bytes offset) {
+  const auto [rate_clock, rate_offset] = fill.rate_start;
+  return fill.start_time +
+         (offset < rate_offset && rate_offset > 0_B
+              ? FromSeconds(ToSeconds(rate_clock) * (offset / rate_offset))
+              : rate_clock + (std::min(offset, fill.size) - rate_offset) / fill.rate);
+}
+
 bool StaysBehindFill(const HopSchedule& send, LedgerTime clock_origin, const CacheFill& fill,
                      LedgerTime now) {
   const Duration clock = now - clock_origin;
@@ -57,11 +65,15 @@ SchedulePoint CacheFill::ComputeProgress(LedgerTime time) const {
 }
 
 LedgerTime CacheFill::ComputeArrivalTime(Bytes offset) const {
-  const Duration clock =
-      offset < rate_start.offset && rate_start.offset > 0_B
-          ? FromSeconds(ToSeconds(rate_start.time) * (offset / rate_start.offset))
-          : rate_start.time + (std::min(offset, size) - rate_start.offset) / rate;
-  return start_time + kStartTolerance + clock;
+  const LedgerTime planned_time = ComputePlannedTime(*this, offset) + kStartTolerance;
+  if (!progress) return planned_time;
+  if (std::min(offset, size) <= progress->offset) return std::min(planned_time, progress->time);
+  const Duration lag = progress->time - ComputePlannedTime(*this, progress->offset);
+  return lag > kStartTolerance ? planned_time + lag : planned_time;
+}
+
+bool CacheFill::IsComplete(LedgerTime now) const {
+  return progress ? progress->offset >= size : now >= ComputeArrivalTime(size);
 }
 
 const CacheFill* CachedCopy::FindFill(uint32_t rendition) const {
@@ -84,7 +96,10 @@ void CacheIndex::UpdateCopy(const PlannedStream& stream, NodeIndex relay, auto u
 
 void CacheIndex::CountReservation(const PlannedStream& stream, int sign) {
   const Reservation& reservation = stream.reservation;
-  if (!reservation.has_path()) return;
+  if (!reservation.has_path()) {
+    if (sign > 0) progress_by_fill_.erase(stream.id);
+    return;
+  }
   const StreamPath& path = reservation.path;
   if (reservation.is_cached()) {
     const auto count_user = [sign](CachedCopy& copy) { copy.user_count += sign; };
@@ -98,8 +113,20 @@ void CacheIndex::CountReservation(const PlannedStream& stream, int sign) {
       copy.fills.push_back({stream.id, reservation.rendition(), reservation.clock_origin,
                             reservation.fill_rate, reservation.relay_buffer_size,
                             reservation.stopped_position});
+      if (const auto progress = progress_by_fill_.find(stream.id);
+          progress != progress_by_fill_.end()) {
+        copy.fills.back().progress = progress->second;
+      }
     });
   }
+}
+
+void CacheIndex::RecordProgress(const PlannedStream& fill, FillProgress progress) {
+  if (!fill.reservation.has_path()) return;
+  progress_by_fill_[fill.id] = progress;
+  UpdateCopy(fill, fill.reservation.path.relay, [&](CachedCopy& copy) {
+    std::ranges::find(copy.fills, fill.id, &CacheFill::id)->progress = progress;
+  });
 }
 
 const CachedCopy* CacheIndex::FindCopy(uint64_t title_version, NodeIndex relay) const {

@@ -2,10 +2,17 @@
 
 #include <boost/container/flat_map.hpp>
 #include <map>
+#include <optional>
 
 #include "admission/stream_table.h"
 
 namespace wavelength {
+
+// What a relay last reported of a cache fill.
+struct FillProgress {
+  LedgerTime time{};
+  Bytes offset;
+};
 
 struct CacheFill {
   StreamId id = 0;
@@ -14,11 +21,13 @@ struct CacheFill {
   Rate rate;
   Bytes size;
   SchedulePoint rate_start;  // From where `rate` applies. Its time counts from start_time.
+  std::optional<FillProgress> progress;  // Absent before the first report.
 
   // The planned position at `time`, which is not before rate_start.
   SchedulePoint ComputeProgress(LedgerTime time) const;
-  // When the relay certainly has the rendition up to `offset`.
+  // When the relay has the rendition up to `offset`, if the fill falls no further behind.
   LedgerTime ComputeArrivalTime(Bytes offset) const;
+  bool IsComplete(LedgerTime now) const;
 };
 
 // The fills of one title on one relay.
@@ -39,6 +48,8 @@ class CacheIndex final : public ReservationObserver {
   explicit CacheIndex(const Ledger& ledger) : ledger_(ledger) {}
 
   void CountReservation(const PlannedStream& stream, int sign) override;
+  // `fill` is a cache fill. Its arrival times follow `progress` from now on.
+  void RecordProgress(const PlannedStream& fill, FillProgress progress);
 
   const std::map<uint64_t, Copies>& copies_by_title() const { return copies_by_title_; }
   const CachedCopy* FindCopy(uint64_t title_version, NodeIndex relay) const;
@@ -62,6 +73,7 @@ class CacheIndex final : public ReservationObserver {
   const Ledger& ledger_;
   std::map<uint64_t, Copies> copies_by_title_;
   boost::container::flat_map<NodeIndex, Bytes> cached_sizes_;
+  std::map<StreamId, FillProgress> progress_by_fill_;  // Outlasts a change of the reservation.
 };
 
 }  // namespace wavelength

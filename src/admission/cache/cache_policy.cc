@@ -280,7 +280,7 @@ void CachePolicy::RetireFills(std::vector<StreamChange>& changes) {
         if (ShouldEvict(*entry.stream, copy)) {
           evicted_fills.push_back(entry.stream.get());
         } else if (entry.uses_origin && state_.topology.AcceptsPlans(relay) &&
-                   state_.now() >= fill.ComputeArrivalTime(fill.size)) {
+                   fill.IsComplete(state_.now())) {
           completed_fills.push_back(entry.stream.get());
         }
       }

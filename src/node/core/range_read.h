@@ -13,9 +13,6 @@ inline constexpr Bytes kMaxReadSize = 512_KiB;
 // An origin that owes a reply on a connection sends something on it at least this often.
 inline constexpr Duration kOriginKeepaliveInterval = 150ms;
 
-// A relay abandons an origin that owes a reply and sends nothing for this long.
-inline constexpr Duration kOriginSilenceTimeout = 700ms;
-
 // Chosen by the relay and unique among its reads. A keepalive has kKeepaliveReadId.
 using ReadId = uint64_t;
 inline constexpr ReadId kKeepaliveReadId = 0;

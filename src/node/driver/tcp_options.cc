@@ -73,7 +73,8 @@ TcpSendState GetTcpSendState(int descriptor) {
   const bool is_drained = info.tcpi_unacked == 0 && info.tcpi_notsent_bytes == 0;
   return {is_drained ? 0_B : GetUnacknowledgedSize(descriptor), Bytes(info.tcpi_snd_wnd),
           info.tcpi_snd_wnd < info.tcpi_snd_mss && info.tcpi_probes < kMaxUnansweredProbeCount,
-          !is_drained && info.tcpi_unacked == 0};
+          !is_drained && info.tcpi_unacked == 0,
+          Duration(std::min(info.tcpi_min_rtt, info.tcpi_rtt))};
 }
 
 void PushUnsentBytes(int descriptor) { SetOption(descriptor, IPPROTO_TCP, TCP_NODELAY, 1); }

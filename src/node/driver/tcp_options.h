@@ -39,6 +39,7 @@ struct TcpSendState {
   bool is_window_closed =
       false;  // The peer has no buffer space for a segment, but answers window probes.
   bool is_transmission_deferred = false;  // Bytes are unsent, and none is in flight.
+  Duration min_round_trip{};
 };
 TcpSendState GetTcpSendState(int descriptor);
 

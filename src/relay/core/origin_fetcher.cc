@@ -14,11 +14,15 @@ constexpr Duration kMonitorPollInterval = 2 * StepScheduler::kTick;
 // A read is postponed, to merge it with the next, while the window holds this many times its size.
 constexpr int kMinWindowToReadRatio = 3;
 
-// Once reads have waited longer, for the pacer or for a reply, only due bytes are requested.
-constexpr Duration kCongestedReadTime = 100ms;
-// A stream has one pending read, so without read-ahead it is late by twice the reply time. With
-// less guard time than this, it reads ahead even from a congested origin.
+// A viewer's stream has one pending read, so without read-ahead it is late by twice the reply time.
+// With less guard time than this, it reads ahead even from a congested origin.
 constexpr Duration kMinGuardTimeWithoutReadAhead = 1s;
+
+// A stream leaves a silent origin while it has this long to get its bytes from the other one.
+constexpr Duration kMinGuardTimeAtSilentOrigin = kFailoverGuardTime;
+// Longer than an origin takes to repair a damaged range.
+constexpr Duration kRefusalTimeout = 2s;
+constexpr int64_t kMaxPendingFillReadCount = 64;
 
 // Whether a pending read's current `deadline` is soon, and well before its `stated_deadline`.
 bool IsNeededSooner(Instant deadline, Instant stated_deadline, Instant now) {
@@ -34,15 +38,19 @@ void OriginFetcher::WatchOrigins(const RelayPlan& plan, Instant now) {
 }
 
 void OriginFetcher::EnqueueStream(RelayStream& stream, Instant now) {
-  if (!stream.window().has_pending_read()) queue_.Push(stream, ComputeReadDeadline(stream, now));
+  if (!CanBeginRead(stream)) return;
+  queue_.Push(stream, ComputeReadDeadline(stream, stream.window().GetRequestedOffset(), now));
 }
 
 bool OriginFetcher::AreOriginsDown(const RelayPlan& plan) const {
-  return MayBeCutOff() && !plan.backup_origin.empty() && monitor_.IsDown(plan.origin) &&
+  return MayBePartitioned() && !plan.backup_origin.empty() && monitor_.IsDown(plan.origin) &&
          monitor_.IsDown(plan.backup_origin);
 }
 
-bool OriginFetcher::IsCutOff(RelayStream& stream) const {
+bool OriginFetcher::LacksOrigin(RelayStream& stream, Instant now) const {
+  if (stream.origins().IsRefusedSince(now - kRefusalTimeout) && stream.send_pacer().IsDrained()) {
+    return true;
+  }
   const RelayPlan& plan = stream.plan();
   return AreOriginsDown(plan) && plan.clock_mode != pb::CLOCK_STOPPED &&
          stream.window().GetAvailableEnd(plan) < plan.end_offset;
@@ -64,7 +72,7 @@ void OriginFetcher::HandleFailure(const std::string& origin, Instant now) {
   for (const auto& [id, read] : reads) {
     RelayStream* stream = FindReader(reads, id);
     if (!stream) continue;
-    stream->window().CancelRead();
+    stream->window().CancelRead(id);
     EnqueueStream(*stream, now);
   }
   counters_.origin_failure_count += monitor_.RecordFailure(origin, now);
@@ -79,15 +87,17 @@ RelayStream* OriginFetcher::HandleReply(const std::string& origin, ReadId id, Re
   if (!stream) return nullptr;
   StreamWindow& window = stream->window();
   if (status != ReadStatus::kOk) {
-    window.CancelRead();
+    window.CancelRead(id);
+    stream->origins().RecordRefusal(now);
     // Only the primary's refusal is retried at once, so that two refusing origins cause no loop.
-    const bool is_switched = origin == stream->origin() && TrySwitchOrigin(*stream, now);
+    const bool is_switched = origin == stream->origins().current() && TrySwitchOrigin(*stream, now);
     if (is_switched && origin == stream->plan().origin) EnqueueStream(*stream, now);
     return nullptr;
   }
   counters_.fetched_byte_count += window.FindReadDestination(id)->size.count();
-  window.CompleteRead();
-  if (stream->GetFetchTarget() > window.fetched_offset()) EnqueueStream(*stream, now);
+  window.CompleteRead(id);
+  stream->origins().ClearRefusals();
+  if (stream->GetFetchTarget() > window.GetRequestedOffset()) EnqueueStream(*stream, now);
   return stream;
 }
 
@@ -117,46 +127,68 @@ RelayStream* OriginFetcher::FindReader(const PendingReads& reads, ReadId id) {
 }
 
 bool OriginFetcher::SelectOrigin(RelayStream& stream, Instant now) {
-  return !monitor_.IsDown(stream.origin()) || TrySwitchOrigin(stream, now);
+  return !monitor_.IsDown(stream.origins().current()) || TrySwitchOrigin(stream, now);
 }
 
 bool OriginFetcher::TrySwitchOrigin(RelayStream& stream, Instant now) {
-  if (monitor_.IsDown(stream.alternate_origin())) return false;
-  stream.SwitchOrigin(now);
+  if (monitor_.IsDown(stream.origins().alternate())) return false;
+  stream.origins().SelectAlternate();
+  stream.MarkOffPlan(now);
   ++counters_.origin_switch_count;
-  if (!stream.plan().is_excerpt && stream.TakeOffPlanReport(now)) {
+  if (!stream.plan().is_range_probe && stream.TakeOffPlanReport(now)) {
     effects_.SendReport(stream.MakeReport(pb::REPORT_OFF_PLAN, now));
   }
   return true;
 }
 
+Duration OriginFetcher::GetMaxReadTime(const std::string& origin) const {
+  return monitor_.GetRoundTrip(origin) + kMaxQueueDelay + LinkPacer::kMaxBurst;
+}
+
+bool OriginFetcher::CanBeginRead(RelayStream& stream) const {
+  const auto pending_count = static_cast<int64_t>(stream.window().pending_read_count());
+  if (pending_count == 0) return true;
+  if (!stream.plan().is_cache_fill || pending_count >= kMaxPendingFillReadCount) return false;
+  const Bytes window_size =
+      stream.plan().fetch_schedule.GetCatchUpRate() * GetMaxReadTime(stream.origins().current());
+  return resources_.max_transfer_size() * pending_count < window_size;
+}
+
 bool OriginFetcher::IsCongested(const std::string& origin, Instant now) {
   const PendingReads& reads = reads_by_origin_[origin];
   const Instant request_time = reads.empty() ? now : reads.begin()->second.request_time;
-  return now - std::min(request_time, backlog_start_time_) > kCongestedReadTime;
+  return now - std::min(request_time, backlog_start_time_) > GetMaxReadTime(origin);
 }
 
-Instant OriginFetcher::ComputeReadDeadline(RelayStream& stream, Instant now) {
+Instant OriginFetcher::ComputeReadDeadline(RelayStream& stream, Bytes offset, Instant now) {
   const StreamWindow& window = stream.window();
-  const Instant deadline = stream.GetDeadline(window.fetched_offset(), now);
+  const Instant deadline = stream.GetDeadline(offset, now);
   const bool should_yield = stream.plan().is_cache_fill && !window.HasUnmetCacheDemand() &&
-                            IsCongested(stream.origin(), now);
+                            IsCongested(stream.origins().current(), now);
   return should_yield ? std::max(deadline, now + kFailoverGuardTime) : deadline;
 }
 
 void OriginFetcher::CancelStaleReads(const std::string& origin, PendingReads& reads, Instant now) {
+  const Instant stale_time = now - GetMaxReadTime(origin);
+  const bool is_silent = monitor_.IsSilentOrDown(origin, now);
   for (auto entry = reads.begin();
-       entry != reads.end() && now - entry->second.request_time > kCongestedReadTime;) {
-    RelayStream* stream = FindReader(reads, entry->first);
-    if (stream && !IsNeededSooner(ComputeReadDeadline(*stream, now), entry->second.deadline, now)) {
-      ++entry;
-      continue;
+       entry != reads.end() && entry->second.request_time < stale_time;) {
+    const auto [id, read] = *entry;
+    if (RelayStream* stream = FindReader(reads, id)) {
+      const Instant deadline = ComputeReadDeadline(*stream, read.offset, now);
+      const bool leaves_origin = is_silent && deadline < now + kMinGuardTimeAtSilentOrigin &&
+                                 (origin != stream->origins().current() ||
+                                  (!monitor_.IsSilentOrDown(stream->origins().alternate(), now) &&
+                                   TrySwitchOrigin(*stream, now)));
+      if (!leaves_origin && !IsNeededSooner(deadline, read.deadline, now)) {
+        ++entry;
+        continue;
+      }
+      stream->window().CancelRead(id);
+      EnqueueStream(*stream, now);
     }
-    effects_.SendRead(origin, MakeReadCancellation(entry->first));
+    effects_.SendRead(origin, MakeReadCancellation(id));
     entry = reads.erase(entry);
-    if (!stream) continue;
-    stream->window().CancelRead();
-    EnqueueStream(*stream, now);
   }
 }
 
@@ -166,7 +198,8 @@ Bytes OriginFetcher::ChooseReadSize(RelayStream& stream, Bytes due_size, Instant
   const Bytes max_size = resources_.max_transfer_size();
   const bool has_slack = offset - stream.GetSendTarget() >= due_size * kMinWindowToReadRatio;
   if (has_slack && due_size < max_size * 3 / 4) return 0_B;
-  if (stream.guard_time() >= kMinGuardTimeWithoutReadAhead && IsCongested(stream.origin(), now)) {
+  if (stream.send_pacer().guard_time() >= kMinGuardTimeWithoutReadAhead &&
+      IsCongested(stream.origins().current(), now)) {
     return due_size;
   }
   return std::clamp(stream.GetReadAheadTarget(now) - offset, due_size, max_size);
@@ -174,9 +207,9 @@ Bytes OriginFetcher::ChooseReadSize(RelayStream& stream, Bytes due_size, Instant
 
 void OriginFetcher::RequestNextRange(RelayStream& stream, Instant now) {
   StreamWindow& window = stream.window();
-  const Bytes offset = window.fetched_offset();
+  const Bytes offset = window.GetRequestedOffset();
   const Bytes due_size = std::min(stream.GetFetchTarget() - offset, resources_.max_transfer_size());
-  if (due_size <= 0_B || !SelectOrigin(stream, now)) return;
+  if (due_size <= 0_B || !CanBeginRead(stream) || !SelectOrigin(stream, now)) return;
   const Bytes end_offset = offset + ChooseReadSize(stream, due_size, now);
   if (end_offset == offset) return;
 
@@ -188,13 +221,15 @@ void OriginFetcher::RequestNextRange(RelayStream& stream, Instant now) {
     return;
   }
   const SourcePosition source = *splice_map.LocateOffset(offset);
-  const Instant deadline = ComputeReadDeadline(stream, now);
-  reads_by_origin_[stream.origin()].emplace(id, PendingRead{stream.id(), now, deadline});
-  monitor_.RecordRequest(stream.origin(), now);
+  const Instant deadline = ComputeReadDeadline(stream, offset, now);
+  reads_by_origin_[stream.origins().current()].emplace(
+      id, PendingRead{stream.id(), offset, now, deadline});
+  monitor_.RecordRequest(stream.origins().current(), now);
   resources_.ingress_pacer().ConsumeBytes(size, now);
   ++counters_.read_count;
-  effects_.SendRead(stream.origin(), {id, stream.plan().title_version, source.rendition,
-                                      source.offset, size, deadline - now});
+  effects_.SendRead(stream.origins().current(), {id, stream.plan().title_version, source.rendition,
+                                                 source.offset, size, deadline - now});
+  EnqueueStream(stream, now);
 }
 
 }  // namespace wavelength

@@ -29,15 +29,19 @@ class OriginFetcher {
   void WatchOrigins(const RelayPlan& plan, Instant now);
   // Queues a read if the stream has enough due bytes.
   void EnqueueStream(RelayStream& stream, Instant now);
-  // Whether the stream or its cache fill has bytes to read, and both its origin and its backup
-  // origin are down. After a single failure, this means that the relay itself is cut off.
-  bool IsCutOff(RelayStream& stream) const;
+  // Whether the stream or its cache fill has bytes to read that no origin supplies. Either both of
+  // its origins are down, which after a single failure means that the relay is partitioned, or they
+  // keep refusing its reads and it has sent what it had.
+  bool LacksOrigin(RelayStream& stream, Instant now) const;
   bool AreOriginsDown(const RelayPlan& plan) const;
-  // False if IsCutOff is false for every stream.
-  bool MayBeCutOff() const { return monitor_.down_count() >= 2; }
+  // False if AreOriginsDown is false for every stream.
+  bool MayBePartitioned() const { return monitor_.down_count() >= 2; }
 
   // RelayCore documents these.
   std::optional<BufferRange> FindReadDestination(const std::string& origin, ReadId id);
+  void HandleConnection(const std::string& origin, Duration round_trip) {
+    monitor_.SetRoundTrip(origin, round_trip);
+  }
   void HandleActivity(const std::string& origin, Instant now);
   void HandleFailure(const std::string& origin, Instant now);
   // Returns the stream whose window has grown, or null.
@@ -49,6 +53,7 @@ class OriginFetcher {
  private:
   struct PendingRead {
     StreamId stream_id = 0;
+    Bytes offset;
     Instant request_time;
     Instant deadline;
   };
@@ -59,12 +64,17 @@ class OriginFetcher {
   // Returns false if both origins of the stream are down.
   bool SelectOrigin(RelayStream& stream, Instant now);
   bool TrySwitchOrigin(RelayStream& stream, Instant now);
+  // How long a read takes at most, unless it waits behind other reads.
+  Duration GetMaxReadTime(const std::string& origin) const;
+  // Whether the stream has fewer pending reads than its rate and its origin's round trip need.
+  bool CanBeginRead(RelayStream& stream) const;
   bool IsCongested(const std::string& origin, Instant now);
-  // The deadline of the stream's next or pending read. On a congested path, a cache fill yields to
+  // The deadline of the stream's read at `offset`. On a congested path, a cache fill yields to
   // viewers until a stream is about to send its next bytes.
-  Instant ComputeReadDeadline(RelayStream& stream, Instant now);
+  Instant ComputeReadDeadline(RelayStream& stream, Bytes offset, Instant now);
   // Cancels the queued reads that no stream needs any more, and repeats those that a new plan needs
-  // sooner. After a deep drop, they would occupy the link and block their streams for seconds.
+  // sooner. After a deep drop, they would occupy the link and block their streams for seconds. A
+  // stream that cannot wait for a silent origin repeats its read at its other origin.
   void CancelStaleReads(const std::string& origin, PendingReads& reads, Instant now);
   // Returns 0 to postpone the read of `due_size` bytes.
   Bytes ChooseReadSize(RelayStream& stream, Bytes due_size, Instant now);

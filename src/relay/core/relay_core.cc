@@ -17,6 +17,10 @@ std::optional<BufferRange> RelayCore::FindReadDestination(const std::string& ori
   return fetcher_.FindReadDestination(origin, id);
 }
 
+void RelayCore::HandleOriginConnection(const std::string& origin, Duration round_trip) {
+  fetcher_.HandleConnection(origin, round_trip);
+}
+
 void RelayCore::HandleOriginActivity(const std::string& origin, Instant now) {
   fetcher_.HandleActivity(origin, now);
 }
@@ -37,7 +41,7 @@ Instant RelayCore::Flush(Instant now) {
   // Writes come first, because they free the buffer that the reads fill.
   const Instant send_time = sender_.Flush(now);
   const Instant fetch_time = fetcher_.Flush(now);
-  DisconnectCutOffViewers(now);
+  DisconnectPartitionedViewers(now);
   // A prepared plan can expire late, and so causes no wakeup.
   const Instant expiration_time =
       held_requests_.empty() ? Instant::max() : expirations_.GetEarliestDeadline();
@@ -54,6 +58,7 @@ void RelayCore::StepStream(RelayStream& stream, Instant now) {
   sender_.HandleStep(stream, now);
   fetcher_.EnqueueStream(stream, now);
   if (stream.TakeOffPlanReport(now)) SendReport(stream, pb::REPORT_OFF_PLAN, now);
+  if (stream.TakeFillReport(now)) SendReport(stream, pb::REPORT_FILL_PROGRESS, now);
   steps_.ScheduleNextStep(stream, now);
 }
 
@@ -76,7 +81,7 @@ void RelayCore::EraseStream(RelayStream& stream, Instant now) {
 }
 
 void RelayCore::SendReport(const RelayStream& stream, pb::ReportKind kind, Instant now) {
-  if (!stream.plan().is_excerpt) effects_.SendReport(stream.MakeReport(kind, now));
+  if (!stream.plan().is_range_probe) effects_.SendReport(stream.MakeReport(kind, now));
 }
 
 }  // namespace wavelength

@@ -13,6 +13,7 @@
 #include "relay/core/relay_resources.h"
 #include "relay/core/relay_stream.h"
 #include "relay/core/step_scheduler.h"
+#include "relay/core/viewer_partition_detector.h"
 #include "relay/core/viewer_sender.h"
 
 namespace wavelength {
@@ -48,6 +49,8 @@ class RelayCore {
   // Where the payload of a read belongs. Absent if it is no longer needed, which can change while
   // the payload arrives.
   std::optional<BufferRange> FindReadDestination(const std::string& origin, ReadId id);
+  // A connection is open. `round_trip` is the least that its transport has measured.
+  void HandleOriginConnection(const std::string& origin, Duration round_trip);
   // Part of a reply has arrived.
   void HandleOriginActivity(const std::string& origin, Instant now);
   // A whole reply, or a keepalive, has arrived.
@@ -83,15 +86,13 @@ class RelayCore {
   void ResumeHeldRequest(StreamId id, Instant now);
   void ServeRequest(RelayStream& stream, ViewerConnectionId viewer, const MediaRequest& request,
                     Instant now);
-  RelayStream& CreateExcerpt(const RelayStream& stream, Bytes end_offset, Instant now);
+  RelayStream& CreateRangeProbeStream(const RelayStream& stream, Bytes end_offset, Instant now);
   ViewerStatus PollViewer(RelayStream& stream, Instant now);
   void CloseViewer(RelayStream& stream, bool is_complete, Instant now);
   // Closes the viewer and reports it. Returns false if that has erased the stream.
   bool DisconnectViewer(RelayStream& stream, bool is_complete, Instant now);
-  void RecordViewerActivity(Instant time);
   bool ShouldResetViewer(RelayStream& stream, Instant now) const;
-  void DetectViewerCutOff(Instant now);
-  void DisconnectCutOffViewers(Instant now);
+  void DisconnectPartitionedViewers(Instant now);
 
   void StepStream(RelayStream& stream, Instant now);
   void ExpirePendingState(StreamId id, Instant now);
@@ -110,10 +111,7 @@ class RelayCore {
   std::unordered_map<StreamId, RelayPlan> prepared_plans_;
   std::unordered_map<StreamId, HeldRequest> held_requests_;
   DeadlineQueue<StreamId> expirations_;  // Of prepared plans and held requests.
-  Instant acknowledgement_time_{};       // The latest time at which any viewer certainly responded.
-  Instant cut_off_check_time_{};
-  // Set while no viewer acknowledges: how long one must have been silent to be reset.
-  std::optional<Duration> reset_silence_time_;
+  ViewerPartitionDetector partition_detector_;
   std::unordered_set<StreamId> heartbeat_streams_;  // Reported in the current window.
   Instant heartbeat_window_end_ = Instant::min();
   StepScheduler steps_;

@@ -22,7 +22,7 @@ void RelayCore::HandleCommand(const pb::NodeCommand& command, Instant now) {
   }
   if (command.query_all_streams()) {
     for (const auto& [id, stream] : streams_) {
-      if (!stream.plan().is_excerpt) SendCommandReport(id, pb::REPORT_PROGRESS, 0, now);
+      if (!stream.plan().is_range_probe) SendCommandReport(id, pb::REPORT_PROGRESS, 0, now);
     }
   }
 }

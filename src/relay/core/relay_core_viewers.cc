@@ -1,6 +1,5 @@
 // The part of RelayCore that accepts, observes and closes viewers' connections.
 #include "protocol/api_codec.h"
-#include "protocol/timing.h"
 #include "relay/core/relay_core.h"
 
 namespace wavelength {
@@ -9,13 +8,6 @@ namespace {
 constexpr size_t kMaxHeldRequestCount = 4096;
 constexpr Duration kHeartbeatWindow = 1s;
 constexpr size_t kMaxHeartbeatsPerWindow = 16'384;
-
-constexpr Duration kCutOffCheckInterval = 100ms;
-// A relay is cut off from its viewers if none acknowledges a byte for this long, although many owe
-// acknowledgements. If only a few do, it waits until every viewer has had a write, and resets only
-// those few. If the fault is that of a sole viewer, the reset costs it one locate.
-constexpr Duration kCutOffTimeout = 600ms;
-constexpr ptrdiff_t kConclusiveSilentViewerCount = 16;
 
 }  // namespace
 
@@ -42,7 +34,7 @@ void RelayCore::HandleMediaRequest(ViewerConnectionId viewer, const MediaRequest
     return effects_.CloseViewer(viewer, /*is_complete=*/true);
   }
   if (request.end_offset && *request.end_offset - request.offset <= kMaxProbeSize) {
-    stream = &CreateExcerpt(*stream, *request.end_offset, now);
+    stream = &CreateRangeProbeStream(*stream, *request.end_offset, now);
   }
   ServeRequest(*stream, viewer, request, now);
 }
@@ -94,19 +86,20 @@ void RelayCore::ServeRequest(RelayStream& stream, ViewerConnectionId viewer,
                              const MediaRequest& request, Instant now) {
   CloseViewer(stream, /*is_complete=*/false, now);
   stream.AttachViewer(viewer, request, now);
-  RecordViewerActivity(now);
+  partition_detector_.RecordActivity(now);
   stream_by_viewer_[viewer] = stream.id();
   effects_.AcceptViewer(viewer, stream.MakeResponse(request));
   SendReport(stream, pb::REPORT_CONNECTED, now);
   StepStream(stream, now);
 }
 
-// An excerpt is a stream of its own, under the complement of the ID, whose bytes are all due.
-RelayStream& RelayCore::CreateExcerpt(const RelayStream& stream, Bytes end_offset, Instant now) {
+// A range probe gets a stream of its own, under the complement of the ID, whose bytes are all due.
+RelayStream& RelayCore::CreateRangeProbeStream(const RelayStream& stream, Bytes end_offset,
+                                               Instant now) {
   const StreamId id = ~stream.id();
   if (RelayStream* previous = FindStream(streams_, id)) EraseStream(*previous, now);
   RelayPlan plan = stream.plan();
-  plan.is_excerpt = true;
+  plan.is_range_probe = true;
   plan.clock_mode = pb::CLOCK_STARTS_ON_CONNECT;
   plan.send_schedule = TransferSchedule(end_offset);
   plan.fetch_schedule = TransferSchedule();
@@ -115,30 +108,32 @@ RelayStream& RelayCore::CreateExcerpt(const RelayStream& stream, Bytes end_offse
 }
 
 ViewerStatus RelayCore::PollViewer(RelayStream& stream, Instant now) {
-  if (!stream.viewer()) return ViewerStatus::kUnchanged;
-  const ViewerBacklog backlog = stream.HasUnacknowledgedBytes()
-                                    ? effects_.GetViewerBacklog(*stream.viewer())
-                                    : ViewerBacklog{};
-  const Bytes previous_offset = stream.acknowledged_offset();
+  const ViewerTracker& viewer = stream.viewer();
+  if (!viewer.is_connected()) return ViewerStatus::kUnchanged;
+  const ViewerBacklog backlog =
+      viewer.HasUnacknowledgedBytes() ? effects_.GetViewerBacklog(viewer.id()) : ViewerBacklog{};
+  const Bytes previous_offset = viewer.acknowledged_offset();
   // An acknowledgement that is found a whole step after its write may be that old.
-  const Instant write_time = now - stream.GetViewerSilenceTime(now);
+  const Instant write_time = now - viewer.GetSilenceTime(now);
   const ViewerStatus viewer_status = stream.UpdateViewer(backlog, now);
-  if (stream.acknowledged_offset() > previous_offset) RecordViewerActivity(write_time);
+  if (viewer.acknowledged_offset() > previous_offset) {
+    partition_detector_.RecordActivity(std::min(write_time + viewer.round_trip(), now));
+  }
   if (viewer_status == ViewerStatus::kBlocked) SendReport(stream, pb::REPORT_BLOCKED, now);
   return viewer_status;
 }
 
 void RelayCore::CloseViewer(RelayStream& stream, bool is_complete, Instant now) {
-  const std::optional<ViewerConnectionId> viewer = stream.viewer();
-  if (!viewer) return;
-  stream.DetachViewer(now);
-  stream_by_viewer_.erase(*viewer);
-  effects_.CloseViewer(*viewer, is_complete);
+  if (!stream.viewer().is_connected()) return;
+  const ViewerConnectionId viewer = stream.viewer().id();
+  stream.viewer().Detach(now);
+  stream_by_viewer_.erase(viewer);
+  effects_.CloseViewer(viewer, is_complete);
 }
 
 bool RelayCore::DisconnectViewer(RelayStream& stream, bool is_complete, Instant now) {
   CloseViewer(stream, is_complete, now);
-  if (stream.plan().is_excerpt) {
+  if (stream.plan().is_range_probe) {
     EraseStream(stream, now);
     return false;
   }
@@ -146,43 +141,18 @@ bool RelayCore::DisconnectViewer(RelayStream& stream, bool is_complete, Instant 
   return true;
 }
 
-void RelayCore::RecordViewerActivity(Instant time) {
-  acknowledgement_time_ = std::max(acknowledgement_time_, time);
-  reset_silence_time_.reset();
-}
-
-// A relay that is cut off from its origins, or from its viewers' acknowledgements, can still send.
-// A reset makes each viewer fail over at once, instead of one silence timeout after the last write.
+// A relay that is partitioned from its origins, or from its viewers' acknowledgements, can still
+// send. A reset makes each viewer fail over at once, instead of one silence timeout after the last
+// write.
 bool RelayCore::ShouldResetViewer(RelayStream& stream, Instant now) const {
-  const bool is_silent = reset_silence_time_ && !stream.plan().is_stock_player &&
-                         stream.plan().clock_mode != pb::CLOCK_STOPPED &&
-                         stream.GetViewerSilenceTime(now) >= *reset_silence_time_;
-  return (is_silent || fetcher_.IsCutOff(stream)) && stream.CanResetViewer(now);
+  return (partition_detector_.IsPartitioned(stream, now) || fetcher_.LacksOrigin(stream, now)) &&
+         stream.viewer().CanReset(now);
 }
 
-void RelayCore::DetectViewerCutOff(Instant now) {
-  ptrdiff_t silent_count = 0;
-  Duration max_silence_time{};
-  for (auto& [id, stream] : streams_) {
-    PollViewer(stream, now);
-    if (now - acknowledgement_time_ < kCutOffTimeout) return;
-    const Duration silence_time = stream.GetViewerSilenceTime(now);
-    silent_count += silence_time >= kCutOffCheckInterval;
-    max_silence_time = std::max(max_silence_time, silence_time);
-  }
-  if (max_silence_time < kCutOffTimeout) return;
-  if (silent_count >= kConclusiveSilentViewerCount) {
-    reset_silence_time_ = 0us;
-  } else if (!reset_silence_time_ && now - acknowledgement_time_ > kAmpleBufferWriteInterval) {
-    reset_silence_time_ = kCutOffTimeout;
-  }
-}
-
-void RelayCore::DisconnectCutOffViewers(Instant now) {
-  if (now < cut_off_check_time_) return;
-  cut_off_check_time_ = now + kCutOffCheckInterval;
-  if (now - acknowledgement_time_ >= kCutOffTimeout) DetectViewerCutOff(now);
-  if (!reset_silence_time_ && !fetcher_.MayBeCutOff()) return;
+void RelayCore::DisconnectPartitionedViewers(Instant now) {
+  const auto poll_viewer = [&](RelayStream& stream) { PollViewer(stream, now); };
+  if (!partition_detector_.CheckIfDue(streams_, poll_viewer, now)) return;
+  if (!partition_detector_.has_partition() && !fetcher_.MayBePartitioned()) return;
   for (auto entry = streams_.begin(); entry != streams_.end();) {
     RelayStream& stream = (entry++)->second;  // DisconnectViewer can erase it.
     if (ShouldResetViewer(stream, now)) DisconnectViewer(stream, /*is_complete=*/false, now);

@@ -57,6 +57,7 @@ struct ViewerBacklog {
   Bytes unacknowledged_size;
   // The viewer's host responds, and its receive buffer is full.
   bool is_window_closed = false;
+  Duration round_trip{};  // Without queues; 0 if it is unknown.
 };
 
 // The actions of a RelayCore. No method may call back into the core.

@@ -40,7 +40,7 @@ struct RelayPlan {
   bool is_stock_player = false;
   // The plan serves a few bytes of another stream to a player that probes it. It exists only in
   // the relay, and ends with its request.
-  bool is_excerpt = false;
+  bool is_range_probe = false;
 };
 
 }  // namespace wavelength

@@ -10,9 +10,6 @@ namespace {
 constexpr Bytes kBlockSize = 32_KiB;
 constexpr Bytes kMinBlockSize = 1_KiB;
 constexpr Bytes kPoolHeadroom = 48_MiB;
-// Of the slower link. Leads are not reserved, and would saturate it when many streams start at
-// once.
-constexpr double kLeadRateFraction = 0.1;
 
 Bytes ScaleSize(Bytes size, double byte_scale) {
   return std::clamp(size.ScaleBy(byte_scale), kMinBlockSize, size);
@@ -33,7 +30,6 @@ RelayResources::RelayResources(Bytes buffer_size, Rate ingress_rate, Rate egress
                  buffer_size + ScaleSize(kPoolHeadroom, byte_scale)),
       ingress_pacer_(ingress_rate),
       egress_pacer_(egress_rate),
-      lead_pacer_(std::min(ingress_rate, egress_rate).ScaleBy(kLeadRateFraction)),
       max_transfer_size_(ComputeMaxTransferSize(std::min(ingress_rate, egress_rate), byte_scale)) {}
 
 void RelayResources::PublishCacheFill(StreamId id, std::shared_ptr<const CachedRendition> cache) {
@@ -56,10 +52,7 @@ std::shared_ptr<const CachedRendition> RelayResources::FindCacheFill(uint64_t ti
                                                                      SourcePosition source) const {
   const std::lock_guard lock(cache_mutex_);
   for (const auto& [id, fill] : cache_fills_) {
-    if (fill->CoversPosition(title_version, source) &&
-        source.offset <= fill->start.offset + fill->filled_size.load()) {
-      return fill;
-    }
+    if (fill->CoversPosition(title_version, source)) return fill;
   }
   return nullptr;
 }

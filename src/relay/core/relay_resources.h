@@ -9,6 +9,7 @@
 #include "node/core/link_pacer.h"
 #include "protocol/stream_id.h"
 #include "relay/core/block_allocator.h"
+#include "relay/core/lead_pacer.h"
 #include "relay/core/splice_map.h"
 #include "relay/core/stream_buffer.h"
 
@@ -42,15 +43,14 @@ class RelayResources {
   BlockAllocator& allocator() { return allocator_; }
   LinkPacer& ingress_pacer() { return ingress_pacer_; }
   LinkPacer& egress_pacer() { return egress_pacer_; }
-  // Limits how fast starting streams gain on their schedules, in total.
-  LinkPacer& lead_pacer() { return lead_pacer_; }
+  LeadPacer& lead_pacer() { return lead_pacer_; }
   // The largest read from an origin, and the largest write to a viewer.
   Bytes max_transfer_size() const { return max_transfer_size_; }
 
   void PublishCacheFill(StreamId id, std::shared_ptr<const CachedRendition> cache);
   void EraseCacheFill(StreamId id);
   std::shared_ptr<const CachedRendition> FindCacheFill(StreamId id) const;  // Null if unknown.
-  // A fill that has reached `source`, or null.
+  // A fill that covers `source`, or null.
   std::shared_ptr<const CachedRendition> FindCacheFill(uint64_t title_version,
                                                        SourcePosition source) const;
 
@@ -58,7 +58,7 @@ class RelayResources {
   BlockAllocator allocator_;
   LinkPacer ingress_pacer_;
   LinkPacer egress_pacer_;
-  LinkPacer lead_pacer_;
+  LeadPacer lead_pacer_{ingress_pacer_, egress_pacer_};
   const Bytes max_transfer_size_;
   mutable std::mutex cache_mutex_;
   std::unordered_map<StreamId, std::shared_ptr<const CachedRendition>> cache_fills_;

@@ -1,8 +1,8 @@
 #include "relay/core/relay_stream.h"
 
 #include <algorithm>
+#include <utility>
 
-#include "protocol/send_lead.h"
 #include "protocol/timing.h"
 #include "smoothing/guard_time.h"
 
@@ -11,51 +11,16 @@ namespace {
 
 constexpr Duration kBlockedTimeout = 2s;
 constexpr Duration kOffPlanReportInterval = 1s;
-
-// How long a schedule can take to send one keyframe.
-constexpr Duration kMaxFrameSendTime = 500ms;
-constexpr Duration kMaxReconnectTime = 2s;
-
-constexpr Bytes kKeepaliveReserve = 4_B;
-constexpr Duration kKeepaliveInterval = 400ms;
-
-// A cache fill recovers any further lag only from idle capacity. After a long outage its overdue
-// reads would otherwise precede those of every viewer of its origin.
-constexpr Duration kMaxUrgentFillLag = 1s;
 // A stream demands cached bytes this long before they are due, which covers two of its steps.
 constexpr Duration kCacheDemandHorizon = 2 * kAmpleBufferWriteInterval;
-
-// A hop that is behind runs at up to this multiple of its scheduled rate.
-constexpr int kCatchUpFactor = 2;
-// The most of its schedule that a leading stream writes in one step. If every stream of a full link
-// leads, each waits this long for the writes of the others.
-constexpr Duration kMaxLeadWriteDuration = 250ms;
-static_assert(kMaxLeadWriteDuration < kFirstFrameGuardTime);
-
-// The guard time of the bytes that a schedule sends at `clock`, if the client's buffer permits it.
-Duration EvaluateGuardRamp(InitialGuard initial_guard, Duration clock) {
-  const auto [initial, growth_clock] = initial_guard;
-  const Duration elapsed = std::max(clock - growth_clock, 0us);
-  const double fast_growth =
-      ToSeconds(kFailoverGuardTime - kMinGuardTime) / ToSeconds(kGuardRampTime);
-  const double fast_seconds =
-      std::clamp(ToSeconds(kFailoverGuardTime - initial) / fast_growth, 0.0, ToSeconds(elapsed));
-  const Duration growth = FromSeconds(fast_seconds * fast_growth +
-                                      (ToSeconds(elapsed) - fast_seconds) * kSlowGuardGrowth);
-  return std::min(initial + growth, kFullGuardTime);
-}
 
 }  // namespace
 
 RelayStream::RelayStream(StreamId id, RelayResources& resources)
     : id_(id),
       max_transfer_size_(resources.max_transfer_size()),
-      lead_pacer_(resources.lead_pacer()),
-      window_(id, resources) {}
-
-std::optional<ViewerConnectionId> RelayStream::viewer() const {
-  return viewer_ ? std::optional(viewer_->id) : std::nullopt;
-}
+      window_(id, resources),
+      send_pacer_(plan_, window_, viewer_, resources) {}
 
 bool RelayStream::CanActivate(const RelayPlan& plan) const {
   const Bytes first_difference = plan_.splice_map.FindFirstDifference(plan.splice_map);
@@ -64,14 +29,14 @@ bool RelayStream::CanActivate(const RelayPlan& plan) const {
            first_difference == kUnboundedOffset;
   }
   const bool continues_playback =
-      KeepsViewer(plan) || (!viewer_ && plan.clock_mode == pb::CLOCK_UNCHANGED);
+      KeepsViewer(plan) || (!viewer_.is_connected() && plan.clock_mode == pb::CLOCK_UNCHANGED);
   if (!continues_playback || plan.splice_map.splices().empty()) return true;
   return window_.sent_offset() <= first_difference &&
          plan.splice_map.LocateOffset(window_.sent_offset()).has_value();
 }
 
 bool RelayStream::KeepsViewer(const RelayPlan& plan) const {
-  return viewer_ && viewer_->token_generation >= plan.min_token_generation;
+  return viewer_.is_connected() && viewer_.token_generation() >= plan.min_token_generation;
 }
 
 void RelayStream::ActivatePlan(RelayPlan plan, Instant now) {
@@ -80,20 +45,21 @@ void RelayStream::ActivatePlan(RelayPlan plan, Instant now) {
   if (plan.clock_mode == pb::CLOCK_UNCHANGED) plan.lead_end_offset = plan_.lead_end_offset;
   window_.Truncate(plan_.splice_map.FindFirstDifference(plan.splice_map));
   plan_ = std::move(plan);
-  uses_backup_origin_ = false;
+  origins_.SelectPrimary();
   off_plan_report_time_ = Instant::max();
   ApplyClockMode(now);
 
   if (clock_state_ == ClockState::kPaused) {
     window_.Reset(window_.sent_offset());
-  } else if (!viewer_ && !plan_.is_cache_fill && plan_.clock_mode != pb::CLOCK_UNCHANGED) {
+  } else if (!viewer_.is_connected() && !plan_.is_cache_fill &&
+             plan_.clock_mode != pb::CLOCK_UNCHANGED) {
     const Bytes first_splice_offset(plan_.splice_map.splices().front().stream_offset());
-    acknowledged_offset_ = std::max(plan_.send_schedule.first_offset(), first_splice_offset);
-    window_.Seek(acknowledged_offset_);
+    window_.Seek(std::max(plan_.send_schedule.first_offset(), first_splice_offset));
+    viewer_.set_acknowledged_offset(window_.sent_offset());
   }
-  if (plan_.clock_mode != pb::CLOCK_UNCHANGED) send_target_ = window_.sent_offset();
+  if (plan_.clock_mode != pb::CLOCK_UNCHANGED) send_pacer_.ResetTarget();
   advance_time_ = now;
-  fetch_target_ = window_.fetched_offset();
+  fetch_target_ = window_.GetRequestedOffset();
   AdvanceTargets(now);
 }
 
@@ -104,28 +70,22 @@ void RelayStream::ApplyClockMode(Instant now) {
   if (plan_.is_cache_fill) return StartClock(now);
   const bool is_paused = plan_.clock_mode == pb::CLOCK_STOPPED;
   clock_state_ = is_paused ? ClockState::kPaused : ClockState::kAwaitingViewer;
-  if (viewer_ && !is_paused) StartClock(now);
+  if (viewer_.is_connected() && !is_paused) StartClock(now);
 }
 
 void RelayStream::StartClock(Instant now) {
   clock_.Start(clock_.Read(now), now);
   clock_state_ = ClockState::kRunning;
-  if (viewer_) {
-    viewer_->progress_time = now;
-    viewer_->is_blocked = false;
-  }
+  is_viewer_blocked_ = false;
+  if (viewer_.is_connected()) viewer_.RestartProgressTime(now);
 }
 
 void RelayStream::AttachViewer(ViewerConnectionId id, const MediaRequest& request, Instant now) {
-  viewer_ = Viewer{id, request.generation, request.end_offset.value_or(kUnboundedOffset), now, now};
+  viewer_.Attach(id, request, now);
+  is_viewer_blocked_ = false;
   window_.Seek(request.offset);
-  acknowledged_offset_ = send_target_ = request.offset;
-  if (request.offset > 0_B) {
-    const TransferSchedule& schedule = plan_.send_schedule;
-    reconnect_end_offset_ =
-        schedule.GetOffset(schedule.GetTime(request.offset) + kMaxFrameSendTime);
-    reconnect_deadline_ = now + kMaxReconnectTime;
-  }
+  send_pacer_.HandleConnection(now);
+  origins_.ClearRefusals();
   advance_time_ = now;
   if (clock_state_ == ClockState::kPaused) return MarkOffPlan(now);
   if (clock_state_ == ClockState::kRunning) return LimitLag(kFullGuardTime, now);
@@ -133,77 +93,27 @@ void RelayStream::AttachViewer(ViewerConnectionId id, const MediaRequest& reques
   StartClock(now);
 }
 
-void RelayStream::DetachViewer(Instant now) {
-  // A relay that was paused detects a silent viewer or a closed connection later than this.
-  disconnection_time_ =
-      std::min(now, viewer_->alive_time + kAmpleBufferWriteInterval + kViewerSilenceTimeout);
-  viewer_.reset();
-}
-
-void RelayStream::RecordWrite(Instant now) {
-  if (!HasUnacknowledgedBytes()) viewer_->progress_time = now;
-  viewer_->write_time = now;
-}
-
-// A congested origin serves the streams with the most guard time last. Their viewers must not take
-// that for a failure of the relay, so the last available bytes are sent one at a time.
-Bytes RelayStream::GetWriteEnd(Instant now) const {
-  const Bytes target = GetSendTarget();
-  const Bytes available_end = window_.GetAvailableEnd(plan_);
-  if (guard_time_ <= kMinGuardTime ||
-      available_end >= std::min(viewer_->end_offset, plan_.end_offset)) {
-    return target;
-  }
-  const bool is_keepalive_due = now - viewer_->write_time >= kKeepaliveInterval;
-  return std::min(target, std::max(available_end - kKeepaliveReserve,
-                                   window_.sent_offset() + (is_keepalive_due ? 1_B : 0_B)));
-}
-
-Duration RelayStream::GetViewerSilenceTime(Instant now) const {
-  if (!viewer_ || viewer_->is_window_closed || !HasUnacknowledgedBytes()) return 0s;
-  return now - viewer_->progress_time;
-}
-
 ViewerStatus RelayStream::UpdateViewer(const ViewerBacklog& backlog, Instant now) {
-  const Bytes offset = window_.sent_offset() - backlog.unacknowledged_size;
-  if (offset > acknowledged_offset_ || backlog.unacknowledged_size == 0_B) {
-    UpdateAliveTime(offset, now);
-    acknowledged_offset_ = offset;
-    viewer_->progress_time = now;
-    if (std::exchange(viewer_->is_blocked, false)) MarkOffPlan(now);
+  if (viewer_.Update(backlog, now)) {
+    if (std::exchange(is_viewer_blocked_, false)) MarkOffPlan(now);
     if (clock_state_ == ClockState::kBlocked) StartClock(now);
   }
   if (clock_state_ != ClockState::kPaused &&
-      acknowledged_offset_ >= std::min(viewer_->end_offset, plan_.end_offset)) {
+      viewer_.acknowledged_offset() >= std::min(viewer_.end_offset(), plan_.end_offset)) {
     return ViewerStatus::kComplete;
   }
-  viewer_->is_window_closed = backlog.is_window_closed;
   if (backlog.is_window_closed) return HandleClosedWindow(now);
-  return GetViewerSilenceTime(now) >= kViewerSilenceTimeout ? ViewerStatus::kVanished
-                                                            : ViewerStatus::kUnchanged;
-}
-
-void RelayStream::UpdateAliveTime(Bytes acknowledged_offset, Instant now) {
-  Instant& alive_time = viewer_->alive_time;
-  const Duration elapsed = now - viewer_->progress_time;
-  if (acknowledged_offset > acknowledged_offset_) {
-    const bool is_partial = acknowledged_offset < window_.sent_offset();
-    alive_time = is_partial ? now : std::max(alive_time, viewer_->write_time);
-  } else if (elapsed <= 2 * kAmpleBufferWriteInterval) {
-    // TCP keepalives cover an idle connection. After a pause of the relay their failure may still
-    // be unread, so alive_time catches up only gradually.
-    alive_time = std::min(now, alive_time + 2 * elapsed);
-  }
+  return viewer_.GetSilenceTime(now) >= kViewerSilenceTimeout ? ViewerStatus::kVanished
+                                                              : ViewerStatus::kUnchanged;
 }
 
 ViewerStatus RelayStream::HandleClosedWindow(Instant now) {
-  viewer_->alive_time = now;
-  if (now - viewer_->progress_time < kBlockedTimeout) {
+  if (now - viewer_.progress_time() < kBlockedTimeout) {
     if (clock_state_ == ClockState::kRunning)
       LimitLag(kBlockedTimeout + kAmpleBufferWriteInterval, now);
     return ViewerStatus::kUnchanged;
   }
-  viewer_->is_blocked = true;
+  is_viewer_blocked_ = true;
   if (clock_state_ != ClockState::kRunning) return ViewerStatus::kUnchanged;
   clock_.Stop(std::min(clock_.Read(now), plan_.send_schedule.GetTime(window_.sent_offset())));
   clock_state_ = ClockState::kBlocked;
@@ -221,75 +131,39 @@ void RelayStream::LimitLag(Duration max_lag, Instant now) {
 void RelayStream::AdvanceTargets(Instant now) {
   const Duration elapsed = now - std::exchange(advance_time_, now);
   const Duration clock = clock_.Read(now);
-  window_.ResolveCacheFill(plan_);
-  if (plan_.cache_fill_id != 0) {
-    window_.RecordCacheDemand(plan_, plan_.send_schedule.GetOffset(clock + kCacheDemandHorizon));
-  }
-  guard_time_ = EstimateGuardTime(clock);
-  if (HasJustReconnected(now)) guard_time_ = std::min(guard_time_, kMinGuardTime);
-  const Bytes scheduled_offset = plan_.send_schedule.GetOffset(clock);
-  // Bytes that were due at the previous step, even under another plan, stay due.
-  const Bytes catch_up_offset =
-      window_.sent_offset() + GetCatchUpSize(plan_.send_schedule, clock, elapsed);
-  send_target_ = std::min(ExtendLead(elapsed, now), std::max(send_target_, catch_up_offset));
-  const bool is_behind = viewer_ && send_target_ < scheduled_offset;
-  send_lag_ = is_behind ? clock - plan_.send_schedule.GetTime(send_target_) : 0s;
+  FollowCacheFills(clock, now);
+  send_pacer_.AdvanceTarget(clock, elapsed, now);
+  if (plan_.is_cache_fill) fill_.UpdateLag(clock);
 
+  const TransferSchedule& schedule = plan_.fetch_schedule;
   const Duration fetch_clock = ReadFetchClock(now);
-  if (plan_.is_cache_fill) {
-    const Duration lag = clock - plan_.fetch_schedule.GetTime(window_.fetched_offset());
-    fill_delay_ = lag <= kMaxWriteInterval ? 0us : std::max(fill_delay_, lag - kMaxUrgentFillLag);
-  }
   // The fetcher postpones small reads, so the target may accumulate up to one full read.
   const Bytes fetch_base = std::clamp(fetch_target_, window_.fetched_offset(),
-                                      window_.fetched_offset() + max_transfer_size_);
-  fetch_target_ = std::min(plan_.fetch_schedule.GetOffset(fetch_clock),
-                           fetch_base + GetCatchUpSize(plan_.fetch_schedule, fetch_clock, elapsed));
+                                      window_.GetLastReadOffset() + max_transfer_size_);
+  fetch_target_ =
+      std::min(schedule.GetOffset(fetch_clock),
+               fetch_base + schedule.GetCatchUpSize(fetch_clock, elapsed, max_transfer_size_));
 }
 
-Bytes RelayStream::ExtendLead(Duration elapsed, Instant now) {
-  const TransferSchedule& schedule = plan_.send_schedule;
-  const Duration clock = clock_.Read(now);
-  const Bytes scheduled_offset = schedule.GetOffset(clock);
-  const Bytes max_offset = AddSendLead(scheduled_offset, plan_.lead_end_offset);
-  if (max_offset == scheduled_offset || !viewer_ || HasJustReconnected(now)) return max_offset;
-
-  const Duration end_clock = schedule.GetTime(window_.sent_offset()) + kMaxLeadWriteDuration;
-  const Bytes extended_offset =
-      std::clamp(schedule.GetOffset(end_clock), scheduled_offset, max_offset);
-  const Bytes lead = std::max(send_target_ - schedule.GetOffset(clock - elapsed), 0_B);
-  const Bytes growth = std::max(extended_offset - scheduled_offset - lead, 0_B);
-  if (!lead_pacer_.IsReady(now)) return extended_offset - growth;
-  lead_pacer_.ConsumeBytes(growth, now);
-  return extended_offset;
+// A cached stream has no reservation on its origin, so one that overtakes its fill asks for one.
+void RelayStream::FollowCacheFills(Duration clock, Instant now) {
+  window_.ResolveCacheFill(plan_);
+  if (plan_.cache_fill_id == 0) return;
+  window_.RecordCacheDemand(plan_, plan_.send_schedule.GetOffset(clock + kCacheDemandHorizon));
+  const Bytes available_end = window_.GetAvailableEnd(plan_);
+  if (viewer_.is_connected() && available_end >= window_.GetFetchEnd(plan_) &&
+      available_end < std::min(plan_.send_schedule.GetOffset(clock), plan_.end_offset)) {
+    MarkOffPlan(now);
+  }
 }
 
 Duration RelayStream::ReadFetchClock(Instant now) const {
-  return viewer_ || plan_.is_cache_fill ? clock_.Read(now) : plan_.clock;
-}
-
-Duration RelayStream::EstimateGuardTime(Duration clock) const {
-  const Duration guard = EvaluateGuardRamp(plan_.initial_guard, clock);
-  if (plan_.is_cache_fill) return kMinGuardTime;  // It may supply streams that just started.
-  // The guard is also at most half of the client's buffer.
-  const TransferSchedule& schedule = plan_.send_schedule;
-  const Duration start = std::max(clock - kMaxWriteInterval, schedule.first_time());
-  const Bytes recent_size =
-      schedule.GetOffset(start + kMaxWriteInterval) - schedule.GetOffset(start);
-  if (recent_size == 0_B) return guard;
-  return std::min(guard, plan_.client_buffer_size / 2 / (recent_size / kMaxWriteInterval));
-}
-
-Bytes RelayStream::GetCatchUpSize(const TransferSchedule& schedule, Duration clock,
-                                  Duration elapsed) const {
-  const Bytes scheduled_size = schedule.GetOffset(clock) - schedule.GetOffset(clock - elapsed);
-  const Bytes size = std::max(scheduled_size, schedule.mean_rate() * elapsed) * kCatchUpFactor;
-  return std::max(size, max_transfer_size_ / 8);
+  return viewer_.is_connected() || plan_.is_cache_fill ? clock_.Read(now) : plan_.clock;
 }
 
 Bytes RelayStream::GetSendTarget() const {
-  if (!viewer_ || clock_state_ != ClockState::kRunning) return window_.sent_offset();
-  return std::min({send_target_, viewer_->end_offset, plan_.end_offset});
+  if (!viewer_.is_connected() || clock_state_ != ClockState::kRunning) return window_.sent_offset();
+  return std::min({send_pacer_.target(), viewer_.end_offset(), plan_.end_offset});
 }
 
 Bytes RelayStream::GetFetchTarget() const {
@@ -303,35 +177,17 @@ Bytes RelayStream::GetFetchTarget() const {
 
 Bytes RelayStream::GetReadAheadTarget(Instant now) const {
   // After a relay's failure, the first frames of all its streams are due at once.
-  const Duration horizon =
-      HasJustReconnected(now) ? 0s : std::max(guard_time_ / 2, kFirstFrameGuardTime);
+  const Duration horizon = send_pacer_.HasJustReconnected(now)
+                               ? 0s
+                               : std::max(send_pacer_.guard_time() / 2, kFirstFrameGuardTime);
   return std::min({plan_.fetch_schedule.GetOffset(ReadFetchClock(now) + horizon),
                    window_.sent_offset() + plan_.relay_buffer_size, window_.GetFetchEnd(plan_)});
 }
 
 Instant RelayStream::GetDeadline(Bytes offset, Instant now) const {
-  const TransferSchedule& schedule =
-      plan_.is_cache_fill ? plan_.fetch_schedule : plan_.send_schedule;
-  const Duration due_clock = schedule.GetTime(offset);
-  // A late byte has only the guard time of the time at which it was due.
-  const Duration guard_time =
-      std::min(guard_time_, EvaluateGuardRamp(plan_.initial_guard, due_clock));
-  const Instant deadline = now + (due_clock - clock_.Read(now)) + guard_time;
-  if (!window_.HasUnmetCacheDemand()) return deadline + fill_delay_;
-  return std::max(deadline, now + guard_time_ - kMaxUrgentFillLag);
-}
-
-const std::string& RelayStream::origin() const {
-  return uses_backup_origin_ ? plan_.backup_origin : plan_.origin;
-}
-
-const std::string& RelayStream::alternate_origin() const {
-  return uses_backup_origin_ ? plan_.origin : plan_.backup_origin;
-}
-
-void RelayStream::SwitchOrigin(Instant now) {
-  uses_backup_origin_ = !uses_backup_origin_;
-  MarkOffPlan(now);
+  const Duration clock = clock_.Read(now);
+  if (plan_.is_cache_fill) return fill_.GetDeadline(offset, clock, now);
+  return now + (send_pacer_.GetStallClock(offset) - clock);
 }
 
 void RelayStream::MarkOffPlan(Instant now) {
@@ -356,18 +212,18 @@ pb::StreamReport RelayStream::MakeReport(pb::ReportKind kind, Instant now) const
   report.set_kind(kind);
   report.set_stream_id(id_);
   report.set_generation(plan_.generation);
-  report.set_is_connected(viewer_.has_value());
+  report.set_is_connected(viewer_.is_connected());
   if (kind == pb::REPORT_CONNECTED) return report;
-  if (!viewer_ && disconnection_time_) {
-    report.set_disconnected_us((now - *disconnection_time_).count());
+  if (const auto time = viewer_.disconnection_time(); time && !viewer_.is_connected()) {
+    report.set_disconnected_us((now - *time).count());
   }
   report.set_is_clock_running(clock_.is_running());
   report.set_clock_us(clock_.Read(now).count());
-  report.set_acknowledged_offset(acknowledged_offset_.count());
+  report.set_acknowledged_offset(viewer_.acknowledged_offset().count());
   report.set_sent_offset(window_.sent_offset().count());
   report.set_fetched_offset(window_.fetched_offset().count());
   for (const pb::Splice& splice : plan_.splice_map.splices()) *report.add_splices() = splice;
-  report.set_origin(origin());
+  report.set_origin(origins_.current());
   return report;
 }
 

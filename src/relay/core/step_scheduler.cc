@@ -12,6 +12,8 @@ namespace {
 // The lag that the step interval causes uses at most this fraction of the guard time.
 constexpr int kGuardToIntervalRatio = 3;
 constexpr int kMinIntervalTickCount = 2;
+// The guard time that a lost segment uses: its transit, its detection and its retransmission.
+constexpr int kRecoveryRoundTripCount = 2;
 
 constexpr Duration kLongestInterval = StepScheduler::kTick * StepScheduler::kPhaseCount;
 static_assert(kLongestInterval <= kAmpleBufferWriteInterval);
@@ -28,9 +30,11 @@ constexpr Duration kDeferralLead = kLongestInterval * 3 / 4;
 Duration GetRemainingGuardTime(const RelayStream& stream, Instant now) {
   // All streams of a congested link lag, and the shortest steps for all would overload the CPU.
   constexpr Duration kMinGuardTimeAfterLag = 750ms;
-  if (stream.HasJustReconnected(now)) return 0s;
-  return std::min(stream.guard_time(),
-                  std::max(stream.guard_time() - stream.send_lag(), kMinGuardTimeAfterLag));
+  const SendPacer& pacer = stream.send_pacer();
+  if (pacer.HasJustReconnected(now)) return 0s;
+  const Duration guard_time = std::min(
+      pacer.guard_time(), std::max(pacer.guard_time() - pacer.lag(), kMinGuardTimeAfterLag));
+  return guard_time - kRecoveryRoundTripCount * stream.viewer().round_trip();
 }
 
 }  // namespace
@@ -39,7 +43,7 @@ Duration GetRemainingGuardTime(const RelayStream& stream, Instant now) {
 void StepScheduler::AssignPhase(RelayStream& stream) {
   const int mean_count = std::reduce(stream_counts_.begin(), stream_counts_.end()) / kPhaseCount;
   const int max_count = mean_count + mean_count / 16 + 2;
-  size_t phase = std::hash<std::string>{}(stream.origin()) % kPhaseCount;
+  size_t phase = std::hash<std::string>{}(stream.origins().current()) % kPhaseCount;
   phase = (phase + phase_offset_) % kPhaseCount;
   while (stream_counts_[phase] >= max_count) phase = (phase + kPhaseStride) % kPhaseCount;
   ++stream_counts_[phase];

@@ -10,21 +10,21 @@ StreamWindow::~StreamWindow() {
 }
 
 void StreamWindow::Reset(Bytes offset) {
-  CancelRead();
+  reads_.clear();
   own_buffer_.Reset(offset);
   sent_offset_ = fetched_offset_ = offset;
 }
 
 void StreamWindow::Seek(Bytes offset) {
-  const bool is_drained = offset == fetched_offset_ && !has_pending_read();
+  const bool is_drained = offset == fetched_offset_ && reads_.empty();
   if (offset < sent_offset_ || offset > fetched_offset_ || is_drained) return Reset(offset);
   sent_offset_ = offset;
   own_buffer_.DiscardBefore(offset);
 }
 
 void StreamWindow::Truncate(Bytes offset) {
-  if (offset <= fetched_offset_) CancelRead();
-  valid_read_end_offset_ = std::min(valid_read_end_offset_, offset);
+  while (!reads_.empty() && reads_.back().offset >= offset) reads_.pop_back();
+  if (!reads_.empty()) reads_.back().valid_end_offset = std::min(GetRequestedOffset(), offset);
   fetched_offset_ = std::clamp(offset, sent_offset_, fetched_offset_);
 }
 
@@ -46,7 +46,6 @@ void StreamWindow::ResolveCacheFill(const RelayPlan& plan) {
                                         : resources_.FindCacheFill(plan.title_version, source);
     if (!fill || !fill->CoversPosition(plan.title_version, source)) return;
     const Bytes shift = source.offset - fill->start.offset - offset;
-    if (offset == sent_offset_ && offset + shift > fill->filled_size.load()) return;
     cached_splices_.push_back({splice_offset, shift, std::move(fill)});
     if (splice_offset <= sent_offset_) return;
   }
@@ -99,21 +98,34 @@ std::optional<MediaWrite> StreamWindow::GetNextWrite(const RelayPlan& plan,
                     source};
 }
 
+Bytes StreamWindow::GetRequestedOffset() const {
+  return reads_.empty() ? fetched_offset_ : reads_.back().valid_end_offset;
+}
+
 Bytes StreamWindow::BeginRead(ReadId id, Bytes end_offset) {
-  valid_read_end_offset_ = read_end_offset_ = GetFetchBuffer().Extend(end_offset);
-  if (read_end_offset_ > fetched_offset_) read_id_ = id;
-  return read_end_offset_ - fetched_offset_;
+  const Bytes offset = GetRequestedOffset();
+  end_offset = GetFetchBuffer().Extend(end_offset);
+  if (end_offset > offset) reads_.push_back({id, offset, end_offset, end_offset});
+  return end_offset - offset;
 }
 
 std::optional<BufferRange> StreamWindow::FindReadDestination(ReadId id) {
-  if (read_id_ != id) return std::nullopt;
-  return BufferRange{&GetFetchBuffer(), fetched_offset_, read_end_offset_ - fetched_offset_};
+  const auto read = std::ranges::find(reads_, id, &Read::id);
+  if (read == reads_.end()) return std::nullopt;
+  return BufferRange{&GetFetchBuffer(), read->offset, read->end_offset - read->offset};
 }
 
-void StreamWindow::CompleteRead() {
-  read_id_.reset();
-  fetched_offset_ = valid_read_end_offset_;
+void StreamWindow::CompleteRead(ReadId id) {
+  std::ranges::find(reads_, id, &Read::id)->is_complete = true;
+  while (!reads_.empty() && reads_.front().is_complete) {
+    fetched_offset_ = reads_.front().valid_end_offset;
+    reads_.erase(reads_.begin());
+  }
   if (published_fill_) published_fill_->filled_size.store(fetched_offset_);
+}
+
+void StreamWindow::CancelRead(ReadId id) {
+  reads_.erase(std::ranges::find(reads_, id, &Read::id), reads_.end());
 }
 
 }  // namespace wavelength

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -33,7 +34,7 @@ class StreamWindow {
   // Makes the window, which must be new, a cache fill that other streams can find.
   void PublishAsCacheFill(const RelayPlan& plan);
   // Looks up the plan's cache fill, and those of the unsent splices directly before the last.
-  // All other bytes come from the origin, as do those of a stream that is ahead of its fill.
+  // All other bytes come from the origin. A stream that is ahead of its fill waits for it.
   void ResolveCacheFill(const RelayPlan& plan);
   // Records in the resolved fills that the stream is about to send the bytes before `end_offset`.
   void RecordCacheDemand(const RelayPlan& plan, Bytes end_offset);
@@ -49,20 +50,36 @@ class StreamWindow {
   // The next bytes to send, up to `end_offset` or the next splice. Absent if there are none.
   std::optional<MediaWrite> GetNextWrite(const RelayPlan& plan, Bytes end_offset) const;
 
-  // One read at a time appends to the window. Dropping all bytes that it would supply cancels it.
-  bool has_pending_read() const { return read_id_.has_value(); }
+  // Reads append to the window, and may complete in any order. Dropping all bytes that a read would
+  // supply cancels it. A read is pending until all earlier ones are complete too.
+  size_t pending_read_count() const { return reads_.size(); }
+  // Where the next read starts.
+  Bytes GetRequestedOffset() const;
+  // Where the newest pending read starts, or else fetched_offset().
+  Bytes GetLastReadOffset() const {
+    return reads_.empty() ? fetched_offset_ : reads_.back().offset;
+  }
   // Allocates space up to `end_offset` and returns the size to read; 0 if the pool is exhausted.
   Bytes BeginRead(ReadId id, Bytes end_offset);
   // Absent if read `id` was cancelled.
   std::optional<BufferRange> FindReadDestination(ReadId id);
-  void CompleteRead();
-  void CancelRead() { read_id_.reset(); }
+  void CompleteRead(ReadId id);
+  // Also cancels the later reads.
+  void CancelRead(ReadId id);
 
  private:
   struct CachedSplice {
     Bytes stream_offset;
     Bytes shift;  // Added to a stream offset, it gives the offset in `fill`.
     std::shared_ptr<const CachedRendition> fill;
+  };
+
+  struct Read {
+    ReadId id = 0;
+    Bytes offset;
+    Bytes end_offset;
+    Bytes valid_end_offset;  // Truncate has dropped the rest.
+    bool is_complete = false;
   };
 
   // Null if no cache fill supplies the byte at `offset`.
@@ -73,10 +90,8 @@ class StreamWindow {
   RelayResources& resources_;
   StreamBuffer own_buffer_;
   Bytes sent_offset_;
-  Bytes fetched_offset_;  // At least sent_offset_.
-  std::optional<ReadId> read_id_;
-  Bytes read_end_offset_;
-  Bytes valid_read_end_offset_;  // Truncate has dropped the rest of the pending read.
+  Bytes fetched_offset_;                           // At least sent_offset_.
+  boost::container::small_vector<Read, 1> reads_;  // By offset, from fetched_offset_.
   std::shared_ptr<CachedRendition> published_fill_;
   std::vector<CachedSplice> cached_splices_;  // By descending stream offset.
 };

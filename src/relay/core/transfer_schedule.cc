@@ -3,6 +3,12 @@
 #include <algorithm>
 
 namespace wavelength {
+namespace {
+
+// A hop that is behind runs at up to this multiple of its scheduled rate.
+constexpr int kCatchUpFactor = 2;
+
+}  // namespace
 
 std::optional<TransferSchedule> TransferSchedule::Parse(const pb::Polyline& polyline) {
   if (polyline.time_us_size() != polyline.offset_size()) return std::nullopt;
@@ -43,5 +49,14 @@ Bytes TransferSchedule::GetOffset(Duration clock) const {
 Duration TransferSchedule::GetTime(Bytes offset) const {
   return Interpolate(&Point::offset, &Point::time, offset);
 }
+
+Bytes TransferSchedule::GetCatchUpSize(Duration clock, Duration elapsed,
+                                       Bytes max_transfer_size) const {
+  const Bytes scheduled_size = GetOffset(clock) - GetOffset(clock - elapsed);
+  const Bytes size = std::max(scheduled_size, mean_rate_ * elapsed) * kCatchUpFactor;
+  return std::max(size, max_transfer_size / 8);
+}
+
+Rate TransferSchedule::GetCatchUpRate() const { return mean_rate_ * kCatchUpFactor; }
 
 }  // namespace wavelength

@@ -22,9 +22,13 @@ class TransferSchedule {
   // The last clock value at which the schedule is at most `offset`, within the polyline's times.
   Duration GetTime(Bytes offset) const;
 
+  // How far a hop that is behind may advance in the `elapsed` time before `clock`.
+  Bytes GetCatchUpSize(Duration clock, Duration elapsed, Bytes max_transfer_size) const;
+  // The rate at which it then runs, on average.
+  Rate GetCatchUpRate() const;
+
   Duration first_time() const { return points_.front().time; }
   Bytes first_offset() const { return points_.front().offset; }
-  Rate mean_rate() const { return mean_rate_; }
 
  private:
   struct Point {

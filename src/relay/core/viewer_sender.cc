@@ -41,14 +41,15 @@ Instant ViewerSender::Flush(Instant now) {
 }
 
 void ViewerSender::WriteNextRange(RelayStream& stream, Instant now) {
-  if (!stream.viewer()) return;
+  if (!stream.viewer().is_connected()) return;
   StreamWindow& window = stream.window();
   const Bytes end_offset =
-      std::min(stream.GetWriteEnd(now), window.sent_offset() + resources_.max_transfer_size());
+      std::min(stream.send_pacer().WithholdKeepalives(stream.GetSendTarget(), now),
+               window.sent_offset() + resources_.max_transfer_size());
   const std::optional<MediaWrite> write = window.GetNextWrite(stream.plan(), end_offset);
   if (!write) return;
-  stream.RecordWrite(now);
-  const Bytes size = effects_.WriteToViewer(*stream.viewer(), *write);
+  stream.viewer().RecordWrite(now);
+  const Bytes size = effects_.WriteToViewer(stream.viewer().id(), *write);
   window.Seek(window.sent_offset() + size);
   resources_.egress_pacer().ConsumeBytes(size, now);
   counters_.sent_byte_count += size.count();

@@ -145,8 +145,11 @@ void RelayWorker::HandleOriginConnect(size_t index, Result<StreamSocket>& socket
   const Status status =
       socket ? thread_.AddSocket(socket->descriptor(), EPOLLIN | EPOLLOUT, kFirstOriginTag + index)
              : socket.error();
-  if (status) return origin.connection.AttachSocket(std::move(*socket));
   const std::string& name = origin.connection.origin();
+  if (status) {
+    core_.HandleOriginConnection(name, socket->GetMinRoundTrip());
+    return origin.connection.AttachSocket(std::move(*socket));
+  }
   spdlog::debug("cannot connect to origin {}: {}", name, status.error().message);
   core_.HandleOriginFailure(name, now);
 }

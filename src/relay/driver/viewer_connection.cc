@@ -141,7 +141,7 @@ ViewerBacklog ViewerConnection::PollBacklog() {
     }
   }
   const Bytes size = state.unacknowledged_size + Bytes(std::ssize(pending_output_));
-  return {size, size > 0_B && state.is_window_closed};
+  return {size, size > 0_B && state.is_window_closed, state.min_round_trip};
 }
 
 }  // namespace wavelength

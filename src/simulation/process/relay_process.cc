@@ -57,6 +57,7 @@ void RelayProcess::HandleDataMessage(SocketId socket, const SimulatedMessage& me
   if (const auto destination = core_.FindReadDestination(origin, read.id)) {
     pool_.Store(*destination, read);
   }
+  core_.HandleOriginConnection(origin, world().topology.profile().backbone_round_trip);
   core_.HandleReadReply(origin, read.id, status, now());
 }
 
@@ -106,7 +107,8 @@ Bytes RelayProcess::WriteToViewer(ViewerConnectionId viewer, const MediaWrite& w
 
 ViewerBacklog RelayProcess::GetViewerBacklog(ViewerConnectionId viewer) {
   const SimulatedHost* peer = world().network.FindPeer(viewer);
-  return {world().network.GetUnacknowledgedSize(viewer), peer != nullptr && peer->is_paused()};
+  return {world().network.GetUnacknowledgedSize(viewer), peer != nullptr && peer->is_paused(),
+          world().topology.profile().access_round_trip};
 }
 
 void RelayProcess::CloseViewer(ViewerConnectionId viewer, bool is_complete) {

@@ -19,6 +19,9 @@ void ReportHandler::HandleReport(NodeIndex relay, const pb::StreamReport& report
   if (report.generation() != 0) entry->last_seen_on_relay = context_.now;
   UpdateConnection(*entry, report);
   ResolveSwitch(*entry, report);
+  if (entry->is_cache_fill && report.generation() != 0) {
+    context_.planner.RecordFillProgress(id, Bytes(report.fetched_offset()), context_.ledger_time());
+  }
 
   const uint64_t generation = entry->revision.generation;
   switch (report.kind()) {

@@ -1,0 +1,109 @@
+#include "relay/core/send_pacer.h"
+
+#include <algorithm>
+
+#include "protocol/send_lead.h"
+#include "protocol/timing.h"
+#include "smoothing/guard_ramp.h"
+
+namespace wavelength {
+namespace {
+
+// How long a schedule can take to send one keyframe.
+constexpr Duration kMaxFrameSendTime = 500ms;
+constexpr Duration kMaxReconnectTime = 2s;
+
+constexpr Bytes kKeepaliveReserve = 4_B;
+constexpr Duration kKeepaliveInterval = 400ms;
+
+// The most of its schedule that a stream without a lead writes in one step. If every stream of a
+// full link starts, each waits this long for the writes of the others.
+constexpr Duration kFirstLeadWriteDuration = 250ms;
+static_assert(kFirstLeadWriteDuration < kFirstFrameGuardTime);
+
+}  // namespace
+
+void SendPacer::HandleConnection(Instant now) {
+  ResetTarget();
+  if (target_ == 0_B) return;
+  const TransferSchedule& schedule = plan_.send_schedule;
+  reconnect_end_offset_ = schedule.GetOffset(schedule.GetTime(target_) + kMaxFrameSendTime);
+  reconnect_deadline_ = now + kMaxReconnectTime;
+}
+
+void SendPacer::AdvanceTarget(Duration clock, Duration elapsed, Instant now) {
+  const TransferSchedule& schedule = plan_.send_schedule;
+  guard_time_ = EstimateGuardTime(clock);
+  if (HasJustReconnected(now)) guard_time_ = std::min(guard_time_, kMinGuardTime);
+  const Bytes scheduled_offset = schedule.GetOffset(clock);
+  // Bytes that were due at the previous step, even under another plan, stay due.
+  const Bytes catch_up_size =
+      schedule.GetCatchUpSize(clock, elapsed, resources_.max_transfer_size());
+  Bytes max_target = std::max(target_, window_.sent_offset() + catch_up_size);
+  // A write grows by the lead that the viewer has acknowledged, as in TCP's slow start. So a lead
+  // builds as fast as both hops deliver it, and no write is longer than its stream could wait.
+  Duration write_duration = kFirstLeadWriteDuration;
+  if (viewer_.is_connected() && viewer_.acknowledged_offset() > scheduled_offset) {
+    write_duration += schedule.GetTime(viewer_.acknowledged_offset()) - clock;
+    max_target = kUnboundedOffset;
+  }
+  target_ = std::min(ExtendLead(clock, elapsed, write_duration, now), max_target);
+  const bool is_behind = viewer_.is_connected() && target_ < scheduled_offset;
+  lag_ = is_behind ? clock - schedule.GetTime(target_) : 0s;
+}
+
+Bytes SendPacer::ExtendLead(Duration clock, Duration elapsed, Duration write_duration,
+                            Instant now) {
+  const TransferSchedule& schedule = plan_.send_schedule;
+  const Bytes scheduled_offset = schedule.GetOffset(clock);
+  const Bytes max_offset = AddSendLead(scheduled_offset, plan_.lead_end_offset);
+  if (max_offset == scheduled_offset || !viewer_.is_connected() || HasJustReconnected(now)) {
+    return max_offset;
+  }
+  const Duration end_clock = schedule.GetTime(window_.sent_offset()) + write_duration;
+  const Bytes extended_offset =
+      std::clamp(schedule.GetOffset(end_clock), scheduled_offset, max_offset);
+  const Bytes lead = std::max(target_ - schedule.GetOffset(clock - elapsed), 0_B);
+  const Bytes growth = std::max(extended_offset - scheduled_offset - lead, 0_B);
+  return resources_.lead_pacer().TryConsumeBytes(growth, now) ? extended_offset
+                                                              : extended_offset - growth;
+}
+
+Duration SendPacer::EstimateGuardTime(Duration clock) const {
+  if (plan_.is_cache_fill) return kMinGuardTime;  // It may supply streams that just started.
+  const Duration guard = EvaluateGuardRamp(plan_.initial_guard, clock);
+  // The guard is also at most half of the client's buffer.
+  const TransferSchedule& schedule = plan_.send_schedule;
+  const Duration start = std::max(clock - kMaxWriteInterval, schedule.first_time());
+  const Bytes recent_size =
+      schedule.GetOffset(start + kMaxWriteInterval) - schedule.GetOffset(start);
+  if (recent_size == 0_B) return guard;
+  return std::min(guard, plan_.client_buffer_size / 2 / (recent_size / kMaxWriteInterval));
+}
+
+Duration SendPacer::GetStallClock(Bytes offset) const {
+  const Duration due_clock = plan_.send_schedule.GetTime(offset);
+  // A late byte has only the guard time of the time at which it was due.
+  return due_clock + std::min(guard_time_, EvaluateGuardRamp(plan_.initial_guard, due_clock));
+}
+
+// A congested origin serves the streams with the most guard time last. Their viewers must not take
+// that for a failure of the relay, so the last available bytes are sent one at a time.
+Bytes SendPacer::WithholdKeepalives(Bytes end_offset, Instant now) const {
+  const Bytes available_end = window_.GetAvailableEnd(plan_);
+  if (guard_time_ <= kMinGuardTime ||
+      available_end >= std::min(viewer_.end_offset(), plan_.end_offset)) {
+    return end_offset;
+  }
+  const bool is_keepalive_due = now - viewer_.write_time() >= kKeepaliveInterval;
+  return std::min(end_offset, std::max(available_end - kKeepaliveReserve,
+                                       window_.sent_offset() + (is_keepalive_due ? 1_B : 0_B)));
+}
+
+bool SendPacer::IsDrained() const {
+  const Bytes available_end = window_.GetAvailableEnd(plan_);
+  return available_end < plan_.end_offset &&
+         available_end <= window_.sent_offset() + kKeepaliveReserve;
+}
+
+}  // namespace wavelength

@@ -1,0 +1,56 @@
+#include "protocol/timing.h"
+#include "tests/relay/relay_core_fixture.h"
+
+namespace wavelength {
+namespace {
+
+class RelayLeadTest : public RelayCoreTest {
+ protected:
+  static pb::StreamPlan MakeLeadingPlan(StreamId id) {
+    pb::StreamPlan plan = MakePlan(id);
+    plan.set_lead_end_offset((kRate * 8s).count());
+    return plan;
+  }
+
+  // Starts `stream_count` streams at once, and returns how far they lead in total after `duration`.
+  Bytes MeasureTotalLead(int stream_count, Duration duration) {
+    for (int id = 1; id <= stream_count; ++id) PlayStream(MakeLeadingPlan(id));
+    RunFor(duration);
+    return Bytes(core_.counters().sent_byte_count) - kRate * stream_count * duration;
+  }
+};
+
+TEST_F(RelayLeadTest, IdleLinksBuildTheGuardTimeOfAFailoverWithinASecond) {
+  const Viewer& viewer = PlayStream(MakeLeadingPlan(1));
+  RunFor(1s);
+  EXPECT_GE(viewer.size(), kRate * (1s + kFailoverGuardTime));
+  RunFor(9s);
+  EXPECT_LE(viewer.size(), kRate * 10s);
+  for (size_t i = 1; i < viewer.write_times.size(); ++i) {
+    EXPECT_LE(viewer.write_times[i] - viewer.write_times[i - 1], kAmpleBufferWriteInterval);
+  }
+}
+
+TEST_F(RelayLeadTest, LeadGrowsSlowlyWhileTheViewerAcknowledgesNone) {
+  InstallPlan(MakeLeadingPlan(1));
+  Viewer& viewer = ConnectViewer({1, 1});
+  viewer.acknowledgement_limit = 0_B;
+  RunFor(400ms);
+  EXPECT_LE(viewer.size(), kRate * 1s);
+}
+
+TEST_F(RelayLeadTest, LeadsUseUpToHalfOfTheIdleCapacity) {
+  const Bytes lead = MeasureTotalLead(/*stream_count=*/300, 1500ms);
+  EXPECT_GT(lead, 15_Mbps * 1500ms);
+  EXPECT_LE(lead, (100_Mbps - kRate * 300) / 2 * 1500ms);
+}
+
+TEST_F(RelayLeadTest, LeadsGrowAtATenthOfALinkThatIsNearlyFull) {
+  resources_.egress_pacer().SetRate(45_Mbps);
+  const Bytes lead = MeasureTotalLead(/*stream_count=*/300, 1500ms);
+  EXPECT_GT(lead, 0_B);
+  EXPECT_LE(lead, 4500_kbps * 1500ms);
+}
+
+}  // namespace
+}  // namespace wavelength
