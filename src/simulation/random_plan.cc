@@ -26,11 +26,12 @@ class PlanGenerator {
     scenario_.measurement_window = {0s, scenario_.duration};
     DrawCluster();
     DrawLoad();
-    plan_.network_latency = ChooseOption({100us, 500us, 3000us});
-    plan_.store_error_probability = profile == kNone ? 0 : ChooseOption({0.0, 0.02});
+    plan_.model.network_latency = ChooseOption({100us, 500us, 3000us});
+    plan_.model.store_error_probability = profile == kNone ? 0 : ChooseOption({0.0, 0.02});
     plan_.has_overlapping_faults = profile == kOverlapping;
     plan_.checks_targets = profile != kOverlapping;
     if (profile != kNone) DrawFaults();
+    DrawSlowParts();
     scenario_.network = network.value_or(NetworkProfile());
     return std::move(plan_);
   }
@@ -103,6 +104,16 @@ class PlanGenerator {
                                   .action = ChooseOption({MassAction::kPause, MassAction::kSeek}),
                                   .pause_duration = 3s});
     }
+  }
+
+  // A store or node that is always slow is a lasting fault, to which the drawn ones add.
+  void DrawSlowParts() {
+    ModelOptions& model = plan_.model;
+    model.has_ledger_worker = random_.DrawBernoulli(0.75);
+    model.store_latency = ChooseOption({2ms, 2ms, 10ms});
+    if (!plan_.has_overlapping_faults) return;
+    if (random_.DrawBernoulli(0.1)) model.store_latency = DrawDuration(0.05, 0.3);
+    if (random_.DrawBernoulli(0.1)) model.node_answer_delay = DrawDuration(0.05, 0.2);
   }
 
   void DrawFaults() {

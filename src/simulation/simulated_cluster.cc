@@ -22,8 +22,8 @@ SimulatedHost& AddProcessHost(SimulatedWorld& world, const std::string& name,
 
 }  // namespace
 
-void StartSimulatedCluster(SimulatedWorld& world, double store_error_probability) {
-  AddProcessHost<StoreProcess>(world, kStoreHostName, kStoreHostName, store_error_probability);
+void StartSimulatedCluster(SimulatedWorld& world) {
+  AddProcessHost<StoreProcess>(world, kStoreHostName, kStoreHostName, world.model);
   for (const ControllerConfig& node : world.cluster.controllers) {
     AddProcessHost<ControllerProcess>(world, node.name, node.name, node);
   }

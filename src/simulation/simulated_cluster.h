@@ -9,7 +9,7 @@
 namespace wavelength {
 
 // Creates and starts the hosts of world.cluster.
-void StartSimulatedCluster(SimulatedWorld& world, double store_error_probability);
+void StartSimulatedCluster(SimulatedWorld& world);
 
 // Sets every link to its configured rate.
 void ResetLinkRates(SimulatedWorld& world);

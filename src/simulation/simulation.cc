@@ -46,11 +46,11 @@ SimulationResult SummarizeWorld(SimulatedWorld& world, HistoryReport report) {
 Result<SimulationResult> RunSimulation(const SimulationPlan& plan, std::FILE* trace) {
   const Scenario& scenario = plan.scenario;
   TitleRegistry titles;
-  SimulatedWorld world(scenario, titles, plan.network_latency, trace);
+  SimulatedWorld world(scenario, titles, plan.model, trace);
   History history{world.physical_cluster, scenario.duration, scenario.measurement_window};
   WL_ASSIGN_OR_RETURN(history.titles, RegisterTitles(scenario, world.cluster, titles));
   WL_ASSIGN_OR_RETURN(const auto requests, OpenRequestSource(scenario));
-  StartSimulatedCluster(world, plan.store_error_probability);
+  StartSimulatedCluster(world);
 
   SimulatedFaults faults(world, history);
   for (const Fault& fault : scenario.faults) {

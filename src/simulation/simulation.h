@@ -7,6 +7,7 @@
 #include "checker/report.h"
 #include "protocol/log.pb.h"
 #include "scenario/scenario.h"
+#include "simulation/model/model_options.h"
 
 namespace wavelength {
 
@@ -18,8 +19,7 @@ struct OperatorAction {
 struct SimulationPlan {
   Scenario scenario;
   std::vector<OperatorAction> operator_actions;
-  Duration network_latency = 250us;  // One way; the jitter is as large again.
-  double store_error_probability = 0;
+  ModelOptions model;
   // Faults overlap, so only the promises without a time bound must hold.
   bool has_overlapping_faults = false;
   // Also requires what is expected beyond the promises, such as no suspension.

@@ -10,14 +10,15 @@ constexpr size_t kMaxViolationCount = 20;
 }  // namespace
 
 SimulatedWorld::SimulatedWorld(const Scenario& scenario, const TitleRegistry& title_registry,
-                               Duration latency, std::FILE* trace_file)
+                               const ModelOptions& model_options, std::FILE* trace_file)
     : cluster(DescribeScenarioCluster(scenario)),
       physical_cluster(DescribePhysicalCluster(scenario)),
+      model(model_options),
       titles(title_registry),
       trace(trace_file),
       random(scenario.seed),
       topology(physical_cluster, scenario.network),
-      network(clock, topology, latency, random.DrawBits()) {}
+      network(clock, topology, model.network_latency, random.DrawBits()) {}
 
 SimulatedHost& SimulatedWorld::AddHost(const std::string& name, const std::string& group,
                                        SimulatedHost::ProgramFactory make_program) {
@@ -57,6 +58,14 @@ SocketId SimulatedProcess::Connect(const std::string& host_name, ConnectionSetup
 }
 
 void SimulatedProcess::Send(SocketId socket, SimulatedMessage message) {
+  const Duration delay = world_.model.node_answer_delay;
+  if (delay == 0s || !std::holds_alternative<pb::NodeMessage>(message)) {
+    return SendNow(socket, std::move(message));
+  }
+  host_.RunAfter(delay, [this, socket, message = std::move(message)] { SendNow(socket, message); });
+}
+
+void SimulatedProcess::SendNow(SocketId socket, SimulatedMessage message) {
   if (const SimulatedHost* peer = world_.trace ? world_.network.FindPeer(socket) : nullptr) {
     for (const std::string& line : DescribeMessage(message)) {
       world_.WriteTrace(fmt::format("{} > {} {}", host_.name(), peer->name(), line));

@@ -10,6 +10,7 @@
 #include "checker/viewer_event.h"
 #include "scenario/scenario.h"
 #include "simulation/model/durable_log.h"
+#include "simulation/model/model_options.h"
 #include "simulation/model/network.h"
 
 namespace wavelength {
@@ -20,8 +21,8 @@ inline constexpr Duration kSimulatedWarmup = 3s;
 // Everything that the processes of one simulation share. Single-threaded.
 struct SimulatedWorld {
   // `trace_file` may be null. It and `title_registry` must outlive the world.
-  SimulatedWorld(const Scenario& scenario, const TitleRegistry& title_registry, Duration latency,
-                 std::FILE* trace_file);
+  SimulatedWorld(const Scenario& scenario, const TitleRegistry& title_registry,
+                 const ModelOptions& model_options, std::FILE* trace_file);
 
   SimulatedHost& AddHost(const std::string& name, const std::string& group,
                          SimulatedHost::ProgramFactory make_program);
@@ -41,6 +42,7 @@ struct SimulatedWorld {
 
   const ClusterConfig cluster;           // What the nodes are told.
   const ClusterConfig physical_cluster;  // With the undeclared links too.
+  const ModelOptions model;
   const TitleRegistry& titles;
   std::FILE* const trace;
   Random random;
@@ -69,6 +71,8 @@ class SimulatedProcess : public HostProgram {
   void Close(SocketId socket) { world_.network.Close(socket); }
 
  private:
+  void SendNow(SocketId socket, SimulatedMessage message);
+
   SimulatedWorld& world_;
   SimulatedHost& host_;
 };

@@ -16,6 +16,7 @@ ControllerOptions DrawOptions(SimulatedWorld& world, const ControllerConfig& con
           .shard_count = world.cluster.GetShardCount(),
           .admission = world.cluster.admission,
           .seed = world.random.DrawBits(),
+          .has_ledger_worker = world.model.has_ledger_worker,
           // Small, so that most recoveries start from a snapshot.
           .min_snapshot_interval = 50 + static_cast<int64_t>(world.random.DrawIndex(500))};
 }

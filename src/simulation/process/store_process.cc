@@ -7,15 +7,15 @@ constexpr Duration kElectionDuration = 600ms;
 constexpr Duration kProposalRetryInterval = 100ms;
 // For each interval without a quorum. A proposal that survives can commit long after its timeout.
 constexpr double kProposalLossProbability = 0.03;
-constexpr Duration kMinLatency = 2ms;
 constexpr double kMeanExtraLatencySeconds = 0.003;
 constexpr size_t kMaxPageSize = 64;
 
 }  // namespace
 
-StoreProcess::StoreProcess(SimulatedWorld& world, SimulatedHost& host, double error_probability)
+StoreProcess::StoreProcess(SimulatedWorld& world, SimulatedHost& host, const ModelOptions& options)
     : SimulatedProcess(world, host),
-      error_probability_(error_probability),
+      min_latency_(options.store_latency),
+      error_probability_(options.store_error_probability),
       leader_name_(world.cluster.stores.front().name) {}
 
 void StoreProcess::SetMemberFailed(const std::string& member, bool has_failed) {
@@ -31,7 +31,7 @@ void StoreProcess::SetMemberFailed(const std::string& member, bool has_failed) {
 
 void StoreProcess::HandleMessage(SocketId socket, const SimulatedMessage& message) {
   const Duration latency =
-      kMinLatency + FromSeconds(world().random.DrawExponential(kMeanExtraLatencySeconds));
+      min_latency_ + FromSeconds(world().random.DrawExponential(kMeanExtraLatencySeconds));
   host().RunAfter(latency, [this, socket, message] { ExecuteRequest(socket, message); });
 }
 

@@ -12,8 +12,7 @@ inline const std::string kStoreHostName = "store";
 // taken effect, and takes effect only while there is a quorum and a leader.
 class StoreProcess final : public SimulatedProcess {
  public:
-  // `error_probability` is that of an operation failing for no lasting reason.
-  StoreProcess(SimulatedWorld& world, SimulatedHost& host, double error_probability);
+  StoreProcess(SimulatedWorld& world, SimulatedHost& host, const ModelOptions& options);
 
   void SetMemberFailed(const std::string& member, bool has_failed);
   const std::string& leader_name() const { return leader_name_; }
@@ -27,6 +26,7 @@ class StoreProcess final : public SimulatedProcess {
   void ExecuteRequest(SocketId socket, const SimulatedMessage& operation);
   Result<LogPage> ApplyRequest(const SimulatedMessage& operation);
 
+  const Duration min_latency_;
   const double error_probability_;
   std::set<std::string> failed_members_;
   std::string leader_name_;

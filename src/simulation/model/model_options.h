@@ -1,0 +1,17 @@
+#pragma once
+
+#include "base/units.h"
+
+namespace wavelength {
+
+// The properties of a simulated cluster that a scenario does not describe.
+struct ModelOptions {
+  Duration network_latency =
+      250us;                     // One way, of hosts and switches. The jitter is as large again.
+  Duration store_latency = 2ms;  // The least time of an operation.
+  double store_error_probability = 0;  // Of an operation failing for no lasting reason.
+  Duration node_answer_delay{};        // Of each message from a relay or origin to a controller.
+  bool has_ledger_worker = true;       // As in a server; it also enables the fast admission path.
+};
+
+}  // namespace wavelength
