@@ -32,7 +32,8 @@ class PlanGenerator {
     plan_.checks_targets = profile != kOverlapping;
     if (profile != kNone) DrawFaults();
     DrawSlowParts();
-    scenario_.network = network.value_or(NetworkProfile());
+    scenario_.network =
+        network.value_or(kNetworkProfiles.at(random_.DrawIndex(kNetworkProfiles.size())).profile);
     return std::move(plan_);
   }
 
