@@ -202,6 +202,49 @@ TEST_F(ClientCoreTest, KeepsALateRelayThatHasItsConnectionOrSendsAgain) {
   }
 }
 
+// Every reply takes `round_trip`. Returns when playback starts.
+void StartDistantPlayback(ClientCoreTest& test, Duration round_trip, int frame_count) {
+  test.core.Start(test.now);
+  test.AdvanceClock(3 * round_trip);
+  test.SendReply(ClientCoreTest::MakeAdmission());
+  test.AdvanceClock(round_trip);
+  test.SendReply({.relay = "relay-0"});
+  test.AdvanceClock(round_trip);
+  test.core.HandleMediaResponse(-kStartupDelay, test.now - round_trip, test.now);
+  test.DeliverFrames(frame_count);
+  test.AdvanceClock(kStartupDelay - round_trip + 1ms);
+  ASSERT_TRUE(test.core.is_playing());
+}
+
+TEST_F(ClientCoreTest, DistantClientHedgesNoCallThatIsOnTime) {
+  StartDistantPlayback(*this, /*round_trip=*/120ms, /*frame_count=*/40);
+  EXPECT_EQ(calls.size(), 2);
+  core.HandleMediaFailure(MediaFailure::kConnectionLost, now);
+  EXPECT_TRUE(GetLastCall().client_position->is_playing);
+  AdvanceClock(3 * 120ms);
+  EXPECT_EQ(calls.size(), 3);
+  AdvanceClock(100ms);
+  EXPECT_EQ(calls.size(), 4);
+}
+
+TEST_F(ClientCoreTest, DistantClientStallsAtOnceIfItsBufferCannotCoverAReconnection) {
+  StartDistantPlayback(*this, /*round_trip=*/60ms, /*frame_count=*/5);
+  core.HandleMediaFailure(MediaFailure::kConnectionLost, now);
+  EXPECT_THAT(event_times[kStalled], ElementsAre(now.time_since_epoch()));
+  EXPECT_FALSE(GetLastCall().client_position->is_playing);
+  EXPECT_EQ(GetLastCall().failed_relay, "relay-0");
+}
+
+TEST_F(ClientCoreTest, ClientWithLittleVideoAsksAgainAboutASilentRelay) {
+  StartPlayback(/*buffered_frame_count=*/8);
+  AdvanceClock(300ms);
+  ASSERT_EQ(GetLastCall().kind, StreamCallKind::kHeartbeat);
+  SendReply({.is_connected = true});
+  AdvanceClock(100ms);
+  SendReply({.is_connected = false});
+  EXPECT_EQ(GetLastCall().failed_relay, "relay-0");
+}
+
 TEST_F(ClientCoreTest, AsksForANewPlanDuringALongStartup) {
   core.Start(now);
   SendReply(MakeAdmission());

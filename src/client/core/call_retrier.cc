@@ -5,14 +5,7 @@
 namespace wavelength {
 namespace {
 
-// A failover has 0.5 s, which must hold a hedge delay, a durable decision and a first frame.
-constexpr Duration kLocateHedgeDelay = 150ms;
-constexpr Duration kHedgeDelay = 300ms;
 constexpr Duration kAttemptTimeout = 2s;
-
-Duration GetHedgeDelay(StreamCallKind kind) {
-  return kind == StreamCallKind::kLocate ? kLocateHedgeDelay : kHedgeDelay;
-}
 
 }  // namespace
 
@@ -43,7 +36,7 @@ std::optional<CallAttempt> CallRetrier::TakeDueAttempt(Instant now) {
   pending_indexes_.push_back(next_index_++ % count);
   const bool can_hedge = pending_indexes_.size() < std::min(count, kMaxPendingAttempts);
   next_attempt_time_ =
-      can_hedge ? now + long_poll_duration_ + GetHedgeDelay(*kind_) : Instant::max();
+      can_hedge ? now + long_poll_duration_ + timeouts_.GetCallHedgeDelay(*kind_) : Instant::max();
   return CallAttempt{sequence_, pending_indexes_.back()};
 }
 
@@ -56,7 +49,9 @@ void CallRetrier::FailAttempt(CallAttempt attempt, Instant now) {
   next_attempt_time_ = std::min(next_attempt_time_, now + ComputeRetryDelay(++failure_count_));
 }
 
-void CallRetrier::CompleteCall(CallAttempt attempt) {
+void CallRetrier::CompleteCall(CallAttempt attempt, Instant now) {
+  // The first attempt was sent first, so this is an upper bound for any of them.
+  if (long_poll_duration_ == 0s) timeouts_.AddCallSample(now - start_time_);
   selection_.preferred_index = attempt.controller_index;
   CancelCall();
 }

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "client/core/client_effects.h"
+#include "client/core/client_timeouts.h"
 
 namespace wavelength {
 
@@ -17,8 +18,9 @@ struct ControllerSelection {
 // not answer promptly gets a hedged attempt at the next one, and the first reply counts.
 class CallRetrier {
  public:
-  // `selection` must outlive this object.
-  explicit CallRetrier(ControllerSelection& selection) : selection_(selection) {}
+  // Both arguments must outlive this object. `timeouts` gets the time of each completed call.
+  CallRetrier(ControllerSelection& selection, ClientTimeouts& timeouts)
+      : selection_(selection), timeouts_(timeouts) {}
 
   // Replaces the current call with a new one, whose first attempt is due at `start_time`. A
   // controller may hold each attempt for `long_poll_duration`.
@@ -32,7 +34,7 @@ class CallRetrier {
   // These require IsCurrent(attempt).
   void FailAttempt(CallAttempt attempt, Instant now);
   void DropAttempt(CallAttempt attempt);  // Schedules no retry.
-  void CompleteCall(CallAttempt attempt);
+  void CompleteCall(CallAttempt attempt, Instant now);
 
   Duration GetAttemptTimeout() const;
   std::optional<StreamCallKind> kind() const { return kind_; }
@@ -45,6 +47,7 @@ class CallRetrier {
   static constexpr size_t kMaxPendingAttempts = 3;
 
   ControllerSelection& selection_;
+  ClientTimeouts& timeouts_;
   std::optional<StreamCallKind> kind_;
   uint32_t sequence_ = 0;
   size_t failure_count_ = 0;

@@ -15,15 +15,8 @@ constexpr Duration kQueuePollDelay = 20ms;
 // A silent controller is noticed only when its long poll ends, so the polls shorten near wait_s.
 constexpr Duration kLongPollDuration = 2s;
 constexpr Duration kFinalLongPollDuration = 500ms;
-// The client's clock leads the relay's by up to the round trip, at the expense of the guard time.
-constexpr Duration kMaxClockUncertainty = 300ms;
-// A controller sends a viewer back to a silent relay once, if congestion may explain the silence. A
-// second full silence timeout would exceed the failover bound.
-constexpr Duration kReturnConnectTimeout = 400ms;
-// This long before its silence timeout, a write is already overdue, and the client asks a
-// controller whether the relay still has its connection; see journal/failover-time.md.
-constexpr Duration kSilenceQueryLead = 400ms;
-static_assert(kAmpleBufferSilenceTimeout - kSilenceQueryLead > kAmpleBufferWriteInterval);
+// A controller needs up to a second to notice a silent relay, so the client asks repeatedly.
+constexpr Duration kSilenceQueryInterval = 100ms;
 
 // A client that no controller has answered for this long keeps its stream through its last relay.
 constexpr Duration kRelayHeartbeatInterval = 4s;
@@ -53,7 +46,7 @@ Duration GetRetryTimeout(StreamCallKind kind) {
 ClientCore::ClientCore(StreamCall request, ControllerSelection& controllers, ClientEffects& effects)
     : effects_(effects),
       playout_(request.buffer_size, *this),
-      retrier_(controllers),
+      retrier_(controllers, timeouts_),
       request_(std::move(request)) {}
 
 void ClientCore::Start(Instant now) {
@@ -101,11 +94,7 @@ void ClientCore::HandleReply(CallAttempt attempt, const StreamReply& reply, Inst
   if (reply.problem) return HandleProblem(attempt, *reply.problem, now);
   CompleteCall(attempt, now);
   if (phase_ == Phase::kReleasing) return EnterPhase(Phase::kFinished, now);
-  if (phase_ == Phase::kReceiving) {
-    const bool is_write_overdue = now >= silence_deadline_ - kSilenceQueryLead;
-    if (reply.is_connected || !is_write_overdue) return;
-    return HandleMediaFailure(MediaFailure::kConnectionLost, now);
-  }
+  if (phase_ == Phase::kReceiving) return HandleSilenceReply(reply, now);
   if (phase_ == Phase::kIdle) {
     return BeginCall(StreamCallKind::kHeartbeat, now, kViewerHeartbeatInterval);
   }
@@ -124,7 +113,8 @@ void ClientCore::ConnectToRelay(const StreamReply& location, Instant now) {
   stream_->relay = location.relay;
   EnterPhase(Phase::kConnecting, now);
   silence_deadline_ =
-      now + (returns_to_failed_relay ? kReturnConnectTimeout : kRelaySilenceTimeout);
+      now + (returns_to_failed_relay ? timeouts_.GetReturnTimeout()
+                                     : timeouts_.GetSilenceTimeout(/*has_ample_buffer=*/false));
   effects_.OpenMedia(location, buffer().received_offset());
 }
 
@@ -184,21 +174,32 @@ void ClientCore::HandleProblem(CallAttempt attempt, const Problem& problem, Inst
 void ClientCore::HandleMediaResponse(Duration relay_clock, Instant request_time, Instant now) {
   AdvancePlayout(now);
   if (phase_ != Phase::kConnecting) return;
+  const bool is_late = now - request_time > timeouts_.GetMaxResponseTime();
+  timeouts_.AddResponseSample(now - request_time);
   playout_.StallIfAheadOfRelay(relay_clock, request_time);
   if (!playout_.is_clock_running()) {
     // The plan assumes that this client has kept playing.
     if (relay_clock > buffer().position()) return ReconnectMedia(now);
-    if (now - request_time > kMaxClockUncertainty && reconnect_count_ == 0)
-      return ReconnectMedia(now);
+    if (is_late && reconnect_count_ == 0) return ReconnectMedia(now);
     playout_.StartClock(relay_clock, request_time);
   }
   phase_ = Phase::kReceiving;
-  SetSilenceDeadline(now + kRelaySilenceTimeout);
+  RestartSilenceTimer(/*has_ample_buffer=*/false, now);
 }
 
-void ClientCore::SetSilenceDeadline(Instant deadline) {
-  silence_deadline_ = deadline;
-  silence_query_time_ = deadline - kSilenceQueryLead;
+void ClientCore::RestartSilenceTimer(bool has_ample_buffer, Instant now) {
+  silence_deadline_ = now + timeouts_.GetSilenceTimeout(has_ample_buffer);
+  silence_query_time_ = overdue_time_ = now + timeouts_.GetOverdueTime(has_ample_buffer);
+}
+
+void ClientCore::HandleSilenceReply(const StreamReply& reply, Instant now) {
+  if (now < overdue_time_) return;
+  if (!reply.is_connected) return HandleMediaFailure(MediaFailure::kConnectionLost, now);
+  // A client with video for the whole timeout and a reconnection gains nothing from a repetition.
+  if (!playout_.HasVideoFor(silence_deadline_ - now + kMaxWriteInterval +
+                            timeouts_.GetReconnectTime())) {
+    silence_query_time_ = now + kSilenceQueryInterval;
+  }
 }
 
 void ClientCore::HandleMediaData(Bytes size, std::span<const ParsedFrame> frames,
@@ -208,7 +209,7 @@ void ClientCore::HandleMediaData(Bytes size, std::span<const ParsedFrame> frames
   const Duration buffered_end =
       frames.empty() ? buffer().last_frame_time().value_or(0s) : frames.back().decode_time;
   const bool has_ample_buffer = buffered_end - buffer().position() >= kAmpleBufferTime;
-  SetSilenceDeadline(now + (has_ample_buffer ? kAmpleBufferSilenceTimeout : kRelaySilenceTimeout));
+  RestartSilenceTimer(has_ample_buffer, now);
   received_rendition_ = rendition;
   if (!frames.empty() && !playout_.is_connected()) {
     playout_.set_connected(true);
@@ -239,6 +240,8 @@ void ClientCore::HandleMediaFailure(MediaFailure failure, Instant now) {
   if (!has_connection()) return;
   // One rejection usually means that a newer plan has replaced the token.
   has_relay_failed_ = failure == MediaFailure::kConnectionLost || reconnect_count_ > 0;
+  // A stall during the reconnection would need a second one, and end seconds later.
+  playout_.StallUnlessBuffered(timeouts_.GetReconnectTime());
   ReconnectMedia(now);
 }
 
@@ -291,7 +294,7 @@ void ClientCore::BeginCall(StreamCallKind kind, Instant now, Duration delay) {
 }
 
 void ClientCore::CompleteCall(CallAttempt attempt, Instant now) {
-  retrier_.CompleteCall(attempt);
+  retrier_.CompleteCall(attempt, now);
   if (relay_heartbeat_time_) relay_heartbeat_time_ = now + kRelayHeartbeatInterval;
 }
 

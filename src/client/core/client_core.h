@@ -49,6 +49,7 @@ class ClientCore final : private PlayoutListener {
   void AdvancePlayout(Instant now);
   Bytes GetFreeSpace() const { return std::max(request_.buffer_size - buffer().level(), 0_B); }
   const PlayoutBuffer& buffer() const { return playout_.buffer(); }
+  const ClientTimeouts& timeouts() const { return timeouts_; }
   bool is_playing() const { return playout_.is_playing(); }
   bool is_stalled() const { return phase_ == Phase::kReceiving && !is_clock_running(); }
   bool is_clock_running() const { return playout_.is_clock_running(); }
@@ -85,7 +86,8 @@ class ClientCore final : private PlayoutListener {
   void BeginPause(Instant now);
   void LocateStream(Instant now, Duration delay = {});
   void ConnectToRelay(const StreamReply& location, Instant now);
-  void SetSilenceDeadline(Instant deadline);
+  void RestartSilenceTimer(bool has_ample_buffer, Instant now);
+  void HandleSilenceReply(const StreamReply& reply, Instant now);
   void ReconnectMedia(Instant now);
   void FinishPlayback(ClientEventKind kind, Instant now, const Problem* problem = nullptr);
   void EnterPhase(Phase phase, Instant now);
@@ -101,6 +103,7 @@ class ClientCore final : private PlayoutListener {
   Playout playout_;
   Instant locate_time_;
   Instant silence_deadline_;                     // Of the media connection.
+  Instant overdue_time_;                         // Of its next write.
   Instant silence_query_time_ = Instant::max();  // When to ask a controller about the silence.
   // Set while the stream has had a relay and has no connection. Each answered call postpones it.
   std::optional<Instant> relay_heartbeat_time_;
@@ -114,6 +117,7 @@ class ClientCore final : private PlayoutListener {
   bool is_stop_requested_ = false;
   std::optional<Duration> seek_position_;
 
+  ClientTimeouts timeouts_;
   CallRetrier retrier_;
   StreamCall request_;
   std::optional<StreamReply> stream_;

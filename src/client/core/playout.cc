@@ -36,6 +36,16 @@ void Playout::StallIfAheadOfRelay(Duration relay_clock, Instant time) {
   }
 }
 
+bool Playout::HasVideoFor(Duration duration) const {
+  const Duration end_time = buffer_.last_frame_time().value_or(buffer_.position());
+  return buffer_.next_frame_index() >= frame_count_ ||
+         end_time + mean_frame_interval_ >= buffer_.position() + duration;
+}
+
+void Playout::StallUnlessBuffered(Duration duration) {
+  if (is_playing_ && !HasVideoFor(duration)) BeginStall(buffer_.position());
+}
+
 std::optional<Duration> Playout::GetUnderrunClock() const {
   if (!buffer_.last_frame_time()) return buffer_.position();
   // With a variable frame rate, only the next frame itself tells whether it is late.

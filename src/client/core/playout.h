@@ -31,6 +31,10 @@ class Playout {
   // Begins a stall if the buffer cannot last until a relay's clock, which read `relay_clock` at
   // `time`, reaches the position. The stall then ends sooner than one that follows an underrun.
   void StallIfAheadOfRelay(Duration relay_clock, Instant time);
+  // Whether the buffered frames last for `duration`, or to the end of the title.
+  bool HasVideoFor(Duration duration) const;
+  // Begins a stall unless HasVideoFor(duration).
+  void StallUnlessBuffered(Duration duration);
 
   // Must precede any other call at `now`. Stops the clock if the buffer has run empty.
   void AdvanceClock(Instant now);

@@ -14,9 +14,6 @@ namespace {
 using TimerResolution = std::chrono::duration<int64_t, std::ratio<2, 1000>>;
 
 constexpr Duration kFullBufferPollInterval = 10ms;
-// TCP repeats a lost handshake only after 1 s, and a relay's queue is often full during a failover.
-// So a second connection is tried after this long; see journal/failover-time.md.
-constexpr Duration kConnectHedgeDelay = 250ms;
 
 Task<> PostHeartbeat(std::shared_ptr<HttpClient> client, UrlParts url) {
   const HttpRequest request{.method = "POST", .target = url.target};
@@ -83,14 +80,20 @@ void StreamClient::HandleResponse(CallAttempt attempt, const Result<HttpResponse
 void StreamClient::OpenMedia(const StreamReply& /*location*/, Bytes offset) {
   media_location_ = std::move(location_);
   SpawnConnect(offset);
-  SpawnTask(context_.loop.executor(), HedgeConnect(weak_from_this(), close_count_, offset));
+  SpawnTask(context_.loop.executor(), HedgeConnect(weak_from_this(), close_count_, offset,
+                                                   core_.timeouts().GetConnectHedgeDelay()));
 }
 
+// TCP repeats a lost handshake only after 1 s, and a relay's queue is often full during a failover;
+// see journal/failover-time.md. The core's timeout ends the attempts.
 Task<> StreamClient::HedgeConnect(std::weak_ptr<StreamClient> client, uint64_t close_count,
-                                  Bytes offset) {
-  co_await SleepFor(kConnectHedgeDelay);
-  if (const auto self = client.lock(); self && self->IsConnecting(close_count))
+                                  Bytes offset, Duration delay) {
+  for (;; delay *= 2) {
+    co_await SleepFor(delay);
+    const auto self = client.lock();
+    if (!self || !self->IsConnecting(close_count)) co_return;
     self->SpawnConnect(offset);
+  }
 }
 
 void StreamClient::SpawnConnect(Bytes offset) {

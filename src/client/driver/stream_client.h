@@ -72,8 +72,8 @@ class StreamClient final : public std::enable_shared_from_this<StreamClient>,
   static Task<> RunConnect(std::weak_ptr<StreamClient> client,
                            std::shared_ptr<const TlsContext> tls, uint64_t close_count,
                            std::string location, Bytes offset);
-  static Task<> HedgeConnect(std::weak_ptr<StreamClient> client, uint64_t close_count,
-                             Bytes offset);
+  static Task<> HedgeConnect(std::weak_ptr<StreamClient> client, uint64_t close_count, Bytes offset,
+                             Duration delay);
   void SpawnConnect(Bytes offset);
   // Whether the OpenMedia that saw `close_count` still needs a connection.
   bool IsConnecting(uint64_t close_count) const {

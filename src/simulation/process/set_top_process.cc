@@ -4,12 +4,6 @@
 #include "scenario/viewer_commands.h"
 
 namespace wavelength {
-namespace {
-
-// As in StreamClient: a second connection races a handshake that takes this long.
-constexpr Duration kConnectHedgeDelay = 250ms;
-
-}  // namespace
 
 SetTopProcess::SetTopProcess(SimulatedWorld& world, SimulatedHost& host, const ViewerRequest& play)
     : ViewerProcess(world, host, play),
@@ -73,15 +67,22 @@ void SetTopProcess::OpenMedia(const StreamReply& location, Bytes offset) {
   relay_ = location.relay;
   const MediaRequest request{location.stream_id, location.generation, offset};
   RequestMedia(Connect(relay_), request);
-  host().RunAfter(kConnectHedgeDelay, [this, request, first_socket = media_socket_] {
+  HedgeConnect(request, core_.timeouts().GetConnectHedgeDelay());
+}
+
+// As in StreamClient: another connection races a handshake that takes `delay`.
+void SetTopProcess::HedgeConnect(const MediaRequest& request, Duration delay) {
+  host().RunAfter(delay, [this, request, delay, first_socket = media_socket_] {
     const SimulatedNetwork& network = world().network;
     if (media_socket_ != first_socket || network.GetHandshakeDelay(first_socket) == 0s) return;
     const SocketId socket = Connect(relay_);
     if (network.GetHandshakeDelay(socket) >= network.GetHandshakeDelay(first_socket)) {
-      return Close(socket);
+      Close(socket);
+    } else {
+      Close(first_socket);
+      RequestMedia(socket, request);
     }
-    Close(first_socket);
-    RequestMedia(socket, request);
+    HedgeConnect(request, 2 * delay);
   });
 }
 

@@ -64,6 +64,34 @@ StreamCall MakePlayingLocate(uint32_t sequence, Bytes offset) {
           .client_position = ClientPosition{offset, 1s, 0}};
 }
 
+TEST(HedgedLocateTest, LateDuplicateDoesNotFenceAFailoverThatHasGotANewBackup) {
+  ScriptedShard shard(/*relay_count=*/3);
+  const std::string failed_relay = shard.ExecuteCall(MakePlayCall(1)).relay;
+  StreamCall locate = MakePlayingLocate(2, 1_MiB);
+  locate.failed_relay = failed_relay;
+  const StreamReply first = shard.ExecuteCall(locate);
+  const StreamReply stream = shard.ExecuteCall({.kind = StreamCallKind::kGet, .stream_id = 1});
+  const uint32_t backup = stream.reservation->path().backup_relay();
+  shard.nodes[backup].is_responsive = shard.nodes[backup].is_seen_by_peers = false;
+  uint64_t generation = first.generation;
+  for (int i = 0; i < 50 && generation == first.generation; ++i) {
+    shard.RunFor(100ms);
+    generation = shard.ExecuteCall({.kind = StreamCallKind::kGet, .stream_id = 1}).generation;
+  }
+  ASSERT_GT(generation, first.generation);
+  EXPECT_EQ(shard.ExecuteCall(locate).generation, generation);
+}
+
+TEST(LocateTest, PlanIncludesTheTimeForWhichTheCallTraveled) {
+  ScriptedShard shard;
+  shard.ExecuteCall(MakePlayCall(1));
+  StreamCall locate = MakePlayingLocate(2, 1_MiB);
+  locate.round_trip = 200ms;
+  shard.ExecuteCall(locate);
+  const StreamReply stream = shard.ExecuteCall({.kind = StreamCallKind::kGet, .stream_id = 1});
+  EXPECT_EQ(Duration(stream.reservation->send_schedule().prefix_time_deltas_us(0)), 1100ms);
+}
+
 TEST(LocateTest, ClientAheadOfARunningPlanGetsANewOne) {
   ScriptedShard shard;
   shard.ExecuteCall(MakePlayCall(1));

@@ -245,9 +245,10 @@ void CallHandler::ExecuteLocate(CallId id, const StreamCall& call, StreamEntry& 
 
 void CallHandler::ContinueFromClient(CallId id, const StreamCall& call, const StreamEntry& entry) {
   ClientPosition position = *call.client_position;
-  // The client has kept playing while its call waited.
+  // The client has kept playing while its call traveled and waited.
   if (position.is_playing && position.playout) {
-    *position.playout += context_.now - calls_.Find(id)->arrival_time;
+    *position.playout += call.round_trip / 2 + call.forwarding_delay +
+                         (context_.now - calls_.Find(id)->arrival_time);
   }
   const auto progress = DeriveClientProgress(context_, entry, call.stream_id, position);
   if (!progress) {

@@ -1,14 +1,17 @@
 #include "controller/core/calls/locate_policy.h"
 
 #include "protocol/guard_margin.h"
+#include "protocol/path_timing.h"
 #include "protocol/timing.h"
 #include "smoothing/guard_time.h"
 
 namespace wavelength {
 namespace {
 
-// The rest of kStartTolerance is for the redirect and the connection to the relay.
-constexpr Duration kMaxWaitingPlanAge = kStartTolerance / 2;
+// From a reply until the viewer's request reaches its relay: the redirect, and the connection.
+constexpr int kConnectRoundTripCount = kHandshakeRoundTripCount + 1;
+// Of kStartTolerance, at least this much is left for those round trips and the relay.
+constexpr Duration kMinConnectTime = kStartTolerance / 2;
 // A relay must catch up on the time for which a running plan had no viewer.
 constexpr Duration kMaxRunningPlanAge = kStartTolerance;
 // How long a viewer may wait for a running plan to reach its offset.
@@ -16,13 +19,14 @@ constexpr Duration kMaxIdleTime = 100ms;
 // A new plan for a hedged attempt would close the connection that the first answer has opened. By
 // this age the relay has reported that connection; see journal/mass-seek.md.
 constexpr Duration kMaxRepeatedPlanAge = 2s;
+// Beside the round trips: a stock player's connection, and a relay's report of a closed one.
 constexpr Duration kConnectTimeout = 900ms;
 constexpr Duration kDisconnectReportTimeout = 50ms;
 // The nodes of a controller that is cut off become unreachable within one command interval.
 constexpr Duration kMinSuspectedOutageAge = 200ms;
 // A relay that still has viewers this long after it became unreachable is cut off only from the
 // controller.
-constexpr Duration kMaxSuspectedOutageAge = 1600ms;
+constexpr Duration kMaxSuspectedOutageAge = kAmpleBufferSilenceTimeout + 100ms;
 
 // Whether the stream's relay is back after a restart. It reports all its streams before it is up.
 bool HasRelayRestarted(const LeaderContext& context, const StreamEntry& entry) {
@@ -62,7 +66,7 @@ bool IsRepeatedCall(const StreamCall& call, const StreamEntry& entry) {
 
 bool CanUseCurrentPlan(const LeaderContext& context, const StreamEntry& entry,
                        const StreamCall& call) {
-  if (entry.state != pb::STREAM_ADMITTED || !entry.unused_plan) return false;
+  if (entry.state != pb::STREAM_ADMITTED) return false;
   const NodeEntry& relay = context.nodes[*entry.relay];
   if (relay.reachability != NodeAvailability::kUp) return false;
   // The plan for a retried call has already taken the failure into account.
@@ -79,15 +83,17 @@ bool CanUseCurrentPlan(const LeaderContext& context, const StreamEntry& entry,
 
   const StreamSummary summary = context.planner.SummarizeStream(call.stream_id);
   const Duration age = now - summary.planned_at;
-  const bool may_be_in_use = IsRepeatedCall(call, entry) && age <= kMaxRepeatedPlanAge;
+  if (IsRepeatedCall(call, entry) && age <= kMaxRepeatedPlanAge) return true;
+  if (!entry.unused_plan) return false;
   if (entry.unused_plan == pb::CLOCK_RUNNING) {
     // A moved viewer can have received writes that its relay had not seen acknowledged.
     const Bytes max_offset =
         context.planner.EstimateProgress(call.stream_id, now + kMaxIdleTime).sent_offset;
     return position.is_playing && position.offset >= summary.start_offset &&
-           ((age <= kMaxRunningPlanAge && position.offset <= max_offset) || may_be_in_use);
+           age <= kMaxRunningPlanAge && position.offset <= max_offset;
   }
-  return position.offset == summary.start_offset && (age <= kMaxWaitingPlanAge || may_be_in_use);
+  const Duration connect_time = std::max(kMinConnectTime, kConnectRoundTripCount * call.round_trip);
+  return position.offset == summary.start_offset && age + connect_time <= kStartTolerance;
 }
 
 bool IsViewerConnected(const LeaderContext& context, const StreamEntry& entry) {
@@ -106,8 +112,9 @@ bool IsViewerConnected(const LeaderContext& context, const StreamEntry& entry) {
 
 bool AwaitsDisconnectReport(const LeaderContext& context, const StreamEntry& entry,
                             Instant call_time) {
-  return entry.is_connected && context.now - call_time < kDisconnectReportTimeout &&
-         MayBeCongested(context, entry);
+  if (!entry.is_connected || !MayBeCongested(context, entry)) return false;
+  const PathTiming relay_path = context.nodes[*entry.relay].round_trip.timing();
+  return context.now - call_time < kDisconnectReportTimeout + relay_path.round_trip;
 }
 
 std::optional<NodeIndex> FindFailedRelay(const LeaderContext& context, const StreamEntry& entry,
@@ -124,7 +131,8 @@ std::optional<NodeIndex> FindFailedRelay(const LeaderContext& context, const Str
   const ClientPosition& position = *call.client_position;
   const bool has_failed =
       entry.unused_plan
-          ? context.ledger_time() - summary.planned_at > kConnectTimeout
+          ? context.ledger_time() - summary.planned_at >
+                kConnectTimeout + kConnectRoundTripCount * call.round_trip
           : !position.playout && !entry.is_connected && position.offset == summary.start_offset;
   return has_failed ? entry.relay : std::nullopt;
 }

@@ -1,0 +1,69 @@
+#include "client/core/client_timeouts.h"
+
+#include <algorithm>
+
+#include "protocol/timing.h"
+
+namespace wavelength {
+namespace {
+
+// What a controller may take beside the round trips. A failover has 0.5 s, which must hold a hedge
+// delay, a durable decision and a first frame.
+constexpr Duration kMaxLocateTime = 150ms;
+constexpr Duration kMaxCallTime = 300ms;
+// What a busy relay may take to accept a connection, and to answer its request.
+constexpr Duration kMaxAcceptTime = 250ms;
+constexpr Duration kMaxResponseDelay = 300ms;
+// A second full silence timeout would exceed the failover bound.
+constexpr Duration kMaxReturnDelay = 400ms;
+// On a path without delay, a write is overdue this long before the silence timeout.
+constexpr Duration kOverdueLead = 400ms;
+static_assert(kAmpleBufferSilenceTimeout - kOverdueLead > kAmpleBufferWriteInterval);
+
+// The call and its plan, the connection and its request, slow start, and one retransmission.
+constexpr int kReconnectRoundTripCount = 3 + (kHandshakeRoundTripCount + 1) + 2 + 4;
+
+}  // namespace
+
+void ClientTimeouts::AddResponseSample(Duration response_time) {
+  estimator_.AddSample(response_time);
+  has_response_sample_ = true;
+}
+
+// Calls alone can show only that the path is faster than assumed.
+Duration ClientTimeouts::GetRoundTrip() const {
+  const Duration round_trip = estimator_.min_round_trip();
+  return has_response_sample_ ? round_trip : std::min(round_trip, kSlowestAccessPath.round_trip);
+}
+
+Duration ClientTimeouts::GetCallHedgeDelay(StreamCallKind kind) const {
+  return (kind == StreamCallKind::kLocate ? kMaxLocateTime : kMaxCallTime) + 2 * GetRoundTrip();
+}
+
+Duration ClientTimeouts::GetConnectHedgeDelay() const {
+  return std::max(kMaxAcceptTime, (kHandshakeRoundTripCount + 1) * GetRoundTrip());
+}
+
+Duration ClientTimeouts::GetReturnTimeout() const {
+  return kMaxReturnDelay + kHandshakeRoundTripCount * GetRoundTrip();
+}
+
+Duration ClientTimeouts::GetMaxResponseTime() const { return kMaxResponseDelay + GetRoundTrip(); }
+
+Duration ClientTimeouts::GetSilenceTimeout(bool has_ample_buffer) const {
+  const Duration max_delay = PathTiming{GetRoundTrip()}.GetReplyTimeout(1) + kMaxQueueDelay;
+  return has_ample_buffer
+             ? std::max(kAmpleBufferSilenceTimeout, kAmpleBufferWriteInterval + max_delay)
+             : std::max(kRelaySilenceTimeout, kMaxWriteInterval + max_delay);
+}
+
+Duration ClientTimeouts::GetOverdueTime(bool has_ample_buffer) const {
+  const Duration timeout = has_ample_buffer ? kAmpleBufferSilenceTimeout : kRelaySilenceTimeout;
+  return timeout - kOverdueLead + GetRoundTrip();
+}
+
+Duration ClientTimeouts::GetReconnectTime() const {
+  return std::min(kReconnectRoundTripCount * GetRoundTrip(), kRelaySilenceTimeout);
+}
+
+}  // namespace wavelength

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "protocol/path_timing.h"
+#include "protocol/stream_api.h"
+
+namespace wavelength {
+
+// The timeouts of one client, from the least round trip that it has measured to any server.
+// docs/set-top-protocol.md states the same rules.
+class ClientTimeouts {
+ public:
+  // The time of a call, which may include handshakes and a wait at the controller.
+  void AddCallSample(Duration call_time) { estimator_.AddSample(call_time); }
+  // The time from a media request to its response.
+  void AddResponseSample(Duration response_time);
+
+  // From one attempt of a call until another goes to the next controller.
+  Duration GetCallHedgeDelay(StreamCallKind kind) const;
+  // From one attempt to connect to a relay until another races it.
+  Duration GetConnectHedgeDelay() const;
+  // From a redirect to the relay's response, if the redirect returns to a relay that was silent.
+  Duration GetReturnTimeout() const;
+  // The longest time from a media request to its response with which a clock is accepted. The
+  // client's clock leads the relay's by up to that time, at the expense of the guard time.
+  Duration GetMaxResponseTime() const;
+  // From the last media byte until the client locates.
+  Duration GetSilenceTimeout(bool has_ample_buffer) const;
+  // From the last media byte until a write is overdue, and the client asks a controller whether the
+  // relay still has its connection; see journal/failover-time.md.
+  Duration GetOverdueTime(bool has_ample_buffer) const;
+  // From a locate until frames arrive again, despite one lost packet.
+  Duration GetReconnectTime() const;
+
+ private:
+  Duration GetRoundTrip() const;
+
+  RoundTripEstimator estimator_{kSlowestAccessPath};
+  bool has_response_sample_ = false;
+};
+
+}  // namespace wavelength
