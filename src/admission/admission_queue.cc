@@ -22,13 +22,30 @@ constexpr Duration kMaxRetryAfter = 30s;
 constexpr double kTrustedDepartureFraction = 0.6;
 constexpr Duration kDepartureTimeConstant = 20s;
 
-uint64_t MakeRegionKey(const Region& region) { return uint64_t{region.index} * 2; }
-uint64_t MakeOriginKey(NodeIndex origin) { return uint64_t{origin} * 2 + 1; }
+// The forecast counts the startups that end within this time.
+constexpr Duration kLoadDeclineTime = 20s;
+
+uint64_t MakeRegionKey(const Region& region) { return uint64_t{region.index} * 3; }
+uint64_t MakeLinkKey(ResourceId link) {
+  return link.is_shared_link() ? uint64_t{link.shared_link} * 3 + 2 : uint64_t{link.node} * 3 + 1;
+}
 
 // The queues that gain capacity when the playing stream ends.
-void VisitQueueKeys(const PlannedStream& stream, auto visit) {
+void VisitQueueKeys(Ledger& ledger, const PlannedStream& stream, auto visit) {
   visit(MakeRegionKey(*stream.region));
-  if (stream.reservation.uses_origin()) visit(MakeOriginKey(stream.reservation.path.origin));
+  if (!stream.reservation.uses_origin()) return;
+  const StreamPath& path = stream.reservation.path;
+  for (const LedgerResource* link : ledger.ListFetchLinks(path.origin, path.relay)) {
+    if (link->id.node != path.relay) visit(MakeLinkKey(link->id));
+  }
+}
+
+// By how much the reserved load falls for good within kLoadDeclineTime.
+Rate FindLoadDecline(Ledger& ledger, ResourceId id) {
+  const std::span peaks(ledger.GetResource(id).GetLoad().reserved().peaks.excess);
+  const size_t block_count = (ledger.now() % kBlockDuration + kLoadDeclineTime) / kBlockDuration;
+  const LoadUnits later_peak = FindMaximum(peaks.subspan(std::min(peaks.size(), block_count)));
+  return Rate(ledger.scale().ConvertToAmount(FindMaximum(peaks) - later_peak));
 }
 
 LedgerTime GetEndTime(const PlannedStream& stream) {
@@ -44,13 +61,21 @@ Rate GetRequestedRate(const PlannedStream& stream) {
 void AdmissionQueue::CountReservation(const PlannedStream& stream, int sign) {
   const Reservation& reservation = stream.reservation;
   if (reservation.send) {
-    VisitQueueKeys(stream, [&](QueueKey key) { CountEndTime(key, stream, sign); });
+    VisitQueueKeys(state_.ledger, stream, [&](QueueKey key) { CountEndTime(key, stream, sign); });
   } else if (reservation.state == pb::STREAM_QUEUED && sign > 0) {
     deadlines_.emplace(reservation.queue_deadline, stream.id);
     JoinQueue(stream, {});
   } else if (reservation.state == pb::STREAM_QUEUED) {
     deadlines_.erase({reservation.queue_deadline, stream.id});
     LeaveQueue(stream);
+  }
+}
+
+void AdmissionQueue::RecountEndTimes(const LedgerResource& link) {
+  const QueueKey key = MakeLinkKey(link.id);
+  erase_if(ending_rates_, [&](const auto& entry) { return entry.first.first == key; });
+  for (const StreamTableEntry& entry : state_.streams.entries()) {
+    if (entry.is_playing && entry.UsesLink(link)) CountEndTime(key, *entry.stream, 1);
   }
 }
 
@@ -62,7 +87,7 @@ Rate AdmissionQueue::Queue::GetDepartedRate(LedgerTime now) const {
 void AdmissionQueue::CountDeparture(const PlannedStream& stream) {
   const LedgerTime now = state_.now();
   if (!stream.reservation.send || now + 1s >= GetEndTime(stream)) return;
-  VisitQueueKeys(stream, [&](QueueKey key) {
+  VisitQueueKeys(state_.ledger, stream, [&](QueueKey key) {
     Queue& queue = queues_[key];
     queue.departed_rate =
         queue.GetDepartedRate(now) + stream.reservation.send->stored->curve_rate();
@@ -78,9 +103,10 @@ void AdmissionQueue::CountEndTime(QueueKey key, const PlannedStream& stream, int
 
 AdmissionQueue::QueueKey AdmissionQueue::ChooseQueue(const PlannedStream& stream,
                                                      const Shortage& shortage) const {
-  const bool is_origin = shortage.resource && !std::ranges::binary_search(stream.region->relays,
-                                                                          shortage.resource->node);
-  return is_origin ? MakeOriginKey(shortage.resource->node) : MakeRegionKey(*stream.region);
+  const bool is_before_relays =
+      shortage.resource &&
+      !std::ranges::binary_search(stream.region->relays, shortage.resource->node);
+  return is_before_relays ? MakeLinkKey(*shortage.resource) : MakeRegionKey(*stream.region);
 }
 
 void AdmissionQueue::JoinQueue(const PlannedStream& stream, const Shortage& shortage) {
@@ -101,9 +127,9 @@ void AdmissionQueue::LeaveQueue(const PlannedStream& stream) {
   if (key != MakeRegionKey(*stream.region)) PublishFirstArrival(queue);
 }
 
-void AdmissionQueue::PublishFirstArrival(const Queue& origin_queue) {
-  const auto& arrivals = origin_queue.arrivals;
-  state_.ledger.GetResource(*origin_queue.shortage.resource).budget.first_arrival_time =
+void AdmissionQueue::PublishFirstArrival(const Queue& link_queue) {
+  const auto& arrivals = link_queue.arrivals;
+  state_.ledger.GetResource(*link_queue.shortage.resource).budget.first_arrival_time =
       arrivals.empty() ? LedgerTime::max() : arrivals.begin()->first;
 }
 
@@ -131,7 +157,7 @@ Duration AdmissionQueue::ForecastWait(const PlannedStream& stream, const Shortag
     const auto entry = ending_rates_.find({key, (now + wait) / 1s});
     if (entry != ending_rates_.end()) demand -= entry->second;
     if (wait == kLoadDeclineTime && shortage.resource) {
-      demand -= state_.ledger.FindLoadDecline(*shortage.resource) * link_count;
+      demand -= FindLoadDecline(state_.ledger, *shortage.resource) * link_count;
     }
   }
   // The oldest request shows delays that the ledger cannot predict, such as a missing backup.

@@ -9,7 +9,8 @@
 namespace wavelength {
 
 // The requests that wait for capacity. There is one first-come queue for the relays of each region
-// and one for each origin, so that a request delays only those that need the same capacity.
+// and one for each link before them, so that a request delays only those that need the same
+// capacity.
 class AdmissionQueue final : public ReservationObserver {
  public:
   // Observes state.streams, which must outlive this object.
@@ -19,6 +20,8 @@ class AdmissionQueue final : public ReservationObserver {
 
   void CountReservation(const PlannedStream& stream, int sign) override;
 
+  // Call it after the members of a shared link have changed.
+  void RecountEndTimes(const LedgerResource& link);
   // Call it before a stream ends. Streams that end early shorten the forecast.
   void CountDeparture(const PlannedStream& stream);
 
@@ -33,7 +36,7 @@ class AdmissionQueue final : public ReservationObserver {
   void ServeRequests(std::vector<StreamChange>& changes);
 
  private:
-  using QueueKey = uint64_t;  // A region or an origin.
+  using QueueKey = uint64_t;  // A region, an origin's egress or a shared link.
   using TimedStream = std::pair<LedgerTime, StreamId>;
 
   struct Queue {
@@ -52,7 +55,7 @@ class AdmissionQueue final : public ReservationObserver {
   void JoinQueue(const PlannedStream& stream, const Shortage& shortage);
   void LeaveQueue(const PlannedStream& stream);
   void CountEndTime(QueueKey key, const PlannedStream& stream, int sign);
-  void PublishFirstArrival(const Queue& origin_queue);
+  void PublishFirstArrival(const Queue& link_queue);
   // How long until enough capacity is freed for `stream` and the requests ahead of it. It looks no
   // further than `horizon`.
   Duration ForecastWait(const PlannedStream& stream, const Shortage& shortage, Duration horizon);

@@ -106,15 +106,18 @@ struct StreamPath {
 struct ResourceUsage {
   int64_t reserved = 0;      // At the present time.
   int64_t backup_spare = 0;  // The most that one node's failure moves to this resource.
-  // What admission compares with the limit: the future peak of both together, plus the holds.
+  // What admission compares with the limit: the future peak of both together, the holds and the
+  // seek headroom.
   int64_t peak_demand = 0;
   std::optional<ClosureReason> closure;
   int64_t floor_sum = 0;
+  int64_t floor_limit = 0;  // The highest floor_sum that admission permits.
   int64_t stream_count = 0;
   int64_t unprotected_count = 0;
   // Element i is the peak of the reserved amount during the i-th future interval of this length.
   Duration forecast_interval{};
   std::vector<int64_t> forecast;
+  std::vector<int64_t> demand_forecast;  // The same with the spare.
 };
 
 }  // namespace wavelength

@@ -4,7 +4,7 @@
 
 #include "admission/admission_queue.h"
 #include "admission/cache/cache_policy.h"
-#include "admission/placement/capacity_check.h"
+#include "admission/ledger/resource_usage.h"
 #include "admission/replanning/batch_replanner.h"
 #include "admission/replanning/path_repair.h"
 #include "admission/reservation_codec.h"
@@ -37,8 +37,12 @@ std::optional<Refusal> CheckPosition(const Title& title, Duration position) {
                                        ToSeconds(position), ToSeconds(title.duration()))};
 }
 
-const char* DescribeShortage(RefusalReason reason) {
-  switch (reason) {
+std::string DescribeShortage(const Shortage& shortage) {
+  if (shortage.closure && shortage.reason == RefusalReason::kNoCapacity) {
+    return fmt::format("the resource is closed to new streams; the reason is {}",
+                       FormatClosureReason(*shortage.closure));
+  }
+  switch (shortage.reason) {
     case RefusalReason::kBufferTooSmall:
       return "buffer_bytes is too small for the frames at this position";
     case RefusalReason::kNoBackup:
@@ -57,7 +61,7 @@ const char* DescribeShortage(RefusalReason reason) {
 }
 
 Refusal MakeRefusal(const Shortage& shortage) {
-  return {shortage.reason, shortage.resource, DescribeShortage(shortage.reason), kMinRetryAfter};
+  return {shortage.reason, shortage.resource, DescribeShortage(shortage), kMinRetryAfter};
 }
 
 pb::ChangeCause ChooseContinuationCause(const PlannerState& state, const Reservation& reservation,
@@ -88,14 +92,16 @@ struct Planner::Components {
     if (is_final) cache_policy.CountRequest(stream, failure ? viewer_key : 0);
     if (!failure) return std::nullopt;
     // Such a request is not queued, because a queue would start all of its streams at once.
-    if (failure->resource && state.now() < overload_end_times[failure->resource->node]) {
+    if (failure->resource && !failure->resource->is_shared_link() &&
+        state.ledger.GetResource({failure->resource->node}).budget.FindClosure(state.now()) ==
+            ClosureReason::kCpuLoad) {
       failure->reason = RefusalReason::kNoCpuTime;
     }
     const bool can_wait = failure->reason == RefusalReason::kNoCapacity ||
                           (failure->reason == RefusalReason::kNoBackup && failure->resource);
     if (!can_wait) return MakeRefusal(*failure);
     auto refusal = queue.Enqueue(stream, *failure, max_wait);
-    if (refusal) refusal->detail = DescribeShortage(refusal->reason);
+    if (refusal) refusal->detail = DescribeShortage({refusal->reason, {}, failure->closure});
     return refusal;
   }
 
@@ -104,7 +110,6 @@ struct Planner::Components {
   AdmissionQueue queue{state};
   PathRepair path_repair{state};
   BatchReplanner replanner{state};
-  boost::unordered_flat_map<NodeIndex, LedgerTime> overload_end_times;
 };
 
 Planner::Planner(const AdmissionConfig& config, uint32_t shard, uint64_t seed)
@@ -120,6 +125,14 @@ void Planner::SetNode(NodeIndex index, const NodeDescription& node, LedgerTime n
   PlannerState& state = components_->AdvanceTo(now);
   state.topology.SetNode(index, node);
   state.ledger.SetCapacity(index, node);
+}
+
+void Planner::SetSharedLink(SharedLinkIndex index, const SharedLinkDescription& link,
+                            LedgerTime now) {
+  PlannerState& state = components_->AdvanceTo(now);
+  if (state.streams.SetSharedLink(index, LinkScope(link, state.topology))) {
+    components_->queue.RecountEndTimes(state.ledger.GetResource(ResourceId::ForSharedLink(index)));
+  }
 }
 
 void Planner::SetTitlePinned(std::shared_ptr<const PlacedTitle> title, bool is_pinned) {
@@ -175,7 +188,10 @@ PlanOutcome Planner::ContinueStream(const StreamProgress& progress,
   }
   if (auto failure = PlanContinuation(state, stream, position, failed_relay)) {
     // The viewer will ask again, and has priority over admissions and upgrades.
-    if (failure->resource) state.ledger.CloseToAdmissionsAndUpgrades(*failure->resource);
+    if (failure->resource) {
+      state.ledger.CloseToAdmissionsAndUpgrades(*failure->resource,
+                                                ClosureReason::kReturningViewer);
+    }
     return MakeRefusal(*failure);
   }
   return StreamChange{stream.id, cause, position.GetClockMode()};
@@ -269,13 +285,10 @@ bool Planner::FitsMeasuredCapacity(StreamId id, LedgerTime now) {
 
 PathLoad Planner::CheckPathLoad(StreamId id, LedgerTime now) {
   PlannerState& state = components_->AdvanceTo(now);
-  const Reservation& reservation = state.streams.Get(id).reservation;
-  const auto [egress, ingress, buffer, origin] =
-      ListPathResources(reservation.path.relay, reservation.path.origin);
   PathLoad result = PathLoad::kFits;
-  for (const ResourceId resource_id : {egress, buffer, ingress, origin}) {
-    if (resource_id == ingress && !reservation.uses_origin()) break;
-    LedgerResource& resource = state.ledger.GetResource(resource_id);
+  for (const Claim& claim : state.ledger.ListClaims(state.streams.Get(id).reservation)) {
+    if (claim.is_backup()) continue;
+    LedgerResource& resource = *claim.resource;
     const LoadUnits excess = resource.FindOvercommitment();
     if (excess > 0) return PathLoad::kOvercommitted;
     if (excess + resource.budget.held > 0) result = PathLoad::kFitsWithoutHolds;
@@ -317,6 +330,18 @@ StreamSummary Planner::SummarizeStream(StreamId id) const {
           .queue_deadline = reservation.queue_deadline};
 }
 
+bool Planner::UsesResource(StreamId id, ResourceId resource) const {
+  PlannerState& state = components_->state;
+  const StreamTableEntry& entry = state.streams.GetEntry(id);
+  if (!entry.has_path) return false;
+  if (resource.kind == ResourceKind::kBuffer) return resource.node == entry.path.relay;
+  const LedgerResource& link = state.ledger.GetResource(resource);
+  if (!resource.is_shared_link()) return entry.UsesLink(link);
+  const SharedLinkDescription& description = link.scope->description;
+  return entry.uses_origin && std::ranges::count(description.origins, entry.path.origin) > 0 &&
+         std::ranges::count(description.relays, entry.path.relay) > 0;
+}
+
 void Planner::WriteReservation(StreamId id, pb::Reservation& reservation) const {
   EncodeReservation(components_->state.streams.Get(id), reservation);
 }
@@ -338,29 +363,26 @@ void Planner::RestoreStream(StreamId id, std::shared_ptr<const PlacedTitle> titl
   state.streams.RestoreReservation(id, std::move(decoded));
 }
 
+std::string Planner::FormatResource(ResourceId resource) const {
+  PlannerState& state = components_->state;
+  if (resource.is_shared_link()) return state.ledger.GetResource(resource).scope->description.name;
+  return FormatResourceName(state.topology.GetName(resource.node), resource.kind);
+}
+
 Rate Planner::GetDemand(ResourceId link, LedgerTime now) {
-  return components_->AdvanceTo(now).ledger.GetDemand(link);
+  return ComputeDemand(components_->AdvanceTo(now).ledger, link);
 }
 
 double Planner::GetRequiredFraction(ResourceId link, LedgerTime now) {
-  PlannerState& state = components_->AdvanceTo(now);
-  LedgerResource& resource = state.ledger.GetResource(link);
-  const ResourceBudget& budget = resource.budget;
-  if (budget.measured == 0) return 1;
-  const double demand = state.ledger.scale().ConvertLoad(state.ledger.GetDemand(link).count());
-  const double floor_limit = ComputeFloorLimit(state.config, budget);
-  // One unit covers the rounding of a reduced budget.
-  return std::max((demand + budget.held + 1) / budget.measured,
-                  (resource.GetBounds().floor + 1) / floor_limit);
+  return ComputeRequiredFraction(components_->AdvanceTo(now).ledger, link);
 }
 
 Rate Planner::GetPeakLoad(ResourceId link, LedgerTime now) {
-  Ledger& ledger = components_->AdvanceTo(now).ledger;
-  return Rate(ledger.scale().ConvertToAmount(ledger.GetResource(link).FindPeakLoad()));
+  return ComputePeakLoad(components_->AdvanceTo(now).ledger, link);
 }
 
-void Planner::CloseLink(ResourceId link, LedgerTime now) {
-  components_->AdvanceTo(now).ledger.CloseToAdmissions(link);
+void Planner::CloseLink(ResourceId link, LedgerTime now, ClosureReason reason) {
+  components_->AdvanceTo(now).ledger.CloseToAdmissions(link, reason);
 }
 
 void Planner::RecordCpuLoad(NodeIndex node, double load, LedgerTime now) {
@@ -369,14 +391,11 @@ void Planner::RecordCpuLoad(NodeIndex node, double load, LedgerTime now) {
       std::ssize(state.streams.entries()) < state.config.min_streams_for_cpu_limit) {
     return;
   }
-  Ledger& ledger = state.ledger;
-  const ResourceId egress{node, ResourceKind::kEgress};
-  ledger.CloseToAdmissions(egress);
-  components_->overload_end_times[node] = ledger.GetResource(egress).budget.closed_until;
+  state.ledger.CloseToAdmissions({node, ResourceKind::kEgress}, ClosureReason::kCpuLoad);
 }
 
 ResourceUsage Planner::GetUsage(ResourceId resource, LedgerTime now) {
-  return components_->AdvanceTo(now).ledger.GetUsage(resource);
+  return ComputeUsage(components_->AdvanceTo(now).ledger, resource);
 }
 
 }  // namespace wavelength

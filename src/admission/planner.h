@@ -27,6 +27,9 @@ class Planner {
   void StartLedgerWorker();
 
   void SetNode(NodeIndex index, const NodeDescription& node, LedgerTime now);
+  // Adds or changes a link at any time, with the streams that already cross it. Links may overlap.
+  // A change of its members, or of whether it has a budget, scans the streams.
+  void SetSharedLink(SharedLinkIndex index, const SharedLinkDescription& link, LedgerTime now);
   void SetTitlePinned(std::shared_ptr<const PlacedTitle> title, bool is_pinned);
   // Unpins every version of the title and discards its popularity, so that it gets no new fill.
   void ClearTitleDemand(std::string_view title_id);
@@ -84,13 +87,19 @@ class Planner {
   void PrefetchStreams(std::span<const StreamId> ids) const;
   // These see a pending change.
   StreamSummary SummarizeStream(StreamId id) const;
+  // True if the stream loads `resource` while no node has failed.
+  bool UsesResource(StreamId id, ResourceId resource) const;
   void WriteReservation(StreamId id, pb::Reservation& reservation) const;
   // Log replay: inserts, replaces or (STREAM_ENDED) erases, with no planning and no capacity check.
   void RestoreStream(StreamId id, std::shared_ptr<const PlacedTitle> title,
                      const pb::Reservation& reservation, LedgerTime now);
 
-  // The rate that probes should confirm: the peak of reserved plus backup load, plus recent
-  // kUnmeasured refusals. Cheap: called for each command to a node.
+  // "relay-3/egress", or the name of a shared link.
+  std::string FormatResource(ResourceId resource) const;
+  // For a shared link without a budget, the load in the calls below is that of its origins or of
+  // its relays, whichever is less, and has no spare. The rate that probes should confirm: the peak
+  // of reserved plus backup load, plus recent kUnmeasured refusals. Cheap: called for each command
+  // to a node.
   Rate GetDemand(ResourceId link, LedgerTime now);
   // Reserved now, backup spare, floors, stream count, unprotected count, a coarse future profile.
   ResourceUsage GetUsage(ResourceId resource, LedgerTime now);
@@ -100,7 +109,7 @@ class Planner {
   double GetRequiredFraction(ResourceId link, LedgerTime now);
   Rate GetPeakLoad(ResourceId link, LedgerTime now);
   // Keeps new admissions off the link for about a second.
-  void CloseLink(ResourceId link, LedgerTime now);
+  void CloseLink(ResourceId link, LedgerTime now, ClosureReason reason);
 
   // Takes a node's pb::NodeMessage::cpu_load. Above max_cpu_load, the node gets no new
   // streams for about a second, and requests that need it are refused with kNoCpuTime.

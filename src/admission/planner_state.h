@@ -12,28 +12,13 @@ namespace wavelength {
 // The state that the parts of one Planner share. Its members refer to each other.
 struct PlannerState {
   PlannerState(const AdmissionConfig& admission_config, uint64_t seed)
-      : config(admission_config),
-        random(seed),
-        ledger(config.byte_scale),
-        cache(ledger),
-        streams(ledger) {
+      : config(admission_config), random(seed), ledger(config), cache(ledger), streams(ledger) {
     streams.AddObserver(cache);
   }
   PlannerState(const PlannerState&) = delete;
   PlannerState& operator=(const PlannerState&) = delete;
 
   LedgerTime now() const { return ledger.now(); }
-
-  // A relay's clients detect its failure at different times, and the last must still find their
-  // backup capacity.
-  void RecordFailover(NodeIndex relay) {
-    constexpr Duration kMaxDetectionSpread = 2s;
-    failed_relay = relay;
-    failover_end_time = now() + kMaxDetectionSpread;
-  }
-  std::optional<NodeIndex> FindFailedRelay() const {
-    return now() < failover_end_time ? failed_relay : std::nullopt;
-  }
 
   const AdmissionConfig config;
   Random random;
@@ -42,8 +27,6 @@ struct PlannerState {
   Ledger ledger;
   CacheIndex cache;
   StreamTable streams;
-  std::optional<NodeIndex> failed_relay;  // Of the latest failover.
-  LedgerTime failover_end_time{};
   StreamLoad draft_load;  // Scratch space of PlaceStream.
 };
 

@@ -4,34 +4,6 @@
 #include "base/prefetch.h"
 
 namespace wavelength {
-namespace {
-
-const StreamLoad kNoStreamLoad;
-
-// What `former_load` has on the nodes of `former_path` beyond the load of `next`.
-CapacityHold ComputeHold(const StreamPath& former_path, const StreamLoad& former_load,
-                         const Reservation& next, const StreamLoad& next_load) {
-  const bool keeps_relay = next.has_path() && next.path.relay == former_path.relay;
-  const bool keeps_origin = next.has_path() && next.path.origin == former_path.origin;
-  const StreamLoad& on_relay = keeps_relay ? next_load : kNoStreamLoad;
-  const StreamLoad& on_origin = keeps_origin ? next_load : kNoStreamLoad;
-  return {former_path.relay,
-          former_path.origin,
-          {FindMaxDifference(former_load.send, on_relay.send),
-           FindMaxDifference(former_load.fetch, on_relay.fetch),
-           FindMaxDifference(former_load.buffer, on_relay.buffer),
-           FindMaxDifference(former_load.fetch, on_origin.fetch)}};
-}
-
-CapacityHold ComputeBackupHold(const StreamPath& path, const StreamLoad& load) {
-  const LoadUnits send = path.backup_relay ? load.backup_send.FindPeak() : 0;
-  return {path.backup_relay.value_or(0),
-          path.backup_origin.value_or(0),
-          {send, send, path.backup_relay ? load.backup_buffer.floor : 0,
-           path.backup_origin ? load.backup_fetch.FindPeak() : 0}};
-}
-
-}  // namespace
 
 bool LacksLead(const Reservation& reservation) {
   return reservation.fetch ? reservation.fetch->lead <= 0s
@@ -101,10 +73,62 @@ void StreamTable::PrefetchStreams(std::span<const StreamId> ids) const {
   }
 }
 
-void StreamTable::ReplaceReservation(const PlannedStream& stream, Reservation reservation) {
-  StreamLoad load;
-  if (reservation.has_path()) load.Compute(reservation, ledger_.scale(), ledger_.now());
-  ReservationEdit(*this, stream).Commit(std::move(reservation), &load);
+const StreamLoad& StreamTable::GetLoad(const PlannedStream& stream) {
+  return ComputeLoad(stream.reservation);
+}
+
+void StreamTable::ReplaceReservation(const PlannedStream& stream, Reservation reservation,
+                                     const StreamLoad* load) {
+  StreamTableEntry& entry = GetEntry(stream.id);
+  const StreamLoad* confirmed_load = AddToLedger(stream, -1);
+  reservation.planned_at = ledger_.now();
+  Reservation former = ExchangeReservation(entry, std::move(reservation));
+  const ClaimList claims = ledger_.ListClaims(stream.reservation);
+  if (load == nullptr && !claims.empty() && !ledger_.CanDeferUpdate(claims)) {
+    next_load_.Compute(stream.reservation, ledger_.scale(), ledger_.now());
+    load = &next_load_;
+  }
+  ledger_.AddClaims(claims, stream, load, 1);
+
+  PendingChange& change = pending_changes_[stream.id];
+  if (std::exchange(entry.is_pending, true)) {
+    // One batch has changed the stream twice. The hold is relative to what the relay executes.
+    ledger_.AddHold(std::exchange(change.hold, {}), -1);
+    ledger_.AddHold(std::exchange(change.backup_hold, {}), -1);
+    confirmed_load = &ComputeLoad(change.confirmed);
+    load_key_ = {};
+  } else {
+    change.confirmed = std::move(former);
+  }
+  if (change.confirmed.has_path()) AddHolds(change, confirmed_load, stream.reservation, load);
+}
+
+bool StreamTable::SetSharedLink(SharedLinkIndex index, LinkScope scope) {
+  const LedgerResource& link = ledger_.GetResource(ResourceId::ForSharedLink(index));
+  const bool has_new_members = scope.members != link.scope->members;
+  const auto is_changed = [&](std::optional<NodeIndex> node) {
+    return node && scope.Contains(*node) != link.scope->Contains(*node);
+  };
+  std::vector<const PlannedStream*> streams;
+  for (const StreamTableEntry& entry : entries().first(has_new_members ? entries_.size() : 0)) {
+    const StreamPath& path = entry.path;
+    if (entry.uses_origin && (is_changed(path.relay) || is_changed(path.origin) ||
+                              is_changed(path.backup_relay) || is_changed(path.backup_origin))) {
+      streams.push_back(entry.stream.get());
+    }
+  }
+  const auto add_claims = [&](int sign) {
+    for (const PlannedStream* stream : streams) {
+      ClaimList claims = ledger_.ListClaims(stream->reservation);
+      const auto is_elsewhere = [&](const Claim& claim) { return claim.resource != &link; };
+      claims.erase(std::remove_if(claims.begin(), claims.end(), is_elsewhere), claims.end());
+      if (!claims.empty()) ledger_.AddClaims(claims, *stream, &GetLoad(*stream), sign);
+    }
+  };
+  add_claims(-1);
+  ledger_.SetSharedLink(index, std::move(scope));
+  add_claims(1);
+  return has_new_members;
 }
 
 void StreamTable::RestoreReservation(StreamId id, Reservation reservation) {
@@ -127,24 +151,27 @@ void StreamTable::AbortChange(StreamId id) {
   if (Get(id).reservation.state == pb::STREAM_ENDED) Erase(id);
 }
 
-void StreamTable::AddToLedger(const PlannedStream& stream, int sign) {
-  const Reservation& reservation = stream.reservation;
-  has_load_ = false;
-  if (!reservation.has_path()) return;
-  const bool is_deferred = ledger_.CanDeferUpdate(reservation.path.relay, reservation.path.origin);
-  ledger_.AddReservation(stream, is_deferred ? nullptr : &ComputeLoad(reservation), sign);
+const StreamLoad& StreamTable::ComputeLoad(const Reservation& reservation) {
+  const std::pair key(&reservation, ledger_.now());
+  if (std::exchange(load_key_, key) != key) {
+    load_.Compute(reservation, ledger_.scale(), ledger_.now());
+  }
+  return load_;
 }
 
-const StreamLoad& StreamTable::ComputeLoad(const Reservation& reservation) {
-  load_.Compute(reservation, ledger_.scale(), ledger_.now());
-  has_load_ = true;
-  return load_;
+const StreamLoad* StreamTable::AddToLedger(const PlannedStream& stream, int sign) {
+  const ClaimList claims = ledger_.ListClaims(stream.reservation);
+  if (claims.empty()) return nullptr;
+  const StreamLoad* load = ledger_.CanDeferUpdate(claims) ? nullptr : &GetLoad(stream);
+  ledger_.AddClaims(claims, stream, load, sign);
+  return load;
 }
 
 Reservation StreamTable::ExchangeReservation(StreamTableEntry& entry, Reservation reservation) {
   PlannedStream& stream = *entry.stream;
   for (ReservationObserver* observer : observers_) observer->CountReservation(stream, -1);
   std::swap(stream.reservation, reservation);
+  load_key_ = {};
   const std::vector<StreamSplice>& splices = stream.reservation.splices;
   stream.first_keyframe =
       splices.empty() ? Keyframe() : GetSpliceKeyframe(stream.ladder, splices.front());
@@ -159,45 +186,25 @@ Reservation StreamTable::ExchangeReservation(StreamTableEntry& entry, Reservatio
   return reservation;
 }
 
-void StreamTable::RecordChange(StreamId id, Reservation reservation, const StreamLoad* load) {
-  StreamTableEntry& entry = GetEntry(id);
-  reservation.planned_at = ledger_.now();
-  Reservation former = ExchangeReservation(entry, std::move(reservation));
-  ledger_.AddReservation(*entry.stream, load, 1);
-
-  PendingChange& change = pending_changes_[id];
-  if (std::exchange(entry.is_pending, true)) {
-    // One batch has changed the stream twice. The hold is relative to what the relay executes.
-    ledger_.AddHold(change.hold, -1);
-    ledger_.AddHold(std::exchange(change.backup_hold, {}), -1);
-    ComputeLoad(change.confirmed);
-  } else {
-    change.confirmed = std::move(former);
+void StreamTable::AddHolds(PendingChange& change, const StreamLoad* confirmed_load,
+                           const Reservation& next, const StreamLoad* next_load) {
+  const ClaimList kept_claims = next_load != nullptr ? ledger_.ListClaims(next) : ClaimList();
+  const PeakBounds bounds(change.confirmed, ledger_.scale());
+  for (const Claim& claim : ledger_.ListClaims(change.confirmed)) {
+    // A change to this state waits for its relay, so a later admission can reach the log first.
+    if (claim.is_backup() && next.state != pb::STREAM_ADMITTED) continue;
+    LoadUnits amount = bounds[claim.load];
+    if (confirmed_load != nullptr && claim.is_backup()) {
+      amount = confirmed_load->GetBackup(claim.load).FindPeak();
+    } else if (confirmed_load != nullptr) {
+      amount = FindMaxDifference(confirmed_load->GetPrimary(claim.load),
+                                 *FindClaimedLoad(kept_claims, next_load, *claim.resource).primary);
+    }
+    CapacityHold& hold = claim.is_backup() ? change.backup_hold : change.hold;
+    if (amount > 0) hold.amounts.emplace_back(claim.resource->id, amount);
   }
-  if (!change.confirmed.has_path()) return;
-  SetHolds(entry.stream->reservation, load, change);
   ledger_.AddHold(change.hold, 1);
   ledger_.AddHold(change.backup_hold, 1);
-}
-
-void StreamTable::SetHolds(const Reservation& next, const StreamLoad* next_load,
-                           PendingChange& change) const {
-  const StreamPath& path = change.confirmed.path;
-  // Such a change waits for its relay, so a later admission can reach the log before it does.
-  const bool holds_backups = next.state == pb::STREAM_ADMITTED;
-  if (!has_load_) {
-    change.hold = {path.relay, path.origin};
-    std::ranges::copy(BoundPathLoads(change.confirmed, ledger_.scale()),
-                      change.hold.amounts.begin());
-    if (!holds_backups) return;
-    change.backup_hold = {path.backup_relay.value_or(path.relay),
-                          path.backup_origin.value_or(path.origin), change.hold.amounts};
-    return;
-  }
-  change.hold = ComputeHold(path, load_, next, next_load != nullptr ? *next_load : kNoStreamLoad);
-  if (!holds_backups) return;
-  change.hold.amounts.back() += load_.refetch.FindPeak();
-  change.backup_hold = ComputeBackupHold(path, load_);
 }
 
 StreamTable::PendingChange StreamTable::TakePendingChange(StreamId id) {
@@ -208,22 +215,6 @@ StreamTable::PendingChange StreamTable::TakePendingChange(StreamId id) {
   ledger_.AddHold(change.backup_hold, -1);
   GetEntry(id).is_pending = false;
   return change;
-}
-
-ReservationEdit::ReservationEdit(StreamTable& table, const PlannedStream& stream)
-    : table_(table), stream_(stream) {
-  table_.AddToLedger(stream_, -1);
-}
-
-ReservationEdit::~ReservationEdit() {
-  if (!is_committed_)
-    table_.ledger_.AddReservation(stream_, table_.has_load_ ? &table_.load_ : nullptr, 1);
-}
-
-void ReservationEdit::Commit(Reservation reservation, const StreamLoad* load) {
-  WL_CHECK(!is_committed_);
-  is_committed_ = true;
-  table_.RecordChange(stream_.id, std::move(reservation), load);
 }
 
 }  // namespace wavelength

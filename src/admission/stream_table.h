@@ -21,6 +21,12 @@ class ReservationObserver {
 
 // What background scans need to know of a stream, stored contiguously.
 struct StreamTableEntry {
+  // True if the stream has a primary claim on `link`.
+  bool UsesLink(const LedgerResource& link) const {
+    return has_path && (link.id == ResourceId{path.relay, ResourceKind::kEgress} ||
+                        (uses_origin && link.CarriesFetch(path.origin, path.relay)));
+  }
+
   std::unique_ptr<PlannedStream> stream;
   StreamPath path;
   uint64_t title_version = 0;
@@ -60,33 +66,38 @@ class StreamTable {
   // Insert and Erase invalidate the result.
   std::span<StreamTableEntry> entries() { return entries_; }
 
-  // Sets a reservation with no capacity check, as a pending change.
-  void ReplaceReservation(const PlannedStream& stream, Reservation reservation);
+  // The load of stream.reservation. It is valid until the next call of a non-const method.
+  const StreamLoad& GetLoad(const PlannedStream& stream);
+
+  // Sets a reservation with no capacity check, as a pending change. `load` is its load, or null.
+  void ReplaceReservation(const PlannedStream& stream, Reservation reservation,
+                          const StreamLoad* load = nullptr);
   // Sets a reservation that is already in the log.
   void RestoreReservation(StreamId id, Reservation reservation);
+  // Sets the link in the ledger, with the claims of the present streams. Returns whether its
+  // members have changed.
+  bool SetSharedLink(SharedLinkIndex index, LinkScope scope);
 
   // End a pending change. Each erases a stream that is left in STREAM_ENDED.
   CapacityHold ConfirmChange(StreamId id);
   void AbortChange(StreamId id);
 
  private:
-  friend class ReservationEdit;
-
   struct PendingChange {
     Reservation confirmed;
     CapacityHold hold;
     CapacityHold backup_hold;  // Ends with the change: a backup node has nothing to stop.
   };
 
-  // Adds the stream's reservation with `sign`. Leaves its load in load_, unless the ledger's worker
-  // takes the update.
-  void AddToLedger(const PlannedStream& stream, int sign);
   const StreamLoad& ComputeLoad(const Reservation& reservation);
-  // Sets the holds of a change whose confirmed reservation has a path.
-  void SetHolds(const Reservation& next, const StreamLoad* next_load, PendingChange& change) const;
+  // Adds the stream's reservation with `sign`. Returns its load, or null if the ledger's worker
+  // takes the update.
+  const StreamLoad* AddToLedger(const PlannedStream& stream, int sign);
+  // Adds the holds of a change. Without a load, upper bounds are held.
+  void AddHolds(PendingChange& change, const StreamLoad* confirmed_load, const Reservation& next,
+                const StreamLoad* next_load);
   // Returns the former reservation. Leaves the ledger unchanged.
   Reservation ExchangeReservation(StreamTableEntry& entry, Reservation reservation);
-  void RecordChange(StreamId id, Reservation reservation, const StreamLoad* load);
   PendingChange TakePendingChange(StreamId id);
 
   Ledger& ledger_;
@@ -95,31 +106,8 @@ class StreamTable {
   boost::unordered_flat_map<StreamId, uint32_t> entry_indices_;
   boost::unordered_flat_map<StreamId, PendingChange> pending_changes_;
   StreamLoad load_;
-  bool has_load_ = false;
-};
-
-// Takes a stream's load out of the ledger, so that a replacement can be checked against the rest.
-// Without a Commit, the destructor puts it back. The table must not be changed meanwhile.
-class ReservationEdit {
- public:
-  ReservationEdit(StreamTable& table, const PlannedStream& stream);
-  ReservationEdit(const ReservationEdit&) = delete;
-  ReservationEdit& operator=(const ReservationEdit&) = delete;
-  ~ReservationEdit();
-
-  const PlannedStream& stream() const { return stream_; }
-  const StreamLoad& former_load() const {
-    return table_.has_load_ ? table_.load_ : table_.ComputeLoad(stream_.reservation);
-  }
-
-  // Makes `reservation`, whose load is `load`, a pending change. A null `load` defers the ledger's
-  // update. Call it at most once.
-  void Commit(Reservation reservation, const StreamLoad* load);
-
- private:
-  StreamTable& table_;
-  const PlannedStream& stream_;
-  bool is_committed_ = false;
+  std::pair<const Reservation*, LedgerTime> load_key_;  // What load_ was computed for.
+  StreamLoad next_load_;                                // Scratch space of ReplaceReservation.
 };
 
 // Yields the entries of a table in portions, so that each is seen about twice a second.

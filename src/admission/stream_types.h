@@ -1,6 +1,6 @@
 #pragma once
 
-#include <array>
+#include <boost/container/small_vector.hpp>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -57,10 +57,7 @@ struct StreamProgress {
 // What a change took out of the ledger. Until ReleaseHold, it is not available to new admissions,
 // upgrades or cache fills (it is to other changes), and it does not count as an overcommitment.
 struct CapacityHold {
-  NodeIndex relay = 0;
-  NodeIndex origin = 0;
-  // Of the relay's egress, ingress and buffer, and of the origin's egress.
-  std::array<int64_t, 4> amounts{};
+  boost::container::small_vector<std::pair<ResourceId, int32_t>, 4> amounts;  // In LoadUnits.
 };
 
 // A decision that is already applied to the ledger. The caller ends it with exactly one of

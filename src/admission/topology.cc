@@ -1,6 +1,7 @@
 #include "admission/topology.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "catalog/title_registry.h"
 
@@ -9,10 +10,12 @@ namespace wavelength {
 void Topology::SetNode(NodeIndex index, const NodeDescription& description) {
   if (index >= names_.size()) {
     names_.resize(index + 1);
+    sites_.resize(index + 1);
     availabilities_.resize(index + 1, NodeAvailability::kDown);
     relay_regions_.resize(index + 1);
   }
   names_[index] = description.name;
+  sites_[index] = description.site;
   if (availabilities_[index] != description.availability) ++availability_change_count_;
   availabilities_[index] = description.availability;
   if (description.role == pb::ROLE_ORIGIN) {
@@ -47,6 +50,22 @@ NodeList Topology::FindOrigins(const PlacedTitle& title) const {
     if (entry != origins_by_name_.end()) origins.push_back(entry->second);
   }
   return origins;
+}
+
+LinkScope::LinkScope(const SharedLinkDescription& link, const Topology& topology)
+    : description(link) {
+  if (!link.budget) return;
+  for (const NodeList* nodes : {&link.origins, &link.relays}) {
+    for (const NodeIndex node : *nodes) {
+      if (node >= members.size()) members.resize(node + 1);
+      members[node] = true;
+    }
+  }
+  for (const auto& [name, region] : topology.regions()) {
+    const auto count =
+        std::ranges::count_if(region.relays, std::bind_front(&LinkScope::Contains, this));
+    splits_region |= count > 0 && count < std::ssize(region.relays);
+  }
 }
 
 }  // namespace wavelength

@@ -40,6 +40,10 @@ class Topology {
   bool AcceptsPlans(NodeIndex node) const {
     return IsUp(node) || GetAvailability(node) == NodeAvailability::kDraining;
   }
+  // Both nodes must have been described.
+  bool ShareSite(NodeIndex first, NodeIndex second) const {
+    return sites_[first] == sites_[second];
+  }
   std::string GetName(NodeIndex node) const { return node < names_.size() ? names_[node] : ""; }
 
   const std::map<std::string, Region>& regions() const { return regions_; }
@@ -51,12 +55,25 @@ class Topology {
   void AssignRegion(NodeIndex relay, Region& region);
 
   std::vector<std::string> names_;
+  std::vector<std::string> sites_;
   std::vector<NodeAvailability> availabilities_;
   std::vector<Region*> relay_regions_;
   std::map<std::string, Region> regions_;
   boost::unordered_flat_map<std::string, NodeIndex> origins_by_name_;
   size_t relay_count_ = 0;
   uint64_t availability_change_count_ = 0;
+};
+
+// The nodes behind a shared link.
+struct LinkScope {
+  LinkScope() = default;
+  LinkScope(const SharedLinkDescription& link, const Topology& topology);
+
+  bool Contains(NodeIndex node) const { return node < members.size() && members[node]; }
+
+  SharedLinkDescription description;
+  std::vector<bool> members;   // By node. Empty for a link that has no budget, and so no claims.
+  bool splits_region = false;  // A stream may avoid the link on another relay of its region.
 };
 
 }  // namespace wavelength

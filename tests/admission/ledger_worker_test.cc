@@ -57,11 +57,14 @@ TEST_P(LedgerWorkerTest, BoundsCoverTheExactLoadOfEveryReservation) {
     const Reservation reservation = DecodeReservation(ladder, message);
     StreamLoad load;
     load.Compute(reservation, scale, network.now);
-    const auto [egress, ingress, buffer, origin] = BoundPathLoads(reservation, scale);
-    EXPECT_GE(egress, load.backup_send.FindPeak());
-    EXPECT_GE(ingress, std::max(load.backup_send.FindPeak(), load.backup_fetch.FindPeak()));
-    EXPECT_GE(buffer, std::max(load.buffer.floor(), load.backup_buffer.floor));
-    EXPECT_GE(origin, load.backup_fetch.FindPeak() + load.refetch.FindPeak());
+    const PeakBounds bounds(reservation, scale);
+    using enum LoadKind;
+    for (const LoadKind kind : {kSend, kFetch, kBuffer}) {
+      EXPECT_GE(bounds[kind], load.GetPrimary(kind).peaks.FindPeak());
+    }
+    for (const LoadKind kind : {kBackupSend, kBackupFetch, kBackupBuffer, kRefetch}) {
+      EXPECT_GE(bounds[kind], load.GetBackup(kind).FindPeak());
+    }
   }
 }
 

@@ -33,7 +33,7 @@ class LinkPriceTest : public testing::Test {
     return LinkPrice::Create(ledger_, kLink).value().ComputeWeightedRate(schedule_, clock) / 1e6;
   }
 
-  Ledger ledger_{1};
+  Ledger ledger_{AdmissionConfig()};
   std::vector<uint64_t> words_;
   StoredSchedule schedule_;
 };

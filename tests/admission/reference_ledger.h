@@ -39,7 +39,14 @@ class ReferenceLedger {
       loads[{relay, ResourceKind::kIngress}] += fetch;
       loads[{relay, ResourceKind::kBuffer}] +=
           moves_relay ? reservation.backup_buffer_bytes() : reservation.relay_buffer_bytes();
-      loads[{moves_origin ? path.backup_origin() : path.origin(), ResourceKind::kEgress}] += fetch;
+      const NodeIndex origin = moves_origin ? path.backup_origin() : path.origin();
+      loads[{origin, ResourceKind::kEgress}] += fetch;
+      for (size_t i = 0; i < network_.links.size(); ++i) {
+        const SharedLinkDescription& link = network_.links[i];
+        if (std::ranges::count(link.origins, origin) * std::ranges::count(link.relays, relay) > 0) {
+          loads[ResourceId::ForSharedLink(i)] += fetch;
+        }
+      }
     }
     return loads;
   }
@@ -48,12 +55,9 @@ class ReferenceLedger {
   testing::AssertionResult FitsCapacity(std::optional<NodeIndex> failed_node = {}) const {
     for (Duration delay = 0s; delay < 650s; delay += 700ms + delay / 4) {
       for (const auto& [resource, load] : ComputeLoads(network_.now + delay, failed_node)) {
-        const NodeDescription& node = network_.nodes[resource.node];
-        const std::array capacities{node.egress.limit.count(), node.ingress.limit.count(),
-                                    node.buffer_size.count()};
-        if (load <= capacities[static_cast<size_t>(resource.kind)]) continue;
+        if (load <= GetCapacity(resource)) continue;
         return testing::AssertionFailure()
-               << FormatResourceName(node.name, resource.kind) << " has load " << load << " after "
+               << network_.planner.FormatResource(resource) << " has load " << load << " after "
                << ToSeconds(delay) << " s; failed node: " << testing::PrintToString(failed_node);
       }
     }
@@ -68,6 +72,17 @@ class ReferenceLedger {
   }
 
  private:
+  int64_t GetCapacity(ResourceId resource) const {
+    if (resource.is_shared_link()) {
+      const auto& budget = network_.links[resource.shared_link].budget;
+      return budget ? budget->limit.count() : INT64_MAX;
+    }
+    const NodeDescription& node = network_.nodes[resource.node];
+    const std::array capacities{node.egress.limit.count(), node.ingress.limit.count(),
+                                node.buffer_size.count()};
+    return capacities[static_cast<size_t>(resource.kind)];
+  }
+
   struct Step {
     LedgerTime begin;
     LedgerTime end;

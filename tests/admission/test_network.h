@@ -119,7 +119,27 @@ class TestNetwork {
     }
   }
 
+  // Empty lists stand for all origins or all relays.
+  ResourceId AddSharedLink(std::optional<Rate> limit, std::vector<NodeIndex> origins = {},
+                           std::vector<NodeIndex> relays = {}) {
+    const bool has_all_origins = origins.empty();
+    const bool has_all_relays = relays.empty();
+    for (NodeIndex i = 0; i < nodes.size(); ++i) {
+      if (i < options.origin_count && has_all_origins) origins.push_back(i);
+      if (i >= options.origin_count && has_all_relays) relays.push_back(i);
+    }
+    const auto index = static_cast<SharedLinkIndex>(links.size());
+    links.push_back({fmt::format("link-{}", index), std::move(origins), std::move(relays)});
+    if (limit) links.back().budget = {*limit, *limit};
+    planner.SetSharedLink(index, links.back(), now);
+    return ResourceId::ForSharedLink(index);
+  }
+
   void SetLimit(ResourceId link, Rate limit) {
+    if (link.is_shared_link()) {
+      links[link.shared_link].budget = {limit, limit};
+      return planner.SetSharedLink(link.shared_link, links[link.shared_link], now);
+    }
     NodeDescription& node = nodes[link.node];
     (link.kind == ResourceKind::kEgress ? node.egress : node.ingress) = {limit, limit};
     planner.SetNode(link.node, node, now);
@@ -161,6 +181,7 @@ class TestNetwork {
   LedgerTime now = 1000s;
   StreamId last_id = 0;
   std::vector<NodeDescription> nodes;
+  std::vector<SharedLinkDescription> links;
   std::vector<std::shared_ptr<const PlacedTitle>> titles;
   std::map<StreamId, pb::Reservation> log;  // The newest record of each stream.
   std::vector<StreamChange> history;

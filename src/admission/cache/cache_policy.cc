@@ -62,32 +62,43 @@ void CachePolicy::CountRequest(const PlannedStream& stream, uint64_t retrying_vi
   }
   const DemandKey key{stream.title_version(), stream.region->index};
   const int64_t count = ++request_counts_[key];
-  if (count >= kMinPopularRequestCount && state_.config.max_cache_fraction > 0 &&
-      IsPopular(*stream.title, count)) {
-    const PopularTitle popular{stream.title, stream.region, state_.now()};
-    if (popular_titles_.insert_or_assign(key, popular).second)
-      AddCopies(popular, ComputeCopyCount(popular, count));
+  if (count < kMinPopularRequestCount || state_.config.max_cache_fraction <= 0) return;
+  const PopularTitle popular{stream.title, stream.region, state_.now()};
+  if (IsPopular(popular, count) && popular_titles_.insert_or_assign(key, popular).second) {
+    AddCopies(popular, ComputeCopyCount(popular, count));
   }
 }
 
-Rate CachePolicy::SumOriginLimits(const PlacedTitle& title) {
+Rate CachePolicy::SumOriginLimits(const PopularTitle& popular) {
+  if (popular.region->relays.empty()) return {};
+  const NodeList origins = state_.topology.FindOrigins(*popular.title);
   Rate sum;
-  for (const NodeIndex origin : state_.topology.FindOrigins(title)) {
-    sum += Rate(state_.ledger.GetLimit({origin, ResourceKind::kEgress}));
+  for (const NodeIndex origin : origins) {
+    Rate limit(state_.ledger.GetLimit({origin, ResourceKind::kEgress}));
+    for (LedgerResource* link : state_.ledger.ListSharedLinks(popular.region->relays.front())) {
+      if (!link->scope->Contains(origin)) continue;
+      // Relays that are not behind the link are assumed to have one like it.
+      const Rate rate = Rate(state_.ledger.GetLimit(link->id)) * state_.topology.relay_count() /
+                        link->scope->description.relays.size();
+      limit =
+          std::min(limit, rate / std::ranges::count_if(
+                                     origins, std::bind_front(&LinkScope::Contains, link->scope)));
+    }
+    sum += limit;
   }
   return sum;
 }
 
-bool CachePolicy::IsPopular(const PlacedTitle& title, int64_t request_count) {
+bool CachePolicy::IsPopular(const PopularTitle& popular, int64_t request_count) {
   // The other regions are assumed to have the same demand.
-  return GetTopRate(title) * request_count * state_.topology.regions().size() >=
-         SumOriginLimits(title).ScaleBy(kPopularLinkFraction);
+  return GetTopRate(*popular.title) * request_count * state_.topology.regions().size() >=
+         SumOriginLimits(popular).ScaleBy(kPopularLinkFraction);
 }
 
 void CachePolicy::DecayRequestCounts() {
   for (auto& [key, count] : request_counts_) count /= 2;
   std::erase_if(popular_titles_, [&](const auto& entry) {
-    return !IsPopular(*entry.second.title, 2 * request_counts_[entry.first]);
+    return !IsPopular(entry.second, 2 * request_counts_[entry.first]);
   });
   erase_if(request_counts_, [](const auto& entry) { return entry.second == 0; });
 }
@@ -152,7 +163,7 @@ void CachePolicy::SupplyDemands(std::span<const TitleDemand> demands,
     };
     if (std::ranges::any_of(origins, has_other_waiting_title)) continue;
 
-    const Rate origin_rate = SumOriginLimits(title) / state_.topology.regions().size();
+    const Rate origin_rate = SumOriginLimits(demand.popular) / state_.topology.regions().size();
     bool has_capacity = AddCopies(demand.popular, demand.copy_count);
     has_capacity &=
         SeekCopies(state_, title, *demand.popular.region).AccelerateFills(origin_rate, changes);
@@ -160,7 +171,8 @@ void CachePolicy::SupplyDemands(std::span<const TitleDemand> demands,
     if (has_capacity || GetTopRate(title) * demand.user_count / 2 < origin_rate) continue;
     for (const NodeIndex origin : origins) {
       waiting_titles.emplace(origin, title.title->version());
-      state_.ledger.CloseToAdmissionsAndUpgrades({origin, ResourceKind::kEgress});
+      state_.ledger.CloseToAdmissionsAndUpgrades({origin, ResourceKind::kEgress},
+                                                 ClosureReason::kCacheFill);
     }
   }
 }
@@ -168,7 +180,7 @@ void CachePolicy::SupplyDemands(std::span<const TitleDemand> demands,
 size_t CachePolicy::ComputeCopyCount(const PopularTitle& popular, int64_t request_count) {
   Rate demand = GetTopRate(*popular.title) * request_count;
   const double egress_fraction =
-      demand * state_.topology.regions().size() > SumOriginLimits(*popular.title)
+      demand * state_.topology.regions().size() > SumOriginLimits(popular)
           ? kEgressFractionPerPremiereCopy
           : kEgressFractionPerCopy;
   size_t copy_count = 1;  // For the backups.
@@ -188,7 +200,7 @@ bool CachePolicy::AddCopies(const PopularTitle& popular, size_t copy_count) {
     if (!failure) --copy_count;
     if (!IsOriginShortage(failure, relay)) return;
     // A fill serves more viewers than the streams that would take its place on the origin link.
-    state_.ledger.CloseToAdmissions(*failure->resource);
+    state_.ledger.CloseToAdmissions(*failure->resource, ClosureReason::kCacheFill);
     has_origin_capacity = false;
   };
   const NodeList caching_relays =
@@ -225,7 +237,7 @@ PlacementFailure CachePolicy::CompleteCopy(const PopularTitle& popular, NodeInde
 Rate CachePolicy::ChooseFillRate(const PopularTitle& popular, NodeIndex relay, uint32_t rendition) {
   const PlacedTitle& title = *popular.title;
   const Rate origin_rate =
-      SumOriginLimits(title).ScaleBy(kFillLinkFraction) / state_.topology.relay_count();
+      SumOriginLimits(popular).ScaleBy(kFillLinkFraction) / state_.topology.relay_count();
   const Rate ingress_rate =
       Rate(state_.ledger.GetLimit({relay, ResourceKind::kIngress})).ScaleBy(kFillLinkFraction);
   const double speed = std::clamp(std::min(origin_rate, ingress_rate) / GetTopRate(title),

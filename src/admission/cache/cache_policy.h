@@ -43,8 +43,9 @@ class CachePolicy {
   // Adds and accelerates fills. While a title with more viewers than its origins could carry lacks
   // capacity for that, those origins take no other title's fills, and no plays or upgrades.
   void SupplyDemands(std::span<const TitleDemand> demands, std::vector<StreamChange>& changes);
-  Rate SumOriginLimits(const PlacedTitle& title);
-  bool IsPopular(const PlacedTitle& title, int64_t request_count);
+  // The rate at which the title's origins can supply all relays, through the region's shared links.
+  Rate SumOriginLimits(const PopularTitle& popular);
+  bool IsPopular(const PopularTitle& popular, int64_t request_count);
   void DecayRequestCounts();
   size_t ComputeCopyCount(const PopularTitle& popular, int64_t request_count);
   // Returns false if a fill lacks origin capacity.

@@ -29,9 +29,14 @@ bool IsOriginShortage(const PlacementFailure& failure, NodeIndex relay) {
 
 bool ShouldMoveToCachingRelay(PlannerState& state, const StreamTableEntry& entry) {
   if (!entry.is_playing || !entry.uses_origin) return false;
-  LedgerResource& origin = state.ledger.GetResource({entry.path.origin, ResourceKind::kEgress});
-  const LoadUnits reserve = origin.budget.seek_reserve;
-  if (reserve == 0 || origin.FindHeadroom() > 2 * reserve) return false;
+  const auto is_short = [](LedgerResource* link) {
+    return link->budget.seek_reserve > 0 && link->FindHeadroom() <= 2 * link->budget.seek_reserve;
+  };
+  if (!state.ledger.has_seek_reserves() ||
+      std::ranges::none_of(state.ledger.ListFetchLinks(entry.path.origin, entry.path.relay),
+                           is_short)) {
+    return false;
+  }
   const PlannedStream& stream = *entry.stream;
   const auto can_supply = [&](NodeIndex relay) {
     return state.cache.FindUsableFill(stream, stream.reservation, relay) != 0;
@@ -67,7 +72,10 @@ void SeekCopies::ReserveCapacity() {
   if (state_.now() >= fills_.back().completion_time) return;
   const NodeList origins = state_.topology.FindOrigins(title_);
   for (const NodeIndex origin : origins) {
-    state_.ledger.AddSeekReserve({origin, ResourceKind::kEgress}, seek_demand_ / origins.size());
+    for (const LedgerResource* link : state_.ledger.ListFetchLinks(origin, fills_.front().relay)) {
+      if (link->id.kind == ResourceKind::kIngress) continue;
+      state_.ledger.AddSeekReserve(link->id, seek_demand_ / origins.size());
+    }
   }
 }
 

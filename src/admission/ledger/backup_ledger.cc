@@ -59,6 +59,18 @@ LoadUnits BackupLedger::ComputeSpare(size_t block) {
   return spare_.GetBlock(block);
 }
 
+LoadUnits BackupLedger::ComputeSpareWithout(size_t block, NodeIndex failed_node,
+                                            LoadUnits excluded) {
+  LoadUnits spare = ComputeSpare(block);
+  if (excluded == 0 || GetLoad(failed_node).GetBlock(block) < spare) return spare;
+  spare = 0;
+  for (const auto& [node, failure] : failures_) {
+    const LoadUnits load = failure.load.GetBlock(block + first_block_ - failure.first_block);
+    spare = std::max(spare, node == failed_node ? load - excluded : load);
+  }
+  return spare;
+}
+
 void BackupLedger::RecomputeSpare(size_t block_count) {
   const bool is_complete = block_count > spare_.excess.size();
   const std::span excess(spare_.excess.data(), std::min(block_count, spare_.excess.size()));

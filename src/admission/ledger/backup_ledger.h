@@ -25,6 +25,8 @@ class BackupLedger {
   LoadUnits peak_spare_bound() const { return peak_spare_; }
   // Makes spare_bound() exact up to and including `block`, and returns its value there.
   LoadUnits ComputeSpare(size_t block);
+  // The same as if the failure of `failed_node` moved `excluded` less.
+  LoadUnits ComputeSpareWithout(size_t block, NodeIndex failed_node, LoadUnits excluded);
 
  private:
   struct FailureLoad {

@@ -17,37 +17,63 @@ constexpr double kMaxSeekReserveFraction = 0.15;
 
 constexpr Duration kUnmeasuredDemandLifetime = 1s;
 
-constexpr size_t kBlocksPerForecastInterval = 4;
-constexpr size_t kForecastIntervalCount = 60;
-
-// A missing backup is replaced by the primary node.
-auto ListBackupResources(const StreamPath& path) {
-  return ListPathResources(path.backup_relay.value_or(path.relay),
-                           path.backup_origin.value_or(path.origin));
-}
+// The rest is for the error of the new estimate, and for the frames before each stream's switch.
+constexpr double kMaxFloorFractionAfterDrop = 0.9;
 
 }  // namespace
 
-Ledger::Ledger(double byte_scale)
-    : scale_(byte_scale), updater_(scale_, std::bind_front(&Ledger::UpdateBackupShares, this)) {}
+Ledger::Ledger(const AdmissionConfig& config)
+    : scale_(config.byte_scale),
+      max_floor_fraction_(kMaxFloorFractionAfterDrop * (1 - config.max_capacity_drop)),
+      updater_(scale_, std::bind_front(&Ledger::UpdateBackupShare, this)) {}
 
-void Ledger::SetCapacity(NodeIndex node, const NodeDescription& description) {
-  SetBudget({node, ResourceKind::kEgress}, description.egress.measured.count(),
-            description.egress.limit.count());
-  SetBudget({node, ResourceKind::kIngress}, description.ingress.measured.count(),
-            description.ingress.limit.count());
-  SetBudget({node, ResourceKind::kBuffer}, description.buffer_size.count(),
-            description.buffer_size.count());
-  GetResource({node, ResourceKind::kEgress}).budget.queue_delay = description.egress.queue_delay;
-  GetResource({node, ResourceKind::kIngress}).budget.queue_delay = description.ingress.queue_delay;
+void Ledger::AddNodes(size_t node_count) {
+  while (nodes_.size() < node_count) {
+    Node& node = *nodes_.emplace_back(std::make_unique<Node>(updater_, nodes_.size()));
+    for (LedgerResource& resource : node.resources) {
+      if (resource.is_link()) links_.push_back(&resource);
+    }
+  }
 }
 
-void Ledger::SetBudget(ResourceId id, int64_t measured, int64_t limit) {
+Ledger::ScopedLink& Ledger::GetSharedLink(SharedLinkIndex index) {
+  while (index >= shared_links_.size()) {
+    shared_links_.push_back(std::make_unique<ScopedLink>(updater_, shared_links_.size()));
+    links_.push_back(&shared_links_.back()->resource);
+  }
+  return *shared_links_[index];
+}
+
+void Ledger::SetCapacity(NodeIndex node, const NodeDescription& description) {
+  SetBudget({node, ResourceKind::kEgress}, description.egress);
+  SetBudget({node, ResourceKind::kIngress}, description.ingress);
+  ResourceBudget& buffer = GetResource({node, ResourceKind::kBuffer}).budget;
+  const LoadUnits size = scale_.ConvertCapacity(description.buffer_size.count());
+  if (size < buffer.limit) buffer.capacity_lost_at = now();
+  buffer.measured = buffer.limit = buffer.floor_limit = size;
+}
+
+void Ledger::SetSharedLink(SharedLinkIndex index, LinkScope scope) {
+  ScopedLink& link = GetSharedLink(index);
+  if (scope.members != link.scope.members) {
+    link.resource.budget.capacity_lost_at = now();
+    for (NodeIndex node = 0; node < std::max(nodes_.size(), scope.members.size()); ++node) {
+      std::erase(GetNode(node).shared_links, &link.resource);
+      if (scope.Contains(node)) GetNode(node).shared_links.push_back(&link.resource);
+    }
+  }
+  link.scope = std::move(scope);
+  SetBudget(link.resource.id, link.scope.description.budget.value_or(LinkBudget()));
+}
+
+void Ledger::SetBudget(ResourceId id, const LinkBudget& link) {
   ResourceBudget& budget = GetResource(id).budget;
-  const LoadUnits measured_units = scale_.ConvertCapacity(std::min(measured, limit));
-  if (measured_units < budget.measured) budget.capacity_lost_at = now();
-  budget.measured = measured_units;
-  budget.limit = scale_.ConvertCapacity(limit);
+  const LoadUnits measured = scale_.ConvertCapacity(std::min(link.measured, link.limit).count());
+  if (measured < budget.measured) budget.capacity_lost_at = now();
+  budget.measured = measured;
+  budget.limit = scale_.ConvertCapacity(link.limit.count());
+  budget.floor_limit = static_cast<LoadUnits>(max_floor_fraction_ * budget.limit);
+  budget.queue_delay = link.queue_delay;
   if (std::abs(budget.limit - budget.limit_at_hold_down) >
       kHoldDownThreshold * budget.limit_at_hold_down) {
     // The node has already held an increase down.
@@ -56,79 +82,94 @@ void Ledger::SetBudget(ResourceId id, int64_t measured, int64_t limit) {
   }
 }
 
-PathResources Ledger::GetPathResources(const StreamPath& path) {
-  const auto get_resource = [this](ResourceId id) { return &GetResource(id); };
-  PathResources resources{};
-  std::ranges::transform(ListPathResources(path.relay, path.origin), resources.primary.begin(),
-                         get_resource);
-  std::ranges::transform(ListBackupResources(path), resources.backup.begin(), get_resource);
-  return resources;
+LinkList Ledger::ListFetchLinks(NodeIndex origin, NodeIndex relay) {
+  LinkList links{&GetResource({relay, ResourceKind::kIngress}),
+                 &GetResource({origin, ResourceKind::kEgress})};
+  for (LedgerResource* link : GetNode(relay).shared_links) {
+    if (link->scope->Contains(origin)) links.push_back(link);
+  }
+  return links;
 }
 
-bool Ledger::CanDeferUpdate(NodeIndex relay, NodeIndex origin) {
-  return has_worker() && std::ranges::all_of(ListPathResources(relay, origin), [&](ResourceId id) {
-           LedgerResource& resource = GetResource(id);
-           return resource.GetBounds().peak_demand <= resource.GetAmpleLimit();
+ClaimList Ledger::ListClaims(const Reservation& reservation) {
+  using enum LoadKind;
+  ClaimList claims;
+  if (!reservation.has_path()) return claims;
+  const auto [relay, origin, backup_relay, backup_origin] = reservation.path;
+  const auto add_claim = [&](ResourceId id, NodeIndex failed_node, LoadKind load, PathPart part) {
+    claims.push_back({&GetResource(id), failed_node, load, part});
+  };
+  add_claim({relay, ResourceKind::kEgress}, kNoNode, kSend, PathPart::kLastHop);
+  add_claim({relay, ResourceKind::kBuffer}, kNoNode, kBuffer, PathPart::kRelay);
+  if (backup_relay) {
+    add_claim({*backup_relay, ResourceKind::kEgress}, relay, kBackupSend, PathPart::kBackupRelay);
+    add_claim({*backup_relay, ResourceKind::kBuffer}, relay, kBackupBuffer, PathPart::kBackupRelay);
+  }
+  if (!reservation.uses_origin()) return claims;
+
+  for (LedgerResource* link : ListFetchLinks(origin, relay)) {
+    claims.push_back(
+        {link, kNoNode, kFetch, link->id.node == relay ? PathPart::kRelay : PathPart::kOrigin});
+  }
+  for (LedgerResource* link : backup_relay ? ListFetchLinks(origin, *backup_relay) : LinkList()) {
+    claims.push_back({link, relay, link->CarriesFetch(origin, relay) ? kRefetch : kBackupSend,
+                      link->id.node == backup_relay ? PathPart::kBackupRelay : PathPart::kOrigin});
+  }
+  for (LedgerResource* link : backup_origin ? ListFetchLinks(*backup_origin, relay) : LinkList()) {
+    if (link->CarriesFetch(origin, relay)) continue;
+    claims.push_back({link, origin, kBackupFetch, PathPart::kBackupOrigin});
+  }
+  return claims;
+}
+
+bool Ledger::CanDeferUpdate(const ClaimList& claims) const {
+  return updater_.has_worker() && std::ranges::all_of(claims, [](const Claim& claim) {
+           return claim.is_backup() ||
+                  claim.resource->GetBounds().peak_demand <= claim.resource->GetAmpleLimit();
          });
 }
 
-void Ledger::AddReservation(const PlannedStream& stream, const StreamLoad* load, int sign) {
-  const Reservation& reservation = stream.reservation;
-  if (!reservation.has_path()) return;
-  const StreamPath& path = reservation.path;
+void Ledger::AddClaims(const ClaimList& claims, const PlannedStream& stream, const StreamLoad* load,
+                       int sign) {
+  if (claims.empty()) return;
   if (load != nullptr) {
-    updater_.ApplyUpdate(GetPathResources(path), reservation, *load, sign);
+    updater_.ApplyUpdate(claims, *load, sign);
   } else {
-    updater_.DeferUpdate(GetPathResources(path), stream, sign);
+    updater_.DeferUpdate(claims, stream, sign);
   }
-  for (const NodeIndex index : {path.relay, path.origin}) {
-    if (index == path.origin && !reservation.uses_origin()) continue;
-    Node& node = GetNode(index);
-    node.stream_count += sign;
-    if (!reservation.is_protected()) node.unprotected_count += sign;
+  for (const Claim& claim : claims) {
+    if (claim.is_backup()) continue;
+    claim.resource->stream_count += sign;
+    if (!stream.reservation.is_protected()) claim.resource->unprotected_count += sign;
   }
 }
 
-void Ledger::UpdateBackupShares(const StreamPath& path, BackupSums sums) {
-  const auto set_share = [&](NodeIndex failed_node, NodeIndex backup, LoadUnits sum) {
-    const LoadUnits limit = GetResource({backup, ResourceKind::kEgress}).budget.limit;
-    GetBackupShares(failed_node)[backup] =
-        static_cast<float>(sum) / static_cast<float>(std::max(limit, 1));
-  };
-  if (path.backup_origin) set_share(path.origin, *path.backup_origin, sums.origin);
-  if (path.backup_relay) set_share(path.relay, *path.backup_relay, sums.relay);
+void Ledger::UpdateBackupShare(const Claim& claim, LoadUnits sum) {
+  const LedgerResource& resource = *claim.resource;
+  if (resource.id.kind != ResourceKind::kEgress || claim.load == LoadKind::kRefetch) return;
+  GetBackupShares(claim.failed_node)[resource.id.node] =
+      static_cast<float>(sum) / static_cast<float>(std::max(resource.budget.limit, 1));
 }
 
 void Ledger::AddHold(const CapacityHold& hold, int sign) {
-  const auto resources = ListPathResources(hold.relay, hold.origin);
-  for (size_t i = 0; i < resources.size(); ++i) {
-    if (hold.amounts[i] == 0) continue;
-    GetResource(resources[i]).budget.held += static_cast<LoadUnits>(sign * hold.amounts[i]);
-  }
+  for (const auto& [id, amount] : hold.amounts) GetResource(id).budget.held += sign * amount;
 }
 
-void Ledger::RecordPriorityChange(const StreamPath& path) {
-  for (const auto& resources :
-       {ListPathResources(path.relay, path.origin), ListBackupResources(path)}) {
-    for (const ResourceId id : resources) GetResource(id).budget.capacity_lost_at = now();
-  }
+void Ledger::RecordPriorityChange(const Reservation& reservation) {
+  for (const Claim& claim : ListClaims(reservation))
+    claim.resource->budget.capacity_lost_at = now();
 }
 
 bool Ledger::FitsMeasuredCapacity(const Reservation& reservation) {
-  const StreamPath& path = reservation.path;
-  const auto fits = [&](ResourceId id) {
-    const bool is_origin_hop = id.node == path.origin || id.node == path.backup_origin ||
-                               id.kind == ResourceKind::kIngress;
-    LedgerResource& resource = GetResource(id);
-    const ResourceBudget& budget = resource.budget;
+  return std::ranges::all_of(ListClaims(reservation), [&](const Claim& claim) {
+    LedgerResource& resource = *claim.resource;
+    const LoadUnits capacity = resource.budget.measured - resource.budget.held;
     // A cache fill can wait long enough for seeks and resumes to overtake it.
-    return (budget.capacity_lost_at < reservation.planned_at && !reservation.is_cache_fill()) ||
-           (is_origin_hop && !reservation.uses_origin()) ||
-           (has_worker() && resource.GetBounds().peak_demand <= budget.measured - budget.held) ||
-           resource.GetLoad().FitsWithSpare(budget.measured - budget.held);
-  };
-  return std::ranges::all_of(ListPathResources(path.relay, path.origin), fits) &&
-         std::ranges::all_of(ListBackupResources(path), fits);
+    return (resource.budget.capacity_lost_at < reservation.planned_at &&
+            !reservation.is_cache_fill()) ||
+           resource.GetBounds().peak_demand <= capacity ||
+           resource.GetLoad().FitsWithSpare(capacity);
+  });
 }
 
 std::span<float> Ledger::GetBackupShares(NodeIndex node) {
@@ -137,12 +178,14 @@ std::span<float> Ledger::GetBackupShares(NodeIndex node) {
   return shares;
 }
 
-void Ledger::CloseToAdmissions(ResourceId id) {
-  GetResource(id).budget.closed_until = now() + kClosureDuration;
+void Ledger::CloseToAdmissions(ResourceId id, ClosureReason reason) {
+  ResourceBudget& budget = GetResource(id).budget;
+  budget.closed_until = now() + kClosureDuration;
+  budget.closure_end_times[static_cast<size_t>(reason)] = budget.closed_until;
 }
 
-void Ledger::CloseToAdmissionsAndUpgrades(ResourceId id) {
-  CloseToAdmissions(id);
+void Ledger::CloseToAdmissionsAndUpgrades(ResourceId id, ClosureReason reason) {
+  CloseToAdmissions(id, reason);
   ResourceBudget& budget = GetResource(id).budget;
   budget.hold_down_until = std::max(budget.hold_down_until, budget.closed_until);
 }
@@ -168,39 +211,6 @@ void Ledger::AddUnmeasuredDemand(ResourceId link, LoadUnits load) {
   if (now() >= budget.unmeasured_demand_until) budget.unmeasured_demand = 0;
   budget.unmeasured_demand = std::min(budget.limit, budget.unmeasured_demand + load);
   budget.unmeasured_demand_until = now() + kUnmeasuredDemandLifetime;
-}
-
-Rate Ledger::FindLoadDecline(ResourceId id) {
-  const std::span peaks(GetResource(id).GetLoad().reserved().peaks.excess);
-  const auto later_peaks = peaks.subspan(
-      std::min<size_t>(peaks.size(), (now() % kBlockDuration + kLoadDeclineTime) / kBlockDuration));
-  return Rate(scale_.ConvertToAmount(FindMaximum(peaks) - FindMaximum(later_peaks)));
-}
-
-Rate Ledger::GetDemand(ResourceId link) {
-  LedgerResource& resource = GetResource(link);
-  const ResourceBudget& budget = resource.budget;
-  const LoadUnits unmeasured =
-      now() < budget.unmeasured_demand_until ? budget.unmeasured_demand : 0;
-  return Rate(scale_.ConvertToAmount(resource.FindPeakDemand() + unmeasured));
-}
-
-ResourceUsage Ledger::GetUsage(ResourceId id) {
-  ResourceLedger& load = GetResource(id).GetLoad();
-  ResourceUsage usage{
-      .reserved = scale_.ConvertToAmount(load.GetPresentLoad()),
-      .backup_spare = scale_.ConvertToAmount(load.FindPresentSpare()),
-      .floor_sum = scale_.ConvertToAmount(load.reserved().floor()),
-      .stream_count = GetNode(id.node).stream_count,
-      .unprotected_count = GetNode(id.node).unprotected_count,
-      .forecast_interval = kBlocksPerForecastInterval * kBlockDuration,
-      .forecast = std::vector<int64_t>(kForecastIntervalCount),
-  };
-  for (size_t block = 0; block < kForecastIntervalCount * kBlocksPerForecastInterval; ++block) {
-    int64_t& peak = usage.forecast[block / kBlocksPerForecastInterval];
-    peak = std::max(peak, scale_.ConvertToAmount(load.reserved().peaks.GetBlock(block)));
-  }
-  return usage;
 }
 
 }  // namespace wavelength

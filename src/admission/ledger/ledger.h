@@ -4,97 +4,118 @@
 #include <memory>
 
 #include "admission/ledger/ledger_resource.h"
+#include "base/admission_config.h"
 
 namespace wavelength {
 
-// The resources of a path, in the order of CapacityHold::amounts.
-inline std::array<ResourceId, 4> ListPathResources(NodeIndex relay, NodeIndex origin) {
-  return {{{relay, ResourceKind::kEgress},
-           {relay, ResourceKind::kIngress},
-           {relay, ResourceKind::kBuffer},
-           {origin, ResourceKind::kEgress}}};
-}
-
-inline constexpr Duration kLoadDeclineTime = 20s;
+using LinkList = boost::container::small_vector<LedgerResource*, 6>;
 
 // The sum of all reservations of a shard, on every resource and at every future time. It records
-// load and enforces no limit.
+// load and enforces no limit. Its resources are valid for its lifetime.
 class Ledger {
  public:
-  explicit Ledger(double byte_scale);
+  explicit Ledger(const AdmissionConfig& config);
 
   // See LedgerUpdater.
   void StartWorker() { updater_.StartWorker(); }
-  bool has_worker() const { return updater_.has_worker(); }
 
   void AdvanceTo(LedgerTime now) { updater_.AdvanceTo(now); }
   LedgerTime now() const { return updater_.now(); }
   LoadScale scale() const { return scale_; }
 
-  // The results are valid for the lifetime of this object.
   LedgerResource& GetResource(ResourceId id) {
-    return GetNode(id.node).resources[static_cast<size_t>(id.kind)];
+    return id.is_shared_link() ? GetSharedLink(id.shared_link).resource
+                               : GetNode(id.node).resources[static_cast<size_t>(id.kind)];
   }
-  PathResources GetPathResources(const StreamPath& path);
   // In bits per second or bytes.
   int64_t GetLimit(ResourceId id) { return scale_.ConvertToAmount(GetResource(id).budget.limit); }
-  NodeIndex node_count() const { return static_cast<NodeIndex>(nodes_.size()); }
+  std::span<LedgerResource* const> links() const { return links_; }
 
   void SetCapacity(NodeIndex node, const NodeDescription& description);
+  // The caller subtracts the claims that the new members change before, and adds them afterwards.
+  void SetSharedLink(SharedLinkIndex index, LinkScope scope);
 
-  // True if there is a worker, and no resource of the primary path is nearly full.
-  bool CanDeferUpdate(NodeIndex relay, NodeIndex origin);
-  // Adds the stream's reservation, whose load at now() is `load`. If that is null, the worker adds
-  // it. `sign` is 1 or -1.
-  void AddReservation(const PlannedStream& stream, const StreamLoad* load, int sign);
+  // The shared links with a budget that `node` is behind.
+  std::span<LedgerResource* const> ListSharedLinks(NodeIndex node) {
+    return GetNode(node).shared_links;
+  }
+  // The links that a fetch crosses: the relay's ingress, the origin's egress, and shared links.
+  LinkList ListFetchLinks(NodeIndex origin, NodeIndex relay);
+  // Everything that `reservation` loads, with and without a failure. Empty if it has no path.
+  ClaimList ListClaims(const Reservation& reservation);
+
+  // True if there is a worker, and no resource of a primary claim is nearly full.
+  bool CanDeferUpdate(const ClaimList& claims) const;
+  // Adds `claims` of the stream's reservation, whose load at now() is `load`. If that is null, the
+  // worker adds them. `sign` is 1 or -1.
+  void AddClaims(const ClaimList& claims, const PlannedStream& stream, const StreamLoad* load,
+                 int sign);
   void AddHold(const CapacityHold& hold, int sign);
 
-  // Records that a change on `path` was checked without the holds, the spare, or at all.
-  void RecordPriorityChange(const StreamPath& path);
+  // Records that `reservation` was checked without the holds, the spare, or at all.
+  void RecordPriorityChange(const Reservation& reservation);
   // False if a resource of `reservation` has lost capacity since it was planned, and is now short.
   bool FitsMeasuredCapacity(const Reservation& reservation);
 
-  // The number of streams whose primary path includes `node`.
-  int64_t GetStreamCount(NodeIndex node) { return GetNode(node).stream_count; }
+  // A relay's clients detect its failure at different times, and the last must still find their
+  // backup capacity. So the relay of the latest failover is remembered for that long.
+  void RecordFailover(NodeIndex relay) { last_failover_ = {relay, now()}; }
+  std::optional<NodeIndex> FindFailedRelay() const {
+    constexpr Duration kMaxDetectionSpread = 2s;
+    return now() < last_failover_.second + kMaxDetectionSpread ? last_failover_.first
+                                                               : std::nullopt;
+  }
+
   // Element i is the fraction of node i's egress that the failure of `node` would take, as of the
   // last change to that pair. It guides the choice of backups, and no check relies on it.
   std::span<float> GetBackupShares(NodeIndex node);
 
   // Keeps new admissions off the resource for a short time. The caller repeats it while it waits.
-  void CloseToAdmissions(ResourceId id);
-  void CloseToAdmissionsAndUpgrades(ResourceId id);
+  void CloseToAdmissions(ResourceId id, ClosureReason reason);
+  void CloseToAdmissionsAndUpgrades(ResourceId id, ClosureReason reason);
   // The sum on one link is limited to 15% of it.
   void AddSeekReserve(ResourceId link, Rate rate);
   void ClearSeekReserves();
+  bool has_seek_reserves() const { return !seek_reserve_links_.empty(); }
   void StartHoldDown(ResourceId link);
   void AddUnmeasuredDemand(ResourceId link, LoadUnits load);
-  // By how much the reserved load falls for good within kLoadDeclineTime, as startups end.
-  Rate FindLoadDecline(ResourceId id);
-  Rate GetDemand(ResourceId link);
-  ResourceUsage GetUsage(ResourceId id);
 
  private:
   struct Node {
-    explicit Node(LedgerUpdater& updater)
-        : resources{LedgerResource(updater), LedgerResource(updater), LedgerResource(updater)} {}
+    Node(LedgerUpdater& updater, NodeIndex index)
+        : resources{LedgerResource(updater, {index, ResourceKind::kEgress}),
+                    LedgerResource(updater, {index, ResourceKind::kIngress}),
+                    LedgerResource(updater, {index, ResourceKind::kBuffer})} {}
 
-    std::array<LedgerResource, 3> resources;  // By ResourceKind.
-    int64_t stream_count = 0;
-    int64_t unprotected_count = 0;
+    std::vector<LedgerResource*> shared_links;
     std::vector<float> backup_shares;
+    std::array<LedgerResource, 3> resources;  // By ResourceKind.
+  };
+  struct ScopedLink {
+    ScopedLink(LedgerUpdater& updater, SharedLinkIndex index)
+        : resource(updater, ResourceId::ForSharedLink(index), &scope) {}
+
+    LinkScope scope;
+    LedgerResource resource;
   };
 
   Node& GetNode(NodeIndex index) {
-    while (index >= nodes_.size()) nodes_.push_back(std::make_unique<Node>(updater_));
+    if (index >= nodes_.size()) AddNodes(index + 1);
     return *nodes_[index];
   }
-  void SetBudget(ResourceId id, int64_t measured, int64_t limit);
-  void UpdateBackupShares(const StreamPath& path, BackupSums sums);
+  void AddNodes(size_t node_count);
+  ScopedLink& GetSharedLink(SharedLinkIndex index);
+  void SetBudget(ResourceId id, const LinkBudget& link);
+  void UpdateBackupShare(const Claim& claim, LoadUnits sum);
 
-  LoadScale scale_;
+  const LoadScale scale_;
+  const double max_floor_fraction_;
   std::vector<std::unique_ptr<Node>> nodes_;
+  std::vector<std::unique_ptr<ScopedLink>> shared_links_;
+  std::vector<LedgerResource*> links_;
   std::vector<ResourceId> seek_reserve_links_;
-  LedgerUpdater updater_;  // Last, because its worker uses nodes_.
+  std::pair<std::optional<NodeIndex>, LedgerTime> last_failover_;
+  LedgerUpdater updater_;  // Last, because its worker uses the resources.
 };
 
 }  // namespace wavelength

@@ -5,17 +5,30 @@
 
 namespace wavelength {
 
-// The capacity of one resource, and the claims on it that are not reservations.
+// The capacity of one resource, and what besides reservations keeps streams off it.
 struct ResourceBudget {
+  // What new streams leave free for seeks and resumes. The fraction is enough for the startup of
+  // one or two streams on a large link; see journal/admission-tuning.md.
+  LoadUnits GetSeekHeadroom() const { return static_cast<LoadUnits>(0.004 * limit) + seek_reserve; }
+  // Why the resource takes no request that arrived at `arrival_time`, if so.
+  std::optional<ClosureReason> FindClosure(LedgerTime now,
+                                           LedgerTime arrival_time = LedgerTime::max()) const {
+    for (size_t i = 0; now < closed_until && i < closure_end_times.size(); ++i) {
+      if (now < closure_end_times[i]) return static_cast<ClosureReason>(i);
+    }
+    return first_arrival_time < arrival_time ? std::optional(ClosureReason::kQueue) : std::nullopt;
+  }
+
   LoadUnits measured = 0;
   LoadUnits limit = 0;
+  // The highest sum of floors that a link still carries after a drop of max_capacity_drop.
+  LoadUnits floor_limit = 0;
   LoadUnits held = 0;  // The sum of the CapacityHolds.
   // Kept free for seeks ahead of unfinished cache fills.
   LoadUnits seek_reserve = 0;
 
-  // Until then, free capacity is kept for streams that have priority over new admissions.
-  LedgerTime closed_until = LedgerTime::min();
-  // The arrival of the oldest request that is queued for this origin link. Later ones must wait.
+  LedgerTime closed_until{};  // The latest of closure_end_times.
+  // The arrival of the oldest request that is queued for this link. Later ones must wait.
   LedgerTime first_arrival_time = LedgerTime::max();
   // Until then, the limit has fallen too recently for an upgrade.
   LedgerTime hold_down_until = LedgerTime::min();
@@ -30,13 +43,24 @@ struct ResourceBudget {
   // The load of recent requests that fitted only the limit.
   LoadUnits unmeasured_demand = 0;
   LedgerTime unmeasured_demand_until = LedgerTime::min();
+  std::array<LedgerTime, kClosureReasonNames.size()> closure_end_times{};  // By ClosureReason.
 };
 
 // One link or buffer. While it has deferred updates, its series belong to the updater's worker, and
 // every method but GetLoad answers from upper bounds unless the resource is nearly full.
 class LedgerResource {
  public:
-  explicit LedgerResource(LedgerUpdater& updater) : updater_(updater) {}
+  // `link_scope` is null unless this is a shared link. The arguments must outlive this object.
+  LedgerResource(LedgerUpdater& updater, ResourceId resource_id,
+                 const LinkScope* link_scope = nullptr)
+      : id(resource_id), scope(link_scope), updater_(updater) {}
+
+  bool is_link() const { return id.kind != ResourceKind::kBuffer; }
+  // True if what `relay` fetches from `origin` crosses this link.
+  bool CarriesFetch(NodeIndex origin, NodeIndex relay) const {
+    if (scope != nullptr) return scope->Contains(origin) && scope->Contains(relay);
+    return is_link() && id.node == (id.kind == ResourceKind::kEgress ? origin : relay);
+  }
 
   // Waits for the deferred updates. The result is valid until the ledger's next update or advance.
   ResourceLedger& GetLoad() {
@@ -87,6 +111,11 @@ class LedgerResource {
     return GetLoad().FindPeakDemand();
   }
 
+  const ResourceId id;
+  const LinkScope* const scope;
+  // Of the streams that have a primary claim here.
+  int32_t stream_count = 0;
+  int32_t unprotected_count = 0;
   ResourceBudget budget;
 
  private:

@@ -1,38 +1,23 @@
 #pragma once
 
-#include <array>
 #include <functional>
 #include <memory>
 
-#include "admission/ledger/resource_ledger.h"
-#include "admission/ledger/stream_load.h"
+#include "admission/ledger/claim.h"
 
 namespace wavelength {
 
 template <typename Job>
 class DeferredQueue;
-class LedgerResource;
-
-// The resources that one reservation loads. Each array is in the order of ListPathResources, and a
-// missing backup is replaced by the primary node.
-struct PathResources {
-  std::array<LedgerResource*, 4> primary;
-  std::array<LedgerResource*, 4> backup;
-};
-
-// What the failure of a path's relay and of its origin would now move to the egress of its backup.
-struct BackupSums {
-  LoadUnits relay = 0;
-  LoadUnits origin = 0;
-};
 
 // Keeps the ledger's time, and adds reservations to the series of its resources. That is over a
 // third of the work of a decision, so a worker thread can do it later; the resources meanwhile
 // answer from upper bounds. See journal/deferred-ledger-updates.md.
 class LedgerUpdater {
  public:
-  // Called on the owner's thread after each update.
-  using Listener = std::function<void(const StreamPath&, BackupSums)>;
+  // Called on the owner's thread after an update of a backup claim, with what the failure of
+  // claim.failed_node would now move to its resource.
+  using Listener = std::function<void(const Claim& claim, LoadUnits sum)>;
 
   LedgerUpdater(LoadScale scale, Listener listener);
   LedgerUpdater(const LedgerUpdater&) = delete;
@@ -45,11 +30,10 @@ class LedgerUpdater {
   void AdvanceTo(LedgerTime now);
   LedgerTime now() const { return now_; }
 
-  // `load` is that of `reservation` at now(). `sign` is 1 or -1.
-  void ApplyUpdate(const PathResources& resources, const Reservation& reservation,
-                   const StreamLoad& load, int sign);
+  // `load` was computed for now(). `sign` is 1 or -1.
+  void ApplyUpdate(const ClaimList& claims, const StreamLoad& load, int sign);
   // Requires a worker. The resources must outlive this object.
-  void DeferUpdate(const PathResources& resources, const PlannedStream& stream, int sign);
+  void DeferUpdate(const ClaimList& claims, const PlannedStream& stream, int sign);
   // Waits for the deferred updates.
   void FinishUpdates();
 

@@ -1,11 +1,10 @@
 #include "admission/ledger/resource_ledger.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace wavelength {
 namespace {
-
-const BlockLoad kNoLoad;
 
 // True if `is_acceptable` holds for each block in which the three loads sum to more than
 // `capacity`. The block after the longest load stands for all later ones.
@@ -51,65 +50,77 @@ LoadUnits ResourceLedger::AddBackup(NodeIndex failed_node, const BlockLoad& load
   return backups_.GetLoad(failed_node).GetBlock(1);
 }
 
-bool ResourceLedger::FitsPeaks(const BlockLoad& load, LoadUnits capacity) {
-  return FindPeakLoad() + backups_.peak_spare_bound() + load.FindPeak() <= capacity;
+bool ResourceLedger::FitsPeaks(LoadUnits added_peak, LoadUnits capacity) {
+  return FindPeakLoad() + backups_.peak_spare_bound() + added_peak <= capacity;
 }
 
-bool ResourceLedger::FitsLoad(const SlotLoad& load, const SlotLoad* replaced, LoadUnits capacity,
+auto ResourceLedger::ListSlots(size_t block) const {
+  return std::views::iota(std::max(present_slot_, block * kSlotsPerBlock),
+                          (block + 1) * kSlotsPerBlock);
+}
+
+bool ResourceLedger::FitsLoad(const SlotLoad& load, const ClaimedLoad& replaced, LoadUnits capacity,
                               const SpareRule& rule) {
-  if (FitsPeaks(load.peaks, capacity)) return true;
+  if (FitsPeaks(load.peaks.FindPeak(), capacity)) return true;
   const BlockLoad* spare = &backups_.spare_bound();
   if (!rule.covers_any_failure) {
-    spare = rule.failed_node ? &backups_.GetLoad(*rule.failed_node) : &kNoLoad;
+    spare = rule.failed_node ? &backups_.GetLoad(*rule.failed_node) : &kNoLoad.peaks;
   }
   return CheckFullBlocks(reserved_.peaks, *spare, load.peaks, capacity, [&](size_t block) {
-    return FitsSlots(block, load, replaced, capacity - spare->GetBlock(block)) ||
-           (rule.covers_any_failure &&
-            FitsSlots(block, load, replaced, capacity - backups_.ComputeSpare(block)));
+    LoadUnits max_spare = std::numeric_limits<LoadUnits>::max();
+    for (const size_t slot : ListSlots(block)) {
+      const LoadUnits added = load.GetSlot(slot) - replaced.primary->GetSlot(slot);
+      if (added > 0) max_spare = std::min(max_spare, capacity - reserved_.GetSlot(slot) - added);
+    }
+    if (spare->GetBlock(block) - replaced.GetBackup(rule.failed_node, block) <= max_spare) {
+      return true;
+    }
+    return rule.covers_any_failure && max_spare >= 0 &&
+           backups_.ComputeSpareWithout(block, replaced.failed_node,
+                                        replaced.backup->GetBlock(block)) <= max_spare;
   });
 }
 
-bool ResourceLedger::FitsSlots(size_t block, const SlotLoad& load, const SlotLoad* replaced,
-                               LoadUnits capacity) const {
-  const size_t end_slot = (block + 1) * kSlotsPerBlock;
-  for (size_t slot = std::max(present_slot_, block * kSlotsPerBlock); slot < end_slot; ++slot) {
-    const LoadUnits added = load.GetSlot(slot);
-    const bool is_increase = added > (replaced != nullptr ? replaced->GetSlot(slot) : 0);
-    if (is_increase && reserved_.GetSlot(slot) + added > capacity) return false;
-  }
-  return true;
-}
-
-bool ResourceLedger::FitsBackup(NodeIndex failed_node, const BlockLoad& load,
-                                const BlockLoad* replaced, LoadUnits capacity) {
-  if (FitsPeaks(load, capacity)) return true;
-  const BlockLoad& former = replaced != nullptr ? *replaced : kNoLoad;
-  return CheckFullBlocks(
-      reserved_.peaks, backups_.GetLoad(failed_node), load, capacity,
-      [&](size_t block) { return load.GetBlock(block) <= former.GetBlock(block); });
-}
-
-bool ResourceLedger::ReducesExcess(const SlotLoad& load, const SlotLoad& replaced,
-                                   LoadUnits capacity) const {
-  const auto sum_squared_excess = [&](const SlotLoad& added) {
-    double sum = 0;
-    CheckFullBlocks(reserved_.peaks, kNoLoad, added.peaks, capacity, [&](size_t block) {
-      int64_t block_sum = 0;
-      for (size_t slot = block * kSlotsPerBlock; slot < (block + 1) * kSlotsPerBlock; ++slot) {
-        const int64_t excess = reserved_.GetSlot(slot) + added.GetSlot(slot) - capacity;
-        if (excess > 0 && slot >= present_slot_) block_sum += excess * excess;
-      }
-      sum += static_cast<double>(block_sum);
+bool ResourceLedger::FitsBackup(const ClaimedLoad& load, const ClaimedLoad& replaced,
+                                LoadUnits capacity) {
+  const BlockLoad& primary = load.primary->peaks;
+  if (FitsPeaks(primary.FindPeak() + load.backup->FindPeak(), capacity)) return true;
+  BlockLoad sum{primary.floor + load.backup->floor, load.backup->excess};
+  ExtendSeries(sum.excess, primary.excess.size());
+  AddSeries(primary.excess, 1, sum.excess);
+  const BlockLoad& others = backups_.GetLoad(load.failed_node);
+  return CheckFullBlocks(reserved_.peaks, others, sum, capacity, [&](size_t block) {
+    const LoadUnits added = sum.GetBlock(block) - replaced.GetBackup(load.failed_node, block);
+    if (added <=
+        (replaced.failed_node == load.failed_node ? replaced.primary->peaks.GetBlock(block) : 0)) {
       return true;
+    }
+    return std::ranges::all_of(ListSlots(block), [&](size_t slot) {
+      const LoadUnits reserved = reserved_.GetSlot(slot) - replaced.primary->GetSlot(slot);
+      return reserved + others.GetBlock(block) + added <= capacity;
     });
-    return sum;
-  };
-  return sum_squared_excess(load) < sum_squared_excess(replaced);
+  });
+}
+
+double ResourceLedger::SumSquaredExcess(const SlotLoad& load, const SlotLoad& replaced,
+                                        LoadUnits capacity) const {
+  double sum = 0;
+  CheckFullBlocks(reserved_.peaks, kNoLoad.peaks, load.peaks, capacity, [&](size_t block) {
+    int64_t block_sum = 0;
+    for (const size_t slot : ListSlots(block)) {
+      const int64_t excess =
+          reserved_.GetSlot(slot) - replaced.GetSlot(slot) + load.GetSlot(slot) - capacity;
+      if (excess > 0) block_sum += excess * excess;
+    }
+    sum += static_cast<double>(block_sum);
+    return true;
+  });
+  return sum;
 }
 
 bool ResourceLedger::FitsWithSpare(LoadUnits capacity) {
   // FitsLoad checks only the slots to which something is added.
-  return FitsLoad({.peaks = {.floor = 1}}, nullptr, capacity + 1, {});
+  return FitsLoad({.peaks = {.floor = 1}}, {}, capacity + 1, {});
 }
 
 LoadUnits ResourceLedger::FindPeakLoad() {
@@ -138,12 +149,6 @@ std::vector<PeakSlot> ResourceLedger::FindPeakSlots(Duration min_delay, size_t m
                  search_rest_of_block(block * kSlotsPerBlock));
   }
   return peaks;
-}
-
-LoadUnits ResourceLedger::BoundImminentDemand() const {
-  const BlockLoad& spare = backups_.spare_bound();
-  return std::max(reserved_.peaks.GetBlock(0) + spare.GetBlock(0),
-                  reserved_.peaks.GetBlock(1) + spare.GetBlock(1));
 }
 
 LoadUnits ResourceLedger::ComputeImminentDemand(LoadUnits exact_above) {

@@ -12,6 +12,19 @@ struct SpareRule {
   std::optional<NodeIndex> failed_node;  // Otherwise only this node's backup load, if any.
 };
 
+inline const SlotLoad kNoLoad;
+
+// The loads of one stream on one resource.
+struct ClaimedLoad {
+  LoadUnits GetBackup(std::optional<NodeIndex> node, size_t block) const {
+    return node == failed_node ? backup->GetBlock(block) : 0;
+  }
+
+  const SlotLoad* primary = &kNoLoad;
+  NodeIndex failed_node = kNoNode;
+  const BlockLoad* backup = &kNoLoad.peaks;
+};
+
 // Upper bounds of the load on a resource. A demand is the reserved load plus the spare.
 struct LoadBounds {
   LoadUnits floor = 0;
@@ -39,17 +52,15 @@ class ResourceLedger {
   LoadUnits AddBackup(NodeIndex failed_node, const BlockLoad& load, int sign);
   const SlotLoad& reserved() const { return reserved_; }
 
-  // True if the reserved load, `load` and the spare are within `capacity` in every slot in which
-  // `load` exceeds `replaced`. That is the same stream's former load here; it may be null.
-  bool FitsLoad(const SlotLoad& load, const SlotLoad* replaced, LoadUnits capacity,
+  // The checks assume that a stream gives up `replaced`, which is in the ledger. They ignore the
+  // times at which its load does not grow.
+  // True if the reserved load with `load`, and the spare, are within `capacity`.
+  bool FitsLoad(const SlotLoad& load, const ClaimedLoad& replaced, LoadUnits capacity,
                 const SpareRule& rule);
-  // The same for the blocks of a load that arrives when `failed_node` fails.
-  bool FitsBackup(NodeIndex failed_node, const BlockLoad& load, const BlockLoad* replaced,
-                  LoadUnits capacity);
-
-  // True if the reserved load exceeds `capacity` less with `load` than with `replaced`, by the sum
-  // over all slots of the squared excess.
-  bool ReducesExcess(const SlotLoad& load, const SlotLoad& replaced, LoadUnits capacity) const;
+  // True if the load after a failure of load.failed_node is within `capacity`.
+  bool FitsBackup(const ClaimedLoad& load, const ClaimedLoad& replaced, LoadUnits capacity);
+  // The sum over all slots of the squared excess over `capacity`, with `load` for `replaced`.
+  double SumSquaredExcess(const SlotLoad& load, const SlotLoad& replaced, LoadUnits capacity) const;
 
   // True if the reserved load and the spare are within `capacity` at all times.
   bool FitsWithSpare(LoadUnits capacity);
@@ -70,16 +81,20 @@ class ResourceLedger {
   LoadUnits FindPresentSpare() { return backups_.ComputeSpare(0); }
   // An upper bound of the reserved load plus spare at any time.
   LoadUnits FindPeakDemand();
+  // The same within one block.
+  LoadUnits BoundDemand(size_t block) const {
+    return reserved_.peaks.GetBlock(block) + backups_.spare_bound().GetBlock(block);
+  }
   LoadBounds ComputeBounds();
 
  private:
-  LoadUnits BoundImminentDemand() const;
+  LoadUnits BoundImminentDemand() const { return std::max(BoundDemand(0), BoundDemand(1)); }
   void AdvanceSlot(LedgerTime now);
   LoadUnits ComputeImminentDemand(LoadUnits exact_above);
   // A sufficient test that reads no series of this resource.
-  bool FitsPeaks(const BlockLoad& load, LoadUnits capacity);
-  bool FitsSlots(size_t block, const SlotLoad& load, const SlotLoad* replaced,
-                 LoadUnits capacity) const;
+  bool FitsPeaks(LoadUnits added_peak, LoadUnits capacity);
+  // The slots of `block` that are not past.
+  auto ListSlots(size_t block) const;
 
   LedgerTime slot_end_{};
   std::optional<LoadUnits> cached_imminent_demand_;

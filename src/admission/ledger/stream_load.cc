@@ -131,14 +131,18 @@ void StreamLoad::ComputeFetch(const Reservation& reservation, LoadScale scale, L
   backup_buffer.floor = scale.ConvertLoad(reservation.backup_buffer_size.count());
 }
 
-BlockLoad StreamLoad::ComputeOriginLoadAfterFailover() const {
-  BlockLoad sum{fetch.floor(), refetch.excess};
-  ExtendSeries(sum.excess, fetch.peaks.excess.size());
-  AddSeries(fetch.peaks.excess, 1, sum.excess);
-  return sum;
+const SlotLoad& StreamLoad::GetPrimary(LoadKind kind) const {
+  if (kind == LoadKind::kSend) return send;
+  return kind == LoadKind::kFetch ? fetch : buffer;
 }
 
-std::array<LoadUnits, 4> BoundPathLoads(const Reservation& reservation, LoadScale scale) {
+const BlockLoad& StreamLoad::GetBackup(LoadKind kind) const {
+  if (kind == LoadKind::kBackupSend) return backup_send;
+  if (kind == LoadKind::kBackupFetch) return backup_fetch;
+  return kind == LoadKind::kBackupBuffer ? backup_buffer : refetch;
+}
+
+PeakBounds::PeakBounds(const Reservation& reservation, LoadScale scale) {
   const auto bound_hop = [&](const std::optional<HopSchedule>& schedule, Rate floor) {
     // One unit covers the rounding of SlotWriter's floating-point rates.
     return std::max(schedule ? scale.ConvertLoad(schedule->ComputeMaxRate().count()) + 1 : 0,
@@ -146,9 +150,9 @@ std::array<LoadUnits, 4> BoundPathLoads(const Reservation& reservation, LoadScal
   };
   const LoadUnits send = bound_hop(reservation.send, reservation.send_floor);
   const LoadUnits fetch = bound_hop(reservation.fetch, reservation.fetch_floor);
-  const Bytes buffer_size = std::max(reservation.relay_buffer_size, reservation.backup_buffer_size);
-  const LoadUnits refetch = reservation.is_cached() ? 0 : send;
-  return {send, std::max(fetch, refetch), scale.ConvertLoad(buffer_size.count()), fetch + refetch};
+  const LoadUnits buffer = scale.ConvertLoad(reservation.relay_buffer_size.count());
+  const LoadUnits backup_buffer = scale.ConvertLoad(reservation.backup_buffer_size.count());
+  peaks_ = {send, fetch, buffer, send, fetch, backup_buffer, reservation.fetch ? send : 0};
 }
 
 }  // namespace wavelength

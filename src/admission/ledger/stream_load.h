@@ -8,6 +8,17 @@ namespace wavelength {
 // A backup relay reserves enough to run the stream's send schedule up to this much late.
 inline constexpr Duration kMaxFailoverLag = 2s;
 
+// The members of StreamLoad: three primary loads, and then the backup loads.
+enum class LoadKind : uint8_t {
+  kSend,
+  kFetch,
+  kBuffer,
+  kBackupSend,
+  kBackupFetch,
+  kBackupBuffer,
+  kRefetch,
+};
+
 // The load that pb::Reservation defines, rounded up to slots and blocks. Each value depends only on
 // the reservation and the slot or block, so a later subtraction exactly cancels an addition.
 struct StreamLoad {
@@ -19,8 +30,8 @@ struct StreamLoad {
   void ComputeSend(const Reservation& reservation, LoadScale scale, LedgerTime now);
   // Sets the other fields. Call it after ComputeSend.
   void ComputeFetch(const Reservation& reservation, LoadScale scale, LedgerTime now);
-  // The sum of `fetch` and `refetch`.
-  BlockLoad ComputeOriginLoadAfterFailover() const;
+  const SlotLoad& GetPrimary(LoadKind kind) const;
+  const BlockLoad& GetBackup(LoadKind kind) const;
 
   SlotLoad send;
   SlotLoad fetch;
@@ -28,13 +39,18 @@ struct StreamLoad {
   BlockLoad backup_send;
   BlockLoad backup_fetch;
   BlockLoad backup_buffer;
-  // What the origin carries in addition after the relay fails: the backup relay starts empty.
+  // What a link carries beyond `fetch` after the relay fails: the backup relay starts empty.
   BlockLoad refetch;
 };
 
-// For each resource of a path, in the order of CapacityHold::amounts: an upper bound of what the
-// reservation adds to its load and spare together, as the primary or as the backup. It reads no
-// stored schedule.
-std::array<LoadUnits, 4> BoundPathLoads(const Reservation& reservation, LoadScale scale);
+// An upper bound of the peak of each of a reservation's loads. It reads no stored schedule.
+class PeakBounds {
+ public:
+  PeakBounds(const Reservation& reservation, LoadScale scale);
+  LoadUnits operator[](LoadKind kind) const { return peaks_[static_cast<size_t>(kind)]; }
+
+ private:
+  std::array<LoadUnits, 7> peaks_{};
+};
 
 }  // namespace wavelength

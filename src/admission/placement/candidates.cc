@@ -50,8 +50,7 @@ class TopNodes {
 };
 
 // The free fraction of the resource; below -1 if it is closed or has not been measured.
-double ScoreResource(PlannerState& state, ResourceId id, const PlacementRules& rules) {
-  LedgerResource& resource = state.ledger.GetResource(id);
+double ScoreResource(LedgerResource& resource, const PlacementRules& rules, LedgerTime now) {
   const ResourceBudget& budget = resource.budget;
   const double limit = std::max(budget.limit, 1);
   double free_fraction = resource.FindHeadroom() / limit;
@@ -59,7 +58,8 @@ double ScoreResource(PlannerState& state, ResourceId id, const PlacementRules& r
   if (free_fraction < kAmpleFreeFraction) {
     free_fraction = (budget.limit - resource.FindPeakDemand()) / limit;
   }
-  const bool is_blocked = budget.measured == 0 || IsClosed(budget, rules, state.now());
+  const bool is_blocked =
+      budget.measured == 0 || &resource == rules.avoided_link || FindClosure(budget, rules, now);
   return is_blocked ? free_fraction - 2 : free_fraction;
 }
 
@@ -68,12 +68,40 @@ bool IsEligible(const PlannerState& state, std::optional<NodeIndex> node,
   return node && node != rules.avoided_node && state.topology.IsUp(*node);
 }
 
-double ScoreRelay(PlannerState& state, NodeIndex relay, const PlacementRules& rules) {
+// The least score of the shared links from `origin` to `relay` that satisfy `is_avoidable`. A link
+// that every candidate crosses would only hide their differences.
+double ScoreSharedLinks(Ledger& ledger, NodeIndex origin, NodeIndex relay,
+                        const PlacementRules& rules, auto is_avoidable) {
   double score = 1;
-  for (const ResourceKind kind : kRelayResourceKinds) {
-    score = std::min(score, ScoreResource(state, {relay, kind}, rules));
+  for (LedgerResource* link : ledger.ListSharedLinks(relay)) {
+    if (!link->scope->Contains(origin) || !is_avoidable(*link->scope)) continue;
+    score = std::min(score, ScoreResource(*link, rules, ledger.now()));
   }
   return score;
+}
+
+double ScoreRelay(Ledger& ledger, NodeIndex relay, const NodeList& origins,
+                  const PlacementRules& rules) {
+  double score = std::numeric_limits<double>::lowest();
+  for (const NodeIndex origin : origins) {
+    score = std::max(score, ScoreSharedLinks(ledger, origin, relay, rules,
+                                             std::mem_fn(&LinkScope::splits_region)));
+  }
+  for (const ResourceKind kind : kRelayResourceKinds) {
+    score = std::min(score, ScoreResource(ledger.GetResource({relay, kind}), rules, ledger.now()));
+  }
+  return score;
+}
+
+double ScoreOrigin(Ledger& ledger, NodeIndex origin, NodeIndex relay, const NodeList& origins,
+                   const PlacementRules& rules) {
+  const auto is_avoidable = [&](const LinkScope& link) {
+    return !link.splits_region &&
+           !std::ranges::all_of(origins, std::bind_front(&LinkScope::Contains, &link));
+  };
+  return std::min(
+      ScoreResource(ledger.GetResource({origin, ResourceKind::kEgress}), rules, ledger.now()),
+      ScoreSharedLinks(ledger, origin, relay, rules, is_avoidable));
 }
 
 // The least load that the failure of `primary` moves to another of `origins`, as a fraction of that
@@ -98,7 +126,7 @@ TopNodes RankCachingRelays(PlannerState& state, const PlannedStream& stream,
     if (!IsEligible(state, relay, rules)) continue;
     LedgerResource& egress = state.ledger.GetResource({relay, ResourceKind::kEgress});
     const double score = -egress.FindOvercommitment();
-    if (best.AcceptsScore(score) && !IsClosed(egress.budget, rules, state.now()) &&
+    if (best.AcceptsScore(score) && !FindClosure(egress.budget, rules, state.now()) &&
         state.cache.FindUsableFill(stream, draft, relay) != 0)
       best.Add(relay, score);
   }
@@ -115,14 +143,15 @@ PlacementFailure CheckAnyNode(PlannerState& state, std::span<const NodeIndex> no
     if (!state.topology.IsUp(node)) continue;
     const auto full_link = std::ranges::find_if(links, [&](ResourceKind kind) {
       LedgerResource& link = state.ledger.GetResource({node, kind});
-      return IsClosed(link.budget, rules, state.now()) ||
-             link.FindHeadroom() < floor + ComputeSeekHeadroom(link.budget, rules);
+      return FindClosure(link.budget, rules, state.now()) ||
+             link.FindHeadroom() < floor + ComputeSeekHeadroom(link, rules);
     });
     if (full_link == links.end()) return std::nullopt;
     const ResourceId id{node, *full_link};
-    const LedgerTime arrival = state.ledger.GetResource(id).budget.first_arrival_time;
-    if (arrival > latest_arrival) shortage = {RefusalReason::kNoCapacity, id};
-    latest_arrival = std::max(latest_arrival, arrival);
+    const ResourceBudget& budget = state.ledger.GetResource(id).budget;
+    if (budget.first_arrival_time <= latest_arrival) continue;
+    latest_arrival = budget.first_arrival_time;
+    shortage = {RefusalReason::kNoCapacity, id, FindClosure(budget, rules, state.now())};
   }
   return shortage;
 }
@@ -130,7 +159,7 @@ PlacementFailure CheckAnyNode(PlannerState& state, std::span<const NodeIndex> no
 }  // namespace
 
 NodeList RankRelays(PlannerState& state, const PlannedStream& stream, const Reservation& draft,
-                    const PlacementRules& rules) {
+                    const NodeList& origins, const PlacementRules& rules) {
   if (rules.required_relay) return {*rules.required_relay};
   NodeList ranked;
   if (const Reservation& former = stream.reservation; former.has_path()) {
@@ -151,7 +180,7 @@ NodeList RankRelays(PlannerState& state, const PlannedStream& stream, const Rese
   for (size_t i = 0; i < relays.size(); ++i) {
     if (++index == relays.size()) index = 0;
     if (!IsEligible(state, relays[index], rules)) continue;
-    const double score = ScoreRelay(state, relays[index], rules);
+    const double score = ScoreRelay(state.ledger, relays[index], origins, rules);
     best.Add(relays[index], score);
     if (score > 0 && ++compared_count == kMaxComparedRelayCount) break;
     if (score > kAmpleFreeFraction && ++ample_count == kMaxRankedRelayCount) break;
@@ -168,13 +197,19 @@ NodeList RankRelays(PlannerState& state, const PlannedStream& stream, const Rese
 NodeList RankOrigins(PlannerState& state, const PlannedStream& stream,
                      const PlacementRules& rules) {
   const Reservation& former = stream.reservation;
+  if (stream.region->relays.empty()) return {};
+  const NodeIndex relay = rules.required_relay.value_or(stream.region->relays.front());
+  const auto is_avoided = [&](NodeIndex origin) {
+    return origin == rules.avoided_node || (rules.required_relay && rules.avoided_link != nullptr &&
+                                            rules.avoided_link->CarriesFetch(origin, relay));
+  };
   NodeList ranked;
   // Otherwise each attempt to protect a cached stream would log a change of its unused origins.
   const bool keeps_source = former.has_path() && rules.fetch_choice == FetchChoice::kUnchanged;
   if (former.uses_origin() || keeps_source) {
     const StreamPath& path = former.path;
     for (const auto origin : {std::optional(path.origin), path.backup_origin}) {
-      if (origin && origin != rules.avoided_node && state.topology.KeepsStreams(*origin)) {
+      if (origin && !is_avoided(*origin) && state.topology.KeepsStreams(*origin)) {
         ranked.push_back(*origin);
       }
     }
@@ -182,8 +217,8 @@ NodeList RankOrigins(PlannerState& state, const PlannedStream& stream,
   const NodeList origins = state.topology.FindOrigins(*stream.title);
   TopNodes best(origins.size());
   for (const NodeIndex origin : origins) {
-    if (!IsEligible(state, origin, rules)) continue;
-    best.Add(origin, ScoreResource(state, {origin, ResourceKind::kEgress}, rules) -
+    if (!IsEligible(state, origin, rules) || is_avoided(origin)) continue;
+    best.Add(origin, ScoreOrigin(state.ledger, origin, relay, origins, rules) -
                          FindMinBackupShare(state, origin, origins));
   }
   ranked = best.AppendTo(std::move(ranked));
@@ -235,14 +270,22 @@ NodeList RankBackupRelays(PlannerState& state, const PlannedStream& stream,
 }
 
 NodeList RankBackupOrigins(PlannerState& state, const PlannedStream& stream, NodeIndex primary,
-                           NodeList origins) {
+                           NodeList origins, const PlacementRules& rules) {
   std::erase(origins, primary);
   const std::span<const float> shares = state.ledger.GetBackupShares(primary);
   const StreamPath& former = stream.reservation.path;
+  const auto is_new = [&](NodeIndex origin) {
+    return former.origin != primary || former.backup_origin != origin;
+  };
+  const auto shares_site = [&](NodeIndex origin) {
+    return state.topology.ShareSite(primary, origin);
+  };
   std::ranges::sort(origins, {}, [&](NodeIndex origin) {
-    const bool is_kept = former.origin == primary && former.backup_origin == origin;
-    return std::tuple(!is_kept, shares[origin], origin);
+    return std::tuple(shares_site(origin), is_new(origin), shares[origin], origin);
   });
+  if (rules.priority < Priority::kUrgent && !origins.empty() && !shares_site(origins.front())) {
+    std::erase_if(origins, [&](NodeIndex origin) { return shares_site(origin) && is_new(origin); });
+  }
   return origins;
 }
 

@@ -6,7 +6,7 @@
 namespace wavelength {
 
 NodeList RankRelays(PlannerState& state, const PlannedStream& stream, const Reservation& draft,
-                    const PlacementRules& rules);
+                    const NodeList& origins, const PlacementRules& rules);
 
 NodeList RankOrigins(PlannerState& state, const PlannedStream& stream, const PlacementRules& rules);
 
@@ -15,9 +15,10 @@ NodeList RankOrigins(PlannerState& state, const PlannedStream& stream, const Pla
 NodeList RankBackupRelays(PlannerState& state, const PlannedStream& stream,
                           const Reservation& draft, const PlacementRules& rules);
 
-// `origins` without `primary`, by how little of its load they back up already.
+// `origins` without `primary`, by how little of its load they back up already. If one is in another
+// site than `primary`, those of the same site come last, and only if the alternative is no backup.
 NodeList RankBackupOrigins(PlannerState& state, const PlannedStream& stream, NodeIndex primary,
-                           NodeList origins);
+                           NodeList origins, const PlacementRules& rules);
 
 // A quick test, before any schedule is joined: the shortage if every relay or every origin lacks
 // free capacity for even the floor of a stream that has no path.

@@ -2,115 +2,153 @@
 
 namespace wavelength {
 
-namespace {
+std::optional<ClosureReason> FindClosure(const ResourceBudget& budget, const PlacementRules& rules,
+                                         LedgerTime now) {
+  if (rules.priority != Priority::kAdmission) return std::nullopt;
+  return budget.FindClosure(now, rules.arrival_time);
+}
 
-// Enough for the startup of one or two streams on a large link; see journal/admission-tuning.md.
-constexpr double kSeekHeadroomFraction = 0.004;
-
-}  // namespace
-
-LoadUnits ComputeSeekHeadroom(const ResourceBudget& link, const PlacementRules& rules) {
-  const auto headroom =
-      static_cast<LoadUnits>(kSeekHeadroomFraction * link.limit) + link.seek_reserve;
+LoadUnits ComputeSeekHeadroom(const LedgerResource& resource, const PlacementRules& rules) {
+  const LoadUnits headroom = resource.is_link() ? resource.budget.GetSeekHeadroom() : 0;
   if (rules.priority == Priority::kAdmission) return headroom;
   return rules.priority <= Priority::kChange && !rules.is_lowest_rendition ? headroom / 3 : 0;
 }
 
-double ComputeFloorLimit(const AdmissionConfig& config, const ResourceBudget& link) {
-  // The rest is for the error of the new estimate, and for the frames before each stream's switch.
-  constexpr double kMaxFloorFractionAfterDrop = 0.9;
-  return kMaxFloorFractionAfterDrop * (1 - config.max_capacity_drop) * link.limit;
+CapacityCheck::CapacityCheck(Ledger& ledger, StreamTable& streams, const PlannedStream& stream,
+                             const Reservation& draft, const PlacementRules& rules,
+                             StreamLoad& draft_load)
+    : ledger_(ledger),
+      streams_(streams),
+      stream_(stream),
+      draft_(draft),
+      rules_(rules),
+      former_claims_(ledger.ListClaims(stream.reservation)),
+      bounds_(draft, ledger.scale()),
+      load_(draft_load) {}
+
+void CapacityCheck::UpdateFetch() {
+  bounds_ = PeakBounds(draft_, ledger_.scale());
+  has_fetch_load_ = false;
 }
 
-bool IsClosed(const ResourceBudget& budget, const PlacementRules& rules, LedgerTime now) {
-  return rules.priority == Priority::kAdmission &&
-         (now < budget.closed_until || budget.first_arrival_time < rules.arrival_time);
+const StreamLoad& CapacityCheck::GetLoad(LoadKind kind) {
+  if (!std::exchange(has_send_load_, true))
+    load_.ComputeSend(draft_, ledger_.scale(), ledger_.now());
+  if (kind != LoadKind::kSend && !std::exchange(has_fetch_load_, true)) {
+    load_.ComputeFetch(draft_, ledger_.scale(), ledger_.now());
+  }
+  return load_;
 }
 
-PlacementFailure CapacityCheck::CheckCapacities(Shortage shortage, const BlockLoad& load,
+ClaimedLoad CapacityCheck::FindReplacedLoad(const LedgerResource& resource) {
+  if (std::ranges::count(former_claims_, &resource, &Claim::resource) == 0) return {};
+  return FindClaimedLoad(former_claims_, &streams_.GetLoad(stream_), resource);
+}
+
+PlacementFailure CapacityCheck::CheckPart(PathPart part) {
+  FitResult fit;
+  for (const Claim& claim : ledger_.ListClaims(draft_)) {
+    if (claim.part != part || bounds_[claim.load] == 0) continue;
+    if (!fit.MergeFailure(claim.is_backup() ? CheckBackup(claim) : CheckPrimary(claim))) break;
+  }
+  return fit.failure;
+}
+
+bool CapacityCheck::FitsUpperBounds(LedgerResource& resource, LoadUnits added_peak) const {
+  const LoadBounds bounds = resource.GetBounds();
+  const LoadUnits kept_free = resource.budget.held + ComputeSeekHeadroom(resource, rules_);
+  return bounds.peak_demand + added_peak + kept_free <=
+             std::min(resource.budget.measured, resource.GetAmpleLimit()) &&
+         !ExceedsFloorLimit(resource, bounds.floor + added_peak);
+}
+
+bool CapacityCheck::ExceedsFloorLimit(const LedgerResource& resource, LoadUnits floor_sum) const {
+  return floor_sum + ComputeSeekHeadroom(resource, rules_) / 2 > resource.budget.floor_limit;
+}
+
+PlacementFailure CapacityCheck::CheckCapacities(const Claim& claim, const BlockLoad& load,
                                                 auto fits) {
-  const ResourceBudget& budget = state_.ledger.GetResource(*shortage.resource).budget;
+  const ResourceBudget& budget = claim.resource->budget;
   const bool needs_measurement = rules_.priority <= Priority::kUpgrade;
-  const bool is_link = shortage.resource->kind != ResourceKind::kBuffer;
-  const LoadUnits limit = budget.limit - (is_link ? ComputeSeekHeadroom(budget, rules_) : 0);
-  if (fits(needs_measurement ? std::min(budget.measured, limit) - budget.held : limit))
+  const LoadUnits limit = budget.limit - ComputeSeekHeadroom(*claim.resource, rules_);
+  if (fits(needs_measurement ? std::min(budget.measured, limit) - budget.held : limit)) {
     return std::nullopt;
+  }
+  const ResourceId id = claim.resource->id;
   if (needs_measurement && budget.measured < limit && fits(limit - budget.held)) {
-    state_.ledger.AddUnmeasuredDemand(*shortage.resource, load.FindPeak());
-    shortage.reason = RefusalReason::kUnmeasured;
+    unmeasured_loads_.emplace_back(id, load.FindPeak());
+    return Shortage{RefusalReason::kUnmeasured, id};
   }
-  return shortage;
+  return Shortage{claim.is_backup() ? RefusalReason::kNoBackup : RefusalReason::kNoCapacity, id};
 }
 
-bool CapacityCheck::ExceedsFloorLimit(const ResourceBudget& link, LoadUnits floor_sum) const {
-  const LoadUnits seek_floors = ComputeSeekHeadroom(link, rules_) / 2;
-  return floor_sum + seek_floors > ComputeFloorLimit(state_.config, link);
-}
+PlacementFailure CapacityCheck::CheckPrimary(const Claim& claim) {
+  if (rules_.priority == Priority::kForced) return std::nullopt;
+  LedgerResource& resource = *claim.resource;
+  const ResourceBudget& budget = resource.budget;
+  const Shortage shortage{RefusalReason::kNoCapacity, resource.id,
+                          FindClosure(budget, rules_, ledger_.now())};
+  if (shortage.closure || &resource == rules_.avoided_link) return shortage;
+  const bool is_relieved = resource.id == rules_.relieved_link;
+  const bool is_backlogged = ledger_.now() < budget.backlogged_until;
+  if (!is_relieved && !is_backlogged && FitsUpperBounds(resource, bounds_[claim.load])) {
+    return std::nullopt;
+  }
 
-PlacementFailure CapacityCheck::CheckLoad(ResourceId id, const SlotLoad& load,
-                                          const SlotLoad* replaced) {
-  if (load.floor() == 0 || rules_.priority == Priority::kForced) return std::nullopt;
-  LedgerResource& resource = state_.ledger.GetResource(id);
-  const Shortage shortage{RefusalReason::kNoCapacity, id};
-  if (IsClosed(resource.budget, rules_, state_.now())) return shortage;
-  if (id == rules_.relieved_link && replaced != nullptr) {
-    if (resource.GetLoad().ReducesExcess(load, *replaced, resource.budget.limit))
+  const SlotLoad& load = GetLoad(claim.load).GetPrimary(claim.load);
+  const ClaimedLoad replaced = FindReplacedLoad(resource);
+  const SlotLoad& former = *replaced.primary;
+  ResourceLedger& sum = resource.GetLoad();
+  // Overlapping links can be overcommitted together, and a change may then relieve all of them.
+  if (rules_.relieved_link && resource.is_link() && former.floor() > 0 &&
+      (is_relieved || resource.FindOvercommitment() > 0)) {
+    if (sum.SumSquaredExcess(load, former, budget.limit) <
+        sum.SumSquaredExcess(former, former, budget.limit)) {
       return std::nullopt;
-    return shortage;
+    }
+    if (is_relieved) return shortage;
   }
-  if (state_.now() < resource.budget.backlogged_until &&
-      (replaced == nullptr || FindMaxDifference(load, *replaced) > 0)) {
-    return shortage;
-  }
+  if (is_backlogged && FindMaxDifference(load, former) > 0) return shortage;
 
   const bool is_urgent = rules_.priority >= Priority::kUrgent;
-  const bool adds_floor = replaced == nullptr || load.floor() > replaced->floor();
-  if (!is_urgent && adds_floor && id.kind != ResourceKind::kBuffer &&
-      ExceedsFloorLimit(resource.budget, resource.GetLoad().reserved().floor() + load.floor())) {
+  const LoadUnits added_floor = load.floor() - former.floor();
+  if (!is_urgent && added_floor > 0 &&
+      ExceedsFloorLimit(resource, sum.reserved().floor() + added_floor)) {
     return shortage;
   }
   SpareRule spare{.covers_any_failure = !is_urgent};
   if (rules_.priority == Priority::kUrgent) {
-    spare.failed_node = rules_.avoided_node ? rules_.avoided_node : state_.FindFailedRelay();
+    spare.failed_node = rules_.avoided_node ? rules_.avoided_node : ledger_.FindFailedRelay();
   }
-  return CheckCapacities(shortage, load.peaks, [&](LoadUnits capacity) {
-    return resource.GetLoad().FitsLoad(load, replaced, capacity, spare);
+  return CheckCapacities(claim, load.peaks, [&](LoadUnits capacity) {
+    return sum.FitsLoad(load, replaced, capacity, spare);
   });
 }
 
-PlacementFailure CapacityCheck::CheckBackup(ResourceId id, NodeIndex failed_node,
-                                            const BlockLoad& load, const BlockLoad* replaced) {
-  LedgerResource& resource = state_.ledger.GetResource(id);
+PlacementFailure CapacityCheck::CheckBackup(const Claim& claim) {
+  LedgerResource& resource = *claim.resource;
+  // No other choice of a backup avoids this claim, and backups are optional for an urgent change.
+  // An overcommitted link has no spare, with or without the change.
+  if (claim.part == PathPart::kOrigin &&
+      (rules_.priority >= Priority::kUrgent || resource.id == rules_.relieved_link)) {
+    return std::nullopt;
+  }
   // On a closed resource, a new stream's backup may share the spare but not enlarge it.
   const bool is_closed =
-      rules_.priority == Priority::kAdmission && state_.now() < resource.budget.closed_until;
-  const LoadUnits max_capacity = resource.budget.limit - (is_closed ? resource.FindHeadroom() : 0);
-  return CheckCapacities({RefusalReason::kNoBackup, id}, load, [&](LoadUnits capacity) {
-    return resource.GetLoad().FitsBackup(failed_node, load, replaced,
-                                         std::min(capacity, max_capacity));
-  });
-}
+      rules_.priority == Priority::kAdmission && ledger_.now() < resource.budget.closed_until;
+  const bool has_primary = claim.load == LoadKind::kRefetch;
+  const LoadUnits peak = bounds_[claim.load] + (has_primary ? bounds_[LoadKind::kFetch] : 0);
+  if (!is_closed && FitsUpperBounds(resource, peak)) return std::nullopt;
 
-bool CapacityCheck::HasAmpleRoom(const Reservation& reservation) {
-  const auto has_room = [&](LedgerResource& resource, ResourceKind kind, LoadUnits peak) {
-    const ResourceBudget& budget = resource.budget;
-    const LoadBounds bounds = resource.GetBounds();
-    return !IsClosed(budget, rules_, state_.now()) &&
-           bounds.peak_demand + peak + budget.held + ComputeSeekHeadroom(budget, rules_) <=
-               std::min(budget.measured, resource.GetAmpleLimit()) &&
-           (kind == ResourceKind::kBuffer || !ExceedsFloorLimit(budget, bounds.floor + peak));
-  };
-  const StreamPath& path = reservation.path;
-  const auto ids = ListPathResources(path.relay, path.origin);
-  const PathResources resources = state_.ledger.GetPathResources(path);
-  const auto peaks = BoundPathLoads(reservation, state_.ledger.scale());
-  for (size_t i = 0; i < ids.size(); ++i) {
-    if (!has_room(*resources.primary[i], ids[i].kind, peaks[i]) ||
-        !has_room(*resources.backup[i], ids[i].kind, peaks[i])) {
-      return false;
-    }
-  }
-  return true;
+  const StreamLoad& load = GetLoad(claim.load);
+  const ClaimedLoad claimed{has_primary ? &load.fetch : &kNoLoad, claim.failed_node,
+                            &load.GetBackup(claim.load)};
+  const ClaimedLoad replaced = FindReplacedLoad(resource);
+  const LoadUnits max_capacity = resource.budget.limit - (is_closed ? resource.FindHeadroom() : 0);
+  return CheckCapacities(
+      claim, has_primary ? load.backup_send : *claimed.backup, [&](LoadUnits capacity) {
+        return resource.GetLoad().FitsBackup(claimed, replaced, std::min(capacity, max_capacity));
+      });
 }
 
 }  // namespace wavelength

@@ -16,36 +16,54 @@ struct FitResult {
   }
 };
 
-// True if streams of a higher priority are waiting for the resource.
-bool IsClosed(const ResourceBudget& budget, const PlacementRules& rules, LedgerTime now);
+// Why a change under `rules` must not use the resource, if so.
+std::optional<ClosureReason> FindClosure(const ResourceBudget& budget, const PlacementRules& rules,
+                                         LedgerTime now);
 
-// The part of a link that a change under `rules` must leave free for seeks and resumes.
-LoadUnits ComputeSeekHeadroom(const ResourceBudget& link, const PlacementRules& rules);
+// The part of a resource that a change under `rules` must leave free for seeks and resumes.
+LoadUnits ComputeSeekHeadroom(const LedgerResource& resource, const PlacementRules& rules);
 
-// The highest sum of floors that a link still carries after a drop of max_capacity_drop.
-double ComputeFloorLimit(const AdmissionConfig& config, const ResourceBudget& link);
-
-// Checks single loads against the capacity that a priority permits. `replaced` is the same stream's
-// former load in the same role on the resource, or null. A load that fits only the limit is added
-// to the link's probe demand.
+// Checks the claims of a draft that would replace a stream's reservation against the capacity that
+// a priority permits. It changes no load or budget. The loads are computed only for a claim that
+// upper bounds cannot decide.
 class CapacityCheck {
  public:
-  // The arguments must outlive this object.
-  CapacityCheck(PlannerState& state, const PlacementRules& rules) : state_(state), rules_(rules) {}
+  // The arguments must outlive this object. `draft_load` is scratch space.
+  CapacityCheck(Ledger& ledger, StreamTable& streams, const PlannedStream& stream,
+                const Reservation& draft, const PlacementRules& rules, StreamLoad& draft_load);
 
-  PlacementFailure CheckLoad(ResourceId id, const SlotLoad& load, const SlotLoad* replaced);
-  PlacementFailure CheckBackup(ResourceId id, NodeIndex failed_node, const BlockLoad& load,
-                               const BlockLoad* replaced);
-  // A sufficient test, from bounds alone, that `reservation` passes every check and leaves no
-  // resource of its path nearly full.
-  bool HasAmpleRoom(const Reservation& reservation);
+  // Call it after a change to the draft's origin hop.
+  void UpdateFetch();
+  // Checks the claims that `part` of the draft's path adds to the earlier parts.
+  PlacementFailure CheckPart(PathPart part);
+
+  // The draft's load, or null if no check has needed it.
+  const StreamLoad* FindLoad() { return has_send_load_ ? &GetLoad(LoadKind::kFetch) : nullptr; }
+  // The loads that fitted a link's limit but not its measurement.
+  const auto& unmeasured_loads() const { return unmeasured_loads_; }
 
  private:
-  bool ExceedsFloorLimit(const ResourceBudget& link, LoadUnits floor_sum) const;
-  PlacementFailure CheckCapacities(Shortage shortage, const BlockLoad& load, auto fits);
+  PlacementFailure CheckPrimary(const Claim& claim);
+  PlacementFailure CheckBackup(const Claim& claim);
+  // A sufficient test that `added_peak` fits and leaves the resource not nearly full.
+  bool FitsUpperBounds(LedgerResource& resource, LoadUnits added_peak) const;
+  bool ExceedsFloorLimit(const LedgerResource& resource, LoadUnits floor_sum) const;
+  PlacementFailure CheckCapacities(const Claim& claim, const BlockLoad& load, auto fits);
+  // The result has at least the load of `kind`.
+  const StreamLoad& GetLoad(LoadKind kind);
+  ClaimedLoad FindReplacedLoad(const LedgerResource& resource);
 
-  PlannerState& state_;
+  Ledger& ledger_;
+  StreamTable& streams_;
+  const PlannedStream& stream_;
+  const Reservation& draft_;
   const PlacementRules& rules_;
+  const ClaimList former_claims_;
+  PeakBounds bounds_;
+  StreamLoad& load_;
+  bool has_send_load_ = false;
+  bool has_fetch_load_ = false;
+  std::vector<std::pair<ResourceId, LoadUnits>> unmeasured_loads_;
 };
 
 }  // namespace wavelength

@@ -27,12 +27,28 @@ Bytes ComputeBufferSize(const HopSchedule& send, const StoredSchedule& curve_poi
   return ComputeRelayBufferSize(send, curve_point, fetched_offset, kDefaultOriginLead, kRetention);
 }
 
-// In bits per second or bytes, and at least 1.
-double FindFreeAmount(PlannerState& state, NodeIndex node, ResourceKind kind) {
-  LedgerResource& resource = state.ledger.GetResource({node, kind});
-  const double turnover = kind == ResourceKind::kBuffer ? 0 : kLinkTurnoverFraction;
-  const double units = std::max(resource.FindHeadroom(), 0) + turnover * resource.budget.limit;
-  return std::max(1.0, units * static_cast<double>(state.ledger.scale().ConvertToAmount(1)));
+// In bits per second.
+double FindFreeRate(LedgerResource& link, LoadScale scale) {
+  const double units = std::max(link.FindHeadroom(), 0) + kLinkTurnoverFraction * link.budget.limit;
+  return std::max(1.0, units * static_cast<double>(scale.ConvertToAmount(1)));
+}
+
+// The bytes of the relay's buffer that are free or that `former` has; at least 1.
+double FindAvailableBuffer(Ledger& ledger, NodeIndex relay, const Reservation& former) {
+  const LoadUnits headroom = ledger.GetResource({relay, ResourceKind::kBuffer}).FindHeadroom();
+  Bytes size(ledger.scale().ConvertToAmount(headroom));
+  if (former.has_path() && former.path.relay == relay) size += former.relay_buffer_size;
+  if (former.has_path() && former.path.backup_relay == relay) size += former.backup_buffer_size;
+  return static_cast<double>(std::max(size, 1_B).count());
+}
+
+// The number of whole relays whose fetches `link` carries, if all pairs of nodes carry the same.
+double CountServedRelays(const LedgerResource& link, const Topology& topology) {
+  if (link.id.kind == ResourceKind::kIngress) return 1;
+  const size_t pair_count =
+      link.scope ? link.scope->description.origins.size() * link.scope->description.relays.size()
+                 : topology.relay_count();
+  return static_cast<double>(pair_count) / static_cast<double>(topology.origin_count());
 }
 
 // Of the points from the send schedule's on, the first with the least compute_cost(point, buffer).
@@ -65,36 +81,35 @@ void SetSource(Reservation& draft, StreamId cache_fill_id) {
 
 Bytes ComputeFloorBufferSize(Rate floor) { return floor * (kDefaultOriginLead + kRetention); }
 
-const StoredSchedule& ChooseBalancedCurvePoint(PlannerState& state, const PlannedStream& stream,
+const StoredSchedule& ChooseBalancedCurvePoint(Ledger& ledger, const Topology& topology,
+                                               const PlannedStream& stream,
                                                const Reservation& draft, Bytes fetched_offset) {
   const StreamPath& path = draft.path;
-  const double origins_per_relay = static_cast<double>(state.topology.origin_count()) /
-                                   static_cast<double>(state.topology.relay_count());
-  const double free_ingress = FindFreeAmount(state, path.relay, ResourceKind::kIngress);
-  const double free_rate = std::min(
-      free_ingress, FindFreeAmount(state, path.origin, ResourceKind::kEgress) * origins_per_relay);
-  const ResourceId scarce_link = free_rate < free_ingress
-                                     ? ResourceId{path.origin, ResourceKind::kEgress}
-                                     : ResourceId{path.relay, ResourceKind::kIngress};
-  const auto price = LinkPrice::Create(state.ledger, scarce_link);
-  const double free_buffer = FindFreeAmount(state, path.relay, ResourceKind::kBuffer);
+  std::pair<double, ResourceId> scarcest(std::numeric_limits<double>::infinity(), {});
+  int64_t min_limit = INT64_MAX;
+  for (LedgerResource* link : ledger.ListFetchLinks(path.origin, path.relay)) {
+    const double rate = FindFreeRate(*link, ledger.scale()) / CountServedRelays(*link, topology);
+    if (rate < scarcest.first) scarcest = {rate, link->id};
+    min_limit = std::min(min_limit, ledger.GetLimit(link->id));
+  }
+  const double free_rate = scarcest.first;
+  const auto price = LinkPrice::Create(ledger, scarcest.second);
+  const double free_buffer = FindAvailableBuffer(ledger, path.relay, stream.reservation);
   const auto mean_rate = static_cast<double>(stream.ladder[draft.rendition()].mean_rate().count());
   // The peaks of n summed schedules add up to about the square root of n single peaks.
-  const double link_limit =
-      static_cast<double>(std::min(state.ledger.GetLimit({path.relay, ResourceKind::kIngress}),
-                                   state.ledger.GetLimit({path.origin, ResourceKind::kEgress})));
-  const double peak_weight = std::sqrt(mean_rate / std::max(link_limit, mean_rate));
+  const double peak_weight =
+      std::sqrt(mean_rate / std::max(static_cast<double>(min_limit), mean_rate));
   const double egress_share =
       (draft.reserves_curve_rate ? static_cast<double>(draft.send->stored->curve_rate().count())
                                  : mean_rate) /
-      FindFreeAmount(state, path.relay, ResourceKind::kEgress);
+      FindFreeRate(ledger.GetResource({path.relay, ResourceKind::kEgress}), ledger.scale());
   return ChooseCurvePoint(
       stream, draft, fetched_offset, [&](const StoredSchedule& point, double buffer_size) {
         if (buffer_size > free_buffer) return std::numeric_limits<double>::infinity();
         auto rate = static_cast<double>(point.curve_rate().count());
         if (!draft.reserves_curve_rate) {
           const double weighted_rate =
-              price ? price->ComputeWeightedRate(point, state.now() - draft.clock_origin)
+              price ? price->ComputeWeightedRate(point, ledger.now() - draft.clock_origin)
                     : mean_rate;
           rate =
               weighted_rate + peak_weight * (rate - mean_rate) + kPrefetchRatePerByte * buffer_size;
@@ -103,22 +118,25 @@ const StoredSchedule& ChooseBalancedCurvePoint(PlannerState& state, const Planne
       });
 }
 
-const StoredSchedule* ChooseRelievingCurvePoint(PlannerState& state, const PlannedStream& stream,
+const StoredSchedule* ChooseRelievingCurvePoint(Ledger& ledger, const PlannedStream& stream,
                                                 Reservation draft, Bytes fetched_offset,
                                                 ResourceId link, const SlotLoad& former_load) {
   // A stream takes up to a few times its share of the free buffer, since the gain diminishes.
   constexpr double kMaxShareCount = 4;
   const NodeIndex relay = draft.path.relay;
   const double share =
-      std::min(1.0, kMaxShareCount / static_cast<double>(state.ledger.GetStreamCount(relay) + 1));
+      std::min(1.0, kMaxShareCount / std::max(ledger.GetResource({relay}).stream_count, 1));
   const auto own_buffer = static_cast<double>(stream.reservation.relay_buffer_size.count());
   const double max_buffer =
-      own_buffer + share * (FindFreeAmount(state, relay, ResourceKind::kBuffer) - own_buffer);
+      own_buffer + share * (FindAvailableBuffer(ledger, relay, stream.reservation) - own_buffer);
 
-  LedgerResource& resource = state.ledger.GetResource(link);
+  LedgerResource& resource = ledger.GetResource(link);
   const StoredSchedule* best = nullptr;
-  SlotLoad best_load = former_load;
-  const size_t near_slot = (state.now() % kBlockDuration + 2s) / kSlotDuration;
+  const auto sum_excess = [&](const SlotLoad& load) {
+    return resource.GetLoad().SumSquaredExcess(load, former_load, resource.budget.limit);
+  };
+  double min_excess = sum_excess(former_load);
+  const size_t near_slot = (ledger.now() % kBlockDuration + 2s) / kSlotDuration;
   const Rate max_curve_rate =
       stream.reservation.fetch->stored->curve_rate().ScaleBy(kMaxUsefulRateFraction);
   StreamLoad load;
@@ -126,13 +144,13 @@ const StoredSchedule* ChooseRelievingCurvePoint(PlannerState& state, const Plann
     if (point.curve_rate() > max_curve_rate) continue;
     PlanSmoothedFetch(draft, point, fetched_offset);
     if (static_cast<double>(draft.relay_buffer_size.count()) > max_buffer) break;
-    load.ComputeFetch(draft, state.ledger.scale(), state.now());
-    if (load.fetch.GetSlot(near_slot) > kMaxPrefetchLoadFactor * former_load.GetSlot(near_slot) ||
-        !resource.GetLoad().ReducesExcess(load.fetch, best_load, resource.budget.limit)) {
+    load.ComputeFetch(draft, ledger.scale(), ledger.now());
+    if (load.fetch.GetSlot(near_slot) > kMaxPrefetchLoadFactor * former_load.GetSlot(near_slot)) {
       continue;
     }
-    best = &point;
-    best_load = load.fetch;
+    const double excess = sum_excess(load.fetch);
+    if (excess < min_excess) best = &point;
+    min_excess = std::min(min_excess, excess);
   }
   return best;
 }

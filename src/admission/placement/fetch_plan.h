@@ -1,6 +1,6 @@
 #pragma once
 
-#include "admission/planner_state.h"
+#include "admission/ledger/ledger.h"
 #include "smoothing/join.h"
 
 // The origin hop of a reservation: the trade between relay buffer and origin rate.
@@ -10,13 +10,13 @@ namespace wavelength {
 Bytes ComputeFloorBufferSize(Rate floor);
 
 // The curve point at which the scarcest resource of draft.path lasts for the most such streams.
-const StoredSchedule& ChooseBalancedCurvePoint(PlannerState& state, const PlannedStream& stream,
+const StoredSchedule& ChooseBalancedCurvePoint(Ledger& ledger, const Topology& topology,
+                                               const PlannedStream& stream,
                                                const Reservation& draft, Bytes fetched_offset);
 
 // Of the points above the stream's whose buffer is free on draft.path.relay, the one that lowers
-// the excess of `link` most. Null if none is better than `former_load`, which must not be in the
-// ledger.
-const StoredSchedule* ChooseRelievingCurvePoint(PlannerState& state, const PlannedStream& stream,
+// the excess of `link` most. Null if none is better than `former_load`, the stream's load on it.
+const StoredSchedule* ChooseRelievingCurvePoint(Ledger& ledger, const PlannedStream& stream,
                                                 Reservation draft, Bytes fetched_offset,
                                                 ResourceId link, const SlotLoad& former_load);
 

@@ -7,64 +7,39 @@
 namespace wavelength {
 namespace {
 
-// One call of PlaceStream. The methods fill in draft_ and its load as they go.
+// One call of PlaceStream. The methods fill in draft_ as they go.
 class PathSearch {
  public:
-  PathSearch(PlannerState& state, ReservationEdit& edit, Reservation draft,
+  PathSearch(PlannerState& state, const PlannedStream& stream, Reservation draft,
              const PlacementRules& rules)
       : state_(state),
-        edit_(edit),
-        stream_(edit.stream()),
-        former_(stream_.reservation),
+        stream_(stream),
+        former_(stream.reservation),
         rules_(rules),
-        check_(state, rules),
         draft_(std::move(draft)),
-        load_(state.draft_load),
-        origins_(RankOrigins(state, stream_, rules)) {}
+        check_(state.ledger, state.streams, stream, draft_, rules, state.draft_load),
+        origins_(RankOrigins(state, stream, rules)) {}
 
   PlacementFailure Run() {
     if (origins_.empty()) return shortage_;
-    const NodeList relays = RankRelays(state_, stream_, draft_, rules_);
-    if (!relays.empty() && TryAmplePath(relays.front())) return CommitDraft(nullptr);
-    load_.ComputeSend(draft_, state_.ledger.scale(), state_.now());
-    for (const NodeIndex relay : relays) {
-      if (TryRelay(relay)) return CommitDraft(&load_);
+    const bool is_placed =
+        std::ranges::any_of(RankRelays(state_, stream_, draft_, origins_, rules_),
+                            std::bind_front(&PathSearch::TryRelay, this));
+    for (const auto& [link, load] : check_.unmeasured_loads()) {
+      state_.ledger.AddUnmeasuredDemand(link, load);
     }
-    return shortage_;
-  }
-
- private:
-  PlacementFailure CommitDraft(const StreamLoad* load) {
-    if (rules_.priority >= Priority::kChange) state_.ledger.RecordPriorityChange(draft_.path);
-    edit_.Commit(std::move(draft_), load);
+    if (!is_placed) return shortage_;
+    if (rules_.priority >= Priority::kChange) state_.ledger.RecordPriorityChange(draft_);
+    const StreamLoad* load = check_.FindLoad();
+    state_.streams.ReplaceReservation(stream_, std::move(draft_), load);
     return std::nullopt;
   }
 
-  // The first path that TryRelay would try, if bounds show that it fits. That needs no load series.
-  bool TryAmplePath(NodeIndex relay) {
-    const NodeIndex origin = origins_.front();
-    if (rules_.fetch_choice != FetchChoice::kBalanced || origins_.size() == 1 ||
-        !state_.ledger.CanDeferUpdate(relay, origin)) {
-      return false;
-    }
-    draft_.path = {.relay = relay, .origin = origin};
-    if (const StreamId fill_id = state_.cache.FindUsableFill(stream_, draft_, relay)) {
-      PlanCachedFetch(draft_, fill_id);
-    } else if (!PlanOriginFetch()) {
-      return false;
-    }
-    const NodeList backup_relays = RankBackupRelays(state_, stream_, draft_, rules_);
-    if (backup_relays.empty()) return false;
-    draft_.path.backup_relay = backup_relays.front();
-    draft_.path.backup_origin = RankBackupOrigins(state_, stream_, origin, origins_).front();
-    return check_.HasAmpleRoom(draft_);
-  }
-
+ private:
   bool TryRelay(NodeIndex relay) {
     draft_.path = {.relay = relay, .origin = origins_.front()};
-    FitResult fit;
-    if (!fit.MergeFailure(CheckRelayLoad(ResourceKind::kEgress, &StreamLoad::send)))
-      return AcceptFit(fit);
+    const FitResult fit{check_.CheckPart(PathPart::kLastHop)};
+    if (!fit.fits_limit()) return AcceptFit(fit);
     if (rules_.fetch_choice == FetchChoice::kUnchanged) {
       return TryFetchPlan(fit) && (!former_.has_path() || draft_.path != former_.path ||
                                    draft_.fill_rate != former_.fill_rate);
@@ -86,12 +61,14 @@ class PathSearch {
     } else if (rules_.fetch_choice == FetchChoice::kNoLead) {
       PlanSmoothedFetch(draft_, *draft_.send->stored, fetched_offset, /*lead=*/0s);
     } else if (rules_.fetch_choice == FetchChoice::kBalanced) {
-      PlanSmoothedFetch(draft_, ChooseBalancedCurvePoint(state_, stream_, draft_, fetched_offset),
-                        fetched_offset);
+      PlanSmoothedFetch(
+          draft_,
+          ChooseBalancedCurvePoint(state_.ledger, state_.topology, stream_, draft_, fetched_offset),
+          fetched_offset);
     } else {
       const StoredSchedule* point =
-          ChooseRelievingCurvePoint(state_, stream_, draft_, fetched_offset, *rules_.relieved_link,
-                                    edit_.former_load().fetch);
+          ChooseRelievingCurvePoint(state_.ledger, stream_, draft_, fetched_offset,
+                                    *rules_.relieved_link, state_.streams.GetLoad(stream_).fetch);
       if (point == nullptr) return false;
       PlanSmoothedFetch(draft_, *point, fetched_offset);
     }
@@ -99,16 +76,20 @@ class PathSearch {
   }
 
   bool TryFetchPlan(FitResult fit) {
-    load_.ComputeFetch(draft_, state_.ledger.scale(), state_.now());
-    if (fit.MergeFailure(CheckRelayLoad(ResourceKind::kBuffer, &StreamLoad::buffer)) &&
-        fit.MergeFailure(CheckRelayLoad(ResourceKind::kIngress, &StreamLoad::fetch)) &&
+    check_.UpdateFetch();
+    if (fit.MergeFailure(check_.CheckPart(PathPart::kRelay)) &&
         fit.MergeFailure(ChooseBackupRelay())) {
-      are_origins_full_ |= !fit.MergeFailure(ChooseOrigin());
+      are_origins_full_ |= !fit.MergeFailure(ChooseOrigin()) && !DependsOnRelay(*fit.failure);
       // A relay has capacity, so the request must not wait in the queue of the whole region.
       if (!fit.fits_limit() && shortage_.reason != RefusalReason::kUnmeasured)
         shortage_ = *fit.failure;
     }
     return AcceptFit(fit);
+  }
+
+  bool DependsOnRelay(const Shortage& shortage) const {
+    return shortage.resource && shortage.resource->is_shared_link() &&
+           state_.ledger.GetResource(*shortage.resource).scope->splits_region;
   }
 
   // True if `fit` has no failure. Otherwise records the failure if it is the most informative.
@@ -122,7 +103,7 @@ class PathSearch {
   static PlacementFailure TryNodes(const NodeList& nodes, Shortage fallback, auto check) {
     PlacementFailure result;
     for (const NodeIndex node : nodes) {
-      const FitResult fit = check(node);
+      const FitResult fit{check(node)};
       if (!fit.failure) return std::nullopt;
       if (!result || fit.fits_limit()) result = fit.failure;
     }
@@ -134,13 +115,7 @@ class PathSearch {
     const NodeList relays = RankBackupRelays(state_, stream_, draft_, rules_);
     const auto failure = TryNodes(relays, {RefusalReason::kNoBackup}, [&](NodeIndex relay) {
       draft_.path.backup_relay = relay;
-      FitResult fit;
-      if (fit.MergeFailure(CheckRelayBackup(ResourceKind::kEgress, &StreamLoad::backup_send)) &&
-          fit.MergeFailure(CheckRelayBackup(ResourceKind::kBuffer, &StreamLoad::backup_buffer)) &&
-          !draft_.is_cached()) {
-        fit.MergeFailure(CheckRelayBackup(ResourceKind::kIngress, &StreamLoad::backup_send));
-      }
-      return fit;
+      return check_.CheckPart(PathPart::kBackupRelay);
     });
     if (!failure) return std::nullopt;
     draft_.path.backup_relay.reset();
@@ -155,32 +130,25 @@ class PathSearch {
   }
 
   PlacementFailure ChooseOrigin() {
-    return TryNodes(origins_, {}, [&](NodeIndex origin) {
+    return TryNodes(origins_, {}, [&](NodeIndex origin) -> PlacementFailure {
       // An unreachable origin may have failed, so only a forced change moves a stream to it.
       const bool is_current = former_.has_path() && origin == former_.path.origin;
       if (!is_current && !state_.topology.IsUp(origin) && rules_.priority != Priority::kForced) {
-        return FitResult{Shortage()};
+        return Shortage();
       }
       draft_.path.origin = origin;
-      FitResult fit;
-      if (fit.MergeFailure(
-              check_.CheckLoad({origin, ResourceKind::kEgress}, load_.fetch,
-                               KeepsOrigin() ? &edit_.former_load().fetch : nullptr)) &&
-          fit.MergeFailure(CheckRefetch())) {
-        fit.MergeFailure(ChooseBackupOrigin());
-      }
-      return fit;
+      FitResult fit{check_.CheckPart(PathPart::kOrigin)};
+      if (fit.fits_limit()) fit.MergeFailure(ChooseBackupOrigin());
+      return fit.failure;
     });
   }
 
   PlacementFailure ChooseBackupOrigin() {
-    const NodeList origins = RankBackupOrigins(state_, stream_, draft_.path.origin, origins_);
+    const NodeList origins =
+        RankBackupOrigins(state_, stream_, draft_.path.origin, origins_, rules_);
     const auto failure = TryNodes(origins, {RefusalReason::kNoBackup}, [&](NodeIndex origin) {
       draft_.path.backup_origin = origin;
-      const bool is_kept = KeepsOrigin() && former_.path.backup_origin == origin;
-      return FitResult{check_.CheckBackup({origin, ResourceKind::kEgress}, draft_.path.origin,
-                                          load_.backup_fetch,
-                                          is_kept ? &edit_.former_load().backup_fetch : nullptr)};
+      return check_.CheckPart(PathPart::kBackupOrigin);
     });
     if (!failure) return std::nullopt;
     draft_.path.backup_origin.reset();
@@ -202,48 +170,12 @@ class PathSearch {
            (former_backup || !former_.has_path());
   }
 
-  // After the relay fails, the origin carries the fetch load and the refetch load. An
-  // overcommitted link has no spare for that, with or without the change.
-  PlacementFailure CheckRefetch() {
-    if (!draft_.path.backup_relay || !draft_.fetch || rules_.priority >= Priority::kUrgent ||
-        rules_.relieved_link == ResourceId{draft_.path.origin, ResourceKind::kEgress}) {
-      return std::nullopt;
-    }
-    std::optional<BlockLoad> replaced;
-    if (KeepsRelay() && KeepsOrigin() && former_.path.backup_relay) {
-      replaced = edit_.former_load().ComputeOriginLoadAfterFailover();
-    }
-    return check_.CheckBackup({draft_.path.origin, ResourceKind::kEgress}, draft_.path.relay,
-                              load_.ComputeOriginLoadAfterFailover(),
-                              replaced ? &*replaced : nullptr);
-  }
-
-  PlacementFailure CheckRelayLoad(ResourceKind kind, SlotLoad StreamLoad::* load) {
-    return check_.CheckLoad({draft_.path.relay, kind}, load_.*load,
-                            KeepsRelay() ? &(edit_.former_load().*load) : nullptr);
-  }
-
-  PlacementFailure CheckRelayBackup(ResourceKind kind, BlockLoad StreamLoad::* load) {
-    const StreamPath& path = draft_.path;
-    const bool is_kept = KeepsRelay() && former_.path.backup_relay == path.backup_relay &&
-                         (kind != ResourceKind::kIngress || !former_.is_cached());
-    return check_.CheckBackup({*path.backup_relay, kind}, path.relay, load_.*load,
-                              is_kept ? &(edit_.former_load().*load) : nullptr);
-  }
-
-  bool KeepsRelay() const { return former_.has_path() && former_.path.relay == draft_.path.relay; }
-  bool KeepsOrigin() const {
-    return former_.has_path() && former_.path.origin == draft_.path.origin;
-  }
-
   PlannerState& state_;
-  ReservationEdit& edit_;
   const PlannedStream& stream_;
   const Reservation& former_;
   const PlacementRules& rules_;
-  CapacityCheck check_;
   Reservation draft_;
-  StreamLoad& load_;
+  CapacityCheck check_;
   const NodeList origins_;
   bool are_origins_full_ = false;  // Then only a relay that caches the title can help.
   Shortage shortage_{RefusalReason::kNodeUnavailable};
@@ -251,9 +183,9 @@ class PathSearch {
 
 }  // namespace
 
-PlacementFailure PlaceStream(PlannerState& state, ReservationEdit& edit, Reservation draft,
+PlacementFailure PlaceStream(PlannerState& state, const PlannedStream& stream, Reservation draft,
                              const PlacementRules& rules) {
-  return PathSearch(state, edit, std::move(draft), rules).Run();
+  return PathSearch(state, stream, std::move(draft), rules).Run();
 }
 
 }  // namespace wavelength

@@ -37,7 +37,8 @@ struct PlacementRules {
   Priority priority = Priority::kAdmission;
   FetchChoice fetch_choice = FetchChoice::kBalanced;
   std::optional<NodeIndex> required_relay;
-  std::optional<NodeIndex> avoided_node;  // An urgent change uses it if no other node is up.
+  std::optional<NodeIndex> avoided_node;         // An urgent change uses it if no other node is up.
+  const LedgerResource* avoided_link = nullptr;  // The new path must not cross it.
   // The overcommitted link that the change relieves. The change need only reduce its excess.
   std::optional<ResourceId> relieved_link;
   Bytes fetched_offset;                         // The end of the valid bytes on required_relay.
@@ -49,20 +50,15 @@ struct PlacementRules {
 struct Shortage {
   RefusalReason reason = RefusalReason::kNoCapacity;
   std::optional<ResourceId> resource;
+  std::optional<ClosureReason> closure;
 };
 
 // Empty on success.
 using PlacementFailure = std::optional<Shortage>;
 
-// Completes `draft` with a path, backups and an origin hop, and commits it to `edit`.
-PlacementFailure PlaceStream(PlannerState& state, ReservationEdit& edit, Reservation draft,
+// Completes `draft` with a path, backups and an origin hop, and makes it the stream's pending
+// change.
+PlacementFailure PlaceStream(PlannerState& state, const PlannedStream& stream, Reservation draft,
                              const PlacementRules& rules);
-
-// The same in an edit of its own.
-inline PlacementFailure PlaceStream(PlannerState& state, const PlannedStream& stream,
-                                    Reservation draft, const PlacementRules& rules) {
-  ReservationEdit edit(state.streams, stream);
-  return PlaceStream(state, edit, std::move(draft), rules);
-}
 
 }  // namespace wavelength

@@ -38,26 +38,26 @@ bool IsProtectedFailover(const PlannerState& state, const Reservation& reservati
 }
 
 // Keeps the rendition if no switch is possible, as after the last keyframe.
-PlacementFailure PlanLowestRendition(PlannerState& state, ReservationEdit& edit,
+PlacementFailure PlanLowestRendition(PlannerState& state, const PlannedStream& stream,
                                      const PlaybackPosition& position, const PlacementRules& rules,
                                      const SendOptions& options) {
   const auto failure =
-      PlanRendition(state, edit, position, edit.stream().renditions.lowest, rules, options);
+      PlanRendition(state, stream, position, stream.renditions.lowest, rules, options);
   if (!LacksSchedule(failure)) return failure;
-  return PlanRendition(state, edit, position, position.rendition(), rules, options);
+  return PlanRendition(state, stream, position, position.rendition(), rules, options);
 }
 
 // Tries each rendition below position.rendition(), which had `failure`, and then the floor.
-PlacementFailure PlanLowerRate(PlannerState& state, ReservationEdit& edit,
+PlacementFailure PlanLowerRate(PlannerState& state, const PlannedStream& stream,
                                const PlaybackPosition& position, PlacementRules rules,
                                PlacementFailure failure) {
-  const uint32_t lowest = edit.stream().renditions.lowest;
+  const uint32_t lowest = stream.renditions.lowest;
   for (uint32_t rendition = position.rendition() + 1; rendition <= lowest; ++rendition) {
-    failure = PlanRendition(state, edit, position, rendition, rules, kDowngradeOptions);
+    failure = PlanRendition(state, stream, position, rendition, rules, kDowngradeOptions);
     if (!failure) return std::nullopt;
   }
   // A paused stream's backup is only its floor. It must not take the backups of playing streams.
-  const pb::StreamState stream_state = edit.stream().reservation.state;
+  const pb::StreamState stream_state = stream.reservation.state;
   const bool is_interrupted =
       rules.priority == Priority::kUrgent && stream_state != pb::STREAM_PAUSED;
   // Playing without a backup is better than staying suspended. If a capacity drop or a failure has
@@ -65,16 +65,15 @@ PlacementFailure PlanLowerRate(PlannerState& state, ReservationEdit& edit,
   if (is_interrupted || stream_state == pb::STREAM_SUSPENDED || LacksSpare(state, *failure)) {
     rules.priority = is_interrupted ? Priority::kCritical : Priority::kUrgent;
     for (const SendOptions& options : {kDowngradeOptions, kMinGuardOptions}) {
-      if (!PlanLowestRendition(state, edit, position, rules, options)) return std::nullopt;
+      if (!PlanLowestRendition(state, stream, position, rules, options)) return std::nullopt;
     }
   }
   rules.fetch_choice = FetchChoice::kSameAsSend;
-  Duration max_delay =
-      edit.stream().reservation.has_path() ? Duration::max() : kMaxUnreservedStartupDelay;
-  if (IsProtectedFailover(state, edit.stream().reservation, rules)) max_delay = kMaxLagForStall;
+  Duration max_delay = stream.reservation.has_path() ? Duration::max() : kMaxUnreservedStartupDelay;
+  if (IsProtectedFailover(state, stream.reservation, rules)) max_delay = kMaxLagForStall;
   for (const double multiple : kFloorMultiples) {
-    failure =
-        PlanRendition(state, edit, position, lowest, rules, MakeFloorOptions(multiple, max_delay));
+    failure = PlanRendition(state, stream, position, lowest, rules,
+                            MakeFloorOptions(multiple, max_delay));
     if (!failure) break;
   }
   return failure;
@@ -83,13 +82,12 @@ PlacementFailure PlanLowerRate(PlannerState& state, ReservationEdit& edit,
 // As PlanFailover, for a stream whose relay has stopped sending. If too little guard time is left
 // to run the former schedule late, the stream catches up, or else stalls at once: a stall that
 // began with the underflow would end too late.
-PlacementFailure PlanInterruptedFailover(PlannerState& state, ReservationEdit& edit,
+PlacementFailure PlanInterruptedFailover(PlannerState& state, const PlannedStream& stream,
                                          PlaybackPosition& position) {
-  const PlannedStream& stream = edit.stream();
   const auto delayed = DraftDelayedSend(state, stream, position);
   const Duration lag = delayed ? -delayed->send->lead : 0s;
   if (lag <= kMinGuardTime || delayed->initial_guard.guard_time >= kMinGuardTimeForLag) {
-    return PlanFailover(state, edit, position);
+    return PlanFailover(state, stream, position);
   }
 
   for (const Priority priority : {Priority::kUrgent, Priority::kCritical}) {
@@ -98,7 +96,7 @@ PlacementFailure PlanInterruptedFailover(PlannerState& state, ReservationEdit& e
                                .avoided_node = stream.reservation.path.relay};
     for (uint32_t index = position.rendition(); index <= stream.renditions.lowest; ++index) {
       for (const SendOptions& options : {kDowngradeOptions, kMinGuardOptions}) {
-        if (!PlanRendition(state, edit, position, index, rules, options)) return std::nullopt;
+        if (!PlanRendition(state, stream, position, index, rules, options)) return std::nullopt;
       }
     }
   }
@@ -107,7 +105,7 @@ PlacementFailure PlanInterruptedFailover(PlannerState& state, ReservationEdit& e
       EstimateBufferedTime(stream.ladder, position) < kMinGuardTimeForLag) {
     position.clock_origin.reset();
   }
-  return PlanFailover(state, edit, position);
+  return PlanFailover(state, stream, position);
 }
 
 // Whether a node that the stream could use has failed, or `shortage` names a resource whose spare a
@@ -120,26 +118,26 @@ bool IsSpareInUse(PlannerState& state, const PlannedStream& stream, const Shorta
 
 // A playing stream reconnects to a relay that has not failed. It recovers as in a failover, but
 // prefers a lower rendition to the backup capacity of other streams.
-PlacementFailure PlanReconnect(PlannerState& state, ReservationEdit& edit,
+PlacementFailure PlanReconnect(PlannerState& state, const PlannedStream& stream,
                                const PlaybackPosition& position, PlacementRules rules,
                                const Shortage& shortage) {
-  if (IsSpareInUse(state, edit.stream(), shortage)) {
+  if (IsSpareInUse(state, stream, shortage)) {
     rules.priority = Priority::kUrgent;
-    return PlanRendition(state, edit, position, position.rendition(), rules,
+    return PlanRendition(state, stream, position, position.rendition(), rules,
                          {.guard_time = kFailoverGuardTime});
   }
-  for (uint32_t index = position.rendition(); index <= edit.stream().renditions.lowest; ++index) {
+  for (uint32_t index = position.rendition(); index <= stream.renditions.lowest; ++index) {
     for (const FetchChoice choice : {FetchChoice::kBalanced, FetchChoice::kSameAsSend}) {
       rules.fetch_choice = choice;
-      if (!PlanRendition(state, edit, position, index, rules, kDowngradeOptions))
+      if (!PlanRendition(state, stream, position, index, rules, kDowngradeOptions))
         return std::nullopt;
     }
   }
   // The floor covers the lowest rendition, but not always the frames before the switch to it.
   const SendOptions options = MakeFloorOptions(1, kMaxLagForStall);
-  if (!PlanLowestRendition(state, edit, position, rules, options)) return std::nullopt;
+  if (!PlanLowestRendition(state, stream, position, rules, options)) return std::nullopt;
   rules.priority = Priority::kUrgent;
-  return PlanLowestRendition(state, edit, position, rules, options);
+  return PlanLowestRendition(state, stream, position, rules, options);
 }
 
 bool AwaitsFill(const PlannerState& state, const PlannedStream& stream,
@@ -150,9 +148,8 @@ bool AwaitsFill(const PlannerState& state, const PlannedStream& stream,
 
 // The floor does not cover the frames before a switch, so a stream may have to exceed it briefly.
 // The renegotiator clears any overcommitment that results.
-PlacementFailure ForcePlan(PlannerState& state, ReservationEdit& edit,
+PlacementFailure ForcePlan(PlannerState& state, const PlannedStream& stream,
                            const PlaybackPosition& position, PlacementRules rules) {
-  const PlannedStream& stream = edit.stream();
   const bool needs_short_startup =
       !position.clock_origin && IsProtectedFailover(state, stream.reservation, rules);
   rules.priority = Priority::kForced;
@@ -166,49 +163,47 @@ PlacementFailure ForcePlan(PlannerState& state, ReservationEdit& edit,
       rules.required_relay = rules.avoided_node == path.relay ? path.backup_relay : path.relay;
     }
   }
-  return PlanLowestRendition(state, edit, position, rules,
+  return PlanLowestRendition(state, stream, position, rules,
                              needs_short_startup ? kMinGuardOptions : MakeFloorOptions());
 }
 
 // The rest of PlanContinuation, after the stream's rendition had `failure` under `rules`.
-PlacementFailure PlanAfterShortage(PlannerState& state, ReservationEdit& edit,
+PlacementFailure PlanAfterShortage(PlannerState& state, const PlannedStream& stream,
                                    PlaybackPosition& position, PlacementRules rules,
                                    PlacementFailure failure, bool leaves_relay) {
-  const PlannedStream& stream = edit.stream();
   const StreamPath path = stream.reservation.path;
   const bool is_reported = path.relay == rules.avoided_node;
   const bool has_backup = path.backup_relay && state.topology.IsUp(*path.backup_relay);
   if (leaves_relay) {
-    if (!PlanInterruptedFailover(state, edit, position)) return std::nullopt;
+    if (!PlanInterruptedFailover(state, stream, position)) return std::nullopt;
     rules = {.priority = Priority::kUrgent, .avoided_node = path.relay};
     if ((!is_reported || !has_backup) && state.topology.AcceptsPlans(path.relay)) {
       // A lower rendition on another relay is better than a relay that the client has reported.
-      if (is_reported && !PlanLowerRate(state, edit, position, rules, failure)) {
+      if (is_reported && !PlanLowerRate(state, stream, position, rules, failure)) {
         return std::nullopt;
       }
       // No other relay has free capacity. This one is draining, or was only silent because of its
       // origin.
       rules.required_relay = path.relay;
-      if (!PlanRendition(state, edit, position, position.rendition(), rules)) return std::nullopt;
+      if (!PlanRendition(state, stream, position, position.rendition(), rules)) return std::nullopt;
     }
   } else if (stream.reservation.send && position.offset > 0_B &&
              state.now() >= stream.reservation.GetStartupEndTime()) {
-    if (!PlanReconnect(state, edit, position, rules, *failure)) return std::nullopt;
+    if (!PlanReconnect(state, stream, position, rules, *failure)) return std::nullopt;
     rules.priority = Priority::kUrgent;
   }
-  if (!PlanLowerRate(state, edit, position, rules, failure)) return std::nullopt;
+  if (!PlanLowerRate(state, stream, position, rules, failure)) return std::nullopt;
 
   const bool has_floor =
       stream.reservation.has_path() && (!leaves_relay || rules.required_relay || has_backup);
-  return has_floor && !ForcePlan(state, edit, position, rules) ? std::nullopt : failure;
+  return has_floor && !ForcePlan(state, stream, position, rules) ? std::nullopt : failure;
 }
 
 }  // namespace
 
-PlacementFailure PlanRendition(PlannerState& state, ReservationEdit& edit,
+PlacementFailure PlanRendition(PlannerState& state, const PlannedStream& stream,
                                const PlaybackPosition& position, uint32_t rendition,
                                PlacementRules rules, const SendOptions& options) {
-  const PlannedStream& stream = edit.stream();
   const auto switched = SwitchRendition(stream, position, rendition);
   auto draft = switched ? DraftJoinedSend(state, stream, *switched, options) : std::nullopt;
   if (!draft) return kNoSchedule;
@@ -217,7 +212,7 @@ PlacementFailure PlanRendition(PlannerState& state, ReservationEdit& edit,
     rules.required_relay = stream.reservation.path.relay;
     rules.fetched_offset = switched->fetched_offset;
   }
-  return PlaceStream(state, edit, *std::move(draft), rules);
+  return PlaceStream(state, stream, *std::move(draft), rules);
 }
 
 PlacementFailure PlanAdmission(PlannerState& state, const PlannedStream& stream) {
@@ -229,24 +224,23 @@ PlacementFailure PlanAdmission(PlannerState& state, const PlannedStream& stream)
   const auto [best, lowest] = stream.renditions;
   const auto last = std::clamp<uint32_t>(state.config.max_initial_rendition, best, lowest);
   const PlaybackPosition position = MakeStartPosition(stream, stream.requested_position);
-  ReservationEdit edit(state.streams, stream);
   for (uint32_t rendition = best; rendition <= last; ++rendition) {
-    failure = PlanRendition(state, edit, position, rendition, rules);
+    failure = PlanRendition(state, stream, position, rendition, rules);
     if (!failure || failure->reason == RefusalReason::kUnmeasured) break;
   }
   return failure;
 }
 
-PlacementFailure PlanFailover(PlannerState& state, ReservationEdit& edit,
+PlacementFailure PlanFailover(PlannerState& state, const PlannedStream& stream,
                               const PlaybackPosition& position) {
   PlacementRules rules{.priority = Priority::kUrgent,
-                       .avoided_node = edit.stream().reservation.path.relay};
-  const auto failure = PlanRendition(state, edit, position, position.rendition(), rules,
+                       .avoided_node = stream.reservation.path.relay};
+  const auto failure = PlanRendition(state, stream, position, position.rendition(), rules,
                                      {.guard_time = kFailoverGuardTime});
   if (!failure || LacksSchedule(failure)) return failure;
-  auto draft = DraftDelayedSend(state, edit.stream(), position);
+  auto draft = DraftDelayedSend(state, stream, position);
   rules.fetch_choice = FetchChoice::kSameAsSend;
-  return draft ? PlaceStream(state, edit, *std::move(draft), rules) : failure;
+  return draft ? PlaceStream(state, stream, *std::move(draft), rules) : failure;
 }
 
 PlacementFailure PlanContinuation(PlannerState& state, const PlannedStream& stream,
@@ -263,24 +257,23 @@ PlacementFailure PlanContinuation(PlannerState& state, const PlannedStream& stre
       has_path && path.relay != avoided_node && state.topology.AcceptsPlans(path.relay);
   const bool leaves_relay = has_path && !position.is_connected &&
                             (path.relay == avoided_node || !state.topology.IsUp(path.relay));
-  if (leaves_relay) state.RecordFailover(path.relay);
+  if (leaves_relay) state.ledger.RecordFailover(path.relay);
 
-  ReservationEdit edit(state.streams, stream);
   // An upgrade that fits now would otherwise follow the resume as a second change.
   const uint32_t best = stream.renditions.best;
   if (stream.reservation.state == pb::STREAM_PAUSED && position.rendition() > best &&
-      !PlanRendition(state, edit, position, best,
+      !PlanRendition(state, stream, position, best,
                      {.priority = Priority::kUpgrade, .avoided_node = avoided_node})) {
     return std::nullopt;
   }
   PlacementRules rules{.priority = Priority::kChange, .avoided_node = avoided_node};
-  PlacementFailure failure = PlanRendition(state, edit, position, position.rendition(), rules);
+  PlacementFailure failure = PlanRendition(state, stream, position, position.rendition(), rules);
   if (LacksSchedule(failure) && position.clock_origin) {
     position.clock_origin.reset();
-    failure = PlanRendition(state, edit, position, position.rendition(), rules);
+    failure = PlanRendition(state, stream, position, position.rendition(), rules);
   }
   if (!failure) return std::nullopt;
-  return PlanAfterShortage(state, edit, position, rules, failure, leaves_relay);
+  return PlanAfterShortage(state, stream, position, rules, failure, leaves_relay);
 }
 
 std::variant<StreamChange, Shortage> PlanSeek(PlannerState& state, const PlannedStream& stream,

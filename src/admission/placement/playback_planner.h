@@ -8,7 +8,7 @@
 namespace wavelength {
 
 // One attempt: continues from `position` in `rendition`. A connected stream keeps its relay.
-PlacementFailure PlanRendition(PlannerState& state, ReservationEdit& edit,
+PlacementFailure PlanRendition(PlannerState& state, const PlannedStream& stream,
                                const PlaybackPosition& position, uint32_t rendition,
                                PlacementRules rules, const SendOptions& options = {});
 
@@ -16,7 +16,7 @@ PlacementFailure PlanRendition(PlannerState& state, ReservationEdit& edit,
 PlacementFailure PlanAdmission(PlannerState& state, const PlannedStream& stream);
 
 // Moves a stream off its relay with its rendition unchanged, into the spare if need be.
-PlacementFailure PlanFailover(PlannerState& state, ReservationEdit& edit,
+PlacementFailure PlanFailover(PlannerState& state, const PlannedStream& stream,
                               const PlaybackPosition& position);
 
 // Plans a seek, resume, reconnection or failover. Stops the clock of `position` if the client's

@@ -52,17 +52,15 @@ bool BatchReplanner::MayUpgrade(const PlannedStream& stream, ExpectedLoads& expe
                           stream.ladder[reservation.rendition()].mean_rate();
   // The buffered video of the lower rendition lets an upgrade start below the mean rate.
   const LoadUnits added_load = state_.ledger.scale().ConvertLoad(added_rate.count() / 2);
-  const auto [egress, ingress, buffer, origin] =
-      ListPathResources(reservation.path.relay, reservation.path.origin);
-  std::array all_links{egress, ingress, origin};
-  const auto links = std::span(all_links).first(reservation.uses_origin() ? all_links.size() : 1);
-  for (ResourceId& id : links) {
-    const auto link = FindUpgradeLink(stream, id, added_load, expected_loads);
+  std::vector<ResourceId> links;
+  for (const Claim& claim : state_.ledger.ListClaims(reservation)) {
+    if (claim.is_backup() || !claim.resource->is_link()) continue;
+    const auto link = FindUpgradeLink(stream, claim.resource->id, added_load, expected_loads);
     if (!link) {
-      CloseForUpgrade(stream, id);
+      CloseForUpgrade(stream, claim.resource->id);
       return false;
     }
-    id = *link;
+    links.push_back(*link);
   }
   for (const ResourceId id : links) expected_loads[id] += added_load;
   return true;
@@ -83,12 +81,13 @@ std::optional<ResourceId> BatchReplanner::FindUpgradeLink(const PlannedStream& s
   if (state_.now() < resource.budget.hold_down_until) return std::nullopt;
   const LoadUnits whole_load =
       state_.ledger.scale().ConvertLoad(stream.ladder[stream.renditions.best].mean_rate().count());
-  const NodeList origins = state_.topology.FindOrigins(*stream.title);
-  std::span<const NodeIndex> nodes = origins;
-  if (link.node == stream.reservation.path.relay) nodes = stream.region->relays;
-  for (const NodeIndex node : nodes) {
-    if (state_.topology.IsUp(node) && has_room({node, link.kind}, whole_load))
-      return ResourceId{node, link.kind};
+  const NodeIndex relay = stream.reservation.path.relay;
+  const bool changes_relay = link.node == relay;
+  const ResourceKind kind = changes_relay ? link.kind : ResourceKind::kEgress;
+  for (const NodeIndex node :
+       changes_relay ? stream.region->relays : state_.topology.FindOrigins(*stream.title)) {
+    if (!changes_relay && resource.CarriesFetch(node, relay)) continue;
+    if (state_.topology.IsUp(node) && has_room({node, kind}, whole_load)) return {{node, kind}};
   }
   return std::nullopt;
 }
@@ -97,7 +96,7 @@ void BatchReplanner::CloseForUpgrade(const PlannedStream& stream, ResourceId res
   const uint32_t acceptable_rendition =
       std::max<uint32_t>(stream.renditions.best, state_.config.max_initial_rendition);
   if (stream.reservation.rendition() > acceptable_rendition || IsLagging(stream)) {
-    state_.ledger.CloseToAdmissions(resource);
+    state_.ledger.CloseToAdmissions(resource, ClosureReason::kUpgrade);
   }
 }
 
@@ -158,9 +157,8 @@ void BatchReplanner::DrainStream(ReportedStream& reported) {
   const PlannedStream& stream = *reported.stream;
   const PlaybackPosition& position = reported.position =
       ResolveReconnectPosition(stream, *reported.progress, state_.now());
-  ReservationEdit edit(state_.streams, stream);
-  if (!PlanRendition(state_, edit, position, position.rendition(), {Priority::kChange}) ||
-      !PlanFailover(state_, edit, position)) {
+  if (!PlanRendition(state_, stream, position, position.rendition(), {Priority::kChange}) ||
+      !PlanFailover(state_, stream, position)) {
     reported.RecordChange(pb::CAUSE_DRAIN);
   }
 }
@@ -170,8 +168,8 @@ void BatchReplanner::MoveToCachingRelay(ReportedStream& reported) {
   const StreamTableEntry& entry = state_.streams.GetEntry(stream.id);
   if (!entry.is_pending && ShouldMoveToCachingRelay(state_, entry) &&
       reported.CanChangeSchedule() && reported.CanChangeRelay() &&
-      !MoveToOtherRelay(state_, reported, stream.reservation.rendition(), Priority::kUpgrade,
-                        FetchChoice::kCacheOnly)) {
+      !MoveToOtherRelay(state_, reported, stream.reservation.rendition(),
+                        {Priority::kUpgrade, FetchChoice::kCacheOnly})) {
     reported.RecordChange(pb::CAUSE_CACHE_FILL);
   }
 }
@@ -182,17 +180,14 @@ void BatchReplanner::UpgradeStream(ReportedStream& reported) {
   if (!reported.CanChangeSchedule() || !MayUpgrade(stream, no_loads)) return;
   // Lost guard time is rebuilt first, from the spare if need be.
   const bool is_lagging = IsLagging(stream);
-  const auto upgrade_on_same_relay = [&] {
-    ReservationEdit edit(state_.streams, stream);
-    return PlanRendition(state_, edit, reported.position,
-                         is_lagging ? reported.position.rendition() : stream.renditions.best,
-                         {is_lagging ? Priority::kUrgent : Priority::kUpgrade});
-  };
-  const PlacementFailure failure = upgrade_on_same_relay();
+  const PlacementFailure failure =
+      PlanRendition(state_, stream, reported.position,
+                    is_lagging ? reported.position.rendition() : stream.renditions.best,
+                    {is_lagging ? Priority::kUrgent : Priority::kUpgrade});
   const bool may_move =
       failure && failure->reason == RefusalReason::kNoCapacity && reported.CanChangeRelay();
   if (!failure || (may_move && !MoveToOtherRelay(state_, reported, stream.renditions.best,
-                                                 Priority::kUpgrade))) {
+                                                 {Priority::kUpgrade}))) {
     reported.RecordChange(pb::CAUSE_UPGRADE);
   } else if (failure->resource) {
     CloseForUpgrade(stream, *failure->resource);

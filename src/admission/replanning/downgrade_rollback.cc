@@ -29,7 +29,7 @@ bool DowngradeRollback::TryRestoreStream(ReportedStream& reported) {
   const PlannedStream& stream = *reported.stream;
   Reservation downgraded = stream.reservation;
   state_.streams.AbortChange(stream.id);
-  if (!FitsCapacity(stream.reservation.path)) {
+  if (!FitsCapacity(stream.reservation)) {
     state_.streams.ReplaceReservation(stream, std::move(downgraded));
     return false;
   }
@@ -39,16 +39,12 @@ bool DowngradeRollback::TryRestoreStream(ReportedStream& reported) {
 
 // Later changes may have taken what the downgrade freed on the other resources. The relieved link
 // has no spare either way.
-bool DowngradeRollback::FitsCapacity(const StreamPath& path) const {
-  const auto fits_with_spare = [&](ResourceId id) {
-    LedgerResource& resource = state_.ledger.GetResource(id);
-    return id == link_ || resource.GetLoad().FitsWithSpare(resource.budget.limit);
-  };
-  return state_.ledger.GetResource(link_).FindOvercommitment() <= 0 &&
-         std::ranges::all_of(ListPathResources(path.relay, path.origin), fits_with_spare) &&
-         std::ranges::all_of(ListPathResources(path.backup_relay.value_or(path.relay),
-                                               path.backup_origin.value_or(path.origin)),
-                             fits_with_spare);
+bool DowngradeRollback::FitsCapacity(const Reservation& reservation) const {
+  return std::ranges::all_of(state_.ledger.ListClaims(reservation), [&](const Claim& claim) {
+    LedgerResource& resource = *claim.resource;
+    return resource.id == link_ ? resource.FindOvercommitment() <= 0
+                                : resource.GetLoad().FitsWithSpare(resource.budget.limit);
+  });
 }
 
 }  // namespace wavelength

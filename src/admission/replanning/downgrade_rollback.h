@@ -25,7 +25,7 @@ class DowngradeRollback {
   };
 
   bool TryRestoreStream(ReportedStream& reported);
-  bool FitsCapacity(const StreamPath& path) const;
+  bool FitsCapacity(const Reservation& reservation) const;
 
   PlannerState& state_;
   const ResourceId link_;

@@ -84,12 +84,6 @@ void PostponeSwitch(RenditionLadder ladder, uint32_t rendition, PlaybackPosition
 
 }  // namespace
 
-bool UsesLink(const StreamTableEntry& entry, ResourceId link) {
-  if (!entry.has_path) return false;
-  if (entry.path.relay == link.node) return link.kind == ResourceKind::kEgress || entry.uses_origin;
-  return entry.path.origin == link.node && entry.uses_origin;
-}
-
 Rate ComputeExcessRate(const Reservation& reservation, ResourceId link, LedgerTime time) {
   const HopSchedule& hop = GetHopSchedule(reservation, link);
   const Duration clock = std::max(time - reservation.clock_origin, hop.prefix.front().time);
@@ -106,7 +100,7 @@ Rate LinkRelief::FindExcess(Duration min_delay) const {
 }
 
 bool LinkRelief::IsChangeable(const ReportedStream& reported) const {
-  return UsesLink(state_.streams.GetEntry(reported.stream->id), link_) &&
+  return state_.streams.GetEntry(reported.stream->id).UsesLink(GetLink()) &&
          reported.CanChangeSchedule();
 }
 
@@ -184,8 +178,9 @@ void LinkRelief::MoveStreams(Priority priority) {
   const auto compute_score = [&](const ReportedStream& reported, LedgerTime time) {
     const PlannedStream& stream = *reported.stream;
     const Reservation& reservation = stream.reservation;
-    const bool changes_relay = reservation.path.relay == link_.node;
-    if (reported.progress->is_off_plan || (changes_relay && stream.is_stock_player)) return 0.0;
+    const bool changes_relay = !HasOtherOrigin(stream);
+    if (reported.progress->is_off_plan) return 0.0;
+    if (changes_relay && (stream.is_stock_player || !HasOtherRelay(stream))) return 0.0;
     // The link's backlog would stall the streams that have buffered least.
     if (priority == Priority::kUrgent) {
       return 1 / ToSeconds(std::max(reported.EstimateBufferedTime(), 1us));
@@ -199,11 +194,27 @@ void LinkRelief::MoveStreams(Priority priority) {
                 [&](ReportedStream& reported) { return MoveStream(reported, priority); });
 }
 
+bool LinkRelief::HasOtherOrigin(const PlannedStream& stream) const {
+  const NodeIndex relay = stream.reservation.path.relay;
+  return link_.node != relay &&
+         std::ranges::any_of(state_.topology.FindOrigins(*stream.title), [&](NodeIndex origin) {
+           return !GetLink().CarriesFetch(origin, relay);
+         });
+}
+
+bool LinkRelief::HasOtherRelay(const PlannedStream& stream) const {
+  return link_.is_shared_link() ? GetLink().scope->splits_region
+                                : link_.node == stream.reservation.path.relay;
+}
+
 bool LinkRelief::MoveStream(ReportedStream& reported, Priority priority) {
   const PlannedStream& stream = *reported.stream;
-  return stream.reservation.path.relay == link_.node
-             ? !MoveToOtherRelay(state_, reported, stream.reservation.rendition(), priority)
-             : !ChangePath(state_, stream, priority, link_.node);
+  const PlacementRules rules{.priority = priority, .avoided_link = &GetLink()};
+  if (!HasOtherOrigin(stream)) {
+    return HasOtherRelay(stream) &&
+           !MoveToOtherRelay(state_, reported, stream.reservation.rendition(), rules);
+  }
+  return !ChangePath(state_, stream, priority, stream.reservation.path.origin, &GetLink());
 }
 
 // The lasting load determines the renditions. Buffered video covers the transient, and only if it
@@ -301,13 +312,12 @@ bool LinkRelief::ReplanStream(const PlannedStream& stream, PlaybackPosition posi
     // Fetching ahead would undo a deferral.
     if (options.deferral_duration > 0s) rules.fetch_choice = FetchChoice::kNoLead;
   }
-  ReservationEdit edit(state_.streams, stream);
-  return !PlanRendition(state_, edit, position, rendition, rules, options);
+  return !PlanRendition(state_, stream, position, rendition, rules, options);
 }
 
 void LinkRelief::ShedIdleFloors(std::vector<StreamChange>& changes) {
   for (const StreamTableEntry& entry : state_.streams.entries()) {
-    if (!UsesLink(entry, link_) || entry.is_playing || entry.is_pending) continue;
+    if (!entry.UsesLink(GetLink()) || entry.is_playing || entry.is_pending) continue;
     if (entry.is_cache_fill && IsLastHop(entry.stream->reservation, link_)) continue;
     if (FindExcess() <= Rate()) return;
     changes.push_back(entry.is_cache_fill
@@ -353,7 +363,7 @@ void LinkRelief::SuspendLateStreams() {
   std::vector<ReportedStream*> candidates;
   for (ReportedStream& reported : streams_) {
     // That includes a stream whose startup has just been extended: it may begin to play first.
-    if (UsesLink(state_.streams.GetEntry(reported.stream->id), link_) &&
+    if (state_.streams.GetEntry(reported.stream->id).UsesLink(GetLink()) &&
         (reported.change || reported.CanChangeSchedule())) {
       candidates.push_back(&reported);
     }

@@ -4,8 +4,6 @@
 
 namespace wavelength {
 
-bool UsesLink(const StreamTableEntry& entry, ResourceId link);
-
 // The rate above its floor that a playing stream reserves on `link` at `time`.
 Rate ComputeExcessRate(const Reservation& reservation, ResourceId link, LedgerTime time);
 
@@ -41,12 +39,16 @@ class LinkRelief {
   void SuspendStreams();
 
  private:
-  ResourceLedger& GetLoad() const { return state_.ledger.GetResource(link_).GetLoad(); }
+  LedgerResource& GetLink() const { return state_.ledger.GetResource(link_); }
+  ResourceLedger& GetLoad() const { return GetLink().GetLoad(); }
   LoadUnits GetLimit() const { return state_.ledger.GetResource(link_).budget.limit; }
   bool IsChangeable(const ReportedStream& reported) const;
   void ChangeStreams(Duration min_delay, auto compute_score, auto try_change);
   auto ScoreByExcess(auto get_weight) const;
 
+  // Whether the stream can leave the link by another origin, or by another relay.
+  bool HasOtherOrigin(const PlannedStream& stream) const;
+  bool HasOtherRelay(const PlannedStream& stream) const;
   bool MoveStream(ReportedStream& reported, Priority priority);
   void MoveOrSuspendStream(ReportedStream& reported);
   // Returns the mean rate that it has removed.

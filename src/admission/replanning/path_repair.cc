@@ -21,12 +21,14 @@ void RefreshOrigins(const TitleRegistry& titles, PlannedStream& stream) {
 }  // namespace
 
 PlacementFailure ChangePath(PlannerState& state, const PlannedStream& stream, Priority priority,
-                            std::optional<NodeIndex> avoided_origin) {
+                            std::optional<NodeIndex> avoided_origin,
+                            const LedgerResource* avoided_link) {
   return PlaceStream(state, stream, stream.reservation,
                      {.priority = priority,
                       .fetch_choice = FetchChoice::kUnchanged,
                       .required_relay = stream.reservation.path.relay,
-                      .avoided_node = avoided_origin});
+                      .avoided_node = avoided_origin,
+                      .avoided_link = avoided_link});
 }
 
 StreamChange MakePathChange(const PlannedStream& stream, pb::ChangeCause cause) {
@@ -142,8 +144,11 @@ std::optional<pb::ChangeCause> PathRepair::ReprotectStream(const PlannedStream& 
 
   ++attempt_count_;
   const auto failure = ChangePath(state_, stream, Priority::kUrgent, std::nullopt);
-  if (awaits_backup_relay()) state_.ledger.CloseToAdmissions({path.relay, ResourceKind::kEgress});
-  if (awaits_backup_origin()) state_.ledger.CloseToAdmissions({path.origin, ResourceKind::kEgress});
+  const auto close_node = [&](NodeIndex node) {
+    state_.ledger.CloseToAdmissions({node, ResourceKind::kEgress}, ClosureReason::kReprotection);
+  };
+  if (awaits_backup_relay()) close_node(path.relay);
+  if (awaits_backup_origin()) close_node(path.origin);
   return failure ? std::nullopt : std::optional(pb::CAUSE_REPROTECTION);
 }
 

@@ -7,7 +7,8 @@ namespace wavelength {
 // Gives the stream a pending change with the same schedules and another origin than
 // `avoided_origin`, or with new backups if that is absent.
 PlacementFailure ChangePath(PlannerState& state, const PlannedStream& stream, Priority priority,
-                            std::optional<NodeIndex> avoided_origin);
+                            std::optional<NodeIndex> avoided_origin,
+                            const LedgerResource* avoided_link = nullptr);
 
 // The change for a stream whose send schedule stays the same.
 StreamChange MakePathChange(const PlannedStream& stream, pb::ChangeCause cause);

@@ -94,24 +94,23 @@ SlotLoad ComputeBacklogLoad(const ResourceBudget& link, double batch_fraction, L
 
 void Renegotiator::SelectStreams(std::vector<StreamId>& ids) {
   const LedgerTime now = state_.now();
-  for (NodeIndex node = 0; node < state_.ledger.node_count(); ++node) {
-    const bool is_down = state_.topology.GetAvailability(node) == NodeAvailability::kDown;
-    for (const ResourceKind kind : {ResourceKind::kEgress, ResourceKind::kIngress}) {
-      const ResourceId link{node, kind};
-      if (is_down || state_.ledger.GetResource(link).FindOvercommitment() <= 0) {
-        overcommitments_.erase(link);
-        continue;
-      }
-      const LoadUnits limit = state_.ledger.GetResource(link).budget.limit;
-      Overcommitment& overcommitment =
-          overcommitments_.try_emplace(link, Overcommitment{now}).first->second;
-      if (limit < std::exchange(overcommitment.limit, limit)) overcommitment.drop_time = now;
-      Round& round = overcommitment.round;
-      if (round.remaining_ids.empty() && now >= round.start_time + kRoundInterval) {
-        round = StartRound(link, overcommitment);
-      }
-      TakeBatch(round, ids);
+  for (LedgerResource* resource : state_.ledger.links()) {
+    const ResourceId link = resource->id;
+    const bool is_down = !link.is_shared_link() &&
+                         state_.topology.GetAvailability(link.node) == NodeAvailability::kDown;
+    if (is_down || resource->FindOvercommitment() <= 0) {
+      overcommitments_.erase(link);
+      continue;
     }
+    const LoadUnits limit = resource->budget.limit;
+    Overcommitment& overcommitment =
+        overcommitments_.try_emplace(link, Overcommitment{now}).first->second;
+    if (limit < std::exchange(overcommitment.limit, limit)) overcommitment.drop_time = now;
+    Round& round = overcommitment.round;
+    if (round.remaining_ids.empty() && now >= round.start_time + kRoundInterval) {
+      round = StartRound(link, overcommitment);
+    }
+    TakeBatch(round, ids);
   }
 }
 
@@ -128,7 +127,7 @@ Renegotiator::Round Renegotiator::StartRound(ResourceId link,
   std::vector<const PlannedStream*> candidates;
   Rate video_rate;
   for (const StreamTableEntry& entry : state_.streams.entries()) {
-    if (!UsesLink(entry, link) || !entry.is_playing) continue;
+    if (!entry.UsesLink(resource) || !entry.is_playing) continue;
     video_rate += entry.stream->GetMeanRate();
     // Another change of a stream that was planned for this limit would gain little.
     if (!entry.is_pending && state_.topology.AcceptsPlans(entry.path.relay) &&

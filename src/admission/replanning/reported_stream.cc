@@ -14,8 +14,8 @@ PlacementFailure PlanReconnection(PlannerState& state, ReportedStream& reported,
                                   const PlacementRules& rules, const SendOptions& options = {}) {
   PlaybackPosition position = ResolveReconnectPosition(*reported.stream, progress, state.now());
   position.min_switch_offset = reported.position.min_switch_offset;
-  ReservationEdit edit(state.streams, *reported.stream);
-  const PlacementFailure failure = PlanRendition(state, edit, position, rendition, rules, options);
+  const PlacementFailure failure =
+      PlanRendition(state, *reported.stream, position, rendition, rules, options);
   if (!failure) reported.position = std::move(position);
   return failure;
 }
@@ -51,11 +51,9 @@ void ReportedStream::RecordChange(pb::ChangeCause cause) {
 }
 
 PlacementFailure MoveToOtherRelay(PlannerState& state, ReportedStream& reported, uint32_t rendition,
-                                  Priority priority, FetchChoice fetch_choice) {
-  return PlanReconnection(state, reported, *reported.progress, rendition,
-                          {.priority = priority,
-                           .fetch_choice = fetch_choice,
-                           .avoided_node = reported.stream->reservation.path.relay});
+                                  PlacementRules rules) {
+  rules.avoided_node = reported.stream->reservation.path.relay;
+  return PlanReconnection(state, reported, *reported.progress, rendition, rules);
 }
 
 PlacementFailure ExtendStartup(PlannerState& state, ReportedStream& reported, ResourceId link) {

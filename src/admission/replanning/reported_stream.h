@@ -32,8 +32,7 @@ struct ReportedStream {
 
 // Continues the stream in `rendition` on another relay, and updates reported.position.
 PlacementFailure MoveToOtherRelay(PlannerState& state, ReportedStream& reported, uint32_t rendition,
-                                  Priority priority,
-                                  FetchChoice fetch_choice = FetchChoice::kBalanced);
+                                  PlacementRules rules);
 
 // Plans the rest of the startup for a new connection, at a rate near the floor, if that relieves
 // `link`. Updates reported.position.

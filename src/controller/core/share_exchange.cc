@@ -98,7 +98,8 @@ void ShareExchange::HandleMessage(NodeIndex node, const pb::NodeMessage& message
            MultiplyDivideCeil(limit_bps, notice.share_ppm(), kWholeSharePpm);
   };
   if (std::ranges::any_of(link.notices, is_overcommitted)) {
-    context_.planner.CloseLink({node, ResourceKind::kEgress}, context_.ledger_time());
+    context_.planner.CloseLink({node, ResourceKind::kEgress}, context_.ledger_time(),
+                               ClosureReason::kShareExchange);
   }
 }
 

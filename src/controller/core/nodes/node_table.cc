@@ -100,7 +100,7 @@ std::optional<ResourceId> NodeTable::FindLink(std::string_view name) const {
 }
 
 std::string NodeTable::FormatResource(ResourceId resource) const {
-  return FormatResourceName(nodes_[resource.node].name(), resource.kind);
+  return planner_.FormatResource(resource);
 }
 
 bool NodeTable::IsPathCongested(const StreamPath& path, LedgerTime now) const {

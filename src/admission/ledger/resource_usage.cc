@@ -1,0 +1,102 @@
+#include "admission/ledger/resource_usage.h"
+
+#include <algorithm>
+
+namespace wavelength {
+namespace {
+
+constexpr size_t kBlocksPerForecastInterval = 4;
+constexpr size_t kForecastIntervalCount = 60;
+
+bool HasClaims(const LedgerResource& resource) {
+  return resource.scope == nullptr || resource.scope->description.budget;
+}
+
+// The resources whose loads sum to that of `resource`.
+LinkList ListSummedResources(Ledger& ledger, LedgerResource& resource) {
+  if (HasClaims(resource)) return {&resource};
+  const auto list_links = [&](const std::vector<NodeIndex>& nodes, ResourceKind kind) {
+    std::pair<int64_t, LinkList> result;
+    for (const NodeIndex node : nodes) {
+      result.first += result.second.emplace_back(&ledger.GetResource({node, kind}))->stream_count;
+    }
+    return result;
+  };
+  const auto origins = list_links(resource.scope->description.origins, ResourceKind::kEgress);
+  const auto relays = list_links(resource.scope->description.relays, ResourceKind::kIngress);
+  return origins.first <= relays.first ? origins.second : relays.second;
+}
+
+// Adds the peak of get_block(block) within each forecast interval to `forecast`.
+void AddForecast(LoadScale scale, auto get_block, std::vector<int64_t>& forecast) {
+  forecast.resize(kForecastIntervalCount);
+  for (size_t i = 0; i < forecast.size(); ++i) {
+    LoadUnits peak = 0;
+    for (size_t block = 0; block < kBlocksPerForecastInterval; ++block) {
+      peak = std::max(peak, get_block(i * kBlocksPerForecastInterval + block));
+    }
+    forecast[i] += scale.ConvertToAmount(peak);
+  }
+}
+
+}  // namespace
+
+Rate ComputePeakLoad(Ledger& ledger, ResourceId link) {
+  int64_t sum = 0;
+  for (LedgerResource* resource : ListSummedResources(ledger, ledger.GetResource(link))) {
+    sum += resource->FindPeakLoad();
+  }
+  return Rate(ledger.scale().ConvertToAmount(sum));
+}
+
+Rate ComputeDemand(Ledger& ledger, ResourceId link) {
+  LedgerResource& resource = ledger.GetResource(link);
+  if (!HasClaims(resource)) return ComputePeakLoad(ledger, link);
+  const ResourceBudget& budget = resource.budget;
+  const LoadUnits unmeasured =
+      ledger.now() < budget.unmeasured_demand_until ? budget.unmeasured_demand : 0;
+  return Rate(ledger.scale().ConvertToAmount(resource.FindPeakDemand() + unmeasured));
+}
+
+double ComputeRequiredFraction(Ledger& ledger, ResourceId link) {
+  LedgerResource& resource = ledger.GetResource(link);
+  const ResourceBudget& budget = resource.budget;
+  if (budget.measured == 0) return 1;
+  const double demand = ledger.scale().ConvertLoad(ComputeDemand(ledger, link).count());
+  // The added units cover the rounding of a reduced budget and of its floor limit.
+  return std::max((demand + budget.held + 1) / budget.measured,
+                  (resource.GetBounds().floor + 2.0) / std::max(budget.floor_limit, 1));
+}
+
+ResourceUsage ComputeUsage(Ledger& ledger, ResourceId id) {
+  const LoadScale scale = ledger.scale();
+  LedgerResource& resource = ledger.GetResource(id);
+  ResourceUsage usage{.forecast_interval = kBlocksPerForecastInterval * kBlockDuration};
+  usage.forecast.resize(kForecastIntervalCount);
+  for (LedgerResource* summed : ListSummedResources(ledger, resource)) {
+    ResourceLedger& load = summed->GetLoad();
+    usage.reserved += scale.ConvertToAmount(load.GetPresentLoad());
+    usage.peak_demand += scale.ConvertToAmount(load.FindPeakLoad());
+    usage.floor_sum += scale.ConvertToAmount(load.reserved().floor());
+    usage.stream_count += summed->stream_count;
+    usage.unprotected_count += summed->unprotected_count;
+    AddForecast(
+        scale, [&](size_t block) { return load.reserved().peaks.GetBlock(block); }, usage.forecast);
+  }
+  if (!HasClaims(resource)) {
+    usage.demand_forecast = usage.forecast;
+    return usage;
+  }
+
+  ResourceLedger& load = resource.GetLoad();
+  const ResourceBudget& budget = resource.budget;
+  usage.backup_spare = scale.ConvertToAmount(load.FindPresentSpare());
+  usage.peak_demand = scale.ConvertToAmount(load.FindPeakDemand() + budget.held +
+                                            (resource.is_link() ? budget.GetSeekHeadroom() : 0));
+  usage.closure = budget.FindClosure(ledger.now());
+  usage.floor_limit = scale.ConvertToAmount(budget.floor_limit);
+  AddForecast(scale, std::bind_front(&ResourceLedger::BoundDemand, &load), usage.demand_forecast);
+  return usage;
+}
+
+}  // namespace wavelength
