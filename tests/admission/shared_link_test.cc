@@ -85,7 +85,7 @@ TEST_P(SharedLinkTest, ADropChangesOnlyTheStreamsThatCrossTheLink) {
 
   EXPECT_TRUE(ReferenceLedger(network).FitsCapacity());
   EXPECT_TRUE(network.FindStreamsInState(pb::STREAM_SUSPENDED).empty());
-  ASSERT_FALSE(network.FindDowngradedStreams().empty());
+  ASSERT_FALSE(network.history.empty());
   for (const StreamChange& change : network.history)
     EXPECT_TRUE(crossing.contains(change.stream_id));
   network.SetLimit(link, 500_Mbps);

@@ -163,10 +163,9 @@ LoadBounds ResourceLedger::ComputeBounds() {
 }
 
 LoadUnits ResourceLedger::FindPeakDemand() {
-  const BlockLoad& spare = backups_.spare_bound();
   // Bounds the effect of streams that have ended, without a full recomputation on every call.
-  if (backups_.peak_spare_bound() > FindPeakLoad()) backups_.ComputeSpare(spare.excess.size());
-  return FindPeakSum(reserved_.peaks, spare);
+  if (backups_.peak_spare_bound() > FindPeakLoad()) RecomputeSpare();
+  return FindPeakSum(reserved_.peaks, backups_.spare_bound());
 }
 
 }  // namespace wavelength

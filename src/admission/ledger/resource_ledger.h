@@ -81,6 +81,8 @@ class ResourceLedger {
   LoadUnits FindPresentSpare() { return backups_.ComputeSpare(0); }
   // An upper bound of the reserved load plus spare at any time.
   LoadUnits FindPeakDemand();
+  // Makes the bounds of the spare exact.
+  void RecomputeSpare() { backups_.ComputeSpare(backups_.spare_bound().excess.size()); }
   // The same within one block.
   LoadUnits BoundDemand(size_t block) const {
     return reserved_.peaks.GetBlock(block) + backups_.spare_bound().GetBlock(block);

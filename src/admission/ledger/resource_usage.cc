@@ -12,6 +12,12 @@ bool HasClaims(const LedgerResource& resource) {
   return resource.scope == nullptr || resource.scope->description.budget;
 }
 
+// An upper bound that is exact if it exceeds the limit.
+LoadUnits FindPeakDemand(LedgerResource& resource) {
+  if (resource.FindPeakDemand() > resource.budget.limit) resource.GetLoad().RecomputeSpare();
+  return resource.FindPeakDemand();
+}
+
 // The resources whose loads sum to that of `resource`.
 LinkList ListSummedResources(Ledger& ledger, LedgerResource& resource) {
   if (HasClaims(resource)) return {&resource};
@@ -55,7 +61,7 @@ Rate ComputeDemand(Ledger& ledger, ResourceId link) {
   const ResourceBudget& budget = resource.budget;
   const LoadUnits unmeasured =
       ledger.now() < budget.unmeasured_demand_until ? budget.unmeasured_demand : 0;
-  return Rate(ledger.scale().ConvertToAmount(resource.FindPeakDemand() + unmeasured));
+  return Rate(ledger.scale().ConvertToAmount(FindPeakDemand(resource) + unmeasured));
 }
 
 double ComputeRequiredFraction(Ledger& ledger, ResourceId link) {
@@ -91,7 +97,7 @@ ResourceUsage ComputeUsage(Ledger& ledger, ResourceId id) {
   ResourceLedger& load = resource.GetLoad();
   const ResourceBudget& budget = resource.budget;
   usage.backup_spare = scale.ConvertToAmount(load.FindPresentSpare());
-  usage.peak_demand = scale.ConvertToAmount(load.FindPeakDemand() + budget.held +
+  usage.peak_demand = scale.ConvertToAmount(FindPeakDemand(resource) + budget.held +
                                             (resource.is_link() ? budget.GetSeekHeadroom() : 0));
   usage.closure = budget.FindClosure(ledger.now());
   usage.floor_limit = scale.ConvertToAmount(budget.floor_limit);

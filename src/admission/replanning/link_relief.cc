@@ -135,7 +135,7 @@ void LinkRelief::ChangeStreams(Duration min_delay, auto compute_score, auto try_
       ReportedStream& reported = *ranking.back().second;
       ranking.pop_back();
       const bool is_changed = try_change(reported);
-      if (is_changed) reported.RecordChange(pb::CAUSE_CAPACITY_DROP);
+      if (is_changed) reported.RecordChange(pb::CAUSE_CAPACITY_DROP, link_);
       excess_failure_count = std::max(0, excess_failure_count + (is_changed ? -1 : 1));
       if (FindExcess(min_delay) <= Rate() || excess_failure_count == kMaxExcessFailureCount) return;
     }
@@ -373,7 +373,7 @@ void LinkRelief::SuspendLateStreams() {
                          (must_suspend_many ? kSafeQueueWaitCount : kQueueWaitCount);
   for (ReportedStream* reported : SelectLateStreams(candidates, link_, delay, state_.now())) {
     MoveOrSuspendStream(*reported);
-    reported->RecordChange(pb::CAUSE_CAPACITY_DROP);
+    reported->RecordChange(pb::CAUSE_CAPACITY_DROP, link_);
   }
 }
 

@@ -45,9 +45,13 @@ bool ReportedStream::CanExtendStartup() const {
          position.clock + kDisconnectionDelay < GetSpliceKeyframe(stream->ladder, start).time;
 }
 
-void ReportedStream::RecordChange(pb::ChangeCause cause) {
+void ReportedStream::RecordChange(pb::ChangeCause cause, std::optional<ResourceId> resource) {
   const Reservation& reservation = stream->reservation;
-  change = {stream->id, cause, reservation.send ? position.GetClockMode() : pb::CLOCK_STOPPED};
+  change = {stream->id,
+            cause,
+            reservation.send ? position.GetClockMode() : pb::CLOCK_STOPPED,
+            {},
+            resource};
 }
 
 PlacementFailure MoveToOtherRelay(PlannerState& state, ReportedStream& reported, uint32_t rendition,

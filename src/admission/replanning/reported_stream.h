@@ -27,7 +27,7 @@ struct ReportedStream {
   // True if the viewer will reconnect, and can do so before it plays its first frame.
   bool CanExtendStartup() const;
   // Records the pending change that the stream has just been given.
-  void RecordChange(pb::ChangeCause cause);
+  void RecordChange(pb::ChangeCause cause, std::optional<ResourceId> resource = {});
 };
 
 // Continues the stream in `rendition` on another relay, and updates reported.position.

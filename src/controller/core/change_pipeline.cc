@@ -74,7 +74,7 @@ ChangePipeline::PendingChange& ChangePipeline::CreatePendingChange(const StreamC
   const auto [position, is_new] = pending_.try_emplace(id, std::make_unique<PendingChange>());
   WL_CHECK(is_new);
   PendingChange& pending = *position->second;
-  pending.clock_mode = change.clock_mode;
+  pending.change = change;
   pending.submit_time = context_.now;
   pending.is_ending = summary.state == pb::STREAM_ENDED;
   if (summary.path) pending.relay = summary.path->relay;
@@ -195,7 +195,11 @@ uint64_t ChangePipeline::FindFirstUnacknowledgedGeneration() const {
 void ChangePipeline::AppendToLog(StreamId id) {
   const PendingChange& pending = *pending_.at(id);
   const auto write_record = [&](pb::LogRecord& record) {
-    WriteStreamRecord(context_.state, id, pending.revision, *record.mutable_stream());
+    pb::StreamRecord& stream = *record.mutable_stream();
+    WriteStreamRecord(context_.state, id, pending.revision, stream);
+    const StreamChange& change = pending.change;
+    if (change.resource) stream.set_resource(context_.planner.FormatResource(*change.resource));
+    if (!change.plan_option.empty()) stream.set_plan_option(std::string(change.plan_option));
   };
   log_.AppendInPlace(write_record, [this, id] { CommitChange(id); });
 }
@@ -227,7 +231,7 @@ void ChangePipeline::CommitChange(StreamId id) {
     const pb::StreamState previous_state = entry.state;
     context_.state.SetRevision(id, std::move(pending->revision));
     if (needs_new_connection) {
-      entry.unused_plan = pending->clock_mode;
+      entry.unused_plan = pending->change.clock_mode;
       entry.last_seen_on_relay = context_.now;
     } else {
       entry.unused_plan.reset();

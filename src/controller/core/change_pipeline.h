@@ -49,7 +49,7 @@ class ChangePipeline {
  private:
   struct PendingChange {
     StreamRevision revision;
-    pb::ClockMode clock_mode = pb::CLOCK_STARTS_ON_CONNECT;
+    StreamChange change;
     std::optional<NodeIndex> relay;
     bool is_ending = false;
     bool is_admission = false;  // The stream gets a path, and has none in the log.
