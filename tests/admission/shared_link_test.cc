@@ -72,7 +72,7 @@ TEST_P(SharedLinkTest, CountsTheStreamsThatCrossALinkBeforeItHasABudget) {
 
 TEST_P(SharedLinkTest, ADropChangesOnlyTheStreamsThatCrossTheLink) {
   TestNetwork network(
-      {.admission = MakeConfig(), .relay_count = 6, .region_count = 2, .relay_ingress = 300_Mbps});
+      {.admission = MakeConfig(), .relay_count = 6, .region_count = 2, .relay_ingress = 600_Mbps});
   const ResourceId link = network.AddSharedLink(
       500_Mbps, {}, {network.GetRelay(0), network.GetRelay(2), network.GetRelay(4)});
   network.SaturateLinks();

@@ -22,7 +22,7 @@ inline constexpr Duration kBlockDuration = kSlotsPerBlock * kSlotDuration;
 class LoadScale {
  public:
   explicit LoadScale(double byte_scale)
-      : unit_(std::max<int64_t>(1, std::llround(4096 * byte_scale))) {}
+      : unit_(std::max<int64_t>(1, std::llround(1024 * byte_scale))) {}
 
   // An exact multiple of the unit also rounds up, as the floating-point rates of segments do.
   LoadUnits ConvertLoad(int64_t amount) const {
@@ -33,8 +33,8 @@ class LoadScale {
   }
   int64_t ConvertToAmount(int64_t units) const { return units * unit_; }
 
-  // A sum of four such values does not overflow. It is 1.1 Tb/s or 1 TiB at byte_scale 1.
-  static constexpr int64_t kMaxUnits = 1 << 28;
+  // A sum of four such values does not overflow. It is 549 Gb/s or 512 GiB at byte_scale 1.
+  static constexpr int64_t kMaxUnits = (1 << 29) - 1;
 
  private:
   int64_t unit_;
