@@ -321,6 +321,7 @@ StreamSummary Planner::SummarizeStream(StreamId id) const {
           .rendition = static_cast<int>(reservation.rendition()),
           .is_protected = reservation.is_protected(),
           .is_cache_fill = reservation.is_cache_fill(),
+          .is_stock_player = stream.is_stock_player,
           .startup_delay = reservation.startup_delay,
           .guard_margin = stream.guard_margin,
           .first_frame_index = stream.first_keyframe.frame_index,

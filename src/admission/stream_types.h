@@ -90,6 +90,7 @@ struct StreamSummary {
   int rendition = 0;
   bool is_protected = false;
   bool is_cache_fill = false;
+  bool is_stock_player = false;
   Duration startup_delay{};
   Duration guard_margin{};
   uint32_t first_frame_index = 0;

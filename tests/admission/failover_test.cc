@@ -13,12 +13,6 @@ using FailoverTest = PolicyTest;
 INSTANTIATE_TEST_SUITE_P(Policies, FailoverTest, ListPolicies());
 
 // Saturates again after the startups have ended, and lets every stream build its guard time.
-void ReachFullLoad(TestNetwork& network) {
-  for (int i = 0; i < 3; ++i) {
-    network.SaturateLinks();
-    network.RunFor(10s);
-  }
-}
 
 std::vector<StreamId> FindUnprotectedStreams(const TestNetwork& network) {
   return network.FindStreams([](const StreamSummary& summary) { return !summary.is_protected; });

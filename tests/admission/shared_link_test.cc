@@ -72,11 +72,10 @@ TEST_P(SharedLinkTest, CountsTheStreamsThatCrossALinkBeforeItHasABudget) {
 
 TEST_P(SharedLinkTest, ADropChangesOnlyTheStreamsThatCrossTheLink) {
   TestNetwork network(
-      {.admission = MakeConfig(), .relay_count = 6, .region_count = 2, .relay_ingress = 600_Mbps});
+      {.admission = MakeConfig(), .relay_count = 6, .region_count = 2, .relay_ingress = 300_Mbps});
   const ResourceId link = network.AddSharedLink(
       500_Mbps, {}, {network.GetRelay(0), network.GetRelay(2), network.GetRelay(4)});
-  network.SaturateLinks();
-  network.RunFor(20s);
+  ReachFullLoad(network);
   const std::set<StreamId> crossing = FindStreamsUsing(network, link);
   ASSERT_LT(crossing.size(), network.log.size());
   network.history.clear();
@@ -85,7 +84,7 @@ TEST_P(SharedLinkTest, ADropChangesOnlyTheStreamsThatCrossTheLink) {
 
   EXPECT_TRUE(ReferenceLedger(network).FitsCapacity());
   EXPECT_TRUE(network.FindStreamsInState(pb::STREAM_SUSPENDED).empty());
-  ASSERT_FALSE(network.history.empty());
+  ASSERT_FALSE(network.FindDowngradedStreams().empty());
   for (const StreamChange& change : network.history)
     EXPECT_TRUE(crossing.contains(change.stream_id));
   network.SetLimit(link, 500_Mbps);
@@ -117,11 +116,11 @@ TEST_P(SharedLinkTest, MovesStreamsOnlyToPathsThatAvoidTheLink) {
 TEST_P(SharedLinkTest, ClearsTwoOverlappingLinksThatDropTogether) {
   TestNetwork network({.admission = MakeConfig()});
   const std::array links{network.AddSharedLink(500_Mbps), network.AddSharedLink(500_Mbps)};
-  network.SaturateLinks();
-  network.RunFor(5s);
+  ReachFullLoad(network);
   for (const ResourceId link : links) network.SetLimit(link, 300_Mbps);
   network.RunFor(1s);
   EXPECT_TRUE(ReferenceLedger(network).FitsCapacity());
+  EXPECT_FALSE(network.FindDowngradedStreams().empty());
   EXPECT_TRUE(network.FindStreamsInState(pb::STREAM_SUSPENDED).empty());
 }
 

@@ -189,4 +189,12 @@ class TestNetwork {
   std::map<StreamId, Duration> stopped_clocks;
 };
 
+// Streams that start together fill the links only with their startups.
+inline void ReachFullLoad(TestNetwork& network) {
+  for (int i = 0; i < 3; ++i) {
+    network.SaturateLinks();
+    network.RunFor(10s);
+  }
+}
+
 }  // namespace wavelength
