@@ -75,8 +75,7 @@ void IndexShardLog(const std::vector<TimedBatch>& log, Duration duration,
   for (const TimedBatch& entry : log) {
     CheckBatchOrder(*std::exchange(previous, entry.batch.get()), entry, report.violations);
     const Duration time = std::clamp(entry.time, Duration(), duration);
-    report.max_admission_outage =
-        std::max(report.max_admission_outage, time - std::exchange(previous_time, time));
+    report.max_log_gap = std::max(report.max_log_gap, time - std::exchange(previous_time, time));
     for (const pb::LogRecord& record : entry.batch->records()) {
       if (record.has_node()) node_names[record.node().index()] = record.node().hello().name();
       if (!record.has_stream() || record.is_snapshot()) continue;

@@ -101,7 +101,8 @@ struct HistoryReport {
   StreamId slowest_failover_stream = 0;
   Duration max_origin_detection{};  // max_failover covers only viewers that had to reconnect.
   Duration max_origin_change{};
-  Duration max_admission_outage{};
+  Duration max_log_gap{};
+  Duration max_admission_outage{};  // At least max_log_gap.
   Duration max_reclaim{};
   StreamId slowest_reclaim_stream = 0;
   BusiestTitle busiest_title;

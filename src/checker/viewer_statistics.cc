@@ -61,6 +61,7 @@ void MeasureAdmissionOutage(const History& history, HistoryReport& report) {
     if (std::ranges::count(kOutageReasons, event.detail) == 0) decision_times.push_back(event.time);
   });
   std::ranges::sort(decision_times);
+  report.max_admission_outage = report.max_log_gap;
   for (const Duration time : request_times) {
     const auto next = std::ranges::lower_bound(decision_times, time);
     const Duration end = next == decision_times.end() ? history.duration : *next;

@@ -8,6 +8,8 @@
 namespace wavelength {
 namespace {
 
+constexpr Duration kMaxAdmissionOutage = 1500ms;
+
 // Whether `network` is no worse than the rural profile.
 bool SupportsTimeBounds(const NetworkProfile& network) {
   const NetworkProfile& rural =
@@ -74,7 +76,12 @@ void CheckTargets(const Scenario& scenario, const HistoryReport& report, Simulat
   };
   check_duration(fmt::format("max_failover_s (stream {:016x})", report.slowest_failover_stream),
                  report.max_failover, GetFailoverTarget(scenario));
-  check_duration("max_admission_outage_s", report.max_admission_outage, 1500ms);
+  // A viewer also waits for its handshakes, its call and the controller's prepare.
+  const NetworkProfile& network = scenario.network;
+  check_duration("max_log_gap_s", report.max_log_gap, kMaxAdmissionOutage);
+  check_duration(
+      "max_admission_outage_s", report.max_admission_outage,
+      kMaxAdmissionOutage + 3 * network.access_round_trip + 4 * network.backbone_round_trip);
   if (std::ranges::none_of(scenario.faults, HidesViewersFromControllers)) {
     check_duration(fmt::format("max_reclaim_s (stream {:016x})", report.slowest_reclaim_stream),
                    report.max_reclaim, 15s);

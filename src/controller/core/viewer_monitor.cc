@@ -148,12 +148,16 @@ Instant ViewerMonitor::GetParkTime(const StreamEntry& entry) const {
 }
 
 // A relay that only the controller cannot reach may still be serving the viewer. But a client that
-// numbers its locate calls follows the set-top protocol, and connects only just after such a call.
+// numbers its calls follows the set-top protocol, and connects only just after such a call.
 bool ViewerMonitor::MayHaveUnreportedConnection(const StreamEntry& entry) const {
   if (!entry.relay) return false;
   const NodeEntry& relay = context_.nodes[*entry.relay];
   if (relay.reachability != NodeAvailability::kUnreachable) return false;
-  return entry.located_sequence == 0 || !relay.outage_time ||
+  // located_sequence is not in the log, so a new leader has only call_sequence.
+  const bool is_set_top =
+      entry.located_sequence != 0 || (entry.revision.call_sequence != 0 &&
+                                      !context_.planner.SummarizeStream(entry.id).is_stock_player);
+  return !is_set_top || !relay.outage_time ||
          context_.ledger_origin + *relay.outage_time <
              GetSilenceStart(entry) + kMaxConnectionReportDelay;
 }

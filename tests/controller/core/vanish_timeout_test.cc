@@ -81,6 +81,14 @@ TEST_F(VanishTimeoutTest, ExpiresForASetTopThatLeftLongBeforeItsRelayBecameUnrea
   EXPECT_NEAR(MeasureSecondsToRelease(), 4, 0.3);
 }
 
+// A new leader knows only the numbers of the calls that changed the stream.
+TEST_F(VanishTimeoutTest, ExpiresForASetTopThatIsKnownOnlyByALoggedCall) {
+  admission_ = shard_.ExecuteCall({.kind = StreamCallKind::kSeek, .stream_id = 1, .sequence = 2});
+  ASSERT_EQ(&shard_.GetNode(admission_.relay), &relay_);
+  DisconnectAndIsolateRelay(5s);
+  EXPECT_NEAR(MeasureSecondsToRelease(), 4, 0.3);
+}
+
 TEST_F(VanishTimeoutTest, DoesNotExpireForASetTopThatMayHaveConnectedToAnUnreachableRelay) {
   shard_.ExecuteCall(set_top_locate_);
   DisconnectAndIsolateRelay(1s);
