@@ -157,6 +157,10 @@ paths:
       parameters:
         - $ref: "#/components/parameters/id"
         - {name: language, in: path, required: true, schema: {type: string}}
+        - name: version
+          in: query
+          description: The version that a stream plays, which may have been replaced or removed
+          schema: {type: string}
       responses:
         "200": {description: WebVTT, content: {text/vtt: {}}}
         default: {$ref: "#/components/responses/Problem"}
@@ -338,6 +342,13 @@ paths:
       responses:
         "204": {description: Published}
         default: {$ref: "#/components/responses/Problem"}
+    patch:
+      summary: Change a title's name and description
+      security: [{operatorToken: []}]
+      requestBody: {description: A TitleLabel message, content: {application/octet-stream: {}}}
+      responses:
+        "204": {description: Changed}
+        default: {$ref: "#/components/responses/Problem"}
     delete:
       summary: Remove a title; playing streams finish
       security: [{operatorToken: []}]
@@ -469,6 +480,7 @@ components:
         audio_languages: {$ref: "#/components/schemas/Strings"}
         subtitle_languages: {$ref: "#/components/schemas/Strings"}
         origins: {$ref: "#/components/schemas/Strings"}
+        damaged_origins: {$ref: "#/components/schemas/Strings"}
         renditions:
           type: array
           items:
@@ -535,6 +547,10 @@ components:
             title_count: {type: integer}
             under_replicated_count: {type: integer}
             unavailable_count: {type: integer}
+            damaged_count: {type: integer}
+            single_site_count: {type: integer}
+            damaged_titles: {$ref: "#/components/schemas/Strings"}
+            dependent_titles_by_origin: {additionalProperties: {type: integer}}
         shards:
           type: array
           items:

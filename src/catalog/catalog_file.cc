@@ -5,7 +5,6 @@
 #include <sys/stat.h>
 
 #include <algorithm>
-#include <atomic>
 #include <iterator>
 
 #include "base/file.h"
@@ -16,30 +15,14 @@
 namespace wavelength {
 namespace {
 
-// Linux permits a process 65,530 mappings by default, so further files are read into memory.
-constexpr int kMaxMappingCount = 60'000;
-std::atomic<int> mapping_count = 0;
-
-Result<TitleList> ReadCatalog(int descriptor, size_t size) {
-  const auto words = std::make_shared<std::vector<uint64_t>>(size / sizeof(uint64_t));
-  if (::read(descriptor, words->data(), words->size() * sizeof(uint64_t)) < 0)
-    return MakeSystemError("read");
-  return DecodeCatalog(*words, words);
-}
-
 Result<TitleList> MapCatalog(int descriptor) {
   struct stat attributes{};
   if (::fstat(descriptor, &attributes) != 0) return MakeSystemError("fstat");
   const size_t size = attributes.st_size;
   if (size == 0) return MakeError(ErrorCode::kDataLoss, "the file is empty");
-  if (mapping_count >= kMaxMappingCount) return ReadCatalog(descriptor, size);
   void* address = ::mmap(nullptr, size, PROT_READ, MAP_SHARED, descriptor, 0);
   if (address == MAP_FAILED) return MakeSystemError("mmap");
-  ++mapping_count;
-  const std::shared_ptr<void> mapping(address, [size](void* start) {
-    ::munmap(start, size);
-    --mapping_count;
-  });
+  const std::shared_ptr<void> mapping(address, [size](void* start) { ::munmap(start, size); });
   return DecodeCatalog({static_cast<const uint64_t*>(address), size / sizeof(uint64_t)}, mapping);
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -41,6 +42,10 @@ class Title {
   // `storage` owns `ladder_words` and the recipe's trace.
   Title(TitleIndexEntry entry, WordSpan ladder_words, std::shared_ptr<const void> storage);
 
+  // Returns a title that does not refer to the catalog file, in which this must be the only title.
+  // `read_file` returns that file's contents, and is called once the precomputed data is needed.
+  std::shared_ptr<const Title> CopyToMemory(std::function<Result<std::string>()> read_file) const;
+
   const std::string& id() const { return entry_.metadata.id; }
   // A hash of the ID and the content; never 0.
   uint64_t version() const { return entry_.version; }
@@ -60,11 +65,16 @@ class Title {
   RenditionLadder renditions() const;
 
  private:
+  Result<WordSpan> ReadLadderWords() const;
   const Result<std::vector<Rendition>>& LoadRenditions() const;
 
   TitleIndexEntry entry_;
   WordSpan ladder_words_;
   std::shared_ptr<const void> storage_;
+  // If set, the ladder is the last ladder_word_count_ words of what it returns.
+  std::function<Result<std::string>()> read_file_;
+  size_t ladder_word_count_ = 0;
+  mutable std::vector<uint64_t> ladder_copy_;
   mutable std::once_flag load_flag_;
   mutable Result<std::vector<Rendition>> renditions_;
 };

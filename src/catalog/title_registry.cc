@@ -14,6 +14,10 @@ std::shared_ptr<const PlacedTitle> KeepIfVerified(std::shared_ptr<const PlacedTi
 
 }  // namespace
 
+bool PlacedTitle::IsMediaDamagedOn(std::string_view origin) const {
+  return std::ranges::count(damaged_origins, origin) > std::ranges::count(origins, origin);
+}
+
 bool TitleRegistry::NaturalOrder::operator()(const std::string& left,
                                              const std::string& right) const {
   // strverscmp ignores whatever follows a NUL character.
@@ -24,17 +28,19 @@ bool TitleRegistry::NaturalOrder::operator()(const std::string& left,
 void TitleRegistry::Put(PlacedTitle placed) {
   const auto shared = std::make_shared<const PlacedTitle>(std::move(placed));
   const Title& title = *shared->title;
-  SearchDocument document(title.id(), title.name(), title.description());
+  SearchDocument document(title.id(), shared->name(), shared->description());
   const std::unique_lock lock(mutex_);
   titles_by_version_[title.version()] = shared;
   titles_by_id_[title.id()] = {shared, std::move(document)};
   hashed_titles_by_id_[title.id()] = shared;
+  damage_change_count_ += !shared->damaged_origins.empty();
 }
 
 void TitleRegistry::PutRetired(PlacedTitle placed) {
   const uint64_t version = placed.title->version();
   const std::unique_lock lock(mutex_);
   RemoveIfCurrent(version);
+  damage_change_count_ += !placed.damaged_origins.empty();
   titles_by_version_[version] = std::make_shared<const PlacedTitle>(std::move(placed));
 }
 

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <memory>
+#include <optional>
 #include <shared_mutex>
 #include <string>
 #include <string_view>
@@ -13,9 +15,25 @@
 
 namespace wavelength {
 
+// What viewers see of a title.
+struct TitleLabel {
+  std::string name;
+  std::string description;
+};
+
 struct PlacedTitle {
+  const std::string& name() const { return label ? label->name : title->name(); }
+  const std::string& description() const {
+    return label ? label->description : title->description();
+  }
+  // Whether `origin` has a replica, but refuses some of its media.
+  bool IsMediaDamagedOn(std::string_view origin) const;
+
   std::shared_ptr<const Title> title;
-  std::vector<std::string> origins;  // The names of the origins that hold it.
+  std::vector<std::string> origins;  // The names of the origins that hold all of its media.
+  // Those with a damaged file. One whose media is intact is also in `origins`.
+  std::vector<std::string> damaged_origins;
+  std::optional<TitleLabel> label;  // Overrides the text of `title`.
 };
 
 struct TitleQuery {
@@ -54,6 +72,8 @@ class TitleRegistry {
   TitlePage ListTitles(const TitleQuery& query) const;
   // The number of current versions.
   size_t GetTitleCount() const;
+  // Rises whenever a version that has a damaged replica is placed.
+  uint64_t GetDamageChangeCount() const { return damage_change_count_; }
 
  private:
   struct NaturalOrder {
@@ -67,6 +87,7 @@ class TitleRegistry {
   // Requires an exclusive lock of mutex_.
   void RemoveIfCurrent(uint64_t version);
 
+  std::atomic<uint64_t> damage_change_count_ = 0;
   mutable std::shared_mutex mutex_;
   std::map<std::string, CurrentTitle, NaturalOrder> titles_by_id_;
   // The same titles, for lookups that cannot afford NaturalOrder.

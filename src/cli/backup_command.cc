@@ -1,6 +1,7 @@
 #include <boost/json.hpp>
 #include <memory>
 
+#include "base/number_text.h"
 #include "cli/cluster_options.h"
 #include "cli/command.h"
 #include "protocol/json_text.h"
@@ -36,25 +37,61 @@ CommandAction ConfigureBackup(CLI::App& command) {
   };
 }
 
+// The name and the explanation of each pb::RestoreDifference::Kind.
+constexpr std::array<std::pair<std::string_view, std::string_view>,
+                     pb::RestoreDifference::Kind_ARRAYSIZE>
+    kDifferenceTexts{{
+        {"added", "published after the backup"},
+        {"replaced", "a version newer than the backup's is published"},
+        {"renamed", "its name or description changed after the backup"},
+        {"withdrawn", "removed after the backup, and not restored"},
+        {"republished", "removed after the backup, and now published again"},
+        {"no_replica", "no origin that answered holds it; start its origins, or ingest it again"},
+        {"unrecorded", "an origin holds a version that no record names; ingest it to publish it"},
+    }};
+
+void PrintRestoreSummary(const RestoreSummary& summary, bool prints_json) {
+  const pb::RestoreReply& reply = summary.reply;
+  boost::json::array differences;
+  for (const pb::RestoreDifference& difference : reply.differences()) {
+    if (!pb::RestoreDifference::Kind_IsValid(difference.kind())) continue;
+    const auto& [kind, explanation] = kDifferenceTexts.at(difference.kind());
+    const std::string version = FormatHexWord(difference.version());
+    differences.push_back({{"id", difference.title_id()}, {"kind", kind}, {"version", version}});
+    if (!prints_json)
+      fmt::print("{} {} (version {}): {}\n", kind, difference.title_id(), version, explanation);
+  }
+  const auto& origins = reply.unreachable_origins();
+  if (prints_json) {
+    fmt::print("{}\n",
+               FormatJson(boost::json::object{
+                   {"title_count", summary.title_count},
+                   {"restored_count", reply.restored_count()},
+                   {"differences", differences},
+                   {"unreachable_origins", boost::json::array(origins.begin(), origins.end())}}));
+    return;
+  }
+  fmt::print("Restored {} titles; {} differences from the backup's {} titles\n",
+             reply.restored_count(), differences.size(), summary.title_count);
+  if (origins.empty()) return;
+  fmt::print(
+      "No answer from {}. Repeat the restore once they run: they may know of later changes\n",
+      fmt::join(origins, ", "));
+}
+
 CommandAction ConfigureRestore(CLI::App& command) {
   return [options = AddBackupOptions(command)]() -> Status {
     WL_ASSIGN_OR_RETURN(const ClusterAccess cluster, ResolveClusterAccess(options->cluster));
     WL_ASSIGN_OR_RETURN(const RestoreSummary summary, RestoreBackupFile(cluster, options->file));
-    if (options->prints_json) {
-      fmt::print("{}\n",
-                 FormatJson(boost::json::object{{"title_count", summary.title_count},
-                                                {"restored_count", summary.restored_count}}));
-    } else {
-      fmt::print("Restored {} titles; {} were already published\n", summary.restored_count,
-                 summary.title_count - summary.restored_count);
-    }
+    PrintRestoreSummary(summary, options->prints_json);
     return {};
   };
 }
 
 const CommandRegistration kBackup("backup", "Save the store's title records to a new file",
                                   ConfigureBackup);
-const CommandRegistration kRestore("restore", "Publish the titles of a backup that the store lacks",
+const CommandRegistration kRestore("restore",
+                                   "Recover the title records from a backup and the origins",
                                    ConfigureRestore);
 
 }  // namespace

@@ -20,14 +20,18 @@ struct SettingOptions {
   std::string target;
   bool undoes = false;
   bool prints_json = false;
-  bool is_stream = false;      // takedown only.
-  std::string rate;            // cap only.
-  double timeout_seconds = 0;  // drain only; 0 does not wait.
+  bool is_stream = false;       // takedown only.
+  std::string rate;             // cap only.
+  double timeout_seconds = 0;   // drain only; 0 does not wait.
+  bool is_for_restart = false;  // drain only.
 };
 
-// Fails unless every shard's leader has answered.
-Result<int64_t> CountStreamsOnNode(ClusterClient& client, std::string_view name) {
-  WL_ASSIGN_OR_RETURN(const json::value status, client.FetchJson({.target = "/v1/resources"}));
+// What still depends on the drained node; empty if nothing does. Fails unless every shard's leader
+// has answered.
+Result<std::string> DescribeRemainingWork(ClusterClient& client, const SettingOptions& options) {
+  const std::string& name = options.target;
+  WL_ASSIGN_OR_RETURN(const json::value status,
+                      client.FetchJson({.target = "/v1/resources?catalog=1"}));
   const auto is_available = [](const json::value& shard) {
     return shard.at("available").as_bool();
   };
@@ -36,18 +40,26 @@ Result<int64_t> CountStreamsOnNode(ClusterClient& client, std::string_view name)
     return MakeError(ErrorCode::kUnavailable, "a shard has no leader");
   }
   for (const json::value& node : status.at("nodes").as_array()) {
-    if (node.at("name").as_string() == name) return node.at("stream_count").as_int64();
+    const int64_t count = node.at("stream_count").as_int64();
+    if (node.at("name").as_string() == name && count > 0)
+      return fmt::format("{} has {} streams", name, count);
   }
-  return 0;
+  if (options.is_for_restart) return std::string();
+  // Absent for a relay.
+  std::error_code ignored;
+  const json::value* count =
+      status.find_pointer("/catalog/dependent_titles_by_origin/" + name, ignored);
+  if (!count || *count == 0) return std::string();
+  return fmt::format("{} has {} titles that lack copies on the other origins", name,
+                     count->as_int64());
 }
 
 Status WaitUntilDrained(ClusterClient& client, const SettingOptions& options) {
   const Instant deadline = ReadClock() + FromSeconds(options.timeout_seconds);
   for (std::string last_progress;; std::this_thread::sleep_for(kDrainPollInterval)) {
-    const Result<int64_t> count = CountStreamsOnNode(client, options.target);
-    if (count && *count == 0) return {};
-    const std::string progress =
-        count ? fmt::format("{} has {} streams", options.target, *count) : count.error().message;
+    const Result<std::string> work = DescribeRemainingWork(client, options);
+    if (work && work->empty()) return {};
+    const std::string progress = work ? *work : work.error().message;
     if (ReadClock() >= deadline) {
       return MakeError(ErrorCode::kTimeout, "{} after {} s; the drain continues until --undo",
                        progress, options.timeout_seconds);
@@ -105,6 +117,8 @@ CommandAction ConfigureDrain(CLI::App& command) {
   command.add_option("--timeout", options->timeout_seconds, "Seconds to wait; 0 returns at once")
       ->check(CLI::Range(0.0, 86'400.0))
       ->default_val(600);
+  command.add_flag("--for-restart", options->is_for_restart,
+                   "Do not wait until an origin's titles are copied: it returns with its disk");
   return MakeSettingAction(options);
 }
 
@@ -139,9 +153,9 @@ const CommandRegistration kRevoke("revoke", "Disconnect a relay or an origin, an
 const CommandRegistration kTakedown("takedown",
                                     "End every stream of a title and refuse it, or end one stream",
                                     ConfigureTakedown);
-const CommandRegistration kDrain("drain",
-                                 "Move every stream off a node, and wait until it is empty",
-                                 ConfigureDrain);
+const CommandRegistration kDrain(
+    "drain", "Move a node's streams and titles to others, and wait until none needs it",
+    ConfigureDrain);
 const CommandRegistration kCap("cap", "Limit the rate that streams may reserve on a link",
                                ConfigureCap);
 const CommandRegistration kClose("close", "Stop admitting new streams in a region", ConfigureClose);

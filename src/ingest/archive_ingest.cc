@@ -36,7 +36,8 @@ std::vector<Result<IngestOutcome>> IngestArchive(const ClusterAccess& cluster,
     const IngestJob& job = jobs[index];
     Result<IngestOutcome>& result = results[index];
     result = IngestTitle(cluster, job, options, MakePrintingObserver(job));
-    if (!result) result = result.error().WithContext(job.files.front().string());
+    if (!result && !job.files.empty())
+      result = result.error().WithContext(job.files.front().string());
     fmt::print(stderr, "[{}/{}] {}: {}{}\n", ++finished_count, jobs.size(), job.title_id,
                FormatIngestResult(result), result ? "" : ": " + result.error().message);
   });

@@ -96,18 +96,21 @@ Status ValidateJob(const IngestJob& job) {
         QuoteText(job.title_id), kMaxTitleIdLength);
   }
   WL_RETURN_IF_ERROR(ValidateText("title ID", job.title_id));
-  WL_RETURN_IF_ERROR(ValidateText("name", job.name));
-  return ValidateText("description", job.description);
+  WL_RETURN_IF_ERROR(ValidateText("name", job.GetName()));
+  return ValidateText("description", job.description.value_or(""));
 }
 
 // The column "title" supplies the name, and the ID too if it is a valid one, unless other columns
 // do.
 Result<IngestJob> ParseManifestRow(const TableRow& row, const fs::path& directory) {
-  IngestJob job{std::string(row.GetText("id")), std::string(row.GetText("name")),
-                std::string(row.GetText("description"))};
+  const auto find_text = [&](std::string_view column) -> std::optional<std::string> {
+    if (row.GetText(column).empty()) return std::nullopt;
+    return std::string(row.GetText(column));
+  };
+  IngestJob job{std::string(row.GetText("id")), find_text("name"), find_text("description")};
   const std::string title(row.GetText("title"));
   if (job.title_id.empty() && IsValidTitleId(title)) job.title_id = title;
-  if (job.name.empty()) job.name = title;
+  if (!job.name) job.name = find_text("title");
 
   if (row.GetText("file").empty()) return row.MakeCellError("file", "is empty");
   std::vector<std::string> names;
@@ -180,8 +183,8 @@ class JobCollector {
     const fs::path file = job.files.front();
     job.title_id =
         inputs_.title_id.value_or(job.title_id.empty() ? DeriveTitleId(file.stem()) : job.title_id);
-    job.name = inputs_.name.value_or(job.name.empty() ? file.stem().string() : job.name);
-    job.description = inputs_.description.value_or(job.description);
+    if (inputs_.name) job.name = inputs_.name;
+    if (inputs_.description) job.description = inputs_.description;
     WL_RETURN_IF_ERROR(ValidateJob(job));
     if (job.kind == SourceKind::kMedia && IsTextFile(file)) job.kind = SourceKind::kTrace;
     for (const fs::path& path : job.files) WL_RETURN_IF_ERROR(AddSubtitleFiles(path, job));
@@ -232,6 +235,11 @@ class JobCollector {
 }  // namespace
 
 Result<IngestJobList> ListIngestJobs(const IngestInputs& inputs) {
+  if (inputs.paths.empty() && inputs.title_id && (inputs.name || inputs.description)) {
+    const IngestJob job{*inputs.title_id, inputs.name, inputs.description};
+    WL_RETURN_IF_ERROR(ValidateJob(job));
+    return IngestJobList{.jobs = {job}};
+  }
   if (inputs.paths.empty()) return MakeInvalidArgument("name a file, a directory or a manifest");
   IngestJobList list = JobCollector(inputs).CollectJobs();
   const size_t title_count = list.jobs.size() + list.errors.size();

@@ -22,11 +22,16 @@ struct SubtitleFile {
 
 // The sources of one title.
 struct IngestJob {
+  std::string GetName() const {
+    return name.value_or(files.empty() ? "" : files[0].stem().string());
+  }
+
   std::string title_id;
-  std::string name;
-  std::string description;
+  // If absent, a published title keeps its own; a new one is named after its file.
+  std::optional<std::string> name;
+  std::optional<std::string> description;
   SourceKind kind = SourceKind::kMedia;
-  std::vector<std::filesystem::path> files;
+  std::vector<std::filesystem::path> files;  // Empty to change only the name and description.
   std::vector<SubtitleFile> subtitle_files;
 };
 

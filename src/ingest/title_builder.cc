@@ -17,6 +17,10 @@ constexpr std::array kTraceLadder{1.0, 0.7, 0.45, 0.25};
 // Seeks and rendition switches happen only at keyframes.
 constexpr Duration kMaxCopiedKeyframeInterval = 12s;
 
+TitleMetadata MakeMetadata(const IngestJob& job) {
+  return {.id = job.title_id, .name = job.GetName(), .description = job.description.value_or("")};
+}
+
 Result<uint64_t> WriteCatalog(TitleMetadata metadata, std::span<const FrameIndex> renditions,
                               const std::filesystem::path& output_directory) {
   WL_ASSIGN_OR_RETURN(const PrecomputedTitle title,
@@ -62,9 +66,9 @@ Result<uint64_t> BuildTraceTitle(const IngestJob& job, const TraceOptions& optio
   for (size_t index = 0; index < renditions.size(); ++index) {
     renditions[index] = BuildSyntheticFrameIndex(recipe, index);
   }
-  return WriteCatalog(
-      {.id = job.title_id, .name = job.name, .description = job.description, .recipe = recipe},
-      renditions, output_directory);
+  TitleMetadata metadata = MakeMetadata(job);
+  metadata.recipe = recipe;
+  return WriteCatalog(std::move(metadata), renditions, output_directory);
 }
 
 // Returns the sources in descending order of their video's size.
@@ -103,7 +107,7 @@ Result<uint64_t> BuildMediaTitle(const IngestJob& job, const EncoderSettings& se
                                  const std::filesystem::path& output_directory,
                                  const IngestObserver& observer) {
   WL_ASSIGN_OR_RETURN(const std::vector<SourceMedia> sources, ProbeSources(job));
-  TitleMetadata metadata{.id = job.title_id, .name = job.name, .description = job.description};
+  TitleMetadata metadata = MakeMetadata(job);
   WL_ASSIGN_OR_RETURN(metadata.subtitle_languages,
                       ConvertSubtitles(sources[0], job.subtitle_files, output_directory, observer));
 

@@ -2,7 +2,11 @@
 
 #include <sys/stat.h>
 
+#include <boost/json/value_to.hpp>
+#include <set>
+
 #include "base/file.h"
+#include "base/quoted_text.h"
 #include "replication/publisher.h"
 
 namespace wavelength {
@@ -10,10 +14,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// A text that changes with any input of the build.
+// A text that changes with any input of the build, except the name and the description.
 Result<std::string> DescribeInputs(const IngestJob& job, const TitleBuildOptions& options) {
-  std::string text = fmt::format("{:?} {:?} {} {} {} {}", job.name, job.description,
-                                 fmt::underlying(job.kind), options.encoder.preset,
+  std::string text = fmt::format("{} {} {} {}", fmt::underlying(job.kind), options.encoder.preset,
                                  options.encoder.crf, options.trace.frame_rate.value_or(0));
   std::vector<fs::path> paths = job.files;
   for (const SubtitleFile& file : job.subtitle_files) paths.push_back(file.path);
@@ -24,25 +27,59 @@ Result<std::string> DescribeInputs(const IngestJob& job, const TitleBuildOptions
     text += fmt::format(" {} {} {} {}.{}", path.filename().string(), status.st_ino, status.st_size,
                         status.st_ctim.tv_sec, status.st_ctim.tv_nsec);
   }
-  return text + '\n';
+  return text;
 }
 
-// A build record is the description of the inputs, followed by the version that they gave.
+// A build record is a line that ends with the description of the inputs, followed by the version
+// that they gave.
 std::optional<std::string> FindBuiltVersion(const fs::path& record_file, std::string_view inputs) {
   const Result<std::string> record = ReadFile(record_file);
-  if (!record || !record->starts_with(inputs)) return std::nullopt;
-  return record->substr(inputs.size());
+  if (!record) return std::nullopt;
+  const size_t line_end = record->rfind('\n');
+  if (!record->substr(0, line_end).ends_with(inputs)) return std::nullopt;
+  return record->substr(line_end + 1);
 }
 
-// Empty if the title is not published.
-Result<std::string> FetchPublishedVersion(const ClusterAccess& cluster, std::string_view title_id) {
+struct PublishedTitle {
+  std::string version;
+  std::string name;
+  std::string description;
+  bool has_intact_replica = false;
+};
+
+// Absent if the title is not published.
+Result<std::optional<PublishedTitle>> FetchPublishedTitle(const ClusterAccess& cluster,
+                                                          std::string_view title_id) {
   const Result<boost::json::value> title =
       ClusterClient(cluster).FetchJson({.target = "/v1/titles/" + EncodeUrlComponent(title_id)});
-  if (!title && title.error().code == ErrorCode::kNotFound) return std::string();
+  if (!title && title.error().code == ErrorCode::kNotFound) return std::nullopt;
   if (!title) return title.error();
-  std::error_code ignored;
-  const boost::json::value* version = title->find_pointer("/version", ignored);
-  return std::string(version && version->is_string() ? version->get_string().c_str() : "");
+  const auto get_field = [&]<typename T>(const char* pointer, T fallback) {
+    std::error_code ignored;
+    const boost::json::value* field = title->find_pointer(pointer, ignored);
+    const auto value = boost::json::try_value_to<T>(field ? *field : boost::json::value());
+    return value ? *value : fallback;
+  };
+  const std::set<std::string> no_names;
+  return PublishedTitle{get_field("/version", std::string()), get_field("/name", std::string()),
+                        get_field("/description", std::string()),
+                        !std::ranges::includes(get_field("/damaged_origins", no_names),
+                                               get_field("/origins", no_names))};
+}
+
+pb::TitleLabel MakeLabel(const IngestJob& job) {
+  pb::TitleLabel label;
+  label.set_name(job.GetName());
+  label.set_description(job.description.value_or(""));
+  return label;
+}
+
+Result<IngestOutcome> UpdateLabel(const ClusterAccess& cluster, const IngestJob& job,
+                                  const PublishedTitle& published) {
+  if (job.name == published.name && job.description == published.description)
+    return IngestOutcome::kUnchanged;
+  WL_RETURN_IF_ERROR(ChangeTitleLabel(cluster, job.title_id, MakeLabel(job)));
+  return IngestOutcome::kPublished;
 }
 
 // Returns the version, once the files are durable.
@@ -63,7 +100,7 @@ Result<uint64_t> RebuildFiles(const IngestJob& job, const TitleBuildOptions& opt
 
 }  // namespace
 
-Result<IngestOutcome> IngestTitle(const ClusterAccess& cluster, const IngestJob& job,
+Result<IngestOutcome> IngestTitle(const ClusterAccess& cluster, IngestJob job,
                                   const IngestOptions& options, const IngestObserver& observer) {
   const fs::path title_directory = options.work_directory / job.title_id;
   const fs::path files_directory = title_directory / "files";
@@ -71,20 +108,30 @@ Result<IngestOutcome> IngestTitle(const ClusterAccess& cluster, const IngestJob&
   WL_RETURN_IF_ERROR(CreateDirectories(title_directory));
   WL_ASSIGN_OR_RETURN(const FileDescriptor lock, LockDirectory(title_directory));
 
+  WL_ASSIGN_OR_RETURN(const auto published, FetchPublishedTitle(cluster, job.title_id));
+  if (published) {
+    job.name = job.name.value_or(published->name);
+    job.description = job.description.value_or(published->description);
+  }
+  if (job.files.empty()) {
+    if (published) return UpdateLabel(cluster, job, *published);
+    return MakeError(ErrorCode::kNotFound, "title {} is not published", QuoteText(job.title_id));
+  }
   WL_ASSIGN_OR_RETURN(const std::string inputs, DescribeInputs(job, options.build));
   const std::optional<std::string> built_version = FindBuiltVersion(record_file, inputs);
-  WL_ASSIGN_OR_RETURN(const std::string published_version,
-                      FetchPublishedVersion(cluster, job.title_id));
-  if (built_version == published_version) return IngestOutcome::kUnchanged;
+  if (published && published->has_intact_replica && built_version == published->version) {
+    return UpdateLabel(cluster, job, *published);
+  }
 
   std::error_code ignored;
   if (!built_version || !fs::exists(files_directory, ignored)) {
     WL_RETURN_IF_ERROR(WriteFileAtomically(record_file, ""));
     WL_ASSIGN_OR_RETURN(const uint64_t version,
                         RebuildFiles(job, options.build, files_directory, observer));
-    WL_RETURN_IF_ERROR(WriteFileAtomically(record_file, fmt::format("{}{:016x}", inputs, version)));
+    WL_RETURN_IF_ERROR(
+        WriteFileAtomically(record_file, fmt::format("{}\n{:016x}", inputs, version)));
   }
-  WL_RETURN_IF_ERROR(PublishTitle(cluster, files_directory));
+  WL_RETURN_IF_ERROR(PublishTitle(cluster, files_directory, MakeLabel(job)));
 
   // The rename is atomic, so an interrupted removal never leaves part of a build to be published.
   WL_ASSIGN_OR_RETURN(const TemporaryDirectory removed,

@@ -15,13 +15,13 @@ struct IngestOptions {
 
 enum class IngestOutcome {
   kPublished,
-  kUnchanged,  // The cluster already had the version that these sources gave before.
+  kUnchanged,  // The cluster already had the version of these sources, with this name.
 };
 
 // Builds and publishes one title, and returns once it is durable and playable. A repeated call
-// skips the steps that an earlier one completed, unless the sources or options have changed.
-// Threads and processes may share a work directory.
-Result<IngestOutcome> IngestTitle(const ClusterAccess& cluster, const IngestJob& job,
+// skips the steps that an earlier one completed, unless the sources or options have changed or
+// every replica is damaged. Threads and processes may share a work directory.
+Result<IngestOutcome> IngestTitle(const ClusterAccess& cluster, IngestJob job,
                                   const IngestOptions& options, const IngestObserver& observer);
 
 }  // namespace wavelength

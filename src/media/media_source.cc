@@ -1,44 +1,12 @@
 #include "media/media_source.h"
 
-#include <fcntl.h>
-#include <sys/stat.h>
-
 #include <cstring>
 
 #include "base/check.h"
-#include "base/file.h"
 #include "media/synthetic_cursor.h"
 
 namespace wavelength {
 namespace {
-
-class FileSource final : public MediaSource {
- public:
-  FileSource(FileDescriptor file, Bytes size) : file_(std::move(file)), size_(size) {}
-
-  Bytes size() const override { return size_; }
-  int file_descriptor() const override { return file_.get(); }
-  Bytes Gather(Bytes, Bytes, GatherList&) const override { return 0_B; }
-
-  Status Read(Bytes offset, std::span<std::byte> destination) const override {
-    while (!destination.empty()) {
-      const ssize_t count =
-          ::pread(file_.get(), destination.data(), destination.size(), offset.count());
-      if (count < 0 && errno == EINTR) continue;
-      if (count < 0) return MakeSystemError("read media file");
-      if (count == 0) {
-        return MakeError(ErrorCode::kDataLoss, "media file ends before offset {}", offset.count());
-      }
-      destination = destination.subspan(count);
-      offset += Bytes(count);
-    }
-    return {};
-  }
-
- private:
-  FileDescriptor file_;
-  Bytes size_;
-};
 
 class SyntheticSource final : public MediaSource {
  public:
@@ -46,7 +14,6 @@ class SyntheticSource final : public MediaSource {
       : recipe_(recipe), title_version_(title_version), rendition_(rendition) {}
 
   Bytes size() const override { return GetSyntheticRenditionSize(recipe_.parameters, rendition_); }
-  int file_descriptor() const override { return -1; }
 
   Bytes Gather(Bytes offset, Bytes size, GatherList& list) const override {
     const Bytes end = offset + size;
@@ -64,19 +31,6 @@ class SyntheticSource final : public MediaSource {
                              (std::min(end, frame.offset + frame.size) - position).count(), list);
     }
     return position - offset;
-  }
-
-  Status Read(Bytes offset, std::span<std::byte> destination) const override {
-    GatherList list;
-    while (!destination.empty()) {
-      list.Clear();
-      offset += Gather(offset, Bytes(std::ssize(destination)), list);
-      for (const iovec& part : list.iovecs) {
-        std::memcpy(destination.data(), part.iov_base, part.iov_len);
-        destination = destination.subspan(part.iov_len);
-      }
-    }
-    return {};
   }
 
  private:
@@ -108,11 +62,17 @@ class SyntheticSource final : public MediaSource {
 
 }  // namespace
 
-Result<std::unique_ptr<MediaSource>> OpenFileSource(const std::filesystem::path& path) {
-  WL_ASSIGN_OR_RETURN(FileDescriptor file, OpenFile(path, O_RDONLY));
-  struct stat status{};
-  if (::fstat(file.get(), &status) != 0) return MakeSystemError("stat " + path.string());
-  return std::make_unique<FileSource>(std::move(file), Bytes(status.st_size));
+Status MediaSource::Read(Bytes offset, std::span<std::byte> destination) const {
+  GatherList list;
+  while (!destination.empty()) {
+    list.Clear();
+    offset += Gather(offset, Bytes(std::ssize(destination)), list);
+    for (const iovec& part : list.iovecs) {
+      std::memcpy(destination.data(), part.iov_base, part.iov_len);
+      destination = destination.subspan(part.iov_len);
+    }
+  }
+  return {};
 }
 
 std::unique_ptr<MediaSource> MakeSyntheticSource(const SyntheticRecipe& recipe,

@@ -5,7 +5,6 @@
 #include <array>
 #include <boost/container/static_vector.hpp>
 #include <cstddef>
-#include <filesystem>
 #include <memory>
 #include <span>
 
@@ -16,9 +15,9 @@
 
 namespace wavelength {
 
-// The argument of one writev(2) or sendmsg(2). Its iovecs point into `headers` and into static
-// memory, so the list must stay unchanged until the kernel has copied the bytes. The caller may
-// append iovecs of its own.
+// The argument of one writev(2) or sendmsg(2). Its iovecs point into `headers` and into the
+// memory of sources, so the list must stay unchanged until the kernel has copied the bytes. The
+// caller may append iovecs of its own.
 struct GatherList {
   static constexpr size_t kMaxIovecCount = 1024;  // IOV_MAX.
 
@@ -34,25 +33,21 @@ struct GatherList {
   boost::container::static_vector<SyntheticFrameHeader, kMaxIovecCount> headers;
 };
 
-// The bytes of one rendition. Immutable and thread-safe. Ranges must lie within size().
+// Bytes of one rendition, in memory or computed. Immutable and thread-safe. Ranges must lie within
+// size().
 class MediaSource {
  public:
   virtual ~MediaSource() = default;
 
   virtual Bytes size() const = 0;
 
-  // A descriptor for sendfile(2), owned by the source; negative if the source is not a file.
-  virtual int file_descriptor() const = 0;
-
   // Appends as much of the range to `list` as fits, without copying payload, and returns the size
-  // appended. A file appends nothing.
+  // appended.
   virtual Bytes Gather(Bytes offset, Bytes size, GatherList& list) const = 0;
 
-  // Fills `destination` with the bytes from `offset`. A file may block on the disk.
-  virtual Status Read(Bytes offset, std::span<std::byte> destination) const = 0;
+  // Fills `destination` with the bytes from `offset`.
+  Status Read(Bytes offset, std::span<std::byte> destination) const;
 };
-
-Result<std::unique_ptr<MediaSource>> OpenFileSource(const std::filesystem::path& path);
 
 // Takes constant time and about 150 bytes, so synthetic sources need no cache. The memory behind
 // recipe.trace must outlive the source; the recipe itself need not.

@@ -1,8 +1,8 @@
 #include "replication/controller_titles.h"
 
 #include "base/periodic_thread.h"
-#include "replication/placement.h"
 #include "replication/publication_server.h"
+#include "replication/replica_scrubber.h"
 
 namespace wavelength {
 namespace {
@@ -10,21 +10,44 @@ namespace {
 class ReplicatedControllerTitles final : public ControllerTitles {
  public:
   ReplicatedControllerTitles(std::unique_ptr<ReplicationContext> context,
-                             const TitleList& generated_titles)
-      : context_(std::move(context)), updater_(*context_, registry_), server_(*context_, updater_) {
-    std::vector<std::string> origins;
-    for (const OriginConfig& origin : context_->config.origins) origins.push_back(origin.name);
-    for (const auto& title : generated_titles) {
-      registry_.Put({title, SelectReplicaOrigins(title->id(), origins,
-                                                 context_->config.catalog.replica_count)});
-    }
-    thread_ = StartPeriodicThread([this](const std::stop_token&) { return updater_.RunStep(); });
-  }
+                             TitleList generated_titles)
+      : context_(std::move(context)),
+        updater_(*context_, registry_, std::move(generated_titles)),
+        server_(*context_, updater_),
+        scrubber_(context_->directory),
+        thread_(
+            StartPeriodicThread([this](const std::stop_token&) { return updater_.RunStep(); })) {}
 
   const TitleRegistry& registry() const override { return registry_; }
 
-  std::filesystem::path GetTitleDirectory(uint64_t version) const override {
-    return context_->directory.GetPath(version);
+  Result<std::string> ReadTitleFile(uint64_t version, std::string_view name) override {
+    if (Result<std::string> contents = ReadCachedFile(version, name)) return contents;
+    updater_.RunStep();
+    return ReadCachedFile(version, name);
+  }
+
+  CatalogHealth GetCatalogHealth(const std::set<std::string>& connected_origins) const override {
+    const OriginRoster roster = updater_.GetRoster().WithConfiguredOrigins(context_->config);
+    CatalogHealth health =
+        ComputeCatalogHealth(registry_, roster, connected_origins, context_->config);
+    const int64_t unloaded_count = updater_.unloaded_title_count();
+    health.title_count += unloaded_count;
+    health.under_replicated_count += unloaded_count;
+    health.unavailable_count += unloaded_count;
+    return health;
+  }
+
+  Status SetDrainedNodes(std::span<const std::string> names) override {
+    const OriginRoster roster = updater_.GetRoster().WithConfiguredOrigins(context_->config);
+    std::set<std::string> drained_names;
+    for (const std::string& name : names) {
+      if (roster.addresses.contains(name) || roster.drained_names.contains(name))
+        drained_names.insert(name);
+    }
+    if (drained_names == roster.drained_names) return {};
+    pb::DrainedOrigins origins;
+    origins.mutable_names()->Assign(drained_names.begin(), drained_names.end());
+    return context_->store.SetDrainedOrigins(origins);
   }
 
   Status CheckReady() const override {
@@ -32,13 +55,21 @@ class ReplicatedControllerTitles final : public ControllerTitles {
     return MakeError(ErrorCode::kUnavailable, "the published titles have not been loaded");
   }
 
-  void AddRoutes(HttpRouter& router) override { server_.AddRoutes(router); }
+  void AddRoutes(HttpRouter& router, PublicationListener listener) override {
+    server_.AddRoutes(router, std::move(listener));
+  }
 
  private:
+  Result<std::string> ReadCachedFile(uint64_t version, std::string_view name) const {
+    if (const auto file = context_->directory.FindFile(version, name)) return file->ReadContents();
+    return MakeError(ErrorCode::kNotFound, "the title has no file {}", name);
+  }
+
   const std::unique_ptr<ReplicationContext> context_;
   TitleRegistry registry_;
   RegistryUpdater updater_;
   PublicationServer server_;
+  ReplicaScrubber scrubber_;
   std::jthread thread_;
 };
 
@@ -47,8 +78,9 @@ class ReplicatedControllerTitles final : public ControllerTitles {
 Result<std::unique_ptr<ControllerTitles>> ControllerTitles::Start(
     const ClusterConfig& config, const ControllerConfig& controller) {
   WL_ASSIGN_OR_RETURN(auto context, ReplicationContext::Create(config, controller));
-  WL_ASSIGN_OR_RETURN(const TitleList generated_titles, context->OpenGeneratedTitles());
-  return std::make_unique<ReplicatedControllerTitles>(std::move(context), generated_titles);
+  WL_ASSIGN_OR_RETURN(TitleList generated_titles, context->OpenGeneratedTitles());
+  return std::make_unique<ReplicatedControllerTitles>(std::move(context),
+                                                      std::move(generated_titles));
 }
 
 }  // namespace wavelength

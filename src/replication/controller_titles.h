@@ -1,11 +1,12 @@
 #pragma once
 
-#include <filesystem>
 #include <memory>
 
 #include "base/cluster_config.h"
 #include "catalog/title_registry.h"
 #include "net/http_router.h"
+#include "replication/catalog_health.h"
+#include "replication/title_record.h"
 
 namespace wavelength {
 
@@ -21,14 +22,22 @@ class ControllerTitles {
 
   virtual const TitleRegistry& registry() const = 0;
 
-  // Holds every file of a registered, published version except its media (subtitles, for example).
-  virtual std::filesystem::path GetTitleDirectory(uint64_t version) const = 0;
+  // The verified contents of a published version's file other than its media, such as subtitles. A
+  // damaged copy is fetched again first. Blocks.
+  virtual Result<std::string> ReadTitleFile(uint64_t version, std::string_view name) = 0;
+
+  // Takes time in proportion to the titles, and does no I/O.
+  virtual CatalogHealth GetCatalogHealth(const std::set<std::string>& connected_origins) const = 0;
+
+  // Has the titles of the origins among `names` copied to the other origins. Blocks, unless those
+  // are unchanged.
+  virtual Status SetDrainedNodes(std::span<const std::string> names) = 0;
 
   // Fails until the title records have been read once; until then an unknown title may exist.
   virtual Status CheckReady() const = 0;
 
   // Adds the routes below /v1/publications and /v1/catalog. They check the operator token.
-  virtual void AddRoutes(HttpRouter& router) = 0;
+  virtual void AddRoutes(HttpRouter& router, PublicationListener listener) = 0;
 };
 
 }  // namespace wavelength

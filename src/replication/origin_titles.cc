@@ -2,6 +2,7 @@
 
 #include "base/periodic_thread.h"
 #include "replication/replica_reconciler.h"
+#include "replication/replica_scrubber.h"
 #include "replication/replica_server.h"
 
 namespace wavelength {
@@ -12,9 +13,13 @@ class ReplicatedOriginTitles final : public OriginTitles {
   ReplicatedOriginTitles(std::unique_ptr<ReplicationContext> context, const OriginConfig& origin,
                          const TitleList& generated_titles)
       : context_(std::move(context)),
-        server_(context_->directory, origin.egress),
-        reconciler_(*context_, MakeOriginAddress(context_->config, origin)),
-        thread_(StartPeriodicThread(std::bind_front(&ReplicaReconciler::RunStep, &reconciler_))) {
+        log_(origin.data_directory),
+        server_(context_->directory, log_, origin.egress),
+        copier_(*context_),
+        scrubber_(context_->directory),
+        reconciler_(*context_, MakeOriginAddress(context_->config, origin), copier_, log_),
+        thread_(
+            StartPeriodicThread([this](const std::stop_token&) { return reconciler_.RunStep(); })) {
     for (const auto& title : generated_titles) generated_titles_[title->version()] = title;
   }
 
@@ -24,8 +29,23 @@ class ReplicatedOriginTitles final : public OriginTitles {
     return context_->directory.FindTitle(version);
   }
 
-  std::filesystem::path GetTitleDirectory(uint64_t version) const override {
-    return context_->directory.GetPath(version);
+  std::shared_ptr<ReplicaFile> FindFile(uint64_t version, std::string_view name) const override {
+    return context_->directory.FindFile(version, name);
+  }
+
+  ReplicaStatistics GetStatistics() const override {
+    const ReplicaDirectory& directory = context_->directory;
+    ReplicaStatistics statistics{
+        .unverified_file_count = scrubber_.unverified_file_count(),
+        .pending_copy_count = static_cast<int64_t>(copier_.GetPendingCount()),
+        .damaged_file_count = directory.damaged_file_count(),
+        .repair_count = directory.repair_count(),
+        .scrubbed_byte_count = scrubber_.scrubbed_byte_count()};
+    for (const auto& replica : directory.ListReplicas()) {
+      ++statistics.replica_count;
+      statistics.damaged_replica_count += replica->HasDamagedFile();
+    }
+    return statistics;
   }
 
   void SetUnreservedEgress(Rate rate) override { server_.SetUnreservedEgress(rate); }
@@ -35,7 +55,10 @@ class ReplicatedOriginTitles final : public OriginTitles {
  private:
   const std::unique_ptr<ReplicationContext> context_;
   std::unordered_map<uint64_t, std::shared_ptr<const Title>> generated_titles_;
+  PublicationLog log_;
   ReplicaServer server_;
+  ReplicaCopier copier_;
+  ReplicaScrubber scrubber_;
   ReplicaReconciler reconciler_;
   std::jthread thread_;
 };

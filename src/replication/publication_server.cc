@@ -2,11 +2,13 @@
 
 #include <spdlog/spdlog.h>
 
+#include <thread>
+
 #include "base/number_text.h"
 #include "base/parallel_for.h"
 #include "base/quoted_text.h"
+#include "replication/catalog_recovery.h"
 #include "replication/message_body.h"
-#include "replication/placement.h"
 #include "replication/store_backup.h"
 #include "replication/title_manifest.h"
 
@@ -16,28 +18,39 @@ namespace {
 // Two copies survive any single failure, so one unreachable origin does not prevent publishing.
 constexpr size_t kMinDurableReplicaCount = 2;
 constexpr Duration kRefreshTimeout = 2s;
+constexpr Bytes kMaxBackupSize = 256_MiB;
+constexpr size_t kInventoryThreadCount = 8;
+
+Error MakeNotPublishedError(const std::string& title_id) {
+  return MakeError(ErrorCode::kNotFound, "title {} is not published", QuoteText(title_id));
+}
 
 }  // namespace
 
-void PublicationServer::AddRoutes(HttpRouter& router) {
+void PublicationServer::AddRoutes(HttpRouter& router, PublicationListener listener) {
+  listener_ = std::move(listener);
   const auto add_route = [&](const char* method, const char* pattern, auto handler) {
     router.AddRoute(method, pattern, MakeBlockingHandler(std::bind_front(handler, this)),
                     {.bearer_token = context_.route_tokens});
   };
   add_route("GET", "/v1/publications/{id}/origins", &PublicationServer::GetUploadPlan);
   add_route("PUT", "/v1/publications/{id}", &PublicationServer::PublishVersion);
+  add_route("PATCH", "/v1/publications/{id}", &PublicationServer::ChangeLabel);
   add_route("DELETE", "/v1/publications/{id}", &PublicationServer::RemovePublication);
   add_route("POST", "/v1/catalog/refresh", &PublicationServer::RefreshRegistry);
   add_route("GET", "/v1/catalog/backup", &PublicationServer::GetBackup);
-  add_route("POST", "/v1/catalog/restore", &PublicationServer::RestoreTitles);
+  router.AddRoute(
+      "POST", "/v1/catalog/restore",
+      [this](ServerRequest& request) { return AwaitHttpResponse(ReceiveBackup(request)); },
+      {.bearer_token = context_.route_tokens, .is_upload = true});
 }
 
 Result<HttpResponse> PublicationServer::GetUploadPlan(const ServerRequest& request) {
-  WL_ASSIGN_OR_RETURN(const OriginAddressMap origins, ListOrigins());
+  WL_ASSIGN_OR_RETURN(const OriginRoster roster, ReadRoster());
   pb::UploadPlan plan;
-  for (const std::string& name :
-       SelectReplicaOrigins(request.path_parameters[0], ListOriginNames(origins), origins.size())) {
-    *plan.add_origins() = origins.at(name);
+  const ReplicaPlacement placement = roster.MakePlacement(context_.config);
+  for (const std::string& name : placement.SelectOrigins(request.path_parameters[0], SIZE_MAX)) {
+    *plan.add_origins() = roster.addresses.at(name);
   }
   plan.set_replica_count(std::clamp(plan.origins_size(), 1, context_.config.catalog.replica_count));
   plan.set_min_replica_count(std::min<size_t>(plan.replica_count(), kMinDurableReplicaCount));
@@ -48,8 +61,8 @@ Result<HttpResponse> PublicationServer::GetUploadPlan(const ServerRequest& reque
 Result<HttpResponse> PublicationServer::PublishVersion(const ServerRequest& request) {
   const std::string& title_id = request.path_parameters[0];
   WL_ASSIGN_OR_RETURN(const auto version, ParseMessageBody<pb::VersionRecord>(request.body));
-  WL_ASSIGN_OR_RETURN(const OriginAddressMap origins, ListOrigins());
-  WL_RETURN_IF_ERROR(updater_.CacheVersion(version, origins));
+  WL_ASSIGN_OR_RETURN(const OriginRoster roster, ReadRoster());
+  WL_RETURN_IF_ERROR(updater_.CacheVersion(version, roster));
   const uint64_t number = version.manifest().version();
   const auto title = context_.directory.FindTitle(number);
   if (!title || title->id() != title_id) {
@@ -57,24 +70,35 @@ Result<HttpResponse> PublicationServer::PublishVersion(const ServerRequest& requ
                                QuoteText(title_id));
   }
   WL_RETURN_IF_ERROR(title->VerifyChecksums());
-  WL_RETURN_IF_ERROR(context_.store.UpdateRecord(
-      title_id, [&](pb::TitleRecord& record) { SetCurrentVersion(record, version); }));
-  spdlog::info("Published version {} of title {}", FormatHexWord(number), QuoteText(title_id));
-  RefreshControllers();
+  WL_RETURN_IF_ERROR(ChangePublication(title_id, [&](pb::TitleRecord& record) {
+    SetCurrentVersion(record, version);
+    return Status();
+  }));
+  spdlog::info("Published {}", DescribeVersion(version.manifest()));
+  return MakeEmptyResponse();
+}
+
+Result<HttpResponse> PublicationServer::ChangeLabel(const ServerRequest& request) {
+  const std::string& title_id = request.path_parameters[0];
+  WL_ASSIGN_OR_RETURN(const auto label, ParseMessageBody<pb::TitleLabel>(request.body));
+  WL_RETURN_IF_ERROR(ChangePublication(title_id, [&](pb::TitleRecord& record) -> Status {
+    pb::VersionRecord* current = FindMutableVersion(record, record.current_version());
+    if (!current) return MakeNotPublishedError(title_id);
+    *current->mutable_label() = label;
+    return {};
+  }));
+  spdlog::info("Renamed title {} to {}", QuoteText(title_id), QuoteText(label.name()));
   return MakeEmptyResponse();
 }
 
 Result<HttpResponse> PublicationServer::RemovePublication(const ServerRequest& request) {
   const std::string& title_id = request.path_parameters[0];
-  bool was_published = false;
-  WL_RETURN_IF_ERROR(context_.store.UpdateRecord(title_id, [&](pb::TitleRecord& record) {
-    was_published = record.current_version() != 0;
+  WL_RETURN_IF_ERROR(ChangePublication(title_id, [&](pb::TitleRecord& record) -> Status {
+    if (record.current_version() == 0) return MakeNotPublishedError(title_id);
     record.clear_current_version();
+    return {};
   }));
-  if (!was_published)
-    return MakeError(ErrorCode::kNotFound, "title {} is not published", QuoteText(title_id));
   spdlog::info("Removed title {}", QuoteText(title_id));
-  RefreshControllers();
   return MakeEmptyResponse();
 }
 
@@ -88,18 +112,79 @@ Result<HttpResponse> PublicationServer::GetBackup(const ServerRequest& /*request
   return MakeMessageResponse(backup);
 }
 
-Result<HttpResponse> PublicationServer::RestoreTitles(const ServerRequest& request) {
-  WL_ASSIGN_OR_RETURN(const auto backup, ParseMessageBody<pb::StoreBackup>(request.body));
-  WL_ASSIGN_OR_RETURN(const int restored_count, RestoreBackup(context_.store, backup));
+Task<Result<HttpResponse>> PublicationServer::ReceiveBackup(ServerRequest& request) {
+  WL_CO_ASSIGN_OR_RETURN(const IncomingFile incoming, context_.directory.CreateIncomingFile());
+  WL_CO_RETURN_IF_ERROR(co_await request.SaveBody(incoming.descriptor.get(), kMaxBackupSize));
+  Result<HttpResponse> response;
+  const std::function<void()> restore = [&] { response = RestoreTitles(incoming.GetPath()); };
+  co_await RunInBackground(restore);
+  co_return response;
+}
+
+Result<HttpResponse> PublicationServer::RestoreTitles(const std::filesystem::path& backup_path) {
+  WL_ASSIGN_OR_RETURN(const std::string body, ReadFile(backup_path, kMaxBackupSize));
+  WL_ASSIGN_OR_RETURN(const auto backup, ParseMessageBody<pb::StoreBackup>(body));
+  WL_RETURN_IF_ERROR(ValidateBackup(backup));
+  WL_ASSIGN_OR_RETURN(const OriginRoster roster, ReadRoster());
+  const std::vector<std::pair<std::string, pb::OriginAddress>> origins(roster.addresses.begin(),
+                                                                       roster.addresses.end());
+  CatalogRecovery recovery(backup);
+  std::map<std::string, std::string> errors_by_origin;
+  std::mutex mutex;
+  RunInParallel(origins.size(), kInventoryThreadCount, [&](size_t index) {
+    const auto& [name, address] = origins[index];
+    const auto inventory = context_.client.FetchInventory(address.internal_url());
+    const std::scoped_lock lock(mutex);
+    if (inventory) return recovery.AddInventory(name, *inventory);
+    errors_by_origin[name] = inventory.error().message;
+  });
+  if (!origins.empty() && errors_by_origin.size() == origins.size()) {
+    return MakeError(ErrorCode::kUnavailable,
+                     "no origin has reported the changes since the backup; start one ({}: {})",
+                     errors_by_origin.begin()->first, errors_by_origin.begin()->second);
+  }
+  WL_ASSIGN_OR_RETURN(pb::RestoreReply reply, recovery.WriteRecords(context_.store, listener_));
+  for (const auto& [name, error] : errors_by_origin) reply.add_unreachable_origins(name);
   RefreshControllers();
-  pb::RestoreReply reply;
-  reply.set_restored_count(restored_count);
   return MakeMessageResponse(reply);
 }
 
-Result<OriginAddressMap> PublicationServer::ListOrigins() const {
-  WL_ASSIGN_OR_RETURN(OriginAddressMap origins, context_.store.ListOrigins());
-  return AddConfiguredOrigins(std::move(origins), context_.config);
+Result<OriginRoster> PublicationServer::ReadRoster() const {
+  WL_ASSIGN_OR_RETURN(const OriginRoster roster, context_.store.ReadRoster());
+  return roster.WithConfiguredOrigins(context_.config);
+}
+
+Status PublicationServer::ChangePublication(const std::string& title_id,
+                                            const std::function<Status(pb::TitleRecord&)>& modify) {
+  Status status;
+  pb::TitleRecord new_record;
+  WL_RETURN_IF_ERROR(context_.store.UpdateRecord(title_id, [&](pb::TitleRecord& record) {
+    status = modify(record);
+    if (status) AdvanceRevision(record);
+    new_record = record;
+  }));
+  WL_RETURN_IF_ERROR(status);
+  listener_(new_record);
+  const std::jthread origin_thread([&] { LogOnOrigins(new_record); });
+  RefreshControllers();
+  return {};
+}
+
+void PublicationServer::LogOnOrigins(const pb::TitleRecord& record) {
+  const OriginRoster roster = updater_.GetRoster().WithConfiguredOrigins(context_.config);
+  std::vector<std::string> urls;
+  for (const auto& [name, address] : roster.addresses) {
+    const auto is_holder = [&](const auto& version) {
+      return ListHolders(version).contains(address.name());
+    };
+    if (std::ranges::any_of(record.versions(), is_holder)) urls.push_back(address.internal_url());
+  }
+  const HttpRequest request{
+      .method = "POST", .target = "/v1/inventory", .body = record.SerializeAsString()};
+  RunInParallel(urls.size(), urls.size(), [&](size_t index) {
+    // The other origins, and one that misses this request, find the change by polling.
+    std::ignore = context_.client.SendRequest(urls[index], request, {.timeout = kRefreshTimeout});
+  });
 }
 
 void PublicationServer::RefreshControllers() {

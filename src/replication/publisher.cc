@@ -14,7 +14,7 @@ namespace wavelength {
 namespace {
 
 constexpr Duration kControllerTimeout = 30s;
-constexpr Bytes kRestoreRequestSize = 16_KiB;  // Well within a controller's request size limit.
+constexpr Duration kRestoreTimeout = 30min;
 
 Result<std::string> CallController(ClusterClient& controllers, HttpRequest request) {
   return controllers.FetchBody(std::move(request), {.timeout = kControllerTimeout});
@@ -66,7 +66,8 @@ Result<pb::VersionRecord> UploadReplicas(ReplicaClient& client, const pb::Upload
 
 }  // namespace
 
-Status PublishTitle(const ClusterAccess& cluster, const std::filesystem::path& directory) {
+Status PublishTitle(const ClusterAccess& cluster, const std::filesystem::path& directory,
+                    const std::optional<pb::TitleLabel>& label) {
   WL_ASSIGN_OR_RETURN(const pb::TitleManifest manifest, BuildTitleManifest(directory));
   const std::string path = FormatPublicationPath(manifest.title_id());
   ClusterClient controllers(cluster);
@@ -74,9 +75,19 @@ Status PublishTitle(const ClusterAccess& cluster, const std::filesystem::path& d
                       FetchMessage<pb::UploadPlan>(controllers, path + "/origins"));
   ReplicaClient origins(plan.upload_token().empty() ? cluster.operator_token : plan.upload_token(),
                         cluster.tls);
-  WL_ASSIGN_OR_RETURN(const auto version, UploadReplicas(origins, plan, manifest, directory));
+  WL_ASSIGN_OR_RETURN(auto version, UploadReplicas(origins, plan, manifest, directory));
+  if (label) *version.mutable_label() = *label;
   WL_RETURN_IF_ERROR(CallController(
       controllers, {.method = "PUT", .target = path, .body = version.SerializeAsString()}));
+  return {};
+}
+
+Status ChangeTitleLabel(const ClusterAccess& cluster, std::string_view title_id,
+                        const pb::TitleLabel& label) {
+  ClusterClient controllers(cluster);
+  WL_RETURN_IF_ERROR(CallController(controllers, {.method = "PATCH",
+                                                  .target = FormatPublicationPath(title_id),
+                                                  .body = label.SerializeAsString()}));
   return {};
 }
 
@@ -103,21 +114,13 @@ Result<RestoreSummary> RestoreBackupFile(const ClusterAccess& cluster,
   WL_ASSIGN_OR_RETURN(const std::string contents, ReadFile(path));
   const Result<pb::StoreBackup> backup = DecodeBackupFile(contents);
   if (!backup) return backup.error().WithContext(path.native());
-  ClusterClient controllers(cluster);
-  RestoreSummary summary{.title_count = backup->titles_size()};
-  for (auto title = backup->titles().begin(); title != backup->titles().end();) {
-    pb::StoreBackup part;
-    for (Bytes size; size < kRestoreRequestSize && title != backup->titles().end(); ++title) {
-      *part.add_titles() = *title;
-      size += Bytes(static_cast<int64_t>(title->ByteSizeLong()));
-    }
-    const HttpRequest request{
-        .method = "POST", .target = "/v1/catalog/restore", .body = part.SerializeAsString()};
-    WL_ASSIGN_OR_RETURN(const std::string body, CallController(controllers, request));
-    WL_ASSIGN_OR_RETURN(const auto reply, ParseMessageBody<pb::RestoreReply>(body));
-    summary.restored_count += reply.restored_count();
-  }
-  return summary;
+  HttpRequest request{
+      .method = "POST", .target = "/v1/catalog/restore", .body = backup->SerializeAsString()};
+  WL_ASSIGN_OR_RETURN(
+      const std::string body,
+      ClusterClient(cluster).FetchBody(std::move(request), {.timeout = kRestoreTimeout}));
+  WL_ASSIGN_OR_RETURN(auto reply, ParseMessageBody<pb::RestoreReply>(body));
+  return RestoreSummary{backup->titles_size(), std::move(reply)};
 }
 
 }  // namespace wavelength

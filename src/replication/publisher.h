@@ -1,9 +1,11 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string_view>
 
 #include "net/cluster_client.h"
+#include "protocol/title.pb.h"
 
 // The client side of publishing. All functions block, are thread-safe and are safe to repeat.
 namespace wavelength {
@@ -15,8 +17,14 @@ namespace wavelength {
 // Copies the files to the title's origins, which verify and sync them, and then records the version
 // in the store, where it replaces any earlier version of that ID. Returns when the title is durable
 // and playable. After a failure it is either unpublished or complete, and a repeated call skips
-// the files that have arrived.
-Status PublishTitle(const ClusterAccess& cluster, const std::filesystem::path& directory);
+// the files that have arrived, and replaces those that are damaged. `label` overrides the text of
+// the catalog file.
+Status PublishTitle(const ClusterAccess& cluster, const std::filesystem::path& directory,
+                    const std::optional<pb::TitleLabel>& label = {});
+
+// Keeps the title's version. kNotFound if it is not published.
+Status ChangeTitleLabel(const ClusterAccess& cluster, std::string_view title_id,
+                        const pb::TitleLabel& label);
 
 // Removes a title from the catalog; playing streams finish. kNotFound if it is not published.
 Status RemoveTitle(const ClusterAccess& cluster, std::string_view title_id);
@@ -26,11 +34,11 @@ Status RemoveTitle(const ClusterAccess& cluster, std::string_view title_id);
 Result<int> SaveBackupFile(const ClusterAccess& cluster, const std::filesystem::path& path);
 
 struct RestoreSummary {
-  int title_count = 0;
-  int restored_count = 0;
+  int title_count = 0;  // In the backup.
+  pb::RestoreReply reply;
 };
 
-// Publishes each title of a backup that has no current version. Its files must still be on origins.
+// Recovers the records of a backup, with the later changes that the origins know.
 Result<RestoreSummary> RestoreBackupFile(const ClusterAccess& cluster,
                                          const std::filesystem::path& path);
 

@@ -5,42 +5,80 @@
 
 namespace wavelength {
 
+RegistryUpdater::RegistryUpdater(ReplicationContext& context, TitleRegistry& registry,
+                                 TitleList generated_titles)
+    : context_(context),
+      registry_(registry),
+      generated_titles_(std::move(generated_titles)),
+      follower_(context.store) {
+  PlaceGeneratedTitles({});
+}
+
 Duration RegistryUpdater::RunStep() {
   constexpr Duration kPollInterval = 250ms;
   constexpr Duration kBusyInterval = 1ms;  // Lets another caller take the mutex.
   const std::scoped_lock lock(mutex_);
+  follower_.EnqueueTitles(context_.directory.TakeChangedTitleIds());
   if (!failures_.CheckStatus(follower_.PollStore(), "read the title records")) return kPollInterval;
+  if (const OriginRoster former = GetRoster(); former != follower_.roster()) {
+    const std::set<std::string>& drained_names = follower_.roster().drained_names;
+    if (drained_names != former.drained_names) PlaceGeneratedTitles(drained_names);
+    const std::scoped_lock roster_lock(roster_mutex_);
+    roster_ = follower_.roster();
+  }
   follower_.ProcessQueue(std::bind_front(&RegistryUpdater::ApplyRecord, this));
+  unloaded_title_count_ = std::ssize(unloaded_title_ids_);
   if (follower_.has_queued_records()) return kBusyInterval;
   is_ready_ = true;
   return kPollInterval;
 }
 
-Status RegistryUpdater::CacheVersion(pb::VersionRecord version,
-                                     const OriginAddressMap& origins) const {
+OriginRoster RegistryUpdater::GetRoster() const {
+  const std::scoped_lock lock(roster_mutex_);
+  return roster_;
+}
+
+Status RegistryUpdater::CacheVersion(pb::VersionRecord version, const OriginRoster& roster) const {
   auto& files = *version.mutable_manifest()->mutable_files();
   files.erase(std::ranges::remove_if(files, IsMediaFileName, &pb::TitleFile::name).begin(),
               files.end());
-  return context_.client.DownloadVersion(version, origins, context_.directory);
+  if (context_.directory.GetState(version.manifest()) == ReplicaState::kIntact) return {};
+  return context_.client.DownloadVersion(
+      version, roster.WithConfiguredOrigins(context_.config).addresses, context_.directory);
+}
+
+void RegistryUpdater::PlaceGeneratedTitles(const std::set<std::string>& drained_origins) {
+  const ClusterConfig& config = context_.config;
+  const ReplicaPlacement placement =
+      OriginRoster{.drained_names = drained_origins}.WithConfiguredOrigins(config).MakePlacement(
+          config);
+  for (const auto& title : generated_titles_) {
+    // A published title of the same ID takes precedence.
+    if (versions_by_title_id_.contains(title->id())) continue;
+    registry_.Put({title, placement.SelectOrigins(title->id(), config.catalog.replica_count)});
+  }
 }
 
 bool RegistryUpdater::ApplyRecord(const pb::TitleRecord& record) {
   bool is_complete = true;
   std::set<uint64_t> versions;
   std::vector<PlacedTitle> retired_versions;
+  unloaded_title_ids_.erase(record.title_id());
   for (const pb::VersionRecord& version : record.versions()) {
     const uint64_t number = version.manifest().version();
+    const bool is_current = number == record.current_version();
     versions.insert(number);
-    if (!context_.directory.FindTitle(number) &&
-        !failures_.CheckStatus(
-            CacheVersion(version, AddConfiguredOrigins(follower_.origins(), context_.config)),
-            fmt::format("fetch title {}", QuoteText(record.title_id())))) {
-      is_complete = false;
-      continue;
-    }
+    is_complete &=
+        failures_.CheckStatus(CacheVersion(version, follower_.roster()),
+                              fmt::format("fetch title {}", QuoteText(record.title_id())));
     PlacedTitle placed{context_.directory.FindTitle(number),
-                       {version.origins().begin(), version.origins().end()}};
-    if (number == record.current_version()) {
+                       {version.origins().begin(), version.origins().end()},
+                       {version.damaged_origins().begin(), version.damaged_origins().end()}};
+    if (version.has_label()) placed.label = {version.label().name(), version.label().description()};
+    if (!placed.title) {
+      if (is_current && !registry_.FindById(record.title_id()))
+        unloaded_title_ids_.insert(record.title_id());
+    } else if (is_current) {
       registry_.Put(std::move(placed));
     } else {
       retired_versions.push_back(std::move(placed));

@@ -10,33 +10,44 @@
 
 namespace wavelength {
 
-// Applies the title records to a controller's registry, and caches the files that this needs.
-// Thread-safe.
+// Applies the title records and the placement of the generated titles to a controller's registry,
+// and caches the files that this needs. Thread-safe.
 class RegistryUpdater {
  public:
-  // Both arguments must outlive this.
-  RegistryUpdater(ReplicationContext& context, TitleRegistry& registry)
-      : context_(context), registry_(registry), follower_(context.store) {}
+  // Registers `generated_titles`. The reference arguments must outlive this.
+  RegistryUpdater(ReplicationContext& context, TitleRegistry& registry, TitleList generated_titles);
 
-  // Applies the newest changes, and blocks meanwhile. Returns the delay before the next call.
+  // Applies the newest changes and repairs the cache, and blocks meanwhile. Returns the delay
+  // before the next call.
   Duration RunStep();
 
   // Whether every record has been processed once.
   bool is_ready() const { return is_ready_; }
+  // Published titles that the registry lacks, because no origin has supplied their files.
+  int64_t unloaded_title_count() const { return unloaded_title_count_; }
+  // As last read from the store. Does not block.
+  OriginRoster GetRoster() const;
 
-  // Downloads the files of `version` other than its media, unless they are cached.
-  Status CacheVersion(pb::VersionRecord version, const OriginAddressMap& origins) const;
+  // Downloads the files of `version` other than its media, unless they are cached intact.
+  Status CacheVersion(pb::VersionRecord version, const OriginRoster& roster) const;
 
  private:
-  // Returns whether every version was available.
+  // Every configured origin can serve them, so they move without a copy.
+  void PlaceGeneratedTitles(const std::set<std::string>& drained_origins);
+  // Returns whether every version is cached intact.
   bool ApplyRecord(const pb::TitleRecord& record);
 
   ReplicationContext& context_;
   TitleRegistry& registry_;
+  const TitleList generated_titles_;
   std::atomic<bool> is_ready_ = false;
-  std::mutex mutex_;  // Guards the following members.
+  std::atomic<int64_t> unloaded_title_count_ = 0;
+  mutable std::mutex roster_mutex_;
+  OriginRoster roster_;  // Guarded by roster_mutex_.
+  std::mutex mutex_;     // Guards the following members.
   TitleFollower follower_;
   std::unordered_map<std::string, std::set<uint64_t>> versions_by_title_id_;  // As last applied.
+  std::set<std::string> unloaded_title_ids_;
   FailureLog failures_;
 };
 

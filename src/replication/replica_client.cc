@@ -1,8 +1,11 @@
 #include "replication/replica_client.h"
 
+#include <random>
+
 #include "base/number_text.h"
 #include "replication/message_body.h"
 #include "replication/title_manifest.h"
+#include "replication/title_record.h"
 
 namespace wavelength {
 namespace {
@@ -10,6 +13,8 @@ namespace {
 constexpr Duration kRequestTimeout = 5s;
 // An origin verifies and syncs an uploaded file before it responds.
 constexpr Rate kMinDiskRate = 40_Mbps;
+constexpr Duration kInventoryTimeout = 20s;
+constexpr Bytes kLocalReadSize = 256_KiB;
 
 std::string FormatReplicaPath(uint64_t version) { return "/v1/replicas/" + FormatHexWord(version); }
 
@@ -39,20 +44,27 @@ Status ReplicaClient::DownloadVersion(const pb::VersionRecord& version,
                                       const std::stop_token& stop) {
   const pb::TitleManifest& manifest = version.manifest();
   WL_RETURN_IF_ERROR(ValidateManifest(manifest));
-  const int source_count = version.origins_size();
-  uint64_t source_index = manifest.version() >> 1;  // Spreads titles over their sources.
+  std::vector<const pb::OriginAddress*> sources;
+  for (const std::string& name : ListHolders(version)) {
+    if (const auto origin = origins.find(name); origin != origins.end())
+      sources.push_back(&origin->second);
+  }
+  // Spreads titles over their sources. A source of release 0.1.1 may send damaged bytes, so a
+  // repeated attempt must be able to begin with another.
+  std::ranges::shuffle(sources, std::mt19937(std::random_device()()));
+  std::ranges::stable_partition(sources, [&](const pb::OriginAddress* source) {
+    return HasIntactReplica(version, source->name());
+  });
+
   for (const pb::TitleFile& file : directory.ListMissingFiles(manifest)) {
-    Status status = MakeError(ErrorCode::kUnavailable, "no registered origin holds it");
-    for (int attempt = 0; attempt < source_count; ++attempt, ++source_index) {
-      const auto source =
-          origins.find(version.origins(static_cast<int>(source_index % source_count)));
-      if (source == origins.end()) continue;
-      status =
-          DownloadFile(source->second.internal_url(), manifest.version(), file, directory, stop);
-      if (status) break;
-      status = status.error().WithContext(source->first);
-    }
-    if (!status) return status;
+    const auto existing =
+        std::make_shared<ReplicaFile>(directory.GetPath(manifest.version()) / file.name(), file);
+    // If only the block checksums are damaged, this corrects them.
+    std::ignore = existing->VerifyContents([&](Bytes) { return CheckNotStopping(stop); });
+    WL_ASSIGN_OR_RETURN(const IncomingFile incoming, directory.CreateIncomingFile());
+    WL_RETURN_IF_ERROR(
+        DownloadFile(manifest.version(), file, existing->Open(), sources, incoming, stop));
+    WL_RETURN_IF_ERROR(directory.StageFile(incoming, manifest.version(), file));
   }
   return directory.InstallVersion(manifest);
 }
@@ -60,6 +72,13 @@ Status ReplicaClient::DownloadVersion(const pb::VersionRecord& version,
 bool ReplicaClient::HasReplica(const std::string& origin_url, const pb::TitleManifest& manifest) {
   const Result<pb::TitleManifest> missing = OfferManifest(origin_url, manifest);
   return missing && missing->files().empty();
+}
+
+Result<pb::OriginInventory> ReplicaClient::FetchInventory(const std::string& origin_url) {
+  WL_ASSIGN_OR_RETURN(
+      const HttpResponse response,
+      SendRequest(origin_url, {.target = "/v1/inventory"}, {.timeout = kInventoryTimeout}));
+  return ParseMessageBody<pb::OriginInventory>(response.body);
 }
 
 Result<HttpResponse> ReplicaClient::SendRequest(const std::string& url, HttpRequest request,
@@ -80,21 +99,43 @@ Result<pb::TitleManifest> ReplicaClient::OfferManifest(const std::string& origin
   return ParseMessageBody<pb::TitleManifest>(response.body);
 }
 
-Status ReplicaClient::DownloadFile(const std::string& origin_url, uint64_t version,
-                                   const pb::TitleFile& file, ReplicaDirectory& directory,
-                                   const std::stop_token& stop) {
-  WL_ASSIGN_OR_RETURN(const IncomingFile incoming, directory.CreateIncomingFile());
-  for (int64_t offset = 0; offset < file.size_bytes();) {
-    if (stop.stop_requested()) return MakeError(ErrorCode::kUnavailable, "the node is stopping");
-    const HttpRequest request{
-        .target = fmt::format("{}/{}?offset={}", FormatReplicaPath(version), file.name(), offset)};
-    WL_ASSIGN_OR_RETURN(const HttpResponse block,
-                        SendRequest(origin_url, request, {.timeout = kRequestTimeout}));
-    if (block.body.empty()) break;  // The source is truncated, so verification fails.
-    WL_RETURN_IF_ERROR(WriteAll(incoming.descriptor.get(), block.body));
-    offset += std::ssize(block.body);
+Status ReplicaClient::DownloadFile(uint64_t version, const pb::TitleFile& file,
+                                   const Result<VerifyingReader>& local,
+                                   std::vector<const pb::OriginAddress*> sources,
+                                   const IncomingFile& incoming, const std::stop_token& stop) {
+  const Bytes size(file.size_bytes());
+  for (Bytes offset; offset < size;) {
+    WL_RETURN_IF_ERROR(CheckNotStopping(stop));
+    std::string block;
+    if (local)
+      block = local->ReadIntactPrefix(offset, std::min(size - offset, kLocalReadSize)).bytes;
+    if (block.empty()) {
+      WL_ASSIGN_OR_RETURN(block, FetchBlock(version, file.name(), offset, sources));
+    }
+    WL_RETURN_IF_ERROR(WriteAll(incoming.descriptor.get(), block));
+    offset += Bytes(std::ssize(block));
   }
-  return directory.StageFile(incoming, version, file);
+  return {};
+}
+
+Result<std::string> ReplicaClient::FetchBlock(uint64_t version, const std::string& name,
+                                              Bytes offset,
+                                              std::span<const pb::OriginAddress*> sources) {
+  const HttpRequest request{
+      .target = fmt::format("{}/{}?offset={}", FormatReplicaPath(version), name, offset.count())};
+  std::string failures;
+  for (const pb::OriginAddress*& source : sources) {
+    Result<HttpResponse> block =
+        SendRequest(source->internal_url(), request, {.timeout = kRequestTimeout});
+    if (block && !block->body.empty()) {
+      std::swap(source, sources.front());
+      return std::move(block->body);
+    }
+    failures +=
+        fmt::format("; {}: {}", source->name(), block ? "truncated" : block.error().message);
+  }
+  return MakeError(ErrorCode::kUnavailable, "no origin supplies offset {} of {}{}", offset.count(),
+                   name, failures);
 }
 
 }  // namespace wavelength

@@ -4,8 +4,8 @@
 
 #include "net/bearer_tokens.h"
 #include "net/http_client.h"
+#include "replication/origin_roster.h"
 #include "replication/replica_directory.h"
-#include "replication/title_store.h"
 
 namespace wavelength {
 
@@ -22,11 +22,15 @@ class ReplicaClient {
   Status UploadVersion(const std::string& origin_url, const pb::TitleManifest& manifest,
                        const std::filesystem::path& directory);
 
-  // Installs `version` in `directory` from any of its origins that has intact files.
+  // Installs or repairs `version` in `directory`. Each block may come from the damaged file that it
+  // replaces or from any holder of the version, so no single copy needs to be intact.
   Status DownloadVersion(const pb::VersionRecord& version, const OriginAddressMap& origins,
                          ReplicaDirectory& directory, const std::stop_token& stop = {});
 
+  // Whether the origin knows of no damage in its replica.
   bool HasReplica(const std::string& origin_url, const pb::TitleManifest& manifest);
+
+  Result<pb::OriginInventory> FetchInventory(const std::string& origin_url);
 
   // Adds the origins' token to a request that has none. Fails unless the status is 2xx.
   Result<HttpResponse> SendRequest(const std::string& url, HttpRequest request,
@@ -36,8 +40,14 @@ class ReplicaClient {
   // The origin installs the version if it can. Returns the files that it lacks.
   Result<pb::TitleManifest> OfferManifest(const std::string& origin_url,
                                           const pb::TitleManifest& manifest);
-  Status DownloadFile(const std::string& origin_url, uint64_t version, const pb::TitleFile& file,
-                      ReplicaDirectory& directory, const std::stop_token& stop);
+  // Prefers `local`, and then `sources` in their order.
+  Status DownloadFile(uint64_t version, const pb::TitleFile& file,
+                      const Result<VerifyingReader>& local,
+                      std::vector<const pb::OriginAddress*> sources, const IncomingFile& incoming,
+                      const std::stop_token& stop);
+  // Moves the source that has the bytes at `offset` to the front.
+  Result<std::string> FetchBlock(uint64_t version, const std::string& name, Bytes offset,
+                                 std::span<const pb::OriginAddress*> sources);
 
   const BearerTokens tokens_;
   HttpClient http_;

@@ -5,6 +5,7 @@
 
 #include "base/number_text.h"
 #include "base/parallel_for.h"
+#include "base/quoted_text.h"
 #include "replication/title_manifest.h"
 
 namespace wavelength {
@@ -12,28 +13,12 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr char kManifestName[] = ".manifest";  // Not a valid name for a title's own file.
 constexpr Duration kIncomingFileRetention = 24h;
 constexpr size_t kLoadThreadCount = 8;
 
-// The files were verified before the manifest was written, so only a newer one is read again.
-Status CheckInstalledFiles(const fs::path& directory) {
-  WL_ASSIGN_OR_RETURN(const std::string bytes, ReadFile(directory / kManifestName));
-  pb::TitleManifest manifest;
-  if (!manifest.ParseFromString(bytes))
-    return MakeError(ErrorCode::kDataLoss, "malformed manifest");
-  WL_RETURN_IF_ERROR(ValidateManifest(manifest));
-  std::error_code ignored;
-  const auto verification_time = fs::last_write_time(directory / kManifestName, ignored);
-  for (const pb::TitleFile& expected : manifest.files()) {
-    const fs::path path = directory / expected.name();
-    if (std::cmp_equal(fs::file_size(path, ignored), expected.size_bytes()) &&
-        fs::last_write_time(path, ignored) <= verification_time) {
-      continue;
-    }
-    WL_RETURN_IF_ERROR(VerifyTitleFile(path, expected));
-  }
-  return {};
+Status RenameFile(const fs::path& source, const fs::path& target) {
+  if (::rename(source.c_str(), target.c_str()) == 0) return {};
+  return MakeSystemError("rename to " + target.native());
 }
 
 }  // namespace
@@ -53,29 +38,59 @@ Status ReplicaDirectory::LoadVersions() {
   WL_ASSIGN_OR_RETURN(const auto paths, ListDirectory(titles_path_));
   RunInParallel(paths.size(), kLoadThreadCount, [&](size_t index) {
     const fs::path& path = paths[index];
-    Status status = CheckInstalledFiles(path);
-    if (status) status = RegisterReplica(path);
-    // The files stay until an intact copy replaces them, because this may be the last one.
+    const Result<uint64_t> version = ParseHash(path.filename().native());
+    const Status status = version ? RegisterReplica(*version) : version.error();
+    // The files stay, and a copy of the version reuses those that are intact.
     if (!status) spdlog::error("Ignoring replica {}: {}", path.native(), status.error().message);
   });
   return {};
 }
 
-std::shared_ptr<const Title> ReplicaDirectory::FindTitle(uint64_t version) const {
+std::shared_ptr<const Replica> ReplicaDirectory::FindReplica(uint64_t version) const {
   const std::shared_lock lock(mutex_);
-  const auto replica = replicas_.find(version);
-  return replica != replicas_.end() ? replica->second.title : nullptr;
+  const auto entry = entries_.find(version);
+  return entry != entries_.end() ? entry->second.replica : nullptr;
+}
+
+std::shared_ptr<const Title> ReplicaDirectory::FindTitle(uint64_t version) const {
+  const auto replica = FindReplica(version);
+  return replica ? replica->title : nullptr;
+}
+
+std::shared_ptr<ReplicaFile> ReplicaDirectory::FindFile(uint64_t version,
+                                                        std::string_view name) const {
+  const auto replica = FindReplica(version);
+  return replica ? replica->FindFile(name) : nullptr;
+}
+
+ReplicaState ReplicaDirectory::GetState(const pb::TitleManifest& manifest) const {
+  const auto replica = FindReplica(manifest.version());
+  return replica ? replica->GetState(manifest) : ReplicaState::kAbsent;
+}
+
+std::vector<std::shared_ptr<const Replica>> ReplicaDirectory::ListReplicas() const {
+  const std::shared_lock lock(mutex_);
+  std::vector<std::shared_ptr<const Replica>> replicas;
+  replicas.reserve(entries_.size());
+  for (const auto& [version, entry] : entries_) replicas.push_back(entry.replica);
+  return replicas;
 }
 
 fs::path ReplicaDirectory::GetPath(uint64_t version) const {
   return titles_path_ / FormatHexWord(version);
 }
 
+std::set<std::string> ReplicaDirectory::TakeChangedTitleIds() {
+  const std::scoped_lock lock(mutex_);
+  return std::exchange(changed_title_ids_, {});
+}
+
 std::vector<pb::TitleFile> ReplicaDirectory::ListMissingFiles(
     const pb::TitleManifest& manifest) const {
+  const auto replica = FindReplica(manifest.version());
   std::vector<pb::TitleFile> files;
-  if (FindTitle(manifest.version())) return files;
   for (const pb::TitleFile& file : manifest.files()) {
+    if (replica && replica->HasIntactFile(file)) continue;
     std::error_code ignored;
     if (!fs::exists(GetStagedPath(manifest.version(), file), ignored)) files.push_back(file);
   }
@@ -83,58 +98,72 @@ std::vector<pb::TitleFile> ReplicaDirectory::ListMissingFiles(
 }
 
 Result<IncomingFile> ReplicaDirectory::CreateIncomingFile() const {
+  WL_RETURN_IF_ERROR(CreateDirectories(incoming_path_));
   WL_ASSIGN_OR_RETURN(TemporaryDirectory directory, TemporaryDirectory::Create(incoming_path_));
   IncomingFile file{std::move(directory)};
-  WL_ASSIGN_OR_RETURN(file.descriptor, OpenFile(file.GetPath(), O_WRONLY | O_CREAT));
+  WL_ASSIGN_OR_RETURN(file.descriptor, OpenFile(file.GetPath(), O_RDWR | O_CREAT));
   return file;
 }
 
 Status ReplicaDirectory::StageFile(const IncomingFile& incoming, uint64_t version,
                                    const pb::TitleFile& expected) {
-  WL_RETURN_IF_ERROR(VerifyTitleFile(incoming.GetPath(), expected));
+  const Result<BlockChecksums> checksums = VerifyFileContents(incoming.descriptor.get(), expected);
+  if (!checksums) return checksums.error().WithContext(expected.name());
+  const fs::path path = GetStagedPath(version, expected);
+  if (IsMediaFileName(expected.name())) WL_RETURN_IF_ERROR(SaveBlockChecksums(path, *checksums));
   if (is_durable_) WL_RETURN_IF_ERROR(SyncPath(incoming.GetPath()));
-  if (::rename(incoming.GetPath().c_str(), GetStagedPath(version, expected).c_str()) == 0)
-    return {};
-  return MakeSystemError("rename");
+  return RenameFile(incoming.GetPath(), path);
 }
 
 Status ReplicaDirectory::InstallVersion(const pb::TitleManifest& manifest) {
+  const uint64_t version = manifest.version();
   const std::scoped_lock lock(installation_mutex_);
-  CancelExpiry(manifest.version());
-  if (FindTitle(manifest.version())) return {};
-  WL_ASSIGN_OR_RETURN(const auto assembly, TemporaryDirectory::Create(incoming_path_));
-  WL_RETURN_IF_ERROR(AssembleReplica(manifest, assembly.path()));
-  const fs::path path = GetPath(manifest.version());
-  WL_RETURN_IF_ERROR(RemoveRecursively(path));  // A damaged copy.
-  if (::rename(assembly.path().c_str(), path.c_str()) != 0) return MakeSystemError("rename");
+  CancelExpiry(version);
+  const auto former = FindReplica(version);
+  if (former && former->GetState(manifest) == ReplicaState::kIntact) return {};
+  WL_RETURN_IF_ERROR(CreateDirectories(GetPath(version)));
+  for (const pb::TitleFile& file : manifest.files()) {
+    if (former && former->HasIntactFile(file)) continue;
+    const fs::path staged_path = GetStagedPath(version, file);
+    const fs::path path = GetPath(version) / file.name();
+    WL_RETURN_IF_ERROR(RenameFile(staged_path, path));
+    // Only media has block checksums, and missing ones are derived again.
+    std::ignore = RenameFile(GetBlockChecksumPath(staged_path), GetBlockChecksumPath(path));
+  }
+  WL_RETURN_IF_ERROR(WriteReplicaManifest(GetPath(version), manifest, is_durable_));
   if (is_durable_) WL_RETURN_IF_ERROR(SyncPath(titles_path_));
-  return RegisterReplica(path);
+  WL_RETURN_IF_ERROR(RegisterReplica(version));
+  if (!FindTitle(version)) {
+    return MakeError(ErrorCode::kDataLoss, "no catalog file has version {}",
+                     FormatHexWord(version));
+  }
+  repair_count_ += former != nullptr;
+  return {};
 }
 
 bool ReplicaDirectory::ScheduleExpiry(uint64_t version, Instant time) {
   const std::scoped_lock lock(mutex_);
-  const auto replica = replicas_.find(version);
-  if (replica == replicas_.end()) return false;
-  replica->second.expiry = replica->second.expiry.value_or(time);
-  return replica->second.expiry <= ReadClock();
+  const auto entry = entries_.find(version);
+  if (entry == entries_.end()) return false;
+  entry->second.expiry = entry->second.expiry.value_or(time);
+  return entry->second.expiry <= ReadClock();
 }
 
 void ReplicaDirectory::CancelExpiry(uint64_t version) {
   const std::scoped_lock lock(mutex_);
-  const auto replica = replicas_.find(version);
-  if (replica != replicas_.end()) replica->second.expiry.reset();
+  const auto entry = entries_.find(version);
+  if (entry != entries_.end()) entry->second.expiry.reset();
 }
 
 Status ReplicaDirectory::RemoveIfExpired(uint64_t version) {
   const std::scoped_lock installation_lock(installation_mutex_);
   {
     const std::scoped_lock lock(mutex_);
-    const auto replica = replicas_.find(version);
-    if (replica == replicas_.end() ||
-        replica->second.expiry.value_or(Instant::max()) > ReadClock()) {
+    const auto entry = entries_.find(version);
+    if (entry == entries_.end() || entry->second.expiry.value_or(Instant::max()) > ReadClock()) {
       return {};
     }
-    replicas_.erase(replica);
+    entries_.erase(entry);
   }
   return RemoveRecursively(GetPath(version));
 }
@@ -154,27 +183,26 @@ fs::path ReplicaDirectory::GetStagedPath(uint64_t version, const pb::TitleFile& 
                                       FormatHexWord(file.checksum()), file.name());
 }
 
-Status ReplicaDirectory::AssembleReplica(const pb::TitleManifest& manifest,
-                                         const fs::path& path) const {
-  for (const pb::TitleFile& file : manifest.files()) {
-    if (::rename(GetStagedPath(manifest.version(), file).c_str(), (path / file.name()).c_str()) !=
-        0) {
-      return MakeSystemError(file.name());
-    }
-  }
-  return WriteFileAtomically(path / kManifestName, manifest.SerializeAsString(),
-                             {.sync = is_durable_});
+Status ReplicaDirectory::RegisterReplica(uint64_t version) {
+  WL_ASSIGN_OR_RETURN(auto replica,
+                      OpenReplica(GetPath(version), FindReplica(version).get(),
+                                  std::bind_front(&ReplicaDirectory::RecordDamage, this, version)));
+  const std::scoped_lock lock(mutex_);
+  changed_title_ids_.insert(replica->title_id);
+  entries_[version] = {std::move(replica)};
+  return {};
 }
 
-Status ReplicaDirectory::RegisterReplica(const fs::path& path) {
-  WL_ASSIGN_OR_RETURN(const auto title, OpenTitleDirectory(path));
-  if (path != GetPath(title->version())) {
-    return MakeError(ErrorCode::kDataLoss, "the catalog file has version {} instead of {}",
-                     FormatHexWord(title->version()), path.filename().native());
-  }
+void ReplicaDirectory::RecordDamage(uint64_t version, const std::string& title_id,
+                                    const Error& damage) {
+  // A reader of a version that has just been deleted finds no file.
+  if (std::error_code ignored; !FindReplica(version) && !fs::exists(GetPath(version), ignored))
+    return;
+  spdlog::error("Version {} of title {}: {}", FormatHexWord(version), QuoteText(title_id),
+                damage.message);
+  ++damaged_file_count_;
   const std::scoped_lock lock(mutex_);
-  replicas_[title->version()] = {title};
-  return {};
+  changed_title_ids_.insert(title_id);
 }
 
 }  // namespace wavelength

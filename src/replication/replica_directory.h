@@ -4,12 +4,12 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <shared_mutex>
 #include <unordered_map>
 
 #include "base/file.h"
-#include "catalog/title.h"
-#include "protocol/title.pb.h"
+#include "replication/replica.h"
 
 namespace wavelength {
 
@@ -22,26 +22,36 @@ struct IncomingFile {
 };
 
 // The title versions on one node's disk. A version's files are received, verified and staged one by
-// one, and then installed with one rename, so an installed version is complete. Thread-safe.
-// Manifests and file names must have been validated.
+// one, and then installed with the manifest last, so an installed version is complete. A repair
+// takes the same steps for the damaged files. Thread-safe. Manifests and file names must have been
+// validated.
 class ReplicaDirectory {
  public:
   // A directory that is not durable is a cache, and syncs nothing.
   ReplicaDirectory(const std::filesystem::path& data_directory, bool is_durable);
 
-  // Finds the installed versions, and omits those with a missing or modified file. Call first.
+  // Finds the installed versions. Call first.
   Status LoadVersions();
 
-  // Null unless the version is installed. Does no I/O.
+  // These do no I/O. A pointer is null unless the version is installed.
+  std::shared_ptr<const Replica> FindReplica(uint64_t version) const;
   std::shared_ptr<const Title> FindTitle(uint64_t version) const;
+  std::shared_ptr<ReplicaFile> FindFile(uint64_t version, std::string_view name) const;
+  ReplicaState GetState(const pb::TitleManifest& manifest) const;
+  std::vector<std::shared_ptr<const Replica>> ListReplicas() const;
   std::filesystem::path GetPath(uint64_t version) const;
+  // The titles of which a version was installed or found damaged since the previous call.
+  std::set<std::string> TakeChangedTitleIds();
+  // Totals since the start.
+  int64_t damaged_file_count() const { return damaged_file_count_; }
+  int64_t repair_count() const { return repair_count_; }
 
   // The files that InstallVersion still needs.
   std::vector<pb::TitleFile> ListMissingFiles(const pb::TitleManifest& manifest) const;
   Result<IncomingFile> CreateIncomingFile() const;
   // kDataLoss unless `incoming` has the checksum of `expected`.
   Status StageFile(const IncomingFile& incoming, uint64_t version, const pb::TitleFile& expected);
-  // For an installed version, only cancels its expiry.
+  // For an intact version, only cancels its expiry.
   Status InstallVersion(const pb::TitleManifest& manifest);
 
   // Sets the time from which RemoveIfExpired deletes a version, unless one is set. Returns whether
@@ -54,22 +64,24 @@ class ReplicaDirectory {
   void RemoveStaleIncomingFiles() const;
 
  private:
-  struct Replica {
-    std::shared_ptr<const Title> title;
+  struct Entry {
+    std::shared_ptr<const Replica> replica;
     std::optional<Instant> expiry;
   };
 
   std::filesystem::path GetStagedPath(uint64_t version, const pb::TitleFile& file) const;
-  Status AssembleReplica(const pb::TitleManifest& manifest,
-                         const std::filesystem::path& path) const;
-  Status RegisterReplica(const std::filesystem::path& path);
+  Status RegisterReplica(uint64_t version);
+  void RecordDamage(uint64_t version, const std::string& title_id, const Error& damage);
 
   const std::filesystem::path titles_path_;
   const std::filesystem::path incoming_path_;
   const bool is_durable_;
+  std::atomic<int64_t> damaged_file_count_ = 0;
+  std::atomic<int64_t> repair_count_ = 0;
   std::mutex installation_mutex_;    // Serializes changes of titles_path_. Locked before mutex_.
-  mutable std::shared_mutex mutex_;  // Guards replicas_; never held during I/O.
-  std::unordered_map<uint64_t, Replica> replicas_;
+  mutable std::shared_mutex mutex_;  // Guards the following members; never held during I/O.
+  std::unordered_map<uint64_t, Entry> entries_;
+  std::set<std::string> changed_title_ids_;
 };
 
 }  // namespace wavelength

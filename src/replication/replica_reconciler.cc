@@ -2,82 +2,95 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/number_text.h"
-#include "base/quoted_text.h"
-#include "replication/placement.h"
 #include "replication/title_manifest.h"
+#include "replication/title_record.h"
 
 namespace wavelength {
 namespace {
 
 constexpr Duration kPollInterval = 500ms;
+// Streams leave a damaged replica once the record names it, so damage does not wait for a poll.
+constexpr Duration kLocalPollInterval = 50ms;
 constexpr Duration kRegistrationInterval = 1min;
-
-std::string DescribeVersion(const pb::TitleManifest& manifest) {
-  return fmt::format("version {} of title {}", FormatHexWord(manifest.version()),
-                     QuoteText(manifest.title_id()));
-}
 
 }  // namespace
 
-ReplicaReconciler::ReplicaReconciler(ReplicationContext& context, pb::OriginAddress origin)
-    : context_(context), origin_(std::move(origin)), follower_(context.store) {}
+ReplicaReconciler::ReplicaReconciler(ReplicationContext& context, pb::OriginAddress origin,
+                                     ReplicaCopier& copier, PublicationLog& log)
+    : context_(context),
+      origin_(std::move(origin)),
+      copier_(copier),
+      log_(log),
+      follower_(context.store) {}
 
-Duration ReplicaReconciler::RunStep(const std::stop_token& stop) {
+Duration ReplicaReconciler::RunStep() {
+  follower_.EnqueueTitles(context_.directory.TakeChangedTitleIds());
+  if (!follower_.has_queued_records() && ReadClock() < next_poll_time_) return kLocalPollInterval;
   // Records that may be stale justify no deletion.
   if (!failures_.CheckStatus(PollStore(), "read the title records")) return kPollInterval;
-  follower_.ProcessQueue(
-      [&](const pb::TitleRecord& record) { return ReconcileTitle(record, stop); });
-  return follower_.has_queued_records() ? 0ms : kPollInterval;
+  next_poll_time_ = ReadClock() + kPollInterval;
+  follower_.ProcessQueue(std::bind_front(&ReplicaReconciler::ReconcileTitle, this));
+  failures_.CheckStatus(log_.Sync(), "write the publication log");
+  return follower_.has_queued_records() ? 0ms : kLocalPollInterval;
 }
 
 Status ReplicaReconciler::PollStore() {
-  if (ReadClock() >= next_registration_time_ || !follower_.origins().contains(origin_.name())) {
+  const auto is_registered = [this] {
+    return follower_.roster().addresses.contains(origin_.name());
+  };
+  if (ReadClock() >= next_registration_time_ || !is_registered()) {
     WL_RETURN_IF_ERROR(context_.store.RegisterOrigin(origin_));
     next_registration_time_ = ReadClock() + kRegistrationInterval;
     context_.directory.RemoveStaleIncomingFiles();
   }
   WL_RETURN_IF_ERROR(follower_.PollStore());
-  if (follower_.origins().contains(origin_.name())) return {};
+  placement_ = follower_.roster().MakePlacement(context_.config);
+  if (is_registered()) return {};
   return MakeError(ErrorCode::kUnavailable, "this origin's registration has expired");
 }
 
-bool ReplicaReconciler::ReconcileTitle(const pb::TitleRecord& record, const std::stop_token& stop) {
-  pb::TitleRecord updated = record;
-  UpdateOriginLists(updated);
-  if (updated.SerializeAsString() != record.SerializeAsString()) {
-    // The copy follows later, so that controllers first stop planning with missing replicas.
+bool ReplicaReconciler::ReconcileTitle(const pb::TitleRecord& record) {
+  log_.AddRecord(record);
+  pb::TitleRecord corrected = record;
+  CorrectRecord(corrected);
+  if (corrected.SerializeAsString() != record.SerializeAsString()) {
     failures_.CheckStatus(
         context_.store.UpdateRecord(record.title_id(),
-                                    std::bind_front(&ReplicaReconciler::UpdateOriginLists, this)),
+                                    std::bind_front(&ReplicaReconciler::CorrectRecord, this)),
         "update a title record");
+    next_poll_time_ = {};
     return false;
   }
   bool is_settled = true;
   for (const pb::VersionRecord& version : record.versions()) {
-    const bool is_current = version.manifest().version() == record.current_version();
-    if (!context_.directory.FindTitle(version.manifest().version())) {
-      is_settled &= !is_current || CopyIfAssigned(version, stop);
-    } else if (is_current && !IsSurplus(version)) {
-      context_.directory.CancelExpiry(version.manifest().version());
-    } else {
-      is_settled &= DeleteAfterRetention(version, is_current);
-    }
+    is_settled &=
+        ReconcileVersion(version, version.manifest().version() == record.current_version());
   }
   return is_settled;
 }
 
-bool ReplicaReconciler::CopyIfAssigned(const pb::VersionRecord& version,
-                                       const std::stop_token& stop) {
-  if (std::ranges::count(SelectAssignedOrigins(version), origin_.name()) == 0) return true;
-  if (follower_.has_queued_records()) return false;  // Their updates take far less time.
-  const std::string description = DescribeVersion(version.manifest());
-  if (failures_.CheckStatus(
-          context_.client.DownloadVersion(version, follower_.origins(), context_.directory, stop),
-          "copy " + description)) {
-    spdlog::info("Copied {}", description);
+bool ReplicaReconciler::ReconcileVersion(const pb::VersionRecord& version, bool is_current) {
+  const uint64_t number = version.manifest().version();
+  const ReplicaState state = context_.directory.GetState(version.manifest());
+  const bool is_held = state != ReplicaState::kAbsent;
+  const bool is_surplus = is_held && is_current && IsSurplus(version);
+  const bool needs_copy = is_held ? state != ReplicaState::kIntact && !is_surplus
+                                  : is_current && std::ranges::count(SelectAssignedOrigins(version),
+                                                                     origin_.name()) > 0;
+  if (needs_copy) {
+    OriginAddressMap sources;
+    for (const std::string& name : ListHolders(version)) {
+      const auto source = follower_.roster().addresses.find(name);
+      if (source != follower_.roster().addresses.end() && name != origin_.name())
+        sources.insert(*source);
+    }
+    copier_.RequestCopy(version, std::move(sources));
+  } else {
+    copier_.CancelCopy(number);
   }
-  return false;  // The record does not list this origin yet.
+  if (is_held && (is_surplus || !is_current)) return DeleteAfterRetention(version, is_current);
+  context_.directory.CancelExpiry(number);
+  return true;
 }
 
 bool ReplicaReconciler::DeleteAfterRetention(const pb::VersionRecord& version, bool is_current) {
@@ -86,41 +99,56 @@ bool ReplicaReconciler::DeleteAfterRetention(const pb::VersionRecord& version, b
   if (!context_.directory.ScheduleExpiry(manifest.version(), expiry)) return false;
   // A record may list an origin that has just lost its disk.
   const auto confirms_replica = [&](const std::string& name) {
-    return context_.client.HasReplica(follower_.origins().at(name).internal_url(), manifest);
+    return context_.client.HasReplica(follower_.roster().addresses.at(name).internal_url(),
+                                      manifest);
   };
   if (is_current && !std::ranges::all_of(SelectAssignedOrigins(version), confirms_replica))
     return false;
   spdlog::info("Deleting {} {}", is_current ? "surplus" : "retired", DescribeVersion(manifest));
+  copier_.CancelCopy(manifest.version());
   failures_.CheckStatus(context_.directory.RemoveIfExpired(manifest.version()), "delete a replica");
   return false;  // The record may still list this origin.
 }
 
-void ReplicaReconciler::UpdateOriginLists(pb::TitleRecord& record) const {
-  auto& versions = *record.mutable_versions();
-  for (auto version = versions.begin(); version != versions.end();) {
-    const bool is_current = version->manifest().version() == record.current_version();
-    std::set<std::string> holders(version->origins().begin(), version->origins().end());
-    holders.erase(origin_.name());
-    if (context_.directory.FindTitle(version->manifest().version()) &&
-        !(is_current && IsSurplus(*version))) {
-      std::erase_if(holders, [&](const auto& name) { return !follower_.origins().contains(name); });
-      holders.insert(origin_.name());
-    }
-    version->mutable_origins()->Assign(holders.begin(), holders.end());
-    version = holders.empty() && !is_current ? versions.erase(version) : version + 1;
+void ReplicaReconciler::CorrectRecord(pb::TitleRecord& record) const {
+  // This origin may have been down during a restore.
+  if (const auto newer = log_.FindNewerRecord(record); newer && record.has_restored_revision()) {
+    AdoptRecoveredRecord(record, *newer);
   }
+  for (pb::VersionRecord& version : *record.mutable_versions()) {
+    CorrectOriginLists(version, version.manifest().version() == record.current_version());
+  }
+  EraseDeletedVersions(record);
+}
+
+void ReplicaReconciler::CorrectOriginLists(pb::VersionRecord& version, bool is_current) const {
+  ReplicaState state = context_.directory.GetState(version.manifest());
+  if (state != ReplicaState::kAbsent && is_current && IsSurplus(version))
+    state = ReplicaState::kAbsent;
+  const bool is_held = state != ReplicaState::kAbsent;
+  const auto correct_list = [&](auto& list, bool includes_this_origin) {
+    std::set<std::string> names(list.begin(), list.end());
+    std::erase_if(names, [&](const std::string& name) {
+      return name == origin_.name() || (is_held && !follower_.roster().addresses.contains(name));
+    });
+    if (includes_this_origin) names.insert(origin_.name());
+    list.Assign(names.begin(), names.end());
+  };
+  correct_list(*version.mutable_origins(), state > ReplicaState::kMediaDamaged);
+  correct_list(*version.mutable_damaged_origins(), is_held && state != ReplicaState::kIntact);
 }
 
 std::vector<std::string> ReplicaReconciler::SelectAssignedOrigins(
     const pb::VersionRecord& version) const {
-  return SelectReplicaOrigins(version.manifest().title_id(), ListOriginNames(follower_.origins()),
-                              context_.config.catalog.replica_count);
+  return placement_.SelectOrigins(version.manifest().title_id(),
+                                  context_.config.catalog.replica_count);
 }
 
 bool ReplicaReconciler::IsSurplus(const pb::VersionRecord& version) const {
-  return std::ranges::all_of(SelectAssignedOrigins(version), [&](const std::string& name) {
-    return name != origin_.name() && std::ranges::count(version.origins(), name) > 0;
-  });
+  return !follower_.roster().drained_names.contains(origin_.name()) &&
+         std::ranges::all_of(SelectAssignedOrigins(version), [&](const std::string& name) {
+           return name != origin_.name() && HasIntactReplica(version, name);
+         });
 }
 
 }  // namespace wavelength

@@ -1,40 +1,47 @@
 #pragma once
 
-#include <set>
-#include <stop_token>
-
+#include "replication/publication_log.h"
+#include "replication/replica_copier.h"
 #include "replication/replication_context.h"
 #include "replication/title_follower.h"
 
 namespace wavelength {
 
-// Makes one origin's disk and the title records agree: copies the versions that placement assigns
-// to it, lists it in the records of those that it holds, and deletes retired and surplus ones after
-// the retention time. It never deletes a version that the store does not know, because the store
-// may have been lost. Not thread-safe.
+// Makes one origin's disk and the title records agree: has the versions that placement assigns to
+// it copied and the damaged ones repaired, lists it in the records of those that it holds, and
+// deletes retired and surplus ones after the retention time. It never deletes a version that the
+// store does not know, because the store may have been lost. Not thread-safe.
 class ReplicaReconciler {
  public:
-  // `context` must outlive this.
-  ReplicaReconciler(ReplicationContext& context, pb::OriginAddress origin);
+  // The reference arguments must outlive this.
+  ReplicaReconciler(ReplicationContext& context, pb::OriginAddress origin, ReplicaCopier& copier,
+                    PublicationLog& log);
 
-  // Blocks for the copy of about one title. Returns the delay before the next call.
-  Duration RunStep(const std::stop_token& stop);
+  // Blocks on the store. Returns the delay before the next call.
+  Duration RunStep();
 
  private:
   Status PollStore();
   // Each returns whether nothing is left to do.
-  bool ReconcileTitle(const pb::TitleRecord& record, const std::stop_token& stop);
-  bool CopyIfAssigned(const pb::VersionRecord& version, const std::stop_token& stop);
+  bool ReconcileTitle(const pb::TitleRecord& record);
+  bool ReconcileVersion(const pb::VersionRecord& version, bool is_current);
   bool DeleteAfterRetention(const pb::VersionRecord& version, bool is_current);
 
-  void UpdateOriginLists(pb::TitleRecord& record) const;
+  // Applies what this origin knows better than the store.
+  void CorrectRecord(pb::TitleRecord& record) const;
+  void CorrectOriginLists(pb::VersionRecord& version, bool is_current) const;
   std::vector<std::string> SelectAssignedOrigins(const pb::VersionRecord& version) const;
-  // Whether the version is assigned to other origins, which all hold it.
+  // Whether the version is assigned to other origins, which all have it intact. A drained origin
+  // keeps its replicas, because the drain may be undone.
   bool IsSurplus(const pb::VersionRecord& version) const;
 
   ReplicationContext& context_;
   const pb::OriginAddress origin_;
+  ReplicaCopier& copier_;
+  PublicationLog& log_;
   TitleFollower follower_;
+  ReplicaPlacement placement_;
+  Instant next_poll_time_;
   Instant next_registration_time_;
   FailureLog failures_;
 };

@@ -1,5 +1,7 @@
 #include "replication/replica_server.h"
 
+#include <thread>
+
 #include "base/number_text.h"
 #include "replication/message_body.h"
 #include "replication/title_manifest.h"
@@ -23,24 +25,26 @@ Result<uint64_t> ParseFilePath(const ServerRequest& request) {
 
 }  // namespace
 
-ReplicaServer::ReplicaServer(ReplicaDirectory& directory, Rate egress)
+ReplicaServer::ReplicaServer(ReplicaDirectory& directory, PublicationLog& log, Rate egress)
     : directory_(directory),
+      log_(log),
       min_copy_rate_(std::max(egress.ScaleBy(kMinEgressFraction), 100_kbps)) {
   SetUnreservedEgress(egress);
 }
 
 void ReplicaServer::AddRoutes(HttpRouter& router, const BearerTokens& tokens) {
-  const auto install = MakeBlockingHandler(std::bind_front(&ReplicaServer::InstallReplica, this));
-  const auto receive = [this](ServerRequest& request) {
-    return AwaitHttpResponse(ReceiveFile(request));
+  const auto add_route = [&](const char* method, const char* pattern, auto handler) {
+    router.AddRoute(method, pattern, MakeBlockingHandler(std::bind_front(handler, this)),
+                    {.bearer_token = tokens});
   };
-  const auto send = [this](ServerRequest& request) {
-    return AwaitHttpResponse(SendBlock(request));
-  };
-  const std::string file_pattern = "/v1/replicas/{version}/{file}";
-  router.AddRoute("PUT", "/v1/replicas/{version}", install, {.bearer_token = tokens});
-  router.AddRoute("PUT", file_pattern, receive, {.bearer_token = tokens, .is_upload = true});
-  router.AddRoute("GET", file_pattern, send, {.bearer_token = tokens});
+  add_route("PUT", "/v1/replicas/{version}", &ReplicaServer::InstallReplica);
+  add_route("GET", "/v1/replicas/{version}/{file}", &ReplicaServer::SendBlock);
+  add_route("GET", "/v1/inventory", &ReplicaServer::GetInventory);
+  add_route("POST", "/v1/inventory", &ReplicaServer::LogRecord);
+  router.AddRoute(
+      "PUT", "/v1/replicas/{version}/{file}",
+      [this](ServerRequest& request) { return AwaitHttpResponse(ReceiveFile(request)); },
+      {.bearer_token = tokens, .is_upload = true});
 }
 
 void ReplicaServer::SetUnreservedEgress(Rate rate) {
@@ -76,27 +80,51 @@ Task<Result<HttpResponse>> ReplicaServer::ReceiveFile(ServerRequest& request) {
   co_return MakeEmptyResponse();
 }
 
-Task<Result<HttpResponse>> ReplicaServer::SendBlock(ServerRequest& request) {
-  WL_CO_ASSIGN_OR_RETURN(const uint64_t version, ParseFilePath(request));
-  WL_CO_ASSIGN_OR_RETURN(const auto offset, FindIntegerParameter(request.target, "offset"));
-  if (!directory_.FindTitle(version)) {
-    co_return MakeError(ErrorCode::kNotFound, "no replica of version {}", FormatHexWord(version));
-  }
+Result<HttpResponse> ReplicaServer::SendBlock(const ServerRequest& request) {
+  WL_ASSIGN_OR_RETURN(const uint64_t version, ParseFilePath(request));
+  WL_ASSIGN_OR_RETURN(const auto requested_offset, FindIntegerParameter(request.target, "offset"));
   const std::string& name = request.path_parameters[1];
-  WL_CO_ASSIGN_OR_RETURN(FileBody block, FileBody::Open(directory_.GetPath(version) / name));
-  block.offset = std::min(Bytes(offset.value_or(0)), block.size);
-  block.size = std::min(block.size - block.offset, kMaxBlockSize);
-  if (IsMediaFileName(name)) co_await SleepFor(PaceBlock(block));
-  co_return MakeFileResponse(kBinaryContentType, std::move(block));
+  const auto file = directory_.FindFile(version, name);
+  if (!file) {
+    return MakeError(ErrorCode::kNotFound, "no file {} of version {}", name,
+                     FormatHexWord(version));
+  }
+  WL_ASSIGN_OR_RETURN(const VerifyingReader reader, file->Open());
+  const Bytes offset = std::min(Bytes(requested_offset.value_or(0)), reader.size());
+  Bytes size = std::min(reader.size() - offset, kMaxBlockSize);
+  if (IsMediaFileName(name)) size = PaceBlock(size);
+  const VerifiedRange range = reader.ReadIntactPrefix(offset, size);
+  if (size > 0_B && range.bytes.empty())
+    return MakeError(ErrorCode::kDataLoss, "the block is damaged");
+  return MakeTextResponse(kBinaryContentType, std::string(range.bytes));
 }
 
-Duration ReplicaServer::PaceBlock(FileBody& block) {
-  const std::scoped_lock lock(mutex_);
-  const Instant now = ReadClock();
-  const Instant send_time = std::max(now, next_block_time_);
-  block.size = std::min(block.size, std::max(copy_rate_ * kBlockInterval, kMinBlockSize));
-  next_block_time_ = send_time + block.size / copy_rate_;
-  return send_time - now;
+Result<HttpResponse> ReplicaServer::GetInventory(const ServerRequest& /*request*/) {
+  pb::OriginInventory inventory;
+  log_.CopyRecords(inventory);
+  for (const auto& replica : directory_.ListReplicas()) {
+    pb::TitleManifest& manifest = *inventory.add_replicas();
+    manifest.set_title_id(replica->title_id);
+    manifest.set_version(replica->version);
+  }
+  return MakeMessageResponse(inventory);
+}
+
+Result<HttpResponse> ReplicaServer::LogRecord(const ServerRequest& request) {
+  WL_ASSIGN_OR_RETURN(const auto record, ParseMessageBody<pb::TitleRecord>(request.body));
+  log_.AddRecord(record);
+  WL_RETURN_IF_ERROR(log_.Sync());
+  return MakeEmptyResponse();
+}
+
+Bytes ReplicaServer::PaceBlock(Bytes max_size) {
+  std::unique_lock lock(mutex_);
+  const Instant send_time = std::max(ReadClock(), next_block_time_);
+  const Bytes size = std::min(max_size, std::max(copy_rate_ * kBlockInterval, kMinBlockSize));
+  next_block_time_ = send_time + size / copy_rate_;
+  lock.unlock();
+  std::this_thread::sleep_for(send_time - ReadClock());
+  return size;
 }
 
 }  // namespace wavelength

@@ -9,14 +9,13 @@
 // docs/store.md.
 namespace wavelength {
 
+Status ValidateBackup(const pb::StoreBackup& backup);
+
 std::string EncodeBackupFile(const pb::StoreBackup& backup);
 // Checks the checksum and every manifest.
 Result<pb::StoreBackup> DecodeBackupFile(std::string_view contents);
 
-// Reads one revision. Blocks.
+// Blocks.
 Result<pb::StoreBackup> ReadBackup(const TitleStore& store);
-
-// Publishes each title of `backup` that has no current version, and returns their number. Blocks.
-Result<int> RestoreBackup(const TitleStore& store, const pb::StoreBackup& backup);
 
 }  // namespace wavelength

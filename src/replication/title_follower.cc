@@ -11,18 +11,25 @@ constexpr Duration kRetryDelay = 1s;
 Status TitleFollower::PollStore() {
   WL_ASSIGN_OR_RETURN(TitleChanges changes, store_.ReadChanges(change_count_));
   // Read second, so that it includes each origin that registered before it changed a record.
-  WL_ASSIGN_OR_RETURN(OriginAddressMap origins, store_.ListOrigins());
+  WL_ASSIGN_OR_RETURN(OriginRoster roster, store_.ReadRoster());
   change_count_ = changes.change_count;
   for (pb::TitleRecord& record : changes.records) {
     Entry& entry = entries_[record.title_id()];
     entry.record = std::move(record);
     EnqueueEntry(entry, /*is_urgent=*/true);
   }
-  if (ListOriginNames(origins) != ListOriginNames(origins_)) {
+  if (roster != roster_) {
     for (auto& [title_id, entry] : entries_) EnqueueEntry(entry, /*is_urgent=*/false);
   }
-  origins_ = std::move(origins);
+  roster_ = std::move(roster);
   return {};
+}
+
+void TitleFollower::EnqueueTitles(const std::set<std::string>& title_ids) {
+  for (const std::string& title_id : title_ids) {
+    const auto entry = entries_.find(title_id);
+    if (entry != entries_.end()) EnqueueEntry(entry->second, /*is_urgent=*/true);
+  }
 }
 
 void TitleFollower::ProcessQueue(const Handler& handler) {

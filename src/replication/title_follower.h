@@ -20,11 +20,14 @@ class TitleFollower {
   // Reads the store. Queues the changed records first, and all others if the origins have changed.
   Status PollStore();
 
+  // Queues the titles' records first, if they are known.
+  void EnqueueTitles(const std::set<std::string>& title_ids);
+
   // Handles queued records until none is left or a fraction of a second has passed.
   void ProcessQueue(const Handler& handler);
 
   bool has_queued_records() const { return !queue_.empty(); }
-  const OriginAddressMap& origins() const { return origins_; }
+  const OriginRoster& roster() const { return roster_; }
 
  private:
   struct Entry {
@@ -37,7 +40,7 @@ class TitleFollower {
 
   const TitleStore store_;
   std::optional<uint64_t> change_count_;
-  OriginAddressMap origins_;
+  OriginRoster roster_;
   std::unordered_map<std::string, Entry> entries_;  // By title ID. Never erased.
   std::deque<Entry*> queue_;
   std::deque<std::pair<Instant, Entry*>> deferred_;  // By the time of the next attempt.

@@ -1,10 +1,5 @@
 #include "replication/title_manifest.h"
 
-#include <fcntl.h>
-
-#define XXH_STATIC_LINKING_ONLY
-#include <xxhash.h>
-
 #include <algorithm>
 #include <cctype>
 
@@ -12,28 +7,13 @@
 #include "base/number_text.h"
 #include "base/quoted_text.h"
 #include "catalog/catalog_file.h"
+#include "replication/block_checksums.h"
 
 namespace wavelength {
 namespace {
 
 constexpr uint32_t kManifestFormatVersion = 1;
 constexpr size_t kMaxFileNameLength = 128;
-
-Result<pb::TitleFile> DescribeTitleFile(const std::filesystem::path& path) {
-  WL_ASSIGN_OR_RETURN(const FileDescriptor input, OpenFile(path, O_RDONLY));
-  pb::TitleFile file;
-  file.set_name(path.filename());
-  XXH3_state_t state{};
-  XXH3_64bits_reset(&state);
-  std::array<char, 1 << 16> buffer;
-  while (const ssize_t count = ::read(input.get(), buffer.data(), buffer.size())) {
-    if (count < 0) return MakeSystemError(path.native());
-    XXH3_64bits_update(&state, buffer.data(), count);
-    file.set_size_bytes(file.size_bytes() + count);
-  }
-  file.set_checksum(XXH3_64bits_digest(&state));
-  return file;
-}
 
 }  // namespace
 
@@ -72,11 +52,9 @@ Status ValidateManifest(const pb::TitleManifest& manifest) {
   return {};
 }
 
-Status VerifyTitleFile(const std::filesystem::path& path, const pb::TitleFile& expected) {
-  WL_ASSIGN_OR_RETURN(const pb::TitleFile actual, DescribeTitleFile(path));
-  if (actual.checksum() == expected.checksum()) return {};
-  return MakeError(ErrorCode::kDataLoss, "{} has checksum {} instead of {}", expected.name(),
-                   FormatHexWord(actual.checksum()), FormatHexWord(expected.checksum()));
+std::string DescribeVersion(const pb::TitleManifest& manifest) {
+  return fmt::format("version {} of title {}", FormatHexWord(manifest.version()),
+                     QuoteText(manifest.title_id()));
 }
 
 Result<std::shared_ptr<const Title>> OpenTitleDirectory(const std::filesystem::path& directory) {

@@ -19,8 +19,8 @@ bool IsMediaFileName(std::string_view name);
 Status ValidateTitleFileName(std::string_view name);
 Status ValidateManifest(const pb::TitleManifest& manifest);
 
-// kDataLoss unless the file has the checksum of `expected`.
-Status VerifyTitleFile(const std::filesystem::path& path, const pb::TitleFile& expected);
+// For messages.
+std::string DescribeVersion(const pb::TitleManifest& manifest);
 
 // Opens the only title of the catalog files in `directory`.
 Result<std::shared_ptr<const Title>> OpenTitleDirectory(const std::filesystem::path& directory);

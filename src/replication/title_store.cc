@@ -16,6 +16,7 @@ constexpr char kRecordPrefix[] = "/wavelength/titles/";
 constexpr char kChangePrefix[] = "/wavelength/title-changes/";
 constexpr char kChangeCountKey[] = "/wavelength/title-change-count";
 constexpr char kOriginPrefix[] = "/wavelength/origins/";
+constexpr char kDrainedOriginsKey[] = "/wavelength/drained-origins";
 
 constexpr uint64_t kRetainedChangeCount = 4096;
 constexpr int kMaxUpdateAttemptCount = 100;
@@ -39,40 +40,6 @@ Result<ChangeCount> ReadChangeCount(const EtcdClient& etcd) {
 }
 
 }  // namespace
-
-pb::OriginAddress MakeOriginAddress(const ClusterConfig& config, const OriginConfig& origin) {
-  pb::OriginAddress address;
-  address.set_name(origin.name);
-  address.set_internal_url(config.GetInternalUrl(origin));
-  address.set_public_url(config.GetPublicUrl(origin));
-  return address;
-}
-
-OriginAddressMap AddConfiguredOrigins(OriginAddressMap origins, const ClusterConfig& config) {
-  for (const OriginConfig& origin : config.origins) {
-    if (!origins.contains(origin.name)) origins[origin.name] = MakeOriginAddress(config, origin);
-  }
-  return origins;
-}
-
-std::vector<std::string> ListOriginNames(const OriginAddressMap& origins) {
-  std::vector<std::string> names;
-  for (const auto& [name, address] : origins) names.push_back(name);
-  return names;
-}
-
-void SetCurrentVersion(pb::TitleRecord& record, const pb::VersionRecord& version) {
-  record.set_current_version(version.manifest().version());
-  auto& versions = *record.mutable_versions();
-  const auto existing = std::ranges::find_if(versions, [&](const pb::VersionRecord& candidate) {
-    return candidate.manifest().version() == record.current_version();
-  });
-  pb::VersionRecord& current = existing != versions.end() ? *existing : *versions.Add();
-  std::set<std::string> origins(current.origins().begin(), current.origins().end());
-  origins.insert(version.origins().begin(), version.origins().end());
-  *current.mutable_manifest() = version.manifest();
-  current.mutable_origins()->Assign(origins.begin(), origins.end());
-}
 
 template <typename Message>
 Result<std::vector<Message>> TitleStore::ReadMessages(const EtcdQuery& query) const {
@@ -150,12 +117,23 @@ Status TitleStore::RegisterOrigin(const pb::OriginAddress& origin) const {
                                        kRegistrationLifetime));
 }
 
-Result<OriginAddressMap> TitleStore::ListOrigins() const {
+Result<OriginRoster> TitleStore::ReadRoster() const {
   WL_ASSIGN_OR_RETURN(const auto addresses,
                       ReadMessages<pb::OriginAddress>({EtcdKeyRange::FromPrefix(kOriginPrefix)}));
-  OriginAddressMap origins;
-  for (const pb::OriginAddress& address : addresses) origins[address.name()] = address;
-  return origins;
+  WL_ASSIGN_OR_RETURN(const auto lists, ReadMessages<pb::DrainedOrigins>({{kDrainedOriginsKey}}));
+  OriginRoster roster;
+  for (const pb::OriginAddress& address : addresses) roster.addresses[address.name()] = address;
+  if (!lists.empty()) roster.drained_names.insert(lists[0].names().begin(), lists[0].names().end());
+  return roster;
+}
+
+Status TitleStore::SetDrainedOrigins(const pb::DrainedOrigins& origins) const {
+  WL_ASSIGN_OR_RETURN(const EtcdPage page, RunBlocking(etcd_.ReadPage({{kDrainedOriginsKey}})));
+  const EtcdEntry stored = page.entries.empty() ? EtcdEntry() : page.entries[0];
+  if (stored.value == origins.SerializeAsString()) return {};
+  return RunBlocking(
+      etcd_.CommitTransaction({.conditions = {{{kDrainedOriginsKey}, stored.revision}},
+                               .puts = {{kDrainedOriginsKey, origins.SerializeAsString()}}}));
 }
 
 }  // namespace wavelength

@@ -1,26 +1,16 @@
 #pragma once
 
 #include <functional>
-#include <map>
 #include <optional>
 #include <set>
 #include <string>
 #include <vector>
 
 #include "protocol/title.pb.h"
+#include "replication/origin_roster.h"
 #include "store/etcd_client.h"
 
 namespace wavelength {
-
-using OriginAddressMap = std::map<std::string, pb::OriginAddress>;  // By name.
-
-pb::OriginAddress MakeOriginAddress(const ClusterConfig& config, const OriginConfig& origin);
-// Configured origins may not have registered yet.
-OriginAddressMap AddConfiguredOrigins(OriginAddressMap origins, const ClusterConfig& config);
-std::vector<std::string> ListOriginNames(const OriginAddressMap& origins);
-
-// Makes `version` the current one, with its origins added to any that the record lists for it.
-void SetCurrentVersion(pb::TitleRecord& record, const pb::VersionRecord& version);
 
 struct TitleChanges {
   std::vector<pb::TitleRecord> records;  // A later one supersedes an earlier one of the same title.
@@ -52,7 +42,9 @@ class TitleStore {
   // A registration that is not repeated expires after 30 minutes; the other origins then replace
   // that origin's replicas.
   Status RegisterOrigin(const pb::OriginAddress& origin) const;
-  Result<OriginAddressMap> ListOrigins() const;
+  Result<OriginRoster> ReadRoster() const;
+  // Drained origins are assigned no title. Writes only if `origins` differs from the stored list.
+  Status SetDrainedOrigins(const pb::DrainedOrigins& origins) const;
 
  private:
   Status TryUpdateRecords(const std::set<std::string>& title_ids,

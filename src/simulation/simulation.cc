@@ -15,10 +15,9 @@ Result<TitleList> RegisterTitles(const Scenario& scenario, const ClusterConfig& 
                                  TitleRegistry& registry) {
   WL_ASSIGN_OR_RETURN(const GeneratedCatalogSpec spec, MakeCatalogSpec(scenario));
   WL_ASSIGN_OR_RETURN(TitleList titles, GenerateTitles(spec, {.thread_count = 1}));
-  WL_ASSIGN_OR_RETURN(const std::vector<std::string> origins, FindNodeGroup(cluster, "origins"));
+  const ReplicaPlacement placement(cluster.origins);
   for (const auto& title : titles) {
-    registry.Put(
-        {title, SelectReplicaOrigins(title->id(), origins, cluster.catalog.replica_count)});
+    registry.Put({title, placement.SelectOrigins(title->id(), cluster.catalog.replica_count)});
   }
   return titles;
 }

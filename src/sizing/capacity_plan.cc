@@ -281,12 +281,11 @@ class CapacityRun {
 
 Result<CapacityReport> PlanCapacity(const Scenario& scenario, const TitleList& titles) {
   const ClusterConfig cluster = DescribeScenarioCluster(scenario);
-  WL_ASSIGN_OR_RETURN(const std::vector<std::string> origins, FindNodeGroup(cluster, "origins"));
+  const ReplicaPlacement placement(cluster.origins);
   WL_ASSIGN_OR_RETURN(const std::unique_ptr<RequestSource> requests, OpenRequestSource(scenario));
   TitleRegistry registry;
   for (const auto& title : titles) {
-    registry.Put(
-        {title, SelectReplicaOrigins(title->id(), origins, cluster.catalog.replica_count)});
+    registry.Put({title, placement.SelectOrigins(title->id(), cluster.catalog.replica_count)});
   }
   return CapacityRun(scenario, cluster, registry).Run(*requests);
 }

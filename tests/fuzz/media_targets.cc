@@ -103,7 +103,10 @@ const FuzzRegistration kPesReader("pes_reader", {FuzzPesReader, MakeTsSeeds});
 class SyntheticOriginTitles final : public OriginTitles {
  public:
   std::shared_ptr<const Title> FindTitle(uint64_t) const override { return GetSyntheticTitle(); }
-  std::filesystem::path GetTitleDirectory(uint64_t) const override { return GetScratchDirectory(); }
+  std::shared_ptr<ReplicaFile> FindFile(uint64_t, std::string_view) const override {
+    return nullptr;
+  }
+  ReplicaStatistics GetStatistics() const override { return {}; }
   void SetUnreservedEgress(Rate) override {}
   void AddRoutes(HttpRouter&) override {}
 };

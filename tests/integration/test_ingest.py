@@ -66,3 +66,35 @@ def test_title_is_replaced_removed_and_published_again(cluster, tmp_path):
     assert cluster.send_request("GET", "/v1/titles/film").status == 404
     assert run_ingest(cluster, "--remove", "film", check=False).returncode == 1
     assert get_statuses(run_ingest(cluster, tmp_path, "--json")) == {"film": "published"}
+
+
+def test_replacement_keeps_the_name_and_the_subtitles_of_playing_streams(cluster, tmp_path):
+    subtitles = tmp_path / "first.en.vtt"
+    subtitles.write_text("WEBVTT\n\n00:00.000 --> 00:01.000\nHello\n")
+    run_ingest(cluster, generate_clip(tmp_path / "first.mp4", 1), "--title", "drama",
+               "--name", "The Drama", "--description", "In two acts")
+    version = cluster.send_request("GET", "/v1/titles/drama").json()["version"]
+    run_ingest(cluster, generate_clip(tmp_path / "second.mp4", 2), "--title", "drama")
+
+    title = cluster.send_request("GET", "/v1/titles/drama").json()
+    assert (title["name"], title["description"]) == ("The Drama", "In two acts")
+    assert title["subtitle_languages"] == []
+    query = f"subtitles/en.vtt?version={version}"
+    assert cluster.send_request("GET", f"/v1/titles/drama/{query}").body == subtitles.read_bytes()
+    assert cluster.send_request("GET", f"/v1/titles/title-0/{query}").status == 404
+
+
+def test_a_new_name_needs_no_encode(cluster, tmp_path):
+    clip = generate_clip(tmp_path / "renamed.mp4", 1)
+    run_ingest(cluster, clip, "--name", "First")
+    version = cluster.send_request("GET", "/v1/titles/renamed").json()["version"]
+    record = cluster.directory / "ingest/renamed/build_record"
+    build_time = record.stat().st_mtime_ns
+
+    for source, name in (([clip], "Second"), (["--title", "renamed"], "Third")):
+        run_ingest(cluster, *source, "--name", name)
+        [title] = cluster.send_request("GET", f"/v1/titles?q={name}").json()["titles"]
+        assert (title["name"], title["version"]) == (name, version)
+    assert record.stat().st_mtime_ns == build_time
+    assert get_statuses(run_ingest(cluster, clip, "--json")) == {"renamed": "unchanged"}
+    assert run_ingest(cluster, "--title", "absent", "--name", "A", check=False).returncode == 1

@@ -84,6 +84,7 @@ def test_every_operation_matches_its_description(cluster, tmp_path):
     call("delete", "/v1/settings/{kind}/{target}", 204, **setting)
     call("get", "/v1/publications/{id}/origins", 200, id="trace")
     call("put", "/v1/publications/{id}", 400, id="trace")
+    call("patch", "/v1/publications/{id}", 204, b"\n\x04Name", id="trace")
     call("post", "/v1/catalog/refresh", 204)
     backup = call("get", "/v1/catalog/backup", 200).body
     call("delete", "/v1/publications/{id}", 204, id="trace")

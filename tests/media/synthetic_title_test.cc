@@ -127,18 +127,5 @@ TEST(SyntheticTitleTest, MedianTitleNeedsTwiceItsMeanRateWithEightSecondsOfBuffe
   EXPECT_NEAR(ratios[10], 2, 0.3);
 }
 
-TEST(FileSourceTest, ReadsRangeAndReportsTruncation) {
-  const TemporaryDirectory directory = TemporaryDirectory::Create().value();
-  WriteFileAtomically(directory.path() / "media", "0123456789").value();
-  const std::unique_ptr<MediaSource> source = OpenFileSource(directory.path() / "media").value();
-  std::string text(4, ' ');
-  EXPECT_EQ(source->size(), 10_B);
-  ASSERT_TRUE(source->Read(3_B, std::as_writable_bytes(std::span(text))));
-  EXPECT_EQ(text, "3456");
-  std::filesystem::resize_file(directory.path() / "media", 5);
-  EXPECT_EQ(source->Read(3_B, std::as_writable_bytes(std::span(text))).error().code,
-            ErrorCode::kDataLoss);
-}
-
 }  // namespace
 }  // namespace wavelength

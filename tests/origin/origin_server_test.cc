@@ -76,6 +76,21 @@ TEST_P(OriginServerTest, RefusesWhatItLacksAndThenServesTheNextRead) {
   ExpectReply(6, MakeMedia(0, 77_B, kMaxReadSize));
 }
 
+TEST_P(OriginServerTest, RefusesOnlyTheRangesThatChangeAfterTheirFirstRead) {
+  SendRead({1, 1, 0, 0_B, kMaxReadSize});
+  ExpectReply(1, MakeMedia(0, 0_B, kMaxReadSize));
+  const FileDescriptor file = OpenFile(GetPath(0), O_WRONLY).value();
+  ASSERT_EQ(pwrite(file.get(), "damage", 6, 100'000), 6);
+  ASSERT_EQ(ftruncate(file.get(), 400'000), 0);
+
+  SendRead({2, 1, 0, 99'000_B, 1'001_B});
+  ExpectReply(2, "");
+  SendRead({3, 1, 0, 399'000_B, 2'000_B});
+  ExpectReply(3, "");
+  SendRead({4, 1, 0, 200'000_B, 100'000_B});
+  ExpectReply(4, MakeMedia(0, 200'000_B, 100'000_B));
+}
+
 TEST_P(OriginServerTest, ClosesTheConnectionOnAnOversizedRead) {
   SendRead({1, 1, 0, 0_B, kMaxReadSize + 1_B});
   char byte = 0;

@@ -56,13 +56,17 @@ class ManualViewer {
 class RelayServerTest : public DataNodeTest {
  protected:
   RelayServerTest() {
+    for (const int rendition : {0, 1}) {
+      WriteFileAtomically(directory_.path() / GetRenditionFileName(rendition),
+                          MakeMedia(rendition, 0_B, kSize))
+          .value();
+    }
     for (const OriginConfig& origin : config_.origins) {
       auto titles = std::make_unique<FakeOriginTitles>(directory_.path());
       origins_.push_back(OriginServer::StartWithTitles(config_, origin, std::move(titles)).value());
     }
     for (const int rendition : {0, 1}) {
       const std::filesystem::path path = directory_.path() / GetRenditionFileName(rendition);
-      WriteFileAtomically(path, MakeMedia(rendition, 0_B, kSize)).value();
       posix_fadvise(OpenFile(path, O_RDONLY)->get(), 0, 0, POSIX_FADV_DONTNEED);
     }
     plan_.set_backup_origin("origin-1");

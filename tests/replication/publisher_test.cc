@@ -2,7 +2,6 @@
 
 #include <future>
 
-#include "replication/store_backup.h"
 #include "tests/replication/test_replication_cluster.h"
 
 namespace wavelength {
@@ -22,9 +21,9 @@ TEST(PublisherTest, ConcurrentTitlesArePlayableOnReturn) {
     EXPECT_EQ(cluster.CountReplicas(title), 3);
     ASSERT_TRUE(cluster.registry().FindById(id));
     EXPECT_EQ(cluster.registry().FindById(id)->origins.size(), 3);
-    const auto cache = cluster.controllers.at(1).titles->GetTitleDirectory(title.version);
-    EXPECT_EQ(ReadFile(cache / "en.vtt").value(), "WEBVTT");
-    EXPECT_FALSE(exists(cache / "0.ts"));
+    EXPECT_EQ(cluster.controllers.at(1).titles->ReadTitleFile(title.version, "en.vtt").value(),
+              "WEBVTT");
+    EXPECT_FALSE(exists(cluster.GetFilePath(cluster.config.controllers[1], title, "0.ts")));
   }
 }
 
@@ -77,50 +76,6 @@ TEST(PublisherTest, RefusesBadRequests) {
   EXPECT_THAT(upload("video%2F0.ts", TestStore::kSecret).message, HasSubstr("file name"));
   cluster.access.operator_token = "another token";
   EXPECT_EQ(RemoveTitle(cluster.access, "film").error().code, ErrorCode::kPermissionDenied);
-}
-
-TEST(PublisherTest, RestoresTheTitlesOfALostStore) {
-  TestReplicationCluster cluster(2);
-  const TestTitle film = cluster.AddTitle("film");
-  cluster.AddTitle("news", 'a');
-  const auto path = cluster.directory.path() / "backup";
-  EXPECT_EQ(SaveBackupFile(cluster.access, path).value(), 2);
-
-  cluster.Stop();
-  RemoveRecursively(cluster.config.stores[0].data_directory).value();
-  cluster.Start();
-  EXPECT_EQ(SaveBackupFile(cluster.access, path).error().code, ErrorCode::kConflict);
-  const TestTitle news = cluster.AddTitle("news", 'b');
-  cluster.controllers.erase(1);
-  EXPECT_EQ(RestoreBackupFile(cluster.access, path).value().restored_count, 1);
-
-  cluster.StartController(1);
-  ASSERT_TRUE(WaitUntil([&] { return cluster.registry().GetTitleCount() == 2; }));
-  EXPECT_EQ(cluster.registry().FindById("news")->title->version(), news.version);
-  EXPECT_EQ(cluster.CountReplicas(film), 2);
-
-  resize_file(path, file_size(path) - 1);
-  EXPECT_THAT(RestoreBackupFile(cluster.access, path).error().message, HasSubstr("truncated"));
-}
-
-TEST(PublisherTest, RestoresMoreTitlesThanOneTransactionHolds) {
-  TestReplicationCluster cluster(1);
-  cluster.AddTitle("film");
-  cluster.origins.clear();
-  cluster.controllers.clear();
-  const TitleStore store{EtcdClient(LoadEtcdEndpoints(cluster.config).value())};
-  pb::StoreBackup backup = ReadBackup(store).value();
-  const uint64_t change_count = store.ReadChanges(std::nullopt)->change_count;
-  constexpr int kCopyCount = 2 * TitleStore::kMaxUpdatedRecordCount + 1;
-  for (int index = 0; index < kCopyCount; ++index) {
-    pb::VersionRecord copy = backup.titles(0);
-    copy.mutable_manifest()->set_title_id(fmt::format("title-{}", index));
-    *backup.add_titles() = copy;
-  }
-  EXPECT_EQ(RestoreBackup(store, backup).value(), kCopyCount);
-  EXPECT_EQ(RestoreBackup(store, backup).value(), 0);
-  EXPECT_EQ(ReadBackup(store)->titles_size(), kCopyCount + 1);
-  EXPECT_EQ(store.ReadChanges(change_count)->records.size(), kCopyCount);
 }
 
 }  // namespace

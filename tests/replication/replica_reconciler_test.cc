@@ -24,28 +24,12 @@ TEST(ReplicaReconcilerTest, NodesWithEmptyDisksFetchTheirFiles) {
   EXPECT_TRUE(WaitUntil([&] { return cluster.CountReplicas(title) == 2; }));
 }
 
-TEST(ReplicaReconcilerTest, DamagedFilesAreNeitherServedNorCopied) {
-  TestReplicationCluster cluster(3);
-  const TestTitle title = cluster.AddTitle("film");
-  for (const int index : {0, 1}) {
-    WriteFileAtomically(cluster.GetMediaPath(index, title), "!" + title.media.substr(1)).value();
-  }
-  cluster.origins.erase(2);
-  cluster.origins.erase(0);
-  cluster.StartOrigin(0);
-  ASSERT_TRUE(WaitUntil([&] { return cluster.registry().FindById("film")->origins.size() == 2; }));
-  EXPECT_FALSE(WaitUntil(
-      [&] { return cluster.origins.at(0).titles->FindTitle(title.version) != nullptr; }, 1s));
-
-  cluster.StartOrigin(2);
-  EXPECT_TRUE(WaitUntil([&] { return cluster.CountReplicas(title) == 2; }));
-}
-
 TEST(ReplicaReconcilerTest, ATitleMovesToANewOriginWithoutLosingItsLastCopy) {
   TestReplicationCluster cluster(1, /*replica_count=*/1);
-  const std::vector<std::string> names = {"origin-0", "origin-1"};
+  ReplicaPlacement placement;
+  for (const char* name : {"origin-0", "origin-1"}) placement.AddOrigin(name, "default");
   std::string id = "film";
-  while (SelectReplicaOrigins(id, names, 1)[0] != "origin-1") id += "s";
+  while (placement.SelectOrigins(id, 1)[0] != "origin-1") id += "s";
   const TestTitle title = cluster.AddTitle(id);
 
   cluster.AddOrigin();
@@ -54,6 +38,58 @@ TEST(ReplicaReconcilerTest, ATitleMovesToANewOriginWithoutLosingItsLastCopy) {
     return !exists(cluster.GetMediaPath(0, title));
   }));
   EXPECT_THAT(cluster.registry().FindById(id)->origins, ElementsAre("origin-1"));
+}
+
+std::vector<TestTitle> AddTitles(const TestReplicationCluster& cluster) {
+  std::vector<TestTitle> titles(12);
+  for (size_t index = 0; index < titles.size(); ++index)
+    titles[index] = cluster.AddTitle(fmt::format("film-{}", index));
+  return titles;
+}
+
+TEST(ReplicaReconcilerTest, ADrainedOriginKeepsItsTitlesAndOthersCopyThem) {
+  TestReplicationCluster cluster(3, /*replica_count=*/2);
+  const std::vector<TestTitle> titles = AddTitles(cluster);
+  const int64_t replica_count = cluster.origins.at(0).titles->GetStatistics().replica_count;
+  const auto count_dependent_titles = [&] {
+    return cluster.GetHealth().dependent_titles_by_origin.at("origin-0");
+  };
+  ASSERT_GT(replica_count, 0);
+  EXPECT_EQ(count_dependent_titles(), replica_count);
+
+  const std::vector<std::string> names = {"origin-0", "relay-0"};
+  cluster.controllers.at(0).titles->SetDrainedNodes(names).value();
+  ASSERT_TRUE(WaitUntil([&] { return count_dependent_titles() == 0; }));
+  EXPECT_EQ(cluster.origins.at(0).titles->GetStatistics().replica_count, replica_count);
+  cluster.origins.erase(0);
+  EXPECT_EQ(cluster.GetHealth().under_replicated_count, 0);
+  for (const TestTitle& title : titles) EXPECT_EQ(cluster.CountReplicas(title), 2);
+}
+
+TEST(ReplicaReconcilerTest, TitlesMoveAcrossNewSitesWithoutLosingACopy) {
+  TestReplicationCluster cluster(4, /*replica_count=*/2);
+  const std::vector<TestTitle> titles = AddTitles(cluster);
+  for (int index = 0; index < 4; ++index)
+    cluster.config.origins[index].site = index < 2 ? "east" : "west";
+  cluster.controllers.erase(1);
+  cluster.StartController(1);
+  ASSERT_TRUE(WaitUntil([&] { return cluster.registry().GetTitleCount() == titles.size(); }));
+  EXPECT_GT(cluster.GetHealth().single_site_count, 0);
+
+  for (int index = 0; index < 4; ++index) {
+    cluster.origins.erase(index);
+    cluster.StartOrigin(index);
+  }
+  EXPECT_TRUE(WaitUntil([&] {
+    int replica_count = 0;
+    for (const TestTitle& title : titles) {
+      EXPECT_GE(cluster.CountReplicas(title), 2);
+      replica_count += cluster.CountReplicas(title);
+    }
+    const CatalogHealth health = cluster.GetHealth();
+    EXPECT_EQ(health.under_replicated_count, 0);
+    return health.single_site_count == 0 && replica_count == 2 * std::ssize(titles);
+  }));
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/number_text.h"
 #include "catalog/title_generator.h"
 #include "net/node_settings.h"
 #include "replication/controller_titles.h"
@@ -17,7 +18,11 @@ struct TestTitleNode {
   TestTitleNode(const ClusterConfig& config, const auto& node)
       : titles(Titles::Start(config, node).value()) {
     HttpRouter router;
-    titles->AddRoutes(router);
+    if constexpr (std::is_same_v<Titles, ControllerTitles>) {
+      titles->AddRoutes(router, [](const pb::TitleRecord&) {});
+    } else {
+      titles->AddRoutes(router);
+    }
     server = StartHttpServer(MakeHttpServerOptions(config, node, {}), std::move(router)).value();
   }
 
@@ -74,8 +79,13 @@ struct TestReplicationCluster : TestStore {
     return title;
   }
 
+  static std::filesystem::path GetFilePath(const NodeConfig& node, const TestTitle& title,
+                                           std::string_view name) {
+    return node.data_directory / "titles" / FormatHexWord(title.version) / name;
+  }
+
   std::filesystem::path GetMediaPath(int origin_index, const TestTitle& title) const {
-    return origins.at(origin_index).titles->GetTitleDirectory(title.version) / "0.ts";
+    return GetFilePath(config.origins.at(origin_index), title, "0.ts");
   }
 
   // The running origins that serve the title's exact media.
@@ -89,6 +99,13 @@ struct TestReplicationCluster : TestStore {
 
   // Of the controller that does not receive the publisher's requests.
   const TitleRegistry& registry() const { return controllers.at(1).titles->registry(); }
+
+  // With the running origins as the connected ones.
+  CatalogHealth GetHealth() const {
+    std::set<std::string> names;
+    for (const auto& [index, origin] : origins) names.insert(config.origins[index].name);
+    return controllers.at(1).titles->GetCatalogHealth(names);
+  }
 
   size_t media_size = 200'000;
   ClusterAccess access;

@@ -2,6 +2,7 @@
 
 #include <random>
 
+#include "base/periodic_thread.h"
 #include "controller/driver/api/api_context.h"
 #include "net/node_settings.h"
 
@@ -70,7 +71,9 @@ class RunningController final : public ControllerServer {
       const char* reason = GetBearerToken(request).empty() ? "missing" : "invalid";
       events_.ReportTokenRefusal("operator", reason, shard_router_.GetClientIp(request));
     });
-    inputs_.titles->AddRoutes(router);
+    inputs_.titles->AddRoutes(router, [this](const pb::TitleRecord& record) {
+      events_.ReportPublication(record.title_id(), record.current_version());
+    });
     AddMonitoringRoutes(
         router, [this] { return metrics_.Serialize() + monitor_.SerializeMetrics(); },
         [this]() -> Status {
@@ -111,6 +114,16 @@ class RunningController final : public ControllerServer {
     recorder_.AddBatch(std::move(batch));
   }
 
+  // Origins do not read the log, so the leader of shard 0 copies its drains to the store.
+  Duration PublishDrains() {
+    if (leaders_.FindLeader(0) == &self_ && leaders_.CheckLogProgress()) {
+      // The next call repeats a write that has failed.
+      std::ignore =
+          inputs_.titles->SetDrainedNodes(settings_.ListTargets(pb::OperatorRecord::DRAIN_NODE));
+    }
+    return 250ms;
+  }
+
   // Each member uses only those above it.
   const ClusterConfig config_;
   const ControllerConfig& self_;
@@ -145,6 +158,8 @@ class RunningController final : public ControllerServer {
                             .recorder = recorder_,
                             .formatter = formatter_,
                             .statistics = statistics_};
+  std::jthread drain_thread_ =
+      StartPeriodicThread([this](const std::stop_token&) { return PublishDrains(); });
   std::unique_ptr<TcpServer> node_server_;
   std::unique_ptr<TcpServer> http_server_;
 };

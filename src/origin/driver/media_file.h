@@ -1,9 +1,9 @@
 #pragma once
 
-#include <filesystem>
 #include <memory>
 
 #include "media/media_source.h"
+#include "replication/replica_file.h"
 
 namespace wavelength {
 
@@ -11,17 +11,23 @@ namespace wavelength {
 class MediaFile {
  public:
   // Blocks on the disk.
-  static Result<std::shared_ptr<const MediaFile>> Open(const std::filesystem::path& path);
+  static Result<std::shared_ptr<const MediaFile>> Open(ReplicaFile& replica_file);
 
-  const MediaSource& source() const { return *source_; }
+  Bytes size() const { return reader_.size(); }
 
-  // For these two, the range must lie within the file and not exceed kMaxReadSize.
+  // For the following, the range must lie within the file and not exceed kMaxReadSize.
   bool IsInPageCache(Bytes offset, Bytes size) const;
-  // Blocks until the range is in the page cache, and starts to read what follows it.
-  Status LoadIntoPageCache(Bytes offset, Bytes size) const;
+  // Blocks until the range is in the page cache, and starts to read what follows it. Returns
+  // whether it is intact.
+  bool LoadIntoPageCache(Bytes offset, Bytes size) const;
+  // A source of only that range, or null if it is damaged. It holds the copy that was verified:
+  // sendfile(2) would send what the file holds later.
+  std::shared_ptr<const MediaSource> ReadRange(Bytes offset, Bytes size) const;
 
  private:
-  std::unique_ptr<MediaSource> source_;
+  explicit MediaFile(VerifyingReader reader) : reader_(std::move(reader)) {}
+
+  VerifyingReader reader_;
   std::shared_ptr<char> mapping_;  // Never accessed; mincore(2) needs it.
 };
 

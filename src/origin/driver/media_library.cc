@@ -17,8 +17,8 @@ constexpr size_t kMaxOpenFileCount = 8192;
 // Closing a file lets the file system reclaim it if its title has been removed.
 constexpr Duration kFileIdleTimeout = 60s;
 
-bool IsWithin(const MediaSource& source, const RangeRead& read) {
-  return read.offset >= 0_B && read.offset <= source.size() - read.size;
+bool IsWithin(Bytes rendition_size, const RangeRead& read) {
+  return read.offset >= 0_B && read.offset <= rendition_size - read.size;
 }
 
 }  // namespace
@@ -26,8 +26,8 @@ bool IsWithin(const MediaSource& source, const RangeRead& read) {
 bool MediaLibrary::NeedsLoad(const RangeRead& read, Instant now) {
   const auto title = FindTitle(read);
   if (!title || title->is_synthetic()) return false;
-  const auto file = FindOpenFile(read, now);
-  return !file || (IsWithin(file->source(), read) && !file->IsInPageCache(read.offset, read.size));
+  const auto file = FindOpenFile(FindReplicaFile(read), now);
+  return !file || (IsWithin(file->size(), read) && !file->IsInPageCache(read.offset, read.size));
 }
 
 void MediaLibrary::LoadRange(const RangeRead& read, std::function<void(bool)> on_done) {
@@ -37,9 +37,7 @@ void MediaLibrary::LoadRange(const RangeRead& read, std::function<void(bool)> on
   ++pending_load_count_;
   if (!disk_threads_) disk_threads_.emplace(kDiskThreadCount);
   boost::asio::post(*disk_threads_, [this, read, on_done = std::move(on_done)] {
-    const Status status = LoadBlocking(read);
-    if (!status) spdlog::error("title {:016x}: {}", read.title_version, status.error().message);
-    on_done(status.has_value());
+    on_done(LoadBlocking(read));
     const std::lock_guard count_lock(mutex_);
     --pending_load_count_;
   });
@@ -48,17 +46,16 @@ void MediaLibrary::LoadRange(const RangeRead& read, std::function<void(bool)> on
 std::shared_ptr<const MediaSource> MediaLibrary::FindSource(const RangeRead& read, Instant now) {
   auto title = FindTitle(read);
   if (!title) return nullptr;
-  std::shared_ptr<const MediaSource> source;
-  if (title->is_synthetic()) {
-    auto synthetic =
-        MakeSyntheticSource(title->recipe(), read.title_version, static_cast<int>(read.rendition));
-    // The deleter keeps the title, and so its trace, alive.
-    source.reset(synthetic.release(),
-                 [title = std::move(title)](const MediaSource* pointer) { delete pointer; });
-  } else if (const auto file = FindOpenFile(read, now)) {
-    source = {file, &file->source()};
+  if (!title->is_synthetic()) {
+    const auto file = FindOpenFile(FindReplicaFile(read), now);
+    return file && IsWithin(file->size(), read) ? file->ReadRange(read.offset, read.size) : nullptr;
   }
-  return source && IsWithin(*source, read) ? source : nullptr;
+  auto source =
+      MakeSyntheticSource(title->recipe(), read.title_version, static_cast<int>(read.rendition));
+  if (!IsWithin(source->size(), read)) return nullptr;
+  // The deleter keeps the title, and so its trace, alive.
+  return {source.release(),
+          [title = std::move(title)](const MediaSource* pointer) { delete pointer; }};
 }
 
 void MediaLibrary::Stop() {
@@ -72,20 +69,25 @@ std::shared_ptr<const Title> MediaLibrary::FindTitle(const RangeRead& read) cons
   return title;
 }
 
-std::shared_ptr<const MediaFile> MediaLibrary::FindOpenFile(const RangeRead& read, Instant now) {
+std::shared_ptr<ReplicaFile> MediaLibrary::FindReplicaFile(const RangeRead& read) const {
+  return titles_.FindFile(read.title_version,
+                          GetRenditionFileName(static_cast<int>(read.rendition)));
+}
+
+std::shared_ptr<const MediaFile> MediaLibrary::FindOpenFile(const std::shared_ptr<ReplicaFile>& key,
+                                                            Instant now) {
   const std::lock_guard lock(mutex_);
-  const auto entry = files_.find({read.title_version, read.rendition});
+  const auto entry = files_.find(key);
   if (entry == files_.end()) return nullptr;
   entry->second.use_time = now;
   return entry->second.file;
 }
 
-Result<std::shared_ptr<const MediaFile>> MediaLibrary::OpenMediaFile(const RangeRead& read) {
+Result<std::shared_ptr<const MediaFile>> MediaLibrary::OpenMediaFile(
+    const std::shared_ptr<ReplicaFile>& key) {
   const Instant now = ReadClock();
-  if (auto file = FindOpenFile(read, now)) return file;
-  WL_ASSIGN_OR_RETURN(auto file,
-                      MediaFile::Open(titles_.GetTitleDirectory(read.title_version) /
-                                      GetRenditionFileName(static_cast<int>(read.rendition))));
+  if (auto file = FindOpenFile(key, now)) return file;
+  WL_ASSIGN_OR_RETURN(auto file, MediaFile::Open(*key));
   // A close may wait for the disk, so this is destroyed after the lock.
   std::vector<decltype(files_)::node_type> evicted_entries;
   const std::lock_guard lock(mutex_);
@@ -96,17 +98,21 @@ Result<std::shared_ptr<const MediaFile>> MediaLibrary::OpenMediaFile(const Range
     if (!is_idle && files_.size() < kMaxOpenFileCount) break;
     evicted_entries.push_back(files_.extract(oldest));
   }
-  files_.try_emplace({read.title_version, read.rendition}, OpenFileEntry{file, now});
+  files_.try_emplace(key, OpenFileEntry{file, now});
   return file;
 }
 
-Status MediaLibrary::LoadBlocking(const RangeRead& read) {
-  WL_ASSIGN_OR_RETURN(const auto file, OpenMediaFile(read));
-  if (!IsWithin(file->source(), read)) {
-    return MakeInvalidArgument("rendition {} has no {} bytes at offset {}", read.rendition,
-                               read.size.count(), read.offset.count());
+bool MediaLibrary::LoadBlocking(const RangeRead& read) {
+  const std::shared_ptr<ReplicaFile> replica_file = FindReplicaFile(read);
+  if (!replica_file) return false;
+  const auto file = OpenMediaFile(replica_file);
+  if (file)
+    return IsWithin((*file)->size(), read) && (*file)->LoadIntoPageCache(read.offset, read.size);
+  // Damage is logged once, where it is found.
+  if (file.error().code == ErrorCode::kIo) {
+    spdlog::error("title {:016x}: {}", read.title_version, file.error().message);
   }
-  return file->LoadIntoPageCache(read.offset, read.size);
+  return false;
 }
 
 }  // namespace wavelength

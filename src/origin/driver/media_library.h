@@ -27,15 +27,13 @@ class MediaLibrary {
   // `on_done`. If the queue is full, it calls `on_done` at once.
   void LoadRange(const RangeRead& read, std::function<void(bool is_loaded)> on_done);
 
-  // Null if the origin cannot serve `read`.
+  // Null if the origin cannot serve `read`, or its bytes are damaged.
   std::shared_ptr<const MediaSource> FindSource(const RangeRead& read, Instant now);
 
   // Waits for the running loads. The others, and later ones, never complete.
   void Stop();
 
  private:
-  using FileKey = std::pair<uint64_t, uint32_t>;  // The title version and the rendition.
-
   struct OpenFileEntry {
     std::shared_ptr<const MediaFile> file;
     Instant use_time{};
@@ -43,13 +41,15 @@ class MediaLibrary {
 
   // Null unless the origin has the title and the title has the rendition.
   std::shared_ptr<const Title> FindTitle(const RangeRead& read) const;
-  std::shared_ptr<const MediaFile> FindOpenFile(const RangeRead& read, Instant now);
-  Result<std::shared_ptr<const MediaFile>> OpenMediaFile(const RangeRead& read);
-  Status LoadBlocking(const RangeRead& read);
+  std::shared_ptr<ReplicaFile> FindReplicaFile(const RangeRead& read) const;
+  std::shared_ptr<const MediaFile> FindOpenFile(const std::shared_ptr<ReplicaFile>& key,
+                                                Instant now);
+  Result<std::shared_ptr<const MediaFile>> OpenMediaFile(const std::shared_ptr<ReplicaFile>& key);
+  bool LoadBlocking(const RangeRead& read);
 
   const OriginTitles& titles_;
-  std::mutex mutex_;  // Guards the remaining members.
-  std::map<FileKey, OpenFileEntry> files_;
+  std::mutex mutex_;                                             // Guards the remaining members.
+  std::map<std::shared_ptr<ReplicaFile>, OpenFileEntry> files_;  // A repaired file has a new key.
   size_t pending_load_count_ = 0;
   bool is_stopped_ = false;
   std::optional<boost::asio::thread_pool> disk_threads_;  // Started by the first load.

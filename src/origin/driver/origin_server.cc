@@ -76,6 +76,22 @@ void OriginServer::UpdateMetrics(MetricRegistry& metrics) {
              counters_.disk_read_count);
   SetCounter(metrics, "origin_unavailable_reads_total", "Range reads that could not be served",
              counters_.unavailable_read_count);
+
+  const ReplicaStatistics replicas = titles_->GetStatistics();
+  const auto set_gauge = [&](const char* name, const char* help, int64_t value) {
+    metrics.GetGauge(name, help).Set(static_cast<double>(value));
+  };
+  set_gauge("origin_replicas", "Title versions on the disk", replicas.replica_count);
+  set_gauge("origin_damaged_replicas", "Replicas that await their repair",
+            replicas.damaged_replica_count);
+  set_gauge("origin_unverified_files", "Media files that have no block checksums yet",
+            replicas.unverified_file_count);
+  set_gauge("origin_pending_copies", "Replicas to copy or repair", replicas.pending_copy_count);
+  SetCounter(metrics, "origin_damaged_files_total", "Files found damaged, truncated or missing",
+             replicas.damaged_file_count);
+  SetCounter(metrics, "origin_repairs_total", "Replicas repaired", replicas.repair_count);
+  SetCounter(metrics, "origin_scrubbed_bytes_total", "Bytes verified in the background",
+             replicas.scrubbed_byte_count);
 }
 
 }  // namespace wavelength

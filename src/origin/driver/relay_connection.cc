@@ -1,8 +1,5 @@
 #include "origin/driver/relay_connection.h"
 
-#include <sys/sendfile.h>
-#include <sys/socket.h>
-
 #include <algorithm>
 #include <cstring>
 
@@ -10,12 +7,6 @@
 #include "origin/core/origin_core.h"
 
 namespace wavelength {
-namespace {
-
-// TLS encrypts in user space, from a copy of this much of a file at a time.
-constexpr Bytes kFileCopySize = 64_KiB;
-
-}  // namespace
 
 RelayConnection::RelayConnection(StreamSocket socket, TrafficMeter& meter, Bytes max_unsent_size)
     : socket_(std::move(socket)),
@@ -55,9 +46,7 @@ bool RelayConnection::ReceiveReads(std::vector<RangeRead>& reads) {
 
 bool RelayConnection::SendReplies() {
   while (!replies_.empty()) {
-    const Reply& reply = replies_.front();
-    const IoResult result =
-        reply.frame_size == 0 && UsesSendfile(reply) ? SendFile(reply) : SendGathered();
+    const IoResult result = SendGathered();
     if (result.status != IoStatus::kOk) return !IsConnectionLost(result.status);
     flow_.MarkWritten();
     ConsumeSentBytes(result.size);
@@ -65,37 +54,13 @@ bool RelayConnection::SendReplies() {
   return true;
 }
 
-bool RelayConnection::UsesSendfile(const Reply& reply) const {
-  return reply.size > 0_B && reply.source->file_descriptor() >= 0 && !socket_.is_encrypted();
-}
-
-IoResult RelayConnection::SendFile(const Reply& reply) {
-  off_t offset = reply.offset.count();
-  const ssize_t size =
-      sendfile(descriptor(), reply.source->file_descriptor(), &offset, reply.size.count());
-  // 0 means that the file has been truncated.
-  return size == 0 ? IoResult{IoStatus::kFailed} : ConvertSystemResult(size);
-}
-
 IoResult RelayConnection::SendGathered() {
   GatherList list;
-  std::array<std::byte, kFileCopySize.count()> file_copy;
   for (Reply& reply : replies_) {
     if (list.iovecs.size() + 2 > GatherList::kMaxIovecCount) break;
     char* frame_end = reinterpret_cast<char*>(&reply.frame + 1);
     list.iovecs.push_back({frame_end - reply.frame_size, reply.frame_size});
     if (reply.size == 0_B) continue;
-    if (UsesSendfile(reply)) {
-      const msghdr message{.msg_iov = list.iovecs.data(), .msg_iovlen = list.iovecs.size()};
-      return ConvertSystemResult(sendmsg(descriptor(), &message, MSG_MORE | MSG_NOSIGNAL));
-    }
-    if (reply.source->file_descriptor() >= 0) {
-      const std::span part =
-          std::span(file_copy).first(std::min(reply.size, kFileCopySize).count());
-      if (!reply.source->Read(reply.offset, part)) return {IoStatus::kFailed};
-      list.iovecs.push_back({part.data(), part.size()});
-      break;
-    }
     if (reply.source->Gather(reply.offset, reply.size, list) < reply.size) break;
   }
   return socket_.WriteVector({list.iovecs.data(), list.iovecs.size()});

@@ -12,8 +12,8 @@
 
 namespace wavelength {
 
-// An origin's end of a connection from one relay worker. It never blocks, provided that the files
-// of its replies are in the page cache. Used by one thread at a time.
+// An origin's end of a connection from one relay worker. It never blocks.
+// Used by one thread at a time.
 class RelayConnection {
  public:
   RelayConnection(StreamSocket socket, TrafficMeter& meter, Bytes max_unsent_size);
@@ -39,9 +39,7 @@ class RelayConnection {
     Bytes size;
   };
 
-  bool UsesSendfile(const Reply& reply) const;
-  IoResult SendFile(const Reply& reply);
-  // Sends the replies up to the next payload that needs a call of its own.
+  // Sends as many replies as one system call takes.
   IoResult SendGathered();
   void ConsumeSentBytes(size_t size);
 

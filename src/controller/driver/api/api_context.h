@@ -22,7 +22,7 @@ struct ApiContext {
   ViewerAuthorizer viewer_authorizer;
   PlayPolicy play_policy;
   MetricRegistry& metrics;
-  const ControllerTitles& titles;
+  ControllerTitles& titles;
   const SettingsView& settings;
   CoreRunner& core;
   ShardRouter& shard_router;

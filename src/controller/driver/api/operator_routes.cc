@@ -49,28 +49,14 @@ json::array ListUnregisteredNodes(const ClusterConfig& config, const ShardStatus
 }
 
 json::object CountTitlesByReplicas(const ApiContext& context, const ShardStatus& status) {
-  std::set<std::string_view> origins;
+  std::set<std::string> origins;
   for (const NodeStatus& node : status.nodes) {
     const bool is_connected = node.availability == NodeAvailability::kUp ||
                               node.availability == NodeAvailability::kDraining;
     if (is_connected && node.record.hello().role() == pb::ROLE_ORIGIN)
       origins.insert(node.record.hello().name());
   }
-  const int64_t expected_count =
-      std::min<int64_t>(context.config.catalog.replica_count,
-                        std::max(std::ssize(origins), std::ssize(context.config.origins)));
-  const TitlePage page = context.titles.registry().ListTitles({.limit = SIZE_MAX});
-  int64_t under_replicated_count = 0;
-  int64_t unavailable_count = 0;
-  for (const auto& placed : page.titles) {
-    const int64_t count = std::ranges::count_if(
-        placed->origins, [&](const std::string& name) { return origins.contains(name); });
-    under_replicated_count += count < expected_count;
-    unavailable_count += count == 0;
-  }
-  return {{"title_count", page.total_count},
-          {"under_replicated_count", under_replicated_count},
-          {"unavailable_count", unavailable_count}};
+  return FormatCatalogHealth(context.titles.GetCatalogHealth(origins));
 }
 
 Result<HttpResponse> ListResources(const ApiContext& context, const ServerRequest& request) {

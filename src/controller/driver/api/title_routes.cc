@@ -15,11 +15,12 @@ namespace json = boost::json;
 constexpr int64_t kMaxPageSize = 1000;
 constexpr size_t kMaxSearchLength = 256;
 
-json::object SummarizeTitle(const Title& title) {
+json::object SummarizeTitle(const PlacedTitle& placed) {
+  const Title& title = *placed.title;
   return {{"id", title.id()},
           {"version", FormatHexWord(title.version())},
-          {"name", title.name()},
-          {"description", title.description()},
+          {"name", placed.name()},
+          {"description", placed.description()},
           {"duration_s", ToSeconds(title.duration())},
           {"synthetic", title.is_synthetic()}};
 }
@@ -43,7 +44,7 @@ Result<HttpResponse> ListTitles(const ApiContext& context, const ServerRequest& 
   query.excluded_ids = context.settings.ListTargets(pb::OperatorRecord::TAKE_DOWN_TITLE);
   const TitlePage page = context.titles.registry().ListTitles(query);
   json::array titles;
-  for (const auto& placed : page.titles) titles.push_back(SummarizeTitle(*placed->title));
+  for (const auto& placed : page.titles) titles.push_back(SummarizeTitle(*placed));
   json::object body{{"titles", std::move(titles)}, {"total_count", page.total_count}};
   const size_t next_offset = query.offset + page.titles.size();
   if (next_offset < page.total_count) body["next_offset"] = next_offset;
@@ -52,12 +53,13 @@ Result<HttpResponse> ListTitles(const ApiContext& context, const ServerRequest& 
 
 Result<HttpResponse> GetTitle(const ServerRequest&, const PlacedTitle& placed) {
   const Title& title = *placed.title;
-  json::object body = SummarizeTitle(title);
+  json::object body = SummarizeTitle(placed);
   body["content_hash"] = FormatHexWord(title.metadata().content_hash);
   body["frame_count"] = title.frame_count();
   body["audio_languages"] = json::value_from(title.metadata().audio_languages);
   body["subtitle_languages"] = json::value_from(title.metadata().subtitle_languages);
   body["origins"] = json::value_from(placed.origins);
+  body["damaged_origins"] = json::value_from(placed.damaged_origins);
   json::array& renditions = body["renditions"].emplace_array();
   for (const Rendition& rendition : title.renditions()) {
     json::array curve;
@@ -105,10 +107,19 @@ Result<HttpResponse> GetSubtitles(const ApiContext& context, const ServerRequest
   if (std::ranges::find(languages, name, GetSubtitleFileName) == languages.end()) {
     return MakeError(ErrorCode::kNotFound, "the title has no subtitles {}", QuoteText(name));
   }
-  WL_ASSIGN_OR_RETURN(
-      FileBody file,
-      FileBody::Open(context.titles.GetTitleDirectory(placed.title->version()) / name));
-  return MakeFileResponse("text/vtt; charset=utf-8", std::move(file));
+  WL_ASSIGN_OR_RETURN(std::string text,
+                      context.titles.ReadTitleFile(placed.title->version(), name));
+  return MakeTextResponse("text/vtt; charset=utf-8", std::move(text));
+}
+
+// The query may name the version that a stream plays, which may have been replaced or removed.
+std::shared_ptr<const PlacedTitle> FindTitle(const TitleRegistry& registry,
+                                             const ServerRequest& request) {
+  const std::string& id = request.path_parameters[0];
+  const std::optional<std::string> version = FindQueryParameter(request.target, "version");
+  if (!version) return registry.FindById(id);
+  auto placed = registry.FindByVersion(ParseHexWord(*version).value_or(0));
+  return placed && placed->title->id() == id ? placed : nullptr;
 }
 
 }  // namespace
@@ -122,7 +133,8 @@ void AddTitleRoutes(HttpRouter& router, const ApiContext& context) {
       if (context.settings.HasSetting(pb::OperatorRecord::TAKE_DOWN_TITLE, id)) {
         return EncodeProblem(MakeTakedownProblem(pb::CAUSE_TITLE_TAKEDOWN));
       }
-      if (const auto placed = titles.registry().FindById(id)) return respond(request, *placed);
+      if (const auto placed = FindTitle(titles.registry(), request))
+        return respond(request, *placed);
       WL_RETURN_IF_ERROR(titles.CheckReady());
       return EncodeProblem({ProblemReason::kUnknownTitle,
                             fmt::format("title {} is not in the catalog", QuoteText(id))});

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <boost/json/object.hpp>
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "catalog/title_registry.h"
+#include "replication/origin_roster.h"
+
+namespace wavelength {
+
+// Counts of titles. A copy counts if its origin is connected and knows of no damage in it.
+struct CatalogHealth {
+  int64_t title_count = 0;
+  int64_t under_replicated_count = 0;
+  int64_t unavailable_count = 0;               // No connected origin has all of the media.
+  int64_t damaged_count = 0;                   // A replica awaits its repair.
+  int64_t single_site_count = 0;               // One site has all copies, but should not.
+  std::vector<std::string> damaged_title_ids;  // The first few.
+  // For each origin: its titles that lack copies or sites without it and the drained origins.
+  std::map<std::string, int64_t> dependent_titles_by_origin;
+};
+
+// `roster` must include the configured origins. Takes time in proportion to the titles.
+CatalogHealth ComputeCatalogHealth(const TitleRegistry& registry, const OriginRoster& roster,
+                                   const std::set<std::string>& connected_origins,
+                                   const ClusterConfig& config);
+
+// The "catalog" object of GET /v1/resources.
+boost::json::object FormatCatalogHealth(const CatalogHealth& health);
+
+}  // namespace wavelength

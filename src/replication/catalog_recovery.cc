@@ -1,0 +1,135 @@
+#include "replication/catalog_recovery.h"
+
+#include "replication/title_record.h"
+
+namespace wavelength {
+
+using Difference = pb::RestoreDifference;
+
+CatalogRecovery::CatalogRecovery(const pb::StoreBackup& backup) {
+  for (const pb::VersionRecord& version : backup.titles()) {
+    pb::TitleRecord record;
+    record.set_title_id(version.manifest().title_id());
+    record.set_revision(version.revision());
+    SetCurrentVersion(record, version);
+    AddRecord(record);
+    titles_[record.title_id()].backup = version;
+  }
+}
+
+void CatalogRecovery::AddInventory(const std::string& origin,
+                                   const pb::OriginInventory& inventory) {
+  answering_origins_.insert(origin);
+  for (const pb::TitleRecord& record : inventory.records()) AddRecord(record);
+  for (const pb::TitleManifest& replica : inventory.replicas()) {
+    titles_[replica.title_id()].holders_by_version[replica.version()].insert(origin);
+  }
+}
+
+void CatalogRecovery::AddRecord(const pb::TitleRecord& record) {
+  Evidence& evidence = titles_[record.title_id()];
+  // Changes by release 0.1.1 have equal revisions. An origin then overrides the backup.
+  if (!evidence.newest_record || record.revision() >= evidence.newest_record->revision()) {
+    evidence.newest_record = record;
+  }
+  for (const pb::VersionRecord& version : record.versions()) {
+    evidence.recorded_versions.try_emplace(version.manifest().version(), version);
+  }
+}
+
+Result<pb::RestoreReply> CatalogRecovery::WriteRecords(const TitleStore& store,
+                                                       const PublicationListener& listener) const {
+  pb::RestoreReply reply;
+  for (auto title = titles_.begin(); title != titles_.end();) {
+    std::set<std::string> title_ids;
+    for (; title != titles_.end() && title_ids.size() < TitleStore::kMaxUpdatedRecordCount;
+         ++title) {
+      title_ids.insert(title->first);
+    }
+    std::map<std::string, Outcome> outcomes;
+    WL_RETURN_IF_ERROR(store.UpdateRecords(title_ids, [&](pb::TitleRecord& record) {
+      Outcome& outcome = outcomes[record.title_id()];
+      outcome = RecoverRecord(record, titles_.at(record.title_id()));
+      record = outcome.record;
+    }));
+    for (const auto& [title_id, outcome] : outcomes) {
+      ReportDifferences(outcome, titles_.at(title_id), reply);
+      if (!outcome.is_changed) continue;
+      listener(outcome.record);
+      reply.set_restored_count(reply.restored_count() + (outcome.record.current_version() != 0));
+    }
+  }
+  return reply;
+}
+
+CatalogRecovery::Outcome CatalogRecovery::RecoverRecord(pb::TitleRecord record,
+                                                        const Evidence& evidence) const {
+  Outcome outcome;
+  outcome.is_changed =
+      evidence.newest_record && AdoptRecoveredRecord(record, *evidence.newest_record);
+  // Repeating the restore of a lost store must not undo a removal.
+  outcome.is_republished =
+      record.current_version() == 0 && evidence.backup &&
+      (!record.has_restored_revision() || evidence.backup->revision() > record.restored_revision());
+  if (outcome.is_republished) {
+    SetCurrentVersion(record, *evidence.backup);
+    AdvanceRevision(record);
+    outcome.is_changed = true;
+  }
+  if (outcome.is_changed) {
+    for (pb::VersionRecord& version : *record.mutable_versions()) UpdateOrigins(version, evidence);
+  }
+  // Origins delete only the versions that a record names as retired.
+  for (const auto& [number, version] : evidence.recorded_versions) {
+    if (FindVersion(record, number) || !evidence.holders_by_version.contains(number)) continue;
+    UpdateOrigins(*record.add_versions() = version, evidence);
+  }
+  EraseDeletedVersions(record);
+  outcome.record = std::move(record);
+  return outcome;
+}
+
+void CatalogRecovery::UpdateOrigins(pb::VersionRecord& version, const Evidence& evidence) const {
+  std::set<std::string> origins = ListHolders(version);
+  std::erase_if(origins,
+                [&](const std::string& name) { return answering_origins_.contains(name); });
+  const auto holders = evidence.holders_by_version.find(version.manifest().version());
+  if (holders != evidence.holders_by_version.end()) {
+    origins.insert(holders->second.begin(), holders->second.end());
+  }
+  version.mutable_origins()->Assign(origins.begin(), origins.end());
+  version.clear_damaged_origins();  // Each origin corrects its own entry.
+}
+
+void CatalogRecovery::ReportDifferences(const Outcome& outcome, const Evidence& evidence,
+                                        pb::RestoreReply& reply) {
+  const pb::TitleRecord& record = outcome.record;
+  const auto add_difference = [&](Difference::Kind kind, uint64_t version) {
+    Difference& difference = *reply.add_differences();
+    difference.set_title_id(record.title_id());
+    difference.set_kind(kind);
+    difference.set_version(version);
+  };
+  const uint64_t number = record.current_version();
+  const pb::VersionRecord* current = FindVersion(record, number);
+  const std::optional<pb::VersionRecord>& backup = evidence.backup;
+  if (!current) {
+    if (backup) add_difference(Difference::WITHDRAWN, backup->manifest().version());
+  } else if (!backup) {
+    add_difference(Difference::ADDED, number);
+  } else if (outcome.is_republished) {
+    add_difference(Difference::REPUBLISHED, number);
+  } else if (number != backup->manifest().version()) {
+    add_difference(Difference::REPLACED, number);
+  } else if (current->label().SerializeAsString() != backup->label().SerializeAsString()) {
+    add_difference(Difference::RENAMED, number);
+  }
+  if (current && !evidence.holders_by_version.contains(number)) {
+    add_difference(Difference::NO_REPLICA, number);
+  }
+  for (const auto& [version, holders] : evidence.holders_by_version) {
+    if (!FindVersion(record, version)) add_difference(Difference::UNRECORDED, version);
+  }
+}
+
+}  // namespace wavelength

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+
+#include "replication/title_record.h"
+#include "replication/title_store.h"
+
+namespace wavelength {
+
+// Merges a backup and the origins' inventories into the store; see docs/store.md. The newest
+// revision of each title wins, except over a change that an operator has made in the store.
+class CatalogRecovery {
+ public:
+  explicit CatalogRecovery(const pb::StoreBackup& backup);
+
+  void AddInventory(const std::string& origin, const pb::OriginInventory& inventory);
+
+  // Returns the count of titles that it published, and every difference from the backup. Blocks.
+  Result<pb::RestoreReply> WriteRecords(const TitleStore& store,
+                                        const PublicationListener& listener) const;
+
+ private:
+  // What is known of one title outside the store.
+  struct Evidence {
+    std::optional<pb::VersionRecord> backup;
+    std::optional<pb::TitleRecord> newest_record;
+    std::map<uint64_t, pb::VersionRecord> recorded_versions;
+    std::map<uint64_t, std::set<std::string>> holders_by_version;
+  };
+
+  struct Outcome {
+    pb::TitleRecord record;
+    bool is_changed = false;  // In more than its retired versions.
+    bool is_republished = false;
+  };
+
+  void AddRecord(const pb::TitleRecord& record);
+  Outcome RecoverRecord(pb::TitleRecord record, const Evidence& evidence) const;
+  // Lists the origins that hold the version, and those of its list that did not answer.
+  void UpdateOrigins(pb::VersionRecord& version, const Evidence& evidence) const;
+  static void ReportDifferences(const Outcome& outcome, const Evidence& evidence,
+                                pb::RestoreReply& reply);
+
+  std::map<std::string, Evidence> titles_;  // By ID.
+  std::set<std::string> answering_origins_;
+};
+
+}  // namespace wavelength

@@ -1,0 +1,82 @@
+#include "replication/title_record.h"
+
+#include <algorithm>
+#include <chrono>
+#include <utility>
+
+namespace wavelength {
+namespace {
+
+uint64_t GetVersionNumber(const pb::VersionRecord& version) { return version.manifest().version(); }
+
+}  // namespace
+
+const pb::VersionRecord* FindVersion(const pb::TitleRecord& record, uint64_t version) {
+  const auto found = std::ranges::find(record.versions(), version, GetVersionNumber);
+  return found != record.versions().end() ? &*found : nullptr;
+}
+
+pb::VersionRecord* FindMutableVersion(pb::TitleRecord& record, uint64_t version) {
+  const auto found = std::ranges::find(*record.mutable_versions(), version, GetVersionNumber);
+  return found != record.mutable_versions()->end() ? &*found : nullptr;
+}
+
+void SetCurrentVersion(pb::TitleRecord& record, const pb::VersionRecord& version) {
+  record.set_current_version(GetVersionNumber(version));
+  pb::VersionRecord* existing = FindMutableVersion(record, record.current_version());
+  pb::VersionRecord& current = existing ? *existing : *record.add_versions();
+  std::set<std::string> origins(current.origins().begin(), current.origins().end());
+  std::set<std::string> damaged(current.damaged_origins().begin(), current.damaged_origins().end());
+  for (const std::string& origin : version.origins()) {
+    origins.insert(origin);
+    damaged.erase(origin);
+  }
+  current = version;
+  current.clear_revision();
+  current.mutable_origins()->Assign(origins.begin(), origins.end());
+  current.mutable_damaged_origins()->Assign(damaged.begin(), damaged.end());
+}
+
+// The count alone orders the revisions of one store. The time orders them after those of a store
+// that was lost and never restored.
+void AdvanceRevision(pb::TitleRecord& record) {
+  const uint64_t unix_time_us =
+      std::chrono::system_clock::now().time_since_epoch() / std::chrono::microseconds(1);
+  record.set_revision(std::max(record.revision() + 1, unix_time_us));
+}
+
+bool AdoptRecoveredRecord(pb::TitleRecord& record, const pb::TitleRecord& recovered) {
+  const bool is_empty =
+      record.revision() == 0 && record.versions().empty() && !record.has_restored_revision();
+  const bool is_outdated = record.has_restored_revision() &&
+                           record.restored_revision() == record.revision() &&
+                           record.revision() < recovered.revision();
+  if (!is_empty && !is_outdated) return false;
+  const pb::TitleRecord former = std::exchange(record, recovered);
+  record.set_restored_revision(record.revision());
+  for (const pb::VersionRecord& version : former.versions()) {
+    if (!FindVersion(record, GetVersionNumber(version))) *record.add_versions() = version;
+  }
+  return true;
+}
+
+void EraseDeletedVersions(pb::TitleRecord& record) {
+  auto& versions = *record.mutable_versions();
+  const auto is_deleted = [&](const pb::VersionRecord& version) {
+    return GetVersionNumber(version) != record.current_version() && ListHolders(version).empty();
+  };
+  versions.erase(std::ranges::remove_if(versions, is_deleted).begin(), versions.end());
+}
+
+std::set<std::string> ListHolders(const pb::VersionRecord& version) {
+  std::set<std::string> holders(version.origins().begin(), version.origins().end());
+  holders.insert(version.damaged_origins().begin(), version.damaged_origins().end());
+  return holders;
+}
+
+bool HasIntactReplica(const pb::VersionRecord& version, const std::string& origin) {
+  return std::ranges::count(version.origins(), origin) >
+         std::ranges::count(version.damaged_origins(), origin);
+}
+
+}  // namespace wavelength

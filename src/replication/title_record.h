@@ -1,0 +1,39 @@
+#pragma once
+
+#include <functional>
+#include <set>
+#include <string>
+
+#include "protocol/title.pb.h"
+
+// Operations on the record of one title.
+namespace wavelength {
+
+// Is called with the new record after each publication, removal and change of a label, on any
+// thread. Must not block.
+using PublicationListener = std::function<void(const pb::TitleRecord&)>;
+
+// Null if the record has no such version.
+const pb::VersionRecord* FindVersion(const pb::TitleRecord& record, uint64_t version);
+pb::VersionRecord* FindMutableVersion(pb::TitleRecord& record, uint64_t version);
+
+// Makes `version` the current one. Its origins have verified every file, and are added to any that
+// the record lists for it.
+void SetCurrentVersion(pb::TitleRecord& record, const pb::VersionRecord& version);
+
+// Call with each publication, removal and change of a label.
+void AdvanceRevision(pb::TitleRecord& record);
+
+// If a restore wrote `record`, which has not changed since, and `recovered` is newer, replaces it
+// and keeps its versions as retired ones. An empty record is always replaced. Returns whether it
+// was.
+bool AdoptRecoveredRecord(pb::TitleRecord& record, const pb::TitleRecord& recovered);
+
+// Erases the retired versions that no origin holds.
+void EraseDeletedVersions(pb::TitleRecord& record);
+
+// The origins that have any of the version's files.
+std::set<std::string> ListHolders(const pb::VersionRecord& version);
+bool HasIntactReplica(const pb::VersionRecord& version, const std::string& origin);
+
+}  // namespace wavelength
