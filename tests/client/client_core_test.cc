@@ -228,11 +228,19 @@ TEST_F(ClientCoreTest, DistantClientHedgesNoCallThatIsOnTime) {
 }
 
 TEST_F(ClientCoreTest, DistantClientStallsAtOnceIfItsBufferCannotCoverAReconnection) {
-  StartDistantPlayback(*this, /*round_trip=*/60ms, /*frame_count=*/5);
+  StartDistantPlayback(*this, /*round_trip=*/60ms, /*frame_count=*/6);
+  AdvanceClock(100ms);
   core.HandleMediaFailure(MediaFailure::kConnectionLost, now);
   EXPECT_THAT(event_times[kStalled], ElementsAre(now.time_since_epoch()));
   EXPECT_FALSE(GetLastCall().client_position->is_playing);
   EXPECT_EQ(GetLastCall().failed_relay, "relay-0");
+}
+
+TEST_F(ClientCoreTest, DistantClientKeepsPlayingThroughAResetThatFollowsAFrame) {
+  StartDistantPlayback(*this, /*round_trip=*/60ms, /*frame_count=*/5);
+  DeliverFrames(1);
+  core.HandleMediaFailure(MediaFailure::kConnectionLost, now);
+  EXPECT_TRUE(GetLastCall().client_position->is_playing);
 }
 
 TEST_F(ClientCoreTest, ClientWithLittleVideoAsksAgainAboutASilentRelay) {

@@ -39,6 +39,23 @@ TEST_F(RelayLeadTest, LeadGrowsSlowlyWhileTheViewerAcknowledgesNone) {
   EXPECT_LE(viewer.size(), kRate * 1s);
 }
 
+TEST_F(RelayLeadTest, PlanThatStartsAWriteBehindCausesNoSilence) {
+  for (StreamId id = 1; id <= 8; ++id) {
+    pb::StreamPlan plan = MakePlan(id);
+    plan.set_initial_guard_us(Duration(4s).count());
+    const Viewer& viewer = PlayStream(plan);
+    RunFor(3s + 120ms * id);
+    plan.set_generation(2);
+    plan.set_clock_mode(pb::CLOCK_UNCHANGED);
+    for (int64_t& time_us : *plan.mutable_send_schedule()->mutable_time_us()) time_us += 1'000'000;
+    InstallPlan(plan);
+    RunFor(4s);
+    for (size_t i = 1; i < viewer.write_times.size(); ++i) {
+      EXPECT_LE(viewer.write_times[i] - viewer.write_times[i - 1], 1300ms);
+    }
+  }
+}
+
 TEST_F(RelayLeadTest, LeadsUseUpToHalfOfTheIdleCapacity) {
   const Bytes lead = MeasureTotalLead(/*stream_count=*/300, 1500ms);
   EXPECT_GT(lead, 15_Mbps * 1500ms);

@@ -218,7 +218,10 @@ void ClientCore::HandleMediaData(Bytes size, std::span<const ParsedFrame> frames
   playout_.AddData(size, frames, now);
   // After a stall the relay's clock is ahead, and its schedule would overflow the buffer.
   if (!playout_.is_clock_running()) return ReconnectMedia(now);
-  if (!frames.empty()) reconnect_count_ = 0;
+  if (!frames.empty()) {
+    reconnect_count_ = 0;
+    frame_arrival_time_ = now;
+  }
   if (!is_playing() && now >= locate_time_ + kStartupReplanInterval &&
       playout_.GetNextDeadline() >= now + kStartupReplanInterval) {
     if (playout_.is_connected()) ReportEvent(kStartupReplanned, now);
@@ -240,8 +243,11 @@ void ClientCore::HandleMediaFailure(MediaFailure failure, Instant now) {
   if (!has_connection()) return;
   // One rejection usually means that a newer plan has replaced the token.
   has_relay_failed_ = failure == MediaFailure::kConnectionLost || reconnect_count_ > 0;
-  // A stall during the reconnection would need a second one, and end seconds later.
-  playout_.StallUnlessBuffered(timeouts_.GetReconnectTime());
+  // A stall during the reconnection needs a second one. That ends within the bound of a failover
+  // only if frames have been arriving until now.
+  if (now - frame_arrival_time_ > kMaxWriteInterval) {
+    playout_.StallUnlessBuffered(timeouts_.GetReconnectTime());
+  }
   ReconnectMedia(now);
 }
 

@@ -166,6 +166,11 @@ Bytes RelayStream::GetSendTarget() const {
   return std::min({send_pacer_.target(), viewer_.end_offset(), plan_.end_offset});
 }
 
+bool RelayStream::IsAheadOfSchedule() const {
+  return viewer_.is_connected() && clock_state_ == ClockState::kRunning &&
+         send_pacer_.target() <= window_.sent_offset();
+}
+
 Bytes RelayStream::GetFetchTarget() const {
   if (clock_state_ == ClockState::kPaused) return window_.fetched_offset();
   if (plan_.is_cache_fill) return std::min(fetch_target_, plan_.end_offset);

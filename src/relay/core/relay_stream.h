@@ -68,6 +68,8 @@ class RelayStream {
   // The offsets up to which each hop may transfer now.
   Bytes GetSendTarget() const;
   Bytes GetFetchTarget() const;
+  // Whether a playing viewer has been sent everything that is due.
+  bool IsAheadOfSchedule() const;
   // How far a due read may be extended to replace the following ones. It fits the reserved buffer,
   // and delays no read by more than its guard time even if every stream of a full link uses it.
   Bytes GetReadAheadTarget(Instant now) const;

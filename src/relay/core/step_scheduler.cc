@@ -56,7 +56,9 @@ void StepScheduler::ReleasePhase(RelayStream& stream) {
 
 void StepScheduler::ScheduleNextStep(RelayStream& stream, Instant now) {
   const Duration guard_time = GetRemainingGuardTime(stream, now);
-  int tick_count = kPhaseCount;
+  // A new plan can start behind the bytes that have been sent since. A step without a write must
+  // not double the viewer's wait.
+  int tick_count = stream.IsAheadOfSchedule() ? kPhaseCount / 4 : kPhaseCount;
   while (tick_count > kMinIntervalTickCount &&
          kTick * tick_count * kGuardToIntervalRatio > guard_time) {
     tick_count /= 2;
