@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "protocol/path_timing.h"
-#include "smoothing/guard_time.h"
+#include "smoothing/join.h"
 
 namespace wavelength {
 namespace {
@@ -25,6 +25,10 @@ Duration ComputeGuardMargin(Duration round_trip) {
 
 Duration RaiseGuardMargin(Duration failed_margin) {
   return std::min(2 * (kMinGuardTime + failed_margin) - kMinGuardTime, kMaxGuardMargin);
+}
+
+Duration ChooseBaseStartupDelay(Duration margin, bool is_interrupted) {
+  return kDefaultStartupDelay - (is_interrupted ? std::min(margin, kFirstFrameGuardTime) : 0us);
 }
 
 }  // namespace wavelength

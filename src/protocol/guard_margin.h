@@ -12,4 +12,8 @@ Duration ComputeGuardMargin(Duration round_trip);
 // The margin for a viewer that has stalled with `failed_margin` although no node failed.
 Duration RaiseGuardMargin(Duration failed_margin);
 
+// The startup delay to which `margin` is added. An interrupted playback must continue within the
+// bound of a failover, so it builds the first part of its margin by a higher rate instead.
+Duration ChooseBaseStartupDelay(Duration margin, bool is_interrupted);
+
 }  // namespace wavelength

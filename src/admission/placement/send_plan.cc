@@ -7,6 +7,7 @@
 #include "admission/placement/fetch_plan.h"
 #include "admission/placement/link_price.h"
 #include "base/unit_text.h"
+#include "protocol/guard_margin.h"
 #include "protocol/timing.h"
 #include "smoothing/join.h"
 
@@ -124,6 +125,8 @@ std::optional<Reservation> DraftJoinedSend(PlannerState& state, const PlannedStr
                       .sent_offset = position.offset,
                       .client_buffer_size = stream.client_buffer_size,
                       .schedule_index = ChooseScheduleIndex(state, stream, position, options),
+                      .startup_delay = ChooseBaseStartupDelay(
+                          stream.guard_margin, stream.reservation.send && position.offset > 0_B),
                       .guard_margin = stream.guard_margin,
                       .max_rate = max_rate,
                       .target_guard_time = options.guard_time,

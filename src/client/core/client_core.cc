@@ -182,6 +182,10 @@ void ClientCore::HandleMediaResponse(Duration relay_clock, Instant request_time,
     if (relay_clock > buffer().position()) return ReconnectMedia(now);
     if (is_late && reconnect_count_ == 0) return ReconnectMedia(now);
     playout_.StartClock(relay_clock, request_time);
+    // Playback may be due already, with too little video.
+    AdvancePlayout(now);
+    if (phase_ != Phase::kConnecting) return;
+    if (!playout_.is_clock_running()) return ReconnectMedia(now);
   }
   phase_ = Phase::kReceiving;
   RestartSilenceTimer(/*has_ample_buffer=*/false, now);

@@ -59,16 +59,16 @@ TEST_F(GuardMarginTest, DistantViewerStartsLaterWithMoreGuardTimeAlsoAfterATakeo
 TEST_F(GuardMarginTest, EachStallLengthensTheNextStartupUpToALimit) {
   const StreamReply start = StartStream(kRuralRoundTrip);
   const StreamReply first = Reconnect(start, 1_B);
-  EXPECT_GE(first.startup_delay, start.startup_delay + kMinGuardTime);
+  EXPECT_GE(first.startup_delay, start.startup_delay + 400ms);
   StreamReply last = Reconnect(first, 1_B);
   EXPECT_GE(last.startup_delay, first.startup_delay + kMinGuardTime);
   for (int i = 0; i < 5; ++i) last = Reconnect(last, 1_B);
   EXPECT_LE(last.startup_delay, 3s);
 }
 
-TEST_F(GuardMarginTest, StallAfterARelayFailureKeepsTheStartup) {
+TEST_F(GuardMarginTest, StallAfterARelayFailureGetsTheDefaultStartup) {
   const StreamReply start = StartStream(kRuralRoundTrip);
-  EXPECT_LE(Reconnect(start, 1_B, start.relay).startup_delay, start.startup_delay);
+  EXPECT_LE(Reconnect(start, 1_B, start.relay).startup_delay, kDefaultStartupDelay);
 }
 
 TEST_F(GuardMarginTest, ResumeWithBufferedVideoIsNoStall) {
