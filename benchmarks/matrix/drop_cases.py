@@ -7,6 +7,7 @@ from matrix.scenario_runner import format_fault, format_keys
 
 DROP_TIME_S = 16
 ORIGIN, INGRESS, EGRESS = "origin-0/egress", "relay-0/ingress", "relay-0/egress"
+BACKBONE = "backbone-0"
 TOPOLOGY_KEYS = {ORIGIN: "origin_link", INGRESS: "relay_ingress", EGRESS: "relay_egress"}
 DEMAND_RATIO = 1.1
 
@@ -25,6 +26,15 @@ DEEP_DROP_TARGETS = PROMISE_TARGETS | {
 
 
 @dataclass(frozen=True)
+class SharedLink:
+    """A [[link]] table. `fraction` is its rate, relative to the case's link_mbps."""
+
+    name: str = BACKBONE
+    fraction: float = 1
+    members: dict[str, object] = field(default_factory=dict)  # `origins` and `regions`.
+
+
+@dataclass(frozen=True)
 class DropCase:
     """More demand than the links of one class can carry. `link` is one of them."""
 
@@ -33,6 +43,11 @@ class DropCase:
     link_mbps: int = 1000
     origin_count: int = 1
     relay_count: int = 4
+    topology: dict[str, object] = field(default_factory=dict)
+    shared_links: tuple[SharedLink, ...] = ()
+    are_links_declared: bool = True
+    # How many links of link_mbps the viewers fill, if `link` is a shared link.
+    shared_link_count: int = 1
     title_mbps: float = 2
     byte_scale: float = 1 / 16
     duration_s: int = DROP_TIME_S + 12
@@ -44,7 +59,8 @@ class DropCase:
     targets: Targets = field(default_factory=DROP_TARGETS.copy)
 
     def format_scenario(self, policy: str, seed: int, traces: list[Path]) -> str:
-        link_count = self.origin_count if self.link == ORIGIN else self.relay_count
+        link_count = {ORIGIN: self.origin_count, BACKBONE: self.shared_link_count}.get(
+            self.link, self.relay_count)
         total_mbps = self.link_mbps * link_count
         viewer_count = round(DEMAND_RATIO * total_mbps / self.title_mbps)
         links = [self.link, *self.other_links]
@@ -61,17 +77,59 @@ class DropCase:
                 traces=[str(path.resolve()) for path in traces]),
             "topology": format_keys(
                 origin_count=self.origin_count, relay_count=self.relay_count, relay_buffer="3 GiB",
-                **{TOPOLOGY_KEYS[link]: f"{mbps} Mb/s" for link, mbps in link_mbps.items()}),
+                **{key: f"{link_mbps[link]} Mb/s" for link, key in TOPOLOGY_KEYS.items()},
+                **self.topology),
             # Neither a cache nor a refusal for CPU time may keep the link from filling.
             "admission": format_keys(policy=policy, max_cache_fraction=0, max_cpu_load=1),
             "load": format_keys(**(default_load | self.load | self.load_by_policy.get(policy, {})))}
         return "".join([
             format_keys(seed=seed, duration_s=self.duration_s, byte_scale=self.byte_scale),
             *(f"\n[{name}]\n{keys}" for name, keys in tables.items()),
+            *("\n[[link]]\n" + format_keys(
+                name=link.name, rate=f"{round(link.fraction * self.link_mbps)} Mb/s",
+                declared=self.are_links_declared, **link.members) for link in self.shared_links),
             *(format_fault(DROP_TIME_S + delay_s, "set_capacity", link,
                            capacity=f"{round(fraction * self.link_mbps)} Mb/s")
               for delay_s, fraction in self.capacities.items() for link in links),
             self.node_faults])
+
+
+def list_shared_link_cases(is_declared: bool) -> dict[str, DropCase]:
+    """The nodes' own links are ample, so only the shared links limit the viewers."""
+    base = DropCase(BACKBONE, origin_count=4, relay_count=4, shared_links=(SharedLink(),),
+                    are_links_declared=is_declared)
+    two_regions = replace(base, topology={"region_count": 2, "site_count": 2})
+    first_site: dict[str, object] = {"origins": ["origin-0", "origin-1"]}
+    leader_kill = format_fault(DROP_TIME_S + 0.4, "kill", "controller-leader:region-0")
+    bottleneck = replace(
+        base, capacities={}, duration_s=40,
+        targets=PROMISE_TARGETS | {"renegotiated_count": 0})
+    return {
+        "drop": base,
+        "recovery": replace(base, capacities={0: 0.6, 10: 1}, duration_s=DROP_TIME_S + 74,
+                            targets=RECOVERY_TARGETS),
+        "flapping": replace(
+            base, capacities={3 * index: 1 if index % 2 else 0.6 for index in range(8)},
+            duration_s=DROP_TIME_S + 85, targets=RECOVERY_TARGETS),
+        "takeover": replace(base, node_faults=leader_kill, targets=FAILURE_TARGETS),
+        "two_sites": two_regions,
+        "two_shards": replace(base, topology={"region_count": 2, "shard_count": 2}),
+        "downlink": replace(
+            two_regions, shared_link_count=2,
+            shared_links=(SharedLink(members={"regions": ["region-0"]}),)),
+        "overlapping": replace(
+            two_regions, shared_link_count=2,
+            shared_links=(SharedLink(members=first_site), SharedLink("backbone-1", 1.8))),
+        # Neither a site's uplink nor a region's downlink.
+        "one_path": replace(
+            two_regions, shared_link_count=4,
+            shared_links=(SharedLink(members=first_site | {"regions": ["region-0"]}),)),
+        "ramp": bottleneck,
+        "burst": replace(bottleneck, load={"ramp_s": 0.5}),
+        "steady": replace(bottleneck, duration_s=620, load={"plays_per_second": 3}),
+        "full_size": replace(
+            base, link_mbps=10_000, relay_count=8, byte_scale=1,
+            load={"ramp_s": 14, "plays_per_second": 50})}
 
 
 def list_cases() -> dict[str, DropCase]:
@@ -131,4 +189,7 @@ def list_cases() -> dict[str, DropCase]:
         origin, link_mbps=10_000, relay_count=8, title_mbps=0.9, byte_scale=1,
         load={"ramp_s": 14, "plays_per_second": 50},
         targets=DROP_TARGETS | {"decision_p99_ms": 25})
+    for prefix, is_declared in (("declared", True), ("undeclared", False)):
+        cases |= {f"{prefix}_{name}": case
+                  for name, case in list_shared_link_cases(is_declared).items()}
     return cases

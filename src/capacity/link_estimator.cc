@@ -3,17 +3,11 @@
 #include <algorithm>
 
 #include "capacity/link_rates.h"
+#include "capacity/probe_target.h"
 
 namespace wavelength {
 namespace {
 
-// Headroom covers the admissions that arrive while a higher probe runs.
-constexpr double kHeadroomFraction = 0.2;
-constexpr Rate kMinHeadroom = 500_Mbps;
-constexpr Rate kMaxHeadroom = 2_Gbps;
-// A burst is admitted up to the headroom without a new probe, so that must fit after a drop.
-constexpr double kMaxHeadroomFraction = 0.25;
-constexpr double kMinMarginFraction = 2.0 / 3;  // Of the headroom. Less starts a higher probe.
 // A resume waits for no probe, so after a mass pause the former demand is still tested.
 constexpr Duration kDemandRetentionTime = 10s;
 constexpr double kMinRetainedFraction =
@@ -43,31 +37,23 @@ constexpr double kRecoveryOfferedRatio = 1.25;
 constexpr double kRecoveryRequiredRatio = 1.12;
 // A recovery probe that ends with less backlog has not found the limit.
 constexpr Duration kMinBacklogTime = 3ms;
-constexpr Duration kMinHoldDown = 4s;
-constexpr Duration kFlappingHoldDown = 12s;
 // One failed recovery probe may be noise. A second within this time restarts the hold-down.
 constexpr Duration kRecoveryFailureWindow = 1500ms;
 // Finds the increases that recovery probes cannot resolve.
 constexpr Duration kRemeasurementInterval = 20s;
 constexpr Duration kRemeasurementRetryDelay = 2s;
 
-Rate ComputeHeadroom(Rate goodput, double byte_scale) {
-  return std::min(std::clamp(goodput.ScaleBy(kHeadroomFraction), kMinHeadroom.ScaleBy(byte_scale),
-                             kMaxHeadroom.ScaleBy(byte_scale)),
-                  goodput.ScaleBy(kMaxHeadroomFraction));
-}
-
 }  // namespace
 
 LinkEstimator::LinkEstimator(Rate configured_wire_rate, double byte_scale)
     : configured_(ConvertWireRateToGoodput(configured_wire_rate)),
-      headroom_(ComputeHeadroom(configured_, byte_scale)),
+      headroom_(ComputeProbeHeadroom(configured_, byte_scale)),
       limit_(configured_),
       pacing_(configured_),
-      hold_down_(kMinHoldDown) {}
+      hold_down_(kMinRecoveryHoldDown) {}
 
 void LinkEstimator::SetDemand(Rate demand) {
-  current_demand_ = demand.ScaleBy(1 / kUsableGoodputFraction);
+  current_demand_ = AddSlack(demand);
   demand_ = std::max(demand_, current_demand_);
 }
 
@@ -101,7 +87,7 @@ PaddingOrder LinkEstimator::HandleSample(const LinkSample& sample) {
   next_backlog_check_time_ = sample.time + kBacklogCheckInterval;
   if (sample.time - measurement_time_ > kMeasurementLifetime) measured_ = Rate();
   pacing_.AddSample(sample);
-  if (sample.has_opposite_drop && !pacing_.HasDropSince(sample.time - kMinHoldDown))
+  if (sample.has_opposite_drop && !pacing_.HasDropSince(sample.time - kMinRecoveryHoldDown))
     HandleOppositeDrop(sample.time);
   if (sample.time < GetProbeTime()) {
     if (sample.time < next_early_probe_time_ || !pacing_.HasUnexplainedBacklog()) return {};
@@ -133,9 +119,7 @@ pb::LinkCapacity LinkEstimator::GetCapacity() const {
 }
 
 Rate LinkEstimator::ComputeTarget() const {
-  const Rate margin = measured_ - demand_;
-  if (margin >= headroom_.ScaleBy(kMinMarginFraction) && margin <= headroom_ * 2) return measured_;
-  return std::min(demand_ + headroom_, limit_);
+  return ComputeProbeTarget(demand_, headroom_, measured_, limit_);
 }
 
 void LinkEstimator::StartProbe(const LinkSample& sample) {
@@ -259,9 +243,8 @@ void LinkEstimator::SetLimit(Rate limit, Instant now) {
   if (limit > limit_) {
     last_increase_time_ = now;
   } else {
-    const bool is_flapping =
-        last_increase_time_ && now - *last_increase_time_ < kRemeasurementInterval;
-    hold_down_ = is_flapping ? kFlappingHoldDown : kMinHoldDown;
+    const bool is_flapping = last_increase_time_ && now - *last_increase_time_ < kFlappingWindow;
+    hold_down_ = is_flapping ? kFlappingHoldDown : kMinRecoveryHoldDown;
   }
   // The floor keeps the padding of recovery probes above zero.
   limit_ = std::max(limit, configured_ / 100);

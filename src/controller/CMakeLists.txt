@@ -1,2 +1,2 @@
 wavelength_add_module(controller
-  MODULES admission base catalog media net node protocol replication store)
+  MODULES admission base capacity catalog media net node protocol replication store)

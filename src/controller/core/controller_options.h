@@ -3,6 +3,7 @@
 #include <string>
 
 #include "base/admission_config.h"
+#include "capacity/paths/network_layout.h"
 
 namespace wavelength {
 
@@ -11,6 +12,7 @@ struct ControllerOptions {
   uint32_t shard = 0;
   uint32_t shard_count = 1;
   AdmissionConfig admission;
+  NetworkLayout layout;
   uint64_t seed = 0;
   bool has_ledger_worker = false;  // A server sets it; see Planner::StartLedgerWorker.
   // The least number of batches and records between two snapshots.

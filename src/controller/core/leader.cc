@@ -25,7 +25,8 @@ bool HasTarget(ShardState& state, const pb::OperatorRecord& command) {
     case pb::OperatorRecord::REVOKE_NODE:
       return state.nodes().FindNode(command.target()).has_value();
     case pb::OperatorRecord::CAP_LINK:
-      return state.nodes().FindLink(command.target()).has_value();
+      return state.nodes().FindLink(command.target()) ||
+             state.shared_links().FindLink(command.target());
     case pb::OperatorRecord::CLOSE_REGION:
       return state.nodes().HasRegion(command.target());
     case pb::OperatorRecord::PIN_TITLE:
@@ -43,7 +44,7 @@ std::string_view DescribeTargetKind(pb::OperatorRecord::Kind kind) {
     case pb::OperatorRecord::REVOKE_NODE:
       return "a known relay or origin";
     case pb::OperatorRecord::CAP_LINK:
-      return "a known link (NODE/egress or RELAY/ingress)";
+      return "a known link (NODE/egress, RELAY/ingress or a shared link)";
     case pb::OperatorRecord::CLOSE_REGION:
       return "a known region";
     default:
@@ -127,6 +128,7 @@ void Leader::HandleHello(ConnectionId connection, const pb::NodeHello& hello, In
   AdvanceClock(now);
   sessions_.Open(connection, hello);
   const NodeIndex node = *sessions_.FindNode(connection);
+  state_->shared_links().UpdateMembers(context_.ledger_time());
   context_.nodes.SetConnectTime(node, context_.now);
   viewers_.DisconnectRelay(node);
   quarantine_.ResetNode(node);
@@ -151,6 +153,8 @@ void Leader::HandleNodeMessage(ConnectionId connection, const pb::NodeMessage& m
   }
   sessions_.HandleMessage(*node, message);
   shares_.HandleMessage(*node, message);
+  shared_links_.HandleMessage(*node, message);
+  delivery_.HandleMessage(*node, message);
 }
 
 bool Leader::HandleDisconnect(ConnectionId connection, Instant now) {
@@ -174,6 +178,7 @@ void Leader::Flush(Instant now, Duration unix_time) {
   if (log_.CanSealBatch()) {
     // In this order, a change is checked against exactly the capacity records that precede it.
     sessions_.LogCapacities();
+    link_writer_.LogRecords();
     changes_.LogChanges();
   }
   log_.Flush(sessions_.up_count(), unix_time);
@@ -183,6 +188,8 @@ void Leader::Flush(Instant now, Duration unix_time) {
 void Leader::RunTimers() {
   sessions_.RunTimers();
   shares_.RunTimers();
+  shared_links_.RunTimers();
+  delivery_.RunTimers();
   queries_.RunTimers();
   quarantine_.RunTimers();
   changes_.RunTimers();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "controller/core/calls/call_handler.h"
+#include "controller/core/links/delivery_monitor.h"
 #include "controller/core/log/snapshot_writer.h"
 #include "controller/core/nodes/report_handler.h"
 #include "controller/core/share_exchange.h"
@@ -47,7 +48,10 @@ class Leader {
   LogWriter log_;
   CallTable calls_{context_};
   NodeSessions sessions_{context_, log_};
-  ShareExchange shares_{context_, sessions_};
+  SharedLinkWriter link_writer_{context_, log_};
+  ShareExchange shares_{context_, sessions_, link_writer_};
+  SharedLinkMonitor shared_links_{context_, sessions_, link_writer_, shares_};
+  DeliveryMonitor delivery_{context_, sessions_, link_writer_, shared_links_};
   ViewerMonitor viewers_{context_, log_};
   ChangePipeline changes_{context_, log_, sessions_, viewers_};
   ProgressQueries queries_{context_, sessions_};

@@ -16,7 +16,9 @@ void ReplaySilence(const ShardState& state, const auto& record) {
 }  // namespace
 
 ShardState::ShardState(const ControllerOptions& options, const TitleRegistry& titles)
-    : titles_(titles), planner_(options.admission, options.shard, options.seed) {
+    : titles_(titles),
+      planner_(options.admission, options.shard, options.seed),
+      layout_(options.layout) {
   planner_.SetTitleRegistry(titles);
   if (options.has_ledger_worker) planner_.StartLedgerWorker();
 }
@@ -47,12 +49,22 @@ bool ShardState::ReplayBatch(const pb::LogBatch& batch) {
     } else if (record.has_silence()) {
       ReplaySilence(*this, record.silence());
     } else if (record.has_node()) {
-      nodes_.PutRecord(record.node(), now);
+      ReplayNode(record.node(), now);
+    } else if (record.has_shared_link()) {
+      shared_links_.PutRecord(record.shared_link(), now);
     } else if (record.has_operator_command()) {
       ApplyOperatorCommand(record.operator_command(), now);
     }
   }
   return true;
+}
+
+void ShardState::ReplayNode(const pb::NodeRecord& record, LedgerTime now) {
+  const bool has_same_region =
+      record.index() < nodes_.size() &&
+      nodes_[record.index()].record.hello().region() == record.hello().region();
+  nodes_.PutRecord(record, now);
+  if (!has_same_region) shared_links_.UpdateMembers(now);
 }
 
 void ShardState::ReplayStream(const pb::StreamRecord& record,
@@ -144,7 +156,9 @@ void ShardState::ApplyOperatorCommand(const pb::OperatorRecord& command, LedgerT
     nodes_.SetDraining(nodes_.FindNode(key.second).value(), is_draining, now);
   } else if (command.kind() == pb::OperatorRecord::CAP_LINK) {
     const auto cap = command.is_enabled() ? std::optional(Rate(command.rate_bps())) : std::nullopt;
-    nodes_.SetLinkCap(nodes_.FindLink(command.target()).value(), cap, now);
+    // A shared link can have left the configuration since the command.
+    if (const auto link = nodes_.FindLink(command.target())) nodes_.SetLinkCap(*link, cap, now);
+    shared_links_.SetCap(command.target(), cap, now);
   } else if (command.kind() == pb::OperatorRecord::PIN_TITLE) {
     if (auto title = titles_.FindById(command.target())) {
       planner_.SetTitlePinned(std::move(title), command.is_enabled());

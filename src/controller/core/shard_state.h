@@ -8,7 +8,7 @@
 #include "admission/planner.h"
 #include "catalog/title_registry.h"
 #include "controller/core/controller_options.h"
-#include "controller/core/nodes/node_table.h"
+#include "controller/core/links/shared_link_table.h"
 #include "controller/core/splice_resolution.h"
 #include "controller/core/takedown_table.h"
 
@@ -84,18 +84,22 @@ class ShardState {
   TakedownTable& takedowns() { return takedowns_; }
   Planner& planner() { return planner_; }
   NodeTable& nodes() { return nodes_; }
+  SharedLinkTable& shared_links() { return shared_links_; }
   const TitleRegistry& titles() const { return titles_; }
   const auto& streams() const { return streams_; }
   // The commands in force, by kind and target.
   const auto& operator_settings() const { return operator_settings_; }
 
  private:
+  void ReplayNode(const pb::NodeRecord& record, LedgerTime now);
   void ReplayStream(const pb::StreamRecord& record, std::shared_ptr<const PlacedTitle> title,
                     LedgerTime now);
 
   const TitleRegistry& titles_;
   Planner planner_;
-  NodeTable nodes_{planner_};
+  const NetworkLayout layout_;
+  NodeTable nodes_{planner_, layout_};
+  SharedLinkTable shared_links_{planner_, nodes_, layout_.byte_scale};
   boost::unordered_flat_map<StreamId, std::unique_ptr<StreamEntry>> streams_;
   boost::unordered_flat_map<uint64_t, int> quota_counts_;
   std::array<size_t, pb::StreamState_ARRAYSIZE> state_counts_{};

@@ -6,6 +6,8 @@ namespace {
 constexpr Duration kNoticeInterval = 150ms;
 // A shard whose notice is older has no leader, and gets nothing.
 constexpr Duration kMaxNoticeAge = 1s;
+// The notices of shared links pass through this many origins, so that one may fail.
+constexpr int kSharedLinkCarrierCount = 2;
 // A donor acts only if its surplus is this fraction of its fair spare, and at least
 // kMinTransferPpm.
 constexpr double kDonationThreshold = 0.25;
@@ -20,6 +22,12 @@ int64_t GetTotal(const TransferTotals& totals, uint32_t shard) {
 void AddToTotal(TransferTotals& totals, uint32_t shard, int64_t amount) {
   if (shard >= std::ssize(totals)) totals.Resize(shard + 1, 0);
   totals[shard] += amount;
+}
+
+int64_t GetLimit(const pb::NodeRecord& record) { return record.capacity().egress().limit_bps(); }
+
+int64_t GetLimit(const pb::SharedLinkRecord& record) {
+  return record.has_capacity() ? record.capacity().limit_bps() : INT64_MAX;
 }
 
 // The share of notices[index] once it has credited everything that was given to it.
@@ -70,85 +78,155 @@ std::vector<int64_t> ComputeDonations(std::span<const pb::ShareNotice> notices) 
 
 }  // namespace
 
+auto ShareExchange::VisitRecord(ResourceId link, const auto& function) const {
+  if (!link.is_shared_link()) return function(context_.nodes[link.node].record);
+  return function(context_.state.shared_links()[link.shared_link].record);
+}
+
+void ShareExchange::PutRecord(pb::NodeRecord record, LogWriter::Callback on_durable) {
+  sessions_.PutNodeRecord(std::move(record), std::move(on_durable));
+}
+
+void ShareExchange::PutRecord(const pb::SharedLinkRecord& record, LogWriter::Callback on_durable) {
+  link_writer_.PutRecord(record);
+  if (on_durable) link_writer_.AwaitDurability(std::move(on_durable));
+}
+
 void ShareExchange::RunTimers() {
   if (context_.options.shard_count == 1) return;
+  // Every shard chooses the same carriers, as far as it reaches them.
+  std::vector<NodeIndex> carriers;
+  for (const NetworkLayout::Origin& origin : context_.options.layout.origins) {
+    const std::optional<NodeIndex> node = context_.nodes.FindNode(origin.name);
+    if (node && sessions_.IsUp(*node)) carriers.push_back(*node);
+    if (carriers.size() == kSharedLinkCarrierCount) break;
+  }
   for (NodeIndex node = 0; node < context_.nodes.size(); ++node) {
     if (context_.nodes[node].is_relay() || !sessions_.IsUp(node)) continue;
-    SharedLink& link = links_[node];
-    if (link.is_debit_pending || context_.now < link.next_notice_time) continue;
-    link.next_notice_time = context_.now + kNoticeInterval;
-    *sessions_.GetNextCommand(node).mutable_share_notice() = MakeNotice(node);
+    const ResourceId link{node, ResourceKind::kEgress};
+    Exchange& exchange = exchanges_[link];
+    if (exchange.is_debit_pending || context_.now < exchange.next_notice_time) continue;
+    exchange.next_notice_time = context_.now + kNoticeInterval;
+    pb::NodeCommand& command = sessions_.GetNextCommand(node);
+    *command.mutable_share_notice() = MakeNotice(link);
+    if (std::ranges::count(carriers, node) > 0) AddSharedLinkNotices(command);
   }
+}
+
+void ShareExchange::AddSharedLinkNotices(pb::NodeCommand& command) {
+  for (SharedLinkIndex index = 0; index < context_.state.shared_links().size(); ++index) {
+    const ResourceId link = ResourceId::ForSharedLink(index);
+    if (TakesPart(link) && !exchanges_[link].is_debit_pending) {
+      *command.add_shared_link_notices() = MakeNotice(link);
+    }
+  }
+}
+
+bool ShareExchange::TakesPart(ResourceId link) const {
+  if (!link.is_shared_link()) return true;
+  const SharedLinkEntry& entry = context_.state.shared_links()[link.shared_link];
+  return entry.ComputeBudget() && !entry.record.regions().empty() &&
+         (entry.record.share_ppm() > 0 || !entry.relays.empty());
 }
 
 void ShareExchange::HandleMessage(NodeIndex node, const pb::NodeMessage& message) {
-  const auto found = links_.find(node);
-  if (found == links_.end()) return;
-  SharedLink& link = found->second;
-  if (!message.share_notices().empty()) {
-    link.notices.assign(message.share_notices().begin(), message.share_notices().end());
-    CreditTransfers(node, link);
-    if (!link.is_debit_pending) DonateSurplus(node, link);
+  if (exchanges_.contains({node, ResourceKind::kEgress})) {
+    HandleNotices({node, ResourceKind::kEgress},
+                  std::vector(message.share_notices().begin(), message.share_notices().end()));
   }
-
-  // A link whose capacity fell admits no stream until every shard fits its share again.
-  const int64_t limit_bps = context_.nodes[node].record.capacity().egress().limit_bps();
-  const auto is_overcommitted = [&](const pb::ShareNotice& notice) {
-    return notice.peak_load_bps() >
-           MultiplyDivideCeil(limit_bps, notice.share_ppm(), kWholeSharePpm);
-  };
-  if (std::ranges::any_of(link.notices, is_overcommitted)) {
-    context_.planner.CloseLink({node, ResourceKind::kEgress}, context_.ledger_time(),
-                               ClosureReason::kShareExchange);
+  std::map<SharedLinkIndex, std::vector<pb::ShareNotice>> notices_by_link;
+  for (const pb::ShareNotice& notice : message.shared_link_notices()) {
+    const auto index = context_.state.shared_links().FindLink(notice.shared_link());
+    if (index) notices_by_link[*index].push_back(notice);
+  }
+  for (const auto& [index, notices] : notices_by_link) {
+    HandleNotices(ResourceId::ForSharedLink(index), notices);
   }
 }
 
-pb::ShareNotice ShareExchange::MakeNotice(NodeIndex origin) {
-  const pb::NodeRecord& record = context_.nodes[origin].record;
-  const ResourceId link{origin, ResourceKind::kEgress};
-  const double required_ppm =
-      record.share_ppm() * context_.planner.GetRequiredFraction(link, context_.ledger_time());
+void ShareExchange::HandleNotices(ResourceId link, std::span<const pb::ShareNotice> notices) {
+  Exchange& exchange = exchanges_[link];
+  for (const pb::ShareNotice& notice : notices) {
+    CreditTransfer(link, notice);
+    // Two origins can deliver a shared link's notices out of order.
+    const Instant time = context_.now - Duration(notice.age_us());
+    Instant& newest_time = exchange.notice_times.try_emplace(notice.shard(), time).first->second;
+    if (link.is_shared_link() && time < newest_time) continue;
+    newest_time = time;
+    exchange.notices[notice.shard()] = notice;
+  }
+  if (!TakesPart(link)) return;
+  if (!notices.empty() && !exchange.is_debit_pending) DonateSurplus(link, exchange);
+
+  // A link whose capacity fell admits no stream until every shard fits its share again.
+  const int64_t limit_bps = VisitRecord(link, [](auto& record) { return GetLimit(record); });
+  const auto is_overcommitted = [&](const auto& entry) {
+    return entry.second.peak_load_bps() >
+           MultiplyDivideCeil(limit_bps, entry.second.share_ppm(), kWholeSharePpm);
+  };
+  if (std::ranges::any_of(exchange.notices, is_overcommitted)) {
+    context_.planner.CloseLink(link, context_.ledger_time(), ClosureReason::kShareExchange);
+  }
+}
+
+Rate ShareExchange::SumOtherDemands(ResourceId link) const {
+  const auto exchange = exchanges_.find(link);
+  Rate sum;
+  if (exchange == exchanges_.end()) return sum;
+  for (const auto& [shard, notice] : exchange->second.notices) sum += Rate(notice.demand_bps());
+  return sum;
+}
+
+pb::ShareNotice ShareExchange::MakeNotice(ResourceId link) {
+  const LedgerTime now = context_.ledger_time();
   pb::ShareNotice notice;
   notice.set_shard(context_.options.shard);
-  notice.set_share_ppm(record.share_ppm());
+  VisitRecord(link, [&](const auto& record) {
+    notice.set_share_ppm(record.share_ppm());
+    *notice.mutable_given_ppm() = record.given_ppm();
+    *notice.mutable_received_ppm() = record.received_ppm();
+  });
+  const double required_ppm = notice.share_ppm() * context_.planner.GetRequiredFraction(link, now);
   notice.set_required_ppm(std::min<double>(std::ceil(required_ppm), kWholeSharePpm));
-  notice.set_peak_load_bps(context_.planner.GetPeakLoad(link, context_.ledger_time()).count());
-  *notice.mutable_given_ppm() = record.given_ppm();
-  *notice.mutable_received_ppm() = record.received_ppm();
+  notice.set_peak_load_bps(context_.planner.GetPeakLoad(link, now).count());
+  if (link.is_shared_link()) {
+    notice.set_shared_link(context_.state.shared_links()[link.shared_link].name());
+    notice.set_demand_bps(context_.planner.GetDemand(link, now).count());
+  }
   return notice;
 }
 
-void ShareExchange::CreditTransfers(NodeIndex origin, const SharedLink& link) {
-  for (const pb::ShareNotice& notice : link.notices) {
-    const pb::NodeRecord& current = context_.nodes[origin].record;
+void ShareExchange::CreditTransfer(ResourceId link, const pb::ShareNotice& notice) {
+  VisitRecord(link, [&](const auto& current) {
     const int64_t amount = GetTotal(notice.given_ppm(), context_.options.shard) -
                            GetTotal(current.received_ppm(), notice.shard());
-    if (amount <= 0) continue;
-    pb::NodeRecord record = current;
+    if (amount <= 0) return;
+    auto record = current;
     AddToTotal(*record.mutable_received_ppm(), notice.shard(), amount);
     record.set_share_ppm(record.share_ppm() + amount);
-    sessions_.PutNodeRecord(std::move(record));
-  }
+    PutRecord(std::move(record), nullptr);
+  });
 }
 
-void ShareExchange::DonateSurplus(NodeIndex origin, SharedLink& link) {
+void ShareExchange::DonateSurplus(ResourceId link, Exchange& exchange) {
   std::vector<pb::ShareNotice> notices;
-  std::ranges::copy_if(link.notices, std::back_inserter(notices), [](const auto& notice) {
-    return Duration(notice.age_us()) <= kMaxNoticeAge;
-  });
-  notices.push_back(MakeNotice(origin));
+  for (const auto& [shard, notice] : exchange.notices) {
+    if (context_.now - exchange.notice_times[shard] <= kMaxNoticeAge) notices.push_back(notice);
+  }
+  notices.push_back(MakeNotice(link));
   const std::vector<int64_t> donations = ComputeDonations(notices);
   if (donations.empty()) return;
 
-  pb::NodeRecord record = context_.nodes[origin].record;
-  for (size_t index = 0; index < donations.size(); ++index) {
-    AddToTotal(*record.mutable_given_ppm(), notices[index].shard(), donations[index]);
-    record.set_share_ppm(record.share_ppm() - donations[index]);
-  }
-  link.is_debit_pending = true;
-  sessions_.PutNodeRecord(std::move(record), [this, &link] {
-    link.is_debit_pending = false;
-    link.next_notice_time = context_.now;
+  exchange.is_debit_pending = true;
+  VisitRecord(link, [&](auto record) {
+    for (size_t index = 0; index < donations.size(); ++index) {
+      AddToTotal(*record.mutable_given_ppm(), notices[index].shard(), donations[index]);
+      record.set_share_ppm(record.share_ppm() - donations[index]);
+    }
+    PutRecord(std::move(record), [this, &exchange] {
+      exchange.is_debit_pending = false;
+      exchange.next_notice_time = context_.now;
+    });
   });
 }
 

@@ -88,6 +88,7 @@ class RunningController final : public ControllerServer {
             .shard = self_.shard,
             .shard_count = config_.GetShardCount(),
             .admission = config_.admission,
+            .layout = DescribeNetworkLayout(config_),
             .seed = std::random_device()(),
             .has_ledger_worker = true};
   }

@@ -62,19 +62,25 @@ void ControllerSession::AcknowledgeBatch(ControllerConnectionId connection,
       message.add_reachable_peers(peer);
     }
   }
-  if (command.has_share_notice()) ExchangeShareNotices(command.share_notice(), now, message);
+  if (command.has_share_notice()) ExchangeShareNotices(command, now, message);
   SendMessage(connection, message);
 }
 
-void ControllerSession::ExchangeShareNotices(const pb::ShareNotice& notice, Instant now,
+void ControllerSession::ExchangeShareNotices(const pb::NodeCommand& command, Instant now,
                                              pb::NodeMessage& message) {
   for (auto& [index, shard] : shards_) {
-    if (index == notice.shard()) {
-      shard.share_notice = notice;
+    if (index == command.share_notice().shard()) {
+      shard.share_notice = command.share_notice();
+      shard.shared_link_notices.assign(command.shared_link_notices().begin(),
+                                       command.shared_link_notices().end());
       shard.share_notice_time = now;
     } else if (shard.share_notice) {
       shard.share_notice->set_age_us((now - shard.share_notice_time).count());
       *message.add_share_notices() = *shard.share_notice;
+      for (pb::ShareNotice& notice : shard.shared_link_notices) {
+        notice.set_age_us(shard.share_notice->age_us());
+        *message.add_shared_link_notices() = notice;
+      }
     }
   }
 }
@@ -89,6 +95,10 @@ void ControllerSession::SetCapacity(const pb::NodeCapacity& capacity) {
   if (std::exchange(capacity_, capacity).version() == capacity.version()) return;
   pb::NodeMessage message;
   *message.mutable_capacity() = capacity_;
+  BroadcastMessage(std::move(message));
+}
+
+void ControllerSession::BroadcastMessage(pb::NodeMessage message) {
   for (const auto& [connection, shard] : shard_by_connection_) SendMessage(connection, message);
 }
 

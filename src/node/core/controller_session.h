@@ -43,6 +43,9 @@ class ControllerSession {
   // Sends `capacity` to every controller, unless its version is the current one.
   void SetCapacity(const pb::NodeCapacity& capacity);
 
+  // Sends `message` to every controller.
+  void BroadcastMessage(pb::NodeMessage message);
+
   // Later acknowledgements carry `load`.
   void SetCpuLoad(double load) { cpu_load_ = load; }
 
@@ -57,10 +60,11 @@ class ControllerSession {
     uint64_t epoch = 0;
     Instant ledger_origin = Instant::max();  // When the ledger time was 0.
     std::optional<pb::ShareNotice> share_notice;
+    std::vector<pb::ShareNotice> shared_link_notices;
     Instant share_notice_time;
   };
 
-  void ExchangeShareNotices(const pb::ShareNotice& notice, Instant now, pb::NodeMessage& message);
+  void ExchangeShareNotices(const pb::NodeCommand& command, Instant now, pb::NodeMessage& message);
   // Adds the epoch. Does nothing if `connection` is closed.
   void SendMessage(ControllerConnectionId connection, pb::NodeMessage& message);
 

@@ -8,7 +8,7 @@
 #include "capacity/link_estimator.h"
 #include "capacity/link_rates.h"
 #include "net/event_loop.h"
-#include "node/driver/probe/probe_pool.h"
+#include "node/driver/probe/path_probe_runner.h"
 #include "node/driver/probe/probe_server.h"
 
 namespace wavelength {
@@ -30,6 +30,7 @@ class PassiveMonitor : public CapacityMonitor {
  public:
   void SetDemand(Rate /*egress*/, Rate /*ingress*/) override {}
   void SetPeers(const pb::PeerList& /*peers*/) override {}
+  void StartPathProbe(uint32_t /*shard*/, const pb::PathProbeOrder& /*order*/) override {}
   TrafficMeter& GetMeter(LinkDirection direction) final { return GetMeters(direction).media; }
 
  protected:
@@ -49,9 +50,8 @@ struct MeasuredLink {
         meters(link_meters),
         pacer(is_egress ? *options.egress_pacer : *options.ingress_pacer),
         estimator(is_egress ? options.egress : options.ingress, byte_scale),
-        pool(executor, is_egress ? ProbeMode::kPush : ProbeMode::kPull, options.credentials,
-             meters.padding, std::hash<std::string>()(options.node_name),
-             /*requires_origin=*/options.ingress > Rate()) {}
+        pool({executor, is_egress ? ProbeMode::kPush : ProbeMode::kPull, options.credentials,
+              &meters.padding, options.region}) {}
 
   const char* name() const { return is_egress ? "egress" : "ingress"; }
 
@@ -90,6 +90,7 @@ class ProbingMonitor final : public PassiveMonitor {
   ProbingMonitor(const CapacityMonitorOptions& options, double byte_scale, Listener listener)
       : node_name_(options.node_name),
         listener_(std::move(listener)),
+        send_evidence_(options.send_evidence),
         probe_server_(GetMeters(LinkDirection::kEgress).padding,
                       GetMeters(LinkDirection::kIngress).padding) {
     for (const LinkDirection direction : {LinkDirection::kEgress, LinkDirection::kIngress}) {
@@ -98,6 +99,15 @@ class ProbingMonitor final : public PassiveMonitor {
                                                options, byte_scale);
       GetReportedCapacity(link) = link.estimator.GetCapacity();
     }
+    if (!options.region.empty()) return;
+    LinkMeters& meters = GetMeters(LinkDirection::kEgress);
+    path_probe_.emplace(
+        ProbePoolOptions{loop_.executor(), ProbeMode::kPush, options.credentials, &meters.padding},
+        meters.media, *options.egress_pacer, [this](const pb::PathProbeReport& report) {
+          pb::NodeMessage message;
+          *message.mutable_path_probe() = report;
+          send_evidence_(std::move(message));
+        });
   }
 
   Status StartProbing(const CapacityMonitorOptions& options) {
@@ -110,6 +120,9 @@ class ProbingMonitor final : public PassiveMonitor {
     capacity_.set_version(1);
     listener_(capacity_);
     for (MeasuredLink& link : links_) SpawnTask(loop_.executor(), MeasureLink(link));
+    if (path_probe_) SpawnTask(loop_.executor(), path_probe_->Run());
+    if (options.delivery_meter)
+      SpawnTask(loop_.executor(), ReportLatePaths(*options.delivery_meter));
     return {};
   }
 
@@ -123,11 +136,26 @@ class ProbingMonitor final : public PassiveMonitor {
       if (peer.name() != node_name_) *others.add_peers() = peer;
     }
     PostFunction(loop_.executor(), [this, others = std::move(others)] {
-      for (MeasuredLink& link : links_) link.pool.SetPeers(others);
+      const ProbePeers link_peers =
+          SelectLinkProbePeers(others, std::hash<std::string>()(node_name_));
+      for (MeasuredLink& link : links_) link.pool.SetPeers(link_peers);
+      if (path_probe_) path_probe_->SetPeers(others);
     });
   }
 
+  void StartPathProbe(uint32_t shard, const pb::PathProbeOrder& order) override {
+    if (!path_probe_) return;
+    PostFunction(loop_.executor(), [this, shard, order] { path_probe_->StartProbe(shard, order); });
+  }
+
  private:
+  Task<> ReportLatePaths(DeliveryMeter& meter) {
+    while (true) {
+      co_await SleepFor(DeliveryMeter::kSampleInterval);
+      if (auto message = meter.SampleLatePaths(ReadClock())) send_evidence_(std::move(*message));
+    }
+  }
+
   Task<> MeasureLink(MeasuredLink& link) {
     while (true) {
       link.wake_demand = link.estimator.GetMaxCoveredDemand();
@@ -177,9 +205,11 @@ class ProbingMonitor final : public PassiveMonitor {
 
   const std::string node_name_;
   const Listener listener_;
+  const std::function<void(pb::NodeMessage)> send_evidence_;
   ProbeServer probe_server_;
   std::unique_ptr<TcpServer> tcp_server_;
-  std::list<MeasuredLink> links_;  // Used on loop_, like capacity_.
+  std::list<MeasuredLink> links_;  // Used on loop_, like the next two members.
+  std::optional<PathProbeRunner> path_probe_;
   pb::NodeCapacity capacity_;
   EventLoop loop_{"capacity"};
 };

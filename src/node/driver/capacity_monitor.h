@@ -5,6 +5,7 @@
 
 #include "base/cluster_config.h"
 #include "net/authentication.h"
+#include "node/core/delivery_meter.h"
 #include "node/core/link_pacer.h"
 #include "node/driver/traffic_meter.h"
 #include "protocol/node.pb.h"
@@ -13,13 +14,17 @@ namespace wavelength {
 
 struct CapacityMonitorOptions {
   std::string node_name;
+  std::string region;          // Empty for an origin.
   std::string listen_address;  // The bind address with the probe port.
   NodeCredentials credentials;
   Rate egress;   // Configured wire rates.
   Rate ingress;  // 0 for an origin.
   // The monitor sets their rates. They must outlive it.
   LinkPacer* egress_pacer = nullptr;
-  LinkPacer* ingress_pacer = nullptr;  // Null for an origin.
+  LinkPacer* ingress_pacer = nullptr;       // Null for an origin.
+  DeliveryMeter* delivery_meter = nullptr;  // Null for an origin. It must outlive the monitor.
+  // Sends the evidence about shared links to all controllers, on the monitor's thread.
+  std::function<void(pb::NodeMessage)> send_evidence;
 };
 
 // Measures a node's links on a thread of its own, and serves the probes of other nodes.
@@ -39,6 +44,7 @@ class CapacityMonitor {
   virtual void SetDemand(Rate egress, Rate ingress) = 0;
   // The union of the shards' peer lists.
   virtual void SetPeers(const pb::PeerList& peers) = 0;
+  virtual void StartPathProbe(uint32_t shard, const pb::PathProbeOrder& order) = 0;
 
   // Every media connection must have a TrafficMeter::Flow: kEgress for a relay's viewers and an
   // origin's relays, kIngress for a relay's origins.

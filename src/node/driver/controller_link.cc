@@ -5,7 +5,8 @@
 namespace wavelength {
 namespace {
 
-constexpr Duration kConnectTimeout = 1s;
+// TCP, TLS and the authentication each take round trips through a link that may be congested.
+constexpr Duration kConnectTimeout = 2s;
 constexpr Duration kReconnectDelay = 200ms;
 
 }  // namespace
@@ -34,6 +35,11 @@ void ControllerLink::SendReports(std::vector<pb::StreamReport> reports) {
 void ControllerLink::SetCapacity(const pb::NodeCapacity& capacity) {
   const std::lock_guard lock(mutex_);
   session_.SetCapacity(capacity);
+}
+
+void ControllerLink::BroadcastMessage(pb::NodeMessage message) {
+  const std::lock_guard lock(mutex_);
+  session_.BroadcastMessage(std::move(message));
 }
 
 void ControllerLink::SetCpuLoad(double load) {

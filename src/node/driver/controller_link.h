@@ -39,6 +39,7 @@ class ControllerLink {
   // ControllerSession documents these.
   void SendReports(std::vector<pb::StreamReport> reports);
   void SetCapacity(const pb::NodeCapacity& capacity);
+  void BroadcastMessage(pb::NodeMessage message);
   void SetCpuLoad(double load);
   void RecordPeerActivity(const std::string& peer, Instant time);
   std::optional<Duration> GetLedgerTime(uint32_t shard, Instant now);

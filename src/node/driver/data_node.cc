@@ -4,6 +4,7 @@
 
 #include "capacity/link_rates.h"
 #include "net/node_settings.h"
+#include "node/driver/read_protocol.h"
 
 namespace wavelength {
 namespace {
@@ -27,6 +28,7 @@ Result<std::unique_ptr<DataNode>> DataNode::Create(const ClusterConfig& cluster,
   options.hello.set_name(config.name);
   options.hello.set_url(cluster.GetPublicUrl(config));
   options.hello.set_probe_address(config.FormatAddress(config.probe_port));
+  options.hello.set_probes_paths(cluster.measure_capacity);
   std::unique_ptr<DataNode> node(new DataNode(cluster, config, options, credentials));
 
   const auto apply_capacity = [options, &node = *node](pb::NodeCapacity capacity) {
@@ -38,12 +40,17 @@ Result<std::unique_ptr<DataNode>> DataNode::Create(const ClusterConfig& cluster,
   };
   const CapacityMonitorOptions monitor_options{
       .node_name = config.name,
+      .region = options.hello.region(),
       .listen_address = MakeListenOptions(config, config.probe_port, credentials).address,
       .credentials = credentials,
       .egress = config.egress,
       .ingress = options.ingress,
       .egress_pacer = options.egress_pacer,
-      .ingress_pacer = options.ingress_pacer};
+      .ingress_pacer = options.ingress_pacer,
+      .delivery_meter = options.delivery_meter,
+      .send_evidence = [&link = node->link_](pb::NodeMessage message) {
+        link.BroadcastMessage(std::move(message));
+      }};
   WL_ASSIGN_OR_RETURN(node->monitor_,
                       CapacityMonitor::Start(cluster, monitor_options, apply_capacity));
   return node;
@@ -52,6 +59,7 @@ Result<std::unique_ptr<DataNode>> DataNode::Create(const ClusterConfig& cluster,
 DataNode::DataNode(const ClusterConfig& cluster, const DataNodeConfig& config,
                    const DataNodeOptions& options, const NodeCredentials& credentials)
     : name_(config.name),
+      region_(options.hello.region()),
       http_options_(MakeHttpServerOptions(cluster, config, credentials)),
       credentials_(credentials),
       link_(options.hello, credentials) {
@@ -87,11 +95,18 @@ void DataNode::Stop() {
   link_.Stop();
 }
 
-std::optional<std::string> DataNode::FindDataAddress(const std::string& origin) const {
+Task<Result<StreamSocket>> DataNode::ConnectToOrigin(std::string origin) {
+  const std::optional<pb::NodeHello> peer = FindPeer(origin);
+  if (!peer) co_return MakeError(ErrorCode::kNotFound, "no controller has listed it");
+  const std::string region = peer->probes_paths() ? region_ : "";
+  co_return co_await wavelength::ConnectToOrigin(peer->data_address(), credentials_, name_, region);
+}
+
+std::optional<pb::NodeHello> DataNode::FindPeer(const std::string& name) const {
   const std::lock_guard lock(mutex_);
-  const auto peer = peers_.find(origin);
+  const auto peer = peers_.find(name);
   if (peer == peers_.end()) return std::nullopt;
-  return peer->second.data_address();
+  return peer->second;
 }
 
 void DataNode::UpdateShardState(const pb::NodeCommand& command) {
@@ -107,6 +122,7 @@ void DataNode::UpdateShardState(const pb::NodeCommand& command) {
   }
   egress_demand_ = total.egress_demand;
   monitor_->SetDemand(total.egress_demand, total.ingress_demand);
+  if (command.has_path_probe()) monitor_->StartPathProbe(command.shard(), command.path_probe());
 
   if (!command.has_peer_list()) return;
   state.peer_list = command.peer_list();

@@ -23,7 +23,8 @@ struct DataNodeOptions {
   Rate ingress;                   // The configured wire rate; 0 for an origin.
   // These follow the measured capacity, and must outlive the node.
   LinkPacer* egress_pacer = nullptr;
-  LinkPacer* ingress_pacer = nullptr;                                // Null for an origin.
+  LinkPacer* ingress_pacer = nullptr;       // Null for an origin.
+  DeliveryMeter* delivery_meter = nullptr;  // Null for an origin. It must outlive the node.
   std::function<Bytes()> get_used_buffer_size = [] { return 0_B; };  // Must be thread-safe.
 };
 
@@ -50,8 +51,8 @@ class DataNode {
   Rate GetUnreservedEgress() const { return egress_limit_.load() - egress_demand_.load(); }
   TrafficMeter& GetMeter(LinkDirection direction) { return monitor_->GetMeter(direction); }
 
-  // Absent unless a controller has listed the origin as a peer.
-  std::optional<std::string> FindDataAddress(const std::string& origin) const;
+  // Fails unless a controller has listed `origin` as a peer.
+  Task<Result<StreamSocket>> ConnectToOrigin(std::string origin);
 
  private:
   // From the newest commands of one shard.
@@ -64,9 +65,11 @@ class DataNode {
   DataNode(const ClusterConfig& cluster, const DataNodeConfig& config,
            const DataNodeOptions& options, const NodeCredentials& credentials);
 
+  std::optional<pb::NodeHello> FindPeer(const std::string& name) const;
   void UpdateShardState(const pb::NodeCommand& command);
 
   const std::string name_;
+  const std::string region_;
   HttpServerOptions http_options_;
   const NodeCredentials credentials_;
   std::vector<ControllerConfig> controllers_;

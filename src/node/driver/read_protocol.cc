@@ -1,15 +1,16 @@
 #include "node/driver/read_protocol.h"
 
 #include <algorithm>
-#include <array>
 
 #include "net/async_socket.h"
+#include "node/driver/short_text.h"
 
 namespace wavelength {
 namespace {
 
-constexpr char kProtocolVersion = 1;
-constexpr size_t kMaxNameLength = 255;
+// Version 2 adds the relay's region to the preamble.
+constexpr char kVersionWithoutRegion = 1;
+constexpr char kVersionWithRegion = 2;
 constexpr Duration kHandshakeTimeout = 2s;
 
 }  // namespace
@@ -29,16 +30,16 @@ RangeRead ReadRequestFrame::Decode() const {
 }
 
 Task<Result<StreamSocket>> ConnectToOrigin(std::string address, NodeCredentials credentials,
-                                           std::string relay_name) {
+                                           std::string relay_name, std::string region) {
   const std::string key_path = FormatReadKeyPath(relay_name);
   WL_CO_ASSIGN_OR_RETURN(
       StreamSocket stream,
       co_await ConnectAuthenticated(address, credentials, key_path, kHandshakeTimeout));
   const Executor executor = co_await kCurrentExecutor;
   AsyncSocket socket(executor, std::move(stream));
-  relay_name.resize(std::min(relay_name.size(), kMaxNameLength));
   const std::string preamble =
-      std::string{kProtocolVersion, static_cast<char>(relay_name.size())} + relay_name;
+      region.empty() ? kVersionWithoutRegion + EncodeShortText(relay_name)
+                     : kVersionWithRegion + EncodeShortText(relay_name) + EncodeShortText(region);
   WL_CO_RETURN_IF_ERROR(co_await socket.WriteAll(preamble, ReadClock() + kHandshakeTimeout));
   co_return socket.Release();
 }
@@ -47,14 +48,16 @@ Task<Result<ReadConnection>> AcceptRelay(StreamSocket stream) {
   const Executor executor = co_await kCurrentExecutor;
   AsyncSocket socket(executor, std::move(stream));
   const Instant deadline = ReadClock() + kHandshakeTimeout;
-  std::array<char, 2> header{};
-  WL_CO_RETURN_IF_ERROR(co_await socket.ReadExactly(header, deadline));
-  if (header[0] != kProtocolVersion) {
-    co_return MakeInvalidArgument("read protocol version {} is not supported", int{header[0]});
+  char version = 0;
+  WL_CO_RETURN_IF_ERROR(co_await socket.ReadExactly(std::span(&version, 1), deadline));
+  if (version != kVersionWithoutRegion && version != kVersionWithRegion) {
+    co_return MakeInvalidArgument("read protocol version {} is not supported", int{version});
   }
   ReadConnection connection;
-  connection.relay_name.resize(static_cast<uint8_t>(header[1]));
-  WL_CO_RETURN_IF_ERROR(co_await socket.ReadExactly(connection.relay_name, deadline));
+  WL_CO_ASSIGN_OR_RETURN(connection.relay_name, co_await ReceiveShortText(socket, deadline));
+  if (version == kVersionWithRegion) {
+    WL_CO_ASSIGN_OR_RETURN(connection.region, co_await ReceiveShortText(socket, deadline));
+  }
   connection.socket = socket.Release();
   co_return connection;
 }

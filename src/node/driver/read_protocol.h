@@ -37,11 +37,13 @@ static_assert(sizeof(ReadReplyFrame) == 16);
 struct ReadConnection {
   StreamSocket socket;
   std::string relay_name;
+  std::string region;  // Empty if the relay did not send it.
 };
 
-// The relay's side: connects, authenticates and sends the preamble.
+// The relay's side: connects, authenticates and sends the preamble. `region` must be empty unless
+// the origin has NodeHello.probes_paths.
 Task<Result<StreamSocket>> ConnectToOrigin(std::string address, NodeCredentials credentials,
-                                           std::string relay_name);
+                                           std::string relay_name, std::string region = "");
 
 // The origin's side: reads the preamble from an authenticated socket.
 Task<Result<ReadConnection>> AcceptRelay(StreamSocket stream);

@@ -8,6 +8,7 @@ namespace wavelength {
 struct TcpStatistics {
   Bytes in_flight;     // Sent, and neither acknowledged nor known to be lost.
   Bytes acknowledged;  // With an estimate of the selectively acknowledged bytes.
+  Bytes written;       // Whether or not they were sent.
   Bytes received;      // In order, whether or not they were read.
   uint32_t acknowledged_segment_count = 0;  // Wraps around.
   // Of data segments received. Both wrap around.

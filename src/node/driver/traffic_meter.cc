@@ -14,13 +14,14 @@ constexpr Duration kMaxAcknowledgementAge = 250ms;
 
 }  // namespace
 
-TrafficMeter::Flow::Flow(TrafficMeter& meter, int descriptor)
+TrafficMeter::Flow::Flow(TrafficMeter& meter, int descriptor, const std::string& region)
     : meter_(meter),
       descriptor_(descriptor),
       statistics_(ReadTcpStatistics(descriptor)),
       delivered_(meter.direction_ == LinkDirection::kEgress ? statistics_.acknowledged
                                                             : statistics_.received) {
   const std::scoped_lock lock(meter_.mutex_);
+  if (!region.empty()) region_ = &meter_.regions_[region];
   index_ = meter_.flows_.size();
   meter_.flows_.push_back(this);
 }
@@ -32,7 +33,7 @@ TrafficMeter::Flow::~Flow() {
   // A viewer that seeks resets its connection, and never acknowledges what was on the link.
   if (meter_.direction_ == LinkDirection::kEgress &&
       statistics_.acknowledgement_age < kActivityWindow)
-    meter_.delivered_ += std::max(sent - delivered_, statistics_.in_flight);
+    AddDelivered(std::max(sent - delivered_, statistics_.in_flight));
   meter_.flows_.back()->index_ = index_;
   meter_.flows_[index_] = meter_.flows_.back();
   meter_.flows_.pop_back();
@@ -45,34 +46,55 @@ TrafficMeter::Reading TrafficMeter::Read() {
     return {delivered_};
   }
   const Instant now = ReadClock();
-  int active_count = 0;
-  int backlogged_count = 0;
+  BacklogCount count;
   for (Flow* flow : flows_) {
     const bool is_written = flow->is_written_.load(std::memory_order_relaxed);
     if (is_written) flow->is_written_ = false;
     if (is_written || flow->statistics_.has_outstanding_data) {
       flow->active_time_ = now;
-      backlogged_count += flow->UpdateDelivered();
+      flow->UpdateDelivered();
+      flow->UpdateBacklog(now);
     }
-    active_count += now - flow->active_time_ < kActivityWindow;
+    if (now - flow->active_time_ >= kActivityWindow) continue;
+    count.AddConnection(flow->backlog_, now);
+    if (flow->region_) flow->region_->backlog_count.AddConnection(flow->backlog_, now);
   }
-  return {delivered_, backlogged_count > 1 && backlogged_count * 4 > active_count};
+  Reading reading{delivered_, count.IsLinkBacklogged()};
+  for (auto& [name, region] : regions_) {
+    reading.regions[name] = {region.delivered,
+                             std::exchange(region.backlog_count, {}).IsPathBacklogged()};
+  }
+  return reading;
 }
 
-bool TrafficMeter::Flow::UpdateDelivered() {
+void TrafficMeter::Flow::UpdateDelivered() {
   const TcpStatistics former = std::exchange(statistics_, ReadTcpStatistics(descriptor_));
   const Bytes delivered = meter_.direction_ == LinkDirection::kEgress ? statistics_.acknowledged
                                                                       : EstimateReceived(former);
-  meter_.delivered_ += delivered - std::exchange(delivered_, delivered);
+  AddDelivered(delivered - std::exchange(delivered_, delivered));
   if (meter_.direction_ == LinkDirection::kEgress) {
     // Otherwise many small writes read as a capacity drop; see journal/mass-seek.md.
-    meter_.delivered_ += ComputeShortSegmentOverhead(
+    AddDelivered(ComputeShortSegmentOverhead(
         statistics_.acknowledged - former.acknowledged,
-        statistics_.acknowledged_segment_count - former.acknowledged_segment_count);
+        statistics_.acknowledged_segment_count - former.acknowledged_segment_count));
   }
-  return former.has_outstanding_data && statistics_.has_outstanding_data &&
-         !statistics_.is_peer_window_full &&
-         statistics_.acknowledgement_age < kMaxAcknowledgementAge;
+}
+
+void TrafficMeter::Flow::AddDelivered(Bytes size) {
+  meter_.delivered_ += size;
+  if (region_) region_->delivered += size;
+}
+
+void TrafficMeter::Flow::UpdateBacklog(Instant now) {
+  const bool is_limited_by_peer =
+      statistics_.is_peer_window_full ||
+      statistics_.acknowledgement_age >= kMaxAcknowledgementAge + statistics_.min_round_trip;
+  backlog_.AddSample({.time = now,
+                      .written = statistics_.written,
+                      .delivered = statistics_.has_outstanding_data ? statistics_.acknowledged
+                                                                    : statistics_.written,
+                      .round_trip = statistics_.min_round_trip,
+                      .is_limited_by_peer = is_limited_by_peer});
 }
 
 // Segments that wait behind a lost one have crossed the link too, but the kernel reports only their

@@ -1,10 +1,13 @@
 #pragma once
 
 #include <atomic>
+#include <map>
 #include <memory>
 #include <mutex>
+#include <string>
 #include <vector>
 
+#include "capacity/backlog_detector.h"
 #include "node/driver/tcp_statistics.h"
 
 namespace wavelength {
@@ -14,11 +17,14 @@ enum class LinkDirection { kEgress, kIngress };
 // Counts the bytes that a set of TCP connections deliver in one direction, from the kernel's
 // statistics, so that the threads that own the connections do no accounting. Thread-safe.
 class TrafficMeter {
+  struct RegionTotals;
+
  public:
   // One metered connection. Destroy it before the descriptor is closed and before the meter.
   class Flow {
    public:
-    Flow(TrafficMeter& meter, int descriptor);
+    // An origin passes the `region` of the relay that its bytes go to, if it is known.
+    Flow(TrafficMeter& meter, int descriptor, const std::string& region = "");
     Flow(Flow&&) = delete;
     ~Flow();
 
@@ -28,9 +34,10 @@ class TrafficMeter {
    private:
     friend class TrafficMeter;
 
-    // Adds the new bytes to the meter, whose mutex must be locked. Returns whether it is
-    // backlogged.
-    bool UpdateDelivered();
+    // These require the lock of the meter's mutex.
+    void UpdateDelivered();
+    void AddDelivered(Bytes size);
+    void UpdateBacklog(Instant now);
     Bytes EstimateReceived(const TcpStatistics& former) const;
 
     TrafficMeter& meter_;
@@ -41,13 +48,19 @@ class TrafficMeter {
     TcpStatistics statistics_;
     Bytes delivered_;
     Instant active_time_;
+    BacklogDetector backlog_;
+    RegionTotals* region_ = nullptr;
+  };
+
+  struct RegionReading {
+    Bytes delivered;
+    bool is_backlogged = false;  // See BacklogCount::IsPathBacklogged.
   };
 
   struct Reading {
-    Bytes delivered;  // By all flows, including former ones.
-    // Egress only: since the previous reading, the network has delayed a quarter of the active
-    // flows.
-    bool is_backlogged = false;
+    Bytes delivered;             // By all flows, including former ones.
+    bool is_backlogged = false;  // Egress only. See BacklogCount::IsLinkBacklogged.
+    std::map<std::string, RegionReading> regions;
   };
 
   explicit TrafficMeter(LinkDirection direction) : direction_(direction) {}
@@ -56,10 +69,16 @@ class TrafficMeter {
   Reading Read();
 
  private:
+  struct RegionTotals {
+    Bytes delivered;
+    BacklogCount backlog_count;  // Of the current reading.
+  };
+
   const LinkDirection direction_;
   std::mutex mutex_;
   std::vector<Flow*> flows_;
   Bytes delivered_;
+  std::map<std::string, RegionTotals> regions_;
 };
 
 }  // namespace wavelength

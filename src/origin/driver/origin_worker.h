@@ -38,7 +38,7 @@ class OriginWorker final : OriginEffects, WorkerThread::Handler {
     Relay(ReadConnection& accepted, DataNode& node, Bytes max_unsent_size)
         : name(accepted.relay_name),
           connection(std::move(accepted.socket), node.GetMeter(LinkDirection::kEgress),
-                     max_unsent_size),
+                     max_unsent_size, accepted.region),
           activity_reporter(node.link(), accepted.relay_name) {}
 
     std::string name;

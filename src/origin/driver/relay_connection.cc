@@ -8,9 +8,10 @@
 
 namespace wavelength {
 
-RelayConnection::RelayConnection(StreamSocket socket, TrafficMeter& meter, Bytes max_unsent_size)
+RelayConnection::RelayConnection(StreamSocket socket, TrafficMeter& meter, Bytes max_unsent_size,
+                                 const std::string& region)
     : socket_(std::move(socket)),
-      flow_(meter, socket_.descriptor()),
+      flow_(meter, socket_.descriptor(), region),
       bbr_restarter_(socket_.descriptor()) {
   LimitUnsentSize(descriptor(), max_unsent_size);
   EnableTcpKeepalive(descriptor());

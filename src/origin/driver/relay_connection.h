@@ -16,7 +16,8 @@ namespace wavelength {
 // Used by one thread at a time.
 class RelayConnection {
  public:
-  RelayConnection(StreamSocket socket, TrafficMeter& meter, Bytes max_unsent_size);
+  RelayConnection(StreamSocket socket, TrafficMeter& meter, Bytes max_unsent_size,
+                  const std::string& region = "");
 
   int descriptor() const { return socket_.descriptor(); }
   size_t reply_count() const { return replies_.size(); }

@@ -63,6 +63,7 @@ std::optional<BufferRange> OriginFetcher::FindReadDestination(const std::string&
 }
 
 void OriginFetcher::HandleActivity(const std::string& origin, Instant now) {
+  resources_.delivery_meter().RecordActivity(origin);
   monitor_.RecordActivity(origin, !reads_by_origin_[origin].empty(), now);
 }
 
@@ -82,7 +83,11 @@ RelayStream* OriginFetcher::HandleReply(const std::string& origin, ReadId id, Re
                                         Instant now) {
   PendingReads& reads = reads_by_origin_[origin];
   RelayStream* stream = FindReader(reads, id);
-  reads.erase(id);
+  if (const auto read = reads.find(id); read != reads.end()) {
+    if (status == ReadStatus::kOk) read->second.metered_read.MarkDelivered();
+    reads.erase(read);
+  }
+  resources_.delivery_meter().RecordActivity(origin);
   monitor_.RecordActivity(origin, !reads.empty(), now);
   if (!stream) return nullptr;
   StreamWindow& window = stream->window();
@@ -173,7 +178,7 @@ void OriginFetcher::CancelStaleReads(const std::string& origin, PendingReads& re
   const bool is_silent = monitor_.IsSilentOrDown(origin, now);
   for (auto entry = reads.begin();
        entry != reads.end() && entry->second.request_time < stale_time;) {
-    const auto [id, read] = *entry;
+    const auto& [id, read] = *entry;
     if (RelayStream* stream = FindReader(reads, id)) {
       const Instant deadline = ComputeReadDeadline(*stream, read.offset, now);
       const bool leaves_origin = is_silent && deadline < now + kMinGuardTimeAtSilentOrigin &&
@@ -223,7 +228,8 @@ void OriginFetcher::RequestNextRange(RelayStream& stream, Instant now) {
   const SourcePosition source = *splice_map.LocateOffset(offset);
   const Instant deadline = ComputeReadDeadline(stream, offset, now);
   reads_by_origin_[stream.origins().current()].emplace(
-      id, PendingRead{stream.id(), offset, now, deadline});
+      id, PendingRead{stream.id(), offset, now, deadline,
+                      resources_.delivery_meter().StartRead(stream.origins().current(), size)});
   monitor_.RecordRequest(stream.origins().current(), now);
   resources_.ingress_pacer().ConsumeBytes(size, now);
   ++counters_.read_count;

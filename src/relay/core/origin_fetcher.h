@@ -56,6 +56,7 @@ class OriginFetcher {
     Bytes offset;
     Instant request_time;
     Instant deadline;
+    DeliveryMeter::Read metered_read;
   };
   using PendingReads = boost::container::flat_map<ReadId, PendingRead>;  // The oldest is first.
 

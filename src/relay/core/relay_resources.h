@@ -6,6 +6,7 @@
 #include <unordered_map>
 
 #include "base/units.h"
+#include "node/core/delivery_meter.h"
 #include "node/core/link_pacer.h"
 #include "protocol/stream_id.h"
 #include "relay/core/block_allocator.h"
@@ -44,6 +45,7 @@ class RelayResources {
   LinkPacer& ingress_pacer() { return ingress_pacer_; }
   LinkPacer& egress_pacer() { return egress_pacer_; }
   LeadPacer& lead_pacer() { return lead_pacer_; }
+  DeliveryMeter& delivery_meter() { return delivery_meter_; }
   // The largest read from an origin, and the largest write to a viewer.
   Bytes max_transfer_size() const { return max_transfer_size_; }
 
@@ -59,6 +61,7 @@ class RelayResources {
   LinkPacer ingress_pacer_;
   LinkPacer egress_pacer_;
   LeadPacer lead_pacer_{ingress_pacer_, egress_pacer_};
+  DeliveryMeter delivery_meter_;
   const Bytes max_transfer_size_;
   mutable std::mutex cache_mutex_;
   std::unordered_map<StreamId, std::shared_ptr<const CachedRendition>> cache_fills_;

@@ -62,7 +62,8 @@ Status RelayServer::CreateNode(const ClusterConfig& cluster, const RelayConfig& 
   DataNodeOptions options{.shard = region->shard,
                           .ingress = config.ingress,
                           .egress_pacer = &resources_.egress_pacer(),
-                          .ingress_pacer = &resources_.ingress_pacer()};
+                          .ingress_pacer = &resources_.ingress_pacer(),
+                          .delivery_meter = &resources_.delivery_meter()};
   options.get_used_buffer_size = [this] { return resources_.allocator().GetAllocatedSize(); };
   options.hello.set_role(pb::ROLE_RELAY);
   options.hello.set_region(config.region);

@@ -131,11 +131,7 @@ size_t RelayWorker::GetOriginIndex(const std::string& name) {
 }
 
 Task<> RelayWorker::ConnectOrigin(size_t index, std::string name) {
-  auto socket = std::make_shared<Result<StreamSocket>>(
-      MakeError(ErrorCode::kNotFound, "no controller has listed it"));
-  if (const std::optional<std::string> address = node_.FindDataAddress(name)) {
-    *socket = co_await ConnectToOrigin(*address, node_.credentials(), node_.name());
-  }
+  auto socket = std::make_shared<Result<StreamSocket>>(co_await node_.ConnectToOrigin(name));
   thread_.Post([this, index, socket](Instant now) { HandleOriginConnect(index, *socket, now); });
 }
 

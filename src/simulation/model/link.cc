@@ -9,11 +9,12 @@ constexpr Duration kMinBacklogDelay = 20ms;
 
 }  // namespace
 
-Duration SimulatedLink::TransmitBytes(Bytes size, Duration now, bool is_padding) {
+Duration SimulatedLink::TransmitBytes(Bytes size, Duration now, TrafficKind kind) {
   DeliverUntil(now);
   const Duration end_time = (queue_.empty() ? now : queue_.back().end_time) + size / goodput;
-  if (size > 0_B) queue_.push_back({end_time, size, is_padding});
-  (is_padding ? sample_.padding.outstanding : sample_.media_submitted) += size;
+  if (size > 0_B) queue_.push_back({end_time, size, kind});
+  if (kind == TrafficKind::kMedia) sample_.media_submitted += size;
+  if (kind == TrafficKind::kOwnPadding) sample_.padding.outstanding += size;
   return end_time;
 }
 
@@ -34,8 +35,9 @@ void SimulatedLink::DeliverUntil(Duration now) {
                                          (transfer.end_time - delivery_time_).count()));
     delivery_time_ = time;
     transfer.remaining_size -= size;
-    (transfer.is_padding ? sample_.padding_delivered : sample_.media_delivered) += size;
-    if (transfer.is_padding) sample_.padding.outstanding -= size;
+    (transfer.kind == TrafficKind::kMedia ? sample_.media_delivered : sample_.padding_delivered) +=
+        size;
+    if (transfer.kind == TrafficKind::kOwnPadding) sample_.padding.outstanding -= size;
     if (time == transfer.end_time) queue_.pop_front();
   }
   delivery_time_ = now;

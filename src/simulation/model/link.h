@@ -7,11 +7,17 @@
 
 namespace wavelength {
 
+enum class TrafficKind {
+  kMedia,
+  kOwnPadding,   // Of the link's LinkEstimator.
+  kPathPadding,  // Of a PathProbe.
+};
+
 // A shaped link with a first-in, first-out queue.
 class SimulatedLink {
  public:
   // Returns when the last of `size` bytes has been transmitted.
-  Duration TransmitBytes(Bytes size, Duration now, bool is_padding = false);
+  Duration TransmitBytes(Bytes size, Duration now, TrafficKind kind = TrafficKind::kMedia);
 
   Duration GetBacklogDelay(Duration now) const {
     return queue_.empty() ? 0s : std::max(queue_.back().end_time - now, Duration());
@@ -26,7 +32,7 @@ class SimulatedLink {
   struct Transfer {
     Duration end_time;
     Bytes remaining_size;
-    bool is_padding;
+    TrafficKind kind;
   };
 
   void DeliverUntil(Duration now);

@@ -42,6 +42,7 @@ class SimulatedNetwork {
   void BlockTraffic(const std::string& cause, const std::string& from_group,
                     const std::string& to_group);
   void UnblockTraffic(const std::string& cause);
+  bool IsBlocked(const SimulatedHost& from, const SimulatedHost& to) const;
 
  private:
   struct Socket {
@@ -60,7 +61,6 @@ class SimulatedNetwork {
 
   Socket& AddSocket(SocketId id, SimulatedHost& host, SimulatedHost& peer, Duration start_time);
   Socket* FindOpenSocket(SocketId id);
-  bool IsBlocked(const SimulatedHost& from, const SimulatedHost& to) const;
   void EnqueueMessage(SocketId id, Socket& socket, std::shared_ptr<const SimulatedMessage> message);
   void AdvanceQueue(SocketId id, Socket& socket);
   void ScheduleDelivery(SocketId id, Socket& socket, Duration time);

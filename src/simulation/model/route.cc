@@ -10,12 +10,33 @@ namespace {
 // A shaper queues this much. The rest of a link's backlog waits in the senders' sockets.
 constexpr Duration kShaperQueueDelay = 50ms;
 
+Duration TransmitOnLinks(const Route& route, Bytes size, Duration now, TrafficKind kind,
+                         PathMeter* meter) {
+  Duration end_time = now;
+  Duration start_time = now;
+  for (SimulatedLink* link : route.links) {
+    const Duration time = link->TransmitBytes(size, now, kind);
+    if (time > end_time) start_time = time - size / link->goodput;
+    end_time = std::max(end_time, time);
+  }
+  if (meter != nullptr) meter->AddTransfer(size, start_time, end_time, now);
+  return end_time;
+}
+
 }  // namespace
 
 Duration Route::TransmitBytes(Bytes size, Duration now) const {
-  Duration time = now;
-  for (SimulatedLink* link : links) time = std::max(time, link->TransmitBytes(size, now));
-  return time;
+  return TransmitOnLinks(*this, size, now, TrafficKind::kMedia, media_meter);
+}
+
+void Route::TransmitPadding(Bytes size, Duration now, PathMeter& meter) const {
+  TransmitOnLinks(*this, size, now, TrafficKind::kPathPadding, &meter);
+}
+
+Duration Route::GetBacklogDelay(Duration now) const {
+  Duration delay{};
+  for (const SimulatedLink* link : links) delay = std::max(delay, link->GetBacklogDelay(now));
+  return delay;
 }
 
 Duration Route::GetQueueDelay(Duration now) const {
@@ -50,6 +71,7 @@ Route NetworkTopology::FindRoute(SimulatedHost& from, SimulatedHost& to) {
   const auto region = relay_regions_.find(to.name());
   if (region != relay_regions_.end() &&
       std::ranges::count(cluster_.origins, from.name(), &OriginConfig::name) > 0) {
+    route.media_meter = &media_meters_[{from.name(), region->second}];
     for (const SharedLink& link : cluster_.declared_links) {
       if (link.CarriesPath(from.name(), region->second)) {
         route.links.push_back(&GetSharedLink(link.name));

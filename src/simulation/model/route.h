@@ -7,6 +7,7 @@
 #include "base/cluster_config.h"
 #include "scenario/network_profile.h"
 #include "simulation/model/host.h"
+#include "simulation/model/path_meter.h"
 #include "simulation/model/tcp_flow.h"
 
 namespace wavelength {
@@ -15,13 +16,17 @@ namespace wavelength {
 struct Route {
   // Returns when the last of `size` bytes has passed every link.
   Duration TransmitBytes(Bytes size, Duration now) const;
+  void TransmitPadding(Bytes size, Duration now, PathMeter& meter) const;
+  // The wait of bytes that are transmitted at `now`.
+  Duration GetBacklogDelay(Duration now) const;
   // The wait of a packet that occupies no link: a control message or an acknowledgement.
   Duration GetQueueDelay(Duration now) const;
 
   TcpPath path;
   CongestionControl congestion_control = CongestionControl::kNone;
   std::vector<SimulatedLink*> links;
-  Duration max_queue_delay{};  // Of each link.
+  Duration max_queue_delay{};        // Of each link.
+  PathMeter* media_meter = nullptr;  // From an origin to the relays of one region; else null.
 };
 
 // The physical network of a cluster: its delays, its loss and its shared links.
@@ -44,6 +49,7 @@ class NetworkTopology {
   const NetworkProfile profile_;
   std::map<std::string, std::string> relay_regions_;
   std::map<std::string, SimulatedLink> shared_links_;
+  std::map<std::pair<std::string, std::string>, PathMeter> media_meters_;
 };
 
 }  // namespace wavelength

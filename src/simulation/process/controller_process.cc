@@ -15,6 +15,7 @@ ControllerOptions DrawOptions(SimulatedWorld& world, const ControllerConfig& con
           .shard = config.shard,
           .shard_count = world.cluster.GetShardCount(),
           .admission = world.cluster.admission,
+          .layout = DescribeNetworkLayout(world.cluster),
           .seed = world.random.DrawBits(),
           .has_ledger_worker = world.model.has_ledger_worker,
           // Small, so that most recoveries start from a snapshot.

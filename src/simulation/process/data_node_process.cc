@@ -23,6 +23,11 @@ pb::NodeCapacity DescribeCapacity(const std::vector<LinkEstimator>& estimators, 
   return capacity;
 }
 
+pb::NodeHello EnablePathProbes(pb::NodeHello hello) {
+  hello.set_probes_paths(true);
+  return hello;
+}
+
 }  // namespace
 
 DataNodeProcess::DataNodeProcess(SimulatedWorld& world, SimulatedHost& host, pb::NodeHello hello,
@@ -30,8 +35,13 @@ DataNodeProcess::DataNodeProcess(SimulatedWorld& world, SimulatedHost& host, pb:
     : SimulatedProcess(world, host),
       estimators_(CreateEstimators(wire_rates, world.cluster.byte_scale)),
       capacity_(DescribeCapacity(estimators_, 1)),
-      session_(std::move(hello), capacity_,
-               [this](SocketId socket, const pb::NodeMessage& message) { Send(socket, message); }) {
+      session_(EnablePathProbes(std::move(hello)), capacity_,
+               [this](SocketId socket, const pb::NodeMessage& message) { Send(socket, message); }),
+      path_probe_(world, host, [this](const pb::PathProbeReport& report) {
+        pb::NodeMessage message;
+        *message.mutable_path_probe() = report;
+        session_.BroadcastMessage(std::move(message));
+      }) {
   for (const ControllerConfig& controller : world.cluster.controllers) {
     if (controller.shard == shard.value_or(controller.shard)) ConnectToController(controller);
   }
@@ -46,6 +56,8 @@ void DataNodeProcess::HandleMessage(SocketId socket, const SimulatedMessage& mes
   const auto* command = std::get_if<pb::NodeCommand>(&message);
   if (command != nullptr && session_.AcceptCommand(socket, *command, now())) {
     UpdateDemand(*command);
+    if (command->has_path_probe())
+      path_probe_.StartProbe(command->shard(), command->path_probe(), now());
     session_.AcknowledgeBatch(socket, *command, ExecuteCommand(*command), now());
   }
 }
@@ -77,13 +89,23 @@ Instant DataNodeProcess::Flush() {
         return &other != &estimator && other.HasRecentDrop(now());
       });
       link.TransmitBytes(estimator.HandleSample(sample).size, world().clock.now(),
-                         /*is_padding=*/true);
+                         TrafficKind::kOwnPadding);
       SetPacingRates(estimators_.front().GetPacingRate(), estimators_.back().GetPacingRate());
       ReportCapacity();
     }
     next_time = std::min(next_time, estimator.GetNextSampleTime());
   }
-  return next_time;
+  return std::min({next_time, path_probe_.Flush(estimators_.front().GetPacingRate(), now()),
+                   ReportLatePaths()});
+}
+
+Instant DataNodeProcess::ReportLatePaths() {
+  DeliveryMeter* meter = GetDeliveryMeter();
+  if (meter == nullptr) return Instant::max();
+  if (now() < next_delivery_sample_time_) return next_delivery_sample_time_;
+  next_delivery_sample_time_ = now() + DeliveryMeter::kSampleInterval;
+  if (auto message = meter->SampleLatePaths(now())) session_.BroadcastMessage(std::move(*message));
+  return next_delivery_sample_time_;
 }
 
 void DataNodeProcess::UpdateDemand(const pb::NodeCommand& command) {
@@ -102,9 +124,9 @@ void DataNodeProcess::ReportCapacity() {
                       capacity.ingress().measured_bps(), capacity.ingress().limit_bps()};
   };
   const pb::NodeCapacity capacity = DescribeCapacity(estimators_, capacity_.version() + 1);
-  if (list_rates(capacity) == list_rates(capacity_)) return;
-  capacity_ = capacity;
-  session_.SetCapacity(capacity);
+  const bool has_changed = list_rates(capacity) != list_rates(capacity_);
+  capacity_ = DescribeCapacity(estimators_, capacity_.version() + (has_changed ? 1 : 0));
+  session_.SetCapacity(capacity_);
 }
 
 }  // namespace wavelength

@@ -2,7 +2,9 @@
 
 #include "capacity/link_estimator.h"
 #include "node/core/controller_session.h"
+#include "node/core/delivery_meter.h"
 #include "simulation/process/keepalive_monitor.h"
+#include "simulation/process/simulated_path_probe.h"
 
 namespace wavelength {
 
@@ -25,12 +27,16 @@ class DataNodeProcess : public SimulatedProcess {
   virtual Instant FlushData() = 0;
   virtual void SetPacingRates(Rate egress, Rate ingress) = 0;
 
+  virtual DeliveryMeter* GetDeliveryMeter() { return nullptr; }
+
   ControllerSession& session() { return session_; }
 
  private:
   void ConnectToController(const ControllerConfig& controller);
   void UpdateDemand(const pb::NodeCommand& command);
   void ReportCapacity();
+  // Returns when to continue.
+  Instant ReportLatePaths();
 
   std::vector<LinkEstimator> estimators_;  // In the order of wire_rates.
   std::map<uint32_t, std::array<Rate, 2>> demands_by_shard_;
@@ -38,6 +44,8 @@ class DataNodeProcess : public SimulatedProcess {
   std::map<SocketId, const ControllerConfig*> controllers_;
   KeepaliveMonitor controller_sockets_{world().network, host()};
   ControllerSession session_;
+  SimulatedPathProbe path_probe_;  // Only an origin gets orders.
+  Instant next_delivery_sample_time_;
 };
 
 }  // namespace wavelength

@@ -20,6 +20,7 @@ class RelayProcess final : public DataNodeProcess, private RelayEffects {
   void HandleDataClose(SocketId socket) override;
   Instant FlushData() override;
   void SetPacingRates(Rate egress, Rate ingress) override;
+  DeliveryMeter* GetDeliveryMeter() override { return &resources_.delivery_meter(); }
 
   void SendReport(pb::StreamReport report) override { reports_.push_back(std::move(report)); }
   void AcceptViewer(ViewerConnectionId viewer, const MediaResponse& response) override;

@@ -54,6 +54,12 @@ void SnapshotWriter::StartSnapshot() {
     *record.mutable_node() = context_.nodes[node].record;
     AppendRecord(std::move(record));
   }
+  const SharedLinkTable& links = context_.state.shared_links();
+  for (SharedLinkIndex index = 0; index < links.size(); ++index) {
+    pb::LogRecord record;
+    *record.mutable_shared_link() = links[index].record;
+    AppendRecord(std::move(record));
+  }
   for (const auto& [key, command] : context_.state.operator_settings()) {
     pb::LogRecord record;
     *record.mutable_operator_command() = command;

@@ -26,6 +26,9 @@ class NodeSessions {
   // Applies the record at once, and logs it.
   void PutNodeRecord(pb::NodeRecord record, LogWriter::Callback on_durable = nullptr);
 
+  // Lowers the link below what its node reports. A `limit` of 0 ends that.
+  void SetDeliveryLimit(ResourceId link, Rate limit);
+
   // Logs the newest record of each node whose capacity has changed since the last call. However
   // long the store takes, a node thus adds one record to the log's queue.
   void LogCapacities();
@@ -97,6 +100,7 @@ class NodeSessions {
   };
 
   void UpdateCapacity(NodeIndex node, const pb::NodeCapacity& capacity);
+  void PutCapacity(pb::NodeRecord record, const pb::NodeCapacity& reported);
   void HandleAcknowledgement(NodeIndex node, const pb::NodeMessage& message);
   void RecordRoundTrip(NodeIndex node, const SentCommand& command, LedgerTime node_time);
   void AdoptLedgerTime(LedgerTime node_estimate);

@@ -15,8 +15,10 @@ constexpr Duration kMaxIngressQueueDelay = 1500ms;
 // No guard time outlasts a longer queue.
 constexpr Duration kMaxEgressQueueDelay = kFullGuardTime;
 
-LinkBudget ComputeBudget(const pb::LinkCapacity& capacity, std::optional<Rate> cap,
-                         uint32_t share_ppm, Duration max_queue_delay) {
+}  // namespace
+
+LinkBudget ComputeLinkBudget(const pb::LinkCapacity& capacity, std::optional<Rate> cap,
+                             uint32_t share_ppm, Duration max_queue_delay) {
   const auto compute_share = [&](int64_t rate_bps) {
     if (cap) rate_bps = std::min(rate_bps, cap->count());
     return Rate(MultiplyDivideFloor(rate_bps, share_ppm, kWholeSharePpm));
@@ -25,18 +27,17 @@ LinkBudget ComputeBudget(const pb::LinkCapacity& capacity, std::optional<Rate> c
           std::clamp(Duration(capacity.queue_delay_us()), 0us, max_queue_delay)};
 }
 
-}  // namespace
-
 NodeDescription NodeEntry::DescribeNode() const {
   return {.name = name(),
           .role = record.hello().role(),
           .region = record.hello().region(),
           .buffer_size = Bytes(record.hello().buffer_bytes()),
-          .egress = ComputeBudget(record.capacity().egress(), egress_cap, record.share_ppm(),
-                                  kMaxEgressQueueDelay),
-          .ingress = ComputeBudget(record.capacity().ingress(), ingress_cap, record.share_ppm(),
-                                   kMaxIngressQueueDelay),
-          .availability = GetAvailability()};
+          .egress = ComputeLinkBudget(record.capacity().egress(), egress_cap, record.share_ppm(),
+                                      kMaxEgressQueueDelay),
+          .ingress = ComputeLinkBudget(record.capacity().ingress(), ingress_cap, record.share_ppm(),
+                                       kMaxIngressQueueDelay),
+          .availability = GetAvailability(),
+          .site = site};
 }
 
 NodeAvailability NodeEntry::GetAvailability() const {
@@ -48,6 +49,8 @@ void NodeTable::PutRecord(const pb::NodeRecord& record, LedgerTime now) {
   WL_CHECK(record.index() <= size());
   if (record.index() == size()) {
     nodes_.emplace_back();
+    if (const auto origin = layout_.FindOrigin(record.hello().name()))
+      nodes_.back().site = layout_.origins[*origin].site;
     index_by_name_[record.hello().name()] = record.index();
   }
   NodeEntry& node = nodes_[record.index()];

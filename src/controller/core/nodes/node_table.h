@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "admission/planner.h"
+#include "capacity/paths/network_layout.h"
 #include "protocol/log.pb.h"
 #include "protocol/path_timing.h"
 
@@ -15,8 +16,13 @@ namespace wavelength {
 
 inline constexpr uint32_t kWholeSharePpm = 1'000'000;
 
+// A shard's share of `capacity`, after an operator's `cap`.
+LinkBudget ComputeLinkBudget(const pb::LinkCapacity& capacity, std::optional<Rate> cap,
+                             uint32_t share_ppm, Duration max_queue_delay);
+
 struct NodeEntry {
   pb::NodeRecord record;
+  std::string site;  // Of an origin, from the configuration.
   bool is_draining = false;
   std::optional<Rate> egress_cap;
   std::optional<Rate> ingress_cap;
@@ -40,7 +46,8 @@ struct NodeEntry {
 // The data nodes of a shard. Every change is passed on to the planner.
 class NodeTable {
  public:
-  explicit NodeTable(Planner& planner) : planner_(planner) {}
+  // Both must outlive the table.
+  NodeTable(Planner& planner, const NetworkLayout& layout) : planner_(planner), layout_(layout) {}
 
   // Replaces a node's record, or adds a node if record.index() is size().
   void PutRecord(const pb::NodeRecord& record, LedgerTime now);
@@ -65,6 +72,7 @@ class NodeTable {
   void UpdatePlanner(NodeIndex index, LedgerTime now);
 
   Planner& planner_;
+  const NetworkLayout& layout_;
   std::vector<NodeEntry> nodes_;
   std::map<std::string, NodeIndex, std::less<>> index_by_name_;
   std::set<std::string, std::less<>> regions_;

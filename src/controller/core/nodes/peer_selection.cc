@@ -6,33 +6,50 @@ namespace wavelength {
 namespace {
 
 constexpr size_t kProbePeersPerRelay = 4;
-constexpr size_t kProbePeersPerOrigin = 12;
+// For each region. Few origins each get more, so that their padding reaches every relay.
+constexpr size_t kMinProbePeersPerOrigin = 4;
+constexpr size_t kMaxProbePeersPerOrigin = 16;
 
 }  // namespace
 
-PeerSelection::PeerSelection(const NodeTable& nodes) {
+PeerSelection::PeerSelection(const NodeTable& nodes) : nodes_(nodes) {
   for (NodeIndex index = 0; index < nodes.size(); ++index) {
-    if (!nodes[index].is_relay()) {
-      origins_.push_back(index);
-    } else if (nodes[index].reachability != NodeAvailability::kDown) {
-      relays_.push_back(index);
+    (nodes[index].is_relay() ? relays_ : origins_).push_back(index);
+    if (nodes[index].is_relay()) {
+      relays_by_region_[nodes[index].record.hello().region()].push_back(index);
     }
   }
 }
 
 std::vector<NodeIndex> PeerSelection::SelectPeers(NodeIndex node) const {
-  const auto origin = std::ranges::lower_bound(origins_, node);
-  const bool is_origin = origin != origins_.end() && *origin == node;
   std::vector<NodeIndex> peers = origins_;
   std::erase(peers, node);
-  const size_t first = is_origin ? (origin - origins_.begin()) * kProbePeersPerOrigin
-                                 : std::ranges::upper_bound(relays_, node) - relays_.begin();
-  const size_t count = is_origin ? kProbePeersPerOrigin : kProbePeersPerRelay;
-  for (size_t step = 0; step < std::min(count, relays_.size()); ++step) {
-    const NodeIndex relay = relays_[(first + step) % relays_.size()];
-    if (relay != node) peers.push_back(relay);
+  if (nodes_[node].is_relay()) {
+    const std::vector<NodeIndex>& region =
+        relays_by_region_.at(nodes_[node].record.hello().region());
+    const std::vector<NodeIndex>& relays = region.size() > 1 ? region : relays_;
+    const size_t first = std::ranges::upper_bound(relays, node) - relays.begin();
+    AppendRelays(relays, first, kProbePeersPerRelay, node, peers);
+    return peers;
+  }
+  const size_t origin_index = std::ranges::lower_bound(origins_, node) - origins_.begin();
+  for (const auto& [region, relays] : relays_by_region_) {
+    const size_t count = std::clamp(2 * relays.size() / origins_.size(), kMinProbePeersPerOrigin,
+                                    kMaxProbePeersPerOrigin);
+    AppendRelays(relays, origin_index * count, count, node, peers);
   }
   return peers;
+}
+
+void PeerSelection::AppendRelays(const std::vector<NodeIndex>& relays, size_t first, size_t count,
+                                 NodeIndex node, std::vector<NodeIndex>& peers) const {
+  const size_t max_size = peers.size() + count;
+  for (size_t step = 0; step < relays.size() && peers.size() < max_size; ++step) {
+    const NodeIndex relay = relays[(first + step) % relays.size()];
+    if (relay != node && nodes_[relay].reachability != NodeAvailability::kDown) {
+      peers.push_back(relay);
+    }
+  }
 }
 
 }  // namespace wavelength

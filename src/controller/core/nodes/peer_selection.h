@@ -1,22 +1,32 @@
 #pragma once
 
+#include <map>
+#include <string>
 #include <vector>
 
 #include "controller/core/nodes/node_table.h"
 
 namespace wavelength {
 
-// Chooses the nodes that each node is told about: all origins, and a few relays as
-// probe peers, spread so that each relay serves about as many as the others.
+// Chooses the nodes that each node is told about: all origins, and a few relays as probe peers. An
+// origin gets some of each region, and a relay some of its own, so that the padding between relays
+// crosses no shared link. Each relay serves about as many peers as the others.
 class PeerSelection {
  public:
+  // `nodes` must outlive the selection.
   explicit PeerSelection(const NodeTable& nodes);
 
   std::vector<NodeIndex> SelectPeers(NodeIndex node) const;
 
  private:
+  // Appends up to `count` of `relays` that are not down, from index `first` on, except `node`.
+  void AppendRelays(const std::vector<NodeIndex>& relays, size_t first, size_t count,
+                    NodeIndex node, std::vector<NodeIndex>& peers) const;
+
+  const NodeTable& nodes_;
   std::vector<NodeIndex> origins_;
-  std::vector<NodeIndex> relays_;  // Without those that are down.
+  std::vector<NodeIndex> relays_;
+  std::map<std::string, std::vector<NodeIndex>> relays_by_region_;
 };
 
 }  // namespace wavelength

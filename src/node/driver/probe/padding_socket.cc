@@ -15,6 +15,7 @@ namespace wavelength {
 namespace {
 
 constexpr Instant kNoDeadline{std::chrono::years(100)};  // Fits a timer's nanoseconds.
+constexpr Duration kMinProbeGap = 100ms;
 constexpr Bytes kZeroFileSize = 1_MiB;
 constexpr size_t kTlsRecordSize = 16 * 1024;
 
@@ -31,15 +32,16 @@ int GetZeroFile() {
 
 }  // namespace
 
-PaddingSocket::PaddingSocket(const Executor& executor, StreamSocket socket, TrafficMeter& meter)
-    : socket_(executor, std::move(socket)), flow_(meter, descriptor()) {
+PaddingSocket::PaddingSocket(const Executor& executor, StreamSocket socket, TrafficMeter& meter,
+                             const std::string& region)
+    : socket_(executor, std::move(socket)),
+      flow_(meter, descriptor(), region),
+      bbr_restarter_(descriptor()) {
   EnableTcpKeepalive(descriptor());
-  UseBbrIfDistant(descriptor());
 }
 
-Task<Status> PaddingSocket::SendMode(ProbeMode mode) {
-  const auto byte = static_cast<char>(mode);
-  co_return co_await socket_.WriteAll(std::string_view(&byte, 1), kNoDeadline);
+Task<Status> PaddingSocket::SendPreamble(std::string preamble) {
+  co_return co_await socket_.WriteAll(preamble, kNoDeadline);
 }
 
 Task<Status> PaddingSocket::SendWord(uint32_t word) {
@@ -55,6 +57,10 @@ Task<Result<uint32_t>> PaddingSocket::ReceiveWord() {
 }
 
 Task<Status> PaddingSocket::SendPadding(Bytes& remaining) {
+  // Only at the start of a probe, when the former estimate of the rate may be far too low.
+  if (const Instant now = ReadClock(); now - std::exchange(send_time_, now) > kMinProbeGap) {
+    bbr_restarter_.RestartIfDue(now);
+  }
   while (remaining > 0_B) {
     const IoResult result = SendSome(std::min(remaining, kZeroFileSize));
     remaining -= 1_B * result.size;

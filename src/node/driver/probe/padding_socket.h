@@ -3,6 +3,7 @@
 #include <cstdint>
 
 #include "net/async_socket.h"
+#include "node/driver/bbr_restarter.h"
 #include "node/driver/traffic_meter.h"
 
 namespace wavelength {
@@ -10,7 +11,8 @@ namespace wavelength {
 // The probe protocol consists of little-endian 32-bit words and padding. The node that connects
 // sends a mode byte. After kPush it sends only padding. After kPull it sends sizes, and the peer
 // answers each with the size that it grants, possibly with kSourceBusyFlag, and that much padding.
-enum class ProbeMode : char { kPush = 1, kPull = 2 };
+// kPullForRegion is kPull, with the region of the connecting relay as a short text after the mode.
+enum class ProbeMode : char { kPush = 1, kPull = 2, kPullForRegion = 3 };
 inline constexpr uint32_t kSourceBusyFlag = 1U << 31;  // Its own link or CPU delays the source.
 inline constexpr Bytes kMaxPaddingRequest = 1_GiB;
 
@@ -21,9 +23,11 @@ class PaddingSocket {
   // A receiver sleeps until this much padding, or the end of it, has arrived.
   static constexpr Bytes kReceiveBatchSize = 512_KiB;
 
-  PaddingSocket(const Executor& executor, StreamSocket socket, TrafficMeter& meter);
+  // `region` is that of TrafficMeter::Flow.
+  PaddingSocket(const Executor& executor, StreamSocket socket, TrafficMeter& meter,
+                const std::string& region);
 
-  Task<Status> SendMode(ProbeMode mode);
+  Task<Status> SendPreamble(std::string preamble);
   Task<Status> SendWord(uint32_t word);
   Task<Result<uint32_t>> ReceiveWord();
 
@@ -40,6 +44,8 @@ class PaddingSocket {
 
   AsyncSocket socket_;
   TrafficMeter::Flow flow_;
+  BbrRestarter bbr_restarter_;
+  Instant send_time_;
   Bytes receive_threshold_ = 1_B;
 };
 

@@ -4,6 +4,8 @@
 
 #include <numeric>
 
+#include "capacity/backlog_detector.h"
+#include "node/driver/short_text.h"
 #include "node/driver/tcp_options.h"
 #include "node/driver/tcp_statistics.h"
 
@@ -13,13 +15,20 @@ namespace {
 constexpr Duration kStallTimeout = 100ms;
 // A new connection recovers sooner than one whose retransmission timer has backed off.
 constexpr Duration kReconnectTimeout = 2s;
-// A receiver may delay the acknowledgement of one segment.
-constexpr Bytes kMaxDrainedSize = 1500_B;
 constexpr Bytes kMinObservableSize = 2896_B;  // Two segments.
-// Padding that takes this much longer than a round trip has waited in a queue.
-constexpr Duration kMinQueueingDelay = 10ms;
+
+std::string EncodePreamble(ProbeMode mode, const std::string& region) {
+  if (mode == ProbeMode::kPush || region.empty()) return {static_cast<char>(mode)};
+  return static_cast<char>(ProbeMode::kPullForRegion) + EncodeShortText(region);
+}
 
 }  // namespace
+
+ProbeConnection::ProbeConnection(const Executor& executor, StreamSocket socket, ProbeMode mode,
+                                 TrafficMeter& meter, const std::string& region)
+    : mode_(mode),
+      preamble_(EncodePreamble(mode, region)),
+      socket_(executor, std::move(socket), meter, mode == ProbeMode::kPush ? region : "") {}
 
 Task<> ProbeConnection::Run(std::shared_ptr<ProbeConnection> connection) {
   SetResetOnClose(connection->socket_.descriptor(), true);
@@ -97,7 +106,7 @@ Task<> ProbeConnection::ReceiveUntilClosed(std::shared_ptr<ProbeConnection> conn
 }
 
 Task<Status> ProbeConnection::SendOrders() {
-  WL_CO_RETURN_IF_ERROR(co_await socket_.SendMode(mode_));
+  WL_CO_RETURN_IF_ERROR(co_await socket_.SendPreamble(preamble_));
   while (!is_closed_) {
     if (unsent_ == 0_B) {
       co_await order_event_.Wait(1h);

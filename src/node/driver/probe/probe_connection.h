@@ -14,9 +14,10 @@ namespace wavelength {
 // ingress. Used on one executor.
 class ProbeConnection {
  public:
+  // `mode` is kPush or kPull. `region` is where the padding goes, or empty if the sender does not
+  // count it by region.
   ProbeConnection(const Executor& executor, StreamSocket socket, ProbeMode mode,
-                  TrafficMeter& meter)
-      : mode_(mode), socket_(executor, std::move(socket), meter) {}
+                  TrafficMeter& meter, const std::string& region);
 
   // Transfers the ordered padding until the connection fails or is closed.
   static Task<> Run(std::shared_ptr<ProbeConnection> connection);
@@ -46,6 +47,7 @@ class ProbeConnection {
   Task<Status> ReceiveGrants();
 
   const ProbeMode mode_;
+  const std::string preamble_;
   PaddingSocket socket_;
   AsyncEvent order_event_;
   bool is_closed_ = false;

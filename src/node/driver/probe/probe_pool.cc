@@ -2,14 +2,9 @@
 
 #include <algorithm>
 
-#include "base/random.h"
-
 namespace wavelength {
 namespace {
 
-// For each role. With few peers, several connections to each overcome the limits of one.
-constexpr size_t kMinConnectionCount = 4;
-constexpr size_t kMaxConnectionCount = 6;
 // Unless an order asks for all peers, it uses one more connection for each such amount.
 constexpr Bytes kSizePerConnection = 2_MiB;
 constexpr Duration kConnectTimeout = 1s;
@@ -19,18 +14,19 @@ Bytes GetOutstanding(const ProbeConnection* connection) { return connection->sta
 
 }  // namespace
 
-void ProbePool::SetPeers(const pb::PeerList& peers) {
+void ProbePool::SetPeers(const ProbePeers& peers) {
   std::vector<std::shared_ptr<Slot>> former_slots = std::exchange(slots_, {});
-  for (const pb::NodeRole role : {pb::ROLE_ORIGIN, pb::ROLE_RELAY}) {
-    for (const std::string& address : SelectAddresses(peers, role)) {
-      const auto former = std::ranges::find(former_slots, address, &Slot::address);
-      if (former != former_slots.end()) {
-        slots_.push_back(*former);
-        former_slots.erase(former);
-      } else {
-        slots_.push_back(std::make_shared<Slot>(Slot{address, role == pb::ROLE_ORIGIN}));
-        SpawnTask(executor_, KeepConnected(slots_.back()));
-      }
+  for (const pb::NodeHello& peer : peers) {
+    Slot slot{peer.probe_address(), peer.role() == pb::ROLE_ORIGIN, GetMeteredRegion(peer)};
+    const auto former = std::ranges::find_if(former_slots, [&](const auto& other) {
+      return other->address == slot.address && other->region == slot.region;
+    });
+    if (former != former_slots.end()) {
+      slots_.push_back(*former);
+      former_slots.erase(former);
+    } else {
+      slots_.push_back(std::make_shared<Slot>(std::move(slot)));
+      SpawnTask(options_.executor, KeepConnected(slots_.back()));
     }
   }
   for (const auto& slot : former_slots) {
@@ -43,7 +39,9 @@ PaddingStatus ProbePool::UpdateStatus(Instant now) {
   PaddingStatus total;
   int responsive_count = 0;
   int backlogged_count = 0;
-  bool has_evidence = !requires_origin_;
+  // Other relays' full links also delay a relay's padding, so only a backlog towards an origin
+  // shows that its own link is the bottleneck.
+  bool has_evidence = !is_relay();
   for (const auto& slot : slots_) {
     if (!slot->connection) continue;
     slot->connection->UpdateStatus(now);
@@ -81,31 +79,19 @@ void ProbePool::OrderPadding(const PaddingOrder& order, Instant now) {
   for (ProbeConnection* connection : connections) connection->KeepBusy(now);
 }
 
-std::vector<std::string> ProbePool::SelectAddresses(const pb::PeerList& peers,
-                                                    pb::NodeRole role) const {
-  std::vector<std::string> candidates;
-  for (const pb::NodeHello& peer : peers.peers()) {
-    if (peer.role() == role) candidates.push_back(peer.probe_address());
-  }
-  std::ranges::sort(candidates, {}, [this](const std::string& address) {
-    return DeriveSeed(seed_, std::hash<std::string>()(address));
-  });
-  if (candidates.empty()) return {};
-  std::vector<std::string> addresses(
-      std::clamp(candidates.size(), kMinConnectionCount, kMaxConnectionCount));
-  for (size_t index = 0; index < addresses.size(); ++index) {
-    addresses[index] = candidates[index % candidates.size()];
-  }
-  return addresses;
+std::string ProbePool::GetMeteredRegion(const pb::NodeHello& peer) const {
+  if (!is_relay()) return peer.region();
+  const bool is_from_origin = options_.mode == ProbeMode::kPull && peer.role() == pb::ROLE_ORIGIN;
+  return is_from_origin && peer.probes_paths() ? options_.region : "";
 }
 
 Task<> ProbePool::KeepConnected(std::shared_ptr<Slot> slot) {
   while (!slot->is_removed) {
     Result<StreamSocket> socket = co_await ConnectAuthenticated(
-        slot->address, credentials_, std::string(kProbeKeyPath), kConnectTimeout);
+        slot->address, options_.credentials, std::string(kProbeKeyPath), kConnectTimeout);
     if (socket && !slot->is_removed) {
-      const auto connection =
-          std::make_shared<ProbeConnection>(executor_, std::move(*socket), mode_, meter_);
+      const auto connection = std::make_shared<ProbeConnection>(
+          options_.executor, std::move(*socket), options_.mode, *options_.meter, slot->region);
       slot->connection = connection.get();
       co_await ProbeConnection::Run(connection);
       slot->connection = nullptr;
@@ -121,8 +107,10 @@ std::vector<ProbeConnection*> ProbePool::SelectConnections(const PaddingOrder& o
     ProbeConnection* connection = slot->connection;
     if (connection == nullptr || connection->status().state == PaddingState::kStalled) continue;
     responsive.push_back(connection);
-    // No media enters an origin, so padding that is pushed there delays none.
-    if (mode_ == ProbeMode::kPush ? slot->is_origin : !connection->is_throttled())
+    // No media enters an origin, so padding that is pushed there delays none. Padding that is
+    // pulled from an origin takes capacity from the media on the shared links.
+    const bool is_push = options_.mode == ProbeMode::kPush;
+    if (is_push ? slot->is_origin : !slot->is_origin && !connection->is_throttled())
       preferred.push_back(connection);
   }
   if (order.uses_all_peers || preferred.empty()) return responsive;

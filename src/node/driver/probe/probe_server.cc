@@ -1,5 +1,7 @@
 #include "node/driver/probe/probe_server.h"
 
+#include "node/driver/short_text.h"
+
 namespace wavelength {
 namespace {
 
@@ -21,8 +23,13 @@ Task<> ProbeServer::ServeConnection(StreamSocket stream) {
   AsyncSocket unmetered(executor, std::move(stream));
   char mode = 0;
   if (!co_await unmetered.ReadExactly(std::span(&mode, 1), ReadClock() + kModeTimeout)) co_return;
-  const bool is_pull = static_cast<ProbeMode>(mode) == ProbeMode::kPull;
-  PaddingSocket socket(executor, unmetered.Release(), is_pull ? egress_meter_ : ingress_meter_);
+  const bool has_region = static_cast<ProbeMode>(mode) == ProbeMode::kPullForRegion;
+  const bool is_pull = has_region || static_cast<ProbeMode>(mode) == ProbeMode::kPull;
+  Result<std::string> region = std::string();
+  if (has_region) region = co_await ReceiveShortText(unmetered, ReadClock() + kModeTimeout);
+  if (!region) co_return;
+  PaddingSocket socket(executor, unmetered.Release(), is_pull ? egress_meter_ : ingress_meter_,
+                       *region);
   if (is_pull) {
     co_await ServePulls(socket);
   } else {

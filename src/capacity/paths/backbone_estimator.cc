@@ -1,0 +1,207 @@
+#include "capacity/paths/backbone_estimator.h"
+
+#include "capacity/paths/padding_plan.h"
+
+namespace wavelength {
+namespace {
+
+// From the end of one probe to the start of the next.
+constexpr Duration kLoadedProbeInterval = 200ms;
+constexpr Duration kIdleProbeInterval = 600ms;
+// Keeps a suspected link saturated throughout the long probe that measures it.
+constexpr double kSuspectOfferedRatio = 1.3;
+
+constexpr double kMinLateFraction = 0.75;  // Of the measurement window.
+constexpr double kMaxOnTimeFraction = 0.4;
+constexpr double kMinFullIngressFraction = 0.9;
+constexpr double kMaxUnreportedFraction = 0.05;
+constexpr double kMinImmediateDrop = 0.15;  // A smaller drop is measured twice.
+
+PathState ClassifyPath(const pb::RegionDelivery& delivery) {
+  if (!delivery.has_backlog_fraction()) return PathState::kIgnored;
+  if (delivery.backlog_fraction() >= kMinLateFraction) return PathState::kLate;
+  return delivery.backlog_fraction() <= kMaxOnTimeFraction ? PathState::kOnTime
+                                                           : PathState::kUncertain;
+}
+
+Rate SumNodeLimits(const NodeLimits& limits, const PathSet& paths) {
+  Rate egress;
+  Rate ingress;
+  for (const size_t index : paths.origins) egress += limits.origins[index];
+  for (const size_t index : paths.destinations) ingress += limits.regions[index];
+  return std::min(egress, ingress);
+}
+
+}  // namespace
+
+BackboneEstimator::BackboneEstimator(const NetworkLayout& layout)
+    : layout_(layout), media_(layout.origins.size(), layout.regions.size()) {}
+
+SharedLinkEstimator& BackboneEstimator::AddLink(const PathSet& paths,
+                                                std::optional<Rate> configured_rate) {
+  link_paths_.push_back(paths);
+  return links_.emplace_back(configured_rate.value_or(layout_.ComputeMaxRate(paths)),
+                             configured_rate.has_value(), layout_.byte_scale);
+}
+
+Instant BackboneEstimator::GetNextProbeTime() const {
+  if (links_.empty()) return Instant::max();
+  if (!last_probe_end_ || !suspects_.empty() ||
+      std::ranges::any_of(links_, &SharedLinkEstimator::NeedsRaise)) {
+    return Instant::min();
+  }
+  return *last_probe_end_ + (HasDemand() ? kLoadedProbeInterval : kIdleProbeInterval);
+}
+
+bool BackboneEstimator::HasDemand() const {
+  return std::ranges::any_of(links_, [](const auto& link) { return link.demand() > Rate(); });
+}
+
+Instant BackboneEstimator::GetRemeasurementTime() const {
+  Instant time = Instant::max();
+  for (const SharedLinkEstimator& link : links_) time = std::min(time, link.GetRemeasurementTime());
+  return time;
+}
+
+std::vector<pb::PathProbeOrder> BackboneEstimator::PlanProbe(const NodeLimits& limits,
+                                                             Instant now) {
+  std::vector<PaddingGoal> goals;
+  for (size_t index = 0; index < links_.size(); ++index) {
+    goals.push_back({link_paths_[index], links_[index].ComputeOfferedRate(now),
+                     links_[index].ComputeMaxOfferedRate(now)});
+  }
+  // If the nodes' links have room for the padding of only some links, those take turns.
+  std::ranges::rotate(goals, goals.begin() + static_cast<ptrdiff_t>(++probe_count_ % goals.size()));
+  for (const Suspect& suspect : suspects_) {
+    const Rate rate = suspect.carried.ScaleBy(kSuspectOfferedRatio);
+    goals.insert(goals.begin(), {suspect.paths, rate, rate});
+  }
+  for (const size_t index : media_.all_paths().origins) {
+    goals.push_back({media_.SelectOrigin(index), Rate(), limits.origins[index]});
+  }
+  for (const size_t index : media_.all_paths().destinations) {
+    goals.push_back({media_.SelectDestination(index), Rate(), limits.regions[index]});
+  }
+  // The first probe only finds the media rates, which the padding complements.
+  if (!last_probe_end_) goals.clear();
+  const PathGrid<Rate> padding = PlanPadding(media_, goals);
+
+  pb::PathProbeOrder common_order;
+  common_order.set_is_long(!suspects_.empty() || now >= GetRemeasurementTime());
+  common_order.set_round_trip_us(round_trip_.count());
+  std::vector<pb::PathProbeOrder> orders(layout_.origins.size(), common_order);
+  padding.all_paths().VisitPaths([&](PathIndex path) {
+    pb::PathProbeOrder::Padding& entry = *orders[path.origin].add_padding();
+    entry.set_region(layout_.regions[path.destination].name);
+    entry.set_rate_bps(padding[path].count());
+  });
+  return orders;
+}
+
+BackboneEstimator::Evidence BackboneEstimator::CollectEvidence(const PathProbeReports& reports,
+                                                               const NodeLimits& limits) {
+  const size_t origin_count = layout_.origins.size();
+  const size_t region_count = layout_.regions.size();
+  Evidence evidence{.carried = {origin_count, region_count},
+                    .states = {origin_count, region_count, PathState::kIgnored},
+                    .full_resource_counts = {origin_count, region_count},
+                    .unreported_media = {origin_count, region_count}};
+  const auto add_full_resource = [&](const PathSet& paths) {
+    paths.VisitPaths([&](PathIndex path) { ++evidence.full_resource_counts[path]; });
+  };
+  round_trip_ = {};
+  for (size_t origin = 0; origin < origin_count; ++origin) {
+    const PathSet paths = media_.SelectOrigin(origin);
+    if (limits.origins[origin] == Rate() || reports[origin]) media_.FillPaths(paths, Rate());
+    if (!reports[origin] || reports[origin]->is_egress_full()) add_full_resource(paths);
+    if (!reports[origin]) {
+      paths.VisitPaths([&](PathIndex path) { evidence.unreported_media[path] = media_[path]; });
+      continue;
+    }
+    evidence.is_long = reports[origin]->is_long();
+    round_trip_ = std::max(round_trip_, Duration(reports[origin]->round_trip_us()));
+    for (const pb::RegionDelivery& delivery : reports[origin]->regions()) {
+      const std::optional<size_t> region = layout_.FindRegion(delivery.region());
+      if (!region) continue;
+      media_[{origin, *region}] = Rate(delivery.media_bps());
+      evidence.carried[{origin, *region}] = Rate(delivery.carried_bps());
+      evidence.states[{origin, *region}] = ClassifyPath(delivery);
+    }
+  }
+  for (size_t region = 0; region < region_count; ++region) {
+    const PathSet paths = media_.SelectDestination(region);
+    const Rate full_rate = limits.regions[region].ScaleBy(kMinFullIngressFraction);
+    if (evidence.carried.SumValues(paths) >= full_rate) add_full_resource(paths);
+  }
+  for (size_t index = 0; index < links_.size(); ++index) {
+    const PathSet& paths = link_paths_[index];
+    if (links_[index].IsFull(evidence.carried.SumValues(paths))) add_full_resource(paths);
+  }
+  return evidence;
+}
+
+LinkObservation BackboneEstimator::ObserveLink(size_t index, const Evidence& evidence) const {
+  const PathSet& paths = link_paths_[index];
+  LinkObservation observation{.carried = evidence.carried.SumValues(paths),
+                              .is_long = evidence.is_long};
+  const bool is_full = links_[index].IsFull(observation.carried);
+  if (evidence.full_resource_counts.CountValue(paths, is_full ? 1 : 0) == 0) {
+    observation.kind = LinkObservation::Kind::kLimitedElsewhere;
+  } else if (ArePathsLate(evidence.states, paths)) {
+    observation.kind = LinkObservation::Kind::kBacklogged;
+  }
+  return observation;
+}
+
+void BackboneEstimator::HandleReports(const PathProbeReports& reports, const NodeLimits& limits,
+                                      Instant now) {
+  Evidence evidence = CollectEvidence(reports, limits);
+  last_probe_end_ = now;
+  for (size_t index = 0; index < links_.size(); ++index) {
+    const LinkObservation observation = ObserveLink(index, evidence);
+    links_[index].HandleNodeLimits(SumNodeLimits(limits, link_paths_[index]), now);
+    links_[index].HandleObservation(observation, now);
+  }
+  evidence.states.all_paths().VisitPaths([&](PathIndex path) {
+    if (evidence.full_resource_counts[path] > 0) evidence.states[path] = PathState::kIgnored;
+  });
+  const std::vector<Suspect> former_suspects = std::exchange(suspects_, {});
+  for (const Bottleneck& bottleneck : FindBottlenecks(evidence.states, link_paths_)) {
+    HandleBottleneck(bottleneck, evidence, former_suspects, now);
+  }
+}
+
+void BackboneEstimator::HandleBottleneck(const Bottleneck& bottleneck, const Evidence& evidence,
+                                         std::span<const Suspect> former_suspects, Instant now) {
+  Rate carried = evidence.carried.SumValues(bottleneck.paths);
+  // A path that delivers nothing has an outage, which is a matter of failover.
+  if (carried == Rate() || evidence.unreported_media.SumValues(bottleneck.paths) >
+                               carried.ScaleBy(kMaxUnreportedFraction)) {
+    return;
+  }
+  if (!bottleneck.resource_index && inferred_link_count_ == kMaxInferredLinkCount) return;
+  if (bottleneck.resource_index) links_[*bottleneck.resource_index].HandleSuspicion(carried, now);
+  const auto former = std::ranges::find(former_suspects, bottleneck.paths, &Suspect::paths);
+  const bool is_repeated = former != former_suspects.end() && former->is_from_long_probe;
+  if (!evidence.is_long || (!is_repeated && NeedsSecondProbe(bottleneck, carried))) {
+    suspects_.push_back({bottleneck.paths, carried, evidence.is_long});
+    return;
+  }
+  if (is_repeated) carried = std::max(carried, former->carried);
+  if (bottleneck.resource_index) {
+    return links_[*bottleneck.resource_index].HandleSaturation(carried, now);
+  }
+  ++inferred_link_count_;
+  SharedLinkEstimator& link = AddLink(bottleneck.paths, std::nullopt);
+  link.SetDemand(media_.SumValues(bottleneck.paths));
+  link.HandleSaturation(carried, now);
+}
+
+bool BackboneEstimator::NeedsSecondProbe(const Bottleneck& bottleneck, Rate carried) const {
+  // A node's own probes get the time to claim the bottleneck.
+  if (!bottleneck.resource_index) return layout_.MatchesNodeLink(bottleneck.paths);
+  const std::optional<Rate> limit = links_[*bottleneck.resource_index].estimate().limit;
+  return limit && carried > limit->ScaleBy(1 - kMinImmediateDrop);
+}
+
+}  // namespace wavelength

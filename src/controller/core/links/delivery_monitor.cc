@@ -1,0 +1,224 @@
+#include "controller/core/links/delivery_monitor.h"
+
+#include "capacity/link_rates.h"
+#include "capacity/paths/bottleneck_finder.h"
+#include "node/core/delivery_meter.h"
+
+namespace wavelength {
+namespace {
+
+constexpr Duration kCheckInterval = 50ms;
+constexpr Duration kReportLifetime = DeliveryMeter::kSampleInterval * 5 / 2;
+// Probes, which are more precise, report a drop first. Meanwhile the other relays report too.
+constexpr Duration kMinLateDuration = 600ms;
+// Paths are expected to be late while the backlog of a drop drains.
+constexpr Duration kDropBacklogTime = 3s;
+// Of a link's limit. Padding and the draining of its queue can take the rest of a full link.
+constexpr double kMinFullFraction = 0.8;
+constexpr int kMaxInferredLinkCount = 64;
+
+Rate ExtrapolateShare(Rate rate, uint32_t share_ppm) {
+  return Rate(MultiplyDivideCeil(rate.count(), kWholeSharePpm, std::max(share_ppm, 1U)));
+}
+
+}  // namespace
+
+DeliveryMonitor::DeliveryMonitor(LeaderContext& context, NodeSessions& sessions,
+                                 SharedLinkWriter& writer, SharedLinkMonitor& links)
+    : context_(context), sessions_(sessions), writer_(writer), links_(links) {
+  for (const ResourceId link : ListLinks()) {
+    int64_t limit_bps = 0;
+    if (link.is_shared_link()) {
+      limit_bps = context.state.shared_links()[link.shared_link].record.delivery_limit_bps();
+    } else {
+      const pb::NodeRecord& record = context.nodes[link.node].record;
+      limit_bps = link.kind == ResourceKind::kEgress ? record.egress_delivery_limit_bps()
+                                                     : record.ingress_delivery_limit_bps();
+    }
+    if (limit_bps != 0) limits_[link].LowerTo(Rate(limit_bps), context.now);
+  }
+}
+
+void DeliveryMonitor::HandleMessage(NodeIndex relay, const pb::NodeMessage& message) {
+  for (const pb::LatePath& path : message.late_paths()) {
+    const std::optional<NodeIndex> origin = context_.nodes.FindNode(path.origin());
+    if (!origin) continue;
+    late_paths_[{*origin, relay}] = {context_.now + kReportLifetime, Duration(path.duration_us()),
+                                     Rate(path.delivered_bps())};
+  }
+}
+
+void DeliveryMonitor::RunTimers() {
+  if (context_.now < next_check_time_) return;
+  next_check_time_ = context_.now + kCheckInterval;
+  std::erase_if(late_paths_, [&](const auto& entry) { return entry.second.expiry < context_.now; });
+  if (late_paths_.empty() && limits_.empty()) return;
+  ExplainLatePaths();
+  UpdateLimits();
+  if (std::ranges::any_of(late_paths_, [](const auto& entry) {
+        return !entry.second.is_explained && entry.second.duration >= kMinLateDuration;
+      })) {
+    LimitBottlenecks();
+  }
+}
+
+std::vector<ResourceId> DeliveryMonitor::ListLinks() const {
+  std::vector<ResourceId> links;
+  for (const ResourceKind kind : {ResourceKind::kEgress, ResourceKind::kIngress}) {
+    for (NodeIndex node = 0; node < context_.nodes.size(); ++node) {
+      if (context_.nodes[node].is_relay() == (kind == ResourceKind::kIngress)) {
+        links.push_back({node, kind});
+      }
+    }
+  }
+  const SharedLinkTable& table = context_.state.shared_links();
+  for (SharedLinkIndex index = 0; index < table.size(); ++index) {
+    if (!table[index].is_removed()) links.push_back(ResourceId::ForSharedLink(index));
+  }
+  return links;
+}
+
+std::vector<ResourceId> DeliveryMonitor::ListLinksOfPath(NodeIndex origin, NodeIndex relay) const {
+  std::vector<ResourceId> links{{origin, ResourceKind::kEgress}, {relay, ResourceKind::kIngress}};
+  const SharedLinkTable& table = context_.state.shared_links();
+  for (SharedLinkIndex index = 0; index < table.size(); ++index) {
+    if (table[index].CarriesPath(origin, relay)) links.push_back(ResourceId::ForSharedLink(index));
+  }
+  return links;
+}
+
+DeliveryMonitor::LinkView DeliveryMonitor::ViewLink(ResourceId link) const {
+  if (link.is_shared_link()) {
+    const SharedLinkEntry& entry = context_.state.shared_links()[link.shared_link];
+    return {.limit = Rate(entry.record.capacity().limit_bps()),
+            .own_limit = Rate(entry.record.probed_limit_bps()),
+            .used = entry.used,
+            .share_ppm = entry.record.share_ppm(),
+            .drop_time = entry.drop_time};
+  }
+  const auto select_link = [&](const pb::NodeCapacity& capacity) {
+    return link.kind == ResourceKind::kEgress ? capacity.egress() : capacity.ingress();
+  };
+  const NodeEntry& node = context_.nodes[link.node];
+  const pb::LinkCapacity reported = select_link(sessions_.GetReportedCapacity(link.node));
+  const bool is_reachable = sessions_.HasCurrentCapacity(link.node);
+  return {.limit = Rate(select_link(node.record.capacity()).limit_bps()),
+          .own_limit = Rate(reported.limit_bps()),
+          .used = Rate(is_reachable ? reported.used_bps() : 0),
+          .share_ppm = node.record.share_ppm(),
+          .drop_time = node.severe_drop_time,
+          .is_reachable = is_reachable};
+}
+
+void DeliveryMonitor::SetLimit(ResourceId link, Rate limit) {
+  if (link.is_shared_link()) return links_.SetDeliveryLimit(link.shared_link, limit);
+  sessions_.SetDeliveryLimit(link, limit);
+}
+
+void DeliveryMonitor::ExplainLatePaths() {
+  std::map<ResourceId, Rate> late_rates;
+  for (const auto& [nodes, path] : late_paths_) {
+    for (const ResourceId link : ListLinksOfPath(nodes.first, nodes.second)) {
+      late_rates[link] += path.delivered;
+    }
+  }
+  std::set<ResourceId> full_links;
+  for (const auto& [link, late_rate] : late_rates) {
+    const LinkView view = ViewLink(link);
+    const Rate used = std::max(view.used, ExtrapolateShare(late_rate, view.share_ppm));
+    if ((view.limit > Rate() && used >= view.limit.ScaleBy(kMinFullFraction)) ||
+        view.drop_time > context_.ledger_time() - kDropBacklogTime) {
+      full_links.insert(link);
+    }
+    const auto limit = limits_.find(link);
+    if (limit != limits_.end() && full_links.contains(link)) {
+      limit->second.PostponeIncrease(context_.now);
+    }
+  }
+  for (auto& [nodes, path] : late_paths_) {
+    path.is_explained = std::ranges::any_of(ListLinksOfPath(nodes.first, nodes.second),
+                                            [&](ResourceId id) { return full_links.contains(id); });
+  }
+}
+
+void DeliveryMonitor::UpdateLimits() {
+  Rate max_rate;
+  for (const NetworkLayout::Origin& origin : context_.options.layout.origins) {
+    max_rate += origin.egress;
+  }
+  for (auto entry = limits_.begin(); entry != limits_.end();) {
+    auto& [link, limit] = *entry;
+    const LinkView view = ViewLink(link);
+    const Rate former_rate = limit.rate();
+    // No new load tests a higher limit on a node that takes no commands.
+    if (view.is_reachable) {
+      limit.Advance(view.own_limit > Rate() ? view.own_limit : max_rate, context_.now);
+    }
+    if (limit.rate() != former_rate) SetLimit(link, limit.rate());
+    entry = limit.rate() == Rate() ? limits_.erase(entry) : std::next(entry);
+  }
+}
+
+void DeliveryMonitor::LimitBottlenecks() {
+  std::vector<NodeIndex> origins;
+  std::vector<NodeIndex> relays;
+  for (NodeIndex node = 0; node < context_.nodes.size(); ++node) {
+    if (context_.nodes[node].reachability == NodeAvailability::kDown) continue;
+    (context_.nodes[node].is_relay() ? relays : origins).push_back(node);
+  }
+  const std::vector<ResourceId> links = ListLinks();
+  std::vector<PathSet> link_paths;
+  link_paths.reserve(links.size());
+  for (const ResourceId link : links) {
+    PathSet paths{ListIndexes(origins.size()), ListIndexes(relays.size())};
+    std::erase_if(paths.origins, [&](size_t i) { return !IsBehindLink(link, origins[i]); });
+    std::erase_if(paths.destinations, [&](size_t i) { return !IsBehindLink(link, relays[i]); });
+    link_paths.push_back(std::move(paths));
+  }
+  PathGrid<PathState> states(origins.size(), relays.size(), PathState::kOnTime);
+  PathGrid<Rate> rates(origins.size(), relays.size());
+  states.all_paths().VisitPaths([&](PathIndex index) {
+    const auto path = late_paths_.find({origins[index.origin], relays[index.destination]});
+    if (path == late_paths_.end()) return;
+    states[index] = path->second.is_explained ? PathState::kIgnored : PathState::kLate;
+    rates[index] = path->second.delivered;
+  });
+
+  for (const Bottleneck& bottleneck : FindBottlenecks(states, link_paths)) {
+    const Rate rate = rates.SumValues(bottleneck.paths).ScaleBy(kUsableGoodputFraction);
+    if (rate == Rate()) continue;  // An outage is a matter of failover.
+    const std::optional<ResourceId> link = bottleneck.resource_index
+                                               ? links[*bottleneck.resource_index]
+                                               : AddInferredLink(bottleneck.paths, origins, relays);
+    if (!link) continue;
+    const Rate limit = ExtrapolateShare(rate, ViewLink(*link).share_ppm);
+    limits_[*link].LowerTo(limit, context_.now);
+    SetLimit(*link, limit);
+  }
+  late_paths_.clear();
+}
+
+bool DeliveryMonitor::IsBehindLink(ResourceId link, NodeIndex node) const {
+  const bool is_relay = context_.nodes[node].is_relay();
+  if (!link.is_shared_link()) {
+    return node == link.node || is_relay != context_.nodes[link.node].is_relay();
+  }
+  const SharedLinkEntry& entry = context_.state.shared_links()[link.shared_link];
+  return std::ranges::binary_search(is_relay ? entry.relays : entry.origins, node);
+}
+
+std::optional<ResourceId> DeliveryMonitor::AddInferredLink(const PathSet& paths,
+                                                           std::span<const NodeIndex> origins,
+                                                           std::span<const NodeIndex> relays) {
+  const auto is_shared_link = [](const auto& entry) { return entry.first.is_shared_link(); };
+  if (std::ranges::count_if(limits_, is_shared_link) >= kMaxInferredLinkCount) return std::nullopt;
+  pb::SharedLinkRecord record;
+  record.set_kind(pb::SharedLinkRecord::INFERRED);
+  for (const size_t i : paths.origins) record.add_origins(context_.nodes[origins[i]].name());
+  for (const size_t i : paths.destinations) record.add_relays(context_.nodes[relays[i]].name());
+  record.set_name(FormatInferredLinkName(record));
+  record.set_share_ppm(kWholeSharePpm);
+  return ResourceId::ForSharedLink(writer_.PutRecord(record));
+}
+
+}  // namespace wavelength

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "capacity/paths/delivery_limit.h"
+#include "controller/core/links/shared_link_monitor.h"
+
+namespace wavelength {
+
+// The measurement of last resort. When relays report paths that fall behind although no link on
+// them is full, it limits the narrowest resource that they share to what they deliver.
+class DeliveryMonitor {
+ public:
+  DeliveryMonitor(LeaderContext& context, NodeSessions& sessions, SharedLinkWriter& writer,
+                  SharedLinkMonitor& links);
+
+  void HandleMessage(NodeIndex relay, const pb::NodeMessage& message);
+  void RunTimers();
+
+ private:
+  struct LatePath {
+    Instant expiry;
+    Duration duration{};
+    Rate delivered;
+    bool is_explained = false;
+  };
+
+  // The state of a link for all shards, in usable rates.
+  struct LinkView {
+    Rate limit;      // 0 if it has none.
+    Rate own_limit;  // Without its delivery limit. 0 if it has none.
+    Rate used;       // 0 if it is not known.
+    uint32_t share_ppm = 0;
+    std::optional<LedgerTime> drop_time;
+    bool is_reachable = true;
+  };
+
+  // The origins' egress links, then the relays' ingress links, then the shared links.
+  std::vector<ResourceId> ListLinks() const;
+  std::vector<ResourceId> ListLinksOfPath(NodeIndex origin, NodeIndex relay) const;
+  LinkView ViewLink(ResourceId link) const;
+  void SetLimit(ResourceId link, Rate limit);
+  void UpdateLimits();
+  void ExplainLatePaths();
+  void LimitBottlenecks();
+  // Whether some path of `node` crosses `link`.
+  bool IsBehindLink(ResourceId link, NodeIndex node) const;
+  // `paths` holds indexes of `origins` and `relays`.
+  std::optional<ResourceId> AddInferredLink(const PathSet& paths,
+                                            std::span<const NodeIndex> origins,
+                                            std::span<const NodeIndex> relays);
+
+  LeaderContext& context_;
+  NodeSessions& sessions_;
+  SharedLinkWriter& writer_;
+  SharedLinkMonitor& links_;
+  std::map<std::pair<NodeIndex, NodeIndex>, LatePath> late_paths_;  // By origin and relay.
+  std::map<ResourceId, DeliveryLimit> limits_;
+  Instant next_check_time_;
+};
+
+}  // namespace wavelength

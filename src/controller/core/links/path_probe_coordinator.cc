@@ -1,0 +1,116 @@
+#include "controller/core/links/path_probe_coordinator.h"
+
+#include "capacity/link_rates.h"
+
+namespace wavelength {
+namespace {
+
+// Exceeds the longest probe. After it, no origin has executed the order.
+constexpr Duration kProbeTimeout = 600ms;
+// A report that follows the first by more does not describe the same time.
+constexpr Duration kMaxReportSpread = 80ms;
+// A lower shard that orders no probe for this long has no leader.
+constexpr Duration kIdleCoordinatorTimeout = 900ms;
+constexpr Duration kLoadedCoordinatorTimeout = 600ms;
+// A lower shard that has raised a limit without this one no longer measures it again.
+constexpr Duration kMaxRemeasurementDelay = 2s;
+
+}  // namespace
+
+PathProbeCoordinator::PathProbeCoordinator(LeaderContext& context, NodeSessions& sessions,
+                                           BackboneEstimator& estimator)
+    : context_(context),
+      sessions_(sessions),
+      estimator_(estimator),
+      last_id_(context.epoch << 32),
+      lower_shard_report_time_(context.options.shard == 0 ? Instant::min() : context.now) {}
+
+std::optional<NodeIndex> PathProbeCoordinator::FindProbingOrigin(size_t index) const {
+  const auto node = context_.nodes.FindNode(context_.options.layout.origins[index].name);
+  const bool can_probe =
+      node && sessions_.IsUp(*node) && context_.nodes[*node].record.hello().probes_paths();
+  return can_probe ? node : std::nullopt;
+}
+
+bool PathProbeCoordinator::HandleReport(NodeIndex origin, const pb::PathProbeReport& report) {
+  const NetworkLayout& layout = context_.options.layout;
+  const std::optional<size_t> index = layout.FindOrigin(context_.nodes[origin].name());
+  if (!index || finished_probe_ == std::pair(report.shard(), report.id())) return false;
+  if (report.shard() < context_.options.shard) lower_shard_report_time_ = context_.now;
+  if (!probe_ || probe_->shard != report.shard() || probe_->id != report.id()) {
+    // An origin executes the order that arrives last, so one of another shard replaces this one's.
+    if (report.shard() == context_.options.shard ||
+        (probe_ && probe_->shard == report.shard() && probe_->id > report.id())) {
+      return false;
+    }
+    probe_ = {report.shard(), report.id(), Instant::max(), PathProbeReports(layout.origins.size())};
+  }
+  probe_->reports[*index] = report;
+  probe_->deadline = std::min(probe_->deadline, context_.now + kMaxReportSpread);
+  for (size_t other = 0; other < probe_->reports.size(); ++other) {
+    if (!probe_->reports[other] && FindProbingOrigin(other)) return false;
+  }
+  FinishProbe();
+  return true;
+}
+
+bool PathProbeCoordinator::RunTimers() {
+  const bool has_ended = probe_ && context_.now >= probe_->deadline;
+  if (has_ended) FinishProbe();
+  if (ShouldOrderProbe()) OrderProbe();
+  return has_ended;
+}
+
+bool PathProbeCoordinator::ShouldOrderProbe() const {
+  if (probe_ || context_.now < estimator_.GetNextProbeTime()) return false;
+  const Duration timeout =
+      estimator_.HasDemand() ? kLoadedCoordinatorTimeout : kIdleCoordinatorTimeout;
+  return lower_shard_report_time_ <= context_.now - timeout ||
+         estimator_.GetRemeasurementTime() <= context_.now - kMaxRemeasurementDelay;
+}
+
+void PathProbeCoordinator::OrderProbe() {
+  const std::vector<size_t> indexes = ListIndexes(context_.options.layout.origins.size());
+  if (std::ranges::none_of(indexes, [&](size_t i) { return FindProbingOrigin(i).has_value(); })) {
+    return;
+  }
+  std::vector<pb::PathProbeOrder> orders = estimator_.PlanProbe(CollectNodeLimits(), context_.now);
+  probe_ = {context_.options.shard, ++last_id_, context_.now + kProbeTimeout,
+            PathProbeReports(orders.size())};
+  for (const size_t index : indexes) {
+    const std::optional<NodeIndex> origin = FindProbingOrigin(index);
+    if (!origin) continue;
+    orders[index].set_id(last_id_);
+    *sessions_.GetNextCommand(*origin).mutable_path_probe() = std::move(orders[index]);
+  }
+}
+
+void PathProbeCoordinator::FinishProbe() {
+  const PendingProbe probe = *std::exchange(probe_, std::nullopt);
+  finished_probe_ = {probe.shard, probe.id};
+  if (std::ranges::none_of(probe.reports, [](auto& report) { return report.has_value(); })) return;
+  estimator_.HandleReports(probe.reports, CollectNodeLimits(), context_.now);
+}
+
+// The relays of other shards are assumed to have their configured rates.
+NodeLimits PathProbeCoordinator::CollectNodeLimits() const {
+  const NetworkLayout& layout = context_.options.layout;
+  NodeLimits limits{std::vector<Rate>(layout.origins.size())};
+  for (const NetworkLayout::Region& region : layout.regions) {
+    limits.regions.push_back(region.shard == context_.options.shard ? Rate() : region.ingress);
+  }
+  for (NodeIndex node = 0; node < context_.nodes.size(); ++node) {
+    const pb::NodeRecord& record = context_.nodes[node].record;
+    if (context_.nodes[node].reachability == NodeAvailability::kDown) continue;
+    if (context_.nodes[node].is_relay()) {
+      const std::optional<size_t> region = layout.FindRegion(record.hello().region());
+      if (region)
+        limits.regions[*region] += AddSlack(Rate(record.capacity().ingress().limit_bps()));
+    } else if (const std::optional<size_t> origin = layout.FindOrigin(record.hello().name())) {
+      limits.origins[*origin] = AddSlack(Rate(record.capacity().egress().limit_bps()));
+    }
+  }
+  return limits;
+}
+
+}  // namespace wavelength

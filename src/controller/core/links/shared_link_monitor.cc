@@ -1,0 +1,157 @@
+#include "controller/core/links/shared_link_monitor.h"
+
+#include "capacity/link_rates.h"
+
+namespace wavelength {
+namespace {
+
+// Computing a demand reads the link's whole ledger.
+constexpr Duration kUpdateInterval = 50ms;
+// The limit of a link without a known bottleneck, as a multiple of what its nodes can carry. It
+// exceeds 1, so that the nodes' own limits and floors always apply first.
+constexpr int kUnknownLimitFactor = 2;
+
+PathSet SelectPaths(const NetworkLayout& layout, const pb::SharedLinkRecord& record) {
+  if (record.regions().empty()) return {};
+  return layout.SelectPaths({.origins = {record.origins().begin(), record.origins().end()},
+                             .regions = {record.regions().begin(), record.regions().end()}});
+}
+
+}  // namespace
+
+SharedLinkMonitor::SharedLinkMonitor(LeaderContext& context, NodeSessions& sessions,
+                                     SharedLinkWriter& writer, const ShareExchange& shares)
+    : context_(context),
+      writer_(writer),
+      shares_(shares),
+      table_(context.state.shared_links()),
+      estimator_(context.options.layout),
+      coordinator_(context, sessions, estimator_) {
+  // The estimator prefers earlier links, and every shard must blame the same one.
+  for (const NetworkLayout::Link& link : context.options.layout.links) {
+    if (link.is_distinct) AddLink(*table_.FindLink(link.name));
+  }
+  for (SharedLinkIndex index = 0; index < table_.size(); ++index) {
+    if (table_[index].record.kind() == pb::SharedLinkRecord::INFERRED) AddLink(index);
+  }
+  PublishCapacities();
+}
+
+void SharedLinkMonitor::AddLink(SharedLinkIndex index) {
+  const pb::SharedLinkRecord& record = table_[index].record;
+  const PathSet paths = SelectPaths(context_.options.layout, record);
+  if (!context_.options.layout.is_measured || paths.size() == 0) return;
+  SharedLinkEstimate estimate{.measured = AddSlack(Rate(record.capacity().measured_bps())),
+                              .nominal = AddSlack(Rate(record.capacity().nominal_bps()))};
+  if (record.probed_limit_bps() != 0) estimate.limit = AddSlack(Rate(record.probed_limit_bps()));
+  estimator_.AddLink(paths, FindConfiguredRate(record.name()))
+      .RestoreEstimate(estimate, context_.now);
+  table_indexes_.push_back(index);
+}
+
+// Each shard infers the link from the same reports, and takes the fraction that its media uses.
+void SharedLinkMonitor::AddInferredLink(size_t estimator_index) {
+  const NetworkLayout& layout = context_.options.layout;
+  const PathSet& paths = estimator_.GetPaths(estimator_index);
+  PathSet own_paths = paths;
+  std::erase_if(own_paths.destinations, [&](size_t region) {
+    return layout.regions[region].shard != context_.options.shard;
+  });
+  // The addend gives an idle link a share for each path.
+  const auto compute_weight = [&](const PathSet& set) {
+    return (estimator_.GetMediaRate(set) + 1_kbps * set.size()).count();
+  };
+  pb::SharedLinkRecord record;
+  record.set_kind(pb::SharedLinkRecord::INFERRED);
+  SetLinkMembers(layout, paths, record);
+  record.set_name(FormatInferredLinkName(record));
+  record.set_share_ppm(
+      MultiplyDivideFloor(kWholeSharePpm, compute_weight(own_paths), compute_weight(paths)));
+  table_indexes_.push_back(writer_.PutRecord(record));
+}
+
+void SharedLinkMonitor::HandleMessage(NodeIndex node, const pb::NodeMessage& message) {
+  if (message.has_hello()) next_update_time_ = context_.now;
+  if (!message.has_path_probe() || !coordinator_.HandleReport(node, message.path_probe())) return;
+  PublishCapacities();
+  coordinator_.RunTimers();
+}
+
+void SharedLinkMonitor::RunTimers() {
+  const bool is_update_due = context_.now >= next_update_time_;
+  if (is_update_due) {
+    next_update_time_ = context_.now + kUpdateInterval;
+    for (size_t index = 0; index < table_indexes_.size(); ++index) {
+      const ResourceId link = ResourceId::ForSharedLink(table_indexes_[index]);
+      estimator_.GetLink(index).SetDemand(context_.planner.GetDemand(link, context_.ledger_time()) +
+                                          shares_.SumOtherDemands(link));
+      estimator_.GetLink(index).ExpireMeasurements(context_.now);
+    }
+  }
+  if (coordinator_.RunTimers() || is_update_due) PublishCapacities();
+}
+
+void SharedLinkMonitor::SetDeliveryLimit(SharedLinkIndex index, Rate limit) {
+  if (limit > Rate() || table_[index].record.relays().empty()) return PublishCapacity(index, limit);
+  pb::SharedLinkRecord removal;
+  removal.set_name(table_[index].name());
+  removal.set_kind(pb::SharedLinkRecord::REMOVED);
+  writer_.PutRecord(removal);
+}
+
+std::optional<Rate> SharedLinkMonitor::FindConfiguredRate(const std::string& name) const {
+  const std::vector<NetworkLayout::Link>& links = context_.options.layout.links;
+  const auto link = std::ranges::find(links, name, &NetworkLayout::Link::name);
+  return link == links.end() ? std::nullopt : link->rate;
+}
+
+bool SharedLinkMonitor::IsProbed(const SharedLinkEntry& link) const {
+  const auto takes_part = [&](NodeIndex node) {
+    return context_.nodes[node].record.hello().probes_paths() ||
+           context_.nodes[node].reachability == NodeAvailability::kDown;
+  };
+  return std::ranges::all_of(link.origins, takes_part) &&
+         std::ranges::all_of(link.relays, takes_part);
+}
+
+std::optional<SharedLinkEstimate> SharedLinkMonitor::GetEstimate(SharedLinkIndex index) {
+  const auto entry = std::ranges::find(table_indexes_, index);
+  if (entry != table_indexes_.end() && IsProbed(table_[index])) {
+    const size_t estimator_index = entry - table_indexes_.begin();
+    table_.SetUsedRate(index, estimator_.GetMediaRate(estimator_.GetPaths(estimator_index)));
+    return estimator_.GetLink(estimator_index).estimate();
+  }
+  const std::optional<Rate> rate = FindConfiguredRate(table_[index].name());
+  if (!rate) return std::nullopt;
+  return SharedLinkEstimate{*rate, rate, *rate};
+}
+
+void SharedLinkMonitor::PublishCapacity(SharedLinkIndex index, Rate delivery_limit) {
+  const NetworkLayout& layout = context_.options.layout;
+  pb::SharedLinkRecord record = table_[index].record;
+  record.set_delivery_limit_bps(delivery_limit.count());
+  record.clear_probed_limit_bps();
+  record.clear_capacity();
+  if (const std::optional<SharedLinkEstimate> estimate = GetEstimate(index)) {
+    const Rate limit =
+        estimate->limit ? *estimate->limit
+                        : layout.ComputeMaxRate(SelectPaths(layout, record)) * kUnknownLimitFactor;
+    *record.mutable_capacity() = MakeLinkCapacity(estimate->measured, limit, estimate->nominal);
+    if (estimate->limit) record.set_probed_limit_bps(record.capacity().limit_bps());
+    ApplyDeliveryLimit(delivery_limit, *record.mutable_capacity());
+  } else if (delivery_limit > Rate()) {
+    record.mutable_capacity()->set_measured_bps(delivery_limit.count());
+    record.mutable_capacity()->set_limit_bps(delivery_limit.count());
+  }
+  writer_.PutRecord(record);
+}
+
+void SharedLinkMonitor::PublishCapacities() {
+  while (table_indexes_.size() < estimator_.link_count()) AddInferredLink(table_indexes_.size());
+  for (SharedLinkIndex index = 0; index < table_.size(); ++index) {
+    if (table_[index].is_removed()) continue;
+    PublishCapacity(index, Rate(table_[index].record.delivery_limit_bps()));
+  }
+}
+
+}  // namespace wavelength

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "controller/core/links/path_probe_coordinator.h"
+#include "controller/core/links/shared_link_writer.h"
+#include "controller/core/share_exchange.h"
+
+namespace wavelength {
+
+// Keeps the capacity in each shared link's record up to date: from its configured rate, from the
+// probes of all paths, and from its delivery limit.
+class SharedLinkMonitor {
+ public:
+  SharedLinkMonitor(LeaderContext& context, NodeSessions& sessions, SharedLinkWriter& writer,
+                    const ShareExchange& shares);
+
+  void HandleMessage(NodeIndex node, const pb::NodeMessage& message);
+  void RunTimers();
+  // 0 removes the limit, and an inferred link that has no other.
+  void SetDeliveryLimit(SharedLinkIndex index, Rate limit);
+
+ private:
+  void AddLink(SharedLinkIndex index);
+  void AddInferredLink(size_t estimator_index);
+  std::optional<Rate> FindConfiguredRate(const std::string& name) const;
+  // False while a node behind the link takes no part in probes, as one of release 0.1.1.
+  bool IsProbed(const SharedLinkEntry& link) const;
+  std::optional<SharedLinkEstimate> GetEstimate(SharedLinkIndex index);
+  void PublishCapacity(SharedLinkIndex index, Rate delivery_limit);
+  void PublishCapacities();
+
+  LeaderContext& context_;
+  SharedLinkWriter& writer_;
+  const ShareExchange& shares_;
+  SharedLinkTable& table_;
+  BackboneEstimator estimator_;
+  PathProbeCoordinator coordinator_;
+  std::vector<SharedLinkIndex> table_indexes_;  // Of the estimator's links.
+  Instant next_update_time_;
+};
+
+}  // namespace wavelength

@@ -1,0 +1,107 @@
+#include "controller/core/links/shared_link_table.h"
+
+namespace wavelength {
+namespace {
+
+// The ledger cannot hold much more. A shard leaves a larger share of a link unconstrained.
+constexpr Rate kMaxBudget = 530_Gbps;
+
+bool ContainsName(const auto& names, const std::string& name) {
+  return std::ranges::find(names, name) != names.end();
+}
+
+bool HaveSameMembers(const pb::SharedLinkRecord& left, const pb::SharedLinkRecord& right) {
+  return std::ranges::equal(left.origins(), right.origins()) &&
+         std::ranges::equal(left.regions(), right.regions()) &&
+         std::ranges::equal(left.relays(), right.relays());
+}
+
+}  // namespace
+
+bool SharedLinkEntry::CarriesPath(NodeIndex origin, NodeIndex relay) const {
+  return std::ranges::binary_search(origins, origin) && std::ranges::binary_search(relays, relay);
+}
+
+std::optional<LinkBudget> SharedLinkEntry::ComputeBudget() const {
+  if (is_removed() || (!record.has_capacity() && !cap)) return std::nullopt;
+  pb::LinkCapacity capacity = record.capacity();
+  if (!record.has_capacity()) {
+    capacity.set_measured_bps(cap->count());
+    capacity.set_limit_bps(cap->count());
+  }
+  return ComputeLinkBudget(capacity, cap, record.share_ppm(), /*max_queue_delay=*/0us);
+}
+
+SharedLinkTable::SharedLinkTable(Planner& planner, const NodeTable& nodes, double byte_scale)
+    : planner_(planner), nodes_(nodes), max_budget_(kMaxBudget.ScaleBy(byte_scale)) {}
+
+SharedLinkIndex SharedLinkTable::PutRecord(const pb::SharedLinkRecord& record, LedgerTime now) {
+  auto link = std::ranges::find(links_, record.name(), &SharedLinkEntry::name);
+  if (link == links_.end()) {
+    link = std::ranges::find_if(links_, &SharedLinkEntry::is_removed);
+    if (link == links_.end()) link = links_.emplace(link);
+    *link = {};
+    if (const auto cap = caps_.find(record.name()); cap != caps_.end()) link->cap = cap->second;
+  }
+  const bool has_same_members = HaveSameMembers(link->record, record);
+  if (record.has_capacity() &&
+      (!link->record.has_capacity()
+           ? record.delivery_limit_bps() != 0
+           : record.capacity().limit_bps() < link->record.capacity().limit_bps())) {
+    link->drop_time = now;
+  }
+  link->record = record;
+  if (!has_same_members) ResolveMembers(*link);
+  const auto index = static_cast<SharedLinkIndex>(link - links_.begin());
+  UpdatePlanner(index, now);
+  return index;
+}
+
+void SharedLinkTable::UpdateMembers(LedgerTime now) {
+  for (SharedLinkIndex index = 0; index < size(); ++index) {
+    if (ResolveMembers(links_[index])) UpdatePlanner(index, now);
+  }
+}
+
+void SharedLinkTable::SetCap(const std::string& name, std::optional<Rate> cap, LedgerTime now) {
+  caps_[name] = cap;
+  const auto link = std::ranges::find(links_, name, &SharedLinkEntry::name);
+  if (link == links_.end()) return;
+  link->cap = cap;
+  UpdatePlanner(link - links_.begin(), now);
+}
+
+std::optional<SharedLinkIndex> SharedLinkTable::FindLink(std::string_view name) const {
+  const auto link = std::ranges::find(links_, name, &SharedLinkEntry::name);
+  if (link == links_.end() || link->is_removed()) return std::nullopt;
+  return link - links_.begin();
+}
+
+bool SharedLinkTable::ResolveMembers(SharedLinkEntry& link) const {
+  std::vector<NodeIndex> origins;
+  std::vector<NodeIndex> relays;
+  for (const std::string& name : link.record.origins()) {
+    if (const auto node = nodes_.FindNode(name)) origins.push_back(*node);
+  }
+  std::ranges::sort(origins);
+  for (NodeIndex node = 0; node < nodes_.size(); ++node) {
+    const pb::NodeHello& hello = nodes_[node].record.hello();
+    if (nodes_[node].is_relay() && (ContainsName(link.record.regions(), hello.region()) ||
+                                    ContainsName(link.record.relays(), hello.name()))) {
+      relays.push_back(node);
+    }
+  }
+  const bool has_changed = origins != link.origins || relays != link.relays;
+  link.origins = std::move(origins);
+  link.relays = std::move(relays);
+  return has_changed;
+}
+
+void SharedLinkTable::UpdatePlanner(SharedLinkIndex index, LedgerTime now) {
+  const SharedLinkEntry& link = links_[index];
+  std::optional<LinkBudget> budget = link.ComputeBudget();
+  if (link.relays.empty() || (budget && budget->measured > max_budget_)) budget.reset();
+  planner_.SetSharedLink(index, {link.name(), link.origins, link.relays, budget}, now);
+}
+
+}  // namespace wavelength

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "controller/core/nodes/node_table.h"
+
+namespace wavelength {
+
+struct SharedLinkEntry {
+  pb::SharedLinkRecord record;
+  std::optional<Rate> cap;
+  // The known nodes behind the link, sorted.
+  std::vector<NodeIndex> origins;
+  std::vector<NodeIndex> relays;
+  std::optional<LedgerTime> drop_time;  // When its limit last fell.
+  Rate used;  // The media goodput of all shards. Only a leader that probes the link knows it.
+
+  const std::string& name() const { return record.name(); }
+  bool is_removed() const { return record.kind() == pb::SharedLinkRecord::REMOVED; }
+  bool CarriesPath(NodeIndex origin, NodeIndex relay) const;
+  // This shard's share, after the operator's cap. Absent if the link constrains nothing.
+  std::optional<LinkBudget> ComputeBudget() const;
+};
+
+// The shared links of a shard. Every change is passed on to the planner.
+class SharedLinkTable {
+ public:
+  // `planner` and `nodes` must outlive the table.
+  SharedLinkTable(Planner& planner, const NodeTable& nodes, double byte_scale);
+
+  // Replaces the record of the same name, or adds a link, which may take a removed link's index.
+  SharedLinkIndex PutRecord(const pb::SharedLinkRecord& record, LedgerTime now);
+  // Call after a node has been added, or its hello has changed.
+  void UpdateMembers(LedgerTime now);
+  // Also applies to a link that gets `name` later.
+  void SetCap(const std::string& name, std::optional<Rate> cap, LedgerTime now);
+  void SetUsedRate(SharedLinkIndex index, Rate rate) { links_[index].used = rate; }
+
+  SharedLinkIndex size() const { return static_cast<SharedLinkIndex>(links_.size()); }
+  const SharedLinkEntry& operator[](SharedLinkIndex index) const { return links_[index]; }
+  // Ignores removed links.
+  std::optional<SharedLinkIndex> FindLink(std::string_view name) const;
+
+ private:
+  // Returns whether they have changed.
+  bool ResolveMembers(SharedLinkEntry& link) const;
+  void UpdatePlanner(SharedLinkIndex index, LedgerTime now);
+
+  Planner& planner_;
+  const NodeTable& nodes_;
+  const Rate max_budget_;
+  std::vector<SharedLinkEntry> links_;
+  std::map<std::string, std::optional<Rate>> caps_;
+};
+
+}  // namespace wavelength

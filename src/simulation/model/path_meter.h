@@ -1,0 +1,43 @@
+#pragma once
+
+#include <deque>
+
+#include "base/units.h"
+
+namespace wavelength {
+
+// Counts the bytes that have passed every link of a route. Each transfer passes at a steady rate.
+class PathMeter {
+ public:
+  void AddTransfer(Bytes size, Duration start_time, Duration end_time, Duration now) {
+    while (!transfers_.empty() && transfers_.front().end_time <= now) transfers_.pop_front();
+    transfers_.push_back({size, start_time, end_time});
+    submitted_ += size;
+  }
+
+  Bytes ReadDeliveredSize(Duration now) const {
+    Bytes delivered = submitted_;
+    for (const Transfer& transfer : transfers_) {
+      if (transfer.end_time <= now) continue;
+      delivered -= now <= transfer.start_time
+                       ? transfer.size
+                       : transfer.size.ScaleBy(ToSeconds(transfer.end_time - now) /
+                                               ToSeconds(transfer.end_time - transfer.start_time));
+    }
+    return delivered;
+  }
+
+  Bytes submitted() const { return submitted_; }
+
+ private:
+  struct Transfer {
+    Bytes size;
+    Duration start_time;
+    Duration end_time;
+  };
+
+  std::deque<Transfer> transfers_;
+  Bytes submitted_;
+};
+
+}  // namespace wavelength
