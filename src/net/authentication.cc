@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "net/async_socket.h"
+#include "net/connection_table.h"
 
 // Each side sends a challenge (a version and a nonce), and then its signature of both challenges.
 // The signature names the signer's role, so it cannot be reflected. A client whose secret is not
@@ -49,7 +50,8 @@ struct ServerSettings {
 
 // The client's proof comes first, because during a rotation it selects the key.
 Task<Status> AuthenticateClient(AsyncSocket& socket, const ServerSettings& settings,
-                                AuthenticatedPeer& peer) {
+                                AuthenticatedPeer& peer, ConnectionSlot& slot) {
+  const EvictableScope evictable(slot, socket.stream().descriptor());
   const Instant deadline = ReadClock() + kAcceptTimeout;
   const std::string challenge = MakeChallenge(kFlatVersion);
   std::string client_challenge(challenge.size(), '\0');
@@ -76,11 +78,12 @@ Task<Status> AuthenticateClient(AsyncSocket& socket, const ServerSettings& setti
   co_return Status();
 }
 
-Task<> ServePeer(const ServerSettings& settings, StreamSocket stream, std::string peer_ip) {
+Task<> ServePeer(const ServerSettings& settings, StreamSocket stream, std::string peer_ip,
+                 ConnectionSlot& slot) {
   const Executor executor = co_await kCurrentExecutor;
   AsyncSocket socket(executor, std::move(stream));
   AuthenticatedPeer peer{.ip = std::move(peer_ip)};
-  const Status status = co_await AuthenticateClient(socket, settings, peer);
+  const Status status = co_await AuthenticateClient(socket, settings, peer, slot);
   if (status) {
     co_await settings.handler(socket.Release(), std::move(peer));
   } else if (status.error().code == ErrorCode::kPermissionDenied) {
@@ -128,9 +131,10 @@ Result<std::unique_ptr<TcpServer>> StartAuthenticatedServer(const ListenOptions&
                                                             AuthenticatedHandler handler) {
   const ServerSettings settings{std::move(cluster_secret), std::string(key_path),
                                 std::move(handler)};
-  return TcpServer::Start(options, [settings](StreamSocket socket, std::string peer_ip) {
-    return ServePeer(settings, std::move(socket), std::move(peer_ip));
-  });
+  return TcpServer::Start(
+      options, [settings](StreamSocket socket, std::string peer_ip, ConnectionSlot& slot) {
+        return ServePeer(settings, std::move(socket), std::move(peer_ip), slot);
+      });
 }
 
 }  // namespace wavelength

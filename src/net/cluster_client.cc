@@ -1,8 +1,16 @@
 #include "net/cluster_client.h"
 
 #include "protocol/json_text.h"
+#include "protocol/path_timing.h"
 
 namespace wavelength {
+namespace {
+
+constexpr Duration kHealthCheckTimeout =
+    (kSlowestAccessPath + kSlowestBackbonePath).GetMaxRoundTrip() * (kHandshakeRoundTripCount + 1) +
+    kMinRetransmissionDelay;
+
+}  // namespace
 
 ClusterClient::ClusterClient(ClusterAccess access)
     : access_(std::move(access)), client_(access_.tls) {}
@@ -41,7 +49,7 @@ Result<boost::json::value> ClusterClient::FetchJson(HttpRequest request,
 void ClusterClient::PreferResponsiveController() {
   for (size_t index = 0; index < access_.controller_urls.size(); ++index) {
     if (client_.SendBlocking(access_.controller_urls[index], {.target = "/healthz"},
-                             {.timeout = 500ms})) {
+                             {.timeout = kHealthCheckTimeout})) {
       preferred_index_ = index;
       return;
     }

@@ -57,7 +57,8 @@ Task<Status> HttpConnection::SaveBody(int descriptor, Bytes max_size) {
   co_return co_await ConsumeBody(write_block, max_size);
 }
 
-Task<Status> HttpConnection::Write(std::string_view data, const std::optional<FileBody>& file) {
+Task<Status> HttpConnection::Write(std::string_view data, const std::optional<FileBody>& file,
+                                   std::function<void()> progress_listener) {
   WL_CO_RETURN_IF_ERROR(co_await socket_.WriteAll(data, deadline_));
   if (!file) co_return Status();
   std::string block;
@@ -68,6 +69,7 @@ Task<Status> HttpConnection::Write(std::string_view data, const std::optional<Fi
     if (size < 0) co_return MakeSystemError("pread");
     if (size == 0) co_return MakeError(ErrorCode::kIo, "the file is shorter than its stated size");
     block.resize(size);
+    if (progress_listener) progress_listener();
     StartTimeout(timeout_);
     WL_CO_RETURN_IF_ERROR(co_await socket_.WriteAll(block, deadline_));
   }

@@ -29,8 +29,9 @@ class HttpConnection {
   // The declared size of the body, or else the size received so far.
   Bytes body_size() const { return std::max(declared_size_, received_size_); }
 
-  // Writes `data`, then `file` if it is present.
-  Task<Status> Write(std::string_view data, const std::optional<FileBody>& file);
+  // Writes `data`, then `file` if it is present. Calls `progress_listener` before each block of it.
+  Task<Status> Write(std::string_view data, const std::optional<FileBody>& file,
+                     std::function<void()> progress_listener = nullptr);
 
   AsyncSocket& socket() { return socket_; }
 

@@ -29,6 +29,9 @@ class ServerRequest : public HttpRequest {
 
   // True if the client has closed the connection, and so no longer waits for the response.
   virtual bool IsAbandoned() = 0;
+  // True if requests in progress hold most of the server's connections. A handler should then
+  // refuse to wait long, so that the other connections remain for urgent requests.
+  virtual bool IsServerBusy() = 0;
   // The time since the request arrived, including any for which this process did not run.
   virtual Duration GetAge() = 0;
   // The least round trip of the connection.

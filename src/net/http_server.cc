@@ -7,6 +7,7 @@
 #include <boost/url/parse.hpp>
 
 #include "base/quoted_text.h"
+#include "net/connection_table.h"
 #include "net/http_connection.h"
 
 namespace wavelength {
@@ -77,13 +78,15 @@ Status NormalizeTarget(std::string& target) {
   return {};
 }
 
-// Serves the requests of one connection in turn; its ServerRequest is the current one.
+// Serves the requests of one connection in turn; its ServerRequest is the current one. The
+// connection is evictable except while a handler runs.
 class HttpSession final : ServerRequest {
  public:
   HttpSession(const HttpServerOptions& options, const HttpRouter& router,
-              HttpConnection& connection, std::string peer)
-      : options_(options), router_(router), connection_(connection) {
+              HttpConnection& connection, std::string peer, ConnectionSlot& slot)
+      : options_(options), router_(router), connection_(connection), slot_(slot) {
     peer_ip = std::move(peer);
+    RestartPeerWait();
   }
 
   Task<> ServeRequests() {
@@ -95,6 +98,7 @@ class HttpSession final : ServerRequest {
       }
       HttpResponse response = co_await HandleRequest();
       if (is_socket_taken_) co_return;
+      RestartPeerWait();
       const Status status = co_await SendResponse(response);
       if (!status) co_return;
     } while (keeps_alive_);
@@ -102,6 +106,8 @@ class HttpSession final : ServerRequest {
   }
 
  private:
+  void RestartPeerWait() { evictable_.emplace(slot_, connection_.socket().stream().descriptor()); }
+
   Task<Result<Bytes>> SaveBody(int descriptor, Bytes max_size) override {
     connection_.StartTimeout(options_.transfer_timeout);
     co_await SendContinue(max_size);
@@ -115,6 +121,7 @@ class HttpSession final : ServerRequest {
   }
 
   bool IsAbandoned() override { return connection_.socket().stream().HasPeerClosed(); }
+  bool IsServerBusy() override { return slot_.IsServerBusy(); }
   Duration GetAge() override { return connection_.socket().stream().GetReceiveIdleTime(); }
   Duration GetRoundTrip() override { return connection_.socket().stream().GetMinRoundTrip(); }
 
@@ -159,6 +166,7 @@ class HttpSession final : ServerRequest {
       const Status status = co_await connection_.ReadBody(body, options_.max_body_size);
       if (!status) co_return DescribeBodyError(status.error());
     }
+    evictable_.reset();
     HttpResponse response = co_await route.handler(*this);
     if (precondition_failure && response.status / 100 == 2)
       co_return std::move(*precondition_failure);
@@ -227,7 +235,8 @@ class HttpSession final : ServerRequest {
     const std::string text = SerializeResponse(response, method == "HEAD");
     if (method == "HEAD") response.file.reset();
     connection_.StartTimeout(options_.transfer_timeout);
-    co_return co_await connection_.Write(text, response.file);
+    const std::function<void()> restart_wait = [this] { RestartPeerWait(); };
+    co_return co_await connection_.Write(text, response.file, restart_wait);
   }
 
   Task<> CloseGracefully() {
@@ -242,15 +251,17 @@ class HttpSession final : ServerRequest {
   const HttpServerOptions& options_;
   const HttpRouter& router_;
   HttpConnection& connection_;
+  ConnectionSlot& slot_;
+  std::optional<EvictableScope> evictable_;
   bool keeps_alive_ = false;
   bool is_socket_taken_ = false;
 };
 
 Task<> ServeConnection(const HttpServerOptions& options, const HttpRouter& router,
-                       StreamSocket socket, std::string peer_ip) {
+                       StreamSocket socket, std::string peer_ip, ConnectionSlot& slot) {
   const Executor executor = co_await kCurrentExecutor;
   HttpConnection connection(executor, std::move(socket));
-  HttpSession session(options, router, connection, std::move(peer_ip));
+  HttpSession session(options, router, connection, std::move(peer_ip), slot);
   co_await session.ServeRequests();
 }
 
@@ -262,8 +273,9 @@ Result<std::unique_ptr<TcpServer>> StartHttpServer(const HttpServerOptions& opti
   refusal.headers.Add("Connection", "close");
   return TcpServer::Start(
       options.listen,
-      [options, router = std::move(router)](StreamSocket socket, std::string peer_ip) {
-        return ServeConnection(options, router, std::move(socket), std::move(peer_ip));
+      [options, router = std::move(router)](StreamSocket socket, std::string peer_ip,
+                                            ConnectionSlot& slot) {
+        return ServeConnection(options, router, std::move(socket), std::move(peer_ip), slot);
       },
       SerializeResponse(refusal, false));
 }

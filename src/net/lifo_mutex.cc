@@ -4,14 +4,14 @@
 
 namespace wavelength {
 
-Task<bool> LifoMutex::TryLockFor(Duration timeout) {
+Task<bool> LifoMutex::TryLockFor(Duration timeout, int priority) {
   if (!std::exchange(is_locked_, true)) co_return true;
   AsyncEvent unlock_event;
-  const uint64_t id = ++last_waiter_id_;
-  waiters_.emplace(id, &unlock_event);
+  const std::pair key(priority, ++last_waiter_id_);
+  waiters_.emplace(key, &unlock_event);
   co_await unlock_event.Wait(timeout);
   // Unlock removes the waiter that it selects, possibly just after the timeout.
-  co_return waiters_.erase(id) == 0;
+  co_return waiters_.erase(key) == 0;
 }
 
 void LifoMutex::Unlock() {

@@ -11,14 +11,14 @@ namespace wavelength {
 // one whose client is most likely to be still waiting.
 class LifoMutex {
  public:
-  // Returns false after `timeout`.
-  Task<bool> TryLockFor(Duration timeout);
+  // Returns false after `timeout`. A waiter with a higher `priority` precedes newer ones.
+  Task<bool> TryLockFor(Duration timeout, int priority = 0);
   void Unlock();
 
  private:
   bool is_locked_ = false;
   uint64_t last_waiter_id_ = 0;
-  std::map<uint64_t, AsyncEvent*> waiters_;
+  std::map<std::pair<int, uint64_t>, AsyncEvent*> waiters_;  // By priority and ID.
 };
 
 }  // namespace wavelength

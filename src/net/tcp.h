@@ -11,6 +11,8 @@
 // Addresses are "host:port", with an IPv6 host in brackets. All sockets have TCP_NODELAY.
 namespace wavelength {
 
+class ConnectionSlot;
+
 // Sets the congestion control to BBR, in its startup phase. Logs one warning if the system lacks
 // it.
 bool StartBbr(int descriptor);
@@ -28,7 +30,8 @@ struct ListenOptions {
   std::string address = "127.0.0.1:0";    // Port 0 selects a free port.
   std::shared_ptr<const TlsContext> tls;  // Null for plaintext.
   int thread_count = 1;
-  // Connections whose handler is running. A process near its descriptor limit refuses sooner.
+  // Past this, or near the process's descriptor limit, a new connection replaces one that is in its
+  // TLS handshake or in an EvictableScope. It is refused if there is none.
   int max_connection_count = 100'000;
   // Called on the server's threads for each connection that is refused or long delayed.
   std::function<void()> overload_listener = [] {};
@@ -39,9 +42,13 @@ struct ListenOptions {
 class TcpServer {
  public:
   using Handler = std::function<Task<>(StreamSocket socket, std::string peer_ip)>;
+  // For a handler that waits for untrusted peers, and must do so in an EvictableScope of `slot`.
+  using SlotHandler =
+      std::function<Task<>(StreamSocket socket, std::string peer_ip, ConnectionSlot& slot)>;
 
-  // A plaintext connection past the limit is sent `refusal` before it is closed.
-  static Result<std::unique_ptr<TcpServer>> Start(const ListenOptions& options, Handler handler,
+  static Result<std::unique_ptr<TcpServer>> Start(const ListenOptions& options, Handler handler);
+  // A plaintext connection that is refused is sent `refusal` before it is closed.
+  static Result<std::unique_ptr<TcpServer>> Start(const ListenOptions& options, SlotHandler handler,
                                                   std::string refusal = {});
   virtual ~TcpServer() = default;
 

@@ -1,9 +1,11 @@
 // The part of tcp.h that accepts connections.
 #include <spdlog/spdlog.h>
 
+#include <bit>
 #include <deque>
 
 #include "net/async_socket.h"
+#include "net/connection_table.h"
 #include "net/event_loop.h"
 #include "net/lifo_mutex.h"
 #include "net/tcp.h"
@@ -15,6 +17,11 @@ namespace {
 constexpr Duration kHandshakeTimeout = 5s;
 constexpr Duration kOverloadedHandshakeDelay = 1s;
 constexpr Duration kAcceptRetryDelay = 100ms;
+// For other threads to close evicted connections.
+constexpr Duration kEvictionDelay = 1ms;
+constexpr int kMaxConsecutiveAcceptCount = 64;
+// Peers with fewer connections than this get their handshakes first.
+constexpr uint64_t kManyPeerConnectionCount = 64;
 // accept(2) reports these for one pending connection, so the next one is accepted without a delay.
 constexpr std::array kConnectionErrors{ECONNABORTED, EHOSTDOWN,   EHOSTUNREACH,
                                        ENETDOWN,     ENETUNREACH, ENONET,
@@ -28,16 +35,23 @@ std::string FormatIpAddress(const boost::asio::ip::address& address) {
   return address.to_string();
 }
 
+struct AcceptedConnection {
+  FileDescriptor descriptor;
+  TcpEndpoint peer;
+  std::unique_ptr<ConnectionSlot> slot;
+  std::unique_ptr<EvictableScope> evictable;  // Until the end of its TLS handshake.
+};
+
 class ThreadedTcpServer final : public TcpServer {
  public:
   ThreadedTcpServer(const ListenOptions& options, FileDescriptor listener, std::string address,
-                    Handler handler, std::string refusal)
+                    SlotHandler handler, std::string refusal)
       : address_(std::move(address)),
         tls_(options.tls),
         handler_(std::move(handler)),
         overload_listener_(options.overload_listener),
         refusal_(tls_ ? "" : std::move(refusal)),
-        max_connection_count_(options.max_connection_count),
+        connections_(options.max_connection_count),
         handshake_mutexes_(std::max(1, options.thread_count)) {
     while (loops_.size() < handshake_mutexes_.size()) loops_.emplace_back("server");
     SpawnTask(loops_.front().executor(), AcceptConnections(std::move(listener)));
@@ -52,13 +66,22 @@ class ThreadedTcpServer final : public TcpServer {
  private:
   Task<> AcceptConnections(FileDescriptor descriptor) {
     AsyncSocket listener(loops_.front().executor(), StreamSocket(std::move(descriptor)));
-    while (true) {
+    for (int64_t count = 1;; ++count) {
+      // This thread also serves connections, and closes those that are evicted.
+      if (count % kMaxConsecutiveAcceptCount == 0) co_await SleepFor(0s);
       TcpEndpoint peer;
       auto peer_size = static_cast<socklen_t>(peer.capacity());
       FileDescriptor connection(accept4(listener.stream().descriptor(), peer.data(), &peer_size,
                                         SOCK_NONBLOCK | SOCK_CLOEXEC));
       if (connection) {
-        DispatchConnection(std::move(connection), peer);
+        const bool is_evicting = EvictIfNearLimit(connection);
+        const bool is_past_limit = ExceedsDescriptorShare(connection, kAcceptedDescriptorShare);
+        if ((is_evicting || !is_past_limit) && connections_.MakeRoom()) {
+          DispatchConnection(std::move(connection), peer);
+        } else {
+          RefuseConnection(std::move(connection));
+        }
+        if (is_past_limit && is_evicting) co_await SleepFor(kEvictionDelay);
       } else if (errno == EAGAIN) {
         co_await listener.WaitUntilReady(IoStatus::kWantRead, ReadClock() + 1h);
       } else if (std::ranges::count(kConnectionErrors, errno) == 0) {
@@ -68,30 +91,36 @@ class ThreadedTcpServer final : public TcpServer {
     }
   }
 
+  void RefuseConnection(FileDescriptor connection) {
+    overload_listener_();
+    // Discards what has arrived, since closing with unread input would reset the connection.
+    recv(connection.get(), nullptr, INT32_MAX, MSG_TRUNC);
+    StreamSocket(std::move(connection)).Write(refusal_);
+  }
+
   void DispatchConnection(FileDescriptor connection, const TcpEndpoint& peer) {
-    if (connection_count_ >= max_connection_count_ ||
-        ExceedsDescriptorShare(connection, kAcceptedDescriptorShare)) {
-      overload_listener_();
-      // Discards what has arrived, since closing with unread input would reset the connection.
-      recv(connection.get(), nullptr, INT32_MAX, MSG_TRUNC);
-      StreamSocket(std::move(connection)).Write(refusal_);
-      return;
-    }
-    ++connection_count_;
     next_loop_index_ = (next_loop_index_ + 1) % loops_.size();
+    AcceptedConnection accepted{
+        .descriptor = std::move(connection),
+        .peer = peer,
+        .slot = std::make_unique<ConnectionSlot>(connections_, peer.address())};
+    accepted.evictable =
+        std::make_unique<EvictableScope>(*accepted.slot, accepted.descriptor.get());
     SpawnTask(loops_[next_loop_index_].executor(),
-              ServeConnection(std::move(connection), peer, handshake_mutexes_[next_loop_index_]));
+              ServeConnection(std::move(accepted), handshake_mutexes_[next_loop_index_]));
   }
 
   // The first step of a handshake is expensive, so a loop runs one in each of its
   // iterations. Otherwise a burst of them delays every request past its client's timeout, and the
   // clients' retries sustain the burst.
-  Task<Status> AcceptHandshake(AsyncSocket& socket, LifoMutex& mutex) {
+  Task<Status> AcceptHandshake(AsyncSocket& socket, ConnectionSlot& slot, LifoMutex& mutex) {
     if (!tls_) co_return Status();
     const Instant deadline = ReadClock() + kHandshakeTimeout;
     WL_CO_RETURN_IF_ERROR(co_await socket.WaitUntilReady(IoStatus::kWantRead, deadline));
     const Instant arrival_time = ReadClock();
-    const bool is_locked = co_await mutex.TryLockFor(deadline - arrival_time);
+    const int priority =
+        -static_cast<int>(std::bit_width(slot.CountPeerConnections() / kManyPeerConnectionCount));
+    const bool is_locked = co_await mutex.TryLockFor(deadline - arrival_time, priority);
     if (ReadClock() - arrival_time > kOverloadedHandshakeDelay) overload_listener_();
     if (!is_locked) co_return MakeError(ErrorCode::kTimeout, "too many TLS handshakes are waiting");
     const IoStatus status =
@@ -102,22 +131,24 @@ class ThreadedTcpServer final : public TcpServer {
     co_return co_await socket.CompleteHandshake(deadline);
   }
 
-  Task<> ServeConnection(FileDescriptor connection, TcpEndpoint peer, LifoMutex& handshake_mutex) {
+  Task<> ServeConnection(AcceptedConnection connection, LifoMutex& handshake_mutex) {
     const Executor executor = co_await kCurrentExecutor;
-    AsyncSocket socket(executor, StreamSocket(std::move(connection),
+    AsyncSocket socket(executor, StreamSocket(std::move(connection.descriptor),
                                               tls_ ? tls_->CreateServerSession() : nullptr));
-    const Status handshake = co_await AcceptHandshake(socket, handshake_mutex);
-    if (handshake) co_await handler_(socket.Release(), FormatIpAddress(peer.address()));
-    --connection_count_;
+    auto evictable = std::move(connection.evictable);  // It must end before `socket` closes.
+    const Status handshake = co_await AcceptHandshake(socket, *connection.slot, handshake_mutex);
+    if (!handshake) co_return;
+    evictable.reset();
+    co_await handler_(socket.Release(), FormatIpAddress(connection.peer.address()),
+                      *connection.slot);
   }
 
   const std::string address_;
   const std::shared_ptr<const TlsContext> tls_;
-  const Handler handler_;
+  const SlotHandler handler_;
   const std::function<void()> overload_listener_;
   const std::string refusal_;
-  const int64_t max_connection_count_;
-  std::atomic<int64_t> connection_count_ = 0;
+  ConnectionTable connections_;
   size_t next_loop_index_ = 0;
   std::vector<LifoMutex> handshake_mutexes_;  // One for each loop.
   std::deque<EventLoop> loops_;
@@ -125,8 +156,15 @@ class ThreadedTcpServer final : public TcpServer {
 
 }  // namespace
 
-Result<std::unique_ptr<TcpServer>> TcpServer::Start(const ListenOptions& options, Handler handler,
-                                                    std::string refusal) {
+Result<std::unique_ptr<TcpServer>> TcpServer::Start(const ListenOptions& options, Handler handler) {
+  return Start(options, [handler = std::move(handler)](StreamSocket socket, std::string peer_ip,
+                                                       ConnectionSlot& /*slot*/) {
+    return handler(std::move(socket), std::move(peer_ip));
+  });
+}
+
+Result<std::unique_ptr<TcpServer>> TcpServer::Start(const ListenOptions& options,
+                                                    SlotHandler handler, std::string refusal) {
   WL_ASSIGN_OR_RETURN(const auto endpoints, RunBlocking(ResolveAddress(options.address)));
   TcpEndpoint endpoint = endpoints.front();
   WL_ASSIGN_OR_RETURN(FileDescriptor listener, OpenSocket(endpoint));

@@ -9,6 +9,7 @@
 #include <mutex>
 
 #include "base/number_text.h"
+#include "net/connection_table.h"
 #include "net/tcp.h"
 
 namespace wavelength {
@@ -60,10 +61,17 @@ bool ExceedsDescriptorShare(const FileDescriptor& descriptor, double share) {
   return descriptor.get() >= share * static_cast<double>(limit.rlim_cur);
 }
 
+bool EvictIfNearLimit(const FileDescriptor& descriptor) {
+  return ExceedsDescriptorShare(descriptor, kIdleDescriptorShare) &&
+         ConnectionTable::ReleaseDescriptors(
+             /*includes_callers=*/ExceedsDescriptorShare(descriptor, kAcceptedDescriptorShare));
+}
+
 Result<FileDescriptor> OpenSocket(const TcpEndpoint& endpoint) {
   FileDescriptor descriptor(
       socket(endpoint.protocol().family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!descriptor) return MakeSystemError("socket");
+  EvictIfNearLimit(descriptor);
   if (ExceedsDescriptorShare(descriptor, kSocketDescriptorShare)) {
     return MakeError(ErrorCode::kIo, "{} open descriptors are too near the limit",
                      descriptor.get());

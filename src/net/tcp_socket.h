@@ -11,11 +11,15 @@ namespace wavelength {
 
 using TcpEndpoint = boost::asio::ip::tcp::endpoint;
 
-// Of the process's descriptor limit. Accepted connections leave descriptors for initiated ones, and
-// both leave some for files and event loops.
+// Of the process's descriptor limit. Idle connections leave descriptors for accepted ones, those
+// for initiated ones, and all leave some for files and event loops.
+inline constexpr double kIdleDescriptorShare = 0.88;
 inline constexpr double kAcceptedDescriptorShare = 0.94;
 inline constexpr double kSocketDescriptorShare = 0.97;
 bool ExceedsDescriptorShare(const FileDescriptor& descriptor, double share);
+// Evicts connections if the new `descriptor` is near the limit. Returns true if any is about to
+// close.
+bool EvictIfNearLimit(const FileDescriptor& descriptor);
 
 // Without the brackets of an IPv6 address.
 std::string GetAddressHost(std::string_view address);

@@ -1,5 +1,7 @@
 #include <array>
 
+#include "base/number_text.h"
+#include "base/quoted_text.h"
 #include "protocol/api_codec.h"
 #include "protocol/json_reader.h"
 
@@ -71,6 +73,19 @@ std::optional<Target> ConvertOptional(std::optional<int64_t> count) {
   return count ? std::optional(Target(*count)) : std::nullopt;
 }
 
+Result<std::optional<Duration>> FindSecondsParameter(std::string_view target,
+                                                     std::string_view name) {
+  const std::optional<std::string> text = FindQueryParameter(target, name);
+  if (!text) return std::optional<Duration>();
+  const double seconds = ParseNumber<double>(*text).value_or(-1);
+  if (seconds >= 0 && seconds <= kMaxCount) return std::optional(FromSeconds(seconds));
+  return MakeInvalidArgument("{} must be a number from 0 to {}, not {}", name, kMaxCount,
+                             QuoteText(*text));
+}
+
+// A client may number all of its calls, but only those that change a position need the number.
+void ValidateSequence(JsonReader& body) { body.GetInteger("sequence", 0, kMaxCount); }
+
 }  // namespace
 
 HttpRequest EncodeStreamCall(const StreamCall& call, const StreamCredentials& credentials) {
@@ -80,7 +95,7 @@ HttpRequest EncodeStreamCall(const StreamCall& call, const StreamCredentials& cr
       break;
     case StreamCallKind::kGet:
       if (!call.max_wait) return {.target = path + "?changes=0"};
-      return {.target = fmt::format("{}?changes=0&max_wait_s={}", path, *call.max_wait / 1s)};
+      return {.target = fmt::format("{}?changes=0&max_wait_s={}", path, ToSeconds(*call.max_wait))};
     case StreamCallKind::kPause:
     case StreamCallKind::kResume:
     case StreamCallKind::kSeek:
@@ -111,7 +126,7 @@ bool IsProbeRequest(const HttpRequest& request) {
 Result<StreamCall> DecodePlayCall(const HttpRequest& request) {
   JsonReader body(request.body);
   body.RejectOtherFields({"title", "region", "buffer_bytes", "position_s", "max_rate_bps",
-                          "max_wait_s", "viewer", "stock_player"});
+                          "max_wait_s", "viewer", "stock_player", "sequence"});
   body.RequireFields({"title", "buffer_bytes"});
   StreamCall call{.kind = StreamCallKind::kPlay};
   call.title = body.GetString("title").value_or("");
@@ -122,6 +137,7 @@ Result<StreamCall> DecodePlayCall(const HttpRequest& request) {
   call.max_wait = body.GetDuration("max_wait_s");
   call.viewer = body.GetString("viewer").value_or("");
   call.is_stock_player = body.GetBool("stock_player").value_or(false);
+  ValidateSequence(body);
   WL_RETURN_IF_ERROR(body.status());
   return call;
 }
@@ -173,16 +189,19 @@ Result<StreamCall> DecodeLocateCall(const HttpRequest& request) {
 
 Result<StreamCall> DecodeReportCall(StreamCallKind kind, const HttpRequest& request) {
   StreamCall call{.kind = kind};
-  WL_ASSIGN_OR_RETURN(const auto max_wait_s,
-                      FindIntegerParameter(request.target, "max_wait_s", 0, kMaxCount));
-  if (max_wait_s) call.max_wait = *max_wait_s * 1s;
+  WL_ASSIGN_OR_RETURN(call.max_wait, FindSecondsParameter(request.target, "max_wait_s"));
   if (request.body.empty()) return call;
   JsonReader body(request.body);
-  body.RejectOtherFields({"startup_s", "stall_count", "stall_s"});
-  call.report = PlaybackReport{
-      .startup = body.GetDuration("startup_s").value_or(0s),
-      .stall_count = static_cast<int>(body.GetInteger("stall_count", 0, kMaxCount).value_or(0)),
-      .stall_time = body.GetDuration("stall_s").value_or(0s)};
+  body.RejectOtherFields({"startup_s", "stall_count", "stall_s", "sequence"});
+  ValidateSequence(body);
+  const std::optional<Duration> startup = body.GetDuration("startup_s");
+  const std::optional<int64_t> stall_count = body.GetInteger("stall_count", 0, kMaxCount);
+  const std::optional<Duration> stall_time = body.GetDuration("stall_s");
+  if (startup || stall_count || stall_time) {
+    call.report = PlaybackReport{.startup = startup.value_or(0s),
+                                 .stall_count = static_cast<int>(stall_count.value_or(0)),
+                                 .stall_time = stall_time.value_or(0s)};
+  }
   WL_RETURN_IF_ERROR(body.status());
   return call;
 }

@@ -4,6 +4,7 @@
 #include "net/async_socket.h"
 #include "net/http_client.h"
 #include "net/http_server.h"
+#include "tests/base/wait_until.h"
 #include "tests/net/transport_fixture.h"
 
 namespace wavelength {
@@ -168,9 +169,18 @@ TEST_P(HttpTest, ClosesIdleAndIncompleteConnections) {
   EXPECT_THAT(SendRaw("GET /echo/a HTTP/1.1\r\n"), StartsWith("HTTP/1.1 408"));
 }
 
-TEST_P(HttpTest, ReusesItsConnectionAndRefusesOthersPastTheLimit) {
+TEST_P(HttpTest, ReusesItsConnectionAndRefusesOthersWhileEveryConnectionHasARequest) {
   options.listen.max_connection_count = 1;
+  std::atomic<bool> is_waiting = false;
+  router.AddRoute("GET", "/wait", [&](ServerRequest&) -> Task<HttpResponse> {
+    is_waiting = true;
+    co_await SleepFor(1h);
+    co_return MakeEmptyResponse();
+  });
   for (int i = 0; i < 100; ++i) ASSERT_EQ(Send({.target = "/echo/a"}).status, 200);
+  StreamSocket waiting = Connect();
+  waiting.Write("GET /wait HTTP/1.1\r\nHost: a\r\n\r\n");
+  ASSERT_TRUE(WaitUntil([&] { return is_waiting.load(); }));
   const Result<HttpResponse> refusal =
       HttpClient(GetTls()).SendBlocking(GetUrl(), {.target = "/echo/a"});
   const Error error = refusal ? CheckHttpStatus(*refusal).error() : refusal.error();

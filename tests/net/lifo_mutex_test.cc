@@ -5,19 +5,19 @@
 namespace wavelength {
 namespace {
 
-Task<> AppendWhenLocked(LifoMutex& mutex, std::vector<int>& order, int index) {
-  const bool is_locked = co_await mutex.TryLockFor(1h);
+Task<> AppendWhenLocked(LifoMutex& mutex, std::vector<int>& order, int index, int priority) {
+  const bool is_locked = co_await mutex.TryLockFor(1h, priority);
   EXPECT_TRUE(is_locked);
   order.push_back(index);
   mutex.Unlock();
 }
 
-Task<std::vector<int>> RunThreeWaiters(LifoMutex& mutex) {
+Task<std::vector<int>> RunThreeWaiters(LifoMutex& mutex, int first_priority = 0) {
   std::vector<int> order;
   const Executor executor = co_await kCurrentExecutor;
   co_await mutex.TryLockFor(0s);
   for (int index = 0; index < 3; ++index)
-    SpawnTask(executor, AppendWhenLocked(mutex, order, index));
+    SpawnTask(executor, AppendWhenLocked(mutex, order, index, index == 0 ? first_priority : 0));
   const bool is_locked_twice = co_await mutex.TryLockFor(20ms);
   EXPECT_FALSE(is_locked_twice);
   mutex.Unlock();
@@ -29,6 +29,11 @@ TEST(LifoMutexTest, ServesTheNewestWaiterFirstAndSkipsOneThatTimedOut) {
   LifoMutex mutex;
   EXPECT_THAT(RunBlocking(RunThreeWaiters(mutex)), testing::ElementsAre(2, 1, 0));
   EXPECT_TRUE(RunBlocking(mutex.TryLockFor(0s)));
+}
+
+TEST(LifoMutexTest, ServesAHigherPriorityFirst) {
+  LifoMutex mutex;
+  EXPECT_THAT(RunBlocking(RunThreeWaiters(mutex, 1)), testing::ElementsAre(0, 2, 1));
 }
 
 }  // namespace
