@@ -93,6 +93,10 @@ void CheckTargets(const Scenario& scenario, const HistoryReport& report, Simulat
 HistoryReport CheckRecordedHistory(const SimulationPlan& plan, History history,
                                    SimulatedWorld& world) {
   history.viewer_events = world.viewer_events;
+  history.viewer_events.push_back({.time = history.measurement_window.high,
+                                   .viewer = -1,
+                                   .kind = ViewerEventKind::kPlayedBytes,
+                                   .value = world.played_size.count()});
   history.shard_logs.resize(world.cluster.GetShardCount());
   for (const auto& batch : world.log.batches()) {
     // Simulated controllers get the true time as their Unix time.

@@ -84,7 +84,30 @@ class PlanGenerator {
     admission.default_queue_wait = ChooseOption({0s, 3s, 10s});
     admission.max_cache_fraction *= ChooseOption({0, 0, 1});
     admission.pause_timeout = ChooseOption({4s, 1800s, 1800s});
+    topology.site_count = DrawInteger(1, 2);
     cluster_ = DescribeScenarioCluster(scenario_);
+    for (int count = ChooseOption({0, 0, 0, 0, 1, 1, 2}); count > 0; --count) DrawSharedLink();
+  }
+
+  // A backbone, a site's uplink or a region's downlink, which the load can fill.
+  void DrawSharedLink() {
+    ScenarioLink link{{.name = fmt::format("link-{}", scenario_.links.size())},
+                      random_.DrawBernoulli(0.5)};
+    double load_share = 1;
+    if (const int kind = DrawInteger(0, 2); kind == 1) {
+      const std::string& site = ChooseOption(cluster_.origins).site;
+      for (const OriginConfig& origin : cluster_.origins) {
+        if (origin.site == site) link.origins.push_back(origin.name);
+      }
+      load_share /= scenario_.topology.site_count;
+    } else if (kind == 2) {
+      link.regions = {ChooseOption(cluster_.regions).name};
+      load_share /= scenario_.topology.region_count;
+    }
+    const double factor = load_share * ChooseOption({0.6, 1.0, 1.5, 3.0});
+    link.rate = std::max((kMeanTitleRate * viewer_count_).ScaleBy(factor),
+                         20_Mbps * scenario_.topology.shard_count);
+    scenario_.links.push_back(std::move(link));
   }
 
   void DrawLoad() {
@@ -146,7 +169,7 @@ class PlanGenerator {
         fault.peers = {ChooseOption({"controllers", "origins", "relays", "stores", "viewers"})};
       }
     } else if (fault.action == kSetCapacity) {
-      const auto [link, rate] = DrawLink();
+      const auto [link, rate] = DrawLink(/*includes_undeclared=*/true);
       fault = {time, kSetCapacity, link, DrawReducedRate(rate)};
       repair = {repair_time, kSetCapacity, link, rate};
     }
@@ -169,7 +192,11 @@ class PlanGenerator {
                                       : ChooseOption(cluster_.origins).name;
   }
 
-  std::pair<std::string, Rate> DrawLink() {
+  std::pair<std::string, Rate> DrawLink(bool includes_undeclared) {
+    if (!scenario_.links.empty() && random_.DrawBernoulli(0.6)) {
+      const ScenarioLink& link = ChooseOption(scenario_.links);
+      if (link.is_declared || includes_undeclared) return {link.name, *link.rate};
+    }
     const RelayConfig relay = ChooseOption(cluster_.relays);
     const OriginConfig origin = ChooseOption(cluster_.origins);
     const std::vector<std::pair<std::string, Rate>> links{{origin.name + "/egress", origin.egress},
@@ -184,7 +211,7 @@ class PlanGenerator {
 
   void DrawOperatorAction(Duration time, Duration undo_time) {
     using Record = pb::OperatorRecord;
-    const auto [link, rate] = DrawLink();
+    const auto [link, rate] = DrawLink(/*includes_undeclared=*/false);
     const auto [kind, target] = ChooseOption<std::pair<Record::Kind, std::string>>(
         {{Record::DRAIN_NODE, DrawDataNode()},
          {Record::DRAIN_NODE, DrawDataNode()},

@@ -13,6 +13,7 @@ SimulatedWorld::SimulatedWorld(const Scenario& scenario, const TitleRegistry& ti
                                const ModelOptions& model_options, std::FILE* trace_file)
     : cluster(DescribeScenarioCluster(scenario)),
       physical_cluster(DescribePhysicalCluster(scenario)),
+      measurement_window(scenario.measurement_window),
       model(model_options),
       titles(title_registry),
       trace(trace_file),

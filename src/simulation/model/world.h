@@ -37,11 +37,16 @@ struct SimulatedWorld {
 
   std::vector<std::string> ListControllers(uint32_t shard) const;
 
+  bool IsInMeasurementWindow() const {
+    return clock.now() >= measurement_window.low && clock.now() < measurement_window.high;
+  }
+
   void WriteTrace(std::string_view text) const;
   void ReportViolation(std::string_view text);
 
   const ClusterConfig cluster;           // What the nodes are told.
   const ClusterConfig physical_cluster;  // With the undeclared links too.
+  const ValueInterval<Duration> measurement_window;
   const ModelOptions model;
   const TitleRegistry& titles;
   std::FILE* const trace;
@@ -51,6 +56,7 @@ struct SimulatedWorld {
   SimulatedNetwork network;
   DurableLog log;
   std::vector<ViewerEvent> viewer_events;
+  Bytes played_size;  // By set-top viewers, within the measurement window.
   std::vector<std::string> violations;
   std::map<std::string, SimulatedHost> hosts;
   std::map<int64_t, SimulatedHost*> viewer_hosts;

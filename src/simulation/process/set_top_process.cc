@@ -51,6 +51,11 @@ void SetTopProcess::HandleClose(SocketId socket) {
 
 Instant SetTopProcess::Flush() {
   core_.HandleTimer(now());
+  // The offset returns to 0 at a seek.
+  const Bytes offset = core_.buffer().played_offset();
+  if (world().IsInMeasurementWindow())
+    world().played_size += std::max(offset - played_offset_, 0_B);
+  played_offset_ = offset;
   return core_.GetNextDeadline();
 }
 

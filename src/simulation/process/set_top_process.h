@@ -43,6 +43,7 @@ class SetTopProcess final : public ViewerProcess, private ClientEffects {
   std::string relay_;  // Of the last OpenMedia.
   SocketId media_socket_ = 0;
   Instant media_request_time_;
+  Bytes played_offset_;  // At the last Flush.
   ClientCore core_;
 };
 

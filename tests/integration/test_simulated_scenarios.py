@@ -1,0 +1,53 @@
+"""Runs the scenarios of tests/simulation/scenarios with `wavelength simulate`."""
+
+import json
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from harness import REPOSITORY, run_wavelength
+
+SCENARIO_DIRECTORY = REPOSITORY / "tests/simulation/scenarios"
+NETWORKS = ["ideal", "regional", "rural"]
+# The violations of the promises that hold under any number of failures.
+SAFETY_COUNTS = ["overbooking_count", "fencing_violation_count", "lost_admission_count",
+                 "unrecorded_change_count", "gap_count", "duplicate_count", "corrupt_count",
+                 "overflow_count"]
+
+
+def simulate_scenario(path: Path, network: str) -> dict[str, Any]:
+    result = run_wavelength("simulate", path, "--network", network, "--json", check=False)
+    report: dict[str, Any] = json.loads(result.stdout)
+    assert report["admitted_count"] > 20
+    return report
+
+
+def test_a_burst_of_plays_keeps_every_promise() -> None:
+    report = simulate_scenario(SCENARIO_DIRECTORY / "burst.toml", "regional")
+    assert report["first_violations"] == []
+
+
+@pytest.mark.parametrize("network", NETWORKS)
+@pytest.mark.parametrize("name", ["deep_drop", "shared_link_drop"])
+def test_a_drop_keeps_every_promise(name: str, network: str) -> None:
+    report = simulate_scenario(SCENARIO_DIRECTORY / f"{name}.toml", network)
+    assert report["first_violations"] == []
+    assert report["max_overcommit_s"] > 0
+
+
+@pytest.mark.parametrize("network", NETWORKS)
+def test_a_drop_of_an_undeclared_link_keeps_every_promise(network: str, tmp_path: Path) -> None:
+    text = (SCENARIO_DIRECTORY / "shared_link_drop.toml").read_text()
+    path = tmp_path / "scenario.toml"
+    path.write_text(text.replace("declared = true", "declared = false"))
+    report = simulate_scenario(path, network)
+    assert report["first_violations"] == []
+    assert report["max_overcommit_s"] > 0
+
+
+@pytest.mark.parametrize("network", NETWORKS)
+@pytest.mark.parametrize("name", ["store_pause_in_drop"])
+def test_overlapping_failures_overbook_no_link(name: str, network: str) -> None:
+    report = simulate_scenario(SCENARIO_DIRECTORY / f"{name}.toml", network)
+    assert {key: report[key] for key in SAFETY_COUNTS} == dict.fromkeys(SAFETY_COUNTS, 0)
