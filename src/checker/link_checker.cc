@@ -98,11 +98,14 @@ void LinkChecker::CheckOverbooking(const SampledLedger::Resource& resource, pb::
                                    Duration time) {
   const Rate goodput = FindRecentMaxGoodput(time);
   if (state_.reserved <= goodput || std::exchange(has_reported_overbooking_, true)) return;
+  const std::string logged_capacity =
+      resource.has_logged_capacity
+          ? fmt::format(" with {} measured and a limit of {}", FormatRate(Rate(resource.measured)),
+                        FormatRate(Rate(resource.limit)))
+          : "";
   report_.violations.Add(
-      ViolationKind::kOverbooking, time,
-      "{} has {} reserved but carries {}, after a {} with {} measured and a limit of {}", name_,
-      FormatRate(state_.reserved), FormatRate(goodput), GetCauseName(cause),
-      FormatRate(Rate(resource.measured)), FormatRate(Rate(resource.limit)));
+      ViolationKind::kOverbooking, time, "{} has {} reserved but carries {}, after a {}{}", name_,
+      FormatRate(state_.reserved), FormatRate(goodput), GetCauseName(cause), logged_capacity);
 }
 
 void LinkChecker::EvaluateState(Duration time) {

@@ -70,6 +70,7 @@ void ExecuteViewerRequest(SimulatedWorld& world, const ViewerRequest& request) {
 }
 
 void ExecuteOperatorCommand(SimulatedWorld& world, const pb::OperatorRecord& command) {
+  world.WriteTrace("OPERATOR " + command.ShortDebugString());
   for (uint32_t shard = 0; shard < world.cluster.GetShardCount(); ++shard) {
     const std::string leader = GetLeaderName(world, shard);
     world.hosts.at(leader).Run([&world, leader, command] {

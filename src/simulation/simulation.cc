@@ -1,5 +1,6 @@
 #include "simulation/simulation.h"
 
+#include "base/unit_text.h"
 #include "catalog/generated_catalog.h"
 #include "replication/placement.h"
 #include "scenario/scenario_catalog.h"
@@ -20,6 +21,23 @@ Result<TitleList> RegisterTitles(const Scenario& scenario, const ClusterConfig& 
     registry.Put({title, placement.SelectOrigins(title->id(), cluster.catalog.replica_count)});
   }
   return titles;
+}
+
+void TracePlan(const SimulationPlan& plan, const SimulatedWorld& world) {
+  const Scenario& scenario = plan.scenario;
+  const ScenarioTopology& topology = scenario.topology;
+  world.WriteTrace(fmt::format(
+      "PLAN has_overlapping_faults: {} access_rtt_us: {} store_latency_us: {} "
+      "node_answer_delay_us: {} shards: {} sites: {} origins: {} x {} relays: {} x {} in, {} out",
+      plan.has_overlapping_faults, scenario.network.access_round_trip.count(),
+      plan.model.store_latency.count(), plan.model.node_answer_delay.count(), topology.shard_count,
+      topology.site_count, topology.origin_count, FormatRate(topology.origin_link),
+      topology.relay_count, FormatRate(topology.relay_ingress), FormatRate(topology.relay_egress)));
+  for (const ScenarioLink& link : scenario.links) {
+    world.WriteTrace(fmt::format("PLAN link: {} rate: {} declared: {} origins: [{}] regions: [{}]",
+                                 link.name, FormatRate(link.rate.value()), link.is_declared,
+                                 fmt::join(link.origins, " "), fmt::join(link.regions, " ")));
+  }
 }
 
 SimulationResult SummarizeWorld(SimulatedWorld& world, HistoryReport report) {
@@ -49,6 +67,7 @@ Result<SimulationResult> RunSimulation(const SimulationPlan& plan, std::FILE* tr
   History history{world.physical_cluster, scenario.duration, scenario.measurement_window};
   WL_ASSIGN_OR_RETURN(history.titles, RegisterTitles(scenario, world.cluster, titles));
   WL_ASSIGN_OR_RETURN(const auto requests, OpenRequestSource(scenario));
+  TracePlan(plan, world);
   StartSimulatedCluster(world);
 
   SimulatedFaults faults(world, history);
