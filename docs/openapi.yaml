@@ -218,11 +218,28 @@ paths:
       security: [{operatorToken: []}]
       parameters:
         - {name: shard, in: query, description: Only this shard, schema: {type: integer}}
-        - {name: catalog, in: query, description: Count the titles, schema: {enum: [0, 1]}}
+        - {name: catalog, in: query, description: Count the titles anew, schema: {enum: [0, 1]}}
+        - name: viewers
+          in: query
+          description: The viewers to list for each problem, from each shard
+          schema: {type: integer, default: 0, maximum: 10000}
       responses:
         "200":
           description: The present state
           content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/resources/{link}:
+    get:
+      summary: One shared link with its history and future reservations
+      security: [{operatorToken: []}]
+      parameters:
+        - {name: link, in: path, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: The link
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Resource", required: [history]}
         default: {$ref: "#/components/responses/Problem"}
   /v1/resources/{node}/{kind}:
     get:
@@ -230,13 +247,24 @@ paths:
       security: [{operatorToken: []}]
       parameters:
         - $ref: "#/components/parameters/node"
-        - {name: kind, in: path, required: true, schema: {enum: [egress, ingress, buffer]}}
+        - name: kind
+          in: path
+          required: true
+          description: With uplink and downlink, node is a site or a region
+          schema: {enum: [egress, ingress, buffer, uplink, downlink]}
       responses:
         "200":
           description: The resource
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Resource", required: [history]}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/monitor:
+    get:
+      summary: The history and the counts that a standby copies; not a stable interface
+      security: [{operatorToken: []}]
+      responses:
+        "200": {description: A MonitorReply message, content: {application/octet-stream: {}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/nodes/{node}/streams:
     get:
@@ -303,6 +331,7 @@ paths:
                   events: {type: array, items: {$ref: "#/components/schemas/Event"}}
                   cursor: {type: string}
                   has_more: {type: boolean}
+                  unreachable_shards: {$ref: "#/components/schemas/Integers"}
         default: {$ref: "#/components/responses/Problem"}
     post:
       summary: Log another controller's publications and token refusals; not a stable interface
@@ -454,9 +483,9 @@ components:
     Strings: {type: array, items: {type: string}}
     Integers: {type: array, items: {type: integer}}
     State: {enum: [admitted, queued, paused, parked, suspended, ended]}
-    Availability: {enum: [up, unreachable, draining, down]}
+    Availability: {enum: [up, unreachable, draining, quarantined, down]}
     EventType: {enum: [stream, switch_applied, refusal, node, operator, playback, publication,
-                       token_refusal]}
+                       token_refusal, shared_link]}
     Polyline:
       description: Pairs of a time in seconds and a byte offset
       type: array
@@ -522,18 +551,29 @@ components:
     Resource:
       required: [name, node, availability, overcommitted, stream_count]
       patternProperties:
-        "^(measured|limit|reserved|used|backup_spare|floor)_(bps|bytes)$": {type: integer}
-        "^forecast_(bps|bytes)$": {$ref: "#/components/schemas/Integers"}
+        "^(measured|limit|demand|reserved|used|backup_spare|floor)_(bps|bytes)$": {type: integer}
+        "^(demand_)?forecast_(bps|bytes)$": {$ref: "#/components/schemas/Integers"}
       properties:
         name: {type: string}
-        node: {type: string}
+        node: {type: string, description: Empty for a shared link}
+        shared_link:
+          properties:
+            kind: {enum: [declared, implicit, inferred]}
+            origins: {$ref: "#/components/schemas/Strings"}
+            regions: {$ref: "#/components/schemas/Strings"}
+            has_known_limit: {type: boolean, description: If false, limit_bps is an upper bound}
         availability: {$ref: "#/components/schemas/Availability"}
         overcommitted: {type: boolean}
+        demand_fraction: {type: number, description: Demand divided by limit; 1 if the limit is 0}
+        dropped: {type: boolean}
+        loss_fraction: {type: number, description: Of the link's nominal rate}
+        closure: {type: string, description: Why it takes no new streams at present}
+        shard_count: {type: integer}
         stream_count: {type: integer}
         unprotected_count: {type: integer}
         forecast_interval_s: {type: number}
         history:
-          description: The measured, limit, reserved and used amounts by Unix time
+          description: The measured, limit, demand, reserved and used amounts by Unix time
           additionalProperties: {type: object, additionalProperties: {type: integer}}
         unreachable_shards: {$ref: "#/components/schemas/Integers"}
     Status:
@@ -541,6 +581,42 @@ components:
       properties:
         unreachable_shards: {$ref: "#/components/schemas/Integers"}
         resources: {type: array, items: {$ref: "#/components/schemas/Resource"}}
+        pools:
+          description: The relays of each region by kind of resource, and the origins
+          type: array
+          items:
+            patternProperties: {"^(limit|demand|reserved|used)_(bps|bytes)$": {type: integer}}
+            properties:
+              name: {type: string}
+              region: {type: string, description: Empty for the origins}
+              demand_fraction: {type: number}
+        regions:
+          type: array
+          items:
+            patternProperties: {"^(relay|up_relay|stream|unprotected)_count$": {type: integer}}
+            properties:
+              name: {type: string}
+              closed: {type: boolean}
+              bottleneck: {type: string, description: Its pool or shared link with most demand}
+              demand_fraction: {type: number}
+        problems:
+          type: array
+          items:
+            properties:
+              name: {type: string}
+              kind: {type: string, description: runbook.md lists the kinds}
+              severity: {enum: [failure, warning]}
+              resource: {type: string, description: "Or a node, a region, a shard or catalog"}
+              problem: {type: string}
+              stream_count: {type: integer, description: The viewers affected}
+              viewers_by_stream: {type: object, additionalProperties: {type: string}}
+        control_nodes:
+          type: array
+          items:
+            properties:
+              name: {type: string}
+              role: {enum: [controller, store]}
+              availability: {enum: [up, unhealthy, down]}
         unregistered_nodes: {type: array, items: {properties: {name: {type: string}}}}
         catalog:
           properties:
@@ -554,7 +630,7 @@ components:
         shards:
           type: array
           items:
-            patternProperties: {"^(stream|queued|paused|suspended)_count$": {type: integer}}
+            patternProperties: {"^(stream|queued|paused|suspended|stalled)_count$": {type: integer}}
             properties:
               name: {type: string}
               shard: {type: integer}

@@ -213,7 +213,9 @@ void AdmissionQueue::ServeRequests(std::vector<StreamChange>& changes) {
        next != deadlines_.end() && next->first - kAnswerTime <= state_.now();) {
     const StreamTableEntry& entry = state_.streams.GetEntry((next++)->second);
     if (entry.is_pending) continue;
+    const auto resource = queues_.at(queue_keys_.at(entry.stream->id)).shortage.resource;
     changes.push_back(EndStream(state_, *entry.stream, pb::CAUSE_QUEUE_TIMEOUT));
+    changes.back().resource = resource;
   }
 }
 

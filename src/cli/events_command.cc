@@ -1,4 +1,5 @@
 #include <ranges>
+#include <set>
 #include <thread>
 
 #include "cli/cluster_options.h"
@@ -70,13 +71,26 @@ Result<json::value> FetchPage(ClusterClient& client,
   return client.FetchJson({.target = fmt::format("/v1/events?{}", fmt::join(query, "&"))});
 }
 
+// Warns once about each shard; `reported_shards` holds those of the earlier calls.
+void WarnOfUnreachableShards(const json::value& page, std::set<int64_t>& reported_shards) {
+  const json::value* shards = page.as_object().if_contains("unreachable_shards");
+  if (!shards) return;
+  for (const json::value& shard : shards->as_array()) {
+    if (!reported_shards.insert(shard.as_int64()).second) continue;
+    fmt::print(stderr, "No controller of shard {} answers, so its events are missing.\n",
+               shard.as_int64());
+  }
+}
+
 Status RunEvents(const EventsOptions& options) {
   WL_ASSIGN_OR_RETURN(ClusterAccess access, ResolveClusterAccess(options.cluster));
   ClusterClient client(std::move(access));
   std::map<std::string, std::string> parameters = options.filters;
+  std::set<int64_t> unreachable_shards;
   if (!options.prints_all && !options.follows) {
     parameters["limit"] = std::to_string(options.limit);
     WL_ASSIGN_OR_RETURN(const json::value page, FetchPage(client, parameters));
+    WarnOfUnreachableShards(page, unreachable_shards);
     if (page.at("has_more").as_bool()) {
       fmt::print(stderr, "These are the newest {} events; --all prints every one.\n",
                  options.limit);
@@ -92,6 +106,7 @@ Status RunEvents(const EventsOptions& options) {
   }
   while (true) {
     WL_ASSIGN_OR_RETURN(const json::value page, FetchPage(client, parameters));
+    WarnOfUnreachableShards(page, unreachable_shards);
     PrintEvents(page.at("events").as_array(), options.prints_json);
     parameters["cursor"] = page.at("cursor").as_string();
     if (page.at("has_more").as_bool()) continue;
@@ -109,7 +124,7 @@ CommandAction ConfigureEvents(CLI::App& command) {
   };
   add_filter("viewer", "Only events of this viewer reference");
   add_filter("stream", "Only events of this stream ID");
-  add_filter("type", "stream, switch_applied, refusal, playback, node or operator");
+  add_filter("type", "Such as stream, refusal, playback, node, shared_link or operator");
   add_filter("since", "Earliest time, as 2030-01-31T20:15:00Z or in Unix seconds");
   add_filter("until", "Latest time, in the same forms");
   CLI::Option* limit = command.add_option("--limit", options->limit, "Number of newest events")

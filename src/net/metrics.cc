@@ -25,6 +25,18 @@ std::string SerializeCredentialMetrics() {
   return metrics.Serialize();
 }
 
+std::string SerializeDiskMetrics(const std::filesystem::path& directory) {
+  std::error_code error;
+  const std::filesystem::space_info space = std::filesystem::space(directory, error);
+  if (error) return {};
+  MetricRegistry metrics;
+  metrics.GetGauge("disk_size_bytes", "Size of the data directory's file system")
+      .Set(static_cast<double>(space.capacity));
+  metrics.GetGauge("disk_available_bytes", "Free space on the data directory's file system")
+      .Set(static_cast<double>(space.available));
+  return metrics.Serialize();
+}
+
 std::string SerializeHeapMetrics() {
   size_t size = 0;
   if (MallocExtension_GetNumericProperty == nullptr ||
@@ -65,11 +77,13 @@ std::string MetricRegistry::Serialize() const {
   return prometheus::TextSerializer().Serialize(registry_->Collect());
 }
 
-void AddMonitoringRoutes(HttpRouter& router, std::function<std::string()> serialize_metrics,
+void AddMonitoringRoutes(HttpRouter& router, const std::filesystem::path& data_directory,
+                         std::function<std::string()> serialize_metrics,
                          std::function<Status()> check_health) {
-  router.AddRoute("GET", "/metrics", MakeBlockingHandler([serialize_metrics](const ServerRequest&) {
+  router.AddRoute("GET", "/metrics", MakeBlockingHandler([=](const ServerRequest&) {
                     return MakeTextResponse("text/plain; version=0.0.4; charset=utf-8",
                                             serialize_metrics() + SerializeCredentialMetrics() +
+                                                SerializeDiskMetrics(data_directory) +
                                                 SerializeHeapMetrics());
                   }));
   router.AddRoute("GET", "/healthz", MakeSyncHandler([check_health](ServerRequest&) {

@@ -4,6 +4,7 @@
 #include <prometheus/gauge.h>
 #include <prometheus/histogram.h>
 
+#include <filesystem>
 #include <functional>
 #include <map>
 #include <memory>
@@ -43,9 +44,11 @@ class MetricRegistry {
   std::unique_ptr<prometheus::Registry> registry_;
 };
 
-// Adds GET /metrics, which returns `serialize_metrics()` and the heap size, and GET /healthz, which
-// returns 200, or 503 with the error of `check_health()`. Both must be thread-safe.
-void AddMonitoringRoutes(HttpRouter& router, std::function<std::string()> serialize_metrics,
+// Adds GET /metrics, which returns `serialize_metrics()`, the heap size and the space on the file
+// system of `data_directory`, if that exists. Also adds GET /healthz, which returns 200, or 503
+// with the error of `check_health()`. Both functions must be thread-safe.
+void AddMonitoringRoutes(HttpRouter& router, const std::filesystem::path& data_directory,
+                         std::function<std::string()> serialize_metrics,
                          std::function<Status()> check_health);
 
 }  // namespace wavelength

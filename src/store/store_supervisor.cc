@@ -120,7 +120,8 @@ HttpRouter StoreSupervisor::MakeRouter() {
     return health_;
   };
   HttpRouter router;
-  AddMonitoringRoutes(router, [this] { return metrics_.Serialize(); }, check_health);
+  AddMonitoringRoutes(
+      router, store_.data_directory, [this] { return metrics_.Serialize(); }, check_health);
   router.AddRoute("GET", kStatePath, MakeBlockingHandler([this](const ServerRequest&) {
                     return MakeJsonResponse(EncodeState(GetState()));
                   }));

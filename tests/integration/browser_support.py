@@ -53,6 +53,9 @@ class Browser(webdriver.Chrome):
         metrics = {"width": width, "height": 740, "deviceScaleFactor": 1, "mobile": False}
         self.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", metrics)
 
+    def open_console(self, cluster, fragment=""):
+        self.get(f"{cluster.url}/console#token={cluster.operator_token}&{fragment}")
+
     def play_title(self, cluster, title_id, viewer):
         self.get(f"{cluster.url}/#title={title_id}&viewer={viewer}")
         self.find_match("#play").click()

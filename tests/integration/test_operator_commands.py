@@ -6,7 +6,8 @@ import subprocess
 import yaml
 
 from api_support import CATALOG, PLAY, admit_stream, get_reason, get_status, list_events
-from harness import EXECUTABLE, REPOSITORY, send_request, wait_until
+from harness import EXECUTABLE, REPOSITORY, wait_until
+from monitoring_support import scrape_metrics
 
 
 def test_settings_are_recorded_and_reversible(cluster):
@@ -62,12 +63,17 @@ def test_status_names_a_failing_resource_and_its_viewers(start_cluster):
                                  cluster.run_command("status").stdout))
 
 
-def test_alert_rules_use_exported_metrics(start_cluster):
+def test_alert_rules_use_exported_metrics_and_are_in_the_runbook(start_cluster):
     cluster = start_cluster()
     cluster.send_request("POST", "/v1/streams", PLAY)
-    exported = "".join(
-        send_request("GET", url + "/metrics").body.decode() for url in cluster.controller_urls)
+    cluster.run_command("fault", "kill", "relay-0")
+    wait_until(lambda: get_status(cluster)["problems"])
+    exported = {series.split("{")[0] for series in scrape_metrics(cluster)}
+    # Only a cluster with TLS has certificates.
+    exported.add("wavelength_certificate_expiry_timestamp_seconds")
     groups = yaml.safe_load((REPOSITORY / "docs/alert-rules.yml").read_text())["groups"]
-    names = {name for rule in groups[0]["rules"]
-             for name in re.findall(r"wavelength_\w+", rule["expr"])}
-    assert names and names <= set(re.findall(r"^wavelength_\w+", exported, re.MULTILINE))
+    rules = [rule for group in groups for rule in group["rules"]]
+    names = set(re.findall(r"wavelength_\w+", str(rules)))
+    assert names and not names - exported
+    runbook = (REPOSITORY / "docs/runbook.md").read_text()
+    assert all(f"`{rule['alert']}`" in runbook for rule in rules)

@@ -1,24 +1,35 @@
 // The entry point of the operator console.
 
+import { handleCommandClick, showCommandResult } from "./console_commands.js";
 import { showEvents } from "./console_events.js";
 import { showOverview } from "./console_overview.js";
+import { fetchAsOperator, runAndShowError, showRequestState } from "./console_requests.js";
 import { showResource } from "./console_resource.js";
 import { showTitle } from "./console_title.js";
+import { discoverControllers } from "./controllers.js";
 import { getElement, getFragmentParameters, startRouter, takeSessionParameter } from "./dom.js";
 import { startTitleSearch } from "./title_search.js";
+
+/** The search needs no token, so another request checks it. @param {AbortSignal} signal */
+function showTitleSearch(signal) {
+  runAndShowError(() => fetchAsOperator("v1/events?limit=1", { signal }), signal);
+}
 
 /** By the ID of the view's section. @type {Record<string, (signal: AbortSignal) => void>} */
 const VIEWS = {
   overview: showOverview,
   resource: showResource,
   events: showEvents,
-  "title-search": () => {},
+  "title-search": showTitleSearch,
   title: showTitle,
 };
 
 /** @param {AbortSignal} signal */
 function showView(signal) {
-  takeSessionParameter("token");
+  const hasToken = Boolean(takeSessionParameter("token"));
+  showRequestState(hasToken, "");
+  showCommandResult("");
+  if (!hasToken) return;
   const requested = getFragmentParameters().get("view") ?? "";
   const view = Object.hasOwn(VIEWS, requested) ? requested : "overview";
   for (const id of Object.keys(VIEWS)) getElement("section", id).hidden = id !== view;
@@ -30,5 +41,7 @@ getElement("form", "sign-in").onsubmit = (event) => {
   sessionStorage.setItem("token", getElement("input", "token").value.trim());
   dispatchEvent(new Event("hashchange"));
 };
+getElement("div", "views").onclick = handleCommandClick;
+discoverControllers();
 startTitleSearch({ view: "title" });
 startRouter(showView);

@@ -1,6 +1,7 @@
 // The event log, and the history of one viewer or stream.
 
 import { buildUrl } from "./api.js";
+import { createStreamTakedownButton } from "./console_commands.js";
 import { fetchAsOperator, runAndShowError } from "./console_requests.js";
 import { createLink, createRow, getElement, getFragmentParameters } from "./dom.js";
 import { formatCount, formatDuration, formatIdentifier, formatRate } from "./format.js";
@@ -17,10 +18,11 @@ function describePath({ state, origin, relay, rendition, position_s: position })
 /** @param {AuditEvent} event */
 function describeEvent(event) {
   switch (event.type) {
-    case "stream":
-      return [
-        ...new Set([event.previous_reservation ?? [], event.reservation].flat().map(describePath)),
-      ].join(" → ");
+    case "stream": {
+      const paths = [event.previous_reservation ?? [], event.reservation].flat().map(describePath);
+      const change = [...new Set(paths)].join(" → ");
+      return event.resource ? `because of ${event.resource}: ${change}` : change;
+    }
     case "refusal":
       return `${formatIdentifier(event.reason)} ${event.resource}`;
     case "playback": {
@@ -32,6 +34,12 @@ function describeEvent(event) {
       if (event.ingress_limit_bps === undefined) return egress;
       return `${egress}, ingress limit ${formatRate(event.ingress_limit_bps)}`;
     }
+    case "shared_link":
+      return `${event.link}: limit ${event.limit_bps ? formatRate(event.limit_bps) : "unknown"}`;
+    case "publication":
+      return event.action;
+    case "token_refusal":
+      return `${event.count} × ${event.token} token ${event.reason ?? ""} ${event.address ?? ""}`;
     case "operator":
       return `${formatIdentifier(event.kind)} ${event.target}: ${event.enabled ? "on" : "off"}`;
     default:
@@ -70,7 +78,11 @@ export function showEvents(signal) {
   const form = getElement("form", "event-filters");
   const rows = getElement("tbody", "event-rows");
   const moreButton = getElement("button", "older-events");
+  const warning = getElement("p", "event-warning");
   const filters = loadFilters(form);
+  getElement("span", "stream-commands").replaceChildren(
+    filters.stream && createStreamTakedownButton(filters.stream),
+  );
   form.onsubmit = (event) => {
     event.preventDefault();
     const values = FILTER_NAMES.map((name) => [name, form[name].value]).filter(([, text]) => text);
@@ -81,13 +93,18 @@ export function showEvents(signal) {
   async function loadPage() {
     moreButton.hidden = true;
     const url = buildUrl("v1/events", { ...filters, limit: PAGE_SIZE });
-    /** @type {{events: AuditEvent[], cursor: string, has_more: boolean}} */
-    const page = await fetchAsOperator(url, signal);
+    /** @type {EventPage} */
+    const page = await fetchAsOperator(url, { signal });
+    const shards = page.unreachable_shards ?? [];
+    if (shards.length > 0) {
+      warning.textContent = `These events lack those of shard ${shards.join(", ")}: it is down.`;
+    }
     rows.append(...page.events.map(createEventRow));
     filters.cursor = page.cursor;
     moreButton.hidden = !page.has_more;
   }
   rows.replaceChildren();
+  warning.replaceChildren();
   moreButton.onclick = () => runAndShowError(loadPage, signal);
   runAndShowError(loadPage, signal);
 }

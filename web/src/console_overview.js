@@ -1,33 +1,31 @@
-// The whole cluster: totals, problems, one cell for each resource, and refusals.
+// The whole cluster: totals, problems, settings and refusals. The controllers decide what is a
+// problem and whom it affects.
 
+import { showCapacity, showResourceTable } from "./console_capacity.js";
+import { createUndoButton } from "./console_commands.js";
 import { pollUrl } from "./console_requests.js";
-import { getAmount, getAmountFormatter, getResourceState } from "./console_resource.js";
 import { createElement, createLink, getElement, replaceRows, updateChildren } from "./dom.js";
-import { formatCount, formatIdentifier } from "./format.js";
+import { formatCount, formatIdentifier, formatRate, sumValues } from "./format.js";
 
-const MAX_ROW_COUNT = 15;
-const MAX_PROBLEM_COUNT = 8;
-
-/** @param {Resource} resource */
-function getReservedFraction(resource) {
-  return getAmount(resource, "reserved") / Math.max(1, getAmount(resource, "limit"));
-}
-
-/** @template Item @param {Item[]} items @param {(item: Item) => number} getValue */
-function sumValues(items, getValue) {
-  return items.reduce((total, item) => total + getValue(item), 0);
-}
+const MAX_REFUSAL_ROW_COUNT = 15;
+const LISTED_VIEWER_COUNT = 5;
 
 /** @param {ClusterStatus} status */
-function showTotals({ shards, nodes }) {
+function showTotals({ shards, regions, nodes, control_nodes: controlNodes }) {
   /** @param {keyof ShardCounts} field */
-  const sumShards = (field) => sumValues(shards, (shard) => shard[field]).toLocaleString();
+  const sumShards = (field) => sumValues(shards, (shard) => shard[field] ?? 0).toLocaleString();
+  /** @param {{availability: string}[]} members */
+  const countUp = (members) =>
+    `${members.filter((node) => node.availability === "up").length} / ${members.length}`;
   const totals = {
     Streams: sumShards("stream_count"),
     Queued: sumShards("queued_count"),
     Paused: sumShards("paused_count"),
     Suspended: sumShards("suspended_count"),
-    "Nodes up": `${nodes.filter((node) => node.availability === "up").length} / ${nodes.length}`,
+    Unprotected: sumValues(regions, (region) => region.unprotected_count).toLocaleString(),
+    "Stalled, last minute": sumShards("stalled_count"),
+    "Relays and origins up": countUp(nodes),
+    "Controllers and stores up": countUp(controlNodes),
   };
   const tiles = Object.entries(totals).map(([label, value]) =>
     createElement("div", {}, createElement("strong", {}, value), createElement("small", {}, label)),
@@ -35,80 +33,53 @@ function showTotals({ shards, nodes }) {
   updateChildren(getElement("div", "totals"), tiles);
 }
 
+/** @param {Problem} problem @param {Set<string>} resourceNames */
+function createProblemItem(problem, resourceNames) {
+  const { resource: name, stream_count: count } = problem;
+  const subject = resourceNames.has(name) ? createLink({ view: "resource", name }, name) : name;
+  const viewers = Object.entries(problem.viewers_by_stream)
+    .slice(0, LISTED_VIEWER_COUNT)
+    .flatMap(([stream, viewer], index) => [
+      index === 0 ? ": " : ", ",
+      createLink({ view: "events", stream }, viewer || stream),
+    ]);
+  return createElement(
+    "li",
+    { className: problem.severity },
+    createElement("strong", {}, subject),
+    `: ${problem.problem}`,
+    count > 0 ? `; affects ${formatCount(count, "viewer")}` : "",
+    ...viewers,
+    viewers.length > 0 && count > viewers.length / 2 ? ", …" : "",
+  );
+}
+
 /** @param {ClusterStatus} status */
-function showProblems(status) {
-  /** @param {{name: string, stream_count: number}} subject @param {string} state */
-  const describeState = (subject, state) =>
-    `${subject.name} is ${state}, with ${formatCount(subject.stream_count, "stream")}`;
-  const problems = [
-    ...status.unreachable_shards.map((shard) => `shard-${shard} is unreachable`),
-    ...status.shards.filter((shard) => !shard.available).map(({ name }) => `${name} cannot admit`),
-    ...status.unregistered_nodes.map(({ name }) => `${name} is configured, but never connected`),
-    ...status.nodes
-      .filter((node) => node.availability !== "up")
-      .map((node) => describeState(node, node.availability)),
-    ...status.resources
-      .filter((resource) => getResourceState(resource) === "overcommitted")
-      .map((resource) => describeState(resource, "overcommitted")),
-    ...status.settings.map(({ name }) => `Operator setting: ${name}`),
-  ];
-  const omitted = problems.splice(MAX_PROBLEM_COUNT);
-  if (omitted.length > 0) problems.push(`and ${omitted.length} more`);
-  const items = problems.map((problem) => createElement("li", {}, problem));
+function showProblems({ problems, resources }) {
+  const names = new Set(resources.map(({ name }) => name));
+  const items = problems.map((problem) => createProblemItem(problem, names));
   updateChildren(getElement("ul", "problems"), items);
 }
 
-/** @param {Resource} resource */
-function createResourceCell(resource) {
-  const state = getResourceState(resource);
-  const percent = `${Math.round(100 * Math.min(1, getReservedFraction(resource)))}%`;
-  const cell = createLink({ view: "resource", name: resource.name });
-  cell.className = state;
-  cell.title = `${resource.name}: ${state}, ${percent} reserved`;
-  cell.style.setProperty("--reserved", percent);
-  return cell;
+/** @param {Setting} setting @param {ClusterStatus} status */
+function describeProgress({ kind, target, rate_bps: rate }, { nodes, catalog }) {
+  if (kind === "cap") return `at ${formatRate(rate ?? 0)}`;
+  if (kind !== "drain") return "";
+  const node = nodes.find(({ name }) => name === target);
+  if (!node) return "stopped";
+  const titleCount = catalog?.dependent_titles_by_origin?.[target] ?? 0;
+  const streams = `${formatCount(node.stream_count, "stream")} left`;
+  return titleCount > 0 ? `${streams}, ${formatCount(titleCount, "title")} to copy` : streams;
 }
 
 /** @param {ClusterStatus} status */
-function showResourceCells({ nodes, resources }) {
-  const roles = new Map(nodes.map((node) => [node.name, node.role]));
-  /** @type {Record<string, Resource[]>} */
-  const groups = {};
-  for (const resource of resources) {
-    const [node, kind] = resource.name.split("/");
-    (groups[`${roles.get(node)} ${kind}`] ??= []).push(resource);
-  }
-  const panels = Object.entries(groups).map(([label, members]) => {
-    const [reserved, limit] = ["reserved", "limit"]
-      .map((amount) => sumValues(members, (member) => getAmount(member, amount)))
-      .map(getAmountFormatter(members[0].name));
-    return createElement(
-      "div",
-      {},
-      createElement("h3", {}, label),
-      createElement("small", {}, `${reserved} of ${limit} reserved`),
-      createElement("div", { className: "cells" }, ...members.map(createResourceCell)),
-    );
-  });
-  updateChildren(getElement("div", "resource-groups"), panels);
-}
-
-/** @param {Resource[]} resources */
-function showResourceTable(resources) {
-  const filter = getElement("input", "resource-filter").value.trim();
-  const rows = resources
-    .filter((resource) => resource.name.includes(filter))
-    .sort((left, right) => getReservedFraction(right) - getReservedFraction(left))
-    .slice(0, MAX_ROW_COUNT)
-    .map((resource) => [
-      createLink({ view: "resource", name: resource.name }, resource.name),
-      getResourceState(resource),
-      resource.stream_count.toLocaleString(),
-      ...["limit", "measured", "reserved", "used"]
-        .map((amount) => getAmount(resource, amount))
-        .map(getAmountFormatter(resource.name)),
-    ]);
-  replaceRows("resource-rows", rows);
+function showSettings(status) {
+  const rows = status.settings.map((setting) => [
+    setting.name,
+    describeProgress(setting, status),
+    createUndoButton(setting.kind, setting.target),
+  ]);
+  replaceRows("setting-rows", rows);
 }
 
 /** @param {ClusterStatus["refusals"]} refusals */
@@ -121,7 +92,7 @@ function showRefusals(refusals) {
       .filter(({ resource }) => resource)
       .map(({ resource, count }) => ["", resource, count.toLocaleString()]);
     const totalRow = [formatIdentifier(reason), "all", total.toLocaleString()];
-    return [totalRow, ...resourceRows].slice(0, MAX_ROW_COUNT);
+    return [totalRow, ...resourceRows].slice(0, MAX_REFUSAL_ROW_COUNT);
   });
   replaceRows("refusal-rows", rows);
 }
@@ -129,15 +100,19 @@ function showRefusals(refusals) {
 /** @param {AbortSignal} signal */
 export function showOverview(signal) {
   const collator = new Intl.Collator("en", { numeric: true });
+  const figures = getElement("div", "overview-figures");
+  figures.hidden = true;
   /** @param {ClusterStatus} status */
   function showStatus(status) {
+    if (!status.problems) throw new Error("the controller runs a release before 0.2.0");
     status.resources.sort((left, right) => collator.compare(left.name, right.name));
     showTotals(status);
     showProblems(status);
-    showResourceCells(status);
-    showResourceTable(status.resources);
+    showCapacity(status);
+    showSettings(status);
     showRefusals(status.refusals);
     getElement("input", "resource-filter").oninput = () => showResourceTable(status.resources);
+    figures.hidden = false;
   }
-  pollUrl("v1/resources", showStatus, signal);
+  pollUrl(`v1/resources?viewers=${LISTED_VIEWER_COUNT}`, showStatus, signal);
 }

@@ -1,21 +1,29 @@
-// Operator requests, and how the console shows their failures.
+// Operator requests, and how the console shows their failures and the age of their figures.
 
-import { ApiError, getErrorMessage } from "./api.js";
+import { getErrorMessage, isUnauthorized } from "./api.js";
 import { fetchJson } from "./controllers.js";
 import { getElement, takeSessionParameter } from "./dom.js";
+import { formatDuration } from "./format.js";
+import { sleepFor } from "./timing.js";
 
 const POLL_INTERVAL_MS = 1000;
-const REQUEST_TIMEOUT_MS = 10000;
+const MAX_FRESH_AGE_MS = 4000;
 
-/** @param {string} url @param {AbortSignal} viewSignal */
-export function fetchAsOperator(url, viewSignal) {
-  const signal = AbortSignal.any([viewSignal, AbortSignal.timeout(REQUEST_TIMEOUT_MS)]);
-  return fetchJson(url, { token: takeSessionParameter("token"), signal });
+/** @param {string} url @param {import("./controllers.js").CallOptions} options */
+export function fetchAsOperator(url, options) {
+  return fetchJson(url, { ...options, token: takeSessionParameter("token") });
+}
+
+/** @param {boolean} isAuthorized @param {string} message */
+export function showRequestState(isAuthorized, message) {
+  getElement("p", "error").textContent = message;
+  getElement("form", "sign-in").hidden = isAuthorized;
+  getElement("div", "views").hidden = !isAuthorized;
 }
 
 /**
  * Returns false if the operator must sign in.
- * @param {() => Promise<void>} action @param {AbortSignal} signal
+ * @param {() => Promise<unknown>} action @param {AbortSignal} signal
  */
 export async function runAndShowError(action, signal) {
   let message = "";
@@ -23,25 +31,38 @@ export async function runAndShowError(action, signal) {
   try {
     await action();
   } catch (error) {
-    isAuthorized = !(error instanceof ApiError && [401, 403].includes(error.status));
-    if (isAuthorized || takeSessionParameter("token")) {
-      message = `The view could not be updated: ${getErrorMessage(error)}`;
-    }
+    isAuthorized = !isUnauthorized(error);
+    const summary = isAuthorized ? "The view could not be updated" : "The token was refused";
+    message = `${summary}: ${getErrorMessage(error)}`;
   }
-  if (!signal.aborted) {
-    getElement("p", "error").textContent = message;
-    getElement("form", "sign-in").hidden = isAuthorized;
-    getElement("div", "views").hidden = !isAuthorized;
-  }
+  if (!signal.aborted) showRequestState(isAuthorized, message);
   return isAuthorized;
+}
+
+/** @param {number | undefined} updateTime A time of Date.now(), which counts a suspension too. */
+function showAge(updateTime) {
+  const ageMs = updateTime === undefined ? 0 : Date.now() - updateTime;
+  const isStale = ageMs > MAX_FRESH_AGE_MS;
+  const age = ageMs < 60000 ? `${Math.floor(ageMs / 1000)} s` : formatDuration(ageMs / 1000);
+  const text = isStale ? `Out of date: last updated ${age} ago` : `Updated ${age} ago`;
+  getElement("span", "age").textContent = updateTime === undefined ? "" : text;
+  document.body.classList.toggle("stale", isStale);
 }
 
 /** @param {string} url @param {(reply: any) => void} showReply @param {AbortSignal} signal */
 export async function pollUrl(url, showReply, signal) {
-  const updateView = async () => {
-    if (!document.hidden) showReply(await fetchAsOperator(url, signal));
-  };
-  while (!signal.aborted && (await runAndShowError(updateView, signal))) {
-    await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
+  /** @type {number | undefined} */
+  let updateTime;
+  const timer = setInterval(() => showAge(updateTime), POLL_INTERVAL_MS / 2);
+  signal.addEventListener("abort", () => {
+    clearInterval(timer);
+    showAge(undefined);
+  });
+  async function updateView() {
+    showReply(await fetchAsOperator(url, { signal }));
+    showAge((updateTime = Date.now()));
+  }
+  while (!signal.aborted && (document.hidden || (await runAndShowError(updateView, signal)))) {
+    await sleepFor(POLL_INTERVAL_MS, signal).catch(() => {});
   }
 }

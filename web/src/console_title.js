@@ -2,6 +2,7 @@
 
 import { buildUrl, getTitlePath } from "./api.js";
 import { addChart } from "./chart.js";
+import { createSettingButton } from "./console_commands.js";
 import { fetchAsOperator, runAndShowError } from "./console_requests.js";
 import { getElement, getFragmentParameters } from "./dom.js";
 import { formatBytes, formatDuration, formatRate } from "./format.js";
@@ -54,22 +55,37 @@ async function showSchedules(title, signal) {
   const chart = addChart("schedule", options, signal);
   async function loadSchedule() {
     const url = menu.value;
-    const { keyframes, points } = await fetchAsOperator(url, signal);
+    chart.setData([[], [], []]);
+    const { keyframes, points } = await fetchAsOperator(url, { signal });
     if (url === menu.value) chart.setData(uPlot.join([keyframes, points].map(computeRates)));
   }
   menu.onchange = () => runAndShowError(loadSchedule, signal);
   await loadSchedule();
 }
 
+/** @param {Title} title */
+function summarizeTitle({ id, duration_s: duration, origins, damaged_origins: damaged = [] }) {
+  const replicas = origins.map((name) => (damaged.includes(name) ? `${name} (damaged)` : name));
+  return `${id} · ${formatDuration(duration)} · on ${replicas.join(", ")}`;
+}
+
 /** @param {AbortSignal} signal */
 export function showTitle(signal) {
-  const path = getTitlePath(getFragmentParameters().get("title") ?? "");
+  const id = getFragmentParameters().get("title") ?? "";
+  const details = getElement("div", "title-details");
+  getElement("h2", "title-name").textContent = id;
+  details.hidden = true;
   runAndShowError(async () => {
     /** @type {Title} */
-    const title = await fetchAsOperator(path, signal);
-    getElement("h2", "title-name").textContent = title.name || title.id;
-    getElement("p", "title-summary").textContent =
-      `${title.id} · ${formatDuration(title.duration_s)} · on ${title.origins.join(", ")}`;
+    const title = await fetchAsOperator(getTitlePath(id), { signal });
+    getElement("h2", "title-name").textContent = title.name || id;
+    getElement("p", "title-summary").textContent = summarizeTitle(title);
+    const confirmation = `Take down ${id}? Every stream of it ends now.`;
+    getElement("p", "title-commands").replaceChildren(
+      createSettingButton("Pin", "pin", id),
+      createSettingButton("Take down", "takedown", id, confirmation),
+    );
+    details.hidden = false;
     showCurves(title, signal);
     await showSchedules(title, signal);
   }, signal);

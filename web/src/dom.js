@@ -25,8 +25,7 @@ export function getElement(tag, id) {
 
 /**
  * Makes the children of `parent` equal to `children`. It modifies existing elements, so that a
- * periodic update does not cancel a click, a tooltip or the keyboard focus. Elements at the same
- * index must have the same tag and attribute names.
+ * periodic update does not cancel a click, a tooltip or the keyboard focus.
  * @param {Element} parent @param {Node[]} children
  */
 export function updateChildren(parent, children) {
@@ -36,7 +35,14 @@ export function updateChildren(parent, children) {
     const node = existing.at(index);
     if (!node) {
       parent.append(child);
-    } else if (node instanceof Element && child instanceof Element) {
+    } else if (
+      node instanceof Element &&
+      child instanceof Element &&
+      node.tagName === child.tagName
+    ) {
+      for (const name of node.getAttributeNames()) {
+        if (!child.hasAttribute(name)) node.removeAttribute(name);
+      }
       for (const { name, value } of child.attributes) node.setAttribute(name, value);
       updateChildren(node, [...child.childNodes]);
     } else if (!node.isEqualNode(child)) {

@@ -43,3 +43,13 @@ export function formatLanguage(language) {
   if (tag === "und") return undefined;
   return [new Intl.DisplayNames("en", { type: "language" }).of(tag), ...suffixes].join(" ");
 }
+
+/** @param {number} fraction */
+export function formatPercentage(fraction) {
+  return `${Math.round(100 * fraction)}%`;
+}
+
+/** @template Item @param {Item[]} items @param {(item: Item) => number} getValue */
+export function sumValues(items, getValue) {
+  return items.reduce((total, item) => total + getValue(item), 0);
+}

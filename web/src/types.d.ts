@@ -34,6 +34,7 @@ interface Title extends TitleSummary {
   audio_tracks?: AudioTrack[];
   subtitle_languages: string[];
   origins: string[];
+  damaged_origins?: string[];
   renditions: { size_bytes: number; mean_rate_bps: number; curve: CurvePoint[] }[];
 }
 
@@ -67,11 +68,31 @@ type ResourceAmounts = Record<`${string}_${"bps" | "bytes"}`, number | undefined
 
 type Resource = ResourceAmounts & {
   name: string;
+  /** Empty for a shared link. */
+  node: string;
+  shared_link?: { has_known_limit: boolean };
   availability: string;
   overcommitted: boolean;
+  dropped?: boolean;
+  loss_fraction?: number;
+  closure?: string;
+  demand_fraction: number;
   stream_count: number;
   unprotected_count: number;
 };
+
+type Pool = ResourceAmounts & { name: string; region: string; demand_fraction: number };
+
+interface Region {
+  name: string;
+  closed: boolean;
+  relay_count: number;
+  up_relay_count: number;
+  stream_count: number;
+  unprotected_count: number;
+  bottleneck: string;
+  demand_fraction: number;
+}
 
 interface ResourceDetail {
   /** By Unix time in seconds. */
@@ -79,18 +100,47 @@ interface ResourceDetail {
   forecast_interval_s: number;
   forecast_bps?: number[];
   forecast_bytes?: number[];
+  demand_forecast_bps?: number[];
+  demand_forecast_bytes?: number[];
 }
 
-type ShardCounts = Record<`${"stream" | "queued" | "paused" | "suspended"}_count`, number>;
+interface Problem {
+  severity: "failure" | "warning";
+  resource: string;
+  problem: string;
+  stream_count: number;
+  viewers_by_stream: Record<string, string>;
+}
+
+interface Setting {
+  name: string;
+  kind: string;
+  target: string;
+  rate_bps?: number;
+}
+
+type ShardCounts = Partial<
+  Record<`${"stream" | "queued" | "paused" | "suspended" | "stalled"}_count`, number>
+>;
 
 interface ClusterStatus {
-  shards: (ShardCounts & { name: string; available: boolean })[];
-  unreachable_shards: number[];
-  unregistered_nodes: { name: string }[];
+  shards: ShardCounts[];
+  control_nodes: { availability: string }[];
   nodes: { name: string; role: string; availability: string; stream_count: number }[];
   resources: Resource[];
-  settings: { name: string }[];
+  pools: Pool[];
+  regions: Region[];
+  problems: Problem[];
+  settings: Setting[];
   refusals: { reason: string; resource: string; count: number }[];
+  catalog?: { dependent_titles_by_origin?: Record<string, number> };
+}
+
+interface EventPage {
+  events: AuditEvent[];
+  cursor: string;
+  has_more: boolean;
+  unreachable_shards?: number[];
 }
 
 interface Reservation {
@@ -102,7 +152,16 @@ interface Reservation {
 }
 
 type AuditEvent = { time: string; stream?: string; viewer?: string; title?: string } & (
-  | { type: "stream"; cause: string; reservation: Reservation; previous_reservation?: Reservation }
+  | {
+      type: "stream";
+      cause: string;
+      resource?: string;
+      reservation: Reservation;
+      previous_reservation?: Reservation;
+    }
+  | { type: "shared_link"; link: string; limit_bps?: number }
+  | { type: "publication"; action: string }
+  | { type: "token_refusal"; token: string; count: number; reason?: string; address?: string }
   | { type: "refusal"; reason: string; resource: string }
   | { type: "playback"; startup_s: number; stall_count: number; stall_s: number }
   | { type: "node"; node: string; egress_limit_bps: number; ingress_limit_bps?: number }

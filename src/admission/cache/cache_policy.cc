@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "admission/cache/copy_size.h"
 #include "admission/cache/seek_copies.h"
 #include "admission/placement/playback_planner.h"
 #include "admission/replanning/path_repair.h"
@@ -30,12 +31,6 @@ constexpr double kFillLinkFraction = 0.2;
 // Slower fills are overtaken by the startup of most streams.
 constexpr double kMinFillSpeed = 2.5;
 constexpr double kMaxFillSpeed = 30;
-
-// The fills of one copy, in the order in which they start.
-std::vector<uint32_t> ListCachedRenditions(const PlacedTitle& title) {
-  const auto lowest = static_cast<uint32_t>(title.title->rendition_count() - 1);
-  return lowest == 0 ? std::vector<uint32_t>{0} : std::vector<uint32_t>{lowest, 0};
-}
 
 Rate GetTopRate(const PlacedTitle& title) { return title.title->renditions()[0].mean_rate(); }
 
@@ -227,7 +222,7 @@ PlacementFailure CachePolicy::CompleteCopy(const PopularTitle& popular, NodeInde
   Bytes cached_size = state_.cache.GetCachedSize(relay);
   for (const uint32_t rendition : renditions) cached_size += title.renditions()[rendition].size();
   const Bytes buffer_size(state_.ledger.GetLimit({relay, ResourceKind::kBuffer}));
-  if (cached_size > buffer_size.ScaleBy(state_.config.max_cache_fraction)) return Shortage();
+  if (cached_size > ComputeCacheSize(state_.config, buffer_size)) return Shortage();
   for (const uint32_t rendition : renditions) {
     if (const auto failure = StartFill(popular, relay, rendition)) return failure;
   }

@@ -29,6 +29,14 @@ bool FitsPresentCapacity(LeaderContext& context, StreamId id, pb::ChangeCause ca
          (is_returning && context.planner.CheckPathLoad(id, now) == PathLoad::kFits);
 }
 
+// `entry` still has the path from before the change.
+std::optional<ResourceId> FindCausingResource(const StreamChange& change,
+                                              const StreamEntry& entry) {
+  if (entry.relay && change.cause == pb::CAUSE_RELAY_FAILOVER) return ResourceId{*entry.relay};
+  if (entry.relay && change.cause == pb::CAUSE_ORIGIN_FAILOVER) return ResourceId{entry.origin};
+  return change.resource;
+}
+
 }  // namespace
 
 ChangePipeline::ChangePipeline(LeaderContext& context, LogWriter& log, NodeSessions& sessions,
@@ -198,7 +206,9 @@ void ChangePipeline::AppendToLog(StreamId id) {
     pb::StreamRecord& stream = *record.mutable_stream();
     WriteStreamRecord(context_.state, id, pending.revision, stream);
     const StreamChange& change = pending.change;
-    if (change.resource) stream.set_resource(context_.planner.FormatResource(*change.resource));
+    if (const auto resource = FindCausingResource(change, *context_.state.FindStream(id))) {
+      stream.set_resource(context_.planner.FormatResource(*resource));
+    }
     if (!change.plan_option.empty()) stream.set_plan_option(std::string(change.plan_option));
   };
   log_.AppendInPlace(write_record, [this, id] { CommitChange(id); });

@@ -1,5 +1,7 @@
 #include "controller/core/controller_core.h"
 
+#include <unordered_set>
+
 #include "controller/core/calls/problems.h"
 #include "controller/core/follower.h"
 #include "controller/core/leader.h"
@@ -9,26 +11,6 @@ namespace {
 
 Problem MakeNotLeaderProblem() {
   return MakeTransientProblem(ProblemReason::kNotLeader, "this controller does not lead its shard");
-}
-
-NodeStatus DescribeNode(ShardState& state, NodeIndex index, const pb::NodeCapacity& reported,
-                        LedgerTime now) {
-  const NodeEntry& node = state.nodes()[index];
-  const NodeDescription description = node.DescribeNode();
-  NodeStatus status{.record = node.record, .availability = description.availability};
-  const auto add_resource = [&](ResourceKind kind, auto measured, auto limit, int64_t used) {
-    status.resources.push_back({state.nodes().FormatResource({index, kind}), kind, measured.count(),
-                                limit.count(), state.planner().GetUsage({index, kind}, now), used});
-  };
-  add_resource(ResourceKind::kEgress, description.egress.measured, description.egress.limit,
-               reported.egress().used_bps());
-  if (node.is_relay()) {
-    add_resource(ResourceKind::kIngress, description.ingress.measured, description.ingress.limit,
-                 reported.ingress().used_bps());
-    add_resource(ResourceKind::kBuffer, description.buffer_size, description.buffer_size,
-                 reported.used_buffer_bytes());
-  }
-  return status;
 }
 
 }  // namespace
@@ -143,6 +125,7 @@ ShardStatus ControllerCore::GetStatus(Instant now, NodeIndex first_node, size_t 
   ShardStatus status{
       .shard = options_.shard,
       .is_leader = is_leader(),
+      .observes_nodes = leader_ && leader_->sessions().IsTakeoverComplete(),
       .leader_name = leader_name(),
       .epoch = leader_ ? leader_->context().epoch : follower_->epoch(),
       .sequence = published_sequence_,
@@ -152,32 +135,31 @@ ShardStatus ControllerCore::GetStatus(Instant now, NodeIndex first_node, size_t 
       .queued_count = state.CountStreams(pb::STREAM_QUEUED),
       .paused_count = state.CountStreams(pb::STREAM_PAUSED),
       .suspended_count = state.CountStreams(pb::STREAM_SUSPENDED)};
+  std::unordered_set<std::string_view> connected_names;
+  if (!status.observes_nodes) {
+    for (const auto& [connection, hello] : connections_) connected_names.insert(hello.name());
+  }
   for (NodeIndex index = first_node;
        index < state.nodes().size() && status.nodes.size() < max_node_count; ++index) {
+    const NodeEntry& node = state.nodes()[index];
+    const NodeAvailability reachability =
+        connected_names.contains(node.name()) ? NodeAvailability::kUp : node.reachability;
     const pb::NodeCapacity reported =
         leader_ ? leader_->sessions().GetReportedCapacity(index) : pb::NodeCapacity();
-    status.nodes.push_back(DescribeNode(state, index, reported, status.ledger_time));
+    status.nodes.push_back(GetNodeStatus(state, index, reachability, reported, status.ledger_time));
   }
+  if (status.nodes.size() == max_node_count) return status;
+  status.shared_links = ListSharedLinkStatuses(state, status.ledger_time);
   for (const auto& [key, command] : state.operator_settings()) {
     status.operator_settings.push_back(command);
   }
   return status;
 }
 
-std::vector<StreamViewer> ControllerCore::ListStreamsOfNode(std::string_view node_name,
-                                                            size_t limit) {
-  ShardState& state = leader_ ? leader_->context().state : follower_->state();
-  const std::optional<NodeIndex> node = state.nodes().FindNode(node_name);
-  if (!node) return {};
-  const bool is_relay = state.nodes()[*node].is_relay();
-  std::vector<StreamViewer> streams;
-  for (const auto& [id, entry] : state.streams()) {
-    if (streams.size() == limit) break;
-    const auto path = is_relay ? std::nullopt : state.planner().SummarizeStream(id).path;
-    if (entry->relay == node || (path && path->origin == node))
-      streams.push_back({id, entry->viewer});
-  }
-  return streams;
+std::vector<StreamViewer> ControllerCore::ListStreamsOfResource(std::string_view name,
+                                                                size_t limit) {
+  return FindStreamsOfResource(leader_ ? leader_->context().state : follower_->state(), name,
+                               limit);
 }
 
 }  // namespace wavelength

@@ -46,10 +46,11 @@ class ControllerCore {
   bool is_leader() const { return leader_ != nullptr; }
   // The author of the newest known batch; may be empty.
   const std::string& leader_name() const;
-  // The result has at most `max_node_count` nodes, from index `first_node` on.
+  // The result has at most `max_node_count` nodes, from index `first_node` on. Only a result with
+  // fewer has the shared links and the settings.
   ShardStatus GetStatus(Instant now, NodeIndex first_node = 0, size_t max_node_count = SIZE_MAX);
-  // Up to `limit` streams whose relay or origin is `node_name`. It may visit every stream.
-  std::vector<StreamViewer> ListStreamsOfNode(std::string_view node_name, size_t limit);
+  // See FindStreamsOfResource.
+  std::vector<StreamViewer> ListStreamsOfResource(std::string_view name, size_t limit);
 
  private:
   void BecomeLeader(const pb::LogBatch& claim, Instant now);

@@ -131,6 +131,7 @@ void ShardState::SetRevision(StreamId id, StreamRevision revision) {
   --state_counts_[std::exchange(entry.state, summary.state)];
   ++state_counts_[entry.state];
   entry.relay = summary.path ? std::optional(summary.path->relay) : std::nullopt;
+  entry.origin = summary.path ? summary.path->origin : 0;
   entry.is_cache_fill = summary.is_cache_fill;
 }
 

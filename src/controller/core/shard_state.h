@@ -31,6 +31,7 @@ struct StreamEntry {
   StreamRevision revision;
   pb::StreamState state = pb::STREAM_ENDED;  // Until the first record is durable.
   std::optional<NodeIndex> relay;
+  NodeIndex origin = 0;  // Only with a relay.
   bool is_cache_fill = false;
   std::string viewer;
   uint64_t quota_key = 0;

@@ -66,6 +66,7 @@ class RunningController final : public ControllerServer {
     AddAuditRoutes(router, context_);
     AddPageRoutes(router);
     leaders_.AddRoutes(router);
+    monitor_.AddRoutes(router);
     events_.AddRoutes(router, core_);
     router.SetRefusalListener([this](const ServerRequest& request) {
       const char* reason = GetBearerToken(request).empty() ? "missing" : "invalid";
@@ -75,7 +76,8 @@ class RunningController final : public ControllerServer {
       events_.ReportPublication(record.title_id(), record.current_version());
     });
     AddMonitoringRoutes(
-        router, [this] { return metrics_.Serialize() + monitor_.SerializeMetrics(); },
+        router, self_.data_directory,
+        [this] { return metrics_.Serialize() + monitor_.SerializeMetrics(); },
         [this]() -> Status {
           WL_RETURN_IF_ERROR(inputs_.titles->CheckReady());
           return leaders_.CheckLogProgress();
@@ -143,7 +145,13 @@ class RunningController final : public ControllerServer {
   AuditRecorder recorder_{MakeRecorderOptions(), metrics_};
   CoreRunner core_{MakeCoreOptions(), *inputs_.titles, log_,
                    std::bind_front(&RunningController::HandleBatch, this)};
-  ShardMonitor monitor_{core_};
+  ShardMonitor monitor_{{.config = config_,
+                         .self = self_,
+                         .operator_token = inputs_.operator_token,
+                         .client = peer_client_,
+                         .core = core_,
+                         .titles = *inputs_.titles,
+                         .statistics = statistics_}};
   const ApiContext context_{.config = config_,
                             .self = self_,
                             .operator_token = inputs_.operator_token,
@@ -157,8 +165,7 @@ class RunningController final : public ControllerServer {
                             .shard_router = shard_router_,
                             .monitor = monitor_,
                             .recorder = recorder_,
-                            .formatter = formatter_,
-                            .statistics = statistics_};
+                            .formatter = formatter_};
   std::jthread drain_thread_ =
       StartPeriodicThread([this](const std::stop_token&) { return PublishDrains(); });
   std::unique_ptr<TcpServer> node_server_;

@@ -60,6 +60,7 @@ DataNode::DataNode(const ClusterConfig& cluster, const DataNodeConfig& config,
                    const DataNodeOptions& options, const NodeCredentials& credentials)
     : name_(config.name),
       region_(options.hello.region()),
+      data_directory_(config.data_directory),
       http_options_(MakeHttpServerOptions(cluster, config, credentials)),
       credentials_(credentials),
       link_(options.hello, credentials) {
@@ -78,7 +79,7 @@ Status DataNode::Start(HttpRouter router, std::function<void(MetricRegistry&)> u
     return metrics_.Serialize();
   };
   // Playing streams need no controller, so a node that answers is healthy.
-  AddMonitoringRoutes(router, serialize_metrics, [] { return Status(); });
+  AddMonitoringRoutes(router, data_directory_, serialize_metrics, [] { return Status(); });
   WL_ASSIGN_OR_RETURN(http_server_, StartHttpServer(http_options_, std::move(router)));
   for (const ControllerConfig& controller : controllers_) {
     link_.Connect(controller, [this, handle_command](const CommandHandle& command) {

@@ -70,6 +70,7 @@ class DataNode {
 
   const std::string name_;
   const std::string region_;
+  const std::filesystem::path data_directory_;
   HttpServerOptions http_options_;
   const NodeCredentials credentials_;
   std::vector<ControllerConfig> controllers_;

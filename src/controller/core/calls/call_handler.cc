@@ -323,17 +323,23 @@ void CallHandler::RetryOrRefuse(CallId id, Duration timeout, Problem problem) {
 void CallHandler::RefuseCall(CallId id, Problem problem) {
   const StreamCall& call = calls_.Find(id)->call;
   if (call.kind == StreamCallKind::kPlay) {
-    pb::LogRecord record;
-    pb::RefusalRecord& refusal = *record.mutable_refusal();
-    refusal.set_stream_id(call.stream_id);
-    *refusal.mutable_request() =
-        MakeStreamRequest(call, context_.state.titles().FindById(call.title).get());
-    refusal.set_reason(std::string(GetReasonName(problem.reason)));
-    refusal.set_resource(problem.resource);
-    refusal.set_viewer(call.viewer);
-    log_.Append(std::move(record));
+    LogRefusal(call.stream_id,
+               MakeStreamRequest(call, context_.state.titles().FindById(call.title).get()),
+               call.viewer, problem);
   }
   log_.AppendBarrier([this, id, problem = std::move(problem)] { calls_.FailCall(id, problem); });
+}
+
+void CallHandler::LogRefusal(StreamId stream_id, const pb::StreamRequest& request,
+                             const std::string& viewer, const Problem& problem) {
+  pb::LogRecord record;
+  pb::RefusalRecord& refusal = *record.mutable_refusal();
+  refusal.set_stream_id(stream_id);
+  *refusal.mutable_request() = request;
+  refusal.set_reason(std::string(GetReasonName(problem.reason)));
+  refusal.set_resource(problem.resource);
+  refusal.set_viewer(viewer);
+  log_.Append(std::move(record));
 }
 
 void CallHandler::RecordPlayback(const StreamCall& call, const StreamEntry& entry) {
@@ -352,6 +358,12 @@ void CallHandler::SubmitQueueDecision(const StreamChange& change) {
   if (change.cause == pb::CAUSE_QUEUE_TIMEOUT) {
     timed_out_streams_.insert(stream_id);
     timed_out_expiry_.emplace_back(context_.now + kTimedOutRetention, stream_id);
+    pb::Reservation reservation;
+    context_.planner.WriteReservation(stream_id, reservation);
+    Problem problem{.reason = ProblemReason::kQueueTimeout};
+    if (change.resource) problem.resource = context_.planner.FormatResource(*change.resource);
+    LogRefusal(stream_id, reservation.request(), context_.state.FindStream(stream_id)->viewer,
+               problem);
   }
   changes_.SubmitChange(change, {}, [this, stream_id](bool) { WakeLongPolls(stream_id); });
 }

@@ -50,6 +50,8 @@ class CallHandler {
   void RetryOrRefuse(CallId id, Duration timeout, Problem problem);
   // Answers after the next append: a deposed leader must not deny what its successor knows.
   void RefuseCall(CallId id, Problem problem);
+  void LogRefusal(StreamId stream_id, const pb::StreamRequest& request, const std::string& viewer,
+                  const Problem& problem);
   void RecordPlayback(const StreamCall& call, const StreamEntry& entry);
   void WakeLongPolls(StreamId stream_id);
   void ExpireLongPoll(CallId id);

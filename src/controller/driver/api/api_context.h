@@ -5,10 +5,9 @@
 #include "controller/driver/audit/audit_recorder.h"
 #include "controller/driver/audit/event_formatter.h"
 #include "controller/driver/core_runner.h"
-#include "controller/driver/log_statistics.h"
 #include "controller/driver/settings_view.h"
-#include "controller/driver/shard_monitor.h"
 #include "controller/driver/shard_router.h"
+#include "controller/driver/status/shard_monitor.h"
 #include "replication/controller_titles.h"
 
 namespace wavelength {
@@ -29,7 +28,6 @@ struct ApiContext {
   ShardMonitor& monitor;
   AuditRecorder& recorder;
   const EventFormatter& formatter;
-  const LogStatistics& statistics;
 };
 
 // docs/api.md describes the routes.

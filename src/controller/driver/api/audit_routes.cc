@@ -115,10 +115,19 @@ Task<Result<HttpResponse>> CollectEvents(const ApiContext& context, ServerReques
   });
 
   json::array events;
-  for (const uint32_t shard : context.shard_router.ListShards(request)) {
-    if (query.stream_id != 0 && GetShardOfStream(query.stream_id) != shard) continue;
+  json::array unreachable_shards;
+  std::vector<uint32_t> shards = context.shard_router.ListShards(request);
+  if (query.stream_id != 0) {
+    std::erase_if(shards,
+                  [&](uint32_t shard) { return shard != GetShardOfStream(query.stream_id); });
+  }
+  for (const uint32_t shard : shards) {
     HttpResponse response =
         co_await context.shard_router.RouteToShard(shard, request, query_archive);
+    if (response.status == 503 && unreachable_shards.size() + 1 < shards.size()) {
+      unreachable_shards.push_back(shard);
+      continue;
+    }
     if (response.status != 200) co_return response;
     WL_CO_ASSIGN_OR_RETURN(json::value page, ParseJson(response.body));
     events = MergeEvents(std::move(events), std::move(page.at("events").as_array()), query);
@@ -130,6 +139,7 @@ Task<Result<HttpResponse>> CollectEvents(const ApiContext& context, ServerReques
   json::object body;
   body["has_more"] = events.size() == query.limit;
   body["cursor"] = FormatCursor(cursor);
+  body["unreachable_shards"] = std::move(unreachable_shards);
   body["events"] = std::move(events);
   co_return MakeJsonResponse(body);
 }

@@ -1,8 +1,9 @@
-#include <set>
-
+#include "admission/cache/copy_size.h"
 #include "base/quoted_text.h"
+#include "base/unit_text.h"
 #include "controller/driver/api/api_context.h"
-#include "controller/driver/status_format.h"
+#include "controller/driver/status/status_format.h"
+#include "controller/driver/status/status_merge.h"
 #include "protocol/api_codec.h"
 #include "protocol/json_reader.h"
 #include "protocol/json_text.h"
@@ -14,79 +15,47 @@ namespace json = boost::json;
 
 constexpr int64_t kDefaultStreamLimit = 100;
 constexpr int64_t kMaxStreamLimit = 10'000;
+// Each listing of current viewers costs the core a pass over its streams.
+constexpr int kMaxListingCount = 10;
 
-json::object DescribeHistory(const std::deque<ResourceSample>& samples, ResourceKind kind) {
-  json::object history;
-  for (const ResourceSample& sample : samples) {
-    history[std::to_string(sample.unix_time.count())] =
-        json::object{{AppendResourceUnit("measured", kind), sample.measured},
-                     {AppendResourceUnit("limit", kind), sample.limit},
-                     {AppendResourceUnit("reserved", kind), sample.reserved},
-                     {AppendResourceUnit("used", kind), sample.used}};
-  }
-  return history;
-}
+using ReplyCompleter = std::function<void(json::object&, const std::vector<uint32_t>&)>;
 
-Result<const NodeStatus*> FindNodeStatus(const ShardStatus& status, const std::string& name) {
-  for (const NodeStatus& node : status.nodes) {
-    if (node.record.hello().name() == name) return &node;
-  }
-  return MakeError(ErrorCode::kNotFound, "there is no relay or origin {}", QuoteText(name));
-}
-
-// The configured nodes of the shard that have never connected to it.
-json::array ListUnregisteredNodes(const ClusterConfig& config, const ShardStatus& status) {
-  std::set<std::string_view> names;
-  for (const OriginConfig& origin : config.origins) names.insert(origin.name);
-  for (const RelayConfig& relay : config.relays) {
-    const auto region = FindConfigEntry(config.regions, "region", relay.region);
-    if (region && (*region)->shard == status.shard) names.insert(relay.name);
-  }
-  for (const NodeStatus& node : status.nodes) names.erase(node.record.hello().name());
-  json::array nodes;
-  for (const std::string_view name : names) nodes.push_back(json::object{{"name", name}});
-  return nodes;
-}
-
-json::object CountTitlesByReplicas(const ApiContext& context, const ShardStatus& status) {
-  std::set<std::string> origins;
-  for (const NodeStatus& node : status.nodes) {
-    const bool is_connected = node.availability == NodeAvailability::kUp ||
-                              node.availability == NodeAvailability::kDraining;
-    if (is_connected && node.record.hello().role() == pb::ROLE_ORIGIN)
-      origins.insert(node.record.hello().name());
-  }
-  return FormatCatalogHealth(context.titles.GetCatalogHealth(origins));
+Result<std::vector<StreamViewer>> ListStreams(CoreRunner& runner, std::string_view name,
+                                              size_t limit) {
+  std::vector<StreamViewer> streams;
+  WL_RETURN_IF_ERROR(runner.InspectCore(
+      [&](ControllerCore& core) { streams = core.ListStreamsOfResource(name, limit); }));
+  return streams;
 }
 
 Result<HttpResponse> ListResources(const ApiContext& context, const ServerRequest& request) {
-  WL_ASSIGN_OR_RETURN(const auto status, context.monitor.GetStatus());
-  json::object body = DescribeShardStatus(*status);
-  body["refusals"] = context.statistics.DescribeRefusals();
-  body["unregistered_nodes"] = ListUnregisteredNodes(context.config, *status);
-  // All shards have the same catalog, and only a leader observes the origins.
-  if (status->shard == 0 && status->is_leader &&
-      FindQueryParameter(request.target, "catalog") == "1") {
-    body["catalog"] = CountTitlesByReplicas(context, *status);
+  WL_ASSIGN_OR_RETURN(const auto viewer_limit,
+                      FindIntegerParameter(request.target, "viewers", 0, kMaxStreamLimit));
+  const ReportQuery query{.max_viewer_count = static_cast<size_t>(viewer_limit.value_or(0)),
+                          .counts_titles = FindQueryParameter(request.target, "catalog") == "1"};
+  WL_ASSIGN_OR_RETURN(const ShardReport report, context.monitor.GetReport(query));
+  std::vector<ClusterProblem> problems = ListProblems(report);
+  int listing_count = 0;
+  for (ClusterProblem& problem : problems) {
+    const size_t limit = query.max_viewer_count - problem.viewers.size();
+    if (problem.affected_path.empty() || limit == 0 || ++listing_count > kMaxListingCount) continue;
+    WL_ASSIGN_OR_RETURN(auto viewers, ListStreams(context.core, problem.affected_path, limit));
+    std::ranges::move(viewers, std::back_inserter(problem.viewers));
   }
-  return MakeJsonResponse(body);
+  return MakeJsonResponse(DescribeShardReport(report, problems));
 }
 
 Result<HttpResponse> GetResource(const ApiContext& context, const ServerRequest& request) {
   WL_ASSIGN_OR_RETURN(const auto status, context.monitor.GetStatus());
-  WL_ASSIGN_OR_RETURN(const NodeStatus* node, FindNodeStatus(*status, request.path_parameters[0]));
   const std::string name = fmt::to_string(fmt::join(request.path_parameters, "/"));
-  const auto resource = std::ranges::find(node->resources, name, &ResourceStatus::name);
-  if (resource == node->resources.end()) {
-    return MakeError(ErrorCode::kNotFound, "there is no resource {}", QuoteText(name));
-  }
-  const ResourceUsage& usage = resource->usage;
-  json::object body = DescribeResource(*node, *resource);
-  body["forecast_interval_s"] = ToSeconds(usage.forecast_interval);
-  body[AppendResourceUnit("forecast", resource->kind)] =
-      json::array(usage.forecast.begin(), usage.forecast.end());
-  body["history"] = DescribeHistory(context.monitor.GetHistory(name), resource->kind);
-  return MakeJsonResponse(body);
+  Result<HttpResponse> response =
+      MakeError(ErrorCode::kNotFound, "there is no resource {}", QuoteText(name));
+  VisitResources(*status, [&](const ResourceStatus& resource, const NodeStatus* node) {
+    if (resource.name != name) return;
+    response = MakeJsonResponse(
+        DescribeResourceInDetail(resource, node, context.monitor.history().GetSamples(name)));
+  });
+  return response;
 }
 
 Result<HttpResponse> ListNodeStreams(const ApiContext& context, const ServerRequest& request) {
@@ -94,24 +63,21 @@ Result<HttpResponse> ListNodeStreams(const ApiContext& context, const ServerRequ
   WL_ASSIGN_OR_RETURN(const auto limit,
                       FindIntegerParameter(request.target, "limit", 1, kMaxStreamLimit));
   WL_ASSIGN_OR_RETURN(const auto status, context.monitor.GetStatus());
-  WL_RETURN_IF_ERROR(FindNodeStatus(*status, name));
-  std::vector<StreamViewer> streams;
-  WL_RETURN_IF_ERROR(context.core.InspectCore([&](ControllerCore& core) {
-    streams = core.ListStreamsOfNode(name, limit.value_or(kDefaultStreamLimit));
-  }));
-  json::object viewers;
-  for (const StreamViewer& stream : streams)
-    viewers[FormatStreamId(stream.stream_id)] = stream.viewer;
-  return MakeJsonResponse({{"viewers_by_stream", std::move(viewers)}});
+  if (std::ranges::count(status->nodes, name, &NodeStatus::name) == 0) {
+    return MakeError(ErrorCode::kNotFound, "there is no relay or origin {}", QuoteText(name));
+  }
+  WL_ASSIGN_OR_RETURN(const auto streams,
+                      ListStreams(context.core, name, limit.value_or(kDefaultStreamLimit)));
+  return MakeJsonResponse({{"viewers_by_stream", DescribeViewers(streams)}});
 }
 
 // Merges what `handler` responds on each shard. Fails only if no shard has an answer.
 Task<HttpResponse> QueryAllShards(ShardRouter& shard_router, const HttpHandler& handler,
-                                  ServerRequest& request) {
+                                  const ReplyCompleter& complete_reply, ServerRequest& request) {
   const auto selected_shard = FindIntegerParameter(request.target, "shard");
   if (!selected_shard) co_return MakeErrorResponse(selected_shard.error());
   json::value total;
-  json::array unreachable_shards;
+  std::vector<uint32_t> unreachable_shards;
   HttpResponse failure = MakeErrorResponse(
       MakeInvalidArgument("shard {} does not exist", selected_shard->value_or(0)));
   for (const uint32_t shard : shard_router.ListShards(request)) {
@@ -119,14 +85,16 @@ Task<HttpResponse> QueryAllShards(ShardRouter& shard_router, const HttpHandler& 
     HttpResponse response = co_await shard_router.RouteToShard(shard, request, handler);
     const Result<json::value> part = ParseJson(response.body);
     if (response.status == 200 && part) {
-      MergeShardReports(total, *part);
+      MergeShardReply(total, *part);
     } else {
       if (response.status >= 500) unreachable_shards.push_back(shard);
       if (response.status >= failure.status) failure = std::move(response);
     }
   }
   if (!total.is_object()) co_return failure;
-  total.get_object()["unreachable_shards"] = std::move(unreachable_shards);
+  complete_reply(total.get_object(), unreachable_shards);
+  total.get_object()["unreachable_shards"] =
+      json::array(unreachable_shards.begin(), unreachable_shards.end());
   co_return MakeJsonResponse(total);
 }
 
@@ -149,10 +117,38 @@ Result<pb::OperatorRecord> DecodeSetting(const ServerRequest& request) {
   return setting;
 }
 
+// Responds with 204 if a relay can cache the title beside the other pinned ones.
+Result<HttpResponse> CheckPinFits(const ApiContext& context, const std::string& title_id,
+                                  const ServerRequest&) {
+  const TitleRegistry& titles = context.titles.registry();
+  const AdmissionConfig& config = context.config.admission;
+  WL_ASSIGN_OR_RETURN(const auto status, context.monitor.GetStatus());
+  PinStatus pins = ComputePinStatus(*status, titles, config, title_id);
+  for (const RelayConfig& relay : context.config.relays) {  // Also those of other shards.
+    pins.largest_cache_size =
+        std::max(pins.largest_cache_size, ComputeCacheSize(config, relay.buffer_size));
+  }
+  if (pins.size <= pins.largest_cache_size || !titles.FindById(title_id)) {
+    return MakeEmptyResponse();
+  }
+  return EncodeProblem(
+      {ProblemReason::kBufferTooSmall,
+       fmt::format("{} does not fit: the pinned titles would need {}, and "
+                   "admission.max_cache_fraction of the largest relay buffer is {}",
+                   QuoteText(title_id), FormatBytes(pins.size),
+                   FormatBytes(pins.largest_cache_size))});
+}
+
 // Every shard that knows the target records the setting.
 Task<HttpResponse> ChangeSetting(const ApiContext& context, ServerRequest& request) {
   const Result<pb::OperatorRecord> setting = DecodeSetting(request);
   if (!setting) co_return MakeErrorResponse(setting.error());
+  if (setting->kind() == pb::OperatorRecord::PIN_TITLE && setting->is_enabled()) {
+    const HttpHandler check_pin =
+        MakeBlockingHandler(std::bind_front(CheckPinFits, std::cref(context), setting->target()));
+    HttpResponse response = co_await check_pin(request);
+    if (response.status != 204) co_return response;
+  }
   const HttpHandler execute = [&](ServerRequest&) -> Task<HttpResponse> {
     const StreamReply reply = co_await context.core.ExecuteOperatorCommand(*setting);
     if (reply.problem) co_return EncodeProblem(*reply.problem);
@@ -172,15 +168,17 @@ void AddOperatorRoutes(HttpRouter& router, const ApiContext& context) {
   const auto add_route = [&](const char* method, const char* pattern, HttpHandler handler) {
     router.AddRoute(method, pattern, std::move(handler), {.bearer_token = context.operator_token});
   };
-  const auto add_query = [&](const char* pattern, auto query_shard) {
-    add_route(
-        "GET", pattern,
-        std::bind_front(QueryAllShards, std::ref(context.shard_router),
-                        MakeBlockingHandler(std::bind_front(query_shard, std::cref(context)))));
+  const auto add_query = [&](const char* pattern, auto query_shard, ReplyCompleter complete_reply) {
+    add_route("GET", pattern,
+              std::bind_front(QueryAllShards, std::ref(context.shard_router),
+                              MakeBlockingHandler(std::bind_front(query_shard, std::cref(context))),
+                              std::move(complete_reply)));
   };
-  add_query("/v1/resources", ListResources);
-  add_query("/v1/resources/{node}/{kind}", GetResource);
-  add_query("/v1/nodes/{node}/streams", ListNodeStreams);
+  add_query("/v1/resources", ListResources, CompleteClusterStatus);
+  for (const char* pattern : {"/v1/resources/{link}", "/v1/resources/{node}/{kind}"}) {
+    add_query(pattern, GetResource, [](auto& reply, auto&) { CompleteResourceDetail(reply); });
+  }
+  add_query("/v1/nodes/{node}/streams", ListNodeStreams, [](auto&, auto&) {});
   for (const char* method : {"PUT", "DELETE"}) {
     add_route(method, "/v1/settings/{kind}/{target}",
               std::bind_front(ChangeSetting, std::cref(context)));

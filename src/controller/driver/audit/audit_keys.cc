@@ -25,6 +25,8 @@ EventSubject GetEventSubject(const pb::LogRecord& record) {
       return {"refusal", record.refusal().stream_id(), record.refusal().viewer()};
     case pb::LogRecord::kNode:
       return {"node"};
+    case pb::LogRecord::kSharedLink:
+      return {"shared_link"};
     case pb::LogRecord::kOperatorCommand:
       return {"operator"};
     case pb::LogRecord::kPlayback:

@@ -19,7 +19,7 @@ inline constexpr AuditKey kAnyEventKey = 1;  // Batches with a record that is no
 
 inline constexpr auto kEventTypes =
     std::to_array<std::string_view>({"stream", "switch_applied", "refusal", "node", "operator",
-                                     "playback", "publication", "token_refusal"});
+                                     "playback", "publication", "token_refusal", "shared_link"});
 
 // What a record is about.
 struct EventSubject {

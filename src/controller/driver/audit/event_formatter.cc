@@ -4,7 +4,7 @@
 
 #include "base/number_text.h"
 #include "controller/driver/audit/audit_keys.h"
-#include "controller/driver/status_format.h"
+#include "controller/driver/status/status_format.h"
 #include "protocol/api_codec.h"
 #include "protocol/tokens.h"
 
@@ -53,6 +53,14 @@ json::object DescribeTokenRefusal(const pb::TokenRefusalRecord& refusal) {
     description["reason"] = refusal.reason();
     description["address"] = refusal.address();
   }
+  return description;
+}
+
+json::object DescribeSharedLinkRecord(const pb::SharedLinkRecord& link) {
+  json::object description{{"link", link.name()},
+                           {"share", link.share_ppm() / 1e6},
+                           {"measured_bps", link.capacity().measured_bps()}};
+  if (HasKnownLimit(link)) description["limit_bps"] = link.capacity().limit_bps();
   return description;
 }
 
@@ -116,6 +124,10 @@ json::object EventFormatter::DescribeRecord(const pb::LogRecord& record) const {
   if (record.has_stream()) {
     fields = DescribeRequest(record.stream().reservation().request());
     fields["cause"] = GetCauseName(record.stream().cause());
+    if (!record.stream().resource().empty()) fields["resource"] = record.stream().resource();
+    if (!record.stream().plan_option().empty()) {
+      fields["plan_option"] = record.stream().plan_option();
+    }
     // A string, because JavaScript's numbers have too few digits.
     fields["generation"] = std::to_string(record.stream().generation());
     fields["reservation"] = DescribeReservation(record.stream().reservation());
@@ -131,6 +143,8 @@ json::object EventFormatter::DescribeRecord(const pb::LogRecord& record) const {
     fields["stall_s"] = ToSeconds(Duration(record.playback().stall_us()));
   } else if (record.has_node()) {
     fields = DescribeNodeRecord(record.node());
+  } else if (record.has_shared_link()) {
+    fields = DescribeSharedLinkRecord(record.shared_link());
   } else if (record.has_operator_command()) {
     fields = DescribeSetting(record.operator_command());
     fields.stable_erase("name");

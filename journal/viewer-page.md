@@ -1,0 +1,38 @@
+# A viewer page that survives failures
+
+## Problem
+
+In 0.1.1 the page called only the controller that served it, and queued the viewer's commands as
+one-shot operations. Any failure of one ended the film, and a hung controller blocked the queue.
+
+## Decisions
+
+**Requested state instead of a queue.** A command now changes a seek target, a pause flag or an audio
+track, aborts the running operation and starts one that retries until the stream has that state. The
+calls carry `sequence`, so an aborted call that arrives late cannot undo a later one. A seek while
+paused, a failed seek and a stream that was released while offline are then the same case.
+
+**Hedge health checks, not calls.** The set-top client hedges each call. A browser cannot do that for
+a locate: `fetch` follows the redirect by itself, and with `redirect: "manual"` it hides the location.
+Two attempts would displace each other on the relay. So a request that has waited for 500 ms starts
+`/healthz` checks, with 400 ms of advantage for the current controller, and moves only if another one
+wins. A controller that holds a request for a good reason keeps it.
+
+**Exact seeks.** A stream starts at the keyframe before the target, which made the Right arrow snap
+back. Larger steps only hide that, and a bookmark or a change of audio track would still repeat up to
+a keyframe interval. The page downloads from the keyframe and skips to the target. The relay's clock
+starts at the keyframe, so if more than a second of waiting remains, the page locates again from the
+target.
+
+**Audio tracks.** mpegts.js plays the first audio PID. The page gives that PID to the chosen track's
+packets and turns the others into null packets. That needs no PMT rewrite and no CRC.
+
+**A slow connection.** The relay paces the stream, so the page cannot measure a link that is fast
+enough; it can only while the link is the bottleneck. A stall while bytes have been arriving for 1.5 s
+without a gap of 1 s is that case, and an outage is not. `max_rate_bps` belongs to the play request, so
+the page requests a second stream and releases the first after the admission. Releasing first would
+put an admitted viewer into the queue of a full service. For the same reason as above, the page cannot
+tell when the link has recovered, so the viewer gets a button instead of periodic trials that stall.
+
+**Search.** ICU's case folding and its Latin-ASCII transliterator replace `tolower`. Stripping combining
+marks alone misses ø, ł and œ. The transliterator runs once for each distinct character.

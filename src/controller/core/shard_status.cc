@@ -1,0 +1,102 @@
+#include "controller/core/shard_status.h"
+
+#include "controller/core/shard_state.h"
+
+namespace wavelength {
+namespace {
+
+ResourceStatus GetLinkStatus(Planner& planner, ResourceId id, const LinkBudget& budget,
+                             const pb::LinkCapacity& whole_link, LedgerTime now) {
+  return {.name = planner.FormatResource(id),
+          .kind = id.kind,
+          .measured = budget.measured.count(),
+          .limit = budget.limit.count(),
+          .usage = planner.GetUsage(id, now),
+          .whole_link = whole_link};
+}
+
+// A node reports its use for all shards together.
+int64_t ComputeShare(int64_t amount, uint32_t share_ppm) {
+  return MultiplyDivideFloor(amount, share_ppm, kWholeSharePpm);
+}
+
+std::optional<ResourceId> FindResource(ShardState& state, std::string_view name) {
+  if (const auto node = state.nodes().FindNode(name)) return {{*node, ResourceKind::kEgress}};
+  if (const auto link = state.shared_links().FindLink(name))
+    return ResourceId::ForSharedLink(*link);
+  return state.nodes().FindLink(name);
+}
+
+}  // namespace
+
+int64_t ResourceStatus::GetDemand() const {
+  if (kind == ResourceKind::kBuffer || usage.floor_limit <= 0) return usage.peak_demand;
+  return std::max(usage.peak_demand, MultiplyDivideCeil(usage.floor_sum, limit, usage.floor_limit));
+}
+
+NodeStatus GetNodeStatus(ShardState& state, NodeIndex index, NodeAvailability reachability,
+                         const pb::NodeCapacity& reported, LedgerTime now) {
+  const NodeEntry& node = state.nodes()[index];
+  const NodeDescription description = node.DescribeNode();
+  const bool is_up = reachability == NodeAvailability::kUp;
+  const bool is_draining = is_up && (node.is_draining || node.is_quarantined);
+  NodeStatus status{.record = node.record,
+                    .availability = is_draining ? NodeAvailability::kDraining : reachability,
+                    .is_quarantined = is_up && node.is_quarantined && !node.is_draining};
+  const auto add_link = [&](ResourceKind kind, const LinkBudget& budget,
+                            const pb::LinkCapacity& logged, int64_t used, int64_t delivery_limit) {
+    ResourceStatus& link = status.resources.emplace_back(
+        GetLinkStatus(state.planner(), {index, kind}, budget, logged, now));
+    link.used = ComputeShare(used, node.record.share_ppm());
+    link.is_late = delivery_limit != 0;
+  };
+  add_link(ResourceKind::kEgress, description.egress, node.record.capacity().egress(),
+           reported.egress().used_bps(), node.record.egress_delivery_limit_bps());
+  if (node.is_relay()) {
+    add_link(ResourceKind::kIngress, description.ingress, node.record.capacity().ingress(),
+             reported.ingress().used_bps(), node.record.ingress_delivery_limit_bps());
+    const ResourceId buffer{index, ResourceKind::kBuffer};
+    status.resources.push_back({.name = state.planner().FormatResource(buffer),
+                                .kind = buffer.kind,
+                                .measured = description.buffer_size.count(),
+                                .limit = description.buffer_size.count(),
+                                .usage = state.planner().GetUsage(buffer, now),
+                                .used = reported.used_buffer_bytes()});
+  }
+  for (ResourceStatus& resource : status.resources) {
+    if (!is_up) resource.measured = resource.used = 0;
+    if (reachability == NodeAvailability::kDown) resource.limit = 0;
+  }
+  return status;
+}
+
+std::vector<SharedLinkStatus> ListSharedLinkStatuses(ShardState& state, LedgerTime now) {
+  std::vector<SharedLinkStatus> links;
+  for (SharedLinkIndex index = 0; index < state.shared_links().size(); ++index) {
+    const SharedLinkEntry& link = state.shared_links()[index];
+    const std::optional<LinkBudget> budget = link.ComputeBudget();
+    if (!budget || link.is_removed()) continue;
+    ResourceStatus resource = GetLinkStatus(state.planner(), ResourceId::ForSharedLink(index),
+                                            *budget, link.record.capacity(), now);
+    resource.used = ComputeShare(link.used.count(), link.record.share_ppm());
+    resource.is_late = link.record.delivery_limit_bps() != 0;
+    links.push_back({link.record, link.cap.has_value(), std::move(resource)});
+  }
+  return links;
+}
+
+std::vector<StreamViewer> FindStreamsOfResource(ShardState& state, std::string_view name,
+                                                size_t limit) {
+  const std::optional<ResourceId> resource = FindResource(state, name);
+  if (!resource) return {};
+  std::vector<StreamViewer> streams;
+  for (const auto& [id, entry] : state.streams()) {
+    if (streams.size() == limit) break;
+    if (!entry->is_cache_fill && state.planner().UsesResource(id, *resource)) {
+      streams.push_back({id, entry->viewer});
+    }
+  }
+  return streams;
+}
+
+}  // namespace wavelength
