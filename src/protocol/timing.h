@@ -8,6 +8,9 @@ namespace wavelength {
 // A reservation covers a stream whose clock is at most this much later than planned.
 inline constexpr Duration kStartTolerance = 500ms;
 
+// A client rejects a relay's clock if its own could lead that by more than this and a round trip.
+inline constexpr Duration kMaxClientClockLead = 300ms;
+
 // A relay writes to a playing viewer at least this often, unless it has kAmpleBufferTime.
 inline constexpr Duration kMaxWriteInterval = 500ms;
 

@@ -228,7 +228,7 @@ TEST_F(ClientCoreTest, DistantClientHedgesNoCallThatIsOnTime) {
 }
 
 TEST_F(ClientCoreTest, DistantClientStallsAtOnceIfItsBufferCannotCoverAReconnection) {
-  StartDistantPlayback(*this, /*round_trip=*/60ms, /*frame_count=*/6);
+  StartDistantPlayback(*this, /*round_trip=*/60ms, /*frame_count=*/10);
   AdvanceClock(100ms);
   core.HandleMediaFailure(MediaFailure::kConnectionLost, now);
   EXPECT_THAT(event_times[kStalled], ElementsAre(now.time_since_epoch()));
@@ -237,7 +237,7 @@ TEST_F(ClientCoreTest, DistantClientStallsAtOnceIfItsBufferCannotCoverAReconnect
 }
 
 TEST_F(ClientCoreTest, DistantClientKeepsPlayingThroughAResetThatFollowsAFrame) {
-  StartDistantPlayback(*this, /*round_trip=*/60ms, /*frame_count=*/5);
+  StartDistantPlayback(*this, /*round_trip=*/60ms, /*frame_count=*/8);
   DeliverFrames(1);
   core.HandleMediaFailure(MediaFailure::kConnectionLost, now);
   EXPECT_TRUE(GetLastCall().client_position->is_playing);

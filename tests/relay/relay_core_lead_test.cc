@@ -56,6 +56,30 @@ TEST_F(RelayLeadTest, PlanThatStartsAWriteBehindCausesNoSilence) {
   }
 }
 
+TEST_F(RelayLeadTest, StepsShortenBeforeAPeakDrainsASmallClientBuffer) {
+  constexpr Bytes kBufferSize = kRate * 4s;
+  pb::StreamPlan plan = MakePlan(1);
+  plan.set_initial_guard_us(Duration(4s).count());
+  plan.set_client_buffer_bytes(kBufferSize.count());
+  plan.set_relay_buffer_bytes((1_MiB).count());
+  plan.clear_send_schedule();
+  plan.clear_fetch_schedule();
+  AddPoint(*plan.mutable_fetch_schedule(), 0s, kRate * 60s);
+  // In each period the schedule is nearly idle, and then sends 4 s of the mean rate in 1 s.
+  const auto evaluate_schedule = [](Duration clock) {
+    return kRate * (clock / 5s * 5s + std::min<Duration>(clock % 5s, 4s) / 4 +
+                    std::max<Duration>(clock % 5s - 4s, 0s) * 4);
+  };
+  for (Duration clock = 0s; clock <= 60s; clock += 1s) {
+    AddPoint(*plan.mutable_send_schedule(), clock, evaluate_schedule(clock));
+  }
+  const Viewer& viewer = PlayStream(plan);
+  for (Duration clock = 20ms; clock < 50s; clock += 20ms) {
+    RunFor(20ms);
+    ASSERT_LT(evaluate_schedule(clock) - viewer.size(), kBufferSize / 2) << ToSeconds(clock);
+  }
+}
+
 TEST_F(RelayLeadTest, LeadsUseUpToHalfOfTheIdleCapacity) {
   const Bytes lead = MeasureTotalLead(/*stream_count=*/300, 1500ms);
   EXPECT_GT(lead, 15_Mbps * 1500ms);

@@ -201,7 +201,7 @@ void ClientCore::HandleSilenceReply(const StreamReply& reply, Instant now) {
   if (!reply.is_connected) return HandleMediaFailure(MediaFailure::kConnectionLost, now);
   // A client with video for the whole timeout and a reconnection gains nothing from a repetition.
   if (!playout_.HasVideoFor(silence_deadline_ - now + kMaxWriteInterval +
-                            timeouts_.GetReconnectTime())) {
+                            timeouts_.GetReconnectTime(/*with_losses=*/true))) {
     silence_query_time_ = now + kSilenceQueryInterval;
   }
 }
@@ -247,11 +247,10 @@ void ClientCore::HandleMediaFailure(MediaFailure failure, Instant now) {
   if (!has_connection()) return;
   // One rejection usually means that a newer plan has replaced the token.
   has_relay_failed_ = failure == MediaFailure::kConnectionLost || reconnect_count_ > 0;
-  // A stall during the reconnection needs a second one. That ends within the bound of a failover
-  // only if frames have been arriving until now.
-  if (now - frame_arrival_time_ > kMaxWriteInterval) {
-    playout_.StallUnlessBuffered(timeouts_.GetReconnectTime());
-  }
+  // A stall during the reconnection would need a second one. After a silence, that misses the bound
+  // of a failover.
+  const bool was_silent = now - frame_arrival_time_ > kMaxWriteInterval;
+  playout_.StallUnlessBuffered(timeouts_.GetReconnectTime(/*with_losses=*/was_silent));
   ReconnectMedia(now);
 }
 

@@ -11,17 +11,16 @@ namespace {
 // delay, a durable decision and a first frame.
 constexpr Duration kMaxLocateTime = 150ms;
 constexpr Duration kMaxCallTime = 300ms;
-// What a busy relay may take to accept a connection, and to answer its request.
+// What a busy relay may take to accept a connection.
 constexpr Duration kMaxAcceptTime = 250ms;
-constexpr Duration kMaxResponseDelay = 300ms;
 // A second full silence timeout would exceed the failover bound.
 constexpr Duration kMaxReturnDelay = 400ms;
 // On a path without delay, a write is overdue this long before the silence timeout.
 constexpr Duration kOverdueLead = 400ms;
 static_assert(kAmpleBufferSilenceTimeout - kOverdueLead > kAmpleBufferWriteInterval);
 
-// The call and its plan, the connection and its request, slow start, and one retransmission.
-constexpr int kReconnectRoundTripCount = 3 + (kHandshakeRoundTripCount + 1) + 2 + 4;
+// A call and a media request on new connections, the plan, and slow start up to a keyframe.
+constexpr int kReconnectRoundTripCount = 2 * (kHandshakeRoundTripCount + 1) + 1 + 3;
 
 }  // namespace
 
@@ -48,7 +47,7 @@ Duration ClientTimeouts::GetReturnTimeout() const {
   return kMaxReturnDelay + kHandshakeRoundTripCount * GetRoundTrip();
 }
 
-Duration ClientTimeouts::GetMaxResponseTime() const { return kMaxResponseDelay + GetRoundTrip(); }
+Duration ClientTimeouts::GetMaxResponseTime() const { return kMaxClientClockLead + GetRoundTrip(); }
 
 Duration ClientTimeouts::GetSilenceTimeout(bool has_ample_buffer) const {
   const Duration max_delay = PathTiming{GetRoundTrip()}.GetReplyTimeout(1) + kMaxQueueDelay;
@@ -62,8 +61,9 @@ Duration ClientTimeouts::GetOverdueTime(bool has_ample_buffer) const {
   return timeout - kOverdueLead + GetRoundTrip();
 }
 
-Duration ClientTimeouts::GetReconnectTime() const {
-  return std::min(kReconnectRoundTripCount * GetRoundTrip(), kRelaySilenceTimeout);
+Duration ClientTimeouts::GetReconnectTime(bool with_losses) const {
+  const Duration time = kReconnectRoundTripCount * GetRoundTrip() * (with_losses ? 2 : 1);
+  return std::min(time, kRelaySilenceTimeout);
 }
 
 }  // namespace wavelength

@@ -72,13 +72,16 @@ Bytes SendPacer::ExtendLead(Duration clock, Duration elapsed, Duration write_dur
 Duration SendPacer::EstimateGuardTime(Duration clock) const {
   if (plan_.is_cache_fill) return kMinGuardTime;  // It may supply streams that just started.
   const Duration guard = EvaluateGuardRamp(plan_.initial_guard, clock);
-  // The guard is also at most half of the client's buffer.
+  // A schedule may keep as little as half of the client's buffer filled. That lasts at least until
+  // the schedule has sent as much again, or would at the rate of its last bytes.
   const TransferSchedule& schedule = plan_.send_schedule;
-  const Duration start = std::max(clock - kMaxWriteInterval, schedule.first_time());
-  const Bytes recent_size =
-      schedule.GetOffset(start + kMaxWriteInterval) - schedule.GetOffset(start);
-  if (recent_size == 0_B) return guard;
-  return std::min(guard, plan_.client_buffer_size / 2 / (recent_size / kMaxWriteInterval));
+  const Bytes size = plan_.client_buffer_size / 2;
+  const Bytes end_offset = std::min(schedule.GetOffset(clock) + size, plan_.end_offset);
+  const Duration end_clock = schedule.GetTime(end_offset);
+  const Duration start_clock = std::min(clock, end_clock - kMaxWriteInterval);
+  const Bytes sent_size = end_offset - schedule.GetOffset(start_clock);
+  if (sent_size <= 0_B) return guard;
+  return std::min(guard, FromSeconds(ToSeconds(end_clock - start_clock) * (size / sent_size)));
 }
 
 Duration SendPacer::GetStallClock(Bytes offset) const {

@@ -18,7 +18,6 @@ constexpr int kRecoveryRoundTripCount = 2;
 constexpr Duration kLongestInterval = StepScheduler::kTick * StepScheduler::kPhaseCount;
 static_assert(kLongestInterval <= kAmpleBufferWriteInterval);
 static_assert(kLongestInterval / 2 <= kMaxWriteInterval);
-static_assert(kLongestInterval * kGuardToIntervalRatio > kAmpleBufferTime);
 
 // Coprime with the phase count, and large, to spread the phases of one origin over the interval.
 constexpr int kPhaseStride = 7;
@@ -26,6 +25,11 @@ constexpr int kPhaseStride = 7;
 // Two of the longest intervals without a write would exceed the client's silence timeout, so a
 // deferred write gets an extra step this long before the next.
 constexpr Duration kDeferralLead = kLongestInterval * 3 / 4;
+
+// The longest interval needs the client's longer silence timeout. So the client must hold
+// kAmpleBufferTime also after a deferred write, and if its clock leads the relay's.
+constexpr Duration kMinGuardTimeForLongestInterval =
+    kAmpleBufferTime + (kLongestInterval - kDeferralLead) + kMaxClientClockLead;
 
 Duration GetRemainingGuardTime(const RelayStream& stream, Instant now) {
   // All streams of a congested link lag, and the shortest steps for all would overload the CPU.
@@ -56,9 +60,10 @@ void StepScheduler::ReleasePhase(RelayStream& stream) {
 
 void StepScheduler::ScheduleNextStep(RelayStream& stream, Instant now) {
   const Duration guard_time = GetRemainingGuardTime(stream, now);
+  int tick_count = guard_time >= kMinGuardTimeForLongestInterval ? kPhaseCount : kPhaseCount / 2;
   // A new plan can start behind the bytes that have been sent since. A step without a write must
   // not double the viewer's wait.
-  int tick_count = stream.IsAheadOfSchedule() ? kPhaseCount / 4 : kPhaseCount;
+  if (stream.IsAheadOfSchedule()) tick_count = kPhaseCount / 4;
   while (tick_count > kMinIntervalTickCount &&
          kTick * tick_count * kGuardToIntervalRatio > guard_time) {
     tick_count /= 2;

@@ -27,7 +27,6 @@ class TransferSchedule {
   // The rate at which it then runs, on average.
   Rate GetCatchUpRate() const;
 
-  Duration first_time() const { return points_.front().time; }
   Bytes first_offset() const { return points_.front().offset; }
 
  private:
