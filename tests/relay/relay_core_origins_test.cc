@@ -69,13 +69,11 @@ TEST_F(RelayOriginsTest, FillFasterThanOneReadPerRoundTripIsOnTimeDespiteReorder
   EXPECT_EQ(GetReports(pb::REPORT_FILL_PROGRESS).size(), reports.size());
 }
 
-TEST_F(RelayOriginsTest, StreamAheadOfItsFillAsksForAPlanAndReadsNothingFromItsOrigin) {
+TEST_F(RelayOriginsTest, StreamAheadOfItsFillWaitsAndReadsNothingFromItsOrigin) {
   InstallPlan(MakeFill(kRate * 2, 40s));
   pb::StreamPlan plan = MakeCachedPlan(1);
   plan.mutable_splices(0)->set_source_offset((kRate * 10s).count());
   const Viewer& viewer = PlayStream(plan);
-  RunFor(250ms);
-  EXPECT_EQ(GetReports(pb::REPORT_OFF_PLAN).size(), 1);
   RunFor(62s);
   EXPECT_TRUE(viewer.body == MakeMedia(0, kRate * 10s, kRate * 60s));
   EXPECT_EQ(read_sizes_["origin-0"], 0_B);

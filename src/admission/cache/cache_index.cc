@@ -40,17 +40,22 @@ bool SuppliesEarlierSplices(const CachedCopy& copy, RenditionLadder ladder,
                             const Reservation& reservation, LedgerTime now) {
   const std::vector<StreamSplice>& splices = reservation.splices;
   if (splices.size() == 1) return true;
+  const std::optional<HopSchedule>& send = reservation.send;
   const Bytes sent_offset = EstimatePosition(reservation, now - kMaxSendLag).offset;
   for (size_t i = splices.size() - 1; i > 0 && splices[i].stream_offset > sent_offset; --i) {
     const CacheFill* fill = copy.FindFill(splices[i - 1].rendition);
+    if (fill == nullptr) return false;
+    const Bytes begin_offset = std::max(sent_offset, splices[i - 1].stream_offset);
     const Bytes end_offset = splices[i].stream_offset;
-    LedgerTime due_time = now;
-    if (const auto& send = reservation.send) {
-      due_time =
-          std::max(now, reservation.clock_origin + FindLastTimeAtOffset(send->prefix, end_offset));
-    }
-    if (fill == nullptr ||
-        fill->ComputeArrivalTime(end_offset - GetOffsetShift(ladder, splices[i - 1])) > due_time) {
+    const auto arrives_in_time = [&](Bytes offset) {
+      offset = std::clamp(offset, begin_offset, end_offset);
+      const LedgerTime due_time =
+          send ? reservation.clock_origin + FindLastTimeAtOffset(send->prefix, offset) : now;
+      return fill->ComputeArrivalTime(offset - GetOffsetShift(ladder, splices[i - 1])) <=
+             std::max(now, due_time);
+    };
+    if (!arrives_in_time(begin_offset) || !arrives_in_time(end_offset) ||
+        (send && !std::ranges::all_of(send->prefix, arrives_in_time, &SchedulePoint::offset))) {
       return false;
     }
   }

@@ -88,8 +88,9 @@ void StreamClient::OpenMedia(const StreamReply& /*location*/, Bytes offset) {
 // see journal/failover-time.md. The core's timeout ends the attempts.
 Task<> StreamClient::HedgeConnect(std::weak_ptr<StreamClient> client, uint64_t close_count,
                                   Bytes offset, Duration delay) {
-  for (;; delay *= 2) {
+  for (Duration elapsed{};; delay = elapsed) {
     co_await SleepFor(delay);
+    elapsed += delay;
     const auto self = client.lock();
     if (!self || !self->IsConnecting(close_count)) co_return;
     self->SpawnConnect(offset);

@@ -131,7 +131,10 @@ void RelayStream::LimitLag(Duration max_lag, Instant now) {
 void RelayStream::AdvanceTargets(Instant now) {
   const Duration elapsed = now - std::exchange(advance_time_, now);
   const Duration clock = clock_.Read(now);
-  FollowCacheFills(clock, now);
+  window_.ResolveCacheFill(plan_);
+  if (plan_.cache_fill_id != 0) {
+    window_.RecordCacheDemand(plan_, plan_.send_schedule.GetOffset(clock + kCacheDemandHorizon));
+  }
   send_pacer_.AdvanceTarget(clock, elapsed, now);
   if (plan_.is_cache_fill) fill_.UpdateLag(clock);
 
@@ -143,18 +146,6 @@ void RelayStream::AdvanceTargets(Instant now) {
   fetch_target_ =
       std::min(schedule.GetOffset(fetch_clock),
                fetch_base + schedule.GetCatchUpSize(fetch_clock, elapsed, max_transfer_size_));
-}
-
-// A cached stream has no reservation on its origin, so one that overtakes its fill asks for one.
-void RelayStream::FollowCacheFills(Duration clock, Instant now) {
-  window_.ResolveCacheFill(plan_);
-  if (plan_.cache_fill_id == 0) return;
-  window_.RecordCacheDemand(plan_, plan_.send_schedule.GetOffset(clock + kCacheDemandHorizon));
-  const Bytes available_end = window_.GetAvailableEnd(plan_);
-  if (viewer_.is_connected() && available_end >= window_.GetFetchEnd(plan_) &&
-      available_end < std::min(plan_.send_schedule.GetOffset(clock), plan_.end_offset)) {
-    MarkOffPlan(now);
-  }
 }
 
 Duration RelayStream::ReadFetchClock(Instant now) const {

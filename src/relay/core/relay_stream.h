@@ -94,7 +94,6 @@ class RelayStream {
   // `max_lag` past that.
   void LimitLag(Duration max_lag, Instant now);
   ViewerStatus HandleClosedWindow(Instant now);
-  void FollowCacheFills(Duration clock, Instant now);
   Duration ReadFetchClock(Instant now) const;
 
   const StreamId id_;

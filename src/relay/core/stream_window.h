@@ -34,7 +34,8 @@ class StreamWindow {
   // Makes the window, which must be new, a cache fill that other streams can find.
   void PublishAsCacheFill(const RelayPlan& plan);
   // Looks up the plan's cache fill, and those of the unsent splices directly before the last.
-  // All other bytes come from the origin. A stream that is ahead of its fill waits for it.
+  // All other bytes come from the origin. A stream that is ahead of its fill waits for it,
+  // because it has no reservation on the origin until the planner has seen the fill's report.
   void ResolveCacheFill(const RelayPlan& plan);
   // Records in the resolved fills that the stream is about to send the bytes before `end_offset`.
   void RecordCacheDemand(const RelayPlan& plan, Bytes end_offset);

@@ -72,12 +72,13 @@ void SetTopProcess::OpenMedia(const StreamReply& location, Bytes offset) {
   relay_ = location.relay;
   const MediaRequest request{location.stream_id, location.generation, offset};
   RequestMedia(Connect(relay_), request);
-  HedgeConnect(request, core_.timeouts().GetConnectHedgeDelay());
+  HedgeConnect(request, 0s);
 }
 
-// As in StreamClient: another connection races a handshake that takes `delay`.
-void SetTopProcess::HedgeConnect(const MediaRequest& request, Duration delay) {
-  host().RunAfter(delay, [this, request, delay, first_socket = media_socket_] {
+// As in StreamClient: more connections race a handshake that has taken `elapsed` so far.
+void SetTopProcess::HedgeConnect(const MediaRequest& request, Duration elapsed) {
+  const Duration delay = std::max(elapsed, core_.timeouts().GetConnectHedgeDelay());
+  host().RunAfter(delay, [this, request, elapsed = elapsed + delay, first_socket = media_socket_] {
     const SimulatedNetwork& network = world().network;
     if (media_socket_ != first_socket || network.GetHandshakeDelay(first_socket) == 0s) return;
     const SocketId socket = Connect(relay_);
@@ -87,7 +88,7 @@ void SetTopProcess::HedgeConnect(const MediaRequest& request, Duration delay) {
       Close(first_socket);
       RequestMedia(socket, request);
     }
-    HedgeConnect(request, 2 * delay);
+    HedgeConnect(request, elapsed);
   });
 }
 

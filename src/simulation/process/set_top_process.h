@@ -32,7 +32,7 @@ class SetTopProcess final : public ViewerProcess, private ClientEffects {
     RecordEvent(recorder_.TranslateEvent(event));
   }
 
-  void HedgeConnect(const MediaRequest& request, Duration delay);
+  void HedgeConnect(const MediaRequest& request, Duration elapsed);
   void RequestMedia(SocketId socket, const MediaRequest& request);
   void RecordEvent(std::optional<ViewerEvent> event);
 
