@@ -27,6 +27,7 @@ PlannedStream MakeStream(PlannerState& state, StreamId id, std::shared_ptr<const
           .access_rate = access_rate > Rate() ? std::optional(access_rate) : std::nullopt,
           .requested_position = Duration(request.position_us()),
           .is_stock_player = request.is_stock_player(),
+          .cannot_reconnect = request.cannot_reconnect(),
           .guard_margin = Duration(request.guard_margin_us())};
 }
 

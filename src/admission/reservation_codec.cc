@@ -49,6 +49,7 @@ void EncodeRequest(const PlannedStream& stream, pb::StreamRequest& request) {
   request.set_max_rate_bps(stream.access_rate.value_or(Rate()).count());
   request.set_position_us(stream.requested_position.count());
   request.set_is_stock_player(stream.is_stock_player);
+  request.set_cannot_reconnect(stream.cannot_reconnect);
   request.set_guard_margin_us(stream.guard_margin.count());
 }
 

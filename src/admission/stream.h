@@ -67,7 +67,8 @@ struct PlannedStream {
   std::optional<Rate> access_rate;
   Duration requested_position{};
   bool is_stock_player = false;
-  Duration guard_margin{};  // See protocol/guard_margin.h.
+  bool cannot_reconnect = false;  // As in pb::StreamRequest.
+  Duration guard_margin{};        // See protocol/guard_margin.h.
   RenditionRange renditions;
 
   Reservation reservation;

@@ -43,7 +43,7 @@ Result<ClusterAccess> ResolveClusterAccess(const ClusterOptions& options) {
   if (access.controller_urls.empty()) return MakeInvalidArgument("--cluster or --url is required");
   for (std::string& url : access.controller_urls) {
     WL_ASSIGN_OR_RETURN(const UrlParts parts, SplitUrl(url));
-    url = parts.base_url;
+    url = parts.base_url + GetPathPrefix(parts);
   }
   if (const auto path = SelectFile(options, options.token_file, "operator_token"); !path.empty()) {
     WL_ASSIGN_OR_RETURN(access.operator_token, ReadFile(path, 4_KiB));

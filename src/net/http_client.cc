@@ -17,9 +17,10 @@ class HttpExchange {
                Instant deadline)
       : connection_(executor, std::move(socket)), options_(options), deadline_(deadline) {}
 
-  Task<Result<HttpResponse>> Run(const HttpRequest& request, std::string_view host) {
+  Task<Result<HttpResponse>> Run(const HttpRequest& request, const UrlParts& url) {
     connection_.StartTimeout(options_.timeout);
-    const std::string text = FormatRequestHeader(request, host) + request.body;
+    const std::string text =
+        FormatRequestHeader(request, url.address, GetPathPrefix(url)) + request.body;
     const Status write_status = co_await connection_.Write(text, request.file);
     // A server that refuses an upload responds and closes before it has read the body.
     if (!write_status && !connection_.socket().stream().HasPeerClosed()) {
@@ -155,7 +156,7 @@ Task<Result<HttpResponse>> HttpClient::Send(std::string_view base_url, const Htt
       WL_CO_ASSIGN_OR_RETURN(socket, std::move(connected));
     }
     HttpExchange exchange(executor, std::move(*socket), options, deadline);
-    Result<HttpResponse> response = co_await exchange.Run(request, url.address);
+    Result<HttpResponse> response = co_await exchange.Run(request, url);
     if (exchange.is_reusable()) pool_->PutIdle(url, exchange.ReleaseSocket());
     if (response) co_return response;
     if (!is_pooled || exchange.has_response_begun() || response.error().code != ErrorCode::kIo) {
@@ -169,9 +170,10 @@ Result<HttpResponse> HttpClient::SendBlocking(std::string_view base_url, const H
   return RunBlocking(Send(base_url, request, options));
 }
 
-std::string FormatRequestHeader(const HttpRequest& request, std::string_view host) {
-  std::string text =
-      fmt::format("{} {} HTTP/1.1\r\nHost: {}\r\n", request.method, request.target, host);
+std::string FormatRequestHeader(const HttpRequest& request, std::string_view host,
+                                std::string_view path_prefix) {
+  std::string text = fmt::format("{} {}{} HTTP/1.1\r\nHost: {}\r\n", request.method, path_prefix,
+                                 request.target, host);
   const int64_t size = request.file ? request.file->size.count() : std::ssize(request.body);
   if (size > 0 || request.method == "POST" || request.method == "PUT") {
     text += fmt::format("Content-Length: {}\r\n", size);

@@ -31,9 +31,10 @@ class HttpClient {
   explicit HttpClient(std::shared_ptr<const TlsContext> tls = nullptr);
   ~HttpClient();
 
-  // `base_url` is "http[s]://host:port". A response of any status is a success. kUnavailable means
-  // that the request was not sent; after any other error its outcome is unknown. A request whose
-  // pooled connection closes before the first response byte is sent again on a new connection.
+  // `base_url` is "http[s]://host:port[/prefix]". A response of any status is a success.
+  // kUnavailable means that the request was not sent; after any other error its outcome is unknown.
+  // A request whose pooled connection closes before the first response byte is sent again on a new
+  // connection.
   Task<Result<HttpResponse>> Send(std::string_view base_url, const HttpRequest& request,
                                   const HttpCallOptions& options);
 
@@ -48,6 +49,7 @@ class HttpClient {
 };
 
 // For the owner of a socket: the request line, Host, the fields and the empty line.
-std::string FormatRequestHeader(const HttpRequest& request, std::string_view host);
+std::string FormatRequestHeader(const HttpRequest& request, std::string_view host,
+                                std::string_view path_prefix = {});
 
 }  // namespace wavelength

@@ -25,7 +25,8 @@ struct ApiReply {
   StreamReply stream;
   std::string public_id;
   std::string media_url;
-  std::string location;  // kLocate: the absolute, signed URL on the relay.
+  std::string path_prefix;  // Of the controller's public URL.
+  std::string location;     // kLocate: the absolute, signed URL on the relay.
 };
 
 // Client side. The request may be sent to any controller.

@@ -144,7 +144,7 @@ HttpResponse EncodeStreamReply(StreamCallKind kind, const ApiReply& reply) {
   } else if (kind == StreamCallKind::kPlay) {
     response = MakeJsonResponse(DescribeStream(reply),
                                 reply.stream.state == pb::STREAM_QUEUED ? 202 : 201);
-    response.headers.Add("Location", "/v1/streams/" + reply.public_id);
+    response.headers.Add("Location", reply.path_prefix + "/v1/streams/" + reply.public_id);
   } else if (kind != StreamCallKind::kStop) {
     response = MakeJsonResponse(DescribeStream(reply));
   }

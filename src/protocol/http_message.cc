@@ -186,6 +186,11 @@ Result<UrlParts> SplitUrl(std::string_view url) {
   return parts;
 }
 
+std::string GetPathPrefix(const UrlParts& url) {
+  const std::string path = url.target.substr(0, url.target.find_first_of("?#"));
+  return path.substr(0, path.find_last_not_of('/') + 1);
+}
+
 bool IsReadRequest(const HttpRequest& request) {
   return request.method == "GET" || request.method == "HEAD";
 }

@@ -95,6 +95,9 @@ struct UrlParts {
   bool is_https = false;
 };
 Result<UrlParts> SplitUrl(std::string_view url);
+// The path below which a server's routes lie if `url` names it, as behind a reverse proxy: "/vod"
+// for "http://host/vod/". Empty for none.
+std::string GetPathPrefix(const UrlParts& url);
 
 // GET or HEAD.
 bool IsReadRequest(const HttpRequest& request);

@@ -58,12 +58,14 @@ struct StreamCall {
   std::string viewer;
   uint64_t quota_key = 0;  // Equal for streams that count against one limit; 0 for no limit.
   bool is_stock_player = false;
+  bool cannot_reconnect = false;  // As in pb::StreamRequest.
 
   Duration position{};                            // kPlay, kSeek.
   std::optional<ClientPosition> client_position;  // kLocate; optional for kPause and kResume.
   std::optional<uint32_t> playback_index;         // kLocate: the playback that media_url names.
   std::string failed_relay;                       // kLocate: it reset or went silent.
-  std::optional<PlaybackReport> report;           // kHeartbeat, kStop.
+  bool seeks_by_offset = false;  // kLocate: its offset may be unrelated to the playback so far.
+  std::optional<PlaybackReport> report;  // kHeartbeat, kStop.
 };
 
 enum class ProblemReason {

@@ -54,6 +54,8 @@ std::optional<StreamId> ParseStreamId(std::string_view text);
 
 // A relay serves media at this path followed by a media token.
 inline constexpr std::string_view kRelayMediaPath = "/v1/media/";
+// This query parameter is the total of Content-Range, which then even a range from byte 0 gets.
+inline constexpr std::string_view kLengthParameter = "length";
 
 // Permission to read one stream from one relay.
 struct MediaToken {

@@ -43,18 +43,26 @@ MediaRequest ParseMediaRequest(const HttpRequest& request, const MediaToken& tok
   return parsed;
 }
 
+std::optional<Bytes> FindStatedLength(const HttpRequest& request) {
+  const auto length = FindIntegerParameter(request.target, kLengthParameter);
+  if (!length || !*length || !FindByteRange(request)) return std::nullopt;
+  return Bytes(**length);
+}
+
 std::string FormatMediaHeader(const MediaResponse& response, std::string_view relay,
-                              bool is_chunked) {
+                              bool is_chunked, std::optional<Bytes> stated_length) {
   HttpHeaders headers;
   headers.Add("Content-Type", std::string(response.content_type));
   headers.Add("Accept-Ranges", "bytes");
   headers.Add(kStreamClockHeader, std::to_string(response.clock.count()));
-  const bool is_partial = response.offset > 0_B || response.end_offset;
+  const bool is_partial = stated_length || response.offset > 0_B || response.end_offset;
   if (is_partial) {
-    const Bytes end_offset = response.end_offset.value_or(response.max_end_offset);
-    headers.Add("Content-Range",
-                fmt::format("bytes {}-{}/{}", response.offset.count(), end_offset.count() - 1,
-                            response.max_end_offset.count()));
+    const bool is_within_length =
+        response.end_offset.value_or(response.offset + 1_B) <= stated_length;
+    const Bytes total = is_within_length ? *stated_length : response.max_end_offset;
+    const Bytes end_offset = response.end_offset.value_or(total);
+    headers.Add("Content-Range", fmt::format("bytes {}-{}/{}", response.offset.count(),
+                                             end_offset.count() - 1, total.count()));
   }
   if (response.end_offset) {
     headers.Add("Content-Length", std::to_string((*response.end_offset - response.offset).count()));

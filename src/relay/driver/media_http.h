@@ -11,11 +11,13 @@
 namespace wavelength {
 
 MediaRequest ParseMediaRequest(const HttpRequest& request, const MediaToken& token, Instant now);
+// The value of kLengthParameter, if the request has a range.
+std::optional<Bytes> FindStatedLength(const HttpRequest& request);
 
 // The status line and the fields. The body of an unbounded range has no stated length, because a
 // rendition switch changes it.
 std::string FormatMediaHeader(const MediaResponse& response, std::string_view relay,
-                              bool is_chunked);
+                              bool is_chunked, std::optional<Bytes> stated_length);
 
 // A whole response.
 std::string FormatMediaRefusal(MediaRefusal refusal, std::string_view relay, bool has_body);

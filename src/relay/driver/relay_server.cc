@@ -124,7 +124,7 @@ HttpResponse RelayServer::HandleMediaRequest(const Signer& signer, ServerRequest
   const MediaRequest media_request = ParseMediaRequest(request, *token, now);
   const ViewerConnection::Options options{media_request.is_head, request.is_http_1_0,
                                           resources_.max_transfer_size() / 2,
-                                          unsafe_local_zero_copy_};
+                                          unsafe_local_zero_copy_, FindStatedLength(request)};
   worker.PostRequest(std::make_shared<ViewerConnection>(request.TakeSocket(), options,
                                                         node_->GetMeter(LinkDirection::kEgress)),
                      media_request);

@@ -38,7 +38,7 @@ void ViewerConnection::RefuseRequest(MediaRefusal refusal, std::string_view rela
 void ViewerConnection::BeginResponse(const MediaResponse& response, std::string_view relay,
                                      PageSplicer& splicer) {
   const bool is_chunked = !response.end_offset && !options_.is_http_1_0;
-  pending_output_ = FormatMediaHeader(response, relay, is_chunked);
+  pending_output_ = FormatMediaHeader(response, relay, is_chunked, options_.stated_length);
   is_chunked_ = is_chunked && !options_.is_head;
   splicer_ = &splicer;
   if (!socket_.is_encrypted()) {

@@ -20,6 +20,7 @@ class ViewerConnection {
     bool is_http_1_0 = false;
     Bytes max_unsent_size;
     bool unsafe_local_zero_copy = false;  // See RelayConfig.
+    std::optional<Bytes> stated_length;   // See kLengthParameter.
   };
 
   ViewerConnection(StreamSocket socket, const Options& options, TrafficMeter& meter);

@@ -1,6 +1,7 @@
 #include "controller/core/calls/call_handler.h"
 
 #include "controller/core/calls/locate_policy.h"
+#include "controller/core/calls/offset_seek.h"
 #include "controller/core/calls/problems.h"
 #include "protocol/api_codec.h"
 #include "protocol/guard_margin.h"
@@ -27,6 +28,7 @@ pb::StreamRequest MakeStreamRequest(const StreamCall& call, const PlacedTitle* t
   request.set_max_rate_bps(call.max_rate.value_or(Rate()).count());
   request.set_position_us(call.position.count());
   request.set_is_stock_player(call.is_stock_player);
+  request.set_cannot_reconnect(call.cannot_reconnect);
   request.set_guard_margin_us(ComputeGuardMargin(call.round_trip).count());
   return request;
 }
@@ -250,7 +252,7 @@ void CallHandler::ContinueFromClient(CallId id, const StreamCall& call, const St
     *position.playout += call.round_trip / 2 + call.forwarding_delay +
                          (context_.now - calls_.Find(id)->arrival_time);
   }
-  const auto progress = DeriveClientProgress(context_, entry, call.stream_id, position);
+  auto progress = DeriveClientProgress(context_, entry, call.stream_id, position);
   if (!progress) {
     return RetryOrRefuse(id, entry.relay && sessions_.IsUp(*entry.relay) ? 200ms : 0ms,
                          {ProblemReason::kSwitchUnresolved,
@@ -262,7 +264,9 @@ void CallHandler::ContinueFromClient(CallId id, const StreamCall& call, const St
   Planner& planner = context_.planner;
   const LedgerTime now = context_.ledger_time();
   planner.SetGuardMargin(call.stream_id, ChooseGuardMargin(context_, entry, call, *progress));
-  const PlanOutcome outcome = planner.ContinueStream(*progress, failed_relay, now);
+  const PlanOutcome outcome = !failed_relay && MayBeOffsetSeek(context_, entry, call)
+                                  ? PlanOffsetSeek(context_, *progress)
+                                  : planner.ContinueStream(*progress, failed_relay, now);
   // A relay is not at fault for a stream that no origin can supply.
   const auto* refusal = std::get_if<Refusal>(&outcome);
   if (failed_relay && failed_relay == entry.relay &&

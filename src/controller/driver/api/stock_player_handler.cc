@@ -2,6 +2,8 @@
 
 #include <boost/json/object.hpp>
 
+#include "controller/driver/api/playback_cookie.h"
+#include "controller/driver/api/probed_streams.h"
 #include "controller/driver/api/stream_service.h"
 #include "protocol/json_text.h"
 
@@ -9,7 +11,13 @@ namespace wavelength {
 namespace {
 
 constexpr Bytes kDefaultBufferSize = 4_MiB;
-constexpr size_t kMaxProbeCount = 1024;
+
+// The only player that returns to the original URL without being told to. It also offers seeks
+// whenever it can do that; see journal/stock-players.md.
+bool IsMpv(const ServerRequest& request) {
+  const std::string_view user_agent = request.headers.Get("User-Agent");
+  return user_agent.starts_with("libmpv") || user_agent.starts_with("mpv");
+}
 
 // The query has the fields of POST /v1/streams.
 Result<StreamCall> DecodeQuery(const ServerRequest& request, double byte_scale) {
@@ -25,11 +33,20 @@ Result<StreamCall> DecodeQuery(const ServerRequest& request, double byte_scale) 
       body[name] = number ? *number : boost::json::value(*text);
     }
   }
-  return DecodePlayCall({.body = FormatJson(body)});
+  WL_ASSIGN_OR_RETURN(StreamCall call, DecodePlayCall({.body = FormatJson(body)}));
+  WL_ASSIGN_OR_RETURN(const auto reconnects,
+                      FindIntegerParameter(request.target, "reconnects", 0, 1));
+  call.cannot_reconnect = reconnects.value_or(IsMpv(request)) == 0;
+  return call;
 }
 
-bool HasProblem(const ApiReply& reply, ProblemReason reason) {
-  return reply.stream.problem && reply.stream.problem->reason == reason;
+// Whether the cookie is left from an earlier playback. A player that continues a stream that was
+// taken down learns the reason instead.
+bool HasEnded(const ApiReply& reply, const StreamCall& locate) {
+  if (!reply.stream.problem) return false;
+  const ProblemReason reason = reply.stream.problem->reason;
+  return reason == ProblemReason::kUnknownStream ||
+         (reason == ProblemReason::kTitleTakenDown && locate.client_position->offset == 0_B);
 }
 
 class StockPlayerHandler {
@@ -52,40 +69,60 @@ class StockPlayerHandler {
     StreamCall locate;
   };
 
-  // A stream that a probe admitted, kept for the next request of a player without cookies.
-  struct ProbedStream {
-    uint64_t player_key = 0;
-    StreamId stream_id = 0;
-  };
-
   Result<Calls> DecodeCalls(ServerRequest& request) const {
     Calls calls;
     WL_ASSIGN_OR_RETURN(calls.play, DecodeQuery(request, context_.config.byte_scale));
     WL_ASSIGN_OR_RETURN(calls.locate, DecodeLocateCall(request));
+    calls.locate.seeks_by_offset = IsMpv(request);
     WL_RETURN_IF_ERROR(service_.PreparePlay(request, calls.play));
     return calls;
   }
 
   Task<HttpResponse> RedirectToRelay(ServerRequest& request, Calls calls) {
-    const std::optional<StreamId> probed_id = TakeProbedStream(request);
-    std::optional<StreamId> id = FindCookieStream(request);
-    if (!id) id = probed_id;
+    const Signer signer = context_.secret.GetSigner(kStreamKeyPath);
+    const std::optional<PlaybackCookie> cookie = FindPlaybackCookie(signer, request);
+    bool is_playing = cookie && !cookie->is_from_probe;
+    std::optional<StreamId> id = cookie ? std::optional(cookie->stream_id) : std::nullopt;
+    if (!is_playing) id = co_await TakeProbedStream(request, id);
     ApiReply reply;
     if (id) {
       calls.locate.stream_id = *id;
       reply = co_await service_.LocateMedia(request, calls.locate);
     }
-    if (!id || HasProblem(reply, ProblemReason::kUnknownStream)) {
+    if (!id || HasEnded(reply, calls.locate)) {
+      is_playing = false;
       reply = co_await StartPlayback(request, std::move(calls));
     }
+    if (IsMpv(request) && !reply.stream.problem) co_await AddStreamLength(reply);
     HttpResponse response = EncodeStreamReply(StreamCallKind::kLocate, reply);
     if (reply.stream.problem) co_return response;
-    if (IsProbeRequest(request)) PutProbedStream(request, reply.stream.stream_id);
-    response.headers.Add("Set-Cookie",
-                         fmt::format("{}{}; Path=/; HttpOnly", FormatCookiePrefix(request),
-                                     SignStreamId(context_.secret.GetSigner(kStreamKeyPath),
-                                                  reply.stream.stream_id)));
+    const bool is_unclaimed = !is_playing && IsProbeRequest(request);
+    if (is_unclaimed) probed_streams_.PutStream(ComputePlayerKey(request), reply.stream.stream_id);
+    SetPlaybackCookie(signer, request, {reply.stream.stream_id, is_unclaimed}, response);
     co_return response;
+  }
+
+  Task<std::optional<StreamId>> TakeProbedStream(ServerRequest& request,
+                                                 std::optional<StreamId> cookie_id) {
+    const auto id = probed_streams_.TakeStream(ComputePlayerKey(request), cookie_id);
+    if (!id || cookie_id) co_return id;
+    // The player that probed may be reading from the URL to which its probe was redirected.
+    const StreamCall heartbeat{.kind = StreamCallKind::kHeartbeat, .stream_id = *id};
+    const ApiReply reply = co_await service_.ExecuteCall(heartbeat);
+    co_return reply.stream.problem || reply.stream.is_connected ? std::nullopt : id;
+  }
+
+  // A demuxer seeks by a binary search over byte offsets, and first reads the end of the stream.
+  // It is told the length without rendition switches, which stays the same for a whole playback.
+  Task<> AddStreamLength(ApiReply& located) const {
+    const StreamCall get{.kind = StreamCallKind::kGet, .stream_id = located.stream.stream_id};
+    const StreamReply stream = (co_await service_.ExecuteCall(get)).stream;
+    const auto placed = context_.titles.registry().FindByVersion(stream.title_version);
+    if (!placed || !stream.reservation || stream.reservation->splices().empty()) co_return;
+    const pb::Splice& start = stream.reservation->splices(0);
+    const Bytes length = placed->title->renditions()[start.rendition()].size() -
+                         Bytes(start.source_offset() - start.stream_offset());
+    located.location += fmt::format("?{}={}", kLengthParameter, length.count());
   }
 
   Task<ApiReply> StartPlayback(ServerRequest& request, Calls calls) const {
@@ -107,48 +144,15 @@ class StockPlayerHandler {
     co_return co_await service_.LocateMedia(request, calls.locate);
   }
 
-  // The cookie is valid for one URL, so another title or position gets another stream.
-  std::string FormatCookiePrefix(const ServerRequest& request) const {
-    return fmt::format("wavelength_stream={:016x}.", Signer("").HashMessage("url", request.target));
-  }
-
-  std::optional<StreamId> FindCookieStream(const ServerRequest& request) const {
-    const std::string_view cookies = request.headers.Get("Cookie");
-    const std::string prefix = FormatCookiePrefix(request);
-    const size_t start = cookies.find(prefix);
-    if (start == std::string_view::npos) return std::nullopt;
-    const std::string_view rest = cookies.substr(start + prefix.size());
-    return VerifyStreamId(context_.secret.GetSigner(kStreamKeyPath),
-                          rest.substr(0, rest.find(';')));
-  }
-
-  uint64_t ComputePlayerKey(const ServerRequest& request) const {
-    return Signer("").HashMessage(
-        "player", fmt::format("{} {} {}", context_.shard_router.GetClientIp(request),
-                              request.target, request.headers.Get("User-Agent")));
-  }
-
-  void PutProbedStream(const ServerRequest& request, StreamId id) {
-    const ProbedStream probed{ComputePlayerKey(request), id};
-    const std::lock_guard lock(mutex_);
-    probed_streams_.push_front(probed);
-    if (probed_streams_.size() > kMaxProbeCount) probed_streams_.pop_back();
-  }
-
-  std::optional<StreamId> TakeProbedStream(const ServerRequest& request) {
-    const uint64_t key = ComputePlayerKey(request);
-    const std::lock_guard lock(mutex_);
-    const auto probed = std::ranges::find(probed_streams_, key, &ProbedStream::player_key);
-    if (probed == probed_streams_.end()) return std::nullopt;
-    const StreamId id = probed->stream_id;
-    probed_streams_.erase(probed);
-    return id;
+  size_t ComputePlayerKey(const ServerRequest& request) const {
+    return std::hash<std::string>()(fmt::format("{} {} {}",
+                                                context_.shard_router.GetClientIp(request),
+                                                request.target, request.headers.Get("User-Agent")));
   }
 
   const ApiContext& context_;
   const StreamService service_;
-  std::mutex mutex_;
-  std::deque<ProbedStream> probed_streams_;  // Newest first.
+  ProbedStreams probed_streams_;
 };
 
 }  // namespace

@@ -15,6 +15,7 @@ StreamService::StreamService(const ApiContext& context)
     : context_(context),
       public_url_(context.config.GetPublicUrl(context.self)),
       shed_counter_(context.metrics.GetCounter("shed_calls_total", "Calls refused for overload")) {
+  if (const Result<UrlParts> url = SplitUrl(public_url_)) path_prefix_ = GetPathPrefix(*url);
   for (size_t kind = 0; kind < kCallNames.size(); ++kind) {
     latencies_[kind] = &context.metrics.GetLatencyHistogram(
         "call_seconds", "Time from a stream call to its reply", {{"call", kCallNames[kind]}});
@@ -50,6 +51,7 @@ Task<ApiReply> StreamService::ExecuteCall(StreamCall call) const {
     if (stream.problem->reason == ProblemReason::kOverloaded) shed_counter_.Increment();
   } else if (kind != StreamCallKind::kStop && kind != StreamCallKind::kLocate) {
     reply.public_id = SignStreamId(context_.secret.GetSigner(kStreamKeyPath), stream.stream_id);
+    reply.path_prefix = path_prefix_;
     reply.media_url = fmt::format("{}/v1/streams/{}/media/{}", public_url_, reply.public_id,
                                   stream.playback_index);
   }

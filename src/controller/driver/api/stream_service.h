@@ -26,6 +26,7 @@ class StreamService {
 
   const ApiContext& context_;
   const std::string public_url_;
+  std::string path_prefix_;                                            // Of public_url_.
   std::array<prometheus::Histogram*, kCallNames.size()> latencies_{};  // By StreamCallKind.
   prometheus::Counter& shed_counter_;
 };
