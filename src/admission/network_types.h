@@ -52,6 +52,7 @@ struct LinkBudget {
   Rate measured;
   Rate limit;
   Duration queue_delay{};
+  bool is_saturated = false;  // Its capacity has fallen by an unknown amount, so no load may rise.
 };
 
 struct NodeDescription {

@@ -5,6 +5,7 @@
 #include "admission/admission_queue.h"
 #include "admission/cache/cache_policy.h"
 #include "admission/ledger/resource_usage.h"
+#include "admission/logged_load.h"
 #include "admission/replanning/batch_replanner.h"
 #include "admission/replanning/path_repair.h"
 #include "admission/reservation_codec.h"
@@ -187,15 +188,14 @@ PlanOutcome Planner::ContinueStream(const StreamProgress& progress,
                                          progress.acknowledged_offset.count(), end_offset.count()),
                    .stream_size = end_offset};
   }
-  if (auto failure = PlanContinuation(state, stream, position, failed_relay)) {
-    // The viewer will ask again, and has priority over admissions and upgrades.
-    if (failure->resource) {
-      state.ledger.CloseToAdmissionsAndUpgrades(*failure->resource,
-                                                ClosureReason::kReturningViewer);
-    }
-    return MakeRefusal(*failure);
+  const PlanResult result = PlanContinuation(state, stream, position, cause, failed_relay);
+  const auto* shortage = std::get_if<Shortage>(&result);
+  if (shortage == nullptr) return std::get<StreamChange>(result);
+  // The viewer will ask again, and has priority over admissions and upgrades.
+  if (shortage->resource) {
+    state.ledger.CloseToAdmissionsAndUpgrades(*shortage->resource, ClosureReason::kReturningViewer);
   }
-  return StreamChange{stream.id, cause, position.GetClockMode()};
+  return MakeRefusal(*shortage);
 }
 
 void Planner::SetGuardMargin(StreamId id, Duration margin) {
@@ -284,18 +284,22 @@ bool Planner::FitsMeasuredCapacity(StreamId id, LedgerTime now) {
   return state.ledger.FitsMeasuredCapacity(state.streams.Get(id).reservation);
 }
 
-PathLoad Planner::CheckPathLoad(StreamId id, LedgerTime now) {
+bool Planner::FitsWithHolds(StreamId id, LedgerTime now) {
   PlannerState& state = components_->AdvanceTo(now);
-  PathLoad result = PathLoad::kFits;
-  for (const Claim& claim : state.ledger.ListClaims(state.streams.Get(id).reservation)) {
-    if (claim.is_backup()) continue;
-    LedgerResource& resource = *claim.resource;
-    const LoadUnits excess = resource.FindOvercommitment();
-    if (excess > 0) return PathLoad::kOvercommitted;
-    if (excess + resource.budget.held > 0) result = PathLoad::kFitsWithoutHolds;
-  }
-  return result;
+  return LoggedLoad(state.ledger, state.streams).FitsWithHolds(id);
 }
+
+std::vector<StreamId> Planner::SelectChangesToLog(std::span<const StreamId> ids, LedgerTime now) {
+  PlannerState& state = components_->AdvanceTo(now);
+  LoggedLoad load(state.ledger, state.streams);
+  std::vector<StreamId> selected_ids;
+  for (const StreamId id : ids) {
+    if (load.TryAddChange(id)) selected_ids.push_back(id);
+  }
+  return selected_ids;
+}
+
+void Planner::RecordLoggedChange(StreamId id) { components_->state.streams.RecordLoggedChange(id); }
 
 CapacityHold Planner::ConfirmChange(StreamId id) {
   return components_->state.streams.ConfirmChange(id);

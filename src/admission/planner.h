@@ -77,9 +77,15 @@ class Planner {
   // False if capacity that the stream needs has been lost since it was planned, to a lower
   // measurement or to a failover (P1, P2).
   bool FitsMeasuredCapacity(StreamId id, LedgerTime now);
-  PathLoad CheckPathLoad(StreamId id, LedgerTime now);  // The stream must have a path.
-  CapacityHold ConfirmChange(StreamId id);              // The change is in the log.
-  void ReleaseHold(const CapacityHold& hold);           // The old relay has stopped or is fenced.
+  // True if the stream's change may enter the log whatever becomes of other pending changes: where
+  // it raises the load, that fits the measured capacity less the holds.
+  bool FitsWithHolds(StreamId id, LedgerTime now);
+  // Those of the pending changes `ids` that fit beside what is in the log, if logged in this order.
+  // The caller must log them.
+  std::vector<StreamId> SelectChangesToLog(std::span<const StreamId> ids, LedgerTime now);
+  void RecordLoggedChange(StreamId id);        // The pending change precedes all later records.
+  CapacityHold ConfirmChange(StreamId id);     // The change is in the log.
+  void ReleaseHold(const CapacityHold& hold);  // The old relay has stopped or is fenced.
   void AbortChange(StreamId id,
                    LedgerTime now);  // Restores the previous reservation; erases a new stream.
 

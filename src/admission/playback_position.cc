@@ -10,10 +10,8 @@
 namespace wavelength {
 namespace {
 
-// A relay's report is at most this old when it is used.
-constexpr Duration kMaxReportAge = 100ms;
-// From a relay's report until it has the committed plan, also in a large batch.
-constexpr Duration kMaxCommitDelay = 500ms;
+// To plan and log a change, also in a large batch.
+constexpr Duration kMaxLogDelay = 500ms;
 
 // The offset at which the startup lead ends, unless the client's buffer ends it earlier; or 0. The
 // schedule's own guard time covers a failover from there on; see journal/lossy-access-paths.md.
@@ -69,8 +67,12 @@ LedgerTime ChooseClockOrigin(const Reservation& reservation, const StreamProgres
                              LedgerTime observed_origin) {
   if (!progress.is_connected) return observed_origin;
   const Duration lateness = observed_origin - reservation.clock_origin;
-  const bool is_on_time = reservation.send && lateness >= 0s && lateness <= kStartTolerance;
-  return is_on_time ? reservation.clock_origin : observed_origin - kMaxReportAge;
+  const bool is_on_time =
+      reservation.send && lateness >= 0s && lateness - progress.age <= kStartTolerance;
+  // A clock may run later than its reservation, but never earlier.
+  return is_on_time
+             ? reservation.clock_origin
+             : observed_origin - progress.age - progress.control_timing.GetMaxRoundTrip() / 2;
 }
 
 }  // namespace
@@ -111,8 +113,10 @@ PlaybackPosition ResolvePosition(const PlannedStream& stream, const StreamProgre
 
   position.clock_origin = ChooseClockOrigin(reservation, progress, now - position.clock);
   if (progress.is_connected && reservation.send) {
-    position.min_switch_offset = std::max(
-        position.offset, ComputeMaxSentOffset(reservation, position.clock + kMaxCommitDelay));
+    position.min_switch_offset =
+        std::max(position.offset,
+                 ComputeMaxSentOffset(reservation,
+                                      position.clock + progress.GetNetworkDelay() + kMaxLogDelay));
   }
   return position;
 }

@@ -207,7 +207,7 @@ void StreamTable::AddHolds(PendingChange& change, const StreamLoad* confirmed_lo
   ledger_.AddHold(change.backup_hold, 1);
 }
 
-StreamTable::PendingChange StreamTable::TakePendingChange(StreamId id) {
+PendingChange StreamTable::TakePendingChange(StreamId id) {
   const auto pending = pending_changes_.find(id);
   WL_CHECK(pending != pending_changes_.end());
   PendingChange change = std::move(pending->second);

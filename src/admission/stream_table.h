@@ -42,6 +42,14 @@ struct StreamTableEntry {
   LedgerTime next_replan_time{};
 };
 
+struct PendingChange {
+  Reservation confirmed;
+  CapacityHold hold;
+  CapacityHold backup_hold;  // Ends with the change: a backup node has nothing to stop.
+  bool is_shedding = false;  // It relieves an overcommitted link.
+  bool is_logged = false;    // It precedes every later record in the log.
+};
+
 // True if a failover left the stream without its origin lead, and perhaps with less guard time.
 bool LacksLead(const Reservation& reservation);
 // True if the stream lacks its lead or plays below its best rendition.
@@ -78,17 +86,16 @@ class StreamTable {
   // members have changed.
   bool SetSharedLink(SharedLinkIndex index, LinkScope scope);
 
+  const boost::unordered_flat_map<StreamId, PendingChange>& pending_changes() const {
+    return pending_changes_;
+  }
+  void RecordSheddingChange(StreamId id) { pending_changes_.at(id).is_shedding = true; }
+  void RecordLoggedChange(StreamId id) { pending_changes_.at(id).is_logged = true; }
   // End a pending change. Each erases a stream that is left in STREAM_ENDED.
   CapacityHold ConfirmChange(StreamId id);
   void AbortChange(StreamId id);
 
  private:
-  struct PendingChange {
-    Reservation confirmed;
-    CapacityHold hold;
-    CapacityHold backup_hold;  // Ends with the change: a backup node has nothing to stop.
-  };
-
   const StreamLoad& ComputeLoad(const Reservation& reservation);
   // Adds the stream's reservation with `sign`. Returns its load, or null if the ledger's worker
   // takes the update.
@@ -107,7 +114,7 @@ class StreamTable {
   boost::unordered_flat_map<StreamId, PendingChange> pending_changes_;
   StreamLoad load_;
   std::pair<const Reservation*, LedgerTime> load_key_;  // What load_ was computed for.
-  StreamLoad next_load_;                                // Scratch space of ReplaceReservation.
+  StreamLoad next_load_;                                // Scratch space.
 };
 
 // Yields the entries of a table in portions, so that each is seen about twice a second.

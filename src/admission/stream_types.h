@@ -39,6 +39,10 @@ struct Refusal {
 
 // The actual state of a stream, from its relay or from its client.
 struct StreamProgress {
+  // The network's part of the time from a report until its relay has a committed plan: the report's
+  // age, a round trip for the prepare, and the way of the commit.
+  Duration GetNetworkDelay() const { return age + control_timing.GetMaxRoundTrip() * 3 / 2; }
+
   StreamId stream_id = 0;
   std::optional<Duration> clock;  // Absent: estimate it from the reservation and the offset.
   bool is_clock_running = true;
@@ -69,13 +73,6 @@ struct StreamChange {
   pb::ClockMode clock_mode = pb::CLOCK_STARTS_ON_CONNECT;
   std::string_view plan_option;        // The name of the plan option that it uses, if any.
   std::optional<ResourceId> resource;  // The overcommitted link that caused it.
-};
-
-// The load of the fullest link on a stream's path, against that link's limit.
-enum class PathLoad {
-  kFits,
-  kFitsWithoutHolds,  // It fits only with capacity that other changes have just released.
-  kOvercommitted,
 };
 
 using PlanOutcome = std::variant<StreamChange, Refusal>;

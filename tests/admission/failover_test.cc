@@ -116,7 +116,13 @@ TEST(PathLoadTest, RelayBufferThatAnUnloggedChangeReleasesIsHeld) {
   const PlanOutcome outcome = network.planner.ContinueStream(
       network.planner.EstimateProgress(1, network.now), std::nullopt, network.now);
   ASSERT_TRUE(std::holds_alternative<StreamChange>(outcome));
-  EXPECT_EQ(network.planner.CheckPathLoad(1, network.now), PathLoad::kFitsWithoutHolds);
+  const std::array<StreamId, 1> ids{1};
+  EXPECT_FALSE(network.planner.FitsWithHolds(1, network.now));
+  EXPECT_THAT(network.planner.SelectChangesToLog(ids, network.now), IsEmpty());
+  for (const auto& [id, reservation] : network.log) {
+    if (id != 1) network.planner.RecordLoggedChange(id);
+  }
+  EXPECT_THAT(network.planner.SelectChangesToLog(ids, network.now), testing::ElementsAre(1));
 }
 
 TEST_P(FailoverTest, UnprotectedStreamIsDowngradedBeforeItReturnsToAReportedRelay) {
@@ -144,15 +150,23 @@ TEST_P(FailoverTest, ProtectedStreamRestartsPromptlyEvenIfItsBackupIsFull) {
   TestNetwork network({.admission = MakeConfig(), .relay_count = 2, .relay_egress = 100_Mbps});
   ReachFullLoad(network);
   const StreamId id = network.FindStreamsOn(network.GetRelay(0)).front();
-  network.SetLimit({network.GetRelay(1), ResourceKind::kEgress}, 10_Mbps);
   StreamProgress progress = network.planner.EstimateProgress(id, network.now);
   progress.clock = network.planner.SummarizeStream(id).first_frame_time;
   progress.is_clock_running = false;
   progress.acknowledged_offset = 1_B;
-  network.ConfirmOutcome(
-      network.planner.ContinueStream(progress, network.GetRelay(0), network.now));
+  const auto fail_over = [&] {
+    return network.planner.ContinueStream(progress, network.GetRelay(0), network.now);
+  };
+  const ResourceId backup{network.GetRelay(1), ResourceKind::kEgress};
+  const Rate floor_sum(network.planner.GetUsage(backup, network.now).floor_sum);
+  network.SetLimit(backup, floor_sum);
+  EXPECT_EQ(GetRefusalReason(fail_over()), RefusalReason::kNoCapacity);
+
+  network.SetLimit(backup, floor_sum + 2_Mbps);
+  EXPECT_EQ(std::get<StreamChange>(fail_over()).plan_option, "forced_short_startup");
   EXPECT_EQ(network.planner.SummarizeStream(id).path->relay, network.GetRelay(1));
   EXPECT_LT(network.planner.SummarizeStream(id).startup_delay, 1s);
+  EXPECT_THAT(network.planner.SelectChangesToLog({&id, 1}, network.now), IsEmpty());
 }
 
 TEST_P(FailoverTest, DoesNotAdvanceTheClockOfAViewerThatReportsOnlyItsOffset) {
@@ -206,7 +220,7 @@ TEST(LeadEndOffsetTest, IsSizedForTheRenditionBeingSentBeforeADowngrade) {
 }
 
 TEST(DelayedSendTest, StatesTheGuardTimeThatRemainsAtASwitch) {
-  PlannerState state({}, 1);
+  Ledger ledger({});
   const Region region;
   PlannedStream stream{.ladder = GetTestTitles()[0]->renditions(),
                        .client_buffer_size = 4_MiB,
@@ -218,9 +232,9 @@ TEST(DelayedSendTest, StatesTheGuardTimeThatRemainsAtASwitch) {
   position.clock = keyframe.time - 4s;
   position.clock_origin = 0s;
   position = SwitchRendition(stream, position, 3).value();
-  stream.reservation = DraftJoinedSend(state, stream, position, kDowngradeOptions).value();
+  stream.reservation = DraftJoinedSend({}, ledger, stream, position, kDowngradeOptions).value();
   position.clock += kAmpleBufferSilenceTimeout;
-  EXPECT_LT(DraftDelayedSend(state, stream, position)->initial_guard.guard_time,
+  EXPECT_LT(DraftDelayedSend(stream, position, 0s)->initial_guard.guard_time,
             EstimateBufferedTime(stream.ladder, position) - 300ms);
 }
 

@@ -74,6 +74,7 @@ void Ledger::SetBudget(ResourceId id, const LinkBudget& link) {
   budget.limit = scale_.ConvertCapacity(link.limit.count());
   budget.floor_limit = static_cast<LoadUnits>(max_floor_fraction_ * budget.limit);
   budget.queue_delay = link.queue_delay;
+  budget.is_saturated = link.is_saturated;
   if (std::abs(budget.limit - budget.limit_at_hold_down) >
       kHoldDownThreshold * budget.limit_at_hold_down) {
     // The node has already held an increase down.
@@ -204,6 +205,11 @@ void Ledger::ClearSeekReserves() {
 
 void Ledger::StartHoldDown(ResourceId link) {
   GetResource(link).budget.hold_down_until = now() + kHoldDownDuration;
+}
+
+void Ledger::RaiseUnmeasuredDemand(ResourceId link, LoadUnits load) {
+  AddUnmeasuredDemand(link, 0);
+  AddUnmeasuredDemand(link, std::max(load - GetResource(link).budget.unmeasured_demand, 0));
 }
 
 void Ledger::AddUnmeasuredDemand(ResourceId link, LoadUnits load) {

@@ -78,7 +78,9 @@ class Ledger {
   void ClearSeekReserves();
   bool has_seek_reserves() const { return !seek_reserve_links_.empty(); }
   void StartHoldDown(ResourceId link);
+  // These ask for probes during the next second, of a sum of loads or of at least `load`.
   void AddUnmeasuredDemand(ResourceId link, LoadUnits load);
+  void RaiseUnmeasuredDemand(ResourceId link, LoadUnits load);
 
  private:
   struct Node {

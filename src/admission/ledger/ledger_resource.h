@@ -35,6 +35,7 @@ struct ResourceBudget {
   LoadUnits limit_at_hold_down = 0;
   // How long the bytes that the node had handed to the link at its last report delay later ones.
   Duration queue_delay{};
+  bool is_saturated = false;  // See LinkBudget.
   // Until then, the backlog of a deep drop needs all of the rate that is not reserved.
   LedgerTime backlogged_until = LedgerTime::min();
   // When the measurement last fell, or a change with priority over admissions last added load.

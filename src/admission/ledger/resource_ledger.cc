@@ -44,6 +44,15 @@ void ResourceLedger::AddLoad(const SlotLoad& load, int sign) {
   cached_peak_load_ = reserved_.peaks.FindPeak();
 }
 
+void ResourceLedger::CopyReservedLoad(const ResourceLedger& other) {
+  slot_end_ = other.slot_end_;
+  first_block_ = other.first_block_;
+  present_slot_ = other.present_slot_;
+  reserved_ = other.reserved_;
+  cached_imminent_demand_.reset();
+  cached_peak_load_.reset();
+}
+
 LoadUnits ResourceLedger::AddBackup(NodeIndex failed_node, const BlockLoad& load, int sign) {
   cached_imminent_demand_.reset();
   backups_.AddLoad(failed_node, load, sign);
@@ -116,6 +125,16 @@ double ResourceLedger::SumSquaredExcess(const SlotLoad& load, const SlotLoad& re
     return true;
   });
   return sum;
+}
+
+bool ResourceLedger::FitsIncrease(const SlotLoad& load, const SlotLoad& former,
+                                  LoadUnits capacity) const {
+  return CheckFullBlocks(
+      reserved_.peaks, kNoLoad.peaks, kNoLoad.peaks, capacity, [&](size_t block) {
+        return std::ranges::all_of(ListSlots(block), [&](size_t slot) {
+          return load.GetSlot(slot) <= former.GetSlot(slot) || reserved_.GetSlot(slot) <= capacity;
+        });
+      });
 }
 
 bool ResourceLedger::FitsWithSpare(LoadUnits capacity) {

@@ -50,6 +50,8 @@ class ResourceLedger {
   void AddLoad(const SlotLoad& load, int sign);
   // Returns the new sum for that node in the next block.
   LoadUnits AddBackup(NodeIndex failed_node, const BlockLoad& load, int sign);
+  // Takes the time and the reserved load of `other`, and none of its backups.
+  void CopyReservedLoad(const ResourceLedger& other);
   const SlotLoad& reserved() const { return reserved_; }
 
   // The checks assume that a stream gives up `replaced`, which is in the ledger. They ignore the
@@ -62,6 +64,9 @@ class ResourceLedger {
   // The sum over all slots of the squared excess over `capacity`, with `load` for `replaced`.
   double SumSquaredExcess(const SlotLoad& load, const SlotLoad& replaced, LoadUnits capacity) const;
 
+  // True if the reserved load, which includes `load`, is within `capacity` wherever `load` exceeds
+  // `former`.
+  bool FitsIncrease(const SlotLoad& load, const SlotLoad& former, LoadUnits capacity) const;
   // True if the reserved load and the spare are within `capacity` at all times.
   bool FitsWithSpare(LoadUnits capacity);
 

@@ -69,13 +69,14 @@ bool CapacityCheck::ExceedsFloorLimit(const LedgerResource& resource, LoadUnits 
 PlacementFailure CapacityCheck::CheckCapacities(const Claim& claim, const BlockLoad& load,
                                                 auto fits) {
   const ResourceBudget& budget = claim.resource->budget;
-  const bool needs_measurement = rules_.priority <= Priority::kUpgrade;
+  const bool is_optional = rules_.priority <= Priority::kUpgrade;
+  const bool needs_measurement = is_optional || (rules_.needs_measurement && !claim.is_backup());
+  const LoadUnits held = is_optional ? budget.held : 0;
   const LoadUnits limit = budget.limit - ComputeSeekHeadroom(*claim.resource, rules_);
-  if (fits(needs_measurement ? std::min(budget.measured, limit) - budget.held : limit)) {
+  if (fits((needs_measurement ? std::min(budget.measured, limit) : limit) - held))
     return std::nullopt;
-  }
   const ResourceId id = claim.resource->id;
-  if (needs_measurement && budget.measured < limit && fits(limit - budget.held)) {
+  if (needs_measurement && budget.measured < limit && fits(limit - held)) {
     unmeasured_loads_.emplace_back(id, load.FindPeak());
     return Shortage{RefusalReason::kUnmeasured, id};
   }
@@ -83,14 +84,13 @@ PlacementFailure CapacityCheck::CheckCapacities(const Claim& claim, const BlockL
 }
 
 PlacementFailure CapacityCheck::CheckPrimary(const Claim& claim) {
-  if (rules_.priority == Priority::kForced) return std::nullopt;
   LedgerResource& resource = *claim.resource;
   const ResourceBudget& budget = resource.budget;
   const Shortage shortage{RefusalReason::kNoCapacity, resource.id,
                           FindClosure(budget, rules_, ledger_.now())};
   if (shortage.closure || &resource == rules_.avoided_link) return shortage;
-  const bool is_relieved = resource.id == rules_.relieved_link;
-  const bool is_backlogged = ledger_.now() < budget.backlogged_until;
+  const bool is_relieved = rules_.relieved_link && &resource == &rules_.relieved_link->link();
+  const bool is_backlogged = budget.is_saturated || ledger_.now() < budget.backlogged_until;
   if (!is_relieved && !is_backlogged && FitsUpperBounds(resource, bounds_[claim.load])) {
     return std::nullopt;
   }
@@ -102,16 +102,21 @@ PlacementFailure CapacityCheck::CheckPrimary(const Claim& claim) {
   // Overlapping links can be overcommitted together, and a change may then relieve all of them.
   if (rules_.relieved_link && resource.is_link() && former.floor() > 0 &&
       (is_relieved || resource.FindOvercommitment() > 0)) {
-    if (sum.SumSquaredExcess(load, former, budget.limit) <
-        sum.SumSquaredExcess(former, former, budget.limit)) {
+    const ResourceLedger& total = is_relieved ? rules_.relieved_link->load() : sum;
+    if (total.SumSquaredExcess(load, former, budget.limit) <
+        total.SumSquaredExcess(former, former, budget.limit)) {
       return std::nullopt;
     }
     if (is_relieved) return shortage;
   }
+  const LoadUnits added_floor = load.floor() - former.floor();
+  if (rules_.priority == Priority::kForced) {
+    const bool fits = added_floor <= 0 || sum.reserved().floor() + added_floor <= budget.limit;
+    return fits ? PlacementFailure() : shortage;
+  }
   if (is_backlogged && FindMaxDifference(load, former) > 0) return shortage;
 
   const bool is_urgent = rules_.priority >= Priority::kUrgent;
-  const LoadUnits added_floor = load.floor() - former.floor();
   if (!is_urgent && added_floor > 0 &&
       ExceedsFloorLimit(resource, sum.reserved().floor() + added_floor)) {
     return shortage;
@@ -130,7 +135,8 @@ PlacementFailure CapacityCheck::CheckBackup(const Claim& claim) {
   // No other choice of a backup avoids this claim, and backups are optional for an urgent change.
   // An overcommitted link has no spare, with or without the change.
   if (claim.part == PathPart::kOrigin &&
-      (rules_.priority >= Priority::kUrgent || resource.id == rules_.relieved_link)) {
+      (rules_.priority >= Priority::kUrgent ||
+       (rules_.relieved_link && &resource == &rules_.relieved_link->link()))) {
     return std::nullopt;
   }
   // On a closed resource, a new stream's backup may share the spare but not enlarge it.

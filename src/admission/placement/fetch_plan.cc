@@ -120,7 +120,8 @@ const StoredSchedule& ChooseBalancedCurvePoint(Ledger& ledger, const Topology& t
 
 const StoredSchedule* ChooseRelievingCurvePoint(Ledger& ledger, const PlannedStream& stream,
                                                 Reservation draft, Bytes fetched_offset,
-                                                ResourceId link, const SlotLoad& former_load) {
+                                                const SheddingTarget& link,
+                                                const SlotLoad& former_load) {
   // A stream takes up to a few times its share of the free buffer, since the gain diminishes.
   constexpr double kMaxShareCount = 4;
   const NodeIndex relay = draft.path.relay;
@@ -130,10 +131,9 @@ const StoredSchedule* ChooseRelievingCurvePoint(Ledger& ledger, const PlannedStr
   const double max_buffer =
       own_buffer + share * (FindAvailableBuffer(ledger, relay, stream.reservation) - own_buffer);
 
-  LedgerResource& resource = ledger.GetResource(link);
   const StoredSchedule* best = nullptr;
   const auto sum_excess = [&](const SlotLoad& load) {
-    return resource.GetLoad().SumSquaredExcess(load, former_load, resource.budget.limit);
+    return link.load().SumSquaredExcess(load, former_load, link.link().budget.limit);
   };
   double min_excess = sum_excess(former_load);
   const size_t near_slot = (ledger.now() % kBlockDuration + 2s) / kSlotDuration;

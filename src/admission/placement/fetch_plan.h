@@ -1,6 +1,7 @@
 #pragma once
 
 #include "admission/ledger/ledger.h"
+#include "admission/ledger/shedding_target.h"
 #include "smoothing/join.h"
 
 // The origin hop of a reservation: the trade between relay buffer and origin rate.
@@ -18,7 +19,8 @@ const StoredSchedule& ChooseBalancedCurvePoint(Ledger& ledger, const Topology& t
 // the excess of `link` most. Null if none is better than `former_load`, the stream's load on it.
 const StoredSchedule* ChooseRelievingCurvePoint(Ledger& ledger, const PlannedStream& stream,
                                                 Reservation draft, Bytes fetched_offset,
-                                                ResourceId link, const SlotLoad& former_load);
+                                                const SheddingTarget& link,
+                                                const SlotLoad& former_load);
 
 // Each of these sets the fetch schedule, the fetch floor, the cache fill and both buffer sizes.
 void PlanSmoothedFetch(Reservation& draft, const StoredSchedule& curve_point, Bytes fetched_offset,

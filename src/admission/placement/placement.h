@@ -1,5 +1,6 @@
 #pragma once
 
+#include "admission/ledger/shedding_target.h"
 #include "admission/planner_state.h"
 
 namespace wavelength {
@@ -19,7 +20,8 @@ enum class Priority {
   kUrgent,
   // The whole limit, where the alternative is a long stall. Backups are optional.
   kCritical,
-  // The first path, even if that overcommits it. Backups are optional.
+  // The first path that can carry the floors. The change enters the log only after other streams
+  // have shed the excess. Backups are optional.
   kForced,
 };
 
@@ -40,10 +42,11 @@ struct PlacementRules {
   std::optional<NodeIndex> avoided_node;         // An urgent change uses it if no other node is up.
   const LedgerResource* avoided_link = nullptr;  // The new path must not cross it.
   // The overcommitted link that the change relieves. The change need only reduce its excess.
-  std::optional<ResourceId> relieved_link;
+  const SheddingTarget* relieved_link = nullptr;
   Bytes fetched_offset;                         // The end of the valid bytes on required_relay.
   LedgerTime arrival_time = LedgerTime::max();  // Of a queued request.
-  bool is_lowest_rendition = false;             // The alternative is a longer startup delay.
+  bool needs_measurement = false;    // The change cannot wait for a probe before it is logged.
+  bool is_lowest_rendition = false;  // The alternative is a longer startup delay.
 };
 
 // Why a reservation could not be placed.

@@ -5,139 +5,20 @@
 namespace wavelength {
 namespace {
 
-constexpr Shortage kNoSchedule{RefusalReason::kBufferTooSmall};
+constexpr Shortage kScheduleShortage{RefusalReason::kBufferTooSmall};
 
 bool LacksSchedule(const PlacementFailure& failure) {
-  return failure && failure->reason == kNoSchedule.reason;
+  return failure && failure->reason == kScheduleShortage.reason;
 }
 
-bool LacksSpare(PlannerState& state, const Shortage& shortage) {
-  return shortage.resource && state.ledger.GetResource(*shortage.resource).FindHeadroom() < 0;
-}
-
-// The lowest rate at which a running clock does not underflow.
-constexpr SendOptions kMinGuardOptions{.guard_time = kMinGuardTime};
 // With less guard time left, a schedule that runs late is likely to underflow.
 constexpr Duration kMinGuardTimeForLag = 1s;
-// The interruption and an equally long stall must end within 3 s.
-constexpr Duration kMaxLagForStall = 1450ms;
-
-// Near a demanding scene, the floor itself needs a full buffer first, which can take a minute.
-constexpr std::array kFloorMultiples{2.0, 1.4, 1.0};
 // A viewer without a reservation asks again instead of waiting longer, as capacity may return.
 constexpr Duration kMaxUnreservedStartupDelay = 10s;
 
-// Such a stream must play again within 3 s, even if earlier failovers have taken its backup
-// capacity to catch up. A start at the floor rate can take much longer.
-bool IsProtectedFailover(const PlannerState& state, const Reservation& reservation,
-                         const PlacementRules& rules) {
-  const StreamPath& path = reservation.path;
-  return reservation.send && state.now() >= reservation.GetStartupEndTime() &&
-         rules.avoided_node == path.relay && !rules.required_relay && path.backup_relay &&
-         state.topology.IsUp(*path.backup_relay);
-}
-
-// Keeps the rendition if no switch is possible, as after the last keyframe.
-PlacementFailure PlanLowestRendition(PlannerState& state, const PlannedStream& stream,
-                                     const PlaybackPosition& position, const PlacementRules& rules,
-                                     const SendOptions& options) {
-  const auto failure =
-      PlanRendition(state, stream, position, stream.renditions.lowest, rules, options);
-  if (!LacksSchedule(failure)) return failure;
-  return PlanRendition(state, stream, position, position.rendition(), rules, options);
-}
-
-// Tries each rendition below position.rendition(), which had `failure`, and then the floor.
-PlacementFailure PlanLowerRate(PlannerState& state, const PlannedStream& stream,
-                               const PlaybackPosition& position, PlacementRules rules,
-                               PlacementFailure failure) {
-  const uint32_t lowest = stream.renditions.lowest;
-  for (uint32_t rendition = position.rendition() + 1; rendition <= lowest; ++rendition) {
-    failure = PlanRendition(state, stream, position, rendition, rules, kDowngradeOptions);
-    if (!failure) return std::nullopt;
-  }
-  // A paused stream's backup is only its floor. It must not take the backups of playing streams.
-  const pb::StreamState stream_state = stream.reservation.state;
-  const bool is_interrupted =
-      rules.priority == Priority::kUrgent && stream_state != pb::STREAM_PAUSED;
-  // Playing without a backup is better than staying suspended. If a capacity drop or a failure has
-  // taken the spare, a long startup delay does not restore it.
-  if (is_interrupted || stream_state == pb::STREAM_SUSPENDED || LacksSpare(state, *failure)) {
-    rules.priority = is_interrupted ? Priority::kCritical : Priority::kUrgent;
-    for (const SendOptions& options : {kDowngradeOptions, kMinGuardOptions}) {
-      if (!PlanLowestRendition(state, stream, position, rules, options)) return std::nullopt;
-    }
-  }
-  rules.fetch_choice = FetchChoice::kSameAsSend;
-  Duration max_delay = stream.reservation.has_path() ? Duration::max() : kMaxUnreservedStartupDelay;
-  if (IsProtectedFailover(state, stream.reservation, rules)) max_delay = kMaxLagForStall;
-  for (const double multiple : kFloorMultiples) {
-    failure = PlanRendition(state, stream, position, lowest, rules,
-                            MakeFloorOptions(multiple, max_delay));
-    if (!failure) break;
-  }
-  return failure;
-}
-
-// As PlanFailover, for a stream whose relay has stopped sending. If too little guard time is left
-// to run the former schedule late, the stream catches up, or else stalls at once: a stall that
-// began with the underflow would end too late.
-PlacementFailure PlanInterruptedFailover(PlannerState& state, const PlannedStream& stream,
-                                         PlaybackPosition& position) {
-  const auto delayed = DraftDelayedSend(state, stream, position);
-  const Duration lag = delayed ? -delayed->send->lead : 0s;
-  if (lag <= kMinGuardTime || delayed->initial_guard.guard_time >= kMinGuardTimeForLag) {
-    return PlanFailover(state, stream, position);
-  }
-
-  for (const Priority priority : {Priority::kUrgent, Priority::kCritical}) {
-    const PlacementRules rules{.priority = priority,
-                               .fetch_choice = FetchChoice::kSameAsSend,
-                               .avoided_node = stream.reservation.path.relay};
-    for (uint32_t index = position.rendition(); index <= stream.renditions.lowest; ++index) {
-      for (const SendOptions& options : {kDowngradeOptions, kMinGuardOptions}) {
-        if (!PlanRendition(state, stream, position, index, rules, options)) return std::nullopt;
-      }
-    }
-  }
-  // A client with more video than that would keep playing, and its clock would lead the plan's.
-  if (lag <= kMaxLagForStall &&
-      EstimateBufferedTime(stream.ladder, position) < kMinGuardTimeForLag) {
-    position.clock_origin.reset();
-  }
-  return PlanFailover(state, stream, position);
-}
-
-// Whether a node that the stream could use has failed, or `shortage` names a resource whose spare a
-// failure or a capacity drop has already taken.
-bool IsSpareInUse(PlannerState& state, const PlannedStream& stream, const Shortage& shortage) {
-  const auto is_up = [&](NodeIndex node) { return state.topology.IsUp(node); };
-  return !std::ranges::all_of(state.topology.FindOrigins(*stream.title), is_up) ||
-         !std::ranges::all_of(stream.region->relays, is_up) || LacksSpare(state, shortage);
-}
-
-// A playing stream reconnects to a relay that has not failed. It recovers as in a failover, but
-// prefers a lower rendition to the backup capacity of other streams.
-PlacementFailure PlanReconnect(PlannerState& state, const PlannedStream& stream,
-                               const PlaybackPosition& position, PlacementRules rules,
-                               const Shortage& shortage) {
-  if (IsSpareInUse(state, stream, shortage)) {
-    rules.priority = Priority::kUrgent;
-    return PlanRendition(state, stream, position, position.rendition(), rules,
-                         {.guard_time = kFailoverGuardTime});
-  }
-  for (uint32_t index = position.rendition(); index <= stream.renditions.lowest; ++index) {
-    for (const FetchChoice choice : {FetchChoice::kBalanced, FetchChoice::kSameAsSend}) {
-      rules.fetch_choice = choice;
-      if (!PlanRendition(state, stream, position, index, rules, kDowngradeOptions))
-        return std::nullopt;
-    }
-  }
-  // The floor covers the lowest rendition, but not always the frames before the switch to it.
-  const SendOptions options = MakeFloorOptions(1, kMaxLagForStall);
-  if (!PlanLowestRendition(state, stream, position, rules, options)) return std::nullopt;
-  rules.priority = Priority::kUrgent;
-  return PlanLowestRendition(state, stream, position, rules, options);
+// An interruption, the handshakes of a slow path and an equally long stall must end within 3 s.
+Duration ComputeMaxStall(const PlannedStream& stream) {
+  return 1450ms - std::min<Duration>(stream.guard_margin, 450ms);
 }
 
 bool AwaitsFill(const PlannerState& state, const PlannedStream& stream,
@@ -146,57 +27,150 @@ bool AwaitsFill(const PlannerState& state, const PlannedStream& stream,
          state.cache.ComputeFillDelay(stream, position.splices.front().keyframe_index) > 0s;
 }
 
-// The floor does not cover the frames before a switch, so a stream may have to exceed it briefly.
-// The renegotiator clears any overcommitment that results.
-PlacementFailure ForcePlan(PlannerState& state, const PlannedStream& stream,
-                           const PlaybackPosition& position, PlacementRules rules) {
-  const bool needs_short_startup =
-      !position.clock_origin && IsProtectedFailover(state, stream.reservation, rules);
-  rules.priority = Priority::kForced;
-  rules.fetch_choice = FetchChoice::kSameAsSend;
-  if (stream.reservation.is_cached()) {
-    // It has a floor on no origin link, and on no other relay.
-    if (AwaitsFill(state, stream, position)) return Shortage();
-    const StreamPath& path = stream.reservation.path;
-    rules.fetch_choice = FetchChoice::kCacheOnly;
-    if (!rules.required_relay) {
-      rules.required_relay = rules.avoided_node == path.relay ? path.backup_relay : path.relay;
-    }
-  }
-  return PlanLowestRendition(state, stream, position, rules,
-                             needs_short_startup ? kMinGuardOptions : MakeFloorOptions());
+bool HasUnavailableNode(const Topology& topology, const PlannedStream& stream) {
+  const auto is_up = std::bind_front(&Topology::IsUp, &topology);
+  return !std::ranges::all_of(topology.FindOrigins(*stream.title), is_up) ||
+         !std::ranges::all_of(stream.region->relays, is_up);
 }
 
-// The rest of PlanContinuation, after the stream's rendition had `failure` under `rules`.
-PlacementFailure PlanAfterShortage(PlannerState& state, const PlannedStream& stream,
-                                   PlaybackPosition& position, PlacementRules rules,
-                                   PlacementFailure failure, bool leaves_relay) {
-  const StreamPath path = stream.reservation.path;
-  const bool is_reported = path.relay == rules.avoided_node;
-  const bool has_backup = path.backup_relay && state.topology.IsUp(*path.backup_relay);
-  if (leaves_relay) {
-    if (!PlanInterruptedFailover(state, stream, position)) return std::nullopt;
-    rules = {.priority = Priority::kUrgent, .avoided_node = path.relay};
-    if ((!is_reported || !has_backup) && state.topology.AcceptsPlans(path.relay)) {
-      // A lower rendition on another relay is better than a relay that the client has reported.
-      if (is_reported && !PlanLowerRate(state, stream, position, rules, failure)) {
-        return std::nullopt;
-      }
-      // No other relay has free capacity. This one is draining, or was only silent because of its
-      // origin.
-      rules.required_relay = path.relay;
-      if (!PlanRendition(state, stream, position, position.rendition(), rules)) return std::nullopt;
-    }
-  } else if (stream.reservation.send && position.offset > 0_B &&
-             state.now() >= stream.reservation.GetStartupEndTime()) {
-    if (!PlanReconnect(state, stream, position, rules, *failure)) return std::nullopt;
-    rules.priority = Priority::kUrgent;
-  }
-  if (!PlanLowerRate(state, stream, position, rules, failure)) return std::nullopt;
+// kLate and kAboutToStall, for a stream whose relay has stopped sending.
+Situation AssessLag(const PlannedStream& stream, const PlaybackPosition& position, LedgerTime now) {
+  const auto delayed = DraftDelayedSend(stream, position, now);
+  const Duration lag = delayed ? -delayed->send->lead : 0s;
+  if (lag <= kMinGuardTime || delayed->initial_guard.guard_time >= kMinGuardTimeForLag) return 0;
+  // A client with more video than that would keep playing, and its clock would lead the plan's.
+  const bool may_stall = lag <= ComputeMaxStall(stream) &&
+                         EstimateBufferedTime(stream.ladder, position) < kMinGuardTimeForLag;
+  return situation::kLate | (may_stall ? situation::kAboutToStall : Situation());
+}
 
-  const bool has_floor =
-      stream.reservation.has_path() && (!leaves_relay || rules.required_relay || has_backup);
-  return has_floor && !ForcePlan(state, stream, position, rules) ? std::nullopt : failure;
+// Tries the plan options of one call, and learns more of its situation from their failures.
+class OptionSearch {
+ public:
+  OptionSearch(PlannerState& state, const PlannedStream& stream, PlaybackPosition& position)
+      : state_(state), stream_(stream), position_(position) {}
+
+  // `rules` restrict the path. `is_protected` is true for a failover that has a backup relay.
+  PlanResult Run(pb::ChangeCause cause, Situation facts, PlacementRules rules,
+                 bool is_protected = false) {
+    using namespace situation;  // NOLINT(google-build-using-namespace)
+    if (!stream_.reservation.has_path()) max_startup_delay_ = kMaxUnreservedStartupDelay;
+    if (is_protected) max_startup_delay_ = ComputeMaxStall(stream_);
+    for (const PlanOption& option : ListPlanOptions()) {
+      if (!option.AppliesTo(facts)) continue;
+      // A cheaper plan is better than a stall during a probe.
+      rules.needs_measurement =
+          (facts & kInterrupted) != 0 && option.priority < Priority::kCritical;
+      const PlacementFailure failure = TryOption(option, rules);
+      if (!failure) return StreamChange{stream_.id, cause, position_.GetClockMode(), option.name};
+      if (failure->resource || LacksSchedule(shortage_)) shortage_ = *failure;
+      if (option.priority < Priority::kChange) continue;
+      facts = LacksSchedule(failure) ? facts | kNoSchedule : facts & ~kNoSchedule;
+      if (!position_.clock_origin && is_protected && (facts & kHasFloor) != 0) {
+        facts |= kStalledFailover;
+      }
+      if (option.action == PlanAction::kRestart) facts &= ~(kLate | kAboutToStall);
+      if (failure->resource && state_.ledger.GetResource(*failure->resource).FindHeadroom() < 0) {
+        facts |= kMayTakeSpare;
+      }
+    }
+    return shortage_;
+  }
+
+ private:
+  PlacementFailure TryOption(const PlanOption& option, PlacementRules rules) {
+    const Reservation& former = stream_.reservation;
+    rules.priority = option.priority;
+    rules.fetch_choice = option.fetch_choice;
+    if (option.priority == Priority::kForced && former.is_cached()) {
+      // It has a floor on no origin link, and on no other relay.
+      if (AwaitsFill(state_, stream_, position_)) return Shortage();
+      rules.fetch_choice = FetchChoice::kCacheOnly;
+      if (!rules.required_relay) {
+        const StreamPath& path = former.path;
+        rules.required_relay = rules.avoided_node == path.relay ? path.backup_relay : path.relay;
+      }
+    }
+    if (option.action == PlanAction::kDelaySchedule) {
+      auto draft = DraftDelayedSend(stream_, position_, state_.now());
+      return draft ? PlaceStream(state_, stream_, *std::move(draft), rules) : kScheduleShortage;
+    }
+    if (option.action == PlanAction::kRestart) position_.clock_origin.reset();
+
+    const uint32_t current = position_.rendition();
+    const auto [best, lowest] = stream_.renditions;
+    switch (option.renditions) {
+      case Renditions::kBest:
+        return TryRenditions(option, rules, best, best);
+      case Renditions::kCurrent:
+        return TryRenditions(option, rules, current, current);
+      case Renditions::kCurrentOrLower:
+        return TryRenditions(option, rules, current, lowest);
+      case Renditions::kLower:
+        return TryRenditions(option, rules, current + 1, lowest);
+      default:
+        const PlacementFailure failure = TryRenditions(option, rules, lowest, lowest);
+        // A longer startup is never a reason to keep a higher rendition.
+        return LacksSchedule(failure) && (position_.offset > 0_B || !IsAtFloor(option))
+                   ? TryRenditions(option, rules, current, current)
+                   : failure;
+    }
+  }
+
+  static bool IsAtFloor(const PlanOption& option) {
+    return option.schedules.front().max_floor_multiple.has_value();
+  }
+
+  PlacementFailure TryRenditions(const PlanOption& option, const PlacementRules& rules,
+                                 uint32_t first, uint32_t last) {
+    PlacementFailure failure = shortage_;
+    for (uint32_t rendition = first; rendition <= last; ++rendition) {
+      for (SendOptions schedule : option.schedules) {
+        if (IsAtFloor(option) && option.priority != Priority::kForced) {
+          schedule.max_startup_delay =
+              option.limits_stall ? ComputeMaxStall(stream_) : max_startup_delay_;
+        }
+        failure = PlanRendition(state_, stream_, position_, rendition, rules, schedule);
+        if (!failure) return std::nullopt;
+      }
+    }
+    return failure;
+  }
+
+  PlannerState& state_;
+  const PlannedStream& stream_;
+  PlaybackPosition& position_;
+  Duration max_startup_delay_ = Duration::max();
+  Shortage shortage_ = kScheduleShortage;  // The most informative failure.
+};
+
+// `facts` describe the stream. Its client has reported the relay if that is `avoided_node`.
+PlanResult PlanFailover(PlannerState& state, const PlannedStream& stream,
+                        PlaybackPosition& position, pb::ChangeCause cause,
+                        std::optional<NodeIndex> avoided_node, Situation facts) {
+  using namespace situation;  // NOLINT(google-build-using-namespace)
+  const Reservation& former = stream.reservation;
+  const NodeIndex relay = former.path.relay;
+  state.ledger.RecordFailover(relay);
+  const bool is_reported = relay == avoided_node;
+  const bool has_backup =
+      former.path.backup_relay && state.topology.IsUp(*former.path.backup_relay);
+  // The relay may be draining, or may have been silent only because of its origin.
+  const bool may_stay = (!is_reported || !has_backup) && state.topology.AcceptsPlans(relay);
+  // A paused stream's backup is only its floor. It must not take the backups of playing streams.
+  if (former.state != pb::STREAM_PAUSED) facts |= kInterrupted;
+
+  Situation leaving_facts = facts | kFailover | AssessLag(stream, position, state.now());
+  if (has_backup && !may_stay) leaving_facts |= kHasFloor;
+  if (may_stay && !is_reported) leaving_facts |= kKeepsRendition;
+  const bool is_protected = has_backup && former.send && state.now() >= former.GetStartupEndTime();
+  PlanResult result = OptionSearch(state, stream, position)
+                          .Run(cause, leaving_facts, {.avoided_node = relay}, is_protected);
+  if (may_stay && std::holds_alternative<Shortage>(result)) {
+    return OptionSearch(state, stream, position)
+        .Run(cause, facts | kStay | kHasFloor, {.required_relay = relay, .avoided_node = relay});
+  }
+  return result;
 }
 
 }  // namespace
@@ -205,8 +179,9 @@ PlacementFailure PlanRendition(PlannerState& state, const PlannedStream& stream,
                                const PlaybackPosition& position, uint32_t rendition,
                                PlacementRules rules, const SendOptions& options) {
   const auto switched = SwitchRendition(stream, position, rendition);
-  auto draft = switched ? DraftJoinedSend(state, stream, *switched, options) : std::nullopt;
-  if (!draft) return kNoSchedule;
+  auto draft = switched ? DraftJoinedSend(state.config, state.ledger, stream, *switched, options)
+                        : std::nullopt;
+  if (!draft) return kScheduleShortage;
   rules.is_lowest_rendition = rendition == stream.renditions.lowest;
   if (position.is_connected) {
     rules.required_relay = stream.reservation.path.relay;
@@ -231,57 +206,49 @@ PlacementFailure PlanAdmission(PlannerState& state, const PlannedStream& stream)
   return failure;
 }
 
-PlacementFailure PlanFailover(PlannerState& state, const PlannedStream& stream,
-                              const PlaybackPosition& position) {
-  PlacementRules rules{.priority = Priority::kUrgent,
-                       .avoided_node = stream.reservation.path.relay};
-  const auto failure = PlanRendition(state, stream, position, position.rendition(), rules,
-                                     {.guard_time = kFailoverGuardTime});
-  if (!failure || LacksSchedule(failure)) return failure;
-  auto draft = DraftDelayedSend(state, stream, position);
-  rules.fetch_choice = FetchChoice::kSameAsSend;
-  return draft ? PlaceStream(state, stream, *std::move(draft), rules) : failure;
+PlanResult PlanDrain(PlannerState& state, const PlannedStream& stream, PlaybackPosition& position) {
+  return OptionSearch(state, stream, position)
+      .Run(pb::CAUSE_DRAIN, situation::kDrain | situation::kKeepsRendition,
+           {.avoided_node = stream.reservation.path.relay});
 }
 
-PlacementFailure PlanContinuation(PlannerState& state, const PlannedStream& stream,
-                                  PlaybackPosition& position,
-                                  std::optional<NodeIndex> avoided_node) {
+PlanResult PlanContinuation(PlannerState& state, const PlannedStream& stream,
+                            PlaybackPosition& position, pb::ChangeCause cause,
+                            std::optional<NodeIndex> avoided_node) {
+  using namespace situation;  // NOLINT(google-build-using-namespace)
   // Such a viewer would stall before its first byte arrives, and asks again when it does.
   if (stream.reservation.state == pb::STREAM_SUSPENDED && position.clock_origin &&
       EstimateBufferedTime(stream.ladder, position) < kMinGuardTime) {
     return Shortage();
   }
-  const bool has_path = stream.reservation.has_path();
-  const StreamPath path = stream.reservation.path;
+  const Reservation& former = stream.reservation;
+  const NodeIndex relay = former.path.relay;
   position.is_connected &=
-      has_path && path.relay != avoided_node && state.topology.AcceptsPlans(path.relay);
-  const bool leaves_relay = has_path && !position.is_connected &&
-                            (path.relay == avoided_node || !state.topology.IsUp(path.relay));
-  if (leaves_relay) state.ledger.RecordFailover(path.relay);
-
-  // An upgrade that fits now would otherwise follow the resume as a second change.
-  const uint32_t best = stream.renditions.best;
-  if (stream.reservation.state == pb::STREAM_PAUSED && position.rendition() > best &&
-      !PlanRendition(state, stream, position, best,
-                     {.priority = Priority::kUpgrade, .avoided_node = avoided_node})) {
-    return std::nullopt;
+      former.has_path() && relay != avoided_node && state.topology.AcceptsPlans(relay);
+  Situation facts = 0;
+  if (former.state == pb::STREAM_PAUSED && position.rendition() > stream.renditions.best) {
+    facts |= kBelowBest;
   }
-  PlacementRules rules{.priority = Priority::kChange, .avoided_node = avoided_node};
-  PlacementFailure failure = PlanRendition(state, stream, position, position.rendition(), rules);
-  if (LacksSchedule(failure) && position.clock_origin) {
-    position.clock_origin.reset();
-    failure = PlanRendition(state, stream, position, position.rendition(), rules);
+  if (former.has_path() && !position.is_connected &&
+      (relay == avoided_node || !state.topology.IsUp(relay))) {
+    return PlanFailover(state, stream, position, cause, avoided_node, facts);
   }
-  if (!failure) return std::nullopt;
-  return PlanAfterShortage(state, stream, position, rules, failure, leaves_relay);
+  if (former.has_path()) facts |= kHasFloor;
+  if (former.state == pb::STREAM_SUSPENDED) facts |= kMayTakeSpare;
+  if (former.send && position.offset > 0_B && state.now() >= former.GetStartupEndTime()) {
+    facts |= kReconnect | kInterrupted;
+    if (HasUnavailableNode(state.topology, stream)) facts |= kMayTakeSpare;
+  } else {
+    facts |= kStart;
+  }
+  return OptionSearch(state, stream, position).Run(cause, facts, {.avoided_node = avoided_node});
 }
 
-std::variant<StreamChange, Shortage> PlanSeek(PlannerState& state, const PlannedStream& stream,
-                                              Duration time) {
+PlanResult PlanSeek(PlannerState& state, const PlannedStream& stream, Duration time) {
   PlaybackPosition start = MakeStartPosition(stream, time);
-  const PlacementFailure failure = PlanContinuation(state, stream, start, std::nullopt);
-  if (!failure) return StreamChange{stream.id, pb::CAUSE_SEEK, pb::CLOCK_STARTS_ON_CONNECT};
-  if (!AwaitsFill(state, stream, start)) return *failure;
+  PlanResult result = PlanContinuation(state, stream, start, pb::CAUSE_SEEK);
+  if (std::holds_alternative<StreamChange>(result) || !AwaitsFill(state, stream, start))
+    return result;
   Reservation paused = DraftStopped(stream, pb::STREAM_PAUSED, start);
   paused.startup_delay = state.cache.ComputeFillDelay(stream, start.splices.front().keyframe_index);
   if (const StreamId fill_id = state.cache.FindUsableFill(stream, paused, paused.path.relay)) {
@@ -300,6 +267,15 @@ StreamChange ParkStream(PlannerState& state, const PlannedStream& stream, pb::Ch
                                     .splices = former.splices,
                                     .stopped_position = EstimatePosition(former, state.now())});
   return {stream.id, cause, pb::CLOCK_STOPPED};
+}
+
+StreamChange SuspendStream(PlannerState& state, const PlannedStream& stream, ResourceId full_link) {
+  const Reservation& former = stream.reservation;
+  state.streams.ReplaceReservation(stream,
+                                   {.state = pb::STREAM_SUSPENDED,
+                                    .splices = former.splices,
+                                    .stopped_position = EstimatePosition(former, state.now())});
+  return {stream.id, pb::CAUSE_CAPACITY_DROP, pb::CLOCK_STOPPED, "suspend", full_link};
 }
 
 StreamChange EndStream(PlannerState& state, const PlannedStream& stream, pb::ChangeCause cause) {

@@ -32,7 +32,8 @@ Bytes ComputeMinClientBufferSize(const Rendition& rendition) {
   return std::max(rendition.min_buffer_size(), rendition.mean_rate() * kMinBufferDuration);
 }
 
-std::optional<size_t> ChooseScheduleIndex(PlannerState& state, const PlannedStream& stream,
+std::optional<size_t> ChooseScheduleIndex(AdmissionPolicy policy, Ledger& ledger,
+                                          const PlannedStream& stream,
                                           const PlaybackPosition& position,
                                           const SendOptions& options) {
   const Rendition& rendition = stream.ladder[position.rendition()];
@@ -44,7 +45,7 @@ std::optional<size_t> ChooseScheduleIndex(PlannerState& state, const PlannedStre
   if (options.floorless_buffer_duration) return find_index(*options.floorless_buffer_duration);
   if (options.max_floor_multiple) return std::nullopt;
   const bool is_downgraded = position.rendition() > stream.renditions.best;
-  if (state.config.policy == AdmissionPolicy::kPeak) {
+  if (policy == AdmissionPolicy::kPeak) {
     return is_downgraded ? find_index(kMaxDowngradedBufferDuration) : std::nullopt;
   }
 
@@ -54,7 +55,7 @@ std::optional<size_t> ChooseScheduleIndex(PlannerState& state, const PlannedStre
   if (is_downgraded || !first || first == last || relays.empty()) return first;
   // The relay is not chosen yet, but the peaks of popular titles are common to a region's relays.
   const NodeIndex relay = relays[stream.id % relays.size()];
-  const auto price = LinkPrice::Create(state.ledger, {relay, ResourceKind::kEgress});
+  const auto price = LinkPrice::Create(ledger, {relay, ResourceKind::kEgress});
   if (!price) return first;
   return std::ranges::min(std::views::iota(*first, *last + 1), {}, [&](size_t index) {
     const StoredSchedule& schedule = rendition.schedules()[index];
@@ -107,7 +108,8 @@ std::variant<RenditionRange, Refusal> FindPlayableRenditions(RenditionLadder lad
           access_rate->count(), get_rate(ladder.back()).count(), FormatBytes(client_buffer_size))};
 }
 
-std::optional<Reservation> DraftJoinedSend(PlannerState& state, const PlannedStream& stream,
+std::optional<Reservation> DraftJoinedSend(const AdmissionConfig& config, Ledger& ledger,
+                                           const PlannedStream& stream,
                                            const PlaybackPosition& position,
                                            const SendOptions& options) {
   const Rate floor = stream.GetCurveRate(stream.renditions.lowest);
@@ -119,20 +121,21 @@ std::optional<Reservation> DraftJoinedSend(PlannerState& state, const PlannedStr
   const bool keeps_floor = !options.floorless_buffer_duration;
   const Rate min_rate = keeps_floor ? floor : floor.ScaleBy(kResidualFloorFraction);
   auto join = JoinSendSchedule(
-      stream.ladder, {.splices = position.splices,
-                      .clock = position.clock,
-                      .is_clock_running = position.clock_origin.has_value(),
-                      .sent_offset = position.offset,
-                      .client_buffer_size = stream.client_buffer_size,
-                      .schedule_index = ChooseScheduleIndex(state, stream, position, options),
-                      .startup_delay = ChooseBaseStartupDelay(
-                          stream.guard_margin, stream.reservation.send && position.offset > 0_B),
-                      .guard_margin = stream.guard_margin,
-                      .max_rate = max_rate,
-                      .target_guard_time = options.guard_time,
-                      .guard_time_before_switch = options.guard_time_before_switch,
-                      .deferral = {options.deferral_duration, min_rate},
-                      .limits_prefetch = !keeps_floor});
+      stream.ladder,
+      {.splices = position.splices,
+       .clock = position.clock,
+       .is_clock_running = position.clock_origin.has_value(),
+       .sent_offset = position.offset,
+       .client_buffer_size = stream.client_buffer_size,
+       .schedule_index = ChooseScheduleIndex(config.policy, ledger, stream, position, options),
+       .startup_delay = ChooseBaseStartupDelay(stream.guard_margin,
+                                               stream.reservation.send && position.offset > 0_B),
+       .guard_margin = stream.guard_margin,
+       .max_rate = max_rate,
+       .target_guard_time = options.guard_time,
+       .guard_time_before_switch = options.guard_time_before_switch,
+       .deferral = {options.deferral_duration, min_rate},
+       .limits_prefetch = !keeps_floor});
   if (!join || join->startup_delay > options.max_startup_delay) return std::nullopt;
   // Offsets are whole bytes, so a prefix can exceed its max_rate slightly.
   constexpr double kRateTolerance = 1.001;
@@ -146,17 +149,17 @@ std::optional<Reservation> DraftJoinedSend(PlannerState& state, const PlannedStr
   const Duration start_clock = join->schedule.prefix.front().time;
   return Reservation{.state = pb::STREAM_ADMITTED,
                      .splices = position.splices,
-                     .clock_origin = position.clock_origin.value_or(state.now() - start_clock),
+                     .clock_origin = position.clock_origin.value_or(ledger.now() - start_clock),
                      .send = std::move(join->schedule),
-                     .reserves_curve_rate = options.deferral_duration == 0s &&
-                                            state.config.policy == AdmissionPolicy::kPeak,
+                     .reserves_curve_rate =
+                         options.deferral_duration == 0s && config.policy == AdmissionPolicy::kPeak,
                      .send_floor = min_rate,
                      .startup_delay = join->startup_delay,
                      .initial_guard = join->initial_guard};
 }
 
-std::optional<Reservation> DraftDelayedSend(const PlannerState& state, const PlannedStream& stream,
-                                            const PlaybackPosition& position) {
+std::optional<Reservation> DraftDelayedSend(const PlannedStream& stream,
+                                            const PlaybackPosition& position, LedgerTime now) {
   const Reservation& former = stream.reservation;
   if (!former.send || former.splices != position.splices ||
       position.offset > ComputeMaxSentOffset(former, position.clock + kStartTolerance)) {
@@ -178,7 +181,7 @@ std::optional<Reservation> DraftDelayedSend(const PlannerState& state, const Pla
     draft.initial_guard = {EstimateMinGuardTime(stream.ladder, position, *draft.send),
                            stream.ladder[0].duration()};
   } else {
-    draft.clock_origin = state.now() - interrupted_at;
+    draft.clock_origin = now - interrupted_at;
     draft.startup_delay = lag;
   }
   return draft;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "admission/planner_state.h"
+#include "admission/ledger/ledger.h"
 #include "admission/playback_position.h"
 #include "protocol/timing.h"
 
@@ -31,22 +31,22 @@ struct SendOptions {
 inline constexpr SendOptions kDowngradeOptions{.guard_time = kFailoverGuardTime,
                                                .guard_time_before_switch = 2 * kMaxWriteInterval};
 
-constexpr SendOptions MakeFloorOptions(double max_floor_multiple = 1,
-                                       Duration max_startup_delay = Duration::max()) {
+constexpr SendOptions MakeFloorOptions(double max_floor_multiple = 1) {
   return {kDowngradeOptions.guard_time, kDowngradeOptions.guard_time_before_switch,
-          max_floor_multiple, max_startup_delay};
+          max_floor_multiple};
 }
 
 // Joins the stored schedule of position.rendition(). Empty if the client's buffer or access rate
 // does not permit that.
-std::optional<Reservation> DraftJoinedSend(PlannerState& state, const PlannedStream& stream,
+std::optional<Reservation> DraftJoinedSend(const AdmissionConfig& config, Ledger& ledger,
+                                           const PlannedStream& stream,
                                            const PlaybackPosition& position,
                                            const SendOptions& options = {});
 
 // The rest of the stream's current send schedule, late by the time for which it was interrupted.
 // Its backup reservation covers that. Empty if the interruption exceeds kMaxFailoverLag.
-std::optional<Reservation> DraftDelayedSend(const PlannerState& state, const PlannedStream& stream,
-                                            const PlaybackPosition& position);
+std::optional<Reservation> DraftDelayedSend(const PlannedStream& stream,
+                                            const PlaybackPosition& position, LedgerTime now);
 
 // The stream's current reservation, with the send schedule cut to start at `clock`.
 Reservation DraftRemainder(const PlannedStream& stream, Duration clock);

@@ -143,9 +143,9 @@ void BatchReplanner::ReplanOffPlanStream(ReportedStream& reported) {
   const bool keeps_schedules =
       !reservation.send || (reported.position.splices == reservation.splices &&
                             reported.position.clock_origin == reservation.clock_origin);
-  if (!keeps_schedules && !PlanContinuation(state_, stream, reported.position, std::nullopt)) {
-    reported.RecordChange(cause);
-  } else if (keeps_schedules || cause == pb::CAUSE_ORIGIN_FAILOVER) {
+  if (!keeps_schedules)
+    reported.RecordResult(PlanContinuation(state_, stream, reported.position, cause));
+  if (!reported.change && (keeps_schedules || cause == pb::CAUSE_ORIGIN_FAILOVER)) {
     // The relay stops reporting only when it gets a plan, even an unchanged one.
     if (cause == pb::CAUSE_OFF_PLAN) state_.streams.ReplaceReservation(stream, reservation);
     reported.change = MakePathChange(stream, cause);
@@ -155,12 +155,15 @@ void BatchReplanner::ReplanOffPlanStream(ReportedStream& reported) {
 void BatchReplanner::DrainStream(ReportedStream& reported) {
   if (!reported.CanChangeSchedule()) return;
   const PlannedStream& stream = *reported.stream;
-  const PlaybackPosition& position = reported.position =
-      ResolveReconnectPosition(stream, *reported.progress, state_.now());
-  if (!PlanRendition(state_, stream, position, position.rendition(), {Priority::kChange}) ||
-      !PlanFailover(state_, stream, position)) {
-    reported.RecordChange(pb::CAUSE_DRAIN);
+  // A stream that is behind its schedule would not gain the video that covers the reconnection.
+  const PlaybackPosition& position = reported.position;
+  if (reported.EstimateBufferedTime() < kFailoverGuardTime + 2 * stream.guard_margin &&
+      position.offset >=
+          stream.reservation.send->EvaluateOffset(position.clock - kMaxWriteInterval)) {
+    return;
   }
+  reported.position = ResolveReconnectPosition(stream, *reported.progress, state_.now());
+  reported.RecordResult(PlanDrain(state_, stream, reported.position));
 }
 
 void BatchReplanner::MoveToCachingRelay(ReportedStream& reported) {

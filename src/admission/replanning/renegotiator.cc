@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "admission/replanning/link_relief.h"
+#include "admission/replanning/load_shedder.h"
 
 namespace wavelength {
 namespace {
@@ -14,11 +14,6 @@ constexpr Duration kMaxOvercommitmentDuration = 700ms;
 // A drop counts as deep if it exceeds max_capacity_drop by this factor, which no estimate's error
 // does.
 constexpr double kDeepDropFactor = 1.1;
-
-// After a deep drop, the link takes no added load while its streams catch up with their plans. If
-// it stays full, transfers that were under way wait until their deadlines.
-constexpr Duration kBacklogDrainTime = 2s;
-constexpr Duration kFullLinkBacklogDrainTime = kFullGuardTime + kSlotDuration;
 
 // The selected streams could release this multiple of the overcommitment, or fill one batch.
 constexpr int64_t kSelectionFactor = 3;
@@ -59,37 +54,6 @@ std::vector<StreamId> SelectCandidates(PlannerState& state, ResourceId link,
   return ids;
 }
 
-// The `later_fraction` of each slot's excess, which later batches remove, as a negative load. With
-// one allowance for all slots, every batch would defer into the same seconds, and the last batch
-// would have to remove most of the lasting excess.
-SlotLoad ComputeLoadAdjustment(LedgerResource& link, double later_fraction, LedgerTime now) {
-  const auto compute_later_share = [&](LoadUnits load) {
-    return static_cast<LoadUnits>(later_fraction * std::max(load - link.budget.limit, 0));
-  };
-  const SlotLoad& reserved = link.GetLoad().reserved();
-  SlotLoad adjustment = reserved;
-  adjustment.peaks.floor = -compute_later_share(reserved.floor());
-  for (size_t slot = 0; slot < adjustment.excess.size(); ++slot) {
-    adjustment.excess[slot] = -compute_later_share(reserved.GetSlot(slot)) - adjustment.floor();
-  }
-  ComputeBlockMaxima(adjustment.excess, adjustment.peaks.excess);
-  adjustment.ClearPastSlots(now);
-  return adjustment;
-}
-
-// The load that transfers `batch_fraction` of the link's queue in kFullLinkBacklogDrainTime.
-SlotLoad ComputeBacklogLoad(const ResourceBudget& link, double batch_fraction, LedgerTime now) {
-  const double fraction =
-      batch_fraction * ToSeconds(link.queue_delay) / ToSeconds(kFullLinkBacklogDrainTime);
-  const size_t slot_count = (now % kBlockDuration + kFullLinkBacklogDrainTime) / kSlotDuration + 1;
-  SlotLoad load{.excess = std::vector(slot_count, static_cast<LoadUnits>(fraction * link.limit))};
-  load.peaks.excess.resize(slot_count / kSlotsPerBlock + 1);
-  load.excess.resize(load.peaks.excess.size() * kSlotsPerBlock);
-  ComputeBlockMaxima(load.excess, load.peaks.excess);
-  load.ClearPastSlots(now);
-  return load;
-}
-
 }  // namespace
 
 void Renegotiator::SelectStreams(std::vector<StreamId>& ids) {
@@ -120,9 +84,12 @@ Renegotiator::Round Renegotiator::StartRound(ResourceId link,
   const LoadUnits limit = resource.budget.limit;
   const LoadUnits peak_load = resource.FindPeakLoad();
   Round round{.start_time = state_.now()};
-  round.is_deep_drop = (1 - state_.config.max_capacity_drop) * peak_load > kDeepDropFactor * limit;
-  round.is_final = round.is_deep_drop || resource.GetLoad().reserved().floor() > limit ||
-                   state_.now() > overcommitment.start_time + kMaxOvercommitmentDuration;
+  const bool is_deep_drop =
+      (1 - state_.config.max_capacity_drop) * peak_load > kDeepDropFactor * limit;
+  const bool is_final = is_deep_drop || resource.GetLoad().reserved().floor() > limit ||
+                        state_.now() > overcommitment.start_time + kMaxOvercommitmentDuration;
+  round.facts = is_deep_drop ? situation::kDeepDrop : situation::kDrop;
+  if (is_final) round.facts |= situation::kFinalRound;
 
   std::vector<const PlannedStream*> candidates;
   Rate video_rate;
@@ -131,7 +98,7 @@ Renegotiator::Round Renegotiator::StartRound(ResourceId link,
     video_rate += entry.stream->GetMeanRate();
     // Another change of a stream that was planned for this limit would gain little.
     if (!entry.is_pending && state_.topology.AcceptsPlans(entry.path.relay) &&
-        (round.is_final || entry.stream->reservation.planned_at < overcommitment.drop_time)) {
+        (is_final || entry.stream->reservation.planned_at < overcommitment.drop_time)) {
       candidates.push_back(entry.stream.get());
     }
   }
@@ -157,50 +124,13 @@ void Renegotiator::ClearOvercommitments(std::span<ReportedStream> streams,
     if (resource.FindOvercommitment() <= 0) continue;
     state_.ledger.StartHoldDown(link);
     Round& round = overcommitment.round;
-    const SlotLoad adjustment =
-        ComputeLoadAdjustment(resource, round.GetLaterFraction(), state_.now());
-    resource.GetLoad().AddLoad(adjustment, 1);
-    RelieveLink(link, round, streams, other_changes);
-    resource.GetLoad().AddLoad(adjustment, -1);
+    SheddingTarget target(resource, round.GetLaterFraction(), state_.now());
+    round.facts = LoadShedder(state_, target, round.video_fraction, streams, other_changes)
+                      .ShedLoad(round.facts);
   }
-}
-
-void Renegotiator::RelieveLink(ResourceId link, Round& round, std::span<ReportedStream> streams,
-                               std::vector<StreamChange>& other_changes) {
-  LinkRelief relief(state_, link, streams);
-  LedgerResource& resource = state_.ledger.GetResource(link);
-  LedgerTime& backlogged_until = resource.budget.backlogged_until;
-  if (round.is_deep_drop) {
-    backlogged_until = std::max(backlogged_until, state_.now() + kBacklogDrainTime);
-    // A deep drop is a partial failure of the node, for which its streams have backups.
-    relief.MoveStreams(Priority::kUrgent);
-  } else {
-    relief.AddRelayBuffers();
-    relief.MoveStreams(Priority::kChange);
+  for (const ReportedStream& reported : streams) {
+    if (reported.change) state_.streams.RecordSheddingChange(reported.stream->id);
   }
-  // ReleaseFloors would replace the plans of these steps, which take half of the planning time.
-  if (!round.has_exhausted_floors) {
-    relief.LowerRates(round.video_fraction);
-    relief.ExtendStartups();
-    relief.AdvanceSwitches();
-  }
-  if (!round.is_final) return;
-  relief.MoveStreams(Priority::kUrgent);
-  relief.ShedIdleFloors(other_changes);
-  if (relief.FindExcess() <= Rate()) return;
-
-  // A drop within max_capacity_drop must suspend no stream, and the link's slack drains its queue.
-  const double backlog_fraction = round.is_deep_drop ? 1 - round.GetLaterFraction() : 0;
-  const SlotLoad backlog = ComputeBacklogLoad(resource.budget, backlog_fraction, state_.now());
-  resource.GetLoad().AddLoad(backlog, 1);
-  relief.ReleaseFloors();
-  round.has_exhausted_floors = relief.FindExcess() > Rate();
-  if (round.is_deep_drop) {
-    backlogged_until = state_.now() + kFullLinkBacklogDrainTime;
-    relief.SuspendLateStreams();
-  }
-  relief.SuspendStreams();
-  resource.GetLoad().AddLoad(backlog, -1);
 }
 
 double Renegotiator::Round::GetLaterFraction() const {

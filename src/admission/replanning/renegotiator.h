@@ -6,7 +6,7 @@
 
 namespace wavelength {
 
-// Clears the overcommitment of links with the steps of LinkRelief. A large link takes several
+// Clears the overcommitment of links with a LoadShedder. A large link takes several
 // batches in a row, so that other calls are served between them.
 class Renegotiator {
  public:
@@ -29,10 +29,8 @@ class Renegotiator {
     LedgerTime start_time = LedgerTime::min();
     std::vector<StreamId> remaining_ids;  // Of the later batches.
     size_t batch_size = 0;                // Of the present batch.
-    double video_fraction = 0;            // See LinkRelief::LowerRates.
-    bool is_deep_drop = false;            // The link has lost more than max_capacity_drop.
-    bool is_final = false;                // It may suspend streams.
-    bool has_exhausted_floors = false;    // A batch did not fit even without its floors.
+    double video_fraction = 0;            // See LoadShedder.
+    Situation facts = 0;
   };
   struct Overcommitment {
     LedgerTime start_time{};
@@ -43,8 +41,6 @@ class Renegotiator {
 
   Round StartRound(ResourceId link, const Overcommitment& overcommitment);
   void TakeBatch(Round& round, std::vector<StreamId>& ids) const;
-  void RelieveLink(ResourceId link, Round& round, std::span<ReportedStream> streams,
-                   std::vector<StreamChange>& other_changes);
 
   PlannerState& state_;
   std::map<ResourceId, Overcommitment> overcommitments_;

@@ -5,8 +5,8 @@ namespace {
 
 // Covers the reconnection, and a drop on the new relay that has not been reported yet.
 constexpr Duration kMinBufferedTimeForMove = 3500ms;
-// From a relay's report until the viewer has lost its connection.
-constexpr Duration kDisconnectionDelay = 80ms;
+// To plan and log a change that precedes the rest of its batch.
+constexpr Duration kUsualLogDelay = 50ms;
 
 // Plans for a viewer that reconnects with the state in `progress`.
 PlacementFailure PlanReconnection(PlannerState& state, ReportedStream& reported,
@@ -41,17 +41,15 @@ bool ReportedStream::CanChangeRelay() const {
 
 bool ReportedStream::CanExtendStartup() const {
   const StreamSplice& start = position.splices.front();
+  const Duration disconnection_delay =
+      progress->GetNetworkDelay() + kUsualLogDelay + kSlowestAccessPath.round_trip / 2;
   return !stream->is_stock_player && start.stream_offset == 0_B &&
-         position.clock + kDisconnectionDelay < GetSpliceKeyframe(stream->ladder, start).time;
+         position.clock + disconnection_delay < GetSpliceKeyframe(stream->ladder, start).time;
 }
 
-void ReportedStream::RecordChange(pb::ChangeCause cause, std::optional<ResourceId> resource) {
-  const Reservation& reservation = stream->reservation;
-  change = {stream->id,
-            cause,
-            reservation.send ? position.GetClockMode() : pb::CLOCK_STOPPED,
-            {},
-            resource};
+void ReportedStream::RecordChange(pb::ChangeCause cause) {
+  change = {stream->id, cause,
+            stream->reservation.send ? position.GetClockMode() : pb::CLOCK_STOPPED};
 }
 
 PlacementFailure MoveToOtherRelay(PlannerState& state, ReportedStream& reported, uint32_t rendition,
@@ -60,16 +58,12 @@ PlacementFailure MoveToOtherRelay(PlannerState& state, ReportedStream& reported,
   return PlanReconnection(state, reported, *reported.progress, rendition, rules);
 }
 
-PlacementFailure ExtendStartup(PlannerState& state, ReportedStream& reported, ResourceId link) {
-  constexpr double kFloorMultiple = 1.4;
-  const PlannedStream& stream = *reported.stream;
+PlacementFailure ExtendStartup(PlannerState& state, ReportedStream& reported,
+                               const PlacementRules& rules, const SendOptions& schedule) {
   StreamProgress progress = *reported.progress;
   progress.is_clock_running = false;
-  return PlanReconnection(state, reported, progress, stream.renditions.lowest,
-                          {.priority = Priority::kUrgent,
-                           .required_relay = stream.reservation.path.relay,
-                           .relieved_link = link},
-                          MakeFloorOptions(kFloorMultiple));
+  return PlanReconnection(state, reported, progress, reported.stream->renditions.lowest, rules,
+                          schedule);
 }
 
 }  // namespace wavelength

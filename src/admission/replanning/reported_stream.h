@@ -27,15 +27,19 @@ struct ReportedStream {
   // True if the viewer will reconnect, and can do so before it plays its first frame.
   bool CanExtendStartup() const;
   // Records the pending change that the stream has just been given.
-  void RecordChange(pb::ChangeCause cause, std::optional<ResourceId> resource = {});
+  void RecordChange(pb::ChangeCause cause);
+  void RecordResult(const PlanResult& result) {
+    if (const auto* planned = std::get_if<StreamChange>(&result)) change = *planned;
+  }
 };
 
 // Continues the stream in `rendition` on another relay, and updates reported.position.
 PlacementFailure MoveToOtherRelay(PlannerState& state, ReportedStream& reported, uint32_t rendition,
                                   PlacementRules rules);
 
-// Plans the rest of the startup for a new connection, at a rate near the floor, if that relieves
-// `link`. Updates reported.position.
-PlacementFailure ExtendStartup(PlannerState& state, ReportedStream& reported, ResourceId link);
+// Plans the rest of the startup in the lowest rendition for a new connection. Updates
+// reported.position.
+PlacementFailure ExtendStartup(PlannerState& state, ReportedStream& reported,
+                               const PlacementRules& rules, const SendOptions& schedule);
 
 }  // namespace wavelength

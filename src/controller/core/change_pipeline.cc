@@ -26,7 +26,7 @@ bool FitsPresentCapacity(LeaderContext& context, StreamId id, pb::ChangeCause ca
   const LedgerTime now = context.ledger_time();
   const bool is_returning = cause == pb::CAUSE_RESUME || cause == pb::CAUSE_SEEK;
   return context.planner.FitsMeasuredCapacity(id, now) ||
-         (is_returning && context.planner.CheckPathLoad(id, now) == PathLoad::kFits);
+         (is_returning && context.planner.FitsWithHolds(id, now));
 }
 
 // `entry` still has the path from before the change.
@@ -163,9 +163,8 @@ void ChangePipeline::LogChanges() {
     for (const StreamId id : std::exchange(acknowledged_ids_, {})) HandleAcknowledged(id);
   }
   if (!is_wait_list_due || wait_list_.empty()) return;
-  wait_list_.ResolveChanges(
-      FindFirstUnacknowledgedGeneration(), [this](StreamId id) { AppendToLog(id); },
-      [this](StreamId id) { AbortChange(id); });
+  wait_list_.ResolveChanges([this](StreamId id) { AppendToLog(id); },
+                            [this](StreamId id) { AbortChange(id); });
 }
 
 // An abort restores the former reservation, so it precedes the capacity checks of other changes.
@@ -183,25 +182,15 @@ void ChangePipeline::HandleAcknowledged(StreamId id) {
   if (pending.is_admission) {
     return IsAdmissionValid(id, pending) ? AppendToLog(id) : AbortChange(id);
   }
-  if (pending.consenting_nodes.empty() || pending.revision.cause == pb::CAUSE_CAPACITY_DROP ||
-      context_.planner.CheckPathLoad(id, context_.ledger_time()) == PathLoad::kFits) {
+  if (context_.planner.FitsWithHolds(id, context_.ledger_time())) {
     return AppendToLog(id);
   }
-  wait_list_.AddChange(id, pending.revision);
-}
-
-// Admissions are ignored, because they release nothing.
-uint64_t ChangePipeline::FindFirstUnacknowledgedGeneration() const {
-  uint64_t generation = last_generation_ + 1;
-  for (const auto& [id, pending] : pending_) {
-    if (pending->missing_acknowledgement_count > 0 && !pending->is_admission)
-      generation = std::min(generation, pending->revision.generation);
-  }
-  return generation;
+  wait_list_.AddChange(id);
 }
 
 void ChangePipeline::AppendToLog(StreamId id) {
   const PendingChange& pending = *pending_.at(id);
+  context_.planner.RecordLoggedChange(id);
   const auto write_record = [&](pb::LogRecord& record) {
     pb::StreamRecord& stream = *record.mutable_stream();
     WriteStreamRecord(context_.state, id, pending.revision, stream);

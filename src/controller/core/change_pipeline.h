@@ -68,7 +68,6 @@ class ChangePipeline {
   bool IsAdmissionValid(StreamId id, const PendingChange& pending) const;
   void AbortExpiredChanges();
   void HandleAcknowledged(StreamId id);
-  uint64_t FindFirstUnacknowledgedGeneration() const;
   void AppendToLog(StreamId id);
   void CommitChange(StreamId id);
   void RollBackAdmission(StreamId id);
@@ -83,7 +82,7 @@ class ChangePipeline {
   boost::unordered_flat_map<StreamId, std::unique_ptr<PendingChange>> pending_;
   // Each of their changes is in pending_.
   std::vector<StreamId> acknowledged_ids_;
-  CapacityWaitList wait_list_{context_, sessions_, last_generation_};
+  CapacityWaitList wait_list_{context_, sessions_};
   bool is_wait_list_due_ = false;
 };
 

@@ -1,0 +1,391 @@
+#include "admission/replanning/load_shedder.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "admission/replanning/deadline_check.h"
+#include "admission/replanning/path_repair.h"
+
+namespace wavelength {
+namespace {
+
+// After a deep drop, the link takes no added load while its streams catch up with their plans. If
+// it stays full, transfers that were under way wait until their deadlines.
+constexpr Duration kBacklogDrainTime = 2s;
+constexpr Duration kFullLinkBacklogDrainTime = kFullGuardTime + kSlotDuration;
+
+// A stream with a higher mean rate is rarely below its floor, so it cannot fill a relay buffer from
+// the unused rate.
+constexpr double kMaxMeanToFloorRatioForPrefetch = 1.3;
+
+// A stream has one pending read, so its next frames can wait for the link's queue twice.
+constexpr int kQueueWaitCount = 2;
+// If the load exceeds the limit by this ratio, a larger margin only changes which streams are
+// suspended.
+constexpr double kMinLoadRatioForSafeMargin = 1.2;
+constexpr int kSafeQueueWaitCount = 3;
+
+// A stream's score is a weighted sum over this many of the link's highest peaks.
+constexpr size_t kScoredPeakCount = 16;
+// One option scores about this many streams, if the peak moves that often.
+constexpr size_t kMaxScoredStreamCount = 4096;
+// An option is abandoned once its failures exceed its successes by this many.
+constexpr int kMaxExcessFailureCount = 64;
+
+// The rate that a playing stream reserves on `link` at `time`.
+Rate ComputeReservedRate(const Reservation& reservation, ResourceId link, LedgerTime time) {
+  return reservation.send_floor + ComputeExcessRate(reservation, link, time);
+}
+
+// Postpones a switch to `rendition` to the keyframe that leaves the fewest bytes to fetch. A relay
+// discards what it has fetched past the switch.
+void PostponeSwitch(RenditionLadder ladder, uint32_t rendition, PlaybackPosition& position) {
+  const StreamSplice& last_splice = position.splices.back();
+  if (last_splice.stream_offset >= position.min_switch_offset) return;
+  std::optional<Bytes> min_size;
+  for (Bytes offset = position.min_switch_offset; offset <= position.fetched_offset;) {
+    const auto splice = FindSwitchSplice(ladder, last_splice, offset, rendition);
+    if (!splice) return;
+    const Bytes size = ComputeEndOffset(ladder, *splice) -
+                       std::min(splice->stream_offset, position.fetched_offset);
+    if (min_size && size > *min_size) return;
+    min_size = size;
+    position.min_switch_offset = splice->stream_offset;
+    offset = splice->stream_offset + 1_B;
+  }
+}
+
+}  // namespace
+
+Rate ComputeExcessRate(const Reservation& reservation, ResourceId link, LedgerTime time) {
+  const HopSchedule& hop = GetHopSchedule(reservation, link);
+  const Duration clock = std::max(time - reservation.clock_origin, hop.prefix.front().time);
+  Rate rate =
+      (hop.EvaluateOffset(clock + kSlotDuration) - hop.EvaluateOffset(clock)) / kSlotDuration;
+  if (reservation.reserves_curve_rate) rate = std::max(rate, hop.stored->curve_rate());
+  return std::max(rate - reservation.send_floor, Rate());
+}
+
+LoadShedder::LoadShedder(PlannerState& state, SheddingTarget& target, double video_fraction,
+                         std::span<ReportedStream> streams,
+                         std::vector<StreamChange>& other_changes)
+    : state_(state),
+      target_(target),
+      link_(target.link()),
+      streams_(streams),
+      other_changes_(other_changes),
+      video_fraction_(video_fraction) {}
+
+Situation LoadShedder::ShedLoad(Situation facts) {
+  const bool is_deep_drop = (facts & situation::kDeepDrop) != 0;
+  LedgerTime& backlogged_until = link_.budget.backlogged_until;
+  if (is_deep_drop) backlogged_until = std::max(backlogged_until, state_.now() + kBacklogDrainTime);
+  for (const PlanOption& option : ListPlanOptions()) {
+    if (!option.AppliesTo(facts)) continue;
+    if (option.drains_backlog && FindExcess() <= Rate()) break;
+    // Within max_capacity_drop, the link's slack drains its queue.
+    if (option.drains_backlog && is_deep_drop) {
+      backlogged_until = state_.now() + kFullLinkBacklogDrainTime;
+      target_.AddBacklog(kFullLinkBacklogDrainTime);
+    }
+    if (option.action == PlanAction::kPark) {
+      ParkIdleStreams(option);
+    } else if (option.action == PlanAction::kUndoDowngrade) {
+      UndoDowngrades();
+    } else if (option.action == PlanAction::kMoveLate ||
+               option.action == PlanAction::kSuspendLate) {
+      ShedLateStreams(option);
+    } else {
+      // A downgrade that nothing else limits is repeated while streams have lower renditions.
+      const bool repeats =
+          option.harm == Harm::kQuality && option.horizon == 0s && !option.max_video_share;
+      for (const SendOptions& schedule : option.schedules) {
+        while (ApplyOption(option, schedule) && repeats) {
+        }
+      }
+    }
+    if (option.drains_backlog && FindExcess() > Rate()) facts |= situation::kFloorsExhausted;
+  }
+  return facts;
+}
+
+bool LoadShedder::ApplyOption(const PlanOption& option, const SendOptions& schedule) {
+  if (option.harm == Harm::kQuality && !video_share_) {
+    video_share_ = FindExcess().ScaleBy(video_fraction_);
+    for (ReportedStream& reported : streams_) {
+      if (!reported.change) removed_rates_.emplace(&reported, Rate());
+    }
+  }
+  if (option.remaining_fraction > 0 && initial_excess_ == Rate()) initial_excess_ = FindExcess();
+  const auto is_done = [&] {
+    return FindExcess(option.horizon) <= Rate() ||
+           FindExcess() <= initial_excess_.ScaleBy(option.remaining_fraction) ||
+           (option.max_video_share &&
+            removed_video_rate_ >= video_share_->ScaleBy(*option.max_video_share));
+  };
+  if (is_done()) return false;
+  peak_time_ = state_.now() + target_.load().FindPeakSlot(0s).delay;
+  downgradable_rate_ = {};
+  std::vector<std::pair<double, ReportedStream*>> ranking;
+  for (ReportedStream& reported : streams_) {
+    if (!IsEligible(option, reported)) continue;
+    ranking.emplace_back(0, &reported);
+    downgradable_rate_ += ComputeReservedRate(reported.stream->reservation, link_.id, peak_time_);
+  }
+  // Returns whether any stream has a score.
+  const auto rank_streams = [&] {
+    // The present peak is by far the highest until it is cleared.
+    auto peaks =
+        target_.load().FindPeakSlots(option.horizon, option.horizon > 0s ? kScoredPeakCount : 1);
+    std::erase_if(peaks, [&](PeakSlot peak) { return peak.load <= link_.budget.limit; });
+    const LedgerTime slot_start = state_.now() - state_.now() % kSlotDuration;
+    for (auto& [score, reported] : ranking) {
+      score = 0;
+      for (const auto [delay, load] : peaks) {
+        score += (load - link_.budget.limit) * ComputeScore(option, *reported, slot_start + delay);
+      }
+    }
+    std::ranges::sort(ranking);
+    return !ranking.empty() && ranking.back().first > 0;
+  };
+
+  bool has_changed_any = false;
+  const size_t attempts_per_ranking = 1 + ranking.size() * ranking.size() / kMaxScoredStreamCount;
+  for (int excess_failure_count = 0; rank_streams();) {
+    for (size_t count = std::min(attempts_per_ranking, ranking.size());
+         count > 0 && ranking.back().first > 0; --count) {
+      ReportedStream& reported = *ranking.back().second;
+      ranking.pop_back();
+      const bool is_changed = ChangeStream(option, schedule, reported);
+      if (is_changed) RecordChange(option, reported);
+      has_changed_any |= is_changed;
+      excess_failure_count = std::max(0, excess_failure_count + (is_changed ? -1 : 1));
+      if (is_done() || excess_failure_count == kMaxExcessFailureCount) return has_changed_any;
+    }
+  }
+  return has_changed_any;
+}
+
+bool LoadShedder::IsEligible(const PlanOption& option, const ReportedStream& reported) const {
+  const PlannedStream& stream = *reported.stream;
+  const Reservation& reservation = stream.reservation;
+  if (!reservation.send || !state_.streams.GetEntry(stream.id).UsesLink(link_)) return false;
+  if (option.action == PlanAction::kSuspendDisconnected) {
+    return !reported.position.is_connected || !reported.position.clock_origin;
+  }
+  if (!reported.CanChangeSchedule()) return false;
+  switch (option.action) {
+    case PlanAction::kAddRelayBuffer:
+      return (reservation.reserves_curve_rate ||
+              stream.GetMeanRate() / reservation.send_floor <= kMaxMeanToFloorRatioForPrefetch) &&
+             !IsLastHop(reservation, link_.id) && !LacksLead(reservation) &&
+             !reported.progress->is_off_plan;
+    case PlanAction::kMove:
+      if (reported.progress->is_off_plan) return false;
+      if (HasOtherOrigin(stream)) return true;
+      // A downgraded stream frees little for another change.
+      return HasOtherRelay(stream) && !stream.is_stock_player &&
+             (option.priority >= Priority::kUrgent ||
+              (reservation.rendition() <= reservation.splices.front().rendition &&
+               reported.CanChangeRelay()));
+    case PlanAction::kExtendStartup:
+      return reported.CanExtendStartup();
+    default:
+      return option.renditions != Renditions::kLower ||
+             reservation.rendition() < stream.renditions.lowest;
+  }
+}
+
+double LoadShedder::ComputeScore(const PlanOption& option, const ReportedStream& reported,
+                                 LedgerTime time) const {
+  const PlannedStream& stream = *reported.stream;
+  const Rate excess_rate = ComputeExcessRate(stream.reservation, link_.id, time);
+  const double relative_excess = excess_rate / stream.GetMeanRate();
+  switch (option.harm) {
+    case Harm::kConnection:
+      return 1 + relative_excess;
+    case Harm::kBackupCapacity:  // The link's backlog would stall those that have buffered least.
+      return 1 / ToSeconds(std::max(reported.EstimateBufferedTime(), 1us));
+    case Harm::kQuality:  // A second drop takes quality from other streams than the first did.
+      return relative_excess *
+             std::pow(stream.GetMeanRate() / stream.ladder[stream.renditions.best].mean_rate(), 3);
+    case Harm::kGuardTime:
+      return relative_excess * ToSeconds(reported.EstimateBufferedTime() + kMinGuardTime);
+    case Harm::kPlayback:
+      return static_cast<double>((stream.reservation.send_floor + excess_rate).count());
+    default:
+      return relative_excess;
+  }
+}
+
+bool LoadShedder::ChangeStream(const PlanOption& option, SendOptions schedule,
+                               ReportedStream& reported) {
+  const PlannedStream& stream = *reported.stream;
+  const PlacementRules same_relay{.priority = option.priority,
+                                  .fetch_choice = option.fetch_choice,
+                                  .required_relay = stream.reservation.path.relay,
+                                  .relieved_link = &target_};
+  switch (option.action) {
+    case PlanAction::kJoinSchedule:
+      break;
+    case PlanAction::kAddRelayBuffer: {
+      PlacementRules rules = same_relay;
+      rules.fetched_offset = reported.position.fetched_offset;
+      return !PlaceStream(state_, stream, DraftRemainder(stream, reported.position.clock), rules);
+    }
+    case PlanAction::kExtendStartup:
+      return !ExtendStartup(state_, reported, same_relay, schedule);
+    case PlanAction::kMove:
+    case PlanAction::kMoveLate:
+      return MoveStream(reported, option.priority);
+    default:
+      if (!MoveStream(reported, option.priority)) {
+        state_.streams.ReplaceReservation(
+            stream, DraftStopped(stream, pb::STREAM_SUSPENDED, reported.position));
+      }
+      return true;
+  }
+  if (option.renditions == Renditions::kLower) return DowngradeStream(schedule, reported);
+  PlaybackPosition position = reported.position;
+  if (option.renditions == Renditions::kCurrent) {
+    return ReplanStream(stream, std::move(position), stream.reservation.rendition(), schedule);
+  }
+  // A relay that reaches the very next keyframe before the plan rejects the plan.
+  position.min_switch_offset = position.offset;
+  if (schedule.floorless_buffer_duration) {
+    // A backlog drains in deadline order, so it delays the streams that keep more guard time.
+    schedule.guard_time_before_switch =
+        std::clamp(reported.EstimateBufferedTime() / 2, *schedule.guard_time_before_switch,
+                   kFailoverGuardTime);
+  } else if (state_.now() >= link_.budget.backlogged_until) {
+    schedule.guard_time_before_switch = kMinGuardTime;
+  }
+  return ReplanStream(stream, std::move(position), stream.renditions.lowest, schedule);
+}
+
+void LoadShedder::RecordChange(const PlanOption& option, ReportedStream& reported) {
+  reported.RecordChange(pb::CAUSE_CAPACITY_DROP);
+  const bool has_moved =
+      option.action >= PlanAction::kSuspendLate && reported.stream->reservation.has_path();
+  reported.change->plan_option = has_moved ? "move_into_spare" : option.name;
+  reported.change->resource = link_.id;
+  target_.Update();
+}
+
+// Gives the stream the best rendition that removes its share of what is still to be removed.
+bool LoadShedder::DowngradeStream(const SendOptions& schedule, ReportedStream& reported) {
+  const PlannedStream& stream = *reported.stream;
+  const Rate former_rate = stream.GetMeanRate();
+  const Rate max_rate = former_rate.ScaleBy(1 - FindExcess() / downgradable_rate_);
+  downgradable_rate_ -= ComputeReservedRate(stream.reservation, link_.id, peak_time_);
+  const uint32_t lowest = stream.renditions.lowest;
+  for (uint32_t rendition = stream.reservation.rendition() + 1; rendition <= lowest; ++rendition) {
+    if (rendition < lowest && stream.ladder[rendition].mean_rate() > max_rate) continue;
+    if (!ReplanStream(stream, reported.position, rendition, schedule)) continue;
+    removed_video_rate_ += former_rate - stream.GetMeanRate();
+    if (const auto entry = removed_rates_.find(&reported); entry != removed_rates_.end()) {
+      entry->second += former_rate - stream.GetMeanRate();
+    }
+    return true;
+  }
+  return false;
+}
+
+// See journal/small-buffer-drops.md.
+void LoadShedder::UndoDowngrades() {
+  if (FindExcess() > Rate()) return;
+  // Later changes may have taken what a downgrade freed on other resources. This link has no spare.
+  const auto fits = [&](const Claim& claim) {
+    LedgerResource& resource = *claim.resource;
+    return &resource == &link_ ? FindExcess() <= Rate()
+                               : resource.GetLoad().FitsWithSpare(resource.budget.limit);
+  };
+  std::vector<std::pair<ReportedStream*, Rate>> downgrades(removed_rates_.begin(),
+                                                           removed_rates_.end());
+  std::ranges::stable_sort(downgrades, std::greater(),
+                           [](const auto& entry) { return entry.second; });
+  for (const auto& [reported, removed_rate] : downgrades) {
+    if (removed_rate == Rate() || removed_video_rate_ <= video_share_) return;
+    const PlannedStream& stream = *reported->stream;
+    Reservation downgraded = stream.reservation;
+    state_.streams.AbortChange(stream.id);
+    target_.Update();
+    if (std::ranges::all_of(state_.ledger.ListClaims(stream.reservation), fits)) {
+      reported->change.reset();
+      removed_video_rate_ -= removed_rate;
+    } else {
+      state_.streams.ReplaceReservation(stream, std::move(downgraded));
+      target_.Update();
+    }
+  }
+}
+
+bool LoadShedder::ReplanStream(const PlannedStream& stream, PlaybackPosition position,
+                               uint32_t rendition, const SendOptions& schedule) {
+  PlacementRules rules{.priority = Priority::kUrgent, .relieved_link = &target_};
+  if (!IsLastHop(stream.reservation, link_.id)) {
+    PostponeSwitch(stream.ladder, rendition, position);
+    // Fetching ahead would undo a deferral.
+    if (schedule.deferral_duration > 0s) rules.fetch_choice = FetchChoice::kNoLead;
+  }
+  return !PlanRendition(state_, stream, position, rendition, rules, schedule);
+}
+
+bool LoadShedder::HasOtherOrigin(const PlannedStream& stream) const {
+  const NodeIndex relay = stream.reservation.path.relay;
+  return link_.id.node != relay &&
+         std::ranges::any_of(state_.topology.FindOrigins(*stream.title),
+                             [&](NodeIndex origin) { return !link_.CarriesFetch(origin, relay); });
+}
+
+bool LoadShedder::HasOtherRelay(const PlannedStream& stream) const {
+  return link_.scope != nullptr ? link_.scope->splits_region
+                                : link_.id.node == stream.reservation.path.relay;
+}
+
+bool LoadShedder::MoveStream(ReportedStream& reported, Priority priority) {
+  const PlannedStream& stream = *reported.stream;
+  if (HasOtherOrigin(stream)) {
+    return !ChangePath(state_, stream, priority, stream.reservation.path.origin, &link_);
+  }
+  return HasOtherRelay(stream) &&
+         !MoveToOtherRelay(state_, reported, stream.reservation.rendition(),
+                           {.priority = priority, .avoided_link = &link_});
+}
+
+void LoadShedder::ParkIdleStreams(const PlanOption& option) {
+  for (const StreamTableEntry& entry : state_.streams.entries()) {
+    if (!entry.UsesLink(link_) || entry.is_playing || entry.is_pending) continue;
+    if (entry.is_cache_fill && IsLastHop(entry.stream->reservation, link_.id)) continue;
+    if (FindExcess() <= Rate()) return;
+    StreamChange& change = other_changes_.emplace_back(
+        entry.is_cache_fill ? EndStream(state_, *entry.stream, pb::CAUSE_CACHE_EVICTION)
+                            : ParkStream(state_, *entry.stream, pb::CAUSE_CAPACITY_DROP));
+    change.plan_option = option.name;
+    change.resource = link_.id;
+    target_.Update();
+  }
+}
+
+void LoadShedder::ShedLateStreams(const PlanOption& option) {
+  std::vector<ReportedStream*> candidates;
+  for (ReportedStream& reported : streams_) {
+    // That includes a stream whose startup has just been extended: it may begin to play first.
+    if (state_.streams.GetEntry(reported.stream->id).UsesLink(link_) &&
+        (reported.change || reported.CanChangeSchedule())) {
+      candidates.push_back(&reported);
+    }
+  }
+  const bool must_suspend_many =
+      target_.FindExcess() > (kMinLoadRatioForSafeMargin - 1) * link_.budget.limit;
+  const Duration delay =
+      link_.budget.queue_delay * (must_suspend_many ? kSafeQueueWaitCount : kQueueWaitCount);
+  for (ReportedStream* reported : SelectLateStreams(candidates, link_.id, delay, state_.now())) {
+    if (option.action == PlanAction::kMoveLate && reported->stream->is_stock_player &&
+        !HasOtherOrigin(*reported->stream))
+      continue;
+    if (ChangeStream(option, {}, *reported)) RecordChange(option, *reported);
+  }
+}
+
+}  // namespace wavelength

@@ -1,0 +1,63 @@
+#include "tests/admission/reference_ledger.h"
+
+namespace wavelength {
+namespace {
+
+constexpr ResourceId kOrigin{0, ResourceKind::kEgress};
+const TestNetworkOptions kOneOrigin{
+    .admission = {.max_cache_fraction = 0}, .origin_count = 1, .origin_egress = 100_Mbps};
+
+TEST(PlanOptionsTest, EachChangeOfADropNamesItsOptionAndTheLink) {
+  TestNetwork network(kOneOrigin);
+  ReachFullLoad(network);
+  network.history.clear();
+  network.SetLimit(kOrigin, 10_Mbps);
+  network.RunBackgroundChanges();
+  std::set<std::string_view> names;
+  for (const StreamChange& change : network.history) {
+    EXPECT_EQ(change.resource, kOrigin);
+    names.insert(change.plan_option);
+  }
+  EXPECT_TRUE(names.contains("suspend") && names.contains("release_floor") && !names.contains(""));
+}
+
+TEST(PlanOptionsTest, SeeksTakeLaterOptionsAsTheLinkFills) {
+  TestNetwork network(kOneOrigin);
+  ReachFullLoad(network);
+  std::set<std::string_view> names;
+  for (const StreamId id : network.FindStreamsInState(pb::STREAM_ADMITTED)) {
+    const PlanOutcome outcome =
+        network.ConfirmOutcome(network.planner.SeekStream(id, 200s, network.now));
+    names.insert(std::get<StreamChange>(outcome).plan_option);
+  }
+  EXPECT_TRUE(names.contains("same_rendition") && names.contains("lower_rendition"));
+  EXPECT_TRUE(ReferenceLedger(network).FitsCapacity());
+}
+
+TEST(PlanOptionsTest, ADropSuspendsAStreamWhoseViewerHasNotConnected) {
+  TestNetwork network(kOneOrigin);
+  network.PlayTitle(0, network.MakeRequest());
+  network.SetLimit(kOrigin, 1_kbps);
+  ASSERT_EQ(network.planner.SelectStreamsToReplan(network.now).size(), 1);
+  const std::array reports{network.planner.EstimateProgress(1, network.now)};
+  ASSERT_EQ(network.planner.ReplanStreams(reports, network.now).size(), 1);
+  EXPECT_EQ(network.planner.SummarizeStream(1).state, pb::STREAM_SUSPENDED);
+}
+
+TEST(PlanOptionsTest, NoChangeRaisesTheLoadOfASaturatedLink) {
+  TestNetwork network({});
+  network.planner.StartLedgerWorker();
+  const ResourceId link = network.AddSharedLink(10_Gbps);
+  network.PlayTitle(0, network.MakeRequest());
+  network.links[0].budget->is_saturated = true;
+  network.planner.SetSharedLink(0, network.links[0], network.now);
+  const Rate former_peak = network.planner.GetPeakLoad(link, network.now);
+  EXPECT_EQ(GetRefusalReason(network.PlayTitle(0, network.MakeRequest())),
+            RefusalReason::kNoCapacity);
+  EXPECT_FALSE(
+      GetRefusalReason(network.ConfirmOutcome(network.planner.SeekStream(1, 200s, network.now))));
+  EXPECT_LE(network.planner.GetPeakLoad(link, network.now), former_peak);
+}
+
+}  // namespace
+}  // namespace wavelength
