@@ -43,6 +43,11 @@ void LinkChecker::UpdateShard(const SampledLedger& ledger, const SampledLedger::
   EvaluateState(time);
 }
 
+void LinkChecker::Finish(Duration time) {
+  TimeMeasuredExcess(time);
+  EndOvercommitment(time);
+}
+
 void LinkChecker::EndOvercommitment(Duration time) {
   const std::optional<Duration> start = std::exchange(overcommit_start_, std::nullopt);
   if (!start) return;
@@ -84,9 +89,11 @@ Rate LinkChecker::FindRecentMaxGoodput(Duration time) const {
 void LinkChecker::SumShards(Duration time) {
   state_ = {.time = time, .shaper = state_.shaper};
   int64_t share_ppm = 0;
+  measured_ = Rate();
   for (const auto& [ledger, resource] : shard_resources_) {
     state_.reserved += Rate(ledger->ComputeFuturePeak(*resource));
     state_.reported_limit = std::max(state_.reported_limit, Rate(resource->limit));
+    if (resource->has_logged_capacity) measured_ = std::max(measured_, Rate(resource->measured));
     share_ppm += resource->share_ppm;
   }
   if (share_ppm <= 1'000'000) return;
@@ -110,6 +117,7 @@ void LinkChecker::CheckOverbooking(const SampledLedger::Resource& resource, pb::
 
 void LinkChecker::EvaluateState(Duration time) {
   RecordSample();
+  TimeMeasuredExcess(time);
   if (state_.reserved <= state_.shaper) return EndOvercommitment(time);
   if (!overcommit_start_) {
     overcommit_start_ = drop_time_ && time - *drop_time_ <= kDetectionBound ? *drop_time_ : time;
@@ -118,6 +126,16 @@ void LinkChecker::EvaluateState(Duration time) {
       shard_resources_, [](const auto& entry) { return entry.second->has_logged_capacity; });
   if (!detection_time_ && has_limit && state_.reported_limit < state_.reserved)
     detection_time_ = time;
+}
+
+// A node without CPU time limits its link too. A rate of 0 is no measurement.
+void LinkChecker::TimeMeasuredExcess(Duration time) {
+  if (const std::optional<Duration> start = measured_excess_start_) {
+    report_.max_measured_overcommit =
+        std::max(report_.max_measured_overcommit, time - *start - ComputeExtension(*start, time));
+  }
+  if (measured_ == Rate() || state_.reserved <= measured_) return measured_excess_start_.reset();
+  measured_excess_start_ = measured_excess_start_.value_or(time);
 }
 
 // Keeps the last state of each interval.

@@ -14,15 +14,17 @@ class LinkChecker {
   // After a batch of `ledger` has changed `resource`.
   void UpdateShard(const SampledLedger& ledger, const SampledLedger::Resource& resource,
                    const SampledLedger::ResourceChange& change, Duration time);
-  void EndOvercommitment(Duration time);
+  void Finish(Duration time);
 
  private:
+  void EndOvercommitment(Duration time);
   Duration ComputeExtension(Duration start, Duration end) const;
   Rate FindRecentMaxGoodput(Duration time) const;
   void SumShards(Duration time);
   void CheckOverbooking(const SampledLedger::Resource& resource, pb::ChangeCause cause,
                         Duration time);
   void EvaluateState(Duration time);
+  void TimeMeasuredExcess(Duration time);
   void RecordSample();
 
   std::string name_;
@@ -34,6 +36,8 @@ class LinkChecker {
   std::optional<Duration> drop_time_;
   std::optional<Duration> overcommit_start_;
   std::optional<Duration> detection_time_;
+  Rate measured_;  // The highest that a shard has logged.
+  std::optional<Duration> measured_excess_start_;
   bool has_reported_overbooking_ = false;  // Since the reservations last fitted.
 };
 

@@ -98,6 +98,7 @@ boost::json::object ConvertReportToJson(const HistoryReport& report) {
        {"lasting_suspension_count", report.lasting_suspension_count},
        {"max_drop_detection_s", ToSeconds(report.max_drop_detection)},
        {"max_overcommit_s", ToSeconds(report.max_overcommit)},
+       {"max_measured_overcommit_s", ToSeconds(report.max_measured_overcommit)},
        {"max_estimate_error", report.max_estimate_error},
        {"max_quality_removal_ratio", report.max_quality_removal_ratio},
        {"required_suspension_count", report.required_suspension_count},

@@ -118,6 +118,7 @@ struct HistoryReport {
   std::map<std::string, int64_t> change_counts;  // By cause.
   Duration max_drop_detection{};
   Duration max_overcommit{};
+  Duration max_measured_overcommit{};  // Less what a concurrent failure adds to the bound.
   double max_estimate_error = 0;
   double max_quality_removal_ratio = 0;
   int64_t required_suspension_count = 0;

@@ -76,6 +76,7 @@ void CheckTargets(const Scenario& scenario, const HistoryReport& report, Simulat
   };
   check_duration(fmt::format("max_failover_s (stream {:016x})", report.slowest_failover_stream),
                  report.max_failover, GetFailoverTarget(scenario));
+  check_duration("max_measured_overcommit_s", report.max_measured_overcommit, 2s);
   // A viewer also waits for its handshakes, its call and the controller's prepare.
   const NetworkProfile& network = scenario.network;
   check_duration("max_log_gap_s", report.max_log_gap, kMaxAdmissionOutage);

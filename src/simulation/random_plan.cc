@@ -135,6 +135,7 @@ class PlanGenerator {
     ModelOptions& model = plan_.model;
     model.has_ledger_worker = random_.DrawBernoulli(0.75);
     model.store_latency = ChooseOption({2ms, 2ms, 10ms});
+    model.are_origin_drops_cpu_limits = random_.DrawBernoulli(0.25);
     if (!plan_.has_overlapping_faults) return;
     if (random_.DrawBernoulli(0.1)) model.store_latency = DrawDuration(0.05, 0.3);
     if (random_.DrawBernoulli(0.1)) model.node_answer_delay = DrawDuration(0.05, 0.2);

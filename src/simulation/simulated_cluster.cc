@@ -39,7 +39,9 @@ void StartSimulatedCluster(SimulatedWorld& world) {
 
 void ResetLinkRates(SimulatedWorld& world) {
   for (const OriginConfig& origin : world.cluster.origins) {
-    world.hosts.at(origin.name).egress.goodput = ConvertWireRateToGoodput(origin.egress);
+    SimulatedLink& egress = world.hosts.at(origin.name).egress;
+    egress.goodput = ConvertWireRateToGoodput(origin.egress);
+    egress.is_sender_limited = false;
   }
   for (const RelayConfig& relay : world.cluster.relays) {
     world.hosts.at(relay.name).egress.goodput = ConvertWireRateToGoodput(relay.egress);

@@ -63,8 +63,14 @@ void SimulatedFaults::SetCapacity(const Fault& fault, const FaultTarget& target)
     SimulatedHost& host = world_.hosts.at(target.nodes.front());
     return target.kind == FaultTargetKind::kIngress ? host.ingress : host.egress;
   };
-  find_link().goodput =
-      ConvertWireRateToGoodput(fault.capacity->ScaleBy(world_.cluster.byte_scale));
+  const Rate wire_rate = fault.capacity->ScaleBy(world_.cluster.byte_scale);
+  SimulatedLink& link = find_link();
+  link.goodput = ConvertWireRateToGoodput(wire_rate);
+  link.is_sender_limited =
+      world_.model.are_origin_drops_cpu_limits &&
+      std::ranges::any_of(world_.cluster.origins, [&](const OriginConfig& origin) {
+        return fault.target == origin.name + "/egress" && wire_rate < origin.egress;
+      });
 }
 
 void SimulatedFaults::ApplyToHost(const Fault& fault, SimulatedHost& host) {

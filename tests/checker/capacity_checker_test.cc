@@ -126,6 +126,12 @@ TEST_F(CapacityCheckerTest, CatchesAFailoverPastTheShaperAfterAnEarlierDrop) {
   EXPECT_THAT(CountViolations(), IsOnly("overbooking"));
 }
 
+TEST_F(CapacityCheckerTest, TimesReservationsAboveTheMeasuredCapacityOfAnUnchangedShaper) {
+  LogCapacity(20s, kOrigin0, 9_Mbps).mutable_capacity()->mutable_egress()->set_measured_bps(1000);
+  LogStream(25s, 1, 4_Mbps, kRelay0, kOrigin1).set_cause(pb::CAUSE_CAPACITY_DROP);
+  EXPECT_EQ(CheckHistory(history).max_measured_overcommit, 5s);
+}
+
 TEST_F(CapacityCheckerTest, CatchesAFailoverPastABuffer) {
   pb::StreamRecord& record = LogStream(5s, 1, 4_Mbps, kRelay1);
   record.set_cause(pb::CAUSE_RELAY_FAILOVER);

@@ -20,9 +20,10 @@ Duration SimulatedLink::TransmitBytes(Bytes size, Duration now, TrafficKind kind
 
 LinkSample SimulatedLink::TakeSample(Duration now) {
   DeliverUntil(now);
-  sample_.is_media_backlogged = !queue_.empty() && queue_.back().end_time > now + kMinBacklogDelay;
-  sample_.padding.state =
-      sample_.padding.outstanding > 0_B ? PaddingState::kBacklogged : PaddingState::kDraining;
+  sample_.is_media_backlogged = !is_sender_limited && GetBacklogDelay(now) > kMinBacklogDelay;
+  sample_.padding.state = !is_sender_limited && sample_.padding.outstanding > 0_B
+                              ? PaddingState::kBacklogged
+                              : PaddingState::kDraining;
   return sample_;
 }
 

@@ -27,6 +27,8 @@ class SimulatedLink {
   LinkSample TakeSample(Duration now);
 
   Rate goodput = 1000_Gbps;
+  // The sender's CPU time limits `goodput`, so its sockets do not show the link as the bottleneck.
+  bool is_sender_limited = false;
 
  private:
   struct Transfer {

@@ -11,7 +11,9 @@ struct ModelOptions {
   Duration store_latency = 2ms;  // The least time of an operation.
   double store_error_probability = 0;  // Of an operation failing for no lasting reason.
   Duration node_answer_delay{};        // Of each message from a relay or origin to a controller.
-  bool has_ledger_worker = true;       // As in a server; it also enables the fast admission path.
+  // A drop of an origin's egress stands for a lack of CPU time, which its probes cannot attribute.
+  bool are_origin_drops_cpu_limits = false;
+  bool has_ledger_worker = true;  // As in a server; it also enables the fast admission path.
 };
 
 }  // namespace wavelength

@@ -65,7 +65,7 @@ Route NetworkTopology::FindRoute(SimulatedHost& from, SimulatedHost& to) {
     route.congestion_control = CongestionControl::kBbr;  // As BbrRestarter selects.
   }
   // A scaled link carries media alone, because control traffic does not scale with it.
-  if (cluster_.byte_scale == 1 && profile_ != NetworkProfile()) {
+  if (cluster_.byte_scale == 1) {
     route.max_queue_delay = kShaperQueueDelay;
   }
   const auto region = relay_regions_.find(to.name());
