@@ -8,12 +8,16 @@ namespace {
 // From the end of one probe to the start of the next.
 constexpr Duration kLoadedProbeInterval = 200ms;
 constexpr Duration kIdleProbeInterval = 600ms;
+constexpr size_t kInitialProbeCount = 2;  // One without padding, and one with it.
 // Keeps a suspected link saturated throughout the long probe that measures it.
 constexpr double kSuspectOfferedRatio = 1.3;
 
 constexpr double kMinLateFraction = 0.75;  // Of the measurement window.
 constexpr double kMaxOnTimeFraction = 0.4;
-constexpr double kMinFullIngressFraction = 0.9;
+// Of a node's limit. Padding must not fill a node's link, whose queue would hide a shared link's.
+constexpr double kMaxPaddedFraction = 0.9;
+constexpr double kMinRoomlessFraction = 0.8;
+constexpr double kMinFullFraction = 0.9;
 constexpr double kMaxUnreportedFraction = 0.05;
 constexpr double kMinImmediateDrop = 0.15;  // A smaller drop is measured twice.
 
@@ -46,11 +50,15 @@ SharedLinkEstimator& BackboneEstimator::AddLink(const PathSet& paths,
 
 Instant BackboneEstimator::GetNextProbeTime() const {
   if (links_.empty()) return Instant::max();
-  if (!last_probe_end_ || !suspects_.empty() ||
+  if (IsInconclusive() ||
       std::ranges::any_of(links_, &SharedLinkEstimator::NeedsRaise)) {
     return Instant::min();
   }
-  return *last_probe_end_ + (HasDemand() ? kLoadedProbeInterval : kIdleProbeInterval);
+  return last_probe_end_ + (HasDemand() ? kLoadedProbeInterval : kIdleProbeInterval);
+}
+
+bool BackboneEstimator::IsInconclusive() const {
+  return !links_.empty() && (finished_probe_count_ < kInitialProbeCount || !suspects_.empty());
 }
 
 bool BackboneEstimator::HasDemand() const {
@@ -71,19 +79,23 @@ std::vector<pb::PathProbeOrder> BackboneEstimator::PlanProbe(const NodeLimits& l
                      links_[index].ComputeMaxOfferedRate(now)});
   }
   // If the nodes' links have room for the padding of only some links, those take turns.
-  std::ranges::rotate(goals, goals.begin() + static_cast<ptrdiff_t>(++probe_count_ % goals.size()));
+  std::ranges::rotate(goals, goals.begin() + static_cast<ptrdiff_t>(finished_probe_count_ % goals.size()));
+  // Other padding could saturate other resources, and so hide the suspected ones.
+  if (!suspects_.empty()) {
+    for (PaddingGoal& goal : goals) goal.target_rate = Rate();
+  }
   for (const Suspect& suspect : suspects_) {
     const Rate rate = suspect.carried.ScaleBy(kSuspectOfferedRatio);
     goals.insert(goals.begin(), {suspect.paths, rate, rate});
   }
   for (const size_t index : media_.all_paths().origins) {
-    goals.push_back({media_.SelectOrigin(index), Rate(), limits.origins[index]});
+    goals.push_back({media_.SelectOrigin(index), Rate(), limits.origins[index].ScaleBy(kMaxPaddedFraction)});
   }
   for (const size_t index : media_.all_paths().destinations) {
-    goals.push_back({media_.SelectDestination(index), Rate(), limits.regions[index]});
+    goals.push_back({media_.SelectDestination(index), Rate(), limits.regions[index].ScaleBy(kMaxPaddedFraction)});
   }
   // The first probe only finds the media rates, which the padding complements.
-  if (!last_probe_end_) goals.clear();
+  if (finished_probe_count_ == 0) goals.clear();
   const PathGrid<Rate> padding = PlanPadding(media_, goals);
 
   pb::PathProbeOrder common_order;
@@ -105,6 +117,7 @@ BackboneEstimator::Evidence BackboneEstimator::CollectEvidence(const PathProbeRe
   Evidence evidence{.carried = {origin_count, region_count},
                     .states = {origin_count, region_count, PathState::kIgnored},
                     .full_resource_counts = {origin_count, region_count},
+                    .roomless_node_counts = {origin_count, region_count},
                     .unreported_media = {origin_count, region_count}};
   const auto add_full_resource = [&](const PathSet& paths) {
     paths.VisitPaths([&](PathIndex path) { ++evidence.full_resource_counts[path]; });
@@ -128,9 +141,17 @@ BackboneEstimator::Evidence BackboneEstimator::CollectEvidence(const PathProbeRe
       evidence.states[{origin, *region}] = ClassifyPath(delivery);
     }
   }
+  const auto check_room = [&](const PathSet& paths, Rate limit) {
+    if (evidence.carried.SumValues(paths) < limit.ScaleBy(kMinRoomlessFraction)) return;
+    evidence.roomless_node_counts.FillPaths(paths, 1);
+  };
+  for (size_t origin = 0; origin < origin_count; ++origin) {
+    check_room(media_.SelectOrigin(origin), limits.origins[origin]);
+  }
   for (size_t region = 0; region < region_count; ++region) {
     const PathSet paths = media_.SelectDestination(region);
-    const Rate full_rate = limits.regions[region].ScaleBy(kMinFullIngressFraction);
+    check_room(paths, limits.regions[region]);
+    const Rate full_rate = limits.regions[region].ScaleBy(kMinFullFraction);
     if (evidence.carried.SumValues(paths) >= full_rate) add_full_resource(paths);
   }
   for (size_t index = 0; index < links_.size(); ++index) {
@@ -144,11 +165,18 @@ LinkObservation BackboneEstimator::ObserveLink(size_t index, const Evidence& evi
   const PathSet& paths = link_paths_[index];
   LinkObservation observation{.carried = evidence.carried.SumValues(paths),
                               .is_long = evidence.is_long};
-  const bool is_full = links_[index].IsFull(observation.carried);
-  if (evidence.full_resource_counts.CountValue(paths, is_full ? 1 : 0) == 0) {
-    observation.kind = LinkObservation::Kind::kLimitedElsewhere;
-  } else if (ArePathsLate(evidence.states, paths)) {
+  const int own_count = links_[index].IsFull(observation.carried) ? 1 : 0;
+  bool has_open_path = false;
+  bool has_room = false;
+  paths.VisitPaths([&](PathIndex path) {
+    const bool is_open = evidence.full_resource_counts[path] == own_count;
+    has_open_path |= is_open;
+    has_room |= is_open && evidence.roomless_node_counts[path] == 0;
+  });
+  if (has_open_path && ArePathsLate(evidence.states, paths)) {
     observation.kind = LinkObservation::Kind::kBacklogged;
+  } else if (!has_room) {
+    observation.kind = LinkObservation::Kind::kLimitedElsewhere;
   }
   return observation;
 }
@@ -157,6 +185,7 @@ void BackboneEstimator::HandleReports(const PathProbeReports& reports, const Nod
                                       Instant now) {
   Evidence evidence = CollectEvidence(reports, limits);
   last_probe_end_ = now;
+  ++finished_probe_count_;
   for (size_t index = 0; index < links_.size(); ++index) {
     const LinkObservation observation = ObserveLink(index, evidence);
     links_[index].HandleNodeLimits(SumNodeLimits(limits, link_paths_[index]), now);

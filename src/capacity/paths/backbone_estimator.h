@@ -38,6 +38,8 @@ class BackboneEstimator {
   Rate GetMediaRate(const PathSet& paths) const { return media_.SumValues(paths); }
 
   bool HasDemand() const;
+  // Whether the next probe may find a drop that the last could not measure.
+  bool IsInconclusive() const;
   Instant GetNextProbeTime() const;
   // The earliest SharedLinkEstimator::GetRemeasurementTime.
   Instant GetRemeasurementTime() const;
@@ -59,6 +61,7 @@ class BackboneEstimator {
     PathGrid<Rate> carried;
     PathGrid<PathState> states;
     PathGrid<int> full_resource_counts;
+    PathGrid<int> roomless_node_counts;  // Of the nodes whose links take little more padding.
     PathGrid<Rate> unreported_media;  // The last known media of origins that did not report.
   };
 
@@ -74,8 +77,8 @@ class BackboneEstimator {
   PathGrid<Rate> media_;
   std::vector<Suspect> suspects_;
   Duration round_trip_{};
-  std::optional<Instant> last_probe_end_;
-  size_t probe_count_ = 0;
+  Instant last_probe_end_;
+  size_t finished_probe_count_ = 0;
   size_t inferred_link_count_ = 0;
 };
 

@@ -18,7 +18,7 @@ constexpr Duration kMaxRoundTrip = 200ms;
 constexpr Duration kMaxPaddingDelay = 60ms;
 // A longer gap between samples means that this machine was overloaded or paused.
 constexpr Duration kMaxSampleInterval = 50ms;
-constexpr double kMinFullEgressFraction = 0.9;
+constexpr double kMinFullEgressFraction = 0.93;
 
 bool IsBacklogged(const RegionSample& sample) {
   return sample.padding.state == PaddingState::kBacklogged || sample.is_media_backlogged;

@@ -6,7 +6,7 @@
 
 namespace wavelength {
 
-// Counts the bytes that have passed every link of a route. Each transfer passes at a steady rate.
+// Counts the bytes of a route that have been acknowledged. Each transfer passes at a steady rate.
 class PathMeter {
  public:
   void AddTransfer(Bytes size, Duration start_time, Duration end_time, Duration now) {

@@ -19,7 +19,10 @@ Duration TransmitOnLinks(const Route& route, Bytes size, Duration now, TrafficKi
     if (time > end_time) start_time = time - size / link->goodput;
     end_time = std::max(end_time, time);
   }
-  if (meter != nullptr) meter->AddTransfer(size, start_time, end_time, now);
+  if (meter != nullptr) {
+const Duration round_trip = route.path.round_trip;
+meter->AddTransfer(size, start_time + round_trip, end_time + round_trip, now);
+}
   return end_time;
 }
 

@@ -11,6 +11,7 @@ constexpr Duration kCheckInterval = 50ms;
 constexpr Duration kReportLifetime = DeliveryMeter::kSampleInterval * 5 / 2;
 // Probes, which are more precise, report a drop first. Meanwhile the other relays report too.
 constexpr Duration kMinLateDuration = 600ms;
+constexpr Duration kMaxLateDuration = 1500ms;  // While probes are about to measure a drop.
 // Paths are expected to be late while the backlog of a drop drains.
 constexpr Duration kDropBacklogTime = 3s;
 // Of a link's limit. Padding and the draining of its queue can take the rest of a full link.
@@ -55,8 +56,9 @@ void DeliveryMonitor::RunTimers() {
   if (late_paths_.empty() && limits_.empty()) return;
   ExplainLatePaths();
   UpdateLimits();
-  if (std::ranges::any_of(late_paths_, [](const auto& entry) {
-        return !entry.second.is_explained && entry.second.duration >= kMinLateDuration;
+  const Duration min_duration = links_.AreProbesInconclusive() ? kMaxLateDuration : kMinLateDuration;
+  if (std::ranges::any_of(late_paths_, [&](const auto& entry) {
+        return !entry.second.is_explained && entry.second.duration >= min_duration;
       })) {
     LimitBottlenecks();
   }

@@ -18,6 +18,7 @@ class SharedLinkMonitor {
 
   void HandleMessage(NodeIndex node, const pb::NodeMessage& message);
   void RunTimers();
+  bool AreProbesInconclusive() const { return estimator_.IsInconclusive(); }
   // 0 removes the limit, and an inferred link that has no other.
   void SetDeliveryLimit(SharedLinkIndex index, Rate limit);
 
