@@ -50,8 +50,7 @@ SharedLinkEstimator& BackboneEstimator::AddLink(const PathSet& paths,
 
 Instant BackboneEstimator::GetNextProbeTime() const {
   if (links_.empty()) return Instant::max();
-  if (IsInconclusive() ||
-      std::ranges::any_of(links_, &SharedLinkEstimator::NeedsRaise)) {
+  if (IsInconclusive() || std::ranges::any_of(links_, &SharedLinkEstimator::NeedsRaise)) {
     return Instant::min();
   }
   return last_probe_end_ + (HasDemand() ? kLoadedProbeInterval : kIdleProbeInterval);
@@ -79,7 +78,8 @@ std::vector<pb::PathProbeOrder> BackboneEstimator::PlanProbe(const NodeLimits& l
                      links_[index].ComputeMaxOfferedRate(now)});
   }
   // If the nodes' links have room for the padding of only some links, those take turns.
-  std::ranges::rotate(goals, goals.begin() + static_cast<ptrdiff_t>(finished_probe_count_ % goals.size()));
+  std::ranges::rotate(goals,
+                      goals.begin() + static_cast<ptrdiff_t>(finished_probe_count_ % goals.size()));
   // Other padding could saturate other resources, and so hide the suspected ones.
   if (!suspects_.empty()) {
     for (PaddingGoal& goal : goals) goal.target_rate = Rate();
@@ -89,10 +89,12 @@ std::vector<pb::PathProbeOrder> BackboneEstimator::PlanProbe(const NodeLimits& l
     goals.insert(goals.begin(), {suspect.paths, rate, rate});
   }
   for (const size_t index : media_.all_paths().origins) {
-    goals.push_back({media_.SelectOrigin(index), Rate(), limits.origins[index].ScaleBy(kMaxPaddedFraction)});
+    goals.push_back(
+        {media_.SelectOrigin(index), Rate(), limits.origins[index].ScaleBy(kMaxPaddedFraction)});
   }
   for (const size_t index : media_.all_paths().destinations) {
-    goals.push_back({media_.SelectDestination(index), Rate(), limits.regions[index].ScaleBy(kMaxPaddedFraction)});
+    goals.push_back({media_.SelectDestination(index), Rate(),
+                     limits.regions[index].ScaleBy(kMaxPaddedFraction)});
   }
   // The first probe only finds the media rates, which the padding complements.
   if (finished_probe_count_ == 0) goals.clear();

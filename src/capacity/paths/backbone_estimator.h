@@ -62,7 +62,7 @@ class BackboneEstimator {
     PathGrid<PathState> states;
     PathGrid<int> full_resource_counts;
     PathGrid<int> roomless_node_counts;  // Of the nodes whose links take little more padding.
-    PathGrid<Rate> unreported_media;  // The last known media of origins that did not report.
+    PathGrid<Rate> unreported_media;     // The last known media of origins that did not report.
   };
 
   Evidence CollectEvidence(const PathProbeReports& reports, const NodeLimits& limits);

@@ -47,6 +47,7 @@ void SharedLinkEstimator::RestoreEstimate(const SharedLinkEstimate& estimate, In
   }
   estimate_.measured = std::min(estimate.measured, GetUpperBound());
   measurements_ = {{now + kRestoredMeasurementLifetime, estimate_.measured}};
+  estimate_.is_suspected = estimate.is_suspected;
   next_remeasurement_time_ = now + kRemeasurementInterval;
   hold_down_ = kMinRecoveryHoldDown;
 }
@@ -95,6 +96,7 @@ bool SharedLinkEstimator::IsFull(Rate carried) const {
 }
 
 void SharedLinkEstimator::HandleObservation(const LinkObservation& observation, Instant now) {
+  estimate_.is_suspected = false;
   if (observation.is_long && GetUpperBound() < max_rate_) HandleRemeasurement(observation, now);
   Rate rate = observation.carried.ScaleBy(1 - kShortProbeError);
   if (observation.kind == LinkObservation::Kind::kLimitedElsewhere) {
@@ -114,6 +116,7 @@ void SharedLinkEstimator::HandleObservation(const LinkObservation& observation, 
 
 void SharedLinkEstimator::ExpireMeasurements(Instant now) {
   while (!measurements_.empty() && measurements_.front().expiry <= now) measurements_.pop_front();
+  if (measurements_.empty()) estimate_.is_suspected = false;
   Rate rate;
   for (const Measurement& measurement : measurements_) rate = std::max(rate, measurement.rate);
   if (rate < estimate_.measured.ScaleBy(1 - kMinMeasuredChange)) estimate_.measured = rate;
@@ -121,6 +124,7 @@ void SharedLinkEstimator::ExpireMeasurements(Instant now) {
 
 void SharedLinkEstimator::HandleSuspicion(Rate carried, Instant now) {
   const Rate rate = carried.ScaleBy(1 - kShortProbeError);
+  estimate_.is_suspected = carried < demand_;
   if (estimate_.measured > rate && !has_configured_rate_) {
     estimate_.nominal = std::max(estimate_.nominal, std::min(estimate_.measured, demand_));
   }
@@ -129,6 +133,7 @@ void SharedLinkEstimator::HandleSuspicion(Rate carried, Instant now) {
 }
 
 void SharedLinkEstimator::HandleSaturation(Rate carried, Instant now) {
+  estimate_.is_suspected = false;
   // The floor keeps the padding of remeasurements above zero.
   const Rate limit = std::max(carried.ScaleBy(1 - kLongProbeError), max_rate_ / 1000);
   if (limit >= GetUpperBound()) return;

@@ -25,6 +25,7 @@ struct SharedLinkEstimate {
   Rate measured;
   std::optional<Rate> limit;  // Absent if the link has no configured rate and never was full.
   Rate nominal;               // See pb::LinkCapacity.
+  bool is_suspected = false;  // See pb::SharedLinkRecord.
 };
 
 // The capacity of one shared link, and the rate at which the next probe should test it.

@@ -8,6 +8,13 @@
 namespace wavelength {
 namespace {
 
+// Three commands have not arrived.
+constexpr Duration kLeaderSilenceTimeout = 600ms;
+
+bool IsOvercommitted(const pb::LinkCapacity& link, int64_t demand_bps) {
+  return link.limit_bps() < std::min(demand_bps, link.nominal_bps());
+}
+
 pb::NodeMessage MakeReportMessage(std::vector<pb::StreamReport> reports) {
   pb::NodeMessage message;
   for (pb::StreamReport& report : reports) *message.add_reports() = std::move(report);
@@ -43,6 +50,9 @@ bool ControllerSession::AcceptCommand(ControllerConnectionId connection,
     return false;
   }
   shard.epoch = command.epoch();
+  shard.command_time = now;
+  shard.egress_demand_bps = command.egress_demand_bps();
+  shard.ingress_demand_bps = command.ingress_demand_bps();
   shard.ledger_origin = std::min(shard.ledger_origin, now - Duration(command.ledger_time_us()));
   leader_connection_ = connection;
   return true;
@@ -100,6 +110,32 @@ void ControllerSession::SetCapacity(const pb::NodeCapacity& capacity) {
 
 void ControllerSession::BroadcastMessage(pb::NodeMessage message) {
   for (const auto& [connection, shard] : shard_by_connection_) SendMessage(connection, message);
+}
+
+std::optional<pb::ForwardedCapacity> ControllerSession::GetUnreportedCapacity(Instant now) const {
+  pb::ForwardedCapacity message;
+  for (const auto& [index, shard] : shards_) {
+    if (now - shard.command_time >= kLeaderSilenceTimeout &&
+        (IsOvercommitted(capacity_.egress(), shard.egress_demand_bps) ||
+         IsOvercommitted(capacity_.ingress(), shard.ingress_demand_bps))) {
+      message.add_shards(index);
+    }
+  }
+  if (message.shards().empty()) return std::nullopt;
+  message.set_node(hello_.name());
+  *message.mutable_capacity() = capacity_;
+  return message;
+}
+
+bool ControllerSession::ForwardCapacity(const pb::ForwardedCapacity& capacity, Instant now) {
+  pb::NodeMessage message;
+  *message.mutable_forwarded_capacity() = capacity;
+  BroadcastMessage(std::move(message));
+  // A leader that failed when the peer's commands ended has been silent here for as long.
+  return std::ranges::any_of(capacity.shards(), [&](uint32_t index) {
+    const auto shard = shards_.find(index);
+    return shard != shards_.end() && now - shard->second.command_time < kLeaderSilenceTimeout / 3;
+  });
 }
 
 void ControllerSession::RecordPeerActivity(const std::string& peer, Instant time) {

@@ -14,6 +14,11 @@ namespace wavelength {
 // Chosen by the driver, not 0, never reused.
 using ControllerConnectionId = uint64_t;
 
+// While a node has an unreported capacity, it sends that this often to this many origins and
+// relays.
+inline constexpr Duration kForwardingInterval = 100ms;
+inline constexpr int kForwardingPeersPerRole = 2;
+
 // A data node's side of node.proto, without the streams: epoch fencing, acknowledgements, capacity
 // and ledger time. Pure and single-threaded.
 //
@@ -46,6 +51,11 @@ class ControllerSession {
   // Sends `message` to every controller.
   void BroadcastMessage(pb::NodeMessage message);
 
+  // Present while a link's limit is below its demand and a shard's leader is silent.
+  std::optional<pb::ForwardedCapacity> GetUnreportedCapacity(Instant now) const;
+  // Sends a peer's `capacity` to the controllers. Returns whether one of its shards has a leader.
+  bool ForwardCapacity(const pb::ForwardedCapacity& capacity, Instant now);
+
   // Later acknowledgements carry `load`.
   void SetCpuLoad(double load) { cpu_load_ = load; }
 
@@ -58,6 +68,9 @@ class ControllerSession {
  private:
   struct Shard {
     uint64_t epoch = 0;
+    Instant command_time;
+    int64_t egress_demand_bps = 0;
+    int64_t ingress_demand_bps = 0;
     Instant ledger_origin = Instant::max();  // When the ledger time was 0.
     std::optional<pb::ShareNotice> share_notice;
     std::vector<pb::ShareNotice> shared_link_notices;

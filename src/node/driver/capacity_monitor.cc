@@ -91,8 +91,9 @@ class ProbingMonitor final : public PassiveMonitor {
       : node_name_(options.node_name),
         listener_(std::move(listener)),
         send_evidence_(options.send_evidence),
+        forwarder_(options.credentials, options.forwarding),
         probe_server_(GetMeters(LinkDirection::kEgress).padding,
-                      GetMeters(LinkDirection::kIngress).padding) {
+                      GetMeters(LinkDirection::kIngress).padding, forwarder_) {
     for (const LinkDirection direction : {LinkDirection::kEgress, LinkDirection::kIngress}) {
       if (direction == LinkDirection::kIngress && options.ingress == Rate()) continue;
       MeasuredLink& link = links_.emplace_back(loop_.executor(), direction, GetMeters(direction),
@@ -139,6 +140,7 @@ class ProbingMonitor final : public PassiveMonitor {
       const ProbePeers link_peers =
           SelectLinkProbePeers(others, std::hash<std::string>()(node_name_));
       for (MeasuredLink& link : links_) link.pool.SetPeers(link_peers);
+      forwarder_.SetPeers(loop_.executor(), link_peers);
       if (path_probe_) path_probe_->SetPeers(others);
     });
   }
@@ -206,6 +208,7 @@ class ProbingMonitor final : public PassiveMonitor {
   const std::string node_name_;
   const Listener listener_;
   const std::function<void(pb::NodeMessage)> send_evidence_;
+  CapacityForwarder forwarder_;
   ProbeServer probe_server_;
   std::unique_ptr<TcpServer> tcp_server_;
   std::list<MeasuredLink> links_;  // Used on loop_, like the next two members.

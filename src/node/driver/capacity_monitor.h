@@ -7,6 +7,7 @@
 #include "net/authentication.h"
 #include "node/core/delivery_meter.h"
 #include "node/core/link_pacer.h"
+#include "node/driver/probe/capacity_forwarder.h"
 #include "node/driver/traffic_meter.h"
 #include "protocol/node.pb.h"
 
@@ -25,6 +26,7 @@ struct CapacityMonitorOptions {
   DeliveryMeter* delivery_meter = nullptr;  // Null for an origin. It must outlive the monitor.
   // Sends the evidence about shared links to all controllers, on the monitor's thread.
   std::function<void(pb::NodeMessage)> send_evidence;
+  ForwardingCallbacks forwarding;
 };
 
 // Measures a node's links on a thread of its own, and serves the probes of other nodes.

@@ -42,6 +42,16 @@ void ControllerLink::BroadcastMessage(pb::NodeMessage message) {
   session_.BroadcastMessage(std::move(message));
 }
 
+std::optional<pb::ForwardedCapacity> ControllerLink::GetUnreportedCapacity() {
+  const std::lock_guard lock(mutex_);
+  return session_.GetUnreportedCapacity(ReadClock());
+}
+
+bool ControllerLink::ForwardCapacity(const pb::ForwardedCapacity& capacity) {
+  const std::lock_guard lock(mutex_);
+  return session_.ForwardCapacity(capacity, ReadClock());
+}
+
 void ControllerLink::SetCpuLoad(double load) {
   const std::lock_guard lock(mutex_);
   session_.SetCpuLoad(load);

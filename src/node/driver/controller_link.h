@@ -40,6 +40,8 @@ class ControllerLink {
   void SendReports(std::vector<pb::StreamReport> reports);
   void SetCapacity(const pb::NodeCapacity& capacity);
   void BroadcastMessage(pb::NodeMessage message);
+  std::optional<pb::ForwardedCapacity> GetUnreportedCapacity();
+  bool ForwardCapacity(const pb::ForwardedCapacity& capacity);
   void SetCpuLoad(double load);
   void RecordPeerActivity(const std::string& peer, Instant time);
   std::optional<Duration> GetLedgerTime(uint32_t shard, Instant now);

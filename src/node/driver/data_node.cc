@@ -38,7 +38,7 @@ Result<std::unique_ptr<DataNode>> DataNode::Create(const ClusterConfig& cluster,
     capacity.set_used_buffer_bytes(options.get_used_buffer_size().count());
     node.link_.SetCapacity(capacity);
   };
-  const CapacityMonitorOptions monitor_options{
+  CapacityMonitorOptions monitor_options{
       .node_name = config.name,
       .region = options.hello.region(),
       .listen_address = MakeListenOptions(config, config.probe_port, credentials).address,
@@ -51,6 +51,9 @@ Result<std::unique_ptr<DataNode>> DataNode::Create(const ClusterConfig& cluster,
       .send_evidence = [&link = node->link_](pb::NodeMessage message) {
         link.BroadcastMessage(std::move(message));
       }};
+  monitor_options.forwarding = {
+      std::bind_front(&ControllerLink::GetUnreportedCapacity, &node->link_),
+      std::bind_front(&ControllerLink::ForwardCapacity, &node->link_), options.handle_isolation};
   WL_ASSIGN_OR_RETURN(node->monitor_,
                       CapacityMonitor::Start(cluster, monitor_options, apply_capacity));
   return node;

@@ -143,16 +143,19 @@ bool RelayCore::DisconnectViewer(RelayStream& stream, bool is_complete, Instant 
 
 // A relay that is partitioned from its origins, or from its viewers' acknowledgements, can still
 // send. A reset makes each viewer fail over at once, instead of one silence timeout after the last
-// write.
+// write. An isolated relay has no other way to shed the load that its link no longer carries.
 bool RelayCore::ShouldResetViewer(RelayStream& stream, Instant now) const {
-  return (partition_detector_.IsPartitioned(stream, now) || fetcher_.LacksOrigin(stream, now)) &&
+  return (partition_detector_.IsPartitioned(stream, now) || fetcher_.LacksOrigin(stream, now) ||
+          resources_.IsIsolated(now)) &&
          stream.viewer().CanReset(now);
 }
 
 void RelayCore::DisconnectPartitionedViewers(Instant now) {
   const auto poll_viewer = [&](RelayStream& stream) { PollViewer(stream, now); };
   if (!partition_detector_.CheckIfDue(streams_, poll_viewer, now)) return;
-  if (!partition_detector_.has_partition() && !fetcher_.MayBePartitioned()) return;
+  if (!partition_detector_.has_partition() && !fetcher_.MayBePartitioned() &&
+      !resources_.IsIsolated(now))
+    return;
   for (auto entry = streams_.begin(); entry != streams_.end();) {
     RelayStream& stream = (entry++)->second;  // DisconnectViewer can erase it.
     if (ShouldResetViewer(stream, now)) DisconnectViewer(stream, /*is_complete=*/false, now);

@@ -6,6 +6,7 @@
 #include <unordered_map>
 
 #include "base/units.h"
+#include "node/core/controller_session.h"
 #include "node/core/delivery_meter.h"
 #include "node/core/link_pacer.h"
 #include "protocol/stream_id.h"
@@ -49,6 +50,10 @@ class RelayResources {
   // The largest read from an origin, and the largest write to a viewer.
   Bytes max_transfer_size() const { return max_transfer_size_; }
 
+  // A link of the relay is overcommitted, and the leader, which runs, cannot send it new plans.
+  void RecordIsolation(Instant now) { isolation_end_ = now + 3 * kForwardingInterval; }
+  bool IsIsolated(Instant now) const { return now < isolation_end_.load(); }
+
   void PublishCacheFill(StreamId id, std::shared_ptr<const CachedRendition> cache);
   void EraseCacheFill(StreamId id);
   std::shared_ptr<const CachedRendition> FindCacheFill(StreamId id) const;  // Null if unknown.
@@ -62,6 +67,7 @@ class RelayResources {
   LinkPacer egress_pacer_;
   LeadPacer lead_pacer_{ingress_pacer_, egress_pacer_};
   DeliveryMeter delivery_meter_;
+  std::atomic<Instant> isolation_end_{Instant::min()};
   const Bytes max_transfer_size_;
   mutable std::mutex cache_mutex_;
   std::unordered_map<StreamId, std::shared_ptr<const CachedRendition>> cache_fills_;

@@ -65,6 +65,7 @@ Status RelayServer::CreateNode(const ClusterConfig& cluster, const RelayConfig& 
                           .ingress_pacer = &resources_.ingress_pacer(),
                           .delivery_meter = &resources_.delivery_meter()};
   options.get_used_buffer_size = [this] { return resources_.allocator().GetAllocatedSize(); };
+  options.handle_isolation = [this] { resources_.RecordIsolation(ReadClock()); };
   options.hello.set_role(pb::ROLE_RELAY);
   options.hello.set_region(config.region);
   options.hello.set_buffer_bytes(config.buffer_size.count());

@@ -20,9 +20,9 @@ Duration TransmitOnLinks(const Route& route, Bytes size, Duration now, TrafficKi
     end_time = std::max(end_time, time);
   }
   if (meter != nullptr) {
-const Duration round_trip = route.path.round_trip;
-meter->AddTransfer(size, start_time + round_trip, end_time + round_trip, now);
-}
+    const Duration round_trip = route.path.round_trip;
+    meter->AddTransfer(size, start_time + round_trip, end_time + round_trip, now);
+  }
   return end_time;
 }
 

@@ -49,6 +49,8 @@ DataNodeProcess::DataNodeProcess(SimulatedWorld& world, SimulatedHost& host, pb:
 
 void DataNodeProcess::HandleMessage(SocketId socket, const SimulatedMessage& message) {
   if (!controllers_.contains(socket)) {
+    const auto* forwarding = std::get_if<pb::NodeMessage>(&message);
+    if (forwarding != nullptr) return HandleForwardingMessage(socket, *forwarding);
     session_.RecordPeerActivity(world().network.FindPeer(socket)->group(), now());
     return HandleDataMessage(socket, message);
   }
@@ -63,6 +65,7 @@ void DataNodeProcess::HandleMessage(SocketId socket, const SimulatedMessage& mes
 }
 
 void DataNodeProcess::HandleClose(SocketId socket) {
+  if (std::erase_if(forwarding_sockets_, [&](auto& peer) { return peer.second == socket; })) return;
   const auto entry = controllers_.extract(socket);
   if (!entry) return HandleDataClose(socket);
   controller_sockets_.RemoveSocket(socket);
@@ -96,16 +99,43 @@ Instant DataNodeProcess::Flush() {
     next_time = std::min(next_time, estimator.GetNextSampleTime());
   }
   return std::min({next_time, path_probe_.Flush(estimators_.front().GetPacingRate(), now()),
-                   ReportLatePaths()});
+                   SendPeriodicEvidence()});
 }
 
-Instant DataNodeProcess::ReportLatePaths() {
-  DeliveryMeter* meter = GetDeliveryMeter();
-  if (meter == nullptr) return Instant::max();
-  if (now() < next_delivery_sample_time_) return next_delivery_sample_time_;
-  next_delivery_sample_time_ = now() + DeliveryMeter::kSampleInterval;
-  if (auto message = meter->SampleLatePaths(now())) session_.BroadcastMessage(std::move(*message));
-  return next_delivery_sample_time_;
+Instant DataNodeProcess::SendPeriodicEvidence() {
+  static_assert(DeliveryMeter::kSampleInterval == kForwardingInterval);
+  if (now() < next_evidence_time_) return next_evidence_time_;
+  next_evidence_time_ = now() + kForwardingInterval;
+  if (DeliveryMeter* meter = GetDeliveryMeter()) {
+    if (auto message = meter->SampleLatePaths(now())) session_.BroadcastMessage(*message);
+  }
+  if (const auto capacity = session_.GetUnreportedCapacity(now())) ForwardCapacity(*capacity);
+  return next_evidence_time_;
+}
+
+void DataNodeProcess::ForwardCapacity(const pb::ForwardedCapacity& capacity) {
+  pb::NodeMessage message;
+  *message.mutable_forwarded_capacity() = capacity;
+  const auto send_to_peers = [&](const auto& nodes) {
+    int count = 0;
+    for (const NodeConfig& peer : nodes) {
+      if (peer.name == host().name() || ++count > kForwardingPeersPerRole) continue;
+      SocketId& socket = forwarding_sockets_[peer.name];
+      if (socket == 0) socket = Connect(peer.name);
+      Send(socket, message);
+    }
+  };
+  send_to_peers(world().cluster.origins);
+  send_to_peers(world().cluster.relays);
+}
+
+// An empty message answers that the peer has a leader.
+void DataNodeProcess::HandleForwardingMessage(SocketId socket, const pb::NodeMessage& message) {
+  if (!message.has_forwarded_capacity()) {
+    if (session_.GetUnreportedCapacity(now())) HandleIsolation();
+  } else if (session_.ForwardCapacity(message.forwarded_capacity(), now())) {
+    Send(socket, pb::NodeMessage());
+  }
 }
 
 void DataNodeProcess::UpdateDemand(const pb::NodeCommand& command) {

@@ -28,6 +28,7 @@ class DataNodeProcess : public SimulatedProcess {
   virtual void SetPacingRates(Rate egress, Rate ingress) = 0;
 
   virtual DeliveryMeter* GetDeliveryMeter() { return nullptr; }
+  virtual void HandleIsolation() {}
 
   ControllerSession& session() { return session_; }
 
@@ -36,7 +37,9 @@ class DataNodeProcess : public SimulatedProcess {
   void UpdateDemand(const pb::NodeCommand& command);
   void ReportCapacity();
   // Returns when to continue.
-  Instant ReportLatePaths();
+  Instant SendPeriodicEvidence();
+  void ForwardCapacity(const pb::ForwardedCapacity& capacity);
+  void HandleForwardingMessage(SocketId socket, const pb::NodeMessage& message);
 
   std::vector<LinkEstimator> estimators_;  // In the order of wire_rates.
   std::map<uint32_t, std::array<Rate, 2>> demands_by_shard_;
@@ -45,7 +48,8 @@ class DataNodeProcess : public SimulatedProcess {
   KeepaliveMonitor controller_sockets_{world().network, host()};
   ControllerSession session_;
   SimulatedPathProbe path_probe_;  // Only an origin gets orders.
-  Instant next_delivery_sample_time_;
+  Instant next_evidence_time_;
+  std::map<std::string, SocketId> forwarding_sockets_;  // By peer.
 };
 
 }  // namespace wavelength

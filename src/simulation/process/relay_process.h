@@ -21,6 +21,7 @@ class RelayProcess final : public DataNodeProcess, private RelayEffects {
   Instant FlushData() override;
   void SetPacingRates(Rate egress, Rate ingress) override;
   DeliveryMeter* GetDeliveryMeter() override { return &resources_.delivery_meter(); }
+  void HandleIsolation() override { resources_.RecordIsolation(now()); }
 
   void SendReport(pb::StreamReport report) override { reports_.push_back(std::move(report)); }
   void AcceptViewer(ViewerConnectionId viewer, const MediaResponse& response) override;

@@ -56,7 +56,8 @@ void DeliveryMonitor::RunTimers() {
   if (late_paths_.empty() && limits_.empty()) return;
   ExplainLatePaths();
   UpdateLimits();
-  const Duration min_duration = links_.AreProbesInconclusive() ? kMaxLateDuration : kMinLateDuration;
+  const Duration min_duration =
+      links_.AreProbesInconclusive() ? kMaxLateDuration : kMinLateDuration;
   if (std::ranges::any_of(late_paths_, [&](const auto& entry) {
         return !entry.second.is_explained && entry.second.duration >= min_duration;
       })) {

@@ -42,7 +42,8 @@ void SharedLinkMonitor::AddLink(SharedLinkIndex index) {
   const PathSet paths = SelectPaths(context_.options.layout, record);
   if (!context_.options.layout.is_measured || paths.size() == 0) return;
   SharedLinkEstimate estimate{.measured = AddSlack(Rate(record.capacity().measured_bps())),
-                              .nominal = AddSlack(Rate(record.capacity().nominal_bps()))};
+                              .nominal = AddSlack(Rate(record.capacity().nominal_bps())),
+                              .is_suspected = record.is_suspected()};
   if (record.probed_limit_bps() != 0) estimate.limit = AddSlack(Rate(record.probed_limit_bps()));
   estimator_.AddLink(paths, FindConfiguredRate(record.name()))
       .RestoreEstimate(estimate, context_.now);
@@ -132,11 +133,13 @@ void SharedLinkMonitor::PublishCapacity(SharedLinkIndex index, Rate delivery_lim
   record.set_delivery_limit_bps(delivery_limit.count());
   record.clear_probed_limit_bps();
   record.clear_capacity();
+  record.clear_is_suspected();
   if (const std::optional<SharedLinkEstimate> estimate = GetEstimate(index)) {
     const Rate limit =
         estimate->limit ? *estimate->limit
                         : layout.ComputeMaxRate(SelectPaths(layout, record)) * kUnknownLimitFactor;
     *record.mutable_capacity() = MakeLinkCapacity(estimate->measured, limit, estimate->nominal);
+    record.set_is_suspected(estimate->is_suspected);
     if (estimate->limit) record.set_probed_limit_bps(record.capacity().limit_bps());
     ApplyDeliveryLimit(delivery_limit, *record.mutable_capacity());
   } else if (delivery_limit > Rate()) {

@@ -101,6 +101,7 @@ void NodeSessions::HandleMessage(NodeIndex node, const pb::NodeMessage& message)
     if (context_.state.IsRevoked(name)) continue;  // It becomes down, and so loses its streams.
     if (const auto peer = context_.nodes.FindNode(name)) sessions_[*peer].last_seen = context_.now;
   }
+  if (message.has_forwarded_capacity()) HandleForwardedCapacity(message.forwarded_capacity());
   if (message.has_capacity()) UpdateCapacity(node, message.capacity());
   if (message.acknowledged_sequence() == 0) return;
   AdoptLedgerTime(LedgerTime(message.ledger_time_us()));
@@ -131,6 +132,17 @@ void NodeSessions::UpdateCapacity(NodeIndex node, const pb::NodeCapacity& capaci
       current.egress_delivery_limit_bps() != 0 || current.ingress_delivery_limit_bps() != 0;
   if (is_limited ? is_logged(ApplyDeliveryLimits(current, capacity)) : is_logged(capacity)) return;
   PutCapacity(current, capacity);
+}
+
+// It may be older than a report that came directly, so it applies only if it shows a further drop.
+void NodeSessions::HandleForwardedCapacity(const pb::ForwardedCapacity& forwarded) {
+  const std::optional<NodeIndex> node = context_.nodes.FindNode(forwarded.node());
+  if (!node) return;
+  const pb::NodeCapacity& current = context_.nodes[*node].record.capacity();
+  if (forwarded.capacity().egress().limit_bps() < current.egress().limit_bps() ||
+      forwarded.capacity().ingress().limit_bps() < current.ingress().limit_bps()) {
+    UpdateCapacity(*node, forwarded.capacity());
+  }
 }
 
 void NodeSessions::SetDeliveryLimit(ResourceId link, Rate limit) {

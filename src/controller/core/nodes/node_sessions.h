@@ -100,6 +100,7 @@ class NodeSessions {
   };
 
   void UpdateCapacity(NodeIndex node, const pb::NodeCapacity& capacity);
+  void HandleForwardedCapacity(const pb::ForwardedCapacity& forwarded);
   void PutCapacity(pb::NodeRecord record, const pb::NodeCapacity& reported);
   void HandleAcknowledgement(NodeIndex node, const pb::NodeMessage& message);
   void RecordRoundTrip(NodeIndex node, const SentCommand& command, LedgerTime node_time);

@@ -23,6 +23,10 @@ Task<> ProbeServer::ServeConnection(StreamSocket stream) {
   AsyncSocket unmetered(executor, std::move(stream));
   char mode = 0;
   if (!co_await unmetered.ReadExactly(std::span(&mode, 1), ReadClock() + kModeTimeout)) co_return;
+  if (static_cast<ProbeMode>(mode) == ProbeMode::kForward) {
+    co_await forwarder_.ServeConnection(unmetered);
+    co_return;
+  }
   const bool has_region = static_cast<ProbeMode>(mode) == ProbeMode::kPullForRegion;
   const bool is_pull = has_region || static_cast<ProbeMode>(mode) == ProbeMode::kPull;
   Result<std::string> region = std::string();

@@ -2,6 +2,7 @@
 
 #include <mutex>
 
+#include "node/driver/probe/capacity_forwarder.h"
 #include "node/driver/probe/padding_socket.h"
 
 namespace wavelength {
@@ -10,9 +11,10 @@ namespace wavelength {
 // they pull, as far as media leaves this node's egress idle. Thread-safe.
 class ProbeServer {
  public:
-  // The meters count padding, and must outlive the connections.
-  ProbeServer(TrafficMeter& egress_meter, TrafficMeter& ingress_meter)
-      : egress_meter_(egress_meter), ingress_meter_(ingress_meter) {}
+  // The meters count padding. The arguments must outlive the connections.
+  ProbeServer(TrafficMeter& egress_meter, TrafficMeter& ingress_meter,
+              const CapacityForwarder& forwarder)
+      : egress_meter_(egress_meter), ingress_meter_(ingress_meter), forwarder_(forwarder) {}
 
   Task<> ServeConnection(StreamSocket stream);
 
@@ -25,6 +27,7 @@ class ProbeServer {
 
   TrafficMeter& egress_meter_;
   TrafficMeter& ingress_meter_;
+  const CapacityForwarder& forwarder_;
   std::mutex mutex_;  // Guards the following members.
   Rate limit_;
   Rate idle_rate_;
