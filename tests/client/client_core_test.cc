@@ -228,8 +228,8 @@ TEST_F(ClientCoreTest, DistantClientHedgesNoCallThatIsOnTime) {
 }
 
 TEST_F(ClientCoreTest, DistantClientStallsAtOnceIfItsBufferCannotCoverAReconnection) {
-  StartDistantPlayback(*this, /*round_trip=*/60ms, /*frame_count=*/10);
-  AdvanceClock(100ms);
+  StartDistantPlayback(*this, /*round_trip=*/60ms, /*frame_count=*/14);
+  AdvanceClock(450ms);
   core.HandleMediaFailure(MediaFailure::kConnectionLost, now);
   EXPECT_THAT(event_times[kStalled], ElementsAre(now.time_since_epoch()));
   EXPECT_FALSE(GetLastCall().client_position->is_playing);

@@ -249,7 +249,8 @@ void ClientCore::HandleMediaFailure(MediaFailure failure, Instant now) {
   has_relay_failed_ = failure == MediaFailure::kConnectionLost || reconnect_count_ > 0;
   // A stall during the reconnection would need a second one. After a silence, that misses the bound
   // of a failover.
-  const bool was_silent = now - frame_arrival_time_ > kMaxWriteInterval;
+  const bool was_silent =
+      now - frame_arrival_time_ >= timeouts_.GetOverdueTime(/*has_ample_buffer=*/false);
   playout_.StallUnlessBuffered(timeouts_.GetReconnectTime(/*with_losses=*/was_silent));
   ReconnectMedia(now);
 }
