@@ -34,12 +34,28 @@ bool Play(TestNetwork& network, pb::StreamPlan& plan) {
   return true;
 }
 
-// The argument is the number of regions, each with 30 relays, 4 origins and 20,000 streams.
+// Two sites with an uplink each, and a downlink for each region.
+void AddImplicitLinks(TestNetwork& network) {
+  const TestNetworkOptions& options = network.options;
+  std::array<std::vector<NodeIndex>, 2> sites;
+  for (NodeIndex origin = 0; origin < options.origin_count; ++origin)
+    sites[origin % 2].push_back(origin);
+  for (const auto& origins : sites) network.AddSharedLink(540_Gbps, origins);
+  std::vector<std::vector<NodeIndex>> regions(options.region_count);
+  for (NodeIndex i = 0; i < options.relay_count; ++i) {
+    regions[i % options.region_count].push_back(network.GetRelay(i));
+  }
+  for (const auto& relays : regions) network.AddSharedLink(240_Gbps, {}, relays);
+}
+
+// The arguments are the number of regions, each with 30 relays, 4 origins and 20,000 streams, and
+// whether every stream also crosses two shared links.
 void AdmitAndRelease(benchmark::State& state) {
   const auto region_count = static_cast<NodeIndex>(state.range(0));
   TestNetwork network(
       {kConfig, 4 * region_count, 30 * region_count, region_count, 25_Gbps, 4_Gbps, 4_Gbps, 4_GiB},
       GetCatalog());
+  if (state.range(1) != 0) AddImplicitLinks(network);
   pb::StreamPlan plan;
   std::vector<StreamId> ids;
   for (size_t i = 0; i < size_t{20'000} * region_count; ++i) {
@@ -55,7 +71,12 @@ void AdmitAndRelease(benchmark::State& state) {
   }
   state.counters["stream_count"] = static_cast<double>(ids.size());
 }
-BENCHMARK(AdmitAndRelease)->Arg(10)->Arg(100)->Iterations(100'000)->Unit(benchmark::kMicrosecond);
+BENCHMARK(AdmitAndRelease)
+    ->Args({10, 0})
+    ->Args({10, 1})
+    ->Args({100, 0})
+    ->Iterations(100'000)
+    ->Unit(benchmark::kMicrosecond);
 
 void RefuseInFullRegion(benchmark::State& state) {
   TestNetwork network({kConfig, 4, 30, 1, 25_Gbps, 4_Gbps, 1500_Mbps, 4_GiB}, GetCatalog());

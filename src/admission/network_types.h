@@ -55,6 +55,11 @@ struct LinkBudget {
   bool is_saturated = false;  // Its capacity has fallen by an unknown amount, so no load may rise.
 };
 
+// Whether a link whose limit falls like this is congested, rather than measured anew.
+constexpr bool IsLargeDrop(int64_t former_limit, int64_t limit) {
+  return limit < former_limit * 5 / 6;
+}
+
 struct NodeDescription {
   std::string name;
   pb::NodeRole role = pb::ROLE_RELAY;

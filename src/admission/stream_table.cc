@@ -84,7 +84,7 @@ void StreamTable::ReplaceReservation(const PlannedStream& stream, Reservation re
   reservation.planned_at = ledger_.now();
   Reservation former = ExchangeReservation(entry, std::move(reservation));
   const ClaimList claims = ledger_.ListClaims(stream.reservation);
-  if (load == nullptr && !claims.empty() && !ledger_.CanDeferUpdate(claims)) {
+  if (load == nullptr && !claims.empty() && !ledger_.CanQueueUpdate(claims)) {
     next_load_.Compute(stream.reservation, ledger_.scale(), ledger_.now());
     load = &next_load_;
   }
@@ -162,7 +162,7 @@ const StreamLoad& StreamTable::ComputeLoad(const Reservation& reservation) {
 const StreamLoad* StreamTable::AddToLedger(const PlannedStream& stream, int sign) {
   const ClaimList claims = ledger_.ListClaims(stream.reservation);
   if (claims.empty()) return nullptr;
-  const StreamLoad* load = ledger_.CanDeferUpdate(claims) ? nullptr : &GetLoad(stream);
+  const StreamLoad* load = ledger_.CanQueueUpdate(claims) ? nullptr : &GetLoad(stream);
   ledger_.AddClaims(claims, stream, load, sign);
   return load;
 }

@@ -1,7 +1,7 @@
 #include <latch>
 
-#include "admission/ledger/deferred_queue.h"
 #include "admission/ledger/stream_load.h"
+#include "admission/ledger/worker_queue.h"
 #include "admission/reservation_codec.h"
 #include "tests/admission/reference_ledger.h"
 
@@ -11,14 +11,14 @@ namespace {
 using LedgerWorkerTest = PolicyTest;
 INSTANTIATE_TEST_SUITE_P(Policies, LedgerWorkerTest, ListPolicies());
 
-TEST(DeferredQueueTest, ExecutesAndCollectsEveryJobInOrder) {
+TEST(WorkerQueueTest, ExecutesAndCollectsEveryJobInOrder) {
   struct Job {
     int input = 0;
     int execution_index = 0;
   };
   int executed_count = 0;
   int collected_count = 0;
-  DeferredQueue<Job> queue(
+  WorkerQueue<Job> queue(
       "test", [&](Job& job) { job.execution_index = executed_count++; },
       [&](const Job& job) {
         EXPECT_EQ(job.input, job.execution_index);
@@ -30,10 +30,10 @@ TEST(DeferredQueueTest, ExecutesAndCollectsEveryJobInOrder) {
   EXPECT_EQ(collected_count, kJobCount);
 }
 
-TEST(DeferredQueueTest, CollectsNoJobEarlyBecauseTheWorkerIsFast) {
+TEST(WorkerQueueTest, CollectsNoJobEarlyBecauseTheWorkerIsFast) {
   std::latch executed(1);
   int collected_count = 0;
-  DeferredQueue<int> queue(
+  WorkerQueue<int> queue(
       "test",
       [&](int job) {
         if (job == 10) executed.count_down();

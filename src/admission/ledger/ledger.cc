@@ -1,7 +1,6 @@
 #include "admission/ledger/ledger.h"
 
 #include <algorithm>
-#include <cstdlib>
 
 namespace wavelength {
 namespace {
@@ -9,8 +8,7 @@ namespace {
 // Longer than the interval at which a waiting stream is retried.
 constexpr Duration kClosureDuration = 1500ms;
 
-// A limit that falls by this fraction blocks upgrades for this long.
-constexpr double kHoldDownThreshold = 0.1;
+// How long a large drop blocks upgrades. The node has already held an increase down.
 constexpr Duration kHoldDownDuration = 15s;
 
 constexpr double kMaxSeekReserveFraction = 0.15;
@@ -75,12 +73,11 @@ void Ledger::SetBudget(ResourceId id, const LinkBudget& link) {
   budget.floor_limit = static_cast<LoadUnits>(max_floor_fraction_ * budget.limit);
   budget.queue_delay = link.queue_delay;
   budget.is_saturated = link.is_saturated;
-  if (std::abs(budget.limit - budget.limit_at_hold_down) >
-      kHoldDownThreshold * budget.limit_at_hold_down) {
-    // The node has already held an increase down.
-    if (budget.limit < budget.limit_at_hold_down) StartHoldDown(id);
-    budget.limit_at_hold_down = budget.limit;
+  if (IsLargeDrop(budget.limit_before_drop, budget.limit)) {
+    StartHoldDown(id);
+    budget.limit_before_drop = 0;
   }
+  budget.limit_before_drop = std::max(budget.limit_before_drop, budget.limit);
 }
 
 LinkList Ledger::ListFetchLinks(NodeIndex origin, NodeIndex relay) {
@@ -123,7 +120,7 @@ ClaimList Ledger::ListClaims(const Reservation& reservation) {
   return claims;
 }
 
-bool Ledger::CanDeferUpdate(const ClaimList& claims) const {
+bool Ledger::CanQueueUpdate(const ClaimList& claims) const {
   return updater_.has_worker() && std::ranges::all_of(claims, [](const Claim& claim) {
            return claim.is_backup() ||
                   claim.resource->GetBounds().peak_demand <= claim.resource->GetAmpleLimit();
@@ -136,7 +133,7 @@ void Ledger::AddClaims(const ClaimList& claims, const PlannedStream& stream, con
   if (load != nullptr) {
     updater_.ApplyUpdate(claims, *load, sign);
   } else {
-    updater_.DeferUpdate(claims, stream, sign);
+    updater_.QueueUpdate(claims, stream, sign);
   }
   for (const Claim& claim : claims) {
     if (claim.is_backup()) continue;

@@ -45,7 +45,7 @@ class Ledger {
   ClaimList ListClaims(const Reservation& reservation);
 
   // True if there is a worker, and no resource of a primary claim is nearly full.
-  bool CanDeferUpdate(const ClaimList& claims) const;
+  bool CanQueueUpdate(const ClaimList& claims) const;
   // Adds `claims` of the stream's reservation, whose load at now() is `load`. If that is null, the
   // worker adds them. `sign` is 1 or -1.
   void AddClaims(const ClaimList& claims, const PlannedStream& stream, const StreamLoad* load,

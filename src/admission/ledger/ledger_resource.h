@@ -32,7 +32,7 @@ struct ResourceBudget {
   LedgerTime first_arrival_time = LedgerTime::max();
   // Until then, the limit has fallen too recently for an upgrade.
   LedgerTime hold_down_until = LedgerTime::min();
-  LoadUnits limit_at_hold_down = 0;
+  LoadUnits limit_before_drop = 0;  // The highest since the last large drop.
   // How long the bytes that the node had handed to the link at its last report delay later ones.
   Duration queue_delay{};
   bool is_saturated = false;  // See LinkBudget.
@@ -47,7 +47,7 @@ struct ResourceBudget {
   std::array<LedgerTime, kClosureReasonNames.size()> closure_end_times{};  // By ClosureReason.
 };
 
-// One link or buffer. While it has deferred updates, its series belong to the updater's worker, and
+// One link or buffer. While it has queued updates, its series belong to the updater's worker, and
 // every method but GetLoad answers from upper bounds unless the resource is nearly full.
 class LedgerResource {
  public:
@@ -63,20 +63,20 @@ class LedgerResource {
     return is_link() && id.node == (id.kind == ResourceKind::kEgress ? origin : relay);
   }
 
-  // Waits for the deferred updates. The result is valid until the ledger's next update or advance.
+  // Waits for the queued updates. The result is valid until the ledger's next update or advance.
   ResourceLedger& GetLoad() {
-    if (deferred_count_ > 0) updater_.FinishUpdates();
+    if (queued_count_ > 0) updater_.FinishUpdates();
     bounds_expiry_.reset();
     load_.AdvanceTo(updater_.now());
     return load_;
   }
 
   LoadBounds GetBounds() {
-    if (deferred_count_ == 0 && updater_.now() >= bounds_expiry_) {
+    if (queued_count_ == 0 && updater_.now() >= bounds_expiry_) {
       SetBounds(GetLoad().ComputeBounds(), updater_.now());
     }
-    return {bounds_.floor + deferred_peak_, bounds_.peak_load + deferred_peak_,
-            bounds_.peak_demand + deferred_peak_, bounds_.imminent_demand + deferred_peak_};
+    return {bounds_.floor + queued_peak_, bounds_.peak_load + queued_peak_,
+            bounds_.peak_demand + queued_peak_, bounds_.imminent_demand + queued_peak_};
   }
 
   // Above this demand the resource is nearly full, and decisions need its exact load.
@@ -94,7 +94,7 @@ class LedgerResource {
   // An upper bound of the peak of the reserved load. Exact if it exceeds the limit.
   LoadUnits FindPeakLoad() {
     // A peak only falls with time, so expired bounds suffice.
-    const LoadUnits bound = bounds_.peak_load + deferred_peak_;
+    const LoadUnits bound = bounds_.peak_load + queued_peak_;
     return bounds_expiry_ && bound <= GetAmpleLimit() ? bound : GetLoad().FindPeakLoad();
   }
   // By how much the peak of the reserved load exceeds the limit; not positive if it does not.
@@ -128,18 +128,18 @@ class LedgerResource {
   }
   void BeginUpdate(LoadUnits added_peak) {
     if (!bounds_expiry_) GetBounds();
-    ++deferred_count_;
-    deferred_peak_ += added_peak;
+    ++queued_count_;
+    queued_peak_ += added_peak;
   }
   void EndUpdate(LoadUnits added_peak, const LoadBounds& bounds, LedgerTime time) {
-    --deferred_count_;
-    deferred_peak_ -= added_peak;
+    --queued_count_;
+    queued_peak_ -= added_peak;
     SetBounds(bounds, time);
   }
 
   LedgerUpdater& updater_;
-  int deferred_count_ = 0;
-  LoadUnits deferred_peak_ = 0;              // The sum of the peaks that the deferred updates add.
+  int queued_count_ = 0;
+  LoadUnits queued_peak_ = 0;                // The sum of the peaks that the queued updates add.
   LoadBounds bounds_;                        // Before those updates.
   std::optional<LedgerTime> bounds_expiry_;  // Empty if load_ may have changed since bounds_.
   alignas(kCacheLineSize) ResourceLedger load_;

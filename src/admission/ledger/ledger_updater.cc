@@ -1,7 +1,7 @@
 #include "admission/ledger/ledger_updater.h"
 
-#include "admission/ledger/deferred_queue.h"
 #include "admission/ledger/ledger_resource.h"
+#include "admission/ledger/worker_queue.h"
 
 namespace wavelength {
 namespace {
@@ -61,7 +61,7 @@ LedgerUpdater::LedgerUpdater(LoadScale scale, Listener listener)
 LedgerUpdater::~LedgerUpdater() = default;
 
 void LedgerUpdater::StartWorker() {
-  queue_ = std::make_unique<DeferredQueue<Update>>(
+  queue_ = std::make_unique<WorkerQueue<Update>>(
       "ledger", Worker{scale_}, std::bind_front(&LedgerUpdater::CollectUpdate, this));
 }
 
@@ -79,7 +79,7 @@ void LedgerUpdater::ApplyUpdate(const ClaimList& claims, const StreamLoad& load,
   }
 }
 
-void LedgerUpdater::DeferUpdate(const ClaimList& claims, const PlannedStream& stream, int sign) {
+void LedgerUpdater::QueueUpdate(const ClaimList& claims, const PlannedStream& stream, int sign) {
   queue_->PushJob([&](Update& update) {
     PrefetchObject(update);
     update.claims = claims;

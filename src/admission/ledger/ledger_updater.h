@@ -8,7 +8,7 @@
 namespace wavelength {
 
 template <typename Job>
-class DeferredQueue;
+class WorkerQueue;
 
 // Keeps the ledger's time, and adds reservations to the series of its resources. That is over a
 // third of the work of a decision, so a worker thread can do it later; the resources meanwhile
@@ -33,8 +33,8 @@ class LedgerUpdater {
   // `load` was computed for now(). `sign` is 1 or -1.
   void ApplyUpdate(const ClaimList& claims, const StreamLoad& load, int sign);
   // Requires a worker. The resources must outlive this object.
-  void DeferUpdate(const ClaimList& claims, const PlannedStream& stream, int sign);
-  // Waits for the deferred updates.
+  void QueueUpdate(const ClaimList& claims, const PlannedStream& stream, int sign);
+  // Waits for the queued updates.
   void FinishUpdates();
 
  private:
@@ -47,7 +47,7 @@ class LedgerUpdater {
   const Listener listener_;
   LedgerTime now_{};
   LedgerTime next_start_time_{};
-  std::unique_ptr<DeferredQueue<Update>> queue_;
+  std::unique_ptr<WorkerQueue<Update>> queue_;
 };
 
 }  // namespace wavelength

@@ -269,15 +269,6 @@ StreamChange ParkStream(PlannerState& state, const PlannedStream& stream, pb::Ch
   return {stream.id, cause, pb::CLOCK_STOPPED};
 }
 
-StreamChange SuspendStream(PlannerState& state, const PlannedStream& stream, ResourceId full_link) {
-  const Reservation& former = stream.reservation;
-  state.streams.ReplaceReservation(stream,
-                                   {.state = pb::STREAM_SUSPENDED,
-                                    .splices = former.splices,
-                                    .stopped_position = EstimatePosition(former, state.now())});
-  return {stream.id, pb::CAUSE_CAPACITY_DROP, pb::CLOCK_STOPPED, "suspend", full_link};
-}
-
 StreamChange EndStream(PlannerState& state, const PlannedStream& stream, pb::ChangeCause cause) {
   state.streams.ReplaceReservation(
       stream, {.state = pb::STREAM_ENDED, .fill_rate = stream.reservation.fill_rate});

@@ -32,7 +32,6 @@ PlanResult PlanSeek(PlannerState& state, const PlannedStream& stream, Duration t
 
 // Releases all of the stream's capacity. A parked stream keeps its position.
 StreamChange ParkStream(PlannerState& state, const PlannedStream& stream, pb::ChangeCause cause);
-StreamChange SuspendStream(PlannerState& state, const PlannedStream& stream, ResourceId full_link);
 StreamChange EndStream(PlannerState& state, const PlannedStream& stream, pb::ChangeCause cause);
 
 }  // namespace wavelength

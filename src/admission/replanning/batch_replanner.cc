@@ -12,8 +12,8 @@ constexpr Duration kRetryInterval = 700ms;
 // Paces drains and upgrades, and bounds the time for which they delay other calls.
 constexpr size_t kMaxSelectedPerCall = 64;
 
-bool IsDraining(const PlannerState& state, NodeIndex node) {
-  return state.topology.GetAvailability(node) == NodeAvailability::kDraining;
+bool ShouldDrain(const Topology& topology, NodeIndex relay, const PlannedStream& stream) {
+  return topology.GetAvailability(relay) == NodeAvailability::kDraining && !stream.cannot_reconnect;
 }
 
 // A failover has taken some of the stream's guard time.
@@ -26,8 +26,8 @@ std::vector<StreamId> BatchReplanner::SelectStreams() {
   ExpectedLoads expected_loads;
   scan_.VisitEntries(state_.streams, state_.now(), [&](StreamTableEntry& entry) {
     if (!entry.is_playing || state_.now() < entry.next_replan_time) return true;
-    const bool should_move =
-        IsDraining(state_, entry.path.relay) || ShouldMoveToCachingRelay(state_, entry);
+    const bool should_move = ShouldDrain(state_.topology, entry.path.relay, *entry.stream) ||
+                             ShouldMoveToCachingRelay(state_, entry);
     const bool may_improve = entry.is_degraded && state_.topology.IsUp(entry.path.relay);
     if (should_move || may_improve) {
       entry.next_replan_time = state_.now() + kRetryInterval;
@@ -118,7 +118,8 @@ std::vector<StreamChange> BatchReplanner::ReplanStreams(std::span<const StreamPr
       // The renegotiator has changed it, or evicted it if it is a cache fill.
     } else if (reported.progress->is_off_plan) {
       ReplanOffPlanStream(reported);
-    } else if (IsDraining(state_, reported.stream->reservation.path.relay)) {
+    } else if (ShouldDrain(state_.topology, reported.stream->reservation.path.relay,
+                           *reported.stream)) {
       DrainStream(reported);
     } else if (IsDegraded(*reported.stream)) {
       UpgradeStream(reported);
@@ -134,10 +135,18 @@ void BatchReplanner::ReplanOffPlanStream(ReportedStream& reported) {
   const Reservation& reservation = stream.reservation;
   const NodeIndex origin = reservation.path.origin;
   pb::ChangeCause cause = pb::CAUSE_OFF_PLAN;
-  if (reported.progress->origin.value_or(origin) != origin &&
-      (!ChangePath(state_, stream, Priority::kUrgent, origin) ||
-       !ChangePath(state_, stream, Priority::kForced, origin))) {
-    cause = pb::CAUSE_ORIGIN_FAILOVER;
+  if (reported.progress->origin.value_or(origin) != origin) {
+    PlacementFailure failure = ChangePath(state_, stream, Priority::kUrgent, origin);
+    if (failure) failure = ChangePath(state_, stream, Priority::kForced, origin);
+    if (!failure) cause = pb::CAUSE_ORIGIN_FAILOVER;
+    // The relay would keep reading from an origin that cannot carry even the floor.
+    if (failure && failure->resource && reservation.send && !state_.topology.IsUp(origin)) {
+      state_.streams.ReplaceReservation(
+          stream, DraftStopped(stream, pb::STREAM_SUSPENDED, reported.position));
+      reported.change = {stream.id, pb::CAUSE_CAPACITY_DROP, pb::CLOCK_STOPPED, "suspend",
+                         failure->resource};
+      return;
+    }
   }
 
   const bool keeps_schedules =

@@ -55,8 +55,8 @@ void NodeTable::PutRecord(const pb::NodeRecord& record, LedgerTime now) {
   }
   NodeEntry& node = nodes_[record.index()];
   const pb::NodeCapacity& former = node.record.capacity();
-  if (record.capacity().egress().limit_bps() < former.egress().limit_bps() * 5 / 6 ||
-      record.capacity().ingress().limit_bps() < former.ingress().limit_bps() * 5 / 6) {
+  if (IsLargeDrop(former.egress().limit_bps(), record.capacity().egress().limit_bps()) ||
+      IsLargeDrop(former.ingress().limit_bps(), record.capacity().ingress().limit_bps())) {
     node.severe_drop_time = now;
   }
   node.record = record;

@@ -27,7 +27,7 @@ struct NodeEntry {
   std::optional<Rate> egress_cap;
   std::optional<Rate> ingress_cap;
   std::optional<LedgerTime>
-      severe_drop_time;  // When a link last lost over a sixth of its capacity.
+      severe_drop_time;  // When a link last had a drop for which IsLargeDrop holds.
   // What this controller observes; not in the log. Never kDraining.
   NodeAvailability reachability = NodeAvailability::kUnreachable;
   std::optional<LedgerTime> outage_time;                // When it last stopped being up.

@@ -16,12 +16,12 @@ namespace wavelength {
 // so the owner stays deterministic. Only the owner's thread calls the methods. The jobs are reused,
 // so that their vectors keep their memory.
 template <typename Job>
-class DeferredQueue {
+class WorkerQueue {
  public:
   using Handler = std::function<void(Job&)>;
 
   // `execute` runs on either thread, never concurrently. `collect` runs on the owner's.
-  DeferredQueue(const char* thread_name, Handler execute, Handler collect)
+  WorkerQueue(const char* thread_name, Handler execute, Handler collect)
       : execute_(std::move(execute)),
         collect_(std::move(collect)),
         thread_([this, thread_name](const std::stop_token& stop) {
@@ -33,9 +33,9 @@ class DeferredQueue {
             ExecuteJobs(started_count_);
           }
         }) {}
-  DeferredQueue(const DeferredQueue&) = delete;
-  DeferredQueue& operator=(const DeferredQueue&) = delete;
-  ~DeferredQueue() {
+  WorkerQueue(const WorkerQueue&) = delete;
+  WorkerQueue& operator=(const WorkerQueue&) = delete;
+  ~WorkerQueue() {
     thread_.request_stop();
     WakeWorker();
   }
