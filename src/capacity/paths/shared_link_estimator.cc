@@ -11,23 +11,26 @@ namespace {
 // Headroom grows with the demand, because a large link has many arrivals between two probes.
 constexpr double kHeadroomToDemandRatio = 0.15;
 // Media is bursty, so a probe offers more than it must confirm. At the limit, more would queue.
-constexpr double kOfferedToTargetRatio = 1.1;
+constexpr double kOfferedToTargetRatio = 1.15;
 constexpr double kMaxOfferedToLimitRatio = 1.03;
 // The origins' windows do not coincide exactly, so their sum can exceed what the link carried.
 constexpr double kShortProbeError = 0.04;
 constexpr double kLongProbeError = 0.02;
-constexpr double kMinFullFraction = 0.95;  // Of the limit.
+// A short probe that offers this much more than a link carries may not yet find a queue.
+constexpr double kUnknownLimitMargin = 0.1;
+constexpr double kMinFullFraction = 0.95;  // Of the limit, like the next.
+constexpr double kMinBindingFraction = 0.85;
 // The reservations of a link exceed its media, and other full resources leave no room for padding.
 constexpr double kUntestedMarginRatio = 1.15;
 // Covers several probes, so that one window with little media closes no link.
 constexpr Duration kMeasurementLifetime = 1500ms;
-constexpr Duration kRestoredMeasurementLifetime = 500ms;
 constexpr double kMinMeasuredChange = 0.02;  // Each change is a log record.
 
 constexpr double kMinLimitIncrease = 0.04;
 constexpr double kRemeasurementRatio = 1.15;
 constexpr double kRecoveryStepRatio = 1.3;
 constexpr Duration kRemeasurementInterval = 4s;
+constexpr Duration kUnneededRemeasurementDelay = 56s;
 constexpr Duration kRecoveryProbeInterval = 1s;
 constexpr double kMaxDroppedFraction = 0.9;  // Of the nominal rate.
 
@@ -46,7 +49,7 @@ void SharedLinkEstimator::RestoreEstimate(const SharedLinkEstimate& estimate, In
     if (!has_configured_rate_) estimate_.nominal = estimate.nominal;
   }
   estimate_.measured = std::min(estimate.measured, GetUpperBound());
-  measurements_ = {{now + kRestoredMeasurementLifetime, estimate_.measured}};
+  measurements_ = {{now + kMeasurementLifetime, estimate_.measured}};
   estimate_.is_suspected = estimate.is_suspected;
   next_remeasurement_time_ = now + kRemeasurementInterval;
   hold_down_ = kMinRecoveryHoldDown;
@@ -70,10 +73,8 @@ bool SharedLinkEstimator::NeedsRaise() const {
 Instant SharedLinkEstimator::GetRemeasurementTime() const {
   if (GetUpperBound() >= max_rate_) return Instant::max();
   const bool has_dropped = GetUpperBound() < estimate_.nominal.ScaleBy(kMaxDroppedFraction);
-  return has_dropped || has_configured_rate_ || recovery_start_ ||
-                 ComputeTarget() >= GetUpperBound()
-             ? next_remeasurement_time_
-             : Instant::max();
+  const bool is_urgent = has_dropped || has_configured_rate_ || recovery_start_ || is_binding_;
+  return next_remeasurement_time_ + (is_urgent ? 0s : kUnneededRemeasurementDelay);
 }
 
 Rate SharedLinkEstimator::ComputeOfferedRate(Instant now) const {
@@ -102,7 +103,14 @@ void SharedLinkEstimator::HandleObservation(const LinkObservation& observation, 
   if (observation.kind == LinkObservation::Kind::kLimitedElsewhere) {
     rate = observation.carried.ScaleBy(kUntestedMarginRatio);
   }
-  if (IsFull(observation.carried)) rate = GetUpperBound();
+  // The padding for other links can fill this one, and is then limited by it.
+  is_binding_ = observation.carried >= GetUpperBound().ScaleBy(kMinBindingFraction) ||
+                ComputeTarget() >= GetUpperBound();
+  if (IsFull(observation.carried)) {
+    rate = GetUpperBound();
+  } else if (!estimate_.limit && observation.kind == LinkObservation::Kind::kOnTime) {
+    rate = observation.carried.ScaleBy(1 - kUnknownLimitMargin);
+  }
   measurements_.push_back({now + kMeasurementLifetime, rate});
   const Rate former_rate = estimate_.measured;
   const Rate target = ComputeTarget();

@@ -82,6 +82,7 @@ class SharedLinkEstimator {
   SharedLinkEstimate estimate_;
   std::deque<Measurement> measurements_;
   bool is_rising_ = true;
+  bool is_binding_ = false;  // The limit restricted the last probe.
 
   Instant next_remeasurement_time_;
   std::optional<Instant> recovery_start_;  // Since then, remeasurements have exceeded the limit.

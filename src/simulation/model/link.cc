@@ -38,7 +38,10 @@ void SimulatedLink::DeliverUntil(Duration now) {
     transfer.remaining_size -= size;
     (transfer.kind == TrafficKind::kMedia ? sample_.media_delivered : sample_.padding_delivered) +=
         size;
-    if (transfer.kind == TrafficKind::kOwnPadding) sample_.padding.outstanding -= size;
+    if (transfer.kind == TrafficKind::kOwnPadding) {
+      sample_.padding.outstanding -= size;
+      own_padding_delivered_ += size;
+    }
     if (time == transfer.end_time) queue_.pop_front();
   }
   delivery_time_ = now;

@@ -26,6 +26,9 @@ class SimulatedLink {
   // What a node can observe of the link at the true time `now`. The caller sets `time`.
   LinkSample TakeSample(Duration now);
 
+  // As of the last sample.
+  Bytes own_padding_delivered() const { return own_padding_delivered_; }
+
   Rate goodput = 1000_Gbps;
   // The sender's CPU time limits `goodput`, so its sockets do not show the link as the bottleneck.
   bool is_sender_limited = false;
@@ -42,6 +45,7 @@ class SimulatedLink {
   std::deque<Transfer> queue_;
   Duration delivery_time_{};
   LinkSample sample_;
+  Bytes own_padding_delivered_;
 };
 
 }  // namespace wavelength

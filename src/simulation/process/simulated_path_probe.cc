@@ -29,11 +29,14 @@ PathSample SimulatedPathProbe::TakePathSample() {
   }
   const Duration time = world_.clock.now();
   PathSample sample{.time = now_, .egress_rate = egress_rate_};
-  sample.egress_delivered = origin_.egress.TakeSample(time).GetTotalDelivered();
+  // The link itself counts bytes that still wait in the queues of later links.
+  origin_.egress.TakeSample(time);
+  sample.egress_delivered = origin_.egress.own_padding_delivered();
   for (auto& [name, region] : regions_) {
     RegionSample& entry = sample.regions[name];
     entry.media_delivered = region.peers.front().route.media_meter->ReadDeliveredSize(time);
     entry.padding_delivered = region.padding.ReadDeliveredSize(time);
+    sample.egress_delivered += entry.media_delivered + entry.padding_delivered;
     entry.padding.outstanding = region.padding.submitted() - entry.padding_delivered;
     int connected_count = 0;
     int backlogged_count = 0;
