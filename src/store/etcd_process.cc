@@ -43,7 +43,6 @@ std::vector<std::string> BuildArguments(const ClusterConfig& config, const Store
       "--pre-vote=true",                // A member that resumes must not depose the leader.
       "--strict-reconfig-check=false",  // The check delays a rejoin by 5 s.
       "--snapshot-count=5000",          // Bounds the entries that etcd keeps in memory.
-      "--experimental-backend-bbolt-freelist-type=map",
       "--logger=zap",
       "--log-level=error",
   };
@@ -59,7 +58,9 @@ std::filesystem::path GetEtcdDirectory(const StoreConfig& store) {
 
 Result<ChildProcess> StartEtcdProcess(const ClusterConfig& config, const StoreConfig& store,
                                       const EtcdBootstrap& bootstrap) {
-  return ChildProcess::Start({.arguments = BuildArguments(config, store, bootstrap)});
+  // Only etcd 3.4 needs this setting. Later versions refuse it as a flag, and ignore the variable.
+  return ChildProcess::Start({.arguments = BuildArguments(config, store, bootstrap),
+                              .environment = {"ETCD_EXPERIMENTAL_BACKEND_BBOLT_FREELIST_TYPE=map"}});
 }
 
 }  // namespace wavelength

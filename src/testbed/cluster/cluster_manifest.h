@@ -5,6 +5,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/file_descriptor.h"
 #include "base/result.h"
 
 namespace wavelength {
@@ -14,6 +15,11 @@ inline constexpr std::string_view kClusterManifestFileName = "cluster.json";
 inline constexpr std::string_view kControllerUrlsKey = "controller_urls";
 inline constexpr std::string_view kLauncherUrlKey = "launcher_url";
 
+// For `up`, before its slow work: makes the functions below wait for the manifest, until the result
+// is closed or this process ends. Creates `state_directory`.
+Result<FileDescriptor> AnnounceLauncher(const std::filesystem::path& state_directory);
+
+// Both wait while the cluster is starting, and briefly for an `up` that has just been executed.
 Result<std::vector<std::string>> ReadControllerUrls(const std::filesystem::path& state_directory);
 
 // The URL at which `up` accepts faults.
