@@ -28,6 +28,7 @@ paths:
                 max_wait_s: {type: number, minimum: 0}
                 viewer: {type: [string, integer], maxLength: 256}
                 stock_player: {type: boolean}
+                sequence: {type: integer, minimum: 0}
       responses:
         "201": {$ref: "#/components/responses/Stream"}
         "202": {$ref: "#/components/responses/Stream"}
@@ -38,7 +39,7 @@ paths:
       summary: A stream's state, reservation and changes; waits while it is queued
       parameters:
         - {name: changes, in: query, schema: {enum: [0, 1], default: 1}}
-        - {name: max_wait_s, in: query, schema: {type: integer, minimum: 0}}
+        - {name: max_wait_s, in: query, schema: {type: number, minimum: 0}}
       responses:
         "200": {$ref: "#/components/responses/Stream"}
         default: {$ref: "#/components/responses/Problem"}
@@ -342,16 +343,33 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/log:
     get:
-      summary: About 4 MiB of a shard's archived batches
+      summary: About 480 KiB of a shard's archived batches
       security: [{operatorToken: []}]
       parameters:
         - {name: shard, in: query, schema: {type: integer}}
         - {name: after, in: query, schema: {type: integer, default: 0}}
         - {name: before, in: query, schema: {type: integer}}
+        - {name: local, in: query, schema: {enum: [0, 1], default: 0}}
       responses:
         "200":
           description: Length-delimited LogBatch messages; empty if there is none
           content: {application/octet-stream: {}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/log/state:
+    get:
+      summary: Which batches this controller has archived; not a stable interface
+      security: [{operatorToken: []}]
+      responses:
+        "200":
+          description: Sequence numbers; each end is exclusive
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  synced_begin: {type: integer}
+                  synced_end: {type: integer}
+                  end: {type: integer}
         default: {$ref: "#/components/responses/Problem"}
   # These bodies are messages of src/protocol/title.proto; see replication.md.
   /v1/publications/{id}/origins:
@@ -437,6 +455,7 @@ components:
               startup_s: {type: number}
               stall_count: {type: integer}
               stall_s: {type: number}
+              sequence: {type: integer, minimum: 0}
   responses:
     Problem:
       description: An error or a refusal (RFC 9457)
@@ -479,6 +498,7 @@ components:
               duration_s: {type: number}
               reservation: {$ref: "#/components/schemas/Reservation"}
               changes: {type: array, items: {$ref: "#/components/schemas/Event"}}
+              has_all_changes: {type: boolean}
   schemas:
     Strings: {type: array, items: {type: string}}
     Integers: {type: array, items: {type: integer}}

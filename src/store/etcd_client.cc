@@ -104,4 +104,11 @@ Task<Status> EtcdClient::PutExpiring(EtcdEntry entry, std::chrono::seconds lifet
   co_return Status();
 }
 
+Task<Result<Bytes>> EtcdClient::ReadUsedSize() const {
+  const boost::json::object request;
+  WL_CO_ASSIGN_OR_RETURN(const auto status,
+                         co_await gateway_.CallMethod("maintenance/status", request));
+  co_return Bytes(static_cast<int64_t>(GetInteger(status, "dbSizeInUse")));
+}
+
 }  // namespace wavelength

@@ -75,6 +75,9 @@ class EtcdClient {
   // etcd deletes the entry after `lifetime`, or later if its leader changes.
   Task<Status> PutExpiring(EtcdEntry entry, std::chrono::seconds lifetime) const;
 
+  // The bytes in use in one member's database, with the history that it has not compacted yet.
+  Task<Result<Bytes>> ReadUsedSize() const;
+
  private:
   EtcdGateway gateway_;
 };

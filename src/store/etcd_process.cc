@@ -59,8 +59,9 @@ std::filesystem::path GetEtcdDirectory(const StoreConfig& store) {
 Result<ChildProcess> StartEtcdProcess(const ClusterConfig& config, const StoreConfig& store,
                                       const EtcdBootstrap& bootstrap) {
   // Only etcd 3.4 needs this setting. Later versions refuse it as a flag, and ignore the variable.
-  return ChildProcess::Start({.arguments = BuildArguments(config, store, bootstrap),
-                              .environment = {"ETCD_EXPERIMENTAL_BACKEND_BBOLT_FREELIST_TYPE=map"}});
+  return ChildProcess::Start(
+      {.arguments = BuildArguments(config, store, bootstrap),
+       .environment = {"ETCD_EXPERIMENTAL_BACKEND_BBOLT_FREELIST_TYPE=map"}});
 }
 
 }  // namespace wavelength

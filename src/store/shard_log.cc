@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/number_text.h"
 
 namespace wavelength {
 namespace {
@@ -31,6 +32,7 @@ EtcdCondition RequirePresent(std::string key) {
 ShardLog::ShardLog(EtcdClient etcd, uint32_t shard)
     : etcd_(std::move(etcd)),
       keys_(EtcdKeyRange::FromPrefix(fmt::format("{}{}/", kLogKeyPrefix, shard))),
+      replay_start_key_(fmt::format("/wavelength/replay-start/{}", shard)),
       page_size_(kMinPageSize) {}
 
 Task<Status> ShardLog::Append(std::shared_ptr<const pb::LogBatch> batch) {
@@ -48,12 +50,52 @@ Task<Status> ShardLog::Append(std::shared_ptr<const pb::LogBatch> batch) {
 }
 
 Task<Result<LogPage>> ShardLog::Read(uint64_t sequence) {
+  return ReadKeys({FormatKey(sequence), keys_.end});
+}
+
+// etcd visits every key of a range, whatever the page size.
+Task<Result<LogPage>> ShardLog::ReadRange(uint64_t begin, uint64_t end) {
+  const uint64_t page_end = std::min(end, begin + kMaxPageSize);
+  EtcdKeyRange keys;
+  keys.begin = FormatKey(begin);
+  keys.end = FormatKey(page_end);
+  WL_CO_ASSIGN_OR_RETURN(LogPage page, co_await ReadKeys(keys));
+  if (!page.batches.empty() || page_end == end) co_return page;
+  // The start of the range is trimmed, or the log is shorter.
+  keys.begin = keys.end;
+  keys.end = FormatKey(end);
+  co_return co_await ReadKeys(keys);
+}
+
+Task<Status> ShardLog::SetReplayStart(uint64_t sequence) {
+  EtcdTransaction transaction;
+  transaction.conditions.push_back(RequirePresent(FormatKey(sequence)));
+  transaction.puts.push_back({replay_start_key_, std::to_string(sequence)});
+  const Status status = co_await etcd_.CommitTransaction(transaction);
+  // After a conflict, the log starts at a later snapshot.
+  co_return status || status.error().code == ErrorCode::kConflict ? Status() : status;
+}
+
+Task<Result<LogPage>> ShardLog::ReadForReplay(uint64_t sequence) {
+  if (!is_replay_current_ || sequence == 1) {
+    EtcdQuery query;
+    query.keys.begin = replay_start_key_;
+    WL_CO_ASSIGN_OR_RETURN(const EtcdPage start, co_await etcd_.ReadPage(query));
+    for (const EtcdEntry& entry : start.entries) {
+      sequence = std::max<uint64_t>(sequence, ParseNumber<int64_t>(entry.value).value_or(1));
+    }
+  }
+  Result<LogPage> page = co_await Read(sequence);
+  if (page) is_replay_current_ = !page->has_more;
+  co_return page;
+}
+
+Task<Result<LogPage>> ShardLog::ReadKeys(EtcdKeyRange keys) {
   EtcdQuery query;
-  query.keys = keys_;
-  query.keys.begin = FormatKey(sequence);
+  query.keys = std::move(keys);
   query.page_size = page_size_.exchange(kMinPageSize);  // The size that follows a timeout.
   WL_CO_ASSIGN_OR_RETURN(const EtcdPage page, co_await etcd_.ReadPage(query));
-  page_size_ = ChooseNextPageSize(page);
+  page_size_ = page.entries.empty() ? query.page_size : ChooseNextPageSize(page);
   co_return DecodePage(page);
 }
 

@@ -24,17 +24,31 @@ class ShardLog {
 
   // Reads one page from `sequence`, or from the first retained batch if that is later.
   Task<Result<LogPage>> Read(uint64_t sequence);
+  // The same for the batches in [begin, end); the page may continue past `end`. Unlike that of
+  // Read, its cost does not grow with the number of later batches.
+  Task<Result<LogPage>> ReadRange(uint64_t begin, uint64_t end);
+
+  // Records that replay may start at `sequence`, the first batch of a complete snapshot.
+  Task<Status> SetReplayStart(uint64_t sequence);
+  // Like Read, but a reader that starts or is far behind skips the batches before that snapshot.
+  // For one reader, with one call at a time.
+  Task<Result<LogPage>> ReadForReplay(uint64_t sequence);
 
   // Deletes the batches before `sequence`. Does nothing unless that batch is in the log, so the
   // last batch, which fences former leaders, always remains.
   Task<Status> TrimBefore(uint64_t sequence);
 
+  const EtcdClient& etcd() const { return etcd_; }
+
  private:
+  Task<Result<LogPage>> ReadKeys(EtcdKeyRange keys);
   std::string FormatKey(uint64_t sequence) const;
   Result<LogPage> DecodePage(const EtcdPage& page) const;
 
   const EtcdClient etcd_;
   const EtcdKeyRange keys_;
+  const std::string replay_start_key_;
+  std::atomic<bool> is_replay_current_ = false;
   std::atomic<size_t> page_size_;  // Follows the size of the batches last read.
 };
 

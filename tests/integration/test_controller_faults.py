@@ -14,7 +14,7 @@ def read_archive(cluster, name, before):
     """Returns the batches that controller `name` has, or None if it does not listen."""
     headers = {"Authorization": f"Bearer {cluster.operator_token}"}
     try:
-        url = f"{cluster.get_node(name)['url']}/v1/log?before={before}"
+        url = f"{cluster.get_node(name)['url']}/v1/log?local=1&before={before}"
         return send_request("GET", url, headers=headers).body
     except OSError:
         return None

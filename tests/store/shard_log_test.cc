@@ -46,6 +46,23 @@ TEST_F(ShardLogTest, AppendsOnlyAtTheEndAndAcceptsARepetition) {
   EXPECT_EQ(ReadSequences(log, 1), (std::vector<uint64_t>{1, 2}));
 }
 
+TEST_F(ShardLogTest, ReplayStartsAtTheSnapshotWhileEarlierBatchesRemainReadable) {
+  for (uint64_t sequence = 1; sequence <= 300; ++sequence) ASSERT_TRUE(AppendBatch(log, sequence));
+  const auto get_first_sequence = [](Task<Result<LogPage>> read) -> uint64_t {
+    const LogPage page = RunBlocking(std::move(read)).value();
+    return page.batches.empty() ? 0 : page.batches.front()->sequence();
+  };
+  EXPECT_EQ(get_first_sequence(log.ReadForReplay(1)), 1);
+  ASSERT_TRUE(RunBlocking(log.SetReplayStart(290)));
+  EXPECT_EQ(get_first_sequence(log.ReadForReplay(5)), 290);
+  EXPECT_EQ(get_first_sequence(log.ReadRange(5, 290)), 5);
+
+  ASSERT_TRUE(RunBlocking(log.TrimBefore(280)));
+  EXPECT_EQ(get_first_sequence(log.ReadRange(5, 290)), 280);
+  EXPECT_EQ(get_first_sequence(log.ReadRange(5, 280)), 0);
+  EXPECT_GT(RunBlocking(log.etcd().ReadUsedSize()).value(), 0_B);
+}
+
 TEST_F(ShardLogTest, OneOfConcurrentLeadersWins) {
   for (uint64_t sequence = 1; sequence <= 10; ++sequence) {
     auto rival = std::async(std::launch::async, [&] { return AppendBatch(log, sequence, "b"); });

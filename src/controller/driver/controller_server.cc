@@ -99,12 +99,11 @@ class RunningController final : public ControllerServer {
     AuditRecorderOptions options{
         .directory = self_.data_directory / "audit",
         .config = config_.audit,
-        .read_log = [this](SequenceRange range) { return RunBlocking(log_.Read(range.begin)); },
-        .trim_log_before = [this](uint64_t end) { return RunBlocking(log_.TrimBefore(end)); }};
+        .log = MakeAuditLog(log_, std::ranges::min(config_.stores, {}, &StoreConfig::quota).quota)};
     for (const ControllerConfig& peer : config_.controllers) {
       if (peer.shard != self_.shard || &peer == &self_) continue;
-      options.peers.push_back(MakePeerBatchSource(config_.GetInternalUrl(peer),
-                                                  inputs_.operator_token, inputs_.credentials.tls));
+      options.peers.push_back(ConnectAuditPeer(config_.GetInternalUrl(peer), inputs_.operator_token,
+                                               inputs_.credentials.tls));
     }
     return options;
   }

@@ -166,7 +166,7 @@ Task<> CoreRunner::RunAppend(std::shared_ptr<const pb::LogBatch> batch) {
 Task<> CoreRunner::RunRead(uint64_t sequence) {
   // Until it has read the log, the core cannot lead, and so cannot refuse a title that exists.
   while (!titles_.CheckReady()) co_await SleepFor(kMaxFlushInterval);
-  Result<LogPage> page = co_await log_.Read(sequence);
+  Result<LogPage> page = co_await log_.ReadForReplay(sequence);
   PushStoreResult([this, page = std::move(page)] { core_.HandleReadResult(page, ReadClock()); });
 }
 

@@ -86,16 +86,23 @@ Task<HttpResponse> ShardRouter::RouteToLeader(uint32_t shard, ServerRequest& req
 Task<HttpResponse> ShardRouter::RouteToShard(uint32_t shard, ServerRequest& request,
                                              const HttpHandler& handler) {
   if (FindForwardedIp(request)) co_return co_await handler(request);
+  HttpResponse refusal = MakeNoLeaderResponse(shard);
   for (const ControllerConfig* controller : leaders_.ListReachableControllers(shard)) {
-    if (controller == &self_) co_return co_await handler(request);
     const HttpCallOptions options{
         .timeout = kQueryTimeout, .connect_timeout = kConnectTimeout, .is_cancelled = [&] {
           return !leaders_.IsReachable(*controller);
         }};
-    Result<HttpResponse> response = co_await ForwardRequest(*controller, request, options);
-    if (response) co_return std::move(*response);
+    Result<HttpResponse> response;
+    if (controller == &self_) {
+      response = co_await handler(request);
+    } else {
+      response = co_await ForwardRequest(*controller, request, options);
+    }
+    if (!response) continue;
+    if (response->status != 503) co_return std::move(*response);
+    refusal = std::move(*response);
   }
-  co_return MakeNoLeaderResponse(shard);
+  co_return refusal;
 }
 
 std::optional<std::string_view> ShardRouter::FindForwardedIp(const ServerRequest& request) const {

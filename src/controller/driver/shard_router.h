@@ -25,7 +25,8 @@ class ShardRouter {
   // either across a takeover, so the request must be idempotent.
   Task<HttpResponse> RouteToLeader(uint32_t shard, ServerRequest& request,
                                    const HttpHandler& handler);
-  // For queries, which any controller of `shard` can answer: prefers the leader.
+  // For queries, which any controller of `shard` can answer: prefers the leader, and tries
+  // the next controller after a 503.
   Task<HttpResponse> RouteToShard(uint32_t shard, ServerRequest& request,
                                   const HttpHandler& handler);
 

@@ -4,9 +4,8 @@
 #include <numeric>
 
 #include "base/file.h"
-#include "controller/driver/audit/audit_recorder.h"
+#include "controller/driver/audit/audit_archive.h"
 #include "controller/driver/audit/event_query.h"
-#include "tests/base/wait_until.h"
 
 namespace wavelength {
 namespace {
@@ -149,61 +148,6 @@ TEST_F(AuditArchiveTest, EventsHaveThePreviousReservation) {
   const boost::json::value events = FindEvents(archive, EventFormatter(titles), query).value();
   EXPECT_EQ(events.at_pointer("/0/reservation/first_frame_index"), 43);
   EXPECT_EQ(events.at_pointer("/0/previous_reservation/first_frame_index"), 33);
-}
-
-class AuditRecorderTest : public AuditArchiveTest {
- protected:
-  static Result<LogPage> ReadOneBatch(SequenceRange range) {
-    return LogPage{{std::make_shared<pb::LogBatch>(MakeAuditBatch(range.begin))}};
-  }
-
-  // The last batch completes a snapshot that it also starts.
-  static void AddBatchesWithSnapshot(AuditRecorder& recorder, SequenceRange range) {
-    for (const uint64_t sequence : ExpandRange(range)) {
-      auto batch = std::make_shared<pb::LogBatch>(MakeAuditBatch(sequence));
-      if (sequence + 1 == range.end) batch->set_snapshot_start_sequence(sequence);
-      recorder.AddBatch(std::move(batch));
-    }
-  }
-
-  std::atomic<uint64_t> trimmed_sequence = 0;
-  MetricRegistry metrics;
-  AuditRecorderOptions options{.directory = directory,
-                               .read_log = ReadOneBatch,
-                               .trim_log_before =
-                                   [this](uint64_t sequence) {
-                                     trimmed_sequence = sequence;
-                                     return Status();
-                                   },
-                               .trim_delay = 0s};
-};
-
-TEST_F(AuditRecorderTest, FetchesTrimmedBatchesFromAPeer) {
-  options.peers = {ReadOneBatch};
-  AuditRecorder recorder(options, metrics);
-  AddBatchesWithSnapshot(recorder, {10, 20});
-  EXPECT_TRUE(
-      WaitUntil([&] { return ListSequences(recorder.WaitForArchive()) == ExpandRange({1, 20}); }));
-}
-
-TEST_F(AuditRecorderTest, TrimsOnlyOnceTheBatchesAreArchived) {
-  WriteFileAtomically(directory, "a file blocks the directory").value();
-  AuditRecorder recorder(options, metrics);
-  AddBatchesWithSnapshot(recorder, {1, 10});
-  ASSERT_TRUE(
-      WaitUntil([&] { return metrics.GetGauge("audit_missing_batches", "").Value() == 9; }));
-  EXPECT_EQ(trimmed_sequence, 0);
-  std::filesystem::remove(directory);
-  ASSERT_TRUE(WaitUntil([&] { return trimmed_sequence == 9; }));
-  EXPECT_EQ(ListSequences(recorder.WaitForArchive(), {.sequences = {1, 9}}), ExpandRange({1, 9}));
-}
-
-TEST_F(AuditRecorderTest, TrimsUnarchivedBatchesBeforeTheStoreFills) {
-  WriteFileAtomically(directory, "a file blocks the directory").value();
-  options.max_trimmable_size = 100_B;
-  AuditRecorder recorder(options, metrics);
-  AddBatchesWithSnapshot(recorder, {1, 10});
-  EXPECT_TRUE(WaitUntil([&] { return trimmed_sequence == 9; }));
 }
 
 }  // namespace

@@ -37,8 +37,4 @@ void AddOperatorRoutes(HttpRouter& router, const ApiContext& context);
 void AddAuditRoutes(HttpRouter& router, const ApiContext& context);
 void AddPageRoutes(HttpRouter& router);
 
-// Reads the archive of the controller at `url` through its GET /v1/log.
-BatchSource MakePeerBatchSource(std::string url, BearerTokens operator_token,
-                                std::shared_ptr<const TlsContext> tls);
-
 }  // namespace wavelength

@@ -7,7 +7,6 @@
 #include "base/quoted_text.h"
 #include "controller/driver/api/api_context.h"
 #include "controller/driver/audit/event_query.h"
-#include "net/cluster_client.h"
 #include "protocol/json_text.h"
 
 namespace wavelength {
@@ -109,6 +108,7 @@ Task<Result<HttpResponse>> CollectEvents(const ApiContext& context, ServerReques
                          ParseCursor(FindQueryParameter(request.target, "cursor").value_or("")));
   if (cursor.contains(context.self.shard)) query.after = cursor[context.self.shard];
   const HttpHandler query_archive = MakeBlockingHandler([&](const auto&) -> Result<HttpResponse> {
+    WL_RETURN_IF_ERROR(context.recorder.WaitUntilComplete(0));
     WL_ASSIGN_OR_RETURN(json::array events,
                         FindEvents(context.recorder.WaitForArchive(), context.formatter, query));
     return MakeJsonResponse({{"events", std::move(events)}});
@@ -148,19 +148,39 @@ Task<HttpResponse> GetEvents(const ApiContext& context, ServerRequest& request) 
   co_return ToResponse(co_await CollectEvents(context, request));
 }
 
-Result<HttpResponse> ReadLogPage(AuditRecorder& recorder, const ServerRequest& request) {
-  WL_ASSIGN_OR_RETURN(const auto after, FindIntegerParameter(request.target, "after"));
-  WL_ASSIGN_OR_RETURN(const auto before, FindIntegerParameter(request.target, "before"));
-  const SequenceRange sequences{static_cast<uint64_t>(after.value_or(0)) + 1,
-                                static_cast<uint64_t>(before.value_or(INT64_MAX))};
+Result<std::string> SerializeBatches(const AuditArchive& archive, SequenceRange sequences) {
   std::string page;
   const auto append_batch = [&](const pb::LogBatch& batch) {
     protobuf::io::StringOutputStream stream(&page);
     protobuf::util::SerializeDelimitedToZeroCopyStream(batch, &stream);
     return page.size() < kLogPageSize;
   };
-  WL_RETURN_IF_ERROR(
-      recorder.WaitForArchive().VisitBatches({.sequences = sequences}, append_batch));
+  WL_RETURN_IF_ERROR(archive.VisitBatches({.sequences = sequences}, append_batch));
+  return page;
+}
+
+// A page skips no batch that may yet be fetched, and is empty only at the end of the range or log.
+Result<std::string> SerializeCompletePage(AuditRecorder& recorder, SequenceRange sequences) {
+  const AuditArchive& archive = recorder.WaitForArchive();
+  const uint64_t complete_end = recorder.FindCompleteEnd(sequences.begin);
+  WL_ASSIGN_OR_RETURN(
+      std::string page,
+      SerializeBatches(archive, {sequences.begin, std::min(sequences.end, complete_end)}));
+  if (page.size() >= kLogPageSize || sequences.end <= complete_end) return page;
+  WL_RETURN_IF_ERROR(recorder.WaitUntilComplete(sequences.begin));
+  sequences.end = std::min(sequences.end, recorder.FindCompleteEnd(sequences.begin));
+  return SerializeBatches(archive, sequences);
+}
+
+Result<HttpResponse> ReadLogPage(AuditRecorder& recorder, bool is_local,
+                                 const ServerRequest& request) {
+  WL_ASSIGN_OR_RETURN(const auto after, FindIntegerParameter(request.target, "after"));
+  WL_ASSIGN_OR_RETURN(const auto before, FindIntegerParameter(request.target, "before"));
+  const SequenceRange sequences{static_cast<uint64_t>(after.value_or(0)) + 1,
+                                static_cast<uint64_t>(before.value_or(INT64_MAX))};
+  WL_ASSIGN_OR_RETURN(std::string page, is_local
+                                            ? SerializeBatches(recorder.WaitForArchive(), sequences)
+                                            : SerializeCompletePage(recorder, sequences));
   return MakeTextResponse("application/octet-stream", std::move(page));
 }
 
@@ -168,46 +188,27 @@ Task<HttpResponse> GetLog(const ApiContext& context, ServerRequest& request) {
   const auto shard =
       FindIntegerParameter(request.target, "shard", 0, context.config.GetShardCount() - 1);
   if (!shard) co_return MakeErrorResponse(shard.error());
+  const bool is_local = FindQueryParameter(request.target, "local") == "1";
   const HttpHandler read_page =
-      MakeBlockingHandler(std::bind_front(ReadLogPage, std::ref(context.recorder)));
-  if (!*shard || **shard == context.self.shard) co_return co_await read_page(request);
-  co_return co_await context.shard_router.RouteToShard(**shard, request, read_page);
+      MakeBlockingHandler(std::bind_front(ReadLogPage, std::ref(context.recorder), is_local));
+  const uint32_t target_shard = shard->value_or(context.self.shard);
+  if (is_local && target_shard == context.self.shard) co_return co_await read_page(request);
+  co_return co_await context.shard_router.RouteToShard(target_shard, request, read_page);
 }
 
-Result<LogPage> FetchLogPage(const std::shared_ptr<ClusterClient>& peer,
-                             const BearerTokens& operator_token, SequenceRange range) {
-  HttpRequest request{.target =
-                          fmt::format("/v1/log?after={}&before={}", range.begin - 1, range.end)};
-  AddBearerToken(request, operator_token.GetCurrentToken());
-  WL_ASSIGN_OR_RETURN(const std::string body,
-                      peer->FetchBody(request, {.timeout = 3s, .connect_timeout = 1s}));
-  protobuf::io::ArrayInputStream stream(body.data(), static_cast<int>(body.size()));
-  LogPage page;
-  while (stream.ByteCount() < std::ssize(body)) {
-    auto batch = std::make_shared<pb::LogBatch>();
-    if (!protobuf::util::ParseDelimitedFromZeroCopyStream(batch.get(), &stream, nullptr)) {
-      return MakeError(ErrorCode::kDataLoss, "{} returned a malformed batch", request.target);
-    }
-    page.batches.push_back(std::move(batch));
-  }
-  return page;
+Task<HttpResponse> GetArchiveState(const ApiContext& context, ServerRequest& /*request*/) {
+  co_return MakeJsonResponse(EncodeArchiveState(context.recorder.GetState()));
 }
 
 }  // namespace
 
 void AddAuditRoutes(HttpRouter& router, const ApiContext& context) {
   for (const auto& [path, handler] :
-       {std::pair("/v1/events", &GetEvents), std::pair("/v1/log", &GetLog)}) {
+       {std::pair("/v1/events", &GetEvents), std::pair("/v1/log", &GetLog),
+        std::pair(kArchiveStatePath, &GetArchiveState)}) {
     router.AddRoute("GET", path, std::bind_front(handler, std::cref(context)),
                     {.bearer_token = context.operator_token});
   }
-}
-
-BatchSource MakePeerBatchSource(std::string url, BearerTokens operator_token,
-                                std::shared_ptr<const TlsContext> tls) {
-  ClusterAccess access{.controller_urls = {std::move(url)}, .tls = std::move(tls)};
-  return std::bind_front(FetchLogPage, std::make_shared<ClusterClient>(std::move(access)),
-                         std::move(operator_token));
 }
 
 }  // namespace wavelength

@@ -39,6 +39,12 @@ class StreamRoutes {
     } else {
       co_return EncodeProblem({ProblemReason::kUnknownStream, "the stream ID is not valid"});
     }
+    // A play can be queued, and a kGet then waits. Neither may displace an admitted viewer's call.
+    const bool is_deferrable =
+        call->kind == StreamCallKind::kPlay || call->kind == StreamCallKind::kGet;
+    if (is_deferrable && request.IsServerBusy()) {
+      co_return MakeOverloadResponse("too many requests are waiting at this controller");
+    }
     call->forwarding_delay = context_.shard_router.GetForwardingDelay(request);
     const HttpHandler execute = [&](ServerRequest& routed) { return ExecuteCall(routed, *call); };
     co_return co_await context_.shard_router.RouteToLeader(GetShardOfStream(call->stream_id),
@@ -82,12 +88,22 @@ class StreamRoutes {
   Result<std::string> DescribeWithChanges(const ApiReply& reply) const {
     const EventQuery query{
         .stream_id = reply.stream.stream_id, .type = "stream", .limit = kMaxChangeCount};
-    WL_ASSIGN_OR_RETURN(boost::json::array changes,
-                        FindEvents(context_.recorder.WaitForArchive(), context_.formatter, query));
+    AuditRecorder& recorder = context_.recorder;
+    const AuditArchive& archive = recorder.WaitForArchive();
+    const uint64_t end_sequence = recorder.GetState().end_sequence;
+    const bool is_archive_complete = recorder.FindCompleteEnd(0) >= end_sequence;
+    WL_ASSIGN_OR_RETURN(boost::json::array changes, FindEvents(archive, context_.formatter, query));
     std::ranges::reverse(changes);
+    const bool has_all_changes =
+        changes.size() < kMaxChangeCount &&
+        (is_archive_complete ||
+         (!changes.empty() && changes[0].at("cause") == "play" &&
+          recorder.FindCompleteEnd(changes[0].at("sequence").to_number<uint64_t>()) >=
+              end_sequence));
     boost::json::object body = DescribeStream(reply);
     body["reservation"] = context_.formatter.DescribeReservation(*reply.stream.reservation);
     body["changes"] = std::move(changes);
+    body["has_all_changes"] = has_all_changes;
     return FormatJson(body);
   }
 

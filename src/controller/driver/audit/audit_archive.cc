@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "base/file.h"
+#include "base/number_text.h"
 
 namespace wavelength {
 namespace {
@@ -16,6 +17,7 @@ constexpr Duration kMaxSegmentDuration = 1h;
 constexpr int kMinSegmentCount = 8;
 // An open segment's index is in memory. This keeps it under 2 MiB.
 constexpr uint64_t kMaxIndexEntryCount = 120'000;
+constexpr const char* kFirstSequenceFileName = "first-sequence";
 
 // Returns false once `visit` does.
 Result<bool> VisitSegment(const AuditSegment& segment, const BatchQuery& query,
@@ -41,6 +43,9 @@ Result<bool> VisitSegment(const AuditSegment& segment, const BatchQuery& query,
 
 AuditArchive::AuditArchive(std::filesystem::path directory, const AuditConfig& config)
     : directory_(std::move(directory)), config_(config) {
+  if (const Result<std::string> text = ReadFile(directory_ / kFirstSequenceFileName)) {
+    first_retained_sequence_ = std::max<int64_t>(ParseNumber<int64_t>(*text).value_or(1), 1);
+  }
   std::error_code error;
   for (const auto& file : std::filesystem::directory_iterator(directory_, error)) {
     if (file.path().extension() != ".log") continue;
@@ -77,25 +82,30 @@ Status AuditArchive::Sync() {
   return SyncPath(directory_);
 }
 
-void AuditArchive::EnforceRetention(Duration unix_time) {
+Status AuditArchive::EnforceRetention(Duration unix_time) {
+  const uint64_t former_first_sequence = first_retained_sequence_;
   Bytes size;
   for (const auto& segment : std::views::values(segments_)) {
     size += segment->summary().GetTotalSize();
   }
   while (segments_.size() > 1) {
     const AuditSegment::Summary oldest = segments_.begin()->second->summary();
-    if (size <= config_.max_size && unix_time - oldest.max_time <= config_.retention) return;
+    if (size <= config_.max_size && unix_time - oldest.max_time <= config_.retention) break;
     size -= oldest.GetTotalSize();
-    first_retained_sequence_ = std::max(first_retained_sequence_, oldest.end_sequence);
+    first_retained_sequence_ = std::max(GetFirstRetainedSequence(), oldest.end_sequence);
     segments_.begin()->second->RemoveFiles();
     const std::lock_guard lock(mutex_);
     segments_.erase(segments_.begin());
   }
+  if (first_retained_sequence_ == former_first_sequence) return {};
+  return WriteFileAtomically(directory_ / kFirstSequenceFileName,
+                             std::to_string(GetFirstRetainedSequence()));
 }
 
 std::vector<SequenceRange> AuditArchive::ListGaps(SequenceRange range) const {
   std::vector<SequenceRange> gaps;
-  range.begin = std::max(range.begin, first_retained_sequence_);
+  const std::lock_guard lock(mutex_);
+  range.begin = std::max(range.begin, GetFirstRetainedSequence());
   for (const auto& [begin, segment] : segments_) {
     if (begin >= range.end) break;
     if (begin > range.begin) gaps.push_back({range.begin, begin});

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <map>
 
@@ -25,7 +26,7 @@ struct BatchQuery {
 };
 
 // The batches of one shard's log on a controller's disk. It may have gaps. One thread may call the
-// mutating methods while any others call VisitBatches.
+// mutating methods while any others call the const ones.
 class AuditArchive {
  public:
   // Skips, and logs, files that it cannot read.
@@ -36,7 +37,9 @@ class AuditArchive {
   Status Append(const pb::LogBatch& batch);
   Status Sync();
   // Deletes the oldest segments while a limit of the configuration is exceeded.
-  void EnforceRetention(Duration unix_time);
+  Status EnforceRetention(Duration unix_time);
+  // EnforceRetention has deleted the earlier batches, possibly before a restart.
+  uint64_t GetFirstRetainedSequence() const { return first_retained_sequence_; }
 
   // The parts of `range` that are missing and that EnforceRetention did not delete.
   std::vector<SequenceRange> ListGaps(SequenceRange range) const;
@@ -52,7 +55,7 @@ class AuditArchive {
 
   const std::filesystem::path directory_;
   const AuditConfig config_;
-  uint64_t first_retained_sequence_ = 1;
+  std::atomic<uint64_t> first_retained_sequence_ = 1;
   mutable std::mutex mutex_;  // The writing thread needs it only to modify segments_.
   std::map<uint64_t, std::shared_ptr<AuditSegment>> segments_;  // By begin_sequence.
 };

@@ -10,25 +10,19 @@ namespace {
 constexpr size_t kMaxQueuedBatches = 2000;
 constexpr Duration kMaintenanceInterval = 500ms;
 constexpr Duration kFetchPollInterval = 20ms;
+// An operator may give a controller back a disk that has the lost batches.
+constexpr Duration kLostGapFetchInterval = 1min;
 constexpr Duration kWarningInterval = 1min;
-
-// Returns batches from the start of what a source has of one gap, preferring the newest gap.
-LogPage FetchMissingBatches(const std::vector<BatchSource>& sources,
-                            const std::vector<SequenceRange>& gaps) {
-  for (const SequenceRange& gap : std::views::reverse(gaps)) {
-    for (const BatchSource& source : sources) {
-      Result<LogPage> page = source(gap);
-      if (!page) continue;
-      std::erase_if(page->batches, [&](const auto& batch) { return batch->sequence() >= gap.end; });
-      if (!page->batches.empty()) return std::move(*page);
-    }
-  }
-  return {};
-}
 
 template <typename T>
 bool IsReady(const std::future<T>& future) {
   return future.valid() && future.wait_for(0s) == std::future_status::ready;
+}
+
+bool IsWithinAny(SequenceRange range, const std::vector<SequenceRange>& others) {
+  return std::ranges::any_of(others, [&](SequenceRange other) {
+    return other.begin <= range.begin && range.end <= other.end;
+  });
 }
 
 }  // namespace
@@ -37,6 +31,8 @@ AuditRecorder::AuditRecorder(AuditRecorderOptions options, MetricRegistry& metri
     : options_(std::move(options)),
       error_counter_(metrics.GetCounter("audit_errors_total",
                                         "Failed writes of the audit archive and trims of the log")),
+      forced_trim_counter_(metrics.GetCounter(
+          "audit_forced_trims_total", "Trims of log batches that were not on two disks yet")),
       missing_gauge_(metrics.GetGauge("audit_missing_batches",
                                       "Batches within the retention that the audit archive lacks")),
       archive_(options_.directory, options_.config),
@@ -44,18 +40,83 @@ AuditRecorder::AuditRecorder(AuditRecorderOptions options, MetricRegistry& metri
 
 void AuditRecorder::AddBatch(std::shared_ptr<const pb::LogBatch> batch) {
   const std::lock_guard lock(mutex_);
-  if (batch->sequence() != next_sequence_) log_start_sequence_ = batch->sequence();
-  next_sequence_ = batch->sequence() + 1;
+  added_end_sequence_ = batch->sequence() + 1;
   if (queue_.size() == kMaxQueuedBatches) return;
   queue_.push_back(std::move(batch));
-  ++added_count_;
-  queue_changed_.notify_all();
+  state_changed_.notify_all();
 }
 
 const AuditArchive& AuditRecorder::WaitForArchive() {
   std::unique_lock lock(mutex_);
-  queue_changed_.wait_for(lock, 1s, [&, count = added_count_] { return recorded_count_ >= count; });
+  state_changed_.wait_for(lock, options_.max_query_delay,
+                          [&, end = added_end_sequence_] { return state_.end_sequence >= end; });
   return archive_;
+}
+
+uint64_t AuditRecorder::FindCompleteEnd(uint64_t sequence) const {
+  const std::lock_guard lock(mutex_);
+  const std::vector<SequenceRange> gaps = ListUnfetchedGaps(sequence);
+  return gaps.empty() ? state_.end_sequence : gaps.front().begin;
+}
+
+Status AuditRecorder::WaitUntilComplete(uint64_t sequence) {
+  const Instant deadline = ReadClock() + options_.max_query_delay;
+  WL_RETURN_IF_ERROR(WaitForLogEnd(deadline));
+  std::unique_lock lock(mutex_);
+  std::vector<SequenceRange> gaps;
+  state_changed_.wait_until(lock, deadline, [&] {
+    gaps = ListUnfetchedGaps(sequence);
+    return gaps.empty();
+  });
+  if (gaps.empty()) return {};
+  return MakeError(ErrorCode::kUnavailable,
+                   "the audit archive lacks batches {} to {}, and has yet to fetch them from the "
+                   "store or from another controller of the shard",
+                   gaps.front().begin, gaps.front().end - 1);
+}
+
+ArchiveState AuditRecorder::GetState() const {
+  const std::lock_guard lock(mutex_);
+  return state_;
+}
+
+std::vector<SequenceRange> AuditRecorder::ListUnfetchedGaps(uint64_t sequence) const {
+  std::vector<SequenceRange> gaps = archive_.ListGaps({sequence, state_.end_sequence});
+  std::erase_if(gaps, [this](SequenceRange gap) { return IsWithinAny(gap, lost_gaps_); });
+  return gaps;
+}
+
+Status AuditRecorder::WaitForLogEnd(Instant deadline) {
+  for (bool has_more = true; has_more;) {
+    const Result<LogPage> page = options_.log.read_batches({GetState().end_sequence});
+    if (!page) return WaitForPeersLogEnd(page.error());
+    if (page->batches.empty()) break;
+    WL_RETURN_IF_ERROR(WaitForSequence(page->batches.back()->sequence() + 1, deadline));
+    has_more = page->has_more;
+  }
+  return {};
+}
+
+// Without the store, only the shard's controllers can know of later batches.
+Status AuditRecorder::WaitForPeersLogEnd(const Error& store_error) {
+  const Error error =
+      MakeError(ErrorCode::kUnavailable, "the end of the log is unknown: {}", store_error.message);
+  if (GetState().end_sequence == 0) return error;
+  for (const AuditPeer& peer : options_.peers) {
+    const Result<ArchiveState> state = peer.fetch_state();
+    if (!state) return error;
+    WL_RETURN_IF_ERROR(
+        WaitForSequence(state->end_sequence, ReadClock() + options_.max_query_delay));
+  }
+  return {};
+}
+
+Status AuditRecorder::WaitForSequence(uint64_t end_sequence, Instant deadline) {
+  std::unique_lock lock(mutex_);
+  const auto has_caught_up = [&] { return state_.end_sequence >= end_sequence; };
+  if (state_changed_.wait_until(lock, deadline, has_caught_up)) return {};
+  return MakeError(ErrorCode::kUnavailable, "this controller has not read batch {} of the log yet",
+                   end_sequence - 1);
 }
 
 void AuditRecorder::Run(const std::stop_token& stop) {
@@ -63,10 +124,10 @@ void AuditRecorder::Run(const std::stop_token& stop) {
   Instant next_maintenance_time;
   while (!stop.stop_requested()) {
     RecordQueuedBatches(stop);
-    const bool has_filled_gap = IsReady(pending_fetch_) && ArchivePage(pending_fetch_.get());
-    if (!has_filled_gap && ReadClock() < next_maintenance_time) continue;
+    if (IsReady(pending_fetch_) && HandleFetchResult(pending_fetch_.get())) StartFetch();
+    if (ReadClock() < next_maintenance_time || state_.end_sequence == 0) continue;
     next_maintenance_time = ReadClock() + kMaintenanceInterval;
-    archive_.EnforceRetention(ReadUnixTime());
+    CheckStatus(archive_.EnforceRetention(ReadUnixTime()));
     StartFetch();
     StartTrim();
   }
@@ -74,64 +135,131 @@ void AuditRecorder::Run(const std::stop_token& stop) {
 
 void AuditRecorder::RecordQueuedBatches(const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
-  queue_changed_.wait_for(lock, stop,
+  state_changed_.wait_for(lock, stop,
                           pending_fetch_.valid() ? kFetchPollInterval : kMaintenanceInterval,
                           [&] { return !queue_.empty(); });
   auto batches = std::exchange(queue_, {});
-  untrimmed_.begin = std::max(untrimmed_.begin, log_start_sequence_);
+  const uint64_t end_sequence = added_end_sequence_;
   lock.unlock();
-  for (auto& batch : batches) RecordBatch(*std::exchange(batch, nullptr));
-  lock.lock();
-  recorded_count_ += batches.size();
-  queue_changed_.notify_all();
-}
-
-void AuditRecorder::RecordBatch(const pb::LogBatch& batch) {
-  CheckStatus(archive_.Append(batch));
-  untrimmed_.end = batch.sequence() + 1;
-  log_size_ += 1_B * batch.ByteSizeLong();
-  if (batch.snapshot_start_sequence() != 0) {
-    trim_points_.push_back(
-        {batch.snapshot_start_sequence(), ReadClock() + options_.trim_delay, log_size_});
+  for (auto& batch : batches) {
+    CheckStatus(archive_.Append(*batch));
+    if (const uint64_t sequence = batch->snapshot_start_sequence(); sequence != 0) {
+      recent_snapshots_.push_back({sequence, ReadClock() + options_.trim_delay});
+    }
+    batch.reset();
   }
+  lock.lock();
+  state_.end_sequence = end_sequence;
+  state_changed_.notify_all();
 }
 
-bool AuditRecorder::ArchivePage(const LogPage& page) {
-  return !page.batches.empty() && std::ranges::all_of(page.batches, [&](const auto& batch) {
-    return CheckStatus(archive_.Append(*batch));
-  });
+// Returns batches from the start of what a source has of one gap, preferring the newest gap.
+AuditRecorder::FetchResult AuditRecorder::FetchMissingBatches(
+    const std::vector<BatchSource>& sources, const std::vector<SequenceRange>& gaps) {
+  FetchResult result;
+  for (const SequenceRange& gap : std::views::reverse(gaps)) {
+    bool is_lost = true;
+    for (const BatchSource& source : sources) {
+      Result<LogPage> page = source(gap);
+      is_lost = is_lost && page;
+      if (!page) continue;
+      std::erase_if(page->batches, [&](const auto& batch) { return batch->sequence() >= gap.end; });
+      if (page->batches.empty()) continue;
+      result.page = std::move(*page);
+      return result;
+    }
+    if (is_lost) result.lost_gaps.push_back(gap);
+  }
+  return result;
+}
+
+bool AuditRecorder::HandleFetchResult(const FetchResult& result) {
+  const auto& batches = result.page.batches;
+  const bool is_archived = std::ranges::all_of(
+      batches, [&](const auto& batch) { return CheckStatus(archive_.Append(*batch)); });
+  const std::lock_guard lock(mutex_);
+  if (!batches.empty()) {
+    std::erase_if(lost_gaps_, [sequence = batches.front()->sequence()](SequenceRange gap) {
+      return gap.begin <= sequence && sequence < gap.end;
+    });
+  }
+  for (const SequenceRange& gap : result.lost_gaps) {
+    if (IsWithinAny(gap, lost_gaps_)) continue;
+    spdlog::warn("Neither the store nor another controller has batches {} to {} of the log",
+                 gap.begin, gap.end - 1);
+    lost_gaps_.push_back(gap);
+  }
+  state_changed_.notify_all();
+  return is_archived && !batches.empty();
 }
 
 void AuditRecorder::StartFetch() {
-  std::vector<SequenceRange> gaps = archive_.ListGaps({0, untrimmed_.end});
+  std::vector<SequenceRange> gaps = archive_.ListGaps({0, state_.end_sequence});
   uint64_t missing_count = 0;
   for (const SequenceRange& gap : gaps) missing_count += gap.end - gap.begin;
   missing_gauge_.Set(static_cast<double>(missing_count));
-  if (gaps.empty() || pending_fetch_.valid()) return;
-  std::vector<BatchSource> sources = options_.peers;
-  if (gaps.back().end > untrimmed_.begin) sources.push_back(options_.read_log);
+  if (pending_fetch_.valid()) return;
+  if (const Instant now = ReadClock(); now >= next_lost_gap_fetch_time_) {
+    next_lost_gap_fetch_time_ = now + kLostGapFetchInterval;
+  } else {
+    std::erase_if(gaps, [this](SequenceRange gap) { return IsWithinAny(gap, lost_gaps_); });
+  }
+  if (gaps.empty()) return;
+  std::vector<BatchSource> sources;
+  for (const AuditPeer& peer : options_.peers) sources.push_back(peer.read_archive);
+  sources.push_back(options_.log.read_batches);
   pending_fetch_ =
       std::async(std::launch::async, FetchMissingBatches, std::move(sources), std::move(gaps));
 }
 
-void AuditRecorder::StartTrim() {
-  // The trim after the next snapshot makes up for one that failed.
-  if (IsReady(pending_trim_)) CheckStatus(pending_trim_.get());
-  const Instant now = ReadClock();
-  while (trim_points_.size() > 1 && trim_points_[1].due_time <= now) trim_points_.pop_front();
-  if (pending_trim_.valid() || trim_points_.empty() || trim_points_[0].due_time > now) return;
+// Publishes the consecutive batches that precede the snapshot, once they are on the disk.
+void AuditRecorder::SyncArchive() {
+  const std::vector<SequenceRange> gaps = archive_.ListGaps({0, snapshot_sequence_});
+  const SequenceRange sequences{gaps.empty() ? 0 : gaps.back().end, snapshot_sequence_};
+  if (sequences.begin == sequences.end || sequences == state_.synced_sequences) return;
+  if (!CheckStatus(archive_.Sync())) return;
+  const std::lock_guard lock(mutex_);
+  state_.synced_sequences = sequences;
+}
 
-  const TrimPoint point = trim_points_[0];
-  if (!archive_.ListGaps({untrimmed_.begin, point.sequence}).empty() ||
-      !CheckStatus(archive_.Sync())) {
-    if (point.log_size - trimmed_size_ <= options_.max_trimmable_size) return;
-    spdlog::error("Trimming the log before batch {}, although the audit archive is incomplete",
-                  point.sequence);
+void AuditRecorder::StartTrim() {
+  while (!recent_snapshots_.empty() && recent_snapshots_.front().due_time <= ReadClock()) {
+    snapshot_sequence_ = recent_snapshots_.front().sequence;
+    recent_snapshots_.pop_front();
   }
-  trim_points_.pop_front();
-  untrimmed_.begin = point.sequence;
-  trimmed_size_ = point.log_size;
-  pending_trim_ = std::async(std::launch::async, options_.trim_log_before, point.sequence);
+  SyncArchive();
+  if (IsReady(pending_trim_)) {
+    const Result<TrimOutcome> outcome = pending_trim_.get();
+    if (!outcome) {
+      CheckStatus(outcome.error());
+      return;
+    }
+    replay_start_sequence_ = trimming_sequence_;
+    if (*outcome != TrimOutcome::kWaiting) trimmed_sequence_ = trimming_sequence_;
+    if (*outcome == TrimOutcome::kForced) {
+      forced_trim_counter_.Increment();
+      spdlog::error(
+          "The store is nearly full, so the log was trimmed before batch {} although those batches "
+          "are not on the disks of two controllers",
+          trimming_sequence_);
+    }
+  }
+  if (pending_trim_.valid() || trimmed_sequence_ == snapshot_sequence_) return;
+
+  trimming_sequence_ = snapshot_sequence_;
+  const TrimRequest request{snapshot_sequence_, state_.synced_sequences,
+                            archive_.GetFirstRetainedSequence()};
+  const bool is_new_snapshot = replay_start_sequence_ != snapshot_sequence_;
+  pending_trim_ =
+      std::async(std::launch::async, [this, request, is_new_snapshot]() -> Result<TrimOutcome> {
+        // A full store refuses this write, and needs the trim.
+        const Status status =
+            is_new_snapshot ? options_.log.set_replay_start(request.snapshot_sequence) : Status();
+        WL_ASSIGN_OR_RETURN(const TrimOutcome outcome,
+                            TrimLog(options_.log, options_.peers, request));
+        if (outcome == TrimOutcome::kWaiting) WL_RETURN_IF_ERROR(status);
+        return outcome;
+      });
 }
 
 bool AuditRecorder::CheckStatus(const Status& status) {

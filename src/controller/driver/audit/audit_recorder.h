@@ -5,79 +5,94 @@
 #include <future>
 #include <thread>
 
-#include "controller/driver/audit/audit_archive.h"
+#include "controller/driver/audit/log_trimmer.h"
 #include "net/metrics.h"
-#include "protocol/log_page.h"
 
 namespace wavelength {
-
-// Reads a page of the first batches that it has of `range`; it may continue past the end. Blocks.
-using BatchSource = std::function<Result<LogPage>(SequenceRange range)>;
 
 struct AuditRecorderOptions {
   std::filesystem::path directory;
   AuditConfig config;
-  std::vector<BatchSource> peers;  // The archives of the shard's other controllers.
-  BatchSource read_log;
-  std::function<Status(uint64_t sequence)> trim_log_before;
-  // The time that the shard's other controllers get to read a batch before it is trimmed.
+  std::vector<AuditPeer> peers;
+  AuditLog log;
+  // The time that the shard's other controllers get to read a snapshot before replay starts at it.
   Duration trim_delay = 3s;
-  // Past this size, the log is trimmed even if the archive lacks batches, as on a full disk:
-  // a full store would stop all admissions.
-  Bytes max_trimmable_size = 256_MiB;
+  Duration max_query_delay = 1s;  // How long a query waits for the archive to catch up.
 };
 
 // Keeps the archive complete and the log short, on a thread of its own: archives each batch, fills
-// gaps, enforces the retention, and trims what a snapshot has replaced. Thread-safe.
+// gaps, enforces the retention, and trims what a snapshot has replaced. See
+// journal/audit-durability.md. Thread-safe.
 class AuditRecorder {
  public:
   AuditRecorder(AuditRecorderOptions options, MetricRegistry& metrics);
 
-  // Takes each batch that is in the log, in order. Never blocks. If the queue is full, the batch
+  // Takes batches that are in the log, in order. Never blocks. If the queue is full, the batch
   // becomes a gap.
   void AddBatch(std::shared_ptr<const pb::LogBatch> batch);
 
-  // Waits briefly for the batches added so far, so that a query sees them.
+  // Waits briefly for the batches added so far, so that a query sees them. It may lack others.
   const AuditArchive& WaitForArchive();
+  // The first batch from `sequence` on that the archive lacks, and that the store or another
+  // controller may have.
+  uint64_t FindCompleteEnd(uint64_t sequence) const;
+  // Waits briefly until that is past the end of the log as of this call, or returns kUnavailable.
+  Status WaitUntilComplete(uint64_t sequence);
+
+  ArchiveState GetState() const;
 
  private:
-  struct TrimPoint {
+  struct Snapshot {
     uint64_t sequence = 0;
     Instant due_time;
-    Bytes log_size;  // The value of log_size_ when the snapshot was complete.
   };
+
+  struct FetchResult {
+    LogPage page;
+    std::vector<SequenceRange> lost_gaps;  // Every source has answered, and none has their batches.
+  };
+
+  static FetchResult FetchMissingBatches(const std::vector<BatchSource>& sources,
+                                         const std::vector<SequenceRange>& gaps);
 
   void Run(const std::stop_token& stop);
   void RecordQueuedBatches(const std::stop_token& stop);
-  void RecordBatch(const pb::LogBatch& batch);
-  // Returns true if the page has batches and all were archived.
-  bool ArchivePage(const LogPage& page);
+  // Returns true if the result has batches and all were archived.
+  bool HandleFetchResult(const FetchResult& result);
   // Both run in the background, so that an unreachable node does not delay recording.
   void StartFetch();
   void StartTrim();
+  void SyncArchive();
   bool CheckStatus(const Status& status);
+  std::vector<SequenceRange> ListUnfetchedGaps(uint64_t sequence) const;  // Requires the mutex.
+  Status WaitForLogEnd(Instant deadline);
+  Status WaitForPeersLogEnd(const Error& store_error);
+  Status WaitForSequence(uint64_t end_sequence, Instant deadline);
 
   const AuditRecorderOptions options_;
   prometheus::Counter& error_counter_;
+  prometheus::Counter& forced_trim_counter_;
   prometheus::Gauge& missing_gauge_;
   AuditArchive archive_;
 
   // Used only by thread_.
-  SequenceRange untrimmed_{0, 0};  // The recorded batches that are still in the log.
-  Bytes log_size_;                 // Of all recorded batches.
-  Bytes trimmed_size_;
-  std::deque<TrimPoint> trim_points_;
+  std::deque<Snapshot> recent_snapshots_;  // Those that are not due yet.
+  uint64_t snapshot_sequence_ = 0;         // Of the newest that is due.
+  uint64_t trimming_sequence_ = 0;         // The snapshot of the last trim that was started.
+  uint64_t replay_start_sequence_ = 0;     // The last that the store has confirmed.
+  uint64_t trimmed_sequence_ = 0;
   Instant next_warning_time_;
-  std::future<LogPage> pending_fetch_;
-  std::future<Status> pending_trim_;
+  Instant next_lost_gap_fetch_time_;
+  std::future<FetchResult> pending_fetch_;
+  std::future<Result<TrimOutcome>> pending_trim_;
 
-  std::mutex mutex_;
-  std::condition_variable_any queue_changed_;
+  mutable std::mutex mutex_;
+  std::condition_variable_any state_changed_;
   std::vector<std::shared_ptr<const pb::LogBatch>> queue_;
-  uint64_t next_sequence_ = 0;
-  uint64_t log_start_sequence_ = 0;  // Earlier batches were trimmed before AddBatch got them.
-  uint64_t added_count_ = 0;
-  uint64_t recorded_count_ = 0;
+  uint64_t added_end_sequence_ = 0;
+  // Only thread_ modifies these. The archive has each batch before state_.end_sequence or a gap.
+  ArchiveState state_;
+  std::vector<SequenceRange> lost_gaps_;
   std::jthread thread_;
 };
 

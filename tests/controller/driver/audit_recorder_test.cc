@@ -1,0 +1,215 @@
+#include "controller/driver/audit/audit_recorder.h"
+
+#include <gtest/gtest.h>
+
+#include "base/file.h"
+#include "tests/base/wait_until.h"
+
+namespace wavelength {
+namespace {
+
+// The recorders of two controllers, and a log in memory whose last batch completes a snapshot.
+class AuditRecorderTest : public testing::Test {
+ protected:
+  static constexpr uint64_t kSnapshotSequence = 20;
+
+  ~AuditRecorderTest() override {
+    StopRecorder(0);
+    StopRecorder(1);
+  }
+
+  std::filesystem::path GetDirectory(size_t index) const {
+    return parent_.path() / std::to_string(index);
+  }
+
+  // Replays the log from `first_sequence` to before `end_sequence`.
+  AuditRecorder& StartRecorder(size_t index, uint64_t first_sequence = 1,
+                               uint64_t end_sequence = kSnapshotSequence + 1) {
+    AuditRecorderOptions options{.directory = GetDirectory(index),
+                                 .log = MakeLog(),
+                                 .trim_delay = 0s,
+                                 .max_query_delay = 10ms};
+    if (has_two_controllers_) options.peers = {MakePeer(1 - index)};
+    auto recorder = std::make_unique<AuditRecorder>(options, metrics_[index]);
+    for (uint64_t sequence = first_sequence; sequence < end_sequence; ++sequence) {
+      recorder->AddBatch(MakeBatch(sequence));
+    }
+    const std::lock_guard lock(mutex_);
+    return *(recorders_[index] = std::move(recorder));
+  }
+
+  void StopRecorder(size_t index) {
+    std::unique_lock lock(mutex_);
+    const std::unique_ptr<AuditRecorder> recorder = std::move(recorders_[index]);
+    lock.unlock();
+  }
+
+  // Returns once two further trims have found that they must wait.
+  bool WaitForRefusedTrims() {
+    return WaitUntil([&, count = size_check_count_ + 2] { return size_check_count_ >= count; });
+  }
+
+  bool WaitForTrim() {
+    return WaitUntil([&] { return log_start_ == kSnapshotSequence; });
+  }
+
+  static bool WaitUntilComplete(AuditRecorder& recorder) {
+    return WaitUntil([&] { return recorder.WaitUntilComplete(0).has_value(); });
+  }
+
+  static LogPage ReadArchive(AuditRecorder& recorder, SequenceRange range = {}) {
+    LogPage page;
+    const auto add_batch = [&](const pb::LogBatch& batch) {
+      page.batches.push_back(std::make_shared<pb::LogBatch>(batch));
+      return true;
+    };
+    recorder.WaitForArchive().VisitBatches({.sequences = range}, add_batch).value();
+    return page;
+  }
+
+  bool has_two_controllers_ = true;
+  std::atomic<bool> is_store_reachable_ = true;
+  std::atomic<bool> is_store_nearly_full_ = false;
+  std::atomic<uint64_t> log_start_ = 1;
+  std::atomic<uint64_t> replay_start_ = 1;
+  std::array<MetricRegistry, 2> metrics_;
+
+ private:
+  std::shared_ptr<pb::LogBatch> MakeBatch(uint64_t sequence) const {
+    auto batch = std::make_shared<pb::LogBatch>();
+    batch->set_sequence(sequence);
+    batch->set_unix_time_us(start_time_.count());
+    if (sequence == kSnapshotSequence) batch->set_snapshot_start_sequence(sequence);
+    return batch;
+  }
+
+  AuditLog MakeLog() {
+    const auto make_setter = [](std::atomic<uint64_t>& target) {
+      return [&target](uint64_t sequence) {
+        target = sequence;
+        return Status();
+      };
+    };
+    return {.read_batches = [this](SequenceRange range) -> Result<LogPage> {
+              if (!is_store_reachable_) return Error{ErrorCode::kTimeout};
+              LogPage page;
+              for (uint64_t sequence = std::max<uint64_t>(range.begin, log_start_);
+                   sequence < std::min(range.end, kSnapshotSequence + 1); ++sequence) {
+                page.batches.push_back(MakeBatch(sequence));
+              }
+              return page;
+            },
+            .set_replay_start = make_setter(replay_start_),
+            .trim_before = make_setter(log_start_),
+            .is_store_nearly_full = [this]() -> Result<bool> {
+              ++size_check_count_;
+              return is_store_nearly_full_.load();
+            }};
+  }
+
+  AuditPeer MakePeer(size_t index) {
+    return {.read_archive = [this, index](SequenceRange range) -> Result<LogPage> {
+              const std::lock_guard lock(mutex_);
+              if (!recorders_[index]) return Error{ErrorCode::kUnavailable};
+              return ReadArchive(*recorders_[index], range);
+            },
+            .fetch_state = [this, index]() -> Result<ArchiveState> {
+              const std::lock_guard lock(mutex_);
+              if (!recorders_[index]) return Error{ErrorCode::kUnavailable};
+              return recorders_[index]->GetState();
+            }};
+  }
+
+  const TemporaryDirectory parent_ = TemporaryDirectory::Create().value();
+  const Duration start_time_ = ReadUnixTime();
+  std::atomic<int> size_check_count_ = 0;
+  std::mutex mutex_;
+  std::array<std::unique_ptr<AuditRecorder>, 2> recorders_;
+};
+
+TEST_F(AuditRecorderTest, TrimsOnlyOnceAPeerHasTheBatchesToo) {
+  StartRecorder(0);
+  ASSERT_TRUE(WaitForRefusedTrims());
+  EXPECT_EQ(log_start_, 1);
+  EXPECT_EQ(replay_start_, kSnapshotSequence);
+
+  AuditRecorder& peer = StartRecorder(1, kSnapshotSequence);
+  ASSERT_TRUE(WaitForTrim());
+  EXPECT_EQ(ReadArchive(peer).batches.size(), kSnapshotSequence);
+}
+
+TEST_F(AuditRecorderTest, FullDiskPreventsTrimsAndAnswersUntilItHasRoom) {
+  WriteFileAtomically(GetDirectory(0), "a file blocks the directory").value();
+  AuditRecorder& recorder = StartRecorder(0);
+  StartRecorder(1);
+  ASSERT_TRUE(WaitForRefusedTrims());
+  EXPECT_EQ(metrics_[0].GetGauge("audit_missing_batches", "").Value(), kSnapshotSequence);
+  EXPECT_EQ(log_start_, 1);
+  EXPECT_FALSE(recorder.WaitUntilComplete(0));
+
+  std::filesystem::remove(GetDirectory(0));
+  ASSERT_TRUE(WaitForTrim());
+  ASSERT_TRUE(WaitUntilComplete(recorder));
+  EXPECT_EQ(ReadArchive(recorder).batches.size(), kSnapshotSequence);
+}
+
+TEST_F(AuditRecorderTest, OnlyControllerRegainsItsArchiveFromTheStore) {
+  has_two_controllers_ = false;
+  StartRecorder(0);
+  ASSERT_TRUE(WaitForRefusedTrims());
+  StopRecorder(0);
+  std::filesystem::remove_all(GetDirectory(0));
+
+  AuditRecorder& recorder = StartRecorder(0, kSnapshotSequence);
+  ASSERT_TRUE(WaitUntilComplete(recorder));
+  EXPECT_EQ(ReadArchive(recorder).batches.size(), kSnapshotSequence);
+}
+
+TEST_F(AuditRecorderTest, TrimsUnreplicatedBatchesBeforeTheStoreFills) {
+  is_store_nearly_full_ = true;
+  StartRecorder(0);
+  EXPECT_TRUE(WaitForTrim());
+  EXPECT_TRUE(WaitUntil(
+      [&] { return metrics_[0].GetCounter("audit_forced_trims_total", "").Value() == 1; }));
+}
+
+TEST_F(AuditRecorderTest, EmptyDiskIsIncompleteWhileThePeerWithTheTrimmedBatchesIsDown) {
+  StartRecorder(0);
+  StartRecorder(1);
+  ASSERT_TRUE(WaitForTrim());
+  StopRecorder(0);
+  StopRecorder(1);
+  std::filesystem::remove_all(GetDirectory(0));
+
+  AuditRecorder& recorder = StartRecorder(0, kSnapshotSequence);
+  ASSERT_TRUE(WaitUntil([&] { return recorder.WaitUntilComplete(kSnapshotSequence).has_value(); }));
+  EXPECT_EQ(recorder.WaitUntilComplete(0).error().code, ErrorCode::kUnavailable);
+  EXPECT_EQ(recorder.FindCompleteEnd(1), 1);
+
+  StartRecorder(1, kSnapshotSequence);
+  ASSERT_TRUE(WaitUntilComplete(recorder));
+  EXPECT_EQ(ReadArchive(recorder).batches.size(), kSnapshotSequence);
+}
+
+TEST_F(AuditRecorderTest, BatchesThatNobodyHasDoNotBlockAnswers) {
+  log_start_ = 10;
+  AuditRecorder& recorder = StartRecorder(0, 10);
+  StartRecorder(1, 10);
+  EXPECT_TRUE(WaitUntilComplete(recorder));
+  EXPECT_TRUE(WaitForTrim());
+}
+
+TEST_F(AuditRecorderTest, ControllerThatIsBehindTheLogIsIncomplete) {
+  AuditRecorder& behind = StartRecorder(0, 1, 10);
+  EXPECT_FALSE(behind.WaitUntilComplete(0));
+
+  is_store_reachable_ = false;
+  AuditRecorder& current = StartRecorder(1);
+  EXPECT_TRUE(WaitUntilComplete(current));
+  EXPECT_FALSE(behind.WaitUntilComplete(0));
+  StopRecorder(1);
+  EXPECT_FALSE(behind.WaitUntilComplete(0));
+}
+
+}  // namespace
+}  // namespace wavelength
