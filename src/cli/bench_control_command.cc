@@ -18,9 +18,11 @@ void PrintCalls(std::string_view heading, const boost::json::object& calls) {
   fmt::print("\n");
 }
 
-Status RunAndPrint(const std::string& scenario_file, const std::string& output_directory) {
+Status RunAndPrint(const std::string& scenario_file, const std::string& output_directory,
+                   bool uses_device_connections) {
   WL_ASSIGN_OR_RETURN(const Scenario scenario, LoadScenario(scenario_file));
-  WL_ASSIGN_OR_RETURN(const auto report, RunControlPlaneBench(scenario, output_directory));
+  WL_ASSIGN_OR_RETURN(const auto report,
+                      RunControlPlaneBench(scenario, output_directory, uses_device_connections));
   PrintCalls("In the window", report.at("calls").as_object());
   PrintCalls("Within 3 s of a fault", report.at("calls_during_recovery").as_object());
   for (const char* key :
@@ -37,7 +39,13 @@ CommandAction ConfigureBenchControl(CLI::App& command) {
   const CLI::Option* output = command.add_option("--output", "Write report.json and logs/ here")
                                   ->type_name("DIR")
                                   ->required();
-  return [=] { return RunAndPrint(scenario->as<std::string>(), output->as<std::string>()); };
+  const CLI::Option* devices =
+      command.add_flag("--device-connections")
+          ->description("Open a connection for each viewer's action, and never close it");
+  return [=] {
+    return RunAndPrint(scenario->as<std::string>(), output->as<std::string>(),
+                       devices->count() > 0);
+  };
 }
 
 auto StartEmulatedNodes(const ClusterConfig& config, std::string_view /*name*/) {

@@ -19,9 +19,10 @@ bool StartBbr(int descriptor);
 // Returns a socket that uses BBR to that phase. It keeps its congestion window.
 void RestartBbr(int descriptor);
 
-// Connects, with TLS unless `tls` is null. Every failure is kUnavailable.
+// Connects, with TLS unless `tls` is null. Every failure is kUnavailable. A `source_ip` replaces
+// that of SetSourceAddress.
 Task<Result<StreamSocket>> ConnectTcp(std::string address, std::shared_ptr<const TlsContext> tls,
-                                      Duration timeout);
+                                      Duration timeout, std::string source_ip = {});
 
 // Makes every later ConnectTcp of this process use the local address `ip_address`. Not thread-safe.
 Status SetSourceAddress(const std::string& ip_address);

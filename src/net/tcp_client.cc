@@ -11,6 +11,13 @@ std::optional<TcpEndpoint>& GetSourceEndpoint() {
   return endpoint;
 }
 
+Result<TcpEndpoint> ParseSourceEndpoint(const std::string& ip_address) {
+  boost::system::error_code error;
+  const TcpEndpoint source(boost::asio::ip::make_address(ip_address, error), 0);
+  if (!error) return source;
+  return MakeInvalidArgument("the source address \"{}\" is not an IP address", ip_address);
+}
+
 Status BindToSource(const FileDescriptor& socket, const TcpEndpoint& source) {
   // connect(2) then chooses the port, which connections to different peers can share.
   EnableSocketOption(socket, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT);
@@ -18,12 +25,11 @@ Status BindToSource(const FileDescriptor& socket, const TcpEndpoint& source) {
   return MakeSystemError("cannot use the source address " + source.address().to_string());
 }
 
-Task<Result<StreamSocket>> ConnectEndpoint(const TcpEndpoint& endpoint, TlsSession session,
+Task<Result<StreamSocket>> ConnectEndpoint(const TcpEndpoint& endpoint,
+                                           std::optional<TcpEndpoint> source, TlsSession session,
                                            Instant deadline) {
   WL_CO_ASSIGN_OR_RETURN(FileDescriptor descriptor, OpenSocket(endpoint));
-  if (const auto& source = GetSourceEndpoint()) {
-    WL_CO_RETURN_IF_ERROR(BindToSource(descriptor, *source));
-  }
+  if (source) WL_CO_RETURN_IF_ERROR(BindToSource(descriptor, *source));
   const Executor executor = co_await kCurrentExecutor;
   AsyncSocket socket(executor, StreamSocket(std::move(descriptor), std::move(session)));
   // Once the socket is writable, a second connect(2) returns the result of the first.
@@ -38,11 +44,7 @@ Task<Result<StreamSocket>> ConnectEndpoint(const TcpEndpoint& endpoint, TlsSessi
 }  // namespace
 
 Status SetSourceAddress(const std::string& ip_address) {
-  boost::system::error_code error;
-  const TcpEndpoint source(boost::asio::ip::make_address(ip_address, error), 0);
-  if (error) {
-    return MakeInvalidArgument("the source address \"{}\" is not an IP address", ip_address);
-  }
+  WL_ASSIGN_OR_RETURN(const TcpEndpoint source, ParseSourceEndpoint(ip_address));
   WL_ASSIGN_OR_RETURN(const FileDescriptor socket, OpenSocket(source));
   WL_RETURN_IF_ERROR(BindToSource(socket, source));
   GetSourceEndpoint() = source;
@@ -50,7 +52,11 @@ Status SetSourceAddress(const std::string& ip_address) {
 }
 
 Task<Result<StreamSocket>> ConnectTcp(std::string address, std::shared_ptr<const TlsContext> tls,
-                                      Duration timeout) {
+                                      Duration timeout, std::string source_ip) {
+  std::optional<TcpEndpoint> source = GetSourceEndpoint();
+  if (!source_ip.empty()) {
+    WL_CO_ASSIGN_OR_RETURN(source, ParseSourceEndpoint(source_ip));
+  }
   const Instant deadline = ReadClock() + timeout;
   const Result<std::vector<TcpEndpoint>> endpoints = co_await ResolveAddress(address);
   Error error = endpoints.error();
@@ -61,7 +67,7 @@ Task<Result<StreamSocket>> ConnectTcp(std::string address, std::shared_ptr<const
     const Instant attempt_deadline =
         now + (deadline - now) / static_cast<int>(endpoints->size() - i);
     Result<StreamSocket> socket =
-        co_await ConnectEndpoint((*endpoints)[i], std::move(session), attempt_deadline);
+        co_await ConnectEndpoint((*endpoints)[i], source, std::move(session), attempt_deadline);
     if (socket) co_return socket;
     error = socket.error();
   }

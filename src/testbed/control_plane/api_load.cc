@@ -6,18 +6,21 @@ namespace wavelength {
 namespace {
 
 constexpr int kMaxConnectionCount = 8000;  // Of all parts, to the leaders of all shards.
+constexpr Bytes kFailoverOffset = 64_KiB;  // Within the shortest playback.
 
 }  // namespace
 
 ApiLoad::ApiLoad(const ClusterConfig& cluster, const std::vector<Duration>& title_durations,
-                 int part_count)
-    : cluster_(cluster), title_durations_(title_durations) {
+                 ApiLoadOptions options)
+    : cluster_(cluster), title_durations_(title_durations), options_(std::move(options)) {
   std::vector<std::vector<std::string>> urls_by_shard(cluster.GetShardCount());
   for (const ControllerConfig& controller : cluster.controllers) {
     urls_by_shard[controller.shard].push_back(cluster.GetPublicUrl(controller));
   }
   for (auto& urls : urls_by_shard) {
-    callers_.emplace_back(std::move(urls), kMaxConnectionCount / part_count / urls_by_shard.size());
+    callers_.emplace_back(std::move(urls),
+                          kMaxConnectionCount / options_.part_count / urls_by_shard.size(),
+                          options_.tls);
   }
 }
 
@@ -26,6 +29,7 @@ Task<std::deque<CallSample>> ApiLoad::Run(std::deque<ViewerRequest> requests, In
   start_time_ = start_time;
   const Executor executor = co_await kCurrentExecutor;
   viewers_.reserve(requests.size());  // Rehashing would delay requests.
+  for (const Fault& fault : options_.relay_faults) SpawnTask(executor, ReportRelayFailure(fault));
   for (const ViewerRequest& request : requests) {
     const Duration delay = start_time + request.time - ReadClock();
     if (delay > 0s) co_await SleepFor(delay);
@@ -39,25 +43,60 @@ Task<std::deque<CallSample>> ApiLoad::Run(std::deque<ViewerRequest> requests, In
 void ApiLoad::DispatchRequest(const ViewerRequest& request, const Executor& executor) {
   if (request.action == ViewerAction::kPause || request.action == ViewerAction::kResume) return;
   if ((request.action == ViewerAction::kPlay) == viewers_.contains(request.viewer)) return;
-  Viewer& viewer = viewers_[request.viewer];
-  viewer.requests.push_back(request);
-  if (viewer.requests.size() > 1) return;
-  ++active_viewer_count_;
-  SpawnTask(executor, ExecuteRequests(request.viewer));
+  AddStep({.request = request}, executor);
 }
 
-Task<> ApiLoad::ExecuteRequests(int64_t viewer_id) {
+void ApiLoad::AddStep(Step step, const Executor& executor) {
+  const int64_t viewer_id = step.request.viewer;
+  Viewer& viewer = viewers_[viewer_id];
+  viewer.steps.push_back(std::move(step));
+  if (viewer.steps.size() > 1) return;
+  ++active_viewer_count_;
+  SpawnTask(executor, ExecuteSteps(viewer_id));
+}
+
+Task<> ApiLoad::ReportRelayFailure(Fault fault) {
+  const Executor executor = co_await kCurrentExecutor;
+  co_await SleepFor(start_time_ + fault.time - ReadClock());
+  std::vector<int64_t> viewer_ids;
+  for (const auto& [id, viewer] : viewers_) {
+    if (viewer.relay == fault.target) viewer_ids.push_back(id);
+  }
+  for (const int64_t id : viewer_ids) {
+    AddStep({{.time = fault.time, .viewer = id}, fault.target}, executor);
+  }
+}
+
+Task<> ApiLoad::ExecuteSteps(int64_t viewer_id) {
+  const Executor executor = co_await kCurrentExecutor;
   Viewer& viewer = viewers_.at(viewer_id);
   bool has_stream = true;
-  for (size_t index = 0; has_stream && index < viewer.requests.size(); ++index) {
-    has_stream = co_await ExecuteRequest(viewer, viewer.requests[index]);
+  for (size_t index = 0; has_stream && index < viewer.steps.size(); ++index) {
+    DeviceConnection connection(viewer_id, options_.tls);
+    DeviceConnection* device = options_.uses_device_connections ? &connection : nullptr;
+    if (viewer.steps[index].failed_relay.empty()) {
+      has_stream = co_await ExecuteRequest(viewer, viewer.steps[index].request, device);
+    } else {
+      co_await FailOver(viewer, viewer.steps[index], device);
+    }
+    connection.AbandonConnection(executor);
   }
-  viewer.requests.clear();
+  viewer.steps.clear();
   if (!has_stream) viewers_.erase(viewer_id);
   --active_viewer_count_;
 }
 
-Task<bool> ApiLoad::ExecuteRequest(Viewer& viewer, ViewerRequest request) {
+Task<> ApiLoad::FailOver(Viewer& viewer, Step step, DeviceConnection* device) {
+  StreamCall call;
+  call.kind = StreamCallKind::kLocate;
+  call.playback_index = viewer.playback_index;
+  call.client_position = ClientPosition{.offset = kFailoverOffset, .rendition = viewer.rendition};
+  call.failed_relay = step.failed_relay;
+  co_await MeasureCall(viewer, call, step.request.time, device);
+}
+
+Task<bool> ApiLoad::ExecuteRequest(Viewer& viewer, ViewerRequest request,
+                                   DeviceConnection* device) {
   StreamCall call;
   if (request.action == ViewerAction::kPlay) {
     viewer.shard = cluster_.regions[request.region_index].shard;
@@ -70,27 +109,30 @@ Task<bool> ApiLoad::ExecuteRequest(Viewer& viewer, ViewerRequest request) {
   } else {
     call.kind = StreamCallKind::kStop;
   }
-  const bool has_succeeded = co_await MeasureCall(viewer, call, request.time);
+  const bool has_succeeded = co_await MeasureCall(viewer, call, request.time, device);
   if (call.kind == StreamCallKind::kStop) co_return false;
   if (has_succeeded) {
     call.kind = StreamCallKind::kLocate;
     call.playback_index = viewer.playback_index;
-    co_await MeasureCall(viewer, call, ReadClock() - start_time_);
+    co_await MeasureCall(viewer, call, ReadClock() - start_time_, device);
   }
   co_return !viewer.public_id.empty();
 }
 
-Task<bool> ApiLoad::MeasureCall(Viewer& viewer, const StreamCall& call, Duration start_time) {
+Task<bool> ApiLoad::MeasureCall(Viewer& viewer, const StreamCall& call, Duration start_time,
+                                DeviceConnection* device) {
   const StreamCredentials credentials{viewer.public_id, call.viewer};
-  Result<ApiReply> reply = co_await callers_[viewer.shard].SendCall(call, credentials);
+  Result<ApiReply> reply = co_await callers_[viewer.shard].SendCall(call, credentials, device);
   std::string_view outcome = reply ? "ok" : "error";
   if (reply && reply->stream.problem) outcome = GetReasonName(reply->stream.problem->reason);
-  samples_.push_back(
-      {start_time, ReadClock() - start_time_ - start_time, outcome, call.kind, viewer.shard});
+  samples_.push_back({start_time, ReadClock() - start_time_ - start_time, outcome, call.kind,
+                      viewer.shard, !call.failed_relay.empty()});
   if (reply && !reply->public_id.empty()) {
     viewer.public_id = std::move(reply->public_id);
     viewer.playback_index = reply->stream.playback_index;
+    viewer.rendition = reply->stream.rendition;
   }
+  if (reply && !reply->stream.relay.empty()) viewer.relay = reply->stream.relay;
   co_return outcome == "ok";
 }
 

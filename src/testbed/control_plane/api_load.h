@@ -4,6 +4,7 @@
 #include <stop_token>
 #include <unordered_map>
 
+#include "scenario/fault.h"
 #include "scenario/request_source.h"
 #include "testbed/control_plane/shard_caller.h"
 
@@ -15,6 +16,15 @@ struct CallSample {
   std::string_view outcome;  // "ok", "error" or the reason of a refusal.
   StreamCallKind kind = StreamCallKind::kPlay;
   uint32_t shard = 0;
+  bool is_failover = false;
+};
+
+struct ApiLoadOptions {
+  int part_count = 1;
+  std::shared_ptr<const TlsContext> tls;
+  // Each play, seek, stop and failover opens a DeviceConnection.
+  bool uses_device_connections = false;
+  std::vector<Fault> relay_faults;  // At each, the viewers of the target report that it has failed.
 };
 
 // One thread's part of a scenario's viewers, who call the controllers and fetch no media. Each play
@@ -24,29 +34,41 @@ class ApiLoad {
  public:
   // `cluster` and `title_durations` must outlive the load.
   ApiLoad(const ClusterConfig& cluster, const std::vector<Duration>& title_durations,
-          int part_count);
+          ApiLoadOptions options);
 
   // Returns once every call has ended. Call once.
   Task<std::deque<CallSample>> Run(std::deque<ViewerRequest> requests, Instant start_time,
                                    std::stop_token stop);
 
  private:
+  struct Step {
+    ViewerRequest request;  // Only its time and viewer apply to a failover.
+    std::string failed_relay;
+  };
+
   struct Viewer {
     std::string public_id;  // Empty until the admission.
     uint32_t shard = 0;
     uint32_t title_index = 0;
     uint32_t playback_index = 0;
-    std::vector<ViewerRequest> requests;  // The first is being executed.
+    std::string relay;
+    int rendition = 0;
+    std::vector<Step> steps;  // The first is being executed.
   };
 
   void DispatchRequest(const ViewerRequest& request, const Executor& executor);
-  Task<> ExecuteRequests(int64_t viewer_id);
+  void AddStep(Step step, const Executor& executor);
+  Task<> ReportRelayFailure(Fault fault);
+  Task<> ExecuteSteps(int64_t viewer_id);
+  Task<> FailOver(Viewer& viewer, Step step, DeviceConnection* device);
   // Returns false once the viewer has no stream.
-  Task<bool> ExecuteRequest(Viewer& viewer, ViewerRequest request);
-  Task<bool> MeasureCall(Viewer& viewer, const StreamCall& call, Duration start_time);
+  Task<bool> ExecuteRequest(Viewer& viewer, ViewerRequest request, DeviceConnection* device);
+  Task<bool> MeasureCall(Viewer& viewer, const StreamCall& call, Duration start_time,
+                         DeviceConnection* device);
 
   const ClusterConfig& cluster_;
   const std::vector<Duration>& title_durations_;
+  const ApiLoadOptions options_;
   Instant start_time_;
   std::deque<ShardCaller> callers_;  // By shard.
   std::unordered_map<int64_t, Viewer> viewers_;

@@ -12,7 +12,7 @@ namespace json = boost::json;
 // Calls that overlap this time after a fault are reported apart from the others.
 constexpr Duration kRecoveryTime = 3s;
 
-using CallClass = std::pair<StreamCallKind, std::string_view>;
+using CallClass = std::pair<std::string_view, std::string_view>;  // The call's name and outcome.
 using LatenciesByClass = std::map<CallClass, std::vector<Duration>>;
 
 json::object DescribeLatencies(std::vector<Duration>& latencies) {
@@ -26,8 +26,7 @@ json::object DescribeLatencies(std::vector<Duration>& latencies) {
 json::object DescribeClasses(LatenciesByClass& classes) {
   json::object description;
   for (auto& [key, latencies] : classes) {
-    description[fmt::format("{} {}", kCallNames[static_cast<size_t>(key.first)], key.second)] =
-        DescribeLatencies(latencies);
+    description[fmt::format("{} {}", key.first, key.second)] = DescribeLatencies(latencies);
   }
   return description;
 }
@@ -49,9 +48,11 @@ json::object SummarizeCalls(const Scenario& scenario, std::vector<CallSample> sa
   int64_t stream_count = 0;
   std::optional<int64_t> min_stream_count;
   for (const CallSample& sample : samples) {
-    const CallClass key(sample.kind, sample.outcome);
-    if (key == CallClass(StreamCallKind::kPlay, "ok")) ++stream_count;
-    if (key == CallClass(StreamCallKind::kStop, "ok")) --stream_count;
+    const CallClass key(
+        sample.is_failover ? "failover" : kCallNames[static_cast<size_t>(sample.kind)],
+        sample.outcome);
+    if (key == CallClass("play", "ok")) ++stream_count;
+    if (key == CallClass("stop", "ok")) --stream_count;
     seconds[sample.start_time / 1s][key].push_back(sample.latency);
     if (OverlapsFault(scenario, sample)) {
       recovery[key].push_back(sample.latency);

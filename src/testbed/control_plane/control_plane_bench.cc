@@ -21,11 +21,18 @@ namespace {
 constexpr int kLoadThreadCount = 8;
 constexpr Duration kLoadStartDelay = 500ms;
 
+bool IsRelayKill(const Fault& fault) {
+  return fault.action == FaultAction::kKill && fault.target.starts_with("relay-");
+}
+
 Status ValidateFaults(const Scenario& scenario) {
   for (const Fault& fault : scenario.faults) {
-    if (fault.target.starts_with("controller") || fault.target.starts_with("store")) continue;
-    return MakeInvalidArgument("fault target \"{}\" is neither a controller nor a store",
-                               fault.target);
+    if (fault.target.starts_with("controller") || fault.target.starts_with("store") ||
+        IsRelayKill(fault))
+      continue;
+    return MakeInvalidArgument(
+        "the fault of \"{}\" neither targets a controller or a store, nor kills a relay",
+        fault.target);
   }
   return {};
 }
@@ -46,6 +53,7 @@ Result<boost::json::object> RunTimeline(const Scenario& scenario, LocalCluster& 
   FaultInjector injector(cluster);
   const UsageMeter meter;
   for (const Fault& fault : scenario.faults) {
+    if (IsRelayKill(fault)) continue;
     WL_RETURN_IF_ERROR(SleepUnlessInterrupted(start_time + fault.time));
     WL_ASSIGN_OR_RETURN(const FaultTarget target, injector.ResolveTarget(fault));
     WL_RETURN_IF_ERROR(injector.ApplyFault(fault, target));
@@ -58,17 +66,22 @@ Result<boost::json::object> RunTimeline(const Scenario& scenario, LocalCluster& 
   return meter.MeasureRoles(group_roles);
 }
 
-Result<boost::json::object> MeasureCluster(const Scenario& scenario, LocalCluster& cluster) {
+Result<boost::json::object> MeasureCluster(const Scenario& scenario, LocalCluster& cluster,
+                                           bool uses_device_connections) {
   WL_ASSIGN_OR_RETURN(const auto title_durations, ListTitleDurations(scenario));
   WL_ASSIGN_OR_RETURN(const auto source, OpenRequestSource(scenario));
   std::vector<std::deque<ViewerRequest>> requests(kLoadThreadCount);
   while (const std::optional<ViewerRequest> request = source->ReadNext()) {
     requests[static_cast<uint64_t>(request->viewer) % kLoadThreadCount].push_back(*request);
   }
+  ApiLoadOptions options{.part_count = kLoadThreadCount,
+                         .tls = cluster.GetShardAccess(0).tls,
+                         .uses_device_connections = uses_device_connections};
+  std::ranges::copy_if(scenario.faults, std::back_inserter(options.relay_faults), IsRelayKill);
   const Instant start_time = ReadClock() + kLoadStartDelay;
   std::stop_source cancellation;
   const auto run_part = [&](int index) {
-    ApiLoad load(cluster.config(), title_durations, kLoadThreadCount);
+    ApiLoad load(cluster.config(), title_durations, options);
     return RunBlocking(load.Run(std::move(requests[index]), start_time, cancellation.get_token()));
   };
   std::vector<std::future<std::deque<CallSample>>> parts(kLoadThreadCount);
@@ -95,7 +108,8 @@ Result<boost::json::object> MeasureCluster(const Scenario& scenario, LocalCluste
 }  // namespace
 
 Result<boost::json::object> RunControlPlaneBench(const Scenario& scenario,
-                                                 const std::filesystem::path& output_directory) {
+                                                 const std::filesystem::path& output_directory,
+                                                 bool uses_device_connections) {
   WL_RETURN_IF_ERROR(ValidateFaults(scenario));
   LocalClusterOptions options{.config = DescribeScenarioCluster(scenario),
                               .log_directory = output_directory / "logs",
@@ -107,7 +121,8 @@ Result<boost::json::object> RunControlPlaneBench(const Scenario& scenario,
   options.state_directory = std::filesystem::absolute(state_directory.path());
   WL_ASSIGN_OR_RETURN(const auto cluster, LocalCluster::Start(std::move(options)));
   WL_RETURN_IF_ERROR(WaitUntilAdmitting(*cluster));
-  WL_ASSIGN_OR_RETURN(boost::json::object report, MeasureCluster(scenario, *cluster));
+  WL_ASSIGN_OR_RETURN(boost::json::object report,
+                      MeasureCluster(scenario, *cluster, uses_device_connections));
   WL_RETURN_IF_ERROR(WriteFileAtomically(output_directory / "report.json", FormatJson(report)));
   return report;
 }

@@ -10,6 +10,7 @@ namespace wavelength {
 // Runs a scenario on real stores and controllers on loopback, with emulated relays and origins.
 // Returns the report, and writes it and the nodes' logs to `output_directory`.
 Result<boost::json::object> RunControlPlaneBench(const Scenario& scenario,
-                                                 const std::filesystem::path& output_directory);
+                                                 const std::filesystem::path& output_directory,
+                                                 bool uses_device_connections);
 
 }  // namespace wavelength

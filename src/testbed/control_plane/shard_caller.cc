@@ -11,15 +11,17 @@ constexpr Duration kRetryDelay = 10ms;
 }  // namespace
 
 Task<Result<ApiReply>> ShardCaller::SendCall(const StreamCall& call,
-                                             const StreamCredentials& credentials) {
+                                             const StreamCredentials& credentials,
+                                             DeviceConnection* device) {
+  const HttpRequest request = EncodeStreamCall(call, credentials);
+  if (device) co_return co_await SendUntilAnswered(request, device);
   if (free_connection_count_-- <= 0) {
     AsyncEvent connection_freed;
     (call.kind == StreamCallKind::kPlay ? waiting_plays_ : waiting_calls_)
         .push_back(&connection_freed);
     co_await connection_freed.WaitIndefinitely();
   }
-  const HttpRequest request = EncodeStreamCall(call, credentials);
-  Result<ApiReply> reply = co_await SendUntilAnswered(request);
+  Result<ApiReply> reply = co_await SendUntilAnswered(request, nullptr);
   if (++free_connection_count_ <= 0) {
     std::deque<AsyncEvent*>& waiters = waiting_calls_.empty() ? waiting_plays_ : waiting_calls_;
     waiters.front()->Notify();
@@ -28,12 +30,18 @@ Task<Result<ApiReply>> ShardCaller::SendCall(const StreamCall& call,
   co_return reply;
 }
 
-Task<Result<ApiReply>> ShardCaller::SendUntilAnswered(const HttpRequest& request) {
+Task<Result<ApiReply>> ShardCaller::SendUntilAnswered(const HttpRequest& request,
+                                                      DeviceConnection* device) {
   const Instant deadline = ReadClock() + kCallTimeout;
   const HttpCallOptions options{.timeout = kCallTimeout};
   for (bool is_retry = false;; is_retry = true) {
     const size_t index = url_index_;
-    const Result<HttpResponse> response = co_await client_.Send(urls_[index], request, options);
+    Result<HttpResponse> response;
+    if (device) {
+      response = co_await device->SendRequest(urls_[index], request, kCallTimeout);
+    } else {
+      response = co_await client_.Send(urls_[index], request, options);
+    }
     if (response) {
       const auto leader = std::ranges::find(urls_, response->headers.Get(kLeaderHeader));
       if (leader != urls_.end()) url_index_ = leader - urls_.begin();

@@ -5,6 +5,7 @@
 #include "net/async_event.h"
 #include "net/http_client.h"
 #include "protocol/api_codec.h"
+#include "testbed/control_plane/device_connection.h"
 
 namespace wavelength {
 
@@ -12,13 +13,18 @@ namespace wavelength {
 // follows the leader, and repeats a call that got no response. Used on one executor.
 class ShardCaller {
  public:
-  ShardCaller(std::vector<std::string> urls, int max_connection_count)
-      : urls_(std::move(urls)), free_connection_count_(max_connection_count) {}
+  ShardCaller(std::vector<std::string> urls, int max_connection_count,
+              std::shared_ptr<const TlsContext> tls)
+      : urls_(std::move(urls)),
+        free_connection_count_(max_connection_count),
+        client_(std::move(tls)) {}
 
-  Task<Result<ApiReply>> SendCall(const StreamCall& call, const StreamCredentials& credentials);
+  // Uses `device` instead of a shared connection, unless it is null.
+  Task<Result<ApiReply>> SendCall(const StreamCall& call, const StreamCredentials& credentials,
+                                  DeviceConnection* device);
 
  private:
-  Task<Result<ApiReply>> SendUntilAnswered(const HttpRequest& request);
+  Task<Result<ApiReply>> SendUntilAnswered(const HttpRequest& request, DeviceConnection* device);
 
   const std::vector<std::string> urls_;
   size_t url_index_ = 0;
