@@ -1,5 +1,6 @@
 """Recovery of the supervised etcd cluster."""
 
+import shutil
 import signal
 import ssl
 import time
@@ -87,3 +88,14 @@ def test_tls_requires_a_client_certificate(tmp_path):
         store.tls = ssl.create_default_context(cafile=tmp_path / "ca.pem")
         assert store.get_state(0)
         assert not store.call_etcd(0, "kv/range", key=encode_bytes("confirmed"))
+
+
+def test_members_start_without_the_flag_that_only_etcd_3_4_has(tmp_path, monkeypatch):
+    wrapper = tmp_path / "bin/etcd"
+    wrapper.parent.mkdir()
+    wrapper.write_text('#!/bin/sh\ncase "$*" in *--experimental-backend-*) exit 2;; esac\n'
+                       f'exec {shutil.which("etcd")} "$@"\n')
+    wrapper.chmod(0o755)
+    monkeypatch.setenv("PATH", str(wrapper.parent), prepend=":")
+    with StoreCluster(tmp_path) as cluster:
+        cluster.wait_until_healthy()
