@@ -41,6 +41,10 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} decides slowly or sheds calls"}
+      - alert: WavelengthAuditNotReplicated
+        expr: increase(wavelength_audit_forced_trims_total[1h]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has the only copy of some audit events"}
       - alert: WavelengthAuditFailing
         expr: increase(wavelength_audit_errors_total[1m]) > 0
         for: 2m

@@ -7,6 +7,8 @@
 #include "base/quoted_text.h"
 #include "controller/driver/api/api_context.h"
 #include "controller/driver/audit/event_query.h"
+#include "protocol/api_codec.h"
+#include "protocol/json_reader.h"
 #include "protocol/json_text.h"
 
 namespace wavelength {
@@ -124,7 +126,10 @@ Task<Result<HttpResponse>> CollectEvents(const ApiContext& context, ServerReques
   for (const uint32_t shard : shards) {
     HttpResponse response =
         co_await context.shard_router.RouteToShard(shard, request, query_archive);
-    if (response.status == 503 && unreachable_shards.size() + 1 < shards.size()) {
+    const bool is_unreachable =
+        response.status == 503 &&
+        JsonReader(response.body).GetString("reason") == GetReasonName(ProblemReason::kNotLeader);
+    if (is_unreachable && unreachable_shards.size() + 1 < shards.size()) {
       unreachable_shards.push_back(shard);
       continue;
     }
