@@ -104,8 +104,15 @@ Status RunEvents(const EventsOptions& options) {
   if (!options.prints_all && parameters["since"].empty()) {
     parameters["since"] = std::to_string(ReadUnixTime() / 1s);
   }
-  while (true) {
-    WL_ASSIGN_OR_RETURN(const json::value page, FetchPage(client, parameters));
+  for (bool is_first_page = true;; is_first_page = false) {
+    Result<json::value> result = FetchPage(client, parameters);
+    if (options.follows && !is_first_page && !result &&
+        result.error().code == ErrorCode::kUnavailable) {
+      fmt::print(stderr, "Retrying: {}\n", result.error().message);
+      std::this_thread::sleep_for(kFollowInterval);
+      continue;
+    }
+    WL_ASSIGN_OR_RETURN(const json::value page, std::move(result));
     WarnOfUnreachableShards(page, unreachable_shards);
     PrintEvents(page.at("events").as_array(), options.prints_json);
     parameters["cursor"] = page.at("cursor").as_string();

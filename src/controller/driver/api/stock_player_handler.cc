@@ -134,6 +134,10 @@ class StockPlayerHandler {
                   "a Range that starts past byte 0 needs the cookie of a playback in progress"};
       co_return reply;
     }
+    if (request.IsServerBusy()) {
+      reply.stream.problem = MakeBusyServerProblem();
+      co_return reply;
+    }
     calls.locate.stream_id = calls.play.stream_id;
     reply = co_await service_.ExecuteCall(calls.play);
     const StreamCall long_poll{.kind = StreamCallKind::kGet, .stream_id = calls.play.stream_id};

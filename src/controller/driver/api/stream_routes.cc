@@ -40,10 +40,9 @@ class StreamRoutes {
       co_return EncodeProblem({ProblemReason::kUnknownStream, "the stream ID is not valid"});
     }
     // A play can be queued, and a kGet then waits. Neither may displace an admitted viewer's call.
-    const bool is_deferrable =
-        call->kind == StreamCallKind::kPlay || call->kind == StreamCallKind::kGet;
-    if (is_deferrable && request.IsServerBusy()) {
-      co_return MakeOverloadResponse("too many requests are waiting at this controller");
+    const bool may_wait = call->kind == StreamCallKind::kPlay || call->kind == StreamCallKind::kGet;
+    if (may_wait && request.IsServerBusy()) {
+      co_return EncodeProblem(MakeBusyServerProblem());
     }
     call->forwarding_delay = context_.shard_router.GetForwardingDelay(request);
     const HttpHandler execute = [&](ServerRequest& routed) { return ExecuteCall(routed, *call); };

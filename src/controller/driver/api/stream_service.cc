@@ -11,6 +11,11 @@ constexpr Duration kLocateRetryDelay = 200ms;
 
 }  // namespace
 
+Problem MakeBusyServerProblem() {
+  return MakeTransientProblem(ProblemReason::kOverloaded,
+                              "requests in progress hold most of this controller's connections");
+}
+
 StreamService::StreamService(const ApiContext& context)
     : context_(context),
       public_url_(context.config.GetPublicUrl(context.self)),
@@ -95,7 +100,7 @@ Task<ApiReply> StreamService::WaitForRelay(ServerRequest& request, StreamCall ca
       co_return reply;
     }
     co_await SleepFor(kLocateRetryDelay);
-    if (ReadClock() >= deadline || request.IsAbandoned()) co_return reply;
+    if (ReadClock() >= deadline || request.IsAbandoned() || request.IsServerBusy()) co_return reply;
     call.forwarding_delay = {};  // The client still waits, so its stream must not be released.
   }
 }

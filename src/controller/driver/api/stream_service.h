@@ -7,6 +7,9 @@
 
 namespace wavelength {
 
+// For a request that may wait, while ServerRequest::IsServerBusy.
+Problem MakeBusyServerProblem();
+
 // Executes stream calls on this controller's core, and signs the replies. Thread-safe.
 class StreamService {
  public:
