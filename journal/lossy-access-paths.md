@@ -1,0 +1,94 @@
+# Stalls on a lossy access path
+
+**Problem.** With a 60 ms round trip and 0.5% loss, 75 of 544 viewers of 0.1.1 stalled in 100 s without any
+fault, on a path that carried a plain download at 125 Mb/s. First stalls came up to 74 s into a playback, so the
+startup was not the only cause. With a TCP model, 50 of 200 simulation seeds stalled on `rural`.
+
+## The congestion control
+
+A small program sent a relay's pattern through two network namespaces and a user-space delay line: a write every
+120 ms, at a rate redrawn every 1 to 6 s around 2 Mb/s (0.2 to 3 times that), on connections that last 16 s. It
+measured the time from each write to the arrival of its last byte, for writes after the first 2 s. 60 connections,
+35 to 40 s, 13,000 to 15,000 writes, one run each.
+
+| Sender | p99 | p99.9 | Maximum |
+|---|---|---|---|
+| CUBIC | 2,430 ms | 3,849 ms | 4,162 ms |
+| BBR | 767 | 1,422 | 1,535 |
+| BBR, restarted every 250 ms if the socket is drained | 132 | 223 | 388 |
+| The same, also if it has no queue and no loss recovery | 131 | 221 | 379 |
+| The same, unless over 3% is retransmitted (chosen) | 118 | 213 | 368 |
+
+CUBIC's limit is the Mathis bound, 3.3 Mb/s here, which a title's peaks exceed for seconds. We had expected BBR
+alone to suffice, and had suspected tail losses and the restart after idle. But BBR's estimate decays to the mean
+rate between bursts, and then follows a rising rate by 25% in eight round trips. With restarts, what remains is
+one or two retransmissions. BBR ignores `tcp_slow_start_after_idle`, so that needs no setting.
+
+Restarting only when the pacing rate was under four times the stream's, with no unsent bytes, left a maximum of
+2.7 s: a connection that is behind always has unsent bytes. That run shared its cores with eleven others.
+
+Restarts harm a slow link. On 5 Mb/s with a 50 ms queue, at 1.5 Mb/s and a write every 480 ms:
+
+| Sender | Retransmitted | p99.9 |
+|---|---|---|
+| CUBIC | 1.2% | 2,775 ms |
+| BBR | 2.2% | 1,397 |
+| Every restart | 23 to 25% | 615 to 679 |
+| No restart above 3% retransmitted (chosen) | 5.1% | 598 |
+
+The experiment counted that fraction over the whole connection. The product uses a leaky counter, so that a link
+that becomes slow after an hour is noticed at once.
+
+## The guard margin
+
+A byte can be late by a write interval, the lead of the client's clock, a lost fast retransmission, slow start and
+one retransmission timeout: 367 ms plus five round trips. The excess over the least guard time of 500 ms is the
+*guard margin*. It is 267 ms on `rural`, 17 ms on `regional` and 0 on a LAN.
+
+| Where to measure | Verdict |
+|---|---|
+| The client | Clients of 0.1.1 and stock players would gain nothing |
+| The relay, which states an earlier clock | A schedule tolerates a clock that is 100 ms late. More overflows the buffer |
+| The controller, from `TCP_INFO` of the play request (chosen) | The margin is in the plan and so in the ledger. It includes the backbone, and a proxy hides the viewer's path |
+
+Loss cannot be measured on the six packets of a request, so the rule assumes it. A stall is the evidence of more:
+each one that no failure explains doubles the guard time of the next start.
+
+BBR and the margin were simulated together: 100 of 100 `rural` seeds passed. The margin was not measured alone.
+
+## Guard time from idle capacity
+
+A relay led a new stream for 2.5 s, at twice its rate, and all leads together had 10% of the link. A stream held
+1.3 s when it began to play, and needs over 2 s to survive a silent relay on `rural`. The lead now runs until the
+schedule's own guard time is 2.5 s. Its writes grow with what the viewer has acknowledged, and leads get half of the
+idle rate. In the core test a stream on idle links has sent 3.5 s of its schedule after 1 s.
+
+A second schedule in the plan, up to the overflow limit, would fill the whole buffer. It was not built: beyond 4 s
+it protects against no single fault, and a seek discards it.
+
+## Small buffers
+
+Two stalls in simulated runs with real traces had no loss at all.
+
+- A relay estimated the guard time of a small buffer from its recent rate. Before a peak the buffer is full and that
+  rate is low, so it waited 960 ms while the client held 1 s. The estimate now looks ahead.
+- A new plan starts at the offset of the relay's report, up to a write behind. The first step under it had nothing to
+  send, and the client timed out after two intervals. Such a step is now followed by a short one.
+
+## Failovers
+
+A stall must end within 3 s of a failure. These took 3.0 to 3.6 s in simulation.
+
+| Trace | Change |
+|---|---|
+| The buffer ran out during the reconnection, so the client located and connected twice | With too little video it stalls at once |
+| The restart then waited 1.07 s | After an interruption, the margin raises the rate and not the delay |
+| A hedged locate arrived after the stream had got a new backup, and its plan fenced the first answer | A repeated call gets the current plan |
+| The controller noticed the silent relay just after the client's one heartbeat | A client with little video asks again |
+
+Our first threshold for stalling at once was 12 round trips, and 3 of 240 runs with about 45 failovers each still failed.
+20 round trips fixed the failovers, but stalled viewers that a drain moved with 1 s buffered: 12 stalls in 2,500 seeds,
+of which we traced some to this. So the threshold is 20 after a silence, and 10 otherwise.
+
+Rebuffering on the open connection would save the second locate. It was not built: the client's clock would then be
+behind the relay's, and a buffer of 1 MiB would overflow before it held enough for a reconnection.
