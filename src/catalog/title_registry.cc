@@ -33,21 +33,32 @@ void TitleRegistry::Put(PlacedTitle placed) {
   titles_by_version_[title.version()] = shared;
   titles_by_id_[title.id()] = {shared, std::move(document)};
   hashed_titles_by_id_[title.id()] = shared;
-  damage_change_count_ += !shared->damaged_origins.empty();
+  SetDamaged(title.version(), !shared->damaged_origins.empty());
 }
 
 void TitleRegistry::PutRetired(PlacedTitle placed) {
   const uint64_t version = placed.title->version();
   const std::unique_lock lock(mutex_);
   RemoveIfCurrent(version);
-  damage_change_count_ += !placed.damaged_origins.empty();
+  SetDamaged(version, !placed.damaged_origins.empty());
   titles_by_version_[version] = std::make_shared<const PlacedTitle>(std::move(placed));
 }
 
 void TitleRegistry::Erase(uint64_t version) {
   const std::unique_lock lock(mutex_);
   RemoveIfCurrent(version);
+  SetDamaged(version, /*is_damaged=*/false);
   titles_by_version_.erase(version);
+}
+
+void TitleRegistry::SetDamaged(uint64_t version, bool is_damaged) {
+  if (is_damaged) damaged_versions_.insert(version);
+  if (is_damaged || damaged_versions_.erase(version) > 0) ++damage_change_count_;
+}
+
+std::set<uint64_t> TitleRegistry::ListDamagedVersions() const {
+  const std::shared_lock lock(mutex_);
+  return damaged_versions_;
 }
 
 void TitleRegistry::RemoveIfCurrent(uint64_t version) {

@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <shared_mutex>
 #include <string>
 #include <string_view>
@@ -72,7 +73,9 @@ class TitleRegistry {
   TitlePage ListTitles(const TitleQuery& query) const;
   // The number of current versions.
   size_t GetTitleCount() const;
-  // Rises whenever a version that has a damaged replica is placed.
+  // The versions that have a damaged replica.
+  std::set<uint64_t> ListDamagedVersions() const;
+  // Rises when that list, or the placement of one of its versions, changes.
   uint64_t GetDamageChangeCount() const { return damage_change_count_; }
 
  private:
@@ -84,11 +87,13 @@ class TitleRegistry {
     SearchDocument search_document;
   };
 
-  // Requires an exclusive lock of mutex_.
+  // These require an exclusive lock of mutex_.
   void RemoveIfCurrent(uint64_t version);
+  void SetDamaged(uint64_t version, bool is_damaged);
 
   std::atomic<uint64_t> damage_change_count_ = 0;
   mutable std::shared_mutex mutex_;
+  std::set<uint64_t> damaged_versions_;
   std::map<std::string, CurrentTitle, NaturalOrder> titles_by_id_;
   // The same titles, for lookups that cannot afford NaturalOrder.
   std::unordered_map<std::string, std::shared_ptr<const PlacedTitle>> hashed_titles_by_id_;

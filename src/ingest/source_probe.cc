@@ -15,9 +15,12 @@ namespace {
 constexpr Duration kDurationTolerance = 1s;
 
 constexpr const char* kProbedEntries =
-    "packet=stream_index,pts_time,dts_time,duration_time,size,flags:"
-    "stream=index,codec_name,codec_type,width,height,field_order,color_transfer,start_time,"
-    "nb_frames,time_base:stream_tags=language:stream_disposition=default,attached_pic:"
+    "packet=stream_index,codec_type,pts_time,dts_time,duration_time,size,flags:"
+    "stream=index,codec_name,codec_type,width,height,field_order,pix_fmt,sample_aspect_ratio,"
+    "color_primaries,color_transfer,color_space,color_range,channels,channel_layout,start_time,"
+    "nb_frames,time_base:stream_tags=language:"
+    "stream_disposition=default,attached_pic,visual_impaired,descriptions,hearing_impaired,comment:"
+    "stream_side_data=displaymatrix,dv_profile,dv_bl_signal_compatibility_id:"
     "format=format_name,start_time,duration,size";
 
 // The value of `key` in a line of ffprobe's compact format; empty if absent.
@@ -32,23 +35,47 @@ double GetNumber(std::string_view line, std::string_view key) {
   return ParseFfmpegNumber(GetEntry(line, key)).value_or(0);
 }
 
+// Empty if the file does not specify it.
+std::string GetProperty(std::string_view line, std::string_view key) {
+  const std::string_view value = GetEntry(line, key);
+  return value == "unknown" || value == "reserved" || value == "N/A" ? "" : std::string(value);
+}
+
 // What ffprobe reports. Times are still those of the container.
 struct ProbeOutput {
   std::map<int, SourceTrack> tracks;  // Only streams that have packets.
   std::map<int, std::string> stream_lines;
   std::string format_line;
   Duration max_packet_interval{};  // Of packets that state no duration.
+  TimelineJoiner timeline;
 
   void AddLine(std::string_view line) {
-    if (line.starts_with("format|")) format_line = line;
-    if (line.starts_with("stream|")) stream_lines[GetNumber(line, "index")] = line;
-    if (!line.starts_with("packet|")) return;
-    SourceTrack& track = tracks[GetNumber(line, "stream_index")];
+    if (line.starts_with("packet|")) {
+      AddPacket(line);
+    } else if (line.starts_with("format|")) {
+      format_line = line;
+    } else if (line.starts_with("stream|")) {
+      stream_lines[GetNumber(line, "index")] = line;
+    } else if (!stream_lines.empty()) {  // Side data continues on further lines.
+      stream_lines.rbegin()->second.append("|").append(line);
+    }
+  }
+
+  void AddPacket(std::string_view line) {
+    const auto stream_index = static_cast<int>(GetNumber(line, "stream_index"));
+    if (const std::string_view type = GetEntry(line, "codec_type");
+        type == "video" || type == "audio") {
+      const std::optional<double> time = ParseFfmpegNumber(GetEntry(line, "dts_time"));
+      timeline.AddPacket(stream_index, time ? std::optional(FromSeconds(*time)) : std::nullopt,
+                         FromSeconds(GetNumber(line, "duration_time")));
+    }
+    SourceTrack& track = tracks[stream_index];
     const double time = std::max(GetNumber(line, "pts_time"), GetNumber(line, "dts_time"));
     const Duration end = FromSeconds(time + GetNumber(line, "duration_time"));
     if (track.size > 0_B && GetNumber(line, "duration_time") == 0) {
       max_packet_interval = std::max(max_packet_interval, end - track.end);
     }
+    if (track.size == 0_B) track.start = FromSeconds(time);
     track.end = std::max(track.end, end);
     track.size += Bytes(GetNumber(line, "size"));
     track.has_preroll |= GetEntry(line, "flags").find('D') != std::string_view::npos;
@@ -92,27 +119,68 @@ Status CheckComplete(const ProbeOutput& output, const std::string& messages) {
   return {};
 }
 
-void AddTrack(SourceMedia& media, const SourceTrack& track, std::string_view line) {
+AudioRole GetAudioRole(std::string_view line) {
+  if (GetNumber(line, "disposition:visual_impaired") != 0 ||
+      GetNumber(line, "disposition:descriptions") != 0) {
+    return kAudioDescription;
+  }
+  if (GetNumber(line, "disposition:hearing_impaired") != 0) return kHearingImpairedAudio;
+  return GetNumber(line, "disposition:comment") != 0 ? kCommentaryAudio : kMainAudio;
+}
+
+DisplayProperties GetDisplayProperties(std::string_view line) {
+  // The first two rows of a matrix that at most scales and translates.
+  static const std::regex kUprightMatrix(R"(0: +[1-9]\d* +0 .*1: +0 +[1-9])");
+  const std::string matrix(GetEntry(line, "displaymatrix"));
+  return {.sample_aspect_ratio = GetProperty(line, "sample_aspect_ratio"),
+          .primaries = GetProperty(line, "color_primaries"),
+          .transfer = GetProperty(line, "color_transfer"),
+          .matrix = GetProperty(line, "color_space"),
+          .range = GetProperty(line, "color_range"),
+          .is_rotated_or_mirrored = !matrix.empty() && !std::regex_search(matrix, kUprightMatrix)};
+}
+
+// Such a base layer is in Dolby's IPT color space, and looks green and purple as YCbCr.
+Status CheckDolbyVision(std::string_view line) {
+  if (GetEntry(line, "dv_profile").empty() || GetNumber(line, "dv_bl_signal_compatibility_id") != 0)
+    return {};
+  return MakeInvalidArgument(
+      "the video is Dolby Vision profile {} with no HDR10, HLG or SDR base layer, so its colors "
+      "cannot be converted; export it as HDR10 or SDR",
+      GetEntry(line, "dv_profile"));
+}
+
+void AddTrack(SourceMedia& media, SourceTrack track, std::string_view line) {
+  static const std::regex kRgbFormat("rgb|bgr|gbr|pal8");
   const std::string_view type = GetEntry(line, "codec_type");
   const auto pixel_count =
       static_cast<int64_t>(GetNumber(line, "width") * GetNumber(line, "height"));
+  const auto rank_video = [](const SourceTrack& video, int64_t count) {
+    return std::pair(count > 0 && video.codec != "unknown", count);
+  };
   if (type == "audio") {
+    track.role = GetAudioRole(line);
+    track.channel_count = static_cast<int>(GetNumber(line, "channels"));
+    track.has_channel_layout = !GetProperty(line, "channel_layout").empty();
     media.audio_tracks.push_back(track);
   } else if (type == "subtitle") {
     media.subtitle_tracks.push_back(track);
   } else if (type == "video" && GetNumber(line, "disposition:attached_pic") == 0 &&
-             pixel_count > media.pixel_count) {
+             rank_video(track, pixel_count) > rank_video(media.video, media.pixel_count)) {
     const std::string_view field_order = GetEntry(line, "field_order");
-    const std::string_view transfer = GetEntry(line, "color_transfer");
     media.video = track;
     media.pixel_count = pixel_count;
     media.is_interlaced = field_order.starts_with('t') || field_order.starts_with('b');
-    media.is_high_dynamic_range = transfer == "smpte2084" || transfer == "arib-std-b67";
+    media.is_rgb = std::regex_search(GetProperty(line, "pix_fmt"), kRgbFormat);
+    media.display = GetDisplayProperties(line);
   }
 }
 
 SourceMedia DescribeSource(const ProbeOutput& output) {
   SourceMedia media;
+  const std::string_view format = GetEntry(output.format_line, "format_name");
+  // The other formats have one timeline.
+  if (format == "mpegts" || format == "mpeg") media.timeline = output.timeline;
   const Duration file_start = FromSeconds(GetNumber(output.format_line, "start_time"));
   for (const auto& [stream_index, line] : output.stream_lines) {
     if (!output.tracks.contains(stream_index)) continue;
@@ -120,12 +188,16 @@ SourceMedia DescribeSource(const ProbeOutput& output) {
     track.stream_index = stream_index;
     track.codec = GetEntry(line, "codec_name");
     track.language = NormalizeLanguageTag(GetEntry(line, "tag:language"));
-    track.start = std::max(FromSeconds(GetNumber(line, "start_time")) - file_start, 0us);
+    // FFmpeg states the file's start time for a track that begins after the part that it examines.
+    track.start = std::max({FromSeconds(GetNumber(line, "start_time")), track.start, file_start}) -
+                  file_start;
     track.end -= file_start;
     AddTrack(media, track, line);
   }
-  std::ranges::stable_partition(media.audio_tracks, [&](const SourceTrack& track) {
-    return GetNumber(output.stream_lines.at(track.stream_index), "disposition:default") != 0;
+  std::ranges::stable_sort(media.audio_tracks, {}, [&](const SourceTrack& track) {
+    return std::pair(
+        GetNumber(output.stream_lines.at(track.stream_index), "disposition:default") == 0,
+        track.role.name != kMainAudio.name);
   });
   return media;
 }
@@ -147,8 +219,37 @@ Result<SourceMedia> ProbeSource(const std::filesystem::path& path) {
   WL_RETURN_IF_ERROR(CheckComplete(output, *messages));
   SourceMedia media = DescribeSource(output);
   if (media.pixel_count == 0) return MakeInvalidArgument("the file has no video track");
+  WL_RETURN_IF_ERROR(CheckDolbyVision(output.stream_lines.at(media.video.stream_index)));
   media.path = path;
   return media;
+}
+
+Result<SourceMedia> JoinSegments(const SourceMedia& source,
+                                 const std::filesystem::path& output_file) {
+  // FFmpeg's own correction depends on which track it reads first, and ignores short jumps.
+  FfmpegCommand command("ffmpeg");
+  command.AddArguments({"-nostdin", "-copyts"}).AddInput(source.path);
+  std::vector<SourceTrack> tracks{source.video};
+  tracks.insert(tracks.end(), source.audio_tracks.begin(), source.audio_tracks.end());
+  for (size_t index = 0; index < tracks.size(); ++index) {
+    const std::string offset = source.timeline.FormatOffsetExpression(tracks[index].stream_index);
+    const auto shift = [&](std::string_view name) {
+      return fmt::format("if(eq({0},NOPTS),NOPTS,{0}+({1})/TB)", name, offset);
+    };
+    command.AddArguments({"-map", fmt::format("0:{}", tracks[index].stream_index),
+                          fmt::format("-bsf:{}", index),
+                          fmt::format("setts=pts='{}':dts='{}'", shift("PTS"), shift("DTS"))});
+  }
+  command.AddArguments({"-c", "copy", "-copyinkf", "-f", "mpegts"});
+  WL_RETURN_IF_ERROR(command.AddOutput(output_file).Run());
+  Result<SourceMedia> joined = ProbeSource(output_file);
+  if (joined && joined->timeline.discontinuity_count() == 0 &&
+      joined->audio_tracks.size() == source.audio_tracks.size()) {
+    return joined;
+  }
+  return MakeInvalidArgument(
+      "its parts cannot be joined at the timestamp discontinuities; export it as one continuous "
+      "file");
 }
 
 std::string NormalizeLanguageTag(std::string_view tag) {

@@ -6,6 +6,8 @@
 
 #include "base/result.h"
 #include "base/units.h"
+#include "ingest/timeline_joiner.h"
+#include "media/audio_track.h"
 
 namespace wavelength {
 
@@ -17,6 +19,21 @@ struct SourceTrack {
   Duration end{};
   Bytes size;
   bool has_preroll = false;  // An edit list hides some of its packets.
+  // Audio only.
+  AudioRole role = kMainAudio;
+  int channel_count = 0;
+  bool has_channel_layout = false;
+};
+
+// How pictures are to be shown, by the container or else by the bitstream. The strings are FFmpeg's
+// names, and are empty if the file does not specify them.
+struct DisplayProperties {
+  std::string sample_aspect_ratio;
+  std::string primaries;
+  std::string transfer;
+  std::string matrix;
+  std::string range;
+  bool is_rotated_or_mirrored = false;
 };
 
 // What ingest needs to know about one media file.
@@ -25,13 +42,21 @@ struct SourceMedia {
   SourceTrack video;
   int64_t pixel_count = 0;
   bool is_interlaced = false;
-  bool is_high_dynamic_range = false;
+  bool is_rgb = false;
+  DisplayProperties display;
   std::vector<SourceTrack> audio_tracks;  // The default track first.
   std::vector<SourceTrack> subtitle_tracks;
+  // With a discontinuity, the times of the tracks are meaningless; see JoinSegments.
+  TimelineJoiner timeline;
 };
 
-// Reads every packet without decoding. Refuses a file that has no video or is truncated.
+// Reads every packet without decoding. Refuses a file that has no video, is truncated, or has
+// colors that FFmpeg cannot convert.
 Result<SourceMedia> ProbeSource(const std::filesystem::path& path);
+
+// Copies the video and audio of `source` to `output_file` with continuous timestamps.
+Result<SourceMedia> JoinSegments(const SourceMedia& source,
+                                 const std::filesystem::path& output_file);
 
 // Returns `tag` in lower case if it has the form of a language tag, and "und" otherwise.
 std::string NormalizeLanguageTag(std::string_view tag);

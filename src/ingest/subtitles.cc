@@ -2,8 +2,11 @@
 
 #include <algorithm>
 #include <array>
+#include <boost/algorithm/string/predicate.hpp>
 
+#include "base/file.h"
 #include "ingest/ffmpeg_process.h"
+#include "ingest/subtitle_cues.h"
 #include "media/title_files.h"
 
 namespace wavelength {
@@ -11,20 +14,31 @@ namespace {
 
 constexpr auto kTextCodecs =
     std::to_array<std::string_view>({"ass", "mov_text", "ssa", "subrip", "text", "webvtt"});
+constexpr Bytes kMaxSubtitleFileSize = 64_MiB;
 
-Status ConvertToWebVtt(const std::filesystem::path& input_file, int stream_index, Duration start,
-                       const std::filesystem::path& output_file) {
+Result<std::vector<SubtitleCue>> ExtractCues(const std::filesystem::path& path, int stream_index,
+                                             std::string_view codec) {
+  FfmpegCommand command("ffmpeg");
+  command.AddInput(path).AddArguments({"-nostdin", "-map", fmt::format("0:{}", stream_index)});
+  // FFmpeg's decoders of these two drop the text that resembles an unknown tag.
+  const bool is_copied = codec == "subrip" || codec == "webvtt";
+  command.AddArguments(
+      {"-c", is_copied ? "copy" : "webvtt", "-f", codec == "subrip" ? "srt" : "webvtt", "pipe:1"});
+  std::string text;
   WL_ASSIGN_OR_RETURN(const std::string messages,
-                      FfmpegCommand("ffmpeg")
-                          .AddInput(input_file)
-                          .AddArguments({"-map", fmt::format("0:{}", stream_index)})
-                          .AddArguments({"-ss", fmt::format("{}us", start.count()), "-f", "webvtt"})
-                          .AddOutput(output_file)
-                          .Run());
+                      command.Run([&](std::string_view line) { text.append(line).append("\n"); }));
   // FFmpeg omits a cue that it cannot decode, and still exits with status 0.
-  if (messages.empty()) return {};
+  if (messages.empty()) return ParseSubtitles(text);
   return MakeInvalidArgument("the subtitles are invalid or not UTF-8: {}",
                              SummarizeFfmpegErrors(messages));
+}
+
+Result<std::vector<SubtitleCue>> ReadSubtitleFile(const std::filesystem::path& path) {
+  WL_ASSIGN_OR_RETURN(const std::string contents, ReadFile(path, kMaxSubtitleFileSize));
+  const bool is_ass = boost::iends_with(path.native(), ".ass") ||
+                      boost::iends_with(path.native(), ".ssa") ||
+                      boost::contains(contents, "[Script Info]");
+  return is_ass && !contents.empty() ? ExtractCues(path, 0, "ass") : ParseSubtitles(contents);
 }
 
 }  // namespace
@@ -33,29 +47,37 @@ Result<std::vector<std::string>> ConvertSubtitles(const SourceMedia& source,
                                                   std::span<const SubtitleFile> subtitle_files,
                                                   const std::filesystem::path& output_directory,
                                                   const IngestObserver& observer) {
-  // A shift drops the cues that begin before it, so an imperceptible one is not applied.
+  // Codec delays start the video imperceptibly late.
   const Duration start = source.video.start > 200ms ? source.video.start : 0us;
   std::vector<std::string> languages;
-  const auto convert_track = [&](const std::filesystem::path& path, int stream_index,
-                                 const std::string& language) -> Status {
+  const auto write_cues = [&](const std::string& description, const std::string& language,
+                              const std::vector<SubtitleCue>& cues) -> Status {
+    if (cues.empty()) {
+      observer.report_warning(description + " is omitted: it is empty or has no cues");
+      return {};
+    }
     std::string name = language;
     for (int suffix = 2; std::ranges::count(languages, name) > 0; ++suffix) {
       name = fmt::format("{}-{}", language, suffix);
     }
     languages.push_back(name);
-    const Status status =
-        ConvertToWebVtt(path, stream_index, start, output_directory / GetSubtitleFileName(name));
-    return status ? status : status.error().WithContext(path.filename().string());
+    return WriteFileAtomically(output_directory / GetSubtitleFileName(name),
+                               FormatWebVtt(cues, start), {.sync = false});
   };
   for (const SubtitleFile& file : subtitle_files) {
-    WL_RETURN_IF_ERROR(convert_track(file.path, 0, file.language));
+    const auto cues = ReadSubtitleFile(file.path);
+    if (!cues) return cues.error().WithContext(file.path.filename().string());
+    WL_RETURN_IF_ERROR(write_cues(file.path.filename(), file.language, *cues));
   }
   for (const SourceTrack& track : source.subtitle_tracks) {
-    if (std::ranges::count(kTextCodecs, track.codec) > 0) {
-      WL_RETURN_IF_ERROR(convert_track(source.path, track.stream_index, track.language));
+    const std::string description = fmt::format("subtitle stream {}", track.stream_index);
+    const auto cues = std::ranges::count(kTextCodecs, track.codec) > 0
+                          ? ExtractCues(source.path, track.stream_index, track.codec)
+                          : MakeInvalidArgument("{} is not a text format", track.codec);
+    if (cues) {
+      WL_RETURN_IF_ERROR(write_cues(description, track.language, *cues));
     } else {
-      observer.report_warning(fmt::format("subtitle stream {} is omitted: {} is not a text format",
-                                          track.stream_index, track.codec));
+      observer.report_warning(fmt::format("{} is omitted: {}", description, cues.error().message));
     }
   }
   return languages;

@@ -6,14 +6,14 @@
 #include <vector>
 
 #include "ingest/ingest_job.h"
+#include "ingest/ingest_observer.h"
 #include "ingest/source_probe.h"
-#include "ingest/transcoder.h"
 
 namespace wavelength {
 
 // Writes a WebVTT file to `output_directory` for each of `subtitle_files` and each text track of
-// `source`, timed from the first video frame. Returns their languages; a repeated language gets a
-// suffix, as in "eng-2".
+// `source`, timed from the first video frame. Omits one without cues. Returns their languages; a
+// repeated language gets a suffix, as in "eng-2".
 Result<std::vector<std::string>> ConvertSubtitles(const SourceMedia& source,
                                                   std::span<const SubtitleFile> subtitle_files,
                                                   const std::filesystem::path& output_directory,

@@ -6,6 +6,7 @@
 
 #include "base/file.h"
 #include "catalog/catalog_file.h"
+#include "ingest/audio_tracks.h"
 #include "ingest/subtitles.h"
 #include "media/synthetic_frame.h"
 #include "media/title_files.h"
@@ -89,6 +90,18 @@ Result<std::vector<SourceMedia>> ProbeSources(const IngestJob& job) {
   return sources;
 }
 
+// Leaves `source` with decodable tracks on one timeline. It may then refer to `scratch_file`.
+Status PrepareSource(SourceMedia& source, const std::filesystem::path& scratch_file,
+                     const IngestObserver& observer) {
+  WL_RETURN_IF_ERROR(OmitUndecodableAudio(source, observer));
+  if (const size_t count = source.timeline.discontinuity_count(); count > 0) {
+    observer.report_warning(fmt::format("{} has {} timestamp discontinuities; its parts are joined",
+                                        source.path.filename().string(), count));
+    WL_ASSIGN_OR_RETURN(source, JoinSegments(source, scratch_file));
+  }
+  return {};
+}
+
 Status CheckKeyframeIntervals(const FrameIndex& index) {
   Duration end = index.duration;
   for (auto keyframe = index.keyframes.rbegin(); keyframe != index.keyframes.rend(); ++keyframe) {
@@ -106,13 +119,17 @@ Status CheckKeyframeIntervals(const FrameIndex& index) {
 Result<uint64_t> BuildMediaTitle(const IngestJob& job, const EncoderSettings& settings,
                                  const std::filesystem::path& output_directory,
                                  const IngestObserver& observer) {
-  WL_ASSIGN_OR_RETURN(const std::vector<SourceMedia> sources, ProbeSources(job));
+  WL_ASSIGN_OR_RETURN(std::vector<SourceMedia> sources, ProbeSources(job));
   TitleMetadata metadata = MakeMetadata(job);
   WL_ASSIGN_OR_RETURN(metadata.subtitle_languages,
                       ConvertSubtitles(sources[0], job.subtitle_files, output_directory, observer));
 
   WL_ASSIGN_OR_RETURN(const TemporaryDirectory temporary,
                       TemporaryDirectory::Create(output_directory));
+  for (size_t index = 0; index < sources.size(); ++index) {
+    WL_RETURN_IF_ERROR(PrepareSource(sources[index],
+                                     temporary.path() / fmt::format("source-{}", index), observer));
+  }
   const std::filesystem::path multiplex_file = temporary.path() / "multiplex.ts";
   const bool is_copied = job.kind == SourceKind::kLadder;
   WL_ASSIGN_OR_RETURN(const LadderMultiplex multiplex,

@@ -3,8 +3,9 @@
 #include <algorithm>
 #include <array>
 
+#include "ingest/audio_tracks.h"
 #include "ingest/ffmpeg_process.h"
-#include "media/ts_packet.h"
+#include "ingest/picture_filters.h"
 
 namespace wavelength {
 namespace {
@@ -55,27 +56,26 @@ Result<PictureSize> ChooseOutputSize(const SourceMedia& source) {
                              SummarizeFfmpegErrors(messages));
 }
 
-// Scales each picture to fit `size`, and adds black bars where the aspect ratio has changed. The
-// tolerance of one pixel covers the rounding of size.width.
-std::string BuildScaleAndPadFilters(PictureSize size) {
+// Scales each picture to fit `size`. The tolerance of one pixel covers the rounding of size.width.
+std::string BuildScaleFilter(PictureSize size) {
   return fmt::format(
       "scale=eval=frame:w='min({0},2*round({1}*dar/2))':"
-      "h='if(lte({1}*dar,{0}+1),{1},2*round({0}/dar/2))',"
-      "pad={0}:{1}:-1:-1:eval=frame,setsar=1",
+      "h='if(lte({1}*dar,{0}+1),{1},2*round({0}/dar/2))'",
       size.width, size.height);
+}
+
+// Adds black bars where the aspect ratio has changed.
+std::string BuildPadFilters(PictureSize size) {
+  return fmt::format("pad={}:{}:-1:-1:eval=frame,setsar=1", size.width, size.height);
 }
 
 // Every rendition has the same picture size, so that a switch never reconfigures a decoder.
 std::string BuildFilterGraph(const SourceMedia& source, PictureSize output_size) {
   std::string graph = fmt::format("[0:{}]yadif=deint={}", source.video.stream_index,
                                   source.is_interlaced ? "all" : "interlaced");
-  graph += ',' + BuildScaleAndPadFilters(output_size);
-  if (source.is_high_dynamic_range) {
-    graph +=
-        ",zscale=t=linear,format=gbrpf32le,zscale=p=bt709,tonemap=hable,"
-        "zscale=t=bt709:m=bt709:r=tv";
-  }
-  graph += ",format=yuv420p";
+  // The bars are added last, so that they are black in the output's colors.
+  graph += fmt::format(",{},{},{}", BuildScaleFilter(output_size), BuildColorFilters(source),
+                       BuildPadFilters(output_size));
   // Audio is delivered with the video frames, so the last picture is held until the audio ends.
   if (const Duration excess = GetEndTime(source) - source.video.end; excess > 1s) {
     graph += fmt::format(",tpad=stop_mode=clone:stop_duration={}", ToSeconds(excess));
@@ -105,36 +105,6 @@ Status AddVideoEncoders(FfmpegCommand& command, const SourceMedia& source,
     add_option("maxrate", max_rate.count());
     add_option("bufsize", max_rate.count());
   }
-  return {};
-}
-
-// A browser stalls where a track has no samples, so gaps and an early end are filled with silence.
-std::string BuildAudioFilter(const SourceTrack& track, const SourceTrack& video) {
-  std::string filter = "aresample=48000:async=1";
-  if (track.end + 200ms < video.end) {
-    filter += fmt::format(",apad=whole_dur={}", ToSeconds(video.end - track.start));
-  }
-  return filter;
-}
-
-Status AddAudioTracks(FfmpegCommand& command, const SourceMedia& source, bool may_copy,
-                      LadderMultiplex& multiplex) {
-  if (source.audio_tracks.size() > kMaxAudioTrackCount) {
-    return MakeInvalidArgument("the file has {} audio tracks; the limit is {}",
-                               source.audio_tracks.size(), kMaxAudioTrackCount);
-  }
-  for (const SourceTrack& track : source.audio_tracks) {
-    const size_t index = multiplex.audio_languages.size();
-    command.AddArguments(
-        {"-map", fmt::format("{}:{}", multiplex.reference_rendition, track.stream_index)});
-    multiplex.audio_languages.push_back(track.language);
-    const bool is_copied = may_copy && track.codec == "aac";
-    command.AddArguments({fmt::format("-c:a:{}", index), is_copied ? "copy" : "aac"});
-    if (is_copied) continue;
-    command.AddArguments(
-        {fmt::format("-filter:a:{}", index), BuildAudioFilter(track, source.video)});
-  }
-  command.AddArguments({"-b:a", "96k", "-ac", "2"});
   return {};
 }
 
@@ -173,7 +143,8 @@ Result<LadderMultiplex> EncodeLadder(const SourceMedia& source, const EncoderSet
   FfmpegCommand command("ffmpeg");
   command.AddInput(source.path);
   WL_RETURN_IF_ERROR(AddVideoEncoders(command, source, settings));
-  WL_RETURN_IF_ERROR(AddAudioTracks(command, source, /*may_copy=*/false, multiplex));
+  WL_ASSIGN_OR_RETURN(multiplex.audio_languages,
+                      AddAudioOutputs(command, source, 0, /*may_copy=*/false, observer));
   WL_RETURN_IF_ERROR(RunMultiplexer(command, multiplex, GetEndTime(source), observer));
   return multiplex;
 }
@@ -193,6 +164,9 @@ Result<LadderMultiplex> CopyLadder(std::span<const SourceMedia> sources,
   }
   for (size_t index = 0; index < sources.size(); ++index) {
     command.AddArguments({"-map", fmt::format("{}:{}", index, sources[index].video.stream_index)});
+    WL_ASSIGN_OR_RETURN(const std::string filter,
+                        BuildDisplayBitstreamFilter(sources[index], output_file));
+    command.AddArguments({fmt::format("-bsf:v:{}", index), filter});
   }
   command.AddArguments({"-c:v", "copy"});
 
@@ -202,7 +176,9 @@ Result<LadderMultiplex> CopyLadder(std::span<const SourceMedia> sources,
       .path = output_file,
       .rendition_count = sources.size(),
       .reference_rendition = static_cast<size_t>(reference - sources.begin())};
-  WL_RETURN_IF_ERROR(AddAudioTracks(command, *reference, /*may_copy=*/true, multiplex));
+  WL_ASSIGN_OR_RETURN(multiplex.audio_languages,
+                      AddAudioOutputs(command, *reference, multiplex.reference_rendition,
+                                      /*may_copy=*/true, observer));
   WL_RETURN_IF_ERROR(RunMultiplexer(command, multiplex, GetEndTime(*reference), observer));
   return multiplex;
 }

@@ -1,10 +1,10 @@
 #pragma once
 
 #include <filesystem>
-#include <functional>
 #include <span>
 #include <string>
 
+#include "ingest/ingest_observer.h"
 #include "ingest/source_probe.h"
 #include "ingest/ts_packager.h"
 
@@ -14,12 +14,6 @@ namespace wavelength {
 struct EncoderSettings {
   std::string preset = "veryfast";  // Of x264.
   int crf = 23;                     // The constant rate factor of the top rendition.
-};
-
-// Receives the state of the work on one title.
-struct IngestObserver {
-  std::function<void(double fraction)> report_progress = [](double) {};
-  std::function<void(std::string_view message)> report_warning = [](std::string_view) {};
 };
 
 // Encodes a ladder of H.264 renditions whose IDR frames are aligned.

@@ -2,6 +2,8 @@
 
 #include <boost/crc.hpp>
 
+#include "media/audio_track.h"
+
 namespace wavelength {
 namespace {
 
@@ -57,10 +59,12 @@ std::string BuildPmt(std::span<const std::string> audio_languages) {
   AppendBigEndian(body, kH264StreamType, 1);
   append_pid(kVideoPid, "");
   uint16_t pid = kFirstAudioPid;
-  for (const std::string& language : audio_languages) {
+  for (const std::string& text : audio_languages) {
+    const AudioTrackTag tag = AudioTrackTag::Parse(text);
     AppendBigEndian(body, kAacStreamType, 1);
     // An ISO 639 language descriptor.
-    append_pid(pid++, fmt::format("\x0A\x04{}{}", language.size() == 3 ? language : "und", '\0'));
+    append_pid(pid++, fmt::format("\x0A\x04{}{}", tag.language.size() == 3 ? tag.language : "und",
+                                  static_cast<char>(tag.role.mpeg_audio_type)));
   }
   return BuildTable(kPmtTableId, kProgramNumber, body);
 }

@@ -34,6 +34,7 @@ constexpr auto kReasonEncodings = std::to_array<ReasonEncoding>({
     {ProblemReason::kStalePlayback, 410, "stale_playback"},
     {ProblemReason::kSwitchUnresolved, 409, "switch_unresolved"},
     {ProblemReason::kQuotaExceeded, 429, "quota_exceeded"},
+    {ProblemReason::kTitleDamaged, 500, "title_damaged"},
     {ProblemReason::kNoCapacity, 503, "no_capacity"},
     {ProblemReason::kNoBackup, 503, "no_backup"},
     {ProblemReason::kNoCpuTime, 503, "no_cpu_time"},

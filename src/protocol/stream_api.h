@@ -84,6 +84,7 @@ enum class ProblemReason {
   kStalePlayback,        // 410: a seek has replaced this media_url
   kSwitchUnresolved,     // 409
   kQuotaExceeded,        // 429
+  kTitleDamaged,         // 500: no origin has an intact copy
   kNoCapacity,           // 503, as are the rest
   kNoBackup,
   kNoCpuTime,

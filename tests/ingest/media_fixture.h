@@ -33,8 +33,13 @@ class MediaFixture : public testing::Test {
   Result<std::shared_ptr<const Title>> BuildTitle(std::initializer_list<std::string_view> names) {
     IngestInputs inputs{.is_ladder = names.size() > 1};
     for (const std::string_view name : names) inputs.paths.push_back(GetPath(name));
+    WL_RETURN_IF_ERROR(RemoveRecursively(GetPath("title")));
     WL_RETURN_IF_ERROR(CreateDirectories(GetPath("title")));
-    WL_RETURN_IF_ERROR(BuildTitleFiles(ListIngestJobs(inputs)->jobs.at(0), {}, GetPath("title")));
+    warnings_.clear();
+    const IngestObserver observer{
+        .report_warning = [this](std::string_view message) { warnings_.emplace_back(message); }};
+    WL_RETURN_IF_ERROR(
+        BuildTitleFiles(ListIngestJobs(inputs)->jobs.at(0), {}, GetPath("title"), observer));
     return OpenCatalogDirectory(GetPath("title")).value().at(0);
   }
 
@@ -61,6 +66,8 @@ class MediaFixture : public testing::Test {
     frames.push_back(parser.Finish().value());
     return frames;
   }
+
+  std::vector<std::string> warnings_;  // Of the latest BuildTitle.
 
  private:
   TemporaryDirectory directory_ = TemporaryDirectory::Create().value();

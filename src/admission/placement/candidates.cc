@@ -209,7 +209,8 @@ NodeList RankOrigins(PlannerState& state, const PlannedStream& stream,
   if (former.uses_origin() || keeps_source) {
     const StreamPath& path = former.path;
     for (const auto origin : {std::optional(path.origin), path.backup_origin}) {
-      if (origin && !is_avoided(*origin) && state.topology.KeepsStreams(*origin)) {
+      if (origin && !is_avoided(*origin) && state.topology.KeepsStreams(*origin) &&
+          !stream.title->IsMediaDamagedOn(state.topology.GetName(*origin))) {
         ranked.push_back(*origin);
       }
     }

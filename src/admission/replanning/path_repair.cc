@@ -14,8 +14,10 @@ constexpr Duration kFastScanTime = 3s;
 
 void RefreshOrigins(const TitleRegistry& titles, PlannedStream& stream) {
   auto newest = titles.FindByVersion(stream.title_version());
-  // The stream's schedules point into its Title, so that object must stay the same.
-  if (newest && newest->title == stream.title->title) stream.title = std::move(newest);
+  // The stream's schedules point into its Title, so that object must stay the same. Without an
+  // intact replica, the stream keeps its origins, which serve it again once they are repaired.
+  if (newest && newest->title == stream.title->title && !newest->origins.empty())
+    stream.title = std::move(newest);
 }
 
 }  // namespace
@@ -40,7 +42,10 @@ void PathRepair::RepairPaths(std::vector<StreamChange>& changes) {
   attempt_count_ = 0;
   const uint64_t change_count = state_.topology.availability_change_count();
   bool is_repair_needed = std::exchange(availability_change_count_, change_count) != change_count;
+  is_repair_needed |= UpdateDamagedVersions();
   const auto visit = [&](StreamTableEntry& entry) {
+    if (damaged_versions_.contains(entry.title_version))
+      RefreshOrigins(*state_.titles, *entry.stream);
     const Repair repair = state_.now() >= entry.next_repair_time ? ChooseRepair(entry) : nullptr;
     if (repair == nullptr) return true;
     entry.next_repair_time = state_.now() + kRetryInterval;
@@ -61,9 +66,16 @@ void PathRepair::RepairPaths(std::vector<StreamChange>& changes) {
 PathRepair::Repair PathRepair::ChooseRepair(const StreamTableEntry& entry) const {
   const StreamPath& path = entry.path;
   const bool is_paused = !entry.is_playing && !entry.is_cache_fill;
-  if (is_paused && !IsUsable(path.relay)) return &PathRepair::MovePausedStream;
+  if (is_paused && !IsUsable(path.relay) &&
+      !(entry.stream->cannot_reconnect && state_.topology.AcceptsPlans(path.relay))) {
+    return &PathRepair::MovePausedStream;
+  }
   if (!state_.topology.AcceptsPlans(path.relay)) return nullptr;
   if (entry.uses_origin && !IsUsable(path.origin)) return &PathRepair::MoveOrigin;
+  if (entry.uses_origin && damaged_versions_.contains(entry.title_version) &&
+      (IsDamaged(*entry.stream, path.origin) || IsDamaged(*entry.stream, path.backup_origin))) {
+    return &PathRepair::LeaveDamagedReplica;
+  }
   if (entry.is_cached) return &PathRepair::VerifyCacheFills;
   if (!entry.is_cache_fill && state_.cache.FindCopy(entry.title_version, path.relay) != nullptr) {
     return &PathRepair::MoveToCacheFill;
@@ -92,6 +104,17 @@ std::optional<pb::ChangeCause> PathRepair::MoveOrigin(const PlannedStream& strea
     return std::nullopt;
   }
   return is_draining ? pb::CAUSE_DRAIN : pb::CAUSE_ORIGIN_FAILOVER;
+}
+
+// A damaged replica still serves its intact blocks, so the stream stays if no other path fits.
+std::optional<pb::ChangeCause> PathRepair::LeaveDamagedReplica(const PlannedStream& stream) {
+  const NodeIndex origin = stream.reservation.path.origin;
+  const bool moves_origin = IsDamaged(stream, origin);
+  if (moves_origin && !HasOtherUpNode(state_.topology.FindOrigins(*stream.title), origin))
+    return std::nullopt;
+  ++attempt_count_;
+  if (ChangePath(state_, stream, Priority::kUrgent, std::nullopt)) return std::nullopt;
+  return moves_origin ? pb::CAUSE_ORIGIN_FAILOVER : pb::CAUSE_REPROTECTION;
 }
 
 std::optional<pb::ChangeCause> PathRepair::MoveToCacheFill(const PlannedStream& stream) {
@@ -150,6 +173,17 @@ std::optional<pb::ChangeCause> PathRepair::ReprotectStream(const PlannedStream& 
   if (awaits_backup_relay()) close_node(path.relay);
   if (awaits_backup_origin()) close_node(path.origin);
   return failure ? std::nullopt : std::optional(pb::CAUSE_REPROTECTION);
+}
+
+bool PathRepair::UpdateDamagedVersions() {
+  const uint64_t change_count = state_.titles ? state_.titles->GetDamageChangeCount() : 0;
+  if (std::exchange(damage_change_count_, change_count) == change_count) return false;
+  damaged_versions_ = state_.titles->ListDamagedVersions();
+  return true;
+}
+
+bool PathRepair::IsDamaged(const PlannedStream& stream, std::optional<NodeIndex> origin) const {
+  return origin && stream.title->IsMediaDamagedOn(state_.topology.GetName(*origin));
 }
 
 bool PathRepair::HasOtherUpNode(std::span<const NodeIndex> nodes, NodeIndex primary) const {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "admission/placement/placement.h"
 
 namespace wavelength {
@@ -14,8 +16,8 @@ PlacementFailure ChangePath(PlannerState& state, const PlannedStream& stream, Pr
 StreamChange MakePathChange(const PlannedStream& stream, pb::ChangeCause cause);
 
 // Makes the background changes that need no report from a relay: it restores backups, moves
-// streams off lost or draining origins and onto cache fills, and moves paused streams between
-// relays.
+// streams off lost or draining origins, off damaged replicas and onto cache fills, and moves paused
+// streams between relays.
 class PathRepair {
  public:
   // `state` must outlive this object.
@@ -29,10 +31,14 @@ class PathRepair {
   Repair ChooseRepair(const StreamTableEntry& entry) const;
   std::optional<pb::ChangeCause> MovePausedStream(const PlannedStream& stream);
   std::optional<pb::ChangeCause> MoveOrigin(const PlannedStream& stream);
+  std::optional<pb::ChangeCause> LeaveDamagedReplica(const PlannedStream& stream);
   std::optional<pb::ChangeCause> MoveToCacheFill(const PlannedStream& stream);
   std::optional<pb::ChangeCause> VerifyCacheFills(const PlannedStream& stream);
   std::optional<pb::ChangeCause> ReprotectStream(const PlannedStream& stream);
 
+  // Returns whether a replica has been damaged or repaired since the previous call.
+  bool UpdateDamagedVersions();
+  bool IsDamaged(const PlannedStream& stream, std::optional<NodeIndex> origin) const;
   bool IsUsable(std::optional<NodeIndex> backup) const {
     return backup && state_.topology.KeepsStreams(*backup);
   }
@@ -41,6 +47,8 @@ class PathRepair {
   PlannerState& state_;
   StreamScan scan_;
   uint64_t availability_change_count_ = 0;
+  uint64_t damage_change_count_ = 0;
+  std::set<uint64_t> damaged_versions_;
   LedgerTime fast_scan_until_{};
   size_t attempt_count_ = 0;  // Within the current call.
 };

@@ -127,6 +127,7 @@ void CallHandler::ExecutePlay(CallId id, const StreamCall& call) {
     return RefuseCall(id, {ProblemReason::kUnknownTitle,
                            fmt::format("title \"{}\" is not in the catalog", call.title)});
   }
+  if (title->origins.empty()) return RefuseCall(id, MakeTitleDamagedProblem(*title));
   if (!context_.nodes.HasRegion(call.region)) {
     return RefuseCall(id, {ProblemReason::kUnknownRegion,
                            fmt::format("region \"{}\" has no relay", call.region)});
@@ -246,6 +247,11 @@ void CallHandler::ExecuteLocate(CallId id, const StreamCall& call, StreamEntry& 
 }
 
 void CallHandler::ContinueFromClient(CallId id, const StreamCall& call, const StreamEntry& entry) {
+  const auto title = context_.state.titles().FindByVersion(
+      context_.planner.SummarizeStream(call.stream_id).title->title->version());
+  // Origins whose copies are damaged in different blocks may be about to repair each other.
+  if (title && title->origins.empty())
+    return RetryOrRefuse(id, 1s, MakeTitleDamagedProblem(*title));
   ClientPosition position = *call.client_position;
   // The client has kept playing while its call traveled and waited.
   if (position.is_playing && position.playout) {

@@ -1,5 +1,7 @@
 #include "controller/core/calls/problems.h"
 
+#include "catalog/title_registry.h"
+
 namespace wavelength {
 namespace {
 
@@ -34,6 +36,11 @@ Problem ToProblem(const Refusal& refusal, const NodeTable& nodes) {
           .resource = refusal.resource ? nodes.FormatResource(*refusal.resource) : "",
           .retry_after = refusal.retry_after,
           .stream_size = refusal.stream_size};
+}
+
+Problem MakeTitleDamagedProblem(const PlacedTitle& placed) {
+  return {ProblemReason::kTitleDamaged,
+          fmt::format("no origin has an intact copy of title \"{}\"", placed.title->id())};
 }
 
 Problem MakeTransientProblem(ProblemReason reason, std::string detail) {

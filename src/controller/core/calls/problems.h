@@ -11,4 +11,6 @@ Problem ToProblem(const Refusal& refusal, const NodeTable& nodes);
 // A problem that is expected to pass within a second.
 Problem MakeTransientProblem(ProblemReason reason, std::string detail);
 
+Problem MakeTitleDamagedProblem(const PlacedTitle& placed);
+
 }  // namespace wavelength

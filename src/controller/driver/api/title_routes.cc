@@ -4,6 +4,7 @@
 #include "base/quoted_text.h"
 #include "controller/core/takedown_table.h"
 #include "controller/driver/api/api_context.h"
+#include "media/audio_track.h"
 #include "media/title_files.h"
 #include "protocol/api_codec.h"
 
@@ -57,6 +58,11 @@ Result<HttpResponse> GetTitle(const ServerRequest&, const PlacedTitle& placed) {
   body["content_hash"] = FormatHexWord(title.metadata().content_hash);
   body["frame_count"] = title.frame_count();
   body["audio_languages"] = json::value_from(title.metadata().audio_languages);
+  json::array& audio_tracks = body["audio_tracks"].emplace_array();
+  for (const std::string& text : title.metadata().audio_languages) {
+    const AudioTrackTag tag = AudioTrackTag::Parse(text);
+    audio_tracks.push_back(json::object{{"language", tag.language}, {"role", tag.role.name}});
+  }
   body["subtitle_languages"] = json::value_from(title.metadata().subtitle_languages);
   body["origins"] = json::value_from(placed.origins);
   body["damaged_origins"] = json::value_from(placed.damaged_origins);

@@ -1,0 +1,69 @@
+#include "ingest/timeline_joiner.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace wavelength {
+namespace {
+
+// Reordering and jitter move a packet by less than this from the end of its predecessor.
+constexpr Duration kTimestampTolerance = 500ms;
+// A gap in one track is no discontinuity, and tracks are multiplexed at most this far apart.
+constexpr Duration kMaxTrackSkew = 2s;
+// Nothing distinguishes a shorter gap in the only track from a still picture.
+constexpr Duration kMaxSingleTrackGap = 10s;
+
+}  // namespace
+
+void TimelineJoiner::AddPacket(int stream_index, std::optional<Duration> time, Duration duration) {
+  Track& track = tracks_[stream_index];
+  const int64_t packet_index = track.packet_count++;
+  if (!time) {
+    if (!track.segment_index) return;
+    time = segments_[*track.segment_index].runs.at(stream_index).end;
+  }
+  const size_t segment_index = ChooseSegment(stream_index, track, *time);
+  if (segment_index == segments_.size()) segments_.emplace_back();
+  Segment& segment = segments_[segment_index];
+  Run& run = segment.runs.try_emplace(stream_index, Run{packet_index, *time, *time}).first->second;
+  run.end = std::max(run.end, *time + duration);
+  segment.end = std::max(segment.end, run.end);
+  track.segment_index = segment_index;
+  track.last_time = *time;
+}
+
+size_t TimelineJoiner::ChooseSegment(int stream_index, const Track& track, Duration time) const {
+  if (!track.segment_index) return discontinuity_count();
+  const Segment& own = segments_[*track.segment_index];
+  const bool is_backward = time < track.last_time - kTimestampTolerance;
+  if (!is_backward && time <= own.runs.at(stream_index).end + kTimestampTolerance) {
+    return *track.segment_index;
+  }
+  const Segment& newest = segments_.back();
+  if (&own != &newest && abs(time - newest.end) < kMaxSingleTrackGap) return discontinuity_count();
+  const Duration max_gap = tracks_.size() > 1 ? kMaxTrackSkew : kMaxSingleTrackGap;
+  return is_backward || time > own.end + max_gap ? segments_.size() : *track.segment_index;
+}
+
+std::string TimelineJoiner::FormatOffsetExpression(int stream_index) const {
+  std::string expression = "0";
+  std::map<int, Duration> joined_ends;  // By stream index.
+  Duration track_offset{};
+  for (const Segment& segment : segments_) {
+    Duration offset = joined_ends.empty() ? 0s : Duration::min();
+    for (const auto& [index, run] : segment.runs) {
+      if (joined_ends.contains(index)) offset = std::max(offset, joined_ends[index] - run.start);
+    }
+    for (const auto& [index, run] : segment.runs) joined_ends[index] = run.end + offset;
+    if (const auto run = segment.runs.find(stream_index); run != segment.runs.end()) {
+      const Duration step = offset - std::exchange(track_offset, offset);
+      expression +=
+          fmt::format("+gte(N,{})*({:.6f})", run->second.first_packet_index, ToSeconds(step));
+    }
+  }
+  return expression;
+}
+
+}  // namespace wavelength

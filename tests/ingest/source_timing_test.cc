@@ -1,0 +1,87 @@
+#include "tests/ingest/media_fixture.h"
+
+namespace wavelength {
+namespace {
+
+using testing::DoubleNear;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+// A part has a flash and a tone from 2 s to 3 s of its 4 s.
+constexpr char kPartFunction[] = R"(append_part() {
+      generate -f lavfi -i "color=black:s=64x36:r=25:d=4,negate=enable='between(t,2,3)'" \
+          -f lavfi -i "aevalsrc='between(t,2,3)*sin(3000*t)':s=48000:d=$2" $3 -output_ts_offset $1 - >> $input
+    }
+    )";
+
+class SourceTimingTest : public MediaFixture {
+ protected:
+  // The times in the top rendition at which the filter's condition ends, without that at its end.
+  std::vector<double> DetectEnds(std::string_view filter, std::string_view name) const {
+    std::istringstream output(
+        RunScript(fmt::format("ffmpeg -i title/rendition-0.ts {} -f null - 2>&1 | grep -oP "
+                              "'{}_end: ?\\K[0-9.]+' | head -2",
+                              filter, name)));
+    return {std::istream_iterator<double>(output), {}};
+  }
+
+  double GetFirstTime(std::string_view streams) const {
+    return std::stod(ProbeValues(streams, "packet=pts_time").front());
+  }
+  double GetLastTime(std::string_view streams) const {
+    return std::stod(ProbeValues(streams, "packet=pts_time").back());
+  }
+
+  void ExpectTwoPartsInSync(std::initializer_list<std::string_view> names) {
+    const auto title = BuildTitle(names).value();
+    EXPECT_EQ(title->frame_count(), 200);
+    EXPECT_NEAR(ToSeconds(title->duration()), 8, 0.15);
+    EXPECT_NEAR(GetLastTime("a"), GetLastTime("v"), 0.2);
+    const std::vector<double> flashes = DetectEnds("-vf blackdetect=d=0.5", "black");
+    ASSERT_THAT(flashes, ElementsAre(DoubleNear(2, 0.1), DoubleNear(6, 0.15)));
+    EXPECT_THAT(DetectEnds("-af aresample=async=1:first_pts=0,silencedetect=d=0.5", "silence"),
+                ElementsAre(DoubleNear(flashes[0], 0.04), DoubleNear(flashes[1], 0.04)));
+    EXPECT_THAT(warnings_, testing::Each(HasSubstr("discontinuit")));
+  }
+};
+
+TEST_F(SourceTimingTest, JoinsTransportStreamsAtADiscontinuity) {
+  // The offset and the audio's duration of each part.
+  for (const char* parts : {"0 4 600 3.5", "600 3.5 0 4", "0 4 0 4", "0 3.5 9 4"}) {
+    SCOPED_TRACE(parts);
+    RunScript(fmt::format(
+        R"({} input=in.ts; rm -f in.ts; set -- {}; format='-c:v libx264 -g 25 -c:a aac -f mpegts'
+        append_part $1 $2 "$format"; append_part $3 $4 "$format")",
+        kPartFunction, parts));
+    ExpectTwoPartsInSync({"in.ts"});
+  }
+  ExpectTwoPartsInSync({"in.ts", "in.ts"});
+}
+
+TEST_F(SourceTimingTest, JoinsProgramStreamsAtADiscontinuity) {
+  RunScript(fmt::format("{} input=in.mpg; append_part 100 3.5 '-f vob'; append_part 1 4 '-f vob'",
+                        kPartFunction));
+  ExpectTwoPartsInSync({"in.mpg"});
+}
+
+TEST_F(SourceTimingTest, KeepsAGapInOneTrack) {
+  RunScript(
+      R"(generate $V $A -vf "select='not(between(t,0.5,3.5))'" -fps_mode vfr -c:v libx264 -bf 0 in.ts)");
+  EXPECT_EQ(ProbeSource(GetPath("in.ts"))->timeline.discontinuity_count(), 0);
+}
+
+TEST_F(SourceTimingTest, PadsAudioThatStartsLate) {
+  RunScript(
+      R"(generate -f lavfi -i testsrc2=s=64x36:d=8 -itsoffset 5 -f lavfi -i sine=r=44100:d=1 in.mp4
+      generate -i in.mp4 -c copy in.mkv)");
+  for (const auto& names :
+       {std::initializer_list<std::string_view>{"in.mp4"}, {"in.mkv", "in.mkv"}}) {
+    BuildTitle(names).value();
+    EXPECT_NEAR(GetFirstTime("a"), GetFirstTime("v"), 0.05);
+    EXPECT_NEAR(GetLastTime("a"), GetLastTime("v"), 0.2);
+    EXPECT_NEAR(DetectEnds("-af silencedetect", "silence").at(0), 5, 0.06);
+  }
+}
+
+}  // namespace
+}  // namespace wavelength
