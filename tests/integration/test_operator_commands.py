@@ -67,13 +67,11 @@ def test_alert_rules_use_exported_metrics_and_are_in_the_runbook(start_cluster):
     cluster = start_cluster()
     cluster.send_request("POST", "/v1/streams", PLAY)
     cluster.run_command("fault", "kill", "relay-0")
-    wait_until(lambda: get_status(cluster)["problems"])
-    exported = {series.split("{")[0] for series in scrape_metrics(cluster)}
-    # Only a cluster with TLS has certificates.
-    exported.add("wavelength_certificate_expiry_timestamp_seconds")
     groups = yaml.safe_load((REPOSITORY / "docs/alert-rules.yml").read_text())["groups"]
     rules = [rule for group in groups for rule in group["rules"]]
     names = set(re.findall(r"wavelength_\w+", str(rules)))
-    assert names and not names - exported
+    # Only a cluster with TLS has certificates.
+    names.remove("wavelength_certificate_expiry_timestamp_seconds")
+    wait_until(lambda: names <= {series.split("{")[0] for series in scrape_metrics(cluster)})
     runbook = (REPOSITORY / "docs/runbook.md").read_text()
     assert all(f"`{rule['alert']}`" in runbook for rule in rules)

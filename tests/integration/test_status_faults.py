@@ -9,6 +9,7 @@ from monitoring_support import (find_entry, list_alert_summaries, make_load_scen
                                 scrape_metrics, sum_samples, wait_for_problem)
 
 ORIGIN_PATH = "/v1/resources/origin-0/egress"
+RELAY_PATH = "/v1/resources/relay-0/egress"
 
 
 def fetch_json(cluster, path):
@@ -18,7 +19,7 @@ def fetch_json(cluster, path):
 
 
 def list_past_use(cluster):
-    history = fetch_json(cluster, ORIGIN_PATH)["history"]
+    history = fetch_json(cluster, RELAY_PATH)["history"]
     return {unix_time: sample["used_bps"] for unix_time, sample in history.items()
             if sample["used_bps"] > 10**6}
 
@@ -64,8 +65,8 @@ def test_dead_nodes_are_shown_with_their_viewers_and_without_capacity(start_clus
 
 
 def test_figures_survive_takeovers_and_the_console_shows_their_age(start_cluster, browser):
-    cluster = start_cluster(make_load_scenario(6, origin_count=1))
-    with run_load(cluster, 6):
+    cluster = start_cluster(make_load_scenario(12, origin_count=1, relay_count=1))
+    with run_load(cluster, 12):
         cluster.send_request("POST", "/v1/streams", PLAY | {"buffer_bytes": 1})
         past_use = wait_until(lambda: list_past_use(cluster))
         refusals = get_status(cluster)["refusals"]
@@ -82,7 +83,7 @@ def test_figures_survive_takeovers_and_the_console_shows_their_age(start_cluster
             def has_new_leader():
                 status = fetch_json(cluster, "/v1/resources")
                 assert {node["availability"] for node in status["nodes"]} == {"up"}
-                assert find_entry(status["resources"], "origin-0/egress")["used_bps"] > 0
+                assert find_entry(status["resources"], "relay-0/egress")["used_bps"] > 0
                 return status["shards"][0]["available"]
             wait_until(has_new_leader)
             assert past_use.items() <= list_past_use(cluster).items()
@@ -113,7 +114,7 @@ def test_two_shards_count_an_origin_once_and_one_can_be_down(start_cluster, brow
             return sent_rate > 0 and sum(rates) / len(rates) == pytest.approx(sent_rate, rel=0.2)
         wait_until(matches_origins_counter)
     intervals = {fetch_json(cluster, path)["forecast_interval_s"]
-                 for path in (ORIGIN_PATH, "/v1/resources/relay-0/egress")}
+                 for path in (ORIGIN_PATH, RELAY_PATH)}
     assert len(intervals) == 1
     cluster.run_command("cap", "origin-0/egress", "500Mb/s")
     status = get_status(cluster)

@@ -3,7 +3,7 @@
 import pytest
 from api_support import get_status
 from harness import send_request, wait_until
-from media_support import (generate_clip, list_causes, run_ingest, set_egress_caps,
+from media_support import (generate_clip, list_causes, list_events, run_ingest, set_egress_caps,
                            wait_for_reservation)
 
 CONTROLLERS = ("controller-0", "controller-1")
@@ -87,3 +87,12 @@ def test_seek_of_a_suspended_stream_completes_when_capacity_returns(cluster, bro
         set_egress_caps(cluster, "DELETE")
     browser.wait_for_playback_past(41)
     assert list_causes(cluster, "suspended").count("play") == 1
+
+
+def test_takedown_stops_the_video_and_starts_no_new_stream(cluster, browser):
+    start_playback(cluster, browser, "ended")
+    stream = list_events(cluster, "ended")[0]["stream"]
+    cluster.send_request("POST", f"/v1/streams/{stream}/takedown", as_operator=True)
+    browser.wait_for_text("#message", "The broadcaster has ended this stream")
+    assert browser.read_video("paused") and browser.read_text("#play") == "Play"
+    assert list_causes(cluster, "ended").count("play") == 1

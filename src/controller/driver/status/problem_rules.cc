@@ -12,6 +12,7 @@ void AppendViewers(const pb::AffectedViewers& viewers, ClusterProblem& problem) 
   for (const auto& [stream_id, entry] : viewers.by_stream()) {
     problem.viewers.push_back({stream_id, entry.viewer()});
   }
+  std::ranges::sort(problem.viewers, {}, &StreamViewer::stream_id);
 }
 
 std::string DescribeDrop(const ResourceStatus& link) {

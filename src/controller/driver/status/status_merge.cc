@@ -1,6 +1,7 @@
 #include "controller/driver/status/status_merge.h"
 
 #include <algorithm>
+#include <set>
 #include <unordered_map>
 
 #include "controller/driver/status/status_format.h"
@@ -92,6 +93,18 @@ void AddBottleneck(const json::object& status, json::object& region) {
   }
 }
 
+// The merge has appended the relays of later shards to the origins and links of the first.
+void SortResources(json::object& status) {
+  std::set<std::string_view> relays;
+  for (const json::value& node : GetOrAddArray(status, "nodes")) {
+    if (node.at("role") == "relay") relays.insert(node.at("name").as_string());
+  }
+  std::ranges::stable_sort(status.at("resources").as_array(), {}, [&](const json::value& resource) {
+    const std::string_view node = resource.at("node").as_string();
+    return std::pair(node.empty(), !relays.contains(node));
+  });
+}
+
 }  // namespace
 
 void MergeShardReply(json::value& total, const json::value& part) { MergeField("", total, part); }
@@ -103,6 +116,7 @@ void CompleteClusterStatus(json::object& status, const std::vector<uint32_t>& un
       AddDemandFraction(resource.as_object());
     }
   }
+  SortResources(status);
   for (json::value& region : GetOrAddArray(status, "regions")) {
     AddBottleneck(status, region.as_object());
   }
