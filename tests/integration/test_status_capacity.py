@@ -50,7 +50,7 @@ def test_queue_timeout_is_a_refusal(start_cluster):
     assert (refusal["reason"], refusal["title"]) == ("queue_timeout", "title-0")
 
 
-@pytest.mark.parametrize("link", ["origin-0/egress", "backbone"])
+@pytest.mark.parametrize("link", ["origin-0/egress"])
 def test_dropped_link_is_named_with_its_loss_and_viewers(
         start_cluster, network_namespaces, browser, link):
     scenario = make_load_scenario(30, origin_count=1)

@@ -41,7 +41,7 @@ class ProblemFinder {
       AddFailure("node_unregistered", name, "configured, but never connected");
     }
     CheckViewers();
-    if (report_.catalog) CheckCatalog(*report_.catalog);
+    CheckCatalog(report_.catalog);
     CheckPins(report_.pins);
     std::ranges::stable_sort(problems_, {}, &ClusterProblem::severity);
     return std::move(problems_);

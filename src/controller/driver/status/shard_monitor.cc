@@ -14,6 +14,8 @@ constexpr int kPausePerStepCost = 3;
 constexpr Duration kMaxStatusInterval = 1s;
 // Across a takeover, the former leader's last sample stands in for the present use.
 constexpr Duration kMaxSampleAge = 10s;
+// Counting 60,000 titles takes 25 ms.
+constexpr Duration kCatalogHealthLifetime = 5s;
 constexpr const char* kMonitorPath = "/v1/monitor";
 constexpr Duration kCopyInterval = 500ms;
 
@@ -106,19 +108,16 @@ Result<ShardReport> ShardMonitor::GetReport(const ReportQuery& query) {
   return report;
 }
 
-std::optional<CatalogHealth> ShardMonitor::GetCatalogHealth(const ShardStatus& status,
-                                                            bool counts_titles) {
+CatalogHealth ShardMonitor::GetCatalogHealth(const ShardStatus& status, bool counts_titles) {
   std::set<std::string> origins;
   for (const NodeStatus& node : status.nodes) {
     if (!node.is_relay() && node.is_responsive()) origins.insert(node.name());
   }
   const std::lock_guard lock(mutex_);
-  // A standby does not sample, so its count is not kept up to date.
-  if (!status.observes_nodes) {
-    catalog_.reset();
-  } else if (counts_titles || !catalog_ || origins != catalog_origins_) {
+  if (counts_titles || origins != catalog_origins_ || ReadClock() >= catalog_expiry_) {
     catalog_ = options_.titles.GetCatalogHealth(origins);
     catalog_origins_ = std::move(origins);
+    catalog_expiry_ = ReadClock() + kCatalogHealthLifetime;
   }
   return catalog_;
 }
@@ -135,7 +134,7 @@ Duration ShardMonitor::TakeSample() {
       options_.core.InspectCore([&](ControllerCore& core) { is_leader = core.is_leader(); });
   if (inspection) is_sampling_ = is_leader;
   if (is_leader) {
-    const Result<ShardReport> report = GetReport({.counts_titles = true});
+    const Result<ShardReport> report = GetReport({});
     if (report && report->status.observes_nodes) {
       history_.AddPage(SampleResources(report->status, time));
       SetFailingResources(ListFailingResources(ListProblems(*report)));

@@ -20,7 +20,7 @@ struct ShardMonitorOptions {
 
 struct ReportQuery {
   size_t max_viewer_count = 0;  // For each list.
-  // Otherwise the catalog's health is up to kSampleInterval old.
+  // Otherwise the catalog's health can be a few seconds old.
   bool counts_titles = false;
 };
 
@@ -45,7 +45,7 @@ class ShardMonitor {
  private:
   Result<ShardStatus> CollectStatus();
   void FillUseFromHistory(ShardStatus& status) const;
-  std::optional<CatalogHealth> GetCatalogHealth(const ShardStatus& status, bool counts_titles);
+  CatalogHealth GetCatalogHealth(const ShardStatus& status, bool counts_titles);
   Duration TakeSample();
   void SetFailingResources(std::set<std::string> resources);
   Result<HttpResponse> ServePeer(const ServerRequest& request);
@@ -62,8 +62,9 @@ class ShardMonitor {
   Duration status_cost_{};  // On the core thread.
 
   std::mutex mutex_;
-  std::optional<CatalogHealth> catalog_;
+  CatalogHealth catalog_;
   std::set<std::string> catalog_origins_;  // Those that were connected when catalog_ was counted.
+  Instant catalog_expiry_ = Instant::min();
   std::set<std::string> failing_resources_;
 
   EventLoop loop_{"monitor"};

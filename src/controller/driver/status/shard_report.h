@@ -41,7 +41,7 @@ struct ShardReport {
   ShardStatus status;  // Without the nodes that an operator has removed.
   std::vector<ControlNodeStatus> control_nodes;
   std::vector<std::string> unregistered_nodes;  // Configured, but never connected.
-  std::optional<CatalogHealth> catalog;
+  CatalogHealth catalog;
   PinStatus pins;
   LogStatistics::Snapshot statistics;
 };

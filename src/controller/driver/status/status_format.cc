@@ -214,7 +214,7 @@ json::object DescribeShardReport(const ShardReport& report,
   body["settings"] = DescribeEach(status.operator_settings, DescribeSetting);
   body["refusals"] = DescribeRefusals(report.statistics.summary);
   body["problems"] = DescribeEach(problems, DescribeProblem);
-  if (report.catalog) body["catalog"] = FormatCatalogHealth(*report.catalog);
+  body["catalog"] = FormatCatalogHealth(report.catalog);
   return body;
 }
 

@@ -17,7 +17,7 @@ class StatusMetrics {
       AddStreams();
       AddResources();
       AddProblems();
-      if (report_.catalog) AddCatalog(*report_.catalog);
+      AddCatalog(report_.catalog);
     }
     return metrics_.Serialize();
   }
