@@ -3,8 +3,10 @@
 /** @typedef {{positionSeconds: number, audio?: string, subtitles?: string}} Bookmark */
 
 /** @param {string} titleId @param {ViewerIdentity} identity */
-export function getBookmarkKey(titleId, { viewer }) {
-  return `wavelength.bookmark.${JSON.stringify([viewer ?? "", titleId])}`;
+export function getBookmarkKey(titleId, { viewer, token }) {
+  // A viewer token is VIEWER.EXPIRY.SIGNATURE.
+  const reference = token?.split(".").slice(0, -2).join(".") || viewer || "";
+  return `wavelength.bookmark.${JSON.stringify([reference, titleId])}`;
 }
 
 /** @param {string} key @returns {Bookmark} */
