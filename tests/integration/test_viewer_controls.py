@@ -31,7 +31,8 @@ def film(cluster, tmp_path_factory):
         ["ffmpeg", "-v", "error", "-f", "lavfi", "-i", "testsrc2=s=320x180:r=25",
          *(word for tone in TONES_HZ.values() for word in ("-f", "lavfi", "-i", f"sine=f={tone}")),
          "-map", "0", "-map", "1", "-map", "2", "-metadata:s:a:0", "language=eng",
-         "-metadata:s:a:1", "language=fra", "-t", "60", "-preset", "ultrafast", path], check=True)
+         "-metadata:s:a:1", "language=fra", "-t", "60.04",  # The last frame is a keyframe.
+         "-preset", "ultrafast", path], check=True)
     path.with_suffix(".en.srt").write_text("1\n00:00:00,000 --> 00:01:00,000\nHello\n")
     run_ingest(cluster, path, "--name", "Amélie’s Ocean")
 
@@ -57,7 +58,7 @@ def test_reload_and_back_keep_the_position(cluster, browser):
     browser.find_match("#play")
     assert 24 <= browser.read_position() < 50
 
-    browser.seek_to_position(59)
+    browser.seek_to_position(60)
     browser.find_match("#play").click()
     browser.wait_for_text("#time", "0:00 /")
     browser.refresh()

@@ -5,6 +5,8 @@ import { formatDuration } from "./format.js";
 
 /** @type {Record<string, number | undefined>} */
 const SECONDS_BY_KEY = { ArrowLeft: -5, ArrowDown: -5, ArrowRight: 5, ArrowUp: 5 };
+// The demuxer fails on a playback of a single frame.
+const MIN_REMAINING_SECONDS = 0.5;
 
 const slider = getElement("input", "seek");
 
@@ -17,7 +19,7 @@ export class SeekBar {
   /** @param {number} durationSeconds @param {(seconds: number) => void} handleSeek */
   constructor(durationSeconds, handleSeek) {
     this.#durationSeconds = durationSeconds;
-    slider.max = String(Math.ceil(durationSeconds) - 1);
+    slider.max = String(Math.max(0, Math.floor(durationSeconds - MIN_REMAINING_SECONDS)));
     slider.onchange = () => {
       this.#heldInput = undefined;
       handleSeek(slider.valueAsNumber);
