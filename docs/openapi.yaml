@@ -177,6 +177,7 @@ paths:
         - {name: max_wait_s, in: query, schema: {type: number}}
         - {name: viewer, in: query, schema: {type: string}}
         - {name: token, in: query, schema: {type: string}}
+        - {name: reconnects, in: query, schema: {enum: [0, 1]}}
       responses:
         "302": {description: Sets a cookie; Location is a signed URL on a relay}
         default: {$ref: "#/components/responses/Problem"}
