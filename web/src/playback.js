@@ -2,7 +2,7 @@
 
 import { MediaDownload } from "./media_download.js";
 import { createPushPlayer } from "./push_player.js";
-import { sleepFor } from "./timing.js";
+import { waitUntil } from "./timing.js";
 import { selectAudioTrack } from "./transport_stream.js";
 
 // The demuxer and the decoder need this much video past the picture on screen, so the picture runs
@@ -10,7 +10,6 @@ import { selectAudioTrack } from "./transport_stream.js";
 const DECODE_LEAD_SECONDS = 0.2;
 // About what a new plan costs: a locate, a connection and a startup.
 const REPLAN_SECONDS = 1;
-const BUFFER_POLL_INTERVAL_MS = 20;
 
 /**
  * @typedef {object} PlaybackOptions
@@ -83,12 +82,18 @@ export class Playback {
 
   /** Downloads until the picture at the position is on screen. @param {AbortSignal} signal */
   async loadPicture(signal) {
-    if (this.#isAtTarget) return;
+    const video = this.#video;
+    // How many frames past the target the decoder needs depends on its thread count.
+    const hasPicture = () =>
+      this.#isAtTarget && !video.seeking && video.readyState >= video.HAVE_CURRENT_DATA;
+    if (hasPicture()) return;
     const loading = new AbortController();
     const loadingSignal = AbortSignal.any([signal, loading.signal]);
-    const skip = this.#skipToTarget(loadingSignal);
+    const picture = this.#skipToTarget(loadingSignal).then(() =>
+      waitUntil(hasPicture, loadingSignal),
+    );
     try {
-      await Promise.race([skip, this.#receiveToEnd(loadingSignal).then(() => skip)]);
+      await Promise.race([picture, this.#receiveToEnd(loadingSignal).then(() => picture)]);
     } finally {
       loading.abort();
     }
@@ -144,9 +149,8 @@ export class Playback {
     const video = this.#video;
     // The duration is finite once the demuxer has flushed the last frame.
     const hasLastFrame = () => this.#isComplete && Number.isFinite(video.duration);
-    while (this.getBufferedSeconds() < DECODE_LEAD_SECONDS && !hasLastFrame()) {
-      await sleepFor(BUFFER_POLL_INTERVAL_MS, signal);
-    }
+    const hasTarget = () => this.getBufferedSeconds() >= DECODE_LEAD_SECONDS;
+    await waitUntil(() => hasTarget() || hasLastFrame(), signal);
     const time = Math.min(
       this.#options.targetSeconds - this.#keyframeSeconds,
       this.#getBufferedEnd() - DECODE_LEAD_SECONDS,

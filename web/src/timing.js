@@ -1,6 +1,7 @@
 // Delays and retries.
 
 const MAX_RETRY_DELAY_MS = 1000;
+const POLL_INTERVAL_MS = 20;
 
 /** Rejects when `signal` aborts. @param {number} delayMs @param {AbortSignal} signal */
 export async function sleepFor(delayMs, signal) {
@@ -15,6 +16,11 @@ export async function sleepFor(delayMs, signal) {
     signal.addEventListener("abort", finishDelay);
   });
   signal.throwIfAborted();
+}
+
+/** Rejects when `signal` aborts. @param {() => boolean} condition @param {AbortSignal} signal */
+export async function waitUntil(condition, signal) {
+  while (!condition()) await sleepFor(POLL_INTERVAL_MS, signal);
 }
 
 /** The delay before the retry that follows one after `delayMs`. @param {number} delayMs */
