@@ -29,7 +29,7 @@ def test_a_burst_of_plays_keeps_every_promise() -> None:
 
 
 @pytest.mark.parametrize("network", NETWORKS)
-@pytest.mark.parametrize("name", ["deep_drop", "shared_link_drop"])
+@pytest.mark.parametrize("name", ["deep_drop", "unreported_drop", "shared_link_drop"])
 def test_a_drop_keeps_every_promise(name: str, network: str) -> None:
     report = simulate_scenario(SCENARIO_DIRECTORY / f"{name}.toml", network)
     assert report["first_violations"] == []
@@ -47,7 +47,7 @@ def test_a_drop_of_an_undeclared_link_keeps_every_promise(network: str, tmp_path
 
 
 @pytest.mark.parametrize("network", NETWORKS)
-@pytest.mark.parametrize("name", ["store_pause_in_drop"])
+@pytest.mark.parametrize("name", ["overlapping_failovers", "store_pause_in_drop"])
 def test_overlapping_failures_overbook_no_link(name: str, network: str) -> None:
     report = simulate_scenario(SCENARIO_DIRECTORY / f"{name}.toml", network)
     assert {key: report[key] for key in SAFETY_COUNTS} == dict.fromkeys(SAFETY_COUNTS, 0)

@@ -181,10 +181,11 @@ void OriginFetcher::CancelStaleReads(const std::string& origin, PendingReads& re
     const auto& [id, read] = *entry;
     if (RelayStream* stream = FindReader(reads, id)) {
       const Instant deadline = ComputeReadDeadline(*stream, read.offset, now);
-      const bool leaves_origin = is_silent && deadline < now + kMinGuardTimeAtSilentOrigin &&
-                                 (origin != stream->origins().current() ||
-                                  (!monitor_.IsSilentOrDown(stream->origins().alternate(), now) &&
-                                   TrySwitchOrigin(*stream, now)));
+      // A former origin can be slow without being silent, as after a deep drop of its link.
+      const bool leaves_origin = origin != stream->origins().current() ||
+                                 (is_silent && deadline < now + kMinGuardTimeAtSilentOrigin &&
+                                  !monitor_.IsSilentOrDown(stream->origins().alternate(), now) &&
+                                  TrySwitchOrigin(*stream, now));
       if (!leaves_origin && !IsNeededSooner(deadline, read.deadline, now)) {
         ++entry;
         continue;
