@@ -170,9 +170,8 @@ bool LoadShedder::IsEligible(const PlanOption& option, const ReportedStream& rep
   const PlannedStream& stream = *reported.stream;
   const Reservation& reservation = stream.reservation;
   if (!reservation.send || !state_.streams.GetEntry(stream.id).UsesLink(link_)) return false;
-  if (option.action == PlanAction::kSuspendDisconnected) {
-    return !reported.position.is_connected || !reported.position.clock_origin;
-  }
+  if (option.action == PlanAction::kSuspendDisconnected) return !reported.IsPlaying();
+  if (option.action == PlanAction::kExtendStartup) return reported.CanExtendStartup();
   if (!reported.CanChangeSchedule()) return false;
   switch (option.action) {
     case PlanAction::kAddRelayBuffer:
@@ -188,8 +187,6 @@ bool LoadShedder::IsEligible(const PlanOption& option, const ReportedStream& rep
              (option.priority >= Priority::kUrgent ||
               (reservation.rendition() <= reservation.splices.front().rendition &&
                reported.CanChangeRelay()));
-    case PlanAction::kExtendStartup:
-      return reported.CanExtendStartup();
     default:
       return option.renditions != Renditions::kLower ||
              reservation.rendition() < stream.renditions.lowest;
@@ -370,9 +367,9 @@ void LoadShedder::ParkIdleStreams(const PlanOption& option) {
 void LoadShedder::ShedLateStreams(const PlanOption& option) {
   std::vector<ReportedStream*> candidates;
   for (ReportedStream& reported : streams_) {
-    // That includes a stream whose startup has just been extended: it may begin to play first.
+    // That includes a viewer that has yet to connect, which may begin to play within the backlog.
     if (state_.streams.GetEntry(reported.stream->id).UsesLink(link_) &&
-        (reported.change || reported.CanChangeSchedule())) {
+        (reported.change || reported.CanChangeSchedule() || reported.IsStarting())) {
       candidates.push_back(&reported);
     }
   }

@@ -31,7 +31,7 @@ const HopSchedule& GetHopSchedule(const Reservation& reservation, ResourceId lin
 }
 
 bool ReportedStream::CanChangeSchedule() const {
-  return stream->reservation.send && position.is_connected && position.clock_origin &&
+  return stream->reservation.send && IsPlaying() &&
          position.offset < ComputeEndOffset(stream->ladder, position.splices.back());
 }
 
@@ -43,7 +43,8 @@ bool ReportedStream::CanExtendStartup() const {
   const StreamSplice& start = position.splices.front();
   const Duration disconnection_delay =
       progress->GetNetworkDelay() + kUsualLogDelay + kSlowestAccessPath.round_trip / 2;
-  return !stream->is_stock_player && start.stream_offset == 0_B &&
+  return (CanChangeSchedule() || IsStarting()) && !stream->is_stock_player &&
+         start.stream_offset == 0_B &&
          position.clock + disconnection_delay < GetSpliceKeyframe(stream->ladder, start).time;
 }
 

@@ -20,7 +20,10 @@ struct ReportedStream {
   Duration EstimateBufferedTime() const {
     return wavelength::EstimateBufferedTime(stream->ladder, position);
   }
-  // True if the viewer is connected and playing, and bytes remain to be sent.
+  bool IsPlaying() const { return position.is_connected && position.clock_origin; }
+  // True if the stream has a schedule, of which its viewer has no byte yet.
+  bool IsStarting() const { return stream->reservation.send && position.offset == 0_B; }
+  // True if the viewer is playing, and bytes remain to be sent.
   bool CanChangeSchedule() const;
   // True if the viewer will reconnect, and has buffered enough to do so without a stall.
   bool CanChangeRelay() const;
