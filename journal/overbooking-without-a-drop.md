@@ -45,6 +45,8 @@ Waiting for the renegotiator's final round, 700 ms in, was rejected without a tr
 pending stream for that long. Within 3 s of a drop on its path, a change is still logged at the deadline, since P3 covers
 that link. In 4,000 single-fault seeds with only the first fix, no change reached the deadline without room.
 
+[The order of the log](log-order.md) replaces that exception.
+
 ## A reconnection in the spare
 
 `RandomOperationsTest` failed in 5 of 1,500 seeds. In four, a playing stream reconnected on a full link, and was

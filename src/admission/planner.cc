@@ -348,6 +348,16 @@ bool Planner::UsesResource(StreamId id, ResourceId resource) const {
          std::ranges::count(description.relays, entry.path.relay) > 0;
 }
 
+bool Planner::IsPathCongested(StreamId id, LedgerTime now) const {
+  PlannerState& state = components_->state;
+  const auto is_congested = [&](const Claim& claim) {
+    const ResourceBudget& budget = claim.resource->budget;
+    return !claim.is_backup() && (budget.is_saturated || now < budget.congested_until);
+  };
+  return std::ranges::any_of(state.ledger.ListClaims(state.streams.Get(id).reservation),
+                             is_congested);
+}
+
 void Planner::WriteReservation(StreamId id, pb::Reservation& reservation) const {
   EncodeReservation(components_->state.streams.Get(id), reservation);
 }

@@ -95,6 +95,8 @@ class Planner {
   StreamSummary SummarizeStream(StreamId id) const;
   // True if the stream loads `resource` while no node has failed.
   bool UsesResource(StreamId id, ResourceId resource) const;
+  // True if a link of the stream is saturated, or has just had a large drop.
+  bool IsPathCongested(StreamId id, LedgerTime now) const;
   void WriteReservation(StreamId id, pb::Reservation& reservation) const;
   // Log replay: inserts, replaces or (STREAM_ENDED) erases, with no planning and no capacity check.
   void RestoreStream(StreamId id, std::shared_ptr<const PlacedTitle> title,

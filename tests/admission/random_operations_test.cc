@@ -148,6 +148,15 @@ TestNetwork DrawNetwork(const AdmissionConfig& config, uint64_t seed) {
                        .relay_egress = draw_rate(),
                        .relay_buffer = 16_MiB * (1 + random.DrawIndex(16))});
   network.random = random;
+  for (size_t count = seed % 3; count > 0; --count) {
+    std::vector<NodeIndex> origins;
+    std::vector<NodeIndex> relays;
+    for (NodeIndex node = 0; node < network.nodes.size(); ++node) {
+      if (random.DrawBernoulli(0.6))
+        (node < network.GetRelay(0) ? origins : relays).push_back(node);
+    }
+    network.AddSharedLink(draw_rate(), origins, relays);
+  }
   if (has_worker) network.planner.StartLedgerWorker();
   return network;
 }

@@ -82,6 +82,9 @@ TEST_P(SharedLinkTest, ADropChangesOnlyTheStreamsThatCrossTheLink) {
   network.SetLimit(link, 300_Mbps);
   network.RunFor(1s);
 
+  for (const auto& [id, reservation] : network.log) {
+    EXPECT_EQ(network.planner.IsPathCongested(id, network.now), crossing.contains(id));
+  }
   EXPECT_TRUE(ReferenceLedger(network).FitsCapacity());
   EXPECT_TRUE(network.FindStreamsInState(pb::STREAM_SUSPENDED).empty());
   ASSERT_FALSE(network.FindDowngradedStreams().empty());

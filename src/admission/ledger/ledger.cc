@@ -10,6 +10,7 @@ constexpr Duration kClosureDuration = 1500ms;
 
 // How long a large drop blocks upgrades. The node has already held an increase down.
 constexpr Duration kHoldDownDuration = 15s;
+constexpr Duration kCongestionPeriod = 3s;
 
 constexpr double kMaxSeekReserveFraction = 0.15;
 
@@ -43,8 +44,9 @@ Ledger::ScopedLink& Ledger::GetSharedLink(SharedLinkIndex index) {
 }
 
 void Ledger::SetCapacity(NodeIndex node, const NodeDescription& description) {
-  SetBudget({node, ResourceKind::kEgress}, description.egress);
-  SetBudget({node, ResourceKind::kIngress}, description.ingress);
+  const bool is_relay = description.role == pb::ROLE_RELAY;
+  SetBudget({node, ResourceKind::kEgress}, description.egress, is_relay);
+  SetBudget({node, ResourceKind::kIngress}, description.ingress, is_relay);
   ResourceBudget& buffer = GetResource({node, ResourceKind::kBuffer}).budget;
   const LoadUnits size = scale_.ConvertCapacity(description.buffer_size.count());
   if (size < buffer.limit) buffer.capacity_lost_at = now();
@@ -64,7 +66,7 @@ void Ledger::SetSharedLink(SharedLinkIndex index, LinkScope scope) {
   SetBudget(link.resource.id, link.scope.description.budget.value_or(LinkBudget()));
 }
 
-void Ledger::SetBudget(ResourceId id, const LinkBudget& link) {
+void Ledger::SetBudget(ResourceId id, const LinkBudget& link, bool is_relay_link) {
   ResourceBudget& budget = GetResource(id).budget;
   const LoadUnits measured = scale_.ConvertCapacity(std::min(link.measured, link.limit).count());
   if (measured < budget.measured) budget.capacity_lost_at = now();
@@ -76,6 +78,10 @@ void Ledger::SetBudget(ResourceId id, const LinkBudget& link) {
   if (IsLargeDrop(budget.limit_before_drop, budget.limit)) {
     StartHoldDown(id);
     budget.limit_before_drop = 0;
+    // A shard's share of any other link also falls in an exchange, but not below its load.
+    if (is_relay_link || GetResource(id).FindOvercommitment() > 0) {
+      budget.congested_until = now() + kCongestionPeriod;
+    }
   }
   budget.limit_before_drop = std::max(budget.limit_before_drop, budget.limit);
 }

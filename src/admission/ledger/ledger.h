@@ -107,7 +107,7 @@ class Ledger {
   }
   void AddNodes(size_t node_count);
   ScopedLink& GetSharedLink(SharedLinkIndex index);
-  void SetBudget(ResourceId id, const LinkBudget& link);
+  void SetBudget(ResourceId id, const LinkBudget& link, bool is_relay_link = false);
   void UpdateBackupShare(const Claim& claim, LoadUnits sum);
 
   const LoadScale scale_;

@@ -32,6 +32,7 @@ struct ResourceBudget {
   LedgerTime first_arrival_time = LedgerTime::max();
   // Until then, the limit has fallen too recently for an upgrade.
   LedgerTime hold_down_until = LedgerTime::min();
+  LedgerTime congested_until{};     // Until then, a large drop may have left its streams late.
   LoadUnits limit_before_drop = 0;  // The highest since the last large drop.
   // How long the bytes that the node had handed to the link at its last report delay later ones.
   Duration queue_delay{};

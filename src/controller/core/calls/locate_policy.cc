@@ -38,9 +38,9 @@ bool HasRelayRestarted(const LeaderContext& context, const StreamEntry& entry) {
 
 // Only once, so that a relay that has failed as well is left after a second silence timeout.
 bool MayBeCongested(const LeaderContext& context, const StreamEntry& entry) {
-  const std::optional<StreamPath> path = context.planner.SummarizeStream(entry.id).path;
-  return entry.revision.cause != pb::CAUSE_RECONNECT && path &&
-         context.nodes.IsPathCongested(*path, context.ledger_time());
+  return entry.revision.cause != pb::CAUSE_RECONNECT && entry.relay &&
+         context.nodes[*entry.relay].reachability == NodeAvailability::kUp &&
+         context.planner.IsPathCongested(entry.id, context.ledger_time());
 }
 
 // Whether the client, or a recent change of its stream, names a failed node. Playback must then

@@ -8,7 +8,6 @@
 namespace wavelength {
 namespace {
 
-constexpr Duration kCongestionPeriod = 3s;
 // A longer queue of an ingress link consists of reads that still wait at the origins in deadline
 // order.
 constexpr Duration kMaxIngressQueueDelay = 1500ms;
@@ -104,15 +103,6 @@ std::optional<ResourceId> NodeTable::FindLink(std::string_view name) const {
 
 std::string NodeTable::FormatResource(ResourceId resource) const {
   return planner_.FormatResource(resource);
-}
-
-bool NodeTable::IsPathCongested(const StreamPath& path, LedgerTime now) const {
-  const auto has_dropped = [&](NodeIndex node) {
-    const std::optional<LedgerTime>& time = nodes_[node].severe_drop_time;
-    return time && now - *time < kCongestionPeriod;
-  };
-  return nodes_[path.relay].reachability == NodeAvailability::kUp &&
-         (has_dropped(path.relay) || has_dropped(path.origin));
 }
 
 void NodeTable::UpdatePlanner(NodeIndex index, LedgerTime now) {

@@ -65,8 +65,6 @@ class NodeTable {
   std::optional<ResourceId> FindLink(std::string_view name) const;
   std::string FormatResource(ResourceId resource) const;
   bool HasRegion(std::string_view region) const { return regions_.contains(region); }
-  // Whether the path's relay is up, and the path has just had a severe capacity drop.
-  bool IsPathCongested(const StreamPath& path, LedgerTime now) const;
 
  private:
   void UpdatePlanner(NodeIndex index, LedgerTime now);
