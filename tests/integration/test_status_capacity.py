@@ -35,6 +35,21 @@ def test_full_origins_rank_first_and_are_the_regions_bottleneck(start_cluster, b
     browser.wait_for_text("#resource-rows tr", "origin-")
 
 
+def test_full_shared_link_is_shown_like_a_nodes_link(start_cluster, browser):
+    cluster = start_cluster({"catalog": CATALOG, "admission": {"max_cache_fraction": 0},
+                             "link": [{"name": "backbone", "rate": "40 Mb/s"}]})
+    browser.open_console(cluster)
+    assert fill_cluster(cluster).json()["resource"] == "backbone"
+    status, samples = get_status(cluster), scrape_metrics(cluster)
+    link = find_entry(status["resources"], "backbone")
+    assert link["stream_count"] == status["shards"][0]["stream_count"] > 0
+    assert find_entry(status["regions"], "region-0")["bottleneck"] == "backbone"
+    assert sum_samples(samples, "resource_reserved_bps", "backbone") > link["limit_bps"] / 3
+    browser.wait_for_text("#resource-rows tr", "backbone")
+    browser.find_match(".cells a[title^=backbone]").click()
+    browser.wait_for_text("#resource-summary", "kept for failover")
+
+
 def test_queue_timeout_is_a_refusal(start_cluster):
     cluster = start_cluster({"catalog": CATALOG, "admission": {"max_cache_fraction": 0},
                              "topology": {"relay_count": 1, "relay_egress": "10 Mb/s"}})

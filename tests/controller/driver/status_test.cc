@@ -5,14 +5,17 @@
 #include "controller/driver/status/resource_history.h"
 #include "controller/driver/status/status_format.h"
 #include "controller/driver/status/status_merge.h"
+#include "controller/driver/status/status_metrics.h"
 #include "tests/controller/core/scripted_shard.h"
 
 namespace wavelength {
 namespace {
 
 namespace json = boost::json;
+using ::testing::AllOf;
 using ::testing::ElementsAre;
 using ::testing::Field;
+using ::testing::HasSubstr;
 
 ShardReport MakeReport(ScriptedShard& shard, size_t controller_index) {
   return {.status = shard.controllers[controller_index].core->GetStatus(shard.now)};
@@ -50,6 +53,27 @@ TEST(ShardReport, StandbyShowsConnectedNodesAsUp) {
   shard.RunFor(1s);
   EXPECT_THAT(ListProblems(MakeReport(shard, 1)),
               ElementsAre(Field(&ClusterProblem::kind, "not_admitting")));
+}
+
+TEST(ShardReport, NamesADroppedSharedLinkWithItsLossAndViewers) {
+  ShardReport report{.status = {.is_leader = true}};
+  ResourceStatus& link = report.status.shared_links.emplace_back().resource;
+  link = {.name = "backbone", .kind = ResourceKind::kSharedLink};
+  link.whole_link.set_nominal_bps((10_Gbps).count());
+  link.whole_link.set_measured_bps((6_Gbps).count());
+  link.whole_link.set_limit_bps((9500_Mbps).count());
+  EXPECT_THAT(ListProblems(report), ElementsAre());
+
+  link.whole_link.set_limit_bps((6_Gbps).count());
+  report.statistics.changed_viewer_counts["backbone"] = 3000;
+  (*report.statistics.summary.mutable_changed_viewers())["backbone"] = {};
+  const ClusterProblem problem = ListProblems(report).at(0);
+  EXPECT_EQ(problem.subject, "backbone");
+  EXPECT_EQ(problem.description, "capacity dropped by 40%, from 10 Gb/s to 6 Gb/s");
+  EXPECT_EQ(problem.viewer_count, 3000);
+  EXPECT_THAT(FormatStatusMetrics(report),
+              AllOf(HasSubstr(R"(loss_ratio{resource="backbone",shard="0"} 0.4)"),
+                    HasSubstr(R"({kind="link_dropped",resource="backbone",shard="0"} 3000)")));
 }
 
 TEST(LogStatistics, ContinuesAnEarlierSummaryWithoutCountingABatchTwice) {
