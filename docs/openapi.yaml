@@ -528,6 +528,12 @@ components:
         content_hash: {type: string}
         frame_count: {type: integer}
         audio_languages: {$ref: "#/components/schemas/Strings"}
+        audio_tracks:
+          type: array
+          items:
+            properties:
+              language: {type: string}
+              role: {enum: [main, description, hearing_impaired, commentary]}
         subtitle_languages: {$ref: "#/components/schemas/Strings"}
         origins: {$ref: "#/components/schemas/Strings"}
         damaged_origins: {$ref: "#/components/schemas/Strings"}

@@ -18,9 +18,9 @@ def get_versions(cluster: Cluster) -> dict[str, str]:
 def test_a_drained_origin_leaves_no_title_under_replicated(
         start_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
     cluster = start_cluster({"catalog": {"title_count": 8, "duration_s": 2},
-                             "topology": {"origin_count": 4, "site_count": 2}}, ["--loopback"])
+                             "topology": {"origin_count": 4}}, ["--loopback"])
     run_ingest(cluster, *(write_trace(tmp_path / f"film-{index}.csv") for index in range(8)))
-    assert get_status(cluster)["catalog"]["dependent_titles_by_origin"]["origin-0"] > 0
+    assert list(cluster.directory.glob("data/origin-0/titles/*"))
 
     cluster.run_command("drain", "origin-0")
     cluster.run_command("fault", "kill", "origin-0")

@@ -1,6 +1,7 @@
 """Damages the files of running origins, and checks what viewers and operators get."""
 
 import contextlib
+import os
 import subprocess
 from collections.abc import Iterator
 from pathlib import Path
@@ -8,7 +9,7 @@ from typing import Any
 
 import pytest
 
-from api_support import get_status
+from api_support import get_status, list_events
 from harness import EXECUTABLE, Cluster, wait_until
 from media_support import generate_clip, run_ingest, wait_for_reservation
 
@@ -98,6 +99,7 @@ def test_a_stream_leaves_two_origins_that_cannot_repair_their_copies(
             incoming = cluster.directory / "data" / origin / "incoming"
             incoming.rmdir()
             incoming.touch()
+            stack.callback(incoming.mkdir, exist_ok=True)
             stack.callback(incoming.unlink)
             overwrite_block(directories[origin] / "rendition-0.ts", 0.7)
         assert "stalls: 0" in player.communicate(timeout=60)[1]
@@ -127,6 +129,25 @@ def test_a_title_without_an_intact_copy_fails_until_it_is_ingested_again(
     publish_title(cluster, clip, "lost")
     wait_until(lambda: get_catalog(cluster)["damaged_count"] == 0)
     cluster.run_command("play", "lost", "--position", "11")
+
+
+def test_cache_fills_hold_no_damaged_byte(cluster: Cluster, clip: Path) -> None:
+    directories = publish_title(cluster, clip, "pinned")
+    files = [directories[origin] / "rendition-0.ts" for origin in ORIGINS]
+    expected = files[0].read_bytes()
+    for index, path in enumerate(files):
+        status = path.stat()
+        overwrite_block(path, 0.2 * (index + 1))
+        os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+    cluster.run_command("pin", "pinned")
+
+    def count_fill_events() -> int:
+        return sum(event.get("cause") == "cache_fill" and event.get("title") == "pinned"
+                   for event in list_events(cluster))
+
+    # A start and a completion, for two renditions on three relays.
+    wait_until(lambda: count_fill_events() >= 2 * 2 * 3, timeout=60)
+    assert cluster.run_command("play", "pinned", "--output", "-", text=False).stdout == expected
 
 
 def test_damaged_subtitles_are_not_served(cluster: Cluster, clip: Path) -> None:

@@ -148,3 +148,24 @@ def test_failed_subtitle_download_is_reported_and_can_be_retried(cluster, browse
     browser.block_urls()
     menu.select_by_visible_text("English")
     wait_until(lambda: browser.read_video("textTracks[0]?.activeCues?.[0]?.text") == "Hello")
+
+
+def test_title_whose_audio_starts_late_plays_from_its_first_picture(cluster, browser, tmp_path):
+    subprocess.run(
+        ["ffmpeg", "-v", "error", "-f", "lavfi", "-i", "color=red:s=160x90:d=3[a];"
+         "color=blue:s=160x90:d=7[b];[a][b]concat", "-itsoffset", "5", "-f", "lavfi",
+         "-i", "sine=d=5", tmp_path / "late.mp4"], check=True)
+    run_ingest(cluster, tmp_path / "late.mp4")
+    browser.get(f"{cluster.url}/#title=late")
+    play_button = browser.find_match("#play")
+    browser.execute_script("""
+        const video = document.querySelector("video");
+        video.addEventListener("playing", () => {
+          const canvas = new OffscreenCanvas(1, 1).getContext("2d");
+          canvas.drawImage(video, 0, 0, 1, 1);
+          const [red, , blue] = canvas.getImageData(0, 0, 1, 1).data;
+          window.firstPicture = {time: video.currentTime, isRed: red > blue};
+        }, {once: true});""")
+    play_button.click()
+    first_picture = wait_until(lambda: browser.execute_script("return window.firstPicture"))
+    assert first_picture["isRed"] and first_picture["time"] < 0.5
