@@ -82,7 +82,7 @@ Result<std::shared_ptr<const Replica>> OpenReplica(const fs::path& directory, co
   WL_RETURN_IF_ERROR(ValidateManifest(manifest));
   *manifest.add_files() = DescribeManifestFile(bytes);
 
-  const auto replica = std::make_shared<Replica>(Replica{manifest.title_id(), manifest.version()});
+  auto replica = std::make_shared<Replica>(Replica{manifest.title_id(), manifest.version()});
   if (former && former->title && former->title->VerifyChecksums()) replica->title = former->title;
   std::error_code ignored;
   const auto verification_time = fs::last_write_time(directory / kManifestName, ignored);

@@ -37,7 +37,8 @@ def test_restore_keeps_the_changes_since_the_backup(
     names = ("kept", "replaced", "withdrawn")
     run_ingest(cluster, *(write_trace(tmp_path / f"{name}.csv", 25) for name in names))
     cluster.run_command("backup", tmp_path / "backup")
-    run_ingest(cluster, *(write_trace(tmp_path / f"{name}.csv", 50) for name in ("added", "replaced")))
+    for name in ("added", "replaced"):
+        run_ingest(cluster, write_trace(tmp_path / f"{name}.csv", 50))
     run_ingest(cluster, "--remove", "withdrawn")
     expected = get_versions(cluster)
 

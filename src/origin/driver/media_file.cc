@@ -48,7 +48,7 @@ class RangeSource final : public MediaSource {
 
 Result<std::shared_ptr<const MediaFile>> MediaFile::Open(ReplicaFile& replica_file) {
   WL_ASSIGN_OR_RETURN(VerifyingReader reader, replica_file.Open());
-  const std::shared_ptr<MediaFile> file(new MediaFile(std::move(reader)));
+  std::shared_ptr<MediaFile> file(new MediaFile(std::move(reader)));
   const size_t size = file->size().count();
   void* address = mmap(nullptr, size, PROT_READ, MAP_SHARED, file->reader_.descriptor(), 0);
   if (address == MAP_FAILED) return MakeSystemError("map " + replica_file.expected().name());
