@@ -88,7 +88,11 @@ A stall must end within 3 s of a failure. These took 3.0 to 3.6 s in simulation.
 
 Our first threshold for stalling at once was 12 round trips, and 3 of 240 runs with about 45 failovers each still failed.
 20 round trips fixed the failovers, but stalled viewers that a drain moved with 1 s buffered: 12 stalls in 2,500 seeds,
-of which we traced some to this. So the threshold is 20 after a silence, and 10 otherwise.
+of which we traced some to this. Half of the threshold after a reset avoided those, but a relay that has lost its
+origins resets too, and 2 of 24 such runs failed. So the threshold is 20 throughout, and a drain waits for the video.
+
+In one more run, a backup relay's write to a healthy viewer waited 1.2 s behind the failovers' writes, and that client
+timed out. A waiting stream now gets one byte ahead of the queue.
 
 Rebuffering on the open connection would save the second locate. It was not built: the client's clock would then be
 behind the relay's, and a buffer of 1 MiB would overflow before it held enough for a reconnection.

@@ -236,13 +236,6 @@ TEST_F(ClientCoreTest, DistantClientStallsAtOnceIfItsBufferCannotCoverAReconnect
   EXPECT_EQ(GetLastCall().failed_relay, "relay-0");
 }
 
-TEST_F(ClientCoreTest, DistantClientKeepsPlayingThroughAResetThatFollowsAFrame) {
-  StartDistantPlayback(*this, /*round_trip=*/60ms, /*frame_count=*/8);
-  DeliverFrames(1);
-  core.HandleMediaFailure(MediaFailure::kConnectionLost, now);
-  EXPECT_TRUE(GetLastCall().client_position->is_playing);
-}
-
 TEST_F(ClientCoreTest, ClientWithLittleVideoAsksAgainAboutASilentRelay) {
   StartPlayback(/*buffered_frame_count=*/8);
   AdvanceClock(300ms);

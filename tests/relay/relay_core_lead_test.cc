@@ -80,6 +80,20 @@ TEST_F(RelayLeadTest, StepsShortenBeforeAPeakDrainsASmallClientBuffer) {
   }
 }
 
+TEST_F(RelayLeadTest, ViewerWhoseWritesWaitBehindStartingStreamsGetsKeepalives) {
+  const Viewer& viewer = PlayStream(MakePlan(1));
+  RunFor(30s);
+  resources_.egress_pacer().SetRate(kRate * 10);
+  for (StreamId id = 2; id <= 15; ++id) PlayStream(MakeLeadingPlan(id));
+  const Bytes size = viewer.size();
+  RunFor(4s);
+  ASSERT_LT(viewer.size() - size, kRate * 2s);
+  EXPECT_LT(now_ - viewer.write_times.back(), 1300ms);
+  for (size_t i = 1; i < viewer.write_times.size(); ++i) {
+    EXPECT_LT(viewer.write_times[i] - viewer.write_times[i - 1], 1300ms);
+  }
+}
+
 TEST_F(RelayLeadTest, LeadsUseUpToHalfOfTheIdleCapacity) {
   const Bytes lead = MeasureTotalLead(/*stream_count=*/300, 1500ms);
   EXPECT_GT(lead, 15_Mbps * 1500ms);

@@ -201,7 +201,7 @@ void ClientCore::HandleSilenceReply(const StreamReply& reply, Instant now) {
   if (!reply.is_connected) return HandleMediaFailure(MediaFailure::kConnectionLost, now);
   // A client with video for the whole timeout and a reconnection gains nothing from a repetition.
   if (!playout_.HasVideoFor(silence_deadline_ - now + kMaxWriteInterval +
-                            timeouts_.GetReconnectTime(/*with_losses=*/true))) {
+                            timeouts_.GetReconnectTime())) {
     silence_query_time_ = now + kSilenceQueryInterval;
   }
 }
@@ -222,10 +222,7 @@ void ClientCore::HandleMediaData(Bytes size, std::span<const ParsedFrame> frames
   playout_.AddData(size, frames, now);
   // After a stall the relay's clock is ahead, and its schedule would overflow the buffer.
   if (!playout_.is_clock_running()) return ReconnectMedia(now);
-  if (!frames.empty()) {
-    reconnect_count_ = 0;
-    frame_arrival_time_ = now;
-  }
+  if (!frames.empty()) reconnect_count_ = 0;
   if (!is_playing() && now >= locate_time_ + kStartupReplanInterval &&
       playout_.GetNextDeadline() >= now + kStartupReplanInterval) {
     if (playout_.is_connected()) ReportEvent(kStartupReplanned, now);
@@ -247,11 +244,8 @@ void ClientCore::HandleMediaFailure(MediaFailure failure, Instant now) {
   if (!has_connection()) return;
   // One rejection usually means that a newer plan has replaced the token.
   has_relay_failed_ = failure == MediaFailure::kConnectionLost || reconnect_count_ > 0;
-  // A stall during the reconnection would need a second one. After a silence, that misses the bound
-  // of a failover.
-  const bool was_silent =
-      now - frame_arrival_time_ >= timeouts_.GetOverdueTime(/*has_ample_buffer=*/false);
-  playout_.StallUnlessBuffered(timeouts_.GetReconnectTime(/*with_losses=*/was_silent));
+  // A stall during the reconnection would need a second one, and miss the bound of a failover.
+  playout_.StallUnlessBuffered(timeouts_.GetReconnectTime());
   ReconnectMedia(now);
 }
 

@@ -102,7 +102,6 @@ class ClientCore final : private PlayoutListener {
   Phase phase_ = Phase::kRequesting;
   Playout playout_;
   Instant locate_time_;
-  Instant frame_arrival_time_;
   Instant silence_deadline_;                     // Of the media connection.
   Instant overdue_time_;                         // Of its next write.
   Instant silence_query_time_ = Instant::max();  // When to ask a controller about the silence.

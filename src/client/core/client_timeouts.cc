@@ -20,7 +20,8 @@ constexpr Duration kOverdueLead = 400ms;
 static_assert(kAmpleBufferSilenceTimeout - kOverdueLead > kAmpleBufferWriteInterval);
 
 // A call and a media request on new connections, the plan, and slow start up to a keyframe.
-constexpr int kReconnectRoundTripCount = 2 * (kHandshakeRoundTripCount + 1) + 1 + 3;
+// Retransmissions can take as long again.
+constexpr int kReconnectRoundTripCount = 2 * (2 * (kHandshakeRoundTripCount + 1) + 1 + 3);
 
 }  // namespace
 
@@ -61,9 +62,8 @@ Duration ClientTimeouts::GetOverdueTime(bool has_ample_buffer) const {
   return timeout - kOverdueLead + GetRoundTrip();
 }
 
-Duration ClientTimeouts::GetReconnectTime(bool with_losses) const {
-  const Duration time = kReconnectRoundTripCount * GetRoundTrip() * (with_losses ? 2 : 1);
-  return std::min(time, kRelaySilenceTimeout);
+Duration ClientTimeouts::GetReconnectTime() const {
+  return std::min(kReconnectRoundTripCount * GetRoundTrip(), kRelaySilenceTimeout);
 }
 
 }  // namespace wavelength

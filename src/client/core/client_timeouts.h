@@ -28,8 +28,8 @@ class ClientTimeouts {
   // From the last media byte until a write is overdue, and the client asks a controller whether the
   // relay still has its connection; see journal/failover-time.md.
   Duration GetOverdueTime(bool has_ample_buffer) const;
-  // From a locate until frames arrive again. Retransmissions can double it.
-  Duration GetReconnectTime(bool with_losses) const;
+  // From a locate until frames arrive again, despite lost packets.
+  Duration GetReconnectTime() const;
 
  private:
   Duration GetRoundTrip() const;

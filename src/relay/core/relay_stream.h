@@ -36,6 +36,7 @@ class RelayStream {
     int step_phase = 0;
     std::optional<Instant> write_deadline;
     bool is_write_deferred = false;  // A due write waits for the origin.
+    bool needs_extra_step = false;   // It waits for the origin or for the link.
     std::optional<Instant> read_deadline;
   };
 

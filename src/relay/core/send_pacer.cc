@@ -90,6 +90,10 @@ Duration SendPacer::GetStallClock(Bytes offset) const {
   return due_clock + std::min(guard_time_, EvaluateGuardRamp(plan_.initial_guard, due_clock));
 }
 
+bool SendPacer::IsKeepaliveDue(Instant now) const {
+  return viewer_.is_connected() && now - viewer_.write_time() >= kKeepaliveInterval;
+}
+
 // A congested origin serves the streams with the most guard time last. Their viewers must not take
 // that for a failure of the relay, so the last available bytes are sent one at a time.
 Bytes SendPacer::WithholdKeepalives(Bytes end_offset, Instant now) const {
@@ -98,9 +102,8 @@ Bytes SendPacer::WithholdKeepalives(Bytes end_offset, Instant now) const {
       available_end >= std::min(viewer_.end_offset(), plan_.end_offset)) {
     return end_offset;
   }
-  const bool is_keepalive_due = now - viewer_.write_time() >= kKeepaliveInterval;
   return std::min(end_offset, std::max(available_end - kKeepaliveReserve,
-                                       window_.sent_offset() + (is_keepalive_due ? 1_B : 0_B)));
+                                       window_.sent_offset() + (IsKeepaliveDue(now) ? 1_B : 0_B)));
 }
 
 bool SendPacer::IsDrained() const {

@@ -34,6 +34,8 @@ class SendPacer {
   }
   // The stream clock at which the viewer would stall without the byte at `offset`.
   Duration GetStallClock(Bytes offset) const;
+  // Whether a viewer has waited for a byte long enough to get a keepalive.
+  bool IsKeepaliveDue(Instant now) const;
   // Lowers `end_offset` by the bytes that are withheld as keepalives. Requires a viewer.
   Bytes WithholdKeepalives(Bytes end_offset, Instant now) const;
   // Whether the window has nothing left to send but keepalives, before the stream's end.

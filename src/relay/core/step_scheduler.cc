@@ -23,7 +23,7 @@ static_assert(kLongestInterval / 2 <= kMaxWriteInterval);
 constexpr int kPhaseStride = 7;
 
 // Two of the longest intervals without a write would exceed the client's silence timeout, so a
-// deferred write gets an extra step this long before the next.
+// write that waits gets an extra step this long before the next.
 constexpr Duration kDeferralLead = kLongestInterval * 3 / 4;
 
 // The longest interval needs the client's longer silence timeout. So the client must hold
@@ -75,7 +75,7 @@ void StepScheduler::ScheduleNextStep(RelayStream& stream, Instant now) {
       interval;
   if (std::exchange(state.step_time, time) != time) queue_.Push(time, stream.id());
   const Instant deferral_end = time - kDeferralLead;
-  if (state.is_write_deferred && deferral_end > now) queue_.Push(deferral_end, stream.id());
+  if (state.needs_extra_step && deferral_end > now) queue_.Push(deferral_end, stream.id());
 }
 
 RelayStream* StepScheduler::PopDueStream(Instant now) {
@@ -85,7 +85,7 @@ RelayStream* StepScheduler::PopDueStream(Instant now) {
     if (!stream) continue;
     const RelayStream::QueueState& state = stream->queue_state();
     if (state.step_time == time ||
-        (state.is_write_deferred && state.step_time == time + kDeferralLead)) {
+        (state.needs_extra_step && state.step_time == time + kDeferralLead)) {
       return stream;
     }
   }

@@ -7,11 +7,16 @@ namespace wavelength {
 // When the due bytes have not all been fetched, one write after their read replaces two partial
 // ones. The write is deferred for one step at most.
 void ViewerSender::HandleStep(RelayStream& stream, Instant now) {
+  // A client takes a long wait behind more urgent writes for a failure of the relay.
+  if (stream.queue_state().write_deadline && stream.send_pacer().IsKeepaliveDue(now)) {
+    WriteNextRange(stream, /*max_size=*/1_B, now);
+  }
   bool& is_deferred = stream.queue_state().is_write_deferred;
   const bool is_incomplete =
       stream.window().GetAvailableEnd(stream.plan()) < stream.GetSendTarget();
   if (!is_incomplete || is_deferred) EnqueueStream(stream, now);
   is_deferred = is_incomplete;
+  stream.queue_state().needs_extra_step = is_incomplete || !resources_.egress_pacer().IsReady(now);
 }
 
 void ViewerSender::HandleFetched(RelayStream& stream, Instant now) {
@@ -19,6 +24,7 @@ void ViewerSender::HandleFetched(RelayStream& stream, Instant now) {
   if (!is_deferred) return;
   EnqueueStream(stream, now);
   is_deferred = stream.window().GetAvailableEnd(stream.plan()) < stream.GetSendTarget();
+  stream.queue_state().needs_extra_step = is_deferred || !resources_.egress_pacer().IsReady(now);
 }
 
 void ViewerSender::EnqueueStream(RelayStream& stream, Instant now) {
@@ -35,17 +41,17 @@ Instant ViewerSender::Flush(Instant now) {
     RelayStream* stream = queue_.Pop();
     if (!stream) continue;
     counters_.late_write_count += is_late;
-    WriteNextRange(*stream, now);
+    WriteNextRange(*stream, resources_.max_transfer_size(), now);
   }
   return Instant::max();
 }
 
-void ViewerSender::WriteNextRange(RelayStream& stream, Instant now) {
+void ViewerSender::WriteNextRange(RelayStream& stream, Bytes max_size, Instant now) {
   if (!stream.viewer().is_connected()) return;
   StreamWindow& window = stream.window();
   const Bytes end_offset =
       std::min(stream.send_pacer().WithholdKeepalives(stream.GetSendTarget(), now),
-               window.sent_offset() + resources_.max_transfer_size());
+               window.sent_offset() + max_size);
   const std::optional<MediaWrite> write = window.GetNextWrite(stream.plan(), end_offset);
   if (!write) return;
   stream.viewer().RecordWrite(now);

@@ -27,7 +27,7 @@ class ViewerSender {
   Instant Flush(Instant now);
 
  private:
-  void WriteNextRange(RelayStream& stream, Instant now);
+  void WriteNextRange(RelayStream& stream, Bytes max_size, Instant now);
 
   RelayResources& resources_;
   RelayEffects& effects_;
