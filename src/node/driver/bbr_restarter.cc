@@ -36,9 +36,13 @@ BbrRestarter::BbrRestarter(int descriptor)
       due_time_(UseBbrIfDistant(descriptor) ? ReadClock() + kRestartInterval : Instant::max()) {}
 
 void BbrRestarter::RestartIfDue(Instant now) {
-  if (now < due_time_ || !EvaluateSample(ReadSample(descriptor_))) return;
+  if (now < due_time_) return;
   RestartBbr(descriptor_);
   due_time_ = now + kRestartInterval;
+}
+
+void BbrRestarter::RestartIfDueAndIdle(Instant now) {
+  if (now >= due_time_ && EvaluateSample(ReadSample(descriptor_))) RestartIfDue(now);
 }
 
 bool BbrRestarter::EvaluateSample(const Sample& sample) {

@@ -22,8 +22,10 @@ class BbrRestarter {
   // Selects BBR if the peer of `descriptor`, which must outlive this object, is distant.
   explicit BbrRestarter(int descriptor);
 
-  // Call before a burst is written.
+  // Call one of these before a burst is written. The first is for a sender that knows the rate of
+  // its path and stays within it, so that queues and losses come from other traffic.
   void RestartIfDue(Instant now);
+  void RestartIfDueAndIdle(Instant now);
 
   // Whether to restart at `sample`. The startup phase overflows the queue of a slow link, so
   // restarts stop while more is retransmitted than random loss explains.

@@ -50,7 +50,7 @@ void ViewerConnection::BeginResponse(const MediaResponse& response, std::string_
 
 // A short write must mean a full socket, because the caller then waits until it is writable.
 Bytes ViewerConnection::WriteBody(const PoolMemory& memory, BufferRange range) {
-  bbr_restarter_.RestartIfDue(ReadClock());
+  bbr_restarter_.RestartIfDueAndIdle(ReadClock());
   const Bytes size = WriteWithinChunk(memory, range);
   const bool needs_next_chunk = is_chunked_ && remaining_chunk_size_ == 0_B && size < range.size;
   return needs_next_chunk ? size + WriteWithinChunk(memory, range.DropPrefix(size)) : size;
