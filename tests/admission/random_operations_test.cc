@@ -13,10 +13,16 @@ INSTANTIATE_TEST_SUITE_P(Policies, RandomOperationsTest, ListPolicies());
 constexpr int kFirstWorkerDigit = 6;
 constexpr int kOperationCount = 500;
 
-// --gtest_random_seed=N selects 1,000 seeds from N. The default seeds above 9 have found defects.
+// Networks have shared links from this seed on.
+constexpr uint64_t kFirstSharedLinkSeed = 10'000;
+
+// --gtest_random_seed=N selects 1,000 seeds from N. The default seeds from 43 to 1874 have found
+// defects.
 std::vector<uint64_t> ListSeeds() {
   const int first_seed = GTEST_FLAG_GET(random_seed);
-  if (first_seed == 0) return {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 43, 161, 782, 955, 1054, 1874};
+  if (first_seed == 0)
+    return {0,   1,   2,   3,    4,    5,      6,      7,      8,      9,     43,
+            161, 782, 955, 1054, 1874, 10'001, 10'002, 10'003, 10'008, 10'009};
   std::vector<uint64_t> seeds(1000);
   std::iota(seeds.begin(), seeds.end(), first_seed);
   return seeds;
@@ -148,7 +154,7 @@ TestNetwork DrawNetwork(const AdmissionConfig& config, uint64_t seed) {
                        .relay_egress = draw_rate(),
                        .relay_buffer = 16_MiB * (1 + random.DrawIndex(16))});
   network.random = random;
-  for (size_t count = seed % 3; count > 0; --count) {
+  for (size_t count = seed < kFirstSharedLinkSeed ? 0 : 1 + seed % 3; count > 0; --count) {
     std::vector<NodeIndex> origins;
     std::vector<NodeIndex> relays;
     for (NodeIndex node = 0; node < network.nodes.size(); ++node) {
