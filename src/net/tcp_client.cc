@@ -13,7 +13,7 @@ std::optional<TcpEndpoint>& GetSourceEndpoint() {
 
 Result<TcpEndpoint> ParseSourceEndpoint(const std::string& ip_address) {
   boost::system::error_code error;
-  const TcpEndpoint source(boost::asio::ip::make_address(ip_address, error), 0);
+  TcpEndpoint source(boost::asio::ip::make_address(ip_address, error), 0);
   if (!error) return source;
   return MakeInvalidArgument("the source address \"{}\" is not an IP address", ip_address);
 }

@@ -99,7 +99,7 @@ Status AuditRecorder::WaitForLogEnd(Instant deadline) {
 
 // Without the store, only the shard's controllers can know of later batches.
 Status AuditRecorder::WaitForPeersLogEnd(const Error& store_error) {
-  const Error error =
+  Error error =
       MakeError(ErrorCode::kUnavailable, "the end of the log is unknown: {}", store_error.message);
   if (GetState().end_sequence == 0) return error;
   for (const AuditPeer& peer : options_.peers) {
@@ -206,6 +206,7 @@ void AuditRecorder::StartFetch() {
   }
   if (gaps.empty()) return;
   std::vector<BatchSource> sources;
+  sources.reserve(options_.peers.size() + 1);
   for (const AuditPeer& peer : options_.peers) sources.push_back(peer.read_archive);
   sources.push_back(options_.log.read_batches);
   pending_fetch_ =
