@@ -1,5 +1,6 @@
 #include "net/certificate_set.h"
 
+#include <openssl/err.h>
 #include <openssl/ssl.h>
 #include <openssl/x509v3.h>
 
@@ -49,6 +50,10 @@ Result<SharedContext> LoadContext(const std::filesystem::path& ca_file,
   WL_CHECK(context != nullptr);
   SharedContext result(context, SSL_CTX_free);
   SSL_CTX_set_min_proto_version(context, TLS1_2_VERSION);
+  // Cheap groups first, whatever order the host's configuration has. A handshake with P-384 takes
+  // several times the CPU time; see journal/connection-eviction.md. The call fails, and the host's
+  // list remains, if the host's providers lack one of these groups.
+  if (SSL_CTX_set1_groups_list(context, "X25519:P-256:P-384:P-521") != 1) ERR_clear_error();
   SSL_CTX_set_options(context, SSL_OP_NO_RENEGOTIATION);
   SSL_CTX_set_mode(context, SSL_MODE_ENABLE_PARTIAL_WRITE | SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER |
                                 SSL_MODE_RELEASE_BUFFERS);

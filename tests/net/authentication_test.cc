@@ -43,6 +43,21 @@ TEST_P(AuthenticationTest, RejectsAnotherSecret) {
   }
 }
 
+TEST_P(AuthenticationTest, NodeReplacesConnectionsThatDoNotAuthenticate) {
+  const SecretFiles files(MakeFlatSecret());
+  std::promise<AuthenticatedPeer> peer;
+  const auto server =
+      StartAuthenticatedServer({.tls = GetTls(), .max_connection_count = 5}, files.secret,
+                               kNodeKeyPath, std::bind_front(RecordPeer, std::ref(peer)))
+          .value();
+  std::vector<StreamSocket> sockets(10);
+  for (StreamSocket& socket : sockets) {
+    socket = RunBlocking(ConnectTcp(server->address(), GetTls(), 10s)).value();
+  }
+  EXPECT_TRUE(RunBlocking(
+      ConnectAuthenticated(server->address(), {files.secret, GetTls()}, kRelayPath, 10s)));
+}
+
 TEST_P(AuthenticationTest, RelayProvesOnlyItsOwnName) {
   const KeyTree root = KeyTree::Generate();
   const SecretFiles controller(root);
