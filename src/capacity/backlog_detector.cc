@@ -3,6 +3,8 @@
 namespace wavelength {
 namespace {
 
+// Media is written in bursts, which wait for their own transmission too.
+constexpr Duration kMinMediaDelay = 35ms;
 // A connection sends in bursts, and shows nothing of the queue between them.
 constexpr Duration kEvidenceLifetime = 60ms;
 
@@ -11,7 +13,7 @@ constexpr Duration kEvidenceLifetime = 60ms;
 void BacklogDetector::AddSample(const Sample& sample) {
   const bool is_drained = sample.written - sample.delivered <= kMaxDrainedSize;
   const size_t due_count = std::erase_if(recent_writes_, [&](const Write& write) {
-    if (sample.time - write.time < sample.round_trip + kMinQueueingDelay) return is_drained;
+    if (sample.time - write.time < sample.round_trip + kMinMediaDelay) return is_drained;
     due_offset_ = std::max(due_offset_, write.end_offset);
     return true;
   });

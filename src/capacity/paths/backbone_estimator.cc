@@ -18,7 +18,10 @@ constexpr double kMaxOnTimeFraction = 0.4;
 constexpr double kMaxPaddedFraction = 0.9;
 constexpr double kMinRoomlessFraction = 0.8;
 constexpr double kMinFullFraction = 0.9;
-constexpr double kMaxUnreportedFraction = 0.05;
+// Of the offered rate. In a short probe, no padding replaces the media that does not come.
+constexpr double kMaxLongShortfallFraction = 0.93;
+constexpr double kMaxShortShortfallFraction = 0.75;
+constexpr double kMaxRateChange = 0.2;
 constexpr double kMinImmediateDrop = 0.15;  // A smaller drop is measured twice.
 
 PathState ClassifyPath(const pb::RegionDelivery& delivery) {
@@ -37,6 +40,12 @@ Rate SumNodeLimits(const NodeLimits& limits, const PathSet& paths) {
 }
 
 }  // namespace
+
+bool BackboneEstimator::Evidence::HasShortfall(const PathSet& paths) const {
+  return carried.SumValues(paths) <
+         offered.SumValues(paths).ScaleBy(is_long ? kMaxLongShortfallFraction
+                                                  : kMaxShortShortfallFraction);
+}
 
 BackboneEstimator::BackboneEstimator(const NetworkLayout& layout)
     : layout_(layout), media_(layout.origins.size(), layout.regions.size()) {}
@@ -100,6 +109,12 @@ std::vector<pb::PathProbeOrder> BackboneEstimator::PlanProbe(const NodeLimits& l
   if (finished_probe_count_ == 0) goals.clear();
   const PathGrid<Rate> padding = PlanPadding(media_, goals);
 
+  PathGrid<int> measured_paths(layout_.origins.size(), layout_.regions.size());
+  for (const Suspect& suspect : suspects_) measured_paths.FillPaths(suspect.paths, 1);
+  for (size_t index = 0; index < links_.size() && suspects_.empty(); ++index) {
+    if (now >= links_[index].GetRemeasurementTime())
+      measured_paths.FillPaths(link_paths_[index], 1);
+  }
   pb::PathProbeOrder common_order;
   common_order.set_is_long(!suspects_.empty() || now >= GetRemeasurementTime());
   common_order.set_round_trip_us(round_trip_.count());
@@ -108,6 +123,8 @@ std::vector<pb::PathProbeOrder> BackboneEstimator::PlanProbe(const NodeLimits& l
     pb::PathProbeOrder::Padding& entry = *orders[path.origin].add_padding();
     entry.set_region(layout_.regions[path.destination].name);
     entry.set_rate_bps(padding[path].count());
+    entry.set_offered_bps((media_[path] + padding[path]).count());
+    entry.set_replaces_media(measured_paths[path] != 0);
   });
   return orders;
 }
@@ -117,6 +134,7 @@ BackboneEstimator::Evidence BackboneEstimator::CollectEvidence(const PathProbeRe
   const size_t origin_count = layout_.origins.size();
   const size_t region_count = layout_.regions.size();
   Evidence evidence{.carried = {origin_count, region_count},
+                    .offered = {origin_count, region_count},
                     .states = {origin_count, region_count, PathState::kIgnored},
                     .full_resource_counts = {origin_count, region_count},
                     .roomless_node_counts = {origin_count, region_count},
@@ -140,6 +158,7 @@ BackboneEstimator::Evidence BackboneEstimator::CollectEvidence(const PathProbeRe
       if (!region) continue;
       media_[{origin, *region}] = Rate(delivery.media_bps());
       evidence.carried[{origin, *region}] = Rate(delivery.carried_bps());
+      evidence.offered[{origin, *region}] = Rate(delivery.offered_bps());
       evidence.states[{origin, *region}] = ClassifyPath(delivery);
     }
   }
@@ -175,7 +194,8 @@ LinkObservation BackboneEstimator::ObserveLink(size_t index, const Evidence& evi
     has_open_path |= is_open;
     has_room |= is_open && evidence.roomless_node_counts[path] == 0;
   });
-  if (has_open_path && ArePathsLate(evidence.states, paths)) {
+  if (has_open_path && ArePathsLate(evidence.states, paths) &&
+      (!evidence.is_long || evidence.HasShortfall(paths))) {
     observation.kind = LinkObservation::Kind::kBacklogged;
   } else if (!has_room) {
     observation.kind = LinkObservation::Kind::kLimitedElsewhere;
@@ -196,6 +216,13 @@ void BackboneEstimator::HandleReports(const PathProbeReports& reports, const Nod
   evidence.states.all_paths().VisitPaths([&](PathIndex path) {
     if (evidence.full_resource_counts[path] > 0) evidence.states[path] = PathState::kIgnored;
   });
+  // Padding between relays, which no origin counts, can fill the rest of their links.
+  for (const size_t region : media_.all_paths().destinations) {
+    const PathSet paths = media_.SelectDestination(region);
+    if (evidence.carried.SumValues(paths) >= limits.regions[region].ScaleBy(kMinRoomlessFraction)) {
+      evidence.states.FillPaths(paths, PathState::kIgnored);
+    }
+  }
   const std::vector<Suspect> former_suspects = std::exchange(suspects_, {});
   for (const Bottleneck& bottleneck : FindBottlenecks(evidence.states, link_paths_)) {
     HandleBottleneck(bottleneck, evidence, former_suspects, now);
@@ -205,16 +232,21 @@ void BackboneEstimator::HandleReports(const PathProbeReports& reports, const Nod
 void BackboneEstimator::HandleBottleneck(const Bottleneck& bottleneck, const Evidence& evidence,
                                          std::span<const Suspect> former_suspects, Instant now) {
   Rate carried = evidence.carried.SumValues(bottleneck.paths);
+  const bool has_shortfall = evidence.HasShortfall(bottleneck.paths);
   // A path that delivers nothing has an outage, which is a matter of failover.
-  if (carried == Rate() || evidence.unreported_media.SumValues(bottleneck.paths) >
-                               carried.ScaleBy(kMaxUnreportedFraction)) {
-    return;
-  }
+  if (carried == Rate() || (evidence.is_long && !has_shortfall)) return;
+  // An origin that does not report may still send.
+  carried += evidence.unreported_media.SumValues(bottleneck.paths);
   if (!bottleneck.resource_index && inferred_link_count_ == kMaxInferredLinkCount) return;
-  if (bottleneck.resource_index) links_[*bottleneck.resource_index].HandleSuspicion(carried, now);
+  if (bottleneck.resource_index && has_shortfall)
+    links_[*bottleneck.resource_index].HandleSuspicion(carried, now);
   const auto former = std::ranges::find(former_suspects, bottleneck.paths, &Suspect::paths);
   const bool is_repeated = former != former_suspects.end() && former->is_from_long_probe;
-  if (!evidence.is_long || (!is_repeated && NeedsSecondProbe(bottleneck, carried))) {
+  // A saturated link carries the same rate in every probe.
+  const bool is_steady =
+      former != former_suspects.end() && std::abs(carried / former->carried - 1) <= kMaxRateChange;
+  if (!evidence.is_long ||
+      (!is_repeated && (!is_steady || NeedsSecondProbe(bottleneck, carried)))) {
     suspects_.push_back({bottleneck.paths, carried, evidence.is_long});
     return;
   }

@@ -59,10 +59,14 @@ class BackboneEstimator {
   struct Evidence {
     bool is_long = false;
     PathGrid<Rate> carried;
+    PathGrid<Rate> offered;
     PathGrid<PathState> states;
     PathGrid<int> full_resource_counts;
     PathGrid<int> roomless_node_counts;  // Of the nodes whose links take little more padding.
     PathGrid<Rate> unreported_media;     // The last known media of origins that did not report.
+
+    // Whether `paths` carried clearly less than was offered. A burst also makes a path late.
+    bool HasShortfall(const PathSet& paths) const;
   };
 
   Evidence CollectEvidence(const PathProbeReports& reports, const NodeLimits& limits);

@@ -16,6 +16,7 @@ constexpr Duration kLongWindow = 240ms;
 constexpr Duration kMaxRoundTrip = 200ms;
 // Padding that has waited for this long stops further orders, so it displaces little media.
 constexpr Duration kMaxPaddingDelay = 60ms;
+constexpr double kMaxReplacedFraction = 0.35;  // Of the offered rate, at that delay.
 // A longer gap between samples means that this machine was overloaded or paused.
 constexpr Duration kMaxSampleInterval = 50ms;
 constexpr double kMinFullEgressFraction = 0.93;
@@ -33,13 +34,14 @@ void PathProbe::StartProbe(uint32_t shard, const pb::PathProbeOrder& order, Inst
   report_->set_is_long(order.is_long());
   regions_.clear();
   for (const auto& padding : order.padding()) {
-    regions_[padding.region()].padding_rate = Rate(padding.rate_bps());
+    regions_[padding.region()] = {.order = padding, .padding_rate = Rate(padding.rate_bps())};
   }
   round_trip_ = std::clamp(Duration(order.round_trip_us()), 0us, kMaxRoundTrip);
   order_time_ = next_sample_time_ = now;
   window_start_ = now + round_trip_ + (order.is_long() ? kLongRampTime : kShortRampTime);
   window_end_ = window_start_ + (order.is_long() ? kLongWindow : kShortWindow);
   first_sample_.reset();
+  start_time_.reset();
 }
 
 Instant PathProbe::Flush(Instant now) {
@@ -68,21 +70,41 @@ void PathProbe::OrderPadding(Instant now, bool has_sampled) {
     order_time_ = now + kOrderInterval;
   }
   for (auto& [name, region] : regions_) {
-    const Bytes max_size =
-        region.padding_rate * (round_trip_ + kMaxPaddingDelay) - region.outstanding;
+    const Rate max_rate =
+        std::max(Rate(region.order.rate_bps()),
+                 region.order.replaces_media()
+                     ? Rate(region.order.offered_bps()).ScaleBy(kMaxReplacedFraction)
+                     : Rate());
+    const Bytes max_size = max_rate * (round_trip_ + kMaxPaddingDelay) - region.outstanding;
     const PaddingOrder order{
         .size = std::max(std::min(region.padding_rate * duration, max_size), 0_B),
         .uses_all_peers = has_sampled && (report_->is_long() || region.needs_markers)};
     region.outstanding += order.size;
+    region.ordered += order.size;
     if (order.size > 0_B || order.uses_all_peers) effects_.OrderPadding(name, order);
   }
 }
 
+void PathProbe::AdjustPaddingRate(const RegionSample& sample, Instant now,
+                                  RegionState& region) const {
+  if (now == start_time_) region.initial_media = sample.media_delivered;
+  if (!region.order.replaces_media()) return;
+  const Rate offered(region.order.offered_bps());
+  const Bytes deficit = offered * (now - *start_time_) -
+                        (sample.media_delivered - region.initial_media) - region.ordered;
+  // An earlier surplus, as of the ramp, must not reduce the padding of the window.
+  if (deficit < 0_B) region.initial_media -= deficit;
+  region.padding_rate =
+      std::min(Rate(region.order.rate_bps()) + std::max(deficit, 0_B) / kSampleInterval, offered);
+}
+
 void PathProbe::AddSample(PathSample sample) {
+  start_time_ = start_time_.value_or(sample.time);
   const Duration interval = sample.time - last_sample_.time;
   for (auto& [name, region] : regions_) {
     const RegionSample& current = sample.regions[name];
     region.outstanding = current.padding.outstanding;
+    AdjustPaddingRate(current, sample.time, region);
     region.is_connected = current.padding.state != PaddingState::kUnconnected;
     region.needs_markers = !first_sample_ || IsBacklogged(current);
     if (first_sample_ && interval <= kMaxSampleInterval && IsBacklogged(current)) {
@@ -108,6 +130,7 @@ void PathProbe::FinishProbe() {
     const Bytes media = last.media_delivered - media_start_sample_->regions[name].media_delivered;
     pb::RegionDelivery& delivery = *report_->add_regions();
     delivery.set_region(name);
+    delivery.set_offered_bps(region.order.offered_bps());
     delivery.set_carried_bps((std::max(carried, 0_B) / window).count());
     delivery.set_media_bps(
         (std::max(media, 0_B) / (last_sample_.time - media_start_sample_->time)).count());

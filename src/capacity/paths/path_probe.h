@@ -47,14 +47,18 @@ class PathProbe {
 
  private:
   struct RegionState {
+    pb::PathProbeOrder::Padding order;
     Rate padding_rate;
-    Bytes outstanding;  // At the last sample, plus the orders since.
+    Bytes ordered;
+    Bytes initial_media;  // Delivered before the probe.
+    Bytes outstanding;    // At the last sample, plus the orders since.
     Duration backlog_time{};
     bool is_connected = false;
     bool needs_markers = false;  // A little padding on each connection, whose delay shows a queue.
   };
 
   void OrderPadding(Instant now, bool has_sampled);
+  void AdjustPaddingRate(const RegionSample& sample, Instant now, RegionState& region) const;
   void AddSample(PathSample sample);
   void FinishProbe();
 
@@ -62,7 +66,8 @@ class PathProbe {
   std::optional<pb::PathProbeReport> report_;  // Present while a probe runs.
   std::map<std::string, RegionState> regions_;
   Duration round_trip_{};
-  Instant order_time_;  // Padding has been ordered for the time until then.
+  std::optional<Instant> start_time_;  // Of the first sample.
+  Instant order_time_;                 // Padding has been ordered for the time until then.
   Instant next_sample_time_;
   Instant window_start_;
   Instant window_end_;

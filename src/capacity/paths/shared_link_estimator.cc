@@ -23,7 +23,7 @@ constexpr double kMinBindingFraction = 0.85;
 // The reservations of a link exceed its media, and other full resources leave no room for padding.
 constexpr double kUntestedMarginRatio = 1.15;
 // Covers several probes, so that one window with little media closes no link.
-constexpr Duration kMeasurementLifetime = 1500ms;
+constexpr Duration kMeasurementLifetime = 1s;
 constexpr double kMinMeasuredChange = 0.02;  // Each change is a log record.
 
 constexpr double kMinLimitIncrease = 0.04;

@@ -29,7 +29,9 @@ std::optional<LinkBudget> SharedLinkEntry::ComputeBudget() const {
     capacity.set_measured_bps(cap->count());
     capacity.set_limit_bps(cap->count());
   }
-  return ComputeLinkBudget(capacity, cap, record.share_ppm(), /*max_queue_delay=*/0us);
+  LinkBudget budget = ComputeLinkBudget(capacity, cap, record.share_ppm(), /*max_queue_delay=*/0us);
+  budget.is_saturated = record.is_suspected();
+  return budget;
 }
 
 SharedLinkTable::SharedLinkTable(Planner& planner, const NodeTable& nodes, double byte_scale)
