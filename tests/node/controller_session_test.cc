@@ -61,5 +61,34 @@ TEST_F(ControllerSessionTest, SendsANewCapacityToEveryOpenConnection) {
   EXPECT_EQ(last_messages_[3].capacity().version(), 9);
 }
 
+TEST(CapacityForwardingTest, AnOvercommittedNodeWithoutCommandsReportsThroughAPeer) {
+  pb::NodeHello hello;
+  hello.set_name("relay-0");
+  pb::NodeCapacity capacity;
+  capacity.mutable_egress()->set_nominal_bps(100);
+  capacity.mutable_egress()->set_limit_bps(100);
+  ControllerSession node(hello, capacity, [](ControllerConnectionId, const pb::NodeMessage&) {});
+  pb::NodeMessage sent;
+  ControllerSession peer({}, {},
+                         [&](ControllerConnectionId, const auto& message) { sent = message; });
+  peer.HandleConnect(1, 0);
+  pb::NodeCommand command;
+  command.set_egress_demand_bps(90);
+  const Instant start(1h);
+  node.AcceptCommand(1, command, start);
+  peer.AcceptCommand(1, command, start);
+  EXPECT_FALSE(node.GetUnreportedCapacity(start + 1s));
+
+  capacity.mutable_egress()->set_limit_bps(60);
+  node.SetCapacity(capacity);
+  EXPECT_FALSE(node.GetUnreportedCapacity(start + 200ms));
+  const pb::ForwardedCapacity forwarded = node.GetUnreportedCapacity(start + 1s).value();
+  EXPECT_FALSE(peer.ForwardCapacity(forwarded, start + 1s));  // The leader has failed.
+  peer.AcceptCommand(1, command, start + 1s);
+  EXPECT_TRUE(peer.ForwardCapacity(forwarded, start + 1s));
+  EXPECT_EQ(sent.forwarded_capacity().node(), "relay-0");
+  EXPECT_EQ(sent.forwarded_capacity().capacity().egress().limit_bps(), 60);
+}
+
 }  // namespace
 }  // namespace wavelength

@@ -1,0 +1,55 @@
+#include "node/core/delivery_meter.h"
+
+#include <gtest/gtest.h>
+
+namespace wavelength {
+namespace {
+
+constexpr Bytes kReadSize = 12'500_B;  // One for each millisecond is 100 Mb/s.
+
+// A relay that requests 100 Mb/s from one origin.
+class DeliveryMeterTest : public testing::Test {
+ protected:
+  // The origin answers `reply_count` reads in every 10 ms. Returns the last report.
+  std::optional<pb::NodeMessage> RunFor(Duration duration, int reply_count) {
+    std::optional<pb::NodeMessage> report;
+    for (const Instant end = now_ + duration; now_ < end; now_ += 10ms) {
+      for (int index = 0; index < reply_count && !reads_.empty(); ++index) {
+        meter_.RecordActivity("origin-0");
+        reads_.front().MarkDelivered();
+        reads_.pop_front();
+      }
+      for (int index = 0; index < 10; ++index) {
+        reads_.push_back(meter_.StartRead("origin-0", kReadSize));
+      }
+      if (now_.time_since_epoch() % DeliveryMeter::kSampleInterval != 0s) continue;
+      report = meter_.SampleLatePaths(now_);
+      report_count_ += report.has_value();
+    }
+    return report;
+  }
+
+  DeliveryMeter meter_;
+  std::deque<DeliveryMeter::Read> reads_;
+  Instant now_{1h};
+  int report_count_ = 0;
+};
+
+TEST_F(DeliveryMeterTest, ReportsWhatALatePathDeliversUntilItHasCaughtUp) {
+  RunFor(2s, 10);
+  EXPECT_EQ(report_count_, 0);
+  const pb::LatePath path = RunFor(1s, 6).value().late_paths(0);
+  EXPECT_EQ(path.origin(), "origin-0");
+  EXPECT_NEAR(Rate(path.delivered_bps()) / 60_Mbps, 1, 0.01);
+  EXPECT_FALSE(RunFor(1s, 20));
+}
+
+TEST_F(DeliveryMeterTest, AnOutageIsNotALatePath) {
+  RunFor(2s, 10);
+  RunFor(1s, 0);
+  RunFor(1s, 100);
+  EXPECT_EQ(report_count_, 0);
+}
+
+}  // namespace
+}  // namespace wavelength
