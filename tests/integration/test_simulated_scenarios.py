@@ -46,6 +46,20 @@ def test_a_drop_of_an_undeclared_link_keeps_every_promise(network: str, tmp_path
     assert report["max_overcommit_s"] > 0
 
 
+@pytest.mark.parametrize("direction", ["egress", "ingress"])
+def test_a_relay_without_a_controller_clears_its_drop(direction: str, tmp_path: Path) -> None:
+    text = (SCENARIO_DIRECTORY / "unreported_drop.toml").read_text()
+    for old, new in [("origin-0/egress", f"relay-0/{direction}"), ('"origin-0"', '"relay-0"'),
+                     ('origin_link = "200', 'origin_link = "900'), ("= 130", "= 260"),
+                     ('"120 Mb/s"', '"80 Mb/s"')]:
+        text = text.replace(old, new)
+    path = tmp_path / "scenario.toml"
+    path.write_text(text)
+    report = simulate_scenario(path, "regional")
+    assert report["first_violations"] == []
+    assert report["max_overcommit_s"] > 0
+
+
 @pytest.mark.parametrize("network", NETWORKS)
 @pytest.mark.parametrize("name", ["overlapping_failovers", "store_pause_in_drop"])
 def test_overlapping_failures_overbook_no_link(name: str, network: str) -> None:

@@ -15,9 +15,11 @@ constexpr double kSuspectOfferedRatio = 1.3;
 constexpr double kMinLateFraction = 0.75;  // Of the measurement window.
 constexpr double kMaxOnTimeFraction = 0.4;
 // Of a node's limit. Padding must not fill a node's link, whose queue would hide a shared link's.
-constexpr double kMaxPaddedFraction = 0.9;
+constexpr double kMaxPaddedFraction = 0.87;
 constexpr double kMinRoomlessFraction = 0.8;
 constexpr double kMinFullFraction = 0.9;
+// Padding between relays, which no origin counts, and uneven bursts can fill the rest.
+constexpr double kMinCongestedIngressFraction = 0.65;
 // Of the offered rate. In a short probe, no padding replaces the media that does not come.
 constexpr double kMaxLongShortfallFraction = 0.93;
 constexpr double kMaxShortShortfallFraction = 0.75;
@@ -81,10 +83,12 @@ Instant BackboneEstimator::GetRemeasurementTime() const {
 
 std::vector<pb::PathProbeOrder> BackboneEstimator::PlanProbe(const NodeLimits& limits,
                                                              Instant now) {
+  // Overlapping links are remeasured together, or each limit would keep the other from rising.
+  const bool is_remeasurement = suspects_.empty() && now >= GetRemeasurementTime();
   std::vector<PaddingGoal> goals;
   for (size_t index = 0; index < links_.size(); ++index) {
     goals.push_back({link_paths_[index], links_[index].ComputeOfferedRate(now),
-                     links_[index].ComputeMaxOfferedRate(now)});
+                     links_[index].ComputeMaxOfferedRate(is_remeasurement, now)});
   }
   // If the nodes' links have room for the padding of only some links, those take turns.
   std::ranges::rotate(goals,
@@ -111,12 +115,12 @@ std::vector<pb::PathProbeOrder> BackboneEstimator::PlanProbe(const NodeLimits& l
 
   PathGrid<int> measured_paths(layout_.origins.size(), layout_.regions.size());
   for (const Suspect& suspect : suspects_) measured_paths.FillPaths(suspect.paths, 1);
-  for (size_t index = 0; index < links_.size() && suspects_.empty(); ++index) {
+  for (size_t index = 0; index < links_.size() && is_remeasurement; ++index) {
     if (now >= links_[index].GetRemeasurementTime())
       measured_paths.FillPaths(link_paths_[index], 1);
   }
   pb::PathProbeOrder common_order;
-  common_order.set_is_long(!suspects_.empty() || now >= GetRemeasurementTime());
+  common_order.set_is_long(!suspects_.empty() || is_remeasurement);
   common_order.set_round_trip_us(round_trip_.count());
   std::vector<pb::PathProbeOrder> orders(layout_.origins.size(), common_order);
   padding.all_paths().VisitPaths([&](PathIndex path) {
@@ -187,18 +191,16 @@ LinkObservation BackboneEstimator::ObserveLink(size_t index, const Evidence& evi
   LinkObservation observation{.carried = evidence.carried.SumValues(paths),
                               .is_long = evidence.is_long};
   const int own_count = links_[index].IsFull(observation.carried) ? 1 : 0;
-  bool has_open_path = false;
   bool has_room = false;
   paths.VisitPaths([&](PathIndex path) {
-    const bool is_open = evidence.full_resource_counts[path] == own_count;
-    has_open_path |= is_open;
-    has_room |= is_open && evidence.roomless_node_counts[path] == 0;
+    has_room |= evidence.full_resource_counts[path] == own_count &&
+                evidence.roomless_node_counts[path] == 0;
   });
-  if (has_open_path && ArePathsLate(evidence.states, paths) &&
-      (!evidence.is_long || evidence.HasShortfall(paths))) {
-    observation.kind = LinkObservation::Kind::kBacklogged;
-  } else if (!has_room) {
+  if (!has_room) {
     observation.kind = LinkObservation::Kind::kLimitedElsewhere;
+  } else if (ArePathsLate(evidence.states, paths) &&
+             (!evidence.is_long || evidence.HasShortfall(paths))) {
+    observation.kind = LinkObservation::Kind::kBacklogged;
   }
   return observation;
 }
@@ -216,10 +218,10 @@ void BackboneEstimator::HandleReports(const PathProbeReports& reports, const Nod
   evidence.states.all_paths().VisitPaths([&](PathIndex path) {
     if (evidence.full_resource_counts[path] > 0) evidence.states[path] = PathState::kIgnored;
   });
-  // Padding between relays, which no origin counts, can fill the rest of their links.
   for (const size_t region : media_.all_paths().destinations) {
     const PathSet paths = media_.SelectDestination(region);
-    if (evidence.carried.SumValues(paths) >= limits.regions[region].ScaleBy(kMinRoomlessFraction)) {
+    if (evidence.carried.SumValues(paths) >=
+        limits.regions[region].ScaleBy(kMinCongestedIngressFraction)) {
       evidence.states.FillPaths(paths, PathState::kIgnored);
     }
   }

@@ -26,6 +26,7 @@ constexpr double kUntestedMarginRatio = 1.15;
 constexpr Duration kMeasurementLifetime = 1s;
 constexpr double kMinMeasuredChange = 0.02;  // Each change is a log record.
 
+constexpr Rate kMinLimit = 2_Mbps;  // Times byte_scale. A probe cannot measure less.
 constexpr double kMinLimitIncrease = 0.04;
 constexpr double kRemeasurementRatio = 1.15;
 constexpr double kRecoveryStepRatio = 1.3;
@@ -78,18 +79,23 @@ Instant SharedLinkEstimator::GetRemeasurementTime() const {
 }
 
 Rate SharedLinkEstimator::ComputeOfferedRate(Instant now) const {
-  if (now >= GetRemeasurementTime()) return ComputeMaxOfferedRate(now);
+  if (now >= GetRemeasurementTime()) return ComputeMaxOfferedRate(/*is_remeasurement=*/true, now);
   // Far more than an unknown capacity would delay the media.
   const Rate max_step = estimate_.measured + std::max(estimate_.measured, ComputeHeadroom());
   const Rate target = std::min(ComputeTarget(), max_step);
-  return std::min(target.ScaleBy(kOfferedToTargetRatio), ComputeMaxOfferedRate(now));
+  return std::min(target.ScaleBy(kOfferedToTargetRatio),
+                  ComputeMaxOfferedRate(/*is_remeasurement=*/false, now));
 }
 
-Rate SharedLinkEstimator::ComputeMaxOfferedRate(Instant now) const {
-  if (now < GetRemeasurementTime()) return GetUpperBound().ScaleBy(kMaxOfferedToLimitRatio);
-  const bool is_raising = recovery_start_ && now - *recovery_start_ >= hold_down_;
-  return std::min(GetUpperBound().ScaleBy(is_raising ? kRecoveryStepRatio : kRemeasurementRatio),
-                  max_rate_.ScaleBy(kOfferedToTargetRatio));
+Rate SharedLinkEstimator::ComputeMaxOfferedRate(bool is_remeasurement, Instant now) const {
+  const Rate limit = GetUpperBound();
+  if (!is_remeasurement || limit >= max_rate_) return limit.ScaleBy(kMaxOfferedToLimitRatio);
+  Rate rate = std::max(limit.ScaleBy(kRemeasurementRatio), limit + kMinLimit.ScaleBy(byte_scale_));
+  if (recovery_start_ && now - *recovery_start_ >= hold_down_) {
+    rate =
+        std::max({rate, limit.ScaleBy(kRecoveryStepRatio), std::min(limit * 2, estimate_.nominal)});
+  }
+  return std::min(rate, max_rate_.ScaleBy(kOfferedToTargetRatio));
 }
 
 bool SharedLinkEstimator::IsFull(Rate carried) const {
@@ -142,8 +148,7 @@ void SharedLinkEstimator::HandleSuspicion(Rate carried, Instant now) {
 
 void SharedLinkEstimator::HandleSaturation(Rate carried, Instant now) {
   estimate_.is_suspected = false;
-  // The floor keeps the padding of remeasurements above zero.
-  const Rate limit = std::max(carried.ScaleBy(1 - kLongProbeError), max_rate_ / 1000);
+  const Rate limit = std::max(carried.ScaleBy(1 - kLongProbeError), kMinLimit.ScaleBy(byte_scale_));
   if (limit >= GetUpperBound()) return;
   if (!has_configured_rate_) estimate_.nominal = std::max(estimate_.nominal, limit);
   estimate_.limit = limit;
@@ -168,7 +173,8 @@ void SharedLinkEstimator::HandleNodeLimits(Rate node_rate, Instant now) {
 void SharedLinkEstimator::HandleRemeasurement(const LinkObservation& observation, Instant now) {
   const Rate rate = observation.carried.ScaleBy(1 - kLongProbeError);
   const bool is_backlogged = observation.kind == LinkObservation::Kind::kBacklogged;
-  if (rate < std::min(GetUpperBound().ScaleBy(1 + kMinLimitIncrease), max_rate_)) {
+  if (rate < std::min(GetUpperBound().ScaleBy(1 + kMinLimitIncrease),
+                      max_rate_.ScaleBy(1 - kMinLimitIncrease))) {
     if (is_backlogged) recovery_start_.reset();
     // A long probe for another link may have offered less than the limit.
     if (is_backlogged || now >= next_remeasurement_time_) {

@@ -46,7 +46,7 @@ class SharedLinkEstimator {
   Instant GetRemeasurementTime() const;
   // The rate that a probe should offer, and the most that it may offer for the sake of other links.
   Rate ComputeOfferedRate(Instant now) const;
-  Rate ComputeMaxOfferedRate(Instant now) const;
+  Rate ComputeMaxOfferedRate(bool is_remeasurement, Instant now) const;
 
   void HandleObservation(const LinkObservation& observation, Instant now);
   // The link may be saturated at `carried`. Stops admissions above it.

@@ -15,7 +15,7 @@ constexpr Duration kMaxLateDuration = 1500ms;  // While probes are about to meas
 // Paths are expected to be late while the backlog of a drop drains.
 constexpr Duration kDropBacklogTime = 3s;
 // Of a link's limit. Padding and the draining of its queue can take the rest of a full link.
-constexpr double kMinFullFraction = 0.8;
+constexpr double kMinFullFraction = 0.65;
 constexpr int kMaxInferredLinkCount = 64;
 
 Rate ExtrapolateShare(Rate rate, uint32_t share_ppm) {
