@@ -44,6 +44,49 @@ TEST(PlanOptionsTest, ADropSuspendsAStreamWhoseViewerHasNotConnected) {
   EXPECT_EQ(network.planner.SummarizeStream(1).state, pb::STREAM_SUSPENDED);
 }
 
+TEST(PlanOptionsTest, AStreamIsSuspendedIfOnlyItsFailedOriginCouldCarryItsFloor) {
+  TestNetwork network({.origin_count = 2});
+  network.PlayTitle(0, network.MakeRequest());
+  const StreamPath path = network.planner.SummarizeStream(1).path.value();
+  network.SetLimit({path.backup_origin.value()}, 1_kbps);
+  network.SetAvailability(path.origin, NodeAvailability::kDown);
+  std::array reports{network.ReportProgress(1)};
+  reports[0].is_off_plan = true;
+  reports[0].origin = path.backup_origin;
+  const std::vector<StreamChange> changes = network.planner.ReplanStreams(reports, network.now);
+  ASSERT_EQ(changes.size(), 1);
+  EXPECT_EQ(changes[0].resource, ResourceId{*path.backup_origin});
+  EXPECT_EQ(network.planner.SummarizeStream(1).state, pb::STREAM_SUSPENDED);
+}
+
+TEST(PlanOptionsTest, ADrainWaitsForBufferedVideoAndLeavesAPlayerThatCannotReconnect) {
+  for (const bool cannot_reconnect : {false, true}) {
+    TestNetwork network({});
+    pb::StreamRequest request = network.MakeRequest();
+    request.set_cannot_reconnect(cannot_reconnect);
+    network.PlayTitle(0, request);
+    const NodeIndex relay = network.planner.SummarizeStream(1).path->relay;
+    network.SetAvailability(relay, NodeAvailability::kDraining);
+    network.RunFor(100ms);
+    EXPECT_EQ(network.planner.SummarizeStream(1).path->relay, relay);
+    network.RunFor(5s);
+    EXPECT_EQ(network.planner.SummarizeStream(1).path->relay == relay, cannot_reconnect);
+  }
+}
+
+TEST(PlanOptionsTest, TheAgeOfAReportDoesNotDelayTheClockOfANewPlan) {
+  TestNetwork network({});
+  network.PlayTitle(0, network.MakeRequest());
+  network.RunFor(10s);
+  std::array reports{network.ReportProgress(1)};
+  reports[0].is_off_plan = true;
+  reports[0].age = 2 * kStartTolerance;
+  const int64_t clock_origin_us = network.log.at(1).clock_origin_us();
+  network.now += reports[0].age;
+  network.ConfirmOutcome(network.planner.ReplanStreams(reports, network.now).at(0));
+  EXPECT_EQ(network.log.at(1).clock_origin_us(), clock_origin_us);
+}
+
 TEST(PlanOptionsTest, NoChangeRaisesTheLoadOfASaturatedLink) {
   TestNetwork network({});
   network.planner.StartLedgerWorker();
