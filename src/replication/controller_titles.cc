@@ -50,6 +50,20 @@ class ReplicatedControllerTitles final : public ControllerTitles {
     return context_->store.SetDrainedOrigins(origins);
   }
 
+  Status SetTakenDownTitles(std::span<const std::string> title_ids) override {
+    std::set<std::string> undone_ids = updater_.GetTakenDownTitleIds();
+    for (const std::string& title_id : title_ids) {
+      if (undone_ids.erase(title_id) > 0) continue;
+      const auto placed = registry_.FindById(title_id);
+      const bool is_published = placed && context_->directory.FindTitle(placed->title->version());
+      if (is_published) WL_RETURN_IF_ERROR(server_.MarkTakedown(title_id, /*is_taken_down=*/true));
+    }
+    for (const std::string& title_id : undone_ids) {
+      WL_RETURN_IF_ERROR(server_.MarkTakedown(title_id, /*is_taken_down=*/false));
+    }
+    return {};
+  }
+
   Status CheckReady() const override {
     if (updater_.is_ready()) return {};
     return MakeError(ErrorCode::kUnavailable, "the published titles have not been loaded");

@@ -33,6 +33,10 @@ class ControllerTitles {
   // are unchanged.
   virtual Status SetDrainedNodes(std::span<const std::string> names) = 0;
 
+  // Marks exactly these published titles as taken down, so that a restore does not publish them.
+  // Blocks, unless they are marked.
+  virtual Status SetTakenDownTitles(std::span<const std::string> title_ids) = 0;
+
   // Fails until the title records have been read once; until then an unknown title may exist.
   virtual Status CheckReady() const = 0;
 

@@ -45,6 +45,17 @@ void PublicationServer::AddRoutes(HttpRouter& router, PublicationListener listen
       {.bearer_token = context_.route_tokens, .is_upload = true});
 }
 
+Status PublicationServer::MarkTakedown(const std::string& title_id, bool is_taken_down) {
+  pb::TitleRecord new_record;
+  WL_RETURN_IF_ERROR(context_.store.UpdateRecord(title_id, [&](pb::TitleRecord& record) {
+    if (record.is_taken_down() != is_taken_down) AdvanceRevision(record);
+    record.set_is_taken_down(is_taken_down);
+    new_record = record;
+  }));
+  LogOnOrigins(new_record);
+  return {};
+}
+
 Result<HttpResponse> PublicationServer::GetUploadPlan(const ServerRequest& request) {
   WL_ASSIGN_OR_RETURN(const OriginRoster roster, ReadRoster());
   pb::UploadPlan plan;

@@ -15,6 +15,9 @@ class PublicationServer {
 
   void AddRoutes(HttpRouter& router, PublicationListener listener);
 
+  // Changes the title's record as a new revision. Blocks.
+  Status MarkTakedown(const std::string& title_id, bool is_taken_down);
+
  private:
   Result<HttpResponse> GetUploadPlan(const ServerRequest& request);
   Result<HttpResponse> PublishVersion(const ServerRequest& request);

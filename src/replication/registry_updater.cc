@@ -23,7 +23,7 @@ Duration RegistryUpdater::RunStep() {
   if (const OriginRoster former = GetRoster(); former != follower_.roster()) {
     const std::set<std::string>& drained_names = follower_.roster().drained_names;
     if (drained_names != former.drained_names) PlaceGeneratedTitles(drained_names);
-    const std::scoped_lock roster_lock(roster_mutex_);
+    const std::scoped_lock view_lock(view_mutex_);
     roster_ = follower_.roster();
   }
   follower_.ProcessQueue(std::bind_front(&RegistryUpdater::ApplyRecord, this));
@@ -34,8 +34,13 @@ Duration RegistryUpdater::RunStep() {
 }
 
 OriginRoster RegistryUpdater::GetRoster() const {
-  const std::scoped_lock lock(roster_mutex_);
+  const std::scoped_lock lock(view_mutex_);
   return roster_;
+}
+
+std::set<std::string> RegistryUpdater::GetTakenDownTitleIds() const {
+  const std::scoped_lock lock(view_mutex_);
+  return taken_down_title_ids_;
 }
 
 Status RegistryUpdater::CacheVersion(pb::VersionRecord version, const OriginRoster& roster) const {
@@ -64,6 +69,11 @@ bool RegistryUpdater::ApplyRecord(const pb::TitleRecord& record) {
   std::set<uint64_t> versions;
   std::vector<PlacedTitle> retired_versions;
   unloaded_title_ids_.erase(record.title_id());
+  {
+    const std::scoped_lock lock(view_mutex_);
+    taken_down_title_ids_.erase(record.title_id());
+    if (record.is_taken_down()) taken_down_title_ids_.insert(record.title_id());
+  }
   for (const pb::VersionRecord& version : record.versions()) {
     const uint64_t number = version.manifest().version();
     const bool is_current = number == record.current_version();

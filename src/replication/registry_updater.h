@@ -25,8 +25,9 @@ class RegistryUpdater {
   bool is_ready() const { return is_ready_; }
   // Published titles that the registry lacks, because no origin has supplied their files.
   int64_t unloaded_title_count() const { return unloaded_title_count_; }
-  // As last read from the store. Does not block.
+  // As last read from the store. They do not block.
   OriginRoster GetRoster() const;
+  std::set<std::string> GetTakenDownTitleIds() const;
 
   // Downloads the files of `version` other than its media, unless they are cached intact.
   Status CacheVersion(pb::VersionRecord version, const OriginRoster& roster) const;
@@ -42,9 +43,10 @@ class RegistryUpdater {
   const TitleList generated_titles_;
   std::atomic<bool> is_ready_ = false;
   std::atomic<int64_t> unloaded_title_count_ = 0;
-  mutable std::mutex roster_mutex_;
-  OriginRoster roster_;  // Guarded by roster_mutex_.
-  std::mutex mutex_;     // Guards the following members.
+  mutable std::mutex view_mutex_;  // Guards the next two members; never held during I/O.
+  OriginRoster roster_;
+  std::set<std::string> taken_down_title_ids_;
+  std::mutex mutex_;  // Guards the following members.
   TitleFollower follower_;
   std::unordered_map<std::string, std::set<uint64_t>> versions_by_title_id_;  // As last applied.
   std::set<std::string> unloaded_title_ids_;

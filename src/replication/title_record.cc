@@ -54,6 +54,8 @@ bool AdoptRecoveredRecord(pb::TitleRecord& record, const pb::TitleRecord& recove
   if (!is_empty && !is_outdated) return false;
   const pb::TitleRecord former = std::exchange(record, recovered);
   record.set_restored_revision(record.revision());
+  if (record.is_taken_down()) record.clear_current_version();
+  record.clear_is_taken_down();
   for (const pb::VersionRecord& version : former.versions()) {
     if (!FindVersion(record, GetVersionNumber(version))) *record.add_versions() = version;
   }

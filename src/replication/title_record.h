@@ -25,8 +25,8 @@ void SetCurrentVersion(pb::TitleRecord& record, const pb::VersionRecord& version
 void AdvanceRevision(pb::TitleRecord& record);
 
 // If a restore wrote `record`, which has not changed since, and `recovered` is newer, replaces it
-// and keeps its versions as retired ones. An empty record is always replaced. Returns whether it
-// was.
+// and keeps its versions as retired ones. An empty record is always replaced. A title that was
+// taken down becomes a removed one. Returns whether it was.
 bool AdoptRecoveredRecord(pb::TitleRecord& record, const pb::TitleRecord& recovered);
 
 // Erases the retired versions that no origin holds.

@@ -34,9 +34,14 @@ def test_restore_keeps_the_changes_since_the_backup(
         start_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
     scenario = {"catalog": {"title_count": 0}, "topology": {"origin_count": 3}}
     cluster = start_cluster(scenario, ["--loopback"])
-    names = ("kept", "replaced", "withdrawn")
+    names = ("banned", "kept", "replaced", "withdrawn")
     run_ingest(cluster, *(write_trace(tmp_path / f"{name}.csv", 25) for name in names))
     cluster.run_command("backup", tmp_path / "backup")
+    publications = cluster.directory / "data/origin-1/publications"
+    wait_until(lambda: all(name.encode() in publications.read_bytes() for name in names))
+    size = publications.stat().st_size
+    cluster.run_command("takedown", "banned")
+    wait_until(lambda: publications.stat().st_size > size)
     for name in ("added", "replaced"):
         run_ingest(cluster, write_trace(tmp_path / f"{name}.csv", 50))
     run_ingest(cluster, "--remove", "withdrawn")
@@ -52,7 +57,8 @@ def test_restore_keeps_the_changes_since_the_backup(
     wait_until(lambda: len(get_versions(cluster)) >= len(expected))
     assert get_versions(cluster) == expected
     assert [(entry["id"], entry["kind"]) for entry in report["differences"]] == [
-        (name, name) for name in ("added", "replaced", "withdrawn")]
+        ("added", "added"), ("banned", "withdrawn"), ("replaced", "replaced"),
+        ("withdrawn", "withdrawn")]
     assert (report["restored_count"], report["unreachable_origins"]) == (3, ["origin-0"])
     cluster.run_command("play", "added")
 

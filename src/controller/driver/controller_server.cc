@@ -116,12 +116,15 @@ class RunningController final : public ControllerServer {
     recorder_.AddBatch(std::move(batch));
   }
 
-  // Origins do not read the log, so the leader of shard 0 copies its drains to the store.
-  Duration PublishDrains() {
+  // Origins do not read the log, so the leader of shard 0 copies its drains and takedowns to the
+  // store.
+  Duration PublishSettings() {
     if (leaders_.FindLeader(0) == &self_ && leaders_.CheckLogProgress()) {
       // The next call repeats a write that has failed.
       std::ignore =
           inputs_.titles->SetDrainedNodes(settings_.ListTargets(pb::OperatorRecord::DRAIN_NODE));
+      std::ignore = inputs_.titles->SetTakenDownTitles(
+          settings_.ListTargets(pb::OperatorRecord::TAKE_DOWN_TITLE));
     }
     return 250ms;
   }
@@ -165,8 +168,8 @@ class RunningController final : public ControllerServer {
                             .monitor = monitor_,
                             .recorder = recorder_,
                             .formatter = formatter_};
-  std::jthread drain_thread_ =
-      StartPeriodicThread([this](const std::stop_token&) { return PublishDrains(); });
+  std::jthread settings_thread_ =
+      StartPeriodicThread([this](const std::stop_token&) { return PublishSettings(); });
   std::unique_ptr<TcpServer> node_server_;
   std::unique_ptr<TcpServer> http_server_;
 };
