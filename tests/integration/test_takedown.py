@@ -1,8 +1,8 @@
 """Takedowns of titles and streams, and the events of the catalog, in a cluster of two shards."""
 
+import contextlib
 import http.client
 import subprocess
-from concurrent.futures import ThreadPoolExecutor
 from urllib.request import urlopen
 
 import pytest
@@ -24,8 +24,7 @@ def cluster(tmp_path_factory):
 
 def read_until_reset(response):
     with response, pytest.raises((ConnectionError, http.client.IncompleteRead)):
-        while response.read(65536):
-            pass
+        response.read(PLAY["buffer_bytes"])
 
 
 def sum_relay_metric(cluster, name):
@@ -56,13 +55,11 @@ def test_title_takedown_ends_its_streams_and_copies_in_every_shard(cluster):
     paused = admit_stream(cluster, region="region-1")
     cluster.send_request("PATCH", f"/v1/streams/{paused['id']}", {"paused": True})
 
-    with ThreadPoolExecutor() as executor:
-        readers = [executor.submit(read_until_reset, response) for response in responses]
-        cluster.run_command("takedown", "title-0")
-        for stream in [*playing, paused]:
-            assert get_reason(seek_stream(cluster, stream)) == (410, "title_taken_down")
-        for reader in readers:
-            reader.result(timeout=30)
+    cluster.run_command("takedown", "title-0")
+    for stream in [*playing, paused]:
+        assert get_reason(seek_stream(cluster, stream)) == (410, "title_taken_down")
+    for response in responses:
+        read_until_reset(response)
     wait_until(lambda: sum_relay_metric(cluster, "relay_buffer_used_bytes") == 0)
     wait_until(lambda: list_settings(cluster) == ["takedown title-0"])
     assert cluster.run_command("pin", "title-0", check=False).returncode == 1
@@ -87,7 +84,8 @@ def test_stream_takedown_ends_only_that_stream_and_names_the_reason(cluster):
     with subprocess.Popen(
             [EXECUTABLE, "play", "title-1", "--cluster", cluster.directory, "--region", "region-1",
              "--viewer", "banned", "--output", "/dev/null"],
-            stderr=subprocess.PIPE, text=True) as player:
+            stderr=subprocess.PIPE, text=True) as player, contextlib.ExitStack() as stack:
+        stack.callback(player.kill)
         stream = wait_until(lambda: list_events(cluster, "--viewer", "banned"))[0]["stream"]
         assert cluster.send_request("POST", f"/v1/streams/{stream}/takedown").status == 401
         for _ in range(2):
