@@ -25,7 +25,10 @@ void PostFunction(const Executor& executor, std::function<void()> function) {
 }
 
 Task<> SleepFor(Duration duration) {
-  boost::asio::steady_timer timer(co_await kCurrentExecutor, duration);
+  const Executor executor = co_await kCurrentExecutor;
+  // Asio arms an expired timer with an absolute time, which libfaketime can move into the future.
+  if (duration <= 0s) co_return co_await boost::asio::post(executor, boost::asio::use_awaitable);
+  boost::asio::steady_timer timer(executor, duration);
   co_await timer.async_wait(boost::asio::use_awaitable);
 }
 
