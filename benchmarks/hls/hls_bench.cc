@@ -82,8 +82,8 @@ class HlsLoad {
     for (const Fault& fault : std::span(scenario_.faults).subspan(applied_fault_count_)) {
       if (fault.time > time) break;
       WL_RETURN_IF_ERROR(SleepUnlessInterrupted(options_.start_time + fault.time));
-      WL_ASSIGN_OR_RETURN(const FaultTarget link, ParseFaultTarget(cluster_, fault.target));
-      WL_RETURN_IF_ERROR(network_.SetLinkRate(link, fault.capacity->ScaleBy(cluster_.byte_scale)));
+      WL_RETURN_IF_ERROR(
+          network_.SetLinkRate(fault.target, fault.capacity->ScaleBy(cluster_.byte_scale)));
       ++applied_fault_count_;
     }
     return SleepUnlessInterrupted(options_.start_time + time);
@@ -163,8 +163,8 @@ Status RunHlsBench(const std::filesystem::path& scenario_file,
   WL_ASSIGN_OR_RETURN(const auto state_directory, TemporaryDirectory::Create("/dev/shm"));
   WL_RETURN_IF_ERROR(RemoveDirectoryAfterExit(state_directory.path()));
   WL_RETURN_IF_ERROR(AcquireNetworkPrivileges());
-  WL_ASSIGN_OR_RETURN(const auto network, ShapedNetwork::Create(cluster));
-  WL_RETURN_IF_ERROR(network->router().MoveThreadInside());
+  WL_ASSIGN_OR_RETURN(const auto network, ShapedNetwork::Create(scenario));
+  WL_RETURN_IF_ERROR(network->GetViewerNamespace().MoveThreadInside());
   WL_ASSIGN_OR_RETURN(const auto servers,
                       StartNginxCluster(cluster, *network, titles, state_directory.path()));
 

@@ -14,7 +14,11 @@ struct NetworkProfile {
   Duration access_round_trip{};
   double access_loss = 0;  // The fraction of packets, in each direction.
   bool uses_tls = false;
+  bool hosts_default_to_bbr = false;  // Otherwise to CUBIC, as on Debian.
 
+  bool HasDelayOrLoss() const {
+    return backbone_round_trip > 0s || access_round_trip > 0s || access_loss > 0;
+  }
   bool operator==(const NetworkProfile&) const = default;
 };
 

@@ -59,6 +59,7 @@ void MapNetwork(TomlMapper& table, NetworkProfile& network) {
   MapRoundTrip(table, "access_rtt_ms", network.access_round_trip);
   table.MapOptional("access_loss", network.access_loss, {0, 0.5});
   table.MapOptional("tls", network.uses_tls);
+  table.MapOptional("default_bbr", network.hosts_default_to_bbr);
 }
 
 void MapScenario(TomlMapper& table, Scenario& scenario) {

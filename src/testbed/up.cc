@@ -22,14 +22,19 @@ namespace {
 
 constexpr Duration kExitPollInterval = 100ms;
 
-// Returns null, for loopback, on a machine that cannot create the network.
-std::unique_ptr<ShapedNetwork> TryCreateNetwork(const ClusterConfig& config) {
-  const auto create_network = [&]() -> Result<std::unique_ptr<ShapedNetwork>> {
-    WL_RETURN_IF_ERROR(AcquireNetworkPrivileges());
-    return ShapedNetwork::Create(config);
-  };
-  Result<std::unique_ptr<ShapedNetwork>> network = create_network();
-  if (network) return std::move(*network);
+// Returns null, for loopback, if the options ask for that or the machine cannot create the network.
+Result<std::unique_ptr<ShapedNetwork>> CreateNetwork(const UpOptions& options,
+                                                     const Scenario& scenario) {
+  const bool needs_network = scenario.network.HasDelayOrLoss() || !scenario.links.empty();
+  if (options.uses_loopback) {
+    if (!needs_network) return nullptr;
+    return MakeInvalidArgument(
+        "--loopback cannot apply the scenario's delay, loss or shared links");
+  }
+  const Status status = AcquireNetworkPrivileges();
+  Result<std::unique_ptr<ShapedNetwork>> network =
+      status ? ShapedNetwork::Create(scenario) : status.error();
+  if (network || needs_network) return network;
   spdlog::warn("Running on loopback, without link shaping or partitions: {}",
                network.error().message);
   return nullptr;
@@ -112,14 +117,14 @@ class ClusterSupervisor {
   std::unique_ptr<TcpServer> server_;
 };
 
-Status RunCluster(const UpOptions& options, const ClusterConfig& config,
+Status RunCluster(const UpOptions& options, const Scenario& scenario, const ClusterConfig& config,
                   const std::filesystem::path& state_directory) {
-  LocalClusterOptions cluster_options{
-      .config = config,
-      .state_directory = state_directory,
-      .log_directory = state_directory / "logs",
-      .network = options.uses_loopback ? nullptr : TryCreateNetwork(config),
-      .forwards_http_ports = true};
+  LocalClusterOptions cluster_options{.config = config,
+                                      .state_directory = state_directory,
+                                      .log_directory = state_directory / "logs",
+                                      .forwards_http_ports = true,
+                                      .uses_tls = scenario.network.uses_tls};
+  WL_ASSIGN_OR_RETURN(cluster_options.network, CreateNetwork(options, scenario));
   for (const NodeConfig* node : config.ListNodes()) {
     if (options.has_adjustable_clocks) cluster_options.adjustable_clock_nodes.insert(node->name);
   }
@@ -146,11 +151,12 @@ Status RunUp(const UpOptions& options) {
   WL_ASSIGN_OR_RETURN(config.catalog.directory, BuildScenarioCatalog(scenario));
   InitializeServerProcess("up");
   if (!options.state_directory.empty()) {
-    return RunCluster(options, config, std::filesystem::absolute(options.state_directory));
+    return RunCluster(options, scenario, config,
+                      std::filesystem::absolute(options.state_directory));
   }
   WL_ASSIGN_OR_RETURN(const TemporaryDirectory directory, TemporaryDirectory::Create());
   WL_RETURN_IF_ERROR(RemoveDirectoryAfterExit(directory.path()));
-  return RunCluster(options, config, directory.path());
+  return RunCluster(options, scenario, config, directory.path());
 }
 
 }  // namespace wavelength

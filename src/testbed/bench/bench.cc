@@ -43,6 +43,7 @@ Result<boost::json::object> WriteReports(const Scenario& scenario,
   json["crash_count"] = record.crashes.size();
   json["crashes"] = boost::json::value_from(record.crashes);
   json["usage_by_role"] = record.role_usage;
+  json["max_delay_line_lateness_ms"] = ToSeconds(record.max_delay_line_lateness) * 1000;
   json["faults"] = record.faults;
   json["seed"] = scenario.seed;
   json["duration_s"] = ToSeconds(scenario.duration);
@@ -73,7 +74,7 @@ Result<boost::json::object> CheckExternalRun(const std::filesystem::path& scenar
                                              const ExternalRun& run,
                                              const std::filesystem::path& output_directory) {
   WL_ASSIGN_OR_RETURN(const Scenario scenario, LoadScenario(scenario_file));
-  History history{DescribeScenarioCluster(scenario), scenario.duration,
+  History history{DescribePhysicalCluster(scenario), scenario.duration,
                   scenario.measurement_window};
   history.clock_tolerance += run.max_clock_offset;
   for (const std::filesystem::path& file : run.viewer_files) {

@@ -8,11 +8,13 @@
 namespace wavelength {
 namespace {
 
-// During a failover, a viewer needs a second descriptor for its controller connection.
-constexpr double kViewersPerProcess = 8000;
+// A viewer has a descriptor for its relay, and up to one for each controller of its shard.
+constexpr double kViewersPerProcess = 5000;
 // A process that falls behind with its calls reads media late, and then reports stalls.
 constexpr double kPlaysPerSecondPerProcess = 1000;
 constexpr Rate kRatePerProcess = 2_Gbps;
+// The factor by which handshakes and decryption raise a process's CPU time.
+constexpr double kTlsCostFactor = 5;
 constexpr Duration kExitTimeout = 60s;
 
 std::string FormatProcessName(int index) { return fmt::format("viewers-{}", index); }
@@ -40,10 +42,12 @@ Result<PeakLoad> EstimatePeakLoad(const Scenario& scenario) {
   return peak;
 }
 
-int ChooseLoadProcessCount(const PeakLoad& load) {
-  return static_cast<int>(std::ceil(std::max({1.0, load.viewer_count / kViewersPerProcess,
-                                              load.plays_per_second / kPlaysPerSecondPerProcess,
-                                              load.media_rate / kRatePerProcess})));
+int ChooseLoadProcessCount(const PeakLoad& load, bool uses_tls) {
+  const double core_count = std::max(load.plays_per_second / kPlaysPerSecondPerProcess,
+                                     load.media_rate / kRatePerProcess) *
+                            (uses_tls ? kTlsCostFactor : 1);
+  return static_cast<int>(
+      std::ceil(std::max({1.0, load.viewer_count / kViewersPerProcess, core_count})));
 }
 
 Status AppendViewerEvents(const std::filesystem::path& file, std::vector<ViewerEvent>& events) {
@@ -62,12 +66,13 @@ Result<LoadProcesses> LoadProcesses::Start(const LocalCluster& cluster,
   for (const ControllerConfig& controller : cluster.config().controllers) {
     common_arguments.push_back("--url=" + cluster.config().GetPublicUrl(controller));
   }
+  if (cluster.tls()) common_arguments.push_back("--ca-file=" + cluster.GetCaFile().string());
   LoadProcesses load(options);
   for (int index = 0; index < options.process_count; ++index) {
     const std::string name = FormatProcessName(index);
     ProcessOptions process_options{
         .arguments = common_arguments,
-        .network_namespace_descriptor = cluster.network()->router().descriptor()};
+        .network_namespace_descriptor = cluster.network()->GetViewerNamespace().descriptor()};
     process_options.arguments.push_back(fmt::format("--part-index={}", index));
     process_options.arguments.push_back("--source-address=" +
                                         ShapedNetwork::FormatViewerAddress(index));

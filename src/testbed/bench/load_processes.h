@@ -21,7 +21,7 @@ Result<PeakLoad> EstimatePeakLoad(const Scenario& scenario);
 
 // Returns how many `wavelength load` processes `load` needs, so that none runs out of descriptors
 // or of its one core.
-int ChooseLoadProcessCount(const PeakLoad& load);
+int ChooseLoadProcessCount(const PeakLoad& load, bool uses_tls);
 
 // Reads the output of one such process.
 Status AppendViewerEvents(const std::filesystem::path& file, std::vector<ViewerEvent>& events);

@@ -31,8 +31,8 @@ Duration EstimateLoadStartDelay(const Scenario& scenario) {
 }
 
 // Returns every node that a fault which satisfies `predicate` can select.
-std::set<std::string> ListCandidateNodes(const Scenario& scenario, const ClusterConfig& config,
-                                         auto predicate) {
+std::set<std::string> ListCandidateNodes(const Scenario& scenario, auto predicate) {
+  const ClusterConfig config = DescribePhysicalCluster(scenario);
   std::set<std::string> nodes;
   for (const Fault& fault : scenario.faults) {
     if (!predicate(fault)) continue;
@@ -61,11 +61,12 @@ Result<std::unique_ptr<LocalCluster>> StartCluster(const Scenario& scenario,
   if (const Status status = AcquireNetworkPrivileges(); !status) {
     return status.error().WithContext("shaped links need root or unprivileged user namespaces");
   }
-  WL_ASSIGN_OR_RETURN(options.network, ShapedNetwork::Create(options.config));
-  options.adjustable_clock_nodes = ListCandidateNodes(scenario, options.config, IsClockJump);
+  WL_ASSIGN_OR_RETURN(options.network, ShapedNetwork::Create(scenario));
+  options.uses_tls = scenario.network.uses_tls;
+  options.adjustable_clock_nodes = ListCandidateNodes(scenario, IsClockJump);
   WL_ASSIGN_OR_RETURN(auto cluster, LocalCluster::Start(std::move(options)));
   WL_RETURN_IF_ERROR(WaitUntilAdmitting(*cluster));
-  for (const std::string& node : ListCandidateNodes(scenario, cluster->config(), NeedsOldDisk)) {
+  for (const std::string& node : ListCandidateNodes(scenario, NeedsOldDisk)) {
     WL_RETURN_IF_ERROR(cluster->GetNode(node).SaveOldDisk());
   }
   return cluster;
@@ -153,7 +154,9 @@ Result<ScenarioRecord> RecordRun(const Scenario& scenario, LocalCluster& cluster
                load_options.process_count, ToSeconds(scenario.duration));
   ScenarioRecord record{
       .history = {cluster.config(), scenario.duration, scenario.measurement_window}};
+  record.history.cluster.declared_links = cluster.network()->physical_cluster().declared_links;
   WL_RETURN_IF_ERROR(Timeline(scenario, cluster, start_time, record).RunToEnd(load));
+  record.max_delay_line_lateness = cluster.network()->GetMaxLateness();
 
   WL_ASSIGN_OR_RETURN(record.history.viewer_events, load.CollectEvents());
   for (AuditCollector& collector : collectors) {
@@ -181,7 +184,7 @@ Result<ScenarioRecord> RunScenario(const Scenario& scenario,
                                   .history_directory = output_directory / "history",
                                   .log_directory = output_directory / "logs"};
   WL_ASSIGN_OR_RETURN(const PeakLoad peak_load, EstimatePeakLoad(scenario));
-  load_options.process_count = ChooseLoadProcessCount(peak_load);
+  load_options.process_count = ChooseLoadProcessCount(peak_load, scenario.network.uses_tls);
   LocalClusterOptions cluster_options{.config = DescribeScenarioCluster(scenario),
                                       .log_directory = load_options.log_directory};
   PreallocateRelayBuffers(peak_load, cluster_options.config);

@@ -14,6 +14,7 @@ struct ScenarioRecord {
   boost::json::array faults;         // As applied: the time, action, target and nodes of each.
   boost::json::object role_usage;    // During the measurement window; see UsageMeter.
   std::vector<std::string> crashes;  // Describes each node that exited without a fault.
+  Duration max_delay_line_lateness{};
 };
 
 // Runs `scenario`, as loaded from `scenario_file`, on a new cluster with a shaped network. Writes

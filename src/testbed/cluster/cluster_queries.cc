@@ -27,7 +27,8 @@ auto RetryWhileUnavailable(Duration timeout, Function attempt) -> decltype(attem
 // Every failure is kUnavailable.
 Result<std::string> FetchBody(const LocalCluster& cluster, const NodeConfig& node,
                               std::string target) {
-  ClusterClient client({{cluster.config().GetInternalUrl(node)}, cluster.operator_token()});
+  ClusterClient client(
+      {{cluster.config().GetInternalUrl(node)}, cluster.operator_token(), cluster.tls()});
   Result<std::string> body =
       client.FetchBody({.target = std::move(target)}, {.timeout = kRequestTimeout});
   if (!body) return MakeError(ErrorCode::kUnavailable, "{}: {}", node.name, body.error().message);

@@ -28,6 +28,8 @@ void SetSecretFileNames(ClusterConfig& config) {
   config.operator_token_file = "operator_token";
 }
 
+void EnableTls(ClusterConfig& config) { config.tls = {"ca.pem", "node.pem", "node.key"}; }
+
 Status CreateMissingSecrets(const std::filesystem::path& directory, const ClusterConfig& config) {
   for (const auto& path :
        {directory / config.secret_file, directory / config.operator_token_file}) {

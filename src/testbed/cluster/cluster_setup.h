@@ -24,7 +24,10 @@ std::vector<NodeSlot> ListNodeSlots(ClusterConfig& config);
 // Names the files of the cluster secret and the operator token, by relative paths.
 void SetSecretFileNames(ClusterConfig& config);
 
-// Writes each of those files in `directory` unless it exists, readable only by its owner.
+// Names the certificate files that WriteHostDirectories creates, by relative paths.
+void EnableTls(ClusterConfig& config);
+
+// Writes each secret's file in `directory` unless it exists, readable only by its owner.
 Status CreateMissingSecrets(const std::filesystem::path& directory, const ClusterConfig& config);
 
 }  // namespace wavelength

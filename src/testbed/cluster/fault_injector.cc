@@ -25,8 +25,11 @@ std::vector<std::string> ExpandPeerGroups(const ClusterConfig& config, const Fau
 }  // namespace
 
 Result<FaultTarget> FaultInjector::ResolveTarget(const Fault& fault) {
-  WL_RETURN_IF_ERROR(ValidateFault(cluster_.config(), fault));
-  WL_ASSIGN_OR_RETURN(FaultTarget target, ParseFaultTarget(cluster_.config(), fault.target));
+  const ShapedNetwork* network = cluster_.network();
+  const ClusterConfig& config =
+      network != nullptr ? network->physical_cluster() : cluster_.config();
+  WL_RETURN_IF_ERROR(ValidateFault(config, fault));
+  WL_ASSIGN_OR_RETURN(FaultTarget target, ParseFaultTarget(config, fault.target));
   const bool is_store_leader = target.kind == FaultTargetKind::kStoreLeader;
   if (!is_store_leader && target.kind != FaultTargetKind::kControllerLeader) return target;
 
@@ -63,7 +66,7 @@ Status FaultInjector::ApplyToNetwork(const Fault& fault, const FaultTarget& targ
     return network->IsolateNodes(target.nodes, ExpandPeerGroups(cluster_.config(), fault),
                                  fault.direction);
   }
-  return network->SetLinkRate(target, fault.capacity->ScaleBy(cluster_.config().byte_scale));
+  return network->SetLinkRate(fault.target, fault.capacity->ScaleBy(cluster_.config().byte_scale));
 }
 
 Status FaultInjector::ApplyToProcess(const Fault& fault, NodeProcess& node) {

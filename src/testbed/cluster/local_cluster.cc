@@ -7,6 +7,7 @@
 #include "base/check.h"
 #include "base/file.h"
 #include "testbed/cluster/cluster_manifest.h"
+#include "testbed/init/host_directories.h"
 
 namespace wavelength {
 namespace {
@@ -38,6 +39,7 @@ Result<std::unique_ptr<LocalCluster>> LocalCluster::Start(LocalClusterOptions op
   WL_RETURN_IF_ERROR(cluster->AssignAddresses());
   if (cluster->network() != nullptr)
     WL_RETURN_IF_ERROR(cluster->network()->router().MoveThreadInside());
+  WL_RETURN_IF_ERROR(cluster->WriteConfiguration());
   WL_RETURN_IF_ERROR(cluster->StartNodes());
   return cluster;
 }
@@ -59,6 +61,7 @@ Status LocalCluster::PrepareStateDirectory() {
   WL_ASSIGN_OR_RETURN(state_lock_, std::move(lock));
   ::unlink((directory / kClusterManifestFileName).c_str());
   SetSecretFileNames(options_.config);
+  if (options_.uses_tls) EnableTls(options_.config);
   WL_RETURN_IF_ERROR(CreateMissingSecrets(directory, options_.config));
   WL_ASSIGN_OR_RETURN(operator_token_, ReadSecretFile(directory / config().operator_token_file));
   return {};
@@ -84,6 +87,10 @@ Status LocalCluster::AssignAddresses() {
         options_.state_directory.string(), previous->stores.front().host,
         config().stores.front().host);
   }
+  if (previous && previous->tls.has_value() != options_.uses_tls) {
+    return MakeError(ErrorCode::kConflict, "{} belongs to a cluster with network.tls = {}",
+                     options_.state_directory.string(), previous->tls.has_value());
+  }
   WL_ASSIGN_OR_RETURN(launcher_port_, host_ports_.ReservePort(0));
   if (network() != nullptr && options_.forwards_http_ports) {
     WL_RETURN_IF_ERROR(host_ports_.ForwardPort(launcher_port_, network()->router(),
@@ -96,6 +103,7 @@ Status LocalCluster::AssignNodeAddresses(const NodeSlot& slot,
                                          std::vector<uint16_t> preferred_ports) {
   const auto& [role, node, ports] = slot;
   node->data_directory = std::filesystem::path("data") / node->name;
+  if (options_.uses_tls) node->data_directory = options_.state_directory / node->data_directory;
   if (IsEmulated(role)) node->host = node->name + ".invalid";
   preferred_ports.resize(ports.size());
   for (size_t index = 0; index < ports.size(); ++index) {
@@ -106,16 +114,27 @@ Status LocalCluster::AssignNodeAddresses(const NodeSlot& slot,
   if (network() == nullptr) return {};
   node->host = node->bind_address = network()->GetAddress(node->name);
   if (!options_.forwards_http_ports) return {};
-  WL_ASSIGN_OR_RETURN(const uint16_t port,
-                      host_ports_.ForwardPort(preferred_ports.front(), network()->router(),
-                                              node->FormatAddress(node->http_port)));
-  node->public_url = "http://" + FormatLoopbackAddress(port);
+  WL_ASSIGN_OR_RETURN(
+      const uint16_t port,
+      host_ports_.ForwardPort(preferred_ports.front(), network()->GetViewerNamespace(),
+                              node->FormatAddress(node->http_port)));
+  node->public_url = (options_.uses_tls ? "https://" : "http://") + FormatLoopbackAddress(port);
+  return {};
+}
+
+Status LocalCluster::WriteConfiguration() {
+  const std::filesystem::path config_file = options_.state_directory / kClusterConfigFileName;
+  WL_RETURN_IF_ERROR(WriteFileAtomically(config_file, FormatClusterConfig(config())));
+  if (!options_.uses_tls) return {};
+  WL_ASSIGN_OR_RETURN(const ClusterConfig loaded_config, LoadClusterConfig(config_file));
+  // Forwarded ports are on loopback.
+  WL_RETURN_IF_ERROR(WriteHostDirectories(options_.state_directory, loaded_config, {"127.0.0.1"}));
+  WL_ASSIGN_OR_RETURN(tls_, TlsContext::Load(GetCaFile()));
   return {};
 }
 
 Status LocalCluster::StartNodes() {
-  const std::filesystem::path config_file = options_.state_directory / kClusterConfigFileName;
-  WL_RETURN_IF_ERROR(WriteFileAtomically(config_file, FormatClusterConfig(config())));
+  const std::filesystem::path& directory = options_.state_directory;
   std::vector<NodeSlot> slots = ListNodeSlots(options_.config);
   NodeConfig emulator{.name = "emulator", .data_directory = "data/emulator"};
   if (std::erase_if(slots, [&](const NodeSlot& slot) { return IsEmulated(slot.role); }) > 0) {
@@ -125,8 +144,9 @@ Status LocalCluster::StartNodes() {
     NodeProcess& process = nodes_.emplace_back(NodeProcessOptions{
         .role = std::string(role),
         .name = node->name,
-        .config_file = config_file,
-        .data_directory = options_.state_directory / node->data_directory,
+        .config_file = (options_.uses_tls ? GetHostDirectory(directory, node->host) : directory) /
+                       kClusterConfigFileName,
+        .data_directory = directory / node->data_directory,
         .log_file = options_.log_directory / (node->name + ".log"),
         .network_namespace_descriptor =
             network() != nullptr ? network()->GetNamespaceDescriptor(node->name) : -1,
@@ -143,7 +163,7 @@ NodeProcess& LocalCluster::GetNode(std::string_view name) {
 }
 
 ClusterAccess LocalCluster::GetShardAccess(uint32_t shard) const {
-  ClusterAccess access{.operator_token = operator_token_};
+  ClusterAccess access{.operator_token = operator_token_, .tls = tls_};
   for (const ControllerConfig& controller : config().controllers) {
     if (controller.shard == shard)
       access.controller_urls.push_back(config().GetInternalUrl(controller));

@@ -24,6 +24,8 @@ struct LocalClusterOptions {
   std::unique_ptr<ShapedNetwork> network;
   // With `network`: makes each node's public URL a forwarded loopback port of the host.
   bool forwards_http_ports = false;
+  // Each node then runs from a host directory, as in a deployment.
+  bool uses_tls = false;
   std::set<std::string> adjustable_clock_nodes;
   // Without `network`: one process, "emulator", replaces all relays and origins.
   bool emulates_data_nodes = false;
@@ -42,6 +44,11 @@ class LocalCluster {
 
   const ClusterConfig& config() const { return options_.config; }
   const std::string& operator_token() const { return operator_token_; }
+  // Verifies the nodes' certificates. Null without TLS.
+  const std::shared_ptr<const TlsContext>& tls() const { return tls_; }
+  std::filesystem::path GetCaFile() const {
+    return options_.state_directory / config().tls->ca_file;
+  }
   ShapedNetwork* network() const { return options_.network.get(); }
   // In the order of ClusterConfig::ListNodes.
   std::deque<NodeProcess>& nodes() { return nodes_; }
@@ -62,6 +69,7 @@ class LocalCluster {
   Status PrepareStateDirectory();
   Status AssignAddresses();
   Status AssignNodeAddresses(const NodeSlot& slot, std::vector<uint16_t> preferred_ports);
+  Status WriteConfiguration();
   Status StartNodes();
 
   FileDescriptor state_lock_;
@@ -69,6 +77,7 @@ class LocalCluster {
   HostPorts host_ports_;
   uint16_t launcher_port_ = 0;
   std::string operator_token_;
+  std::shared_ptr<const TlsContext> tls_;
   std::deque<NodeProcess> nodes_;
 };
 

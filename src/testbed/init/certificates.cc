@@ -2,6 +2,8 @@
 
 #include <unistd.h>
 
+#include <set>
+
 #include "base/child_process.h"
 #include "base/cluster_config.h"
 
@@ -27,13 +29,15 @@ Status CreateCertificateAuthority(const KeyPairFiles& authority) {
 }
 
 // The subject has no common name: peers verify only the alternative name.
-Status IssueHostCertificate(const KeyPairFiles& authority, const std::string& host,
+Status IssueHostCertificate(const KeyPairFiles& authority, const std::vector<std::string>& hosts,
                             const KeyPairFiles& files) {
+  std::set<std::string> names;
+  for (const std::string& host : hosts) names.insert((IsIpAddress(host) ? "IP:" : "DNS:") + host);
   return CreateCertificate(
       files, {"-CA", authority.certificate, "-CAkey", authority.key, "-subj", "/O=Wavelength node",
               "-addext", "basicConstraints=critical,CA:FALSE", "-addext",
               "extendedKeyUsage=serverAuth,clientAuth", "-addext",
-              fmt::format("subjectAltName={}:{}", IsIpAddress(host) ? "IP" : "DNS", host)});
+              fmt::format("subjectAltName={}", fmt::join(names, ","))});
 }
 
 }  // namespace wavelength

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <string>
+#include <vector>
 
 #include "base/result.h"
 
@@ -15,8 +16,9 @@ struct KeyPairFiles {
 
 // Neither function replaces a certificate that exists.
 Status CreateCertificateAuthority(const KeyPairFiles& authority);
-// The certificate is valid for `host`, a name or an IP address, as a server and as a client.
-Status IssueHostCertificate(const KeyPairFiles& authority, const std::string& host,
+// The certificate is valid for `hosts`, which are names or IP addresses, as a server and as a
+// client.
+Status IssueHostCertificate(const KeyPairFiles& authority, const std::vector<std::string>& hosts,
                             const KeyPairFiles& files);
 
 }  // namespace wavelength

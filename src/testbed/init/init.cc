@@ -1,13 +1,11 @@
 #include "testbed/init/init.h"
 
 #include <map>
-#include <set>
 
 #include "base/file.h"
 #include "scenario/scenario_catalog.h"
 #include "scenario/scenario_cluster.h"
 #include "testbed/cluster/cluster_setup.h"
-#include "testbed/init/certificates.h"
 
 namespace wavelength {
 namespace {
@@ -99,7 +97,7 @@ Status WriteNewConfig(const InitOptions& options, const std::vector<std::string>
   if (has_catalog) config.catalog.directory = "catalog";
   const bool is_local = std::ranges::all_of(
       config.ListNodes(), [](const NodeConfig* node) { return node->host == kLoopbackHost; });
-  if (options.uses_tls || !is_local) config.tls = {"ca.pem", "node.pem", "node.key"};
+  if (options.uses_tls || scenario.network.uses_tls || !is_local) EnableTls(config);
   std::filesystem::path data_directory = options.data_directory;
   if (data_directory.empty()) {
     const bool is_system =
@@ -123,40 +121,7 @@ Status WriteNewConfig(const InitOptions& options, const std::vector<std::string>
   return WriteFileAtomically(options.directory / kClusterConfigFileName, text);
 }
 
-Status CopyPrivateFile(const std::filesystem::path& source,
-                       const std::filesystem::path& directory) {
-  WL_ASSIGN_OR_RETURN(const std::string contents, ReadFile(source));
-  return WriteFileAtomically(directory / source.filename(), contents,
-                             {.sync = false, .mode = 0600});
-}
-
-Status WriteHostDirectories(const std::filesystem::path& directory, const ClusterConfig& config) {
-  const TlsConfig& tls = *config.tls;
-  const KeyPairFiles authority{tls.ca_file, directory / "ca.key"};
-  WL_RETURN_IF_ERROR(CreateCertificateAuthority(authority));
-  std::set<std::string> hosts;
-  for (const NodeConfig* node : config.ListNodes()) hosts.insert(node->host);
-  for (const std::string& host : hosts) {
-    const std::filesystem::path target = GetHostDirectory(directory, host);
-    WL_RETURN_IF_ERROR(CreateDirectories(target));
-    for (const auto& file :
-         {directory / kClusterConfigFileName, config.secret_file, config.operator_token_file,
-          config.viewer_token_key_file, tls.ca_file}) {
-      if (!file.empty()) WL_RETURN_IF_ERROR(CopyPrivateFile(file, target));
-    }
-    WL_RETURN_IF_ERROR(IssueHostCertificate(
-        authority, host,
-        {target / tls.certificate_file.filename(), target / tls.key_file.filename()}));
-  }
-  return {};
-}
-
 }  // namespace
-
-std::filesystem::path GetHostDirectory(const std::filesystem::path& directory,
-                                       const std::string& host) {
-  return directory / "hosts" / host;
-}
 
 Result<ClusterConfig> InitializeCluster(const InitOptions& options) {
   const std::filesystem::path config_file = options.directory / kClusterConfigFileName;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/cluster_config.h"
+#include "testbed/init/host_directories.h"
 
 namespace wavelength {
 
@@ -35,9 +36,5 @@ struct InitOptions {
 // it then brings GetHostDirectory up to date for each host. It never replaces a secret or a
 // certificate.
 Result<ClusterConfig> InitializeCluster(const InitOptions& options);
-
-// The subdirectory with all the files that the nodes of `host` need.
-std::filesystem::path GetHostDirectory(const std::filesystem::path& directory,
-                                       const std::string& host);
 
 }  // namespace wavelength

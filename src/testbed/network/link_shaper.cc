@@ -21,6 +21,8 @@ std::string FormatClassCommand(std::string_view verb, std::string_view device, R
       std::max(rate * kBurstTime, kMinBurstSize).count());
 }
 
+Bytes ComputeQueueSize(Rate rate) { return std::clamp(rate * kQueueTime, kMinQueueSize, 1_GiB); }
+
 // Class 1:0 is htb's unshaped queue.
 std::string FormatBypassFilter(std::string_view device, std::string_view selector) {
   return fmt::format("filter add dev {} parent 1: protocol ip prio 1 u32 match {} flowid 1:0\n",
@@ -31,14 +33,26 @@ std::string FormatBypassFilter(std::string_view device, std::string_view selecto
 
 Bytes ComputeMaxPacketSize(Rate rate) { return std::clamp(rate * kBurstTime, 8_KiB, 64_KiB); }
 
-std::string FormatShaperCreation(std::string_view device, std::string_view selector, Rate rate) {
+// The tbf limits no rate. It is the one queue that segments the packets above its burst size.
+std::string FormatShaperCreation(std::string_view device, Rate rate) {
+  constexpr Bytes kSegmentHeaderAllowance = 4_KiB;
+  return fmt::format(
+      "qdisc add dev {0} root handle 1: htb default 1\n"
+      "{1}"
+      "qdisc add dev {0} parent 1:1 tbf rate 1tbit burst {2} limit {3}\n",
+      device, FormatClassCommand("add", device, rate),
+      (ComputeMaxPacketSize(rate) + kSegmentHeaderAllowance).count(),
+      ComputeQueueSize(rate).count());
+}
+
+std::string FormatMediaShaperCreation(std::string_view device, std::string_view selector,
+                                      Rate rate) {
   std::string script = fmt::format(
       "qdisc add dev {0} root handle 1: htb direct_qlen 100000\n"
       "{1}"
       "qdisc add dev {0} parent 1:1 bfifo limit {2}\n"
       "filter add dev {0} parent 1: protocol ip prio 2 u32 match {3} flowid 1:1\n",
-      device, FormatClassCommand("add", device, rate),
-      std::clamp(rate * kQueueTime, kMinQueueSize, 1_GiB).count(), selector);
+      device, FormatClassCommand("add", device, rate), ComputeQueueSize(rate).count(), selector);
   // Offset 2 holds the packet's length, and offset 32 the TCP header's, which is 8 words without
   // selective acknowledgements.
   for (const int word_count : {8, 11, 13, 15}) {

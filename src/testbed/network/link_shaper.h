@@ -12,10 +12,14 @@ namespace wavelength {
 // once, where a real link would deliver its segments one by one. Smaller ones cost more CPU time.
 Bytes ComputeMaxPacketSize(Rate rate);
 
-// Shapes the packets that match `selector`, a u32 expression such as "ip dst 10.4.0.0/14". Other
-// packets bypass the shaper, as do TCP acknowledgements without data, because byte_scale does
-// not reduce control traffic.
-std::string FormatShaperCreation(std::string_view device, std::string_view selector, Rate rate);
+// Shapes every packet, and segments those that exceed ComputeMaxPacketSize(rate).
+std::string FormatShaperCreation(std::string_view device, Rate rate);
+
+// For a byte_scale below 1, which does not reduce control traffic. Shapes the packets that match
+// `selector`, a u32 expression such as "ip dst 10.4.0.0/14". Other packets bypass the shaper, as do
+// TCP acknowledgements without data.
+std::string FormatMediaShaperCreation(std::string_view device, std::string_view selector,
+                                      Rate rate);
 
 // Lets the packets under 128 bytes that match `selector` bypass the shaper. They overtake the
 // queued packets of their connection, which TCP then retransmits, so this must not select media.

@@ -2,27 +2,55 @@
 
 #include "base/parallel_for.h"
 #include "node/driver/tcp_options.h"
+#include "scenario/scenario_cluster.h"
 #include "testbed/network/link_shaper.h"
 
 namespace wavelength {
 namespace {
 
-// The second byte of a host's address. Shapers select traffic by prefixes of these subnets.
-constexpr int kControlSubnet = 1;
-constexpr int kDataNodeSubnet = 2;
-constexpr int kViewerSubnet = 3;
+// The first three bytes of a subnet's first address. Shapers and routing rules select traffic by
+// prefixes of these subnets.
+struct Subnet {
+  int second_byte;
+  int third_byte;
+};
+constexpr Subnet kControlSubnet{1, 0};
+constexpr Subnet kOriginSubnet{2, 0};
+constexpr Subnet kRelaySubnet{2, 128};
+constexpr Subnet kViewerSubnet{3, 0};
 constexpr std::string_view kEgressSelector = "ip dst 10.2.0.0/15";
 constexpr std::string_view kIngressSelector = "ip src 10.2.0.0/16";
 constexpr std::string_view kRelayRequestSelector = "ip dst 10.2.0.0/16";
-constexpr std::string_view kViewerAddresses = "10.3.0.0/16";
+constexpr std::string_view kViewerAddresses = "10.3.0.0/16";  // Includes the router's.
 constexpr std::string_view kRouterAddress = "10.3.255.254";
+constexpr std::string_view kDefaultViewerAddress = "10.3.127.254";
 
 constexpr std::string_view kHostDevice = "eth0";
 // With one MAC address on both ends, a link needs no ARP, which a fault could disturb.
 constexpr std::string_view kMacAddress = "02:00:00:00:00:01";
 
-std::string FormatHostAddress(int subnet, size_t index) {
-  return fmt::format("10.{}.{}.{}", subnet, index / 250, index % 250 + 1);
+constexpr Rate kRatePerDelayThread = 1_Gbps;
+constexpr int kMaxDelayThreadCount = 6;
+
+std::string FormatHostAddress(Subnet subnet, size_t index) {
+  return fmt::format("10.{}.{}.{}", subnet.second_byte, subnet.third_byte + index / 250,
+                     index % 250 + 1);
+}
+
+std::string FormatPrefix(Subnet subnet) {
+  return fmt::format("10.{}.{}.0/17", subnet.second_byte, subnet.third_byte);
+}
+
+std::string FormatVethCreation(std::string_view device, std::string_view peer_device,
+                               const NetworkNamespace& peer_namespace) {
+  return fmt::format(
+      "link add name {0} address {1} numtxqueues 1 numrxqueues 1 type veth "
+      "peer name {2} address {1} numtxqueues 1 numrxqueues 1 netns /proc/{3}/fd/{4}\n",
+      device, kMacAddress, peer_device, ::getpid(), peer_namespace.descriptor());
+}
+
+std::string FormatDeviceActivation(std::string_view device) {
+  return fmt::format("link set {0} arp off addrgenmode none\nlink set {0} up\n", device);
 }
 
 // In segments. TCP returns to this window between a relay's writes, and limits an offloaded packet
@@ -33,14 +61,31 @@ int64_t ChooseInitialWindow(Rate link_rate) {
   return std::clamp<int64_t>((link_rate * 500us).count() / kSegmentSize.count(), 32, 96);
 }
 
+Status ConfigureViewerAddresses(const NetworkNamespace& network) {
+  // Thousands of viewers share each address.
+  WL_RETURN_IF_ERROR(network.SetKernelParameter("ipv4/ip_local_port_range", "10000 65535"));
+  // Otherwise a mass reconnection leaves all of its ports in TIME_WAIT.
+  WL_RETURN_IF_ERROR(network.SetKernelParameter("ipv4/tcp_max_tw_buckets", "4096"));
+  return network.RunScript("ip", fmt::format("link set lo up\nroute add local {} dev lo\n",
+                                             FormatPrefix(kViewerSubnet)));
+}
+
 }  // namespace
 
-Result<std::unique_ptr<ShapedNetwork>> ShapedNetwork::Create(const ClusterConfig& cluster) {
+ShapedNetwork::ShapedNetwork(const Scenario& scenario, NetworkNamespace router)
+    : cluster_(DescribePhysicalCluster(scenario)),
+      profile_(scenario.network),
+      seed_(scenario.seed),
+      router_(std::move(router)) {}
+
+Result<std::unique_ptr<ShapedNetwork>> ShapedNetwork::Create(const Scenario& scenario) {
   WL_ASSIGN_OR_RETURN(NetworkNamespace router, NetworkNamespace::Create());
-  auto network = std::make_unique<ShapedNetwork>(std::move(router));
-  WL_RETURN_IF_ERROR(network->AddHosts(cluster));
+  auto network = std::make_unique<ShapedNetwork>(scenario, std::move(router));
+  WL_RETURN_IF_ERROR(network->AddHosts());
   WL_RETURN_IF_ERROR(network->ConfigureRouter());
   WL_RETURN_IF_ERROR(network->ConfigureHosts());
+  if (scenario.network.HasDelayOrLoss()) WL_RETURN_IF_ERROR(network->AddViewerNamespace());
+  WL_RETURN_IF_ERROR(ConfigureViewerAddresses(network->GetViewerNamespace()));
   return network;
 }
 
@@ -48,91 +93,169 @@ std::string ShapedNetwork::FormatViewerAddress(int index) {
   return FormatHostAddress(kViewerSubnet, index);
 }
 
-Status ShapedNetwork::AddHosts(const ClusterConfig& cluster) {
-  const auto add_host = [&](const std::string& name, int subnet, std::optional<Rate> egress = {},
+Status ShapedNetwork::AddHosts() {
+  const auto add_host = [&](const std::string& name, Subnet subnet, std::optional<Rate> egress = {},
                             std::optional<Rate> ingress = {}) -> Status {
     WL_ASSIGN_OR_RETURN(NetworkNamespace network_namespace, NetworkNamespace::Create());
     const size_t index = hosts_.size();
-    hosts_.emplace(name, Host{std::move(network_namespace), FormatHostAddress(subnet, index),
-                              fmt::format("host{}", index), egress, ingress});
+    const Host& host =
+        hosts_
+            .emplace(name, Host{std::move(network_namespace), FormatHostAddress(subnet, index),
+                                fmt::format("host{}", index), egress, ingress})
+            .first->second;
+    if (egress) shapers_[name + "/egress"] = {&host.network_namespace, std::string(kHostDevice)};
+    if (ingress) shapers_[name + "/ingress"] = {&router_, host.router_device};
     return {};
   };
-  for (const auto& store : cluster.stores) WL_RETURN_IF_ERROR(add_host(store.name, kControlSubnet));
-  for (const auto& controller : cluster.controllers) {
+  for (const auto& store : cluster_.stores)
+    WL_RETURN_IF_ERROR(add_host(store.name, kControlSubnet));
+  for (const auto& controller : cluster_.controllers) {
     WL_RETURN_IF_ERROR(add_host(controller.name, kControlSubnet));
   }
-  for (const auto& origin : cluster.origins) {
-    WL_RETURN_IF_ERROR(add_host(origin.name, kDataNodeSubnet, origin.egress));
+  for (const auto& origin : cluster_.origins) {
+    WL_RETURN_IF_ERROR(add_host(origin.name, kOriginSubnet, origin.egress));
   }
-  for (const auto& relay : cluster.relays) {
-    WL_RETURN_IF_ERROR(add_host(relay.name, kDataNodeSubnet, relay.egress, relay.ingress));
+  for (const auto& relay : cluster_.relays) {
+    WL_RETURN_IF_ERROR(add_host(relay.name, kRelaySubnet, relay.egress, relay.ingress));
   }
   return {};
 }
 
-Status ShapedNetwork::ConfigureRouter() const {
-  std::string links =
-      fmt::format("link set lo up\naddress add {} dev lo\nroute add local {} dev lo\n",
-                  kRouterAddress, kViewerAddresses);
-  std::string shapers;
-  for (const auto& [name, host] : hosts_) {
-    links += fmt::format(
-        "link add name {0} address {1} numtxqueues 1 numrxqueues 1 type veth "
-        "peer name {2} address {1} numtxqueues 1 numrxqueues 1 netns /proc/{3}/fd/{4}\n"
-        "link set {0} arp off addrgenmode none\n"
-        "link set {0} up\n"
-        "route add {5} dev {0}\n",
-        host.router_device, kMacAddress, kHostDevice, ::getpid(),
-        host.network_namespace.descriptor(), host.address);
-    if (host.ingress)
-      shapers += FormatShaperCreation(host.router_device, kIngressSelector, *host.ingress);
-  }
-  WL_RETURN_IF_ERROR(router_.SetKernelParameter("ipv4/ip_forward", "1"));
-  // Thousands of viewers share each address.
-  WL_RETURN_IF_ERROR(router_.SetKernelParameter("ipv4/ip_local_port_range", "10000 65535"));
-  // Otherwise a mass reconnection leaves all of its ports in TIME_WAIT.
-  WL_RETURN_IF_ERROR(router_.SetKernelParameter("ipv4/tcp_max_tw_buckets", "4096"));
-  WL_RETURN_IF_ERROR(router_.RunScript("ip", links));
-  return router_.RunScript("tc", shapers);
+std::string ShapedNetwork::FormatShaper(std::string_view device, std::string_view selector,
+                                        Rate rate) const {
+  return IsScaledDown() ? FormatMediaShaperCreation(device, selector, rate)
+                        : FormatShaperCreation(device, rate);
 }
 
+Status ShapedNetwork::ConfigureRouter() {
+  WL_RETURN_IF_ERROR(router_.SetKernelParameter("ipv4/ip_forward", "1"));
+  // A packet that leaves a stage arrives on a device that has no route to its source.
+  WL_RETURN_IF_ERROR(router_.SetKernelParameter("ipv4/conf/all/rp_filter", "0"));
+  WL_RETURN_IF_ERROR(router_.SetKernelParameter("ipv4/conf/default/rp_filter", "0"));
+  std::string links = fmt::format("link set lo up\naddress add {} dev lo\n", kRouterAddress);
+  std::string shapers;
+  for (const auto& [name, host] : hosts_) {
+    links += FormatVethCreation(host.router_device, kHostDevice, host.network_namespace) +
+             FormatDeviceActivation(host.router_device) +
+             fmt::format("route add {} dev {}\n", host.address, host.router_device);
+    if (host.ingress) shapers += FormatShaper(host.router_device, kIngressSelector, *host.ingress);
+  }
+  WL_RETURN_IF_ERROR(router_.RunScript("ip", links));
+  WL_RETURN_IF_ERROR(router_.RunScript("tc", shapers));
+
+  std::vector<RoutingStage> stages;
+  for (const SharedLink& link : cluster_.declared_links) {
+    WL_ASSIGN_OR_RETURN(stages.emplace_back(), AddSharedLink(link));
+  }
+  if (profile_.backbone_round_trip > 0s) {
+    WL_ASSIGN_OR_RETURN(stages.emplace_back(), AddBackboneDelay());
+  }
+  return router_.RunScript("ip", FormatStageRouting(stages));
+}
+
+Result<RoutingStage> ShapedNetwork::AddSharedLink(const SharedLink& link) {
+  PacketSelection selection;
+  for (const OriginConfig& origin : cluster_.origins) {
+    if (link.ContainsOrigin(origin.name)) selection.sources.push_back(GetAddress(origin.name));
+  }
+  for (const RelayConfig& relay : cluster_.relays) {
+    if (link.ContainsRegion(relay.region)) selection.destinations.push_back(GetAddress(relay.name));
+  }
+  const RoutingStage stage{
+      fmt::format("entry{}", shapers_.size()), fmt::format("exit{}", shapers_.size()), {selection}};
+  shapers_[link.name] = {&router_, stage.entry_device};
+  WL_RETURN_IF_ERROR(
+      router_.RunScript("ip", FormatVethCreation(stage.entry_device, stage.exit_device, router_) +
+                                  FormatDeviceActivation(stage.entry_device) +
+                                  FormatDeviceActivation(stage.exit_device)));
+  WL_RETURN_IF_ERROR(
+      router_.RunScript("tc", FormatShaper(stage.entry_device, kIngressSelector, *link.rate)));
+  return stage;
+}
+
+Result<RoutingStage> ShapedNetwork::AddBackboneDelay() {
+  const std::string device = "backbone";
+  WL_RETURN_IF_ERROR(StartDelayLine({device, {&router_}, profile_.backbone_round_trip}));
+  const std::vector core{FormatPrefix(kControlSubnet), FormatPrefix(kOriginSubnet)};
+  const std::vector edge{FormatPrefix(kRelaySubnet), FormatPrefix(kViewerSubnet)};
+  return RoutingStage{device, device, {{core, edge}, {edge, core}}};
+}
+
+Status ShapedNetwork::AddViewerNamespace() {
+  const std::string device = "access";
+  WL_ASSIGN_OR_RETURN(viewers_, NetworkNamespace::Create());
+  WL_RETURN_IF_ERROR(StartDelayLine(
+      {device, {&router_, &*viewers_}, profile_.access_round_trip, profile_.access_loss}));
+  WL_RETURN_IF_ERROR(router_.RunScript(
+      "ip", fmt::format("route add {} dev {}\n", FormatPrefix(kViewerSubnet), device)));
+  return viewers_->RunScript(
+      "ip", fmt::format("address add {0} dev {1}\nroute add default dev {1} congctl cubic\n",
+                        kDefaultViewerAddress, device));
+}
+
+Status ShapedNetwork::StartDelayLine(DelayLineOptions options) {
+  Rate origin_rate;
+  Rate relay_rate;
+  for (const OriginConfig& origin : cluster_.origins) origin_rate += origin.egress;
+  for (const RelayConfig& relay : cluster_.relays) relay_rate += relay.egress;
+  options.thread_count = std::clamp<int>(
+      std::ceil(std::min(origin_rate, relay_rate) / kRatePerDelayThread), 1, kMaxDelayThreadCount);
+  options.seed = seed_;
+  WL_ASSIGN_OR_RETURN(auto line, DelayLine::Start(options));
+  delay_lines_.push_back(std::move(line));
+  return {};
+}
+
+Duration ShapedNetwork::GetMaxLateness() const {
+  Duration lateness{};
+  for (const auto& line : delay_lines_) lateness = std::max(lateness, line->GetMaxLateness());
+  return lateness;
+}
+
+// A scaled-down link's queue holds too few of the largest offload packets, so its hosts send
+// smaller ones. At full scale, hosts keep the kernel's default and the shapers segment.
 Status ShapedNetwork::ConfigureHosts() const {
   Rate min_rate = 1000_Gbps;
   for (const auto& [name, host] : hosts_) {
     min_rate =
         std::min({min_rate, host.egress.value_or(min_rate), host.ingress.value_or(min_rate)});
   }
+  for (const SharedLink& link : cluster_.declared_links) min_rate = std::min(min_rate, *link.rate);
   return TryRunInParallel(hosts_.size(), /*thread_count=*/0, [&](size_t index) {
     return ConfigureHost(std::next(hosts_.begin(), static_cast<ptrdiff_t>(index))->second,
-                         ComputeMaxPacketSize(min_rate));
+                         IsScaledDown() ? ComputeMaxPacketSize(min_rate) : 64_KiB);
   });
 }
 
-// The route gives other servers, such as nginx, the congestion control that the nodes select.
-Status ShapedNetwork::ConfigureHost(const Host& host, Bytes max_packet_size) {
+// The route sets the default congestion control, because only the host's namespace may select any.
+Status ShapedNetwork::ConfigureHost(const Host& host, Bytes max_packet_size) const {
   const NetworkNamespace& network = host.network_namespace;
+  std::string route =
+      fmt::format("route add default via {} dev {} onlink congctl {}", kRouterAddress, kHostDevice,
+                  profile_.hosts_default_to_bbr ? "bbr" : "cubic");
+  if (IsScaledDown() && !profile_.HasDelayOrLoss()) {
+    route += fmt::format(" initcwnd {}", ChooseInitialWindow(host.egress.value_or(Rate())));
+  }
   WL_RETURN_IF_ERROR(network.RunScript(
-      "ip",
-      fmt::format("link set lo up\n"
-                  "link set {0} arp off addrgenmode none\n"
-                  "link set {0} gso_max_size {4} up\n"
-                  "address add {1} dev {0}\n"
-                  "route add default via {2} dev {0} onlink congctl cubic initcwnd {3}\n",
-                  kHostDevice, host.address, kRouterAddress,
-                  ChooseInitialWindow(host.egress.value_or(Rate())), max_packet_size.count())));
+      "ip", FormatDeviceActivation(kHostDevice) + fmt::format("link set lo up\n"
+                                                              "link set {0} gso_max_size {1}\n"
+                                                              "address add {2} dev {0}\n"
+                                                              "{3}\n",
+                                                              kHostDevice, max_packet_size.count(),
+                                                              host.address, route)));
   if (!host.egress) return {};
   WL_RETURN_IF_ERROR(
       network.SetKernelParameter("ipv4/tcp_min_tso_segs", std::to_string(kMinOffloadSegmentCount)));
-  std::string script = FormatShaperCreation(kHostDevice, kEgressSelector, *host.egress);
-  if (host.ingress) script += FormatRequestBypass(kHostDevice, kRelayRequestSelector);
+  std::string script = FormatShaper(kHostDevice, kEgressSelector, *host.egress);
+  if (host.ingress && IsScaledDown()) {
+    script += FormatRequestBypass(kHostDevice, kRelayRequestSelector);
+  }
   return network.RunScript("tc", script);
 }
 
-Status ShapedNetwork::SetLinkRate(const FaultTarget& link, Rate rate) const {
-  const Host& host = hosts_.at(link.nodes.front());
-  return link.kind == FaultTargetKind::kEgress
-             ? host.network_namespace.RunScript("tc", FormatShaperChange(kHostDevice, rate))
-             : router_.RunScript("tc", FormatShaperChange(host.router_device, rate));
+Status ShapedNetwork::SetLinkRate(const std::string& link, Rate rate) const {
+  const Shaper& shaper = shapers_.at(link);
+  return shaper.network_namespace->RunScript("tc", FormatShaperChange(shaper.device, rate));
 }
 
 // Each isolated node has a table in the router, named after its device. The prerouting hook sees
