@@ -39,6 +39,11 @@ Restarts harm a slow link. On 5 Mb/s with a 50 ms queue, at 1.5 Mb/s and a write
 The experiment counted that fraction over the whole connection. The product uses a leaky counter, so that a link
 that becomes slow after an hour is noticed at once.
 
+We then gave origins the same conditions, to have one rule. That was a mistake: a capacity probe's padding builds a queue
+on the path, so their restarts stopped, their reads were late, and the controller limited healthy paths. Side by side on
+`rural` (4 relays of 70 Mb/s, 50 s, `byte_scale` 1, one run each), 39 streams were shed with the conditions and 1 without.
+An origin's pacer already keeps it within its link, so it restarts unconditionally.
+
 ## The guard margin
 
 A byte can be late by a write interval, the lead of the client's clock, a lost fast retransmission, slow start and
