@@ -36,3 +36,27 @@ tell when the link has recovered, so the viewer gets a button instead of periodi
 
 **Search.** ICU's case folding and its Latin-ASCII transliterator replace `tolower`. Stripping combining
 marks alone misses ø, ł and œ. The transliterator runs once for each distinct character.
+
+## Measurements
+
+One run in Chromium, at `byte_scale` 1 with TLS. A delay line between two network namespaces gave the
+browser a 60 ms round trip and 0.5% loss in each direction, to controllers and relays; the backbone had
+no delay. Other work kept the machine's load average near 80. The 70 s of playback had no stall and no
+lower rendition.
+
+| From the command to the `playing` event | Seconds |
+|---|---|
+| Play | 1.5 |
+| A seek to a keyframe (3) | 1.5 to 1.6 |
+| A seek to 1 s past a keyframe (3) | 1.5 to 2.0 |
+| A seek while the page's controller is stopped | 2.7 |
+
+`GET /v1/titles?q=` over 60,000 synthetic titles on loopback takes 7.2 to 9.1 ms, against 6.2 to 7.6 ms
+without ranking (medians of 21 requests, two queries, three alternating runs).
+
+## Mistakes
+
+- A paused seek first stopped its download 0.2 s past the target, the lead that playback uses. A test
+  then found no picture in one run of two. The download now continues until the video element has one.
+- The slider allowed the last whole second. If a title's last frame is a keyframe there, the playback has
+  one frame, the demuxer fails, and the bookmark made every later Play fail too.
