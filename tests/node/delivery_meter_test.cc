@@ -38,7 +38,7 @@ class DeliveryMeterTest : public testing::Test {
 TEST_F(DeliveryMeterTest, ReportsWhatALatePathDeliversUntilItHasCaughtUp) {
   RunFor(2s, 10);
   EXPECT_EQ(report_count_, 0);
-  const pb::LatePath path = RunFor(1s, 6).value().late_paths(0);
+  const pb::LatePath path = RunFor(1500ms, 6).value().late_paths(0);
   EXPECT_EQ(path.origin(), "origin-0");
   EXPECT_NEAR(Rate(path.delivered_bps()) / 60_Mbps, 1, 0.01);
   EXPECT_FALSE(RunFor(1s, 20));

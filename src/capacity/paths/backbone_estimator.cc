@@ -14,11 +14,15 @@ constexpr double kSuspectOfferedRatio = 1.3;
 
 constexpr double kMinLateFraction = 0.75;  // Of the measurement window.
 constexpr double kMaxOnTimeFraction = 0.4;
-// Of a node's limit. Padding must not fill a node's link, whose queue would hide a shared link's.
-constexpr double kMaxPaddedFraction = 0.87;
-constexpr double kMinRoomlessFraction = 0.8;
-constexpr double kMinFullFraction = 0.9;
-// Padding between relays, which no origin counts, and uneven bursts can fill the rest.
+// Padding must not fill a node's link, whose queue would hide a shared link's and delay the media.
+struct NodeLoadFractions {
+  double max_padded;    // Padding fills the link up to this fraction of its limit.
+  double min_roomless;  // Above this, the link takes little more padding.
+};
+constexpr NodeLoadFractions kOriginFractions{0.87, 0.8};
+// Padding between relays, which no origin counts, and uneven bursts can fill the rest of their
+// links.
+constexpr NodeLoadFractions kRegionFractions{0.78, 0.7};
 constexpr double kMinCongestedIngressFraction = 0.65;
 // Of the offered rate. In a short probe, no padding replaces the media that does not come.
 constexpr double kMaxLongShortfallFraction = 0.93;
@@ -102,12 +106,12 @@ std::vector<pb::PathProbeOrder> BackboneEstimator::PlanProbe(const NodeLimits& l
     goals.insert(goals.begin(), {suspect.paths, rate, rate});
   }
   for (const size_t index : media_.all_paths().origins) {
-    goals.push_back(
-        {media_.SelectOrigin(index), Rate(), limits.origins[index].ScaleBy(kMaxPaddedFraction)});
+    goals.push_back({media_.SelectOrigin(index), Rate(),
+                     limits.origins[index].ScaleBy(kOriginFractions.max_padded)});
   }
   for (const size_t index : media_.all_paths().destinations) {
     goals.push_back({media_.SelectDestination(index), Rate(),
-                     limits.regions[index].ScaleBy(kMaxPaddedFraction)});
+                     limits.regions[index].ScaleBy(kRegionFractions.max_padded)});
   }
   // The first probe only finds the media rates, which the padding complements.
   if (finished_probe_count_ == 0) goals.clear();
@@ -166,18 +170,15 @@ BackboneEstimator::Evidence BackboneEstimator::CollectEvidence(const PathProbeRe
       evidence.states[{origin, *region}] = ClassifyPath(delivery);
     }
   }
-  const auto check_room = [&](const PathSet& paths, Rate limit) {
-    if (evidence.carried.SumValues(paths) < limit.ScaleBy(kMinRoomlessFraction)) return;
+  const auto check_room = [&](const PathSet& paths, Rate limit, NodeLoadFractions fractions) {
+    if (evidence.carried.SumValues(paths) < limit.ScaleBy(fractions.min_roomless)) return;
     evidence.roomless_node_counts.FillPaths(paths, 1);
   };
   for (size_t origin = 0; origin < origin_count; ++origin) {
-    check_room(media_.SelectOrigin(origin), limits.origins[origin]);
+    check_room(media_.SelectOrigin(origin), limits.origins[origin], kOriginFractions);
   }
   for (size_t region = 0; region < region_count; ++region) {
-    const PathSet paths = media_.SelectDestination(region);
-    check_room(paths, limits.regions[region]);
-    const Rate full_rate = limits.regions[region].ScaleBy(kMinFullFraction);
-    if (evidence.carried.SumValues(paths) >= full_rate) add_full_resource(paths);
+    check_room(media_.SelectDestination(region), limits.regions[region], kRegionFractions);
   }
   for (size_t index = 0; index < links_.size(); ++index) {
     const PathSet& paths = link_paths_[index];
@@ -191,16 +192,18 @@ LinkObservation BackboneEstimator::ObserveLink(size_t index, const Evidence& evi
   LinkObservation observation{.carried = evidence.carried.SumValues(paths),
                               .is_long = evidence.is_long};
   const int own_count = links_[index].IsFull(observation.carried) ? 1 : 0;
+  bool has_open_path = false;
   bool has_room = false;
   paths.VisitPaths([&](PathIndex path) {
-    has_room |= evidence.full_resource_counts[path] == own_count &&
-                evidence.roomless_node_counts[path] == 0;
+    const bool is_open = evidence.full_resource_counts[path] == own_count;
+    has_open_path |= is_open;
+    has_room |= is_open && evidence.roomless_node_counts[path] == 0;
   });
-  if (!has_room) {
-    observation.kind = LinkObservation::Kind::kLimitedElsewhere;
-  } else if (ArePathsLate(evidence.states, paths) &&
-             (!evidence.is_long || evidence.HasShortfall(paths))) {
+  if (has_open_path && ArePathsLate(evidence.states, paths) &&
+      (!evidence.is_long || evidence.HasShortfall(paths))) {
     observation.kind = LinkObservation::Kind::kBacklogged;
+  } else if (!has_room) {
+    observation.kind = LinkObservation::Kind::kLimitedElsewhere;
   }
   return observation;
 }

@@ -7,8 +7,9 @@
 namespace wavelength {
 namespace {
 
-// Pending reads that take longer than this to arrive wait for more than a full queue of the link.
-constexpr Duration kMaxReplyTime = 2 * (kSlowestBackbonePath.round_trip + kMaxQueueDelay);
+// Pending reads that take longer than this to arrive wait for more than a full queue of the link
+// and one retransmission.
+constexpr Duration kMaxReplyTime = kSlowestBackbonePath.GetReplyTimeout(1) + 2 * kMaxQueueDelay;
 // An origin that sends nothing for longer has an outage, which is a matter of failover.
 constexpr Duration kMaxSilenceTime = 250ms;
 constexpr Duration kMinReportedDuration = 300ms;

@@ -10,7 +10,7 @@ namespace {
 constexpr Duration kCheckInterval = 50ms;
 constexpr Duration kReportLifetime = DeliveryMeter::kSampleInterval * 5 / 2;
 // Probes, which are more precise, report a drop first. Meanwhile the other relays report too.
-constexpr Duration kMinLateDuration = 600ms;
+constexpr Duration kMinLateDuration = 800ms;
 constexpr Duration kMaxLateDuration = 1500ms;  // While probes are about to measure a drop.
 // Paths are expected to be late while the backlog of a drop drains.
 constexpr Duration kDropBacklogTime = 3s;
