@@ -57,6 +57,8 @@ NetworkTopology::NetworkTopology(const ClusterConfig& cluster, const NetworkProf
 
 Route NetworkTopology::FindRoute(SimulatedHost& from, SimulatedHost& to) {
   const auto [inner_tier, outer_tier] = std::minmax({GetTier(from), GetTier(to)});
+  const bool is_from_origin =
+      std::ranges::count(cluster_.origins, from.name(), &OriginConfig::name) > 0;
   Route route{.links = {&from.egress, &to.ingress}};
   if (inner_tier == Tier::kCore && outer_tier != Tier::kCore) {
     route.path.round_trip = profile_.backbone_round_trip;
@@ -65,15 +67,17 @@ Route NetworkTopology::FindRoute(SimulatedHost& from, SimulatedHost& to) {
     route.path = {route.path.round_trip + profile_.access_round_trip, profile_.access_loss};
   }
   if (route.path.round_trip > 0s || route.path.loss > 0) {
-    route.congestion_control = CongestionControl::kBbr;  // As BbrRestarter selects.
+    // BbrRestarter selects BBR for the sockets that send media, and OpenSocket CUBIC for the rest.
+    const bool sends_media =
+        is_from_origin || (GetTier(from) == Tier::kRelay && outer_tier == Tier::kViewer);
+    route.congestion_control = sends_media ? CongestionControl::kBbr : CongestionControl::kCubic;
   }
   // A scaled link carries media alone, because control traffic does not scale with it.
   if (cluster_.byte_scale == 1) {
     route.max_queue_delay = kShaperQueueDelay;
   }
   const auto region = relay_regions_.find(to.name());
-  if (region != relay_regions_.end() &&
-      std::ranges::count(cluster_.origins, from.name(), &OriginConfig::name) > 0) {
+  if (region != relay_regions_.end() && is_from_origin) {
     route.media_meter = &media_meters_[{from.name(), region->second}];
     for (const SharedLink& link : cluster_.declared_links) {
       if (link.CarriesPath(from.name(), region->second)) {

@@ -38,7 +38,7 @@ class RequestingProcess : public SimulatedProcess {
   }
 
  private:
-  static constexpr Duration kIdleConnectionTimeout = 60s;
+  static constexpr Duration kIdleConnectionTimeout = 20s;  // As in IdleConnections.
 
   ConnectionSetup TakeIdleConnection(const std::string& host_name) {
     std::erase_if(idle_connections_,
