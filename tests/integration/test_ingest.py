@@ -3,7 +3,7 @@
 import json
 from xml.etree import ElementTree
 
-from harness import run_wavelength
+from harness import run_wavelength, wait_until
 from media_support import generate_clip, run_ingest
 
 TRACE = "time_s,size_bytes,keyframe\n0,1000,1\n1,3000,0\n2,2000,0\n3,100,0\n"
@@ -98,3 +98,14 @@ def test_a_new_name_needs_no_encode(cluster, tmp_path):
     assert record.stat().st_mtime_ns == build_time
     assert get_statuses(run_ingest(cluster, clip, "--json")) == {"renamed": "unchanged"}
     assert run_ingest(cluster, "--title", "absent", "--name", "A", check=False).returncode == 1
+
+
+def test_title_that_is_taken_down_can_be_replaced(cluster, tmp_path):
+    run_ingest(cluster, generate_clip(tmp_path / "disputed.mp4", 1), "--name", "Disputed")
+    cluster.run_command("takedown", "disputed")
+    run_ingest(cluster, generate_clip(tmp_path / "disputed.mp4", 2))
+    assert cluster.send_request("GET", "/v1/titles/disputed").status == 410
+    cluster.run_command("takedown", "disputed", "--undo")
+    wait_until(lambda: cluster.send_request("GET", "/v1/titles/disputed").status == 200)
+    title = cluster.send_request("GET", "/v1/titles/disputed").json()
+    assert (title["name"], title["duration_s"]) == ("Disputed", 2)

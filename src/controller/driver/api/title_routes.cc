@@ -136,7 +136,9 @@ void AddTitleRoutes(HttpRouter& router, const ApiContext& context) {
     const auto find_title = [&context, &titles,
                              respond](const ServerRequest& request) -> Result<HttpResponse> {
       const std::string& id = request.path_parameters[0];
-      if (context.settings.HasSetting(pb::OperatorRecord::TAKE_DOWN_TITLE, id)) {
+      // `ingest` reads a title that it replaces.
+      if (context.settings.HasSetting(pb::OperatorRecord::TAKE_DOWN_TITLE, id) &&
+          !context.operator_token.AcceptsToken(GetBearerToken(request))) {
         return EncodeProblem(MakeTakedownProblem(pb::CAUSE_TITLE_TAKEDOWN));
       }
       if (const auto placed = FindTitle(titles.registry(), request))
