@@ -1,7 +1,9 @@
 #include "cli/cluster_options.h"
 #include "cli/command.h"
 #include "protocol/json_text.h"
+#include "scenario/progress_bar.h"
 #include "scenario/scenario_catalog.h"
+#include "scenario/scenario_cluster.h"
 #include "sizing/capacity_plan.h"
 
 namespace wavelength {
@@ -9,9 +11,22 @@ namespace {
 
 struct PlanOptions {
   std::string scenario_file;
+  std::string config_file;
   std::optional<AdmissionPolicy> policy;
   bool prints_json = false;
 };
+
+Result<ClusterConfig> SelectCluster(const PlanOptions& options, Scenario& scenario) {
+  if (options.config_file.empty()) return DescribeScenarioCluster(scenario);
+  WL_ASSIGN_OR_RETURN(ClusterConfig cluster, LoadClusterConfig(options.config_file));
+  const Status status = AdaptScenarioToCluster(cluster, scenario);
+  if (!status) return status.error().WithContext(options.config_file);
+  return cluster;
+}
+
+void PrintProgress(size_t finished_step_count, size_t step_count) {
+  PrintProgressBar("Planning", finished_step_count, step_count, "steps");
+}
 
 Status RunPlan(const PlanOptions& options) {
   WL_ASSIGN_OR_RETURN(Scenario scenario, LoadScenario(options.scenario_file));
@@ -19,10 +34,12 @@ Status RunPlan(const PlanOptions& options) {
     return MakeInvalidArgument("{} has neither requests nor a [load] table", options.scenario_file);
   }
   if (!scenario.faults.empty()) fmt::print(stderr, "The scenario's faults are not applied.\n");
-  scenario.admission.policy = options.policy.value_or(scenario.admission.policy);
+  WL_ASSIGN_OR_RETURN(ClusterConfig cluster, SelectCluster(options, scenario));
+  cluster.admission.policy = options.policy.value_or(cluster.admission.policy);
   WL_ASSIGN_OR_RETURN(const auto catalog_directory, BuildScenarioCatalog(scenario));
   WL_ASSIGN_OR_RETURN(const TitleList titles, OpenCatalogDirectory(catalog_directory));
-  WL_ASSIGN_OR_RETURN(const CapacityReport report, PlanCapacity(scenario, titles));
+  WL_ASSIGN_OR_RETURN(const CapacityReport report,
+                      PlanCapacity(scenario, cluster, titles, PrintProgress));
   fmt::print("{}", options.prints_json ? FormatJson(FormatCapacityJson(report)) + '\n'
                                        : FormatCapacityText(report));
   return {};
@@ -31,6 +48,10 @@ Status RunPlan(const PlanOptions& options) {
 CommandAction ConfigurePlan(CLI::App& command) {
   auto options = std::make_shared<PlanOptions>();
   command.add_option("SCENARIO", options->scenario_file, "The scenario file")->required();
+  command
+      .add_option("--config", options->config_file,
+                  "A cluster.toml whose network and admission settings replace the scenario's")
+      ->type_name("FILE");
   command
       .add_option_function<std::string>(
           "--policy",

@@ -1,24 +1,15 @@
 #include "scenario/scenario_catalog.h"
 
-#include <unistd.h>
-
 #include "base/file.h"
 #include "catalog/generated_catalog.h"
 #include "media/trace.h"
+#include "scenario/progress_bar.h"
 
 namespace wavelength {
 namespace {
 
-// Redraws a bar on a terminal, and otherwise prints a line for each tenth.
 void PrintProgress(size_t finished_count, size_t title_count) {
-  constexpr size_t kBarWidth = 50;
-  const bool is_terminal = ::isatty(STDERR_FILENO) != 0;
-  const size_t step_count = is_terminal ? kBarWidth : std::min<size_t>(10, title_count / 1000 + 1);
-  if (finished_count * step_count / title_count == (finished_count - 1) * step_count / title_count)
-    return;
-  fmt::print(stderr, "Building the catalog [{:<{}}] {}/{} titles{}",
-             std::string(finished_count * kBarWidth / title_count, '#'), kBarWidth, finished_count,
-             title_count, is_terminal && finished_count < title_count ? '\r' : '\n');
+  PrintProgressBar("Building the catalog", finished_count, title_count, "titles");
 }
 
 }  // namespace

@@ -8,7 +8,6 @@
 #include "protocol/timing.h"
 #include "replication/placement.h"
 #include "scenario/request_source.h"
-#include "scenario/scenario_cluster.h"
 #include "sizing/planned_network.h"
 
 namespace wavelength {
@@ -32,11 +31,12 @@ class CapacityRun {
  public:
   CapacityRun(const Scenario& scenario, const ClusterConfig& cluster, const TitleRegistry& titles)
       : scenario_(scenario),
+        cluster_(cluster),
         titles_(titles),
         planner_(cluster.admission, 0, scenario.seed),
         network_(cluster, planner_) {}
 
-  CapacityReport Run(RequestSource& requests) {
+  CapacityReport Run(RequestSource& requests, const ProgressReporter& report_progress) {
     std::optional<ViewerRequest> request = requests.ReadNext();
     for (Duration tick = kTickInterval; tick <= scenario_.duration; tick += kTickInterval) {
       for (; request && request->time <= tick; request = requests.ReadNext()) {
@@ -47,6 +47,8 @@ class CapacityRun {
       EndFinishedStreams();
       RunBackgroundChanges();
       MeasureLoad();
+      if (report_progress)
+        report_progress(tick / kTickInterval, scenario_.duration / kTickInterval);
     }
     report_.resource_classes = network_.ComputeMeanUsage();
     return std::move(report_);
@@ -104,12 +106,12 @@ class CapacityRun {
     CountDecision(viewer, &DecisionCounts::request_count);
 
     pb::StreamRequest message;
-    message.set_region(FormatRegionName(request.region_index));
+    message.set_region(cluster_.regions[request.region_index].name);
     message.set_client_buffer_bytes(request.buffer_size.count());
     message.set_position_us(ConvertPosition(*viewer.title, request).count());
     if (!report_.first_bottleneck) FindBottleneck(id, placed, message);
     const PlanOutcome outcome =
-        planner_.AdmitStream(id, placed, message, scenario_.admission.default_queue_wait, now_);
+        planner_.AdmitStream(id, placed, message, cluster_.admission.default_queue_wait, now_);
     if (const auto* refusal = std::get_if<Refusal>(&outcome)) {
       if (refusal->resource) network_.CountRefusal(*refusal->resource);
       return CountDecision(viewer, &DecisionCounts::refused_count);
@@ -125,7 +127,7 @@ class CapacityRun {
     const auto* refusal = std::get_if<Refusal>(&outcome);
     if (refusal == nullptr) return planner_.AbortChange(id, now_);
     if (refusal->resource) {
-      report_.first_bottleneck = {now_, network_.FormatResource(*refusal->resource)};
+      report_.first_bottleneck = {now_, planner_.FormatResource(*refusal->resource)};
     }
   }
 
@@ -152,7 +154,7 @@ class CapacityRun {
       viewer.seek_time = now_;
       SetTimer(id, viewer, now_ + kSeekPollInterval);
     } else if (summary.state == pb::STREAM_PAUSED && !viewer.seek_time) {
-      SetTimer(id, viewer, now_ + scenario_.admission.pause_timeout);
+      SetTimer(id, viewer, now_ + cluster_.admission.pause_timeout);
     } else if (summary.state == pb::STREAM_ENDED) {
       viewers_.erase(id);
     }
@@ -265,6 +267,7 @@ class CapacityRun {
   using Timer = std::pair<LedgerTime, StreamId>;
 
   const Scenario& scenario_;
+  const ClusterConfig& cluster_;
   const TitleRegistry& titles_;
   Planner planner_;
   PlannedNetwork network_;
@@ -279,15 +282,31 @@ class CapacityRun {
 
 }  // namespace
 
-Result<CapacityReport> PlanCapacity(const Scenario& scenario, const TitleList& titles) {
-  const ClusterConfig cluster = DescribeScenarioCluster(scenario);
+Status AdaptScenarioToCluster(const ClusterConfig& cluster, Scenario& scenario) {
+  if (cluster.origins.empty() || cluster.relays.empty()) {
+    return MakeInvalidArgument("expected at least one [[origin]] and one [[relay]]");
+  }
+  const size_t weight_count = scenario.load ? scenario.load->region_weights.size() : 0;
+  if (weight_count != 0 && weight_count != cluster.regions.size()) {
+    return MakeInvalidArgument(
+        "it has {} regions, but the scenario's load.region_weights has {} values",
+        cluster.regions.size(), weight_count);
+  }
+  scenario.topology.region_count = static_cast<int>(cluster.regions.size());
+  scenario.byte_scale = cluster.byte_scale;
+  return {};
+}
+
+Result<CapacityReport> PlanCapacity(const Scenario& scenario, const ClusterConfig& cluster,
+                                    const TitleList& titles,
+                                    const ProgressReporter& report_progress) {
   const ReplicaPlacement placement(cluster.origins);
   WL_ASSIGN_OR_RETURN(const std::unique_ptr<RequestSource> requests, OpenRequestSource(scenario));
   TitleRegistry registry;
   for (const auto& title : titles) {
     registry.Put({title, placement.SelectOrigins(title->id(), cluster.catalog.replica_count)});
   }
-  return CapacityRun(scenario, cluster, registry).Run(*requests);
+  return CapacityRun(scenario, cluster, registry).Run(*requests, report_progress);
 }
 
 }  // namespace wavelength

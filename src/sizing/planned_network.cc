@@ -3,53 +3,83 @@
 #include "capacity/link_rates.h"
 
 namespace wavelength {
+namespace {
 
+LinkBudget MakeConfiguredBudget(Rate wire_rate) {
+  const Rate limit(MakeConfiguredCapacity(wire_rate, Rate()).egress().limit_bps());
+  return {limit, limit};
+}
+
+int64_t ComputeGoodputBps(Rate wire_rate) { return ConvertWireRateToGoodput(wire_rate).count(); }
+
+}  // namespace
+
+// Origins get the first node indices, in the order of `cluster`, and relays the rest.
 PlannedNetwork::PlannedNetwork(const ClusterConfig& cluster, Planner& planner) : planner_(planner) {
   for (const OriginConfig& origin : cluster.origins) {
-    AddNode({origin.name, pb::ROLE_ORIGIN}, origin.egress, Rate());
+    const NodeIndex node = AddNode(
+        {.name = origin.name, .role = pb::ROLE_ORIGIN, .site = origin.site}, origin.egress, Rate());
+    AddResource(kOriginEgress, {node, ResourceKind::kEgress}, ComputeGoodputBps(origin.egress));
   }
   for (const RelayConfig& relay : cluster.relays) {
-    AddNode({relay.name, pb::ROLE_RELAY, relay.region, relay.buffer_size}, relay.egress,
-            relay.ingress);
+    const NodeIndex node = AddNode({relay.name, pb::ROLE_RELAY, relay.region, relay.buffer_size},
+                                   relay.egress, relay.ingress);
+    AddResource(kRelayIngress, {node, ResourceKind::kIngress}, ComputeGoodputBps(relay.ingress));
+    AddResource(kRelayBuffer, {node, ResourceKind::kBuffer}, relay.buffer_size.count());
+    AddResource(kRelayEgress, {node, ResourceKind::kEgress}, ComputeGoodputBps(relay.egress));
+  }
+  for (SharedLinkIndex index = 0; index < cluster.declared_links.size(); ++index) {
+    AddSharedLink(cluster, index);
   }
 }
 
-void PlannedNetwork::AddNode(NodeDescription node, Rate egress_wire_rate, Rate ingress_wire_rate) {
-  const pb::NodeCapacity capacity = MakeConfiguredCapacity(egress_wire_rate, ingress_wire_rate);
-  node.egress.measured = node.egress.limit = Rate(capacity.egress().limit_bps());
-  node.ingress.measured = node.ingress.limit = Rate(capacity.ingress().limit_bps());
-  planner_.SetNode(nodes_.size(), node, LedgerTime());
-
-  const std::array capacities_by_kind{ConvertWireRateToGoodput(egress_wire_rate).count(),
-                                      ConvertWireRateToGoodput(ingress_wire_rate).count(),
-                                      node.buffer_size.count()};
-  for (ResourceClass& resources : classes_) {
-    if (resources.role != node.role) continue;
-    resources.total_capacity += capacities_by_kind[static_cast<size_t>(resources.kind)];
-  }
-  nodes_.push_back(std::move(node));
+NodeIndex PlannedNetwork::AddNode(NodeDescription node, Rate egress_wire_rate,
+                                  Rate ingress_wire_rate) {
+  node.egress = MakeConfiguredBudget(egress_wire_rate);
+  node.ingress = MakeConfiguredBudget(ingress_wire_rate);
+  planner_.SetNode(node_count_, node, LedgerTime());
+  return node_count_++;
 }
 
-std::string PlannedNetwork::FormatResource(ResourceId resource) const {
-  return FormatResourceName(nodes_[resource.node].name, resource.kind);
+void PlannedNetwork::AddSharedLink(const ClusterConfig& cluster, SharedLinkIndex index) {
+  const SharedLink& link = cluster.declared_links[index];
+  SharedLinkDescription description{.name = link.name, .budget = MakeConfiguredBudget(*link.rate)};
+  NodeIndex node = 0;
+  for (const OriginConfig& origin : cluster.origins) {
+    if (link.ContainsOrigin(origin.name)) description.origins.push_back(node);
+    ++node;
+  }
+  for (const RelayConfig& relay : cluster.relays) {
+    if (link.ContainsRegion(relay.region)) description.relays.push_back(node);
+    ++node;
+  }
+  planner_.SetSharedLink(index, description, LedgerTime());
+  ResourceClassUsage& sums = classes_.emplace_back(ResourceClassUsage{link.name}).sums;
+  // The played rate is known only for all streams together.
+  if (description.origins.size() + description.relays.size() == node_count_)
+    sums.played_fraction = 0;
+  AddResource(classes_.size() - 1, ResourceId::ForSharedLink(index), ComputeGoodputBps(*link.rate));
+}
+
+void PlannedNetwork::AddResource(size_t class_index, ResourceId resource, int64_t capacity) {
+  classes_[class_index].resources.push_back(resource);
+  classes_[class_index].total_capacity += capacity;
+  class_indices_[resource] = class_index;
 }
 
 void PlannedNetwork::CountRefusal(ResourceId resource) {
-  for (auto& [role, kind, sums, total_capacity] : classes_) {
-    if (role == nodes_[resource.node].role && kind == resource.kind) ++sums.refused_count;
-  }
+  ++classes_[class_indices_.at(resource)].sums.refused_count;
 }
 
 void PlannedNetwork::SampleUsage(Rate played_rate, LedgerTime now) {
   ++sample_count_;
-  for (auto& [role, kind, sums, total_capacity] : classes_) {
+  for (auto& [sums, resources, total_capacity] : classes_) {
     const auto capacity = static_cast<double>(total_capacity);
     if (sums.played_fraction) {
       *sums.played_fraction += static_cast<double>(played_rate.count()) / capacity;
     }
-    for (NodeIndex node = 0; node < nodes_.size(); ++node) {
-      if (nodes_[node].role != role) continue;
-      const ResourceUsage usage = planner_.GetUsage({node, kind}, now);
+    for (const ResourceId resource : resources) {
+      const ResourceUsage usage = planner_.GetUsage(resource, now);
       sums.reserved_fraction += static_cast<double>(usage.reserved) / capacity;
       sums.spare_fraction += static_cast<double>(usage.backup_spare) / capacity;
     }

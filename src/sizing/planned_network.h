@@ -6,35 +6,35 @@
 
 namespace wavelength {
 
-// The nodes of a cluster in a planner, at their configured capacity, and their mean usage.
+// The nodes and declared links of a cluster in a planner, at their configured capacity, and their
+// mean usage.
 class PlannedNetwork {
  public:
-  // Adds every origin and relay to `planner`, which must outlive this object.
+  // Adds them to `planner`, which must outlive this object.
   PlannedNetwork(const ClusterConfig& cluster, Planner& planner);
 
-  std::string FormatResource(ResourceId resource) const;
   void CountRefusal(ResourceId resource);
   void SampleUsage(Rate played_rate, LedgerTime now);
   std::vector<ResourceClassUsage> ComputeMeanUsage() const;
 
  private:
+  // One row of the report: a kind of resource of all nodes of a role, or one shared link.
   struct ResourceClass {
-    pb::NodeRole role;
-    ResourceKind kind;
     ResourceClassUsage sums;  // Over the samples.
+    std::vector<ResourceId> resources;
     int64_t total_capacity = 0;
   };
+  enum NodeClassIndex { kOriginEgress, kRelayIngress, kRelayBuffer, kRelayEgress };
 
-  void AddNode(NodeDescription node, Rate egress_wire_rate, Rate ingress_wire_rate);
+  NodeIndex AddNode(NodeDescription node, Rate egress_wire_rate, Rate ingress_wire_rate);
+  void AddSharedLink(const ClusterConfig& cluster, SharedLinkIndex index);
+  void AddResource(size_t class_index, ResourceId resource, int64_t capacity);
 
   Planner& planner_;
-  std::vector<NodeDescription> nodes_;
+  NodeIndex node_count_ = 0;
   std::vector<ResourceClass> classes_{
-      {pb::ROLE_ORIGIN, ResourceKind::kEgress, {"origin egress", 0}},
-      {pb::ROLE_RELAY, ResourceKind::kIngress, {"relay ingress", 0}},
-      {pb::ROLE_RELAY, ResourceKind::kBuffer, {"relay buffer"}},
-      {pb::ROLE_RELAY, ResourceKind::kEgress, {"relay egress", 0}},
-  };
+      {{"origin egress", 0}}, {{"relay ingress", 0}}, {{"relay buffer"}}, {{"relay egress", 0}}};
+  std::map<ResourceId, size_t> class_indices_;
   int sample_count_ = 0;
 };
 

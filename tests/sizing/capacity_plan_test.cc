@@ -4,6 +4,7 @@
 
 #include "catalog/generated_catalog.h"
 #include "scenario/scenario_catalog.h"
+#include "scenario/scenario_cluster.h"
 
 namespace wavelength {
 namespace {
@@ -16,9 +17,37 @@ Scenario MakeScenario() {
           .topology = {.origin_link = 10_Gbps, .relay_ingress = 10_Gbps, .relay_egress = 200_Mbps}};
 }
 
-CapacityReport RunPlan(const Scenario& scenario) {
+CapacityReport RunPlan(const Scenario& scenario, const ClusterConfig& cluster) {
   static const TitleList titles = GenerateTitles(MakeCatalogSpec(MakeScenario()).value()).value();
-  return PlanCapacity(scenario, titles).value();
+  return PlanCapacity(scenario, cluster, titles).value();
+}
+
+CapacityReport RunPlan(const Scenario& scenario) {
+  return RunPlan(scenario, DescribeScenarioCluster(scenario));
+}
+
+TEST(CapacityPlanTest, FillsASharedLinkOfAnOperatorsCluster) {
+  Scenario scenario = MakeScenario();
+  ClusterConfig cluster = DescribeScenarioCluster(scenario);
+  cluster.regions = {{"north"}};
+  for (RelayConfig& relay : cluster.relays) relay.region = "north";
+  cluster.relays[0].egress = 1_Gbps;
+  cluster.admission.max_cache_fraction = 0;
+  cluster.declared_links = {{.name = "backbone", .rate = 200_Mbps}};
+  ASSERT_TRUE(AdaptScenarioToCluster(cluster, scenario));
+  const CapacityReport report = RunPlan(scenario, cluster);
+  EXPECT_EQ(report.first_bottleneck->resource, "backbone");
+  EXPECT_EQ(report.resource_classes.back().name, "backbone");
+  EXPECT_THAT(*report.resource_classes.back().played_fraction,
+              testing::AllOf(testing::Gt(0.8), testing::Lt(1)));
+}
+
+TEST(CapacityPlanTest, RefusesRegionWeightsThatDoNotMatchTheCluster) {
+  Scenario scenario = MakeScenario();
+  const ClusterConfig cluster = DescribeScenarioCluster(scenario);
+  scenario.load->region_weights = {1, 2};
+  EXPECT_THAT(AdaptScenarioToCluster(cluster, scenario).error().message,
+              testing::HasSubstr("load.region_weights has 2 values"));
 }
 
 TEST(CapacityPlanTest, AdmitsEveryPlayOnAnAmpleNetwork) {
