@@ -49,8 +49,10 @@ class TopNodes {
   std::vector<std::pair<double, NodeIndex>> nodes_;
 };
 
+}  // namespace
+
 // The free fraction of the resource; below -1 if it is closed or has not been measured.
-double ScoreResource(LedgerResource& resource, const PlacementRules& rules, LedgerTime now) {
+double NodeRanker::ScoreResource(LedgerResource& resource) {
   const ResourceBudget& budget = resource.budget;
   const double limit = std::max(budget.limit, 1);
   double free_fraction = resource.FindHeadroom() / limit;
@@ -58,57 +60,52 @@ double ScoreResource(LedgerResource& resource, const PlacementRules& rules, Ledg
   if (free_fraction < kAmpleFreeFraction) {
     free_fraction = (budget.limit - resource.FindPeakDemand()) / limit;
   }
-  const bool is_blocked =
-      budget.measured == 0 || &resource == rules.avoided_link || FindClosure(budget, rules, now);
+  const bool is_blocked = budget.measured == 0 || &resource == rules_.avoided_link ||
+                          FindClosure(budget, rules_, ledger_.now());
   return is_blocked ? free_fraction - 2 : free_fraction;
 }
 
-bool IsEligible(const PlannerState& state, std::optional<NodeIndex> node,
-                const PlacementRules& rules) {
-  return node && node != rules.avoided_node && state.topology.IsUp(*node);
+bool NodeRanker::IsEligible(std::optional<NodeIndex> node) {
+  return node && node != rules_.avoided_node && topology_.IsUp(*node);
 }
 
 // The least score of the shared links from `origin` to `relay` that satisfy `is_avoidable`. A link
 // that every candidate crosses would only hide their differences.
-double ScoreSharedLinks(Ledger& ledger, NodeIndex origin, NodeIndex relay,
-                        const PlacementRules& rules, auto is_avoidable) {
+double NodeRanker::ScoreSharedLinks(NodeIndex origin, NodeIndex relay, auto is_avoidable) {
   double score = 1;
-  for (LedgerResource* link : ledger.ListSharedLinks(relay)) {
+  for (LedgerResource* link : ledger_.ListSharedLinks(relay)) {
     if (!link->scope->Contains(origin) || !is_avoidable(*link->scope)) continue;
-    score = std::min(score, ScoreResource(*link, rules, ledger.now()));
+    score = std::min(score, ScoreResource(*link));
   }
   return score;
 }
 
-double ScoreRelay(Ledger& ledger, NodeIndex relay, const NodeList& origins,
-                  const PlacementRules& rules) {
+double NodeRanker::ScoreRelay(NodeIndex relay, const NodeList& origins) {
   double score = std::numeric_limits<double>::lowest();
   for (const NodeIndex origin : origins) {
-    score = std::max(score, ScoreSharedLinks(ledger, origin, relay, rules,
-                                             std::mem_fn(&LinkScope::splits_region)));
+    score =
+        std::max(score, ScoreSharedLinks(origin, relay, std::mem_fn(&LinkScope::splits_region)));
   }
   for (const ResourceKind kind : kRelayResourceKinds) {
-    score = std::min(score, ScoreResource(ledger.GetResource({relay, kind}), rules, ledger.now()));
+    score = std::min(score, ScoreResource(ledger_.GetResource({relay, kind})));
   }
   return score;
 }
 
-double ScoreOrigin(Ledger& ledger, NodeIndex origin, NodeIndex relay, const NodeList& origins,
-                   const PlacementRules& rules) {
+double NodeRanker::ScoreOrigin(NodeIndex origin, NodeIndex relay, const NodeList& origins) {
   const auto is_avoidable = [&](const LinkScope& link) {
     return !link.splits_region &&
            !std::ranges::all_of(origins, std::bind_front(&LinkScope::Contains, &link));
   };
-  return std::min(
-      ScoreResource(ledger.GetResource({origin, ResourceKind::kEgress}), rules, ledger.now()),
-      ScoreSharedLinks(ledger, origin, relay, rules, is_avoidable));
+  return std::min(ScoreResource(ledger_.GetResource({origin, ResourceKind::kEgress})),
+                  ScoreSharedLinks(origin, relay, is_avoidable));
 }
 
 // The least load that the failure of `primary` moves to another of `origins`, as a fraction of that
 // link. The spare is the most that any pair moves, so a stream should go to a pair that moves
 // little.
-double FindMinBackupShare(PlannerState& state, NodeIndex primary, const NodeList& origins) {
-  const std::span<const float> shares = state.ledger.GetBackupShares(primary);
+double NodeRanker::FindMinBackupShare(NodeIndex primary, const NodeList& origins) {
+  const std::span<const float> shares = ledger_.GetBackupShares(primary);
   float min_share = 1;
   for (const NodeIndex origin : origins) {
     if (origin != primary) min_share = std::min(min_share, shares[origin]);
@@ -118,189 +115,178 @@ double FindMinBackupShare(PlannerState& state, NodeIndex primary, const NodeList
 
 // The relays whose cache can supply `draft`, by their free capacity at the peak: the viewers of a
 // premiere reach each demanding scene together.
-TopNodes RankCachingRelays(PlannerState& state, const PlannedStream& stream,
-                           const Reservation& draft, const PlacementRules& rules) {
+NodeList NodeRanker::AppendCachingRelays(const Reservation& draft, NodeList ranked) {
   TopNodes best(kMaxRankedRelayCount);
   for (const NodeIndex relay :
-       state.cache.ListRelaysWithCopy(stream.title_version(), *stream.region)) {
-    if (!IsEligible(state, relay, rules)) continue;
-    LedgerResource& egress = state.ledger.GetResource({relay, ResourceKind::kEgress});
+       cache_.ListRelaysWithCopy(stream_.title_version(), *stream_.region)) {
+    if (!IsEligible(relay)) continue;
+    LedgerResource& egress = ledger_.GetResource({relay, ResourceKind::kEgress});
     const double score = -egress.FindOvercommitment();
-    if (best.AcceptsScore(score) && !FindClosure(egress.budget, rules, state.now()) &&
-        state.cache.FindUsableFill(stream, draft, relay) != 0)
+    if (best.AcceptsScore(score) && !FindClosure(egress.budget, rules_, ledger_.now()) &&
+        cache_.FindUsableFill(stream_, draft, relay) != 0)
       best.Add(relay, score);
   }
-  return best;
+  return best.AppendTo(std::move(ranked));
 }
 
 // The shortage if each of `nodes` is not up, or lacks `floor` on one of its `links`.
-PlacementFailure CheckAnyNode(PlannerState& state, std::span<const NodeIndex> nodes,
-                              std::span<const ResourceKind> links, LoadUnits floor,
-                              const PlacementRules& rules) {
+PlacementFailure NodeRanker::CheckAnyNode(std::span<const NodeIndex> nodes,
+                                          std::span<const ResourceKind> links, LoadUnits floor) {
   Shortage shortage{RefusalReason::kNodeUnavailable};
   LedgerTime latest_arrival = LedgerTime::min();  // Identifies the queue with the shortest wait.
   for (const NodeIndex node : nodes) {
-    if (!state.topology.IsUp(node)) continue;
+    if (!topology_.IsUp(node)) continue;
     const auto full_link = std::ranges::find_if(links, [&](ResourceKind kind) {
-      LedgerResource& link = state.ledger.GetResource({node, kind});
-      return FindClosure(link.budget, rules, state.now()) ||
-             link.FindHeadroom() < floor + ComputeSeekHeadroom(link, rules);
+      LedgerResource& link = ledger_.GetResource({node, kind});
+      return FindClosure(link.budget, rules_, ledger_.now()) ||
+             link.FindHeadroom() < floor + ComputeSeekHeadroom(link, rules_);
     });
     if (full_link == links.end()) return std::nullopt;
     const ResourceId id{node, *full_link};
-    const ResourceBudget& budget = state.ledger.GetResource(id).budget;
+    const ResourceBudget& budget = ledger_.GetResource(id).budget;
     if (budget.first_arrival_time <= latest_arrival) continue;
     latest_arrival = budget.first_arrival_time;
-    shortage = {RefusalReason::kNoCapacity, id, FindClosure(budget, rules, state.now())};
+    shortage = {RefusalReason::kNoCapacity, id, FindClosure(budget, rules_, ledger_.now())};
   }
   return shortage;
 }
 
-}  // namespace
-
-NodeList RankRelays(PlannerState& state, const PlannedStream& stream, const Reservation& draft,
-                    const NodeList& origins, const PlacementRules& rules) {
-  if (rules.required_relay) return {*rules.required_relay};
+NodeList NodeRanker::RankRelays(const Reservation& draft, const NodeList& origins) {
+  if (rules_.required_relay) return {*rules_.required_relay};
   NodeList ranked;
-  if (const Reservation& former = stream.reservation; former.has_path()) {
+  if (const Reservation& former = stream_.reservation; former.has_path()) {
     for (const auto relay : {std::optional(former.path.relay), former.path.backup_relay}) {
-      if (IsEligible(state, relay, rules)) ranked.push_back(*relay);
+      if (IsEligible(relay)) ranked.push_back(*relay);
     }
   }
 
-  if (state.cache.copies_by_title().contains(stream.title_version())) {
-    ranked = RankCachingRelays(state, stream, draft, rules).AppendTo(std::move(ranked));
+  if (cache_.copies_by_title().contains(stream_.title_version())) {
+    ranked = AppendCachingRelays(draft, std::move(ranked));
   }
 
-  const std::vector<NodeIndex>& relays = stream.region->relays;
+  const std::vector<NodeIndex>& relays = stream_.region->relays;
   TopNodes best(kMaxRankedRelayCount);
-  size_t index = state.random.DrawIndex(relays.size());
+  size_t index = random_.DrawIndex(relays.size());
   size_t compared_count = 0;
   size_t ample_count = 0;
   for (size_t i = 0; i < relays.size(); ++i) {
     if (++index == relays.size()) index = 0;
-    if (!IsEligible(state, relays[index], rules)) continue;
-    const double score = ScoreRelay(state.ledger, relays[index], origins, rules);
+    if (!IsEligible(relays[index])) continue;
+    const double score = ScoreRelay(relays[index], origins);
     best.Add(relays[index], score);
     if (score > 0 && ++compared_count == kMaxComparedRelayCount) break;
     if (score > kAmpleFreeFraction && ++ample_count == kMaxRankedRelayCount) break;
   }
   ranked = best.AppendTo(std::move(ranked));
-  if (ranked.empty() && rules.priority >= Priority::kUrgent && rules.avoided_node &&
-      state.topology.IsUp(*rules.avoided_node) &&
-      std::ranges::binary_search(relays, *rules.avoided_node)) {
-    ranked.push_back(*rules.avoided_node);
+  if (ranked.empty() && rules_.priority >= Priority::kUrgent && rules_.avoided_node &&
+      topology_.IsUp(*rules_.avoided_node) &&
+      std::ranges::binary_search(relays, *rules_.avoided_node)) {
+    ranked.push_back(*rules_.avoided_node);
   }
   return ranked;
 }
 
-NodeList RankOrigins(PlannerState& state, const PlannedStream& stream,
-                     const PlacementRules& rules) {
-  const Reservation& former = stream.reservation;
-  if (stream.region->relays.empty()) return {};
-  const NodeIndex relay = rules.required_relay.value_or(stream.region->relays.front());
+NodeList NodeRanker::RankOrigins() {
+  const Reservation& former = stream_.reservation;
+  if (stream_.region->relays.empty()) return {};
+  const NodeIndex relay = rules_.required_relay.value_or(stream_.region->relays.front());
   const auto is_avoided = [&](NodeIndex origin) {
-    return origin == rules.avoided_node || (rules.required_relay && rules.avoided_link != nullptr &&
-                                            rules.avoided_link->CarriesFetch(origin, relay));
+    return origin == rules_.avoided_node ||
+           (rules_.required_relay && rules_.avoided_link != nullptr &&
+            rules_.avoided_link->CarriesFetch(origin, relay));
   };
   NodeList ranked;
   // Otherwise each attempt to protect a cached stream would log a change of its unused origins.
-  const bool keeps_source = former.has_path() && rules.fetch_choice == FetchChoice::kUnchanged;
+  const bool keeps_source = former.has_path() && rules_.fetch_choice == FetchChoice::kUnchanged;
   if (former.uses_origin() || keeps_source) {
     const StreamPath& path = former.path;
     for (const auto origin : {std::optional(path.origin), path.backup_origin}) {
-      if (origin && !is_avoided(*origin) && state.topology.KeepsStreams(*origin) &&
-          !stream.title->IsMediaDamagedOn(state.topology.GetName(*origin))) {
+      if (origin && !is_avoided(*origin) && topology_.KeepsStreams(*origin) &&
+          !stream_.title->IsMediaDamagedOn(topology_.GetName(*origin))) {
         ranked.push_back(*origin);
       }
     }
   }
-  const NodeList origins = state.topology.FindOrigins(*stream.title);
+  const NodeList origins = topology_.FindOrigins(*stream_.title);
   TopNodes best(origins.size());
   for (const NodeIndex origin : origins) {
-    if (!IsEligible(state, origin, rules) || is_avoided(origin)) continue;
-    best.Add(origin, ScoreOrigin(state.ledger, origin, relay, origins, rules) -
-                         FindMinBackupShare(state, origin, origins));
+    if (!IsEligible(origin) || is_avoided(origin)) continue;
+    best.Add(origin, ScoreOrigin(origin, relay, origins) - FindMinBackupShare(origin, origins));
   }
   ranked = best.AppendTo(std::move(ranked));
-  if (ranked.empty() && former.has_path() && state.topology.AcceptsPlans(former.path.origin)) {
+  if (ranked.empty() && former.has_path() && topology_.AcceptsPlans(former.path.origin)) {
     ranked.push_back(former.path.origin);
   }
   return ranked;
 }
 
-NodeList RankBackupRelays(PlannerState& state, const PlannedStream& stream,
-                          const Reservation& draft, const PlacementRules& rules) {
+NodeList NodeRanker::RankBackupRelays(const Reservation& draft) {
   const NodeIndex primary = draft.path.relay;
   const auto can_supply = [&](NodeIndex relay) {
-    return !draft.is_cached() || state.cache.FindUsableFill(stream, draft, relay) != 0;
+    return !draft.is_cached() || cache_.FindUsableFill(stream_, draft, relay) != 0;
   };
   NodeList ranked;
-  if (const Reservation& former = stream.reservation;
+  if (const Reservation& former = stream_.reservation;
       former.has_path() && former.path.relay == primary) {
     const auto backup = former.path.backup_relay;
-    if (backup && state.topology.KeepsStreams(*backup) && can_supply(*backup)) {
+    if (backup && topology_.KeepsStreams(*backup) && can_supply(*backup)) {
       ranked.push_back(*backup);
     }
   }
 
   NodeList caching_relays;
   if (draft.is_cached()) {
-    caching_relays = state.cache.ListRelaysWithCopy(stream.title_version(), *stream.region);
+    caching_relays = cache_.ListRelaysWithCopy(stream_.title_version(), *stream_.region);
   }
-  const NodeList& relays = draft.is_cached() ? caching_relays : stream.region->relays;
-  const std::span<const float> shares = state.ledger.GetBackupShares(primary);
+  const NodeList& relays = draft.is_cached() ? caching_relays : stream_.region->relays;
+  const std::span<const float> shares = ledger_.GetBackupShares(primary);
   TopNodes best(kMaxRankedRelayCount);
   size_t index = std::ranges::upper_bound(relays, primary) - relays.begin();
   size_t partner_count = 0;
   for (size_t i = 0; i < relays.size() && partner_count < kMaxBackupPartnerCount; ++i) {
     if (index == relays.size()) index = 0;
     const NodeIndex relay = relays[index++];
-    if (relay == primary || !state.topology.IsUp(relay)) continue;
+    if (relay == primary || !topology_.IsUp(relay)) continue;
     // The relay that a stream leaves for an upgrade is healthy, and may be the only backup.
-    if (relay == rules.avoided_node && rules.priority != Priority::kUpgrade) continue;
+    if (relay == rules_.avoided_node && rules_.priority != Priority::kUpgrade) continue;
     const double score = -shares[relay];
     const bool is_candidate = best.AcceptsScore(score);
     if (is_candidate && !can_supply(relay)) continue;
     ++partner_count;
     if (!is_candidate) continue;
-    LedgerResource& egress = state.ledger.GetResource({relay, ResourceKind::kEgress});
+    LedgerResource& egress = ledger_.GetResource({relay, ResourceKind::kEgress});
     best.Add(relay, egress.budget.measured == 0 || egress.FindHeadroom() < 0 ? score - 1 : score);
   }
   return best.AppendTo(std::move(ranked));
 }
 
-NodeList RankBackupOrigins(PlannerState& state, const PlannedStream& stream, NodeIndex primary,
-                           NodeList origins, const PlacementRules& rules) {
+NodeList NodeRanker::RankBackupOrigins(NodeIndex primary, NodeList origins) {
   std::erase(origins, primary);
-  const std::span<const float> shares = state.ledger.GetBackupShares(primary);
-  const StreamPath& former = stream.reservation.path;
+  const std::span<const float> shares = ledger_.GetBackupShares(primary);
+  const StreamPath& former = stream_.reservation.path;
   const auto is_new = [&](NodeIndex origin) {
     return former.origin != primary || former.backup_origin != origin;
   };
-  const auto shares_site = [&](NodeIndex origin) {
-    return state.topology.ShareSite(primary, origin);
-  };
+  const auto shares_site = [&](NodeIndex origin) { return topology_.ShareSite(primary, origin); };
   std::ranges::sort(origins, {}, [&](NodeIndex origin) {
     return std::tuple(shares_site(origin), is_new(origin), shares[origin], origin);
   });
-  if (rules.priority < Priority::kUrgent && !origins.empty() && !shares_site(origins.front())) {
+  if (rules_.priority < Priority::kUrgent && !origins.empty() && !shares_site(origins.front())) {
     std::erase_if(origins, [&](NodeIndex origin) { return shares_site(origin) && is_new(origin); });
   }
   return origins;
 }
 
-PlacementFailure CheckHeadroom(PlannerState& state, const PlannedStream& stream,
-                               const PlacementRules& rules) {
+PlacementFailure NodeRanker::CheckHeadroom() {
   const LoadUnits floor =
-      state.ledger.scale().ConvertLoad(stream.GetCurveRate(stream.renditions.lowest).count());
+      ledger_.scale().ConvertLoad(stream_.GetCurveRate(stream_.renditions.lowest).count());
   const std::span links(kRelayResourceKinds);
-  if (auto failure = CheckAnyNode(state, stream.region->relays, links.first(2), floor, rules)) {
+  if (auto failure = CheckAnyNode(stream_.region->relays, links.first(2), floor)) {
     return failure;
   }
-  if (state.cache.copies_by_title().contains(stream.title_version())) return std::nullopt;
-  const NodeList origins = state.topology.FindOrigins(*stream.title);
-  return CheckAnyNode(state, origins, links.first(1), floor, rules);
+  if (cache_.copies_by_title().contains(stream_.title_version())) return std::nullopt;
+  const NodeList origins = topology_.FindOrigins(*stream_.title);
+  return CheckAnyNode(origins, links.first(1), floor);
 }
 
 }  // namespace wavelength

@@ -2,27 +2,52 @@
 
 #include "admission/placement/placement.h"
 
-// The nodes that PlaceStream tries, best first. The stream's former nodes come before others.
 namespace wavelength {
 
-NodeList RankRelays(PlannerState& state, const PlannedStream& stream, const Reservation& draft,
-                    const NodeList& origins, const PlacementRules& rules);
+// Lists the nodes that PlaceStream tries for one stream, best first. The stream's former nodes come
+// before others.
+class NodeRanker {
+ public:
+  // The arguments must outlive this object. It changes no reservation or budget.
+  NodeRanker(const Topology& topology, const CacheIndex& cache, Ledger& ledger, Random& random,
+             const PlannedStream& stream, const PlacementRules& rules)
+      : topology_(topology),
+        cache_(cache),
+        ledger_(ledger),
+        random_(random),
+        stream_(stream),
+        rules_(rules) {}
 
-NodeList RankOrigins(PlannerState& state, const PlannedStream& stream, const PlacementRules& rules);
+  NodeList RankRelays(const Reservation& draft, const NodeList& origins);
+  NodeList RankOrigins();
+  // Relays other than draft.path.relay, by how little of its load they back up already. For a
+  // cached draft, only those that cache it too.
+  NodeList RankBackupRelays(const Reservation& draft);
+  // `origins` without `primary`, by how little of its load they back up already. If one is in
+  // another site than `primary`, those of the same site come last, and only if the alternative is
+  // no backup.
+  NodeList RankBackupOrigins(NodeIndex primary, NodeList origins);
+  // A quick test, before any schedule is joined: the shortage if every relay or every origin lacks
+  // free capacity for even the floor of a stream that has no path.
+  PlacementFailure CheckHeadroom();
 
-// Relays other than draft.path.relay, by how little of its load they back up already. For a cached
-// draft, only those that cache it too.
-NodeList RankBackupRelays(PlannerState& state, const PlannedStream& stream,
-                          const Reservation& draft, const PlacementRules& rules);
+ private:
+  double ScoreResource(LedgerResource& resource);
+  bool IsEligible(std::optional<NodeIndex> node);
+  double ScoreSharedLinks(NodeIndex origin, NodeIndex relay, auto is_avoidable);
+  double ScoreRelay(NodeIndex relay, const NodeList& origins);
+  double ScoreOrigin(NodeIndex origin, NodeIndex relay, const NodeList& origins);
+  double FindMinBackupShare(NodeIndex primary, const NodeList& origins);
+  PlacementFailure CheckAnyNode(std::span<const NodeIndex> nodes,
+                                std::span<const ResourceKind> links, LoadUnits floor);
+  NodeList AppendCachingRelays(const Reservation& draft, NodeList ranked);
 
-// `origins` without `primary`, by how little of its load they back up already. If one is in another
-// site than `primary`, those of the same site come last, and only if the alternative is no backup.
-NodeList RankBackupOrigins(PlannerState& state, const PlannedStream& stream, NodeIndex primary,
-                           NodeList origins, const PlacementRules& rules);
-
-// A quick test, before any schedule is joined: the shortage if every relay or every origin lacks
-// free capacity for even the floor of a stream that has no path.
-PlacementFailure CheckHeadroom(PlannerState& state, const PlannedStream& stream,
-                               const PlacementRules& rules);
+  const Topology& topology_;
+  const CacheIndex& cache_;
+  Ledger& ledger_;
+  Random& random_;
+  const PlannedStream& stream_;
+  const PlacementRules& rules_;
+};
 
 }  // namespace wavelength

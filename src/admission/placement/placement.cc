@@ -18,13 +18,13 @@ class PathSearch {
         rules_(rules),
         draft_(std::move(draft)),
         check_(state.ledger, state.streams, stream, draft_, rules, state.draft_load),
-        origins_(RankOrigins(state, stream, rules)) {}
+        ranker_(state.topology, state.cache, state.ledger, state.random, stream, rules),
+        origins_(ranker_.RankOrigins()) {}
 
   PlacementFailure Run() {
     if (origins_.empty()) return shortage_;
-    const bool is_placed =
-        std::ranges::any_of(RankRelays(state_, stream_, draft_, origins_, rules_),
-                            std::bind_front(&PathSearch::TryRelay, this));
+    const bool is_placed = std::ranges::any_of(ranker_.RankRelays(draft_, origins_),
+                                               std::bind_front(&PathSearch::TryRelay, this));
     for (const auto& [link, load] : check_.unmeasured_loads()) {
       state_.ledger.AddUnmeasuredDemand(link, load);
     }
@@ -112,7 +112,7 @@ class PathSearch {
 
   PlacementFailure ChooseBackupRelay() {
     if (draft_.is_cache_fill()) return std::nullopt;
-    const NodeList relays = RankBackupRelays(state_, stream_, draft_, rules_);
+    const NodeList relays = ranker_.RankBackupRelays(draft_);
     const auto failure = TryNodes(relays, {RefusalReason::kNoBackup}, [&](NodeIndex relay) {
       draft_.path.backup_relay = relay;
       return check_.CheckPart(PathPart::kBackupRelay);
@@ -144,8 +144,7 @@ class PathSearch {
   }
 
   PlacementFailure ChooseBackupOrigin() {
-    const NodeList origins =
-        RankBackupOrigins(state_, stream_, draft_.path.origin, origins_, rules_);
+    const NodeList origins = ranker_.RankBackupOrigins(draft_.path.origin, origins_);
     const auto failure = TryNodes(origins, {RefusalReason::kNoBackup}, [&](NodeIndex origin) {
       draft_.path.backup_origin = origin;
       return check_.CheckPart(PathPart::kBackupOrigin);
@@ -176,6 +175,7 @@ class PathSearch {
   const PlacementRules& rules_;
   Reservation draft_;
   CapacityCheck check_;
+  NodeRanker ranker_;
   const NodeList origins_;
   bool are_origins_full_ = false;  // Then only a relay that caches the title can help.
   Shortage shortage_{RefusalReason::kNodeUnavailable};

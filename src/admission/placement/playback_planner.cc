@@ -194,7 +194,9 @@ PlacementFailure PlanAdmission(PlannerState& state, const PlannedStream& stream)
   PlacementRules rules;
   if (stream.reservation.state == pb::STREAM_QUEUED)
     rules.arrival_time = stream.reservation.planned_at;
-  PlacementFailure failure = CheckHeadroom(state, stream, rules);
+  PlacementFailure failure =
+      NodeRanker(state.topology, state.cache, state.ledger, state.random, stream, rules)
+          .CheckHeadroom();
   if (failure) return failure;
   const auto [best, lowest] = stream.renditions;
   const auto last = std::clamp<uint32_t>(state.config.max_initial_rendition, best, lowest);
