@@ -48,11 +48,13 @@ std::string TransliterateText(const icu::UnicodeString& text) {
 // The words of the result are separated by single spaces.
 std::string FoldText(std::string_view text) {
   UErrorCode error = U_ZERO_ERROR;
-  const icu::Normalizer2* normalizer = icu::Normalizer2::getNFKCCasefoldInstance(error);
-  WL_CHECK(normalizer != nullptr);
+  // Static, because ThreadSanitizer cannot see the lock around ICU's own initialization.
+  static const icu::Normalizer2* const kNormalizer =
+      icu::Normalizer2::getNFKCCasefoldInstance(error);
+  WL_CHECK(kNormalizer != nullptr);
   icu::UnicodeString characters = icu::UnicodeString::fromUTF8(text);
   characters.findAndReplace(u"´", u"'");  // NFKC would turn this apostrophe into a space.
-  std::string folded = TransliterateText(normalizer->normalize(characters, error));
+  std::string folded = TransliterateText(kNormalizer->normalize(characters, error));
   std::ranges::replace_if(folded, [](unsigned char byte) { return byte < ' '; }, ' ');
   const auto are_spaces = [](char left, char right) { return left == ' ' && right == ' '; };
   folded.erase(std::ranges::unique(folded, are_spaces).begin(), folded.end());
