@@ -52,6 +52,8 @@ void MapTls(TomlMapper& table, TlsConfig& tls) {
   table.MapRequired("key_file", tls.key_file);
   table.MapOptional("public_certificate_file", tls.public_certificate_file);
   table.MapOptional("public_key_file", tls.public_key_file);
+  table.MapOptional("check_store_roles", tls.check_store_roles);
+  table.MapOptional("revocation_file", tls.revocation_file);
   if (table.HasKey("public_certificate_file")) table.RequireKey("public_key_file");
 }
 

@@ -31,7 +31,15 @@ struct TlsConfig {
   // Optional: presented to clients that ask for one of its names, such as browsers.
   std::filesystem::path public_certificate_file;
   std::filesystem::path public_key_file;
+  // etcd refuses the certificates of relays, and only stores can be its members. `init` sets it.
+  // The default suits the certificates of 0.1.1; see journal/role-credentials.md.
+  bool check_store_roles = false;
+  std::filesystem::path revocation_file;  // Optional: the certificates that etcd refuses.
 };
+
+// In the certificates of the hosts that may use etcd, and of those that may be its members.
+inline constexpr std::string_view kStoreClientName = "store-client.wavelength.invalid";
+inline constexpr std::string_view kStorePeerName = "store-peer.wavelength.invalid";
 
 struct HttpLimitsConfig {
   Bytes max_request_size = 64_KiB;  // The body of an API request.

@@ -1,5 +1,6 @@
 #include "base/unit_text.h"
 #include "cli/command.h"
+#include "net/cluster_secret.h"
 #include "testbed/cluster/cluster_setup.h"
 #include "testbed/init/init.h"
 
@@ -17,10 +18,28 @@ void AddQuantityOption(CLI::App& command, const std::string& name, T& field,
   command.add_option_function<std::string>(name, store_value, description);
 }
 
+// Both are left from release 0.1.1.
+void WarnOfSharedCredentials(const InitOptions& options, const ClusterConfig& config) {
+  if (const Result<KeyTree> secret = ReadKeyTree(config.secret_file); secret && secret->is_flat()) {
+    fmt::print(stderr,
+               "Warning: every host gets the whole cluster secret. To give each only its own keys, "
+               "run `wavelength rotate {} cluster-secret`.\n",
+               options.directory.string());
+  }
+  if (!config.tls->check_store_roles) {
+    fmt::print(stderr,
+               "Warning: without tls.check_store_roles, the certificate that release 0.1.1 gave a "
+               "relay can write to the store.\n");
+  }
+}
+
 Status RunInit(const InitOptions& options) {
   WL_ASSIGN_OR_RETURN(ClusterConfig config, InitializeCluster(options));
+  if (config.tls) WarnOfSharedCredentials(options, config);
   fmt::print("The configuration is {}.\n", (options.directory / kClusterConfigFileName).string());
-  if (config.tls) fmt::print("Copy each directory in hosts/ to its machine. Keep ca.key here.\n");
+  if (config.tls)
+    fmt::print(
+        "Copy each directory in hosts/ to its machine. Keep ca.key and store_ca.key here.\n");
   fmt::print("These commands run the nodes:\n");
   for (const auto& [role, node, ports] : ListNodeSlots(config)) {
     const auto directory =
@@ -42,7 +61,7 @@ void AddHostOptions(CLI::App& command, InitOptions& options) {
   };
   add_hosts("--store", options.store_hosts, "The hosts of the stores, usually three");
   add_hosts("--controller", options.controller_hosts, "The hosts of the controllers, usually two");
-  add_hosts("--origin", options.origin_hosts, "The hosts of the origins");
+  add_hosts("--origin", options.origin_hosts, "The hosts of the origins")->type_name("HOST[=SITE]");
   add_hosts("--relay", options.relay_hosts, "The hosts of the relays")->type_name("HOST[=REGION]");
 }
 

@@ -41,7 +41,7 @@ struct ServerSettings {
     for (const KeyTree& tree : *trees) {
       const auto key = tree.is_flat() == !peer.key_path ? tree.FindKey(path) : std::nullopt;
       if (!key) continue;
-      const Signer signer(*key);
+      Signer signer(*key);
       if (AreSecretsEqual(proof, signer.SignMessage("client", challenges))) return signer;
     }
     return std::nullopt;

@@ -80,7 +80,7 @@ int VerifyOwnCertificate(SSL_CTX* context) {
   const std::unique_ptr<X509_STORE_CTX, decltype(&X509_STORE_CTX_free)> verification(
       X509_STORE_CTX_new(), X509_STORE_CTX_free);
   STACK_OF(X509)* chain = nullptr;
-  SSL_CTX_get0_chain_certs(context, &chain);
+  SSL_CTX_get0_chain_certs(context, static_cast<void*>(&chain));
   WL_CHECK(X509_STORE_CTX_init(verification.get(), SSL_CTX_get_cert_store(context),
                                SSL_CTX_get0_certificate(context), chain) == 1);
   X509_verify_cert(verification.get());

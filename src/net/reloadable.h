@@ -37,7 +37,7 @@ class Reloadable final : public CredentialSource {
 
   static Result<std::shared_ptr<const Reloadable>> Load(Loader load) {
     WL_ASSIGN_OR_RETURN(T value, load());
-    const auto reloadable = std::make_shared<Reloadable>();
+    auto reloadable = std::make_shared<Reloadable>();
     reloadable->load_ = std::move(load);
     reloadable->value_ = std::make_shared<const T>(std::move(value));
     RegisterCredentialSource(reloadable);

@@ -1,19 +1,32 @@
 #include "store/etcd_process.h"
 
+#include "store/etcd_credentials.h"
 #include "store/etcd_gateway.h"
 
 namespace wavelength {
 namespace {
 
-void AppendTlsArguments(const TlsConfig& tls, std::vector<std::string>& arguments) {
+void AppendTlsArguments(const TlsConfig& tls, const StoreConfig& store,
+                        std::vector<std::string>& arguments) {
   // A peer with several addresses may connect from one that its certificate does not name.
   arguments.emplace_back("--experimental-peer-skip-client-san-verification=true");
-  for (const std::string prefix : {"--", "--peer-"}) {
-    arguments.push_back(prefix + "trusted-ca-file=" + tls.ca_file.native());
-    arguments.push_back(prefix + "cert-file=" + tls.certificate_file.native());
-    arguments.push_back(prefix + "key-file=" + tls.key_file.native());
-    arguments.push_back(prefix + "client-cert-auth=true");
+  const std::string key_pair = EtcdCredentials::GetCertificatePath(store);
+  // --client-cert-allowed-hostname would also refuse etcd's own JSON gateway.
+  const std::string authority =
+      tls.check_store_roles ? EtcdCredentials::GetAuthorityPath(store) : tls.ca_file;
+  for (const std::string_view prefix : {"--", "--peer-"}) {
+    arguments.push_back(fmt::format("{}trusted-ca-file={}", prefix, authority));
+    arguments.push_back(fmt::format("{}cert-file={}", prefix, key_pair));
+    arguments.push_back(fmt::format("{}key-file={}", prefix, key_pair));
+    arguments.push_back(fmt::format("{}client-cert-auth=true", prefix));
   }
+  if (tls.check_store_roles) {
+    arguments.push_back(fmt::format("--peer-cert-allowed-hostname={}", kStorePeerName));
+  }
+  if (tls.revocation_file.empty()) return;
+  const std::string revocation_list = EtcdCredentials::GetRevocationListPath(store);
+  arguments.push_back("--client-crl-file=" + revocation_list);
+  arguments.push_back("--peer-crl-file=" + revocation_list);
 }
 
 std::vector<std::string> BuildArguments(const ClusterConfig& config, const StoreConfig& store,
@@ -46,7 +59,7 @@ std::vector<std::string> BuildArguments(const ClusterConfig& config, const Store
       "--logger=zap",
       "--log-level=error",
   };
-  if (config.tls) AppendTlsArguments(*config.tls, arguments);
+  if (config.tls) AppendTlsArguments(*config.tls, store, arguments);
   return arguments;
 }
 

@@ -81,6 +81,10 @@ Result<std::unique_ptr<StoreSupervisor>> StoreSupervisor::Start(const ClusterCon
   WL_ASSIGN_OR_RETURN(FileDescriptor lock, LockDataDirectory(store->data_directory));
   std::unique_ptr<StoreSupervisor> supervisor(new StoreSupervisor(config, *store, credentials.tls));
   supervisor->directory_lock_ = std::move(lock);
+  if (config.tls) {
+    WL_ASSIGN_OR_RETURN(supervisor->etcd_credentials_,
+                        EtcdCredentials::Install(*config.tls, *store));
+  }
   supervisor->trusts_disk_ = trusts_disk;
   WL_ASSIGN_OR_RETURN(supervisor->server_,
                       StartHttpServer(MakeHttpServerOptions(config, *store, credentials),

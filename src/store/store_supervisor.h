@@ -8,6 +8,7 @@
 #include "net/http_client.h"
 #include "net/http_server.h"
 #include "net/metrics.h"
+#include "store/etcd_credentials.h"
 #include "store/etcd_maintainer.h"
 #include "store/etcd_process.h"
 #include "store/start_policy.h"
@@ -47,6 +48,7 @@ class StoreSupervisor {
   const ClusterConfig config_;
   const StoreConfig store_;
   FileDescriptor directory_lock_;
+  std::shared_ptr<EtcdCredentials> etcd_credentials_;  // Null without TLS.
   const EtcdGateway member_;
   std::optional<EtcdGateway> other_members_;  // Absent in a cluster of one.
   HttpClient http_;

@@ -25,6 +25,14 @@ def test_invalid_host_writes_nothing(tmp_path):
     assert not list(tmp_path.iterdir())
 
 
+def test_origin_site_follows_its_host(tmp_path):
+    run_wavelength("init", tmp_path, "--store=a", "--controller=a", "--origin=b=east,c",
+                   "--relay=d")
+    origins = tomllib.loads((tmp_path / "cluster.toml").read_text())["origin"]
+    assert [(origin["host"], origin["site"]) for origin in origins] == [
+        ("b", "east"), ("c", "site-0")]
+
+
 def test_multi_machine_configuration_runs_with_tls(tmp_path):
     # Each loopback address stands for a machine, and has ports of its own.
     subnet = f"127.{random.randrange(1, 255)}.{random.randrange(255)}"

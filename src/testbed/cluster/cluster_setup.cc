@@ -1,6 +1,7 @@
 #include "testbed/cluster/cluster_setup.h"
 
 #include "base/file.h"
+#include "protocol/key_tree.h"
 #include "protocol/tokens.h"
 
 namespace wavelength {
@@ -28,13 +29,20 @@ void SetSecretFileNames(ClusterConfig& config) {
   config.operator_token_file = "operator_token";
 }
 
-void EnableTls(ClusterConfig& config) { config.tls = {"ca.pem", "node.pem", "node.key"}; }
+void EnableTls(ClusterConfig& config) {
+  config.tls = {.ca_file = "ca.pem",
+                .certificate_file = "node.pem",
+                .key_file = "node.key",
+                .check_store_roles = true,
+                .revocation_file = "revoked.crl"};
+}
 
 Status CreateMissingSecrets(const std::filesystem::path& directory, const ClusterConfig& config) {
-  for (const auto& path :
-       {directory / config.secret_file, directory / config.operator_token_file}) {
+  for (const auto& [path, secret] :
+       {std::pair(directory / config.secret_file, KeyTree::Generate().Format()),
+        {directory / config.operator_token_file, GenerateSecret() + "\n"}}) {
     if (::access(path.c_str(), F_OK) == 0) continue;
-    WL_RETURN_IF_ERROR(WriteFileAtomically(path, GenerateSecret() + "\n", {.mode = 0600}));
+    WL_RETURN_IF_ERROR(WriteFileAtomically(path, secret, {.mode = 0600}));
   }
   return {};
 }

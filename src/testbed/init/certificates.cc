@@ -1,11 +1,13 @@
 #include "testbed/init/certificates.h"
 
+#include <fcntl.h>
 #include <unistd.h>
 
 #include <set>
 
 #include "base/child_process.h"
 #include "base/cluster_config.h"
+#include "base/file.h"
 
 namespace wavelength {
 namespace {
@@ -20,6 +22,21 @@ Status CreateCertificate(const KeyPairFiles& files, std::vector<std::string> arg
   return {};
 }
 
+Status RunAuthority(const KeyPairFiles& authority, const std::filesystem::path& database,
+                    std::vector<std::string> arguments) {
+  constexpr std::string_view kConfiguration =
+      "[ca]\ndefault_ca = cluster\n[cluster]\ndatabase = $ENV::INDEX_FILE\ndefault_md = sha256\n"
+      "default_crl_days = 3650\nunique_subject = no\n";
+  const std::filesystem::path index = database / "index.txt";
+  WL_RETURN_IF_ERROR(CreateDirectories(database));
+  WL_RETURN_IF_ERROR(OpenFile(index, O_WRONLY | O_CREAT));
+  arguments.insert(arguments.begin(), {"openssl", "ca", "-config", "/dev/stdin", "-cert",
+                                       authority.certificate, "-keyfile", authority.key});
+  WL_RETURN_IF_ERROR(RunProcess(
+      {.arguments = arguments, .environment = {"INDEX_FILE=" + index.native()}}, kConfiguration));
+  return {};
+}
+
 }  // namespace
 
 Status CreateCertificateAuthority(const KeyPairFiles& authority) {
@@ -28,16 +45,47 @@ Status CreateCertificateAuthority(const KeyPairFiles& authority) {
                   "-addext", "keyUsage=critical,keyCertSign"});
 }
 
+Status CreateStoreAuthority(const KeyPairFiles& root, const KeyPairFiles& files) {
+  return CreateCertificate(
+      files, {"-CA", root.certificate, "-CAkey", root.key, "-subj", "/CN=Wavelength store",
+              "-addext", "basicConstraints=critical,CA:TRUE,pathlen:0", "-addext",
+              "keyUsage=critical,keyCertSign,cRLSign"});
+}
+
 // The subject has no common name: peers verify only the alternative name.
 Status IssueHostCertificate(const KeyPairFiles& authority, const std::vector<std::string>& hosts,
                             const KeyPairFiles& files) {
   std::set<std::string> names;
   for (const std::string& host : hosts) names.insert((IsIpAddress(host) ? "IP:" : "DNS:") + host);
-  return CreateCertificate(
+  const bool is_client = std::ranges::count(hosts, kStoreClientName) > 0;
+  if (::access(files.certificate.c_str(), F_OK) == 0) return {};
+  WL_RETURN_IF_ERROR(CreateCertificate(
       files, {"-CA", authority.certificate, "-CAkey", authority.key, "-subj", "/O=Wavelength node",
               "-addext", "basicConstraints=critical,CA:FALSE", "-addext",
-              "extendedKeyUsage=serverAuth,clientAuth", "-addext",
-              fmt::format("subjectAltName={}", fmt::join(names, ","))});
+              is_client ? "extendedKeyUsage=serverAuth,clientAuth" : "extendedKeyUsage=serverAuth",
+              "-addext", fmt::format("subjectAltName={}", fmt::join(names, ","))}));
+  if (!is_client) return {};
+  WL_ASSIGN_OR_RETURN(const std::string leaf, ReadFile(files.certificate));
+  WL_ASSIGN_OR_RETURN(const std::string issuer, ReadFile(authority.certificate));
+  return WriteFileAtomically(files.certificate, leaf + issuer, {.sync = false});
+}
+
+Result<bool> HasCertificateName(const std::filesystem::path& certificate, std::string_view name) {
+  if (::access(certificate.c_str(), F_OK) != 0) return false;
+  WL_ASSIGN_OR_RETURN(const std::string names,
+                      RunProcess({.arguments = {"openssl", "x509", "-noout", "-ext",
+                                                "subjectAltName", "-in", certificate}}));
+  return names.find(fmt::format("DNS:{}", name)) != std::string::npos;
+}
+
+Status RevokeCertificate(const KeyPairFiles& authority, const std::filesystem::path& database,
+                         const std::filesystem::path& certificate) {
+  return RunAuthority(authority, database, {"-revoke", certificate});
+}
+
+Status WriteRevocationList(const KeyPairFiles& authority, const std::filesystem::path& database,
+                           const std::filesystem::path& list) {
+  return RunAuthority(authority, database, {"-gencrl", "-out", list});
 }
 
 }  // namespace wavelength

@@ -14,11 +14,22 @@ struct KeyPairFiles {
   std::filesystem::path key;
 };
 
-// Neither function replaces a certificate that exists.
+// None of these three replaces a certificate that exists.
 Status CreateCertificateAuthority(const KeyPairFiles& authority);
-// The certificate is valid for `hosts`, which are names or IP addresses, as a server and as a
-// client.
+// The intermediate authority of the hosts that may use etcd.
+Status CreateStoreAuthority(const KeyPairFiles& root, const KeyPairFiles& files);
+// The certificate is valid for `hosts`, which are names or IP addresses, as a server. If they
+// include kStoreClientName, it is valid as a client too, and its file ends with `authority`.
 Status IssueHostCertificate(const KeyPairFiles& authority, const std::vector<std::string>& hosts,
                             const KeyPairFiles& files);
+
+// False if the certificate does not exist.
+Result<bool> HasCertificateName(const std::filesystem::path& certificate, std::string_view name);
+
+// `database` is a directory that keeps the revocations.
+Status RevokeCertificate(const KeyPairFiles& authority, const std::filesystem::path& database,
+                         const std::filesystem::path& certificate);
+Status WriteRevocationList(const KeyPairFiles& authority, const std::filesystem::path& database,
+                           const std::filesystem::path& list);
 
 }  // namespace wavelength

@@ -8,12 +8,15 @@
 
 namespace wavelength {
 
+inline constexpr std::string_view kAuthorityKeyFileName = "ca.key";
+
 // The subdirectory with all the files that the nodes of `host` need.
 std::filesystem::path GetHostDirectory(const std::filesystem::path& directory,
                                        const std::string& host);
 
 // Brings GetHostDirectory up to date for each host of `config`, a configuration with TLS that was
-// loaded from `directory`. A new certificate is also valid for `host_aliases`.
+// loaded from `directory`. A new certificate is also valid for `host_aliases`. A certificate
+// is replaced if its host has gained or lost access to the store, and revoked in the second case.
 Status WriteHostDirectories(const std::filesystem::path& directory, const ClusterConfig& config,
                             const std::vector<std::string>& host_aliases = {});
 

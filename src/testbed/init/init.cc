@@ -72,11 +72,16 @@ void AssignHosts(const InitOptions& options, const std::vector<std::string>& hos
   auto host = hosts.begin();
   for (const auto& [role, node, ports] : ListNodeSlots(config)) {
     node->name = fmt::format("{}-{}", role, role_counts[role]++);
-    node->host = role == "relay" ? host->substr(0, host->find('=')) : *host;
+    node->host = role == "relay" || role == "origin" ? host->substr(0, host->find('=')) : *host;
     node->bind_address = IsIpAddress(node->host) ? node->host : "0.0.0.0";
     ++host;
   }
 
+  for (size_t index = 0; index < config.origins.size(); ++index) {
+    OriginConfig& origin = config.origins[index];
+    const std::string& option = options.origin_hosts[index];
+    if (option != origin.host) origin.site = option.substr(origin.host.size() + 1);
+  }
   if (options.scenario_file.empty()) config.regions.clear();
   for (size_t index = 0; index < config.relays.size(); ++index) {
     RelayConfig& relay = config.relays[index];

@@ -14,8 +14,8 @@ struct InitOptions {
   // One host for each node. If all four are empty, the cluster runs on this machine's loopback.
   std::vector<std::string> store_hosts;
   std::vector<std::string> controller_hosts;
-  std::vector<std::string> origin_hosts;
-  std::vector<std::string> relay_hosts;  // "HOST" or "HOST=REGION".
+  std::vector<std::string> origin_hosts;  // "HOST" or "HOST=SITE".
+  std::vector<std::string> relay_hosts;   // "HOST" or "HOST=REGION".
 
   // If not empty, this scenario supplies the links, buffers, regions, admission settings and
   // generated titles of a test cluster.
@@ -33,8 +33,7 @@ struct InitOptions {
 };
 
 // Writes cluster.toml and its secrets to options.directory, unless cluster.toml exists. With TLS,
-// it then brings GetHostDirectory up to date for each host. It never replaces a secret or a
-// certificate.
+// it then brings GetHostDirectory up to date for each host. It never replaces a secret.
 Result<ClusterConfig> InitializeCluster(const InitOptions& options);
 
 }  // namespace wavelength
