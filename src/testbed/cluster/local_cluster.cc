@@ -114,10 +114,13 @@ Status LocalCluster::AssignNodeAddresses(const NodeSlot& slot,
   if (network() == nullptr) return {};
   node->host = node->bind_address = network()->GetAddress(node->name);
   if (!options_.forwards_http_ports) return {};
-  WL_ASSIGN_OR_RETURN(
-      const uint16_t port,
-      host_ports_.ForwardPort(preferred_ports.front(), network()->GetViewerNamespace(),
-                              node->FormatAddress(node->http_port)));
+  // Only operators call origins and stores, and their uploads do not take a viewer's access path.
+  const bool serves_viewers = role == "controller" || role == "relay";
+  const NetworkNamespace& source =
+      serves_viewers ? network()->GetViewerNamespace() : network()->router();
+  WL_ASSIGN_OR_RETURN(const uint16_t port,
+                      host_ports_.ForwardPort(preferred_ports.front(), source,
+                                              node->FormatAddress(node->http_port)));
   node->public_url = (options_.uses_tls ? "https://" : "http://") + FormatLoopbackAddress(port);
   return {};
 }
