@@ -65,20 +65,22 @@ def test_queue_timeout_is_a_refusal(start_cluster):
     assert (refusal["reason"], refusal["title"]) == ("queue_timeout", "title-0")
 
 
-@pytest.mark.parametrize("link", ["origin-0/egress"])
+@pytest.mark.parametrize("link", ["origin-0/egress", "backbone"])
 def test_dropped_link_is_named_with_its_loss_and_viewers(
         start_cluster, network_namespaces, browser, link):
-    scenario = make_load_scenario(30, origin_count=1)
     if link == "backbone":
+        # Behind a single origin, its egress would explain the drop as well.
+        scenario = make_load_scenario(30, origin_count=3)
         scenario["link"] = [{"name": link, "rate": "100 Mb/s"}]
     else:
-        scenario["topology"]["origin_link"] = "100 Mb/s"
+        scenario = make_load_scenario(30, origin_count=1, origin_link="100 Mb/s")
     cluster = start_cluster(scenario)
     with run_load(cluster, 30):
         cluster.run_command("fault", "set_capacity", link, "--capacity", "25Mb/s")
         problem = wait_for_problem(cluster, "link_dropped", link, lambda p: p["stream_count"] > 0)
-        resource = find_entry(get_status(cluster)["resources"], link)
-        assert resource["loss_fraction"] == pytest.approx(0.75, abs=0.1)
+        # The first limit after a drop can be provisional.
+        wait_until(lambda: find_entry(get_status(cluster)["resources"], link)["loss_fraction"]
+                   == pytest.approx(0.75, abs=0.1))
         assert problem["viewers_by_stream"]
         assert f"FAILING {link}: capacity dropped by" in cluster.run_command("status").stdout
         summaries = list_alert_summaries(cluster, "WavelengthLinkDropped")

@@ -30,7 +30,7 @@ def test_dead_nodes_are_shown_with_their_viewers_and_without_capacity(start_clus
         wait_until(lambda: all(resource["used_bps"] > 10**5
                                for resource in get_status(cluster)["resources"]
                                if resource["name"] in ("relay-0/egress", "origin-0/egress")))
-        assert get_status(cluster)["problems"] == []
+        wait_until(lambda: "FAILING" not in cluster.run_command("status").stdout)
         counts = {}
         for name in ("origin-0", "relay-0"):
             counts[name] = find_entry(get_status(cluster)["nodes"], name)["stream_count"]

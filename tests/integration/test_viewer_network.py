@@ -1,8 +1,9 @@
-"""The viewer page in Chromium, on slow connections and behind a reverse proxy."""
+"""The viewer page in Chromium, on slow and on distant connections."""
 
 import pytest
 from harness import wait_until
-from media_support import generate_clip, list_causes, list_events, run_ingest
+from media_support import (generate_clip, list_causes, list_events, run_ingest,
+                           wait_for_reservation)
 
 
 @pytest.fixture(scope="module")
@@ -31,3 +32,21 @@ def test_slow_connection_gets_a_lower_rendition_and_stops_stalling(cluster, clip
     wait_until(lambda: browser.read_text("#quality") == "" and not browser.read_video("paused"))
     causes = list_causes(cluster, "slow")
     assert causes.count("stop") == causes.count("play") - 1
+
+
+def test_page_seeks_and_fails_over_on_a_path_with_delay_and_loss(
+        start_cluster, network_namespaces, clip, browser):
+    with start_cluster() as cluster:  # The upload would take the viewers' path.
+        run_ingest(cluster, clip)
+    cluster = start_cluster(
+        {"network": {"backbone_rtt_ms": 20, "access_rtt_ms": 60, "access_loss": 0.005}})
+    browser.play_title(cluster, "film", "rural")
+    browser.wait_for_playback_past(2)
+    cluster.run_command("fault", "pause", "controller-0")
+    browser.seek_to_position(15)
+    browser.wait_for_playback_past(18)
+    cluster.run_command("fault", "resume", "controller-0")
+    cluster.run_command("fault", "kill", wait_for_reservation(cluster, "rural")["relay"])
+    wait_until(lambda: "relay_failover" in list_causes(cluster, "rural"))
+    browser.wait_for_playback_past(browser.read_position() + 6)
+    assert list_causes(cluster, "rural").count("play") == 1
