@@ -17,7 +17,8 @@ copy on every relay, and no request of an operator ended a stream.
 
 The leader has no index from titles to streams. One would cost every admission an update for a command
 that is rare, so the leader scans instead: 2,000 streams at each 15 ms timer, which computes to 1.5 s
-for 200,000 streams. A stream with a pending change is checked again after that change. The reply waits
+for 200,000 streams. Measured once on loopback, on a busy machine, the request took 31 ms for one stream and
+50 ms for 3,000 admitted streams without connections. A stream with a pending change is checked again after that change. The reply waits
 for the last end to be durable. A new leader scans once if any takedown is in force, which needs no
 record of how far its predecessor got.
 

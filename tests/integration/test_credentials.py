@@ -119,7 +119,7 @@ def test_every_credential_is_replaced_while_a_stream_plays(site):
             assert player.poll() is None
         finally:
             player.send_signal(signal.SIGINT)
-        assert "stalled" not in player.communicate(timeout=30)[1]
+        assert "stalls: 0" in player.communicate(timeout=30)[1]
     events = site.list_events("--viewer", "steady", "--type", "stream")
     assert len({event["stream"] for event in events}) == 1 and events[-1]["cause"] == "stop"
 

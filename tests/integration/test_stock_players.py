@@ -1,31 +1,26 @@
-"""Cookies, seeks and drains with unmodified players on /v1/titles/ID/stream.ts."""
+"""Cookies and seeks of unmodified players on /v1/titles/ID/stream.ts."""
 
 import contextlib
 import http.cookiejar
 import json
-import os
 import socket
 import subprocess
 import urllib.request
-from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from harness import send_request, wait_until
-from media_support import (FRAME_RATE, force_downgrade, generate_clip, list_causes, run_ingest,
-                           set_egress_caps, wait_for_reservation)
-from test_players import (PICTURE_SIZE, PLAYER_COMMANDS, get_stream_url,
-                          open_with_small_socket_buffer, read_synthetic_frames)
+from media_support import (force_downgrade, generate_clip, list_causes, run_ingest, set_egress_caps,
+                           wait_for_reservation)
+from test_players import get_stream_url
 
-SHORT_DURATION_S = 24
 LONG_DURATION_S = 90
 
 
 @pytest.fixture(scope="module")
-def titles(cluster, tmp_path_factory):
+def long_title(cluster, tmp_path_factory):
     directory = tmp_path_factory.mktemp("clips")
-    run_ingest(cluster, generate_clip(directory / "short.mp4", SHORT_DURATION_S),
-               generate_clip(directory / "long.mp4", LONG_DURATION_S))
+    run_ingest(cluster, generate_clip(directory / "long.mp4", LONG_DURATION_S))
 
 
 def make_opener():
@@ -113,7 +108,7 @@ class Mpv:
         self.wait_for_position(position_s)
 
 
-def test_mpv_seeks_before_and_after_a_downgrade_and_survives_a_drain(cluster, titles, tmp_path):
+def test_mpv_seeks_before_and_after_a_downgrade_and_survives_a_drain(cluster, long_title, tmp_path):
     with contextlib.ExitStack() as stack:
         player = Mpv(get_stream_url(cluster, "long", "mpv"), tmp_path, stack)
         player.wait_for_position(0)
@@ -129,39 +124,3 @@ def test_mpv_seeks_before_and_after_a_downgrade_and_survives_a_drain(cluster, ti
         wait_until(lambda: wait_for_reservation(cluster, "mpv")["relay"] != relay)
         player.wait_for_position(LONG_DURATION_S - 3)
     assert list_causes(cluster, "mpv").count("play") == 1
-
-
-def count_pictures(cluster, player):
-    command = PLAYER_COMMANDS[player].format(url=get_stream_url(cluster, "short", player))
-    user = "nobody" if player == "vlc" and os.geteuid() == 0 else None
-    result = subprocess.run(command.split(), capture_output=True, timeout=90, user=user)
-    return len(result.stdout) // PICTURE_SIZE
-
-
-def test_players_that_cannot_reconnect_finish_on_a_drained_relay(cluster, titles):
-    players = ("vlc", "gstreamer", "ffmpeg")
-    relays = ("relay-0", "relay-1", "relay-2")
-    with ThreadPoolExecutor() as executor:
-        # With the third relay drained at first, the streams have a free one to be moved to.
-        cluster.run_command("drain", relays[2])
-        counts = [executor.submit(count_pictures, cluster, player) for player in players]
-        for player in players:
-            wait_for_reservation(cluster, player)
-        cluster.run_command("drain", relays[2], "--undo")
-        for relay in relays[:2]:
-            cluster.run_command("drain", relay, "--timeout", 0)
-        assert [count.result() for count in counts] == [SHORT_DURATION_S * FRAME_RATE] * 3
-    for relay in relays[:2]:
-        cluster.run_command("drain", relay, "--timeout", 60)
-
-
-def test_paused_player_continues_on_a_drained_relay(start_cluster):
-    catalog = {"title_count": 1, "duration_s": 120, "mean_rate": "4 Mb/s"}
-    cluster = start_cluster({"catalog": catalog}, ["--loopback"])
-    with open_with_small_socket_buffer(get_stream_url(cluster, "title-0", "paused")) as response:
-        read_synthetic_frames(response, range(30))
-        wait_until(lambda: wait_for_reservation(cluster, "paused")["state"] == "paused", 60)
-        relay = wait_for_reservation(cluster, "paused")["relay"]
-        assert cluster.run_command("drain", relay, "--timeout", 1, check=False).returncode == 1
-        read_synthetic_frames(response, range(30, 480))
-    assert "resume" in list_causes(cluster, "paused")

@@ -1,6 +1,8 @@
 #include "testbed/init/certificates.h"
 
 #include <fcntl.h>
+#include <openssl/pem.h>
+#include <openssl/x509v3.h>
 #include <unistd.h>
 
 #include <set>
@@ -8,6 +10,7 @@
 #include "base/child_process.h"
 #include "base/cluster_config.h"
 #include "base/file.h"
+#include "net/tls.h"
 
 namespace wavelength {
 namespace {
@@ -72,10 +75,15 @@ Status IssueHostCertificate(const KeyPairFiles& authority, const std::vector<std
 
 Result<bool> HasCertificateName(const std::filesystem::path& certificate, std::string_view name) {
   if (::access(certificate.c_str(), F_OK) != 0) return false;
-  WL_ASSIGN_OR_RETURN(const std::string names,
-                      RunProcess({.arguments = {"openssl", "x509", "-noout", "-ext",
-                                                "subjectAltName", "-in", certificate}}));
-  return names.find(fmt::format("DNS:{}", name)) != std::string::npos;
+  const std::unique_ptr<BIO, decltype(&BIO_free)> input(BIO_new_file(certificate.c_str(), "r"),
+                                                        BIO_free);
+  const std::unique_ptr<X509, decltype(&X509_free)> leaf(
+      input ? PEM_read_bio_X509(input.get(), nullptr, nullptr, nullptr) : nullptr, X509_free);
+  if (!leaf) {
+    return MakeInvalidArgument("cannot load the certificate {}: {}; delete it to get a new one",
+                               certificate.string(), TakeTlsError());
+  }
+  return X509_check_host(leaf.get(), name.data(), name.size(), 0, nullptr) == 1;
 }
 
 Status RevokeCertificate(const KeyPairFiles& authority, const std::filesystem::path& database,
