@@ -29,9 +29,15 @@ as 276 Mb/s. A long probe now replaces missing media with padding, and must carr
 
 **Probes that congested the relays.** Padding to 87 or 90% of a region's ingress met the relays' own probes, which no origin
 counts. The links saturated at 75 to 85% of their sum, and reads waited for retransmissions, which then counted as
-late delivery. Padding now stops at 78%, a backlog above 65% blames no shared link, and a read is late only after a retransmission
-timeout and two queues. The cost is that an undeclared link in that range gets no limit. Relays could instead report their
-total ingress during a probe; that was not tried.
+late delivery. Padding now stops at 78%, and a read is late only after a retransmission
+timeout and two queues. That was not enough: the uplink still fell to 511 of 860 Mb/s, and 130 streams were shed. A real bottleneck
+carries the same rate in every probe, and congested relays do not. Above 40% of the ingress, a limit therefore needs lost media or
+three equal rates. The same run then shed nothing. The cost is that an undeclared link above two thirds of its relays' ingress
+gets no limit while it is healthy. Relays could instead report their total ingress during a probe; that was not tried.
+
+**A burst on an undeclared link** stalled 31 of 383 viewers on `regional` (`byte_scale` 1/4) with nothing overbooked. Unreserved leads
+were sized by the relays' ample links, and the padding by the media before the burst. Leads now get a part of what the shared links
+leave idle, and a short probe's padding yields to media.
 
 **Late delivery for a node that reaches no controller** cleared a 40% drop after 2.99 s in the simulation: the media exceeded the
 link by little, so reads queued slowly. The node knows its limit after 0.4 s. Sent through a peer, the same case took 0.66 s, and

@@ -159,6 +159,27 @@ TEST(BackboneEstimatorTest, DelaysWithoutAShortfallAreNotADrop) {
   EXPECT_EQ(backbone.estimator->link_count(), 3);
 }
 
+TEST(BackboneEstimatorTest, NearTheRelaysLimitsOnlyASteadyRateOrLostMediaLowersALimit) {
+  ModelBackbone backbone(kAllPaths, std::nullopt);
+  backbone.SetLoad(28_Gbps, 15_Gbps);
+  for (int step = 0; step < 100; ++step) {
+    backbone.capacity = 18_Gbps + 2_Gbps * (step % 4);
+    backbone.RunFor(330ms);
+    ASSERT_EQ(backbone.GetLimit(0), 0);
+  }
+  backbone.capacity = 20_Gbps;
+  backbone.RunFor(3s);
+  EXPECT_NEAR(backbone.GetLimit(0), 19.6, 0.1);
+
+  ModelBackbone full_backbone(kAllPaths, 30_Gbps);
+  full_backbone.capacity = 30_Gbps;
+  full_backbone.SetLoad(29_Gbps, 27_Gbps);
+  full_backbone.RunFor(2s);
+  full_backbone.capacity = 18_Gbps;
+  full_backbone.RunFor(1s);
+  EXPECT_NEAR(full_backbone.GetLimit(0), 17.6, 0.1);
+}
+
 TEST(BackboneEstimatorTest, RecoversAfterTheHoldDown) {
   ModelBackbone backbone(kAllPaths, 10_Gbps);
   backbone.SetLoad(9_Gbps, 5_Gbps);

@@ -23,7 +23,13 @@ constexpr NodeLoadFractions kOriginFractions{0.87, 0.8};
 // Padding between relays, which no origin counts, and uneven bursts can fill the rest of their
 // links.
 constexpr NodeLoadFractions kRegionFractions{0.78, 0.7};
-constexpr double kMinCongestedIngressFraction = 0.65;
+// From this load of the relays' links on, a probe can congest them itself. Only a loss of media, or
+// a rate that several probes repeat, then shows a shared bottleneck.
+constexpr double kMinAmbiguousIngressFraction = 0.4;
+constexpr double kMaxMediaLossFraction = 0.8;          // Of the media before the probe.
+constexpr double kMaxAmbiguousCarriedFraction = 0.87;  // Of the offered rate.
+constexpr double kMaxRepeatedRateChange = 0.04;
+constexpr int kAmbiguousProbeCount = 3;
 // Of the offered rate. In a short probe, no padding replaces the media that does not come.
 constexpr double kMaxLongShortfallFraction = 0.93;
 constexpr double kMaxShortShortfallFraction = 0.75;
@@ -90,6 +96,7 @@ std::vector<pb::PathProbeOrder> BackboneEstimator::PlanProbe(const NodeLimits& l
   // Overlapping links are remeasured together, or each limit would keep the other from rising.
   const bool is_remeasurement = suspects_.empty() && now >= GetRemeasurementTime();
   std::vector<PaddingGoal> goals;
+  goals.reserve(links_.size() + suspects_.size() + limits.origins.size() + limits.regions.size());
   for (size_t index = 0; index < links_.size(); ++index) {
     goals.push_back({link_paths_[index], links_[index].ComputeOfferedRate(now),
                      links_[index].ComputeMaxOfferedRate(is_remeasurement, now)});
@@ -143,6 +150,7 @@ BackboneEstimator::Evidence BackboneEstimator::CollectEvidence(const PathProbeRe
   const size_t region_count = layout_.regions.size();
   Evidence evidence{.carried = {origin_count, region_count},
                     .offered = {origin_count, region_count},
+                    .former_media = media_,
                     .states = {origin_count, region_count, PathState::kIgnored},
                     .full_resource_counts = {origin_count, region_count},
                     .roomless_node_counts = {origin_count, region_count},
@@ -200,7 +208,7 @@ LinkObservation BackboneEstimator::ObserveLink(size_t index, const Evidence& evi
     has_room |= is_open && evidence.roomless_node_counts[path] == 0;
   });
   if (has_open_path && ArePathsLate(evidence.states, paths) &&
-      (!evidence.is_long || evidence.HasShortfall(paths))) {
+      (evidence.HasShortfall(paths) || (has_room && !evidence.is_long))) {
     observation.kind = LinkObservation::Kind::kBacklogged;
   } else if (!has_room) {
     observation.kind = LinkObservation::Kind::kLimitedElsewhere;
@@ -221,41 +229,69 @@ void BackboneEstimator::HandleReports(const PathProbeReports& reports, const Nod
   evidence.states.all_paths().VisitPaths([&](PathIndex path) {
     if (evidence.full_resource_counts[path] > 0) evidence.states[path] = PathState::kIgnored;
   });
-  for (const size_t region : media_.all_paths().destinations) {
-    const PathSet paths = media_.SelectDestination(region);
-    if (evidence.carried.SumValues(paths) >=
-        limits.regions[region].ScaleBy(kMinCongestedIngressFraction)) {
-      evidence.states.FillPaths(paths, PathState::kIgnored);
-    }
-  }
   const std::vector<Suspect> former_suspects = std::exchange(suspects_, {});
   for (const Bottleneck& bottleneck : FindBottlenecks(evidence.states, link_paths_)) {
-    HandleBottleneck(bottleneck, evidence, former_suspects, now);
+    HandleBottleneck(bottleneck, evidence, limits, former_suspects, now);
   }
 }
 
 void BackboneEstimator::HandleBottleneck(const Bottleneck& bottleneck, const Evidence& evidence,
+                                         const NodeLimits& limits,
                                          std::span<const Suspect> former_suspects, Instant now) {
-  Rate carried = evidence.carried.SumValues(bottleneck.paths);
-  const bool has_shortfall = evidence.HasShortfall(bottleneck.paths);
+  const PathSet& paths = bottleneck.paths;
+  const Rate reported_rate = evidence.carried.SumValues(paths);
+  const bool has_shortfall = evidence.HasShortfall(paths);
   // A path that delivers nothing has an outage, which is a matter of failover.
-  if (carried == Rate() || (evidence.is_long && !has_shortfall)) return;
-  // An origin that does not report may still send.
-  carried += evidence.unreported_media.SumValues(bottleneck.paths);
+  if (reported_rate == Rate() || (evidence.is_long && !has_shortfall)) return;
   if (!bottleneck.resource_index && inferred_link_count_ == kMaxInferredLinkCount) return;
-  if (bottleneck.resource_index && has_shortfall)
-    links_[*bottleneck.resource_index].HandleSuspicion(carried, now);
-  const auto former = std::ranges::find(former_suspects, bottleneck.paths, &Suspect::paths);
-  const bool is_repeated = former != former_suspects.end() && former->is_from_long_probe;
+  // An origin that does not report may still send.
+  const Rate carried = reported_rate + evidence.unreported_media.SumValues(paths);
+  const auto entry = std::ranges::find(former_suspects, paths, &Suspect::paths);
+  const Suspect former = entry != former_suspects.end()
+                             ? *entry
+                             : Suspect{.media = evidence.former_media.SumValues(paths)};
+  const Suspect suspect{paths, carried, former.media,
+                        former.long_probe_count + (evidence.is_long ? 1 : 0)};
   // A saturated link carries the same rate in every probe.
-  const bool is_steady =
-      former != former_suspects.end() && std::abs(carried / former->carried - 1) <= kMaxRateChange;
-  if (!evidence.is_long ||
-      (!is_repeated && (!is_steady || NeedsSecondProbe(bottleneck, carried)))) {
-    suspects_.push_back({bottleneck.paths, carried, evidence.is_long});
-    return;
+  const double rate_change = std::abs(former.carried / carried - 1);
+
+  const double ingress_load = ComputeIngressLoad(paths, evidence, limits);
+  int required_count =
+      rate_change > kMaxRateChange || NeedsSecondProbe(bottleneck, carried) ? 2 : 1;
+  if (ingress_load >= kMinAmbiguousIngressFraction &&
+      carried >= suspect.media.ScaleBy(kMaxMediaLossFraction)) {
+    if (reported_rate > evidence.offered.SumValues(paths).ScaleBy(kMaxAmbiguousCarriedFraction) ||
+        (former.long_probe_count > 0 && rate_change > kMaxRepeatedRateChange)) {
+      return;
+    }
+    required_count = kAmbiguousProbeCount;
+  } else if (bottleneck.resource_index && has_shortfall) {
+    links_[*bottleneck.resource_index].HandleSuspicion(carried, now);
   }
-  if (is_repeated) carried = std::max(carried, former->carried);
+  if (!evidence.is_long || suspect.long_probe_count < required_count) {
+    return suspects_.push_back(suspect);
+  }
+  // Heavy losses can inflate one probe. A first limit that is too low is soon measured again.
+  const bool is_first_limit =
+      !bottleneck.resource_index || !links_[*bottleneck.resource_index].estimate().limit;
+  Rate rate = former.long_probe_count > 0 ? std::max(carried, former.carried) : carried;
+  if (is_first_limit && former.carried > Rate()) {
+    rate = std::min(rate, former.carried.ScaleBy(1 + kMaxRepeatedRateChange));
+  }
+  LowerLimit(bottleneck, rate, now);
+}
+
+double BackboneEstimator::ComputeIngressLoad(const PathSet& paths, const Evidence& evidence,
+                                             const NodeLimits& limits) const {
+  double load = 1;
+  for (const size_t region : paths.destinations) {
+    const Rate carried = evidence.carried.SumValues(media_.SelectDestination(region));
+    load = std::min(load, carried / std::max(limits.regions[region], 1_kbps));
+  }
+  return load;
+}
+
+void BackboneEstimator::LowerLimit(const Bottleneck& bottleneck, Rate carried, Instant now) {
   if (bottleneck.resource_index) {
     return links_[*bottleneck.resource_index].HandleSaturation(carried, now);
   }

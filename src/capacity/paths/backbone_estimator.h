@@ -52,7 +52,8 @@ class BackboneEstimator {
   struct Suspect {
     PathSet paths;
     Rate carried;
-    bool is_from_long_probe = false;
+    Rate media;  // Before the first of the consecutive probes.
+    int long_probe_count = 0;
   };
 
   // What one probe showed.
@@ -60,6 +61,7 @@ class BackboneEstimator {
     bool is_long = false;
     PathGrid<Rate> carried;
     PathGrid<Rate> offered;
+    PathGrid<Rate> former_media;
     PathGrid<PathState> states;
     PathGrid<int> full_resource_counts;
     PathGrid<int> roomless_node_counts;  // Of the nodes whose links take little more padding.
@@ -72,7 +74,12 @@ class BackboneEstimator {
   Evidence CollectEvidence(const PathProbeReports& reports, const NodeLimits& limits);
   LinkObservation ObserveLink(size_t index, const Evidence& evidence) const;
   void HandleBottleneck(const Bottleneck& bottleneck, const Evidence& evidence,
-                        std::span<const Suspect> former_suspects, Instant now);
+                        const NodeLimits& limits, std::span<const Suspect> former_suspects,
+                        Instant now);
+  // The least fraction of its relays' links that any destination of `paths` has used.
+  double ComputeIngressLoad(const PathSet& paths, const Evidence& evidence,
+                            const NodeLimits& limits) const;
+  void LowerLimit(const Bottleneck& bottleneck, Rate carried, Instant now);
   bool NeedsSecondProbe(const Bottleneck& bottleneck, Rate carried) const;
 
   const NetworkLayout& layout_;

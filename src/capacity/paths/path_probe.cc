@@ -88,8 +88,15 @@ void PathProbe::OrderPadding(Instant now, bool has_sampled) {
 void PathProbe::AdjustPaddingRate(const RegionSample& sample, Instant now,
                                   RegionState& region) const {
   if (now == start_time_) region.initial_media = sample.media_delivered;
-  if (!region.order.replaces_media()) return;
   const Rate offered(region.order.offered_bps());
+  if (!region.order.replaces_media()) {
+    // After a burst of admissions, the media far exceeds the rate that the order assumes.
+    const Duration elapsed = now - *start_time_;
+    const Rate media =
+        elapsed > 0s ? (sample.media_delivered - region.initial_media) / elapsed : Rate();
+    region.padding_rate = std::clamp(offered - media, Rate(), Rate(region.order.rate_bps()));
+    return;
+  }
   const Bytes deficit = offered * (now - *start_time_) -
                         (sample.media_delivered - region.initial_media) - region.ordered;
   // An earlier surplus, as of the ramp, must not reduce the padding of the window.

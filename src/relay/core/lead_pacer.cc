@@ -26,6 +26,12 @@ bool LeadPacer::TryConsumeBytes(Bytes size, Instant now) {
   return true;
 }
 
+void LeadPacer::SetMaxRate(Rate rate) {
+  const std::lock_guard lock(mutex_);
+  max_rate_ = rate;
+  if (rate > Rate()) pacer_.SetRate(std::min(pacer_.GetRate(), rate));
+}
+
 void LeadPacer::UpdateRate(Instant now) {
   const Duration elapsed = now - std::exchange(update_time_, now);
   const auto take_size = [](const LinkPacer& pacer, Bytes& total_size) {
@@ -41,7 +47,9 @@ void LeadPacer::UpdateRate(Instant now) {
   const Rate min_rate = std::min(ingress_.GetRate(), egress_.GetRate()).ScaleBy(kMinRateFraction);
   // A mean over a longer time does not show the streams that have just started.
   const bool is_current = elapsed < 2 * kMeasurementInterval;
-  pacer_.SetRate(is_current ? std::max(min_rate, idle_rate.ScaleBy(kIdleRateFraction)) : min_rate);
+  const Rate rate =
+      is_current ? std::max(min_rate, idle_rate.ScaleBy(kIdleRateFraction)) : min_rate;
+  pacer_.SetRate(max_rate_ > Rate() ? std::min(rate, max_rate_) : rate);
 }
 
 }  // namespace wavelength

@@ -15,6 +15,8 @@ class LeadPacer {
 
   // Returns false, and consumes nothing, if leads have used their rate.
   bool TryConsumeBytes(Bytes size, Instant now);
+  // What the shared links of the relay leave idle. 0 is no limit.
+  void SetMaxRate(Rate rate);
 
  private:
   void UpdateRate(Instant now);
@@ -22,6 +24,7 @@ class LeadPacer {
   const LinkPacer& ingress_;
   const LinkPacer& egress_;
   std::mutex mutex_;
+  Rate max_rate_;
   LinkPacer pacer_{Rate()};
   // The start of the current measurement, and each pacer's total then.
   Instant update_time_{};

@@ -7,6 +7,7 @@ void RelayCore::HandleCommand(const pb::NodeCommand& command, Instant now) {
   const auto is_owned = [&](StreamId id) {
     return GetWorkerOfStream(id, options_.worker_count) == options_.worker_index;
   };
+  resources_.lead_pacer().SetMaxRate(Rate(command.max_lead_bps()));
   for (const pb::StreamGeneration& commit : command.commits()) {
     if (is_owned(commit.stream_id())) CommitPlan(commit.stream_id(), commit.generation(), now);
   }

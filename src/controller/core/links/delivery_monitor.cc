@@ -12,6 +12,8 @@ constexpr Duration kReportLifetime = DeliveryMeter::kSampleInterval * 5 / 2;
 // Probes, which are more precise, report a drop first. Meanwhile the other relays report too.
 constexpr Duration kMinLateDuration = 800ms;
 constexpr Duration kMaxLateDuration = 1500ms;  // While probes are about to measure a drop.
+// A few connections can be slow for a while after losses, although no link is.
+constexpr Duration kMinInferredLateDuration = 2500ms;
 // Paths are expected to be late while the backlog of a drop drains.
 constexpr Duration kDropBacklogTime = 3s;
 // Of a link's limit. Padding and the draining of its queue can take the rest of a full link.
@@ -180,16 +182,19 @@ void DeliveryMonitor::LimitBottlenecks() {
   }
   PathGrid<PathState> states(origins.size(), relays.size(), PathState::kOnTime);
   PathGrid<Rate> rates(origins.size(), relays.size());
+  PathGrid<int> lasting_paths(origins.size(), relays.size());
   states.all_paths().VisitPaths([&](PathIndex index) {
     const auto path = late_paths_.find({origins[index.origin], relays[index.destination]});
     if (path == late_paths_.end()) return;
     states[index] = path->second.is_explained ? PathState::kIgnored : PathState::kLate;
     rates[index] = path->second.delivered;
+    lasting_paths[index] = path->second.duration >= kMinInferredLateDuration ? 1 : 0;
   });
 
   for (const Bottleneck& bottleneck : FindBottlenecks(states, link_paths)) {
     const Rate rate = rates.SumValues(bottleneck.paths).ScaleBy(kUsableGoodputFraction);
     if (rate == Rate()) continue;  // An outage is a matter of failover.
+    if (!bottleneck.resource_index && lasting_paths.SumValues(bottleneck.paths) == 0) continue;
     const std::optional<ResourceId> link = bottleneck.resource_index
                                                ? links[*bottleneck.resource_index]
                                                : AddInferredLink(bottleneck.paths, origins, relays);

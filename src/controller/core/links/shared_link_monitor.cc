@@ -84,8 +84,9 @@ void SharedLinkMonitor::RunTimers() {
     next_update_time_ = context_.now + kUpdateInterval;
     for (size_t index = 0; index < table_indexes_.size(); ++index) {
       const ResourceId link = ResourceId::ForSharedLink(table_indexes_[index]);
-      estimator_.GetLink(index).SetDemand(context_.planner.GetDemand(link, context_.ledger_time()) +
-                                          shares_.SumOtherDemands(link));
+      const Rate demand = context_.planner.GetDemand(link, context_.ledger_time());
+      table_.SetDemand(table_indexes_[index], demand);
+      estimator_.GetLink(index).SetDemand(demand + shares_.SumOtherDemands(link));
       estimator_.GetLink(index).ExpireMeasurements(context_.now);
     }
   }

@@ -6,6 +6,10 @@ namespace {
 // The ledger cannot hold much more. A shard leaves a larger share of a link unconstrained.
 constexpr Rate kMaxBudget = 530_Gbps;
 
+// Leads get this fraction of a link's unreserved rate, and at least the second fraction of all.
+constexpr double kIdleLeadFraction = 0.5;
+constexpr double kMinLeadFraction = 0.1;
+
 bool ContainsName(const auto& names, const std::string& name) {
   return std::ranges::find(names, name) != names.end();
 }
@@ -77,6 +81,23 @@ std::optional<SharedLinkIndex> SharedLinkTable::FindLink(std::string_view name) 
   const auto link = std::ranges::find(links_, name, &SharedLinkEntry::name);
   if (link == links_.end() || link->is_removed()) return std::nullopt;
   return link - links_.begin();
+}
+
+Rate SharedLinkTable::ComputeMaxLeadRate(NodeIndex relay) const {
+  Rate max_rate;
+  for (const SharedLinkEntry& link : links_) {
+    if (!link.record.has_capacity() || !std::ranges::binary_search(link.relays, relay)) continue;
+    const LinkBudget budget = *link.ComputeBudget();
+    // Beyond what has been measured, an unknown limit may lie anywhere.
+    const bool has_limit =
+        link.record.probed_limit_bps() != 0 || link.record.delivery_limit_bps() != 0;
+    const Rate capacity = has_limit ? budget.limit : budget.measured;
+    const Rate total = std::max((capacity - link.demand).ScaleBy(has_limit ? kIdleLeadFraction : 1),
+                                capacity.ScaleBy(kMinLeadFraction));
+    const Rate rate = total / link.relays.size();
+    if (rate > Rate()) max_rate = max_rate > Rate() ? std::min(max_rate, rate) : rate;
+  }
+  return max_rate;
 }
 
 bool SharedLinkTable::ResolveMembers(SharedLinkEntry& link) const {

@@ -16,7 +16,8 @@ struct SharedLinkEntry {
   std::vector<NodeIndex> origins;
   std::vector<NodeIndex> relays;
   std::optional<LedgerTime> drop_time;  // When its limit last fell.
-  Rate used;  // The media goodput of all shards. Only a leader that probes the link knows it.
+  Rate demand;  // Of this shard. Only a leader that probes the link knows it.
+  Rate used;    // The media goodput of all shards. Only a leader that probes the link knows it.
 
   const std::string& name() const { return record.name(); }
   bool is_removed() const { return record.kind() == pb::SharedLinkRecord::REMOVED; }
@@ -37,10 +38,13 @@ class SharedLinkTable {
   void UpdateMembers(LedgerTime now);
   // Also applies to a link that gets `name` later.
   void SetCap(const std::string& name, std::optional<Rate> cap, LedgerTime now);
+  void SetDemand(SharedLinkIndex index, Rate rate) { links_[index].demand = rate; }
   void SetUsedRate(SharedLinkIndex index, Rate rate) { links_[index].used = rate; }
 
   SharedLinkIndex size() const { return static_cast<SharedLinkIndex>(links_.size()); }
   const SharedLinkEntry& operator[](SharedLinkIndex index) const { return links_[index]; }
+  // See pb::NodeCommand::max_lead_bps.
+  Rate ComputeMaxLeadRate(NodeIndex relay) const;
   // Ignores removed links.
   std::optional<SharedLinkIndex> FindLink(std::string_view name) const;
 
