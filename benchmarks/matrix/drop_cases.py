@@ -120,7 +120,8 @@ def list_shared_link_cases(is_declared: bool) -> dict[str, DropCase]:
         "overlapping": replace(
             two_regions, shared_link_count=2,
             shared_links=(SharedLink(members={"regions": ["region-0"]}),
-                          SharedLink("backbone-1", 1.8), SharedLink("backbone-2", 1.5, first_site))),
+                          SharedLink("backbone-1", 1.8),
+                          SharedLink("backbone-2", 1.5, first_site))),
         # Neither a site's uplink nor a region's downlink.
         "one_path": replace(
             two_regions, shared_link_count=4, capacities={0: 0.4},
