@@ -28,7 +28,7 @@ PlannedNetwork::PlannedNetwork(const ClusterConfig& cluster, Planner& planner) :
     AddResource(kRelayBuffer, {node, ResourceKind::kBuffer}, relay.buffer_size.count());
     AddResource(kRelayEgress, {node, ResourceKind::kEgress}, ComputeGoodputBps(relay.egress));
   }
-  for (SharedLinkIndex index = 0; index < cluster.declared_links.size(); ++index) {
+  for (size_t index = 0; index < cluster.declared_links.size(); ++index) {
     AddSharedLink(cluster, index);
   }
 }

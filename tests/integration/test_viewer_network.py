@@ -36,10 +36,9 @@ def test_slow_connection_gets_a_lower_rendition_and_stops_stalling(cluster, clip
 
 def test_page_seeks_and_fails_over_on_a_path_with_delay_and_loss(
         start_cluster, network_namespaces, clip, browser):
-    with start_cluster() as cluster:  # The upload would take the viewers' path.
-        run_ingest(cluster, clip)
     cluster = start_cluster(
         {"network": {"backbone_rtt_ms": 20, "access_rtt_ms": 60, "access_loss": 0.005}})
+    run_ingest(cluster, clip)
     browser.play_title(cluster, "film", "rural")
     browser.wait_for_playback_past(2)
     cluster.run_command("fault", "pause", "controller-0")

@@ -161,7 +161,7 @@ Result<RoutingStage> ShapedNetwork::AddSharedLink(const SharedLink& link) {
   for (const RelayConfig& relay : cluster_.relays) {
     if (link.ContainsRegion(relay.region)) selection.destinations.push_back(GetAddress(relay.name));
   }
-  const RoutingStage stage{
+  RoutingStage stage{
       fmt::format("entry{}", shapers_.size()), fmt::format("exit{}", shapers_.size()), {selection}};
   shapers_[link.name] = {&router_, stage.entry_device};
   WL_RETURN_IF_ERROR(
