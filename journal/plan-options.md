@@ -36,3 +36,16 @@ clock, and 500 ms until a commit. Each now adds the report's measured age and th
 
 A viewer whose relay falls silent during a drop should reconnect to the same relay. That rule looked only at nodes, so a
 drop of a backbone caused relay failovers across the same backbone. It now asks every link of the stream's claims.
+
+## A declared link that drops from 10 to 6 Gb/s
+
+Titles of 1.3 Mb/s, the regional profile, and a recovery after 10 s. One run each. `bench` used TLS on one machine of 8 cores.
+
+| Run | Playing | Detected, s | Cleared, s | Stalls | Suspended | Full quality after, s |
+|---|---|---|---|---|---|---|
+| Simulated, `byte_scale` 1 | 5,641 | 0.55 | 0.82 | 0 | 0 | 33 |
+| `bench`, 1/16, 5,500 viewers in 45 s | 5,329 | 0.62 | 1.39 | 0 | 0 | 25 |
+| `bench`, 1/16, 7,000 viewers in 14 s, and the drop 2 s later | 5,404 | 0.70 | 4.12 | 29 | 0 | 27 |
+
+In the last run, viewers stalled before the drop too, and 2,472 streams were off plan. We infer that the machine lacked CPU
+time, and did not confirm it.
