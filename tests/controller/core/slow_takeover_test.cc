@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "controller/core/log/log_writer.h"
 #include "tests/controller/core/scripted_shard.h"
 
 namespace wavelength {
@@ -22,6 +23,20 @@ TEST(SlowTakeoverTest, APlayWaitsForItsBackupWhileNodesAreStillAnswering) {
   const StreamReply reply = shard.WaitForReply(play, 1);
   EXPECT_EQ(GetReason(reply), std::nullopt);
   EXPECT_TRUE(reply.is_protected);
+}
+
+TEST(LogVersionTest, StandbyFollowsAnEarlierVersionAndNeverClaimsALaterOne) {
+  for (const uint32_t version : {1U, kLogFormatVersion + 1}) {
+    ScriptedShard shard;
+    shard.controllers[0].core.reset();
+    auto batch = std::make_shared<pb::LogBatch>();
+    batch->set_format_version(version);
+    batch->set_epoch(1);
+    batch->set_sequence(shard.log.rbegin()->first + 1);
+    shard.log[batch->sequence()] = batch;
+    shard.RunFor(5s);
+    EXPECT_EQ(shard.controllers[1].core->is_leader(), version == 1);
+  }
 }
 
 }  // namespace

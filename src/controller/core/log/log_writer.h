@@ -8,7 +8,8 @@
 
 namespace wavelength {
 
-inline constexpr uint32_t kLogFormatVersion = 1;
+// Version 2 adds kinds of records and commands, so a batch of version 1 needs no conversion.
+inline constexpr uint32_t kLogFormatVersion = 2;
 // Between a standby's reads.
 inline constexpr Duration kLogPollInterval = 25ms;
 
