@@ -72,6 +72,15 @@ Result<SharedContext> LoadContext(const std::filesystem::path& ca_file,
       SSL_CTX_check_private_key(context) != 1) {
     return MakeLoadError("key", key_file, TakeTlsError());
   }
+  // OpenSSL would otherwise build a missing chain in each handshake, and send the root too.
+  STACK_OF(X509)* chain = nullptr;
+  SSL_CTX_get0_chain_certs(context, static_cast<void*>(&chain));
+  if (chain == nullptr) {
+    SSL_CTX_build_cert_chain(context, SSL_BUILD_CHAIN_FLAG_NO_ROOT |
+                                          SSL_BUILD_CHAIN_FLAG_IGNORE_ERROR |
+                                          SSL_BUILD_CHAIN_FLAG_CLEAR_ERROR);
+  }
+  SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN);
   return result;
 }
 

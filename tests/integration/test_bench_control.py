@@ -18,3 +18,18 @@ def test_two_shards_keep_every_admission_across_a_takeover(tmp_path):
     assert {"play ok", "locate ok", "stop ok"} <= set(report["calls"])
     assert report["shards"][1]["epoch"] > 1
     assert sum(shard["stream_count"] for shard in report["shards"]) == report["final_stream_count"]
+
+
+def test_devices_play_and_fail_over_on_tls_connections_of_their_own(tmp_path):
+    scenario_file = tmp_path / "scenario.toml"
+    scenario_file.write_text(format_toml({
+        "duration_s": 4,
+        "catalog": CATALOG,
+        "network": {"tls": True},
+        "load": {"plays_per_second": 15, "early_stop_fraction": 1, "mean_watch_s": 10},
+        "fault": [{"at_s": 3, "action": "kill", "target": "relay-0"}]}))
+    run_wavelength("bench-control", scenario_file, "--device-connections", "--output", tmp_path)
+    report = json.loads((tmp_path / "report.json").read_text())
+    calls = report["calls"].keys() | report["calls_during_recovery"].keys()
+    assert {"play ok", "locate ok", "failover ok"} <= calls
+    assert not any(name.endswith("error") for name in calls)

@@ -1,5 +1,6 @@
 #include "testbed/control_plane/control_plane_bench.h"
 
+#include <openssl/crypto.h>
 #include <spdlog/spdlog.h>
 
 #include <future>
@@ -20,6 +21,18 @@ namespace {
 
 constexpr int kLoadThreadCount = 8;
 constexpr Duration kLoadStartDelay = 500ms;
+
+// Gives the calling thread an OpenSSL library context of its own. In a shared one, threads that
+// parse certificates spend a quarter of their time on its locks.
+class ThreadCryptoContext {
+ public:
+  ThreadCryptoContext() : previous_(OSSL_LIB_CTX_set0_default(OSSL_LIB_CTX_new())) {}
+  ThreadCryptoContext(ThreadCryptoContext&&) = delete;
+  ~ThreadCryptoContext() { OSSL_LIB_CTX_free(OSSL_LIB_CTX_set0_default(previous_)); }
+
+ private:
+  OSSL_LIB_CTX* const previous_;
+};
 
 bool IsRelayKill(const Fault& fault) {
   return fault.action == FaultAction::kKill && fault.target.starts_with("relay-");
@@ -75,13 +88,15 @@ Result<boost::json::object> MeasureCluster(const Scenario& scenario, LocalCluste
     requests[static_cast<uint64_t>(request->viewer) % kLoadThreadCount].push_back(*request);
   }
   ApiLoadOptions options{.part_count = kLoadThreadCount,
-                         .tls = cluster.GetShardAccess(0).tls,
                          .uses_device_connections = uses_device_connections};
   std::ranges::copy_if(scenario.faults, std::back_inserter(options.relay_faults), IsRelayKill);
   const Instant start_time = ReadClock() + kLoadStartDelay;
   std::stop_source cancellation;
   const auto run_part = [&](int index) {
-    ApiLoad load(cluster.config(), title_durations, options);
+    const ThreadCryptoContext crypto_context;
+    ApiLoadOptions part_options = options;
+    if (cluster.tls()) part_options.tls = TlsContext::Load(cluster.GetCaFile()).value();
+    ApiLoad load(cluster.config(), title_durations, std::move(part_options));
     return RunBlocking(load.Run(std::move(requests[index]), start_time, cancellation.get_token()));
   };
   std::vector<std::future<std::deque<CallSample>>> parts(kLoadThreadCount);
@@ -113,6 +128,7 @@ Result<boost::json::object> RunControlPlaneBench(const Scenario& scenario,
   WL_RETURN_IF_ERROR(ValidateFaults(scenario));
   LocalClusterOptions options{.config = DescribeScenarioCluster(scenario),
                               .log_directory = output_directory / "logs",
+                              .uses_tls = scenario.network.uses_tls,
                               .emulates_data_nodes = true};
   WL_ASSIGN_OR_RETURN(options.config.catalog.directory, BuildScenarioCatalog(scenario));
   WL_RETURN_IF_ERROR(CreateDirectories(output_directory));
