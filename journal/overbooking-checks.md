@@ -41,7 +41,9 @@ always under overlapping faults:
 
 - A link drops while it cannot be measured, and a failover, seek or resume then fits the old measurement.
   Refusing every such change was considered and not built: it would stall each viewer of a failed relay
-  whenever the controller cannot reach the origins, whether or not a link has dropped.
+  whenever the controller cannot reach the origins, whether or not a link has dropped. P1 speaks of
+  measured capacity, and such a change fits it, so the checker counts it as a late detection (P3). That is
+  weaker than the rule above, because overlapping faults excuse P3. An admission never gets this treatment.
 - One shard raises its load within its own share, while another is still above its share.
 
 ## Reservations above the measurement

@@ -44,8 +44,19 @@ number of round trips is right, and the rest is probably processing time, which 
 tails are longer. A p99 is here the second slowest of under 200 plays, and their causes were not traced. No
 parameter was fitted to these runs: the model is somewhat optimistic, and does not replace `bench`.
 
-The model of BBR, which the product selects now, has not been compared in this way. It keeps the largest
-window that it has used, and has no pacing and no phase that probes the round trip.
+The same scenario on `rural`, after the fixes and so with BBR towards viewers:
+
+| | bench | model |
+|---|---|---|
+| Admitted | 187 | 188 |
+| Stalls | 0 | 0 |
+| Decision p50, p99, ms | 292, 680 | 273, 567 |
+| Startup p50, p99, ms | 1,604, 1,988 | 1,565, 1,960 |
+| Seek p50, ms | 1,632 | 1,462 |
+| Slowest failover, s | 1.10 | 0.95 |
+
+The model of BBR keeps the largest window that it has used. It has no pacing, and no phase that probes the
+round trip.
 
 ## Not modeled
 

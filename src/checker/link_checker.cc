@@ -37,9 +37,18 @@ void LinkChecker::UpdateShard(const SampledLedger& ledger, const SampledLedger::
   if (change.detects_excess && overcommit_start_ && !detection_time_) detection_time_ = time;
   const Rate former_reserved = state_.reserved;
   SumShards(time);
-  if (state_.reserved > former_reserved) CheckOverbooking(resource, change.cause, time);
-  if (change.confirmation_time)
-    CheckOverbooking(resource, pb::CAUSE_PLAY, *change.confirmation_time);
+  if (change.confirmation_time) {
+    CheckIncrease(resource, pb::CAUSE_PLAY, ViolationKind::kOverbooking, *change.confirmation_time);
+  }
+  if (state_.reserved > former_reserved) {
+    // A change that is no admission keeps P1 if it fits the measurement. The measurement should
+    // have shown the drop by then, which is P3.
+    const bool is_undetected_drop =
+        !change.confirmation_time && drop_time_ && FitsMeasurement(ledger, resource);
+    CheckIncrease(
+        resource, change.cause,
+        is_undetected_drop ? ViolationKind::kLateRenegotiation : ViolationKind::kOverbooking, time);
+  }
   EvaluateState(time);
 }
 
@@ -51,7 +60,7 @@ void LinkChecker::Finish(Duration time) {
 void LinkChecker::EndOvercommitment(Duration time) {
   const std::optional<Duration> start = std::exchange(overcommit_start_, std::nullopt);
   if (!start) return;
-  has_reported_overbooking_ = false;
+  reported_kinds_.clear();
   const Duration detection_delay =
       std::exchange(detection_time_, std::nullopt).value_or(time) - *start;
   report_.max_drop_detection = std::max(report_.max_drop_detection, detection_delay);
@@ -101,18 +110,25 @@ void LinkChecker::SumShards(Duration time) {
                          share_ppm, name_);
 }
 
-void LinkChecker::CheckOverbooking(const SampledLedger::Resource& resource, pb::ChangeCause cause,
-                                   Duration time) {
+bool LinkChecker::FitsMeasurement(const SampledLedger& ledger,
+                                  const SampledLedger::Resource& resource) const {
+  if (resource.has_logged_capacity) return state_.reserved <= measured_;
+  return FindConfigEntry(history_.cluster.declared_links, "link", name_) &&
+         ledger.FitsMeasuredLinksOnPaths(resource);
+}
+
+void LinkChecker::CheckIncrease(const SampledLedger::Resource& resource, pb::ChangeCause cause,
+                                ViolationKind kind, Duration time) {
   const Rate goodput = FindRecentMaxGoodput(time);
-  if (state_.reserved <= goodput || std::exchange(has_reported_overbooking_, true)) return;
+  if (state_.reserved <= goodput || !reported_kinds_.insert(kind).second) return;
   const std::string logged_capacity =
       resource.has_logged_capacity
           ? fmt::format(" with {} measured and a limit of {}", FormatRate(Rate(resource.measured)),
                         FormatRate(Rate(resource.limit)))
           : "";
-  report_.violations.Add(
-      ViolationKind::kOverbooking, time, "{} has {} reserved but carries {}, after a {}{}", name_,
-      FormatRate(state_.reserved), FormatRate(goodput), GetCauseName(cause), logged_capacity);
+  report_.violations.Add(kind, time, "{} has {} reserved but carries {}, after a {}{}", name_,
+                         FormatRate(state_.reserved), FormatRate(goodput), GetCauseName(cause),
+                         logged_capacity);
 }
 
 void LinkChecker::EvaluateState(Duration time) {

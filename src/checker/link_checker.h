@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "checker/sampled_ledger.h"
 
 namespace wavelength {
@@ -21,8 +23,10 @@ class LinkChecker {
   Duration ComputeExtension(Duration start, Duration end) const;
   Rate FindRecentMaxGoodput(Duration time) const;
   void SumShards(Duration time);
-  void CheckOverbooking(const SampledLedger::Resource& resource, pb::ChangeCause cause,
-                        Duration time);
+  bool FitsMeasurement(const SampledLedger& ledger, const SampledLedger::Resource& resource) const;
+  // Reports `kind` if the reservations exceed what the link has recently carried.
+  void CheckIncrease(const SampledLedger::Resource& resource, pb::ChangeCause cause,
+                     ViolationKind kind, Duration time);
   void EvaluateState(Duration time);
   void TimeMeasuredExcess(Duration time);
   void RecordSample();
@@ -38,7 +42,7 @@ class LinkChecker {
   std::optional<Duration> detection_time_;
   Rate measured_;  // The highest that a shard has logged.
   std::optional<Duration> measured_excess_start_;
-  bool has_reported_overbooking_ = false;  // Since the reservations last fitted.
+  std::set<ViolationKind> reported_kinds_;  // By CheckIncrease, since the reservations last fitted.
 };
 
 }  // namespace wavelength

@@ -130,6 +130,18 @@ void SampledLedger::DetectExcess(const Resource& resource, const LinkMembers& pa
   }
 }
 
+bool SampledLedger::FitsMeasuredLinksOnPaths(const Resource& link) const {
+  const LinkMembers& paths = link_members_.at(&link - shared_links_.data());
+  bool is_measured = false;
+  for (size_t index = 0; index < shared_links_.size(); ++index) {
+    const Resource& other = shared_links_[index];
+    if (!other.has_logged_capacity || !link_members_[index].SharesPathWith(paths)) continue;
+    if (ComputeFuturePeak(other) > ComputeShare(other, other.measured)) return false;
+    is_measured = true;
+  }
+  return is_measured;
+}
+
 void SampledLedger::ApplyStreamRecord(const pb::StreamRecord& record) {
   if (undone_admissions_.contains(&record)) return;
   const auto previous = reservations_.extract(record.stream_id());

@@ -55,6 +55,10 @@ class SampledLedger {
   // Applies the log's next batch and checks its admissions.
   ResourceChanges ApplyNextBatch();
 
+  // Whether the load fits the measured rate of each logged shared link that has a path in common
+  // with `link`, which must be one of this ledger's shared links.
+  bool FitsMeasuredLinksOnPaths(const Resource& link) const;
+
   // The highest load of `resource` from the last batch's time on.
   int64_t ComputeFuturePeak(const Resource& resource) const {
     return ComputeFuturePeak(resource.load, {});

@@ -132,6 +132,21 @@ TEST_F(CapacityCheckerTest, TimesReservationsAboveTheMeasuredCapacityOfAnUnchang
   EXPECT_EQ(CheckHistory(history).max_measured_overcommit, 5s);
 }
 
+TEST_F(CapacityCheckerTest, BlamesTheDetectionForAFailoverThatFitsAnOutdatedMeasurement) {
+  history.shaper_changes.push_back({"origin-0/egress", 20s, 6_Mbps});
+  pb::StreamRecord& record = LogStream(25s, 1, 7_Mbps);
+  record.set_cause(pb::CAUSE_RELAY_FAILOVER);
+  LogStream(25100ms, 1, 4_Mbps).set_cause(pb::CAUSE_CAPACITY_DROP);
+  EXPECT_THAT(CountViolations(), IsOnly("late_renegotiation"));
+}
+
+TEST_F(CapacityCheckerTest, CatchesAnAdmissionThatFitsAnOutdatedMeasurement) {
+  history.shaper_changes.push_back({"origin-0/egress", 20s, 6_Mbps});
+  LogStream(25s, 2, 3_Mbps);
+  LogStream(25100ms, 2, 1_Mbps).set_cause(pb::CAUSE_CAPACITY_DROP);
+  EXPECT_THAT(CountViolations(), IsOnly("overbooking"));
+}
+
 TEST_F(CapacityCheckerTest, CatchesAFailoverPastABuffer) {
   pb::StreamRecord& record = LogStream(5s, 1, 4_Mbps, kRelay1);
   record.set_cause(pb::CAUSE_RELAY_FAILOVER);
@@ -200,6 +215,18 @@ TEST_F(SharedLinkCheckerTest, CatchesAnAdmissionPastTheMeasuredCapacityOfAnImpli
   LogUplink(4s, 6_Mbps);
   LogStream(5s, 2, 3_Mbps, kRelay1, kOrigin1);
   EXPECT_THAT(DescribeViolations(), ElementsAre(HasSubstr("site-0/uplink has 7000000 reserved")));
+}
+
+TEST_F(SharedLinkCheckerTest, JudgesAFailoverOnAnUndeclaredLinkByTheMeasurementOfItsPaths) {
+  history.shaper_changes.push_back({"backbone", 20s, 6_Mbps});
+  LogUplink(21s, 8_Mbps);
+  LogStream(25s, 1, 7_Mbps).set_cause(pb::CAUSE_RELAY_FAILOVER);
+  LogStream(25100ms, 1, 4_Mbps).set_cause(pb::CAUSE_CAPACITY_DROP);
+  EXPECT_THAT(CountViolations(), IsOnly("late_renegotiation"));
+  LogUplink(30s, 5_Mbps);
+  LogStream(35s, 1, 7_Mbps).set_cause(pb::CAUSE_RELAY_FAILOVER);
+  LogStream(35100ms, 1, 4_Mbps).set_cause(pb::CAUSE_CAPACITY_DROP);
+  EXPECT_EQ(CountViolations()["overbooking"], 1);
 }
 
 TEST_F(SharedLinkCheckerTest, CatchesADropThatNobodyNotices) {
