@@ -1,5 +1,8 @@
 #include "net/http_client.h"
 
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+
 #include <map>
 #include <mutex>
 
@@ -9,6 +12,13 @@
 
 namespace wavelength {
 namespace {
+
+// The timeout restarts with each write. Megabytes in the send buffer would hide the progress of a
+// slow path, and use up the timeout of the response.
+void LimitUnsentUploadSize(int descriptor) {
+  constexpr int kMaxUnsentSize = 128 << 10;
+  ::setsockopt(descriptor, IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kMaxUnsentSize, sizeof(int));
+}
 
 // One attempt to send a request and receive its response.
 class HttpExchange {
@@ -21,6 +31,7 @@ class HttpExchange {
     connection_.StartTimeout(options_.timeout);
     const std::string text =
         FormatRequestHeader(request, url.address, GetPathPrefix(url)) + request.body;
+    if (request.file) LimitUnsentUploadSize(connection_.socket().stream().descriptor());
     const Status write_status = co_await connection_.Write(text, request.file);
     // A server that refuses an upload responds and closes before it has read the body.
     if (!write_status && !connection_.socket().stream().HasPeerClosed()) {

@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kRequestTimeout = 5s;
 // An origin verifies and syncs an uploaded file before it responds.
 constexpr Rate kMinDiskRate = 40_Mbps;
+// Covers the bytes that are still on a slow path after the last write.
+constexpr Duration kUploadTimeout = 30s;
 constexpr Duration kInventoryTimeout = 20s;
 constexpr Bytes kLocalReadSize = 256_KiB;
 
@@ -30,7 +32,7 @@ Status ReplicaClient::UploadVersion(const std::string& origin_url,
         .target = fmt::format("{}/{}?checksum={}", FormatReplicaPath(manifest.version()),
                               file.name(), FormatHexWord(file.checksum()))};
     WL_ASSIGN_OR_RETURN(request.file, FileBody::Open(directory / file.name()));
-    const Duration timeout = kRequestTimeout + Bytes(file.size_bytes()) / kMinDiskRate;
+    const Duration timeout = kUploadTimeout + Bytes(file.size_bytes()) / kMinDiskRate;
     WL_RETURN_IF_ERROR(SendRequest(origin_url, request, {.timeout = timeout}));
   }
   WL_ASSIGN_OR_RETURN(missing, OfferManifest(origin_url, manifest));

@@ -10,10 +10,12 @@
 namespace wavelength {
 namespace {
 
-constexpr std::string_view kSignature = "wavelength-backup 1 ";
+constexpr std::string_view kSignature = "wavelength-backup ";
+// Version 1 has no labels and no revisions.
+constexpr int kBackupFormatVersion = 2;
 
-std::string FormatHeader(std::string_view payload) {
-  return fmt::format("{}{}\n", kSignature,
+std::string FormatHeader(int format_version, std::string_view payload) {
+  return fmt::format("{}{} {}\n", kSignature, format_version,
                      FormatHexWord(XXH3_64bits(payload.data(), payload.size())));
 }
 
@@ -28,7 +30,7 @@ Status ValidateBackup(const pb::StoreBackup& backup) {
 
 std::string EncodeBackupFile(const pb::StoreBackup& backup) {
   const std::string payload = backup.SerializeAsString();
-  return FormatHeader(payload) + payload;
+  return FormatHeader(kBackupFormatVersion, payload) + payload;
 }
 
 Result<pb::StoreBackup> DecodeBackupFile(std::string_view contents) {
@@ -36,9 +38,15 @@ Result<pb::StoreBackup> DecodeBackupFile(std::string_view contents) {
     return MakeInvalidArgument("not a backup: the file does not start with {}",
                                QuoteText(kSignature));
   }
+  const std::string_view fields = contents.substr(kSignature.size());
+  const int format_version = ParseNumber<int>(fields.substr(0, fields.find(' '))).value_or(0);
+  if (format_version < 1 || format_version > kBackupFormatVersion) {
+    return MakeInvalidArgument("the backup has format version {}; this release reads 1 to {}",
+                               format_version, kBackupFormatVersion);
+  }
   const std::string_view payload = contents.substr(contents.find('\n') + 1);
   pb::StoreBackup backup;
-  if (!contents.starts_with(FormatHeader(payload)) ||
+  if (!contents.starts_with(FormatHeader(format_version, payload)) ||
       !backup.ParseFromArray(payload.data(), static_cast<int>(payload.size()))) {
     return MakeError(ErrorCode::kDataLoss, "the backup is truncated or damaged: wrong checksum");
   }

@@ -4,12 +4,21 @@
 #include <chrono>
 #include <utility>
 
+#include "base/quoted_text.h"
+
 namespace wavelength {
 namespace {
 
 uint64_t GetVersionNumber(const pb::VersionRecord& version) { return version.manifest().version(); }
 
 }  // namespace
+
+Status CheckRecordFormat(const pb::TitleRecord& record) {
+  if (record.format_version() <= kTitleRecordFormatVersion) return {};
+  return MakeInvalidArgument(
+      "the record of title {} has format_version {}; this release reads up to {}",
+      QuoteText(record.title_id()), record.format_version(), kTitleRecordFormatVersion);
+}
 
 const pb::VersionRecord* FindVersion(const pb::TitleRecord& record, uint64_t version) {
   const auto found = std::ranges::find(record.versions(), version, GetVersionNumber);

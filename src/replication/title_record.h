@@ -4,10 +4,16 @@
 #include <set>
 #include <string>
 
+#include "base/result.h"
 #include "protocol/title.pb.h"
 
 // Operations on the record of one title.
 namespace wavelength {
+
+inline constexpr uint32_t kTitleRecordFormatVersion = 2;
+
+// Refuses the record of a later release.
+Status CheckRecordFormat(const pb::TitleRecord& record);
 
 // Is called with the new record after each publication, removal and change of a label, on any
 // thread. Must not block.

@@ -8,6 +8,7 @@
 #include "base/quoted_text.h"
 #include "base/random.h"
 #include "replication/title_manifest.h"
+#include "replication/title_record.h"
 
 namespace wavelength {
 namespace {
@@ -79,11 +80,14 @@ Status TitleStore::TryUpdateRecords(const std::set<std::string>& title_ids,
   for (const std::string& title_id : title_ids) {
     const auto existing = std::ranges::find(records, title_id, &pb::TitleRecord::title_id);
     pb::TitleRecord record = existing != records.end() ? *existing : pb::TitleRecord();
+    WL_RETURN_IF_ERROR(CheckRecordFormat(record));
     record.set_title_id(title_id);
     const std::string old_value = record.SerializeAsString();
     modify(record);
+    if (record.SerializeAsString() == old_value) continue;
+    WL_RETURN_IF_ERROR(CheckRecordFormat(record));  // A restore adopts records from origins.
+    record.set_format_version(kTitleRecordFormatVersion);
     const std::string new_value = record.SerializeAsString();
-    if (new_value == old_value) continue;
     transaction.puts.push_back({FormatChangeKey(new_count++), new_value});
     transaction.puts.push_back({kRecordPrefix + title_id, new_value});
   }
@@ -109,6 +113,7 @@ Result<TitleChanges> TitleStore::ReadChanges(std::optional<uint64_t> change_coun
     query.revision = count.store_revision;
   }
   WL_ASSIGN_OR_RETURN(auto records, ReadMessages<pb::TitleRecord>(query));
+  for (const pb::TitleRecord& record : records) WL_RETURN_IF_ERROR(CheckRecordFormat(record));
   return TitleChanges{std::move(records), count.value};
 }
 

@@ -149,6 +149,35 @@ TEST(CatalogRecoveryTest, ReportsMissingAndUnrecordedFiles) {
   EXPECT_EQ(cluster.GetHealth().unavailable_count, 1);
 }
 
+TEST(CatalogRecoveryTest, ReadsFormatVersion1AndRefusesALaterOne) {
+  const std::string backup = EncodeBackupFile({});
+  ASSERT_THAT(backup, testing::StartsWith("wavelength-backup 2 "));
+  const auto set_version = [&](const char* digit) {
+    return std::string(backup).replace(backup.find('2'), 1, digit);
+  };
+  EXPECT_TRUE(DecodeBackupFile(set_version("1")));
+  EXPECT_THAT(DecodeBackupFile(set_version("3")).error().message, HasSubstr("format version 3"));
+
+  const TestStore members;
+  const EtcdClient etcd(members.GetEndpoints());
+  const TitleStore store(etcd);
+  pb::TitleRecord record;
+  record.set_title_id("film");
+  const auto put_record = [&] {
+    RunBlocking(
+        etcd.CommitTransaction({.puts = {{"/wavelength/titles/film", record.SerializeAsString()}}}))
+        .value();
+  };
+  put_record();
+  store.UpdateRecord("film", AdvanceRevision).value();
+  EXPECT_EQ(store.ReadChanges(std::nullopt)->records.at(0).format_version(), 2);
+  record.set_format_version(3);
+  put_record();
+  EXPECT_THAT(store.ReadChanges(std::nullopt).error().message, HasSubstr("format_version 3"));
+  EXPECT_THAT(store.UpdateRecord("film", AdvanceRevision).error().message,
+              HasSubstr("format_version 3"));
+}
+
 TEST(PublicationLogTest, KeepsTheEntriesBeforeAndAfterATornWrite) {
   const TemporaryDirectory directory = TemporaryDirectory::Create().value();
   const auto add_title = [&](const std::string& id) {
