@@ -161,7 +161,7 @@ Result<std::vector<std::string>> AddAudioOutputs(FfmpegCommand& command, const S
     if (track.channel_count > 2 && !output.is_channel_pair()) {
       observer.report_warning(fmt::format(
           "the {} channels of audio stream {} ({}) are mixed down to stereo; to keep surround "
-          "sound, supply it as AAC with --ladder",
+          "sound, use --ladder with AAC that starts and ends with the video",
           track.channel_count, track.stream_index, track.codec));
     }
   }

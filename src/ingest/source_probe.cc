@@ -15,7 +15,7 @@ namespace {
 constexpr Duration kDurationTolerance = 1s;
 
 constexpr const char* kProbedEntries =
-    "packet=stream_index,codec_type,pts_time,dts_time,duration_time,size,flags:"
+    "packet=stream_index,codec_type,pts_time,dts_time,duration_time,size,pos,flags:"
     "stream=index,codec_name,codec_type,width,height,field_order,pix_fmt,sample_aspect_ratio,"
     "color_primaries,color_transfer,color_space,color_range,channels,channel_layout,start_time,"
     "nb_frames,time_base:stream_tags=language:"
@@ -45,6 +45,8 @@ std::string GetProperty(std::string_view line, std::string_view key) {
 struct ProbeOutput {
   std::map<int, SourceTrack> tracks;  // Only streams that have packets.
   std::map<int, std::string> stream_lines;
+  // The file offsets of the first and last packet of each video stream.
+  std::map<int, std::pair<double, double>> video_offset_ranges;
   std::string format_line;
   Duration max_packet_interval{};  // Of packets that state no duration.
   TimelineJoiner timeline;
@@ -68,6 +70,11 @@ struct ProbeOutput {
       const std::optional<double> time = ParseFfmpegNumber(GetEntry(line, "dts_time"));
       timeline.AddPacket(stream_index, time ? std::optional(FromSeconds(*time)) : std::nullopt,
                          FromSeconds(GetNumber(line, "duration_time")));
+    }
+    if (const std::optional<double> offset = ParseFfmpegNumber(GetEntry(line, "pos"));
+        offset && GetEntry(line, "codec_type") == "video") {
+      video_offset_ranges.try_emplace(stream_index, *offset, *offset).first->second.second =
+          *offset;
     }
     SourceTrack& track = tracks[stream_index];
     const double time = std::max(GetNumber(line, "pts_time"), GetNumber(line, "dts_time"));
@@ -115,6 +122,28 @@ Status CheckComplete(const ProbeOutput& output, const std::string& messages) {
   }
   if (ReportsIncompleteInput(messages)) {
     return MakeInvalidArgument("the file is truncated within a packet at {:.1f} s", ToSeconds(end));
+  }
+  return {};
+}
+
+// Only the timestamps of these formats may restart, and their streams may end or begin anywhere.
+bool IsConcatenable(const ProbeOutput& output) {
+  const std::string_view format = GetEntry(output.format_line, "format_name");
+  return format == "mpegts" || format == "mpeg";
+}
+
+// A title has one video stream, so it would lack the pictures of the parts with another PID.
+Status CheckVideoSpansAllParts(const ProbeOutput& output, int video_index) {
+  if (!IsConcatenable(output) || !output.video_offset_ranges.contains(video_index)) return {};
+  const auto [video_first, video_last] = output.video_offset_ranges.at(video_index);
+  for (const auto& [index, range] : output.video_offset_ranges) {
+    const auto [first, last] = range;
+    const bool is_still_picture = first == last;
+    if (is_still_picture || (first < video_last && video_first < last)) continue;
+    return MakeInvalidArgument(
+        "video streams {} and {} follow one another, as where recordings with different PIDs are "
+        "concatenated; export the file with one video stream",
+        std::min(index, video_index), std::max(index, video_index));
   }
   return {};
 }
@@ -178,9 +207,11 @@ void AddTrack(SourceMedia& media, SourceTrack track, std::string_view line) {
 
 SourceMedia DescribeSource(const ProbeOutput& output) {
   SourceMedia media;
-  const std::string_view format = GetEntry(output.format_line, "format_name");
-  // The other formats have one timeline.
-  if (format == "mpegts" || format == "mpeg") media.timeline = output.timeline;
+  if (IsConcatenable(output)) {
+    media.timeline = output.timeline;
+  } else {
+    media.gap_count = output.timeline.discontinuity_count();
+  }
   const Duration file_start = FromSeconds(GetNumber(output.format_line, "start_time"));
   for (const auto& [stream_index, line] : output.stream_lines) {
     if (!output.tracks.contains(stream_index)) continue;
@@ -220,6 +251,7 @@ Result<SourceMedia> ProbeSource(const std::filesystem::path& path) {
   SourceMedia media = DescribeSource(output);
   if (media.pixel_count == 0) return MakeInvalidArgument("the file has no video track");
   WL_RETURN_IF_ERROR(CheckDolbyVision(output.stream_lines.at(media.video.stream_index)));
+  WL_RETURN_IF_ERROR(CheckVideoSpansAllParts(output, media.video.stream_index));
   media.path = path;
   return media;
 }

@@ -48,6 +48,7 @@ struct SourceMedia {
   std::vector<SourceTrack> subtitle_tracks;
   // With a discontinuity, the times of the tracks are meaningless; see JoinSegments.
   TimelineJoiner timeline;
+  size_t gap_count = 0;  // Jumps of all tracks in a format that has no discontinuities.
 };
 
 // Reads every packet without decoding. Refuses a file that has no video, is truncated, or has

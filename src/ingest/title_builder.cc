@@ -94,6 +94,12 @@ Result<std::vector<SourceMedia>> ProbeSources(const IngestJob& job) {
 Status PrepareSource(SourceMedia& source, const std::filesystem::path& scratch_file,
                      const IngestObserver& observer) {
   WL_RETURN_IF_ERROR(OmitUndecodableAudio(source, observer));
+  // Without audio, a gap is an ordinary still picture.
+  if (source.gap_count > 0 && !source.audio_tracks.empty()) {
+    observer.report_warning(
+        fmt::format("{} has {} gaps in all tracks; they play as a still picture and silence",
+                    source.path.filename().string(), source.gap_count));
+  }
   if (const size_t count = source.timeline.discontinuity_count(); count > 0) {
     observer.report_warning(fmt::format("{} has {} timestamp discontinuities; its parts are joined",
                                         source.path.filename().string(), count));

@@ -30,6 +30,12 @@ Duration GetEndTime(const SourceMedia& source) {
   return end;
 }
 
+// Audio is delivered with the video frames, so the last picture is held until the audio ends.
+Duration ComputeHoldDuration(const SourceMedia& source) {
+  const Duration excess = GetEndTime(source) - source.video.end;
+  return excess > 1s ? excess : 0s;
+}
+
 struct PictureSize {
   int width = 0;
   int height = 0;
@@ -76,9 +82,8 @@ std::string BuildFilterGraph(const SourceMedia& source, PictureSize output_size)
   // The bars are added last, so that they are black in the output's colors.
   graph += fmt::format(",{},{},{}", BuildScaleFilter(output_size), BuildColorFilters(source),
                        BuildPadFilters(output_size));
-  // Audio is delivered with the video frames, so the last picture is held until the audio ends.
-  if (const Duration excess = GetEndTime(source) - source.video.end; excess > 1s) {
-    graph += fmt::format(",tpad=stop_mode=clone:stop_duration={}", ToSeconds(excess));
+  if (const Duration hold_duration = ComputeHoldDuration(source); hold_duration > 0s) {
+    graph += fmt::format(",tpad=stop_mode=clone:stop_duration={}", ToSeconds(hold_duration));
   }
   graph += fmt::format(",split={}", kLadderSteps.size());
   for (size_t index = 0; index < kLadderSteps.size(); ++index) graph += fmt::format("[v{}]", index);
@@ -143,8 +148,10 @@ Result<LadderMultiplex> EncodeLadder(const SourceMedia& source, const EncoderSet
   FfmpegCommand command("ffmpeg");
   command.AddInput(source.path);
   WL_RETURN_IF_ERROR(AddVideoEncoders(command, source, settings));
+  SourceMedia extended_source = source;
+  extended_source.video.end += ComputeHoldDuration(source);
   WL_ASSIGN_OR_RETURN(multiplex.audio_languages,
-                      AddAudioOutputs(command, source, 0, /*may_copy=*/false, observer));
+                      AddAudioOutputs(command, extended_source, 0, /*may_copy=*/false, observer));
   WL_RETURN_IF_ERROR(RunMultiplexer(command, multiplex, GetEndTime(source), observer));
   return multiplex;
 }

@@ -64,6 +64,39 @@ TEST_F(SourceTimingTest, JoinsProgramStreamsAtADiscontinuity) {
   ExpectTwoPartsInSync({"in.mpg"});
 }
 
+TEST_F(SourceTimingTest, RefusesVideoThatContinuesInAnotherStream) {
+  for (const int offset_s : {0, 4, 600}) {
+    RunScript(fmt::format(R"({} input=in.ts; rm -f in.ts; append_part 0 4 '-f mpegts'
+        append_part {} 4 '-mpegts_start_pid 512 -f mpegts')",
+                          kPartFunction, offset_s));
+    const auto title = BuildTitle({"in.ts"});
+    ASSERT_FALSE(title) << offset_s;
+    EXPECT_THAT(title.error().message, HasSubstr("video streams 0 and 2 follow one another"));
+  }
+  RunScript("generate $V $A -map 0 -map 0 -map 1 simultaneous.ts");
+  EXPECT_EQ(BuildTitle({"simultaneous.ts"}).value()->frame_count(), 100);
+}
+
+TEST_F(SourceTimingTest, WarnsOfAGapInAllTracksOfAContinuousTimeline) {
+  RunScript(R"(shift_timestamps="setpts='PTS+gte(T,2)*20/TB'"
+      generate $V $A -vf "$shift_timestamps" -af "a$shift_timestamps" -fps_mode passthrough in.mkv)");
+  BuildTitle({"in.mkv"}).value();
+  EXPECT_THAT(warnings_, ElementsAre(HasSubstr("gaps in all tracks")));
+}
+
+TEST_F(SourceTimingTest, PadsEveryAudioTrackToTheEndOfAHeldPicture) {
+  RunScript("generate $V $A -f lavfi -i sine=r=48000:d=7 -map 0 -map 1 -map 2 in.mp4");
+  BuildTitle({"in.mp4"}).value();
+  EXPECT_NEAR(GetLastTime("v") - GetFirstTime("v"), 7, 0.2);
+  EXPECT_NEAR(GetLastTime("a:0"), GetLastTime("v"), 0.2);
+}
+
+TEST_F(SourceTimingTest, NamesPaddingAsTheCauseOfADownmixOfAac) {
+  RunScript("generate $V -f lavfi -i sine=r=48000:d=3 -ac 6 in.mp4");
+  BuildTitle({"in.mp4", "in.mp4"}).value();
+  EXPECT_THAT(warnings_, ElementsAre(HasSubstr("starts and ends with the video")));
+}
+
 TEST_F(SourceTimingTest, KeepsAGapInOneTrack) {
   RunScript(
       R"(generate $V $A -vf "select='not(between(t,0.5,3.5))'" -fps_mode vfr -c:v libx264 -bf 0 in.ts)");
