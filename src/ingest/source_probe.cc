@@ -235,6 +235,11 @@ SourceMedia DescribeSource(const ProbeOutput& output) {
 
 }  // namespace
 
+bool SourceMedia::HasLateVideo() const {
+  return std::ranges::any_of(
+      audio_tracks, [this](const SourceTrack& track) { return track.start + 1s < video.start; });
+}
+
 Result<SourceMedia> ProbeSource(const std::filesystem::path& path) {
   ProbeOutput output;
   const Result<std::string> messages =

@@ -38,6 +38,9 @@ struct DisplayProperties {
 
 // What ingest needs to know about one media file.
 struct SourceMedia {
+  // Whether an audio track begins over 1 s before the video.
+  bool HasLateVideo() const;
+
   std::filesystem::path path;
   SourceTrack video;
   int64_t pixel_count = 0;

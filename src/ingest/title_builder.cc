@@ -126,18 +126,21 @@ Result<uint64_t> BuildMediaTitle(const IngestJob& job, const EncoderSettings& se
                                  const std::filesystem::path& output_directory,
                                  const IngestObserver& observer) {
   WL_ASSIGN_OR_RETURN(std::vector<SourceMedia> sources, ProbeSources(job));
-  TitleMetadata metadata = MakeMetadata(job);
-  WL_ASSIGN_OR_RETURN(metadata.subtitle_languages,
-                      ConvertSubtitles(sources[0], job.subtitle_files, output_directory, observer));
-
+  SourceMedia subtitle_source = sources[0];  // PrepareSource may drop the subtitle tracks.
   WL_ASSIGN_OR_RETURN(const TemporaryDirectory temporary,
                       TemporaryDirectory::Create(output_directory));
   for (size_t index = 0; index < sources.size(); ++index) {
     WL_RETURN_IF_ERROR(PrepareSource(sources[index],
                                      temporary.path() / fmt::format("source-{}", index), observer));
   }
-  const std::filesystem::path multiplex_file = temporary.path() / "multiplex.ts";
   const bool is_copied = job.kind == SourceKind::kLadder;
+  if (!is_copied && sources[0].HasLateVideo()) subtitle_source.video.start = 0s;
+  TitleMetadata metadata = MakeMetadata(job);
+  WL_ASSIGN_OR_RETURN(
+      metadata.subtitle_languages,
+      ConvertSubtitles(subtitle_source, job.subtitle_files, output_directory, observer));
+
+  const std::filesystem::path multiplex_file = temporary.path() / "multiplex.ts";
   WL_ASSIGN_OR_RETURN(const LadderMultiplex multiplex,
                       is_copied ? CopyLadder(sources, multiplex_file, observer)
                                 : EncodeLadder(sources[0], settings, multiplex_file, observer));

@@ -82,6 +82,11 @@ std::string BuildFilterGraph(const SourceMedia& source, PictureSize output_size)
   // The bars are added last, so that they are black in the output's colors.
   graph += fmt::format(",{},{},{}", BuildScaleFilter(output_size), BuildColorFilters(source),
                        BuildPadFilters(output_size));
+  // Positions count from the first picture. tpad delays its input by the duration that it adds.
+  if (source.HasLateVideo()) {
+    graph += fmt::format(",setpts=PTS-{0}/TB,tpad=start_mode=clone:start_duration={0}",
+                         ToSeconds(source.video.start));
+  }
   if (const Duration hold_duration = ComputeHoldDuration(source); hold_duration > 0s) {
     graph += fmt::format(",tpad=stop_mode=clone:stop_duration={}", ToSeconds(hold_duration));
   }
@@ -149,6 +154,7 @@ Result<LadderMultiplex> EncodeLadder(const SourceMedia& source, const EncoderSet
   command.AddInput(source.path);
   WL_RETURN_IF_ERROR(AddVideoEncoders(command, source, settings));
   SourceMedia extended_source = source;
+  if (source.HasLateVideo()) extended_source.video.start = 0s;
   extended_source.video.end += ComputeHoldDuration(source);
   WL_ASSIGN_OR_RETURN(multiplex.audio_languages,
                       AddAudioOutputs(command, extended_source, 0, /*may_copy=*/false, observer));
@@ -179,6 +185,12 @@ Result<LadderMultiplex> CopyLadder(std::span<const SourceMedia> sources,
 
   const auto reference = std::ranges::max_element(
       sources, {}, [](const SourceMedia& source) { return !source.audio_tracks.empty(); });
+  if (reference->HasLateVideo()) {
+    observer.report_warning(fmt::format(
+        "the video starts {:.1f} s after the audio, which shifts positions and subtitles; to hold "
+        "the first picture, ingest the largest file without --ladder",
+        ToSeconds(reference->video.start)));
+  }
   LadderMultiplex multiplex{
       .path = output_file,
       .rendition_count = sources.size(),

@@ -91,6 +91,27 @@ TEST_F(SourceTimingTest, PadsEveryAudioTrackToTheEndOfAHeldPicture) {
   EXPECT_NEAR(GetLastTime("a:0"), GetLastTime("v"), 0.2);
 }
 
+TEST_F(SourceTimingTest, HoldsTheFirstPictureOfVideoThatStartsLate) {
+  RunScript(R"(
+      generate -f lavfi -i "color=black:s=64x36:r=25:d=4,negate=enable='between(t,2,3)'" video.mp4
+      generate -f lavfi -i "aevalsrc='between(t,7,8)*sin(3000*t)':s=48000:d=9" audio.mp4
+      for name in in.mp4 in.mkv in.ts; do
+        generate -itsoffset 5 -i video.mp4 -i audio.mp4 -c copy $name
+      done
+      printf '1\n00:00:07,000 --> 00:00:08,000\nFlash\n' > in.en.srt)");
+  for (const char* name : {"in.mp4", "in.mkv", "in.ts"}) {
+    SCOPED_TRACE(name);
+    EXPECT_NEAR(ToSeconds(BuildTitle({name}).value()->duration()), 9, 0.1);
+    EXPECT_NEAR(GetFirstTime("a"), GetFirstTime("v"), 0.05);
+    const double flash_time = DetectEnds("-vf blackdetect=d=0.5", "black").at(0);
+    EXPECT_NEAR(flash_time, 7, 0.1);
+    EXPECT_NEAR(DetectEnds("-af silencedetect", "silence").at(0), flash_time, 0.04);
+    EXPECT_THAT(ReadFile(GetPath("title/en.vtt")).value(), HasSubstr("00:07.000 -->"));
+  }
+  BuildTitle({"in.mkv", "in.mkv"}).value();
+  EXPECT_THAT(warnings_, ElementsAre(HasSubstr("without --ladder")));
+}
+
 TEST_F(SourceTimingTest, NamesPaddingAsTheCauseOfADownmixOfAac) {
   RunScript("generate $V -f lavfi -i sine=r=48000:d=3 -ac 6 in.mp4");
   BuildTitle({"in.mp4", "in.mp4"}).value();
