@@ -28,8 +28,12 @@ The cost is mostly the copy. `benchmarks/compare_nginx --only wavelength_copy --
 | Verifying | 0.368, 0.434, 0.447 |
 | XXH3 of 32 KiB blocks alone, in the CPU's cache | 0.016 to 0.022 |
 
-So a full 10 Gb/s link takes half a core instead of a quarter. With TLS, 0.1.1 already made that copy, and
-the addition should be only the hash and the partial blocks; that was not measured.
+So a full 10 Gb/s link takes half a core instead of a quarter. With TLS, 0.1.1 already made that copy.
+
+We also ran one origin, one relay and 150 `wavelength play` processes with TLS, each on a title of its own at
+2.4 Mb/s, on the loopback of an 8-core virtual machine without probes. The origin process took 2.03, 1.72 and
+1.88 s for each GB with 0.1.1, and 2.19, 1.97 and 2.14 s now, alternately: 8 to 15% more. At 0.36 Gb/s its fixed
+costs weigh heavily, and the new figure includes the scrub.
 
 ## Replicas of 0.1.1
 
