@@ -16,8 +16,8 @@ Both ends of a link have one MAC address and ARP is off, so no partition or full
 neighbor entry. The test machine's kernel has `htb`, `tbf` and `bfifo`, but no `sfq` or `fq_codel`
 (both were tried). Each shaper is one `htb` class over a 50 ms FIFO.
 
-Control traffic bypasses the shapers. `byte_scale` shrinks media but not plans or acknowledgements, so
-charging them would distort a scaled link. The cost is that the testbed does not show what congestion
+Below `byte_scale` 1, control traffic bypasses the shapers. `byte_scale` shrinks media but not plans or acknowledgements, so
+charging them would distort a scaled link. The cost is that such a run does not show what congestion
 does to control traffic in a network without a priority class.
 
 ## Reaching `up` from the host
