@@ -46,7 +46,8 @@ def check_reservations(record):
     """P1 and P3: reservations fit the real capacity, except just after it falls."""
     for reply in record.resource_replies:
         for resource in reply.body.get("resources", []):
-            changes = record.capacities[resource["name"]]
+            # No shared link is shaped, so only the origins' links together limit one.
+            changes = record.capacities[resource["name"] if resource["node"] else "origins"]
             end_times = [time for time, _ in changes[1:]] + [reply.reply_time]
             capacity = max(value for (start, value), end in zip(changes, end_times) if
                            start <= reply.reply_time and reply.request_time < end + CLEARING_BOUND)

@@ -31,8 +31,10 @@ def make_scenario(origin_count=3, relay_count=3):
 def create_record(cluster):
     resources = {"origin-{}/egress": ORIGIN_MBPS * 1e6, "relay-{}/ingress": RELAY_MBPS * 1e6,
                  "relay-{}/egress": RELAY_MBPS * 1e6, "relay-{}/buffer": RELAY_BUFFER_SIZE}
+    nodes = cluster.read_manifest()["nodes"]
+    resources["origins"] = ORIGIN_MBPS * 1e6 * sum(node["role"] == "origin" for node in nodes)
     return Record(
-        {urlsplit(node["url"]).netloc: node["name"] for node in cluster.read_manifest()["nodes"]},
+        {urlsplit(node["url"]).netloc: node["name"] for node in nodes},
         {name.format(index): [(0, capacity * BYTE_SCALE)]
          for name, capacity in resources.items() for index in range(3)})
 
