@@ -36,3 +36,28 @@ The first run of `scenarios/control_plane_devices.toml` collapsed within a secon
 guess was an overloaded load generator. A profile showed generic big-number arithmetic on both sides: the host's OpenSSL
 configuration put P-384 first, and the controller's HTTP threads spent 3.4 cores on those handshakes. The product now orders the
 groups itself. A client that offers only a P-384 key share still costs that much.
+
+OpenSSL also built the certificate chain in each handshake and sent the root, which the client parsed. The chain is now
+built once, without the root. That and a library context for each thread of the load generator took the generator from
+about 5 cores to 3.3 at 2,000 handshakes a second; the two were measured only together, and on different machines.
+
+## Result
+
+`bench-control scenarios/control_plane_devices.toml --device-connections`: loopback, TLS, emulated nodes, `byte_scale` 1/16,
+300 s, one run each. The generator, both controllers and the stores share the cores. Times include the handshake.
+
+| Cores | Plays a second | Admitted; failed | Play p50, p99 outside faults (ms) | Slowest failover call (ms), by the relay's viewers | Controllers' cores |
+|---|---|---|---|---|---|
+| 10 | 2,000 | 600,651; 0 | 49, 484 | 710 of 743; 733 of 1,250; 2,417 of 1,680 | 3.0 |
+| 8 | 1,000 | 299,858; 0 | 19, 60 | 235 of 372; 835 of 623; 670 of 850 | 2.0 |
+| 8 | 2,000 | 145,601; 455,050 | 473, 10,492 | Most failed | 0.9 |
+
+The first run sustains the rate, and its failover calls stay within P5's 3 s, but they miss the 0.5 s target. A relay has
+about 670 viewers today. The generator spends about 1.7 ms on each handshake, so a relay's 743 viewers cost it alone over a
+CPU second; the controller's part of the delay is unknown until the generator runs on another machine.
+
+In the last run the machine was saturated from the start: a short run had left 6% of it idle. After the first timeouts the
+controllers were mostly idle and the failures recurred each minute. That fits a generator that has run out of descriptors, since
+it then also holds connections to the standby for 60 s, but it was not confirmed. Earlier runs of that kind had up to 29 stops
+answered with `unknown_stream`, which were not traced; a forwarded `DELETE` that is repeated would explain them. With stops
+as frequent as plays, each on a new connection, no run on one machine kept up.
