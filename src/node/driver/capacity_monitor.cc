@@ -30,6 +30,7 @@ class PassiveMonitor : public CapacityMonitor {
  public:
   void SetDemand(Rate /*egress*/, Rate /*ingress*/) override {}
   void SetPeers(const pb::PeerList& /*peers*/) override {}
+  void SetMaxOriginPadding(Rate /*rate*/) override {}
   void StartPathProbe(uint32_t /*shard*/, const pb::PathProbeOrder& /*order*/) override {}
   TrafficMeter& GetMeter(LinkDirection direction) final { return GetMeters(direction).media; }
 
@@ -145,6 +146,8 @@ class ProbingMonitor final : public PassiveMonitor {
     });
   }
 
+  void SetMaxOriginPadding(Rate rate) override { max_origin_padding_ = rate; }
+
   void StartPathProbe(uint32_t shard, const pb::PathProbeOrder& order) override {
     if (!path_probe_) return;
     PostFunction(loop_.executor(), [this, shard, order] { path_probe_->StartProbe(shard, order); });
@@ -177,6 +180,7 @@ class ProbingMonitor final : public PassiveMonitor {
           sample.padding_delivered.count(), fmt::underlying(sample.padding.state),
           sample.padding.outstanding.count(), sample.is_media_backlogged,
           link.pacer.GetRate().count());
+      if (!link.is_egress) link.pool.SetMaxOriginRate(max_origin_padding_);
       link.pool.OrderPadding(link.estimator.HandleSample(sample), sample.time);
       link.pacer.SetRate(link.estimator.GetPacingRate());
       ReportCapacity(link);
@@ -208,6 +212,7 @@ class ProbingMonitor final : public PassiveMonitor {
   const std::string node_name_;
   const Listener listener_;
   const std::function<void(pb::NodeMessage)> send_evidence_;
+  std::atomic<Rate> max_origin_padding_;
   CapacityForwarder forwarder_;
   ProbeServer probe_server_;
   std::unique_ptr<TcpServer> tcp_server_;

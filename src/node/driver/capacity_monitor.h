@@ -46,6 +46,8 @@ class CapacityMonitor {
   virtual void SetDemand(Rate egress, Rate ingress) = 0;
   // The union of the shards' peer lists.
   virtual void SetPeers(const pb::PeerList& peers) = 0;
+  // See pb::NodeCommand::max_origin_padding_bps.
+  virtual void SetMaxOriginPadding(Rate rate) = 0;
   virtual void StartPathProbe(uint32_t shard, const pb::PathProbeOrder& order) = 0;
 
   // Every media connection must have a TrafficMeter::Flow: kEgress for a relay's viewers and an

@@ -126,6 +126,7 @@ void DataNode::UpdateShardState(const pb::NodeCommand& command) {
   }
   egress_demand_ = total.egress_demand;
   monitor_->SetDemand(total.egress_demand, total.ingress_demand);
+  monitor_->SetMaxOriginPadding(Rate(command.max_origin_padding_bps()));
   if (command.has_path_probe()) monitor_->StartPathProbe(command.shard(), command.path_probe());
 
   if (!command.has_peer_list()) return;

@@ -9,6 +9,9 @@ constexpr Rate kMaxBudget = 530_Gbps;
 // Leads get this fraction of a link's unreserved rate, and at least the second fraction of all.
 constexpr double kIdleLeadFraction = 0.5;
 constexpr double kMinLeadFraction = 0.1;
+// Likewise for the padding with which relays test their ingress.
+constexpr double kIdlePaddingFraction = 0.4;
+constexpr double kMinPaddingFraction = 0.02;
 
 bool ContainsName(const auto& names, const std::string& name) {
   return std::ranges::find(names, name) != names.end();
@@ -83,8 +86,8 @@ std::optional<SharedLinkIndex> SharedLinkTable::FindLink(std::string_view name) 
   return link - links_.begin();
 }
 
-Rate SharedLinkTable::ComputeMaxLeadRate(NodeIndex relay) const {
-  Rate max_rate;
+UnreservedRates SharedLinkTable::ComputeUnreservedRates(NodeIndex relay) const {
+  UnreservedRates rates;
   for (const SharedLinkEntry& link : links_) {
     if (!link.record.has_capacity() || !std::ranges::binary_search(link.relays, relay)) continue;
     const LinkBudget budget = *link.ComputeBudget();
@@ -94,10 +97,16 @@ Rate SharedLinkTable::ComputeMaxLeadRate(NodeIndex relay) const {
     const Rate capacity = has_limit ? budget.limit : budget.measured;
     const Rate total = std::max((capacity - link.demand).ScaleBy(has_limit ? kIdleLeadFraction : 1),
                                 capacity.ScaleBy(kMinLeadFraction));
-    const Rate rate = total / link.relays.size();
-    if (rate > Rate()) max_rate = max_rate > Rate() ? std::min(max_rate, rate) : rate;
+    const auto lower_rate = [&](Rate& rate, Rate link_rate) {
+      const Rate part = link_rate / link.relays.size();
+      if (part > Rate()) rate = rate > Rate() ? std::min(rate, part) : part;
+    };
+    lower_rate(rates.lead, total);
+    if (!has_limit) continue;
+    lower_rate(rates.padding, std::max((capacity - link.demand).ScaleBy(kIdlePaddingFraction),
+                                       capacity.ScaleBy(kMinPaddingFraction)));
   }
-  return max_rate;
+  return rates;
 }
 
 bool SharedLinkTable::ResolveMembers(SharedLinkEntry& link) const {

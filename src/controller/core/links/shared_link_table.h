@@ -26,6 +26,12 @@ struct SharedLinkEntry {
   std::optional<LinkBudget> ComputeBudget() const;
 };
 
+// What a relay may take from its shared links without a reservation. 0 is no limit.
+struct UnreservedRates {
+  Rate lead;
+  Rate padding;
+};
+
 // The shared links of a shard. Every change is passed on to the planner.
 class SharedLinkTable {
  public:
@@ -43,8 +49,7 @@ class SharedLinkTable {
 
   SharedLinkIndex size() const { return static_cast<SharedLinkIndex>(links_.size()); }
   const SharedLinkEntry& operator[](SharedLinkIndex index) const { return links_[index]; }
-  // See pb::NodeCommand::max_lead_bps.
-  Rate ComputeMaxLeadRate(NodeIndex relay) const;
+  UnreservedRates ComputeUnreservedRates(NodeIndex relay) const;
   // Ignores removed links.
   std::optional<SharedLinkIndex> FindLink(std::string_view name) const;
 

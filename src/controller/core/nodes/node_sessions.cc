@@ -369,14 +369,15 @@ void NodeSessions::SendNextCommand(NodeIndex node) {
     session.demand_expiry = context_.now + kDemandLifetime;
     session.egress_demand_bps = get_demand(ResourceKind::kEgress);
     if (is_relay) session.ingress_demand_bps = get_demand(ResourceKind::kIngress);
-    session.max_lead_rate = context_.state.shared_links().ComputeMaxLeadRate(node);
+    session.unreserved_rates = context_.state.shared_links().ComputeUnreservedRates(node);
   }
   command.set_shard(context_.options.shard);
   command.set_epoch(context_.epoch);
   command.set_sequence(++session.last_sequence);
   command.set_ledger_time_us(ledger_time.count());
   command.set_egress_demand_bps(session.egress_demand_bps);
-  command.set_max_lead_bps(session.max_lead_rate.count());
+  command.set_max_lead_bps(session.unreserved_rates.lead.count());
+  command.set_max_origin_padding_bps(session.unreserved_rates.padding.count());
   command.set_ingress_demand_bps(session.ingress_demand_bps);
   for (const NodeIndex peer : silent_nodes_) {
     if (context_.nodes[peer].is_relay() != is_relay) {

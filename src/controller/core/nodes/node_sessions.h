@@ -89,7 +89,7 @@ class NodeSessions {
     Instant report_time;
     int64_t egress_demand_bps = 0;
     int64_t ingress_demand_bps = 0;
-    Rate max_lead_rate;
+    UnreservedRates unreserved_rates;
     Instant demand_expiry = Instant::min();
     Instant last_seen;  // By this controller or by a data peer.
     pb::NodeCapacity capacity;

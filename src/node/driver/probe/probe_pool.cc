@@ -7,6 +7,7 @@ namespace {
 
 // Unless an order asks for all peers, it uses one more connection for each such amount.
 constexpr Bytes kSizePerConnection = 2_MiB;
+constexpr Duration kMaxOriginBurstTime = 500ms;  // At the maximum rate: the time between probes.
 constexpr Duration kConnectTimeout = 1s;
 constexpr Duration kReconnectDelay = 250ms;
 
@@ -66,6 +67,10 @@ PaddingStatus ProbePool::UpdateStatus(Instant now) {
 void ProbePool::OrderPadding(const PaddingOrder& order, Instant now) {
   if (order.size == 0_B && !order.uses_all_peers) return;
   std::vector<ProbeConnection*> connections = SelectConnections(order);
+  const std::vector<ProbeConnection*> observed_connections = connections;
+  if (max_origin_rate_ > Rate() && now < origin_resume_time_) {
+    std::erase_if(connections, std::bind_front(&ProbePool::IsOrigin, this));
+  }
   std::ranges::sort(connections, {}, GetOutstanding);
   Bytes total = order.size;
   size_t count = 0;
@@ -73,10 +78,19 @@ void ProbePool::OrderPadding(const PaddingOrder& order, Instant now) {
     total += GetOutstanding(connections[count++]);
   }
   for (ProbeConnection* connection : std::span(connections).first(count)) {
-    connection->OrderPadding(total / count - GetOutstanding(connection), now);
+    const Bytes size = total / count - GetOutstanding(connection);
+    connection->OrderPadding(size, now);
+    if (max_origin_rate_ == Rate() || !IsOrigin(connection)) continue;
+    origin_resume_time_ =
+        std::max(origin_resume_time_, now - kMaxOriginBurstTime) + size / max_origin_rate_;
   }
   if (!order.uses_all_peers) return;
-  for (ProbeConnection* connection : connections) connection->KeepBusy(now);
+  for (ProbeConnection* connection : observed_connections) connection->KeepBusy(now);
+}
+
+bool ProbePool::IsOrigin(const ProbeConnection* connection) const {
+  return std::ranges::any_of(
+      slots_, [&](const auto& slot) { return slot->connection == connection && slot->is_origin; });
 }
 
 std::string ProbePool::GetMeteredRegion(const pb::NodeHello& peer) const {

@@ -26,6 +26,8 @@ class ProbePool {
 
   // Keeps one connection to each of `peers`.
   void SetPeers(const ProbePeers& peers);
+  // Limits the mean rate of the padding on connections to origins. 0 is no limit.
+  void SetMaxOriginRate(Rate rate) { max_origin_rate_ = rate; }
 
   // Call before each order.
   PaddingStatus UpdateStatus(Instant now);
@@ -44,8 +46,11 @@ class ProbePool {
   std::string GetMeteredRegion(const pb::NodeHello& peer) const;
   Task<> KeepConnected(std::shared_ptr<Slot> slot);
   std::vector<ProbeConnection*> SelectConnections(const PaddingOrder& order);
+  bool IsOrigin(const ProbeConnection* connection) const;
 
   const ProbePoolOptions options_;
+  Rate max_origin_rate_;
+  Instant origin_resume_time_;  // When max_origin_rate_ has covered the orders so far.
   std::vector<std::shared_ptr<Slot>> slots_;
 };
 
