@@ -103,7 +103,7 @@ TEST(BackboneEstimatorTest, DetectsADropWithinOneSecondAtAnyPhaseWhateverTheMedi
         ASSERT_GE(backbone.GetMeasured(0), 9.5);
         backbone.capacity = 6_Gbps;
         backbone.RunFor(1s);
-        ASSERT_NEAR(backbone.GetLimit(0), 5.9, 0.1) << phase.count();
+        ASSERT_NEAR(backbone.GetLimit(0), 5.8, 0.05) << phase.count();
         ASSERT_EQ(backbone.GetLimit(1), 0);
         ASSERT_EQ(backbone.GetLimit(2), 0);
       }
@@ -120,7 +120,7 @@ TEST(BackboneEstimatorTest, ABurstNeverMeasuresMoreThanAnUnknownLinkCarries) {
     backbone.RunFor(10ms);
     ASSERT_LE(backbone.GetMeasured(0), 7);
   }
-  EXPECT_GE(backbone.GetMeasured(0), 6.8);
+  EXPECT_GE(backbone.GetMeasured(0), 6.7);
 }
 
 TEST(BackboneEstimatorTest, ADropOfOneDownlinkLimitsNoOtherLink) {
@@ -131,7 +131,7 @@ TEST(BackboneEstimatorTest, ADropOfOneDownlinkLimitsNoOtherLink) {
   backbone.RunFor(1s);
   EXPECT_EQ(backbone.GetLimit(0), 30);
   EXPECT_EQ(backbone.GetLimit(1), 0);
-  EXPECT_NEAR(backbone.GetLimit(2), 4.9, 0.1);
+  EXPECT_NEAR(backbone.GetLimit(2), 4.8, 0.05);
 }
 
 TEST(BackboneEstimatorTest, InfersALinkForABottleneckThatMatchesNone) {
@@ -143,7 +143,7 @@ TEST(BackboneEstimatorTest, InfersALinkForABottleneckThatMatchesNone) {
   backbone.RunFor(1s);
   ASSERT_EQ(backbone.estimator->link_count(), 4);
   EXPECT_EQ(backbone.estimator->GetPaths(3), paths);
-  EXPECT_NEAR(backbone.GetLimit(3), 1.95, 0.05);
+  EXPECT_NEAR(backbone.GetLimit(3), 1.93, 0.02);
   EXPECT_EQ(backbone.GetLimit(0), 0);
 }
 
@@ -169,7 +169,7 @@ TEST(BackboneEstimatorTest, NearTheRelaysLimitsOnlyASteadyRateOrLostMediaLowersA
   }
   backbone.capacity = 20_Gbps;
   backbone.RunFor(3s);
-  EXPECT_NEAR(backbone.GetLimit(0), 19.6, 0.1);
+  EXPECT_NEAR(backbone.GetLimit(0), 19.3, 0.1);
 
   ModelBackbone full_backbone(kAllPaths, 30_Gbps);
   full_backbone.capacity = 30_Gbps;
@@ -177,7 +177,7 @@ TEST(BackboneEstimatorTest, NearTheRelaysLimitsOnlyASteadyRateOrLostMediaLowersA
   full_backbone.RunFor(2s);
   full_backbone.capacity = 18_Gbps;
   full_backbone.RunFor(1s);
-  EXPECT_NEAR(full_backbone.GetLimit(0), 17.6, 0.1);
+  EXPECT_NEAR(full_backbone.GetLimit(0), 17.4, 0.1);
 }
 
 TEST(BackboneEstimatorTest, RecoversAfterTheHoldDown) {
@@ -197,7 +197,7 @@ TEST(BackboneEstimatorTest, ForgetsALimitThatTheNodesOwnLimitsExplain) {
   backbone.SetLoad(16_Gbps, 8_Gbps);
   backbone.capacity = 6_Gbps;
   backbone.RunFor(2s);
-  EXPECT_NEAR(backbone.GetLimit(1), 5.9, 0.1);
+  EXPECT_NEAR(backbone.GetLimit(1), 5.8, 0.05);
   backbone.limits.regions[0] = 6_Gbps;
   backbone.RunFor(2s);
   EXPECT_EQ(backbone.GetLimit(1), 0);

@@ -271,12 +271,15 @@ void BackboneEstimator::HandleBottleneck(const Bottleneck& bottleneck, const Evi
   if (!evidence.is_long || suspect.long_probe_count < required_count) {
     return suspects_.push_back(suspect);
   }
-  // Heavy losses can inflate one probe. A first limit that is too low is soon measured again.
+  // Heavy losses can inflate one probe, so a lower previous rate counts too. A first limit that is
+  // far too low sheds nothing, and is soon measured again.
   const bool is_first_limit =
       !bottleneck.resource_index || !links_[*bottleneck.resource_index].estimate().limit;
   Rate rate = former.long_probe_count > 0 ? std::max(carried, former.carried) : carried;
-  if (is_first_limit && former.carried > Rate()) {
-    rate = std::min(rate, former.carried.ScaleBy(1 + kMaxRepeatedRateChange));
+  if (former.carried > Rate()) {
+    const Rate min_rate = is_first_limit ? Rate() : rate.ScaleBy(1 - kMaxRepeatedRateChange);
+    rate = std::clamp(former.carried.ScaleBy(is_first_limit ? 1 + kMaxRepeatedRateChange : 1),
+                      min_rate, rate);
   }
   LowerLimit(bottleneck, rate, now);
 }

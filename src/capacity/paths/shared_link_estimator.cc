@@ -15,7 +15,7 @@ constexpr double kOfferedToTargetRatio = 1.15;
 constexpr double kMaxOfferedToLimitRatio = 1.03;
 // The origins' windows do not coincide exactly, so their sum can exceed what the link carried.
 constexpr double kShortProbeError = 0.04;
-constexpr double kLongProbeError = 0.02;
+constexpr double kLongProbeError = 0.035;
 // A short probe that offers this much more than a link carries may not yet find a queue.
 constexpr double kUnknownLimitMargin = 0.1;
 constexpr double kMinFullFraction = 0.95;  // Of the limit, like the next.

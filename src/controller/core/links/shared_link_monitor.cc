@@ -7,6 +7,9 @@ namespace {
 
 // Computing a demand reads the link's whole ledger.
 constexpr Duration kUpdateInterval = 50ms;
+// For this long after a relay's failure, its streams are still reserved and their failovers must
+// fit `measured`, but the other relays cannot receive the padding that would confirm it.
+constexpr Duration kRelayFailoverTime = 3s;
 // The limit of a link without a known bottleneck, as a multiple of what its nodes can carry. It
 // exceeds 1, so that the nodes' own limits and floors always apply first.
 constexpr int kUnknownLimitFactor = 2;
@@ -116,6 +119,14 @@ bool SharedLinkMonitor::IsProbed(const SharedLinkEntry& link) const {
          std::ranges::all_of(link.relays, takes_part);
 }
 
+bool SharedLinkMonitor::HasRecentRelayOutage(const SharedLinkEntry& link) const {
+  return std::ranges::any_of(link.relays, [&](NodeIndex relay) {
+    const NodeEntry& node = context_.nodes[relay];
+    return node.reachability != NodeAvailability::kUp &&
+           node.outage_time > context_.ledger_time() - kRelayFailoverTime;
+  });
+}
+
 std::optional<SharedLinkEstimate> SharedLinkMonitor::GetEstimate(SharedLinkIndex index) {
   const auto entry = std::ranges::find(table_indexes_, index);
   if (entry != table_indexes_.end() && IsProbed(table_[index])) {
@@ -139,7 +150,12 @@ void SharedLinkMonitor::PublishCapacity(SharedLinkIndex index, Rate delivery_lim
     const Rate limit =
         estimate->limit ? *estimate->limit
                         : layout.ComputeMaxRate(SelectPaths(layout, record)) * kUnknownLimitFactor;
-    *record.mutable_capacity() = MakeLinkCapacity(estimate->measured, limit, estimate->nominal);
+    Rate measured = estimate->measured;
+    if (!estimate->is_suspected && HasRecentRelayOutage(table_[index])) {
+      const Rate former = AddSlack(Rate(table_[index].record.capacity().measured_bps()));
+      measured = std::max(measured, std::min(former, limit));
+    }
+    *record.mutable_capacity() = MakeLinkCapacity(measured, limit, estimate->nominal);
     record.set_is_suspected(estimate->is_suspected);
     if (estimate->limit) record.set_probed_limit_bps(record.capacity().limit_bps());
     ApplyDeliveryLimit(delivery_limit, *record.mutable_capacity());

@@ -28,6 +28,7 @@ class SharedLinkMonitor {
   std::optional<Rate> FindConfiguredRate(const std::string& name) const;
   // False while a node behind the link takes no part in probes, as one of release 0.1.1.
   bool IsProbed(const SharedLinkEntry& link) const;
+  bool HasRecentRelayOutage(const SharedLinkEntry& link) const;
   std::optional<SharedLinkEstimate> GetEstimate(SharedLinkIndex index);
   void PublishCapacity(SharedLinkIndex index, Rate delivery_limit);
   void PublishCapacities();
