@@ -48,3 +48,7 @@ one. It now waits while a probe is about to measure a suspect.
 
 **Limits that never recovered.** Two overlapping links each capped the other's padding, and a limit of 25 kb/s grew too slowly. They are
 now remeasured together, with a floor.
+
+**Stalls from 7 s after a cleared drop** (17 on `regional`, `byte_scale` 1/4, relays 1.5 times the shared link). We guessed that the relays'
+ingress probes, finding no idle relay, pulled their padding from origins across the full link. That padding is now limited to 2% of a
+full link. In one further run, the stalls that we saw first came before the drop, when the link was overbooked by 1%; the guess is not proven.
