@@ -50,6 +50,17 @@ def test_full_shared_link_is_shown_like_a_nodes_link(start_cluster, browser):
     browser.wait_for_text("#resource-summary", "kept for failover")
 
 
+def test_link_without_a_known_limit_is_no_bottleneck_and_ranks_last(start_cluster, browser):
+    cluster = start_cluster(arguments=["--loopback"])
+    link = wait_until(lambda: next((resource for resource in get_status(cluster)["resources"]
+                                    if resource["name"] == "site-0/uplink"), None))
+    assert not link["shared_link"]["has_known_limit"]
+    assert get_status(cluster)["regions"][0]["bottleneck"] != link["name"]
+    browser.open_console(cluster)
+    browser.find_match("#resource-rows tr")
+    browser.wait_for_text("#resource-rows tr:last-child", link["name"])
+
+
 def test_queue_timeout_is_a_refusal(start_cluster):
     cluster = start_cluster({"catalog": CATALOG, "admission": {"max_cache_fraction": 0},
                              "topology": {"relay_count": 1, "relay_egress": "10 Mb/s"}})

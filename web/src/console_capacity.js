@@ -1,7 +1,13 @@
 // The overview's regions, resource cells and resource table, by the demand that admission sees.
 
 import { createDrainButton, createSettingButton, createUndoButton } from "./console_commands.js";
-import { formatAmount, formatDemand, getAmount, getResourceState } from "./console_resource.js";
+import {
+  formatAmount,
+  formatDemand,
+  getAmount,
+  getResourceState,
+  hasLimit,
+} from "./console_resource.js";
 import { createElement, createLink, getElement, replaceRows, updateChildren } from "./dom.js";
 import { formatPercentage, sumValues } from "./format.js";
 
@@ -83,7 +89,7 @@ function showResourceCells({ nodes, resources, pools, problems }) {
 export function showResourceTable(resources) {
   const filter = getElement("input", "resource-filter").value.trim();
   /** @param {Resource} resource */
-  const getRank = (resource) => (resource.availability === "down" ? -1 : resource.demand_fraction);
+  const getRank = (resource) => (hasLimit(resource) ? resource.demand_fraction : -1);
   const rows = resources
     .filter((resource) => resource.name.includes(filter))
     .sort((left, right) => getRank(right) - getRank(left))

@@ -27,9 +27,13 @@ export function formatAmount({ name }, value) {
 }
 
 /** @param {Resource} resource */
-export function formatDemand({ availability, shared_link: link, demand_fraction: fraction }) {
-  const hasLimit = availability !== "down" && link?.has_known_limit !== false;
-  return hasLimit ? formatPercentage(fraction) : "–";
+export function hasLimit({ availability, shared_link: link }) {
+  return availability !== "down" && link?.has_known_limit !== false;
+}
+
+/** @param {Resource} resource */
+export function formatDemand(resource) {
+  return hasLimit(resource) ? formatPercentage(resource.demand_fraction) : "–";
 }
 
 /** @param {Resource} resource */

@@ -72,11 +72,12 @@ json::array& GetOrAddArray(json::object& object, std::string_view key) {
   return value.is_array() ? value.get_array() : value.emplace_array();
 }
 
-// Whether new streams of `region` need the pool or the resource `candidate`.
-bool ServesRegion(const json::object& candidate, const json::value& region) {
+// Whether the pool or the resource `candidate` limits the new streams of `region`.
+bool LimitsRegion(const json::object& candidate, const json::value& region) {
   if (const auto* name = candidate.if_contains("region")) return *name == region || *name == "";
   const auto* link = candidate.if_contains("shared_link");
-  return link && std::ranges::count(link->at("regions").as_array(), region) > 0;
+  return link && link->at("has_known_limit").as_bool() &&
+         std::ranges::count(link->at("regions").as_array(), region) > 0;
 }
 
 void AddBottleneck(const json::object& status, json::object& region) {
@@ -84,7 +85,7 @@ void AddBottleneck(const json::object& status, json::object& region) {
   for (const char* key : {"pools", "resources"}) {
     for (const json::value& candidate : status.at(key).as_array()) {
       const auto fraction = candidate.at("demand_fraction").to_number<double>();
-      if (fraction <= max_fraction || !ServesRegion(candidate.as_object(), region["name"]))
+      if (fraction <= max_fraction || !LimitsRegion(candidate.as_object(), region["name"]))
         continue;
       max_fraction = fraction;
       region["bottleneck"] = candidate.at("name");
