@@ -44,6 +44,26 @@ TEST(PlanOptionsTest, ADropSuspendsAStreamWhoseViewerHasNotConnected) {
   EXPECT_EQ(network.planner.SummarizeStream(1).state, pb::STREAM_SUSPENDED);
 }
 
+TEST(PlanOptionsTest, ADropSuspendsAMovedStreamWhoseViewerHasNotReconnected) {
+  TestNetwork network({.relay_count = 2});
+  network.PlayTitle(0, network.MakeRequest());
+  network.RunFor(5s);
+  const auto get_egress = [&] {
+    return ResourceId{network.planner.SummarizeStream(1).path.value().relay, ResourceKind::kEgress};
+  };
+  const ResourceId former_egress = get_egress();
+  network.SetLimit(former_egress, 1_kbps);
+  network.RunBackgroundChanges();
+  ASSERT_NE(get_egress(), former_egress);
+
+  network.now += 5ms;
+  network.SetLimit(get_egress(), 1_kbps);
+  ASSERT_EQ(network.planner.SelectStreamsToReplan(network.now).size(), 1);
+  const std::array reports{network.planner.EstimateProgress(1, network.now)};
+  ASSERT_EQ(network.planner.ReplanStreams(reports, network.now).size(), 1);
+  EXPECT_EQ(network.planner.SummarizeStream(1).state, pb::STREAM_SUSPENDED);
+}
+
 TEST(PlanOptionsTest, AStreamIsSuspendedIfOnlyItsFailedOriginCouldCarryItsFloor) {
   TestNetwork network({.origin_count = 2});
   network.PlayTitle(0, network.MakeRequest());
