@@ -652,6 +652,7 @@ components:
             unavailable_count: {type: integer}
             damaged_count: {type: integer}
             single_site_count: {type: integer}
+            missing_origin_count: {type: integer}
             damaged_titles: {$ref: "#/components/schemas/Strings"}
             dependent_titles_by_origin: {additionalProperties: {type: integer}}
         shards:

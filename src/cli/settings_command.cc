@@ -49,9 +49,19 @@ Result<std::string> DescribeRemainingWork(ClusterClient& client, const SettingOp
   std::error_code ignored;
   const json::value* count =
       status.find_pointer("/catalog/dependent_titles_by_origin/" + name, ignored);
-  if (!count || *count == 0) return std::string();
-  return fmt::format("{} has {} titles that lack copies on the other origins", name,
-                     count->as_int64());
+  if (!count) return std::string();
+  if (*count != 0) {
+    return fmt::format("{} has {} titles that lack copies on the other origins", name,
+                       count->as_int64());
+  }
+  const json::value* missing_count = status.find_pointer("/catalog/missing_origin_count", ignored);
+  if (missing_count && *missing_count != 0) {
+    fmt::print(stderr,
+               "warning: without {}, each title has {} fewer copies than catalog.replica_count; "
+               "add origins before you remove it\n",
+               name, missing_count->as_int64());
+  }
+  return std::string();
 }
 
 Status WaitUntilDrained(ClusterClient& client, const SettingOptions& options) {

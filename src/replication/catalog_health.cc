@@ -22,6 +22,8 @@ class HealthCounter {
                 const ClusterConfig& config) {
     const ReplicaPlacement placement = roster.MakePlacement(config);
     expected_copy_count_ = std::min<size_t>(config.catalog.replica_count, placement.origin_count());
+    health_.missing_origin_count =
+        config.catalog.replica_count - static_cast<int64_t>(expected_copy_count_);
     expected_site_count_ = std::min(expected_copy_count_, placement.site_count());
     for (const auto& [name, address] : roster.addresses) {
       origins_[name] = {roster.GetSite(name, config), connected_origins.contains(name),
@@ -113,6 +115,7 @@ boost::json::object FormatCatalogHealth(const CatalogHealth& health) {
       {"unavailable_count", health.unavailable_count},
       {"damaged_count", health.damaged_count},
       {"single_site_count", health.single_site_count},
+      {"missing_origin_count", health.missing_origin_count},
       {"damaged_titles", boost::json::value_from(health.damaged_title_ids)},
       {"dependent_titles_by_origin", boost::json::value_from(health.dependent_titles_by_origin)}};
 }

@@ -15,9 +15,10 @@ namespace wavelength {
 struct CatalogHealth {
   int64_t title_count = 0;
   int64_t under_replicated_count = 0;
-  int64_t unavailable_count = 0;               // No connected origin has all of the media.
-  int64_t damaged_count = 0;                   // A replica awaits its repair.
-  int64_t single_site_count = 0;               // One site has all copies, but should not.
+  int64_t unavailable_count = 0;     // No connected origin has all of the media.
+  int64_t damaged_count = 0;         // A replica awaits its repair.
+  int64_t single_site_count = 0;     // One site has all copies, but should not.
+  int64_t missing_origin_count = 0;  // replica_count less the undrained origins, if positive.
   std::vector<std::string> damaged_title_ids;  // The first few.
   // For each origin: its titles that lack copies or sites without it and the drained origins.
   std::map<std::string, int64_t> dependent_titles_by_origin;

@@ -22,12 +22,14 @@ def test_a_drained_origin_leaves_no_title_under_replicated(
     run_ingest(cluster, *(write_trace(tmp_path / f"film-{index}.csv") for index in range(8)))
     assert list(cluster.directory.glob("data/origin-0/titles/*"))
 
-    cluster.run_command("drain", "origin-0")
+    assert "warning" not in cluster.run_command("drain", "origin-0").stderr
     cluster.run_command("fault", "kill", "origin-0")
     wait_until(lambda: "origin-0" not in [node["name"] for node in get_status(cluster)["nodes"]])
     catalog = get_status(cluster)["catalog"]
     assert (catalog["title_count"], catalog["under_replicated_count"]) == (16, 0)
     assert len(list(cluster.directory.glob("data/origin-[123]/titles/*"))) == 3 * 8
+    assert "1 fewer copies than catalog.replica_count" in cluster.run_command(
+        "drain", "origin-1").stderr
 
 
 def test_restore_keeps_the_changes_since_the_backup(
