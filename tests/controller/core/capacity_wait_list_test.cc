@@ -15,7 +15,8 @@ class CapacityWaitListTest : public ::testing::Test {
     backup_origin.link_rate = 100_Mbps;
     shard_.RunFor(1s);
     const std::string first_relay = shard_.ExecuteCall(MakePlayCall(1)).relay;
-    EXPECT_NE(first_relay, shard_.ExecuteCall(MakePlayCall(2)).relay);
+    second_relay_ = shard_.ExecuteCall(MakePlayCall(2)).relay;
+    EXPECT_NE(first_relay, second_relay_);
     backup_origin.link_rate = 1_kbps;
     shard_.ExecuteCall({.kind = kPause, .stream_id = 1});
     shard_.RunFor(1s);
@@ -31,6 +32,7 @@ class CapacityWaitListTest : public ::testing::Test {
   bool IsAnswered(CallId call) const { return shard_.controllers[0].replies.contains(call); }
 
   ScriptedShard shard_;
+  std::string second_relay_;
 };
 
 TEST_F(CapacityWaitListTest, SeekThatRaisesTheLoadWaitsUntilTheCapacityIsMeasured) {
@@ -41,6 +43,17 @@ TEST_F(CapacityWaitListTest, SeekThatRaisesTheLoadWaitsUntilTheCapacityIsMeasure
   EXPECT_FALSE(IsAnswered(seek));
   SetMeasuredRate(100_Mbps);
   EXPECT_FALSE(shard_.WaitForReply(seek).problem);
+}
+
+TEST_F(CapacityWaitListTest, SeekIsLoggedOnceAStopMakesRoom) {
+  SetMeasuredRate(3_Mbps);
+  shard_.RunFor(200ms);
+  const CallId seek = shard_.StartCall({.kind = kSeek, .stream_id = 1});
+  shard_.RunFor(100ms);
+  EXPECT_FALSE(IsAnswered(seek));
+  shard_.ExecuteCall({.kind = kStop, .stream_id = 2});
+  shard_.RunFor(30ms);
+  EXPECT_TRUE(IsAnswered(seek));
 }
 
 TEST_F(CapacityWaitListTest, SeekAtTheFloorIsLoggedAtOnceOnAnOvercommittedLink) {
