@@ -30,6 +30,17 @@ TEST_F(RepeatedLocateTest, DuplicateDoesNotChangeTheBytes) {
   EXPECT_GT(shard_.ExecuteCall(locate_).rendition, 0);
 }
 
+TEST_F(RepeatedLocateTest, ResumeWithoutAPositionDoesNotChangeTheBytesOfADisconnectedViewer) {
+  shard_.ExecuteCall({.kind = StreamCallKind::kPause, .stream_id = 1});
+  const StreamReply resumed = shard_.ExecuteCall({.kind = StreamCallKind::kResume, .stream_id = 1});
+  EXPECT_FALSE(resumed.problem);
+  EXPECT_EQ(resumed.rendition, 0);
+  ++locate_.sequence;
+  const StreamReply located = shard_.ExecuteCall(locate_);
+  EXPECT_EQ(located.state, pb::STREAM_ADMITTED);
+  EXPECT_GT(located.rendition, 0);
+}
+
 TEST_F(RepeatedLocateTest, ClientThatReadPastAnUnusedSpliceKeepsItsBytes) {
   ++locate_.sequence;
   shard_.ExecuteCall(locate_);

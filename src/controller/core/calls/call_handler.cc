@@ -230,7 +230,16 @@ void CallHandler::ExecuteResume(CallId id, const StreamCall& call, const StreamE
     const LedgerTime now = context_.ledger_time();
     const StreamProgress progress =
         answers.empty() ? context_.planner.EstimateProgress(stream_id, now) : answers[0].progress;
-    HandleOutcome(id, context_.planner.ContinueStream(progress, std::nullopt, now),
+    const PlanOutcome outcome = context_.planner.ContinueStream(progress, std::nullopt, now);
+    // The viewer may hold bytes past an estimated offset, so a switch there could mix renditions
+    // within a frame. The stream resumes instead with the viewer's locate, which states its offset.
+    if (answers.empty() && std::holds_alternative<StreamChange>(outcome) &&
+        !HaveSameLastSplice(progress.splices,
+                            context_.planner.EstimateProgress(stream_id, now).splices)) {
+      context_.planner.AbortChange(stream_id, now);
+      return calls_.ReplyWithStream(id);
+    }
+    HandleOutcome(id, outcome,
                   answers.empty() && !current->revision.previous_splices.empty()
                       ? std::nullopt
                       : std::optional(progress.splices));
