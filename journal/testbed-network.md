@@ -42,6 +42,8 @@ vanish with their last process. A small shell waits on a pipe and removes the te
 On a shared 32-core machine at a load average near 100, 345 nodes were admitting streams 4.6 s after
 the first one started. The default 11 nodes took 2.4 s. One run each.
 
+[Delay, loss and shared links](delay-line.md) have their own entry.
+
 ## Known gaps
 
 `power_loss` does not discard the page cache, so it cannot find a missing `fsync`. `fill_disk` uses a

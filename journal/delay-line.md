@@ -1,0 +1,58 @@
+# Delay and loss in the testbed
+
+## Problem
+
+Release 0.1.1 passed every local test, and 75 of 544 viewers stalled on separate machines with a 60 ms round
+trip and 0.5% loss. The testbed had no delay, no loss and no TLS; its viewers shared warm connections, and its control
+traffic bypassed the shapers. The test kernel has no `netem`.
+
+## Design
+
+Only the chosen options were built.
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| How to delay | A thread that reads a TUN device and writes each packet later | A TCP proxy ends the connection, so the relay would see neither the round trip nor the loss. `NFQUEUE` needs another library |
+| How to lose | For each segment, by splitting an offloaded packet around the lost ones | A random drop in nftables loses up to 45 segments at once, which is another loss model. Segmenting everything costs a system call for each 1,500 bytes |
+| Shared links | A veth pair inside the router for each link, chained by routing rules | One `htb` tree cannot express links that overlap without nesting |
+| TLS | The host directories that `init` writes | One certificate for all nodes would not test the credentials of each role |
+
+Three settings of the old testbed favored the product: the bypass of control traffic and acknowledgements, small offload
+packets, and an initial window of 32 to 96 packets. At `byte_scale` 1 all three are gone. A `tbf` with no effective rate limit
+segments large packets inside the shaper, as a network card does. Scaled runs keep the bypass, because `byte_scale` does
+not shrink control messages.
+
+## What went wrong
+
+The first run had 196 stalls and a median decision of 1.3 s, far worse than real machines. The first guess was a checksum error
+in split packets; the kernel counted none. The host was taking 40 to 50% of the CPU time, and the delay line ran up to 209 ms late.
+The report now has `max_delay_line_lateness_ms`, and every figure here is from a virtual machine that ran nothing else.
+Even there the worst lateness of a run at `byte_scale` 1 is 38 to 49 ms, and 3 to 6 ms at 1/16. Its cause was not traced.
+
+On such a machine the code of 0.1.1 had 124 stalls among 455 admitted viewers in `scenarios/rural.toml`, so the testbed sees
+the defect.
+
+## Against separate machines
+
+Commit `45c1225`, `scenarios/rural.toml` for 100 s with real traces, `byte_scale` 1, TLS, CUBIC as the hosts' default, one run each.
+The 15 virtual machines had routes with an MTU of 1,500 bytes. Their links were not shaped, so the configured rates limited admission and no queue
+formed; that probably explains the lower latencies.
+
+| | Testbed | Separate machines |
+|---|---|---|
+| Admitted; refused | 1,004; 708 | 1,014; 703 |
+| Fewest at the top rendition | 267 | 265 |
+| Stalls; streams shed | 0; 0 | 0; 0 |
+| Decision p50, p99, ms | 303, 705 | 249, 572 |
+| Startup p50, p99, ms | 1,441, 2,142 | 1,274, 1,876 |
+| Seek p50, p99, ms | 1,714, 2,285 | 1,380, 2,658 |
+| Goodput of the relays' egress played | 58% | 59% |
+
+After that load, a 60 s H.264 file was ingested over the lossy path. `wavelength play` started in 1.58 s and wrote all 1,500 frames,
+and the viewer page started in 1.89 s and played for 49 s; neither stalled. `check` counted those two streams as
+`unrecorded_change`, because the scenario's catalog lacks that title. It found nothing else.
+
+The same machines then ran `regional` at commit `c7fcd69`, with an undeclared cap between the origins' and the relays' sites that fell from
+500 to 300 Mb/s under 179 viewers. The drop was detected in 0.65 s and cleared in 0.73 s, with no violation, and `status` named
+`site-0/uplink`. Two things were wrong. Before the drop, no new viewer started for about 15 s while the link was about half full; the cause was not
+traced. And once the load had ended, the link's limit read 355 Mb/s; that cap lets short bursts pass.
