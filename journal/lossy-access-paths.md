@@ -80,6 +80,10 @@ Two stalls in simulated runs with real traces had no loss at all.
 - A new plan starts at the offset of the relay's report, up to a write behind. The first step under it had nothing to
   send, and the client timed out after two intervals. Such a step is now followed by a short one.
 
+A real run had one more: a client with 1 MiB left a healthy relay, and stalled. We did not trace its packets. By reading,
+a write at 480 ms intervals could wait a whole further interval for its origin, which leaves 240 ms of the silence timeout,
+less than one retransmission. It now waits 240 ms at most.
+
 ## Failovers
 
 A stall must end within 3 s of a failure. These took 3.0 to 3.6 s in simulation.

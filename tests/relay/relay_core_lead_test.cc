@@ -1,3 +1,4 @@
+#include "protocol/path_timing.h"
 #include "protocol/timing.h"
 #include "tests/relay/relay_core_fixture.h"
 
@@ -91,6 +92,21 @@ TEST_F(RelayLeadTest, ViewerWhoseWritesWaitBehindStartingStreamsGetsKeepalives) 
   EXPECT_LT(now_ - viewer.write_times.back(), 1300ms);
   for (size_t i = 1; i < viewer.write_times.size(); ++i) {
     EXPECT_LT(viewer.write_times[i] - viewer.write_times[i - 1], 1300ms);
+  }
+}
+
+TEST_F(RelayLeadTest, SlowOriginLeavesTheShortSilenceTimeoutTimeForARetransmission) {
+  pb::StreamPlan plan = MakePlan(1);
+  plan.set_initial_guard_us(Duration(4s).count());
+  plan.set_client_buffer_bytes((kRate * 4s).count());
+  const Viewer& viewer = PlayStream(plan);
+  for (int i = 0; i < 20; ++i) {
+    queueing_delay_ = i % 2 == 0 ? 0ms : 470ms;
+    RunFor(2s);
+  }
+  const Duration max_gap = kRelaySilenceTimeout - kSlowestAccessPath.GetReplyTimeout(1);
+  for (size_t i = 1; i < viewer.write_times.size(); ++i) {
+    EXPECT_LE(viewer.write_times[i] - viewer.write_times[i - 1], max_gap);
   }
 }
 

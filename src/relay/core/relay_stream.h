@@ -33,6 +33,7 @@ class RelayStream {
   // The stream's entries in the queues of its core. An entry that does not match is stale.
   struct QueueState {
     Instant step_time{};
+    Instant extra_step_time{};  // Counts only if needs_extra_step.
     int step_phase = 0;
     std::optional<Instant> write_deadline;
     bool is_write_deferred = false;  // A due write waits for the origin.

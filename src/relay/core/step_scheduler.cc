@@ -22,14 +22,14 @@ static_assert(kLongestInterval / 2 <= kMaxWriteInterval);
 // Coprime with the phase count, and large, to spread the phases of one origin over the interval.
 constexpr int kPhaseStride = 7;
 
-// Two of the longest intervals without a write would exceed the client's silence timeout, so a
-// write that waits gets an extra step this long before the next.
-constexpr Duration kDeferralLead = kLongestInterval * 3 / 4;
+// Two intervals without a write would leave the client's silence timeout no time for a
+// retransmission, so a write that waits gets an extra step this long after its own.
+constexpr Duration kMaxWriteDeferral = kLongestInterval / 4;
 
 // The longest interval needs the client's longer silence timeout. So the client must hold
 // kAmpleBufferTime also after a deferred write, and if its clock leads the relay's.
 constexpr Duration kMinGuardTimeForLongestInterval =
-    kAmpleBufferTime + (kLongestInterval - kDeferralLead) + kMaxClientClockLead;
+    kAmpleBufferTime + kMaxWriteDeferral + kMaxClientClockLead;
 
 Duration GetRemainingGuardTime(const RelayStream& stream, Instant now) {
   // All streams of a congested link lag, and the shortest steps for all would overload the CPU.
@@ -74,8 +74,10 @@ void StepScheduler::ScheduleNextStep(RelayStream& stream, Instant now) {
       now - (now.time_since_epoch() + tick_offset_ + kTick * state.step_phase) % interval +
       interval;
   if (std::exchange(state.step_time, time) != time) queue_.Push(time, stream.id());
-  const Instant deferral_end = time - kDeferralLead;
-  if (state.needs_extra_step && deferral_end > now) queue_.Push(deferral_end, stream.id());
+  state.extra_step_time = time - interval + kMaxWriteDeferral;
+  if (state.needs_extra_step && state.extra_step_time > now && state.extra_step_time < time) {
+    queue_.Push(state.extra_step_time, stream.id());
+  }
 }
 
 RelayStream* StepScheduler::PopDueStream(Instant now) {
@@ -84,8 +86,7 @@ RelayStream* StepScheduler::PopDueStream(Instant now) {
     RelayStream* stream = FindStream(streams_, queue_.Pop());
     if (!stream) continue;
     const RelayStream::QueueState& state = stream->queue_state();
-    if (state.step_time == time ||
-        (state.needs_extra_step && state.step_time == time + kDeferralLead)) {
+    if (state.step_time == time || (state.needs_extra_step && state.extra_step_time == time)) {
       return stream;
     }
   }
