@@ -16,7 +16,7 @@ class GuardMarginTest : public testing::Test {
     return shard_.ExecuteCall(play);
   }
 
-  // The viewer connects, and locates 5 s later with a stopped clock and `offset` bytes.
+  // The viewer connects, and locates about 5 s later with a stopped clock and `offset` bytes.
   StreamReply Reconnect(const StreamReply& stream, Bytes offset, std::string failed_relay = {}) {
     pb::StreamReport& report = shard_.GetNode(stream.relay).next_reports.emplace_back();
     report.set_kind(pb::REPORT_CONNECTED);
@@ -24,6 +24,11 @@ class GuardMarginTest : public testing::Test {
     report.set_generation(stream.generation);
     report.set_is_connected(true);
     shard_.RunFor(5s);
+    ScriptedNode& relay = shard_.GetNode(stream.relay);
+    relay.is_responsive = false;
+    shard_.RunFor(relay_pause_time_);
+    shard_.ResumeNode(relay);
+    shard_.RunFor(100ms);
     return shard_.ExecuteCall({.kind = StreamCallKind::kLocate,
                                .stream_id = 1,
                                .sequence = ++sequence_,
@@ -38,6 +43,7 @@ class GuardMarginTest : public testing::Test {
 
   ScriptedShard shard_;
   uint32_t sequence_ = 1;
+  Duration relay_pause_time_{};  // Just before each Reconnect.
 };
 
 TEST_F(GuardMarginTest, NearViewerGetsTheDefaultStartup) {
@@ -69,6 +75,12 @@ TEST_F(GuardMarginTest, EachStallLengthensTheNextStartupUpToALimit) {
 TEST_F(GuardMarginTest, StallAfterARelayFailureGetsTheDefaultStartup) {
   const StreamReply start = StartStream(kRuralRoundTrip);
   EXPECT_LE(Reconnect(start, 1_B, start.relay).startup_delay, kDefaultStartupDelay);
+}
+
+TEST_F(GuardMarginTest, StallAfterAShortPauseOfTheRelayGetsTheDefaultStartup) {
+  const StreamReply start = StartStream(kRuralRoundTrip);
+  relay_pause_time_ = 1s;
+  EXPECT_LE(Reconnect(start, 1_B).startup_delay, kDefaultStartupDelay);
 }
 
 TEST_F(GuardMarginTest, ResumeWithBufferedVideoIsNoStall) {

@@ -43,15 +43,23 @@ bool MayBeCongested(const LeaderContext& context, const StreamEntry& entry) {
          context.planner.IsPathCongested(entry.id, context.ledger_time());
 }
 
-// Whether the client, or a recent change of its stream, names a failed node. Playback must then
+// Whether a node of the stream has failed recently, even if it is back. Playback must then
 // continue within the bound of a failover.
 bool FollowsFailure(const LeaderContext& context, const StreamEntry& entry, const StreamCall& call,
                     const StreamSummary& summary) {
+  const auto is_recent = [&](LedgerTime time) {
+    return context.ledger_time() - time < kFailoverGuardTime;
+  };
+  const auto has_failed = [&](NodeIndex index) {
+    const NodeEntry& node = context.nodes[index];
+    return node.reachability != NodeAvailability::kUp ||
+           (node.outage_time && is_recent(*node.outage_time));
+  };
   const pb::ChangeCause cause = entry.revision.cause;
-  return !call.failed_relay.empty() ||
-         context.nodes[summary.path->origin].reachability != NodeAvailability::kUp ||
+  return !call.failed_relay.empty() || has_failed(summary.path->relay) ||
+         has_failed(summary.path->origin) ||
          ((cause == pb::CAUSE_ORIGIN_FAILOVER || cause == pb::CAUSE_RELAY_FAILOVER) &&
-          context.ledger_time() - summary.planned_at < kFailoverGuardTime);
+          is_recent(summary.planned_at));
 }
 
 }  // namespace
