@@ -87,6 +87,8 @@ std::set<std::string> ReplicaDirectory::TakeChangedTitleIds() {
 
 std::vector<pb::TitleFile> ReplicaDirectory::ListMissingFiles(
     const pb::TitleManifest& manifest) const {
+  // During an installation, a file is neither staged nor part of the registered replica.
+  const std::scoped_lock lock(installation_mutex_);
   const auto replica = FindReplica(manifest.version());
   std::vector<pb::TitleFile> files;
   for (const pb::TitleFile& file : manifest.files()) {

@@ -78,7 +78,8 @@ class ReplicaDirectory {
   const bool is_durable_;
   std::atomic<int64_t> damaged_file_count_ = 0;
   std::atomic<int64_t> repair_count_ = 0;
-  std::mutex installation_mutex_;    // Serializes changes of titles_path_. Locked before mutex_.
+  // Serializes changes of titles_path_. Locked before mutex_.
+  mutable std::mutex installation_mutex_;
   mutable std::shared_mutex mutex_;  // Guards the following members; never held during I/O.
   std::unordered_map<uint64_t, Entry> entries_;
   std::set<std::string> changed_title_ids_;
