@@ -87,6 +87,11 @@ std::shared_ptr<const PlacedTitle> TitleRegistry::FindByVersion(uint64_t version
   return KeepIfVerified(std::move(placed));
 }
 
+bool TitleRegistry::HasCurrentVersion(std::string_view id) const {
+  const std::shared_lock lock(mutex_);
+  return hashed_titles_by_id_.contains(std::string(id));
+}
+
 bool TitleRegistry::HasTitle(std::string_view id) const {
   const std::shared_lock lock(mutex_);
   return hashed_titles_by_id_.contains(std::string(id)) ||

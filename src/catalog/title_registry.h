@@ -65,6 +65,8 @@ class TitleRegistry {
   // Null if there is no such title, or if it fails Title::VerifyChecksums, which logs the reason.
   std::shared_ptr<const PlacedTitle> FindById(std::string_view id) const;
   std::shared_ptr<const PlacedTitle> FindByVersion(uint64_t version) const;
+  // Whether the ID has a current version, also one that fails its verification.
+  bool HasCurrentVersion(std::string_view id) const;
   // Whether the ID has a current or a retired version. It may visit every version.
   bool HasTitle(std::string_view id) const;
 

@@ -9,8 +9,8 @@ from typing import Any
 
 import pytest
 
-from api_support import get_status, list_events
-from harness import EXECUTABLE, Cluster, wait_until
+from api_support import PLAY, get_status, list_events, write_trace
+from harness import EXECUTABLE, Cluster, send_request, wait_until
 from media_support import generate_clip, run_ingest, wait_for_reservation
 
 ORIGINS = ["origin-0", "origin-1", "origin-2"]
@@ -159,3 +159,25 @@ def test_damaged_subtitles_are_not_served(cluster: Cluster, clip: Path) -> None:
     assert response.body.decode() == SUBTITLES
     wait_until(lambda: all(has_contents(directory / "en.vtt", SUBTITLES.encode())
                            for directory in directories.values()))
+
+
+def test_a_damaged_catalog_file_of_a_controller_does_not_make_its_title_unknown(
+        cluster: Cluster, tmp_path: Path) -> None:
+    existing_files = set(cluster.directory.glob("data/controller-*/titles/*/title.catalog"))
+    run_ingest(cluster, write_trace(tmp_path / "unused.csv"))
+    for path in set(cluster.directory.glob(
+            "data/controller-*/titles/*/title.catalog")) - existing_files:
+        status, contents = path.stat(), bytearray(path.read_bytes())
+        contents[len(contents) // 2] ^= 1
+        path.write_bytes(contents)
+        os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+
+    # The controller that published the title has loaded it already, and it may be the leader.
+    def are_requests_answered() -> bool:
+        replies = [cluster.send_request("POST", "/v1/streams", PLAY | {"title": "unused"})]
+        replies += [send_request("GET", f"{url}/v1/titles/unused")
+                    for url in cluster.controller_urls]
+        assert {reply.status for reply in replies} <= {200, 201, 503}
+        return all(reply.status != 503 for reply in replies)
+
+    wait_until(are_requests_answered)

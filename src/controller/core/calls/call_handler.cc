@@ -123,6 +123,9 @@ void CallHandler::ExecutePlay(CallId id, const StreamCall& call) {
   }
   const AdmissionConfig& config = context_.options.admission;
   std::shared_ptr<const PlacedTitle> title = context_.state.titles().FindById(call.title);
+  if (!title && context_.state.titles().HasCurrentVersion(call.title)) {
+    return RefuseCall(id, MakeTitleReloadingProblem(call.title));
+  }
   if (!title) {
     return RefuseCall(id, {ProblemReason::kUnknownTitle,
                            fmt::format("title \"{}\" is not in the catalog", call.title)});

@@ -38,6 +38,12 @@ Problem ToProblem(const Refusal& refusal, const NodeTable& nodes) {
           .stream_size = refusal.stream_size};
 }
 
+Problem MakeTitleReloadingProblem(std::string_view title_id) {
+  return MakeTransientProblem(
+      ProblemReason::kNodeUnavailable,
+      fmt::format("the controller's catalog file of title \"{}\" is damaged", title_id));
+}
+
 Problem MakeTitleDamagedProblem(const PlacedTitle& placed) {
   return {ProblemReason::kTitleDamaged,
           fmt::format("no origin has an intact copy of title \"{}\"", placed.title->id())};

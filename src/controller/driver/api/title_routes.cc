@@ -2,6 +2,7 @@
 
 #include "base/number_text.h"
 #include "base/quoted_text.h"
+#include "controller/core/calls/problems.h"
 #include "controller/core/takedown_table.h"
 #include "controller/driver/api/api_context.h"
 #include "media/audio_track.h"
@@ -144,6 +145,8 @@ void AddTitleRoutes(HttpRouter& router, const ApiContext& context) {
       if (const auto placed = FindTitle(titles.registry(), request))
         return respond(request, *placed);
       WL_RETURN_IF_ERROR(titles.CheckReady());
+      if (!FindQueryParameter(request.target, "version") && titles.registry().HasCurrentVersion(id))
+        return EncodeProblem(MakeTitleReloadingProblem(id));
       return EncodeProblem({ProblemReason::kUnknownTitle,
                             fmt::format("title {} is not in the catalog", QuoteText(id))});
     };
