@@ -38,6 +38,14 @@ def test_commands_reach_a_cluster_with_tls_and_delay(start_cluster, network_name
     assert (tmp_path / "media").stat().st_size > 400_000
 
 
+def test_a_forwarded_port_carries_a_high_rate_over_a_delay(start_cluster, network_namespaces):
+    cluster = start_cluster({
+        "network": {"access_rtt_ms": 60}, "topology": {"origin_count": 1, "relay_count": 1},
+        "catalog": {"title_count": 1, "replica_count": 1, "duration_s": 6, "mean_rate": "16 Mb/s"}})
+    result = cluster.run_command("play", "title-0", "--buffer", "16 MiB")
+    assert "rendition 0" in result.stderr and "stalls: 0" in result.stderr
+
+
 def test_loopback_refuses_a_network_profile(tmp_path):
     (tmp_path / "scenario.toml").write_text("network.access_rtt_ms = 20")
     result = run_wavelength("up", "--loopback", "--scenario", tmp_path / "scenario.toml",

@@ -118,9 +118,10 @@ Status LocalCluster::AssignNodeAddresses(const NodeSlot& slot,
   const bool serves_viewers = role == "controller" || role == "relay";
   const NetworkNamespace& source =
       serves_viewers ? network()->GetViewerNamespace() : network()->router();
-  WL_ASSIGN_OR_RETURN(const uint16_t port,
-                      host_ports_.ForwardPort(preferred_ports.front(), source,
-                                              node->FormatAddress(node->http_port)));
+  WL_ASSIGN_OR_RETURN(
+      const uint16_t port,
+      host_ports_.ForwardPort(preferred_ports.front(), source, node->FormatAddress(node->http_port),
+                              network()->profile().HasDelayOrLoss()));
   node->public_url = (options_.uses_tls ? "https://" : "http://") + FormatLoopbackAddress(port);
   return {};
 }

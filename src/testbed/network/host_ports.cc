@@ -41,7 +41,7 @@ Task<> CopyUntilClosed(std::shared_ptr<AsyncSocket> source, std::shared_ptr<Asyn
 }
 
 Task<> ForwardConnection(StreamSocket accepted, const NetworkNamespace& target_namespace,
-                         std::string target_address) {
+                         std::string target_address, bool has_delay) {
   const Executor executor = co_await kCurrentExecutor;
   const auto client = std::make_shared<AsyncSocket>(executor, std::move(accepted));
   // A socket stays in the namespace where it was created, so the listener is unaffected.
@@ -50,7 +50,8 @@ Task<> ForwardConnection(StreamSocket accepted, const NetworkNamespace& target_n
   if (!connected) co_return AbortConnection(*client);
   const auto server = std::make_shared<AsyncSocket>(executor, std::move(*connected));
   LimitSocketBuffers(client->stream().descriptor());
-  LimitSocketBuffers(server->stream().descriptor());
+  // A fixed receive window would limit a path with a 60 ms round trip to about 7 Mb/s.
+  if (!has_delay) LimitSocketBuffers(server->stream().descriptor());
   SpawnTask(executor, CopyUntilClosed(client, server));
   co_await CopyUntilClosed(server, client);
 }
@@ -77,11 +78,11 @@ Result<uint16_t> HostPorts::ReservePort(uint16_t preferred_port) {
 
 Result<uint16_t> HostPorts::ForwardPort(uint16_t preferred_port,
                                         const NetworkNamespace& target_namespace,
-                                        const std::string& target_address) {
+                                        const std::string& target_address, bool has_delay) {
   WL_ASSIGN_OR_RETURN(const uint16_t port, ReservePort(preferred_port));
-  const auto handle_connection = [&target_namespace, target_address](StreamSocket socket,
-                                                                     std::string /*peer_ip*/) {
-    return ForwardConnection(std::move(socket), target_namespace, target_address);
+  const auto handle_connection = [&target_namespace, target_address, has_delay](
+                                     StreamSocket socket, std::string /*peer_ip*/) {
+    return ForwardConnection(std::move(socket), target_namespace, target_address, has_delay);
   };
   WL_ASSIGN_OR_RETURN(forwarders_.emplace_back(),
                       TcpServer::Start({.address = FormatLoopbackAddress(port),

@@ -18,9 +18,9 @@ class HostPorts {
   Result<uint16_t> ReservePort(uint16_t preferred_port);
 
   // Forwards the port's connections, with their resets, to `target_address` in `target_namespace`,
-  // which must outlive this object.
+  // which must outlive this object. If `has_delay`, the kernel sizes the receive window.
   Result<uint16_t> ForwardPort(uint16_t preferred_port, const NetworkNamespace& target_namespace,
-                               const std::string& target_address);
+                               const std::string& target_address, bool has_delay = false);
 
  private:
   std::vector<FileDescriptor> reservations_;

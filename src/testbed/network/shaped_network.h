@@ -26,6 +26,7 @@ class ShapedNetwork {
   // With the undeclared links, which faults can target.
   const ClusterConfig& physical_cluster() const { return cluster_; }
   // Sockets here reach every node without delay or loss.
+  const NetworkProfile& profile() const { return profile_; }
   const NetworkNamespace& router() const { return router_; }
   // Sockets here reach the nodes over the access path.
   const NetworkNamespace& GetViewerNamespace() const { return viewers_ ? *viewers_ : router_; }
