@@ -175,8 +175,10 @@ class PlayChecker {
     }
     if (const NodeFailure* failure = std::exchange(relay_failure_, nullptr)) {
       ++report_.failover_count;
-      CheckFailoverDelay(*failure, FindInterruptionStart(*failure, *disconnection_time_),
-                         event.time);
+      CheckFailoverDelay(
+          *failure,
+          FindInterruptionStart(*failure, previous_connection->time, *disconnection_time_),
+          event.time);
     } else if (disconnection_time_) {
       RecordOriginInterruption(*previous_connection, *disconnection_time_, event.time);
     }
@@ -221,14 +223,16 @@ class PlayChecker {
 
   // A relay without origins serves a cached stream until the controller drains it. The viewer's
   // last byte is then at most one silence timeout old, or the viewer would have left by itself.
-  Duration FindInterruptionStart(const NodeFailure& failure, Duration disconnection_time) const {
+  Duration FindInterruptionStart(const NodeFailure& failure, Duration connection_time,
+                                 Duration disconnection_time) const {
     const auto is_cached = [&](const AuditedState& state) {
       return state.is_cached && state.relay == failure.node;
     };
     const auto is_drained = [&](const AuditedState& state) {
       return state.cause == pb::CAUSE_DRAIN && state.relay != failure.node;
     };
-    if (!failure.lacks_only_origins || !HasState(failure.start, failure.start, is_cached) ||
+    const Duration time = std::max(failure.start, connection_time);
+    if (!failure.lacks_only_origins || !HasState(time, time, is_cached) ||
         !HasState(disconnection_time, disconnection_time, is_drained)) {
       return failure.start;
     }

@@ -105,6 +105,18 @@ TEST_F(ViewerCheckerTest, TimesADrainFromTheLastByteOnlyForACachedStreamOnARelay
   EXPECT_THAT(CountViolations(), IsOnly("late_failover"));
 }
 
+TEST_F(ViewerCheckerTest, TimesTheDrainOfACachedStreamThatStartedAfterItsRelayLostItsOrigins) {
+  history.failures.push_back(
+      {.node = "relay-0", .start = 500ms, .is_partition = true, .lacks_only_origins = true});
+  pb::Reservation& former = *LogStream(1100ms, 1, 4_Mbps).mutable_reservation();
+  LogStream(6s, 1, 4_Mbps, kRelay1).set_cause(pb::CAUSE_DRAIN);
+  AddEvent(6010ms, kDisconnected, 100);
+  AddEvent(6100ms, kConnected, 101, "relay-1");
+  EXPECT_THAT(CountViolations(), IsOnly("late_failover"));
+  former.set_cache_fill_id(2);
+  EXPECT_THAT(CountViolations(), IsEmpty());
+}
+
 TEST_F(ViewerCheckerTest, CatchesALateFrame) {
   AddStall(30s, 30001ms);
   EXPECT_THAT(CountViolations(), IsOnly("stall"));
