@@ -105,3 +105,27 @@ timed out. A waiting stream now gets one byte ahead of the queue.
 
 Rebuffering on the open connection would save the second locate. It was not built: the client's clock would then be
 behind the relay's, and a buffer of 1 MiB would overflow before it held enough for a reconnection.
+
+The early stall has a price. After a relay's crash on `rural`, a client with under 1.2 s buffered stalls for about 0.3 s,
+although it could often have played on. It cannot tell that reset from one of a relay that lost its origins 0.8 s earlier.
+P4 permits the stall, but the drop matrix's target of none is missed for buffers of 512 KiB and 1 MiB.
+
+## Real runs
+
+`bench` on virtual machines of 8 cores, `byte_scale` 1, TLS, real traces, buffers of 1, 2, 4 and 16 MiB, 6 relays of 150 Mb/s,
+200 s with 300 seeks an hour for each viewer, and no fault. Plays were queued throughout, but only 22 to 46% of the relays'
+egress was played. Other code changed between the three builds.
+
+| Build | Profile | Hosts' default | Playbacks | Stalls | Changes for a capacity drop |
+|---|---|---|---|---|---|
+| 1 | `regional` | CUBIC | 3,877 | 0 | 353 |
+| 1 | `rural` | CUBIC | 3,865 | 0 | 180 |
+| 1 | `rural` | BBR | 2,648 | 30 | 589 |
+| 2 | `rural` | CUBIC | 4,141 | 1 | 11 |
+| 2 | `rural` | BBR | 3,012 | 174 | 617 |
+| 3 | `rural` | CUBIC | 4,234 | 0 | 0 |
+| 3 | `rural` | BBR | 3,854 | 0 | 177 |
+
+The 30 stalls came within 4 s, while the measured limit of the site's uplink fell from 831 to 171 Mb/s with no shaper on it.
+The 174 came in two bursts. We did not find out whether the estimate or the delay line was at fault, and did not trace
+the single stall.
