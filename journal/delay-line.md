@@ -27,16 +27,25 @@ not shrink control messages.
 The first run had 196 stalls and a median decision of 1.3 s, far worse than real machines. The first guess was a checksum error
 in split packets; the kernel counted none. The host was taking 40 to 50% of the CPU time, and the delay line ran up to 209 ms late.
 The report now has `max_delay_line_lateness_ms`, and every figure here is from a virtual machine that ran nothing else.
-Even there the worst lateness of a run at `byte_scale` 1 is 38 to 49 ms, and 3 to 6 ms at 1/16. Its cause was not traced.
 
-On such a machine the code of 0.1.1 had 124 stalls among 455 admitted viewers in `scenarios/rural.toml`, so the testbed sees
+Each line then had one thread for each Gb/s, which was too few. A write to a TUN device runs the whole receive path, and slow
+links have 1,500-byte packets. On one slow machine a `rural` run was 132 ms late, the cluster took that for a drop, and 170 stalls followed.
+So the product does not tolerate a path whose delay jumps that much. With a thread for each 300 Mb/s the same seed had none there in a shorter run.
+
+| `rural`, 900 Mb/s of relays, seed 11, 50 s, one run on each of four machines; CUBIC, BBR | One thread | Three |
+|---|---|---|
+| Worst lateness, ms | 49, 51 | 21, 17 |
+| Decision p50, ms | 349, 321 | 272, 270 |
+| Fewest at the top rendition | 262, 247 | 285, 281 |
+
+With one thread, the code of 0.1.1 had 124 stalls among 455 admitted viewers in `scenarios/rural.toml`, so the testbed sees
 the defect.
 
 ## Against separate machines
 
 Commit `45c1225`, `scenarios/rural.toml` for 100 s with real traces, `byte_scale` 1, TLS, CUBIC as the hosts' default, one run each.
 The 15 virtual machines had routes with an MTU of 1,500 bytes. Their links were not shaped, so the configured rates limited admission and no queue
-formed; that probably explains the lower latencies.
+formed. The testbed's lines still had one thread each.
 
 | | Testbed | Separate machines |
 |---|---|---|

@@ -29,7 +29,7 @@ constexpr std::string_view kHostDevice = "eth0";
 // With one MAC address on both ends, a link needs no ARP, which a fault could disturb.
 constexpr std::string_view kMacAddress = "02:00:00:00:00:01";
 
-constexpr Rate kRatePerDelayThread = 1_Gbps;
+constexpr Rate kRatePerDelayThread = 300_Mbps;
 constexpr int kMaxDelayThreadCount = 6;
 
 std::string FormatHostAddress(Subnet subnet, size_t index) {
