@@ -52,3 +52,27 @@ now remeasured together, with a floor.
 **Stalls from 7 s after a cleared drop** (17 on `regional`, `byte_scale` 1/4, relays 1.5 times the shared link). We guessed that the relays'
 ingress probes, finding no idle relay, pulled their padding from origins across the full link. That padding is now limited to 2% of a
 full link. In one further run, the stalls that we saw first came before the drop, when the link was overbooked by 1%; the guess is not proven.
+
+**A new leader that trusted the logged `measured`** for another second admitted a queued play on 58 Mb/s while the link carried 36.
+It now starts from 0. One short probe often meets a window with little media, so plays then waited as unmeasured. Failed seeds of
+`simulate --faults single --seed-count 2000`:
+
+| Variant | Failed seeds |
+|---|---|
+| The logged rate | 8; 14 on the later revision that the last two rows use |
+| Start from 0 | 17 |
+| Start from 0, and padding replaces missing media for a second (chosen) | 13 |
+| The same, with probes back to back | 14 |
+
+**Acknowledgements behind a deep drop.** With a relay's ingress cut from 40 to 5 Mb/s and its egress untouched (`byte_scale` 1), the
+egress limit fell from 27.8 to about 1.1 Mb/s in 3 of 3 runs. After the other relay's failure, 4 or 5 of 8 streams were suspended. Such probes
+deliver in bursts, so a noisy rate now needs three probes that agree. That alone left 4 suspended: padding delayed the media on the dropped
+link, and late delivery lowered its limit to 1.6 Mb/s. A deep drop now explains late paths. In 6 runs, 0 or 1 streams were then suspended. In 4
+of them the egress limit still fell, to between 3.2 and 6.1 Mb/s, so acknowledgements can limit probes to a steady rate too. One-way delays would
+tell the directions apart; that was not tried.
+
+## Open
+
+`drop_matrix --network rural --seeds 1 2 3 4 '^declared_two_s.*_profile'` had stalls in 2 of 8 runs: 29 with two sites, and 1 with two
+shards. They began 4.8 and 6.6 s after the drop. In the first, the limit had been 4.5% below the true rate for about 4 s, which is when
+the first remeasurement is due. That its padding causes the stalls is a guess.

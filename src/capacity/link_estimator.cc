@@ -31,6 +31,12 @@ constexpr double kMinLimitIncrease = 0.06;
 constexpr double kMinImmediateDrop = 0.15;
 // For this long, a drop of the opposite direction counts as the second measurement.
 constexpr Duration kRecentDropTime = 600ms;
+// After a deep drop of the opposite direction, acknowledgements can limit a probe. A bottleneck
+// differs from that by its steady rate, within one probe or else over several.
+constexpr size_t kRepeatedProbeCount = 3;
+constexpr double kMinRepeatedRateFraction = 0.85;  // Of the highest rate.
+// An imprecise drop is undone if a deep drop of the opposite direction is found within this time.
+constexpr Duration kMaxRevocationDelay = 1s;
 
 constexpr Duration kRecoveryProbeInterval = 1s;
 constexpr double kRecoveryOfferedRatio = 1.25;
@@ -79,14 +85,24 @@ void LinkEstimator::HandleOppositeDrop(Instant now) {
   FinishProbe({.kind = ProbeResult::Kind::kSaturated, .rate = *unconfirmed_limit_}, now);
 }
 
-bool LinkEstimator::HasRecentDrop(Instant now) const {
-  return pacing_.HasDropSince(now - kRecentDropTime);
+void LinkEstimator::RevokeImpreciseDrop(Instant now) {
+  const std::optional<ImpreciseDrop> drop = std::exchange(imprecise_drop_, std::nullopt);
+  if (drop && now - drop->time <= kMaxRevocationDelay) SetLimit(drop->former_limit, now);
+}
+
+void LinkEstimator::DescribeAsOpposite(LinkSample& sample) const {
+  sample.has_opposite_drop = pacing_.HasDropSince(sample.time - kRecentDropTime);
+  sample.has_opposite_deep_drop = IsDeepDrop(limit_, configured_);
 }
 
 PaddingOrder LinkEstimator::HandleSample(const LinkSample& sample) {
   next_backlog_check_time_ = sample.time + kBacklogCheckInterval;
   if (sample.time - measurement_time_ > kMeasurementLifetime) measured_ = Rate();
   pacing_.AddSample(sample);
+  if (!std::exchange(has_opposite_deep_drop_, sample.has_opposite_deep_drop) &&
+      has_opposite_deep_drop_) {
+    RevokeImpreciseDrop(sample.time);
+  }
   if (sample.has_opposite_drop && !pacing_.HasDropSince(sample.time - kMinRecoveryHoldDown))
     HandleOppositeDrop(sample.time);
   if (sample.time < GetProbeTime()) {
@@ -161,8 +177,8 @@ void LinkEstimator::StartProbe(const LinkSample& sample) {
 
 // Stops admissions and slows media. Both end with the probe if the rate proves wrong.
 void LinkEstimator::ApplyProvisionalRate() {
-  const std::optional<Rate> rate =
-      unconfirmed_limit_ ? unconfirmed_limit_ : probe_->EstimateProvisionalRate();
+  std::optional<Rate> rate = unconfirmed_limit_;
+  if (!rate && !has_opposite_deep_drop_) rate = probe_->EstimateProvisionalRate();
   pacing_.SetProvisionalRate(rate);
   if (rate && *rate < measured_.ScaleBy(1 - kMinImmediateDrop)) measured_ = *rate;
 }
@@ -173,16 +189,31 @@ void LinkEstimator::FinishProbe(const ProbeResult& result, Instant now) {
   measurement_time_ = now;
   next_probe_time_ = now + (IsLoaded() ? kLoadedProbeInterval : kUnloadedProbeInterval);
   const std::optional<Rate> previous_rate = std::exchange(unconfirmed_limit_, std::nullopt);
+  const bool is_acknowledgement_limited = CheckAcknowledgementLimit(result);
   if (goal.is_remeasurement) {
     HandleRemeasurement(result.rate, now);
   } else if (result.kind == ProbeResult::Kind::kPassed) {
     HandlePass(goal, result, now);
-  } else if (result.kind == ProbeResult::Kind::kSaturated) {
+  } else if (result.kind == ProbeResult::Kind::kSaturated && !is_acknowledgement_limited) {
     HandleSaturation(result, previous_rate, now);
   } else {
     HandleLowerBound(result.rate, now);
   }
   if (!unconfirmed_limit_) pacing_.EndProbe();
+}
+
+bool LinkEstimator::CheckAcknowledgementLimit(const ProbeResult& result) {
+  if (!has_opposite_deep_drop_ || result.kind != ProbeResult::Kind::kSaturated ||
+      result.is_precise) {
+    imprecise_rates_.clear();
+    return false;
+  }
+  if (imprecise_rates_.size() == kRepeatedProbeCount)
+    imprecise_rates_.erase(imprecise_rates_.begin());
+  imprecise_rates_.push_back(result.rate);
+  const auto [min_rate, max_rate] = std::ranges::minmax(imprecise_rates_);
+  return imprecise_rates_.size() < kRepeatedProbeCount ||
+         min_rate < max_rate.ScaleBy(kMinRepeatedRateFraction);
 }
 
 void LinkEstimator::HandlePass(const ProbeGoal& goal, const ProbeResult& result, Instant now) {
@@ -211,7 +242,9 @@ void LinkEstimator::HandleSaturation(const ProbeResult& result, std::optional<Ra
       next_probe_time_ = now;
       return;
     }
+    const Rate former_limit = limit_;
     SetLimit(rate, now);
+    if (!result.is_precise) imprecise_drop_ = {now, former_limit};
   }
   measured_ = ComputeTarget();
 }
@@ -250,6 +283,7 @@ void LinkEstimator::SetLimit(Rate limit, Instant now) {
   limit_ = std::max(limit, configured_ / 100);
   measured_ = std::min(measured_, limit_);
   pacing_.SetLimit(limit_);
+  imprecise_drop_.reset();
   recovery_start_.reset();
   next_recovery_probe_time_ = now + kRecoveryProbeInterval;
   next_remeasurement_time_ = now + kRemeasurementInterval;

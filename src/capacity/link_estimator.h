@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include "capacity/link_probe.h"
 #include "capacity/pacing_policy.h"
@@ -27,20 +28,28 @@ class LinkEstimator {
   pb::LinkCapacity GetCapacity() const;
   // The goodput at which media may be sent now. It can change with each sample.
   Rate GetPacingRate() const { return pacing_.GetRate(); }
-  // The value of LinkSample::has_opposite_drop for the node's other link.
-  bool HasRecentDrop(Instant now) const;
+  // Sets the fields that describe this link in a sample of the node's other link.
+  void DescribeAsOpposite(LinkSample& sample) const;
   // The goodput that media has recently left unused.
   Rate GetIdleRate() const { return std::max(GetPacingRate() - media_rate_, Rate()); }
 
  private:
+  struct ImpreciseDrop {
+    Instant time;
+    Rate former_limit;
+  };
+
   bool IsLoaded() const { return demand_ > limit_ / 2; }
   // The rate that probes should confirm: the demand plus headroom, changed only in large steps.
   Rate ComputeTarget() const;
   Instant GetProbeTime() const;
   void HandleOppositeDrop(Instant now);
+  void RevokeImpreciseDrop(Instant now);
   void StartProbe(const LinkSample& sample);
   void ApplyProvisionalRate();
   void FinishProbe(const ProbeResult& result, Instant now);
+  // Whether delayed acknowledgements may explain `result`. Call once for each probe.
+  bool CheckAcknowledgementLimit(const ProbeResult& result);
   void HandlePass(const ProbeGoal& goal, const ProbeResult& result, Instant now);
   void HandleSaturation(const ProbeResult& result, std::optional<Rate> previous_rate, Instant now);
   void HandleRemeasurement(Rate rate, Instant now);
@@ -63,7 +72,11 @@ class LinkEstimator {
   std::optional<LinkSample> probe_start_;  // Of the current or last probe.
   // The result of the last probe, if it needs a second one.
   std::optional<Rate> unconfirmed_limit_;
-  Instant measurement_time_;  // When the last probe ended.
+  bool has_opposite_deep_drop_ = false;
+  // Of the consecutive imprecise, saturated probes during a deep drop of the opposite direction.
+  std::vector<Rate> imprecise_rates_;
+  std::optional<ImpreciseDrop> imprecise_drop_;  // The last change of limit_, if it was one.
+  Instant measurement_time_;                     // When the last probe ended.
   Instant next_probe_time_;
 
   // A loaded link is sampled between probes too. An unexplained backlog starts the next one early.

@@ -77,7 +77,8 @@ std::optional<ProbeResult> LinkProbe::AddSample(const LinkSample& sample, bool h
   if (fit && IsConclusive(*fit)) {
     return ProbeResult{.kind = ProbeResult::Kind::kSaturated,
                        .rate = ComputeCapacity(*fit),
-                       .max_rate = ComputeMaxCapacity(*fit)};
+                       .max_rate = ComputeMaxCapacity(*fit),
+                       .is_precise = fit->rate > Rate() && IsPrecise(*fit)};
   }
   const Duration timeout =
       goal_.is_remeasurement && !fit ? kRampTime + kMinMeasurementWindow : kMeasurementTimeout;

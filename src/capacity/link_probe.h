@@ -31,6 +31,7 @@ struct ProbeResult {
   Rate rate;
   Bytes undelivered_padding;  // Only if kPassed: the least of the last 40 ms.
   Rate max_rate;  // Only if kSaturated: an upper bound, even if the rate was noisy or changing.
+  bool is_precise = false;  // Only if kSaturated: the rate was steady.
 };
 
 // One test of a link. It ends after 40 ms if the link carries the required rate, and otherwise

@@ -27,4 +27,11 @@ void ApplyDeliveryLimit(Rate limit, pb::LinkCapacity& capacity);
 // The capacity of a node that does not measure. `ingress_wire_rate` is 0 for an origin.
 pb::NodeCapacity MakeConfiguredCapacity(Rate egress_wire_rate, Rate ingress_wire_rate);
 
+// After a deep drop, a link's queue holds so much time that padding alone delays and drops media,
+// and the acknowledgements of the opposite direction.
+inline bool IsDeepDrop(Rate limit, Rate nominal) {
+  constexpr double kMaxRemainingFraction = 0.3;
+  return limit < nominal.ScaleBy(kMaxRemainingFraction);
+}
+
 }  // namespace wavelength

@@ -29,6 +29,8 @@ struct LinkSample {
   Bytes media_submitted;
   bool is_media_backlogged = false;
   bool has_opposite_drop = false;  // The limit of the node's other link has just fallen.
+  // The node's other link, which carries this one's acknowledgements, has lost most of its rate.
+  bool has_opposite_deep_drop = false;
   PaddingStatus padding;
 
   Bytes GetTotalDelivered() const { return media_delivered + padding_delivered; }

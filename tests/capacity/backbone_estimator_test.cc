@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <array>
+
 #include "capacity/link_rates.h"
 
 namespace wavelength {
@@ -46,6 +48,16 @@ class ModelBackbone {
         orders_.clear();
       }
     }
+  }
+
+  // Replaces the estimator by that of a new leader, which has only the durable estimates.
+  void ReplaceLeader(std::optional<Rate> declared_rate) {
+    const std::array estimates{GetEstimate(0), GetEstimate(1), GetEstimate(2)};
+    estimator.emplace(layout_);
+    estimator->AddLink(kAllPaths, declared_rate).RestoreEstimate(estimates[0], now_);
+    estimator->AddLink(kFirstDownlink, std::nullopt).RestoreEstimate(estimates[1], now_);
+    estimator->AddLink(kSecondDownlink, std::nullopt).RestoreEstimate(estimates[2], now_);
+    orders_.clear();
   }
 
   // In Gb/s. The limit is 0 if it is unknown.
@@ -107,6 +119,23 @@ TEST(BackboneEstimatorTest, DetectsADropWithinOneSecondAtAnyPhaseWhateverTheMedi
         ASSERT_EQ(backbone.GetLimit(1), 0);
         ASSERT_EQ(backbone.GetLimit(2), 0);
       }
+    }
+  }
+}
+
+TEST(BackboneEstimatorTest, ANewLeaderUsesOnlyItsOwnMeasurements) {
+  for (const std::optional<Rate> declared_rate : {std::optional(10_Gbps), std::optional<Rate>()}) {
+    for (const Rate capacity : {6_Gbps, 10_Gbps}) {
+      ModelBackbone backbone(kAllPaths, declared_rate);
+      backbone.SetLoad(9_Gbps, 7_Gbps);
+      backbone.RunFor(2s);
+      backbone.capacity = capacity;
+      backbone.ReplaceLeader(declared_rate);
+      for (Duration time{}; time < 250ms; time += 10ms) {
+        ASSERT_LE(backbone.GetMeasured(0), capacity / 1_Gbps) << time.count();
+        backbone.RunFor(10ms);
+      }
+      EXPECT_GE(backbone.GetMeasured(0), 0.9 * (capacity / 1_Gbps));
     }
   }
 }

@@ -41,6 +41,7 @@ class ModelLink {
         observed.media_delivered = acknowledged.media_delivered;
         observed.padding_delivered = acknowledged.padding_delivered;
         observed.has_opposite_drop = has_opposite_drop;
+        observed.has_opposite_deep_drop = has_opposite_deep_drop;
         observed.is_media_backlogged &= reports_media_backlog;
         observed.media_delivered -= max_counter_lag.ScaleBy(random_.DrawUniform());
         const Bytes total = sample_.media_delivered + sample_.padding_delivered;
@@ -65,6 +66,7 @@ class ModelLink {
   bool reports_media_backlog = true;  // An ingress link does not.
   Duration acknowledgement_delay{};
   bool has_opposite_drop = false;
+  bool has_opposite_deep_drop = false;
   Bytes max_counter_lag;
   Bytes packet_size = 1_B;  // The counters advance in steps of this size.
   int limit_change_count = 0;
@@ -181,6 +183,44 @@ TEST(LinkEstimatorTest, ADropOfTheOppositeDirectionReplacesTheSecondProbe) {
     link.has_opposite_drop = true;
     link.RunFor(500ms);
     EXPECT_NEAR(link.GetLimit(), capacity, 0.01);
+  }
+}
+
+// Lost acknowledgements let TCP send only in bursts, at a tenth of the link's rate in total.
+void RunWithAcknowledgementLoss(ModelLink& link, Duration duration) {
+  for (Duration time{}; time < duration; time += 100ms) {
+    link.capacity = 0.01;
+    link.RunFor(80ms);
+    link.capacity = 0.46;
+    link.RunFor(20ms);
+  }
+}
+
+TEST(LinkEstimatorTest, ADeepDropOfTheOppositeDirectionLowersOnlyTheMeasuredRate) {
+  ModelLink link(0.6, 0.05);
+  link.has_opposite_deep_drop = true;
+  RunWithAcknowledgementLoss(link, 1400ms);
+  EXPECT_LT(link.GetMeasured(), 0.3);
+  EXPECT_EQ(link.limit_change_count, 0);
+}
+
+TEST(LinkEstimatorTest, ADeepDropOfTheOppositeDirectionRevokesARecentImpreciseDrop) {
+  ModelLink link(0.6, 0.05);
+  RunWithAcknowledgementLoss(link, 1s);
+  ASSERT_LT(link.GetLimit(), 0.3);
+  link.has_opposite_deep_drop = true;
+  RunWithAcknowledgementLoss(link, 200ms);
+  EXPECT_NEAR(link.GetLimit(), 1, 0.001);
+}
+
+TEST(LinkEstimatorTest, DetectsADeepDropOfBothDirections) {
+  for (const Bytes max_counter_lag : {0_B, 8_MiB}) {
+    ModelLink link(1, 0.9);
+    link.has_opposite_deep_drop = true;
+    link.max_counter_lag = max_counter_lag;
+    link.capacity = 0.2;
+    link.RunFor(max_counter_lag == 0_B ? 350ms : 3s);
+    EXPECT_NEAR(link.GetLimit(), 0.2, 0.04) << max_counter_lag.count();
   }
 }
 

@@ -130,6 +130,11 @@ std::vector<pb::PathProbeOrder> BackboneEstimator::PlanProbe(const NodeLimits& l
     if (now >= links_[index].GetRemeasurementTime())
       measured_paths.FillPaths(link_paths_[index], 1);
   }
+  // A new leader has no earlier probes that cover a window with little media.
+  for (size_t index = 0; index < links_.size() && suspects_.empty(); ++index) {
+    if (links_[index].estimate().measured < links_[index].GetRestoredRate(now))
+      measured_paths.FillPaths(link_paths_[index], 1);
+  }
   pb::PathProbeOrder common_order;
   common_order.set_is_long(!suspects_.empty() || is_remeasurement);
   common_order.set_round_trip_us(round_trip_.count());

@@ -49,11 +49,13 @@ void SharedLinkEstimator::RestoreEstimate(const SharedLinkEstimate& estimate, In
     estimate_.limit = estimate.limit;
     if (!has_configured_rate_) estimate_.nominal = estimate.nominal;
   }
-  estimate_.measured = std::min(estimate.measured, GetUpperBound());
-  measurements_ = {{now + kMeasurementLifetime, estimate_.measured}};
-  estimate_.is_suspected = estimate.is_suspected;
+  restored_measurement_ = {now + kMeasurementLifetime, estimate.measured};
   next_remeasurement_time_ = now + kRemeasurementInterval;
   hold_down_ = kMinRecoveryHoldDown;
+}
+
+Rate SharedLinkEstimator::GetRestoredRate(Instant now) const {
+  return now < restored_measurement_.expiry ? restored_measurement_.rate : Rate();
 }
 
 void SharedLinkEstimator::SetDemand(Rate demand) { demand_ = AddSlack(demand); }
@@ -139,8 +141,9 @@ void SharedLinkEstimator::ExpireMeasurements(Instant now) {
 void SharedLinkEstimator::HandleSuspicion(Rate carried, Instant now) {
   const Rate rate = carried.ScaleBy(1 - kShortProbeError);
   estimate_.is_suspected = carried < demand_;
-  if (estimate_.measured > rate && !has_configured_rate_) {
-    estimate_.nominal = std::max(estimate_.nominal, std::min(estimate_.measured, demand_));
+  const Rate former_rate = std::max(estimate_.measured, GetRestoredRate(now));
+  if (former_rate > rate && !has_configured_rate_) {
+    estimate_.nominal = std::max(estimate_.nominal, std::min(former_rate, demand_));
   }
   estimate_.measured = std::min(estimate_.measured, rate);
   measurements_ = {{now + kMeasurementLifetime, estimate_.measured}};

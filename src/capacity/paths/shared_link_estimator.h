@@ -35,7 +35,8 @@ class SharedLinkEstimator {
   // `max_rate` is the configured rate, or else the most that the nodes behind the link can carry.
   SharedLinkEstimator(Rate max_rate, bool has_configured_rate, double byte_scale);
 
-  // Continues from the estimate of a former leader.
+  // Continues from the estimate of a former leader. `measured` stays 0 until the next probe,
+  // because the link may have dropped during the takeover.
   void RestoreEstimate(const SharedLinkEstimate& estimate, Instant now);
   // The rate that all shards have reserved or requested, with the slack subtracted.
   void SetDemand(Rate demand);
@@ -57,6 +58,8 @@ class SharedLinkEstimator {
   void HandleNodeLimits(Rate node_rate, Instant now);
   void ExpireMeasurements(Instant now);
 
+  // The former leader's `measured` during the first second after a takeover, and otherwise 0.
+  Rate GetRestoredRate(Instant now) const;
   bool IsFull(Rate carried) const;
   const SharedLinkEstimate& estimate() const { return estimate_; }
   Rate demand() const { return demand_; }
@@ -81,6 +84,7 @@ class SharedLinkEstimator {
   Rate demand_;
   SharedLinkEstimate estimate_;
   std::deque<Measurement> measurements_;
+  Measurement restored_measurement_;  // Of the former leader. It admits nothing.
   bool is_rising_ = true;
   bool is_binding_ = false;  // The limit restricted the last probe.
 

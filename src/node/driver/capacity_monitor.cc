@@ -170,9 +170,9 @@ class ProbingMonitor final : public PassiveMonitor {
         continue;
       }
       LinkSample sample = link.TakeSample();
-      sample.has_opposite_drop = std::ranges::any_of(links_, [&](const MeasuredLink& other) {
-        return &other != &link && other.estimator.HasRecentDrop(sample.time);
-      });
+      for (const MeasuredLink& other : links_) {
+        if (&other != &link) other.estimator.DescribeAsOpposite(sample);
+      }
       spdlog::trace(
           "{} sample: time_us {} media {} padding {} state {} outstanding {} backlog {:d} "
           "pacing_bps {}",

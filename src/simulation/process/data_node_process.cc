@@ -88,9 +88,9 @@ Instant DataNodeProcess::Flush() {
       SimulatedLink& link = &estimator == &estimators_.front() ? host().egress : host().ingress;
       LinkSample sample = link.TakeSample(world().clock.now());
       sample.time = now();
-      sample.has_opposite_drop = std::ranges::any_of(estimators_, [&](const LinkEstimator& other) {
-        return &other != &estimator && other.HasRecentDrop(now());
-      });
+      for (const LinkEstimator& other : estimators_) {
+        if (&other != &estimator) other.DescribeAsOpposite(sample);
+      }
       link.TransmitBytes(estimator.HandleSample(sample).size, world().clock.now(),
                          TrafficKind::kOwnPadding);
       SetPacingRates(estimators_.front().GetPacingRate(), estimators_.back().GetPacingRate());

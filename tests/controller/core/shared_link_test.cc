@@ -77,6 +77,17 @@ TEST_F(SharedLinkTest, LatePathsToAllRelaysLimitTheirOriginUntilTheyRecover) {
   EXPECT_EQ(GetLoggedLimit("origin-0"), 10'000);
 }
 
+TEST_F(SharedLinkTest, ADeepDropThatProbesHaveMeasuredExplainsLatePaths) {
+  ScriptedNode& relay = shard_.GetNode("relay-0");
+  relay.link_rate = 100_Mbps;
+  relay.amend_acknowledgement = [](const pb::NodeCommand&, pb::NodeMessage& message) {
+    message.mutable_capacity()->mutable_ingress()->set_nominal_bps((1_Gbps).count());
+  };
+  shard_.RunFor(4s);
+  ReportLatePaths(1, 3s);
+  EXPECT_EQ(GetLoggedLimit("origin-0->relay-0"), 0);
+}
+
 TEST_F(SharedLinkTest, OneLatePathLimitsOnlyAnInferredLink) {
   shard_.RunFor(4s);
   ReportLatePaths(1, 2s);

@@ -112,7 +112,8 @@ DeliveryMonitor::LinkView DeliveryMonitor::ViewLink(ResourceId link) const {
           .used = Rate(is_reachable ? reported.used_bps() : 0),
           .share_ppm = node.record.share_ppm(),
           .drop_time = node.severe_drop_time,
-          .is_reachable = is_reachable};
+          .is_reachable = is_reachable,
+          .has_deep_drop = IsDeepDrop(Rate(reported.limit_bps()), Rate(reported.nominal_bps()))};
 }
 
 void DeliveryMonitor::SetLimit(ResourceId link, Rate limit) {
@@ -132,7 +133,7 @@ void DeliveryMonitor::ExplainLatePaths() {
     const LinkView view = ViewLink(link);
     const Rate used = std::max(view.used, ExtrapolateShare(late_rate, view.share_ppm));
     if ((view.limit > Rate() && used >= view.limit.ScaleBy(kMinFullFraction)) ||
-        view.drop_time > context_.ledger_time() - kDropBacklogTime) {
+        view.has_deep_drop || view.drop_time > context_.ledger_time() - kDropBacklogTime) {
       full_links.insert(link);
     }
     const auto limit = limits_.find(link);

@@ -34,6 +34,7 @@ class DeliveryMonitor {
     uint32_t share_ppm = 0;
     std::optional<LedgerTime> drop_time;
     bool is_reachable = true;
+    bool has_deep_drop = false;  // According to the probes of a node's link.
   };
 
   // The origins' egress links, then the relays' ingress links, then the shared links.

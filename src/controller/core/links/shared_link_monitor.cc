@@ -45,8 +45,7 @@ void SharedLinkMonitor::AddLink(SharedLinkIndex index) {
   const PathSet paths = SelectPaths(context_.options.layout, record);
   if (!context_.options.layout.is_measured || paths.size() == 0) return;
   SharedLinkEstimate estimate{.measured = AddSlack(Rate(record.capacity().measured_bps())),
-                              .nominal = AddSlack(Rate(record.capacity().nominal_bps())),
-                              .is_suspected = record.is_suspected()};
+                              .nominal = AddSlack(Rate(record.capacity().nominal_bps()))};
   if (record.probed_limit_bps() != 0) estimate.limit = AddSlack(Rate(record.probed_limit_bps()));
   estimator_.AddLink(paths, FindConfiguredRate(record.name()))
       .RestoreEstimate(estimate, context_.now);
@@ -151,7 +150,7 @@ void SharedLinkMonitor::PublishCapacity(SharedLinkIndex index, Rate delivery_lim
         estimate->limit ? *estimate->limit
                         : layout.ComputeMaxRate(SelectPaths(layout, record)) * kUnknownLimitFactor;
     Rate measured = estimate->measured;
-    if (!estimate->is_suspected && HasRecentRelayOutage(table_[index])) {
+    if (measured > Rate() && !estimate->is_suspected && HasRecentRelayOutage(table_[index])) {
       const Rate former = AddSlack(Rate(table_[index].record.capacity().measured_bps()));
       measured = std::max(measured, std::min(former, limit));
     }
