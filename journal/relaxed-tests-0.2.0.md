@@ -22,6 +22,7 @@ is newly skipped. On the `ideal` network the simulation's time limits are those 
 | A drop counts as detected at the first `capacity_drop` change of one of the link's streams, as well as at a logged limit below the reservations | Justified for an undeclared link, which has no limit of its own. It is looser than needed for a node's link, where a change caused by another link can count. The 2 s to clear it are unchanged |
 | An admission whose next record is a `rollback` is left out of the ledger | Justified: the viewer is never told of it |
 | A failover, seek or resume over the shaper is a late detection (P3), not an overbooking (P1), if it fits the measurement. Overlapping faults and `poor` excuse that | Not looser than 0.1.1, which ignored every such change after a drop |
+| On a relay that has lost its origins, a cached stream's failover is timed from its last byte also if the viewer connected after the failure | Justified: the relay served that viewer until the drain. An uncached stream is still timed from the failure |
 | `max_estimate_error` is 0 for a link without a logged limit | The figure says nothing about undeclared links, so their drop cases do not test that target |
 
 Stricter: overlapping faults no longer excuse an overbooked link, and buffers and shared links are checked after every change.
