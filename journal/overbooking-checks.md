@@ -46,6 +46,10 @@ always under overlapping faults:
   weaker than the rule above, because overlapping faults excuse P3. An admission never gets this treatment.
 - One shard raises its load within its own share, while another is still above its share.
 
+Long sweeps also found two faults that 500 seeds do not show. A new leader admitted plays on the shared
+links' measurements from the log, however old they were. And in 4 of 50,000 seeds a stock player got a frame
+of two renditions, because a resume without a position switched renditions at an estimated offset.
+
 ## Reservations above the measurement
 
 A shaper is not the only limit: an origin without CPU time carries less than its link. The simulation models
