@@ -14,7 +14,7 @@ set_target_properties(wavelength_client_shared PROPERTIES
   SOVERSION ${PROJECT_VERSION_MAJOR})
 
 set(package_directory ${CMAKE_INSTALL_LIBDIR}/cmake/wavelength)
-write_basic_package_version_file(wavelength-config-version.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(wavelength-config-version.cmake COMPATIBILITY SameMajorVersion)
 install(TARGETS wavelength_client_shared EXPORT wavelength-config
   LIBRARY COMPONENT client
   INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
