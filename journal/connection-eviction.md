@@ -61,3 +61,27 @@ controllers were mostly idle and the failures recurred each minute. That fits a 
 it then also holds connections to the standby for 60 s, but it was not confirmed. Earlier runs of that kind had up to 29 stops
 answered with `unknown_stream`, which were not traced; a forwarded `DELETE` that is repeated would explain them. With stops
 as frequent as plays, each on a new connection, no run on one machine kept up.
+
+## Idle connections from the viewer's address
+
+`up --loopback` on 8 cores. Each idle connection to the leader had made one request; the
+leader kept 16,000. A failover counts from the start of `wavelength fault kill`, which itself takes 20 to 47 ms, until media
+arrives from another relay. Each cell is one run of the current client and one of 0.1.1, in ms. None stalled.
+
+| Idle connections | TLS | Admission | Failover |
+|---|---|---|---|
+| 0 | No | 9, 9 | 27, 28 |
+| 17,000 | No | 7, 8 | 25, 25 |
+| 25,000 | No | 7, 10 | 34, 33 |
+| 17,000, opened after the play | No | | 28, 30 |
+| 0 | Yes | 10, 18 | 44, 35 |
+| 17,000 | Yes | 10, 15 | 51, 46 |
+| 17,000, opened after the play | Yes | | 56, 70 |
+
+## Overload
+
+The last run under "Result" measured the load generator: in a reproduction it sat at its descriptor limit while the controllers used 0.3 cores.
+With the leader pinned to one core at 2,000 plays a second, goodput held, but failover calls took a median of 5.6 s, which breaks P5. Before its handshake a
+failover looks like a play, except for its address. A prototype that served the addresses of admitted viewers first answered 274 of 291 such calls within
+0.31 s, and the rest with a 503. It is not in the product. For each of 100 stops that got `unknown_stream`, the stream's last audit event was that stop, so
+those were repeated requests and not lost admissions.
