@@ -9,6 +9,7 @@ find_package(spdlog REQUIRED)
 find_package(CLI11 REQUIRED)
 find_package(tomlplusplus REQUIRED)
 find_package(GTest REQUIRED)
+find_package(GnuTLS REQUIRED)  # Only for tests.
 find_package(rapidcheck REQUIRED)
 find_package(benchmark REQUIRED)
 find_package(PkgConfig REQUIRED)
@@ -17,3 +18,10 @@ pkg_check_modules(nghttp2 REQUIRED IMPORTED_TARGET libnghttp2)
 pkg_check_modules(tcmalloc REQUIRED IMPORTED_TARGET libtcmalloc_minimal)
 pkg_check_modules(prometheus REQUIRED IMPORTED_TARGET prometheus-cpp-core)
 find_library(CSV_LIBRARY csv REQUIRED)
+
+# libipsec-mb exists only for x86-64. Without it, OpenSSL protects all TLS records.
+string(COMPARE EQUAL "${CMAKE_SYSTEM_PROCESSOR}" x86_64 is_x86_64)
+option(WAVELENGTH_IPSEC_MB "Protect TLS 1.3 records with libipsec-mb" ${is_x86_64})
+if(WAVELENGTH_IPSEC_MB)
+  find_library(IPSEC_MB_LIBRARY IPSec_MB REQUIRED)
+endif()

@@ -13,13 +13,13 @@ macro(wavelength_add_layer)
   list(APPEND WAVELENGTH_LOWER_MODULES ${ARGN})
 endmacro()
 
-# wavelength_add_module(NAME [MODULES module...] [LIBRARIES target...])
+# wavelength_add_module(NAME [MODULES module...] [LIBRARIES target...] [TEST_SHARD_COUNT count])
 #
 # Defines the static library wavelength_NAME from the sources below src/NAME, and the executable
 # NAME_test from those below tests/NAME. The library's include path holds only itself and MODULES,
-# so an include that violates the layering does not compile.
+# so an include that violates the layering does not compile. CTest runs the shards in parallel.
 function(wavelength_add_module name)
-  cmake_parse_arguments(PARSE_ARGV 1 ARG "" "" "MODULES;LIBRARIES")
+  cmake_parse_arguments(PARSE_ARGV 1 ARG "" "TEST_SHARD_COUNT" "MODULES;LIBRARIES")
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc *.h)
   add_library(wavelength_${name} STATIC ${sources})
   set_target_properties(wavelength_${name} PROPERTIES LINKER_LANGUAGE CXX)
@@ -42,7 +42,16 @@ function(wavelength_add_module name)
     add_executable(${name}_test ${test_sources})
     target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR})
     target_link_libraries(${name}_test PRIVATE wavelength_${name} GTest::gmock_main rapidcheck)
-    add_test(NAME ${name} COMMAND ${name}_test)
+    if(ARG_TEST_SHARD_COUNT)
+      math(EXPR last_index "${ARG_TEST_SHARD_COUNT} - 1")
+      foreach(index RANGE ${last_index})
+        add_test(NAME ${name}/${index} COMMAND ${name}_test)
+        set_tests_properties(${name}/${index} PROPERTIES ENVIRONMENT
+          "GTEST_TOTAL_SHARDS=${ARG_TEST_SHARD_COUNT};GTEST_SHARD_INDEX=${index}")
+      endforeach()
+    else()
+      add_test(NAME ${name} COMMAND ${name}_test)
+    endif()
     add_dependencies(unit_tests ${name}_test)
   endif()
 endfunction()

@@ -10,7 +10,9 @@ paths:
       summary: Admit, queue or refuse a stream
       security: [{}, {viewerToken: []}]
       parameters:
+        - {name: awaits_burst, in: query, schema: {enum: [0, 1]}}
         - {name: Idempotency-Key, in: header, schema: {type: string}}
+        - {name: sequence, in: query, schema: {type: integer}}
       requestBody:
         required: true
         content:
@@ -99,7 +101,7 @@ paths:
         - {name: failed_relay, in: query, schema: {type: string}}
         - {name: sequence, in: query, schema: {type: integer}}
       responses:
-        "302": {description: Location is a signed URL on a relay}
+        "302": {description: Location is a signed URL on a relay; Wavelength-Backup-Relay-Url names its backup}
         default: {$ref: "#/components/responses/Problem"}
   /v1/titles:
     get:
@@ -484,6 +486,17 @@ components:
               state: {$ref: "#/components/schemas/State"}
               wait_s: {type: number}
               media_url: {type: string}
+              heartbeat_url:
+                type: string
+                description: On the stream's relay. A POST to it keeps the stream; it gives no media.
+              relay_media_url:
+                type: string
+                description: >-
+                  The signed URL to which media_url would now redirect for offset 0. Request it at once.
+                  Absent if the playback has had a connection, or needs a new plan.
+              backup_relay_url:
+                type: string
+                description: With relay_media_url, the base URL of the backup relay, if there is one.
               rendition: {type: integer}
               relay: {type: string}
               origin: {type: string}
@@ -658,7 +671,8 @@ components:
         shards:
           type: array
           items:
-            patternProperties: {"^(stream|queued|paused|suspended|stalled)_count$": {type: integer}}
+            patternProperties:
+              "^(stream|cache_fill|queued|paused|suspended|stalled)_count$": {type: integer}
             properties:
               name: {type: string}
               shard: {type: integer}
@@ -666,10 +680,13 @@ components:
               available: {type: boolean}
               epoch: {type: integer}
               sequence: {type: integer}
+              is_shared_by_setting:
+                description: The shard's settings, each with whether every shard must have it
+                additionalProperties: {type: boolean}
         nodes:
           type: array
           items:
-            patternProperties: {"^(stream|unprotected)_count$": {type: integer}}
+            patternProperties: {"^(stream|cache_fill|unprotected)_count$": {type: integer}}
             properties:
               name: {type: string}
               role: {enum: [relay, origin]}

@@ -17,3 +17,15 @@ Run 2 had three needless takeovers within 30 s while the machine was most loaded
 isolated. Run 3 had a higher CPU weight than the other work on the machine; runs 1 and 2 did not.
 `nice` alone had done nothing, because the kernel's automatic scheduling groups weigh process
 sessions, not processes.
+
+## 0.1.1 against `d489dfe`
+
+`main_job` for 60 s, alternately: `byte_scale` 1, `ideal`, no TLS, before start bursts. Every run carried 5,234 viewers with no violation. Each release ran on
+its own testbed, and that of 0.1.1 has shared connections and unshaped acknowledgements.
+
+| | `d489dfe` | 0.1.1 |
+|---|---|---|
+| Decision p99, ms | 26.4/26.1/27.9 | 7.2/8.5/8.6 |
+| Startup p99, ms | 831/832/831 | 810/813/813 |
+| Relay cores | 2.36/2.54/2.40 | 1.86/1.98/2.02 |
+| Origin cores | 1.12/1.21/1.14 | 0.83/0.88/0.91 |

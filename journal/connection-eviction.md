@@ -83,5 +83,5 @@ arrives from another relay. Each cell is one run of the current client and one o
 The last run under "Result" measured the load generator: in a reproduction it sat at its descriptor limit while the controllers used 0.3 cores.
 With the leader pinned to one core at 2,000 plays a second, goodput held, but failover calls took a median of 5.6 s, which breaks P5. Before its handshake a
 failover looks like a play, except for its address. A prototype that served the addresses of admitted viewers first answered 274 of 291 such calls within
-0.31 s, and the rest with a 503. It is not in the product. For each of 100 stops that got `unknown_stream`, the stream's last audit event was that stop, so
+0.31 s, and the rest with a 503. [Session tickets](handshake-priority.md) have since extended it. For each of 100 stops that got `unknown_stream`, the stream's last audit event was that stop, so
 those were repeated requests and not lost admissions.

@@ -148,3 +148,30 @@ which streams those are. It costs suspensions only where the floors fit.
 
 Another 48 runs each at 85, 90 and 95% had no stall. At 97%, 48 runs had 906 violations while `d` was limited to 1.5 s, and
 35 with a limit of 4 s for an egress link. At 99% they have 167. The simulated sockets then hold over 6 s of the link.
+
+The stalls at 99% were not those of streams that had kept playing. In all four traces, a suspended stream resumed after 5 s behind a queue of
+7 to 8 s. The link now stays closed for the reported queue (`cc6467b`). Under `profile`, on `ideal` and `rural`, 5 of 16 runs had a stall before and
+none after. Under `peak` 1 of 16 still had one, of 0.3 s: a viewer resumed with 1.1 s of video, and its first read took 0.5 s.
+
+## On `rural`
+
+With `bench`, one run each, the 80% drop had 3 stalls and the 90% drop 7.
+
+| Trace | Change |
+|---|---|
+| The relay estimated 2.1 s of guard time before a switch, where the client had 0.5 s. The origin answered at that deadline | Plans state the decode times until a switch or a deferral has ended |
+| With those only up to the switch, the other streams' cautious estimates came first, and a read waited 2.9 s | They cover the deferral too |
+| A deferral began behind the sent offset, so nothing was due for 1.9 s and the client timed out | Such a stream gets keepalive bytes |
+| A longer startup reached the client 50 ms after it had begun to play | It needs time for a retransmission |
+
+Of the next 10 runs, 6 had no stall, and the others 1, 5, 47 and 128. In the last two, many buffers ran empty together about 5 s after the drop.
+We then logged the origin's link from 2 to 10 s after the drop, in three runs at each depth:
+
+| Variant | Padding, of the limit | Least buffered video, ms | Stalls |
+|---|---|---|---|
+| Unchanged | 7 to 10% | 148 to 384 | 0 |
+| No backoff of the pacer | 4 to 7% | 163 to 454 without stalls | 75 and 42 in two runs |
+| 7% more of the link left free for 5 s | 6 to 12% | 369 to 506 without stalls | 91 in a run that lost 56% of its CPU time |
+
+Media got about 92% of the limit, because probes filled what the pacer withheld. The free capacity suspended up to 13 more streams in the other runs,
+and was not kept: [padding now yields to waiting media](capacity-probes.md).

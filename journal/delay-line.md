@@ -30,7 +30,7 @@ The report now has `max_delay_line_lateness_ms`, and every figure here is from a
 
 Each line then had one thread for each Gb/s, which was too few. A write to a TUN device runs the whole receive path, and slow
 links have 1,500-byte packets. On one slow machine a `rural` run was 132 ms late, the cluster took that for a drop, and 170 stalls followed.
-So the product does not tolerate a path whose delay jumps that much. With a thread for each 300 Mb/s the same seed had none there in a shorter run.
+So the product did not tolerate that run; [deliberate jumps](startup-stalls.md#delay-jumps) were measured later. With a thread for each 300 Mb/s the same seed had none there in a shorter run.
 
 | `rural`, 900 Mb/s of relays, seed 11, 50 s, one run on each of four machines; CUBIC, BBR | One thread | Three |
 |---|---|---|
@@ -65,3 +65,27 @@ The same machines then ran `regional` at commit `c7fcd69`, with an undeclared ca
 500 to 300 Mb/s under 179 viewers. The drop was detected in 0.65 s and cleared in 0.73 s, with no violation, and `status` named
 `site-0/uplink`. Two things were wrong. Before the drop, no new viewer started for about 15 s while the link was about half full; the cause was not
 traced. And once the load had ended, the link's limit read 355 Mb/s; that cap lets short bursts pass.
+
+## A second check on separate machines
+
+15 virtual machines with an MTU of 1,500 bytes, TLS, CUBIC as the hosts' default, real traces, `byte_scale` 1, one run each. In the drops,
+on `regional`, a cap between the origins' and the relays' sites fell from 500 to 300 Mb/s for 12 s, under about 320 streams. Plain TCP
+carried 487 Mb/s through the first cap; the checker assumes 478.
+
+| Run | Commit | Admitted | Stalls | Detected; cleared, s | Full quality after the recovery, s | Other findings of `check` |
+|---|---|---|---|---|---|---|
+| Declared link | `f3ea508` | 358 | 0 | 0.66; 0.83 | 46 | 356 admissions "not in the log" |
+| Undeclared link | `f3ea508` | 364 | 0 | Limit lowered after 0.72 | 47 | After the recovery, 480.5 Mb/s reserved for 4 s |
+| Undeclared link | `98a3e1a` | 385 | 0 | 0.65; 0.86 | 32 | None |
+| `rural.toml`, 100 s | `98a3e1a` | 1,016 | 0 | | | None |
+
+The first run was checked with `--max-clock-offset-ms 30`. The controllers' clocks were then found to be 44 to 81 ms ahead of two load machines'. The others
+were checked with 120. The first could not be checked again, because its controllers had stopped.
+
+The second run's limit rose to 512 Mb/s after the recovery, 5% above the truth, and it inferred four links that do not exist. The cap gives each origin its own
+queue and lets bursts pass. The third run has the probes that count only the bytes that they sent themselves. Its limit also read too high for 16 s (519 Mb/s), but
+nothing was overbooked. The 15 s without an admission did not recur.
+
+From 30 to 45 s, the three drop runs played 78%, 82% and 79% of the link's goodput.
+
+On `rural`, decisions took 251 ms at the median and 551 ms at p99, and startups 1,298 and 1,896 ms.

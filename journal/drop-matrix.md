@@ -85,3 +85,10 @@ Five concurrent `bench` runs stalled en masse from the same moment, at a load av
 steady run, which had had no violation for 578 s. Two earlier runs had stalls that we also attribute to
 the machine: one before any fault, and a relay kill with 1 MiB clients whose decisions took 686 ms. Eight
 further relay kills with small buffers had no stall.
+
+## Eight cases at a time
+
+44 short cases ran on `regional` and `rural` with seed 7, eight at a time on 32 cores, alternately for `0710701` and `b2024b1`. Of the 88 runs, 35 and 24 had a violation.
+In most of those that the output kept, stalls began before the drop, above all with ten relays. We infer that the machine lacked CPU time, so this compares the commits but does not
+verify either. On `b2024b1`, `undeclared_one_path` was detected after 1.06 s and `declared_overlapping` after 1.53 s, one overcommitment lasted 2.98 s, and several shared-link cases
+changed a stream three or four times. These need a run with a machine for each case.

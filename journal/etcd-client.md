@@ -25,3 +25,6 @@ shares its sockets and TLS with every other connection, and nghttp2 does the pro
 setting is now passed as an environment variable, which they ignore, so no version detection is needed. The store's unit
 and integration tests pass on 3.4.23 and on 3.5.16. No build of 3.6 was at hand, so it is untested; its source still accepts
 `--experimental-peer-skip-client-san-verification`, the one other experimental flag.
+
+The supervisor now refuses every version but 3.4 and 3.5. It decides which disk may start by parsing etcd's write-ahead log, so
+an untested version risks confirmed writes, not only a failed start. To admit 3.6, run `store_test` and `test_store.py` on it.

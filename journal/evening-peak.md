@@ -120,3 +120,21 @@ not test whether that margin absorbs such a host.
 A profile put much of its time in iterating a `std::map` of failure loads, which is now a flat map. It
 checked 270,000 stream records in 3.5 s on a quiet machine. The earlier 20 s for 135,000 was on a busy
 one, so the two are not comparable.
+
+## Before release 0.2.0
+
+The first 85 s of `evening_peak.toml`, with 2,000 titles and no faults, played only 33,985 viewers at `a10a8d1`. It had no violation, and
+refused 117,379 plays with `no_cpu_time`. This is one run, during which the host withheld 284 CPU seconds. Relays took 10.6 cores,
+origins 7.5, viewers 2.4, controllers 1.8 and stores 1.6. The fall from 83,000 in release 0.1.1 was not traced, and that release was not
+run on the same machine. By the profile below, the origins' workers explain about 2 of their cores, so probes are the first suspect.
+
+A slice of 30 relays and 12 origins at `0710701`, with 13,839 viewers and 200 plays a second on 12 cores of a busy machine:
+
+| Threads | Cores |
+|---|---|
+| Relay workers | 2.1, of which 31% in user space |
+| etcd | 1.3 |
+| Origin workers | 0.9 |
+| Viewers; HTTP and probe servers; capacity measurement | 0.8 each |
+
+The largest items of our own code are a relay's hash table lookups, at 2% of the busy time together. No change was made for this scenario.

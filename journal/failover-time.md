@@ -130,3 +130,58 @@ With `benchmarks/soak relay_without_inbound --minutes 8 --seed 8301`, which has 
 
 Seeds 84014082 and 52020717 took 2.04 and 2.08 s, because a relay reset nobody unless two viewers were silent.
 It now resets a sole viewer too.
+
+## The tail in 50,000 seeds
+
+Of `simulate --seed 77000000 --seed-count 50000`, 19 seeds missed a failover target. We expected lost packets, but 11 of the 17
+kills were on `regional` or `ideal`. Several seeds had two causes; each is counted under the longer delay.
+
+| Seeds | Cause | Change |
+|---|---|---|
+| 10 | The first frame waited 0.25 to 0.66 s at the new relay, behind the leads and read-ahead of viewers that had connected earlier | The plan states where that frame ends. The relay reads just those bytes first, from the commit |
+| 4 | A lost packet, or handshakes through the relay's full queues, after a slow locate call | The client connects to the backup relay during the call |
+| 3 | The change waited 0.2 to 0.6 s for capacity. In the similar seeds that we traced, path probes still padded for the dead relay, filled the others' links and reported a drop | Probes are sized for the relays that are up |
+| 2 | A relay that was cut off from its viewers looked congested, so they were sent back to it | A relay reports that it has reset a viewer, and such a viewer moves at once |
+
+Only about 1 seed in 40 kills a relay. A temporary patch therefore made each seed kill one, on `ideal`, `regional` or `rural`, and end 5 s
+later. The table has percentiles of each seed's `max_failover_s`, in that order of the profiles. Other parts changed between rows, except
+from the third to the fifth.
+
+| Version | Missed targets | p50, s | p99, s |
+|---|---|---|---|
+| Before | 47 of 1,435 | 0.20, 0.37, 0.64 | 0.57, 0.80, 1.13 |
+| An upper bound of the first frame is served first | 14 of 960 | 0.24, 0.33, 0.56 | 0.53, 0.68, 0.97 |
+| An estimate instead, and the early connection | 3 of 672 | 0.19, 0.28, 0.45 | 0.46, 0.58, 0.88 |
+| And probes for the relays that are up | 1 of 672 | 0.18, 0.27, 0.44 | 0.39, 0.53, 0.80 |
+| And no probe for 0.7 s after a failure (not kept: it delays the detection of a drop) | 1 of 672 | 0.18, 0.26, 0.43 | 0.39, 0.53, 0.70 |
+| The fourth, and the first read ends with the frame | 3 of 1,443 | 0.13, 0.21, 0.37 | 0.31, 0.48, 0.77 |
+| The same from the viewer's own offset, after a shared link's `measured` became stricter (kept) | 6 of 1,436 | 0.13, 0.21, 0.38 | 0.37, 0.51, 0.81 |
+
+The keyframe table has no frame sizes, but its deviations bound every frame of an entry. That bound is about a keyframe's size, and serving it
+to every viewer filled the link again. The estimate is that size within a keyframe, and otherwise twice the entry's mean frame. The bound only
+extends the lead and the early deadlines of a reconnection.
+
+The same patch with silent faults had no miss, in 607 seeds with a failover before these changes and in 320 after them.
+
+### Three real runs over 3 s
+
+| Run | Cause |
+|---|---|
+| `relay_without_viewers` and `relay_without_origins` on `rural`: 3.23 and 3.07 s | The return to a relay that looked congested. In the second run about 94 viewers were sent back |
+| `origin3_relay_kill` on `regional`: 3.50 s | The viewer had had a startup lead, and its delayed schedule started 2.9 s behind its offset. The new relay sent nothing but keepalives |
+
+We first read the last as one frame of 600 KB, and took the first frame's start from the schedule. A simulated failover of 1.9 s then showed the real cause.
+
+### What remains
+
+| Misses of the last row | Cause |
+|---|---|
+| 4, of 0.52 to 1.75 s | The change waits for capacity, because a probe across the kill has lowered a shared link's `measured`. All have two shards. Our reading is that the shard that orders probes does not know of the other's relay failure |
+| 2, of 1.04 and 1.12 s on `rural` | The media request arrives 0.8 s late, which is the length of two retransmission timeouts in a row |
+
+On other seeds, 3 of 1,434 kills missed a target, and 1 of `simulate --seed 92000000 --seed-count 10000`. All four changes were planned twice, about 0.4 s
+apart, as after a wait for capacity. Two had one shard, so that reading is incomplete. One real run each on `rural` at
+`byte_scale` 1/16 had no violation: `relay_kill` took 0.72 s, `relay_without_origins` 1.58 s and `relay_without_viewers` 1.77 s.
+
+A second media request could hedge a late one. It was not built: a relay closes a stream's earlier connection, so a delayed first request would end
+the second's. The backup in a redirect can also be out of date, and the client then connects after the call as before.

@@ -58,7 +58,7 @@ taken, and a burst of acknowledgements could pass either. That fits the 50 machi
 The checker found a late detection in 2 of 7 runs before, and in 0 of 8 after, with 0.98 s at worst.
 **The estimate remains poor there: -53 to +13%,** where it was -23 to +18%. Each direction's queue also keeps
 the other from filling, so a part of the probe measures an idle link. One-way delays would tell the two
-apart, but need timestamps in the probe protocol, and were not tried.
+apart, but need timestamps in the probe protocol, and were [added later](uneven-acknowledgements.md).
 
 These had no clear effect in 2 to 4 runs each, and were reverted: restarting BBR on padding connections, and
 subtracting queued media from the first order. Adding the jitter of the deliveries to the padding gave 5 false

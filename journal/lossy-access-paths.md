@@ -42,7 +42,8 @@ that becomes slow after an hour is noticed at once.
 We then gave origins the same conditions, to have one rule. That was a mistake: a capacity probe's padding builds a queue
 on the path, so their restarts stopped, their reads were late, and the controller limited healthy paths. Side by side on
 `rural` (4 relays of 70 Mb/s, 50 s, `byte_scale` 1, one run each), 39 streams were shed with the conditions and 1 without.
-An origin's pacer already keeps it within its link, so it restarts unconditionally.
+An origin's pacer already keeps it within its link, so only a loss recovery stops its restarts. The same mistake later
+[stalled viewers](last-hop-behind-a-queue.md), and a queue now stops no restart.
 
 ## The guard margin
 
@@ -129,3 +130,37 @@ egress was played. Other code changed between the three builds.
 The 30 stalls came within 4 s, while the measured limit of the site's uplink fell from 831 to 171 Mb/s with no shaper on it.
 The 174 came in two bursts. We did not find out whether the estimate or the delay line was at fault, and did not trace
 the single stall.
+
+## Rebuffering on the open connection
+
+The early stall [above](#failovers) was a mistake. All four stalls that we traced in 40% egress drops with 1 MiB buffers on `rural` were
+early stalls after a silence timeout, and two failing seeds were early stalls in a drain. No node had failed in any.
+
+We compared the alternatives in simulation: `rural`, 3 relays of 150 Mb/s, 100 viewers with buffers of 0.5 to 4 MiB and 400 seeks
+an hour, and one relay isolated after 11 s. A seed fails if any stall ends over 3 s later.
+
+| Variant | Failing seeds |
+|---|---|
+| The early stall | 24 of 800 |
+| None; the controller plans a restart if the buffer cannot last | 247 of 800 |
+| And the client waits for its start lead on the new connection | 8 of 200 |
+| That wait without the controller's restart | 7 of 800 |
+| And the relay reads 240 ms before the viewer connects | 5 of 800 |
+| And a restart delay of 655 ms, not 800 | 3 of 800 |
+| And a bound on the startup of a delayed schedule | 6 of 700 |
+| And no second locate for a stall during the first (chosen) | 0 of 1,000 |
+
+The second locate found the stream in a startup, and got the plan of a start, with a delay of up to 13 s.
+
+A client that has waited is behind the relay's clock. It reads only what fits, and TCP holds the rest. We rejected a later
+reconnection to align the clocks: the clients concerned have the least video with which to survive one.
+
+A client of 0.1.1 still locates and connects twice. We emulated its rules in the client core:
+
+| Restart delay | 800 ms | 655 ms | 510 ms | 365 ms |
+|---|---|---|---|---|
+| Failing seeds of 80, no read before the connection | 38 | | 25 | 61 |
+| With that read | 22 | 7 (chosen) | 6 | |
+| With the controller's restart as well | 12 | 8 | 10 | |
+
+With the shortest delays, slow start leaves that client under 250 ms of video, and it starts again. **It can still miss the 3 s.**

@@ -63,3 +63,12 @@ Two seeds in long sweeps released a vanished viewer after 15.0 and 15.6 s. Both 
 a relay failure. The number of a locate call is not in the log, so the new leader took the set-top for a stock
 player, which can connect at any time. It kept the stream while the relay looked unreachable. It now also uses
 the logged number of the stream's last changing call.
+
+## An outdated measurement is an overbooking
+
+The exception above is gone: a change past the link's real rate breaks P1, whatever was measured.
+
+Whether a change raises the load is now judged on the sum of each stream's highest rate in each second, rounded up to
+1,024 b/s. The peak of instantaneous samples also rose when a replanned stream changed its rate by a few bits a second, or moved
+bytes within a second, on a link that a drop had overcommitted. Comparing exact schedules in the planner was rejected without a
+trial, because it would stall a viewer for those few bits. The excess itself is still judged on exact samples.

@@ -55,7 +55,7 @@ Quiet, 4,000 viewers, three alternating rounds, each row one change from the sec
 - **`io_uring`** saves 5% of a copying send in the program above, which splicing exceeds. Not built.
 - **`cachestat` instead of `mincore`** for the origin's page cache check: the origin went from 0.170,
   0.180, 0.177 (nginx: 0.158, 0.171, 0.153) to 0.142, 0.146 (nginx: 0.158, 0.161). The two batches
-  also differ in viewer count, coalescing and the unsent limit.
+  also differ in viewer count, coalescing and the unsent limit. [It was wrong](tls-data-path.md#reads-from-the-disk), and is removed.
 
 With 5,000 viewers the relay cost 0.471 and 0.457 against nginx's 0.669 and 0.726. A third run was
 void (0.745): it was still catching up after the first touch of 15 GB, which is slow on this virtual
@@ -84,6 +84,19 @@ network device.
 
 The relay splices only bytes within the viewer's window, so a paused player pins no blocks, and only
 while the pool is below the configured buffer, so unacknowledged blocks displace no reservation.
+
+## Removing splicing
+
+Commit `a190e7a` has the final form of splicing (`src/relay/driver/page_splicer.cc`); the parent of the commit that deletes
+that file is the last one with it. The argument above was wrong: an acknowledgement does not end the kernel's use of a page.
+A retransmission that waits in a queueing discipline or a device's ring when the original is acknowledged still refers to it,
+and would carry another stream's bytes. This was found by reading, and not reproduced.
+
+| Option | Result |
+|---|---|
+| `MSG_ZEROCOPY` for every write, whose completion does end the kernel's use | Safe, but no test network here can show a gain: loopback and tunnels copy |
+| Hold each block for a fixed time | No bound on a queue's delay is guaranteed |
+| Remove it (chosen) | Every deployment on several machines uses TLS, which never spliced, and [a plaintext run](separate-machines.md#zero-copy-sending) spliced 0 of 15.8 GB |
 
 ## Write size
 

@@ -62,3 +62,9 @@ which used to be page cache.
 
 The first design refused a title without an intact copy as `node_unavailable`. Clients retry that for
 two minutes, so it has a reason of its own.
+
+## Entries of another type
+
+A directory in a file's place was detected but never repaired, because `rename` cannot replace it. A FIFO would have blocked the
+thread that opened it. A repair now first deletes an entry of the wrong type, for each file of a version, its directory, its block
+checksums and the publication log. A symbolic link to the right type stays, since an operator may have moved a title to another disk.

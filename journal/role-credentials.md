@@ -50,11 +50,49 @@ certificates, but viewers trust that authority too. A revocation list cannot nam
 files are gone. `--client-cert-allowed-hostname` looked right and failed when tried: etcd's JSON gateway
 dials etcd with the same TLS settings and no verified chain, so it refused itself, and no member could
 rejoin. So etcd trusts only an intermediate authority, which certifies no relay. The list handles
-origins and controllers that are retired later. The check is a configuration key because a store that
+stores and controllers that are retired later. The check is a configuration key because a store that
 enabled it by itself would lock out controllers that still have a certificate of 0.1.1.
 
 etcd reads its key pair and the list at every handshake, so a truncated file would take effect with no
 reload. It gets copies, which the supervisor replaces only after a valid reload.
 
-Origins still write to etcd directly. etcd's own users and roles, or sending their writes through a
-controller, would confine them to the title records; neither was tried.
+## Origins
+
+Up to commit `a190e7a`, an origin's certificate could read and write all of etcd, the log included, and `revoke` did not
+change that. An origin needs three things: to read the title records, to register its address, and to correct its own entries.
+
+| Option | Assessment, by reading |
+|---|---|
+| etcd's users and roles, by certificate name | Permissions are by key, and an origin's entries are inside each title's record, so it could still publish or remove any title. A revocation would have to reach etcd's user table too. etcd's JSON gateway, which maintenance uses, does not support certificate names |
+| A controller forwards etcd requests | The same permissions by key |
+| Three requests to a controller (chosen) | The controller applies a report to the record, so an origin changes only its own entries. The token derives from the origin's existing key, and `revoke` applies at once |
+
+The cost is that repairs and copies wait while no shard has a leader; nobody is admitted then either. Only leaders answer,
+because a controller that is still replaying its log may not know a revocation. The records come in pages of 1,000, so that 40
+starting origins do not each make the leader hold 60,000 records.
+
+The same review found that the token which all origins share let one of them, even a revoked one, replace every other origin's
+files. Writes now need a token of the receiving origin, in a second header field, which an older origin ignores. A revoked
+origin also stayed in upload plans for 30 minutes, and `restore` believed its inventory.
+
+## Reads of a revoked origin
+
+Every origin has the keys below `/origin`, because it verifies them. A revoked one could therefore read from the others, over HTTP
+or under any relay's name, until the secret was rotated.
+
+| Option | Assessment, by reading |
+|---|---|
+| A key for each pair of nodes, in the hosts' files | A new origin would need new files on every host |
+| That key in the handshake, delivered by a controller | Two names of 63 bytes exceed the 128 bytes of a key's path, and HTTP would need a second mechanism |
+| A certificate for each node under a key pair of the cluster | No delivery, but a second kind of key to rotate |
+| A token for each pair, delivered by a controller (chosen) | One check for both ports. The origin that sees a token can derive it anyway |
+
+Origins get theirs with each poll of the title records. A relay gets its tokens with the list of peers, and again after the
+controller's reload, because step 3 of a rotation retires the earlier ones. An origin that restarts while no shard has a leader
+knows no revocation until one does, as for relays.
+
+## Uploads to an origin that has not registered
+
+An origin now registers only once a controller leads, so it can take an upload first. In 4 of 160 runs of an ingest and a drain
+on a new cluster, one origin was then missing from every record for up to 1.5 s: the other origins' reports erase unregistered names.
+A publication therefore registers its holders.

@@ -104,3 +104,78 @@ No run below had one.
 
 With the estimate raised by 3 or 4%, six runs of both egress workloads had no stall. The pacer's backoff to
 90% stays: without it, one of five runs had a stall and a late detection. With the former pacer, a raise of 5% caused 2.
+
+## The lead that a start needs
+
+On `regional`, 2 of 9,557 viewers stalled within 1.2 s of their start, with no fault. Both had connected slowly. 12,384 further
+playbacks did not reproduce that, so we again logged the least buffered video of each playback, and found four ways to lose it.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| A viewer that connects over 0.5 s after its plan gets a new one, with half of the remaining startup as guard time | A trace: 769 ms became 519 | All of the remaining startup counts |
+| A retransmitted media request put the client's clock up to 0.3 s ahead | By reading | A response that is 0.15 s late sets the clock as of its arrival |
+| The client started with 250 ms of video on any path, and with one frame of a real file | By reading; a unit test | It waits for `ComputeMaxArrivalGap` |
+| The margin left out the queues of both hops, and each write of a young stream waited for its own read | Traces: reads of 50 to 400 ms | The margin includes them, and such a stream reads a step ahead |
+
+`ComputeMaxArrivalGap` is a write interval, a full queue, a tail loss probe and a retransmission timeout: 395 ms and three round trips.
+A third loss of one segment has a probability of 1 in 8 million on `rural`, and is not covered. That would add 0.5 s to each start.
+
+`rural.toml` with each profile, real traces, 150 s, 300 seeks an hour, `byte_scale` 1, on virtual machines of 8 cores. The runs after
+the change are half CUBIC and half BBR, and lack the read-ahead.
+
+| | Playbacks | Stalls | Under 400 ms buffered | Under 500 ms | Startup p50 |
+|---|---|---|---|---|---|
+| `regional`, before | 12,384 | 0 | 16 | 97 | 0.96 s |
+| `regional`, after | 16,546 | 0 | 1 | 40 | 1.03 s |
+| `rural`, before | 3,941 | 0 | 1 | 5 | 1.34 s |
+| `rural`, after | 15,563 | 0 | 1 | 8 | 1.36 s |
+
+Two more runs after the change had 34 stalls. Their host was taking CPU time from the machine, and the delay line ran 111 and 207 ms late.
+
+## Delay jumps
+
+We stopped the delay lines for 130 ms every 3.2 s, in runs of 70 s.
+
+| Least buffered video of each run | `regional` | `rural` |
+|---|---|---|
+| Before | 263 ms, 345 ms | 68 ms |
+| After | 471 ms, and a run with 2 stalls | 165 ms |
+
+In the run with stalls, the load generator was 480 ms late and several limits fell without a drop. We did not separate the jumps from the lack of CPU time.
+
+## Starts at a high rate
+
+On `81236a3`, the same scenario with 30 seeks an hour had 2 stalls in 5,633 playbacks on `regional` and 4 in 5,465 on `rural`. The three that we read had started in a scene
+of 6 to 8 Mb/s, and had received about 4 Mb/s. A read on a quiet path was limited to 0.5 s of the title's mean rate, and a stream has one pending read.
+`c1e8c6a` uses the scheduled rate too. A unit test with replies after 220 ms fails without that.
+
+That was not the only cause: 3 of 11,258 then stalled on `regional`, and none of 11,057 on `rural`. Two of those had again started at 7 to 9 Mb/s; the third was 30 s past a resume.
+A more sensitive scenario has `mean_rate = ["2 Mb/s", "3.2 Mb/s"]`, 400 seeks an hour, 300 initial viewers, `default_bbr` and 80 s. Each run has about 2,000 starts and seeks.
+
+| Build, `regional`, seeds 9200 to 9203 | Stalls in each run | Decision p99, ms |
+|---|---|---|
+| `53cc327`, before reads were limited | 4, 6, 6, 4 | 717-765 |
+| `c1e8c6a` | 0, 0, 1, 6 | 729-805 |
+| The same, with padding never above 78% of the relays' ingress | 2, 1, 2, 5 | 758-795 |
+| The same, with no limit on reads | 4, 3, 0, 2 | 736-776 |
+
+So neither the read limit nor the padding explains the rest, and both the stalls and the slow decisions are older than those changes. Three simulated runs of
+this scenario had no stall. We therefore suspect what the simulation lacks, such as BBR's pacing on a young connection.
+
+`c1e8c6a` also enlarged the read-ahead, and then failed two simulated tests. In one, a bottleneck that matches no link was relieved after 6.2 s. In the other,
+the link was not full enough for its drop to overcommit it. `55e5a2e` enlarges a read only for bytes that are due.
+
+| Build | Relief of that bottleneck in 32 simulated runs: mean; over 5 s | Stalls without a fault, `regional` | `rural` |
+|---|---|---|---|
+| Before both | 3.7 s; 1 | 2 in 5,633 | 4 in 5,465 |
+| `c1e8c6a` | 4.0 s; 4 | 3 in 11,258 | 0 in 11,057 |
+| `55e5a2e` | 3.7 s; 1 | 5 in 5,393 | 2 in 5,352 |
+
+The last row had other seeds and busier hosts, but it shows no gain over the first. We concluded that the larger read-ahead had helped,
+and `6cac3cc` restored it. But [the traces](last-hop-behind-a-queue.md) then showed that the reads were not the cause.
+
+## For a shorter start
+
+The lead is an amount of video, not a delay. A shorter start must deliver `ComputeRequiredGuardTime` of video sooner, at a higher rate.
+A client that lacks it waits on its connection, so an optimistic delay costs no stall. A client of 0.1.1 locates again instead: see
+[the restart delays](lossy-access-paths.md#rebuffering-on-the-open-connection) that it tolerates.

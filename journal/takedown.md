@@ -26,6 +26,17 @@ Ending the cache fills was not enough: the cache policy still counted the title 
 have started new ones for 10 s. It now discards the title's demand. It also reports a fill up to 200 ms
 after starting it, so each reported fill is checked too.
 
+## A relay that reaches no controller
+
+It continued to serve a taken-down title to its end, from the origins.
+
+| Option | Result |
+|---|---|
+| A lease, after which a relay without a controller stops | Rejected. A playing stream must not depend on a controller |
+| Origins read the flag in the title record | Generated titles have no record, and an `--undo` would reach origins up to 750 ms after the next admission |
+| The leader sends origins the taken-down titles, with the revoked nodes (chosen) | Origins refuse the reads. What the relay holds cannot be recalled |
+| Reads name their stream | Not built. It changes the read protocol, and would not stop a stream that a cached copy serves |
+
 ## The viewer's reason
 
 An ended stream answered `unknown_stream`, on which the viewer page starts a new stream. So each shard

@@ -22,6 +22,7 @@ one source file.
 
 Vector writes are gathered into 16 KiB records. OpenSSL wants a blocked write repeated with at least
 the same length, and a relay's blocks need not divide the same way twice.
+Most connections now leave OpenSSL after the handshake; see [the record layer](tls-record-layer.md).
 
 ## A later correction
 

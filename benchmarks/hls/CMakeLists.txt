@@ -1,5 +1,5 @@
 add_executable(hls_bench
-  hls_bench.cc hls_playout.cc hls_viewer.cc nginx_cluster.cc rendition_selector.cc)
+  hls_bench.cc hls_media.cc hls_playout.cc hls_viewer.cc nginx_cluster.cc rendition_selector.cc)
 target_include_directories(hls_bench PRIVATE ${PROJECT_SOURCE_DIR})
 target_link_libraries(hls_bench PRIVATE wavelength_replication wavelength_testbed CLI11::CLI11)
 add_dependencies(benchmarks hls_bench)

@@ -27,11 +27,8 @@ constexpr int kViewerThreadCount = 4;
 class HlsLoad {
  public:
   HlsLoad(const Scenario& scenario, const ClusterConfig& cluster, const ShapedNetwork& network,
-          const TitleList& titles, const RenditionSelectorOptions& selector_options)
-      : scenario_(scenario),
-        cluster_(cluster),
-        network_(network),
-        options_{ReadClock(), scenario.measurement_window, selector_options} {
+          const TitleList& titles, HlsViewerOptions options)
+      : scenario_(scenario), cluster_(cluster), network_(network), options_(std::move(options)) {
     for (const auto& title : titles) titles_[title->id()] = title.get();
     for (const RelayConfig& relay : cluster.relays) viewer_counts_[relay.region][relay.name] = 0;
     for (int index = 0; index < kViewerThreadCount; ++index) loops_.emplace_back("viewers");
@@ -148,10 +145,15 @@ Status CheckScenarioSupport(const Scenario& scenario) {
   return {};
 }
 
-Status RunHlsBench(const std::filesystem::path& scenario_file,
+Status RunHlsBench(const std::filesystem::path& scenario_file, std::string_view network_name,
                    const std::filesystem::path& output_directory,
                    const RenditionSelectorOptions& selector_options) {
-  WL_ASSIGN_OR_RETURN(const Scenario scenario, LoadScenario(scenario_file));
+  WL_ASSIGN_OR_RETURN(Scenario scenario, LoadScenario(scenario_file));
+  const auto* profile =
+      std::ranges::find(kNetworkProfiles, network_name, &NamedNetworkProfile::name);
+  if (profile == kNetworkProfiles.end())
+    return MakeInvalidArgument("--network {} is not a network profile", network_name);
+  scenario.network = profile->profile;
   WL_RETURN_IF_ERROR(CheckScenarioSupport(scenario));
   WL_ASSIGN_OR_RETURN(const auto requests, OpenRequestSource(scenario));
   WL_ASSIGN_OR_RETURN(const auto catalog_directory, BuildScenarioCatalog(scenario));
@@ -168,7 +170,8 @@ Status RunHlsBench(const std::filesystem::path& scenario_file,
   WL_ASSIGN_OR_RETURN(const auto servers,
                       StartNginxCluster(cluster, *network, titles, state_directory.path()));
 
-  HlsLoad load(scenario, cluster, *network, titles, selector_options);
+  HlsLoad load(scenario, cluster, *network, titles,
+               {ReadClock(), scenario.measurement_window, selector_options, servers.client_tls});
   WL_RETURN_IF_ERROR(load.RunToEnd(*requests));
   return load.WriteHistory(output_directory / "history");
 }
@@ -180,10 +183,12 @@ int main(int argc, char** argv) {
   using namespace wavelength;
   std::filesystem::path scenario_file;
   std::filesystem::path output_directory;
+  std::string network_name;
   RenditionSelectorOptions selector;
   CLI::App app("Run a scenario on nginx with buffer-based adaptive players");
   app.add_option("SCENARIO", scenario_file, "The scenario file")->required();
   app.add_option("--output", output_directory, "Write history/ here")->required();
+  app.add_option("--network", network_name, "The network profile")->required();
   app.add_option_function<double>(
          "--reservoir", [&](double seconds) { selector.reservoir = FromSeconds(seconds); },
          "The buffer level, in seconds, up to which the map gives the lowest rendition")
@@ -197,7 +202,7 @@ int main(int argc, char** argv) {
       ->check(CLI::Range(0.0, 1000.0));
   CLI11_PARSE(app, argc, argv);
 
-  const Status status = RunHlsBench(scenario_file, output_directory, selector);
+  const Status status = RunHlsBench(scenario_file, network_name, output_directory, selector);
   if (!status) fmt::print(stderr, "hls_bench: {}\n", status.error().message);
   return status ? 0 : 1;
 }

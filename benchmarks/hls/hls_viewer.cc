@@ -2,7 +2,7 @@
 
 #include <sys/socket.h>
 
-#include "benchmarks/hls/nginx_cluster.h"
+#include "benchmarks/hls/hls_media.h"
 #include "net/http_client.h"
 #include "net/tcp.h"
 
@@ -14,6 +14,7 @@ constexpr Duration kDownloadTimeout = 10s;
 // A download is abandoned for a lower rendition when the buffer level falls to this.
 constexpr Duration kAbandonLevel = 1500ms;
 constexpr Duration kMinAbandonTimeout = 1s;
+constexpr Bytes kMaxPlaylistSize = 16_MiB;
 
 }  // namespace
 
@@ -22,6 +23,7 @@ HlsViewer::HlsViewer(const HlsViewerOptions& options, const ViewerRequest& play,
     : start_time_(options.start_time),
       title_(title),
       relay_address_(std::move(relay_address)),
+      tls_(options.tls),
       buffer_size_(play.buffer_size),
       playout_(play.viewer, play.time, options.measurement_window),
       selector_(options.selector, title.renditions().back().mean_rate(),
@@ -88,9 +90,13 @@ Task<> HlsViewer::BufferSegment(HlsSegment segment) {
   const bool is_lowest = segment.rendition == title_.rendition_count() - 1;
   const Duration timeout = std::max(playout_.buffered_duration() - kAbandonLevel,
                                     is_lowest ? kDownloadTimeout : kMinAbandonTimeout);
-  const Instant request_time = ReadClock();
   is_download_current_ = true;
-  const Status status = co_await FetchSegment(segment, timeout);
+  Status status = co_await FetchMissingPlaylists(segment.rendition);
+  const Instant request_time = ReadClock();
+  if (status) {
+    status = co_await FetchTarget(FormatSegmentTarget(title_, segment.rendition, segment_index_),
+                                  segment.size, timeout);
+  }
   const bool is_cancelled = !std::exchange(is_download_current_, false);
   if (is_cancelled || !status) connection_.reset();
   if (is_cancelled) co_return;
@@ -104,14 +110,25 @@ Task<> HlsViewer::BufferSegment(HlsSegment segment) {
   ++segment_index_;
 }
 
-Task<Status> HlsViewer::FetchSegment(HlsSegment segment, Duration timeout) {
-  const Bytes offset = GetKeyframes(segment.rendition)[segment_index_].offset;
-  const HttpRequest request{
-      .target = FormatSegmentTarget(title_, segment.rendition, offset, segment.size)};
+Task<Status> HlsViewer::FetchMissingPlaylists(int rendition) {
+  const std::array targets{FormatMasterPlaylistTarget(title_),
+                           FormatMediaPlaylistTarget(title_, rendition)};
+  for (const std::string& target : targets) {
+    if (fetched_playlists_.contains(target)) continue;
+    WL_CO_RETURN_IF_ERROR(co_await FetchTarget(target, std::nullopt, kDownloadTimeout));
+    if (is_download_current_) fetched_playlists_.insert(target);
+  }
+  co_return Status();
+}
+
+Task<Status> HlsViewer::FetchTarget(std::string target, std::optional<Bytes> segment_size,
+                                    Duration timeout) {
+  if (!is_download_current_) co_return Status();
+  HttpRequest request{.target = std::move(target)};
+  request.headers.Add("Accept-Encoding", "gzip");
   if (!connection_) {
     const Executor executor = co_await kCurrentExecutor;
-    WL_CO_ASSIGN_OR_RETURN(StreamSocket socket,
-                           co_await ConnectTcp(relay_address_, nullptr, timeout));
+    WL_CO_ASSIGN_OR_RETURN(StreamSocket socket, co_await ConnectTcp(relay_address_, tls_, timeout));
     if (!is_download_current_) co_return Status();
     connection_ = std::make_unique<HttpConnection>(executor, std::move(socket));
   }
@@ -120,15 +137,16 @@ Task<Status> HlsViewer::FetchSegment(HlsSegment segment, Duration timeout) {
   WL_CO_RETURN_IF_ERROR(co_await connection_->Write(header, request.file));
   WL_CO_ASSIGN_OR_RETURN(const HttpHead head,
                          co_await connection_->ReadHead(HttpParser::Kind::kResponse));
-  if (head.status != 206 || head.content_length != segment.size) {
-    status_ = MakeError(ErrorCode::kIo, "GET {}: status {} with {} bytes; expected 206 with {}",
-                        request.target, head.status, connection_->body_size().count(),
-                        segment.size.count());
+  const int expected_status = segment_size ? 206 : 200;
+  if (head.status != expected_status || (segment_size && head.content_length != segment_size)) {
+    status_ = MakeError(
+        ErrorCode::kIo, "GET {}: status {} with {} bytes; expected {} with the whole target",
+        request.target, head.status, connection_->body_size().count(), expected_status);
     co_return status_;
   }
   std::string body;
-  body.reserve(segment.size.count());
-  co_return co_await connection_->ReadBody(body, segment.size);
+  body.reserve(segment_size.value_or(0_B).count());
+  co_return co_await connection_->ReadBody(body, segment_size.value_or(kMaxPlaylistSize));
 }
 
 }  // namespace wavelength

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <memory>
+#include <optional>
+#include <set>
 #include <string>
 
 #include "benchmarks/hls/hls_playout.h"
@@ -16,11 +18,13 @@ struct HlsViewerOptions {
   Instant start_time;  // Of the load.
   ValueInterval<Duration> measurement_window;
   RenditionSelectorOptions selector;
+  std::shared_ptr<const TlsContext> tls;  // Null for plain HTTP.
 };
 
 // An adaptive player on one keep-alive connection. A segment is one keyframe interval, and is
-// requested once it fits the client buffer. The player takes segment sizes from the catalog, so it
-// downloads no playlist. Used on one event loop. Destroy it only after DownloadSegments has ended.
+// requested once it fits the client buffer. The player downloads the master playlist, and a
+// rendition's playlist before its first segment, but takes segment sizes from the catalog. Used on
+// one event loop. Destroy it only after DownloadSegments has ended.
 class HlsViewer {
  public:
   // `title` must outlive the viewer.
@@ -42,11 +46,15 @@ class HlsViewer {
   HlsSegment SelectSegment() const;
   void AdvancePlayout();
   Task<> BufferSegment(HlsSegment segment);
-  Task<Status> FetchSegment(HlsSegment segment, Duration timeout);
+  Task<Status> FetchMissingPlaylists(int rendition);
+  // `segment_size` is absent for a playlist.
+  Task<Status> FetchTarget(std::string target, std::optional<Bytes> segment_size, Duration timeout);
 
   Instant start_time_;
   const Title& title_;
   std::string relay_address_;
+  std::shared_ptr<const TlsContext> tls_;
+  std::set<std::string> fetched_playlists_;
   Bytes buffer_size_;
   HlsPlayout playout_;
   RenditionSelector selector_;

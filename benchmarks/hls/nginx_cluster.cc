@@ -1,10 +1,10 @@
 #include "benchmarks/hls/nginx_cluster.h"
 
-#include <fcntl.h>
-
 #include "base/file.h"
+#include "benchmarks/hls/hls_media.h"
 #include "net/tcp.h"
 #include "testbed/cluster/interruption.h"
+#include "testbed/init/certificates.h"
 
 namespace wavelength {
 namespace {
@@ -27,11 +27,16 @@ http {{
   sendfile on;
   tcp_nopush on;
   keepalive_requests 1000000;
+  ssl_certificate ../node.pem;
+  ssl_certificate_key ../node.key;
+  ssl_protocols TLSv1.3;
+  proxy_ssl_protocols TLSv1.3;
   {role_directives}
 }}
 )";
 
-constexpr std::string_view kOriginDirectives = "server { listen 80 backlog=4096; root ../media; }";
+constexpr std::string_view kOriginDirectivesFormat =
+    "server {{ listen 80 backlog=4096 {ssl}; root ../media; }}";
 
 constexpr std::string_view kRelayDirectivesFormat = R"(
   proxy_cache_path cache keys_zone=segments:16m max_size={cache_size} inactive=1d
@@ -42,40 +47,40 @@ constexpr std::string_view kRelayDirectivesFormat = R"(
     keepalive_requests 1000000;
   }}
   server {{
-    listen 80 backlog=4096;
+    listen 80 backlog=4096 {ssl};
+    proxy_http_version 1.1;
+    proxy_buffer_size 64k;
+    proxy_buffers 8 64k;
+    proxy_cache segments;
+    proxy_cache_key $uri;
+    proxy_cache_valid 200 206 1d;
+    proxy_cache_lock on;
+    location ~ \.m3u8$ {{
+      proxy_pass {scheme}://origins;
+      proxy_set_header Connection "";
+      gzip on;
+      gzip_types *;
+    }}
     location ~ ^(?<file>.+)/(?<byte_range>\d+-\d+)$ {{
-      proxy_pass http://origins$file;
-      proxy_http_version 1.1;
+      proxy_pass {scheme}://origins$file;
       proxy_set_header Connection "";
       proxy_set_header Range bytes=$byte_range;
-      proxy_buffer_size 64k;
-      proxy_buffers 8 64k;
-      proxy_cache segments;
-      proxy_cache_key $uri;
-      proxy_cache_valid 206 1d;
-      proxy_cache_lock on;
     }}
   }}
 )";
 
-std::string FormatMediaFileName(const Title& title, int rendition) {
-  return fmt::format("{}-{}.ts", title.id(), rendition);
-}
-
-Status CreateMediaFiles(const TitleList& titles, const std::filesystem::path& directory) {
-  WL_RETURN_IF_ERROR(CreateDirectories(directory));
-  for (const auto& title : titles) {
-    WL_RETURN_IF_ERROR(title->VerifyChecksums());
-    for (int rendition = 0; rendition < title->rendition_count(); ++rendition) {
-      WL_ASSIGN_OR_RETURN(
-          const FileDescriptor file,
-          OpenFile(directory / FormatMediaFileName(*title, rendition), O_CREAT | O_WRONLY));
-      if (::ftruncate(file.get(), title->renditions()[rendition].size().count()) != 0) {
-        return MakeSystemError("ftruncate");
-      }
-    }
-  }
-  return {};
+// All nodes share one certificate. Returns a context that trusts it.
+Result<std::shared_ptr<const TlsContext>> CreateCertificates(
+    const ClusterConfig& cluster, const ShapedNetwork& network,
+    const std::filesystem::path& directory) {
+  const KeyPairFiles authority{directory / "ca.pem", directory / "ca.key"};
+  std::vector<std::string> hosts;
+  hosts.reserve(cluster.relays.size());
+  for (const RelayConfig& relay : cluster.relays) hosts.push_back(network.GetAddress(relay.name));
+  WL_RETURN_IF_ERROR(CreateCertificateAuthority(authority));
+  WL_RETURN_IF_ERROR(
+      IssueHostCertificate(authority, hosts, {directory / "node.pem", directory / "node.key"}));
+  return TlsContext::Load(authority.certificate);
 }
 
 // The cache manager needs nginx's master process. A PID namespace makes its children exit with it.
@@ -103,11 +108,13 @@ Status WaitUntilListening(const std::string& address) {
 
 }  // namespace
 
-Result<std::vector<ChildProcess>> StartNginxCluster(const ClusterConfig& cluster,
-                                                    const ShapedNetwork& network,
-                                                    const TitleList& titles,
-                                                    const std::filesystem::path& directory) {
+Result<NginxCluster> StartNginxCluster(const ClusterConfig& cluster, const ShapedNetwork& network,
+                                       const TitleList& titles,
+                                       const std::filesystem::path& directory) {
   WL_RETURN_IF_ERROR(CreateMediaFiles(titles, directory / "media"));
+  WL_ASSIGN_OR_RETURN(const auto tls, CreateCertificates(cluster, network, directory));
+  const bool uses_tls = network.profile().uses_tls;
+  const std::string_view ssl = uses_tls ? "ssl" : "";
   std::vector<ChildProcess> processes;
   const auto start_node = [&](const std::string& name, std::string_view directives) -> Status {
     WL_ASSIGN_OR_RETURN(
@@ -118,25 +125,22 @@ Result<std::vector<ChildProcess>> StartNginxCluster(const ClusterConfig& cluster
   };
   std::string origin_servers;
   for (const OriginConfig& origin : cluster.origins) {
-    WL_RETURN_IF_ERROR(start_node(origin.name, kOriginDirectives));
+    WL_RETURN_IF_ERROR(
+        start_node(origin.name, fmt::format(kOriginDirectivesFormat, fmt::arg("ssl", ssl))));
     origin_servers += fmt::format("server {};", FormatNginxAddress(network, origin.name));
   }
   for (const RelayConfig& relay : cluster.relays) {
     WL_RETURN_IF_ERROR(start_node(
         relay.name,
         fmt::format(kRelayDirectivesFormat, fmt::arg("cache_size", relay.buffer_size.count()),
-                    fmt::arg("origin_servers", origin_servers))));
+                    fmt::arg("origin_servers", origin_servers), fmt::arg("ssl", ssl),
+                    fmt::arg("scheme", uses_tls ? "https" : "http"))));
   }
-  return processes;
+  return NginxCluster{std::move(processes), uses_tls ? tls : nullptr};
 }
 
 std::string FormatNginxAddress(const ShapedNetwork& network, const std::string& node) {
   return network.GetAddress(node) + ":80";
-}
-
-std::string FormatSegmentTarget(const Title& title, int rendition, Bytes offset, Bytes size) {
-  return fmt::format("/{}/{}-{}", FormatMediaFileName(title, rendition), offset.count(),
-                     (offset + size).count() - 1);
 }
 
 }  // namespace wavelength

@@ -13,7 +13,7 @@ PANEL_TITLES = {
     "stalled_s_per_hour": "Stalled time (s per hour played)",
     "not_admitted_percent": "Plays refused or still queued (%)",
     "startup_p99_ms": "Startup p99, without queueing (ms)",
-    "switches_per_minute": "Rendition switches per minute played",
+    "top_frame_p50_ms": "Median wait for the top rendition (ms)",
     "played_mbps": "Video played (Mb/s)",
 }
 SYSTEM_STYLES = {"wavelength": ("Wavelength", "#0072b2", "o"), "nginx": ("nginx", "#d55e00", "s")}

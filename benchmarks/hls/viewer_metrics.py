@@ -7,6 +7,7 @@ from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import NamedTuple
 
+DECISION_EVENTS = {"admitted", "queued", "refused"}
 PLAYING_EVENTS = {"started", "seek_completed", "resumed", "stall_ended", "rendition_changed"}
 STALLED_EVENTS = {"stalled", "suspended", "lost"}
 STATE_EVENTS = PLAYING_EVENTS | STALLED_EVENTS | {"seek_started", "paused", "ended"}
@@ -49,6 +50,17 @@ def measure_times(events: list[Event], start_s: float, end_s: float) -> ViewerTi
     return ViewerTimes(playing_s, top_rendition_s, stalled_s)
 
 
+def measure_top_frame_wait(events: list[Event]) -> float:
+    """Returns the seconds from a viewer's request to its first frame of the top rendition.
+
+    That includes a wait in the queue. The play must have been decided. The result is infinite if
+    it is refused, or never plays that rendition.
+    """
+    decision = next(event for event in events if event.kind in DECISION_EVENTS)
+    return next((decision.latency_s + event.time_s - decision.time_s for event in events
+                 if event.kind in PLAYING_EVENTS and event.value == 0), math.inf)
+
+
 def compute_percentile(samples: Iterable[float], fraction: float) -> float:
     ordered = sorted(samples)
     return ordered[math.ceil(fraction * len(ordered)) - 1]
@@ -68,8 +80,10 @@ def compute_metrics(history_directory: Path, start_s: float, end_s: float) -> di
     run_times = [measure_times(events, 0, end_s) for events in viewers]
     window_times = [measure_times(events, start_s, end_s) for events in viewers]
     stall_free_times = [times for times, run in zip(window_times, run_times) if run.stalled_s == 0]
-    play_count = count_viewers("admitted", "queued", "refused")
+    play_count = count_viewers(*DECISION_EVENTS)
     startups_ms = [1000 * event.latency_s for event in find_events("started")]
+    top_frame_waits_ms = [1000 * measure_top_frame_wait(events) for events in viewers
+                          if any(event.kind in DECISION_EVENTS for event in events)]
     switch_count = sum(event.time_s >= start_s for event in find_events("rendition_changed"))
     return {
         "stall_free_viewers": sum(times.playing_s for times in stall_free_times) / window_s,
@@ -85,4 +99,5 @@ def compute_metrics(history_directory: Path, start_s: float, end_s: float) -> di
         "not_admitted_percent": 100 - 100 * count_viewers("admitted") / play_count,
         "startup_p50_ms": compute_percentile(startups_ms, 0.5),
         "startup_p99_ms": compute_percentile(startups_ms, 0.99),
+        "top_frame_p50_ms": compute_percentile(top_frame_waits_ms, 0.5),
     }

@@ -57,6 +57,7 @@ class DropCase:
     load: dict[str, object] = field(default_factory=dict)
     load_by_policy: dict[str, dict[str, object]] = field(default_factory=dict)  # Overrides `load`.
     targets: Targets = field(default_factory=DROP_TARGETS.copy)
+    targets_by_policy: dict[str, Targets] = field(default_factory=dict)  # In addition to `targets`.
 
     def format_scenario(self, policy: str, seed: int, traces: list[Path]) -> str:
         link_count = {ORIGIN: self.origin_count, BACKBONE: self.shared_link_count}.get(
@@ -101,10 +102,12 @@ def list_shared_link_cases(is_declared: bool) -> dict[str, DropCase]:
     two_regions = replace(base, topology={"region_count": 2, "site_count": 2})
     first_site: dict[str, object] = {"origins": ["origin-0", "origin-1"]}
     leader_kill = format_fault(DROP_TIME_S + 0.4, "kill", "controller-leader:region-0")
+    # The second half is measured. In their first minute, streams also fill their buffers.
     bottleneck = replace(
-        base, capacities={}, duration_s=40,
-        targets=PROMISE_TARGETS | {"renegotiated_count": 0})
-    return {
+        base, capacities={}, duration_s=150,
+        targets=PROMISE_TARGETS | {"renegotiated_count": 0},
+        targets_by_policy={"profile": {"unplayed_fraction": 0.15 if is_declared else 0.2}})
+    cases = {
         "drop": base,
         "recovery": replace(base, capacities={0: 0.6, 10: 1}, duration_s=DROP_TIME_S + 74,
                             targets=RECOVERY_TARGETS),
@@ -122,16 +125,19 @@ def list_shared_link_cases(is_declared: bool) -> dict[str, DropCase]:
             shared_links=(SharedLink(members={"regions": ["region-0"]}),
                           SharedLink("backbone-1", 1.8),
                           SharedLink("backbone-2", 1.5, first_site))),
-        # Neither a site's uplink nor a region's downlink.
+        # Neither a site's uplink nor a region's downlink. The planner fills a third of it.
         "one_path": replace(
-            two_regions, shared_link_count=4, capacities={0: 0.4},
+            two_regions, shared_link_count=4, capacities={0: 0.2},
             shared_links=(SharedLink(members=first_site | {"regions": ["region-0"]}),)),
         "ramp": bottleneck,
         "burst": replace(bottleneck, load={"ramp_s": 0.5}),
-        "steady": replace(bottleneck, duration_s=620, load={"plays_per_second": 3}),
-        "full_size": replace(
-            base, link_mbps=10_000, relay_count=8, byte_scale=1,
-            load={"ramp_s": 14, "plays_per_second": 50})}
+        "steady": replace(bottleneck, duration_s=620, load={"plays_per_second": 3})}
+    # Over 5,000 young streams of these titles fill 10 Gb/s.
+    return cases | {
+        f"full_size_{name}": replace(
+            cases[name], link_mbps=10_000, relay_count=8, title_mbps=1.25, byte_scale=1,
+            load={"ramp_s": 14, "plays_per_second": 50})
+        for name in ("drop", "recovery", "takeover", "two_shards", "overlapping")}
 
 
 def list_cases() -> dict[str, DropCase]:

@@ -23,16 +23,18 @@ namespace wavelength {
 namespace {
 
 constexpr Duration kStreamDuration = 300s;
-constexpr Duration kArrivalWindow = 2s;
+constexpr Duration kCommandInterval = 200ms;
 constexpr Duration kBufferFillTime = 5s;
 
 struct Options {
   std::string address;
   std::string media_file;
   std::string config_file;
+  std::string ca_file;  // Empty for plain HTTP.
   int viewer_count = 0;
   int thread_count = 0;
   int64_t rate_bps = 0;
+  int64_t goodput_bps = 0;  // Of each link.
   int64_t relay_buffer_bytes = 0;
   int64_t client_buffer_bytes = 0;
 };
@@ -60,15 +62,19 @@ class ReaderThread {
     std::array<epoll_event, 256> events{};
     while (!stop.stop_requested()) {
       const int count = epoll_wait(epoll_.get(), events.data(), events.size(), 0);
-      for (int i = 0; i < count; ++i) Read(*static_cast<Viewer*>(events[i].data.ptr));
+      for (const epoll_event& event : std::span(events).first(std::max(count, 0))) {
+        while (ReadAndVerify(*static_cast<Viewer*>(event.data.ptr))) {
+        }
+      }
       if (count < std::ssize(events)) std::this_thread::sleep_for(2ms);
     }
   }
 
-  void Read(Viewer& viewer) {
+  // Returns whether more bytes may be available.
+  bool ReadAndVerify(Viewer& viewer) {
     const size_t unparsed_size = viewer.unparsed_input.copy(buffer_.data(), buffer_.size());
     const IoResult result = viewer.socket.Read(std::span(buffer_).subspan(unparsed_size));
-    WL_CHECK(result.status == IoStatus::kOk);
+    WL_CHECK(!IsConnectionLost(result.status));
     const HttpParser::BodySink verify_body = [&](std::string_view body) {
       WL_CHECK(viewer.expected_body.starts_with(body));
       viewer.expected_body.remove_prefix(body.size());
@@ -79,6 +85,7 @@ class ReaderThread {
       size = viewer.parser->Parse(input, verify_body).value();
     }
     viewer.unparsed_input = input;
+    return unparsed_size + result.size == buffer_.size();
   }
 
   FileDescriptor epoll_{epoll_create1(EPOLL_CLOEXEC)};
@@ -109,6 +116,20 @@ pb::StreamPlan MakePlan(const Options& options, StreamId id, Bytes source_offset
   return plan;
 }
 
+// Viewers arrive so that filling their relay buffers takes two thirds of the unused goodput.
+Duration ComputeArrivalInterval(const Options& options, int connected_count) {
+  const Rate unused_rate(options.goodput_bps - connected_count * options.rate_bps);
+  return Bytes(options.relay_buffer_bytes) / unused_rate.ScaleBy(2.0 / 3);
+}
+
+std::jthread StartSendingDemand(FakeController& controller, Rate demand) {
+  return std::jthread([&controller, demand](const std::stop_token& stop) {
+    for (; !stop.stop_requested(); std::this_thread::sleep_for(kCommandInterval)) {
+      controller.SendDemand(demand);
+    }
+  });
+}
+
 void RunViewers(const Options& options) {
   const std::string_view media = MapMedia(options.media_file);
   std::optional<FakeController> controller;
@@ -121,9 +142,11 @@ void RunViewers(const Options& options) {
   std::deque<Viewer> viewers;
   std::deque<ReaderThread> readers(options.thread_count);
   Random random(1);
-  const Instant start_time = ReadClock();
+  const auto tls = options.ca_file.empty() ? nullptr : TlsContext::Load(options.ca_file).value();
+  Instant arrival_time = ReadClock();
   for (int index = 0; index < options.viewer_count; ++index) {
-    std::this_thread::sleep_until(start_time + kArrivalWindow * index / options.viewer_count);
+    arrival_time += ComputeArrivalInterval(options, index);
+    std::this_thread::sleep_until(arrival_time);
     const size_t offset =
         random.DrawIndex(media.size() - (Rate(options.rate_bps) * kStreamDuration).count());
     HttpRequest request{.target = "/rendition-0.ts"};
@@ -136,10 +159,13 @@ void RunViewers(const Options& options) {
       request.headers.Add("Range", fmt::format("bytes={}-", offset));
     }
     viewers.push_back(
-        {RunBlocking(ConnectTcp(options.address, nullptr, 10s)).value(), media.substr(offset)});
+        {RunBlocking(ConnectTcp(options.address, tls, 10s)).value(), media.substr(offset)});
     viewers.back().socket.Write(FormatRequestHeader(request, options.address));
     readers[index % options.thread_count].AddViewer(viewers.back());
   }
+  std::jthread demand_sender;
+  if (controller)
+    demand_sender = StartSendingDemand(*controller, Rate(options.viewer_count * options.rate_bps));
   for (std::string line; std::getline(std::cin, line);) {
     int64_t byte_count = 0;
     for (const ReaderThread& reader : readers) byte_count += reader.verified_byte_count();
@@ -156,6 +182,8 @@ int main(int argument_count, char** arguments) {
   command.add_option("--address", options.address)->required();
   command.add_option("--media", options.media_file)->required();
   command.add_option("--config", options.config_file);
+  command.add_option("--ca-file", options.ca_file);
+  command.add_option("--goodput", options.goodput_bps)->required();
   command.add_option("--viewers", options.viewer_count)->required();
   command.add_option("--threads", options.thread_count)->required();
   command.add_option("--rate", options.rate_bps)->required();

@@ -2,13 +2,13 @@
 
 #include <algorithm>
 
-#include "admission/placement/playback_planner.h"
-
 namespace wavelength {
 namespace {
 
 constexpr Duration kRetryInterval = 100ms;
 constexpr size_t kMaxChangesPerCall = 256;
+// For this long, the end of a burst may not take the capacity that probes measure for its start.
+constexpr Duration kMaxBurstProbeTime = 1s;
 
 // A request is queued if the forecast for this multiple of the demand ahead of it, plus the margin,
 // is within its max_wait. The stated wait is about twice that, if max_wait permits.
@@ -21,31 +21,28 @@ constexpr Duration kMaxRetryAfter = 30s;
 // The forecast relies on this fraction of the early departures seen within about this time.
 constexpr double kTrustedDepartureFraction = 0.6;
 constexpr Duration kDepartureTimeConstant = 20s;
-
-// The forecast counts the startups that end within this time.
+// The forecast counts the startups that end within this time, and not sooner, because the startups
+// of seeks and resumes replace them at first.
 constexpr Duration kLoadDeclineTime = 20s;
 
-uint64_t MakeRegionKey(const Region& region) { return uint64_t{region.index} * 3; }
-uint64_t MakeLinkKey(ResourceId link) {
-  return link.is_shared_link() ? uint64_t{link.shared_link} * 3 + 2 : uint64_t{link.node} * 3 + 1;
+// By how much the reserved load of `link` falls for good within kLoadDeclineTime, as a fraction of
+// what remains.
+double FindLoadDecline(LedgerResource& link) {
+  const ResourceLedger& load = link.GetLoad();
+  return (load.peak_load() + 1.0) / (load.FindPeakSlot(kLoadDeclineTime).load + 1.0) - 1;
 }
 
-// The queues that gain capacity when the playing stream ends.
-void VisitQueueKeys(Ledger& ledger, const PlannedStream& stream, auto visit) {
-  visit(MakeRegionKey(*stream.region));
-  if (!stream.reservation.uses_origin()) return;
-  const StreamPath& path = stream.reservation.path;
-  for (const LedgerResource* link : ledger.ListFetchLinks(path.origin, path.relay)) {
-    if (link->id.node != path.relay) visit(MakeLinkKey(link->id));
+// What the limits of `link` and of the region's relays leave for new streams, once it is measured.
+Rate FindUnreservedRate(Ledger& ledger, const Region& region, ResourceId link) {
+  int64_t sum = 0;
+  for (const NodeIndex relay : region.relays) {
+    if (!ledger.topology().IsUp(relay)) continue;
+    sum +=
+        std::max(0, std::min(ledger.GetResource({relay, ResourceKind::kEgress}).FindHeadroom(),
+                             ledger.GetResource({relay, ResourceKind::kIngress}).FindHeadroom()));
   }
-}
-
-// By how much the reserved load falls for good within kLoadDeclineTime.
-Rate FindLoadDecline(Ledger& ledger, ResourceId id) {
-  const std::span peaks(ledger.GetResource(id).GetLoad().reserved().peaks.excess);
-  const size_t block_count = (ledger.now() % kBlockDuration + kLoadDeclineTime) / kBlockDuration;
-  const LoadUnits later_peak = FindMaximum(peaks.subspan(std::min(peaks.size(), block_count)));
-  return Rate(ledger.scale().ConvertToAmount(FindMaximum(peaks) - later_peak));
+  if (link.is_shared_link()) sum = std::min<int64_t>(sum, ledger.GetResource(link).FindHeadroom());
+  return Rate(ledger.scale().ConvertToAmount(sum));
 }
 
 LedgerTime GetEndTime(const PlannedStream& stream) {
@@ -56,12 +53,28 @@ Rate GetRequestedRate(const PlannedStream& stream) {
   return stream.GetCurveRate(stream.renditions.best);
 }
 
+Rate GetRequestedMeanRate(const PlannedStream& stream) {
+  return stream.ladder[stream.renditions.best].mean_rate();
+}
+
 }  // namespace
+
+void AdmissionQueue::VisitQueues(const PlannedStream& stream, auto visit) {
+  for (const Claim& claim : ledger_.ListPrimaryClaims(stream.reservation)) {
+    if (claim.part != PathPart::kRelay)
+      visit(queues_[ChooseQueue(stream, {.resource = claim.resource->id})]);
+  }
+}
 
 void AdmissionQueue::CountReservation(const PlannedStream& stream, int sign) {
   const Reservation& reservation = stream.reservation;
   if (reservation.send) {
-    VisitQueueKeys(state_.ledger, stream, [&](QueueKey key) { CountEndTime(key, stream, sign); });
+    VisitQueues(stream, [&](Queue& queue) {
+      const auto entry = queue.ending_rates.try_emplace(GetEndTime(stream) / 1s).first;
+      entry->second += reservation.send->stored->curve_rate() * sign;
+      queue.playing_rate += reservation.send->stored->curve_rate() * sign;
+      if (entry->second == Rate()) queue.ending_rates.erase(entry);
+    });
   } else if (reservation.state == pb::STREAM_QUEUED && sign > 0) {
     deadlines_.emplace(reservation.queue_deadline, stream.id);
     JoinQueue(stream, {});
@@ -71,42 +84,29 @@ void AdmissionQueue::CountReservation(const PlannedStream& stream, int sign) {
   }
 }
 
-void AdmissionQueue::RecountEndTimes(const LedgerResource& link) {
-  const QueueKey key = MakeLinkKey(link.id);
-  erase_if(ending_rates_, [&](const auto& entry) { return entry.first.first == key; });
-  for (const StreamTableEntry& entry : state_.streams.entries()) {
-    if (entry.is_playing && entry.UsesLink(link)) CountEndTime(key, *entry.stream, 1);
-  }
-}
-
 Rate AdmissionQueue::Queue::GetDepartedRate(LedgerTime now) const {
   return departed_rate.ScaleBy(
       std::exp(ToSeconds(last_departure_time - now) / ToSeconds(kDepartureTimeConstant)));
 }
 
 void AdmissionQueue::CountDeparture(const PlannedStream& stream) {
-  const LedgerTime now = state_.now();
+  const LedgerTime now = ledger_.now();
   if (!stream.reservation.send || now + 1s >= GetEndTime(stream)) return;
-  VisitQueueKeys(state_.ledger, stream, [&](QueueKey key) {
-    Queue& queue = queues_[key];
+  VisitQueues(stream, [&](Queue& queue) {
     queue.departed_rate =
         queue.GetDepartedRate(now) + stream.reservation.send->stored->curve_rate();
     queue.last_departure_time = now;
   });
 }
 
-void AdmissionQueue::CountEndTime(QueueKey key, const PlannedStream& stream, int sign) {
-  const auto entry = ending_rates_.try_emplace({key, GetEndTime(stream) / 1s}).first;
-  entry->second += stream.reservation.send->stored->curve_rate() * sign;
-  if (entry->second == Rate()) ending_rates_.erase(entry);
-}
-
 AdmissionQueue::QueueKey AdmissionQueue::ChooseQueue(const PlannedStream& stream,
                                                      const Shortage& shortage) const {
-  const bool is_before_relays =
-      shortage.resource &&
-      !std::ranges::binary_search(stream.region->relays, shortage.resource->node);
-  return is_before_relays ? MakeLinkKey(*shortage.resource) : MakeRegionKey(*stream.region);
+  const Region& region = *stream.region;
+  if (shortage.reason == RefusalReason::kUnmeasured) return {QueueKind::kProbe, region.index};
+  const std::optional<ResourceId> link = shortage.resource;
+  if (!link || std::ranges::binary_search(region.relays, link->node))
+    return {QueueKind::kRegion, region.index};
+  return {QueueKind::kLink, 0, *link};
 }
 
 void AdmissionQueue::JoinQueue(const PlannedStream& stream, const Shortage& shortage) {
@@ -114,8 +114,9 @@ void AdmissionQueue::JoinQueue(const PlannedStream& stream, const Shortage& shor
   Queue& queue = queues_[key];
   queue.arrivals.emplace(stream.reservation.planned_at, stream.id);
   queue.demand += GetRequestedRate(stream);
+  queue.mean_demand += GetRequestedMeanRate(stream);
   if (shortage.resource) queue.shortage = shortage;
-  if (key != MakeRegionKey(*stream.region)) PublishFirstArrival(queue);
+  PublishFirstArrival(key, queue);
 }
 
 void AdmissionQueue::LeaveQueue(const PlannedStream& stream) {
@@ -124,40 +125,50 @@ void AdmissionQueue::LeaveQueue(const PlannedStream& stream) {
   Queue& queue = queues_.at(key);
   queue.arrivals.erase({stream.reservation.planned_at, stream.id});
   queue.demand -= GetRequestedRate(stream);
-  if (key != MakeRegionKey(*stream.region)) PublishFirstArrival(queue);
+  queue.mean_demand -= GetRequestedMeanRate(stream);
+  PublishFirstArrival(key, queue);
 }
 
-void AdmissionQueue::PublishFirstArrival(const Queue& link_queue) {
-  const auto& arrivals = link_queue.arrivals;
-  state_.ledger.GetResource(*link_queue.shortage.resource).budget.first_arrival_time =
-      arrivals.empty() ? LedgerTime::max() : arrivals.begin()->first;
+void AdmissionQueue::PublishFirstArrival(QueueKey key, const Queue& queue) {
+  if (key.kind != QueueKind::kLink) return;
+  ledger_.GetResource(key.link).budget.first_arrival_time =
+      queue.arrivals.empty() ? LedgerTime::max() : queue.arrivals.begin()->first;
 }
 
-PlacementFailure AdmissionQueue::FindWaitingShortage(const Region& region) const {
+PlacementFailure AdmissionQueue::FindWaitingShortage(const Region& region) {
   if (queue_keys_.empty()) return std::nullopt;
-  const auto queue = queues_.find(MakeRegionKey(region));
-  if (queue == queues_.end() || queue->second.arrivals.empty()) return std::nullopt;
-  return queue->second.shortage;
+  const Queue& region_queue = queues_[{QueueKind::kRegion, region.index}];
+  const Queue& probe_queue = queues_[{QueueKind::kProbe, region.index}];
+  if (probe_queue.arrivals.size() >= kMinBurstSize &&
+      ledger_.now() - probe_queue.arrivals.begin()->first < kMaxBurstProbeTime) {
+    return probe_queue.shortage;
+  }
+  return region_queue.arrivals.empty() ? PlacementFailure() : region_queue.shortage;
 }
 
 Duration AdmissionQueue::ForecastWait(const PlannedStream& stream, const Shortage& shortage,
                                       Duration horizon) {
-  const LedgerTime now = state_.now();
-  const QueueKey key = ChooseQueue(stream, shortage);
-  const Queue& queue = queues_[key];
+  const LedgerTime now = ledger_.now();
+  const Queue& queue = queues_[ChooseQueue(stream, shortage)];
+  if (shortage.reason == RefusalReason::kUnmeasured) {
+    const Rate rate = FindUnreservedRate(ledger_, *stream.region, *shortage.resource);
+    if (queue.arrivals.empty() || queue.demand <= rate) return 0s;
+    return queue.mean_demand <= rate ? kLoadDeclineTime : horizon;
+  }
   const Rate departures_per_second = queue.GetDepartedRate(now).ScaleBy(
       kTrustedDepartureFraction / ToSeconds(kDepartureTimeConstant));
-  // The full link stands for each of the links that the queue waits for.
-  const size_t link_count = key == MakeRegionKey(*stream.region) ? stream.region->relays.size() : 1;
-
   Rate demand = queue.demand.ScaleBy(kDemandSafetyFactor) + GetRequestedRate(stream);
+  Rate ended_rate;
   Duration wait{};
-  for (; demand > Rate() && wait < horizon; wait += 1s) {
+  for (; demand > ended_rate && wait < horizon; wait += 1s) {
     demand -= departures_per_second;
-    const auto entry = ending_rates_.find({key, (now + wait) / 1s});
-    if (entry != ending_rates_.end()) demand -= entry->second;
+    const auto entry = queue.ending_rates.find((now + wait) / 1s);
+    if (entry != queue.ending_rates.end()) ended_rate += entry->second;
     if (wait == kLoadDeclineTime && shortage.resource) {
-      demand -= FindLoadDecline(state_.ledger, *shortage.resource) * link_count;
+      const double decline = FindLoadDecline(ledger_.GetResource(*shortage.resource));
+      // The decline includes the streams that end. The rest is certain, and needs no safety factor.
+      demand -= std::max(queue.playing_rate.ScaleBy(decline) - ended_rate, Rate())
+                    .ScaleBy(kDemandSafetyFactor);
     }
   }
   // The oldest request shows delays that the ledger cannot predict, such as a missing backup.
@@ -168,31 +179,39 @@ std::optional<Refusal> AdmissionQueue::Enqueue(const PlannedStream& stream,
                                                const Shortage& shortage, Duration max_wait) {
   const Duration forecast = ForecastWait(stream, shortage, std::max(max_wait, kMaxRetryAfter));
   const Duration min_wait = forecast + kWaitMargin;
-  if (min_wait > max_wait) return Refusal{shortage.reason, shortage.resource, "", forecast};
-  if (std::ssize(queue_keys_) >= state_.config.max_queue_length) {
+  if (min_wait > max_wait) {
+    const bool exceeds_limit = shortage.reason == RefusalReason::kUnmeasured && forecast > 0s;
+    return Refusal{exceeds_limit ? RefusalReason::kNoCapacity : shortage.reason, shortage.resource,
+                   "", forecast};
+  }
+  if (std::ssize(queue_keys_) >= ledger_.config().max_queue_length) {
     return Refusal{RefusalReason::kQueueFull, shortage.resource, "", forecast};
   }
 
   Reservation queued =
       DraftStopped(stream, pb::STREAM_QUEUED, MakeStartPosition(stream, stream.requested_position));
-  queued.queue_deadline = state_.now() + std::min(max_wait, 2 * (min_wait + kWaitMargin));
-  state_.streams.ReplaceReservation(stream, std::move(queued));
+  queued.queue_deadline = ledger_.now() + std::min(max_wait, 2 * (min_wait + kWaitMargin));
+  streams_.ReplaceReservation(stream, std::move(queued));
   LeaveQueue(stream);
   JoinQueue(stream, shortage);
   return std::nullopt;
 }
 
 bool AdmissionQueue::ServeHead(QueueKey key, Queue& queue, std::vector<StreamChange>& changes) {
-  const StreamTableEntry& entry = state_.streams.GetEntry(queue.arrivals.begin()->second);
+  const StreamTableEntry& entry = streams_.GetEntry(queue.arrivals.begin()->second);
   if (entry.is_pending) return false;
   const PlannedStream& stream = *entry.stream;
-  const auto failure = PlanAdmission(state_, stream);
+  const auto failure = placer_.PlanAdmission(stream);
   if (!failure) {
     changes.push_back({stream.id, pb::CAUSE_DEQUEUE, pb::CLOCK_STARTS_ON_CONNECT});
     return true;
   }
   if (failure->reason == RefusalReason::kUnmeasured || ChooseQueue(stream, *failure) == key) {
-    queue.next_attempt_time = state_.now() + kRetryInterval;
+    if (failure->reason == RefusalReason::kUnmeasured) {
+      ledger_.RaiseUnmeasuredDemand(*failure->resource,
+                                    ledger_.scale().ConvertLoad(queue.mean_demand.count()));
+    }
+    queue.next_attempt_time = ledger_.now() + kRetryInterval;
     return false;
   }
   LeaveQueue(stream);
@@ -204,17 +223,17 @@ void AdmissionQueue::ServeRequests(std::vector<StreamChange>& changes) {
   if (queue_keys_.empty()) return;
   const size_t max_size = changes.size() + kMaxChangesPerCall;
   for (auto& [key, queue] : queues_) {
-    bool is_moving = state_.now() >= queue.next_attempt_time;
+    bool is_moving = ledger_.now() >= queue.next_attempt_time;
     while (is_moving && !queue.arrivals.empty() && changes.size() < max_size) {
       is_moving = ServeHead(key, queue, changes);
     }
   }
   for (auto next = deadlines_.begin();
-       next != deadlines_.end() && next->first - kAnswerTime <= state_.now();) {
-    const StreamTableEntry& entry = state_.streams.GetEntry((next++)->second);
+       next != deadlines_.end() && next->first - kAnswerTime <= ledger_.now();) {
+    const StreamTableEntry& entry = streams_.GetEntry((next++)->second);
     if (entry.is_pending) continue;
     const auto resource = queues_.at(queue_keys_.at(entry.stream->id)).shortage.resource;
-    changes.push_back(EndStream(state_, *entry.stream, pb::CAUSE_QUEUE_TIMEOUT));
+    changes.push_back(streams_.EndStream(*entry.stream, pb::CAUSE_QUEUE_TIMEOUT));
     changes.back().resource = resource;
   }
 }

@@ -11,22 +11,20 @@ namespace wavelength {
 // The requests that wait for capacity. There is one first-come queue for the relays of each region
 // and one for each link before them, so that a request delays only those that need the same
 // capacity.
-class AdmissionQueue final : public ReservationObserver {
+class AdmissionQueue {
  public:
-  // Observes state.streams, which must outlive this object.
-  explicit AdmissionQueue(PlannerState& state) : state_(state) { state.streams.AddObserver(*this); }
-  AdmissionQueue(const AdmissionQueue&) = delete;
-  AdmissionQueue& operator=(const AdmissionQueue&) = delete;
+  // The arguments must outlive this object.
+  AdmissionQueue(Ledger& ledger, StreamTable& streams, StreamPlacer& placer)
+      : ledger_(ledger), streams_(streams), placer_(placer) {}
 
-  void CountReservation(const PlannedStream& stream, int sign) override;
-
-  // Call it after the members of a shared link have changed.
-  void RecountEndTimes(const LedgerResource& link);
+  // The StreamTable::Listener of `streams`.
+  void CountReservation(const PlannedStream& stream, int sign);
   // Call it before a stream ends. Streams that end early shorten the forecast.
   void CountDeparture(const PlannedStream& stream);
 
-  // The shortage of the requests that wait for the region's relays, if any do.
-  PlacementFailure FindWaitingShortage(const Region& region) const;
+  // The shortage of the requests that wait for the region's relays, or of a burst that waits for
+  // probes, if any do.
+  PlacementFailure FindWaitingShortage(const Region& region);
 
   // Queues `stream` as a pending change, or returns the refusal without its detail.
   std::optional<Refusal> Enqueue(const PlannedStream& stream, const Shortage& shortage,
@@ -36,38 +34,52 @@ class AdmissionQueue final : public ReservationObserver {
   void ServeRequests(std::vector<StreamChange>& changes);
 
  private:
-  using QueueKey = uint64_t;  // A region, an origin's egress or a shared link.
+  // Requests that wait only for a probe hold back no other request, except in a burst.
+  enum class QueueKind { kRegion, kLink, kProbe };
+  struct QueueKey {
+    auto operator<=>(const QueueKey&) const = default;
+
+    QueueKind kind = QueueKind::kRegion;
+    uint32_t region_index = 0;  // Unless `kind` is kLink.
+    ResourceId link;            // An origin's egress or a shared link.
+  };
   using TimedStream = std::pair<LedgerTime, StreamId>;
 
   struct Queue {
     std::set<TimedStream> arrivals;
+    // Sums of curve rates, except for mean_demand.
     Rate demand;
+    Rate mean_demand;
+    Rate playing_rate;
     Shortage shortage;
     LedgerTime next_attempt_time{};
     // The exponentially decayed sum of the rates of streams that ended early.
     Rate departed_rate;
     LedgerTime last_departure_time{};
+    // The total rate of the streams that end within each second of ledger time.
+    boost::unordered_flat_map<int64_t, Rate> ending_rates;
 
     Rate GetDepartedRate(LedgerTime now) const;
   };
 
   QueueKey ChooseQueue(const PlannedStream& stream, const Shortage& shortage) const;
+  // Calls visit(queue) for each queue that gains capacity when the playing stream ends.
+  void VisitQueues(const PlannedStream& stream, auto visit);
   void JoinQueue(const PlannedStream& stream, const Shortage& shortage);
   void LeaveQueue(const PlannedStream& stream);
-  void CountEndTime(QueueKey key, const PlannedStream& stream, int sign);
-  void PublishFirstArrival(const Queue& link_queue);
+  void PublishFirstArrival(QueueKey key, const Queue& queue);
   // How long until enough capacity is freed for `stream` and the requests ahead of it. It looks no
   // further than `horizon`.
   Duration ForecastWait(const PlannedStream& stream, const Shortage& shortage, Duration horizon);
   // False if the request stays at the head of the queue.
   bool ServeHead(QueueKey key, Queue& queue, std::vector<StreamChange>& changes);
 
-  PlannerState& state_;
+  Ledger& ledger_;
+  StreamTable& streams_;
+  StreamPlacer& placer_;
   std::map<QueueKey, Queue> queues_;
   boost::unordered_flat_map<StreamId, QueueKey> queue_keys_;
   std::set<TimedStream> deadlines_;
-  // The total rate of the streams that end within each second of ledger time.
-  boost::unordered_flat_map<std::pair<QueueKey, int64_t>, Rate> ending_rates_;
 };
 
 }  // namespace wavelength

@@ -1,48 +1,64 @@
 #include "admission/logged_load.h"
 
+#include "admission/placement/start_burst.h"
+
 namespace wavelength {
+namespace {
+
+// One probe of a shared link ends within this time. Behind full relays, no later one proves more.
+constexpr Duration kMaxFailoverProbeWait = 150ms;
+// Of the logged load. A lower measurement follows an outage of the probes, or precedes a new limit.
+constexpr double kMinRestrictedFraction = 0.9;
+
+}  // namespace
 
 bool LoggedLoad::CheckFullResources(StreamId id, auto fits) {
   const Reservation& next = streams_.Get(id).reservation;
   const auto change = streams_.pending_changes().find(id);
   const bool is_pending = change != streams_.pending_changes().end();
-  return std::ranges::all_of(ledger_.ListClaims(next), [&](const Claim& claim) {
+  const bool restarts_clock =
+      is_pending && next.clock_origin != change->second.confirmed.clock_origin;
+  if (restarts_clock && !FitsBurstLimits(ledger_, next)) return false;
+  return std::ranges::all_of(ledger_.ListPrimaryClaims(next), [&](const Claim& claim) {
     LedgerResource& resource = *claim.resource;
     const ResourceBudget& budget = resource.budget;
-    if (claim.is_backup() || resource.FindPeakLoad() + budget.held <= budget.measured) return true;
+    if (resource.FindPeakLoad() + budget.held <= budget.GetAvailableRate()) return true;
     const ClaimList former_claims =
         is_pending ? ledger_.ListClaims(change->second.confirmed) : ClaimList();
     StreamLoad former_load;
     if (!former_claims.empty())
       former_load.Compute(change->second.confirmed, ledger_.scale(), ledger_.now());
     const SlotLoad& former = *FindClaimedLoad(former_claims, &former_load, resource).primary;
-    // Shedding lowers the excess of a link that has dropped, although not in every slot.
-    if (is_pending && change->second.is_shedding && former.floor() > 0 &&
-        ledger_.now() < budget.hold_down_until) {
-      return true;
-    }
-    return fits(resource, streams_.GetLoad(streams_.Get(id)).GetPrimary(claim.load), former);
+    const bool is_shedding = is_pending && change->second.is_shedding && former.floor() > 0;
+    return fits(resource, streams_.GetLoad(streams_.Get(id)).GetPrimary(claim.load), former,
+                is_shedding);
   });
 }
 
-bool LoggedLoad::FitsWithHolds(StreamId id) {
-  return CheckFullResources(
-      id, [](LedgerResource& resource, const SlotLoad& load, const SlotLoad& former) {
-        return resource.GetLoad().FitsIncrease(load, former,
-                                               resource.budget.measured - resource.budget.held);
-      });
+bool LoggedLoad::FitsPendingLoad(StreamId id, bool includes_holds) {
+  return CheckFullResources(id, [&](LedgerResource& resource, const SlotLoad& load,
+                                    const SlotLoad& former, bool /*is_shedding*/) {
+    const LoadUnits held = includes_holds ? resource.budget.held : 0;
+    return resource.GetLoad().FitsIncrease(load, former, resource.budget.GetAvailableRate() - held);
+  });
 }
 
 bool LoggedLoad::TryAddChange(StreamId id) {
-  const auto fits = [&](LedgerResource& resource, const SlotLoad& load, const SlotLoad& former) {
+  const auto fits = [&](LedgerResource& resource, const SlotLoad& load, const SlotLoad& former,
+                        bool is_shedding) {
     const ResourceBudget& budget = resource.budget;
-    if (GetLoad(resource).FitsLoad(load, {&former}, budget.measured,
-                                   {.covers_any_failure = false})) {
-      return true;
-    }
+    ResourceLedger& sum = GetLoad(resource);
+    // Shedding may move load between the overcommitted slots of a link, below its peak.
+    const LoadUnits capacity =
+        std::max(budget.GetAvailableRate(), is_shedding ? sum.peak_load() : 0);
+    if (sum.FitsLoad(load, {&former}, capacity, {.covers_any_failure = false})) return true;
     // The demand must outlast the change, which may be aborted before a probe has run.
-    if (budget.measured < budget.limit)
-      ledger_.RaiseUnmeasuredDemand(resource.id, load.peaks.FindPeak());
+    if (budget.measured < budget.unrestricted_limit)
+      ledger_.RaiseUnmeasuredDemand(resource.id, load.peaks.FindPeak() + budget.withheld);
+    if (resource.is_link() && IsOverdueFailover(id) &&
+        budget.GetAvailableRate() >= kMinRestrictedFraction * sum.peak_load()) {
+      ledger_.RestrictLimit(resource.budget);
+    }
     return false;
   };
   if (!CheckFullResources(id, fits)) return false;
@@ -52,6 +68,18 @@ bool LoggedLoad::TryAddChange(StreamId id) {
   }
   streams_.RecordLoggedChange(id);
   return true;
+}
+
+bool LoggedLoad::IsOverdueFailover(StreamId id) const {
+  const Reservation& confirmed = streams_.pending_changes().at(id).confirmed;
+  return confirmed.send && confirmed.path.relay == ledger_.FindFailedRelay() &&
+         ledger_.now() >= streams_.Get(id).reservation.planned_at + kMaxFailoverProbeWait;
+}
+
+LoadUnits LoggedLoad::FindMaxLoad(LedgerResource& resource) {
+  const ResourceBudget& budget = resource.budget;
+  if (resource.FindPeakLoad() + budget.held <= budget.measured) return budget.measured;
+  return std::max(budget.measured, FindPeakLoad(resource));
 }
 
 ResourceLedger& LoggedLoad::GetLoad(LedgerResource& resource) {
@@ -68,8 +96,8 @@ ResourceLedger& LoggedLoad::GetLoad(LedgerResource& resource) {
 
 void LoggedLoad::AddPrimaryLoad(const Reservation& reservation, const LedgerResource& resource,
                                 int sign, ResourceLedger& sum) {
-  for (const Claim& claim : ledger_.ListClaims(reservation)) {
-    if (claim.is_backup() || claim.resource != &resource) continue;
+  for (const Claim& claim : ledger_.ListPrimaryClaims(reservation)) {
+    if (claim.resource != &resource) continue;
     StreamLoad load;
     load.Compute(reservation, ledger_.scale(), ledger_.now());
     sum.AddLoad(load.GetPrimary(claim.load), sign);

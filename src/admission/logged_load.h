@@ -16,12 +16,20 @@ class LoggedLoad {
 
   // A sufficient test that takes constant time in the number of pending changes: the stream's
   // change fits beside all of them and their holds.
-  bool FitsWithHolds(StreamId id);
-  // If the change fits, counts it as logged. Otherwise asks for probes of what is unmeasured.
+  bool FitsWithHolds(StreamId id) { return FitsPendingLoad(id, /*includes_holds=*/true); }
+  // Without the holds the test is a necessary one: the change fits once all others are logged.
+  bool FitsPendingLoad(StreamId id, bool includes_holds);
+  // If the change fits, counts it as logged. Otherwise asks for probes of what is unmeasured, and
+  // has other streams make room for a failover that probes have not helped.
   bool TryAddChange(StreamId id);
+  LoadUnits FindPeakLoad(LedgerResource& resource) { return GetLoad(resource).peak_load(); }
+  // The most that the log holds, or can hold until the measured capacity rises.
+  LoadUnits FindMaxLoad(LedgerResource& resource);
 
  private:
-  // Calls fits(resource, load, former_load) for each resource that may lack measured capacity.
+  bool IsOverdueFailover(StreamId id) const;
+  // Calls fits(resource, load, former_load, is_shedding) for each resource that may lack measured
+  // capacity.
   bool CheckFullResources(StreamId id, auto fits);
   ResourceLedger& GetLoad(LedgerResource& resource);
   void AddPrimaryLoad(const Reservation& reservation, const LedgerResource& resource, int sign,

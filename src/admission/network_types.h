@@ -53,6 +53,9 @@ struct LinkBudget {
   Rate limit;
   Duration queue_delay{};
   bool is_saturated = false;  // Its capacity has fallen by an unknown amount, so no load may rise.
+  // The part of `measured` that no change may take: other shards may still use it, or the
+  // measurement is outdated.
+  Rate withheld;
 };
 
 // Whether a link whose limit falls like this is congested, rather than measured anew.
@@ -68,7 +71,8 @@ struct NodeDescription {
   LinkBudget egress;
   LinkBudget ingress;
   NodeAvailability availability = NodeAvailability::kUp;
-  std::string site;  // Of an origin.
+  std::string site;          // Of an origin.
+  bool sends_bursts = true;  // As in pb::NodeHello.
 };
 
 // A link that carries everything that any of `relays` fetches from any of `origins`.
@@ -117,8 +121,9 @@ struct ResourceUsage {
   int64_t peak_demand = 0;
   std::optional<ClosureReason> closure;
   int64_t floor_sum = 0;
-  int64_t floor_limit = 0;  // The highest floor_sum that admission permits.
-  int64_t stream_count = 0;
+  int64_t floor_limit = 0;   // The highest floor_sum that admission permits.
+  int64_t stream_count = 0;  // Of viewers.
+  int64_t cache_fill_count = 0;
   int64_t unprotected_count = 0;
   // Element i is the peak of the reserved amount during the i-th future interval of this length.
   Duration forecast_interval{};

@@ -16,19 +16,20 @@ namespace {
 constexpr Duration kMinRetryAfter = 1s;
 
 // Leaves `renditions` unset.
-PlannedStream MakeStream(PlannerState& state, StreamId id, std::shared_ptr<const PlacedTitle> title,
+PlannedStream MakeStream(Ledger& ledger, StreamId id, std::shared_ptr<const PlacedTitle> title,
                          const pb::StreamRequest& request) {
   const RenditionLadder ladder = title->title->renditions();
   const Rate access_rate(request.max_rate_bps());
   return {.id = id,
           .title = std::move(title),
           .ladder = ladder,
-          .region = &state.topology.GetOrAddRegion(request.region()),
+          .region = &ledger.GetOrAddRegion(request.region()),
           .client_buffer_size = Bytes(request.client_buffer_bytes()),
           .access_rate = access_rate > Rate() ? std::optional(access_rate) : std::nullopt,
           .requested_position = Duration(request.position_us()),
           .is_stock_player = request.is_stock_player(),
           .cannot_reconnect = request.cannot_reconnect(),
+          .awaits_burst = request.awaits_burst(),
           .guard_margin = Duration(request.guard_margin_us())};
 }
 
@@ -66,11 +67,11 @@ Refusal MakeRefusal(const Shortage& shortage) {
   return {shortage.reason, shortage.resource, DescribeShortage(shortage), kMinRetryAfter};
 }
 
-pb::ChangeCause ChooseContinuationCause(const PlannerState& state, const Reservation& reservation,
+pb::ChangeCause ChooseContinuationCause(const Topology& topology, const Reservation& reservation,
                                         std::optional<NodeIndex> failed_relay) {
   if (reservation.state != pb::STREAM_ADMITTED) return pb::CAUSE_RESUME;
   const NodeIndex relay = reservation.path.relay;
-  if (relay == failed_relay || !state.topology.AcceptsPlans(relay)) return pb::CAUSE_RELAY_FAILOVER;
+  if (relay == failed_relay || !topology.AcceptsPlans(relay)) return pb::CAUSE_RELAY_FAILOVER;
   return pb::CAUSE_RECONNECT;
 }
 
@@ -78,40 +79,48 @@ pb::ChangeCause ChooseContinuationCause(const PlannerState& state, const Reserva
 
 struct Planner::Components {
   Components(const AdmissionConfig& config, uint32_t shard, uint64_t seed)
-      : state(config, seed), cache_policy(state, shard) {}
+      : random(seed), ledger(config), cache_policy(ledger, streams, placer, random, shard) {}
 
-  PlannerState& AdvanceTo(LedgerTime now) {
-    state.ledger.AdvanceTo(now);
-    return state;
+  Components& AdvanceTo(LedgerTime now) {
+    ledger.AdvanceTo(now);
+    return *this;
   }
 
   // Leaves a pending change unless it returns a refusal.
   std::optional<Refusal> AdmitOrQueue(const PlannedStream& stream, Duration max_wait,
-                                      uint64_t viewer_key) {
+                                      uint64_t viewer_key, bool queues_for_probe) {
     PlacementFailure failure = queue.FindWaitingShortage(*stream.region);
-    if (!failure) failure = PlanAdmission(state, stream);
-    const bool is_final = !failure || failure->reason != RefusalReason::kUnmeasured;
+    queues_for_probe |= failure.has_value();
+    if (!failure) failure = placer.PlanAdmission(stream);
+    const bool is_final =
+        !failure || failure->reason != RefusalReason::kUnmeasured || queues_for_probe;
     if (is_final) cache_policy.CountRequest(stream, failure ? viewer_key : 0);
     if (!failure) return std::nullopt;
     // Such a request is not queued, because a queue would start all of its streams at once.
     if (failure->resource && !failure->resource->is_shared_link() &&
-        state.ledger.GetResource({failure->resource->node}).budget.FindClosure(state.now()) ==
+        ledger.GetResource({failure->resource->node}).budget.FindClosure(ledger.now()) ==
             ClosureReason::kCpuLoad) {
       failure->reason = RefusalReason::kNoCpuTime;
     }
     const bool can_wait = failure->reason == RefusalReason::kNoCapacity ||
-                          (failure->reason == RefusalReason::kNoBackup && failure->resource);
+                          (failure->reason == RefusalReason::kNoBackup && failure->resource) ||
+                          (failure->reason == RefusalReason::kUnmeasured && queues_for_probe);
     if (!can_wait) return MakeRefusal(*failure);
     auto refusal = queue.Enqueue(stream, *failure, max_wait);
+    if (refusal && refusal->reason == RefusalReason::kUnmeasured) return MakeRefusal(*failure);
     if (refusal) refusal->detail = DescribeShortage({refusal->reason, {}, failure->closure});
     return refusal;
   }
 
-  PlannerState state;
+  Random random;
+  Ledger ledger;
+  StreamTable streams{ledger, std::bind_front(&AdmissionQueue::CountReservation, &queue)};
+  StreamPlacer placer{ledger, streams, random};
+  PlaybackPlanner playback{ledger, streams, placer};
   CachePolicy cache_policy;
-  AdmissionQueue queue{state};
-  PathRepair path_repair{state};
-  BatchReplanner replanner{state};
+  AdmissionQueue queue{ledger, streams, placer};
+  PathRepair path_repair{ledger, streams, placer};
+  BatchReplanner replanner{ledger, streams, placer, random};
 };
 
 Planner::Planner(const AdmissionConfig& config, uint32_t shard, uint64_t seed)
@@ -119,22 +128,20 @@ Planner::Planner(const AdmissionConfig& config, uint32_t shard, uint64_t seed)
 Planner::Planner(Planner&&) noexcept = default;
 Planner::~Planner() = default;
 
-void Planner::SetTitleRegistry(const TitleRegistry& titles) { components_->state.titles = &titles; }
+void Planner::SetTitleRegistry(const TitleRegistry& titles) {
+  components_->path_repair.SetTitleRegistry(titles);
+}
 
-void Planner::StartLedgerWorker() { components_->state.ledger.StartWorker(); }
+void Planner::StartLedgerWorker() { components_->ledger.StartWorker(); }
 
 void Planner::SetNode(NodeIndex index, const NodeDescription& node, LedgerTime now) {
-  PlannerState& state = components_->AdvanceTo(now);
-  state.topology.SetNode(index, node);
-  state.ledger.SetCapacity(index, node);
+  components_->AdvanceTo(now).ledger.SetNode(index, node);
 }
 
 void Planner::SetSharedLink(SharedLinkIndex index, const SharedLinkDescription& link,
                             LedgerTime now) {
-  PlannerState& state = components_->AdvanceTo(now);
-  if (state.streams.SetSharedLink(index, LinkScope(link, state.topology))) {
-    components_->queue.RecountEndTimes(state.ledger.GetResource(ResourceId::ForSharedLink(index)));
-  }
+  Components& state = components_->AdvanceTo(now);
+  state.streams.SetSharedLink(index, LinkScope(link, state.ledger.topology()));
 }
 
 void Planner::SetTitlePinned(std::shared_ptr<const PlacedTitle> title, bool is_pinned) {
@@ -147,18 +154,15 @@ void Planner::ClearTitleDemand(std::string_view title_id) {
 
 PlanOutcome Planner::AdmitStream(StreamId id, std::shared_ptr<const PlacedTitle> title,
                                  const pb::StreamRequest& request, Duration max_wait,
-                                 LedgerTime now, uint64_t viewer_key) {
-  PlannerState& state = components_->AdvanceTo(now);
-  PlannedStream stream = MakeStream(state, id, std::move(title), request);
+                                 LedgerTime now, uint64_t viewer_key, bool queues_for_probe) {
+  Components& state = components_->AdvanceTo(now);
+  PlannedStream stream = MakeStream(state.ledger, id, std::move(title), request);
   if (auto refusal = CheckPosition(*stream.title->title, stream.requested_position))
     return *refusal;
-  const auto renditions =
-      FindPlayableRenditions(stream.ladder, stream.client_buffer_size, stream.access_rate);
-  if (const auto* refusal = std::get_if<Refusal>(&renditions)) return *refusal;
-  stream.renditions = std::get<RenditionRange>(renditions);
+  if (auto refusal = SetPlayableRenditions(stream)) return *refusal;
 
-  if (auto refusal = components_->AdmitOrQueue(state.streams.Insert(std::move(stream)), max_wait,
-                                               viewer_key)) {
+  if (auto refusal = state.AdmitOrQueue(state.streams.Insert(std::move(stream)), max_wait,
+                                        viewer_key, queues_for_probe)) {
     state.streams.Erase(id);
     return *std::move(refusal);
   }
@@ -166,21 +170,22 @@ PlanOutcome Planner::AdmitStream(StreamId id, std::shared_ptr<const PlacedTitle>
 }
 
 PlanOutcome Planner::SeekStream(StreamId id, Duration position, LedgerTime now) {
-  PlannerState& state = components_->AdvanceTo(now);
+  Components& state = components_->AdvanceTo(now);
   const PlannedStream& stream = state.streams.Get(id);
   if (auto refusal = CheckPosition(*stream.title->title, position)) return *refusal;
-  const auto outcome = PlanSeek(state, stream, position);
+  const auto outcome = state.playback.PlanSeek(stream, position);
   if (const auto* shortage = std::get_if<Shortage>(&outcome)) return MakeRefusal(*shortage);
   return std::get<StreamChange>(outcome);
 }
 
 PlanOutcome Planner::ContinueStream(const StreamProgress& progress,
                                     std::optional<NodeIndex> failed_relay, LedgerTime now) {
-  PlannerState& state = components_->AdvanceTo(now);
+  Components& state = components_->AdvanceTo(now);
   const PlannedStream& stream = state.streams.Get(progress.stream_id);
   PlaybackPosition position = ResolvePosition(stream, progress, now);
   const Bytes end_offset = ComputeEndOffset(stream.ladder, position.splices.back());
-  const pb::ChangeCause cause = ChooseContinuationCause(state, stream.reservation, failed_relay);
+  const pb::ChangeCause cause =
+      ChooseContinuationCause(state.ledger.topology(), stream.reservation, failed_relay);
   // A viewer who has every byte can still resume, but has nothing to reconnect for.
   if (progress.acknowledged_offset >= end_offset + (cause == pb::CAUSE_RESUME ? 1_B : 0_B)) {
     return Refusal{.reason = RefusalReason::kPositionPastEnd,
@@ -188,9 +193,12 @@ PlanOutcome Planner::ContinueStream(const StreamProgress& progress,
                                          progress.acknowledged_offset.count(), end_offset.count()),
                    .stream_size = end_offset};
   }
-  const PlanResult result = PlanContinuation(state, stream, position, cause, failed_relay);
+  PlanResult result = state.playback.PlanContinuation(stream, position, cause, failed_relay);
   const auto* shortage = std::get_if<Shortage>(&result);
-  if (shortage == nullptr) return std::get<StreamChange>(result);
+  if (shortage == nullptr) {
+    std::get<StreamChange>(result).viewer_offset = progress.acknowledged_offset;
+    return std::get<StreamChange>(result);
+  }
   // The viewer will ask again, and has priority over admissions and upgrades.
   if (shortage->resource) {
     state.ledger.CloseToAdmissionsAndUpgrades(*shortage->resource, ClosureReason::kReturningViewer);
@@ -199,16 +207,16 @@ PlanOutcome Planner::ContinueStream(const StreamProgress& progress,
 }
 
 void Planner::SetGuardMargin(StreamId id, Duration margin) {
-  components_->state.streams.GetEntry(id).stream->guard_margin = margin;
+  components_->streams.GetEntry(id).stream->guard_margin = margin;
 }
 
 Duration Planner::EstimateBufferedTime(const StreamProgress& progress, LedgerTime now) const {
-  const PlannedStream& stream = components_->state.streams.Get(progress.stream_id);
+  const PlannedStream& stream = components_->streams.Get(progress.stream_id);
   return wavelength::EstimateBufferedTime(stream.ladder, ResolvePosition(stream, progress, now));
 }
 
 StreamChange Planner::PauseStream(const StreamProgress& progress, LedgerTime now) {
-  PlannerState& state = components_->AdvanceTo(now);
+  Components& state = components_->AdvanceTo(now);
   const PlannedStream& stream = state.streams.Get(progress.stream_id);
   const auto next_state = stream.reservation.has_path() ? pb::STREAM_PAUSED : pb::STREAM_PARKED;
   state.streams.ReplaceReservation(
@@ -217,19 +225,19 @@ StreamChange Planner::PauseStream(const StreamProgress& progress, LedgerTime now
 }
 
 StreamChange Planner::ParkStream(StreamId id, LedgerTime now) {
-  PlannerState& state = components_->AdvanceTo(now);
-  return wavelength::ParkStream(state, state.streams.Get(id), pb::CAUSE_PAUSE_TIMEOUT);
+  Components& state = components_->AdvanceTo(now);
+  return state.streams.ParkStream(state.streams.Get(id), pb::CAUSE_PAUSE_TIMEOUT);
 }
 
 StreamChange Planner::EndStream(StreamId id, pb::ChangeCause cause, LedgerTime now) {
-  PlannerState& state = components_->AdvanceTo(now);
+  Components& state = components_->AdvanceTo(now);
   const PlannedStream& stream = state.streams.Get(id);
-  components_->queue.CountDeparture(stream);
-  return wavelength::EndStream(state, stream, cause);
+  state.queue.CountDeparture(stream);
+  return state.streams.EndStream(stream, cause);
 }
 
 StreamProgress Planner::EstimateProgress(StreamId id, LedgerTime now) const {
-  const PlannedStream& stream = components_->state.streams.Get(id);
+  const PlannedStream& stream = components_->streams.Get(id);
   const auto [clock, offset] = EstimatePosition(stream.reservation, now);
   StreamProgress progress{.stream_id = id,
                           .clock = clock,
@@ -244,8 +252,7 @@ StreamProgress Planner::EstimateProgress(StreamId id, LedgerTime now) const {
 }
 
 void Planner::RecordFillProgress(StreamId id, Bytes offset, LedgerTime now) {
-  PlannerState& state = components_->AdvanceTo(now);
-  state.cache.RecordProgress(state.streams.Get(id), {now, offset});
+  components_->AdvanceTo(now).streams.GetEntry(id).stream->fill_progress = {now, offset};
 }
 
 std::vector<StreamChange> Planner::RunMaintenance(LedgerTime now) {
@@ -258,39 +265,51 @@ std::vector<StreamChange> Planner::RunMaintenance(LedgerTime now) {
 }
 
 std::vector<StreamId> Planner::SelectStreamsToReplan(LedgerTime now) {
-  components_->AdvanceTo(now);
-  return components_->replanner.SelectStreams();
+  return components_->AdvanceTo(now).replanner.SelectStreams();
 }
 
 std::vector<StreamChange> Planner::ReplanStreams(std::span<const StreamProgress> streams,
                                                  LedgerTime now) {
-  components_->AdvanceTo(now);
-  return components_->replanner.ReplanStreams(streams);
+  return components_->AdvanceTo(now).replanner.ReplanStreams(streams);
 }
 
 void Planner::WritePlan(const StreamChange& change, pb::StreamPlan& plan) const {
-  const PlannerState& state = components_->state;
+  Components& state = *components_;
   const PlannedStream& stream = state.streams.Get(change.stream_id);
-  EncodePlan(stream, change.clock_mode, state.topology, plan);
-  // A playing viewer that needs a new connection waits for its next frame.
+  EncodePlan(stream, change.clock_mode, state.ledger.topology(), plan);
+  // A viewer that has lost its connection waits for its next frame.
+  const bool is_interrupted = change.clock_mode == pb::CLOCK_RUNNING ||
+                              change.cause == pb::CAUSE_RELAY_FAILOVER ||
+                              change.cause == pb::CAUSE_RECONNECT;
   if (stream.reservation.send && change.clock_mode != pb::CLOCK_UNCHANGED &&
-      (change.clock_mode == pb::CLOCK_RUNNING || stream.reservation.startup_delay > 0s)) {
+      (is_interrupted || stream.reservation.startup_delay > 0s)) {
     plan.set_lead_end_offset(ComputeLeadEndOffset(stream).count());
+    const Bytes offset = std::max(stream.reservation.GetStartPoint().offset, change.viewer_offset);
+    if (offset > 0_B) {
+      const FrameEnd end = EstimateFirstFrameEnd(stream, offset);
+      plan.set_first_frame_end_offset(end.expected_offset.count());
+      plan.set_max_first_frame_end_offset(end.max_offset.count());
+    }
   }
 }
 
 bool Planner::FitsMeasuredCapacity(StreamId id, LedgerTime now) {
-  PlannerState& state = components_->AdvanceTo(now);
+  Components& state = components_->AdvanceTo(now);
   return state.ledger.FitsMeasuredCapacity(state.streams.Get(id).reservation);
 }
 
 bool Planner::FitsWithHolds(StreamId id, LedgerTime now) {
-  PlannerState& state = components_->AdvanceTo(now);
+  Components& state = components_->AdvanceTo(now);
   return LoggedLoad(state.ledger, state.streams).FitsWithHolds(id);
 }
 
+bool Planner::FitsAfterPendingChanges(StreamId id, LedgerTime now) {
+  Components& state = components_->AdvanceTo(now);
+  return LoggedLoad(state.ledger, state.streams).FitsPendingLoad(id, /*includes_holds=*/false);
+}
+
 std::vector<StreamId> Planner::SelectChangesToLog(std::span<const StreamId> ids, LedgerTime now) {
-  PlannerState& state = components_->AdvanceTo(now);
+  Components& state = components_->AdvanceTo(now);
   LoggedLoad load(state.ledger, state.streams);
   std::vector<StreamId> selected_ids;
   for (const StreamId id : ids) {
@@ -299,24 +318,22 @@ std::vector<StreamId> Planner::SelectChangesToLog(std::span<const StreamId> ids,
   return selected_ids;
 }
 
-void Planner::RecordLoggedChange(StreamId id) { components_->state.streams.RecordLoggedChange(id); }
+void Planner::RecordLoggedChange(StreamId id) { components_->streams.RecordLoggedChange(id); }
 
-CapacityHold Planner::ConfirmChange(StreamId id) {
-  return components_->state.streams.ConfirmChange(id);
-}
+CapacityHold Planner::ConfirmChange(StreamId id) { return components_->streams.ConfirmChange(id); }
 
-void Planner::ReleaseHold(const CapacityHold& hold) { components_->state.ledger.AddHold(hold, -1); }
+void Planner::ReleaseHold(const CapacityHold& hold) { components_->ledger.AddHold(hold, -1); }
 
 void Planner::AbortChange(StreamId id, LedgerTime now) {
   components_->AdvanceTo(now).streams.AbortChange(id);
 }
 
 void Planner::PrefetchStreams(std::span<const StreamId> ids) const {
-  components_->state.streams.PrefetchStreams(ids);
+  components_->streams.PrefetchStreams(ids);
 }
 
 StreamSummary Planner::SummarizeStream(StreamId id) const {
-  const PlannedStream& stream = components_->state.streams.Get(id);
+  const PlannedStream& stream = components_->streams.Get(id);
   const Reservation& reservation = stream.reservation;
   return {.state = reservation.state,
           .path = reservation.has_path() ? std::optional(reservation.path) : std::nullopt,
@@ -337,7 +354,7 @@ StreamSummary Planner::SummarizeStream(StreamId id) const {
 }
 
 bool Planner::UsesResource(StreamId id, ResourceId resource) const {
-  PlannerState& state = components_->state;
+  Components& state = *components_;
   const StreamTableEntry& entry = state.streams.GetEntry(id);
   if (!entry.has_path) return false;
   if (resource.kind == ResourceKind::kBuffer) return resource.node == entry.path.relay;
@@ -349,40 +366,35 @@ bool Planner::UsesResource(StreamId id, ResourceId resource) const {
 }
 
 bool Planner::IsPathCongested(StreamId id, LedgerTime now) const {
-  PlannerState& state = components_->state;
-  const auto is_congested = [&](const Claim& claim) {
-    const ResourceBudget& budget = claim.resource->budget;
-    return !claim.is_backup() && (budget.is_saturated || now < budget.congested_until);
-  };
-  return std::ranges::any_of(state.ledger.ListClaims(state.streams.Get(id).reservation),
-                             is_congested);
+  const Reservation& reservation = components_->streams.Get(id).reservation;
+  return std::ranges::any_of(
+      components_->ledger.ListPrimaryClaims(reservation), [&](const Claim& claim) {
+        return claim.resource->budget.is_saturated || now < claim.resource->budget.congested_until;
+      });
 }
 
 void Planner::WriteReservation(StreamId id, pb::Reservation& reservation) const {
-  EncodeReservation(components_->state.streams.Get(id), reservation);
+  EncodeReservation(components_->streams.Get(id), reservation);
 }
 
 void Planner::RestoreStream(StreamId id, std::shared_ptr<const PlacedTitle> title,
                             const pb::Reservation& reservation, LedgerTime now) {
-  PlannerState& state = components_->AdvanceTo(now);
+  Components& state = components_->AdvanceTo(now);
   if (state.streams.Find(id) != nullptr) state.streams.Erase(id);
   if (reservation.state() == pb::STREAM_ENDED) return;
 
-  PlannedStream stream = MakeStream(state, id, std::move(title), reservation.request());
-  const auto renditions =
-      FindPlayableRenditions(stream.ladder, stream.client_buffer_size, stream.access_rate);
+  PlannedStream stream = MakeStream(state.ledger, id, std::move(title), reservation.request());
   Reservation decoded = DecodeReservation(stream.ladder, reservation);
-  const auto* range = std::get_if<RenditionRange>(&renditions);
   // A cache fill has no client.
-  stream.renditions = range ? *range : RenditionRange{decoded.rendition(), decoded.rendition()};
+  if (SetPlayableRenditions(stream)) stream.renditions = {decoded.rendition(), decoded.rendition()};
   state.streams.Insert(std::move(stream));
   state.streams.RestoreReservation(id, std::move(decoded));
 }
 
 std::string Planner::FormatResource(ResourceId resource) const {
-  PlannerState& state = components_->state;
+  Components& state = *components_;
   if (resource.is_shared_link()) return state.ledger.GetResource(resource).scope->description.name;
-  return FormatResourceName(state.topology.GetName(resource.node), resource.kind);
+  return FormatResourceName(state.ledger.topology().GetName(resource.node), resource.kind);
 }
 
 Rate Planner::GetDemand(ResourceId link, LedgerTime now) {
@@ -397,14 +409,26 @@ Rate Planner::GetPeakLoad(ResourceId link, LedgerTime now) {
   return ComputePeakLoad(components_->AdvanceTo(now).ledger, link);
 }
 
+Rate Planner::GetLoggedPeakLoad(ResourceId link, LedgerTime now) {
+  Components& state = components_->AdvanceTo(now);
+  return Rate(state.ledger.scale().ConvertToAmount(
+      LoggedLoad(state.ledger, state.streams).FindPeakLoad(state.ledger.GetResource(link))));
+}
+
+Rate Planner::GetMaxLoggedLoad(ResourceId link, LedgerTime now) {
+  Components& state = components_->AdvanceTo(now);
+  return Rate(state.ledger.scale().ConvertToAmount(
+      LoggedLoad(state.ledger, state.streams).FindMaxLoad(state.ledger.GetResource(link))));
+}
+
 void Planner::CloseLink(ResourceId link, LedgerTime now, ClosureReason reason) {
   components_->AdvanceTo(now).ledger.CloseToAdmissions(link, reason);
 }
 
 void Planner::RecordCpuLoad(NodeIndex node, double load, LedgerTime now) {
-  PlannerState& state = components_->AdvanceTo(now);
-  if (load <= state.config.max_cpu_load ||
-      std::ssize(state.streams.entries()) < state.config.min_streams_for_cpu_limit) {
+  Components& state = components_->AdvanceTo(now);
+  if (load <= state.ledger.config().max_cpu_load ||
+      std::ssize(state.streams.entries()) < state.ledger.config().min_streams_for_cpu_limit) {
     return;
   }
   state.ledger.CloseToAdmissions({node, ResourceKind::kEgress}, ClosureReason::kCpuLoad);

@@ -35,10 +35,11 @@ class Planner {
   void ClearTitleDemand(std::string_view title_id);
 
   // The new state is STREAM_ADMITTED or STREAM_QUEUED. `viewer_key` is equal in the requests of one
-  // viewer, or 0 if the viewer is unknown.
+  // viewer, or 0 if the viewer is unknown. Capacity that is not measured yet gives kUnmeasured,
+  // unless `queues_for_probe` is set and `max_wait` permits queueing.
   PlanOutcome AdmitStream(StreamId id, std::shared_ptr<const PlacedTitle> title,
                           const pb::StreamRequest& request, Duration max_wait, LedgerTime now,
-                          uint64_t viewer_key = 0);
+                          uint64_t viewer_key = 0, bool queues_for_probe = false);
   // SeekStream and ContinueStream are refused for capacity only if the stream is parked or
   // suspended. They leave a relay that is not kUp, and ContinueStream leaves `failed_relay`, using
   // the reserved backup if needed. A seek that must wait for a cache fill leaves the stream paused
@@ -80,6 +81,8 @@ class Planner {
   // True if the stream's change may enter the log whatever becomes of other pending changes: where
   // it raises the load, that fits the measured capacity less the holds.
   bool FitsWithHolds(StreamId id, LedgerTime now);
+  // True if it may enter the log once all other pending changes have.
+  bool FitsAfterPendingChanges(StreamId id, LedgerTime now);
   // Those of the pending changes `ids` that fit beside what is in the log, if logged in this order.
   // The caller must log them.
   std::vector<StreamId> SelectChangesToLog(std::span<const StreamId> ids, LedgerTime now);
@@ -116,6 +119,9 @@ class Planner {
   // which its reservations, backups, floors and holds are valid; above 1 if they need more.
   double GetRequiredFraction(ResourceId link, LedgerTime now);
   Rate GetPeakLoad(ResourceId link, LedgerTime now);
+  Rate GetLoggedPeakLoad(ResourceId link, LedgerTime now);  // Without unlogged changes.
+  // The most that the log holds on the link, or can hold until its measured capacity rises.
+  Rate GetMaxLoggedLoad(ResourceId link, LedgerTime now);
   // Keeps new admissions off the link for about a second.
   void CloseLink(ResourceId link, LedgerTime now, ClosureReason reason);
 

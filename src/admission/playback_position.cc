@@ -12,6 +12,8 @@ namespace {
 
 // To plan and log a change, also in a large batch.
 constexpr Duration kMaxLogDelay = 500ms;
+// By which a relay leads the schedule of a viewer that has reconnected, at the mean rate.
+constexpr Duration kMaxLead = 750ms;
 
 // The offset at which the startup lead ends, unless the client's buffer ends it earlier; or 0. The
 // schedule's own guard time covers a failover from there on; see journal/lossy-access-paths.md.
@@ -20,6 +22,16 @@ Bytes GetStartupLeadEndOffset(const Reservation& reservation) {
   return reservation.send->EvaluateOffset(reservation.GetStartPoint().time +
                                           std::min(reservation.startup_delay, kFailoverGuardTime) +
                                           kGuardRampTime);
+}
+
+// The offset up to which the client can buffer the stream at `clock`.
+Bytes ComputeOverflowOffset(const PlannedStream& stream, Duration clock) {
+  clock =
+      std::max(clock, GetSpliceKeyframe(stream.ladder, stream.reservation.splices.front()).time);
+  return EvaluatePolyline(
+      StreamBounds(stream.ladder, stream.reservation.splices)
+          .BuildOverflowLimit(clock, clock + kMaxLead, stream.client_buffer_size),
+      clock);
 }
 
 const StreamSplice& FindSplice(std::span<const StreamSplice> splices, Bytes offset) {
@@ -101,6 +113,11 @@ PlaybackPosition ResolvePosition(const PlannedStream& stream, const StreamProgre
       std::clamp(progress.is_connected ? progress.sent_offset : progress.acknowledged_offset, 0_B,
                  ComputeEndOffset(stream.ladder, position.splices.back()));
   if (progress.is_connected) position.fetched_offset = progress.fetched_offset;
+  // A relay sends the rest of a burst under any later plan, and its viewer waits for those bytes.
+  if (progress.is_connected && position.offset >= reservation.GetStartPoint().offset &&
+      position.splices == reservation.splices) {
+    position.offset = std::max(position.offset, reservation.GetBurstEndOffset());
+  }
 
   bool is_running = progress.is_clock_running;
   if (progress.clock) {
@@ -165,19 +182,22 @@ Bytes ComputeMaxSentOffset(const Reservation& reservation, Duration clock) {
 }
 
 Bytes ComputeLeadEndOffset(const PlannedStream& stream) {
-  // At the mean rate. Few frames are larger.
-  constexpr Duration kMaxLead = 750ms;
-  auto [clock, offset] = stream.reservation.GetStartPoint();
-  clock =
-      std::max(clock, GetSpliceKeyframe(stream.ladder, stream.reservation.splices.front()).time);
-  const Polyline limit =
-      StreamBounds(stream.ladder, stream.reservation.splices)
-          .BuildOverflowLimit(clock, clock + kMaxLead, stream.client_buffer_size);
+  const auto [clock, offset] = stream.reservation.GetStartPoint();
   const Rate rate =
       stream.ladder[FindSplice(stream.reservation.splices, offset).rendition].mean_rate();
   return std::min(
-      EvaluatePolyline(limit, clock),
+      ComputeOverflowOffset(stream, clock),
       std::max(offset + rate * (2 * kMaxLead), GetStartupLeadEndOffset(stream.reservation)));
+}
+
+FrameEnd EstimateFirstFrameEnd(const PlannedStream& stream, Bytes offset) {
+  const Duration clock = stream.reservation.GetStartPoint().time;
+  const StreamSplice& splice = FindSplice(stream.reservation.splices, offset);
+  const Bytes shift = GetOffsetShift(stream.ladder, splice);
+  const FrameEnd end = stream.ladder[splice.rendition].keyframes().EstimateFrameEnd(offset - shift);
+  const Bytes overflow_offset = ComputeOverflowOffset(stream, clock);
+  return {std::min(end.expected_offset + shift, overflow_offset),
+          std::min(end.max_offset + shift, overflow_offset)};
 }
 
 Bytes ComputeEndOffset(RenditionLadder ladder, const StreamSplice& last_splice) {

@@ -48,7 +48,8 @@ Bytes ComputeMaxSentOffset(const Reservation& reservation, Duration clock);
 // The stream offset after the last byte.
 Bytes ComputeEndOffset(RenditionLadder ladder, const StreamSplice& last_splice);
 
-// See pb::StreamPlan. Requires a send schedule that starts at the client's position.
+// See pb::StreamPlan. Both require a send schedule that starts at the client's clock.
 Bytes ComputeLeadEndOffset(const PlannedStream& stream);
+FrameEnd EstimateFirstFrameEnd(const PlannedStream& stream, Bytes offset);
 
 }  // namespace wavelength

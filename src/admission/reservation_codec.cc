@@ -4,6 +4,7 @@
 
 #include "admission/playback_position.h"
 #include "base/check.h"
+#include "smoothing/stream_bounds.h"
 
 namespace wavelength {
 namespace {
@@ -50,6 +51,7 @@ void EncodeRequest(const PlannedStream& stream, pb::StreamRequest& request) {
   request.set_position_us(stream.requested_position.count());
   request.set_is_stock_player(stream.is_stock_player);
   request.set_cannot_reconnect(stream.cannot_reconnect);
+  request.set_awaits_burst(stream.awaits_burst);
   request.set_guard_margin_us(stream.guard_margin.count());
 }
 
@@ -70,6 +72,22 @@ StreamPath DecodePath(const pb::Path& message) {
 void AppendPoint(SchedulePoint point, pb::Polyline& polyline) {
   polyline.add_time_us(point.time.count());
   polyline.add_offset(point.offset.count());
+}
+
+void EncodeDecodedBound(const PlannedStream& stream, pb::StreamPlan& plan) {
+  constexpr Duration kMaxDeferralDuration = 16s;
+  const std::vector<StreamSplice>& splices = stream.reservation.splices;
+  const Duration begin_time = std::max(stream.reservation.GetStartPoint().time,
+                                       GetSpliceKeyframe(stream.ladder, splices.front()).time);
+  const Duration end_time = std::max(
+      GetSpliceKeyframe(stream.ladder, splices.back()).time,
+      std::min(stream.reservation.initial_guard.growth_clock, begin_time + kMaxDeferralDuration));
+  if (begin_time >= end_time) return;
+  for (const SchedulePoint point :
+       StreamBounds(stream.ladder, splices)
+           .BuildMaxDecodedBytes(begin_time, end_time + kFullGuardTime)) {
+    AppendPoint(point, *plan.mutable_decoded_bound());
+  }
 }
 
 void EncodePolyline(const HopSchedule& schedule, pb::Polyline& polyline) {
@@ -145,13 +163,16 @@ void EncodeReservation(const PlannedStream& stream, pb::Reservation& message) {
   if (reservation.fetch) {
     EncodeSchedule(*reservation.fetch, rendition, *message.mutable_fetch_schedule());
   }
-  message.set_reserves_curve_rate(reservation.reserves_curve_rate);
+  message.set_reserves_curve_rate(reservation.policy == AdmissionPolicy::kPeak);
+  message.set_reserves_remaining_peak(reservation.policy == AdmissionPolicy::kRemainingPeak);
+  message.set_has_floor_backup(reservation.has_floor_backup);
   message.set_send_floor_bps(reservation.send_floor.count());
   message.set_fetch_floor_bps(reservation.fetch_floor.count());
   message.set_relay_buffer_bytes(reservation.relay_buffer_size.count());
   message.set_backup_buffer_bytes(reservation.backup_buffer_size.count());
   message.set_planned_at_us(reservation.planned_at.count());
   message.set_startup_delay_us(reservation.startup_delay.count());
+  message.set_skipped_delay_us(reservation.skipped_delay.count());
   EncodeInitialGuard(reservation.initial_guard, message);
   message.set_cache_fill_id(reservation.cache_fill_id);
   message.set_stopped_clock_us(reservation.stopped_position.time.count());
@@ -165,7 +186,7 @@ Reservation DecodeReservation(RenditionLadder ladder, const pb::Reservation& mes
       .state = message.state(),
       .path = DecodePath(message.path()),
       .clock_origin = LedgerTime(message.clock_origin_us()),
-      .reserves_curve_rate = message.reserves_curve_rate(),
+      .has_floor_backup = message.has_floor_backup(),
       .send_floor = Rate(message.send_floor_bps()),
       .fetch_floor = Rate(message.fetch_floor_bps()),
       .relay_buffer_size = Bytes(message.relay_buffer_bytes()),
@@ -179,11 +200,14 @@ Reservation DecodeReservation(RenditionLadder ladder, const pb::Reservation& mes
       .queue_deadline = LedgerTime(message.queue_deadline_us()),
       .fill_rate = Rate(message.fill_rate_bps()),
   };
+  if (message.reserves_curve_rate()) reservation.policy = AdmissionPolicy::kPeak;
+  if (message.reserves_remaining_peak()) reservation.policy = AdmissionPolicy::kRemainingPeak;
   std::vector<StreamSplice>& splices = reservation.splices;
   for (const pb::Splice& splice : message.splices())
     splices.push_back(DecodeSplice(ladder, splice));
   if (message.has_send_schedule()) {
     reservation.send = DecodeSchedule(message.send_schedule(), ladder, splices.back());
+    reservation.skipped_delay = Duration(message.skipped_delay_us());
   }
   if (message.has_fetch_schedule()) {
     reservation.fetch = DecodeSchedule(message.fetch_schedule(), ladder, splices.back());
@@ -211,6 +235,8 @@ void EncodePlan(const PlannedStream& stream, pb::ClockMode clock_mode, const Top
     EncodePolyline(*reservation.send, *plan.mutable_send_schedule());
     EncodePolyline(reservation.fetch ? *reservation.fetch : *reservation.send,
                    *plan.mutable_fetch_schedule());
+    EncodeDecodedBound(stream, plan);
+    plan.set_burst_end_offset(reservation.GetBurstEndOffset().count());
   } else {
     AppendPoint(start, *plan.mutable_send_schedule());
     AppendPoint(start, *plan.mutable_fetch_schedule());

@@ -7,6 +7,7 @@
 
 #include "admission/stream_types.h"
 #include "admission/topology.h"
+#include "base/admission_config.h"
 #include "catalog/title_registry.h"
 #include "smoothing/hop_schedule.h"
 #include "smoothing/splice.h"
@@ -22,13 +23,15 @@ struct Reservation {
   LedgerTime clock_origin{};
   std::optional<HopSchedule> send;
   std::optional<HopSchedule> fetch;
-  bool reserves_curve_rate = false;
+  AdmissionPolicy policy = AdmissionPolicy::kProfile;
+  bool has_floor_backup = false;
   Rate send_floor;
   Rate fetch_floor;
   Bytes relay_buffer_size;
   Bytes backup_buffer_size;
   LedgerTime planned_at{};
   Duration startup_delay{};
+  Duration skipped_delay{};
   InitialGuard initial_guard;
   StreamId cache_fill_id = 0;
 
@@ -44,10 +47,17 @@ struct Reservation {
     return (path.backup_relay || is_cache_fill()) && (path.backup_origin || !uses_origin());
   }
   uint32_t rendition() const { return splices.empty() ? 0 : splices.back().rendition; }
-  SchedulePoint GetStartPoint() const { return send ? send->prefix.front() : stopped_position; }
-  // Requires a send schedule.
-  LedgerTime GetStartupEndTime() const {
-    return clock_origin + GetStartPoint().time + startup_delay;
+  // The stream clock and the viewer's offset when the plan begins.
+  SchedulePoint GetStartPoint() const {
+    if (!send) return stopped_position;
+    return {send->prefix.front().time + skipped_delay, send->prefix.front().offset};
+  }
+  // These two require a send schedule.
+  Duration GetStartupEndClock() const { return GetStartPoint().time + startup_delay; }
+  LedgerTime GetStartupEndTime() const { return clock_origin + GetStartupEndClock(); }
+  bool has_burst() const { return skipped_delay > 0s; }
+  Bytes GetBurstEndOffset() const {
+    return has_burst() ? send->EvaluateOffset(GetStartupEndClock()) : 0_B;
   }
 };
 
@@ -55,6 +65,12 @@ struct Reservation {
 struct RenditionRange {
   uint32_t best = 0;
   uint32_t lowest = 0;
+};
+
+// What a relay last reported of a cache fill.
+struct FillProgress {
+  LedgerTime time{};
+  Bytes offset;
 };
 
 // A request and its current reservation. The schedules point into `title`.
@@ -68,13 +84,20 @@ struct PlannedStream {
   Duration requested_position{};
   bool is_stock_player = false;
   bool cannot_reconnect = false;  // As in pb::StreamRequest.
+  bool awaits_burst = false;      // Likewise.
   Duration guard_margin{};        // See protocol/guard_margin.h.
   RenditionRange renditions;
 
   Reservation reservation;
   Keyframe first_keyframe;  // Of reservation.splices; StreamTable keeps it, for every reply.
+  std::optional<FillProgress> fill_progress;
 
   uint64_t title_version() const { return title->title->version(); }
+  // The change that a new reservation with the same send schedule is.
+  StreamChange MakePathChange(pb::ChangeCause cause) const {
+    const bool is_admitted = reservation.state == pb::STREAM_ADMITTED;
+    return {id, cause, is_admitted ? pb::CLOCK_UNCHANGED : pb::CLOCK_STOPPED};
+  }
   Rate GetMeanRate() const { return ladder[reservation.rendition()].mean_rate(); }
   // The last hop's curve rate. The client's buffer must hold `rendition`.
   Rate GetCurveRate(uint32_t rendition) const {

@@ -1,5 +1,6 @@
 #include "admission/stream_table.h"
 
+#include "admission/playback_position.h"
 #include "base/check.h"
 #include "base/prefetch.h"
 
@@ -38,12 +39,6 @@ const PlannedStream* StreamTable::Find(StreamId id) const {
   return index == entry_indices_.end() ? nullptr : entries_[index->second].stream.get();
 }
 
-const PlannedStream& StreamTable::Get(StreamId id) const {
-  const PlannedStream* stream = Find(id);
-  WL_CHECK(stream != nullptr);
-  return *stream;
-}
-
 StreamTableEntry& StreamTable::GetEntry(StreamId id) {
   const auto index = entry_indices_.find(id);
   WL_CHECK(index != entry_indices_.end());
@@ -73,10 +68,6 @@ void StreamTable::PrefetchStreams(std::span<const StreamId> ids) const {
   }
 }
 
-const StreamLoad& StreamTable::GetLoad(const PlannedStream& stream) {
-  return ComputeLoad(stream.reservation);
-}
-
 void StreamTable::ReplaceReservation(const PlannedStream& stream, Reservation reservation,
                                      const StreamLoad* load) {
   StreamTableEntry& entry = GetEntry(stream.id);
@@ -103,7 +94,21 @@ void StreamTable::ReplaceReservation(const PlannedStream& stream, Reservation re
   if (change.confirmed.has_path()) AddHolds(change, confirmed_load, stream.reservation, load);
 }
 
-bool StreamTable::SetSharedLink(SharedLinkIndex index, LinkScope scope) {
+StreamChange StreamTable::ParkStream(const PlannedStream& stream, pb::ChangeCause cause) {
+  const Reservation& former = stream.reservation;
+  ReplaceReservation(stream, {.state = pb::STREAM_PARKED,
+                              .splices = former.splices,
+                              .stopped_position = EstimatePosition(former, ledger_.now())});
+  return {stream.id, cause, pb::CLOCK_STOPPED};
+}
+
+StreamChange StreamTable::EndStream(const PlannedStream& stream, pb::ChangeCause cause) {
+  ReplaceReservation(stream,
+                     {.state = pb::STREAM_ENDED, .fill_rate = stream.reservation.fill_rate});
+  return {stream.id, cause, pb::CLOCK_STOPPED};
+}
+
+void StreamTable::SetSharedLink(SharedLinkIndex index, LinkScope scope) {
   const LedgerResource& link = ledger_.GetResource(ResourceId::ForSharedLink(index));
   const bool has_new_members = scope.members != link.scope->members;
   const auto is_changed = [&](std::optional<NodeIndex> node) {
@@ -119,6 +124,7 @@ bool StreamTable::SetSharedLink(SharedLinkIndex index, LinkScope scope) {
   }
   const auto add_claims = [&](int sign) {
     for (const PlannedStream* stream : streams) {
+      listener_(*stream, sign);
       ClaimList claims = ledger_.ListClaims(stream->reservation);
       const auto is_elsewhere = [&](const Claim& claim) { return claim.resource != &link; };
       claims.erase(std::remove_if(claims.begin(), claims.end(), is_elsewhere), claims.end());
@@ -128,7 +134,6 @@ bool StreamTable::SetSharedLink(SharedLinkIndex index, LinkScope scope) {
   add_claims(-1);
   ledger_.SetSharedLink(index, std::move(scope));
   add_claims(1);
-  return has_new_members;
 }
 
 void StreamTable::RestoreReservation(StreamId id, Reservation reservation) {
@@ -169,13 +174,15 @@ const StreamLoad* StreamTable::AddToLedger(const PlannedStream& stream, int sign
 
 Reservation StreamTable::ExchangeReservation(StreamTableEntry& entry, Reservation reservation) {
   PlannedStream& stream = *entry.stream;
-  for (ReservationObserver* observer : observers_) observer->CountReservation(stream, -1);
+  cache_.CountReservation(stream, -1);
+  listener_(stream, -1);
   std::swap(stream.reservation, reservation);
   load_key_ = {};
   const std::vector<StreamSplice>& splices = stream.reservation.splices;
   stream.first_keyframe =
       splices.empty() ? Keyframe() : GetSpliceKeyframe(stream.ladder, splices.front());
-  for (ReservationObserver* observer : observers_) observer->CountReservation(stream, 1);
+  cache_.CountReservation(stream, 1);
+  listener_(stream, 1);
   entry.path = stream.reservation.path;
   entry.has_path = stream.reservation.has_path();
   entry.is_playing = stream.reservation.send.has_value();

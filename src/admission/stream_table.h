@@ -1,23 +1,14 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <functional>
 #include <memory>
 #include <span>
 #include <vector>
 
-#include "admission/ledger/ledger.h"
+#include "admission/cache/cache_index.h"
 
 namespace wavelength {
-
-// Maintains an index of the reservations. It sees pending changes and their reversal.
-class ReservationObserver {
- public:
-  // Called with sign -1 before stream.reservation is replaced, and with 1 afterwards.
-  virtual void CountReservation(const PlannedStream& stream, int sign) = 0;
-
- protected:
-  ~ReservationObserver() = default;
-};
 
 // What background scans need to know of a stream, stored contiguously.
 struct StreamTableEntry {
@@ -58,16 +49,20 @@ bool IsDegraded(const PlannedStream& stream);
 // Owns the streams, and keeps the ledger equal to the sum of their reservations.
 class StreamTable {
  public:
-  // `ledger` and the observers must outlive this object.
-  explicit StreamTable(Ledger& ledger) : ledger_(ledger) {}
-  void AddObserver(ReservationObserver& observer) { observers_.push_back(&observer); }
+  // Called with sign -1 before a stream's reservation or claims change, and with 1 afterwards.
+  using Listener = std::function<void(const PlannedStream& stream, int sign)>;
+
+  // `ledger` must outlive this object.
+  StreamTable(Ledger& ledger, Listener listener)
+      : ledger_(ledger), cache_(ledger), listener_(std::move(listener)) {}
+  const CacheIndex& cache() const { return cache_; }
 
   // Adds a stream that has no reservation. The result is valid until the stream is erased.
   const PlannedStream& Insert(PlannedStream stream);
   // Releases the stream's reservation at once, with any pending change.
   void Erase(StreamId id);
   const PlannedStream* Find(StreamId id) const;
-  const PlannedStream& Get(StreamId id) const;
+  const PlannedStream& Get(StreamId id) { return *GetEntry(id).stream; }
   StreamTableEntry& GetEntry(StreamId id);
   // Ignores unknown IDs.
   void PrefetchStreams(std::span<const StreamId> ids) const;
@@ -75,16 +70,18 @@ class StreamTable {
   std::span<StreamTableEntry> entries() { return entries_; }
 
   // The load of stream.reservation. It is valid until the next call of a non-const method.
-  const StreamLoad& GetLoad(const PlannedStream& stream);
+  const StreamLoad& GetLoad(const PlannedStream& stream) { return ComputeLoad(stream.reservation); }
 
   // Sets a reservation with no capacity check, as a pending change. `load` is its load, or null.
   void ReplaceReservation(const PlannedStream& stream, Reservation reservation,
                           const StreamLoad* load = nullptr);
+  // These release all of the stream's capacity in that way. A parked stream keeps its position.
+  StreamChange ParkStream(const PlannedStream& stream, pb::ChangeCause cause);
+  StreamChange EndStream(const PlannedStream& stream, pb::ChangeCause cause);
   // Sets a reservation that is already in the log.
   void RestoreReservation(StreamId id, Reservation reservation);
-  // Sets the link in the ledger, with the claims of the present streams. Returns whether its
-  // members have changed.
-  bool SetSharedLink(SharedLinkIndex index, LinkScope scope);
+  // Sets the link in the ledger, with the claims of the present streams.
+  void SetSharedLink(SharedLinkIndex index, LinkScope scope);
 
   const boost::unordered_flat_map<StreamId, PendingChange>& pending_changes() const {
     return pending_changes_;
@@ -108,7 +105,8 @@ class StreamTable {
   PendingChange TakePendingChange(StreamId id);
 
   Ledger& ledger_;
-  std::vector<ReservationObserver*> observers_;
+  CacheIndex cache_;
+  const Listener listener_;
   std::vector<StreamTableEntry> entries_;
   boost::unordered_flat_map<StreamId, uint32_t> entry_indices_;
   boost::unordered_flat_map<StreamId, PendingChange> pending_changes_;

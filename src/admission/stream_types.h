@@ -15,6 +15,9 @@
 // The arguments and results of the planner's calls about one stream.
 namespace wavelength {
 
+// This many plays that wait for measured capacity are a burst, which needs several probes.
+inline constexpr size_t kMinBurstSize = 128;
+
 struct PlacedTitle;
 
 enum class RefusalReason {
@@ -73,6 +76,8 @@ struct StreamChange {
   pb::ClockMode clock_mode = pb::CLOCK_STARTS_ON_CONNECT;
   std::string_view plan_option;        // The name of the plan option that it uses, if any.
   std::optional<ResourceId> resource;  // The overcommitted link that caused it.
+  // What a returning viewer has received, or 0. A lead can have put that ahead of the schedule.
+  Bytes viewer_offset;
 };
 
 using PlanOutcome = std::variant<StreamChange, Refusal>;

@@ -8,32 +8,34 @@
 namespace wavelength {
 
 void Topology::SetNode(NodeIndex index, const NodeDescription& description) {
-  if (index >= names_.size()) {
-    names_.resize(index + 1);
-    sites_.resize(index + 1);
-    availabilities_.resize(index + 1, NodeAvailability::kDown);
-    relay_regions_.resize(index + 1);
-  }
-  names_[index] = description.name;
-  sites_[index] = description.site;
-  if (availabilities_[index] != description.availability) ++availability_change_count_;
-  availabilities_[index] = description.availability;
+  if (index >= nodes_.size()) nodes_.resize(index + 1);
+  Node& node = nodes_[index];
+  if (node.availability != description.availability) ++availability_change_count_;
+  node = {description.availability, description.name, description.site, node.region,
+          description.sends_bursts};
   if (description.role == pb::ROLE_ORIGIN) {
     origins_by_name_[description.name] = index;
-  } else {
-    AssignRegion(index, GetOrAddRegion(description.region));
+    return;
   }
-}
-
-void Topology::AssignRegion(NodeIndex relay, Region& region) {
-  Region* previous = std::exchange(relay_regions_[relay], &region);
-  if (previous == &region) return;
+  Region& region = GetOrAddRegion(description.region);
+  Region* previous = std::exchange(node.region, &region);
+  if (previous == &region) return SummarizeRelays(region);
   if (previous != nullptr) {
-    std::erase(previous->relays, relay);
+    std::erase(previous->relays, index);
+    SummarizeRelays(*previous);
   } else {
     ++relay_count_;
   }
-  region.relays.insert(std::ranges::lower_bound(region.relays, relay), relay);
+  region.relays.insert(std::ranges::lower_bound(region.relays, index), index);
+  SummarizeRelays(region);
+}
+
+void Topology::SummarizeRelays(Region& region) const {
+  region.active_relay_count =
+      std::ranges::count_if(region.relays, [this](NodeIndex relay) { return KeepsStreams(relay); });
+  region.sends_bursts = std::ranges::all_of(region.relays, [this](NodeIndex relay) {
+    return nodes_[relay].sends_bursts || GetAvailability(relay) == NodeAvailability::kDown;
+  });
 }
 
 Region& Topology::GetOrAddRegion(const std::string& name) {

@@ -17,6 +17,8 @@ struct Region {
   std::string name;
   uint32_t index = 0;
   std::vector<NodeIndex> relays;
+  ptrdiff_t active_relay_count = 0;  // Neither down nor draining.
+  bool sends_bursts = true;          // Every relay does, unless it is down.
 };
 
 // The nodes that a shard knows. A node that was never described is down.
@@ -30,7 +32,7 @@ class Topology {
   NodeList FindOrigins(const PlacedTitle& title) const;
 
   NodeAvailability GetAvailability(NodeIndex node) const {
-    return node < availabilities_.size() ? availabilities_[node] : NodeAvailability::kDown;
+    return node < nodes_.size() ? nodes_[node].availability : NodeAvailability::kDown;
   }
   bool IsUp(NodeIndex node) const { return GetAvailability(node) == NodeAvailability::kUp; }
   // True if the streams and backups that the node has may stay on it.
@@ -42,9 +44,11 @@ class Topology {
   }
   // Both nodes must have been described.
   bool ShareSite(NodeIndex first, NodeIndex second) const {
-    return sites_[first] == sites_[second];
+    return nodes_[first].site == nodes_[second].site;
   }
-  std::string GetName(NodeIndex node) const { return node < names_.size() ? names_[node] : ""; }
+  std::string GetName(NodeIndex node) const {
+    return node < nodes_.size() ? nodes_[node].name : "";
+  }
 
   const std::map<std::string, Region>& regions() const { return regions_; }
   size_t relay_count() const { return relay_count_; }
@@ -52,12 +56,17 @@ class Topology {
   uint64_t availability_change_count() const { return availability_change_count_; }
 
  private:
-  void AssignRegion(NodeIndex relay, Region& region);
+  struct Node {
+    NodeAvailability availability = NodeAvailability::kDown;
+    std::string name;
+    std::string site;
+    Region* region = nullptr;  // Of a relay.
+    bool sends_bursts = false;
+  };
 
-  std::vector<std::string> names_;
-  std::vector<std::string> sites_;
-  std::vector<NodeAvailability> availabilities_;
-  std::vector<Region*> relay_regions_;
+  void SummarizeRelays(Region& region) const;
+
+  std::vector<Node> nodes_;
   std::map<std::string, Region> regions_;
   boost::unordered_flat_map<std::string, NodeIndex> origins_by_name_;
   size_t relay_count_ = 0;

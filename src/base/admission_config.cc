@@ -5,7 +5,10 @@
 namespace wavelength {
 
 void MapAdmissionConfig(TomlMapper& table, AdmissionConfig& config) {
-  table.MapEnum("policy", config.policy, {"peak", "profile"});
+  table.MapEnum("policy", config.policy, {"peak", "profile", "remaining_peak"});
+  // The survivor of two relays has no capacity for the frames before each switch keyframe.
+  table.MapOptional("min_relays_for_floor_backups", config.min_relays_for_floor_backups,
+                    {AdmissionConfig::kMinActiveRelaysForFloorBackups, 1e6});
   table.MapOptional("max_capacity_drop", config.max_capacity_drop, {0, 0.95});
   table.MapOptional("max_initial_rendition", config.max_initial_rendition, {0, 255});
   table.MapOptional("max_cache_fraction", config.max_cache_fraction, {0, 0.95});

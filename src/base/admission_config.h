@@ -11,11 +11,21 @@ enum class AdmissionPolicy {
   // only for comparison; see journal/admission-tuning.md.
   kPeak,
   kProfile,  // Reserves the schedule itself, and checks the sum at every future time.
+  // Reserves the highest rate that the schedule has yet to reach. It is a stronger baseline than
+  // kPeak, and also only for comparison; see journal/baseline-policies.md.
+  kRemainingPeak,
 };
 
 // The [admission] table of a cluster configuration or a scenario.
 struct AdmissionConfig {
+  // One survivor cannot make room in time for the frames before each downgrade.
+  static constexpr int kMinActiveRelaysForFloorBackups = 3;
+
   AdmissionPolicy policy = AdmissionPolicy::kProfile;
+  // In a region with at least this many relays, a stream reserves only its floor on its backup
+  // relay. That carries more viewers, and a relay's failure then causes downgrades. In a smaller
+  // region, those would reach many of the viewers; see journal/floor-backups.md.
+  int min_relays_for_floor_backups = 10;
   // The fraction of its capacity that every link can lose without suspending a stream.
   double max_capacity_drop = 0.4;
   // The lowest quality (0 is the top) at which a new stream may start for lack of capacity.

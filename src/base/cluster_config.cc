@@ -1,5 +1,6 @@
 #include "base/cluster_config.h"
 
+#include <boost/algorithm/string/case_conv.hpp>
 #include <boost/algorithm/string/trim.hpp>
 #include <boost/asio/ip/address.hpp>
 #include <boost/asio/ip/network_v4.hpp>
@@ -61,6 +62,7 @@ void MapHttpLimits(TomlMapper& table, HttpLimitsConfig& http) {
   table.MapOptional("max_request_size", http.max_request_size, {1024, 1 << 30});
   table.MapOptional("max_connections", http.max_connections, {.min = 1});
   table.MapOptional("idle_timeout_s", http.idle_timeout, {0.1, 86'400});
+  table.MapOptional("viewer_idle_timeout_s", http.viewer_idle_timeout, {0.1, 86'400});
 }
 
 void MapAudit(TomlMapper& table, AuditConfig& audit) {
@@ -138,7 +140,14 @@ void MapRelay(TomlMapper& table, RelayConfig& relay) {
   table.MapRequired("ingress", relay.ingress, kCapacityRange);
   table.MapRequired("buffer", relay.buffer_size, kCapacityRange);
   table.MapOptional("preallocated_buffer", relay.preallocated_buffer_size);
-  table.MapOptional("unsafe_local_zero_copy", relay.unsafe_local_zero_copy);
+  // The `init` of release 0.1.1 wrote this key, as false, into every relay's table.
+  if (constexpr std::string_view kRemovedKey = "unsafe_local_zero_copy";
+      table.HasKey(kRemovedKey)) {
+    bool is_enabled = false;
+    table.MapOptional(kRemovedKey, is_enabled);
+    if (is_enabled)
+      table.RejectValue(kRemovedKey, "relays no longer have this mode; delete the key");
+  }
   table.MapRequired("region", relay.region);
 }
 
@@ -174,6 +183,15 @@ Status CheckUniqueNames(const ClusterConfig& config) {
     if (region_names.insert(region.name).second) continue;
     return MakeInvalidArgument("two regions have name = \"{}\"", region.name);
   }
+  // Two spellings of one site would let it hold every replica of a title.
+  std::map<std::string, std::string_view> sites_by_lower_case;
+  for (const OriginConfig& origin : config.origins) {
+    const auto site =
+        sites_by_lower_case.emplace(boost::to_lower_copy(origin.site), origin.site).first->second;
+    if (site == origin.site) continue;
+    return MakeInvalidArgument("{}: site = \"{}\" differs from \"{}\" only in letter case",
+                               origin.name, origin.site, site);
+  }
   return {};
 }
 
@@ -199,6 +217,9 @@ Status CheckLinkMembers(const ClusterConfig& config, const SharedLink& link) {
   }
   for (const std::string& region : link.regions) {
     WL_RETURN_IF_ERROR(FindConfigEntry(config.regions, "region", region));
+  }
+  for (const std::string& relay : link.relays) {
+    WL_RETURN_IF_ERROR(FindConfigEntry(config.relays, "relay", relay));
   }
   return {};
 }
@@ -231,6 +252,18 @@ Status ValidateDeclaredLinks(const ClusterConfig& config) {
   return {};
 }
 
+SharedLinkNodes ClusterConfig::ListLinkNodes(const SharedLink& link) const {
+  SharedLinkNodes nodes;
+  for (size_t index = 0; index < origins.size(); ++index) {
+    if (link.ContainsOrigin(origins[index].name)) nodes.origin_indexes.push_back(index);
+  }
+  for (size_t index = 0; index < relays.size(); ++index) {
+    if (link.ContainsRelay(relays[index].name, relays[index].region))
+      nodes.relay_indexes.push_back(index);
+  }
+  return nodes;
+}
+
 std::vector<SharedLink> ClusterConfig::ListSharedLinks() const {
   std::vector<SharedLink> links = declared_links;
   std::map<std::string, std::vector<std::string>> origins_by_site;
@@ -241,6 +274,8 @@ std::vector<SharedLink> ClusterConfig::ListSharedLinks() const {
   for (const RegionConfig& region : regions) {
     links.push_back({.name = region.name + "/downlink", .regions = {region.name}});
   }
+  // Otherwise an uplink or a downlink has all paths.
+  if (origins_by_site.size() > 1 && regions.size() > 1) links.push_back({.name = "all/backbone"});
   return links;
 }
 

@@ -45,6 +45,8 @@ struct HttpLimitsConfig {
   Bytes max_request_size = 64_KiB;  // The body of an API request.
   int max_connections = 16'000;     // For each node.
   Duration idle_timeout = 60s;
+  // Replaces it after a call for an admitted stream, so that a seek needs no handshakes.
+  Duration viewer_idle_timeout = 3h;
 };
 
 // A controller deletes the oldest archived events once either limit is exceeded.
@@ -105,11 +107,6 @@ struct RelayConfig : DataNodeConfig {
   std::string region;
   Rate ingress;
   Bytes buffer_size;
-  // Sends without copying also to viewers on the relay's own machine, as it does to all others,
-  // which saves a fifth of its CPU time. Off, because such a viewer gets wrong bytes if it
-  // reads 2 s late. Turn it on only to measure a relay over loopback; see
-  // journal/relay-data-path.md.
-  bool unsafe_local_zero_copy = false;
   // The part of the buffer that the relay makes resident before it serves.
   Bytes preallocated_buffer_size;
 };
@@ -138,6 +135,7 @@ struct ClusterConfig {
 
   // The declared links, then "SITE/uplink" for each site and "REGION/downlink" for each region.
   std::vector<SharedLink> ListSharedLinks() const;
+  SharedLinkNodes ListLinkNodes(const SharedLink& link) const;
 
   // Shards are numbered from 0, and each has at least one controller.
   uint32_t GetShardCount() const;

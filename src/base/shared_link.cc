@@ -19,4 +19,8 @@ bool SharedLink::ContainsRegion(std::string_view region) const {
   return IsSelected(regions, region);
 }
 
+bool SharedLink::ContainsRelay(std::string_view relay, std::string_view region) const {
+  return ContainsRegion(region) && IsSelected(relays, relay);
+}
+
 }  // namespace wavelength

@@ -13,6 +13,8 @@ constexpr Duration kDemandRetentionTime = 10s;
 constexpr double kMinRetainedFraction =
     0.25;  // Of the headroom. A smaller decrease applies at once.
 
+constexpr Duration kDemandSmoothingTime = 1s;
+
 // From the end of one probe to the start of the next.
 constexpr Duration kLoadedProbeInterval = 250ms;
 constexpr Duration kUnloadedProbeInterval = 450ms;
@@ -23,20 +25,11 @@ constexpr Duration kMaxRaiseDelay = 4s;
 constexpr Duration kBacklogCheckInterval = 50ms;
 // Slow peers cause a backlog too, and must not multiply the probes.
 constexpr Duration kMinEarlyProbeInterval = 1500ms;
+// The most that the bursts of paced media and padding add to the queue of a link at its limit.
+constexpr Duration kMaxBurstQueueDelay = 50ms;
 
-// A smaller change of the limit is within the measurement error, and is ignored.
-constexpr double kMinLimitDecrease = 0.035;
+// A smaller increase of the limit is within the measurement error, and is ignored.
 constexpr double kMinLimitIncrease = 0.06;
-// A smaller drop is measured twice before it is reported.
-constexpr double kMinImmediateDrop = 0.15;
-// For this long, a drop of the opposite direction counts as the second measurement.
-constexpr Duration kRecentDropTime = 600ms;
-// After a deep drop of the opposite direction, acknowledgements can limit a probe. A bottleneck
-// differs from that by its steady rate, within one probe or else over several.
-constexpr size_t kRepeatedProbeCount = 3;
-constexpr double kMinRepeatedRateFraction = 0.85;  // Of the highest rate.
-// An imprecise drop is undone if a deep drop of the opposite direction is found within this time.
-constexpr Duration kMaxRevocationDelay = 1s;
 
 constexpr Duration kRecoveryProbeInterval = 1s;
 constexpr double kRecoveryOfferedRatio = 1.25;
@@ -53,7 +46,7 @@ constexpr Duration kRemeasurementRetryDelay = 2s;
 
 LinkEstimator::LinkEstimator(Rate configured_wire_rate, double byte_scale)
     : configured_(ConvertWireRateToGoodput(configured_wire_rate)),
-      headroom_(ComputeProbeHeadroom(configured_, byte_scale)),
+      byte_scale_(byte_scale),
       limit_(configured_),
       pacing_(configured_),
       hold_down_(kMinRecoveryHoldDown) {}
@@ -64,7 +57,8 @@ void LinkEstimator::SetDemand(Rate demand) {
 }
 
 Rate LinkEstimator::GetMaxCoveredDemand() const {
-  return (measured_ - headroom_.ScaleBy(kMinMarginFraction)).ScaleBy(kUsableGoodputFraction);
+  return (measured_ - ComputeHeadroom().ScaleBy(kMinMarginFraction))
+      .ScaleBy(kUsableGoodputFraction);
 }
 
 Instant LinkEstimator::GetNextSampleTime() const {
@@ -77,37 +71,29 @@ Instant LinkEstimator::GetProbeTime() const {
                      : next_probe_time_;
 }
 
-// Both directions often drop together. Each one's queue then delays the other's acknowledgements,
-// which makes results uncertain and lets probes pass by chance.
-void LinkEstimator::HandleOppositeDrop(Instant now) {
-  next_probe_time_ = now;
-  if (!unconfirmed_limit_ || !probe_) return;
-  FinishProbe({.kind = ProbeResult::Kind::kSaturated, .rate = *unconfirmed_limit_}, now);
+bool LinkEstimator::NeedsEarlyProbe(const LinkSample& sample) const {
+  const bool contradicts_pass = has_last_probe_passed_ &&
+                                sample.queue_delays.forward > kMaxBurstQueueDelay &&
+                                !pacing_.HasDropSince(sample.time - kMinRecoveryHoldDown);
+  return pacing_.HasUnexplainedBacklog() &&
+         (contradicts_pass || sample.time >= next_early_probe_time_);
 }
 
-void LinkEstimator::RevokeImpreciseDrop(Instant now) {
-  const std::optional<ImpreciseDrop> drop = std::exchange(imprecise_drop_, std::nullopt);
-  if (drop && now - drop->time <= kMaxRevocationDelay) SetLimit(drop->former_limit, now);
-}
-
-void LinkEstimator::DescribeAsOpposite(LinkSample& sample) const {
-  sample.has_opposite_drop = pacing_.HasDropSince(sample.time - kRecentDropTime);
-  sample.has_opposite_deep_drop = IsDeepDrop(limit_, configured_);
-}
-
-PaddingOrder LinkEstimator::HandleSample(const LinkSample& sample) {
+PaddingOrder LinkEstimator::HandleSample(LinkSample sample) {
   next_backlog_check_time_ = sample.time + kBacklogCheckInterval;
   if (sample.time - measurement_time_ > kMeasurementLifetime) measured_ = Rate();
   pacing_.AddSample(sample);
-  if (!std::exchange(has_opposite_deep_drop_, sample.has_opposite_deep_drop) &&
-      has_opposite_deep_drop_) {
-    RevokeImpreciseDrop(sample.time);
-  }
-  if (sample.has_opposite_drop && !pacing_.HasDropSince(sample.time - kMinRecoveryHoldDown))
-    HandleOppositeDrop(sample.time);
   if (sample.time < GetProbeTime()) {
-    if (sample.time < next_early_probe_time_ || !pacing_.HasUnexplainedBacklog()) return {};
+    if (!NeedsEarlyProbe(sample)) return {};
     next_early_probe_time_ = sample.time + kMinEarlyProbeInterval;
+  }
+  // Padding would keep the queue of a drop from draining. Without padding, a backlog does not show
+  // that the link is busy: most connections may be waiting for a retransmission.
+  const bool is_draining =
+      std::min(sample.queue_delays.forward, pacing_.GetQueueDelay()) > kMaxBurstQueueDelay * 2;
+  if (is_draining) {
+    sample.padding.state = PaddingState::kDraining;
+    sample.is_media_backlogged = false;
   }
   if (probe_) {
     if (const std::optional<ProbeResult> result =
@@ -124,7 +110,18 @@ PaddingOrder LinkEstimator::HandleSample(const LinkSample& sample) {
   }
   next_probe_time_ = sample.time + LinkProbe::kSampleInterval;
   ApplyProvisionalRate();
-  return probe_->ComputeOrder(sample.padding);
+  if (is_draining) return {};
+  PaddingOrder order = probe_->ComputeOrder(sample);
+  // Media slows down to drain the queue, and padding must not take its place.
+  if (pacing_.is_media_waiting() && !probe_->goal().tests_recovery() &&
+      !probe_->goal().is_remeasurement)
+    order.size -= std::min(order.size, pacing_.queue_size());
+  return order;
+}
+
+Rate LinkEstimator::GetIdleRate() const {
+  const double max_fraction = pacing_.is_media_waiting() ? PacingPolicy::kMaxUnusedFraction : 1;
+  return std::clamp(GetPacingRate() - media_rate_, Rate(), limit_.ScaleBy(max_fraction));
 }
 
 pb::LinkCapacity LinkEstimator::GetCapacity() const {
@@ -134,17 +131,24 @@ pb::LinkCapacity LinkEstimator::GetCapacity() const {
   return capacity;
 }
 
+Rate LinkEstimator::ComputeHeadroom() const {
+  return ComputeProbeHeadroom(configured_, demand_ - smoothed_demand_, byte_scale_);
+}
+
 Rate LinkEstimator::ComputeTarget() const {
-  return ComputeProbeTarget(demand_, headroom_, measured_, limit_);
+  return ComputeProbeTarget(demand_, ComputeHeadroom(), measured_, limit_);
 }
 
 void LinkEstimator::StartProbe(const LinkSample& sample) {
   const Instant now = sample.time;
   if (probe_start_) {
-    media_rate_ =
-        (sample.media_delivered - probe_start_->media_delivered) / (now - probe_start_->time);
+    const Duration interval = now - probe_start_->time;
+    media_rate_ = (sample.media_delivered - probe_start_->media_delivered) / interval;
+    smoothed_demand_ +=
+        (demand_ - smoothed_demand_)
+            .ScaleBy(ToSeconds(interval) / ToSeconds(interval + kDemandSmoothingTime));
   }
-  if (demand_ - current_demand_ < headroom_.ScaleBy(kMinRetainedFraction) ||
+  if (demand_ - current_demand_ < ComputeHeadroom().ScaleBy(kMinRetainedFraction) ||
       now - demand_time_ > kDemandRetentionTime) {
     demand_ = current_demand_;
     demand_time_ = now;
@@ -152,9 +156,17 @@ void LinkEstimator::StartProbe(const LinkSample& sample) {
   const Rate target = now >= next_raise_time_
                           ? ComputeTarget()
                           : std::min(ComputeTarget(), std::max(measured_, demand_));
-  ProbeGoal goal{
-      .offered = target, .required = target, .media = media_rate_, .is_loaded = IsLoaded()};
-  if (limit_ < configured_) {
+  ProbeGoal goal{.offered = target,
+                 .required = target,
+                 .media = media_rate_,
+                 .limit = limit_,
+                 .is_loaded = IsLoaded()};
+  // Waiting media gets only what padding leaves, so its past rate understates its supply.
+  if (pacing_.is_media_waiting()) goal.media = std::max(media_rate_, target);
+  const bool is_at_capacity =
+      pacing_.is_media_waiting() && sample.queue_delays.forward > kMaxBurstQueueDelay / 2;
+  goal.is_confirmation = unconfirmed_limit_.has_value();
+  if (limit_ < configured_ && !goal.is_confirmation && !is_at_capacity) {
     if (now >= next_remeasurement_time_ ||
         (recovery_start_ && now - *recovery_start_ >= hold_down_)) {
       // With a margin over the limit alone, a link that stays slow gets little padding.
@@ -178,23 +190,23 @@ void LinkEstimator::StartProbe(const LinkSample& sample) {
 // Stops admissions and slows media. Both end with the probe if the rate proves wrong.
 void LinkEstimator::ApplyProvisionalRate() {
   std::optional<Rate> rate = unconfirmed_limit_;
-  if (!rate && !has_opposite_deep_drop_) rate = probe_->EstimateProvisionalRate();
+  if (!rate) rate = probe_->EstimateProvisionalRate();
   pacing_.SetProvisionalRate(rate);
-  if (rate && *rate < measured_.ScaleBy(1 - kMinImmediateDrop)) measured_ = *rate;
+  if (rate && *rate < measured_.ScaleBy(1 - LinkProbe::kMinImmediateDrop)) measured_ = *rate;
 }
 
 void LinkEstimator::FinishProbe(const ProbeResult& result, Instant now) {
   const ProbeGoal goal = probe_->goal();
   probe_.reset();
   measurement_time_ = now;
+  has_last_probe_passed_ = result.kind == ProbeResult::Kind::kPassed;
   next_probe_time_ = now + (IsLoaded() ? kLoadedProbeInterval : kUnloadedProbeInterval);
   const std::optional<Rate> previous_rate = std::exchange(unconfirmed_limit_, std::nullopt);
-  const bool is_acknowledgement_limited = CheckAcknowledgementLimit(result);
   if (goal.is_remeasurement) {
     HandleRemeasurement(result.rate, now);
   } else if (result.kind == ProbeResult::Kind::kPassed) {
     HandlePass(goal, result, now);
-  } else if (result.kind == ProbeResult::Kind::kSaturated && !is_acknowledgement_limited) {
+  } else if (result.kind == ProbeResult::Kind::kSaturated) {
     HandleSaturation(result, previous_rate, now);
   } else {
     HandleLowerBound(result.rate, now);
@@ -202,26 +214,13 @@ void LinkEstimator::FinishProbe(const ProbeResult& result, Instant now) {
   if (!unconfirmed_limit_) pacing_.EndProbe();
 }
 
-bool LinkEstimator::CheckAcknowledgementLimit(const ProbeResult& result) {
-  if (!has_opposite_deep_drop_ || result.kind != ProbeResult::Kind::kSaturated ||
-      result.is_precise) {
-    imprecise_rates_.clear();
-    return false;
-  }
-  if (imprecise_rates_.size() == kRepeatedProbeCount)
-    imprecise_rates_.erase(imprecise_rates_.begin());
-  imprecise_rates_.push_back(result.rate);
-  const auto [min_rate, max_rate] = std::ranges::minmax(imprecise_rates_);
-  return imprecise_rates_.size() < kRepeatedProbeCount ||
-         min_rate < max_rate.ScaleBy(kMinRepeatedRateFraction);
-}
-
 void LinkEstimator::HandlePass(const ProbeGoal& goal, const ProbeResult& result, Instant now) {
   if (goal.tests_recovery()) {
     if (result.rate >= limit_.ScaleBy(kRecoveryRequiredRatio)) {
       recovery_start_ = recovery_start_.value_or(now);
       next_remeasurement_time_ = now + kRemeasurementInterval;  // It must not bypass the hold-down.
-    } else if (result.undelivered_padding > limit_ * kMinBacklogTime) {
+    } else if (pacing_.is_media_waiting() ||
+               result.undelivered_padding > limit_ * kMinBacklogTime) {
       HandleRecoveryFailure(now);
     }
   }
@@ -232,25 +231,22 @@ void LinkEstimator::HandlePass(const ProbeGoal& goal, const ProbeResult& result,
 void LinkEstimator::HandleSaturation(const ProbeResult& result, std::optional<Rate> previous_rate,
                                      Instant now) {
   HandleRecoveryFailure(now);
-  const bool is_certain = result.max_rate < limit_.ScaleBy(1 - kMinImmediateDrop);
   const Rate rate =
-      is_certain ? result.rate : std::max(result.rate, previous_rate.value_or(Rate()));
-  if (rate < limit_.ScaleBy(1 - kMinLimitDecrease)) {
-    if (!is_certain && !previous_rate) {
+      result.is_certain_drop ? result.rate : std::max(result.rate, previous_rate.value_or(Rate()));
+  if (rate < limit_.ScaleBy(kUsableGoodputFraction)) {
+    if (!result.is_certain_drop && !previous_rate) {
       unconfirmed_limit_ = rate;
       measured_ = std::min(measured_, rate);
       next_probe_time_ = now;
       return;
     }
-    const Rate former_limit = limit_;
     SetLimit(rate, now);
-    if (!result.is_precise) imprecise_drop_ = {now, former_limit};
   }
   measured_ = ComputeTarget();
 }
 
 void LinkEstimator::HandleRemeasurement(Rate rate, Instant now) {
-  if (rate >= configured_.ScaleBy(1 - kMinLimitDecrease)) {
+  if (rate >= configured_.ScaleBy(kUsableGoodputFraction)) {
     SetLimit(configured_, now);
   } else if (rate > limit_.ScaleBy(1 + kMinLimitIncrease)) {
     SetLimit(rate, now);
@@ -276,14 +272,12 @@ void LinkEstimator::SetLimit(Rate limit, Instant now) {
   if (limit > limit_) {
     last_increase_time_ = now;
   } else {
-    const bool is_flapping = last_increase_time_ && now - *last_increase_time_ < kFlappingWindow;
-    hold_down_ = is_flapping ? kFlappingHoldDown : kMinRecoveryHoldDown;
+    hold_down_ = ChooseHoldDown(limit, configured_, last_increase_time_, now);
   }
   // The floor keeps the padding of recovery probes above zero.
   limit_ = std::max(limit, configured_ / 100);
   measured_ = std::min(measured_, limit_);
   pacing_.SetLimit(limit_);
-  imprecise_drop_.reset();
   recovery_start_.reset();
   next_recovery_probe_time_ = now + kRecoveryProbeInterval;
   next_remeasurement_time_ = now + kRemeasurementInterval;

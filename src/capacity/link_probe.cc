@@ -5,6 +5,7 @@
 #include <cmath>
 #include <span>
 
+#include "capacity/backlog_detector.h"
 #include "capacity/link_rates.h"
 
 namespace wavelength {
@@ -14,13 +15,15 @@ namespace {
 constexpr Duration kMinPassWindow = 40ms;
 // Counters advance by up to 64 KiB at once, the size of a segmentation-offload packet.
 constexpr Bytes kMaxPacketSize = 64_KiB;
-constexpr Bytes kMinLoadedPassSize = 256_KiB;
-constexpr Bytes kMinRecoveryPassSize = 1_MiB;
-constexpr Duration kMaxPassWindow = 100ms;
+constexpr Bytes kMinArrivalPassSize = kMaxPacketSize * 4;
+constexpr Bytes kMinPrecisePassSize = kMaxPacketSize * 16;
+constexpr Duration kMaxPassWindow = 160ms;
+constexpr Duration kMaxRecoveryPassWindow = 100ms;  // Such a probe overloads the link.
 // Acknowledgements arrive in jumps after a loss, so a saturated link needs a longer window.
 constexpr Duration kMinMeasurementWindow = 240ms;
-constexpr Duration kRampTime = 60ms;             // Until all connections carry padding.
-constexpr Duration kMeasurementTimeout = 500ms;  // Only a lasting backlog prolongs a probe.
+constexpr Duration kRampTime = 60ms;  // Until all connections carry padding.
+// With a long round trip it is more; see HasTimedOut. Only a lasting backlog prolongs a probe.
+constexpr Duration kMinTimeout = 500ms;
 constexpr Duration kMinImpreciseBacklogTime = 400ms;
 // A deeper drop needs proportionally less time, in which it withholds the same number of bytes.
 constexpr double kReferenceDrop = 0.5;
@@ -30,6 +33,8 @@ constexpr Duration kMinProvisionalWindow = 60ms;
 // keep the link busy although samples are late and connections share it unevenly.
 constexpr Duration kShortLookahead = 25ms;
 constexpr Duration kLongLookahead = 50ms;
+// It also covers a queue of acknowledgements. A longer delay is that of a retransmission.
+constexpr Duration kMaxCoveredReverseDelay = 100ms;
 
 // The padding that keeps a saturated link busy, as a multiple of the link's rate: with no media,
 // and with media that fills the link. More would delay media, and overflow the link's queue.
@@ -49,11 +54,14 @@ constexpr double kImpreciseErrorMultiple = 3;
 // If the rate changes within a window, the fit can be this many standard errors from either rate.
 constexpr double kMaxErrorMultiple = 8;
 
-Duration ComputePassWindow(const ProbeGoal& goal) {
+Duration ComputePassWindow(const ProbeGoal& goal, bool is_counted_on_arrival) {
+  if (goal.is_confirmation) return kMinMeasurementWindow;
   if (!goal.is_loaded && !goal.tests_recovery()) return kMinPassWindow;
-  const Bytes size = goal.tests_recovery() ? kMinRecoveryPassSize : kMinLoadedPassSize;
+  const Bytes size =
+      is_counted_on_arrival && !goal.tests_recovery() ? kMinArrivalPassSize : kMinPrecisePassSize;
   const Duration time = size / std::max(goal.required, 1_kbps);
-  return std::clamp(time - time % LinkProbe::kSampleInterval, kMinPassWindow, kMaxPassWindow);
+  return std::clamp(time - time % LinkProbe::kSampleInterval, kMinPassWindow,
+                    goal.tests_recovery() ? kMaxRecoveryPassWindow : kMaxPassWindow);
 }
 
 // The fraction of the usual measurement time that `rate` needs. A link that delivers nothing may
@@ -63,10 +71,22 @@ double ComputeTimeFraction(const ProbeGoal& goal, Rate rate) {
   return kReferenceDrop / std::max(1 - rate / goal.required, kReferenceDrop);
 }
 
+// A queue in the opposite direction delays acknowledgements. TCP then sends less and its bytes are
+// late, as on a saturated link, but they find only the short queue of their own bursts.
+bool IsLimitedByAcknowledgements(const QueueDelays& delays) {
+  return delays.reverse >= kMinQueueingDelay &&
+         delays.forward < std::min(delays.reverse, kShortLookahead);
+}
+
 }  // namespace
 
 LinkProbe::LinkProbe(const ProbeGoal& goal, const LinkSample& first_sample, bool has_backlog)
-    : goal_(goal), pass_window_(ComputePassWindow(goal)) {
+    : goal_(goal),
+      pass_window_(ComputePassWindow(goal, first_sample.is_counted_on_arrival)),
+      is_counted_on_arrival_(first_sample.is_counted_on_arrival),
+      padding_round_trip_(
+          first_sample.padding.origin_round_trip.value_or(first_sample.padding.round_trip)),
+      media_lag_(std::max(first_sample.media_round_trip - padding_round_trip_, Duration())) {
   AppendPoint(first_sample, has_backlog);
 }
 
@@ -77,14 +97,24 @@ std::optional<ProbeResult> LinkProbe::AddSample(const LinkSample& sample, bool h
   if (fit && IsConclusive(*fit)) {
     return ProbeResult{.kind = ProbeResult::Kind::kSaturated,
                        .rate = ComputeCapacity(*fit),
-                       .max_rate = ComputeMaxCapacity(*fit),
-                       .is_precise = fit->rate > Rate() && IsPrecise(*fit)};
+                       .is_certain_drop = IsCertainDrop(*fit)};
   }
-  const Duration timeout =
-      goal_.is_remeasurement && !fit ? kRampTime + kMinMeasurementWindow : kMeasurementTimeout;
-  if (GetElapsedTime() < timeout || (fit && !points_.back().IsDrained())) return std::nullopt;
+  const bool is_over =
+      goal_.is_remeasurement && !fit
+          ? GetElapsedTime() >= GetFeedbackDelay() + kRampTime + kMinMeasurementWindow
+          : HasTimedOut();
+  // A saturation that began late in the probe gets the time to fill a window.
+  const bool is_prolonged = fit ? !points_.back().IsDrained()
+                                : points_.back().state == LinkState::kSaturated &&
+                                      GetElapsedTime() < kMinTimeout + kMinMeasurementWindow;
+  if (!is_over || is_prolonged) return std::nullopt;
   return ProbeResult{ProbeResult::Kind::kLimitedByEndpoints,
                      FitRate(FindPoint(kMinMeasurementWindow)).rate};
+}
+
+bool LinkProbe::HasTimedOut() const {
+  return GetElapsedTime() >=
+         std::max(kMinTimeout, GetFeedbackDelay() + kRampTime + kMinImpreciseBacklogTime);
 }
 
 bool LinkProbe::IsPrecise(const RateFit& fit) const {
@@ -92,10 +122,28 @@ bool LinkProbe::IsPrecise(const RateFit& fit) const {
 }
 
 bool LinkProbe::IsConclusive(const RateFit& fit) const {
-  if (IsPrecise(fit)) return true;
+  if (IsPrecise(fit)) {
+    return HasTimedOut() || goal_.is_remeasurement || IsCertainDrop(fit) ||
+           ComputeCapacity(fit) >= goal_.limit.ScaleBy(kUsableGoodputFraction);
+  }
   // A queue in the opposite direction delays padding too, but it drains at times.
-  return GetElapsedTime() >= kMeasurementTimeout &&
-         FindBacklogStart() <= FindPoint(kMinImpreciseBacklogTime);
+  return HasTimedOut() && FindBacklogStart() <= FindPoint(kMinImpreciseBacklogTime);
+}
+
+bool LinkProbe::HasReverseQueue() const {
+  return std::ranges::any_of(
+      points_, [](const Point& point) { return point.reverse_delay >= kShortLookahead; });
+}
+
+std::optional<Rate> LinkProbe::FitRateBeforeReverseQueue() const {
+  if (is_counted_on_arrival_ || !HasReverseQueue()) return std::nullopt;
+  const size_t first_index = FindPoint(std::clamp(GetElapsedTime() - media_lag_ - kRampTime,
+                                                  kMinProvisionalWindow, kMinImpreciseBacklogTime));
+  const RateFit fit = FitRate(first_index, &Point::aligned_delivered, &Point::reverse_delay);
+  // Acknowledgements that have priority do not wait in the queue. The correction then adds noise.
+  if (fit.rate == Rate() || fit.relative_error >= FitRate(first_index).relative_error)
+    return std::nullopt;
+  return fit.rate.ScaleBy(1 / (1 + fit.relative_error));
 }
 
 // A limit that is too high stalls streams, and one that is too low only costs quality.
@@ -105,24 +153,43 @@ Rate LinkProbe::ComputeCapacity(const RateFit& fit) const {
   const Rate max_rate =
       IsPrecise(fit)
           ? ComputeMaxMeanRate(std::min(FindBacklogStart(), FindPoint(kMinMeasurementWindow)))
-          : ComputeMaxMeanRate(0).ScaleBy(1 / (1 + kImpreciseErrorMultiple * fit.relative_error));
-  // The few samples of a short window can understate their error.
-  const double margin = fit.relative_error / ComputeTimeFraction(goal_, fit.rate);
-  return std::min(fit.rate.ScaleBy(1 / (1 + margin)), max_rate);
+          : ComputeMaxMeanRate(FindPoint(GetElapsedTime() - padding_round_trip_))
+                .ScaleBy(1 / (1 + kImpreciseErrorMultiple * fit.relative_error));
+  // A short window understates its error, and so does the best of many noisy ones.
+  const double margin =
+      fit.relative_error * std::max(1 / ComputeTimeFraction(goal_, fit.rate),
+                                    IsPrecise(fit) ? 1 : kImpreciseErrorMultiple / 2);
+  const Rate rate = std::min(fit.rate.ScaleBy(1 / (1 + margin)), max_rate);
+  // The correction is too noisy to be the only evidence of a drop.
+  if (rate >= goal_.limit.ScaleBy(kUsableGoodputFraction)) return rate;
+  return std::min(rate, FitRateBeforeReverseQueue().value_or(rate));
 }
 
-Rate LinkProbe::ComputeMaxCapacity(const RateFit& fit) const {
+bool LinkProbe::IsCertainDrop(const RateFit& fit) const {
+  const auto is_below = [&](Rate rate, double error_multiple, double limit_fraction) {
+    return rate.ScaleBy(1 + error_multiple * fit.relative_error) <
+           goal_.limit.ScaleBy(limit_fraction);
+  };
+  if (HasTimedOut()) {
+    // The link may have been idle at times while acknowledgements were queued.
+    return is_below(fit.rate, kImpreciseErrorMultiple, 1 - kMinImmediateDrop) ||
+           (!HasReverseQueue() && is_below(fit.rate, kMaxErrorMultiple, kUsableGoodputFraction));
+  }
   const Rate recent_rate = FitRate(FindPoint(kMinMeasurementWindow / 2)).rate;
-  return std::max(fit.rate, recent_rate).ScaleBy(1 + kMaxErrorMultiple * fit.relative_error);
+  return is_below(std::max(fit.rate, recent_rate), kMaxErrorMultiple, 1 - kMinImmediateDrop);
 }
 
 std::optional<ProbeResult> LinkProbe::CheckPass() const {
   if (goal_.is_remeasurement || (goal_.tests_recovery() && GetElapsedTime() < pass_window_))
     return std::nullopt;
-  const Point& first = points_[FindPoint(std::max(pass_window_, GetElapsedTime() / 2))];
-  const Point& last = points_.back();
-  const Rate rate =
-      (last.delivered - first.delivered) / std::max(last.time - first.time, pass_window_);
+  // A shortfall may consist of late acknowledgements, whose arrival must not dominate the window.
+  const Duration shortfall_window = std::min(
+      std::chrono::round<Duration>(max_shortfall_ / kMinImmediateDrop), kMinMeasurementWindow);
+  const size_t first_index =
+      FindPoint(std::max({pass_window_, (GetElapsedTime() - media_lag_) / 2,
+                          goal_.is_loaded && !is_counted_on_arrival_ ? shortfall_window : 0us}));
+  const Rate rate = (points_.back().aligned_delivered - points_[first_index].aligned_delivered) /
+                    std::max(ComputeMaxTransferTime(first_index), pass_window_);
   if (rate < goal_.required.ScaleBy(kUsableGoodputFraction)) return std::nullopt;
   const auto recent_points =
       std::span(points_).subspan(std::max<size_t>(FindPoint(kMinPassWindow), 1));
@@ -131,11 +198,14 @@ std::optional<ProbeResult> LinkProbe::CheckPass() const {
       std::ranges::min(recent_points, {}, &Point::undelivered_padding).undelivered_padding};
 }
 
-PaddingOrder LinkProbe::ComputeOrder(const PaddingStatus& padding) const {
+PaddingOrder LinkProbe::ComputeOrder(const LinkSample& sample) const {
+  const PaddingStatus& padding = sample.padding;
   const Duration elapsed = GetElapsedTime();
-  const bool is_overdue = elapsed >= pass_window_ + padding.round_trip;
+  const bool is_overdue =
+      elapsed >= (max_shortfall_ > kMinQueueingDelay ? kMinPassWindow + padding.round_trip
+                                                     : pass_window_ + GetFeedbackDelay());
   const Duration lookahead =
-      padding.round_trip +
+      padding.round_trip + std::min(sample.queue_delays.reverse, kMaxCoveredReverseDelay) +
       (is_overdue ? kLongLookahead : std::max(kMinPassWindow - elapsed, kShortLookahead));
   const Bytes delivered = points_.back().delivered - points_.front().delivered;
   const Bytes deficit = goal_.offered * (elapsed + lookahead) - goal_.media * lookahead - delivered;
@@ -145,9 +215,10 @@ PaddingOrder LinkProbe::ComputeOrder(const PaddingStatus& padding) const {
   if (is_overdue) {
     const Rate rate = delivered / elapsed;
     const Bytes media_size = points_.back().media_delivered - points_.front().media_delivered;
-    const Rate media_rate = points_.back().state == LinkState::kSaturated
-                                ? std::max(goal_.media, media_size / elapsed)
-                                : Rate();
+    const Rate media_rate =
+        points_.back().state == LinkState::kSaturated || sample.is_media_backlogged
+            ? std::max(goal_.media, media_size / elapsed)
+            : Rate();
     const Rate total_rate =
         std::max(rate.ScaleBy(kMaxPaddingRatio), goal_.offered.ScaleBy(kMinOfferedFraction));
     max_rate = std::max(total_rate - media_rate, rate.ScaleBy(kMinPaddingRatio));
@@ -158,7 +229,8 @@ PaddingOrder LinkProbe::ComputeOrder(const PaddingStatus& padding) const {
 
 std::optional<Rate> LinkProbe::EstimateProvisionalRate() const {
   if (!has_provisional_rate_) return std::nullopt;
-  return std::max(FitRate(0).rate, goal_.offered.ScaleBy(kMinProvisionalFraction));
+  return std::max(FitRate(0, &Point::delivered).rate,
+                  goal_.offered.ScaleBy(kMinProvisionalFraction));
 }
 
 void LinkProbe::AppendPoint(const LinkSample& sample, bool has_backlog) {
@@ -167,22 +239,43 @@ void LinkProbe::AppendPoint(const LinkSample& sample, bool has_backlog) {
   const bool is_overflowing = sample.padding.state == PaddingState::kStalled && has_backlog &&
                               !points_.empty() &&
                               sample.media_delivered > points_.back().media_delivered;
-  const bool is_backlogged = sample.padding.state == PaddingState::kBacklogged || is_overflowing;
+  const bool is_backlogged =
+      (sample.padding.state == PaddingState::kBacklogged || is_overflowing) &&
+      !IsLimitedByAcknowledgements(sample.queue_delays);
   // Padding that is backlogged again shows that the link's queue has remained.
   for (auto point = points_.rbegin();
        is_backlogged && point != points_.rend() && point->state == LinkState::kUnknown; ++point) {
     point->state = LinkState::kSaturated;
   }
   points_.push_back({sample.time, sample.GetTotalDelivered(), sample.media_delivered,
-                     sample.padding.outstanding,
-                     is_backlogged ? LinkState::kSaturated : ClassifySample(sample), has_backlog});
+                     sample.media_delivered, sample.padding.outstanding,
+                     is_backlogged ? LinkState::kSaturated : ClassifySample(sample), has_backlog,
+                     sample.queue_delays.reverse});
+  // Otherwise padding would count before the media that it has displaced is missed.
+  points_.back().aligned_delivered += InterpolatePadding(sample.time - media_lag_);
   const Duration elapsed = GetElapsedTime();
+  const Duration unpadded_time = std::min(elapsed, GetFeedbackDelay());
+  const Bytes shortfall = goal_.media * unpadded_time + goal_.required * (elapsed - unpadded_time) -
+                          (points_.back().aligned_delivered - points_.front().aligned_delivered);
+  max_shortfall_ =
+      std::max(max_shortfall_, std::max(shortfall, 0_B) / std::max(goal_.required, 1_kbps));
   has_provisional_rate_ |= is_backlogged && elapsed >= kMinPassWindow + kMinProvisionalWindow &&
                            IsSaturated(FindPoint(std::max(kMinProvisionalWindow, elapsed / 2)));
 }
 
+Bytes LinkProbe::InterpolatePadding(Instant time) const {
+  const auto next = std::ranges::lower_bound(points_, time, {}, &Point::time);
+  const Bytes next_total = next->delivered - next->media_delivered;
+  if (next == points_.begin()) return next_total;
+  const Point& previous = *std::prev(next);
+  const Bytes step = next_total - (previous.delivered - previous.media_delivered);
+  return next_total -
+         step.ScaleBy(ToSeconds(next->time - time) / ToSeconds(next->time - previous.time));
+}
+
 LinkProbe::LinkState LinkProbe::ClassifySample(const LinkSample& sample) const {
   using enum LinkState;
+  if (IsLimitedByAcknowledgements(sample.queue_delays)) return kUnsaturated;
   switch (sample.padding.state) {
     case PaddingState::kDraining:
       // A few media connections leave the padding a fair share, in which it drains at times.
@@ -209,6 +302,15 @@ size_t LinkProbe::FindBacklogStart() const {
   return index;
 }
 
+// Acknowledgements that leave a queue arrive faster than the link has carried their bytes.
+Duration LinkProbe::ComputeMaxTransferTime(size_t first_index) const {
+  const Point& first = points_[first_index];
+  const Point& last = points_.back();
+  const Duration decrease = first.reverse_delay - last.reverse_delay;
+  return last.time - first.time +
+         (!is_counted_on_arrival_ && decrease >= kMinQueueingDelay ? decrease : 0us);
+}
+
 Rate LinkProbe::ComputeMaxMeanRate(size_t first_index) const {
   const Point& first = points_[first_index];
   return (points_.back().delivered - first.delivered + kMaxPacketSize) /
@@ -216,14 +318,15 @@ Rate LinkProbe::ComputeMaxMeanRate(size_t first_index) const {
 }
 
 // The least-squares slope, which one jump in the counters disturbs less than a difference.
-LinkProbe::RateFit LinkProbe::FitRate(size_t first_index) const {
+LinkProbe::RateFit LinkProbe::FitRate(size_t first_index, Bytes Point::* total,
+                                      Duration Point::* delay) const {
   const Point& first = points_[first_index];
   if (points_.back().time == first.time) return {};
   std::vector<double> seconds;
   std::vector<double> bits;
   for (const Point& point : std::span(points_).subspan(first_index)) {
-    seconds.push_back(ToSeconds(point.time - first.time));
-    bits.push_back(8 * static_cast<double>((point.delivered - first.delivered).count()));
+    seconds.push_back(ToSeconds(point.time - first.time - (delay ? point.*delay : 0us)));
+    bits.push_back(8 * static_cast<double>((point.*total - first.*total).count()));
   }
   const auto [intercept, slope, r_squared] =
       boost::math::statistics::simple_ordinary_least_squares_with_R_squared(seconds, bits);
@@ -261,7 +364,7 @@ std::optional<LinkProbe::RateFit> LinkProbe::FitBestWindow() const {
     const RateFit fit = FitRate(index);
     const double fraction = ComputeTimeFraction(goal_, fit.rate);
     const Instant start = points_[index].time;
-    if (start - points_.front().time < kRampTime * fraction ||
+    if (start - points_.front().time < (media_lag_ + kRampTime) * fraction ||
         points_.back().time - start < kMinMeasurementWindow * fraction)
       continue;
     if (!best || fit.relative_error < best->relative_error) best = fit;

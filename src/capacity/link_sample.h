@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "base/units.h"
 
 // What a LinkEstimator and its driver exchange.
@@ -17,6 +19,14 @@ struct PaddingStatus {
   PaddingState state = PaddingState::kUnconnected;
   Bytes outstanding;      // Ordered and still expected to be delivered.
   Duration round_trip{};  // To a typical peer, without queueing.
+  // To an origin, if one is connected. Origins get an egress's padding first.
+  std::optional<Duration> origin_round_trip;
+};
+
+// One-way delays beyond the least recent ones. Both are 0 if they are unknown.
+struct QueueDelays {
+  Duration forward{};  // In the direction of the link's media.
+  Duration reverse{};  // In that of its acknowledgements.
 };
 
 struct LinkSample {
@@ -28,9 +38,11 @@ struct LinkSample {
   // by cancelled transfers.
   Bytes media_submitted;
   bool is_media_backlogged = false;
-  bool has_opposite_drop = false;  // The limit of the node's other link has just fallen.
-  // The node's other link, which carries this one's acknowledgements, has lost most of its rate.
-  bool has_opposite_deep_drop = false;
+  // Of an ingress. An egress counts acknowledgements, whose delay varies.
+  bool is_counted_on_arrival = false;
+  // The mean time from a media byte's transmission until it counts as delivered. 0 on an ingress.
+  Duration media_round_trip{};
+  QueueDelays queue_delays;
   PaddingStatus padding;
 
   Bytes GetTotalDelivered() const { return media_delivered + padding_delivered; }

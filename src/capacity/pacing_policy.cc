@@ -34,6 +34,7 @@ void PacingPolicy::AddSample(const LinkSample& sample) {
   const Bytes media = sample.media_delivered - last_sample_.media_delivered;
   const Bytes padding = sample.padding_delivered - last_sample_.padding_delivered;
   const Duration interval = std::min(sample.time - last_sample_.time, kMaxSampleInterval);
+  allowed_size_ += GetRate() * interval;
   const Bytes drained = std::max(limit_ * interval, media + padding);
   queue_size_ = std::max(queue_size_ + submitted + padding - drained, 0_B);
   media_backlog_ = std::max(media_backlog_ + submitted - media, 0_B);
@@ -41,12 +42,19 @@ void PacingPolicy::AddSample(const LinkSample& sample) {
   if (const Duration time = sample.time - load_interval_start_.time; time >= kMinLoadInterval) {
     const Bytes size = sample.GetTotalDelivered() - load_interval_start_.GetTotalDelivered();
     is_full_ = size / time >= limit_.ScaleBy(kMinFullLoadFraction);
+    is_media_waiting_ = sample.media_submitted - load_interval_start_.media_submitted >=
+                        std::exchange(allowed_size_, 0_B).ScaleBy(1 - kMaxUnusedFraction);
+    has_padding_ = sample.padding_delivered - load_interval_start_.padding_delivered >
+                   size.ScaleBy(kMaxUnusedFraction);
     load_interval_start_ = sample;
     // The backlog of a drop includes transfers that were cancelled since.
     if (!is_full_ && HasDropSince(sample.time - kCatchUpTime))
       media_backlog_ -= std::min(media_backlog_, std::exchange(queue_size_, 0_B));
   }
-  if (is_full_ && sample.is_media_backlogged && HasDropSince(sample.time - kMaxBackoffStartDelay) &&
+  // A backlog that padding has caused is no evidence against the limit.
+  has_padding_ |= padding > drained.ScaleBy(kMaxUnusedFraction);
+  if (is_full_ && !has_padding_ && sample.is_media_backlogged &&
+      HasDropSince(sample.time - kMaxBackoffStartDelay) &&
       !HasDropSince(sample.time - kMinBackoffStartDelay)) {
     backoff_end_time_ = sample.time + kBackoffTime;
   }

@@ -11,6 +11,9 @@ namespace wavelength {
 // that a drop or padding has left is drained. Not thread-safe.
 class PacingPolicy {
  public:
+  // Media that waits still leaves up to this fraction of the rate unused.
+  static constexpr double kMaxUnusedFraction = 0.05;
+
   explicit PacingPolicy(Rate limit) : limit_(limit) {}
 
   // Call for each sample, before the other methods.
@@ -23,6 +26,9 @@ class PacingPolicy {
 
   Rate GetRate() const;
   Duration GetQueueDelay() const { return queue_size_ / limit_; }
+  Bytes queue_size() const { return queue_size_; }
+  // Whether media has recently used the whole rate, so that any padding displaces media.
+  bool is_media_waiting() const { return is_media_waiting_; }
   bool HasDropSince(Instant time) const { return drop_time_ > time; }
   // Whether more media is undelivered than a link at its limit would hold. The cause is a drop or
   // a slow peer.
@@ -36,7 +42,10 @@ class PacingPolicy {
   Bytes queue_size_;     // Of a link that carries its limit, so slow peers do not raise it.
   Bytes media_backlog_;  // Measured. It drifts, so each probe resets it to queue_size_.
   LinkSample load_interval_start_;
-  bool is_full_ = false;  // In the interval that ended there.
+  bool is_full_ = false;           // In the interval that ended there.
+  bool is_media_waiting_ = false;  // Likewise.
+  Bytes allowed_size_;             // By GetRate(), since load_interval_start_.
+  bool has_padding_ = false;  // Over kMaxUnusedFraction of that interval, or of a sample since.
   Instant backoff_end_time_ = Instant::min();
 };
 

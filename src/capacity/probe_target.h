@@ -1,31 +1,39 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 
-#include "base/units.h"
+#include "capacity/link_rates.h"
 
 // The rules that the probes of a node's link and of a shared link have in common.
 namespace wavelength {
 
-// A limit rises only after probes have exceeded it for a hold-down time. That time is longer if
-// the link dropped within kFlappingWindow of its last increase.
+// A limit rises only after probes have exceeded it for a hold-down time.
 inline constexpr Duration kMinRecoveryHoldDown = 4s;
-inline constexpr Duration kFlappingHoldDown = 12s;
-inline constexpr Duration kFlappingWindow = 20s;
+
+// The hold-down after a drop to `limit`. That of a flapping link is longer, which avoids changes of
+// rendition, unless it would prolong the suspensions of a deep drop.
+inline Duration ChooseHoldDown(Rate limit, Rate nominal, std::optional<Instant> last_increase_time,
+                               Instant now) {
+  constexpr Duration kFlappingHoldDown = 12s;
+  constexpr Duration kFlappingWindow = 20s;
+  const bool is_flapping = last_increase_time && now - *last_increase_time < kFlappingWindow;
+  return is_flapping && !IsDeepDrop(limit, nominal) ? kFlappingHoldDown : kMinRecoveryHoldDown;
+}
 
 // Of the headroom. A smaller margin over the demand starts a higher probe.
 inline constexpr double kMinMarginFraction = 2.0 / 3;
 
-// Headroom covers the admissions that arrive while a higher probe runs.
-inline Rate ComputeProbeHeadroom(Rate goodput, double byte_scale) {
-  constexpr double kHeadroomFraction = 0.2;
-  constexpr Rate kMinHeadroom = 500_Mbps;
+// Headroom covers the admissions that arrive while a higher probe runs. `growth` is that of the
+// demand in about the last second.
+inline Rate ComputeProbeHeadroom(Rate goodput, Rate growth, double byte_scale) {
+  constexpr Rate kMinHeadroom = 200_Mbps;
   constexpr Rate kMaxHeadroom = 2_Gbps;
   // A burst is admitted up to the headroom without a new probe, so that must fit after a drop.
   constexpr double kMaxHeadroomFraction = 0.25;
-  return std::min(std::clamp(goodput.ScaleBy(kHeadroomFraction), kMinHeadroom.ScaleBy(byte_scale),
-                             kMaxHeadroom.ScaleBy(byte_scale)),
-                  goodput.ScaleBy(kMaxHeadroomFraction));
+  return std::min(
+      std::clamp(growth, kMinHeadroom.ScaleBy(byte_scale), kMaxHeadroom.ScaleBy(byte_scale)),
+      goodput.ScaleBy(kMaxHeadroomFraction));
 }
 
 // The rate that probes should confirm: the demand plus headroom, changed only in large steps.

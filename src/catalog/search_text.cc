@@ -15,9 +15,9 @@
 namespace wavelength {
 namespace {
 
-// Removes diacritics, and maps letters and punctuation such as ø, œ, ’ and – to ASCII.
+// Removes diacritics and punctuation, and maps letters such as ø and œ to ASCII.
 constexpr const char* kTransliteration =
-    "NFD; [\\u0300-\\u036F] Remove; Latin-ASCII; ['`] Remove; NFC";
+    "NFD; [\\u0300-\\u036F] Remove; Latin-ASCII; [[:Punctuation:]`] Remove; NFC";
 
 // ICU's transliterator takes microseconds for each character, so its results are cached. Unicode's
 // size bounds the cache.

@@ -5,7 +5,7 @@
 #include <string_view>
 #include <vector>
 
-// Title search. It ignores letter case, diacritics, apostrophes and the Unicode normalization form.
+// Title search. It ignores letter case, diacritics, punctuation and the Unicode normalization form.
 namespace wavelength {
 
 // Better matches compare less.

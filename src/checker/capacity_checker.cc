@@ -72,6 +72,7 @@ void CheckCapacity(const History& history, HistoryReport& report) {
     end_time = std::max(end_time, time);
   }
   change_shapers_until(end_time);
+  for (SampledLedger& ledger : ledgers) ledger.CheckBursts();
   for (auto& [name, link] : links) link.Finish(end_time);
 }
 

@@ -19,7 +19,8 @@ struct CapacityDrop {
     }
     const auto relay = std::ranges::find(cluster.relays, state.relay, &RelayConfig::name);
     return !state.is_cached && relay != cluster.relays.end() &&
-           shared_link->CarriesPath(state.origin, relay->region);
+           shared_link->ContainsOrigin(state.origin) &&
+           shared_link->ContainsRelay(relay->name, relay->region);
   }
 
   std::string link;

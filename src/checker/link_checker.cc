@@ -35,20 +35,10 @@ void LinkChecker::UpdateShard(const SampledLedger& ledger, const SampledLedger::
                               const SampledLedger::ResourceChange& change, Duration time) {
   shard_resources_[&ledger] = &resource;
   if (change.detects_excess && overcommit_start_ && !detection_time_) detection_time_ = time;
-  const Rate former_reserved = state_.reserved;
+  const int64_t former_peak = interval_peak_;
   SumShards(time);
-  if (change.confirmation_time) {
-    CheckIncrease(resource, pb::CAUSE_PLAY, ViolationKind::kOverbooking, *change.confirmation_time);
-  }
-  if (state_.reserved > former_reserved) {
-    // A change that is no admission keeps P1 if it fits the measurement. The measurement should
-    // have shown the drop by then, which is P3.
-    const bool is_undetected_drop =
-        !change.confirmation_time && drop_time_ && FitsMeasurement(ledger, resource);
-    CheckIncrease(
-        resource, change.cause,
-        is_undetected_drop ? ViolationKind::kLateRenegotiation : ViolationKind::kOverbooking, time);
-  }
+  if (change.confirmation_time) CheckIncrease(resource, pb::CAUSE_PLAY, *change.confirmation_time);
+  if (interval_peak_ > former_peak) CheckIncrease(resource, change.cause, time);
   EvaluateState(time);
 }
 
@@ -60,7 +50,7 @@ void LinkChecker::Finish(Duration time) {
 void LinkChecker::EndOvercommitment(Duration time) {
   const std::optional<Duration> start = std::exchange(overcommit_start_, std::nullopt);
   if (!start) return;
-  reported_kinds_.clear();
+  has_reported_increase_ = false;
   const Duration detection_delay =
       std::exchange(detection_time_, std::nullopt).value_or(time) - *start;
   report_.max_drop_detection = std::max(report_.max_drop_detection, detection_delay);
@@ -99,8 +89,10 @@ void LinkChecker::SumShards(Duration time) {
   state_ = {.time = time, .shaper = state_.shaper};
   int64_t share_ppm = 0;
   measured_ = Rate();
+  interval_peak_ = 0;
   for (const auto& [ledger, resource] : shard_resources_) {
     state_.reserved += Rate(ledger->ComputeFuturePeak(*resource));
+    interval_peak_ += ledger->ComputeIntervalPeak(*resource);
     state_.reported_limit = std::max(state_.reported_limit, Rate(resource->limit));
     if (resource->has_logged_capacity) measured_ = std::max(measured_, Rate(resource->measured));
     share_ppm += resource->share_ppm;
@@ -110,25 +102,18 @@ void LinkChecker::SumShards(Duration time) {
                          share_ppm, name_);
 }
 
-bool LinkChecker::FitsMeasurement(const SampledLedger& ledger,
-                                  const SampledLedger::Resource& resource) const {
-  if (resource.has_logged_capacity) return state_.reserved <= measured_;
-  return FindConfigEntry(history_.cluster.declared_links, "link", name_) &&
-         ledger.FitsMeasuredLinksOnPaths(resource);
-}
-
 void LinkChecker::CheckIncrease(const SampledLedger::Resource& resource, pb::ChangeCause cause,
-                                ViolationKind kind, Duration time) {
+                                Duration time) {
   const Rate goodput = FindRecentMaxGoodput(time);
-  if (state_.reserved <= goodput || !reported_kinds_.insert(kind).second) return;
+  if (state_.reserved <= goodput || std::exchange(has_reported_increase_, true)) return;
   const std::string logged_capacity =
       resource.has_logged_capacity
           ? fmt::format(" with {} measured and a limit of {}", FormatRate(Rate(resource.measured)),
                         FormatRate(Rate(resource.limit)))
           : "";
-  report_.violations.Add(kind, time, "{} has {} reserved but carries {}, after a {}{}", name_,
-                         FormatRate(state_.reserved), FormatRate(goodput), GetCauseName(cause),
-                         logged_capacity);
+  report_.violations.Add(
+      ViolationKind::kOverbooking, time, "{} has {} reserved but carries {}, after a {}{}", name_,
+      FormatRate(state_.reserved), FormatRate(goodput), GetCauseName(cause), logged_capacity);
 }
 
 void LinkChecker::EvaluateState(Duration time) {

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <set>
-
 #include "checker/sampled_ledger.h"
 
 namespace wavelength {
@@ -23,10 +21,8 @@ class LinkChecker {
   Duration ComputeExtension(Duration start, Duration end) const;
   Rate FindRecentMaxGoodput(Duration time) const;
   void SumShards(Duration time);
-  bool FitsMeasurement(const SampledLedger& ledger, const SampledLedger::Resource& resource) const;
-  // Reports `kind` if the reservations exceed what the link has recently carried.
-  void CheckIncrease(const SampledLedger::Resource& resource, pb::ChangeCause cause,
-                     ViolationKind kind, Duration time);
+  // Reports an overbooking if the reservations exceed what the link has recently carried.
+  void CheckIncrease(const SampledLedger::Resource& resource, pb::ChangeCause cause, Duration time);
   void EvaluateState(Duration time);
   void TimeMeasuredExcess(Duration time);
   void RecordSample();
@@ -37,12 +33,13 @@ class LinkChecker {
   HistoryReport& report_;
   std::map<const SampledLedger*, const SampledLedger::Resource*> shard_resources_;
   LinkRateSample state_;
+  int64_t interval_peak_ = 0;  // Summed over the shards.
   std::optional<Duration> drop_time_;
   std::optional<Duration> overcommit_start_;
   std::optional<Duration> detection_time_;
   Rate measured_;  // The highest that a shard has logged.
   std::optional<Duration> measured_excess_start_;
-  std::set<ViolationKind> reported_kinds_;  // By CheckIncrease, since the reservations last fitted.
+  bool has_reported_increase_ = false;  // Since the reservations last fitted.
 };
 
 }  // namespace wavelength

@@ -13,12 +13,10 @@ bool LinkMembers::SharesPathWith(const LinkMembers& other) const {
 
 LinkMembers ListLinkMembers(const ClusterConfig& cluster, const SharedLink& link) {
   LinkMembers members{link.name};
-  for (const OriginConfig& origin : cluster.origins) {
-    if (link.ContainsOrigin(origin.name)) members.origins.insert(origin.name);
-  }
-  for (const RelayConfig& relay : cluster.relays) {
-    if (link.ContainsRegion(relay.region)) members.relays.insert(relay.name);
-  }
+  const SharedLinkNodes nodes = cluster.ListLinkNodes(link);
+  for (const size_t index : nodes.origin_indexes)
+    members.origins.insert(cluster.origins[index].name);
+  for (const size_t index : nodes.relay_indexes) members.relays.insert(cluster.relays[index].name);
   return members;
 }
 

@@ -41,7 +41,7 @@ std::vector<SchedulePoint> ListPoints(const pb::ReservedSchedule& schedule,
 
 // Raises each of `rates` to the schedule's rate at the corresponding time.
 bool RaiseToSchedule(const pb::Reservation& reservation, const pb::ReservedSchedule& schedule,
-                     const Title* title, std::span<const Duration> times,
+                     const Title* title, std::span<const Duration> times, Duration interval,
                      std::vector<int64_t>& rates) {
   const StoredSchedule* stored = FindStoredSchedule(reservation, schedule, title);
   if (stored == nullptr) return false;
@@ -49,13 +49,17 @@ bool RaiseToSchedule(const pb::Reservation& reservation, const pb::ReservedSched
       ListPoints(schedule, *stored, *reservation.splices().rbegin());
   const Rate min_rate = reservation.reserves_curve_rate() ? stored->curve_rate() : Rate();
   const Duration origin(reservation.clock_origin_us());
+  const auto round_down = [&](Duration time) { return time - time % interval; };
   size_t first_index = 0;
   for (size_t segment = 1; segment < points.size(); ++segment) {
     const SchedulePoint& start = points[segment - 1];
     const SchedulePoint& end = points[segment];
     if (end.time <= start.time) continue;
-    while (first_index < times.size() && times[first_index] <= origin + start.time) ++first_index;
-    const Duration end_time = origin + end.time + kStartTolerance;
+    const Duration start_clock =
+        reservation.reserves_remaining_peak() ? points[0].time : start.time;
+    const Duration start_time = round_down(origin + start_clock + (interval > 1us ? 0us : 1us));
+    while (first_index < times.size() && times[first_index] < start_time) ++first_index;
+    const Duration end_time = round_down(origin + end.time + kStartTolerance + interval - 1us);
     if (first_index == times.size() || times[first_index] >= end_time) continue;
     const int64_t slope = MultiplyDivideFloor((end.offset - start.offset).count(),
                                               kBytePerMicrosecond, (end.time - start.time).count());
@@ -66,22 +70,38 @@ bool RaiseToSchedule(const pb::Reservation& reservation, const pb::ReservedSched
   return true;
 }
 
+Bytes ComputeBurstSize(const pb::Reservation& reservation, const pb::ReservedSchedule& schedule,
+                       const Title& title) {
+  const StoredSchedule* stored = FindStoredSchedule(reservation, schedule, &title);
+  if (stored == nullptr || schedule.prefix_time_deltas_us().empty()) return 0_B;
+  const Polyline points = ListPoints(schedule, *stored, *reservation.splices().rbegin());
+  const Duration duration(reservation.skipped_delay_us() + reservation.startup_delay_us());
+  return EvaluatePolyline(points, points.front().time + duration) - points.front().offset;
+}
+
 }  // namespace
 
 std::optional<ReservedRates> SampleReservedRates(const pb::Reservation& reservation,
                                                  const Title* title,
-                                                 std::span<const Duration> times) {
+                                                 std::span<const Duration> times,
+                                                 Duration interval) {
   ReservedRates rates{std::vector(times.size(), reservation.send_floor_bps()),
                       std::vector(times.size(), reservation.fetch_floor_bps())};
-  if (reservation.has_send_schedule() &&
-      !RaiseToSchedule(reservation, reservation.send_schedule(), title, times, rates.send)) {
+  if (reservation.has_send_schedule() && !RaiseToSchedule(reservation, reservation.send_schedule(),
+                                                          title, times, interval, rates.send)) {
     return std::nullopt;
   }
   if (reservation.has_fetch_schedule() &&
-      !RaiseToSchedule(reservation, reservation.fetch_schedule(), title, times, rates.fetch)) {
+      !RaiseToSchedule(reservation, reservation.fetch_schedule(), title, times, interval,
+                       rates.fetch)) {
     return std::nullopt;
   }
   return rates;
+}
+
+BurstSizes ComputeBurstSizes(const pb::Reservation& reservation, const Title& title) {
+  return {ComputeBurstSize(reservation, reservation.send_schedule(), title),
+          ComputeBurstSize(reservation, reservation.fetch_schedule(), title)};
 }
 
 }  // namespace wavelength

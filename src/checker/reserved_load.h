@@ -15,10 +15,24 @@ struct ReservedRates {
   std::vector<int64_t> fetch;
 };
 
-// Evaluates the formula in reservation.proto at the ascending `times`. Returns nothing if a
-// schedule refers to something that `title`, which may be null, does not have.
+// The promises hold for each interval of this length, counted from ledger time 0.
+inline constexpr Duration kReservedInterval = 1s;
+
+// Evaluates the formula in reservation.proto at the ascending `times`, and takes the highest rate
+// of the `interval` that contains each. Returns nothing if a schedule refers to something that
+// `title`, which may be null, does not have.
 std::optional<ReservedRates> SampleReservedRates(const pb::Reservation& reservation,
                                                  const Title* title,
-                                                 std::span<const Duration> times);
+                                                 std::span<const Duration> times,
+                                                 Duration interval = 1us);
+
+// The bytes that each hop transfers before the end of the startup.
+struct BurstSizes {
+  Bytes send;
+  Bytes fetch;
+};
+
+// Requires that SampleReservedRates accepts the arguments.
+BurstSizes ComputeBurstSizes(const pb::Reservation& reservation, const Title& title);
 
 }  // namespace wavelength

@@ -1,5 +1,7 @@
 #include "checker/sampled_ledger.h"
 
+#include <cmath>
+
 #include "protocol/timing.h"
 
 namespace wavelength {
@@ -7,6 +9,7 @@ namespace {
 
 constexpr int kMaxDenseSampleCount = 2000;
 constexpr double kSampleIntervalGrowth = 1.04;
+constexpr double kRateResolution = 1024;  // Of a reservation, in b/s at byte_scale 1.
 
 // A rate is reserved for at least kStartTolerance, so samples at that interval see every rate.
 std::vector<Duration> ChooseSampleTimes(const std::vector<TimedBatch>& log,
@@ -65,9 +68,15 @@ SampledLedger::SampledLedger(const std::vector<TimedBatch>& log, const ClusterCo
 SampledLedger::ResourceChanges SampledLedger::ApplyNextBatch() {
   const TimedBatch& entry = log_.at(next_batch_index_++);
   batch_time_ = entry.time;
+  batch_ledger_time_ = Duration(entry.batch->ledger_time_us());
   while (first_future_index_ + 1 < sample_times_.size() &&
-         sample_times_[first_future_index_] < Duration(entry.batch->ledger_time_us())) {
+         sample_times_[first_future_index_] < batch_ledger_time_) {
     ++first_future_index_;
+  }
+  while (present_interval_index_ < first_future_index_ &&
+         sample_times_[present_interval_index_] / kReservedInterval <
+             batch_ledger_time_ / kReservedInterval) {
+    ++present_interval_index_;
   }
   for (const pb::LogRecord& record : entry.batch->records()) {
     if (record.is_snapshot()) continue;
@@ -89,6 +98,7 @@ void SampledLedger::ApplyNodeRecord(const pb::NodeRecord& record) {
     resource.measured = measured;
     resource.limit = limit;
     resource.share_ppm = record.share_ppm();
+    resource.bursts.SetCapacity(batch_ledger_time_, Rate(ComputeShare(resource, limit)));
     changes_.try_emplace(&resource);
   };
   const pb::NodeCapacity& capacity = record.capacity();
@@ -115,6 +125,7 @@ void SampledLedger::ApplySharedLinkRecord(const pb::SharedLinkRecord& record) {
     link.measured = record.capacity().measured_bps();
     link.limit = record.capacity().limit_bps();
     link.share_ppm = record.share_ppm();
+    link.bursts.SetCapacity(batch_ledger_time_, Rate(ComputeShare(link, link.limit)));
     changes_.try_emplace(&link);
     if (link.has_logged_capacity) DetectExcess(link, members);
   }
@@ -128,18 +139,6 @@ void SampledLedger::DetectExcess(const Resource& resource, const LinkMembers& pa
     if (link_members_[index].SharesPathWith(paths))
       changes_[&shared_links_[index]].detects_excess = true;
   }
-}
-
-bool SampledLedger::FitsMeasuredLinksOnPaths(const Resource& link) const {
-  const LinkMembers& paths = link_members_.at(&link - shared_links_.data());
-  bool is_measured = false;
-  for (size_t index = 0; index < shared_links_.size(); ++index) {
-    const Resource& other = shared_links_[index];
-    if (!other.has_logged_capacity || !link_members_[index].SharesPathWith(paths)) continue;
-    if (ComputeFuturePeak(other) > ComputeShare(other, other.measured)) return false;
-    is_measured = true;
-  }
-  return is_measured;
 }
 
 void SampledLedger::ApplyStreamRecord(const pb::StreamRecord& record) {
@@ -160,6 +159,10 @@ void SampledLedger::ApplyStreamRecord(const pb::StreamRecord& record) {
   }
   for (const Claim& claim : claims) {
     if (!claim.failed_node) changes_[claim.resource].cause = record.cause();
+  }
+  // A change of the path alone repeats the record of a burst.
+  if (!previous || previous.mapped()->clock_origin_us() != record.reservation().clock_origin_us()) {
+    AddBurst(record, claims);
   }
   if (previous) return;
   CheckAdmission(record, claims);
@@ -197,6 +200,43 @@ void SampledLedger::CheckBuffers() {
   }
 }
 
+void SampledLedger::AddBurst(const pb::StreamRecord& record, std::span<const Claim> claims) {
+  const pb::Reservation& reservation = record.reservation();
+  if (claims.empty() || reservation.skipped_delay_us() == 0) return;
+  const Title* title = titles_.at(reservation.request().title_version());
+  const BurstSizes sizes = ComputeBurstSizes(reservation, *title);
+  const ReservedRates own_rates =
+      SampleReservedRates(reservation, title, {&sample_times_[first_future_index_], 1}).value();
+  const Node& relay = nodes_[reservation.path().relay()];
+  for (const auto& [link, failed_node] : claims) {
+    if (failed_node || !link->has_logged_capacity || link == &relay.buffer) continue;
+    const bool is_last_hop = link == &relay.egress;
+    const int64_t own_rate = (is_last_hop ? own_rates.send : own_rates.fetch).front();
+    link->bursts.AddBurst(
+        {.stream_id = record.stream_id(),
+         .planned_at = Duration(reservation.planned_at_us()),
+         .logged_at = batch_ledger_time_,
+         .size = is_last_hop ? sizes.send : sizes.fetch,
+         .reserved_rate = Rate(link->load.samples[first_future_index_] - own_rate)});
+  }
+}
+
+void SampledLedger::CheckBursts() {
+  const auto check_link = [&](const Resource& link) {
+    const auto excess = link.bursts.FindExcess(sample_times_, link.load.samples);
+    if (!excess) return;
+    violations_.Add(
+        ViolationKind::kOverbooking, batch_time_ - (batch_ledger_time_ - excess->burst.logged_at),
+        "with stream {:016x}, {} has {} bytes of start bursts, and may have {}",
+        excess->burst.stream_id, link.name, excess->backlog.count(), excess->max_backlog.count());
+  };
+  for (const auto& [index, node] : nodes_) {
+    check_link(node.egress);
+    check_link(node.ingress);
+  }
+  std::ranges::for_each(shared_links_, check_link);
+}
+
 // The current batch was durable when its leader began the next, and when the viewer was answered.
 Duration SampledLedger::FindConfirmationTime(StreamId id) const {
   const auto confirmation = confirmations_.find(id);
@@ -218,10 +258,11 @@ std::vector<SampledLedger::Resource*> SampledLedger::ListUpstreamLinks(uint32_t 
 
 std::vector<SampledLedger::Claim> SampledLedger::AddReservation(const pb::Reservation& reservation,
                                                                 int sign) {
-  const auto title = titles_.find(reservation.request().title_version());
-  const auto rates = SampleReservedRates(
-      reservation, title == titles_.end() ? nullptr : title->second, sample_times_);
-  if (!rates) return {};
+  const auto entry = titles_.find(reservation.request().title_version());
+  const Title* title = entry == titles_.end() ? nullptr : entry->second;
+  const auto rates = SampleReservedRates(reservation, title, sample_times_);
+  const auto peaks = SampleReservedRates(reservation, title, sample_times_, kReservedInterval);
+  if (!rates || !peaks) return {};
   std::vector<Claim> claims;
   const auto add_claim = [&](Resource& resource, std::optional<uint32_t> failed_node,
                              std::span<const int64_t> samples) {
@@ -240,11 +281,18 @@ std::vector<SampledLedger::Claim> SampledLedger::AddReservation(const pb::Reserv
   };
   const bool reads_origin = reservation.cache_fill_id() == 0;
   Node& relay = nodes_[path.relay()];
-  if (reservation.fill_rate_bps() == 0) add_claim(relay.egress, {}, rates->send);
+  if (reservation.fill_rate_bps() == 0) {
+    add_claim(relay.egress, {}, rates->send);
+    AddIntervalLoad(relay.egress, peaks->send, sign);
+  }
   add_claim(relay.buffer, {}, std::array{reservation.relay_buffer_bytes()});
   if (reads_origin) {
     add_claim(relay.ingress, {}, rates->fetch);
-    for (Resource* link : links) add_claim(*link, {}, rates->fetch);
+    AddIntervalLoad(relay.ingress, peaks->fetch, sign);
+    for (Resource* link : links) {
+      add_claim(*link, {}, rates->fetch);
+      AddIntervalLoad(*link, peaks->fetch, sign);
+    }
     if (path.has_backup_origin()) {
       add_backup_claims(path.origin(), ListUpstreamLinks(path.backup_origin(), path.relay()),
                         rates->fetch);
@@ -253,10 +301,12 @@ std::vector<SampledLedger::Claim> SampledLedger::AddReservation(const pb::Reserv
   if (!path.has_backup_relay()) return claims;
 
   Node& backup = nodes_[path.backup_relay()];
-  add_claim(backup.egress, path.relay(), rates->send);
+  std::vector<int64_t> backup_rates = rates->send;
+  if (reservation.has_floor_backup()) std::ranges::fill(backup_rates, reservation.send_floor_bps());
+  add_claim(backup.egress, path.relay(), backup_rates);
   add_claim(backup.buffer, path.relay(), std::array{reservation.backup_buffer_bytes()});
   if (reads_origin) {
-    add_claim(backup.ingress, path.relay(), rates->send);
+    add_claim(backup.ingress, path.relay(), backup_rates);
     add_backup_claims(path.relay(), ListUpstreamLinks(path.origin(), path.backup_relay()),
                       rates->send);
   }
@@ -274,6 +324,20 @@ void SampledLedger::AddLoad(const Claim& claim, std::span<const int64_t> samples
   }
   series.peak = peak;
   if (!claim.failed_node) changes_.try_emplace(claim.resource);
+}
+
+void SampledLedger::AddIntervalLoad(Resource& link, std::span<const int64_t> rates,
+                                    int sign) const {
+  const int64_t unit = std::max<int64_t>(1, std::llround(kRateResolution * cluster_.byte_scale));
+  link.interval_load.resize(rates.size());
+  for (size_t index = present_interval_index_; index < rates.size(); ++index) {
+    if (rates[index] > 0) link.interval_load[index] += sign * (rates[index] / unit + 1) * unit;
+  }
+}
+
+int64_t SampledLedger::ComputeIntervalPeak(const Resource& resource) const {
+  if (resource.interval_load.empty()) return 0;
+  return std::ranges::max(std::span(resource.interval_load).subspan(present_interval_index_));
 }
 
 std::optional<std::string> SampledLedger::FindExcess(const Claim& claim) {

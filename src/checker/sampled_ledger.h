@@ -5,6 +5,7 @@
 #include <unordered_map>
 #include <unordered_set>
 
+#include "checker/burst_account.h"
 #include "checker/history.h"
 #include "checker/link_members.h"
 #include "checker/report.h"
@@ -32,8 +33,11 @@ class SampledLedger {
     int64_t limit = 0;
     int64_t share_ppm = 0;
     LoadSeries load;
+    // The sum of each stream's highest rate within the sample's kReservedInterval, rounded up.
+    std::vector<int64_t> interval_load;
     // What the failure of each node adds to `load`.
     boost::container::flat_map<uint32_t, LoadSeries> failure_loads;
+    BurstAccount bursts;
   };
 
   // What one batch did to a resource.
@@ -54,15 +58,16 @@ class SampledLedger {
 
   // Applies the log's next batch and checks its admissions.
   ResourceChanges ApplyNextBatch();
-
-  // Whether the load fits the measured rate of each logged shared link that has a path in common
-  // with `link`, which must be one of this ledger's shared links.
-  bool FitsMeasuredLinksOnPaths(const Resource& link) const;
+  // Checks the start bursts of every link. Call it after the last batch.
+  void CheckBursts();
 
   // The highest load of `resource` from the last batch's time on.
   int64_t ComputeFuturePeak(const Resource& resource) const {
     return ComputeFuturePeak(resource.load, {});
   }
+  // The same for `interval_load`. Unlike a peak of samples, it rises only if a stream reserves
+  // more.
+  int64_t ComputeIntervalPeak(const Resource& resource) const;
 
  private:
   struct Node {
@@ -85,12 +90,14 @@ class SampledLedger {
   void ApplyStreamRecord(const pb::StreamRecord& record);
   void CheckAdmission(const pb::StreamRecord& record, std::span<const Claim> claims);
   void CheckBuffers();
+  void AddBurst(const pb::StreamRecord& record, std::span<const Claim> claims);
   Duration FindConfirmationTime(StreamId id) const;
   // The origin's egress and the shared links between the two nodes.
   std::vector<Resource*> ListUpstreamLinks(uint32_t origin, uint32_t relay);
   // Adds the reservation's load times `sign`. Returns no claims if the reservation is malformed.
   std::vector<Claim> AddReservation(const pb::Reservation& reservation, int sign);
   void AddLoad(const Claim& claim, std::span<const int64_t> samples, int sign);
+  void AddIntervalLoad(Resource& link, std::span<const int64_t> rates, int sign) const;
   // Returns a description of the first excess that involves `claim`.
   std::optional<std::string> FindExcess(const Claim& claim);
   int64_t ComputeFuturePeak(const LoadSeries& load, const LoadSeries& extra_load) const;
@@ -104,7 +111,9 @@ class SampledLedger {
   std::unordered_set<const pb::StreamRecord*> undone_admissions_;
   size_t next_batch_index_ = 0;
   size_t first_future_index_ = 0;
+  size_t present_interval_index_ = 0;  // Of the first sample in that interval.
   Duration batch_time_{};
+  Duration batch_ledger_time_{};
   std::map<uint32_t, Node> nodes_;
   std::vector<LinkMembers> link_members_;
   std::vector<Resource> shared_links_;  // In the order of link_members_.

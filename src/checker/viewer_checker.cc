@@ -65,6 +65,7 @@ class PlayChecker {
       case kOverflow:
         return AddFrameViolation(ViolationKind::kOverflow, event);
       case kPlayedBytes:
+      case kLoadLateness:
         return;
     }
   }
@@ -116,8 +117,14 @@ class PlayChecker {
     if (event.kind != ViewerEventKind::kEnded || states_.empty()) return;
     const bool is_released = states_.back().state == pb::STREAM_ENDED;
     const Duration release_time = is_released ? states_.back().time : history_.duration;
-    // A viewer that vanishes in the queue has no reservation until it is admitted.
-    const auto admission = std::ranges::find(states_, pb::STREAM_ADMITTED, &AuditedState::state);
+    // A viewer that vanishes in the queue has no reservation until it is admitted. A rollback
+    // releases that reservation, and returns the viewer to the queue.
+    const auto last_rollback =
+        std::ranges::find_if(states_.rbegin(), states_.rend(), [](const AuditedState& state) {
+          return state.cause == pb::CAUSE_ROLLBACK && state.state == pb::STREAM_QUEUED;
+        });
+    const auto admission = std::ranges::find(last_rollback.base(), states_.end(),
+                                             pb::STREAM_ADMITTED, &AuditedState::state);
     if (admission == states_.end()) return;
     const Duration delay = release_time - std::max(event.time, admission->time);
     if (delay <= report_.max_reclaim) return;

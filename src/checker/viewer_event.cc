@@ -10,12 +10,12 @@ namespace wavelength {
 namespace {
 
 constexpr auto kKindNames = std::to_array<std::string_view>(
-    {"admitted",       "queued",  "refused",     "started",
-     "seek_completed", "resumed", "stall_ended", "rendition_changed",
-     "seek_started",   "paused",  "stalled",     "suspended",
-     "lost",           "ended",   "connected",   "disconnected",
-     "played_bytes",   "gap",     "duplicate",   "corrupt",
-     "overflow"});
+    {"admitted",       "queued",        "refused",     "started",
+     "seek_completed", "resumed",       "stall_ended", "rendition_changed",
+     "seek_started",   "paused",        "stalled",     "suspended",
+     "lost",           "ended",         "connected",   "disconnected",
+     "played_bytes",   "load_lateness", "gap",         "duplicate",
+     "corrupt",        "overflow"});
 static_assert(kKindNames.size() == static_cast<size_t>(ViewerEventKind::kOverflow) + 1);
 
 Result<ViewerEvent> ParseViewerEvent(const TableRow& row) {

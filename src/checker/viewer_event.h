@@ -42,6 +42,9 @@ enum class ViewerEventKind : uint8_t {
   // `value` is the size of the frames that a group of viewers played within the measurement
   // window. `viewer` is -1.
   kPlayedBytes,
+  // `latency` is the most by which the load process with the index `value` read its viewers' media
+  // late, since its previous such event. `viewer` is -1.
+  kLoadLateness,
 
   // `value` is the index of the frame at which the verifier found the violation.
   kGap,

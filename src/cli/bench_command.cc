@@ -10,6 +10,7 @@ namespace {
 struct BenchOptions {
   std::filesystem::path scenario_file;
   std::filesystem::path output_directory;
+  std::optional<NetworkProfile> network;
   bool prints_json = false;
 };
 
@@ -58,9 +59,11 @@ std::shared_ptr<BenchOptions> AddBenchOptions(CLI::App& command) {
 }
 
 CommandAction ConfigureBench(CLI::App& command) {
-  return [options = AddBenchOptions(command)]() -> Status {
-    WL_ASSIGN_OR_RETURN(const auto report,
-                        RunBench(options->scenario_file, options->output_directory));
+  const auto options = AddBenchOptions(command);
+  AddNetworkOption(command, options->network, "the scenario's");
+  return [options]() -> Status {
+    WL_ASSIGN_OR_RETURN(const auto report, RunBench(options->scenario_file, options->network,
+                                                    options->output_directory));
     return PrintReport(*options, report);
   };
 }

@@ -59,4 +59,16 @@ void AddJsonFlag(CLI::App& command, bool& prints_json) {
   command.add_flag("--json", prints_json, "Print JSON instead of text");
 }
 
+void AddNetworkOption(CLI::App& command, std::optional<NetworkProfile>& network,
+                      std::string_view default_description) {
+  std::map<std::string, NetworkProfile> profiles;
+  for (const auto& [name, profile] : kNetworkProfiles) profiles.emplace(name, profile);
+  command
+      .add_option_function<std::string>(
+          "--network",
+          [&network, profiles](const std::string& name) { network = profiles.at(name); },
+          fmt::format("The network profile (default: {})", default_description))
+      ->check(CLI::IsMember(profiles));
+}
+
 }  // namespace wavelength

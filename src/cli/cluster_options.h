@@ -6,6 +6,7 @@
 
 #include "base/result.h"
 #include "net/cluster_client.h"
+#include "scenario/network_profile.h"
 
 // The options that several commands share.
 namespace wavelength {
@@ -23,5 +24,7 @@ void AddClusterOptions(CLI::App& command, ClusterOptions& options);
 Result<ClusterAccess> ResolveClusterAccess(const ClusterOptions& options);
 
 void AddJsonFlag(CLI::App& command, bool& prints_json);
+void AddNetworkOption(CLI::App& command, std::optional<NetworkProfile>& network,
+                      std::string_view default_description);
 
 }  // namespace wavelength

@@ -18,7 +18,7 @@ void AddQuantityOption(CLI::App& command, const std::string& name, T& field,
   command.add_option_function<std::string>(name, store_value, description);
 }
 
-// Both are left from release 0.1.1.
+// These are left from release 0.1.1.
 void WarnOfSharedCredentials(const InitOptions& options, const ClusterConfig& config) {
   if (const Result<KeyTree> secret = ReadKeyTree(config.secret_file); secret && secret->is_flat()) {
     fmt::print(stderr,
@@ -29,7 +29,11 @@ void WarnOfSharedCredentials(const InitOptions& options, const ClusterConfig& co
   if (!config.tls->check_store_roles) {
     fmt::print(stderr,
                "Warning: without tls.check_store_roles, the certificate that release 0.1.1 gave a "
-               "relay can write to the store.\n");
+               "relay or an origin can write to the store.\n");
+  } else if (config.tls->revocation_file.empty()) {
+    fmt::print(stderr,
+               "Warning: without tls.revocation_file, a replaced certificate can still write to "
+               "the store.\n");
   }
 }
 

@@ -16,12 +16,19 @@ struct PlanOptions {
   bool prints_json = false;
 };
 
-Result<ClusterConfig> SelectCluster(const PlanOptions& options, Scenario& scenario) {
-  if (options.config_file.empty()) return DescribeScenarioCluster(scenario);
-  WL_ASSIGN_OR_RETURN(ClusterConfig cluster, LoadClusterConfig(options.config_file));
-  const Status status = AdaptScenarioToCluster(cluster, scenario);
-  if (!status) return status.error().WithContext(options.config_file);
-  return cluster;
+Result<std::pair<Scenario, ClusterConfig>> LoadInputs(const PlanOptions& options) {
+  if (options.config_file.empty()) {
+    WL_ASSIGN_OR_RETURN(const Scenario scenario, LoadScenario(options.scenario_file));
+    return std::pair(scenario, DescribeScenarioCluster(scenario));
+  }
+  WL_ASSIGN_OR_RETURN(const ClusterConfig cluster, LoadClusterConfig(options.config_file));
+  if (cluster.origins.empty() || cluster.relays.empty()) {
+    return MakeInvalidArgument("{}: expected at least one [[origin]] and one [[relay]]",
+                               options.config_file);
+  }
+  WL_ASSIGN_OR_RETURN(const Scenario scenario,
+                      LoadScenarioForCluster(options.scenario_file, cluster));
+  return std::pair(scenario, cluster);
 }
 
 void PrintProgress(size_t finished_step_count, size_t step_count) {
@@ -29,12 +36,12 @@ void PrintProgress(size_t finished_step_count, size_t step_count) {
 }
 
 Status RunPlan(const PlanOptions& options) {
-  WL_ASSIGN_OR_RETURN(Scenario scenario, LoadScenario(options.scenario_file));
+  WL_ASSIGN_OR_RETURN(auto inputs, LoadInputs(options));
+  auto& [scenario, cluster] = inputs;
   if (!scenario.load && scenario.requests_file.empty()) {
     return MakeInvalidArgument("{} has neither requests nor a [load] table", options.scenario_file);
   }
   if (!scenario.faults.empty()) fmt::print(stderr, "The scenario's faults are not applied.\n");
-  WL_ASSIGN_OR_RETURN(ClusterConfig cluster, SelectCluster(options, scenario));
   cluster.admission.policy = options.policy.value_or(cluster.admission.policy);
   WL_ASSIGN_OR_RETURN(const auto catalog_directory, BuildScenarioCatalog(scenario));
   WL_ASSIGN_OR_RETURN(const TitleList titles, OpenCatalogDirectory(catalog_directory));
@@ -47,6 +54,10 @@ Status RunPlan(const PlanOptions& options) {
 
 CommandAction ConfigurePlan(CLI::App& command) {
   auto options = std::make_shared<PlanOptions>();
+  const std::map<std::string, AdmissionPolicy> policies{
+      {"peak", AdmissionPolicy::kPeak},
+      {"profile", AdmissionPolicy::kProfile},
+      {"remaining_peak", AdmissionPolicy::kRemainingPeak}};
   command.add_option("SCENARIO", options->scenario_file, "The scenario file")->required();
   command
       .add_option("--config", options->config_file,
@@ -55,11 +66,9 @@ CommandAction ConfigurePlan(CLI::App& command) {
   command
       .add_option_function<std::string>(
           "--policy",
-          [options](const std::string& name) {
-            options->policy = name == "peak" ? AdmissionPolicy::kPeak : AdmissionPolicy::kProfile;
-          },
+          [options, policies](const std::string& name) { options->policy = policies.at(name); },
           "Use this admission policy instead of the scenario's")
-      ->check(CLI::IsMember({"peak", "profile"}));
+      ->check(CLI::IsMember(policies));
   AddJsonFlag(command, options->prints_json);
   return [options] { return RunPlan(*options); };
 }

@@ -41,8 +41,12 @@ Result<std::string> DescribeRemainingWork(ClusterClient& client, const SettingOp
   }
   for (const json::value& node : status.at("nodes").as_array()) {
     const int64_t count = node.at("stream_count").as_int64();
-    if (node.at("name").as_string() == name && count > 0)
-      return fmt::format("{} has {} streams", name, count);
+    if (node.at("name").as_string() != name) continue;
+    if (count > 0) return fmt::format("{} has {} streams", name, count);
+    if (const auto* fill_count = node.as_object().if_contains("cache_fill_count");
+        fill_count && *fill_count != 0) {
+      return fmt::format("{} has {} cache fills", name, fill_count->as_int64());
+    }
   }
   if (options.is_for_restart) return std::string();
   // Absent for a relay.
@@ -95,7 +99,12 @@ Status RunSetting(const SettingOptions& options) {
   }
   WL_ASSIGN_OR_RETURN(ClusterAccess access, ResolveClusterAccess(options.cluster));
   ClusterClient client(std::move(access));
-  WL_RETURN_IF_ERROR(client.FetchJson(MakeRequest(options, setting)));
+  if (const auto reply = client.FetchJson(MakeRequest(options, setting)); !reply) {
+    if (reply.error().code != ErrorCode::kUnavailable) return reply.error();
+    return MakeError(ErrorCode::kUnavailable,
+                     "{}; repeat the command, because some shards may have recorded it",
+                     reply.error().message);
+  }
   const bool waits = !options.undoes && options.timeout_seconds > 0;
   if (waits) WL_RETURN_IF_ERROR(WaitUntilDrained(client, options));
   if (options.prints_json) {

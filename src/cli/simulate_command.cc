@@ -1,5 +1,6 @@
 #include <thread>
 
+#include "cli/cluster_options.h"
 #include "cli/command.h"
 #include "protocol/json_text.h"
 #include "simulation/history_check.h"
@@ -90,16 +91,7 @@ CommandAction ConfigureSimulate(CLI::App& command) {
           "The faults of drawn scenarios (default: the seed chooses)")
       ->check(CLI::IsMember(profiles))
       ->excludes(scenario);
-  std::map<std::string, NetworkProfile> networks;
-  for (const auto& [name, network] : kNetworkProfiles) networks.emplace(name, network);
-  command
-      .add_option_function<std::string>(
-          "--network",
-          [arguments, networks](const std::string& name) {
-            arguments->network = networks.at(name);
-          },
-          "The network profile (default: the scenario's, or the seed chooses)")
-      ->check(CLI::IsMember(networks));
+  AddNetworkOption(command, arguments->network, "the scenario's, or the seed chooses");
   command.add_option("--threads", arguments->sweep.thread_count, "Seeds that run in parallel")
       ->check(CLI::Range(1, 1024));
   CLI::Option* trace = command

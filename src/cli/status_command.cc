@@ -109,10 +109,11 @@ void PrintProblems(const json::value& status, size_t viewer_limit) {
   if (GetList(status, "problems").empty()) fmt::print("No resource is failing.\n");
   for (const json::value& problem : GetList(status, "problems")) {
     const bool has_viewers = problem.at("stream_count") != 0;
+    const char* noun = problem.at("stream_count") == 1 ? " viewer" : " viewers";
     fmt::print("{} {}: {}{}{}\n", problem.at("severity") == "failure" ? "FAILING" : "WARNING",
                FormatField(problem, "resource"),
                std::string_view(problem.at("problem").as_string()),
-               has_viewers ? "; affects " + FormatField(problem, "stream_count") + " viewers" : "",
+               has_viewers ? "; affects " + FormatField(problem, "stream_count") + noun : "",
                FormatViewers(problem, viewer_limit));
   }
 }

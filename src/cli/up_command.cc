@@ -1,5 +1,4 @@
 #include "cli/command.h"
-#include "testbed/cluster/cluster_manifest.h"
 #include "testbed/up.h"
 
 namespace wavelength {
@@ -31,13 +30,7 @@ CommandAction ConfigureUp(CLI::App& command) {
                    "Use no network namespaces: no link shaping and no partitions");
   command.add_flag("--adjustable-clocks", options->has_adjustable_clocks,
                    "Run the nodes under libfaketime, for `fault jump_clock`");
-  return [options]() -> Status {
-    FileDescriptor launcher_lock;
-    if (!options->state_directory.empty()) {
-      WL_ASSIGN_OR_RETURN(launcher_lock, AnnounceLauncher(options->state_directory));
-    }
-    return RunUp(*options);
-  };
+  return [options] { return RunUp(*options); };
 }
 
 const CommandRegistration kRegistration("up", "Run a local cluster until interrupted", ConfigureUp);

@@ -1,1 +1,2 @@
-wavelength_add_module(ingest MODULES base smoothing media catalog protocol net replication)
+wavelength_add_module(ingest MODULES base smoothing media catalog protocol net replication
+  TEST_SHARD_COUNT 5)

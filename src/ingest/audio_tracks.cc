@@ -99,16 +99,19 @@ bool EndsEarly(const SourceTrack& track, const SourceTrack& video) {
   return track.end + kMaxUnpaddedEnd < video.end;
 }
 
-// A browser stalls or skips where a track has no samples, so silence fills those parts.
+// A browser stalls or skips where a track has no samples, so silence fills those parts. FFmpeg
+// restarts the filters where the channels or the sample rate change, so they count no samples.
 std::string BuildPaddingFilters(const SourceTrack& track, const SourceTrack& video) {
-  const bool starts_late = StartsLate(track, video);
-  std::string filters = fmt::format("aresample={}:async=1", kSampleRate);
-  if (starts_late)
-    filters += fmt::format(",aresample=async=1:first_pts={}", video.start * kSampleRate / 1s);
-  if (EndsEarly(track, video)) {
-    filters += fmt::format(",apad=whole_dur={}",
-                           ToSeconds(video.end - (starts_late ? video : track).start));
+  std::string filters;
+  if (StartsLate(track, video)) {
+    // The first frame moves to the start, muted, and the resampler fills the gap after it.
+    const double threshold = ToSeconds(track.start + kMaxUnpaddedEnd);
+    filters =
+        fmt::format("asetpts='if(not(N)*lt(T,{}),{}/TB,PTS)',volume=0:enable='lt(t,{})',",
+                    threshold, ToSeconds(video.start), ToSeconds(video.start + kMaxUnpaddedEnd));
   }
+  filters += fmt::format("aresample={}:async=1", kSampleRate);
+  if (EndsEarly(track, video)) filters += fmt::format(",apad,atrim=end={}", ToSeconds(video.end));
   return filters;
 }
 

@@ -80,9 +80,9 @@ std::string BuildColorFilters(const SourceMedia& source) {
         "setparams=color_trc={}:color_primaries={}:colorspace={},zscale=t=linear,format=gbrpf32le,"
         "zscale=p=bt709,tonemap=hable,zscale=t=bt709:m=bt709:r=tv,format=yuv420p",
         display.transfer, display.primaries.empty() ? "bt2020" : display.primaries,
-        display.matrix.empty() && !source.is_rgb ? "bt2020nc" : "auto");
+        display.matrix.empty() && !source.IsRgb() ? "bt2020nc" : "auto");
   }
-  if (!source.is_rgb) return "format=yuv420p";
+  if (!source.IsRgb()) return "format=yuv420p";
   return "scale=out_color_matrix=bt709:out_range=tv,format=yuv420p,setparams=colorspace=bt709:"
          "range=tv";
 }
@@ -90,12 +90,6 @@ std::string BuildColorFilters(const SourceMedia& source) {
 Result<std::string> BuildDisplayBitstreamFilter(const SourceMedia& source,
                                                 const std::filesystem::path& scratch_file) {
   const DisplayProperties& expected = source.display;
-  if (expected.is_rotated_or_mirrored) {
-    return MakeInvalidArgument(
-        "{} must be encoded, not copied, because its container rotates or mirrors the picture; "
-        "ingest it without --ladder",
-        source.path.string());
-  }
   WL_ASSIGN_OR_RETURN(const DisplayProperties actual, ProbeBitstream(source, scratch_file));
   std::vector<std::string> options;
   if (std::string ratio = expected.sample_aspect_ratio;

@@ -12,8 +12,7 @@ namespace wavelength {
 std::string BuildColorFilters(const SourceMedia& source);
 
 // MPEG-TS has no display properties. Returns the bitstream filter that moves those of the source's
-// container into its H.264, or "null" if that has them. Refuses a rotation, which players ignore
-// there. Overwrites `scratch_file`.
+// container into its H.264, or "null" if that has them. Overwrites `scratch_file`.
 Result<std::string> BuildDisplayBitstreamFilter(const SourceMedia& source,
                                                 const std::filesystem::path& scratch_file);
 

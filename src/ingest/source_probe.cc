@@ -16,7 +16,7 @@ constexpr Duration kDurationTolerance = 1s;
 
 constexpr const char* kProbedEntries =
     "packet=stream_index,codec_type,pts_time,dts_time,duration_time,size,pos,flags:"
-    "stream=index,codec_name,codec_type,width,height,field_order,pix_fmt,sample_aspect_ratio,"
+    "stream=index,id,codec_name,codec_type,width,height,field_order,pix_fmt,sample_aspect_ratio,"
     "color_primaries,color_transfer,color_space,color_range,channels,channel_layout,start_time,"
     "nb_frames,time_base:stream_tags=language:"
     "stream_disposition=default,attached_pic,visual_impaired,descriptions,hearing_impaired,comment:"
@@ -45,11 +45,10 @@ std::string GetProperty(std::string_view line, std::string_view key) {
 struct ProbeOutput {
   std::map<int, SourceTrack> tracks;  // Only streams that have packets.
   std::map<int, std::string> stream_lines;
-  // The file offsets of the first and last packet of each video stream.
-  std::map<int, std::pair<double, double>> video_offset_ranges;
   std::string format_line;
   Duration max_packet_interval{};  // Of packets that state no duration.
   TimelineJoiner timeline;
+  GapFinder gap_finder;
 
   void AddLine(std::string_view line) {
     if (line.starts_with("packet|")) {
@@ -68,15 +67,18 @@ struct ProbeOutput {
     if (const std::string_view type = GetEntry(line, "codec_type");
         type == "video" || type == "audio") {
       const std::optional<double> time = ParseFfmpegNumber(GetEntry(line, "dts_time"));
+      const Duration duration = FromSeconds(GetNumber(line, "duration_time"));
       timeline.AddPacket(stream_index, time ? std::optional(FromSeconds(*time)) : std::nullopt,
-                         FromSeconds(GetNumber(line, "duration_time")));
-    }
-    if (const std::optional<double> offset = ParseFfmpegNumber(GetEntry(line, "pos"));
-        offset && GetEntry(line, "codec_type") == "video") {
-      video_offset_ranges.try_emplace(stream_index, *offset, *offset).first->second.second =
-          *offset;
+                         duration);
+      if (const auto pts = ParseFfmpegNumber(GetEntry(line, "pts_time")); pts || time)
+        gap_finder.AddPacket(stream_index, type == "audio", FromSeconds(pts ? *pts : *time),
+                             duration);
     }
     SourceTrack& track = tracks[stream_index];
+    if (const std::optional<double> offset = ParseFfmpegNumber(GetEntry(line, "pos"))) {
+      track.last_offset = Bytes(static_cast<int64_t>(*offset));
+      if (!track.first_offset) track.first_offset = track.last_offset;
+    }
     const double time = std::max(GetNumber(line, "pts_time"), GetNumber(line, "dts_time"));
     const Duration end = FromSeconds(time + GetNumber(line, "duration_time"));
     if (track.size > 0_B && GetNumber(line, "duration_time") == 0) {
@@ -126,20 +128,16 @@ Status CheckComplete(const ProbeOutput& output, const std::string& messages) {
   return {};
 }
 
-// Only the timestamps of these formats may restart, and their streams may end or begin anywhere.
-bool IsConcatenable(const ProbeOutput& output) {
-  const std::string_view format = GetEntry(output.format_line, "format_name");
-  return format == "mpegts" || format == "mpeg";
-}
-
 // A title has one video stream, so it would lack the pictures of the parts with another PID.
-Status CheckVideoSpansAllParts(const ProbeOutput& output, int video_index) {
-  if (!IsConcatenable(output) || !output.video_offset_ranges.contains(video_index)) return {};
-  const auto [video_first, video_last] = output.video_offset_ranges.at(video_index);
-  for (const auto& [index, range] : output.video_offset_ranges) {
-    const auto [first, last] = range;
-    const bool is_still_picture = first == last;
-    if (is_still_picture || (first < video_last && video_first < last)) continue;
+Status CheckVideoSpansAllParts(const ProbeOutput& output, const SourceMedia& media) {
+  if (!media.IsConcatenable()) return {};
+  const int video_index = media.video.stream_index;
+  for (const auto& [index, track] : output.tracks) {
+    const auto line = output.stream_lines.find(index);
+    if (line == output.stream_lines.end() || GetEntry(line->second, "codec_type") != "video")
+      continue;
+    const bool is_still_picture = track.first_offset == track.last_offset;
+    if (is_still_picture || track.IsInterleavedWith(media.video)) continue;
     return MakeInvalidArgument(
         "video streams {} and {} follow one another, as where recordings with different PIDs are "
         "concatenated; export the file with one video stream",
@@ -180,7 +178,6 @@ Status CheckDolbyVision(std::string_view line) {
 }
 
 void AddTrack(SourceMedia& media, SourceTrack track, std::string_view line) {
-  static const std::regex kRgbFormat("rgb|bgr|gbr|pal8");
   const std::string_view type = GetEntry(line, "codec_type");
   const auto pixel_count =
       static_cast<int64_t>(GetNumber(line, "width") * GetNumber(line, "height"));
@@ -200,23 +197,25 @@ void AddTrack(SourceMedia& media, SourceTrack track, std::string_view line) {
     media.video = track;
     media.pixel_count = pixel_count;
     media.is_interlaced = field_order.starts_with('t') || field_order.starts_with('b');
-    media.is_rgb = std::regex_search(GetProperty(line, "pix_fmt"), kRgbFormat);
+    media.pixel_format = GetProperty(line, "pix_fmt");
     media.display = GetDisplayProperties(line);
   }
 }
 
 SourceMedia DescribeSource(const ProbeOutput& output) {
-  SourceMedia media;
-  if (IsConcatenable(output)) {
+  SourceMedia media{.format = std::string(GetEntry(output.format_line, "format_name"))};
+  const Duration file_start = FromSeconds(GetNumber(output.format_line, "start_time"));
+  if (media.IsConcatenable()) {
     media.timeline = output.timeline;
   } else {
-    media.gap_count = output.timeline.discontinuity_count();
+    media.gaps = output.gap_finder.ListGaps(file_start);
   }
-  const Duration file_start = FromSeconds(GetNumber(output.format_line, "start_time"));
   for (const auto& [stream_index, line] : output.stream_lines) {
     if (!output.tracks.contains(stream_index)) continue;
     SourceTrack track = output.tracks.at(stream_index);
     track.stream_index = stream_index;
+    track.pid =
+        static_cast<int>(std::strtol(std::string(GetEntry(line, "id")).c_str(), nullptr, 0));
     track.codec = GetEntry(line, "codec_name");
     track.language = NormalizeLanguageTag(GetEntry(line, "tag:language"));
     // FFmpeg states the file's start time for a track that begins after the part that it examines.
@@ -240,6 +239,11 @@ bool SourceMedia::HasLateVideo() const {
       audio_tracks, [this](const SourceTrack& track) { return track.start + 1s < video.start; });
 }
 
+bool SourceMedia::IsRgb() const {
+  static const std::regex kRgbFormat("rgb|bgr|gbr|pal8");
+  return std::regex_search(pixel_format, kRgbFormat);
+}
+
 Result<SourceMedia> ProbeSource(const std::filesystem::path& path) {
   ProbeOutput output;
   const Result<std::string> messages =
@@ -256,37 +260,9 @@ Result<SourceMedia> ProbeSource(const std::filesystem::path& path) {
   SourceMedia media = DescribeSource(output);
   if (media.pixel_count == 0) return MakeInvalidArgument("the file has no video track");
   WL_RETURN_IF_ERROR(CheckDolbyVision(output.stream_lines.at(media.video.stream_index)));
-  WL_RETURN_IF_ERROR(CheckVideoSpansAllParts(output, media.video.stream_index));
+  WL_RETURN_IF_ERROR(CheckVideoSpansAllParts(output, media));
   media.path = path;
   return media;
-}
-
-Result<SourceMedia> JoinSegments(const SourceMedia& source,
-                                 const std::filesystem::path& output_file) {
-  // FFmpeg's own correction depends on which track it reads first, and ignores short jumps.
-  FfmpegCommand command("ffmpeg");
-  command.AddArguments({"-nostdin", "-copyts"}).AddInput(source.path);
-  std::vector<SourceTrack> tracks{source.video};
-  tracks.insert(tracks.end(), source.audio_tracks.begin(), source.audio_tracks.end());
-  for (size_t index = 0; index < tracks.size(); ++index) {
-    const std::string offset = source.timeline.FormatOffsetExpression(tracks[index].stream_index);
-    const auto shift = [&](std::string_view name) {
-      return fmt::format("if(eq({0},NOPTS),NOPTS,{0}+({1})/TB)", name, offset);
-    };
-    command.AddArguments({"-map", fmt::format("0:{}", tracks[index].stream_index),
-                          fmt::format("-bsf:{}", index),
-                          fmt::format("setts=pts='{}':dts='{}'", shift("PTS"), shift("DTS"))});
-  }
-  command.AddArguments({"-c", "copy", "-copyinkf", "-f", "mpegts"});
-  WL_RETURN_IF_ERROR(command.AddOutput(output_file).Run());
-  Result<SourceMedia> joined = ProbeSource(output_file);
-  if (joined && joined->timeline.discontinuity_count() == 0 &&
-      joined->audio_tracks.size() == source.audio_tracks.size()) {
-    return joined;
-  }
-  return MakeInvalidArgument(
-      "its parts cannot be joined at the timestamp discontinuities; export it as one continuous "
-      "file");
 }
 
 std::string NormalizeLanguageTag(std::string_view tag) {

@@ -51,10 +51,14 @@ Result<std::vector<std::string>> ConvertSubtitles(const SourceMedia& source,
   const Duration start = source.video.start > 200ms ? source.video.start : 0us;
   std::vector<std::string> languages;
   const auto write_cues = [&](const std::string& description, const std::string& language,
-                              const std::vector<SubtitleCue>& cues) -> Status {
+                              std::vector<SubtitleCue> cues) -> Status {
     if (cues.empty()) {
       observer.report_warning(description + " is omitted: it is empty or has no cues");
       return {};
+    }
+    for (SubtitleCue& cue : cues) {
+      cue.start = SubtractGaps(cue.start, source.gaps);
+      cue.end = SubtractGaps(cue.end, source.gaps);
     }
     std::string name = language;
     for (int suffix = 2; std::ranges::count(languages, name) > 0; ++suffix) {

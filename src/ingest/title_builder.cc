@@ -6,7 +6,7 @@
 
 #include "base/file.h"
 #include "catalog/catalog_file.h"
-#include "ingest/audio_tracks.h"
+#include "ingest/source_joiner.h"
 #include "ingest/subtitles.h"
 #include "media/synthetic_frame.h"
 #include "media/title_files.h"
@@ -90,24 +90,6 @@ Result<std::vector<SourceMedia>> ProbeSources(const IngestJob& job) {
   return sources;
 }
 
-// Leaves `source` with decodable tracks on one timeline. It may then refer to `scratch_file`.
-Status PrepareSource(SourceMedia& source, const std::filesystem::path& scratch_file,
-                     const IngestObserver& observer) {
-  WL_RETURN_IF_ERROR(OmitUndecodableAudio(source, observer));
-  // Without audio, a gap is an ordinary still picture.
-  if (source.gap_count > 0 && !source.audio_tracks.empty()) {
-    observer.report_warning(
-        fmt::format("{} has {} gaps in all tracks; they play as a still picture and silence",
-                    source.path.filename().string(), source.gap_count));
-  }
-  if (const size_t count = source.timeline.discontinuity_count(); count > 0) {
-    observer.report_warning(fmt::format("{} has {} timestamp discontinuities; its parts are joined",
-                                        source.path.filename().string(), count));
-    WL_ASSIGN_OR_RETURN(source, JoinSegments(source, scratch_file));
-  }
-  return {};
-}
-
 Status CheckKeyframeIntervals(const FrameIndex& index) {
   Duration end = index.duration;
   for (auto keyframe = index.keyframes.rbegin(); keyframe != index.keyframes.rend(); ++keyframe) {
@@ -126,12 +108,12 @@ Result<uint64_t> BuildMediaTitle(const IngestJob& job, const EncoderSettings& se
                                  const std::filesystem::path& output_directory,
                                  const IngestObserver& observer) {
   WL_ASSIGN_OR_RETURN(std::vector<SourceMedia> sources, ProbeSources(job));
-  SourceMedia subtitle_source = sources[0];  // PrepareSource may drop the subtitle tracks.
+  SourceMedia subtitle_source = sources[0];  // JoinSourceParts may drop the subtitle tracks.
   WL_ASSIGN_OR_RETURN(const TemporaryDirectory temporary,
                       TemporaryDirectory::Create(output_directory));
   for (size_t index = 0; index < sources.size(); ++index) {
-    WL_RETURN_IF_ERROR(PrepareSource(sources[index],
-                                     temporary.path() / fmt::format("source-{}", index), observer));
+    WL_RETURN_IF_ERROR(JoinSourceParts(
+        sources[index], temporary.path() / fmt::format("source-{}", index), observer));
   }
   const bool is_copied = job.kind == SourceKind::kLadder;
   if (!is_copied && sources[0].HasLateVideo()) subtitle_source.video.start = 0s;

@@ -118,6 +118,24 @@ Status AddVideoEncoders(FfmpegCommand& command, const SourceMedia& source,
   return {};
 }
 
+Status CheckCopyable(const SourceMedia& source) {
+  const auto make_refusal = [&](std::string_view cause) {
+    return MakeInvalidArgument(
+        "{} must be encoded, not copied, because {}; ingest the largest file without --ladder",
+        source.path.string(), cause);
+  };
+  if (source.video.codec != "h264") return make_refusal("its video is " + source.video.codec);
+  if (source.video.has_preroll) return make_refusal("its video has frames that an edit list hides");
+  if (source.pixel_format != "yuv420p" && source.pixel_format != "yuvj420p") {
+    return make_refusal(
+        fmt::format("its pixel format is {}, and hardware decoders of H.264 need 8-bit 4:2:0",
+                    source.pixel_format));
+  }
+  if (source.display.is_rotated_or_mirrored)
+    return make_refusal("its container rotates or mirrors the picture");
+  return {};
+}
+
 Status RunMultiplexer(FfmpegCommand& command, const LadderMultiplex& multiplex, Duration duration,
                       const IngestObserver& observer) {
   // -muxdelay limits an audio PES packet to 0.1 s. The offset keeps each DTS and PCR positive.
@@ -167,12 +185,7 @@ Result<LadderMultiplex> CopyLadder(std::span<const SourceMedia> sources,
                                    const IngestObserver& observer) {
   FfmpegCommand command("ffmpeg");
   for (const SourceMedia& source : sources) {
-    if (source.video.codec != "h264" || source.video.has_preroll) {
-      return MakeInvalidArgument("{} must be encoded, not copied, because its video {}",
-                                 source.path.string(),
-                                 source.video.has_preroll ? "has frames that an edit list hides"
-                                                          : "is " + source.video.codec);
-    }
+    WL_RETURN_IF_ERROR(CheckCopyable(source));
     command.AddInput(source.path);
   }
   for (size_t index = 0; index < sources.size(); ++index) {

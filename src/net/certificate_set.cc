@@ -6,7 +6,9 @@
 
 #include "base/check.h"
 #include "net/metrics.h"
+#include "net/session_tickets.h"
 #include "net/tls.h"
+#include "net/tls_stream.h"
 
 namespace wavelength {
 namespace {
@@ -43,6 +45,21 @@ Error MakeLoadError(std::string_view description, const std::filesystem::path& p
   return MakeInvalidArgument("cannot load the TLS {} {}: {}", description, path.string(), cause);
 }
 
+// Moves AES-128-GCM to the front of the TLS 1.3 suites that the host's configuration allows. A
+// client that lists ChaCha20 first, as one without AES instructions does, still gets that.
+void PreferFastestSuite(SSL_CTX* context) {
+  const STACK_OF(SSL_CIPHER)* suites = SSL_CTX_get_ciphers(context);
+  std::vector<std::string_view> names;
+  for (int index = 0; index < sk_SSL_CIPHER_num(suites); ++index) {
+    const SSL_CIPHER* suite = sk_SSL_CIPHER_value(suites, index);
+    if (SSL_CIPHER_get_kx_nid(suite) != NID_kx_any) continue;  // It is for TLS 1.2.
+    const bool is_fastest = SSL_CIPHER_get_id(suite) == TLS1_3_CK_AES_128_GCM_SHA256;
+    names.emplace(is_fastest ? names.begin() : names.end(), SSL_CIPHER_get_name(suite));
+  }
+  WL_CHECK(SSL_CTX_set_ciphersuites(context, fmt::to_string(fmt::join(names, ":")).c_str()) == 1);
+  SSL_CTX_set_options(context, SSL_OP_CIPHER_SERVER_PREFERENCE | SSL_OP_PRIORITIZE_CHACHA);
+}
+
 Result<SharedContext> LoadContext(const std::filesystem::path& ca_file,
                                   const std::filesystem::path& certificate_file,
                                   const std::filesystem::path& key_file) {
@@ -57,8 +74,9 @@ Result<SharedContext> LoadContext(const std::filesystem::path& ca_file,
   SSL_CTX_set_options(context, SSL_OP_NO_RENEGOTIATION);
   SSL_CTX_set_mode(context, SSL_MODE_ENABLE_PARTIAL_WRITE | SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER |
                                 SSL_MODE_RELEASE_BUFFERS);
-  // An unread session ticket would make an idle connection readable.
-  SSL_CTX_set_num_tickets(context, 0);
+  PreferFastestSuite(context);
+  TlsStream::ConfigureContext(context);
+  ConfigureSessionTickets(context);
 
   if ((ca_file.empty() ? SSL_CTX_set_default_verify_paths(context)
                        : SSL_CTX_load_verify_file(context, ca_file.c_str())) != 1) {

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <boost/endian/conversion.hpp>
+#include <utility>
 #include <vector>
 
 namespace wavelength {
@@ -51,8 +52,13 @@ ConnectionSlot::~ConnectionSlot() {
   const std::lock_guard lock(table_.mutex_);
   --table_.connection_count_;
   if (is_evicted_) --table_.evicted_count_;
-  const auto peer = table_.counts_by_peer_.find(peer_key_);
-  if (--peer->second == 0) table_.counts_by_peer_.erase(peer);
+  table_.DecrementPeerCount(peer_key_);
+}
+
+void ConnectionSlot::SetPeerKey(uint64_t peer_key) {
+  const std::lock_guard lock(table_.mutex_);
+  table_.DecrementPeerCount(std::exchange(peer_key_, peer_key));
+  ++table_.counts_by_peer_[peer_key];
 }
 
 uint64_t ConnectionSlot::CountPeerConnections() const {
@@ -62,9 +68,23 @@ uint64_t ConnectionSlot::CountPeerConnections() const {
 
 bool ConnectionSlot::IsServerBusy() const {
   const std::lock_guard lock(table_.mutex_);
+  if (table_.preferred_wait_count_ > 0 && ReadClock() - table_.preferred_backlog_start_time_ >
+                                              ConnectionTable::kMaxPreferredBacklogTime) {
+    return true;
+  }
   const int64_t other_count = table_.connection_count_ - 1;
   return other_count - table_.evicted_count_ - std::ssize(table_.evictable_slots_) >
          table_.max_busy_count_;
+}
+
+void ConnectionSlot::BeginPreferredWait() {
+  const std::lock_guard lock(table_.mutex_);
+  if (table_.preferred_wait_count_++ == 0) table_.preferred_backlog_start_time_ = ReadClock();
+}
+
+void ConnectionSlot::EndPreferredWait() {
+  const std::lock_guard lock(table_.mutex_);
+  --table_.preferred_wait_count_;
 }
 
 EvictableScope::EvictableScope(ConnectionSlot& slot, int descriptor) : slot_(slot) {
@@ -114,6 +134,11 @@ bool ConnectionTable::ReleaseDescriptors(bool includes_callers) {
     if (!largest.EvictConnection(includes_callers)) break;
   }
   return largest.evicted_count_ > 0;
+}
+
+void ConnectionTable::DecrementPeerCount(uint64_t peer_key) {
+  const auto peer = counts_by_peer_.find(peer_key);
+  if (--peer->second == 0) counts_by_peer_.erase(peer);
 }
 
 // The longest wait is the least likely to end with a request. If even that one is short,

@@ -20,18 +20,24 @@ class ConnectionSlot {
   ConnectionSlot(ConnectionSlot&&) = delete;
   ~ConnectionSlot();
 
-  // The number of the table's connections from this peer's IPv4 address or IPv6 /64 network.
+  // Replaces the peer's initial identity, which is its IPv4 address or IPv6 /64 network.
+  void SetPeerKey(uint64_t peer_key);
+  // The number of the table's connections from this peer.
   uint64_t CountPeerConnections() const;
-  // True if the connections that cannot be evicted approach the server's or the process's limit.
+  // True if the connections that cannot be evicted approach the server's or the process's limit,
+  // or if preferred handshakes have waited without a break for kMaxPreferredBacklogTime.
   bool IsServerBusy() const;
+  // These enclose the time for which a preferred peer's TLS handshake waits for the CPU.
+  void BeginPreferredWait();
+  void EndPreferredWait();
 
  private:
   friend class ConnectionTable;
   friend class EvictableScope;
 
   ConnectionTable& table_;
-  const uint64_t peer_key_;
   // Guarded by the table's mutex.
+  uint64_t peer_key_;
   boost::intrusive::list_member_hook<> hook_;  // Linked while it is evictable.
   int descriptor_ = -1;
   Instant wait_start_time_;
@@ -56,6 +62,8 @@ class ConnectionTable {
  public:
   // A caller completes its handshake and its request in this time, despite a lost packet.
   static constexpr Duration kMaxCallerWait = 2s;
+  // Half of the target for a failover call.
+  static constexpr Duration kMaxPreferredBacklogTime = 250ms;
 
   explicit ConnectionTable(int64_t max_connection_count);
   ConnectionTable(ConnectionTable&&) = delete;
@@ -76,7 +84,8 @@ class ConnectionTable {
       boost::intrusive::member_hook<ConnectionSlot, boost::intrusive::list_member_hook<>,
                                     &ConnectionSlot::hook_>>;
 
-  // Both require the mutex.
+  // These require the mutex.
+  void DecrementPeerCount(uint64_t peer_key);
   ConnectionSlot* SelectVictim(bool includes_callers);
   bool EvictConnection(bool includes_callers);
 
@@ -86,6 +95,8 @@ class ConnectionTable {
   int64_t connection_count_ = 0;
   int64_t evicted_count_ = 0;  // Those of connection_count_ that are about to be closed.
   SlotList evictable_slots_;   // By the start of their waits.
+  int64_t preferred_wait_count_ = 0;
+  Instant preferred_backlog_start_time_;  // When preferred_wait_count_ last rose from 0.
   std::unordered_map<uint64_t, int64_t> counts_by_peer_;
 };
 

@@ -20,6 +20,17 @@ void LimitUnsentUploadSize(int descriptor) {
   ::setsockopt(descriptor, IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kMaxUnsentSize, sizeof(int));
 }
 
+void EnableIdleKeepalive(int descriptor) {
+  constexpr int kIdleSeconds = 50;  // Some NATs drop a binding that is idle for a minute.
+  constexpr int kProbeIntervalSeconds = 5;
+  constexpr int kProbeCount = 3;
+  constexpr int kEnabled = 1;
+  ::setsockopt(descriptor, IPPROTO_TCP, TCP_KEEPIDLE, &kIdleSeconds, sizeof(int));
+  ::setsockopt(descriptor, IPPROTO_TCP, TCP_KEEPINTVL, &kProbeIntervalSeconds, sizeof(int));
+  ::setsockopt(descriptor, IPPROTO_TCP, TCP_KEEPCNT, &kProbeCount, sizeof(int));
+  ::setsockopt(descriptor, SOL_SOCKET, SO_KEEPALIVE, &kEnabled, sizeof(int));
+}
+
 // One attempt to send a request and receive its response.
 class HttpExchange {
  public:
@@ -95,7 +106,8 @@ class HttpExchange {
 
 class HttpClient::ConnectionPool {
  public:
-  explicit ConnectionPool(std::shared_ptr<const TlsContext> tls) : tls_(std::move(tls)) {}
+  ConnectionPool(std::shared_ptr<const TlsContext> tls, IdleConnectionPolicy idle_policy)
+      : keeps_alive_(idle_policy == IdleConnectionPolicy::kKeepAlive), tls_(std::move(tls)) {}
 
   // Returns the most recently used connection that is still open.
   std::optional<StreamSocket> TakeIdle(const UrlParts& url) {
@@ -110,12 +122,16 @@ class HttpClient::ConnectionPool {
     idle_connections_[url.base_url].Add(std::move(socket), ReadClock());
   }
 
-  Task<Result<StreamSocket>> Connect(const UrlParts& url, Instant deadline) {
+  Task<Result<StreamSocket>> Connect(const UrlParts& url, Instant deadline,
+                                     std::optional<Duration> syn_timeout) {
     std::shared_ptr<const TlsContext> tls;
     if (url.is_https) {
       WL_CO_ASSIGN_OR_RETURN(tls, GetTlsContext());
     }
-    co_return co_await ConnectTcp(url.address, tls, deadline - ReadClock());
+    Result<StreamSocket> socket =
+        co_await ConnectTcp(url.address, tls, deadline - ReadClock(), {}, syn_timeout);
+    if (socket && keeps_alive_) EnableIdleKeepalive(socket->descriptor());
+    co_return socket;
   }
 
  private:
@@ -126,7 +142,10 @@ class HttpClient::ConnectionPool {
     // Covers every server, because a former leader may get no further call.
     if (const Instant now = ReadClock(); now >= next_expiry_time_) {
       next_expiry_time_ = now + kExpiryInterval;
-      for (auto& [base_url, connections] : idle_connections_) connections.CloseExpired(now);
+      for (auto& [base_url, connections] : idle_connections_) {
+        connections.CloseExpired(
+            now, keeps_alive_ ? Duration(24h) : IdleConnections<StreamSocket>::kMaxIdleTime);
+      }
     }
     return idle_connections_[url.base_url].TakeNewest();
   }
@@ -139,14 +158,15 @@ class HttpClient::ConnectionPool {
     return tls_;
   }
 
+  const bool keeps_alive_;
   std::mutex mutex_;
   std::shared_ptr<const TlsContext> tls_;
   std::map<std::string, IdleConnections<StreamSocket>> idle_connections_;
   Instant next_expiry_time_;
 };
 
-HttpClient::HttpClient(std::shared_ptr<const TlsContext> tls)
-    : pool_(std::make_unique<ConnectionPool>(std::move(tls))) {}
+HttpClient::HttpClient(std::shared_ptr<const TlsContext> tls, IdleConnectionPolicy idle_policy)
+    : pool_(std::make_unique<ConnectionPool>(std::move(tls), idle_policy)) {}
 
 HttpClient::~HttpClient() = default;
 
@@ -161,7 +181,8 @@ Task<Result<HttpResponse>> HttpClient::Send(std::string_view base_url, const Htt
     const bool is_pooled = socket.has_value();
     if (!is_pooled) {
       const Instant connect_deadline = std::min(deadline, ReadClock() + options.connect_timeout);
-      Result<StreamSocket> connected = co_await pool_->Connect(url, connect_deadline);
+      Result<StreamSocket> connected =
+          co_await pool_->Connect(url, connect_deadline, options.syn_timeout);
       // kUnavailable would be wrong after a first attempt, which may have been executed.
       if (!connected && is_retry) co_return MakePeerClosedError().WithContext(url.base_url);
       WL_CO_ASSIGN_OR_RETURN(socket, std::move(connected));
@@ -170,6 +191,8 @@ Task<Result<HttpResponse>> HttpClient::Send(std::string_view base_url, const Htt
     Result<HttpResponse> response = co_await exchange.Run(request, url);
     if (exchange.is_reusable()) pool_->PutIdle(url, exchange.ReleaseSocket());
     if (response) co_return response;
+    // An orderly close would deliver the request after a partition ends.
+    SetResetOnClose(exchange.ReleaseSocket().descriptor(), true);
     if (!is_pooled || exchange.has_response_begun() || response.error().code != ErrorCode::kIo) {
       co_return response.error().WithContext(url.base_url);
     }

@@ -16,6 +16,7 @@ struct HttpCallOptions {
   // For the whole exchange; it restarts with each block of an uploaded or downloaded file.
   Duration timeout = 10s;
   Duration connect_timeout = 5s;
+  std::optional<Duration> syn_timeout;  // See ConnectTcp.
   // If not negative, the body of a 2xx response is written to this file instead of to `body`.
   int output_descriptor = -1;
   Bytes max_body_size = 256_MiB;  // Of a response that is held in memory.
@@ -23,16 +24,26 @@ struct HttpCallOptions {
   std::function<bool()> is_cancelled;
 };
 
+// What happens to the most recently used idle connection to each server.
+enum class IdleConnectionPolicy {
+  kExpire,
+  // It stays until the server closes it. TCP keepalive preserves its NAT binding, and detects a
+  // server that has vanished. The caller should hedge, because that detection takes over a minute.
+  kKeepAlive,
+};
+
 // An HTTP/1.1 client with a pool of keep-alive connections. Thread-safe and tied to no executor;
 // it must outlive its calls. It follows no redirects.
 class HttpClient {
  public:
   // `tls` is for https URLs; if it is null, they are verified with the system's authorities.
-  explicit HttpClient(std::shared_ptr<const TlsContext> tls = nullptr);
+  explicit HttpClient(std::shared_ptr<const TlsContext> tls = nullptr,
+                      IdleConnectionPolicy idle_policy = IdleConnectionPolicy::kExpire);
   ~HttpClient();
 
   // `base_url` is "http[s]://host:port[/prefix]". A response of any status is a success.
-  // kUnavailable means that the request was not sent; after any other error its outcome is unknown.
+  // kUnavailable means that the request was not sent; after any other error its outcome is unknown,
+  // but TCP does not retransmit it later.
   // A request whose pooled connection closes before the first response byte is sent again on a new
   // connection.
   Task<Result<HttpResponse>> Send(std::string_view base_url, const HttpRequest& request,

@@ -29,13 +29,17 @@ class ServerRequest : public HttpRequest {
 
   // True if the client has closed the connection, and so no longer waits for the response.
   virtual bool IsAbandoned() = 0;
-  // True if requests in progress hold most of the server's connections. A handler should then
-  // refuse to wait long, so that the other connections remain for urgent requests.
+  // True if requests in progress hold most of the server's connections, or preferred handshakes
+  // are backlogged. A handler should then refuse all but urgent requests.
   virtual bool IsServerBusy() = 0;
   // The time since the request arrived, including any for which this process did not run.
   virtual Duration GetAge() = 0;
   // The least round trip of the connection.
   virtual Duration GetRoundTrip() = 0;
+  // With TLS, a session ticket for `holder` precedes the response; see session_tickets.h.
+  virtual void IssueTicket(uint64_t holder) = 0;
+  // Replaces the server's idle_timeout until the connection's next request.
+  virtual void SetIdleTimeout(Duration timeout) = 0;
 
  protected:
   ~ServerRequest() = default;

@@ -9,6 +9,7 @@
 #include "base/quoted_text.h"
 #include "net/connection_table.h"
 #include "net/http_connection.h"
+#include "net/session_tickets.h"
 
 namespace wavelength {
 namespace {
@@ -92,7 +93,7 @@ class HttpSession final : ServerRequest {
   Task<> ServeRequests() {
     do {
       if (connection_.buffered_size() == 0) {
-        connection_.StartTimeout(options_.idle_timeout);
+        connection_.StartTimeout(idle_timeout_);
         co_await connection_.ReadInput();
         if (connection_.buffered_size() == 0) co_return;
       }
@@ -125,9 +126,17 @@ class HttpSession final : ServerRequest {
   Duration GetAge() override { return connection_.socket().stream().GetReceiveIdleTime(); }
   Duration GetRoundTrip() override { return connection_.socket().stream().GetMinRoundTrip(); }
 
+  void SetIdleTimeout(Duration timeout) override { idle_timeout_ = timeout; }
+
+  void IssueTicket(TicketHolder holder) override {
+    if (ssl_st* session = connection_.socket().stream().tls_session())
+      IssueSessionTicket(session, holder);
+  }
+
   Task<HttpResponse> HandleRequest() {
     static_cast<HttpRequest&>(*this) = HttpRequest();
     keeps_alive_ = false;
+    idle_timeout_ = options_.idle_timeout;
     connection_.StartTimeout(options_.transfer_timeout);
     Result<HttpHead> head = co_await connection_.ReadHead(HttpParser::Kind::kRequest);
     if (!head) co_return DescribeHeaderError(head.error());
@@ -253,6 +262,7 @@ class HttpSession final : ServerRequest {
   HttpConnection& connection_;
   ConnectionSlot& slot_;
   std::optional<EvictableScope> evictable_;
+  Duration idle_timeout_ = options_.idle_timeout;
   bool keeps_alive_ = false;
   bool is_socket_taken_ = false;
 };

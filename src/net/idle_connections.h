@@ -29,9 +29,9 @@ class IdleConnections {
     return connection;
   }
 
-  void CloseExpired(Instant now) {
+  void CloseExpired(Instant now, Duration max_idle_time = kMaxIdleTime) {
     while (!entries_.empty() && now - entries_.front().last_use_time >
-                                    (entries_.size() > 1 ? kMaxSurplusIdleTime : kMaxIdleTime)) {
+                                    (entries_.size() > 1 ? kMaxSurplusIdleTime : max_idle_time)) {
       entries_.pop_front();
     }
   }

@@ -5,7 +5,10 @@
 namespace wavelength {
 
 Task<bool> LifoMutex::TryLockFor(Duration timeout, int priority) {
-  if (!std::exchange(is_locked_, true)) co_return true;
+  if (!std::exchange(is_locked_, true)) {
+    lock_time_ = ReadClock();
+    co_return true;
+  }
   AsyncEvent unlock_event;
   const std::pair key(priority, ++last_waiter_id_);
   waiters_.emplace(key, &unlock_event);

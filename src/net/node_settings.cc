@@ -1,5 +1,8 @@
 #include "net/node_settings.h"
 
+#include <algorithm>
+#include <thread>
+
 namespace wavelength {
 
 std::vector<std::string> ListKeyPaths(const ClusterConfig& config, std::string_view node_name) {
@@ -34,6 +37,11 @@ ListenOptions MakeListenOptions(const NodeConfig& node, uint16_t port,
                                 const NodeCredentials& credentials) {
   return {.address = NodeConfig{.host = node.bind_address}.FormatAddress(port),
           .tls = credentials.tls};
+}
+
+int ChooseViewerThreadCount() {
+  constexpr int kMaxThreadCount = 6;  // Enough to saturate a controller's one core thread.
+  return std::clamp(static_cast<int>(std::thread::hardware_concurrency()) / 2, 1, kMaxThreadCount);
 }
 
 HttpServerOptions MakeHttpServerOptions(const ClusterConfig& config, const NodeConfig& node,

@@ -18,6 +18,10 @@ Result<NodeCredentials> LoadNodeCredentials(const ClusterConfig& config,
 ListenOptions MakeListenOptions(const NodeConfig& node, uint16_t port,
                                 const NodeCredentials& credentials);
 
+// The threads of a listener to which viewers connect. Their TLS handshakes arrive in bursts, as
+// after a relay's failure.
+int ChooseViewerThreadCount();
+
 HttpServerOptions MakeHttpServerOptions(const ClusterConfig& config, const NodeConfig& node,
                                         const NodeCredentials& credentials);
 

@@ -1,8 +1,10 @@
 #include "net/server_process.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
+#include "base/file_descriptor.h"
 #include "base/logging.h"
 #include "net/reloadable.h"
 
@@ -55,6 +57,12 @@ void RaiseDescriptorLimit() {
   getrlimit(RLIMIT_NOFILE, &limit);
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
+  // Grows the kernel's descriptor table now. Once the process has threads, each doubling blocks the
+  // caller for an RCU grace period; see journal/load-generator-lateness.md.
+  constexpr rlim_t kMaxPreallocatedCount = 1 << 16;
+  const FileDescriptor source(::open("/", O_PATH | O_CLOEXEC));
+  const FileDescriptor highest(
+      ::fcntl(source.get(), F_DUPFD_CLOEXEC, std::min(limit.rlim_cur, kMaxPreallocatedCount) - 1));
 }
 
 void WaitForTerminationSignal() { WaitForSignals(GetTerminationSignals()); }

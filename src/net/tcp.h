@@ -7,6 +7,7 @@
 #include "base/result.h"
 #include "net/stream_socket.h"
 #include "net/task.h"
+#include "protocol/tokens.h"
 
 // Addresses are "host:port", with an IPv6 host in brackets. All sockets have TCP_NODELAY.
 namespace wavelength {
@@ -16,16 +17,26 @@ class ConnectionSlot;
 // Sets the congestion control to BBR, in its startup phase. Logs one warning if the system lacks
 // it.
 bool StartBbr(int descriptor);
-// Returns a socket that uses BBR to that phase. It keeps its congestion window.
-void RestartBbr(int descriptor);
+// The same, also for a socket that already uses BBR. It keeps its congestion window.
+bool RestartBbr(int descriptor);
+// Sets the congestion control to Reno, whose slow start does not end at a queue.
+bool StartReno(int descriptor);
 
 // Connects, with TLS unless `tls` is null. Every failure is kUnavailable. A `source_ip` replaces
-// that of SetSourceAddress.
+// that of SetSourceAddress. TCP repeats a lost SYN only after 1 s; with a `syn_timeout`, another
+// socket races the first after that time, which then doubles. Only one gets a TLS handshake.
 Task<Result<StreamSocket>> ConnectTcp(std::string address, std::shared_ptr<const TlsContext> tls,
-                                      Duration timeout, std::string source_ip = {});
+                                      Duration timeout, std::string source_ip = {},
+                                      std::optional<Duration> syn_timeout = {});
 
 // Makes every later ConnectTcp of this process use the local address `ip_address`. Not thread-safe.
 Status SetSourceAddress(const std::string& ip_address);
+
+// Makes every later ConnectTcp of this process run its TLS handshake on the executor that
+// `selector` returns, or on the caller's if `selector` is empty. Not thread-safe.
+using HandshakeExecutorSelector =
+    std::function<Executor(std::string_view address, const TlsContext& tls)>;
+void SetHandshakeExecutorSelector(HandshakeExecutorSelector selector);
 
 struct ListenOptions {
   std::string address = "127.0.0.1:0";    // Port 0 selects a free port.
@@ -36,6 +47,10 @@ struct ListenOptions {
   int max_connection_count = 100'000;
   // Called on the server's threads for each connection that is refused or long delayed.
   std::function<void()> overload_listener = [] {};
+  // While a client has few connections, its TLS handshakes precede those of others if it offers a
+  // session ticket of this signer, or has a preferred address. Called on the server's threads.
+  std::function<std::optional<Signer>()> get_ticket_signer = [] { return std::nullopt; };
+  std::function<bool(std::string_view peer_ip)> is_preferred_peer = [](auto) { return false; };
 };
 
 // Accepts connections and runs a handler for each on one of its own threads. Destruction joins the

@@ -1,27 +1,22 @@
 // The part of tcp.h that accepts connections.
 #include <spdlog/spdlog.h>
 
-#include <bit>
 #include <deque>
 
 #include "net/async_socket.h"
 #include "net/connection_table.h"
 #include "net/event_loop.h"
-#include "net/lifo_mutex.h"
+#include "net/handshake_queue.h"
 #include "net/tcp.h"
 #include "net/tcp_socket.h"
 
 namespace wavelength {
 namespace {
 
-constexpr Duration kHandshakeTimeout = 5s;
-constexpr Duration kOverloadedHandshakeDelay = 1s;
 constexpr Duration kAcceptRetryDelay = 100ms;
 // For other threads to close evicted connections.
 constexpr Duration kEvictionDelay = 1ms;
 constexpr int kMaxConsecutiveAcceptCount = 64;
-// Peers with fewer connections than this get their handshakes first.
-constexpr uint64_t kManyPeerConnectionCount = 64;
 // accept(2) reports these for one pending connection, so the next one is accepted without a delay.
 constexpr std::array kConnectionErrors{ECONNABORTED, EHOSTDOWN,   EHOSTUNREACH,
                                        ENETDOWN,     ENETUNREACH, ENONET,
@@ -47,13 +42,14 @@ class ThreadedTcpServer final : public TcpServer {
   ThreadedTcpServer(const ListenOptions& options, FileDescriptor listener, std::string address,
                     SlotHandler handler, std::string refusal)
       : address_(std::move(address)),
-        tls_(options.tls),
+        options_(options),
         handler_(std::move(handler)),
-        overload_listener_(options.overload_listener),
-        refusal_(tls_ ? "" : std::move(refusal)),
-        connections_(options.max_connection_count),
-        handshake_mutexes_(std::max(1, options.thread_count)) {
-    while (loops_.size() < handshake_mutexes_.size()) loops_.emplace_back("server");
+        refusal_(options.tls ? "" : std::move(refusal)),
+        connections_(options.max_connection_count) {
+    for (int index = 0; index < std::max(1, options.thread_count); ++index) {
+      handshake_queues_.emplace_back(options_);
+      loops_.emplace_back("server");
+    }
     SpawnTask(loops_.front().executor(), AcceptConnections(std::move(listener)));
   }
 
@@ -92,7 +88,7 @@ class ThreadedTcpServer final : public TcpServer {
   }
 
   void RefuseConnection(FileDescriptor connection) {
-    overload_listener_();
+    options_.overload_listener();
     // Discards what has arrived, since closing with unread input would reset the connection.
     recv(connection.get(), nullptr, INT32_MAX, MSG_TRUNC);
     StreamSocket(std::move(connection)).Write(refusal_);
@@ -107,50 +103,32 @@ class ThreadedTcpServer final : public TcpServer {
     accepted.evictable =
         std::make_unique<EvictableScope>(*accepted.slot, accepted.descriptor.get());
     SpawnTask(loops_[next_loop_index_].executor(),
-              ServeConnection(std::move(accepted), handshake_mutexes_[next_loop_index_]));
+              ServeConnection(std::move(accepted), handshake_queues_[next_loop_index_]));
   }
 
-  // The first step of a handshake is expensive, so a loop runs one in each of its
-  // iterations. Otherwise a burst of them delays every request past its client's timeout, and the
-  // clients' retries sustain the burst.
-  Task<Status> AcceptHandshake(AsyncSocket& socket, ConnectionSlot& slot, LifoMutex& mutex) {
-    if (!tls_) co_return Status();
-    const Instant deadline = ReadClock() + kHandshakeTimeout;
-    WL_CO_RETURN_IF_ERROR(co_await socket.WaitUntilReady(IoStatus::kWantRead, deadline));
-    const Instant arrival_time = ReadClock();
-    const int priority =
-        -static_cast<int>(std::bit_width(slot.CountPeerConnections() / kManyPeerConnectionCount));
-    const bool is_locked = co_await mutex.TryLockFor(deadline - arrival_time, priority);
-    if (ReadClock() - arrival_time > kOverloadedHandshakeDelay) overload_listener_();
-    if (!is_locked) co_return MakeError(ErrorCode::kTimeout, "too many TLS handshakes are waiting");
-    const IoStatus status =
-        socket.stream().HasPeerClosed() ? IoStatus::kClosed : socket.stream().ContinueHandshake();
-    co_await SleepFor(0s);
-    mutex.Unlock();
-    if (IsConnectionLost(status)) co_return MakePeerClosedError();
-    co_return co_await socket.CompleteHandshake(deadline);
-  }
-
-  Task<> ServeConnection(AcceptedConnection connection, LifoMutex& handshake_mutex) {
+  Task<> ServeConnection(AcceptedConnection connection, HandshakeQueue& handshakes) {
     const Executor executor = co_await kCurrentExecutor;
-    AsyncSocket socket(executor, StreamSocket(std::move(connection.descriptor),
-                                              tls_ ? tls_->CreateServerSession() : nullptr));
+    AsyncSocket socket(executor,
+                       StreamSocket(std::move(connection.descriptor),
+                                    options_.tls ? options_.tls->CreateServerSession() : nullptr));
     auto evictable = std::move(connection.evictable);  // It must end before `socket` closes.
-    const Status handshake = co_await AcceptHandshake(socket, *connection.slot, handshake_mutex);
-    if (!handshake) co_return;
+    std::string peer_ip = FormatIpAddress(connection.peer.address());
+    if (options_.tls) {
+      const Status handshake =
+          co_await handshakes.AcceptHandshake(socket, peer_ip, *connection.slot);
+      if (!handshake) co_return;
+    }
     evictable.reset();
-    co_await handler_(socket.Release(), FormatIpAddress(connection.peer.address()),
-                      *connection.slot);
+    co_await handler_(socket.Release(), std::move(peer_ip), *connection.slot);
   }
 
   const std::string address_;
-  const std::shared_ptr<const TlsContext> tls_;
+  const ListenOptions options_;
   const SlotHandler handler_;
-  const std::function<void()> overload_listener_;
   const std::string refusal_;
   ConnectionTable connections_;
   size_t next_loop_index_ = 0;
-  std::vector<LifoMutex> handshake_mutexes_;  // One for each loop.
+  std::deque<HandshakeQueue> handshake_queues_;  // One for each loop.
   std::deque<EventLoop> loops_;
 };
 

@@ -87,6 +87,7 @@ Result<FileDescriptor> OpenSocket(const TcpEndpoint& endpoint) {
 
 bool StartBbr(int descriptor) {
   if (SetCongestionControl(descriptor, "bbr")) return true;
+  SetCongestionControl(descriptor, "cubic");
   static std::once_flag warning_flag;
   std::call_once(warning_flag, [] {
     spdlog::warn(
@@ -96,9 +97,11 @@ bool StartBbr(int descriptor) {
   return false;
 }
 
-void RestartBbr(int descriptor) {
-  SetCongestionControl(descriptor, "reno");  // Setting the current algorithm has no effect.
-  StartBbr(descriptor);
+bool RestartBbr(int descriptor) {
+  StartReno(descriptor);  // Setting the current algorithm has no effect.
+  return StartBbr(descriptor);
 }
+
+bool StartReno(int descriptor) { return SetCongestionControl(descriptor, "reno"); }
 
 }  // namespace wavelength

@@ -11,6 +11,7 @@
 #include "base/check.h"
 #include "net/certificate_set.h"
 #include "net/reloadable.h"
+#include "net/session_tickets.h"
 
 namespace wavelength {
 
@@ -35,6 +36,16 @@ std::shared_ptr<const TlsContext> TlsContext::CopyForHttp2() const {
   return copy;
 }
 
+std::shared_ptr<const TlsContext> TlsContext::CopyWithTicketCache(
+    const std::shared_ptr<const TlsContext>& context) {
+  if (!context) return nullptr;
+  auto copy = std::make_shared<TlsContext>(*context);
+  copy->ticket_cache_ = std::make_shared<SessionTicketCache>();
+  return copy;
+}
+
+bool TlsContext::HasSessionTicket() const { return ticket_cache_ && ticket_cache_->HasTicket(); }
+
 TlsSession TlsContext::CreateServerSession() const {
   TlsSession session(SSL_new(certificates_->GetValue()->context()));
   SSL_set_accept_state(session.get());
@@ -44,6 +55,7 @@ TlsSession TlsContext::CreateServerSession() const {
 TlsSession TlsContext::CreateClientSession(const std::string& host) const {
   TlsSession session(SSL_new(certificates_->GetValue()->context()));
   SSL_set_connect_state(session.get());
+  if (ticket_cache_) ticket_cache_->AttachSession(session.get());
   if (requests_http2_) {
     constexpr std::array<unsigned char, 3> kProtocols{2, 'h', '2'};
     SSL_set_alpn_protos(session.get(), kProtocols.data(), kProtocols.size());

@@ -11,6 +11,7 @@ struct ssl_st;
 namespace wavelength {
 
 class CertificateSet;
+class SessionTicketCache;
 template <typename T>
 class Reloadable;
 
@@ -35,6 +36,11 @@ class TlsContext {
 
   // Returns a context whose client sessions negotiate HTTP/2.
   std::shared_ptr<const TlsContext> CopyForHttp2() const;
+  // Returns a context for one client, whose sessions offer the last ticket that any has received.
+  // The result is null if `context` is.
+  static std::shared_ptr<const TlsContext> CopyWithTicketCache(
+      const std::shared_ptr<const TlsContext>& context);
+  bool HasSessionTicket() const;
 
   TlsSession CreateServerSession() const;
   // The handshake fails unless the server's certificate is valid for `host`.
@@ -42,6 +48,7 @@ class TlsContext {
 
  private:
   std::shared_ptr<const Reloadable<CertificateSet>> certificates_;
+  std::shared_ptr<SessionTicketCache> ticket_cache_;  // May be null.
   bool requests_http2_ = false;
 };
 

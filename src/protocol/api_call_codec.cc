@@ -60,6 +60,11 @@ HttpRequest EncodeLocateCall(const StreamCall& call, std::string_view stream_pat
   return request;
 }
 
+// A controller of 0.1.1 rejects `sequence` in the body of a play or a stop.
+std::string FormatSequenceQuery(const StreamCall& call) {
+  return call.sequence == 0 ? "" : fmt::format("?sequence={}", call.sequence);
+}
+
 HttpRequest EncodeReportCall(const StreamCall& call, std::string method, std::string target) {
   if (!call.report) return {.method = std::move(method), .target = std::move(target)};
   return MakeJsonRequest(std::move(method), std::move(target),
@@ -83,9 +88,6 @@ Result<std::optional<Duration>> FindSecondsParameter(std::string_view target,
                              QuoteText(*text));
 }
 
-// A client may number all of its calls, but only those that change a position need the number.
-void ValidateSequence(JsonReader& body) { body.GetInteger("sequence", 0, kMaxCount); }
-
 }  // namespace
 
 HttpRequest EncodeStreamCall(const StreamCall& call, const StreamCredentials& credentials) {
@@ -101,7 +103,7 @@ HttpRequest EncodeStreamCall(const StreamCall& call, const StreamCredentials& cr
     case StreamCallKind::kSeek:
       return MakeJsonRequest("PATCH", path, EncodeUpdateBody(call));
     case StreamCallKind::kStop:
-      return EncodeReportCall(call, "DELETE", path);
+      return EncodeReportCall(call, "DELETE", path + FormatSequenceQuery(call));
     case StreamCallKind::kLocate:
       return EncodeLocateCall(call, path);
     case StreamCallKind::kTakeDown:
@@ -109,7 +111,9 @@ HttpRequest EncodeStreamCall(const StreamCall& call, const StreamCredentials& cr
     case StreamCallKind::kHeartbeat:
       return EncodeReportCall(call, "POST", path + "/heartbeat");
   }
-  HttpRequest request = MakeJsonRequest("POST", "/v1/streams", EncodePlayBody(call));
+  std::string target = "/v1/streams" + FormatSequenceQuery(call);
+  if (call.awaits_burst) target += call.sequence == 0 ? "?awaits_burst=1" : "&awaits_burst=1";
+  HttpRequest request = MakeJsonRequest("POST", std::move(target), EncodePlayBody(call));
   if (!credentials.idempotency_key.empty()) {
     request.headers.Add("Idempotency-Key", credentials.idempotency_key);
   }
@@ -137,7 +141,12 @@ Result<StreamCall> DecodePlayCall(const HttpRequest& request) {
   call.max_wait = body.GetDuration("max_wait_s");
   call.viewer = body.GetString("viewer").value_or("");
   call.is_stock_player = body.GetBool("stock_player").value_or(false);
-  ValidateSequence(body);
+  WL_ASSIGN_OR_RETURN(const auto sequence,
+                      FindIntegerParameter(request.target, "sequence", 0, kMaxCount));
+  call.sequence = body.GetInteger("sequence", 0, kMaxCount).value_or(sequence.value_or(0));
+  WL_ASSIGN_OR_RETURN(const auto awaits_burst,
+                      FindIntegerParameter(request.target, "awaits_burst", 0, 1));
+  call.awaits_burst = awaits_burst == 1;
   WL_RETURN_IF_ERROR(body.status());
   return call;
 }
@@ -190,10 +199,13 @@ Result<StreamCall> DecodeLocateCall(const HttpRequest& request) {
 Result<StreamCall> DecodeReportCall(StreamCallKind kind, const HttpRequest& request) {
   StreamCall call{.kind = kind};
   WL_ASSIGN_OR_RETURN(call.max_wait, FindSecondsParameter(request.target, "max_wait_s"));
+  WL_ASSIGN_OR_RETURN(const auto sequence,
+                      FindIntegerParameter(request.target, "sequence", 0, kMaxCount));
+  call.sequence = sequence.value_or(0);
   if (request.body.empty()) return call;
   JsonReader body(request.body);
   body.RejectOtherFields({"startup_s", "stall_count", "stall_s", "sequence"});
-  ValidateSequence(body);
+  call.sequence = body.GetInteger("sequence", 0, kMaxCount).value_or(call.sequence);
   const std::optional<Duration> startup = body.GetDuration("startup_s");
   const std::optional<int64_t> stall_count = body.GetInteger("stall_count", 0, kMaxCount);
   const std::optional<Duration> stall_time = body.GetDuration("stall_s");

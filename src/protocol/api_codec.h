@@ -18,15 +18,16 @@ struct StreamCredentials {
   std::string viewer_token;     // kPlay.
 };
 
-// A reply with its signed strings. The generation, ledger_time, relay_url and
-// reservation of `stream` do not reach a client; after kLocate only `relay` does, and after kStop
-// nothing.
+// A reply with its signed strings. The generation, ledger_time and reservation of `stream` do not
+// reach a client, and the relays' URLs do only with a `location`. After kLocate only those and
+// `relay` do, and after kStop nothing.
 struct ApiReply {
   StreamReply stream;
   std::string public_id;
   std::string media_url;
-  std::string path_prefix;  // Of the controller's public URL.
-  std::string location;     // kLocate: the absolute, signed URL on the relay.
+  std::string path_prefix;    // Of the controller's public URL.
+  std::string heartbeat_url;  // An admitted kPlay or kGet: a signed URL on the stream's relay.
+  std::string location;       // kLocate, or if stream.is_located: the signed URL of the media.
 };
 
 // Client side. The request may be sent to any controller.

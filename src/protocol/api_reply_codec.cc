@@ -70,10 +70,17 @@ Result<ApiReply> DecodeProblem(const HttpResponse& response) {
   return reply;
 }
 
+void SetLocation(std::string_view location, std::string_view backup_relay_url, ApiReply& reply) {
+  reply.location = location;
+  if (const Result<UrlParts> url = SplitUrl(location)) reply.stream.relay_url = url->base_url;
+  reply.stream.backup_relay_url = backup_relay_url;
+}
+
 Result<ApiReply> DecodeStreamBody(const std::string& text) {
   JsonReader body(text);
   ApiReply reply{.public_id = body.GetString("id").value_or(""),
-                 .media_url = body.GetString("media_url", text.size()).value_or("")};
+                 .media_url = body.GetString("media_url", text.size()).value_or(""),
+                 .heartbeat_url = body.GetString("heartbeat_url", text.size()).value_or("")};
   const auto get_count = [&](std::string_view name) {
     return static_cast<int>(body.GetInteger(name, 0, INT32_MAX).value_or(0));
   };
@@ -94,6 +101,10 @@ Result<ApiReply> DecodeStreamBody(const std::string& text) {
   stream.is_synthetic = body.GetBool("synthetic").value_or(false);
   stream.frame_count = get_count("frame_count");
   stream.title_duration = body.GetDuration("duration_s").value_or(0s);
+  if (const auto location = body.GetString("relay_media_url", text.size())) {
+    stream.is_located = true;
+    SetLocation(*location, body.GetString("backup_relay_url", text.size()).value_or(""), reply);
+  }
   const std::string state = body.GetString("state").value_or("");
   WL_RETURN_IF_ERROR(body.status());
   if (!pb::StreamState_Parse("STREAM_" + boost::to_upper_copy(state), &stream.state)) {
@@ -106,7 +117,7 @@ Result<ApiReply> DecodeStreamBody(const std::string& text) {
 
 boost::json::object DescribeStream(const ApiReply& reply) {
   const StreamReply& stream = reply.stream;
-  boost::json::object body(16);
+  boost::json::object body(20);
   body["id"] = reply.public_id;
   body["state"] = GetStateName(stream.state);
   if (stream.state == pb::STREAM_QUEUED) {
@@ -114,6 +125,11 @@ boost::json::object DescribeStream(const ApiReply& reply) {
     return body;
   }
   body["media_url"] = reply.media_url;
+  if (!reply.heartbeat_url.empty()) body["heartbeat_url"] = reply.heartbeat_url;
+  if (stream.is_located) {
+    body["relay_media_url"] = reply.location;
+    if (!stream.backup_relay_url.empty()) body["backup_relay_url"] = stream.backup_relay_url;
+  }
   body["rendition"] = stream.rendition;
   body["relay"] = stream.relay;
   body["origin"] = stream.origin;
@@ -142,6 +158,9 @@ HttpResponse EncodeStreamReply(StreamCallKind kind, const ApiReply& reply) {
     response.status = 302;
     response.headers.Add("Location", reply.location);
     response.headers.Add(kRelayHeader, reply.stream.relay);
+    if (!reply.stream.backup_relay_url.empty()) {
+      response.headers.Add(kBackupRelayUrlHeader, reply.stream.backup_relay_url);
+    }
   } else if (kind == StreamCallKind::kPlay) {
     response = MakeJsonResponse(DescribeStream(reply),
                                 reply.stream.state == pb::STREAM_QUEUED ? 202 : 201);
@@ -174,8 +193,9 @@ Result<ApiReply> DecodeStreamReply(const HttpResponse& response) {
   if (response.status == 204) return ApiReply();
   if (response.status / 100 == 2) return DecodeStreamBody(response.body);
   if (response.status != 302) return DecodeProblem(response);
-  ApiReply reply{.location = std::string(response.headers.Get("Location"))};
+  ApiReply reply;
   reply.stream.relay = response.headers.Get(kRelayHeader);
+  SetLocation(response.headers.Get("Location"), response.headers.Get(kBackupRelayUrlHeader), reply);
   return reply;
 }
 

@@ -1,6 +1,7 @@
 #include "protocol/guard_margin.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "protocol/path_timing.h"
 #include "smoothing/join.h"
@@ -8,19 +9,34 @@
 namespace wavelength {
 namespace {
 
-// The round trips by which a byte can be late beside a retransmission timeout: the lead of the
-// client's clock with the transit, a fast retransmission that is lost, and two of slow start.
-constexpr int kDelayRoundTripCount = 4;
-// A relay writes at least this often to a stream that has the least guard time.
-constexpr Duration kMinGuardWriteInterval = kMinGuardTime / 3;
+// TCP retransmits a lost last segment of a write after this many round trips (RFC 8985).
+constexpr int kTailLossProbeRoundTripCount = 2;
 constexpr Duration kMaxGuardMargin = kFailoverGuardTime - kMinGuardTime;
+// Ten segments (RFC 6928).
+constexpr Bytes kInitialWindowSize(10 * 1448);
+
+// The inverse of ComputeGuardMargin: the longest round trip that `margin` covers.
+Duration ComputeCoveredRoundTrip(Duration margin) {
+  const Duration base_time = ComputeRequiredGuardTime(0s);
+  const int64_t round_trip_count = (ComputeRequiredGuardTime(1s) - base_time) / 1s;
+  return (kMinGuardTime + margin - base_time) / round_trip_count;
+}
 
 }  // namespace
 
+Duration ComputeMaxArrivalGap(Duration round_trip, Duration write_interval) {
+  return write_interval + kMaxQueueDelay + kTailLossProbeRoundTripCount * round_trip +
+         PathTiming{round_trip}.GetRetransmissionTimeout();
+}
+
+Duration ComputeRequiredGuardTime(Duration round_trip, Duration write_interval) {
+  // The lead of the client's clock and the transit of a write add up to one round trip. The read
+  // from the origin can wait in a second queue.
+  return ComputeMaxArrivalGap(round_trip, write_interval) + round_trip + kMaxQueueDelay;
+}
+
 Duration ComputeGuardMargin(Duration round_trip) {
-  const Duration max_delay = kMinGuardWriteInterval + kDelayRoundTripCount * round_trip +
-                             PathTiming{round_trip}.GetRetransmissionTimeout();
-  return std::clamp(max_delay - kMinGuardTime, 0us, kMaxGuardMargin);
+  return std::clamp(ComputeRequiredGuardTime(round_trip) - kMinGuardTime, 0us, kMaxGuardMargin);
 }
 
 Duration RaiseGuardMargin(Duration failed_margin) {
@@ -28,7 +44,20 @@ Duration RaiseGuardMargin(Duration failed_margin) {
 }
 
 Duration ChooseBaseStartupDelay(Duration margin, bool is_interrupted) {
-  return kDefaultStartupDelay - (is_interrupted ? std::min(margin, kFirstFrameGuardTime) : 0us);
+  if (!is_interrupted) return kDefaultStartupDelay;
+  const Duration absorbed_margin = std::min(margin, kFirstFrameGuardTime);
+  // The margin grows by four round trips, and the handshakes with the next relay take two. A raised
+  // margin is at least kMinGuardTime, and follows no failure.
+  const Duration handshake_time = margin < kMinGuardTime ? absorbed_margin / 2 : 0us;
+  return kDefaultStartupDelay - absorbed_margin - handshake_time;
+}
+
+Duration ComputeBurstTransferTime(Bytes burst_size, Duration margin,
+                                  std::optional<Rate> access_rate) {
+  // Slow start doubles the window in each round trip, and the first window takes one too.
+  const double round_trip_count = std::log2(2 + burst_size / kInitialWindowSize);
+  return FromSeconds(ToSeconds(ComputeCoveredRoundTrip(margin)) * round_trip_count) +
+         (access_rate ? burst_size / *access_rate : 0us);
 }
 
 }  // namespace wavelength

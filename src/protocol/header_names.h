@@ -10,7 +10,13 @@ inline constexpr const char* kLeaderHeader = "Wavelength-Leader";
 // The name of the relay that serves the stream.
 inline constexpr const char* kRelayHeader = "Wavelength-Relay";
 
+// The base URL of the relay that would serve the stream after a failure of its relay.
+inline constexpr const char* kBackupRelayUrlHeader = "Wavelength-Backup-Relay-Url";
+
 // The stream clock, in microseconds, when the relay received the media request.
 inline constexpr const char* kStreamClockHeader = "Wavelength-Clock-Us";
+
+// The offset up to which a client must have received the stream before it starts to play.
+inline constexpr const char* kBurstEndOffsetHeader = "Wavelength-Burst-End-Offset";
 
 }  // namespace wavelength

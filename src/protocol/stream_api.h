@@ -46,7 +46,7 @@ struct StreamCall {
   // the attempts of one call. A call below the highest sequence seen changes nothing, nor does the
   // repetition of a call that was applied: both get the stream's current state.
   uint32_t sequence = 0;
-  Duration forwarding_delay{};  // How long the call waited at the controller that forwarded it.
+  Duration forwarding_delay{};  // From its arrival at a controller until the leader got it.
   Duration round_trip{};        // Of the client's connection, as the controller's TCP measured it.
 
   // kPlay.
@@ -59,6 +59,7 @@ struct StreamCall {
   uint64_t quota_key = 0;  // Equal for streams that count against one limit; 0 for no limit.
   bool is_stock_player = false;
   bool cannot_reconnect = false;  // As in pb::StreamRequest.
+  bool awaits_burst = false;      // Likewise.
 
   Duration position{};                            // kPlay, kSeek.
   std::optional<ClientPosition> client_position;  // kLocate; optional for kPause and kResume.
@@ -121,11 +122,14 @@ struct StreamReply {
   int rendition = 0;
   std::string relay;
   std::string relay_url;
+  std::string backup_relay_url;  // Empty without a backup relay.
   std::string origin;
   bool is_protected = false;
   // False if the relay reports no connection of the viewer, or has probably failed.
   bool is_connected = false;
   Duration startup_delay{};
+  // kPlay, kGet and kSeek: the client can request offset 0 from the relay without a kLocate.
+  bool is_located = false;
 
   // The keyframe at stream offset 0.
   uint32_t first_frame_index = 0;

@@ -8,6 +8,9 @@ namespace wavelength {
 // A reservation covers a stream whose clock is at most this much later than planned.
 inline constexpr Duration kStartTolerance = 500ms;
 
+// The bursts of starts take a link at most this long, beyond what its unreserved rate has carried.
+inline constexpr Duration kMaxBurstBacklogTime = 150ms;
+
 // A client rejects a relay's clock if its own could lead that by more than this and a round trip.
 inline constexpr Duration kMaxClientClockLead = 300ms;
 

@@ -12,6 +12,7 @@
 #include "base/file.h"
 #include "base/number_text.h"
 #include "base/random.h"
+#include "replication/file_type.h"
 
 namespace wavelength {
 namespace {
@@ -89,7 +90,9 @@ Status SaveBlockChecksums(const std::filesystem::path& file_path, const BlockChe
 }
 
 Result<BlockChecksums> LoadBlockChecksums(const std::filesystem::path& file_path, Bytes file_size) {
-  WL_ASSIGN_OR_RETURN(const std::string contents, ReadFile(GetBlockChecksumPath(file_path)));
+  const std::filesystem::path path = GetBlockChecksumPath(file_path);
+  WL_RETURN_IF_ERROR(RemoveIfOtherType(path, std::filesystem::file_type::regular));
+  WL_ASSIGN_OR_RETURN(const std::string contents, ReadFile(path));
   const size_t count =
       (file_size.count() + kChecksumBlockSize.count() - 1) / kChecksumBlockSize.count();
   if (!contents.starts_with(kSignature) ||

@@ -1,6 +1,7 @@
 #include "replication/controller_titles.h"
 
 #include "base/periodic_thread.h"
+#include "replication/catalog_server.h"
 #include "replication/publication_server.h"
 #include "replication/replica_scrubber.h"
 
@@ -9,11 +10,13 @@ namespace {
 
 class ReplicatedControllerTitles final : public ControllerTitles {
  public:
-  ReplicatedControllerTitles(std::unique_ptr<ReplicationContext> context,
+  ReplicatedControllerTitles(std::unique_ptr<ReplicationContext> context, TitleStore store,
                              TitleList generated_titles)
       : context_(std::move(context)),
-        updater_(*context_, registry_, std::move(generated_titles)),
-        server_(*context_, updater_),
+        store_(std::move(store)),
+        updater_(*context_, store_, registry_, std::move(generated_titles)),
+        server_(*context_, store_, updater_),
+        catalog_server_(store_, context_->secret),
         scrubber_(context_->directory),
         thread_(
             StartPeriodicThread([this](const std::stop_token&) { return updater_.RunStep(); })) {}
@@ -47,7 +50,7 @@ class ReplicatedControllerTitles final : public ControllerTitles {
     if (drained_names == roster.drained_names) return {};
     pb::DrainedOrigins origins;
     origins.mutable_names()->Assign(drained_names.begin(), drained_names.end());
-    return context_->store.SetDrainedOrigins(origins);
+    return store_.SetDrainedOrigins(origins);
   }
 
   Status SetTakenDownTitles(std::span<const std::string> title_ids) override {
@@ -69,8 +72,9 @@ class ReplicatedControllerTitles final : public ControllerTitles {
     return MakeError(ErrorCode::kUnavailable, "the published titles have not been loaded");
   }
 
-  void AddRoutes(HttpRouter& router, PublicationListener listener) override {
-    server_.AddRoutes(router, std::move(listener));
+  void AddRoutes(HttpRouter& router, const ControllerHooks& hooks) override {
+    server_.AddRoutes(router, hooks);
+    catalog_server_.AddRoutes(router, hooks);
   }
 
  private:
@@ -80,9 +84,11 @@ class ReplicatedControllerTitles final : public ControllerTitles {
   }
 
   const std::unique_ptr<ReplicationContext> context_;
+  const TitleStore store_;
   TitleRegistry registry_;
   RegistryUpdater updater_;
   PublicationServer server_;
+  CatalogServer catalog_server_;
   ReplicaScrubber scrubber_;
   std::jthread thread_;
 };
@@ -93,8 +99,9 @@ Result<std::unique_ptr<ControllerTitles>> ControllerTitles::Start(
     const ClusterConfig& config, const ControllerConfig& controller) {
   WL_ASSIGN_OR_RETURN(auto context, ReplicationContext::Create(config, controller));
   WL_ASSIGN_OR_RETURN(TitleList generated_titles, context->OpenGeneratedTitles());
-  return std::make_unique<ReplicatedControllerTitles>(std::move(context),
-                                                      std::move(generated_titles));
+  WL_ASSIGN_OR_RETURN(const EtcdEndpoints endpoints, LoadEtcdEndpoints(config));
+  return std::make_unique<ReplicatedControllerTitles>(
+      std::move(context), TitleStore(EtcdClient(endpoints)), std::move(generated_titles));
 }
 
 }  // namespace wavelength

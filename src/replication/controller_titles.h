@@ -6,7 +6,7 @@
 #include "catalog/title_registry.h"
 #include "net/http_router.h"
 #include "replication/catalog_health.h"
-#include "replication/title_record.h"
+#include "replication/controller_hooks.h"
 
 namespace wavelength {
 
@@ -40,8 +40,9 @@ class ControllerTitles {
   // Fails until the title records have been read once; until then an unknown title may exist.
   virtual Status CheckReady() const = 0;
 
-  // Adds the routes below /v1/publications and /v1/catalog. They check the operator token.
-  virtual void AddRoutes(HttpRouter& router, PublicationListener listener) = 0;
+  // Adds the routes below /v1/publications and /v1/catalog, which check the operator token, and
+  // those below /v1/origins.
+  virtual void AddRoutes(HttpRouter& router, const ControllerHooks& hooks) = 0;
 };
 
 }  // namespace wavelength

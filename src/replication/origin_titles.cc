@@ -14,7 +14,7 @@ class ReplicatedOriginTitles final : public OriginTitles {
                          const TitleList& generated_titles)
       : context_(std::move(context)),
         log_(origin.data_directory),
-        server_(context_->directory, log_, origin.egress),
+        server_(*context_, log_, origin),
         copier_(*context_),
         scrubber_(context_->directory),
         reconciler_(*context_, MakeOriginAddress(context_->config, origin), copier_, log_),
@@ -50,7 +50,9 @@ class ReplicatedOriginTitles final : public OriginTitles {
 
   void SetUnreservedEgress(Rate rate) override { server_.SetUnreservedEgress(rate); }
 
-  void AddRoutes(HttpRouter& router) override { server_.AddRoutes(router, context_->route_tokens); }
+  void AddRoutes(HttpRouter& router, RevocationCheck is_revoked) override {
+    server_.AddRoutes(router, std::move(is_revoked));
+  }
 
  private:
   const std::unique_ptr<ReplicationContext> context_;

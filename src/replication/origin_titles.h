@@ -7,6 +7,7 @@
 #include "catalog/title_registry.h"
 #include "net/http_router.h"
 #include "replication/replica_file.h"
+#include "replication/replica_tokens.h"
 
 namespace wavelength {
 
@@ -43,8 +44,8 @@ class OriginTitles {
   // The egress limit less the controllers' demand, which paces the copies to other origins.
   virtual void SetUnreservedEgress(Rate rate) = 0;
 
-  // Adds the routes below /v1/replicas and /v1/inventory. They check the operator token.
-  virtual void AddRoutes(HttpRouter& router) = 0;
+  // Adds the routes below /v1/replicas and /v1/inventory. They check the replica tokens.
+  virtual void AddRoutes(HttpRouter& router, RevocationCheck is_revoked) = 0;
 };
 
 }  // namespace wavelength

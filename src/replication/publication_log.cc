@@ -4,6 +4,7 @@
 #include <xxhash.h>
 
 #include "base/file.h"
+#include "replication/file_type.h"
 
 namespace wavelength {
 namespace {
@@ -42,6 +43,7 @@ std::optional<pb::TitleRecord> ConsumeEntry(std::string_view& input) {
 
 PublicationLog::PublicationLog(const std::filesystem::path& data_directory)
     : path_(data_directory / "publications") {
+  if (std::error_code ignored; !is_regular_file(path_, ignored)) return;
   const Result<std::string> contents = ReadFile(path_, kMaxFileSize);
   if (!contents || !contents->starts_with(kSignature)) return;
   std::string_view input = std::string_view(*contents).substr(kSignature.size());
@@ -64,7 +66,7 @@ void PublicationLog::AddRecord(const pb::TitleRecord& record) {
 
 Status PublicationLog::Sync() {
   const std::scoped_lock lock(mutex_);
-  if (pending_entries_.empty()) return {};
+  if (pending_entries_.empty() && (records_.empty() || HasExpectedSize())) return {};
   WL_RETURN_IF_ERROR(WritePendingEntries());
   pending_entries_ = std::string();
   return {};
@@ -83,8 +85,13 @@ void PublicationLog::CopyRecords(pb::OriginInventory& inventory) const {
   for (const auto& [title_id, record] : records_) *inventory.add_records() = record;
 }
 
+bool PublicationLog::HasExpectedSize() const {
+  std::error_code ignored;
+  return file_size_ > 0 && file_size(path_, ignored) == file_size_;
+}
+
 Status PublicationLog::WritePendingEntries() {
-  if (std::error_code ignored; file_size_ > 0 && file_size(path_, ignored) == file_size_) {
+  if (HasExpectedSize()) {
     WL_ASSIGN_OR_RETURN(const FileDescriptor file, OpenFile(path_, O_WRONLY | O_APPEND | O_DSYNC));
     WL_RETURN_IF_ERROR(WriteAll(file.get(), pending_entries_));
     file_size_ += pending_entries_.size();
@@ -92,6 +99,7 @@ Status PublicationLog::WritePendingEntries() {
   }
   std::string contents(kSignature);
   for (const auto& [title_id, record] : records_) AppendEntry(record, contents);
+  WL_RETURN_IF_ERROR(RemoveIfOtherType(path_, std::filesystem::file_type::regular));
   WL_RETURN_IF_ERROR(WriteFileAtomically(path_, contents));
   file_size_ = contents.size();
   return {};

@@ -20,7 +20,7 @@ class PublicationLog {
 
   // Ignores a record that changes only the origins, or is older than the logged one. Does no I/O.
   void AddRecord(const pb::TitleRecord& record);
-  // Returns once the added records are durable.
+  // Returns once the added records are durable. Writes a deleted or truncated file again.
   Status Sync();
 
   // The logged record of the title, if its revision is higher than that of `record`.
@@ -28,6 +28,7 @@ class PublicationLog {
   void CopyRecords(pb::OriginInventory& inventory) const;
 
  private:
+  bool HasExpectedSize() const;
   Status WritePendingEntries();
 
   const std::filesystem::path path_;

@@ -27,8 +27,8 @@ Error MakeNotPublishedError(const std::string& title_id) {
 
 }  // namespace
 
-void PublicationServer::AddRoutes(HttpRouter& router, PublicationListener listener) {
-  listener_ = std::move(listener);
+void PublicationServer::AddRoutes(HttpRouter& router, ControllerHooks hooks) {
+  hooks_ = std::move(hooks);
   const auto add_route = [&](const char* method, const char* pattern, auto handler) {
     router.AddRoute(method, pattern, MakeBlockingHandler(std::bind_front(handler, this)),
                     {.bearer_token = context_.route_tokens});
@@ -47,7 +47,7 @@ void PublicationServer::AddRoutes(HttpRouter& router, PublicationListener listen
 
 Status PublicationServer::MarkTakedown(const std::string& title_id, bool is_taken_down) {
   pb::TitleRecord new_record;
-  WL_RETURN_IF_ERROR(context_.store.UpdateRecord(title_id, [&](pb::TitleRecord& record) {
+  WL_RETURN_IF_ERROR(store_.UpdateRecord(title_id, [&](pb::TitleRecord& record) {
     if (record.is_taken_down() != is_taken_down) AdvanceRevision(record);
     record.set_is_taken_down(is_taken_down);
     new_record = record;
@@ -62,6 +62,8 @@ Result<HttpResponse> PublicationServer::GetUploadPlan(const ServerRequest& reque
   const ReplicaPlacement placement = roster.MakePlacement(context_.config);
   for (const std::string& name : placement.SelectOrigins(request.path_parameters[0], SIZE_MAX)) {
     *plan.add_origins() = roster.addresses.at(name);
+    (*plan.mutable_write_tokens_by_origin())[name] =
+        SignOriginToken(context_.secret, OriginTokenKind::kWrite, name);
   }
   plan.set_replica_count(std::clamp(plan.origins_size(), 1, context_.config.catalog.replica_count));
   plan.set_min_replica_count(std::min<size_t>(plan.replica_count(), kMinDurableReplicaCount));
@@ -81,12 +83,23 @@ Result<HttpResponse> PublicationServer::PublishVersion(const ServerRequest& requ
                                QuoteText(title_id));
   }
   WL_RETURN_IF_ERROR(title->VerifyChecksums());
+  WL_RETURN_IF_ERROR(RegisterHolders(version, roster));
   WL_RETURN_IF_ERROR(ChangePublication(title_id, [&](pb::TitleRecord& record) {
     SetCurrentVersion(record, version);
     return Status();
   }));
   spdlog::info("Published {}", DescribeVersion(version.manifest()));
   return MakeEmptyResponse();
+}
+
+Status PublicationServer::RegisterHolders(const pb::VersionRecord& version,
+                                          const OriginRoster& trusted) const {
+  WL_ASSIGN_OR_RETURN(const OriginRoster registered, store_.ReadRoster());
+  for (const std::string& name : version.origins()) {
+    if (registered.addresses.contains(name) || !trusted.addresses.contains(name)) continue;
+    WL_RETURN_IF_ERROR(store_.RegisterOrigin(trusted.addresses.at(name)));
+  }
+  return {};
 }
 
 Result<HttpResponse> PublicationServer::ChangeLabel(const ServerRequest& request) {
@@ -119,7 +132,7 @@ Result<HttpResponse> PublicationServer::RefreshRegistry(const ServerRequest& /*r
 }
 
 Result<HttpResponse> PublicationServer::GetBackup(const ServerRequest& /*request*/) {
-  WL_ASSIGN_OR_RETURN(const pb::StoreBackup backup, ReadBackup(context_.store));
+  WL_ASSIGN_OR_RETURN(const pb::StoreBackup backup, ReadBackup(store_));
   return MakeMessageResponse(backup);
 }
 
@@ -144,7 +157,7 @@ Result<HttpResponse> PublicationServer::RestoreTitles(const std::filesystem::pat
   std::mutex mutex;
   RunInParallel(origins.size(), kInventoryThreadCount, [&](size_t index) {
     const auto& [name, address] = origins[index];
-    const auto inventory = context_.client.FetchInventory(address.internal_url());
+    const auto inventory = context_.client.FetchInventory(address);
     const std::scoped_lock lock(mutex);
     if (inventory) return recovery.AddInventory(name, *inventory);
     errors_by_origin[name] = inventory.error().message;
@@ -154,47 +167,61 @@ Result<HttpResponse> PublicationServer::RestoreTitles(const std::filesystem::pat
                      "no origin has reported the changes since the backup; start one ({}: {})",
                      errors_by_origin.begin()->first, errors_by_origin.begin()->second);
   }
-  WL_ASSIGN_OR_RETURN(pb::RestoreReply reply, recovery.WriteRecords(context_.store, listener_));
+  WL_ASSIGN_OR_RETURN(pb::RestoreReply reply, recovery.WriteRecords(store_, hooks_.on_publication));
   for (const auto& [name, error] : errors_by_origin) reply.add_unreachable_origins(name);
   RefreshControllers();
   return MakeMessageResponse(reply);
 }
 
 Result<OriginRoster> PublicationServer::ReadRoster() const {
-  WL_ASSIGN_OR_RETURN(const OriginRoster roster, context_.store.ReadRoster());
-  return roster.WithConfiguredOrigins(context_.config);
+  WL_ASSIGN_OR_RETURN(const OriginRoster roster, store_.ReadRoster());
+  OriginRoster trusted = SelectTrustedOrigins(roster);
+  if (trusted.addresses.empty() && !context_.config.origins.empty())
+    return MakeError(ErrorCode::kConflict, "every origin is revoked");
+  return trusted;
+}
+
+OriginRoster PublicationServer::SelectTrustedOrigins(const OriginRoster& registered) const {
+  OriginRoster roster = registered.WithConfiguredOrigins(context_.config);
+  std::erase_if(roster.addresses,
+                [&](const auto& entry) { return hooks_.is_revoked(entry.first); });
+  return roster;
 }
 
 Status PublicationServer::ChangePublication(const std::string& title_id,
                                             const std::function<Status(pb::TitleRecord&)>& modify) {
   Status status;
   pb::TitleRecord new_record;
-  WL_RETURN_IF_ERROR(context_.store.UpdateRecord(title_id, [&](pb::TitleRecord& record) {
+  WL_RETURN_IF_ERROR(store_.UpdateRecord(title_id, [&](pb::TitleRecord& record) {
     status = modify(record);
     if (status) AdvanceRevision(record);
     new_record = record;
   }));
   WL_RETURN_IF_ERROR(status);
-  listener_(new_record);
+  hooks_.on_publication(new_record);
   const std::jthread origin_thread([&] { LogOnOrigins(new_record); });
   RefreshControllers();
   return {};
 }
 
 void PublicationServer::LogOnOrigins(const pb::TitleRecord& record) {
-  const OriginRoster roster = updater_.GetRoster().WithConfiguredOrigins(context_.config);
-  std::vector<std::string> urls;
+  const OriginRoster roster = SelectTrustedOrigins(updater_.GetRoster());
+  std::vector<pb::OriginAddress> holders;
   for (const auto& [name, address] : roster.addresses) {
     const auto is_holder = [&](const auto& version) {
       return ListHolders(version).contains(address.name());
     };
-    if (std::ranges::any_of(record.versions(), is_holder)) urls.push_back(address.internal_url());
+    if (std::ranges::any_of(record.versions(), is_holder)) holders.push_back(address);
   }
-  const HttpRequest request{
-      .method = "POST", .target = "/v1/inventory", .body = record.SerializeAsString()};
-  RunInParallel(urls.size(), urls.size(), [&](size_t index) {
+  RunInParallel(holders.size(), holders.size(), [&](size_t index) {
+    const pb::OriginAddress& holder = holders[index];
+    HttpRequest request{
+        .method = "POST", .target = "/v1/inventory", .body = record.SerializeAsString()};
+    request.headers.Add(kWriteTokenHeader,
+                        SignOriginToken(context_.secret, OriginTokenKind::kWrite, holder.name()));
     // The other origins, and one that misses this request, find the change by polling.
-    std::ignore = context_.client.SendRequest(urls[index], request, {.timeout = kRefreshTimeout});
+    std::ignore =
+        context_.client.SendRequest(holder.internal_url(), request, {.timeout = kRefreshTimeout});
   });
 }
 

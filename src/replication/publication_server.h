@@ -1,8 +1,8 @@
 #pragma once
 
 #include "net/http_router.h"
+#include "replication/controller_hooks.h"
 #include "replication/registry_updater.h"
-#include "replication/title_record.h"
 
 namespace wavelength {
 
@@ -10,10 +10,10 @@ namespace wavelength {
 // its arguments must outlive the server that runs the routes.
 class PublicationServer {
  public:
-  PublicationServer(ReplicationContext& context, RegistryUpdater& updater)
-      : context_(context), updater_(updater) {}
+  PublicationServer(ReplicationContext& context, TitleStore store, RegistryUpdater& updater)
+      : context_(context), store_(std::move(store)), updater_(updater) {}
 
-  void AddRoutes(HttpRouter& router, PublicationListener listener);
+  void AddRoutes(HttpRouter& router, ControllerHooks hooks);
 
   // Changes the title's record as a new revision. Blocks.
   Status MarkTakedown(const std::string& title_id, bool is_taken_down);
@@ -29,6 +29,11 @@ class PublicationServer {
   Result<HttpResponse> RestoreTitles(const std::filesystem::path& backup_path);
 
   Result<OriginRoster> ReadRoster() const;
+  // Adds the configured origins to `registered`, and omits the revoked ones.
+  OriginRoster SelectTrustedOrigins(const OriginRoster& registered) const;
+  // An origin can take an upload before it has reached a leader. Unless it is registered, the
+  // report of another origin would erase it from the record.
+  Status RegisterHolders(const pb::VersionRecord& version, const OriginRoster& trusted) const;
   // Applies `modify` to the title's record as a new revision, unless it fails and changes nothing.
   // Returns once the reachable controllers and the title's reachable origins have the record.
   Status ChangePublication(const std::string& title_id,
@@ -39,8 +44,9 @@ class PublicationServer {
   void RefreshControllers();
 
   ReplicationContext& context_;
+  const TitleStore store_;
   RegistryUpdater& updater_;
-  PublicationListener listener_;
+  ControllerHooks hooks_;
 };
 
 }  // namespace wavelength

@@ -40,9 +40,11 @@ Result<pb::VersionRecord> UploadReplicas(ReplicaClient& client, const pb::Upload
   std::vector<std::future<Status>> uploads;
   const auto start_next_upload = [&] {
     if (std::ssize(uploads) == plan.origins_size()) return;
-    const std::string& url = plan.origins(static_cast<int>(uploads.size())).public_url();
-    uploads.push_back(std::async(std::launch::async, &ReplicaClient::UploadVersion, &client, url,
-                                 manifest, directory));
+    const pb::OriginAddress& origin = plan.origins(static_cast<int>(uploads.size()));
+    const auto& tokens = plan.write_tokens_by_origin();
+    const std::string write_token = tokens.contains(origin.name()) ? tokens.at(origin.name()) : "";
+    uploads.push_back(std::async(std::launch::async, &ReplicaClient::UploadVersion, &client,
+                                 origin.public_url(), write_token, manifest, directory));
   };
   for (uint32_t count = 0; count < plan.replica_count(); ++count) start_next_upload();
 

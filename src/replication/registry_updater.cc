@@ -5,12 +5,12 @@
 
 namespace wavelength {
 
-RegistryUpdater::RegistryUpdater(ReplicationContext& context, TitleRegistry& registry,
-                                 TitleList generated_titles)
+RegistryUpdater::RegistryUpdater(ReplicationContext& context, const TitleStore& store,
+                                 TitleRegistry& registry, TitleList generated_titles)
     : context_(context),
       registry_(registry),
       generated_titles_(std::move(generated_titles)),
-      follower_(context.store) {
+      follower_(std::bind_front(&TitleStore::ReadUpdate, store)) {
   PlaceGeneratedTitles({});
 }
 

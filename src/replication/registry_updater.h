@@ -15,7 +15,8 @@ namespace wavelength {
 class RegistryUpdater {
  public:
   // Registers `generated_titles`. The reference arguments must outlive this.
-  RegistryUpdater(ReplicationContext& context, TitleRegistry& registry, TitleList generated_titles);
+  RegistryUpdater(ReplicationContext& context, const TitleStore& store, TitleRegistry& registry,
+                  TitleList generated_titles);
 
   // Applies the newest changes and repairs the cache, and blocks meanwhile. Returns the delay
   // before the next call.

@@ -7,6 +7,7 @@
 #include "base/file.h"
 #include "base/number_text.h"
 #include "catalog/catalog_file.h"
+#include "replication/file_type.h"
 #include "replication/title_manifest.h"
 
 namespace wavelength {
@@ -65,6 +66,7 @@ ReplicaState Replica::GetState(const pb::TitleManifest& manifest) const {
 
 Status WriteReplicaManifest(const fs::path& directory, const pb::TitleManifest& manifest,
                             bool is_durable) {
+  WL_RETURN_IF_ERROR(RemoveIfOtherType(directory / kManifestName, fs::file_type::regular));
   // The manifest must not become durable before the names of the files.
   if (is_durable) WL_RETURN_IF_ERROR(SyncPath(directory));
   return WriteFileAtomically(directory / kManifestName, manifest.SerializeAsString(),
@@ -73,6 +75,7 @@ Status WriteReplicaManifest(const fs::path& directory, const pb::TitleManifest& 
 
 Result<std::shared_ptr<const Replica>> OpenReplica(const fs::path& directory, const Replica* former,
                                                    const DamageListener& on_damage) {
+  WL_RETURN_IF_ERROR(RemoveIfOtherType(directory / kManifestName, fs::file_type::regular));
   WL_ASSIGN_OR_RETURN(const std::string bytes, ReadFile(directory / kManifestName));
   pb::TitleManifest manifest;
   if (!manifest.ParseFromString(bytes) ||

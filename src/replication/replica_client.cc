@@ -3,7 +3,9 @@
 #include <random>
 
 #include "base/number_text.h"
+#include "replication/file_type.h"
 #include "replication/message_body.h"
+#include "replication/replica_tokens.h"
 #include "replication/title_manifest.h"
 #include "replication/title_record.h"
 
@@ -20,22 +22,29 @@ constexpr Bytes kLocalReadSize = 256_KiB;
 
 std::string FormatReplicaPath(uint64_t version) { return "/v1/replicas/" + FormatHexWord(version); }
 
+HttpRequest MakeManifestOffer(const pb::TitleManifest& manifest) {
+  return {.method = "PUT",
+          .target = FormatReplicaPath(manifest.version()),
+          .body = manifest.SerializeAsString()};
+}
+
 }  // namespace
 
-Status ReplicaClient::UploadVersion(const std::string& origin_url,
+Status ReplicaClient::UploadVersion(const std::string& origin_url, const std::string& write_token,
                                     const pb::TitleManifest& manifest,
                                     const std::filesystem::path& directory) {
-  WL_ASSIGN_OR_RETURN(pb::TitleManifest missing, OfferManifest(origin_url, manifest));
+  WL_ASSIGN_OR_RETURN(pb::TitleManifest missing, OfferManifest(origin_url, write_token, manifest));
   for (const pb::TitleFile& file : missing.files()) {
     HttpRequest request{
         .method = "PUT",
         .target = fmt::format("{}/{}?checksum={}", FormatReplicaPath(manifest.version()),
                               file.name(), FormatHexWord(file.checksum()))};
+    request.headers.Add(kWriteTokenHeader, write_token);
     WL_ASSIGN_OR_RETURN(request.file, FileBody::Open(directory / file.name()));
     const Duration timeout = kUploadTimeout + Bytes(file.size_bytes()) / kMinDiskRate;
     WL_RETURN_IF_ERROR(SendRequest(origin_url, request, {.timeout = timeout}));
   }
-  WL_ASSIGN_OR_RETURN(missing, OfferManifest(origin_url, manifest));
+  WL_ASSIGN_OR_RETURN(missing, OfferManifest(origin_url, write_token, manifest));
   if (missing.files().empty()) return {};
   return MakeError(ErrorCode::kUnavailable, "the origin lost the upload of {}",
                    missing.files(0).name());
@@ -59,8 +68,9 @@ Status ReplicaClient::DownloadVersion(const pb::VersionRecord& version,
   });
 
   for (const pb::TitleFile& file : directory.ListMissingFiles(manifest)) {
-    const auto existing =
-        std::make_shared<ReplicaFile>(directory.GetPath(manifest.version()) / file.name(), file);
+    const std::filesystem::path path = directory.GetPath(manifest.version()) / file.name();
+    WL_RETURN_IF_ERROR(RemoveIfOtherType(path, std::filesystem::file_type::regular));
+    const auto existing = std::make_shared<ReplicaFile>(path, file);
     // If only the block checksums are damaged, this corrects them.
     std::ignore = existing->VerifyContents([&](Bytes) { return CheckNotStopping(stop); });
     WL_ASSIGN_OR_RETURN(const IncomingFile incoming, directory.CreateIncomingFile());
@@ -71,15 +81,17 @@ Status ReplicaClient::DownloadVersion(const pb::VersionRecord& version,
   return directory.InstallVersion(manifest);
 }
 
-bool ReplicaClient::HasReplica(const std::string& origin_url, const pb::TitleManifest& manifest) {
-  const Result<pb::TitleManifest> missing = OfferManifest(origin_url, manifest);
+bool ReplicaClient::HasReplica(const pb::OriginAddress& origin, const pb::TitleManifest& manifest) {
+  const Result<HttpResponse> response =
+      SendReadRequest(origin, MakeManifestOffer(manifest), kRequestTimeout);
+  if (!response) return false;
+  const auto missing = ParseMessageBody<pb::TitleManifest>(response->body);
   return missing && missing->files().empty();
 }
 
-Result<pb::OriginInventory> ReplicaClient::FetchInventory(const std::string& origin_url) {
-  WL_ASSIGN_OR_RETURN(
-      const HttpResponse response,
-      SendRequest(origin_url, {.target = "/v1/inventory"}, {.timeout = kInventoryTimeout}));
+Result<pb::OriginInventory> ReplicaClient::FetchInventory(const pb::OriginAddress& origin) {
+  WL_ASSIGN_OR_RETURN(const HttpResponse response,
+                      SendReadRequest(origin, {.target = "/v1/inventory"}, kInventoryTimeout));
   return ParseMessageBody<pb::OriginInventory>(response.body);
 }
 
@@ -91,11 +103,17 @@ Result<HttpResponse> ReplicaClient::SendRequest(const std::string& url, HttpRequ
   return response;
 }
 
+Result<HttpResponse> ReplicaClient::SendReadRequest(const pb::OriginAddress& origin,
+                                                    HttpRequest request, Duration timeout) {
+  request.headers.Add(kReadTokenHeader, get_read_token_(origin));
+  return SendRequest(origin.internal_url(), std::move(request), {.timeout = timeout});
+}
+
 Result<pb::TitleManifest> ReplicaClient::OfferManifest(const std::string& origin_url,
+                                                       const std::string& write_token,
                                                        const pb::TitleManifest& manifest) {
-  const HttpRequest request{.method = "PUT",
-                            .target = FormatReplicaPath(manifest.version()),
-                            .body = manifest.SerializeAsString()};
+  HttpRequest request = MakeManifestOffer(manifest);
+  request.headers.Add(kWriteTokenHeader, write_token);
   WL_ASSIGN_OR_RETURN(const HttpResponse response,
                       SendRequest(origin_url, request, {.timeout = kRequestTimeout}));
   return ParseMessageBody<pb::TitleManifest>(response.body);
@@ -127,8 +145,7 @@ Result<std::string> ReplicaClient::FetchBlock(uint64_t version, const std::strin
       .target = fmt::format("{}/{}?offset={}", FormatReplicaPath(version), name, offset.count())};
   std::string failures;
   for (const pb::OriginAddress*& source : sources) {
-    Result<HttpResponse> block =
-        SendRequest(source->internal_url(), request, {.timeout = kRequestTimeout});
+    Result<HttpResponse> block = SendReadRequest(*source, request, kRequestTimeout);
     if (block && !block->body.empty()) {
       std::swap(source, sources.front());
       return std::move(block->body);

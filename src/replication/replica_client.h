@@ -12,15 +12,21 @@ namespace wavelength {
 // Requests to the /v1/replicas routes of origins. Every method blocks. Thread-safe.
 class ReplicaClient {
  public:
-  ReplicaClient(BearerTokens tokens, std::shared_ptr<const TlsContext> tls)
-      : tokens_(std::move(tokens)), http_(std::move(tls)) {}
+  // Returns this node's token for reading from an origin.
+  using ReadTokenSource = std::function<std::string(const pb::OriginAddress&)>;
+
+  ReplicaClient(BearerTokens tokens, std::shared_ptr<const TlsContext> tls,
+                ReadTokenSource get_read_token = &pb::OriginAddress::read_token)
+      : tokens_(std::move(tokens)),
+        get_read_token_(std::move(get_read_token)),
+        http_(std::move(tls)) {}
 
   const BearerTokens& tokens() const { return tokens_; }
 
   // Sends the files that the origin lacks from `directory`, and returns once its replica is
   // durable.
-  Status UploadVersion(const std::string& origin_url, const pb::TitleManifest& manifest,
-                       const std::filesystem::path& directory);
+  Status UploadVersion(const std::string& origin_url, const std::string& write_token,
+                       const pb::TitleManifest& manifest, const std::filesystem::path& directory);
 
   // Installs or repairs `version` in `directory`. Each block may come from the damaged file that it
   // replaces or from any holder of the version, so no single copy needs to be intact.
@@ -28,17 +34,20 @@ class ReplicaClient {
                          ReplicaDirectory& directory, const std::stop_token& stop = {});
 
   // Whether the origin knows of no damage in its replica.
-  bool HasReplica(const std::string& origin_url, const pb::TitleManifest& manifest);
+  bool HasReplica(const pb::OriginAddress& origin, const pb::TitleManifest& manifest);
 
-  Result<pb::OriginInventory> FetchInventory(const std::string& origin_url);
+  Result<pb::OriginInventory> FetchInventory(const pb::OriginAddress& origin);
 
   // Adds the origins' token to a request that has none. Fails unless the status is 2xx.
   Result<HttpResponse> SendRequest(const std::string& url, HttpRequest request,
                                    const HttpCallOptions& options);
 
  private:
+  Result<HttpResponse> SendReadRequest(const pb::OriginAddress& origin, HttpRequest request,
+                                       Duration timeout);
   // The origin installs the version if it can. Returns the files that it lacks.
   Result<pb::TitleManifest> OfferManifest(const std::string& origin_url,
+                                          const std::string& write_token,
                                           const pb::TitleManifest& manifest);
   // Prefers `local`, and then `sources` in their order.
   Status DownloadFile(uint64_t version, const pb::TitleFile& file,
@@ -50,6 +59,7 @@ class ReplicaClient {
                                  std::span<const pb::OriginAddress*> sources);
 
   const BearerTokens tokens_;
+  const ReadTokenSource get_read_token_;
   HttpClient http_;
 };
 

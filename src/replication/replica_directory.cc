@@ -6,6 +6,7 @@
 #include "base/number_text.h"
 #include "base/parallel_for.h"
 #include "base/quoted_text.h"
+#include "replication/file_type.h"
 #include "replication/title_manifest.h"
 
 namespace wavelength {
@@ -17,6 +18,7 @@ constexpr Duration kIncomingFileRetention = 24h;
 constexpr size_t kLoadThreadCount = 8;
 
 Status RenameFile(const fs::path& source, const fs::path& target) {
+  WL_RETURN_IF_ERROR(RemoveIfOtherType(target, fs::file_type::regular));
   if (::rename(source.c_str(), target.c_str()) == 0) return {};
   return MakeSystemError("rename to " + target.native());
 }
@@ -123,6 +125,7 @@ Status ReplicaDirectory::InstallVersion(const pb::TitleManifest& manifest) {
   CancelExpiry(version);
   const auto former = FindReplica(version);
   if (former && former->GetState(manifest) == ReplicaState::kIntact) return {};
+  WL_RETURN_IF_ERROR(RemoveIfOtherType(GetPath(version), fs::file_type::directory));
   WL_RETURN_IF_ERROR(CreateDirectories(GetPath(version)));
   for (const pb::TitleFile& file : manifest.files()) {
     if (former && former->HasIntactFile(file)) continue;
@@ -141,6 +144,13 @@ Status ReplicaDirectory::InstallVersion(const pb::TitleManifest& manifest) {
   }
   repair_count_ += former != nullptr;
   return {};
+}
+
+bool ReplicaDirectory::RetainIfIntact(const pb::TitleManifest& manifest) {
+  const std::scoped_lock lock(installation_mutex_);
+  if (GetState(manifest) != ReplicaState::kIntact) return false;
+  CancelExpiry(manifest.version());
+  return true;
 }
 
 bool ReplicaDirectory::ScheduleExpiry(uint64_t version, Instant time) {

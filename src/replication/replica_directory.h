@@ -58,6 +58,8 @@ class ReplicaDirectory {
   // that time has come.
   bool ScheduleExpiry(uint64_t version, Instant time);
   void CancelExpiry(uint64_t version);
+  // Returns whether the version is intact, and then cancels its expiry.
+  bool RetainIfIntact(const pb::TitleManifest& manifest);
   Status RemoveIfExpired(uint64_t version);
 
   // Deletes what abandoned transfers left behind.

@@ -93,6 +93,7 @@ Result<std::string> ReplicaFile::ReadContents() {
 }
 
 Status ReplicaFile::VerifyContents(const ReadPacer& pace_read) {
+  WL_RETURN_IF_ERROR(CheckAttributes());  // Opening a FIFO would block.
   WL_ASSIGN_OR_RETURN(const FileDescriptor descriptor, OpenDescriptor());
   WL_RETURN_IF_ERROR(DeriveBlockChecksums(descriptor.get(), pace_read));
   return {};

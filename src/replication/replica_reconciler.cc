@@ -21,7 +21,8 @@ ReplicaReconciler::ReplicaReconciler(ReplicationContext& context, pb::OriginAddr
       origin_(std::move(origin)),
       copier_(copier),
       log_(log),
-      follower_(context.store) {}
+      catalog_(context, origin_.name()),
+      follower_(std::bind_front(&CatalogClient::ReadUpdate, &catalog_)) {}
 
 Duration ReplicaReconciler::RunStep() {
   follower_.EnqueueTitles(context_.directory.TakeChangedTitleIds());
@@ -39,7 +40,7 @@ Status ReplicaReconciler::PollStore() {
     return follower_.roster().addresses.contains(origin_.name());
   };
   if (ReadClock() >= next_registration_time_ || !is_registered()) {
-    WL_RETURN_IF_ERROR(context_.store.RegisterOrigin(origin_));
+    WL_RETURN_IF_ERROR(catalog_.RegisterOrigin(origin_));
     next_registration_time_ = ReadClock() + kRegistrationInterval;
     context_.directory.RemoveStaleIncomingFiles();
   }
@@ -52,12 +53,10 @@ Status ReplicaReconciler::PollStore() {
 bool ReplicaReconciler::ReconcileTitle(const pb::TitleRecord& record) {
   log_.AddRecord(record);
   pb::TitleRecord corrected = record;
-  CorrectRecord(corrected);
+  const pb::ReplicaReport report = MakeReport(record);
+  ApplyReplicaReport(corrected, origin_.name(), report, follower_.roster());
   if (corrected.SerializeAsString() != record.SerializeAsString()) {
-    failures_.CheckStatus(
-        context_.store.UpdateRecord(record.title_id(),
-                                    std::bind_front(&ReplicaReconciler::CorrectRecord, this)),
-        "update a title record");
+    failures_.CheckStatus(catalog_.ReportReplicas(report), "update a title record");
     next_poll_time_ = {};
     return false;
   }
@@ -99,8 +98,7 @@ bool ReplicaReconciler::DeleteAfterRetention(const pb::VersionRecord& version, b
   if (!context_.directory.ScheduleExpiry(manifest.version(), expiry)) return false;
   // A record may list an origin that has just lost its disk.
   const auto confirms_replica = [&](const std::string& name) {
-    return context_.client.HasReplica(follower_.roster().addresses.at(name).internal_url(),
-                                      manifest);
+    return context_.client.HasReplica(follower_.roster().addresses.at(name), manifest);
   };
   if (is_current && !std::ranges::all_of(SelectAssignedOrigins(version), confirms_replica))
     return false;
@@ -110,32 +108,28 @@ bool ReplicaReconciler::DeleteAfterRetention(const pb::VersionRecord& version, b
   return false;  // The record may still list this origin.
 }
 
-void ReplicaReconciler::CorrectRecord(pb::TitleRecord& record) const {
-  // This origin may have been down during a restore.
-  if (const auto newer = log_.FindNewerRecord(record); newer && record.has_restored_revision()) {
-    AdoptRecoveredRecord(record, *newer);
-  }
-  for (pb::VersionRecord& version : *record.mutable_versions()) {
-    CorrectOriginLists(version, version.manifest().version() == record.current_version());
-  }
-  EraseDeletedVersions(record);
-}
-
-void ReplicaReconciler::CorrectOriginLists(pb::VersionRecord& version, bool is_current) const {
-  ReplicaState state = context_.directory.GetState(version.manifest());
-  if (state != ReplicaState::kAbsent && is_current && IsSurplus(version))
-    state = ReplicaState::kAbsent;
-  const bool is_held = state != ReplicaState::kAbsent;
-  const auto correct_list = [&](auto& list, bool includes_this_origin) {
-    std::set<std::string> names(list.begin(), list.end());
-    std::erase_if(names, [&](const std::string& name) {
-      return name == origin_.name() || (is_held && !follower_.roster().addresses.contains(name));
-    });
-    if (includes_this_origin) names.insert(origin_.name());
-    list.Assign(names.begin(), names.end());
+pb::ReplicaReport ReplicaReconciler::MakeReport(const pb::TitleRecord& record) const {
+  pb::ReplicaReport report;
+  report.set_title_id(record.title_id());
+  const auto add_replicas = [&](const pb::TitleRecord& source, uint64_t current_version) {
+    for (const pb::VersionRecord& version : source.versions()) {
+      const uint64_t number = version.manifest().version();
+      ReplicaState state = context_.directory.GetState(version.manifest());
+      if (state != ReplicaState::kAbsent && number == current_version && IsSurplus(version))
+        state = ReplicaState::kAbsent;
+      pb::ReplicaReport::Replica& replica = (*report.mutable_replicas_by_version())[number];
+      replica.set_has_intact_media(state > ReplicaState::kMediaDamaged);
+      replica.set_is_damaged(state != ReplicaState::kAbsent && state != ReplicaState::kIntact);
+    }
   };
-  correct_list(*version.mutable_origins(), state > ReplicaState::kMediaDamaged);
-  correct_list(*version.mutable_damaged_origins(), is_held && state != ReplicaState::kIntact);
+  // This origin may have been down during a restore.
+  const auto newer = record.has_restored_revision() ? log_.FindNewerRecord(record) : std::nullopt;
+  add_replicas(record, newer ? newer->current_version() : record.current_version());
+  if (newer) {
+    add_replicas(*newer, newer->current_version());
+    *report.mutable_recovered_record() = *newer;
+  }
+  return report;
 }
 
 std::vector<std::string> ReplicaReconciler::SelectAssignedOrigins(

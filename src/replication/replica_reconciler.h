@@ -1,5 +1,6 @@
 #pragma once
 
+#include "replication/catalog_client.h"
 #include "replication/publication_log.h"
 #include "replication/replica_copier.h"
 #include "replication/replication_context.h"
@@ -17,7 +18,7 @@ class ReplicaReconciler {
   ReplicaReconciler(ReplicationContext& context, pb::OriginAddress origin, ReplicaCopier& copier,
                     PublicationLog& log);
 
-  // Blocks on the store. Returns the delay before the next call.
+  // Blocks on a controller. Returns the delay before the next call.
   Duration RunStep();
 
  private:
@@ -27,9 +28,8 @@ class ReplicaReconciler {
   bool ReconcileVersion(const pb::VersionRecord& version, bool is_current);
   bool DeleteAfterRetention(const pb::VersionRecord& version, bool is_current);
 
-  // Applies what this origin knows better than the store.
-  void CorrectRecord(pb::TitleRecord& record) const;
-  void CorrectOriginLists(pb::VersionRecord& version, bool is_current) const;
+  // What this origin knows better than the store.
+  pb::ReplicaReport MakeReport(const pb::TitleRecord& record) const;
   std::vector<std::string> SelectAssignedOrigins(const pb::VersionRecord& version) const;
   // Whether the version is assigned to other origins, which all have it intact. A drained origin
   // keeps its replicas, because the drain may be undone.
@@ -39,6 +39,7 @@ class ReplicaReconciler {
   const pb::OriginAddress origin_;
   ReplicaCopier& copier_;
   PublicationLog& log_;
+  CatalogClient catalog_;
   TitleFollower follower_;
   ReplicaPlacement placement_;
   Instant next_poll_time_;

@@ -25,14 +25,19 @@ Result<uint64_t> ParseFilePath(const ServerRequest& request) {
 
 }  // namespace
 
-ReplicaServer::ReplicaServer(ReplicaDirectory& directory, PublicationLog& log, Rate egress)
-    : directory_(directory),
+ReplicaServer::ReplicaServer(ReplicationContext& context, PublicationLog& log,
+                             const OriginConfig& origin)
+    : context_(context),
+      origin_name_(origin.name),
+      directory_(context.directory),
       log_(log),
-      min_copy_rate_(std::max(egress.ScaleBy(kMinEgressFraction), 100_kbps)) {
-  SetUnreservedEgress(egress);
+      min_copy_rate_(std::max(origin.egress.ScaleBy(kMinEgressFraction), 100_kbps)) {
+  SetUnreservedEgress(origin.egress);
 }
 
-void ReplicaServer::AddRoutes(HttpRouter& router, const BearerTokens& tokens) {
+void ReplicaServer::AddRoutes(HttpRouter& router, RevocationCheck is_revoked) {
+  is_revoked_ = std::move(is_revoked);
+  const BearerTokens& tokens = context_.route_tokens;
   const auto add_route = [&](const char* method, const char* pattern, auto handler) {
     router.AddRoute(method, pattern, MakeBlockingHandler(std::bind_front(handler, this)),
                     {.bearer_token = tokens});
@@ -52,10 +57,34 @@ void ReplicaServer::SetUnreservedEgress(Rate rate) {
   copy_rate_ = std::max(rate.ScaleBy(kUnreservedEgressFraction), min_copy_rate_);
 }
 
+Status ReplicaServer::AuthorizeRead(const ServerRequest& request) const {
+  const std::optional<std::string> reader =
+      VerifyReadToken(context_.secret, origin_name_, request.headers.Get(kReadTokenHeader));
+  if ((reader && !is_revoked_(*reader)) || AuthorizeWrite(request)) return {};
+  return MakeError(ErrorCode::kPermissionDenied,
+                   "the request lacks a {} of {} for a node that is not revoked", kReadTokenHeader,
+                   origin_name_);
+}
+
+Status ReplicaServer::AuthorizeWrite(const ServerRequest& request) const {
+  // The route has accepted the bearer token, so any other than the shared one is the operator's.
+  if (!IsSharedReplicaToken(context_.secret, GetBearerToken(request)) ||
+      VerifyOriginToken(context_.secret, OriginTokenKind::kWrite, origin_name_,
+                        request.headers.Get(kWriteTokenHeader))) {
+    return {};
+  }
+  return MakeError(ErrorCode::kPermissionDenied,
+                   "the request lacks the {} of {}; use the `ingest` command of this release",
+                   kWriteTokenHeader, origin_name_);
+}
+
 Result<HttpResponse> ReplicaServer::InstallReplica(const ServerRequest& request) {
+  WL_RETURN_IF_ERROR(AuthorizeRead(request));
   WL_ASSIGN_OR_RETURN(const auto manifest, ParseMessageBody<pb::TitleManifest>(request.body));
   WL_RETURN_IF_ERROR(ValidateManifest(manifest));
   pb::TitleManifest missing;
+  if (directory_.RetainIfIntact(manifest)) return MakeMessageResponse(missing);
+  WL_RETURN_IF_ERROR(AuthorizeWrite(request));
   for (const pb::TitleFile& file : directory_.ListMissingFiles(manifest))
     *missing.add_files() = file;
   if (missing.files().empty()) WL_RETURN_IF_ERROR(directory_.InstallVersion(manifest));
@@ -63,6 +92,7 @@ Result<HttpResponse> ReplicaServer::InstallReplica(const ServerRequest& request)
 }
 
 Task<Result<HttpResponse>> ReplicaServer::ReceiveFile(ServerRequest& request) {
+  WL_CO_RETURN_IF_ERROR(AuthorizeWrite(request));
   WL_CO_ASSIGN_OR_RETURN(const uint64_t version, ParseFilePath(request));
   WL_CO_ASSIGN_OR_RETURN(const uint64_t checksum,
                          ParseHash(FindQueryParameter(request.target, "checksum").value_or("")));
@@ -81,6 +111,7 @@ Task<Result<HttpResponse>> ReplicaServer::ReceiveFile(ServerRequest& request) {
 }
 
 Result<HttpResponse> ReplicaServer::SendBlock(const ServerRequest& request) {
+  WL_RETURN_IF_ERROR(AuthorizeRead(request));
   WL_ASSIGN_OR_RETURN(const uint64_t version, ParseFilePath(request));
   WL_ASSIGN_OR_RETURN(const auto requested_offset, FindIntegerParameter(request.target, "offset"));
   const std::string& name = request.path_parameters[1];
@@ -99,7 +130,8 @@ Result<HttpResponse> ReplicaServer::SendBlock(const ServerRequest& request) {
   return MakeTextResponse(kBinaryContentType, std::string(range.bytes));
 }
 
-Result<HttpResponse> ReplicaServer::GetInventory(const ServerRequest& /*request*/) {
+Result<HttpResponse> ReplicaServer::GetInventory(const ServerRequest& request) {
+  WL_RETURN_IF_ERROR(AuthorizeRead(request));
   pb::OriginInventory inventory;
   log_.CopyRecords(inventory);
   for (const auto& replica : directory_.ListReplicas()) {
@@ -111,6 +143,7 @@ Result<HttpResponse> ReplicaServer::GetInventory(const ServerRequest& /*request*
 }
 
 Result<HttpResponse> ReplicaServer::LogRecord(const ServerRequest& request) {
+  WL_RETURN_IF_ERROR(AuthorizeWrite(request));
   WL_ASSIGN_OR_RETURN(const auto record, ParseMessageBody<pb::TitleRecord>(request.body));
   log_.AddRecord(record);
   WL_RETURN_IF_ERROR(log_.Sync());

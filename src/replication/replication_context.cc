@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "catalog/catalog_file.h"
-#include "replication/replica_tokens.h"
+#include "net/node_settings.h"
 
 namespace wavelength {
 
@@ -14,10 +14,16 @@ Result<std::unique_ptr<ReplicationContext>> ReplicationContext::Create(const Clu
                       config.IsControlPlaneNode(node.name)
                           ? BearerTokens::LoadFile(config.operator_token_file)
                           : replica_tokens);
-  WL_ASSIGN_OR_RETURN(const EtcdEndpoints endpoints, LoadEtcdEndpoints(config));
+  WL_ASSIGN_OR_RETURN(const NodeCredentials credentials, LoadNodeCredentials(config, node.name));
+  ReplicaClient::ReadTokenSource get_read_token = &pb::OriginAddress::read_token;
+  if (config.IsControlPlaneNode(node.name)) {
+    get_read_token = [secret = credentials.cluster_secret, reader = node.name](const auto& origin) {
+      return SignReadToken(secret, origin.name(), reader);
+    };
+  }
   std::unique_ptr<ReplicationContext> context(new ReplicationContext{
-      config, route_tokens, TitleStore(EtcdClient(endpoints)),
-      ReplicaClient(replica_tokens, endpoints.tls),
+      config, route_tokens, credentials.cluster_secret,
+      ReplicaClient(replica_tokens, credentials.tls, get_read_token),
       ReplicaDirectory(
           node.data_directory,
           /*is_durable=*/FindConfigEntry(config.origins, "origin", node.name).has_value())});

@@ -5,7 +5,7 @@
 #include "base/cluster_config.h"
 #include "replication/replica_client.h"
 #include "replication/replica_directory.h"
-#include "replication/title_store.h"
+#include "replication/replica_tokens.h"
 
 namespace wavelength {
 
@@ -21,7 +21,7 @@ struct ReplicationContext {
   const ClusterConfig config;
   // Of the node's own routes: a controller's operator tokens, or an origin's replica tokens.
   const BearerTokens route_tokens;
-  const TitleStore store;
+  const ClusterSecret secret;
   ReplicaClient client;
   ReplicaDirectory directory;
 };

@@ -59,7 +59,8 @@ Result<pb::StoreBackup> ReadBackup(const TitleStore& store) {
   pb::StoreBackup backup;
   for (const pb::TitleRecord& record : changes.records) {
     const pb::VersionRecord* current = FindVersion(record, record.current_version());
-    if (current) (*backup.add_titles() = *current).set_revision(record.revision());
+    if (current && !record.is_taken_down())
+      (*backup.add_titles() = *current).set_revision(record.revision());
   }
   return backup;
 }

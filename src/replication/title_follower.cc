@@ -9,11 +9,12 @@ constexpr Duration kRetryDelay = 1s;
 }  // namespace
 
 Status TitleFollower::PollStore() {
-  WL_ASSIGN_OR_RETURN(TitleChanges changes, store_.ReadChanges(change_count_));
-  // Read second, so that it includes each origin that registered before it changed a record.
-  WL_ASSIGN_OR_RETURN(OriginRoster roster, store_.ReadRoster());
-  change_count_ = changes.change_count;
-  for (pb::TitleRecord& record : changes.records) {
+  WL_ASSIGN_OR_RETURN(pb::CatalogUpdate update, ReadAllPages(read_page_, change_count_));
+  OriginRoster roster;
+  for (const pb::OriginAddress& origin : update.origins()) roster.addresses[origin.name()] = origin;
+  roster.drained_names.insert(update.drained_origins().begin(), update.drained_origins().end());
+  change_count_ = update.change_count();
+  for (pb::TitleRecord& record : *update.mutable_records()) {
     Entry& entry = entries_[record.title_id()];
     entry.record = std::move(record);
     EnqueueEntry(entry, /*is_urgent=*/true);
@@ -40,15 +41,15 @@ void TitleFollower::ProcessQueue(const Handler& handler) {
       entry = queue_.front();
       entry->is_queued = false;
       queue_.pop_front();
-    } else if (!deferred_.empty() && deferred_.front().first <= start) {
-      entry = deferred_.front().second;
-      entry->is_deferred = false;
-      deferred_.pop_front();
+    } else if (!retries_.empty() && retries_.front().first <= start) {
+      entry = retries_.front().second;
+      entry->awaits_retry = false;
+      retries_.pop_front();
     } else {
       return;
     }
-    if (!handler(entry->record) && !std::exchange(entry->is_deferred, true)) {
-      deferred_.emplace_back(ReadClock() + kRetryDelay, entry);
+    if (!handler(entry->record) && !std::exchange(entry->awaits_retry, true)) {
+      retries_.emplace_back(ReadClock() + kRetryDelay, entry);
     }
   }
 }

@@ -15,7 +15,7 @@ class TitleFollower {
   // Brings the node in line with a record. Returns false to be called again after a delay.
   using Handler = std::function<bool(const pb::TitleRecord&)>;
 
-  explicit TitleFollower(TitleStore store) : store_(std::move(store)) {}
+  explicit TitleFollower(CatalogPageReader read_page) : read_page_(std::move(read_page)) {}
 
   // Reads the store. Queues the changed records first, and all others if the origins have changed.
   Status PollStore();
@@ -33,17 +33,17 @@ class TitleFollower {
   struct Entry {
     pb::TitleRecord record;
     bool is_queued = false;
-    bool is_deferred = false;
+    bool awaits_retry = false;
   };
 
   void EnqueueEntry(Entry& entry, bool is_urgent);
 
-  const TitleStore store_;
+  const CatalogPageReader read_page_;
   std::optional<uint64_t> change_count_;
   OriginRoster roster_;
   std::unordered_map<std::string, Entry> entries_;  // By title ID. Never erased.
   std::deque<Entry*> queue_;
-  std::deque<std::pair<Instant, Entry*>> deferred_;  // By the time of the next attempt.
+  std::deque<std::pair<Instant, Entry*>> retries_;  // By the time of the next attempt.
 };
 
 }  // namespace wavelength

@@ -71,6 +71,30 @@ bool AdoptRecoveredRecord(pb::TitleRecord& record, const pb::TitleRecord& recove
   return true;
 }
 
+void ApplyReplicaReport(pb::TitleRecord& record, const std::string& origin,
+                        const pb::ReplicaReport& report, const OriginRoster& roster) {
+  if (record.has_restored_revision() && report.recovered_record().title_id() == record.title_id()) {
+    AdoptRecoveredRecord(record, report.recovered_record());
+  }
+  for (pb::VersionRecord& version : *record.mutable_versions()) {
+    const auto entry = report.replicas_by_version().find(GetVersionNumber(version));
+    if (entry == report.replicas_by_version().end()) continue;
+    const pb::ReplicaReport::Replica& replica = entry->second;
+    const bool is_held = replica.has_intact_media() || replica.is_damaged();
+    const auto correct_list = [&](auto& list, bool includes_origin) {
+      std::set<std::string> names(list.begin(), list.end());
+      std::erase_if(names, [&](const std::string& name) {
+        return name == origin || (is_held && !roster.addresses.contains(name));
+      });
+      if (includes_origin) names.insert(origin);
+      list.Assign(names.begin(), names.end());
+    };
+    correct_list(*version.mutable_origins(), replica.has_intact_media());
+    correct_list(*version.mutable_damaged_origins(), replica.is_damaged());
+  }
+  EraseDeletedVersions(record);
+}
+
 void EraseDeletedVersions(pb::TitleRecord& record) {
   auto& versions = *record.mutable_versions();
   const auto is_deleted = [&](const pb::VersionRecord& version) {

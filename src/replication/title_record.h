@@ -6,6 +6,7 @@
 
 #include "base/result.h"
 #include "protocol/title.pb.h"
+#include "replication/origin_roster.h"
 
 // Operations on the record of one title.
 namespace wavelength {
@@ -34,6 +35,11 @@ void AdvanceRevision(pb::TitleRecord& record);
 // and keeps its versions as retired ones. An empty record is always replaced. A title that was
 // taken down becomes a removed one. Returns whether it was.
 bool AdoptRecoveredRecord(pb::TitleRecord& record, const pb::TitleRecord& recovered);
+
+// Lists `origin` in the versions that `report` names as it says, and changes the entry of another
+// origin only to erase one that `roster` lacks from a version that `origin` holds.
+void ApplyReplicaReport(pb::TitleRecord& record, const std::string& origin,
+                        const pb::ReplicaReport& report, const OriginRoster& roster);
 
 // Erases the retired versions that no origin holds.
 void EraseDeletedVersions(pb::TitleRecord& record);

@@ -40,16 +40,35 @@ Result<ChangeCount> ReadChangeCount(const EtcdClient& etcd) {
   return ChangeCount{value, page.entries[0].revision, page.store_revision};
 }
 
+template <typename Message>
+Status ParseEntry(const EtcdEntry& entry, Message& message) {
+  if (message.ParseFromString(entry.value)) return {};
+  return MakeError(ErrorCode::kDataLoss, "etcd key {} has a malformed value", QuoteText(entry.key));
+}
+
 }  // namespace
+
+Result<pb::CatalogUpdate> ReadAllPages(const CatalogPageReader& read_page,
+                                       std::optional<uint64_t> change_count) {
+  pb::CatalogQuery query;
+  if (change_count) query.set_change_count(*change_count);
+  WL_ASSIGN_OR_RETURN(pb::CatalogUpdate update, read_page(query));
+  query.clear_change_count();
+  while (!update.next_title_id().empty()) {
+    query.set_first_title_id(std::exchange(*update.mutable_next_title_id(), ""));
+    WL_ASSIGN_OR_RETURN(pb::CatalogUpdate page, read_page(query));
+    // With the first page's count, the next call returns each record that has changed meanwhile.
+    page.clear_change_count();
+    update.MergeFrom(page);
+  }
+  return update;
+}
 
 template <typename Message>
 Result<std::vector<Message>> TitleStore::ReadMessages(const EtcdQuery& query) const {
   std::vector<Message> messages;
-  WL_RETURN_IF_ERROR(RunBlocking(etcd_.VisitEntries(query, [&](EtcdEntry entry) -> Status {
-    if (messages.emplace_back().ParseFromString(entry.value)) return {};
-    return MakeError(ErrorCode::kDataLoss, "etcd key {} has a malformed value",
-                     QuoteText(entry.key));
-  })));
+  WL_RETURN_IF_ERROR(RunBlocking(etcd_.VisitEntries(
+      query, [&](const EtcdEntry& entry) { return ParseEntry(entry, messages.emplace_back()); })));
   return messages;
 }
 
@@ -102,19 +121,49 @@ Status TitleStore::TryUpdateRecords(const std::set<std::string>& title_ids,
 }
 
 Result<TitleChanges> TitleStore::ReadChanges(std::optional<uint64_t> change_count) const {
+  WL_ASSIGN_OR_RETURN(
+      const pb::CatalogUpdate update,
+      ReadAllPages(std::bind_front(&TitleStore::ReadRecordPage, this), change_count));
+  return TitleChanges{{update.records().begin(), update.records().end()}, update.change_count()};
+}
+
+Result<pb::CatalogUpdate> TitleStore::ReadUpdate(const pb::CatalogQuery& query) const {
+  WL_ASSIGN_OR_RETURN(pb::CatalogUpdate update, ReadRecordPage(query));
+  if (!update.next_title_id().empty()) return update;
+  // Read last, so that it includes each origin that registered before it changed a record.
+  WL_ASSIGN_OR_RETURN(const OriginRoster roster, ReadRoster());
+  for (const auto& [name, address] : roster.addresses) *update.add_origins() = address;
+  for (const std::string& name : roster.drained_names) update.add_drained_origins(name);
+  return update;
+}
+
+Result<pb::CatalogUpdate> TitleStore::ReadRecordPage(const pb::CatalogQuery& query) const {
   WL_ASSIGN_OR_RETURN(const ChangeCount count, ReadChangeCount(etcd_));
-  if (change_count == count.value) return TitleChanges{.change_count = count.value};
-  // Reading all records can outlast etcd's history, so it uses no fixed revision. The next call
-  // returns each record that changed meanwhile.
-  EtcdQuery query{.keys = EtcdKeyRange::FromPrefix(kRecordPrefix), .timeout = kPageTimeout};
-  if (change_count && *change_count < count.value &&
-      count.value - *change_count <= kRetainedChangeCount) {
-    query.keys = {FormatChangeKey(*change_count), FormatChangeKey(count.value)};
-    query.revision = count.store_revision;
+  pb::CatalogUpdate update;
+  update.set_change_count(count.value);
+  const bool has_all_changes = query.has_change_count() && query.change_count() <= count.value &&
+                               count.value - query.change_count() <= kRetainedChangeCount;
+  if (has_all_changes && query.change_count() == count.value) return update;
+  // Reading all records can outlast etcd's history, so it uses no fixed revision.
+  EtcdQuery range{.keys = EtcdKeyRange::FromPrefix(kRecordPrefix), .timeout = kPageTimeout};
+  range.keys.begin += query.first_title_id();
+  if (has_all_changes) {
+    range.keys = {FormatChangeKey(query.change_count()), FormatChangeKey(count.value)};
+    range.revision = count.store_revision;
   }
-  WL_ASSIGN_OR_RETURN(auto records, ReadMessages<pb::TitleRecord>(query));
-  for (const pb::TitleRecord& record : records) WL_RETURN_IF_ERROR(CheckRecordFormat(record));
-  return TitleChanges{std::move(records), count.value};
+  const auto add_record = [&](const EtcdEntry& entry) -> Status {
+    pb::TitleRecord& record = *update.add_records();
+    WL_RETURN_IF_ERROR(ParseEntry(entry, record));
+    return CheckRecordFormat(record);
+  };
+  if (has_all_changes) {
+    WL_RETURN_IF_ERROR(RunBlocking(etcd_.VisitEntries(range, add_record)));
+    return update;
+  }
+  WL_ASSIGN_OR_RETURN(const EtcdPage page, RunBlocking(etcd_.ReadPage(range)));
+  for (const EtcdEntry& entry : page.entries) WL_RETURN_IF_ERROR(add_record(entry));
+  if (page.has_more) update.set_next_title_id(update.records().rbegin()->title_id() + '\0');
+  return update;
 }
 
 Status TitleStore::RegisterOrigin(const pb::OriginAddress& origin) const {

@@ -17,6 +17,12 @@ struct TitleChanges {
   uint64_t change_count = 0;             // The argument of the next ReadChanges.
 };
 
+using CatalogPageReader = std::function<Result<pb::CatalogUpdate>(const pb::CatalogQuery&)>;
+
+// Merges the pages of the records written after the first `change_count` changes.
+Result<pb::CatalogUpdate> ReadAllPages(const CatalogPageReader& read_page,
+                                       std::optional<uint64_t> change_count);
+
 // The title records and origin registrations in etcd; see docs/store.md. Every method blocks.
 // Thread-safe; copies share their connections.
 class TitleStore {
@@ -39,6 +45,9 @@ class TitleStore {
   // too far in the past.
   Result<TitleChanges> ReadChanges(std::optional<uint64_t> change_count) const;
 
+  // One page of the same changes. The last page also has the roster.
+  Result<pb::CatalogUpdate> ReadUpdate(const pb::CatalogQuery& query) const;
+
   // A registration that is not repeated expires after 30 minutes; the other origins then replace
   // that origin's replicas.
   Status RegisterOrigin(const pb::OriginAddress& origin) const;
@@ -47,6 +56,7 @@ class TitleStore {
   Status SetDrainedOrigins(const pb::DrainedOrigins& origins) const;
 
  private:
+  Result<pb::CatalogUpdate> ReadRecordPage(const pb::CatalogQuery& query) const;
   Status TryUpdateRecords(const std::set<std::string>& title_ids,
                           const RecordModifier& modify) const;
   template <typename Message>

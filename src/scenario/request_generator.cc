@@ -34,7 +34,7 @@ class WeightedSampler {
 struct ViewerSession {
   ViewerRequest request;
   Random random;
-  Duration end_time;  // It leaves then, or has by then played the longest title to its end.
+  Duration end_time;  // When the viewer leaves, or at the latest finishes the longest title.
   std::optional<ViewerAction> end_action;
   Duration pause_duration{};  // If `request` is a pause.
 

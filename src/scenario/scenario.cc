@@ -46,6 +46,10 @@ void MapTopology(TomlMapper& table, ScenarioTopology& topology) {
 void MapLink(TomlMapper& table, ScenarioLink& link) {
   MapDeclaredLink(table, link);
   table.MapOptional("declared", link.is_declared);
+  table.MapOptional("relays", link.relays);
+  if (link.is_declared && !link.relays.empty()) {
+    table.RejectValue("relays", "requires declared = false, because a cluster declares regions");
+  }
 }
 
 void MapRoundTrip(TomlMapper& table, std::string_view key, Duration& round_trip) {
@@ -87,15 +91,15 @@ void MapScenario(TomlMapper& table, Scenario& scenario) {
   });
 }
 
-Status ValidateLoad(const Scenario& scenario) {
+Status ValidateLoad(const Scenario& scenario, std::string_view region_count_name) {
   if (!scenario.load) return {};
   if (scenario.catalog.title_count == 0) {
     return MakeInvalidArgument("catalog.title_count = 0: a [load] table needs at least one title");
   }
   const auto weight_count = std::ssize(scenario.load->region_weights);
   if (weight_count != 0 && weight_count != scenario.topology.region_count) {
-    return MakeInvalidArgument("load.region_weights has {} values, but topology.region_count = {}",
-                               weight_count, scenario.topology.region_count);
+    return MakeInvalidArgument("load.region_weights has {} values, but {} = {}", weight_count,
+                               region_count_name, scenario.topology.region_count);
   }
   for (const PremiereModel& premiere : scenario.load->premieres) {
     if (premiere.title_index < scenario.catalog.title_count) continue;
@@ -115,13 +119,18 @@ Status ValidateLinksAndFaults(const Scenario& scenario) {
   return {};
 }
 
-}  // namespace
-
-Result<Scenario> ParseScenario(std::string_view text, const std::filesystem::path& base_directory) {
+Result<Scenario> ParseTables(std::string_view text, const std::filesystem::path& base_directory) {
   Scenario scenario;
   WL_RETURN_IF_ERROR(
       ParseToml(text, base_directory, [&](TomlMapper& root) { MapScenario(root, scenario); }));
-  WL_RETURN_IF_ERROR(ValidateLoad(scenario));
+  return scenario;
+}
+
+}  // namespace
+
+Result<Scenario> ParseScenario(std::string_view text, const std::filesystem::path& base_directory) {
+  WL_ASSIGN_OR_RETURN(Scenario scenario, ParseTables(text, base_directory));
+  WL_RETURN_IF_ERROR(ValidateLoad(scenario, "topology.region_count"));
   WL_RETURN_IF_ERROR(ValidateLinksAndFaults(scenario));
   std::ranges::stable_sort(scenario.faults, {}, &Fault::time);
   return scenario;
@@ -129,6 +138,16 @@ Result<Scenario> ParseScenario(std::string_view text, const std::filesystem::pat
 
 Result<Scenario> LoadScenario(const std::filesystem::path& path) {
   return LoadTomlFile(path, ParseScenario);
+}
+
+Result<Scenario> LoadScenarioForCluster(const std::filesystem::path& path,
+                                        const ClusterConfig& cluster) {
+  WL_ASSIGN_OR_RETURN(Scenario scenario, LoadTomlFile(path, ParseTables));
+  scenario.topology.region_count = static_cast<int>(cluster.regions.size());
+  scenario.byte_scale = cluster.byte_scale;
+  const Status status = ValidateLoad(scenario, "the cluster's region count");
+  if (!status) return status.error().WithContext(path.string());
+  return scenario;
 }
 
 }  // namespace wavelength

@@ -64,5 +64,9 @@ struct Scenario {
 // Parses and validates a scenario. It does not open the requests file or the traces.
 Result<Scenario> LoadScenario(const std::filesystem::path& path);
 Result<Scenario> ParseScenario(std::string_view text, const std::filesystem::path& base_directory);
+// The same for a run on `cluster`, whose regions and byte_scale replace the scenario's. Its Nth
+// region stands for region-N. The scenario's links and faults are not validated.
+Result<Scenario> LoadScenarioForCluster(const std::filesystem::path& path,
+                                        const ClusterConfig& cluster);
 
 }  // namespace wavelength

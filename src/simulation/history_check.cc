@@ -31,7 +31,7 @@ std::vector<ViolationKind> ListExcusedKinds(const SimulationPlan& plan) {
 
 // Several failures can hide a viewer and its relay from the controller, which cannot be told from a
 // viewer that has vanished.
-void ExcuseHiddenViewers(const DurableLog& log, History& history) {
+void IgnoreUnreachableViewers(const DurableLog& log, History& history) {
   for (ViewerEvent& event : history.viewer_events) {
     if (event.kind != ViewerEventKind::kLost) continue;
     const auto is_recent = [&](const NodeFailure& failure) {
@@ -103,7 +103,7 @@ HistoryReport CheckRecordedHistory(const SimulationPlan& plan, History history,
     // Simulated controllers get the true time as their Unix time.
     history.shard_logs[batch->shard()].push_back({Duration(batch->unix_time_us()), batch});
   }
-  if (plan.has_overlapping_faults) ExcuseHiddenViewers(world.log, history);
+  if (plan.has_overlapping_faults) IgnoreUnreachableViewers(world.log, history);
   HistoryReport report = CheckHistory(std::move(history));
   for (std::string& description : report.violations.ListDescriptions(ListExcusedKinds(plan))) {
     world.violations.push_back(std::move(description));

@@ -34,6 +34,7 @@ class PlanGenerator {
     DrawSlowParts();
     scenario_.network =
         network.value_or(kNetworkProfiles.at(random_.DrawIndex(kNetworkProfiles.size())).profile);
+    scenario_.admission.min_relays_for_floor_backups = ChooseOption({3, 10});
     return std::move(plan_);
   }
 

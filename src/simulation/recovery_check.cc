@@ -70,8 +70,10 @@ std::string CheckLedgerIsEmpty(const ShardStatus& status,
     const pb::Path& path = fill->reservation().path();
     filling_nodes.insert({path.relay(), path.origin(), path.backup_origin()});
   }
-  if (status.stream_count != fill_count)
-    return fmt::format("the ledger has {} streams", status.stream_count);
+  if (status.stream_count != 0 || status.cache_fill_count != fill_count) {
+    return fmt::format("the ledger has {} streams and {} cache fills", status.stream_count,
+                       status.cache_fill_count);
+  }
   for (const NodeStatus& node : status.nodes) {
     for (const ResourceStatus& resource : node.resources) {
       const bool is_last_hop =
@@ -174,9 +176,14 @@ void CheckRecovery(SimulatedWorld& world) {
   RequireWithin(world, kMaxStartupDelay,
                 [&] { return StopPlayingViewers(world, /*permits_startup=*/false); });
   // A viewer that vanishes while it is queued has no reservation to release until it is admitted.
-  RequireWithin(world, world.cluster.admission.default_queue_wait,
-                [&] { return CheckQueueIsEmpty(world); });
-  RequireWithin(world, kReleaseTimeout, [&] { return CheckClusterIsEmpty(world); });
+  // Its play can also reach the leader, and the queue, after it has left.
+  const auto has_queued_stream = [&] { return !CheckQueueIsEmpty(world).empty(); };
+  do {
+    RequireWithin(world, world.cluster.admission.default_queue_wait,
+                  [&] { return CheckQueueIsEmpty(world); });
+    RequireWithin(world, kReleaseTimeout,
+                  [&] { return has_queued_stream() ? "" : CheckClusterIsEmpty(world); });
+  } while (has_queued_stream() && world.violations.empty());
   for (uint32_t index = 0; index < world.cluster.regions.size(); ++index) {
     RequireNewViewerPlays(world, index);
   }

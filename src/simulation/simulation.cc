@@ -86,6 +86,10 @@ Result<SimulationResult> RunSimulation(const SimulationPlan& plan, std::FILE* tr
 
   faults.RepairAll();
   CheckRecovery(world);
+  // A stock player names no rendition, so only its relay or the log can resolve a switch.
+  if (!plan.has_overlapping_faults && world.unresolved_stock_player_count > 0) {
+    world.ReportViolation("a stock player lost its stream: switch_unresolved");
+  }
   return SummarizeWorld(world, std::move(report));
 }
 

@@ -108,6 +108,7 @@ class CapacityRun {
     pb::StreamRequest message;
     message.set_region(cluster_.regions[request.region_index].name);
     message.set_client_buffer_bytes(request.buffer_size.count());
+    message.set_awaits_burst(true);
     message.set_position_us(ConvertPosition(*viewer.title, request).count());
     if (!report_.first_bottleneck) FindBottleneck(id, placed, message);
     const PlanOutcome outcome =
@@ -281,21 +282,6 @@ class CapacityRun {
 };
 
 }  // namespace
-
-Status AdaptScenarioToCluster(const ClusterConfig& cluster, Scenario& scenario) {
-  if (cluster.origins.empty() || cluster.relays.empty()) {
-    return MakeInvalidArgument("expected at least one [[origin]] and one [[relay]]");
-  }
-  const size_t weight_count = scenario.load ? scenario.load->region_weights.size() : 0;
-  if (weight_count != 0 && weight_count != cluster.regions.size()) {
-    return MakeInvalidArgument(
-        "it has {} regions, but the scenario's load.region_weights has {} values",
-        cluster.regions.size(), weight_count);
-  }
-  scenario.topology.region_count = static_cast<int>(cluster.regions.size());
-  scenario.byte_scale = cluster.byte_scale;
-  return {};
-}
 
 Result<CapacityReport> PlanCapacity(const Scenario& scenario, const ClusterConfig& cluster,
                                     const TitleList& titles,

@@ -10,9 +10,6 @@ namespace wavelength {
 
 using ProgressReporter = std::function<void(size_t finished_step_count, size_t step_count)>;
 
-// Gives `scenario` the regions and byte_scale of `cluster`, whose Nth region stands for region-N.
-Status AdaptScenarioToCluster(const ClusterConfig& cluster, Scenario& scenario);
-
 // Runs the scenario's requests through one real Planner on a virtual clock. Every decision takes
 // effect at once, every link has its configured capacity, and the scenario's faults are ignored.
 // `cluster` supplies the network and the admission settings. `titles` is the scenario's catalog, in

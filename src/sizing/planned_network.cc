@@ -44,14 +44,10 @@ NodeIndex PlannedNetwork::AddNode(NodeDescription node, Rate egress_wire_rate,
 void PlannedNetwork::AddSharedLink(const ClusterConfig& cluster, SharedLinkIndex index) {
   const SharedLink& link = cluster.declared_links[index];
   SharedLinkDescription description{.name = link.name, .budget = MakeConfiguredBudget(*link.rate)};
-  NodeIndex node = 0;
-  for (const OriginConfig& origin : cluster.origins) {
-    if (link.ContainsOrigin(origin.name)) description.origins.push_back(node);
-    ++node;
-  }
-  for (const RelayConfig& relay : cluster.relays) {
-    if (link.ContainsRegion(relay.region)) description.relays.push_back(node);
-    ++node;
+  const SharedLinkNodes nodes = cluster.ListLinkNodes(link);
+  description.origins.assign(nodes.origin_indexes.begin(), nodes.origin_indexes.end());
+  for (const size_t relay_index : nodes.relay_indexes) {
+    description.relays.push_back(cluster.origins.size() + relay_index);
   }
   planner_.SetSharedLink(index, description, LedgerTime());
   ResourceClassUsage& sums = classes_.emplace_back(ResourceClassUsage{link.name}).sums;

@@ -162,6 +162,22 @@ size_t KeyframeTable::FindAtOrAfterOffset(Bytes offset) const {
   return std::min(offsets_.CountAtMost(offset.count() - 1), size());
 }
 
+// A frame starts at most the deficit below the constant rate, and ends at most the excess above it.
+FrameEnd KeyframeTable::EstimateFrameEnd(Bytes offset) const {
+  // Few frames but keyframes exceed this multiple of their entry's mean.
+  constexpr int kLargeToMeanFrameSizeRatio = 2;
+  const size_t entry = std::max<size_t>(FindAtOrAfterOffset(offset + 1_B), 1) - 1;
+  const Keyframe from = (*this)[entry];
+  const Keyframe to = (*this)[entry + 1];
+  const int64_t excess = excesses_[GetBlockIndex(entry, 1)];
+  const Bytes max_offset =
+      std::min(offset + ScaleInterval(from, to, excess + deficits_[entry]).offset, to.offset);
+  const Bytes max_keyframe_end = from.offset + ScaleInterval(from, to, excess).offset;
+  const Bytes large_frame_size = (to.offset - from.offset) * kLargeToMeanFrameSizeRatio /
+                                 std::max(to.frame_index - from.frame_index, 1U);
+  return {std::min(std::max(max_keyframe_end, offset + large_frame_size), max_offset), max_offset};
+}
+
 void KeyframeTable::AppendMaxDecodedBytes(const KeyframeRange& range, Polyline& polyline) const {
   size_t entry = range.begin_index;
   for (Keyframe from = (*this)[entry]; entry < range.end_index && from.time <= range.horizon;) {

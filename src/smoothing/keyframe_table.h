@@ -14,6 +14,12 @@ struct Keyframe {
   bool operator==(const Keyframe&) const = default;
 };
 
+// The offset that follows a frame's last byte.
+struct FrameEnd {
+  Bytes expected_offset;  // Sufficient for a keyframe, and for most other frames.
+  Bytes max_offset;       // Sufficient for every frame.
+};
+
 // Consecutive entries of a KeyframeTable, as part of a stream.
 struct KeyframeRange {
   size_t reference_index = 0;  // The entry that is being played; at most begin_index.
@@ -58,6 +64,9 @@ class KeyframeTable {
   size_t FindAtOrBeforeTime(Duration time) const;
   // The first entry whose offset is at least `offset`; size() if there is none.
   size_t FindAtOrAfterOffset(Bytes offset) const;
+
+  // Where the frame that contains the byte at `offset` ends. The last entry applies past the end.
+  FrameEnd EstimateFrameEnd(Bytes offset) const;
 
   // Append points that are never below, and never above, the bytes decoded by their time. The upper
   // bound takes a logarithmic number of points: it gets coarser away from range.reference_index.

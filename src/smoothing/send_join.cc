@@ -28,9 +28,11 @@ constexpr int kDeferralRecoveryFactor = 2;
 constexpr Duration kPrefetchMargin = 500ms;
 
 // Lowers `upper` for SendJoinRequest::limits_prefetch, unless `lower` needs more than that.
-Polyline LimitPrefetch(const Polyline& decoded, Duration buffered_time, PolylineView lower,
+// The bytes that are already sent last until `buffer_end_time`.
+Polyline LimitPrefetch(const Polyline& decoded, Duration buffer_end_time, PolylineView lower,
                        const Polyline& upper) {
-  const Duration lead = std::max(buffered_time, kFullGuardTime) + kPrefetchMargin;
+  const Duration lead =
+      std::max(buffer_end_time - lower.front().time, kFullGuardTime) + kPrefetchMargin;
   const Polyline limit = ClipPolyline(ShiftPolyline(decoded, -lead, 0_B), lower.front().time);
   return IsNeverAbove(lower, limit) ? ComputeLowerEnvelope(upper, limit) : upper;
 }
@@ -65,7 +67,9 @@ class SendJoiner {
     TruncateLowerBound(lower, meeting_point);
     std::optional<Polyline> upper = BuildUpperBound(std::move(stored), lower);
     if (!upper) return std::nullopt;
-    if (request_.limits_prefetch) upper = LimitPrefetch(decoded, buffered_time, lower, *upper);
+    if (request_.limits_prefetch) {
+      upper = LimitPrefetch(decoded, playout_time_ + buffered_time, lower, *upper);
+    }
     if (request_.deferral.duration > 0us) upper = ApplyDeferral(lower, *std::move(upper));
 
     const Duration delay =
@@ -138,13 +142,12 @@ class SendJoiner {
     // A ramp that started exactly at the stream's position would force the prefix to follow the
     // next burst of frames.
     const Duration retained_time = buffered_time - std::min(buffered_time / 2, kMinGuardTime);
-    // A running clock leaves only the rest of its startup delay to reach least_time.
-    const Duration min_guard_time =
-        request_.is_clock_running
-            ? std::min(retained_time + (playout_time_ - clock_) / 2, least_time)
-            : least_time;
     const Duration full_delay = AddMargin(kDefaultStartupDelay);
     const Duration delay = std::min(ComputePreferredDelay(buffered_time), full_delay);
+    // A running clock leaves only the rest of its startup delay to reach least_time. Nothing is
+    // played meanwhile, so the video's own rate adds `delay` to the buffer.
+    const Duration min_guard_time =
+        request_.is_clock_running ? std::min(retained_time + delay, least_time) : least_time;
     const Duration max_initial_time =
         std::clamp(request_.guard_time_before_switch.value_or(target), least_time, target);
     const Duration initial_time = std::clamp(retained_time, min_guard_time, max_initial_time);

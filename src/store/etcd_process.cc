@@ -1,5 +1,6 @@
 #include "store/etcd_process.h"
 
+#include "base/quoted_text.h"
 #include "store/etcd_credentials.h"
 #include "store/etcd_gateway.h"
 
@@ -75,6 +76,20 @@ Result<ChildProcess> StartEtcdProcess(const ClusterConfig& config, const StoreCo
   return ChildProcess::Start(
       {.arguments = BuildArguments(config, store, bootstrap),
        .environment = {"ETCD_EXPERIMENTAL_BACKEND_BBOLT_FREELIST_TYPE=map"}});
+}
+
+// The supervisor reads etcd's write-ahead log and passes an experimental flag, and a minor release
+// may change either.
+Status CheckEtcdVersion() {
+  const Result<std::string> output = RunProcess({.arguments = {"etcd", "--version"}});
+  if (!output) return output.error().WithContext("the package etcd-server is required");
+  const std::string first_line = output->substr(0, output->find('\n'));
+  for (const std::string_view prefix : {"etcd Version: 3.4.", "etcd Version: 3.5."}) {
+    if (first_line.starts_with(prefix)) return {};
+  }
+  return MakeInvalidArgument(
+      "the store needs etcd 3.4 or 3.5 first in PATH, but `etcd --version` prints {}",
+      QuoteText(first_line));
 }
 
 }  // namespace wavelength

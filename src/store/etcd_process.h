@@ -26,4 +26,7 @@ std::filesystem::path GetEtcdDirectory(const StoreConfig& store);
 Result<ChildProcess> StartEtcdProcess(const ClusterConfig& config, const StoreConfig& store,
                                       const EtcdBootstrap& bootstrap);
 
+// Fails unless the etcd in PATH has a version that the supervisor supports.
+Status CheckEtcdVersion();
+
 }  // namespace wavelength

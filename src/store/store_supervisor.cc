@@ -74,9 +74,7 @@ Result<std::unique_ptr<StoreSupervisor>> StoreSupervisor::Start(const ClusterCon
                                                                 std::string_view name,
                                                                 bool trusts_disk) {
   WL_ASSIGN_OR_RETURN(const StoreConfig* store, FindConfigEntry(config.stores, "store", name));
-  if (const auto version = RunProcess({.arguments = {"etcd", "--version"}}); !version) {
-    return version.error().WithContext("the package etcd-server is required");
-  }
+  WL_RETURN_IF_ERROR(CheckEtcdVersion());
   WL_ASSIGN_OR_RETURN(const NodeCredentials credentials, LoadNodeCredentials(config, name));
   WL_ASSIGN_OR_RETURN(FileDescriptor lock, LockDataDirectory(store->data_directory));
   std::unique_ptr<StoreSupervisor> supervisor(new StoreSupervisor(config, *store, credentials.tls));

@@ -143,6 +143,10 @@ Status RunCluster(const UpOptions& options, const Scenario& scenario, const Clus
 }  // namespace
 
 Status RunUp(const UpOptions& options) {
+  FileDescriptor state_lock;
+  if (!options.state_directory.empty()) {
+    WL_ASSIGN_OR_RETURN(state_lock, LockStateDirectory(options.state_directory));
+  }
   Scenario scenario{.catalog = {.title_count = 0}};
   if (!options.scenario_file.empty()) {
     WL_ASSIGN_OR_RETURN(scenario, LoadScenario(options.scenario_file));

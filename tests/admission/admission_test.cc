@@ -5,6 +5,8 @@ namespace {
 
 using AdmissionTest = PolicyTest;
 INSTANTIATE_TEST_SUITE_P(Policies, AdmissionTest, ListPolicies());
+INSTANTIATE_TEST_SUITE_P(RemainingPeak, AdmissionTest,
+                         testing::Values(AdmissionPolicy::kRemainingPeak));
 
 TEST_P(AdmissionTest, PlansAProtectedStreamToTheEndOfItsTitle) {
   TestNetwork network({MakeConfig()});
@@ -115,6 +117,37 @@ TEST_P(AdmissionTest, NeverRefusesASeekOrAResumeOnAFullLink) {
               std::nullopt);
   }
   EXPECT_TRUE(ReferenceLedger(network).SurvivesAnyFailure());
+}
+
+TEST(MassPauseTest, NewStreamsLeaveCapacityForPromptResumes) {
+  TestNetwork network(
+      {.admission = {.max_cache_fraction = 0}, .relay_count = 1, .relay_egress = 400_Mbps});
+  ReachFullLoad(network);
+  std::vector<StreamId> ids = network.FindStreamsInState(pb::STREAM_ADMITTED);
+  ids.resize(ids.size() / 2);
+  for (const StreamId id : ids) {
+    network.ConfirmOutcome(network.planner.PauseStream(network.ReportProgress(id), network.now));
+  }
+  ReachFullLoad(network);
+  for (const StreamId id : ids) {
+    network.ConfirmOutcome(network.planner.ContinueStream(
+        network.planner.EstimateProgress(id, network.now), {}, network.now));
+    EXPECT_LT(network.planner.SummarizeStream(id).startup_delay, 1500ms);
+  }
+}
+
+TEST(RemainingPeakTest, ReleasesEachPeakOnceItHasPassed) {
+  TestNetwork network({.admission = {.policy = AdmissionPolicy::kRemainingPeak}, .relay_count = 1});
+  network.PlayTitle(0, network.MakeRequest());
+  const ResourceId egress{network.GetRelay(0), ResourceKind::kEgress};
+  std::vector<int64_t> rates;
+  for (Duration time = 20s; time < GetTestTitles()[0]->duration() - 40s; time += 20s) {
+    network.now += 20s;
+    rates.push_back(network.planner.GetUsage(egress, network.now).reserved);
+    EXPECT_NEAR(rates.back(), ReferenceLedger(network).ComputeLoads(network.now)[egress], 2000);
+  }
+  EXPECT_TRUE(std::ranges::is_sorted(rates, std::greater()));
+  EXPECT_LT(rates.back(), rates.front());
 }
 
 TEST(RelayBufferTest, IsTradedAgainstOriginRate) {

@@ -224,5 +224,14 @@ TEST(CacheTest, KeepsTheOriginFloorOfAStreamThatIsPausedAheadOfTheFill) {
   EXPECT_EQ(network.log.at(1).fetch_floor_bps(), 0);
 }
 
+TEST(CacheTest, FillsThatWaitForOtherFillsDoNotCloseTheOriginsToViewers) {
+  TestNetwork network({.relay_count = 20, .origin_egress = 20_Mbps});
+  network.planner.SetTitlePinned(network.titles[0], true);
+  network.RunFor(2s);
+  const PlanOutcome outcome = network.PlayTitle(1, network.MakeRequest());
+  const auto* refusal = std::get_if<Refusal>(&outcome);
+  EXPECT_THAT(refusal ? refusal->detail : "", testing::Not(testing::HasSubstr("cache_fill")));
+}
+
 }  // namespace
 }  // namespace wavelength

@@ -48,6 +48,48 @@ TEST_P(FailoverTest, KeepsEveryRenditionWhenARelayOfAFullRegionGoesSilent) {
   }
 }
 
+TEST_P(FailoverTest, FloorBackupsTradeDowngradesForViewers) {
+  for (TestNetworkOptions options : std::vector<TestNetworkOptions>{
+           {.admission = MakeConfig(), .relay_count = 4, .relay_egress = 100_Mbps},
+           {.admission = MakeConfig(), .relay_ingress = 150_Mbps}}) {
+    TestNetwork full_backup_network(options);
+    ReachFullLoad(full_backup_network);
+    options.admission.min_relays_for_floor_backups = 3;
+    TestNetwork network(options);
+    ReachFullLoad(network);
+    EXPECT_GT(network.log.size(), full_backup_network.log.size() * 11 / 10);
+    EXPECT_TRUE(ReferenceLedger(network).SurvivesAnyFailure());
+
+    const NodeIndex relay = network.GetRelay(0);
+    const LedgerTime failure_time = std::exchange(network.now, network.now + kRelaySilenceTimeout);
+    for (const StreamId id : network.FindStreamsOn(relay)) {
+      const PlanOutcome outcome = FailOver(network, id, failure_time);
+      EXPECT_EQ(std::get<StreamChange>(outcome).clock_mode, pb::CLOCK_RUNNING);
+    }
+    network.SetAvailability(relay, NodeAvailability::kDown);
+    network.RunFor(300ms);
+    EXPECT_THAT(network.FindStreamsOn(relay), IsEmpty());
+    EXPECT_THAT(network.FindDowngradedStreams(), testing::Not(IsEmpty()));
+    EXPECT_THAT(network.FindStreamsInState(pb::STREAM_SUSPENDED), IsEmpty());
+    EXPECT_TRUE(ReferenceLedger(network).FitsCapacity());
+  }
+}
+
+TEST_P(FailoverTest, TwoActiveRelaysOfALargeRegionHaveFullBackups) {
+  TestNetworkOptions options{.admission = MakeConfig(), .relay_count = 4};
+  options.admission.min_relays_for_floor_backups = 4;
+  TestNetwork network(options);
+  const auto gets_floor_backup = [&] {
+    const StreamId id =
+        std::get<StreamChange>(network.PlayTitle(0, network.MakeRequest())).stream_id;
+    return network.log.at(id).has_floor_backup();
+  };
+  network.SetAvailability(network.GetRelay(0), NodeAvailability::kDown);
+  EXPECT_TRUE(gets_floor_backup());
+  network.SetAvailability(network.GetRelay(1), NodeAvailability::kDraining);
+  EXPECT_FALSE(gets_floor_backup());
+}
+
 TEST_P(FailoverTest, LaggingStreamsLeaveTheBackupCapacityOfLaterFailovers) {
   for (const Rate rate : {30_Mbps, 50_Mbps, 100_Mbps, 200_Mbps}) {
     TestNetwork network({.admission = MakeConfig(), .relay_count = 2, .relay_egress = rate});
@@ -79,6 +121,21 @@ TEST_P(FailoverTest, YoungStreamsOfAFullRegionNeitherRunLateNorRestartSlowly) {
   }
 }
 
+TEST_P(FailoverTest, StalledStreamsOfAFullRegionRestartWithinTheFailoverBound) {
+  TestNetwork network({.admission = MakeConfig(), .relay_count = 2, .relay_egress = 100_Mbps});
+  network.SaturateLinks();
+  network.RunFor(4s);
+  const LedgerTime failure_time = std::exchange(network.now, network.now + kMaxFailoverLag - 1ms);
+  const NodeIndex relay = network.GetRelay(0);
+  for (const StreamId id : network.FindStreamsOn(relay)) {
+    StreamProgress progress = network.planner.EstimateProgress(id, failure_time);
+    *progress.clock += network.now - failure_time;
+    progress.is_clock_running = false;
+    network.ConfirmOutcome(network.planner.ContinueStream(progress, relay, network.now));
+    EXPECT_LE(Duration(network.log[id].startup_delay_us()), 1450ms);
+  }
+}
+
 TEST_P(FailoverTest, ResumesFromAFailedRelayLeaveTheBackupCapacityOfPlayingStreams) {
   TestNetwork network({.admission = MakeConfig(), .relay_count = 2, .relay_egress = 100_Mbps});
   const NodeIndex relay = network.GetRelay(0);
@@ -103,6 +160,27 @@ TEST_P(FailoverTest, ResumesFromAFailedRelayLeaveTheBackupCapacityOfPlayingStrea
   }
   EXPECT_THAT(network.FindStreamsOn(relay), IsEmpty());
   EXPECT_TRUE(ReferenceLedger(network).FitsCapacity());
+}
+
+TEST_P(FailoverTest, OtherStreamsMakeRoomForAFailoverThatNoProbeHasMeasured) {
+  TestNetwork network({.admission = MakeConfig(), .relay_count = 2, .relay_egress = 200_Mbps});
+  ReachFullLoad(network);
+  Planner& planner = network.planner;
+  const NodeIndex relay = network.GetRelay(0);
+  const NodeIndex backup = network.GetRelay(1);
+  network.nodes[backup].egress.measured = planner.GetPeakLoad({backup}, network.now);
+  planner.SetNode(backup, network.nodes[backup], network.now);
+  const std::vector<StreamId> ids{network.FindStreamsOn(relay).front()};
+  ASSERT_TRUE(std::holds_alternative<StreamChange>(
+      planner.ContinueStream(planner.EstimateProgress(ids[0], network.now), relay, network.now)));
+  const auto is_logged_after = [&](Duration delay) {
+    network.now += delay;
+    network.RunBackgroundChanges();
+    return planner.SelectChangesToLog(ids, network.now) == ids;
+  };
+  for (int count = 0; count < 3; ++count) ASSERT_FALSE(is_logged_after(50ms));
+  EXPECT_TRUE(is_logged_after(50ms));
+  EXPECT_THAT(network.FindStreamsInState(pb::STREAM_SUSPENDED), IsEmpty());
 }
 
 TEST(PathLoadTest, RelayBufferThatAnUnloggedChangeReleasesIsHeld) {
@@ -169,6 +247,35 @@ TEST_P(FailoverTest, ProtectedStreamRestartsPromptlyEvenIfItsBackupIsFull) {
   EXPECT_THAT(network.planner.SelectChangesToLog({&id, 1}, network.now), IsEmpty());
 }
 
+// The client keeps playing if the restart's delay is less than its buffered video.
+TEST_P(FailoverTest, RestartOfAPlayingClientKeepsGuardTimeForItsEarlierClock) {
+  TestNetwork network({.admission = MakeConfig(), .relay_count = 2, .relay_egress = 100_Mbps});
+  network.SaturateLinks();
+  network.RunFor(2500ms);
+  const LedgerTime failure_time = std::exchange(network.now, network.now + 900ms);
+  Planner& planner = network.planner;
+  const ResourceId backup{network.GetRelay(1), ResourceKind::kEgress};
+  network.SetLimit(backup, Rate(planner.GetUsage(backup, network.now).floor_sum) + 2_Mbps);
+  int restart_count = 0;
+  for (const StreamId id : network.FindStreamsOn(network.GetRelay(0))) {
+    StreamProgress progress = planner.EstimateProgress(id, failure_time);
+    *progress.clock += network.now - failure_time;
+    const Duration buffered_time = planner.EstimateBufferedTime(progress, network.now);
+    const PlanOutcome outcome = planner.ContinueStream(progress, network.GetRelay(0), network.now);
+    const auto* change = std::get_if<StreamChange>(&outcome);
+    if (change == nullptr) continue;
+    if (change->clock_mode == pb::CLOCK_STARTS_ON_CONNECT && buffered_time > kMinGuardTime) {
+      ++restart_count;
+      for (LedgerTime time = network.now + 5s; time < network.now + 30s; time += 500ms) {
+        ASSERT_GT(planner.EstimateBufferedTime(planner.EstimateProgress(id, time), time),
+                  buffered_time);
+      }
+    }
+    planner.AbortChange(id, network.now);
+  }
+  EXPECT_GT(restart_count, 0);
+}
+
 TEST_P(FailoverTest, DoesNotAdvanceTheClockOfAViewerThatReportsOnlyItsOffset) {
   for (Duration age = 300ms; age < 60s; age += age / 4) {
     TestNetwork network({.admission = MakeConfig()});
@@ -182,6 +289,40 @@ TEST_P(FailoverTest, DoesNotAdvanceTheClockOfAViewerThatReportsOnlyItsOffset) {
     ASSERT_NE(network.planner.SummarizeStream(1).path->relay, relay);
     EXPECT_GE(network.log[1].clock_origin_us(), clock_origin_us) << "age " << ToSeconds(age);
   }
+}
+
+TEST_P(FailoverTest, StatesTheFirstFrameOfAViewerThatIsAheadOfItsSchedule) {
+  TestNetwork network({.admission = MakeConfig(), .relay_count = 2, .relay_egress = 200_Mbps});
+  ReachFullLoad(network);
+  Planner& planner = network.planner;
+  const NodeIndex relay = network.GetRelay(0);
+  const StreamId id = network.FindStreamsOn(relay).front();
+  StreamProgress progress = planner.EstimateProgress(id, network.now);
+  progress.acknowledged_offset = progress.sent_offset =
+      planner.EstimateProgress(id, network.now + 400ms).sent_offset;
+  StreamChange change =
+      std::get<StreamChange>(planner.ContinueStream(progress, relay, network.now));
+  EXPECT_EQ(change.viewer_offset, progress.acknowledged_offset);
+  pb::StreamPlan plan;
+  planner.WritePlan(change, plan);
+  change.viewer_offset = Bytes(plan.max_first_frame_end_offset());
+  planner.WritePlan(change, plan = {});
+  EXPECT_GT(Bytes(plan.first_frame_end_offset()), change.viewer_offset);
+}
+
+TEST_P(FailoverTest, StatesTheFirstFrameOfAViewerThatIsAboutToStart) {
+  TestNetwork network({.admission = MakeConfig(), .relay_count = 2});
+  network.PlayTitle(0, network.MakeRequest());
+  Planner& planner = network.planner;
+  StreamProgress progress = planner.EstimateProgress(1, network.now + 4s);
+  progress.clock = 0s;
+  progress.is_clock_running = false;
+  const NodeIndex relay = planner.SummarizeStream(1).path->relay;
+  pb::StreamPlan plan;
+  planner.WritePlan(std::get<StreamChange>(planner.ContinueStream(progress, relay, network.now)),
+                    plan);
+  ASSERT_EQ(planner.SummarizeStream(1).startup_delay, 0s);
+  EXPECT_GT(Bytes(plan.first_frame_end_offset()), progress.acknowledged_offset);
 }
 
 TEST_P(FailoverTest, GivesALeadToAViewerThatReconnectsToTheSameRelay) {
@@ -232,7 +373,7 @@ TEST(DelayedSendTest, StatesTheGuardTimeThatRemainsAtASwitch) {
   position.clock = keyframe.time - 4s;
   position.clock_origin = 0s;
   position = SwitchRendition(stream, position, 3).value();
-  stream.reservation = DraftJoinedSend({}, ledger, stream, position, kDowngradeOptions).value();
+  stream.reservation = DraftJoinedSend(ledger, stream, position, kDowngradeOptions).value();
   position.clock += kAmpleBufferSilenceTimeout;
   EXPECT_LT(DraftDelayedSend(stream, position, 0s)->initial_guard.guard_time,
             EstimateBufferedTime(stream.ladder, position) - 300ms);

@@ -62,7 +62,7 @@ TEST_P(LedgerWorkerTest, BoundsCoverTheExactLoadOfEveryReservation) {
     for (const LoadKind kind : {kSend, kFetch, kBuffer}) {
       EXPECT_GE(bounds[kind], load.GetPrimary(kind).peaks.FindPeak());
     }
-    for (const LoadKind kind : {kBackupSend, kBackupFetch, kBackupBuffer, kRefetch}) {
+    for (const LoadKind kind : {kBackupSend, kBackupFloor, kBackupFetch, kBackupBuffer, kRefetch}) {
       EXPECT_GE(bounds[kind], load.GetBackup(kind).FindPeak());
     }
   }

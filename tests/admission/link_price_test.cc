@@ -11,7 +11,7 @@ class LinkPriceTest : public testing::Test {
  protected:
   // The schedule sends 1 Mb/s, except for 3 Mb/s from 160 s to 192 s.
   LinkPriceTest() {
-    ledger_.SetCapacity(kLink.node, {.egress = {1_Gbps, 1_Gbps}});
+    ledger_.SetNode(kLink.node, {.egress = {1_Gbps, 1_Gbps}});
     const Polyline points{
         {0s, 0_B}, {160s, 1_Mbps * 160s}, {192s, 1_Mbps * 256s}, {2000s, 1_Mbps * 2064s}};
     StoredSchedule::Encode(4_MiB, 3_Mbps, points, words_);

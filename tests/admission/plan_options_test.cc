@@ -116,10 +116,58 @@ TEST(PlanOptionsTest, NoChangeRaisesTheLoadOfASaturatedLink) {
   network.planner.SetSharedLink(0, network.links[0], network.now);
   const Rate former_peak = network.planner.GetPeakLoad(link, network.now);
   EXPECT_EQ(GetRefusalReason(network.PlayTitle(0, network.MakeRequest())),
-            RefusalReason::kNoCapacity);
+            RefusalReason::kUnmeasured);
   EXPECT_FALSE(
       GetRefusalReason(network.ConfirmOutcome(network.planner.SeekStream(1, 200s, network.now))));
   EXPECT_LE(network.planner.GetPeakLoad(link, network.now), former_peak);
+}
+
+TEST(PlanOptionsTest, AStalledViewerAwaitsTheProbeOfASaturatedLinkInsteadOfALongStartup) {
+  int wait_count = 0;
+  for (size_t title_index = 0; title_index < GetTestTitles().size(); ++title_index) {
+    TestNetwork network({});
+    network.AddSharedLink(10_Gbps);
+    network.PlayTitle(title_index, network.MakeRequest());
+    network.now += 20s;
+    StreamProgress progress = network.planner.EstimateProgress(1, network.now);
+    progress.is_clock_running = false;
+    *progress.clock += network.planner.EstimateBufferedTime(progress, network.now);
+    const auto reconnect = [&](bool is_saturated) {
+      network.links[0].budget->is_saturated = is_saturated;
+      network.planner.SetSharedLink(0, network.links[0], network.now);
+      return GetRefusalReason(
+          network.ConfirmOutcome(network.planner.ContinueStream(progress, {}, network.now)));
+    };
+    if (const auto reason = reconnect(/*is_saturated=*/true)) {
+      ASSERT_EQ(reason, RefusalReason::kUnmeasured);
+      ASSERT_FALSE(reconnect(/*is_saturated=*/false));
+      ++wait_count;
+    }
+    EXPECT_LE(network.planner.SummarizeStream(1).startup_delay, 1450ms) << title_index;
+  }
+  EXPECT_GT(wait_count, 0);
+}
+
+TEST(PlanOptionsTest, AFailoverDuringALongStartupAwaitsNoProbeOfASaturatedLink) {
+  int long_startup_count = 0;
+  for (size_t title_index = 0; title_index < GetTestTitles().size(); ++title_index) {
+    TestNetwork network({});
+    Planner& planner = network.planner;
+    network.AddSharedLink(10_Gbps);
+    network.PlayTitle(title_index, network.MakeRequest());
+    network.ConfirmOutcome(planner.PauseStream(network.ReportProgress(1), network.now));
+    network.links[0].budget->is_saturated = true;
+    planner.SetSharedLink(0, network.links[0], network.now);
+    network.ConfirmOutcome(planner.SeekStream(1, 200s, network.now));
+    network.now += 100ms;
+    StreamProgress progress = planner.EstimateProgress(1, network.now + 200ms);
+    progress.clock = planner.SummarizeStream(1).first_frame_time;
+    progress.is_clock_running = false;
+    const NodeIndex relay = planner.SummarizeStream(1).path->relay;
+    if (GetRefusalReason(planner.ContinueStream(progress, relay, network.now))) continue;
+    long_startup_count += planner.SummarizeStream(1).startup_delay > 1450ms;
+  }
+  EXPECT_GT(long_startup_count, 0);
 }
 
 }  // namespace

@@ -28,6 +28,13 @@ TEST_F(QueueTest, RefusesIfTheForecastExceedsMaxWait) {
   EXPECT_NEAR(ToSeconds(refusal.retry_after), 22, 3);
 }
 
+TEST_F(QueueTest, QueuesARequestForStreamsThatEndWithinSeconds) {
+  network.RunFor(16s);
+  do {
+    ASSERT_FALSE(GetRefusalReason(PlayWithMaxWait(12s)));
+  } while (GetState(network.last_id) != pb::STREAM_QUEUED);
+}
+
 TEST_F(QueueTest, RefusesPastItsBound) {
   PlayWithMaxWait(60s);
   PlayWithMaxWait(60s);
@@ -59,6 +66,74 @@ TEST_F(QueueTest, AnswersBeforeTheDeadline) {
   network.RunFor(network.planner.SummarizeStream(id).queue_deadline - network.now - 500ms);
   EXPECT_EQ(network.history.back().cause, pb::CAUSE_QUEUE_TIMEOUT);
   EXPECT_FALSE(network.log.contains(id));
+}
+
+class BurstTest : public testing::Test {
+ protected:
+  // Requests three times what the relays carry, evenly within `duration`.
+  static void RequestPlays(TestNetwork& network, Duration duration) {
+    constexpr int kBatchCount = 100;
+    for (int batch = 0; batch < kBatchCount; ++batch) {
+      for (int i = 0; i < 12; ++i) {
+        const pb::StreamRequest request =
+            network.MakeRequest(FromSeconds(network.random.DrawUniform(0, 100)));
+        network.ConfirmOutcome(network.planner.AdmitStream(++network.last_id, network.titles[i],
+                                                           request, 30s, network.now, 0,
+                                                           /*queues_for_probe=*/true));
+      }
+      network.RunFor(duration / kBatchCount);
+    }
+  }
+
+  void ExpectAsManyViewersAsARamp() {
+    TestNetwork ramp(burst_.options);
+    RequestPlays(ramp, 20s);
+    ramp.RunFor(10s);
+    burst_.RunFor(30s);
+    EXPECT_GE(burst_.FindStreamsInState(pb::STREAM_ADMITTED).size(),
+              ramp.FindStreamsInState(pb::STREAM_ADMITTED).size() * 97 / 100);
+  }
+
+  void SetLinkBudget(const LinkBudget& budget) {
+    if (burst_.links.empty()) burst_.AddSharedLink(std::nullopt);
+    burst_.links[0].budget = budget;
+    burst_.planner.SetSharedLink(0, burst_.links[0], burst_.now);
+  }
+
+  TestNetwork burst_{{.admission = {.max_cache_fraction = 0}, .relay_ingress = 300_Mbps}};
+};
+
+TEST_F(BurstTest, QueuesWhatFitsOnceTheStartupsHaveEnded) {
+  RequestPlays(burst_, 0s);
+  ExpectAsManyViewersAsARamp();
+}
+
+TEST_F(BurstTest, QueuesForAProbeOnlyWhatTheLimitsCanCarry) {
+  SetLinkBudget({.measured = 10_Mbps, .limit = 10_Gbps});
+  RequestPlays(burst_, 0s);
+  EXPECT_LT(burst_.log.size(), burst_.last_id / 2);
+  burst_.RunFor(2s);
+  EXPECT_GT(burst_.planner.GetDemand(ResourceId::ForSharedLink(0), burst_.now), 800_Mbps);
+
+  SetLinkBudget({.measured = 10_Gbps, .limit = 10_Gbps});
+  ExpectAsManyViewersAsARamp();
+}
+
+TEST_F(BurstTest, LaterPlaysDoNotTakeWhatAProbeHasMeasuredForIt) {
+  SetLinkBudget({.measured = 10_Mbps, .limit = 10_Gbps});
+  RequestPlays(burst_, 0s);
+  SetLinkBudget({.measured = 10_Gbps, .limit = 10_Gbps});
+  EXPECT_EQ(GetRefusalReason(burst_.PlayTitle(0, burst_.MakeRequest())),
+            RefusalReason::kNoCapacity);
+}
+
+TEST_F(BurstTest, AwaitsTheProbeOfASaturatedLink) {
+  SetLinkBudget({.measured = 10_Gbps, .limit = 10_Gbps, .is_saturated = true});
+  RequestPlays(burst_, 0s);
+  EXPECT_TRUE(burst_.FindStreamsInState(pb::STREAM_ADMITTED).empty());
+
+  SetLinkBudget({.measured = 10_Gbps, .limit = 10_Gbps});
+  ExpectAsManyViewersAsARamp();
 }
 
 TEST(OriginQueueTest, DoesNotDelayTitlesOfOtherOrigins) {

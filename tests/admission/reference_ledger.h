@@ -35,8 +35,10 @@ class ReferenceLedger {
                                 ? send
                                 : FindRate(fetch_steps, reservation.fetch_floor_bps(), time);
       const NodeIndex relay = moves_relay ? path.backup_relay() : path.relay();
-      loads[{relay, ResourceKind::kEgress}] += send;
-      loads[{relay, ResourceKind::kIngress}] += fetch;
+      const int64_t max_relay_rate =
+          moves_relay && reservation.has_floor_backup() ? reservation.send_floor_bps() : INT64_MAX;
+      loads[{relay, ResourceKind::kEgress}] += std::min(send, max_relay_rate);
+      loads[{relay, ResourceKind::kIngress}] += std::min(fetch, max_relay_rate);
       loads[{relay, ResourceKind::kBuffer}] +=
           moves_relay ? reservation.backup_buffer_bytes() : reservation.relay_buffer_bytes();
       const NodeIndex origin = moves_origin ? path.backup_origin() : path.origin();
@@ -121,6 +123,9 @@ class ReferenceLedger {
     for (size_t i = 1; i < points.size(); ++i) {
       steps.push_back({origin + points[i - 1].time, origin + points[i].time + kStartTolerance,
                        std::max(min_rate, ComputeSegmentRate(points[i - 1], points[i])).count()});
+    }
+    for (size_t i = steps.size(); reservation.reserves_remaining_peak() && i > 1; --i) {
+      steps[i - 2].rate = std::max(steps[i - 2].rate, steps[i - 1].rate);
     }
     return steps;
   }

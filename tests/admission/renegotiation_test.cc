@@ -129,6 +129,31 @@ TEST_P(RenegotiationTest, MovesStreamsToSpareCapacityInsteadOfDowngrading) {
   }
 }
 
+TEST_P(RenegotiationTest, MovesNoStreamToUnmeasuredCapacityOnceTheFirstRoundHasFailed) {
+  TestNetwork network({MakeConfig()});
+  SaturateThreeNodes(network, /*first_node=*/3);
+  network.RunFor(10s);
+  const Rate measured = network.planner.GetPeakLoad({4}, network.now);
+  for (const NodeIndex relay : {4, 5}) {
+    network.SetLimit({relay}, kLinkRate * 3);
+    network.nodes[relay].egress.measured = measured;
+    network.planner.SetNode(relay, network.nodes[relay], network.now);
+  }
+  network.SetLimit({3}, kLinkRate * 45 / 100);
+  std::vector<StreamProgress> reports;
+  for (const StreamId id : network.planner.SelectStreamsToReplan(network.now)) {
+    reports.push_back(network.ReportProgress(id));
+  }
+  const std::vector<StreamChange> changes = network.planner.ReplanStreams(reports, network.now);
+  ASSERT_GT(network.planner.GetPeakLoad({4}, network.now), measured);
+  network.RunFor(800ms);
+  for (const StreamChange& change : changes)
+    network.planner.AbortChange(change.stream_id, network.now);
+  network.RunBackgroundChanges();
+  EXPECT_LE(network.planner.GetPeakLoad({3}, network.now), kLinkRate * 45 / 100);
+  EXPECT_LE(network.planner.GetPeakLoad({4}, network.now), measured);
+}
+
 TEST_P(RenegotiationTest, MovesStreamsIntoTheirBackupsAfterADeepDrop) {
   for (const NodeIndex first_node : {0, 3}) {
     TestNetwork network({MakeConfig()});
@@ -314,6 +339,21 @@ TEST_P(RenegotiationTest, KeepsCapacityFreeForTheMeasuredBacklog) {
   };
   EXPECT_GT(measure_load(0s), 0.9);
   EXPECT_LE(measure_load(1s), 0.8);
+}
+
+TEST_P(RenegotiationTest, ResumesNoStreamUntilALongQueueHasDrained) {
+  TestNetwork network({.admission = MakeConfig(), .origin_count = 1, .origin_egress = kLinkRate});
+  network.SaturateLinks();
+  network.RunFor(3s);
+  DropOriginLink(network, kLinkRate / 50, /*queue_delay=*/8s);
+  const auto count_suspended = [&] {
+    return network.FindStreamsInState(pb::STREAM_SUSPENDED).size();
+  };
+  const size_t suspended_count = count_suspended();
+  RetrySuspendedStreams(network, 8s);
+  EXPECT_EQ(count_suspended(), suspended_count);
+  RetrySuspendedStreams(network, 3s);
+  EXPECT_LT(count_suspended(), suspended_count);
 }
 
 TEST_P(RenegotiationTest, SmoothsSmallClientsWithRelayBuffersBeforeItDowngradesThem) {

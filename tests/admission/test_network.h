@@ -65,6 +65,7 @@ class TestNetwork {
     request.set_region(nodes[GetRelay(random.DrawIndex(options.region_count))].region);
     request.set_client_buffer_bytes(buffer_size.count());
     request.set_position_us(position.count());
+    request.set_awaits_burst(true);
     return request;
   }
 

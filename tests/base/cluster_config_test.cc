@@ -47,6 +47,17 @@ Result<ClusterConfig> ParseModifiedConfig(std::string_view original, std::string
   return ParseClusterConfig(boost::replace_all_copy(kConfigText, original, replacement), "/base");
 }
 
+TEST(ClusterConfigTest, RefusesSitesThatDifferOnlyInLetterCase) {
+  std::string text(kConfigText);
+  for (const char* site : {"east", "East"}) {
+    text += fmt::format(
+        "[[origin]]\nname = '{0}-origin'\nsite = '{0}'\ndata_directory = '{0}'\nhttp_port = 1\n"
+        "probe_port = 2\ndata_port = 3\negress = '1 Gb/s'\n",
+        site);
+  }
+  EXPECT_THAT(ParseClusterConfig(text, "/base").error().message, HasSubstr("only in letter case"));
+}
+
 TEST(ClusterConfigTest, ParsesUnitsPathsAndDefaults) {
   const ClusterConfig config = ParseClusterConfig(kConfigText, "/base").value();
   EXPECT_EQ(config.secret_file, "/base/secret");
@@ -59,6 +70,14 @@ TEST(ClusterConfigTest, ParsesUnitsPathsAndDefaults) {
   EXPECT_EQ(relay.bind_address, "127.0.0.1");
   EXPECT_EQ(config.GetPublicUrl(relay), "https://video.example");
   EXPECT_EQ(config.GetPublicUrl(config.controllers.at(0)), "http://[fd00::1]:7010");
+}
+
+TEST(ClusterConfigTest, AcceptsTheRemovedZeroCopyKeyOnlyAsFalse) {
+  const auto config = ParseClusterConfig(kConfigText + "unsafe_local_zero_copy = false", "/base");
+  EXPECT_THAT(FormatClusterConfig(config.value()), testing::Not(HasSubstr("zero_copy")));
+  EXPECT_THAT(
+      ParseClusterConfig(kConfigText + "unsafe_local_zero_copy = true", "/base").error().message,
+      HasSubstr("delete the key"));
 }
 
 TEST(ClusterConfigTest, FormattingKeepsExactValues) {

@@ -2,108 +2,10 @@
 
 #include <gtest/gtest.h>
 
-#include <array>
-
-#include "capacity/link_rates.h"
+#include "tests/capacity/model_backbone.h"
 
 namespace wavelength {
 namespace {
-
-const PathSet kAllPaths{{0, 1, 2, 3}, {0, 1}};
-const PathSet kFirstDownlink{{0, 1, 2, 3}, {0}};
-const PathSet kSecondDownlink{{0, 1, 2, 3}, {1}};
-
-// Four origins and two regions of 40 Gb/s, and one bottleneck that all traffic shares
-// proportionally. The links are those of all paths, and of each region.
-class ModelBackbone {
- public:
-  ModelBackbone(PathSet bottleneck, std::optional<Rate> declared_rate)
-      : bottleneck_(std::move(bottleneck)) {
-    for (const char* name : {"a", "b", "c", "d"}) layout_.origins.push_back({name, 10_Gbps});
-    for (const char* name : {"x", "y"}) layout_.regions.push_back({name, 0, 20_Gbps, 4});
-    estimator.emplace(layout_);
-    estimator->AddLink(kAllPaths, declared_rate);
-    estimator->AddLink(kFirstDownlink, std::nullopt);
-    estimator->AddLink(kSecondDownlink, std::nullopt);
-  }
-
-  // Spreads both evenly over all paths.
-  void SetLoad(Rate demand, Rate media) {
-    demand_ = demand;
-    media_ = media;
-  }
-
-  void RunFor(Duration duration) {
-    for (const Instant end = now_ + duration; now_ < end; now_ += 10ms) {
-      for (size_t index = 0; index < estimator->link_count(); ++index) {
-        const Rate demand = demand_ * estimator->GetPaths(index).size() / kAllPaths.size();
-        estimator->GetLink(index).SetDemand(demand.ScaleBy(kUsableGoodputFraction));
-        estimator->GetLink(index).ExpireMeasurements(now_);
-      }
-      if (orders_.empty() && now_ >= estimator->GetNextProbeTime()) {
-        orders_ = estimator->PlanProbe(limits, now_);
-        probe_end_ = now_ + (orders_.front().is_long() ? 320ms : 100ms);
-      } else if (!orders_.empty() && now_ >= probe_end_) {
-        estimator->HandleReports(ExecuteOrders(), limits, now_);
-        orders_.clear();
-      }
-    }
-  }
-
-  // Replaces the estimator by that of a new leader, which has only the durable estimates.
-  void ReplaceLeader(std::optional<Rate> declared_rate) {
-    const std::array estimates{GetEstimate(0), GetEstimate(1), GetEstimate(2)};
-    estimator.emplace(layout_);
-    estimator->AddLink(kAllPaths, declared_rate).RestoreEstimate(estimates[0], now_);
-    estimator->AddLink(kFirstDownlink, std::nullopt).RestoreEstimate(estimates[1], now_);
-    estimator->AddLink(kSecondDownlink, std::nullopt).RestoreEstimate(estimates[2], now_);
-    orders_.clear();
-  }
-
-  // In Gb/s. The limit is 0 if it is unknown.
-  double GetLimit(size_t index) { return GetEstimate(index).limit.value_or(Rate()) / 1_Gbps; }
-  double GetMeasured(size_t index) { return GetEstimate(index).measured / 1_Gbps; }
-
-  Rate capacity = 10_Gbps;
-  bool are_paths_always_late = false;
-  NodeLimits limits{std::vector(4, 10_Gbps), std::vector(2, 20_Gbps)};
-  std::optional<BackboneEstimator> estimator;
-
- private:
-  SharedLinkEstimate GetEstimate(size_t index) { return estimator->GetLink(index).estimate(); }
-
-  PathProbeReports ExecuteOrders() const {
-    PathGrid<Rate> offered(4, 2);
-    kAllPaths.VisitPaths([&](PathIndex path) {
-      const auto& order = orders_[path.origin].padding(static_cast<int>(path.destination));
-      offered[path] = std::max(media_ / kAllPaths.size() + Rate(order.rate_bps()),
-                               Rate(order.replaces_media() ? order.offered_bps() : 0));
-    });
-    const double fraction = capacity / std::max(offered.SumValues(bottleneck_), capacity);
-    PathProbeReports reports(4, pb::PathProbeReport());
-    kAllPaths.VisitPaths([&](PathIndex path) {
-      const auto& order = orders_[path.origin].padding(static_cast<int>(path.destination));
-      const double path_fraction = bottleneck_.ContainsPath(path) ? fraction : 1;
-      const Rate carried = offered[path].ScaleBy(path_fraction);
-      reports[path.origin]->set_is_long(orders_[path.origin].is_long());
-      pb::RegionDelivery& delivery = *reports[path.origin]->add_regions();
-      delivery.set_region(order.region());
-      delivery.set_offered_bps(order.offered_bps());
-      delivery.set_carried_bps(carried.count());
-      delivery.set_media_bps(std::min(media_ / kAllPaths.size(), carried).count());
-      delivery.set_backlog_fraction(path_fraction < 1 || are_paths_always_late ? 1 : 0);
-    });
-    return reports;
-  }
-
-  NetworkLayout layout_;
-  PathSet bottleneck_;
-  Rate demand_;
-  Rate media_;
-  Instant now_{1h};
-  std::vector<pb::PathProbeOrder> orders_;
-  Instant probe_end_;
-};
 
 TEST(BackboneEstimatorTest, DetectsADropWithinOneSecondAtAnyPhaseWhateverTheMedia) {
   for (const std::optional<Rate> declared_rate : {std::optional(10_Gbps), std::optional<Rate>()}) {
@@ -121,6 +23,39 @@ TEST(BackboneEstimatorTest, DetectsADropWithinOneSecondAtAnyPhaseWhateverTheMedi
       }
     }
   }
+}
+
+TEST(BackboneEstimatorTest, FullRelaysOfAnotherRegionDoNotWidenTheDropOfADownlink) {
+  ModelBackbone backbone(kFirstDownlink, std::nullopt);
+  backbone.limits.regions[1] = 5_Gbps;
+  backbone.SetLoad(9500_Mbps, 9_Gbps);
+  backbone.RunFor(2s);
+  backbone.capacity = 2_Gbps;
+  backbone.are_paths_always_late = true;
+  backbone.RunFor(1s);
+  EXPECT_EQ(backbone.GetLimit(0), 0);
+  EXPECT_NEAR(backbone.GetLimit(1), 1.93, 0.05);
+}
+
+TEST(BackboneEstimatorTest, FullOriginsDoNotExplainTheQueueOfOneDownlink) {
+  ModelBackbone backbone(kFirstDownlink, std::nullopt);
+  backbone.SetLoad(9500_Mbps, 9_Gbps);
+  backbone.RunFor(2s);
+  backbone.capacity = 2_Gbps;
+  backbone.are_origin_links_full = backbone.has_standing_queue = true;
+  backbone.RunFor(1s);
+  EXPECT_NEAR(backbone.GetLimit(1), 1.93, 0.05);
+}
+
+TEST(BackboneEstimatorTest, TheQueueOfAWiderLinkDoesNotCapTheLinksWithinIt) {
+  ModelBackbone backbone(kAllPaths, std::nullopt);
+  backbone.SetLoad(9_Gbps, 7_Gbps);
+  backbone.RunFor(2s);
+  backbone.capacity = 2_Gbps;
+  backbone.has_standing_queue = true;
+  backbone.RunFor(300ms);
+  EXPECT_LE(backbone.GetMeasured(0), 2);
+  EXPECT_GE(backbone.GetMeasured(1), 4.5);
 }
 
 TEST(BackboneEstimatorTest, ANewLeaderUsesOnlyItsOwnMeasurements) {
@@ -152,6 +87,82 @@ TEST(BackboneEstimatorTest, ABurstNeverMeasuresMoreThanAnUnknownLinkCarries) {
   EXPECT_GE(backbone.GetMeasured(0), 6.7);
 }
 
+TEST(BackboneEstimatorTest, NeverMeasuresMoreThanALinkThatIsNearlyAsFastAsItsNodes) {
+  for (const Rate capacity : {32_Gbps, 34_Gbps, 36_Gbps}) {
+    ModelBackbone backbone(kAllPaths, std::nullopt);
+    backbone.capacity = capacity;
+    backbone.SetLoad(38_Gbps, 10_Gbps);
+    for (int step = 0; step < 500; ++step) {
+      backbone.RunFor(10ms);
+      ASSERT_LE(backbone.GetMeasured(0), capacity / 1_Gbps);
+    }
+  }
+}
+
+TEST(BackboneEstimatorTest, MeasuresADemandThatNearlyFillsTheNodesLinks) {
+  ModelBackbone backbone(kAllPaths, std::nullopt);
+  backbone.capacity = 100_Gbps;
+  backbone.SetLoad(38_Gbps, 10_Gbps);
+  backbone.RunFor(2s);
+  EXPECT_GE(backbone.GetMeasured(0), 38);
+}
+
+TEST(BackboneEstimatorTest, ALongProbeProvesWhatQueuesHideFromShortOnesAndDelaysNoDetection) {
+  for (Duration phase{}; phase < 2s; phase += 50ms) {
+    ModelBackbone backbone(kAllPaths, std::nullopt);
+    backbone.capacity = 100_Gbps;
+    backbone.short_proof_fraction = 0.8;
+    backbone.SetLoad(38_Gbps, 30_Gbps);
+    backbone.RunFor(2s + phase);
+    ASSERT_GE(backbone.GetMeasured(0), 38) << phase.count();
+    backbone.capacity = 20_Gbps;
+    backbone.RunFor(1s);
+    ASSERT_NEAR(backbone.GetLimit(0), 19.3, 0.1) << phase.count();
+  }
+}
+
+TEST(BackboneEstimatorTest, AQueueWithoutAShortfallCapsNoEarlierMeasurement) {
+  ModelBackbone backbone(kAllPaths, std::nullopt);
+  backbone.has_standing_queue = true;
+  backbone.SetLoad(6_Gbps, 5_Gbps);
+  backbone.RunFor(3s);
+  while (backbone.estimator->GetNextProbeTime() != backbone.now()) backbone.RunFor(10ms);
+  const double measured = backbone.GetMeasured(0);
+  backbone.capacity = (1_Gbps).ScaleBy(0.97 * measured);
+  backbone.RunFor(150ms);
+  ASSERT_TRUE(backbone.estimator->IsInconclusive());
+  EXPECT_EQ(backbone.GetMeasured(0), measured);
+  backbone.RunFor(350ms);
+  EXPECT_LE(backbone.GetMeasured(0), 0.97 * measured);
+}
+
+TEST(BackboneEstimatorTest, FullLinksOfTheRelaysAreNoSharedBottleneck) {
+  ModelBackbone backbone(kAllPaths, std::nullopt);
+  backbone.has_standing_queue = true;
+  backbone.limits.origins.assign(4, 20_Gbps);
+  backbone.capacity = 36500_Mbps;
+  backbone.SetLoad(39_Gbps, 30_Gbps);
+  for (int step = 0; step < 300; ++step) {
+    backbone.RunFor(10ms);
+    ASSERT_EQ(backbone.GetLimit(0), 0);
+  }
+}
+
+TEST(BackboneEstimatorTest, NearlyFullRelaysExplainABacklogUnlessTheLinkMayBeOvercommitted) {
+  ModelBackbone backbone(kAllPaths, std::nullopt);
+  backbone.has_standing_queue = true;
+  backbone.capacity = 32_Gbps;
+  backbone.reserved_fraction = 0.7;
+  backbone.SetLoad(39_Gbps, 25_Gbps);
+  backbone.RunFor(3s);
+  EXPECT_EQ(backbone.GetLimit(0), 0);
+  EXPECT_NEAR(backbone.GetMeasured(0), 31.5, 0.5);
+  backbone.reserved_fraction = 0.8;
+  backbone.capacity = 30_Gbps;
+  backbone.RunFor(1s);
+  EXPECT_NEAR(backbone.GetLimit(0), 29, 0.1);
+}
+
 TEST(BackboneEstimatorTest, ADropOfOneDownlinkLimitsNoOtherLink) {
   ModelBackbone backbone(kSecondDownlink, 30_Gbps);
   backbone.SetLoad(16_Gbps, 15_Gbps);
@@ -161,6 +172,18 @@ TEST(BackboneEstimatorTest, ADropOfOneDownlinkLimitsNoOtherLink) {
   EXPECT_EQ(backbone.GetLimit(0), 30);
   EXPECT_EQ(backbone.GetLimit(1), 0);
   EXPECT_NEAR(backbone.GetLimit(2), 4.8, 0.05);
+}
+
+TEST(BackboneEstimatorTest, AFullBackboneDoesNotHideTheDropOfADownlink) {
+  ModelBackbone backbone(kFirstDownlink, 16500_Mbps);
+  backbone.has_standing_queue = true;
+  backbone.SetLoad(16_Gbps, 16_Gbps);
+  backbone.capacity = 20_Gbps;
+  backbone.RunFor(2s);
+  backbone.capacity = 7750_Mbps;
+  backbone.RunFor(1s);
+  EXPECT_EQ(backbone.GetLimit(0), 16.5);
+  EXPECT_NEAR(backbone.GetLimit(1), 7.48, 0.05);
 }
 
 TEST(BackboneEstimatorTest, InfersALinkForABottleneckThatMatchesNone) {
@@ -209,6 +232,99 @@ TEST(BackboneEstimatorTest, NearTheRelaysLimitsOnlyASteadyRateOrLostMediaLowersA
   EXPECT_NEAR(full_backbone.GetLimit(0), 17.4, 0.1);
 }
 
+TEST(BackboneEstimatorTest, NearTheRelaysLimitsAStandingQueueShowsADropWithinOneSecond) {
+  for (Duration phase{}; phase < 300ms; phase += 10ms) {
+    ModelBackbone backbone(kAllPaths, 30_Gbps);
+    backbone.has_standing_queue = true;
+    backbone.capacity = 30_Gbps;
+    backbone.SetLoad(28_Gbps, 15_Gbps);
+    backbone.RunFor(2s + phase);
+    backbone.capacity = 20_Gbps;
+    backbone.RunFor(1s);
+    ASSERT_NEAR(backbone.GetLimit(0), 19.3, 0.1) << phase.count();
+  }
+}
+
+TEST(BackboneEstimatorTest, ALowShortProbeNeitherDelaysNorLowersALimit) {
+  ModelBackbone backbone(kAllPaths, std::nullopt);
+  backbone.short_probe_factor = 0.7;
+  backbone.SetLoad(7_Gbps, 4_Gbps);
+  backbone.capacity = 20_Gbps;
+  backbone.RunFor(2s);
+  backbone.capacity = 6_Gbps;
+  backbone.RunFor(700ms);
+  EXPECT_NEAR(backbone.GetLimit(0), 5.8, 0.05);
+}
+
+TEST(BackboneEstimatorTest, ALongProbeFromBeforeADropDoesNotSetTheLimit) {
+  for (Duration phase{}; phase < 400ms; phase += 10ms) {
+    ModelBackbone backbone(kAllPaths, 10_Gbps);
+    backbone.SetLoad(9500_Mbps, 8_Gbps);
+    backbone.RunFor(2s);
+    backbone.capacity = 9_Gbps;
+    backbone.RunFor(250ms + phase);
+    backbone.capacity = 6_Gbps;
+    for (Duration time{}; time < 1s && backbone.GetLimit(0) == 10; time += 10ms) {
+      backbone.RunFor(10ms);
+    }
+    ASSERT_NEAR(backbone.GetLimit(0), 5.8, 0.05) << phase.count();
+  }
+}
+
+TEST(BackboneEstimatorTest, AnInflatedShortProbeDoesNotDelayTheLimitOfAQueuedLink) {
+  for (Duration phase{}; phase < 300ms; phase += 10ms) {
+    ModelBackbone backbone(kAllPaths, 10_Gbps);
+    backbone.has_standing_queue = true;
+    backbone.short_probe_factor = 1.3;
+    backbone.SetLoad(9500_Mbps, 8_Gbps);
+    backbone.capacity = 11_Gbps;
+    backbone.RunFor(2s + phase);
+    backbone.capacity = 6_Gbps;
+    backbone.RunFor(620ms);
+    ASSERT_NEAR(backbone.GetLimit(0), 5.8, 0.05) << phase.count();
+  }
+}
+
+TEST(BackboneEstimatorTest, ALongProbeForASuspectDoesNotPostponeTheNextProbeOfAllLinks) {
+  ModelBackbone backbone(kFirstDownlink, std::nullopt);
+  backbone.SetLoad(8_Gbps, 6_Gbps);
+  backbone.RunFor(2s);
+  backbone.capacity = 3_Gbps;
+  while (!backbone.estimator->IsInconclusive()) backbone.RunFor(10ms);
+  const Instant suspicion_time = backbone.now();
+  while (backbone.estimator->IsInconclusive()) backbone.RunFor(10ms);
+  EXPECT_LE(backbone.estimator->GetNextProbeTime(), suspicion_time + 140ms);
+}
+
+TEST(BackboneEstimatorTest, FullOriginLinksDoNotExplainAQueueThatLastsForALongProbe) {
+  ModelBackbone backbone(kAllPaths, 10_Gbps);
+  backbone.has_standing_queue = true;
+  backbone.SetLoad(9500_Mbps, 8_Gbps);
+  backbone.capacity = 11_Gbps;
+  backbone.RunFor(2s);
+  backbone.capacity = 6_Gbps;
+  while (!backbone.estimator->IsInconclusive()) backbone.RunFor(10ms);
+  backbone.are_origin_links_full = true;
+  backbone.RunFor(400ms);
+  EXPECT_NEAR(backbone.GetLimit(0), 5.8, 0.05);
+}
+
+TEST(BackboneEstimatorTest, ARateThatFallsBetweenLongProbesMustBeRepeated) {
+  ModelBackbone backbone(kAllPaths, 10_Gbps);
+  backbone.has_standing_queue = true;
+  backbone.SetLoad(9500_Mbps, 8_Gbps);
+  backbone.capacity = 11_Gbps;
+  backbone.RunFor(2s);
+  backbone.capacity = 9_Gbps;
+  while (!backbone.estimator->IsInconclusive()) backbone.RunFor(10ms);
+  backbone.RunFor(330ms);
+  backbone.capacity = 3_Gbps;
+  backbone.RunFor(330ms);
+  backbone.capacity = 11_Gbps;
+  backbone.RunFor(1s);
+  EXPECT_EQ(backbone.GetLimit(0), 10);
+}
+
 TEST(BackboneEstimatorTest, RecoversAfterTheHoldDown) {
   ModelBackbone backbone(kAllPaths, 10_Gbps);
   backbone.SetLoad(9_Gbps, 5_Gbps);
@@ -219,6 +335,68 @@ TEST(BackboneEstimatorTest, RecoversAfterTheHoldDown) {
   EXPECT_LT(backbone.GetLimit(0), 6);
   backbone.RunFor(9s);
   EXPECT_EQ(backbone.GetLimit(0), 10);
+}
+
+TEST(BackboneEstimatorTest, ASecondDropHasALongerHoldDownUnlessItIsDeep) {
+  for (const Rate capacity : {6_Gbps, 1_Gbps}) {
+    ModelBackbone backbone(kAllPaths, 10_Gbps);
+    backbone.SetLoad(9_Gbps, 500_Mbps);
+    for (const Rate dropped_capacity : {6_Gbps, capacity}) {
+      ASSERT_EQ(backbone.GetLimit(0), 10);
+      backbone.capacity = dropped_capacity;
+      backbone.RunFor(3s);
+      ASSERT_LT(backbone.GetLimit(0), dropped_capacity / 1_Gbps);
+      backbone.capacity = 10_Gbps;
+      backbone.RunFor(10s);
+    }
+    EXPECT_EQ(backbone.GetLimit(0) == 10, capacity == 1_Gbps);
+  }
+}
+
+TEST(BackboneEstimatorTest, KeepsALimitWhileARelayIsOnlyUnreachable) {
+  ModelBackbone backbone(kFirstDownlink, std::nullopt);
+  backbone.SetLoad(16_Gbps, 8_Gbps);
+  backbone.capacity = 6_Gbps;
+  backbone.RunFor(2s);
+  backbone.limits.regions[0] = 6_Gbps;
+  backbone.limits.unreachable_since = backbone.now();
+  backbone.RunFor(1s);
+  EXPECT_NEAR(backbone.GetLimit(1), 5.8, 0.05);
+}
+
+TEST(BackboneEstimatorTest, ForgetsALimitThatWasMeasuredAfterARelayFellSilent) {
+  ModelBackbone backbone(kFirstDownlink, std::nullopt);
+  backbone.SetLoad(16_Gbps, 8_Gbps);
+  const Instant last_answer_time = backbone.now();
+  backbone.capacity = 6_Gbps;
+  backbone.RunFor(2s);
+  ASSERT_GT(backbone.GetLimit(1), 0);
+  backbone.limits.regions[0] = 6_Gbps;
+  backbone.limits.unreachable_since = last_answer_time;
+  backbone.RunFor(400ms);
+  EXPECT_EQ(backbone.GetLimit(1), 0);
+}
+
+TEST(BackboneEstimatorTest, InterruptedProbesRenewTheMeasuredRateAndLowerNoLimit) {
+  ModelBackbone backbone(kAllPaths, std::nullopt);
+  backbone.SetLoad(7_Gbps, 5_Gbps);
+  backbone.RunFor(2s);
+  const double limit = backbone.GetLimit(0);
+  backbone.are_probes_interrupted = true;
+  backbone.capacity = 6_Gbps;
+  backbone.RunFor(2s);
+  EXPECT_NEAR(backbone.GetMeasured(0), 6, 0.01);
+  EXPECT_EQ(backbone.GetLimit(0), limit);
+}
+
+TEST(BackboneEstimatorTest, TheMediaOfAnUnreachableOriginCountsAsCarriedButNotAsProven) {
+  ModelBackbone backbone(kAllPaths, 10_Gbps);
+  backbone.SetLoad(9_Gbps, 8_Gbps);
+  backbone.RunFor(2s);
+  backbone.limits.unreachable_origins = {0};
+  backbone.RunFor(2s);
+  EXPECT_GE(backbone.estimator->GetLink(0).estimate().carried, 9900_Mbps);
+  EXPECT_NEAR(backbone.GetMeasured(0), 8, 0.2);
 }
 
 TEST(BackboneEstimatorTest, ForgetsALimitThatTheNodesOwnLimitsExplain) {

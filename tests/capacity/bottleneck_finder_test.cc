@@ -52,5 +52,13 @@ TEST(BottleneckFinderTest, InfersTheBottlenecksThatMatchNoResource) {
   EXPECT_EQ(bottlenecks[1].resource_index, std::nullopt);
 }
 
+TEST(BottleneckFinderTest, BlamesANarrowerResourceOnlyIfAllItsPathsWaitLongest) {
+  QueueingDelays delays(4, 3, 20ms);
+  delays.FillPaths(kFirstDownlink, 80ms);
+  EXPECT_EQ(FindBottlenecks(MakeStates(kAllPaths), kResources, &delays).at(0).resource_index, 2);
+  delays[{3, 2}] = 75ms;
+  EXPECT_EQ(FindBottlenecks(MakeStates(kAllPaths), kResources, &delays).at(0).resource_index, 0);
+}
+
 }  // namespace
 }  // namespace wavelength

@@ -2,120 +2,46 @@
 
 #include <gtest/gtest.h>
 
-#include <cmath>
-#include <deque>
-#include <numbers>
-
-#include "base/random.h"
-#include "capacity/link_rates.h"
+#include "tests/capacity/model_link.h"
 
 namespace wavelength {
 namespace {
 
-const Rate kFullRate = ConvertWireRateToGoodput(10_Gbps);
-constexpr Duration kMaxAcknowledgementDelay = 50ms;
-
-// An estimator on a fluid link that media and padding share in proportion to their backlogs.
-class ModelLink {
- public:
-  ModelLink(double demand_fraction, double media_fraction, Rate wire_rate = 10_Gbps)
-      : full_rate_(ConvertWireRateToGoodput(wire_rate)), estimator_(wire_rate, 1) {
-    SetLoad(demand_fraction, media_fraction);
-    RunFor(2s);
-  }
-
-  // The fractions are of the usable part of the configured rate.
-  void SetLoad(double demand_fraction, double media_fraction) {
-    estimator_.SetDemand(full_rate_.ScaleBy(demand_fraction * kUsableGoodputFraction));
-    media_rate_ = full_rate_.ScaleBy(media_fraction * kUsableGoodputFraction);
-  }
-
-  void RunFor(Duration duration, bool takes_samples = true) {
-    for (const Instant end = sample_.time + duration; sample_.time < end; sample_.time += 1ms) {
-      history_.push_front(sample_);
-      history_.resize(kMaxAcknowledgementDelay / 1ms + 1, sample_);
-      if (takes_samples && sample_.time >= estimator_.GetNextSampleTime()) {
-        const double former_limit = GetLimit();
-        LinkSample observed = sample_;
-        const LinkSample& acknowledged = history_.at(acknowledgement_delay / 1ms);
-        observed.media_delivered = acknowledged.media_delivered;
-        observed.padding_delivered = acknowledged.padding_delivered;
-        observed.has_opposite_drop = has_opposite_drop;
-        observed.has_opposite_deep_drop = has_opposite_deep_drop;
-        observed.is_media_backlogged &= reports_media_backlog;
-        observed.media_delivered -= max_counter_lag.ScaleBy(random_.DrawUniform());
-        const Bytes total = sample_.media_delivered + sample_.padding_delivered;
-        observed.media_delivered -= Bytes(total.count() % packet_size.count());
-        if (is_padding_stalled) observed.padding.state = PaddingState::kStalled;
-        sample_.padding.outstanding += estimator_.HandleSample(observed).size;
-        limit_change_count += GetLimit() != former_limit;
-      }
-      TransferFor(1ms);
-    }
-  }
-
-  double GetLimit() const { return ToFraction(estimator_.GetCapacity().limit_bps()); }
-  double GetMeasured() const { return ToFraction(estimator_.GetCapacity().measured_bps()); }
-  double GetPacingRate() const { return estimator_.GetPacingRate() / full_rate_; }
-  Bytes media_delivered() const { return sample_.media_delivered; }
-  Bytes padding_delivered() const { return sample_.padding_delivered; }
-
-  double capacity = 1;
-  double peer_capacity = 100;         // The peers report that they limit the padding to this.
-  bool is_padding_stalled = false;    // As the estimator observes it.
-  bool reports_media_backlog = true;  // An ingress link does not.
-  Duration acknowledgement_delay{};
-  bool has_opposite_drop = false;
-  bool has_opposite_deep_drop = false;
-  Bytes max_counter_lag;
-  Bytes packet_size = 1_B;  // The counters advance in steps of this size.
-  int limit_change_count = 0;
-  Bytes media_backlog;
-
- private:
-  double ToFraction(int64_t bps) const {
-    return Rate(bps) / full_rate_.ScaleBy(kUsableGoodputFraction);
-  }
-
-  void TransferFor(Duration step) {
-    PaddingStatus& padding = sample_.padding;
-    const Bytes submitted = std::min(media_rate_, estimator_.GetPacingRate()) * step;
-    media_backlog += submitted;
-    sample_.media_submitted += submitted;
-    const Bytes budget = full_rate_.ScaleBy(capacity) * step;
-    const Bytes peer_budget = full_rate_.ScaleBy(peer_capacity) * step;
-    const double share = budget / std::max(media_backlog + padding.outstanding, budget);
-    const Bytes padding_size = std::min(padding.outstanding.ScaleBy(share), peer_budget);
-    const Bytes media_size = std::min(media_backlog, budget - padding_size);
-    media_backlog -= media_size;
-    padding.outstanding -= padding_size;
-    sample_.media_delivered += media_size;
-    sample_.padding_delivered += padding_size;
-    sample_.is_media_backlogged = media_backlog > media_rate_ * 20ms;
-    const bool is_backlogged = padding.outstanding > 0_B && padding_size < peer_budget;
-    padding.state = is_backlogged ? PaddingState::kBacklogged : PaddingState::kDraining;
-    if (peer_capacity == 0) padding = {PaddingState::kStalled};
-  }
-
-  const Rate full_rate_;
-  LinkEstimator estimator_;
-  LinkSample sample_{.time = Instant(1h)};
-  std::deque<LinkSample> history_;  // One for each millisecond, newest first.
-  Rate media_rate_;
-  Random random_{1};
-};
-
 TEST(LinkEstimatorTest, MeasuresTheDemandWithHeadroomAndFollowsABurst) {
   EXPECT_EQ(LinkEstimator(10_Gbps, 1).GetCapacity().measured_bps(), 0);
   ModelLink link(0, 0);
-  EXPECT_NEAR(link.GetMeasured(), 0.2, 0.001);
-  link.SetLoad(0.05, 0);
+  EXPECT_NEAR(link.GetMeasured(), 200_Mbps / kFullRate, 0.001);
+  link.SetLoad(0.005, 0);
   link.RunFor(8s);
-  EXPECT_NEAR(link.GetMeasured(), 0.2, 0.001);
-  EXPECT_LT(link.padding_delivered() / 10s / kFullRate, 0.02);
+  EXPECT_NEAR(link.GetMeasured(), 200_Mbps / kFullRate, 0.001);
+  EXPECT_LT(link.padding_delivered() / 10s / kFullRate, 0.002);
   link.SetLoad(0.7, 0);
   link.RunFor(100ms);
-  EXPECT_NEAR(link.GetMeasured(), 0.9, 0.001);
+  EXPECT_NEAR(link.GetMeasured(), 0.7 + 2_Gbps / kFullRate, 0.001);
+  link.RunFor(10s);
+  EXPECT_NEAR(link.GetMeasured(), 0.7 + 300_Mbps / kFullRate, 100_Mbps / kFullRate);
+}
+
+TEST(LinkEstimatorTest, TheMeasuredRateStaysAheadOfARamp) {
+  ModelLink link(0, 0);
+  for (int step = 1; step <= 900; ++step) {
+    const double demand = step / 1000.0;
+    ASSERT_GE(link.GetMeasured(), demand);
+    link.SetLoad(demand, demand);
+    link.RunFor(10ms);
+  }
+}
+
+TEST(LinkEstimatorTest, DetectsADropJustBelowASteadyDemandWithinOneSecond) {
+  for (const double demand : {0.4, 0.7}) {
+    for (Duration phase{}; phase < 500ms; phase += 20ms) {
+      ModelLink link(demand, demand / 2);
+      link.RunFor(10s + phase);
+      link.capacity = demand * 0.95;
+      link.RunFor(1s);
+      ASSERT_NEAR(link.GetLimit(), link.capacity, 0.01) << demand << " " << phase.count();
+    }
+  }
 }
 
 TEST(LinkEstimatorTest, DetectsADropWithinOneSecondAtAnyPhase) {
@@ -162,11 +88,10 @@ TEST(LinkEstimatorTest, DetectsADropWhileTheOppositeDirectionQueuesAcknowledgeme
       link.RunFor(phase);
       link.capacity = 0.6;
       for (Duration time{}; time < 1s; time += 1ms) {
-        link.has_opposite_drop = time > 500ms;
         const double fraction =
             std::pow(std::sin(std::numbers::pi * ToSeconds(time) / ToSeconds(period)), 2);
-        link.acknowledgement_delay =
-            std::chrono::round<Duration>(kMaxAcknowledgementDelay * fraction);
+        link.acknowledgement_delay = std::chrono::round<Duration>(kMaxQueueDelay * fraction);
+        link.queue_delays = {kMaxQueueDelay, link.acknowledgement_delay};
         link.RunFor(1ms);
       }
       SCOPED_TRACE(testing::Message() << period.count() << " " << phase.count());
@@ -176,13 +101,60 @@ TEST(LinkEstimatorTest, DetectsADropWhileTheOppositeDirectionQueuesAcknowledgeme
   }
 }
 
-TEST(LinkEstimatorTest, ADropOfTheOppositeDirectionReplacesTheSecondProbe) {
-  for (const double capacity : {0.9, 1.0}) {
-    ModelLink link(1, 0.7);
-    link.capacity = capacity;
-    link.has_opposite_drop = true;
-    link.RunFor(500ms);
-    EXPECT_NEAR(link.GetLimit(), capacity, 0.01);
+TEST(LinkEstimatorTest, ADrainingQueueOfTheOppositeDirectionDoesNotInflateTheLimit) {
+  constexpr Duration kInitialDelay = 80ms;
+  for (const bool are_acknowledgements_queued : {true, false}) {
+    for (Duration phase{}; phase < 300ms; phase += 10ms) {
+      ModelLink link(1, 0.9, 130_Mbps);
+      link.RunFor(phase);
+      link.capacity = 0.6;
+      for (Duration time{}; time < 1s; time += 1ms) {
+        // The queue drains in four steps.
+        const Duration delay = std::max<Duration>(kInitialDelay - 20ms * (time / 130ms), 0us);
+        link.acknowledgement_delay = are_acknowledgements_queued ? delay : 0us;
+        link.queue_delays = {kMaxQueueDelay, delay};
+        link.RunFor(1ms);
+      }
+      SCOPED_TRACE(testing::Message() << are_acknowledgements_queued << " " << phase.count());
+      ASSERT_LE(link.GetLimit() * kUsableGoodputFraction, 0.6);
+      ASSERT_GE(link.GetLimit(), 0.6 * 0.95);
+    }
+  }
+}
+
+TEST(LinkEstimatorTest, OneProbeConfirmsASmallDrop) {
+  for (const double capacity : {0.95, 0.9, 1.0}) {
+    for (Duration phase{}; phase < 300ms; phase += 10ms) {
+      ModelLink link(1, 0.7);
+      link.RunFor(phase);
+      link.capacity = capacity;
+      link.RunFor(800ms);
+      ASSERT_NEAR(link.GetLimit(), capacity, 0.01) << phase.count();
+    }
+  }
+}
+
+TEST(LinkEstimatorTest, DetectsADropAlthoughPaddingIsAcknowledgedSoonerThanMedia) {
+  for (const double capacity : {0.9, 0.8, 0.6}) {
+    for (Duration phase{}; phase < 400ms; phase += 10ms) {
+      ModelLink link(1, 0.75);
+      link.media_round_trip = 60ms;
+      link.RunFor(1s + phase);
+      link.capacity = capacity;
+      link.RunFor(900ms);
+      ASSERT_NEAR(link.GetLimit(), capacity, 0.01) << phase.count();
+    }
+  }
+}
+
+TEST(LinkEstimatorTest, JumpsInTheCountersDoNotHideADropOfASlowLink) {
+  for (Duration phase{}; phase < 500ms; phase += 5ms) {
+    ModelLink link(1, 0.75, 37_Mbps);
+    link.max_counter_lag = 64_KiB;
+    link.RunFor(1s + phase);
+    link.capacity = 0.8;
+    link.RunFor(900ms);
+    ASSERT_NEAR(link.GetLimit(), 0.8, 0.05) << phase.count();
   }
 }
 
@@ -196,30 +168,21 @@ void RunWithAcknowledgementLoss(ModelLink& link, Duration duration) {
   }
 }
 
-TEST(LinkEstimatorTest, ADeepDropOfTheOppositeDirectionLowersOnlyTheMeasuredRate) {
+TEST(LinkEstimatorTest, AQueueOfTheOppositeDirectionLowersOnlyTheMeasuredRate) {
   ModelLink link(0.6, 0.05);
-  link.has_opposite_deep_drop = true;
-  RunWithAcknowledgementLoss(link, 1400ms);
+  link.queue_delays.reverse = kMaxQueueDelay;
+  RunWithAcknowledgementLoss(link, 10s);
   EXPECT_LT(link.GetMeasured(), 0.3);
   EXPECT_EQ(link.limit_change_count, 0);
-}
-
-TEST(LinkEstimatorTest, ADeepDropOfTheOppositeDirectionRevokesARecentImpreciseDrop) {
-  ModelLink link(0.6, 0.05);
-  RunWithAcknowledgementLoss(link, 1s);
-  ASSERT_LT(link.GetLimit(), 0.3);
-  link.has_opposite_deep_drop = true;
-  RunWithAcknowledgementLoss(link, 200ms);
-  EXPECT_NEAR(link.GetLimit(), 1, 0.001);
 }
 
 TEST(LinkEstimatorTest, DetectsADeepDropOfBothDirections) {
   for (const Bytes max_counter_lag : {0_B, 8_MiB}) {
     ModelLink link(1, 0.9);
-    link.has_opposite_deep_drop = true;
+    link.queue_delays = {kMaxQueueDelay, kMaxQueueDelay};
     link.max_counter_lag = max_counter_lag;
     link.capacity = 0.2;
-    link.RunFor(max_counter_lag == 0_B ? 350ms : 3s);
+    link.RunFor(max_counter_lag == 0_B ? 350ms : 1s);
     EXPECT_NEAR(link.GetLimit(), 0.2, 0.04) << max_counter_lag.count();
   }
 }
@@ -246,6 +209,32 @@ TEST(LinkEstimatorTest, ProbesOfAFullLinkLeaveNoStandingQueue) {
     const bool is_queued = link.media_backlog > kFullRate.ScaleBy(0.6) * 10ms;
     queueing_time = is_queued ? queueing_time + 10ms : 0ms;
     ASSERT_LT(queueing_time, 500ms) << ToSeconds(time);
+  }
+}
+
+TEST(LinkEstimatorTest, ALinkThatQueuesMediaAtItsLimitGetsAlmostNoPadding) {
+  ModelLink link(0.6, 0.6, 60_Mbps);
+  link.capacity = 0.6;
+  link.RunFor(2s);
+  link.queue_delays.forward = kMaxQueueDelay;
+  const Bytes former_size = link.padding_delivered();
+  link.RunFor(30s);
+  EXPECT_LT((link.padding_delivered() - former_size) / link.media_delivered(), 0.015);
+}
+
+TEST(LinkEstimatorTest, OnlyABacklogWithoutPaddingSlowsMediaAfterADrop) {
+  for (const Rate padding_rate : {0_Mbps, 12_Mbps}) {
+    PacingPolicy policy(100_Mbps);
+    LinkSample sample{.time = Instant(1h), .is_media_backlogged = true};
+    policy.AddSample(sample);
+    policy.SetLimit(60_Mbps);
+    for (int index = 0; index < 40; ++index) {
+      sample.time += 50ms;
+      sample.media_submitted = sample.media_delivered += (60_Mbps - padding_rate) * 50ms;
+      sample.padding_delivered += padding_rate * 50ms;
+      policy.AddSample(sample);
+    }
+    EXPECT_NEAR(policy.GetRate() / 60_Mbps, padding_rate == Rate() ? 0.9 : 0.97, 0.001);
   }
 }
 
@@ -353,7 +342,7 @@ TEST(LinkEstimatorTest, DetectsADropDuringAMassPause) {
   EXPECT_NEAR(link.GetLimit(), 0.6, 0.01);
   link.SetLoad(0, 0);
   link.RunFor(11s);
-  EXPECT_NEAR(link.GetMeasured(), 0.2, 0.01);
+  EXPECT_NEAR(link.GetMeasured(), 200_Mbps / kFullRate, 0.001);
 }
 
 TEST(LinkEstimatorTest, LargePacketsDoNotRaiseTheLimitOfASlowFlappingLink) {

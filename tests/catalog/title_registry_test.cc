@@ -60,14 +60,28 @@ TEST(TitleRegistry, SearchMatchesEveryWordInAnyLetterCase) {
   EXPECT_THAT(ListIds(registry, {.search_text = "spring\xE9"}), ElementsAre());
 }
 
-TEST(TitleRegistry, SearchIgnoresDiacriticsApostrophesAndNormalizationForm) {
+TEST(TitleRegistry, SearchIgnoresDiacriticsPunctuationAndNormalizationForm) {
   const std::vector<std::pair<std::string, std::string>> kEquivalentTexts{
-      {"Amélie", "amelie"},     {"Ame\u0301lie", "AMÉLIE"}, {"Ocean’s", "ocean's"},
-      {"Ocean's", "oceans"},    {"Ocean‘s", "ocean`s"},     {"Brødre", "brodre"},
-      {"Straße", "STRASSE"},    {"Œdipe", "oedipe"},        {"Łódź", "lodz"},
-      {"İstanbul", "istanbul"}, {"Ёлки", "елки"},           {"Οδύσσεια", "ΟΔΥΣΣΕΙΑ"},
-      {"1939–45", "1939-45"},   {"“Up”", "\"up\""},         {"Ｍ\u00A02", "m 2"},
-      {"Ocean´s", "ocean's"}};
+      {"Amélie", "amelie"},
+      {"Ame\u0301lie", "AMÉLIE"},
+      {"Ocean’s", "ocean's"},
+      {"Ocean's", "oceans"},
+      {"Ocean‘s", "ocean`s"},
+      {"Brødre", "brodre"},
+      {"Straße", "STRASSE"},
+      {"Œdipe", "oedipe"},
+      {"Łódź", "lodz"},
+      {"İstanbul", "istanbul"},
+      {"Ёлки", "елки"},
+      {"Οδύσσεια", "ΟΔΥΣΣΕΙΑ"},
+      {"1939–45", "1939-45"},
+      {"“Up”", "\"up\""},
+      {"Ｍ\u00A02", "m 2"},
+      {"Ocean´s", "ocean's"},
+      {"Spider-Man", "spiderman"},
+      {"M*A*S*H", "mash"},
+      {"WALL·E", "wall-e"},
+      {"Mamma Mia!", "mamma, mia"}};
   for (const auto& [first, second] : kEquivalentTexts) {
     TitleRegistry registry;
     registry.Put({LoadTitle({.id = "a", .name = first})});

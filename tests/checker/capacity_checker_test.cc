@@ -18,8 +18,8 @@ class CapacityCheckerTest : public HistoryFixture {
     LogStream(clearing_time, 1, 2_Mbps).set_cause(pb::CAUSE_CAPACITY_DROP);
   }
 
-  // Admits a stream on relay-1 that sends at 6 Mb/s for 2 s from `start`, and slowly afterwards.
-  void LogBurst(StreamId id, Duration start) {
+  // Admits a stream on relay-1 that sends at `rate` for 2 s from `start`, and slowly afterwards.
+  pb::Reservation& LogBurst(StreamId id, Duration start, Rate rate = 6_Mbps) {
     history.titles = GenerateTitles({.min_duration = 60s,
                                      .max_duration = 60s,
                                      .min_mean_rate = 100_kbps,
@@ -30,8 +30,17 @@ class CapacityCheckerTest : public HistoryFixture {
     reservation.set_clock_origin_us(start.count());
     for (const Duration delta : {0s, 2s}) {
       reservation.mutable_send_schedule()->add_prefix_time_deltas_us(delta.count());
-      reservation.mutable_send_schedule()->add_prefix_offset_deltas((6_Mbps * delta).count());
+      reservation.mutable_send_schedule()->add_prefix_offset_deltas((rate * delta).count());
     }
+    return reservation;
+  }
+
+  // The same at 1 Mb/s, with the first 100 kB sent at once. A link's backlog holds 169 kB.
+  void LogShortStart(StreamId id, Duration planned_at) {
+    pb::Reservation& reservation = LogBurst(id, planned_at - 700ms, 1_Mbps);
+    reservation.set_planned_at_us(planned_at.count());
+    reservation.set_skipped_delay_us(700'000);
+    reservation.set_startup_delay_us(100'000);
   }
 
   std::vector<std::string> DescribeViolations() const {
@@ -88,6 +97,49 @@ TEST_F(CapacityCheckerTest, SumsSchedulesAtEachFutureTime) {
               ::testing::Contains(HasSubstr("stream 0000000000000004, relay-1/egress")));
 }
 
+TEST_F(CapacityCheckerTest, CountsARemainingPeakOnlyUntilItHasPassed) {
+  pb::Reservation& reservation = LogBurst(2, 10s);
+  reservation.set_reserves_remaining_peak(true);
+  // The burst moves to 18 s.
+  pb::ReservedSchedule& schedule = *reservation.mutable_send_schedule();
+  schedule.add_prefix_time_deltas_us(schedule.prefix_time_deltas_us(1));
+  schedule.add_prefix_offset_deltas(schedule.prefix_offset_deltas(1));
+  schedule.set_prefix_time_deltas_us(1, Duration(8s).count());
+  schedule.set_prefix_offset_deltas(1, 0);
+  LogBurst(3, 22s);
+  EXPECT_THAT(CountViolations(), IsEmpty());
+  LogBurst(4, 13s);
+  EXPECT_THAT(DescribeViolations(),
+              ::testing::Contains(HasSubstr("stream 0000000000000004, relay-1/egress")));
+}
+
+TEST_F(CapacityCheckerTest, CountsOnlyTheFloorOfAFloorBackup) {
+  pb::Reservation& reservation = LogBurst(2, 10s);
+  reservation.mutable_path()->set_backup_relay(kRelay0);
+  reservation.mutable_path()->set_origin(kOrigin1);
+  EXPECT_THAT(CountViolations(), IsOnly("overbooking"));
+  reservation.set_has_floor_backup(true);
+  EXPECT_THAT(CountViolations(), IsEmpty());
+  reservation.set_send_floor_bps(5'500'000);
+  EXPECT_THAT(CountViolations(), IsOnly("overbooking"));
+}
+
+TEST_F(CapacityCheckerTest, CatchesStartBurstsPastTheBacklogOfALink) {
+  LogShortStart(2, 4950ms);
+  LogShortStart(3, 5s);
+  EXPECT_THAT(CountViolations(), IsEmpty());
+  LogShortStart(4, 5s);
+  EXPECT_THAT(DescribeViolations(),
+              ::testing::Contains(HasSubstr("relay-1/egress has 243750 bytes of start bursts")));
+}
+
+TEST_F(CapacityCheckerTest, DrainsStartBurstsOnlyAtTheUnreservedRate) {
+  LogStream(2s, 2, 5_Mbps, kRelay1, kOrigin1);
+  LogShortStart(3, 4950ms);
+  LogShortStart(4, 5s);
+  EXPECT_THAT(DescribeViolations(), ElementsAre(HasSubstr("bytes of start bursts")));
+}
+
 TEST_F(CapacityCheckerTest, CatchesSharesThatExceedTheLink) {
   history.shard_logs.emplace_back();
   LogCapacity(5s, kOrigin1, 9_Mbps).set_share_ppm(1);
@@ -132,12 +184,12 @@ TEST_F(CapacityCheckerTest, TimesReservationsAboveTheMeasuredCapacityOfAnUnchang
   EXPECT_EQ(CheckHistory(history).max_measured_overcommit, 5s);
 }
 
-TEST_F(CapacityCheckerTest, BlamesTheDetectionForAFailoverThatFitsAnOutdatedMeasurement) {
+TEST_F(CapacityCheckerTest, CatchesAFailoverThatFitsAnOutdatedMeasurement) {
   history.shaper_changes.push_back({"origin-0/egress", 20s, 6_Mbps});
   pb::StreamRecord& record = LogStream(25s, 1, 7_Mbps);
   record.set_cause(pb::CAUSE_RELAY_FAILOVER);
   LogStream(25100ms, 1, 4_Mbps).set_cause(pb::CAUSE_CAPACITY_DROP);
-  EXPECT_THAT(CountViolations(), IsOnly("late_renegotiation"));
+  EXPECT_THAT(CountViolations(), IsOnly("overbooking"));
 }
 
 TEST_F(CapacityCheckerTest, CatchesAnAdmissionThatFitsAnOutdatedMeasurement) {
@@ -145,6 +197,14 @@ TEST_F(CapacityCheckerTest, CatchesAnAdmissionThatFitsAnOutdatedMeasurement) {
   LogStream(25s, 2, 3_Mbps);
   LogStream(25100ms, 2, 1_Mbps).set_cause(pb::CAUSE_CAPACITY_DROP);
   EXPECT_THAT(CountViolations(), IsOnly("overbooking"));
+}
+
+TEST_F(CapacityCheckerTest, ComparesRatesOnAnOvercommittedLinkAtTheResolutionOfAReservation) {
+  history.shaper_changes.push_back({"origin-0/egress", 20s, 3_Mbps});
+  LogStream(21200ms, 1, 4_Mbps + Rate(1)).set_cause(pb::CAUSE_RECONNECT);
+  EXPECT_EQ(CountViolations()["overbooking"], 0);
+  LogStream(21300ms, 1, 4_Mbps + Rate(1024)).set_cause(pb::CAUSE_RECONNECT);
+  EXPECT_EQ(CountViolations()["overbooking"], 1);
 }
 
 TEST_F(CapacityCheckerTest, CatchesAFailoverPastABuffer) {
@@ -217,16 +277,16 @@ TEST_F(SharedLinkCheckerTest, CatchesAnAdmissionPastTheMeasuredCapacityOfAnImpli
   EXPECT_THAT(DescribeViolations(), ElementsAre(HasSubstr("site-0/uplink has 7000000 reserved")));
 }
 
-TEST_F(SharedLinkCheckerTest, JudgesAFailoverOnAnUndeclaredLinkByTheMeasurementOfItsPaths) {
+TEST_F(SharedLinkCheckerTest, CatchesAFailoverPastAnUndeclaredLinkAtAnyMeasurement) {
   history.shaper_changes.push_back({"backbone", 20s, 6_Mbps});
   LogUplink(21s, 8_Mbps);
   LogStream(25s, 1, 7_Mbps).set_cause(pb::CAUSE_RELAY_FAILOVER);
   LogStream(25100ms, 1, 4_Mbps).set_cause(pb::CAUSE_CAPACITY_DROP);
-  EXPECT_THAT(CountViolations(), IsOnly("late_renegotiation"));
+  EXPECT_THAT(CountViolations(), IsOnly("overbooking"));
   LogUplink(30s, 5_Mbps);
   LogStream(35s, 1, 7_Mbps).set_cause(pb::CAUSE_RELAY_FAILOVER);
   LogStream(35100ms, 1, 4_Mbps).set_cause(pb::CAUSE_CAPACITY_DROP);
-  EXPECT_EQ(CountViolations()["overbooking"], 1);
+  EXPECT_EQ(CountViolations()["overbooking"], 2);
 }
 
 TEST_F(SharedLinkCheckerTest, CatchesADropThatNobodyNotices) {

@@ -31,6 +31,25 @@ TEST_F(ViewerCheckerTest, AcceptsACorrectFailover) {
   EXPECT_EQ(report.min_top_rendition_count, 1);
 }
 
+TEST_F(ViewerCheckerTest, TimesTheReclaimOfAQueuedViewerFromTheAdmissionThatWasNotRolledBack) {
+  viewer = 2;
+  const auto log_state = [&](Duration time, pb::ChangeCause cause, pb::StreamState state) {
+    pb::StreamRecord& record = LogStream(time, 2, 1_Mbps);
+    record.set_cause(cause);
+    record.mutable_reservation()->set_state(state);
+    if (state != pb::STREAM_ADMITTED) record.mutable_reservation()->clear_path();
+  };
+  log_state(20s, pb::CAUSE_PLAY, pb::STREAM_QUEUED);
+  AddEvent(20010ms, kQueued, Duration(30s).count());
+  log_state(21s, pb::CAUSE_DEQUEUE, pb::STREAM_ADMITTED);
+  log_state(21010ms, pb::CAUSE_ROLLBACK, pb::STREAM_QUEUED);
+  AddEvent(22s, kEnded, 0, "vanish");
+  log_state(28s, pb::CAUSE_DEQUEUE, pb::STREAM_ADMITTED);
+  log_state(44s, pb::CAUSE_VANISH, pb::STREAM_ENDED);
+  CountViolations();
+  EXPECT_EQ(report.max_reclaim, 16s);
+}
+
 TEST_F(ViewerCheckerTest, ComparesTheBusiestTitleWithItsOriginLinks) {
   history.titles =
       GenerateTitles({.title_count = 2, .min_duration = 10s, .max_duration = 10s}).value();

@@ -1,13 +1,15 @@
 // Exercises the C interface, the player and the driver against scripted servers.
 #include <gmock/gmock.h>
+#include <netinet/tcp.h>
 
 #include <atomic>
-#include <future>
+#include <thread>
 
 #include "client/include/wavelength/client.h"
 #include "media/synthetic_frame.h"
 #include "net/async_socket.h"
 #include "net/http_server.h"
+#include "net/tcp_socket.h"
 #include "protocol/api_codec.h"
 
 namespace wavelength {
@@ -126,17 +128,52 @@ TEST_F(CApiTest, OutputIsExactAcrossBrokenConnectionsAndNeverExceedsTheBuffer) {
   EXPECT_TRUE(is_released);
 }
 
-TEST_F(CApiTest, OpensASecondConnectionToARelayThatDoesNotCompleteTheHandshake) {
+// The sockets of this process that wait for a SYN-ACK.
+int CountConnectingSockets() {
+  int count = 0;
+  for (int descriptor = 0; descriptor < FD_SETSIZE; ++descriptor) {
+    tcp_info info{};
+    socklen_t size = sizeof(info);
+    count += getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size) == 0 &&
+             info.tcpi_state == TCP_SYN_SENT;
+  }
+  return count;
+}
+
+TEST_F(CApiTest, OpensASecondConnectionToARelayThatDoesNotCompleteTheTcpHandshake) {
+  TcpEndpoint endpoint(boost::asio::ip::address_v4::loopback(), 0);
+  const FileDescriptor listener = OpenSocket(endpoint).value();
+  ASSERT_EQ(bind(listener.get(), endpoint.data(), endpoint.size()), 0);
+  ASSERT_EQ(listen(listener.get(), 0), 0);
+  socklen_t endpoint_size = endpoint.size();
+  getsockname(listener.get(), endpoint.data(), &endpoint_size);
+  const std::string address = fmt::format("127.0.0.1:{}", endpoint.port());
+  // The kernel drops every SYN while this connection fills the accept queue.
+  const StreamSocket queued = RunBlocking(ConnectTcp(address, nullptr, 10s)).value();
+
+  first_location = "https://" + address + "/media";
+  uses_first_location = true;
+  ASSERT_EQ(OpenPlayer("film", "https://"), WAVELENGTH_OK);
+  int socket_count = 0;
+  for (const Instant deadline = ReadClock() + 30s; socket_count < 2 && ReadClock() < deadline;) {
+    std::this_thread::sleep_for(10ms);
+    socket_count = CountConnectingSockets();
+  }
+  EXPECT_GE(socket_count, 2);
+}
+
+TEST_F(CApiTest, StartsOnlyOneTlsHandshakeWithABusyRelay) {
   std::atomic<int> connection_count = 0;
-  std::promise<void> second_connection;
   const auto relay = TcpServer::Start({}, [&](StreamSocket socket, std::string peer_ip) {
-                       if (++connection_count == 2) second_connection.set_value();
+                       ++connection_count;
                        return HoldConnection(std::move(socket), std::move(peer_ip));
                      }).value();
   first_location = "https://" + relay->address() + "/media";
   uses_first_location = true;
   ASSERT_EQ(OpenPlayer("film", "https://"), WAVELENGTH_OK);
-  EXPECT_EQ(second_connection.get_future().wait_for(30s), std::future_status::ready);
+  // The first frame comes from the second location, after the timeout of the first.
+  ASSERT_EQ(wavelength_player_read(player, buffer.data(), buffer.size(), &size), WAVELENGTH_OK);
+  EXPECT_EQ(connection_count, 1);
 }
 
 TEST_F(CApiTest, ReadReportsARefusal) {

@@ -1,11 +1,6 @@
 #include "client/core/client_core.h"
 
-#include <gmock/gmock.h>
-
-#include <utility>
-
-#include "base/unit_text.h"
-#include "protocol/timing.h"
+#include "tests/client/client_core_fixture.h"
 
 namespace wavelength {
 namespace {
@@ -13,85 +8,6 @@ namespace {
 using enum ClientEventKind;
 using testing::ElementsAre;
 using testing::IsEmpty;
-
-constexpr Duration kFrameInterval = 100ms;
-constexpr Bytes kFrameSize = 1000_B;
-constexpr uint32_t kFrameCount = 100;
-constexpr Duration kStartupDelay = 500ms;
-
-class ClientCoreTest : public testing::Test, public ClientEffects {
- public:
-  struct SentCall {
-    CallAttempt attempt;
-    StreamCall call;
-  };
-
-  void SendCall(CallAttempt attempt, const StreamCall& call, Duration) override {
-    calls.push_back({attempt, call});
-  }
-  void OpenMedia(const StreamReply&, Bytes offset) override { media_offset = offset; }
-  void SendRelayHeartbeat() override { ++relay_heartbeat_count; }
-  void CloseMedia() override { media_offset.reset(); }
-  Bytes DiscardPartialHeader() override { return std::exchange(partial_header_size, 0_B); }
-  void BeginPlayback(const StreamReply& stream) override { next_index = stream.first_frame_index; }
-  void ReportEvent(const ClientEvent& event) override {
-    event_times[event.kind].push_back(event.time.time_since_epoch());
-  }
-
-  static StreamReply MakeAdmission(uint32_t first_frame_index = 0) {
-    return {.stream_id = 7,
-            .relay = "relay-0",
-            .first_frame_index = first_frame_index,
-            .first_frame_time = kFrameInterval * first_frame_index,
-            .is_synthetic = true,
-            .frame_count = kFrameCount,
-            .title_duration = kFrameInterval * kFrameCount};
-  }
-
-  const StreamCall& GetLastCall() const { return calls.back().call; }
-  void SendReply(const StreamReply& reply) { core.HandleReply(calls.back().attempt, reply, now); }
-  void SendProblem(ProblemReason reason) { SendReply({.problem = Problem{reason}}); }
-
-  void AdvanceClock(Duration duration) {
-    const Instant end_time = now + duration;
-    while (core.GetNextDeadline() <= end_time) core.HandleTimer(now = core.GetNextDeadline());
-    core.HandleTimer(now = end_time);
-  }
-
-  void AcceptConnection(Duration relay_clock) {
-    ASSERT_EQ(GetLastCall().kind, StreamCallKind::kLocate);
-    SendReply({.relay = "relay-0"});
-    core.HandleMediaResponse(relay_clock, now, now);
-  }
-
-  void DeliverFrames(int count, int rendition = 0) {
-    std::vector<ParsedFrame> frames(count);
-    for (ParsedFrame& frame : frames) {
-      frame = {next_index, rendition, kFrameSize, kFrameInterval * next_index};
-      ++next_index;
-    }
-    core.HandleMediaData(kFrameSize * count, frames, rendition, now);
-  }
-
-  // Returns when playback starts.
-  void StartPlayback(int buffered_frame_count, const StreamReply& admission = MakeAdmission()) {
-    core.Start(now);
-    SendReply(admission);
-    AcceptConnection(-kStartupDelay);
-    DeliverFrames(buffered_frame_count);
-    AdvanceClock(kStartupDelay);
-  }
-
-  Instant now{};
-  std::vector<SentCall> calls;
-  std::map<ClientEventKind, std::vector<Duration>> event_times;
-  std::optional<Bytes> media_offset;
-  int relay_heartbeat_count = 0;
-  Bytes partial_header_size;
-  uint32_t next_index = 0;
-  ControllerSelection controllers{.controller_count = 2};
-  ClientCore core{{.title = "film", .buffer_size = kFrameSize * 50}, controllers, *this};
-};
 
 TEST_F(ClientCoreTest, SendsHeartbeatsToItsLastRelayOnlyWhileNoControllerAnswers) {
   StartPlayback(20);
@@ -105,6 +21,13 @@ TEST_F(ClientCoreTest, SendsHeartbeatsToItsLastRelayOnlyWhileNoControllerAnswers
   AdvanceClock(kVanishTimeout - kViewerHeartbeatInterval);
   EXPECT_EQ(relay_heartbeat_count, 2);
   core.Stop(now);
+  AdvanceClock(kVanishTimeout);
+  EXPECT_EQ(relay_heartbeat_count, 2);
+}
+
+TEST_F(ClientCoreTest, SendsHeartbeatsToTheAdmittedRelayIfItsFirstLocateGetsNoAnswer) {
+  core.Start(now);
+  SendReply(MakeAdmission());
   AdvanceClock(kVanishTimeout);
   EXPECT_EQ(relay_heartbeat_count, 2);
 }
@@ -128,6 +51,63 @@ TEST_F(ClientCoreTest, PlaysFromAPositionToTheEndAndReleasesTheStream) {
   EXPECT_THAT(event_times[kPlaybackStarted], ElementsAre(kStartupDelay));
   EXPECT_EQ(event_times[kEnded].size(), 1);
   EXPECT_THAT(event_times[kStalled], IsEmpty());
+}
+
+TEST_F(ClientCoreTest, RequestsMediaWithoutALocateIfAPlayOrSeekReplyHasTheLocation) {
+  core.Start(now);
+  SendReply(MakeLocatedAdmission());
+  EXPECT_EQ(media_offset, 0_B);
+  core.HandleMediaResponse(-kStartupDelay, now, now);
+  DeliverFrames(20);
+  AdvanceClock(kStartupDelay);
+  EXPECT_TRUE(core.is_playing());
+  core.Seek(6s, now);
+  EXPECT_FALSE(media_offset);
+  SendReply(MakeLocatedAdmission(60));
+  EXPECT_EQ(media_offset, 0_B);
+  EXPECT_EQ(calls.size(), 2);
+}
+
+TEST_F(ClientCoreTest, ConnectsToItsLastRelayDuringASeekOrResumeCall) {
+  core.Start(now);
+  SendReply(MakeLocatedAdmission());
+  core.Seek(6s, now);
+  EXPECT_THAT(preconnected_urls, ElementsAre("https://relay-0"));
+  SendReply(MakeAdmission(60));
+  SendReply({.relay = "relay-2", .relay_url = "https://relay-2"});
+  core.Pause(now);
+  core.Resume(now);
+  EXPECT_THAT(preconnected_urls, ElementsAre("https://relay-0", "https://relay-2"));
+}
+
+TEST_F(ClientCoreTest, FailsOverFromTheRelayOfAPlayReply) {
+  core.Start(now);
+  SendReply(MakeLocatedAdmission());
+  core.HandleMediaFailure(MediaFailure::kConnectionLost, now);
+  EXPECT_EQ(GetLastCall().failed_relay, "relay-0");
+  EXPECT_THAT(preconnected_urls, ElementsAre("https://relay-1"));
+}
+
+TEST_F(ClientCoreTest, DoesNotUseTheLocationOfAPlayReplyAfterAPause) {
+  core.Start(now);
+  core.Pause(now);
+  SendReply(MakeLocatedAdmission());
+  EXPECT_EQ(GetLastCall().kind, StreamCallKind::kPause);
+  core.Resume(now);
+  EXPECT_FALSE(media_offset);
+  EXPECT_EQ(GetLastCall().kind, StreamCallKind::kLocate);
+}
+
+TEST_F(ClientCoreTest, ConnectsToTheBackupRelayOfItsLastLocationWhileItLocates) {
+  StartPlayback(20);
+  core.HandleMediaFailure(MediaFailure::kConnectionLost, now);
+  SendReply({.relay = "relay-1", .backup_relay_url = "https://relay-2"});
+  core.HandleMediaResponse(0s, now, now);
+  DeliverFrames(1);
+  EXPECT_THAT(preconnected_urls, IsEmpty());
+  core.HandleMediaFailure(MediaFailure::kConnectionLost, now);
+  EXPECT_EQ(GetLastCall().failed_relay, "relay-1");
+  EXPECT_THAT(preconnected_urls, ElementsAre("https://relay-2"));
 }
 
 TEST_F(ClientCoreTest, FailsOverFromTheNextByteWithoutChangingItsClock) {
@@ -202,15 +182,8 @@ TEST_F(ClientCoreTest, KeepsALateRelayThatHasItsConnectionOrSendsAgain) {
   }
 }
 
-// Every reply takes `round_trip`. Returns when playback starts.
 void StartDistantPlayback(ClientCoreTest& test, Duration round_trip, int frame_count) {
-  test.core.Start(test.now);
-  test.AdvanceClock(3 * round_trip);
-  test.SendReply(ClientCoreTest::MakeAdmission());
-  test.AdvanceClock(round_trip);
-  test.SendReply({.relay = "relay-0"});
-  test.AdvanceClock(round_trip);
-  test.core.HandleMediaResponse(-kStartupDelay, test.now - round_trip, test.now);
+  ConnectDistantClient(test, round_trip);
   test.DeliverFrames(frame_count);
   test.AdvanceClock(kStartupDelay - round_trip + 1ms);
   ASSERT_TRUE(test.core.is_playing());
@@ -227,13 +200,52 @@ TEST_F(ClientCoreTest, DistantClientHedgesNoCallThatIsOnTime) {
   EXPECT_EQ(calls.size(), 4);
 }
 
-TEST_F(ClientCoreTest, DistantClientStallsAtOnceIfItsBufferCannotCoverAReconnection) {
+TEST_F(ClientCoreTest, DistantClientWithLittleVideoPlaysThroughAReconnection) {
   StartDistantPlayback(*this, /*round_trip=*/60ms, /*frame_count=*/14);
   AdvanceClock(450ms);
   core.HandleMediaFailure(MediaFailure::kConnectionLost, now);
-  EXPECT_THAT(event_times[kStalled], ElementsAre(now.time_since_epoch()));
-  EXPECT_FALSE(GetLastCall().client_position->is_playing);
-  EXPECT_EQ(GetLastCall().failed_relay, "relay-0");
+  EXPECT_TRUE(GetLastCall().client_position->is_playing);
+  AcceptConnection(450ms);
+  AdvanceClock(600ms);
+  DeliverFrames(10);
+  EXPECT_THAT(event_times[kStalled], IsEmpty());
+  EXPECT_FALSE(core.is_behind_relay());
+}
+
+TEST_F(ClientCoreTest, WaitsForTheEndOfALateBurstAlthoughItHasTheStartLead) {
+  core.Start(now);
+  SendReply(MakeAdmission());
+  SendReply({.relay = "relay-0"});
+  core.HandleMediaResponse(-100ms, now, now, /*burst_end_offset=*/kFrameSize * 10);
+  DeliverFrames(9);
+  AdvanceClock(300ms);
+  EXPECT_FALSE(core.is_playing());
+  DeliverFrames(1);
+  EXPECT_THAT(event_times[kPlaybackStarted], ElementsAre(300ms));
+  EXPECT_TRUE(core.is_behind_relay());
+}
+
+TEST_F(ClientCoreTest, StallDuringAReconnectionEndsOnTheSameConnection) {
+  StartPlayback(5);
+  AdvanceClock(400ms);
+  core.HandleMediaFailure(MediaFailure::kConnectionLost, now);
+  const size_t call_count = calls.size();
+  AdvanceClock(120ms);
+  EXPECT_EQ(calls.size(), call_count);
+  SendReply({.relay = "relay-1"});
+  AdvanceClock(180ms);
+  core.HandleMediaResponse(700ms, now, now);
+  DeliverFrames(3);
+  EXPECT_FALSE(core.is_playing());
+  DeliverFrames(1);
+  EXPECT_THAT(event_times[kStalled], ElementsAre(kStartupDelay + 500ms));
+  EXPECT_THAT(event_times[kPlaybackStarted], ElementsAre(kStartupDelay, kStartupDelay + 700ms));
+  EXPECT_EQ(media_offset, kFrameSize * 5);
+  EXPECT_TRUE(core.is_behind_relay());
+  core.Seek(0s, now);
+  SendReply(MakeAdmission());
+  AcceptConnection(-kStartupDelay);
+  EXPECT_FALSE(core.is_behind_relay());
 }
 
 TEST_F(ClientCoreTest, ClientWithLittleVideoAsksAgainAboutASilentRelay) {
@@ -276,84 +288,6 @@ TEST_F(ClientCoreTest, HedgesACallToASilentControllerAndIgnoresItsLateReply) {
   EXPECT_TRUE(media_offset);
 }
 
-TEST_F(ClientCoreTest, StallsAtTheMissedDeadlineAndAdoptsANewClock) {
-  StartPlayback(3);
-  AdvanceClock(400ms);
-  EXPECT_THAT(event_times[kStalled], ElementsAre(kStartupDelay + 300ms));
-  DeliverFrames(1);
-  EXPECT_FALSE(GetLastCall().client_position->is_playing);
-  EXPECT_EQ(GetLastCall().failed_relay, "");
-  AcceptConnection(100ms);
-  DeliverFrames(10);
-  AdvanceClock(250ms);
-  ASSERT_EQ(GetLastCall().kind, StreamCallKind::kHeartbeat);
-  EXPECT_EQ(GetLastCall().report->stall_count, 1);
-  EXPECT_EQ(GetLastCall().report->stall_time, 300ms);
-}
-
-TEST_F(ClientCoreTest, RejectsARelayClockPastItsStoppedPosition) {
-  core.Start(now);
-  SendReply(MakeAdmission());
-  AcceptConnection(1ms);
-  EXPECT_FALSE(media_offset);
-  EXPECT_EQ(calls.size(), 3);
-}
-
-TEST_F(ClientCoreTest, LateFirstFramesLengthenTheStartup) {
-  core.Start(now);
-  SendReply(MakeAdmission());
-  AcceptConnection(-kStartupDelay);
-  AdvanceClock(kStartupDelay + 100ms);
-  DeliverFrames(1);
-  AcceptConnection(-kStartupDelay);
-  DeliverFrames(10);
-  AdvanceClock(kStartupDelay);
-  EXPECT_THAT(event_times[kPlaybackStarted], ElementsAre(2 * kStartupDelay + 100ms));
-  EXPECT_THAT(event_times[kStalled], IsEmpty());
-}
-
-TEST_F(ClientCoreTest, DoesNotStartWithLessThanHalfOfTheGuardTime) {
-  StartPlayback(2);
-  AdvanceClock(300ms);
-  EXPECT_THAT(event_times[kPlaybackStarted], IsEmpty());
-  EXPECT_THAT(event_times[kStalled], IsEmpty());
-}
-
-TEST_F(ClientCoreTest, ALongFrameIntervalOfRealMediaIsNoStallButALateFrameIs) {
-  StreamReply admission = MakeAdmission();
-  admission.is_synthetic = false;
-  StartPlayback(1, admission);
-  AdvanceClock(600ms);
-  core.HandleMediaData(kFrameSize, std::array{ParsedFrame{1, 0, kFrameSize, 700ms}}, 0, now);
-  EXPECT_THAT(event_times[kStalled], IsEmpty());
-  AdvanceClock(600ms);
-  core.HandleMediaData(kFrameSize, std::array{ParsedFrame{2, 0, kFrameSize, 800ms}}, 0, now);
-  EXPECT_THAT(event_times[kStalled], ElementsAre(kStartupDelay + 800ms));
-}
-
-TEST_F(ClientCoreTest, ReportsGapsDuplicatesOverflowsAndAnEarlyEnd) {
-  StartPlayback(50);
-  DeliverFrames(1);  // It replaces the frame that was played.
-  EXPECT_THAT(event_times[kOverflow], IsEmpty());
-  next_index += 1;
-  DeliverFrames(1);
-  next_index -= 1;
-  DeliverFrames(1);
-  EXPECT_EQ(event_times[kOverflow].size(), 1);
-  EXPECT_EQ(event_times[kGap].size(), 1);
-  EXPECT_EQ(event_times[kDuplicate].size(), 1);
-  core.HandleMediaEnd(now);
-  EXPECT_EQ(event_times[kGap].size(), 2);
-}
-
-TEST_F(ClientCoreTest, ReportsARenditionChangeAtItsPlayoutTime) {
-  StartPlayback(4);
-  DeliverFrames(10, /*rendition=*/2);
-  AdvanceClock(1s);
-  EXPECT_THAT(event_times[kRenditionChanged], ElementsAre(kStartupDelay + 400ms));
-  EXPECT_EQ(core.buffer().rendition(), 2);
-}
-
 TEST_F(ClientCoreTest, PauseKeepsTheBufferAndThePosition) {
   StartPlayback(30);
   AdvanceClock(250ms);
@@ -383,6 +317,18 @@ TEST_F(ClientCoreTest, SeekStartsANewPlaybackAtOffsetZero) {
   EXPECT_EQ(media_offset, 0_B);
   DeliverFrames(10);
   EXPECT_THAT(event_times[kGap], IsEmpty());
+}
+
+TEST_F(ClientCoreTest, SeeksToItsPositionIfTheControllerCannotResolveASwitch) {
+  StartPlayback(20);
+  AdvanceClock(kRelaySilenceTimeout);
+  SendProblem(ProblemReason::kSwitchUnresolved);
+  ASSERT_EQ(GetLastCall().kind, StreamCallKind::kSeek);
+  EXPECT_EQ(GetLastCall().position, kRelaySilenceTimeout);
+  SendReply(MakeAdmission(10));
+  AcceptConnection(1s - kStartupDelay);
+  EXPECT_EQ(media_offset, 0_B);
+  EXPECT_THAT(event_times[kFailed], IsEmpty());
 }
 
 TEST_F(ClientCoreTest, PollsWhileQueuedUntilTheRefusal) {

@@ -6,7 +6,8 @@ add_library(fuzz_targets OBJECT ${sources})
 target_include_directories(fuzz_targets PUBLIC ${PROJECT_SOURCE_DIR})
 target_compile_definitions(fuzz_targets PUBLIC WAVELENGTH_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}")
 target_link_libraries(fuzz_targets PUBLIC
-  wavelength_controller wavelength_ingest wavelength_origin wavelength_scenario)
+  wavelength_controller wavelength_ingest wavelength_origin wavelength_scenario GnuTLS::GnuTLS
+  GTest::gtest)
 
 add_library(fuzzer_entry OBJECT fuzzer_entry.cc)
 target_link_libraries(fuzzer_entry PRIVATE fuzz_targets)

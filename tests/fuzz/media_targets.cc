@@ -108,7 +108,7 @@ class SyntheticOriginTitles final : public OriginTitles {
   }
   ReplicaStatistics GetStatistics() const override { return {}; }
   void SetUnreservedEgress(Rate) override {}
-  void AddRoutes(HttpRouter&) override {}
+  void AddRoutes(HttpRouter&, RevocationCheck) override {}
 };
 
 // `input` is what a relay sends to an origin after the preamble.

@@ -26,6 +26,14 @@ TEST_F(PictureFiltersTest, RefusesToCopyRotatedVideo) {
   }
 }
 
+TEST_F(PictureFiltersTest, RefusesToCopyAPixelFormatThatPlayersCannotDecode) {
+  for (const char* format : {"yuv420p10le", "yuv422p", "yuv444p"}) {
+    RunScript(fmt::format("generate $V -t 0.2 -c:v libx264 -pix_fmt {} in.mp4", format));
+    EXPECT_THAT(BuildTitle({"in.mp4", "in.mp4"}).error().message,
+                testing::AllOf(HasSubstr(format), HasSubstr("without --ladder")));
+  }
+}
+
 TEST_F(PictureFiltersTest, CopiesTheAspectRatioAndTheColorsOfTheContainer) {
   RunScript(R"(generate_base; generate -i base.mp4 -c copy -aspect 4:3 -color_primaries bt2020 \
       -color_trc arib-std-b67 -colorspace bt2020nc -color_range pc in.mkv)");

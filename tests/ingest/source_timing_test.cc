@@ -77,11 +77,79 @@ TEST_F(SourceTimingTest, RefusesVideoThatContinuesInAnotherStream) {
   EXPECT_EQ(BuildTitle({"simultaneous.ts"}).value()->frame_count(), 100);
 }
 
-TEST_F(SourceTimingTest, WarnsOfAGapInAllTracksOfAContinuousTimeline) {
-  RunScript(R"(shift_timestamps="setpts='PTS+gte(T,2)*20/TB'"
-      generate $V $A -vf "$shift_timestamps" -af "a$shift_timestamps" -fps_mode passthrough in.mkv)");
+// The parameter is the offset of the second part, and its options.
+class AudioChangeTest : public SourceTimingTest, public testing::WithParamInterface<const char*> {};
+
+INSTANTIATE_TEST_SUITE_P(
+    Parts, AudioChangeTest,
+    testing::Values("4 -c:a ac3", "600 -c:a mp2 -ar 44100", "0 -c:a eac3 -ac 6", "0 -c:a aac -ac 6",
+                    "4 -c:a aac -mpegts_flags latm", "4 -c:a aac -streamid 1:400",
+                    "0 -c:a ac3 -mpegts_pmt_start_pid 4000 -mpegts_service_id 7"));
+
+TEST_P(AudioChangeTest, KeepsTheAudioOfBothPartsInOneTrack) {
+  RunScript(fmt::format(R"({} input=in.ts; set -- {}; format='-c:v libx264 -g 25 -f mpegts'
+      append_part 0 4 "$format -c:a aac"; append_part $1 3.5 "$format ${{*:2}}")",
+                        kPartFunction, GetParam()));
+  ExpectTwoPartsInSync({"in.ts"});
+  EXPECT_EQ(ProbeValues("a", "stream=index").size(), 2);  // In its program, and by itself.
+}
+
+TEST_F(SourceTimingTest, PadsLateAudioOnceAlthoughItsChannelsChange) {
+  RunScript(
+      R"(for channels in 2 6; do generate -f lavfi -i sine=r=48000:d=2 -ac $channels -f ac3 -; done > a.ac3
+      generate -f lavfi -i testsrc2=s=64x36:d=8 -itsoffset 3 -i a.ac3 -c:a copy in.mkv)");
   BuildTitle({"in.mkv"}).value();
-  EXPECT_THAT(warnings_, ElementsAre(HasSubstr("gaps in all tracks")));
+  EXPECT_NEAR(GetLastTime("a"), GetLastTime("v"), 0.2);
+  EXPECT_THAT(DetectEnds("-af silencedetect=d=0.5", "silence"),
+              ElementsAre(DoubleNear(3, 0.06), DoubleNear(8, 0.1)));
+}
+
+TEST_F(SourceTimingTest, JoinsAnAudioChangeInPacketsWithTimeCodes) {
+  RunScript(fmt::format(R"({} input=in.m2ts; format='-c:v libx264 -f mpegts -mpegts_m2ts_mode 1'
+      append_part 0 4 "$format -c:a ac3"; append_part 0 4 "$format -c:a pcm_bluray")",
+                        kPartFunction));
+  ExpectTwoPartsInSync({"in.m2ts"});
+}
+
+TEST_F(SourceTimingTest, RefusesAProgramStreamWhoseAudioContinuesInAnotherStream) {
+  RunScript(
+      fmt::format("{} input=in.mpg; append_part 0 4 '-f vob'; append_part 0 4 '-c:a ac3 -f vob'",
+                  kPartFunction));
+  const auto title = BuildTitle({"in.mpg"});
+  ASSERT_FALSE(title);
+  EXPECT_THAT(title.error().message, HasSubstr("(ac3) follow one another"));
+}
+
+TEST_F(SourceTimingTest, RefusesAChangeOfTheVideoCodec) {
+  RunScript(fmt::format(R"({} input=in.ts; append_part 0 4 '-c:v libx264 -f mpegts'
+      append_part 4 4 '-c:v mpeg2video -f mpegts')",
+                        kPartFunction));
+  const auto title = BuildTitle({"in.ts"});
+  ASSERT_FALSE(title);
+  EXPECT_THAT(title.error().message, HasSubstr("changes to mpeg2video"));
+}
+
+TEST_F(SourceTimingTest, ClosesAGapInAllTracksAndMovesTheSubtitles) {
+  RunScript(fmt::format(R"({} input=parts.ts; format='-c:v libx264 -g 25 -c:a aac -f mpegts'
+      append_part 1 4 "$format"; append_part 601 3.5 "$format"
+      printf '1\n00:10:02,000 --> 00:10:03,000\nFlash\n' > in.en.srt
+      for name in in.mkv in.mp4 in.flv; do
+        generate -dts_delta_threshold 1000 -i parts.ts -c copy $name
+      done
+      generate -i in.mkv -c:v libvpx -c:a libopus -fps_mode passthrough in.webm)",
+                        kPartFunction));
+  for (const char* name : {"in.mkv", "in.mp4", "in.flv", "in.webm"}) {
+    SCOPED_TRACE(name);
+    ExpectTwoPartsInSync({name});
+    EXPECT_THAT(ReadFile(GetPath("title/en.vtt")).value(),
+                testing::ContainsRegex("00:0(5.9|6.0).. -->"));
+  }
+  ExpectTwoPartsInSync({"in.mkv", "in.mkv"});
+}
+
+TEST_F(SourceTimingTest, KeepsStillPicturesAfterTheAudioHasEnded) {
+  RunScript("generate -f lavfi -i testsrc2=s=64x36:r=1/5:d=20 $A in.mkv");
+  EXPECT_THAT(ProbeSource(GetPath("in.mkv"))->gaps, testing::IsEmpty());
 }
 
 TEST_F(SourceTimingTest, PadsEveryAudioTrackToTheEndOfAHeldPicture) {

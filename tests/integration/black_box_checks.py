@@ -110,7 +110,8 @@ def find_start_time(record, viewer, playback, connect_time):
     During a capacity drop, a client that reconnects before it plays adopts the response's clock.
     """
     start = connect_time + playback.stream["startup_delay_ms"] / 1000
-    if playback.stream["state"] == "paused":  # startup_delay_ms only bounds the wait for a relay.
+    # startup_delay_ms only bounds a paused stream's wait, and a new plan can have another burst.
+    if playback.stream["state"] == "paused" or viewer.awaits_burst:
         start = compute_clock_start(playback, playback.responses[0])
     for former_response, response in itertools.pairwise(playback.responses):
         locate = viewer.exchanges[viewer.exchanges.index(former_response) + 1]
@@ -136,6 +137,7 @@ def check_deadlines(record):
             continue
         reconnections = playback.responses[1:]
         start = find_start_time(record, viewer, playback, playback.responses[0].reply_time)
+        start = max(start, playback.burst_end_time)
         arrival_times = [frame.arrival_time for frame in playback.frames] + [playback.end_time]
         for index, time in enumerate(arrival_times):
             while reconnections and reconnections[0].reply_time <= time:

@@ -55,6 +55,7 @@ class Playback:
     stream: dict
     responses: list = field(default_factory=list)  # Of relays.
     end_time: float = None
+    burst_end_time: float = 0  # When the last bytes before get_burst_end_offset() arrived.
     frames: list = field(default_factory=list)
     received_size: int = 0
     partial_frame: bytearray = field(default_factory=bytearray)
@@ -73,8 +74,13 @@ class Playback:
                 Frame(time.monotonic(), time.time(), relay_address, size, *fields, crc))
             del self.partial_frame[:size]
 
+    def get_burst_end_offset(self):
+        return int(self.responses[0].headers.get("wavelength-burst-end-offset", 0))
+
     def has_missed_start(self):
         """Whether the first connection is late with a frame that playout needs to start."""
+        if self.get_burst_end_offset():
+            return False
         start_time = self.responses[0].reply_time + self.stream["startup_delay_ms"] / 1000
         return (len(self.responses) == 1 and len(self.frames) < MIN_START_FRAME_COUNT
                 and time.monotonic() > start_time + len(self.frames) / FRAME_RATE)
@@ -153,7 +159,8 @@ async def call_controllers(urls, method, path, body=None, headers=None):
 class Viewer:
     """One play request, with every reply and frame that it got."""
 
-    def __init__(self, controller_urls, request):
+    def __init__(self, controller_urls, request, awaits_burst=False):
+        self.awaits_burst = awaits_burst
         self.controller_urls = controller_urls
         self.request = request
         self.exchanges = []
@@ -186,8 +193,9 @@ class Viewer:
             await asyncio.sleep(0.1)
 
     async def request_admission(self):
+        path = "/v1/streams?awaits_burst=1" if self.awaits_burst else "/v1/streams"
         reply = await self.call_api(
-            "POST", "/v1/streams", self.request, {"Idempotency-Key": uuid.uuid4().hex})
+            "POST", path, self.request, {"Idempotency-Key": uuid.uuid4().hex})
         self.decisions.append(reply)
         if reply.status not in (201, 202):
             return None
@@ -234,6 +242,9 @@ class Viewer:
             async for data in body_parts:
                 if playback.has_missed_start():
                     return playback.prepare_restart()
+                is_burst = playback.received_size < playback.get_burst_end_offset()
                 playback.add_bytes(data, urlsplit(url).netloc)
+                if is_burst:
+                    playback.burst_end_time = time.monotonic()
                 if not timeout.expired():
                     timeout.reschedule(asyncio.get_running_loop().time() + SILENCE_TIMEOUT)

@@ -10,6 +10,15 @@ pytest.register_assert_rewrite("harness")
 from harness import Cluster, format_toml, run_wavelength  # noqa: E402
 
 
+@pytest.hookimpl(tryfirst=True)
+def pytest_collection_modifyitems(items):
+    """Runs the tests that share a module's fixtures in one process, and others in any process."""
+    for item in items:
+        if any(definitions[-1].scope == "module" and name != "clean_module_directories"
+               for name, definitions in item._fixtureinfo.name2fixturedefs.items()):
+            item.add_marker(pytest.mark.xdist_group(item.module.__name__))
+
+
 def remove_write_ahead_logs(directory):
     """etcd preallocates 128 MB for each member, which would add up to 18 GB for the suite."""
     for wal_directory in list(directory.glob("**/member/wal")):

@@ -1,8 +1,10 @@
 """A cluster that `wavelength init` configures, with a loopback address and a directory for each
 host. Files reach a host only when a test installs them."""
 
+import contextlib
 import hmac
 import json
+import os
 import random
 import shutil
 import signal
@@ -15,6 +17,7 @@ import urllib.request
 
 from harness import EXECUTABLE, Response, run_wavelength, wait_until
 
+PREVIOUS_EXECUTABLE = os.environ.get("WAVELENGTH_PREVIOUS_EXECUTABLE")
 ROLES = {"store": 1, "controller": 2, "origin": 2, "relay": 3}
 
 
@@ -24,19 +27,33 @@ def sign_viewer_token(key, viewer, lifetime_s=3600):
     return f"{claims}.{signature[:32]}"
 
 
-class Site:
-    """`executable` writes the configuration and runs the nodes."""
+def sign_node_token(directory, key_path, message):
+    """Derives a token from the keys in a host's `directory`."""
+    def sign(key, text):
+        return hmac.new(bytes.fromhex(key), text.encode(), "sha256").hexdigest()[:32]
 
-    def __init__(self, root, stack, roles=ROLES, executable=EXECUTABLE):
+    def derive_key(path):
+        return keys.get(path) or sign(derive_key(path.rpartition("/")[0]), f"key:{path}")
+    keys = dict(map(str.split, (directory / "cluster_secret").read_text().splitlines()[1:-1]))
+    return sign(derive_key(key_path), message)
+
+
+class Site:
+    """`executable` writes the configuration and runs the nodes. With `scenario_file`, the cluster
+    has that scenario's links and titles, and needs no viewer tokens."""
+
+    def __init__(self, root, stack, roles=ROLES, executable=EXECUTABLE, scenario_file=None):
         self.root, self.directory, self.executable = root, root / "site", executable
         subnet = f"127.{random.randrange(1, 255)}.{random.randrange(255)}"
         addresses = (f"{subnet}.{index}" for index in range(1, 255))
         options = [f"--{role}={','.join(next(addresses) for _ in range(count))}"
                    for role, count in roles.items()]
+        options += ["--scenario", scenario_file] if scenario_file else []
         subprocess.run([executable, "init", self.directory, "--data-directory", root / "data",
                         *options], check=True, capture_output=True)
-        (self.directory / "viewer_key").write_text("the key of the login service\n")
-        self.edit_configuration(lambda text: 'viewer_token_key_file = "viewer_key"\n' + text)
+        if not scenario_file:
+            (self.directory / "viewer_key").write_text("the key of the login service\n")
+            self.edit_configuration(lambda text: 'viewer_token_key_file = "viewer_key"\n' + text)
         config = tomllib.loads((self.directory / "cluster.toml").read_text())
         self.nodes = {node["name"]: node | {"role": role}
                       for role in roles for node in config[role]}
@@ -65,6 +82,9 @@ class Site:
     def install_files(self, name):
         shutil.copytree(self.directory / "hosts" / self.nodes[name]["host"],
                         self.get_machine_directory(name), dirs_exist_ok=True)
+        if (self.directory / "catalog").exists():
+            shutil.copytree(self.directory / "catalog",
+                            self.get_machine_directory(name) / "catalog", dirs_exist_ok=True)
 
     def start_node(self, name):
         with open(self.root / f"{name}.log", "a") as log:
@@ -75,6 +95,15 @@ class Site:
     def stop_node(self, name):
         with self.processes.pop(name) as process:
             process.terminate()
+
+    def restart_node(self, name):
+        self.stop_node(name)
+        self.start_node(name)
+
+        def is_healthy():
+            with contextlib.suppress(OSError):
+                return self.send_request("GET", "/healthz", node=name).status == 200
+        wait_until(is_healthy, 60)
 
     def start_nodes(self):
         for name in self.nodes:
@@ -116,10 +145,10 @@ class Site:
         output = self.run_command("events", "--all", "--json", *filters).stdout
         return [json.loads(line) for line in output.splitlines()]
 
-    def open_url(self, url, method="GET", body=None, token=None):
+    def open_url(self, url, method="GET", body=None, token=None, headers=None):
         request = urllib.request.Request(
             url, json.dumps(body).encode() if body else None, method=method,
-            headers={"Authorization": f"Bearer {token}"} if token else {})
+            headers=(headers or {}) | ({"Authorization": f"Bearer {token}"} if token else {}))
         opener = urllib.request.build_opener(
             urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=self.context))
         try:

@@ -1,5 +1,6 @@
 """The stream and title API, as viewers use it."""
 
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -28,6 +29,16 @@ def test_stream_shows_each_change(cluster):
     assert changes[3]["reservation"]["first_frame_index"] == after_seek["first_frame_index"] > 0
     assert cluster.send_request("DELETE", path).status == 204
     assert get_reason(cluster.send_request("GET", path)) == (404, "unknown_stream")
+
+
+def test_heartbeat_url_keeps_a_stream_that_never_connected_and_gives_no_media(cluster):
+    kept, abandoned = admit_stream(cluster), admit_stream(cluster)
+    assert send_request("GET", kept["heartbeat_url"]).status == 410
+    for _ in range(3):
+        assert send_request("POST", kept["heartbeat_url"]).status == 204
+        time.sleep(4)
+    assert cluster.send_request("DELETE", f"/v1/streams/{abandoned['id']}").status == 404
+    assert cluster.send_request("DELETE", f"/v1/streams/{kept['id']}").status == 204
 
 
 def test_only_the_signed_id_authorizes_calls(cluster):

@@ -1,4 +1,12 @@
-from harness import run_wavelength
+import csv
+import json
+import os
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+from harness import EXECUTABLE, format_toml, run_wavelength
 
 REQUESTS = """time_s,viewer,action,title,region,client_buffer_bytes,position
 0.1,1,play,title-0,region-0,4194304,
@@ -31,6 +39,30 @@ def test_reports_what_the_viewers_of_a_requests_file_observed(run_bench, tmp_pat
     assert "Every promise was kept" in (output / "report.html").read_text()
     assert {path.name for path in output.iterdir()} == {
         "report.json", "report.html", "history", "logs"}
+
+
+def test_reports_the_network_option_and_a_late_load_process(tmp_path, network_namespaces):
+    scenario_file = tmp_path / "scenario.toml"
+    scenario_file.write_text(format_toml({
+        **SCENARIO, "duration_s": 6, "measurement_window_s": [0, 6],
+        "load": {"initial_viewer_count": 1}}))
+    command = [EXECUTABLE, "bench", scenario_file, "--network", "regional", "--output", tmp_path]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as bench:
+        assert any("load processes" in line for line in bench.stderr)
+        child_pids = Path(f"/proc/{bench.pid}/task/{bench.pid}/children").read_text().split()
+        [load_pid] = [int(pid) for pid in child_pids
+                      if "--part-index" in Path(f"/proc/{pid}/cmdline").read_text()]
+        time.sleep(2.5)
+        os.kill(load_pid, signal.SIGSTOP)
+        time.sleep(1)
+        os.kill(load_pid, signal.SIGCONT)
+        bench.communicate(timeout=60)
+    report = json.loads((tmp_path / "report.json").read_text())
+    assert report["network"] == {
+        "backbone_rtt_ms": 10, "access_rtt_ms": 20, "access_loss": 0.001, "tls": True}
+    assert report["max_load_lateness_ms"] > 900
+    with open(tmp_path / "history/viewers-0.csv") as history:
+        assert sum(row["event"] == "load_lateness" for row in csv.DictReader(history)) >= 3
 
 
 def test_nodes_above_max_cpu_load_get_no_new_streams(run_bench):

@@ -39,7 +39,7 @@ def create_record(cluster):
          for name, capacity in resources.items() for index in range(3)})
 
 
-async def start_viewers(cluster, record, seed):
+async def start_viewers(cluster, record, seed, awaits_burst):
     """Fills the cluster within about 3 s, and then adds 8 plays a second until cancelled."""
     generator = random.Random(seed)
     async with asyncio.TaskGroup() as tasks:
@@ -48,7 +48,7 @@ async def start_viewers(cluster, record, seed):
                 "title": f"title-{generator.randrange(TITLE_COUNT)}", "region": "region-0",
                 "buffer_bytes": int(generator.choice([0.5, 1, 4, 4, 16]) * 2**20 * BYTE_SCALE),
                 "position_s": generator.choice([0, generator.uniform(0, 200)]),
-                "max_wait_s": generator.choice([0, 10, 60])})
+                "max_wait_s": generator.choice([0, 10, 60])}, awaits_burst)
             record.viewers.append(viewer)
             tasks.create_task(viewer.play_title(
                 generator.uniform(3, 60), generator.choice([None, generator.uniform(0, 200)])))
@@ -79,14 +79,15 @@ def apply_faults(directory, record, faults):
     return record.capacities, record.failures
 
 
-async def record_run(cluster, faults, seed):
+async def record_run(cluster, faults, seed, awaits_burst):
     record = create_record(cluster)
     with ProcessPoolExecutor(1) as executor:
         fault_times = executor.submit(
             apply_faults, cluster.directory, create_record(cluster), faults)
         async with asyncio.TaskGroup() as tasks:
-            background_tasks = [tasks.create_task(start_viewers(cluster, record, seed)),
-                                tasks.create_task(sample_resources(cluster, record))]
+            background_tasks = [
+                tasks.create_task(start_viewers(cluster, record, seed, awaits_burst)),
+                tasks.create_task(sample_resources(cluster, record))]
             record.capacities, record.failures = await asyncio.wrap_future(fault_times)
             for task in background_tasks:
                 task.cancel()
@@ -98,10 +99,11 @@ async def record_run(cluster, faults, seed):
 def run_faults(network_namespaces, start_cluster):
     """Returns a function that applies (seconds, action, target, option) tuples under load.
 
-    Its keyword arguments go to make_scenario. It requires every promise, and returns the Record.
+    `topology` goes to make_scenario. It requires every promise, and returns the Record.
     """
-    def run_and_check(*faults, **topology):
-        record = asyncio.run(record_run(start_cluster(make_scenario(**topology)), faults, seed=1))
+    def run_and_check(*faults, awaits_burst=False, **topology):
+        cluster = start_cluster(make_scenario(**topology))
+        record = asyncio.run(record_run(cluster, faults, seed=1, awaits_burst=awaits_burst))
         assert list_violations(record) == []
         statuses = [viewer.decisions[0].status for viewer in record.viewers if viewer.decisions]
         assert set(statuses) == {201, 202, 503}
@@ -128,6 +130,15 @@ def test_promises_hold_through_a_drop_on_a_full_link(run_faults, link, rate_mbps
                         (15, "set_capacity", link, rate_mbps), **topology)
     causes = [change["cause"] for viewer in record.viewers for _, change in list_changes(viewer)]
     assert causes.count("capacity_drop") > 10
+
+
+@pytest.mark.parametrize("faults, topology", [
+    ([(7, "kill", "relay-1"), (8, "restart", "relay-1"), (15, "pause", "origin-1")], {}),
+    ([(9, "set_capacity", "origin-0/egress", ORIGIN_MBPS * 0.6),
+      (15, "set_capacity", "origin-0/egress", ORIGIN_MBPS)], {"origin_count": 1})])
+def test_promises_hold_for_viewers_that_start_with_a_burst(run_faults, faults, topology):
+    record = run_faults(*faults, awaits_burst=True, **topology)
+    assert sum(playback.burst_end_time > 0 for _, playback in record.list_playbacks()) > 10
 
 
 def test_checks_detect_a_violation_of_each_promise(run_faults):

@@ -66,3 +66,15 @@ def test_restore_keeps_the_changes_since_the_backup(
 
     assert "withdrawn withdrawn" in cluster.run_command("restore", tmp_path / "backup").stdout
     assert get_versions(cluster) == expected
+
+
+def test_restore_and_ingest_are_refused_if_every_origin_is_revoked(
+        start_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
+    cluster = start_cluster({"catalog": {"title_count": 0}, "topology": {"origin_count": 1}},
+                            ["--loopback"])
+    cluster.run_command("backup", tmp_path / "backup")
+    cluster.run_command("revoke", "origin-0")
+    for command in (["restore", tmp_path / "backup"],
+                    ["ingest", write_trace(tmp_path / "film.csv"), "--work-directory", tmp_path]):
+        wait_until(lambda: "every origin is revoked" in cluster.run_command(
+            *command, check=False).stderr)

@@ -1,7 +1,8 @@
 """The changelog's steps, from the shared credentials of release 0.1.1 to those of each role.
 
 If WAVELENGTH_PREVIOUS_EXECUTABLE names that release, the cluster starts on it, and is first
-upgraded one node at a time.
+upgraded one node at a time. WAVELENGTH_STORE_CLIENT_EXECUTABLE does the same for commit a190e7a,
+whose origins use the store.
 """
 
 import contextlib
@@ -12,9 +13,9 @@ import subprocess
 
 from api_support import write_trace
 from harness import EXECUTABLE, run_wavelength, wait_until
-from site_support import Site
+from site_support import PREVIOUS_EXECUTABLE, Site
 
-PREVIOUS_EXECUTABLE = os.environ.get("WAVELENGTH_PREVIOUS_EXECUTABLE")
+STORE_CLIENT_EXECUTABLE = os.environ.get("WAVELENGTH_STORE_CLIENT_EXECUTABLE")
 STORE_KEYS = 'check_store_roles = true\nrevocation_file = "revoked.crl"\n'
 
 
@@ -32,16 +33,6 @@ def write_files_of_previous_release(site):
              "-keyout", "node.key"], cwd=directory, check=True, capture_output=True)
 
 
-def restart_node(site, name):
-    site.stop_node(name)
-    site.start_node(name)
-
-    def is_healthy():
-        with contextlib.suppress(OSError):
-            return site.send_request("GET", "/healthz", node=name).status == 200
-    wait_until(is_healthy, 60)
-
-
 def check_service(site, title):
     """Publishes a title, and reads from it."""
     site.wait_until_up(name for name in site.nodes if name.startswith(("relay", "origin")))
@@ -50,6 +41,44 @@ def check_service(site, title):
     stream = wait_until(lambda: (reply := site.request_play(title, title)).status == 201 and reply)
     with site.open_url(stream.json()["media_url"]) as response:
         assert len(response.read(10000)) == 10000
+
+
+def upgrade_nodes(site):
+    if site.executable == EXECUTABLE:
+        return
+    site.executable = EXECUTABLE
+    for name in sorted(site.nodes, key=lambda name: ("controller" not in name, name[::-1])):
+        site.restart_node(name)
+        check_service(site, f"after-{name}")
+
+
+def certify_as_store_client(site, name):
+    host = site.nodes[name]["host"]
+    directory = site.directory / "hosts" / host
+    certificate = subprocess.run(
+        ["openssl", "req", "-config", "/dev/null", "-x509", "-key", directory / "node.key",
+         "-CA", "store_ca.pem", "-CAkey", "store_ca.key", "-subj", "/O=Wavelength node",
+         "-addext", f"subjectAltName=IP:{host},DNS:store-client.wavelength.invalid"],
+        cwd=site.directory, check=True, capture_output=True, text=True).stdout
+    (directory / "node.pem").write_text(certificate + (site.directory / "store_ca.pem").read_text())
+
+
+def test_origin_certified_for_the_store_loses_it_after_the_upgrade_steps(tmp_path):
+    with contextlib.ExitStack() as stack:
+        site = Site(tmp_path, stack, {"store": 1, "controller": 2, "origin": 2, "relay": 2},
+                    STORE_CLIENT_EXECUTABLE or EXECUTABLE)
+        if not STORE_CLIENT_EXECUTABLE:
+            certify_as_store_client(site, "origin-0")
+        site.start_nodes()
+        old_files = shutil.copytree(site.get_machine_directory("origin-0"), tmp_path / "old")
+        assert site.can_use_store(old_files)
+        upgrade_nodes(site)
+
+        run_wavelength("init", site.directory)
+        site.install_and_reload()
+        assert not site.can_use_store(old_files)
+        assert not site.can_use_store(site.get_machine_directory("origin-0"))
+        check_service(site, "final")
 
 
 def test_retired_relay_keeps_no_access_after_the_upgrade_steps(tmp_path):
@@ -64,18 +93,15 @@ def test_retired_relay_keeps_no_access_after_the_upgrade_steps(tmp_path):
                   "--token-file", retired / "operator_token"]
         run_wavelength(*backup, tmp_path / "backup-0")
         wait_until(lambda: site.can_use_store(retired))
-        site.executable = EXECUTABLE
-        if PREVIOUS_EXECUTABLE:
-            for name in sorted(site.nodes, key=lambda name: name[::-1]):
-                restart_node(site, name)
-                check_service(site, f"after-{name}")
+        old_origin = shutil.copytree(site.get_machine_directory("origin-0"), tmp_path / "origin")
+        upgrade_nodes(site)
 
         assert "whole cluster secret" in run_wavelength("init", site.directory).stderr
         site.install_and_reload()
         site.edit_configuration(lambda text: text.replace("[tls]\n", "[tls]\n" + STORE_KEYS))
         for name in ("store-0", "store-1", "store-2"):
             site.install_files(name)
-            restart_node(site, name)
+            site.restart_node(name)
         for step in range(3):
             for secret in ("cluster-secret", "operator-token", "viewer-token-key"):
                 run_wavelength("rotate", site.directory, secret)
@@ -83,7 +109,7 @@ def test_retired_relay_keeps_no_access_after_the_upgrade_steps(tmp_path):
             for name in [name for name in site.nodes if name.endswith(str(step % 2))]:
                 site.install_files(name)
                 site.reload_node(name)
-            restart_node(site, "relay-1")
+            site.restart_node("relay-1")
             site.options[-1] = site.get_machine_directory("controller-0") / "operator_token"
             check_service(site, f"step-{step}")
             site.install_and_reload()
@@ -92,7 +118,9 @@ def test_retired_relay_keeps_no_access_after_the_upgrade_steps(tmp_path):
         assert run_wavelength("init", site.directory).stderr == ""
         assert run_wavelength(*backup, tmp_path / "backup-1", check=False).returncode == 1
         assert not site.can_use_store(retired)
-        assert site.can_use_store(site.get_machine_directory("origin-0"))
+        assert not site.can_use_store(old_origin)
+        assert not site.can_use_store(site.get_machine_directory("origin-0"))
+        assert site.can_use_store(site.get_machine_directory("controller-0"))
         for name in ("relay-0", "origin-0", "store-0"):
             contents = "".join(
                 path.read_text() for path in site.get_machine_directory(name).iterdir())

@@ -1,6 +1,7 @@
 """What each host's files permit, and their rotation and revocation in a running cluster."""
 
 import contextlib
+import http.client
 import re
 import shutil
 import signal
@@ -13,7 +14,7 @@ import pytest
 from api_support import write_trace
 from harness import EXECUTABLE, run_wavelength, wait_until
 from media_support import generate_clip
-from site_support import Site, sign_viewer_token
+from site_support import Site, sign_node_token, sign_viewer_token
 
 
 @pytest.fixture(scope="module")
@@ -35,6 +36,16 @@ def read_metric(site, node, series):
 
 def fetch_certificate(site, node, port_key="http_port"):
     return ssl.get_server_certificate((site.nodes[node]["host"], site.nodes[node][port_key]))
+
+
+def can_play(site, title):
+    reply = site.request_play(title, f"viewer-{time.monotonic_ns()}")
+    if reply.status != 201:
+        return False
+    with site.open_url(reply.json()["media_url"]) as response:
+        with contextlib.suppress(http.client.IncompleteRead):
+            return len(response.read(10000)) == 10000
+    return False
 
 
 def test_subtitles_need_a_viewer_token(site):
@@ -74,7 +85,7 @@ def test_each_host_has_only_the_credentials_of_its_role(site):
         contents = "".join(path.read_text() for path in directory.iterdir())
         held = [secret for secret, value in secrets.items() if value in contents]
         assert held == (list(secrets) if node["role"] == "controller" else []), name
-        assert site.can_use_store(directory) == (node["role"] != "relay"), name
+        assert site.can_use_store(directory) == (node["role"] in ("store", "controller")), name
         assert site.can_use_store(directory, "peer_port") == (node["role"] == "store"), name
     for key in (site.get_machine_directory("relay-0") / "cluster_secret").read_text().split():
         for node, path in (("controller-0", "/v1/catalog/backup"),
@@ -130,6 +141,15 @@ def test_every_credential_is_replaced_while_a_stream_plays(site):
     site.run_command("ingest", write_trace(site.root / "later.csv"), "--work-directory",
                      site.root / "ingest")
 
+    # The relays that have not restarted need read tokens of the new secret to connect again.
+    site.run_command("drain", relay)
+    for origin in ("origin-0", "origin-1"):
+        site.stop_node(origin)
+        site.start_node(origin)
+        site.wait_until_up([origin])
+    wait_until(lambda: can_play(site, "later"))
+    site.run_command("drain", relay, "--undo")
+
     site.stop_node("relay-0")
     shutil.copytree(old_relay_files, site.get_machine_directory("relay-0"), dirs_exist_ok=True)
     (site.get_machine_directory("relay-0") / "cluster_secret.previous").unlink()
@@ -149,7 +169,7 @@ def test_bad_file_leaves_the_old_credentials(site, node, file, size):
     site.reload_node(node, "Keeping the old credentials")
     assert str(path) in site.read_log(node)
     assert read_metric(site, node, "credential_reload_failed") == 1
-    assert site.can_use_store(site.get_machine_directory("origin-1"))
+    assert site.can_use_store(site.get_machine_directory("controller-1"))
     site.run_command("status")
     site.install_files(node)
     site.reload_node(node)
@@ -184,14 +204,67 @@ def test_revoked_relay_loses_its_streams_and_the_origins(site):
     site.wait_until_up([relay])
 
 
-def test_removed_origin_loses_the_store(site):
-    directory = site.get_machine_directory("origin-1")
+def request_catalog(site, key_owner, origin):
+    """Returns the controllers' response with the lowest status."""
+    token = sign_node_token(site.get_machine_directory(key_owner), f"/node/origin/{key_owner}",
+                            f"catalog:{origin}")
+    return min((site.send_request("POST", f"/v1/origins/{origin}/catalog", None, token, node)
+                for node in ("controller-0", "controller-1")), key=lambda reply: reply.status)
+
+
+def test_origin_cannot_act_for_another_or_change_its_files(site):
+    assert request_catalog(site, "origin-1", "origin-0").status == 401
+    wait_until(lambda: any(
+        event["token"] == "origin" for event in site.list_events("--type", "token_refusal")))
+    token = sign_node_token(site.get_machine_directory("origin-1"), "/origin/replica", "token:")
+    for method, path, status in (("GET", "/v1/inventory", 401), ("POST", "/v1/inventory", 401),
+                                 ("PUT", f"/v1/replicas/{'0' * 16}/0.ts?checksum={'0' * 16}", 401)):
+        assert site.send_request(method, path, token=token, node="origin-0").status == status
+
+
+def test_revoked_origin_cannot_read_from_another(site):
+    wait_until(lambda: request_catalog(site, "origin-1", "origin-1").status == 200)
+    read_tokens = re.findall(rb"origin-1\.[0-9a-f]{32}",
+                             request_catalog(site, "origin-1", "origin-1").body)
+    token = sign_node_token(site.get_machine_directory("origin-1"), "/origin/replica", "token:")
+    file = next((site.root / "data/origin-0/titles").glob("*/rendition-0.ts"))
+
+    def list_statuses():
+        """One for each path and each token; a token is valid for one of the two origins."""
+        return sorted(
+            site.open_url(site.get_url("origin-0") + path, token=token,
+                          headers={"Wavelength-Read-Token": read_token}).status
+            for path in ("/v1/inventory", f"/v1/replicas/{file.parent.name}/{file.name}")
+            for read_token in read_tokens)
+    assert list_statuses() == [200, 200, 401, 401]
     site.run_command("revoke", "origin-1")
+    wait_until(lambda: list_statuses() == [401] * 4)
+    site.run_command("revoke", "origin-1", "--undo")
+    site.wait_until_up(["origin-1"])
+
+
+def test_revoked_origin_gets_no_record_and_no_upload(site):
+    wait_until(lambda: request_catalog(site, "origin-1", "origin-1").status == 200)
+    site.run_command("revoke", "origin-1")
+    assert request_catalog(site, "origin-1", "origin-1").status == 401
     wait_until(lambda: site.get_availability().get("origin-1", "down") == "down")
+    site.run_command("ingest", write_trace(site.root / "unseen.csv"), "--work-directory",
+                     site.root / "ingest")
+
+    def list_holders():
+        return site.send_request("GET", "/v1/titles/unseen").json()["origins"]
+    assert list_holders() == ["origin-0"]
+    assert b"unseen" not in (site.root / "data/origin-1/publications").read_bytes()
+    site.run_command("revoke", "origin-1", "--undo")
+    wait_until(lambda: len(list_holders()) == 2)
+
+
+def test_removed_controller_loses_the_store(site):
+    directory = site.get_machine_directory("controller-1")
     site.edit_configuration(
-        lambda text: re.sub(r'\[\[origin]]\nname = "origin-1"[^\[]*', "", text))
+        lambda text: re.sub(r'\[\[controller]]\nname = "controller-1"[^\[]*', "", text))
     assert site.can_use_store(directory)
     site.install_files("store-0")
     site.reload_node("store-0")
     assert not site.can_use_store(directory)
-    assert site.can_use_store(site.get_machine_directory("origin-0"))
+    assert site.can_use_store(site.get_machine_directory("controller-0"))

@@ -75,3 +75,29 @@ def test_controllers_start_while_a_relay_is_down(start_cluster):
     assert "FAILING relay-0/egress" in output
     assert "FAILING relay-9: configured, but never connected" in output
     assert "Catalog: 2 titles (2 under-replicated, 0 on no connected origin)" in output
+
+
+def test_draining_every_origin_is_a_problem(start_cluster):
+    cluster = start_cluster({"catalog": {"title_count": 0}, "topology": {"origin_count": 2}},
+                            ["--loopback"])
+
+    def list_problems():
+        return [problem["name"] for problem in get_status(cluster)["problems"]]
+    for name in ("origin-0", "origin-1"):
+        cluster.run_command("drain", name, "--for-restart")
+    wait_until(lambda: list_problems() == ["origins_unavailable origins"])
+    cluster.run_command("drain", "origin-1", "--undo")
+    wait_until(lambda: list_problems() == [])
+
+
+def test_region_without_a_usable_relay_is_a_problem_unless_it_is_closed(start_cluster):
+    cluster = start_cluster({"catalog": {"title_count": 0}, "topology": {"relay_count": 2}},
+                            ["--loopback"])
+
+    def list_problems():
+        return [problem["name"] for problem in get_status(cluster)["problems"]]
+    cluster.run_command("drain", "relay-0")
+    cluster.run_command("revoke", "relay-1")
+    wait_until(lambda: list_problems() == ["region_unavailable region-0"])
+    cluster.run_command("close", "region-0")
+    wait_until(lambda: list_problems() == [])

@@ -59,7 +59,7 @@ def test_status_names_a_failing_resource_and_its_viewers(start_cluster):
     assert get_status(cluster)["problems"] == []
     admit_stream(cluster, viewer="affected")
     cluster.run_command("fault", "kill", "relay-0")
-    wait_until(lambda: re.search(r"FAILING relay-0/egress: node \w+; affects 1 viewers: affected",
+    wait_until(lambda: re.search(r"FAILING relay-0/egress: node \w+; affects 1 viewer: affected",
                                  cluster.run_command("status").stdout))
 
 

@@ -94,6 +94,13 @@ def test_ffmpeg_plays_every_frame_over_tls(secure_cluster):
     assert frames.count("\n0,") == 3 * FRAME_RATE
 
 
+def test_chromium_plays_over_tls(secure_cluster, browser):
+    browser.execute_cdp_cmd("Security.setIgnoreCertificateErrors", {"ignore": True})
+    browser.get(f"{secure_cluster.url}/#title=clip&viewer_token={sign_viewer_token('chromium')}")
+    browser.find_match("#play").click()
+    browser.wait_for_video_time(2.5)
+
+
 def test_play_command_over_tls(secure_cluster, tmp_path):
     command = ["play", "clip", *secure_cluster.options, "--output", tmp_path / "clip.ts"]
     assert "token" in run_wavelength(*command, check=False).stderr

@@ -10,7 +10,7 @@ from urllib.parse import urlsplit
 import pytest
 
 from api_support import CATALOG, PLAY, get_reason
-from harness import REPOSITORY, Cluster, send_request
+from harness import REPOSITORY, Cluster, send_request, wait_until
 
 PAGE = (REPOSITORY / "docs/set-top-protocol.md").read_text()
 
@@ -18,7 +18,8 @@ PAGE = (REPOSITORY / "docs/set-top-protocol.md").read_text()
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
     scenario = {"catalog": CATALOG | {"duration_s": 900},
-                "topology": {"relay_count": 2, "relay_egress": "20 Mb/s"}}
+                "topology": {"relay_count": 2, "relay_egress": "20 Mb/s"},
+                "admission": {"max_queue_wait_s": 1000}}
     with Cluster(tmp_path_factory.mktemp("cluster"), scenario) as small_cluster:
         yield small_cluster
 
@@ -96,10 +97,29 @@ def test_play_locate_recover_pause_seek_and_stop(cluster):
     assert get_reason(set_top.locate_media("playing=0")) == (404, "unknown_stream")
 
 
+def test_play_and_seek_without_a_locate(cluster):
+    # A reply that the machine has delayed has no relay_media_url.
+    def send_until_located(method, path, body):
+        def send_call():
+            stream = cluster.send_request(method, path, body).json()
+            return stream if "relay_media_url" in stream else None
+        return wait_until(send_call)
+
+    stream = send_until_located("POST", "/v1/streams", PLAY)
+    assert receive_bytes(stream["relay_media_url"], 0) > 0
+    assert not stream["relay_media_url"].startswith(stream["backup_relay_url"] + "/")
+    path = f"/v1/streams/{stream['id']}"
+    seek = send_until_located("PATCH", path, {"position_s": 100})
+    assert receive_bytes(seek["relay_media_url"], 0) > 0
+    assert get_reason(send_request("GET", stream["relay_media_url"])) == (410, "stale_token")
+    assert cluster.send_request("DELETE", path).status == 204
+
+
 def test_polls_of_a_queued_stream_wait_as_long_as_the_page_states(cluster):
-    set_tops = [SetTop(cluster, max_wait_s=200)]
+    # Until some viewer has stopped early, the forecast is the duration of a title.
+    set_tops = [SetTop(cluster, max_wait_s=1000)]
     while set_tops[-1].reply.status == 201:
-        set_tops.append(SetTop(cluster, max_wait_s=200))
+        set_tops.append(SetTop(cluster, max_wait_s=1000))
     assert set_tops[-1].reply.status == 202
 
     waits = re.findall(r"max_wait_s=([0-9.]+)", PAGE)

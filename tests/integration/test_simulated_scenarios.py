@@ -46,6 +46,13 @@ def test_a_drop_of_an_undeclared_link_keeps_every_promise(network: str, tmp_path
     assert report["max_overcommit_s"] > 0
 
 
+@pytest.mark.parametrize("network", NETWORKS)
+def test_a_bottleneck_that_matches_no_link_is_relieved_without_a_stall(network: str) -> None:
+    report = simulate_scenario(SCENARIO_DIRECTORY / "unmatched_bottleneck.toml", network)
+    assert report["stall_count"] == report["suspended_count"] == 0
+    assert 0 < report["max_overcommit_s"] <= 5  # The bound of docs/capacity.md.
+
+
 @pytest.mark.parametrize("direction", ["egress", "ingress"])
 def test_a_relay_without_a_controller_clears_its_drop(direction: str, tmp_path: Path) -> None:
     text = (SCENARIO_DIRECTORY / "unreported_drop.toml").read_text()

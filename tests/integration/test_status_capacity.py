@@ -113,6 +113,16 @@ def test_dropped_link_is_named_with_its_loss_and_viewers(
         wait_until(lambda: not find_entry(get_status(cluster)["resources"], link)["dropped"], 60)
 
 
+def test_cache_fills_are_not_counted_as_streams(start_cluster):
+    cluster = start_cluster({"catalog": CATALOG, "admission": {"max_cache_fraction": 0.5}},
+                            ["--loopback"])
+    cluster.run_command("pin", "title-0")
+    wait_until(lambda: any(node["cache_fill_count"] for node in get_status(cluster)["nodes"]))
+    status = get_status(cluster)
+    for key in ("shards", "regions", "nodes", "resources"):
+        assert {entry["stream_count"] for entry in status[key]} == {0}, key
+
+
 def test_pin_is_refused_if_no_relay_can_cache_it(start_cluster):
     # The two cached renditions of a title take about 90 MiB.
     cluster = start_cluster({"catalog": CATALOG, "admission": {"max_cache_fraction": 0.5},

@@ -133,3 +133,12 @@ def test_two_shards_count_an_origin_once_and_one_can_be_down(start_cluster, brow
     browser.wait_for_text("#event-warning", "shard 1")
     assert wait_until(lambda: list_alert_summaries(cluster, "WavelengthNotAdmitting")) == [
         "Shard 1 cannot write its log"]
+
+    result = cluster.run_command("takedown", "title-1", check=False)
+    assert result.returncode == 1 and "repeat the command" in result.stderr
+    cluster.run_command("fault", "restart", "controller-2")
+    problem = wait_for_problem(cluster, "settings_missing", "shard-1")
+    assert '"takedown title-1";' in problem["problem"]
+    cluster.run_command("takedown", "title-1")
+    wait_until(lambda: all(
+        problem["kind"] != "settings_missing" for problem in get_status(cluster)["problems"]))

@@ -6,7 +6,7 @@ import ssl
 import time
 
 import pytest
-from harness import wait_until
+from harness import run_wavelength, wait_until
 from store_cluster import MEMBERS, StoreCluster, encode_bytes
 
 
@@ -99,3 +99,15 @@ def test_members_start_without_the_flag_that_only_etcd_3_4_has(tmp_path, monkeyp
     monkeypatch.setenv("PATH", str(wrapper.parent), prepend=":")
     with StoreCluster(tmp_path) as cluster:
         cluster.wait_until_healthy()
+
+
+@pytest.mark.parametrize("version", ["3.3.25", "3.6.4", "3.40.0"])
+def test_unsupported_etcd_version_is_refused(tmp_path, monkeypatch, version):
+    StoreCluster(tmp_path)
+    (tmp_path / "etcd").write_text(f"#!/bin/sh\necho 'etcd Version: {version}'\n")
+    (tmp_path / "etcd").chmod(0o755)
+    monkeypatch.setenv("PATH", str(tmp_path))
+    result = run_wavelength("store", "--config", tmp_path / "cluster.toml", "--name", "store-0",
+                            check=False, timeout=10)
+    assert result.returncode == 1
+    assert "etcd 3.4 or 3.5" in result.stderr and version in result.stderr

@@ -2,6 +2,7 @@
 
 import contextlib
 import http.client
+import re
 import subprocess
 from urllib.request import urlopen
 
@@ -126,3 +127,28 @@ def test_takedowns_outlast_a_takeover(cluster):
     assert get_reason(seek_stream(cluster, of_title)) == (410, "title_taken_down")
     play = cluster.send_request("POST", "/v1/streams", PLAY | {"title": "title-2"})
     assert get_reason(play) == (410, "title_taken_down")
+
+
+def test_takedown_at_a_relay_that_reaches_no_controller(start_cluster, network_namespaces):
+    cluster = start_cluster({"catalog": CATALOG, "topology": {"origin_count": 1, "relay_count": 1}})
+
+    def read_origin_metric(name):
+        text = send_request("GET", cluster.get_node("origin-0")["url"] + "/metrics").body.decode()
+        return float(re.search(rf"^wavelength_origin_{name} (.+)$", text, re.M)[1])
+    streams = [admit_stream(cluster, title=title) for title in ("title-0", "title-1")]
+    responses = [urlopen(stream["media_url"], timeout=30) for stream in streams]
+    cluster.run_command("fault", "isolate", "relay-0", "--peer", "controllers")
+
+    cluster.run_command("takedown", "--stream", streams[1]["id"])
+    assert read_origin_metric("unavailable_reads_total") == 0
+    cluster.run_command("takedown", "title-0")
+    wait_until(lambda: read_origin_metric("unavailable_reads_total") > 0, 10)
+
+    cluster.run_command("fault", "heal", "relay-0")
+    for response in responses:
+        read_until_reset(response)
+    cluster.run_command("takedown", "title-0", "--undo")
+    stream = wait_until(lambda: (
+        reply := cluster.send_request("POST", "/v1/streams", PLAY)).status == 201 and reply.json())
+    with urlopen(stream["media_url"], timeout=30) as response:
+        assert len(response.read(10000)) == 10000

@@ -35,6 +35,7 @@ def film(cluster, tmp_path_factory):
          "-preset", "ultrafast", path], check=True)
     path.with_suffix(".en.srt").write_text("1\n00:00:00,000 --> 00:01:00,000\nHello\n")
     run_ingest(cluster, path, "--name", "Amélie’s Ocean")
+    return path
 
 
 def wait_for_tone(browser, language):
@@ -76,6 +77,31 @@ def test_audio_language_changes_at_the_position_and_is_remembered(cluster, brows
     browser.refresh()
     browser.find_match("#play").click()
     wait_for_tone(browser, "French")
+
+
+def test_page_plays_although_the_browser_blocks_its_storage(cluster, browser):
+    browser.execute_cdp_cmd("Page.addScriptToEvaluateOnNewDocument", {"source": """
+        for (const name of ["localStorage", "sessionStorage"]) Object.defineProperty(window, name, {
+          get() { throw new DOMException("Access is denied", "SecurityError"); }})"""})
+    browser.play_title(cluster, "film", "blocked")
+    browser.wait_for_playback_past(0)
+    assert "play" in list_causes(cluster, "blocked")
+
+
+def test_title_that_is_replaced_before_play_gets_its_duration_and_tracks(
+        cluster, browser, film, tmp_path):
+    run_ingest(cluster, film, "--title", "replaced")
+    browser.get(f"{cluster.url}/#title=replaced")
+    Select(browser.find_match("#audio")).select_by_visible_text("French")
+    subprocess.run(["ffmpeg", "-v", "error", "-i", film, "-map", "0:0", "-map", "0:1", "-t", "30",
+                    "-c", "copy", tmp_path / "replaced.mp4"], check=True)
+    (tmp_path / "replaced.de.srt").write_text("1\n00:00:00,000 --> 00:00:30,000\nHallo\n")
+    run_ingest(cluster, tmp_path / "replaced.mp4")
+    browser.find_match("#play").click()
+    browser.wait_for_text("#time", "/ 0:30")
+    wait_for_tone(browser, "English")
+    assert [option.text for option in Select(browser.find_match("#subtitles")).options] == [
+        "Subtitles off", "German"]
 
 
 def test_time_continues_after_a_drag_that_ends_at_its_start(cluster, browser):

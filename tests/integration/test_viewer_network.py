@@ -34,6 +34,30 @@ def test_slow_connection_gets_a_lower_rendition_and_stops_stalling(cluster, clip
     assert causes.count("stop") == causes.count("play") - 1
 
 
+def test_page_starts_a_playback_without_a_locate(cluster, clip, browser):
+    browser.get(f"{cluster.url}/#title=film&viewer=direct")
+    play_button = browser.find_match("#play")
+    browser.execute_script("""
+        const sendRequest = fetch;
+        window.directRequestCount = 0;
+        window.fetch = async (url, options) => {
+          const response = await sendRequest(url, options);
+          if (response.headers.has("Wavelength-Clock-Us") && !response.redirected) {
+            ++directRequestCount;
+          }
+          return response;
+        };""")
+    play_button.click()
+    browser.wait_for_playback_past(0)
+
+    # The page locates if the machine delays a reply, so any playback counts.
+    def seek_and_count_direct_requests():
+        browser.seek_to_position(10)
+        browser.wait_for_playback_past(10)
+        return browser.execute_script("return directRequestCount")
+    wait_until(seek_and_count_direct_requests)
+
+
 def test_page_seeks_and_fails_over_on_a_path_with_delay_and_loss(
         start_cluster, network_namespaces, clip, browser):
     cluster = start_cluster(

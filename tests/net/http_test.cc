@@ -169,6 +169,21 @@ TEST_P(HttpTest, ClosesIdleAndIncompleteConnections) {
   EXPECT_THAT(SendRaw("GET /echo/a HTTP/1.1\r\n"), StartsWith("HTTP/1.1 408"));
 }
 
+TEST_P(HttpTest, HandlerReplacesTheIdleTimeoutUntilTheNextRequest) {
+  options.idle_timeout = 500ms;
+  router.AddRoute("GET", "/keep", MakeSyncHandler([](ServerRequest& request) {
+                    request.SetIdleTimeout(1h);
+                    return MakeEmptyResponse();
+                  }));
+  StreamSocket kept = Connect();
+  kept.Write("GET /keep HTTP/1.1\r\nHost: a\r\n\r\n");
+  // Each call returns after options.idle_timeout.
+  for (int i = 0; i < 2; ++i) EXPECT_EQ(SendRaw(""), "");
+  EXPECT_FALSE(kept.HasPeerClosed());
+  kept.Write("GET /echo/a HTTP/1.1\r\nHost: a\r\n\r\n");
+  EXPECT_TRUE(WaitUntil([&] { return kept.HasPeerClosed(); }));
+}
+
 TEST_P(HttpTest, ReusesItsConnectionAndRefusesOthersWhileEveryConnectionHasARequest) {
   options.listen.max_connection_count = 1;
   std::atomic<bool> is_waiting = false;

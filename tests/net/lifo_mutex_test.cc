@@ -31,6 +31,15 @@ TEST(LifoMutexTest, ServesTheNewestWaiterFirstAndSkipsOneThatTimedOut) {
   EXPECT_TRUE(RunBlocking(mutex.TryLockFor(0s)));
 }
 
+TEST(LifoMutexTest, LockedTimeEndsWhenTheMutexIsFree) {
+  LifoMutex mutex;
+  ASSERT_TRUE(RunBlocking(mutex.TryLockFor(0s)));
+  ASSERT_FALSE(RunBlocking(mutex.TryLockFor(20ms)));
+  EXPECT_GE(mutex.GetLockedTime(), 20ms);
+  mutex.Unlock();
+  EXPECT_EQ(mutex.GetLockedTime(), 0s);
+}
+
 TEST(LifoMutexTest, ServesAHigherPriorityFirst) {
   LifoMutex mutex;
   EXPECT_THAT(RunBlocking(RunThreeWaiters(mutex, 1)), testing::ElementsAre(0, 2, 1));

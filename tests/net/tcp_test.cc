@@ -6,6 +6,7 @@
 #include <sys/resource.h>
 
 #include "base/file.h"
+#include "net/tcp_socket.h"
 
 namespace wavelength {
 namespace {
@@ -53,6 +54,29 @@ TEST(SourceAddressTest, RefusesAHostName) {
 TEST(SourceAddressDeathTest, AppliesToLaterConnections) {
   GTEST_FLAG_SET(death_test_style, "threadsafe");
   EXPECT_EXIT(ExitWithLastByteOfSourceAddress(), testing::ExitedWithCode(9), "");
+}
+
+TEST(ConnectTcpTest, RepeatsALostSynAfterSynTimeout) {
+  const TcpEndpoint any_port(boost::asio::ip::address_v4::loopback(), 0);
+  const FileDescriptor listener = OpenSocket(any_port).value();
+  ASSERT_EQ(bind(listener.get(), any_port.data(), any_port.size()), 0);
+  ASSERT_EQ(listen(listener.get(), 0), 0);
+  TcpEndpoint endpoint = any_port;
+  socklen_t size = endpoint.size();
+  getsockname(listener.get(), endpoint.data(), &size);
+  const std::string address = fmt::format("127.0.0.1:{}", endpoint.port());
+
+  // The kernel drops every SYN while this connection fills the accept queue.
+  const StreamSocket queued = RunBlocking(ConnectTcp(address, nullptr, 10s)).value();
+  const auto accept_queued = [&]() -> Task<> {
+    co_await SleepFor(20ms);
+    close(accept(listener.get(), nullptr, nullptr));
+  };
+  const auto connect_before_retransmission = [&]() -> Task<Result<StreamSocket>> {
+    SpawnTask(co_await kCurrentExecutor, accept_queued());
+    co_return co_await ConnectTcp(address, nullptr, 950ms, {}, /*syn_timeout=*/50ms);
+  };
+  EXPECT_TRUE(RunBlocking(connect_before_retransmission()));
 }
 
 }  // namespace

@@ -14,12 +14,12 @@ class BbrRestarterTest : public testing::Test {
   }
 
   BbrRestarter restarter_{/*descriptor=*/-1};
-  BbrRestarter::Sample sample_{.is_path_idle = true};
+  BbrRestarter::Sample sample_;
 };
 
-TEST_F(BbrRestarterTest, RestartsDespiteRandomLossButNotBehindAQueue) {
+TEST_F(BbrRestarterTest, RestartsDespiteRandomLossButNotDuringItsRecovery) {
   for (int burst = 0; burst < 100; ++burst) EXPECT_TRUE(SendBurst(100, burst % 3));
-  sample_.is_path_idle = false;
+  sample_.is_in_recovery = true;
   EXPECT_FALSE(SendBurst(100, 0));
 }
 
@@ -28,6 +28,19 @@ TEST_F(BbrRestarterTest, StopsAtOnceWhenALinkBecomesSlowAndResumesLater) {
   EXPECT_FALSE(SendBurst(100, 25));
   EXPECT_FALSE(SendBurst(100, 0));
   EXPECT_TRUE(SendBurst(1000, 5));
+}
+
+TEST_F(BbrRestarterTest, RenoStartEndsEvenOnASlowLink) {
+  restarter_ = BbrRestarter(/*descriptor=*/-1, BbrRestarter::InitialAlgorithm::kReno);
+  sample_.is_in_recovery = true;
+  EXPECT_TRUE(SendBurst(100, 25));
+  EXPECT_FALSE(SendBurst(100, 25));
+}
+
+TEST_F(BbrRestarterTest, RenoStartEndsAfterABoundedSizeWithoutLoss) {
+  restarter_ = BbrRestarter(/*descriptor=*/-1, BbrRestarter::InitialAlgorithm::kReno);
+  EXPECT_FALSE(SendBurst(1000, 0));
+  EXPECT_TRUE(SendBurst(100, 0));
 }
 
 }  // namespace

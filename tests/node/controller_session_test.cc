@@ -61,6 +61,18 @@ TEST_F(ControllerSessionTest, SendsANewCapacityToEveryOpenConnection) {
   EXPECT_EQ(last_messages_[3].capacity().version(), 9);
 }
 
+TEST_F(ControllerSessionTest, ReportsALostLeaderToTheStandbyOfItsShardOnly) {
+  session_.HandleConnect(4, /*shard=*/0);
+  session_.AcceptCommand(1, MakeCommand(0, 5), now_);
+  session_.AcceptCommand(3, MakeCommand(1, 1), now_);
+  session_.HandleDisconnect(4);
+  EXPECT_FALSE(last_messages_[2].has_lost_leader());
+  session_.HandleDisconnect(1);
+  EXPECT_TRUE(last_messages_[2].has_lost_leader());
+  EXPECT_EQ(last_messages_[2].epoch(), 5);
+  EXPECT_FALSE(last_messages_[3].has_lost_leader());
+}
+
 TEST(CapacityForwardingTest, AnOvercommittedNodeWithoutCommandsReportsThroughAPeer) {
   pb::NodeHello hello;
   hello.set_name("relay-0");

@@ -15,12 +15,12 @@ class DeliveryMeterTest : public testing::Test {
     std::optional<pb::NodeMessage> report;
     for (const Instant end = now_ + duration; now_ < end; now_ += 10ms) {
       for (int index = 0; index < reply_count && !reads_.empty(); ++index) {
-        meter_.RecordActivity("origin-0");
+        path_.RecordActivity();
         reads_.front().MarkDelivered();
         reads_.pop_front();
       }
       for (int index = 0; index < 10; ++index) {
-        reads_.push_back(meter_.StartRead("origin-0", kReadSize));
+        reads_.push_back(path_.StartRead(kReadSize));
       }
       if (now_.time_since_epoch() % DeliveryMeter::kSampleInterval != 0s) continue;
       report = meter_.SampleLatePaths(now_);
@@ -30,7 +30,8 @@ class DeliveryMeterTest : public testing::Test {
   }
 
   DeliveryMeter meter_;
-  std::deque<DeliveryMeter::Read> reads_;
+  OriginMeter& path_ = meter_.GetOriginMeter("origin-0");
+  std::deque<OriginMeter::Read> reads_;
   Instant now_{1h};
   int report_count_ = 0;
 };
@@ -42,6 +43,30 @@ TEST_F(DeliveryMeterTest, ReportsWhatALatePathDeliversUntilItHasCaughtUp) {
   EXPECT_EQ(path.origin(), "origin-0");
   EXPECT_NEAR(Rate(path.delivered_bps()) / 60_Mbps, 1, 0.01);
   EXPECT_FALSE(RunFor(1s, 20));
+}
+
+TEST_F(DeliveryMeterTest, OneLargeReadDoesNotRaiseTheNextReport) {
+  RunFor(2s, 10);
+  RunFor(2s, 6);
+  path_.StartRead(500_KiB).MarkDelivered();
+  EXPECT_NEAR(Rate(RunFor(100ms, 6).value().late_paths(0).delivered_bps()) / 60_Mbps, 1, 0.01);
+}
+
+TEST_F(DeliveryMeterTest, OnlyADrainedQueueRestartsTheReportedDuration) {
+  RunFor(2s, 10);
+  RunFor(1s, 5);  // Leaves a queue of 500 ms.
+  const Duration duration(RunFor(1s, 10).value().late_paths(0).duration_us());
+  EXPECT_FALSE(RunFor(1s, 12));  // 300 ms remain.
+  EXPECT_EQ(Duration(RunFor(1s, 6).value().late_paths(0).duration_us()), duration + 2s);
+  EXPECT_FALSE(RunFor(1s, 20));
+  EXPECT_LT(Duration(RunFor(1s, 5).value().late_paths(0).duration_us()), 1s);
+}
+
+TEST_F(DeliveryMeterTest, AShortStandingQueueIsNotALatePath) {
+  RunFor(2s, 10);
+  RunFor(3s, 9);
+  RunFor(5s, 10);
+  EXPECT_EQ(report_count_, 0);
 }
 
 TEST_F(DeliveryMeterTest, AnOutageIsNotALatePath) {

@@ -2,6 +2,7 @@
 
 #include <condition_variable>
 #include <mutex>
+#include <optional>
 #include <set>
 
 #include "base/check.h"
@@ -11,13 +12,13 @@
 
 namespace wavelength {
 
-// Plays the first controller of a configuration for one relay, and lists the origins as its peers.
+// Plays the first controller of a configuration that has one relay.
 // Thread-safe.
 class FakeController {
  public:
   explicit FakeController(const ClusterConfig& config) {
     for (const OriginConfig& origin : config.origins) {
-      pb::NodeHello& peer = *peer_list_.add_peers();
+      pb::NodeHello& peer = *origin_list_.add_peers();
       peer.set_name(origin.name);
       peer.set_role(pb::ROLE_ORIGIN);
       peer.set_data_address(origin.FormatAddress(origin.data_port));
@@ -38,10 +39,27 @@ class FakeController {
     WL_CHECK(changed_.wait_for(lock, kTimeout, [&] { return !relay_.expired(); }));
     command.set_epoch(1);
     command.set_sequence(++sequence_);
-    if (sequence_ == 1) *command.mutable_peer_list() = peer_list_;
+    if (sequence_ == 1) *command.mutable_peer_list() = origin_list_;
     relay_.lock()->Send(command.SerializeAsString());
     WL_CHECK(changed_.wait_for(lock, kTimeout,
                                [&] { return acknowledged_sequence_ >= command.sequence(); }));
+  }
+
+  // Has the relay and the origin that connected last probe their links for `demand`, with padding
+  // to each other. Call it after ExecuteCommand, as often as a leader sends commands.
+  void SendDemand(Rate demand) {
+    const std::lock_guard lock(mutex_);
+    pb::NodeCommand command;
+    command.set_epoch(1);
+    command.set_sequence(++sequence_);
+    command.set_egress_demand_bps(demand.count());
+    command.set_ingress_demand_bps(demand.count());
+    if (const auto relay = relay_.lock()) relay->Send(command.SerializeAsString());
+    if (const auto origin = origin_.lock()) {
+      if (relay_hello_)
+        *command.mutable_peer_list()->add_peers() = *std::exchange(relay_hello_, {});
+      origin->Send(command.SerializeAsString());
+    }
   }
 
   bool WaitForReport(pb::ReportKind kind) {
@@ -58,7 +76,12 @@ class FakeController {
       pb::NodeMessage message;
       WL_CHECK(message.ParseFromString(std::string(bytes)));
       const std::lock_guard lock(mutex_);
-      if (message.has_hello() && message.hello().role() == pb::ROLE_RELAY) relay_ = connection;
+      if (message.has_hello() && message.hello().role() == pb::ROLE_RELAY) {
+        relay_ = connection;
+        relay_hello_ = message.hello();
+      } else if (message.has_hello()) {
+        origin_ = connection;
+      }
       acknowledged_sequence_ = std::max(acknowledged_sequence_, message.acknowledged_sequence());
       for (const pb::StreamReport& report : message.reports())
         reported_kinds_.insert(report.kind());
@@ -68,10 +91,12 @@ class FakeController {
     co_await connection->Run(std::move(socket), handler);
   }
 
-  pb::PeerList peer_list_;
+  pb::PeerList origin_list_;
   std::mutex mutex_;
   std::condition_variable changed_;
   std::weak_ptr<RpcConnection> relay_;
+  std::weak_ptr<RpcConnection> origin_;
+  std::optional<pb::NodeHello> relay_hello_;  // Until the origin has been sent it.
   uint64_t sequence_ = 0;
   uint64_t acknowledged_sequence_ = 0;
   std::set<pb::ReportKind> reported_kinds_;

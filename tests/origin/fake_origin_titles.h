@@ -29,7 +29,7 @@ class FakeOriginTitles final : public OriginTitles {
   }
   ReplicaStatistics GetStatistics() const override { return {}; }
   void SetUnreservedEgress(Rate) override {}
-  void AddRoutes(HttpRouter&) override {}
+  void AddRoutes(HttpRouter&, RevocationCheck) override {}
 
  private:
   Replica files_;

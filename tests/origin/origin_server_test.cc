@@ -91,6 +91,27 @@ TEST_P(OriginServerTest, RefusesOnlyTheRangesThatChangeAfterTheirFirstRead) {
   ExpectReply(4, MakeMedia(0, 200'000_B, 100'000_B));
 }
 
+TEST_P(OriginServerTest, KeyOfARelayReadsOnlyWithItsTokenForThisOrigin) {
+  origin_ = nullptr;
+  WriteFileAtomically(config_.secret_file, KeyTree::Generate().Format()).value();
+  const NodeCredentials credentials = LoadNodeCredentials(config_).value();
+  const OriginConfig& config = config_.origins.front();
+  auto titles = std::make_unique<FakeOriginTitles>(directory_.path());
+  origin_ = OriginServer::StartWithTitles(config_, config, std::move(titles)).value();
+  const auto can_read = [&](const std::string& token) {
+    const std::string address = config.FormatAddress(config.data_port);
+    socket_ = RunBlocking(ConnectToOrigin(address, credentials, "relay-0", "", token)).value();
+    SendRead({1, 1, 0, 0_B, 1_B});
+    char byte = 0;
+    return ReceiveBytes({&byte, 1});
+  };
+  const ClusterSecret& secret = credentials.cluster_secret;
+  EXPECT_TRUE(can_read(SignReadToken(secret, "origin-0", "relay-0")));
+  EXPECT_FALSE(can_read(""));
+  EXPECT_FALSE(can_read(SignReadToken(secret, "origin-0", "origin-1")));
+  EXPECT_FALSE(can_read(SignReadToken(secret, "origin-1", "relay-0")));
+}
+
 TEST_P(OriginServerTest, ClosesTheConnectionOnAnOversizedRead) {
   SendRead({1, 1, 0, 0_B, kMaxReadSize + 1_B});
   char byte = 0;

@@ -36,6 +36,7 @@ StreamCall TransferCall(StreamCallKind kind) {
 TEST(ApiCodecTest, CallsKeepTheirFields) {
   EXPECT_EQ(TransferCall(kPlay).title, "a \"b\"");
   EXPECT_EQ(TransferCall(kPlay).max_wait, 1500ms);
+  EXPECT_EQ(TransferCall(kPlay).sequence, 3);
   EXPECT_EQ(TransferCall(kSeek).position, 61'033'333us);
   EXPECT_EQ(TransferCall(kLocate).failed_relay, "relay&1");
   EXPECT_EQ(TransferCall(kStop).report->stall_time, 33ms);
@@ -94,6 +95,18 @@ TEST(ApiCodecTest, RepliesKeepTheirFields) {
   }
   EXPECT_EQ(transfer(kPlay).stream.problem->retry_after, 3s);
   EXPECT_EQ(transfer(kPlay).stream.problem->resource, "relay-1/egress");
+}
+
+TEST(ApiCodecTest, LocatedReplyKeepsTheUrlsOfItsRelays) {
+  ApiReply reply{.location = "https://relay-1:8443/media/token"};
+  reply.stream.backup_relay_url = "https://relay-2";
+  EXPECT_FALSE(DecodeStreamReply(EncodeStreamReply(kSeek, reply))->stream.is_located);
+  reply.stream.is_located = true;
+  const ApiReply decoded = DecodeStreamReply(EncodeStreamReply(kSeek, reply)).value();
+  EXPECT_TRUE(decoded.stream.is_located);
+  EXPECT_EQ(decoded.location, reply.location);
+  EXPECT_EQ(decoded.stream.relay_url, "https://relay-1:8443");
+  EXPECT_EQ(decoded.stream.backup_relay_url, "https://relay-2");
 }
 
 TEST(HttpMessageTest, ParsesOnlySingleRangesWithAStart) {

@@ -99,5 +99,95 @@ TEST_F(RelayCoreTest, ReadsOnlyDueBytesWhileReadsWaitForThePacer) {
   }
 }
 
+class SlowOriginTest : public RelayCoreTest {
+ protected:
+  // Both origins keep sending other bytes, so neither is silent.
+  void RunWithActiveOrigins(Duration duration) {
+    for (const Instant end_time = now_ + duration; now_ < end_time;) {
+      RunFor(DeliveryMeter::kSampleInterval);
+      for (const char* origin : {"origin-0", "origin-1"}) core_.HandleOriginActivity(origin, now_);
+      resources_.delivery_meter().SampleLatePaths(now_);
+    }
+  }
+};
+
+TEST_F(SlowOriginTest, StreamLeavesItOnlyWhenItWouldStall) {
+  const Viewer& viewer = PlayStream(MakePlan(1));
+  RunFor(30s);
+  delayed_origin_ = "origin-0";
+  queueing_delay_ = 450ms;
+  RunWithActiveOrigins(5s);
+  EXPECT_EQ(core_.counters().origin_switch_count, 0);
+  queueing_delay_ = 10s;
+  for (Duration clock = 35100ms; clock <= 45s; clock += 100ms) {
+    RunWithActiveOrigins(100ms);
+    ASSERT_GE(viewer.size(), kRate * (clock - kFullGuardTime)) << ToSeconds(clock);
+  }
+  EXPECT_EQ(core_.counters().origin_switch_count, 1);
+  EXPECT_EQ(GetReports(pb::REPORT_OFF_PLAN).at(0).origin(), "origin-1");
+}
+
+TEST_F(SlowOriginTest, StreamStaysIfItsOtherOriginIsAsSlow) {
+  queueing_delay_ = 2s;
+  pb::StreamPlan plan = MakePlan(1);
+  plan.set_origin("origin-1");
+  plan.set_backup_origin("origin-0");
+  PlayStream(plan);
+  PlayStream(MakePlan(2));
+  RunWithActiveOrigins(1900ms);
+  EXPECT_EQ(core_.counters().origin_switch_count, 0);
+}
+
+TEST_F(SlowOriginTest, YoungStreamStaysIfOnlyOldStreamsWaitForItsOtherOrigin) {
+  pb::StreamPlan plan = MakePlan(1);
+  plan.set_origin("origin-1");
+  plan.set_backup_origin("origin-0");
+  PlayStream(plan);
+  RunFor(30s);
+  queueing_delay_ = 1500ms;
+  for (const ReadId id = last_read_.id; last_read_.id == id;) RunFor(10ms);
+  PlayStream(MakePlan(2));
+  RunWithActiveOrigins(1400ms);
+  EXPECT_EQ(core_.counters().origin_switch_count, 0);
+}
+
+TEST_F(SlowOriginTest, StreamDoesNotReturnToTheOriginThatItHasJustLeft) {
+  queueing_delay_ = 2s;
+  PlayStream(MakePlan(1));
+  RunWithActiveOrigins(3s);
+  EXPECT_EQ(core_.counters().origin_switch_count, 1);
+}
+
+TEST_F(SlowOriginTest, ReadsSustainASceneFarAboveTheMeanRate) {
+  constexpr Rate kSceneRate = kRate * 4;
+  pb::StreamPlan plan = MakeConstantRatePlan(1, kRate / 2, 600s, /*lead=*/0s);
+  plan.set_relay_buffer_bytes((kSceneRate * 2s).count());
+  for (pb::Polyline* schedule : {plan.mutable_send_schedule(), plan.mutable_fetch_schedule()}) {
+    schedule->Clear();
+    AddPoint(*schedule, 0s, 0_B);
+    AddPoint(*schedule, 10s, kSceneRate * 10s);
+    AddPoint(*schedule, 600s, Bytes(plan.end_offset()));
+  }
+  queueing_delay_ = 200ms;
+  RunWithActiveOrigins(1s);
+  const Viewer& viewer = PlayStream(plan);
+  for (Duration clock = 100ms; clock <= 10s; clock += 100ms) {
+    RunWithActiveOrigins(100ms);
+    const Duration guard_time = clock < kGuardRampTime ? kMinGuardTime : 1s;
+    ASSERT_GE(viewer.size(), kSceneRate * (clock - guard_time)) << ToSeconds(clock);
+  }
+}
+
+TEST_F(SlowOriginTest, ReadsCoverAtMostHalfASecondOfAStreamOnASlowPath) {
+  pb::StreamPlan plan = MakePlan(1);
+  plan.set_relay_buffer_bytes((kRate * 5s).count());
+  const Viewer& viewer = PlayStream(plan);
+  for (Duration clock = 100ms; clock <= 30s; clock += 100ms) {
+    RunWithActiveOrigins(100ms);
+    ASSERT_LE(last_read_.size, kRate * 500ms) << ToSeconds(clock);
+  }
+  EXPECT_GE(viewer.size(), kRate * 29s);
+}
+
 }  // namespace
 }  // namespace wavelength

@@ -44,7 +44,8 @@ class RelayCoreTest : public testing::Test, public RelayEffects {
     PreparePlan(plan);
     CommitPlan(plan);
   }
-  void ExecuteCommand(const pb::NodeCommand& command) {
+  void ExecuteCommand(pb::NodeCommand command) {
+    command.set_max_lead_bps(max_lead_rate_.count());
     core_.HandleCommand(command, now_);
     RunFor(0s);
   }
@@ -87,6 +88,7 @@ class RelayCoreTest : public testing::Test, public RelayEffects {
   Duration queueing_delay_{};                  // Of each reply.
   std::optional<std::string> delayed_origin_;  // If set, queueing_delay_ applies only to it.
   Duration max_jitter_{};                      // Also added to each reply, at random.
+  Rate max_lead_rate_;                         // Of each command.
   std::set<std::string> silent_origins_;
   std::set<std::string> origins_without_title_;
   std::map<std::string, Bytes> read_sizes_;

@@ -32,6 +32,21 @@ TEST_F(RelayLeadTest, IdleLinksBuildTheGuardTimeOfAFailoverWithinASecond) {
   }
 }
 
+TEST_F(RelayLeadTest, FetchesABurstBeforeTheViewerConnectsAndWritesItAtOnce) {
+  const Bytes burst_size = kRate * 800ms;
+  pb::StreamPlan plan = MakePlan(1);
+  plan.set_clock_us(plan.clock_us() + 400'000);
+  plan.set_relay_buffer_bytes((kRate * 1s).count());
+  plan.set_burst_end_offset(burst_size.count());
+  InstallPlan(plan);
+  RunFor(100ms);
+  EXPECT_GE(Bytes(core_.counters().fetched_byte_count), burst_size);
+  const Viewer& viewer = ConnectViewer({1, 1});
+  RunFor(1ms);
+  EXPECT_EQ(viewer.response->burst_end_offset, burst_size);
+  EXPECT_EQ(viewer.size(), burst_size);
+}
+
 TEST_F(RelayLeadTest, LeadGrowsSlowlyWhileTheViewerAcknowledgesNone) {
   InstallPlan(MakeLeadingPlan(1));
   Viewer& viewer = ConnectViewer({1, 1});
@@ -95,6 +110,48 @@ TEST_F(RelayLeadTest, ViewerWhoseWritesWaitBehindStartingStreamsGetsKeepalives) 
   }
 }
 
+TEST_F(RelayLeadTest, ViewerAheadOfANewScheduleGetsKeepalives) {
+  const Viewer& viewer = PlayStream(MakePlan(1));
+  RunFor(10s);
+  pb::StreamPlan plan = MakeConstantRatePlan(1, kRate / 2, 120s, /*lead=*/50ms);
+  plan.set_generation(2);
+  plan.set_clock_mode(pb::CLOCK_UNCHANGED);
+  InstallPlan(plan);
+  const Bytes size = viewer.size();
+  for (int step_index = 0; step_index < 40; ++step_index) {
+    RunFor(100ms);
+    ASSERT_LT(now_ - viewer.write_times.back(), kAmpleBufferWriteInterval);
+  }
+  EXPECT_LT(viewer.size() - size, 20_B);
+}
+
+TEST_F(RelayLeadTest, DecodedBoundOverridesTheEstimatedGuardTime) {
+  constexpr Duration kGuardTime = 600ms;
+  pb::StreamPlan plan = MakePlan(1);
+  plan.set_initial_guard_us(Duration(4s).count());
+  AddPoint(*plan.mutable_decoded_bound(), kGuardTime, 0_B);
+  AddPoint(*plan.mutable_decoded_bound(), kGuardTime + 10s, kRate * 10s);
+  const Viewer& viewer = PlayStream(plan);
+  RunFor(5s);
+  EXPECT_GE(viewer.write_times.size(), 5s / (kGuardTime / 3));
+  EXPECT_LE(last_read_.time_to_deadline, kGuardTime);
+  RunFor(10s);
+  EXPECT_GE(last_read_.time_to_deadline, 2s);
+}
+
+TEST_F(RelayLeadTest, WritesOfAStartingStreamDoNotWaitForTheOrigin) {
+  pb::StreamPlan plan = MakePlan(1);
+  plan.set_relay_buffer_bytes((kRate * 1s).count());
+  queueing_delay_ = 80ms;
+  InstallPlan(plan);
+  RunFor(150ms);
+  const Viewer& viewer = ConnectViewer({plan.stream_id(), plan.generation()});
+  for (Duration clock = 10ms; clock < 1s; clock += 10ms) {
+    RunFor(10ms);
+    ASSERT_GE(viewer.size(), kRate * (clock - 125ms)) << ToSeconds(clock);
+  }
+}
+
 TEST_F(RelayLeadTest, SlowOriginLeavesTheShortSilenceTimeoutTimeForARetransmission) {
   pb::StreamPlan plan = MakePlan(1);
   plan.set_initial_guard_us(Duration(4s).count());
@@ -107,6 +164,32 @@ TEST_F(RelayLeadTest, SlowOriginLeavesTheShortSilenceTimeoutTimeForARetransmissi
   const Duration max_gap = kRelaySilenceTimeout - kSlowestAccessPath.GetReplyTimeout(1);
   for (size_t i = 1; i < viewer.write_times.size(); ++i) {
     EXPECT_LE(viewer.write_times[i] - viewer.write_times[i - 1], max_gap);
+  }
+}
+
+TEST_F(RelayLeadTest, ScarceLeadRateGoesToTheStreamsWithTheLeastBuffered) {
+  constexpr Duration kStartInterval = 250ms;
+  constexpr size_t kMeasuredAge = 4;  // In start intervals.
+  max_lead_rate_ = kRate * 4;
+  std::vector<const Viewer*> viewers;
+  for (StreamId id = 1; id <= 60; ++id) {
+    viewers.push_back(&PlayStream(MakeLeadingPlan(id)));
+    RunFor(kStartInterval);
+    if (viewers.size() < kMeasuredAge) continue;
+    EXPECT_GE(viewers[viewers.size() - kMeasuredAge]->size(),
+              kRate * (kStartInterval * kMeasuredAge + 100ms))
+        << id;
+  }
+}
+
+TEST_F(RelayLeadTest, PrefetchOfSeveralReadsDoesNotWaitForAStep) {
+  const Bytes size = resources_.max_transfer_size() * 3;
+  for (StreamId id = 1; id <= 4; ++id) {
+    pb::StreamPlan plan = MakeConstantRatePlan(id, size / 240ms, 10s, /*lead=*/0s);
+    plan.set_relay_buffer_bytes(size.count());
+    InstallPlan(plan);
+    RunFor(kRoundTrip * 3);
+    EXPECT_EQ(read_sizes_["origin-0"], size * id);
   }
 }
 

@@ -275,6 +275,14 @@ TEST_F(RelayCoreTest, BackdatesACloseThatItReadsAfterItsOwnPause) {
   EXPECT_GE(Duration(GetReports(pb::REPORT_DISCONNECTED).at(0).disconnected_us()), 5s);
 }
 
+TEST_F(RelayCoreTest, ARequestFromBeforeItsOwnPauseDoesNotShowThatTheViewerIsAlive) {
+  const pb::StreamPlan plan = MakePlan(1);
+  InstallPlan(plan);
+  ConnectViewer({.stream_id = 1, .generation = plan.generation(), .age = 10s});
+  core_.HandleViewerClosed(/*viewer=*/1, now_);
+  EXPECT_GE(Duration(GetReports(pb::REPORT_DISCONNECTED).at(0).disconnected_us()), 5s);
+}
+
 TEST_F(RelayCoreTest, ExcludesItsOwnPauseFromTheConnectedTimeOfASilentViewer) {
   pb::StreamPlan plan = MakePlan(1);
   plan.set_is_stock_player(true);

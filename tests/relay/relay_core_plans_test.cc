@@ -147,11 +147,11 @@ TEST_F(RelayCoreTest, NewConnectionReplacesTheOldOneAndAnEarlyOffsetCausesNoBurs
 TEST_F(RelayCoreTest, ProbesDoNotDisturbTheStream) {
   const Viewer& viewer = PlayStream(MakePlan(1));
   const Viewer& head = ConnectViewer({.stream_id = 1, .generation = 1, .is_head = true});
-  const Viewer& excerpt = ConnectViewer({1, 1, 900'000_B, 900'002_B});
+  const Viewer& range_viewer = ConnectViewer({1, 1, 900'000_B, 900'002_B});
   RunFor(1s);
   EXPECT_EQ(head.is_complete, true);
-  EXPECT_EQ(excerpt.is_complete, true);
-  EXPECT_EQ(excerpt.body, MakeMedia(0, 900'000_B, 2_B));
+  EXPECT_EQ(range_viewer.is_complete, true);
+  EXPECT_EQ(range_viewer.body, MakeMedia(0, 900'000_B, 2_B));
   EXPECT_FALSE(viewer.is_complete.has_value());
   EXPECT_THAT(GetReports(pb::REPORT_CONNECTED), SizeIs(1));
   EXPECT_EQ(core_.stream_count(), 1);

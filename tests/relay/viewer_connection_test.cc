@@ -12,8 +12,7 @@
 namespace wavelength {
 namespace {
 
-// The parameter is unsafe_local_zero_copy.
-class ViewerConnectionTest : public testing::TestWithParam<bool> {
+class ViewerConnectionTest : public testing::Test {
  protected:
   ViewerConnectionTest() {
     std::promise<StreamSocket> accepted;
@@ -21,10 +20,9 @@ class ViewerConnectionTest : public testing::TestWithParam<bool> {
       co_return accepted.set_value(std::move(socket));
     });
     viewer_ = RunBlocking(ConnectTcp(server.value()->address(), nullptr, 30s)).value();
-    const ViewerConnection::Options options{.max_unsent_size = 256_KiB,
-                                            .unsafe_local_zero_copy = GetParam()};
+    const ViewerConnection::Options options{.max_unsent_size = 256_KiB};
     connection_.emplace(accepted.get_future().get(), options, meter_);
-    connection_->BeginResponse({}, "relay-0", *splicer_);
+    connection_->BeginResponse({}, "relay-0");
     ReadUntilAcknowledged();
   }
 
@@ -51,34 +49,20 @@ class ViewerConnectionTest : public testing::TestWithParam<bool> {
   const std::string media_ = MakeMedia(0, 0_B, 20_KiB);
   BlockAllocator allocator_{4_KiB, 1_MiB};
   PoolMemory memory_ = PoolMemory::Map(1_MiB, 0_B).value();
-  std::unique_ptr<PageSplicer> splicer_ = PageSplicer::Create(memory_, allocator_, 512_KiB).value();
   TrafficMeter meter_{LinkDirection::kEgress};
   StreamSocket viewer_;
   std::optional<ViewerConnection> connection_;
 };
 
-INSTANTIATE_TEST_SUITE_P(ZeroCopy, ViewerConnectionTest, testing::Bool());
-
-TEST_P(ViewerConnectionTest, RetainsSplicedBlocksUntilTheyAreAcknowledged) {
+TEST_F(ViewerConnectionTest, ReusingABlockDoesNotChangeTheBytesWrittenFromIt) {
+  const std::string other_media = MakeMedia(0, 20_KiB, 20_KiB);
   WriteBody(media_);
-  EXPECT_EQ(splicer_->sent_size(), GetParam() ? 20_KiB : 0_B);
-  EXPECT_EQ(allocator_.GetAllocatedSize(), splicer_->sent_size());
-  EXPECT_TRUE(ReadUntilAcknowledged() == "5000\r\n" + media_);
-  splicer_->ReleaseExpiredBlocks(ReadClock() + 1h);
   EXPECT_EQ(allocator_.GetAllocatedSize(), 0_B);
+  WriteBody(other_media);
+  EXPECT_TRUE(ReadUntilAcknowledged() == "5000\r\n" + media_ + "\r\n5000\r\n" + other_media);
 }
 
-TEST_P(ViewerConnectionTest, DelaysTheReleaseOfAClosedConnectionsBlocks) {
-  WriteBody(media_);
-  const Instant close_time = ReadClock();
-  connection_.reset();
-  splicer_->ReleaseExpiredBlocks(close_time);
-  EXPECT_EQ(allocator_.GetAllocatedSize(), splicer_->sent_size());
-  splicer_->ReleaseExpiredBlocks(close_time + 1h);
-  EXPECT_EQ(allocator_.GetAllocatedSize(), 0_B);
-}
-
-TEST_P(ViewerConnectionTest, ContinuesPastTheEndOfAPartlyWrittenChunk) {
+TEST_F(ViewerConnectionTest, ContinuesPastTheEndOfAPartlyWrittenChunk) {
   StreamBuffer buffer(allocator_);
   const BufferRange chunk{&buffer, 0_B, buffer.Extend(20_KiB)};
   while (connection_->WriteBody(memory_, chunk) == chunk.size) {
@@ -89,13 +73,6 @@ TEST_P(ViewerConnectionTest, ContinuesPastTheEndOfAPartlyWrittenChunk) {
     connection_->WritePendingOutput();
   }
   WriteBody(media_ + media_);
-}
-
-TEST_P(ViewerConnectionTest, CopiesWhileThePoolIsNearlyFull) {
-  StreamBuffer other_streams(allocator_);
-  other_streams.Extend(512_KiB);
-  WriteBody(media_);
-  EXPECT_EQ(splicer_->sent_size(), 0_B);
 }
 
 }  // namespace

@@ -131,6 +131,19 @@ TEST(CatalogRecoveryTest, AnOriginThatMissedTheRestoreAppliesWhatOnlyItKnows) {
   EXPECT_TRUE(WaitUntil([&] { return cluster.registry().GetTitleCount() == 0; }));
 }
 
+TEST(CatalogRecoveryTest, ABackupAloneDoesNotPublishATitleThatWasTakenDown) {
+  TestReplicationCluster cluster(1);
+  cluster.AddTitle("banned");
+  cluster.controllers.at(0).titles->SetTakenDownTitles(std::vector<std::string>{"banned"}).value();
+  const auto path = cluster.directory.path() / "backup";
+  EXPECT_EQ(SaveBackupFile(cluster.access, path).value(), 0);
+  LoseStore(cluster);
+  RemoveRecursively(cluster.config.origins[0].data_directory / "publications").value();
+
+  cluster.StartOrigin(0);
+  EXPECT_THAT(RestoreAndListDifferences(cluster, path), ElementsAre("banned UNRECORDED"));
+}
+
 TEST(CatalogRecoveryTest, ReportsMissingAndUnrecordedFiles) {
   TestReplicationCluster cluster(1);
   const TestTitle lost = cluster.AddTitle("lost");
@@ -176,6 +189,20 @@ TEST(CatalogRecoveryTest, ReadsFormatVersion1AndRefusesALaterOne) {
   EXPECT_THAT(store.ReadChanges(std::nullopt).error().message, HasSubstr("format_version 3"));
   EXPECT_THAT(store.UpdateRecord("film", AdvanceRevision).error().message,
               HasSubstr("format_version 3"));
+}
+
+TEST(PublicationLogTest, WritesADeletedFileAgainWithoutANewRecord) {
+  const TemporaryDirectory directory = TemporaryDirectory::Create().value();
+  pb::TitleRecord record;
+  record.set_title_id("film");
+  PublicationLog log(directory.path());
+  log.AddRecord(record);
+  log.Sync().value();
+  remove(directory.path() / "publications");
+  log.Sync().value();
+  pb::OriginInventory inventory;
+  PublicationLog(directory.path()).CopyRecords(inventory);
+  EXPECT_EQ(inventory.records_size(), 1);
 }
 
 TEST(PublicationLogTest, KeepsTheEntriesBeforeAndAfterATornWrite) {

@@ -1,5 +1,6 @@
 #include <fcntl.h>
 #include <gmock/gmock.h>
+#include <sys/stat.h>
 
 #include "tests/replication/test_replication_cluster.h"
 
@@ -18,6 +19,21 @@ void OverwriteSilently(const fs::path& path, off_t offset) {
   const auto time = last_write_time(path);
   OverwriteBytes(path, offset);
   last_write_time(path, time);
+}
+
+void ReplaceWithDirectory(const fs::path& path) {
+  remove(path);
+  create_directories(path / "entry");
+}
+
+void ReplaceWithFifo(const fs::path& path) {
+  remove_all(path);
+  ASSERT_EQ(mkfifo(path.c_str(), 0600), 0);
+}
+
+void ReplaceWithDanglingLink(const fs::path& path) {
+  remove_all(path);
+  create_symlink("missing", path);
 }
 
 class ReplicaRepairTest : public testing::Test {
@@ -42,6 +58,10 @@ TEST_F(ReplicaRepairTest, RepairsEachKindOfDamageOfEachFile) {
       [](const fs::path& path) { OverwriteBytes(path, 3); },
       [](const fs::path& path) { resize_file(path, file_size(path) / 2); },
       [](const fs::path& path) { remove(path); },
+      ReplaceWithDirectory,
+      ReplaceWithFifo,
+      ReplaceWithDanglingLink,
+      [](const fs::path& path) { ReplaceWithDanglingLink(path.parent_path()); },
       [](const fs::path& path) { remove_all(path.parent_path()); }};
   std::vector<std::pair<TestTitle, std::function<void()>>> cases;
   for (const char* name : {"0.ts", "en.vtt", "title.catalog", ".manifest"}) {
@@ -122,6 +142,17 @@ TEST_F(ReplicaRepairTest, CorrectsDamagedBlockChecksumsWithoutAnotherOrigin) {
         cluster_.origins.at(0).titles->FindFile(title.version, "0.ts")->ReadContents();
     return contents && *contents == title.media;
   }));
+}
+
+TEST_F(ReplicaRepairTest, WritesBlockChecksumsAndThePublicationLogOverDirectories) {
+  const TestTitle title = cluster_.AddTitle("film");
+  cluster_.origins.erase(0);
+  const std::vector paths{GetBlockChecksumPath(cluster_.GetMediaPath(0, title)),
+                          cluster_.config.origins[0].data_directory / "publications"};
+  std::ranges::for_each(paths, ReplaceWithDirectory);
+  cluster_.StartOrigin(0);
+  for (const fs::path& path : paths)
+    EXPECT_TRUE(WaitUntil([&] { return is_regular_file(path); })) << path;
 }
 
 TEST_F(ReplicaRepairTest, AControllerReplacesItsDamagedFiles) {

@@ -19,9 +19,12 @@ struct TestTitleNode {
       : titles(Titles::Start(config, node).value()) {
     HttpRouter router;
     if constexpr (std::is_same_v<Titles, ControllerTitles>) {
-      titles->AddRoutes(router, [](const pb::TitleRecord&) {});
+      titles->AddRoutes(router, {.on_publication = [](const pb::TitleRecord&) {},
+                                 .on_origin_token_refusal = [](const ServerRequest&) {},
+                                 .is_leader = [] { return true; },
+                                 .is_revoked = [](const std::string&) { return false; }});
     } else {
-      titles->AddRoutes(router);
+      titles->AddRoutes(router, [](std::string_view) { return false; });
     }
     server = StartHttpServer(MakeHttpServerOptions(config, node, {}), std::move(router)).value();
   }
@@ -40,9 +43,10 @@ struct TestTitle {
 struct TestReplicationCluster : TestStore {
   explicit TestReplicationCluster(int origin_count, int replica_count = 3) {
     config.catalog = {.replica_count = replica_count, .retention = 1s};
-    for (int index = 0; index < origin_count; ++index) AddOrigin();
+    for (int index = 0; index < origin_count; ++index) ConfigureOrigin();
     for (int index = 0; index < 2; ++index) AddNode(config.controllers, "controller");
     for (int index = 0; index < 2; ++index) StartController(index);
+    for (int index = 0; index < origin_count; ++index) StartOrigin(index);
     access = {{config.GetPublicUrl(config.controllers[0])}, kSecret};
   }
 
@@ -51,8 +55,9 @@ struct TestReplicationCluster : TestStore {
   }
   void StartOrigin(int index) { origins.try_emplace(index, config, config.origins[index]); }
 
+  void ConfigureOrigin() { AddNode(config.origins, "origin").egress = 100_Mbps; }
   void AddOrigin() {
-    AddNode(config.origins, "origin").egress = 100_Mbps;
+    ConfigureOrigin();
     StartOrigin(static_cast<int>(config.origins.size()) - 1);
   }
 

@@ -27,7 +27,7 @@ TEST_F(FaultHistoryTest, APartitionOutlastsAPauseOfTheSameNode) {
   EXPECT_EQ(history_.failures[1].end, 3s);
 }
 
-TEST_F(FaultHistoryTest, ARelayLacksOnlyOriginsUntilItIsAlsoCutOffFromViewers) {
+TEST_F(FaultHistoryTest, ARelayLacksOnlyOriginsUntilItIsAlsoPartitionedFromViewers) {
   RecordRelayFault(1s, FaultAction::kIsolate, {"origins"});
   EXPECT_TRUE(history_.failures.at(0).lacks_only_origins);
   RecordRelayFault(2s, FaultAction::kIsolate, {"viewers"});

@@ -29,12 +29,29 @@ TEST(SimulationTest, PausedViewersKeepTheirStreamsWhileTheyReachNoController) {
   SimulationPlan plan = DrawSimulationPlan(1, FaultProfile::kNone);
   LoadModel& load = plan.scenario.load.value();
   load.slow_fraction = 0;
-  load.pauses_per_hour = 0;  // A viewer that pauses before its first connection knows no relay.
   load.mass_events = {{.time = 8s, .action = MassAction::kPause, .pause_duration = 14s}};
   plan.scenario.faults = {
       {.time = 7s, .action = FaultAction::kIsolate, .target = "controllers", .peers = {"viewers"}},
       {20s, FaultAction::kHeal, "controllers"}};
   EXPECT_THAT(RunSimulation(plan).value().violations, Not(Contains(HasSubstr("lost_admission"))));
+}
+
+TEST(SimulationTest, AFullSharedLinkDoesNotHideAnOriginWithoutCpuTime) {
+  constexpr std::string_view kScenario = R"(
+      seed = 4
+      duration_s = 24
+      byte_scale = 0.25
+      catalog = {title_count = 24, duration_s = [900, 1500], mean_rate = ["1.2 Mb/s", "2.4 Mb/s"]}
+      topology = {origin_link = "300 Mb/s", relay_ingress = "600 Mb/s", relay_egress = "600 Mb/s"}
+      link = [{name = "backbone-0", rate = "700 Mb/s"}]
+      admission = {max_cache_fraction = 0}
+      load = {initial_viewer_count = 420, ramp_s = 6}
+      fault = [{at_s = 15, action = "set_capacity", target = "origin-0/egress", capacity = "110 Mb/s"}])";
+  SimulationPlan plan{ParseScenario(kScenario, {}).value()};
+  plan.model.are_origin_drops_cpu_limits = true;
+  const HistoryReport report = RunSimulation(plan).value().report;
+  EXPECT_GT(report.max_overcommit, 0s);
+  EXPECT_LT(report.max_overcommit, 3s);
 }
 
 TEST(SimulationTest, ReportsStallsWhenEveryRelayDies) {

@@ -92,5 +92,16 @@ TEST(TcpFlowTest, ALostSynDelaysAHandshakeByOneSecond) {
   EXPECT_NEAR(delayed_count, 200, 50);
 }
 
+TEST(TcpFlowTest, ATlsHandshakeBacksOffOnlyAfterItsTailLossProbe) {
+  Random random(1);
+  std::set<int64_t> timeout_counts;
+  for (int count = 0; count < 10'000; ++count) {
+    const Duration delay = DrawHandshakeRetransmissionDelay({kRoundTrip, 0.1}, true, random, 0s);
+    timeout_counts.insert(delay / (kRoundTrip + 200ms));
+  }
+  timeout_counts.erase(timeout_counts.upper_bound(8), timeout_counts.end());
+  EXPECT_THAT(timeout_counts, testing::ElementsAre(0, 1, 2, 4, 8));
+}
+
 }  // namespace
 }  // namespace wavelength

@@ -1,6 +1,9 @@
 #include "sizing/capacity_plan.h"
 
 #include <gmock/gmock.h>
+#include <unistd.h>
+
+#include <fstream>
 
 #include "catalog/generated_catalog.h"
 #include "scenario/scenario_catalog.h"
@@ -34,7 +37,6 @@ TEST(CapacityPlanTest, FillsASharedLinkOfAnOperatorsCluster) {
   cluster.relays[0].egress = 1_Gbps;
   cluster.admission.max_cache_fraction = 0;
   cluster.declared_links = {{.name = "backbone", .rate = 200_Mbps}};
-  ASSERT_TRUE(AdaptScenarioToCluster(cluster, scenario));
   const CapacityReport report = RunPlan(scenario, cluster);
   EXPECT_EQ(report.first_bottleneck->resource, "backbone");
   EXPECT_EQ(report.resource_classes.back().name, "backbone");
@@ -42,12 +44,17 @@ TEST(CapacityPlanTest, FillsASharedLinkOfAnOperatorsCluster) {
               testing::AllOf(testing::Gt(0.8), testing::Lt(1)));
 }
 
-TEST(CapacityPlanTest, RefusesRegionWeightsThatDoNotMatchTheCluster) {
-  Scenario scenario = MakeScenario();
-  const ClusterConfig cluster = DescribeScenarioCluster(scenario);
-  scenario.load->region_weights = {1, 2};
-  EXPECT_THAT(AdaptScenarioToCluster(cluster, scenario).error().message,
+TEST(CapacityPlanTest, ComparesRegionWeightsOnlyWithTheCluster) {
+  const std::filesystem::path path = testing::TempDir() + fmt::format("weights-{}.toml", getpid());
+  std::ofstream(path) << "load.region_weights = [1, 2]";
+  Scenario network = MakeScenario();
+  EXPECT_THAT(LoadScenarioForCluster(path, DescribeScenarioCluster(network)).error().message,
               testing::HasSubstr("load.region_weights has 2 values"));
+  network.topology.region_count = 2;
+  EXPECT_EQ(
+      LoadScenarioForCluster(path, DescribeScenarioCluster(network)).value().topology.region_count,
+      2);
+  std::filesystem::remove(path);
 }
 
 TEST(CapacityPlanTest, AdmitsEveryPlayOnAnAmpleNetwork) {

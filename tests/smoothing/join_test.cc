@@ -43,6 +43,12 @@ TEST_F(JoinTest, StartFollowsTheGuardRampAtNearlyTheLeastRate) {
   EXPECT_LE(send.ComputeMaxRate() / kTopRate, 1.32);
 }
 
+TEST_F(JoinTest, NewPlanDuringTheStartupKeepsTheLeastGuardTime) {
+  SendJoinRequest request = MakeRequest(-1s, 0_B, /*is_clock_running=*/true);
+  request.guard_margin = 300ms;
+  EXPECT_EQ(ComputeJoin(request).initial_guard.guard_time, kMinGuardTime + request.guard_margin);
+}
+
 TEST_F(JoinTest, RateLimitLengthensTheStartup) {
   SendJoinRequest request = MakeRequest(0s, 0_B, false);
   request.max_rate = kTopRate;
@@ -111,6 +117,13 @@ TEST_F(JoinTest, LimitedPrefetchDoesNotFillTheBufferBeforeADemandingScene) {
   };
   EXPECT_GT(compute_buffered_time(false), 15s);
   EXPECT_LT(compute_buffered_time(true), 5s);
+}
+
+TEST_F(JoinTest, LimitedPrefetchKeepsTheBytesSentDuringALongStartup) {
+  SendJoinRequest request = MakeRequest(-2s, kTopRate * 6s, /*is_clock_running=*/true);
+  request.guard_margin = 1s;
+  request.limits_prefetch = true;
+  EXPECT_TRUE(CheckSendSchedule(title_, request, ComputeJoin(request).schedule));
 }
 
 TEST_F(JoinTest, SwitchAtTheLastKeyframeKeepsTheFullGuardTime) {

@@ -158,5 +158,24 @@ TEST(Precompute, RefusesEveryTruncatedLadder) {
   }
 }
 
+RC_GTEST_PROP(Precompute, FrameEndEstimateCoversKeyframesAndItsBoundEveryFrame, ()) {
+  const ModelTitle title = DrawTitle(800);
+  const KeyframeTable& table = title.ladder[0].keyframes();
+  Bytes start_offset;
+  for (uint32_t index = 0; index < title.frames[0].frame_count(); ++index) {
+    const uint32_t size = title.frames[0].frame_sizes[index];
+    const Bytes end_offset = start_offset + Bytes(size);
+    const bool is_keyframe =
+        table[table.FindAtOrBeforeTime(title.frames[0].decode_times[index])].frame_index == index;
+    for (Bytes offset = start_offset; offset < end_offset; offset += Bytes(size / 3 + 1)) {
+      const FrameEnd end = table.EstimateFrameEnd(offset);
+      RC_ASSERT(end.max_offset >= std::max(end_offset, end.expected_offset));
+      RC_ASSERT(end.max_offset <= table[table.FindAtOrAfterOffset(end_offset)].offset);
+      if (is_keyframe) RC_ASSERT(end.expected_offset >= end_offset);
+    }
+    start_offset = end_offset;
+  }
+}
+
 }  // namespace
 }  // namespace wavelength

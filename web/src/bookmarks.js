@@ -1,5 +1,7 @@
 // Each viewer's position and tracks in each title, kept in the browser.
 
+import { loadValue, saveValue } from "./storage.js";
+
 /** @typedef {{positionSeconds: number, audio?: string, subtitles?: string}} Bookmark */
 
 /** @param {string} titleId @param {ViewerIdentity} identity */
@@ -11,14 +13,10 @@ export function getBookmarkKey(titleId, { viewer, token }) {
 
 /** @param {string} key @returns {Bookmark} */
 export function loadBookmark(key) {
-  return { positionSeconds: 0, ...JSON.parse(localStorage.getItem(key) ?? "{}") };
+  return { positionSeconds: 0, ...JSON.parse(loadValue("localStorage", key) ?? "{}") };
 }
 
 /** @param {string} key @param {Bookmark} bookmark */
 export function saveBookmark(key, bookmark) {
-  try {
-    localStorage.setItem(key, JSON.stringify(bookmark));
-  } catch {
-    // The storage is full. The title plays without a bookmark.
-  }
+  saveValue("localStorage", key, JSON.stringify(bookmark));
 }

@@ -8,6 +8,7 @@ import { showResource } from "./console_resource.js";
 import { showTitle } from "./console_title.js";
 import { discoverControllers } from "./controllers.js";
 import { getElement, getFragmentParameters, startRouter, takeSessionParameter } from "./dom.js";
+import { saveValue } from "./storage.js";
 import { startTitleSearch } from "./title_search.js";
 
 /** The search needs no token, so another request checks it. @param {AbortSignal} signal */
@@ -38,7 +39,7 @@ function showView(signal) {
 
 getElement("form", "sign-in").onsubmit = (event) => {
   event.preventDefault();
-  sessionStorage.setItem("token", getElement("input", "token").value.trim());
+  saveValue("sessionStorage", "token", getElement("input", "token").value.trim());
   dispatchEvent(new Event("hashchange"));
 };
 getElement("div", "views").onclick = handleCommandClick;

@@ -1,5 +1,7 @@
 // Builds elements. Strings always become text nodes, never markup.
 
+import { loadValue, saveValue } from "./storage.js";
+
 /** @typedef {Node | string} Content */
 
 /**
@@ -79,11 +81,11 @@ export function takeSessionParameter(name) {
   const parameters = getFragmentParameters();
   const value = parameters.get(name);
   if (value !== null) {
-    sessionStorage.setItem(name, value);
+    saveValue("sessionStorage", name, value);
     parameters.delete(name);
     history.replaceState(null, "", `#${parameters}`);
   }
-  return sessionStorage.getItem(name);
+  return loadValue("sessionStorage", name);
 }
 
 /**

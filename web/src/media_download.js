@@ -9,6 +9,8 @@ import { findRendition, TS_PACKET_SIZE } from "./transport_stream.js";
 const RELAY_SILENCE_TIMEOUT_MS = 1500;
 // Longer, because a controller holds a request until a relay is ready.
 const RESPONSE_TIMEOUT_MS = 4000;
+// The plan of a play or seek assumes a connection within this time. A hidden tab can take longer.
+const MAX_RELAY_URL_AGE_MS = 250;
 
 /**
  * @typedef {object} DownloadListener
@@ -27,11 +29,17 @@ export class MediaDownload {
   // The end of the last whole packet. A partial one may be a PAT, so its rendition is unknown.
   #offset = 0;
   #partialPacket = new Uint8Array();
+  #burstEndOffset = 0;
   #failedRelay = "";
   #needsNewPlan = false;
+  #unusedRelayUrl;
+  #relayUrlDeadline = performance.now() + MAX_RELAY_URL_AGE_MS;
+  #relayOrigin = "";
 
-  /** @param {DownloadListener} listener */
-  constructor(listener) {
+  /** @param {string | undefined} relayMediaUrl Of the play or seek reply that has just arrived.
+   * @param {DownloadListener} listener */
+  constructor(relayMediaUrl, listener) {
+    this.#unusedRelayUrl = relayMediaUrl;
     this.#listener = listener;
   }
 
@@ -39,6 +47,19 @@ export class MediaDownload {
   getPosition() {
     const playout = this.#listener.getPlayout();
     return { ...playout, offset_bytes: this.#offset, rendition: this.rendition };
+  }
+
+  /** Opens a connection to the last relay, so that its handshakes overlap a controller call. */
+  preconnectToRelay() {
+    if (!this.#relayOrigin) return;
+    const link = document.createElement("link");
+    Object.assign(link, { rel: "preconnect", href: this.#relayOrigin, crossOrigin: "anonymous" });
+    document.head.appendChild(link).remove();
+  }
+
+  /** Whether the relay has yet to deliver bytes that must precede the start of playback. */
+  isReceivingBurst() {
+    return this.#offset + this.#partialPacket.length < this.#burstEndOffset;
   }
 
   /** Reconnects after the next bytes, so that a silent relay is still reported as failed. */
@@ -94,18 +115,30 @@ export class MediaDownload {
   }
 
   /** @param {AbortSignal} signal */
-  async #openConnection(signal) {
+  #requestMedia(signal) {
+    const relayUrl = this.#unusedRelayUrl;
+    this.#unusedRelayUrl = undefined;
+    if (relayUrl && performance.now() < this.#relayUrlDeadline) {
+      return fetch(relayUrl, { cache: "no-store", signal });
+    }
     const { offset_bytes: offset, playing, ...position } = this.getPosition();
     const parameters = { ...position, playing: Number(playing), failed_relay: this.#failedRelay };
     const headers = { Range: `bytes=${offset}-` };
     const url = this.#listener.buildLocateUrl(parameters);
-    const response = await sendRequest(url, { headers, signal });
+    return sendRequest(url, { headers, signal });
+  }
+
+  /** @param {AbortSignal} signal */
+  async #openConnection(signal) {
+    const response = await this.#requestMedia(signal);
     // Only a controller's refusal is final; after a relay's, the controller is asked again.
     if (!response.ok || !response.body) {
       throw new ApiError(502, { detail: `the relay answered with status ${response.status}` });
     }
+    this.#relayOrigin = new URL(response.url).origin;
     this.#failedRelay = response.headers.get("Wavelength-Relay") ?? "";
     this.#needsNewPlan = false;
+    this.#burstEndOffset = Number(response.headers.get("Wavelength-Burst-End-Offset"));
     this.#listener.handleConnection(Number(response.headers.get("Wavelength-Clock-Us")) / 1e6);
     return response.body.getReader();
   }

@@ -10,6 +10,7 @@ import { selectAudioTrack } from "./transport_stream.js";
 const DECODE_LEAD_SECONDS = 0.2;
 // About what a new plan costs: a locate, a connection and a startup.
 const REPLAN_SECONDS = 1;
+const BURST_POLL_INTERVAL_MS = 10;
 
 /**
  * @typedef {object} PlaybackOptions
@@ -45,7 +46,7 @@ export class Playback {
     this.#player = player;
     this.#loaderPromise = loaderPromise;
     player.on(mpegts.Events.ERROR, (_, detail) => options.handleFailure(new Error(detail)));
-    this.download = new MediaDownload({
+    this.download = new MediaDownload(stream.relay_media_url, {
       buildLocateUrl: options.buildLocateUrl,
       getPlayout: () => this.#getPlayout(),
       handleConnection: (clockSeconds) => {
@@ -171,7 +172,9 @@ export class Playback {
   #scheduleStart() {
     clearTimeout(this.#startTimer);
     if (this.#clockOrigin === undefined) return;
-    this.#startTimer = setTimeout(() => this.#playVideo(), this.#getStartDelaySeconds() * 1000);
+    this.#startTimer = this.download.isReceivingBurst()
+      ? setTimeout(() => this.#scheduleStart(), BURST_POLL_INTERVAL_MS)
+      : setTimeout(() => this.#playVideo(), this.#getStartDelaySeconds() * 1000);
   }
 
   async #playVideo() {

@@ -1,7 +1,9 @@
 // The video element and its controls, for one title.
 
+import { getTitlePath } from "./api.js";
 import { fillAudioMenu } from "./audio_menu.js";
 import { getBookmarkKey, loadBookmark, saveBookmark } from "./bookmarks.js";
+import { fetchJson } from "./controllers.js";
 import { getElement } from "./dom.js";
 import { SeekBar } from "./seek_bar.js";
 import { StreamSession } from "./stream_session.js";
@@ -104,10 +106,29 @@ export class PlayerView {
       identity: this.#identity,
       positionSeconds: this.#positionSeconds,
       audioTrackIndex: Math.max(0, this.#audioMenu.selectedIndex),
-      handleStart: (stream) => this.#subtitles.setStream(stream),
+      handleStart: (stream) => {
+        this.#subtitles.setStream(stream);
+        if (stream.title_version !== this.#title.version) this.#reloadTitle(stream.title_version);
+      },
       handleSlowConnection: (isTooSlow) => this.#showNotice(explainSlowConnection(isTooSlow)),
       handleFailure: (error) => this.#stopSession(explainError(error)),
     });
+  }
+
+  /** Adopts the duration and the tracks of a version that has replaced the page's.
+   * @param {string} version */
+  async #reloadTitle(version) {
+    const session = this.#session;
+    /** @type {Title | undefined} */
+    const title = await fetchJson(getTitlePath(this.#title.id)).catch(() => undefined);
+    if (!session || session !== this.#session || title?.version !== version) return;
+    const audioIndex = Math.max(0, this.#audioMenu.selectedIndex);
+    Object.assign(this.#title, title); // The session and the subtitle menu share it.
+    this.#seekBar.setDuration(title.duration_s);
+    this.#subtitles.fillMenu(this.#subtitles.getLanguage());
+    fillAudioMenu(title, this.#audioMenu.value);
+    const newIndex = Math.max(0, this.#audioMenu.selectedIndex);
+    if (newIndex !== audioIndex) session.setAudioTrack(newIndex);
   }
 
   #stopSession(message = "") {

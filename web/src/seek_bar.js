@@ -11,15 +11,14 @@ const MIN_REMAINING_SECONDS = 0.5;
 const slider = getElement("input", "seek");
 
 export class SeekBar {
-  #durationSeconds;
+  #durationSeconds = 0;
   // While a pointer or an arrow key is held, the slider shows the viewer's choice.
   /** @type {"pointer" | "key" | undefined} */
   #heldInput;
 
   /** @param {number} durationSeconds @param {(seconds: number) => void} handleSeek */
   constructor(durationSeconds, handleSeek) {
-    this.#durationSeconds = durationSeconds;
-    slider.max = String(Math.max(0, Math.floor(durationSeconds - MIN_REMAINING_SECONDS)));
+    this.setDuration(durationSeconds);
     slider.onchange = () => {
       this.#heldInput = undefined;
       handleSeek(slider.valueAsNumber);
@@ -40,6 +39,12 @@ export class SeekBar {
     slider.onkeyup = slider.onblur = () => {
       if (this.#heldInput === "key") slider.dispatchEvent(new Event("change"));
     };
+  }
+
+  /** @param {number} seconds */
+  setDuration(seconds) {
+    this.#durationSeconds = seconds;
+    slider.max = String(Math.max(0, Math.floor(seconds - MIN_REMAINING_SECONDS)));
   }
 
   /** The nearest position from which a stream can start. @param {number} seconds */

@@ -23,7 +23,8 @@ export class StreamClient {
    */
   async requestStream(body, token, handleQueued, signal) {
     const headers = { "Idempotency-Key": generateIdempotencyKey() };
-    let stream = await fetchJson("v1/streams", { method: "POST", headers, body, token, signal });
+    const playPath = buildUrl("v1/streams", { sequence: ++this.#sequence, awaits_burst: 1 });
+    let stream = await fetchJson(playPath, { method: "POST", headers, body, token, signal });
     this.#path = `v1/streams/${stream.id}`;
     const url = buildUrl(this.#path, { changes: 0, max_wait_s: QUEUE_POLL_SECONDS });
     const pollQueue = () => fetchJson(url, { signal, holdMs: QUEUE_POLL_SECONDS * 1000 });

@@ -175,6 +175,7 @@ export class StreamSession {
   /** @param {AbortSignal} signal */
   async #applyRequestedState(signal) {
     const seconds = this.#targetSeconds;
+    if (seconds !== undefined || !this.isPaused) this.playback?.download.preconnectToRelay();
     if (seconds !== undefined) {
       const sendSeek = () => this.#client.updateStream({ position_s: seconds }, signal);
       const shouldRetry = (/** @type {unknown} */ error) => isTransient((this.retryError = error));

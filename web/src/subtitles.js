@@ -46,11 +46,16 @@ export class SubtitleMenu {
     this.#token = token;
     this.#handleFailure = handleFailure;
     this.#version = title.version;
-    const languages = title.subtitle_languages;
+    menu.onchange = () => this.#loadTrack();
+    this.fillMenu(language);
+  }
+
+  /** Lists the title's languages, and loads `language`. @param {string | undefined} language */
+  fillMenu(language) {
+    const languages = this.#title.subtitle_languages;
     menu.replaceChildren(new Option("Subtitles off", ""), ...languages.map(createOption));
     menu.hidden = languages.length === 0;
     menu.selectedIndex = 1 + languages.indexOf(language ?? "");
-    menu.onchange = () => this.#loadTrack();
     this.#loadTrack();
   }
 

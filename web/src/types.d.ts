@@ -46,6 +46,7 @@ interface StreamReply {
   state: string;
   wait_s: number;
   media_url: string;
+  relay_media_url?: string;
   playback_index: number;
   title_version: string;
   position_s: number;

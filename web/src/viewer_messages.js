@@ -23,6 +23,7 @@ const MESSAGES_BY_REASON = {
   unknown_title: "This title is not available.",
   title_taken_down: "This title is no longer available.",
   title_damaged: "This title is damaged and cannot be played. Please try again later.",
+  position_past_end: "This title has been replaced by a shorter version. Please reload the page.",
   stream_taken_down: "The broadcaster has ended this stream.",
   unknown_region: "The service is not offered in your area.",
   buffer_too_small: "This title cannot be played in a browser.",

@@ -12,82 +12,70 @@ namespace {
 // How far a relay's writes can be behind the reserved schedule.
 constexpr Duration kMaxSendLag = kStartTolerance + kAmpleBufferWriteInterval;
 
-LedgerTime ComputePlannedTime(const CacheFill& fill, Bytes offset) {
-  const auto [rate_clock, rate_offset] = fill.rate_start;
-  return fill.start_time +
-         (offset < rate_offset && rate_offset > 0_B
-              ? FromSeconds(ToSeconds(rate_clock) * (offset / rate_offset))
-              : rate_clock + (std::min(offset, fill.size) - rate_offset) / fill.rate);
-}
-
-bool StaysBehindFill(const HopSchedule& send, LedgerTime clock_origin, const CacheFill& fill,
-                     LedgerTime now) {
-  const Duration clock = now - clock_origin;
-  const Duration completion_clock = fill.ComputeArrivalTime(fill.size) - clock_origin;
-  if (clock >= completion_clock) return true;
-  const auto is_behind = [&](SchedulePoint point) {
-    const Bytes source_offset = std::max(point.offset - send.offset_shift, 0_B);
-    return clock_origin + point.time >= fill.ComputeArrivalTime(source_offset);
+// True if `fill` has the stream's bytes from `splice` up to `end_offset` when each is due.
+bool SuppliesSplice(const PlannedStream& fill, const PlannedStream& stream,
+                    const Reservation& reservation, const StreamSplice& splice, Bytes end_offset,
+                    LedgerTime now) {
+  const auto arrives_by = [&](Bytes offset, LedgerTime time) {
+    return ComputeArrivalTime(fill, offset - GetOffsetShift(stream.ladder, splice)) <= time;
   };
-  if (!is_behind({clock, send.EvaluateOffset(clock)})) return false;
-  if (send.ComputeMaxRate() <= fill.rate) return true;
-  const Polyline points = ClipPolyline(send.ListPoints(completion_clock), clock);
-  return std::ranges::all_of(points, is_behind);
-}
-
-// True if `copy` has each unsent byte before the last splice by the time that it is due.
-bool SuppliesEarlierSplices(const CachedCopy& copy, RenditionLadder ladder,
-                            const Reservation& reservation, LedgerTime now) {
-  const std::vector<StreamSplice>& splices = reservation.splices;
-  if (splices.size() == 1) return true;
   const std::optional<HopSchedule>& send = reservation.send;
-  const Bytes sent_offset = EstimatePosition(reservation, now - kMaxSendLag).offset;
-  for (size_t i = splices.size() - 1; i > 0 && splices[i].stream_offset > sent_offset; --i) {
-    const CacheFill* fill = copy.FindFill(splices[i - 1].rendition);
-    if (fill == nullptr) return false;
-    const Bytes begin_offset = std::max(sent_offset, splices[i - 1].stream_offset);
-    const Bytes end_offset = splices[i].stream_offset;
-    const auto arrives_in_time = [&](Bytes offset) {
-      offset = std::clamp(offset, begin_offset, end_offset);
-      const LedgerTime due_time =
-          send ? reservation.clock_origin + FindLastTimeAtOffset(send->prefix, offset) : now;
-      return fill->ComputeArrivalTime(offset - GetOffsetShift(ladder, splices[i - 1])) <=
-             std::max(now, due_time);
-    };
-    if (!arrives_in_time(begin_offset) || !arrives_in_time(end_offset) ||
-        (send && !std::ranges::all_of(send->prefix, arrives_in_time, &SchedulePoint::offset))) {
-      return false;
-    }
+  if (!send) {
+    // A paused stream keeps its origin until the fill has the bytes that a resume sends first.
+    const Bytes offset = reservation.stopped_position.offset + stream.client_buffer_size;
+    return stream.reservation.is_cached() || arrives_by(std::min(offset, end_offset), now);
   }
-  return true;
+  const Duration clock = now - reservation.clock_origin;
+  // A stored schedule that is slower than the fill cannot overtake it.
+  const Duration last_clock = send->stored->curve_rate() <= fill.reservation.fill_rate
+                                  ? clock
+                                  : ComputeArrivalTime(fill) - reservation.clock_origin;
+  const Polyline points = ClipPolyline(send->ListPoints(std::max(clock, last_clock)), clock);
+  return std::ranges::all_of(points, [&](SchedulePoint point) {
+    const Bytes offset = std::clamp(point.offset, splice.stream_offset, end_offset);
+    const Duration due = offset == point.offset ? point.time : FindLastTimeAtOffset(points, offset);
+    return arrives_by(offset, std::max(now, reservation.clock_origin + due));
+  });
 }
 
 }  // namespace
 
-SchedulePoint CacheFill::ComputeProgress(LedgerTime time) const {
-  const Duration clock = time - start_time;
-  return {clock, std::min(size, rate_start.offset + rate * (clock - rate_start.time))};
+SchedulePoint ComputeFillPosition(const Reservation& fill, LedgerTime time) {
+  const auto [start_clock, start_offset] = fill.stopped_position;
+  const Duration clock = time - fill.clock_origin;
+  return {clock, start_offset + fill.fill_rate * (clock - start_clock)};
 }
 
-LedgerTime CacheFill::ComputeArrivalTime(Bytes offset) const {
-  const LedgerTime planned_time = ComputePlannedTime(*this, offset) + kStartTolerance;
+LedgerTime ComputeArrivalTime(const PlannedStream& fill, Bytes offset) {
+  const Reservation& plan = fill.reservation;
+  offset = std::min(offset, plan.relay_buffer_size);
+  const auto compute_planned_time = [&](Bytes end_offset) {
+    const auto [start_clock, start_offset] = plan.stopped_position;
+    return plan.clock_origin + start_clock + (end_offset - start_offset) / plan.fill_rate;
+  };
+  const LedgerTime planned_time = compute_planned_time(offset) + kStartTolerance;
+  const std::optional<FillProgress>& progress = fill.fill_progress;
   if (!progress) return planned_time;
-  if (std::min(offset, size) <= progress->offset) return std::min(planned_time, progress->time);
-  const Duration lag = progress->time - ComputePlannedTime(*this, progress->offset);
+  if (offset <= progress->offset) return std::min(planned_time, progress->time);
+  const Duration lag = progress->time - compute_planned_time(progress->offset);
   return lag > kStartTolerance ? planned_time + lag : planned_time;
 }
 
-bool CacheFill::IsComplete(LedgerTime now) const {
-  return progress ? progress->offset >= size : now >= ComputeArrivalTime(size);
+bool IsFillComplete(const PlannedStream& fill, LedgerTime now) {
+  const Bytes size = fill.reservation.relay_buffer_size;
+  return fill.fill_progress ? fill.fill_progress->offset >= size
+                            : now >= ComputeArrivalTime(fill, size);
 }
 
-const CacheFill* CachedCopy::FindFill(uint32_t rendition) const {
-  const auto fill = std::ranges::find(fills, rendition, &CacheFill::rendition);
-  return fill == fills.end() ? nullptr : &*fill;
+const PlannedStream* CachedCopy::FindFill(uint32_t rendition) const {
+  const auto fill = std::ranges::find(fills, rendition, [](const PlannedStream* stream) {
+    return stream->reservation.rendition();
+  });
+  return fill == fills.end() ? nullptr : *fill;
 }
 
 void CacheIndex::UpdateCopy(const PlannedStream& stream, NodeIndex relay, auto update) {
-  Copies& copies = copies_by_title_[stream.title_version()];
+  auto& copies = copies_by_title_[stream.title_version()];
   CachedCopy& copy = copies[relay];
   update(copy);
   const Reservation& reservation = stream.reservation;
@@ -101,10 +89,7 @@ void CacheIndex::UpdateCopy(const PlannedStream& stream, NodeIndex relay, auto u
 
 void CacheIndex::CountReservation(const PlannedStream& stream, int sign) {
   const Reservation& reservation = stream.reservation;
-  if (!reservation.has_path()) {
-    if (sign > 0) progress_by_fill_.erase(stream.id);
-    return;
-  }
+  if (!reservation.has_path()) return;
   const StreamPath& path = reservation.path;
   if (reservation.is_cached()) {
     const auto count_user = [sign](CachedCopy& copy) { copy.user_count += sign; };
@@ -113,25 +98,10 @@ void CacheIndex::CountReservation(const PlannedStream& stream, int sign) {
   } else if (reservation.is_cache_fill()) {
     cached_sizes_[path.relay] += reservation.relay_buffer_size * sign;
     UpdateCopy(stream, path.relay, [&](CachedCopy& copy) {
-      std::erase_if(copy.fills, [&](const CacheFill& fill) { return fill.id == stream.id; });
-      if (sign < 0) return;
-      copy.fills.push_back({stream.id, reservation.rendition(), reservation.clock_origin,
-                            reservation.fill_rate, reservation.relay_buffer_size,
-                            reservation.stopped_position});
-      if (const auto progress = progress_by_fill_.find(stream.id);
-          progress != progress_by_fill_.end()) {
-        copy.fills.back().progress = progress->second;
-      }
+      std::erase(copy.fills, &stream);
+      if (sign > 0) copy.fills.push_back(&stream);
     });
   }
-}
-
-void CacheIndex::RecordProgress(const PlannedStream& fill, FillProgress progress) {
-  if (!fill.reservation.has_path()) return;
-  progress_by_fill_[fill.id] = progress;
-  UpdateCopy(fill, fill.reservation.path.relay, [&](CachedCopy& copy) {
-    std::ranges::find(copy.fills, fill.id, &CacheFill::id)->progress = progress;
-  });
 }
 
 const CachedCopy* CacheIndex::FindCopy(uint64_t title_version, NodeIndex relay) const {
@@ -139,6 +109,14 @@ const CachedCopy* CacheIndex::FindCopy(uint64_t title_version, NodeIndex relay) 
   if (copies == copies_by_title_.end()) return nullptr;
   const auto copy = copies->second.find(relay);
   return copy == copies->second.end() ? nullptr : &copy->second;
+}
+
+std::vector<const PlannedStream*> CacheIndex::ListFills() const {
+  std::vector<const PlannedStream*> fills;
+  for (const auto& [version, copies] : copies_by_title_) {
+    for (const auto& [relay, copy] : copies) std::ranges::copy(copy.fills, back_inserter(fills));
+  }
+  return fills;
 }
 
 NodeList CacheIndex::ListRelaysWithCopy(uint64_t title_version, const Region& region) const {
@@ -160,18 +138,19 @@ StreamId CacheIndex::FindUsableFill(const PlannedStream& stream, const Reservati
                                     NodeIndex relay) const {
   const CachedCopy* copy = FindCopy(stream.title_version(), relay);
   if (copy == nullptr || copy->FindFill(stream.renditions.lowest) == nullptr) return 0;
-  const CacheFill* fill = copy->FindFill(reservation.rendition());
   const LedgerTime now = ledger_.now();
-  if (fill == nullptr || !SuppliesEarlierSplices(*copy, stream.ladder, reservation, now)) return 0;
-  if (reservation.send) {
-    return StaysBehindFill(*reservation.send, reservation.clock_origin, *fill, now) ? fill->id : 0;
+  const Bytes sent_offset = EstimatePosition(reservation, now - kMaxSendLag).offset;
+  Bytes end_offset = ComputeEndOffset(stream.ladder, reservation.splices.back());
+  for (const StreamSplice& splice : reservation.splices | std::views::reverse) {
+    const PlannedStream* fill = copy->FindFill(splice.rendition);
+    if (fill == nullptr || !(IsFillComplete(*fill, now) ||
+                             SuppliesSplice(*fill, stream, reservation, splice, end_offset, now))) {
+      return 0;
+    }
+    end_offset = splice.stream_offset;
+    if (end_offset <= sent_offset) break;
   }
-  // A paused stream keeps its floor on the origin link until the fill has passed its position.
-  const Bytes offset = reservation.stopped_position.offset -
-                       GetOffsetShift(stream.ladder, reservation.splices.back());
-  const bool is_usable = stream.reservation.is_cached() ||
-                         now >= fill->ComputeArrivalTime(offset + stream.client_buffer_size);
-  return is_usable ? fill->id : 0;
+  return copy->FindFill(reservation.rendition())->id;
 }
 
 Duration CacheIndex::ComputeFillDelay(const PlannedStream& stream, uint32_t keyframe_index) const {
@@ -182,8 +161,8 @@ Duration CacheIndex::ComputeFillDelay(const PlannedStream& stream, uint32_t keyf
   Duration delay{};
   for (const NodeIndex relay : {path.relay, path.backup_relay.value_or(path.relay)}) {
     const CachedCopy* copy = FindCopy(stream.title_version(), relay);
-    const CacheFill* fill = copy == nullptr ? nullptr : copy->FindFill(lowest);
-    if (fill != nullptr) delay = std::max(delay, fill->ComputeArrivalTime(offset) - ledger_.now());
+    const PlannedStream* fill = copy == nullptr ? nullptr : copy->FindFill(lowest);
+    if (fill != nullptr) delay = std::max(delay, ComputeArrivalTime(*fill, offset) - ledger_.now());
   }
   return delay;
 }

@@ -5,8 +5,7 @@
 
 #include "admission/cache/copy_size.h"
 #include "admission/cache/seek_copies.h"
-#include "admission/placement/playback_planner.h"
-#include "admission/replanning/path_repair.h"
+#include "admission/ledger/resource_usage.h"
 
 namespace wavelength {
 namespace {
@@ -57,8 +56,8 @@ void CachePolicy::CountRequest(const PlannedStream& stream, uint64_t retrying_vi
   }
   const DemandKey key{stream.title_version(), stream.region->index};
   const int64_t count = ++request_counts_[key];
-  if (count < kMinPopularRequestCount || state_.config.max_cache_fraction <= 0) return;
-  const PopularTitle popular{stream.title, stream.region, state_.now()};
+  if (count < kMinPopularRequestCount || ledger_.config().max_cache_fraction <= 0) return;
+  const PopularTitle popular{stream.title, stream.region, ledger_.now()};
   if (IsPopular(popular, count) && popular_titles_.insert_or_assign(key, popular).second) {
     AddCopies(popular, ComputeCopyCount(popular, count));
   }
@@ -66,18 +65,18 @@ void CachePolicy::CountRequest(const PlannedStream& stream, uint64_t retrying_vi
 
 Rate CachePolicy::SumOriginLimits(const PopularTitle& popular) {
   if (popular.region->relays.empty()) return {};
-  const NodeList origins = state_.topology.FindOrigins(*popular.title);
+  const NodeList origins = ledger_.topology().FindOrigins(*popular.title);
   Rate sum;
   for (const NodeIndex origin : origins) {
-    Rate limit(state_.ledger.GetLimit({origin, ResourceKind::kEgress}));
-    for (LedgerResource* link : state_.ledger.ListSharedLinks(popular.region->relays.front())) {
+    Rate limit(ledger_.GetLimit({origin, ResourceKind::kEgress}));
+    for (LedgerResource* link : ledger_.ListSharedLinks(popular.region->relays.front())) {
       if (!link->scope->Contains(origin)) continue;
       // Relays that are not behind the link are assumed to have one like it.
-      const Rate rate = Rate(state_.ledger.GetLimit(link->id)) * state_.topology.relay_count() /
+      const Rate rate = Rate(ledger_.GetLimit(link->id)) * ledger_.topology().relay_count() /
                         link->scope->description.relays.size();
-      limit =
-          std::min(limit, rate / std::ranges::count_if(
-                                     origins, std::bind_front(&LinkScope::Contains, link->scope)));
+      limit = std::min(
+          limit, rate / std::ranges::count_if(
+                            origins, std::bind_front(&LinkScope::Contains, link->scope.get())));
     }
     sum += limit;
   }
@@ -86,7 +85,7 @@ Rate CachePolicy::SumOriginLimits(const PopularTitle& popular) {
 
 bool CachePolicy::IsPopular(const PopularTitle& popular, int64_t request_count) {
   // The other regions are assumed to have the same demand.
-  return GetTopRate(*popular.title) * request_count * state_.topology.regions().size() >=
+  return GetTopRate(*popular.title) * request_count * ledger_.topology().regions().size() >=
          SumOriginLimits(popular).ScaleBy(kPopularLinkFraction);
 }
 
@@ -99,7 +98,7 @@ void CachePolicy::DecayRequestCounts() {
 }
 
 void CachePolicy::MaintainFills(std::vector<StreamChange>& changes) {
-  const LedgerTime now = state_.now();
+  const LedgerTime now = ledger_.now();
   if (now < next_maintenance_time_) return;
   next_maintenance_time_ = now + kMaintenanceInterval;
   if (now >= next_decay_time_) {
@@ -111,34 +110,27 @@ void CachePolicy::MaintainFills(std::vector<StreamChange>& changes) {
   });
 
   RetireFills(changes);
-  const std::vector<TitleDemand> demands = ListDemands();
-  state_.ledger.ClearSeekReserves();
-  for (const TitleDemand& demand : demands) {
-    SeekCopies(state_, *demand.popular.title, *demand.popular.region).ReserveCapacity();
-  }
-  SupplyDemands(demands, changes);
+  SupplyDemands(changes);
   std::ranges::copy(std::exchange(started_fills_, {}), std::back_inserter(changes));
 }
 
 std::vector<CachePolicy::TitleDemand> CachePolicy::ListDemands() {
   std::map<DemandKey, TitleDemand> demands;
   for (const auto& [version, title] : pinned_titles_) {
-    for (const auto& [name, region] : state_.topology.regions()) {
+    for (const auto& [name, region] : ledger_.topology().regions()) {
       demands[{version, region.index}] = {{title, &region}, region.relays.size()};
     }
   }
   for (const auto& [key, popular] : popular_titles_) {
-    if (state_.now() - popular.last_request_time > kDemandTimeout) continue;
+    if (ledger_.now() - popular.last_request_time > kDemandTimeout) continue;
     demands.insert({key, {popular, ComputeCopyCount(popular, request_counts_[key])}});
   }
-  for (const auto& [version, copies] : state_.cache.copies_by_title()) {
-    for (const auto& [relay, copy] : copies) {
-      if (copy.fills.empty()) continue;
-      const PlannedStream& fill = state_.streams.Get(copy.fills.front().id);
-      TitleDemand& demand = demands[{version, fill.region->index}];
-      if (!demand.popular.title) demand.popular = {fill.title, fill.region};
-      demand.user_count += copy.user_count;
-    }
+  for (const PlannedStream* fill : streams_.cache().ListFills()) {
+    const CachedCopy& copy =
+        *streams_.cache().FindCopy(fill->title_version(), fill->reservation.path.relay);
+    TitleDemand& demand = demands[{fill->title_version(), fill->region->index}];
+    if (!demand.popular.title) demand.popular = {fill->title, fill->region};
+    if (fill == copy.fills.front()) demand.user_count += copy.user_count;
   }
   const auto values = std::views::values(demands);
   std::vector<TitleDemand> list(values.begin(), values.end());
@@ -146,28 +138,32 @@ std::vector<CachePolicy::TitleDemand> CachePolicy::ListDemands() {
   return list;
 }
 
-void CachePolicy::SupplyDemands(std::span<const TitleDemand> demands,
-                                std::vector<StreamChange>& changes) {
+void CachePolicy::SupplyDemands(std::vector<StreamChange>& changes) {
+  const std::vector<TitleDemand> demands = ListDemands();
+  ledger_.ClearSeekReserves();
+  for (const TitleDemand& demand : demands) {
+    SeekCopies(ledger_, streams_, *demand.popular.title, *demand.popular.region).ReserveCapacity();
+  }
   std::map<NodeIndex, uint64_t> waiting_titles;  // By origin, the first that lacked its capacity.
   for (const TitleDemand& demand : demands) {
     const PlacedTitle& title = *demand.popular.title;
-    const NodeList origins = state_.topology.FindOrigins(title);
+    const NodeList origins = ledger_.topology().FindOrigins(title);
     const auto has_other_waiting_title = [&](NodeIndex origin) {
       const auto entry = waiting_titles.find(origin);
       return entry != waiting_titles.end() && entry->second != title.title->version();
     };
     if (std::ranges::any_of(origins, has_other_waiting_title)) continue;
 
-    const Rate origin_rate = SumOriginLimits(demand.popular) / state_.topology.regions().size();
+    const Rate origin_rate = SumOriginLimits(demand.popular) / ledger_.topology().regions().size();
     bool has_capacity = AddCopies(demand.popular, demand.copy_count);
-    has_capacity &=
-        SeekCopies(state_, title, *demand.popular.region).AccelerateFills(origin_rate, changes);
+    has_capacity &= SeekCopies(ledger_, streams_, title, *demand.popular.region)
+                        .AccelerateFills(placer_, origin_rate, changes);
     // A protected stream is a user of two copies.
     if (has_capacity || GetTopRate(title) * demand.user_count / 2 < origin_rate) continue;
     for (const NodeIndex origin : origins) {
       waiting_titles.emplace(origin, title.title->version());
-      state_.ledger.CloseToAdmissionsAndUpgrades({origin, ResourceKind::kEgress},
-                                                 ClosureReason::kCacheFill);
+      ledger_.CloseToAdmissionsAndUpgrades({origin, ResourceKind::kEgress},
+                                           ClosureReason::kCacheFill);
     }
   }
 }
@@ -175,54 +171,64 @@ void CachePolicy::SupplyDemands(std::span<const TitleDemand> demands,
 size_t CachePolicy::ComputeCopyCount(const PopularTitle& popular, int64_t request_count) {
   Rate demand = GetTopRate(*popular.title) * request_count;
   const double egress_fraction =
-      demand * state_.topology.regions().size() > SumOriginLimits(popular)
+      demand * ledger_.topology().regions().size() > SumOriginLimits(popular)
           ? kEgressFractionPerPremiereCopy
           : kEgressFractionPerCopy;
   size_t copy_count = 1;  // For the backups.
   for (const NodeIndex relay : popular.region->relays) {
     if (demand <= Rate()) break;
-    demand -= Rate(state_.ledger.GetLimit({relay, ResourceKind::kEgress})).ScaleBy(egress_fraction);
+    demand -= Rate(ledger_.GetLimit({relay, ResourceKind::kEgress})).ScaleBy(egress_fraction);
     ++copy_count;
   }
   return copy_count;
 }
 
 bool CachePolicy::AddCopies(const PopularTitle& popular, size_t copy_count) {
+  if (copy_count == 0) return true;
+  // The relays that have a copy come first, and then those that cache least.
+  std::vector<std::pair<Bytes, NodeIndex>> relays;
+  for (const NodeIndex relay : popular.region->relays) {
+    if (!ledger_.topology().IsUp(relay)) continue;
+    const bool has_copy =
+        streams_.cache().FindCopy(popular.title->title->version(), relay) != nullptr;
+    relays.emplace_back(has_copy ? Bytes(-1) : streams_.cache().GetCachedSize(relay), relay);
+  }
+  std::ranges::sort(relays);
   bool has_origin_capacity = true;
-  const auto complete_copy = [&](NodeIndex relay) {
-    if (copy_count == 0 || !state_.topology.IsUp(relay)) return;
+  for (const NodeIndex relay : std::views::values(relays)) {
     const PlacementFailure failure = CompleteCopy(popular, relay);
-    if (!failure) --copy_count;
-    if (!IsOriginShortage(failure, relay)) return;
+    if (!failure && --copy_count == 0) break;
+    if (!IsOriginShortage(failure, relay)) continue;
     // A fill serves more viewers than the streams that would take its place on the origin link.
-    state_.ledger.CloseToAdmissions(*failure->resource, ClosureReason::kCacheFill);
-    has_origin_capacity = false;
-  };
-  const NodeList caching_relays =
-      state_.cache.ListRelaysWithCopy(popular.title->title->version(), *popular.region);
-  std::ranges::for_each(caching_relays, complete_copy);
-  if (copy_count > 0) {
-    std::vector<std::pair<Bytes, NodeIndex>> other_relays;
-    for (const NodeIndex relay : popular.region->relays) {
-      if (std::ranges::binary_search(caching_relays, relay)) continue;
-      other_relays.emplace_back(state_.cache.GetCachedSize(relay), relay);
+    // If they hold less than one fill needs, it waits for other fills, and they keep the remainder.
+    if (ComputeViewerLoad(*failure->resource) >=
+        GetTopRate(*popular.title).ScaleBy(kMinFillSpeed)) {
+      ledger_.CloseToAdmissions(*failure->resource, ClosureReason::kCacheFill);
     }
-    std::ranges::sort(other_relays);
-    for (const auto& [cached_size, relay] : other_relays) complete_copy(relay);
+    has_origin_capacity = false;
   }
   return has_origin_capacity;
+}
+
+Rate CachePolicy::ComputeViewerLoad(ResourceId link) {
+  const LedgerResource& resource = ledger_.GetResource(link);
+  Rate load = ComputePeakLoad(ledger_, link);
+  for (const PlannedStream* fill : streams_.cache().ListFills()) {
+    if (streams_.GetEntry(fill->id).UsesLink(resource)) load -= fill->reservation.fill_rate;
+  }
+  return load;
 }
 
 PlacementFailure CachePolicy::CompleteCopy(const PopularTitle& popular, NodeIndex relay) {
   const Title& title = *popular.title->title;
   std::vector<uint32_t> renditions = ListCachedRenditions(*popular.title);
-  if (const CachedCopy* copy = state_.cache.FindCopy(title.version(), relay)) {
+  if (const CachedCopy* copy = streams_.cache().FindCopy(title.version(), relay)) {
     std::erase_if(renditions, [&](uint32_t index) { return copy->FindFill(index) != nullptr; });
   }
-  Bytes cached_size = state_.cache.GetCachedSize(relay);
+  Bytes cached_size = streams_.cache().GetCachedSize(relay);
   for (const uint32_t rendition : renditions) cached_size += title.renditions()[rendition].size();
-  const Bytes buffer_size(state_.ledger.GetLimit({relay, ResourceKind::kBuffer}));
-  if (cached_size > ComputeCacheSize(state_.config, buffer_size)) return Shortage();
+  const Bytes buffer_size(ledger_.GetLimit({relay, ResourceKind::kBuffer}));
+  if (cached_size > ComputeCacheSize(ledger_.config(), buffer_size)) return Shortage();
   for (const uint32_t rendition : renditions) {
     if (const auto failure = StartFill(popular, relay, rendition)) return failure;
   }
@@ -232,9 +238,9 @@ PlacementFailure CachePolicy::CompleteCopy(const PopularTitle& popular, NodeInde
 Rate CachePolicy::ChooseFillRate(const PopularTitle& popular, NodeIndex relay, uint32_t rendition) {
   const PlacedTitle& title = *popular.title;
   const Rate origin_rate =
-      SumOriginLimits(popular).ScaleBy(kFillLinkFraction) / state_.topology.relay_count();
+      SumOriginLimits(popular).ScaleBy(kFillLinkFraction) / ledger_.topology().relay_count();
   const Rate ingress_rate =
-      Rate(state_.ledger.GetLimit({relay, ResourceKind::kIngress})).ScaleBy(kFillLinkFraction);
+      Rate(ledger_.GetLimit({relay, ResourceKind::kIngress})).ScaleBy(kFillLinkFraction);
   const double speed = std::clamp(std::min(origin_rate, ingress_rate) / GetTopRate(title),
                                   kMinFillSpeed, kMaxFillSpeed);
   return title.title->renditions()[rendition].mean_rate().ScaleBy(speed);
@@ -243,22 +249,22 @@ Rate CachePolicy::ChooseFillRate(const PopularTitle& popular, NodeIndex relay, u
 PlacementFailure CachePolicy::StartFill(const PopularTitle& popular, NodeIndex relay,
                                         uint32_t rendition) {
   StreamId id = 0;
-  while (id == 0 || state_.streams.Find(id) != nullptr) {
-    id = MakeStreamId(shard_, DeriveSeed(state_.random.DrawBits(), state_.now().count()));
+  while (id == 0 || streams_.Find(id) != nullptr) {
+    id = MakeStreamId(shard_, DeriveSeed(random_.DrawBits(), ledger_.now().count()));
   }
   const RenditionLadder ladder = popular.title->title->renditions();
-  const PlannedStream& fill = state_.streams.Insert({id, popular.title, ladder, popular.region});
+  const PlannedStream& fill = streams_.Insert({id, popular.title, ladder, popular.region});
   const Rate rate = ChooseFillRate(popular, relay, rendition);
   const Reservation draft{.state = pb::STREAM_ADMITTED,
                           .splices = {{0_B, rendition, 0}},
-                          .clock_origin = state_.now(),
+                          .clock_origin = ledger_.now(),
                           .fetch_floor = rate,
                           .relay_buffer_size = ladder[rendition].size(),
                           .fill_rate = rate};
   const auto failure =
-      PlaceStream(state_, fill, draft, {Priority::kUpgrade, FetchChoice::kUnchanged, relay});
+      placer_.PlaceStream(fill, draft, {Priority::kUpgrade, FetchChoice::kUnchanged, relay});
   if (failure) {
-    state_.streams.Erase(id);
+    streams_.Erase(id);
   } else {
     started_fills_.push_back({id, pb::CAUSE_CACHE_FILL, pb::CLOCK_STARTS_ON_CONNECT});
   }
@@ -267,40 +273,28 @@ PlacementFailure CachePolicy::StartFill(const PopularTitle& popular, NodeIndex r
 
 bool CachePolicy::ShouldEvict(const PlannedStream& fill, const CachedCopy& copy) const {
   const NodeAvailability availability =
-      state_.topology.GetAvailability(fill.reservation.path.relay);
+      ledger_.topology().GetAvailability(fill.reservation.path.relay);
   if (availability == NodeAvailability::kDown) return true;
   if (copy.user_count > 0) return false;
   return availability == NodeAvailability::kDraining ||
-         (state_.now() - copy.last_use_time > kIdleCopyLifetime &&
+         (ledger_.now() - copy.last_use_time > kIdleCopyLifetime &&
           !pinned_titles_.contains(fill.title_version()) &&
           !popular_titles_.contains({fill.title_version(), fill.region->index}));
 }
 
 void CachePolicy::RetireFills(std::vector<StreamChange>& changes) {
-  std::vector<const PlannedStream*> evicted_fills;
-  std::vector<const PlannedStream*> completed_fills;
-  for (const auto& [version, copies] : state_.cache.copies_by_title()) {
-    for (const auto& [relay, copy] : copies) {
-      for (const CacheFill& fill : copy.fills) {
-        const StreamTableEntry& entry = state_.streams.GetEntry(fill.id);
-        if (entry.is_pending) continue;
-        if (ShouldEvict(*entry.stream, copy)) {
-          evicted_fills.push_back(entry.stream.get());
-        } else if (entry.uses_origin && state_.topology.AcceptsPlans(relay) &&
-                   fill.IsComplete(state_.now())) {
-          completed_fills.push_back(entry.stream.get());
-        }
-      }
+  for (const PlannedStream* fill : streams_.cache().ListFills()) {
+    const StreamTableEntry& entry = streams_.GetEntry(fill->id);
+    if (entry.is_pending) continue;
+    if (ShouldEvict(*fill, *streams_.cache().FindCopy(entry.title_version, entry.path.relay))) {
+      changes.push_back(streams_.EndStream(*fill, pb::CAUSE_CACHE_EVICTION));
+    } else if (entry.uses_origin && ledger_.topology().AcceptsPlans(entry.path.relay) &&
+               IsFillComplete(*fill, ledger_.now())) {
+      Reservation completed = fill->reservation;
+      completed.fetch_floor = Rate();
+      streams_.ReplaceReservation(*fill, std::move(completed));
+      changes.push_back(fill->MakePathChange(pb::CAUSE_CACHE_FILL));
     }
-  }
-  for (const PlannedStream* fill : evicted_fills) {
-    changes.push_back(EndStream(state_, *fill, pb::CAUSE_CACHE_EVICTION));
-  }
-  for (const PlannedStream* fill : completed_fills) {
-    Reservation completed = fill->reservation;
-    completed.fetch_floor = Rate();
-    state_.streams.ReplaceReservation(*fill, std::move(completed));
-    changes.push_back(MakePathChange(*fill, pb::CAUSE_CACHE_FILL));
   }
 }
 

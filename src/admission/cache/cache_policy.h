@@ -11,8 +11,10 @@ namespace wavelength {
 // their demand. It caches the top and the lowest rendition, and never evicts a copy that is in use.
 class CachePolicy {
  public:
-  // `state` must outlive this object.
-  CachePolicy(PlannerState& state, uint32_t shard) : state_(state), shard_(shard) {}
+  // The arguments must outlive this object.
+  CachePolicy(Ledger& ledger, StreamTable& streams, StreamPlacer& placer, Random& random,
+              uint32_t shard)
+      : ledger_(ledger), streams_(streams), placer_(placer), random_(random), shard_(shard) {}
 
   void SetTitlePinned(std::shared_ptr<const PlacedTitle> title, bool is_pinned);
   void ClearTitleDemand(std::string_view title_id);
@@ -42,7 +44,7 @@ class CachePolicy {
   std::vector<TitleDemand> ListDemands();
   // Adds and accelerates fills. While a title with more viewers than its origins could carry lacks
   // capacity for that, those origins take no other title's fills, and no plays or upgrades.
-  void SupplyDemands(std::span<const TitleDemand> demands, std::vector<StreamChange>& changes);
+  void SupplyDemands(std::vector<StreamChange>& changes);
   // The rate at which the title's origins can supply all relays, through the region's shared links.
   Rate SumOriginLimits(const PopularTitle& popular);
   bool IsPopular(const PopularTitle& popular, int64_t request_count);
@@ -50,6 +52,8 @@ class CachePolicy {
   size_t ComputeCopyCount(const PopularTitle& popular, int64_t request_count);
   // Returns false if a fill lacks origin capacity.
   bool AddCopies(const PopularTitle& popular, size_t copy_count);
+  // The part of the link's peak load that is not a fill's.
+  Rate ComputeViewerLoad(ResourceId link);
   // Starts the fills that the relay's copy lacks.
   PlacementFailure CompleteCopy(const PopularTitle& popular, NodeIndex relay);
   Rate ChooseFillRate(const PopularTitle& popular, NodeIndex relay, uint32_t rendition);
@@ -57,7 +61,10 @@ class CachePolicy {
   void RetireFills(std::vector<StreamChange>& changes);
   bool ShouldEvict(const PlannedStream& fill, const CachedCopy& copy) const;
 
-  PlannerState& state_;
+  Ledger& ledger_;
+  StreamTable& streams_;
+  StreamPlacer& placer_;
+  Random& random_;
   const uint32_t shard_;
   boost::unordered_flat_map<DemandKey, int64_t> request_counts_;
   // A direct-mapped cache of the hashes of viewer and title of recent requests without admission.

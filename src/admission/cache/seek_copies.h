@@ -9,7 +9,8 @@ bool IsOriginShortage(const PlacementFailure& failure, NodeIndex relay);
 
 // True if the stream reads from an origin that is short of capacity for seeks and fills, although
 // two other relays could supply it from their caches.
-bool ShouldMoveToCachingRelay(PlannerState& state, const StreamTableEntry& entry);
+bool ShouldMoveToCachingRelay(Ledger& ledger, const CacheIndex& cache,
+                              const StreamTableEntry& entry);
 
 // A cached stream has no floor on an origin link, so a seek ahead of its fills needs another
 // source. Some of a region's copies are therefore seek copies: they fetch the lowest rendition
@@ -17,28 +18,20 @@ bool ShouldMoveToCachingRelay(PlannerState& state, const StreamTableEntry& entry
 class SeekCopies {
  public:
   // The arguments must outlive this object, and no fill may start or end during its lifetime.
-  SeekCopies(PlannerState& state, const PlacedTitle& title, const Region& region);
+  SeekCopies(Ledger& ledger, StreamTable& streams, const PlacedTitle& title, const Region& region);
 
   // Adds to the seek reserves of their relays, and of the origins until all seek copies are
   // finished.
   void ReserveCapacity();
   // Raises the rates of the next unfinished ones, to at most a share of `origin_rate`. Returns
   // false if one of them lacks origin capacity.
-  bool AccelerateFills(Rate origin_rate, std::vector<StreamChange>& changes);
+  bool AccelerateFills(StreamPlacer& placer, Rate origin_rate, std::vector<StreamChange>& changes);
 
  private:
-  struct LowestFill {
-    CacheFill fill;
-    NodeIndex relay = 0;
-    LedgerTime completion_time{};
-  };
-
-  bool AccelerateFill(const LowestFill& entry, Rate max_origin_rate,
-                      std::vector<StreamChange>& changes);
-
-  PlannerState& state_;
+  Ledger& ledger_;
+  StreamTable& streams_;
   const PlacedTitle& title_;
-  std::vector<LowestFill> fills_;  // Of the seek copies, by completion time.
+  std::vector<const PlannedStream*> fills_;  // Of the lowest rendition, by completion time.
   Rate seek_demand_;
 };
 

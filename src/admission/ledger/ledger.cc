@@ -15,6 +15,7 @@ constexpr Duration kCongestionPeriod = 3s;
 constexpr double kMaxSeekReserveFraction = 0.15;
 
 constexpr Duration kUnmeasuredDemandLifetime = 1s;
+constexpr Duration kRestrictionDuration = 100ms;
 
 // The rest is for the error of the new estimate, and for the frames before each stream's switch.
 constexpr double kMaxFloorFractionAfterDrop = 0.9;
@@ -22,9 +23,7 @@ constexpr double kMaxFloorFractionAfterDrop = 0.9;
 }  // namespace
 
 Ledger::Ledger(const AdmissionConfig& config)
-    : scale_(config.byte_scale),
-      max_floor_fraction_(kMaxFloorFractionAfterDrop * (1 - config.max_capacity_drop)),
-      updater_(scale_, std::bind_front(&Ledger::UpdateBackupShare, this)) {}
+    : config_(config), scale_(config.byte_scale), updater_(scale_) {}
 
 void Ledger::AddNodes(size_t node_count) {
   while (nodes_.size() < node_count) {
@@ -35,15 +34,17 @@ void Ledger::AddNodes(size_t node_count) {
   }
 }
 
-Ledger::ScopedLink& Ledger::GetSharedLink(SharedLinkIndex index) {
+LedgerResource& Ledger::GetSharedLink(SharedLinkIndex index) {
   while (index >= shared_links_.size()) {
-    shared_links_.push_back(std::make_unique<ScopedLink>(updater_, shared_links_.size()));
-    links_.push_back(&shared_links_.back()->resource);
+    const ResourceId id = ResourceId::ForSharedLink(shared_links_.size());
+    links_.push_back(
+        shared_links_.emplace_back(std::make_unique<LedgerResource>(updater_, id)).get());
   }
   return *shared_links_[index];
 }
 
-void Ledger::SetCapacity(NodeIndex node, const NodeDescription& description) {
+void Ledger::SetNode(NodeIndex node, const NodeDescription& description) {
+  topology_.SetNode(node, description);
   const bool is_relay = description.role == pb::ROLE_RELAY;
   SetBudget({node, ResourceKind::kEgress}, description.egress, is_relay);
   SetBudget({node, ResourceKind::kIngress}, description.ingress, is_relay);
@@ -54,25 +55,28 @@ void Ledger::SetCapacity(NodeIndex node, const NodeDescription& description) {
 }
 
 void Ledger::SetSharedLink(SharedLinkIndex index, LinkScope scope) {
-  ScopedLink& link = GetSharedLink(index);
-  if (scope.members != link.scope.members) {
-    link.resource.budget.capacity_lost_at = now();
+  LedgerResource& link = GetSharedLink(index);
+  if (scope.members != link.scope->members) {
+    link.budget.capacity_lost_at = now();
     for (NodeIndex node = 0; node < std::max(nodes_.size(), scope.members.size()); ++node) {
-      std::erase(GetNode(node).shared_links, &link.resource);
-      if (scope.Contains(node)) GetNode(node).shared_links.push_back(&link.resource);
+      std::erase(GetNode(node).shared_links, &link);
+      if (scope.Contains(node)) GetNode(node).shared_links.push_back(&link);
     }
   }
-  link.scope = std::move(scope);
-  SetBudget(link.resource.id, link.scope.description.budget.value_or(LinkBudget()));
+  *link.scope = std::move(scope);
+  SetBudget(link.id, link.scope->description.budget.value_or(LinkBudget()));
 }
 
 void Ledger::SetBudget(ResourceId id, const LinkBudget& link, bool is_relay_link) {
   ResourceBudget& budget = GetResource(id).budget;
   const LoadUnits measured = scale_.ConvertCapacity(std::min(link.measured, link.limit).count());
   if (measured < budget.measured) budget.capacity_lost_at = now();
+  budget.withheld = scale_.ConvertCapacity(link.withheld.count());
   budget.measured = measured;
-  budget.limit = scale_.ConvertCapacity(link.limit.count());
-  budget.floor_limit = static_cast<LoadUnits>(max_floor_fraction_ * budget.limit);
+  const LoadUnits former_limit = budget.limit;
+  budget.limit = budget.unrestricted_limit = scale_.ConvertCapacity(link.limit.count());
+  budget.floor_limit = static_cast<LoadUnits>(kMaxFloorFractionAfterDrop *
+                                              (1 - config_.max_capacity_drop) * budget.limit);
   budget.queue_delay = link.queue_delay;
   budget.is_saturated = link.is_saturated;
   if (IsLargeDrop(budget.limit_before_drop, budget.limit)) {
@@ -84,6 +88,18 @@ void Ledger::SetBudget(ResourceId id, const LinkBudget& link, bool is_relay_link
     }
   }
   budget.limit_before_drop = std::max(budget.limit_before_drop, budget.limit);
+  if (now() < budget.restricted_until) {
+    budget.limit = std::clamp(former_limit, budget.GetAvailableRate(), budget.limit);
+  }
+}
+
+void Ledger::RestrictLimit(ResourceBudget& budget) const {
+  budget.limit = budget.GetAvailableRate();
+  budget.restricted_until = now() + kRestrictionDuration;
+}
+
+void Ledger::ExpireRestriction(ResourceBudget& budget) const {
+  if (now() >= budget.restricted_until) budget.limit = budget.unrestricted_limit;
 }
 
 LinkList Ledger::ListFetchLinks(NodeIndex origin, NodeIndex relay) {
@@ -95,29 +111,41 @@ LinkList Ledger::ListFetchLinks(NodeIndex origin, NodeIndex relay) {
   return links;
 }
 
-ClaimList Ledger::ListClaims(const Reservation& reservation) {
+ClaimList Ledger::ListPrimaryClaims(const Reservation& reservation) {
   using enum LoadKind;
   ClaimList claims;
   if (!reservation.has_path()) return claims;
-  const auto [relay, origin, backup_relay, backup_origin] = reservation.path;
-  const auto add_claim = [&](ResourceId id, NodeIndex failed_node, LoadKind load, PathPart part) {
-    claims.push_back({&GetResource(id), failed_node, load, part});
-  };
-  add_claim({relay, ResourceKind::kEgress}, kNoNode, kSend, PathPart::kLastHop);
-  add_claim({relay, ResourceKind::kBuffer}, kNoNode, kBuffer, PathPart::kRelay);
-  if (backup_relay) {
-    add_claim({*backup_relay, ResourceKind::kEgress}, relay, kBackupSend, PathPart::kBackupRelay);
-    add_claim({*backup_relay, ResourceKind::kBuffer}, relay, kBackupBuffer, PathPart::kBackupRelay);
-  }
+  const NodeIndex relay = reservation.path.relay;
+  claims.push_back(
+      {&GetResource({relay, ResourceKind::kEgress}), kNoNode, kSend, PathPart::kLastHop});
+  claims.push_back(
+      {&GetResource({relay, ResourceKind::kBuffer}), kNoNode, kBuffer, PathPart::kRelay});
   if (!reservation.uses_origin()) return claims;
-
-  for (LedgerResource* link : ListFetchLinks(origin, relay)) {
+  for (LedgerResource* link : ListFetchLinks(reservation.path.origin, relay)) {
     claims.push_back(
         {link, kNoNode, kFetch, link->id.node == relay ? PathPart::kRelay : PathPart::kOrigin});
   }
+  return claims;
+}
+
+ClaimList Ledger::ListClaims(const Reservation& reservation) {
+  using enum LoadKind;
+  ClaimList claims = ListPrimaryClaims(reservation);
+  if (claims.empty()) return claims;
+  const auto [relay, origin, backup_relay, backup_origin] = reservation.path;
+  const LoadKind relay_load = reservation.has_floor_backup ? kBackupFloor : kBackupSend;
+  if (backup_relay) {
+    claims.push_back({&GetResource({*backup_relay, ResourceKind::kEgress}), relay, relay_load,
+                      PathPart::kBackupRelay});
+    claims.push_back({&GetResource({*backup_relay, ResourceKind::kBuffer}), relay, kBackupBuffer,
+                      PathPart::kBackupRelay});
+  }
+  if (!reservation.uses_origin()) return claims;
   for (LedgerResource* link : backup_relay ? ListFetchLinks(origin, *backup_relay) : LinkList()) {
-    claims.push_back({link, relay, link->CarriesFetch(origin, relay) ? kRefetch : kBackupSend,
-                      link->id.node == backup_relay ? PathPart::kBackupRelay : PathPart::kOrigin});
+    const LoadKind load = link->CarriesFetch(origin, relay) ? kRefetch : kBackupSend;
+    claims.push_back(link->id.node == backup_relay
+                         ? Claim{link, relay, relay_load, PathPart::kBackupRelay}
+                         : Claim{link, relay, load, PathPart::kOrigin});
   }
   for (LedgerResource* link : backup_origin ? ListFetchLinks(*backup_origin, relay) : LinkList()) {
     if (link->CarriesFetch(origin, relay)) continue;
@@ -129,7 +157,7 @@ ClaimList Ledger::ListClaims(const Reservation& reservation) {
 bool Ledger::CanQueueUpdate(const ClaimList& claims) const {
   return updater_.has_worker() && std::ranges::all_of(claims, [](const Claim& claim) {
            return claim.is_backup() ||
-                  claim.resource->GetBounds().peak_demand <= claim.resource->GetAmpleLimit();
+                  claim.resource->GetBounds().peak_demand <= claim.resource->GetNearlyFullLoad();
          });
 }
 
@@ -144,15 +172,16 @@ void Ledger::AddClaims(const ClaimList& claims, const PlannedStream& stream, con
   for (const Claim& claim : claims) {
     if (claim.is_backup()) continue;
     claim.resource->stream_count += sign;
-    if (!stream.reservation.is_protected()) claim.resource->unprotected_count += sign;
+    if (stream.reservation.state == pb::STREAM_PAUSED) {
+      claim.resource->budget.paused_floor +=
+          sign * scale_.ConvertLoad(stream.reservation.send_floor.count());
+    }
+    if (stream.reservation.is_cache_fill()) {
+      claim.resource->cache_fill_count += sign;
+    } else if (!stream.reservation.is_protected()) {
+      claim.resource->unprotected_count += sign;
+    }
   }
-}
-
-void Ledger::UpdateBackupShare(const Claim& claim, LoadUnits sum) {
-  const LedgerResource& resource = *claim.resource;
-  if (resource.id.kind != ResourceKind::kEgress || claim.load == LoadKind::kRefetch) return;
-  GetBackupShares(claim.failed_node)[resource.id.node] =
-      static_cast<float>(sum) / static_cast<float>(std::max(resource.budget.limit, 1));
 }
 
 void Ledger::AddHold(const CapacityHold& hold, int sign) {
@@ -167,19 +196,13 @@ void Ledger::RecordPriorityChange(const Reservation& reservation) {
 bool Ledger::FitsMeasuredCapacity(const Reservation& reservation) {
   return std::ranges::all_of(ListClaims(reservation), [&](const Claim& claim) {
     LedgerResource& resource = *claim.resource;
-    const LoadUnits capacity = resource.budget.measured - resource.budget.held;
+    const LoadUnits capacity = resource.budget.GetAvailableRate() - resource.budget.held;
     // A cache fill can wait long enough for seeks and resumes to overtake it.
     return (resource.budget.capacity_lost_at < reservation.planned_at &&
-            !reservation.is_cache_fill()) ||
+            resource.budget.withheld == 0 && !reservation.is_cache_fill()) ||
            resource.GetBounds().peak_demand <= capacity ||
            resource.GetLoad().FitsWithSpare(capacity);
   });
-}
-
-std::span<float> Ledger::GetBackupShares(NodeIndex node) {
-  std::vector<float>& shares = GetNode(node).backup_shares;
-  shares.resize(nodes_.size());
-  return shares;
 }
 
 void Ledger::CloseToAdmissions(ResourceId id, ClosureReason reason) {

@@ -22,16 +22,19 @@ class Ledger {
   void AdvanceTo(LedgerTime now) { updater_.AdvanceTo(now); }
   LedgerTime now() const { return updater_.now(); }
   LoadScale scale() const { return scale_; }
+  const AdmissionConfig& config() const { return config_; }
+  const Topology& topology() const { return topology_; }
 
   LedgerResource& GetResource(ResourceId id) {
-    return id.is_shared_link() ? GetSharedLink(id.shared_link).resource
+    return id.is_shared_link() ? GetSharedLink(id.shared_link)
                                : GetNode(id.node).resources[static_cast<size_t>(id.kind)];
   }
   // In bits per second or bytes.
   int64_t GetLimit(ResourceId id) { return scale_.ConvertToAmount(GetResource(id).budget.limit); }
   std::span<LedgerResource* const> links() const { return links_; }
 
-  void SetCapacity(NodeIndex node, const NodeDescription& description);
+  const Region& GetOrAddRegion(const std::string& name) { return topology_.GetOrAddRegion(name); }
+  void SetNode(NodeIndex node, const NodeDescription& description);
   // The caller subtracts the claims that the new members change before, and adds them afterwards.
   void SetSharedLink(SharedLinkIndex index, LinkScope scope);
 
@@ -41,7 +44,9 @@ class Ledger {
   }
   // The links that a fetch crosses: the relay's ingress, the origin's egress, and shared links.
   LinkList ListFetchLinks(NodeIndex origin, NodeIndex relay);
-  // Everything that `reservation` loads, with and without a failure. Empty if it has no path.
+  // What `reservation` loads while no node has failed. Empty if it has no path.
+  ClaimList ListPrimaryClaims(const Reservation& reservation);
+  // The same, followed by what it loads after the failure of its relay or its origin.
   ClaimList ListClaims(const Reservation& reservation);
 
   // True if there is a worker, and no resource of a primary claim is nearly full.
@@ -66,9 +71,9 @@ class Ledger {
                                                                : std::nullopt;
   }
 
-  // Element i is the fraction of node i's egress that the failure of `node` would take, as of the
-  // last change to that pair. It guides the choice of backups, and no check relies on it.
-  std::span<float> GetBackupShares(NodeIndex node);
+  std::span<const float> GetBackupShares(NodeIndex node) {
+    return updater_.GetBackupShares(node, nodes_.size());
+  }
 
   // Keeps new admissions off the resource for a short time. The caller repeats it while it waits.
   void CloseToAdmissions(ResourceId id, ClosureReason reason);
@@ -78,6 +83,10 @@ class Ledger {
   void ClearSeekReserves();
   bool has_seek_reserves() const { return !seek_reserve_links_.empty(); }
   void StartHoldDown(ResourceId link);
+  // Lowers the link's limit to its available rate, so that its streams shed load, for as long as
+  // the call is repeated. ExpireRestriction then restores the limit.
+  void RestrictLimit(ResourceBudget& budget) const;
+  void ExpireRestriction(ResourceBudget& budget) const;
   // These ask for probes during the next second, of a sum of loads or of at least `load`.
   void AddUnmeasuredDemand(ResourceId link, LoadUnits load);
   void RaiseUnmeasuredDemand(ResourceId link, LoadUnits load);
@@ -90,15 +99,7 @@ class Ledger {
                     LedgerResource(updater, {index, ResourceKind::kBuffer})} {}
 
     std::vector<LedgerResource*> shared_links;
-    std::vector<float> backup_shares;
     std::array<LedgerResource, 3> resources;  // By ResourceKind.
-  };
-  struct ScopedLink {
-    ScopedLink(LedgerUpdater& updater, SharedLinkIndex index)
-        : resource(updater, ResourceId::ForSharedLink(index), &scope) {}
-
-    LinkScope scope;
-    LedgerResource resource;
   };
 
   Node& GetNode(NodeIndex index) {
@@ -106,14 +107,14 @@ class Ledger {
     return *nodes_[index];
   }
   void AddNodes(size_t node_count);
-  ScopedLink& GetSharedLink(SharedLinkIndex index);
+  LedgerResource& GetSharedLink(SharedLinkIndex index);
   void SetBudget(ResourceId id, const LinkBudget& link, bool is_relay_link = false);
-  void UpdateBackupShare(const Claim& claim, LoadUnits sum);
 
+  const AdmissionConfig config_;
   const LoadScale scale_;
-  const double max_floor_fraction_;
+  Topology topology_;
   std::vector<std::unique_ptr<Node>> nodes_;
-  std::vector<std::unique_ptr<ScopedLink>> shared_links_;
+  std::vector<std::unique_ptr<LedgerResource>> shared_links_;
   std::vector<LedgerResource*> links_;
   std::vector<ResourceId> seek_reserve_links_;
   std::pair<std::optional<NodeIndex>, LedgerTime> last_failover_;

@@ -5,11 +5,21 @@
 
 namespace wavelength {
 
+// The bytes of start bursts that a link's idle rate has yet to carry.
+struct BurstBacklog {
+  LedgerTime time{};
+  Bytes size;
+  Rate idle_rate;  // Measured and not reserved, at `time`.
+};
+
 // The capacity of one resource, and what besides reservations keeps streams off it.
 struct ResourceBudget {
   // What new streams leave free for seeks and resumes. The fraction is enough for the startup of
   // one or two streams on a large link; see journal/admission-tuning.md.
   LoadUnits GetSeekHeadroom() const { return static_cast<LoadUnits>(0.004 * limit) + seek_reserve; }
+  // What they leave free besides after a mass pause, because a prompt resume can need twice its
+  // floor; see journal/bursts.md.
+  LoadUnits GetResumeHeadroom() const { return std::max(paused_floor - GetSeekHeadroom(), 0); }
   // Why the resource takes no request that arrived at `arrival_time`, if so.
   std::optional<ClosureReason> FindClosure(LedgerTime now,
                                            LedgerTime arrival_time = LedgerTime::max()) const {
@@ -18,14 +28,19 @@ struct ResourceBudget {
     }
     return first_arrival_time < arrival_time ? std::optional(ClosureReason::kQueue) : std::nullopt;
   }
+  // The load up to which a change may raise the resource when it enters the log.
+  LoadUnits GetAvailableRate() const { return std::max(measured - withheld, 0); }
 
   LoadUnits measured = 0;
+  LoadUnits withheld = 0;  // See LinkBudget.
   LoadUnits limit = 0;
   // The highest sum of floors that a link still carries after a drop of max_capacity_drop.
   LoadUnits floor_limit = 0;
   LoadUnits held = 0;  // The sum of the CapacityHolds.
   // Kept free for seeks ahead of unfinished cache fills.
   LoadUnits seek_reserve = 0;
+  LoadUnits paused_floor = 0;  // The sum of the floors of paused streams.
+  BurstBacklog burst_backlog;  // As of the last burst.
 
   LedgerTime closed_until{};  // The latest of closure_end_times.
   // The arrival of the oldest request that is queued for this link. Later ones must wait.
@@ -42,6 +57,10 @@ struct ResourceBudget {
   // When the measurement last fell, or a change with priority over admissions last added load.
   LedgerTime capacity_lost_at = LedgerTime::min();
 
+  // See Ledger::RestrictLimit.
+  LoadUnits unrestricted_limit = 0;
+  LedgerTime restricted_until = LedgerTime::min();
+
   // The load of recent requests that fitted only the limit.
   LoadUnits unmeasured_demand = 0;
   LedgerTime unmeasured_demand_until = LedgerTime::min();
@@ -52,10 +71,11 @@ struct ResourceBudget {
 // every method but GetLoad answers from upper bounds unless the resource is nearly full.
 class LedgerResource {
  public:
-  // `link_scope` is null unless this is a shared link. The arguments must outlive this object.
-  LedgerResource(LedgerUpdater& updater, ResourceId resource_id,
-                 const LinkScope* link_scope = nullptr)
-      : id(resource_id), scope(link_scope), updater_(updater) {}
+  // `updater` must outlive this object.
+  LedgerResource(LedgerUpdater& updater, ResourceId resource_id)
+      : id(resource_id),
+        scope(id.is_shared_link() ? std::make_unique<LinkScope>() : nullptr),
+        updater_(updater) {}
 
   bool is_link() const { return id.kind != ResourceKind::kBuffer; }
   // True if what `relay` fetches from `origin` crosses this link.
@@ -81,22 +101,22 @@ class LedgerResource {
   }
 
   // Above this demand the resource is nearly full, and decisions need its exact load.
-  LoadUnits GetAmpleLimit() const { return budget.limit - budget.limit / 8; }
+  LoadUnits GetNearlyFullLoad() const { return budget.limit - budget.limit / 8; }
 
   // The capacity that neither reservations nor the spare need in the near future. Exact if small.
   LoadUnits FindHeadroom() {
     if (updater_.has_worker()) {
       const LoadUnits demand = GetBounds().imminent_demand;
-      if (demand <= GetAmpleLimit()) return budget.limit - demand;
+      if (demand <= GetNearlyFullLoad()) return budget.limit - demand;
     }
-    return budget.limit - GetLoad().FindImminentDemand(GetAmpleLimit());
+    return budget.limit - GetLoad().FindImminentDemand(GetNearlyFullLoad());
   }
 
   // An upper bound of the peak of the reserved load. Exact if it exceeds the limit.
   LoadUnits FindPeakLoad() {
     // A peak only falls with time, so expired bounds suffice.
     const LoadUnits bound = bounds_.peak_load + queued_peak_;
-    return bounds_expiry_ && bound <= GetAmpleLimit() ? bound : GetLoad().FindPeakLoad();
+    return bounds_expiry_ && bound <= GetNearlyFullLoad() ? bound : GetLoad().peak_load();
   }
   // By how much the peak of the reserved load exceeds the limit; not positive if it does not.
   LoadUnits FindOvercommitment() { return FindPeakLoad() - budget.limit; }
@@ -106,7 +126,7 @@ class LedgerResource {
     if (updater_.has_worker()) {
       const LoadBounds bounds = GetBounds();
       // A spare above the load may be left over from streams that have ended.
-      if (bounds.peak_demand <= std::min(2 * bounds.peak_load, GetAmpleLimit())) {
+      if (bounds.peak_demand <= std::min(2 * bounds.peak_load, GetNearlyFullLoad())) {
         return bounds.peak_demand;
       }
     }
@@ -114,10 +134,11 @@ class LedgerResource {
   }
 
   const ResourceId id;
-  const LinkScope* const scope;
+  const std::unique_ptr<LinkScope> scope;  // Null unless this is a shared link.
   // Of the streams that have a primary claim here.
   int32_t stream_count = 0;
-  int32_t unprotected_count = 0;
+  int32_t cache_fill_count = 0;   // A part of stream_count.
+  int32_t unprotected_count = 0;  // Without cache fills.
   ResourceBudget budget;
 
  private:

@@ -55,8 +55,7 @@ struct alignas(kCacheLineSize) LedgerUpdater::Worker {
   StreamLoad load;
 };
 
-LedgerUpdater::LedgerUpdater(LoadScale scale, Listener listener)
-    : scale_(scale), listener_(std::move(listener)) {}
+LedgerUpdater::LedgerUpdater(LoadScale scale) : scale_(scale) {}
 
 LedgerUpdater::~LedgerUpdater() = default;
 
@@ -74,8 +73,7 @@ void LedgerUpdater::AdvanceTo(LedgerTime now) {
 
 void LedgerUpdater::ApplyUpdate(const ClaimList& claims, const StreamLoad& load, int sign) {
   for (const Claim& claim : claims) {
-    const LoadUnits sum = AddClaim(claim, load, sign, claim.resource->GetLoad());
-    if (claim.is_backup()) listener_(claim, sum);
+    SetBackupShare(claim, AddClaim(claim, load, sign, claim.resource->GetLoad()));
   }
 }
 
@@ -99,9 +97,23 @@ void LedgerUpdater::CollectUpdate(Update& update) {
   for (size_t i = 0; i < update.claims.size(); ++i) {
     const Claim& claim = update.claims[i];
     claim.resource->EndUpdate(update.GetAddedPeak(claim), update.results[i].bounds, update.time);
-    if (claim.is_backup()) listener_(claim, update.results[i].backup_sum);
+    SetBackupShare(claim, update.results[i].backup_sum);
   }
   update.title.reset();
+}
+
+std::span<float> LedgerUpdater::GetBackupShares(NodeIndex node, size_t node_count) {
+  if (node >= backup_shares_.size()) backup_shares_.resize(node + 1);
+  if (backup_shares_[node].size() < node_count) backup_shares_[node].resize(node_count);
+  return backup_shares_[node];
+}
+
+void LedgerUpdater::SetBackupShare(const Claim& claim, LoadUnits sum) {
+  const ResourceId id = claim.resource->id;
+  if (!claim.is_backup() || id.kind != ResourceKind::kEgress || claim.load == LoadKind::kRefetch)
+    return;
+  GetBackupShares(claim.failed_node, id.node + 1)[id.node] =
+      static_cast<float>(sum) / static_cast<float>(std::max(claim.resource->budget.limit, 1));
 }
 
 }  // namespace wavelength

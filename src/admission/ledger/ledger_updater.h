@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <memory>
 
 #include "admission/ledger/claim.h"
@@ -15,11 +14,7 @@ class WorkerQueue;
 // answer from upper bounds. See journal/deferred-ledger-updates.md.
 class LedgerUpdater {
  public:
-  // Called on the owner's thread after an update of a backup claim, with what the failure of
-  // claim.failed_node would now move to its resource.
-  using Listener = std::function<void(const Claim& claim, LoadUnits sum)>;
-
-  LedgerUpdater(LoadScale scale, Listener listener);
+  explicit LedgerUpdater(LoadScale scale);
   LedgerUpdater(const LedgerUpdater&) = delete;
   LedgerUpdater& operator=(const LedgerUpdater&) = delete;
   ~LedgerUpdater();
@@ -37,14 +32,19 @@ class LedgerUpdater {
   // Waits for the queued updates.
   void FinishUpdates();
 
+  // Element i, of at least `node_count`, is the fraction of node i's egress that the failure of
+  // `node` would take, as of their last update. It guides the choice of backups, and no check.
+  std::span<float> GetBackupShares(NodeIndex node, size_t node_count);
+
  private:
   struct Update;
   struct Worker;
 
   void CollectUpdate(Update& update);
+  void SetBackupShare(const Claim& claim, LoadUnits sum);
 
   const LoadScale scale_;
-  const Listener listener_;
+  std::vector<std::vector<float>> backup_shares_;  // By failed node.
   LedgerTime now_{};
   LedgerTime next_start_time_{};
   std::unique_ptr<WorkerQueue<Update>> queue_;

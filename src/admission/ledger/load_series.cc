@@ -1,11 +1,9 @@
 #include "admission/ledger/load_series.h"
 
 #include <algorithm>
-#include <cstring>
-#include <utility>
 
 // Compiles a function for each vector width, and selects one at load time. ThreadSanitizer's
-// runtime is not initialized by then.
+// runtime is not initialized at load time.
 #if defined(__x86_64__) && !defined(__SANITIZE_THREAD__) && !defined(__clang__)
 #define WL_VECTORIZED [[gnu::target_clones("avx512f", "avx2", "default")]]
 #else
@@ -13,67 +11,6 @@
 #endif
 
 namespace wavelength {
-namespace {
-
-// Blocks are reduced in groups of one for each lane, which takes 14 shuffles instead of 32.
-constexpr size_t kLaneCount = 8;
-using Lanes [[gnu::vector_size(kLaneCount * sizeof(LoadUnits))]] = LoadUnits;
-static_assert(kSlotsPerBlock == 2 * kLaneCount);
-
-// How far ahead of an addition its sums are prefetched.
-constexpr size_t kPrefetchBlockCount = 48;
-
-// These helpers are inlined so that they use the instruction set of their WL_VECTORIZED caller.
-// Vectors are passed by reference, because their calling convention depends on that set.
-[[gnu::always_inline]] inline void AssignMaximum(const Lanes& first, const Lanes& second,
-                                                 Lanes& result) {
-  result = first > second ? first : second;
-}
-
-// In each half of `result`: the maxima of adjacent lanes of that half of `first`, then of `second`.
-[[gnu::always_inline]] inline void ReducePairs(const Lanes& first, const Lanes& second,
-                                               Lanes& result) {
-  AssignMaximum(__builtin_shufflevector(first, second, 0, 2, 8, 10, 4, 6, 12, 14),
-                __builtin_shufflevector(first, second, 1, 3, 9, 11, 5, 7, 13, 15), result);
-}
-
-// Reduces kBlockCount blocks to 4 / kBlockCount lanes each, in each half of `result`.
-template <size_t kBlockCount>
-[[gnu::always_inline]] inline void ReduceBlocks(const LoadUnits* slots, Lanes& result) {
-  Lanes first;
-  Lanes second;
-  if constexpr (kBlockCount == 1) {
-    std::memcpy(&first, slots, sizeof first);
-    std::memcpy(&second, slots + kLaneCount, sizeof second);
-    AssignMaximum(first, second, result);
-  } else {
-    ReduceBlocks<kBlockCount / 2>(slots, first);
-    ReduceBlocks<kBlockCount / 2>(slots + kBlockCount / 2 * kSlotsPerBlock, second);
-    ReducePairs(first, second, result);
-  }
-}
-
-[[gnu::always_inline]] inline void WriteBlockMaxima(const LoadUnits* slots, size_t block_count,
-                                                    LoadUnits* maxima) {
-  size_t block = 0;
-  for (; block + kLaneCount <= block_count; block += kLaneCount) {
-    Lanes first;
-    Lanes second;
-    ReduceBlocks<kLaneCount / 2>(slots + block * kSlotsPerBlock, first);
-    ReduceBlocks<kLaneCount / 2>(slots + (block + kLaneCount / 2) * kSlotsPerBlock, second);
-    AssignMaximum(__builtin_shufflevector(first, second, 0, 1, 2, 3, 8, 9, 10, 11),
-                  __builtin_shufflevector(first, second, 4, 5, 6, 7, 12, 13, 14, 15), first);
-    std::memcpy(maxima + block, &first, sizeof first);
-  }
-  for (; block < block_count; ++block) {
-    const LoadUnits* values = slots + block * kSlotsPerBlock;
-    LoadUnits maximum = 0;
-    for (int i = 0; i < kSlotsPerBlock; ++i) maximum = std::max(maximum, values[i]);
-    maxima[block] = maximum;
-  }
-}
-
-}  // namespace
 
 LoadUnits BlockLoad::FindPeak() const { return floor + FindMaximum(excess); }
 
@@ -103,24 +40,11 @@ WL_VECTORIZED void RaiseSeries(LoadUnits floor, std::span<const LoadUnits> exces
 
 WL_VECTORIZED void ComputeBlockMaxima(std::span<const LoadUnits> slots,
                                       std::span<LoadUnits> maxima) {
-  WriteBlockMaxima(slots.data(), maxima.size(), maxima.data());
-}
-
-WL_VECTORIZED void AddSlotExcess(const SlotLoad& load, int sign, SlotLoad& sum) {
-  const size_t block_count = load.peaks.excess.size();
-  const LoadUnits* __restrict values = load.excess.data();
-  LoadUnits* __restrict sums = sum.excess.data();
-  size_t prefetched_count = 0;
-  for (size_t first = 0; first < block_count; first += kLaneCount) {
-    const size_t end = std::min(first + kLaneCount, block_count);
-    for (; prefetched_count < std::min(end + kPrefetchBlockCount, block_count);
-         ++prefetched_count) {
-      __builtin_prefetch(sums + prefetched_count * kSlotsPerBlock);
-    }
-    for (size_t i = first * kSlotsPerBlock; i < end * kSlotsPerBlock; ++i) {
-      sums[i] += sign * values[i];
-    }
-    WriteBlockMaxima(sums + first * kSlotsPerBlock, end - first, &sum.peaks.excess[first]);
+  for (size_t block = 0; block < maxima.size(); ++block) {
+    const LoadUnits* values = slots.data() + block * kSlotsPerBlock;
+    LoadUnits maximum = 0;
+    for (int i = 0; i < kSlotsPerBlock; ++i) maximum = std::max(maximum, values[i]);
+    maxima[block] = maximum;
   }
 }
 
@@ -131,24 +55,6 @@ WL_VECTORIZED void SubtractBlockMinima(std::span<const LoadUnits> slots,
     LoadUnits minimum = blocks[block];
     for (int i = 0; i < kSlotsPerBlock; ++i) minimum = std::min(minimum, values[i]);
     blocks[block] -= minimum;
-  }
-}
-
-WL_VECTORIZED void WriteSteps(std::span<const LoadStep> steps, std::span<LoadUnits> slots) {
-  // Whole runs avoid a branch on the length of most steps; the next step overwrites the surplus.
-  LoadUnits* written_end = slots.data();
-  for (const auto [first_slot, end_slot, value] : steps) {
-    LoadUnits* run = std::exchange(written_end, slots.data() + end_slot);
-    do {
-      for (int i = 0; i < kStepRunLength; ++i) run[i] = value;
-      run += kStepRunLength;
-    } while (run < written_end);
-  }
-  std::fill_n(written_end, kStepRunLength, 0);
-  for (const auto [first_slot, end_slot, value] : steps) {
-    for (const int32_t slot : {first_slot, std::min(first_slot + 1, end_slot - 1)}) {
-      slots[slot] = std::max(slots[slot], value);
-    }
   }
 }
 

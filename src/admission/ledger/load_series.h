@@ -89,26 +89,8 @@ void RaiseSeries(LoadUnits floor, std::span<const LoadUnits> excess, std::span<L
 // negative.
 void ComputeBlockMaxima(std::span<const LoadUnits> slots, std::span<LoadUnits> maxima);
 
-// Adds `sign` times the excess of `load` to `sum`, which is at least as long, and updates its peaks
-// in the same pass.
-void AddSlotExcess(const SlotLoad& load, int sign, SlotLoad& sum);
-
 // Lowers each element of `blocks` by the minimum of the corresponding block of `slots`, down to 0.
 void SubtractBlockMinima(std::span<const LoadUnits> slots, std::span<LoadUnits> blocks);
-
-// A value for the slots [first_slot, end_slot), of which there is at least one.
-struct LoadStep {
-  int32_t first_slot;
-  int32_t end_slot;
-  LoadUnits value;
-};
-
-inline constexpr int kStepRunLength = 32;
-
-// Sets each slot to the highest value of the steps that cover it, and the kStepRunLength slots
-// after the last step to 0. The steps ascend from slot 0 with no gap, and only the first two slots
-// of each overlap earlier steps.
-void WriteSteps(std::span<const LoadStep> steps, std::span<LoadUnits> slots);
 
 // The highest sum of the two loads in any block, or 0.
 LoadUnits FindPeakSum(const BlockLoad& first, const BlockLoad& second);

@@ -32,7 +32,7 @@ void ResourceLedger::AdvanceSlot(LedgerTime now) {
   slot_end_ = now - now % kSlotDuration + kSlotDuration;
   reserved_.ClearPastSlots(now);
   cached_imminent_demand_.reset();
-  cached_peak_load_.reset();
+  peak_load_ = reserved_.peaks.FindPeak();
 }
 
 void ResourceLedger::AddLoad(const SlotLoad& load, int sign) {
@@ -40,8 +40,10 @@ void ResourceLedger::AddLoad(const SlotLoad& load, int sign) {
   reserved_.peaks.floor += sign * load.floor();
   ExtendSeries(reserved_.excess, load.excess.size());
   ExtendSeries(reserved_.peaks.excess, load.peaks.excess.size());
-  AddSlotExcess(load, sign, reserved_);
-  cached_peak_load_ = reserved_.peaks.FindPeak();
+  AddSeries(load.excess, sign, reserved_.excess);
+  const std::span changed_peaks(reserved_.peaks.excess.data(), load.peaks.excess.size());
+  ComputeBlockMaxima(reserved_.excess, changed_peaks);
+  peak_load_ = reserved_.peaks.FindPeak();
 }
 
 void ResourceLedger::CopyReservedLoad(const ResourceLedger& other) {
@@ -50,7 +52,7 @@ void ResourceLedger::CopyReservedLoad(const ResourceLedger& other) {
   present_slot_ = other.present_slot_;
   reserved_ = other.reserved_;
   cached_imminent_demand_.reset();
-  cached_peak_load_.reset();
+  peak_load_ = other.peak_load_;
 }
 
 LoadUnits ResourceLedger::AddBackup(NodeIndex failed_node, const BlockLoad& load, int sign) {
@@ -60,7 +62,7 @@ LoadUnits ResourceLedger::AddBackup(NodeIndex failed_node, const BlockLoad& load
 }
 
 bool ResourceLedger::FitsPeaks(LoadUnits added_peak, LoadUnits capacity) {
-  return FindPeakLoad() + backups_.peak_spare_bound() + added_peak <= capacity;
+  return peak_load_ + backups_.peak_spare_bound() + added_peak <= capacity;
 }
 
 auto ResourceLedger::ListSlots(size_t block) const {
@@ -142,11 +144,6 @@ bool ResourceLedger::FitsWithSpare(LoadUnits capacity) {
   return FitsLoad({.peaks = {.floor = 1}}, {}, capacity + 1, {});
 }
 
-LoadUnits ResourceLedger::FindPeakLoad() {
-  if (!cached_peak_load_) cached_peak_load_ = reserved_.peaks.FindPeak();
-  return *cached_peak_load_;
-}
-
 std::vector<PeakSlot> ResourceLedger::FindPeakSlots(Duration min_delay, size_t max_count) const {
   const auto search_rest_of_block = [&](size_t peak_slot) {
     for (size_t slot = peak_slot + 1; slot % kSlotsPerBlock != 0; ++slot) {
@@ -170,20 +167,20 @@ std::vector<PeakSlot> ResourceLedger::FindPeakSlots(Duration min_delay, size_t m
   return peaks;
 }
 
-LoadUnits ResourceLedger::ComputeImminentDemand(LoadUnits exact_above) {
+LoadUnits ResourceLedger::FindImminentDemand(LoadUnits exact_above) {
+  if (cached_imminent_demand_) return *cached_imminent_demand_;
   if (BoundImminentDemand() > exact_above) backups_.ComputeSpare(1);
-  return BoundImminentDemand();
+  return cached_imminent_demand_.emplace(BoundImminentDemand());
 }
 
 LoadBounds ResourceLedger::ComputeBounds() {
-  const LoadUnits peak_load = FindPeakLoad();
-  return {reserved_.floor(), peak_load, peak_load + backups_.peak_spare_bound(),
+  return {reserved_.floor(), peak_load_, peak_load_ + backups_.peak_spare_bound(),
           BoundImminentDemand()};
 }
 
 LoadUnits ResourceLedger::FindPeakDemand() {
   // Bounds the effect of streams that have ended, without a full recomputation on every call.
-  if (backups_.peak_spare_bound() > FindPeakLoad()) RecomputeSpare();
+  if (backups_.peak_spare_bound() > peak_load_) RecomputeSpare();
   return FindPeakSum(reserved_.peaks, backups_.spare_bound());
 }
 

@@ -72,17 +72,14 @@ class ResourceLedger {
 
   LoadUnits GetPresentLoad() const { return reserved_.GetSlot(present_slot_); }
   // The highest reserved load at any time.
-  LoadUnits FindPeakLoad();
+  LoadUnits peak_load() const { return peak_load_; }
   // The first slot with the highest load, of those at least `min_delay` after the present one.
   PeakSlot FindPeakSlot(Duration min_delay) const { return FindPeakSlots(min_delay, 1).front(); }
   // The same for each of the `max_count` highest blocks, in descending order of load.
   std::vector<PeakSlot> FindPeakSlots(Duration min_delay, size_t max_count) const;
   // The highest reserved load plus spare within this block and the next. The result is an upper
   // bound, and exact if it exceeds `exact_above`.
-  LoadUnits FindImminentDemand(LoadUnits exact_above) {
-    if (!cached_imminent_demand_) cached_imminent_demand_ = ComputeImminentDemand(exact_above);
-    return *cached_imminent_demand_;
-  }
+  LoadUnits FindImminentDemand(LoadUnits exact_above);
   LoadUnits FindPresentSpare() { return backups_.ComputeSpare(0); }
   // An upper bound of the reserved load plus spare at any time.
   LoadUnits FindPeakDemand();
@@ -97,7 +94,6 @@ class ResourceLedger {
  private:
   LoadUnits BoundImminentDemand() const { return std::max(BoundDemand(0), BoundDemand(1)); }
   void AdvanceSlot(LedgerTime now);
-  LoadUnits ComputeImminentDemand(LoadUnits exact_above);
   // A sufficient test that reads no series of this resource.
   bool FitsPeaks(LoadUnits added_peak, LoadUnits capacity);
   // The slots of `block` that are not past.
@@ -105,7 +101,7 @@ class ResourceLedger {
 
   LedgerTime slot_end_{};
   std::optional<LoadUnits> cached_imminent_demand_;
-  std::optional<LoadUnits> cached_peak_load_;
+  LoadUnits peak_load_ = 0;
   int64_t first_block_ = 0;
   size_t present_slot_ = 0;  // Within block 0.
   SlotLoad reserved_;

@@ -82,9 +82,10 @@ ResourceUsage ComputeUsage(Ledger& ledger, ResourceId id) {
   for (LedgerResource* summed : ListSummedResources(ledger, resource)) {
     ResourceLedger& load = summed->GetLoad();
     usage.reserved += scale.ConvertToAmount(load.GetPresentLoad());
-    usage.peak_demand += scale.ConvertToAmount(load.FindPeakLoad());
+    usage.peak_demand += scale.ConvertToAmount(load.peak_load());
     usage.floor_sum += scale.ConvertToAmount(load.reserved().floor());
-    usage.stream_count += summed->stream_count;
+    usage.stream_count += summed->stream_count - summed->cache_fill_count;
+    usage.cache_fill_count += summed->cache_fill_count;
     usage.unprotected_count += summed->unprotected_count;
     AddForecast(
         scale, [&](size_t block) { return load.reserved().peaks.GetBlock(block); }, usage.forecast);
@@ -97,8 +98,9 @@ ResourceUsage ComputeUsage(Ledger& ledger, ResourceId id) {
   ResourceLedger& load = resource.GetLoad();
   const ResourceBudget& budget = resource.budget;
   usage.backup_spare = scale.ConvertToAmount(load.FindPresentSpare());
-  usage.peak_demand = scale.ConvertToAmount(FindPeakDemand(resource) + budget.held +
-                                            (resource.is_link() ? budget.GetSeekHeadroom() : 0));
+  usage.peak_demand = scale.ConvertToAmount(
+      FindPeakDemand(resource) + budget.held +
+      (resource.is_link() ? budget.GetSeekHeadroom() + budget.GetResumeHeadroom() : 0));
   usage.closure = budget.FindClosure(ledger.now());
   usage.floor_limit = scale.ConvertToAmount(budget.floor_limit);
   AddForecast(scale, std::bind_front(&ResourceLedger::BoundDemand, &load), usage.demand_forecast);

@@ -1,6 +1,7 @@
 #include "admission/ledger/stream_load.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "protocol/timing.h"
 
@@ -9,91 +10,61 @@ namespace {
 
 constexpr int kLagSlotCount = kMaxFailoverLag / kSlotDuration;
 
-static_assert(kStartTolerance <= kSlotDuration,
-              "a step may overlap only two slots of earlier ones");
+// Sets `load` to the schedule's excess over `floor`, and leaves the past slots of block 0 set.
+// Returns the highest excess within kMaxFailoverLag before that block.
+[[gnu::flatten]] LoadUnits RasterizeHop(const Reservation& reservation,
+                                        const std::optional<HopSchedule>& schedule, Rate floor,
+                                        LoadScale scale, LedgerTime now, SlotLoad& load) {
+  load.peaks.floor = scale.ConvertLoad(floor.count());
+  load.peaks.excess.clear();
+  load.excess.clear();
+  if (!schedule) return 0;
 
-// Converts one schedule to its excess over the floor, in the slots from a block boundary on.
-class SlotWriter {
- public:
-  // `base_clock` is the stream clock at the start of slot 0.
-  SlotWriter(Duration base_clock, LoadScale scale, LoadUnits floor, Rate min_rate)
-      : base_clock_(base_clock),
-        units_per_slope_(static_cast<double>(kBytePerMicrosecond) /
-                         static_cast<double>(scale.ConvertToAmount(1))),
-        floor_(floor),
-        min_units_(std::max(floor_, scale.ConvertLoad(min_rate.count()))) {}
+  const Duration base_clock = now - now % kBlockDuration - reservation.clock_origin;
+  const auto find_slot = [&](Duration clock) {
+    return std::max(clock - base_clock, 0us) / kSlotDuration;
+  };
+  const auto find_end_slot = [&](Duration clock) {
+    return find_slot(clock + kStartTolerance + kSlotDuration - 1us);
+  };
+  load.peaks.excess.resize((find_end_slot(schedule->GetEndPoint().time) + kSlotsPerBlock - 1) /
+                           kSlotsPerBlock);
+  const size_t slot_count = load.peaks.excess.size() * kSlotsPerBlock;
+  load.excess.resize(slot_count + kSlotsPerBlock);
+  LoadUnits* const slots = load.excess.data();
+  LoadUnits* written_end = slots;
 
-  // Returns the highest excess within kMaxFailoverLag before slot 0.
-  LoadUnits WriteSchedule(const HopSchedule& schedule, std::vector<LoadUnits>& slots) const {
-    const Duration min_time = base_clock_ - kStartTolerance - kMaxFailoverLag;
-    const size_t max_step_count = schedule.prefix.size() + schedule.stored->point_count();
-    const auto steps = std::make_unique_for_overwrite<LoadStep[]>(max_step_count);
-    steps[0] = {0, FindFirstSlot(schedule.prefix.front().time) + 1, 0};
-    size_t step_count = 1;
-    LoadUnits preceding_peak = 0;
-    VisitSegments(schedule, min_time, [&](SchedulePoint from, SchedulePoint to) {
-      const LoadStep step{FindFirstSlot(from.time), FindEndSlot(to.time), ComputeExcess(from, to)};
-      if (from.time < base_clock_) preceding_peak = std::max(preceding_peak, step.value);
-      if (step.end_slot > 0) steps[step_count++] = step;
-    });
-    const int32_t end_slot = steps[step_count - 1].end_slot;
-    slots.resize(end_slot + kStepRunLength);
-    WriteSteps({steps.get(), step_count}, slots);
-    slots.resize((end_slot + kSlotsPerBlock - 1) / kSlotsPerBlock * kSlotsPerBlock);
-    return preceding_peak;
-  }
-
- private:
-  // Calls visit(from, to) for each segment that ends after `min_time`.
-  [[gnu::flatten]] static void VisitSegments(const HopSchedule& schedule, Duration min_time,
-                                             auto visit) {
-    SchedulePoint from = schedule.prefix.front();
-    for (const SchedulePoint to : std::span(schedule.prefix).subspan(1)) {
-      if (to.time > min_time) visit(from, to);
-      from = to;
-    }
-    const size_t end_index = schedule.stored->point_count();
-    for (size_t i = schedule.FindFirstStoredIndex(); i < end_index; ++i) {
-      const SchedulePoint to = schedule.GetStoredPoint(i);
-      if (to.time > min_time) visit(from, to);
-      from = to;
-    }
-  }
-
-  int32_t FindFirstSlot(Duration clock) const {
-    return static_cast<int32_t>(std::max(clock - base_clock_, 0us) / kSlotDuration);
-  }
-  int32_t FindEndSlot(Duration clock) const {
-    return FindFirstSlot(clock + kStartTolerance + kSlotDuration - 1us);
-  }
-
-  LoadUnits ComputeExcess(SchedulePoint from, SchedulePoint to) const {
-    const double units = units_per_slope_ * static_cast<double>((to.offset - from.offset).count()) /
+  const Rate min_rate =
+      reservation.policy == AdmissionPolicy::kPeak ? schedule->stored->curve_rate() : Rate();
+  const LoadUnits min_units = std::max(load.floor(), scale.ConvertLoad(min_rate.count()));
+  const double units_per_slope =
+      static_cast<double>(kBytePerMicrosecond) / static_cast<double>(scale.ConvertToAmount(1));
+  LoadUnits preceding_peak = 0;
+  SchedulePoint previous = schedule->prefix.front();
+  const auto add_segment = [&](SchedulePoint to) {
+    const SchedulePoint from = std::exchange(previous, to);
+    if (to.time <= base_clock - kStartTolerance - kMaxFailoverLag) return;
+    const double units = units_per_slope * static_cast<double>((to.offset - from.offset).count()) /
                          static_cast<double>((to.time - from.time).count());
     const auto rate = static_cast<LoadUnits>(std::min<double>(units + 1, LoadScale::kMaxUnits));
-    return std::max(rate, min_units_) - floor_;
+    const LoadUnits excess = std::max(rate, min_units) - load.floor();
+    if (from.time < base_clock) preceding_peak = std::max(preceding_peak, excess);
+    LoadUnits* slot = slots + find_slot(from.time);
+    for (; slot < written_end; ++slot) *slot = std::max(*slot, excess);
+    written_end = slots + find_end_slot(to.time);
+    // Whole blocks avoid a branch on the length of most segments. The next overwrites the surplus.
+    for (; slot < written_end; slot += kSlotsPerBlock) std::fill_n(slot, kSlotsPerBlock, excess);
+  };
+  std::ranges::for_each(std::span(schedule->prefix).subspan(1), add_segment);
+  for (size_t i = schedule->FindFirstStoredIndex(); i < schedule->stored->point_count(); ++i) {
+    add_segment(schedule->GetStoredPoint(i));
   }
-
-  const Duration base_clock_;
-  const double units_per_slope_;
-  const LoadUnits floor_;
-  const LoadUnits min_units_;
-};
-
-// Leaves the past slots of block 0 set. Returns the result of SlotWriter::WriteSchedule.
-LoadUnits RasterizeHop(const Reservation& reservation, const std::optional<HopSchedule>& schedule,
-                       Rate floor, LoadScale scale, LedgerTime now, SlotLoad& load) {
-  load.peaks.floor = scale.ConvertLoad(floor.count());
-  if (!schedule) {
-    load.peaks.excess.clear();
-    load.excess.clear();
-    return 0;
+  std::fill_n(written_end, kSlotsPerBlock, 0);
+  load.excess.resize(slot_count);
+  if (reservation.policy == AdmissionPolicy::kRemainingPeak) {
+    std::inclusive_scan(load.excess.rbegin(), load.excess.rend(), load.excess.rbegin(),
+                        std::ranges::max);
   }
-  const Rate min_rate = reservation.reserves_curve_rate ? schedule->stored->curve_rate() : Rate();
-  SlotWriter writer(now - now % kBlockDuration - reservation.clock_origin, scale, load.floor(),
-                    min_rate);
-  const LoadUnits preceding_peak = writer.WriteSchedule(*schedule, load.excess);
-  load.peaks.excess.resize(load.excess.size() / kSlotsPerBlock);
   ComputeBlockMaxima(load.excess, load.peaks.excess);
   return preceding_peak;
 }
@@ -117,6 +88,7 @@ void StreamLoad::ComputeSend(const Reservation& reservation, LoadScale scale, Le
   const LoadUnits preceding_peak =
       RasterizeHop(reservation, reservation.send, reservation.send_floor, scale, now, send);
   ComputeBackupLoad(send, preceding_peak, backup_send);
+  backup_floor.floor = send.floor();
   send.ClearPastSlots(now);
 }
 
@@ -138,13 +110,14 @@ const SlotLoad& StreamLoad::GetPrimary(LoadKind kind) const {
 
 const BlockLoad& StreamLoad::GetBackup(LoadKind kind) const {
   if (kind == LoadKind::kBackupSend) return backup_send;
+  if (kind == LoadKind::kBackupFloor) return backup_floor;
   if (kind == LoadKind::kBackupFetch) return backup_fetch;
   return kind == LoadKind::kBackupBuffer ? backup_buffer : refetch;
 }
 
 PeakBounds::PeakBounds(const Reservation& reservation, LoadScale scale) {
   const auto bound_hop = [&](const std::optional<HopSchedule>& schedule, Rate floor) {
-    // One unit covers the rounding of SlotWriter's floating-point rates.
+    // One unit covers the rounding of RasterizeHop's floating-point rates.
     return std::max(schedule ? scale.ConvertLoad(schedule->ComputeMaxRate().count()) + 1 : 0,
                     scale.ConvertLoad(floor.count()));
   };
@@ -152,7 +125,8 @@ PeakBounds::PeakBounds(const Reservation& reservation, LoadScale scale) {
   const LoadUnits fetch = bound_hop(reservation.fetch, reservation.fetch_floor);
   const LoadUnits buffer = scale.ConvertLoad(reservation.relay_buffer_size.count());
   const LoadUnits backup_buffer = scale.ConvertLoad(reservation.backup_buffer_size.count());
-  peaks_ = {send, fetch, buffer, send, fetch, backup_buffer, reservation.fetch ? send : 0};
+  const LoadUnits floor = scale.ConvertLoad(reservation.send_floor.count());
+  peaks_ = {send, fetch, buffer, send, floor, fetch, backup_buffer, reservation.fetch ? send : 0};
 }
 
 }  // namespace wavelength

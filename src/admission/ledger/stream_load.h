@@ -14,6 +14,7 @@ enum class LoadKind : uint8_t {
   kFetch,
   kBuffer,
   kBackupSend,
+  kBackupFloor,
   kBackupFetch,
   kBackupBuffer,
   kRefetch,
@@ -26,7 +27,7 @@ struct StreamLoad {
     ComputeSend(reservation, scale, now);
     ComputeFetch(reservation, scale, now);
   }
-  // Sets `send` and `backup_send`.
+  // Sets `send`, `backup_send` and `backup_floor`.
   void ComputeSend(const Reservation& reservation, LoadScale scale, LedgerTime now);
   // Sets the other fields. Call it after ComputeSend.
   void ComputeFetch(const Reservation& reservation, LoadScale scale, LedgerTime now);
@@ -37,6 +38,7 @@ struct StreamLoad {
   SlotLoad fetch;
   SlotLoad buffer;
   BlockLoad backup_send;
+  BlockLoad backup_floor;
   BlockLoad backup_fetch;
   BlockLoad backup_buffer;
   // What a link carries beyond `fetch` after the relay fails: the backup relay starts empty.
@@ -50,7 +52,7 @@ class PeakBounds {
   LoadUnits operator[](LoadKind kind) const { return peaks_[static_cast<size_t>(kind)]; }
 
  private:
-  std::array<LoadUnits, 7> peaks_{};
+  std::array<LoadUnits, 8> peaks_{};
 };
 
 }  // namespace wavelength

@@ -160,7 +160,7 @@ NodeList NodeRanker::RankRelays(const Reservation& draft, const NodeList& origin
     }
   }
 
-  if (cache_.copies_by_title().contains(stream_.title_version())) {
+  if (cache_.HasCopies(stream_.title_version())) {
     ranked = AppendCachingRelays(draft, std::move(ranked));
   }
 
@@ -214,6 +214,10 @@ NodeList NodeRanker::RankOrigins() {
     best.Add(origin, ScoreOrigin(origin, relay, origins) - FindMinBackupShare(origin, origins));
   }
   ranked = best.AppendTo(std::move(ranked));
+  // A new connection usually adds load, which cannot enter the log for an unreachable origin.
+  if (!rules_.required_relay && !keeps_source) {
+    std::ranges::stable_partition(ranked, [&](NodeIndex origin) { return topology_.IsUp(origin); });
+  }
   if (ranked.empty() && former.has_path() && topology_.AcceptsPlans(former.path.origin)) {
     ranked.push_back(former.path.origin);
   }
@@ -284,7 +288,7 @@ PlacementFailure NodeRanker::CheckHeadroom() {
   if (auto failure = CheckAnyNode(stream_.region->relays, links.first(2), floor)) {
     return failure;
   }
-  if (cache_.copies_by_title().contains(stream_.title_version())) return std::nullopt;
+  if (cache_.HasCopies(stream_.title_version())) return std::nullopt;
   const NodeList origins = topology_.FindOrigins(*stream_.title);
   return CheckAnyNode(origins, links.first(1), floor);
 }

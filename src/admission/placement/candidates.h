@@ -9,9 +9,9 @@ namespace wavelength {
 class NodeRanker {
  public:
   // The arguments must outlive this object. It changes no reservation or budget.
-  NodeRanker(const Topology& topology, const CacheIndex& cache, Ledger& ledger, Random& random,
-             const PlannedStream& stream, const PlacementRules& rules)
-      : topology_(topology),
+  NodeRanker(Ledger& ledger, const CacheIndex& cache, Random& random, const PlannedStream& stream,
+             const PlacementRules& rules)
+      : topology_(ledger.topology()),
         cache_(cache),
         ledger_(ledger),
         random_(random),

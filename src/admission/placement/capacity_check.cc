@@ -9,9 +9,12 @@ std::optional<ClosureReason> FindClosure(const ResourceBudget& budget, const Pla
 }
 
 LoadUnits ComputeSeekHeadroom(const LedgerResource& resource, const PlacementRules& rules) {
-  const LoadUnits headroom = resource.is_link() ? resource.budget.GetSeekHeadroom() : 0;
-  if (rules.priority == Priority::kAdmission) return headroom;
-  return rules.priority <= Priority::kChange && !rules.is_lowest_rendition ? headroom / 3 : 0;
+  const bool is_admission = rules.priority == Priority::kAdmission;
+  const bool has_precedence =
+      !is_admission && (rules.priority > Priority::kChange || rules.is_lowest_rendition);
+  if (!resource.is_link() || has_precedence) return 0;
+  return resource.budget.GetSeekHeadroom() / (is_admission ? 1 : 3) +
+         resource.budget.GetResumeHeadroom();
 }
 
 CapacityCheck::CapacityCheck(Ledger& ledger, StreamTable& streams, const PlannedStream& stream,
@@ -58,7 +61,7 @@ bool CapacityCheck::FitsUpperBounds(LedgerResource& resource, LoadUnits added_pe
   const LoadBounds bounds = resource.GetBounds();
   const LoadUnits kept_free = resource.budget.held + ComputeSeekHeadroom(resource, rules_);
   return bounds.peak_demand + added_peak + kept_free <=
-             std::min(resource.budget.measured, resource.GetAmpleLimit()) &&
+             std::min(resource.budget.GetAvailableRate(), resource.GetNearlyFullLoad()) &&
          !ExceedsFloorLimit(resource, bounds.floor + added_peak);
 }
 
@@ -73,10 +76,10 @@ PlacementFailure CapacityCheck::CheckCapacities(const Claim& claim, const BlockL
   const bool needs_measurement = is_optional || (rules_.needs_measurement && !claim.is_backup());
   const LoadUnits held = is_optional ? budget.held : 0;
   const LoadUnits limit = budget.limit - ComputeSeekHeadroom(*claim.resource, rules_);
-  if (fits((needs_measurement ? std::min(budget.measured, limit) : limit) - held))
+  if (fits((needs_measurement ? std::min(budget.GetAvailableRate(), limit) : limit) - held))
     return std::nullopt;
   const ResourceId id = claim.resource->id;
-  if (needs_measurement && budget.measured < limit && fits(limit - held)) {
+  if (needs_measurement && budget.GetAvailableRate() < limit && fits(limit - held)) {
     unmeasured_loads_.emplace_back(id, load.FindPeak());
     return Shortage{RefusalReason::kUnmeasured, id};
   }
@@ -113,6 +116,9 @@ PlacementFailure CapacityCheck::CheckPrimary(const Claim& claim) {
   if (rules_.priority == Priority::kForced) {
     const bool fits = added_floor <= 0 || sum.reserved().floor() + added_floor <= budget.limit;
     return fits ? PlacementFailure() : shortage;
+  }
+  if (budget.is_saturated && rules_.priority == Priority::kAdmission) {
+    return Shortage{RefusalReason::kUnmeasured, resource.id};
   }
   if (is_backlogged && FindMaxDifference(load, former) > 0) return shortage;
 

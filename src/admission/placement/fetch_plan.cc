@@ -81,14 +81,14 @@ void SetSource(Reservation& draft, StreamId cache_fill_id) {
 
 Bytes ComputeFloorBufferSize(Rate floor) { return floor * (kDefaultOriginLead + kRetention); }
 
-const StoredSchedule& ChooseBalancedCurvePoint(Ledger& ledger, const Topology& topology,
-                                               const PlannedStream& stream,
+const StoredSchedule& ChooseBalancedCurvePoint(Ledger& ledger, const PlannedStream& stream,
                                                const Reservation& draft, Bytes fetched_offset) {
   const StreamPath& path = draft.path;
   std::pair<double, ResourceId> scarcest(std::numeric_limits<double>::infinity(), {});
   int64_t min_limit = INT64_MAX;
   for (LedgerResource* link : ledger.ListFetchLinks(path.origin, path.relay)) {
-    const double rate = FindFreeRate(*link, ledger.scale()) / CountServedRelays(*link, topology);
+    const double rate =
+        FindFreeRate(*link, ledger.scale()) / CountServedRelays(*link, ledger.topology());
     if (rate < scarcest.first) scarcest = {rate, link->id};
     min_limit = std::min(min_limit, ledger.GetLimit(link->id));
   }
@@ -100,14 +100,15 @@ const StoredSchedule& ChooseBalancedCurvePoint(Ledger& ledger, const Topology& t
   const double peak_weight =
       std::sqrt(mean_rate / std::max(static_cast<double>(min_limit), mean_rate));
   const double egress_share =
-      (draft.reserves_curve_rate ? static_cast<double>(draft.send->stored->curve_rate().count())
-                                 : mean_rate) /
+      (draft.policy != AdmissionPolicy::kProfile
+           ? static_cast<double>(draft.send->stored->curve_rate().count())
+           : mean_rate) /
       FindFreeRate(ledger.GetResource({path.relay, ResourceKind::kEgress}), ledger.scale());
   return ChooseCurvePoint(
       stream, draft, fetched_offset, [&](const StoredSchedule& point, double buffer_size) {
         if (buffer_size > free_buffer) return std::numeric_limits<double>::infinity();
         auto rate = static_cast<double>(point.curve_rate().count());
-        if (!draft.reserves_curve_rate) {
+        if (draft.policy == AdmissionPolicy::kProfile) {
           const double weighted_rate =
               price ? price->ComputeWeightedRate(point, ledger.now() - draft.clock_origin)
                     : mean_rate;

@@ -11,8 +11,7 @@ namespace wavelength {
 Bytes ComputeFloorBufferSize(Rate floor);
 
 // The curve point at which the scarcest resource of draft.path lasts for the most such streams.
-const StoredSchedule& ChooseBalancedCurvePoint(Ledger& ledger, const Topology& topology,
-                                               const PlannedStream& stream,
+const StoredSchedule& ChooseBalancedCurvePoint(Ledger& ledger, const PlannedStream& stream,
                                                const Reservation& draft, Bytes fetched_offset);
 
 // Of the points above the stream's whose buffer is free on draft.path.relay, the one that lowers

@@ -3,6 +3,7 @@
 #include "admission/placement/candidates.h"
 #include "admission/placement/capacity_check.h"
 #include "admission/placement/fetch_plan.h"
+#include "admission/placement/start_burst.h"
 
 namespace wavelength {
 namespace {
@@ -10,29 +11,38 @@ namespace {
 // One call of PlaceStream. The methods fill in draft_ as they go.
 class PathSearch {
  public:
-  PathSearch(PlannerState& state, const PlannedStream& stream, Reservation draft,
-             const PlacementRules& rules)
-      : state_(state),
+  PathSearch(Ledger& ledger, StreamTable& streams, Random& random, StreamLoad& draft_load,
+             const PlannedStream& stream, Reservation draft, const PlacementRules& rules)
+      : ledger_(ledger),
+        streams_(streams),
         stream_(stream),
         former_(stream.reservation),
         rules_(rules),
         draft_(std::move(draft)),
-        check_(state.ledger, state.streams, stream, draft_, rules, state.draft_load),
-        ranker_(state.topology, state.cache, state.ledger, state.random, stream, rules),
-        origins_(ranker_.RankOrigins()) {}
+        check_(ledger, streams, stream, draft_, rules, draft_load),
+        ranker_(ledger, streams.cache(), random, stream, rules),
+        origins_(ranker_.RankOrigins()) {
+    draft_.has_floor_backup =
+        std::ssize(stream.region->relays) >= ledger.config().min_relays_for_floor_backups &&
+        stream.region->active_relay_count >= AdmissionConfig::kMinActiveRelaysForFloorBackups;
+  }
 
   PlacementFailure Run() {
     if (origins_.empty()) return shortage_;
     const bool is_placed = std::ranges::any_of(ranker_.RankRelays(draft_, origins_),
                                                std::bind_front(&PathSearch::TryRelay, this));
     for (const auto& [link, load] : check_.unmeasured_loads()) {
-      state_.ledger.AddUnmeasuredDemand(link, load);
+      ledger_.AddUnmeasuredDemand(link, load);
     }
-    if (!is_placed) return shortage_;
-    if (rules_.priority >= Priority::kChange) state_.ledger.RecordPriorityChange(draft_);
+    return is_placed ? PlacementFailure() : shortage_;
+  }
+
+  // These two require that Run has succeeded.
+  const Reservation& draft() const { return draft_; }
+  void CommitDraft() {
+    if (rules_.priority >= Priority::kChange) ledger_.RecordPriorityChange(draft_);
     const StreamLoad* load = check_.FindLoad();
-    state_.streams.ReplaceReservation(stream_, std::move(draft_), load);
-    return std::nullopt;
+    streams_.ReplaceReservation(stream_, std::move(draft_), load);
   }
 
  private:
@@ -45,7 +55,7 @@ class PathSearch {
                                    draft_.fill_rate != former_.fill_rate);
     }
 
-    if (const StreamId fill_id = state_.cache.FindUsableFill(stream_, draft_, relay)) {
+    if (const StreamId fill_id = streams_.cache().FindUsableFill(stream_, draft_, relay)) {
       PlanCachedFetch(draft_, fill_id);
       if (TryFetchPlan(fit)) return true;
     }
@@ -61,14 +71,12 @@ class PathSearch {
     } else if (rules_.fetch_choice == FetchChoice::kNoLead) {
       PlanSmoothedFetch(draft_, *draft_.send->stored, fetched_offset, /*lead=*/0s);
     } else if (rules_.fetch_choice == FetchChoice::kBalanced) {
-      PlanSmoothedFetch(
-          draft_,
-          ChooseBalancedCurvePoint(state_.ledger, state_.topology, stream_, draft_, fetched_offset),
-          fetched_offset);
+      PlanSmoothedFetch(draft_, ChooseBalancedCurvePoint(ledger_, stream_, draft_, fetched_offset),
+                        fetched_offset);
     } else {
       const StoredSchedule* point =
-          ChooseRelievingCurvePoint(state_.ledger, stream_, draft_, fetched_offset,
-                                    *rules_.relieved_link, state_.streams.GetLoad(stream_).fetch);
+          ChooseRelievingCurvePoint(ledger_, stream_, draft_, fetched_offset, *rules_.relieved_link,
+                                    streams_.GetLoad(stream_).fetch);
       if (point == nullptr) return false;
       PlanSmoothedFetch(draft_, *point, fetched_offset);
     }
@@ -89,7 +97,7 @@ class PathSearch {
 
   bool DependsOnRelay(const Shortage& shortage) const {
     return shortage.resource && shortage.resource->is_shared_link() &&
-           state_.ledger.GetResource(*shortage.resource).scope->splits_region;
+           ledger_.GetResource(*shortage.resource).scope->splits_region;
   }
 
   // True if `fit` has no failure. Otherwise records the failure if it is the most informative.
@@ -121,7 +129,8 @@ class PathSearch {
     draft_.path.backup_relay.reset();
     // A stream does not give up its backup for the only fill that has reached its position.
     if (draft_.is_cached() && former_.path.backup_relay &&
-        state_.topology.IsUp(*former_.path.backup_relay) && rules_.priority < Priority::kUrgent) {
+        ledger_.topology().IsUp(*former_.path.backup_relay) &&
+        rules_.priority < Priority::kUrgent) {
       return failure;
     }
     return RequiresBackup(stream_.region->relays.size(), relays, former_.path.backup_relay)
@@ -133,7 +142,7 @@ class PathSearch {
     return TryNodes(origins_, {}, [&](NodeIndex origin) -> PlacementFailure {
       // An unreachable origin may have failed, so only a forced change moves a stream to it.
       const bool is_current = former_.has_path() && origin == former_.path.origin;
-      if (!is_current && !state_.topology.IsUp(origin) && rules_.priority != Priority::kForced) {
+      if (!is_current && !ledger_.topology().IsUp(origin) && rules_.priority != Priority::kForced) {
         return Shortage();
       }
       draft_.path.origin = origin;
@@ -153,7 +162,8 @@ class PathSearch {
     draft_.path.backup_origin.reset();
     // If the unreachable origin has failed, the load that a resume adds must fit another.
     if (former_.state == pb::STREAM_PAUSED && draft_.fetch && !origins.empty() &&
-        !state_.topology.AcceptsPlans(draft_.path.origin) && rules_.priority != Priority::kForced) {
+        !ledger_.topology().AcceptsPlans(draft_.path.origin) &&
+        rules_.priority != Priority::kForced) {
       return failure;
     }
     const bool is_required =
@@ -169,7 +179,8 @@ class PathSearch {
            (former_backup || !former_.has_path());
   }
 
-  PlannerState& state_;
+  Ledger& ledger_;
+  StreamTable& streams_;
   const PlannedStream& stream_;
   const Reservation& former_;
   const PlacementRules& rules_;
@@ -181,11 +192,85 @@ class PathSearch {
   Shortage shortage_{RefusalReason::kNodeUnavailable};
 };
 
+// A playback that a stall or a failure has interrupted needs the most reliable plan instead, and a
+// startup at the floor rate the lowest load.
+bool MayStartWithBurst(const PlannedStream& stream, const PlaybackPosition& position,
+                       const PlacementRules& rules, const SendOptions& options) {
+  return stream.awaits_burst && stream.region->sends_bursts && !position.clock_origin &&
+         !position.is_connected && !IsInterrupted(stream, position) &&
+         rules.priority <= Priority::kChange && !options.max_floor_multiple;
+}
+
 }  // namespace
 
-PlacementFailure PlaceStream(PlannerState& state, const PlannedStream& stream, Reservation draft,
-                             const PlacementRules& rules) {
-  return PathSearch(state, stream, std::move(draft), rules).Run();
+PlacementFailure StreamPlacer::PlaceStream(const PlannedStream& stream, Reservation draft,
+                                           const PlacementRules& rules) {
+  PathSearch search(ledger_, streams_, random_, draft_load_, stream, std::move(draft), rules);
+  const PlacementFailure failure = search.Run();
+  if (!failure) search.CommitDraft();
+  return failure;
+}
+
+// The delay shifts the whole schedule, so it precedes the search whose path determines it.
+PlacementFailure StreamPlacer::PlaceStart(const PlannedStream& stream, Reservation draft,
+                                          const PlacementRules& rules) {
+  Duration required_delay{};
+  for (const Duration queue_delay : kBurstQueueDelays) {
+    if (queue_delay < required_delay) continue;
+    std::optional<Reservation> burst = DraftBurstStart(stream, draft, queue_delay);
+    if (!burst) break;
+    PathSearch search(ledger_, streams_, random_, draft_load_, stream, *std::move(burst), rules);
+    if (const PlacementFailure failure = search.Run()) {
+      // `draft` has the same rates, so a second search would double the cost of a refusal.
+      if (rules.priority == Priority::kAdmission) return failure;
+      break;
+    }
+    required_delay = ComputeBurstQueueDelay(ledger_, search.draft());
+    if (required_delay > queue_delay) continue;
+    ReserveBurst(ledger_, search.draft());
+    search.CommitDraft();
+    return std::nullopt;
+  }
+  return PlaceStream(stream, std::move(draft), rules);
+}
+
+PlacementFailure StreamPlacer::ChangePath(const PlannedStream& stream, PlacementRules rules) {
+  rules.fetch_choice = FetchChoice::kUnchanged;
+  rules.required_relay = stream.reservation.path.relay;
+  return PlaceStream(stream, stream.reservation, rules);
+}
+
+PlacementFailure StreamPlacer::PlanRendition(const PlannedStream& stream,
+                                             const PlaybackPosition& position, uint32_t rendition,
+                                             PlacementRules rules, const SendOptions& options) {
+  const auto switched = SwitchRendition(stream, position, rendition);
+  auto draft = switched ? DraftJoinedSend(ledger_, stream, *switched, options) : std::nullopt;
+  if (!draft) return kScheduleShortage;
+  rules.is_lowest_rendition = rendition == stream.renditions.lowest;
+  if (position.is_connected) {
+    rules.required_relay = stream.reservation.path.relay;
+    rules.fetched_offset = switched->fetched_offset;
+  }
+  return MayStartWithBurst(stream, *switched, rules, options)
+             ? PlaceStart(stream, *std::move(draft), rules)
+             : PlaceStream(stream, *std::move(draft), rules);
+}
+
+PlacementFailure StreamPlacer::PlanAdmission(const PlannedStream& stream) {
+  PlacementRules rules;
+  if (stream.reservation.state == pb::STREAM_QUEUED)
+    rules.arrival_time = stream.reservation.planned_at;
+  PlacementFailure failure =
+      NodeRanker(ledger_, streams_.cache(), random_, stream, rules).CheckHeadroom();
+  if (failure) return failure;
+  const auto [best, lowest] = stream.renditions;
+  const auto last = std::clamp<uint32_t>(ledger_.config().max_initial_rendition, best, lowest);
+  const PlaybackPosition position = MakeStartPosition(stream, stream.requested_position);
+  for (uint32_t rendition = best; rendition <= last; ++rendition) {
+    failure = PlanRendition(stream, position, rendition, rules);
+    if (!failure || failure->reason == RefusalReason::kUnmeasured) break;
+  }
+  return failure;
 }
 
 }  // namespace wavelength

@@ -1,7 +1,9 @@
 #pragma once
 
 #include "admission/ledger/shedding_target.h"
-#include "admission/planner_state.h"
+#include "admission/placement/send_plan.h"
+#include "admission/stream_table.h"
+#include "base/random.h"
 
 namespace wavelength {
 
@@ -56,12 +58,40 @@ struct Shortage {
   std::optional<ClosureReason> closure;
 };
 
+// No schedule keeps the client's buffer from an underflow or an overflow.
+inline constexpr Shortage kScheduleShortage{RefusalReason::kBufferTooSmall};
+
 // Empty on success.
 using PlacementFailure = std::optional<Shortage>;
 
-// Completes `draft` with a path, backups and an origin hop, and makes it the stream's pending
-// change.
-PlacementFailure PlaceStream(PlannerState& state, const PlannedStream& stream, Reservation draft,
-                             const PlacementRules& rules);
+// The only way to a reservation that takes capacity. A call that succeeds leaves a pending change.
+class StreamPlacer {
+ public:
+  // The arguments must outlive this object.
+  StreamPlacer(Ledger& ledger, StreamTable& streams, Random& random)
+      : ledger_(ledger), streams_(streams), random_(random) {}
+
+  // Completes `draft` with a path, backups and an origin hop.
+  PlacementFailure PlaceStream(const PlannedStream& stream, Reservation draft,
+                               const PlacementRules& rules);
+  // Keeps the stream's relay and schedules, and changes its origin or its backups.
+  PlacementFailure ChangePath(const PlannedStream& stream, PlacementRules rules);
+  // Continues from `position` in `rendition`. A connected stream keeps its relay.
+  PlacementFailure PlanRendition(const PlannedStream& stream, const PlaybackPosition& position,
+                                 uint32_t rendition, PlacementRules rules,
+                                 const SendOptions& options = {});
+  // Starts a new or queued stream at its requested position.
+  PlacementFailure PlanAdmission(const PlannedStream& stream);
+
+ private:
+  // As PlaceStream, with the shortest startup for whose burst the links have capacity.
+  PlacementFailure PlaceStart(const PlannedStream& stream, Reservation draft,
+                              const PlacementRules& rules);
+
+  Ledger& ledger_;
+  StreamTable& streams_;
+  Random& random_;
+  StreamLoad draft_load_;  // Scratch space.
+};
 
 }  // namespace wavelength

@@ -110,6 +110,9 @@ constexpr auto kPlanOptions = std::to_array<PlanOption>({
   {.name = "next_keyframe", .when = kAnyDrop, .unless = kFloorsExhausted, .renditions = kLowest,
    .schedules = kDeferredAtFloor},
   {.name = "move_into_spare", .when = kFinalRound, .action = kMove, .harm = Harm::kBackupCapacity},
+  // A viewer that connects during this change can play its burst first, and may then stall.
+  {.name = "cancel_burst", .when = kFinalRound, .action = kExtendStartup, .renditions = kLowest,
+   .schedules = kAboveFloor, .harm = Harm::kPlayback},
   {.name = "park", .when = kFinalRound, .action = kPark},
   {.name = "release_floor", .when = kFinalRound, .renditions = kLowest, .schedules = kFloorless,
    .harm = Harm::kPlayback, .drains_backlog = true},

@@ -35,6 +35,7 @@ enum : Situation {
   kDeepDrop = 1 << 15,         // The link has lost more than max_capacity_drop.
   kFinalRound = 1 << 16,       // Streams may lose their floors and be suspended.
   kFloorsExhausted = 1 << 17,  // An earlier batch did not fit even without its floors.
+  kOverdue = 1 << 18,  // Earlier rounds for the same limit have not cleared the link in time.
 };
 }  // namespace situation
 
@@ -63,6 +64,10 @@ inline constexpr std::array kDefaultSchedule{SendOptions()};
 
 struct PlanOption {
   bool AppliesTo(Situation facts) const { return (facts & when) != 0 && (facts & unless) == 0; }
+  bool MaySuspend() const {
+    using enum PlanAction;
+    return action == kSuspendLate || action == kSuspend || action == kSuspendDisconnected;
+  }
 
   std::string_view name;  // Events and metrics carry it.
   Situation when = 0;     // Any of these.

@@ -32,8 +32,7 @@ Bytes ComputeMinClientBufferSize(const Rendition& rendition) {
   return std::max(rendition.min_buffer_size(), rendition.mean_rate() * kMinBufferDuration);
 }
 
-std::optional<size_t> ChooseScheduleIndex(AdmissionPolicy policy, Ledger& ledger,
-                                          const PlannedStream& stream,
+std::optional<size_t> ChooseScheduleIndex(Ledger& ledger, const PlannedStream& stream,
                                           const PlaybackPosition& position,
                                           const SendOptions& options) {
   const Rendition& rendition = stream.ladder[position.rendition()];
@@ -45,7 +44,7 @@ std::optional<size_t> ChooseScheduleIndex(AdmissionPolicy policy, Ledger& ledger
   if (options.floorless_buffer_duration) return find_index(*options.floorless_buffer_duration);
   if (options.max_floor_multiple) return std::nullopt;
   const bool is_downgraded = position.rendition() > stream.renditions.best;
-  if (policy == AdmissionPolicy::kPeak) {
+  if (ledger.config().policy != AdmissionPolicy::kProfile) {
     return is_downgraded ? find_index(kMaxDowngradedBufferDuration) : std::nullopt;
   }
 
@@ -80,36 +79,31 @@ Duration EstimateMinGuardTime(RenditionLadder ladder, PlaybackPosition position,
 
 }  // namespace
 
-std::variant<RenditionRange, Refusal> FindPlayableRenditions(RenditionLadder ladder,
-                                                             Bytes client_buffer_size,
-                                                             std::optional<Rate> access_rate) {
-  const auto get_rate = [&](const Rendition& rendition) {
-    return rendition.schedules()[*rendition.FindScheduleIndex(client_buffer_size)].curve_rate();
+std::optional<Refusal> SetPlayableRenditions(PlannedStream& stream) {
+  const Bytes buffer_size = stream.client_buffer_size;
+  const auto is_playable = [&](uint32_t index) {
+    return buffer_size >= ComputeMinClientBufferSize(stream.ladder[index]) &&
+           (!stream.access_rate || stream.GetCurveRate(index) <= *stream.access_rate);
   };
-  const auto is_playable = [&](const Rendition& rendition) {
-    return client_buffer_size >= ComputeMinClientBufferSize(rendition) &&
-           (!access_rate || get_rate(rendition) <= *access_rate);
-  };
-  if (const auto best = std::ranges::find_if(ladder, is_playable); best != ladder.end()) {
-    const auto lowest = std::find_if(ladder.rbegin(), ladder.rend(), is_playable);
-    return RenditionRange{static_cast<uint32_t>(best - ladder.begin()),
-                          static_cast<uint32_t>(ladder.rend() - lowest - 1)};
+  const uint32_t count = stream.ladder.size();
+  if (auto playable = std::views::iota(0U, count) | std::views::filter(is_playable)) {
+    stream.renditions = {playable.front(), playable.back()};
+    return std::nullopt;
   }
-  if (const Bytes min_size = ComputeMinClientBufferSize(ladder.back());
-      client_buffer_size < min_size) {
+  if (const Bytes min_size = ComputeMinClientBufferSize(stream.ladder.back());
+      buffer_size < min_size) {
     return Refusal{.reason = RefusalReason::kBufferTooSmall,
                    .detail = fmt::format("buffer_bytes is {}, and the lowest rendition needs {}",
-                                         client_buffer_size.count(), min_size.count())};
+                                         buffer_size.count(), min_size.count())};
   }
-  return Refusal{
-      .reason = RefusalReason::kAccessRateTooLow,
-      .detail = fmt::format(
-          "max_rate_bps is {}, and the lowest rendition needs {} with a {} buffer",
-          access_rate->count(), get_rate(ladder.back()).count(), FormatBytes(client_buffer_size))};
+  return Refusal{.reason = RefusalReason::kAccessRateTooLow,
+                 .detail = fmt::format(
+                     "max_rate_bps is {}, and the lowest rendition needs {} with a {} buffer",
+                     stream.access_rate->count(), stream.GetCurveRate(count - 1).count(),
+                     FormatBytes(buffer_size))};
 }
 
-std::optional<Reservation> DraftJoinedSend(const AdmissionConfig& config, Ledger& ledger,
-                                           const PlannedStream& stream,
+std::optional<Reservation> DraftJoinedSend(Ledger& ledger, const PlannedStream& stream,
                                            const PlaybackPosition& position,
                                            const SendOptions& options) {
   const Rate floor = stream.GetCurveRate(stream.renditions.lowest);
@@ -121,21 +115,20 @@ std::optional<Reservation> DraftJoinedSend(const AdmissionConfig& config, Ledger
   const bool keeps_floor = !options.floorless_buffer_duration;
   const Rate min_rate = keeps_floor ? floor : floor.ScaleBy(kResidualFloorFraction);
   auto join = JoinSendSchedule(
-      stream.ladder,
-      {.splices = position.splices,
-       .clock = position.clock,
-       .is_clock_running = position.clock_origin.has_value(),
-       .sent_offset = position.offset,
-       .client_buffer_size = stream.client_buffer_size,
-       .schedule_index = ChooseScheduleIndex(config.policy, ledger, stream, position, options),
-       .startup_delay = ChooseBaseStartupDelay(stream.guard_margin,
-                                               stream.reservation.send && position.offset > 0_B),
-       .guard_margin = stream.guard_margin,
-       .max_rate = max_rate,
-       .target_guard_time = options.guard_time,
-       .guard_time_before_switch = options.guard_time_before_switch,
-       .deferral = {options.deferral_duration, min_rate},
-       .limits_prefetch = !keeps_floor});
+      stream.ladder, {.splices = position.splices,
+                      .clock = position.clock,
+                      .is_clock_running = position.clock_origin.has_value(),
+                      .sent_offset = position.offset,
+                      .client_buffer_size = stream.client_buffer_size,
+                      .schedule_index = ChooseScheduleIndex(ledger, stream, position, options),
+                      .startup_delay = ChooseBaseStartupDelay(stream.guard_margin,
+                                                              IsInterrupted(stream, position)),
+                      .guard_margin = stream.guard_margin,
+                      .max_rate = max_rate,
+                      .target_guard_time = options.guard_time,
+                      .guard_time_before_switch = options.guard_time_before_switch,
+                      .deferral = {options.deferral_duration, min_rate},
+                      .limits_prefetch = !keeps_floor});
   if (!join || join->startup_delay > options.max_startup_delay) return std::nullopt;
   // Offsets are whole bytes, so a prefix can exceed its max_rate slightly.
   constexpr double kRateTolerance = 1.001;
@@ -147,12 +140,13 @@ std::optional<Reservation> DraftJoinedSend(const AdmissionConfig& config, Ledger
     join->initial_guard.growth_clock = join->schedule.prefix.back().time;
   }
   const Duration start_clock = join->schedule.prefix.front().time;
+  const AdmissionPolicy policy =
+      options.deferral_duration == 0s ? ledger.config().policy : AdmissionPolicy::kProfile;
   return Reservation{.state = pb::STREAM_ADMITTED,
                      .splices = position.splices,
                      .clock_origin = position.clock_origin.value_or(ledger.now() - start_clock),
                      .send = std::move(join->schedule),
-                     .reserves_curve_rate =
-                         options.deferral_duration == 0s && config.policy == AdmissionPolicy::kPeak,
+                     .policy = policy,
                      .send_floor = min_rate,
                      .startup_delay = join->startup_delay,
                      .initial_guard = join->initial_guard};
@@ -190,7 +184,7 @@ std::optional<Reservation> DraftDelayedSend(const PlannedStream& stream,
 Reservation DraftRemainder(const PlannedStream& stream, Duration clock) {
   Reservation draft = stream.reservation;
   draft.send->prefix = ClipPolyline(draft.send->ListPoints(clock), clock);
-  draft.startup_delay = {};
+  draft.startup_delay = draft.skipped_delay = {};
   return draft;
 }
 

@@ -7,10 +7,9 @@
 // Drafts: reservations whose last hop is decided, and whose path and origin hop are not.
 namespace wavelength {
 
-// The renditions that a client can play with every promise kept, or why there is none.
-std::variant<RenditionRange, Refusal> FindPlayableRenditions(RenditionLadder ladder,
-                                                             Bytes client_buffer_size,
-                                                             std::optional<Rate> access_rate);
+// Sets stream.renditions to those that its client can play with every promise kept, or returns why
+// there is none.
+std::optional<Refusal> SetPlayableRenditions(PlannedStream& stream);
 
 struct SendOptions {
   Duration guard_time = kFullGuardTime;              // A lower value gives a lower rate at first.
@@ -36,10 +35,14 @@ constexpr SendOptions MakeFloorOptions(double max_floor_multiple = 1) {
           max_floor_multiple};
 }
 
+// Whether `position` continues a playback that its viewer has not stopped.
+inline bool IsInterrupted(const PlannedStream& stream, const PlaybackPosition& position) {
+  return stream.reservation.send && position.offset > 0_B;
+}
+
 // Joins the stored schedule of position.rendition(). Empty if the client's buffer or access rate
 // does not permit that.
-std::optional<Reservation> DraftJoinedSend(const AdmissionConfig& config, Ledger& ledger,
-                                           const PlannedStream& stream,
+std::optional<Reservation> DraftJoinedSend(Ledger& ledger, const PlannedStream& stream,
                                            const PlaybackPosition& position,
                                            const SendOptions& options = {});
 

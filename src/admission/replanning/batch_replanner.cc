@@ -24,13 +24,13 @@ bool IsLagging(const PlannedStream& stream) { return stream.reservation.send->le
 std::vector<StreamId> BatchReplanner::SelectStreams() {
   std::vector<StreamId> ids;
   ExpectedLoads expected_loads;
-  scan_.VisitEntries(state_.streams, state_.now(), [&](StreamTableEntry& entry) {
-    if (!entry.is_playing || state_.now() < entry.next_replan_time) return true;
-    const bool should_move = ShouldDrain(state_.topology, entry.path.relay, *entry.stream) ||
-                             ShouldMoveToCachingRelay(state_, entry);
-    const bool may_improve = entry.is_degraded && state_.topology.IsUp(entry.path.relay);
+  scan_.VisitEntries(streams_, ledger_.now(), [&](StreamTableEntry& entry) {
+    if (!entry.is_playing || ledger_.now() < entry.next_replan_time) return true;
+    const bool should_move = ShouldDrain(ledger_.topology(), entry.path.relay, *entry.stream) ||
+                             ShouldMoveToCachingRelay(ledger_, streams_.cache(), entry);
+    const bool may_improve = entry.is_degraded && ledger_.topology().IsUp(entry.path.relay);
     if (should_move || may_improve) {
-      entry.next_replan_time = state_.now() + kRetryInterval;
+      entry.next_replan_time = ledger_.now() + kRetryInterval;
       if (should_move || MayUpgrade(*entry.stream, expected_loads)) ids.push_back(entry.stream->id);
     }
     return ids.size() < kMaxSelectedPerCall;
@@ -43,18 +43,19 @@ std::vector<StreamId> BatchReplanner::SelectStreams() {
 
 bool BatchReplanner::MayUpgrade(const PlannedStream& stream, ExpectedLoads& expected_loads) {
   const Reservation& reservation = stream.reservation;
-  if (state_.now() >= reservation.clock_origin + reservation.send->GetEndPoint().time) return false;
+  if (ledger_.now() >= reservation.clock_origin + reservation.send->GetEndPoint().time)
+    return false;
   // During a startup the clock does not tell the playout position, and the new plan could idle.
-  if (state_.now() < reservation.GetStartupEndTime()) return false;
+  if (ledger_.now() < reservation.GetStartupEndTime()) return false;
   if (IsLagging(stream)) return true;
 
   const Rate added_rate = stream.ladder[stream.renditions.best].mean_rate() -
                           stream.ladder[reservation.rendition()].mean_rate();
   // The buffered video of the lower rendition lets an upgrade start below the mean rate.
-  const LoadUnits added_load = state_.ledger.scale().ConvertLoad(added_rate.count() / 2);
+  const LoadUnits added_load = ledger_.scale().ConvertLoad(added_rate.count() / 2);
   std::vector<ResourceId> links;
-  for (const Claim& claim : state_.ledger.ListClaims(reservation)) {
-    if (claim.is_backup() || !claim.resource->is_link()) continue;
+  for (const Claim& claim : ledger_.ListPrimaryClaims(reservation)) {
+    if (!claim.resource->is_link()) continue;
     const auto link = FindUpgradeLink(stream, claim.resource->id, added_load, expected_loads);
     if (!link) {
       CloseForUpgrade(stream, claim.resource->id);
@@ -70,33 +71,33 @@ std::optional<ResourceId> BatchReplanner::FindUpgradeLink(const PlannedStream& s
                                                           ResourceId link, LoadUnits added_load,
                                                           const ExpectedLoads& expected_loads) {
   const auto has_room = [&](ResourceId id, LoadUnits load) {
-    LedgerResource& resource = state_.ledger.GetResource(id);
+    LedgerResource& resource = ledger_.GetResource(id);
     const auto expected = expected_loads.find(id);
-    return state_.now() >= resource.budget.hold_down_until &&
+    return ledger_.now() >= resource.budget.hold_down_until &&
            resource.FindHeadroom() >=
                load + (expected == expected_loads.end() ? 0 : expected->second);
   };
   if (has_room(link, added_load)) return link;
-  LedgerResource& resource = state_.ledger.GetResource(link);
-  if (state_.now() < resource.budget.hold_down_until) return std::nullopt;
+  LedgerResource& resource = ledger_.GetResource(link);
+  if (ledger_.now() < resource.budget.hold_down_until) return std::nullopt;
   const LoadUnits whole_load =
-      state_.ledger.scale().ConvertLoad(stream.ladder[stream.renditions.best].mean_rate().count());
+      ledger_.scale().ConvertLoad(stream.ladder[stream.renditions.best].mean_rate().count());
   const NodeIndex relay = stream.reservation.path.relay;
   const bool changes_relay = link.node == relay;
   const ResourceKind kind = changes_relay ? link.kind : ResourceKind::kEgress;
   for (const NodeIndex node :
-       changes_relay ? stream.region->relays : state_.topology.FindOrigins(*stream.title)) {
+       changes_relay ? stream.region->relays : ledger_.topology().FindOrigins(*stream.title)) {
     if (!changes_relay && resource.CarriesFetch(node, relay)) continue;
-    if (state_.topology.IsUp(node) && has_room({node, kind}, whole_load)) return {{node, kind}};
+    if (ledger_.topology().IsUp(node) && has_room({node, kind}, whole_load)) return {{node, kind}};
   }
   return std::nullopt;
 }
 
 void BatchReplanner::CloseForUpgrade(const PlannedStream& stream, ResourceId resource) {
   const uint32_t acceptable_rendition =
-      std::max<uint32_t>(stream.renditions.best, state_.config.max_initial_rendition);
+      std::max<uint32_t>(stream.renditions.best, ledger_.config().max_initial_rendition);
   if (stream.reservation.rendition() > acceptable_rendition || IsLagging(stream)) {
-    state_.ledger.CloseToAdmissions(resource, ClosureReason::kUpgrade);
+    ledger_.CloseToAdmissions(resource, ClosureReason::kUpgrade);
   }
 }
 
@@ -104,21 +105,21 @@ std::vector<StreamChange> BatchReplanner::ReplanStreams(std::span<const StreamPr
   std::vector<ReportedStream> streams;
   streams.reserve(reports.size());
   for (const StreamProgress& progress : reports) {
-    const PlannedStream* stream = state_.streams.Find(progress.stream_id);
+    const PlannedStream* stream = streams_.Find(progress.stream_id);
     if (stream != nullptr && stream->reservation.state == pb::STREAM_ADMITTED &&
-        !state_.streams.GetEntry(stream->id).is_pending) {
-      streams.push_back({stream, &progress, ResolvePosition(*stream, progress, state_.now())});
+        !streams_.GetEntry(stream->id).is_pending) {
+      streams.push_back({stream, &progress, ResolvePosition(*stream, progress, ledger_.now())});
     }
   }
 
   std::vector<StreamChange> changes;
   renegotiator_.ClearOvercommitments(streams, changes);
   for (ReportedStream& reported : streams) {
-    if (state_.streams.GetEntry(reported.stream->id).is_pending) {
+    if (streams_.GetEntry(reported.stream->id).is_pending) {
       // The renegotiator has changed it, or evicted it if it is a cache fill.
     } else if (reported.progress->is_off_plan) {
       ReplanOffPlanStream(reported);
-    } else if (ShouldDrain(state_.topology, reported.stream->reservation.path.relay,
+    } else if (ShouldDrain(ledger_.topology(), reported.stream->reservation.path.relay,
                            *reported.stream)) {
       DrainStream(reported);
     } else if (IsDegraded(*reported.stream)) {
@@ -136,13 +137,12 @@ void BatchReplanner::ReplanOffPlanStream(ReportedStream& reported) {
   const NodeIndex origin = reservation.path.origin;
   pb::ChangeCause cause = pb::CAUSE_OFF_PLAN;
   if (reported.progress->origin.value_or(origin) != origin) {
-    PlacementFailure failure = ChangePath(state_, stream, Priority::kUrgent, origin);
-    if (failure) failure = ChangePath(state_, stream, Priority::kForced, origin);
+    const PlacementFailure failure = LeaveOrigin(placer_, stream, /*has_failed=*/true);
     if (!failure) cause = pb::CAUSE_ORIGIN_FAILOVER;
     // The relay would keep reading from an origin that cannot carry even the floor.
-    if (failure && failure->resource && reservation.send && !state_.topology.IsUp(origin)) {
-      state_.streams.ReplaceReservation(
-          stream, DraftStopped(stream, pb::STREAM_SUSPENDED, reported.position));
+    if (failure && failure->resource && reservation.send && !ledger_.topology().IsUp(origin)) {
+      streams_.ReplaceReservation(stream,
+                                  DraftStopped(stream, pb::STREAM_SUSPENDED, reported.position));
       reported.change = {stream.id, pb::CAUSE_CAPACITY_DROP, pb::CLOCK_STOPPED, "suspend",
                          failure->resource};
       return;
@@ -153,11 +153,11 @@ void BatchReplanner::ReplanOffPlanStream(ReportedStream& reported) {
       !reservation.send || (reported.position.splices == reservation.splices &&
                             reported.position.clock_origin == reservation.clock_origin);
   if (!keeps_schedules)
-    reported.RecordResult(PlanContinuation(state_, stream, reported.position, cause));
+    reported.RecordResult(playback_.PlanContinuation(stream, reported.position, cause));
   if (!reported.change && (keeps_schedules || cause == pb::CAUSE_ORIGIN_FAILOVER)) {
     // The relay stops reporting only when it gets a plan, even an unchanged one.
-    if (cause == pb::CAUSE_OFF_PLAN) state_.streams.ReplaceReservation(stream, reservation);
-    reported.change = MakePathChange(stream, cause);
+    if (cause == pb::CAUSE_OFF_PLAN) streams_.ReplaceReservation(stream, reservation);
+    reported.change = stream.MakePathChange(cause);
   }
 }
 
@@ -168,20 +168,20 @@ void BatchReplanner::DrainStream(ReportedStream& reported) {
   const PlaybackPosition& position = reported.position;
   if (reported.EstimateBufferedTime() < kFailoverGuardTime + 2 * stream.guard_margin &&
       position.offset >=
-          stream.reservation.send->EvaluateOffset(position.clock - kMaxWriteInterval)) {
+          stream.reservation.send->EvaluateOffset(position.clock - kAmpleBufferSilenceTimeout)) {
     return;
   }
-  reported.position = ResolveReconnectPosition(stream, *reported.progress, state_.now());
-  reported.RecordResult(PlanDrain(state_, stream, reported.position));
+  reported.position = ResolveReconnectPosition(stream, *reported.progress, ledger_.now());
+  reported.RecordResult(playback_.PlanDrain(stream, reported.position));
 }
 
 void BatchReplanner::MoveToCachingRelay(ReportedStream& reported) {
   const PlannedStream& stream = *reported.stream;
-  const StreamTableEntry& entry = state_.streams.GetEntry(stream.id);
-  if (!entry.is_pending && ShouldMoveToCachingRelay(state_, entry) &&
+  const StreamTableEntry& entry = streams_.GetEntry(stream.id);
+  const PlacementRules rules{Priority::kUpgrade, FetchChoice::kCacheOnly, {}, entry.path.relay};
+  if (!entry.is_pending && ShouldMoveToCachingRelay(ledger_, streams_.cache(), entry) &&
       reported.CanChangeSchedule() && reported.CanChangeRelay() &&
-      !MoveToOtherRelay(state_, reported, stream.reservation.rendition(),
-                        {Priority::kUpgrade, FetchChoice::kCacheOnly})) {
+      !reported.PlanReconnection(placer_, ledger_.now(), stream.reservation.rendition(), rules)) {
     reported.RecordChange(pb::CAUSE_CACHE_FILL);
   }
 }
@@ -193,13 +193,15 @@ void BatchReplanner::UpgradeStream(ReportedStream& reported) {
   // Lost guard time is rebuilt first, from the spare if need be.
   const bool is_lagging = IsLagging(stream);
   const PlacementFailure failure =
-      PlanRendition(state_, stream, reported.position,
-                    is_lagging ? reported.position.rendition() : stream.renditions.best,
-                    {is_lagging ? Priority::kUrgent : Priority::kUpgrade});
+      placer_.PlanRendition(stream, reported.position,
+                            is_lagging ? reported.position.rendition() : stream.renditions.best,
+                            {is_lagging ? Priority::kUrgent : Priority::kUpgrade});
   const bool may_move =
       failure && failure->reason == RefusalReason::kNoCapacity && reported.CanChangeRelay();
-  if (!failure || (may_move && !MoveToOtherRelay(state_, reported, stream.renditions.best,
-                                                 {Priority::kUpgrade}))) {
+  const PlacementRules move{.priority = Priority::kUpgrade,
+                            .avoided_node = stream.reservation.path.relay};
+  if (!failure || (may_move && !reported.PlanReconnection(placer_, ledger_.now(),
+                                                          stream.renditions.best, move))) {
     reported.RecordChange(pb::CAUSE_UPGRADE);
   } else if (failure->resource) {
     CloseForUpgrade(stream, *failure->resource);

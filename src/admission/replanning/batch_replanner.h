@@ -10,8 +10,12 @@ namespace wavelength {
 // streams that are off plan, moves off draining relays and onto caching ones, and upgrades.
 class BatchReplanner {
  public:
-  // `state` must outlive this object.
-  explicit BatchReplanner(PlannerState& state) : state_(state), renegotiator_(state) {}
+  // The arguments must outlive this object.
+  BatchReplanner(Ledger& ledger, StreamTable& streams, StreamPlacer& placer, Random& random)
+      : ledger_(ledger),
+        streams_(streams),
+        placer_(placer),
+        renegotiator_(ledger, streams, placer, random) {}
 
   std::vector<StreamId> SelectStreams();
   std::vector<StreamChange> ReplanStreams(std::span<const StreamProgress> reports);
@@ -32,7 +36,10 @@ class BatchReplanner {
   void MoveToCachingRelay(ReportedStream& reported);
   void UpgradeStream(ReportedStream& reported);
 
-  PlannerState& state_;
+  Ledger& ledger_;
+  StreamTable& streams_;
+  StreamPlacer& placer_;
+  PlaybackPlanner playback_{ledger_, streams_, placer_};
   Renegotiator renegotiator_;
   StreamScan scan_;
 };

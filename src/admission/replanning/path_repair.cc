@@ -20,175 +20,125 @@ void RefreshOrigins(const TitleRegistry& titles, PlannedStream& stream) {
     stream.title = std::move(newest);
 }
 
-}  // namespace
-
-PlacementFailure ChangePath(PlannerState& state, const PlannedStream& stream, Priority priority,
-                            std::optional<NodeIndex> avoided_origin,
-                            const LedgerResource* avoided_link) {
-  return PlaceStream(state, stream, stream.reservation,
-                     {.priority = priority,
-                      .fetch_choice = FetchChoice::kUnchanged,
-                      .required_relay = stream.reservation.path.relay,
-                      .avoided_node = avoided_origin,
-                      .avoided_link = avoided_link});
+bool IsPausedOnLostRelay(const Topology& topology, const StreamTableEntry& entry) {
+  return !entry.is_playing && !entry.is_cache_fill && !topology.KeepsStreams(entry.path.relay) &&
+         !(entry.stream->cannot_reconnect && topology.AcceptsPlans(entry.path.relay));
 }
 
-StreamChange MakePathChange(const PlannedStream& stream, pb::ChangeCause cause) {
-  const bool is_admitted = stream.reservation.state == pb::STREAM_ADMITTED;
-  return {stream.id, cause, is_admitted ? pb::CLOCK_UNCHANGED : pb::CLOCK_STOPPED};
+}  // namespace
+
+PlacementFailure LeaveOrigin(StreamPlacer& placer, const PlannedStream& stream, bool has_failed) {
+  PlacementRules rules{.priority = Priority::kUrgent,
+                       .avoided_node = stream.reservation.path.origin};
+  const PlacementFailure failure = placer.ChangePath(stream, rules);
+  rules.priority = Priority::kForced;
+  return failure && has_failed ? placer.ChangePath(stream, rules) : failure;
 }
 
 void PathRepair::RepairPaths(std::vector<StreamChange>& changes) {
   attempt_count_ = 0;
-  const uint64_t change_count = state_.topology.availability_change_count();
-  bool is_repair_needed = std::exchange(availability_change_count_, change_count) != change_count;
-  is_repair_needed |= UpdateDamagedVersions();
+  const LedgerTime now = ledger_.now();
+  const ptrdiff_t scan_count = now < fast_scan_until_ ? PTRDIFF_MAX : kSlowScanCountPerPeriod;
+  const uint64_t change_count =
+      topology_.availability_change_count() + (titles_ ? titles_->GetDamageChangeCount() : 0);
+  if (std::exchange(change_count_, change_count) != change_count) {
+    fast_scan_until_ = now + kFastScanTime;
+    if (titles_) damaged_versions_ = titles_->ListDamagedVersions();
+  }
   const auto visit = [&](StreamTableEntry& entry) {
-    if (damaged_versions_.contains(entry.title_version))
-      RefreshOrigins(*state_.titles, *entry.stream);
-    const Repair repair = state_.now() >= entry.next_repair_time ? ChooseRepair(entry) : nullptr;
-    if (repair == nullptr) return true;
-    entry.next_repair_time = state_.now() + kRetryInterval;
-    if (state_.titles) RefreshOrigins(*state_.titles, *entry.stream);
-    const size_t former_attempt_count = attempt_count_;
-    if (const auto cause = (this->*repair)(*entry.stream)) {
-      changes.push_back(MakePathChange(*entry.stream, *cause));
-    }
-    is_repair_needed |=
-        attempt_count_ > former_attempt_count && repair != &PathRepair::MoveToCacheFill;
+    if (now < entry.next_repair_time || !MayNeedRepair(entry)) return true;
+    entry.next_repair_time = now + kRetryInterval;
+    if (titles_) RefreshOrigins(*titles_, *entry.stream);
+    if (const Repair cause = RepairPath(entry))
+      changes.push_back(entry.stream->MakePathChange(*cause));
     return attempt_count_ < kMaxAttemptsPerCall;
   };
-  scan_.VisitEntries(state_.streams, state_.now(), visit,
-                     state_.now() < fast_scan_until_ ? PTRDIFF_MAX : kSlowScanCountPerPeriod);
-  if (is_repair_needed) fast_scan_until_ = state_.now() + kFastScanTime;
+  scan_.VisitEntries(streams_, now, visit, scan_count);
 }
 
-PathRepair::Repair PathRepair::ChooseRepair(const StreamTableEntry& entry) const {
+bool PathRepair::MayNeedRepair(const StreamTableEntry& entry) const {
   const StreamPath& path = entry.path;
-  const bool is_paused = !entry.is_playing && !entry.is_cache_fill;
-  if (is_paused && !IsUsable(path.relay) &&
-      !(entry.stream->cannot_reconnect && state_.topology.AcceptsPlans(path.relay))) {
-    return &PathRepair::MovePausedStream;
-  }
-  if (!state_.topology.AcceptsPlans(path.relay)) return nullptr;
-  if (entry.uses_origin && !IsUsable(path.origin)) return &PathRepair::MoveOrigin;
-  if (entry.uses_origin && damaged_versions_.contains(entry.title_version) &&
-      (IsDamaged(*entry.stream, path.origin) || IsDamaged(*entry.stream, path.backup_origin))) {
-    return &PathRepair::LeaveDamagedReplica;
-  }
-  if (entry.is_cached) return &PathRepair::VerifyCacheFills;
-  if (!entry.is_cache_fill && state_.cache.FindCopy(entry.title_version, path.relay) != nullptr) {
-    return &PathRepair::MoveToCacheFill;
-  }
-  const bool is_protected = (entry.is_cache_fill || IsUsable(path.backup_relay)) &&
-                            (!entry.uses_origin || IsUsable(path.backup_origin));
-  return is_protected ? nullptr : &PathRepair::ReprotectStream;
+  if (IsPausedOnLostRelay(topology_, entry)) return true;
+  if (!topology_.AcceptsPlans(path.relay)) return false;
+  if (damaged_versions_.contains(entry.title_version) || entry.is_cached) return true;
+  if (entry.uses_origin && !(IsUsable(path.origin) && IsUsable(path.backup_origin))) return true;
+  return !entry.is_cache_fill && (!IsUsable(path.backup_relay) ||
+                                  streams_.cache().FindCopy(entry.title_version, path.relay));
 }
 
-std::optional<pb::ChangeCause> PathRepair::MovePausedStream(const PlannedStream& stream) {
-  const NodeIndex relay = stream.reservation.path.relay;
+PathRepair::Repair PathRepair::CountAttempt(const PlacementFailure& failure,
+                                            pb::ChangeCause cause) {
   ++attempt_count_;
-  if (PlaceStream(state_, stream, stream.reservation,
-                  {.priority = Priority::kUrgent, .avoided_node = relay})) {
-    return std::nullopt;
-  }
-  return state_.topology.AcceptsPlans(relay) ? pb::CAUSE_DRAIN : pb::CAUSE_RELAY_FAILOVER;
+  if (cause != pb::CAUSE_CACHE_FILL) fast_scan_until_ = ledger_.now() + kFastScanTime;
+  return failure ? Repair() : cause;
 }
 
-std::optional<pb::ChangeCause> PathRepair::MoveOrigin(const PlannedStream& stream) {
-  const NodeIndex origin = stream.reservation.path.origin;
-  const bool is_draining = state_.topology.AcceptsPlans(origin);
-  ++attempt_count_;
-  if (ChangePath(state_, stream, Priority::kUrgent, origin) &&
-      (is_draining || ChangePath(state_, stream, Priority::kForced, origin))) {
-    return std::nullopt;
-  }
-  return is_draining ? pb::CAUSE_DRAIN : pb::CAUSE_ORIGIN_FAILOVER;
-}
-
-// A damaged replica still serves its intact blocks, so the stream stays if no other path fits.
-std::optional<pb::ChangeCause> PathRepair::LeaveDamagedReplica(const PlannedStream& stream) {
-  const NodeIndex origin = stream.reservation.path.origin;
-  const bool moves_origin = IsDamaged(stream, origin);
-  if (moves_origin && !HasOtherUpNode(state_.topology.FindOrigins(*stream.title), origin))
-    return std::nullopt;
-  ++attempt_count_;
-  if (ChangePath(state_, stream, Priority::kUrgent, std::nullopt)) return std::nullopt;
-  return moves_origin ? pb::CAUSE_ORIGIN_FAILOVER : pb::CAUSE_REPROTECTION;
-}
-
-std::optional<pb::ChangeCause> PathRepair::MoveToCacheFill(const PlannedStream& stream) {
-  const NodeIndex relay = stream.reservation.path.relay;
-  if (state_.cache.FindUsableFill(stream, stream.reservation, relay) != 0) {
-    ++attempt_count_;
-    if (!PlaceStream(state_, stream, stream.reservation,
-                     {Priority::kChange, FetchChoice::kCacheOnly, relay})) {
-      return pb::CAUSE_CACHE_FILL;
-    }
-  }
-  return ReprotectStream(stream);
-}
-
-std::optional<pb::ChangeCause> PathRepair::VerifyCacheFills(const PlannedStream& stream) {
-  const Reservation& reservation = stream.reservation;
-  const StreamPath& path = reservation.path;
-  const auto find_fill = [&](NodeIndex relay) {
-    return state_.cache.FindUsableFill(stream, reservation, relay);
+PathRepair::Repair PathRepair::RepairPath(const StreamTableEntry& entry) {
+  using enum Priority;
+  const PlannedStream& stream = *entry.stream;
+  const auto [relay, origin, backup_relay, backup_origin] = entry.path;
+  const auto place = [&](const PlacementRules& rules, pb::ChangeCause cause) {
+    return CountAttempt(placer_.PlaceStream(stream, stream.reservation, rules), cause);
   };
-  if (find_fill(path.relay) == reservation.cache_fill_id) {
-    if (!IsUsable(path.backup_relay) || find_fill(*path.backup_relay) != 0)
-      return ReprotectStream(stream);
-    ++attempt_count_;
-    if (ChangePath(state_, stream, Priority::kUrgent, std::nullopt)) return std::nullopt;
-    return pb::CAUSE_REPROTECTION;
+  const auto find_fill = [&](NodeIndex node) {
+    return streams_.cache().FindUsableFill(stream, stream.reservation, node);
+  };
+  const auto is_damaged = [&](std::optional<NodeIndex> node) {
+    return entry.uses_origin && node && stream.title->IsMediaDamagedOn(topology_.GetName(*node));
+  };
+  const PlacementRules same_relay{kUrgent, FetchChoice::kUnchanged, relay};
+
+  if (IsPausedOnLostRelay(topology_, entry)) {
+    return place({.priority = kUrgent, .avoided_node = relay},
+                 topology_.AcceptsPlans(relay) ? pb::CAUSE_DRAIN : pb::CAUSE_RELAY_FAILOVER);
+  }
+  if (entry.uses_origin && !IsUsable(origin)) {
+    const bool has_failed = !topology_.AcceptsPlans(origin);
+    return CountAttempt(LeaveOrigin(placer_, stream, has_failed),
+                        has_failed ? pb::CAUSE_ORIGIN_FAILOVER : pb::CAUSE_DRAIN);
+  }
+  // A damaged replica still serves its intact blocks, so the stream stays if no other path fits.
+  if (is_damaged(origin)) {
+    if (!HasOtherUpNode(topology_.FindOrigins(*stream.title), origin)) return std::nullopt;
+    return place(same_relay, pb::CAUSE_ORIGIN_FAILOVER);
   }
   // A relay that has lost the fill reads from the origin, whether or not that is reserved.
-  ++attempt_count_;
-  if (PlaceStream(state_, stream, reservation,
-                  {Priority::kForced, FetchChoice::kSameAsSend, path.relay})) {
-    return std::nullopt;
+  if (entry.is_cached && find_fill(relay) != stream.reservation.cache_fill_id) {
+    return place({kForced, FetchChoice::kSameAsSend, relay}, pb::CAUSE_CACHE_EVICTION);
   }
-  return pb::CAUSE_CACHE_EVICTION;
+  if (is_damaged(backup_origin) ||
+      (entry.is_cached && IsUsable(backup_relay) && find_fill(*backup_relay) == 0)) {
+    return place(same_relay, pb::CAUSE_REPROTECTION);
+  }
+  if (!entry.is_cached && !entry.is_cache_fill && find_fill(relay) != 0 &&
+      place({kChange, FetchChoice::kCacheOnly, relay}, pb::CAUSE_CACHE_FILL)) {
+    return pb::CAUSE_CACHE_FILL;
+  }
+  return ReprotectStream(entry);
 }
 
-std::optional<pb::ChangeCause> PathRepair::ReprotectStream(const PlannedStream& stream) {
-  const Reservation& reservation = stream.reservation;
-  const StreamPath& path = reservation.path;
+PathRepair::Repair PathRepair::ReprotectStream(const StreamTableEntry& entry) {
+  const PlannedStream& stream = *entry.stream;
+  const StreamPath& path = entry.path;
   const auto awaits_backup_relay = [&] {
-    return !reservation.is_cache_fill() && !IsUsable(path.backup_relay) &&
+    return !entry.is_cache_fill && !IsUsable(path.backup_relay) &&
            (path.backup_relay || HasOtherUpNode(stream.region->relays, path.relay));
   };
   const auto awaits_backup_origin = [&] {
-    if (!reservation.uses_origin() || IsUsable(path.backup_origin)) return false;
-    const NodeList origins = state_.topology.FindOrigins(*stream.title);
-    return path.backup_origin || HasOtherUpNode(origins, path.origin);
+    if (!entry.uses_origin || IsUsable(path.backup_origin)) return false;
+    return path.backup_origin || HasOtherUpNode(topology_.FindOrigins(*stream.title), path.origin);
   };
   if (!awaits_backup_relay() && !awaits_backup_origin()) return std::nullopt;
-
-  ++attempt_count_;
-  const auto failure = ChangePath(state_, stream, Priority::kUrgent, std::nullopt);
-  const auto close_node = [&](NodeIndex node) {
-    state_.ledger.CloseToAdmissions({node, ResourceKind::kEgress}, ClosureReason::kReprotection);
-  };
-  if (awaits_backup_relay()) close_node(path.relay);
-  if (awaits_backup_origin()) close_node(path.origin);
-  return failure ? std::nullopt : std::optional(pb::CAUSE_REPROTECTION);
-}
-
-bool PathRepair::UpdateDamagedVersions() {
-  const uint64_t change_count = state_.titles ? state_.titles->GetDamageChangeCount() : 0;
-  if (std::exchange(damage_change_count_, change_count) == change_count) return false;
-  damaged_versions_ = state_.titles->ListDamagedVersions();
-  return true;
-}
-
-bool PathRepair::IsDamaged(const PlannedStream& stream, std::optional<NodeIndex> origin) const {
-  return origin && stream.title->IsMediaDamagedOn(state_.topology.GetName(*origin));
+  const PlacementFailure failure = placer_.ChangePath(stream, {Priority::kUrgent});
+  if (awaits_backup_relay()) ledger_.CloseToAdmissions({path.relay}, ClosureReason::kReprotection);
+  if (awaits_backup_origin())
+    ledger_.CloseToAdmissions({path.origin}, ClosureReason::kReprotection);
+  return CountAttempt(failure, pb::CAUSE_REPROTECTION);
 }
 
 bool PathRepair::HasOtherUpNode(std::span<const NodeIndex> nodes, NodeIndex primary) const {
   return std::ranges::any_of(
-      nodes, [&](NodeIndex node) { return node != primary && state_.topology.IsUp(node); });
+      nodes, [&](NodeIndex node) { return node != primary && topology_.IsUp(node); });
 }
 
 }  // namespace wavelength

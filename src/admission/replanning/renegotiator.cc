@@ -25,15 +25,15 @@ constexpr Duration kMaxRoundDuration = 600ms;
 
 // Returns enough of `streams` to clear `link`, in a random order, so that each batch can remove an
 // equal share.
-std::vector<StreamId> SelectCandidates(PlannerState& state, ResourceId link,
+std::vector<StreamId> SelectCandidates(Ledger& ledger, Random& random, ResourceId link,
                                        std::span<const PlannedStream* const> streams) {
   struct Candidate {
     double efficiency;  // The rate that a downgrade frees for the quality that it removes.
     Rate excess_rate;
     StreamId id;
   };
-  LedgerResource& resource = state.ledger.GetResource(link);
-  const LedgerTime peak_time = state.now() + resource.GetLoad().FindPeakSlot(0s).delay;
+  LedgerResource& resource = ledger.GetResource(link);
+  const LedgerTime peak_time = ledger.now() + resource.GetLoad().FindPeakSlot(0s).delay;
   std::vector<Candidate> candidates;
   for (const PlannedStream* stream : streams) {
     const Rate rate = ComputeExcessRate(stream->reservation, link, peak_time);
@@ -43,13 +43,13 @@ std::vector<StreamId> SelectCandidates(PlannerState& state, ResourceId link,
   std::ranges::stable_sort(candidates, std::greater(), &Candidate::efficiency);
 
   Rate missing_rate(
-      state.ledger.scale().ConvertToAmount(kSelectionFactor * resource.FindOvercommitment()));
+      ledger.scale().ConvertToAmount(kSelectionFactor * resource.FindOvercommitment()));
   std::vector<StreamId> ids;
   for (const Candidate& candidate : candidates) {
     if (missing_rate <= Rate() && ids.size() >= kMaxBatchSize) break;
     missing_rate -= candidate.excess_rate;
     ids.push_back(candidate.id);
-    std::swap(ids.back(), ids[state.random.DrawIndex(ids.size())]);
+    std::swap(ids.back(), ids[random.DrawIndex(ids.size())]);
   }
   return ids;
 }
@@ -57,16 +57,20 @@ std::vector<StreamId> SelectCandidates(PlannerState& state, ResourceId link,
 }  // namespace
 
 void Renegotiator::SelectStreams(std::vector<StreamId>& ids) {
-  const LedgerTime now = state_.now();
-  for (LedgerResource* resource : state_.ledger.links()) {
+  const LedgerTime now = ledger_.now();
+  for (LedgerResource* resource : ledger_.links()) {
     const ResourceId link = resource->id;
     const bool is_down = !link.is_shared_link() &&
-                         state_.topology.GetAvailability(link.node) == NodeAvailability::kDown;
+                         ledger_.topology().GetAvailability(link.node) == NodeAvailability::kDown;
+    ledger_.ExpireRestriction(resource->budget);
+    const LoadUnits limit = resource->budget.limit;
+    const auto first_round = first_rounds_.find(link);
+    if (first_round != first_rounds_.end() && first_round->second.limit != limit)
+      first_rounds_.erase(first_round);
     if (is_down || resource->FindOvercommitment() <= 0) {
       overcommitments_.erase(link);
       continue;
     }
-    const LoadUnits limit = resource->budget.limit;
     Overcommitment& overcommitment =
         overcommitments_.try_emplace(link, Overcommitment{now}).first->second;
     if (limit < std::exchange(overcommitment.limit, limit)) overcommitment.drop_time = now;
@@ -80,36 +84,40 @@ void Renegotiator::SelectStreams(std::vector<StreamId>& ids) {
 
 Renegotiator::Round Renegotiator::StartRound(ResourceId link,
                                              const Overcommitment& overcommitment) {
-  LedgerResource& resource = state_.ledger.GetResource(link);
+  LedgerResource& resource = ledger_.GetResource(link);
   const LoadUnits limit = resource.budget.limit;
   const LoadUnits peak_load = resource.FindPeakLoad();
-  Round round{.start_time = state_.now()};
+  Round round{.start_time = ledger_.now()};
   const bool is_deep_drop =
-      (1 - state_.config.max_capacity_drop) * peak_load > kDeepDropFactor * limit;
+      (1 - ledger_.config().max_capacity_drop) * peak_load > kDeepDropFactor * limit;
   const bool is_final = is_deep_drop || resource.GetLoad().reserved().floor() > limit ||
-                        state_.now() > overcommitment.start_time + kMaxOvercommitmentDuration;
+                        ledger_.now() > overcommitment.start_time + kMaxOvercommitmentDuration;
   round.facts = is_deep_drop ? situation::kDeepDrop : situation::kDrop;
   if (is_final) round.facts |= situation::kFinalRound;
+  const FirstRound& first_round =
+      first_rounds_.try_emplace(link, FirstRound{limit, ledger_.now()}).first->second;
+  if (ledger_.now() > first_round.time + kMaxOvercommitmentDuration)
+    round.facts |= situation::kOverdue;
 
   std::vector<const PlannedStream*> candidates;
   Rate video_rate;
-  for (const StreamTableEntry& entry : state_.streams.entries()) {
+  for (const StreamTableEntry& entry : streams_.entries()) {
     if (!entry.UsesLink(resource) || !entry.is_playing) continue;
     video_rate += entry.stream->GetMeanRate();
     // Another change of a stream that was planned for this limit would gain little.
-    if (!entry.is_pending && state_.topology.AcceptsPlans(entry.path.relay) &&
+    if (!entry.is_pending && ledger_.topology().AcceptsPlans(entry.path.relay) &&
         (is_final || entry.stream->reservation.planned_at < overcommitment.drop_time)) {
       candidates.push_back(entry.stream.get());
     }
   }
-  round.video_fraction = video_rate / Rate(state_.ledger.scale().ConvertToAmount(peak_load));
-  round.remaining_ids = SelectCandidates(state_, link, candidates);
+  round.video_fraction = video_rate / Rate(ledger_.scale().ConvertToAmount(peak_load));
+  round.remaining_ids = SelectCandidates(ledger_, random_, link, candidates);
   return round;
 }
 
 void Renegotiator::TakeBatch(Round& round, std::vector<StreamId>& ids) const {
   const size_t count = round.remaining_ids.size();
-  const bool is_late = state_.now() >= round.start_time + kMaxRoundDuration;
+  const bool is_late = ledger_.now() >= round.start_time + kMaxRoundDuration;
   const size_t batch_count = (count + kMaxBatchSize - 1) / kMaxBatchSize;
   round.batch_size = is_late || count == 0 ? count : count / batch_count;
   const std::span batch = std::span(round.remaining_ids).last(round.batch_size);
@@ -120,22 +128,19 @@ void Renegotiator::TakeBatch(Round& round, std::vector<StreamId>& ids) const {
 void Renegotiator::ClearOvercommitments(std::span<ReportedStream> streams,
                                         std::vector<StreamChange>& other_changes) {
   for (auto& [link, overcommitment] : overcommitments_) {
-    LedgerResource& resource = state_.ledger.GetResource(link);
+    LedgerResource& resource = ledger_.GetResource(link);
     if (resource.FindOvercommitment() <= 0) continue;
-    state_.ledger.StartHoldDown(link);
+    ledger_.StartHoldDown(link);
     Round& round = overcommitment.round;
-    SheddingTarget target(resource, round.GetLaterFraction(), state_.now());
-    round.facts = LoadShedder(state_, target, round.video_fraction, streams, other_changes)
-                      .ShedLoad(round.facts);
+    const auto later_count = static_cast<double>(round.remaining_ids.size());
+    const double count = std::max(later_count + static_cast<double>(round.batch_size), 1.0);
+    SheddingTarget target(resource, later_count / count, ledger_.now());
+    round.facts = ShedLoad(ledger_, streams_, placer_, target, round.facts, round.video_fraction,
+                           streams, other_changes);
   }
   for (const ReportedStream& reported : streams) {
-    if (reported.change) state_.streams.RecordSheddingChange(reported.stream->id);
+    if (reported.change) streams_.RecordSheddingChange(reported.stream->id);
   }
-}
-
-double Renegotiator::Round::GetLaterFraction() const {
-  const auto later_count = static_cast<double>(remaining_ids.size());
-  return later_count / std::max(later_count + static_cast<double>(batch_size), 1.0);
 }
 
 }  // namespace wavelength

@@ -6,12 +6,13 @@
 
 namespace wavelength {
 
-// Clears the overcommitment of links with a LoadShedder. A large link takes several
+// Clears the overcommitment of links with ShedLoad. A large link takes several
 // batches in a row, so that other calls are served between them.
 class Renegotiator {
  public:
-  // `state` must outlive this object.
-  explicit Renegotiator(PlannerState& state) : state_(state) {}
+  // The arguments must outlive this object.
+  Renegotiator(Ledger& ledger, StreamTable& streams, StreamPlacer& placer, Random& random)
+      : ledger_(ledger), streams_(streams), placer_(placer), random_(random) {}
 
   // Appends the next batch of streams of each overcommitted link.
   void SelectStreams(std::vector<StreamId>& ids);
@@ -23,15 +24,18 @@ class Renegotiator {
  private:
   // One attempt to clear a link.
   struct Round {
-    // The share of the overcommitment that the batches after the present one remove.
-    double GetLaterFraction() const;
-
     LedgerTime start_time = LedgerTime::min();
     std::vector<StreamId> remaining_ids;  // Of the later batches.
     size_t batch_size = 0;                // Of the present batch.
-    double video_fraction = 0;            // See LoadShedder.
+    double video_fraction = 0;            // See ShedLoad.
     Situation facts = 0;
   };
+  // It outlasts an Overcommitment, which ends with changes that can still be aborted.
+  struct FirstRound {
+    LoadUnits limit = 0;
+    LedgerTime time{};
+  };
+
   struct Overcommitment {
     LedgerTime start_time{};
     LoadUnits limit = 0;
@@ -42,8 +46,12 @@ class Renegotiator {
   Round StartRound(ResourceId link, const Overcommitment& overcommitment);
   void TakeBatch(Round& round, std::vector<StreamId>& ids) const;
 
-  PlannerState& state_;
+  Ledger& ledger_;
+  StreamTable& streams_;
+  StreamPlacer& placer_;
+  Random& random_;
   std::map<ResourceId, Overcommitment> overcommitments_;
+  std::map<ResourceId, FirstRound> first_rounds_;  // For each link's present limit.
 };
 
 }  // namespace wavelength

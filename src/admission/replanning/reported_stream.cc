@@ -8,18 +8,6 @@ constexpr Duration kMinBufferedTimeForMove = 3500ms;
 // To plan and log a change that precedes the rest of its batch.
 constexpr Duration kUsualLogDelay = 50ms;
 
-// Plans for a viewer that reconnects with the state in `progress`.
-PlacementFailure PlanReconnection(PlannerState& state, ReportedStream& reported,
-                                  const StreamProgress& progress, uint32_t rendition,
-                                  const PlacementRules& rules, const SendOptions& options = {}) {
-  PlaybackPosition position = ResolveReconnectPosition(*reported.stream, progress, state.now());
-  position.min_switch_offset = reported.position.min_switch_offset;
-  const PlacementFailure failure =
-      PlanRendition(state, *reported.stream, position, rendition, rules, options);
-  if (!failure) reported.position = std::move(position);
-  return failure;
-}
-
 }  // namespace
 
 bool IsLastHop(const Reservation& reservation, ResourceId link) {
@@ -41,8 +29,8 @@ bool ReportedStream::CanChangeRelay() const {
 
 bool ReportedStream::CanExtendStartup() const {
   const StreamSplice& start = position.splices.front();
-  const Duration disconnection_delay =
-      progress->GetNetworkDelay() + kUsualLogDelay + kSlowestAccessPath.round_trip / 2;
+  const Duration disconnection_delay = progress->GetNetworkDelay() + kUsualLogDelay +
+                                       kSlowestAccessPath.GetReplyTimeout(/*loss_count=*/1);
   return (CanChangeSchedule() || IsStarting()) && !stream->is_stock_player &&
          start.stream_offset == 0_B &&
          position.clock + disconnection_delay < GetSpliceKeyframe(stream->ladder, start).time;
@@ -53,18 +41,17 @@ void ReportedStream::RecordChange(pb::ChangeCause cause) {
             stream->reservation.send ? position.GetClockMode() : pb::CLOCK_STOPPED};
 }
 
-PlacementFailure MoveToOtherRelay(PlannerState& state, ReportedStream& reported, uint32_t rendition,
-                                  PlacementRules rules) {
-  rules.avoided_node = reported.stream->reservation.path.relay;
-  return PlanReconnection(state, reported, *reported.progress, rendition, rules);
-}
-
-PlacementFailure ExtendStartup(PlannerState& state, ReportedStream& reported,
-                               const PlacementRules& rules, const SendOptions& schedule) {
-  StreamProgress progress = *reported.progress;
-  progress.is_clock_running = false;
-  return PlanReconnection(state, reported, progress, reported.stream->renditions.lowest, rules,
-                          schedule);
+PlacementFailure ReportedStream::PlanReconnection(StreamPlacer& placer, LedgerTime now,
+                                                  uint32_t rendition, const PlacementRules& rules,
+                                                  const SendOptions& options,
+                                                  bool is_clock_running) {
+  StreamProgress last_progress = *progress;
+  last_progress.is_clock_running &= is_clock_running;
+  PlaybackPosition next = ResolveReconnectPosition(*stream, last_progress, now);
+  next.min_switch_offset = position.min_switch_offset;
+  const PlacementFailure failure = placer.PlanRendition(*stream, next, rendition, rules, options);
+  if (!failure) position = std::move(next);
+  return failure;
 }
 
 }  // namespace wavelength

@@ -34,15 +34,11 @@ struct ReportedStream {
   void RecordResult(const PlanResult& result) {
     if (const auto* planned = std::get_if<StreamChange>(&result)) change = *planned;
   }
+  // Plans `rendition` for a new connection of the viewer, and updates `position`. Unless
+  // `is_clock_running`, the viewer buffers again before it plays.
+  PlacementFailure PlanReconnection(StreamPlacer& placer, LedgerTime now, uint32_t rendition,
+                                    const PlacementRules& rules, const SendOptions& options = {},
+                                    bool is_clock_running = true);
 };
-
-// Continues the stream in `rendition` on another relay, and updates reported.position.
-PlacementFailure MoveToOtherRelay(PlannerState& state, ReportedStream& reported, uint32_t rendition,
-                                  PlacementRules rules);
-
-// Plans the rest of the startup in the lowest rendition for a new connection. Updates
-// reported.position.
-PlacementFailure ExtendStartup(PlannerState& state, ReportedStream& reported,
-                               const PlacementRules& rules, const SendOptions& schedule);
 
 }  // namespace wavelength

@@ -1,47 +1,44 @@
 #include "capacity/paths/backbone_estimator.h"
 
+#include <spdlog/spdlog.h>
+
+#include "capacity/backlog_detector.h"
 #include "capacity/paths/padding_plan.h"
+#include "capacity/paths/path_probe.h"
 
 namespace wavelength {
 namespace {
 
-// From the end of one probe to the start of the next.
-constexpr Duration kLoadedProbeInterval = 200ms;
+// From the end of one probe to the start of the next. With a short probe and two long ones, the
+// first fits the second in which a drop must be detected.
+constexpr Duration kLoadedProbeInterval = 140ms;
 constexpr Duration kIdleProbeInterval = 600ms;
+constexpr Duration kLongProofInterval = 2s;
 constexpr size_t kInitialProbeCount = 2;  // One without padding, and one with it.
 // Keeps a suspected link saturated throughout the long probe that measures it.
-constexpr double kSuspectOfferedRatio = 1.3;
+// A short probe can find far less than the link carries.
+constexpr double kMinSuspectOfferedRatio = 1.3;
+constexpr double kMaxSuspectOfferedRatio = 2;
 
-constexpr double kMinLateFraction = 0.75;  // Of the measurement window.
-constexpr double kMaxOnTimeFraction = 0.4;
-// Padding must not fill a node's link, whose queue would hide a shared link's and delay the media.
-struct NodeLoadFractions {
-  double max_padded;    // Padding fills the link up to this fraction of its limit.
-  double min_roomless;  // Above this, the link takes little more padding.
-};
-constexpr NodeLoadFractions kOriginFractions{0.87, 0.8};
-// Padding between relays, which no origin counts, and uneven bursts can fill the rest of their
-// links.
-constexpr NodeLoadFractions kRegionFractions{0.78, 0.7};
-// From this load of the relays' links on, a probe can congest them itself. Only a loss of media, or
-// a rate that several probes repeat, then shows a shared bottleneck.
+// Only the demand makes padding fill more of a node's link, whose queue would hide a shared link's
+// and delay the media. Padding between relays, which no origin counts, can fill the rest of theirs.
+constexpr double kMaxPaddedEgressFraction = 0.87;
+constexpr double kMaxPaddedIngressFraction = 0.78;
+constexpr double kMinFullEgressFraction = 0.8;
+// From this load of the relays' links on, a probe can congest them itself. Only a standing queue, a
+// loss of media, or a rate that several probes repeat, then shows a shared bottleneck.
 constexpr double kMinAmbiguousIngressFraction = 0.4;
-constexpr double kMaxMediaLossFraction = 0.8;          // Of the media before the probe.
+// From here on, padding between relays can fill the rest of their links for a whole probe.
+constexpr double kMinPossiblyFullIngressFraction = 0.7;
+constexpr double kMinFullIngressFraction = 0.85;  // From here on, their links explain any queue.
+constexpr double kMaxMediaLossFraction = 0.8;     // Of the media before the probe.
 constexpr double kMaxAmbiguousCarriedFraction = 0.87;  // Of the offered rate.
 constexpr double kMaxRepeatedRateChange = 0.04;
 constexpr int kAmbiguousProbeCount = 3;
-// Of the offered rate. In a short probe, no padding replaces the media that does not come.
-constexpr double kMaxLongShortfallFraction = 0.93;
-constexpr double kMaxShortShortfallFraction = 0.75;
-constexpr double kMaxRateChange = 0.2;
+// A rate this far below the previous probe's may have dropped within the window.
+constexpr double kMaxDecreaseAfterShortProbe = 0.2;
+constexpr double kMaxDecreaseAfterLongProbe = 0.1;
 constexpr double kMinImmediateDrop = 0.15;  // A smaller drop is measured twice.
-
-PathState ClassifyPath(const pb::RegionDelivery& delivery) {
-  if (!delivery.has_backlog_fraction()) return PathState::kIgnored;
-  if (delivery.backlog_fraction() >= kMinLateFraction) return PathState::kLate;
-  return delivery.backlog_fraction() <= kMaxOnTimeFraction ? PathState::kOnTime
-                                                           : PathState::kUncertain;
-}
 
 Rate SumNodeLimits(const NodeLimits& limits, const PathSet& paths) {
   Rate egress;
@@ -51,13 +48,23 @@ Rate SumNodeLimits(const NodeLimits& limits, const PathSet& paths) {
   return std::min(egress, ingress);
 }
 
-}  // namespace
-
-bool BackboneEstimator::Evidence::HasShortfall(const PathSet& paths) const {
-  return carried.SumValues(paths) <
-         offered.SumValues(paths).ScaleBy(is_long ? kMaxLongShortfallFraction
-                                                  : kMaxShortShortfallFraction);
+bool IsKnownLinkQueued(const Bottleneck& bottleneck, const ProbeEvidence& evidence) {
+  return bottleneck.resource_index && evidence.HasStandingQueue(bottleneck.paths);
 }
+
+bool IsMeasurement(const PathSet& paths, const ProbeEvidence& evidence) {
+  return evidence.is_long && evidence.HasShortfall(paths);
+}
+
+// Whether the probe itself may have caused the backlog, in the relays' links.
+bool MayBeCongestedRelays(const Bottleneck& bottleneck, const ProbeEvidence& evidence, Rate carried,
+                          Rate former_media) {
+  return evidence.ComputeIngressLoad(bottleneck.paths) >= kMinAmbiguousIngressFraction &&
+         !IsKnownLinkQueued(bottleneck, evidence) &&
+         carried >= former_media.ScaleBy(kMaxMediaLossFraction);
+}
+
+}  // namespace
 
 BackboneEstimator::BackboneEstimator(const NetworkLayout& layout)
     : layout_(layout), media_(layout.origins.size(), layout.regions.size()) {}
@@ -67,6 +74,15 @@ SharedLinkEstimator& BackboneEstimator::AddLink(const PathSet& paths,
   link_paths_.push_back(paths);
   return links_.emplace_back(configured_rate.value_or(layout_.ComputeMaxRate(paths)),
                              configured_rate.has_value(), layout_.byte_scale);
+}
+
+Rate BackboneEstimator::SumRegionDemands(const PathSet& paths) const {
+  Rate demand;
+  for (const size_t region : paths.destinations) {
+    const auto downlink = std::ranges::find(link_paths_, media_.SelectDestination(region));
+    if (downlink != link_paths_.end()) demand += links_[downlink - link_paths_.begin()].demand();
+  }
+  return demand;
 }
 
 Instant BackboneEstimator::GetNextProbeTime() const {
@@ -91,10 +107,41 @@ Instant BackboneEstimator::GetRemeasurementTime() const {
   return time;
 }
 
+void BackboneEstimator::AddNodeGoals(const NodeLimits& limits, Instant now,
+                                     std::vector<PaddingGoal>& goals) const {
+  const auto add_goals = [&](const std::vector<Rate>& node_limits, double default_fraction,
+                             std::vector<size_t> PathSet::* members) {
+    std::vector<double> fractions(node_limits.size(), default_fraction);
+    for (size_t link = 0; link < links_.size(); ++link) {
+      Rate sum = 1_kbps;
+      for (const size_t node : link_paths_[link].*members) sum += node_limits[node];
+      const double fraction = std::min(links_[link].ComputeRequiredOffer(now) / sum, 1.0);
+      for (const size_t node : link_paths_[link].*members) {
+        fractions[node] = std::max(fractions[node], fraction);
+      }
+    }
+    for (size_t node = 0; node < node_limits.size(); ++node) {
+      PathSet paths = media_.all_paths();
+      paths.*members = {node};
+      goals.push_back({std::move(paths), Rate(), node_limits[node].ScaleBy(fractions[node])});
+    }
+  };
+  add_goals(limits.origins, kMaxPaddedEgressFraction, &PathSet::origins);
+  add_goals(limits.regions, kMaxPaddedIngressFraction, &PathSet::destinations);
+  for (const size_t origin : limits.unreachable_origins) {
+    goals.push_back({.paths = media_.SelectOrigin(origin), .max_rate = Rate()});
+  }
+}
+
 std::vector<pb::PathProbeOrder> BackboneEstimator::PlanProbe(const NodeLimits& limits,
                                                              Instant now) {
+  order_time_ = now;
   // Overlapping links are remeasured together, or each limit would keep the other from rising.
   const bool is_remeasurement = suspects_.empty() && now >= GetRemeasurementTime();
+  is_long_proof_ =
+      suspects_.empty() && now >= next_long_proof_time_ &&
+      std::ranges::any_of(links_, [&](const auto& link) { return link.NeedsLongProof(now); });
+  if (is_long_proof_) next_long_proof_time_ = now + kLongProofInterval;
   std::vector<PaddingGoal> goals;
   goals.reserve(links_.size() + suspects_.size() + limits.origins.size() + limits.regions.size());
   for (size_t index = 0; index < links_.size(); ++index) {
@@ -109,17 +156,9 @@ std::vector<pb::PathProbeOrder> BackboneEstimator::PlanProbe(const NodeLimits& l
     for (PaddingGoal& goal : goals) goal.target_rate = Rate();
   }
   for (const Suspect& suspect : suspects_) {
-    const Rate rate = suspect.carried.ScaleBy(kSuspectOfferedRatio);
-    goals.insert(goals.begin(), {suspect.paths, rate, rate});
+    goals.insert(goals.begin(), {suspect.paths, suspect.next_offered, suspect.next_offered});
   }
-  for (const size_t index : media_.all_paths().origins) {
-    goals.push_back({media_.SelectOrigin(index), Rate(),
-                     limits.origins[index].ScaleBy(kOriginFractions.max_padded)});
-  }
-  for (const size_t index : media_.all_paths().destinations) {
-    goals.push_back({media_.SelectDestination(index), Rate(),
-                     limits.regions[index].ScaleBy(kRegionFractions.max_padded)});
-  }
+  AddNodeGoals(limits, now, goals);
   // The first probe only finds the media rates, which the padding complements.
   if (finished_probe_count_ == 0) goals.clear();
   const PathGrid<Rate> padding = PlanPadding(media_, goals);
@@ -130,13 +169,12 @@ std::vector<pb::PathProbeOrder> BackboneEstimator::PlanProbe(const NodeLimits& l
     if (now >= links_[index].GetRemeasurementTime())
       measured_paths.FillPaths(link_paths_[index], 1);
   }
-  // A new leader has no earlier probes that cover a window with little media.
+  // Requests must not wait for another probe because of a window with little media.
   for (size_t index = 0; index < links_.size() && suspects_.empty(); ++index) {
-    if (links_[index].estimate().measured < links_[index].GetRestoredRate(now))
-      measured_paths.FillPaths(link_paths_[index], 1);
+    if (links_[index].DelaysRequests(now)) measured_paths.FillPaths(link_paths_[index], 1);
   }
   pb::PathProbeOrder common_order;
-  common_order.set_is_long(!suspects_.empty() || is_remeasurement);
+  common_order.set_is_long(!suspects_.empty() || is_remeasurement || is_long_proof_);
   common_order.set_round_trip_us(round_trip_.count());
   std::vector<pb::PathProbeOrder> orders(layout_.origins.size(), common_order);
   padding.all_paths().VisitPaths([&](PathIndex path) {
@@ -149,17 +187,11 @@ std::vector<pb::PathProbeOrder> BackboneEstimator::PlanProbe(const NodeLimits& l
   return orders;
 }
 
-BackboneEstimator::Evidence BackboneEstimator::CollectEvidence(const PathProbeReports& reports,
-                                                               const NodeLimits& limits) {
+ProbeEvidence BackboneEstimator::CollectEvidence(const PathProbeReports& reports,
+                                                 const NodeLimits& limits, Instant now,
+                                                 Duration max_report_age) {
   const size_t origin_count = layout_.origins.size();
-  const size_t region_count = layout_.regions.size();
-  Evidence evidence{.carried = {origin_count, region_count},
-                    .offered = {origin_count, region_count},
-                    .former_media = media_,
-                    .states = {origin_count, region_count, PathState::kIgnored},
-                    .full_resource_counts = {origin_count, region_count},
-                    .roomless_node_counts = {origin_count, region_count},
-                    .unreported_media = {origin_count, region_count}};
+  ProbeEvidence evidence(media_, origin_count, limits.regions);
   const auto add_full_resource = [&](const PathSet& paths) {
     paths.VisitPaths([&](PathIndex path) { ++evidence.full_resource_counts[path]; });
   };
@@ -167,8 +199,8 @@ BackboneEstimator::Evidence BackboneEstimator::CollectEvidence(const PathProbeRe
   for (size_t origin = 0; origin < origin_count; ++origin) {
     const PathSet paths = media_.SelectOrigin(origin);
     if (limits.origins[origin] == Rate() || reports[origin]) media_.FillPaths(paths, Rate());
-    if (!reports[origin] || reports[origin]->is_egress_full()) add_full_resource(paths);
     if (!reports[origin]) {
+      add_full_resource(paths);
       paths.VisitPaths([&](PathIndex path) { evidence.unreported_media[path] = media_[path]; });
       continue;
     }
@@ -178,125 +210,208 @@ BackboneEstimator::Evidence BackboneEstimator::CollectEvidence(const PathProbeRe
       const std::optional<size_t> region = layout_.FindRegion(delivery.region());
       if (!region) continue;
       media_[{origin, *region}] = Rate(delivery.media_bps());
-      evidence.carried[{origin, *region}] = Rate(delivery.carried_bps());
-      evidence.offered[{origin, *region}] = Rate(delivery.offered_bps());
-      evidence.states[{origin, *region}] = ClassifyPath(delivery);
+      evidence.AddDelivery({origin, *region}, delivery);
     }
-  }
-  const auto check_room = [&](const PathSet& paths, Rate limit, NodeLoadFractions fractions) {
-    if (evidence.carried.SumValues(paths) < limit.ScaleBy(fractions.min_roomless)) return;
-    evidence.roomless_node_counts.FillPaths(paths, 1);
-  };
-  for (size_t origin = 0; origin < origin_count; ++origin) {
-    check_room(media_.SelectOrigin(origin), limits.origins[origin], kOriginFractions);
-  }
-  for (size_t region = 0; region < region_count; ++region) {
-    check_room(media_.SelectDestination(region), limits.regions[region], kRegionFractions);
+    if (!reports[origin]->is_egress_full()) continue;
+    const PathSet explained_paths = evidence.SelectLeastDelayedPaths(origin);
+    evidence.full_egress_counts.FillPaths(explained_paths, 1);
+    // An origin that its own probe has filled can be behind a shared bottleneck too.
+    if (evidence.carried.SumValues(paths) >=
+        limits.origins[origin].ScaleBy(kMinFullEgressFraction)) {
+      add_full_resource(explained_paths);
+    }
   }
   for (size_t index = 0; index < links_.size(); ++index) {
     const PathSet& paths = link_paths_[index];
     if (links_[index].IsFull(evidence.carried.SumValues(paths))) add_full_resource(paths);
   }
+  evidence.start_time =
+      std::min(std::exchange(order_time_, std::nullopt).value_or(now),
+               now - max_report_age - round_trip_ - GetPathProbeDuration(evidence.is_long));
   return evidence;
 }
 
-LinkObservation BackboneEstimator::ObserveLink(size_t index, const Evidence& evidence) const {
+LinkObservation BackboneEstimator::ObserveLink(size_t index, const ProbeEvidence& evidence) const {
   const PathSet& paths = link_paths_[index];
-  LinkObservation observation{.carried = evidence.carried.SumValues(paths),
-                              .is_long = evidence.is_long};
+  LinkObservation observation{
+      .carried = evidence.carried.SumValues(paths),
+      .proven = evidence.proven.SumValues(paths),
+      .is_long = evidence.is_long,
+      .start_time = evidence.start_time,
+      .is_within_full_link = evidence.ComputeIngressLoad(paths) >= kMinFullIngressFraction,
+      .unreported_media = evidence.unreported_media.SumValues(paths)};
   const int own_count = links_[index].IsFull(observation.carried) ? 1 : 0;
+  bool has_outer_queue = false;
+  for (size_t other = 0; other < links_.size(); ++other) {
+    const PathSet& outer = link_paths_[other];
+    if (outer.size() <= paths.size() || !std::ranges::includes(outer.origins, paths.origins) ||
+        !std::ranges::includes(outer.destinations, paths.destinations)) {
+      continue;
+    }
+    observation.is_within_full_link |= links_[other].IsFull(evidence.carried.SumValues(outer));
+    has_outer_queue |= evidence.SharesQueue(paths, outer);
+  }
+  // What the link carried is then only its share of the wider bottleneck.
+  if (has_outer_queue) return observation;
   bool has_open_path = false;
-  bool has_room = false;
   paths.VisitPaths([&](PathIndex path) {
-    const bool is_open = evidence.full_resource_counts[path] == own_count;
-    has_open_path |= is_open;
-    has_room |= is_open && evidence.roomless_node_counts[path] == 0;
+    has_open_path |=
+        evidence.full_resource_counts[path] == own_count && evidence.full_egress_counts[path] == 0;
   });
-  if (has_open_path && ArePathsLate(evidence.states, paths) &&
-      (evidence.HasShortfall(paths) || (has_room && !evidence.is_long))) {
-    observation.kind = LinkObservation::Kind::kBacklogged;
-  } else if (!has_room) {
-    observation.kind = LinkObservation::Kind::kLimitedElsewhere;
+  if (has_open_path && evidence.HasShortfall(paths)) {
+    observation.has_standing_queue = evidence.HasStandingQueue(paths);
+    observation.is_backlogged = ArePathsLate(evidence.states, paths);
   }
   return observation;
 }
 
-void BackboneEstimator::HandleReports(const PathProbeReports& reports, const NodeLimits& limits,
-                                      Instant now) {
-  Evidence evidence = CollectEvidence(reports, limits);
-  last_probe_end_ = now;
-  ++finished_probe_count_;
+void BackboneEstimator::ApplyNodeLimits(const NodeLimits& limits, Instant now) {
   for (size_t index = 0; index < links_.size(); ++index) {
-    const LinkObservation observation = ObserveLink(index, evidence);
-    links_[index].HandleNodeLimits(SumNodeLimits(limits, link_paths_[index]), now);
-    links_[index].HandleObservation(observation, now);
-  }
-  evidence.states.all_paths().VisitPaths([&](PathIndex path) {
-    if (evidence.full_resource_counts[path] > 0) evidence.states[path] = PathState::kIgnored;
-  });
-  const std::vector<Suspect> former_suspects = std::exchange(suspects_, {});
-  for (const Bottleneck& bottleneck : FindBottlenecks(evidence.states, link_paths_)) {
-    HandleBottleneck(bottleneck, evidence, limits, former_suspects, now);
+    links_[index].HandleNodeLimits(SumNodeLimits(limits, link_paths_[index]),
+                                   limits.unreachable_since, now);
   }
 }
 
-void BackboneEstimator::HandleBottleneck(const Bottleneck& bottleneck, const Evidence& evidence,
-                                         const NodeLimits& limits,
-                                         std::span<const Suspect> former_suspects, Instant now) {
+void BackboneEstimator::HandleInterruptedProbe(const PathProbeReports& reports,
+                                               const NodeLimits& limits, Instant now,
+                                               Duration max_report_age) {
+  const ProbeEvidence evidence = CollectEvidence(reports, limits, now, max_report_age);
+  ApplyNodeLimits(limits, now);
+  for (size_t index = 0; index < links_.size(); ++index) {
+    links_[index].AddMeasurement(ObserveLink(index, evidence), now);
+  }
+  // The failovers need a probe of all links, which also finds any real backlog again.
+  suspects_.clear();
+}
+
+void BackboneEstimator::HandleReports(const PathProbeReports& reports, const NodeLimits& limits,
+                                      Instant now, Duration max_report_age) {
+  ProbeEvidence evidence = CollectEvidence(reports, limits, now, max_report_age);
+  // A long probe can miss a drop in its second half, so no interval follows it.
+  if (!std::exchange(is_long_proof_, false) && suspects_.empty()) last_probe_end_ = now;
+  ++finished_probe_count_;
+  queued_origin_ = evidence.FindQueuedOrigin();
+  ApplyNodeLimits(limits, now);
+  for (size_t index = 0; index < links_.size(); ++index) {
+    links_[index].HandleObservation(ObserveLink(index, evidence), now);
+  }
+  IgnoreExplainedPaths(evidence);
+  const std::vector<Suspect> former_suspects = std::exchange(suspects_, {});
+  for (const Bottleneck& bottleneck :
+       FindBottlenecks(evidence.states, link_paths_, &evidence.queueing_delays)) {
+    const PathSet& paths = bottleneck.paths;
+    const auto entry = std::ranges::find(former_suspects, paths, &Suspect::paths);
+    const Suspect former =
+        entry != former_suspects.end()
+            ? *entry
+            : Suspect{.paths = paths, .media = evidence.former_media.SumValues(paths)};
+    if (IsSuspect(bottleneck, evidence, former.is_new())) {
+      HandleBottleneck(bottleneck, evidence, former, now);
+    }
+  }
+}
+
+void BackboneEstimator::IgnoreExplainedPaths(ProbeEvidence& evidence) const {
+  PathGrid<int> counts = evidence.full_resource_counts;
+  // A link's own queue delays all of its paths. Otherwise a standing queue is that of another link.
+  for (size_t index = 0; index < links_.size(); ++index) {
+    const PathSet& paths = link_paths_[index];
+    if (!links_[index].IsFull(evidence.carried.SumValues(paths)) ||
+        ArePathsLate(evidence.states, paths)) {
+      continue;
+    }
+    paths.VisitPaths([&](PathIndex path) {
+      counts[path] -= evidence.states[path] != PathState::kLate ||
+                      evidence.queue_states[path] == PathState::kLate;
+    });
+  }
+  for (size_t region = 0; region < layout_.regions.size(); ++region) {
+    const PathSet paths = counts.SelectDestination(region);
+    if (evidence.ComputeIngressLoad(paths) >= kMinFullIngressFraction) counts.FillPaths(paths, 1);
+  }
+  counts.all_paths().VisitPaths([&](PathIndex path) {
+    if (counts[path] > 0) evidence.states[path] = PathState::kIgnored;
+  });
+}
+
+bool BackboneEstimator::IsSuspect(const Bottleneck& bottleneck, const ProbeEvidence& evidence,
+                                  bool is_new) const {
+  const PathSet& paths = bottleneck.paths;
+  const bool is_queued = IsKnownLinkQueued(bottleneck, evidence);
+  // The origins' own probes are too short to keep a queue for a whole long probe.
+  if (evidence.IsDelayedByOrigins(paths) && (is_new || !is_queued || paths.origins.size() == 1)) {
+    return false;
+  }
+  // A path that delivers nothing has an outage, which is a matter of failover.
+  if (evidence.carried.SumValues(paths) == Rate()) return false;
+  // A long probe that was meant for other paths may have offered these no more than they carry.
+  if (evidence.is_long && !evidence.HasShortfall(paths) && !(is_new && is_queued)) return false;
+  const bool covers_reservations =
+      bottleneck.resource_index &&
+      links_[*bottleneck.resource_index].CoversReservations(evidence.proven.SumValues(paths));
+  if (evidence.ComputeIngressLoad(paths) >=
+      (covers_reservations ? kMinPossiblyFullIngressFraction : kMinFullIngressFraction)) {
+    return false;
+  }
+  return bottleneck.resource_index || inferred_link_count_ < kMaxInferredLinkCount;
+}
+
+BackboneEstimator::Suspect BackboneEstimator::AdvanceSuspect(const Suspect& former,
+                                                             const ProbeEvidence& evidence) {
+  const PathSet& paths = former.paths;
+  Suspect suspect = former;
+  // An origin that does not report may still send.
+  suspect.carried = evidence.carried.SumValues(paths) + evidence.unreported_media.SumValues(paths);
+  suspect.next_offered = std::clamp(evidence.offered.SumValues(paths),
+                                    suspect.carried.ScaleBy(kMinSuspectOfferedRatio),
+                                    suspect.carried.ScaleBy(kMaxSuspectOfferedRatio));
+  const double max_decrease =
+      former.long_probe_count > 0 ? kMaxDecreaseAfterLongProbe : kMaxDecreaseAfterShortProbe;
+  suspect.may_be_falling =
+      former.is_new() || former.carried > suspect.carried.ScaleBy(1 + max_decrease);
+  // Long probes from before a drop do not measure it.
+  if (suspect.may_be_falling) suspect.long_probe_count = 0;
+  if (IsMeasurement(paths, evidence)) ++suspect.long_probe_count;
+  return suspect;
+}
+
+void BackboneEstimator::HandleBottleneck(const Bottleneck& bottleneck,
+                                         const ProbeEvidence& evidence, const Suspect& former,
+                                         Instant now) {
   const PathSet& paths = bottleneck.paths;
   const Rate reported_rate = evidence.carried.SumValues(paths);
-  const bool has_shortfall = evidence.HasShortfall(paths);
-  // A path that delivers nothing has an outage, which is a matter of failover.
-  if (reported_rate == Rate() || (evidence.is_long && !has_shortfall)) return;
-  if (!bottleneck.resource_index && inferred_link_count_ == kMaxInferredLinkCount) return;
-  // An origin that does not report may still send.
-  const Rate carried = reported_rate + evidence.unreported_media.SumValues(paths);
-  const auto entry = std::ranges::find(former_suspects, paths, &Suspect::paths);
-  const Suspect former = entry != former_suspects.end()
-                             ? *entry
-                             : Suspect{.media = evidence.former_media.SumValues(paths)};
-  const Suspect suspect{paths, carried, former.media,
-                        former.long_probe_count + (evidence.is_long ? 1 : 0)};
-  // A saturated link carries the same rate in every probe.
-  const double rate_change = std::abs(former.carried / carried - 1);
-
-  const double ingress_load = ComputeIngressLoad(paths, evidence, limits);
-  int required_count =
-      rate_change > kMaxRateChange || NeedsSecondProbe(bottleneck, carried) ? 2 : 1;
-  if (ingress_load >= kMinAmbiguousIngressFraction &&
-      carried >= suspect.media.ScaleBy(kMaxMediaLossFraction)) {
-    if (reported_rate > evidence.offered.SumValues(paths).ScaleBy(kMaxAmbiguousCarriedFraction) ||
-        (former.long_probe_count > 0 && rate_change > kMaxRepeatedRateChange)) {
-      return;
+  const Rate offered = evidence.offered.SumValues(paths);
+  spdlog::debug(
+      "{} backlogged paths: is_long {} offered_bps {} carried_bps {} media_bps {} "
+      "has_standing_queue {}",
+      paths.size(), evidence.is_long, offered.count(), reported_rate.count(),
+      media_.SumValues(paths).count(), evidence.HasStandingQueue(paths));
+  const Suspect suspect = AdvanceSuspect(former, evidence);
+  int required_count = kAmbiguousProbeCount;
+  if (MayBeCongestedRelays(bottleneck, evidence, suspect.carried, suspect.media)) {
+    // A saturated link carries the same rate in every probe.
+    const bool has_changed =
+        former.long_probe_count > 0 &&
+        std::abs(former.carried / suspect.carried - 1) > kMaxRepeatedRateChange;
+    if (has_changed || reported_rate > offered.ScaleBy(kMaxAmbiguousCarriedFraction)) return;
+  } else {
+    // A short probe often reads too high. With a standing queue, the long one is an upper bound.
+    const bool corrects_short_probe =
+        !former.is_new() && former.long_probe_count == 0 && IsKnownLinkQueued(bottleneck, evidence);
+    const bool is_unsettled = suspect.may_be_falling && !corrects_short_probe;
+    required_count = is_unsettled || NeedsSecondProbe(bottleneck, suspect.carried) ? 2 : 1;
+    if (bottleneck.resource_index && evidence.HasShortfall(paths)) {
+      links_[*bottleneck.resource_index].HandleSuspicion(suspect.carried, now);
     }
-    required_count = kAmbiguousProbeCount;
-  } else if (bottleneck.resource_index && has_shortfall) {
-    links_[*bottleneck.resource_index].HandleSuspicion(carried, now);
   }
-  if (!evidence.is_long || suspect.long_probe_count < required_count) {
+  if (!IsMeasurement(paths, evidence) || suspect.long_probe_count < required_count) {
     return suspects_.push_back(suspect);
   }
-  // Heavy losses can inflate one probe, so a lower previous rate counts too. A first limit that is
-  // far too low sheds nothing, and is soon measured again.
-  const bool is_first_limit =
-      !bottleneck.resource_index || !links_[*bottleneck.resource_index].estimate().limit;
-  Rate rate = former.long_probe_count > 0 ? std::max(carried, former.carried) : carried;
-  if (former.carried > Rate()) {
-    const Rate min_rate = is_first_limit ? Rate() : rate.ScaleBy(1 - kMaxRepeatedRateChange);
-    rate = std::clamp(former.carried.ScaleBy(is_first_limit ? 1 + kMaxRepeatedRateChange : 1),
-                      min_rate, rate);
-  }
-  LowerLimit(bottleneck, rate, now);
-}
-
-double BackboneEstimator::ComputeIngressLoad(const PathSet& paths, const Evidence& evidence,
-                                             const NodeLimits& limits) const {
-  double load = 1;
-  for (const size_t region : paths.destinations) {
-    const Rate carried = evidence.carried.SumValues(media_.SelectDestination(region));
-    load = std::min(load, carried / std::max(limits.regions[region], 1_kbps));
-  }
-  return load;
+  // Heavy losses can inflate one long probe, and a timeout can deflate one.
+  const auto [min_rate, max_rate] = std::minmax(
+      {suspect.carried, suspect.long_probe_count > 1 ? former.carried : suspect.carried});
+  LowerLimit(bottleneck, std::max(min_rate, max_rate.ScaleBy(1 - kMaxRepeatedRateChange)), now);
+  if (suspect.may_be_falling) suspects_.push_back(suspect);
 }
 
 void BackboneEstimator::LowerLimit(const Bottleneck& bottleneck, Rate carried, Instant now) {
@@ -306,14 +421,21 @@ void BackboneEstimator::LowerLimit(const Bottleneck& bottleneck, Rate carried, I
   ++inferred_link_count_;
   SharedLinkEstimator& link = AddLink(bottleneck.paths, std::nullopt);
   link.SetDemand(media_.SumValues(bottleneck.paths));
+  link.HandleObservation({.carried = carried,
+                          .is_backlogged = true,
+                          .is_long = true,
+                          .start_time = now - round_trip_ - GetPathProbeDuration(/*is_long=*/true)},
+                         now);
   link.HandleSaturation(carried, now);
 }
 
 bool BackboneEstimator::NeedsSecondProbe(const Bottleneck& bottleneck, Rate carried) const {
   // A node's own probes get the time to claim the bottleneck.
   if (!bottleneck.resource_index) return layout_.MatchesNodeLink(bottleneck.paths);
-  const std::optional<Rate> limit = links_[*bottleneck.resource_index].estimate().limit;
-  return limit && carried > limit->ScaleBy(1 - kMinImmediateDrop);
+  const SharedLinkEstimator& link = links_[*bottleneck.resource_index];
+  const std::optional<Rate> limit = link.estimate().limit;
+  // Without an overcommitment there is no deadline, and a wrong limit would last for the hold-down.
+  return carried > link.demand() || (limit && carried > limit->ScaleBy(1 - kMinImmediateDrop));
 }
 
 }  // namespace wavelength

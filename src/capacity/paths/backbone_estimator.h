@@ -5,6 +5,8 @@
 
 #include "capacity/paths/bottleneck_finder.h"
 #include "capacity/paths/network_layout.h"
+#include "capacity/paths/padding_plan.h"
+#include "capacity/paths/probe_evidence.h"
 #include "capacity/paths/shared_link_estimator.h"
 #include "protocol/path.pb.h"
 
@@ -13,7 +15,10 @@ namespace wavelength {
 // The present limits of the nodes' own links, as goodput, indexed like a NetworkLayout.
 struct NodeLimits {
   std::vector<Rate> origins;  // 0 for an origin that is down.
-  std::vector<Rate> regions;  // Of all its relays.
+  std::vector<Rate> regions;  // Of all its relays that are up.
+  // If `regions` omits relays that are not known to be down, the time of their newest answer.
+  std::optional<Instant> unreachable_since;
+  std::vector<size_t> unreachable_origins;  // They execute no probe, but may still send media.
 };
 
 // One report for each origin of a NetworkLayout, if it has arrived in time.
@@ -36,7 +41,11 @@ class BackboneEstimator {
   SharedLinkEstimator& GetLink(size_t index) { return links_[index]; }
   const PathSet& GetPaths(size_t index) const { return link_paths_[index]; }
   Rate GetMediaRate(const PathSet& paths) const { return media_.SumValues(paths); }
+  // The demand of the destinations of `paths`, from any origin.
+  Rate SumRegionDemands(const PathSet& paths) const;
 
+  // The origin whose media alone waited in a long queue throughout the last probe.
+  std::optional<size_t> queued_origin() const { return queued_origin_; }
   bool HasDemand() const;
   // Whether the next probe may find a drop that the last could not measure.
   bool IsInconclusive() const;
@@ -45,40 +54,40 @@ class BackboneEstimator {
   Instant GetRemeasurementTime() const;
   // Returns an order without an id for each origin.
   std::vector<pb::PathProbeOrder> PlanProbe(const NodeLimits& limits, Instant now);
-  void HandleReports(const PathProbeReports& reports, const NodeLimits& limits, Instant now);
+  // `max_report_age` bounds the delay of the reports of a probe that another shard has ordered.
+  void HandleReports(const PathProbeReports& reports, const NodeLimits& limits, Instant now,
+                     Duration max_report_age = 0us);
+  // For a probe during which a relay failed. What it carried holds, but its backlog shows no drop.
+  void HandleInterruptedProbe(const PathProbeReports& reports, const NodeLimits& limits,
+                              Instant now, Duration max_report_age = 0us);
 
  private:
   // Paths that the last probe found backlogged, below the limit of every resource that they cross.
   struct Suspect {
     PathSet paths;
     Rate carried;
+    Rate next_offered;
     Rate media;  // Before the first of the consecutive probes.
     int long_probe_count = 0;
+    bool may_be_falling = false;  // The rate may have dropped within the last probe.
+
+    bool is_new() const { return carried == Rate(); }
   };
 
-  // What one probe showed.
-  struct Evidence {
-    bool is_long = false;
-    PathGrid<Rate> carried;
-    PathGrid<Rate> offered;
-    PathGrid<Rate> former_media;
-    PathGrid<PathState> states;
-    PathGrid<int> full_resource_counts;
-    PathGrid<int> roomless_node_counts;  // Of the nodes whose links take little more padding.
-    PathGrid<Rate> unreported_media;     // The last known media of origins that did not report.
-
-    // Whether `paths` carried clearly less than was offered. A burst also makes a path late.
-    bool HasShortfall(const PathSet& paths) const;
-  };
-
-  Evidence CollectEvidence(const PathProbeReports& reports, const NodeLimits& limits);
-  LinkObservation ObserveLink(size_t index, const Evidence& evidence) const;
-  void HandleBottleneck(const Bottleneck& bottleneck, const Evidence& evidence,
-                        const NodeLimits& limits, std::span<const Suspect> former_suspects,
-                        Instant now);
-  // The least fraction of its relays' links that any destination of `paths` has used.
-  double ComputeIngressLoad(const PathSet& paths, const Evidence& evidence,
-                            const NodeLimits& limits) const;
+  // Appends the most that padding may fill of each origin's and each region's own links.
+  void AddNodeGoals(const NodeLimits& limits, Instant now, std::vector<PaddingGoal>& goals) const;
+  ProbeEvidence CollectEvidence(const PathProbeReports& reports, const NodeLimits& limits,
+                                Instant now, Duration max_report_age);
+  void ApplyNodeLimits(const NodeLimits& limits, Instant now);
+  LinkObservation ObserveLink(size_t index, const ProbeEvidence& evidence) const;
+  // Ignores the paths whose delay a resource that carries its limit explains.
+  void IgnoreExplainedPaths(ProbeEvidence& evidence) const;
+  // Whether the backlog of `bottleneck` can be that of a shared link.
+  bool IsSuspect(const Bottleneck& bottleneck, const ProbeEvidence& evidence, bool is_new) const;
+  static Suspect AdvanceSuspect(const Suspect& former, const ProbeEvidence& evidence);
+  // Lowers a limit once enough long probes agree, and keeps the suspect until then.
+  void HandleBottleneck(const Bottleneck& bottleneck, const ProbeEvidence& evidence,
+                        const Suspect& former, Instant now);
   void LowerLimit(const Bottleneck& bottleneck, Rate carried, Instant now);
   bool NeedsSecondProbe(const Bottleneck& bottleneck, Rate carried) const;
 
@@ -86,9 +95,13 @@ class BackboneEstimator {
   std::vector<PathSet> link_paths_;
   std::vector<SharedLinkEstimator> links_;
   PathGrid<Rate> media_;
+  std::optional<size_t> queued_origin_;
   std::vector<Suspect> suspects_;
   Duration round_trip_{};
-  Instant last_probe_end_;
+  std::optional<Instant> order_time_;  // Of a running probe that this shard has ordered.
+  Instant last_probe_end_;             // Of a probe that padded all links, and not only suspects.
+  bool is_long_proof_ = false;         // Of the last probe that this shard has ordered.
+  Instant next_long_proof_time_;
   size_t finished_probe_count_ = 0;
   size_t inferred_link_count_ = 0;
 };

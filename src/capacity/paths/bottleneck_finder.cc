@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "capacity/backlog_detector.h"
+
 namespace wavelength {
 namespace {
 
@@ -41,7 +43,38 @@ std::optional<Bottleneck> FindLargestBottleneck(const PathGrid<PathState>& state
   return best;
 }
 
+// Replaces `bottleneck` by the largest resource within it that has a queue of its own.
+void NarrowBottleneck(const PathGrid<PathState>& states, std::span<const PathSet> resources,
+                      const QueueingDelays& delays, Bottleneck& bottleneck) {
+  const PathSet outer = bottleneck.paths;
+  size_t best_size = 0;
+  for (size_t index = 0; index < resources.size(); ++index) {
+    const PathSet& paths = resources[index];
+    if (paths.size() > best_size && std::ranges::includes(outer.origins, paths.origins) &&
+        std::ranges::includes(outer.destinations, paths.destinations) &&
+        ArePathsLate(states, paths) && HasOwnQueue(delays, paths, outer, kMinQueueingDelay)) {
+      bottleneck = {paths, index};
+      best_size = paths.size();
+    }
+  }
+}
+
 }  // namespace
+
+bool HasOwnQueue(const QueueingDelays& delays, const PathSet& inner, const PathSet& outer,
+                 Duration min_excess) {
+  std::optional<Duration> min_inner_delay;
+  std::optional<Duration> max_other_delay;
+  outer.VisitPaths([&](PathIndex path) {
+    const std::optional<Duration> delay = delays[path];
+    if (!inner.ContainsPath(path)) {
+      max_other_delay = std::max(max_other_delay, delay);
+    } else if (delay) {
+      min_inner_delay = std::min(*delay, min_inner_delay.value_or(*delay));
+    }
+  });
+  return max_other_delay && min_inner_delay > *max_other_delay + min_excess;
+}
 
 bool ArePathsLate(const PathGrid<PathState>& states, const PathSet& paths) {
   const size_t late_count = states.CountValue(paths, PathState::kLate);
@@ -51,9 +84,11 @@ bool ArePathsLate(const PathGrid<PathState>& states, const PathSet& paths) {
 }
 
 std::vector<Bottleneck> FindBottlenecks(PathGrid<PathState> states,
-                                        std::span<const PathSet> resources) {
+                                        std::span<const PathSet> resources,
+                                        const QueueingDelays* delays) {
   std::vector<Bottleneck> bottlenecks;
   while (std::optional<Bottleneck> bottleneck = FindLargestBottleneck(states, resources)) {
+    if (delays != nullptr) NarrowBottleneck(states, resources, *delays, *bottleneck);
     states.FillPaths(bottleneck->paths, PathState::kIgnored);
     bottlenecks.push_back(std::move(*bottleneck));
   }

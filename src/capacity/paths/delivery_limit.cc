@@ -24,12 +24,12 @@ void DeliveryLimit::PostponeIncrease(Instant now) {
   next_increase_time_ = std::max(next_increase_time_, now + kStepInterval);
 }
 
-void DeliveryLimit::Advance(Rate max_rate, Instant now) {
+void DeliveryLimit::Advance(Rate min_step, Rate max_rate, Instant now) {
   const bool is_due = now >= next_increase_time_;
-  if (rate_.ScaleBy(is_due ? kStepRatio : 1) >= max_rate) {
+  if (is_due) rate_ = std::max(rate_.ScaleBy(kStepRatio), rate_ + min_step);
+  if (rate_ >= max_rate) {
     rate_ = Rate();
   } else if (is_due) {
-    rate_ = rate_.ScaleBy(kStepRatio);
     has_increased_ = true;
     next_increase_time_ = now + kStepInterval;
   }

@@ -14,7 +14,7 @@ class DeliveryLimit {
   // The link is late at its present limit.
   void PostponeIncrease(Instant now);
   // The limit ends once it is close to `max_rate`, which limits the link anyway.
-  void Advance(Rate max_rate, Instant now);
+  void Advance(Rate min_step, Rate max_rate, Instant now);
 
   Rate rate() const { return rate_; }  // 0 if there is no limit.
 

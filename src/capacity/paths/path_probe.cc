@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "capacity/backlog_detector.h"
+
 namespace wavelength {
 namespace {
 
@@ -12,7 +14,7 @@ constexpr Duration kSampleInterval = 20ms;
 constexpr Duration kShortRampTime = 20ms;
 constexpr Duration kLongRampTime = 60ms;
 constexpr Duration kShortWindow = 60ms;
-constexpr Duration kLongWindow = 240ms;
+constexpr Duration kLongWindow = 220ms;
 constexpr Duration kMaxRoundTrip = 200ms;
 // Padding that has waited for this long stops further orders, so it displaces little media.
 constexpr Duration kMaxPaddingDelay = 60ms;
@@ -21,13 +23,24 @@ constexpr double kMaxReplacedFraction = 0.35;  // Of the offered rate, at that d
 constexpr Duration kMaxSampleInterval = 50ms;
 constexpr double kMinFullEgressFraction = 0.93;
 
+// is_media_backlogged needs several samples, but queueing_delay is valid from a probe's first.
+bool IsMediaDelayed(const RegionSample& sample) {
+  return sample.is_media_backlogged || sample.queueing_delay >= kSampleInterval + kMinQueueingDelay;
+}
+
 bool IsBacklogged(const RegionSample& sample) {
-  return sample.padding.state == PaddingState::kBacklogged || sample.is_media_backlogged;
+  return sample.padding.state == PaddingState::kBacklogged || IsMediaDelayed(sample);
 }
 
 }  // namespace
 
+Duration GetPathProbeDuration(bool is_long) {
+  return is_long ? kLongRampTime + kLongWindow : kShortRampTime + kShortWindow;
+}
+
 void PathProbe::StartProbe(uint32_t shard, const pb::PathProbeOrder& order, Instant now) {
+  // Two shards that replaced each other's probes would never get a report.
+  if (report_ && report_->shard() != shard) return;
   report_.emplace();
   report_->set_shard(shard);
   report_->set_id(order.id());
@@ -70,15 +83,10 @@ void PathProbe::OrderPadding(Instant now, bool has_sampled) {
     order_time_ = now + kOrderInterval;
   }
   for (auto& [name, region] : regions_) {
-    const Rate max_rate =
-        std::max(Rate(region.order.rate_bps()),
-                 region.order.replaces_media()
-                     ? Rate(region.order.offered_bps()).ScaleBy(kMaxReplacedFraction)
-                     : Rate());
-    const Bytes max_size = max_rate * (round_trip_ + kMaxPaddingDelay) - region.outstanding;
+    const Bytes max_size = region.max_outstanding - region.outstanding;
     const PaddingOrder order{
         .size = std::max(std::min(region.padding_rate * duration, max_size), 0_B),
-        .uses_all_peers = has_sampled && (report_->is_long() || region.needs_markers)};
+        .uses_all_peers = has_sampled && region.needs_markers};
     region.outstanding += order.size;
     region.ordered += order.size;
     if (order.size > 0_B || order.uses_all_peers) effects_.OrderPadding(name, order);
@@ -105,15 +113,40 @@ void PathProbe::AdjustPaddingRate(const RegionSample& sample, Instant now,
       std::min(Rate(region.order.rate_bps()) + std::max(deficit, 0_B) / kSampleInterval, offered);
 }
 
+// TCP shares a full link equally among connections, so padding must yield to media explicitly.
+Bytes PathProbe::ComputeMaxOutstanding(const RegionSample& sample,
+                                       const RegionState& region) const {
+  // A long probe that yielded to each burst would leave the link idle between them.
+  const bool yields = IsMediaDelayed(sample) && !(report_->is_long() && region.has_media_caught_up);
+  // Unsent media keeps the link full without padding.
+  if (yields && sample.has_unsent_media) return 0_B;
+  const Rate replaced_rate = region.order.replaces_media()
+                                 ? Rate(region.order.offered_bps()).ScaleBy(kMaxReplacedFraction)
+                                 : Rate();
+  // With kSampleInterval, padding has its full rate only once the queue has drained.
+  return std::max(Rate(region.order.rate_bps()), replaced_rate) *
+         (round_trip_ + (yields ? kSampleInterval : kMaxPaddingDelay));
+}
+
 void PathProbe::AddSample(PathSample sample) {
   start_time_ = start_time_.value_or(sample.time);
   const Duration interval = sample.time - last_sample_.time;
   for (auto& [name, region] : regions_) {
     const RegionSample& current = sample.regions[name];
+    if (sample.time == start_time_) {
+      region.initial_sent = current.media_delivered + current.padding_delivered + current.in_flight;
+    }
     region.outstanding = current.padding.outstanding;
     AdjustPaddingRate(current, sample.time, region);
     region.is_connected = current.padding.state != PaddingState::kUnconnected;
-    region.needs_markers = !first_sample_ || IsBacklogged(current);
+    region.has_media_caught_up |= !IsMediaDelayed(current) || !current.has_unsent_media;
+    region.max_outstanding = ComputeMaxOutstanding(current, region);
+    region.needs_markers =
+        !IsMediaDelayed(current) && (report_->is_long() || !first_sample_ || IsBacklogged(current));
+    if (first_sample_ && current.queueing_delay) {
+      region.min_queueing_delay =
+          std::min(*current.queueing_delay, region.min_queueing_delay.value_or(Duration::max()));
+    }
     if (first_sample_ && interval <= kMaxSampleInterval && IsBacklogged(current)) {
       region.backlog_time += interval;
     }
@@ -139,8 +172,15 @@ void PathProbe::FinishProbe() {
     delivery.set_region(name);
     delivery.set_offered_bps(region.order.offered_bps());
     delivery.set_carried_bps((std::max(carried, 0_B) / window).count());
+    // No byte crosses a link during the round trip that it and its acknowledgement need.
+    const Duration transfer_time = last_sample_.time - *start_time_ - last.padding.round_trip;
+    const Bytes proven = last.media_delivered + last.padding_delivered - region.initial_sent;
+    delivery.set_proven_bps((std::max(proven, 0_B) / std::max(transfer_time, window)).count());
     delivery.set_media_bps(
         (std::max(media, 0_B) / (last_sample_.time - media_start_sample_->time)).count());
+    if (region.min_queueing_delay) {
+      delivery.set_min_queueing_delay_us(region.min_queueing_delay->count());
+    }
     if (region.is_connected) {
       delivery.set_backlog_fraction(
           static_cast<float>(ToSeconds(region.backlog_time) / ToSeconds(window)));

@@ -13,8 +13,12 @@ namespace wavelength {
 struct RegionSample {
   Bytes media_delivered;
   Bytes padding_delivered;           // Including that of the nodes' own probes.
+  Bytes in_flight;                   // Media and all padding that is sent and not delivered.
   bool is_media_backlogged = false;  // On most of the connections that carry media.
-  PaddingStatus padding;             // Of the PathProbe alone.
+  bool has_unsent_media = false;     // On any connection.
+  // The least excess over its minimum round trip of any connection that carries media.
+  std::optional<Duration> queueing_delay;
+  PaddingStatus padding;  // Of the PathProbe alone.
 };
 
 struct PathSample {
@@ -34,8 +38,12 @@ class PathProbeEffects {
   virtual void SendProbeReport(const pb::PathProbeReport& report) = 0;
 };
 
+// The time for which a probe sends padding. Its report follows a round trip later.
+Duration GetPathProbeDuration(bool is_long);
+
 // An origin's part in the probes of shared links: pads its path to each region at the ordered
-// rate, and reports what the paths carried. Deterministic, with no clock. Not thread-safe.
+// rate, as far as the media leaves capacity, and reports what the paths carried. Deterministic,
+// with no clock. Not thread-safe.
 class PathProbe {
  public:
   // `effects` must outlive the probe.
@@ -51,14 +59,19 @@ class PathProbe {
     Rate padding_rate;
     Bytes ordered;
     Bytes initial_media;  // Delivered before the probe.
+    Bytes initial_sent;   // Media and all padding that was sent before the probe.
     Bytes outstanding;    // At the last sample, plus the orders since.
     Duration backlog_time{};
+    std::optional<Duration> min_queueing_delay;  // In the window.
+    Bytes max_outstanding;
+    bool has_media_caught_up = false;  // At any sample of this probe.
     bool is_connected = false;
     bool needs_markers = false;  // A little padding on each connection, whose delay shows a queue.
   };
 
   void OrderPadding(Instant now, bool has_sampled);
   void AdjustPaddingRate(const RegionSample& sample, Instant now, RegionState& region) const;
+  Bytes ComputeMaxOutstanding(const RegionSample& sample, const RegionState& region) const;
   void AddSample(PathSample sample);
   void FinishProbe();
 

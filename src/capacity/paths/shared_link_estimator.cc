@@ -16,17 +16,18 @@ constexpr double kMaxOfferedToLimitRatio = 1.03;
 // The origins' windows do not coincide exactly, so their sum can exceed what the link carried.
 constexpr double kShortProbeError = 0.04;
 constexpr double kLongProbeError = 0.035;
-// A short probe that offers this much more than a link carries may not yet find a queue.
-constexpr double kUnknownLimitMargin = 0.1;
-constexpr double kMinFullFraction = 0.95;  // Of the limit, like the next.
+constexpr double kMinFullFraction = 0.95;  // Of the limit, like the next two.
 constexpr double kMinBindingFraction = 0.85;
-// The reservations of a link exceed its media, and other full resources leave no room for padding.
-constexpr double kUntestedMarginRatio = 1.15;
-// Covers several probes, so that one window with little media closes no link.
-constexpr Duration kMeasurementLifetime = 1s;
+constexpr double kMinRenewingFraction = 0.85;
+// Covers several probes, so that one window with little media closes no link. From the start
+// of a probe, and with the interval at which the caller expires measurements, it is within P1's 1
+// s.
+constexpr Duration kMeasurementLifetime = 950ms;
 constexpr double kMinMeasuredChange = 0.02;  // Each change is a log record.
 
 constexpr Rate kMinLimit = 2_Mbps;  // Times byte_scale. A probe cannot measure less.
+// Times byte_scale. A smaller rest of a link can refuse every stream, and refusals add no demand.
+constexpr Rate kMinUsableRate = 10_Mbps;
 constexpr double kMinLimitIncrease = 0.04;
 constexpr double kRemeasurementRatio = 1.15;
 constexpr double kRecoveryStepRatio = 1.3;
@@ -50,7 +51,8 @@ void SharedLinkEstimator::RestoreEstimate(const SharedLinkEstimate& estimate, In
     if (!has_configured_rate_) estimate_.nominal = estimate.nominal;
   }
   restored_measurement_ = {now + kMeasurementLifetime, estimate.measured};
-  next_remeasurement_time_ = now + kRemeasurementInterval;
+  // The former leader's probe may have been due, and its hold-down starts again.
+  next_remeasurement_time_ = now + kRecoveryProbeInterval;
   hold_down_ = kMinRecoveryHoldDown;
 }
 
@@ -60,8 +62,18 @@ Rate SharedLinkEstimator::GetRestoredRate(Instant now) const {
 
 void SharedLinkEstimator::SetDemand(Rate demand) { demand_ = AddSlack(demand); }
 
+bool SharedLinkEstimator::CoversReservations(Rate goodput) const {
+  return goodput >= (reserved_rate_ ? AddSlack(*reserved_rate_) : demand_);
+}
+
+Rate SharedLinkEstimator::ForecastDemand() const {
+  Rate min_demand = demand_;
+  for (const Measurement& entry : measurements_) min_demand = std::min(min_demand, entry.demand);
+  return demand_ + (demand_ - min_demand);
+}
+
 Rate SharedLinkEstimator::ComputeHeadroom() const {
-  return std::max(ComputeProbeHeadroom(GetUpperBound(), byte_scale_),
+  return std::max(ComputeProbeHeadroom(GetUpperBound(), ForecastDemand() - demand_, byte_scale_),
                   demand_.ScaleBy(kHeadroomToDemandRatio));
 }
 
@@ -71,6 +83,18 @@ Rate SharedLinkEstimator::ComputeTarget() const {
 
 bool SharedLinkEstimator::NeedsRaise() const {
   return is_rising_ && ComputeTarget() > estimate_.measured.ScaleBy(1 + kMinMeasuredChange);
+}
+
+bool SharedLinkEstimator::DelaysRequests(Instant now) const {
+  return estimate_.measured <
+         std::min(std::max(ForecastDemand(), GetRestoredRate(now)), GetUpperBound());
+}
+
+bool SharedLinkEstimator::NeedsLongProof(Instant now) const {
+  return DelaysRequests(now) && !is_rising_ &&
+         max_proven_rate_ <
+             std::min(estimate_.carried, GetUpperBound()).ScaleBy(kMinFullFraction) &&
+         GetUpperBound() >= max_rate_;
 }
 
 Instant SharedLinkEstimator::GetRemeasurementTime() const {
@@ -89,6 +113,10 @@ Rate SharedLinkEstimator::ComputeOfferedRate(Instant now) const {
                   ComputeMaxOfferedRate(/*is_remeasurement=*/false, now));
 }
 
+Rate SharedLinkEstimator::ComputeRequiredOffer(Instant now) const {
+  return std::min(ForecastDemand().ScaleBy(kOfferedToTargetRatio), ComputeOfferedRate(now));
+}
+
 Rate SharedLinkEstimator::ComputeMaxOfferedRate(bool is_remeasurement, Instant now) const {
   const Rate limit = GetUpperBound();
   if (!is_remeasurement || limit >= max_rate_) return limit.ScaleBy(kMaxOfferedToLimitRatio);
@@ -104,22 +132,38 @@ bool SharedLinkEstimator::IsFull(Rate carried) const {
   return estimate_.limit && carried >= estimate_.limit->ScaleBy(kMinFullFraction);
 }
 
+Rate SharedLinkEstimator::ComputeConfirmedRate(const LinkObservation& observation) const {
+  // The queue of a full link lowers most proofs, so one that is nearly as high renews the best. A
+  // link within it has that queue too, but little of the padding.
+  const bool renews = IsFull(observation.carried)
+                          ? observation.proven >= GetUpperBound().ScaleBy(kMinRenewingFraction)
+                          : observation.is_within_full_link;
+  const Rate renewed = renews ? std::min(max_proven_rate_, observation.carried) : Rate();
+  return std::min(std::max(observation.proven, renewed), GetUpperBound());
+}
+
 void SharedLinkEstimator::HandleObservation(const LinkObservation& observation, Instant now) {
   estimate_.is_suspected = false;
-  if (observation.is_long && GetUpperBound() < max_rate_) HandleRemeasurement(observation, now);
-  Rate rate = observation.carried.ScaleBy(1 - kShortProbeError);
-  if (observation.kind == LinkObservation::Kind::kLimitedElsewhere) {
-    rate = observation.carried.ScaleBy(kUntestedMarginRatio);
+  // The shard that orders the probes may have a higher limit, and so order no long one.
+  const bool disproves_limit = observation.proven > GetUpperBound().ScaleBy(kRemeasurementRatio);
+  if ((observation.is_long || disproves_limit) && GetUpperBound() < max_rate_) {
+    HandleRemeasurement(observation, now);
   }
   // The padding for other links can fill this one, and is then limited by it.
-  is_binding_ = observation.carried >= GetUpperBound().ScaleBy(kMinBindingFraction) ||
-                ComputeTarget() >= GetUpperBound();
-  if (IsFull(observation.carried)) {
-    rate = GetUpperBound();
-  } else if (!estimate_.limit && observation.kind == LinkObservation::Kind::kOnTime) {
-    rate = observation.carried.ScaleBy(1 - kUnknownLimitMargin);
-  }
-  measurements_.push_back({now + kMeasurementLifetime, rate});
+  is_binding_ =
+      observation.carried >= GetUpperBound().ScaleBy(kMinBindingFraction) ||
+      std::max(ComputeTarget(), demand_ + kMinUsableRate.ScaleBy(byte_scale_)) >= GetUpperBound();
+  if (observation.has_standing_queue) CapMeasurements(observation.carried);
+  AddMeasurement(observation, now);
+}
+
+void SharedLinkEstimator::AddMeasurement(const LinkObservation& observation, Instant now) {
+  max_proven_rate_ = std::max(max_proven_rate_, observation.proven);
+  Rate rate = ComputeConfirmedRate(observation);
+  Rate carried = observation.carried + observation.unreported_media;
+  if (IsFull(carried)) carried = AddSlack(carried);
+  measurements_.push_back({observation.start_time + kMeasurementLifetime, rate, carried, demand_,
+                           IsFull(observation.carried) || observation.is_within_full_link});
   const Rate former_rate = estimate_.measured;
   const Rate target = ComputeTarget();
   rate = std::min(rate, target);
@@ -131,11 +175,29 @@ void SharedLinkEstimator::HandleObservation(const LinkObservation& observation, 
 }
 
 void SharedLinkEstimator::ExpireMeasurements(Instant now) {
-  while (!measurements_.empty() && measurements_.front().expiry <= now) measurements_.pop_front();
+  std::erase_if(measurements_, [&](const Measurement& entry) { return entry.expiry <= now; });
   if (measurements_.empty()) estimate_.is_suspected = false;
   Rate rate;
-  for (const Measurement& measurement : measurements_) rate = std::max(rate, measurement.rate);
+  estimate_.carried = Rate();
+  for (const Measurement& measurement : measurements_) {
+    rate = std::max(rate, measurement.rate);
+    estimate_.carried = std::max(estimate_.carried, measurement.carried);
+  }
   if (rate < estimate_.measured.ScaleBy(1 - kMinMeasuredChange)) estimate_.measured = rate;
+  const Rate renewable_rate = std::min(max_proven_rate_, GetUpperBound());
+  const bool may_rise = is_rising_ || estimate_.is_suspected ||
+                        estimate_.measured < renewable_rate.ScaleBy(kMinFullFraction);
+  estimate_.is_fully_probed =
+      !may_rise && std::ranges::any_of(measurements_, &Measurement::is_full);
+}
+
+void SharedLinkEstimator::CapMeasurements(Rate max_rate) {
+  for (Measurement& entry : measurements_) {
+    entry.rate = std::min(entry.rate, max_rate);
+    entry.carried = std::min(entry.carried, max_rate);
+  }
+  estimate_.carried = std::min(estimate_.carried, max_rate);
+  estimate_.measured = std::min(estimate_.measured, max_rate);
 }
 
 void SharedLinkEstimator::HandleSuspicion(Rate carried, Instant now) {
@@ -145,8 +207,8 @@ void SharedLinkEstimator::HandleSuspicion(Rate carried, Instant now) {
   if (former_rate > rate && !has_configured_rate_) {
     estimate_.nominal = std::max(estimate_.nominal, std::min(former_rate, demand_));
   }
-  estimate_.measured = std::min(estimate_.measured, rate);
-  measurements_ = {{now + kMeasurementLifetime, estimate_.measured}};
+  CapMeasurements(rate);
+  max_proven_rate_ = estimate_.measured;
 }
 
 void SharedLinkEstimator::HandleSaturation(Rate carried, Instant now) {
@@ -155,16 +217,17 @@ void SharedLinkEstimator::HandleSaturation(Rate carried, Instant now) {
   if (limit >= GetUpperBound()) return;
   if (!has_configured_rate_) estimate_.nominal = std::max(estimate_.nominal, limit);
   estimate_.limit = limit;
-  estimate_.measured = Rate();
-  estimate_.measured = ComputeTarget();
-  measurements_ = {{now + kMeasurementLifetime, limit}};
-  const bool is_flapping = last_increase_time_ && now - *last_increase_time_ < kFlappingWindow;
-  hold_down_ = is_flapping ? kFlappingHoldDown : kMinRecoveryHoldDown;
+  last_decrease_time_ = now;
+  CapMeasurements(limit);
+  max_proven_rate_ = Rate();
+  hold_down_ = ChooseHoldDown(limit, estimate_.nominal, last_increase_time_, now);
   recovery_start_.reset();
   next_remeasurement_time_ = now + kRemeasurementInterval;
 }
 
-void SharedLinkEstimator::HandleNodeLimits(Rate node_rate, Instant now) {
+void SharedLinkEstimator::HandleNodeLimits(Rate node_rate, std::optional<Instant> valid_since,
+                                           Instant now) {
+  if (last_decrease_time_ < valid_since) return;
   if (GetUpperBound() >= max_rate_ || node_rate >= max_rate_.ScaleBy(kMaxDroppedFraction) ||
       GetUpperBound() < node_rate.ScaleBy(kMaxDroppedFraction)) {
     return;
@@ -174,19 +237,23 @@ void SharedLinkEstimator::HandleNodeLimits(Rate node_rate, Instant now) {
 }
 
 void SharedLinkEstimator::HandleRemeasurement(const LinkObservation& observation, Instant now) {
-  const Rate rate = observation.carried.ScaleBy(1 - kLongProbeError);
-  const bool is_backlogged = observation.kind == LinkObservation::Kind::kBacklogged;
+  const Rate rate =
+      (observation.is_long ? observation.carried : observation.proven).ScaleBy(1 - kLongProbeError);
+  const bool is_backlogged = observation.is_backlogged;
   if (rate < std::min(GetUpperBound().ScaleBy(1 + kMinLimitIncrease),
                       max_rate_.ScaleBy(1 - kMinLimitIncrease))) {
     if (is_backlogged) recovery_start_.reset();
     // A long probe for another link may have offered less than the limit.
     if (is_backlogged || now >= next_remeasurement_time_) {
-      next_remeasurement_time_ = now + kRemeasurementInterval;
+      // Without a backlog, the probe has not shown that the link is still the bottleneck.
+      const bool is_urgent = !is_backlogged && IsDeepDrop(GetUpperBound(), estimate_.nominal);
+      next_remeasurement_time_ =
+          now + (is_urgent ? kRecoveryProbeInterval : kRemeasurementInterval);
     }
     return;
   }
   recovery_start_ = recovery_start_.value_or(now);
-  next_remeasurement_time_ = now + kRecoveryProbeInterval;
+  next_remeasurement_time_ = std::min(now + kRecoveryProbeInterval, *recovery_start_ + hold_down_);
   if (now - *recovery_start_ < hold_down_) return;
   RaiseLimit(rate, now);
   if (is_backlogged) recovery_start_.reset();

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "protocol/timing.h"
+#include "smoothing/guard_time.h"
 
 namespace wavelength {
 namespace {
@@ -26,6 +27,10 @@ static_assert(kRelayHeartbeatInterval > kViewerHeartbeatInterval &&
 // A long startup runs at the floor rate, and a new plan shortens it if capacity has become free.
 constexpr Duration kStartupReplanInterval = 3s;
 
+// For this long after a locate call, a client that lacks video waits for it on its connection.
+// Another call and another connection would exceed the bound of a failover.
+constexpr Duration kRebufferTimeout = kFailoverGuardTime;
+
 // Whether another attempt of the same call can get another answer soon.
 bool IsRetryable(StreamCallKind kind, ProblemReason reason) {
   if (kind == StreamCallKind::kPlay) {
@@ -47,7 +52,9 @@ ClientCore::ClientCore(StreamCall request, ControllerSelection& controllers, Cli
     : effects_(effects),
       playout_(request.buffer_size, *this),
       retrier_(controllers, timeouts_),
-      request_(std::move(request)) {}
+      request_(std::move(request)) {
+  request_.awaits_burst = true;
+}
 
 void ClientCore::Start(Instant now) {
   reporter_.BeginStartup(now);
@@ -69,6 +76,7 @@ void ClientCore::Resume(Instant now) {
     playout_.StartClock(buffer().position(), now);
   } else {
     LocateStream(now);
+    PreconnectToRelay(stream_->relay_url);
   }
 }
 
@@ -111,6 +119,8 @@ void ClientCore::ConnectToRelay(const StreamReply& location, Instant now) {
   const bool returns_to_failed_relay = std::exchange(has_relay_failed_, false) &&
                                        location.relay == stream_->relay && reconnect_count_ == 1;
   stream_->relay = location.relay;
+  stream_->relay_url = location.relay_url;
+  stream_->backup_relay_url = location.backup_relay_url;
   EnterPhase(Phase::kConnecting, now);
   silence_deadline_ =
       now + (returns_to_failed_relay ? timeouts_.GetReturnTimeout()
@@ -133,6 +143,7 @@ void ClientCore::HandleDecision(Instant now) {
     EnterPhase(Phase::kQueued, now);
     return BeginCall(StreamCallKind::kGet, now, kQueuePollDelay);
   }
+  relay_heartbeat_time_ = now + kRelayHeartbeatInterval;
   if (seek_position_) return BeginSeek(now);
   BeginPlayback(now);
 }
@@ -163,7 +174,8 @@ void ClientCore::HandleProblem(CallAttempt attempt, const Problem& problem, Inst
   if (phase_ == Phase::kLocating && problem.reason == ProblemReason::kPositionPastEnd) {
     return HandleMediaEnd(now);
   }
-  if (phase_ == Phase::kLocating && problem.reason == ProblemReason::kStalePlayback) {
+  if (phase_ == Phase::kLocating && (problem.reason == ProblemReason::kStalePlayback ||
+                                     problem.reason == ProblemReason::kSwitchUnresolved)) {
     if (is_playing()) ReportEvent(kStalled, now);
     seek_position_ = buffer().position();
     return BeginSeek(now);
@@ -171,21 +183,25 @@ void ClientCore::HandleProblem(CallAttempt attempt, const Problem& problem, Inst
   FinishPlayback(is_undecided() ? kRefused : kFailed, now, &problem);
 }
 
-void ClientCore::HandleMediaResponse(Duration relay_clock, Instant request_time, Instant now) {
+void ClientCore::HandleMediaResponse(Duration relay_clock, Instant request_time, Instant now,
+                                     Bytes burst_end_offset) {
   AdvancePlayout(now);
   if (phase_ != Phase::kConnecting) return;
   const bool is_late = now - request_time > timeouts_.GetMaxResponseTime();
   timeouts_.AddResponseSample(now - request_time);
   playout_.StallIfAheadOfRelay(relay_clock, request_time);
+  playout_.set_start_lead(timeouts_.GetStartLead());
+  playout_.set_burst_end_offset(burst_end_offset);
   if (!playout_.is_clock_running()) {
-    // The plan assumes that this client has kept playing.
-    if (relay_clock > buffer().position()) return ReconnectMedia(now);
-    if (is_late && reconnect_count_ == 0) return ReconnectMedia(now);
-    playout_.StartClock(relay_clock, request_time);
-    // Playback may be due already, with too little video.
+    // The plan assumes that this client has kept playing, and a stall since the locate call does
+    // not explain the difference.
+    if (relay_clock > buffer().position() + (now - locate_time_)) return ReconnectMedia(now);
+    is_behind_relay_ = is_late || relay_clock > buffer().position();
+    playout_.StartClock(std::min(relay_clock, buffer().position()),
+                        is_behind_relay_ ? now : request_time);
+    // Playback may be due already.
     AdvancePlayout(now);
     if (phase_ != Phase::kConnecting) return;
-    if (!playout_.is_clock_running()) return ReconnectMedia(now);
   }
   phase_ = Phase::kReceiving;
   RestartSilenceTimer(/*has_ample_buffer=*/false, now);
@@ -220,14 +236,22 @@ void ClientCore::HandleMediaData(Bytes size, std::span<const ParsedFrame> frames
     ReportEvent(kMediaStarted, now);
   }
   playout_.AddData(size, frames, now);
-  // After a stall the relay's clock is ahead, and its schedule would overflow the buffer.
-  if (!playout_.is_clock_running()) return ReconnectMedia(now);
+  if (!playout_.is_clock_running()) return RestartClockIfBuffered(now);
   if (!frames.empty()) reconnect_count_ = 0;
   if (!is_playing() && now >= locate_time_ + kStartupReplanInterval &&
       playout_.GetNextDeadline() >= now + kStartupReplanInterval) {
     if (playout_.is_connected()) ReportEvent(kStartupReplanned, now);
     LocateStream(now);
   }
+}
+
+void ClientCore::RestartClockIfBuffered(Instant now) {
+  // The new plan has more guard time.
+  if (now > locate_time_ + kRebufferTimeout) return ReconnectMedia(now);
+  if (!playout_.HasStartLead()) return;
+  is_behind_relay_ = true;
+  playout_.StartClock(buffer().position(), now);
+  AdvancePlayout(now);
 }
 
 void ClientCore::HandleMediaEnd(Instant now) {
@@ -244,9 +268,13 @@ void ClientCore::HandleMediaFailure(MediaFailure failure, Instant now) {
   if (!has_connection()) return;
   // One rejection usually means that a newer plan has replaced the token.
   has_relay_failed_ = failure == MediaFailure::kConnectionLost || reconnect_count_ > 0;
-  // A stall during the reconnection would need a second one, and miss the bound of a failover.
-  playout_.StallUnlessBuffered(timeouts_.GetReconnectTime());
   ReconnectMedia(now);
+  if (has_relay_failed_) PreconnectToRelay(stream_->backup_relay_url);
+}
+
+// The handshakes, and any loss in them, then overlap the call whose reply should name that relay.
+void ClientCore::PreconnectToRelay(const std::string& relay_url) {
+  if (!relay_url.empty()) effects_.PreconnectToRelay(relay_url);
 }
 
 void ClientCore::HandleTimer(Instant now) {
@@ -282,8 +310,6 @@ void ClientCore::AdvancePlayout(Instant now) {
   if (!playout_.is_clock_running()) return;
   playout_.AdvanceClock(now);
   if (playout_.has_ended()) return FinishPlayback(kEnded, now);
-  // The pending call states that the clock is running.
-  if (!playout_.is_clock_running() && phase_ == Phase::kLocating) return LocateStream(now);
   if (phase_ == Phase::kReceiving && reporter_.has_unreported_stall() && !retrier_.kind()) {
     BeginCall(StreamCallKind::kHeartbeat, now);
   }
@@ -337,13 +363,16 @@ void ClientCore::BeginPlayback(Instant now) {
   reconnect_count_ = 0;
   effects_.BeginPlayback(*stream_);
   if (is_pause_requested_) return BeginPause(now);
-  LocateStream(now);
+  if (!stream_->is_located) return LocateStream(now);
+  locate_time_ = now;
+  ConnectToRelay(*stream_, now);
 }
 
 void ClientCore::BeginSeek(Instant now) {
   playout_.StopClock();
   EnterPhase(Phase::kSeeking, now);
   BeginCall(StreamCallKind::kSeek, now);
+  PreconnectToRelay(stream_->relay_url);
 }
 
 void ClientCore::BeginPause(Instant now) {

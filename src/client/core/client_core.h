@@ -34,7 +34,8 @@ class ClientCore final : private PlayoutListener {
   void HandleCallFailure(CallAttempt attempt, std::string_view detail, Instant now);
 
   // The relay's stream clock read `relay_clock` when the request sent at `request_time` arrived.
-  void HandleMediaResponse(Duration relay_clock, Instant request_time, Instant now);
+  void HandleMediaResponse(Duration relay_clock, Instant request_time, Instant now,
+                           Bytes burst_end_offset = {});
   // `frames` are those that the `size` new bytes complete; `rendition` is that of the last byte.
   void HandleMediaData(Bytes size, std::span<const ParsedFrame> frames,
                        std::optional<int> rendition, Instant now);
@@ -51,7 +52,11 @@ class ClientCore final : private PlayoutListener {
   const PlayoutBuffer& buffer() const { return playout_.buffer(); }
   const ClientTimeouts& timeouts() const { return timeouts_; }
   bool is_playing() const { return playout_.is_playing(); }
-  bool is_stalled() const { return phase_ == Phase::kReceiving && !is_clock_running(); }
+  // Whether the relay's clock can be ahead of the playout clock. Its schedule can then exceed the
+  // buffer, so the driver must read at most GetFreeSpace().
+  bool is_behind_relay() const {
+    return phase_ == Phase::kReceiving && (is_behind_relay_ || !is_clock_running());
+  }
   bool is_clock_running() const { return playout_.is_clock_running(); }
   bool is_paused() const { return is_pause_requested_; }
   bool is_queued() const { return phase_ == Phase::kQueued; }
@@ -85,9 +90,11 @@ class ClientCore final : private PlayoutListener {
   void BeginSeek(Instant now);
   void BeginPause(Instant now);
   void LocateStream(Instant now, Duration delay = {});
+  void PreconnectToRelay(const std::string& relay_url);
   void ConnectToRelay(const StreamReply& location, Instant now);
   void RestartSilenceTimer(bool has_ample_buffer, Instant now);
   void HandleSilenceReply(const StreamReply& reply, Instant now);
+  void RestartClockIfBuffered(Instant now);
   void ReconnectMedia(Instant now);
   void FinishPlayback(ClientEventKind kind, Instant now, const Problem* problem = nullptr);
   void EnterPhase(Phase phase, Instant now);
@@ -110,6 +117,7 @@ class ClientCore final : private PlayoutListener {
   std::optional<int> received_rendition_;
   // Since the last frame that arrived on a connection's clock.
   size_t reconnect_count_ = 0;
+  bool is_behind_relay_ = false;
   bool has_relay_failed_ = false;
   bool is_suspended_ = false;
 

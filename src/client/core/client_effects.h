@@ -2,9 +2,11 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <string>
 
 #include "base/units.h"
 #include "protocol/stream_api.h"
+#include "protocol/timing.h"
 
 namespace wavelength {
 
@@ -51,6 +53,10 @@ struct CallAttempt {
   size_t controller_index = 0;
 };
 
+// A connection from PreconnectToRelay is replaced if it is unused at this age. Its relay may have
+// been unreachable for a part of that time, and a late handshake would count as a new failure.
+inline constexpr Duration kMaxPreconnectionAge = kRelaySilenceTimeout;
+
 // The actions of a ClientCore. No method may call back into the core.
 class ClientEffects {
  public:
@@ -58,6 +64,8 @@ class ClientEffects {
 
   // The driver answers once, within `timeout`, with HandleReply or HandleCallFailure.
   virtual void SendCall(CallAttempt attempt, const StreamCall& call, Duration timeout) = 0;
+  // Starts a connection that the next OpenMedia uses if it is for the relay at `relay_url`.
+  virtual void PreconnectToRelay(const std::string& relay_url) = 0;
   // Requests the stream from `offset` at the relay that `location` redirects to.
   virtual void OpenMedia(const StreamReply& location, Bytes offset) = 0;
   // Sends a heartbeat to the location of the last OpenMedia, and ignores the outcome.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/guard_margin.h"
 #include "protocol/timing.h"
 
 namespace wavelength {
@@ -13,6 +14,9 @@ constexpr Duration kMaxLocateTime = 150ms;
 constexpr Duration kMaxCallTime = 300ms;
 // What a busy relay may take to accept a connection.
 constexpr Duration kMaxAcceptTime = 250ms;
+// A queue in each direction. A longer delay of a response can be the retransmission of its request.
+constexpr Duration kMaxResponseDelay = 2 * kMaxQueueDelay;
+static_assert(kMaxResponseDelay < std::min(kMinRetransmissionDelay, kMaxClientClockLead));
 // A second full silence timeout would exceed the failover bound.
 constexpr Duration kMaxReturnDelay = 400ms;
 // On a path without delay, a write is overdue this long before the silence timeout.
@@ -48,7 +52,9 @@ Duration ClientTimeouts::GetReturnTimeout() const {
   return kMaxReturnDelay + kHandshakeRoundTripCount * GetRoundTrip();
 }
 
-Duration ClientTimeouts::GetMaxResponseTime() const { return kMaxClientClockLead + GetRoundTrip(); }
+Duration ClientTimeouts::GetMaxResponseTime() const { return kMaxResponseDelay + GetRoundTrip(); }
+
+Duration ClientTimeouts::GetStartLead() const { return ComputeMaxArrivalGap(GetRoundTrip()); }
 
 Duration ClientTimeouts::GetSilenceTimeout(bool has_ample_buffer) const {
   const Duration max_delay = PathTiming{GetRoundTrip()}.GetReplyTimeout(1) + kMaxQueueDelay;

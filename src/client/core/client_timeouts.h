@@ -16,13 +16,16 @@ class ClientTimeouts {
 
   // From one attempt of a call until another goes to the next controller.
   Duration GetCallHedgeDelay(StreamCallKind kind) const;
-  // From one attempt to connect to a relay until another races it.
+  // From one TCP handshake until another races it.
   Duration GetConnectHedgeDelay() const;
   // From a redirect to the relay's response, if the redirect returns to a relay that was silent.
   Duration GetReturnTimeout() const;
-  // The longest time from a media request to its response with which a clock is accepted. The
-  // client's clock leads the relay's by up to that time, at the expense of the guard time.
+  // The longest time from a media request to its response with which a clock is set as of the
+  // request. The client's clock then leads the relay's by up to that time, at the expense of the
+  // guard time.
   Duration GetMaxResponseTime() const;
+  // The least video with which playback starts.
+  Duration GetStartLead() const;
   // From the last media byte until the client locates.
   Duration GetSilenceTimeout(bool has_ample_buffer) const;
   // From the last media byte until a write is overdue, and the client asks a controller whether the

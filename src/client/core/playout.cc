@@ -4,13 +4,6 @@
 #include <utility>
 
 namespace wavelength {
-namespace {
-
-// A schedule delivers twice as much video before playback starts. With less than this, the
-// delivery is late, and a longer startup is better than a stall within the first frames.
-constexpr Duration kMinStartDuration = 250ms;
-
-}  // namespace
 
 void Playout::BeginPlayback(const StreamReply& stream) {
   StopClock();
@@ -42,8 +35,9 @@ bool Playout::HasVideoFor(Duration duration) const {
          end_time + mean_frame_interval_ >= buffer_.position() + duration;
 }
 
-void Playout::StallUnlessBuffered(Duration duration) {
-  if (is_playing_ && !HasVideoFor(duration)) BeginStall(buffer_.position());
+bool Playout::HasStartLead() const {
+  return is_complete_ || buffer_.level() * 2 > buffer_size_ ||
+         (HasVideoFor(start_lead_) && buffer_.received_offset() >= burst_end_offset_);
 }
 
 std::optional<Duration> Playout::GetUnderrunClock() const {
@@ -60,9 +54,7 @@ void Playout::AdvanceClock(Instant now) {
   const Duration underrun_clock = GetUnderrunClock().value_or(Duration::max());
   const bool has_all_frames = is_complete_ || buffer_.next_frame_index() >= frame_count_;
   if (!is_playing_) {
-    const bool is_filled = buffer_.level() * 2 > buffer_size_ ||
-                           underrun_clock - buffer_.position() >= kMinStartDuration;
-    if (!has_all_frames && !is_filled) return StopClock();
+    if (!HasStartLead()) return StopClock();
     is_playing_ = true;
     listener_.HandlePlayoutEvent(ClientEventKind::kPlaybackStarted,
                                  *clock_zero_ + buffer_.position());

@@ -28,13 +28,16 @@ class Playout {
   // Sets the clock to `clock` as of `time`. Playback starts when it reaches buffer().position().
   void StartClock(Duration clock, Instant time);
   void StopClock();
+  void set_start_lead(Duration lead) { start_lead_ = lead; }
+  void set_burst_end_offset(Bytes offset) { burst_end_offset_ = offset; }
+  // Whether the buffer holds that much video and the bytes before that offset, or is half full.
+  // Otherwise playback that is due does not start, and the clock stops.
+  bool HasStartLead() const;
   // Begins a stall if the buffer cannot last until a relay's clock, which read `relay_clock` at
   // `time`, reaches the position. The stall then ends sooner than one that follows an underrun.
   void StallIfAheadOfRelay(Duration relay_clock, Instant time);
   // Whether the buffered frames last for `duration`, or to the end of the title.
   bool HasVideoFor(Duration duration) const;
-  // Begins a stall unless HasVideoFor(duration).
-  void StallUnlessBuffered(Duration duration);
 
   // Must precede any other call at `now`. Stops the clock if the buffer has run empty.
   void AdvanceClock(Instant now);
@@ -66,6 +69,8 @@ class Playout {
   PlayoutListener& listener_;
   PlayoutBuffer buffer_;
   std::optional<Instant> clock_zero_;  // When the running clock read 0.
+  Duration start_lead_{};
+  Bytes burst_end_offset_;
   Duration mean_frame_interval_{};
   uint32_t frame_count_ = 0;
   bool has_constant_frame_rate_ = false;

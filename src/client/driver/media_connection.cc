@@ -50,6 +50,8 @@ void MediaConnection::ParseInput(std::string_view input, MediaRead& read) {
     if (!had_header && parser_->is_header_done()) {
       read.relay_clock = ValidateHeader();
       if (!read.relay_clock) read.state = kRejected;
+      read.burst_end_offset = Bytes(
+          ParseNumber<int64_t>(parser_->head().headers.Get(kBurstEndOffsetHeader)).value_or(0));
     }
   }
   if (read.state == kOpen && input.size() > kMaxHttpHeaderSize) read.state = kLost;

@@ -16,6 +16,7 @@ struct MediaRead {
   enum class State { kOpen, kDrained, kEnded, kRejected, kLost };
 
   std::optional<Duration> relay_clock;  // Present if the read completed the header.
+  Bytes burst_end_offset;               // Of that header, or 0.
   boost::container::small_vector<std::string_view, 4> body;  // Points into the read buffer.
   State state = State::kOpen;
 };

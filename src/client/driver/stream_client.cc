@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "net/tcp.h"
 #include "protocol/header_names.h"
 #include "protocol/timing.h"
 #include "protocol/tokens.h"
@@ -28,7 +27,8 @@ StreamClient::StreamClient(ClientContext& context, const StreamClientOptions& op
     : context_(context),
       observer_(observer),
       applies_backpressure_(options.applies_backpressure),
-      http_client_(std::make_shared<HttpClient>(context.access.tls)),
+      http_client_(std::make_shared<HttpClient>(TlsContext::CopyWithTicketCache(context.access.tls),
+                                                IdleConnectionPolicy::kKeepAlive)),
       controllers_{context.access.controller_urls.size()},
       core_(options.request, controllers_, *this),
       timer_(context.loop.executor()),
@@ -48,11 +48,13 @@ std::optional<StreamSocket> StreamClient::DetachSocket() {
 }
 
 void StreamClient::SendCall(CallAttempt attempt, const StreamCall& call, Duration timeout) {
-  SpawnTask(
-      context_.loop.executor(),
-      RunCall(weak_from_this(), http_client_,
-              context_.access.controller_urls[attempt.controller_index], attempt,
-              EncodeStreamCall(call, credentials_), {.timeout = timeout, .max_body_size = 1_MiB}));
+  SpawnTask(context_.loop.executor(),
+            RunCall(weak_from_this(), http_client_,
+                    context_.access.controller_urls[attempt.controller_index], attempt,
+                    EncodeStreamCall(call, credentials_),
+                    {.timeout = timeout,
+                     .syn_timeout = core_.timeouts().GetConnectHedgeDelay(),
+                     .max_body_size = 1_MiB}));
 }
 
 Task<> StreamClient::RunCall(std::weak_ptr<StreamClient> client,
@@ -70,6 +72,7 @@ void StreamClient::HandleResponse(CallAttempt attempt, const Result<HttpResponse
   if (!reply) return core_.HandleCallFailure(attempt, reply.error().message, ReadClock());
   if (!reply->public_id.empty()) credentials_.public_id = std::move(reply->public_id);
   location_ = std::move(reply->location);
+  if (media_location_.empty()) media_location_ = std::move(reply->heartbeat_url);
   core_.HandleReply(attempt, reply->stream, ReadClock());
 
   const std::vector<std::string>& urls = context_.access.controller_urls;
@@ -77,29 +80,36 @@ void StreamClient::HandleResponse(CallAttempt attempt, const Result<HttpResponse
   if (leader != urls.end()) controllers_.preferred_index = leader - urls.begin();
 }
 
+void StreamClient::PreconnectToRelay(const std::string& relay_url) {
+  if (const Result<UrlParts> url = SplitUrl(relay_url)) StartConnector(*url);
+}
+
 void StreamClient::OpenMedia(const StreamReply& /*location*/, Bytes offset) {
   media_location_ = std::move(location_);
-  SpawnConnect(offset);
-  SpawnTask(context_.loop.executor(), HedgeConnect(weak_from_this(), close_count_, offset,
-                                                   core_.timeouts().GetConnectHedgeDelay()));
+  // An invalid Location gives an empty address, to which no connection succeeds.
+  const Result<UrlParts> parts = SplitUrl(media_location_);
+  const UrlParts url = parts ? *parts : UrlParts();
+  StartConnector(url);
+  connector_->AwaitConnection(
+      [client = weak_from_this(), url, offset](Result<StreamSocket> socket) {
+        if (const auto self = client.lock()) self->HandleConnection(std::move(socket), url, offset);
+      });
 }
 
-// TCP repeats a lost handshake only after 1 s, and a relay's queue is often full during a failover;
-// see journal/failover-time.md. The core's timeout ends the attempts.
-Task<> StreamClient::HedgeConnect(std::weak_ptr<StreamClient> client, uint64_t close_count,
-                                  Bytes offset, Duration delay) {
-  for (Duration elapsed{};; delay = elapsed) {
-    co_await SleepFor(delay);
-    elapsed += delay;
-    const auto self = client.lock();
-    if (!self || !self->IsConnecting(close_count)) co_return;
-    self->SpawnConnect(offset);
+void StreamClient::StartConnector(const UrlParts& url) {
+  if (connector_ && connector_->IsUsableFor(url)) return;
+  connector_ = RelayConnector::Start(context_.loop.executor(), url, context_.access.tls,
+                                     core_.timeouts().GetConnectHedgeDelay());
+}
+
+void StreamClient::HandleConnection(Result<StreamSocket> socket, const UrlParts& url,
+                                    Bytes offset) {
+  connector_.reset();
+  if (!socket || !connection_.emplace(*std::move(socket)).SendRequest(url, offset) ||
+      !SetPolling(true)) {
+    core_.HandleMediaFailure(MediaFailure::kConnectionLost, ReadClock());
   }
-}
-
-void StreamClient::SpawnConnect(Bytes offset) {
-  SpawnTask(context_.loop.executor(), RunConnect(weak_from_this(), context_.access.tls,
-                                                 close_count_, media_location_, offset));
+  ScheduleTimer();
 }
 
 void StreamClient::SendRelayHeartbeat() {
@@ -108,29 +118,8 @@ void StreamClient::SendRelayHeartbeat() {
   }
 }
 
-Task<> StreamClient::RunConnect(std::weak_ptr<StreamClient> client,
-                                std::shared_ptr<const TlsContext> tls, uint64_t close_count,
-                                std::string location, Bytes offset) {
-  const Result<UrlParts> url = SplitUrl(location);
-  Result<StreamSocket> socket = Error();
-  if (url && (tls || !url->is_https)) {
-    if (!url->is_https) tls = nullptr;
-    socket = co_await ConnectTcp(url->address, tls, kRelaySilenceTimeout);
-  }
-  const auto self = client.lock();
-  if (!self || !self->IsConnecting(close_count)) co_return;
-  if (!socket || !self->StartConnection(std::move(*socket), *url, offset)) {
-    self->core_.HandleMediaFailure(MediaFailure::kConnectionLost, ReadClock());
-  }
-  self->ScheduleTimer();
-}
-
-bool StreamClient::StartConnection(StreamSocket socket, const UrlParts& url, Bytes offset) {
-  return connection_.emplace(std::move(socket)).SendRequest(url, offset) && SetPolling(true);
-}
-
 void StreamClient::CloseMedia() {
-  ++close_count_;
+  connector_.reset();
   SetPolling(false);
   connection_.reset();
 }
@@ -165,8 +154,7 @@ void StreamClient::HandleReadable() {
 void StreamClient::ReadMedia() {
   if (connection_) core_.AdvancePlayout(ReadClock());
   while (connection_) {
-    // The relay's schedule does not know of a stall, so its backlog can exceed the buffer.
-    const bool is_limited = applies_backpressure_ || core_.is_stalled();
+    const bool is_limited = applies_backpressure_ || core_.is_behind_relay();
     const size_t max_size = is_limited ? core_.GetFreeSpace().count() : SIZE_MAX;
     SetPolling(max_size > 0);
     if (max_size == 0 || !ReadOnce(max_size)) return;
@@ -179,7 +167,8 @@ bool StreamClient::ReadOnce(size_t max_size) {
   const MediaRead read = connection_->Read(context_.read_buffer, max_size);
   const Instant now = ReadClock();
   if (read.relay_clock) {
-    core_.HandleMediaResponse(*read.relay_clock, connection_->request_time(), now);
+    core_.HandleMediaResponse(*read.relay_clock, connection_->request_time(), now,
+                              read.burst_end_offset);
   }
   if (connection_ && (!read.body.empty() || read.state == kEnded)) DeliverBody(read, now);
   if (!connection_) return false;

@@ -8,6 +8,7 @@
 #include "client/core/client_core.h"
 #include "client/driver/client_context.h"
 #include "client/driver/media_connection.h"
+#include "client/driver/relay_connector.h"
 #include "protocol/api_codec.h"
 
 namespace wavelength {
@@ -58,6 +59,7 @@ class StreamClient final : public std::enable_shared_from_this<StreamClient>,
 
  private:
   void SendCall(CallAttempt attempt, const StreamCall& call, Duration timeout) override;
+  void PreconnectToRelay(const std::string& relay_url) override;
   void OpenMedia(const StreamReply& location, Bytes offset) override;
   void SendRelayHeartbeat() override;
   void CloseMedia() override;
@@ -69,18 +71,9 @@ class StreamClient final : public std::enable_shared_from_this<StreamClient>,
   static Task<> RunCall(std::weak_ptr<StreamClient> client, std::shared_ptr<HttpClient> http_client,
                         std::string url, CallAttempt attempt, HttpRequest request,
                         HttpCallOptions options);
-  static Task<> RunConnect(std::weak_ptr<StreamClient> client,
-                           std::shared_ptr<const TlsContext> tls, uint64_t close_count,
-                           std::string location, Bytes offset);
-  static Task<> HedgeConnect(std::weak_ptr<StreamClient> client, uint64_t close_count, Bytes offset,
-                             Duration delay);
-  void SpawnConnect(Bytes offset);
-  // Whether the OpenMedia that saw `close_count` still needs a connection.
-  bool IsConnecting(uint64_t close_count) const {
-    return close_count == close_count_ && !connection_;
-  }
   void HandleResponse(CallAttempt attempt, const Result<HttpResponse>& response);
-  bool StartConnection(StreamSocket socket, const UrlParts& url, Bytes offset);
+  void StartConnector(const UrlParts& url);  // Unless the present one is usable for `url`.
+  void HandleConnection(Result<StreamSocket> socket, const UrlParts& url, Bytes offset);
 
   void ReadMedia();
   bool ReadOnce(size_t max_size);
@@ -103,10 +96,10 @@ class StreamClient final : public std::enable_shared_from_this<StreamClient>,
   ControllerSelection controllers_;
   ClientCore core_;
   boost::asio::steady_timer timer_;
-  uint64_t close_count_ = 0;  // Invalidates a pending connect.
+  std::shared_ptr<RelayConnector> connector_;  // Until connection_ is set.
   StreamCredentials credentials_;
   std::string location_;        // Of the last reply.
-  std::string media_location_;  // Of the last OpenMedia.
+  std::string media_location_;  // Of the last OpenMedia, or else the heartbeat_url.
 };
 
 }  // namespace wavelength

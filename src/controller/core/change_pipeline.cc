@@ -54,8 +54,10 @@ void ChangePipeline::SubmitChange(const StreamChange& change, ChangeDetails deta
   PendingChange& pending = CreatePendingChange(change, summary, std::move(details));
   if (on_done) pending.callbacks.push_back(std::move(on_done));
 
-  // A change that only gives up capacity needs no node's consent.
-  const bool needs_relay = summary.state == pb::STREAM_ADMITTED;
+  // A change that only gives up capacity needs no node's consent. A paused stream that moves takes
+  // its floor to another relay, whose last measurement may be old.
+  const bool needs_relay = summary.state == pb::STREAM_ADMITTED ||
+                           (pending.relay && pending.relay != context_.state.FindStream(id)->relay);
   if (pending.relay && sessions_.IsUp(*pending.relay)) {
     pb::StreamPlan& plan = *sessions_.GetNextCommand(*pending.relay).add_prepares();
     context_.planner.WritePlan(change, plan);
@@ -64,7 +66,7 @@ void ChangePipeline::SubmitChange(const StreamChange& change, ChangeDetails deta
   } else if (needs_relay) {
     return AbortChange(id);
   }
-  if (!needs_relay) return acknowledged_ids_.push_back(id);
+  if (!needs_relay) return releasing_ids_.push_back(id);
 
   AwaitAcknowledgement(id, pending, *pending.relay);
   // A stream that reads from a cache fill can be admitted while its origin is not up.
@@ -87,6 +89,8 @@ ChangePipeline::PendingChange& ChangePipeline::CreatePendingChange(const StreamC
   pending.is_ending = summary.state == pb::STREAM_ENDED;
   if (summary.path) pending.relay = summary.path->relay;
   pending.is_admission = summary.path && !entry->relay;
+  pending.is_measured_reconnect =
+      details.is_reconnect && context_.planner.FitsAfterPendingChanges(id, context_.ledger_time());
 
   StreamRevision& revision = pending.revision = entry->revision;
   revision.generation = ++last_generation_;
@@ -97,11 +101,12 @@ ChangePipeline::PendingChange& ChangePipeline::CreatePendingChange(const StreamC
     revision.min_token_generation = revision.generation;
   }
   if (details.live_splices) {
-    const bool is_switch =
-        !details.live_splices->empty() &&
-        !HaveSameLastSplice(*details.live_splices,
-                            context_.planner.EstimateProgress(id, context_.ledger_time()).splices);
-    revision.previous_splices = is_switch ? std::move(*details.live_splices) : SpliceList();
+    if (details.resolves_switches) revision.previous_histories.clear();
+    if (!details.live_splices->empty()) {
+      RecordSwitch(std::move(*details.live_splices),
+                   context_.planner.EstimateProgress(id, context_.ledger_time()).splices,
+                   revision.previous_histories);
+    }
   }
   return pending;
 }
@@ -158,13 +163,29 @@ bool ChangePipeline::IsAdmissionValid(StreamId id, const PendingChange& pending)
 void ChangePipeline::LogChanges() {
   const bool is_wait_list_due = std::exchange(is_wait_list_due_, false);
   AbortExpiredChanges();
-  // The callback of an aborted change can submit another that needs no acknowledgement.
-  while (!acknowledged_ids_.empty()) {
-    for (const StreamId id : std::exchange(acknowledged_ids_, {})) HandleAcknowledged(id);
+  LogReleasingChanges();
+  for (const StreamId id : std::exchange(acknowledged_ids_, {})) {
+    HandleAcknowledged(id);
+    LogReleasingChanges();  // The callback of an aborted change can submit one.
   }
   if (!is_wait_list_due || wait_list_.empty()) return;
   wait_list_.ResolveChanges([this](StreamId id) { AppendToLog(id); },
                             [this](StreamId id) { AbortChange(id); });
+  AbortReconnectsThatLostCapacity();
+}
+
+// A cheaper plan takes one round trip, and the next probe may not restore the measurement.
+void ChangePipeline::AbortReconnectsThatLostCapacity() {
+  const auto has_lost_capacity = [this](StreamId id) {
+    return pending_.at(id)->is_measured_reconnect &&
+           !context_.planner.FitsAfterPendingChanges(id, context_.ledger_time());
+  };
+  for (const StreamId id : wait_list_.RemoveChanges(has_lost_capacity)) AbortChange(id);
+}
+
+// The ledger does not hold their backup loads, so they precede every change that it checks.
+void ChangePipeline::LogReleasingChanges() {
+  for (const StreamId id : std::exchange(releasing_ids_, {})) HandleAcknowledged(id);
 }
 
 // An abort restores the former reservation, so it precedes the capacity checks of other changes.
@@ -228,6 +249,9 @@ void ChangePipeline::CommitChange(StreamId id) {
     context_.state.EraseStream(id);
   } else {
     const pb::StreamState previous_state = entry.state;
+    if (entry.revision.generation == 0 || pending->revision.cause == pb::CAUSE_SEEK) {
+      entry.first_unlocated_offset = 0_B;
+    }
     context_.state.SetRevision(id, std::move(pending->revision));
     if (needs_new_connection) {
       entry.unused_plan = pending->change.clock_mode;

@@ -16,8 +16,11 @@ struct ChangeDetails {
   // Empty if the viewer takes no more of its bytes. Absent if the change does not depend on the
   // viewer's position, so that an unresolved switch stays so.
   std::optional<SpliceList> live_splices;
-  bool is_reconnect =
-      false;  // The viewer asks for a new connection; implied by empty live_splices.
+  // False unless the viewer's connection or its latest call shows that it has received
+  // live_splices. The histories of earlier unresolved switches then remain possible.
+  bool resolves_switches = true;
+  // The viewer asks for a new connection; implied by empty live_splices.
+  bool is_reconnect = false;
 };
 
 // Carries the planner's changes through confirmation: the relay prepares the plan, the path's nodes
@@ -38,6 +41,10 @@ class ChangePipeline {
   void AwaitChange(StreamId id, Callback on_done);
   void HandleRejection(StreamId id, uint64_t generation);
   void RunTimers() { is_wait_list_due_ = true; }
+  bool HasChangesToLog() const {
+    return !releasing_ids_.empty() || !acknowledged_ids_.empty() ||
+           (is_wait_list_due_ && !wait_list_.empty());
+  }
   // Logs the acknowledged changes that still fit. Call it just before the log seals a batch.
   void LogChanges();
 
@@ -53,6 +60,8 @@ class ChangePipeline {
     std::optional<NodeIndex> relay;
     bool is_ending = false;
     bool is_admission = false;  // The stream gets a path, and has none in the log.
+    // A viewer waits for it, and it fitted the measured capacity when it was planned.
+    bool is_measured_reconnect = false;
     Instant submit_time;
     // Those that must acknowledge the change. None if it only gives up capacity.
     boost::container::static_vector<NodeIndex, 2> consenting_nodes;
@@ -66,7 +75,9 @@ class ChangePipeline {
   PendingChange* FindUnloggedChange(StreamId id, uint64_t generation);
   bool IsExpired(const PendingChange& pending) const;
   bool IsAdmissionValid(StreamId id, const PendingChange& pending) const;
+  void LogReleasingChanges();
   void AbortExpiredChanges();
+  void AbortReconnectsThatLostCapacity();
   void HandleAcknowledged(StreamId id);
   void AppendToLog(StreamId id);
   void CommitChange(StreamId id);
@@ -81,6 +92,7 @@ class ChangePipeline {
   uint64_t last_generation_;
   boost::unordered_flat_map<StreamId, std::unique_ptr<PendingChange>> pending_;
   // Each of their changes is in pending_.
+  std::vector<StreamId> releasing_ids_;  // These need no acknowledgement.
   std::vector<StreamId> acknowledged_ids_;
   CapacityWaitList wait_list_{context_, sessions_};
   bool is_wait_list_due_ = false;

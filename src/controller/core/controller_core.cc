@@ -51,7 +51,7 @@ void ControllerCore::HandleEvents(CallId id, const pb::LogBatch& events, Instant
 void ControllerCore::HandleNodeMessage(ConnectionId connection, const pb::NodeMessage& message,
                                        Instant now) {
   if (message.has_hello()) connections_[connection] = message.hello();
-  if (!leader_) return;
+  if (!leader_) return follower_->HandleNodeMessage(connection, message, now);
   // A leader that is cut off from the store learns of its successor only from the nodes.
   if (message.epoch() > leader_->context().epoch) return BecomeFollower(now);
   if (message.has_hello()) leader_->HandleHello(connection, message.hello(), now);
@@ -131,7 +131,8 @@ ShardStatus ControllerCore::GetStatus(Instant now, NodeIndex first_node, size_t 
       .sequence = published_sequence_,
       .is_log_stalled = leader_ && leader_->is_log_stalled(),
       .ledger_time = leader_ ? now - leader_->context().ledger_origin : follower_->replayed_time(),
-      .stream_count = state.streams().size(),
+      .stream_count = state.streams().size() - state.cache_fill_count(),
+      .cache_fill_count = state.cache_fill_count(),
       .queued_count = state.CountStreams(pb::STREAM_QUEUED),
       .paused_count = state.CountStreams(pb::STREAM_PAUSED),
       .suspended_count = state.CountStreams(pb::STREAM_SUSPENDED)};

@@ -63,10 +63,16 @@ bool Follower::ConsumeBatch(const std::shared_ptr<const pb::LogBatch>& batch, In
     if (!state_->ReplayBatch(*batch)) return false;
     awaits_snapshot_ = false;
   }
+  if (batch->epoch() != epoch()) leader_loss_times_.clear();
   last_batch_ = batch;
   silent_since_ = now;
   ledger_origin_ = std::min(ledger_origin_, now - LedgerTime(batch->ledger_time_us()));
   return true;
+}
+
+void Follower::HandleNodeMessage(ConnectionId connection, const pb::NodeMessage& message,
+                                 Instant now) {
+  if (message.has_lost_leader() && message.epoch() == epoch()) leader_loss_times_[connection] = now;
 }
 
 bool Follower::ShouldClaimLog(size_t connected_node_count, Instant now) {
@@ -75,8 +81,15 @@ bool Follower::ShouldClaimLog(size_t connected_node_count, Instant now) {
   } else if (!low_connectivity_since_) {
     low_connectivity_since_ = now;
   }
+  std::erase_if(leader_loss_times_,
+                [&](const auto& entry) { return now - entry.second >= kLeaderSilenceTimeout; });
   if (!log_end_seen_at_ || awaits_snapshot_) return false;
   if (last_batch_->sequence() == 0) return true;
+  // The kernel closes all connections of a process that exits, so no timeout has to pass.
+  if (2 * leader_loss_times_.size() >
+      std::max<size_t>(connected_node_count, last_batch_->reachable_node_count())) {
+    return true;
+  }
   if (low_connectivity_since_ &&
       *log_end_seen_at_ - *low_connectivity_since_ >= kLowConnectivityTimeout) {
     return true;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 
@@ -22,6 +23,7 @@ class Follower {
                                                                         Instant now);
   // Returns the batch that made this controller the leader, or null.
   std::shared_ptr<const pb::LogBatch> HandleAppendResult(const Status& status, Instant now);
+  void HandleNodeMessage(ConnectionId connection, const pb::NodeMessage& message, Instant now);
   void Flush(size_t connected_node_count, Instant now, Duration unix_time);
 
   LedgerTime EstimateLedgerTime(Instant now) const { return now - ledger_origin_; }
@@ -51,6 +53,8 @@ class Follower {
   Instant silent_since_;
   std::optional<Instant> log_end_seen_at_;  // The start of the last read, if it reached the end.
   std::optional<Instant> low_connectivity_since_;  // Of the leader.
+  // When each node reported that its connection to the leader of epoch() had closed.
+  std::map<ConnectionId, Instant> leader_loss_times_;
   RoundTripEstimator read_time_{PathTiming()};
   std::shared_ptr<const pb::LogBatch> claim_;  // Repeated until its outcome is known.
 };

@@ -94,7 +94,7 @@ bool Leader::AcceptCall(CallId id, StreamCall call) {
 void Leader::HandleCall(CallId id, StreamCall call, Instant now) {
   AdvanceClock(now);
   if (call.kind == StreamCallKind::kLocate && !call.client_position) call.client_position.emplace();
-  if (AcceptCall(id, std::move(call))) call_handler_.ExecuteCall(id);
+  if (AcceptCall(id, std::move(call))) call_handler_.StartCall(id);
 }
 
 void Leader::HandleOperatorCommand(CallId id, const pb::OperatorRecord& command, Instant now) {
@@ -178,6 +178,7 @@ void Leader::Flush(Instant now, Duration unix_time) {
   if (log_.CanSealBatch()) {
     // In this order, a change is checked against exactly the capacity records that precede it.
     sessions_.LogCapacities();
+    if (changes_.HasChangesToLog()) shared_links_.UpdateUnprovenRates();
     link_writer_.LogRecords();
     changes_.LogChanges();
   }

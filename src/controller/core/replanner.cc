@@ -29,12 +29,15 @@ void Replanner::FinishRound(const Requests& requests, std::vector<ReportedProgre
     if (changes_.IsPending(id)) continue;
     const Request* request = unserved.erase(id) > 0 ? &requests.at(id) : nullptr;
     if (request && ChangePauseState(*request, answer)) continue;
-    // The viewer of a disconnected stream gets a new plan when it returns.
-    answer.progress.is_off_plan =
-        (answer.progress.is_connected || context_.state.FindStream(id)->is_cache_fill) &&
-        (answer.relay_generation < answer.logged_generation ||
-         (request && request->reason == ReplanReason::kOffPlan &&
-          request->generation == answer.logged_generation));
+    const bool has_missed_plan = answer.relay_generation < answer.logged_generation;
+    if (answer.progress.is_connected || context_.state.FindStream(id)->is_cache_fill) {
+      answer.progress.is_off_plan =
+          has_missed_plan || (request && request->reason == ReplanReason::kOffPlan &&
+                              request->generation == answer.logged_generation);
+    } else if (has_missed_plan) {
+      // The viewer gets a new plan when it returns. The relay's plan may be of an earlier playback.
+      answer.progress = context_.planner.EstimateProgress(id, context_.ledger_time());
+    }
     index_and_request[id] = {streams.size(), request};
     streams.push_back(std::move(answer.progress));
   }
@@ -88,7 +91,10 @@ void Replanner::SubmitChange(const StreamChange& change, const StreamProgress& p
   const bool is_reconnect =
       change.cause == pb::CAUSE_CAPACITY_DROP && change.clock_mode == pb::CLOCK_STARTS_ON_CONNECT;
   // Even a viewer that is not connected may connect with its token before the commit.
-  changes_.SubmitChange(change, {.live_splices = progress.splices, .is_reconnect = is_reconnect},
+  changes_.SubmitChange(change,
+                        {.live_splices = progress.splices,
+                         .resolves_switches = progress.is_connected,
+                         .is_reconnect = is_reconnect},
                         std::move(on_done));
 }
 

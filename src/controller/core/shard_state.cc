@@ -13,6 +13,16 @@ void ReplaySilence(const ShardState& state, const auto& record) {
   if (record.has_silence_start_us()) entry->logged_silence_start.emplace(record.silence_start_us());
 }
 
+std::vector<SpliceList> ReadPreviousHistories(const pb::StreamRecord& record) {
+  std::vector<SpliceList> histories;
+  if (record.previous_splices().empty()) return histories;
+  histories.emplace_back(record.previous_splices().begin(), record.previous_splices().end());
+  for (const pb::SpliceHistory& history : record.other_histories()) {
+    histories.emplace_back(history.splices().begin(), history.splices().end());
+  }
+  return histories;
+}
+
 }  // namespace
 
 ShardState::ShardState(const ControllerOptions& options, const TitleRegistry& titles)
@@ -44,7 +54,7 @@ bool ShardState::ReplayBatch(const pb::LogBatch& batch) {
     } else if (record.has_switch_applied()) {
       StreamEntry* entry = FindStream(record.switch_applied().stream_id());
       if (entry && entry->revision.generation == record.switch_applied().generation()) {
-        entry->revision.previous_splices.clear();
+        entry->revision.previous_histories.clear();
       }
     } else if (record.has_silence()) {
       ReplaySilence(*this, record.silence());
@@ -88,8 +98,7 @@ void ShardState::ReplayStream(const pb::StreamRecord& record,
                    .playback_index = record.playback_index(),
                    .call_sequence = record.call_sequence(),
                    .cause = record.cause(),
-                   .previous_splices = {record.previous_splices().begin(),
-                                        record.previous_splices().end()}});
+                   .previous_histories = ReadPreviousHistories(record)});
 }
 
 StreamEntry& ShardState::AddStream(StreamId id, std::string viewer, uint64_t quota_key) {
@@ -109,6 +118,7 @@ void ShardState::EraseStream(StreamId id) {
   const uint64_t quota_key = found->second->quota_key;
   if (quota_key != 0 && --quota_counts_[quota_key] == 0) quota_counts_.erase(quota_key);
   --state_counts_[found->second->state];
+  cache_fill_count_ -= found->second->is_cache_fill;
   streams_.erase(found);
 }
 
@@ -132,7 +142,9 @@ void ShardState::SetRevision(StreamId id, StreamRevision revision) {
   ++state_counts_[entry.state];
   entry.relay = summary.path ? std::optional(summary.path->relay) : std::nullopt;
   entry.origin = summary.path ? summary.path->origin : 0;
-  entry.is_cache_fill = summary.is_cache_fill;
+  cache_fill_count_ -= std::exchange(entry.is_cache_fill, summary.is_cache_fill);
+  cache_fill_count_ += entry.is_cache_fill;
+  if (summary.state == pb::STREAM_QUEUED) entry.queue_deadline = summary.queue_deadline;
 }
 
 int ShardState::CountStreamsInQuota(uint64_t quota_key) const {
@@ -148,7 +160,10 @@ void ShardState::ApplyOperatorCommand(const pb::OperatorRecord& command, LedgerT
     operator_settings_.erase(key);
   }
 
-  if (command.kind() == pb::OperatorRecord::REVOKE_NODE) ++revocation_count_;
+  if (command.kind() == pb::OperatorRecord::REVOKE_NODE ||
+      command.kind() == pb::OperatorRecord::TAKE_DOWN_TITLE) {
+    ++revocation_count_;
+  }
   if (command.kind() == pb::OperatorRecord::DRAIN_NODE ||
       command.kind() == pb::OperatorRecord::REVOKE_NODE) {
     const bool is_draining =
@@ -200,8 +215,12 @@ void WriteStreamRecord(ShardState& state, StreamId id, const StreamRevision& rev
   record.set_min_token_generation(revision.min_token_generation);
   record.set_playback_index(revision.playback_index);
   record.set_call_sequence(revision.call_sequence);
-  record.mutable_previous_splices()->Add(revision.previous_splices.begin(),
-                                         revision.previous_splices.end());
+  for (const SpliceList& history : revision.previous_histories) {
+    auto* splices = record.previous_splices().empty()
+                        ? record.mutable_previous_splices()
+                        : record.add_other_histories()->mutable_splices();
+    splices->Add(history.begin(), history.end());
+  }
   state.planner().WriteReservation(id, *record.mutable_reservation());
 }
 

@@ -21,7 +21,9 @@ struct StreamRevision {
   uint32_t playback_index = 0;
   uint32_t call_sequence = 0;
   pb::ChangeCause cause = pb::CAUSE_PLAY;
-  SpliceList previous_splices;
+  // While a switch is unresolved: each history that the viewer may have received instead of the
+  // reservation's splices. No two are equal.
+  std::vector<SpliceList> previous_histories;
 };
 
 // What the controller knows about a stream beyond the planner's reservation.
@@ -36,11 +38,15 @@ struct StreamEntry {
   std::string viewer;
   uint64_t quota_key = 0;
   std::optional<LedgerTime> logged_silence_start;
+  LedgerTime queue_deadline{};  // Kept after the stream has left the queue; a snapshot omits it.
 
   // The leader's own observations.
   bool is_connected = false;
+  bool was_reset_by_relay = false;           // As in the last StreamReport.has_reset_viewer.
   std::optional<pb::ClockMode> unused_plan;  // Of a plan whose viewer has not connected yet.
   uint32_t located_sequence = 0;             // Of the last kLocate that needed no change.
+  // No kLocate of this playback has been answered at or past it. Absent after a takeover.
+  std::optional<Bytes> first_unlocated_offset;
   Instant last_contact_time;     // Of its last call, or of an event that may have hidden one.
   Instant disconnection_time;    // An estimate, until its relay reports it.
   Duration silence_log_delay{};  // From the later of those two.
@@ -72,6 +78,7 @@ class ShardState {
   // Records that the planner's present reservation of the stream is in the log.
   void SetRevision(StreamId id, StreamRevision revision);
   size_t CountStreams(pb::StreamState state) const { return state_counts_[state]; }
+  size_t cache_fill_count() const { return cache_fill_count_; }
   int CountStreamsInQuota(uint64_t quota_key) const;
 
   void ApplyOperatorCommand(const pb::OperatorRecord& command, LedgerTime now);
@@ -79,7 +86,7 @@ class ShardState {
   std::vector<std::string> ListSettingTargets(pb::OperatorRecord::Kind kind) const;
   bool IsTakenDown(std::string_view title_id) const;
   bool IsRevoked(const std::string& node_name) const;
-  // Increases whenever a node is revoked, or that is undone.
+  // Increases whenever a node is revoked or a title is taken down, or that is undone.
   int64_t revocation_count() const { return revocation_count_; }
 
   TakedownTable& takedowns() { return takedowns_; }
@@ -104,6 +111,7 @@ class ShardState {
   boost::unordered_flat_map<StreamId, std::unique_ptr<StreamEntry>> streams_;
   boost::unordered_flat_map<uint64_t, int> quota_counts_;
   std::array<size_t, pb::StreamState_ARRAYSIZE> state_counts_{};
+  size_t cache_fill_count_ = 0;
   std::map<std::pair<int, std::string>, pb::OperatorRecord> operator_settings_;
   TakedownTable takedowns_;
   int64_t revocation_count_ = 0;

@@ -66,7 +66,8 @@ struct ShardStatus {
   uint64_t sequence = 0;
   bool is_log_stalled = false;
   LedgerTime ledger_time{};
-  size_t stream_count = 0;  // In any state.
+  size_t stream_count = 0;  // Of viewers, in any state.
+  size_t cache_fill_count = 0;
   size_t queued_count = 0;
   size_t paused_count = 0;
   size_t suspended_count = 0;

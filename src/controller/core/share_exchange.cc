@@ -10,7 +10,7 @@ constexpr Duration kMaxNoticeAge = 1s;
 constexpr int kSharedLinkCarrierCount = 2;
 // A donor acts only if its surplus is this fraction of its fair spare, and at least
 // kMinTransferPpm.
-constexpr double kDonationThreshold = 0.25;
+constexpr double kMinSurplusFraction = 0.25;
 constexpr double kMinTransferPpm = 100;
 
 using TransferTotals = google::protobuf::RepeatedField<uint64_t>;
@@ -63,7 +63,7 @@ std::vector<int64_t> ComputeDonations(std::span<const pb::ShareNotice> notices) 
 
   const size_t donor = notices.size() - 1;
   const double surplus = -compute_deficit(donor);
-  if (surplus < std::max(kMinTransferPpm, kDonationThreshold * compute_fair_spare(donor)))
+  if (surplus < std::max(kMinTransferPpm, kMinSurplusFraction * compute_fair_spare(donor)))
     return {};
   double deficit_sum = 0;
   for (size_t index = 0; index < donor; ++index)
@@ -90,6 +90,26 @@ void ShareExchange::PutRecord(pb::NodeRecord record, LogWriter::Callback on_dura
 void ShareExchange::PutRecord(const pb::SharedLinkRecord& record, LogWriter::Callback on_durable) {
   link_writer_.PutRecord(record);
   if (on_durable) link_writer_.AwaitDurability(std::move(on_durable));
+}
+
+ShareExchange::ShareExchange(LeaderContext& context, NodeSessions& sessions,
+                             SharedLinkWriter& link_writer)
+    : context_(context), sessions_(sessions), link_writer_(link_writer) {
+  if (context.options.shard_count == 1) return;
+  const auto inherit_link = [&](ResourceId link, const pb::LinkCapacity& capacity) {
+    Exchange& exchange = exchanges_[link];
+    exchange.inherited_capacity = Rate(std::max(capacity.measured_bps(), capacity.nominal_bps()));
+    UpdateOtherShardsLoad(link, exchange);
+  };
+  for (NodeIndex node = 0; node < context.nodes.size(); ++node) {
+    if (context.nodes[node].is_relay()) continue;
+    inherit_link({node, ResourceKind::kEgress}, context.nodes[node].record.capacity().egress());
+  }
+  const SharedLinkTable& links = context.state.shared_links();
+  for (SharedLinkIndex index = 0; index < links.size(); ++index) {
+    const ResourceId link = ResourceId::ForSharedLink(index);
+    if (TakesPart(link)) inherit_link(link, links[index].record.capacity());
+  }
 }
 
 void ShareExchange::RunTimers() {
@@ -156,6 +176,7 @@ void ShareExchange::HandleNotices(ResourceId link, std::span<const pb::ShareNoti
     exchange.notices[notice.shard()] = notice;
   }
   if (!TakesPart(link)) return;
+  UpdateOtherShardsLoad(link, exchange);
   if (!notices.empty() && !exchange.is_debit_pending) DonateSurplus(link, exchange);
 
   // A link whose capacity fell admits no stream until every shard fits its share again.
@@ -169,12 +190,42 @@ void ShareExchange::HandleNotices(ResourceId link, std::span<const pb::ShareNoti
   }
 }
 
-Rate ShareExchange::SumOtherDemands(ResourceId link) const {
+// A notice stays valid however old it is, because a shard without a leader releases nothing.
+void ShareExchange::UpdateOtherShardsLoad(ResourceId link, const Exchange& exchange) {
+  Rate load;
+  int64_t unannounced_ppm =
+      kWholeSharePpm - VisitRecord(link, [](auto& record) { return record.share_ppm(); });
+  for (const auto& [shard, notice] : exchange.notices) {
+    load += Rate(notice.max_load_bps());
+    unannounced_ppm -= notice.share_ppm();
+  }
+  // A new leader has no notice of a shard without a leader if the origin has restarted.
+  if (unannounced_ppm > 0 && exchange.notices.size() + 1 < context_.options.shard_count) {
+    load += Rate(
+        MultiplyDivideCeil(exchange.inherited_capacity.count(), unannounced_ppm, kWholeSharePpm));
+  }
+  if (link.is_shared_link()) {
+    context_.state.shared_links().SetOtherShardsLoad(link.shared_link, load,
+                                                     context_.ledger_time());
+  } else {
+    context_.nodes.SetOtherShardsLoad(link.node, load, context_.ledger_time());
+  }
+}
+
+Rate ShareExchange::SumNotices(ResourceId link, int64_t (pb::ShareNotice::*get_bps)() const) const {
   const auto exchange = exchanges_.find(link);
   Rate sum;
   if (exchange == exchanges_.end()) return sum;
-  for (const auto& [shard, notice] : exchange->second.notices) sum += Rate(notice.demand_bps());
+  for (const auto& [shard, notice] : exchange->second.notices) sum += Rate((notice.*get_bps)());
   return sum;
+}
+
+Rate ShareExchange::SumOtherDemands(ResourceId link) const {
+  return SumNotices(link, &pb::ShareNotice::demand_bps);
+}
+
+Rate ShareExchange::SumOtherPeakLoads(ResourceId link) const {
+  return SumNotices(link, &pb::ShareNotice::peak_load_bps);
 }
 
 pb::ShareNotice ShareExchange::MakeNotice(ResourceId link) {
@@ -189,6 +240,7 @@ pb::ShareNotice ShareExchange::MakeNotice(ResourceId link) {
   const double required_ppm = notice.share_ppm() * context_.planner.GetRequiredFraction(link, now);
   notice.set_required_ppm(std::min<double>(std::ceil(required_ppm), kWholeSharePpm));
   notice.set_peak_load_bps(context_.planner.GetPeakLoad(link, now).count());
+  notice.set_max_load_bps(context_.planner.GetMaxLoggedLoad(link, now).count());
   if (link.is_shared_link()) {
     notice.set_shared_link(context_.state.shared_links()[link.shared_link].name());
     notice.set_demand_bps(context_.planner.GetDemand(link, now).count());

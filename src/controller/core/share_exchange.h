@@ -15,8 +15,7 @@ namespace wavelength {
 // its own logged total. So a lost, repeated or stale notice cannot make the shares exceed the link.
 class ShareExchange {
  public:
-  ShareExchange(LeaderContext& context, NodeSessions& sessions, SharedLinkWriter& link_writer)
-      : context_(context), sessions_(sessions), link_writer_(link_writer) {}
+  ShareExchange(LeaderContext& context, NodeSessions& sessions, SharedLinkWriter& link_writer);
 
   // After NodeSessions has handled the message.
   void HandleMessage(NodeIndex node, const pb::NodeMessage& message);
@@ -24,11 +23,14 @@ class ShareExchange {
 
   // The demand that the other shards have last announced for a shared link.
   Rate SumOtherDemands(ResourceId link) const;
+  Rate SumOtherPeakLoads(ResourceId link) const;
 
  private:
   struct Exchange {
     std::map<uint32_t, pb::ShareNotice> notices;  // Of the other shards.
     std::map<uint32_t, Instant> notice_times;     // When the origin got each.
+    // The most that the link can have measured under former leaders, as far as the log shows.
+    Rate inherited_capacity;
     bool is_debit_pending = false;
     Instant next_notice_time;
   };
@@ -40,8 +42,10 @@ class ShareExchange {
 
   void AddSharedLinkNotices(pb::NodeCommand& command);
   bool TakesPart(ResourceId link) const;
+  Rate SumNotices(ResourceId link, int64_t (pb::ShareNotice::*get_bps)() const) const;
   pb::ShareNotice MakeNotice(ResourceId link);
   void HandleNotices(ResourceId link, std::span<const pb::ShareNotice> notices);
+  void UpdateOtherShardsLoad(ResourceId link, const Exchange& exchange);
   void CreditTransfer(ResourceId link, const pb::ShareNotice& notice);
   void DonateSurplus(ResourceId link, Exchange& exchange);
 

@@ -1,5 +1,7 @@
 #include "controller/core/splice_resolution.h"
 
+#include <algorithm>
+
 namespace wavelength {
 namespace {
 
@@ -19,18 +21,33 @@ bool HaveSameLastSplice(std::span<const pb::Splice> left, std::span<const pb::Sp
          left.back().source_offset() == right.back().source_offset();
 }
 
-std::optional<SpliceList> ResolveSplices(const SpliceList& current, const SpliceList& previous,
-                                         const ClientPosition& position) {
-  if (previous.empty()) return current;
-  const auto if_applied = GetReceivedSplices(current, position.offset);
-  const auto if_missed = GetReceivedSplices(previous, position.offset);
-  if (HaveSameLastSplice(if_applied, if_missed)) return current;
+void RecordSwitch(SpliceList former, const SpliceList& current, std::vector<SpliceList>& previous) {
+  std::erase_if(previous, [&](const SpliceList& history) {
+    return HaveSameLastSplice(history, former) || HaveSameLastSplice(history, current);
+  });
+  if (!HaveSameLastSplice(former, current)) previous.push_back(std::move(former));
+}
 
-  const auto matches_client = [&](std::span<const pb::Splice> splices) {
-    return !splices.empty() && position.rendition == static_cast<int>(splices.back().rendition());
-  };
-  if (matches_client(if_applied) == matches_client(if_missed)) return std::nullopt;
-  return matches_client(if_applied) ? current : previous;
+std::optional<SpliceList> ResolveSplices(const SpliceList& current,
+                                         std::span<const SpliceList> previous,
+                                         const ClientPosition& position) {
+  // One history for each sequence of bytes that the client may have received.
+  std::vector<const SpliceList*> candidates{&current};
+  for (const SpliceList& history : previous) {
+    const auto has_same_bytes = [&](const SpliceList* candidate) {
+      return HaveSameLastSplice(GetReceivedSplices(*candidate, position.offset),
+                                GetReceivedSplices(history, position.offset));
+    };
+    if (std::ranges::none_of(candidates, has_same_bytes)) candidates.push_back(&history);
+  }
+  if (candidates.size() > 1) {
+    std::erase_if(candidates, [&](const SpliceList* candidate) {
+      const auto received = GetReceivedSplices(*candidate, position.offset);
+      return received.empty() ||
+             position.rendition != static_cast<int>(received.back().rendition());
+    });
+  }
+  return candidates.size() == 1 ? std::optional(*candidates.front()) : std::nullopt;
 }
 
 }  // namespace wavelength

@@ -40,9 +40,7 @@ class RunningController final : public ControllerServer {
     const auto serve_node = [this](StreamSocket socket, const AuthenticatedPeer& peer) {
       return core_.ServeNode(std::move(socket), NodeAuthorizer(peer, self_.shard, settings_));
     };
-    // Enough to saturate the one core thread.
-    const int thread_count =
-        std::clamp(static_cast<int>(std::thread::hardware_concurrency()) / 2, 1, 6);
+    const int thread_count = ChooseViewerThreadCount();
     ListenOptions node_options = MakeListenOptions(self_, self_.control_port, credentials);
     node_options.thread_count = (thread_count + 1) / 2;
     WL_ASSIGN_OR_RETURN(node_server_,
@@ -52,6 +50,11 @@ class RunningController final : public ControllerServer {
     HttpServerOptions http_options = MakeHttpServerOptions(config_, self_, credentials);
     http_options.listen.thread_count = thread_count;
     http_options.listen.overload_listener = [this] { core_.ReportDroppedCall(); };
+    http_options.listen.get_ticket_signer = [this] {
+      return secret_.GetSigner(kControllerKeyPath);
+    };
+    http_options.listen.is_preferred_peer =
+        std::bind_front(&AdmittedAddresses::Contains, &admitted_addresses_);
     http_options.allows_cross_origin = true;
     WL_ASSIGN_OR_RETURN(http_server_, StartHttpServer(http_options, MakeRouter()));
     return {};
@@ -68,13 +71,8 @@ class RunningController final : public ControllerServer {
     leaders_.AddRoutes(router);
     monitor_.AddRoutes(router);
     events_.AddRoutes(router, core_);
-    router.SetRefusalListener([this](const ServerRequest& request) {
-      const char* reason = GetBearerToken(request).empty() ? "missing" : "invalid";
-      events_.ReportTokenRefusal("operator", reason, shard_router_.GetClientIp(request));
-    });
-    inputs_.titles->AddRoutes(router, [this](const pb::TitleRecord& record) {
-      events_.ReportPublication(record.title_id(), record.current_version());
-    });
+    router.SetRefusalListener(std::bind_front(&RunningController::ReportRefusal, this, "operator"));
+    inputs_.titles->AddRoutes(router, MakeReplicationHooks());
     AddMonitoringRoutes(
         router, self_.data_directory,
         [this] { return metrics_.Serialize() + monitor_.SerializeMetrics(); },
@@ -83,6 +81,24 @@ class RunningController final : public ControllerServer {
           return leaders_.CheckLogProgress();
         });
     return router;
+  }
+
+  void ReportRefusal(const char* token_kind, const ServerRequest& request) {
+    const char* reason = GetBearerToken(request).empty() ? "missing" : "invalid";
+    events_.ReportTokenRefusal(token_kind, reason, shard_router_.GetClientIp(request));
+  }
+
+  ControllerHooks MakeReplicationHooks() {
+    ControllerHooks hooks;
+    hooks.on_publication = [this](const pb::TitleRecord& record) {
+      events_.ReportPublication(record.title_id(), record.current_version());
+    };
+    hooks.on_origin_token_refusal =
+        std::bind_front(&RunningController::ReportRefusal, this, "origin");
+    hooks.is_leader = [this] { return monitor_.is_leader(); };
+    hooks.is_revoked =
+        std::bind_front(&SettingsView::HasSetting, &settings_, pb::OperatorRecord::REVOKE_NODE);
+    return hooks;
   }
 
   ControllerOptions MakeCoreOptions() const {
@@ -120,9 +136,12 @@ class RunningController final : public ControllerServer {
   // store.
   Duration PublishSettings() {
     if (leaders_.FindLeader(0) == &self_ && leaders_.CheckLogProgress()) {
+      // The titles of a revoked origin are copied as those of a drained one are.
+      std::vector<std::string> names = settings_.ListTargets(pb::OperatorRecord::DRAIN_NODE);
+      std::ranges::copy(settings_.ListTargets(pb::OperatorRecord::REVOKE_NODE),
+                        std::back_inserter(names));
       // The next call repeats a write that has failed.
-      std::ignore =
-          inputs_.titles->SetDrainedNodes(settings_.ListTargets(pb::OperatorRecord::DRAIN_NODE));
+      std::ignore = inputs_.titles->SetDrainedNodes(names);
       std::ignore = inputs_.titles->SetTakenDownTitles(
           settings_.ListTargets(pb::OperatorRecord::TAKE_DOWN_TITLE));
     }
@@ -137,15 +156,16 @@ class RunningController final : public ControllerServer {
   MetricRegistry metrics_;
   ShardLog log_{EtcdClient(inputs_.store), self_.shard};
   // Shared, so that the directory's polls also close the router's expired connections.
-  HttpClient peer_client_{inputs_.credentials.tls};
+  HttpClient peer_client_{TlsContext::CopyWithTicketCache(inputs_.credentials.tls)};
   LeaderDirectory leaders_{config_, self_, peer_client_};
   ShardRouter shard_router_{config_, self_, secret_, leaders_, peer_client_};
+  AdmittedAddresses admitted_addresses_;
   SettingsView settings_;
   EventReporter events_{config_, self_, leaders_, peer_client_, inputs_.operator_token, metrics_};
   EventFormatter formatter_{inputs_.titles->registry()};
   LogStatistics statistics_{metrics_};
   AuditRecorder recorder_{MakeRecorderOptions(), metrics_};
-  CoreRunner core_{MakeCoreOptions(), *inputs_.titles, log_,
+  CoreRunner core_{MakeCoreOptions(), inputs_.credentials.cluster_secret, *inputs_.titles, log_,
                    std::bind_front(&RunningController::HandleBatch, this)};
   ShardMonitor monitor_{{.config = config_,
                          .self = self_,
@@ -165,6 +185,7 @@ class RunningController final : public ControllerServer {
                             .settings = settings_,
                             .core = core_,
                             .shard_router = shard_router_,
+                            .admitted_addresses = admitted_addresses_,
                             .monitor = monitor_,
                             .recorder = recorder_,
                             .formatter = formatter_};

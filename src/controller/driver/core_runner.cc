@@ -25,12 +25,13 @@ struct CoreRunner::PendingCall : std::enable_shared_from_this<PendingCall> {
   AsyncEvent replied;
 };
 
-CoreRunner::CoreRunner(ControllerOptions options, const ControllerTitles& titles, ShardLog& log,
-                       BatchListener listener)
+CoreRunner::CoreRunner(ControllerOptions options, ClusterSecret secret,
+                       const ControllerTitles& titles, ShardLog& log, BatchListener listener)
     : titles_(titles),
       log_(log),
       listener_(std::move(listener)),
       core_(std::move(options), titles.registry(), *this, ReadClock()),
+      read_tokens_(std::move(secret)),
       core_thread_([this](const std::stop_token& stop) { RunCore(stop); }) {}
 
 CoreRunner::~CoreRunner() = default;
@@ -73,6 +74,8 @@ Task<> CoreRunner::ServeNode(StreamSocket socket, NodeAuthorizer authorizer) {
   const NodeConnections::MessageHandler push_message =
       [this](std::shared_ptr<const ReceivedNodeMessage> received) -> Status {
     CoreQueue::Job job{[this, &input = *received] {
+                         if (input.message->has_hello())
+                           read_tokens_.AddConnection(input.connection, input.message->hello());
                          core_.HandleNodeMessage(input.connection, *input.message, ReadClock());
                        },
                        std::move(received), sizeof(ReceivedNodeMessage)};
@@ -81,7 +84,10 @@ Task<> CoreRunner::ServeNode(StreamSocket socket, NodeAuthorizer authorizer) {
   };
   const ConnectionId id =
       co_await nodes_.ServeConnection(std::move(socket), std::move(authorizer), push_message);
-  const CoreQueue::Job disconnect{[this, id] { core_.HandleDisconnect(id, ReadClock()); }};
+  const CoreQueue::Job disconnect{[this, id] {
+    core_.HandleDisconnect(id, ReadClock());
+    read_tokens_.RemoveConnection(id);
+  }};
   while (!queue_.TryPush(CorePriority::kNodeMessage, disconnect, ReadClock())) {
     co_await SleepFor(kMaxFlushInterval);
   }
@@ -184,8 +190,10 @@ void CoreRunner::SendReply(CallId call, StreamReply reply) {
 }
 
 void CoreRunner::SendCommand(ConnectionId connection, const pb::NodeCommand& command) {
+  const size_t offset = output_.command_data.size();
   command.AppendToString(&output_.command_data);
-  output_.command_sizes.emplace_back(connection, command.GetCachedSize());
+  read_tokens_.AppendTokens(connection, command, output_.command_data);
+  output_.command_sizes.emplace_back(connection, output_.command_data.size() - offset);
 }
 
 void CoreRunner::AppendBatch(std::shared_ptr<const pb::LogBatch> batch) {

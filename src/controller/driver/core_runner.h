@@ -7,6 +7,7 @@
 #include "controller/core/controller_core.h"
 #include "controller/driver/core_queue.h"
 #include "controller/driver/node_connections.h"
+#include "controller/driver/read_token_issuer.h"
 #include "net/event_loop.h"
 #include "replication/controller_titles.h"
 #include "store/shard_log.h"
@@ -20,8 +21,8 @@ class CoreRunner final : ControllerEffects {
   // Called on the core thread with each durable batch.
   using BatchListener = std::function<void(std::shared_ptr<const pb::LogBatch>)>;
 
-  CoreRunner(ControllerOptions options, const ControllerTitles& titles, ShardLog& log,
-             BatchListener listener);
+  CoreRunner(ControllerOptions options, ClusterSecret secret, const ControllerTitles& titles,
+             ShardLog& log, BatchListener listener);
   ~CoreRunner() override;
 
   Task<StreamReply> ExecuteCall(StreamCall call);
@@ -71,6 +72,7 @@ class CoreRunner final : ControllerEffects {
 
   // Used only by core_thread_.
   ControllerCore core_;
+  ReadTokenIssuer read_tokens_;
   CallId last_call_id_ = 0;
   boost::unordered_flat_map<CallId, std::shared_ptr<PendingCall>> pending_calls_;
   TurnOutput output_;

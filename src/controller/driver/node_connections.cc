@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "net/tcp.h"
 #include "node/driver/tcp_options.h"
 
 namespace wavelength {
@@ -9,7 +10,7 @@ namespace wavelength {
 Task<ConnectionId> NodeConnections::ServeConnection(StreamSocket socket, NodeAuthorizer authorizer,
                                                     MessageHandler handler) {
   // A renegotiation's plans must cross the congested link itself.
-  UseBbrIfDistant(socket.descriptor());
+  if (IsPeerDistant(socket.descriptor())) StartBbr(socket.descriptor());
   std::unique_lock lock(mutex_);
   const ConnectionId id = ++last_id_;
   RpcConnection& connection =

@@ -46,9 +46,10 @@ std::string ShardRouter::GetClientIp(const ServerRequest& request) const {
   return std::string(FindForwardedIp(request).value_or(request.peer_ip));
 }
 
-Duration ShardRouter::GetForwardingDelay(const ServerRequest& request) const {
+Duration ShardRouter::GetForwardingDelay(ServerRequest& request) const {
+  if (!FindForwardedIp(request)) return request.GetAge();
   const auto delay_us = ParseNumber<int64_t>(request.headers.Get(kForwardingDelayHeader));
-  return delay_us > 0 && FindForwardedIp(request) ? Duration(*delay_us) : 0us;
+  return delay_us > 0 ? Duration(*delay_us) : 0us;
 }
 
 Duration ShardRouter::GetClientRoundTrip(ServerRequest& request) const {

@@ -14,8 +14,8 @@ class ShardRouter {
 
   // The address of the client, also if another controller forwarded its request.
   std::string GetClientIp(const ServerRequest& request) const;
-  // How long the request waited at the controller that forwarded it; 0 if none did.
-  Duration GetForwardingDelay(const ServerRequest& request) const;
+  // How long the request has waited at the controller that the client called.
+  Duration GetForwardingDelay(ServerRequest& request) const;
   // The round trip between the client and the controller that it called.
   Duration GetClientRoundTrip(ServerRequest& request) const;
   // The shards that a request about the whole cluster covers: only this one if it was forwarded.

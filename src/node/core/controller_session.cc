@@ -39,6 +39,14 @@ void ControllerSession::HandleConnect(ControllerConnectionId connection, uint32_
 
 void ControllerSession::HandleDisconnect(ControllerConnectionId connection) {
   shard_by_connection_.erase(connection);
+  pb::NodeMessage message;
+  message.set_has_lost_leader(true);
+  for (const auto& [other, index] : shard_by_connection_) {
+    const auto shard = shards_.find(index);
+    if (shard != shards_.end() && shard->second.leader_connection == connection) {
+      SendMessage(other, message);
+    }
+  }
 }
 
 bool ControllerSession::AcceptCommand(ControllerConnectionId connection,
@@ -54,7 +62,7 @@ bool ControllerSession::AcceptCommand(ControllerConnectionId connection,
   shard.egress_demand_bps = command.egress_demand_bps();
   shard.ingress_demand_bps = command.ingress_demand_bps();
   shard.ledger_origin = std::min(shard.ledger_origin, now - Duration(command.ledger_time_us()));
-  leader_connection_ = connection;
+  leader_connection_ = shard.leader_connection = connection;
   return true;
 }
 

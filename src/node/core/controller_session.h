@@ -33,6 +33,7 @@ class ControllerSession {
 
   // Sends the hello to a controller of `shard`.
   void HandleConnect(ControllerConnectionId connection, uint32_t shard);
+  // If `connection` was to a shard's leader, tells the shard's other controllers.
   void HandleDisconnect(ControllerConnectionId connection);
 
   // Returns false for a command of a fenced epoch, and tells its sender the current one.
@@ -68,6 +69,7 @@ class ControllerSession {
  private:
   struct Shard {
     uint64_t epoch = 0;
+    ControllerConnectionId leader_connection = 0;
     Instant command_time;
     int64_t egress_demand_bps = 0;
     int64_t ingress_demand_bps = 0;

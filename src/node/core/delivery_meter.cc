@@ -2,65 +2,78 @@
 
 #include <algorithm>
 
-#include "protocol/path_timing.h"
-
 namespace wavelength {
 namespace {
 
-// Pending reads that take longer than this to arrive wait for more than a full queue of the link
-// and one retransmission.
-constexpr Duration kMaxReplyTime = kSlowestBackbonePath.GetReplyTimeout(1) + 2 * kMaxQueueDelay;
 // An origin that sends nothing for longer has an outage, which is a matter of failover.
 constexpr Duration kMaxSilenceTime = 250ms;
 constexpr Duration kMinReportedDuration = 300ms;
 constexpr Duration kMaxRateWindow = 800ms;
+// The bursts of reads vary a queue by about this much, so only a shorter one ends a backlog.
+constexpr Duration kMinBacklogTime = DeliveryMeter::kMaxReplyTime / 2;
 
 }  // namespace
 
-void DeliveryMeter::Read::MarkDelivered() const {
-  path_->delivered_size += path_.get_deleter().size.count();
+void OriginMeter::Read::MarkDelivered() const {
+  meter_->delivered_size_ += meter_.get_deleter().size.count();
 }
 
-void DeliveryMeter::Read::Remover::operator()(Path* path) const {
-  path->pending_size -= size.count();
+void OriginMeter::Read::Remover::operator()(OriginMeter* meter) const {
+  meter->pending_size_ -= size.count();
 }
 
-DeliveryMeter::Read DeliveryMeter::StartRead(const std::string& origin, Bytes size) {
+OriginMeter::Read OriginMeter::StartRead(Bytes size) {
+  pending_size_ += size.count();
+  return {*this, size};
+}
+
+std::optional<Rate> OriginMeter::FindRecentRate() const {
+  const Rate rate(recent_bps_);
+  return rate >= Rate() ? std::optional(rate) : std::nullopt;
+}
+
+std::optional<pb::LatePath> OriginMeter::TakeSample(Instant now) {
+  const Sample sample{now, Bytes(delivered_size_)};
+  // After a pause of this relay, the activity has no known time.
+  bool is_interrupted = now - activity_time_ > kMaxSilenceTime + DeliveryMeter::kSampleInterval;
+  if (has_activity_.exchange(false)) activity_time_ = now;
+  is_interrupted |= now - activity_time_ > kMaxSilenceTime;
+  std::erase_if(samples_, [&](const Sample& old) { return now - old.time > kMaxRateWindow; });
+  const auto compute_rate = [&](const Sample& start) {
+    return start.time < now ? (sample.delivered - start.delivered) / (now - start.time) : Rate();
+  };
+  samples_.push_back(sample);
+  const Rate former_rate = FindRecentRate().value_or(Rate());
+  const Rate recent_rate = compute_rate(samples_.front());
+  recent_bps_ = recent_rate.count();
+  const Bytes pending_size(pending_size_);
+  if (is_interrupted || pending_size <= recent_rate * kMinBacklogTime) backlog_start_ = now;
+  if (is_interrupted || pending_size <= recent_rate * DeliveryMeter::kMaxReplyTime) {
+    lateness_start_ = now;
+  }
+  if (now - lateness_start_ < kMinReportedDuration) return std::nullopt;
+  Rate rate = compute_rate(*std::ranges::upper_bound(samples_, backlog_start_, {}, &Sample::time));
+  // A read counts when it completes, so one window can exceed the path's rate by a whole read.
+  if (now - backlog_start_ > kMaxRateWindow) rate = std::min(rate, former_rate);
+  pb::LatePath report;
+  report.set_duration_us((now - backlog_start_).count());
+  report.set_delivered_bps(rate.count());
+  return report;
+}
+
+OriginMeter& DeliveryMeter::GetOriginMeter(const std::string& origin) {
   const std::scoped_lock lock(mutex_);
-  Path& path = paths_[origin];
-  path.pending_size += size.count();
-  return {path, size};
-}
-
-void DeliveryMeter::RecordActivity(const std::string& origin) {
-  const std::scoped_lock lock(mutex_);
-  paths_[origin].has_activity = true;
+  return paths_[origin];
 }
 
 std::optional<pb::NodeMessage> DeliveryMeter::SampleLatePaths(Instant now) {
   const std::scoped_lock lock(mutex_);
   pb::NodeMessage message;
   for (auto& [origin, path] : paths_) {
-    const Sample sample{now, Bytes(path.delivered_size)};
-    // After a pause of this relay, the activity has no known time.
-    const bool is_interrupted = now - path.activity_time > kMaxSilenceTime + kSampleInterval;
-    if (std::exchange(path.has_activity, false)) path.activity_time = now;
-    std::erase_if(path.samples, [&](const Sample& old) { return now - old.time > kMaxRateWindow; });
-    const auto compute_rate = [&](const Sample& start) {
-      return start.time < now ? (sample.delivered - start.delivered) / (now - start.time) : Rate();
-    };
-    path.samples.push_back(sample);
-    if (is_interrupted || now - path.activity_time > kMaxSilenceTime ||
-        Bytes(path.pending_size) <= compute_rate(path.samples.front()) * kMaxReplyTime) {
-      path.on_time_until = now;
+    if (std::optional<pb::LatePath> report = path.TakeSample(now)) {
+      report->set_origin(origin);
+      *message.add_late_paths() = std::move(*report);
     }
-    if (now - path.on_time_until < kMinReportedDuration) continue;
-    pb::LatePath& late_path = *message.add_late_paths();
-    late_path.set_origin(origin);
-    late_path.set_duration_us((now - path.on_time_until).count());
-    late_path.set_delivered_bps(
-        compute_rate(*std::ranges::upper_bound(path.samples, path.on_time_until, {}, &Sample::time))
-            .count());
   }
   if (message.late_paths().empty()) return std::nullopt;
   return message;

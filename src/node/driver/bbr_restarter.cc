@@ -14,6 +14,7 @@ namespace wavelength {
 namespace {
 
 constexpr Duration kRestartInterval = 250ms;
+constexpr uint32_t kMaxRenoSegmentCount = 1024;  // More than a playback needs to start.
 constexpr double kMaxRandomLossFraction = 0.03;
 // In segments beyond that fraction: what chance explains, and the most that is remembered.
 constexpr double kToleratedExcessLossCount = 4;
@@ -23,26 +24,28 @@ BbrRestarter::Sample ReadSample(int descriptor) {
   tcp_info info{};
   socklen_t size = sizeof(info);
   getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size);
-  const bool is_drained = info.tcpi_unacked == 0 && info.tcpi_notsent_bytes == 0;
-  const bool has_queue = info.tcpi_rtt > info.tcpi_min_rtt + info.tcpi_min_rtt / 4;
-  return {info.tcpi_data_segs_out, info.tcpi_total_retrans,
-          is_drained || (info.tcpi_ca_state == TCP_CA_Open && !has_queue)};
+  return {info.tcpi_data_segs_out, info.tcpi_total_retrans, info.tcpi_ca_state >= TCP_CA_Recovery};
 }
 
 }  // namespace
 
-BbrRestarter::BbrRestarter(int descriptor)
-    : descriptor_(descriptor),
-      due_time_(UseBbrIfDistant(descriptor) ? ReadClock() + kRestartInterval : Instant::max()) {}
-
-void BbrRestarter::RestartIfDue(Instant now) {
-  if (now < due_time_) return;
-  RestartBbr(descriptor_);
-  due_time_ = now + kRestartInterval;
+BbrRestarter::BbrRestarter(int descriptor, InitialAlgorithm algorithm)
+    : descriptor_(descriptor), uses_reno_(algorithm == InitialAlgorithm::kReno) {
+  if (IsPeerDistant(descriptor) && (uses_reno_ ? StartReno(descriptor) : StartBbr(descriptor))) {
+    due_time_ = ReadClock() + (uses_reno_ ? 0us : kRestartInterval);
+  }
 }
 
-void BbrRestarter::RestartIfDueAndIdle(Instant now) {
-  if (now >= due_time_ && EvaluateSample(ReadSample(descriptor_))) RestartIfDue(now);
+void BbrRestarter::RestartIfDue(Instant now) {
+  if (now >= due_time_ && !ReadSample(descriptor_).is_in_recovery) RestartAlgorithm(now);
+}
+
+void BbrRestarter::RestartIfDueAndUncongested(Instant now) {
+  if (now >= due_time_ && EvaluateSample(ReadSample(descriptor_))) RestartAlgorithm(now);
+}
+
+void BbrRestarter::RestartAlgorithm(Instant now) {
+  due_time_ = RestartBbr(descriptor_) ? now + kRestartInterval : Instant::max();
 }
 
 bool BbrRestarter::EvaluateSample(const Sample& sample) {
@@ -52,7 +55,11 @@ bool BbrRestarter::EvaluateSample(const Sample& sample) {
   excess_loss_count_ =
       std::clamp(excess_loss_count_ + lost_count - sent_count * kMaxRandomLossFraction, 0.0,
                  kMaxExcessLossCount);
-  return sample.is_path_idle && excess_loss_count_ <= kToleratedExcessLossCount;
+  if (uses_reno_) {
+    uses_reno_ = lost_count == 0 && sample.sent_segment_count < kMaxRenoSegmentCount;
+    return !uses_reno_;
+  }
+  return !sample.is_in_recovery && excess_loss_count_ <= kToleratedExcessLossCount;
 }
 
 }  // namespace wavelength

@@ -16,24 +16,33 @@ class BbrRestarter {
   struct Sample {
     uint32_t sent_segment_count = 0;           // Wraps around.
     uint32_t retransmitted_segment_count = 0;  // Likewise.
-    bool is_path_idle = false;                 // No queue and no loss recovery delays its segments.
+    bool is_in_recovery = false;  // A restart would keep the reduced congestion window.
   };
 
-  // Selects BBR if the peer of `descriptor`, which must outlive this object, is distant.
-  explicit BbrRestarter(int descriptor);
+  // The algorithm until the first restart. At its initial pacing rate, BBR queues only a few
+  // segments in this host, and so crosses a queue there at 2 to 5 Mb/s. Reno does not, but halves
+  // its window at a loss, so a retransmission ends it. See journal/last-hop-behind-a-queue.md.
+  enum class InitialAlgorithm { kBbr, kReno };
 
-  // Call one of these before a burst is written. The first is for a sender that knows the rate of
-  // its path and stays within it, so that queues and losses come from other traffic.
+  // Has no effect unless the peer of `descriptor`, which must outlive this object, is distant.
+  explicit BbrRestarter(int descriptor, InitialAlgorithm algorithm = InitialAlgorithm::kBbr);
+
+  // Call one of these before a burst is written. Neither restarts during a loss recovery. The first
+  // is for a sender that knows the rate of its path and stays within it, so that queues and losses
+  // come from other traffic.
   void RestartIfDue(Instant now);
-  void RestartIfDueAndIdle(Instant now);
+  void RestartIfDueAndUncongested(Instant now);
 
   // Whether to restart at `sample`. The startup phase overflows the queue of a slow link, so
   // restarts stop while more is retransmitted than random loss explains.
   bool EvaluateSample(const Sample& sample);
 
  private:
+  void RestartAlgorithm(Instant now);
+
   int descriptor_;
-  Instant due_time_;  // Instant::max() if the socket uses another algorithm.
+  Instant due_time_ = Instant::max();  // Never due unless the peer is distant.
+  bool uses_reno_;
   Sample last_sample_;
   double excess_loss_count_ = 0;  // In segments.
 };

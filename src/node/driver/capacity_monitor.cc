@@ -8,6 +8,7 @@
 #include "capacity/link_estimator.h"
 #include "capacity/link_rates.h"
 #include "net/event_loop.h"
+#include "node/driver/probe/delay_probe.h"
 #include "node/driver/probe/path_probe_runner.h"
 #include "node/driver/probe/probe_server.h"
 
@@ -57,12 +58,14 @@ struct MeasuredLink {
   const char* name() const { return is_egress ? "egress" : "ingress"; }
 
   LinkSample TakeSample() {
-    LinkSample sample{.padding = pool.UpdateStatus(ReadClock())};
+    LinkSample sample{.is_counted_on_arrival = !is_egress,
+                      .padding = pool.UpdateStatus(ReadClock())};
     sample.media_submitted = pacer.GetConsumedSize();
     for (int count = 0; count < kMaxReadingCount; ++count) {
       const Instant start = ReadClock();
       const TrafficMeter::Reading media = meters.media.Read();
       sample.media_delivered = media.delivered;
+      sample.media_round_trip = media.round_trip;
       sample.is_media_backlogged |= media.is_backlogged;
       sample.padding_delivered = meters.padding.Read().delivered;
       sample.time = ReadClock();
@@ -93,6 +96,7 @@ class ProbingMonitor final : public PassiveMonitor {
         listener_(std::move(listener)),
         send_evidence_(options.send_evidence),
         forwarder_(options.credentials, options.forwarding),
+        delay_probe_(options.credentials),
         probe_server_(GetMeters(LinkDirection::kEgress).padding,
                       GetMeters(LinkDirection::kIngress).padding, forwarder_) {
     for (const LinkDirection direction : {LinkDirection::kEgress, LinkDirection::kIngress}) {
@@ -142,6 +146,8 @@ class ProbingMonitor final : public PassiveMonitor {
           SelectLinkProbePeers(others, std::hash<std::string>()(node_name_));
       for (MeasuredLink& link : links_) link.pool.SetPeers(link_peers);
       forwarder_.SetPeers(loop_.executor(), link_peers);
+      delay_probe_.SetPeers(loop_.executor(), link_peers,
+                            path_probe_ ? pb::ROLE_RELAY : pb::ROLE_ORIGIN);
       if (path_probe_) path_probe_->SetPeers(others);
     });
   }
@@ -170,16 +176,16 @@ class ProbingMonitor final : public PassiveMonitor {
         continue;
       }
       LinkSample sample = link.TakeSample();
-      for (const MeasuredLink& other : links_) {
-        if (&other != &link) other.estimator.DescribeAsOpposite(sample);
-      }
+      sample.queue_delays = delay_probe_.SampleDelays(sample.time);
+      if (!link.is_egress) std::swap(sample.queue_delays.forward, sample.queue_delays.reverse);
       spdlog::trace(
           "{} sample: time_us {} media {} padding {} state {} outstanding {} backlog {:d} "
-          "pacing_bps {}",
+          "pacing_bps {} forward_delay_us {} reverse_delay_us {}",
           link.name(), sample.time.time_since_epoch().count(), sample.media_delivered.count(),
           sample.padding_delivered.count(), fmt::underlying(sample.padding.state),
           sample.padding.outstanding.count(), sample.is_media_backlogged,
-          link.pacer.GetRate().count());
+          link.pacer.GetRate().count(), sample.queue_delays.forward.count(),
+          sample.queue_delays.reverse.count());
       if (!link.is_egress) link.pool.SetMaxOriginRate(max_origin_padding_);
       link.pool.OrderPadding(link.estimator.HandleSample(sample), sample.time);
       link.pacer.SetRate(link.estimator.GetPacingRate());
@@ -214,6 +220,7 @@ class ProbingMonitor final : public PassiveMonitor {
   const std::function<void(pb::NodeMessage)> send_evidence_;
   std::atomic<Rate> max_origin_padding_;
   CapacityForwarder forwarder_;
+  DelayProbe delay_probe_;
   ProbeServer probe_server_;
   std::unique_ptr<TcpServer> tcp_server_;
   std::list<MeasuredLink> links_;  // Used on loop_, like the next two members.

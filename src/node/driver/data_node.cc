@@ -68,6 +68,8 @@ DataNode::DataNode(const ClusterConfig& cluster, const DataNodeConfig& config,
       credentials_(credentials),
       link_(options.hello, credentials) {
   http_options_.allows_cross_origin = true;
+  if (options.hello.role() == pb::ROLE_RELAY)
+    http_options_.listen.thread_count = ChooseViewerThreadCount();
   for (const ControllerConfig& controller : cluster.controllers) {
     if (!options.shard || controller.shard == options.shard) controllers_.push_back(controller);
   }
@@ -103,7 +105,13 @@ Task<Result<StreamSocket>> DataNode::ConnectToOrigin(std::string origin) {
   const std::optional<pb::NodeHello> peer = FindPeer(origin);
   if (!peer) co_return MakeError(ErrorCode::kNotFound, "no controller has listed it");
   const std::string region = peer->probes_paths() ? region_ : "";
-  co_return co_await wavelength::ConnectToOrigin(peer->data_address(), credentials_, name_, region);
+  co_return co_await wavelength::ConnectToOrigin(peer->data_address(), credentials_, name_, region,
+                                                 GetReadToken(origin));
+}
+
+std::string DataNode::GetReadToken(const std::string& origin) {
+  const std::lock_guard lock(mutex_);
+  return read_tokens_by_origin_[origin];
 }
 
 std::optional<pb::NodeHello> DataNode::FindPeer(const std::string& name) const {
@@ -129,6 +137,8 @@ void DataNode::UpdateShardState(const pb::NodeCommand& command) {
   monitor_->SetMaxOriginPadding(Rate(command.max_origin_padding_bps()));
   if (command.has_path_probe()) monitor_->StartPathProbe(command.shard(), command.path_probe());
 
+  for (const auto& [origin, token] : command.read_tokens_by_origin())
+    read_tokens_by_origin_[origin] = token;
   if (!command.has_peer_list()) return;
   state.peer_list = command.peer_list();
   peers_.clear();

@@ -68,6 +68,7 @@ class DataNode {
            const DataNodeOptions& options, const NodeCredentials& credentials);
 
   std::optional<pb::NodeHello> FindPeer(const std::string& name) const;
+  std::string GetReadToken(const std::string& origin);
   void UpdateShardState(const pb::NodeCommand& command);
 
   const std::string name_;
@@ -80,9 +81,10 @@ class DataNode {
   CpuLoadMeter load_meter_;
   std::atomic<Rate> egress_limit_;
   std::atomic<Rate> egress_demand_;
-  mutable std::mutex mutex_;  // Guards the next two members.
+  mutable std::mutex mutex_;  // Guards the next three members.
   std::map<uint32_t, ShardState> shards_;
   std::map<std::string, pb::NodeHello> peers_;
+  std::map<std::string, std::string> read_tokens_by_origin_;
   ControllerLink link_;
   std::unique_ptr<CapacityMonitor> monitor_;
   std::unique_ptr<TcpServer> http_server_;

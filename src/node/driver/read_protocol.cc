@@ -8,9 +8,10 @@
 namespace wavelength {
 namespace {
 
-// Version 2 adds the relay's region to the preamble.
+// Version 2 adds the relay's region to the preamble, and version 3 its read token.
 constexpr char kVersionWithoutRegion = 1;
 constexpr char kVersionWithRegion = 2;
+constexpr char kVersionWithToken = 3;
 constexpr Duration kHandshakeTimeout = 2s;
 
 }  // namespace
@@ -30,16 +31,19 @@ RangeRead ReadRequestFrame::Decode() const {
 }
 
 Task<Result<StreamSocket>> ConnectToOrigin(std::string address, NodeCredentials credentials,
-                                           std::string relay_name, std::string region) {
+                                           std::string relay_name, std::string region,
+                                           std::string read_token) {
   const std::string key_path = FormatReadKeyPath(relay_name);
   WL_CO_ASSIGN_OR_RETURN(
       StreamSocket stream,
       co_await ConnectAuthenticated(address, credentials, key_path, kHandshakeTimeout));
   const Executor executor = co_await kCurrentExecutor;
   AsyncSocket socket(executor, std::move(stream));
-  const std::string preamble =
-      region.empty() ? kVersionWithoutRegion + EncodeShortText(relay_name)
-                     : kVersionWithRegion + EncodeShortText(relay_name) + EncodeShortText(region);
+  char version = region.empty() ? kVersionWithoutRegion : kVersionWithRegion;
+  if (!credentials.cluster_secret.GetTrees()->front().is_flat()) version = kVersionWithToken;
+  std::string preamble = version + EncodeShortText(relay_name);
+  if (version >= kVersionWithRegion) preamble += EncodeShortText(region);
+  if (version >= kVersionWithToken) preamble += EncodeShortText(read_token);
   WL_CO_RETURN_IF_ERROR(co_await socket.WriteAll(preamble, ReadClock() + kHandshakeTimeout));
   co_return socket.Release();
 }
@@ -50,13 +54,16 @@ Task<Result<ReadConnection>> AcceptRelay(StreamSocket stream) {
   const Instant deadline = ReadClock() + kHandshakeTimeout;
   char version = 0;
   WL_CO_RETURN_IF_ERROR(co_await socket.ReadExactly(std::span(&version, 1), deadline));
-  if (version != kVersionWithoutRegion && version != kVersionWithRegion) {
+  if (version < kVersionWithoutRegion || version > kVersionWithToken) {
     co_return MakeInvalidArgument("read protocol version {} is not supported", int{version});
   }
   ReadConnection connection;
   WL_CO_ASSIGN_OR_RETURN(connection.relay_name, co_await ReceiveShortText(socket, deadline));
-  if (version == kVersionWithRegion) {
+  if (version >= kVersionWithRegion) {
     WL_CO_ASSIGN_OR_RETURN(connection.region, co_await ReceiveShortText(socket, deadline));
+  }
+  if (version >= kVersionWithToken) {
+    WL_CO_ASSIGN_OR_RETURN(connection.read_token, co_await ReceiveShortText(socket, deadline));
   }
   connection.socket = socket.Release();
   co_return connection;

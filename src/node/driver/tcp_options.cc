@@ -1,6 +1,5 @@
 #include "node/driver/tcp_options.h"
 
-#include <linux/errqueue.h>
 #include <linux/sockios.h>
 #include <linux/tcp.h>
 #include <netinet/in.h>
@@ -9,8 +8,6 @@
 #include <sys/socket.h>
 
 #include <algorithm>
-#include <array>
-#include <cstring>
 #include <fstream>
 
 #include "net/tcp.h"
@@ -44,10 +41,6 @@ void LimitUnsentSize(int descriptor, Bytes size) {
   SetOption(descriptor, IPPROTO_TCP, TCP_NOTSENT_LOWAT, static_cast<int>(size.count()));
 }
 
-void SetResetOnClose(int descriptor, bool is_enabled) {
-  SetOption(descriptor, SOL_SOCKET, SO_LINGER, linger{.l_onoff = is_enabled, .l_linger = 0});
-}
-
 void EnableTcpKeepalive(int descriptor) {
   SetOption(descriptor, IPPROTO_TCP, TCP_KEEPIDLE, 3);
   SetOption(descriptor, IPPROTO_TCP, TCP_KEEPINTVL, 1);
@@ -55,9 +48,8 @@ void EnableTcpKeepalive(int descriptor) {
   SetOption(descriptor, SOL_SOCKET, SO_KEEPALIVE, 1);
 }
 
-bool UseBbrIfDistant(int descriptor) {
-  return ReadTcpStatistics(descriptor).min_round_trip >= kMinDistantRoundTrip &&
-         StartBbr(descriptor);
+bool IsPeerDistant(int descriptor) {
+  return ReadTcpStatistics(descriptor).min_round_trip >= kMinDistantRoundTrip;
 }
 
 Bytes GetUnacknowledgedSize(int descriptor) {
@@ -71,28 +63,12 @@ TcpSendState GetTcpSendState(int descriptor) {
   socklen_t info_size = sizeof(info);
   getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &info_size);
   const bool is_drained = info.tcpi_unacked == 0 && info.tcpi_notsent_bytes == 0;
-  return {is_drained ? 0_B : GetUnacknowledgedSize(descriptor), Bytes(info.tcpi_snd_wnd),
+  return {is_drained ? 0_B : GetUnacknowledgedSize(descriptor),
           info.tcpi_snd_wnd < info.tcpi_snd_mss && info.tcpi_probes < kMaxUnansweredProbeCount,
           !is_drained && info.tcpi_unacked == 0,
           Duration(std::min(info.tcpi_min_rtt, info.tcpi_rtt))};
 }
 
 void PushUnsentBytes(int descriptor) { SetOption(descriptor, IPPROTO_TCP, TCP_NODELAY, 1); }
-
-size_t SendLocalityProbe(int descriptor, std::string_view data) {
-  SetOption(descriptor, SOL_SOCKET, SO_ZEROCOPY, 1);
-  const int flags = MSG_ZEROCOPY | MSG_MORE | MSG_NOSIGNAL;
-  return std::max<ssize_t>(send(descriptor, data.data(), data.size(), flags), 0);
-}
-
-std::optional<bool> ReadLocalityProbe(int descriptor) {
-  alignas(cmsghdr) std::array<char, 128> control{};
-  msghdr message{.msg_control = control.data(), .msg_controllen = control.size()};
-  if (recvmsg(descriptor, &message, MSG_ERRQUEUE) < 0) return std::nullopt;
-  const cmsghdr* header = CMSG_FIRSTHDR(&message);
-  sock_extended_err error{};
-  if (header != nullptr) std::memcpy(&error, CMSG_DATA(header), sizeof(error));
-  return error.ee_origin == SO_EE_ORIGIN_ZEROCOPY && error.ee_code != SO_EE_CODE_ZEROCOPY_COPIED;
-}
 
 }  // namespace wavelength

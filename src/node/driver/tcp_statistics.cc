@@ -32,11 +32,13 @@ TcpStatistics ReadTcpStatistics(int descriptor) {
       .out_of_order_segment_count = info.tcpi_rcv_ooopack,
       .received_segment_size = Bytes(info.tcpi_rcv_mss),
       .has_outstanding_data = info.tcpi_unacked > 0 || info.tcpi_notsent_bytes > 0,
+      .has_unsent_data = info.tcpi_notsent_bytes > 0,
       .is_peer_window_full = info.tcpi_notsent_bytes > 0 &&
                              segment_size * (info.tcpi_unacked + 1) > Bytes(info.tcpi_snd_wnd),
       .acknowledgement_age = 1ms * info.tcpi_last_ack_recv,
       .received_data_age = 1ms * info.tcpi_last_data_recv,
-      .min_round_trip = Duration(std::min(info.tcpi_min_rtt, info.tcpi_rtt))};
+      .min_round_trip = Duration(std::min(info.tcpi_min_rtt, info.tcpi_rtt)),
+      .round_trip = Duration(info.tcpi_rtt)};
 }
 
 Bytes GetUnreadSize(int descriptor) {

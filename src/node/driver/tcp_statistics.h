@@ -16,10 +16,12 @@ struct TcpStatistics {
   uint32_t out_of_order_segment_count = 0;
   Bytes received_segment_size;
   bool has_outstanding_data = false;
+  bool has_unsent_data = false;
   bool is_peer_window_full = false;
   Duration acknowledgement_age{};
   Duration received_data_age{};
   Duration min_round_trip{};
+  Duration round_trip{};  // Smoothed.
 };
 
 TcpStatistics ReadTcpStatistics(int descriptor);

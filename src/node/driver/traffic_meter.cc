@@ -47,6 +47,8 @@ TrafficMeter::Reading TrafficMeter::Read() {
   }
   const Instant now = ReadClock();
   BacklogCount count;
+  Duration round_trip_sum{};
+  int active_count = 0;
   for (Flow* flow : flows_) {
     const bool is_written = flow->is_written_.load(std::memory_order_relaxed);
     if (is_written) flow->is_written_ = false;
@@ -57,14 +59,27 @@ TrafficMeter::Reading TrafficMeter::Read() {
     }
     if (now - flow->active_time_ >= kActivityWindow) continue;
     count.AddConnection(flow->backlog_, now);
-    if (flow->region_) flow->region_->backlog_count.AddConnection(flow->backlog_, now);
+    if (flow->region_) flow->region_->AddActiveFlow(*flow, now);
+    round_trip_sum += flow->statistics_.min_round_trip;
+    ++active_count;
   }
   Reading reading{delivered_, count.IsLinkBacklogged()};
+  reading.round_trip = round_trip_sum / std::max(active_count, 1);
   for (auto& [name, region] : regions_) {
-    reading.regions[name] = {region.delivered,
-                             std::exchange(region.backlog_count, {}).IsPathBacklogged()};
+    reading.regions[name] = {region.delivered, std::exchange(region.in_flight, 0_B),
+                             std::exchange(region.backlog_count, {}).IsPathBacklogged(),
+                             std::exchange(region.has_unsent_data, false),
+                             std::exchange(region.queueing_delay, std::nullopt)};
   }
   return reading;
+}
+
+void TrafficMeter::RegionTotals::AddActiveFlow(const Flow& flow, Instant now) {
+  backlog_count.AddConnection(flow.backlog_, now);
+  in_flight += flow.statistics_.in_flight;
+  has_unsent_data |= flow.statistics_.has_unsent_data;
+  const Duration delay = flow.statistics_.round_trip - flow.statistics_.min_round_trip;
+  queueing_delay = std::min(delay, queueing_delay.value_or(delay));
 }
 
 void TrafficMeter::Flow::UpdateDelivered() {

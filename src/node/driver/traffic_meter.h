@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -54,13 +55,17 @@ class TrafficMeter {
 
   struct RegionReading {
     Bytes delivered;
+    Bytes in_flight;             // On the active flows.
     bool is_backlogged = false;  // See BacklogCount::IsPathBacklogged.
+    bool has_unsent_data = false;
+    std::optional<Duration> queueing_delay;  // The least of any active flow.
   };
 
   struct Reading {
     Bytes delivered;             // By all flows, including former ones.
     bool is_backlogged = false;  // Egress only. See BacklogCount::IsLinkBacklogged.
     std::map<std::string, RegionReading> regions;
+    Duration round_trip{};  // Egress only. The mean of the active flows, without queueing.
   };
 
   explicit TrafficMeter(LinkDirection direction) : direction_(direction) {}
@@ -70,8 +75,14 @@ class TrafficMeter {
 
  private:
   struct RegionTotals {
+    void AddActiveFlow(const Flow& flow, Instant now);
+
     Bytes delivered;
-    BacklogCount backlog_count;  // Of the current reading.
+    // Of the current reading.
+    Bytes in_flight;
+    BacklogCount backlog_count;
+    bool has_unsent_data = false;
+    std::optional<Duration> queueing_delay;
   };
 
   const LinkDirection direction_;

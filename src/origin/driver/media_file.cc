@@ -6,7 +6,6 @@
 
 #include <algorithm>
 #include <array>
-#include <optional>
 
 #include "node/core/range_read.h"
 
@@ -15,17 +14,6 @@ namespace {
 
 // Streams share the descriptor, so the kernel cannot see that each of them reads sequentially.
 constexpr Bytes kReadaheadSize = 2_MiB;
-
-// cachestat(2) examines whole folios, unlike mincore(2). Absent before Linux 6.5, or if the process
-// may not query the file.
-std::optional<int64_t> CountCachedPages(int descriptor, int64_t offset, int64_t size) {
-  constexpr int kCachestatNumber = 451;
-  const std::array<int64_t, 2> range{offset, size};
-  std::array<int64_t, 5> page_counts{};
-  if (syscall(kCachestatNumber, descriptor, range.data(), page_counts.data(), 0) != 0)
-    return std::nullopt;
-  return page_counts.front();
-}
 
 class RangeSource final : public MediaSource {
  public:
@@ -56,15 +44,13 @@ Result<std::shared_ptr<const MediaFile>> MediaFile::Open(ReplicaFile& replica_fi
   return file;
 }
 
+// cachestat(2) is unsuitable: it also counts the pages whose disk read is still in progress.
 bool MediaFile::IsInPageCache(Bytes offset, Bytes size) const {
   const auto [block_start, block_end] = reader_.AlignToBlocks(offset, size);
   const int64_t page_size = getpagesize();
   const int64_t start = block_start.count() / page_size * page_size;
   const int64_t length = block_end.count() - start;
   const int64_t page_count = (length + page_size - 1) / page_size;
-  if (const auto cached_count = CountCachedPages(reader_.descriptor(), start, length)) {
-    return *cached_count >= page_count;
-  }
   std::array<unsigned char, (kMaxReadSize + kChecksumBlockSize).count() / 4096 + 1> flags{};
   if (mincore(mapping_.get() + start, length, flags.data()) != 0) return false;
   return std::ranges::all_of(std::span(flags).first(page_count),

@@ -66,7 +66,7 @@ void MediaLibrary::Stop() {
 std::shared_ptr<const Title> MediaLibrary::FindTitle(const RangeRead& read) const {
   auto title = titles_.FindTitle(read.title_version);
   if (!title || std::cmp_greater_equal(read.rendition, title->rendition_count())) return nullptr;
-  return title;
+  return taken_down_titles_.Contains(title->id()) ? nullptr : title;
 }
 
 std::shared_ptr<ReplicaFile> MediaLibrary::FindReplicaFile(const RangeRead& read) const {

@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "node/core/range_read.h"
+#include "origin/driver/denylist.h"
 #include "origin/driver/media_file.h"
 #include "replication/origin_titles.h"
 
@@ -30,6 +31,9 @@ class MediaLibrary {
   // Null if the origin cannot serve `read`, or its bytes are damaged.
   std::shared_ptr<const MediaSource> FindSource(const RangeRead& read, Instant now);
 
+  // By title ID. Refusing their reads stops a relay that no controller can tell of a takedown.
+  Denylist& taken_down_titles() { return taken_down_titles_; }
+
   // Waits for the running loads. The others, and later ones, never complete.
   void Stop();
 
@@ -39,7 +43,7 @@ class MediaLibrary {
     Instant use_time{};
   };
 
-  // Null unless the origin has the title and the title has the rendition.
+  // Null unless the origin may serve the title and the title has the rendition.
   std::shared_ptr<const Title> FindTitle(const RangeRead& read) const;
   std::shared_ptr<ReplicaFile> FindReplicaFile(const RangeRead& read) const;
   std::shared_ptr<const MediaFile> FindOpenFile(const std::shared_ptr<ReplicaFile>& key,
@@ -48,6 +52,7 @@ class MediaLibrary {
   bool LoadBlocking(const RangeRead& read);
 
   const OriginTitles& titles_;
+  Denylist taken_down_titles_;
   std::mutex mutex_;                                             // Guards the remaining members.
   std::map<std::shared_ptr<ReplicaFile>, OpenFileEntry> files_;  // A repaired file has a new key.
   size_t pending_load_count_ = 0;

@@ -44,25 +44,38 @@ Status OriginServer::StartListeners(const OriginConfig& config) {
                                node_->credentials().cluster_secret, kReadKeyPath,
                                std::bind_front(&OriginServer::HandleConnection, this)));
   HttpRouter router;
-  titles_->AddRoutes(router);
+  titles_->AddRoutes(router, std::bind_front(&Denylist::Contains, &revoked_nodes_));
   return node_->Start(std::move(router), std::bind_front(&OriginServer::UpdateMetrics, this),
                       std::bind_front(&OriginServer::HandleCommand, this));
 }
 
-// An origin keeps no stream state, so a command tells it only the demand and the revocations.
+// An origin keeps no stream state, so a command tells it only the demand, the revocations and the
+// takedowns.
 void OriginServer::HandleCommand(const CommandHandle& command) {
   titles_->SetUnreservedEgress(node_->GetUnreservedEgress());
-  if (!revoked_nodes_.HandleCommand(*command)) return;
+  if (!command->has_revoked_nodes()) return;
+  library_.taken_down_titles().SetNames(command->shard(), command->taken_down_title_ids());
+  revoked_nodes_.SetNames(command->shard(), command->revoked_nodes().names());
   for (const auto& worker : workers_) worker->CloseRevokedConnections(revoked_nodes_);
+}
+
+Status OriginServer::AuthorizeRelay(const ReadConnection& connection,
+                                    const AuthenticatedPeer& peer) const {
+  if (!peer.HasKey(FormatReadKeyPath(connection.relay_name)))
+    return MakeError(ErrorCode::kPermissionDenied, "it has the key of another relay");
+  // Every origin can derive that key, also a revoked one. A flat secret yields every token too.
+  if (peer.key_path && VerifyReadToken(node_->credentials().cluster_secret, node_->name(),
+                                       connection.read_token) != connection.relay_name) {
+    return MakeError(ErrorCode::kPermissionDenied, "it lacks the read token of its name");
+  }
+  return {};
 }
 
 Task<> OriginServer::HandleConnection(StreamSocket socket, AuthenticatedPeer peer) {
   Result<ReadConnection> connection = co_await AcceptRelay(std::move(socket));
-  if (connection && !peer.HasKey(FormatReadKeyPath(connection->relay_name))) {
-    connection = MakeError(ErrorCode::kPermissionDenied, "it has the key of another relay");
-  }
-  if (!connection) {
-    spdlog::warn("refused the relay at {}: {}", peer.ip, connection.error().message);
+  if (const Status status = connection ? AuthorizeRelay(*connection, peer) : connection.error();
+      !status) {
+    spdlog::warn("refused the relay at {}: {}", peer.ip, status.error().message);
     co_return;
   }
   workers_[accepted_count_++ % workers_.size()]->PostConnection(std::move(*connection),

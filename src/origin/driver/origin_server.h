@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "base/cluster_config.h"
+#include "origin/driver/denylist.h"
 #include "origin/driver/origin_worker.h"
-#include "origin/driver/revoked_nodes.h"
 
 namespace wavelength {
 
@@ -25,6 +25,7 @@ class OriginServer {
   OriginServer(const OriginConfig& config, std::unique_ptr<OriginTitles> titles);
 
   Status StartListeners(const OriginConfig& config);
+  Status AuthorizeRelay(const ReadConnection& connection, const AuthenticatedPeer& peer) const;
   Task<> HandleConnection(StreamSocket socket, AuthenticatedPeer peer);
   void HandleCommand(const CommandHandle& command);
   void UpdateMetrics(MetricRegistry& metrics);
@@ -33,7 +34,7 @@ class OriginServer {
   MediaLibrary library_;
   LinkPacer pacer_;
   OriginCounters counters_;
-  RevokedNodes revoked_nodes_;
+  Denylist revoked_nodes_;
   std::unique_ptr<DataNode> node_;
   std::vector<std::unique_ptr<OriginWorker>> workers_;
   size_t accepted_count_ = 0;  // Used on the thread of data_server_.

@@ -15,7 +15,7 @@ OriginWorker::OriginWorker(DataNode& node, MediaLibrary& library, LinkPacer& pac
   thread_.Post([this](Instant) { node_.load_meter().AddCallingThread(); });
 }
 
-void OriginWorker::PostConnection(ReadConnection connection, const RevokedNodes& revoked_nodes) {
+void OriginWorker::PostConnection(ReadConnection connection, const Denylist& revoked_nodes) {
   const auto accepted = std::make_shared<ReadConnection>(std::move(connection));
   thread_.Post([this, accepted, &revoked_nodes](Instant) {
     if (revoked_nodes.Contains(accepted->relay_name)) return;
@@ -26,7 +26,7 @@ void OriginWorker::PostConnection(ReadConnection connection, const RevokedNodes&
   });
 }
 
-void OriginWorker::CloseRevokedConnections(const RevokedNodes& revoked_nodes) {
+void OriginWorker::CloseRevokedConnections(const Denylist& revoked_nodes) {
   thread_.Post([this, &revoked_nodes](Instant) {
     std::vector<RelayConnectionId> ids;
     for (const auto& [id, relay] : relays_) {

@@ -9,9 +9,9 @@
 #include "node/driver/peer_activity_reporter.h"
 #include "node/driver/worker_thread.h"
 #include "origin/core/origin_core.h"
+#include "origin/driver/denylist.h"
 #include "origin/driver/media_library.h"
 #include "origin/driver/relay_connection.h"
-#include "origin/driver/revoked_nodes.h"
 
 namespace wavelength {
 
@@ -30,8 +30,8 @@ class OriginWorker final : OriginEffects, WorkerThread::Handler {
   OriginWorker(DataNode& node, MediaLibrary& library, LinkPacer& pacer, OriginCounters& counters);
 
   // Both are thread-safe. `revoked_nodes` must outlive the worker.
-  void PostConnection(ReadConnection connection, const RevokedNodes& revoked_nodes);
-  void CloseRevokedConnections(const RevokedNodes& revoked_nodes);
+  void PostConnection(ReadConnection connection, const Denylist& revoked_nodes);
+  void CloseRevokedConnections(const Denylist& revoked_nodes);
 
  private:
   struct Relay {

@@ -3,8 +3,8 @@
 namespace wavelength {
 
 BlockAllocator::BlockAllocator(Bytes block_size, Bytes pool_size)
-    : block_size_(block_size), reference_counts_(pool_size.count() / block_size.count()) {
-  free_blocks_.reserve(reference_counts_.size());
+    : block_size_(block_size), block_count_(pool_size.count() / block_size.count()) {
+  free_blocks_.reserve(block_count_);
 }
 
 Bytes BlockAllocator::GetAllocatedSize() const {
@@ -15,17 +15,15 @@ Bytes BlockAllocator::GetAllocatedSize() const {
 std::optional<BlockIndex> BlockAllocator::Allocate() {
   const std::lock_guard lock(mutex_);
   if (free_blocks_.empty()) {
-    if (first_unused_block_ == reference_counts_.size()) return std::nullopt;
+    if (first_unused_block_ == block_count_) return std::nullopt;
     free_blocks_.push_back(first_unused_block_++);
   }
   const BlockIndex block = free_blocks_.back();
   free_blocks_.pop_back();
-  reference_counts_[block].store(1, std::memory_order_relaxed);
   return block;
 }
 
 void BlockAllocator::Release(BlockIndex block) {
-  if (--reference_counts_[block] > 0) return;
   const std::lock_guard lock(mutex_);
   free_blocks_.push_back(block);
 }

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <cstdint>
 #include <mutex>
 #include <optional>
@@ -19,19 +18,16 @@ class BlockAllocator {
   BlockAllocator(Bytes block_size, Bytes pool_size);
 
   Bytes block_size() const { return block_size_; }
-  Bytes pool_size() const { return block_size_ * reference_counts_.size(); }
+  Bytes pool_size() const { return block_size_ * block_count_; }
   Bytes GetAllocatedSize() const;
 
-  // Returns a block with one reference. Absent if the pool is exhausted.
+  // Absent if the pool is exhausted.
   std::optional<BlockIndex> Allocate();
-  // Adds a reference to a block that has one.
-  void Retain(BlockIndex block) { ++reference_counts_[block]; }
-  // Removes a reference, and frees the block with the last one.
   void Release(BlockIndex block);
 
  private:
   const Bytes block_size_;
-  std::vector<std::atomic<uint32_t>> reference_counts_;
+  const size_t block_count_;
   mutable std::mutex mutex_;  // Guards the remaining members.
   BlockIndex first_unused_block_ = 0;
   std::vector<BlockIndex> free_blocks_;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/guard_margin.h"
+
 namespace wavelength {
 namespace {
 
@@ -12,18 +14,32 @@ constexpr Duration kMeasurementInterval = 240ms;
 constexpr double kIdleRateFraction = 0.5;
 // Of the slower link. On a full link, deadlines give this to streams that have the least buffered.
 constexpr double kMinRateFraction = 0.1;
+// A stream yields to a refused one if it holds more than this multiple of that one's video.
+constexpr double kMaxBufferedTimeRatio = 1.5;
 
 }  // namespace
 
 LeadPacer::LeadPacer(const LinkPacer& ingress, const LinkPacer& egress)
     : ingress_(ingress), egress_(egress) {}
 
-bool LeadPacer::TryConsumeBytes(Bytes size, Instant now) {
+Bytes LeadPacer::GrantBytes(Bytes size, Duration buffered_time, Instant now) {
+  if (size == 0_B) return 0_B;
   const std::lock_guard lock(mutex_);
   if (now - update_time_ >= kMeasurementInterval) UpdateRate(now);
-  if (!pacer_.IsReady(now)) return false;
+  const bool has_waiting_stream = now - refusal_time_ < kMeasurementInterval;
+  if (has_waiting_stream && buffered_time > refused_buffered_time_ * kMaxBufferedTimeRatio)
+    return 0_B;
+  if (!pacer_.IsReady(now)) {
+    if (!has_waiting_stream || buffered_time <= refused_buffered_time_) {
+      refused_buffered_time_ = buffered_time;
+      refusal_time_ = now;
+    }
+    return 0_B;
+  }
+  // A larger grant would refuse a stream that starts next for more than one step.
+  size = std::min(size, pacer_.GetRate() * kMinGuardWriteInterval);
   pacer_.ConsumeBytes(size, now);
-  return true;
+  return size;
 }
 
 void LeadPacer::SetMaxRate(Rate rate) {

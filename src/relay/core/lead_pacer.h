@@ -13,8 +13,9 @@ class LeadPacer {
   // Both pacers must outlive this object.
   LeadPacer(const LinkPacer& ingress, const LinkPacer& egress);
 
-  // Returns false, and consumes nothing, if leads have used their rate.
-  bool TryConsumeBytes(Bytes size, Instant now);
+  // Returns how much of `size` a stream whose viewer holds `buffered_time` of video may gain: none
+  // if leads have used their rate, or if a stream with far less video waits for it.
+  Bytes GrantBytes(Bytes size, Duration buffered_time, Instant now);
   // What the shared links of the relay leave idle. 0 is no limit.
   void SetMaxRate(Rate rate);
 
@@ -26,6 +27,9 @@ class LeadPacer {
   std::mutex mutex_;
   Rate max_rate_;
   LinkPacer pacer_{Rate()};
+  // Of the recently refused stream that had the least video.
+  Duration refused_buffered_time_{};
+  Instant refusal_time_{};
   // The start of the current measurement, and each pacer's total then.
   Instant update_time_{};
   Bytes ingress_size_;

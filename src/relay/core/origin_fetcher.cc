@@ -20,6 +20,10 @@ constexpr Duration kMinGuardTimeWithoutReadAhead = 1s;
 
 // A stream leaves a silent origin while it has this long to get its bytes from the other one.
 constexpr Duration kMinGuardTimeAtSilentOrigin = kFailoverGuardTime;
+// The same for an origin that sends, but has not reached the stream's read.
+constexpr Duration kMinGuardTimeAtSlowOrigin = 1s;
+// No stream moves to an origin for this long after it was that slow, so that none moves back.
+constexpr Duration kSlowOriginHoldDown = 3s;
 // Longer than an origin takes to repair a damaged range.
 constexpr Duration kRefusalTimeout = 2s;
 constexpr int64_t kMaxPendingFillReadCount = 64;
@@ -28,6 +32,15 @@ constexpr int64_t kMaxPendingFillReadCount = 64;
 bool IsNeededSooner(Instant deadline, Instant stated_deadline, Instant now) {
   return deadline <
          std::min(now + kMinGuardTimeWithoutReadAhead, stated_deadline - kMaxWriteInterval);
+}
+
+bool IsOverdue(Instant request_time, Instant deadline, Instant now) {
+  return now - request_time > DeliveryMeter::kMaxReplyTime &&
+         deadline < now + kMinGuardTimeAtSlowOrigin;
+}
+
+Bytes GetReadTarget(const RelayStream& stream, Instant now) {
+  return std::max(stream.GetFetchTarget(), stream.GetPrefetchTarget(now));
 }
 
 }  // namespace
@@ -58,18 +71,24 @@ bool OriginFetcher::LacksOrigin(RelayStream& stream, Instant now) const {
 
 std::optional<BufferRange> OriginFetcher::FindReadDestination(const std::string& origin,
                                                               ReadId id) {
-  RelayStream* stream = FindReader(reads_by_origin_[origin], id);
+  RelayStream* stream = FindReader(paths_[origin].reads, id);
   return stream ? stream->window().FindReadDestination(id) : std::nullopt;
 }
 
+OriginMeter& OriginFetcher::GetOriginMeter(const std::string& origin) {
+  OriginMeter*& meter = paths_[origin].meter;
+  if (!meter) meter = &resources_.delivery_meter().GetOriginMeter(origin);
+  return *meter;
+}
+
 void OriginFetcher::HandleActivity(const std::string& origin, Instant now) {
-  resources_.delivery_meter().RecordActivity(origin);
-  monitor_.RecordActivity(origin, !reads_by_origin_[origin].empty(), now);
+  GetOriginMeter(origin).RecordActivity();
+  monitor_.RecordActivity(origin, !paths_[origin].reads.empty(), now);
 }
 
 void OriginFetcher::HandleFailure(const std::string& origin, Instant now) {
   effects_.CloseOrigin(origin);
-  const PendingReads reads = std::exchange(reads_by_origin_[origin], {});
+  const PendingReads reads = std::exchange(paths_[origin].reads, {});
   for (const auto& [id, read] : reads) {
     RelayStream* stream = FindReader(reads, id);
     if (!stream) continue;
@@ -81,13 +100,15 @@ void OriginFetcher::HandleFailure(const std::string& origin, Instant now) {
 
 RelayStream* OriginFetcher::HandleReply(const std::string& origin, ReadId id, ReadStatus status,
                                         Instant now) {
-  PendingReads& reads = reads_by_origin_[origin];
+  OriginPath& path = paths_[origin];
+  PendingReads& reads = path.reads;
   RelayStream* stream = FindReader(reads, id);
   if (const auto read = reads.find(id); read != reads.end()) {
     if (status == ReadStatus::kOk) read->second.metered_read.MarkDelivered();
+    path.answered_request_time = std::max(path.answered_request_time, read->second.request_time);
     reads.erase(read);
   }
-  resources_.delivery_meter().RecordActivity(origin);
+  GetOriginMeter(origin).RecordActivity();
   monitor_.RecordActivity(origin, !reads.empty(), now);
   if (!stream) return nullptr;
   StreamWindow& window = stream->window();
@@ -102,7 +123,7 @@ RelayStream* OriginFetcher::HandleReply(const std::string& origin, ReadId id, Re
   counters_.fetched_byte_count += window.FindReadDestination(id)->size.count();
   window.CompleteRead(id);
   stream->origins().ClearRefusals();
-  if (stream->GetFetchTarget() > window.GetRequestedOffset()) EnqueueStream(*stream, now);
+  if (GetReadTarget(*stream, now) > window.GetRequestedOffset()) EnqueueStream(*stream, now);
   return stream;
 }
 
@@ -110,7 +131,7 @@ Instant OriginFetcher::Flush(Instant now) {
   if (now >= poll_time_) {
     poll_time_ = now - now.time_since_epoch() % kMonitorPollInterval + kMonitorPollInterval;
     for (const std::string& origin : monitor_.PollOrigins(now)) HandleFailure(origin, now);
-    for (auto& [origin, reads] : reads_by_origin_) CancelStaleReads(origin, reads, now);
+    for (auto& [origin, path] : paths_) CancelStaleReads(origin, path, now);
   }
   const LinkPacer& pacer = resources_.ingress_pacer();
   while (!queue_.empty()) {
@@ -160,7 +181,7 @@ bool OriginFetcher::CanBeginRead(RelayStream& stream) const {
 }
 
 bool OriginFetcher::IsCongested(const std::string& origin, Instant now) {
-  const PendingReads& reads = reads_by_origin_[origin];
+  const PendingReads& reads = paths_[origin].reads;
   const Instant request_time = reads.empty() ? now : reads.begin()->second.request_time;
   return now - std::min(request_time, backlog_start_time_) > GetMaxReadTime(origin);
 }
@@ -173,19 +194,41 @@ Instant OriginFetcher::ComputeReadDeadline(RelayStream& stream, Bytes offset, In
   return should_yield ? std::max(deadline, now + kFailoverGuardTime) : deadline;
 }
 
-void OriginFetcher::CancelStaleReads(const std::string& origin, PendingReads& reads, Instant now) {
+bool OriginFetcher::IsPrompt(const std::string& origin, Instant now) const {
+  if (!monitor_.IsResponsive(origin, now)) return false;
+  const auto entry = paths_.find(origin);
+  if (entry == paths_.end()) return true;
+  const OriginPath& path = entry->second;
+  return path.overdue_time < now - kSlowOriginHoldDown &&
+         (path.reads.empty() ||
+          path.answered_request_time > now - DeliveryMeter::kMaxReplyTime / 2);
+}
+
+bool OriginFetcher::NeedsOtherOrigin(RelayStream& stream, const PendingRead& read, Instant deadline,
+                                     Instant now) {
+  const std::string& alternate = stream.origins().alternate();
+  if (monitor_.IsSilentOrDown(stream.origins().current(), now)) {
+    return deadline < now + kMinGuardTimeAtSilentOrigin && !monitor_.IsSilentOrDown(alternate, now);
+  }
+  // If both origins are slow, the bottleneck is on the part of the path that they share.
+  return !stream.plan().is_cache_fill && IsOverdue(read.request_time, deadline, now) &&
+         IsPrompt(alternate, now);
+}
+
+void OriginFetcher::CancelStaleReads(const std::string& origin, OriginPath& path, Instant now) {
+  PendingReads& reads = path.reads;
   const Instant stale_time = now - GetMaxReadTime(origin);
-  const bool is_silent = monitor_.IsSilentOrDown(origin, now);
   for (auto entry = reads.begin();
        entry != reads.end() && entry->second.request_time < stale_time;) {
     const auto& [id, read] = *entry;
     if (RelayStream* stream = FindReader(reads, id)) {
       const Instant deadline = ComputeReadDeadline(*stream, read.offset, now);
+      if (!stream->plan().is_cache_fill && IsOverdue(read.request_time, deadline, now))
+        path.overdue_time = now;
       // A former origin can be slow without being silent, as after a deep drop of its link.
-      const bool leaves_origin = origin != stream->origins().current() ||
-                                 (is_silent && deadline < now + kMinGuardTimeAtSilentOrigin &&
-                                  !monitor_.IsSilentOrDown(stream->origins().alternate(), now) &&
-                                  TrySwitchOrigin(*stream, now));
+      const bool leaves_origin =
+          origin != stream->origins().current() ||
+          (NeedsOtherOrigin(*stream, read, deadline, now) && TrySwitchOrigin(*stream, now));
       if (!leaves_origin && !IsNeededSooner(deadline, read.deadline, now)) {
         ++entry;
         continue;
@@ -198,10 +241,27 @@ void OriginFetcher::CancelStaleReads(const std::string& origin, PendingReads& re
   }
 }
 
+Bytes OriginFetcher::ComputeMaxReadSize(RelayStream& stream) {
+  const std::string& origin = stream.origins().current();
+  const std::optional<Rate> path_rate = GetOriginMeter(origin).FindRecentRate();
+  if (!path_rate) return resources_.max_transfer_size();
+  const TransferSchedule& schedule = stream.plan().fetch_schedule;
+  constexpr Duration kInterval = kMinGuardTime / 2;
+  const Duration end_clock = schedule.GetTime(stream.window().GetRequestedOffset()) + kInterval;
+  const Bytes size =
+      std::max(*path_rate * GetMaxReadTime(origin),
+               schedule.GetCatchUpSize(end_clock, kInterval, /*max_transfer_size=*/0_B));
+  return std::clamp(size, resources_.allocator().block_size(), resources_.max_transfer_size());
+}
+
 Bytes OriginFetcher::ChooseReadSize(RelayStream& stream, Bytes due_size, Instant now) {
+  const Bytes max_size = ComputeMaxReadSize(stream);
+  due_size = std::min(due_size, max_size);
   if (stream.plan().is_cache_fill) return due_size;
   const Bytes offset = stream.window().fetched_offset();
-  const Bytes max_size = resources_.max_transfer_size();
+  // The bytes that follow a first frame must not share its early deadline.
+  const Bytes first_frame_size = stream.send_pacer().GetFirstFrameFetchOffset() - offset;
+  if (first_frame_size > 0_B) return std::min(due_size, first_frame_size);
   const bool has_slack = offset - stream.GetSendTarget() >= due_size * kMinWindowToReadRatio;
   if (has_slack && due_size < max_size * 3 / 4) return 0_B;
   if (stream.send_pacer().guard_time() >= kMinGuardTimeWithoutReadAhead &&
@@ -214,7 +274,7 @@ Bytes OriginFetcher::ChooseReadSize(RelayStream& stream, Bytes due_size, Instant
 void OriginFetcher::RequestNextRange(RelayStream& stream, Instant now) {
   StreamWindow& window = stream.window();
   const Bytes offset = window.GetRequestedOffset();
-  const Bytes due_size = std::min(stream.GetFetchTarget() - offset, resources_.max_transfer_size());
+  const Bytes due_size = GetReadTarget(stream, now) - offset;
   if (due_size <= 0_B || !CanBeginRead(stream) || !SelectOrigin(stream, now)) return;
   const Bytes end_offset = offset + ChooseReadSize(stream, due_size, now);
   if (end_offset == offset) return;
@@ -228,9 +288,9 @@ void OriginFetcher::RequestNextRange(RelayStream& stream, Instant now) {
   }
   const SourcePosition source = *splice_map.LocateOffset(offset);
   const Instant deadline = ComputeReadDeadline(stream, offset, now);
-  reads_by_origin_[stream.origins().current()].emplace(
+  paths_[stream.origins().current()].reads.emplace(
       id, PendingRead{stream.id(), offset, now, deadline,
-                      resources_.delivery_meter().StartRead(stream.origins().current(), size)});
+                      GetOriginMeter(stream.origins().current()).StartRead(size)});
   monitor_.RecordRequest(stream.origins().current(), now);
   resources_.ingress_pacer().ConsumeBytes(size, now);
   ++counters_.read_count;

@@ -56,10 +56,18 @@ class OriginFetcher {
     Bytes offset;
     Instant request_time;
     Instant deadline;
-    DeliveryMeter::Read metered_read;
+    OriginMeter::Read metered_read;
   };
   using PendingReads = boost::container::flat_map<ReadId, PendingRead>;  // The oldest is first.
 
+  struct OriginPath {
+    OriginMeter* meter = nullptr;  // Set by GetOriginMeter.
+    PendingReads reads;
+    Instant answered_request_time = Instant::min();  // Of the newest read that has been answered.
+    Instant overdue_time = Instant::min();  // When a read last waited until near its deadline.
+  };
+
+  OriginMeter& GetOriginMeter(const std::string& origin);
   // Null if the read is unknown or was cancelled.
   RelayStream* FindReader(const PendingReads& reads, ReadId id);
   // Returns false if both origins of the stream are down.
@@ -73,10 +81,19 @@ class OriginFetcher {
   // The deadline of the stream's read at `offset`. On a congested path, a cache fill yields to
   // viewers until a stream is about to send its next bytes.
   Instant ComputeReadDeadline(RelayStream& stream, Bytes offset, Instant now);
+  // Whether `origin` would answer an urgent read at once.
+  bool IsPrompt(const std::string& origin, Instant now) const;
+  // Whether the stream's `read`, which it needs by `deadline`, would arrive in time only from its
+  // other origin, because its current one is silent or too slow.
+  bool NeedsOtherOrigin(RelayStream& stream, const PendingRead& read, Instant deadline,
+                        Instant now);
   // Cancels the queued reads that no stream needs any more, and repeats those that a new plan needs
   // sooner. After a deep drop, they would occupy the link and block their streams for seconds. A
-  // stream that cannot wait for a silent origin repeats its read at its other origin.
-  void CancelStaleReads(const std::string& origin, PendingReads& reads, Instant now);
+  // stream that needs its other origin repeats its read there.
+  void CancelStaleReads(const std::string& origin, OriginPath& path, Instant now);
+  // A read cannot be preempted, so on a slow path a large one would delay more urgent ones. A
+  // read of this size can still use the whole path, and sustains the stream despite a queue.
+  Bytes ComputeMaxReadSize(RelayStream& stream);
   // Returns 0 to postpone the read of `due_size` bytes.
   Bytes ChooseReadSize(RelayStream& stream, Bytes due_size, Instant now);
   void RequestNextRange(RelayStream& stream, Instant now);
@@ -89,7 +106,7 @@ class OriginFetcher {
   Instant poll_time_{};
   TransferQueue queue_;
   Instant backlog_start_time_ = Instant::max();  // Since when queue_ has waited for the pacer.
-  std::unordered_map<std::string, PendingReads> reads_by_origin_;
+  std::unordered_map<std::string, OriginPath> paths_;
   ReadId last_read_id_ = kKeepaliveReadId;
 };
 

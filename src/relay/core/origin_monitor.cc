@@ -71,6 +71,10 @@ bool OriginMonitor::IsSilentOrDown(const std::string& origin, Instant now) const
   return IsDown(origin) || origins_.at(origin).HasTimedOut(kSilentLossCount, now);
 }
 
+bool OriginMonitor::IsResponsive(const std::string& origin, Instant now) const {
+  return !IsDown(origin) && !origins_.at(origin).IsLate(now);
+}
+
 Duration OriginMonitor::GetRoundTrip(const std::string& origin) const {
   const auto entry = origins_.find(origin);
   return entry == origins_.end() ? 0us : entry->second.path.round_trip;

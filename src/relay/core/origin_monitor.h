@@ -34,6 +34,8 @@ class OriginMonitor {
   // Both are true for an origin that is not watched.
   bool IsDown(const std::string& origin) const;
   bool IsSilentOrDown(const std::string& origin, Instant now) const;
+  // Whether `origin` is up, and no keepalive request has waited longer than queues explain.
+  bool IsResponsive(const std::string& origin, Instant now) const;
   // Without queues. 0 before the first connection.
   Duration GetRoundTrip(const std::string& origin) const;
 

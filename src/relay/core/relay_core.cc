@@ -51,9 +51,11 @@ Instant RelayCore::Flush(Instant now) {
 void RelayCore::StepStream(RelayStream& stream, Instant now) {
   const ViewerStatus viewer_status = PollViewer(stream, now);
   const bool is_complete = viewer_status == ViewerStatus::kComplete;
-  const bool is_aborted =
-      viewer_status == ViewerStatus::kVanished || ShouldResetViewer(stream, now);
-  if ((is_complete || is_aborted) && !DisconnectViewer(stream, is_complete, now)) return;
+  if (is_complete || viewer_status == ViewerStatus::kVanished) {
+    if (!DisconnectViewer(stream, is_complete, now)) return;
+  } else if (ShouldResetViewer(stream, now) && !ResetViewer(stream, now)) {
+    return;
+  }
   stream.AdvanceTargets(now);
   sender_.HandleStep(stream, now);
   fetcher_.EnqueueStream(stream, now);

@@ -91,6 +91,7 @@ class RelayCore {
   void CloseViewer(RelayStream& stream, bool is_complete, Instant now);
   // Closes the viewer and reports it. Returns false if that has erased the stream.
   bool DisconnectViewer(RelayStream& stream, bool is_complete, Instant now);
+  bool ResetViewer(RelayStream& stream, Instant now);  // Likewise.
   bool ShouldResetViewer(RelayStream& stream, Instant now) const;
   void DisconnectPartitionedViewers(Instant now);
 

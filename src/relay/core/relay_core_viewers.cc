@@ -104,6 +104,7 @@ RelayStream& RelayCore::CreateRangeProbeStream(const RelayStream& stream, Bytes 
   plan.send_schedule = TransferSchedule(end_offset);
   plan.fetch_schedule = TransferSchedule();
   plan.cache_fill_id = 0;
+  plan.burst_end_offset = 0_B;
   return ActivatePlan(id, std::move(plan), now);
 }
 
@@ -150,6 +151,11 @@ bool RelayCore::ShouldResetViewer(RelayStream& stream, Instant now) const {
          stream.viewer().CanReset(now);
 }
 
+bool RelayCore::ResetViewer(RelayStream& stream, Instant now) {
+  stream.viewer().MarkReset();
+  return DisconnectViewer(stream, /*is_complete=*/false, now);
+}
+
 void RelayCore::DisconnectPartitionedViewers(Instant now) {
   const auto poll_viewer = [&](RelayStream& stream) { PollViewer(stream, now); };
   if (!partition_detector_.CheckIfDue(streams_, poll_viewer, now)) return;
@@ -157,8 +163,8 @@ void RelayCore::DisconnectPartitionedViewers(Instant now) {
       !resources_.IsIsolated(now))
     return;
   for (auto entry = streams_.begin(); entry != streams_.end();) {
-    RelayStream& stream = (entry++)->second;  // DisconnectViewer can erase it.
-    if (ShouldResetViewer(stream, now)) DisconnectViewer(stream, /*is_complete=*/false, now);
+    RelayStream& stream = (entry++)->second;  // ResetViewer can erase it.
+    if (ShouldResetViewer(stream, now)) ResetViewer(stream, now);
   }
 }
 

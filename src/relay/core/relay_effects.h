@@ -25,6 +25,7 @@ struct MediaRequest {
   std::optional<Bytes> end_offset;  // Of a bounded range; greater than `offset`.
   bool is_head = false;
   Instant arrival_time{};
+  Duration age{};  // For how long it was in its socket before arrival_time, as in a relay's pause.
 };
 
 struct MediaResponse {
@@ -33,6 +34,7 @@ struct MediaResponse {
   std::optional<Bytes> end_offset;  // Of a bounded range.
   Bytes max_end_offset;             // An upper bound of the stream's size.
   Duration clock{};                 // The stream clock at the request's arrival_time.
+  Bytes burst_end_offset;           // See pb::StreamPlan.
 };
 
 enum class MediaRefusalReason {

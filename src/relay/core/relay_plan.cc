@@ -19,7 +19,8 @@ std::optional<RelayPlan> RelayPlan::Parse(const pb::StreamPlan& plan, Instant ar
   auto splice_map = SpliceMap::Parse(plan.splices());
   auto send_schedule = TransferSchedule::Parse(plan.send_schedule());
   auto fetch_schedule = TransferSchedule::Parse(plan.fetch_schedule());
-  if (!splice_map || !send_schedule || !fetch_schedule || plan.end_offset() < 0 ||
+  auto decoded_bound = TransferSchedule::Parse(plan.decoded_bound());
+  if (!splice_map || !send_schedule || !fetch_schedule || !decoded_bound || plan.end_offset() < 0 ||
       !pb::ClockMode_IsValid(plan.clock_mode())) {
     return std::nullopt;
   }
@@ -40,7 +41,11 @@ std::optional<RelayPlan> RelayPlan::Parse(const pb::StreamPlan& plan, Instant ar
       .clock = Duration(plan.clock_us()),
       .send_schedule = std::move(*send_schedule),
       .fetch_schedule = std::move(*fetch_schedule),
+      .decoded_bound = std::move(*decoded_bound),
       .lead_end_offset = Bytes(plan.lead_end_offset()),
+      .burst_end_offset = Bytes(plan.burst_end_offset()),
+      .first_frame_end_offset = Bytes(plan.first_frame_end_offset()),
+      .max_first_frame_end_offset = Bytes(plan.max_first_frame_end_offset()),
       .relay_buffer_size = Bytes(plan.relay_buffer_bytes()),
       .client_buffer_size = Bytes(plan.client_buffer_bytes()),
       .origin = plan.origin(),

@@ -29,7 +29,11 @@ struct RelayPlan {
   Duration clock{};
   TransferSchedule send_schedule;
   TransferSchedule fetch_schedule;
+  TransferSchedule decoded_bound;
   Bytes lead_end_offset;
+  Bytes burst_end_offset;
+  Bytes first_frame_end_offset;
+  Bytes max_first_frame_end_offset;
   Bytes relay_buffer_size;
   Bytes client_buffer_size;
   std::string origin;

@@ -13,6 +13,11 @@ constexpr Duration kBlockedTimeout = 2s;
 constexpr Duration kOffPlanReportInterval = 1s;
 // A stream demands cached bytes this long before they are due, which covers two of its steps.
 constexpr Duration kCacheDemandHorizon = 2 * kAmpleBufferWriteInterval;
+// The longest step interval of a stream with a short guard time.
+constexpr Duration kShortGuardWriteInterval = kMaxWriteInterval / 2;
+// From a plan until the frame that its reconnecting viewer waits for is due. Only a stream that is
+// this close to a stall is served first; see journal/failover-time.md.
+constexpr Duration kFirstFrameDeadline = 200ms;
 
 }  // namespace
 
@@ -42,7 +47,14 @@ bool RelayStream::KeepsViewer(const RelayPlan& plan) const {
 void RelayStream::ActivatePlan(RelayPlan plan, Instant now) {
   if (plan.is_cache_fill && !plan_.is_cache_fill) window_.PublishAsCacheFill(plan);
   if (plan.splice_map.splices().empty()) plan.splice_map = plan_.splice_map;
-  if (plan.clock_mode == pb::CLOCK_UNCHANGED) plan.lead_end_offset = plan_.lead_end_offset;
+  if (plan.clock_mode == pb::CLOCK_UNCHANGED) {
+    plan.lead_end_offset = plan_.lead_end_offset;
+    plan.burst_end_offset = plan_.burst_end_offset;
+    plan.first_frame_end_offset = plan_.first_frame_end_offset;
+    plan.max_first_frame_end_offset = plan_.max_first_frame_end_offset;
+  } else if (KeepsViewer(plan)) {
+    plan.first_frame_end_offset = plan.max_first_frame_end_offset = 0_B;
+  }
   window_.Truncate(plan_.splice_map.FindFirstDifference(plan.splice_map));
   plan_ = std::move(plan);
   origins_.SelectPrimary();
@@ -167,8 +179,18 @@ Bytes RelayStream::GetFetchTarget() const {
   if (plan_.is_cache_fill) return std::min(fetch_target_, plan_.end_offset);
   const Bytes buffer_end = window_.sent_offset() + plan_.relay_buffer_size;
   // Bytes that are already due pass through without occupying the reserved buffer.
-  const Bytes target = std::max(std::min(fetch_target_, buffer_end), GetSendTarget());
+  const Bytes early_target = std::max(fetch_target_, send_pacer_.GetFirstFrameFetchOffset());
+  const Bytes target = std::max(std::min(early_target, buffer_end), GetSendTarget());
   return std::min(target, window_.GetFetchEnd(plan_));
+}
+
+Bytes RelayStream::GetPrefetchTarget(Instant now) const {
+  if (clock_state_ == ClockState::kPaused || plan_.is_cache_fill ||
+      !send_pacer_.HasShortGuardTime()) {
+    return 0_B;
+  }
+  return std::min({plan_.send_schedule.GetOffset(ReadFetchClock(now) + kShortGuardWriteInterval),
+                   window_.sent_offset() + plan_.relay_buffer_size, window_.GetFetchEnd(plan_)});
 }
 
 Bytes RelayStream::GetReadAheadTarget(Instant now) const {
@@ -183,7 +205,9 @@ Bytes RelayStream::GetReadAheadTarget(Instant now) const {
 Instant RelayStream::GetDeadline(Bytes offset, Instant now) const {
   const Duration clock = clock_.Read(now);
   if (plan_.is_cache_fill) return fill_.GetDeadline(offset, clock, now);
-  return now + (send_pacer_.GetStallClock(offset) - clock);
+  const Instant stall_time = now + (send_pacer_.GetStallClock(offset) - clock);
+  if (offset >= plan_.first_frame_end_offset) return stall_time;
+  return std::min(stall_time, plan_.arrival_time + kFirstFrameDeadline);
 }
 
 void RelayStream::MarkOffPlan(Instant now) {
@@ -197,8 +221,12 @@ bool RelayStream::TakeOffPlanReport(Instant now) {
 }
 
 MediaResponse RelayStream::MakeResponse(const MediaRequest& request) const {
-  MediaResponse response{plan_.content_type, request.offset, std::nullopt, plan_.max_end_offset,
-                         clock_.Read(request.arrival_time)};
+  MediaResponse response{plan_.content_type,
+                         request.offset,
+                         std::nullopt,
+                         plan_.max_end_offset,
+                         clock_.Read(request.arrival_time),
+                         plan_.burst_end_offset};
   if (request.end_offset) response.end_offset = std::min(*request.end_offset, plan_.end_offset);
   return response;
 }
@@ -213,6 +241,7 @@ pb::StreamReport RelayStream::MakeReport(pb::ReportKind kind, Instant now) const
   if (const auto time = viewer_.disconnection_time(); time && !viewer_.is_connected()) {
     report.set_disconnected_us((now - *time).count());
   }
+  report.set_has_reset_viewer(viewer_.was_reset());
   report.set_is_clock_running(clock_.is_running());
   report.set_clock_us(clock_.Read(now).count());
   report.set_acknowledged_offset(viewer_.acknowledged_offset().count());

@@ -36,8 +36,8 @@ class RelayStream {
     Instant extra_step_time{};  // Counts only if needs_extra_step.
     int step_phase = 0;
     std::optional<Instant> write_deadline;
-    bool is_write_deferred = false;  // A due write waits for the origin.
-    bool needs_extra_step = false;   // It waits for the origin or for the link.
+    bool is_write_delayed = false;  // A due write waits for the origin.
+    bool needs_extra_step = false;  // It waits for the origin or for the link.
     std::optional<Instant> read_deadline;
   };
 
@@ -70,6 +70,9 @@ class RelayStream {
   // The offsets up to which each hop may transfer now.
   Bytes GetSendTarget() const;
   Bytes GetFetchTarget() const;
+  // The end of the bytes that the next step writes to a viewer whose guard time is too short to
+  // wait for their read, or else 0.
+  Bytes GetPrefetchTarget(Instant now) const;
   // Whether a playing viewer has been sent everything that is due.
   bool IsAheadOfSchedule() const;
   // How far a due read may be extended to replace the following ones. It fits the reserved buffer,

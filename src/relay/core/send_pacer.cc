@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/guard_margin.h"
 #include "protocol/send_lead.h"
 #include "protocol/timing.h"
 #include "smoothing/guard_ramp.h"
@@ -27,15 +28,18 @@ void SendPacer::HandleConnection(Instant now) {
   ResetTarget();
   if (target_ == 0_B) return;
   const TransferSchedule& schedule = plan_.send_schedule;
-  reconnect_end_offset_ = schedule.GetOffset(schedule.GetTime(target_) + kMaxFrameSendTime);
+  reconnect_end_offset_ =
+      std::max(schedule.GetOffset(schedule.GetTime(target_) + kMaxFrameSendTime),
+               plan_.max_first_frame_end_offset);
   reconnect_deadline_ = now + kMaxReconnectTime;
 }
 
 void SendPacer::AdvanceTarget(Duration clock, Duration elapsed, Instant now) {
   const TransferSchedule& schedule = plan_.send_schedule;
-  guard_time_ = EstimateGuardTime(clock);
-  if (HasJustReconnected(now)) guard_time_ = std::min(guard_time_, kMinGuardTime);
   const Bytes scheduled_offset = schedule.GetOffset(clock);
+  max_guard_time_ = HasJustReconnected(now) ? kMinGuardTime : kFullGuardTime;
+  const auto stated_time = FindStatedGuardTime(scheduled_offset, clock);
+  guard_time_ = stated_time ? *stated_time : std::min(EstimateGuardTime(clock), max_guard_time_);
   // Bytes that were due at the previous step, even under another plan, stay due.
   const Bytes catch_up_size =
       schedule.GetCatchUpSize(clock, elapsed, resources_.max_transfer_size());
@@ -47,7 +51,12 @@ void SendPacer::AdvanceTarget(Duration clock, Duration elapsed, Instant now) {
     write_duration += schedule.GetTime(viewer_.acknowledged_offset()) - clock;
     max_target = kUnboundedOffset;
   }
-  target_ = std::min(ExtendLead(clock, elapsed, write_duration, now), max_target);
+  target_ = std::max({std::min(ExtendLead(clock, elapsed, write_duration, now), max_target),
+                      plan_.first_frame_end_offset, plan_.burst_end_offset});
+  // A new plan can start behind the sent offset, and at a low rate take seconds to reach it.
+  if (IsKeepaliveDue(now) && scheduled_offset < window_.sent_offset()) {
+    target_ = std::max(target_, window_.sent_offset() + 1_B);
+  }
   const bool is_behind = viewer_.is_connected() && target_ < scheduled_offset;
   lag_ = is_behind ? clock - schedule.GetTime(target_) : 0s;
 }
@@ -56,7 +65,8 @@ Bytes SendPacer::ExtendLead(Duration clock, Duration elapsed, Duration write_dur
                             Instant now) {
   const TransferSchedule& schedule = plan_.send_schedule;
   const Bytes scheduled_offset = schedule.GetOffset(clock);
-  const Bytes max_offset = AddSendLead(scheduled_offset, plan_.lead_end_offset);
+  const Bytes max_offset = std::max(AddSendLead(scheduled_offset, plan_.lead_end_offset),
+                                    plan_.max_first_frame_end_offset);
   if (max_offset == scheduled_offset || !viewer_.is_connected() || HasJustReconnected(now)) {
     return max_offset;
   }
@@ -65,8 +75,8 @@ Bytes SendPacer::ExtendLead(Duration clock, Duration elapsed, Duration write_dur
       std::clamp(schedule.GetOffset(end_clock), scheduled_offset, max_offset);
   const Bytes lead = std::max(target_ - schedule.GetOffset(clock - elapsed), 0_B);
   const Bytes growth = std::max(extended_offset - scheduled_offset - lead, 0_B);
-  return resources_.lead_pacer().TryConsumeBytes(growth, now) ? extended_offset
-                                                              : extended_offset - growth;
+  const Duration buffered_time = GetStallClock(std::max(target_, scheduled_offset)) - clock;
+  return extended_offset - growth + resources_.lead_pacer().GrantBytes(growth, buffered_time, now);
 }
 
 Duration SendPacer::EstimateGuardTime(Duration clock) const {
@@ -84,10 +94,25 @@ Duration SendPacer::EstimateGuardTime(Duration clock) const {
   return std::min(guard, FromSeconds(ToSeconds(end_clock - start_clock) * (size / sent_size)));
 }
 
+std::optional<Duration> SendPacer::FindStatedGuardTime(Bytes offset, Duration due_clock) const {
+  if (offset >= plan_.decoded_bound.last_offset()) return std::nullopt;
+  // A stored schedule can be below the bound, because it was computed from the exact frame sizes.
+  const Duration min_time = std::min(plan_.initial_guard.guard_time, kMinGuardTime);
+  return std::clamp(plan_.decoded_bound.GetTime(offset) - due_clock, min_time, max_guard_time_);
+}
+
 Duration SendPacer::GetStallClock(Bytes offset) const {
-  const Duration due_clock = plan_.send_schedule.GetTime(offset);
+  Duration due_clock = plan_.send_schedule.GetTime(offset);
+  if (offset < plan_.burst_end_offset) due_clock = std::max(due_clock, plan_.clock);
+  if (const auto stated_time = FindStatedGuardTime(offset, due_clock)) {
+    return due_clock + *stated_time;
+  }
   // A late byte has only the guard time of the time at which it was due.
   return due_clock + std::min(guard_time_, EvaluateGuardRamp(plan_.initial_guard, due_clock));
+}
+
+bool SendPacer::HasShortGuardTime() const {
+  return guard_time_ < ComputeRequiredGuardTime(viewer_.round_trip(), kMaxWriteInterval);
 }
 
 bool SendPacer::IsKeepaliveDue(Instant now) const {
@@ -104,6 +129,11 @@ Bytes SendPacer::WithholdKeepalives(Bytes end_offset, Instant now) const {
   }
   return std::min(end_offset, std::max(available_end - kKeepaliveReserve,
                                        window_.sent_offset() + (IsKeepaliveDue(now) ? 1_B : 0_B)));
+}
+
+Bytes SendPacer::GetFirstFrameFetchOffset() const {
+  const Bytes end_offset = std::max(plan_.first_frame_end_offset, plan_.burst_end_offset);
+  return end_offset > 0_B ? end_offset + kKeepaliveReserve : 0_B;
 }
 
 bool SendPacer::IsDrained() const {

@@ -25,6 +25,9 @@ class SendPacer {
   Bytes target() const { return target_; }
   // An estimate of how long a byte may be later than the send schedule without a stall.
   Duration guard_time() const { return guard_time_; }
+  // Whether the guard time is too short for a write that is kMaxWriteInterval late. Such a stream
+  // reads a step ahead, and delays no write.
+  bool HasShortGuardTime() const;
   // How far the target is behind the send schedule.
   Duration lag() const { return lag_; }
   // Whether a viewer has just connected in the middle of the stream, and waits for its next frame.
@@ -38,6 +41,9 @@ class SendPacer {
   bool IsKeepaliveDue(Instant now) const;
   // Lowers `end_offset` by the bytes that are withheld as keepalives. Requires a viewer.
   Bytes WithholdKeepalives(Bytes end_offset, Instant now) const;
+  // The end of the bytes that the relay needs in order to send the plan's first frame and its
+  // burst, or 0.
+  Bytes GetFirstFrameFetchOffset() const;
   // Whether the window has nothing left to send but keepalives, before the stream's end.
   bool IsDrained() const;
 
@@ -46,6 +52,8 @@ class SendPacer {
   // permit, in a write of at most `write_duration` of its schedule.
   Bytes ExtendLead(Duration clock, Duration elapsed, Duration write_duration, Instant now);
   Duration EstimateGuardTime(Duration clock) const;
+  // The guard time of the byte at `offset`, which is due at `due_clock`, if the plan states it.
+  std::optional<Duration> FindStatedGuardTime(Bytes offset, Duration due_clock) const;
 
   const RelayPlan& plan_;
   const StreamWindow& window_;
@@ -53,6 +61,7 @@ class SendPacer {
   RelayResources& resources_;
   Bytes target_;
   Duration guard_time_{};
+  Duration max_guard_time_ = kFullGuardTime;
   Duration lag_{};
   Instant reconnect_deadline_ = Instant::min();
   Bytes reconnect_end_offset_;

@@ -4,6 +4,7 @@
 #include <functional>
 #include <numeric>
 
+#include "protocol/guard_margin.h"
 #include "protocol/timing.h"
 
 namespace wavelength {
@@ -24,12 +25,12 @@ constexpr int kPhaseStride = 7;
 
 // Two intervals without a write would leave the client's silence timeout no time for a
 // retransmission, so a write that waits gets an extra step this long after its own.
-constexpr Duration kMaxWriteDeferral = kLongestInterval / 4;
+constexpr Duration kMaxWriteDelay = kLongestInterval / 4;
 
 // The longest interval needs the client's longer silence timeout. So the client must hold
-// kAmpleBufferTime also after a deferred write, and if its clock leads the relay's.
+// kAmpleBufferTime also after a delayed write, and if its clock leads the relay's.
 constexpr Duration kMinGuardTimeForLongestInterval =
-    kAmpleBufferTime + kMaxWriteDeferral + kMaxClientClockLead;
+    kAmpleBufferTime + kMaxWriteDelay + kMaxClientClockLead;
 
 Duration GetRemainingGuardTime(const RelayStream& stream, Instant now) {
   // All streams of a congested link lag, and the shortest steps for all would overload the CPU.
@@ -65,7 +66,9 @@ void StepScheduler::ScheduleNextStep(RelayStream& stream, Instant now) {
   // not double the viewer's wait.
   if (stream.IsAheadOfSchedule()) tick_count = kPhaseCount / 4;
   while (tick_count > kMinIntervalTickCount &&
-         kTick * tick_count * kGuardToIntervalRatio > guard_time) {
+         (kTick * tick_count * kGuardToIntervalRatio > guard_time ||
+          ComputeRequiredGuardTime(stream.viewer().round_trip(), kTick * tick_count) >
+              stream.send_pacer().guard_time())) {
     tick_count /= 2;
   }
   RelayStream::QueueState& state = stream.queue_state();
@@ -74,7 +77,7 @@ void StepScheduler::ScheduleNextStep(RelayStream& stream, Instant now) {
       now - (now.time_since_epoch() + tick_offset_ + kTick * state.step_phase) % interval +
       interval;
   if (std::exchange(state.step_time, time) != time) queue_.Push(time, stream.id());
-  state.extra_step_time = time - interval + kMaxWriteDeferral;
+  state.extra_step_time = time - interval + kMaxWriteDelay;
   if (state.needs_extra_step && state.extra_step_time > now && state.extra_step_time < time) {
     queue_.Push(state.extra_step_time, stream.id());
   }

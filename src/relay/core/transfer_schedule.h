@@ -28,6 +28,7 @@ class TransferSchedule {
   Rate GetCatchUpRate() const;
 
   Bytes first_offset() const { return points_.front().offset; }
+  Bytes last_offset() const { return points_.back().offset; }
 
  private:
   struct Point {

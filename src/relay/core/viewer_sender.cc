@@ -5,26 +5,28 @@
 namespace wavelength {
 
 // When the due bytes have not all been fetched, one write after their read replaces two partial
-// ones. The write is deferred for one step at most.
+// ones. The write is delayed for one step at most.
 void ViewerSender::HandleStep(RelayStream& stream, Instant now) {
   // A client takes a long wait behind more urgent writes for a failure of the relay.
   if (stream.queue_state().write_deadline && stream.send_pacer().IsKeepaliveDue(now)) {
     WriteNextRange(stream, /*max_size=*/1_B, now);
   }
-  bool& is_deferred = stream.queue_state().is_write_deferred;
+  bool& is_delayed = stream.queue_state().is_write_delayed;
   const bool is_incomplete =
       stream.window().GetAvailableEnd(stream.plan()) < stream.GetSendTarget();
-  if (!is_incomplete || is_deferred) EnqueueStream(stream, now);
-  is_deferred = is_incomplete;
-  stream.queue_state().needs_extra_step = is_incomplete || !resources_.egress_pacer().IsReady(now);
+  if (!is_incomplete || is_delayed || stream.send_pacer().HasShortGuardTime()) {
+    EnqueueStream(stream, now);
+  }
+  is_delayed = is_incomplete;
+  stream.queue_state().needs_extra_step = is_incomplete || IsLinkBusy(now);
 }
 
 void ViewerSender::HandleFetched(RelayStream& stream, Instant now) {
-  bool& is_deferred = stream.queue_state().is_write_deferred;
-  if (!is_deferred) return;
+  bool& is_delayed = stream.queue_state().is_write_delayed;
+  if (!is_delayed) return;
   EnqueueStream(stream, now);
-  is_deferred = stream.window().GetAvailableEnd(stream.plan()) < stream.GetSendTarget();
-  stream.queue_state().needs_extra_step = is_deferred || !resources_.egress_pacer().IsReady(now);
+  is_delayed = stream.window().GetAvailableEnd(stream.plan()) < stream.GetSendTarget();
+  stream.queue_state().needs_extra_step = is_delayed || IsLinkBusy(now);
 }
 
 void ViewerSender::EnqueueStream(RelayStream& stream, Instant now) {
@@ -36,7 +38,8 @@ void ViewerSender::EnqueueStream(RelayStream& stream, Instant now) {
 Instant ViewerSender::Flush(Instant now) {
   const LinkPacer& pacer = resources_.egress_pacer();
   while (!queue_.empty()) {
-    if (!pacer.IsReady(now)) return pacer.GetResumeTime();
+    has_backlog_ = !pacer.IsReady(now);
+    if (has_backlog_) return pacer.GetResumeTime();
     const bool is_late = queue_.GetEarliestDeadline() < now;
     RelayStream* stream = queue_.Pop();
     if (!stream) continue;
@@ -44,6 +47,10 @@ Instant ViewerSender::Flush(Instant now) {
     WriteNextRange(*stream, resources_.max_transfer_size(), now);
   }
   return Instant::max();
+}
+
+bool ViewerSender::IsLinkBusy(Instant now) const {
+  return has_backlog_ || !resources_.egress_pacer().IsReady(now);
 }
 
 void ViewerSender::WriteNextRange(RelayStream& stream, Bytes max_size, Instant now) {

@@ -27,12 +27,14 @@ class ViewerSender {
   Instant Flush(Instant now);
 
  private:
+  bool IsLinkBusy(Instant now) const;
   void WriteNextRange(RelayStream& stream, Bytes max_size, Instant now);
 
   RelayResources& resources_;
   RelayEffects& effects_;
   RelayCounters& counters_;
   TransferQueue queue_;
+  bool has_backlog_ = false;  // The last Flush left writes in queue_.
 };
 
 }  // namespace wavelength

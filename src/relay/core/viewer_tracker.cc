@@ -13,8 +13,10 @@ constexpr Duration kMinWriteToResetTime = 50ms;
 }  // namespace
 
 void ViewerTracker::Attach(ViewerConnectionId id, const MediaRequest& request, Instant now) {
-  connection_ = {id, request.generation, request.end_offset.value_or(kUnboundedOffset), now, now};
+  connection_ = {id, request.generation, request.end_offset.value_or(kUnboundedOffset), now,
+                 now - request.age};
   acknowledged_offset_ = request.offset;
+  was_reset_ = false;
 }
 
 void ViewerTracker::Detach(Instant now) {

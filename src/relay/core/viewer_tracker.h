@@ -24,6 +24,9 @@ class ViewerTracker {
   bool HasUnacknowledgedBytes() const { return acknowledged_offset_ < window_.sent_offset(); }
   // When the previous connection ended, if there was one.
   std::optional<Instant> disconnection_time() const { return disconnection_time_; }
+  // Whether the relay ended that connection so that its viewer fails over, and has none since.
+  bool was_reset() const { return was_reset_; }
+  void MarkReset() { was_reset_ = true; }
   // As of the last Update; 0 before the first.
   Duration round_trip() const { return connection_ ? connection_->round_trip : 0us; }
   // For how long the viewer's host has owed an acknowledgement, as of the last Update.
@@ -63,6 +66,7 @@ class ViewerTracker {
   std::optional<Connection> connection_;
   std::optional<Instant> disconnection_time_;
   Bytes acknowledged_offset_;
+  bool was_reset_ = false;
 };
 
 }  // namespace wavelength

@@ -55,6 +55,9 @@ std::string FormatMediaHeader(const MediaResponse& response, std::string_view re
   headers.Add("Content-Type", std::string(response.content_type));
   headers.Add("Accept-Ranges", "bytes");
   headers.Add(kStreamClockHeader, std::to_string(response.clock.count()));
+  if (response.burst_end_offset > response.offset) {
+    headers.Add(kBurstEndOffsetHeader, std::to_string(response.burst_end_offset.count()));
+  }
   const bool is_partial = stated_length || response.offset > 0_B || response.end_offset;
   if (is_partial) {
     const bool is_within_length =

@@ -48,8 +48,7 @@ Result<std::unique_ptr<RelayServer>> RelayServer::Start(const ClusterConfig& clu
 }
 
 RelayServer::RelayServer(const RelayConfig& config, double byte_scale)
-    : unsafe_local_zero_copy_(config.unsafe_local_zero_copy),
-      resources_(config.buffer_size, ConvertWireRateToGoodput(config.ingress),
+    : resources_(config.buffer_size, ConvertWireRateToGoodput(config.ingress),
                  ConvertWireRateToGoodput(config.egress), byte_scale) {}
 
 RelayServer::~RelayServer() {
@@ -69,6 +68,7 @@ Status RelayServer::CreateNode(const ClusterConfig& cluster, const RelayConfig& 
   options.hello.set_role(pb::ROLE_RELAY);
   options.hello.set_region(config.region);
   options.hello.set_buffer_bytes(config.buffer_size.count());
+  options.hello.set_sends_bursts(true);
   WL_ASSIGN_OR_RETURN(node_, DataNode::Create(cluster, config, options));
   return {};
 }
@@ -76,12 +76,9 @@ Status RelayServer::CreateNode(const ClusterConfig& cluster, const RelayConfig& 
 Status RelayServer::StartWorkers(const RelayConfig& config) {
   const auto worker_count = static_cast<size_t>(config.worker_count);
   for (size_t index = 0; index < worker_count; ++index) {
-    WL_ASSIGN_OR_RETURN(auto splicer,
-                        PageSplicer::Create(memory_, resources_.allocator(), config.buffer_size));
     const RelayCoreOptions options{index, worker_count,
                                    std::hash<std::string>{}(config.name) + index};
-    workers_.push_back(
-        std::make_unique<RelayWorker>(options, *node_, resources_, memory_, std::move(splicer)));
+    workers_.push_back(std::make_unique<RelayWorker>(options, *node_, resources_, memory_));
   }
   return {};
 }
@@ -122,10 +119,11 @@ HttpResponse RelayServer::HandleMediaRequest(const Signer& signer, ServerRequest
     return {.status = 204};
   }
   if (std::optional<HttpResponse> failure = EvaluatePreconditions(request)) return *failure;
-  const MediaRequest media_request = ParseMediaRequest(request, *token, now);
+  MediaRequest media_request = ParseMediaRequest(request, *token, now);
+  media_request.age = request.GetAge();
   const ViewerConnection::Options options{media_request.is_head, request.is_http_1_0,
                                           resources_.max_transfer_size() / 2,
-                                          unsafe_local_zero_copy_, FindStatedLength(request)};
+                                          FindStatedLength(request)};
   worker.PostRequest(std::make_shared<ViewerConnection>(request.TakeSocket(), options,
                                                         node_->GetMeter(LinkDirection::kEgress)),
                      media_request);
@@ -138,7 +136,6 @@ void RelayServer::UpdateMetrics(MetricRegistry& metrics) {
     const RelayWorkerStatus status = worker->GetStatus();
     total.stream_count += status.stream_count;
     total.viewer_count += status.viewer_count;
-    total.spliced_size += status.spliced_size;
     for (const CounterMetric& metric : kCounterMetrics) {
       total.counters.*metric.field += status.counters.*metric.field;
     }
@@ -146,8 +143,6 @@ void RelayServer::UpdateMetrics(MetricRegistry& metrics) {
   for (const CounterMetric& metric : kCounterMetrics) {
     SetCounter(metrics, metric.name, metric.help, total.counters.*metric.field);
   }
-  SetCounter(metrics, "relay_zero_copy_bytes_total", "Media bytes sent without a copy",
-             total.spliced_size.count());
   metrics.GetGauge("relay_streams", "Streams with an active plan").Set(total.stream_count);
   metrics.GetGauge("relay_viewers", "Connected viewers").Set(total.viewer_count);
   metrics.GetGauge("relay_buffer_used_bytes", "Allocated blocks of the pool")

@@ -28,7 +28,6 @@ class RelayServer {
   HttpResponse HandleMediaRequest(const Signer& signer, ServerRequest& request);
   void UpdateMetrics(MetricRegistry& metrics);
 
-  const bool unsafe_local_zero_copy_;
   RelayResources resources_;
   PoolMemory memory_;
   std::unique_ptr<DataNode> node_;

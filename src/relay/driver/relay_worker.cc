@@ -12,10 +12,9 @@ constexpr uint64_t kFirstOriginTag = uint64_t{1} << 63;
 }  // namespace
 
 RelayWorker::RelayWorker(const RelayCoreOptions& options, DataNode& node, RelayResources& resources,
-                         const PoolMemory& memory, std::unique_ptr<PageSplicer> splicer)
+                         const PoolMemory& memory)
     : node_(node),
       memory_(memory),
-      splicer_(std::move(splicer)),
       core_(options, resources, *this),
       thread_("relay-worker", *this) {
   thread_.Post([this](Instant) { node_.load_meter().AddCallingThread(); });
@@ -50,7 +49,7 @@ void RelayWorker::SendReport(pb::StreamReport report) { reports_.push_back(std::
 
 void RelayWorker::AcceptViewer(ViewerConnectionId viewer, const MediaResponse& response) {
   ViewerConnection& connection = *viewers_.at(viewer);
-  connection.BeginResponse(response, node_.name(), *splicer_);
+  connection.BeginResponse(response, node_.name());
   // Without events the stream still advances at each step, and ends by kViewerSilenceTimeout.
   const Status status = thread_.AddSocket(connection.descriptor(), EPOLLOUT, viewer);
   if (!status) spdlog::warn("cannot poll a viewer's socket: {}", status.error().message);
@@ -94,7 +93,6 @@ void RelayWorker::HandleSocketEvents(uint64_t tag, uint32_t events, Instant now)
 }
 
 Instant RelayWorker::Flush(Instant now) {
-  splicer_->ReleaseExpiredBlocks(now);
   Instant flush_time = core_.Flush(now);
   for (Origin& origin : origins_) {
     if (origin.connection.SendRequests()) continue;
@@ -104,7 +102,7 @@ Instant RelayWorker::Flush(Instant now) {
   SendReports();
   const std::lock_guard lock(status_mutex_);
   status_ = {core_.counters(), static_cast<int64_t>(core_.stream_count()),
-             static_cast<int64_t>(core_.viewer_count()), splicer_->sent_size()};
+             static_cast<int64_t>(core_.viewer_count())};
   return flush_time;
 }
 

@@ -19,7 +19,6 @@ struct RelayWorkerStatus {
   RelayCounters counters;
   int64_t stream_count = 0;
   int64_t viewer_count = 0;
-  Bytes spliced_size;
 };
 
 // Runs one RelayCore on a thread of its own, with the sockets of its viewers and one connection to
@@ -28,7 +27,7 @@ struct RelayWorkerStatus {
 class RelayWorker final : RelayEffects, WorkerThread::Handler {
  public:
   RelayWorker(const RelayCoreOptions& options, DataNode& node, RelayResources& resources,
-              const PoolMemory& memory, std::unique_ptr<PageSplicer> splicer);
+              const PoolMemory& memory);
 
   void PostCommand(CommandHandle command);
   void PostRequest(std::shared_ptr<ViewerConnection> connection, const MediaRequest& request);
@@ -68,7 +67,6 @@ class RelayWorker final : RelayEffects, WorkerThread::Handler {
 
   DataNode& node_;
   const PoolMemory& memory_;
-  std::unique_ptr<PageSplicer> splicer_;
   RelayCore core_;
   std::unordered_map<ViewerConnectionId, std::shared_ptr<ViewerConnection>> viewers_;
   ViewerConnectionId last_viewer_id_ = 0;

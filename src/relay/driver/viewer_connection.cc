@@ -12,22 +12,17 @@ namespace wavelength {
 namespace {
 
 constexpr Bytes kMaxTlsRecordSize = 16_KiB;
-constexpr std::string_view kResponsePrefix = "HTTP/";
 
 }  // namespace
 
 ViewerConnection::ViewerConnection(StreamSocket socket, const Options& options, TrafficMeter& meter)
     : socket_(std::move(socket)),
       flow_(meter, socket_.descriptor()),
-      bbr_restarter_(socket_.descriptor()),
+      bbr_restarter_(socket_.descriptor(), BbrRestarter::InitialAlgorithm::kReno),
       options_(options) {
   LimitUnsentSize(descriptor(), options.max_unsent_size);
   SetResetOnClose(descriptor(), true);
   EnableTcpKeepalive(descriptor());
-}
-
-ViewerConnection::~ViewerConnection() {
-  if (!retained_blocks_.empty()) splicer_->ReleaseBlocksLater(retained_blocks_);
 }
 
 void ViewerConnection::RefuseRequest(MediaRefusal refusal, std::string_view relay) {
@@ -35,22 +30,16 @@ void ViewerConnection::RefuseRequest(MediaRefusal refusal, std::string_view rela
   EndResponse();
 }
 
-void ViewerConnection::BeginResponse(const MediaResponse& response, std::string_view relay,
-                                     PageSplicer& splicer) {
+void ViewerConnection::BeginResponse(const MediaResponse& response, std::string_view relay) {
   const bool is_chunked = !response.end_offset && !options_.is_http_1_0;
   pending_output_ = FormatMediaHeader(response, relay, is_chunked, options_.stated_length);
   is_chunked_ = is_chunked && !options_.is_head;
-  splicer_ = &splicer;
-  if (!socket_.is_encrypted()) {
-    pending_output_.erase(0, SendLocalityProbe(descriptor(), kResponsePrefix));
-    send_mode_ = SendMode::kAwaitingProbe;
-  }
   WritePendingOutput();
 }
 
 // A short write must mean a full socket, because the caller then waits until it is writable.
 Bytes ViewerConnection::WriteBody(const PoolMemory& memory, BufferRange range) {
-  bbr_restarter_.RestartIfDueAndIdle(ReadClock());
+  bbr_restarter_.RestartIfDueAndUncongested(ReadClock());
   const Bytes size = WriteWithinChunk(memory, range);
   const bool needs_next_chunk = is_chunked_ && remaining_chunk_size_ == 0_B && size < range.size;
   return needs_next_chunk ? size + WriteWithinChunk(memory, range.DropPrefix(size)) : size;
@@ -65,25 +54,10 @@ Bytes ViewerConnection::WriteWithinChunk(const PoolMemory& memory, BufferRange r
     }
     range.size = std::min(range.size, remaining_chunk_size_);
   }
-  Bytes size = SpliceBody(range);
-  if (size < range.size) size += CopyBody(memory, range.DropPrefix(size));
+  const Bytes size = CopyBody(memory, range);
   flow_.MarkWritten();
   remaining_chunk_size_ -= size;
-  free_window_size_ -= size;
   return size;
-}
-
-Bytes ViewerConnection::SpliceBody(BufferRange range) {
-  if (send_mode_ != SendMode::kSplice || !retained_blocks_.empty()) return 0_B;
-  // Bytes within the window are acknowledged even if the viewer stops reading.
-  range.size = std::min(range.size, free_window_size_);
-  if (!splicer_->CanSend(range.size)) return 0_B;
-  const ssize_t framing_size =
-      send(descriptor(), pending_output_.data(), pending_output_.size(), MSG_MORE | MSG_NOSIGNAL);
-  pending_output_.erase(0, std::max<ssize_t>(framing_size, 0));
-  if (!pending_output_.empty()) return 0_B;
-  size_since_splice_ = 0_B;
-  return splicer_->Send(descriptor(), range, retained_blocks_);
 }
 
 Bytes ViewerConnection::CopyBody(const PoolMemory& memory, BufferRange range) {
@@ -95,7 +69,6 @@ Bytes ViewerConnection::CopyBody(const PoolMemory& memory, BufferRange range) {
   Bytes size(static_cast<int64_t>(written_size - framing_size));
   // TLS has already encrypted the next record, so a rendition switch must not change its bytes.
   if (socket_.is_encrypted()) size += CopyToPendingOutput(memory, range.DropPrefix(size));
-  size_since_splice_ += size;
   return size;
 }
 
@@ -124,22 +97,8 @@ void ViewerConnection::WritePendingOutput() {
 }
 
 ViewerBacklog ViewerConnection::PollBacklog() {
-  if (send_mode_ == SendMode::kAwaitingProbe) {
-    if (const std::optional<bool> is_remote = ReadLocalityProbe(descriptor())) {
-      const bool can_splice = *is_remote || options_.unsafe_local_zero_copy;
-      send_mode_ = can_splice ? SendMode::kSplice : SendMode::kCopy;
-    }
-  }
   const TcpSendState state = GetTcpSendState(descriptor());
-  if (state.is_transmission_deferred && !state.is_window_closed) PushUnsentBytes(descriptor());
-  free_window_size_ = state.window_size - state.unacknowledged_size;
-  if (state.unacknowledged_size <= size_since_splice_ && !retained_blocks_.empty()) {
-    if (options_.unsafe_local_zero_copy) {
-      splicer_->ReleaseBlocksLater(retained_blocks_);
-    } else {
-      splicer_->ReleaseBlocks(retained_blocks_);
-    }
-  }
+  if (state.is_transmission_delayed && !state.is_window_closed) PushUnsentBytes(descriptor());
   const Bytes size = state.unacknowledged_size + Bytes(std::ssize(pending_output_));
   return {size, size > 0_B && state.is_window_closed, state.min_round_trip};
 }

@@ -7,7 +7,7 @@
 #include "node/driver/bbr_restarter.h"
 #include "node/driver/traffic_meter.h"
 #include "relay/core/relay_effects.h"
-#include "relay/driver/page_splicer.h"
+#include "relay/driver/pool_memory.h"
 
 namespace wavelength {
 
@@ -19,18 +19,15 @@ class ViewerConnection {
     bool is_head = false;
     bool is_http_1_0 = false;
     Bytes max_unsent_size;
-    bool unsafe_local_zero_copy = false;  // See RelayConfig.
-    std::optional<Bytes> stated_length;   // See kLengthParameter.
+    std::optional<Bytes> stated_length;  // See kLengthParameter.
   };
 
   ViewerConnection(StreamSocket socket, const Options& options, TrafficMeter& meter);
-  ~ViewerConnection();
 
   int descriptor() const { return socket_.descriptor(); }
 
   void RefuseRequest(MediaRefusal refusal, std::string_view relay);
-  // `splicer` must outlive the connection.
-  void BeginResponse(const MediaResponse& response, std::string_view relay, PageSplicer& splicer);
+  void BeginResponse(const MediaResponse& response, std::string_view relay);
   // Returns the size accepted. A failed connection accepts nothing, and its poller reports it.
   Bytes WriteBody(const PoolMemory& memory, BufferRange range);
   // Requires that the viewer has acknowledged the body, so that the socket has buffer space.
@@ -39,15 +36,11 @@ class ViewerConnection {
   // Writes output that an earlier call accepted and the socket did not.
   void WritePendingOutput();
 
-  // Also releases the blocks that the viewer has acknowledged.
   ViewerBacklog PollBacklog();
 
  private:
-  enum class SendMode { kCopy, kAwaitingProbe, kSplice };
-
   // These return the size accepted.
   Bytes WriteWithinChunk(const PoolMemory& memory, BufferRange range);
-  Bytes SpliceBody(BufferRange range);
   Bytes CopyBody(const PoolMemory& memory, BufferRange range);
   // Moves up to one TLS record of `range` to pending_output_, and returns its size.
   Bytes CopyToPendingOutput(const PoolMemory& memory, BufferRange range);
@@ -60,13 +53,6 @@ class ViewerConnection {
   std::string_view chunk_terminator_;  // Precedes the next chunk size; empty before the first.
   Bytes remaining_chunk_size_;
   std::string pending_output_;
-
-  SendMode send_mode_ = SendMode::kCopy;
-  PageSplicer* splicer_ = nullptr;
-  // Of one spliced write. Later writes are copied until the viewer has acknowledged it.
-  std::vector<BlockIndex> retained_blocks_;
-  Bytes size_since_splice_;  // At most what the socket has accepted after that write.
-  Bytes free_window_size_;   // At the last poll, less the body written since.
 };
 
 }  // namespace wavelength

@@ -27,18 +27,18 @@ void SimulatedHost::Start(Duration clock_offset) {
 void SimulatedHost::Kill() {
   ++kill_count_;
   is_paused_ = false;
-  deferred_actions_.clear();
+  pending_actions_.clear();
   program_.reset();
 }
 
 void SimulatedHost::Resume() {
   is_paused_ = false;
-  for (const VirtualClock::Action& action : std::exchange(deferred_actions_, {})) Run(action);
+  for (const VirtualClock::Action& action : std::exchange(pending_actions_, {})) Run(action);
 }
 
 void SimulatedHost::Run(const VirtualClock::Action& action) {
   if (!program_) return;
-  if (is_paused_) return deferred_actions_.push_back(action);
+  if (is_paused_) return pending_actions_.push_back(action);
   action();
   ScheduleFlush(clock_.now() + kFlushDelay);
 }

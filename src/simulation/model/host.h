@@ -67,7 +67,7 @@ class SimulatedHost {
   uint32_t kill_count_ = 0;
   bool is_paused_ = false;
   Duration flush_time_ = Duration::max();
-  std::deque<VirtualClock::Action> deferred_actions_;
+  std::deque<VirtualClock::Action> pending_actions_;
   std::unique_ptr<HostProgram> program_;
 };
 

@@ -97,6 +97,18 @@ Lines Describe(const MediaDataMessage& data) {
                       data.source.offset.count(), data.size.count())};
 }
 
+Lines Describe(const RangeRead& read) {
+  if (read.id == kKeepaliveReadId) return {};
+  return {fmt::format("read id: {} rendition: {} source_offset: {} size: {} deadline_us: {}",
+                      read.id, read.rendition, read.offset.count(), read.size.count(),
+                      read.time_to_deadline.count())};
+}
+
+Lines Describe(const ReadReplyMessage& reply) {
+  if (reply.read.id == kKeepaliveReadId) return {};
+  return {fmt::format("read reply id: {} size: {}", reply.read.id, reply.read.size.count())};
+}
+
 Lines Describe(const auto& /*message*/) { return {}; }
 
 }  // namespace

@@ -20,6 +20,7 @@ struct ReadReplyMessage {
 
 struct MediaHeaderMessage {
   Duration clock{};
+  Bytes burst_end_offset;
 };
 
 struct MediaDataMessage {

@@ -12,7 +12,7 @@ SocketId GetOtherEnd(SocketId id) { return id ^ 1; }
 }  // namespace
 
 SocketId SimulatedNetwork::Connect(SimulatedHost& client, SimulatedHost& server,
-                                   ConnectionSetup setup) {
+                                   ConnectionSetup setup, std::optional<Duration> syn_timeout) {
   const SocketId id = std::exchange(next_socket_id_, next_socket_id_ + 2);
   Duration start_time = clock_.now();
   // A host without a program answers the SYN with a reset, as it does the first message.
@@ -23,7 +23,7 @@ SocketId SimulatedNetwork::Connect(SimulatedHost& client, SimulatedHost& server,
                                 route.GetQueueDelay(start_time) +
                                 topology_.FindRoute(server, client).GetQueueDelay(start_time);
     start_time += round_trip * (uses_tls ? 2 : 1) +
-                  DrawHandshakeRetransmissionDelay(route.path, uses_tls, random_);
+                  DrawHandshakeRetransmissionDelay(route.path, uses_tls, random_, syn_timeout);
   }
   AddSocket(id, client, server, start_time);
   return id;

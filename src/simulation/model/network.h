@@ -21,7 +21,8 @@ class SimulatedNetwork {
   SimulatedNetwork(VirtualClock& clock, NetworkTopology& topology, Duration latency, uint64_t seed)
       : clock_(clock), topology_(topology), latency_(latency), random_(seed) {}
 
-  SocketId Connect(SimulatedHost& client, SimulatedHost& server, ConnectionSetup setup);
+  SocketId Connect(SimulatedHost& client, SimulatedHost& server, ConnectionSetup setup,
+                   std::optional<Duration> syn_timeout = {});
   // The time until the handshakes of `socket` end, unless a partition blocks them; 0 afterwards.
   Duration GetHandshakeDelay(SocketId socket) const;
   // These three ignore a closed socket.

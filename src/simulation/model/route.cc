@@ -7,16 +7,13 @@
 namespace wavelength {
 namespace {
 
-// A shaper queues this much. The rest of a link's backlog waits in the senders' sockets.
-constexpr Duration kShaperQueueDelay = 50ms;
-
 Duration TransmitOnLinks(const Route& route, Bytes size, Duration now, TrafficKind kind,
                          PathMeter* meter) {
   Duration end_time = now;
   Duration start_time = now;
   for (SimulatedLink* link : route.links) {
     const Duration time = link->TransmitBytes(size, now, kind);
-    if (time > end_time) start_time = time - size / link->goodput;
+    start_time = std::max(start_time, time - size / link->goodput);
     end_time = std::max(end_time, time);
   }
   if (meter != nullptr) {
@@ -80,7 +77,7 @@ Route NetworkTopology::FindRoute(SimulatedHost& from, SimulatedHost& to) {
   if (region != relay_regions_.end() && is_from_origin) {
     route.media_meter = &media_meters_[{from.name(), region->second}];
     for (const SharedLink& link : cluster_.declared_links) {
-      if (link.CarriesPath(from.name(), region->second)) {
+      if (link.ContainsOrigin(from.name()) && link.ContainsRelay(to.name(), region->second)) {
         route.links.push_back(&GetSharedLink(link.name));
       }
     }

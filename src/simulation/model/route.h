@@ -12,6 +12,9 @@
 
 namespace wavelength {
 
+// A shaper queues this much. The rest of a link's backlog waits in the senders' sockets.
+inline constexpr Duration kShaperQueueDelay = 50ms;
+
 // The way of the packets from one host to another.
 struct Route {
   // Returns when the last of `size` bytes has passed every link.

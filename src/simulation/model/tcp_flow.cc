@@ -12,12 +12,14 @@ constexpr Duration kMinRetransmissionTimeout = 200ms;
 constexpr int kDuplicateThreshold = 3;
 constexpr int kMaxBackoffCount = 9;
 
-// The delay until `packet_count` packets in a row get through, with exponential backoff.
-Duration DrawRetryDelay(double loss, int packet_count, Duration timeout, Random& random) {
+// The delay until `packet_count` packets in a row get through, with exponential backoff after
+// `probe_count` tail loss probes.
+Duration DrawRetryDelay(double loss, int packet_count, Duration timeout, int probe_count,
+                        Random& random) {
   Duration delay{};
   for (int count = 0; count < kMaxBackoffCount; ++count) {
     if (random.DrawBernoulli(std::pow(1 - loss, packet_count))) break;
-    delay += timeout * (1 << count);
+    delay += timeout * (1 << std::max(count - probe_count, 0));
   }
   return delay;
 }
@@ -26,12 +28,16 @@ int64_t CountPackets(Bytes size) { return (size.count() - 1) / kTcpSegmentSize.c
 
 }  // namespace
 
-Duration DrawHandshakeRetransmissionDelay(const TcpPath& path, bool uses_tls, Random& random) {
+Duration DrawHandshakeRetransmissionDelay(const TcpPath& path, bool uses_tls, Random& random,
+                                          std::optional<Duration> syn_timeout) {
   if (path.loss == 0) return {};
-  const Duration delay = DrawRetryDelay(path.loss, 2, kSynTimeout, random);  // SYN and SYN-ACK.
+  // SYN and SYN-ACK.
+  const Duration delay =
+      DrawRetryDelay(path.loss, 2, syn_timeout.value_or(kSynTimeout), /*probe_count=*/0, random);
   if (!uses_tls) return delay;
   // ClientHello, the server's two packets, and Finished.
-  return delay + DrawRetryDelay(path.loss, 4, path.round_trip + kMinRetransmissionTimeout, random);
+  return delay + DrawRetryDelay(path.loss, 4, path.round_trip + kMinRetransmissionTimeout,
+                                /*probe_count=*/1, random);
 }
 
 TcpFlow::TcpFlow(const TcpPath& path, CongestionControl algorithm, Duration start_time,

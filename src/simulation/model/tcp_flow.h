@@ -1,6 +1,7 @@
 #pragma once
 
 #include <list>
+#include <optional>
 #include <set>
 
 #include "base/random.h"
@@ -14,7 +15,9 @@ struct TcpPath {
 };
 
 // The delay that losses add to the TCP handshake and, if `uses_tls`, to the TLS 1.3 handshake.
-Duration DrawHandshakeRetransmissionDelay(const TcpPath& path, bool uses_tls, Random& random);
+// `syn_timeout` is that of ConnectTcp.
+Duration DrawHandshakeRetransmissionDelay(const TcpPath& path, bool uses_tls, Random& random,
+                                          std::optional<Duration> syn_timeout = {});
 
 // One direction of a TCP connection: the window, random loss, fast retransmit (RACK), tail loss
 // probes, retransmission timeouts and in-order delivery. It sends bursts rather than packets, and

@@ -54,8 +54,9 @@ void SimulatedWorld::ReportViolation(std::string_view text) {
   }
 }
 
-SocketId SimulatedProcess::Connect(const std::string& host_name, ConnectionSetup setup) {
-  return world_.network.Connect(host_, world_.hosts.at(host_name), setup);
+SocketId SimulatedProcess::Connect(const std::string& host_name, ConnectionSetup setup,
+                                   std::optional<Duration> syn_timeout) {
+  return world_.network.Connect(host_, world_.hosts.at(host_name), setup, syn_timeout);
 }
 
 void SimulatedProcess::Send(SocketId socket, SimulatedMessage message) {

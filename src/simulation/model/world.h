@@ -56,7 +56,8 @@ struct SimulatedWorld {
   SimulatedNetwork network;
   DurableLog log;
   std::vector<ViewerEvent> viewer_events;
-  Bytes played_size;  // By set-top viewers, within the measurement window.
+  Bytes played_size;                      // By set-top viewers, within the measurement window.
+  int unresolved_stock_player_count = 0;  // Those that ended with switch_unresolved.
   std::vector<std::string> violations;
   std::map<std::string, SimulatedHost> hosts;
   std::map<int64_t, SimulatedHost*> viewer_hosts;
@@ -72,7 +73,8 @@ class SimulatedProcess : public HostProgram {
   Instant now() const { return host_.ReadLocalClock(); }
 
   SocketId Connect(const std::string& host_name,
-                   ConnectionSetup setup = ConnectionSetup::kHandshake);
+                   ConnectionSetup setup = ConnectionSetup::kHandshake,
+                   std::optional<Duration> syn_timeout = {});
   void Send(SocketId socket, SimulatedMessage message);
   void Close(SocketId socket) { world_.network.Close(socket); }
 

@@ -1,5 +1,6 @@
 #include "simulation/process/controller_process.h"
 
+#include "controller/core/calls/problems.h"
 #include "scenario/fault.h"
 #include "simulation/process/store_process.h"
 
@@ -9,6 +10,11 @@ namespace {
 constexpr Duration kFlushInterval = 10ms;
 constexpr Duration kStoreTimeout = 2s;
 constexpr Duration kForwardTimeout = 7s;
+// As in ShardRouter, LeaderDirectory and HttpClient.
+constexpr Duration kCancellationPollInterval = 50ms;
+constexpr Duration kTakeoverTimeout = 2500ms;
+constexpr Duration kRoutingRetryDelay = 25ms;
+constexpr Duration kLeaderReportLifetime = 1s;
 
 ControllerOptions DrawOptions(SimulatedWorld& world, const ControllerConfig& config) {
   return {.name = config.name,
@@ -45,8 +51,8 @@ void ControllerProcess::HandleMessage(SocketId socket, const SimulatedMessage& m
 }
 
 void ControllerProcess::SubmitOperatorCommand(const pb::OperatorRecord& command) {
-  pending_calls_[++last_operator_call_] = 0;
-  core_.HandleOperatorCommand(last_operator_call_, command, now());
+  pending_calls_[++last_call_id_] = {.handler = [](const StreamReply&) {}};
+  core_.HandleOperatorCommand(last_call_id_, command, now());
 }
 
 void ControllerProcess::HandleClose(SocketId socket) {
@@ -56,45 +62,86 @@ void ControllerProcess::HandleClose(SocketId socket) {
 
 Instant ControllerProcess::Flush() {
   core_.Flush(now(), world().clock.now());
-  if (std::exchange(forward_target_, core_.leader_name()) != core_.leader_name()) {
-    for (const SocketId socket : std::exchange(forward_sockets_, {}))
-      CompleteRequest(socket, nullptr);
-  }
   return now() + kFlushInterval;
 }
 
 void ControllerProcess::HandleCall(SocketId socket, StreamCall call) {
-  const std::string& leader = core_.leader_name();
-  const bool is_from_viewer = world().network.FindPeer(socket)->group() == kViewersPeer;
-  if (is_from_viewer) {
-    const NetworkProfile& profile = world().topology.profile();
-    call.round_trip = profile.access_round_trip + profile.backbone_round_trip;
+  if (world().network.FindPeer(socket)->group() != kViewersPeer) {
+    return ExecuteCall(call, [this, socket](const auto& reply) { AnswerCaller(socket, reply); });
   }
-  if (is_from_viewer && !leader.empty() && leader != host().name())
-    return ForwardCall(socket, call);
-  pending_calls_[socket] = call.stream_id;
-  core_.HandleCall(socket, call, now());
+  const NetworkProfile& profile = world().topology.profile();
+  call.round_trip = profile.access_round_trip + profile.backbone_round_trip;
+  RouteCall({socket, std::move(call)});
 }
 
-void ControllerProcess::ForwardCall(SocketId socket, StreamCall call) {
-  call.forwarding_delay = world().network.GetReceiveIdleTime(socket);
-  forward_sockets_.push_back(SendRequest(core_.leader_name(), call, kForwardTimeout,
-                                         [this, socket](const SimulatedMessage* reply) {
-                                           if (reply != nullptr) Send(socket, *reply);
-                                           Close(socket);
-                                         }));
+void ControllerProcess::ExecuteCall(const StreamCall& call, ReplyHandler handler) {
+  pending_calls_[++last_call_id_] = {call.stream_id, std::move(handler)};
+  core_.HandleCall(last_call_id_, call, now());
+}
+
+void ControllerProcess::RouteCall(const RoutedCall& routed) {
+  if (world().network.FindPeer(routed.socket) == nullptr) return;
+  const std::string& leader = core_.leader_name();
+  if (leader.empty()) return HandleLeaderReply(routed, nullptr);
+  StreamCall call = routed.call;
+  call.forwarding_delay = world().network.GetReceiveIdleTime(routed.socket);
+  if (leader == host().name()) {
+    return ExecuteCall(call,
+                       [this, routed](const auto& reply) { HandleLeaderReply(routed, &reply); });
+  }
+  const SocketId leader_socket =
+      SendRequest(leader, call, kForwardTimeout, [this, routed](const SimulatedMessage* reply) {
+        HandleLeaderReply(routed, std::get_if<StreamReply>(reply));
+      });
+  WatchForwardedCall(routed.socket, leader_socket, now());
+}
+
+void ControllerProcess::HandleLeaderReply(RoutedCall routed, const StreamReply* reply) {
+  if (reply != nullptr &&
+      (!reply->problem || reply->problem->reason != ProblemReason::kNotLeader)) {
+    return AnswerCaller(routed.socket, *reply);
+  }
+  if (!routed.deadline) routed.deadline = now() + kTakeoverTimeout;
+  if (now() < *routed.deadline) {
+    return host().RunAfter(kRoutingRetryDelay, [this, routed] { RouteCall(routed); });
+  }
+  AnswerCaller(routed.socket,
+               {.problem = MakeTransientProblem(ProblemReason::kNotLeader,
+                                                "the shard has no reachable leader")});
+}
+
+void ControllerProcess::WatchForwardedCall(SocketId viewer_socket, SocketId leader_socket,
+                                           Instant contact_time) {
+  const SimulatedNetwork& network = world().network;
+  const SimulatedHost* leader = network.FindPeer(leader_socket);
+  if (leader == nullptr) return;
+  if (!leader->is_paused() && !network.IsBlocked(host(), *leader) &&
+      !network.IsBlocked(*leader, host())) {
+    contact_time = now();
+  }
+  if (leader->name() != core_.leader_name() || now() - contact_time > kLeaderReportLifetime ||
+      network.FindPeer(viewer_socket) == nullptr) {
+    CompleteRequest(leader_socket, nullptr);
+    return;
+  }
+  host().RunAfter(kCancellationPollInterval,
+                  [=, this] { WatchForwardedCall(viewer_socket, leader_socket, contact_time); });
+}
+
+void ControllerProcess::AnswerCaller(SocketId socket, StreamReply reply) {
+  Send(socket, std::move(reply));
+  Close(socket);
 }
 
 void ControllerProcess::SendReply(CallId call, StreamReply reply) {
   const auto pending = pending_calls_.extract(call);
   if (!pending) return world().ReportViolation(host().name() + " answered a call twice");
   if (reply.problem) {
-    reply.stream_id = pending.mapped();  // For the trace.
-  } else if (pending.mapped() != 0 && reply.state == pb::STREAM_ADMITTED) {
+    reply.stream_id = pending.mapped().stream_id;  // For the trace.
+  } else if (pending.mapped().stream_id != 0 && reply.state == pb::STREAM_ADMITTED) {
     CheckIsLogged("confirmed", reply.stream_id, reply.generation);
   }
-  Send(call, std::move(reply));
-  Close(call);
+  pending.mapped().handler(reply);
 }
 
 void ControllerProcess::SendCommand(ConnectionId connection, const pb::NodeCommand& command) {

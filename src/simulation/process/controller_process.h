@@ -22,6 +22,20 @@ class ControllerProcess final : public RequestingProcess, private ControllerEffe
   ShardStatus GetStatus() { return core_.GetStatus(now()); }
 
  private:
+  using ReplyHandler = std::function<void(const StreamReply&)>;
+
+  struct PendingCall {
+    StreamId stream_id = 0;
+    ReplyHandler handler;
+  };
+
+  // A call that a viewer has sent to this controller.
+  struct RoutedCall {
+    SocketId socket = 0;
+    StreamCall call;
+    std::optional<Instant> deadline;  // Counts from the first failure.
+  };
+
   void SendReply(CallId call, StreamReply reply) override;
   void SendCommand(ConnectionId connection, const pb::NodeCommand& command) override;
   void AppendBatch(std::shared_ptr<const pb::LogBatch> batch) override;
@@ -29,17 +43,19 @@ class ControllerProcess final : public RequestingProcess, private ControllerEffe
   void PublishBatch(std::shared_ptr<const pb::LogBatch> batch) override;
 
   void HandleCall(SocketId socket, StreamCall call);
-  void ForwardCall(SocketId socket, StreamCall call);
+  void ExecuteCall(const StreamCall& call, ReplyHandler handler);
+  // These four do what ShardRouter::RouteToLeader does.
+  void RouteCall(const RoutedCall& routed);
+  void HandleLeaderReply(RoutedCall routed, const StreamReply* reply);
+  void WatchForwardedCall(SocketId viewer_socket, SocketId leader_socket, Instant contact_time);
+  void AnswerCaller(SocketId socket, StreamReply reply);
   void CheckIsLogged(std::string_view action, StreamId id, uint64_t generation);
 
   const uint32_t shard_;
   uint64_t published_sequence_ = 0;
   KeepaliveMonitor node_sockets_{world().network, host()};
-  CallId last_operator_call_ = UINT64_MAX / 2;  // The IDs of other calls are their sockets.
-  std::map<CallId, StreamId> pending_calls_;
-  // Forwarded calls are abandoned when the leader changes.
-  std::string forward_target_;
-  std::vector<SocketId> forward_sockets_;
+  CallId last_call_id_ = 0;
+  std::map<CallId, PendingCall> pending_calls_;
   ControllerCore core_;
 };
 

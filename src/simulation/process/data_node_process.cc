@@ -58,6 +58,7 @@ void DataNodeProcess::HandleMessage(SocketId socket, const SimulatedMessage& mes
   const auto* command = std::get_if<pb::NodeCommand>(&message);
   if (command != nullptr && session_.AcceptCommand(socket, *command, now())) {
     UpdateDemand(*command);
+    if (command->has_peer_list()) path_probe_.SetPeers(command->shard(), command->peer_list());
     if (command->has_path_probe())
       path_probe_.StartProbe(command->shard(), command->path_probe(), now());
     session_.AcknowledgeBatch(socket, *command, ExecuteCommand(*command), now());
@@ -88,9 +89,7 @@ Instant DataNodeProcess::Flush() {
       SimulatedLink& link = &estimator == &estimators_.front() ? host().egress : host().ingress;
       LinkSample sample = link.TakeSample(world().clock.now());
       sample.time = now();
-      for (const LinkEstimator& other : estimators_) {
-        if (&other != &estimator) other.DescribeAsOpposite(sample);
-      }
+      sample.is_counted_on_arrival = &link == &host().ingress;
       link.TransmitBytes(estimator.HandleSample(sample).size, world().clock.now(),
                          TrafficKind::kOwnPadding);
       SetPacingRates(estimators_.front().GetPacingRate(), estimators_.back().GetPacingRate());

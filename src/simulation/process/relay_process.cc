@@ -12,9 +12,11 @@ constexpr Duration kWritablePollInterval = 20ms;
 pb::NodeHello MakeHello(const RelayConfig& config) {
   pb::NodeHello hello;
   hello.set_name(config.name);
+  hello.set_url(config.name);
   hello.set_role(pb::ROLE_RELAY);
   hello.set_region(config.region);
   hello.set_buffer_bytes(config.buffer_size.count());
+  hello.set_sends_bursts(true);
   return hello;
 }
 
@@ -46,6 +48,7 @@ void RelayProcess::HandleDataMessage(SocketId socket, const SimulatedMessage& me
   if (std::holds_alternative<MediaRequest>(message)) {
     MediaRequest request = std::get<MediaRequest>(message);
     request.arrival_time = now();
+    request.age = world().network.GetReceiveIdleTime(socket);
     return core_.HandleMediaRequest(socket, request, now());
   }
   if (const auto* heartbeat = std::get_if<RelayHeartbeatMessage>(&message)) {
@@ -74,7 +77,7 @@ void RelayProcess::SetPacingRates(Rate egress, Rate ingress) {
 }
 
 void RelayProcess::AcceptViewer(ViewerConnectionId viewer, const MediaResponse& response) {
-  Send(viewer, MediaHeaderMessage{response.clock});
+  Send(viewer, MediaHeaderMessage{response.clock, response.burst_end_offset});
   host().RunAfter(0s, [this, viewer] { ProbeViewerHost(viewer); });
 }
 

@@ -17,8 +17,8 @@ class RequestingProcess : public SimulatedProcess {
   using SimulatedProcess::SimulatedProcess;
 
   SocketId SendRequest(const std::string& host_name, SimulatedMessage request, Duration timeout,
-                       ResponseHandler handler) {
-    const SocketId socket = Connect(host_name, TakeIdleConnection(host_name));
+                       ResponseHandler handler, std::optional<Duration> syn_timeout = {}) {
+    const SocketId socket = Connect(host_name, TakeIdleConnection(host_name), syn_timeout);
     Send(socket, std::move(request));
     handlers_[socket] = [this, host_name, handler = std::move(handler)](const auto* response) {
       if (response != nullptr) idle_connections_.emplace(host_name, now());
@@ -32,13 +32,16 @@ class RequestingProcess : public SimulatedProcess {
   bool CompleteRequest(SocketId socket, const SimulatedMessage* response) {
     const auto entry = handlers_.extract(socket);
     if (!entry) return false;
+    if (response == nullptr) world().network.ResetSocket(socket);  // As in HttpClient.
     Close(socket);
     entry.mapped()(response);
     return true;
   }
 
  private:
-  static constexpr Duration kIdleConnectionTimeout = 20s;  // As in IdleConnections.
+  // As in IdleConnections. A set-top client keeps its connection until the controller evicts it,
+  // which at 800 new connections a second takes this long.
+  static constexpr Duration kIdleConnectionTimeout = 20s;
 
   ConnectionSetup TakeIdleConnection(const std::string& host_name) {
     std::erase_if(idle_connections_,

@@ -32,11 +32,14 @@ void SetTopProcess::ApplyRequest(const ViewerRequest& request) {
 
 void SetTopProcess::HandleMessage(SocketId socket, const SimulatedMessage& message) {
   if (const auto* data = std::get_if<MediaDataMessage>(&message)) {
-    core_.HandleMediaData(data->size, frames_->ConsumeData(*data), data->source.rendition, now());
+    unread_data_.push_back({*data, now() - relay_clock_zero_});
+    ReadMedia();
   } else if (const auto* header = std::get_if<MediaHeaderMessage>(&message)) {
-    core_.HandleMediaResponse(header->clock, media_request_time_, now());
+    relay_clock_zero_ = media_request_time_ - header->clock;
+    core_.HandleMediaResponse(header->clock, media_request_time_, now(), header->burst_end_offset);
   } else if (std::holds_alternative<MediaEndMessage>(message)) {
-    core_.HandleMediaEnd(now());
+    has_media_ended_ = true;
+    ReadMedia();
   } else if (std::holds_alternative<MediaRefusal>(message)) {
     core_.HandleMediaFailure(MediaFailure::kRejected, now());
   } else {
@@ -44,62 +47,84 @@ void SetTopProcess::HandleMessage(SocketId socket, const SimulatedMessage& messa
   }
 }
 
+// As in StreamClient, only a client that is behind its relay's clock leaves bytes in its socket.
+// They must fit once the position reaches the relay's clock at their arrival, or they overflow.
+void SetTopProcess::ReadMedia() {
+  core_.AdvancePlayout(now());
+  while (!unread_data_.empty()) {
+    auto& [remainder, relay_clock] = unread_data_.front();
+    MediaDataMessage data = remainder;
+    if (core_.is_behind_relay() && core_.buffer().position() < relay_clock)
+      data.size = std::min(data.size, core_.GetFreeSpace());
+    if (data.size == 0_B && remainder.size > 0_B) return;
+    remainder.size -= data.size;
+    remainder.source.offset += data.size;
+    if (remainder.size == 0_B) unread_data_.pop_front();
+    core_.HandleMediaData(data.size, frames_->ConsumeData(data), data.source.rendition, now());
+  }
+  if (std::exchange(has_media_ended_, false)) core_.HandleMediaEnd(now());
+}
+
+void SetTopProcess::CloseMedia() {
+  Close(std::exchange(media_socket_, 0));
+  unread_data_.clear();
+  has_media_ended_ = false;
+}
+
 void SetTopProcess::HandleClose(SocketId socket) {
-  if (socket == media_socket_) core_.HandleMediaFailure(MediaFailure::kConnectionLost, now());
+  if (socket == media_socket_ && !has_media_ended_) {
+    core_.HandleMediaFailure(MediaFailure::kConnectionLost, now());
+  }
   CompleteRequest(socket, nullptr);
 }
 
 Instant SetTopProcess::Flush() {
+  if (!unread_data_.empty()) ReadMedia();
   core_.HandleTimer(now());
   // The offset returns to 0 at a seek.
   const Bytes offset = core_.buffer().played_offset();
   if (world().IsInMeasurementWindow())
     world().played_size += std::max(offset - played_offset_, 0_B);
   played_offset_ = offset;
-  return core_.GetNextDeadline();
+  constexpr Duration kFullBufferPollInterval = 10ms;
+  return std::min(core_.GetNextDeadline(),
+                  unread_data_.empty() ? Instant::max() : now() + kFullBufferPollInterval);
 }
 
 void SetTopProcess::SendCall(CallAttempt attempt, const StreamCall& call, Duration timeout) {
-  SendRequest(controller_names()[attempt.controller_index], call, timeout,
-              [this, attempt](const SimulatedMessage* reply) {
-                if (reply == nullptr) return core_.HandleCallFailure(attempt, "no reply", now());
-                core_.HandleReply(attempt, std::get<StreamReply>(*reply), now());
-              });
+  SendRequest(
+      controller_names()[attempt.controller_index], call, timeout,
+      [this, attempt](const SimulatedMessage* reply) {
+        if (reply == nullptr) return core_.HandleCallFailure(attempt, "no reply", now());
+        const auto& answer = std::get<StreamReply>(*reply);
+        if (answer.problem && answer.problem->reason == ProblemReason::kSwitchUnresolved) {
+          world().ReportViolation(host().name() + " named its rendition and got switch_unresolved");
+        }
+        if (relay_.empty()) relay_ = answer.relay;
+        core_.HandleReply(attempt, answer, now());
+      },
+      core_.timeouts().GetConnectHedgeDelay());
+}
+
+void SetTopProcess::PreconnectToRelay(const std::string& relay_url) {
+  if (relay_url == preconnected_url_ && now() - connect_time_ < kMaxPreconnectionAge) return;
+  connect_time_ = now();
+  Close(media_socket_);
+  media_socket_ =
+      Connect(relay_url, ConnectionSetup::kHandshake, core_.timeouts().GetConnectHedgeDelay());
+  preconnected_url_ = relay_url;
 }
 
 void SetTopProcess::OpenMedia(const StreamReply& location, Bytes offset) {
-  stream_id_ = location.stream_id;
   relay_ = location.relay;
-  const MediaRequest request{location.stream_id, location.generation, offset};
-  RequestMedia(Connect(relay_), request);
-  HedgeConnect(request, 0s);
-}
-
-// As in StreamClient: more connections race a handshake that has taken `elapsed` so far.
-void SetTopProcess::HedgeConnect(const MediaRequest& request, Duration elapsed) {
-  const Duration delay = std::max(elapsed, core_.timeouts().GetConnectHedgeDelay());
-  host().RunAfter(delay, [this, request, elapsed = elapsed + delay, first_socket = media_socket_] {
-    const SimulatedNetwork& network = world().network;
-    if (media_socket_ != first_socket || network.GetHandshakeDelay(first_socket) == 0s) return;
-    const SocketId socket = Connect(relay_);
-    if (network.GetHandshakeDelay(socket) >= network.GetHandshakeDelay(first_socket)) {
-      Close(socket);
-    } else {
-      Close(first_socket);
-      RequestMedia(socket, request);
-    }
-    HedgeConnect(request, elapsed);
-  });
-}
-
-void SetTopProcess::RequestMedia(SocketId socket, const MediaRequest& request) {
-  media_socket_ = socket;
-  media_request_time_ = now() + world().network.GetHandshakeDelay(socket);
-  Send(socket, request);
+  PreconnectToRelay(location.relay_url);
+  preconnected_url_.clear();
+  media_request_time_ = now() + world().network.GetHandshakeDelay(media_socket_);
+  Send(media_socket_, MediaRequest{location.stream_id, location.generation, offset});
 }
 
 void SetTopProcess::SendRelayHeartbeat() {
-  SendRequest(relay_, RelayHeartbeatMessage{stream_id_}, kViewerHeartbeatInterval,
+  SendRequest(relay_, RelayHeartbeatMessage{play_call().stream_id}, kViewerHeartbeatInterval,
               [](const SimulatedMessage*) {});
 }
 

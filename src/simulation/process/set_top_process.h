@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "checker/viewer_recorder.h"
 #include "client/core/client_core.h"
 #include "simulation/model/frame_walker.h"
@@ -21,10 +23,16 @@ class SetTopProcess final : public ViewerProcess, private ClientEffects {
   Instant Flush() override;
 
  private:
+  struct UnreadData {
+    MediaDataMessage message;
+    Duration relay_clock;  // At its arrival.
+  };
+
   void SendCall(CallAttempt attempt, const StreamCall& call, Duration timeout) override;
+  void PreconnectToRelay(const std::string& relay_url) override;
   void OpenMedia(const StreamReply& location, Bytes offset) override;
   void SendRelayHeartbeat() override;
-  void CloseMedia() override { Close(std::exchange(media_socket_, 0)); }
+  void CloseMedia() override;
   // Each simulated data message states its rendition.
   Bytes DiscardPartialHeader() override { return 0_B; }
   void BeginPlayback(const StreamReply& /*stream*/) override { frames_.emplace(title()); }
@@ -32,18 +40,21 @@ class SetTopProcess final : public ViewerProcess, private ClientEffects {
     RecordEvent(recorder_.TranslateEvent(event));
   }
 
-  void HedgeConnect(const MediaRequest& request, Duration elapsed);
-  void RequestMedia(SocketId socket, const MediaRequest& request);
+  void ReadMedia();
   void RecordEvent(std::optional<ViewerEvent> event);
 
   ControllerSelection controllers_;
   ViewerRecorder recorder_;
   std::optional<FrameWalker> frames_;
-  StreamId stream_id_ = 0;
-  std::string relay_;  // Of the last OpenMedia.
+  std::string relay_;  // Of the last OpenMedia, or else of the admission.
   SocketId media_socket_ = 0;
+  std::string preconnected_url_;  // Until OpenMedia uses media_socket_. A relay's URL is its name.
+  Instant connect_time_;          // Of media_socket_.
   Instant media_request_time_;
-  Bytes played_offset_;  // At the last Flush.
+  Instant relay_clock_zero_;            // By the last response, as of its request.
+  std::deque<UnreadData> unread_data_;  // The receive buffer of media_socket_.
+  bool has_media_ended_ = false;        // The response ends after unread_data_.
+  Bytes played_offset_;                 // At the last Flush.
   ClientCore core_;
 };
 

@@ -15,7 +15,11 @@ Instant SimulatedPathProbe::Flush(Rate egress_rate, Instant now) {
 }
 
 bool SimulatedPathProbe::IsConnected(const Peer& peer) const {
-  return peer.host->program() != nullptr && !world_.network.IsBlocked(origin_, *peer.host) &&
+  const bool is_listed = std::ranges::any_of(peers_by_shard_, [&](const auto& entry) {
+    return std::ranges::count(entry.second.peers(), peer.host->name(), &pb::NodeHello::name) > 0;
+  });
+  return is_listed && peer.host->program() != nullptr &&
+         !world_.network.IsBlocked(origin_, *peer.host) &&
          !world_.network.IsBlocked(*peer.host, origin_);
 }
 
@@ -38,15 +42,22 @@ PathSample SimulatedPathProbe::TakePathSample() {
     entry.padding_delivered = region.padding.ReadDeliveredSize(time);
     sample.egress_delivered += entry.media_delivered + entry.padding_delivered;
     entry.padding.outstanding = region.padding.submitted() - entry.padding_delivered;
+    entry.in_flight = entry.padding.outstanding +
+                      region.peers.front().route.media_meter->submitted() - entry.media_delivered;
     int connected_count = 0;
     int backlogged_count = 0;
     for (const Peer& peer : region.peers) {
       if (!IsConnected(peer)) continue;
       ++connected_count;
-      backlogged_count += peer.route.GetBacklogDelay(time) > kMinQueueingDelay;
+      const Duration delay = peer.route.GetBacklogDelay(time);
+      backlogged_count += delay > kMinQueueingDelay;
+      entry.queueing_delay = std::min(delay, entry.queueing_delay.value_or(delay));
       entry.padding.round_trip = peer.route.path.round_trip;
     }
     if (connected_count == 0) continue;
+    entry.has_unsent_media =
+        entry.queueing_delay > kShaperQueueDelay &&
+        region.peers.front().route.media_meter->submitted() > entry.media_delivered;
     entry.padding.state = backlogged_count * 3 > connected_count * 2 ? PaddingState::kBacklogged
                                                                      : PaddingState::kDraining;
   }

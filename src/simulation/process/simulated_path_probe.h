@@ -4,6 +4,7 @@
 #include <map>
 
 #include "capacity/paths/path_probe.h"
+#include "protocol/node.pb.h"
 #include "simulation/model/world.h"
 
 namespace wavelength {
@@ -21,6 +22,8 @@ class SimulatedPathProbe final : private PathProbeEffects {
   }
   // `egress_rate` is the origin's pacing rate. Returns when to continue.
   Instant Flush(Rate egress_rate, Instant now);
+  // Padding goes only to the relays that the leader of their shard has listed.
+  void SetPeers(uint32_t shard, const pb::PeerList& peers) { peers_by_shard_[shard] = peers; }
 
  private:
   struct Peer {
@@ -42,6 +45,7 @@ class SimulatedPathProbe final : private PathProbeEffects {
   SimulatedHost& origin_;
   const ReportSender send_report_;
   std::map<std::string, Region> regions_;
+  std::map<uint32_t, pb::PeerList> peers_by_shard_;
   Rate egress_rate_;
   Instant now_;
   PathProbe probe_{*this};

@@ -37,6 +37,7 @@ void StockPlayerProcess::ApplyRequest(const ViewerRequest& request) {
 
 ViewerProcess::Progress StockPlayerProcess::GetProgress() const {
   if (is_finished_) return Progress::kFinished;
+  if (!has_decision_) return Progress::kWaiting;
   if (is_paused_ || !frames_) return Progress::kIdle;
   return now() - last_data_time_ < 1s ? Progress::kPlaying : Progress::kStarting;
 }
@@ -75,8 +76,12 @@ void StockPlayerProcess::SendCall(const StreamCall& call) {
   SendRequest(controller, call, kCallTimeout, [this, call](const SimulatedMessage* message) {
     if (is_finished_) return;
     const auto* reply = std::get_if<StreamReply>(message);
-    if (reply == nullptr ||
-        (reply->problem && reply->problem->reason >= ProblemReason::kSuspended)) {
+    has_decision_ |= reply != nullptr;
+    // As in StreamService::WaitForRelay, a locate call outlasts every lack of capacity.
+    const ProblemReason min_retried_reason = call.kind == StreamCallKind::kLocate
+                                                 ? ProblemReason::kNoCapacity
+                                                 : ProblemReason::kSuspended;
+    if (reply == nullptr || (reply->problem && reply->problem->reason >= min_retried_reason)) {
       return host().RunAfter(kRetryDelay, [this, call] { SendCall(call); });
     }
     is_call_pending_ = false;
@@ -87,7 +92,11 @@ void StockPlayerProcess::SendCall(const StreamCall& call) {
 void StockPlayerProcess::HandleReply(StreamCallKind kind, const StreamReply& reply) {
   using enum StreamCallKind;
   silence_deadline_ = now() + kReadTimeout;
-  if (reply.problem) return Finish();
+  if (reply.problem) {
+    world().unresolved_stock_player_count +=
+        reply.problem->reason == ProblemReason::kSwitchUnresolved;
+    return Finish();
+  }
   if (reply.state == pb::STREAM_QUEUED) return SendCall(MakeCall(kGet));
   if (kind == kLocate) {
     media_socket_ = Connect(reply.relay);

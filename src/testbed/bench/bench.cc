@@ -27,6 +27,14 @@ std::string FormatReportJson(const boost::json::object& json) {
   return fmt::format("{{\n{}\n}}\n", fmt::join(lines, ",\n"));
 }
 
+Duration FindMaxLoadLateness(const History& history) {
+  Duration lateness{};
+  for (const ViewerEvent& event : history.viewer_events) {
+    if (event.kind == ViewerEventKind::kLoadLateness) lateness = std::max(lateness, event.latency);
+  }
+  return lateness;
+}
+
 Result<boost::json::object> WriteReports(const Scenario& scenario,
                                          const std::filesystem::path& scenario_file,
                                          ScenarioRecord record,
@@ -35,6 +43,7 @@ Result<boost::json::object> WriteReports(const Scenario& scenario,
       !directory.empty()) {
     WL_ASSIGN_OR_RETURN(record.history.titles, OpenCatalogDirectory(directory));
   }
+  const Duration max_load_lateness = FindMaxLoadLateness(record.history);
   const Instant start_time = ReadClock();
   const HistoryReport report = CheckHistory(std::move(record.history));
   spdlog::info("Checked the history in {:.1f} s", ToSeconds(ReadClock() - start_time));
@@ -44,6 +53,11 @@ Result<boost::json::object> WriteReports(const Scenario& scenario,
   json["crashes"] = boost::json::value_from(record.crashes);
   json["usage_by_role"] = record.role_usage;
   json["max_delay_line_lateness_ms"] = ToSeconds(record.max_delay_line_lateness) * 1000;
+  json["max_load_lateness_ms"] = ToSeconds(max_load_lateness) * 1000;
+  json["network"] = {{"backbone_rtt_ms", ToSeconds(scenario.network.backbone_round_trip) * 1000},
+                     {"access_rtt_ms", ToSeconds(scenario.network.access_round_trip) * 1000},
+                     {"access_loss", scenario.network.access_loss},
+                     {"tls", scenario.network.uses_tls}};
   json["faults"] = record.faults;
   json["seed"] = scenario.seed;
   json["duration_s"] = ToSeconds(scenario.duration);
@@ -58,8 +72,10 @@ Result<boost::json::object> WriteReports(const Scenario& scenario,
 }  // namespace
 
 Result<boost::json::object> RunBench(const std::filesystem::path& scenario_file,
+                                     const std::optional<NetworkProfile>& network,
                                      const std::filesystem::path& output_directory) {
-  WL_ASSIGN_OR_RETURN(const Scenario scenario, LoadScenario(scenario_file));
+  WL_ASSIGN_OR_RETURN(Scenario scenario, LoadScenario(scenario_file));
+  scenario.network = network.value_or(scenario.network);
   if (!scenario.load && scenario.requests_file.empty()) {
     return MakeInvalidArgument("{}: the key requests or a [load] table is required",
                                scenario_file.string());

@@ -5,12 +5,15 @@
 
 #include "base/result.h"
 #include "net/cluster_client.h"
+#include "scenario/network_profile.h"
 
 namespace wavelength {
 
 // Runs a scenario (see RunScenario), checks its history, and writes report.json and report.html to
 // `output_directory`. Returns the contents of report.json; a broken promise is not an error here.
+// A `network` replaces that of the scenario.
 Result<boost::json::object> RunBench(const std::filesystem::path& scenario_file,
+                                     const std::optional<NetworkProfile>& network,
                                      const std::filesystem::path& output_directory);
 
 // A finished run of `wavelength load` against a cluster that is still running.

@@ -12,7 +12,7 @@ namespace wavelength {
 namespace {
 
 constexpr std::string_view kLauncherLockFileName = "launcher.lock";
-constexpr Duration kMaxLauncherExecutionTime = 2s;  // From the shell's fork to AnnounceLauncher.
+constexpr Duration kMaxLauncherExecutionTime = 2s;  // From the shell's fork to LockStateDirectory.
 constexpr Duration kMaxStartTime = 2min;
 constexpr Duration kPollInterval = 50ms;
 
@@ -62,16 +62,18 @@ Result<T> ReadManifestField(const std::filesystem::path& state_directory, std::s
 
 }  // namespace
 
-Result<FileDescriptor> AnnounceLauncher(const std::filesystem::path& state_directory) {
+Result<FileDescriptor> LockStateDirectory(const std::filesystem::path& state_directory) {
   WL_RETURN_IF_ERROR(CreateDirectories(state_directory));
   const std::filesystem::path lock_path = state_directory / kLauncherLockFileName;
-  if (std::error_code error; exists(lock_path, error) && !IsLauncherRunning(lock_path)) {
+  if (std::error_code error; !IsLauncherRunning(lock_path)) {
     std::filesystem::remove(state_directory / kClusterManifestFileName, error);
   }
-  WL_ASSIGN_OR_RETURN(FileDescriptor file, OpenFile(lock_path, O_RDONLY | O_CREAT));
-  struct flock lock{.l_type = F_RDLCK, .l_whence = SEEK_SET};
-  if (fcntl(file.get(), F_OFD_SETLK, &lock) != 0) return MakeSystemError(lock_path.native());
-  return file;
+  WL_ASSIGN_OR_RETURN(FileDescriptor file, OpenFile(lock_path, O_WRONLY | O_CREAT));
+  struct flock lock{.l_type = F_WRLCK, .l_whence = SEEK_SET};
+  if (fcntl(file.get(), F_OFD_SETLK, &lock) == 0) return file;
+  if (errno != EAGAIN) return MakeSystemError(lock_path.native());
+  return MakeError(ErrorCode::kConflict, "another cluster is running in {}",
+                   state_directory.string());
 }
 
 Result<std::vector<std::string>> ReadControllerUrls(const std::filesystem::path& state_directory) {

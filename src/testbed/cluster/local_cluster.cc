@@ -54,12 +54,6 @@ Status LocalCluster::PrepareStateDirectory() {
   const std::filesystem::path& directory = options_.state_directory;
   WL_RETURN_IF_ERROR(CreateDirectories(directory));
   WL_RETURN_IF_ERROR(CreateDirectories(options_.log_directory));
-  Result<FileDescriptor> lock = TryLockDirectory(directory);
-  if (!lock && lock.error().code == ErrorCode::kConflict) {
-    return lock.error().WithContext("another cluster is running");
-  }
-  WL_ASSIGN_OR_RETURN(state_lock_, std::move(lock));
-  ::unlink((directory / kClusterManifestFileName).c_str());
   SetSecretFileNames(options_.config);
   if (options_.uses_tls) EnableTls(options_.config);
   WL_RETURN_IF_ERROR(CreateMissingSecrets(directory, options_.config));

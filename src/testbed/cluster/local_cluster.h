@@ -72,7 +72,6 @@ class LocalCluster {
   Status WriteConfiguration();
   Status StartNodes();
 
-  FileDescriptor state_lock_;
   LocalClusterOptions options_;
   HostPorts host_ports_;
   uint16_t launcher_port_ = 0;

@@ -1,5 +1,6 @@
 #include "testbed/control_plane/api_load.h"
 
+#include "protocol/tokens.h"
 #include "scenario/viewer_commands.h"
 
 namespace wavelength {
@@ -68,18 +69,20 @@ Task<> ApiLoad::ReportRelayFailure(Fault fault) {
 }
 
 Task<> ApiLoad::ExecuteSteps(int64_t viewer_id) {
-  const Executor executor = co_await kCurrentExecutor;
   Viewer& viewer = viewers_.at(viewer_id);
+  if (options_.uses_device_connections && !viewer.device_tls) {
+    viewer.device_tls = TlsContext::CopyWithTicketCache(options_.tls);
+  }
   bool has_stream = true;
   for (size_t index = 0; has_stream && index < viewer.steps.size(); ++index) {
-    DeviceConnection connection(viewer_id, options_.tls);
+    DeviceConnection connection(viewer_id, viewer.device_tls, abandoned_sockets_);
     DeviceConnection* device = options_.uses_device_connections ? &connection : nullptr;
     if (viewer.steps[index].failed_relay.empty()) {
       has_stream = co_await ExecuteRequest(viewer, viewer.steps[index].request, device);
     } else {
       co_await FailOver(viewer, viewer.steps[index], device);
     }
-    connection.AbandonConnection(executor);
+    connection.AbandonConnection();
   }
   viewer.steps.clear();
   if (!has_stream) viewers_.erase(viewer_id);
@@ -126,7 +129,8 @@ Task<bool> ApiLoad::MeasureCall(Viewer& viewer, const StreamCall& call, Duration
   std::string_view outcome = reply ? "ok" : "error";
   if (reply && reply->stream.problem) outcome = GetReasonName(reply->stream.problem->reason);
   samples_.push_back({start_time, ReadClock() - start_time_ - start_time, outcome, call.kind,
-                      viewer.shard, !call.failed_relay.empty()});
+                      viewer.shard, !call.failed_relay.empty(),
+                      ParseStreamId(viewer.public_id).value_or(0)});
   if (reply && !reply->public_id.empty()) {
     viewer.public_id = std::move(reply->public_id);
     viewer.playback_index = reply->stream.playback_index;

@@ -17,6 +17,7 @@ struct CallSample {
   StreamCallKind kind = StreamCallKind::kPlay;
   uint32_t shard = 0;
   bool is_failover = false;
+  StreamId stream_id = 0;  // 0 for a play.
 };
 
 struct ApiLoadOptions {
@@ -53,7 +54,8 @@ class ApiLoad {
     uint32_t playback_index = 0;
     std::string relay;
     int rendition = 0;
-    std::vector<Step> steps;  // The first is being executed.
+    std::shared_ptr<const TlsContext> device_tls;  // Holds its session ticket.
+    std::vector<Step> steps;                       // The first is being executed.
   };
 
   void DispatchRequest(const ViewerRequest& request, const Executor& executor);
@@ -72,6 +74,7 @@ class ApiLoad {
   Instant start_time_;
   std::deque<ShardCaller> callers_;  // By shard.
   std::unordered_map<int64_t, Viewer> viewers_;
+  std::deque<StreamSocket> abandoned_sockets_;
   int active_viewer_count_ = 0;
   std::deque<CallSample> samples_;
 };

@@ -11,6 +11,7 @@ namespace json = boost::json;
 
 // Calls that overlap this time after a fault are reported apart from the others.
 constexpr Duration kRecoveryTime = 3s;
+constexpr int kMaxCauseLookupCount = 1000;
 
 using CallClass = std::pair<std::string_view, std::string_view>;  // The call's name and outcome.
 using LatenciesByClass = std::map<CallClass, std::vector<Duration>>;
@@ -39,6 +40,21 @@ bool OverlapsFault(const Scenario& scenario, const CallSample& sample) {
 }
 
 }  // namespace
+
+Result<json::object> ResolveUnknownStreams(
+    std::vector<CallSample>& samples,
+    const std::function<Result<std::string>(StreamId)>& find_last_cause) {
+  std::map<std::string, int> counts;
+  int lookup_count = 0;
+  for (CallSample& sample : samples) {
+    if (sample.outcome != "unknown_stream") continue;
+    if (++lookup_count > kMaxCauseLookupCount) break;
+    WL_ASSIGN_OR_RETURN(const std::string cause, find_last_cause(sample.stream_id));
+    ++counts[cause];
+    if (sample.kind == StreamCallKind::kStop && cause == "stop") sample.outcome = "ok";
+  }
+  return json::object(counts.begin(), counts.end());
+}
 
 json::object SummarizeCalls(const Scenario& scenario, std::vector<CallSample> samples) {
   std::ranges::sort(samples, {}, &CallSample::start_time);

@@ -8,6 +8,7 @@
 #include "base/file.h"
 #include "net/server_process.h"
 #include "protocol/json_text.h"
+#include "protocol/tokens.h"
 #include "scenario/scenario_catalog.h"
 #include "scenario/scenario_cluster.h"
 #include "testbed/bench/usage_meter.h"
@@ -79,6 +80,13 @@ Result<boost::json::object> RunTimeline(const Scenario& scenario, LocalCluster& 
   return meter.MeasureRoles(group_roles);
 }
 
+Result<std::string> FetchLastCause(ClusterClient& client, StreamId id) {
+  const std::string target = "/v1/events?type=stream&limit=1&stream=" + FormatStreamId(id);
+  WL_ASSIGN_OR_RETURN(const boost::json::value page, client.FetchJson({.target = target}));
+  const boost::json::array& events = page.at("events").as_array();
+  return std::string(events.empty() ? "none" : events[0].at("cause").as_string().c_str());
+}
+
 Result<boost::json::object> MeasureCluster(const Scenario& scenario, LocalCluster& cluster,
                                            bool uses_device_connections) {
   WL_ASSIGN_OR_RETURN(const auto title_durations, ListTitleDurations(scenario));
@@ -110,10 +118,14 @@ Result<boost::json::object> MeasureCluster(const Scenario& scenario, LocalCluste
   }
   std::vector<CallSample> samples;
   for (auto& part : parts) std::ranges::copy(part.get(), std::back_inserter(samples));
+  ClusterClient client(cluster.GetShardAccess(0));
+  WL_ASSIGN_OR_RETURN(const boost::json::value status,
+                      client.FetchJson({.target = "/v1/resources"}));
   WL_ASSIGN_OR_RETURN(
-      const boost::json::value status,
-      ClusterClient(cluster.GetShardAccess(0)).FetchJson({.target = "/v1/resources"}));
+      const boost::json::object causes,
+      ResolveUnknownStreams(samples, std::bind_front(FetchLastCause, std::ref(client))));
   boost::json::object report = SummarizeCalls(scenario, std::move(samples));
+  report["unknown_stream_causes"] = causes;
   report["shards"] = status.at("shards");
   report["refusals"] = status.at("refusals");
   report["roles"] = *usage;

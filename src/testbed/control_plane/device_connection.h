@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "net/http_connection.h"
 #include "protocol/http_message.h"
 
@@ -9,21 +11,25 @@ namespace wavelength {
 // the viewer never closes it. Used on one executor.
 class DeviceConnection {
  public:
-  DeviceConnection(int64_t viewer_id, std::shared_ptr<const TlsContext> tls)
-      : viewer_id_(viewer_id), tls_(std::move(tls)) {}
+  // The executor's connections share `abandoned_sockets`.
+  DeviceConnection(int64_t viewer_id, std::shared_ptr<const TlsContext> tls,
+                   std::deque<StreamSocket>& abandoned_sockets)
+      : viewer_id_(viewer_id), tls_(std::move(tls)), abandoned_sockets_(abandoned_sockets) {}
 
   // Connects first, unless the last request went to `url` and succeeded.
   Task<Result<HttpResponse>> SendRequest(const std::string& url, const HttpRequest& request,
                                          Duration timeout);
-  // Leaves the connection to a task that frees its descriptor once the server has closed it.
-  void AbandonConnection(const Executor& executor);
+  // The socket stays open until the server closes it or this process nears its descriptor limit.
+  void AbandonConnection();
 
  private:
+  void ReleaseDescriptors();
   Task<Result<HttpResponse>> ExchangeMessages(const std::string& address,
                                               const HttpRequest& request, Duration timeout);
 
   const int64_t viewer_id_;
   const std::shared_ptr<const TlsContext> tls_;
+  std::deque<StreamSocket>& abandoned_sockets_;  // Oldest first.
   std::string url_;
   std::unique_ptr<HttpConnection> connection_;
 };

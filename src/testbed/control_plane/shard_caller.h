@@ -24,7 +24,8 @@ class ShardCaller {
                                   DeviceConnection* device);
 
  private:
-  Task<Result<ApiReply>> SendUntilAnswered(const HttpRequest& request, DeviceConnection* device);
+  Task<Result<ApiReply>> SendUntilAnswered(const HttpRequest& request, DeviceConnection* device,
+                                           Duration retry_timeout);
 
   const std::vector<std::string> urls_;
   size_t url_index_ = 0;

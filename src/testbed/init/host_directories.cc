@@ -25,8 +25,7 @@ std::vector<std::string> ListStoreNames(const ClusterConfig& config, const std::
     return std::ranges::count(nodes, host, &NodeConfig::host) > 0;
   };
   if (has_role(config.stores)) return {std::string(kStoreClientName), std::string(kStorePeerName)};
-  if (has_role(config.controllers) || has_role(config.origins))
-    return {std::string(kStoreClientName)};
+  if (has_role(config.controllers)) return {std::string(kStoreClientName)};
   return {};
 }
 

@@ -4,6 +4,7 @@
 
 #include "catalog/title_generator.h"
 #include "scenario/scenario_catalog.h"
+#include "testbed/load/handshake_threads.h"
 #include "testbed/load/load_viewer.h"
 
 namespace wavelength {
@@ -11,6 +12,8 @@ namespace {
 
 // Viewers see their media up to this much after its arrival.
 constexpr Duration kMediaPollInterval = 4ms;
+constexpr Duration kLatenessSampleInterval = 10ms;
+constexpr Duration kLatenessEventInterval = 1s;
 
 Task<> SleepUntil(Instant time) {
   const Duration remaining = time - ReadClock();
@@ -37,7 +40,24 @@ Task<> ExecuteRequests(RequestSource& requests, const TitleGenerator& titles,
   }
 }
 
-// Records all that happens until `time`, and returns the size of what has been played by then.
+Task<> RecordLateness(int part_index, ViewerPopulation& population) {
+  Instant due_time = population.start_time;
+  while (true) {
+    Duration max_lateness{};
+    for (const Instant end_time = due_time + kLatenessEventInterval; due_time < end_time;
+         due_time = ReadClock() + kLatenessSampleInterval) {
+      co_await SleepUntil(due_time);
+      max_lateness = std::max(max_lateness, ReadClock() - due_time);
+    }
+    population.history.AppendEvent({.time = ReadClock() - population.start_time,
+                                    .viewer = -1,
+                                    .kind = ViewerEventKind::kLoadLateness,
+                                    .latency = max_lateness,
+                                    .value = part_index});
+  }
+}
+
+// Records all events until `time`, and returns the number of bytes played until `time`.
 Task<Bytes> ObserveUntil(Duration time, ViewerPopulation& population) {
   co_await SleepUntil(population.start_time + time);
   for (const auto& [number, viewer] : population.viewers) viewer->AdvancePlayout();
@@ -70,8 +90,10 @@ Status RunLoad(const LoadOptions& options) {
   if (!options.output_file.empty())
     WL_RETURN_IF_ERROR(population.history.Open(options.output_file));
 
+  const HandshakeThreads handshake_threads(population.context.access.controller_urls);
   const Executor executor = population.context.loop.executor();
   SpawnTask(executor, ExecuteRequests(*requests, titles, options, population));
+  SpawnTask(executor, RecordLateness(options.part_index, population));
   SpawnTask(executor, ObserveScenario(options.scenario, population, finished));
   finished.get_future().wait();
   population.context.loop.Stop();

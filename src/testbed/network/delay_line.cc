@@ -8,7 +8,6 @@
 #include <sys/resource.h>
 
 #include <algorithm>
-#include <future>
 
 #include "base/file.h"
 
@@ -24,8 +23,7 @@ constexpr int kDeviceQueueLength = 16'384;
 constexpr int kNiceValue = -10;
 
 Result<FileDescriptor> OpenDeviceQueue(const NetworkNamespace& network, const std::string& device) {
-  const auto open_queue = [&]() -> Result<FileDescriptor> {
-    WL_RETURN_IF_ERROR(network.MoveThreadInside());
+  return network.RunInside([&]() -> Result<FileDescriptor> {
     WL_ASSIGN_OR_RETURN(FileDescriptor queue, OpenFile("/dev/net/tun", O_RDWR | O_NONBLOCK));
     ifreq request{};
     device.copy(request.ifr_name, IFNAMSIZ - 1);
@@ -35,8 +33,7 @@ Result<FileDescriptor> OpenDeviceQueue(const NetworkNamespace& network, const st
       return MakeSystemError("create a TUN device");
     }
     return queue;
-  };
-  return std::async(std::launch::async, open_queue).get();
+  });
 }
 
 }  // namespace

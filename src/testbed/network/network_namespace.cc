@@ -45,11 +45,7 @@ Status NetworkNamespace::MoveThreadInside() const {
 }
 
 Status NetworkNamespace::SetKernelParameter(std::string_view name, std::string_view value) const {
-  const auto write_parameter = [&]() -> Status {
-    WL_RETURN_IF_ERROR(MoveThreadInside());
-    return WriteProcFile(fmt::format("/proc/sys/net/{}", name), value);
-  };
-  return std::async(std::launch::async, write_parameter).get();
+  return RunInside([&] { return WriteProcFile(fmt::format("/proc/sys/net/{}", name), value); });
 }
 
 Status NetworkNamespace::RunScript(const std::string& program, std::string_view script) const {

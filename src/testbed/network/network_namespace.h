@@ -1,5 +1,6 @@
 #pragma once
 
+#include <future>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -23,6 +24,15 @@ class NetworkNamespace {
 
   // Moves the calling thread, and the threads that it starts afterwards, into the namespace.
   Status MoveThreadInside() const;
+
+  // Calls `function`, which returns a Status or a Result, on a temporary thread in the namespace.
+  auto RunInside(const auto& function) const {
+    const auto call_inside = [&]() -> decltype(function()) {
+      WL_RETURN_IF_ERROR(MoveThreadInside());
+      return function();
+    };
+    return std::async(std::launch::async, call_inside).get();
+  }
 
   // `name` is a path below /proc/sys/net.
   Status SetKernelParameter(std::string_view name, std::string_view value) const;

@@ -155,11 +155,12 @@ Status ShapedNetwork::ConfigureRouter() {
 
 Result<RoutingStage> ShapedNetwork::AddSharedLink(const SharedLink& link) {
   PacketSelection selection;
-  for (const OriginConfig& origin : cluster_.origins) {
-    if (link.ContainsOrigin(origin.name)) selection.sources.push_back(GetAddress(origin.name));
+  const SharedLinkNodes nodes = cluster_.ListLinkNodes(link);
+  for (const size_t index : nodes.origin_indexes) {
+    selection.sources.push_back(GetAddress(cluster_.origins[index].name));
   }
-  for (const RelayConfig& relay : cluster_.relays) {
-    if (link.ContainsRegion(relay.region)) selection.destinations.push_back(GetAddress(relay.name));
+  for (const size_t index : nodes.relay_indexes) {
+    selection.destinations.push_back(GetAddress(cluster_.relays[index].name));
   }
   RoutingStage stage{
       fmt::format("entry{}", shapers_.size()), fmt::format("exit{}", shapers_.size()), {selection}};

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "controller/core/nodes/node_table.h"
 #include "tests/controller/core/scripted_shard.h"
 
 namespace wavelength {
@@ -45,6 +46,46 @@ TEST_F(CapacityWaitListTest, SeekThatRaisesTheLoadWaitsUntilTheCapacityIsMeasure
   EXPECT_FALSE(shard_.WaitForReply(seek).problem);
 }
 
+TEST(WithheldCapacityTest, AnUnreachableOriginOffersNoneOfItsLastMeasurement) {
+  NodeEntry origin{.reachability = NodeAvailability::kUp};
+  origin.record.set_share_ppm(kWholeSharePpm);
+  origin.record.mutable_capacity()->mutable_egress()->set_measured_bps((10_Mbps).count());
+  EXPECT_EQ(origin.DescribeNode().egress.withheld, Rate());
+  origin.reachability = NodeAvailability::kUnreachable;
+  EXPECT_EQ(origin.DescribeNode().egress.withheld, 10_Mbps);
+}
+
+TEST_F(CapacityWaitListTest, SeekLeavesAnUnreachableOrigin) {
+  shard_.GetNode("origin-1").link_rate = 100_Mbps;
+  shard_.GetNode("origin-0").is_responsive = false;
+  shard_.RunFor(2s);
+  const CallId seek = shard_.StartCall({.kind = kSeek, .stream_id = 1});
+  shard_.RunFor(30ms);
+  ASSERT_TRUE(IsAnswered(seek));
+  EXPECT_FALSE(shard_.WaitForReply(seek).problem);
+}
+
+TEST_F(CapacityWaitListTest, PausedStreamMovesOnlyAfterItsNewRelayHasAnswered) {
+  bool is_prepared = false;
+  for (ScriptedNode& node : shard_.nodes) {
+    node.round_trip = 100ms;
+    node.amend_acknowledgement = [&](const pb::NodeCommand& command, auto&) {
+      is_prepared |= !command.prepares().empty();
+    };
+  }
+  shard_.RunFor(2s);
+  ScriptedNode& relay = shard_.GetNode(shard_.ExecuteCall({.kind = kGet, .stream_id = 1}).relay);
+  relay.is_responsive = relay.is_seen_by_peers = false;
+  is_prepared = false;
+  for (int step = 0; !is_prepared; ++step) {
+    ASSERT_LT(step, 1000);
+    ASSERT_EQ(shard_.controllers[0].CountChanges(pb::CAUSE_RELAY_FAILOVER), 0);
+    shard_.RunFor(10ms);
+  }
+  shard_.RunFor(200ms);
+  EXPECT_EQ(shard_.controllers[0].CountChanges(pb::CAUSE_RELAY_FAILOVER), 1);
+}
+
 TEST_F(CapacityWaitListTest, SeekIsLoggedOnceAStopMakesRoom) {
   SetMeasuredRate(3_Mbps);
   shard_.RunFor(200ms);
@@ -63,6 +104,27 @@ TEST_F(CapacityWaitListTest, SeekAtTheFloorIsLoggedAtOnceOnAnOvercommittedLink) 
   shard_.RunFor(30ms);
   ASSERT_TRUE(IsAnswered(seek));
   EXPECT_FALSE(shard_.WaitForReply(seek).problem);
+}
+
+TEST_F(CapacityWaitListTest, FailoverThatLosesItsMeasuredCapacityGetsACheaperPlanAtOnce) {
+  shard_.ExecuteCall({.kind = kStop, .stream_id = 1});
+  for (ScriptedNode& node : shard_.nodes) {
+    if (node.hello.role() == pb::ROLE_RELAY) node.round_trip = 100ms;
+  }
+  shard_.RunFor(3s);
+  // The origin's next acknowledgement arrives while the new relay prepares the plan.
+  const auto& commands = shard_.GetNode("origin-0").commands;
+  for (const size_t count = commands.size(); commands.size() == count;) shard_.RunFor(1ms);
+  shard_.RunFor(130ms);
+  SetMeasuredRate(2_Mbps);
+  const CallId locate = shard_.StartCall({.kind = kLocate,
+                                          .stream_id = 2,
+                                          .sequence = 2,
+                                          .client_position = ClientPosition{0_B, 0s},
+                                          .failed_relay = second_relay_});
+  shard_.RunFor(250ms);
+  ASSERT_TRUE(IsAnswered(locate));
+  EXPECT_GT(shard_.WaitForReply(locate).rendition, 0);
 }
 
 }  // namespace

@@ -13,6 +13,7 @@ class GuardMarginTest : public testing::Test {
   StreamReply StartStream(Duration round_trip) {
     StreamCall play = MakePlayCall(1);
     play.round_trip = round_trip;
+    play.awaits_burst = true;
     return shard_.ExecuteCall(play);
   }
 
@@ -41,40 +42,61 @@ class GuardMarginTest : public testing::Test {
     return shard_.ExecuteCall({.kind = StreamCallKind::kSeek, .stream_id = 1}).startup_delay;
   }
 
+  // The startup of the current schedule, including the part that a burst skips.
+  Duration GetScheduledStartup(int controller_index = 0) {
+    const StreamReply stream =
+        shard_.ExecuteCall({.kind = StreamCallKind::kGet, .stream_id = 1}, controller_index);
+    return stream.startup_delay + Duration(stream.reservation->skipped_delay_us());
+  }
+
   ScriptedShard shard_;
   uint32_t sequence_ = 1;
   Duration relay_pause_time_{};  // Just before each Reconnect.
 };
 
 TEST_F(GuardMarginTest, NearViewerGetsTheDefaultStartup) {
-  EXPECT_EQ(StartStream(20ms).startup_delay, kDefaultStartupDelay);
+  EXPECT_LE(StartStream(7500us).startup_delay, 100ms);
+  EXPECT_EQ(GetScheduledStartup(), kDefaultStartupDelay);
+}
+
+TEST_F(GuardMarginTest, ViewerAt20MillisecondsGetsAMarginOf50Milliseconds) {
+  EXPECT_LE(StartStream(20ms).startup_delay, 150ms);
+  EXPECT_EQ(GetScheduledStartup(), kDefaultStartupDelay + 50ms);
+}
+
+TEST_F(GuardMarginTest, RegionalViewerGetsGuardTimeForTwoLossesBehindFullQueues) {
+  EXPECT_LE(StartStream(30ms).startup_delay, 200ms);
+  EXPECT_EQ(GetScheduledStartup(), kDefaultStartupDelay + 90ms);
 }
 
 TEST_F(GuardMarginTest, DistantViewerStartsLaterWithMoreGuardTimeAlsoAfterATakeover) {
-  const Duration margin = StartStream(kRuralRoundTrip).startup_delay - kDefaultStartupDelay;
+  EXPECT_LE(StartStream(kRuralRoundTrip).startup_delay, 450ms);
+  const Duration margin = GetScheduledStartup() - kDefaultStartupDelay;
   EXPECT_GE(margin, 200ms);
   EXPECT_LE(margin, 400ms);
   const StreamReply stream = shard_.ExecuteCall({.kind = StreamCallKind::kGet, .stream_id = 1});
   EXPECT_EQ(Duration(stream.reservation->initial_guard_us()), kMinGuardTime + margin);
   shard_.controllers[0].is_paused = true;
   shard_.RunFor(3s);
-  EXPECT_EQ(shard_.ExecuteCall({.kind = StreamCallKind::kSeek, .stream_id = 1}, 1).startup_delay,
-            kDefaultStartupDelay + margin);
+  EXPECT_FALSE(shard_.ExecuteCall({.kind = StreamCallKind::kSeek, .stream_id = 1}, 1).problem);
+  EXPECT_EQ(GetScheduledStartup(1), kDefaultStartupDelay + margin);
 }
 
 TEST_F(GuardMarginTest, EachStallLengthensTheNextStartupUpToALimit) {
   const StreamReply start = StartStream(kRuralRoundTrip);
+  const Duration scheduled_startup = GetScheduledStartup();
   const StreamReply first = Reconnect(start, 1_B);
-  EXPECT_GE(first.startup_delay, start.startup_delay + 400ms);
+  EXPECT_GE(first.startup_delay, scheduled_startup + 400ms);
   StreamReply last = Reconnect(first, 1_B);
   EXPECT_GE(last.startup_delay, first.startup_delay + kMinGuardTime);
   for (int i = 0; i < 5; ++i) last = Reconnect(last, 1_B);
   EXPECT_LE(last.startup_delay, 3s);
 }
 
-TEST_F(GuardMarginTest, StallAfterARelayFailureGetsTheDefaultStartup) {
+TEST_F(GuardMarginTest, StallAfterARelayFailureGetsAShorterStartup) {
   const StreamReply start = StartStream(kRuralRoundTrip);
-  EXPECT_LE(Reconnect(start, 1_B, start.relay).startup_delay, kDefaultStartupDelay);
+  EXPECT_LE(Reconnect(start, 1_B, start.relay).startup_delay,
+            kDefaultStartupDelay - kRuralRoundTrip);
 }
 
 TEST_F(GuardMarginTest, StallAfterAShortPauseOfTheRelayGetsTheDefaultStartup) {

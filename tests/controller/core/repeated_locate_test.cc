@@ -52,6 +52,49 @@ TEST_F(RepeatedLocateTest, ClientThatReadPastAnUnusedSpliceKeepsItsBytes) {
   EXPECT_GE(stream.reservation->splices(1).stream_offset(), (4_MiB).count());
 }
 
+StreamCall MakeStockLocate(Bytes offset) {
+  return {
+      .kind = StreamCallKind::kLocate, .stream_id = 1, .client_position = ClientPosition{offset}};
+}
+
+TEST_F(RepeatedLocateTest, StockPlayerReturnsFromPastAnUnreportedSwitchOfItsOwnCall) {
+  ASSERT_GT(shard_.ExecuteCall(MakeStockLocate(1100_KiB)).rendition, 0);
+  EXPECT_EQ(GetReason(shard_.ExecuteCall(MakeStockLocate(4_MiB))), std::nullopt);
+}
+
+TEST_F(RepeatedLocateTest, SwitchOfACallThatMayBeAStockPlayersDuplicateStaysUnresolved) {
+  ASSERT_GT(shard_.ExecuteCall(MakeStockLocate(locate_.client_position->offset)).rendition, 0);
+  EXPECT_EQ(GetReason(shard_.ExecuteCall(MakeStockLocate(4_MiB))),
+            ProblemReason::kSwitchUnresolved);
+}
+
+TEST_F(RepeatedLocateTest, SecondDuplicateOfAStockPlayerDoesNotResolveTheSwitchOfTheFirst) {
+  const StreamCall duplicate = MakeStockLocate(locate_.client_position->offset);
+  const uint64_t generation = shard_.ExecuteCall(duplicate).generation;
+  shard_.RunFor(1s);
+  ASSERT_GT(shard_.ExecuteCall(duplicate).generation, generation);
+  EXPECT_EQ(GetReason(shard_.ExecuteCall(MakeStockLocate(4_MiB))),
+            ProblemReason::kSwitchUnresolved);
+}
+
+TEST(HedgedLocateTest, DelayedCallOfAStockPlayerDoesNotFenceItsLaterConnection) {
+  ScriptedShard shard;
+  shard.ExecuteCall(MakePlayCall(1));
+  const StreamReply located = shard.ExecuteCall(MakeStockLocate(0_B));
+  pb::StreamReport& report = shard.GetNode(located.relay).next_reports.emplace_back();
+  report.set_kind(pb::REPORT_CONNECTED);
+  report.set_stream_id(1);
+  report.set_generation(located.generation);
+  report.set_is_connected(true);
+  shard.RunFor(2s);
+
+  StreamCall delayed = MakeStockLocate(0_B);
+  delayed.forwarding_delay = 3s;
+  EXPECT_EQ(GetReason(shard.ExecuteCall(delayed)), ProblemReason::kOverloaded);
+  EXPECT_EQ(shard.ExecuteCall({.kind = StreamCallKind::kGet, .stream_id = 1}).generation,
+            located.generation);
+}
+
 TEST(HedgedLocateTest, LateDuplicateDoesNotFenceTheFirstAnswer) {
   // With the second delay, the first locate needs a new plan.
   for (const Duration locate_delay : {0ms, 400ms}) {
@@ -121,6 +164,114 @@ TEST(LocateTest, PlanIncludesTheTimeForWhichTheCallWaited) {
   const StreamReply stream = shard.ExecuteCall({.kind = StreamCallKind::kGet, .stream_id = 1});
   const Duration start_clock(stream.reservation->send_schedule().prefix_time_deltas_us(0));
   EXPECT_NEAR(ToSeconds(start_clock), ToSeconds(1s + wait_time), 0.02);
+}
+
+using UnresolvedStartTest = ::testing::TestWithParam<bool>;
+INSTANTIATE_TEST_SUITE_P(AwaitsBurst, UnresolvedStartTest, ::testing::Bool());
+
+TEST_P(UnresolvedStartTest, OutlastsASuspensionOfTheDisconnectedStream) {
+  ScriptedShard shard(1);
+  ScriptedNode& relay = shard.GetNode("relay-0");
+  pb::StreamPlan plan;
+  relay.amend_acknowledgement = [&](const pb::NodeCommand& command, pb::NodeMessage& message) {
+    for (const StreamId id : command.progress_queries()) {
+      pb::StreamReport& report = *message.add_reports();
+      report.set_stream_id(id);
+      report.set_generation(plan.generation());
+      report.set_clock_us(plan.clock_us());
+      *report.mutable_splices() = plan.splices();
+    }
+    if (!command.prepares().empty()) plan = command.prepares(0);
+  };
+  StreamCall play = MakePlayCall(1);
+  play.awaits_burst = GetParam();
+  ASSERT_EQ(shard.ExecuteCall(play).rendition, 0);
+  for (const Rate rate : {1000_kbps, 10_kbps}) {
+    relay.link_rate = rate;
+    shard.RunFor(1500ms);
+    ASSERT_NE(plan.splices(0).rendition(), 0);
+  }
+
+  // The viewer can have connected between the first change's progress report and its commit.
+  pb::StreamRecord last_record;
+  for (const pb::LogRecord& record : shard.controllers[0].records) {
+    if (record.has_stream()) last_record = record.stream();
+  }
+  ASSERT_EQ(last_record.reservation().state(), pb::STREAM_SUSPENDED);
+  ASSERT_EQ(last_record.previous_splices_size(), 1);
+  EXPECT_EQ(last_record.previous_splices(0).rendition(), 0);
+}
+
+// A stream whose relay reports no connection, and whose locate call has lowered its rendition.
+class SuccessiveSwitchTest : public ::testing::Test {
+ protected:
+  SuccessiveSwitchTest() {
+    relay_.amend_acknowledgement = [this](const pb::NodeCommand& command,
+                                          pb::NodeMessage& message) {
+      if (reported_plan_ && !command.progress_queries().empty()) {
+        pb::StreamReport& report = *message.add_reports();
+        report.set_stream_id(1);
+        report.set_generation(reported_plan_->generation());
+        report.set_clock_us(reported_plan_->clock_us());
+        *report.mutable_splices() = reported_plan_->splices();
+      }
+      plans_.insert(plans_.end(), command.prepares().begin(), command.prepares().end());
+    };
+    shard_.ExecuteCall(MakePlayCall(1));
+    relay_.link_rate = 2500_kbps;
+    shard_.RunFor(1s);
+    located_rendition_ = Locate(2, {}).rendition;
+  }
+
+  StreamReply Locate(uint32_t sequence, const ClientPosition& position, size_t controller = 0) {
+    return shard_.ExecuteCall({.kind = StreamCallKind::kLocate,
+                               .stream_id = 1,
+                               .sequence = sequence,
+                               .client_position = position},
+                              controller);
+  }
+
+  // Lowers the relay's rate until the stream has changed, and restores it.
+  void DropCapacity(Rate rate) {
+    relay_.link_rate = rate;
+    for (int i = 0; i < 200 && shard_.controllers[0].CountChanges(pb::CAUSE_CAPACITY_DROP) == 0;
+         ++i) {
+      shard_.RunFor(10ms);
+    }
+    ASSERT_EQ(shard_.controllers[0].CountChanges(pb::CAUSE_CAPACITY_DROP), 1);
+    relay_.link_rate = 1_Gbps;
+  }
+
+  ScriptedShard shard_{1};
+  ScriptedNode& relay_ = shard_.GetNode("relay-0");
+  std::vector<pb::StreamPlan> plans_;
+  std::optional<pb::StreamPlan> reported_plan_;
+  int located_rendition_ = 0;
+};
+
+TEST_F(SuccessiveSwitchTest, NewLeaderContinuesTheBytesOfTheIntermediatePlan) {
+  ASSERT_GT(located_rendition_, 0);
+  reported_plan_ = plans_.back();
+  DropCapacity(1200_kbps);
+  ASSERT_GT(plans_.back().splices(0).rendition(), located_rendition_);
+  shard_.controllers[0].is_paused = true;
+  shard_.RunFor(2s);
+
+  const StreamReply reply = Locate(3, {10_KiB, 0s, located_rendition_}, /*controller=*/1);
+  ASSERT_EQ(GetReason(reply), std::nullopt);
+  EXPECT_EQ(plans_.back().splices(0).rendition(), located_rendition_);
+}
+
+TEST_F(SuccessiveSwitchTest, RelayThatMissedASeekDoesNotRestoreTheFormerPlayback) {
+  reported_plan_ = plans_.back();
+  shard_.ExecuteCall({.kind = StreamCallKind::kSeek, .stream_id = 1, .position = 100s});
+  const uint32_t frame_index = plans_.back().splices(0).frame_index();
+  ASSERT_GT(frame_index, 0);
+  DropCapacity(10_kbps);
+
+  const StreamReply stream = shard_.ExecuteCall({.kind = StreamCallKind::kGet, .stream_id = 1});
+  ASSERT_EQ(stream.state, pb::STREAM_SUSPENDED);
+  EXPECT_EQ(stream.reservation->splices(0).frame_index(), frame_index);
 }
 
 }  // namespace

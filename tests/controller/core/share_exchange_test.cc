@@ -111,5 +111,46 @@ TEST_F(ShareExchangeTest, NobodyIsAdmittedWhileAnotherShardExceedsItsShare) {
   EXPECT_EQ(GetReason(first_.ExecuteCall(MakePlayCall(2))), std::nullopt);
 }
 
+TEST_F(ShareExchangeTest, AResumeWaitsWhileAnotherShardMayUseTheWholeLink) {
+  ExchangeNotices(1s);
+  ASSERT_EQ(GetReason(first_.ExecuteCall(MakePlayCall(1))), std::nullopt);
+  ASSERT_EQ(GetReason(first_.ExecuteCall({.kind = StreamCallKind::kPause, .stream_id = 1})),
+            std::nullopt);
+  for (size_t origin = 0; origin < 2; ++origin) {
+    first_.nodes[origin].share_notices[0].set_max_load_bps((10_Gbps).count());
+  }
+  first_.RunFor(500ms);
+  const StreamCall resume{.kind = StreamCallKind::kResume, .stream_id = 1};
+  EXPECT_NE(GetReason(first_.ExecuteCall(resume)), std::nullopt);
+
+  ExchangeNotices(500ms);
+  EXPECT_EQ(GetReason(first_.ExecuteCall(resume)), std::nullopt);
+}
+
+TEST_F(ShareExchangeTest, ANewLeaderWithoutNoticesAssumesTheOtherSharesFromBeforeADrop) {
+  ExchangeNotices(1s);
+  ASSERT_EQ(GetReason(first_.ExecuteCall(MakePlayCall(1))), std::nullopt);
+  ASSERT_EQ(GetReason(first_.ExecuteCall({.kind = StreamCallKind::kPause, .stream_id = 1})),
+            std::nullopt);
+  first_.controllers[0].core.reset();
+  for (size_t origin = 0; origin < 2; ++origin) {
+    first_.nodes[origin].share_notices.clear();
+    first_.nodes[origin].link_rate = second_.nodes[origin].link_rate = 4_Gbps;
+  }
+  first_.RunFor(2s);
+  const StreamCall resume{.kind = StreamCallKind::kResume, .stream_id = 1};
+  EXPECT_NE(GetReason(first_.ExecuteCall(resume, 1)), std::nullopt);
+
+  second_.RunFor(500ms);
+  ForwardNotices();
+  first_.RunFor(500ms);
+  EXPECT_EQ(GetReason(first_.ExecuteCall(resume, 1)), std::nullopt);
+}
+
+TEST_F(ShareExchangeTest, AnIdleShardAnnouncesThatItMayUseItsWholeShare) {
+  ExchangeNotices(1s);
+  EXPECT_NEAR(GetLastNotice(second_).max_load_bps(), 5e9, 1e5);
+}
+
 }  // namespace
 }  // namespace wavelength

@@ -39,7 +39,7 @@ TEST_F(SilenceQueryTest, ViewerIsNotConnectedJustAfterItsRelayStopsAnswering) {
   EXPECT_TRUE(IsConnectedAfter(2s));  // Its data peers still hear the relay.
 }
 
-TEST_F(SilenceQueryTest, ControllerThatIsCutOffCausesNoFailover) {
+TEST_F(SilenceQueryTest, PartitionedControllerCausesNoFailover) {
   ReportConnection();
   for (ScriptedNode& node : shard_.nodes) node.is_responsive = false;
   for (int i = 0; i < 140; ++i) EXPECT_TRUE(IsConnectedAfter(10ms));

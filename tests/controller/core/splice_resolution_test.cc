@@ -20,8 +20,9 @@ SpliceList MakeSplices(std::initializer_list<std::pair<int, int>> pairs) {
   return splices;
 }
 
-std::optional<int> ResolveLastRendition(const SpliceList& current, const SpliceList& previous,
-                                        int offset, std::optional<int> rendition = std::nullopt) {
+std::optional<int> ResolveLastRendition(const SpliceList& current,
+                                        const std::vector<SpliceList>& previous, int offset,
+                                        std::optional<int> rendition = std::nullopt) {
   const auto splices =
       ResolveSplices(current, previous, {.offset = Bytes(offset), .rendition = rendition});
   return splices ? std::optional<int>(splices->back().rendition()) : std::nullopt;
@@ -30,17 +31,38 @@ std::optional<int> ResolveLastRendition(const SpliceList& current, const SpliceL
 TEST(SpliceResolutionTest, BareOffsetPastAnUnresolvedSwitchIsNotGuessed) {
   const SpliceList current = MakeSplices({{0, 0}, {100, 1}});
   const SpliceList previous = MakeSplices({{0, 0}});
-  EXPECT_EQ(ResolveLastRendition(current, previous, 100), 1);
-  EXPECT_EQ(ResolveLastRendition(current, previous, 101), std::nullopt);
+  EXPECT_EQ(ResolveLastRendition(current, {previous}, 100), 1);
+  EXPECT_EQ(ResolveLastRendition(current, {previous}, 101), std::nullopt);
   EXPECT_EQ(ResolveLastRendition(current, {}, 101), 1);
 }
 
 TEST(SpliceResolutionTest, RenditionDecidesBetweenTwoSwitches) {
   const SpliceList current = MakeSplices({{0, 0}, {200, 2}});
   const SpliceList previous = MakeSplices({{0, 0}, {100, 1}});
-  EXPECT_EQ(ResolveLastRendition(current, previous, 150, 0), 2);
-  EXPECT_EQ(ResolveLastRendition(current, previous, 150, 1), 1);
-  EXPECT_EQ(ResolveLastRendition(current, previous, 250, 0), std::nullopt);
+  EXPECT_EQ(ResolveLastRendition(current, {previous}, 150, 0), 2);
+  EXPECT_EQ(ResolveLastRendition(current, {previous}, 150, 1), 1);
+  EXPECT_EQ(ResolveLastRendition(current, {previous}, 250, 0), std::nullopt);
+}
+
+TEST(SpliceResolutionTest, RenditionDecidesBetweenTheHistoriesOfSuccessiveSwitches) {
+  std::vector<SpliceList> previous;
+  const SpliceList current = MakeSplices({{0, 3}});
+  RecordSwitch(MakeSplices({{0, 1}}), MakeSplices({{0, 2}}), previous);
+  RecordSwitch(MakeSplices({{0, 2}}), current, previous);
+  for (const int rendition : {1, 2, 3}) {
+    EXPECT_EQ(ResolveLastRendition(current, previous, 100, rendition), rendition);
+  }
+  EXPECT_EQ(ResolveLastRendition(current, previous, 0), 3);
+  EXPECT_EQ(ResolveLastRendition(current, previous, 100, 0), std::nullopt);
+}
+
+TEST(SpliceResolutionTest, HistoriesAreNotRepeated) {
+  std::vector<SpliceList> previous;
+  for (int i = 0; i < 10; ++i) {
+    RecordSwitch(MakeSplices({{0, i % 2}}), MakeSplices({{0, 1 - i % 2}}), previous);
+    ASSERT_EQ(previous.size(), 1);
+    EXPECT_EQ(previous[0][0].rendition(), i % 2);
+  }
 }
 
 // `switch_unresolved` is impossible for a client that names its rendition, whichever plan it got.
@@ -76,7 +98,7 @@ TEST(SpliceResolutionTest, RenditionResolvesEverySwitchThatThePlannerMakes) {
       const Bytes offset = draw_offset() + 1_B;
       const SpliceList received = truncate_splices(sent, offset);
       const auto resolved = ResolveSplices(
-          current, previous, {.offset = offset, .rendition = received.back().rendition()});
+          current, {&previous, 1}, {.offset = offset, .rendition = received.back().rendition()});
       ASSERT_TRUE(resolved);
       ASSERT_TRUE(HaveSameLastSplice(truncate_splices(*resolved, offset), received));
     }

@@ -29,6 +29,22 @@ class StaleAdmissionTest : public ::testing::Test {
   ScriptedController& leader_ = shard_.controllers[0];
 };
 
+TEST_F(StaleAdmissionTest, APausePrecedesTheAdmissionsThatAreCheckedWithoutItsBackupLoad) {
+  shard_.ExecuteCall(MakePlayCall(1));
+  StartPlayInPendingAppend(2);
+  const CallId play = shard_.StartCall(MakePlayCall(3));
+  shard_.RunFor(10ms);
+  shard_.StartCall({.kind = StreamCallKind::kPause, .stream_id = 1});
+  shard_.RunFor(10ms);
+  shard_.has_quorum = true;
+  ASSERT_FALSE(shard_.WaitForReply(play).problem);
+  std::vector<StreamId> ids;
+  for (const pb::LogRecord& record : leader_.records) {
+    if (record.has_stream()) ids.push_back(record.stream().stream_id());
+  }
+  EXPECT_EQ(ids, (std::vector<StreamId>{1, 2, 1, 3}));
+}
+
 TEST_F(StaleAdmissionTest, PlaysThatWaitThroughADropAreRefused) {
   const CallId appended = StartPlayInPendingAppend(1);
   const CallId queued = shard_.StartCall(MakePlayCall(2));
@@ -47,6 +63,20 @@ TEST_F(StaleAdmissionTest, PlaysThatWaitThroughADropAreRefused) {
   for (const ScriptedNode& node : shard_.nodes) {
     for (const pb::NodeCommand& command : node.commands) EXPECT_EQ(command.commits_size(), 0);
   }
+}
+
+TEST_F(StaleAdmissionTest, AResumeWaitsForOriginsThatAreSilentButNotYetUnreachable) {
+  ASSERT_EQ(GetReason(shard_.ExecuteCall(MakePlayCall(1))), std::nullopt);
+  ASSERT_EQ(GetReason(shard_.ExecuteCall({.kind = StreamCallKind::kPause, .stream_id = 1})),
+            std::nullopt);
+  // Late answers lengthen the acknowledgement timeout.
+  for (size_t origin = 0; origin < 2; ++origin) shard_.nodes[origin].round_trip = 350ms;
+  shard_.RunFor(2s);
+  for (size_t origin = 0; origin < 2; ++origin) shard_.nodes[origin].is_responsive = false;
+  shard_.RunFor(100ms);
+  shard_.StartCall({.kind = StreamCallKind::kResume, .stream_id = 1});
+  shard_.RunFor(500ms);
+  EXPECT_EQ(leader_.CountChanges(pb::CAUSE_RESUME), 0);
 }
 
 TEST_F(StaleAdmissionTest, RepeatedPlayAfterALongOutageIsDecidedAnew) {
@@ -109,14 +139,31 @@ TEST_F(StaleAdmissionTest, SeekThatWaitedThroughALongOutageIsNotLogged) {
   EXPECT_EQ(CountStreams(0), 1);
 }
 
+// The admission of stream 1 is durable, but its viewer gets no answer.
+void CrashLeaderAfterLoggingPlay(ScriptedShard& shard) {
+  ScriptedController& leader = shard.controllers[0];
+  shard.StartCall(MakePlayCall(1));
+  while (!leader.append || leader.append->records().empty()) shard.RunFor(1ms);
+  shard.log[leader.append->sequence()] = leader.append;
+  leader.core.reset();
+}
+
+TEST(InheritedAdmissionTest, WaitThroughTheTakeoverShortensTheRetriesOfAPlay) {
+  ScriptedShard shard;
+  CrashLeaderAfterLoggingPlay(shard);
+  for (ScriptedNode& node : shard.nodes) node.link_rate = 100_kbps;
+  shard.RunFor(1s);
+  StreamCall play = MakePlayCall(1);
+  play.forwarding_delay = 700ms;
+  const Instant start_time = shard.now;
+  EXPECT_TRUE(shard.ExecuteCall(play, 1).problem);
+  EXPECT_LT(shard.now - start_time, 400ms);
+}
+
 TEST(InheritedAdmissionTest, NewLeaderConfirmsOnlyWhatStillFits) {
   for (const bool has_dropped : {false, true}) {
     ScriptedShard shard;
-    ScriptedController& leader = shard.controllers[0];
-    shard.StartCall(MakePlayCall(1));
-    while (!leader.append || leader.append->records().empty()) shard.RunFor(1ms);
-    shard.log[leader.append->sequence()] = leader.append;
-    leader.core.reset();
+    CrashLeaderAfterLoggingPlay(shard);
     for (ScriptedNode& node : shard.nodes) node.link_rate = has_dropped ? 100_kbps : node.link_rate;
     shard.RunFor(1s);
     ASSERT_EQ(shard.controllers[1].core->GetStatus(shard.now).stream_count, 1);

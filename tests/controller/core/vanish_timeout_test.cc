@@ -100,5 +100,19 @@ TEST_F(VanishTimeoutTest, DoesNotExpireForAStockPlayerWhileItsRelayIsUnreachable
   EXPECT_EQ(MeasureSecondsToRelease(), 30);
 }
 
+TEST_F(VanishTimeoutTest, AnOldCallCountsOnceOnASlowStore) {
+  shard_.RunFor(6s);
+  shard_.store_latency = 300ms;
+  const StreamReply reply = shard_.ExecuteCall(
+      {.kind = StreamCallKind::kHeartbeat, .stream_id = 1, .forwarding_delay = 5s});
+  EXPECT_EQ(GetReason(reply), std::nullopt);
+  EXPECT_NEAR(MeasureSecondsToRelease(), 4, 0.6);
+}
+
+TEST_F(VanishTimeoutTest, ADelayedAttemptOfAPlayDoesNotUndoAStop) {
+  shard_.ExecuteCall({.kind = StreamCallKind::kStop, .stream_id = 1, .sequence = 2});
+  EXPECT_EQ(GetReason(shard_.ExecuteCall(MakePlayCall(1))), ProblemReason::kUnknownStream);
+}
+
 }  // namespace
 }  // namespace wavelength

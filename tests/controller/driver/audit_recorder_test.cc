@@ -143,7 +143,8 @@ TEST_F(AuditRecorderTest, FullDiskPreventsTrimsAndAnswersUntilItHasRoom) {
   AuditRecorder& recorder = StartRecorder(0);
   StartRecorder(1);
   ASSERT_TRUE(WaitForRefusedTrims());
-  EXPECT_EQ(metrics_[0].GetGauge("audit_missing_batches", "").Value(), kSnapshotSequence);
+  const auto& missing_gauge = metrics_[0].GetGauge("audit_missing_batches", "");
+  EXPECT_TRUE(WaitUntil([&] { return missing_gauge.Value() == kSnapshotSequence; }));
   EXPECT_EQ(log_start_, 1);
   EXPECT_FALSE(recorder.WaitUntilComplete(0));
 

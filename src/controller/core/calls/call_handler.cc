@@ -9,13 +9,21 @@
 namespace wavelength {
 namespace {
 
-// How long a call is retried while a probe runs or a node does not answer.
-constexpr Duration kPlayRetryTimeout = 1s;
+// Decisions pause for at most 1.5 s. The leader or the store can fail just as a play's wait for a
+// probe ends, and the next decision then takes up to 0.9 s; see journal/decision-pauses.md.
+constexpr Duration kMaxProbeWait = 1500ms - 900ms;
+// A play that a standby has held through a takeover can be a hedged attempt, which its client sent
+// 0.42 s after the first. The decision itself takes the rest.
+constexpr Duration kMaxPlayAge = 1500ms - 420ms - 80ms;
+// A burst's plays are queued at once, for long enough that all of the waiting ones are retried.
+constexpr Duration kBurstDuration = 100ms;
+// How long another call is retried while a node does not answer, or its change awaits a probe.
 constexpr Duration kStreamRetryTimeout = 2500ms;
 // Another attempt of an old play may have started a stream that has ended since. Admitting it again
 // after a longer delay would hold its reservation past the 15 s bound of a reclaim.
 constexpr Duration kMaxPlayForwardingDelay = 5s;
-constexpr Duration kTimedOutRetention = 5min;
+// A player may have repeated an older locate call elsewhere. Only a number would show that.
+constexpr Duration kMaxUnnumberedLocateDelay = 1s;
 // Thousands of calls wait through a takeover, and the oldest are answered before all are planned.
 constexpr ptrdiff_t kMaxRetriesPerFlush = 1024;
 constexpr size_t kMaxLongPollsPerStream = 4;
@@ -29,8 +37,38 @@ pb::StreamRequest MakeStreamRequest(const StreamCall& call, const PlacedTitle* t
   request.set_position_us(call.position.count());
   request.set_is_stock_player(call.is_stock_player);
   request.set_cannot_reconnect(call.cannot_reconnect);
+  request.set_awaits_burst(call.awaits_burst);
   request.set_guard_margin_us(ComputeGuardMargin(call.round_trip).count());
   return request;
+}
+
+Problem MakeQueueTimeoutProblem() {
+  return MakeTransientProblem(ProblemReason::kQueueTimeout,
+                              "no capacity became free within wait_s");
+}
+
+// Whether a later reply to the poll of a dequeued stream might arrive after its stated wait.
+bool IsQueueAnswerDue(const StreamCall& call, const StreamEntry& entry, LedgerTime now) {
+  return call.kind == StreamCallKind::kGet &&
+         now + PathTiming{call.round_trip}.GetReplyTimeout(1) >= entry.queue_deadline;
+}
+
+Problem MakeDelayedCallProblem(const StreamCall& call) {
+  return MakeTransientProblem(
+      ProblemReason::kOverloaded,
+      fmt::format("the request waited for {:.1f} s before it reached the leader",
+                  ToSeconds(call.forwarding_delay)));
+}
+
+bool CanAwaitProbe(const OpenCall& play, Instant now) {
+  const Duration wait = now - play.arrival_time;
+  return wait < kMaxProbeWait && wait + play.call.forwarding_delay < kMaxPlayAge;
+}
+
+// Whether `refusal` lacks a measured rate that further probes are not expected to prove.
+bool IsFullyProbed(const Refusal& refusal, const SharedLinkTable& links) {
+  return refusal.reason == RefusalReason::kUnmeasured && refusal.resource &&
+         refusal.resource->is_shared_link() && links[refusal.resource->shared_link].is_fully_probed;
 }
 
 // Whether the call, or a later one of its client, has already been executed.
@@ -43,14 +81,20 @@ bool IsSuperseded(const StreamCall& call, const StreamEntry& entry) {
 
 }  // namespace
 
+void CallHandler::StartCall(CallId id) {
+  const StreamCall& call = calls_.Find(id)->call;
+  StreamEntry* entry = context_.state.FindStream(call.stream_id);
+  if (entry && viewers_.RecordContact(*entry, call.forwarding_delay)) {
+    return log_.AppendBarrier([this, id] { ExecuteCall(id); });
+  }
+  ExecuteCall(id);
+}
+
 void CallHandler::ExecuteCall(CallId id) {
   const OpenCall* open = calls_.Find(id);
   if (!open) return;
   const StreamCall& call = open->call;
   StreamEntry* entry = context_.state.FindStream(call.stream_id);
-  if (entry && viewers_.RecordContact(*entry, call.forwarding_delay)) {
-    return log_.AppendBarrier([this, id] { ExecuteCall(id); });
-  }
   if (!sessions_.IsTakeoverComplete()) return retries_.push_back(id);
   if (changes_.IsPending(call.stream_id)) {
     return changes_.AwaitChange(call.stream_id, [this, id](bool) { ExecuteCall(id); });
@@ -60,11 +104,10 @@ void CallHandler::ExecuteCall(CallId id) {
     ExecuteOnStream(id, call, *entry);
   } else if (const auto cause = context_.state.takedowns().FindCause(call.stream_id)) {
     RefuseCall(id, MakeTakedownProblem(*cause));
-  } else if (call.kind == StreamCallKind::kPlay) {
+  } else if (call.kind == StreamCallKind::kPlay && !stopped_streams_.contains(call.stream_id)) {
     ExecutePlay(id, call);
   } else if (timed_out_streams_.contains(call.stream_id)) {
-    calls_.FailCall(id, MakeTransientProblem(ProblemReason::kQueueTimeout,
-                                             "no capacity became free within wait_s"));
+    calls_.FailCall(id, MakeQueueTimeoutProblem());
   } else {
     RefuseCall(id, {ProblemReason::kUnknownStream, "the stream has ended or never existed"});
   }
@@ -75,6 +118,10 @@ void CallHandler::ExecuteOnStream(CallId id, const StreamCall& call, StreamEntry
       call.kind == StreamCallKind::kPlay ||
       (call.kind == StreamCallKind::kGet && entry.revision.cause == pb::CAUSE_DEQUEUE);
   if (awaits_admission && !changes_.CanConfirmAdmission(entry)) {
+    // The stream remains, because the former leader may have confirmed it to another attempt.
+    if (sessions_.IsUp(*entry.relay) && IsQueueAnswerDue(call, entry, context_.ledger_time())) {
+      return RefuseCall(id, MakeQueueTimeoutProblem());
+    }
     return HandleRefusal(id, {RefusalReason::kNodeUnavailable, {}, "the path has lost capacity"});
   }
   if (call.report) RecordPlayback(call, entry);
@@ -107,16 +154,13 @@ void CallHandler::ExecuteOnStream(CallId id, const StreamCall& call, StreamEntry
   } else {
     HandleOutcome(
         id, context_.planner.SeekStream(call.stream_id, call.position, context_.ledger_time()),
-        SpliceList());
+        {.live_splices = SpliceList()});
   }
 }
 
 void CallHandler::ExecutePlay(CallId id, const StreamCall& call) {
   if (call.forwarding_delay > kMaxPlayForwardingDelay) {
-    return RefuseCall(id, MakeTransientProblem(
-                              ProblemReason::kOverloaded,
-                              fmt::format("the request waited for {:.1f} s at another controller",
-                                          ToSeconds(call.forwarding_delay))));
+    return RefuseCall(id, MakeDelayedCallProblem(call));
   }
   if (context_.state.IsTakenDown(call.title)) {
     return RefuseCall(id, MakeTakedownProblem(pb::CAUSE_TITLE_TAKEDOWN));
@@ -155,12 +199,22 @@ void CallHandler::ExecutePlay(CallId id, const StreamCall& call) {
       std::min(call.max_wait.value_or(config.default_queue_wait), config.max_queue_wait);
   const uint64_t viewer_key =
       call.quota_key ^ (call.viewer.empty() ? 0 : std::hash<std::string>()(call.viewer));
-  const PlanOutcome outcome = context_.planner.AdmitStream(
-      call.stream_id, std::move(title), request, max_wait, context_.ledger_time(), viewer_key);
+  const auto admit_stream = [&](bool queues_for_probe) {
+    return context_.planner.AdmitStream(call.stream_id, title, request, max_wait,
+                                        context_.ledger_time(), viewer_key, queues_for_probe);
+  };
+  if (retries_.size() >= kMinBurstSize) burst_end_time_ = context_.now + kBurstDuration;
+  const bool can_await_probe =
+      context_.now >= burst_end_time_ && CanAwaitProbe(*calls_.Find(id), context_.now);
+  PlanOutcome outcome = admit_stream(!can_await_probe);
+  const auto* refusal = std::get_if<Refusal>(&outcome);
+  if (can_await_probe && refusal && IsFullyProbed(*refusal, context_.state.shared_links())) {
+    outcome = admit_stream(/*queues_for_probe=*/true);
+  }
   if (std::holds_alternative<StreamChange>(outcome)) {
     context_.state.AddStream(call.stream_id, call.viewer, call.quota_key);
   }
-  HandleOutcome(id, outcome, SpliceList());
+  HandleOutcome(id, outcome, {.live_splices = SpliceList()});
 }
 
 void CallHandler::ExecuteRepeatedPlay(CallId id, const StreamCall& call, const StreamEntry& entry) {
@@ -190,6 +244,7 @@ void CallHandler::ExecuteStop(CallId id, const StreamCall& call) {
   const StreamId stream_id = call.stream_id;
   const auto cause =
       call.kind == StreamCallKind::kStop ? pb::CAUSE_STOP : pb::CAUSE_STREAM_TAKEDOWN;
+  if (call.sequence != 0) stopped_streams_.InsertStream(stream_id, context_.now);
   changes_.SubmitChange(context_.planner.EndStream(stream_id, cause, context_.ledger_time()), {},
                         [this, id, stream_id](bool) {
                           calls_.SendReply(id, {.stream_id = stream_id, .state = pb::STREAM_ENDED});
@@ -204,16 +259,18 @@ void CallHandler::ExecutePause(CallId id, const StreamCall& call, const StreamEn
   if (call.client_position) {
     progress = DeriveClientProgress(context_, entry, call.stream_id, *call.client_position);
   }
-  if (progress)
-    return HandleOutcome(id, context_.planner.PauseStream(*progress, now), SpliceList());
+  if (progress) {
+    return HandleOutcome(id, context_.planner.PauseStream(*progress, now),
+                         {.live_splices = SpliceList()});
+  }
 
   // The relay keeps the exact position, and a resume asks for it.
   StreamProgress estimate = context_.planner.EstimateProgress(call.stream_id, now);
   estimate.is_connected = entry.is_connected;
-  HandleOutcome(id, context_.planner.PauseStream(estimate, now), std::nullopt);
+  HandleOutcome(id, context_.planner.PauseStream(estimate, now), {});
 }
 
-void CallHandler::ExecuteResume(CallId id, const StreamCall& call, const StreamEntry& entry) {
+void CallHandler::ExecuteResume(CallId id, const StreamCall& call, StreamEntry& entry) {
   if (entry.state == pb::STREAM_ADMITTED) return calls_.ReplyWithStream(id);
   if (call.client_position) return ContinueFromClient(id, call, entry);
 
@@ -243,22 +300,25 @@ void CallHandler::ExecuteResume(CallId id, const StreamCall& call, const StreamE
       return calls_.ReplyWithStream(id);
     }
     HandleOutcome(id, outcome,
-                  answers.empty() && !current->revision.previous_splices.empty()
-                      ? std::nullopt
-                      : std::optional(progress.splices));
+                  {.live_splices = progress.splices, .resolves_switches = !answers.empty()});
   });
 }
 
 void CallHandler::ExecuteLocate(CallId id, const StreamCall& call, StreamEntry& entry) {
+  if (call.sequence == 0 && entry.is_connected &&
+      call.forwarding_delay > kMaxUnnumberedLocateDelay) {
+    return calls_.FailCall(id, MakeDelayedCallProblem(call));
+  }
   if (AwaitsDisconnectReport(context_, entry, calls_.Find(id)->arrival_time)) {
     return retries_.push_back(id);
   }
   if (!CanUseCurrentPlan(context_, entry, call)) return ContinueFromClient(id, call, entry);
   entry.located_sequence = std::max(entry.located_sequence, call.sequence);
+  RecordLocatedOffset(call, entry);
   calls_.ReplyWithStream(id);
 }
 
-void CallHandler::ContinueFromClient(CallId id, const StreamCall& call, const StreamEntry& entry) {
+void CallHandler::ContinueFromClient(CallId id, const StreamCall& call, StreamEntry& entry) {
   const auto title = context_.state.titles().FindByVersion(
       context_.planner.SummarizeStream(call.stream_id).title->title->version());
   // Origins whose copies are damaged in different blocks may be about to repair each other.
@@ -282,9 +342,9 @@ void CallHandler::ContinueFromClient(CallId id, const StreamCall& call, const St
   Planner& planner = context_.planner;
   const LedgerTime now = context_.ledger_time();
   planner.SetGuardMargin(call.stream_id, ChooseGuardMargin(context_, entry, call, *progress));
-  const PlanOutcome outcome = !failed_relay && MayBeOffsetSeek(context_, entry, call)
-                                  ? PlanOffsetSeek(context_, *progress)
-                                  : planner.ContinueStream(*progress, failed_relay, now);
+  const bool may_be_seek = !failed_relay && MayBeOffsetSeek(context_, entry, call);
+  const PlanOutcome outcome = may_be_seek ? PlanOffsetSeek(context_, *progress)
+                                          : planner.ContinueStream(*progress, failed_relay, now);
   // A relay is not at fault for a stream that no origin can supply.
   const auto* refusal = std::get_if<Refusal>(&outcome);
   if (failed_relay && failed_relay == entry.relay &&
@@ -292,6 +352,11 @@ void CallHandler::ContinueFromClient(CallId id, const StreamCall& call, const St
     quarantine_.RecordFailure(call.stream_id, entry);
   }
 
+  // Any other call may be a delayed attempt, whose client has received more bytes since.
+  const bool is_latest_call =
+      call.sequence == 0 ? IsFirstLocateAtOffset(call, entry) : !IsRepeatedCall(call, entry);
+  const bool abandons_plan = is_latest_call && call.sequence == 0 && !may_be_seek;
+  if (!refusal) RecordLocatedOffset(call, entry);
   // The client may be reading from an earlier answer to this call, far past the position that the
   // call states. A second answer must therefore not change the stream's bytes.
   if (IsRepeatedCall(call, entry) && entry.state == pb::STREAM_ADMITTED &&
@@ -301,16 +366,17 @@ void CallHandler::ContinueFromClient(CallId id, const StreamCall& call, const St
     planner.AbortChange(call.stream_id, now);
     return calls_.ReplyWithStream(id);
   }
-  HandleOutcome(id, outcome, progress->splices, /*is_reconnect=*/true);
+  HandleOutcome(id, outcome,
+                {.live_splices = abandons_plan ? SpliceList() : progress->splices,
+                 .resolves_switches = is_latest_call,
+                 .is_reconnect = true});
 }
 
-void CallHandler::HandleOutcome(CallId id, const PlanOutcome& outcome,
-                                std::optional<SpliceList> live_splices, bool is_reconnect) {
+void CallHandler::HandleOutcome(CallId id, const PlanOutcome& outcome, ChangeDetails details) {
   if (const auto* refusal = std::get_if<Refusal>(&outcome)) return HandleRefusal(id, *refusal);
+  details.call_sequence = calls_.Find(id)->call.sequence;
   changes_.SubmitChange(
-      std::get<StreamChange>(outcome),
-      {calls_.Find(id)->call.sequence, std::move(live_splices), is_reconnect},
-      [this, id](bool is_durable) {
+      std::get<StreamChange>(outcome), std::move(details), [this, id](bool is_durable) {
         if (is_durable) return calls_.ReplyWithStream(id);
         HandleRefusal(id, {RefusalReason::kNodeUnavailable, {}, "a node did not confirm the plan"});
       });
@@ -334,7 +400,14 @@ void CallHandler::HandleRefusal(CallId id, const Refusal& refusal) {
   if (!is_transient) return RefuseCall(id, std::move(problem));
   problem.retry_after = std::max<Duration>(problem.retry_after, 1s);
   const bool is_play = open->call.kind == StreamCallKind::kPlay;
-  RetryOrRefuse(id, is_play ? kPlayRetryTimeout : kStreamRetryTimeout, std::move(problem));
+  if (is_play && refusal.reason == RefusalReason::kUnmeasured &&
+      (!CanAwaitProbe(*open, context_.now) ||
+       IsFullyProbed(refusal, context_.state.shared_links()))) {
+    return RefuseCall(id, std::move(problem));
+  }
+  const Duration timeout =
+      is_play ? kMaxPlayAge - open->call.forwarding_delay : kStreamRetryTimeout;
+  RetryOrRefuse(id, timeout, std::move(problem));
 }
 
 void CallHandler::RetryOrRefuse(CallId id, Duration timeout, Problem problem) {
@@ -378,8 +451,7 @@ void CallHandler::RecordPlayback(const StreamCall& call, const StreamEntry& entr
 void CallHandler::SubmitQueueDecision(const StreamChange& change) {
   const StreamId stream_id = change.stream_id;
   if (change.cause == pb::CAUSE_QUEUE_TIMEOUT) {
-    timed_out_streams_.insert(stream_id);
-    timed_out_expiry_.emplace_back(context_.now + kTimedOutRetention, stream_id);
+    timed_out_streams_.InsertStream(stream_id, context_.now);
     pb::Reservation reservation;
     context_.planner.WriteReservation(stream_id, reservation);
     Problem problem{.reason = ProblemReason::kQueueTimeout};
@@ -416,10 +488,8 @@ void CallHandler::RunTimers() {
   const std::vector<CallId> due_retries(retries_.begin(), retries_end);
   retries_.erase(retries_.begin(), retries_end);
   for (const CallId id : due_retries) ExecuteCall(id);
-  while (!timed_out_expiry_.empty() && timed_out_expiry_.front().first <= context_.now) {
-    timed_out_streams_.erase(timed_out_expiry_.front().second);
-    timed_out_expiry_.pop_front();
-  }
+  timed_out_streams_.EraseExpired(context_.now);
+  stopped_streams_.EraseExpired(context_.now);
 }
 
 }  // namespace wavelength

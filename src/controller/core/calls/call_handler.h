@@ -4,9 +4,11 @@
 #include <map>
 
 #include "controller/core/calls/call_table.h"
+#include "controller/core/calls/recent_stream_set.h"
 #include "controller/core/calls/relay_quarantine.h"
 #include "controller/core/change_pipeline.h"
 #include "controller/core/nodes/progress_queries.h"
+#include "protocol/timing.h"
 
 namespace wavelength {
 
@@ -26,26 +28,27 @@ class CallHandler {
         queries_(queries),
         quarantine_(quarantine) {}
 
-  // Does nothing if the call was answered.
-  void ExecuteCall(CallId id);
+  // For a call that has just arrived.
+  void StartCall(CallId id);
   // Submits a change that takes a stream out of the queue, and answers its long polls.
   void SubmitQueueDecision(const StreamChange& change);
   void RunTimers();
 
  private:
+  // Does nothing if the call was answered.
+  void ExecuteCall(CallId id);
   void ExecuteOnStream(CallId id, const StreamCall& call, StreamEntry& entry);
   void ExecutePlay(CallId id, const StreamCall& call);
   void ExecuteRepeatedPlay(CallId id, const StreamCall& call, const StreamEntry& entry);
   void ExecuteGet(CallId id, const StreamCall& call, const StreamEntry& entry);
   void ExecuteStop(CallId id, const StreamCall& call);
   void ExecutePause(CallId id, const StreamCall& call, const StreamEntry& entry);
-  void ExecuteResume(CallId id, const StreamCall& call, const StreamEntry& entry);
+  void ExecuteResume(CallId id, const StreamCall& call, StreamEntry& entry);
   void ExecuteLocate(CallId id, const StreamCall& call, StreamEntry& entry);
-  void ContinueFromClient(CallId id, const StreamCall& call, const StreamEntry& entry);
+  void ContinueFromClient(CallId id, const StreamCall& call, StreamEntry& entry);
 
   // Answers the call once the change is durable, or retries or refuses it.
-  void HandleOutcome(CallId id, const PlanOutcome& outcome, std::optional<SpliceList> live_splices,
-                     bool is_reconnect = false);
+  void HandleOutcome(CallId id, const PlanOutcome& outcome, ChangeDetails details);
   void HandleRefusal(CallId id, const Refusal& refusal);
   void RetryOrRefuse(CallId id, Duration timeout, Problem problem);
   // Answers after the next append: a deposed leader must not deny what its successor knows.
@@ -66,11 +69,13 @@ class CallHandler {
   RelayQuarantine& quarantine_;
 
   std::vector<CallId> retries_;
+  Instant burst_end_time_ = Instant::min();
   std::multimap<StreamId, CallId> long_polls_;
   std::multimap<Instant, CallId> long_poll_deadlines_;
   // Streams that timed out in the queue, so that a later poll learns why they ended.
-  boost::unordered_flat_set<StreamId> timed_out_streams_;
-  std::deque<std::pair<Instant, StreamId>> timed_out_expiry_;
+  RecentStreamSet timed_out_streams_{5min};
+  // Streams whose clients have sent a numbered kStop, which a delayed play must not undo.
+  RecentStreamSet stopped_streams_{kVanishTimeout};
 };
 
 }  // namespace wavelength

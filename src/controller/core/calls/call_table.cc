@@ -33,6 +33,9 @@ StreamReply DescribeStream(LeaderContext& context, StreamId id) {
     const NodeEntry& relay = context.nodes[summary.path->relay];
     reply.relay = relay.name();
     reply.relay_url = relay.record.hello().url();
+    if (const std::optional<NodeIndex> backup = summary.path->backup_relay) {
+      reply.backup_relay_url = context.nodes[*backup].record.hello().url();
+    }
     reply.origin = context.nodes[summary.path->origin].name();
   }
   return reply;
@@ -61,6 +64,8 @@ void CallTable::ReplyWithStream(CallId id) {
   const OpenCall* open = Find(id);
   if (!open) return;
   StreamReply reply = DescribeStream(context_, open->call.stream_id);
+  reply.is_located =
+      CanOmitLocate(context_, *context_.state.FindStream(reply.stream_id), open->call);
   if (open->call.kind == StreamCallKind::kGet) {
     context_.planner.WriteReservation(reply.stream_id, reply.reservation.emplace());
   }

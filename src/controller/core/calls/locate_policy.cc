@@ -36,9 +36,10 @@ bool HasRelayRestarted(const LeaderContext& context, const StreamEntry& entry) {
          entry.last_seen_on_relay < relay.connect_time;
 }
 
-// Only once, so that a relay that has failed as well is left after a second silence timeout.
+// Only once, so that a relay that has failed as well is left after a second silence timeout. A
+// partition also makes a path look congested, but only then does a relay reset its viewers.
 bool MayBeCongested(const LeaderContext& context, const StreamEntry& entry) {
-  return entry.revision.cause != pb::CAUSE_RECONNECT && entry.relay &&
+  return entry.revision.cause != pb::CAUSE_RECONNECT && entry.relay && !entry.was_reset_by_relay &&
          context.nodes[*entry.relay].reachability == NodeAvailability::kUp &&
          context.planner.IsPathCongested(entry.id, context.ledger_time());
 }
@@ -72,6 +73,18 @@ bool IsRepeatedCall(const StreamCall& call, const StreamEntry& entry) {
   return call.sequence != 0 && call.sequence == GetAnsweredSequence(entry);
 }
 
+bool IsFirstLocateAtOffset(const StreamCall& call, const StreamEntry& entry) {
+  return call.kind == StreamCallKind::kLocate && call.sequence == 0 &&
+         entry.first_unlocated_offset &&
+         call.client_position->offset >= *entry.first_unlocated_offset;
+}
+
+void RecordLocatedOffset(const StreamCall& call, StreamEntry& entry) {
+  if (auto& offset = entry.first_unlocated_offset) {
+    offset = std::max(*offset, call.client_position->offset + 1_B);
+  }
+}
+
 bool CanUseCurrentPlan(const LeaderContext& context, const StreamEntry& entry,
                        const StreamCall& call) {
   if (entry.state != pb::STREAM_ADMITTED) return false;
@@ -83,9 +96,9 @@ bool CanUseCurrentPlan(const LeaderContext& context, const StreamEntry& entry,
 
   const ClientPosition& position = *call.client_position;
   const LedgerTime now = context.ledger_time();
-  if (!entry.revision.previous_splices.empty()) {
+  if (!entry.revision.previous_histories.empty()) {
     const SpliceList splices = context.planner.EstimateProgress(call.stream_id, now).splices;
-    const auto resolved = ResolveSplices(splices, entry.revision.previous_splices, position);
+    const auto resolved = ResolveSplices(splices, entry.revision.previous_histories, position);
     if (!resolved || !HaveSameLastSplice(*resolved, splices)) return false;
   }
 
@@ -100,8 +113,23 @@ bool CanUseCurrentPlan(const LeaderContext& context, const StreamEntry& entry,
     return position.is_playing && position.offset >= summary.start_offset &&
            age <= kMaxRunningPlanAge && position.offset <= max_offset;
   }
-  const Duration connect_time = std::max(kMinConnectTime, kConnectRoundTripCount * call.round_trip);
+  // A client that stalls during a failover's call can call again. A second plan would be that of a
+  // start, whose delay has no bound.
+  const Duration connect_time =
+      entry.revision.cause == pb::CAUSE_RELAY_FAILOVER
+          ? 0us
+          : std::max(kMinConnectTime, kConnectRoundTripCount * call.round_trip);
   return position.offset == summary.start_offset && age + connect_time <= kStartTolerance;
+}
+
+bool CanOmitLocate(const LeaderContext& context, const StreamEntry& entry, const StreamCall& call) {
+  using enum StreamCallKind;
+  if (call.kind != kPlay && call.kind != kGet && call.kind != kSeek) return false;
+  return CanUseCurrentPlan(context, entry,
+                           {.kind = kLocate,
+                            .stream_id = entry.id,
+                            .round_trip = call.round_trip,
+                            .client_position = ClientPosition{.is_playing = false}});
 }
 
 bool IsViewerConnected(const LeaderContext& context, const StreamEntry& entry) {
@@ -163,7 +191,7 @@ std::optional<StreamProgress> DeriveClientProgress(const LeaderContext& context,
                                                    const StreamEntry& entry, StreamId id,
                                                    const ClientPosition& position) {
   const StreamProgress estimate = context.planner.EstimateProgress(id, context.ledger_time());
-  auto splices = ResolveSplices(estimate.splices, entry.revision.previous_splices, position);
+  auto splices = ResolveSplices(estimate.splices, entry.revision.previous_histories, position);
   if (!splices) return std::nullopt;
   // A client without a byte cannot be playing. A stock player does not say whether it is.
   const bool is_playing = position.is_playing && position.offset > 0_B &&

@@ -12,9 +12,19 @@ uint32_t GetAnsweredSequence(const StreamEntry& entry);
 // Whether `call` is a retry or a hedged attempt of that call.
 bool IsRepeatedCall(const StreamCall& call, const StreamEntry& entry);
 
+// For a client that does not number its calls: whether `call` is the first kLocate to be answered
+// at its offset. The client then has no other connection, and gets no more of the present plan.
+bool IsFirstLocateAtOffset(const StreamCall& call, const StreamEntry& entry);
+// Call it before a kLocate is answered.
+void RecordLocatedOffset(const StreamCall& call, StreamEntry& entry);
+
 // Whether the stream has a plan, with no connection yet, that serves a kLocate call as it is.
 bool CanUseCurrentPlan(const LeaderContext& context, const StreamEntry& entry,
                        const StreamCall& call);
+
+// Whether `call` begins a playback whose plan, with no connection yet, serves offset 0 as it is.
+// Its reply then replaces that of a kLocate; see journal/start-round-trips.md.
+bool CanOmitLocate(const LeaderContext& context, const StreamEntry& entry, const StreamCall& call);
 
 // False if a client whose media is overdue should fail over before its silence timeout.
 bool IsViewerConnected(const LeaderContext& context, const StreamEntry& entry);

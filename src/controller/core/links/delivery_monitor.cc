@@ -18,6 +18,10 @@ constexpr Duration kMinInferredLateDuration = 2500ms;
 constexpr Duration kDropBacklogTime = 3s;
 // Of a link's limit. Padding and the draining of its queue can take the rest of a full link.
 constexpr double kMinFullFraction = 0.65;
+// Of the rate that a probe tests. A higher result is within its error.
+constexpr double kMaxFailedProbeFraction = 0.9;
+// Of the rate at which a limit ends. A step that is too high admits nobody whom no probe covers.
+constexpr double kMinProbedStepFraction = 0.05;
 constexpr int kMaxInferredLinkCount = 64;
 
 Rate ExtrapolateShare(Rate rate, uint32_t share_ppm) {
@@ -55,8 +59,10 @@ void DeliveryMonitor::RunTimers() {
   if (context_.now < next_check_time_) return;
   next_check_time_ = context_.now + kCheckInterval;
   std::erase_if(late_paths_, [&](const auto& entry) { return entry.second.expiry < context_.now; });
+  LimitQueuedOrigin();
   if (late_paths_.empty() && limits_.empty()) return;
   ExplainLatePaths();
+  CloseLatePaths();
   UpdateLimits();
   const Duration min_duration =
       links_.AreProbesInconclusive() ? kMaxLateDuration : kMinLateDuration;
@@ -99,7 +105,8 @@ DeliveryMonitor::LinkView DeliveryMonitor::ViewLink(ResourceId link) const {
             .own_limit = Rate(entry.record.probed_limit_bps()),
             .used = entry.used,
             .share_ppm = entry.record.share_ppm(),
-            .drop_time = entry.drop_time};
+            .drop_time = entry.drop_time,
+            .is_path_probed = entry.record.kind() != pb::SharedLinkRecord::INFERRED};
   }
   const auto select_link = [&](const pb::NodeCapacity& capacity) {
     return link.kind == ResourceKind::kEgress ? capacity.egress() : capacity.ingress();
@@ -111,7 +118,7 @@ DeliveryMonitor::LinkView DeliveryMonitor::ViewLink(ResourceId link) const {
           .own_limit = Rate(reported.limit_bps()),
           .used = Rate(is_reachable ? reported.used_bps() : 0),
           .share_ppm = node.record.share_ppm(),
-          .drop_time = node.severe_drop_time,
+          .drop_time = node.large_drop_time,
           .is_reachable = is_reachable,
           .has_deep_drop = IsDeepDrop(Rate(reported.limit_bps()), Rate(reported.nominal_bps()))};
 }
@@ -119,6 +126,32 @@ DeliveryMonitor::LinkView DeliveryMonitor::ViewLink(ResourceId link) const {
 void DeliveryMonitor::SetLimit(ResourceId link, Rate limit) {
   if (link.is_shared_link()) return links_.SetDeliveryLimit(link.shared_link, limit);
   sessions_.SetDeliveryLimit(link, limit);
+}
+
+void DeliveryMonitor::LowerLimit(ResourceId link, Rate limit) {
+  limits_[link].LowerTo(limit, context_.now);
+  SetLimit(link, limit);
+}
+
+bool DeliveryMonitor::FailsOwnProbes(NodeIndex origin) const {
+  const pb::LinkCapacity egress = sessions_.GetReportedCapacity(origin).egress();
+  const Rate demand = ExtrapolateShare(
+      context_.planner.GetDemand({origin, ResourceKind::kEgress}, context_.ledger_time()),
+      context_.nodes[origin].record.share_ppm());
+  return Rate(egress.measured_bps()) <
+         std::min(demand, Rate(egress.limit_bps())).ScaleBy(kMaxFailedProbeFraction);
+}
+
+void DeliveryMonitor::LimitQueuedOrigin() {
+  const std::optional<size_t> index = links_.queued_origin();
+  if (!index) return;
+  const auto origin = context_.nodes.FindNode(context_.options.layout.origins[*index].name);
+  if (!origin || !FailsOwnProbes(*origin)) return;
+  const ResourceId link{*origin, ResourceKind::kEgress};
+  const Rate measured(sessions_.GetReportedCapacity(*origin).egress().measured_bps());
+  if (measured > Rate() && measured < ViewLink(link).limit.ScaleBy(kMaxFailedProbeFraction)) {
+    LowerLimit(link, measured);
+  }
 }
 
 void DeliveryMonitor::ExplainLatePaths() {
@@ -142,8 +175,28 @@ void DeliveryMonitor::ExplainLatePaths() {
     }
   }
   for (auto& [nodes, path] : late_paths_) {
-    path.is_explained = std::ranges::any_of(ListLinksOfPath(nodes.first, nodes.second),
-                                            [&](ResourceId id) { return full_links.contains(id); });
+    const bool is_origin_slow = FailsOwnProbes(nodes.first);
+    path.is_explained =
+        std::ranges::any_of(ListLinksOfPath(nodes.first, nodes.second), [&](ResourceId id) {
+          return full_links.contains(id) && !(is_origin_slow && id.is_shared_link());
+        });
+  }
+}
+
+void DeliveryMonitor::CloseLatePaths() {
+  std::map<NodeIndex, int> late_path_counts;
+  for (const auto& [nodes, path] : late_paths_) {
+    ++late_path_counts[nodes.first];
+    ++late_path_counts[nodes.second];
+  }
+  for (const auto& [nodes, path] : late_paths_) {
+    // One slow read makes an idle path late.
+    if (path.is_explained || path.duration < kMinLateDuration || path.delivered == Rate()) continue;
+    const auto [origin, relay] = nodes;
+    const ResourceId link = late_path_counts[relay] > late_path_counts[origin]
+                                ? ResourceId{relay, ResourceKind::kIngress}
+                                : ResourceId{origin, ResourceKind::kEgress};
+    context_.planner.CloseLink(link, context_.ledger_time(), ClosureReason::kLateDelivery);
   }
 }
 
@@ -158,7 +211,9 @@ void DeliveryMonitor::UpdateLimits() {
     const Rate former_rate = limit.rate();
     // No new load tests a higher limit on a node that takes no commands.
     if (view.is_reachable) {
-      limit.Advance(view.own_limit > Rate() ? view.own_limit : max_rate, context_.now);
+      const Rate end_rate = view.own_limit > Rate() ? view.own_limit : max_rate;
+      limit.Advance(end_rate.ScaleBy(view.is_path_probed ? kMinProbedStepFraction : 0), end_rate,
+                    context_.now);
     }
     if (limit.rate() != former_rate) SetLimit(link, limit.rate());
     entry = limit.rate() == Rate() ? limits_.erase(entry) : std::next(entry);
@@ -199,10 +254,7 @@ void DeliveryMonitor::LimitBottlenecks() {
     const std::optional<ResourceId> link = bottleneck.resource_index
                                                ? links[*bottleneck.resource_index]
                                                : AddInferredLink(bottleneck.paths, origins, relays);
-    if (!link) continue;
-    const Rate limit = ExtrapolateShare(rate, ViewLink(*link).share_ppm);
-    limits_[*link].LowerTo(limit, context_.now);
-    SetLimit(*link, limit);
+    if (link) LowerLimit(*link, ExtrapolateShare(rate, ViewLink(*link).share_ppm));
   }
   late_paths_.clear();
 }

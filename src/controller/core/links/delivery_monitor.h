@@ -34,7 +34,8 @@ class DeliveryMonitor {
     uint32_t share_ppm = 0;
     std::optional<LedgerTime> drop_time;
     bool is_reachable = true;
-    bool has_deep_drop = false;  // According to the probes of a node's link.
+    bool has_deep_drop = false;   // According to the probes of a node's link.
+    bool is_path_probed = false;  // Its measured rate is proven on the media's own paths.
   };
 
   // The origins' egress links, then the relays' ingress links, then the shared links.
@@ -42,7 +43,14 @@ class DeliveryMonitor {
   std::vector<ResourceId> ListLinksOfPath(NodeIndex origin, NodeIndex relay) const;
   LinkView ViewLink(ResourceId link) const;
   void SetLimit(ResourceId link, Rate limit);
+  void LowerLimit(ResourceId link, Rate limit);
+  // Until a limit explains a late path, the end of it with more late paths admits nobody.
+  void CloseLatePaths();
   void UpdateLimits();
+  // Whether the origin's own probes, which need no shared link, carry less than its demand.
+  bool FailsOwnProbes(NodeIndex origin) const;
+  // Limits an origin to the rate of its failed probes, if its media shows that no peer caused that.
+  void LimitQueuedOrigin();
   void ExplainLatePaths();
   void LimitBottlenecks();
   // Whether some path of `node` crosses `link`.

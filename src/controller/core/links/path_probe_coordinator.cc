@@ -43,9 +43,14 @@ bool PathProbeCoordinator::HandleReport(NodeIndex origin, const pb::PathProbeRep
         (probe_ && probe_->shard == report.shard() && probe_->id > report.id())) {
       return false;
     }
-    probe_ = {report.shard(), report.id(), Instant::max(), PathProbeReports(layout.origins.size())};
+    probe_ = {report.shard(), report.id(), Instant::max(), PathProbeReports(layout.origins.size()),
+              context_.ledger_time() - kProbeTimeout};
   }
   probe_->reports[*index] = report;
+  if (report.shard() != context_.options.shard) {
+    probe_->min_report_time =
+        std::min(probe_->min_report_time, sessions_.GetAcknowledgedCommandTime(origin));
+  }
   probe_->deadline = std::min(probe_->deadline, context_.now + kMaxReportSpread);
   for (size_t other = 0; other < probe_->reports.size(); ++other) {
     if (!probe_->reports[other] && FindProbingOrigin(other)) return false;
@@ -76,7 +81,7 @@ void PathProbeCoordinator::OrderProbe() {
   }
   std::vector<pb::PathProbeOrder> orders = estimator_.PlanProbe(CollectNodeLimits(), context_.now);
   probe_ = {context_.options.shard, ++last_id_, context_.now + kProbeTimeout,
-            PathProbeReports(orders.size())};
+            PathProbeReports(orders.size()), context_.ledger_time()};
   for (const size_t index : indexes) {
     const std::optional<NodeIndex> origin = FindProbingOrigin(index);
     if (!origin) continue;
@@ -89,7 +94,20 @@ void PathProbeCoordinator::FinishProbe() {
   const PendingProbe probe = *std::exchange(probe_, std::nullopt);
   finished_probe_ = {probe.shard, probe.id};
   if (std::ranges::none_of(probe.reports, [](auto& report) { return report.has_value(); })) return;
-  estimator_.HandleReports(probe.reports, CollectNodeLimits(), context_.now);
+  const Duration report_age = context_.now - std::min(probe.min_report_time, context_.now);
+  if (HasRelayFailedSince(probe.start_time)) {
+    estimator_.HandleInterruptedProbe(probe.reports, CollectNodeLimits(), context_.now, report_age);
+  } else {
+    estimator_.HandleReports(probe.reports, CollectNodeLimits(), context_.now, report_age);
+  }
+}
+
+bool PathProbeCoordinator::HasRelayFailedSince(LedgerTime time) const {
+  for (NodeIndex index = 0; index < context_.nodes.size(); ++index) {
+    const NodeEntry& node = context_.nodes[index];
+    if (node.is_relay() && node.outage_time >= time) return true;
+  }
+  return false;
 }
 
 // The relays of other shards are assumed to have their configured rates.
@@ -99,15 +117,29 @@ NodeLimits PathProbeCoordinator::CollectNodeLimits() const {
   for (const NetworkLayout::Region& region : layout.regions) {
     limits.regions.push_back(region.shard == context_.options.shard ? Rate() : region.ingress);
   }
+  // If most relays are unreachable, the cause is this leader's path to them, and not their failure.
+  int up_majority = 0;
+  for (NodeIndex node = 0; node < context_.nodes.size(); ++node) {
+    if (!context_.nodes[node].is_relay()) continue;
+    up_majority += sessions_.IsUp(node) ? 1 : 0;
+    up_majority -= context_.nodes[node].reachability == NodeAvailability::kUnreachable ? 1 : 0;
+  }
   for (NodeIndex node = 0; node < context_.nodes.size(); ++node) {
     const pb::NodeRecord& record = context_.nodes[node].record;
     if (context_.nodes[node].reachability == NodeAvailability::kDown) continue;
     if (context_.nodes[node].is_relay()) {
+      // Padding for a failed relay would fill the links of the others while its viewers fail over.
+      if (!sessions_.IsUp(node) && up_majority >= 0) {
+        limits.unreachable_since =
+            std::max(limits.unreachable_since, {sessions_.GetAcknowledgedCommandTime(node)});
+        continue;
+      }
       const std::optional<size_t> region = layout.FindRegion(record.hello().region());
       if (region)
         limits.regions[*region] += AddSlack(Rate(record.capacity().ingress().limit_bps()));
     } else if (const std::optional<size_t> origin = layout.FindOrigin(record.hello().name())) {
       limits.origins[*origin] = AddSlack(Rate(record.capacity().egress().limit_bps()));
+      if (!sessions_.IsUp(node)) limits.unreachable_origins.push_back(*origin);
     }
   }
   return limits;

@@ -24,6 +24,8 @@ class PathProbeCoordinator {
     uint64_t id = 0;
     Instant deadline;
     PathProbeReports reports;
+    LedgerTime start_time{};                   // A lower bound if another shard ordered the probe.
+    Instant min_report_time = Instant::max();  // No report of another shard's probe is older.
   };
 
   // Absent unless the origin at `index` of the layout can execute a probe.
@@ -31,6 +33,7 @@ class PathProbeCoordinator {
   bool ShouldOrderProbe() const;
   void OrderProbe();
   void FinishProbe();
+  bool HasRelayFailedSince(LedgerTime time) const;
   NodeLimits CollectNodeLimits() const;
 
   LeaderContext& context_;

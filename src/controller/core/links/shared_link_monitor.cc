@@ -7,12 +7,11 @@ namespace {
 
 // Computing a demand reads the link's whole ledger.
 constexpr Duration kUpdateInterval = 50ms;
-// For this long after a relay's failure, its streams are still reserved and their failovers must
-// fit `measured`, but the other relays cannot receive the padding that would confirm it.
-constexpr Duration kRelayFailoverTime = 3s;
 // The limit of a link without a known bottleneck, as a multiple of what its nodes can carry. It
 // exceeds 1, so that the nodes' own limits and floors always apply first.
 constexpr int kUnknownLimitFactor = 2;
+// About this much of a new inferred link is divided equally, so that an idle region has a share.
+constexpr double kEqualShareFraction = 0.2;
 
 PathSet SelectPaths(const NetworkLayout& layout, const pb::SharedLinkRecord& record) {
   if (record.regions().empty()) return {};
@@ -52,7 +51,7 @@ void SharedLinkMonitor::AddLink(SharedLinkIndex index) {
   table_indexes_.push_back(index);
 }
 
-// Each shard infers the link from the same reports, and takes the fraction that its media uses.
+// Each shard infers the link from the same reports, and takes its regions' fraction of the demand.
 void SharedLinkMonitor::AddInferredLink(size_t estimator_index) {
   const NetworkLayout& layout = context_.options.layout;
   const PathSet& paths = estimator_.GetPaths(estimator_index);
@@ -60,9 +59,10 @@ void SharedLinkMonitor::AddInferredLink(size_t estimator_index) {
   std::erase_if(own_paths.destinations, [&](size_t region) {
     return layout.regions[region].shard != context_.options.shard;
   });
-  // The addend gives an idle link a share for each path.
+  const Rate base_weight =
+      estimator_.SumRegionDemands(paths).ScaleBy(kEqualShareFraction) / paths.size() + 1_kbps;
   const auto compute_weight = [&](const PathSet& set) {
-    return (estimator_.GetMediaRate(set) + 1_kbps * set.size()).count();
+    return (estimator_.SumRegionDemands(set) + base_weight * set.size()).count();
   };
   pb::SharedLinkRecord record;
   record.set_kind(pb::SharedLinkRecord::INFERRED);
@@ -89,10 +89,19 @@ void SharedLinkMonitor::RunTimers() {
       const Rate demand = context_.planner.GetDemand(link, context_.ledger_time());
       table_.SetDemand(table_indexes_[index], demand);
       estimator_.GetLink(index).SetDemand(demand + shares_.SumOtherDemands(link));
+      estimator_.GetLink(index).SetReservedRate(
+          context_.planner.GetPeakLoad(link, context_.ledger_time()) +
+          shares_.SumOtherPeakLoads(link));
       estimator_.GetLink(index).ExpireMeasurements(context_.now);
     }
   }
   if (coordinator_.RunTimers() || is_update_due) PublishCapacities();
+}
+
+void SharedLinkMonitor::UpdateUnprovenRates() {
+  for (const SharedLinkIndex index : std::exchange(unproven_links_, {})) {
+    PublishCapacity(index, Rate(table_[index].record.delivery_limit_bps()));
+  }
 }
 
 void SharedLinkMonitor::SetDeliveryLimit(SharedLinkIndex index, Rate limit) {
@@ -118,12 +127,18 @@ bool SharedLinkMonitor::IsProbed(const SharedLinkEntry& link) const {
          std::ranges::all_of(link.relays, takes_part);
 }
 
-bool SharedLinkMonitor::HasRecentRelayOutage(const SharedLinkEntry& link) const {
-  return std::ranges::any_of(link.relays, [&](NodeIndex relay) {
-    const NodeEntry& node = context_.nodes[relay];
-    return node.reachability != NodeAvailability::kUp &&
-           node.outage_time > context_.ledger_time() - kRelayFailoverTime;
-  });
+void SharedLinkMonitor::CoverReservations(ResourceId link, Rate carried,
+                                          pb::LinkCapacity& capacity) {
+  const Rate measured(capacity.measured_bps());
+  const LedgerTime now = context_.ledger_time();
+  const Rate other_load = shares_.SumOtherPeakLoads(link);
+  if (carried <= measured || context_.planner.GetPeakLoad(link, now) + other_load <= measured) {
+    return;
+  }
+  const Rate load = context_.planner.GetLoggedPeakLoad(link, now) + other_load;
+  if (load <= measured) return;
+  capacity.set_measured_bps(std::min(load, carried).count());
+  unproven_links_.insert(link.shared_link);
 }
 
 std::optional<SharedLinkEstimate> SharedLinkMonitor::GetEstimate(SharedLinkIndex index) {
@@ -131,7 +146,12 @@ std::optional<SharedLinkEstimate> SharedLinkMonitor::GetEstimate(SharedLinkIndex
   if (entry != table_indexes_.end() && IsProbed(table_[index])) {
     const size_t estimator_index = entry - table_indexes_.begin();
     table_.SetUsedRate(index, estimator_.GetMediaRate(estimator_.GetPaths(estimator_index)));
-    return estimator_.GetLink(estimator_index).estimate();
+    const SharedLinkEstimate& estimate = estimator_.GetLink(estimator_index).estimate();
+    table_.SetFullyProbed(index, estimate.is_fully_probed);
+    // An inferred link constrains nothing once its bottleneck is gone.
+    if (estimate.limit || table_[index].record.kind() != pb::SharedLinkRecord::INFERRED) {
+      return estimate;
+    }
   }
   const std::optional<Rate> rate = FindConfiguredRate(table_[index].name());
   if (!rate) return std::nullopt;
@@ -149,12 +169,9 @@ void SharedLinkMonitor::PublishCapacity(SharedLinkIndex index, Rate delivery_lim
     const Rate limit =
         estimate->limit ? *estimate->limit
                         : layout.ComputeMaxRate(SelectPaths(layout, record)) * kUnknownLimitFactor;
-    Rate measured = estimate->measured;
-    if (measured > Rate() && !estimate->is_suspected && HasRecentRelayOutage(table_[index])) {
-      const Rate former = AddSlack(Rate(table_[index].record.capacity().measured_bps()));
-      measured = std::max(measured, std::min(former, limit));
-    }
-    *record.mutable_capacity() = MakeLinkCapacity(measured, limit, estimate->nominal);
+    *record.mutable_capacity() = MakeLinkCapacity(estimate->measured, limit, estimate->nominal);
+    const Rate carried = std::min(estimate->carried, limit).ScaleBy(kUsableGoodputFraction);
+    CoverReservations(ResourceId::ForSharedLink(index), carried, *record.mutable_capacity());
     record.set_is_suspected(estimate->is_suspected);
     if (estimate->limit) record.set_probed_limit_bps(record.capacity().limit_bps());
     ApplyDeliveryLimit(delivery_limit, *record.mutable_capacity());

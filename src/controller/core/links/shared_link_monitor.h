@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "controller/core/links/path_probe_coordinator.h"
@@ -18,7 +19,10 @@ class SharedLinkMonitor {
 
   void HandleMessage(NodeIndex node, const pb::NodeMessage& message);
   void RunTimers();
+  // Call it before changes enter the log: a measured rate that follows the load must fall with it.
+  void UpdateUnprovenRates();
   bool AreProbesInconclusive() const { return estimator_.IsInconclusive(); }
+  std::optional<size_t> queued_origin() const { return estimator_.queued_origin(); }
   // 0 removes the limit, and an inferred link that has no other.
   void SetDeliveryLimit(SharedLinkIndex index, Rate limit);
 
@@ -28,7 +32,9 @@ class SharedLinkMonitor {
   std::optional<Rate> FindConfiguredRate(const std::string& name) const;
   // False while a node behind the link takes no part in probes, as one of release 0.1.1.
   bool IsProbed(const SharedLinkEntry& link) const;
-  bool HasRecentRelayOutage(const SharedLinkEntry& link) const;
+  // Raises the measured rate towards the link's logged load, at most to `carried`. That needs no
+  // proof, because it lets no change raise the peak of the load.
+  void CoverReservations(ResourceId link, Rate carried, pb::LinkCapacity& capacity);
   std::optional<SharedLinkEstimate> GetEstimate(SharedLinkIndex index);
   void PublishCapacity(SharedLinkIndex index, Rate delivery_limit);
   void PublishCapacities();
@@ -40,6 +46,7 @@ class SharedLinkMonitor {
   BackboneEstimator estimator_;
   PathProbeCoordinator coordinator_;
   std::vector<SharedLinkIndex> table_indexes_;  // Of the estimator's links.
+  std::set<SharedLinkIndex> unproven_links_;  // CoverReservations has raised their measured rates.
   Instant next_update_time_;
 };
 

@@ -36,7 +36,8 @@ std::optional<LinkBudget> SharedLinkEntry::ComputeBudget() const {
     capacity.set_measured_bps(cap->count());
     capacity.set_limit_bps(cap->count());
   }
-  LinkBudget budget = ComputeLinkBudget(capacity, cap, record.share_ppm(), /*max_queue_delay=*/0us);
+  LinkBudget budget = ComputeLinkBudget(capacity, cap, record.share_ppm(), other_shards_load,
+                                        /*max_queue_delay=*/0us);
   budget.is_saturated = record.is_suspected();
   return budget;
 }
@@ -78,6 +79,10 @@ void SharedLinkTable::SetCap(const std::string& name, std::optional<Rate> cap, L
   if (link == links_.end()) return;
   link->cap = cap;
   UpdatePlanner(link - links_.begin(), now);
+}
+
+void SharedLinkTable::SetOtherShardsLoad(SharedLinkIndex index, Rate load, LedgerTime now) {
+  if (std::exchange(links_[index].other_shards_load, load) != load) UpdatePlanner(index, now);
 }
 
 std::optional<SharedLinkIndex> SharedLinkTable::FindLink(std::string_view name) const {

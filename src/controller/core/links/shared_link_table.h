@@ -16,8 +16,10 @@ struct SharedLinkEntry {
   std::vector<NodeIndex> origins;
   std::vector<NodeIndex> relays;
   std::optional<LedgerTime> drop_time;  // When its limit last fell.
+  Rate other_shards_load;               // See ComputeLinkBudget.
   Rate demand;  // Of this shard. Only a leader that probes the link knows it.
   Rate used;    // The media goodput of all shards. Only a leader that probes the link knows it.
+  bool is_fully_probed = false;  // See SharedLinkEstimate. Likewise known only to that leader.
 
   const std::string& name() const { return record.name(); }
   bool is_removed() const { return record.kind() == pb::SharedLinkRecord::REMOVED; }
@@ -44,7 +46,9 @@ class SharedLinkTable {
   void UpdateMembers(LedgerTime now);
   // Also applies to a link that gets `name` later.
   void SetCap(const std::string& name, std::optional<Rate> cap, LedgerTime now);
+  void SetOtherShardsLoad(SharedLinkIndex index, Rate load, LedgerTime now);
   void SetDemand(SharedLinkIndex index, Rate rate) { links_[index].demand = rate; }
+  void SetFullyProbed(SharedLinkIndex index, bool value) { links_[index].is_fully_probed = value; }
   void SetUsedRate(SharedLinkIndex index, Rate rate) { links_[index].used = rate; }
 
   SharedLinkIndex size() const { return static_cast<SharedLinkIndex>(links_.size()); }

@@ -8,6 +8,8 @@ namespace wavelength {
 namespace {
 
 constexpr Duration kCommandInterval = 180ms;
+// P1's second, less the 600 ms in which the probes of an idle link lower `measured` after a drop.
+constexpr Duration kMaxCapacityReportAge = 400ms;
 // A busy node gets hundreds of commands a second, and computing its demand reads its whole ledger.
 constexpr Duration kDemandLifetime = 50ms;
 // After a takeover, each relay's first answer reports all of its streams. Calls wait for as long as
@@ -159,6 +161,7 @@ void NodeSessions::SetDeliveryLimit(ResourceId link, Rate limit) {
 void NodeSessions::PutCapacity(pb::NodeRecord record, const pb::NodeCapacity& reported) {
   const NodeIndex node = record.index();
   *record.mutable_capacity() = ApplyDeliveryLimits(record, reported);
+  if (HasDeepDrop(record) != HasDeepDrop(context_.nodes[node].record)) InvalidatePeerSelection();
   context_.nodes.PutRecord(record, context_.ledger_time());
   nodes_with_unlogged_capacity_.insert(node);
 }
@@ -182,6 +185,7 @@ void NodeSessions::HandleAcknowledgement(NodeIndex node, const pb::NodeMessage& 
   const auto command = std::ranges::find(session.unacknowledged, sequence, &SentCommand::sequence);
   if (command != session.unacknowledged.end()) {
     RecordRoundTrip(node, *command, LedgerTime(message.ledger_time_us()));
+    UpdateCapacityAge(node);
   }
   while (!session.unacknowledged.empty() && session.unacknowledged.front().sequence <= sequence) {
     const CommandDependents dependents = std::move(session.unacknowledged.front().dependents);
@@ -265,6 +269,17 @@ bool NodeSessions::HasCurrentCapacity(NodeIndex node) const {
                            kCommandInterval + GetAcknowledgementTimeout(node);
 }
 
+// A relay acknowledges each change, and so reports in time. An origin does so only for admissions.
+// The acknowledgement timeout is no bound, because a pause of either process lengthens it.
+void NodeSessions::UpdateCapacityAge(NodeIndex node) {
+  const NodeEntry& entry = context_.nodes[node];
+  if (entry.is_relay()) return;
+  const Duration max_age =
+      std::max(kMaxCapacityReportAge, kCommandInterval + 2 * entry.round_trip.min_round_trip());
+  context_.nodes.SetCapacityOutdated(
+      node, GetAcknowledgedCommandTime(node) < context_.now - max_age, context_.ledger_time());
+}
+
 bool NodeSessions::IsTakeoverComplete() const {
   return up_count_ == sessions_.size() || context_.now > takeover_deadline_;
 }
@@ -307,6 +322,7 @@ void NodeSessions::RunTimers() {
       GetNextCommand(node);
     }
     if (session.connection != 0 && session.is_peer_list_delayed) AddPeerList(node);
+    UpdateCapacityAge(node);
     if (IsUp(node)) continue;
 
     if (context_.now - session.last_seen <= kNodeDownTimeout) {
@@ -352,6 +368,9 @@ void NodeSessions::AddRevokedNodes(Session& session) const {
   if (std::exchange(session.revocation_count, count) == count) return;
   const auto names = context_.state.ListSettingTargets(pb::OperatorRecord::REVOKE_NODE);
   session.next_command.mutable_revoked_nodes()->mutable_names()->Add(names.begin(), names.end());
+  for (const auto& title_id :
+       context_.state.ListSettingTargets(pb::OperatorRecord::TAKE_DOWN_TITLE))
+    session.next_command.add_taken_down_title_ids(title_id);
 }
 
 void NodeSessions::SendNextCommand(NodeIndex node) {

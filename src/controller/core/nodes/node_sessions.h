@@ -51,6 +51,10 @@ class NodeSessions {
   // Whether the node is up and has acknowledged a recent command, so that its last report of its
   // capacity is not one that has waited in a queue of the network or of this controller.
   bool HasCurrentCapacity(NodeIndex node) const;
+  // The node sent its last acknowledgement, and every later message, after this time.
+  Instant GetAcknowledgedCommandTime(NodeIndex node) const {
+    return sessions_[node].acknowledged_command_time;
+  }
   // When the node wrote its last acknowledgement, and the reports before it.
   Instant GetReportTime(NodeIndex node) const { return sessions_[node].report_time; }
   // The round trip of the shard's recent commands, to whichever node.
@@ -108,6 +112,7 @@ class NodeSessions {
   void AdoptLedgerTime(LedgerTime node_estimate);
   Duration GetAcknowledgementTimeout(NodeIndex node) const;
   bool IsOverdue(NodeIndex node) const;
+  void UpdateCapacityAge(NodeIndex node);
   void MarkUnreachable(NodeIndex node);
   void SetReachability(NodeIndex node, NodeAvailability reachability);
   void InvalidatePeerSelection();

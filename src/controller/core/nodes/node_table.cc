@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "base/check.h"
-#include "smoothing/guard_time.h"
 
 namespace wavelength {
 namespace {
@@ -11,32 +10,42 @@ namespace {
 // A longer queue of an ingress link consists of reads that still wait at the origins in deadline
 // order.
 constexpr Duration kMaxIngressQueueDelay = 1500ms;
-// No guard time outlasts a longer queue.
-constexpr Duration kMaxEgressQueueDelay = kFullGuardTime;
+// Bounds the time for which one report closes a link. A drop of 99% can leave a queue of 8 s.
+constexpr Duration kMaxEgressQueueDelay = 10s;
 
 }  // namespace
 
 LinkBudget ComputeLinkBudget(const pb::LinkCapacity& capacity, std::optional<Rate> cap,
-                             uint32_t share_ppm, Duration max_queue_delay) {
+                             uint32_t share_ppm, Rate other_shards_load, Duration max_queue_delay) {
   const auto compute_share = [&](int64_t rate_bps) {
     if (cap) rate_bps = std::min(rate_bps, cap->count());
     return Rate(MultiplyDivideFloor(rate_bps, share_ppm, kWholeSharePpm));
   };
-  return {compute_share(capacity.measured_bps()), compute_share(capacity.limit_bps()),
-          std::clamp(Duration(capacity.queue_delay_us()), 0us, max_queue_delay)};
+  const Rate measured = compute_share(capacity.measured_bps());
+  return {.measured = measured,
+          .limit = compute_share(capacity.limit_bps()),
+          .queue_delay = std::clamp(Duration(capacity.queue_delay_us()), 0us, max_queue_delay),
+          .withheld = std::clamp(measured + other_shards_load - Rate(capacity.measured_bps()),
+                                 Rate(), std::max(measured, Rate()))};
 }
 
 NodeDescription NodeEntry::DescribeNode() const {
-  return {.name = name(),
-          .role = record.hello().role(),
-          .region = record.hello().region(),
-          .buffer_size = Bytes(record.hello().buffer_bytes()),
-          .egress = ComputeLinkBudget(record.capacity().egress(), egress_cap, record.share_ppm(),
-                                      kMaxEgressQueueDelay),
-          .ingress = ComputeLinkBudget(record.capacity().ingress(), ingress_cap, record.share_ppm(),
-                                       kMaxIngressQueueDelay),
-          .availability = GetAvailability(),
-          .site = site};
+  NodeDescription description{
+      .name = name(),
+      .role = record.hello().role(),
+      .region = record.hello().region(),
+      .buffer_size = Bytes(record.hello().buffer_bytes()),
+      .egress = ComputeLinkBudget(record.capacity().egress(), egress_cap, record.share_ppm(),
+                                  other_shards_load, kMaxEgressQueueDelay),
+      .ingress = ComputeLinkBudget(record.capacity().ingress(), ingress_cap, record.share_ppm(),
+                                   /*other_shards_load=*/Rate(), kMaxIngressQueueDelay),
+      .availability = GetAvailability(),
+      .site = site,
+      .sends_bursts = record.hello().sends_bursts()};
+  // A node that does not answer cannot report a drop.
+  if (reachability != NodeAvailability::kUp || is_capacity_outdated)
+    description.egress.withheld = description.egress.measured;
+  return description;
 }
 
 NodeAvailability NodeEntry::GetAvailability() const {
@@ -56,7 +65,7 @@ void NodeTable::PutRecord(const pb::NodeRecord& record, LedgerTime now) {
   const pb::NodeCapacity& former = node.record.capacity();
   if (IsLargeDrop(former.egress().limit_bps(), record.capacity().egress().limit_bps()) ||
       IsLargeDrop(former.ingress().limit_bps(), record.capacity().ingress().limit_bps())) {
-    node.severe_drop_time = now;
+    node.large_drop_time = now;
   }
   node.record = record;
   if (node.is_relay()) regions_.insert(record.hello().region());
@@ -77,6 +86,16 @@ void NodeTable::SetDraining(NodeIndex index, bool is_draining, LedgerTime now) {
 void NodeTable::SetQuarantined(NodeIndex index, bool is_quarantined, LedgerTime now) {
   nodes_[index].is_quarantined = is_quarantined;
   UpdatePlanner(index, now);
+}
+
+void NodeTable::SetOtherShardsLoad(NodeIndex origin, Rate load, LedgerTime now) {
+  if (std::exchange(nodes_[origin].other_shards_load, load) != load) UpdatePlanner(origin, now);
+}
+
+void NodeTable::SetCapacityOutdated(NodeIndex origin, bool is_outdated, LedgerTime now) {
+  if (std::exchange(nodes_[origin].is_capacity_outdated, is_outdated) != is_outdated) {
+    UpdatePlanner(origin, now);
+  }
 }
 
 void NodeTable::SetLinkCap(ResourceId link, std::optional<Rate> cap, LedgerTime now) {

@@ -16,9 +16,10 @@ namespace wavelength {
 
 inline constexpr uint32_t kWholeSharePpm = 1'000'000;
 
-// A shard's share of `capacity`, after an operator's `cap`.
+// A shard's share of `capacity`, after an operator's `cap`. The other shards together may have
+// reserved up to `other_shards_load`.
 LinkBudget ComputeLinkBudget(const pb::LinkCapacity& capacity, std::optional<Rate> cap,
-                             uint32_t share_ppm, Duration max_queue_delay);
+                             uint32_t share_ppm, Rate other_shards_load, Duration max_queue_delay);
 
 struct NodeEntry {
   pb::NodeRecord record;
@@ -27,12 +28,14 @@ struct NodeEntry {
   std::optional<Rate> egress_cap;
   std::optional<Rate> ingress_cap;
   std::optional<LedgerTime>
-      severe_drop_time;  // When a link last had a drop for which IsLargeDrop holds.
+      large_drop_time;  // When a link last had a drop for which IsLargeDrop holds.
   // What this controller observes; not in the log. Never kDraining.
   NodeAvailability reachability = NodeAvailability::kUnreachable;
-  std::optional<LedgerTime> outage_time;                // When it last stopped being up.
-  bool is_quarantined = false;                          // See RelayQuarantine.
-  Instant connect_time;                                 // Of its current connection to this leader.
+  std::optional<LedgerTime> outage_time;  // When it last stopped being up.
+  bool is_quarantined = false;            // See RelayQuarantine.
+  Rate other_shards_load;                 // On the egress of an origin.
+  bool is_capacity_outdated = false;      // It is up, but its last report is too old for P1.
+  Instant connect_time;                   // Of its current connection to this leader.
   RoundTripEstimator round_trip{kSlowestBackbonePath};  // From a command to its acknowledgement.
 
   const std::string& name() const { return record.hello().name(); }
@@ -56,6 +59,8 @@ class NodeTable {
   void RecordRoundTrip(NodeIndex index, Duration time) { nodes_[index].round_trip.AddSample(time); }
   void SetDraining(NodeIndex index, bool is_draining, LedgerTime now);
   void SetQuarantined(NodeIndex index, bool is_quarantined, LedgerTime now);
+  void SetOtherShardsLoad(NodeIndex origin, Rate load, LedgerTime now);
+  void SetCapacityOutdated(NodeIndex origin, bool is_outdated, LedgerTime now);
   void SetLinkCap(ResourceId link, std::optional<Rate> cap, LedgerTime now);
 
   NodeIndex size() const { return nodes_.size(); }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "capacity/link_rates.h"
+
 namespace wavelength {
 namespace {
 
@@ -11,6 +13,13 @@ constexpr size_t kMinProbePeersPerOrigin = 4;
 constexpr size_t kMaxProbePeersPerOrigin = 16;
 
 }  // namespace
+
+bool HasDeepDrop(const pb::NodeRecord& node) {
+  const auto is_deep_drop = [](const pb::LinkCapacity& link) {
+    return IsDeepDrop(Rate(link.limit_bps()), Rate(link.nominal_bps()));
+  };
+  return is_deep_drop(node.capacity().ingress()) || is_deep_drop(node.capacity().egress());
+}
 
 PeerSelection::PeerSelection(const NodeTable& nodes) : nodes_(nodes) {
   for (NodeIndex index = 0; index < nodes.size(); ++index) {
@@ -43,12 +52,16 @@ std::vector<NodeIndex> PeerSelection::SelectPeers(NodeIndex node) const {
 
 void PeerSelection::AppendRelays(const std::vector<NodeIndex>& relays, size_t first, size_t count,
                                  NodeIndex node, std::vector<NodeIndex>& peers) const {
-  const size_t max_size = peers.size() + count;
-  for (size_t step = 0; step < relays.size() && peers.size() < max_size; ++step) {
-    const NodeIndex relay = relays[(first + step) % relays.size()];
-    if (relay != node && nodes_[relay].reachability != NodeAvailability::kDown) {
-      peers.push_back(relay);
+  const size_t former_size = peers.size();
+  for (const bool has_deep_drop : {false, true}) {
+    for (size_t step = 0; step < relays.size() && peers.size() < former_size + count; ++step) {
+      const NodeIndex relay = relays[(first + step) % relays.size()];
+      if (relay != node && nodes_[relay].reachability != NodeAvailability::kDown &&
+          HasDeepDrop(nodes_[relay].record) == has_deep_drop) {
+        peers.push_back(relay);
+      }
     }
+    if (peers.size() > former_size) return;
   }
 }
 

@@ -8,6 +8,10 @@
 
 namespace wavelength {
 
+// Whether a link of `node` has had a deep drop. Padding would keep that link's queue full, which
+// delays the node's media and commands, and lowers what the probes of other links carry.
+bool HasDeepDrop(const pb::NodeRecord& node);
+
 // Chooses the nodes that each node is told about: all origins, and a few relays as probe peers. An
 // origin gets some of each region, and a relay some of its own, so that the padding between relays
 // crosses no shared link. Each relay serves about as many peers as the others.
@@ -20,6 +24,7 @@ class PeerSelection {
 
  private:
   // Appends up to `count` of `relays` that are not down, from index `first` on, except `node`.
+  // Those with a deep drop are used only if there is no other.
   void AppendRelays(const std::vector<NodeIndex>& relays, size_t first, size_t count,
                     NodeIndex node, std::vector<NodeIndex>& peers) const;
 

@@ -77,10 +77,11 @@ void ProgressQueries::RunTimers() {
 
 void ProgressQueries::FinishQuery(uint64_t query_id) {
   PendingQuery query = std::move(queries_.extract(query_id).mapped());
-  // An answer is void if the relay lacks the stream, or if the stream has changed since the query.
+  // An answer is void if the relay lacks a cache fill, or if the stream has changed since the
+  // query.
   std::erase_if(query.answers, [&](const ReportedProgress& answer) {
     const StreamEntry* entry = context_.state.FindStream(answer.progress.stream_id);
-    return answer.relay_generation == 0 || !entry ||
+    return !entry || (entry->is_cache_fill && answer.relay_generation == 0) ||
            entry->revision.generation != answer.logged_generation;
   });
   for (ReportedProgress& answer : query.answers) {

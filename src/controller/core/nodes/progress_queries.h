@@ -11,7 +11,7 @@ namespace wavelength {
 // A relay's answer about one stream.
 struct ReportedProgress {
   StreamProgress progress;
-  uint64_t relay_generation = 0;   // Of the plan that the relay executes.
+  uint64_t relay_generation = 0;   // Of the plan that the relay executes; 0 if it has none.
   uint64_t logged_generation = 0;  // The stream's generation when the query was sent.
 };
 

@@ -45,6 +45,7 @@ void ReportHandler::HandleReport(NodeIndex relay, const pb::StreamReport& report
 void ReportHandler::UpdateConnection(StreamEntry& entry, const pb::StreamReport& report) {
   const bool is_current = report.generation() >= entry.revision.min_token_generation;
   const bool is_connected = is_current && (report.is_connected() || entry.is_cache_fill);
+  entry.was_reset_by_relay = is_current && report.has_reset_viewer();
   if (is_connected && !entry.is_connected) viewers_.RecordConnection(entry);
   if (!is_connected && (entry.is_connected || report.has_disconnected_us())) {
     viewers_.RecordDisconnection(entry, context_.now - Duration(report.disconnected_us()));
@@ -56,11 +57,11 @@ void ReportHandler::UpdateConnection(StreamEntry& entry, const pb::StreamReport&
 }
 
 void ReportHandler::ResolveSwitch(StreamEntry& entry, const pb::StreamReport& report) {
-  if (entry.revision.previous_splices.empty() || !report.is_connected() ||
+  if (entry.revision.previous_histories.empty() || !report.is_connected() ||
       report.generation() != entry.revision.generation) {
     return;
   }
-  entry.revision.previous_splices.clear();
+  entry.revision.previous_histories.clear();
   pb::LogRecord record;
   record.mutable_switch_applied()->set_stream_id(report.stream_id());
   record.mutable_switch_applied()->set_generation(report.generation());

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "controller/driver/api/admitted_addresses.h"
 #include "controller/driver/api/play_policy.h"
 #include "controller/driver/api/viewer_authorizer.h"
 #include "controller/driver/audit/audit_recorder.h"
@@ -25,6 +26,7 @@ struct ApiContext {
   const SettingsView& settings;
   CoreRunner& core;
   ShardRouter& shard_router;
+  AdmittedAddresses& admitted_addresses;
   ShardMonitor& monitor;
   AuditRecorder& recorder;
   const EventFormatter& formatter;

@@ -59,8 +59,10 @@ class StockPlayerHandler {
     const HttpHandler execute = [&](ServerRequest& routed) {
       return RedirectToRelay(routed, *calls);
     };
-    co_return co_await context_.shard_router.RouteToLeader(GetShardOfStream(calls->play.stream_id),
-                                                           request, execute);
+    HttpResponse response = co_await context_.shard_router.RouteToLeader(
+        GetShardOfStream(calls->play.stream_id), request, execute);
+    service_.RecordCaller(request, calls->play, response);
+    co_return response;
   }
 
  private:

@@ -36,6 +36,7 @@ class StreamRoutes {
     } else if (const auto id = VerifyStreamId(context_.secret.GetSigner(kStreamKeyPath),
                                               request.path_parameters[0])) {
       call->stream_id = *id;
+      call->round_trip = context_.shard_router.GetClientRoundTrip(request);
     } else {
       co_return EncodeProblem({ProblemReason::kUnknownStream, "the stream ID is not valid"});
     }
@@ -44,10 +45,11 @@ class StreamRoutes {
     if (may_wait && request.IsServerBusy()) {
       co_return EncodeProblem(MakeBusyServerProblem());
     }
-    call->forwarding_delay = context_.shard_router.GetForwardingDelay(request);
     const HttpHandler execute = [&](ServerRequest& routed) { return ExecuteCall(routed, *call); };
-    co_return co_await context_.shard_router.RouteToLeader(GetShardOfStream(call->stream_id),
-                                                           request, execute);
+    HttpResponse response = co_await context_.shard_router.RouteToLeader(
+        GetShardOfStream(call->stream_id), request, execute);
+    service_.RecordCaller(request, *call, response);
+    co_return response;
   }
 
   // An operator knows a stream by the digits in its events, which have no signature.
@@ -68,6 +70,7 @@ class StreamRoutes {
 
  private:
   Task<HttpResponse> ExecuteCall(ServerRequest& request, StreamCall call) const {
+    call.forwarding_delay = context_.shard_router.GetForwardingDelay(request);
     const StreamCallKind kind = call.kind;
     if (kind == StreamCallKind::kLocate) {
       co_return EncodeStreamReply(kind, co_await service_.LocateMedia(request, std::move(call)));

@@ -1,6 +1,7 @@
 #include "controller/driver/api/stream_service.h"
 
 #include "controller/core/calls/problems.h"
+#include "net/session_tickets.h"
 
 namespace wavelength {
 namespace {
@@ -13,7 +14,7 @@ constexpr Duration kLocateRetryDelay = 200ms;
 
 Problem MakeBusyServerProblem() {
   return MakeTransientProblem(ProblemReason::kOverloaded,
-                              "requests in progress hold most of this controller's connections");
+                              "this controller is short of connections or of CPU time");
 }
 
 StreamService::StreamService(const ApiContext& context)
@@ -59,8 +60,21 @@ Task<ApiReply> StreamService::ExecuteCall(StreamCall call) const {
     reply.path_prefix = path_prefix_;
     reply.media_url = fmt::format("{}/v1/streams/{}/media/{}", public_url_, reply.public_id,
                                   stream.playback_index);
+    if (!stream.relay.empty() && (kind == StreamCallKind::kPlay || kind == StreamCallKind::kGet)) {
+      // No plan has generation 0, so the token gets no media.
+      reply.heartbeat_url = SignRelayUrl(stream, /*generation=*/0);
+    }
+    if (stream.is_located) reply.location = SignRelayUrl(stream, stream.generation);
   }
   co_return reply;
+}
+
+std::string StreamService::SignRelayUrl(const StreamReply& stream, uint64_t generation) const {
+  const MediaToken token{stream.stream_id, generation, stream.ledger_time + kMediaTokenLifetime};
+  const Signer signer =
+      context_.secret.GetSigner(FormatRelayKeyPath(context_.self.shard, stream.relay));
+  return fmt::format("{}{}{}", stream.relay_url, kRelayMediaPath,
+                     SignMediaToken(signer, token, stream.relay));
 }
 
 Task<ApiReply> StreamService::LocateMedia(ServerRequest& request, StreamCall call) const {
@@ -80,13 +94,7 @@ Task<ApiReply> StreamService::LocateMedia(ServerRequest& request, StreamCall cal
         stream.state == pb::STREAM_QUEUED ? ProblemReason::kQueued : ProblemReason::kSuspended,
         fmt::format("the stream is {} and has no relay", GetStateName(stream.state)));
   }
-  if (stream.problem) co_return reply;
-  const MediaToken token{stream.stream_id, stream.generation,
-                         stream.ledger_time + kMediaTokenLifetime};
-  const Signer signer =
-      context_.secret.GetSigner(FormatRelayKeyPath(context_.self.shard, stream.relay));
-  reply.location = fmt::format("{}{}{}", stream.relay_url, kRelayMediaPath,
-                               SignMediaToken(signer, token, stream.relay));
+  if (!stream.problem) reply.location = SignRelayUrl(stream, stream.generation);
   co_return reply;
 }
 
@@ -103,6 +111,19 @@ Task<ApiReply> StreamService::WaitForRelay(ServerRequest& request, StreamCall ca
     if (ReadClock() >= deadline || request.IsAbandoned() || request.IsServerBusy()) co_return reply;
     call.forwarding_delay = {};  // The client still waits, so its stream must not be released.
   }
+}
+
+void StreamService::RecordCaller(ServerRequest& request, const StreamCall& call,
+                                 const HttpResponse& response) const {
+  const std::string client_ip = context_.shard_router.GetClientIp(request);
+  if (client_ip != request.peer_ip) request.IssueTicket(kClusterTicketHolder);
+  if (response.status >= 400) return;
+  if (call.kind == StreamCallKind::kStop) return context_.admitted_addresses.Remove(client_ip);
+  context_.admitted_addresses.Add(client_ip);
+  if (client_ip == request.peer_ip)
+    request.SetIdleTimeout(context_.config.http.viewer_idle_timeout);
+  request.IssueTicket(context_.secret.GetSigner(kControllerKeyPath)
+                          .HashMessage("ticket-holder", FormatStreamId(call.stream_id)));
 }
 
 }  // namespace wavelength

@@ -24,7 +24,13 @@ class StreamService {
   // which ignores Retry-After, waits here until a relay is ready.
   Task<ApiReply> LocateMedia(ServerRequest& request, StreamCall call) const;
 
+  // Gives the later TLS handshakes of an admitted viewer, or of a forwarding controller, precedence
+  // over those of new callers. Call it before `response` is sent.
+  void RecordCaller(ServerRequest& request, const StreamCall& call,
+                    const HttpResponse& response) const;
+
  private:
+  std::string SignRelayUrl(const StreamReply& stream, uint64_t generation) const;
   Task<ApiReply> WaitForRelay(ServerRequest& request, StreamCall call) const;
 
   const ApiContext& context_;

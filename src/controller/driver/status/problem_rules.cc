@@ -40,6 +40,10 @@ class ProblemFinder {
     for (const std::string& name : report_.unregistered_nodes) {
       AddFailure("node_unregistered", name, "configured, but never connected");
     }
+    for (const std::string& name : report_.unavailable_regions) {
+      AddFailure("region_unavailable", name, "no relay takes new streams, so plays are refused");
+    }
+    CheckOrigins();
     CheckViewers();
     CheckCatalog(report_.catalog);
     CheckPins(report_.pins);
@@ -120,6 +124,18 @@ class ProblemFinder {
     }
   }
 
+  // If every origin has failed, each is a problem already.
+  void CheckOrigins() {
+    const auto has_origin = [&](NodeAvailability availability) {
+      return std::ranges::any_of(status_.nodes, [&](const NodeStatus& node) {
+        return !node.is_relay() && node.availability == availability;
+      });
+    };
+    if (has_origin(NodeAvailability::kUp) || !has_origin(NodeAvailability::kDraining)) return;
+    AddFailure("origins_unavailable", "origins",
+               "no origin takes new streams, so plays of uncached titles are refused");
+  }
+
   void CheckViewers() {
     const std::string shard = FormatShardName(status_.shard);
     if (status_.suspended_count > 0) {
@@ -179,6 +195,14 @@ ClusterProblem MakeUnreachableShardProblem(uint32_t shard) {
   return {.kind = "shard_unreachable",
           .subject = FormatShardName(shard),
           .description = "no controller answers, so the figures lack this shard"};
+}
+
+ClusterProblem MakeMissingSettingsProblem(uint32_t shard, const std::vector<std::string>& names) {
+  return {
+      .kind = "settings_missing",
+      .subject = FormatShardName(shard),
+      .description = fmt::format("only other shards have \"{}\"; repeat the command or its undo",
+                                 fmt::join(names, "\", \""))};
 }
 
 std::set<std::string> ListFailingResources(const std::vector<ClusterProblem>& problems) {

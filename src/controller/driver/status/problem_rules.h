@@ -25,6 +25,7 @@ std::vector<ClusterProblem> ListProblems(const ShardReport& report);
 
 // For a shard of which no controller answers.
 ClusterProblem MakeUnreachableShardProblem(uint32_t shard);
+ClusterProblem MakeMissingSettingsProblem(uint32_t shard, const std::vector<std::string>& names);
 
 // The resources whose changed viewers the problems count.
 std::set<std::string> ListFailingResources(const std::vector<ClusterProblem>& problems);

@@ -100,6 +100,7 @@ Result<ShardReport> ShardMonitor::GetReport(const ReportQuery& query) {
   ShardReport report{.status = *status,
                      .control_nodes = health_poller_.ListNodes(),
                      .unregistered_nodes = ListUnregisteredNodes(options_.config, *status),
+                     .unavailable_regions = ListUnavailableRegions(options_.config, *status),
                      .catalog = GetCatalogHealth(*status, query.counts_titles),
                      .statistics = options_.statistics.TakeSnapshot(query.max_viewer_count)};
   EraseRemovedNodes(report.status);

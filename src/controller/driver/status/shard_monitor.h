@@ -42,6 +42,9 @@ class ShardMonitor {
   // Adds the route from which the other controllers copy.
   void AddRoutes(HttpRouter& router);
 
+  // As of the last sample. Does not block.
+  bool is_leader() const { return is_sampling_; }
+
  private:
   Result<ShardStatus> CollectStatus();
   void FillUseFromHistory(ShardStatus& status) const;

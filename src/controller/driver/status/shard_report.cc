@@ -37,6 +37,20 @@ std::vector<std::string> ListUnregisteredNodes(const ClusterConfig& config,
   return {names.begin(), names.end()};
 }
 
+std::vector<std::string> ListUnavailableRegions(const ClusterConfig& config,
+                                                const ShardStatus& status) {
+  const auto closed_regions = ListTargets(status, pb::OperatorRecord::CLOSE_REGION);
+  std::map<std::string, RegionStatus> regions = ListRegions(status);
+  std::vector<std::string> names;
+  for (const RegionConfig& region : config.regions) {
+    if (region.shard == status.shard && regions[region.name].up_relay_count == 0 &&
+        !closed_regions.contains(region.name)) {
+      names.push_back(region.name);
+    }
+  }
+  return names;
+}
+
 PinStatus ComputePinStatus(const ShardStatus& status, const TitleRegistry& titles,
                            const AdmissionConfig& config, std::string_view added_title_id) {
   std::set<std::string_view> title_ids = ListTargets(status, pb::OperatorRecord::PIN_TITLE);

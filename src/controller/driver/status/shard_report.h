@@ -41,6 +41,7 @@ struct ShardReport {
   ShardStatus status;  // Without the nodes that an operator has removed.
   std::vector<ControlNodeStatus> control_nodes;
   std::vector<std::string> unregistered_nodes;  // Configured, but never connected.
+  std::vector<std::string> unavailable_regions;
   CatalogHealth catalog;
   PinStatus pins;
   LogStatistics::Snapshot statistics;
@@ -50,6 +51,9 @@ struct ShardReport {
 void EraseRemovedNodes(ShardStatus& status);
 std::vector<std::string> ListUnregisteredNodes(const ClusterConfig& config,
                                                const ShardStatus& status);
+// The shard's regions that are not closed and have no relay that is up.
+std::vector<std::string> ListUnavailableRegions(const ClusterConfig& config,
+                                                const ShardStatus& status);
 // For the pinned titles of `status`, and `added_title_id` if that is not empty.
 PinStatus ComputePinStatus(const ShardStatus& status, const TitleRegistry& titles,
                            const AdmissionConfig& config, std::string_view added_title_id = {});

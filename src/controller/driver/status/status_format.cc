@@ -24,6 +24,21 @@ json::array DescribeEach(const auto& items, auto describe) {
   return descriptions;
 }
 
+// For each setting, whether every shard must have it, as it must those of titles and origins.
+json::object DescribeSettingScopes(const ShardStatus& status) {
+  json::object scopes;
+  for (const pb::OperatorRecord& setting : status.operator_settings) {
+    const std::string node_name = setting.target().substr(0, setting.target().find('/'));
+    const auto node = std::ranges::find(status.nodes, node_name, &NodeStatus::name);
+    const bool is_of_title = setting.kind() == pb::OperatorRecord::PIN_TITLE ||
+                             setting.kind() == pb::OperatorRecord::TAKE_DOWN_TITLE;
+    const bool is_of_origin = setting.kind() != pb::OperatorRecord::CLOSE_REGION &&
+                              node != status.nodes.end() && !node->is_relay();
+    scopes[DescribeSetting(setting).at("name").as_string()] = is_of_title || is_of_origin;
+  }
+  return scopes;
+}
+
 json::object DescribeShard(const ShardReport& report) {
   const ShardStatus& status = report.status;
   return {{"name", FormatShardName(status.shard)},
@@ -32,7 +47,9 @@ json::object DescribeShard(const ShardReport& report) {
           {"available", status.is_leader && !status.is_log_stalled},
           {"epoch", status.epoch},
           {"sequence", status.sequence},
+          {"is_shared_by_setting", DescribeSettingScopes(status)},
           {"stream_count", status.stream_count},
+          {"cache_fill_count", status.cache_fill_count},
           {"queued_count", status.queued_count},
           {"paused_count", status.paused_count},
           {"suspended_count", status.suspended_count},
@@ -53,6 +70,7 @@ json::object DescribeNode(const NodeStatus& node) {
           {"url", node.record.hello().url()},
           {"availability", GetAvailabilityName(node)},
           {"stream_count", node.egress().usage.stream_count},
+          {"cache_fill_count", node.egress().usage.cache_fill_count},
           {"unprotected_count", node.egress().usage.unprotected_count}};
 }
 

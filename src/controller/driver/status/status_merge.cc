@@ -1,6 +1,7 @@
 #include "controller/driver/status/status_merge.h"
 
 #include <algorithm>
+#include <map>
 #include <set>
 #include <unordered_map>
 
@@ -106,6 +107,28 @@ void SortResources(json::object& status) {
   });
 }
 
+// A command reaches the shards one at a time, so it can fail after some have recorded it.
+void AddMissingSettings(const json::array& shards, json::array& problems) {
+  std::map<uint32_t, const json::object*> scopes_by_shard;
+  std::set<std::string> shared_names;
+  for (const json::value& shard : shards) {
+    const json::value* scopes = shard.as_object().if_contains("is_shared_by_setting");
+    if (!scopes || shard.at("available") == false) continue;
+    scopes_by_shard[shard.at("shard").to_number<uint32_t>()] = &scopes->as_object();
+    for (const auto& [name, is_shared] : scopes->as_object()) {
+      if (is_shared == true) shared_names.emplace(name);
+    }
+  }
+  for (const auto& [shard, scopes] : scopes_by_shard) {
+    std::vector<std::string> missing_names;
+    for (const std::string& name : shared_names) {
+      if (!scopes->contains(name)) missing_names.push_back(name);
+    }
+    if (!missing_names.empty())
+      problems.push_back(DescribeProblem(MakeMissingSettingsProblem(shard, missing_names)));
+  }
+}
+
 }  // namespace
 
 void MergeShardReply(json::value& total, const json::value& part) { MergeField("", total, part); }
@@ -122,6 +145,7 @@ void CompleteClusterStatus(json::object& status, const std::vector<uint32_t>& un
     AddBottleneck(status, region.as_object());
   }
   json::array& problems = GetOrAddArray(status, "problems");
+  AddMissingSettings(status.at("shards").as_array(), problems);
   for (const uint32_t shard : unreachable_shards) {
     problems.insert(problems.begin(), DescribeProblem(MakeUnreachableShardProblem(shard)));
   }

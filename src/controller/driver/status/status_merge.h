@@ -12,7 +12,8 @@ namespace wavelength {
 void MergeShardReply(boost::json::value& total, const boost::json::value& part);
 
 // Adds to the merged reply of GET /v1/resources what depends on all shards: the demand fractions,
-// each region's bottleneck, and a problem for each of `unreachable_shards`.
+// each region's bottleneck, and a problem for each of `unreachable_shards` and for each shard that
+// lacks a setting.
 void CompleteClusterStatus(boost::json::object& status,
                            const std::vector<uint32_t>& unreachable_shards);
 // The same for GET /v1/resources/NAME. It also removes the samples that some shard lacks.

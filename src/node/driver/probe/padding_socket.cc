@@ -7,6 +7,7 @@
 
 #include <array>
 #include <bit>
+#include <vector>
 
 #include "base/check.h"
 #include "node/driver/tcp_options.h"
@@ -17,7 +18,7 @@ namespace {
 constexpr Instant kNoDeadline{std::chrono::years(100)};  // Fits a timer's nanoseconds.
 constexpr Duration kMinProbeGap = 100ms;
 constexpr Bytes kZeroFileSize = 1_MiB;
-constexpr size_t kTlsRecordSize = 16 * 1024;
+constexpr size_t kTlsBatchSize = 256 * 1024;  // For each system call.
 
 using WordBytes = std::array<char, sizeof(uint32_t)>;
 
@@ -84,7 +85,7 @@ Task<Status> PaddingSocket::DiscardPadding(Bytes& remaining) {
 
 IoResult PaddingSocket::SendSome(Bytes max_size) {
   if (socket_.stream().is_encrypted()) {
-    static const std::string zeros(kTlsRecordSize, '\0');
+    static const std::string zeros(kTlsBatchSize, '\0');
     return socket_.stream().Write(std::string_view(zeros).substr(0, max_size.count()));
   }
   off_t offset = 0;
@@ -94,7 +95,7 @@ IoResult PaddingSocket::SendSome(Bytes max_size) {
 
 IoResult PaddingSocket::DiscardSome(Bytes max_size) {
   if (socket_.stream().is_encrypted()) {
-    std::array<char, kTlsRecordSize> buffer;
+    thread_local std::vector<char> buffer(kTlsBatchSize);
     return socket_.stream().Read(
         {buffer.data(), std::min<size_t>(buffer.size(), max_size.count())});
   }

@@ -30,10 +30,14 @@ PathSample PathProbeRunner::TakePathSample() {
                     .egress_rate = pacer_.GetRate()};
   for (const auto& [name, reading] : media.regions) {
     sample.regions[name] = {.media_delivered = reading.delivered,
-                            .is_media_backlogged = reading.is_backlogged};
+                            .in_flight = reading.in_flight,
+                            .is_media_backlogged = reading.is_backlogged,
+                            .has_unsent_media = reading.has_unsent_data,
+                            .queueing_delay = reading.queueing_delay};
   }
   for (const auto& [name, reading] : padding.regions) {
     sample.regions[name].padding_delivered = reading.delivered;
+    sample.regions[name].in_flight += reading.in_flight;
   }
   for (auto& [name, pool] : pools_) {
     RegionSample& region = sample.regions[name];

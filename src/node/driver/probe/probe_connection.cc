@@ -46,6 +46,7 @@ void ProbeConnection::Close() {
 void ProbeConnection::UpdateStatus(Instant now) {
   if (status_.outstanding == 0_B) {
     status_.state = PaddingState::kDraining;
+    has_overdue_padding_ = false;
     return;
   }
   const TcpStatistics statistics = ReadTcpStatistics(socket_.descriptor());
@@ -70,8 +71,9 @@ void ProbeConnection::UpdateStatus(Instant now) {
   }
   status_.outstanding = outstanding;
   status_.round_trip = statistics.min_round_trip;
-  status_.state = UpdateBacklog(now) && !is_limited_by_endpoint ? PaddingState::kBacklogged
-                                                                : PaddingState::kDraining;
+  has_overdue_padding_ = UpdateBacklog(now);
+  status_.state = has_overdue_padding_ && !is_limited_by_endpoint ? PaddingState::kBacklogged
+                                                                  : PaddingState::kDraining;
   if (now - progress_time_ > kStallTimeout + status_.round_trip)
     status_.state = PaddingState::kStalled;
   if (now - progress_time_ > kReconnectTimeout) Close();

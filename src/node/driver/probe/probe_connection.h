@@ -31,6 +31,8 @@ class ProbeConnection {
   // Orders the least padding whose delay can be observed, unless that much is outstanding.
   void KeepBusy(Instant now);
 
+  // Whether the network or the peer delays the padding, as of the last UpdateStatus.
+  bool has_overdue_padding() const { return has_overdue_padding_; }
   // Whether the peer granted less than the last request.
   bool is_throttled() const { return is_throttled_; }
 
@@ -40,7 +42,7 @@ class ProbeConnection {
     Bytes size;
   };
 
-  // Whether the network delays the padding. Only a recent order can show that it no longer does.
+  // Whether padding is overdue. Only a recent order can show that it no longer is.
   bool UpdateBacklog(Instant now);
   static Task<> ReceiveUntilClosed(std::shared_ptr<ProbeConnection> connection);
   Task<Status> SendOrders();
@@ -62,6 +64,7 @@ class ProbeConnection {
   std::deque<Order> recent_orders_;  // Too recent to have been delivered.
   uint32_t segment_count_ = 0;       // Delivered, as of the last UpdateStatus.
   Instant progress_time_;
+  bool has_overdue_padding_ = false;
 };
 
 }  // namespace wavelength

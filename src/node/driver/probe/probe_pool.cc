@@ -52,6 +52,8 @@ PaddingStatus ProbePool::UpdateStatus(Instant now) {
     ++responsive_count;
     has_evidence |= slot->is_origin;
     backlogged_count += status.state == PaddingState::kBacklogged;
+    if (slot->is_origin)
+      total.origin_round_trip = std::max(total.origin_round_trip.value_or(0us), status.round_trip);
     total.outstanding += status.outstanding;
     total.round_trip = std::max(total.round_trip, status.round_trip);
   }
@@ -71,6 +73,7 @@ void ProbePool::OrderPadding(const PaddingOrder& order, Instant now) {
   if (max_origin_rate_ > Rate() && now < origin_resume_time_) {
     std::erase_if(connections, std::bind_front(&ProbePool::IsOrigin, this));
   }
+  if (options_.mode == ProbeMode::kPush) RemoveUnneededRelays(connections);
   std::ranges::sort(connections, {}, GetOutstanding);
   Bytes total = order.size;
   size_t count = 0;
@@ -86,6 +89,18 @@ void ProbePool::OrderPadding(const PaddingOrder& order, Instant now) {
   }
   if (!order.uses_all_peers) return;
   for (ProbeConnection* connection : observed_connections) connection->KeepBusy(now);
+}
+
+// Pushed padding displaces the reserved media of a relay whose ingress is full. So a relay takes
+// only what no origin can, and nothing while its earlier padding is queued.
+void ProbePool::RemoveUnneededRelays(std::vector<ProbeConnection*>& connections) const {
+  if (std::ranges::none_of(connections, std::bind_front(&ProbePool::IsOrigin, this))) return;
+  const bool has_ready_origin = std::ranges::any_of(connections, [this](const auto* connection) {
+    return IsOrigin(connection) && !connection->has_overdue_padding();
+  });
+  std::erase_if(connections, [&](const ProbeConnection* connection) {
+    return !IsOrigin(connection) && (has_ready_origin || connection->has_overdue_padding());
+  });
 }
 
 bool ProbePool::IsOrigin(const ProbeConnection* connection) const {

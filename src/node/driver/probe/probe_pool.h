@@ -46,6 +46,7 @@ class ProbePool {
   std::string GetMeteredRegion(const pb::NodeHello& peer) const;
   Task<> KeepConnected(std::shared_ptr<Slot> slot);
   std::vector<ProbeConnection*> SelectConnections(const PaddingOrder& order);
+  void RemoveUnneededRelays(std::vector<ProbeConnection*>& connections) const;
   bool IsOrigin(const ProbeConnection* connection) const;
 
   const ProbePoolOptions options_;

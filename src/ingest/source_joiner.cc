@@ -1,0 +1,177 @@
+#include "ingest/source_joiner.h"
+
+#include <fcntl.h>
+#include <sys/sendfile.h>
+
+#include "base/file.h"
+#include "ingest/audio_tracks.h"
+#include "ingest/program_changes.h"
+
+namespace wavelength {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr Bytes kEndOfFile = 1024_GiB * 1024;
+
+// The video, and then the audio tracks.
+std::vector<SourceTrack> ListMediaTracks(const SourceMedia& source) {
+  std::vector<SourceTrack> tracks{source.video};
+  tracks.insert(tracks.end(), source.audio_tracks.begin(), source.audio_tracks.end());
+  return tracks;
+}
+
+// Maps and copies those tracks.
+FfmpegCommand MakeCopyCommand(const SourceMedia& source) {
+  FfmpegCommand command("ffmpeg");
+  command.AddInput(source.path).AddArguments({"-nostdin", "-c", "copy", "-copyinkf"});
+  for (const SourceTrack& track : ListMediaTracks(source))
+    command.AddArguments({"-map", fmt::format("0:{}", track.stream_index)});
+  return command;
+}
+
+Status AppendRange(const fs::path& input_file, Bytes begin, Bytes end, int output_descriptor) {
+  WL_ASSIGN_OR_RETURN(const FileDescriptor input, OpenFile(input_file, O_RDONLY));
+  for (off_t offset = begin.count(); offset < end.count();) {
+    const ssize_t size = ::sendfile(output_descriptor, input.get(), &offset, end.count() - offset);
+    if (size == 0) break;
+    if (size < 0 && errno != EINTR) return MakeSystemError("copy " + input_file.string());
+  }
+  return {};
+}
+
+Result<SourceMedia> ExtractPart(const SourceMedia& source, Bytes begin, Bytes end,
+                                const fs::path& output_file, const IngestObserver& observer) {
+  WL_ASSIGN_OR_RETURN(const auto output, OpenFile(output_file, O_WRONLY | O_CREAT | O_TRUNC));
+  WL_RETURN_IF_ERROR(AppendRange(source.path, begin, end, output.get()));
+  WL_ASSIGN_OR_RETURN(SourceMedia part, ProbeSource(output_file));
+  WL_RETURN_IF_ERROR(OmitUndecodableAudio(part, observer));
+  return part;
+}
+
+// Gives the parts between `offsets` the same PIDs, and their audio one lossless codec. Their
+// timestamps may overlap, so each change becomes a discontinuity.
+Result<SourceMedia> JoinPrograms(const SourceMedia& source, std::vector<Bytes> offsets,
+                                 const fs::path& directory, const IngestObserver& observer) {
+  const fs::path output_file = directory / "programs.ts";
+  const fs::path converted_file = directory / "converted.ts";
+  WL_ASSIGN_OR_RETURN(const auto output, OpenFile(output_file, O_WRONLY | O_CREAT));
+  offsets.push_back(kEndOfFile);
+  std::optional<SourceMedia> first_part;
+  for (size_t index = 0; index < offsets.size(); ++index) {
+    const Bytes begin = index == 0 ? 0_B : offsets[index - 1];
+    const auto part = ExtractPart(source, begin, offsets[index], directory / "part.ts", observer);
+    if (!part) return part.error().WithContext(fmt::format("the part at byte {}", begin.count()));
+    if (!first_part) first_part = *part;
+    if (part->video.codec != first_part->video.codec ||
+        part->audio_tracks.size() != first_part->audio_tracks.size()) {
+      return MakeInvalidArgument(
+          "at byte {}, {} video with {} audio tracks changes to {} video with {}; export the file "
+          "with one set of tracks",
+          begin.count(), first_part->video.codec, first_part->audio_tracks.size(),
+          part->video.codec, part->audio_tracks.size());
+    }
+    WL_RETURN_IF_ERROR(
+        MakeCopyCommand(*part)
+            .AddArguments({"-c:a", "s302m", "-strict", "experimental", "-ac", "2", "-ar", "48000"})
+            .AddArguments({"-copyts", "-output_ts_offset", index % 2 == 0 ? "0" : "1000"})
+            .AddOutput(converted_file)
+            .Run());
+    WL_RETURN_IF_ERROR(AppendRange(converted_file, 0_B, kEndOfFile, output.get()));
+  }
+  return ProbeSource(output_file);
+}
+
+// Adds the offset in seconds that `format_offset` returns, for a track and the expression of a
+// timestamp.
+Result<SourceMedia> ShiftTimestamps(const SourceMedia& source, FfmpegCommand command,
+                                    const fs::path& output_file, const auto& format_offset) {
+  for (size_t index = 0; const SourceTrack& track : ListMediaTracks(source)) {
+    const auto shift = [&](std::string_view name) {
+      return fmt::format("if(eq({0},NOPTS),NOPTS,{0}+({1})/TB)", name, format_offset(track, name));
+    };
+    const std::string duration =
+        fmt::format("if(eq(DTS,NOPTS),DURATION,{}-{})", shift("(DTS+DURATION)"), shift("DTS"));
+    command.AddArguments(
+        {fmt::format("-bsf:{}", index++), fmt::format("setts=pts='{}':dts='{}':duration='{}'",
+                                                      shift("PTS"), shift("DTS"), duration)});
+  }
+  WL_RETURN_IF_ERROR(command.AddOutput(output_file).Run());
+  Result<SourceMedia> joined = ProbeSource(output_file);
+  if (joined && joined->timeline.discontinuity_count() == 0 && joined->gaps.empty() &&
+      joined->audio_tracks.size() == source.audio_tracks.size()) {
+    return joined;
+  }
+  return MakeInvalidArgument(
+      "its parts cannot be joined at the timestamp discontinuities; export it as one continuous "
+      "file");
+}
+
+// FFmpeg's own correction depends on which track it reads first, and ignores short jumps.
+Result<SourceMedia> JoinSegments(const SourceMedia& source, const fs::path& directory) {
+  return ShiftTimestamps(source, MakeCopyCommand(source).AddArguments({"-copyts"}),
+                         directory / "joined.ts", [&](const SourceTrack& track, std::string_view) {
+                           return source.timeline.FormatOffsetExpression(track.stream_index);
+                         });
+}
+
+Result<SourceMedia> CloseGaps(const SourceMedia& source, const fs::path& directory) {
+  // Only MP4 and QuickTime keep a rotation and an edit list, and each lacks some codecs.
+  const auto close_gaps = [&](std::string_view file_name) {
+    return ShiftTimestamps(source, MakeCopyCommand(source), directory / file_name,
+                           [&](const SourceTrack&, std::string_view name) {
+                             return FormatGapOffsetExpression(fmt::format("{}*TB", name),
+                                                              source.gaps);
+                           });
+  };
+  if (!source.format.starts_with("mov")) return close_gaps("joined.mkv");
+  Result<SourceMedia> joined = close_gaps("joined.mp4");
+  return joined ? joined : close_gaps("joined.mov");
+}
+
+Result<std::vector<Bytes>> ListProgramChanges(const SourceMedia& source) {
+  if (source.format != "mpegts") return std::vector<Bytes>();
+  std::set<int> pids;
+  for (const SourceTrack& track : ListMediaTracks(source)) pids.insert(track.pid);
+  return FindProgramChanges(source.path, pids);
+}
+
+// The default track would be silent in the parts whose audio is in another stream.
+Status CheckAudioSpansAllParts(const SourceMedia& source) {
+  if (!source.IsConcatenable()) return {};
+  for (const SourceTrack& track : source.audio_tracks) {
+    const SourceTrack& main_track = source.audio_tracks.front();
+    if (track.first_offset == track.last_offset || track.IsInterleavedWith(main_track)) continue;
+    return MakeInvalidArgument(
+        "audio streams {} ({}) and {} ({}) follow one another, as where different recordings are "
+        "concatenated; export the file with one audio stream",
+        main_track.stream_index, main_track.codec, track.stream_index, track.codec);
+  }
+  return {};
+}
+
+}  // namespace
+
+Status JoinSourceParts(SourceMedia& source, const fs::path& scratch_directory,
+                       const IngestObserver& observer) {
+  const std::string name = source.path.filename();
+  WL_RETURN_IF_ERROR(CreateDirectories(scratch_directory));
+  WL_ASSIGN_OR_RETURN(const std::vector<Bytes> offsets, ListProgramChanges(source));
+  if (!offsets.empty()) {
+    WL_ASSIGN_OR_RETURN(source, JoinPrograms(source, offsets, scratch_directory, observer));
+    observer.report_warning(
+        fmt::format("{} has {} discontinuities of its audio's codec or PID, so the audio is stereo",
+                    name, offsets.size()));
+  }
+  WL_RETURN_IF_ERROR(OmitUndecodableAudio(source, observer));
+  WL_RETURN_IF_ERROR(CheckAudioSpansAllParts(source));
+  const size_t count = source.timeline.discontinuity_count() + source.gaps.size();
+  if (count == 0) return {};
+  observer.report_warning(
+      fmt::format("{} has {} timestamp discontinuities; its parts are joined", name, count));
+  WL_ASSIGN_OR_RETURN(source, source.gaps.empty() ? JoinSegments(source, scratch_directory)
+                                                  : CloseGaps(source, scratch_directory));
+  return {};
+}
+
+}  // namespace wavelength

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+
+#include "capacity/link_sample.h"
+#include "net/async_socket.h"
+#include "net/authentication.h"
+#include "node/driver/probe/probe_peers.h"
+
+namespace wavelength {
+
+// Measures the queueing delay of each direction between this node and two peers, by exchanging
+// timestamps on connections that carry nothing else. Used on one executor, which must stop before
+// this object is destroyed.
+class DelayProbe {
+ public:
+  explicit DelayProbe(NodeCredentials credentials) : credentials_(std::move(credentials)) {}
+
+  // Answers a peer's DelayProbe until the connection fails.
+  static Task<Status> ServeConnection(AsyncSocket& socket);
+
+  // Connects to the first two of `peers` that have `role`.
+  void SetPeers(const Executor& executor, const ProbePeers& peers, pb::NodeRole role);
+
+  // Returns the least delays of the peers' last replies, with the egress as `forward`, or zeros
+  // without a recent reply. Sends the next requests.
+  QueueDelays SampleDelays(Instant now);
+
+ private:
+  struct Peer;
+
+  Task<> KeepConnected(std::string address, std::shared_ptr<Peer> peer);
+  static Task<> ReceiveReplies(std::shared_ptr<AsyncSocket> socket, std::shared_ptr<Peer> peer);
+
+  const NodeCredentials credentials_;
+  std::map<std::string, std::shared_ptr<Peer>> peers_;  // By address.
+};
+
+}  // namespace wavelength

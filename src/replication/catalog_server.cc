@@ -1,0 +1,83 @@
+#include "replication/catalog_server.h"
+
+#include "base/quoted_text.h"
+#include "replication/message_body.h"
+#include "replication/replica_tokens.h"
+
+namespace wavelength {
+
+void CatalogServer::AddRoutes(HttpRouter& router, ControllerHooks hooks) {
+  hooks_ = std::move(hooks);
+  const auto add_route = [&](const char* pattern, Handler handler) {
+    router.AddRoute("POST", pattern, std::bind_front(&CatalogServer::ServeRequest, this, handler));
+  };
+  add_route("/v1/origins/{name}/address", &CatalogServer::RegisterOrigin);
+  add_route("/v1/origins/{name}/catalog", &CatalogServer::ReadUpdate);
+  add_route("/v1/origins/{name}/replicas", &CatalogServer::RecordReplicas);
+}
+
+// Each origin gets one thread. With MakeBlockingHandler, origins that wait for a slow store would
+// take the threads of the operator's requests.
+Task<HttpResponse> CatalogServer::ServeRequest(Handler handler, ServerRequest& request) {
+  if (const Status status = AdmitRequest(request); !status)
+    co_return MakeErrorResponse(status.error());
+  const std::string& origin = request.path_parameters[0];
+  HttpResponse response;
+  const std::function<void()> call = [&] {
+    response = ToResponse((this->*handler)(origin, request.body));
+    const std::scoped_lock lock(mutex_);
+    active_origins_.erase(origin);
+  };
+  co_await RunInBackground(call);
+  co_return response;
+}
+
+Status CatalogServer::AdmitRequest(const ServerRequest& request) {
+  const std::string& origin = request.path_parameters[0];
+  if (!VerifyOriginToken(secret_, OriginTokenKind::kCatalog, origin, GetBearerToken(request))) {
+    hooks_.on_origin_token_refusal(request);
+    return MakeError(ErrorCode::kPermissionDenied, "the request lacks the token of origin {}",
+                     QuoteText(origin));
+  }
+  if (hooks_.is_revoked(origin))
+    return MakeError(ErrorCode::kPermissionDenied, "an operator has revoked the node");
+  if (!hooks_.is_leader())
+    return MakeError(ErrorCode::kUnavailable, "this controller does not lead its shard");
+  const std::scoped_lock lock(mutex_);
+  if (active_origins_.insert(origin).second) return {};
+  return MakeError(ErrorCode::kUnavailable, "another request of origin {} is in progress",
+                   QuoteText(origin));
+}
+
+Result<HttpResponse> CatalogServer::RegisterOrigin(const std::string& origin,
+                                                   const std::string& body) const {
+  WL_ASSIGN_OR_RETURN(auto address, ParseMessageBody<pb::OriginAddress>(body));
+  address.set_name(origin);
+  address.clear_read_token();
+  WL_RETURN_IF_ERROR(store_.RegisterOrigin(address));
+  return MakeEmptyResponse();
+}
+
+Result<HttpResponse> CatalogServer::ReadUpdate(const std::string& origin,
+                                               const std::string& body) const {
+  WL_ASSIGN_OR_RETURN(const auto query, ParseMessageBody<pb::CatalogQuery>(body));
+  WL_ASSIGN_OR_RETURN(pb::CatalogUpdate update, store_.ReadUpdate(query));
+  for (pb::OriginAddress& source : *update.mutable_origins())
+    source.set_read_token(SignReadToken(secret_, source.name(), origin));
+  return MakeMessageResponse(update);
+}
+
+Result<HttpResponse> CatalogServer::RecordReplicas(const std::string& origin,
+                                                   const std::string& body) const {
+  WL_ASSIGN_OR_RETURN(const auto report, ParseMessageBody<pb::ReplicaReport>(body));
+  Result<OriginRoster> roster;
+  WL_RETURN_IF_ERROR(store_.UpdateRecord(report.title_id(), [&](pb::TitleRecord& record) {
+    // Read after `record`, so that it includes each origin that has added itself to `record`.
+    roster = store_.ReadRoster();
+    if (roster) ApplyReplicaReport(record, origin, report, *roster);
+  }));
+  if (!roster) return roster.error();
+  return MakeEmptyResponse();
+}
+
+}  // namespace wavelength

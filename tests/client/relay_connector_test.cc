@@ -1,0 +1,59 @@
+#include "client/driver/relay_connector.h"
+
+#include <gtest/gtest.h>
+
+#include <atomic>
+
+#include "net/tcp.h"
+
+namespace wavelength {
+namespace {
+
+UrlParts MakeUrl(const TcpServer& server) { return SplitUrl("http://" + server.address()).value(); }
+
+Task<> HoldConnection(StreamSocket, std::string) { co_await SleepFor(1h); }
+
+Task<bool> WaitUntil(std::function<bool()> predicate) {
+  for (const Instant deadline = ReadClock() + 10s; !predicate() && ReadClock() < deadline;) {
+    co_await SleepFor(1ms);
+  }
+  co_return predicate();
+}
+
+Task<bool> ConnectEarly(UrlParts url, const std::atomic<int>& connection_count) {
+  const Executor executor = co_await kCurrentExecutor;
+  const auto connector = RelayConnector::Start(executor, url, nullptr, 1h);
+  const bool is_accepted = co_await WaitUntil([&] { return connection_count == 1; });
+  EXPECT_TRUE(is_accepted);
+  EXPECT_TRUE(connector->IsUsableFor(url));
+  EXPECT_FALSE(connector->IsUsableFor(SplitUrl("http://other-relay:1").value()));
+  bool has_socket = false;
+  connector->AwaitConnection([&](Result<StreamSocket> socket) { has_socket = socket.has_value(); });
+  EXPECT_FALSE(has_socket);
+  co_return co_await WaitUntil([&] { return has_socket; });
+}
+
+Task<bool> WaitUntilUnusable(UrlParts url) {
+  const Executor executor = co_await kCurrentExecutor;
+  const auto connector = RelayConnector::Start(executor, url, nullptr, 1h);
+  co_return co_await WaitUntil([&] { return !connector->IsUsableFor(url); });
+}
+
+TEST(RelayConnectorTest, KeepsAnEarlyConnectionUntilItIsAwaited) {
+  std::atomic<int> connection_count = 0;
+  const auto server = TcpServer::Start({}, [&](StreamSocket socket, std::string peer_ip) {
+                        ++connection_count;
+                        return HoldConnection(std::move(socket), std::move(peer_ip));
+                      }).value();
+  EXPECT_TRUE(RunBlocking(ConnectEarly(MakeUrl(*server), connection_count)));
+  EXPECT_EQ(connection_count, 1);
+}
+
+TEST(RelayConnectorTest, EarlyConnectionThatTheRelayHasClosedIsNotUsed) {
+  const auto server =
+      TcpServer::Start({}, [](StreamSocket, std::string) -> Task<> { co_return; }).value();
+  EXPECT_TRUE(RunBlocking(WaitUntilUnusable(MakeUrl(*server))));
+}
+
+}  // namespace
+}  // namespace wavelength
