@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <filesystem>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -25,6 +26,9 @@ Result<Pipe> OpenPipe();
 
 // Reads a file or pipe to its end; refuses one that exceeds `max_size`.
 Result<std::string> ReadFile(const std::filesystem::path& path, Bytes max_size = 256_MiB);
+
+// Fills `buffer` from `offset` of a file. A file that ends earlier is kDataLoss.
+Status ReadExactly(const FileDescriptor& file, Bytes offset, std::span<char> buffer);
 
 // Writes all of `data` to a blocking descriptor.
 Status WriteAll(int descriptor, std::string_view data);

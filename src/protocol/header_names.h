@@ -7,6 +7,9 @@ namespace wavelength {
 // The public URL of the leader, on the response to a forwarded request.
 inline constexpr const char* kLeaderHeader = "Wavelength-Leader";
 
+// Marks the success of a revocation whose name no shard knows.
+inline constexpr const char* kUnknownTargetHeader = "Wavelength-Unknown-Target";
+
 // The name of the relay that serves the stream.
 inline constexpr const char* kRelayHeader = "Wavelength-Relay";
 
