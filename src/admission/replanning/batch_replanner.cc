@@ -11,6 +11,10 @@ namespace {
 constexpr Duration kRetryInterval = 700ms;
 // Paces drains and upgrades, and bounds the time for which they delay other calls.
 constexpr size_t kMaxSelectedPerCall = 64;
+constexpr Duration kMinDrainBufferedTime = 1s;
+// A drain waits if the viewer will have that much more video within that time.
+constexpr Duration kMinDrainWaitGain = 250ms;
+constexpr Duration kMaxDrainWait = 10s;
 
 bool ShouldDrain(const Topology& topology, NodeIndex relay, const PlannedStream& stream) {
   return topology.GetAvailability(relay) == NodeAvailability::kDraining && !stream.cannot_reconnect;
@@ -18,6 +22,26 @@ bool ShouldDrain(const Topology& topology, NodeIndex relay, const PlannedStream&
 
 // A failover has taken some of the stream's guard time.
 bool IsLagging(const PlannedStream& stream) { return stream.reservation.send->lead < 0s; }
+
+// Whether the viewer has enough video to reconnect, or as much as its schedule will soon give it. A
+// small buffer may never hold kFailoverGuardTime.
+bool HasVideoForDrain(const ReportedStream& reported) {
+  const PlannedStream& stream = *reported.stream;
+  const Duration buffered_time = reported.EstimateBufferedTime() - 2 * stream.guard_margin;
+  if (buffered_time >= kFailoverGuardTime) return true;
+  if (buffered_time < kMinDrainBufferedTime) return false;
+  PlaybackPosition position = reported.position;
+  const auto estimate_scheduled_time = [&](Duration delay) {
+    position.clock = reported.position.clock + delay;
+    position.offset = stream.reservation.send->EvaluateOffset(position.clock);
+    return EstimateBufferedTime(stream.ladder, position);
+  };
+  const Duration present_time = estimate_scheduled_time(0s);
+  for (Duration delay = kRetryInterval; delay <= kMaxDrainWait; delay += kRetryInterval) {
+    if (estimate_scheduled_time(delay) > present_time + kMinDrainWaitGain) return false;
+  }
+  return true;
+}
 
 }  // namespace
 
@@ -94,8 +118,12 @@ std::optional<ResourceId> BatchReplanner::FindUpgradeLink(const PlannedStream& s
 }
 
 void BatchReplanner::CloseForUpgrade(const PlannedStream& stream, ResourceId resource) {
+  // A viewer may stay at a rendition that new plays get too, unless it has had a better one.
+  const uint32_t former_rendition =
+      std::ranges::min(stream.reservation.splices, {}, &StreamSplice::rendition).rendition;
   const uint32_t acceptable_rendition =
-      std::max<uint32_t>(stream.renditions.best, ledger_.config().max_initial_rendition);
+      std::max(stream.renditions.best,
+               std::min<uint32_t>(former_rendition, ledger_.config().max_initial_rendition));
   if (stream.reservation.rendition() > acceptable_rendition || IsLagging(stream)) {
     ledger_.CloseToAdmissions(resource, ClosureReason::kUpgrade);
   }
@@ -166,7 +194,7 @@ void BatchReplanner::DrainStream(ReportedStream& reported) {
   const PlannedStream& stream = *reported.stream;
   // A stream that is behind its schedule would not gain the video that covers the reconnection.
   const PlaybackPosition& position = reported.position;
-  if (reported.EstimateBufferedTime() < kFailoverGuardTime + 2 * stream.guard_margin &&
+  if (!HasVideoForDrain(reported) &&
       position.offset >=
           stream.reservation.send->EvaluateOffset(position.clock - kAmpleBufferSilenceTimeout)) {
     return;
