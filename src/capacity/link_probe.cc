@@ -78,6 +78,16 @@ bool IsLimitedByAcknowledgements(const QueueDelays& delays) {
          delays.forward < std::min(delays.reverse, kShortLookahead);
 }
 
+// A queue of a relay's ingress delays all peers alike. If most of the origins' delay spares other
+// relays, the queue is that of a shared link or of the origins.
+bool IsQueueUpstream(const QueueDelays& delays) {
+  return delays.local_forward && delays.forward >= *delays.local_forward * 2 + kMinQueueingDelay;
+}
+
+bool IsLimitedByOtherLink(const QueueDelays& delays) {
+  return IsLimitedByAcknowledgements(delays) || IsQueueUpstream(delays);
+}
+
 }  // namespace
 
 LinkProbe::LinkProbe(const ProbeGoal& goal, const LinkSample& first_sample, bool has_backlog)
@@ -241,7 +251,7 @@ void LinkProbe::AppendPoint(const LinkSample& sample, bool has_backlog) {
                               sample.media_delivered > points_.back().media_delivered;
   const bool is_backlogged =
       (sample.padding.state == PaddingState::kBacklogged || is_overflowing) &&
-      !IsLimitedByAcknowledgements(sample.queue_delays);
+      !IsLimitedByOtherLink(sample.queue_delays);
   // Padding that is backlogged again shows that the link's queue has remained.
   for (auto point = points_.rbegin();
        is_backlogged && point != points_.rend() && point->state == LinkState::kUnknown; ++point) {
@@ -275,7 +285,7 @@ Bytes LinkProbe::InterpolatePadding(Instant time) const {
 
 LinkProbe::LinkState LinkProbe::ClassifySample(const LinkSample& sample) const {
   using enum LinkState;
-  if (IsLimitedByAcknowledgements(sample.queue_delays)) return kUnsaturated;
+  if (IsLimitedByOtherLink(sample.queue_delays)) return kUnsaturated;
   switch (sample.padding.state) {
     case PaddingState::kDraining:
       // A few media connections leave the padding a fair share, in which it drains at times.

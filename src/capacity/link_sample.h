@@ -27,6 +27,8 @@ struct PaddingStatus {
 struct QueueDelays {
   Duration forward{};  // In the direction of the link's media.
   Duration reverse{};  // In that of its acknowledgements.
+  // Of an ingress, whose `forward` is from origins: the same from other relays, if any reply.
+  std::optional<Duration> local_forward;
 };
 
 struct LinkSample {

@@ -176,6 +176,18 @@ TEST(LinkEstimatorTest, AQueueOfTheOppositeDirectionLowersOnlyTheMeasuredRate) {
   EXPECT_EQ(link.limit_change_count, 0);
 }
 
+TEST(LinkEstimatorTest, AQueueThatSparesOtherRelaysLowersOnlyTheMeasuredRate) {
+  for (const Duration local_delay : {Duration(2ms), kMaxQueueDelay}) {
+    ModelLink link(0.6, 0.25);
+    link.reports_media_backlog = false;
+    link.queue_delays = {.forward = kMaxQueueDelay, .local_forward = local_delay};
+    link.capacity = 0.3;
+    link.RunFor(3s);
+    EXPECT_LT(link.GetMeasured(), 0.32);
+    EXPECT_NEAR(link.GetLimit(), local_delay == kMaxQueueDelay ? 0.3 : 1, 0.02);
+  }
+}
+
 TEST(LinkEstimatorTest, DetectsADeepDropOfBothDirections) {
   for (const Bytes max_counter_lag : {0_B, 8_MiB}) {
     ModelLink link(1, 0.9);

@@ -31,8 +31,9 @@ class DelayProbeTest : public DataNodeTest {
       std::this_thread::sleep_for(kDelay * 3 / 2);
       const auto promise = std::make_shared<std::promise<QueueDelays>>();
       std::future<QueueDelays> future = promise->get_future();
-      PostFunction(loop_.executor(),
-                   [this, promise] { promise->set_value(probe_.SampleDelays(ReadClock())); });
+      PostFunction(loop_.executor(), [this, promise] {
+        promise->set_value(probe_.SampleDelays(ReadClock()).value_or(QueueDelays()));
+      });
       const QueueDelays delays = future.get();
       if (reply_count_ >= min_reply_count && abs(delays.forward - expected.forward) < kDelay / 2 &&
           abs(delays.reverse - expected.reverse) < kDelay / 2) {

@@ -97,6 +97,7 @@ class ProbingMonitor final : public PassiveMonitor {
         send_evidence_(options.send_evidence),
         forwarder_(options.credentials, options.forwarding),
         delay_probe_(options.credentials),
+        local_delay_probe_(options.credentials),
         probe_server_(GetMeters(LinkDirection::kEgress).padding,
                       GetMeters(LinkDirection::kIngress).padding, forwarder_) {
     for (const LinkDirection direction : {LinkDirection::kEgress, LinkDirection::kIngress}) {
@@ -148,7 +149,11 @@ class ProbingMonitor final : public PassiveMonitor {
       forwarder_.SetPeers(loop_.executor(), link_peers);
       delay_probe_.SetPeers(loop_.executor(), link_peers,
                             path_probe_ ? pb::ROLE_RELAY : pb::ROLE_ORIGIN);
-      if (path_probe_) path_probe_->SetPeers(others);
+      if (path_probe_) {
+        path_probe_->SetPeers(others);
+      } else {
+        local_delay_probe_.SetPeers(loop_.executor(), link_peers, pb::ROLE_RELAY);
+      }
     });
   }
 
@@ -167,6 +172,15 @@ class ProbingMonitor final : public PassiveMonitor {
     }
   }
 
+  QueueDelays SampleQueueDelays(const MeasuredLink& link, Instant now) {
+    QueueDelays delays = delay_probe_.SampleDelays(now).value_or(QueueDelays());
+    if (link.is_egress) return delays;
+    std::swap(delays.forward, delays.reverse);
+    if (const auto local = local_delay_probe_.SampleDelays(now))
+      delays.local_forward = local->reverse;
+    return delays;
+  }
+
   Task<> MeasureLink(MeasuredLink& link) {
     while (true) {
       link.wake_demand = link.estimator.GetMaxCoveredDemand();
@@ -176,16 +190,16 @@ class ProbingMonitor final : public PassiveMonitor {
         continue;
       }
       LinkSample sample = link.TakeSample();
-      sample.queue_delays = delay_probe_.SampleDelays(sample.time);
-      if (!link.is_egress) std::swap(sample.queue_delays.forward, sample.queue_delays.reverse);
+      sample.queue_delays = SampleQueueDelays(link, sample.time);
       spdlog::trace(
           "{} sample: time_us {} media {} padding {} state {} outstanding {} backlog {:d} "
-          "pacing_bps {} forward_delay_us {} reverse_delay_us {}",
+          "pacing_bps {} forward_delay_us {} reverse_delay_us {} local_delay_us {}",
           link.name(), sample.time.time_since_epoch().count(), sample.media_delivered.count(),
           sample.padding_delivered.count(), fmt::underlying(sample.padding.state),
           sample.padding.outstanding.count(), sample.is_media_backlogged,
           link.pacer.GetRate().count(), sample.queue_delays.forward.count(),
-          sample.queue_delays.reverse.count());
+          sample.queue_delays.reverse.count(),
+          sample.queue_delays.local_forward.value_or(-1us).count());
       if (!link.is_egress) link.pool.SetMaxOriginRate(max_origin_padding_);
       link.pool.OrderPadding(link.estimator.HandleSample(sample), sample.time);
       link.pacer.SetRate(link.estimator.GetPacingRate());
@@ -221,6 +235,7 @@ class ProbingMonitor final : public PassiveMonitor {
   std::atomic<Rate> max_origin_padding_;
   CapacityForwarder forwarder_;
   DelayProbe delay_probe_;
+  DelayProbe local_delay_probe_;  // Of a relay, to other relays.
   ProbeServer probe_server_;
   std::unique_ptr<TcpServer> tcp_server_;
   std::list<MeasuredLink> links_;  // Used on loop_, like the next two members.

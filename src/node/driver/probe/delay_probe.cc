@@ -73,7 +73,7 @@ void DelayProbe::SetPeers(const Executor& executor, const ProbePeers& peers, pb:
   for (const auto& [address, peer] : former_peers) peer->is_removed = true;
 }
 
-QueueDelays DelayProbe::SampleDelays(Instant now) {
+std::optional<QueueDelays> DelayProbe::SampleDelays(Instant now) {
   std::optional<QueueDelays> min_delays;
   for (const auto& [address, peer] : peers_) {
     peer->request_event.Notify();
@@ -82,7 +82,7 @@ QueueDelays DelayProbe::SampleDelays(Instant now) {
     min_delays = {std::min(other.forward, peer->delays.forward),
                   std::min(other.reverse, peer->delays.reverse)};
   }
-  return min_delays.value_or(QueueDelays());
+  return min_delays;
 }
 
 Task<> DelayProbe::KeepConnected(std::string address, std::shared_ptr<Peer> peer) {

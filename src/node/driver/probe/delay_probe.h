@@ -24,9 +24,9 @@ class DelayProbe {
   // Connects to the first two of `peers` that have `role`.
   void SetPeers(const Executor& executor, const ProbePeers& peers, pb::NodeRole role);
 
-  // Returns the least delays of the peers' last replies, with the egress as `forward`, or zeros
+  // Returns the least delays of the peers' last replies, with the egress as `forward`, or nothing
   // without a recent reply. Sends the next requests.
-  QueueDelays SampleDelays(Instant now);
+  std::optional<QueueDelays> SampleDelays(Instant now);
 
  private:
   struct Peer;
