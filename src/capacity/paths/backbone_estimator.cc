@@ -66,8 +66,8 @@ bool MayBeCongestedRelays(const Bottleneck& bottleneck, const ProbeEvidence& evi
 
 }  // namespace
 
-BackboneEstimator::BackboneEstimator(const NetworkLayout& layout)
-    : layout_(layout), media_(layout.origins.size(), layout.regions.size()) {}
+BackboneEstimator::BackboneEstimator(NetworkLayout layout)
+    : layout_(std::move(layout)), media_(layout_.origins.size(), layout_.regions.size()) {}
 
 SharedLinkEstimator& BackboneEstimator::AddLink(const PathSet& paths,
                                                 std::optional<Rate> configured_rate) {

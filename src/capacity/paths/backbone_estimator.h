@@ -32,8 +32,7 @@ class BackboneEstimator {
   // Links that are inferred after this many exist are left to the evidence of late delivery.
   static constexpr size_t kMaxInferredLinkCount = 16;
 
-  // `layout` must outlive the estimator.
-  explicit BackboneEstimator(const NetworkLayout& layout);
+  explicit BackboneEstimator(NetworkLayout layout);
 
   // Links are numbered in the order of their addition. HandleReports can add some.
   SharedLinkEstimator& AddLink(const PathSet& paths, std::optional<Rate> configured_rate);
@@ -91,7 +90,7 @@ class BackboneEstimator {
   void LowerLimit(const Bottleneck& bottleneck, Rate carried, Instant now);
   bool NeedsSecondProbe(const Bottleneck& bottleneck, Rate carried) const;
 
-  const NetworkLayout& layout_;
+  NetworkLayout layout_;
   std::vector<PathSet> link_paths_;
   std::vector<SharedLinkEstimator> links_;
   PathGrid<Rate> media_;

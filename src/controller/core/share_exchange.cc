@@ -1,28 +1,16 @@
 #include "controller/core/share_exchange.h"
 
+#include "controller/core/links/share_division.h"
+
 namespace wavelength {
 namespace {
 
 constexpr Duration kNoticeInterval = 150ms;
-// A shard whose notice is older has no leader, and gets nothing.
-constexpr Duration kMaxNoticeAge = 1s;
 // The notices of shared links pass through this many origins, so that one may fail.
 constexpr int kSharedLinkCarrierCount = 2;
-// A donor acts only if its surplus is this fraction of its fair spare, and at least
-// kMinTransferPpm.
-constexpr double kMinSurplusFraction = 0.25;
-constexpr double kMinTransferPpm = 100;
-
-using TransferTotals = google::protobuf::RepeatedField<uint64_t>;
-
-int64_t GetTotal(const TransferTotals& totals, uint32_t shard) {
-  return shard < std::ssize(totals) ? totals[shard] : 0;
-}
-
-void AddToTotal(TransferTotals& totals, uint32_t shard, int64_t amount) {
-  if (shard >= std::ssize(totals)) totals.Resize(shard + 1, 0);
-  totals[shard] += amount;
-}
+// A shard that the configuration lacks counts as removed once it has been silent for this long,
+// which is several takeovers. Until then it may be one that a newer configuration has added.
+constexpr Duration kRemovedShardTimeout = 10s;
 
 int64_t GetLimit(const pb::NodeRecord& record) { return record.capacity().egress().limit_bps(); }
 
@@ -30,50 +18,18 @@ int64_t GetLimit(const pb::SharedLinkRecord& record) {
   return record.has_capacity() ? record.capacity().limit_bps() : INT64_MAX;
 }
 
-// The share of notices[index] once it has credited everything that was given to it.
-int64_t ComputeEventualShare(std::span<const pb::ShareNotice> notices, size_t index) {
-  const pb::ShareNotice& receiver = notices[index];
-  int64_t share = receiver.share_ppm();
-  for (const pb::ShareNotice& donor : notices) {
-    share += std::max<int64_t>(0, GetTotal(donor.given_ppm(), receiver.shard()) -
-                                      GetTotal(receiver.received_ppm(), donor.shard()));
+std::vector<NetworkLayout::Region> ReadRegions(const pb::ShareNotice& notice) {
+  std::vector<NetworkLayout::Region> regions;
+  for (const pb::RegionLayout& region : notice.region_layouts()) {
+    regions.push_back({region.name(), notice.shard(), Rate(region.ingress_bps()),
+                       static_cast<int>(region.relay_count())});
   }
-  return share;
+  return regions;
 }
 
-// Element i is what the shard of notices.back() should give to that of notices[i]. Each shard's
-// target is what it requires, plus a part of the spare that grows with what it requires.
-std::vector<int64_t> ComputeDonations(std::span<const pb::ShareNotice> notices) {
-  std::vector<double> shares;
-  double share_sum = 0;
-  double required_sum = 0;
-  for (size_t index = 0; index < notices.size(); ++index) {
-    share_sum += shares.emplace_back(ComputeEventualShare(notices, index));
-    required_sum += notices[index].required_ppm();
-  }
-  const double spare = share_sum - required_sum;
-  const double equal_weight = std::max(required_sum, spare) / static_cast<double>(notices.size());
-  const double weight_sum = required_sum + equal_weight * static_cast<double>(notices.size());
-  const auto compute_fair_spare = [&](size_t index) {
-    return spare > 0 ? spare * (notices[index].required_ppm() + equal_weight) / weight_sum : 0;
-  };
-  const auto compute_deficit = [&](size_t index) {
-    return notices[index].required_ppm() + compute_fair_spare(index) - shares[index];
-  };
-
-  const size_t donor = notices.size() - 1;
-  const double surplus = -compute_deficit(donor);
-  if (surplus < std::max(kMinTransferPpm, kMinSurplusFraction * compute_fair_spare(donor)))
-    return {};
-  double deficit_sum = 0;
-  for (size_t index = 0; index < donor; ++index)
-    deficit_sum += std::max(0.0, compute_deficit(index));
-  std::vector<int64_t> donations(donor);
-  for (size_t index = 0; index < donor; ++index) {
-    donations[index] =
-        static_cast<int64_t>(surplus * std::max(0.0, compute_deficit(index)) / deficit_sum);
-  }
-  return donations;
+// The highest shard with which a record or a notice shows a transfer, plus 1.
+size_t CountTransferShards(const auto& record) {
+  return std::max(record.given_ppm_size(), record.received_ppm_size());
 }
 
 }  // namespace
@@ -84,20 +40,30 @@ auto ShareExchange::VisitRecord(ResourceId link, const auto& function) const {
 }
 
 void ShareExchange::PutRecord(pb::NodeRecord record, LogWriter::Callback on_durable) {
+  record.set_share_ppm(ComputeShare(context_.options.shard, record));
   sessions_.PutNodeRecord(std::move(record), std::move(on_durable));
 }
 
-void ShareExchange::PutRecord(const pb::SharedLinkRecord& record, LogWriter::Callback on_durable) {
+void ShareExchange::PutRecord(pb::SharedLinkRecord record, LogWriter::Callback on_durable) {
+  // A donation leaves the shard what it requires.
+  if (on_durable) record.set_share_ppm(ComputeShare(context_.options.shard, record));
+  link_writer_.UpdateShare(record);
   link_writer_.PutRecord(record);
   if (on_durable) link_writer_.AwaitDurability(std::move(on_durable));
 }
 
 ShareExchange::ShareExchange(LeaderContext& context, NodeSessions& sessions,
                              SharedLinkWriter& link_writer)
-    : context_(context), sessions_(sessions), link_writer_(link_writer) {
-  if (context.options.shard_count == 1) return;
+    : context_(context),
+      sessions_(sessions),
+      link_writer_(link_writer),
+      is_active_(context.options.shard_count > 1) {
+  for (NodeIndex node = 0; node < context.nodes.size(); ++node) {
+    is_active_ |= !context.nodes[node].record.given_ppm().empty();
+  }
+  if (!is_active_) return;
   const auto inherit_link = [&](ResourceId link, const pb::LinkCapacity& capacity) {
-    Exchange& exchange = exchanges_[link];
+    Exchange& exchange = GetExchange(link);
     exchange.inherited_capacity = Rate(std::max(capacity.measured_bps(), capacity.nominal_bps()));
     UpdateOtherShardsLoad(link, exchange);
   };
@@ -112,11 +78,24 @@ ShareExchange::ShareExchange(LeaderContext& context, NodeSessions& sessions,
   }
 }
 
+ShareExchange::Exchange& ShareExchange::GetExchange(ResourceId link) {
+  Exchange& exchange = exchanges_[link];
+  // A new shared link can take the index of a removed one.
+  if (link.is_shared_link() && exchange.link_name != GetSharedLink(link).name()) {
+    exchange = {.link_name = GetSharedLink(link).name()};
+  }
+  return exchange;
+}
+
+const SharedLinkEntry& ShareExchange::GetSharedLink(ResourceId link) const {
+  return context_.state.shared_links()[link.shared_link];
+}
+
 void ShareExchange::RunTimers() {
-  if (context_.options.shard_count == 1) return;
+  if (!is_active_) return;
   // Every shard chooses the same carriers, as far as it reaches them.
   std::vector<NodeIndex> carriers;
-  for (const NetworkLayout::Origin& origin : context_.options.layout.origins) {
+  for (const NetworkLayout::Origin& origin : link_writer_.layout().origins) {
     const std::optional<NodeIndex> node = context_.nodes.FindNode(origin.name);
     if (node && sessions_.IsUp(*node)) carriers.push_back(*node);
     if (carriers.size() == kSharedLinkCarrierCount) break;
@@ -124,7 +103,7 @@ void ShareExchange::RunTimers() {
   for (NodeIndex node = 0; node < context_.nodes.size(); ++node) {
     if (context_.nodes[node].is_relay() || !sessions_.IsUp(node)) continue;
     const ResourceId link{node, ResourceKind::kEgress};
-    Exchange& exchange = exchanges_[link];
+    Exchange& exchange = GetExchange(link);
     if (exchange.is_debit_pending || context_.now < exchange.next_notice_time) continue;
     exchange.next_notice_time = context_.now + kNoticeInterval;
     pb::NodeCommand& command = sessions_.GetNextCommand(node);
@@ -134,23 +113,72 @@ void ShareExchange::RunTimers() {
 }
 
 void ShareExchange::AddSharedLinkNotices(pb::NodeCommand& command) {
+  for (const NetworkLayout::Region& region : link_writer_.layout().regions) {
+    if (region.shard != context_.options.shard) continue;
+    pb::RegionLayout& entry = *command.mutable_share_notice()->add_region_layouts();
+    entry.set_name(region.name);
+    entry.set_ingress_bps(region.ingress.count());
+    entry.set_relay_count(region.relay_count);
+  }
   for (SharedLinkIndex index = 0; index < context_.state.shared_links().size(); ++index) {
     const ResourceId link = ResourceId::ForSharedLink(index);
-    if (TakesPart(link) && !exchanges_[link].is_debit_pending) {
-      *command.add_shared_link_notices() = MakeNotice(link);
+    if (TakesPart(link) && !GetExchange(link).is_debit_pending) {
+      ClaimUnknownLink(link);
+      UpdateShareWait(link, *command.add_shared_link_notices() = MakeNotice(link));
     }
   }
 }
 
+// Such a shard 0 would donate nothing until its upgrade. It then debits the transfer.
+void ShareExchange::ClaimUnknownLink(ResourceId link) {
+  Exchange& exchange = GetExchange(link);
+  const SharedLinkEntry& entry = GetSharedLink(link);
+  if (can_first_shard_adopt_links_ || exchange.notices.contains(0) || !entry.GetLimit() ||
+      !entry.record.received_ppm().empty() || !IsDivided(link)) {
+    return exchange.claim_time.reset();
+  }
+  exchange.claim_time = exchange.claim_time.value_or(context_.now + kMaxShareNoticeAge);
+  if (context_.now < *exchange.claim_time) return;
+  pb::SharedLinkRecord record = entry.record;
+  AddToTotal(*record.mutable_received_ppm(), 0, kWholeSharePpm);
+  PutRecord(std::move(record), nullptr);
+}
+
+void ShareExchange::UpdateShareWait(ResourceId link, const pb::ShareNotice& notice) {
+  const SharedLinkEntry& entry = GetSharedLink(link);
+  const bool is_covered =
+      notice.peak_load_bps() == 0 || notice.required_ppm() <= notice.share_ppm();
+  const bool awaits_share = !entry.GetLimit() || (entry.record.awaits_share() && !is_covered);
+  if (awaits_share == entry.record.awaits_share()) return;
+  pb::SharedLinkRecord record = entry.record;
+  record.set_awaits_share(awaits_share);
+  link_writer_.PutRecord(record);
+}
+
+bool ShareExchange::IsDivided(ResourceId link) const {
+  return !link.is_shared_link() || link_writer_.IsDivided(GetSharedLink(link).record);
+}
+
 bool ShareExchange::TakesPart(ResourceId link) const {
   if (!link.is_shared_link()) return true;
-  const SharedLinkEntry& entry = context_.state.shared_links()[link.shared_link];
-  return entry.ComputeBudget() && !entry.record.regions().empty() &&
-         (entry.record.share_ppm() > 0 || !entry.relays.empty());
+  const SharedLinkEntry& entry = GetSharedLink(link);
+  const std::set<uint32_t> shards = link_writer_.layout().ListShards(entry.record.regions());
+  // The others need only the demand on a link of one shard, for their probes.
+  if (shards.size() <= 1) return entry.GetLimit() && shards.contains(context_.options.shard);
+  return shards.contains(context_.options.shard) || context_.options.shard == 0 ||
+         entry.record.share_ppm() > 0;
 }
 
 void ShareExchange::HandleMessage(NodeIndex node, const pb::NodeMessage& message) {
   if (exchanges_.contains({node, ResourceKind::kEgress})) {
+    for (const pb::ShareNotice& notice : message.share_notices()) {
+      if (Duration(notice.age_us()) > kMaxShareNoticeAge) continue;
+      // Release 0.2.0 does not state the limit.
+      if (notice.shard() == 0) can_first_shard_adopt_links_ = notice.limit_bps() != 0;
+      if (!notice.region_layouts().empty()) {
+        link_writer_.SetOtherRegions(notice.shard(), ReadRegions(notice));
+      }
+    }
     HandleNotices({node, ResourceKind::kEgress},
                   std::vector(message.share_notices().begin(), message.share_notices().end()));
   }
@@ -164,20 +192,31 @@ void ShareExchange::HandleMessage(NodeIndex node, const pb::NodeMessage& message
   }
 }
 
+bool ShareExchange::IsRemovedShard(uint32_t shard, Instant notice_time) const {
+  return shard >= context_.options.shard_count && context_.now - notice_time > kRemovedShardTimeout;
+}
+
 void ShareExchange::HandleNotices(ResourceId link, std::span<const pb::ShareNotice> notices) {
-  Exchange& exchange = exchanges_[link];
+  Exchange& exchange = GetExchange(link);
+  const bool is_divided = IsDivided(link);
   for (const pb::ShareNotice& notice : notices) {
-    CreditTransfer(link, notice);
-    // Two origins can deliver a shared link's notices out of order.
     const Instant time = context_.now - Duration(notice.age_us());
+    if (is_divided && !IsRemovedShard(notice.shard(), time)) ApplyTransfers(link, notice);
+    // Two origins can deliver a shared link's notices out of order.
     Instant& newest_time = exchange.notice_times.try_emplace(notice.shard(), time).first->second;
     if (link.is_shared_link() && time < newest_time) continue;
     newest_time = time;
     exchange.notices[notice.shard()] = notice;
   }
+  std::erase_if(exchange.notices, [&](const auto& entry) {
+    return IsRemovedShard(entry.first, exchange.notice_times[entry.first]);
+  });
   if (!TakesPart(link)) return;
   UpdateOtherShardsLoad(link, exchange);
-  if (!notices.empty() && !exchange.is_debit_pending) DonateSurplus(link, exchange);
+  if (is_divided && !exchange.is_debit_pending) {
+    ReclaimRemovedShares(link, exchange);
+    if (!notices.empty()) DonateSurplus(link, exchange);
+  }
 
   // A link whose capacity fell admits no stream until every shard fits its share again.
   const int64_t limit_bps = VisitRecord(link, [](auto& record) { return GetLimit(record); });
@@ -185,7 +224,7 @@ void ShareExchange::HandleNotices(ResourceId link, std::span<const pb::ShareNoti
     return entry.second.peak_load_bps() >
            MultiplyDivideCeil(limit_bps, entry.second.share_ppm(), kWholeSharePpm);
   };
-  if (std::ranges::any_of(exchange.notices, is_overcommitted)) {
+  if (IsEnforced(link) && std::ranges::any_of(exchange.notices, is_overcommitted)) {
     context_.planner.CloseLink(link, context_.ledger_time(), ClosureReason::kShareExchange);
   }
 }
@@ -196,7 +235,7 @@ void ShareExchange::UpdateOtherShardsLoad(ResourceId link, const Exchange& excha
   int64_t unannounced_ppm =
       kWholeSharePpm - VisitRecord(link, [](auto& record) { return record.share_ppm(); });
   for (const auto& [shard, notice] : exchange.notices) {
-    load += Rate(notice.max_load_bps());
+    load += Rate(notice.max_load_bps() != 0 ? notice.max_load_bps() : notice.peak_load_bps());
     unannounced_ppm -= notice.share_ppm();
   }
   // A new leader has no notice of a shard without a leader if the origin has restarted.
@@ -205,8 +244,8 @@ void ShareExchange::UpdateOtherShardsLoad(ResourceId link, const Exchange& excha
         MultiplyDivideCeil(exchange.inherited_capacity.count(), unannounced_ppm, kWholeSharePpm));
   }
   if (link.is_shared_link()) {
-    context_.state.shared_links().SetOtherShardsLoad(link.shared_link, load,
-                                                     context_.ledger_time());
+    context_.state.shared_links().SetOtherShardsLoad(
+        link.shared_link, load, SumOtherPeakLoads(link), context_.ledger_time());
   } else {
     context_.nodes.SetOtherShardsLoad(link.node, load, context_.ledger_time());
   }
@@ -215,7 +254,9 @@ void ShareExchange::UpdateOtherShardsLoad(ResourceId link, const Exchange& excha
 Rate ShareExchange::SumNotices(ResourceId link, int64_t (pb::ShareNotice::*get_bps)() const) const {
   const auto exchange = exchanges_.find(link);
   Rate sum;
-  if (exchange == exchanges_.end()) return sum;
+  if (exchange == exchanges_.end() || exchange->second.link_name != GetSharedLink(link).name()) {
+    return sum;
+  }
   for (const auto& [shard, notice] : exchange->second.notices) sum += Rate((notice.*get_bps)());
   return sum;
 }
@@ -228,6 +269,10 @@ Rate ShareExchange::SumOtherPeakLoads(ResourceId link) const {
   return SumNotices(link, &pb::ShareNotice::peak_load_bps);
 }
 
+bool ShareExchange::IsEnforced(ResourceId link) const {
+  return !link.is_shared_link() || GetSharedLink(link).is_enforced;
+}
+
 pb::ShareNotice ShareExchange::MakeNotice(ResourceId link) {
   const LedgerTime now = context_.ledger_time();
   pb::ShareNotice notice;
@@ -237,35 +282,104 @@ pb::ShareNotice ShareExchange::MakeNotice(ResourceId link) {
     *notice.mutable_given_ppm() = record.given_ppm();
     *notice.mutable_received_ppm() = record.received_ppm();
   });
-  const double required_ppm = notice.share_ppm() * context_.planner.GetRequiredFraction(link, now);
-  notice.set_required_ppm(std::min<double>(std::ceil(required_ppm), kWholeSharePpm));
   notice.set_peak_load_bps(context_.planner.GetPeakLoad(link, now).count());
   notice.set_max_load_bps(context_.planner.GetMaxLoggedLoad(link, now).count());
   if (link.is_shared_link()) {
-    notice.set_shared_link(context_.state.shared_links()[link.shared_link].name());
-    notice.set_demand_bps(context_.planner.GetDemand(link, now).count());
+    DescribeSharedLink(link, notice);
+  } else {
+    notice.set_limit_bps(GetLimit(context_.nodes[link.node].record));
   }
+  notice.set_required_ppm(
+      std::min<double>(std::ceil(ComputeRequiredShare(link, notice)), kWholeSharePpm));
   return notice;
 }
 
-void ShareExchange::CreditTransfer(ResourceId link, const pb::ShareNotice& notice) {
+void ShareExchange::DescribeSharedLink(ResourceId link, pb::ShareNotice& notice) const {
+  const SharedLinkEntry& entry = GetSharedLink(link);
+  notice.set_shared_link(entry.name());
+  notice.set_demand_bps(context_.planner.GetDemand(link, context_.ledger_time()).count());
+  if (!IsDivided(link)) return;
+  if (!entry.is_enforced) notice.set_max_load_bps(notice.peak_load_bps());
+  if (!entry.GetLimit()) return;
+  notice.set_limit_bps(entry.GetLimit()->count());
+  *notice.mutable_origins() = entry.record.origins();
+  *notice.mutable_regions() = entry.record.regions();
+  if (entry.is_enforced && entry.record.awaits_share()) {
+    const LinkBudget budget = *entry.ComputeBudget();
+    const Rate load = context_.planner.GetLoggedPeakLoad(link, context_.ledger_time());
+    const Rate own_rate = budget.measured.ScaleBy(static_cast<double>(notice.share_ppm()) /
+                                                  std::max(entry.ComputeUsableShare(), 1U));
+    notice.set_max_load_bps(std::max(load, own_rate).count());
+  }
+}
+
+double ShareExchange::ComputeRequiredShare(ResourceId link, const pb::ShareNotice& notice) {
+  if (IsEnforced(link)) {
+    const uint32_t share_ppm =
+        link.is_shared_link() ? GetSharedLink(link).ComputeUsableShare() : notice.share_ppm();
+    return share_ppm * context_.planner.GetRequiredFraction(link, context_.ledger_time());
+  }
+  // Nothing limits this shard's streams, so the others must leave room for them.
+  int64_t limit_bps = notice.limit_bps();
+  for (const auto& [shard, other] : GetExchange(link).notices) {
+    limit_bps = std::max(limit_bps, other.limit_bps());
+  }
+  if (limit_bps == 0) return notice.share_ppm();
+  return kWholeSharePpm * (Rate(notice.peak_load_bps()) / Rate(limit_bps));
+}
+
+void ShareExchange::ApplyTransfers(ResourceId link, const pb::ShareNotice& notice) {
   VisitRecord(link, [&](const auto& current) {
-    const int64_t amount = GetTotal(notice.given_ppm(), context_.options.shard) -
-                           GetTotal(current.received_ppm(), notice.shard());
-    if (amount <= 0) return;
+    if (!HasNewTransfers(context_.options.shard, notice, current)) return;
     auto record = current;
-    AddToTotal(*record.mutable_received_ppm(), notice.shard(), amount);
-    record.set_share_ppm(record.share_ppm() + amount);
+    MergeTransfers(context_.options.shard, notice, record);
+    PutRecord(std::move(record), nullptr);
+  });
+}
+
+std::vector<pb::ShareNotice> ShareExchange::ListCurrentNotices(ResourceId link,
+                                                               Exchange& exchange) {
+  std::vector<pb::ShareNotice> notices;
+  for (const auto& [shard, notice] : exchange.notices) {
+    if (context_.now - exchange.notice_times[shard] <= kMaxShareNoticeAge) {
+      notices.push_back(notice);
+    }
+  }
+  notices.push_back(MakeNotice(link));
+  return notices;
+}
+
+// Shard 0 records what no remaining shard holds as a donation of the highest removed one. If that
+// shard returns, it debits the donation.
+void ShareExchange::ReclaimRemovedShares(ResourceId link, Exchange& exchange) {
+  const uint32_t shard_count = context_.options.shard_count;
+  if (context_.options.shard != 0 || !IsRemovedShard(shard_count, context_.start_time) ||
+      exchange.notices.lower_bound(shard_count) != exchange.notices.end()) {
+    return;
+  }
+  size_t former_count = VisitRecord(link, [](auto& record) { return CountTransferShards(record); });
+  for (const auto& [shard, notice] : exchange.notices) {
+    former_count = std::max(former_count, CountTransferShards(notice));
+  }
+  if (former_count <= shard_count) return;
+  const std::vector<pb::ShareNotice> notices = ListCurrentNotices(link, exchange);
+  std::set<uint32_t> silent_shards;
+  if (link.is_shared_link()) {
+    silent_shards = link_writer_.layout().ListShards(GetSharedLink(link).record.regions());
+  } else {
+    for (uint32_t shard = 0; shard < shard_count; ++shard) silent_shards.insert(shard);
+  }
+  for (const pb::ShareNotice& notice : notices) silent_shards.erase(notice.shard());
+  const int64_t amount = ComputeUnclaimedShare(notices);
+  if (!silent_shards.empty() || amount <= 0) return;
+  VisitRecord(link, [&](auto record) {
+    AddToTotal(*record.mutable_received_ppm(), former_count - 1, amount);
     PutRecord(std::move(record), nullptr);
   });
 }
 
 void ShareExchange::DonateSurplus(ResourceId link, Exchange& exchange) {
-  std::vector<pb::ShareNotice> notices;
-  for (const auto& [shard, notice] : exchange.notices) {
-    if (context_.now - exchange.notice_times[shard] <= kMaxNoticeAge) notices.push_back(notice);
-  }
-  notices.push_back(MakeNotice(link));
+  const std::vector<pb::ShareNotice> notices = ListCurrentNotices(link, exchange);
   const std::vector<int64_t> donations = ComputeDonations(notices);
   if (donations.empty()) return;
 
@@ -273,7 +387,6 @@ void ShareExchange::DonateSurplus(ResourceId link, Exchange& exchange) {
   VisitRecord(link, [&](auto record) {
     for (size_t index = 0; index < donations.size(); ++index) {
       AddToTotal(*record.mutable_given_ppm(), notices[index].shard(), donations[index]);
-      record.set_share_ppm(record.share_ppm() - donations[index]);
     }
     PutRecord(std::move(record), [this, &exchange] {
       exchange.is_debit_pending = false;

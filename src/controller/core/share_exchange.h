@@ -13,6 +13,7 @@ namespace wavelength {
 // Shards exchange notices through the origins. A donor publishes the total that it has ever
 // given to a shard only once the debit is in its own log; the receiver credits the difference from
 // its own logged total. So a lost, repeated or stale notice cannot make the shares exceed the link.
+// See share_division.h for the arithmetic.
 class ShareExchange {
  public:
   ShareExchange(LeaderContext& context, NodeSessions& sessions, SharedLinkWriter& link_writer);
@@ -27,31 +28,52 @@ class ShareExchange {
 
  private:
   struct Exchange {
+    std::string link_name;                        // Of a shared link.
     std::map<uint32_t, pb::ShareNotice> notices;  // Of the other shards.
     std::map<uint32_t, Instant> notice_times;     // When the origin got each.
     // The most that the link can have measured under former leaders, as far as the log shows.
     Rate inherited_capacity;
     bool is_debit_pending = false;
     Instant next_notice_time;
+    std::optional<Instant> claim_time;  // See ClaimUnknownLink.
   };
 
   // Returns function(record) for the link's NodeRecord or SharedLinkRecord.
   auto VisitRecord(ResourceId link, const auto& function) const;
+  // Both derive the share from the record's transfers. Only a donation has `on_durable`.
   void PutRecord(pb::NodeRecord record, LogWriter::Callback on_durable);
-  void PutRecord(const pb::SharedLinkRecord& record, LogWriter::Callback on_durable);
+  void PutRecord(pb::SharedLinkRecord record, LogWriter::Callback on_durable);
+
+  Exchange& GetExchange(ResourceId link);
+  const SharedLinkEntry& GetSharedLink(ResourceId link) const;
+  bool IsDivided(ResourceId link) const;
+  bool IsEnforced(ResourceId link) const;
+  bool TakesPart(ResourceId link) const;
+  bool IsRemovedShard(uint32_t shard, Instant notice_time) const;
+  Rate SumNotices(ResourceId link, int64_t (pb::ShareNotice::*get_bps)() const) const;
 
   void AddSharedLinkNotices(pb::NodeCommand& command);
-  bool TakesPart(ResourceId link) const;
-  Rate SumNotices(ResourceId link, int64_t (pb::ShareNotice::*get_bps)() const) const;
   pb::ShareNotice MakeNotice(ResourceId link);
+  void DescribeSharedLink(ResourceId link, pb::ShareNotice& notice) const;
+  double ComputeRequiredShare(ResourceId link, const pb::ShareNotice& notice);
+  // Takes the whole of a link that a shard 0 of release 0.2.0 does not announce.
+  void ClaimUnknownLink(ResourceId link);
+  // Sets pb::SharedLinkRecord::awaits_share from this shard's `notice`.
+  void UpdateShareWait(ResourceId link, const pb::ShareNotice& notice);
+
   void HandleNotices(ResourceId link, std::span<const pb::ShareNotice> notices);
   void UpdateOtherShardsLoad(ResourceId link, const Exchange& exchange);
-  void CreditTransfer(ResourceId link, const pb::ShareNotice& notice);
+  void ApplyTransfers(ResourceId link, const pb::ShareNotice& notice);
+  // Those of the shards that have a leader. The last is this shard's.
+  std::vector<pb::ShareNotice> ListCurrentNotices(ResourceId link, Exchange& exchange);
+  void ReclaimRemovedShares(ResourceId link, Exchange& exchange);
   void DonateSurplus(ResourceId link, Exchange& exchange);
 
   LeaderContext& context_;
   NodeSessions& sessions_;
   SharedLinkWriter& link_writer_;
+  bool is_active_;  // The cluster has several shards, or has had.
+  bool can_first_shard_adopt_links_ = true;
   std::map<ResourceId, Exchange> exchanges_;
 };
 

@@ -3,6 +3,7 @@
 #include <csignal>
 
 #include "capacity/link_rates.h"
+#include "capacity/paths/network_layout.h"
 #include "net/node_settings.h"
 #include "node/driver/read_protocol.h"
 
@@ -29,6 +30,7 @@ Result<std::unique_ptr<DataNode>> DataNode::Create(const ClusterConfig& cluster,
   options.hello.set_url(cluster.GetPublicUrl(config));
   options.hello.set_probe_address(config.FormatAddress(config.probe_port));
   options.hello.set_probes_paths(cluster.measure_capacity);
+  AddConfiguredLinks(cluster, options.hello);
   std::unique_ptr<DataNode> node(new DataNode(cluster, config, options, credentials));
 
   const auto apply_capacity = [options, &node = *node](pb::NodeCapacity capacity) {

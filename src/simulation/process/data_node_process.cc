@@ -1,6 +1,7 @@
 #include "simulation/process/data_node_process.h"
 
 #include "capacity/link_rates.h"
+#include "capacity/paths/network_layout.h"
 
 namespace wavelength {
 namespace {
@@ -23,7 +24,8 @@ pb::NodeCapacity DescribeCapacity(const std::vector<LinkEstimator>& estimators, 
   return capacity;
 }
 
-pb::NodeHello EnablePathProbes(pb::NodeHello hello) {
+pb::NodeHello CompleteHello(const ClusterConfig& cluster, pb::NodeHello hello) {
+  AddConfiguredLinks(cluster, hello);
   hello.set_probes_paths(true);
   return hello;
 }
@@ -35,7 +37,7 @@ DataNodeProcess::DataNodeProcess(SimulatedWorld& world, SimulatedHost& host, pb:
     : SimulatedProcess(world, host),
       estimators_(CreateEstimators(wire_rates, world.cluster.byte_scale)),
       capacity_(DescribeCapacity(estimators_, 1)),
-      session_(EnablePathProbes(std::move(hello)), capacity_,
+      session_(CompleteHello(world.cluster, std::move(hello)), capacity_,
                [this](SocketId socket, const pb::NodeMessage& message) { Send(socket, message); }),
       path_probe_(world, host, [this](const pb::PathProbeReport& report) {
         pb::NodeMessage message;

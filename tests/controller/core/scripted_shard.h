@@ -121,6 +121,9 @@ class ScriptedShard {
     return WaitForReply(StartCall(std::move(call), controller), controller);
   }
 
+  // Those of the controllers that start from now on.
+  ControllerOptions& options() { return options_; }
+
   ScriptedNode& GetNode(const std::string& name) {
     return *std::ranges::find(nodes, name, [](const auto& node) { return node.hello.name(); });
   }

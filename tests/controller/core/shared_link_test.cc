@@ -121,13 +121,15 @@ TEST_F(SharedLinkTest, OneLatePathLimitsOnlyAnInferredLink) {
   EXPECT_EQ(GetLoggedLimit("origin-0->relay-0"), 0);
 }
 
-void EnablePathProbes(ScriptedShard& shard, Duration round_trip, const auto& report_probe) {
+void EnablePathProbes(ScriptedShard& shard, Duration round_trip, const auto& report_probe,
+                      bool reports_proofs = true) {
   for (size_t node = 0; node < shard.nodes.size(); ++node) {
     shard.nodes[node].round_trip = round_trip;
     shard.nodes[node].amend_acknowledgement = report_probe;
     pb::NodeMessage message;
     *message.mutable_hello() = shard.nodes[node].hello;
     message.mutable_hello()->set_probes_paths(true);
+    if (reports_proofs) message.mutable_hello()->set_configured_egress_bps((10_Gbps).count());
     shard.controllers[0].core->HandleNodeMessage(node + 1, message, shard.now);
   }
 }
@@ -194,6 +196,17 @@ TEST(PathProbeTest, APlayAwaitsNoProbeWhileFullRelaysKeepProbesFromProvingMore) 
     EXPECT_EQ(shard.ExecuteCall(play).state, pb::STREAM_QUEUED);
     EXPECT_EQ(shard.now - start_time < 50ms, are_relays_full);
   }
+}
+
+TEST(PathProbeTest, OriginsOfRelease020ConfirmALinkWithoutProvenRates) {
+  ControllerOptions options = MakeOptions();
+  options.layout.is_measured = true;
+  ScriptedShard shard(3, 1_Gbps, options);
+  pb::RegionDelivery delivery;
+  delivery.set_carried_bps((500_Mbps).count());
+  EnablePathProbes(shard, 2ms, MakeProbeReporter(delivery), /*reports_proofs=*/false);
+  shard.RunFor(2s);
+  EXPECT_EQ(GetReason(shard.ExecuteCall(MakePlayCall(1))), std::nullopt);
 }
 
 TEST(PathProbeTest, AProbeDuringWhichARelayFailsShowsNoDrop) {

@@ -59,6 +59,11 @@ void DeliveryMonitor::RunTimers() {
   if (context_.now < next_check_time_) return;
   next_check_time_ = context_.now + kCheckInterval;
   std::erase_if(late_paths_, [&](const auto& entry) { return entry.second.expiry < context_.now; });
+  // A change of the layout can remove a link, and another can take its index.
+  std::erase_if(limits_, [&](const auto& entry) {
+    return entry.first.is_shared_link() &&
+           context_.state.shared_links()[entry.first.shared_link].record.delivery_limit_bps() == 0;
+  });
   LimitQueuedOrigin();
   if (late_paths_.empty() && limits_.empty()) return;
   ExplainLatePaths();
@@ -145,7 +150,7 @@ bool DeliveryMonitor::FailsOwnProbes(NodeIndex origin) const {
 void DeliveryMonitor::LimitQueuedOrigin() {
   const std::optional<size_t> index = links_.queued_origin();
   if (!index) return;
-  const auto origin = context_.nodes.FindNode(context_.options.layout.origins[*index].name);
+  const auto origin = context_.nodes.FindNode(writer_.layout().origins[*index].name);
   if (!origin || !FailsOwnProbes(*origin)) return;
   const ResourceId link{*origin, ResourceKind::kEgress};
   const Rate measured(sessions_.GetReportedCapacity(*origin).egress().measured_bps());
@@ -202,7 +207,7 @@ void DeliveryMonitor::CloseLatePaths() {
 
 void DeliveryMonitor::UpdateLimits() {
   Rate max_rate;
-  for (const NetworkLayout::Origin& origin : context_.options.layout.origins) {
+  for (const NetworkLayout::Origin& origin : writer_.layout().origins) {
     max_rate += origin.egress;
   }
   for (auto entry = limits_.begin(); entry != limits_.end();) {

@@ -14,27 +14,37 @@ constexpr Duration kIdleCoordinatorTimeout = 900ms;
 constexpr Duration kLoadedCoordinatorTimeout = 600ms;
 // A lower shard that has raised a limit without this one no longer measures it again.
 constexpr Duration kMaxRemeasurementDelay = 2s;
+// The origins' windows do not coincide exactly, so their sum can exceed what a link carried.
+constexpr double kWindowError = 0.04;
+
+// An origin of release 0.2.0 reports only what its window carried.
+void EstimateProvenRates(pb::PathProbeReport& report) {
+  for (pb::RegionDelivery& delivery : *report.mutable_regions()) {
+    delivery.set_proven_bps(Rate(delivery.carried_bps()).ScaleBy(1 - kWindowError).count());
+  }
+}
 
 }  // namespace
 
 PathProbeCoordinator::PathProbeCoordinator(LeaderContext& context, NodeSessions& sessions,
+                                           const NetworkLayout& layout,
                                            BackboneEstimator& estimator)
     : context_(context),
       sessions_(sessions),
+      layout_(layout),
       estimator_(estimator),
       last_id_(context.epoch << 32),
       lower_shard_report_time_(context.options.shard == 0 ? Instant::min() : context.now) {}
 
 std::optional<NodeIndex> PathProbeCoordinator::FindProbingOrigin(size_t index) const {
-  const auto node = context_.nodes.FindNode(context_.options.layout.origins[index].name);
+  const auto node = context_.nodes.FindNode(layout_.origins[index].name);
   const bool can_probe =
       node && sessions_.IsUp(*node) && context_.nodes[*node].record.hello().probes_paths();
   return can_probe ? node : std::nullopt;
 }
 
 bool PathProbeCoordinator::HandleReport(NodeIndex origin, const pb::PathProbeReport& report) {
-  const NetworkLayout& layout = context_.options.layout;
-  const std::optional<size_t> index = layout.FindOrigin(context_.nodes[origin].name());
+  const std::optional<size_t> index = layout_.FindOrigin(context_.nodes[origin].name());
   if (!index || finished_probe_ == std::pair(report.shard(), report.id())) return false;
   if (report.shard() < context_.options.shard) lower_shard_report_time_ = context_.now;
   if (!probe_ || probe_->shard != report.shard() || probe_->id != report.id()) {
@@ -43,10 +53,13 @@ bool PathProbeCoordinator::HandleReport(NodeIndex origin, const pb::PathProbeRep
         (probe_ && probe_->shard == report.shard() && probe_->id > report.id())) {
       return false;
     }
-    probe_ = {report.shard(), report.id(), Instant::max(), PathProbeReports(layout.origins.size()),
+    probe_ = {report.shard(), report.id(), Instant::max(), PathProbeReports(layout_.origins.size()),
               context_.ledger_time() - kProbeTimeout};
   }
   probe_->reports[*index] = report;
+  if (context_.nodes[origin].record.hello().configured_egress_bps() == 0) {
+    EstimateProvenRates(*probe_->reports[*index]);
+  }
   if (report.shard() != context_.options.shard) {
     probe_->min_report_time =
         std::min(probe_->min_report_time, sessions_.GetAcknowledgedCommandTime(origin));
@@ -57,6 +70,11 @@ bool PathProbeCoordinator::HandleReport(NodeIndex origin, const pb::PathProbeRep
   }
   FinishProbe();
   return true;
+}
+
+void PathProbeCoordinator::AbandonProbe() {
+  if (probe_) finished_probe_ = {probe_->shard, probe_->id};
+  probe_.reset();
 }
 
 bool PathProbeCoordinator::RunTimers() {
@@ -75,7 +93,7 @@ bool PathProbeCoordinator::ShouldOrderProbe() const {
 }
 
 void PathProbeCoordinator::OrderProbe() {
-  const std::vector<size_t> indexes = ListIndexes(context_.options.layout.origins.size());
+  const std::vector<size_t> indexes = ListIndexes(layout_.origins.size());
   if (std::ranges::none_of(indexes, [&](size_t i) { return FindProbingOrigin(i).has_value(); })) {
     return;
   }
@@ -112,9 +130,8 @@ bool PathProbeCoordinator::HasRelayFailedSince(LedgerTime time) const {
 
 // The relays of other shards are assumed to have their configured rates.
 NodeLimits PathProbeCoordinator::CollectNodeLimits() const {
-  const NetworkLayout& layout = context_.options.layout;
-  NodeLimits limits{std::vector<Rate>(layout.origins.size())};
-  for (const NetworkLayout::Region& region : layout.regions) {
+  NodeLimits limits{std::vector<Rate>(layout_.origins.size())};
+  for (const NetworkLayout::Region& region : layout_.regions) {
     limits.regions.push_back(region.shard == context_.options.shard ? Rate() : region.ingress);
   }
   // If most relays are unreachable, the cause is this leader's path to them, and not their failure.
@@ -134,10 +151,10 @@ NodeLimits PathProbeCoordinator::CollectNodeLimits() const {
             std::max(limits.unreachable_since, {sessions_.GetAcknowledgedCommandTime(node)});
         continue;
       }
-      const std::optional<size_t> region = layout.FindRegion(record.hello().region());
+      const std::optional<size_t> region = layout_.FindRegion(record.hello().region());
       if (region)
         limits.regions[*region] += AddSlack(Rate(record.capacity().ingress().limit_bps()));
-    } else if (const std::optional<size_t> origin = layout.FindOrigin(record.hello().name())) {
+    } else if (const std::optional<size_t> origin = layout_.FindOrigin(record.hello().name())) {
       limits.origins[*origin] = AddSlack(Rate(record.capacity().egress().limit_bps()));
       if (!sessions_.IsUp(node)) limits.unreachable_origins.push_back(*origin);
     }

@@ -11,8 +11,11 @@ namespace wavelength {
 // shards, so the leader of the lowest shard orders the probes for all of them.
 class PathProbeCoordinator {
  public:
-  PathProbeCoordinator(LeaderContext& context, NodeSessions& sessions,
+  PathProbeCoordinator(LeaderContext& context, NodeSessions& sessions, const NetworkLayout& layout,
                        BackboneEstimator& estimator);
+
+  // Call when the layout has changed, because the reports are indexed by it.
+  void AbandonProbe();
 
   // Both return whether a probe has ended.
   bool HandleReport(NodeIndex origin, const pb::PathProbeReport& report);
@@ -38,6 +41,7 @@ class PathProbeCoordinator {
 
   LeaderContext& context_;
   NodeSessions& sessions_;
+  const NetworkLayout& layout_;
   BackboneEstimator& estimator_;
   std::optional<PendingProbe> probe_;
   std::pair<uint32_t, uint64_t> finished_probe_;  // Its shard and id.

@@ -1,6 +1,7 @@
 #include "controller/core/links/shared_link_monitor.h"
 
 #include "capacity/link_rates.h"
+#include "controller/core/links/share_division.h"
 
 namespace wavelength {
 namespace {
@@ -27,10 +28,24 @@ SharedLinkMonitor::SharedLinkMonitor(LeaderContext& context, NodeSessions& sessi
       writer_(writer),
       shares_(shares),
       table_(context.state.shared_links()),
-      estimator_(context.options.layout),
-      coordinator_(context, sessions, estimator_) {
+      estimator_(writer.layout()),
+      coordinator_(context, sessions, writer.layout(), estimator_) {
+  AddLinks();
+}
+
+void SharedLinkMonitor::UpdateLayout() {
+  if (!writer_.UpdateLayout()) return;
+  coordinator_.AbandonProbe();
+  estimator_ = BackboneEstimator(writer_.layout());
+  table_indexes_.clear();
+  unproven_links_.clear();
+  next_update_time_ = context_.now;
+  AddLinks();
+}
+
+void SharedLinkMonitor::AddLinks() {
   // The estimator prefers earlier links, and every shard must blame the same one.
-  for (const NetworkLayout::Link& link : context.options.layout.links) {
+  for (const NetworkLayout::Link& link : writer_.layout().links) {
     if (link.is_distinct) AddLink(*table_.FindLink(link.name));
   }
   for (SharedLinkIndex index = 0; index < table_.size(); ++index) {
@@ -41,8 +56,8 @@ SharedLinkMonitor::SharedLinkMonitor(LeaderContext& context, NodeSessions& sessi
 
 void SharedLinkMonitor::AddLink(SharedLinkIndex index) {
   const pb::SharedLinkRecord& record = table_[index].record;
-  const PathSet paths = SelectPaths(context_.options.layout, record);
-  if (!context_.options.layout.is_measured || paths.size() == 0) return;
+  const PathSet paths = SelectPaths(writer_.layout(), record);
+  if (!writer_.layout().is_measured || paths.size() == 0) return;
   SharedLinkEstimate estimate{.measured = AddSlack(Rate(record.capacity().measured_bps())),
                               .nominal = AddSlack(Rate(record.capacity().nominal_bps()))};
   if (record.probed_limit_bps() != 0) estimate.limit = AddSlack(Rate(record.probed_limit_bps()));
@@ -51,14 +66,28 @@ void SharedLinkMonitor::AddLink(SharedLinkIndex index) {
   table_indexes_.push_back(index);
 }
 
-// Each shard infers the link from the same reports, and takes its regions' fraction of the demand.
+void SharedLinkMonitor::AdoptLink(const pb::ShareNotice& notice) {
+  if (notice.limit_bps() == 0 || Duration(notice.age_us()) > kMaxShareNoticeAge ||
+      table_.FindLink(notice.shared_link())) {
+    return;
+  }
+  pb::SharedLinkRecord record;
+  record.set_name(notice.shared_link());
+  record.set_kind(pb::SharedLinkRecord::INFERRED);
+  *record.mutable_origins() = notice.origins();
+  *record.mutable_regions() = notice.regions();
+  if (!writer_.IsDivided(record)) return;
+  MergeTransfers(context_.options.shard, notice, record);
+  writer_.UpdateShare(record);
+  AddLink(writer_.PutRecord(record));
+}
+
+// Each shard infers the link from the same reports, and cannot wait for an exchange to shed load.
+// So it records a transfer from shard 0 of each shard's fraction of the demand. If the shards'
+// estimates differ, MergeTransfers keeps the higher one.
 void SharedLinkMonitor::AddInferredLink(size_t estimator_index) {
-  const NetworkLayout& layout = context_.options.layout;
+  const NetworkLayout& layout = writer_.layout();
   const PathSet& paths = estimator_.GetPaths(estimator_index);
-  PathSet own_paths = paths;
-  std::erase_if(own_paths.destinations, [&](size_t region) {
-    return layout.regions[region].shard != context_.options.shard;
-  });
   const Rate base_weight =
       estimator_.SumRegionDemands(paths).ScaleBy(kEqualShareFraction) / paths.size() + 1_kbps;
   const auto compute_weight = [&](const PathSet& set) {
@@ -68,13 +97,31 @@ void SharedLinkMonitor::AddInferredLink(size_t estimator_index) {
   record.set_kind(pb::SharedLinkRecord::INFERRED);
   SetLinkMembers(layout, paths, record);
   record.set_name(FormatInferredLinkName(record));
-  record.set_share_ppm(
-      MultiplyDivideFloor(kWholeSharePpm, compute_weight(own_paths), compute_weight(paths)));
+  const uint32_t own_shard = context_.options.shard;
+  for (const uint32_t shard : layout.ListShards(record.regions())) {
+    if (shard == 0 || (own_shard != 0 && shard != own_shard)) continue;
+    PathSet shard_paths = paths;
+    std::erase_if(shard_paths.destinations,
+                  [&](size_t region) { return layout.regions[region].shard != shard; });
+    const int64_t share_ppm =
+        MultiplyDivideFloor(kWholeSharePpm, compute_weight(shard_paths), compute_weight(paths));
+    if (own_shard == 0) {
+      AddToTotal(*record.mutable_given_ppm(), shard, share_ppm);
+    } else {
+      AddToTotal(*record.mutable_received_ppm(), 0, share_ppm);
+    }
+  }
+  writer_.UpdateShare(record);
   table_indexes_.push_back(writer_.PutRecord(record));
 }
 
 void SharedLinkMonitor::HandleMessage(NodeIndex node, const pb::NodeMessage& message) {
-  if (message.has_hello()) next_update_time_ = context_.now;
+  if (message.has_hello()) {
+    next_update_time_ = context_.now;
+    writer_.InvalidateLayout();
+  }
+  UpdateLayout();
+  for (const pb::ShareNotice& notice : message.shared_link_notices()) AdoptLink(notice);
   if (!message.has_path_probe() || !coordinator_.HandleReport(node, message.path_probe())) return;
   PublishCapacities();
   coordinator_.RunTimers();
@@ -113,7 +160,7 @@ void SharedLinkMonitor::SetDeliveryLimit(SharedLinkIndex index, Rate limit) {
 }
 
 std::optional<Rate> SharedLinkMonitor::FindConfiguredRate(const std::string& name) const {
-  const std::vector<NetworkLayout::Link>& links = context_.options.layout.links;
+  const std::vector<NetworkLayout::Link>& links = writer_.layout().links;
   const auto link = std::ranges::find(links, name, &NetworkLayout::Link::name);
   return link == links.end() ? std::nullopt : link->rate;
 }
@@ -159,7 +206,7 @@ std::optional<SharedLinkEstimate> SharedLinkMonitor::GetEstimate(SharedLinkIndex
 }
 
 void SharedLinkMonitor::PublishCapacity(SharedLinkIndex index, Rate delivery_limit) {
-  const NetworkLayout& layout = context_.options.layout;
+  const NetworkLayout& layout = writer_.layout();
   pb::SharedLinkRecord record = table_[index].record;
   record.set_delivery_limit_bps(delivery_limit.count());
   record.clear_probed_limit_bps();

@@ -27,6 +27,11 @@ class SharedLinkMonitor {
   void SetDeliveryLimit(SharedLinkIndex index, Rate limit);
 
  private:
+  void AddLinks();
+  // After a change of the layout, the estimates continue from the log, as after a takeover.
+  void UpdateLayout();
+  // Adds the link of another shard's notice, without a limit, if this shard lacks it.
+  void AdoptLink(const pb::ShareNotice& notice);
   void AddLink(SharedLinkIndex index);
   void AddInferredLink(size_t estimator_index);
   std::optional<Rate> FindConfiguredRate(const std::string& name) const;

@@ -29,15 +29,37 @@ bool SharedLinkEntry::CarriesPath(NodeIndex origin, NodeIndex relay) const {
   return std::ranges::binary_search(origins, origin) && std::ranges::binary_search(relays, relay);
 }
 
+std::optional<Rate> SharedLinkEntry::GetLimit() const {
+  if (is_removed()) return std::nullopt;
+  if (!record.has_capacity()) return cap;
+  const Rate limit(record.capacity().limit_bps());
+  return std::min(limit, cap.value_or(limit));
+}
+
+uint32_t SharedLinkEntry::ComputeUsableShare() const {
+  const Rate limit = GetLimit().value_or(Rate());
+  if (!record.awaits_share() || relays.empty() || limit <= other_shards_peak_load) {
+    return record.share_ppm();
+  }
+  return std::max<uint32_t>(
+      record.share_ppm(),
+      MultiplyDivideFloor(kWholeSharePpm, (limit - other_shards_peak_load).count(), limit.count()));
+}
+
 std::optional<LinkBudget> SharedLinkEntry::ComputeBudget() const {
-  if (is_removed() || (!record.has_capacity() && !cap)) return std::nullopt;
+  if (!GetLimit()) return std::nullopt;
   pb::LinkCapacity capacity = record.capacity();
   if (!record.has_capacity()) {
     capacity.set_measured_bps(cap->count());
     capacity.set_limit_bps(cap->count());
   }
-  LinkBudget budget = ComputeLinkBudget(capacity, cap, record.share_ppm(), other_shards_load,
-                                        /*max_queue_delay=*/0us);
+  const auto compute_budget = [&](uint32_t share_ppm) {
+    return ComputeLinkBudget(capacity, cap, share_ppm, other_shards_load, /*max_queue_delay=*/0us);
+  };
+  // Only the shard's own share takes new load.
+  const LinkBudget own_budget = compute_budget(record.share_ppm());
+  LinkBudget budget = compute_budget(ComputeUsableShare());
+  budget.withheld = own_budget.withheld + (budget.measured - own_budget.measured);
   budget.is_saturated = record.is_suspected();
   return budget;
 }
@@ -81,8 +103,13 @@ void SharedLinkTable::SetCap(const std::string& name, std::optional<Rate> cap, L
   UpdatePlanner(link - links_.begin(), now);
 }
 
-void SharedLinkTable::SetOtherShardsLoad(SharedLinkIndex index, Rate load, LedgerTime now) {
-  if (std::exchange(links_[index].other_shards_load, load) != load) UpdatePlanner(index, now);
+void SharedLinkTable::SetOtherShardsLoad(SharedLinkIndex index, Rate load, Rate peak_load,
+                                         LedgerTime now) {
+  SharedLinkEntry& link = links_[index];
+  link.other_shards_peak_load = peak_load;
+  if (std::exchange(link.other_shards_load, load) != load || link.record.awaits_share()) {
+    UpdatePlanner(index, now);
+  }
 }
 
 std::optional<SharedLinkIndex> SharedLinkTable::FindLink(std::string_view name) const {
@@ -135,9 +162,10 @@ bool SharedLinkTable::ResolveMembers(SharedLinkEntry& link) const {
 }
 
 void SharedLinkTable::UpdatePlanner(SharedLinkIndex index, LedgerTime now) {
-  const SharedLinkEntry& link = links_[index];
+  SharedLinkEntry& link = links_[index];
   std::optional<LinkBudget> budget = link.ComputeBudget();
   if (link.relays.empty() || (budget && budget->measured > max_budget_)) budget.reset();
+  link.is_enforced = budget.has_value();
   planner_.SetSharedLink(index, {link.name(), link.origins, link.relays, budget}, now);
 }
 

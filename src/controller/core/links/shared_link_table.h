@@ -17,6 +17,8 @@ struct SharedLinkEntry {
   std::vector<NodeIndex> relays;
   std::optional<LedgerTime> drop_time;  // When its limit last fell.
   Rate other_shards_load;               // See ComputeLinkBudget.
+  Rate other_shards_peak_load;          // What their streams have reserved.
+  bool is_enforced = false;             // The planner has its budget.
   Rate demand;  // Of this shard. Only a leader that probes the link knows it.
   Rate used;    // The media goodput of all shards. Only a leader that probes the link knows it.
   bool is_fully_probed = false;  // See SharedLinkEstimate. Likewise known only to that leader.
@@ -24,6 +26,10 @@ struct SharedLinkEntry {
   const std::string& name() const { return record.name(); }
   bool is_removed() const { return record.kind() == pb::SharedLinkRecord::REMOVED; }
   bool CarriesPath(NodeIndex origin, NodeIndex relay) const;
+  // Of all shards, after the operator's cap. Absent if the link constrains nothing.
+  std::optional<Rate> GetLimit() const;
+  // The share that this shard's streams may keep; see pb::SharedLinkRecord::awaits_share.
+  uint32_t ComputeUsableShare() const;
   // This shard's share, after the operator's cap. Absent if the link constrains nothing.
   std::optional<LinkBudget> ComputeBudget() const;
 };
@@ -46,7 +52,7 @@ class SharedLinkTable {
   void UpdateMembers(LedgerTime now);
   // Also applies to a link that gets `name` later.
   void SetCap(const std::string& name, std::optional<Rate> cap, LedgerTime now);
-  void SetOtherShardsLoad(SharedLinkIndex index, Rate load, LedgerTime now);
+  void SetOtherShardsLoad(SharedLinkIndex index, Rate load, Rate peak_load, LedgerTime now);
   void SetDemand(SharedLinkIndex index, Rate rate) { links_[index].demand = rate; }
   void SetFullyProbed(SharedLinkIndex index, bool value) { links_[index].is_fully_probed = value; }
   void SetUsedRate(SharedLinkIndex index, Rate rate) { links_[index].used = rate; }

@@ -3,24 +3,13 @@
 #include <fmt/format.h>
 #include <xxhash.h>
 
-#include <numeric>
+#include "controller/core/links/share_division.h"
 
 namespace wavelength {
 namespace {
 
 constexpr int kMaxListedNameCount = 3;
-
-// A link of one shard belongs to it. Shard 0 starts with all of any other link.
-uint32_t ComputeShare(const ControllerOptions& options, const PathSet& paths,
-                      const pb::SharedLinkRecord& record) {
-  std::set<uint32_t> shards;
-  for (const size_t region : paths.destinations)
-    shards.insert(options.layout.regions[region].shard);
-  if (shards.size() == 1) return shards.contains(options.shard) ? kWholeSharePpm : 0;
-  return (options.shard == 0 ? kWholeSharePpm : 0) +
-         std::reduce(record.received_ppm().begin(), record.received_ppm().end()) -
-         std::reduce(record.given_ppm().begin(), record.given_ppm().end());
-}
+constexpr std::string_view kInferredNameSeparator = "->";
 
 std::string FormatNames(const google::protobuf::RepeatedPtrField<std::string>& names) {
   std::string list = fmt::format("{}", fmt::join(names, ","));
@@ -32,21 +21,55 @@ std::string FormatNames(const google::protobuf::RepeatedPtrField<std::string>& n
 }  // namespace
 
 SharedLinkWriter::SharedLinkWriter(LeaderContext& context, LogWriter& log)
-    : context_(context), log_(log) {
-  const std::vector<NetworkLayout::Link>& configured_links = context.options.layout.links;
-  const SharedLinkTable& table = context.state.shared_links();
-  for (const NetworkLayout::Link& link : configured_links) ApplyConfiguredLink(link);
+    : context_(context), log_(log), layout_(ComputeLayout()) {
+  ApplyLayout();
+}
+
+NetworkLayout SharedLinkWriter::ComputeLayout() const {
+  std::vector<const pb::NodeHello*> hellos;
+  for (NodeIndex index = 0; index < context_.nodes.size(); ++index) {
+    const NodeEntry& node = context_.nodes[index];
+    if (!context_.state.IsRevoked(node.name())) hellos.push_back(&node.record.hello());
+  }
+  std::vector<NetworkLayout::Region> regions;
+  for (const auto& [shard, announced] : other_regions_) {
+    regions.insert(regions.end(), announced.begin(), announced.end());
+  }
+  return ExtendNetworkLayout(context_.options.layout, context_.options.shard, std::move(hellos),
+                             regions);
+}
+
+void SharedLinkWriter::SetOtherRegions(uint32_t shard, std::vector<NetworkLayout::Region> regions) {
+  if (other_regions_[shard] == regions) return;
+  other_regions_[shard] = std::move(regions);
+  InvalidateLayout();
+}
+
+bool SharedLinkWriter::UpdateLayout() {
+  if (std::exchange(is_layout_current_, true)) return false;
+  NetworkLayout layout = ComputeLayout();
+  if (layout == layout_) return false;
+  layout_ = std::move(layout);
+  ApplyLayout();
+  return true;
+}
+
+void SharedLinkWriter::ApplyLayout() {
+  const SharedLinkTable& table = context_.state.shared_links();
+  for (const NetworkLayout::Link& link : layout_.links) ApplyConfiguredLink(link);
   for (SharedLinkIndex index = 0; index < table.size(); ++index) {
-    const SharedLinkEntry& link = table[index];
-    const bool is_kept =
-        link.record.kind() == pb::SharedLinkRecord::INFERRED
-            ? context.options.layout.is_measured
-            : std::ranges::count(configured_links, link.name(), &NetworkLayout::Link::name) > 0;
-    if (is_kept) continue;
-    pb::SharedLinkRecord removal;
-    removal.set_name(link.name());
-    removal.set_kind(pb::SharedLinkRecord::REMOVED);
-    PutRecord(removal);
+    pb::SharedLinkRecord record = table[index].record;
+    if (std::ranges::count(layout_.links, record.name(), &NetworkLayout::Link::name) > 0) continue;
+    // A link from another shard's configuration is adopted again if that still has it.
+    if (record.kind() != pb::SharedLinkRecord::INFERRED || !layout_.is_measured ||
+        record.name().find(kInferredNameSeparator) == std::string::npos) {
+      record.Clear();
+      record.set_name(table[index].name());
+      record.set_kind(pb::SharedLinkRecord::REMOVED);
+    } else if (record.relays().empty()) {
+      UpdateShare(record);
+    }
+    PutRecord(record);
   }
 }
 
@@ -54,11 +77,30 @@ void SharedLinkWriter::ApplyConfiguredLink(const NetworkLayout::Link& link) {
   const SharedLinkTable& table = context_.state.shared_links();
   const std::optional<SharedLinkIndex> index = table.FindLink(link.name);
   pb::SharedLinkRecord record = index ? table[*index].record : pb::SharedLinkRecord();
+  const std::string former_record = record.SerializeAsString();
   record.set_name(link.name);
   record.set_kind(link.rate ? pb::SharedLinkRecord::DECLARED : pb::SharedLinkRecord::IMPLICIT);
-  SetLinkMembers(context_.options.layout, link.paths, record);
-  record.set_share_ppm(ComputeShare(context_.options, link.paths, record));
+  SetLinkMembers(layout_, link.paths, record);
+  UpdateShare(record);
+  // New members bring streams that no share covers.
+  if (record.SerializeAsString() != former_record) record.set_awaits_share(IsDivided(record));
   PutRecord(record);
+}
+
+bool SharedLinkWriter::IsDivided(const pb::SharedLinkRecord& record) const {
+  return layout_.ListShards(record.regions()).size() > 1;
+}
+
+void SharedLinkWriter::UpdateShare(pb::SharedLinkRecord& record) const {
+  const uint32_t shard = context_.options.shard;
+  if (IsDivided(record)) {
+    const uint32_t share_ppm = ComputeShare(shard, record);
+    if (share_ppm < record.share_ppm()) record.set_awaits_share(true);
+    record.set_share_ppm(share_ppm);
+  } else {
+    record.set_share_ppm(layout_.ListShards(record.regions()).contains(shard) ? kWholeSharePpm : 0);
+    record.clear_awaits_share();
+  }
 }
 
 SharedLinkIndex SharedLinkWriter::PutRecord(const pb::SharedLinkRecord& record) {
@@ -98,7 +140,7 @@ void SetLinkMembers(const NetworkLayout& layout, const PathSet& paths,
 }
 
 std::string FormatInferredLinkName(const pb::SharedLinkRecord& record) {
-  return FormatNames(record.origins()) + "->" +
+  return FormatNames(record.origins()) + std::string(kInferredNameSeparator) +
          FormatNames(record.relays().empty() ? record.regions() : record.relays());
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 #include <span>
 
@@ -10,8 +11,21 @@ namespace wavelength {
 // The leader's changes of shared links. Each applies at once, and is logged with the next batch.
 class SharedLinkWriter {
  public:
-  // Makes the declared and implicit links those of the configuration.
+  // Makes the declared and implicit links those of layout().
   SharedLinkWriter(LeaderContext& context, LogWriter& log);
+
+  // That of the configuration, with the nodes that have registered since it was read.
+  const NetworkLayout& layout() const { return layout_; }
+  // Call when the hello of a node may have changed.
+  void InvalidateLayout() { is_layout_current_ = false; }
+  // Takes the regions that another shard has announced.
+  void SetOtherRegions(uint32_t shard, std::vector<NetworkLayout::Region> regions);
+  // Returns whether the layout has changed. The declared and implicit links follow it.
+  bool UpdateLayout();
+  // Whether the regions of the link belong to several shards, which then exchange shares of it.
+  bool IsDivided(const pb::SharedLinkRecord& record) const;
+  // Sets share_ppm from the link's regions and the record's transfers.
+  void UpdateShare(pb::SharedLinkRecord& record) const;
 
   // Does nothing if `record` is the current one.
   SharedLinkIndex PutRecord(const pb::SharedLinkRecord& record);
@@ -21,10 +35,15 @@ class SharedLinkWriter {
   void LogRecords();
 
  private:
+  NetworkLayout ComputeLayout() const;
+  void ApplyLayout();
   void ApplyConfiguredLink(const NetworkLayout::Link& link);
 
   LeaderContext& context_;
   LogWriter& log_;
+  std::map<uint32_t, std::vector<NetworkLayout::Region>> other_regions_;  // By shard.
+  NetworkLayout layout_;
+  bool is_layout_current_ = false;  // The hellos of a takeover follow the construction.
   std::set<SharedLinkIndex> unlogged_links_;
 };
 

@@ -40,7 +40,7 @@ NodeDescription NodeEntry::DescribeNode() const {
       .ingress = ComputeLinkBudget(record.capacity().ingress(), ingress_cap, record.share_ppm(),
                                    /*other_shards_load=*/Rate(), kMaxIngressQueueDelay),
       .availability = GetAvailability(),
-      .site = site,
+      .site = record.hello().site().empty() ? site : record.hello().site(),
       .sends_bursts = record.hello().sends_bursts()};
   // A node that does not answer cannot report a drop.
   if (reachability != NodeAvailability::kUp || is_capacity_outdated)

@@ -1,0 +1,231 @@
+#include <gtest/gtest.h>
+
+#include <deque>
+
+#include "controller/core/nodes/node_table.h"
+#include "tests/controller/core/scripted_shard.h"
+
+namespace wavelength {
+namespace {
+
+constexpr const char* kLinkName = "backbone";
+constexpr const char* kInferredLinkName = "origin-0,origin-1->region-0,region-1";
+
+// A report without a plan makes the leader replan from the reservation's position.
+void AnswerProgressQueries(const pb::NodeCommand& command, pb::NodeMessage& message) {
+  for (const StreamId id : command.progress_queries()) message.add_reports()->set_stream_id(id);
+}
+
+// Shards whose two origins pass notices on, as a ControllerSession does. Each shard's own region is
+// called region-0.
+class ShareDivisionTest : public ::testing::Test {
+ protected:
+  void StartShards(uint32_t count) {
+    for (uint32_t index = 0; index < count; ++index) {
+      ControllerOptions options{.shard = index, .shard_count = count};
+      options.admission.max_cache_fraction = 0;
+      options.layout.origins = {{"origin-0", 10_Gbps}, {"origin-1", 10_Gbps}};
+      for (uint32_t region = 0; region < count; ++region) {
+        options.layout.regions.push_back(
+            {fmt::format("region-{}", region), (index + region) % count, 30_Gbps, 3});
+      }
+      ScriptedShard& shard = shards_.emplace_back(3, 10_Gbps, options);
+      for (ScriptedNode& node : shard.nodes) node.amend_acknowledgement = AnswerProgressQueries;
+      for (size_t origin = 0; origin < 2; ++origin) {
+        shard.nodes[origin].amend_acknowledgement =
+            std::bind_front(&ShareDivisionTest::ExchangeNotices, this, origin);
+      }
+    }
+    RunFor(1s);
+  }
+
+  void ExchangeNotices(size_t origin, const pb::NodeCommand& command, pb::NodeMessage& message) {
+    if (!command.has_share_notice()) return;
+    last_commands_[origin][command.shard()] = {elapsed_time_, command};
+    for (auto [shard, entry] : last_commands_[origin]) {
+      if (shard == command.shard()) continue;
+      auto& [time, other] = entry;
+      if (is_first_shard_outdated_) {
+        other.mutable_share_notice()->clear_limit_bps();
+        other.clear_shared_link_notices();
+      }
+      other.mutable_share_notice()->set_age_us((elapsed_time_ - time).count());
+      *message.add_share_notices() = other.share_notice();
+      for (pb::ShareNotice& notice : *other.mutable_shared_link_notices()) {
+        notice.set_age_us(other.share_notice().age_us());
+        *message.add_shared_link_notices() = notice;
+      }
+    }
+  }
+
+  void RunFor(Duration duration) {
+    for (; duration > 0s; duration -= 10ms, elapsed_time_ += 10ms) {
+      for (ScriptedShard& shard : shards_) shard.RunFor(10ms);
+    }
+  }
+
+  // Controller 0 leads again afterwards.
+  void RestartLeader(uint32_t index) {
+    shards_[index].controllers[1].core.reset();
+    shards_[index].RestartController(0);
+    RunFor(3s);
+    ASSERT_TRUE(shards_[index].controllers[0].core->is_leader());
+  }
+
+  void DeclareLink(uint32_t index, Rate rate) {
+    NetworkLayout& layout = shards_[index].options().layout;
+    layout.links = {{kLinkName, {{0, 1}, ListIndexes(layout.regions.size())}, rate}};
+    RestartLeader(index);
+  }
+
+  // Returns the number that were admitted.
+  int PlayStreams(uint32_t index, int count) {
+    int admitted_count = 0;
+    for (int play = 0; play < count; ++play) {
+      const CallId call = shards_[index].StartCall(MakePlayCall(++last_stream_id_));
+      RunFor(20ms);
+      admitted_count += shards_[index].WaitForReply(call).problem ? 0 : 1;
+    }
+    return admitted_count;
+  }
+
+  ShardStatus GetStatus(uint32_t index) {
+    return shards_[index].controllers[0].core->GetStatus(shards_[index].now);
+  }
+
+  int64_t GetOriginShare(uint32_t index) { return GetStatus(index).nodes.at(0).record.share_ppm(); }
+
+  // As in the newest durable record.
+  int64_t GetLinkShare(uint32_t index, const std::string& name = kLinkName) const {
+    int64_t share_ppm = 0;
+    for (const pb::LogRecord& record : shards_[index].controllers[0].records) {
+      if (record.shared_link().name() == name) share_ppm = record.shared_link().share_ppm();
+    }
+    return share_ppm;
+  }
+
+  void CapLink(uint32_t index, Rate rate) {
+    pb::OperatorRecord cap;
+    cap.set_kind(pb::OperatorRecord::CAP_LINK);
+    cap.set_target(kLinkName);
+    cap.set_is_enabled(true);
+    cap.set_rate_bps(rate.count());
+    shards_[index].controllers[0].core->HandleOperatorCommand(1000, cap, shards_[index].now);
+  }
+
+  int64_t CountDrops(uint32_t index) const {
+    return shards_[index].controllers[0].CountChanges(pb::CAUSE_CAPACITY_DROP);
+  }
+
+  void RemoveLastShard() {
+    shards_.pop_back();
+    for (uint32_t index = 0; index < shards_.size(); ++index) {
+      shards_[index].options().shard_count = shards_.size();
+      std::erase_if(shards_[index].options().layout.regions,
+                    [&](const auto& region) { return region.shard == shards_.size(); });
+      RestartLeader(index);
+    }
+  }
+
+  std::deque<ScriptedShard> shards_;
+  std::array<std::map<uint32_t, std::pair<Duration, pb::NodeCommand>>, 2> last_commands_;
+  Duration elapsed_time_{};
+  StreamId last_stream_id_ = 0;
+  bool is_first_shard_outdated_ = false;
+};
+
+TEST_F(ShareDivisionTest, ANewLinkChangesNoStreamAndAdmitsBeforeShardZeroKnowsIt) {
+  StartShards(2);
+  ASSERT_EQ(PlayStreams(1, 6), 6);
+  DeclareLink(1, 1_Gbps);
+  EXPECT_EQ(CountDrops(1), 0);
+  EXPECT_EQ(PlayStreams(1, 1), 1);
+  DeclareLink(0, 1_Gbps);
+  EXPECT_EQ(CountDrops(1), 0);
+  EXPECT_EQ(GetLinkShare(0) + GetLinkShare(1), kWholeSharePpm);
+}
+
+TEST_F(ShareDivisionTest, AShardAdmitsOnALinkThatAShardZeroOfRelease020Lacks) {
+  StartShards(2);
+  ASSERT_EQ(PlayStreams(1, 6), 6);
+  is_first_shard_outdated_ = true;
+  DeclareLink(1, 1_Gbps);
+  EXPECT_EQ(PlayStreams(1, 1), 1);
+  is_first_shard_outdated_ = false;
+  DeclareLink(0, 1_Gbps);
+  EXPECT_EQ(CountDrops(1), 0);
+  EXPECT_EQ(GetLinkShare(0) + GetLinkShare(1), kWholeSharePpm);
+  EXPECT_GT(GetLinkShare(0), 0.2 * kWholeSharePpm);
+}
+
+TEST_F(ShareDivisionTest, AFirstCapShedsOnlyIfTheWholeLinkIsOvercommitted) {
+  StartShards(2);
+  for (const uint32_t index : {0, 1}) {
+    shards_[index].options().layout.links = {{kLinkName, {{0, 1}, {0, 1}}, std::nullopt, false}};
+    RestartLeader(index);
+  }
+  ASSERT_EQ(PlayStreams(1, 6), 6);
+  for (const uint32_t index : {0, 1}) CapLink(index, 900_Mbps);
+  RunFor(2s);
+  EXPECT_EQ(CountDrops(1), 0);
+  for (const uint32_t index : {0, 1}) CapLink(index, 1_Mbps);
+  RunFor(2s);
+  EXPECT_GT(CountDrops(1), 0);
+}
+
+TEST_F(ShareDivisionTest, SharesSumToTheLinkAfterOneShardHasForgottenItsTransfers) {
+  StartShards(2);
+  for (const uint32_t index : {0, 1}) DeclareLink(index, 1_Gbps);
+  shards_[1].controllers[0].is_paused = true;
+  shards_[0].options().layout.links.clear();
+  RestartLeader(0);
+  DeclareLink(0, 1_Gbps);
+  EXPECT_EQ(GetLinkShare(0) + GetLinkShare(1), kWholeSharePpm);
+}
+
+TEST_F(ShareDivisionTest, AShardAdoptsALinkThatOnlyAnotherHasInferred) {
+  StartShards(2);
+  shards_.pop_back();
+  for (auto& commands : last_commands_) {
+    pb::ShareNotice& notice = *commands.at(1).second.add_shared_link_notices();
+    notice.set_shard(1);
+    notice.set_shared_link(kInferredLinkName);
+    for (const char* name : {"origin-0", "origin-1"}) notice.add_origins(name);
+    for (const char* name : {"region-0", "region-1"}) notice.add_regions(name);
+    notice.set_limit_bps((100_Mbps).count());
+    notice.set_share_ppm(200);
+    notice.set_required_ppm(200);
+    notice.add_received_ppm(200);
+  }
+  RunFor(800ms);
+  EXPECT_NEAR(GetLinkShare(0, kInferredLinkName), 0.5 * kWholeSharePpm, 1000);
+}
+
+TEST_F(ShareDivisionTest, TheOnlyRemainingShardGetsTheWholeOrigin) {
+  StartShards(2);
+  RemoveLastShard();
+  EXPECT_LT(GetOriginShare(0), kWholeSharePpm);
+  RunFor(10s);
+  EXPECT_EQ(GetOriginShare(0), kWholeSharePpm);
+  EXPECT_EQ(PlayStreams(0, 1), 1);
+}
+
+TEST_F(ShareDivisionTest, TwoRemainingShardsDivideTheShareOfAThird) {
+  StartShards(3);
+  RemoveLastShard();
+  RunFor(10s);
+  EXPECT_EQ(GetOriginShare(0) + GetOriginShare(1), kWholeSharePpm);
+  EXPECT_GT(GetOriginShare(1), 0.4 * kWholeSharePpm);
+}
+
+TEST_F(ShareDivisionTest, ARunningShardKeepsItsShareIfALeaderHasAnOlderConfiguration) {
+  StartShards(2);
+  shards_[0].options().shard_count = 1;
+  RestartLeader(0);
+  RunFor(12s);
+  EXPECT_NEAR(GetOriginShare(0), 0.5 * kWholeSharePpm, 1);
+  EXPECT_EQ(GetOriginShare(0) + GetOriginShare(1), kWholeSharePpm);
+}
+
+}  // namespace
+}  // namespace wavelength
