@@ -4,10 +4,12 @@
 
 #include <cstdlib>
 
+#include "base/standard_streams.h"
+
 namespace wavelength {
 
 void AbortOnFailedCheck(const char* condition, const char* file, int line) {
-  fmt::print(stderr, "{}:{}: check failed: {}\n", file, line, condition);
+  PrintDiagnostic("{}:{}: check failed: {}\n", file, line, condition);
   std::abort();
 }
 

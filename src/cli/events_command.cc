@@ -2,6 +2,7 @@
 #include <set>
 #include <thread>
 
+#include "base/standard_streams.h"
 #include "cli/cluster_options.h"
 #include "cli/command.h"
 #include "cli/operator_output.h"
@@ -59,7 +60,6 @@ void PrintEvents(const auto& events, bool prints_json) {
   for (const json::value& event : events) {
     fmt::print("{}\n", prints_json ? FormatJson(event) : FormatEvent(event.as_object()));
   }
-  std::fflush(stdout);
 }
 
 Result<json::value> FetchPage(ClusterClient& client,
@@ -77,8 +77,8 @@ void WarnOfUnreachableShards(const json::value& page, std::set<int64_t>& reporte
   if (!shards) return;
   for (const json::value& shard : shards->as_array()) {
     if (!reported_shards.insert(shard.as_int64()).second) continue;
-    fmt::print(stderr, "No controller of shard {} answers, so its events are missing.\n",
-               shard.as_int64());
+    PrintDiagnostic("No controller of shard {} answers, so its events are missing.\n",
+                    shard.as_int64());
   }
 }
 
@@ -92,8 +92,7 @@ Status RunEvents(const EventsOptions& options) {
     WL_ASSIGN_OR_RETURN(const json::value page, FetchPage(client, parameters));
     WarnOfUnreachableShards(page, unreachable_shards);
     if (page.at("has_more").as_bool()) {
-      fmt::print(stderr, "These are the newest {} events; --all prints every one.\n",
-                 options.limit);
+      PrintDiagnostic("These are the newest {} events; --all prints every one.\n", options.limit);
     }
     PrintEvents(std::views::reverse(page.at("events").as_array()), options.prints_json);
     return {};
@@ -108,13 +107,14 @@ Status RunEvents(const EventsOptions& options) {
     Result<json::value> result = FetchPage(client, parameters);
     if (options.follows && !is_first_page && !result &&
         result.error().code == ErrorCode::kUnavailable) {
-      fmt::print(stderr, "Retrying: {}\n", result.error().message);
+      PrintDiagnostic("Retrying: {}\n", result.error().message);
       std::this_thread::sleep_for(kFollowInterval);
       continue;
     }
     WL_ASSIGN_OR_RETURN(const json::value page, std::move(result));
     WarnOfUnreachableShards(page, unreachable_shards);
     PrintEvents(page.at("events").as_array(), options.prints_json);
+    WL_RETURN_IF_ERROR(FlushStandardOutput());
     parameters["cursor"] = page.at("cursor").as_string();
     if (page.at("has_more").as_bool()) continue;
     if (!options.follows) return {};

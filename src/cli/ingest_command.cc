@@ -1,6 +1,7 @@
 #include <thread>
 
 #include "base/file.h"
+#include "base/standard_streams.h"
 #include "cli/cluster_options.h"
 #include "cli/command.h"
 #include "ingest/archive_ingest.h"
@@ -53,7 +54,7 @@ Status RunIngest(IngestCommandOptions options) {
   WL_ASSIGN_OR_RETURN(const ClusterAccess cluster, ResolveClusterAccess(options.cluster));
   IngestSummary summary;
   const auto report_failure = [&summary](std::string_view title_id, const Error& error) {
-    fmt::print(stderr, "{}\n", error.message);
+    PrintDiagnostic("{}\n", error.message);
     summary.AddFailure(title_id, error);
   };
   for (const std::string& title_id : options.removed_title_ids) {

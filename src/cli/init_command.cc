@@ -1,3 +1,4 @@
+#include "base/standard_streams.h"
 #include "base/unit_text.h"
 #include "cli/command.h"
 #include "net/cluster_secret.h"
@@ -21,19 +22,19 @@ void AddQuantityOption(CLI::App& command, const std::string& name, T& field,
 // These are left from release 0.1.1.
 void WarnOfSharedCredentials(const InitOptions& options, const ClusterConfig& config) {
   if (const Result<KeyTree> secret = ReadKeyTree(config.secret_file); secret && secret->is_flat()) {
-    fmt::print(stderr,
-               "Warning: every host gets the whole cluster secret. To give each only its own keys, "
-               "run `wavelength rotate {} cluster-secret`.\n",
-               options.directory.string());
+    PrintDiagnostic(
+        "Warning: every host gets the whole cluster secret. To give each only its own keys, "
+        "run `wavelength rotate {} cluster-secret`.\n",
+        options.directory.string());
   }
   if (!config.tls->check_store_roles) {
-    fmt::print(stderr,
-               "Warning: without tls.check_store_roles, the certificate that release 0.1.1 gave a "
-               "relay or an origin can write to the store.\n");
+    PrintDiagnostic(
+        "Warning: without tls.check_store_roles, the certificate that release 0.1.1 gave a "
+        "relay or an origin can write to the store.\n");
   } else if (config.tls->revocation_file.empty()) {
-    fmt::print(stderr,
-               "Warning: without tls.revocation_file, a replaced certificate can still write to "
-               "the store.\n");
+    PrintDiagnostic(
+        "Warning: without tls.revocation_file, a replaced certificate can still write to "
+        "the store.\n");
   }
 }
 

@@ -1,8 +1,25 @@
 #include <csignal>
+#include <system_error>
 
+#include "base/standard_streams.h"
 #include "cli/command.h"
 
+namespace {
+
+// fmt::print throws std::system_error if it cannot write.
+wavelength::Status RunAction(const wavelength::CommandAction& action) {
+  try {
+    WL_RETURN_IF_ERROR(action());
+  } catch (const std::system_error& error) {
+    return wavelength::Error{wavelength::ErrorCode::kIo, error.what()};
+  }
+  return wavelength::FlushStandardOutput();
+}
+
+}  // namespace
+
 int main(int argc, char** argv) {
+  wavelength::ReserveStandardDescriptors();
   std::signal(SIGPIPE, SIG_IGN);
 
   CLI::App app("Smoothed variable-bit-rate video on demand", "wavelength");
@@ -15,13 +32,14 @@ int main(int argc, char** argv) {
   }
   CLI11_PARSE(app, argc, argv);
   if (app.get_subcommands().empty()) {
-    fmt::print(stderr, "{}", app.help());
+    wavelength::PrintDiagnostic("{}", app.help());
     return 2;
   }
 
   const CLI::App* subcommand = app.get_subcommands().front();
-  const wavelength::Status status = actions.at(subcommand)();
+  const wavelength::Status status = RunAction(actions.at(subcommand));
   if (status) return 0;
-  fmt::print(stderr, "wavelength {}: {}\n", subcommand->get_name(), status.error().message);
+  wavelength::PrintDiagnostic("wavelength {}: {}\n", subcommand->get_name(),
+                              status.error().message);
   return 1;
 }

@@ -1,3 +1,4 @@
+#include "base/standard_streams.h"
 #include "cli/cluster_options.h"
 #include "cli/command.h"
 #include "protocol/json_text.h"
@@ -41,7 +42,7 @@ Status RunPlan(const PlanOptions& options) {
   if (!scenario.load && scenario.requests_file.empty()) {
     return MakeInvalidArgument("{} has neither requests nor a [load] table", options.scenario_file);
   }
-  if (!scenario.faults.empty()) fmt::print(stderr, "The scenario's faults are not applied.\n");
+  if (!scenario.faults.empty()) PrintDiagnostic("The scenario's faults are not applied.\n");
   cluster.admission.policy = options.policy.value_or(cluster.admission.policy);
   WL_ASSIGN_OR_RETURN(const auto catalog_directory, BuildScenarioCatalog(scenario));
   WL_ASSIGN_OR_RETURN(const TitleList titles, OpenCatalogDirectory(catalog_directory));

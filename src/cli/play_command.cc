@@ -4,6 +4,7 @@
 
 #include "base/cluster_config.h"
 #include "base/file.h"
+#include "base/standard_streams.h"
 #include "base/unit_text.h"
 #include "cli/cluster_options.h"
 #include "cli/command.h"
@@ -100,7 +101,7 @@ Status ExecutePlay(const PlayArguments& arguments) {
     options.event_handler = [start_time = ReadClock()](const ClientEvent& event) {
       const std::string text = DescribeEvent(event);
       if (!text.empty())
-        fmt::print(stderr, "{:8.3f} s  {}\n", ToSeconds(event.time - start_time), text);
+        PrintDiagnostic("{:8.3f} s  {}\n", ToSeconds(event.time - start_time), text);
     };
   }
   PlayControls controls;
@@ -110,7 +111,7 @@ Status ExecutePlay(const PlayArguments& arguments) {
   WL_ASSIGN_OR_RETURN(const Bytes size, CopyStream(*player, arguments.output_file));
   const PlayerStatus status = player->GetStatus();
   if (!arguments.is_quiet) {
-    fmt::print(stderr, "played {}; stalls: {}\n", FormatBytes(size), status.stall_count);
+    PrintDiagnostic("played {}; stalls: {}\n", FormatBytes(size), status.stall_count);
   }
   if (status.frame_error_count == 0) return {};
   return MakeError(ErrorCode::kDataLoss, "{} frames were missing, repeated or corrupt",

@@ -10,6 +10,7 @@
 
 #include "base/number_text.h"
 #include "base/quoted_text.h"
+#include "base/standard_streams.h"
 #include "net/server_process.h"
 
 namespace wavelength {
@@ -49,7 +50,7 @@ bool ReadCommands(Player& player, std::string& line) {
   if (character != '\n') {
     if (line.size() < kMaxLineLength) line += character;
   } else if (const Status status = ExecuteLine(player, std::exchange(line, {})); !status) {
-    fmt::print(stderr, "{}\n", status.error().message);
+    PrintDiagnostic("{}\n", status.error().message);
   }
   return is_open;
 }

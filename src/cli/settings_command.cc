@@ -2,6 +2,7 @@
 // revoke.
 #include <thread>
 
+#include "base/standard_streams.h"
 #include "base/unit_text.h"
 #include "cli/cluster_options.h"
 #include "cli/command.h"
@@ -60,10 +61,10 @@ Result<std::string> DescribeRemainingWork(ClusterClient& client, const SettingOp
   }
   const json::value* missing_count = status.find_pointer("/catalog/missing_origin_count", ignored);
   if (missing_count && *missing_count != 0) {
-    fmt::print(stderr,
-               "warning: without {}, each title has {} fewer copies than catalog.replica_count; "
-               "add origins before you remove it\n",
-               name, missing_count->as_int64());
+    PrintDiagnostic(
+        "warning: without {}, each title has {} fewer copies than catalog.replica_count; "
+        "add origins before you remove it\n",
+        name, missing_count->as_int64());
   }
   return std::string();
 }
@@ -78,7 +79,7 @@ Status WaitUntilDrained(ClusterClient& client, const SettingOptions& options) {
       return MakeError(ErrorCode::kTimeout, "{} after {} s; the drain continues until --undo",
                        progress, options.timeout_seconds);
     }
-    if (std::exchange(last_progress, progress) != progress) fmt::print(stderr, "{}\n", progress);
+    if (std::exchange(last_progress, progress) != progress) PrintDiagnostic("{}\n", progress);
   }
 }
 

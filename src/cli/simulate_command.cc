@@ -1,5 +1,6 @@
 #include <thread>
 
+#include "base/standard_streams.h"
 #include "cli/cluster_options.h"
 #include "cli/command.h"
 #include "protocol/json_text.h"
@@ -22,16 +23,16 @@ struct SimulateArguments {
 
 void PrintResult(uint64_t seed, const Result<SimulationResult>& result, bool is_verbose) {
   if (!result) {
-    fmt::print("seed {}: {}\n", seed, result.error().message);
+    PrintText(stdout, "seed {}: {}\n", seed, result.error().message);
     return;
   }
   for (const std::string& violation : result->violations) {
-    fmt::print("seed {}: {}\n", seed, violation);
+    PrintText(stdout, "seed {}: {}\n", seed, violation);
     if (!is_verbose) break;
   }
   if (is_verbose) {
-    fmt::print("seed {}: {} admissions, {} stream changes, history hash {:016x}\n", seed,
-               result->admitted_count, result->stream_change_count, result->history_hash);
+    PrintText(stdout, "seed {}: {} admissions, {} stream changes, history hash {:016x}\n", seed,
+              result->admitted_count, result->stream_change_count, result->history_hash);
   }
   std::fflush(stdout);
 }
@@ -55,7 +56,7 @@ Status ExecuteSimulate(const SimulateArguments& arguments) {
   sweep.report_result = [&](uint64_t seed, const Result<SimulationResult>& result) {
     if (!result || !result->violations.empty()) ++failure_count;
     if (result && arguments.prints_json) {
-      fmt::print("{}\n", FormatJson(ConvertReportToJson(result->report)));
+      PrintText(stdout, "{}\n", FormatJson(ConvertReportToJson(result->report)));
     } else {
       PrintResult(seed, result, sweep.seed_count == 1);
     }
@@ -65,7 +66,7 @@ Status ExecuteSimulate(const SimulateArguments& arguments) {
     return MakeError(ErrorCode::kConflict, "{} of {} seeds failed", failure_count,
                      sweep.seed_count);
   }
-  if (!arguments.prints_json) fmt::print("{0} of {0} seeds passed\n", sweep.seed_count);
+  if (!arguments.prints_json) PrintText(stdout, "{0} of {0} seeds passed\n", sweep.seed_count);
   return {};
 }
 

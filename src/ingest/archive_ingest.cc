@@ -3,6 +3,7 @@
 #include <atomic>
 
 #include "base/parallel_for.h"
+#include "base/standard_streams.h"
 
 namespace wavelength {
 namespace {
@@ -16,10 +17,10 @@ IngestObserver MakePrintingObserver(const IngestJob& job) {
     if (percent == printed_percent || ReadClock() < next_time) return;
     printed_percent = percent;
     next_time = ReadClock() + kProgressInterval;
-    fmt::print(stderr, "{}: {}% encoded\n", job.title_id, percent);
+    PrintDiagnostic("{}: {}% encoded\n", job.title_id, percent);
   };
   const auto print_warning = [&job](std::string_view message) {
-    fmt::print(stderr, "{}: warning: {}\n", job.title_id, message);
+    PrintDiagnostic("{}: warning: {}\n", job.title_id, message);
   };
   return {print_progress, print_warning};
 }
@@ -38,8 +39,8 @@ std::vector<Result<IngestOutcome>> IngestArchive(const ClusterAccess& cluster,
     result = IngestTitle(cluster, job, options, MakePrintingObserver(job));
     if (!result && !job.files.empty())
       result = result.error().WithContext(job.files.front().string());
-    fmt::print(stderr, "[{}/{}] {}: {}{}\n", ++finished_count, jobs.size(), job.title_id,
-               FormatIngestResult(result), result ? "" : ": " + result.error().message);
+    PrintDiagnostic("[{}/{}] {}: {}{}\n", ++finished_count, jobs.size(), job.title_id,
+                    FormatIngestResult(result), result ? "" : ": " + result.error().message);
   });
   return results;
 }

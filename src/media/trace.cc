@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/file.h"
+#include "base/standard_streams.h"
 #include "base/table_reader.h"
 #include "media/trace_record.h"
 
@@ -116,7 +117,7 @@ Result<FrameIndex> LoadTrace(const std::filesystem::path& path, const TraceOptio
   Result<ImportedTrace> trace = ParseTrace(text, options);
   if (!trace) return trace.error().WithContext(path.string());
   for (const std::string& warning : trace->warnings) {
-    fmt::print(stderr, "{}: {}\n", path.string(), warning);
+    PrintDiagnostic("{}: {}\n", path.string(), warning);
   }
   return std::move(trace->frames);
 }

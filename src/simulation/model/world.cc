@@ -1,5 +1,6 @@
 #include "simulation/model/world.h"
 
+#include "base/standard_streams.h"
 #include "scenario/scenario_cluster.h"
 
 namespace wavelength {
@@ -44,7 +45,7 @@ std::vector<std::string> SimulatedWorld::ListControllers(uint32_t shard) const {
 }
 
 void SimulatedWorld::WriteTrace(std::string_view text) const {
-  if (trace != nullptr) fmt::print(trace, "{:10.6f} {}\n", ToSeconds(clock.now()), text);
+  if (trace != nullptr) PrintText(trace, "{:10.6f} {}\n", ToSeconds(clock.now()), text);
 }
 
 void SimulatedWorld::ReportViolation(std::string_view text) {

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/file.h"
+#include "base/standard_streams.h"
 #include "protocol/json_text.h"
 
 namespace wavelength {
@@ -42,7 +43,7 @@ Status WaitForManifest(const std::filesystem::path& state_directory) {
       return MakeError(ErrorCode::kTimeout, "the cluster in {} is still starting after {} s",
                        state_directory.string(), ToSeconds(kMaxStartTime));
     } else if (!std::exchange(has_seen_launcher, true)) {
-      fmt::print(stderr, "Waiting for the cluster in {} to start\n", state_directory.string());
+      PrintDiagnostic("Waiting for the cluster in {} to start\n", state_directory.string());
     }
   }
 }
