@@ -1,10 +1,11 @@
 #include "controller/driver/api/playback_cookie.h"
 
+#include <algorithm>
 #include <boost/algorithm/string.hpp>
 
 #include "base/number_text.h"
 
-// A cookie is "wavelength_stream_HASH=HASH.ID[.probe]", where HASH identifies the URL.
+// A cookie is "wavelength_stream_HASH=HASH.ID[.PROBED_SIZE.probe]", where HASH identifies the URL.
 namespace wavelength {
 namespace {
 
@@ -37,8 +38,12 @@ std::optional<PlaybackCookie> FindPlaybackCookie(const Signer& signer, const Htt
   std::optional<PlaybackCookie> newest;
   for (const std::vector<std::string>& fields : ListCookies(request)) {
     if (fields.size() < 3 || !signer.HasSigned(fields[1], hash_url)) continue;
-    if (const auto id = VerifyStreamId(signer, fields[2]))
-      newest = {*id, fields.back() == kProbeMark};
+    const std::optional<StreamId> id = VerifyStreamId(signer, fields[2]);
+    if (!id) continue;
+    newest = {*id};
+    if (fields.back() == kProbeMark) {
+      newest->probed_size = Bytes(ParseNumber<int64_t>(fields[3]).value_or(0));
+    }
   }
   return newest;
 }
@@ -47,13 +52,15 @@ void SetPlaybackCookie(const Signer& signer, const HttpRequest& request, Playbac
                        HttpResponse& response) {
   const std::string hash = HashUrl(request.target, signer);
   const auto cookies = ListCookies(request);
-  if (cookies.size() >= kMaxCookieCount) {
+  const std::string name = fmt::format("{}_{}", kNamePrefix, hash);
+  const bool is_new =
+      std::ranges::none_of(cookies, [&](const auto& fields) { return fields.front() == name; });
+  if (is_new && cookies.size() >= kMaxCookieCount) {
     response.headers.Add("Set-Cookie", cookies.front().front() + "=; Path=/; Max-Age=0");
   }
   std::string value = fmt::format("{}.{}", hash, SignStreamId(signer, cookie.stream_id));
-  if (cookie.is_from_probe) value += fmt::format(".{}", kProbeMark);
-  response.headers.Add("Set-Cookie",
-                       fmt::format("{}_{}={}; Path=/; HttpOnly", kNamePrefix, hash, value));
+  if (cookie.probed_size) value += fmt::format(".{}.{}", cookie.probed_size->count(), kProbeMark);
+  response.headers.Add("Set-Cookie", fmt::format("{}={}; Path=/; HttpOnly", name, value));
 }
 
 }  // namespace wavelength

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "base/units.h"
 #include "protocol/http_message.h"
 #include "protocol/tokens.h"
 
@@ -11,7 +12,9 @@ namespace wavelength {
 
 struct PlaybackCookie {
   StreamId stream_id = 0;
-  bool is_from_probe = false;  // Another player may have taken the stream since.
+  // Present while the player has only probed the stream, which another may have taken since: the
+  // number of bytes from offset 0 that it has requested.
+  std::optional<Bytes> probed_size;
 };
 
 std::optional<PlaybackCookie> FindPlaybackCookie(const Signer& signer, const HttpRequest& request);

@@ -49,6 +49,26 @@ bool HasEnded(const ApiReply& reply, const StreamCall& locate) {
          (reason == ProblemReason::kTitleTakenDown && locate.client_position->offset == 0_B);
 }
 
+// An offset is valid in one playback only, since renditions can change.
+Problem MakeForeignOffsetProblem() {
+  return {ProblemReason::kStalePlayback,
+          "a Range that starts past byte 0 needs the cookie of a playback in progress"};
+}
+
+// Whether a stream that has only been probed may serve `offset`. A player that resumes a download
+// also probes first, but has its earlier bytes from another playback.
+bool MayBelongToProbedStream(const ServerRequest& request,
+                             const std::optional<PlaybackCookie>& cookie, Bytes offset) {
+  return offset == 0_B || (cookie && (offset <= *cookie->probed_size || IsProbeRequest(request)));
+}
+
+// The number of bytes from offset 0 that the probes of a stream have requested, after `request`.
+Bytes ExtendProbedSize(Bytes size, const ServerRequest& request) {
+  const std::optional<HttpByteRange> range = FindByteRange(request);
+  if (request.method == "HEAD" || range->first > size) return size;
+  return std::max(size, *range->last + 1_B);
+}
+
 class StockPlayerHandler {
  public:
   explicit StockPlayerHandler(const ApiContext& context) : context_(context), service_(context) {}
@@ -83,24 +103,38 @@ class StockPlayerHandler {
   Task<HttpResponse> RedirectToRelay(ServerRequest& request, Calls calls) {
     const Signer signer = context_.secret.GetSigner(kStreamKeyPath);
     const std::optional<PlaybackCookie> cookie = FindPlaybackCookie(signer, request);
-    bool is_playing = cookie && !cookie->is_from_probe;
+    bool is_playing = cookie && !cookie->probed_size;
     std::optional<StreamId> id = cookie ? std::optional(cookie->stream_id) : std::nullopt;
-    if (!is_playing) id = co_await TakeProbedStream(request, id);
+    if (!is_playing) {
+      const Bytes offset = calls.locate.client_position->offset;
+      if (!MayBelongToProbedStream(request, cookie, offset)) {
+        co_return EncodeProblem(MakeForeignOffsetProblem());
+      }
+      id = co_await TakeProbedStream(request, id);
+    }
     ApiReply reply;
     if (id) {
       calls.locate.stream_id = *id;
       reply = co_await service_.LocateMedia(request, calls.locate);
     }
-    if (!id || HasEnded(reply, calls.locate)) {
+    const bool is_new = !id || HasEnded(reply, calls.locate);
+    if (is_new) {
       is_playing = false;
       reply = co_await StartPlayback(request, std::move(calls));
     }
     if (IsMpv(request) && !reply.stream.problem) co_await AddStreamLength(reply);
-    HttpResponse response = EncodeStreamReply(StreamCallKind::kLocate, reply);
+    const bool is_play_refused = reply.stream.problem && is_new;
+    HttpResponse response =
+        EncodeStreamReply(is_play_refused ? StreamCallKind::kPlay : StreamCallKind::kLocate, reply);
     if (reply.stream.problem) co_return response;
-    const bool is_unclaimed = !is_playing && IsProbeRequest(request);
-    if (is_unclaimed) probed_streams_.PutStream(ComputePlayerKey(request), reply.stream.stream_id);
-    SetPlaybackCookie(signer, request, {reply.stream.stream_id, is_unclaimed}, response);
+    PlaybackCookie next_cookie{reply.stream.stream_id};
+    if (!is_playing && IsProbeRequest(request)) {
+      probed_streams_.PutStream(ComputePlayerKey(request), next_cookie.stream_id);
+      const bool is_same_stream = cookie && cookie->stream_id == next_cookie.stream_id;
+      next_cookie.probed_size =
+          ExtendProbedSize(is_same_stream ? cookie->probed_size.value_or(0_B) : 0_B, request);
+    }
+    SetPlaybackCookie(signer, request, next_cookie, response);
     co_return response;
   }
 
@@ -129,11 +163,8 @@ class StockPlayerHandler {
 
   Task<ApiReply> StartPlayback(ServerRequest& request, Calls calls) const {
     ApiReply reply;
-    // An offset is valid in one playback only, since renditions can change.
     if (calls.locate.client_position->offset > 0_B) {
-      reply.stream.problem =
-          Problem{ProblemReason::kStalePlayback,
-                  "a Range that starts past byte 0 needs the cookie of a playback in progress"};
+      reply.stream.problem = MakeForeignOffsetProblem();
       co_return reply;
     }
     if (request.IsServerBusy()) {

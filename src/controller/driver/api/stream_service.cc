@@ -82,7 +82,11 @@ Task<ApiReply> StreamService::LocateMedia(ServerRequest& request, StreamCall cal
   ApiReply reply;
   if (IsProbeRequest(request)) {
     call.kind = StreamCallKind::kHeartbeat;
-    reply = co_await ExecuteCall(std::move(call));
+    reply = co_await ExecuteCall(call);
+    const uint32_t index = reply.stream.playback_index;
+    if (!reply.stream.problem && call.playback_index.value_or(index) != index) {
+      reply.stream.problem = {ProblemReason::kStalePlayback, "a seek has replaced this media_url"};
+    }
   } else if (FindQueryParameter(request.target, "playing")) {
     reply = co_await ExecuteCall(std::move(call));
   } else {
