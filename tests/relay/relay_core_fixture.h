@@ -27,6 +27,7 @@ class RelayCoreTest : public testing::Test, public RelayEffects {
     std::vector<Instant> write_times;
     Bytes acknowledgement_limit = 1_GiB;  // The socket accepts 16 KiB more than this.
     bool is_reachable = true;
+    Duration acknowledgement_age{};
 
     Bytes size() const { return Bytes(std::ssize(body)); }
   };
@@ -132,7 +133,7 @@ class RelayCoreTest : public testing::Test, public RelayEffects {
   ViewerBacklog GetViewerBacklog(ViewerConnectionId id) override {
     const Viewer& viewer = viewers_.at(id);
     const Bytes size = std::max(viewer.size() - viewer.acknowledgement_limit, 0_B);
-    return {size, size > 0_B && viewer.is_reachable};
+    return {size, size > 0_B && viewer.is_reachable, 0us, viewer.acknowledgement_age};
   }
   void CloseViewer(ViewerConnectionId id, bool is_complete) override {
     viewers_.at(id).is_complete = is_complete;

@@ -51,6 +51,7 @@ void ChangePipeline::SubmitChange(const StreamChange& change, ChangeDetails deta
                                   Callback on_done) {
   const StreamId id = change.stream_id;
   const StreamSummary summary = context_.planner.SummarizeStream(id);
+  const bool is_paused_by_call = change.cause == pb::CAUSE_PAUSE && !details.is_from_report;
   PendingChange& pending = CreatePendingChange(change, summary, std::move(details));
   if (on_done) pending.callbacks.push_back(std::move(on_done));
 
@@ -63,6 +64,7 @@ void ChangePipeline::SubmitChange(const StreamChange& change, ChangeDetails deta
     context_.planner.WritePlan(change, plan);
     plan.set_generation(pending.revision.generation);
     plan.set_min_token_generation(pending.revision.min_token_generation);
+    plan.set_is_paused_by_call(is_paused_by_call);
   } else if (needs_relay) {
     return AbortChange(id);
   }

@@ -21,6 +21,8 @@ struct ChangeDetails {
   bool resolves_switches = true;
   // The viewer asks for a new connection; implied by empty live_splices.
   bool is_reconnect = false;
+  // The change follows the relay's report. A pause otherwise follows a call of the viewer.
+  bool is_from_report = false;
 };
 
 // Carries the planner's changes through confirmation: the relay prepares the plan, the path's nodes

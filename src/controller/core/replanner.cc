@@ -94,7 +94,8 @@ void Replanner::SubmitChange(const StreamChange& change, const StreamProgress& p
   changes_.SubmitChange(change,
                         {.live_splices = progress.splices,
                          .resolves_switches = progress.is_connected,
-                         .is_reconnect = is_reconnect},
+                         .is_reconnect = is_reconnect,
+                         .is_from_report = true},
                         std::move(on_done));
 }
 

@@ -17,6 +17,10 @@ namespace wavelength {
 namespace {
 
 constexpr int kMaxUnansweredProbeCount = 3;
+// TCP_RTO_MAX_MS and its range. Older headers lack it.
+constexpr int kMaxRetransmissionTimeoutOption = 44;
+constexpr int kMinRetransmissionTimeoutLimitMs = 1000;
+constexpr int kMaxRetransmissionTimeoutLimitMs = 120'000;
 constexpr Duration kMinDistantRoundTrip = 2ms;
 
 template <typename T>
@@ -48,6 +52,11 @@ void EnableTcpKeepalive(int descriptor) {
   SetOption(descriptor, SOL_SOCKET, SO_KEEPALIVE, 1);
 }
 
+void SetFrequentWindowProbes(int descriptor, bool is_enabled) {
+  SetOption(descriptor, IPPROTO_TCP, kMaxRetransmissionTimeoutOption,
+            is_enabled ? kMinRetransmissionTimeoutLimitMs : kMaxRetransmissionTimeoutLimitMs);
+}
+
 bool IsPeerDistant(int descriptor) {
   return ReadTcpStatistics(descriptor).min_round_trip >= kMinDistantRoundTrip;
 }
@@ -66,7 +75,7 @@ TcpSendState GetTcpSendState(int descriptor) {
   return {is_drained ? 0_B : GetUnacknowledgedSize(descriptor),
           info.tcpi_snd_wnd < info.tcpi_snd_mss && info.tcpi_probes < kMaxUnansweredProbeCount,
           !is_drained && info.tcpi_unacked == 0,
-          Duration(std::min(info.tcpi_min_rtt, info.tcpi_rtt))};
+          Duration(std::min(info.tcpi_min_rtt, info.tcpi_rtt)), 1ms * info.tcpi_last_ack_recv};
 }
 
 void PushUnsentBytes(int descriptor) { SetOption(descriptor, IPPROTO_TCP, TCP_NODELAY, 1); }

@@ -20,6 +20,12 @@ void LimitUnsentSize(int descriptor, Bytes size);
 // Makes an idle connection fail within about 6 s after its peer's host has vanished.
 void EnableTcpKeepalive(int descriptor);
 
+// Makes TCP probe a closed window every second. It otherwise doubles that interval up to 120 s, and
+// sends no keepalive meanwhile. Needs Linux 6.15. Disable it while bytes are in flight: it also
+// limits their retransmission timeout, and TCP then gives up a closed window after one lost
+// segment.
+void SetFrequentWindowProbes(int descriptor, bool is_enabled);
+
 // Whether the connection needs BBR. With a 20 ms round trip and 0.1% loss, a CUBIC
 // connection carries only about 20 Mb/s; see journal/separate-machines.md.
 bool IsPeerDistant(int descriptor);
@@ -33,6 +39,7 @@ struct TcpSendState {
   bool is_window_closed = false;
   bool is_transmission_delayed = false;  // Bytes are unsent, and none is in flight.
   Duration min_round_trip{};
+  Duration acknowledgement_age{};
 };
 TcpSendState GetTcpSendState(int descriptor);
 

@@ -1,5 +1,4 @@
 // The part of RelayCore that accepts, observes and closes viewers' connections.
-#include "protocol/api_codec.h"
 #include "relay/core/relay_core.h"
 
 namespace wavelength {
@@ -33,7 +32,7 @@ void RelayCore::HandleMediaRequest(ViewerConnectionId viewer, const MediaRequest
     effects_.AcceptViewer(viewer, stream->MakeResponse(request));
     return effects_.CloseViewer(viewer, /*is_complete=*/true);
   }
-  if (request.end_offset && *request.end_offset - request.offset <= kMaxProbeSize) {
+  if (IsRangeProbe(request)) {
     stream = &CreateRangeProbeStream(*stream, *request.end_offset, now);
   }
   ServeRequest(*stream, viewer, request, now);

@@ -7,6 +7,7 @@
 
 #include "base/units.h"
 #include "node/core/range_read.h"
+#include "protocol/api_codec.h"
 #include "protocol/node.pb.h"
 #include "protocol/stream_id.h"
 #include "relay/core/splice_map.h"
@@ -28,6 +29,11 @@ struct MediaRequest {
   Duration age{};  // For how long it was in its socket before arrival_time, as in a relay's pause.
 };
 
+// Whether the request is for a few bytes, which are served beside the playing connection.
+inline bool IsRangeProbe(const MediaRequest& request) {
+  return request.end_offset && *request.end_offset - request.offset <= kMaxProbeSize;
+}
+
 struct MediaResponse {
   std::string_view content_type;
   Bytes offset;
@@ -35,6 +41,8 @@ struct MediaResponse {
   Bytes max_end_offset;             // An upper bound of the stream's size.
   Duration clock{};                 // The stream clock at the request's arrival_time.
   Bytes burst_end_offset;           // See pb::StreamPlan.
+  // No rendition switch can change the response. Otherwise end_offset is an upper bound.
+  bool has_exact_end = false;
 };
 
 enum class MediaRefusalReason {
@@ -59,7 +67,8 @@ struct ViewerBacklog {
   Bytes unacknowledged_size;
   // The viewer's host responds, and its receive buffer is full.
   bool is_window_closed = false;
-  Duration round_trip{};  // Without queues; 0 if it is unknown.
+  Duration round_trip{};           // Without queues; 0 if it is unknown.
+  Duration acknowledgement_age{};  // Of the host's last segment, which may answer a window probe.
 };
 
 // The actions of a RelayCore. No method may call back into the core.

@@ -54,6 +54,7 @@ std::optional<RelayPlan> RelayPlan::Parse(const pb::StreamPlan& plan, Instant ar
       .cache_fill_id = plan.cache_fill_id(),
       .initial_guard = GetInitialGuard(plan),
       .is_stock_player = plan.is_stock_player(),
+      .is_paused_by_call = plan.is_paused_by_call(),
   };
 }
 

@@ -42,6 +42,7 @@ struct RelayPlan {
   StreamId cache_fill_id = 0;
   InitialGuard initial_guard;
   bool is_stock_player = false;
+  bool is_paused_by_call = false;
   // The plan serves a few bytes of another stream to a player that probes it. It exists only in
   // the relay, and ends with its request.
   bool is_range_probe = false;

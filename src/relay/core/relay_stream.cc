@@ -55,10 +55,14 @@ void RelayStream::ActivatePlan(RelayPlan plan, Instant now) {
   } else if (KeepsViewer(plan)) {
     plan.first_frame_end_offset = plan.max_first_frame_end_offset = 0_B;
   }
+  const bool is_pause = plan.clock_mode == pb::CLOCK_STOPPED;
+  // A pause that the controller planned before it heard of the viewer's return does not answer it.
+  has_viewer_returned_ &= is_pause && !plan.is_paused_by_call && viewer_.is_connected();
+  plan.is_paused_by_call |= is_pause && plan_.is_paused_by_call;
   window_.Truncate(plan_.splice_map.FindFirstDifference(plan.splice_map));
   plan_ = std::move(plan);
   origins_.SelectPrimary();
-  off_plan_report_time_ = Instant::max();
+  off_plan_report_time_ = has_viewer_returned_ ? now : Instant::max();
   ApplyClockMode(now);
 
   if (clock_state_ == ClockState::kPaused) {
@@ -99,15 +103,22 @@ void RelayStream::AttachViewer(ViewerConnectionId id, const MediaRequest& reques
   send_pacer_.HandleConnection(now);
   origins_.ClearRefusals();
   advance_time_ = now;
-  if (clock_state_ == ClockState::kPaused) return MarkOffPlan(now);
+  if (clock_state_ == ClockState::kPaused) return RecordViewerReturn(now);
   if (clock_state_ == ClockState::kRunning) return LimitLag(kFullGuardTime, now);
   if (now - plan_.arrival_time > kStartTolerance) MarkOffPlan(now);
   StartClock(now);
 }
 
+void RelayStream::RecordViewerReturn(Instant now) {
+  has_viewer_returned_ = true;
+  plan_.is_paused_by_call = false;
+  MarkOffPlan(now);
+}
+
 ViewerStatus RelayStream::UpdateViewer(const ViewerBacklog& backlog, Instant now) {
   if (viewer_.Update(backlog, now)) {
-    if (std::exchange(is_viewer_blocked_, false)) MarkOffPlan(now);
+    if (std::exchange(is_viewer_blocked_, false) && !plan_.is_paused_by_call)
+      RecordViewerReturn(now);
     if (clock_state_ == ClockState::kBlocked) StartClock(now);
   }
   if (clock_state_ != ClockState::kPaused &&
@@ -129,6 +140,7 @@ ViewerStatus RelayStream::HandleClosedWindow(Instant now) {
   if (clock_state_ != ClockState::kRunning) return ViewerStatus::kUnchanged;
   clock_.Stop(std::min(clock_.Read(now), plan_.send_schedule.GetTime(window_.sent_offset())));
   clock_state_ = ClockState::kBlocked;
+  has_viewer_returned_ = false;
   off_plan_report_time_ = Instant::max();
   return ViewerStatus::kBlocked;
 }
@@ -227,7 +239,11 @@ MediaResponse RelayStream::MakeResponse(const MediaRequest& request) const {
                          plan_.max_end_offset,
                          clock_.Read(request.arrival_time),
                          plan_.burst_end_offset};
-  if (request.end_offset) response.end_offset = std::min(*request.end_offset, plan_.end_offset);
+  if (request.end_offset) {
+    response.has_exact_end = IsRangeProbe(request);
+    response.end_offset = std::min(
+        *request.end_offset, response.has_exact_end ? plan_.end_offset : plan_.max_end_offset);
+  }
   return response;
 }
 

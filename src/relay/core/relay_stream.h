@@ -95,6 +95,8 @@ class RelayStream {
 
   void ApplyClockMode(Instant now);
   void StartClock(Instant now);
+  // A viewer that had stopped reading reads again, or one has connected to a paused stream.
+  void RecordViewerReturn(Instant now);
   // Sets the clock back to where the schedule is at the sent offset, if it is more than
   // `max_lag` past that.
   void LimitLag(Duration max_lag, Instant now);
@@ -114,6 +116,7 @@ class RelayStream {
   StreamClock clock_;
   ClockState clock_state_ = ClockState::kPaused;
   bool is_viewer_blocked_ = false;
+  bool has_viewer_returned_ = false;  // And no plan has resumed the stream since.
   Instant advance_time_{};
   Bytes fetch_target_;
   Instant off_plan_report_time_ = Instant::max();

@@ -1,6 +1,7 @@
 #include "relay/core/viewer_tracker.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "protocol/timing.h"
 
@@ -28,7 +29,7 @@ void ViewerTracker::Detach(Instant now) {
 
 Duration ViewerTracker::GetSilenceTime(Instant now) const {
   if (!connection_ || connection_->is_window_closed || !HasUnacknowledgedBytes()) return 0s;
-  return now - connection_->progress_time;
+  return now - std::max(connection_->progress_time, connection_->window_time);
 }
 
 bool ViewerTracker::CanReset(Instant now) const {
@@ -49,7 +50,9 @@ bool ViewerTracker::Update(const ViewerBacklog& backlog, Instant now) {
     connection_->progress_time = now;
   }
   if (backlog.round_trip > 0us) connection_->round_trip = backlog.round_trip;
-  connection_->is_window_closed = backlog.is_window_closed;
+  if (std::exchange(connection_->is_window_closed, backlog.is_window_closed)) {
+    connection_->window_time = now - backlog.acknowledgement_age;
+  }
   if (backlog.is_window_closed) connection_->alive_time = now;
   return has_progressed;
 }

@@ -56,6 +56,8 @@ class ViewerTracker {
     Instant progress_time{};
     Instant alive_time{};  // The latest time at which its host certainly responded.
     Instant write_time{};
+    // When its host last answered a probe of a closed window, or opened that window.
+    Instant window_time = Instant::min();
     Duration round_trip{};
     bool is_window_closed = false;
   };

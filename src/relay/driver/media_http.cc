@@ -67,7 +67,7 @@ std::string FormatMediaHeader(const MediaResponse& response, std::string_view re
     headers.Add("Content-Range", fmt::format("bytes {}-{}/{}", response.offset.count(),
                                              end_offset.count() - 1, total.count()));
   }
-  if (response.end_offset) {
+  if (response.has_exact_end) {
     headers.Add("Content-Length", std::to_string((*response.end_offset - response.offset).count()));
   }
   if (is_chunked) headers.Add("Transfer-Encoding", "chunked");

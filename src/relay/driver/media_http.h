@@ -14,8 +14,8 @@ MediaRequest ParseMediaRequest(const HttpRequest& request, const MediaToken& tok
 // The value of kLengthParameter, if the request has a range.
 std::optional<Bytes> FindStatedLength(const HttpRequest& request);
 
-// The status line and the fields. The body of an unbounded range has no stated length, because a
-// rendition switch changes it.
+// The status line and the fields. Only the body of a range probe has a stated length, because a
+// rendition switch changes that of the stream.
 std::string FormatMediaHeader(const MediaResponse& response, std::string_view relay,
                               bool is_chunked, std::optional<Bytes> stated_length);
 

@@ -31,7 +31,7 @@ void ViewerConnection::RefuseRequest(MediaRefusal refusal, std::string_view rela
 }
 
 void ViewerConnection::BeginResponse(const MediaResponse& response, std::string_view relay) {
-  const bool is_chunked = !response.end_offset && !options_.is_http_1_0;
+  const bool is_chunked = !response.has_exact_end && !options_.is_http_1_0;
   pending_output_ = FormatMediaHeader(response, relay, is_chunked, options_.stated_length);
   is_chunked_ = is_chunked && !options_.is_head;
   WritePendingOutput();
@@ -100,7 +100,12 @@ ViewerBacklog ViewerConnection::PollBacklog() {
   const TcpSendState state = GetTcpSendState(descriptor());
   if (state.is_transmission_delayed && !state.is_window_closed) PushUnsentBytes(descriptor());
   const Bytes size = state.unacknowledged_size + Bytes(std::ssize(pending_output_));
-  return {size, size > 0_B && state.is_window_closed, state.min_round_trip};
+  const bool is_probing = state.is_window_closed && state.is_transmission_delayed;
+  if (std::exchange(is_probing_window_, is_probing) != is_probing) {
+    SetFrequentWindowProbes(descriptor(), is_probing);
+  }
+  return {size, size > 0_B && state.is_window_closed, state.min_round_trip,
+          state.acknowledgement_age};
 }
 
 }  // namespace wavelength

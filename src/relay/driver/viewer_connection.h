@@ -49,6 +49,7 @@ class ViewerConnection {
   TrafficMeter::Flow flow_;
   BbrRestarter bbr_restarter_;
   const Options options_;
+  bool is_probing_window_ = false;
   bool is_chunked_ = false;
   std::string_view chunk_terminator_;  // Precedes the next chunk size; empty before the first.
   Bytes remaining_chunk_size_;

@@ -1,0 +1,46 @@
+"""Stock players that pause by not reading their connections."""
+
+import contextlib
+import http.client
+import socket
+import time
+from urllib.parse import urlsplit
+
+import pytest
+
+from api_support import CATALOG
+from harness import wait_until
+from media_support import list_causes, wait_for_reservation
+
+
+def open_stream(cluster, viewer):
+    """Returns the response of a connection with a small receive buffer, and the cookie header."""
+    redirect = cluster.send_request("GET", f"/v1/titles/title-0/stream.ts?viewer={viewer}")
+    location = urlsplit(redirect.headers["Location"])
+    with socket.socket() as connection:
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 16 * 1024)
+        connection.settimeout(20)
+        connection.connect((location.hostname, location.port))
+        connection.sendall(f"GET {location.path} HTTP/1.1\r\nHost: relay\r\n\r\n".encode())
+        response = http.client.HTTPResponse(connection)
+    response.begin()
+    return response, {"Cookie": redirect.headers["Set-Cookie"].split(";")[0]}
+
+
+def has_retransmission_timeout_limit():
+    with socket.socket() as connection, contextlib.suppress(OSError):
+        return connection.getsockopt(socket.IPPROTO_TCP, 44) > 0  # TCP_RTO_MAX_MS
+
+
+@pytest.mark.xfail(not has_retransmission_timeout_limit(), strict=True,
+                   reason="before Linux 6.15, the interval of window probes grows to 120 s")
+def test_viewer_that_vanishes_while_not_reading_is_released(start_cluster, network_namespaces):
+    cluster = start_cluster({"catalog": CATALOG})
+    response, _ = open_stream(cluster, "asleep")
+    with response:
+        wait_until(lambda: "pause" in list_causes(cluster, "asleep"))
+        time.sleep(8)  # The interval of TCP's window probes doubles meanwhile.
+        reservation = wait_for_reservation(cluster, "asleep")
+        assert reservation["state"] == "paused"
+        cluster.run_command("fault", "isolate", reservation["relay"], "--peer", "viewers")
+        wait_until(lambda: "vanish" in list_causes(cluster, "asleep"), timeout=15)
