@@ -56,6 +56,10 @@ std::optional<StreamId> ParseStreamId(std::string_view text);
 inline constexpr std::string_view kRelayMediaPath = "/v1/media/";
 // This query parameter is the total of Content-Range, which then even a range from byte 0 gets.
 inline constexpr std::string_view kLengthParameter = "length";
+// A player takes a disconnection at or past that total for the end. With this parameter, a stream
+// that outgrows the total is reset just before it, so that its player reconnects and learns
+// another.
+inline constexpr std::string_view kRenewalParameter = "renews";
 
 // Permission to read one stream from one relay.
 struct MediaToken {
