@@ -2,8 +2,18 @@
 
 import json
 
+from harness import wait_until
+
 CATALOG = {"title_count": 4, "duration_s": 600, "mean_rate": "1 Mb/s"}
 PLAY = {"title": "title-0", "buffer_bytes": 4 << 20}
+
+
+def request_play(cluster, **fields):
+    """Returns the first reply that does not only wait for a probe."""
+    def send_play():
+        response = cluster.send_request("POST", "/v1/streams", PLAY | fields)
+        return b"has not been measured yet" not in response.body and response
+    return wait_until(send_play)
 
 
 def admit_stream(cluster, **fields):

@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from api_support import CATALOG, PLAY, admit_stream, get_reason, list_events
+from api_support import CATALOG, PLAY, admit_stream, get_reason, list_events, request_play
 from harness import send_request
 
 
@@ -124,8 +124,7 @@ def test_long_poll_ends_with_the_admission(start_cluster):
     cluster = start_cluster({"catalog": CATALOG | {"duration_s": 60},
                              "topology": {"relay_count": 1, "relay_egress": "10 Mb/s"}})
     admitted_paths = []
-    body = PLAY | {"max_wait_s": 0}
-    while (response := cluster.send_request("POST", "/v1/streams", body)).status == 201:
+    while (response := request_play(cluster, max_wait_s=0)).status == 201:
         admitted_paths.append(response.headers["Location"])
     assert get_reason(response) == (503, "no_capacity")
     assert response.json()["resource"] == "relay-0/egress"

@@ -212,6 +212,12 @@ def request_catalog(site, key_owner, origin):
                 for node in ("controller-0", "controller-1")), key=lambda reply: reply.status)
 
 
+def fetch_catalog(site, origin):
+    """A controller answers 503 while it serves a request of the running origin itself."""
+    return wait_until(
+        lambda: (reply := request_catalog(site, origin, origin)).status == 200 and reply.body)
+
+
 def test_origin_cannot_act_for_another_or_change_its_files(site):
     assert request_catalog(site, "origin-1", "origin-0").status == 401
     wait_until(lambda: any(
@@ -223,9 +229,7 @@ def test_origin_cannot_act_for_another_or_change_its_files(site):
 
 
 def test_revoked_origin_cannot_read_from_another(site):
-    wait_until(lambda: request_catalog(site, "origin-1", "origin-1").status == 200)
-    read_tokens = re.findall(rb"origin-1\.[0-9a-f]{32}",
-                             request_catalog(site, "origin-1", "origin-1").body)
+    read_tokens = re.findall(rb"origin-1\.[0-9a-f]{32}", fetch_catalog(site, "origin-1"))
     token = sign_node_token(site.get_machine_directory("origin-1"), "/origin/replica", "token:")
     file = next((site.root / "data/origin-0/titles").glob("*/rendition-0.ts"))
 
@@ -244,7 +248,7 @@ def test_revoked_origin_cannot_read_from_another(site):
 
 
 def test_revoked_origin_gets_no_record_and_no_upload(site):
-    wait_until(lambda: request_catalog(site, "origin-1", "origin-1").status == 200)
+    fetch_catalog(site, "origin-1")
     site.run_command("revoke", "origin-1")
     assert request_catalog(site, "origin-1", "origin-1").status == 401
     wait_until(lambda: site.get_availability().get("origin-1", "down") == "down")

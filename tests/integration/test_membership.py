@@ -10,21 +10,23 @@ from api_support import get_status, write_trace
 from harness import EXECUTABLE, format_toml, wait_until
 
 
-def find_free_port():
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return listener.getsockname()[1]
-
-
 @pytest.fixture
 def add_node():
-    processes = []
+    processes, reservations = [], []
+
+    def reserve_port():
+        """The socket stays bound and does not listen, so only the node can use its port."""
+        reservations.append(socket.socket())
+        reservations[-1].setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        reservations[-1].bind(("127.0.0.1", 0))
+        return reservations[-1].getsockname()[1]
 
     def start_node(cluster, role, name):
         config_file = cluster.directory / "cluster.toml"
         text = config_file.read_text()
         table = tomllib.loads(text)[role][0]
         table.pop("public_url", None)
-        table |= {key: find_free_port() for key in table if key.endswith("_port")}
+        table |= {key: reserve_port() for key in table if key.endswith("_port")}
         table |= {"name": name, "data_directory": f"data/{name}"}
         new_file = config_file.with_stem(name)
         new_file.write_text(text + "\n" + format_toml({role: [table]}))
@@ -34,6 +36,8 @@ def add_node():
     for process in processes:
         process.kill()
         process.wait()
+    for reservation in reservations:
+        reservation.close()
 
 
 def test_relay_and_origin_are_replaced_without_a_restart(start_cluster, add_node, tmp_path):

@@ -1,7 +1,7 @@
 """What status, the metrics, the alerts and the console show of full and dropped links."""
 
 import pytest
-from api_support import CATALOG, PLAY, get_reason, get_status, list_events
+from api_support import CATALOG, PLAY, get_reason, get_status, list_events, request_play
 from harness import wait_until
 from monitoring_support import (find_entry, list_alert_summaries, make_load_scenario, run_load,
                                 scrape_metrics, sum_samples, wait_for_problem)
@@ -10,7 +10,7 @@ from monitoring_support import (find_entry, list_alert_summaries, make_load_scen
 def fill_cluster(cluster, **fields):
     """Admits streams until one is refused, and returns that reply."""
     while True:
-        reply = cluster.send_request("POST", "/v1/streams", PLAY | {"max_wait_s": 0} | fields)
+        reply = request_play(cluster, max_wait_s=0, **fields)
         if reply.status != 201:
             return reply
 
