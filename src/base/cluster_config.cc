@@ -140,13 +140,11 @@ void MapRelay(TomlMapper& table, RelayConfig& relay) {
   table.MapRequired("ingress", relay.ingress, kCapacityRange);
   table.MapRequired("buffer", relay.buffer_size, kCapacityRange);
   table.MapOptional("preallocated_buffer", relay.preallocated_buffer_size);
-  // The `init` of release 0.1.1 wrote this key, as false, into every relay's table.
+  // The `init` of earlier releases wrote this key into every relay's table. Relays always copy.
   if (constexpr std::string_view kRemovedKey = "unsafe_local_zero_copy";
       table.HasKey(kRemovedKey)) {
-    bool is_enabled = false;
-    table.MapOptional(kRemovedKey, is_enabled);
-    if (is_enabled)
-      table.RejectValue(kRemovedKey, "relays no longer have this mode; delete the key");
+    bool ignored_value = false;
+    table.MapOptional(kRemovedKey, ignored_value);
   }
   table.MapRequired("region", relay.region);
 }

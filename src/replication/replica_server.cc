@@ -60,10 +60,11 @@ void ReplicaServer::SetUnreservedEgress(Rate rate) {
 Status ReplicaServer::AuthorizeRead(const ServerRequest& request) const {
   const std::optional<std::string> reader =
       VerifyReadToken(context_.secret, origin_name_, request.headers.Get(kReadTokenHeader));
-  if ((reader && !is_revoked_(*reader)) || AuthorizeWrite(request)) return {};
+  if (!is_revoked_(reader.value_or("")) || AuthorizeWrite(request)) return {};
   return MakeError(ErrorCode::kPermissionDenied,
-                   "the request lacks a {} of {} for a node that is not revoked", kReadTokenHeader,
-                   origin_name_);
+                   "the request lacks a {} of {} for a node that is not revoked; an `ingest` "
+                   "command must be of this release",
+                   kReadTokenHeader, origin_name_);
 }
 
 Status ReplicaServer::AuthorizeWrite(const ServerRequest& request) const {

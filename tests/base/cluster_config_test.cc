@@ -72,12 +72,12 @@ TEST(ClusterConfigTest, ParsesUnitsPathsAndDefaults) {
   EXPECT_EQ(config.GetPublicUrl(config.controllers.at(0)), "http://[fd00::1]:7010");
 }
 
-TEST(ClusterConfigTest, AcceptsTheRemovedZeroCopyKeyOnlyAsFalse) {
-  const auto config = ParseClusterConfig(kConfigText + "unsafe_local_zero_copy = false", "/base");
-  EXPECT_THAT(FormatClusterConfig(config.value()), testing::Not(HasSubstr("zero_copy")));
-  EXPECT_THAT(
-      ParseClusterConfig(kConfigText + "unsafe_local_zero_copy = true", "/base").error().message,
-      HasSubstr("delete the key"));
+TEST(ClusterConfigTest, IgnoresTheRemovedZeroCopyKey) {
+  for (const char* value : {"false", "true"}) {
+    const auto config =
+        ParseClusterConfig(kConfigText + "unsafe_local_zero_copy = " + value, "/base");
+    EXPECT_THAT(FormatClusterConfig(config.value()), testing::Not(HasSubstr("zero_copy")));
+  }
 }
 
 TEST(ClusterConfigTest, FormattingKeepsExactValues) {

@@ -36,13 +36,8 @@ class FakeController {
   // Returns once the relay has acknowledged `command`.
   void ExecuteCommand(pb::NodeCommand command) {
     std::unique_lock lock(mutex_);
-    WL_CHECK(changed_.wait_for(lock, kTimeout, [&] { return !relay_.expired(); }));
-    command.set_epoch(1);
-    command.set_sequence(++sequence_);
-    if (sequence_ == 1) *command.mutable_peer_list() = origin_list_;
-    relay_.lock()->Send(command.SerializeAsString());
-    WL_CHECK(changed_.wait_for(lock, kTimeout,
-                               [&] { return acknowledged_sequence_ >= command.sequence(); }));
+    if (sequence_ == 0) *command.mutable_peer_list() = origin_list_;
+    SendAndWait(relay_, std::move(command), lock);
   }
 
   // Has the relay and the origin that connected last probe their links for `demand`, with padding
@@ -62,6 +57,12 @@ class FakeController {
     }
   }
 
+  // Returns once the origin that connected last has acknowledged `command`.
+  void ExecuteOriginCommand(pb::NodeCommand command) {
+    std::unique_lock lock(mutex_);
+    SendAndWait(origin_, std::move(command), lock);
+  }
+
   bool WaitForReport(pb::ReportKind kind) {
     std::unique_lock lock(mutex_);
     return changed_.wait_for(lock, kTimeout, [&] { return reported_kinds_.contains(kind); });
@@ -69,6 +70,16 @@ class FakeController {
 
  private:
   static constexpr Duration kTimeout = 30s;
+
+  void SendAndWait(const std::weak_ptr<RpcConnection>& node, pb::NodeCommand command,
+                   std::unique_lock<std::mutex>& lock) {
+    WL_CHECK(changed_.wait_for(lock, kTimeout, [&] { return !node.expired(); }));
+    command.set_epoch(1);
+    command.set_sequence(++sequence_);
+    node.lock()->Send(command.SerializeAsString());
+    WL_CHECK(changed_.wait_for(lock, kTimeout,
+                               [&] { return acknowledged_sequence_ >= command.sequence(); }));
+  }
 
   Task<> ServeConnection(StreamSocket socket, AuthenticatedPeer /*peer*/) {
     const auto connection = std::make_shared<RpcConnection>();

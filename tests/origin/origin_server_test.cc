@@ -3,11 +3,13 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <future>
 #include <thread>
 
 #include "media/title_files.h"
 #include "node/driver/tcp_options.h"
 #include "tests/node/data_node_fixture.h"
+#include "tests/node/fake_controller.h"
 #include "tests/node/test_media.h"
 #include "tests/origin/fake_origin_titles.h"
 
@@ -110,6 +112,36 @@ TEST_P(OriginServerTest, KeyOfARelayReadsOnlyWithItsTokenForThisOrigin) {
   EXPECT_FALSE(can_read(""));
   EXPECT_FALSE(can_read(SignReadToken(secret, "origin-0", "origin-1")));
   EXPECT_FALSE(can_read(SignReadToken(secret, "origin-1", "relay-0")));
+
+  // A relay of release 0.2.0 has no token.
+  FakeController controller(config_);
+  pb::NodeCommand command;
+  controller.ExecuteOriginCommand(command);
+  EXPECT_FALSE(can_read(""));
+  command.set_has_tokenless_nodes(true);
+  controller.ExecuteOriginCommand(command);
+  controller.ExecuteOriginCommand(command);  // The first has now taken effect.
+  EXPECT_TRUE(can_read(""));
+}
+
+TEST_P(OriginServerTest, RelayWithoutATokenSendsThePreambleOfRelease020) {
+  origin_ = nullptr;
+  WriteFileAtomically(config_.secret_file, KeyTree::Generate().Format()).value();
+  const NodeCredentials credentials = LoadNodeCredentials(config_).value();
+  const OriginConfig& config = config_.origins.front();
+  std::promise<StreamSocket> accepted;
+  const auto server = StartAuthenticatedServer(
+      MakeListenOptions(config, config.data_port, credentials), credentials.cluster_secret,
+      kReadKeyPath, [&](StreamSocket socket, AuthenticatedPeer) -> Task<> {
+        accepted.set_value(std::move(socket));
+        co_return;
+      });
+  const auto relay_socket = RunBlocking(
+      ConnectToOrigin(config.FormatAddress(config.data_port), credentials, "relay-0", "north"));
+  socket_ = accepted.get_future().get();
+  char version = 0;
+  ASSERT_TRUE(ReceiveBytes({&version, 1}));
+  EXPECT_EQ(version, 2);
 }
 
 TEST_P(OriginServerTest, ClosesTheConnectionOnAnOversizedRead) {

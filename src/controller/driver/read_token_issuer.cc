@@ -6,12 +6,24 @@ namespace wavelength {
 
 void ReadTokenIssuer::AddConnection(ConnectionId connection, const pb::NodeHello& hello) {
   if (hello.role() == pb::ROLE_RELAY) relays_[connection].name = hello.name();
+  if (!hello.uses_read_tokens()) tokenless_nodes_.insert(connection);
+}
+
+void ReadTokenIssuer::RemoveConnection(ConnectionId connection) {
+  relays_.erase(connection);
+  tokenless_nodes_.erase(connection);
 }
 
 void ReadTokenIssuer::AppendTokens(ConnectionId connection, const pb::NodeCommand& command,
                                    std::string& output) {
   const auto entry = relays_.find(connection);
-  if (entry == relays_.end()) return;
+  if (entry == relays_.end()) {
+    if (tokenless_nodes_.empty()) return;
+    pb::NodeCommand addition;
+    addition.set_has_tokenless_nodes(true);
+    addition.AppendToString(&output);
+    return;
+  }
   Relay& relay = entry->second;
   const auto trees = secret_.GetTrees();
   const bool is_outdated = relay.trees != trees || relay.epoch != command.epoch();

@@ -14,12 +14,11 @@ class ReadTokenIssuer {
  public:
   explicit ReadTokenIssuer(ClusterSecret secret) : secret_(std::move(secret)) {}
 
-  // Ignores an origin's `hello`.
   void AddConnection(ConnectionId connection, const pb::NodeHello& hello);
-  void RemoveConnection(ConnectionId connection) { relays_.erase(connection); }
+  void RemoveConnection(ConnectionId connection);
 
   // Appends the tokens that the receiver of `command` lacks to `output`, which ends with the
-  // serialized `command`.
+  // serialized `command`. An origin is told instead whether it must serve nodes without tokens.
   void AppendTokens(ConnectionId connection, const pb::NodeCommand& command, std::string& output);
 
  private:
@@ -32,6 +31,7 @@ class ReadTokenIssuer {
 
   const ClusterSecret secret_;
   boost::unordered_flat_map<ConnectionId, Relay> relays_;
+  std::set<ConnectionId> tokenless_nodes_;
 };
 
 }  // namespace wavelength

@@ -29,6 +29,7 @@ Result<std::unique_ptr<DataNode>> DataNode::Create(const ClusterConfig& cluster,
   options.hello.set_name(config.name);
   options.hello.set_url(cluster.GetPublicUrl(config));
   options.hello.set_probe_address(config.FormatAddress(config.probe_port));
+  options.hello.set_uses_read_tokens(true);
   options.hello.set_probes_paths(cluster.measure_capacity);
   AddConfiguredLinks(cluster, options.hello);
   std::unique_ptr<DataNode> node(new DataNode(cluster, config, options, credentials));
@@ -107,8 +108,9 @@ Task<Result<StreamSocket>> DataNode::ConnectToOrigin(std::string origin) {
   const std::optional<pb::NodeHello> peer = FindPeer(origin);
   if (!peer) co_return MakeError(ErrorCode::kNotFound, "no controller has listed it");
   const std::string region = peer->probes_paths() ? region_ : "";
+  const std::string read_token = peer->uses_read_tokens() ? GetReadToken(origin) : "";
   co_return co_await wavelength::ConnectToOrigin(peer->data_address(), credentials_, name_, region,
-                                                 GetReadToken(origin));
+                                                 read_token);
 }
 
 std::string DataNode::GetReadToken(const std::string& origin) {

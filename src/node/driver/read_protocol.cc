@@ -40,7 +40,7 @@ Task<Result<StreamSocket>> ConnectToOrigin(std::string address, NodeCredentials 
   const Executor executor = co_await kCurrentExecutor;
   AsyncSocket socket(executor, std::move(stream));
   char version = region.empty() ? kVersionWithoutRegion : kVersionWithRegion;
-  if (!credentials.cluster_secret.GetTrees()->front().is_flat()) version = kVersionWithToken;
+  if (!read_token.empty()) version = kVersionWithToken;
   std::string preamble = version + EncodeShortText(relay_name);
   if (version >= kVersionWithRegion) preamble += EncodeShortText(region);
   if (version >= kVersionWithToken) preamble += EncodeShortText(read_token);

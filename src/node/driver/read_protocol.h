@@ -42,7 +42,7 @@ struct ReadConnection {
 };
 
 // The relay's side: connects, authenticates and sends the preamble. `region` must be empty unless
-// the origin has NodeHello.probes_paths. With a flat secret, `read_token` is not sent.
+// the origin has NodeHello.probes_paths, and `read_token` unless it has uses_read_tokens.
 Task<Result<StreamSocket>> ConnectToOrigin(std::string address, NodeCredentials credentials,
                                            std::string relay_name, std::string region = "",
                                            std::string read_token = "");

@@ -44,7 +44,7 @@ Status OriginServer::StartListeners(const OriginConfig& config) {
                                node_->credentials().cluster_secret, kReadKeyPath,
                                std::bind_front(&OriginServer::HandleConnection, this)));
   HttpRouter router;
-  titles_->AddRoutes(router, std::bind_front(&Denylist::Contains, &revoked_nodes_));
+  titles_->AddRoutes(router, std::bind_front(&OriginServer::IsReaderRefused, this));
   return node_->Start(std::move(router), std::bind_front(&OriginServer::UpdateMetrics, this),
                       std::bind_front(&OriginServer::HandleCommand, this));
 }
@@ -53,10 +53,19 @@ Status OriginServer::StartListeners(const OriginConfig& config) {
 // takedowns.
 void OriginServer::HandleCommand(const CommandHandle& command) {
   titles_->SetUnreservedEgress(node_->GetUnreservedEgress());
+  // Longer than a takeover, during which no command arrives.
+  constexpr Duration kTokenlessReadsTimeout = 5s;
+  if (command->has_tokenless_nodes())
+    tokenless_reads_end_time_ = ReadClock() + kTokenlessReadsTimeout;
   if (!command->has_revoked_nodes()) return;
   library_.taken_down_titles().SetNames(command->shard(), command->taken_down_title_ids());
   revoked_nodes_.SetNames(command->shard(), command->revoked_nodes().names());
   for (const auto& worker : workers_) worker->CloseRevokedConnections(revoked_nodes_);
+}
+
+bool OriginServer::IsReaderRefused(std::string_view name) const {
+  return name.empty() ? ReadClock() >= tokenless_reads_end_time_.load()
+                      : revoked_nodes_.Contains(name);
 }
 
 Status OriginServer::AuthorizeRelay(const ReadConnection& connection,
@@ -64,8 +73,9 @@ Status OriginServer::AuthorizeRelay(const ReadConnection& connection,
   if (!peer.HasKey(FormatReadKeyPath(connection.relay_name)))
     return MakeError(ErrorCode::kPermissionDenied, "it has the key of another relay");
   // Every origin can derive that key, also a revoked one. A flat secret yields every token too.
-  if (peer.key_path && VerifyReadToken(node_->credentials().cluster_secret, node_->name(),
-                                       connection.read_token) != connection.relay_name) {
+  if (peer.key_path && IsReaderRefused("") &&
+      VerifyReadToken(node_->credentials().cluster_secret, node_->name(), connection.read_token) !=
+          connection.relay_name) {
     return MakeError(ErrorCode::kPermissionDenied, "it lacks the read token of its name");
   }
   return {};

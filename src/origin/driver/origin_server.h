@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <string_view>
 #include <vector>
@@ -25,6 +26,8 @@ class OriginServer {
   OriginServer(const OriginConfig& config, std::unique_ptr<OriginTitles> titles);
 
   Status StartListeners(const OriginConfig& config);
+  // A RevocationCheck.
+  bool IsReaderRefused(std::string_view name) const;
   Status AuthorizeRelay(const ReadConnection& connection, const AuthenticatedPeer& peer) const;
   Task<> HandleConnection(StreamSocket socket, AuthenticatedPeer peer);
   void HandleCommand(const CommandHandle& command);
@@ -35,6 +38,7 @@ class OriginServer {
   LinkPacer pacer_;
   OriginCounters counters_;
   Denylist revoked_nodes_;
+  std::atomic<Instant> tokenless_reads_end_time_{Instant::min()};
   std::unique_ptr<DataNode> node_;
   std::vector<std::unique_ptr<OriginWorker>> workers_;
   size_t accepted_count_ = 0;  // Used on the thread of data_server_.
