@@ -98,6 +98,7 @@ ChangePipeline::PendingChange& ChangePipeline::CreatePendingChange(const StreamC
   revision.generation = ++last_generation_;
   revision.cause = change.cause;
   revision.call_sequence = std::max(revision.call_sequence, details.call_sequence);
+  if (change.cause == pb::CAUSE_STOP) revision.call_sequence = details.call_sequence;
   if (change.cause == pb::CAUSE_SEEK) ++revision.playback_index;
   if (NeedsNewConnection(change, details, pending.relay == entry->relay)) {
     revision.min_token_generation = revision.generation;
@@ -248,6 +249,8 @@ void ChangePipeline::CommitChange(StreamId id) {
 
   if (pending->is_ending) {
     context_.state.takedowns().RecordEnd(id, pending->revision.cause, context_.ledger_time());
+    context_.state.ended_streams().RecordEnd(
+        id, pending->revision.cause, pending->revision.call_sequence, context_.ledger_time());
     context_.state.EraseStream(id);
   } else {
     const pb::StreamState previous_state = entry.state;

@@ -47,6 +47,7 @@ bool ShardState::ReplayBatch(const pb::LogBatch& batch) {
   if (batch.snapshot_start_sequence() != 0) replayed_entry_count_ = 0;
   const LedgerTime now(batch.ledger_time_us());
   takedowns_.EraseExpired(now);
+  ended_streams_.EraseExpired(now);
   for (int index = 0; index < batch.records_size(); ++index) {
     const pb::LogRecord& record = batch.records(index);
     if (record.has_stream()) {
@@ -85,6 +86,7 @@ void ShardState::ReplayStream(const pb::StreamRecord& record,
   // A snapshot repeats reservations faster than a standby could restore them.
   const bool is_known = entry && entry->revision.generation == record.generation();
   if (is_ended) takedowns_.RecordEnd(id, record.cause(), now);
+  if (is_ended) ended_streams_.RecordEnd(id, record.cause(), record.call_sequence(), now);
   if (!entry) {
     // Replay from a snapshot can meet the end of a stream before any other record of it.
     if (is_ended) return;
@@ -214,7 +216,7 @@ void WriteStreamRecord(ShardState& state, StreamId id, const StreamRevision& rev
   record.set_generation(revision.generation);
   record.set_min_token_generation(revision.min_token_generation);
   record.set_playback_index(revision.playback_index);
-  record.set_call_sequence(revision.call_sequence);
+  record.set_call_sequence(std::max(revision.call_sequence, entry.answered_sequence));
   for (const SpliceList& history : revision.previous_histories) {
     auto* splices = record.previous_splices().empty()
                         ? record.mutable_previous_splices()

@@ -7,6 +7,7 @@
 
 #include "admission/planner.h"
 #include "catalog/title_registry.h"
+#include "controller/core/calls/ended_stream_table.h"
 #include "controller/core/controller_options.h"
 #include "controller/core/links/shared_link_table.h"
 #include "controller/core/splice_resolution.h"
@@ -45,6 +46,8 @@ struct StreamEntry {
   bool was_reset_by_relay = false;           // As in the last StreamReport.has_reset_viewer.
   std::optional<pb::ClockMode> unused_plan;  // Of a plan whose viewer has not connected yet.
   uint32_t located_sequence = 0;             // Of the last kLocate that needed no change.
+  uint32_t answered_sequence = 0;            // Of the last call of any kind that needed no change.
+  uint32_t durable_sequence = 0;             // The highest answered_sequence that is in the log.
   // No kLocate of this playback has been answered at or past it. Absent after a takeover.
   std::optional<Bytes> first_unlocated_offset;
   Instant last_contact_time;     // Of its last call, or of an event that may have hidden one.
@@ -90,6 +93,7 @@ class ShardState {
   int64_t revocation_count() const { return revocation_count_; }
 
   TakedownTable& takedowns() { return takedowns_; }
+  EndedStreamTable& ended_streams() { return ended_streams_; }
   Planner& planner() { return planner_; }
   NodeTable& nodes() { return nodes_; }
   SharedLinkTable& shared_links() { return shared_links_; }
@@ -114,6 +118,7 @@ class ShardState {
   size_t cache_fill_count_ = 0;
   std::map<std::pair<int, std::string>, pb::OperatorRecord> operator_settings_;
   TakedownTable takedowns_;
+  EndedStreamTable ended_streams_;
   int64_t revocation_count_ = 0;
   int64_t replayed_entry_count_ = 0;
 };

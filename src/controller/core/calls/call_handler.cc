@@ -100,13 +100,17 @@ void CallHandler::ExecuteCall(CallId id) {
     return changes_.AwaitChange(call.stream_id, [this, id](bool) { ExecuteCall(id); });
   }
 
+  const EndedStreamTable& ended = context_.state.ended_streams();
   if (entry) {
     ExecuteOnStream(id, call, *entry);
   } else if (const auto cause = context_.state.takedowns().FindCause(call.stream_id)) {
     RefuseCall(id, MakeTakedownProblem(*cause));
-  } else if (call.kind == StreamCallKind::kPlay && !stopped_streams_.contains(call.stream_id)) {
+  } else if (call.kind == StreamCallKind::kPlay &&
+             !ended.IsPlaySuperseded(call.stream_id, call.sequence)) {
     ExecutePlay(id, call);
-  } else if (timed_out_streams_.contains(call.stream_id)) {
+  } else if (call.kind == StreamCallKind::kStop && ended.IsStopped(call.stream_id)) {
+    calls_.SendReply(id, {.stream_id = call.stream_id, .state = pb::STREAM_ENDED});
+  } else if (ended.HasTimedOut(call.stream_id)) {
     calls_.FailCall(id, MakeQueueTimeoutProblem());
   } else {
     RefuseCall(id, {ProblemReason::kUnknownStream, "the stream has ended or never existed"});
@@ -144,7 +148,7 @@ void CallHandler::ExecuteOnStream(CallId id, const StreamCall& call, StreamEntry
   } else if (call.playback_index && *call.playback_index != entry.revision.playback_index) {
     RefuseCall(id, {ProblemReason::kStalePlayback, "a seek has replaced this media_url"});
   } else if (IsSuperseded(call, entry)) {
-    calls_.ReplyWithStream(id);
+    ReplyWithoutChange(id);
   } else if (call.kind == StreamCallKind::kPause) {
     ExecutePause(id, call, entry);
   } else if (call.kind == StreamCallKind::kResume) {
@@ -244,16 +248,16 @@ void CallHandler::ExecuteStop(CallId id, const StreamCall& call) {
   const StreamId stream_id = call.stream_id;
   const auto cause =
       call.kind == StreamCallKind::kStop ? pb::CAUSE_STOP : pb::CAUSE_STREAM_TAKEDOWN;
-  if (call.sequence != 0) stopped_streams_.InsertStream(stream_id, context_.now);
-  changes_.SubmitChange(context_.planner.EndStream(stream_id, cause, context_.ledger_time()), {},
-                        [this, id, stream_id](bool) {
+  context_.state.FindStream(stream_id)->answered_sequence = 0;  // The record has the stop's number.
+  changes_.SubmitChange(context_.planner.EndStream(stream_id, cause, context_.ledger_time()),
+                        {.call_sequence = call.sequence}, [this, id, stream_id](bool) {
                           calls_.SendReply(id, {.stream_id = stream_id, .state = pb::STREAM_ENDED});
                           WakeLongPolls(stream_id);
                         });
 }
 
 void CallHandler::ExecutePause(CallId id, const StreamCall& call, const StreamEntry& entry) {
-  if (entry.state != pb::STREAM_ADMITTED) return calls_.ReplyWithStream(id);
+  if (entry.state != pb::STREAM_ADMITTED) return ReplyWithoutChange(id);
   const LedgerTime now = context_.ledger_time();
   std::optional<StreamProgress> progress;
   if (call.client_position) {
@@ -271,7 +275,7 @@ void CallHandler::ExecutePause(CallId id, const StreamCall& call, const StreamEn
 }
 
 void CallHandler::ExecuteResume(CallId id, const StreamCall& call, StreamEntry& entry) {
-  if (entry.state == pb::STREAM_ADMITTED) return calls_.ReplyWithStream(id);
+  if (entry.state == pb::STREAM_ADMITTED) return ReplyWithoutChange(id);
   if (call.client_position) return ContinueFromClient(id, call, entry);
 
   const StreamId stream_id = call.stream_id;
@@ -297,7 +301,7 @@ void CallHandler::ExecuteResume(CallId id, const StreamCall& call, StreamEntry& 
         !HaveSameLastSplice(progress.splices,
                             context_.planner.EstimateProgress(stream_id, now).splices)) {
       context_.planner.AbortChange(stream_id, now);
-      return calls_.ReplyWithStream(id);
+      return ReplyWithoutChange(id);
     }
     HandleOutcome(id, outcome,
                   {.live_splices = progress.splices, .resolves_switches = !answers.empty()});
@@ -315,7 +319,7 @@ void CallHandler::ExecuteLocate(CallId id, const StreamCall& call, StreamEntry& 
   if (!CanUseCurrentPlan(context_, entry, call)) return ContinueFromClient(id, call, entry);
   entry.located_sequence = std::max(entry.located_sequence, call.sequence);
   RecordLocatedOffset(call, entry);
-  calls_.ReplyWithStream(id);
+  ReplyWithoutChange(id);
 }
 
 void CallHandler::ContinueFromClient(CallId id, const StreamCall& call, StreamEntry& entry) {
@@ -370,6 +374,27 @@ void CallHandler::ContinueFromClient(CallId id, const StreamCall& call, StreamEn
                 {.live_splices = abandons_plan ? SpliceList() : progress->splices,
                  .resolves_switches = is_latest_call,
                  .is_reconnect = true});
+}
+
+void CallHandler::ReplyWithoutChange(CallId id) {
+  const StreamCall& call = calls_.Find(id)->call;
+  const StreamId stream_id = call.stream_id;
+  StreamEntry& entry = *context_.state.FindStream(stream_id);
+  entry.answered_sequence = std::max(entry.answered_sequence, call.sequence);
+  // Without a gap in the numbers, the log already supersedes every earlier call.
+  const uint64_t logged_sequence = std::max(entry.revision.call_sequence, entry.durable_sequence);
+  if (call.sequence <= logged_sequence + 1) return calls_.ReplyWithStream(id);
+  log_.AppendInPlace(
+      [&](pb::LogRecord& record) {
+        record.set_is_snapshot(true);
+        WriteStreamRecord(context_.state, stream_id, entry.revision, *record.mutable_stream());
+      },
+      [this, id, stream_id, sequence = entry.answered_sequence] {
+        StreamEntry* current = context_.state.FindStream(stream_id);
+        if (current) current->durable_sequence = sequence;
+        if (!current || changes_.IsPending(stream_id)) return ExecuteCall(id);
+        calls_.ReplyWithStream(id);
+      });
 }
 
 void CallHandler::HandleOutcome(CallId id, const PlanOutcome& outcome, ChangeDetails details) {
@@ -451,7 +476,6 @@ void CallHandler::RecordPlayback(const StreamCall& call, const StreamEntry& entr
 void CallHandler::SubmitQueueDecision(const StreamChange& change) {
   const StreamId stream_id = change.stream_id;
   if (change.cause == pb::CAUSE_QUEUE_TIMEOUT) {
-    timed_out_streams_.InsertStream(stream_id, context_.now);
     pb::Reservation reservation;
     context_.planner.WriteReservation(stream_id, reservation);
     Problem problem{.reason = ProblemReason::kQueueTimeout};
@@ -488,8 +512,7 @@ void CallHandler::RunTimers() {
   const std::vector<CallId> due_retries(retries_.begin(), retries_end);
   retries_.erase(retries_.begin(), retries_end);
   for (const CallId id : due_retries) ExecuteCall(id);
-  timed_out_streams_.EraseExpired(context_.now);
-  stopped_streams_.EraseExpired(context_.now);
+  context_.state.ended_streams().EraseExpired(context_.ledger_time());
 }
 
 }  // namespace wavelength

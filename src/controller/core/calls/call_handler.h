@@ -4,7 +4,6 @@
 #include <map>
 
 #include "controller/core/calls/call_table.h"
-#include "controller/core/calls/recent_stream_set.h"
 #include "controller/core/calls/relay_quarantine.h"
 #include "controller/core/change_pipeline.h"
 #include "controller/core/nodes/progress_queries.h"
@@ -47,6 +46,8 @@ class CallHandler {
   void ExecuteLocate(CallId id, const StreamCall& call, StreamEntry& entry);
   void ContinueFromClient(CallId id, const StreamCall& call, StreamEntry& entry);
 
+  // Answers a call that needs no change, once no attempt of an earlier call can undo it.
+  void ReplyWithoutChange(CallId id);
   // Answers the call once the change is durable, or retries or refuses it.
   void HandleOutcome(CallId id, const PlanOutcome& outcome, ChangeDetails details);
   void HandleRefusal(CallId id, const Refusal& refusal);
@@ -72,10 +73,6 @@ class CallHandler {
   Instant burst_end_time_ = Instant::min();
   std::multimap<StreamId, CallId> long_polls_;
   std::multimap<Instant, CallId> long_poll_deadlines_;
-  // Streams that timed out in the queue, so that a later poll learns why they ended.
-  RecentStreamSet timed_out_streams_{5min};
-  // Streams whose clients have sent a numbered kStop, which a delayed play must not undo.
-  RecentStreamSet stopped_streams_{kVanishTimeout};
 };
 
 }  // namespace wavelength

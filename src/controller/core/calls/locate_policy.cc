@@ -66,7 +66,7 @@ bool FollowsFailure(const LeaderContext& context, const StreamEntry& entry, cons
 }  // namespace
 
 uint32_t GetAnsweredSequence(const StreamEntry& entry) {
-  return std::max(entry.revision.call_sequence, entry.located_sequence);
+  return std::max(entry.revision.call_sequence, entry.answered_sequence);
 }
 
 bool IsRepeatedCall(const StreamCall& call, const StreamEntry& entry) {
