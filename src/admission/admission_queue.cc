@@ -45,6 +45,12 @@ Rate FindUnreservedRate(Ledger& ledger, const Region& region, ResourceId link) {
   return Rate(ledger.scale().ConvertToAmount(sum));
 }
 
+// A relay and its backup. Without them the region admits nobody, and its queue keeps its order.
+bool HasRelaysForAdmission(const Topology& topology, const Region& region) {
+  return std::ranges::count_if(region.relays, std::bind_front(&Topology::IsUp, &topology)) >=
+         std::min<ptrdiff_t>(2, std::ssize(region.relays));
+}
+
 LedgerTime GetEndTime(const PlannedStream& stream) {
   return stream.reservation.clock_origin + stream.title->title->duration();
 }
@@ -77,10 +83,11 @@ void AdmissionQueue::CountReservation(const PlannedStream& stream, int sign) {
     });
   } else if (reservation.state == pb::STREAM_QUEUED && sign > 0) {
     deadlines_.emplace(reservation.queue_deadline, stream.id);
-    JoinQueue(stream, {});
+    JoinQueue(stream, {QueueKind::kRegion, stream.region->index}, {});
   } else if (reservation.state == pb::STREAM_QUEUED) {
     deadlines_.erase({reservation.queue_deadline, stream.id});
     LeaveQueue(stream);
+    ReleaseLinks(stream);
   }
 }
 
@@ -104,19 +111,24 @@ AdmissionQueue::QueueKey AdmissionQueue::ChooseQueue(const PlannedStream& stream
   const Region& region = *stream.region;
   if (shortage.reason == RefusalReason::kUnmeasured) return {QueueKind::kProbe, region.index};
   const std::optional<ResourceId> link = shortage.resource;
+  if (link ? shortage.exceeds_empty_resource : HasRelaysForAdmission(ledger_.topology(), region)) {
+    return {QueueKind::kRecovery, region.index, {}, stream.title_version()};
+  }
   if (!link || std::ranges::binary_search(region.relays, link->node))
     return {QueueKind::kRegion, region.index};
   return {QueueKind::kLink, 0, *link};
 }
 
-void AdmissionQueue::JoinQueue(const PlannedStream& stream, const Shortage& shortage) {
-  const QueueKey key = queue_keys_[stream.id] = ChooseQueue(stream, shortage);
+void AdmissionQueue::JoinQueue(const PlannedStream& stream, QueueKey key,
+                               const Shortage& shortage) {
+  queue_keys_[stream.id] = key;
   Queue& queue = queues_[key];
   queue.arrivals.emplace(stream.reservation.planned_at, stream.id);
   queue.demand += GetRequestedRate(stream);
   queue.mean_demand += GetRequestedMeanRate(stream);
   if (shortage.resource) queue.shortage = shortage;
-  PublishFirstArrival(key, queue);
+  if (key.kind == QueueKind::kLink) AwaitLink(stream, key.link);
+  if (key.kind == QueueKind::kRecovery) ReleaseLinks(stream);
 }
 
 void AdmissionQueue::LeaveQueue(const PlannedStream& stream) {
@@ -126,13 +138,25 @@ void AdmissionQueue::LeaveQueue(const PlannedStream& stream) {
   queue.arrivals.erase({stream.reservation.planned_at, stream.id});
   queue.demand -= GetRequestedRate(stream);
   queue.mean_demand -= GetRequestedMeanRate(stream);
-  PublishFirstArrival(key, queue);
 }
 
-void AdmissionQueue::PublishFirstArrival(QueueKey key, const Queue& queue) {
-  if (key.kind != QueueKind::kLink) return;
-  ledger_.GetResource(key.link).budget.first_arrival_time =
-      queue.arrivals.empty() ? LedgerTime::max() : queue.arrivals.begin()->first;
+void AdmissionQueue::AwaitLink(const PlannedStream& stream, ResourceId link) {
+  if (!waiters_by_link_[link].emplace(stream.reservation.planned_at, stream.id).second) return;
+  awaited_links_.emplace(stream.id, link);
+  PublishFirstArrival(link);
+}
+
+void AdmissionQueue::ReleaseLinks(const PlannedStream& stream) {
+  while (const auto entry = awaited_links_.extract(stream.id)) {
+    waiters_by_link_[entry.mapped()].erase({stream.reservation.planned_at, stream.id});
+    PublishFirstArrival(entry.mapped());
+  }
+}
+
+void AdmissionQueue::PublishFirstArrival(ResourceId link) {
+  const std::set<TimedStream>& waiters = waiters_by_link_[link];
+  ledger_.GetResource(link).budget.first_arrival_time =
+      waiters.empty() ? LedgerTime::max() : waiters.begin()->first;
 }
 
 PlacementFailure AdmissionQueue::FindWaitingShortage(const Region& region) {
@@ -193,7 +217,7 @@ std::optional<Refusal> AdmissionQueue::Enqueue(const PlannedStream& stream,
   queued.queue_deadline = ledger_.now() + std::min(max_wait, 2 * (min_wait + kWaitMargin));
   streams_.ReplaceReservation(stream, std::move(queued));
   LeaveQueue(stream);
-  JoinQueue(stream, shortage);
+  JoinQueue(stream, ChooseQueue(stream, shortage), shortage);
   return std::nullopt;
 }
 
@@ -215,12 +239,15 @@ bool AdmissionQueue::ServeHead(QueueKey key, Queue& queue, std::vector<StreamCha
     return false;
   }
   LeaveQueue(stream);
-  JoinQueue(stream, *failure);
+  JoinQueue(stream, ChooseQueue(stream, *failure), *failure);
   return true;
 }
 
 void AdmissionQueue::ServeRequests(std::vector<StreamChange>& changes) {
   if (queue_keys_.empty()) return;
+  std::erase_if(queues_, [](const auto& entry) {
+    return entry.first.kind == QueueKind::kRecovery && entry.second.arrivals.empty();
+  });
   const size_t max_size = changes.size() + kMaxChangesPerCall;
   for (auto& [key, queue] : queues_) {
     bool is_moving = ledger_.now() >= queue.next_attempt_time;

@@ -34,14 +34,16 @@ class AdmissionQueue {
   void ServeRequests(std::vector<StreamChange>& changes);
 
  private:
-  // Requests that wait only for a probe hold back no other request, except in a burst.
-  enum class QueueKind { kRegion, kLink, kProbe };
+  // Requests that wait only for a probe hold back no other request, except in a burst. Nor do
+  // those that no departure can help, because a node is unavailable or a whole link is too slow.
+  enum class QueueKind { kRegion, kLink, kProbe, kRecovery };
   struct QueueKey {
     auto operator<=>(const QueueKey&) const = default;
 
     QueueKind kind = QueueKind::kRegion;
-    uint32_t region_index = 0;  // Unless `kind` is kLink.
-    ResourceId link;            // An origin's egress or a shared link.
+    uint32_t region_index = 0;   // Unless `kind` is kLink.
+    ResourceId link;             // An origin's egress or a shared link.
+    uint64_t title_version = 0;  // Only if `kind` is kRecovery.
   };
   using TimedStream = std::pair<LedgerTime, StreamId>;
 
@@ -65,9 +67,13 @@ class AdmissionQueue {
   QueueKey ChooseQueue(const PlannedStream& stream, const Shortage& shortage) const;
   // Calls visit(queue) for each queue that gains capacity when the playing stream ends.
   void VisitQueues(const PlannedStream& stream, auto visit);
-  void JoinQueue(const PlannedStream& stream, const Shortage& shortage);
+  void JoinQueue(const PlannedStream& stream, QueueKey key, const Shortage& shortage);
   void LeaveQueue(const PlannedStream& stream);
-  void PublishFirstArrival(QueueKey key, const Queue& queue);
+  // A request needs several links at once, and moves between their queues. So it keeps later
+  // requests off each link that it has waited for, until ReleaseLinks.
+  void AwaitLink(const PlannedStream& stream, ResourceId link);
+  void ReleaseLinks(const PlannedStream& stream);
+  void PublishFirstArrival(ResourceId link);
   // How long until enough capacity is freed for `stream` and the requests ahead of it. It looks no
   // further than `horizon`.
   Duration ForecastWait(const PlannedStream& stream, const Shortage& shortage, Duration horizon);
@@ -80,6 +86,8 @@ class AdmissionQueue {
   std::map<QueueKey, Queue> queues_;
   boost::unordered_flat_map<StreamId, QueueKey> queue_keys_;
   std::set<TimedStream> deadlines_;
+  std::map<ResourceId, std::set<TimedStream>> waiters_by_link_;
+  std::multimap<StreamId, ResourceId> awaited_links_;
 };
 
 }  // namespace wavelength

@@ -105,7 +105,7 @@ struct Planner::Components {
     const bool can_wait = failure->reason == RefusalReason::kNoCapacity ||
                           (failure->reason == RefusalReason::kNoBackup && failure->resource) ||
                           (failure->reason == RefusalReason::kUnmeasured && queues_for_probe);
-    if (!can_wait) return MakeRefusal(*failure);
+    if (!can_wait || failure->exceeds_empty_resource) return MakeRefusal(*failure);
     auto refusal = queue.Enqueue(stream, *failure, max_wait);
     if (refusal && refusal->reason == RefusalReason::kUnmeasured) return MakeRefusal(*failure);
     if (refusal) refusal->detail = DescribeShortage({refusal->reason, {}, failure->closure});
@@ -200,7 +200,7 @@ PlanOutcome Planner::ContinueStream(const StreamProgress& progress,
     return std::get<StreamChange>(result);
   }
   // The viewer will ask again, and has priority over admissions and upgrades.
-  if (shortage->resource) {
+  if (shortage->resource && !shortage->exceeds_empty_resource) {
     state.ledger.CloseToAdmissionsAndUpgrades(*shortage->resource, ClosureReason::kReturningViewer);
   }
   return MakeRefusal(*shortage);

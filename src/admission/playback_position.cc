@@ -52,6 +52,14 @@ Duration EstimateDecodeTime(RenditionLadder ladder, std::span<const StreamSplice
                               source_offset);
 }
 
+// The decode time of the first keyframe at or after position.offset, or the title's duration.
+Duration FindNextKeyframeTime(RenditionLadder ladder, const PlaybackPosition& position) {
+  const StreamSplice& splice = FindSplice(position.splices, position.offset);
+  const KeyframeTable& keyframes = ladder[splice.rendition].keyframes();
+  return keyframes[keyframes.FindAtOrAfterOffset(position.offset - GetOffsetShift(ladder, splice))]
+      .time;
+}
+
 // Sets the clock of a player that reports only its offset. The clock is stopped if the offset is
 // not one that the planned playback explains.
 void EstimateClock(const PlannedStream& stream, LedgerTime now, PlaybackPosition& position,
@@ -122,6 +130,12 @@ PlaybackPosition ResolvePosition(const PlannedStream& stream, const StreamProgre
   bool is_running = progress.is_clock_running;
   if (progress.clock) {
     position.clock = std::clamp<Duration>(*progress.clock, -1h, stream.ladder[0].duration());
+    // A client stalls at the first frame that it lacks, whatever clock it states.
+    if (const Duration max_clock = FindNextKeyframeTime(stream.ladder, position);
+        !progress.is_connected && position.clock > max_clock) {
+      position.clock = max_clock;
+      is_running = false;
+    }
   } else {
     EstimateClock(stream, now, position, is_running);
   }

@@ -91,6 +91,7 @@ struct PlannedStream {
   Reservation reservation;
   Keyframe first_keyframe;  // Of reservation.splices; StreamTable keeps it, for every reply.
   std::optional<FillProgress> fill_progress;
+  bool is_displaced = false;  // A pinned title needs this cache fill's buffer.
 
   uint64_t title_version() const { return title->title->version(); }
   // The change that a new reservation with the same send schedule is.

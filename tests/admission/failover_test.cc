@@ -48,6 +48,30 @@ TEST_P(FailoverTest, KeepsEveryRenditionWhenARelayOfAFullRegionGoesSilent) {
   }
 }
 
+TEST(RateLimitedFailoverTest, RestartsPromptlyAfterRepeatedRelayFailures) {
+  TestNetwork network({.admission = {.max_cache_fraction = 0}});
+  for (size_t index = 0; index < 4 * network.titles.size(); ++index) {
+    const Rendition top = network.titles[index / 4]->title->renditions()[0];
+    const Bytes buffer_size = 1_MiB * (2 << index % 4);
+    pb::StreamRequest request = network.MakeRequest(0s, buffer_size);
+    const Rate rate = top.schedules()[*top.FindScheduleIndex(buffer_size)].curve_rate();
+    request.set_max_rate_bps(rate.ScaleBy(1.02).count());
+    ASSERT_FALSE(GetRefusalReason(network.PlayTitle(index / 4, request)));
+  }
+  for (int failure_index = 0; failure_index < 8; ++failure_index) {
+    network.RunFor(15s);
+    const LedgerTime failure_time = std::exchange(network.now, network.now + kRelaySilenceTimeout);
+    for (StreamId id = 1; id <= network.last_id; ++id) {
+      const StreamSummary former = network.planner.SummarizeStream(id);
+      if (former.planned_at + former.startup_delay > failure_time) continue;
+      ASSERT_FALSE(GetRefusalReason(FailOver(network, id, failure_time)));
+      EXPECT_LE(network.planner.SummarizeStream(id).startup_delay, 1450ms)
+          << "stream " << id << ", failure " << failure_index << ", "
+          << network.history.back().plan_option;
+    }
+  }
+}
+
 TEST_P(FailoverTest, FloorBackupsTradeDowngradesForViewers) {
   for (TestNetworkOptions options : std::vector<TestNetworkOptions>{
            {.admission = MakeConfig(), .relay_count = 4, .relay_egress = 100_Mbps},

@@ -111,6 +111,21 @@ const CachedCopy* CacheIndex::FindCopy(uint64_t title_version, NodeIndex relay) 
   return copy == copies->second.end() ? nullptr : &copy->second;
 }
 
+bool CacheIndex::HasCompleteCopy(uint64_t title_version, NodeIndex relay) const {
+  const CachedCopy* copy = FindCopy(title_version, relay);
+  return copy != nullptr && std::ranges::all_of(copy->fills, [&](const PlannedStream* fill) {
+           return IsFillComplete(*fill, ledger_.now());
+         });
+}
+
+int64_t CacheIndex::CountUsers(uint64_t title_version) const {
+  const auto copies = copies_by_title_.find(title_version);
+  if (copies == copies_by_title_.end()) return 0;
+  int64_t user_count = 0;
+  for (const auto& [relay, copy] : copies->second) user_count += copy.user_count;
+  return user_count;
+}
+
 std::vector<const PlannedStream*> CacheIndex::ListFills() const {
   std::vector<const PlannedStream*> fills;
   for (const auto& [version, copies] : copies_by_title_) {
@@ -137,7 +152,8 @@ Bytes CacheIndex::GetCachedSize(NodeIndex relay) const {
 StreamId CacheIndex::FindUsableFill(const PlannedStream& stream, const Reservation& reservation,
                                     NodeIndex relay) const {
   const CachedCopy* copy = FindCopy(stream.title_version(), relay);
-  if (copy == nullptr || copy->FindFill(stream.renditions.lowest) == nullptr) return 0;
+  const PlannedStream* lowest_fill = copy ? copy->FindFill(stream.renditions.lowest) : nullptr;
+  if (lowest_fill == nullptr || lowest_fill->is_displaced) return 0;
   const LedgerTime now = ledger_.now();
   const Bytes sent_offset = EstimatePosition(reservation, now - kMaxSendLag).offset;
   Bytes end_offset = ComputeEndOffset(stream.ladder, reservation.splices.back());
@@ -155,16 +171,35 @@ StreamId CacheIndex::FindUsableFill(const PlannedStream& stream, const Reservati
 
 Duration CacheIndex::ComputeFillDelay(const PlannedStream& stream, uint32_t keyframe_index) const {
   const uint32_t lowest = stream.renditions.lowest;
-  const Bytes offset =
-      stream.ladder[lowest].keyframes()[keyframe_index].offset + stream.client_buffer_size;
+  const KeyframeTable& keyframes = stream.ladder[lowest].keyframes();
   const StreamPath& path = stream.reservation.path;
   Duration delay{};
   for (const NodeIndex relay : {path.relay, path.backup_relay.value_or(path.relay)}) {
     const CachedCopy* copy = FindCopy(stream.title_version(), relay);
     const PlannedStream* fill = copy == nullptr ? nullptr : copy->FindFill(lowest);
-    if (fill != nullptr) delay = std::max(delay, ComputeArrivalTime(*fill, offset) - ledger_.now());
+    if (fill == nullptr) continue;
+    const Duration remaining_time = ComputeArrivalTime(*fill) - ledger_.now();
+    // Until it plays the next keyframe, the client gets at most one buffer of the bytes after it.
+    for (size_t index = keyframe_index; index < keyframes.size(); ++index) {
+      const Duration elapsed = keyframes[index].time - keyframes[keyframe_index].time;
+      if (remaining_time - elapsed <= delay) break;
+      const Bytes offset = keyframes[index + 1].offset + stream.client_buffer_size;
+      delay = std::max(delay, ComputeArrivalTime(*fill, offset) - ledger_.now() - elapsed);
+    }
   }
   return delay;
+}
+
+bool CanOriginSupplyUsers(Ledger& ledger, const CacheIndex& cache, const PlannedStream& stream) {
+  const Rate rate = stream.ladder[0].mean_rate() * cache.CountUsers(stream.title_version());
+  const auto has_room = [load = ledger.scale().ConvertLoad(rate.count())](LedgerResource* link) {
+    return link->FindHeadroom() >= load;
+  };
+  return std::ranges::any_of(ledger.topology().FindOrigins(*stream.title), [&](NodeIndex origin) {
+    return ledger.topology().IsUp(origin) &&
+           std::ranges::all_of(ledger.ListFetchLinks(origin, stream.reservation.path.relay),
+                               has_room);
+  });
 }
 
 }  // namespace wavelength

@@ -35,18 +35,21 @@ class CacheIndex {
   bool HasCopies(uint64_t title_version) const { return copies_by_title_.contains(title_version); }
   std::vector<const PlannedStream*> ListFills() const;
   const CachedCopy* FindCopy(uint64_t title_version, NodeIndex relay) const;
+  bool HasCompleteCopy(uint64_t title_version, NodeIndex relay) const;
+  // The sum of user_count over the title's copies.
+  int64_t CountUsers(uint64_t title_version) const;
   // In ascending order.
   NodeList ListRelaysWithCopy(uint64_t title_version, const Region& region) const;
   Bytes GetCachedSize(NodeIndex relay) const;
 
   // The ID of the fill of reservation.rendition() on `relay`, if the relay's fills supply every
   // unsent byte in time; otherwise 0. The relay must also cache the lowest rendition, which a
-  // capacity drop or a seek on a full link may need.
+  // capacity drop or a seek on a full link may need, and the copy must not be displaced.
   StreamId FindUsableFill(const PlannedStream& stream, const Reservation& reservation,
                           NodeIndex relay) const;
 
   // How long until the relay and the backup relay of a cached stream can start its lowest rendition
-  // at `keyframe_index`. 0 if they can now.
+  // at `keyframe_index` without its overtaking their fills later. 0 if they can now.
   Duration ComputeFillDelay(const PlannedStream& stream, uint32_t keyframe_index) const;
 
  private:
@@ -56,5 +59,8 @@ class CacheIndex {
   std::map<uint64_t, boost::container::flat_map<NodeIndex, CachedCopy>> copies_by_title_;
   boost::container::flat_map<NodeIndex, Bytes> cached_sizes_;
 };
+
+// Whether one origin's path to the relay of `stream` has room for every user of its title's copies.
+bool CanOriginSupplyUsers(Ledger& ledger, const CacheIndex& cache, const PlannedStream& stream);
 
 }  // namespace wavelength

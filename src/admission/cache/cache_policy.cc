@@ -29,6 +29,8 @@ constexpr double kEgressFractionPerPremiereCopy = 0.03;
 constexpr double kFillLinkFraction = 0.2;
 // Slower fills are overtaken by the startup of most streams.
 constexpr double kMinFillSpeed = 2.5;
+// A link that permits less cannot play the rendition, and a fill keeps its rate after a recovery.
+constexpr double kMinPinnedFillSpeed = kFillLinkFraction;
 constexpr double kMaxFillSpeed = 30;
 
 Rate GetTopRate(const PlacedTitle& title) { return title.title->renditions()[0].mean_rate(); }
@@ -109,6 +111,7 @@ void CachePolicy::MaintainFills(std::vector<StreamChange>& changes) {
     return now - entry.second.last_request_time > kIdleCopyLifetime;
   });
 
+  MarkDisplacedCopies(ledger_, streams_, pinned_titles_);
   RetireFills(changes);
   SupplyDemands(changes);
   std::ranges::copy(std::exchange(started_fills_, {}), std::back_inserter(changes));
@@ -131,6 +134,8 @@ std::vector<CachePolicy::TitleDemand> CachePolicy::ListDemands() {
     TitleDemand& demand = demands[{fill->title_version(), fill->region->index}];
     if (!demand.popular.title) demand.popular = {fill->title, fill->region};
     if (fill == copy.fills.front()) demand.user_count += copy.user_count;
+    // The viewers of a title that is no longer requested still need a backup.
+    if (demand.user_count > 0) demand.copy_count = std::max<size_t>(demand.copy_count, 2);
   }
   const auto values = std::views::values(demands);
   std::vector<TitleDemand> list(values.begin(), values.end());
@@ -227,10 +232,22 @@ PlacementFailure CachePolicy::CompleteCopy(const PopularTitle& popular, NodeInde
   }
   Bytes cached_size = streams_.cache().GetCachedSize(relay);
   for (const uint32_t rendition : renditions) cached_size += title.renditions()[rendition].size();
-  const Bytes buffer_size(ledger_.GetLimit({relay, ResourceKind::kBuffer}));
-  if (cached_size > ComputeCacheSize(ledger_.config(), buffer_size)) return Shortage();
+  const bool is_pinned = pinned_titles_.contains(title.version());
+  if (!is_pinned && !renditions.empty()) {
+    cached_size += ComputeMissingPinnedSize(ledger_, streams_.cache(), pinned_titles_, relay);
+  }
+  if (cached_size > GetCacheSize(ledger_, relay)) return Shortage();
   for (const uint32_t rendition : renditions) {
-    if (const auto failure = StartFill(popular, relay, rendition)) return failure;
+    auto failure = StartFill(popular, relay, rendition, ChooseFillRate(popular, relay, rendition));
+    // A fill that streams overtake is useful once it is complete, and a pin precedes its viewers.
+    if (is_pinned && failure && failure->exceeds_empty_resource &&
+        failure->resource->kind != ResourceKind::kBuffer) {
+      const Rate rate = Rate(ledger_.GetLimit(*failure->resource)).ScaleBy(kFillLinkFraction);
+      if (rate >= title.renditions()[rendition].mean_rate().ScaleBy(kMinPinnedFillSpeed)) {
+        failure = StartFill(popular, relay, rendition, rate);
+      }
+    }
+    if (failure) return failure;
   }
   return std::nullopt;
 }
@@ -247,14 +264,13 @@ Rate CachePolicy::ChooseFillRate(const PopularTitle& popular, NodeIndex relay, u
 }
 
 PlacementFailure CachePolicy::StartFill(const PopularTitle& popular, NodeIndex relay,
-                                        uint32_t rendition) {
+                                        uint32_t rendition, Rate rate) {
   StreamId id = 0;
   while (id == 0 || streams_.Find(id) != nullptr) {
     id = MakeStreamId(shard_, DeriveSeed(random_.DrawBits(), ledger_.now().count()));
   }
   const RenditionLadder ladder = popular.title->title->renditions();
   const PlannedStream& fill = streams_.Insert({id, popular.title, ladder, popular.region});
-  const Rate rate = ChooseFillRate(popular, relay, rendition);
   const Reservation draft{.state = pb::STREAM_ADMITTED,
                           .splices = {{0_B, rendition, 0}},
                           .clock_origin = ledger_.now(),
@@ -276,7 +292,7 @@ bool CachePolicy::ShouldEvict(const PlannedStream& fill, const CachedCopy& copy)
       ledger_.topology().GetAvailability(fill.reservation.path.relay);
   if (availability == NodeAvailability::kDown) return true;
   if (copy.user_count > 0) return false;
-  return availability == NodeAvailability::kDraining ||
+  return availability == NodeAvailability::kDraining || fill.is_displaced ||
          (ledger_.now() - copy.last_use_time > kIdleCopyLifetime &&
           !pinned_titles_.contains(fill.title_version()) &&
           !popular_titles_.contains({fill.title_version(), fill.region->index}));

@@ -3,6 +3,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 
+#include "admission/cache/pinned_space.h"
 #include "admission/placement/placement.h"
 
 namespace wavelength {
@@ -57,7 +58,8 @@ class CachePolicy {
   // Starts the fills that the relay's copy lacks.
   PlacementFailure CompleteCopy(const PopularTitle& popular, NodeIndex relay);
   Rate ChooseFillRate(const PopularTitle& popular, NodeIndex relay, uint32_t rendition);
-  PlacementFailure StartFill(const PopularTitle& popular, NodeIndex relay, uint32_t rendition);
+  PlacementFailure StartFill(const PopularTitle& popular, NodeIndex relay, uint32_t rendition,
+                             Rate rate);
   void RetireFills(std::vector<StreamChange>& changes);
   bool ShouldEvict(const PlannedStream& fill, const CachedCopy& copy) const;
 
@@ -70,7 +72,7 @@ class CachePolicy {
   // A direct-mapped cache of the hashes of viewer and title of recent requests without admission.
   std::vector<uint64_t> unadmitted_requests_ = std::vector<uint64_t>(4096);
   std::map<DemandKey, PopularTitle> popular_titles_;
-  std::map<uint64_t, std::shared_ptr<const PlacedTitle>> pinned_titles_;
+  PinnedTitles pinned_titles_;
   std::vector<StreamChange> started_fills_;  // Until MaintainFills reports them.
   LedgerTime next_maintenance_time_{};
   LedgerTime next_decay_time_{};

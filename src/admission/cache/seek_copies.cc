@@ -24,7 +24,7 @@ constexpr double kSeekDemandFraction = 0.05;
 
 bool IsOriginShortage(const PlacementFailure& failure, NodeIndex relay) {
   return failure && failure->reason != RefusalReason::kUnmeasured && failure->resource &&
-         failure->resource->node != relay;
+         failure->resource->node != relay && !failure->exceeds_empty_resource;
 }
 
 bool ShouldMoveToCachingRelay(Ledger& ledger, const CacheIndex& cache,

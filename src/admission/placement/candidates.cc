@@ -144,6 +144,10 @@ PlacementFailure NodeRanker::CheckAnyNode(std::span<const NodeIndex> nodes,
     if (full_link == links.end()) return std::nullopt;
     const ResourceId id{node, *full_link};
     const ResourceBudget& budget = ledger_.GetResource(id).budget;
+    if (floor > budget.unrestricted_limit) {
+      if (!shortage.resource) shortage = {RefusalReason::kNoCapacity, id, {}, true};
+      continue;
+    }
     if (budget.first_arrival_time <= latest_arrival) continue;
     latest_arrival = budget.first_arrival_time;
     shortage = {RefusalReason::kNoCapacity, id, FindClosure(budget, rules_, ledger_.now())};

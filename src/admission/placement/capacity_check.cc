@@ -52,9 +52,25 @@ PlacementFailure CapacityCheck::CheckPart(PathPart part) {
   FitResult fit;
   for (const Claim& claim : ledger_.ListClaims(draft_)) {
     if (claim.part != part || bounds_[claim.load] == 0) continue;
-    if (!fit.MergeFailure(claim.is_backup() ? CheckBackup(claim) : CheckPrimary(claim))) break;
+    if (fit.MergeFailure(claim.is_backup() ? CheckBackup(claim) : CheckPrimary(claim))) continue;
+    fit.failure->exceeds_empty_resource = ExceedsEmptyResource(claim);
+    break;
   }
   return fit.failure;
+}
+
+bool CapacityCheck::ExceedsEmptyResource(const Claim& claim) {
+  const LedgerResource& resource = *claim.resource;
+  const LoadUnits limit = std::max(resource.budget.limit, resource.budget.unrestricted_limit) -
+                          ComputeSeekHeadroom(resource, rules_);
+  if (bounds_[claim.load] <= limit && !ExceedsFloorLimit(resource, bounds_[claim.load])) {
+    return false;
+  }
+  const StreamLoad& load = GetLoad(claim.load);
+  if (claim.is_backup()) return load.GetBackup(claim.load).FindPeak() > limit;
+  const BlockLoad& peaks = load.GetPrimary(claim.load).peaks;
+  return peaks.FindPeak() > limit ||
+         (rules_.priority < Priority::kUrgent && ExceedsFloorLimit(resource, peaks.floor));
 }
 
 bool CapacityCheck::FitsUpperBounds(LedgerResource& resource, LoadUnits added_peak) const {
@@ -146,8 +162,7 @@ PlacementFailure CapacityCheck::CheckBackup(const Claim& claim) {
     return std::nullopt;
   }
   // On a closed resource, a new stream's backup may share the spare but not enlarge it.
-  const bool is_closed =
-      rules_.priority == Priority::kAdmission && ledger_.now() < resource.budget.closed_until;
+  const bool is_closed = FindClosure(resource.budget, rules_, ledger_.now()).has_value();
   const bool has_primary = claim.load == LoadKind::kRefetch;
   const LoadUnits peak = bounds_[claim.load] + (has_primary ? bounds_[LoadKind::kFetch] : 0);
   if (!is_closed && FitsUpperBounds(resource, peak)) return std::nullopt;

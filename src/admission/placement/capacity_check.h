@@ -45,6 +45,7 @@ class CapacityCheck {
  private:
   PlacementFailure CheckPrimary(const Claim& claim);
   PlacementFailure CheckBackup(const Claim& claim);
+  bool ExceedsEmptyResource(const Claim& claim);
   // A sufficient test that `added_peak` fits and leaves the resource not nearly full.
   bool FitsUpperBounds(LedgerResource& resource, LoadUnits added_peak) const;
   bool ExceedsFloorLimit(const LedgerResource& resource, LoadUnits floor_sum) const;

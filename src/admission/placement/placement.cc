@@ -28,7 +28,7 @@ class PathSearch {
   }
 
   PlacementFailure Run() {
-    if (origins_.empty()) return shortage_;
+    if (origins_.empty() && !SelectUnusedOrigin()) return shortage_;
     const bool is_placed = std::ranges::any_of(ranker_.RankRelays(draft_, origins_),
                                                std::bind_front(&PathSearch::TryRelay, this));
     for (const auto& [link, load] : check_.unmeasured_loads()) {
@@ -46,7 +46,22 @@ class PathSearch {
   }
 
  private:
+  // A complete copy needs no origin, but every path names one. Returns false if no copy can help.
+  bool SelectUnusedOrigin() {
+    if (!streams_.cache().HasCopies(stream_.title_version()) ||
+        (rules_.fetch_choice == FetchChoice::kUnchanged && !draft_.is_cached())) {
+      return false;
+    }
+    origins_ = former_.has_path() ? NodeList{former_.path.origin}
+                                  : ledger_.topology().FindOrigins(*stream_.title);
+    lacks_origin_ = true;
+    return !origins_.empty();
+  }
+
   bool TryRelay(NodeIndex relay) {
+    if (lacks_origin_ && !streams_.cache().HasCompleteCopy(stream_.title_version(), relay)) {
+      return false;
+    }
     draft_.path = {.relay = relay, .origin = origins_.front()};
     const FitResult fit{check_.CheckPart(PathPart::kLastHop)};
     if (!fit.fits_limit()) return AcceptFit(fit);
@@ -55,17 +70,19 @@ class PathSearch {
                                    draft_.fill_rate != former_.fill_rate);
     }
 
-    if (const StreamId fill_id = streams_.cache().FindUsableFill(stream_, draft_, relay)) {
+    if (const StreamId fill_id = streams_.cache().FindUsableFill(stream_, draft_, relay);
+        fill_id != 0 && rules_.fetch_choice != FetchChoice::kOriginOnly) {
       PlanCachedFetch(draft_, fill_id);
       if (TryFetchPlan(fit)) return true;
     }
-    return !are_origins_full_ && PlanOriginFetch() && TryFetchPlan(fit);
+    return !are_origins_full_ && !lacks_origin_ && PlanOriginFetch() && TryFetchPlan(fit);
   }
 
   bool PlanOriginFetch() {
     const Bytes fetched_offset = rules_.fetched_offset;
     if (rules_.fetch_choice == FetchChoice::kCacheOnly) return false;
-    if (!draft_.send || rules_.fetch_choice == FetchChoice::kSameAsSend) {
+    if (!draft_.send || rules_.fetch_choice == FetchChoice::kSameAsSend ||
+        rules_.fetch_choice == FetchChoice::kOriginOnly) {
       PlanUnbufferedFetch(draft_);
       draft_.relay_buffer_size += std::max(fetched_offset - draft_.GetStartPoint().offset, 0_B);
     } else if (rules_.fetch_choice == FetchChoice::kNoLead) {
@@ -100,20 +117,28 @@ class PathSearch {
            ledger_.GetResource(*shortage.resource).scope->splits_region;
   }
 
+  static bool CanMakeRoomInstead(const Shortage& shortage, const Shortage& former) {
+    return former.exceeds_empty_resource && shortage.resource && !shortage.exceeds_empty_resource;
+  }
+
   // True if `fit` has no failure. Otherwise records the failure if it is the most informative.
   bool AcceptFit(const FitResult& fit) {
-    if (fit.failure && (!shortage_.resource || fit.fits_limit())) shortage_ = *fit.failure;
+    if (fit.failure &&
+        (!shortage_.resource || fit.fits_limit() || CanMakeRoomInstead(*fit.failure, shortage_))) {
+      shortage_ = *fit.failure;
+    }
     return !fit.failure;
   }
 
   // Calls `check` for each node until one has no failure. Otherwise returns a failure that a probe
-  // can cure, or the first failure, or `fallback`.
+  // can cure, or the first that departures can cure, or the first failure, or `fallback`.
   static PlacementFailure TryNodes(const NodeList& nodes, Shortage fallback, auto check) {
     PlacementFailure result;
     for (const NodeIndex node : nodes) {
       const FitResult fit{check(node)};
       if (!fit.failure) return std::nullopt;
-      if (!result || fit.fits_limit()) result = fit.failure;
+      if (!result || fit.fits_limit() || CanMakeRoomInstead(*fit.failure, *result))
+        result = fit.failure;
     }
     return result.value_or(fallback);
   }
@@ -127,6 +152,7 @@ class PathSearch {
     });
     if (!failure) return std::nullopt;
     draft_.path.backup_relay.reset();
+    if (rules_.requires_backup_relay) return failure;
     // A stream does not give up its backup for the only fill that has reached its position.
     if (draft_.is_cached() && former_.path.backup_relay &&
         ledger_.topology().IsUp(*former_.path.backup_relay) &&
@@ -139,6 +165,7 @@ class PathSearch {
   }
 
   PlacementFailure ChooseOrigin() {
+    if (lacks_origin_) return std::nullopt;
     return TryNodes(origins_, {}, [&](NodeIndex origin) -> PlacementFailure {
       // An unreachable origin may have failed, so only a forced change moves a stream to it.
       const bool is_current = former_.has_path() && origin == former_.path.origin;
@@ -187,7 +214,8 @@ class PathSearch {
   Reservation draft_;
   CapacityCheck check_;
   NodeRanker ranker_;
-  const NodeList origins_;
+  NodeList origins_;
+  bool lacks_origin_ = false;      // Then origins_ has only unavailable nodes.
   bool are_origins_full_ = false;  // Then only a relay that caches the title can help.
   Shortage shortage_{RefusalReason::kNodeUnavailable};
 };

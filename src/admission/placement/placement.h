@@ -34,7 +34,8 @@ enum class FetchChoice {
   kSameAsSend,  // A cache fill, or else the send schedule itself, which backups and floors cover.
   kNoLead,      // As kSameAsSend, but the bytes that the relay holds lower the first rates.
   kCacheOnly,
-  kUnchanged,  // The placement fails unless it changes the path, or the rate of a cache fill.
+  kOriginOnly,  // The send schedule itself, even if a cache fill could supply the stream.
+  kUnchanged,   // The placement fails unless it changes the path, or the rate of a cache fill.
 };
 
 struct PlacementRules {
@@ -47,8 +48,9 @@ struct PlacementRules {
   const SheddingTarget* relieved_link = nullptr;
   Bytes fetched_offset;                         // The end of the valid bytes on required_relay.
   LedgerTime arrival_time = LedgerTime::max();  // Of a queued request.
-  bool needs_measurement = false;    // The change cannot wait for a probe before it is logged.
-  bool is_lowest_rendition = false;  // The alternative is a longer startup delay.
+  bool needs_measurement = false;      // The change cannot wait for a probe before it is logged.
+  bool is_lowest_rendition = false;    // The alternative is a longer startup delay.
+  bool requires_backup_relay = false;  // Whatever `priority` permits.
 };
 
 // Why a reservation could not be placed.
@@ -56,6 +58,8 @@ struct Shortage {
   RefusalReason reason = RefusalReason::kNoCapacity;
   std::optional<ResourceId> resource;
   std::optional<ClosureReason> closure;
+  // The load would not fit `resource` without any other stream, so nobody must make room for it.
+  bool exceeds_empty_resource = false;
 };
 
 // No schedule keeps the client's buffer from an underflow or an overflow.

@@ -48,6 +48,8 @@ constexpr auto kPlanOptions = std::to_array<PlanOption>({
   // An upgrade that fits now would otherwise follow the resume as a second change.
   {"best_rendition", kBelowBest, 0, kJoinSchedule, kBest, kDefaultSchedule, kUpgrade},
   {"same_rendition", kAnyCall | kDrain, 0, kJoinSchedule, kCurrent, kDefaultSchedule, kChange},
+  {"lower_rendition_within_max_rate", kExceedsMaxRate, kKeepsRendition, kJoinSchedule, kLower,
+   kDowngradeOrMinGuard},
   {"restart", kNoSchedule, kDrain, kRestart, kCurrent, kDefaultSchedule, kChange},
   // A stall that began with the underflow would end too late.
   {"catch_up", kLate, 0, kJoinSchedule, kCurrentOrLower, kDowngradeOrMinGuard, kUrgent, kSameAsSend},

@@ -36,6 +36,8 @@ enum : Situation {
   kFinalRound = 1 << 16,       // Streams may lose their floors and be suspended.
   kFloorsExhausted = 1 << 17,  // An earlier batch did not fit even without its floors.
   kOverdue = 1 << 18,  // Earlier rounds for the same limit have not cleared the link in time.
+
+  kExceedsMaxRate = 1 << 19,  // As kNoSchedule, for a protected failover with a max_rate_bps.
 };
 }  // namespace situation
 

@@ -69,6 +69,7 @@ class OptionSearch {
       if (failure->resource || LacksSchedule(shortage_)) shortage_ = *failure;
       if (option.priority < Priority::kChange) continue;
       facts = LacksSchedule(failure) ? facts | kNoSchedule : facts & ~kNoSchedule;
+      if (LacksSchedule(failure) && is_protected && stream_.access_rate) facts |= kExceedsMaxRate;
       if (!position_.clock_origin && is_protected && (facts & kHasFloor) != 0) {
         facts |= kStalledFailover;
       }
@@ -139,7 +140,8 @@ class OptionSearch {
     PlacementFailure failure = shortage_;
     for (uint32_t rendition = first; rendition <= last; ++rendition) {
       for (SendOptions schedule : option.schedules) {
-        if (IsAtFloor(option) && option.priority != Priority::kForced) {
+        // A limit on the rate lengthens the startup.
+        if ((IsAtFloor(option) || stream_.access_rate) && option.priority != Priority::kForced) {
           schedule.max_startup_delay =
               option.limits_stall ? ComputeMaxStall(stream_) : max_startup_delay_;
         }

@@ -106,8 +106,21 @@ PathRepair::Repair PathRepair::RepairPath(const StreamTableEntry& entry) {
   if (entry.is_cached && find_fill(relay) != stream.reservation.cache_fill_id) {
     return place({kForced, FetchChoice::kSameAsSend, relay}, pb::CAUSE_CACHE_EVICTION);
   }
-  if (is_damaged(backup_origin) ||
-      (entry.is_cached && IsUsable(backup_relay) && find_fill(*backup_relay) == 0)) {
+  const bool lacks_backup_fill =
+      entry.is_cached && !(IsUsable(backup_relay) && find_fill(*backup_relay) != 0);
+  if (lacks_backup_fill && HasOtherUpNode(stream.region->relays, relay)) {
+    // Another copy, or else an origin, unless the title's viewers would take all of it.
+    PlacementRules rules{.priority = kUrgent, .requires_backup_relay = true};
+    PlacementFailure failure = placer_.ChangePath(stream, rules);
+    if (failure && CanOriginSupplyUsers(ledger_, streams_.cache(), stream)) {
+      rules.priority = kUpgrade;
+      rules.fetch_choice = FetchChoice::kOriginOnly;
+      rules.required_relay = relay;
+      failure = placer_.PlaceStream(stream, stream.reservation, rules);
+    }
+    if (!failure) return CountAttempt(failure, pb::CAUSE_REPROTECTION);
+  }
+  if (is_damaged(backup_origin) || (lacks_backup_fill && IsUsable(backup_relay))) {
     return place(same_relay, pb::CAUSE_REPROTECTION);
   }
   if (!entry.is_cached && !entry.is_cache_fill && find_fill(relay) != 0 &&
@@ -130,10 +143,26 @@ PathRepair::Repair PathRepair::ReprotectStream(const StreamTableEntry& entry) {
   };
   if (!awaits_backup_relay() && !awaits_backup_origin()) return std::nullopt;
   const PlacementFailure failure = placer_.ChangePath(stream, {Priority::kUrgent});
-  if (awaits_backup_relay()) ledger_.CloseToAdmissions({path.relay}, ClosureReason::kReprotection);
-  if (awaits_backup_origin())
+  if (awaits_backup_relay() && CanDeparturesYieldBackup(stream, stream.region->relays, path.relay))
+    ledger_.CloseToAdmissions({path.relay}, ClosureReason::kReprotection);
+  if (awaits_backup_origin() &&
+      CanDeparturesYieldBackup(stream, topology_.FindOrigins(*stream.title), path.origin)) {
     ledger_.CloseToAdmissions({path.origin}, ClosureReason::kReprotection);
+  }
   return CountAttempt(failure, pb::CAUSE_REPROTECTION);
+}
+
+bool PathRepair::CanDeparturesYieldBackup(const PlannedStream& stream,
+                                          std::span<const NodeIndex> nodes, NodeIndex primary) {
+  const Reservation& reservation = stream.reservation;
+  const Rate rate = reservation.send && !reservation.has_floor_backup
+                        ? stream.GetCurveRate(reservation.rendition())
+                        : reservation.send_floor;
+  return std::ranges::any_of(nodes, [&](NodeIndex node) {
+    return node != primary && topology_.IsUp(node) && Rate(ledger_.GetLimit({node})) >= rate &&
+           (!reservation.is_cached() ||
+            streams_.cache().FindUsableFill(stream, reservation, node) != 0);
+  });
 }
 
 bool PathRepair::HasOtherUpNode(std::span<const NodeIndex> nodes, NodeIndex primary) const {

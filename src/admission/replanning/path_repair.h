@@ -34,6 +34,9 @@ class PathRepair {
   bool IsUsable(std::optional<NodeIndex> backup) const {
     return backup && topology_.KeepsStreams(*backup);
   }
+  // Whether one of `nodes` could be the backup of `primary` if it had no other streams.
+  bool CanDeparturesYieldBackup(const PlannedStream& stream, std::span<const NodeIndex> nodes,
+                                NodeIndex primary);
   bool HasOtherUpNode(std::span<const NodeIndex> nodes, NodeIndex primary) const;
 
   Ledger& ledger_;

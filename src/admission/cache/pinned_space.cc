@@ -1,0 +1,64 @@
+#include "admission/cache/pinned_space.h"
+
+#include <algorithm>
+
+#include "admission/cache/copy_size.h"
+
+namespace wavelength {
+namespace {
+
+Bytes SumFillSizes(const CachedCopy& copy) {
+  Bytes size;
+  for (const PlannedStream* fill : copy.fills) size += fill->reservation.relay_buffer_size;
+  return size;
+}
+
+}  // namespace
+
+Bytes GetCacheSize(Ledger& ledger, NodeIndex relay) {
+  return ComputeCacheSize(ledger.config(), Bytes(ledger.GetLimit({relay, ResourceKind::kBuffer})));
+}
+
+Bytes ComputeMissingPinnedSize(Ledger& ledger, const CacheIndex& cache, const PinnedTitles& titles,
+                               NodeIndex relay) {
+  Bytes free_size = GetCacheSize(ledger, relay);
+  Bytes missing_size;
+  for (const auto& [version, title] : titles) {
+    const Bytes size = ComputeCopySize(*title);
+    if (size > free_size) continue;
+    free_size -= size;
+    const CachedCopy* copy = cache.FindCopy(version, relay);
+    missing_size += size - (copy == nullptr ? 0_B : SumFillSizes(*copy));
+  }
+  return missing_size;
+}
+
+void MarkDisplacedCopies(Ledger& ledger, StreamTable& streams, const PinnedTitles& titles) {
+  const CacheIndex& cache = streams.cache();
+  std::map<NodeIndex, std::vector<const CachedCopy*>> unpinned_copies;
+  for (const PlannedStream* fill : cache.ListFills()) {
+    streams.GetEntry(fill->id).stream->is_displaced = false;
+    if (titles.empty() || titles.contains(fill->title_version())) continue;
+    const NodeIndex relay = fill->reservation.path.relay;
+    const CachedCopy* copy = cache.FindCopy(fill->title_version(), relay);
+    if (fill == copy->fills.front()) unpinned_copies[relay].push_back(copy);
+  }
+  for (auto& [relay, copies] : unpinned_copies) {
+    const Bytes missing_size = ComputeMissingPinnedSize(ledger, cache, titles, relay);
+    if (missing_size == 0_B) continue;
+    Bytes excess = cache.GetCachedSize(relay) + missing_size - GetCacheSize(ledger, relay);
+    std::ranges::stable_sort(copies, {}, &CachedCopy::user_count);
+    for (const CachedCopy* copy : copies) {
+      if (excess <= 0_B) break;
+      if (copy->user_count > 0 && !CanOriginSupplyUsers(ledger, cache, *copy->fills.front())) {
+        continue;
+      }
+      excess -= SumFillSizes(*copy);
+      for (const PlannedStream* fill : copy->fills) {
+        streams.GetEntry(fill->id).stream->is_displaced = true;
+      }
+    }
+  }
+}
+
+}  // namespace wavelength
