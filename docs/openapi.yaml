@@ -385,6 +385,12 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/publications/{id}:
     parameters: [{$ref: "#/components/parameters/id"}]
+    get:
+      summary: A title's record, and the fence
+      security: [{operatorToken: []}]
+      responses:
+        "200": {description: A PublicationState message, content: {application/octet-stream: {}}}
+        default: {$ref: "#/components/responses/Problem"}
     put:
       summary: Publish an uploaded version
       security: [{operatorToken: []}]
@@ -405,11 +411,19 @@ paths:
       responses:
         "204": {description: Removed}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/catalog/fence:
+    post:
+      summary: Invalidate the conditional changes of titles that are still in transit
+      security: [{operatorToken: []}]
+      responses:
+        "200": {description: A PublicationState message, content: {application/octet-stream: {}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/catalog/refresh:
     post:
       summary: Load the newest title records
       security: [{operatorToken: []}]
       responses:
+        "202": {description: Some records remain to be loaded}
         "204": {description: Loaded}
         default: {$ref: "#/components/responses/Problem"}
   /v1/catalog/backup:

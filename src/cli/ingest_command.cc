@@ -57,13 +57,22 @@ Status RunIngest(IngestCommandOptions options) {
     PrintDiagnostic("{}\n", error.message);
     summary.AddFailure(title_id, error);
   };
+  IngestJobList list;
+  if (options.removed_title_ids.empty()) {
+    WL_ASSIGN_OR_RETURN(list, ListIngestJobs(options.inputs));
+  }
+  ClusterClient controllers(cluster);
+  const Result<std::string> fence = FenceEarlierRequests(controllers);
+  if (!fence) {
+    for (const IngestJob& job : std::exchange(list.jobs, {}))
+      report_failure(job.title_id, fence.error().WithContext(job.title_id));
+  }
   for (const std::string& title_id : options.removed_title_ids) {
-    const Status status = RemoveTitle(cluster, title_id);
+    const Status status = fence ? RemoveTitle(cluster, title_id) : fence.error();
     status ? summary.AddTitle(title_id, "removed") : report_failure(title_id, status.error());
   }
   if (!options.removed_title_ids.empty()) return summary.Print(options.prints_json);
 
-  WL_ASSIGN_OR_RETURN(const IngestJobList list, ListIngestJobs(options.inputs));
   for (const Error& error : list.errors) report_failure("", error);
   if (options.ingest.work_directory.empty()) {
     WL_ASSIGN_OR_RETURN(const std::filesystem::path cache_directory, GetCacheDirectory());
@@ -94,6 +103,8 @@ CommandAction ConfigureIngest(CLI::App& command) {
       .add_option("--remove", options->removed_title_ids, "Remove titles; playing streams finish")
       ->type_name("ID")
       ->excludes(files);
+  command.add_flag("--allow-shorter", options->ingest.allows_shorter,
+                   "Let a file that states no duration, such as MPEG-TS, replace a longer title");
   command.add_option("--crf", build.encoder.crf, "Quality of the top rendition; lower is better")
       ->check(CLI::Range(10, 39))
       ->capture_default_str();

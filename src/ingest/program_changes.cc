@@ -18,19 +18,12 @@ constexpr size_t kPmtHeaderSize = 12;
 constexpr size_t kStreamHeaderSize = 5;
 constexpr size_t kCrcSize = 4;
 
-// A file can store each packet after a time code, or before error correction bytes.
-struct RecordLayout {
-  size_t size = 0;
-  size_t packet_offset = 0;
-};
-constexpr std::array<RecordLayout, 3> kRecordLayouts{{{kTsPacketSize, 0}, {192, 4}, {204, 0}}};
-
-RecordLayout DetectRecordLayout(std::ifstream& file) {
+TsRecordLayout DetectRecordLayout(std::ifstream& file) {
   std::array<char, 4096> start{};
   file.read(start.data(), start.size());
   file.clear();
   file.seekg(0);
-  return std::ranges::max(kRecordLayouts, {}, [&](const RecordLayout& layout) {
+  return std::ranges::max(kTsRecordLayouts, {}, [&](const TsRecordLayout& layout) {
     return std::ranges::count_if(std::views::iota(0U, 16U), [&](size_t index) {
       return start[index * layout.size + layout.packet_offset] == kTsSyncByte;
     });
@@ -107,7 +100,7 @@ Result<std::vector<Bytes>> FindProgramChanges(const std::filesystem::path& path,
                                               const std::set<int>& pids) {
   std::ifstream file(path, std::ios::binary);
   if (!file) return MakeSystemError("open " + path.string());
-  const RecordLayout layout = DetectRecordLayout(file);
+  const TsRecordLayout layout = DetectRecordLayout(file);
   std::map<int, SectionAssembler> assemblers_by_pid;
   ProgramTracker programs(pids);
   std::vector<Bytes> offsets;

@@ -7,6 +7,7 @@
 #include <regex>
 
 #include "ingest/ffmpeg_process.h"
+#include "ingest/truncation_check.h"
 
 namespace wavelength {
 namespace {
@@ -21,7 +22,7 @@ constexpr const char* kProbedEntries =
     "nb_frames,time_base:stream_tags=language:"
     "stream_disposition=default,attached_pic,visual_impaired,descriptions,hearing_impaired,comment:"
     "stream_side_data=displaymatrix,dv_profile,dv_bl_signal_compatibility_id:"
-    "format=format_name,start_time,duration,size";
+    "format=format_name,start_time,duration";
 
 // The value of `key` in a line of ffprobe's compact format; empty if absent.
 std::string_view GetEntry(std::string_view line, std::string_view key) {
@@ -107,11 +108,7 @@ Duration GetStatedDuration(const ProbeOutput& output) {
 // FFmpeg exits with status 0 at the end of a truncated file.
 Status CheckComplete(const ProbeOutput& output, const std::string& messages) {
   const std::string_view format = GetEntry(output.format_line, "format_name");
-  if (format == "mpegts") {
-    const auto size = static_cast<int64_t>(GetNumber(output.format_line, "size"));
-    if (size % 188 == 0 || size % 192 == 0 || size % 204 == 0) return {};
-    return MakeInvalidArgument("the file is truncated: its {} bytes end within a packet", size);
-  }
+  if (format == "mpegts") return {};
   Duration end{};
   for (const SourceTrack& track : output.tracks | std::views::values)
     end = std::max(end, track.end);
@@ -256,6 +253,7 @@ Result<SourceMedia> ProbeSource(const std::filesystem::path& path) {
     if (!boost::contains(messages.error().message, "exited with status")) return messages.error();
     return messages.error().WithContext("the file is truncated or is not a supported media file");
   }
+  WL_RETURN_IF_ERROR(CheckFileEnd(path, GetEntry(output.format_line, "format_name")));
   WL_RETURN_IF_ERROR(CheckComplete(output, *messages));
   SourceMedia media = DescribeSource(output);
   if (media.pixel_count == 0) return MakeInvalidArgument("the file has no video track");

@@ -69,6 +69,8 @@ Result<uint64_t> BuildTraceTitle(const IngestJob& job, const TraceOptions& optio
   }
   TitleMetadata metadata = MakeMetadata(job);
   metadata.recipe = recipe;
+  // The schedules alone can be equal for different frame sizes.
+  metadata.content_hash = XXH3_64bits(packed_trace.data(), std::span(packed_trace).size_bytes());
   return WriteCatalog(std::move(metadata), renditions, output_directory);
 }
 

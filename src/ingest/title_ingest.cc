@@ -1,18 +1,23 @@
 #include "ingest/title_ingest.h"
 
 #include <sys/stat.h>
-
-#include <boost/json/value_to.hpp>
-#include <set>
+#include <xxhash.h>
 
 #include "base/file.h"
-#include "base/quoted_text.h"
+#include "base/number_text.h"
+#include "ingest/truncation_check.h"
+#include "media/title_files.h"
 #include "replication/publisher.h"
+#include "replication/title_manifest.h"
+#include "replication/title_record.h"
 
 namespace wavelength {
 namespace {
 
 namespace fs = std::filesystem;
+
+// Another encode of the same source can differ by a few frames.
+constexpr Duration kDurationTolerance = 200ms;
 
 // A text that changes with any input of the build, except the name and the description.
 Result<std::string> DescribeInputs(const IngestJob& job, const TitleBuildOptions& options) {
@@ -30,77 +35,102 @@ Result<std::string> DescribeInputs(const IngestJob& job, const TitleBuildOptions
   return text;
 }
 
-// A build record is a line that ends with the description of the inputs, followed by the version
-// that they gave.
-std::optional<std::string> FindBuiltVersion(const fs::path& record_file, std::string_view inputs) {
-  const Result<std::string> record = ReadFile(record_file);
-  if (!record) return std::nullopt;
-  const size_t line_end = record->rfind('\n');
-  if (!record->substr(0, line_end).ends_with(inputs)) return std::nullopt;
-  return record->substr(line_end + 1);
-}
-
-struct PublishedTitle {
-  std::string version;
-  std::string name;
-  std::string description;
-  bool has_intact_replica = false;
+// What a build has produced from some inputs.
+struct BuildRecord {
+  uint64_t version = 0;
+  std::optional<uint64_t> manifest_hash;  // Release 0.2.0 recorded none.
 };
 
-// Absent if the title is not published.
-Result<std::optional<PublishedTitle>> FetchPublishedTitle(const ClusterAccess& cluster,
-                                                          std::string_view title_id) {
-  const Result<boost::json::value> title =
-      ClusterClient(cluster).FetchJson({.target = "/v1/titles/" + EncodeUrlComponent(title_id)});
-  if (!title && title.error().code == ErrorCode::kNotFound) return std::nullopt;
-  if (!title) return title.error();
-  const auto get_field = [&]<typename T>(const char* pointer, T fallback) {
-    std::error_code ignored;
-    const boost::json::value* field = title->find_pointer(pointer, ignored);
-    const auto value = boost::json::try_value_to<T>(field ? *field : boost::json::value());
-    return value ? *value : fallback;
-  };
-  const std::set<std::string> no_names;
-  return PublishedTitle{get_field("/version", std::string()), get_field("/name", std::string()),
-                        get_field("/description", std::string()),
-                        !std::ranges::includes(get_field("/damaged_origins", no_names),
-                                               get_field("/origins", no_names))};
+uint64_t HashManifest(const pb::TitleManifest& manifest) {
+  const std::string bytes = manifest.SerializeAsString();
+  return XXH3_64bits(bytes.data(), bytes.size());
 }
 
-pb::TitleLabel MakeLabel(const IngestJob& job) {
-  pb::TitleLabel label;
-  label.set_name(job.GetName());
-  label.set_description(job.description.value_or(""));
-  return label;
+// The file has a line that ends with the description of the inputs, and then the fields.
+std::optional<BuildRecord> ReadBuildRecord(const fs::path& record_file, std::string_view inputs) {
+  const Result<std::string> text = ReadFile(record_file);
+  if (!text) return std::nullopt;
+  const size_t line_end = text->rfind('\n');
+  if (!text->substr(0, line_end).ends_with(inputs)) return std::nullopt;
+  const std::string fields = text->substr(line_end + 1);
+  const size_t separator = fields.find(' ');
+  const Result<uint64_t> version = ParseHash(fields.substr(0, separator));
+  if (!version) return std::nullopt;
+  BuildRecord record{*version};
+  if (const auto hash = ParseHash(fields.substr(separator + 1)); hash && separator != fields.npos)
+    record.manifest_hash = *hash;
+  return record;
 }
 
-Result<IngestOutcome> UpdateLabel(const ClusterAccess& cluster, const IngestJob& job,
-                                  const PublishedTitle& published) {
-  if (job.name == published.name && job.description == published.description)
+Status WriteBuildRecord(const fs::path& record_file, std::string_view inputs,
+                        const pb::TitleManifest& manifest) {
+  return WriteFileAtomically(record_file,
+                             fmt::format("{}\n{} {}", inputs, FormatHexWord(manifest.version()),
+                                         FormatHexWord(HashManifest(manifest))));
+}
+
+Result<IngestOutcome> UpdateLabel(PublicationClient& client, const IngestJob& job) {
+  const std::optional<pb::TitleLabel>& label = client.initial_state().label;
+  if (label && job.name.value_or(label->name()) == label->name() &&
+      job.description.value_or(label->description()) == label->description()) {
     return IngestOutcome::kUnchanged;
-  WL_RETURN_IF_ERROR(ChangeTitleLabel(cluster, job.title_id, MakeLabel(job)));
+  }
+  WL_RETURN_IF_ERROR(client.ChangeLabel({job.name, job.description}));
   return IngestOutcome::kPublished;
 }
 
-// Returns the version, once the files are durable.
-Result<uint64_t> RebuildFiles(const IngestJob& job, const TitleBuildOptions& options,
-                              const fs::path& directory, const IngestObserver& observer) {
-  WL_RETURN_IF_ERROR(RemoveRecursively(directory));
+// Another process, such as a cache cleaner, can delete files of the work directory at any time.
+Status CheckTitleFiles(const pb::TitleManifest& manifest, const fs::path& directory) {
+  WL_ASSIGN_OR_RETURN(const auto title, OpenTitleDirectory(directory));
+  const auto check_file = [&](const std::string& name, std::optional<Bytes> size) -> Status {
+    const auto file = std::ranges::find(manifest.files(), name, &pb::TitleFile::name);
+    if (file != manifest.files().end() && (!size || *size == Bytes(file->size_bytes()))) return {};
+    return MakeError(ErrorCode::kDataLoss, "{} was deleted or changed during the encode",
+                     (directory / name).string());
+  };
+  for (int index = 0; index < title->rendition_count() && !title->is_synthetic(); ++index)
+    WL_RETURN_IF_ERROR(check_file(GetRenditionFileName(index), title->renditions()[index].size()));
+  for (const std::string& language : title->metadata().subtitle_languages)
+    WL_RETURN_IF_ERROR(check_file(GetSubtitleFileName(language), std::nullopt));
+  return {};
+}
+
+Result<pb::TitleManifest> BuildFiles(const IngestJob& job, std::string_view inputs,
+                                     const TitleBuildOptions& options, const fs::path& directory,
+                                     const IngestObserver& observer) {
   WL_RETURN_IF_ERROR(CreateDirectories(directory));
-  Result<uint64_t> version = BuildTitleFiles(job, options, directory, observer);
-  if (!version) {
-    WL_RETURN_IF_ERROR(RemoveRecursively(directory));
-    return version;
+  WL_RETURN_IF_ERROR(BuildTitleFiles(job, options, directory, observer));
+  WL_ASSIGN_OR_RETURN(const std::string final_inputs, DescribeInputs(job, options));
+  if (final_inputs != inputs) {
+    return MakeError(ErrorCode::kConflict,
+                     "a source file has changed during the encode; repeat the command once it is "
+                     "complete");
   }
-  WL_ASSIGN_OR_RETURN(const std::vector<fs::path> files, ListDirectory(directory));
-  for (const fs::path& file : files) WL_RETURN_IF_ERROR(SyncPath(file));
-  WL_RETURN_IF_ERROR(SyncPath(directory));
-  return version;
+  WL_ASSIGN_OR_RETURN(pb::TitleManifest manifest, BuildTitleManifest(directory));
+  WL_RETURN_IF_ERROR(CheckTitleFiles(manifest, directory));
+  return manifest;
+}
+
+// A cut that leaves a valid file is evident only from the title that it would replace.
+Status CheckNotShortened(PublicationClient& client, const IngestJob& job,
+                         const fs::path& directory) {
+  if (job.kind == SourceKind::kTrace || client.initial_state().version == 0) return {};
+  WL_ASSIGN_OR_RETURN(const std::optional<Duration> former_duration, client.FetchDuration());
+  WL_ASSIGN_OR_RETURN(const auto title, OpenTitleDirectory(directory));
+  if (!former_duration || title->duration() + kDurationTolerance >= *former_duration) return {};
+  for (const fs::path& file : job.files) {
+    WL_ASSIGN_OR_RETURN(const bool states_duration, StatesDuration(file));
+    if (states_duration) return {};
+  }
+  return MakeInvalidArgument(
+      "the file may be truncated: it states no duration, and its {:.1f} s would replace a title of "
+      "{:.1f} s; if it is complete, add --allow-shorter",
+      ToSeconds(title->duration()), ToSeconds(*former_duration));
 }
 
 }  // namespace
 
-Result<IngestOutcome> IngestTitle(const ClusterAccess& cluster, IngestJob job,
+Result<IngestOutcome> IngestTitle(const ClusterAccess& cluster, const IngestJob& job,
                                   const IngestOptions& options, const IngestObserver& observer) {
   const fs::path title_directory = options.work_directory / job.title_id;
   const fs::path files_directory = title_directory / "files";
@@ -108,35 +138,41 @@ Result<IngestOutcome> IngestTitle(const ClusterAccess& cluster, IngestJob job,
   WL_RETURN_IF_ERROR(CreateDirectories(title_directory));
   WL_ASSIGN_OR_RETURN(const FileDescriptor lock, LockDirectory(title_directory));
 
-  WL_ASSIGN_OR_RETURN(const auto published, FetchPublishedTitle(cluster, job.title_id));
-  if (published) {
-    job.name = job.name.value_or(published->name);
-    job.description = job.description.value_or(published->description);
-  }
+  WL_ASSIGN_OR_RETURN(PublicationClient client, PublicationClient::Open(cluster, job.title_id));
+  const Publication& published = client.initial_state();
   if (job.files.empty()) {
-    if (published) return UpdateLabel(cluster, job, *published);
-    return MakeError(ErrorCode::kNotFound, "title {} is not published", QuoteText(job.title_id));
+    if (published.version == 0) return MakeNotPublishedError(job.title_id);
+    return UpdateLabel(client, job);
   }
   WL_ASSIGN_OR_RETURN(const std::string inputs, DescribeInputs(job, options.build));
-  const std::optional<std::string> built_version = FindBuiltVersion(record_file, inputs);
-  if (published && published->has_intact_replica && built_version == published->version) {
-    return UpdateLabel(cluster, job, *published);
+  const std::optional<BuildRecord> built = ReadBuildRecord(record_file, inputs);
+  if (built && built->version == published.version) {
+    WL_ASSIGN_OR_RETURN(const bool is_playable, client.VerifyPublication());
+    if (is_playable) return UpdateLabel(client, job);
   }
 
-  std::error_code ignored;
-  if (!built_version || !fs::exists(files_directory, ignored)) {
-    WL_RETURN_IF_ERROR(WriteFileAtomically(record_file, ""));
-    WL_ASSIGN_OR_RETURN(const uint64_t version,
-                        RebuildFiles(job, options.build, files_directory, observer));
-    WL_RETURN_IF_ERROR(
-        WriteFileAtomically(record_file, fmt::format("{}\n{:016x}", inputs, version)));
+  // The hash also exposes files that a crash has left incomplete, so they need no sync.
+  Result<pb::TitleManifest> manifest = built ? BuildTitleManifest(files_directory) : Error();
+  if (!manifest || HashManifest(*manifest) != built->manifest_hash) {
+    IngestJob labelled_job = job;
+    if (published.label) {
+      labelled_job.name = job.name.value_or(published.label->name());
+      labelled_job.description = job.description.value_or(published.label->description());
+    }
+    WL_RETURN_IF_ERROR(RemoveRecursively(files_directory));
+    manifest = BuildFiles(labelled_job, inputs, options.build, files_directory, observer);
+    if (!manifest) {
+      WL_RETURN_IF_ERROR(RemoveRecursively(files_directory));
+      return manifest.error();
+    }
+    WL_RETURN_IF_ERROR(WriteBuildRecord(record_file, inputs, *manifest));
   }
-  WL_RETURN_IF_ERROR(PublishTitle(cluster, files_directory, MakeLabel(job)));
-
-  // The rename is atomic, so an interrupted removal never leaves part of a build to be published.
-  WL_ASSIGN_OR_RETURN(const TemporaryDirectory removed,
-                      TemporaryDirectory::Create(title_directory));
-  fs::rename(files_directory, removed.path(), ignored);
+  if (!options.allows_shorter) WL_RETURN_IF_ERROR(CheckNotShortened(client, job, files_directory));
+  const LabelChange label = published.label
+                                ? LabelChange{job.name, job.description}
+                                : LabelChange{job.GetName(), job.description.value_or("")};
+  WL_RETURN_IF_ERROR(PublishTitle(client, *manifest, files_directory, label));
+  std::ignore = RemoveRecursively(files_directory);
   return IngestOutcome::kPublished;
 }
 

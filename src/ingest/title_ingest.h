@@ -11,6 +11,8 @@ struct IngestOptions {
   TitleBuildOptions build;
   // Holds each title's files until they are published, and afterwards a record of their version.
   std::filesystem::path work_directory;
+  // Whether a file that states no duration may replace a longer title.
+  bool allows_shorter = false;
 };
 
 enum class IngestOutcome {
@@ -20,8 +22,8 @@ enum class IngestOutcome {
 
 // Builds and publishes one title, and returns once it is durable and playable. A repeated call
 // skips the steps that an earlier one completed, unless the sources or options have changed or
-// every replica is damaged. Threads and processes may share a work directory.
-Result<IngestOutcome> IngestTitle(const ClusterAccess& cluster, IngestJob job,
+// too few intact replicas remain. Threads and processes may share a work directory.
+Result<IngestOutcome> IngestTitle(const ClusterAccess& cluster, const IngestJob& job,
                                   const IngestOptions& options, const IngestObserver& observer);
 
 }  // namespace wavelength

@@ -3,8 +3,19 @@
 #include "replication/title_record.h"
 
 namespace wavelength {
+namespace {
 
 using Difference = pb::RestoreDifference;
+
+Status CheckFence(const TitleStore& store, uint64_t expected_fence) {
+  WL_ASSIGN_OR_RETURN(const uint64_t fence, store.ReadFence());
+  if (fence == expected_fence) return {};
+  return MakeError(ErrorCode::kConflict,
+                   "a later `ingest` or `restore` has begun, and may have removed a title of the "
+                   "backup; repeat the restore to publish that title again");
+}
+
+}  // namespace
 
 CatalogRecovery::CatalogRecovery(const pb::StoreBackup& backup) {
   for (const pb::VersionRecord& version : backup.titles()) {
@@ -15,6 +26,7 @@ CatalogRecovery::CatalogRecovery(const pb::StoreBackup& backup) {
     AddRecord(record);
     titles_[record.title_id()].backup = version;
   }
+  for (const pb::TitleRecord& record : backup.withdrawn_titles()) AddRecord(record);
 }
 
 void CatalogRecovery::AddInventory(const std::string& origin,
@@ -29,7 +41,7 @@ void CatalogRecovery::AddInventory(const std::string& origin,
 void CatalogRecovery::AddRecord(const pb::TitleRecord& record) {
   Evidence& evidence = titles_[record.title_id()];
   // Changes by release 0.1.1 have equal revisions. An origin then overrides the backup.
-  if (!evidence.newest_record || record.revision() >= evidence.newest_record->revision()) {
+  if (!evidence.newest_record || !IsNewerRecord(*evidence.newest_record, record)) {
     evidence.newest_record = record;
   }
   for (const pb::VersionRecord& version : record.versions()) {
@@ -38,7 +50,8 @@ void CatalogRecovery::AddRecord(const pb::TitleRecord& record) {
 }
 
 Result<pb::RestoreReply> CatalogRecovery::WriteRecords(const TitleStore& store,
-                                                       const PublicationListener& listener) const {
+                                                       const PublicationListener& listener,
+                                                       std::optional<uint64_t> fence) const {
   pb::RestoreReply reply;
   for (auto title = titles_.begin(); title != titles_.end();) {
     std::set<std::string> title_ids;
@@ -47,9 +60,13 @@ Result<pb::RestoreReply> CatalogRecovery::WriteRecords(const TitleStore& store,
       title_ids.insert(title->first);
     }
     std::map<std::string, Outcome> outcomes;
+    Status fence_status;
     WL_RETURN_IF_ERROR(store.UpdateRecords(title_ids, [&](pb::TitleRecord& record) {
       Outcome& outcome = outcomes[record.title_id()];
       outcome = RecoverRecord(record, titles_.at(record.title_id()));
+      // The removal may be later than this request.
+      if (outcome.is_republished && fence && fence_status) fence_status = CheckFence(store, *fence);
+      if (outcome.is_republished && !fence_status) outcome = {.record = record};
       record = outcome.record;
     }));
     for (const auto& [title_id, outcome] : outcomes) {
@@ -58,6 +75,7 @@ Result<pb::RestoreReply> CatalogRecovery::WriteRecords(const TitleStore& store,
       listener(outcome.record);
       reply.set_restored_count(reply.restored_count() + (outcome.record.current_version() != 0));
     }
+    WL_RETURN_IF_ERROR(fence_status);
   }
   return reply;
 }

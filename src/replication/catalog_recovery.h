@@ -18,8 +18,10 @@ class CatalogRecovery {
   void AddInventory(const std::string& origin, const pb::OriginInventory& inventory);
 
   // Returns the count of titles that it published, and every difference from the backup. Blocks.
+  // Undoes a removal only while the store's fence is `fence`, and otherwise fails with kConflict.
   Result<pb::RestoreReply> WriteRecords(const TitleStore& store,
-                                        const PublicationListener& listener) const;
+                                        const PublicationListener& listener,
+                                        std::optional<uint64_t> fence = {}) const;
 
  private:
   // What is known of one title outside the store.

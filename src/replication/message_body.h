@@ -6,6 +6,10 @@
 namespace wavelength {
 
 inline constexpr char kBinaryContentType[] = "application/octet-stream";
+// Of a change whose precondition does not hold.
+inline constexpr int kStaleRequestStatus = 412;
+// Of a message that describes the whole catalog. It is protobuf's limit.
+inline constexpr Bytes kMaxCatalogMessageSize = 2_GiB - 1_B;
 
 template <typename Message>
 Result<Message> ParseMessageBody(const std::string& body) {

@@ -9,6 +9,9 @@
 
 namespace wavelength {
 
+// Two copies survive any single failure, and give each stream a backup origin.
+inline constexpr int kMinDurableReplicaCount = 2;
+
 // Assigns the replicas of titles to origins, by rendezvous hashing: the order of the origins does
 // not matter, and adding or removing one moves only that origin's replicas. Stored media depends on
 // the result, so it must be the same in every release.

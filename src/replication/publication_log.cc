@@ -5,6 +5,7 @@
 
 #include "base/file.h"
 #include "replication/file_type.h"
+#include "replication/title_record.h"
 
 namespace wavelength {
 namespace {
@@ -56,9 +57,10 @@ void PublicationLog::AddRecord(const pb::TitleRecord& record) {
   const auto [entry, is_new] = records_.try_emplace(record.title_id());
   pb::TitleRecord& logged = entry->second;
   // A controller of release 0.1.1 changes the current version without raising the revision.
-  const bool is_newer = record.revision() == logged.revision()
-                            ? record.current_version() != logged.current_version()
-                            : record.revision() > logged.revision();
+  const bool is_newer =
+      record.revision() == logged.revision()
+          ? record.current_version() != logged.current_version() || IsNewerRecord(record, logged)
+          : record.revision() > logged.revision();
   if (!is_new && !is_newer) return;
   logged = record;
   AppendEntry(record, pending_entries_);
@@ -76,7 +78,7 @@ std::optional<pb::TitleRecord> PublicationLog::FindNewerRecord(
     const pb::TitleRecord& record) const {
   const std::scoped_lock lock(mutex_);
   const auto entry = records_.find(record.title_id());
-  if (entry == records_.end() || entry->second.revision() <= record.revision()) return std::nullopt;
+  if (entry == records_.end() || !IsNewerRecord(entry->second, record)) return std::nullopt;
   return entry->second;
 }
 

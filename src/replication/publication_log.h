@@ -23,7 +23,7 @@ class PublicationLog {
   // Returns once the added records are durable. Writes a deleted or truncated file again.
   Status Sync();
 
-  // The logged record of the title, if its revision is higher than that of `record`.
+  // The logged record of the title, if it is newer than `record`.
   std::optional<pb::TitleRecord> FindNewerRecord(const pb::TitleRecord& record) const;
   void CopyRecords(pb::OriginInventory& inventory) const;
 

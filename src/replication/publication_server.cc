@@ -2,27 +2,44 @@
 
 #include <spdlog/spdlog.h>
 
+#include <boost/algorithm/string.hpp>
 #include <thread>
 
 #include "base/number_text.h"
 #include "base/parallel_for.h"
 #include "base/quoted_text.h"
 #include "replication/catalog_recovery.h"
+#include "replication/controller_refresh.h"
 #include "replication/message_body.h"
+#include "replication/origin_monitor.h"
 #include "replication/store_backup.h"
 #include "replication/title_manifest.h"
 
 namespace wavelength {
 namespace {
 
-// Two copies survive any single failure, so one unreachable origin does not prevent publishing.
-constexpr size_t kMinDurableReplicaCount = 2;
-constexpr Duration kRefreshTimeout = 2s;
-constexpr Bytes kMaxBackupSize = 256_MiB;
+constexpr Duration kLogRequestTimeout = 2s;
 constexpr size_t kInventoryThreadCount = 8;
 
-Error MakeNotPublishedError(const std::string& title_id) {
-  return MakeError(ErrorCode::kNotFound, "title {} is not published", QuoteText(title_id));
+Result<std::optional<uint64_t>> FindHexParameter(const ServerRequest& request,
+                                                 std::string_view name) {
+  const std::optional<std::string> text = FindQueryParameter(request.target, name);
+  if (!text) return std::nullopt;
+  const Result<uint64_t> value = ParseHash(*text);
+  if (!value) return value.error().WithContext(name);
+  return *value;
+}
+
+// An origin that does hold the version lists itself again.
+void EraseFailedOrigins(const ServerRequest& request, pb::VersionRecord& version) {
+  std::set<std::string> names;
+  boost::split(names, FindQueryParameter(request.target, "failed_origins").value_or(""),
+               [](char character) { return character == ','; });
+  for (auto* list : {version.mutable_origins(), version.mutable_damaged_origins()}) {
+    const auto erased = std::ranges::remove_if(
+        *list, [&](const std::string& name) { return names.contains(name); });
+    list->erase(erased.begin(), erased.end());
+  }
 }
 
 }  // namespace
@@ -33,6 +50,8 @@ void PublicationServer::AddRoutes(HttpRouter& router, ControllerHooks hooks) {
     router.AddRoute(method, pattern, MakeBlockingHandler(std::bind_front(handler, this)),
                     {.bearer_token = context_.route_tokens});
   };
+  add_route("POST", "/v1/catalog/fence", &PublicationServer::AdvanceFence);
+  add_route("GET", "/v1/publications/{id}", &PublicationServer::GetPublication);
   add_route("GET", "/v1/publications/{id}/origins", &PublicationServer::GetUploadPlan);
   add_route("PUT", "/v1/publications/{id}", &PublicationServer::PublishVersion);
   add_route("PATCH", "/v1/publications/{id}", &PublicationServer::ChangeLabel);
@@ -56,17 +75,40 @@ Status PublicationServer::MarkTakedown(const std::string& title_id, bool is_take
   return {};
 }
 
+Result<HttpResponse> PublicationServer::AdvanceFence(const ServerRequest& /*request*/) {
+  WL_ASSIGN_OR_RETURN(const uint64_t fence, store_.AdvanceFence());
+  pb::PublicationState state;
+  state.set_fence(fence);
+  return MakeMessageResponse(state);
+}
+
+Result<HttpResponse> PublicationServer::GetPublication(const ServerRequest& request) {
+  const std::string& title_id = request.path_parameters[0];
+  pb::PublicationState state;
+  WL_ASSIGN_OR_RETURN(const uint64_t fence, store_.ReadFence());
+  state.set_fence(fence);
+  WL_ASSIGN_OR_RETURN(*state.mutable_record(), store_.ReadRecord(title_id));
+  const pb::VersionRecord* current = FindVersion(state.record(), state.record().current_version());
+  if (current && FindQueryParameter(request.target, "verify")) {
+    WL_ASSIGN_OR_RETURN(const bool is_durable, HasDurableReplicas(*current));
+    if (is_durable) WL_RETURN_IF_ERROR(RefreshControllers(context_, title_id));
+    state.set_is_durable(is_durable);
+  }
+  return MakeMessageResponse(state);
+}
+
 Result<HttpResponse> PublicationServer::GetUploadPlan(const ServerRequest& request) {
   WL_ASSIGN_OR_RETURN(const OriginRoster roster, ReadRoster());
   pb::UploadPlan plan;
   const ReplicaPlacement placement = roster.MakePlacement(context_.config);
   for (const std::string& name : placement.SelectOrigins(request.path_parameters[0], SIZE_MAX)) {
-    *plan.add_origins() = roster.addresses.at(name);
+    (*plan.add_origins() = roster.addresses.at(name))
+        .set_site(roster.GetSite(name, context_.config));
     (*plan.mutable_write_tokens_by_origin())[name] =
         SignOriginToken(context_.secret, OriginTokenKind::kWrite, name);
   }
   plan.set_replica_count(std::clamp(plan.origins_size(), 1, context_.config.catalog.replica_count));
-  plan.set_min_replica_count(std::min<size_t>(plan.replica_count(), kMinDurableReplicaCount));
+  plan.set_min_replica_count(GetMinReplicaCount(roster));
   plan.set_upload_token(context_.client.tokens().GetCurrentToken());
   return MakeMessageResponse(plan);
 }
@@ -84,12 +126,49 @@ Result<HttpResponse> PublicationServer::PublishVersion(const ServerRequest& requ
   }
   WL_RETURN_IF_ERROR(title->VerifyChecksums());
   WL_RETURN_IF_ERROR(RegisterHolders(version, roster));
-  WL_RETURN_IF_ERROR(ChangePublication(title_id, [&](pb::TitleRecord& record) {
+  const auto publish = [&](pb::TitleRecord& record) -> Status {
+    WL_RETURN_IF_ERROR(CheckHolders(version));
+    if (pb::VersionRecord* existing = FindMutableVersion(record, number))
+      EraseFailedOrigins(request, *existing);
     SetCurrentVersion(record, version);
-    return Status();
-  }));
-  spdlog::info("Published {}", DescribeVersion(version.manifest()));
-  return MakeEmptyResponse();
+    return {};
+  };
+  return ChangePublication(request, publish, "Published " + DescribeVersion(version.manifest()));
+}
+
+int PublicationServer::GetMinReplicaCount(const OriginRoster& roster) const {
+  const auto origin_count = static_cast<int>(roster.MakePlacement(context_.config).origin_count());
+  return std::clamp(origin_count, 1,
+                    std::min(context_.config.catalog.replica_count, kMinDurableReplicaCount));
+}
+
+Result<bool> PublicationServer::HasDurableReplicas(const pb::VersionRecord& version) const {
+  WL_ASSIGN_OR_RETURN(const OriginRoster roster, ReadRoster());
+  const int min_count = GetMinReplicaCount(roster);
+  OriginAddressMap listed = roster.addresses;
+  std::erase_if(listed, [&](const auto& entry) { return !HasIntactReplica(version, entry.first); });
+  const auto holders = SelectOriginsByProbe(listed, [&](const pb::OriginAddress& origin) {
+    return context_.client.HasReplica(origin, version.manifest());
+  });
+  if (std::ssize(holders) >= min_count) return true;
+  const auto reachable = SelectOriginsByProbe(
+      roster.addresses,
+      [&](const pb::OriginAddress& origin) { return context_.client.IsReachable(origin); });
+  if (std::ssize(reachable) >= min_count) return false;
+  return MakeError(ErrorCode::kUnavailable, "title {} needs {} origins, but only {} answer",
+                   QuoteText(version.manifest().title_id()), min_count, reachable.size());
+}
+
+Status PublicationServer::CheckHolders(const pb::VersionRecord& version) const {
+  WL_ASSIGN_OR_RETURN(const OriginRoster roster, ReadRoster());
+  const std::vector<std::string> usable =
+      roster.MakePlacement(context_.config).SelectOrigins(version.manifest().title_id(), SIZE_MAX);
+  const auto holder_count = std::ranges::count_if(
+      usable, [&](const std::string& name) { return HasIntactReplica(version, name); });
+  if (holder_count >= GetMinReplicaCount(roster)) return {};
+  return MakeError(ErrorCode::kConflict,
+                   "only {} origins that are neither drained nor revoked hold {}; it needs {}",
+                   holder_count, DescribeVersion(version.manifest()), GetMinReplicaCount(roster));
 }
 
 Status PublicationServer::RegisterHolders(const pb::VersionRecord& version,
@@ -105,30 +184,32 @@ Status PublicationServer::RegisterHolders(const pb::VersionRecord& version,
 Result<HttpResponse> PublicationServer::ChangeLabel(const ServerRequest& request) {
   const std::string& title_id = request.path_parameters[0];
   WL_ASSIGN_OR_RETURN(const auto label, ParseMessageBody<pb::TitleLabel>(request.body));
-  WL_RETURN_IF_ERROR(ChangePublication(title_id, [&](pb::TitleRecord& record) -> Status {
+  const auto set_label = [&](pb::TitleRecord& record) -> Status {
     pb::VersionRecord* current = FindMutableVersion(record, record.current_version());
     if (!current) return MakeNotPublishedError(title_id);
     *current->mutable_label() = label;
     return {};
-  }));
-  spdlog::info("Renamed title {} to {}", QuoteText(title_id), QuoteText(label.name()));
-  return MakeEmptyResponse();
+  };
+  return ChangePublication(
+      request, set_label,
+      fmt::format("Renamed title {} to {}", QuoteText(title_id), QuoteText(label.name())));
 }
 
 Result<HttpResponse> PublicationServer::RemovePublication(const ServerRequest& request) {
   const std::string& title_id = request.path_parameters[0];
-  WL_RETURN_IF_ERROR(ChangePublication(title_id, [&](pb::TitleRecord& record) -> Status {
-    if (record.current_version() == 0) return MakeNotPublishedError(title_id);
+  const auto remove = [&](pb::TitleRecord& record) -> Status {
+    // With a precondition, the sender knows that, and repeats a removal whose reply was lost.
+    const bool is_repeated =
+        record.revision() != 0 && FindQueryParameter(request.target, "revision");
+    if (record.current_version() == 0 && !is_repeated) return MakeNotPublishedError(title_id);
     record.clear_current_version();
     return {};
-  }));
-  spdlog::info("Removed title {}", QuoteText(title_id));
-  return MakeEmptyResponse();
+  };
+  return ChangePublication(request, remove, "Removed title " + QuoteText(title_id));
 }
 
-Result<HttpResponse> PublicationServer::RefreshRegistry(const ServerRequest& /*request*/) {
-  updater_.RunStep();
-  return MakeEmptyResponse();
+Result<HttpResponse> PublicationServer::RefreshRegistry(const ServerRequest& request) {
+  return ServeRefreshRequest(request, store_, updater_, hooks_.is_leader());
 }
 
 Result<HttpResponse> PublicationServer::GetBackup(const ServerRequest& /*request*/) {
@@ -138,15 +219,20 @@ Result<HttpResponse> PublicationServer::GetBackup(const ServerRequest& /*request
 
 Task<Result<HttpResponse>> PublicationServer::ReceiveBackup(ServerRequest& request) {
   WL_CO_ASSIGN_OR_RETURN(const IncomingFile incoming, context_.directory.CreateIncomingFile());
-  WL_CO_RETURN_IF_ERROR(co_await request.SaveBody(incoming.descriptor.get(), kMaxBackupSize));
+  WL_CO_RETURN_IF_ERROR(
+      co_await request.SaveBody(incoming.descriptor.get(), kMaxCatalogMessageSize));
   Result<HttpResponse> response;
-  const std::function<void()> restore = [&] { response = RestoreTitles(incoming.GetPath()); };
+  const std::function<void()> restore = [&] {
+    response = RestoreTitles(request, incoming.GetPath());
+  };
   co_await RunInBackground(restore);
   co_return response;
 }
 
-Result<HttpResponse> PublicationServer::RestoreTitles(const std::filesystem::path& backup_path) {
-  WL_ASSIGN_OR_RETURN(const std::string body, ReadFile(backup_path, kMaxBackupSize));
+Result<HttpResponse> PublicationServer::RestoreTitles(const ServerRequest& request,
+                                                      const std::filesystem::path& backup_path) {
+  WL_ASSIGN_OR_RETURN(const auto fence, FindHexParameter(request, "fence"));
+  WL_ASSIGN_OR_RETURN(const std::string body, ReadFile(backup_path, kMaxCatalogMessageSize));
   WL_ASSIGN_OR_RETURN(const auto backup, ParseMessageBody<pb::StoreBackup>(body));
   WL_RETURN_IF_ERROR(ValidateBackup(backup));
   WL_ASSIGN_OR_RETURN(const OriginRoster roster, ReadRoster());
@@ -167,9 +253,10 @@ Result<HttpResponse> PublicationServer::RestoreTitles(const std::filesystem::pat
                      "no origin has reported the changes since the backup; start one ({}: {})",
                      errors_by_origin.begin()->first, errors_by_origin.begin()->second);
   }
-  WL_ASSIGN_OR_RETURN(pb::RestoreReply reply, recovery.WriteRecords(store_, hooks_.on_publication));
+  WL_ASSIGN_OR_RETURN(pb::RestoreReply reply,
+                      recovery.WriteRecords(store_, hooks_.on_publication, fence));
   for (const auto& [name, error] : errors_by_origin) reply.add_unreachable_origins(name);
-  RefreshControllers();
+  WL_RETURN_IF_ERROR(RefreshControllers(context_));
   return MakeMessageResponse(reply);
 }
 
@@ -188,20 +275,42 @@ OriginRoster PublicationServer::SelectTrustedOrigins(const OriginRoster& registe
   return roster;
 }
 
-Status PublicationServer::ChangePublication(const std::string& title_id,
-                                            const std::function<Status(pb::TitleRecord&)>& modify) {
-  Status status;
+Result<bool> PublicationServer::MatchesPrecondition(const ServerRequest& request,
+                                                    const pb::TitleRecord& record) const {
+  WL_ASSIGN_OR_RETURN(const auto revision, FindHexParameter(request, "revision"));
+  WL_ASSIGN_OR_RETURN(const auto expected_fence, FindHexParameter(request, "fence"));
+  if (revision && *revision != record.revision()) return false;
+  if (!expected_fence) return true;
+  WL_ASSIGN_OR_RETURN(const uint64_t fence, store_.ReadFence());
+  return fence == *expected_fence;
+}
+
+Result<HttpResponse> PublicationServer::ChangePublication(const ServerRequest& request,
+                                                          const RecordChange& change,
+                                                          std::string_view log_message) {
+  const std::string& title_id = request.path_parameters[0];
+  Result<bool> is_changed;
   pb::TitleRecord new_record;
-  WL_RETURN_IF_ERROR(store_.UpdateRecord(title_id, [&](pb::TitleRecord& record) {
-    status = modify(record);
-    if (status) AdvanceRevision(record);
+  const auto apply_change = [&](pb::TitleRecord& record) -> Result<bool> {
+    WL_ASSIGN_OR_RETURN(const bool is_expected, MatchesPrecondition(request, record));
+    if (!is_expected) return false;
+    WL_RETURN_IF_ERROR(change(record));
+    AdvanceRevision(record);
     new_record = record;
-  }));
-  WL_RETURN_IF_ERROR(status);
+    return true;
+  };
+  WL_RETURN_IF_ERROR(store_.UpdateRecord(
+      title_id, [&](pb::TitleRecord& record) { is_changed = apply_change(record); }));
+  if (!is_changed) return is_changed.error();
+  if (!*is_changed) {
+    return MakeProblemResponse(kStaleRequestStatus, "stale_request",
+                               "the title's revision or the fence has changed");
+  }
+  spdlog::info("{}", log_message);
   hooks_.on_publication(new_record);
   const std::jthread origin_thread([&] { LogOnOrigins(new_record); });
-  RefreshControllers();
-  return {};
+  WL_RETURN_IF_ERROR(RefreshControllers(context_, title_id));
+  return MakeEmptyResponse();
 }
 
 void PublicationServer::LogOnOrigins(const pb::TitleRecord& record) {
@@ -220,19 +329,8 @@ void PublicationServer::LogOnOrigins(const pb::TitleRecord& record) {
     request.headers.Add(kWriteTokenHeader,
                         SignOriginToken(context_.secret, OriginTokenKind::kWrite, holder.name()));
     // The other origins, and one that misses this request, find the change by polling.
-    std::ignore =
-        context_.client.SendRequest(holder.internal_url(), request, {.timeout = kRefreshTimeout});
-  });
-}
-
-void PublicationServer::RefreshControllers() {
-  const std::vector<ControllerConfig>& controllers = context_.config.controllers;
-  HttpRequest request{.method = "POST", .target = "/v1/catalog/refresh"};
-  AddBearerToken(request, context_.route_tokens.GetCurrentToken());
-  RunInParallel(controllers.size(), controllers.size(), [&](size_t index) {
-    // A controller that misses this request finds the change by polling.
-    std::ignore = context_.client.SendRequest(context_.config.GetInternalUrl(controllers[index]),
-                                              request, {.timeout = kRefreshTimeout});
+    std::ignore = context_.client.SendRequest(holder.internal_url(), request,
+                                              {.timeout = kLogRequestTimeout});
   });
 }
 

@@ -19,6 +19,10 @@ class PublicationServer {
   Status MarkTakedown(const std::string& title_id, bool is_taken_down);
 
  private:
+  using RecordChange = std::function<Status(pb::TitleRecord&)>;
+
+  Result<HttpResponse> AdvanceFence(const ServerRequest& request);
+  Result<HttpResponse> GetPublication(const ServerRequest& request);
   Result<HttpResponse> GetUploadPlan(const ServerRequest& request);
   Result<HttpResponse> PublishVersion(const ServerRequest& request);
   Result<HttpResponse> ChangeLabel(const ServerRequest& request);
@@ -26,7 +30,8 @@ class PublicationServer {
   Result<HttpResponse> RefreshRegistry(const ServerRequest& request);
   Result<HttpResponse> GetBackup(const ServerRequest& request);
   Task<Result<HttpResponse>> ReceiveBackup(ServerRequest& request);
-  Result<HttpResponse> RestoreTitles(const std::filesystem::path& backup_path);
+  Result<HttpResponse> RestoreTitles(const ServerRequest& request,
+                                     const std::filesystem::path& backup_path);
 
   Result<OriginRoster> ReadRoster() const;
   // Adds the configured origins to `registered`, and omits the revoked ones.
@@ -34,14 +39,21 @@ class PublicationServer {
   // An origin can take an upload before it has reached a leader. Unless it is registered, the
   // report of another origin would erase it from the record.
   Status RegisterHolders(const pb::VersionRecord& version, const OriginRoster& trusted) const;
-  // Applies `modify` to the title's record as a new revision, unless it fails and changes nothing.
-  // Returns once the reachable controllers and the title's reachable origins have the record.
-  Status ChangePublication(const std::string& title_id,
-                           const std::function<Status(pb::TitleRecord&)>& modify);
+  int GetMinReplicaCount(const OriginRoster& roster) const;
+  // Asks the origins. Fails if too few of them answer for an upload to succeed.
+  Result<bool> HasDurableReplicas(const pb::VersionRecord& version) const;
+  // Refuses a version whose origins were drained or revoked during its upload.
+  Status CheckHolders(const pb::VersionRecord& version) const;
+  // Whether `record` and the fence are as the sender of `request` has read them, if it states that.
+  Result<bool> MatchesPrecondition(const ServerRequest& request,
+                                   const pb::TitleRecord& record) const;
+  // Applies `change` to the record of the request's title as a new revision, unless it fails or the
+  // precondition does not hold. Returns once the shards' leaders and the title's reachable origins
+  // have the record.
+  Result<HttpResponse> ChangePublication(const ServerRequest& request, const RecordChange& change,
+                                         std::string_view log_message);
   // So that the change survives the loss of the store.
   void LogOnOrigins(const pb::TitleRecord& record);
-  // Returns once every reachable controller has applied the changes made so far.
-  void RefreshControllers();
 
   ReplicationContext& context_;
   const TitleStore store_;

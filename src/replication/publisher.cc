@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <deque>
 #include <future>
 
 #include "base/quoted_text.h"
@@ -13,114 +14,117 @@
 namespace wavelength {
 namespace {
 
-constexpr Duration kControllerTimeout = 30s;
+constexpr Duration kBackupTimeout = 5min;
 constexpr Duration kRestoreTimeout = 30min;
+// A plan is replaced if one of its origins is drained or revoked during the upload.
+constexpr int kMaxPlanCount = 3;
 
-Result<std::string> CallController(ClusterClient& controllers, HttpRequest request) {
-  return controllers.FetchBody(std::move(request), {.timeout = kControllerTimeout});
-}
-
-template <typename Message>
-Result<Message> FetchMessage(ClusterClient& controllers, std::string target) {
-  WL_ASSIGN_OR_RETURN(const std::string body,
-                      CallController(controllers, {.target = std::move(target)}));
-  return ParseMessageBody<Message>(body);
-}
-
-std::string FormatPublicationPath(std::string_view title_id) {
-  return "/v1/publications/" + EncodeUrlComponent(title_id);
-}
-
-// Uploads in parallel, and replaces each origin that fails with the next one of the plan.
-Result<pb::VersionRecord> UploadReplicas(ReplicaClient& client, const pb::UploadPlan& plan,
-                                         const pb::TitleManifest& manifest,
-                                         const std::filesystem::path& directory) {
+struct UploadOutcome {
   pb::VersionRecord version;
-  *version.mutable_manifest() = manifest;
-  std::vector<std::future<Status>> uploads;
+  std::vector<std::string> failed_origins;
+};
+
+// Uploads in parallel, and replaces each origin that fails with the next one of the plan, first
+// from a site without a replica.
+Result<UploadOutcome> UploadReplicas(ReplicaClient& client, const pb::UploadPlan& plan,
+                                     const pb::TitleManifest& manifest,
+                                     const std::filesystem::path& directory) {
+  std::vector<pb::OriginAddress> candidates(plan.origins().begin(), plan.origins().end());
+  std::map<std::string, int> replica_counts_by_site;  // Including the uploads in progress.
+  std::deque<std::pair<pb::OriginAddress, std::future<Status>>> uploads;
   const auto start_next_upload = [&] {
-    if (std::ssize(uploads) == plan.origins_size()) return;
-    const pb::OriginAddress& origin = plan.origins(static_cast<int>(uploads.size()));
+    if (candidates.empty()) return;
+    const auto origin = std::ranges::min_element(candidates, {}, [&](const auto& candidate) {
+      return replica_counts_by_site[candidate.site()] > 0;
+    });
     const auto& tokens = plan.write_tokens_by_origin();
-    const std::string write_token = tokens.contains(origin.name()) ? tokens.at(origin.name()) : "";
-    uploads.push_back(std::async(std::launch::async, &ReplicaClient::UploadVersion, &client,
-                                 origin.public_url(), write_token, manifest, directory));
+    const std::string token = tokens.contains(origin->name()) ? tokens.at(origin->name()) : "";
+    uploads.emplace_back(*origin,
+                         std::async(std::launch::async, &ReplicaClient::UploadVersion, &client,
+                                    origin->public_url(), token, manifest, directory));
+    ++replica_counts_by_site[origin->site()];
+    candidates.erase(origin);
   };
   for (uint32_t count = 0; count < plan.replica_count(); ++count) start_next_upload();
 
+  UploadOutcome outcome;
+  *outcome.version.mutable_manifest() = manifest;
   std::string failures;
-  for (int index = 0; index < std::ssize(uploads); ++index) {
-    if (const Status status = uploads[index].get()) {
-      version.add_origins(plan.origins(index).name());
+  for (; !uploads.empty(); uploads.pop_front()) {
+    auto& [origin, upload] = uploads.front();
+    if (const Status status = upload.get()) {
+      outcome.version.add_origins(origin.name());
     } else {
-      failures += fmt::format("; {}: {}", plan.origins(index).name(), status.error().message);
+      failures += fmt::format("; {}: {}", origin.name(), status.error().message);
+      outcome.failed_origins.push_back(origin.name());
+      --replica_counts_by_site[origin.site()];
       start_next_upload();
     }
   }
-  if (std::cmp_equal(version.origins_size(), plan.replica_count())) return version;
-  Error error = MakeError(ErrorCode::kUnavailable, "only {} of {} origins stored title {}{}",
-                          version.origins_size(), plan.replica_count(),
-                          QuoteText(manifest.title_id()), failures);
-  if (std::cmp_less(version.origins_size(), plan.min_replica_count())) return error;
-  spdlog::warn("{}", error.message);
-  return version;
+  const int stored_count = outcome.version.origins_size();
+  const std::string title = QuoteText(manifest.title_id());
+  if (std::cmp_less(stored_count, plan.replica_count())) {
+    Error error = MakeError(ErrorCode::kUnavailable, "only {} of {} origins stored title {}{}",
+                            stored_count, plan.replica_count(), title, failures);
+    if (std::cmp_less(stored_count, plan.min_replica_count())) return error;
+    spdlog::warn("{}", error.message);
+  }
+  const auto site_count = std::ranges::count_if(replica_counts_by_site,
+                                                [](const auto& entry) { return entry.second > 0; });
+  if (site_count == 1 && stored_count > 1 && replica_counts_by_site.size() > 1)
+    spdlog::warn("Only one site stored title {}{}", title, failures);
+  return outcome;
 }
 
 }  // namespace
 
-Status PublishTitle(const ClusterAccess& cluster, const std::filesystem::path& directory,
-                    const std::optional<pb::TitleLabel>& label) {
-  WL_ASSIGN_OR_RETURN(const pb::TitleManifest manifest, BuildTitleManifest(directory));
-  const std::string path = FormatPublicationPath(manifest.title_id());
-  ClusterClient controllers(cluster);
-  WL_ASSIGN_OR_RETURN(const auto plan,
-                      FetchMessage<pb::UploadPlan>(controllers, path + "/origins"));
-  ReplicaClient origins(plan.upload_token().empty() ? cluster.operator_token : plan.upload_token(),
-                        cluster.tls);
-  WL_ASSIGN_OR_RETURN(auto version, UploadReplicas(origins, plan, manifest, directory));
-  if (label) *version.mutable_label() = *label;
-  WL_RETURN_IF_ERROR(CallController(
-      controllers, {.method = "PUT", .target = path, .body = version.SerializeAsString()}));
-  return {};
-}
-
-Status ChangeTitleLabel(const ClusterAccess& cluster, std::string_view title_id,
-                        const pb::TitleLabel& label) {
-  ClusterClient controllers(cluster);
-  WL_RETURN_IF_ERROR(CallController(controllers, {.method = "PATCH",
-                                                  .target = FormatPublicationPath(title_id),
-                                                  .body = label.SerializeAsString()}));
-  return {};
+Status PublishTitle(PublicationClient& client, const pb::TitleManifest& manifest,
+                    const std::filesystem::path& directory, const LabelChange& label) {
+  const ClusterAccess& cluster = client.cluster();
+  WL_ASSIGN_OR_RETURN(const auto title, OpenTitleDirectory(directory));
+  for (int plan_count = 1;; ++plan_count) {
+    WL_ASSIGN_OR_RETURN(const pb::UploadPlan plan, client.FetchUploadPlan());
+    ReplicaClient origins(
+        plan.upload_token().empty() ? cluster.operator_token : plan.upload_token(), cluster.tls);
+    WL_ASSIGN_OR_RETURN(UploadOutcome upload, UploadReplicas(origins, plan, manifest, directory));
+    upload.version.mutable_label()->set_name(title->name());
+    upload.version.mutable_label()->set_description(title->description());
+    Status status = client.RecordVersion(upload.version, label, upload.failed_origins);
+    if (status || status.error().code != ErrorCode::kConflict || plan_count == kMaxPlanCount)
+      return status;
+  }
 }
 
 Status RemoveTitle(const ClusterAccess& cluster, std::string_view title_id) {
-  ClusterClient controllers(cluster);
-  WL_RETURN_IF_ERROR(
-      CallController(controllers, {.method = "DELETE", .target = FormatPublicationPath(title_id)}));
-  return {};
+  WL_ASSIGN_OR_RETURN(PublicationClient client,
+                      PublicationClient::Open(cluster, std::string(title_id)));
+  return client.RemoveTitle();
 }
 
 Result<int> SaveBackupFile(const ClusterAccess& cluster, const std::filesystem::path& path) {
   if (std::error_code ignored; std::filesystem::exists(path, ignored)) {
     return MakeError(ErrorCode::kConflict, "{} already exists", path.native());
   }
-  ClusterClient controllers(cluster);
-  WL_ASSIGN_OR_RETURN(const auto backup,
-                      FetchMessage<pb::StoreBackup>(controllers, "/v1/catalog/backup"));
+  const HttpCallOptions options{.timeout = kBackupTimeout, .max_body_size = kMaxCatalogMessageSize};
+  WL_ASSIGN_OR_RETURN(const std::string body,
+                      ClusterClient(cluster).FetchBody({.target = "/v1/catalog/backup"}, options));
+  WL_ASSIGN_OR_RETURN(const auto backup, ParseMessageBody<pb::StoreBackup>(body));
   WL_RETURN_IF_ERROR(WriteFileAtomically(path, EncodeBackupFile(backup)));
   return backup.titles_size();
 }
 
 Result<RestoreSummary> RestoreBackupFile(const ClusterAccess& cluster,
                                          const std::filesystem::path& path) {
-  WL_ASSIGN_OR_RETURN(const std::string contents, ReadFile(path));
+  WL_ASSIGN_OR_RETURN(const std::string contents, ReadFile(path, kMaxCatalogMessageSize));
   const Result<pb::StoreBackup> backup = DecodeBackupFile(contents);
   if (!backup) return backup.error().WithContext(path.native());
-  HttpRequest request{
-      .method = "POST", .target = "/v1/catalog/restore", .body = backup->SerializeAsString()};
-  WL_ASSIGN_OR_RETURN(
-      const std::string body,
-      ClusterClient(cluster).FetchBody(std::move(request), {.timeout = kRestoreTimeout}));
+  ClusterClient controllers(cluster);
+  WL_ASSIGN_OR_RETURN(const std::string precondition, FenceEarlierRequests(controllers));
+  HttpRequest request{.method = "POST",
+                      .target = "/v1/catalog/restore?" + precondition,
+                      .body = backup->SerializeAsString()};
+  WL_ASSIGN_OR_RETURN(const std::string body,
+                      controllers.FetchBody(std::move(request), {.timeout = kRestoreTimeout}));
   WL_ASSIGN_OR_RETURN(auto reply, ParseMessageBody<pb::RestoreReply>(body));
   return RestoreSummary{backup->titles_size(), std::move(reply)};
 }

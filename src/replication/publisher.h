@@ -6,6 +6,7 @@
 
 #include "net/cluster_client.h"
 #include "protocol/title.pb.h"
+#include "replication/publication_client.h"
 
 // The client side of publishing. All functions block, are thread-safe and are safe to repeat.
 namespace wavelength {
@@ -17,14 +18,10 @@ namespace wavelength {
 // Copies the files to the title's origins, which verify and sync them, and then records the version
 // in the store, where it replaces any earlier version of that ID. Returns when the title is durable
 // and playable. After a failure it is either unpublished or complete, and a repeated call skips
-// the files that have arrived, and replaces those that are damaged. `label` overrides the text of
-// the catalog file.
-Status PublishTitle(const ClusterAccess& cluster, const std::filesystem::path& directory,
-                    const std::optional<pb::TitleLabel>& label = {});
-
-// Keeps the title's version. kNotFound if it is not published.
-Status ChangeTitleLabel(const ClusterAccess& cluster, std::string_view title_id,
-                        const pb::TitleLabel& label);
+// the files that have arrived, and replaces those that are damaged. `manifest` is that of
+// `directory`.
+Status PublishTitle(PublicationClient& client, const pb::TitleManifest& manifest,
+                    const std::filesystem::path& directory, const LabelChange& label = {});
 
 // Removes a title from the catalog; playing streams finish. kNotFound if it is not published.
 Status RemoveTitle(const ClusterAccess& cluster, std::string_view title_id);

@@ -28,7 +28,8 @@ Duration RegistryUpdater::RunStep() {
   }
   follower_.ProcessQueue(std::bind_front(&RegistryUpdater::ApplyRecord, this));
   unloaded_title_count_ = std::ssize(unloaded_title_ids_);
-  if (follower_.has_queued_records()) return kBusyInterval;
+  has_queued_records_ = follower_.has_queued_records();
+  if (has_queued_records_) return kBusyInterval;
   is_ready_ = true;
   return kPollInterval;
 }

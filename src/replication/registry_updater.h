@@ -22,6 +22,9 @@ class RegistryUpdater {
   // before the next call.
   Duration RunStep();
 
+  const TitleRegistry& registry() const { return registry_; }
+  // Whether the last step has left records that it had no time for.
+  bool has_queued_records() const { return has_queued_records_; }
   // Whether every record has been processed once.
   bool is_ready() const { return is_ready_; }
   // Published titles that the registry lacks, because no origin has supplied their files.
@@ -43,6 +46,7 @@ class RegistryUpdater {
   TitleRegistry& registry_;
   const TitleList generated_titles_;
   std::atomic<bool> is_ready_ = false;
+  std::atomic<bool> has_queued_records_ = false;
   std::atomic<int64_t> unloaded_title_count_ = 0;
   mutable std::mutex view_mutex_;  // Guards the next two members; never held during I/O.
   OriginRoster roster_;

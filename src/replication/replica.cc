@@ -101,6 +101,9 @@ Result<std::shared_ptr<const Replica>> OpenReplica(const fs::path& directory, co
       continue;
     }
     if (auto title = OpenTitle(directory, file)) {
+      // The manifest has no checksum. The title's record exposes damage in its other fields.
+      if ((*title)->id() != manifest.title_id())
+        return MakeError(ErrorCode::kDataLoss, "the manifest names another title");
       replica->title = std::move(*title);
     } else {
       file->MarkDamaged(title.error());

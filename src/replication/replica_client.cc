@@ -83,15 +83,23 @@ Status ReplicaClient::DownloadVersion(const pb::VersionRecord& version,
 
 bool ReplicaClient::HasReplica(const pb::OriginAddress& origin, const pb::TitleManifest& manifest) {
   const Result<HttpResponse> response =
-      SendReadRequest(origin, MakeManifestOffer(manifest), kRequestTimeout);
+      SendReadRequest(origin, MakeManifestOffer(manifest), {.timeout = kRequestTimeout});
   if (!response) return false;
   const auto missing = ParseMessageBody<pb::TitleManifest>(response->body);
   return missing && missing->files().empty();
 }
 
+bool ReplicaClient::IsReachable(const pb::OriginAddress& origin, const std::stop_token& stop) {
+  const HttpCallOptions options{.timeout = kRequestTimeout,
+                                .is_cancelled = [&] { return stop.stop_requested(); }};
+  return http_.SendBlocking(origin.internal_url(), {.target = "/healthz"}, options).has_value();
+}
+
 Result<pb::OriginInventory> ReplicaClient::FetchInventory(const pb::OriginAddress& origin) {
-  WL_ASSIGN_OR_RETURN(const HttpResponse response,
-                      SendReadRequest(origin, {.target = "/v1/inventory"}, kInventoryTimeout));
+  WL_ASSIGN_OR_RETURN(
+      const HttpResponse response,
+      SendReadRequest(origin, {.target = "/v1/inventory"},
+                      {.timeout = kInventoryTimeout, .max_body_size = kMaxCatalogMessageSize}));
   return ParseMessageBody<pb::OriginInventory>(response.body);
 }
 
@@ -104,9 +112,10 @@ Result<HttpResponse> ReplicaClient::SendRequest(const std::string& url, HttpRequ
 }
 
 Result<HttpResponse> ReplicaClient::SendReadRequest(const pb::OriginAddress& origin,
-                                                    HttpRequest request, Duration timeout) {
+                                                    HttpRequest request,
+                                                    const HttpCallOptions& options) {
   request.headers.Add(kReadTokenHeader, get_read_token_(origin));
-  return SendRequest(origin.internal_url(), std::move(request), {.timeout = timeout});
+  return SendRequest(origin.internal_url(), std::move(request), options);
 }
 
 Result<pb::TitleManifest> ReplicaClient::OfferManifest(const std::string& origin_url,
@@ -145,7 +154,7 @@ Result<std::string> ReplicaClient::FetchBlock(uint64_t version, const std::strin
       .target = fmt::format("{}/{}?offset={}", FormatReplicaPath(version), name, offset.count())};
   std::string failures;
   for (const pb::OriginAddress*& source : sources) {
-    Result<HttpResponse> block = SendReadRequest(*source, request, kRequestTimeout);
+    Result<HttpResponse> block = SendReadRequest(*source, request, {.timeout = kRequestTimeout});
     if (block && !block->body.empty()) {
       std::swap(source, sources.front());
       return std::move(block->body);

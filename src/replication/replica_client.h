@@ -22,6 +22,7 @@ class ReplicaClient {
         http_(std::move(tls)) {}
 
   const BearerTokens& tokens() const { return tokens_; }
+  HttpClient& http() { return http_; }
 
   // Sends the files that the origin lacks from `directory`, and returns once its replica is
   // durable.
@@ -36,6 +37,9 @@ class ReplicaClient {
   // Whether the origin knows of no damage in its replica.
   bool HasReplica(const pb::OriginAddress& origin, const pb::TitleManifest& manifest);
 
+  // Whether the origin sends any response.
+  bool IsReachable(const pb::OriginAddress& origin, const std::stop_token& stop = {});
+
   Result<pb::OriginInventory> FetchInventory(const pb::OriginAddress& origin);
 
   // Adds the origins' token to a request that has none. Fails unless the status is 2xx.
@@ -44,7 +48,7 @@ class ReplicaClient {
 
  private:
   Result<HttpResponse> SendReadRequest(const pb::OriginAddress& origin, HttpRequest request,
-                                       Duration timeout);
+                                       const HttpCallOptions& options);
   // The origin installs the version if it can. Returns the files that it lacks.
   Result<pb::TitleManifest> OfferManifest(const std::string& origin_url,
                                           const std::string& write_token,

@@ -22,7 +22,8 @@ ReplicaReconciler::ReplicaReconciler(ReplicationContext& context, pb::OriginAddr
       copier_(copier),
       log_(log),
       catalog_(context, origin_.name()),
-      follower_(std::bind_front(&CatalogClient::ReadUpdate, &catalog_)) {}
+      follower_(std::bind_front(&CatalogClient::ReadUpdate, &catalog_)),
+      monitor_(context.client) {}
 
 Duration ReplicaReconciler::RunStep() {
   follower_.EnqueueTitles(context_.directory.TakeChangedTitleIds());
@@ -45,9 +46,24 @@ Status ReplicaReconciler::PollStore() {
     context_.directory.RemoveStaleIncomingFiles();
   }
   WL_RETURN_IF_ERROR(follower_.PollStore());
-  placement_ = follower_.roster().MakePlacement(context_.config);
+  UpdatePlacements();
   if (is_registered()) return {};
   return MakeError(ErrorCode::kUnavailable, "this origin's registration has expired");
+}
+
+void ReplicaReconciler::UpdatePlacements() {
+  OriginRoster roster = follower_.roster();
+  placement_ = roster.MakePlacement(context_.config);
+  OriginAddressMap peers = roster.addresses;
+  peers.erase(origin_.name());
+  if (follower_.has_records()) monitor_.SetOrigins(std::move(peers));
+  if (std::set<std::string> names = monitor_.GetSilentOrigins(); names != silent_origins_) {
+    spdlog::info("The silent origins are now [{}]", fmt::join(names, ", "));
+    silent_origins_ = std::move(names);
+    follower_.EnqueueAllTitles();
+  }
+  for (const std::string& name : silent_origins_) roster.drained_names.insert(name);
+  live_placement_ = roster.MakePlacement(context_.config);
 }
 
 bool ReplicaReconciler::ReconcileTitle(const pb::TitleRecord& record) {
@@ -73,15 +89,16 @@ bool ReplicaReconciler::ReconcileVersion(const pb::VersionRecord& version, bool 
   const ReplicaState state = context_.directory.GetState(version.manifest());
   const bool is_held = state != ReplicaState::kAbsent;
   const bool is_surplus = is_held && is_current && IsSurplus(version);
-  const bool needs_copy = is_held ? state != ReplicaState::kIntact && !is_surplus
-                                  : is_current && std::ranges::count(SelectAssignedOrigins(version),
-                                                                     origin_.name()) > 0;
+  const bool needs_copy =
+      is_held ? state != ReplicaState::kIntact && !is_surplus : is_current && ShouldHold(version);
   if (needs_copy) {
     OriginAddressMap sources;
     for (const std::string& name : ListHolders(version)) {
       const auto source = follower_.roster().addresses.find(name);
-      if (source != follower_.roster().addresses.end() && name != origin_.name())
+      if (source != follower_.roster().addresses.end() && name != origin_.name() &&
+          !silent_origins_.contains(name)) {
         sources.insert(*source);
+      }
     }
     copier_.RequestCopy(version, std::move(sources));
   } else {
@@ -122,8 +139,18 @@ pb::ReplicaReport ReplicaReconciler::MakeReport(const pb::TitleRecord& record) c
       replica.set_is_damaged(state != ReplicaState::kAbsent && state != ReplicaState::kIntact);
     }
   };
-  // This origin may have been down during a restore.
-  const auto newer = record.has_restored_revision() ? log_.FindNewerRecord(record) : std::nullopt;
+  // This origin may have been down during a restore, or the store was lost and never restored.
+  std::optional<pb::TitleRecord> newer = log_.FindNewerRecord(record);
+  if (newer) report.set_logged_revision(newer->revision());
+  if (!record.has_restored_revision()) newer.reset();
+  if (newer && newer->ByteSizeLong() > kLargeRecordSize) {  // The report must fit a request.
+    for (pb::VersionRecord& version : *newer->mutable_versions()) {
+      if (version.manifest().version() == newer->current_version()) continue;
+      version.clear_origins();
+      version.clear_damaged_origins();
+    }
+    EraseDeletedVersions(*newer);
+  }
   add_replicas(record, newer ? newer->current_version() : record.current_version());
   if (newer) {
     add_replicas(*newer, newer->current_version());
@@ -138,10 +165,28 @@ std::vector<std::string> ReplicaReconciler::SelectAssignedOrigins(
                                   context_.config.catalog.replica_count);
 }
 
+bool ReplicaReconciler::ShouldHold(const pb::VersionRecord& version) const {
+  if (std::ranges::count(SelectAssignedOrigins(version), origin_.name()) > 0) return true;
+  if (silent_origins_.empty()) return false;
+  std::vector<std::string> candidates =
+      live_placement_.SelectOrigins(version.manifest().title_id(), SIZE_MAX);
+  const auto holder_count = static_cast<int>(std::erase_if(
+      candidates, [&](const std::string& name) { return HasIntactReplica(version, name); }));
+  const int missing_count =
+      std::min(context_.config.catalog.replica_count, kMinDurableReplicaCount) - holder_count;
+  const auto has_source = std::ranges::any_of(ListHolders(version), [&](const std::string& name) {
+    return !silent_origins_.contains(name);
+  });
+  const auto candidate = std::ranges::find(candidates, origin_.name());
+  return has_source && candidate != candidates.end() &&
+         candidate - candidates.begin() < missing_count;
+}
+
 bool ReplicaReconciler::IsSurplus(const pb::VersionRecord& version) const {
   return !follower_.roster().drained_names.contains(origin_.name()) &&
          std::ranges::all_of(SelectAssignedOrigins(version), [&](const std::string& name) {
-           return name != origin_.name() && HasIntactReplica(version, name);
+           return name != origin_.name() && HasIntactReplica(version, name) &&
+                  !silent_origins_.contains(name);
          });
 }
 

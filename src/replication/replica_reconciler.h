@@ -1,6 +1,7 @@
 #pragma once
 
 #include "replication/catalog_client.h"
+#include "replication/origin_monitor.h"
 #include "replication/publication_log.h"
 #include "replication/replica_copier.h"
 #include "replication/replication_context.h"
@@ -23,6 +24,7 @@ class ReplicaReconciler {
 
  private:
   Status PollStore();
+  void UpdatePlacements();
   // Each returns whether nothing is left to do.
   bool ReconcileTitle(const pb::TitleRecord& record);
   bool ReconcileVersion(const pb::VersionRecord& version, bool is_current);
@@ -31,8 +33,11 @@ class ReplicaReconciler {
   // What this origin knows better than the store.
   pb::ReplicaReport MakeReport(const pb::TitleRecord& record) const;
   std::vector<std::string> SelectAssignedOrigins(const pb::VersionRecord& version) const;
-  // Whether the version is assigned to other origins, which all have it intact. A drained origin
-  // keeps its replicas, because the drain may be undone.
+  // Whether this origin is assigned the version, or is the next one for a version that silent
+  // origins have left with too few copies.
+  bool ShouldHold(const pb::VersionRecord& version) const;
+  // Whether the version is assigned to other origins, which all answer and have it intact. A
+  // drained origin keeps its replicas, because the drain may be undone.
   bool IsSurplus(const pb::VersionRecord& version) const;
 
   ReplicationContext& context_;
@@ -41,7 +46,10 @@ class ReplicaReconciler {
   PublicationLog& log_;
   CatalogClient catalog_;
   TitleFollower follower_;
+  OriginMonitor monitor_;
+  std::set<std::string> silent_origins_;
   ReplicaPlacement placement_;
+  ReplicaPlacement live_placement_;  // Without the silent origins.
   Instant next_poll_time_;
   Instant next_registration_time_;
   FailureLog failures_;

@@ -11,8 +11,8 @@ namespace wavelength {
 namespace {
 
 constexpr std::string_view kSignature = "wavelength-backup ";
-// Version 1 has no labels and no revisions.
-constexpr int kBackupFormatVersion = 2;
+// Version 1 has no labels and no revisions, and version 2 no withdrawn titles.
+constexpr int kBackupFormatVersion = 3;
 
 std::string FormatHeader(int format_version, std::string_view payload) {
   return fmt::format("{}{} {}\n", kSignature, format_version,
@@ -59,8 +59,14 @@ Result<pb::StoreBackup> ReadBackup(const TitleStore& store) {
   pb::StoreBackup backup;
   for (const pb::TitleRecord& record : changes.records) {
     const pb::VersionRecord* current = FindVersion(record, record.current_version());
-    if (current && !record.is_taken_down())
-      (*backup.add_titles() = *current).set_revision(record.revision());
+    if (current && !record.is_taken_down()) {
+      // A higher revision than the restored one distinguishes this backup from the lost store's.
+      (*backup.add_titles() = *current).set_revision(record.revision() + IsRestoredRecord(record));
+    } else {
+      pb::TitleRecord& withdrawn = *backup.add_withdrawn_titles();
+      withdrawn.set_title_id(record.title_id());
+      withdrawn.set_revision(record.revision());
+    }
   }
   return backup;
 }

@@ -19,9 +19,7 @@ Status TitleFollower::PollStore() {
     entry.record = std::move(record);
     EnqueueEntry(entry, /*is_urgent=*/true);
   }
-  if (roster != roster_) {
-    for (auto& [title_id, entry] : entries_) EnqueueEntry(entry, /*is_urgent=*/false);
-  }
+  if (roster != roster_) EnqueueAllTitles();
   roster_ = std::move(roster);
   return {};
 }
@@ -31,6 +29,10 @@ void TitleFollower::EnqueueTitles(const std::set<std::string>& title_ids) {
     const auto entry = entries_.find(title_id);
     if (entry != entries_.end()) EnqueueEntry(entry->second, /*is_urgent=*/true);
   }
+}
+
+void TitleFollower::EnqueueAllTitles() {
+  for (auto& [title_id, entry] : entries_) EnqueueEntry(entry, /*is_urgent=*/false);
 }
 
 void TitleFollower::ProcessQueue(const Handler& handler) {

@@ -22,10 +22,13 @@ class TitleFollower {
 
   // Queues the titles' records first, if they are known.
   void EnqueueTitles(const std::set<std::string>& title_ids);
+  // Queues every record last.
+  void EnqueueAllTitles();
 
   // Handles queued records until none is left or a fraction of a second has passed.
   void ProcessQueue(const Handler& handler);
 
+  bool has_records() const { return !entries_.empty(); }
   bool has_queued_records() const { return !queue_.empty(); }
   const OriginRoster& roster() const { return roster_; }
 

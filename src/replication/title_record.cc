@@ -20,6 +20,10 @@ Status CheckRecordFormat(const pb::TitleRecord& record) {
       QuoteText(record.title_id()), record.format_version(), kTitleRecordFormatVersion);
 }
 
+Error MakeNotPublishedError(std::string_view title_id) {
+  return MakeError(ErrorCode::kNotFound, "title {} is not published", QuoteText(title_id));
+}
+
 const pb::VersionRecord* FindVersion(const pb::TitleRecord& record, uint64_t version) {
   const auto found = std::ranges::find(record.versions(), version, GetVersionNumber);
   return found != record.versions().end() ? &*found : nullptr;
@@ -46,20 +50,34 @@ void SetCurrentVersion(pb::TitleRecord& record, const pb::VersionRecord& version
   current.mutable_damaged_origins()->Assign(damaged.begin(), damaged.end());
 }
 
+void ClearRetiredLabels(pb::TitleRecord& record) {
+  for (pb::VersionRecord& version : *record.mutable_versions()) {
+    if (GetVersionNumber(version) != record.current_version()) version.clear_label();
+  }
+}
+
 // The count alone orders the revisions of one store. The time orders them after those of a store
-// that was lost and never restored.
+// that was lost and never restored, unless a clock was wrong; ApplyReplicaReport corrects that.
 void AdvanceRevision(pb::TitleRecord& record) {
   const uint64_t unix_time_us =
       std::chrono::system_clock::now().time_since_epoch() / std::chrono::microseconds(1);
   record.set_revision(std::max(record.revision() + 1, unix_time_us));
 }
 
+bool IsRestoredRecord(const pb::TitleRecord& record) {
+  return record.has_restored_revision() && record.restored_revision() == record.revision();
+}
+
+bool IsNewerRecord(const pb::TitleRecord& record, const pb::TitleRecord& other) {
+  if (record.revision() != other.revision()) return record.revision() > other.revision();
+  // A backup of format version 2 has the revision of a takedown, but not the takedown.
+  return record.is_taken_down() && !other.is_taken_down() && other.current_version() != 0;
+}
+
 bool AdoptRecoveredRecord(pb::TitleRecord& record, const pb::TitleRecord& recovered) {
   const bool is_empty =
       record.revision() == 0 && record.versions().empty() && !record.has_restored_revision();
-  const bool is_outdated = record.has_restored_revision() &&
-                           record.restored_revision() == record.revision() &&
-                           record.revision() < recovered.revision();
+  const bool is_outdated = IsRestoredRecord(record) && IsNewerRecord(recovered, record);
   if (!is_empty && !is_outdated) return false;
   const pb::TitleRecord former = std::exchange(record, recovered);
   record.set_restored_revision(record.revision());
@@ -75,6 +93,11 @@ void ApplyReplicaReport(pb::TitleRecord& record, const std::string& origin,
                         const pb::ReplicaReport& report, const OriginRoster& roster) {
   if (record.has_restored_revision() && report.recovered_record().title_id() == record.title_id()) {
     AdoptRecoveredRecord(record, report.recovered_record());
+  }
+  // The upper bound leaves room for later revisions.
+  if (!IsRestoredRecord(record) && record.revision() < report.logged_revision() &&
+      report.logged_revision() < INT64_MAX) {
+    record.set_revision(report.logged_revision() + 1);
   }
   for (pb::VersionRecord& version : *record.mutable_versions()) {
     const auto entry = report.replicas_by_version().find(GetVersionNumber(version));

@@ -12,6 +12,8 @@
 namespace wavelength {
 
 inline constexpr uint32_t kTitleRecordFormatVersion = 2;
+// In bytes. A request to a node may have twice as many by default.
+inline constexpr size_t kLargeRecordSize = 32 * 1024;
 
 // Refuses the record of a later release.
 Status CheckRecordFormat(const pb::TitleRecord& record);
@@ -19,6 +21,8 @@ Status CheckRecordFormat(const pb::TitleRecord& record);
 // Is called with the new record after each publication, removal and change of a label, on any
 // thread. Must not block.
 using PublicationListener = std::function<void(const pb::TitleRecord&)>;
+
+Error MakeNotPublishedError(std::string_view title_id);
 
 // Null if the record has no such version.
 const pb::VersionRecord* FindVersion(const pb::TitleRecord& record, uint64_t version);
@@ -28,8 +32,17 @@ pb::VersionRecord* FindMutableVersion(pb::TitleRecord& record, uint64_t version)
 // the record lists for it.
 void SetCurrentVersion(pb::TitleRecord& record, const pb::VersionRecord& version);
 
+// The name and description of a retired version are then those of its catalog file.
+void ClearRetiredLabels(pb::TitleRecord& record);
+
 // Call with each publication, removal and change of a label.
 void AdvanceRevision(pb::TitleRecord& record);
+
+// Whether a restore wrote `record`, which has not changed since.
+bool IsRestoredRecord(const pb::TitleRecord& record);
+
+// Whether `record` is a later state of the title than `other`.
+bool IsNewerRecord(const pb::TitleRecord& record, const pb::TitleRecord& other);
 
 // If a restore wrote `record`, which has not changed since, and `recovered` is newer, replaces it
 // and keeps its versions as retired ones. An empty record is always replaced. A title that was
@@ -37,7 +50,8 @@ void AdvanceRevision(pb::TitleRecord& record);
 bool AdoptRecoveredRecord(pb::TitleRecord& record, const pb::TitleRecord& recovered);
 
 // Lists `origin` in the versions that `report` names as it says, and changes the entry of another
-// origin only to erase one that `roster` lacks from a version that `origin` holds.
+// origin only to erase one that `roster` lacks from a version that `origin` holds. Raises the
+// revision above one that the origin has from a lost store.
 void ApplyReplicaReport(pb::TitleRecord& record, const std::string& origin,
                         const pb::ReplicaReport& report, const OriginRoster& roster);
 

@@ -1,5 +1,6 @@
 #include "replication/title_store.h"
 
+#include <random>
 #include <set>
 #include <thread>
 
@@ -16,6 +17,7 @@ namespace {
 constexpr char kRecordPrefix[] = "/wavelength/titles/";
 constexpr char kChangePrefix[] = "/wavelength/title-changes/";
 constexpr char kChangeCountKey[] = "/wavelength/title-change-count";
+constexpr char kFenceKey[] = "/wavelength/title-fence";
 constexpr char kOriginPrefix[] = "/wavelength/origins/";
 constexpr char kDrainedOriginsKey[] = "/wavelength/drained-origins";
 
@@ -24,6 +26,8 @@ constexpr int kMaxUpdateAttemptCount = 100;
 constexpr Duration kConflictDelayStep = 10ms;
 constexpr auto kRegistrationLifetime = 30min;
 constexpr Duration kPageTimeout = 6s;
+// Of the records in one transaction, which writes each twice. etcd accepts 1.5 MiB.
+constexpr size_t kMaxTransactionRecordSize = 256 * 1024;
 
 std::string FormatChangeKey(uint64_t index) { return kChangePrefix + FormatHexWord(index); }
 
@@ -44,6 +48,18 @@ template <typename Message>
 Status ParseEntry(const EtcdEntry& entry, Message& message) {
   if (message.ParseFromString(entry.value)) return {};
   return MakeError(ErrorCode::kDataLoss, "etcd key {} has a malformed value", QuoteText(entry.key));
+}
+
+Status RepeatOnConflict(const std::function<Status()>& commit) {
+  Random random(ReadClock().time_since_epoch().count());
+  for (int attempt = 1;; ++attempt) {
+    const Status status = commit();
+    if (status || status.error().code != ErrorCode::kConflict ||
+        attempt == kMaxUpdateAttemptCount) {
+      return status;
+    }
+    std::this_thread::sleep_for(kConflictDelayStep * random.DrawUniform(0, attempt));
+  }
 }
 
 }  // namespace
@@ -72,22 +88,16 @@ Result<std::vector<Message>> TitleStore::ReadMessages(const EtcdQuery& query) co
   return messages;
 }
 
-Status TitleStore::UpdateRecords(const std::set<std::string>& title_ids,
+Status TitleStore::UpdateRecords(std::set<std::string> title_ids,
                                  const RecordModifier& modify) const {
-  WL_CHECK(!title_ids.empty() && title_ids.size() <= kMaxUpdatedRecordCount);
-  Random random(ReadClock().time_since_epoch().count());
-  for (int attempt = 1;; ++attempt) {
-    const Status status = TryUpdateRecords(title_ids, modify);
-    if (status || status.error().code != ErrorCode::kConflict ||
-        attempt == kMaxUpdateAttemptCount) {
-      return status;
-    }
-    std::this_thread::sleep_for(kConflictDelayStep * random.DrawUniform(0, attempt));
-  }
+  WL_CHECK(title_ids.size() <= kMaxUpdatedRecordCount);
+  while (!title_ids.empty())
+    WL_RETURN_IF_ERROR(RepeatOnConflict([&] { return TryUpdateRecords(title_ids, modify); }));
+  return {};
 }
 
-// Every update raises the change count, so an unchanged count implies unchanged records.
-Status TitleStore::TryUpdateRecords(const std::set<std::string>& title_ids,
+// Every update writes the change count, so an unmodified count implies unchanged records.
+Status TitleStore::TryUpdateRecords(std::set<std::string>& title_ids,
                                     const RecordModifier& modify) const {
   WL_ASSIGN_OR_RETURN(const ChangeCount count, ReadChangeCount(etcd_));
   const EtcdKeyRange keys{kRecordPrefix + *title_ids.begin(),
@@ -96,7 +106,10 @@ Status TitleStore::TryUpdateRecords(const std::set<std::string>& title_ids,
 
   EtcdTransaction transaction{.conditions = {{{kChangeCountKey}, count.key_revision}}};
   uint64_t new_count = count.value;
-  for (const std::string& title_id : title_ids) {
+  size_t total_size = 0;
+  auto next_id = title_ids.begin();
+  for (; next_id != title_ids.end(); ++next_id) {
+    const std::string& title_id = *next_id;
     const auto existing = std::ranges::find(records, title_id, &pb::TitleRecord::title_id);
     pb::TitleRecord record = existing != records.end() ? *existing : pb::TitleRecord();
     WL_RETURN_IF_ERROR(CheckRecordFormat(record));
@@ -106,18 +119,51 @@ Status TitleStore::TryUpdateRecords(const std::set<std::string>& title_ids,
     if (record.SerializeAsString() == old_value) continue;
     WL_RETURN_IF_ERROR(CheckRecordFormat(record));  // A restore adopts records from origins.
     record.set_format_version(kTitleRecordFormatVersion);
+    if (record.ByteSizeLong() > kLargeRecordSize) ClearRetiredLabels(record);
     const std::string new_value = record.SerializeAsString();
+    total_size += new_value.size();
+    if (total_size > kMaxTransactionRecordSize && !transaction.puts.empty()) break;
     transaction.puts.push_back({FormatChangeKey(new_count++), new_value});
     transaction.puts.push_back({kRecordPrefix + title_id, new_value});
   }
-  if (transaction.puts.empty()) return {};
-
-  transaction.puts.push_back({kChangeCountKey, FormatHexWord(new_count)});
-  if (new_count > kRetainedChangeCount) {
-    transaction.deletions.push_back(
-        {FormatChangeKey(0), FormatChangeKey(new_count - kRetainedChangeCount)});
+  if (!transaction.puts.empty()) {
+    transaction.puts.push_back({kChangeCountKey, FormatHexWord(new_count)});
+    if (new_count > kRetainedChangeCount) {
+      transaction.deletions.push_back(
+          {FormatChangeKey(0), FormatChangeKey(new_count - kRetainedChangeCount)});
+    }
+    WL_RETURN_IF_ERROR(RunBlocking(etcd_.CommitTransaction(std::move(transaction))));
   }
-  return RunBlocking(etcd_.CommitTransaction(std::move(transaction)));
+  title_ids.erase(title_ids.begin(), next_id);
+  return {};
+}
+
+Result<pb::TitleRecord> TitleStore::ReadRecord(const std::string& title_id) const {
+  WL_ASSIGN_OR_RETURN(auto records, ReadMessages<pb::TitleRecord>({{kRecordPrefix + title_id}}));
+  records.resize(1);
+  records[0].set_title_id(title_id);
+  WL_RETURN_IF_ERROR(CheckRecordFormat(records[0]));
+  return std::move(records[0]);
+}
+
+Result<uint64_t> TitleStore::ReadFence() const {
+  WL_ASSIGN_OR_RETURN(const EtcdPage page, RunBlocking(etcd_.ReadPage({{kFenceKey}})));
+  if (page.entries.empty()) return 0;
+  return ParseHash(page.entries[0].value);
+}
+
+Result<uint64_t> TitleStore::AdvanceFence() const {
+  std::random_device device;
+  const uint64_t fence = std::uniform_int_distribution<uint64_t>(1)(device);
+  WL_RETURN_IF_ERROR(RepeatOnConflict([&]() -> Status {
+    WL_ASSIGN_OR_RETURN(const ChangeCount count, ReadChangeCount(etcd_));
+    // Writing the count again fails the updates that have read the former fence.
+    return RunBlocking(
+        etcd_.CommitTransaction({.conditions = {{{kChangeCountKey}, count.key_revision}},
+                                 .puts = {{kFenceKey, FormatHexWord(fence)},
+                                          {kChangeCountKey, FormatHexWord(count.value)}}}));
+  }));
+  return fence;
 }
 
 Result<TitleChanges> TitleStore::ReadChanges(std::optional<uint64_t> change_count) const {

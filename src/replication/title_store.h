@@ -34,12 +34,21 @@ class TitleStore {
 
   explicit TitleStore(EtcdClient etcd) : etcd_(std::move(etcd)) {}
 
-  // Atomically applies `modify` to each title's record, which is empty at first. `modify` runs
-  // again if another writer intervenes. Reads every record between the first and the last ID.
-  Status UpdateRecords(const std::set<std::string>& title_ids, const RecordModifier& modify) const;
+  // Applies `modify` to each title's record, which is empty at first. Each record changes
+  // atomically, and `modify` runs again if another writer or AdvanceFence intervenes. Reads every
+  // record between the first and the last ID.
+  Status UpdateRecords(std::set<std::string> title_ids, const RecordModifier& modify) const;
   Status UpdateRecord(const std::string& title_id, const RecordModifier& modify) const {
     return UpdateRecords({title_id}, modify);
   }
+
+  // Empty, except for its ID, if the title has none.
+  Result<pb::TitleRecord> ReadRecord(const std::string& title_id) const;
+
+  // A request states the fence that its sender has read, so a new value invalidates all that are
+  // still in transit. A value that `modify` reads holds until its update commits.
+  Result<uint64_t> ReadFence() const;
+  Result<uint64_t> AdvanceFence() const;
 
   // The records written after the first `change_count` changes. All records if that is absent or
   // too far in the past.
@@ -57,8 +66,8 @@ class TitleStore {
 
  private:
   Result<pb::CatalogUpdate> ReadRecordPage(const pb::CatalogQuery& query) const;
-  Status TryUpdateRecords(const std::set<std::string>& title_ids,
-                          const RecordModifier& modify) const;
+  // Commits the first records that fit one transaction, and erases their IDs.
+  Status TryUpdateRecords(std::set<std::string>& title_ids, const RecordModifier& modify) const;
   template <typename Message>
   Result<std::vector<Message>> ReadMessages(const EtcdQuery& query) const;
 

@@ -2,7 +2,7 @@
 
 import subprocess
 
-from harness import wait_until
+from harness import send_request, wait_until
 
 FRAME_RATE = 25
 
@@ -20,6 +20,18 @@ def generate_clip(path, duration_s):
 def run_ingest(cluster, *arguments, **options):
     return cluster.run_command(
         "ingest", *arguments, "--work-directory", cluster.directory / "ingest", **options)
+
+
+def wait_for_origins(cluster):
+    """Returns once every origin answers HTTP requests."""
+    def is_answering(node):
+        try:
+            return send_request("GET", node["url"] + "/healthz")
+        except OSError:
+            return None
+
+    origins = [node for node in cluster.read_manifest()["nodes"] if node["role"] == "origin"]
+    wait_until(lambda: all(map(is_answering, origins)))
 
 
 def list_events(cluster, viewer, event_type="stream"):

@@ -4,7 +4,7 @@ import json
 from xml.etree import ElementTree
 
 from harness import run_wavelength, wait_until
-from media_support import generate_clip, run_ingest
+from media_support import generate_clip, run_ingest, wait_for_origins
 
 TRACE = "time_s,size_bytes,keyframe\n0,1000,1\n1,3000,0\n2,2000,0\n3,100,0\n"
 
@@ -43,16 +43,22 @@ def test_manifest_continues_past_bad_file_and_resumes(cluster, tmp_path):
         "cut": "published", "été": "unchanged", "trace": "unchanged"}
 
 
-def test_failed_upload_keeps_the_encode(cluster, tmp_path):
+def test_failed_upload_keeps_the_encode(start_cluster, tmp_path):
+    cluster = start_cluster({"catalog": {"title_count": 0}}, ["--loopback"])
     clip = generate_clip(tmp_path / "remote.mp4", 1)
     (tmp_path / "token").write_text("wrong")
     command = ["ingest", clip, "--url", cluster.url, "--work-directory", tmp_path, "--token-file"]
     assert run_wavelength(*command, tmp_path / "token", check=False).returncode == 1
+    cluster.run_command("fault", "kill", "origins")
+    token_file = cluster.directory / "operator_token"
+    assert run_wavelength(*command, token_file, check=False).returncode == 1
+    cluster.run_command("fault", "restart", "origins")
+    wait_for_origins(cluster)
     assert cluster.send_request("GET", "/v1/titles/remote").status == 404
 
     record = tmp_path / "remote/build_record"
     build_time = record.stat().st_mtime_ns
-    run_wavelength(*command, cluster.directory / "operator_token")
+    run_wavelength(*command, token_file)
     assert cluster.send_request("GET", "/v1/titles/remote").status == 200
     assert record.stat().st_mtime_ns == build_time
     assert list(record.parent.iterdir()) == [record]

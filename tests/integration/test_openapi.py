@@ -84,6 +84,8 @@ def test_every_operation_matches_its_description(cluster, tmp_path):
                  "log", "log/state"):
         call("get", f"/v1/{name}", 200)
     call("delete", "/v1/settings/{kind}/{target}", 204, **setting)
+    call("post", "/v1/catalog/fence", 200)
+    call("get", "/v1/publications/{id}", 200, id="trace")
     call("get", "/v1/publications/{id}/origins", 200, id="trace")
     call("put", "/v1/publications/{id}", 400, id="trace")
     call("patch", "/v1/publications/{id}", 204, b"\n\x04Name", id="trace")

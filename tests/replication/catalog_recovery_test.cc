@@ -12,28 +12,6 @@ namespace {
 using testing::ElementsAre;
 using testing::HasSubstr;
 
-// Stops every node, and starts an empty store and the controllers.
-void LoseStore(TestReplicationCluster& cluster) {
-  cluster.origins.clear();
-  cluster.controllers.clear();
-  cluster.Stop();
-  RemoveRecursively(cluster.config.stores[0].data_directory).value();
-  cluster.Start();
-  for (const int index : {0, 1}) cluster.StartController(index);
-}
-
-std::vector<std::string> RestoreAndListDifferences(const TestReplicationCluster& cluster,
-                                                   const std::filesystem::path& path) {
-  const RestoreSummary summary = RestoreBackupFile(cluster.access, path).value();
-  std::vector<std::string> lines;
-  for (const pb::RestoreDifference& difference : summary.reply.differences()) {
-    lines.push_back(difference.title_id() + " " +
-                    pb::RestoreDifference::Kind_Name(difference.kind()));
-  }
-  for (const std::string& name : summary.reply.unreachable_origins()) lines.push_back(name);
-  return lines;
-}
-
 TEST(CatalogRecoveryTest, RestoresTheTitlesOfALostStore) {
   TestReplicationCluster cluster(2);
   const TestTitle film = cluster.AddTitle("film");
@@ -89,9 +67,7 @@ TEST(CatalogRecoveryTest, KeepsTheChangesSinceTheBackupWhileOneOriginIsStaleAndO
 
   cluster.origins.erase(0);
   cluster.AddTitle("added");
-  pb::TitleLabel label;
-  label.set_name("New name");
-  ChangeTitleLabel(cluster.access, "renamed", label).value();
+  RenameTitle(cluster.access, "renamed", "New name").value();
   const TestTitle replacement = cluster.AddTitle("replaced", 'b');
   RemoveTitle(cluster.access, "withdrawn").value();
   LoseStore(cluster);
@@ -164,12 +140,13 @@ TEST(CatalogRecoveryTest, ReportsMissingAndUnrecordedFiles) {
 
 TEST(CatalogRecoveryTest, ReadsFormatVersion1AndRefusesALaterOne) {
   const std::string backup = EncodeBackupFile({});
-  ASSERT_THAT(backup, testing::StartsWith("wavelength-backup 2 "));
+  ASSERT_THAT(backup, testing::StartsWith("wavelength-backup 3 "));
   const auto set_version = [&](const char* digit) {
-    return std::string(backup).replace(backup.find('2'), 1, digit);
+    return std::string(backup).replace(backup.find('3'), 1, digit);
   };
   EXPECT_TRUE(DecodeBackupFile(set_version("1")));
-  EXPECT_THAT(DecodeBackupFile(set_version("3")).error().message, HasSubstr("format version 3"));
+  EXPECT_TRUE(DecodeBackupFile(set_version("2")));
+  EXPECT_THAT(DecodeBackupFile(set_version("4")).error().message, HasSubstr("format version 4"));
 
   const TestStore members;
   const EtcdClient etcd(members.GetEndpoints());

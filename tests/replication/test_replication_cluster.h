@@ -8,14 +8,27 @@
 #include "replication/controller_titles.h"
 #include "replication/origin_titles.h"
 #include "replication/publisher.h"
+#include "replication/title_manifest.h"
 #include "tests/store/test_store.h"
 
 namespace wavelength {
 
+inline Status PublishTitle(const ClusterAccess& cluster, const std::filesystem::path& directory,
+                           const LabelChange& label = {}) {
+  WL_ASSIGN_OR_RETURN(const pb::TitleManifest manifest, BuildTitleManifest(directory));
+  WL_ASSIGN_OR_RETURN(auto client, PublicationClient::Open(cluster, manifest.title_id()));
+  return PublishTitle(client, manifest, directory, label);
+}
+
+inline Status RenameTitle(const ClusterAccess& cluster, const std::string& id, std::string name) {
+  WL_ASSIGN_OR_RETURN(auto client, PublicationClient::Open(cluster, id));
+  return client.ChangeLabel({.name = std::move(name)});
+}
+
 // The replication part of one controller or origin, with its HTTP listener.
 template <typename Titles>
 struct TestTitleNode {
-  TestTitleNode(const ClusterConfig& config, const auto& node)
+  TestTitleNode(const ClusterConfig& config, const auto& node, Duration read_delay = {})
       : titles(Titles::Start(config, node).value()) {
     HttpRouter router;
     if constexpr (std::is_same_v<Titles, ControllerTitles>) {
@@ -24,7 +37,10 @@ struct TestTitleNode {
                                  .is_leader = [] { return true; },
                                  .is_revoked = [](const std::string&) { return false; }});
     } else {
-      titles->AddRoutes(router, [](std::string_view) { return false; });
+      titles->AddRoutes(router, [read_delay](std::string_view) {
+        std::this_thread::sleep_for(read_delay);
+        return false;
+      });
     }
     server = StartHttpServer(MakeHttpServerOptions(config, node, {}), std::move(router)).value();
   }
@@ -53,7 +69,9 @@ struct TestReplicationCluster : TestStore {
   void StartController(int index) {
     controllers.try_emplace(index, config, config.controllers[index]);
   }
-  void StartOrigin(int index) { origins.try_emplace(index, config, config.origins[index]); }
+  void StartOrigin(int index, Duration read_delay = {}) {
+    origins.try_emplace(index, config, config.origins[index], read_delay);
+  }
 
   void ConfigureOrigin() { AddNode(config.origins, "origin").egress = 100_Mbps; }
   void AddOrigin() {
@@ -117,5 +135,27 @@ struct TestReplicationCluster : TestStore {
   std::map<int, TestTitleNode<OriginTitles>> origins;
   std::map<int, TestTitleNode<ControllerTitles>> controllers;
 };
+
+// Stops every node, and starts an empty store and the controllers.
+inline void LoseStore(TestReplicationCluster& cluster) {
+  cluster.origins.clear();
+  cluster.controllers.clear();
+  cluster.Stop();
+  RemoveRecursively(cluster.config.stores[0].data_directory).value();
+  cluster.Start();
+  for (const int index : {0, 1}) cluster.StartController(index);
+}
+
+inline std::vector<std::string> RestoreAndListDifferences(const TestReplicationCluster& cluster,
+                                                          const std::filesystem::path& path) {
+  const RestoreSummary summary = RestoreBackupFile(cluster.access, path).value();
+  std::vector<std::string> lines;
+  for (const pb::RestoreDifference& difference : summary.reply.differences()) {
+    lines.push_back(difference.title_id() + " " +
+                    pb::RestoreDifference::Kind_Name(difference.kind()));
+  }
+  for (const std::string& name : summary.reply.unreachable_origins()) lines.push_back(name);
+  return lines;
+}
 
 }  // namespace wavelength

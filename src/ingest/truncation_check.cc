@@ -1,0 +1,134 @@
+#include "ingest/truncation_check.h"
+
+#include <fcntl.h>
+
+#include <algorithm>
+#include <array>
+#include <boost/endian/conversion.hpp>
+#include <set>
+
+#include "base/file.h"
+#include "ingest/ffmpeg_process.h"
+#include "ingest/program_changes.h"
+#include "replication/block_checksums.h"
+
+namespace wavelength {
+namespace {
+
+using namespace std::string_view_literals;
+
+constexpr Bytes kExaminedSize = 128_KiB;  // Over that of an Ogg page.
+
+// The start and the end of a file.
+struct FileEnds {
+  Bytes size;
+  std::string head;
+  std::string tail;
+};
+
+Result<FileEnds> ReadFileEnds(const std::filesystem::path& path) {
+  WL_ASSIGN_OR_RETURN(const FileDescriptor file, OpenFile(path, O_RDONLY));
+  FileEnds ends{Bytes(::lseek(file.get(), 0, SEEK_END))};
+  if (ends.size < 0_B) return MakeSystemError("seek in " + path.string());
+  const Bytes size = std::min(ends.size, kExaminedSize);
+  ends.head.resize(size.count());
+  ends.tail.resize(size.count());
+  if (ReadFileRange(file.get(), 0_B, ends.head) != ends.head.size() ||
+      ReadFileRange(file.get(), ends.size - size, ends.tail) != ends.tail.size()) {
+    return MakeError(ErrorCode::kIo, "cannot read {}", path.string());
+  }
+  return ends;
+}
+
+// The size proves nothing: a recording may begin within a packet, and packets have three sizes.
+bool EndsWithTsPackets(std::string_view tail) {
+  constexpr size_t kPacketCount = 3;
+  return std::ranges::any_of(kTsRecordLayouts, [&](const TsRecordLayout& layout) {
+    for (size_t count = 1; count <= kPacketCount && count * layout.size <= tail.size(); ++count) {
+      if (tail[tail.size() - count * layout.size + layout.packet_offset] != kTsSyncByte)
+        return false;
+    }
+    return true;
+  });
+}
+
+// The last page ends with the file, and has the end-of-stream flag.
+bool EndsWithFinalOggPage(std::string_view tail) {
+  constexpr size_t kFlagsOffset = 5;
+  constexpr size_t kHeaderSize = 27;  // Its last byte counts the segment sizes that follow.
+  constexpr int kEndOfStreamFlag = 4;
+  for (size_t offset = tail.find("OggS"); offset != tail.npos;
+       offset = tail.find("OggS", offset + 1)) {
+    const std::string_view page = tail.substr(offset);
+    if (page.size() < kHeaderSize) break;
+    const auto segment_count = static_cast<uint8_t>(page[kHeaderSize - 1]);
+    size_t size = kHeaderSize + segment_count;
+    for (const char segment_size : page.substr(kHeaderSize, segment_count))
+      size += static_cast<uint8_t>(segment_size);
+    if (size == page.size()) return (page[kFlagsOffset] & kEndOfStreamFlag) != 0;
+  }
+  return false;
+}
+
+// From the File Properties Object. Absent for a broadcast. FFmpeg discards the stated duration of a
+// file that is shorter than this.
+std::optional<Bytes> FindStatedAsfSize(std::string_view head) {
+  constexpr auto kObjectId = "\xA1\xDC\xAB\x8C\x47\xA9\xCF\x11\x8E\xE4\x00\xC0\x0C\x20\x53\x65"sv;
+  constexpr size_t kSizeOffset = 40;
+  constexpr size_t kFlagsOffset = 88;
+  constexpr int kBroadcastFlag = 1;
+  const std::string_view object = head.substr(std::min(head.find(kObjectId), head.size()));
+  if (object.size() <= kFlagsOffset || (object[kFlagsOffset] & kBroadcastFlag) != 0)
+    return std::nullopt;
+  return Bytes(
+      boost::endian::load_little_s64(reinterpret_cast<const unsigned char*>(&object[kSizeOffset])));
+}
+
+// A DV frame has a multiple of 10 DIF sequences at 60 Hz, and of 12 at 50 Hz.
+bool HasWholeDvFrames(const FileEnds& file) {
+  constexpr int64_t kSequenceSize = 12'000;
+  const bool is_50_hz = file.head.size() > 3 && (file.head[3] & 0x80) != 0;
+  return file.size.count() % ((is_50_hz ? 12 : 10) * kSequenceSize) == 0;
+}
+
+}  // namespace
+
+Status CheckFileEnd(const std::filesystem::path& path, std::string_view format) {
+  WL_ASSIGN_OR_RETURN(const FileEnds file, ReadFileEnds(path));
+  const auto make_refusal = [&](std::string_view evidence) {
+    return MakeInvalidArgument("the file is truncated: its {} bytes {}", file.size.count(),
+                               evidence);
+  };
+  if (format == "mpegts" && !EndsWithTsPackets(file.tail))
+    return make_refusal("end within a packet");
+  if (format == "ogg" && !EndsWithFinalOggPage(file.tail))
+    return make_refusal("end before the last page of a stream");
+  if (format == "dv" && !HasWholeDvFrames(file)) return make_refusal("end within a frame");
+  if (const auto size = FindStatedAsfSize(file.head); format == "asf" && size > file.size)
+    return make_refusal(fmt::format("are fewer than the {} that it states", size->count()));
+  return {};
+}
+
+Result<bool> StatesDuration(const std::filesystem::path& path) {
+  std::set<std::string, std::less<>> lines;
+  WL_RETURN_IF_ERROR(
+      FfmpegCommand("ffprobe")
+          .AddArguments({"-of", "default=nw=1", "-select_streams", "V"})
+          .AddArguments({"-show_entries", "format=format_name,duration:stream=nb_frames"})
+          .AddInput(path)
+          .Run([&](std::string_view line) { lines.emplace(line); }));
+  const auto has_format = [&](std::string_view name) {
+    const std::string prefix = fmt::format("format_name={}", name);
+    const auto line = lines.lower_bound(prefix);
+    return line != lines.end() && line->starts_with(prefix);
+  };
+  // A fragmented MP4 file counts no frames.
+  if (has_format("mov") || has_format("avi")) return !lines.contains("nb_frames=N/A");
+  if (has_format("asf")) {
+    WL_ASSIGN_OR_RETURN(const FileEnds file, ReadFileEnds(path));
+    return FindStatedAsfSize(file.head).has_value();
+  }
+  return (has_format("matroska") || has_format("mxf")) && !lines.contains("duration=N/A");
+}
+
+}  // namespace wavelength

@@ -1,0 +1,203 @@
+#include "replication/publication_client.h"
+
+#include "base/number_text.h"
+#include "base/quoted_text.h"
+#include "replication/message_body.h"
+#include "replication/title_record.h"
+
+namespace wavelength {
+namespace {
+
+constexpr Duration kControllerTimeout = 30s;
+// An attempt is repeated only because another command has made progress.
+constexpr int kMaxAttemptCount = 100;
+
+// Absent if the controller lacks the route, as those of release 0.2.0 do during an upgrade.
+Result<std::optional<pb::PublicationState>> RequestState(ClusterClient& controllers,
+                                                         HttpRequest request) {
+  WL_ASSIGN_OR_RETURN(const HttpResponse response,
+                      controllers.Send(std::move(request), {.timeout = kControllerTimeout}));
+  if (response.status == 404 || response.status == 405) return std::nullopt;
+  WL_RETURN_IF_ERROR(CheckHttpStatus(response));
+  WL_ASSIGN_OR_RETURN(auto state, ParseMessageBody<pb::PublicationState>(response.body));
+  return std::optional(std::move(state));
+}
+
+std::string GetStringField(const boost::json::value& object, const char* pointer) {
+  std::error_code ignored;
+  const boost::json::value* field = object.find_pointer(pointer, ignored);
+  return field && field->is_string() ? std::string(field->get_string()) : "";
+}
+
+Error MakeSupersededError(std::string_view title_id, std::string_view change) {
+  return MakeError(ErrorCode::kConflict,
+                   "another command has {} title {} meanwhile; repeat this one to override that",
+                   change, QuoteText(title_id));
+}
+
+}  // namespace
+
+Result<std::string> FenceEarlierRequests(ClusterClient& controllers) {
+  WL_ASSIGN_OR_RETURN(const auto state,
+                      RequestState(controllers, {.method = "POST", .target = "/v1/catalog/fence"}));
+  return state ? "fence=" + FormatHexWord(state->fence()) : "";
+}
+
+PublicationClient::PublicationClient(const ClusterAccess& cluster, std::string title_id)
+    : cluster_(cluster),
+      controllers_(std::make_unique<ClusterClient>(cluster)),
+      title_id_(std::move(title_id)),
+      path_("/v1/publications/" + EncodeUrlComponent(title_id_)) {}
+
+Result<PublicationClient> PublicationClient::Open(const ClusterAccess& cluster,
+                                                  std::string title_id) {
+  PublicationClient client(cluster, std::move(title_id));
+  WL_ASSIGN_OR_RETURN(client.initial_state_, client.FetchState());
+  return client;
+}
+
+Result<bool> PublicationClient::VerifyPublication() {
+  WL_ASSIGN_OR_RETURN(const Publication state, FetchState("?verify=1"));
+  WL_RETURN_IF_ERROR(CheckVersion(state, initial_state_.version));
+  return state.is_durable;
+}
+
+Result<std::optional<Duration>> PublicationClient::FetchDuration() {
+  const Result<boost::json::value> title = FetchListedTitle();
+  if (!title && title.error().code != ErrorCode::kUnavailable) return title.error();
+  std::error_code ignored;
+  const boost::json::value* field = title ? title->find_pointer("/duration_s", ignored) : nullptr;
+  if (!field || !field->is_number()) return std::nullopt;
+  return FromSeconds(field->to_number<double>());
+}
+
+Result<pb::UploadPlan> PublicationClient::FetchUploadPlan() {
+  WL_ASSIGN_OR_RETURN(
+      const std::string body,
+      controllers_->FetchBody({.target = path_ + "/origins"}, {.timeout = kControllerTimeout}));
+  return ParseMessageBody<pb::UploadPlan>(body);
+}
+
+Status PublicationClient::RecordVersion(pb::VersionRecord version, const LabelChange& change,
+                                        const std::vector<std::string>& failed_origins) {
+  const pb::TitleLabel default_label = version.label();
+  const std::string query =
+      "failed_origins=" + EncodeUrlComponent(fmt::to_string(fmt::join(failed_origins, ",")));
+  return SubmitChange([&](const Publication& state) -> Result<HttpRequest> {
+    WL_RETURN_IF_ERROR(CheckVersion(state, version.manifest().version()));
+    WL_ASSIGN_OR_RETURN(*version.mutable_label(), MergeLabel(state, change, default_label));
+    return HttpRequest{.method = "PUT",
+                       .target = fmt::format("{}?{}&{}", path_, query, state.precondition),
+                       .body = version.SerializeAsString()};
+  });
+}
+
+Status PublicationClient::ChangeLabel(const LabelChange& change) {
+  return SubmitChange([&](const Publication& state) -> Result<HttpRequest> {
+    if (state.version == 0) return MakeNotPublishedError(title_id_);
+    WL_ASSIGN_OR_RETURN(const pb::TitleLabel label, MergeLabel(state, change, {}));
+    return HttpRequest{.method = "PATCH",
+                       .target = path_ + '?' + state.precondition,
+                       .body = label.SerializeAsString()};
+  });
+}
+
+Status PublicationClient::RemoveTitle() {
+  if (initial_state_.version == 0) return MakeNotPublishedError(title_id_);
+  return SubmitChange([&](const Publication& state) -> Result<HttpRequest> {
+    WL_RETURN_IF_ERROR(CheckVersion(state, 0));
+    return HttpRequest{.method = "DELETE", .target = path_ + '?' + state.precondition};
+  });
+}
+
+Result<Publication> PublicationClient::FetchState(std::string_view query) {
+  WL_ASSIGN_OR_RETURN(const auto reply,
+                      RequestState(*controllers_, {.target = path_ + std::string(query)}));
+  Publication state;
+  if (!reply) {
+    WL_RETURN_IF_ERROR(AddListedTitle(state));
+    return state;
+  }
+  const pb::TitleRecord& record = reply->record();
+  const pb::VersionRecord* current = FindVersion(record, record.current_version());
+  if (current && current->has_label()) {
+    state.label = current->label();
+  } else if (current || record.revision() == 0) {
+    // A generated title, or one of release 0.1.1, has its text only in its catalog file.
+    const Status status = AddListedTitle(state);
+    if (!status && status.error().code != ErrorCode::kUnavailable) return status.error();
+  }
+  state.version = record.current_version();
+  state.revision = record.revision();
+  state.is_taken_down = record.is_taken_down();
+  state.precondition = fmt::format("revision={}&fence={}", FormatHexWord(record.revision()),
+                                   FormatHexWord(reply->fence()));
+  state.is_durable = reply->is_durable();
+  return state;
+}
+
+Result<boost::json::value> PublicationClient::FetchListedTitle() {
+  Result<boost::json::value> title =
+      controllers_->FetchJson({.target = "/v1/titles/" + EncodeUrlComponent(title_id_)});
+  if (!title && title.error().code == ErrorCode::kNotFound) return boost::json::value();
+  return title;
+}
+
+Status PublicationClient::AddListedTitle(Publication& state) {
+  WL_ASSIGN_OR_RETURN(const boost::json::value title, FetchListedTitle());
+  if (title.is_null()) return {};
+  state.version = ParseHexWord(GetStringField(title, "/version")).value_or(0);
+  state.label.emplace();
+  state.label->set_name(GetStringField(title, "/name"));
+  state.label->set_description(GetStringField(title, "/description"));
+  return {};
+}
+
+Status PublicationClient::SubmitChange(const RequestBuilder& build_request) {
+  for (int attempt = 1;; ++attempt) {
+    WL_ASSIGN_OR_RETURN(const Publication state, FetchState());
+    WL_ASSIGN_OR_RETURN(HttpRequest request, build_request(state));
+    WL_ASSIGN_OR_RETURN(const HttpResponse response,
+                        controllers_->Send(std::move(request), {.timeout = kControllerTimeout}));
+    if (response.status != kStaleRequestStatus || attempt == kMaxAttemptCount)
+      return CheckHttpStatus(response);
+  }
+}
+
+bool PublicationClient::IsReconfirmed(const Publication& state) const {
+  const auto get_fields = [](const Publication& publication) {
+    return std::tuple(publication.version, publication.is_taken_down,
+                      publication.label.value_or(pb::TitleLabel()).SerializeAsString());
+  };
+  // Without a precondition, there is no revision either.
+  return !state.precondition.empty() && !initial_state_.precondition.empty() &&
+         state.revision != initial_state_.revision &&
+         get_fields(state) == get_fields(initial_state_);
+}
+
+Status PublicationClient::CheckVersion(const Publication& state, uint64_t new_version) const {
+  if (state.version == new_version) return {};
+  if (state.version == initial_state_.version && !IsReconfirmed(state)) return {};
+  return MakeSupersededError(title_id_, state.version == 0 ? "removed" : "published");
+}
+
+Result<pb::TitleLabel> PublicationClient::MergeLabel(const Publication& state,
+                                                     const LabelChange& change,
+                                                     const pb::TitleLabel& default_label) const {
+  const pb::TitleLabel current = state.label.value_or(default_label);
+  const pb::TitleLabel initial = initial_state_.label.value_or(default_label);
+  pb::TitleLabel label;
+  label.set_name(change.name.value_or(current.name()));
+  label.set_description(change.description.value_or(current.description()));
+  const auto is_overwritten = [&](const auto& get_text) {
+    return get_text(current) != get_text(label) &&
+           (get_text(current) != get_text(initial) || IsReconfirmed(state));
+  };
+  if (is_overwritten(std::mem_fn(&pb::TitleLabel::name)) ||
+      is_overwritten(std::mem_fn(&pb::TitleLabel::description))) {
+    return MakeSupersededError(title_id_, "changed the name or description of");
+  }
+  return label;
+}
+
+}  // namespace wavelength

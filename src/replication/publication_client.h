@@ -1,0 +1,80 @@
+#pragma once
+
+#include <optional>
+
+#include "net/cluster_client.h"
+#include "protocol/title.pb.h"
+
+namespace wavelength {
+
+// What viewers get for one title ID.
+struct Publication {
+  uint64_t version = 0;  // 0 if the title is not published.
+  std::optional<pb::TitleLabel> label;
+  uint64_t revision = 0;
+  bool is_taken_down = false;
+  // The query of a request that is valid only in this state. A controller of release 0.2.0 gives
+  // none.
+  std::string precondition;
+  bool is_durable = false;  // See PublicationClient::VerifyPublication.
+};
+
+// An absent field keeps its text.
+struct LabelChange {
+  std::optional<std::string> name;
+  std::optional<std::string> description;
+};
+
+// Invalidates the requests of earlier commands that are still in transit. Each command that may
+// change titles calls it first. Returns the query that is valid until the next call. Blocks.
+Result<std::string> FenceEarlierRequests(ClusterClient& controllers);
+
+// One change of one title. It fails with kConflict instead of overwriting a version, name or
+// description that another command has set since Open. Every method blocks.
+class PublicationClient {
+ public:
+  static Result<PublicationClient> Open(const ClusterAccess& cluster, std::string title_id);
+
+  const ClusterAccess& cluster() const { return cluster_; }
+  const Publication& initial_state() const { return initial_state_; }
+
+  // Whether the initial version is still current, enough origins confirm its files, and the
+  // shards' leaders have loaded it. False if publishing it again can achieve that.
+  Result<bool> VerifyPublication();
+
+  // Absent if no controller has loaded the title.
+  Result<std::optional<Duration>> FetchDuration();
+
+  Result<pb::UploadPlan> FetchUploadPlan();
+  // The label of `version` applies only if the title has none, and `change` overrides both.
+  Status RecordVersion(pb::VersionRecord version, const LabelChange& change,
+                       const std::vector<std::string>& failed_origins);
+  // These two fail with kNotFound if the title is not published. Playing streams continue.
+  Status ChangeLabel(const LabelChange& change);
+  Status RemoveTitle();
+
+ private:
+  using RequestBuilder = std::function<Result<HttpRequest>(const Publication& state)>;
+
+  PublicationClient(const ClusterAccess& cluster, std::string title_id);
+
+  Result<Publication> FetchState(std::string_view query = "");
+  // Null if the title is not listed.
+  Result<boost::json::value> FetchListedTitle();
+  Status AddListedTitle(Publication& state);
+  // Reads the state and sends the request, until no other change comes between the two.
+  Status SubmitChange(const RequestBuilder& build_request);
+  // Whether another command has set the initial state again, as by undoing this one's change.
+  bool IsReconfirmed(const Publication& state) const;
+  Status CheckVersion(const Publication& state, uint64_t new_version) const;
+  Result<pb::TitleLabel> MergeLabel(const Publication& state, const LabelChange& change,
+                                    const pb::TitleLabel& default_label) const;
+
+  ClusterAccess cluster_;
+  std::unique_ptr<ClusterClient> controllers_;
+  std::string title_id_;
+  std::string path_;
+  Publication initial_state_;
+};
+
+}  // namespace wavelength
