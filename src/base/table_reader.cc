@@ -33,9 +33,10 @@ std::string_view TakeLine(std::string_view& text) {
 // Splits lines into records with libcsv. A record spans lines if a quoted field does.
 class RecordParser {
  public:
-  explicit RecordParser(char delimiter) {
+  explicit RecordParser(char delimiter, char quote = '"') {
     csv_init(&parser_, 0);
     csv_set_delim(&parser_, delimiter);
+    csv_set_quote(&parser_, quote);
   }
   RecordParser(const RecordParser&) = delete;
   ~RecordParser() { csv_free(&parser_); }
@@ -72,6 +73,31 @@ class RecordParser {
   std::vector<std::string> fields_;
   bool is_complete_ = false;
 };
+
+// The length of the record at the start of `text`, with its line terminator. Absent unless each
+// cell that starts with a quote ends with the next single one. libcsv instead continues such a cell
+// through the following rows, or in its strict mode also refuses a quote within a plain cell.
+std::optional<size_t> FindRecordLength(std::string_view text, char delimiter) {
+  const std::string terminators{delimiter, '\r', '\n'};
+  const auto skip_spaces = [&](size_t offset) {
+    return std::min(text.find_first_not_of(delimiter == '\t' ? " " : " \t", offset), text.size());
+  };
+  for (size_t offset = 0;; ++offset) {
+    offset = skip_spaces(offset);
+    if (text.substr(offset).starts_with('"')) {
+      while (text.substr(offset).starts_with('"')) {
+        offset = text.find('"', offset + 1);
+        if (offset++ == std::string_view::npos) return std::nullopt;
+      }
+      offset = skip_spaces(offset);
+      if (offset < text.size() && terminators.find(text[offset]) == std::string::npos)
+        return std::nullopt;
+    }
+    offset = std::min(text.find_first_of(terminators, offset), text.size());
+    std::string_view rest = text.substr(offset);
+    if (!rest.starts_with(delimiter)) return offset + TakeLine(rest).size();
+  }
+}
 
 std::string NormalizeName(std::string_view name) {
   std::string normalized;
@@ -241,7 +267,8 @@ Error TableRow::MakeCellError(std::string_view column, std::string_view problem)
 }
 
 Status ReadTable(std::string_view text, std::span<const TableColumn> columns,
-                 const std::function<Status(const TableRow&)>& visit_row) {
+                 const std::function<Status(const TableRow&)>& visit_row,
+                 const TableOptions& options) {
   if (text.find('\0') != std::string_view::npos) {
     return MakeInvalidArgument("the file contains NUL bytes, as UTF-16 does; save it as UTF-8 CSV");
   }
@@ -249,26 +276,46 @@ Status ReadTable(std::string_view text, std::span<const TableColumn> columns,
   WL_ASSIGN_OR_RETURN(const Header header, TakeHeader(text, columns));
   const TableLayout& layout = header.layout;
 
-  RecordParser parser(layout.delimiter);
-  size_t record_line_number = 0;  // The first line of the incomplete record, if any.
-  for (size_t line_number = header.line_number + 1; !text.empty(); ++line_number) {
+  RecordParser quoting_parser(layout.delimiter);
+  RecordParser literal_parser(layout.delimiter, /*quote=*/'\0');
+  size_t line_number = header.line_number;
+  const auto take_row = [&]() -> Status {
+    const size_t first_line_number = ++line_number;
+    const std::string_view remaining_text = text;
     const std::string_view line = TakeLine(text);
-    if (record_line_number == 0) {
-      if (IsBlankOrComment(line, layout.delimiter)) continue;
-      record_line_number = line_number;
+    if (IsBlankOrComment(line, layout.delimiter)) return {};
+    std::optional<size_t> length = line.find('"') == std::string_view::npos
+                                       ? line.size()
+                                       : FindRecordLength(remaining_text, layout.delimiter);
+    if (length && options.identifies_row) {
+      for (auto rest = text.substr(0, *length - line.size()); length && !rest.empty();) {
+        if (literal_parser.ParseLine(TakeLine(rest)) &&
+            std::ranges::any_of(literal_parser.fields(), options.identifies_row)) {
+          length.reset();
+        }
+      }
     }
-    if (!parser.ParseLine(line)) continue;
-    const TableRow row(layout, std::exchange(record_line_number, 0), parser.fields());
-    if (parser.fields().empty() || parser.fields() == header.fields) continue;
+    // Many programs write tab-separated text without quoting.
+    if (!length && layout.delimiter != '\t') {
+      return MakeInvalidArgument(
+          "line {}: a quoted cell has no closing quote at its end; double each quote within it",
+          first_line_number);
+    }
+    RecordParser& parser = length ? quoting_parser : literal_parser;
+    parser.ParseLine(line);
+    for (; remaining_text.size() - text.size() < length.value_or(0); ++line_number)
+      parser.ParseLine(TakeLine(text));
+    if (parser.fields().empty() || parser.fields() == header.fields) return {};
     if (parser.fields().size() > layout.field_count) {
       return MakeInvalidArgument(
           "line {}: {} cells, but the header has {}; quote each cell that contains {:?}",
-          row.line_number(), parser.fields().size(), layout.field_count, layout.delimiter);
+          first_line_number, parser.fields().size(), layout.field_count, layout.delimiter);
     }
-    WL_RETURN_IF_ERROR(visit_row(row));
-  }
-  if (record_line_number != 0) {
-    return MakeInvalidArgument("line {}: a quoted cell has no closing quote", record_line_number);
+    return visit_row(TableRow(layout, first_line_number, parser.fields()));
+  };
+  while (!text.empty()) {
+    if (const Status status = take_row(); !status)
+      WL_RETURN_IF_ERROR(options.handle_row_error(status));
   }
   return {};
 }

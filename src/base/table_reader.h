@@ -62,10 +62,18 @@ class TableRow {
   std::span<const std::string> fields_;
 };
 
-// Calls `visit_row` for each data row, and stops at the first error. The header is the first line
-// that names every required column; at least one column must be required.
+struct TableOptions {
+  // The error of a malformed row or of the visitor ends the table, unless this returns a success.
+  std::function<Status(const Status&)> handle_row_error = std::identity();
+  // Whether a cell's text occurs only in rows. A quoted cell that spans such a row is an error.
+  std::function<bool(const std::string&)> identifies_row;
+};
+
+// Calls `visit_row` for each data row. The header is the first line that names every required
+// column; at least one column must be required.
 Status ReadTable(std::string_view text, std::span<const TableColumn> columns,
-                 const std::function<Status(const TableRow&)>& visit_row);
+                 const std::function<Status(const TableRow&)>& visit_row,
+                 const TableOptions& options = {});
 
 // Whether ReadTable would find a header in `text`.
 bool HasTableHeader(std::string_view text, std::span<const TableColumn> columns);

@@ -1,8 +1,10 @@
 #include "ingest/audio_tracks.h"
 
 #include <algorithm>
+#include <array>
 #include <set>
 
+#include "base/file.h"
 #include "media/ts_packet.h"
 
 namespace wavelength {
@@ -14,23 +16,42 @@ constexpr int kSurroundChannelCount = 6;
 constexpr Duration kMaxUnpaddedDelay = 1s;
 constexpr Duration kMaxUnpaddedEnd = 200ms;
 
+constexpr Rate kStereoRate = 96_kbps;
+constexpr Rate kSurroundChannelRate = 64_kbps;
+// FFmpeg's names, in its order.
+constexpr auto kChannelNames = std::to_array<std::string_view>(
+    {"FL", "FR", "FC", "LFE", "BL", "BR", "FLC", "FRC", "BC", "SL", "SR"});
+
 // One audio track of the title.
 struct AudioOutput {
   std::string FormatSourceFilter(size_t input_index) const {
-    const std::string input = fmt::format("[{}:{}]", input_index, track.stream_index);
-    if (right_stream_index) {
-      return fmt::format("{}[{}:{}]join=inputs=2:channel_layout=stereo:map=0.0-FL|1.0-FR", input,
-                         input_index, *right_stream_index);
+    if (!mono_streams.empty()) {
+      std::string inputs;
+      std::vector<std::string_view> names;
+      std::vector<std::string> mappings;
+      for (const auto& [channel, stream_index] : mono_streams) {
+        inputs += fmt::format("[{}:{}]", input_index, stream_index);
+        names.push_back(kChannelNames.at(channel));
+        mappings.push_back(fmt::format("{}.0-{}", mappings.size(), names.back()));
+      }
+      return fmt::format("{}join=inputs={}:channel_layout={}:map={}", inputs, names.size(),
+                         fmt::join(names, "+"), fmt::join(mappings, "|"));
     }
+    const std::string input = fmt::format("[{}:{}]", input_index, track.stream_index);
     if (!left_channel) return input + "anull";
-    return fmt::format("{}pan=stereo|c0=c{}|c1=c{}", input, *left_channel, *left_channel + 1);
+    return fmt::format("{}pan=stereo|c0=c{}|c1=c{}", input, *left_channel,
+                       std::min(*left_channel + 1, track.channel_count - 1));
   }
 
-  bool is_channel_pair() const { return right_stream_index || left_channel; }
+  bool is_assembled() const { return !mono_streams.empty() || left_channel; }
+  int channel_count() const {
+    if (!mono_streams.empty()) return static_cast<int>(mono_streams.size());
+    return left_channel ? 2 : track.channel_count;
+  }
 
   SourceTrack track;
-  std::optional<int> right_stream_index;  // Of a second mono track.
-  std::optional<int> left_channel;        // The first of two channels of `track`.
+  std::map<size_t, int> mono_streams;  // Stream indexes, by the index in kChannelNames.
+  std::optional<int> left_channel;     // The first of two channels of `track`, or its last.
 };
 
 // The indexes of the outputs for which `command` produces a packet.
@@ -44,26 +65,51 @@ Result<std::set<size_t>> ListNonEmptyOutputs(FfmpegCommand& command) {
   return indexes;
 }
 
-// Broadcast masters hold PCM as mono tracks or as channels without a layout: left, right, left...
-std::vector<AudioOutput> PairChannels(const std::vector<SourceTrack>& tracks) {
-  const auto is_pcm = [](const SourceTrack& track) { return track.codec.starts_with("pcm_"); };
-  const auto is_mono_pcm = [&](const SourceTrack& track) {
-    return is_pcm(track) && track.channel_count == 1;
-  };
-  std::vector<AudioOutput> outputs;
-  for (auto track = tracks.begin(); track != tracks.end(); ++track) {
-    const auto next = track + 1;
-    if (next != tracks.end() && is_mono_pcm(*track) && is_mono_pcm(*next) &&
-        next->language == track->language && next->role.name == track->role.name) {
-      outputs.push_back({.track = *track++, .right_stream_index = next->stream_index});
-    } else if (is_pcm(*track) && !track->has_channel_layout && track->channel_count > 2 &&
-               track->channel_count != kSurroundChannelCount) {
-      for (int channel = 0; channel + 1 < track->channel_count; channel += 2) {
-        outputs.push_back({.track = *track, .left_channel = channel});
-      }
-    } else {
-      outputs.push_back({*track});
+bool IsPcm(const SourceTrack& track) { return track.codec.starts_with("pcm_"); }
+
+// Whether both are mono PCM tracks that may be channels of one mix.
+bool MayShareMix(const SourceTrack& first, const SourceTrack& other) {
+  return IsPcm(first) && IsPcm(other) && first.channel_count == 1 && other.channel_count == 1 &&
+         first.language == other.language && first.role.name == other.role.name;
+}
+
+// The leading tracks that are labelled as different channels of one mix.
+std::map<size_t, int> FindLabelledChannels(std::span<const SourceTrack> tracks) {
+  std::map<size_t, int> streams;
+  for (const SourceTrack& track : tracks) {
+    const auto name = std::ranges::find_if(kChannelNames, [&](std::string_view candidate) {
+      return track.channel_layout == "mono"
+                 ? candidate == "FC"
+                 : track.channel_layout.ends_with(fmt::format("({})", candidate));
+    });
+    if (name == kChannelNames.end() || !MayShareMix(tracks[0], track) ||
+        !streams.emplace(name - kChannelNames.begin(), track.stream_index).second) {
+      break;
     }
+  }
+  return streams;
+}
+
+// Broadcast masters hold PCM as mono tracks or as channels without a layout. Unless they are
+// labelled, they are left, right, left...
+std::vector<AudioOutput> AssembleChannels(std::span<const SourceTrack> tracks) {
+  std::vector<AudioOutput> outputs;
+  while (!tracks.empty()) {
+    const SourceTrack& track = tracks[0];
+    std::map<size_t, int> streams = FindLabelledChannels(tracks);
+    if (!streams.contains(0) || !streams.contains(1)) {
+      streams.clear();
+      if (tracks.size() > 1 && MayShareMix(track, tracks[1]))
+        streams = {{0, track.stream_index}, {1, tracks[1].stream_index}};
+    }
+    if (IsPcm(track) && track.channel_layout.empty() && track.channel_count > 2 &&
+        track.channel_count != kSurroundChannelCount) {
+      for (int channel = 0; channel < track.channel_count; channel += 2)
+        outputs.push_back({.track = track, .left_channel = channel});
+    } else {
+      outputs.push_back({track, streams});
+    }
+    tracks = tracks.subspan(std::max<size_t>(streams.size(), 1));
   }
   return outputs;
 }
@@ -71,10 +117,10 @@ std::vector<AudioOutput> PairChannels(const std::vector<SourceTrack>& tracks) {
 // A master has a fixed number of channels, and the unused ones would add to every viewer's rate.
 Result<std::vector<AudioOutput>> OmitSilentPairs(const SourceMedia& source,
                                                  std::vector<AudioOutput> outputs) {
-  if (outputs.size() < 2 || std::ranges::none_of(outputs, &AudioOutput::is_channel_pair))
+  if (outputs.size() < 2 || std::ranges::none_of(outputs, &AudioOutput::is_assembled))
     return outputs;
   FfmpegCommand command("ffmpeg");
-  command.AddInput(source.path);
+  command.AddInput(source.path, source.probe_size);
   for (size_t index = 0; index < outputs.size(); ++index) {
     command.AddArguments({"-filter_complex",
                           fmt::format("{},silenceremove=start_periods=1:start_threshold=-70dB[a{}]",
@@ -85,7 +131,7 @@ Result<std::vector<AudioOutput>> OmitSilentPairs(const SourceMedia& source,
   if (audible_indexes.empty()) audible_indexes.insert(0);
   std::vector<AudioOutput> kept;
   for (size_t index = 0; index < outputs.size(); ++index) {
-    if (audible_indexes.contains(index) || !outputs[index].is_channel_pair())
+    if (audible_indexes.contains(index) || !outputs[index].is_assembled())
       kept.push_back(outputs[index]);
   }
   return kept;
@@ -115,13 +161,30 @@ std::string BuildPaddingFilters(const SourceTrack& track, const SourceTrack& vid
   return filters;
 }
 
+// Whether each ADTS frame of a copy states its channels. Otherwise only the first has the program
+// config element that does, and playback from any other position has no sound.
+Result<bool> HasStandardAacLayout(const SourceMedia& source, const SourceTrack& track) {
+  WL_ASSIGN_OR_RETURN(const TemporaryDirectory directory, TemporaryDirectory::Create());
+  const std::filesystem::path path = directory.path() / "frame.aac";
+  const Result<std::string> result =
+      FfmpegCommand("ffmpeg")
+          .AddInput(source.path, source.probe_size)
+          .AddArguments({"-nostdin", "-map", fmt::format("0:{}", track.stream_index)})
+          .AddArguments({"-c", "copy", "-frames:a", "1"})
+          .AddOutput(path)
+          .Run();
+  if (!result) return false;  // ADTS cannot carry every kind of AAC.
+  WL_ASSIGN_OR_RETURN(const std::string frame, ReadFile(path));
+  return frame.size() > 3 && ((frame[2] & 0x01) != 0 || (frame[3] & 0xC0) != 0);
+}
+
 }  // namespace
 
 Status OmitUndecodableAudio(SourceMedia& source, const IngestObserver& observer) {
   std::vector<std::string> problems;
   std::erase_if(source.audio_tracks, [&](const SourceTrack& track) {
     FfmpegCommand command("ffmpeg");
-    command.AddInput(source.path)
+    command.AddInput(source.path, source.probe_size)
         .AddArguments({"-map", fmt::format("0:{}", track.stream_index), "-frames:a", "1"});
     const Result<std::set<size_t>> outputs = ListNonEmptyOutputs(command);
     if (outputs && !outputs->empty()) return false;
@@ -136,40 +199,60 @@ Status OmitUndecodableAudio(SourceMedia& source, const IngestObserver& observer)
   return {};
 }
 
-Result<std::vector<std::string>> AddAudioOutputs(FfmpegCommand& command, const SourceMedia& source,
-                                                 size_t input_index, bool may_copy,
-                                                 const IngestObserver& observer) {
+Result<std::vector<TitleAudioTrack>> AddAudioOutputs(FfmpegCommand& command,
+                                                     const SourceMedia& source, size_t input_index,
+                                                     bool may_copy,
+                                                     const IngestObserver& observer) {
   WL_ASSIGN_OR_RETURN(const auto outputs,
-                      OmitSilentPairs(source, PairChannels(source.audio_tracks)));
+                      OmitSilentPairs(source, AssembleChannels(source.audio_tracks)));
   if (outputs.size() > kMaxAudioTrackCount) {
     return MakeInvalidArgument("the file has {} audio tracks; the limit is {}", outputs.size(),
                                kMaxAudioTrackCount);
   }
-  std::vector<std::string> tags;
+  std::vector<TitleAudioTrack> title_tracks;
   for (const AudioOutput& output : outputs) {
     const SourceTrack& track = output.track;
-    const size_t index = tags.size();
-    tags.push_back(AudioTrackTag{track.language, track.role}.Format());
-    const bool is_copied = may_copy && track.codec == "aac" && !StartsLate(track, source.video) &&
-                           !EndsEarly(track, source.video);
-    command.AddArguments({fmt::format("-c:a:{}", index), is_copied ? "copy" : "aac"});
-    if (is_copied) {
-      command.AddArguments({"-map", fmt::format("{}:{}", input_index, track.stream_index)});
-      continue;
+    const size_t index = title_tracks.size();
+    const bool starts_late = StartsLate(track, source.video);
+    const bool ends_early = EndsEarly(track, source.video);
+    title_tracks.push_back({AudioTrackTag{track.language, track.role}.Format(), track.stream_index,
+                            starts_late ? source.video.start : track.start,
+                            ends_early ? source.video.end : track.end});
+    const auto add_option = [&](std::string_view name, const auto& value) {
+      command.AddArguments({fmt::format("-{}:a:{}", name, index), fmt::to_string(value)});
+    };
+    const bool keeps_channels = may_copy && track.codec == "aac" && !starts_late && !ends_early &&
+                                track.gaps.longest_interval <= kMaxUnpaddedDelay;
+    std::string filters = BuildPaddingFilters(track, source.video);
+    if (keeps_channels) {
+      WL_ASSIGN_OR_RETURN(const bool is_copied, HasStandardAacLayout(source, track));
+      if (is_copied) {
+        add_option("c", "copy");
+        command.AddArguments({"-map", fmt::format("{}:{}", input_index, track.stream_index)});
+        continue;
+      }
+      filters += ",aformat=channel_layouts=mono|stereo|3.0|4.0|5.0|5.1|7.1";
+      add_option("b", std::max(kStereoRate, kSurroundChannelRate * track.channel_count).count());
+      observer.report_warning(fmt::format(
+          "audio stream {} is encoded again, because a player could not seek in a copy of its AAC",
+          track.stream_index));
+    } else {
+      add_option("b", kStereoRate.count());
+      add_option("ac", 2);
     }
-    command.AddArguments({"-filter_complex",
-                          fmt::format("{},{}[a{}]", output.FormatSourceFilter(input_index),
-                                      BuildPaddingFilters(track, source.video), index),
-                          "-map", fmt::format("[a{}]", index)});
-    if (track.channel_count > 2 && !output.is_channel_pair()) {
+    add_option("c", "aac");
+    command.AddArguments(
+        {"-filter_complex",
+         fmt::format("{},{}[a{}]", output.FormatSourceFilter(input_index), filters, index), "-map",
+         fmt::format("[a{}]", index)});
+    if (output.channel_count() > 2 && !keeps_channels) {
       observer.report_warning(fmt::format(
           "the {} channels of audio stream {} ({}) are mixed down to stereo; to keep surround "
           "sound, use --ladder with AAC that starts and ends with the video",
-          track.channel_count, track.stream_index, track.codec));
+          output.channel_count(), track.stream_index, track.codec));
     }
   }
-  command.AddArguments({"-b:a", "96k", "-ac", "2"});
-  return tags;
+  return title_tracks;
 }
 
 }  // namespace wavelength

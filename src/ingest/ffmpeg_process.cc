@@ -45,7 +45,12 @@ FfmpegCommand& FfmpegCommand::AddArguments(std::initializer_list<std::string> ar
   return *this;
 }
 
-FfmpegCommand& FfmpegCommand::AddInput(const std::filesystem::path& path) {
+FfmpegCommand& FfmpegCommand::AddInput(const std::filesystem::path& path,
+                                       std::optional<Bytes> probe_size) {
+  // FFmpeg would remove a gap of over 10 s from one track alone. JoinSourceParts keeps the sync.
+  if (arguments_[0] == "ffmpeg") AddArguments({"-dts_delta_threshold", "1e9"});
+  if (probe_size)
+    AddArguments({"-probesize", std::to_string(probe_size->count()), "-analyzeduration", "1T"});
   return AddArguments({"-protocol_whitelist", "file", "-format_whitelist", kInputFormats, "-i",
                        FormatFileUrl(path)});
 }
@@ -87,6 +92,24 @@ bool ReportsIncompleteInput(const std::string& messages) {
   // The line of a read error starts with the input's URL.
   return boost::contains('\n' + messages, "\nfile:") || boost::contains(messages, "partial file") ||
          boost::contains(messages, "ended prematurely");
+}
+
+std::optional<FrameListParser::Frame> FrameListParser::ParseLine(std::string_view line) {
+  const bool is_time_base = line.starts_with("#tb ");
+  if (line.starts_with('#') && !is_time_base) return std::nullopt;
+  std::vector<std::string> fields;
+  boost::split(fields, line, boost::is_any_of(" ,:/"), boost::token_compress_on);
+  if (fields.size() < 4) return std::nullopt;
+  const auto get_number = [&](size_t index) {
+    return ParseFfmpegNumber(fields[index]).value_or(0);
+  };
+  if (is_time_base) {
+    time_bases_[static_cast<int>(get_number(1))] = get_number(2) / get_number(3);
+    return std::nullopt;
+  }
+  const auto index = static_cast<int>(get_number(0));
+  return Frame{index, FromSeconds(get_number(2) * time_bases_[index]),
+               FromSeconds(get_number(3) * time_bases_[index])};
 }
 
 std::optional<double> ParseFfmpegNumber(std::string_view text) {

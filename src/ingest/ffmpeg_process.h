@@ -2,12 +2,14 @@
 
 #include <filesystem>
 #include <functional>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "base/result.h"
+#include "base/units.h"
 
 namespace wavelength {
 
@@ -21,8 +23,8 @@ class FfmpegCommand {
   FfmpegCommand& AddArguments(std::initializer_list<std::string> arguments);
 
   // No file name is taken for an option or a URL, and no input may refer to another file, as a
-  // playlist does.
-  FfmpegCommand& AddInput(const std::filesystem::path& path);
+  // playlist does. A `probe_size` extends the part in which FFmpeg looks for tracks.
+  FfmpegCommand& AddInput(const std::filesystem::path& path, std::optional<Bytes> probe_size = {});
   FfmpegCommand& AddOutput(const std::filesystem::path& path);
 
   // Passes each line of standard output to `visit_line`. Returns the error messages that the
@@ -39,6 +41,22 @@ std::string SummarizeFfmpegErrors(std::string_view messages);
 // Whether `messages` report a read error or a premature end of an input. FFmpeg treats both as the
 // end of the input, and exits with status 0.
 bool ReportsIncompleteInput(const std::string& messages);
+
+// Reads the output of FFmpeg's format "framecrc".
+class FrameListParser {
+ public:
+  struct Frame {
+    int stream_index = 0;
+    Duration time{};
+    Duration duration{};
+  };
+
+  // Absent for a line of the header.
+  std::optional<Frame> ParseLine(std::string_view line);
+
+ private:
+  std::map<int, double> time_bases_;  // In seconds, by stream index.
+};
 
 // Returns nullopt for "N/A" or any other text that is not a number.
 std::optional<double> ParseFfmpegNumber(std::string_view text);

@@ -11,6 +11,17 @@ constexpr Duration kMaxKeptGap = 2s;
 
 }  // namespace
 
+GapStatistics MeasureGaps(std::vector<Duration> presentation_times) {
+  std::ranges::sort(presentation_times);
+  GapStatistics gaps;
+  for (size_t index = 1; index < presentation_times.size(); ++index) {
+    const Duration interval = presentation_times[index] - presentation_times[index - 1];
+    gaps.longest_interval = std::max(gaps.longest_interval, interval);
+    gaps.total_excess += std::max<Duration>(interval - 1s, 0s);
+  }
+  return gaps;
+}
+
 void GapFinder::AddPacket(int stream_index, bool is_audio, Duration presentation_time,
                           Duration duration) {
   // MP4 has no gaps, but extends the packet before one.

@@ -15,6 +15,14 @@ struct TimelineGap {
   Duration end{};
 };
 
+// Of the intervals between the consecutive frames of one track.
+struct GapStatistics {
+  Duration longest_interval{};
+  Duration total_excess{};  // By which they exceed 1 s.
+};
+
+GapStatistics MeasureGaps(std::vector<Duration> presentation_times);
+
 // Finds the gaps of a container whose timestamps only increase, such as a remultiplexed recording.
 class GapFinder {
  public:

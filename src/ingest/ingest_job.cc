@@ -100,6 +100,17 @@ Status ValidateJob(const IngestJob& job) {
   return ValidateText("description", job.description.value_or(""));
 }
 
+// Returns at least one path.
+std::vector<fs::path> ParseFileCell(std::string_view text, const fs::path& directory) {
+  std::vector<std::string> names;
+  std::vector<fs::path> files;
+  for (std::string& name : boost::split(names, text, boost::is_any_of("|"))) {
+    std::ranges::replace(name, '\\', '/');
+    files.push_back(directory / boost::trim_copy(name));
+  }
+  return files;
+}
+
 // The column "title" supplies the name, and the ID too if it is a valid one, unless other columns
 // do.
 Result<IngestJob> ParseManifestRow(const TableRow& row, const fs::path& directory) {
@@ -113,13 +124,28 @@ Result<IngestJob> ParseManifestRow(const TableRow& row, const fs::path& director
   if (!job.name) job.name = find_text("title");
 
   if (row.GetText("file").empty()) return row.MakeCellError("file", "is empty");
-  std::vector<std::string> names;
-  for (std::string& name : boost::split(names, row.GetText("file"), boost::is_any_of("|"))) {
-    std::ranges::replace(name, '\\', '/');
-    job.files.push_back(directory / boost::trim_copy(name));
-  }
+  job.files = ParseFileCell(row.GetText("file"), directory);
   if (job.files.size() > 1) job.kind = SourceKind::kLadder;
   return job;
+}
+
+// Whether a media file has a longer part of `subtitle_stem` as its stem than `media_file` has, as
+// "Film.2.mkv" has of "Film.2.en".
+bool HasCloserMediaFile(const std::set<std::string>& names, fs::path subtitle_stem,
+                        const fs::path& media_file) {
+  for (; subtitle_stem.native().size() > media_file.stem().native().size();
+       subtitle_stem = subtitle_stem.stem()) {
+    const std::string prefix = subtitle_stem.string() + '.';
+    for (auto name = names.lower_bound(prefix); name != names.end() && name->starts_with(prefix);
+         ++name) {
+      const fs::path path = *name;
+      if (path.stem() == subtitle_stem &&
+          (HasExtension(path, kMediaExtensions) || path.extension() == media_file.extension())) {
+        return true;
+      }
+    }
+  }
+  return false;
 }
 
 class JobCollector {
@@ -175,8 +201,11 @@ class JobCollector {
       if (!status) RecordError(status.error().WithContext(path.string()));
       return {};
     };
-    return record_error(ReadTable(text, GetManifestColumns(),
-                                  [&](const TableRow& row) { return record_error(add_row(row)); }));
+    const auto names_file = [&](const std::string& cell) {
+      std::error_code ignored;
+      return fs::is_regular_file(ParseFileCell(cell, path.parent_path()).front(), ignored);
+    };
+    return record_error(ReadTable(text, GetManifestColumns(), add_row, {record_error, names_file}));
   }
 
   Status AddJob(IngestJob job) {
@@ -207,9 +236,8 @@ class JobCollector {
       const std::string stem = fs::path(*name).stem();
       const std::string tag = stem.substr(std::min(prefix.size(), stem.size()));
       const std::string language = NormalizeLanguageTag(tag);
-      const bool belongs_to_other_file =
-          !tag.empty() && names->contains(stem + media_file.extension().string());
-      if (!belongs_to_other_file) job.subtitle_files.push_back({directory / *name, language});
+      if (!HasCloserMediaFile(*names, stem, media_file))
+        job.subtitle_files.push_back({directory / *name, language});
     }
     return {};
   }

@@ -61,7 +61,7 @@ Result<DisplayProperties> ProbeBitstream(const SourceMedia& source,
                                          const std::filesystem::path& scratch_file) {
   WL_RETURN_IF_ERROR(
       FfmpegCommand("ffmpeg")
-          .AddInput(source.path)
+          .AddInput(source.path, source.probe_size)
           .AddArguments({"-map", fmt::format("0:{}", source.video.stream_index), "-c", "copy"})
           .AddArguments({"-nostdin", "-frames:v", "25", "-f", "h264"})
           .AddOutput(scratch_file)

@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <sys/sendfile.h>
 
+#include <algorithm>
+
 #include "base/file.h"
 #include "ingest/audio_tracks.h"
 #include "ingest/program_changes.h"
@@ -24,7 +26,8 @@ std::vector<SourceTrack> ListMediaTracks(const SourceMedia& source) {
 // Maps and copies those tracks.
 FfmpegCommand MakeCopyCommand(const SourceMedia& source) {
   FfmpegCommand command("ffmpeg");
-  command.AddInput(source.path).AddArguments({"-nostdin", "-c", "copy", "-copyinkf"});
+  command.AddInput(source.path, source.probe_size)
+      .AddArguments({"-nostdin", "-c", "copy", "-copyinkf"});
   for (const SourceTrack& track : ListMediaTracks(source))
     command.AddArguments({"-map", fmt::format("0:{}", track.stream_index)});
   return command;
@@ -107,26 +110,34 @@ Result<SourceMedia> ShiftTimestamps(const SourceMedia& source, FfmpegCommand com
       "file");
 }
 
+// The names of the containers to try for a copy of the source's tracks.
+std::vector<std::string_view> ListJoinedFileNames(const SourceMedia& source) {
+  const auto has_audio_codec = [&](std::string_view codec) {
+    return std::ranges::count(source.audio_tracks, codec, &SourceTrack::codec) > 0;
+  };
+  if (has_audio_codec("pcm_dvd")) return {"joined.vob"};
+  if (has_audio_codec("pcm_bluray")) return {"joined.m2ts"};
+  if (source.IsConcatenable()) return {"joined.ts"};
+  // Only MP4 and QuickTime keep a rotation and an edit list, and each lacks some codecs.
+  if (source.format.starts_with("mov")) return {"joined.mp4", "joined.mov"};
+  // FLV can change a codec's configuration, as where a live stream has reconnected.
+  if (source.format == "flv") return {"joined.flv", "joined.mkv"};
+  return {"joined.mkv"};
+}
+
 // FFmpeg's own correction depends on which track it reads first, and ignores short jumps.
-Result<SourceMedia> JoinSegments(const SourceMedia& source, const fs::path& directory) {
-  return ShiftTimestamps(source, MakeCopyCommand(source).AddArguments({"-copyts"}),
-                         directory / "joined.ts", [&](const SourceTrack& track, std::string_view) {
+Result<SourceMedia> JoinSegments(const SourceMedia& source, const fs::path& output_file) {
+  return ShiftTimestamps(source, MakeCopyCommand(source).AddArguments({"-copyts"}), output_file,
+                         [&](const SourceTrack& track, std::string_view) {
                            return source.timeline.FormatOffsetExpression(track.stream_index);
                          });
 }
 
-Result<SourceMedia> CloseGaps(const SourceMedia& source, const fs::path& directory) {
-  // Only MP4 and QuickTime keep a rotation and an edit list, and each lacks some codecs.
-  const auto close_gaps = [&](std::string_view file_name) {
-    return ShiftTimestamps(source, MakeCopyCommand(source), directory / file_name,
-                           [&](const SourceTrack&, std::string_view name) {
-                             return FormatGapOffsetExpression(fmt::format("{}*TB", name),
-                                                              source.gaps);
-                           });
-  };
-  if (!source.format.starts_with("mov")) return close_gaps("joined.mkv");
-  Result<SourceMedia> joined = close_gaps("joined.mp4");
-  return joined ? joined : close_gaps("joined.mov");
+Result<SourceMedia> CloseGaps(const SourceMedia& source, const fs::path& output_file) {
+  return ShiftTimestamps(
+      source, MakeCopyCommand(source), output_file, [&](const SourceTrack&, std::string_view name) {
+        return FormatGapOffsetExpression(fmt::format("{}*TB", name), source.gaps);
+      });
 }
 
 Result<std::vector<Bytes>> ListProgramChanges(const SourceMedia& source) {
@@ -169,8 +180,13 @@ Status JoinSourceParts(SourceMedia& source, const fs::path& scratch_directory,
   if (count == 0) return {};
   observer.report_warning(
       fmt::format("{} has {} timestamp discontinuities; its parts are joined", name, count));
-  WL_ASSIGN_OR_RETURN(source, source.gaps.empty() ? JoinSegments(source, scratch_directory)
-                                                  : CloseGaps(source, scratch_directory));
+  Result<SourceMedia> joined = Error();
+  for (const std::string_view file_name : ListJoinedFileNames(source)) {
+    joined =
+        (source.gaps.empty() ? JoinSegments : CloseGaps)(source, scratch_directory / file_name);
+    if (joined) break;
+  }
+  WL_ASSIGN_OR_RETURN(source, std::move(joined));
   return {};
 }
 

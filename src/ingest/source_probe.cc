@@ -5,6 +5,7 @@
 #include <map>
 #include <ranges>
 #include <regex>
+#include <set>
 
 #include "ingest/ffmpeg_process.h"
 #include "ingest/truncation_check.h"
@@ -15,11 +16,16 @@ namespace {
 // A container's stated duration may exceed its last packet's time by this much.
 constexpr Duration kDurationTolerance = 1s;
 
+// FFmpeg examines 5 MB and 5 s by default, in which a track must also have a complete frame.
+constexpr Bytes kDefaultProbeSize = 5_MiB;
+constexpr Duration kMaxEarlyTrackStart = 3s;
+constexpr Bytes kMaxProbeSize = 1_GiB;  // FFmpeg holds it in memory.
+
 constexpr const char* kProbedEntries =
     "packet=stream_index,codec_type,pts_time,dts_time,duration_time,size,pos,flags:"
     "stream=index,id,codec_name,codec_type,width,height,field_order,pix_fmt,sample_aspect_ratio,"
     "color_primaries,color_transfer,color_space,color_range,channels,channel_layout,start_time,"
-    "nb_frames,time_base:stream_tags=language:"
+    "duration,nb_frames,time_base:stream_tags=language:"
     "stream_disposition=default,attached_pic,visual_impaired,descriptions,hearing_impaired,comment:"
     "stream_side_data=displaymatrix,dv_profile,dv_bl_signal_compatibility_id:"
     "format=format_name,start_time,duration";
@@ -46,6 +52,9 @@ std::string GetProperty(std::string_view line, std::string_view key) {
 struct ProbeOutput {
   std::map<int, SourceTrack> tracks;  // Only streams that have packets.
   std::map<int, std::string> stream_lines;
+  // These two are by stream index too.
+  std::map<int, std::vector<Duration>> presentation_times;
+  std::map<int, Bytes> first_keyframe_offsets;
   std::string format_line;
   Duration max_packet_interval{};  // Of packets that state no duration.
   TimelineJoiner timeline;
@@ -80,20 +89,54 @@ struct ProbeOutput {
       track.last_offset = Bytes(static_cast<int64_t>(*offset));
       if (!track.first_offset) track.first_offset = track.last_offset;
     }
-    const double time = std::max(GetNumber(line, "pts_time"), GetNumber(line, "dts_time"));
+    const double time =
+        ParseFfmpegNumber(GetEntry(line, "pts_time")).value_or(GetNumber(line, "dts_time"));
     const Duration end = FromSeconds(time + GetNumber(line, "duration_time"));
     if (track.size > 0_B && GetNumber(line, "duration_time") == 0) {
       max_packet_interval = std::max(max_packet_interval, end - track.end);
     }
-    if (track.size == 0_B) track.start = FromSeconds(time);
-    track.end = std::max(track.end, end);
+    const std::string_view flags = GetEntry(line, "flags");
+    const bool is_first_keyframe =
+        flags.starts_with('K') &&
+        first_keyframe_offsets.try_emplace(stream_index, track.last_offset.value_or(0_B)).second;
+    if (track.size == 0_B || is_first_keyframe) {
+      track.start = FromSeconds(time);
+      track.packet_count = 0;
+      track.total_packet_duration = {};
+      presentation_times[stream_index].clear();
+    }
     track.size += Bytes(GetNumber(line, "size"));
-    track.has_preroll |= GetEntry(line, "flags").find('D') != std::string_view::npos;
+    if (flags.find('D') != std::string_view::npos) {
+      track.has_preroll = true;
+      return;
+    }
+    if (end > track.end) track.last_packet_duration = end - FromSeconds(time);
+    track.end = std::max(track.end, end);
+    ++track.packet_count;
+    track.total_packet_duration += end - FromSeconds(time);
+    if (!GetProperty(line, "pts_time").empty() || !GetProperty(line, "dts_time").empty())
+      presentation_times[stream_index].push_back(FromSeconds(time));
   }
 };
 
+bool IsVideoStream(std::string_view line) {
+  return GetEntry(line, "codec_type") == "video" &&
+         GetNumber(line, "disposition:attached_pic") == 0;
+}
+
+bool IsMediaStream(std::string_view line) {
+  return IsVideoStream(line) || GetEntry(line, "codec_type") == "audio";
+}
+
 Duration GetStatedDuration(const ProbeOutput& output) {
   double seconds = GetNumber(output.format_line, "duration");
+  if (GetEntry(output.format_line, "format_name").starts_with("mov")) {
+    // The file's duration includes timecode and chapter tracks, which can be longer.
+    seconds = 0;
+    for (const std::string& line : output.stream_lines | std::views::values) {
+      if (IsMediaStream(line)) seconds = std::max(seconds, GetNumber(line, "duration"));
+    }
+  }
   if (GetEntry(output.format_line, "format_name") != "avi") return FromSeconds(seconds);
   // FFmpeg scales the duration of an AVI file to its size, but not the frame count.
   for (const std::string& line : output.stream_lines | std::views::values) {
@@ -143,6 +186,40 @@ Status CheckVideoSpansAllParts(const ProbeOutput& output, const SourceMedia& med
   return {};
 }
 
+// Nothing tells which service of a multiplex is meant, and tracks of different ones do not match.
+Status CheckOneProgram(const ProbeOutput& output, const SourceMedia& media) {
+  if (media.format != "mpegts") return {};
+  std::map<int, std::set<int>> stream_indexes_by_program;
+  int program = 0;
+  WL_RETURN_IF_ERROR(FfmpegCommand("ffprobe")
+                         .AddArguments({"-of", "default=nw=1"})
+                         .AddArguments({"-show_entries", "program=program_id:program_stream=index"})
+                         .AddInput(media.path, media.probe_size)
+                         .Run([&](std::string_view line) {
+                           const auto number = static_cast<int>(
+                               ParseFfmpegNumber(line.substr(line.find('=') + 1)).value_or(0));
+                           if (line.starts_with("program_id=")) program = number;
+                           if (line.starts_with("index=") && output.tracks.contains(number) &&
+                               output.stream_lines.contains(number) &&
+                               IsMediaStream(output.stream_lines.at(number))) {
+                             stream_indexes_by_program[program].insert(number);
+                           }
+                         }));
+  std::set<int> foreign_indexes;
+  for (const auto& indexes : stream_indexes_by_program | std::views::values)
+    foreign_indexes.insert(indexes.begin(), indexes.end());
+  for (const auto& indexes : stream_indexes_by_program | std::views::values) {
+    if (!indexes.contains(media.video.stream_index)) continue;
+    for (const int index : indexes) foreign_indexes.erase(index);
+  }
+  if (stream_indexes_by_program.size() < 2 || foreign_indexes.empty()) return {};
+  return MakeInvalidArgument(
+      "the file has the programs {}; export one, as with `ffmpeg -i FILE -map 0:p:{} -c copy "
+      "OUT.ts`",
+      fmt::join(stream_indexes_by_program | std::views::keys, ", "),
+      stream_indexes_by_program.begin()->first);
+}
+
 AudioRole GetAudioRole(std::string_view line) {
   if (GetNumber(line, "disposition:visual_impaired") != 0 ||
       GetNumber(line, "disposition:descriptions") != 0) {
@@ -174,39 +251,49 @@ Status CheckDolbyVision(std::string_view line) {
       GetEntry(line, "dv_profile"));
 }
 
-void AddTrack(SourceMedia& media, SourceTrack track, std::string_view line) {
-  const std::string_view type = GetEntry(line, "codec_type");
-  const auto pixel_count =
-      static_cast<int64_t>(GetNumber(line, "width") * GetNumber(line, "height"));
-  const auto rank_video = [](const SourceTrack& video, int64_t count) {
-    return std::pair(count > 0 && video.codec != "unknown", count);
+int64_t GetPixelCount(std::string_view line) {
+  return static_cast<int64_t>(GetNumber(line, "width") * GetNumber(line, "height"));
+}
+
+// The largest picture wins, but not that of a poster or of thumbnails, which have few frames.
+void SelectVideo(SourceMedia& media, const std::vector<SourceTrack>& tracks,
+                 const ProbeOutput& output) {
+  constexpr int kMaxFrameCountRatio = 10;
+  if (tracks.empty()) return;
+  const auto get_line = [&](const SourceTrack& track) -> const std::string& {
+    return output.stream_lines.at(track.stream_index);
   };
-  if (type == "audio") {
-    track.role = GetAudioRole(line);
-    track.channel_count = static_cast<int>(GetNumber(line, "channels"));
-    track.has_channel_layout = !GetProperty(line, "channel_layout").empty();
-    media.audio_tracks.push_back(track);
-  } else if (type == "subtitle") {
-    media.subtitle_tracks.push_back(track);
-  } else if (type == "video" && GetNumber(line, "disposition:attached_pic") == 0 &&
-             rank_video(track, pixel_count) > rank_video(media.video, media.pixel_count)) {
-    const std::string_view field_order = GetEntry(line, "field_order");
-    media.video = track;
-    media.pixel_count = pixel_count;
-    media.is_interlaced = field_order.starts_with('t') || field_order.starts_with('b');
-    media.pixel_format = GetProperty(line, "pix_fmt");
-    media.display = GetDisplayProperties(line);
+  const auto count_frames = [&](const SourceTrack& track) {
+    return GetPixelCount(get_line(track)) > 0 && track.codec != "unknown" ? track.packet_count : 0;
+  };
+  const int64_t max_frame_count = std::ranges::max(tracks | std::views::transform(count_frames));
+  media.video = std::ranges::max(tracks, {}, [&](const SourceTrack& track) {
+    const int64_t count = count_frames(track);
+    return std::tuple(count * kMaxFrameCountRatio >= max_frame_count, count > 1,
+                      GetPixelCount(get_line(track)));
+  });
+  for (const SourceTrack& track : tracks) {
+    if (track.stream_index != media.video.stream_index && track.packet_count > 1)
+      media.omitted_video_indexes.push_back(track.stream_index);
   }
+  const std::string& line = get_line(media.video);
+  const std::string_view field_order = GetEntry(line, "field_order");
+  media.pixel_count = GetPixelCount(line);
+  media.is_interlaced = field_order.starts_with('t') || field_order.starts_with('b');
+  media.pixel_format = GetProperty(line, "pix_fmt");
+  media.display = GetDisplayProperties(line);
 }
 
 SourceMedia DescribeSource(const ProbeOutput& output) {
   SourceMedia media{.format = std::string(GetEntry(output.format_line, "format_name"))};
   const Duration file_start = FromSeconds(GetNumber(output.format_line, "start_time"));
-  if (media.IsConcatenable()) {
+  media.file_start = file_start;
+  if (media.IsConcatenable() || output.timeline.has_backward_jump()) {
     media.timeline = output.timeline;
   } else {
     media.gaps = output.gap_finder.ListGaps(file_start);
   }
+  std::vector<SourceTrack> video_tracks;
   for (const auto& [stream_index, line] : output.stream_lines) {
     if (!output.tracks.contains(stream_index)) continue;
     SourceTrack track = output.tracks.at(stream_index);
@@ -219,14 +306,61 @@ SourceMedia DescribeSource(const ProbeOutput& output) {
     track.start = std::max({FromSeconds(GetNumber(line, "start_time")), track.start, file_start}) -
                   file_start;
     track.end -= file_start;
-    AddTrack(media, track, line);
+    const std::vector<Duration>& times = output.presentation_times.at(stream_index);
+    track.gaps = MeasureGaps(times);
+    track.has_timestamps = !times.empty();
+    if (IsVideoStream(line)) {
+      video_tracks.push_back(track);
+    } else if (GetEntry(line, "codec_type") == "subtitle") {
+      media.subtitle_tracks.push_back(track);
+    } else if (GetEntry(line, "codec_type") == "audio") {
+      track.role = GetAudioRole(line);
+      track.channel_count = static_cast<int>(GetNumber(line, "channels"));
+      track.channel_layout = GetProperty(line, "channel_layout");
+      media.audio_tracks.push_back(track);
+    }
   }
+  SelectVideo(media, video_tracks, output);
   std::ranges::stable_sort(media.audio_tracks, {}, [&](const SourceTrack& track) {
     return std::pair(
         GetNumber(output.stream_lines.at(track.stream_index), "disposition:default") == 0,
         track.role.name != kMainAudio.name);
   });
   return media;
+}
+
+Result<ProbeOutput> RunProbe(const std::filesystem::path& path, std::optional<Bytes> probe_size) {
+  ProbeOutput output;
+  const Result<std::string> messages =
+      FfmpegCommand("ffprobe")
+          .AddArguments({"-of", "compact"})
+          .AddArguments({"-show_entries", kProbedEntries})
+          .AddInput(path, probe_size)
+          .Run([&](std::string_view line) { output.AddLine(line); });
+  if (!messages) {
+    if (!boost::contains(messages.error().message, "exited with status")) return messages.error();
+    return messages.error().WithContext("the file is truncated or is not a supported media file");
+  }
+  WL_RETURN_IF_ERROR(CheckFileEnd(path, GetEntry(output.format_line, "format_name")));
+  WL_RETURN_IF_ERROR(CheckComplete(output, *messages));
+  return output;
+}
+
+// Absent if every track begins within the part that FFmpeg examines by default.
+std::optional<Bytes> ChooseProbeSize(const ProbeOutput& output) {
+  const Duration file_start = FromSeconds(GetNumber(output.format_line, "start_time"));
+  std::optional<Bytes> size;
+  for (const auto& [index, offset] : output.first_keyframe_offsets) {
+    const auto line = output.stream_lines.find(index);
+    if (line == output.stream_lines.end() || !IsMediaStream(line->second)) continue;
+    const bool is_undescribed =
+        GetProperty(line->second, "pix_fmt").empty() && GetNumber(line->second, "channels") == 0;
+    if (is_undescribed || offset > kDefaultProbeSize / 2 ||
+        output.tracks.at(index).start > file_start + kMaxEarlyTrackStart) {
+      size = std::max(size.value_or(0_B), std::min(offset + kDefaultProbeSize, kMaxProbeSize));
+    }
+  }
+  return size;
 }
 
 }  // namespace
@@ -242,25 +376,38 @@ bool SourceMedia::IsRgb() const {
 }
 
 Result<SourceMedia> ProbeSource(const std::filesystem::path& path) {
-  ProbeOutput output;
-  const Result<std::string> messages =
-      FfmpegCommand("ffprobe")
-          .AddArguments({"-of", "compact"})
-          .AddArguments({"-show_entries", kProbedEntries})
-          .AddInput(path)
-          .Run([&](std::string_view line) { output.AddLine(line); });
-  if (!messages) {
-    if (!boost::contains(messages.error().message, "exited with status")) return messages.error();
-    return messages.error().WithContext("the file is truncated or is not a supported media file");
+  WL_ASSIGN_OR_RETURN(ProbeOutput output, RunProbe(path, std::nullopt));
+  const std::optional<Bytes> probe_size = ChooseProbeSize(output);
+  if (probe_size) {
+    WL_ASSIGN_OR_RETURN(output, RunProbe(path, probe_size));
   }
-  WL_RETURN_IF_ERROR(CheckFileEnd(path, GetEntry(output.format_line, "format_name")));
-  WL_RETURN_IF_ERROR(CheckComplete(output, *messages));
   SourceMedia media = DescribeSource(output);
+  media.path = path;
+  media.probe_size = probe_size;
   if (media.pixel_count == 0) return MakeInvalidArgument("the file has no video track");
   WL_RETURN_IF_ERROR(CheckDolbyVision(output.stream_lines.at(media.video.stream_index)));
   WL_RETURN_IF_ERROR(CheckVideoSpansAllParts(output, media));
-  media.path = path;
+  WL_RETURN_IF_ERROR(CheckOneProgram(output, media));
   return media;
+}
+
+Result<Duration> SkipUndecodablePictures(SourceMedia& source) {
+  if (!source.video.has_timestamps) return Duration();
+  FrameListParser parser;
+  std::optional<FrameListParser::Frame> first_frame;
+  WL_RETURN_IF_ERROR(
+      FfmpegCommand("ffmpeg")
+          .AddInput(source.path, source.probe_size)
+          .AddArguments({"-map", fmt::format("0:{}", source.video.stream_index), "-frames:v", "1"})
+          .AddArguments({"-copyts", "-fps_mode", "passthrough", "-enc_time_base", "1:90000"})
+          .AddArguments({"-nostdin", "-f", "framecrc", "pipe:1"})
+          .Run([&](std::string_view line) {
+            if (!first_frame) first_frame = parser.ParseLine(line);
+          }));
+  if (!first_frame) return Duration();
+  const Duration start = std::max(
+      source.video.start, std::min(first_frame->time - source.file_start, source.video.end));
+  return start - std::exchange(source.video.start, start);
 }
 
 std::string NormalizeLanguageTag(std::string_view tag) {

@@ -22,9 +22,15 @@ struct SourceTrack {
   int pid = 0;  // In a transport stream.
   std::string codec;
   std::string language;  // Lower-case letters, digits and hyphens; "und" if unknown.
-  Duration start{};      // From the start of the file.
+  Duration start{};      // From the start of the file; of video, from its first keyframe.
   Duration end{};
   Bytes size;
+  // These five omit the packets before `start`, and those that an edit list hides.
+  int64_t packet_count = 0;
+  Duration total_packet_duration{};
+  Duration last_packet_duration{};
+  GapStatistics gaps;
+  bool has_timestamps = false;
   // In the file, of its first and last packet that state one.
   std::optional<Bytes> first_offset;
   std::optional<Bytes> last_offset;
@@ -32,7 +38,7 @@ struct SourceTrack {
   // Audio only.
   AudioRole role = kMainAudio;
   int channel_count = 0;
-  bool has_channel_layout = false;
+  std::string channel_layout;  // FFmpeg's description; empty if the file specifies none.
 };
 
 // How pictures are to be shown, by the container or else by the bitstream. The strings are FFmpeg's
@@ -51,12 +57,15 @@ struct SourceMedia {
   // Whether an audio track begins over 1 s before the video.
   bool HasLateVideo() const;
   bool IsRgb() const;
-  // Only the timestamps of these formats may restart, and their streams may end or begin anywhere.
+  // The timestamps of these formats may jump, and their streams may end or begin anywhere.
   bool IsConcatenable() const { return format == "mpegts" || format == "mpeg"; }
 
   std::filesystem::path path;
-  std::string format;  // FFmpeg's name.
+  std::optional<Bytes> probe_size;  // For FfmpegCommand::AddInput, if a track begins late.
+  Duration file_start{};            // In the container's timestamps.
+  std::string format;               // FFmpeg's name.
   SourceTrack video;
+  std::vector<int> omitted_video_indexes;  // Of the other streams with moving pictures.
   int64_t pixel_count = 0;
   bool is_interlaced = false;
   std::string pixel_format;  // FFmpeg's name.
@@ -68,9 +77,12 @@ struct SourceMedia {
   std::vector<TimelineGap> gaps;  // In a format that has no discontinuities.
 };
 
-// Reads every packet without decoding. Refuses a file that has no video, is truncated, or has
-// colors that FFmpeg cannot convert.
+// Reads every packet without decoding. Refuses a file that has no video, is truncated, has
+// several programs, or has colors that FFmpeg cannot convert.
 Result<SourceMedia> ProbeSource(const std::filesystem::path& path);
+
+// Moves the start of the video to the first picture that FFmpeg decodes. Returns how far.
+Result<Duration> SkipUndecodablePictures(SourceMedia& source);
 
 // Returns `tag` in lower case if it has the form of a language tag, and "und" otherwise.
 std::string NormalizeLanguageTag(std::string_view tag);

@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <array>
 #include <boost/algorithm/string/predicate.hpp>
+#include <set>
 
 #include "base/file.h"
+#include "ingest/ass_markup.h"
 #include "ingest/ffmpeg_process.h"
 #include "ingest/subtitle_cues.h"
 #include "media/title_files.h"
@@ -16,21 +18,41 @@ constexpr auto kTextCodecs =
     std::to_array<std::string_view>({"ass", "mov_text", "ssa", "subrip", "text", "webvtt"});
 constexpr Bytes kMaxSubtitleFileSize = 64_MiB;
 
-Result<std::vector<SubtitleCue>> ExtractCues(const std::filesystem::path& path, int stream_index,
-                                             std::string_view codec) {
-  FfmpegCommand command("ffmpeg");
-  command.AddInput(path).AddArguments({"-nostdin", "-map", fmt::format("0:{}", stream_index)});
-  // FFmpeg's decoders of these two drop the text that resembles an unknown tag.
-  const bool is_copied = codec == "subrip" || codec == "webvtt";
-  command.AddArguments(
-      {"-c", is_copied ? "copy" : "webvtt", "-f", codec == "subrip" ? "srt" : "webvtt", "pipe:1"});
+Result<std::string> ExtractText(const std::filesystem::path& path, std::optional<Bytes> probe_size,
+                                int stream_index, const std::string& codec,
+                                const std::string& format) {
   std::string text;
   WL_ASSIGN_OR_RETURN(const std::string messages,
-                      command.Run([&](std::string_view line) { text.append(line).append("\n"); }));
+                      FfmpegCommand("ffmpeg")
+                          .AddInput(path, probe_size)
+                          .AddArguments({"-nostdin", "-map", fmt::format("0:{}", stream_index)})
+                          .AddArguments({"-c", codec, "-f", format, "pipe:1"})
+                          .Run([&](std::string_view line) { text.append(line).append("\n"); }));
   // FFmpeg omits a cue that it cannot decode, and still exits with status 0.
-  if (messages.empty()) return ParseSubtitles(text);
+  if (messages.empty()) return text;
   return MakeInvalidArgument("the subtitles are invalid or not UTF-8: {}",
                              SummarizeFfmpegErrors(messages));
+}
+
+Result<std::vector<SubtitleCue>> ExtractCues(const std::filesystem::path& path,
+                                             std::optional<Bytes> probe_size, int stream_index,
+                                             std::string_view codec) {
+  const auto extract_text = std::bind_front(ExtractText, path, probe_size, stream_index);
+  Result<std::string> text;
+  if (codec == "subrip" || codec == "webvtt") {
+    // FFmpeg's decoders of these two drop the text that resembles an unknown tag.
+    text = extract_text("copy", codec == "subrip" ? "srt" : "webvtt");
+  } else if (codec == "ass" || codec == "ssa") {
+    WL_ASSIGN_OR_RETURN(const std::string script, extract_text("ass", "ass"));
+    WL_ASSIGN_OR_RETURN(const TemporaryDirectory directory, TemporaryDirectory::Create());
+    const std::filesystem::path script_file = directory.path() / "script.ass";
+    WL_RETURN_IF_ERROR(WriteFileAtomically(script_file, RemoveAssMarkup(script), {.sync = false}));
+    text = ExtractText(script_file, std::nullopt, 0, "webvtt", "webvtt");
+  } else {
+    text = extract_text("webvtt", "webvtt");
+  }
+  if (!text) return text.error();
+  return ParseSubtitles(*text);
 }
 
 Result<std::vector<SubtitleCue>> ReadSubtitleFile(const std::filesystem::path& path) {
@@ -38,19 +60,19 @@ Result<std::vector<SubtitleCue>> ReadSubtitleFile(const std::filesystem::path& p
   const bool is_ass = boost::iends_with(path.native(), ".ass") ||
                       boost::iends_with(path.native(), ".ssa") ||
                       boost::contains(contents, "[Script Info]");
-  return is_ass && !contents.empty() ? ExtractCues(path, 0, "ass") : ParseSubtitles(contents);
+  return is_ass && !contents.empty() ? ExtractCues(path, std::nullopt, 0, "ass")
+                                     : ParseSubtitles(contents);
 }
 
 }  // namespace
 
-Result<std::vector<std::string>> ConvertSubtitles(const SourceMedia& source,
+Result<std::vector<std::string>> ConvertSubtitles(std::span<const SourceMedia> sources,
                                                   std::span<const SubtitleFile> subtitle_files,
                                                   const std::filesystem::path& output_directory,
                                                   const IngestObserver& observer) {
-  // Codec delays start the video imperceptibly late.
-  const Duration start = source.video.start > 200ms ? source.video.start : 0us;
   std::vector<std::string> languages;
-  const auto write_cues = [&](const std::string& description, const std::string& language,
+  const auto write_cues = [&](const SourceMedia& source, const std::string& description,
+                              const std::string& language,
                               std::vector<SubtitleCue> cues) -> Status {
     if (cues.empty()) {
       observer.report_warning(description + " is omitted: it is empty or has no cues");
@@ -60,6 +82,8 @@ Result<std::vector<std::string>> ConvertSubtitles(const SourceMedia& source,
       cue.start = SubtractGaps(cue.start, source.gaps);
       cue.end = SubtractGaps(cue.end, source.gaps);
     }
+    // Codec delays start the video imperceptibly late.
+    const Duration start = source.video.start > 200ms ? source.video.start : 0us;
     std::string name = language;
     for (int suffix = 2; std::ranges::count(languages, name) > 0; ++suffix) {
       name = fmt::format("{}-{}", language, suffix);
@@ -71,17 +95,25 @@ Result<std::vector<std::string>> ConvertSubtitles(const SourceMedia& source,
   for (const SubtitleFile& file : subtitle_files) {
     const auto cues = ReadSubtitleFile(file.path);
     if (!cues) return cues.error().WithContext(file.path.filename().string());
-    WL_RETURN_IF_ERROR(write_cues(file.path.filename(), file.language, *cues));
+    WL_RETURN_IF_ERROR(write_cues(sources[0], file.path.filename(), file.language, *cues));
   }
-  for (const SourceTrack& track : source.subtitle_tracks) {
-    const std::string description = fmt::format("subtitle stream {}", track.stream_index);
-    const auto cues = std::ranges::count(kTextCodecs, track.codec) > 0
-                          ? ExtractCues(source.path, track.stream_index, track.codec)
-                          : MakeInvalidArgument("{} is not a text format", track.codec);
-    if (cues) {
-      WL_RETURN_IF_ERROR(write_cues(description, track.language, *cues));
-    } else {
-      observer.report_warning(fmt::format("{} is omitted: {}", description, cues.error().message));
+  std::set<std::string> track_languages;
+  for (const SourceMedia& source : sources) {
+    const std::set<std::string> earlier_languages = track_languages;
+    for (const SourceTrack& track : source.subtitle_tracks) {
+      if (earlier_languages.contains(track.language)) continue;
+      const std::string description = fmt::format("subtitle stream {}", track.stream_index);
+      const auto cues =
+          std::ranges::count(kTextCodecs, track.codec) > 0
+              ? ExtractCues(source.path, source.probe_size, track.stream_index, track.codec)
+              : MakeInvalidArgument("{} is not a text format", track.codec);
+      if (!cues) {
+        observer.report_warning(
+            fmt::format("{} is omitted: {}", description, cues.error().message));
+        continue;
+      }
+      WL_RETURN_IF_ERROR(write_cues(source, description, track.language, *cues));
+      if (!cues->empty()) track_languages.insert(track.language);
     }
   }
   return languages;

@@ -12,9 +12,9 @@
 namespace wavelength {
 
 // Writes a WebVTT file to `output_directory` for each of `subtitle_files` and each text track of
-// `source`, timed from the first video frame. Omits one without cues. Returns their languages; a
-// repeated language gets a suffix, as in "eng-2".
-Result<std::vector<std::string>> ConvertSubtitles(const SourceMedia& source,
+// `sources`, timed from the first video frame. Omits one without cues, and one whose language an
+// earlier source has. Returns their languages; a repeated language gets a suffix, as in "eng-2".
+Result<std::vector<std::string>> ConvertSubtitles(std::span<const SourceMedia> sources,
                                                   std::span<const SubtitleFile> subtitle_files,
                                                   const std::filesystem::path& output_directory,
                                                   const IngestObserver& observer);

@@ -24,6 +24,7 @@ void TimelineJoiner::AddPacket(int stream_index, std::optional<Duration> time, D
     if (!track.segment_index) return;
     time = segments_[*track.segment_index].runs.at(stream_index).end;
   }
+  has_backward_jump_ |= track.segment_index && *time < track.last_time - kTimestampTolerance;
   const size_t segment_index = ChooseSegment(stream_index, track, *time);
   if (segment_index == segments_.size()) segments_.emplace_back();
   Segment& segment = segments_[segment_index];

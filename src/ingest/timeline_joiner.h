@@ -9,7 +9,7 @@
 
 namespace wavelength {
 
-// Finds the timestamp discontinuities of an MPEG transport or program stream. They divide it into
+// Finds the timestamp discontinuities of a recording. They divide it into
 // segments. All tracks of a segment get one offset, so that they stay in sync, and it is the least
 // that lets each of them follow its earlier packets.
 class TimelineJoiner {
@@ -19,6 +19,8 @@ class TimelineJoiner {
   void AddPacket(int stream_index, std::optional<Duration> time, Duration duration);
 
   size_t discontinuity_count() const { return segments_.empty() ? 0 : segments_.size() - 1; }
+
+  bool has_backward_jump() const { return has_backward_jump_; }
 
   // An FFmpeg expression of the packet index N: the offset in seconds that joins the segments.
   std::string FormatOffsetExpression(int stream_index) const;
@@ -44,6 +46,7 @@ class TimelineJoiner {
 
   std::map<int, Track> tracks_;  // By stream index.
   std::vector<Segment> segments_;
+  bool has_backward_jump_ = false;
 };
 
 }  // namespace wavelength

@@ -110,28 +110,41 @@ Result<uint64_t> BuildMediaTitle(const IngestJob& job, const EncoderSettings& se
                                  const std::filesystem::path& output_directory,
                                  const IngestObserver& observer) {
   WL_ASSIGN_OR_RETURN(std::vector<SourceMedia> sources, ProbeSources(job));
-  SourceMedia subtitle_source = sources[0];  // JoinSourceParts may drop the subtitle tracks.
+  std::vector<SourceMedia> subtitle_sources = sources;  // JoinSourceParts may drop their subtitles.
   WL_ASSIGN_OR_RETURN(const TemporaryDirectory temporary,
                       TemporaryDirectory::Create(output_directory));
   for (size_t index = 0; index < sources.size(); ++index) {
+    for (const int stream_index : sources[index].omitted_video_indexes) {
+      observer.report_warning(fmt::format("video stream {} is omitted; the title shows stream {}",
+                                          stream_index, sources[index].video.stream_index));
+    }
     WL_RETURN_IF_ERROR(JoinSourceParts(
         sources[index], temporary.path() / fmt::format("source-{}", index), observer));
   }
   const bool is_copied = job.kind == SourceKind::kLadder;
-  if (!is_copied && sources[0].HasLateVideo()) subtitle_source.video.start = 0s;
+  WL_ASSIGN_OR_RETURN(const Duration skipped_duration,
+                      is_copied ? Result<Duration>() : SkipUndecodablePictures(sources[0]));
+  for (size_t index = 0; index < sources.size(); ++index) {
+    const bool holds_picture = !is_copied && sources[index].HasLateVideo();
+    subtitle_sources[index].video.start = holds_picture ? 0s : sources[index].video.start;
+  }
   TitleMetadata metadata = MakeMetadata(job);
   WL_ASSIGN_OR_RETURN(
       metadata.subtitle_languages,
-      ConvertSubtitles(subtitle_source, job.subtitle_files, output_directory, observer));
+      ConvertSubtitles(subtitle_sources, job.subtitle_files, output_directory, observer));
 
   const std::filesystem::path multiplex_file = temporary.path() / "multiplex.ts";
-  WL_ASSIGN_OR_RETURN(const LadderMultiplex multiplex,
+  WL_ASSIGN_OR_RETURN(TranscodedLadder transcoded,
                       is_copied ? CopyLadder(sources, multiplex_file, observer)
                                 : EncodeLadder(sources[0], settings, multiplex_file, observer));
-  WL_ASSIGN_OR_RETURN(const PackagedLadder ladder, PackageLadder(multiplex, output_directory));
+  WL_ASSIGN_OR_RETURN(const PackagedLadder ladder,
+                      PackageLadder(transcoded.multiplex, output_directory));
   if (is_copied) WL_RETURN_IF_ERROR(CheckKeyframeIntervals(ladder.renditions[0]));
+  transcoded.expected.skipped_duration = skipped_duration;
+  WL_RETURN_IF_ERROR(CompareWithSource(ladder, transcoded.expected));
+  WL_RETURN_IF_ERROR(CheckSeeking(ladder, output_directory));
 
-  metadata.audio_languages = multiplex.audio_languages;
+  metadata.audio_languages = transcoded.multiplex.audio_languages;
   metadata.content_hash = ladder.content_hash;
   for (const std::string& language : metadata.subtitle_languages) {
     WL_ASSIGN_OR_RETURN(const std::string text,

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <fstream>
 
 #include "ingest/audio_tracks.h"
 #include "ingest/ffmpeg_process.h"
@@ -18,6 +19,8 @@ constexpr std::array<LadderStep, 4> kLadderSteps{{{0, 1.0}, {3, 0.7}, {7, 0.45},
 
 // FFmpeg's last progress report may precede the end of a complete source by this much.
 constexpr Duration kDurationTolerance = 1s;
+
+constexpr double kMinHeldFrameIntervalS = 0.033;
 
 // Bounds the top rendition's rate over a few seconds; 8.3 Mb/s at 1080p.
 Rate ChooseMaxVideoRate(int64_t pixel_count) {
@@ -44,7 +47,7 @@ struct PictureSize {
 // The size of the first picture in square pixels, after FFmpeg has rotated it, within 1920 x 1080.
 Result<PictureSize> ChooseOutputSize(const SourceMedia& source) {
   FfmpegCommand command("ffmpeg");
-  command.AddInput(source.path)
+  command.AddInput(source.path, source.probe_size)
       .AddArguments({"-map", fmt::format("0:{}", source.video.stream_index), "-frames:v", "1"})
       .AddArguments(
           {"-vf", "scale=w='2*round(oh*dar/2)':h='2*trunc(min(min(ih,1080),1920/dar)/2+0.01)'"})
@@ -75,6 +78,19 @@ std::string BuildPadFilters(PictureSize size) {
   return fmt::format("pad={}:{}:-1:-1:eval=frame,setsar=1", size.width, size.height);
 }
 
+// Repeats the first picture from time 0, where positions count from, and the last until the end.
+std::string BuildHoldFilters(const SourceMedia& source) {
+  const double start = source.HasLateVideo() ? ToSeconds(source.video.start) : 0;
+  // tpad delays its input by the whole frames that it adds, and a second tpad would ignore that.
+  const std::string padding = fmt::format(
+      "settb=AVTB,setpts='PTS-round({0}*FRAME_RATE)*round(1/FRAME_RATE/TB)',"
+      "tpad=start_mode=clone:start_duration={0}:stop_mode=clone:stop_duration={1}",
+      start, ToSeconds(ComputeHoldDuration(source)));
+  // It uses the guessed frame rate, which is 1,000 a second for many files with a variable one.
+  return fmt::format("{},select='between(t,{},{})+not(lt(t-prev_selected_t,{}))'", padding,
+                     start - 0.0005, ToSeconds(source.video.end), kMinHeldFrameIntervalS);
+}
+
 // Every rendition has the same picture size, so that a switch never reconfigures a decoder.
 std::string BuildFilterGraph(const SourceMedia& source, PictureSize output_size) {
   std::string graph = fmt::format("[0:{}]yadif=deint={}", source.video.stream_index,
@@ -82,14 +98,8 @@ std::string BuildFilterGraph(const SourceMedia& source, PictureSize output_size)
   // The bars are added last, so that they are black in the output's colors.
   graph += fmt::format(",{},{},{}", BuildScaleFilter(output_size), BuildColorFilters(source),
                        BuildPadFilters(output_size));
-  // Positions count from the first picture. tpad delays its input by the duration that it adds.
-  if (source.HasLateVideo()) {
-    graph += fmt::format(",setpts=PTS-{0}/TB,tpad=start_mode=clone:start_duration={0}",
-                         ToSeconds(source.video.start));
-  }
-  if (const Duration hold_duration = ComputeHoldDuration(source); hold_duration > 0s) {
-    graph += fmt::format(",tpad=stop_mode=clone:stop_duration={}", ToSeconds(hold_duration));
-  }
+  if (source.HasLateVideo() || ComputeHoldDuration(source) > 0s)
+    graph += ',' + BuildHoldFilters(source);
   graph += fmt::format(",split={}", kLadderSteps.size());
   for (size_t index = 0; index < kLadderSteps.size(); ++index) graph += fmt::format("[v{}]", index);
   return graph;
@@ -136,13 +146,47 @@ Status CheckCopyable(const SourceMedia& source) {
   return {};
 }
 
-Status RunMultiplexer(FfmpegCommand& command, const LadderMultiplex& multiplex, Duration duration,
-                      const IngestObserver& observer) {
+void AddMultiplexOutput(FfmpegCommand& command, const std::filesystem::path& output_file) {
   // -muxdelay limits an audio PES packet to 0.1 s. The offset keeps each DTS and PCR positive.
   command.AddArguments({"-f", "mpegts", "-muxdelay", "0.2", "-output_ts_offset", "1"})
       .AddArguments({"-mpegts_start_pid", std::to_string(LadderMultiplex::kFirstPid)})
       .AddArguments({"-progress", "pipe:1", "-nostdin"})
-      .AddOutput(multiplex.path);
+      .AddOutput(output_file);
+}
+
+// A second output of the same decoders: the video, and then each audio track.
+void AddFrameListOutput(FfmpegCommand& command, const SourceMedia& source,
+                        const std::filesystem::path& output_file) {
+  command.AddArguments({"-map", fmt::format("0:{}", source.video.stream_index)});
+  for (const SourceTrack& track : source.audio_tracks)
+    command.AddArguments({"-map", fmt::format("0:{}", track.stream_index)});
+  command.AddArguments({"-s", "16x16", "-sws_flags", "neighbor", "-fps_mode", "passthrough"})
+      .AddArguments({"-f", "framecrc"})
+      .AddOutput(output_file);
+}
+
+Result<std::map<int, DecodedTrack>> ReadFrameList(const std::filesystem::path& path) {
+  std::map<int, DecodedTrack> tracks;
+  FrameListParser parser;
+  std::ifstream file(path);
+  for (std::string line; std::getline(file, line);) {
+    const auto frame = parser.ParseLine(line);
+    if (!frame) continue;
+    ++tracks[frame->stream_index].frame_count;
+    tracks[frame->stream_index].duration += frame->duration;
+  }
+  if (!file.eof()) return MakeSystemError("read " + path.string());
+  return tracks;
+}
+
+std::vector<std::string> ListTags(const std::vector<TitleAudioTrack>& tracks) {
+  std::vector<std::string> tags(tracks.size());
+  std::ranges::transform(tracks, tags.begin(), &TitleAudioTrack::tag);
+  return tags;
+}
+
+Status RunMultiplexer(const FfmpegCommand& command, Duration duration,
+                      const IngestObserver& observer) {
   Duration output_time{};
   const auto parse_progress = [&](std::string_view line) {
     constexpr std::string_view kPrefix = "out_time_us=";
@@ -164,29 +208,42 @@ Status RunMultiplexer(FfmpegCommand& command, const LadderMultiplex& multiplex, 
 
 }  // namespace
 
-Result<LadderMultiplex> EncodeLadder(const SourceMedia& source, const EncoderSettings& settings,
-                                     const std::filesystem::path& output_file,
-                                     const IngestObserver& observer) {
-  LadderMultiplex multiplex{.path = output_file, .rendition_count = kLadderSteps.size()};
+Result<TranscodedLadder> EncodeLadder(const SourceMedia& source, const EncoderSettings& settings,
+                                      const std::filesystem::path& output_file,
+                                      const IngestObserver& observer) {
   FfmpegCommand command("ffmpeg");
-  command.AddInput(source.path);
+  command.AddInput(source.path, source.probe_size);
   WL_RETURN_IF_ERROR(AddVideoEncoders(command, source, settings));
   SourceMedia extended_source = source;
   if (source.HasLateVideo()) extended_source.video.start = 0s;
   extended_source.video.end += ComputeHoldDuration(source);
-  WL_ASSIGN_OR_RETURN(multiplex.audio_languages,
+  ExpectedTitle expected{.video = extended_source.video,
+                         .held_duration = source.video.start - extended_source.video.start +
+                                          ComputeHoldDuration(source)};
+  WL_ASSIGN_OR_RETURN(expected.audio_tracks,
                       AddAudioOutputs(command, extended_source, 0, /*may_copy=*/false, observer));
-  WL_RETURN_IF_ERROR(RunMultiplexer(command, multiplex, GetEndTime(source), observer));
-  return multiplex;
+  AddMultiplexOutput(command, output_file);
+  const std::filesystem::path frame_list_file = output_file.string() + ".frames";
+  AddFrameListOutput(command, source, frame_list_file);
+  WL_RETURN_IF_ERROR(RunMultiplexer(command, GetEndTime(source), observer));
+
+  WL_ASSIGN_OR_RETURN(auto decoded_tracks, ReadFrameList(frame_list_file));
+  expected.frame_count = decoded_tracks[0].frame_count;
+  for (int index = 1; const SourceTrack& track : source.audio_tracks)
+    WL_RETURN_IF_ERROR(CheckDecodedAudio(track, decoded_tracks[index++]));
+  return TranscodedLadder{{.path = output_file,
+                           .rendition_count = kLadderSteps.size(),
+                           .audio_languages = ListTags(expected.audio_tracks)},
+                          expected};
 }
 
-Result<LadderMultiplex> CopyLadder(std::span<const SourceMedia> sources,
-                                   const std::filesystem::path& output_file,
-                                   const IngestObserver& observer) {
+Result<TranscodedLadder> CopyLadder(std::span<const SourceMedia> sources,
+                                    const std::filesystem::path& output_file,
+                                    const IngestObserver& observer) {
   FfmpegCommand command("ffmpeg");
   for (const SourceMedia& source : sources) {
     WL_RETURN_IF_ERROR(CheckCopyable(source));
-    command.AddInput(source.path);
+    command.AddInput(source.path, source.probe_size);
   }
   for (size_t index = 0; index < sources.size(); ++index) {
     command.AddArguments({"-map", fmt::format("{}:{}", index, sources[index].video.stream_index)});
@@ -204,15 +261,25 @@ Result<LadderMultiplex> CopyLadder(std::span<const SourceMedia> sources,
         "the first picture, ingest the largest file without --ladder",
         ToSeconds(reference->video.start)));
   }
-  LadderMultiplex multiplex{
-      .path = output_file,
-      .rendition_count = sources.size(),
-      .reference_rendition = static_cast<size_t>(reference - sources.begin())};
-  WL_ASSIGN_OR_RETURN(multiplex.audio_languages,
-                      AddAudioOutputs(command, *reference, multiplex.reference_rendition,
-                                      /*may_copy=*/true, observer));
-  WL_RETURN_IF_ERROR(RunMultiplexer(command, multiplex, GetEndTime(*reference), observer));
-  return multiplex;
+  for (const SourceMedia& source : sources) {
+    for (const SourceTrack& track : source.audio_tracks) {
+      if (std::ranges::count(reference->audio_tracks, track.language, &SourceTrack::language) > 0 ||
+          track.language == "und") {
+        continue;
+      }
+      observer.report_warning(fmt::format(
+          "audio stream {} ({}) of {} is omitted: a ladder has the audio of {}", track.stream_index,
+          track.language, source.path.filename().string(), reference->path.filename().string()));
+    }
+  }
+  const auto reference_index = static_cast<size_t>(reference - sources.begin());
+  ExpectedTitle expected{.video = reference->video, .frame_count = reference->video.packet_count};
+  WL_ASSIGN_OR_RETURN(expected.audio_tracks, AddAudioOutputs(command, *reference, reference_index,
+                                                             /*may_copy=*/true, observer));
+  AddMultiplexOutput(command, output_file);
+  WL_RETURN_IF_ERROR(RunMultiplexer(command, GetEndTime(*reference), observer));
+  return TranscodedLadder{
+      {output_file, sources.size(), reference_index, ListTags(expected.audio_tracks)}, expected};
 }
 
 }  // namespace wavelength

@@ -65,6 +65,7 @@ class LadderPackager {
           OpenFile(output_directory / GetRenditionFileName(index), O_WRONLY | O_CREAT | O_TRUNC));
       outputs_.push_back({std::move(file), TsWriter(index, multiplex.audio_languages)});
     }
+    audio_times_.resize(audio_readers_.size());
     const TsTicks first_pts = inputs_[multiplex.reference_rendition].reader.packet()->pts;
     for (VideoInput& input : inputs_) input.time_shift = first_pts - input.reader.packet()->pts;
     return {};
@@ -112,6 +113,7 @@ class LadderPackager {
   }
 
   Status WriteFrame(LadderFrame& frame, const LadderFrame& next_frame) {
+    video_times_.push_back(duration_cast<Duration>(frame.packets[0].pts));
     for (size_t rendition = 0; rendition < outputs_.size(); ++rendition) {
       PesPacket& packet = frame.packets[rendition];
       packet.dts = frame.dts;
@@ -121,6 +123,7 @@ class LadderPackager {
     for (size_t track_index = 0; track_index < audio_readers_.size(); ++track_index) {
       PesReader& reader = audio_readers_[track_index];
       while (reader.packet() && reader.packet()->pts < next_frame.dts) {
+        audio_times_[track_index].push_back(duration_cast<Duration>(reader.packet()->pts));
         for (RenditionOutput& output : outputs_)
           output.writer.WriteAudio(track_index, *reader.packet());
         WL_RETURN_IF_ERROR(reader.Advance());
@@ -131,7 +134,9 @@ class LadderPackager {
   }
 
   Result<PackagedLadder> FinishLadder() {
-    PackagedLadder ladder{.content_hash = content_hash_};
+    PackagedLadder ladder{.content_hash = content_hash_,
+                          .video_times = std::move(video_times_),
+                          .audio_times = std::move(audio_times_)};
     for (RenditionOutput& output : outputs_) {
       output.AddToIndex(output.parser.Finish().value());
       output.index.duration = ExtrapolateDuration(output.index.decode_times);
@@ -152,6 +157,8 @@ class LadderPackager {
   std::vector<VideoInput> inputs_;
   std::vector<PesReader> audio_readers_;
   std::vector<RenditionOutput> outputs_;
+  std::vector<Duration> video_times_;
+  std::vector<std::vector<Duration>> audio_times_;
   size_t frame_count_ = 0;
   uint64_t content_hash_ = 0;
 };

@@ -22,6 +22,9 @@ struct LadderMultiplex {
 struct PackagedLadder {
   std::vector<FrameIndex> renditions;
   uint64_t content_hash = 0;
+  // Presentation times: of the video frames, and of each audio track's PES packets.
+  std::vector<Duration> video_times;
+  std::vector<std::vector<Duration>> audio_times;
 };
 
 // Writes one file for each rendition to `output_directory`. The files have the same decode times,
