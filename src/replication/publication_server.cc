@@ -100,15 +100,16 @@ Result<HttpResponse> PublicationServer::GetPublication(const ServerRequest& requ
 Result<HttpResponse> PublicationServer::GetUploadPlan(const ServerRequest& request) {
   WL_ASSIGN_OR_RETURN(const OriginRoster roster, ReadRoster());
   pb::UploadPlan plan;
-  const ReplicaPlacement placement = roster.MakePlacement(context_.config);
-  for (const std::string& name : placement.SelectOrigins(request.path_parameters[0], SIZE_MAX)) {
+  for (const std::string& name : RankUploadOrigins(roster, request.path_parameters[0])) {
     (*plan.add_origins() = roster.addresses.at(name))
         .set_site(roster.GetSite(name, context_.config));
     (*plan.mutable_write_tokens_by_origin())[name] =
         SignOriginToken(context_.secret, OriginTokenKind::kWrite, name);
   }
-  plan.set_replica_count(std::clamp(plan.origins_size(), 1, context_.config.catalog.replica_count));
-  plan.set_min_replica_count(GetMinReplicaCount(roster));
+  const int min_count = GetMinReplicaCount(roster);
+  plan.set_replica_count(
+      std::clamp(plan.origins_size(), min_count, context_.config.catalog.replica_count));
+  plan.set_min_replica_count(min_count);
   plan.set_upload_token(context_.client.tokens().GetCurrentToken());
   return MakeMessageResponse(plan);
 }
@@ -137,9 +138,24 @@ Result<HttpResponse> PublicationServer::PublishVersion(const ServerRequest& requ
 }
 
 int PublicationServer::GetMinReplicaCount(const OriginRoster& roster) const {
-  const auto origin_count = static_cast<int>(roster.MakePlacement(context_.config).origin_count());
+  const auto origin_count =
+      static_cast<int>(std::max(roster.addresses.size(), context_.config.origins.size()));
   return std::clamp(origin_count, 1,
                     std::min(context_.config.catalog.replica_count, kMinDurableReplicaCount));
+}
+
+std::vector<std::string> PublicationServer::RankUploadOrigins(OriginRoster roster,
+                                                              const std::string& title_id) const {
+  const auto rank_origins = [&] {
+    return roster.MakePlacement(context_.config).SelectOrigins(title_id, SIZE_MAX);
+  };
+  std::vector<std::string> names = rank_origins();
+  if (std::ssize(names) >= GetMinReplicaCount(roster)) return names;
+  roster.drained_names.clear();
+  for (const std::string& name : rank_origins()) {
+    if (std::ranges::count(names, name) == 0) names.push_back(name);
+  }
+  return names;
 }
 
 Result<bool> PublicationServer::HasDurableReplicas(const pb::VersionRecord& version) const {
@@ -161,8 +177,7 @@ Result<bool> PublicationServer::HasDurableReplicas(const pb::VersionRecord& vers
 
 Status PublicationServer::CheckHolders(const pb::VersionRecord& version) const {
   WL_ASSIGN_OR_RETURN(const OriginRoster roster, ReadRoster());
-  const std::vector<std::string> usable =
-      roster.MakePlacement(context_.config).SelectOrigins(version.manifest().title_id(), SIZE_MAX);
+  const std::vector<std::string> usable = RankUploadOrigins(roster, version.manifest().title_id());
   const auto holder_count = std::ranges::count_if(
       usable, [&](const std::string& name) { return HasIntactReplica(version, name); });
   if (holder_count >= GetMinReplicaCount(roster)) return {};

@@ -39,7 +39,11 @@ class PublicationServer {
   // An origin can take an upload before it has reached a leader. Unless it is registered, the
   // report of another origin would erase it from the record.
   Status RegisterHolders(const pb::VersionRecord& version, const OriginRoster& trusted) const;
+  // A drain or a revocation does not lower it.
   int GetMinReplicaCount(const OriginRoster& roster) const;
+  // Includes drained origins, last, only if the others are too few for that count.
+  std::vector<std::string> RankUploadOrigins(OriginRoster roster,
+                                             const std::string& title_id) const;
   // Asks the origins. Fails if too few of them answer for an upload to succeed.
   Result<bool> HasDurableReplicas(const pb::VersionRecord& version) const;
   // Refuses a version whose origins were drained or revoked during its upload.

@@ -32,6 +32,10 @@ ReplicaDirectory::ReplicaDirectory(const fs::path& data_directory, bool is_durab
 
 Status ReplicaDirectory::LoadVersions() {
   WL_RETURN_IF_ERROR(CreateDirectories(titles_path_));
+  // Two origins would each take the other's files for a second replica, and delete their own.
+  Result<FileDescriptor> lock = TryLockDirectory(titles_path_);
+  if (!lock) return lock.error().WithContext("each node needs a data_directory of its own");
+  directory_lock_ = std::move(*lock);
   WL_RETURN_IF_ERROR(CreateDirectories(incoming_path_));
   if (is_durable_) {
     WL_RETURN_IF_ERROR(SyncPath(titles_path_ / ".."));

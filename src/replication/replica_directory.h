@@ -30,7 +30,7 @@ class ReplicaDirectory {
   // A directory that is not durable is a cache, and syncs nothing.
   ReplicaDirectory(const std::filesystem::path& data_directory, bool is_durable);
 
-  // Finds the installed versions. Call first.
+  // Finds the installed versions. Call first. Fails if another node uses the directory.
   Status LoadVersions();
 
   // These do no I/O. A pointer is null unless the version is installed.
@@ -78,6 +78,7 @@ class ReplicaDirectory {
   const std::filesystem::path titles_path_;
   const std::filesystem::path incoming_path_;
   const bool is_durable_;
+  FileDescriptor directory_lock_;
   std::atomic<int64_t> damaged_file_count_ = 0;
   std::atomic<int64_t> repair_count_ = 0;
   // Serializes changes of titles_path_. Locked before mutex_.

@@ -252,15 +252,18 @@ def test_revoked_origin_gets_no_record_and_no_upload(site):
     site.run_command("revoke", "origin-1")
     assert request_catalog(site, "origin-1", "origin-1").status == 401
     wait_until(lambda: site.get_availability().get("origin-1", "down") == "down")
-    site.run_command("ingest", write_trace(site.root / "unseen.csv"), "--work-directory",
-                     site.root / "ingest")
-
-    def list_holders():
-        return site.send_request("GET", "/v1/titles/unseen").json()["origins"]
-    assert list_holders() == ["origin-0"]
+    work_options = ["--work-directory", site.root / "ingest"]
+    command = ["ingest", write_trace(site.root / "unseen.csv"), *work_options]
+    stored_files = set(site.root.glob("data/origin-1/*/*"))
+    assert "only 1 of 2 origins" in site.run_command(*command, check=False).stderr
+    assert set(site.root.glob("data/origin-1/*/*")) == stored_files
+    title_id = site.send_request("GET", "/v1/titles").json()["titles"][0]["id"]
+    site.run_command("ingest", "--title", title_id, "--description", "unseen", *work_options)
+    assert b"unseen" in (site.root / "data/origin-0/publications").read_bytes()
     assert b"unseen" not in (site.root / "data/origin-1/publications").read_bytes()
     site.run_command("revoke", "origin-1", "--undo")
-    wait_until(lambda: len(list_holders()) == 2)
+    wait_until(lambda: site.run_command(*command, check=False).returncode == 0)
+    assert len(site.send_request("GET", "/v1/titles/unseen").json()["origins"]) == 2
 
 
 def test_removed_controller_loses_the_store(site):

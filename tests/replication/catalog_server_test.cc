@@ -17,8 +17,11 @@ class CatalogServerTest : public testing::Test {
   pb::CatalogUpdate ReadCatalog() { return client_.ReadUpdate({}).value(); }
 
   TestReplicationCluster cluster_{2};
-  std::unique_ptr<ReplicationContext> context_ =
-      ReplicationContext::Create(cluster_.config, cluster_.config.origins[1]).value();
+  std::unique_ptr<ReplicationContext> context_ = [this] {
+    OriginConfig origin = cluster_.config.origins[1];
+    origin.data_directory += "-client";
+    return ReplicationContext::Create(cluster_.config, origin).value();
+  }();
   CatalogClient client_{*context_, "origin-1"};
 };
 

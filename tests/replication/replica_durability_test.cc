@@ -82,6 +82,24 @@ TEST(ReplicaDurabilityTest, AnUploadToAnOriginThatWasDrainedMeanwhileDoesNotCoun
   EXPECT_THAT(client.RecordVersion(version, {}, {}).error().message, HasSubstr("drained"));
 }
 
+TEST(ReplicaDurabilityTest, ADrainDoesNotLowerTheNumberOfCopies) {
+  TestReplicationCluster cluster(2);
+  cluster.controllers.at(0).titles->SetDrainedNodes(std::vector<std::string>{"origin-0"}).value();
+  EXPECT_EQ(cluster.CountReplicas(cluster.AddTitle("film")), 2);
+  cluster.origins.erase(0);
+  EXPECT_THAT(PublishTitle(cluster.access, cluster.WriteTitle("news").directory).error().message,
+              HasSubstr("only 1 of 2 origins"));
+}
+
+TEST(ReplicaDurabilityTest, TwoOriginsCannotShareADataDirectory) {
+  TestReplicationCluster cluster(1);
+  cluster.ConfigureOrigin();
+  OriginConfig& origin = cluster.config.origins[1];
+  origin.data_directory = cluster.config.origins[0].data_directory;
+  EXPECT_THAT(OriginTitles::Start(cluster.config, origin).error().message,
+              HasSubstr("data_directory of its own"));
+}
+
 TEST(ReplicaDurabilityTest, APublicationFailsUntilTheLeaderHasLoadedIt) {
   const TestReplicationCluster cluster(1);
   const std::filesystem::path incoming = cluster.config.controllers[1].data_directory / "incoming";
