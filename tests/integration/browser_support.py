@@ -23,6 +23,15 @@ class Browser(webdriver.Chrome):
     def wait_for_text(self, selector, text):
         wait_until(lambda: text in self.read_text(selector))
 
+    def send_mouse_event(self, event_type, point, **fields):
+        self.execute_cdp_cmd(
+            "Input.dispatchMouseEvent", {"type": event_type, "x": point[0], "y": point[1]} | fields)
+
+    def click_point(self, point, click_count=1):
+        """Clicks whatever is at `point` of the viewport. The second of a double click has 2."""
+        for event_type in ("mousePressed", "mouseReleased"):
+            self.send_mouse_event(event_type, point, button="left", clickCount=click_count)
+
     def read_video(self, expression):
         return self.execute_script(f"return document.querySelector('video').{expression}")
 

@@ -5,11 +5,13 @@ const FAULT_REASONS = ["not_leader", "store_unavailable", "node_unavailable", "u
 
 /** A problem response of the API. */
 export class ApiError extends Error {
-  /** @param {number} status @param {{reason?: string, detail?: string}} problem */
+  /** @param {number} status
+   * @param {{reason?: string, detail?: string, outcome?: string}} problem */
   constructor(status, problem) {
     super(problem.detail ?? `HTTP status ${status}`);
     this.status = status;
     this.reason = problem.reason ?? "";
+    this.outcome = problem.outcome;
   }
 }
 

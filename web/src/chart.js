@@ -17,6 +17,17 @@ const HEIGHT = 260;
  */
 
 /**
+ * The index of the last point of a series at or before `x`, whose value holds until the next.
+ * @param {import("uplot")} chart @param {number} seriesIndex @param {number} x
+ */
+function findPointInEffect({ data }, seriesIndex, x) {
+  const index = Array.from(data[0]).findLastIndex(
+    (pointX, pointIndex) => pointX <= x && data[seriesIndex][pointIndex] !== undefined,
+  );
+  return index < 0 ? null : index;
+}
+
+/**
  * Adds a chart to the div `containerId`, until `signal` aborts.
  * @param {string} containerId @param {ChartOptions} chartOptions @param {AbortSignal} signal
  */
@@ -30,6 +41,11 @@ export function addChart(containerId, chartOptions, signal) {
     title,
     width: container.clientWidth,
     height: HEIGHT,
+    cursor: {
+      // A curve is read at its nearest point, and steps at the pointer.
+      dataIdx: (chart, seriesIndex, nearestIndex, x) =>
+        findPointInEffect(chart, seriesIndex, isCurve ? chart.data[0][nearestIndex] : x),
+    },
     scales: {
       x: isCurve ? { time: false, distr: 3, log: 2 } : { time: false },
       y: { range: (_chart, _min, max) => [0, (max || 1) * 1.08] },

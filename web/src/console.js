@@ -1,6 +1,7 @@
 // The entry point of the operator console.
 
-import { handleCommandClick, showCommandResult } from "./console_commands.js";
+import { watchCommandPositions } from "./command_positions.js";
+import { clearCommandResults, handleCommandClick } from "./console_commands.js";
 import { showEvents } from "./console_events.js";
 import { showOverview } from "./console_overview.js";
 import { fetchAsOperator, runAndShowError, showRequestState } from "./console_requests.js";
@@ -11,8 +12,11 @@ import { getElement, getFragmentParameters, startRouter, takeSessionParameter } 
 import { saveValue } from "./storage.js";
 import { startTitleSearch } from "./title_search.js";
 
+const reloadTitles = startTitleSearch({ view: "title" });
+
 /** The search needs no token, so another request checks it. @param {AbortSignal} signal */
 function showTitleSearch(signal) {
+  reloadTitles();
   runAndShowError(() => fetchAsOperator("v1/events?limit=1", { signal }), signal);
 }
 
@@ -29,7 +33,7 @@ const VIEWS = {
 function showView(signal) {
   const hasToken = Boolean(takeSessionParameter("token"));
   showRequestState(hasToken, "");
-  showCommandResult("");
+  clearCommandResults();
   if (!hasToken) return;
   const requested = getFragmentParameters().get("view") ?? "";
   const view = Object.hasOwn(VIEWS, requested) ? requested : "overview";
@@ -44,5 +48,5 @@ getElement("form", "sign-in").onsubmit = (event) => {
 };
 getElement("div", "views").onclick = handleCommandClick;
 discoverControllers();
-startTitleSearch({ view: "title" });
+watchCommandPositions();
 startRouter(showView);

@@ -8,7 +8,7 @@ import {
   getResourceState,
   hasLimit,
 } from "./console_resource.js";
-import { createElement, createLink, getElement, replaceRows, updateChildren } from "./dom.js";
+import { createElement, createLink, getElement, replaceRankedRows, updateChildren } from "./dom.js";
 import { formatPercentage, sumValues } from "./format.js";
 
 const MAX_ROW_COUNT = 15;
@@ -16,21 +16,19 @@ const MAX_ROW_COUNT = 15;
 /** @param {ClusterStatus} status */
 function showRegions({ regions, pools }) {
   const fractions = new Map(pools.map((pool) => [pool.name, pool.demand_fraction]));
-  const rows = regions
-    .toSorted((left, right) => right.demand_fraction - left.demand_fraction)
-    .map((region) => [
-      region.name,
-      `${formatPercentage(region.demand_fraction)} at ${region.bottleneck}`,
-      `${region.up_relay_count} / ${region.relay_count}`,
-      region.stream_count.toLocaleString(),
-      ...["egress", "ingress", "buffer"].map((kind) =>
-        formatPercentage(fractions.get(`${region.name}/${kind}`) ?? 0),
-      ),
-      region.closed
-        ? createUndoButton("close", region.name)
-        : createSettingButton("Close", "close", region.name, `Refuse new plays in ${region.name}?`),
-    ]);
-  replaceRows("region-rows", rows);
+  const ranking = regions.toSorted((left, right) => right.demand_fraction - left.demand_fraction);
+  replaceRankedRows("region-rows", ranking, (region) => [
+    region.name,
+    `${formatPercentage(region.demand_fraction)} at ${region.bottleneck}`,
+    `${region.up_relay_count} / ${region.relay_count}`,
+    region.stream_count.toLocaleString(),
+    ...["egress", "ingress", "buffer"].map((kind) =>
+      formatPercentage(fractions.get(`${region.name}/${kind}`) ?? 0),
+    ),
+    region.closed
+      ? createUndoButton("close", region.name)
+      : createSettingButton("Close", "close", region.name, `Refuse new plays in ${region.name}?`),
+  ]);
 }
 
 /** @param {Resource} resource @param {Set<string>} failingNames */
@@ -85,34 +83,34 @@ function showResourceCells({ nodes, resources, pools, problems }) {
   updateChildren(getElement("div", "resource-groups"), panels);
 }
 
-/** @param {Resource[]} resources */
-export function showResourceTable(resources) {
+/** @param {ClusterStatus} status */
+export function showResourceTable({ resources, settings }) {
   const filter = getElement("input", "resource-filter").value.trim();
   /** @param {Resource} resource */
   const getRank = (resource) => (hasLimit(resource) ? resource.demand_fraction : -1);
-  const rows = resources
+  /** @param {Resource} resource */
+  const createCells = (resource) => [
+    createLink({ view: "resource", name: resource.name }, resource.name),
+    getResourceState(resource),
+    formatDemand(resource),
+    resource.stream_count.toLocaleString(),
+    resource.shared_link?.has_known_limit === false
+      ? "unknown"
+      : formatAmount(resource, getAmount(resource, "limit")),
+    ...["measured", "reserved", "used"].map((amount) =>
+      formatAmount(resource, getAmount(resource, amount)),
+    ),
+    createDrainButton(resource, settings),
+  ];
+  const ranking = resources
     .filter((resource) => resource.name.includes(filter))
-    .sort((left, right) => getRank(right) - getRank(left))
-    .slice(0, MAX_ROW_COUNT)
-    .map((resource) => [
-      createLink({ view: "resource", name: resource.name }, resource.name),
-      getResourceState(resource),
-      formatDemand(resource),
-      resource.stream_count.toLocaleString(),
-      resource.shared_link?.has_known_limit === false
-        ? "unknown"
-        : formatAmount(resource, getAmount(resource, "limit")),
-      ...["measured", "reserved", "used"].map((amount) =>
-        formatAmount(resource, getAmount(resource, amount)),
-      ),
-      createDrainButton(resource),
-    ]);
-  replaceRows("resource-rows", rows);
+    .sort((left, right) => getRank(right) - getRank(left));
+  replaceRankedRows("resource-rows", ranking, createCells, MAX_ROW_COUNT);
 }
 
 /** @param {ClusterStatus} status */
 export function showCapacity(status) {
   showRegions(status);
   showResourceCells(status);
-  showResourceTable(status.resources);
+  showResourceTable(status);
 }

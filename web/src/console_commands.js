@@ -1,9 +1,15 @@
 // Buttons that send an operator's command. A button's attributes describe its command, so that a
-// periodic update can modify it in place.
+// periodic update can compare it with its successor.
 
-import { getErrorMessage } from "./api.js";
-import { fetchAsOperator } from "./console_requests.js";
+import { ApiError, getErrorMessage, isTransient } from "./api.js";
+import { takeDisplacement } from "./command_positions.js";
+import { fetchAsOperator, isTokenRefusal, showRequestState } from "./console_requests.js";
 import { createElement, getElement } from "./dom.js";
+
+/** By the command's summary. @type {Map<string, {text: string, className: string}>} */
+const results = new Map();
+/** The summaries of the commands that await a reply. @type {Set<string>} */
+const pendingCommands = new Set();
 
 /**
  * @param {string} label
@@ -37,11 +43,19 @@ export function createUndoButton(kind, target) {
   return createCommandButton(`Undo ${kind}`, { ...command, summary: `Undo ${kind} of ${target}` });
 }
 
-/** Empty for a shared link. @param {Resource} resource */
-export function createDrainButton({ node, availability }) {
-  if (!node) return "";
-  if (availability === "draining") return createUndoButton("drain", node);
-  return createSettingButton("Drain", "drain", node);
+/**
+ * The button that sets `kind` for `target`, or that undoes it if it is among `settings`.
+ * @param {Setting[]} settings @param {Parameters<typeof createSettingButton>} command
+ */
+export function createToggleButton(settings, ...command) {
+  const [, kind, target] = command;
+  const isSet = settings.some((setting) => setting.kind === kind && setting.target === target);
+  return isSet ? createUndoButton(kind, target) : createSettingButton(...command);
+}
+
+/** Empty for a shared link. @param {Resource} resource @param {Setting[]} settings */
+export function createDrainButton({ node }, settings) {
+  return node ? createToggleButton(settings, "Drain", "drain", node) : "";
 }
 
 /** @param {string} stream */
@@ -54,23 +68,67 @@ export function createStreamTakedownButton(stream) {
   });
 }
 
-/** @param {string} text @param {boolean} [isFailure] */
-export function showCommandResult(text, isFailure = false) {
-  const result = getElement("p", "command-result");
-  result.textContent = text;
-  result.className = isFailure ? "failure" : "";
+function showResults() {
+  const lines = [...results].map(([summary, { text, className }]) =>
+    createElement("p", { className }, `${summary}: ${text}`),
+  );
+  getElement("div", "command-result").replaceChildren(...lines);
+}
+
+/** Keeps the lines of the commands that await a reply. */
+export function clearCommandResults() {
+  for (const summary of results.keys()) if (!pendingCommands.has(summary)) results.delete(summary);
+  showResults();
+}
+
+/** @param {string} summary @param {string} text @param {string} className */
+function showResult(summary, text, className) {
+  results.set(summary, { text, className });
+  showResults();
+}
+
+/**
+ * An attempt without a refusal can have taken effect, whatever a later attempt was answered.
+ * @param {unknown[]} errors Of all attempts, in order.
+ */
+function describeFailure(errors) {
+  const replies = errors.filter((error) => error instanceof ApiError);
+  const partial = replies.findLast(({ outcome }) => outcome === "partial");
+  if (partial) return `only partly in force. Repeat it (${partial.message}).`;
+  const detail = getErrorMessage(replies.at(-1) ?? errors.at(-1));
+  if (!errors.some(isTransient)) return `failed: ${detail}`;
+  return `the outcome is unknown, and it may be in force. Check or repeat it (${detail}).`;
+}
+
+/** @param {string} method @param {string} path @param {string} summary */
+async function sendCommand(method, path, summary) {
+  /** @type {unknown[]} */
+  const errors = [];
+  pendingCommands.add(summary);
+  showResult(summary, "sending…", "success");
+  try {
+    await fetchAsOperator(path, { method, handleAttemptError: (error) => errors.push(error) });
+    showResult(summary, "recorded.", "success");
+  } catch (error) {
+    const text = describeFailure([...errors, error]);
+    showResult(summary, text, errors.some(isTransient) ? "warning" : "failure");
+    if (isTokenRefusal(error)) showRequestState(false, `${summary}: ${text}`);
+  } finally {
+    pendingCommands.delete(summary);
+  }
 }
 
 /** @param {MouseEvent} event */
-export async function handleCommandClick({ target }) {
+export function handleCommandClick({ target, detail: clickCount }) {
   if (!(target instanceof HTMLButtonElement) || !target.dataset.path) return;
-  const { method, path, summary, confirmation } = target.dataset;
-  if (confirmation && !confirm(confirmation)) return;
-  showCommandResult(`${summary}: sending…`);
-  try {
-    await fetchAsOperator(path, { method });
-    showCommandResult(`${summary}: recorded.`);
-  } catch (error) {
-    showCommandResult(`${summary} failed: ${getErrorMessage(error)}`, true);
+  const { method = "", path, summary = "", confirmation } = target.dataset;
+  if (clickCount > 1 || pendingCommands.has(summary)) return;
+  // The keyboard's clickCount is 0, and its focus stays with one command.
+  if (clickCount > 0 && takeDisplacement(summary)) {
+    const text = "not sent, because its button has just replaced another. Press it again to send.";
+    showResult(summary, text, "warning");
+  } else if (!confirmation || confirm(confirmation)) {
+    clearCommandResults();
+    sendCommand(method, path, summary);
   }
 }

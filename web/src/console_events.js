@@ -60,6 +60,17 @@ function createEventRow(event) {
   ]);
 }
 
+/**
+ * The last millisecond of the minute or second that `text` names.
+ * @param {string} text The value of a datetime-local input.
+ */
+function getPeriodEnd(text) {
+  const time = new Date(text);
+  const hasSeconds = text.split(":").length > 2;
+  time.setSeconds(hasSeconds ? time.getSeconds() : 59, 999);
+  return time;
+}
+
 /** Copies the fragment's filters to `form`, and returns them. @param {HTMLFormElement} form */
 function loadFilters(form) {
   /** @type {Record<string, string>} */
@@ -68,7 +79,8 @@ function loadFilters(form) {
     const input = form[name];
     input.value = getFragmentParameters().get(name) ?? "";
     const isTime = input.type === "datetime-local" && input.value;
-    filters[name] = isTime ? new Date(input.value).toISOString() : input.value.trim();
+    const time = name === "until" ? getPeriodEnd(input.value) : new Date(input.value);
+    filters[name] = isTime ? time.toISOString() : input.value.trim();
   }
   return filters;
 }

@@ -3,7 +3,7 @@
 
 import { showCapacity, showResourceTable } from "./console_capacity.js";
 import { createUndoButton } from "./console_commands.js";
-import { pollUrl } from "./console_requests.js";
+import { fetchAsOperator, pollView } from "./console_requests.js";
 import { createElement, createLink, getElement, replaceRows, updateChildren } from "./dom.js";
 import { formatCount, formatIdentifier, formatRate, sumValues } from "./format.js";
 
@@ -102,8 +102,9 @@ export function showOverview(signal) {
   const collator = new Intl.Collator("en", { numeric: true });
   const figures = getElement("div", "overview-figures");
   figures.hidden = true;
-  /** @param {ClusterStatus} status */
-  function showStatus(status) {
+  async function updateView() {
+    /** @type {ClusterStatus} */
+    const status = await fetchAsOperator(`v1/resources?viewers=${LISTED_VIEWER_COUNT}`, { signal });
     if (!status.problems) throw new Error("the controller runs a release before 0.2.0");
     status.resources.sort((left, right) => collator.compare(left.name, right.name));
     showTotals(status);
@@ -111,8 +112,8 @@ export function showOverview(signal) {
     showCapacity(status);
     showSettings(status);
     showRefusals(status.refusals);
-    getElement("input", "resource-filter").oninput = () => showResourceTable(status.resources);
+    getElement("input", "resource-filter").oninput = () => showResourceTable(status);
     figures.hidden = false;
   }
-  pollUrl(`v1/resources?viewers=${LISTED_VIEWER_COUNT}`, showStatus, signal);
+  pollView(updateView, signal);
 }

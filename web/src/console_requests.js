@@ -1,6 +1,6 @@
 // Operator requests, and how the console shows their failures and the age of their figures.
 
-import { getErrorMessage, isUnauthorized } from "./api.js";
+import { ApiError, getErrorMessage, isUnauthorized } from "./api.js";
 import { fetchJson } from "./controllers.js";
 import { getElement, takeSessionParameter } from "./dom.js";
 import { formatDuration } from "./format.js";
@@ -21,6 +21,11 @@ export function showRequestState(isAuthorized, message) {
   getElement("div", "views").hidden = !isAuthorized;
 }
 
+/** The token is the only header that can be too large. @param {unknown} error */
+export function isTokenRefusal(error) {
+  return isUnauthorized(error) || (error instanceof ApiError && error.status === 431);
+}
+
 /**
  * Returns false if the operator must sign in.
  * @param {() => Promise<unknown>} action @param {AbortSignal} signal
@@ -31,7 +36,7 @@ export async function runAndShowError(action, signal) {
   try {
     await action();
   } catch (error) {
-    isAuthorized = !isUnauthorized(error);
+    isAuthorized = !isTokenRefusal(error);
     const summary = isAuthorized ? "The view could not be updated" : "The token was refused";
     message = `${summary}: ${getErrorMessage(error)}`;
   }
@@ -49,8 +54,8 @@ function showAge(updateTime) {
   document.body.classList.toggle("stale", isStale);
 }
 
-/** @param {string} url @param {(reply: any) => void} showReply @param {AbortSignal} signal */
-export async function pollUrl(url, showReply, signal) {
+/** @param {() => Promise<void>} updateView @param {AbortSignal} signal */
+export async function pollView(updateView, signal) {
   /** @type {number | undefined} */
   let updateTime;
   const timer = setInterval(() => showAge(updateTime), POLL_INTERVAL_MS / 2);
@@ -58,11 +63,11 @@ export async function pollUrl(url, showReply, signal) {
     clearInterval(timer);
     showAge(undefined);
   });
-  async function updateView() {
-    showReply(await fetchAsOperator(url, { signal }));
+  async function refreshView() {
+    await updateView();
     showAge((updateTime = Date.now()));
   }
-  while (!signal.aborted && (document.hidden || (await runAndShowError(updateView, signal)))) {
+  while (!signal.aborted && (document.hidden || (await runAndShowError(refreshView, signal)))) {
     await sleepFor(POLL_INTERVAL_MS, signal).catch(() => {});
   }
 }

@@ -2,7 +2,7 @@
 
 import { addChart } from "./chart.js";
 import { createDrainButton } from "./console_commands.js";
-import { pollUrl } from "./console_requests.js";
+import { fetchAsOperator, pollView } from "./console_requests.js";
 import { getElement, getFragmentParameters, updateChildren } from "./dom.js";
 import {
   formatBytes,
@@ -72,41 +72,67 @@ function addResourceCharts(name, signal) {
 function summarizeResource(resource) {
   return [
     getResourceState(resource),
-    `demand ${formatDemand(resource)}`,
+    resource.shared_link?.has_known_limit === false
+      ? "limit unknown"
+      : `demand ${formatDemand(resource)}`,
     formatCount(resource.stream_count, "stream"),
     `${resource.unprotected_count} without a backup path`,
     `${formatAmount(resource, getAmount(resource, "backup_spare"))} kept for failover`,
   ].join(" · ");
 }
 
+/** @param {Resource & ResourceDetail} resource @param {ClusterStatus} status */
+function describeMissingShards({ node, unreachable_shards: shards = [] }, { nodes }) {
+  // A relay belongs to one shard, which has answered.
+  const isRelay = nodes.some(({ name, role }) => name === node && role === "relay");
+  if (isRelay || shards.length === 0) return "";
+  return `These figures lack the share of shard ${shards.join(", ")}: it does not answer.`;
+}
+
 /** @param {AbortSignal} signal */
 export function showResource(signal) {
   const name = getFragmentParameters().get("name") ?? "";
   const summary = getElement("p", "resource-summary");
+  const warning = getElement("p", "resource-warning");
   const commands = getElement("span", "resource-commands");
   getElement("h2", "resource-name").textContent = name;
-  summary.replaceChildren();
-  commands.replaceChildren();
+  for (const element of [summary, commands, warning]) element.replaceChildren();
   const [historyChart, forecastChart] = addResourceCharts(name, signal);
 
-  /** @param {Resource & ResourceDetail} resource */
-  function showDetail(resource) {
+  /** @param {Resource & ResourceDetail} resource @param {ClusterStatus} status */
+  function showDetail(resource, status) {
+    // Only the status says whether a shared link's limit is known.
+    resource.shared_link = status.resources.find((other) => other.name === name)?.shared_link;
+    const hasKnownLimit = resource.shared_link?.has_known_limit !== false;
+    /** @param {ResourceAmounts} amounts @param {string} amount */
+    const getKnownAmount = (amounts, amount) =>
+      hasKnownLimit || !["limit", "demand"].includes(amount) ? getAmount(amounts, amount) : null;
+    warning.textContent = describeMissingShards(resource, status);
     summary.textContent = summarizeResource(resource);
-    const button = createDrainButton(resource);
+    const button = createDrainButton(resource, status.settings);
     updateChildren(commands, button ? [button] : []);
 
     const samples = Object.entries(resource.history);
     historyChart.setData([
       samples.map(([time]) => Number(time)),
-      ...HISTORY_AMOUNTS.map((amount) => samples.map(([, sample]) => getAmount(sample, amount))),
+      ...HISTORY_AMOUNTS.map((amount) =>
+        samples.map(([, sample]) => getKnownAmount(sample, amount)),
+      ),
     ]);
     const forecast = resource.forecast_bps ?? resource.forecast_bytes ?? [];
     forecastChart.setData([
       forecast.map((_, index) => index * resource.forecast_interval_s),
-      ...["limit", "measured"].map((amount) => forecast.map(() => getAmount(resource, amount))),
+      ...["limit", "measured"].map((amount) =>
+        forecast.map(() => getKnownAmount(resource, amount)),
+      ),
       resource.demand_forecast_bps ?? resource.demand_forecast_bytes ?? forecast,
       forecast,
     ]);
   }
-  pollUrl(`v1/resources/${encodeURIComponent(name).replace("%2F", "/")}`, showDetail, signal);
+  const path = `v1/resources/${encodeURIComponent(name).replace("%2F", "/")}`;
+  pollView(async () => {
+    const replies = [path, "v1/resources"].map((url) => fetchAsOperator(url, { signal }));
+    const [resource, status] = await Promise.all(replies);
+    showDetail(resource, status);
+  }, signal);
 }

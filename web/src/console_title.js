@@ -2,9 +2,9 @@
 
 import { buildUrl, getTitlePath } from "./api.js";
 import { addChart } from "./chart.js";
-import { createSettingButton } from "./console_commands.js";
-import { fetchAsOperator, runAndShowError } from "./console_requests.js";
-import { getElement, getFragmentParameters } from "./dom.js";
+import { createToggleButton } from "./console_commands.js";
+import { fetchAsOperator, pollView, runAndShowError } from "./console_requests.js";
+import { getElement, getFragmentParameters, updateChildren } from "./dom.js";
 import { formatBytes, formatDuration, formatRate } from "./format.js";
 
 /**
@@ -37,8 +37,11 @@ function showCurves({ renditions }, signal) {
   addChart("curves", options, signal).setData(uPlot.join(curves));
 }
 
-/** @param {Title} title @param {AbortSignal} signal */
-async function showSchedules(title, signal) {
+/**
+ * Returns the function that loads the selected schedule, unless the chart has it.
+ * @param {Title} title @param {AbortSignal} signal
+ */
+function showSchedules(title, signal) {
   const menu = getElement("select", "schedule-menu");
   const choices = title.renditions.flatMap(({ curve, mean_rate_bps: meanRate }, rendition) =>
     curve.map(({ buffer_bytes }) => {
@@ -53,14 +56,19 @@ async function showSchedules(title, signal) {
   const labels = ["Position", "Video, between keyframes", "Schedule"];
   const options = { title: "Rate over time", labels, formatX: formatDuration, formatY: formatRate };
   const chart = addChart("schedule", options, signal);
+  let loadedUrl = "";
   async function loadSchedule() {
     const url = menu.value;
+    if (url === loadedUrl) return;
+    loadedUrl = "";
     chart.setData([[], [], []]);
     const { keyframes, points } = await fetchAsOperator(url, { signal });
-    if (url === menu.value) chart.setData(uPlot.join([keyframes, points].map(computeRates)));
+    if (url !== menu.value) return;
+    chart.setData(uPlot.join([keyframes, points].map(computeRates)));
+    loadedUrl = url;
   }
   menu.onchange = () => runAndShowError(loadSchedule, signal);
-  await loadSchedule();
+  return loadSchedule;
 }
 
 /** @param {Title} title */
@@ -73,20 +81,32 @@ function summarizeTitle({ id, duration_s: duration, origins, damaged_origins: da
 export function showTitle(signal) {
   const id = getFragmentParameters().get("title") ?? "";
   const details = getElement("div", "title-details");
+  const commands = getElement("p", "title-commands");
   getElement("h2", "title-name").textContent = id;
   details.hidden = true;
-  runAndShowError(async () => {
+  commands.replaceChildren();
+
+  async function loadTitle() {
     /** @type {Title} */
     const title = await fetchAsOperator(getTitlePath(id), { signal });
     getElement("h2", "title-name").textContent = title.name || id;
     getElement("p", "title-summary").textContent = summarizeTitle(title);
-    const confirmation = `Take down ${id}? Every stream of it ends now.`;
-    getElement("p", "title-commands").replaceChildren(
-      createSettingButton("Pin", "pin", id),
-      createSettingButton("Take down", "takedown", id, confirmation),
-    );
     details.hidden = false;
     showCurves(title, signal);
-    await showSchedules(title, signal);
+    return showSchedules(title, signal);
+  }
+  /** @type {(() => Promise<void>) | undefined} */
+  let loadSchedule;
+  pollView(async () => {
+    // Unlike a title, the status needs the token.
+    /** @type {ClusterStatus} */
+    const { settings } = await fetchAsOperator("v1/resources", { signal });
+    const confirmation = `Take down ${id}? Every stream of it ends now.`;
+    updateChildren(commands, [
+      createToggleButton(settings, "Pin", "pin", id),
+      createToggleButton(settings, "Take down", "takedown", id, confirmation),
+    ]);
+    loadSchedule ??= await loadTitle();
+    await loadSchedule();
   }, signal);
 }

@@ -11,6 +11,8 @@ const HEALTH_CHECK_TIMEOUT_MS = 2000;
 // One round trip of the slowest supported path, with a retransmission.
 const HEDGE_DELAY_MS = 400;
 const REQUEST_TIMEOUT_MS = 8000;
+// A controller's limit for all headers.
+const MAX_TOKEN_LENGTH = 16 * 1024;
 
 const PAGE_BASE_URL = new URL(".", location.href).href;
 let baseUrls = [PAGE_BASE_URL];
@@ -100,24 +102,38 @@ export async function sendRequest(path, { signal, holdMs = 0, ...options }) {
  * @property {AbortSignal} [signal]
  * @property {boolean} [keepalive]
  * @property {number} [holdMs] See sendRequest.
+ * @property {(error: unknown) => void} [handleAttemptError]
  */
 
 /**
  * Returns the response's body. Repeats the request after faults, for up to REQUEST_TIMEOUT_MS.
  * @param {string} path @param {CallOptions} options
  */
-export async function fetchText(path, { body, token, signal: callerSignal, ...options } = {}) {
+export async function fetchText(path, options = {}) {
+  const { body, token, signal: callerSignal, handleAttemptError, ...fetchOptions } = options;
   // fetch() would reject such a header with the TypeError of a network failure.
   if (token && !/^[ -~]+$/.test(token)) {
     throw new ApiError(401, { detail: "the token has a character that is not printable ASCII" });
+  }
+  // A controller can reset the connection of such a request before its reply is read.
+  if (token && token.length > MAX_TOKEN_LENGTH) {
+    throw new ApiError(401, { detail: `the token has over ${MAX_TOKEN_LENGTH} characters` });
   }
   const headers = new Headers(options.headers);
   if (body) headers.set("Content-Type", "application/json");
   if (token) headers.set("Authorization", `Bearer ${token}`);
   const timeout = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
   const signal = callerSignal ? AbortSignal.any([callerSignal, timeout]) : timeout;
-  const request = { ...options, headers, body: body && JSON.stringify(body), signal };
-  return retryOperation(async () => (await sendRequest(path, request)).text(), isFault, signal);
+  const request = { ...fetchOptions, headers, body: body && JSON.stringify(body), signal };
+  async function sendAttempt() {
+    try {
+      return await (await sendRequest(path, request)).text();
+    } catch (error) {
+      handleAttemptError?.(error);
+      throw error;
+    }
+  }
+  return retryOperation(sendAttempt, isFault, signal);
 }
 
 /** As fetchText. @param {string} path @param {CallOptions} options @returns {Promise<any>} */

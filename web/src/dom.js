@@ -27,7 +27,8 @@ export function getElement(tag, id) {
 
 /**
  * Makes the children of `parent` equal to `children`. It modifies existing elements, so that a
- * periodic update does not cancel a click, a tooltip or the keyboard focus.
+ * periodic update does not cancel a click, a tooltip or the keyboard focus. A button that differs
+ * is replaced instead, so that a press or the focus never passes to another action.
  * @param {Element} parent @param {Node[]} children
  */
 export function updateChildren(parent, children) {
@@ -40,7 +41,8 @@ export function updateChildren(parent, children) {
     } else if (
       node instanceof Element &&
       child instanceof Element &&
-      node.tagName === child.tagName
+      node.tagName === child.tagName &&
+      node.tagName !== "BUTTON"
     ) {
       for (const name of node.getAttributeNames()) {
         if (!child.hasAttribute(name)) node.removeAttribute(name);
@@ -61,6 +63,24 @@ export function createRow(cells) {
 /** @param {string} bodyId @param {Content[][]} rows */
 export function replaceRows(bodyId, rows) {
   updateChildren(getElement("tbody", bodyId), rows.map(createRow));
+}
+
+/** The keys of each ranked table's rows. @type {Map<string, string[]>} */
+const rowKeysByTable = new Map();
+
+/**
+ * Shows the first `maxCount` of `items`. While the pointer or the keyboard focus is in the table,
+ * its rows keep their items, so that the operator can aim at one.
+ * @template {{name: string}} Item
+ * @param {string} bodyId @param {Item[]} items @param {(item: Item) => Content[]} createCells
+ */
+export function replaceRankedRows(bodyId, items, createCells, maxCount = Infinity) {
+  const isInUse = getElement("tbody", bodyId).matches(":hover, :has(:focus-visible)");
+  const keptKeys = (isInUse && rowKeysByTable.get(bodyId)) || [];
+  const keptItems = keptKeys.flatMap((key) => items.find(({ name }) => name === key) ?? []);
+  const shownItems = [...new Set([...keptItems, ...items])].slice(0, maxCount);
+  rowKeysByTable.set(bodyId, shownItems.map(({ name }) => name));
+  replaceRows(bodyId, shownItems.map(createCells));
 }
 
 /** The page's state is in the URL's fragment, so that it can be shared and is never sent. */

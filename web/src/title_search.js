@@ -18,7 +18,10 @@ function createTitleCard(title, linkParameters) {
   );
 }
 
-/** @param {Record<string, string>} linkParameters Added to the link of each title. */
+/**
+ * Returns the function that loads the list's first page.
+ * @param {Record<string, string>} linkParameters Added to the link of each title.
+ */
 export function startTitleSearch(linkParameters = {}) {
   const label = "Search titles";
   const input = createElement("input", { type: "search", placeholder: label, ariaLabel: label });
@@ -53,5 +56,5 @@ export function startTitleSearch(linkParameters = {}) {
   }
   input.oninput = () => loadPage();
   moreButton.onclick = () => loadPage(list.childElementCount);
-  loadPage();
+  return () => loadPage();
 }

@@ -96,6 +96,7 @@ interface Region {
 }
 
 interface ResourceDetail {
+  unreachable_shards?: number[];
   /** By Unix time in seconds. */
   history: Record<string, ResourceAmounts>;
   forecast_interval_s: number;

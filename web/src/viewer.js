@@ -36,5 +36,6 @@ async function showView(signal) {
 
 mpegts.LoggingControl.enableVerbose = false;
 discoverControllers();
-startTitleSearch();
+const loadTitles = startTitleSearch();
+loadTitles();
 startRouter(showView);

@@ -1,0 +1,124 @@
+"""The console's views agree with the API."""
+
+import datetime
+
+import pytest
+from api_support import CATALOG, admit_stream, get_status, list_events
+from harness import wait_until
+from monitoring_support import wait_for_problem
+from selenium.webdriver.common.by import By
+
+RATE_UNITS = {"b/s": 1, "kb/s": 10**3, "Mb/s": 10**6}
+# Exposes each chart as charts[ID of its container].
+EXPOSE_CHARTS_SCRIPT = """
+    window.charts = {};
+    addEventListener("DOMContentLoaded", () => {
+      uPlot = new Proxy(uPlot, {
+        construct: (target, values) => (charts[values[2].id] = new target(...values))});
+    });
+"""
+
+
+def open_charts(cluster, browser, fragment, chart_id):
+    browser.execute_cdp_cmd(
+        "Page.addScriptToEvaluateOnNewDocument", {"source": EXPOSE_CHARTS_SCRIPT})
+    browser.open_console(cluster)
+    browser.open_console(cluster, fragment)
+    wait_until(lambda: browser.execute_script(
+        "return charts[arguments[0]]?.data[0]?.length", chart_id))
+
+
+def read_rates(browser, chart_id, x):
+    """The legend's rate of each series with the cursor at `x`; None where it has none."""
+    texts = browser.execute_script("""
+        const chart = charts[arguments[0]];
+        chart.setCursor({left: chart.valToPos(arguments[1], "x"), top: 10});
+        return [...chart.root.querySelectorAll(".u-value")].map(cell => cell.textContent)""",
+                                   chart_id, x)
+    return [float(text.split()[0]) * RATE_UNITS[text.split()[1]] if text else None
+            for text in texts[1:]]
+
+
+def test_schedule_readout_is_the_rate_at_the_pointer(cluster, browser):
+    open_charts(cluster, browser, "view=title&title=title-1", "schedule")
+    path = browser.find_match("#schedule-menu").get_attribute("value")
+    schedule = cluster.send_request("GET", "/" + path).json()
+    for series_index, points in enumerate((schedule["keyframes"], schedule["points"])):
+        for (start, start_offset), (end, end_offset) in zip(points, points[1:]):
+            if end > start:
+                rate = read_rates(browser, "schedule", end - (end - start) / 10)[series_index]
+                expected = 8 * (end_offset - start_offset) / (end - start)
+                assert rate == pytest.approx(expected, rel=0.01)
+
+
+def test_curve_readout_has_no_rate_below_the_smallest_buffer(start_cluster, browser):
+    cluster = start_cluster({"catalog": CATALOG | {"mean_rate": "8 Mb/s"}})
+    title = cluster.send_request("GET", "/v1/titles/title-1").json()
+    first_points = [rendition["curve"][0] for rendition in title["renditions"]]
+    smallest = min(point["buffer_bytes"] for point in first_points)
+    expected = [pytest.approx(point["rate_bps"], rel=0.01)
+                if point["buffer_bytes"] == smallest else None for point in first_points]
+    assert None in expected
+    open_charts(cluster, browser, "view=title&title=title-1", "curves")
+    assert read_rates(browser, "curves", smallest * 1.01) == expected
+
+
+@pytest.mark.parametrize("token_length", [5, 16380, 300000])
+def test_wrong_token_leads_to_the_sign_in_form(cluster, browser, token_length):
+    browser.get(f"{cluster.url}/console#view=title&title=title-1&token={'x' * token_length}")
+    browser.wait_for_text("#error", "The token was refused")
+    browser.find_match("#token").send_keys(cluster.operator_token + "\n")
+    browser.wait_for_text("#title-commands", "Take down")
+
+
+def test_title_page_and_list_follow_a_takedown(cluster, browser):
+    browser.open_console(cluster, "view=title-search")
+    browser.wait_for_text("#title-search small", "10 titles")
+    for options, label, summary in (([], "Undo takedown", "9 titles"),
+                                    (["--undo"], "Take down", "10 titles")):
+        browser.open_console(cluster, "view=title&title=title-3")
+        cluster.run_command("takedown", "title-3", *options)
+        wait_until(lambda: cluster.send_request("GET", "/v1/titles").json()["total_count"]
+                   == int(summary.split()[0]))
+        browser.wait_for_text("#title-commands", label)
+        browser.find_element(By.LINK_TEXT, "Titles").click()
+        browser.wait_for_text("#title-search small", summary)
+
+
+def test_events_until_a_minute_include_that_minute(cluster, browser):
+    admit_stream(cluster, viewer="minute")
+    event = wait_until(lambda: list_events(cluster, "--viewer", "minute"))[0]
+    minute = datetime.datetime.fromisoformat(event["time"]).astimezone().strftime("%Y-%m-%dT%H:%M")
+    browser.open_console(cluster, f"view=events&viewer=minute&since={minute}&until={minute}")
+    browser.wait_for_text("#event-rows", "play")
+
+
+def test_drained_and_stopped_relay_offers_the_undo(start_cluster, browser):
+    cluster = start_cluster()
+    cluster.run_command("drain", "relay-2")
+    cluster.run_command("fault", "kill", "relay-2")
+    browser.open_console(cluster, "view=resource&name=relay-2/egress")
+    browser.wait_for_text("#resource-summary", "down")
+    assert browser.read_text("#resource-commands") == "Undo drain"
+
+
+def test_unknown_limit_and_missing_shard_are_stated(start_cluster, browser):
+    cluster = start_cluster(
+        {"catalog": CATALOG, "topology": {"relay_count": 4, "region_count": 2, "shard_count": 2}})
+    link = wait_until(lambda: [resource for resource in get_status(cluster)["resources"]
+                               if "shared_link" in resource])[0]
+    assert not link["shared_link"]["has_known_limit"]
+    open_charts(cluster, browser, f"view=resource&name={link['name']}", "history")
+    assert "limit unknown" in browser.read_text("#resource-summary")
+    for chart_id, series_index in (("history", 1), ("history", 3), ("forecast", 1)):
+        values = browser.execute_script(f"return charts.{chart_id}.data[{series_index}]")
+        assert set(values) <= {None}
+
+    for name in ("controller-2", "controller-3"):
+        cluster.run_command("fault", "kill", name)
+    wait_for_problem(cluster, "shard_unreachable", "shard-1")
+    browser.open_console(cluster, "view=resource&name=origin-0/egress")
+    browser.wait_for_text("#resource", "lack the share of shard 1")
+    browser.open_console(cluster, "view=resource&name=relay-0/egress")
+    browser.wait_for_text("#resource", "Drain")
+    assert "lack" not in browser.read_text("#resource")
