@@ -55,6 +55,13 @@ Result<std::string> ReadFile(const std::filesystem::path& path, Bytes max_size) 
   return contents;
 }
 
+Status ReadExactly(const FileDescriptor& file, Bytes offset, std::span<char> buffer) {
+  const ssize_t size = ::pread(file.get(), buffer.data(), buffer.size(), offset.count());
+  if (size < 0) return MakeSystemError("pread");
+  if (size == std::ssize(buffer)) return {};
+  return MakeError(ErrorCode::kDataLoss, "the file is truncated after offset {}", offset.count());
+}
+
 Status WriteAll(int descriptor, std::string_view data) {
   while (!data.empty()) {
     const ssize_t count = ::write(descriptor, data.data(), data.size());

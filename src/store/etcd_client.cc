@@ -63,11 +63,21 @@ EtcdKeyRange EtcdKeyRange::FromPrefix(const std::string& prefix) {
   return keys;
 }
 
+size_t ChooseNextPageSize(const EtcdPage& page) {
+  constexpr Bytes kTargetPageBytes = 1_MiB;
+  size_t byte_count = 1;
+  for (const EtcdEntry& entry : page.entries) byte_count += entry.value.size();
+  return std::clamp(page.entries.size() * kTargetPageBytes.count() / byte_count, kMinEtcdPageSize,
+                    kMaxEtcdPageSize);
+}
+
 Task<Result<EtcdPage>> EtcdClient::ReadPage(EtcdQuery query) const {
   pb::etcd::RangeRequest request;
   EncodeKeys(query.keys, request);
   request.set_limit(query.page_size);
   request.set_revision(query.revision);
+  request.set_keys_only(query.omits_values);
+  request.set_serializable(query.is_local);
   WL_CO_ASSIGN_OR_RETURN(auto reply, co_await gateway_.ReadRange(request, query.timeout));
   co_return DecodePage(std::move(reply));
 }

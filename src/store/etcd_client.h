@@ -32,6 +32,8 @@ struct EtcdQuery {
   EtcdKeyRange keys;
   size_t page_size = 1000;
   EtcdRevision revision = 0;  // Reads the state at that revision; 0 for the current one.
+  bool omits_values = false;
+  bool is_local = false;  // Reads what one member has, even without a quorum.
 
   Duration timeout = EtcdGateway::kDefaultTimeout;  // For each page.
 };
@@ -41,6 +43,12 @@ struct EtcdPage {
   bool has_more = false;
   EtcdRevision store_revision = 0;
 };
+
+// etcd limits a page by its entry count only, and a value has between 16 bytes and 1 MiB.
+inline constexpr size_t kMinEtcdPageSize = 4;
+inline constexpr size_t kMaxEtcdPageSize = 256;
+// The entry count of a page of about 1 MiB, if its values are like those of `page`.
+size_t ChooseNextPageSize(const EtcdPage& page);
 
 // Holds if each key of the range has that revision, which is 0 for a missing key.
 struct EtcdCondition {

@@ -14,6 +14,10 @@ using namespace etcd_json;
 
 // A paged read of one revision must finish within this time.
 constexpr Duration kHistoryRetention = 15s;
+// A compaction visits every live key, and etcd queues compactions without a bound. The pause after
+// one is a multiple of its duration, so that a member that is slower than the leader keeps up too.
+constexpr Duration kMinCompactionPause = 2s;
+constexpr int kCompactionPauseFactor = 3;
 // Defragmentation blocks the member, so it runs only near the quota.
 constexpr double kShrinkQuotaFraction = 0.8;
 constexpr Duration kMinShrinkInterval = 2s;
@@ -52,19 +56,32 @@ Status EtcdMaintainer::CompactHistory(const EtcdStatus& status, Instant now) {
   if (revisions_.empty() || revisions_.back().second != status.revision) {
     revisions_.emplace_back(now, status.revision);
   }
+  if (pending_compaction_.valid()) {
+    if (pending_compaction_.wait_for(0s) != std::future_status::ready) return {};
+    next_compaction_time_ = now + kMinCompactionPause;
+    WL_ASSIGN_OR_RETURN(const Duration duration, pending_compaction_.get());
+    next_compaction_time_ =
+        std::max(next_compaction_time_, now + duration * kCompactionPauseFactor);
+  }
+  if (now < next_compaction_time_) return {};
   EtcdRevision expired_revision = 0;
   while (revisions_.size() > 1 && now - revisions_.front().first >= kHistoryRetention) {
     expired_revision = revisions_.front().second;
     revisions_.pop_front();
   }
   if (expired_revision == 0 || !status.is_leader) return {};
-  return CompactToRevision(expired_revision, /*waits_for_completion=*/false);
+  pending_compaction_ =
+      std::async(std::launch::async, [this, expired_revision]() -> Result<Duration> {
+        const Instant start_time = ReadClock();
+        WL_RETURN_IF_ERROR(CompactToRevision(expired_revision));
+        return ReadClock() - start_time;
+      });
+  return {};
 }
 
-Status EtcdMaintainer::CompactToRevision(EtcdRevision revision, bool waits_for_completion) const {
-  const auto reply = RunBlocking(member_.CallMethod(
-      "kv/compaction", {{"revision", revision}, {"physical", waits_for_completion}},
-      waits_for_completion ? kShrinkTimeout : EtcdGateway::kDefaultTimeout));
+Status EtcdMaintainer::CompactToRevision(EtcdRevision revision) const {
+  const auto reply = RunBlocking(member_.CallMethodOnce(
+      "kv/compaction", {{"revision", revision}, {"physical", true}}, kShrinkTimeout));
   // etcd refuses a revision that is already compacted.
   if (reply || reply.error().code == ErrorCode::kInvalidArgument) return {};
   return reply.error();
@@ -73,8 +90,9 @@ Status EtcdMaintainer::CompactToRevision(EtcdRevision revision, bool waits_for_c
 Status EtcdMaintainer::ShrinkDatabase(const EtcdStatus& status) const {
   spdlog::warn("Defragmenting etcd's database, which has {} of a quota of {}",
                FormatBytes(status.database_size), FormatBytes(quota_));
-  WL_RETURN_IF_ERROR(CompactToRevision(status.revision, /*waits_for_completion=*/true));
-  WL_RETURN_IF_ERROR(RunBlocking(member_.CallMethod("maintenance/defragment", {}, kShrinkTimeout)));
+  WL_RETURN_IF_ERROR(CompactToRevision(status.revision));
+  WL_RETURN_IF_ERROR(
+      RunBlocking(member_.CallMethodOnce("maintenance/defragment", {}, kShrinkTimeout)));
   return {};
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <future>
 
 #include "store/etcd_client.h"
 
@@ -14,7 +15,8 @@ struct EtcdStatus {
 };
 
 // Bounds the database of one etcd member: discards the history of deleted keys, and recovers from
-// an exceeded quota. Its methods block. Not thread-safe.
+// an exceeded quota. Its methods block, and so does its destructor while the member compacts. Not
+// thread-safe.
 class EtcdMaintainer {
  public:
   // `member` reaches only that member.
@@ -27,7 +29,8 @@ class EtcdMaintainer {
 
  private:
   Status CompactHistory(const EtcdStatus& status, Instant now);
-  Status CompactToRevision(EtcdRevision revision, bool waits_for_completion) const;
+  // Returns once the member has finished this compaction and all earlier ones.
+  Status CompactToRevision(EtcdRevision revision) const;
   Status ShrinkDatabase(const EtcdStatus& status) const;
   Status ClearSpaceAlarms() const;
 
@@ -35,6 +38,8 @@ class EtcdMaintainer {
   const Bytes quota_;
   std::deque<std::pair<Instant, EtcdRevision>> revisions_;  // Oldest first.
   Instant next_shrink_time_;
+  Instant next_compaction_time_;
+  std::future<Result<Duration>> pending_compaction_;  // Yields its duration.
 };
 
 }  // namespace wavelength

@@ -44,6 +44,12 @@ bool HasQuorum(const EtcdGateway& gateway, Duration timeout) {
       .has_value();
 }
 
+// Deleting a missing key changes nothing, and works with a NOSPACE alarm.
+bool CanCommit(const EtcdGateway& gateway, Duration timeout) {
+  return RunBlocking(gateway.CallMethod("kv/deleterange", {{"key", EncodeBytes("/")}}, timeout))
+      .has_value();
+}
+
 Result<std::vector<EtcdMember>> ReplaceEtcdMember(const EtcdGateway& gateway,
                                                   const EtcdMember& member) {
   WL_ASSIGN_OR_RETURN(std::vector<EtcdMember> members, ListMembers(gateway, kChangeTimeout));

@@ -11,6 +11,9 @@ namespace wavelength {
 // Whether the members behind `gateway` answer a linearizable read.
 bool HasQuorum(const EtcdGateway& gateway, Duration timeout);
 
+// Whether they commit a write. A member that cannot store one still helps to answer a read.
+bool CanCommit(const EtcdGateway& gateway, Duration timeout);
+
 // Removes any member with the peer URL of `member`, and adds one with a new ID, which has cast no
 // vote and acknowledged no entry. Returns all members. Safe to repeat.
 Result<std::vector<EtcdMember>> ReplaceEtcdMember(const EtcdGateway& gateway,

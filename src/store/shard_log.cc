@@ -1,6 +1,8 @@
 #include "store/shard_log.h"
 
 #include <algorithm>
+#include <numeric>
+#include <random>
 
 #include "base/check.h"
 #include "base/number_text.h"
@@ -8,20 +10,8 @@
 namespace wavelength {
 namespace {
 
-// etcd limits a page by its entry count only, and a batch has between 40 bytes and 1 MiB.
-constexpr size_t kMinPageSize = 4;
-constexpr size_t kMaxPageSize = 256;
-constexpr Bytes kTargetPageBytes = 1_MiB;
-
 // etcd applies no append while it deletes, so a trim proceeds in short steps.
 constexpr uint64_t kTrimStepBatchCount = 256;
-
-size_t ChooseNextPageSize(const EtcdPage& page) {
-  size_t byte_count = 1;
-  for (const EtcdEntry& entry : page.entries) byte_count += entry.value.size();
-  return std::clamp(page.entries.size() * kTargetPageBytes.count() / byte_count, kMinPageSize,
-                    kMaxPageSize);
-}
 
 EtcdCondition RequirePresent(std::string key) {
   return {.keys = {std::move(key)}, .is_negated = true};
@@ -33,7 +23,8 @@ ShardLog::ShardLog(EtcdClient etcd, uint32_t shard)
     : etcd_(std::move(etcd)),
       keys_(EtcdKeyRange::FromPrefix(fmt::format("{}{}/", kLogKeyPrefix, shard))),
       replay_start_key_(fmt::format("/wavelength/replay-start/{}", shard)),
-      page_size_(kMinPageSize) {}
+      id_key_(fmt::format("/wavelength/log-id/{}", shard)),
+      page_size_(kMinEtcdPageSize) {}
 
 Task<Status> ShardLog::Append(std::shared_ptr<const pb::LogBatch> batch) {
   const uint64_t sequence = batch->sequence();
@@ -55,16 +46,34 @@ Task<Result<LogPage>> ShardLog::Read(uint64_t sequence) {
 
 // etcd visits every key of a range, whatever the page size.
 Task<Result<LogPage>> ShardLog::ReadRange(uint64_t begin, uint64_t end) {
-  const uint64_t page_end = std::min(end, begin + kMaxPageSize);
+  const uint64_t page_end = std::min(end, begin + kMaxEtcdPageSize);
   EtcdKeyRange keys;
   keys.begin = FormatKey(begin);
   keys.end = FormatKey(page_end);
   WL_CO_ASSIGN_OR_RETURN(LogPage page, co_await ReadKeys(keys));
   if (!page.batches.empty() || page_end == end) co_return page;
   // The start of the range is trimmed, or the log is shorter.
+  WL_CO_ASSIGN_OR_RETURN(const auto first, co_await FindFirstBatch(page_end, end - 1));
+  if (first) co_return co_await ReadRange(*first, end);
   keys.begin = keys.end;
   keys.end = FormatKey(end);
   co_return co_await ReadKeys(keys);
+}
+
+Task<Result<std::string>> ShardLog::ReadId() {
+  EtcdQuery query;
+  query.keys.begin = id_key_;
+  WL_CO_ASSIGN_OR_RETURN(EtcdPage page, co_await etcd_.ReadPage(query));
+  if (page.entries.empty()) {
+    std::random_device random;
+    EtcdTransaction creation;
+    creation.conditions.push_back({.keys = query.keys});
+    creation.puts.push_back(
+        {id_key_, FormatHexWord(std::uniform_int_distribution<uint64_t>()(random))});
+    std::ignore = co_await etcd_.CommitTransaction(creation);
+    WL_CO_ASSIGN_OR_RETURN(page, co_await etcd_.ReadPage(query));
+  }
+  co_return page.entries.empty() ? std::string() : page.entries[0].value;
 }
 
 Task<Status> ShardLog::SetReplayStart(uint64_t sequence) {
@@ -93,16 +102,40 @@ Task<Result<LogPage>> ShardLog::ReadForReplay(uint64_t sequence) {
 Task<Result<LogPage>> ShardLog::ReadKeys(EtcdKeyRange keys) {
   EtcdQuery query;
   query.keys = std::move(keys);
-  query.page_size = page_size_.exchange(kMinPageSize);  // The size that follows a timeout.
+  query.page_size = page_size_.exchange(kMinEtcdPageSize);  // The size that follows a timeout.
   WL_CO_ASSIGN_OR_RETURN(const EtcdPage page, co_await etcd_.ReadPage(query));
   page_size_ = page.entries.empty() ? query.page_size : ChooseNextPageSize(page);
   co_return DecodePage(page);
 }
 
+Task<Result<bool>> ShardLog::HasBatch(uint64_t sequence) const {
+  EtcdQuery query;
+  query.keys.begin = FormatKey(sequence);
+  query.omits_values = true;
+  WL_CO_ASSIGN_OR_RETURN(const EtcdPage page, co_await etcd_.ReadPage(query));
+  co_return !page.entries.empty();
+}
+
+// A binary search, because a read of the range would visit every key of a long log.
+Task<Result<std::optional<uint64_t>>> ShardLog::FindFirstBatch(uint64_t begin,
+                                                               uint64_t last) const {
+  WL_CO_ASSIGN_OR_RETURN(const bool has_last, co_await HasBatch(last));
+  if (!has_last) co_return std::nullopt;
+  while (begin < last) {
+    const uint64_t middle = std::midpoint(begin, last);
+    WL_CO_ASSIGN_OR_RETURN(const bool has_middle, co_await HasBatch(middle));
+    if (has_middle) {
+      last = middle;
+    } else {
+      begin = middle + 1;
+    }
+  }
+  co_return last;
+}
+
 Task<Status> ShardLog::TrimBefore(uint64_t sequence) {
-  WL_CO_ASSIGN_OR_RETURN(const LogPage first_page, co_await Read(1));
-  if (first_page.batches.empty()) co_return Status();
-  for (uint64_t end = first_page.batches.front()->sequence(); end < sequence;) {
+  WL_CO_ASSIGN_OR_RETURN(const auto first, co_await FindFirstBatch(1, sequence));
+  for (uint64_t end = first.value_or(sequence); end < sequence;) {
     EtcdTransaction transaction;
     transaction.conditions.push_back(RequirePresent(FormatKey(sequence)));
     EtcdKeyRange& deletion = transaction.deletions.emplace_back();

@@ -28,6 +28,10 @@ class ShardLog {
   // Read, its cost does not grow with the number of later batches.
   Task<Result<LogPage>> ReadRange(uint64_t begin, uint64_t end);
 
+  // A random name that tells this log from one that a lost store had. The first call creates it.
+  // Empty if the store is too full for that.
+  Task<Result<std::string>> ReadId();
+
   // Records that replay may start at `sequence`, the first batch of a complete snapshot.
   Task<Status> SetReplayStart(uint64_t sequence);
   // Like Read, but a reader that starts or is far behind skips the batches before that snapshot.
@@ -42,12 +46,16 @@ class ShardLog {
 
  private:
   Task<Result<LogPage>> ReadKeys(EtcdKeyRange keys);
+  Task<Result<bool>> HasBatch(uint64_t sequence) const;
+  // The first batch in [begin, last], or nothing if the log does not have batch `last`.
+  Task<Result<std::optional<uint64_t>>> FindFirstBatch(uint64_t begin, uint64_t last) const;
   std::string FormatKey(uint64_t sequence) const;
   Result<LogPage> DecodePage(const EtcdPage& page) const;
 
   const EtcdClient etcd_;
   const EtcdKeyRange keys_;
   const std::string replay_start_key_;
+  const std::string id_key_;
   std::atomic<bool> is_replay_current_ = false;
   std::atomic<size_t> page_size_;  // Follows the size of the batches last read.
 };

@@ -10,6 +10,10 @@ auto GetRank(const StoreMemberState& member) {
   return std::tuple(!member.is_failing, member.position, member.name);
 }
 
+ptrdiff_t GetQuorumSize(std::span<const StoreMemberState> others) {
+  return (std::ssize(others) + 1) / 2 + 1;
+}
+
 }  // namespace
 
 bool MayStartWithoutQuorum(const StoreMemberState& member,
@@ -19,8 +23,16 @@ bool MayStartWithoutQuorum(const StoreMemberState& member,
   const auto preceding_count = std::ranges::count_if(others, [&](const StoreMemberState& other) {
     return other.is_running || GetRank(other) > GetRank(member);
   });
-  const auto quorum_size = (std::ssize(others) + 1) / 2 + 1;
-  return preceding_count < quorum_size;
+  return preceding_count < GetQuorumSize(others);
+}
+
+bool MustYieldToStoppedMember(const StoreMemberState& member,
+                              std::span<const StoreMemberState> others) {
+  const auto running_count = std::ranges::count(others, true, &StoreMemberState::is_running) + 1;
+  return running_count >= GetQuorumSize(others) &&
+         std::ranges::any_of(others, [&](const StoreMemberState& other) {
+           return !other.is_running && !other.is_failing && other.position > member.position;
+         });
 }
 
 }  // namespace wavelength

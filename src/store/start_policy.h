@@ -14,8 +14,10 @@ struct StoreMemberState {
   std::string name;
   RaftPosition position;  // Of a running member: at least this.
   bool is_running = false;
-  bool is_failing = false;  // etcd exits repeatedly when it is started from this disk.
+  bool is_failing = false;  // The disk is damaged, or etcd exits repeatedly when it starts from it.
   bool is_leader = false;
+  uint64_t revision = 0;      // The database has at least this one. 0 if it is unknown.
+  bool has_conflict = false;  // The database differs from another, and either may be damaged.
 };
 
 // The entries of term 1 only list the initial members.
@@ -26,5 +28,10 @@ inline bool HasSeenLeader(const StoreMemberState& member) { return member.positi
 // leader has every committed entry. The remaining members rejoin once there is a quorum.
 bool MayStartWithoutQuorum(const StoreMemberState& member,
                            std::span<const StoreMemberState> others);
+
+// Whether a running member that has no quorum must stop, because it keeps a member with a more
+// advanced log from starting. It may be unable to catch up, as with a full disk.
+bool MustYieldToStoppedMember(const StoreMemberState& member,
+                              std::span<const StoreMemberState> others);
 
 }  // namespace wavelength

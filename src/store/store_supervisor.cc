@@ -1,19 +1,16 @@
 #include "store/store_supervisor.h"
 
 #include <spdlog/spdlog.h>
-
-#include <boost/json/parse.hpp>
+#include <unistd.h>
 
 #include "base/file.h"
 #include "base/periodic_thread.h"
 #include "net/node_settings.h"
-#include "store/etcd_json.h"
 #include "store/etcd_membership.h"
 
 namespace wavelength {
 namespace {
 
-constexpr char kStatePath[] = "/v1/store/state";
 constexpr Duration kPollInterval = 50ms;
 constexpr Duration kMaintenanceInterval = 500ms;
 constexpr Duration kPeerTimeout = 1s;
@@ -21,31 +18,12 @@ constexpr Duration kMaxRestartDelay = 10s;
 // New members that start together each wait 1 s for an answer from the other.
 constexpr Duration kStartStagger = 120ms;
 constexpr int kFailingExitCount = 3;
-
-boost::json::value EncodeState(const StoreMemberState& state) {
-  return {{"name", state.name},
-          {"term", std::to_string(state.position.term)},
-          {"index", std::to_string(state.position.index)},
-          {"is_running", state.is_running},
-          {"is_failing", state.is_failing},
-          {"is_leader", state.is_leader}};
-}
-
-Result<StoreMemberState> DecodeState(const Result<HttpResponse>& response,
-                                     const std::string& name) {
-  using namespace etcd_json;
-  if (!response) return response.error();
-  boost::json::error_code ignored;
-  const boost::json::value body = boost::json::parse(response->body, ignored);
-  const boost::json::object& state = ToMessage(body);
-  if (GetString(state, "name") != name) {
-    return MakeError(ErrorCode::kUnavailable, "another server answers at its address");
-  }
-  return StoreMemberState{.name = name,
-                          .position = {GetInteger(state, "term"), GetInteger(state, "index")},
-                          .is_running = GetBool(state, "is_running"),
-                          .is_failing = GetBool(state, "is_failing")};
-}
+// How long a member without a quorum may keep a more advanced one from starting.
+constexpr Duration kYieldDelay = 2s;
+constexpr Duration kConflictPollInterval = 1s;
+// A comparison reads every key, so the pause after one is a multiple of its duration.
+constexpr Duration kMinComparisonPause = 10s;
+constexpr int kComparisonPauseFactor = 100;
 
 EtcdMember DescribeMember(const ClusterConfig& config, const StoreConfig& store) {
   return {store.name, FormatEtcdUrl(config, store, store.peer_port)};
@@ -88,7 +66,9 @@ Result<std::unique_ptr<StoreSupervisor>> StoreSupervisor::Start(const ClusterCon
                       StartHttpServer(MakeHttpServerOptions(config, *store, credentials),
                                       supervisor->MakeRouter()));
   supervisor->thread_ =
-      StartPeriodicThread([&self = *supervisor](const std::stop_token&) { return self.RunStep(); });
+      StartPeriodicThread(std::bind_front(&StoreSupervisor::RunStep, supervisor.get()));
+  supervisor->comparison_thread_ =
+      StartPeriodicThread(std::bind_front(&StoreSupervisor::RunComparisonStep, supervisor.get()));
   return supervisor;
 }
 
@@ -97,8 +77,7 @@ StoreSupervisor::StoreSupervisor(const ClusterConfig& config, const StoreConfig&
     : config_(config),
       store_(store),
       member_({{FormatEtcdUrl(config_, store_, store_.client_port)}, tls}),
-      http_(tls),
-      state_{store_.name, ReadLastRaftPosition(GetEtcdDirectory(store_))},
+      peers_(config_, store_.name, tls),
       health_(MakeError(ErrorCode::kUnavailable, "etcd has not started")),
       maintainer_(member_, store_.quota) {
   EtcdEndpoints others{.tls = tls};
@@ -107,6 +86,7 @@ StoreSupervisor::StoreSupervisor(const ClusterConfig& config, const StoreConfig&
     others.urls.push_back(FormatEtcdUrl(config, other, other.client_port));
   }
   if (!others.urls.empty()) other_members_.emplace(std::move(others));
+  StopMember();
 }
 
 StoreSupervisor::~StoreSupervisor() {
@@ -124,43 +104,79 @@ HttpRouter StoreSupervisor::MakeRouter() {
   HttpRouter router;
   AddMonitoringRoutes(
       router, store_.data_directory, [this] { return metrics_.Serialize(); }, check_health);
-  router.AddRoute("GET", kStatePath, MakeBlockingHandler([this](const ServerRequest&) {
-                    return MakeJsonResponse(EncodeState(GetState()));
+  router.AddRoute("GET", kStoreStatePath, MakeBlockingHandler([this](const ServerRequest&) {
+                    return MakeJsonResponse(EncodeMemberState(GetState()));
                   }));
+  const auto get_digest = [this](const ServerRequest& request) -> Result<HttpResponse> {
+    WL_ASSIGN_OR_RETURN(const auto revision, FindIntegerParameter(request.target, "revision"));
+    return EncodeDigestResponse(ComputeDiskDigest(revision.value_or(0)));
+  };
+  router.AddRoute("GET", kStoreDigestPath, MakeBlockingHandler(get_digest));
   return router;
 }
 
-Duration StoreSupervisor::RunStep() {
+Duration StoreSupervisor::RunStep(const std::stop_token& stop) {
   if (process_) return process_->WaitForExit(0s) ? HandleExit() : MonitorMember();
-  if (const Status status = StartMember(); !status) SetHealth(status);
-  return kPollInterval;
+  const Result<EtcdBootstrap> bootstrap = ChooseBootstrap(stop);
+  const Status status = bootstrap ? StartMember(*bootstrap) : bootstrap.error();
+  if (status) return kPollInterval;
+  SetHealth(status);
+  return bootstrap ? RecordFailure() : kPollInterval;
 }
 
 Duration StoreSupervisor::HandleExit() {
-  process_.reset();
-  ++exit_count_;
   metrics_.GetCounter("store_exits_total", "Unexpected exits of etcd").Increment();
   SetHealth(MakeError(ErrorCode::kUnavailable, "etcd exited"));
+  const Duration delay = RecordFailure();
+  StopMember();
+  return delay;
+}
+
+Duration StoreSupervisor::RecordFailure() {
+  ++failure_count_;
+  return std::min(kPollInterval * (1 << std::min(failure_count_, 10)), kMaxRestartDelay);
+}
+
+void StoreSupervisor::StopMember() {
+  process_.reset();
   const RaftPosition position = ReadLastRaftPosition(GetEtcdDirectory(store_));
+  Result<EtcdHistory> history = EtcdHistory::Load(GetEtcdDirectory(store_));
+  if (!history) spdlog::error("Cannot read etcd's database: {}", history.error().message);
   const std::scoped_lock lock(mutex_);
-  state_ = {
-      .name = store_.name, .position = position, .is_failing = exit_count_ >= kFailingExitCount};
-  return std::min(kPollInterval * (1 << std::min(exit_count_, 10)), kMaxRestartDelay);
+  state_ = {.name = store_.name,
+            .position = position,
+            .is_failing = is_outvoted_ || !history || failure_count_ >= kFailingExitCount,
+            .revision = history ? history->last_revision() : 0};
+  disk_history_ = history ? std::make_shared<EtcdHistory>(*std::move(history)) : nullptr;
 }
 
 Duration StoreSupervisor::MonitorMember() {
+  if (std::unique_lock lock(mutex_); is_outvoted_) {
+    lock.unlock();
+    SetHealth(MakeError(ErrorCode::kDataLoss, "etcd's database is damaged"));
+    StopMember();
+    return kPollInterval;
+  }
   const Result<EtcdStatus> status = HasQuorum(member_, kPeerTimeout)
                                         ? maintainer_.ReadStatus()
                                         : MakeError(ErrorCode::kUnavailable, "etcd has no quorum");
   {
     const std::scoped_lock lock(mutex_);
     state_.is_leader = status && status->is_leader;
-    state_.is_failing = state_.is_failing && !status;
+    if (status) {
+      state_.is_failing = is_outvoted_;
+      state_.revision = status->revision;
+      disk_history_.reset();
+    }
     metrics_.GetGauge("store_is_leader", "1 if this member is etcd's leader").Set(state_.is_leader);
   }
   SetHealth(status ? Status() : status.error());
-  if (!status) return kPollInterval;
-  exit_count_ = 0;
+  if (!status) {
+    if (MustYield()) StopMember();
+    return kPollInterval;
+  }
+  failure_count_ = 0;
+  next_yield_check_time_ = ReadClock() + kYieldDelay;
   metrics_.GetGauge("store_database_bytes", "The size of etcd's database")
       .Set(static_cast<double>(status->database_size.count()));
   if (const Status result = maintainer_.RunMaintenance(*status, ReadClock()); !result) {
@@ -169,29 +185,102 @@ Duration StoreSupervisor::MonitorMember() {
   return kMaintenanceInterval;
 }
 
-Status StoreSupervisor::StartMember() {
-  WL_ASSIGN_OR_RETURN(const EtcdBootstrap bootstrap, PrepareStart());
-  WL_ASSIGN_OR_RETURN(ChildProcess process, StartEtcdProcess(config_, store_, bootstrap));
-  process_.emplace(std::move(process));
-  const std::scoped_lock lock(mutex_);
-  state_.is_running = true;
-  return {};
+bool StoreSupervisor::MustYield() {
+  if (ReadClock() < next_yield_check_time_) return false;
+  const PeerStates others = peers_.FetchOtherStates();
+  next_yield_check_time_ = ReadClock() + kYieldDelay;
+  if (!others.status) return false;
+  const StoreMemberState state{.position = ReadLastRaftPosition(GetEtcdDirectory(store_))};
+  if (!MustYieldToStoppedMember(state, others.states)) return false;
+  spdlog::warn("Stopping etcd, which has no quorum, so that a more advanced member can start");
+  return true;
 }
 
-Result<EtcdBootstrap> StoreSupervisor::PrepareStart() {
-  const auto others = FetchOtherStates();
+Duration StoreSupervisor::RunComparisonStep(const std::stop_token& stop) {
+  if (!GetState().is_running) return kConflictPollInterval;
+  const PeerStates others = peers_.FetchOtherStates();
+  const Instant start_time = ReadClock();
+  if (start_time < next_comparison_time_ &&
+      std::ranges::none_of(others.states, &StoreMemberState::has_conflict)) {
+    return kConflictPollInterval;
+  }
+  if (const Status status = CheckOwnDatabase(others.states, stop); !status) {
+    spdlog::debug("Comparison of etcd's database: {}", status.error().message);
+  }
+  const Duration duration = ReadClock() - start_time;
+  next_comparison_time_ =
+      ReadClock() + std::max(kMinComparisonPause, duration * kComparisonPauseFactor);
+  return std::max(kConflictPollInterval, duration);
+}
+
+Status StoreSupervisor::CheckOwnDatabase(std::span<const StoreMemberState> others,
+                                         const std::stop_token& stop) {
+  const StoreMemberState state = GetState();
+  if (state.is_failing) return {};
+  WL_ASSIGN_OR_RETURN(const DatabaseVerdict verdict,
+                      CompareDatabases(state, others, MakeDigestReader(stop)));
+  const std::scoped_lock lock(mutex_);
+  if (state_.is_running != state.is_running) return {};
+  const bool had_conflict =
+      std::exchange(state_.has_conflict, verdict == DatabaseVerdict::kConflicting);
+  if (verdict == DatabaseVerdict::kDamaged) {
+    spdlog::error("etcd's database is damaged: it differs from those of two other members");
+    metrics_.GetCounter("store_damaged_databases_total", "Databases that differed from two others")
+        .Increment();
+    is_outvoted_ = state_.is_failing = true;
+  }
+  if (!state_.has_conflict) return {};
+  const Error error =
+      MakeError(ErrorCode::kDataLoss, "etcd's database differs from another member's");
+  if (!had_conflict) spdlog::error("{}", error.message);
+  return error;
+}
+
+Status StoreSupervisor::CheckOtherDatabases(std::span<const StoreMemberState> others,
+                                            const std::stop_token& stop) {
+  if (others.empty()) return {};
+  WL_ASSIGN_OR_RETURN(const DatabaseVerdict verdict,
+                      CompareDatabases(others.front(), others.subspan(1), MakeDigestReader(stop)));
+  const std::scoped_lock lock(mutex_);
+  state_.has_conflict = verdict != DatabaseVerdict::kConsistent;
+  if (!state_.has_conflict) return {};
+  return MakeError(ErrorCode::kDataLoss,
+                   "keeping this disk, because the databases of the other members differ");
+}
+
+DigestReader StoreSupervisor::MakeDigestReader(const std::stop_token& stop) {
+  return [this, stop](const StoreMemberState& member, EtcdRevision revision) {
+    return peers_.FetchDigest(member, revision, stop);
+  };
+}
+
+std::optional<EtcdDigest> StoreSupervisor::ComputeDiskDigest(EtcdRevision revision) const {
+  std::unique_lock lock(mutex_);
+  const std::shared_ptr<const EtcdHistory> history = disk_history_;
+  lock.unlock();
+  return history ? history->ComputeDigest(revision) : std::nullopt;
+}
+
+Result<EtcdBootstrap> StoreSupervisor::ChooseBootstrap(const std::stop_token& stop) {
+  const PeerStates others = peers_.FetchOtherStates();
   // The quorum check takes its whole timeout if it fails, so skip it if it cannot succeed.
   const bool may_have_quorum =
-      !others || std::ranges::count(*others, true, &StoreMemberState::is_running) >
-                     std::ssize(config_.stores) / 2;
-  const bool may_start = others && MayStartWithoutQuorum(GetState(), *others);
+      !others.status || std::ranges::count(others.states, true, &StoreMemberState::is_running) >
+                            std::ssize(config_.stores) / 2;
+  const bool may_start = others.status && MayStartWithoutQuorum(GetState(), others.states);
   const bool trusts_disk = std::exchange(trusts_disk_, false);
-  if (!may_start && may_have_quorum && HasQuorum(*other_members_, kPeerTimeout)) {
-    return PrepareRejoin();
+  if (!may_start && may_have_quorum && CanCommit(*other_members_, kPeerTimeout)) {
+    if (!trusts_disk) WL_RETURN_IF_ERROR(CheckOtherDatabases(others.states, stop));
+    return EtcdBootstrap();
   }
-  if (!may_start && !trusts_disk) {
-    return MakeError(ErrorCode::kUnavailable, "waiting for a quorum of the other members{}",
-                     others ? "" : ", or for the log position of " + others.error().message);
+  if (!trusts_disk) {
+    if (others.status) WL_RETURN_IF_ERROR(CheckOwnDatabase(others.states, stop));
+    const std::scoped_lock lock(mutex_);
+    if (!may_start || is_outvoted_) {
+      return MakeError(
+          ErrorCode::kUnavailable, "waiting for a quorum of the other members{}",
+          others.status ? "" : ", or for the log position of " + others.status.error().message);
+    }
   }
   EtcdBootstrap bootstrap{.is_new_cluster = true};
   for (const StoreConfig& store : config_.stores) {
@@ -205,28 +294,31 @@ Result<EtcdBootstrap> StoreSupervisor::PrepareStart() {
   return bootstrap;
 }
 
+Status StoreSupervisor::StartMember(EtcdBootstrap bootstrap) {
+  if (bootstrap.members.empty()) {
+    WL_ASSIGN_OR_RETURN(bootstrap, PrepareRejoin());
+  }
+  WL_ASSIGN_OR_RETURN(ChildProcess process, StartEtcdProcess(config_, store_, bootstrap));
+  process_.emplace(std::move(process));
+  next_yield_check_time_ = ReadClock() + kYieldDelay;
+  const std::scoped_lock lock(mutex_);
+  state_.is_running = true;
+  return {};
+}
+
 Result<EtcdBootstrap> StoreSupervisor::PrepareRejoin() {
+  if (::access(store_.data_directory.c_str(), W_OK) != 0) {
+    return MakeSystemError("cannot write to data_directory");
+  }
   spdlog::info("The other members have a quorum; joining them as a new member");
   WL_ASSIGN_OR_RETURN(std::vector<EtcdMember> members,
                       ReplaceEtcdMember(*other_members_, DescribeMember(config_, store_)));
   WL_RETURN_IF_ERROR(DiscardEtcdDirectory(store_));
   const std::scoped_lock lock(mutex_);
-  state_.position = {};
+  state_ = {.name = store_.name, .is_failing = state_.is_failing};
+  disk_history_.reset();
+  is_outvoted_ = false;
   return EtcdBootstrap{std::move(members)};
-}
-
-Result<std::vector<StoreMemberState>> StoreSupervisor::FetchOtherStates() {
-  std::vector<StoreMemberState> states;
-  for (const StoreConfig& store : config_.stores) {
-    if (store.name == store_.name) continue;
-    const Result<StoreMemberState> state =
-        DecodeState(http_.SendBlocking(config_.GetInternalUrl(store), {.target = kStatePath},
-                                       {.timeout = kPeerTimeout}),
-                    store.name);
-    if (!state) return state.error().WithContext(store.name);
-    states.push_back(*state);
-  }
-  return states;
 }
 
 StoreMemberState StoreSupervisor::GetState() {

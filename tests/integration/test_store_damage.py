@@ -1,0 +1,115 @@
+"""The store with one damaged, full or read-only disk."""
+
+import base64
+import time
+
+import pytest
+from harness import wait_until
+from store_cluster import MEMBERS, StoreCluster, encode_bytes
+
+VALUE = b"a confirmed value"
+
+
+@pytest.fixture
+def store(tmp_path):
+    with StoreCluster(tmp_path) as cluster:
+        cluster.wait_until_healthy()
+        wait_until(lambda: cluster.call_etcd(
+            0, "kv/put", key=encode_bytes("key"), value=encode_bytes(VALUE.decode())))
+        for index in MEMBERS:
+            wait_until(lambda: VALUE in get_database_path(cluster, index).read_bytes())
+            wait_until(lambda: cluster.call_etcd(index, "maintenance/hash"))  # Commits the file.
+        yield cluster
+
+
+def get_database_path(store, index):
+    return store.directory / f"store-{index}/etcd/member/snap/db"
+
+
+def damage_value(store, index):
+    """Flips one bit in place, so that a running etcd sees it too."""
+    with get_database_path(store, index).open("r+b") as file:
+        data, offset = file.read(), -1
+        while (offset := data.find(VALUE, offset + 1)) >= 0:
+            file.seek(offset)
+            file.write(bytes([VALUE[0] ^ 1]))
+
+
+def read_value(store, index):
+    entries = store.call_etcd(index, "kv/range", key=encode_bytes("key")).get("kvs")
+    return entries and base64.b64decode(entries[0]["value"])
+
+
+def list_member_ids(store, index):
+    members = wait_until(lambda: store.call_etcd(index, "cluster/member/list"))["members"]
+    return {member["ID"] for member in members}
+
+
+@pytest.mark.parametrize("damaged", MEMBERS)
+def test_damaged_value_is_never_served_after_a_power_loss(store, damaged):
+    store.kill_members(*MEMBERS)
+    damage_value(store, damaged)
+    store.start_members(*MEMBERS)
+    for index in (damaged, *MEMBERS):
+        assert wait_until(lambda: read_value(store, index)) == VALUE
+
+
+def test_running_member_replaces_its_damaged_database(store):
+    leader = store.list_members_leader_first()[0]
+    damage_value(store, leader)
+    wait_until(lambda: all(read_value(store, index) == VALUE for index in MEMBERS), 120)
+
+
+def test_restarted_member_keeps_its_disk_while_another_is_damaged(store):
+    leader, restarted, _ = store.list_members_leader_first()
+    store.kill_members(restarted)
+    damage_value(store, leader)
+    store.start_members(restarted)
+    wait_until(lambda: all(read_value(store, index) == VALUE for index in MEMBERS), 120)
+
+
+def test_member_that_cannot_store_the_database_blocks_no_restart(store, tmp_path, monkeypatch):
+    leader, restarted, full = store.list_members_leader_first()
+    # This process neither exits nor stores anything, like an etcd without room for the snapshot.
+    wrapper = tmp_path / "bin/etcd"
+    wrapper.parent.mkdir()
+    wrapper.write_text('#!/bin/sh\n[ "$1" = --version ] && exec echo "etcd Version: 3.4.0"\n'
+                       "exec sleep 600\n")
+    wrapper.chmod(0o755)
+    store.kill_members(full)
+    with monkeypatch.context() as patch:
+        patch.setenv("PATH", str(wrapper.parent), prepend=":")
+        store.start_members(full)
+    wait_until(lambda: store.get_state(full).get("is_running"))
+
+    store.kill_members(restarted)
+    store.start_members(restarted)
+    assert wait_until(lambda: read_value(store, restarted)) == VALUE
+    store.put_key(leader, "later")
+
+
+def test_member_that_cannot_discard_its_disk_is_not_replaced_continuously(store):
+    leader, blocked, _ = store.list_members_leader_first()
+    store.kill_members(blocked)
+    directory = store.directory / f"store-{blocked}/etcd"
+    directory.rename(directory.with_name("former"))
+    directory.write_text("a file where the directory belongs")
+    former_ids = list_member_ids(store, leader)
+    store.start_members(blocked)
+    wait_until(lambda: list_member_ids(store, leader) - former_ids)
+    ids, deadline = set(), time.monotonic() + 5
+    while time.monotonic() < deadline:
+        ids |= list_member_ids(store, leader) - former_ids
+    assert len(ids) <= 8
+
+
+@pytest.mark.xfail(strict=True, reason="the only current copies are the lost and the replaced disk")
+def test_trust_disk_with_an_old_disk_keeps_confirmed_writes(store):
+    lost, rolled_back, lagging = store.list_members_leader_first()
+    store.save_disk(rolled_back)
+    store.kill_members(lagging)
+    store.put_key(lost, "confirmed")
+    store.kill_members(lost, rolled_back)
+    store.replace_disk(rolled_back, "old")
+    store.start_members(rolled_back, lagging, options=["--trust-disk"])
+    assert store.has_key(lagging, "confirmed")

@@ -1,0 +1,42 @@
+#include "store/etcd_maintainer.h"
+
+#include <gtest/gtest.h>
+
+#include "net/http_server.h"
+#include "tests/base/wait_until.h"
+
+namespace wavelength {
+namespace {
+
+TEST(EtcdMaintainerTest, RequestsNoCompactionWhileOneRuns) {
+  std::atomic<int> request_count = 0;
+  std::atomic<bool> is_compacting = true;
+  HttpRouter router;
+  router.AddRoute("POST", "/v3/kv/compaction",
+                  MakeBlockingHandler([&](const ServerRequest& request) {
+                    ++request_count;
+                    const bool waits = request.body.find("\"physical\":true") != std::string::npos;
+                    if (waits) WaitUntil([&] { return !is_compacting; }, 1min);
+                    return MakeJsonResponse(boost::json::object());
+                  }));
+  const auto member = StartHttpServer({}, std::move(router)).value();
+  EtcdMaintainer maintainer(EtcdGateway({{"http://" + member->address()}}), 1_GiB);
+  EtcdStatus status{.is_leader = true};
+  Instant now = ReadClock();
+  const auto run_step = [&] {
+    ++status.revision;
+    EXPECT_TRUE(maintainer.RunMaintenance(status, now += 500ms));
+  };
+
+  for (int step = 0; step < 200; ++step) run_step();
+  EXPECT_TRUE(WaitUntil([&] { return request_count > 0; }));
+  EXPECT_EQ(request_count, 1);
+  is_compacting = false;
+  EXPECT_TRUE(WaitUntil([&] {
+    run_step();
+    return request_count > 1;
+  }));
+}
+
+}  // namespace
+}  // namespace wavelength
