@@ -319,7 +319,7 @@ paths:
         - {name: viewer, in: query, schema: {type: string}}
         - {name: stream, in: query, schema: {type: string}}
         - {name: type, in: query, schema: {$ref: "#/components/schemas/EventType"}}
-        - {name: since, in: query, description: RFC 3339 or Unix seconds, schema: {type: string}}
+        - {name: since, in: query, description: "RFC 3339, Unix seconds, or with order=oldest: now", schema: {type: string}}
         - {name: until, in: query, description: RFC 3339 or Unix seconds, schema: {type: string}}
         - {name: order, in: query, schema: {enum: [newest, oldest], default: newest}}
         - {name: limit, in: query, schema: {type: integer, default: 100, maximum: 1000}}
@@ -336,6 +336,12 @@ paths:
                   cursor: {type: string}
                   has_more: {type: boolean}
                   unreachable_shards: {$ref: "#/components/schemas/Integers"}
+                  missing_batches:
+                    description: Ranges of sequence numbers that are lost on every disk
+                    type: array
+                    items:
+                      required: [shard, first, last]
+                      properties: {shard: {type: integer}, first: {type: integer}, last: {type: integer}}
         default: {$ref: "#/components/responses/Problem"}
     post:
       summary: Log another controller's publications and token refusals; not a stable interface

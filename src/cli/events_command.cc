@@ -71,14 +71,23 @@ Result<json::value> FetchPage(ClusterClient& client,
   return client.FetchJson({.target = fmt::format("/v1/events?{}", fmt::join(query, "&"))});
 }
 
-// Warns once about each shard; `reported_shards` holds those of the earlier calls.
-void WarnOfUnreachableShards(const json::value& page, std::set<int64_t>& reported_shards) {
-  const json::value* shards = page.as_object().if_contains("unreachable_shards");
-  if (!shards) return;
-  for (const json::value& shard : shards->as_array()) {
-    if (!reported_shards.insert(shard.as_int64()).second) continue;
-    PrintDiagnostic("No controller of shard {} answers, so its events are missing.\n",
-                    shard.as_int64());
+// Prints each warning once; `warnings` holds those of the earlier calls.
+void WarnOfMissingEvents(const json::value& page, std::set<std::string>& warnings) {
+  const auto get_list = [&](const char* key) {
+    const json::value* list = page.as_object().if_contains(key);
+    return list ? list->as_array() : json::array();
+  };
+  const auto warn = [&](const std::string& text) {
+    if (warnings.insert(text).second) PrintDiagnostic("{}\n", text);
+  };
+  for (const json::value& shard : get_list("unreachable_shards")) {
+    warn(fmt::format("No controller of shard {} answers, so its events are missing.",
+                     shard.as_int64()));
+  }
+  for (const json::value& gap : get_list("missing_batches")) {
+    warn(fmt::format("Batches {} to {} of shard {} are lost, so their events are missing.",
+                     gap.at("first").as_int64(), gap.at("last").as_int64(),
+                     gap.at("shard").as_int64()));
   }
 }
 
@@ -86,11 +95,11 @@ Status RunEvents(const EventsOptions& options) {
   WL_ASSIGN_OR_RETURN(ClusterAccess access, ResolveClusterAccess(options.cluster));
   ClusterClient client(std::move(access));
   std::map<std::string, std::string> parameters = options.filters;
-  std::set<int64_t> unreachable_shards;
+  std::set<std::string> warnings;
   if (!options.prints_all && !options.follows) {
     parameters["limit"] = std::to_string(options.limit);
     WL_ASSIGN_OR_RETURN(const json::value page, FetchPage(client, parameters));
-    WarnOfUnreachableShards(page, unreachable_shards);
+    WarnOfMissingEvents(page, warnings);
     if (page.at("has_more").as_bool()) {
       PrintDiagnostic("These are the newest {} events; --all prints every one.\n", options.limit);
     }
@@ -100,9 +109,7 @@ Status RunEvents(const EventsOptions& options) {
 
   parameters["limit"] = std::to_string(kMaxPageSize);
   parameters["order"] = "oldest";
-  if (!options.prints_all && parameters["since"].empty()) {
-    parameters["since"] = std::to_string(ReadUnixTime() / 1s);
-  }
+  if (!options.prints_all && parameters["since"].empty()) parameters["since"] = "now";
   for (bool is_first_page = true;; is_first_page = false) {
     Result<json::value> result = FetchPage(client, parameters);
     if (options.follows && !is_first_page && !result &&
@@ -112,7 +119,7 @@ Status RunEvents(const EventsOptions& options) {
       continue;
     }
     WL_ASSIGN_OR_RETURN(const json::value page, std::move(result));
-    WarnOfUnreachableShards(page, unreachable_shards);
+    WarnOfMissingEvents(page, warnings);
     PrintEvents(page.at("events").as_array(), options.prints_json);
     WL_RETURN_IF_ERROR(FlushStandardOutput());
     parameters["cursor"] = page.at("cursor").as_string();

@@ -84,3 +84,18 @@ def test_controller_refuses_queries_until_it_has_fetched_the_trimmed_records(sta
 def is_leading(cluster):
     result = cluster.run_command("status", "--json", check=False)
     return result.returncode == 0 and json.loads(result.stdout)["shards"][0]["epoch"] > 1
+
+
+def test_query_names_the_batches_that_every_disk_has_lost(start_cluster):
+    cluster = start_cluster({"catalog": CATALOG})
+    leader, standby = select_leader(cluster)
+    assert cluster.send_request("GET", "/v1/events", as_operator=True).json()[
+        "missing_batches"] == []
+    write_snapshot(cluster)
+    cluster.run_command("fault", "kill", standby)
+    for name in (leader, standby):
+        cluster.run_command("fault", "restart", name, "--disk", "empty")
+    wait_for_first_answer(cluster, "nobody")
+    result = wait_until(lambda: (result := cluster.run_command("events", check=False)).returncode
+                        == 0 and result)
+    assert "Batches 1 to " in result.stderr

@@ -90,7 +90,8 @@ class AuditRecorderTest : public testing::Test {
         return Status();
       };
     };
-    return {.read_batches = [this](SequenceRange range) -> Result<LogPage> {
+    return {.read_id = [] { return std::string(); },
+            .read_batches = [this](SequenceRange range) -> Result<LogPage> {
               if (!is_store_reachable_) return Error{ErrorCode::kTimeout};
               LogPage page;
               for (uint64_t sequence = std::max<uint64_t>(range.begin, log_start_);
@@ -172,6 +173,16 @@ TEST_F(AuditRecorderTest, TrimsUnreplicatedBatchesBeforeTheStoreFills) {
   EXPECT_TRUE(WaitForTrim());
   EXPECT_TRUE(WaitUntil(
       [&] { return metrics_[0].GetCounter("audit_forced_trims_total", "").Value() == 1; }));
+}
+
+TEST_F(AuditRecorderTest, NearlyFullStoreKeepsBatchesThatNoDiskHas) {
+  is_store_nearly_full_ = true;
+  WriteFileAtomically(GetDirectory(0), "a file blocks the directory").value();
+  StartRecorder(0);
+  ASSERT_TRUE(WaitForRefusedTrims());
+  EXPECT_EQ(log_start_, 1);
+  std::filesystem::remove(GetDirectory(0));
+  EXPECT_TRUE(WaitForTrim());
 }
 
 TEST_F(AuditRecorderTest, EmptyDiskIsIncompleteWhileThePeerWithTheTrimmedBatchesIsDown) {

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <sys/syscall.h>
 
 #include <fstream>
 #include <numeric>
@@ -6,6 +7,19 @@
 #include "base/file.h"
 #include "controller/driver/audit/audit_archive.h"
 #include "controller/driver/audit/event_query.h"
+
+namespace {
+thread_local bool fails_next_sync = false;
+}  // namespace
+
+// Replaces the C library's function.
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
+extern "C" int fdatasync(int descriptor) {
+  if (!std::exchange(fails_next_sync, false))
+    return static_cast<int>(syscall(SYS_fdatasync, descriptor));
+  errno = EIO;
+  return -1;
+}
 
 namespace wavelength {
 namespace {
@@ -20,6 +34,7 @@ pb::LogBatch MakeAuditBatch(uint64_t sequence) {
   pb::LogBatch batch;
   batch.set_sequence(sequence);
   batch.set_unix_time_us((kLogStartTime + 1s * static_cast<int>(sequence)).count());
+  batch.set_ledger_time_us(Duration(1s * static_cast<int>(sequence)).count());
   pb::StreamRecord& record = *batch.add_records()->mutable_stream();
   record.set_stream_id(sequence % 10 + 1);
   record.set_viewer(fmt::format("viewer-{}", sequence % 50));
@@ -110,22 +125,117 @@ TEST_F(AuditArchiveTest, RebuildsAnIndexWithADamagedSummary) {
   for (const int offset : {15, 23, 31, 47, 55}) {
     std::fstream(index_file).seekp(offset).put(0x40);
     AuditArchive reopened = OpenArchive();
-    reopened.EnforceRetention(kLogStartTime);
+    reopened.EnforceRetention(kLogStartTime, 0s);
     EXPECT_EQ(ListSequences(reopened), ExpandRange({1, 100})) << offset;
   }
+}
+
+TEST_F(AuditArchiveTest, RebuildsAnIndexThatIsDamagedOrDeletedWhileItIsOpen) {
+  AuditArchive archive = OpenArchive();
+  AppendBatches(archive, {1, 100});
+  const auto index_file = std::filesystem::path(first_file).replace_extension(".index");
+  const auto expect_complete_answers = [&] {
+    for (uint64_t viewer = 1; viewer < 50; ++viewer) {
+      EXPECT_THAT(ListSequences(archive, {.key = MakeViewerKey(fmt::format("viewer-{}", viewer))}),
+                  ElementsAre(viewer, viewer + 50));
+    }
+    EXPECT_EQ(ListSequences(archive), ExpandRange({1, 100}));
+  };
+  const auto size = static_cast<std::streamoff>(std::filesystem::file_size(index_file));
+  for (std::streamoff offset = 0; offset + 256 <= size; offset += 256) {
+    std::fstream(index_file).seekp(offset) << std::string(256, '\0');
+    expect_complete_answers();
+  }
+  std::filesystem::remove(index_file);
+  expect_complete_answers();
+}
+
+TEST_F(AuditArchiveTest, NamesADeletedFile) {
+  AuditArchive archive = OpenArchive();
+  AppendBatches(archive, {1, 100});
+  std::filesystem::remove(first_file);
+  const Status status = archive.VisitBatches({}, [](const pb::LogBatch&) { return true; });
+  ASSERT_FALSE(status);
+  EXPECT_THAT(status.error().message, testing::HasSubstr(first_file.filename().string()));
+}
+
+TEST_F(AuditArchiveTest, UpgradesAnIndexOfVersion1) {
+  AuditArchive writer = OpenArchive();
+  AppendBatches(writer, {1, 100});
+  const auto index_file = std::filesystem::path(first_file).replace_extension(".index");
+  const std::string current = ReadFile(index_file).value();
+  std::string former = "WLINDEX1" + current.substr(8, 48);
+  for (size_t offset = 72; offset < current.size(); offset += 20)
+    former += current.substr(offset, 16);
+
+  WriteFileAtomically(index_file, former).value();
+  EXPECT_EQ(ListSequences(OpenArchive()), ExpandRange({1, 100}));
+  WriteFileAtomically(index_file, former).value();
+  EXPECT_TRUE(OpenArchive().UpgradeNextIndex());
+  EXPECT_TRUE(ReadFile(index_file).value() == current);
+}
+
+TEST_F(AuditArchiveTest, BatchesThatAFailedSyncLostBecomeAGap) {
+  AuditArchive archive = OpenArchive();
+  AppendBatches(archive, {1, 6});
+  const auto durable_size = std::filesystem::file_size(first_file);
+  AppendBatches(archive, {6, 11});
+  fails_next_sync = true;
+  EXPECT_FALSE(archive.Sync());
+  const auto size = std::filesystem::file_size(first_file);
+  std::filesystem::resize_file(first_file, durable_size);
+  std::filesystem::resize_file(first_file, size);
+
+  EXPECT_FALSE(archive.Sync());
+  EXPECT_THAT(archive.ListGaps({0, 11}), ElementsAre(SequenceRange{6, 11}));
+  AppendBatches(archive, {6, 11});
+  EXPECT_TRUE(archive.Sync());
+  EXPECT_EQ(ListSequences(OpenArchive()), ExpandRange({1, 11}));
+}
+
+TEST_F(AuditArchiveTest, JumpOfOneClockDeletesNothing) {
+  AuditArchive archive = OpenArchive();
+  AppendBatches(archive, {1, 100});
+  const Duration jump = 2 * AuditConfig().retention;
+  archive.EnforceRetention(kLogStartTime + jump, 100s);
+  archive.EnforceRetention(kLogStartTime + 100s, jump);
+  EXPECT_EQ(ListSequences(archive), ExpandRange({1, 100}));
+}
+
+TEST_F(AuditArchiveTest, KeepsTheArchiveOfALogWithAnotherId) {
+  AuditArchive writer = OpenArchive();
+  AppendBatches(writer, {50, 60});
+  ASSERT_TRUE(writer.SetLogId("000000000000000a"));
+  AuditArchive archive = OpenArchive();
+  ASSERT_TRUE(archive.SetLogId("000000000000000a"));
+  EXPECT_EQ(ListSequences(archive), ExpandRange({50, 60}));
+  ASSERT_TRUE(archive.SetLogId("000000000000000b"));
+  AppendBatches(archive, {60, 61});
+  EXPECT_THAT(ListSequences(OpenArchive()), ElementsAre(60));
+  EXPECT_EQ(ListDirectory(parent.path()).value().size(), 2);
+}
+
+TEST_F(AuditArchiveTest, DetectsAReplacedLogWhoseClockIsEarlier) {
+  AuditArchive archive = OpenArchive();
+  AppendBatches(archive, {1, 100});
+  pb::LogBatch batch = MakeAuditBatch(5);
+  batch.set_unix_time_us(1);
+  archive.Append(batch).value();
+  EXPECT_THAT(ListSequences(archive), ElementsAre(5));
 }
 
 TEST_F(AuditArchiveTest, RetentionDeletesTheOldestBatches) {
   AuditArchive archive = OpenArchive();
   AppendBatches(archive, {1, 1000});
-  archive.EnforceRetention(kLogStartTime);
+  archive.EnforceRetention(kLogStartTime, 0s);
   uintmax_t size = 0;
   for (const auto& file : std::filesystem::directory_iterator(directory)) size += file.file_size();
   EXPECT_THAT(size, testing::AllOf(testing::Gt(40 * 1024), testing::Le(48 * 1024)));
   EXPECT_EQ(ListSequences(archive).back(), 999);
   EXPECT_THAT(archive.ListGaps({0, 1000}), IsEmpty());
 
-  archive.EnforceRetention(kLogStartTime + AuditConfig().retention + 900s);
+  const Duration age = AuditConfig().retention + 900s;
+  archive.EnforceRetention(kLogStartTime + age, age);
   EXPECT_THAT(ListSequences(archive).front(), testing::AllOf(testing::Gt(850), testing::Le(900)));
 }
 

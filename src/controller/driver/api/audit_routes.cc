@@ -49,20 +49,39 @@ std::string FormatCursor(const EventCursor& cursor) {
   return boost::join(parts, ".");
 }
 
+std::optional<Duration> ParseTimestamp(const std::string& text) {
+  protobuf::Timestamp timestamp;
+  if (!protobuf::util::TimeUtil::FromString(text, &timestamp)) return std::nullopt;
+  return Duration(protobuf::util::TimeUtil::TimestampToMicroseconds(timestamp));
+}
+
+// protobuf throws if an offset moves a time out of the years 1 to 9999, so this applies it itself.
+std::optional<Duration> ParseTime(const std::string& text) {
+  if (const auto seconds = ParseNumber<uint32_t>(text)) return std::chrono::seconds(*seconds);
+  const size_t zone_index = text.find_first_of("Z+-", text.find('T'));
+  if (zone_index == std::string::npos) return std::nullopt;
+  const auto local_time = ParseTimestamp(text.substr(0, zone_index) + 'Z');
+  const auto offset = ParseTimestamp("1970-01-01T00:00:00" + text.substr(zone_index));
+  if (!local_time || !offset) return std::nullopt;
+  return *local_time + *offset;
+}
+
 Status ReadTimeParameter(std::string_view target, std::string_view name, Duration& time) {
   const std::optional<std::string> text = FindQueryParameter(target, name);
   if (!text) return {};
-  protobuf::Timestamp timestamp;
-  if (const auto seconds = ParseNumber<int64_t>(*text);
-      seconds && std::in_range<uint32_t>(*seconds)) {
-    timestamp.set_seconds(*seconds);
-  } else if (!protobuf::util::TimeUtil::FromString(*text, &timestamp)) {
+  const std::optional<Duration> parsed_time = ParseTime(*text);
+  if (!parsed_time) {
     return MakeInvalidArgument(
         "{} must be Unix seconds or a time like 2030-01-31T20:15:00Z, not {}", name,
         QuoteText(*text));
   }
-  time = Duration(protobuf::util::TimeUtil::TimestampToMicroseconds(timestamp));
+  time = *parsed_time;
   return {};
+}
+
+// A shard that the cursor does not name then starts at the end of its log, whatever the clocks say.
+bool StartsAtLogEnd(std::string_view target) {
+  return FindQueryParameter(target, "since") == "now";
 }
 
 Result<EventQuery> DecodeEventQuery(std::string_view target) {
@@ -82,7 +101,11 @@ Result<EventQuery> DecodeEventQuery(std::string_view target) {
   if (!query.is_newest_first && order != "oldest") {
     return MakeInvalidArgument("order must be newest or oldest, not {}", QuoteText(order));
   }
-  WL_RETURN_IF_ERROR(ReadTimeParameter(target, "since", query.since));
+  if (!StartsAtLogEnd(target)) {
+    WL_RETURN_IF_ERROR(ReadTimeParameter(target, "since", query.since));
+  } else if (query.is_newest_first) {
+    return MakeInvalidArgument("since=now requires order=oldest");
+  }
   WL_RETURN_IF_ERROR(ReadTimeParameter(target, "until", query.until));
   WL_ASSIGN_OR_RETURN(const auto limit, FindIntegerParameter(target, "limit", 1, kMaxEventCount));
   query.limit = limit.value_or(query.limit);
@@ -104,20 +127,44 @@ json::array MergeEvents(json::array first, json::array second, const EventQuery&
   return merged;
 }
 
+// One shard's part of a page. If `starts_at_end`, it has a cursor and no events.
+Result<HttpResponse> QueryArchive(const ApiContext& context, const EventQuery& query,
+                                  bool starts_at_end) {
+  WL_RETURN_IF_ERROR(context.recorder.WaitUntilComplete(0));
+  const AuditArchive& archive = context.recorder.WaitForArchive();
+  const uint64_t end_sequence = context.recorder.GetState().end_sequence;
+  json::object page{{"events", json::array()}};
+  if (starts_at_end) {
+    page["cursor"] =
+        FormatCursor({{context.self.shard, {std::max<uint64_t>(end_sequence, 1) - 1, INT_MAX}}});
+    return MakeJsonResponse(page);
+  }
+  WL_ASSIGN_OR_RETURN(page["events"], FindEvents(archive, context.formatter, query));
+  SequenceRange sequences{0, end_sequence};
+  if (query.after)
+    (query.is_newest_first ? sequences.end : sequences.begin) = query.after->sequence;
+  json::array& missing_batches = page["missing_batches"].emplace_array();
+  for (const SequenceRange& gap : archive.ListGaps(sequences)) {
+    missing_batches.push_back(
+        {{"shard", context.self.shard}, {"first", gap.begin}, {"last", gap.end - 1}});
+  }
+  return MakeJsonResponse(page);
+}
+
 Task<Result<HttpResponse>> CollectEvents(const ApiContext& context, ServerRequest& request) {
   WL_CO_ASSIGN_OR_RETURN(EventQuery query, DecodeEventQuery(request.target));
   WL_CO_ASSIGN_OR_RETURN(EventCursor cursor,
                          ParseCursor(FindQueryParameter(request.target, "cursor").value_or("")));
   if (cursor.contains(context.self.shard)) query.after = cursor[context.self.shard];
-  const HttpHandler query_archive = MakeBlockingHandler([&](const auto&) -> Result<HttpResponse> {
-    WL_RETURN_IF_ERROR(context.recorder.WaitUntilComplete(0));
-    WL_ASSIGN_OR_RETURN(json::array events,
-                        FindEvents(context.recorder.WaitForArchive(), context.formatter, query));
-    return MakeJsonResponse({{"events", std::move(events)}});
-  });
+  const auto starts_at_end = [&](uint32_t shard) {
+    return StartsAtLogEnd(request.target) && !cursor.contains(shard);
+  };
+  const HttpHandler query_archive = MakeBlockingHandler(
+      [&](const auto&) { return QueryArchive(context, query, starts_at_end(context.self.shard)); });
 
   json::array events;
   json::array unreachable_shards;
+  json::array missing_batches;
   std::vector<uint32_t> shards = context.shard_router.ListShards(request);
   if (query.stream_id != 0) {
     std::erase_if(shards,
@@ -135,6 +182,15 @@ Task<Result<HttpResponse>> CollectEvents(const ApiContext& context, ServerReques
     }
     if (response.status != 200) co_return response;
     WL_CO_ASSIGN_OR_RETURN(json::value page, ParseJson(response.body));
+    if (starts_at_end(shard)) {
+      WL_CO_ASSIGN_OR_RETURN(const EventCursor end,
+                             ParseCursor(page.at("cursor").as_string().c_str()));
+      cursor.insert(end.begin(), end.end());
+    }
+    if (const json::value* gaps = page.as_object().if_contains("missing_batches")) {
+      missing_batches.insert(missing_batches.end(), gaps->as_array().begin(),
+                             gaps->as_array().end());
+    }
     events = MergeEvents(std::move(events), std::move(page.at("events").as_array()), query);
   }
   for (const json::value& event : events) {
@@ -145,6 +201,7 @@ Task<Result<HttpResponse>> CollectEvents(const ApiContext& context, ServerReques
   body["has_more"] = events.size() == query.limit;
   body["cursor"] = FormatCursor(cursor);
   body["unreachable_shards"] = std::move(unreachable_shards);
+  body["missing_batches"] = std::move(missing_batches);
   body["events"] = std::move(events);
   co_return MakeJsonResponse(body);
 }

@@ -93,15 +93,15 @@ class StreamRoutes {
     AuditRecorder& recorder = context_.recorder;
     const AuditArchive& archive = recorder.WaitForArchive();
     const uint64_t end_sequence = recorder.GetState().end_sequence;
-    const bool is_archive_complete = recorder.FindCompleteEnd(0) >= end_sequence;
+    const bool is_archive_complete = archive.ListGaps({0, end_sequence}).empty();
     WL_ASSIGN_OR_RETURN(boost::json::array changes, FindEvents(archive, context_.formatter, query));
     std::ranges::reverse(changes);
     const bool has_all_changes =
         changes.size() < kMaxChangeCount &&
         (is_archive_complete ||
          (!changes.empty() && changes[0].at("cause") == "play" &&
-          recorder.FindCompleteEnd(changes[0].at("sequence").to_number<uint64_t>()) >=
-              end_sequence));
+          archive.ListGaps({changes[0].at("sequence").to_number<uint64_t>(), end_sequence})
+              .empty()));
     boost::json::object body = DescribeStream(reply);
     body["reservation"] = context_.formatter.DescribeReservation(*reply.stream.reservation);
     body["changes"] = std::move(changes);

@@ -18,6 +18,13 @@ constexpr int kMinSegmentCount = 8;
 // An open segment's index is in memory. This keeps it under 2 MiB.
 constexpr uint64_t kMaxIndexEntryCount = 120'000;
 constexpr const char* kFirstSequenceFileName = "first-sequence";
+constexpr const char* kLogIdFileName = "log-id";
+
+// Two leaders never write the same header.
+bool HaveSameHeader(const pb::LogBatch& first, const pb::LogBatch& second) {
+  return first.epoch() == second.epoch() && first.unix_time_us() == second.unix_time_us() &&
+         first.ledger_time_us() == second.ledger_time_us();
+}
 
 // Returns false once `visit` does.
 Result<bool> VisitSegment(const AuditSegment& segment, const BatchQuery& query,
@@ -46,6 +53,10 @@ AuditArchive::AuditArchive(std::filesystem::path directory, const AuditConfig& c
   if (const Result<std::string> text = ReadFile(directory_ / kFirstSequenceFileName)) {
     first_retained_sequence_ = std::max<int64_t>(ParseNumber<int64_t>(*text).value_or(1), 1);
   }
+  if (const Result<std::string> text = ReadFile(directory_ / kLogIdFileName);
+      text && ParseHexWord(*text)) {
+    log_id_ = *text;
+  }
   std::error_code error;
   for (const auto& file : std::filesystem::directory_iterator(directory_, error)) {
     if (file.path().extension() != ".log") continue;
@@ -57,12 +68,31 @@ AuditArchive::AuditArchive(std::filesystem::path directory, const AuditConfig& c
   }
 }
 
+Status AuditArchive::SetLogId(const std::string& log_id) {
+  if (log_id == log_id_) return {};
+  if (!log_id_.empty()) WL_RETURN_IF_ERROR(StartNewHistory(ReadUnixTime()));
+  log_id_ = log_id;
+  is_log_id_saved_ = false;
+  std::ignore = SaveLogId();  // A new segment or a sync repeats it.
+  return {};
+}
+
+Status AuditArchive::SaveLogId() {
+  if (is_log_id_saved_) return {};
+  WL_RETURN_IF_ERROR(WriteFileAtomically(directory_ / kLogIdFileName, log_id_));
+  is_log_id_saved_ = true;
+  return {};
+}
+
 Status AuditArchive::Append(const pb::LogBatch& batch) {
   if (const auto next = segments_.upper_bound(batch.sequence()); next != segments_.begin()) {
     AuditSegment& segment = *std::prev(next)->second;
     const AuditSegment::Summary summary = segment.summary();
     if (batch.sequence() < summary.end_sequence) {
-      return Duration(batch.unix_time_us()) > summary.max_time ? StartNewHistory(batch) : Status();
+      WL_ASSIGN_OR_RETURN(const pb::LogBatch archived, segment.FindBatch(batch.sequence()));
+      if (HaveSameHeader(batch, archived)) return {};
+      WL_RETURN_IF_ERROR(StartNewHistory(Duration(batch.unix_time_us())));
+      return Append(batch);
     }
     if (batch.sequence() == summary.end_sequence && !segment.is_sealed()) {
       WL_RETURN_IF_ERROR(segment.Append(batch));
@@ -71,6 +101,7 @@ Status AuditArchive::Append(const pb::LogBatch& batch) {
     }
   }
   WL_RETURN_IF_ERROR(CreateDirectories(directory_));
+  WL_RETURN_IF_ERROR(SaveLogId());
   WL_ASSIGN_OR_RETURN(auto segment, AuditSegment::Create(directory_, batch));
   const std::lock_guard lock(mutex_);
   segments_[batch.sequence()] = std::move(segment);
@@ -79,18 +110,29 @@ Status AuditArchive::Append(const pb::LogBatch& batch) {
 
 Status AuditArchive::Sync() {
   for (const auto& segment : std::views::values(segments_)) WL_RETURN_IF_ERROR(segment->Sync());
-  return SyncPath(directory_);
+  WL_RETURN_IF_ERROR(SaveLogId());
+  WL_RETURN_IF_ERROR(SyncPath(directory_));
+  return SyncPath(directory_.parent_path());
 }
 
-Status AuditArchive::EnforceRetention(Duration unix_time) {
+Status AuditArchive::EnforceRetention(Duration unix_time, Duration ledger_time) {
   const uint64_t former_first_sequence = first_retained_sequence_;
   Bytes size;
+  // A segment is older than every later one, even if its own time is unknown or in the future.
+  uint64_t unix_expiry_end = 0;
+  uint64_t ledger_expiry_end = 0;
   for (const auto& segment : std::views::values(segments_)) {
-    size += segment->summary().GetTotalSize();
+    const AuditSegment::Summary summary = segment->summary();
+    size += summary.GetTotalSize();
+    if (summary.max_time < unix_time - config_.retention) unix_expiry_end = summary.end_sequence;
+    if (summary.ledger_time < ledger_time - config_.retention) {
+      ledger_expiry_end = summary.end_sequence;
+    }
   }
   while (segments_.size() > 1) {
     const AuditSegment::Summary oldest = segments_.begin()->second->summary();
-    if (size <= config_.max_size && unix_time - oldest.max_time <= config_.retention) break;
+    const bool is_expired = oldest.end_sequence <= std::min(unix_expiry_end, ledger_expiry_end);
+    if (size <= config_.max_size && !is_expired) break;
     size -= oldest.GetTotalSize();
     first_retained_sequence_ = std::max(GetFirstRetainedSequence(), oldest.end_sequence);
     segments_.begin()->second->RemoveFiles();
@@ -100,6 +142,17 @@ Status AuditArchive::EnforceRetention(Duration unix_time) {
   if (first_retained_sequence_ == former_first_sequence) return {};
   return WriteFileAtomically(directory_ / kFirstSequenceFileName,
                              std::to_string(GetFirstRetainedSequence()));
+}
+
+Status AuditArchive::UpgradeNextIndex() {
+  for (auto entry = segments_.lower_bound(next_upgrade_sequence_); entry != segments_.end();
+       ++entry) {
+    next_upgrade_sequence_ = entry->first + 1;
+    if (entry->second->summary().ledger_time != AuditSegment::kUnknownTime) continue;
+    WL_RETURN_IF_ERROR(entry->second->FindEntries(kAnyEventKey));
+    break;
+  }
+  return {};
 }
 
 std::vector<SequenceRange> AuditArchive::ListGaps(SequenceRange range) const {
@@ -119,9 +172,12 @@ Status AuditArchive::VisitBatches(const BatchQuery& query,
                                   const std::function<bool(const pb::LogBatch&)>& visit) const {
   for (const auto& segment : SelectSegments(query)) {
     const Result<bool> continues = VisitSegment(*segment, query, visit);
-    // A missing file was deleted by EnforceRetention.
-    if (!continues && continues.error().code == ErrorCode::kNotFound) continue;
-    if (!continues) return continues.error().WithContext(segment->data_path().filename().string());
+    if (!continues && segment->is_removed()) continue;
+    if (!continues) {
+      Error error = continues.error().WithContext(segment->data_path().filename().string());
+      if (error.code == ErrorCode::kNotFound) error.code = ErrorCode::kDataLoss;
+      return error;
+    }
     if (!*continues) break;
   }
   return {};
@@ -134,18 +190,16 @@ bool AuditArchive::IsFull(const AuditSegment::Summary& summary) const {
              std::min(kMaxSegmentDuration, config_.retention / kMinSegmentCount);
 }
 
-Status AuditArchive::StartNewHistory(const pb::LogBatch& batch) {
+Status AuditArchive::StartNewHistory(Duration unix_time) {
   const std::string old_directory =
-      fmt::format("{}.before-{}", directory_.string(), batch.unix_time_us());
-  if (std::rename(directory_.c_str(), old_directory.c_str()) != 0) return MakeSystemError("rename");
-  spdlog::warn("Batch {} of the log differs from the archived one; the old archive is now {}",
-               batch.sequence(), old_directory);
+      fmt::format("{}.before-{}", directory_.string(), unix_time.count());
+  WL_RETURN_IF_ERROR(RenameDurably(directory_, old_directory));
+  spdlog::warn("The log differs from the archived one; the old archive is now {}", old_directory);
   first_retained_sequence_ = 1;
-  {
-    const std::lock_guard lock(mutex_);
-    segments_.clear();
-  }
-  return Append(batch);
+  is_log_id_saved_ = false;
+  const std::lock_guard lock(mutex_);
+  segments_.clear();
+  return {};
 }
 
 std::vector<std::shared_ptr<const AuditSegment>> AuditArchive::SelectSegments(

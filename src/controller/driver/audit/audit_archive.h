@@ -32,12 +32,18 @@ class AuditArchive {
   // Skips, and logs, files that it cannot read.
   AuditArchive(std::filesystem::path directory, const AuditConfig& config);
 
+  // Names the log of the following batches. If the archive is of another log, renames the directory
+  // and starts a new archive. An archive without an ID takes `log_id`.
+  Status SetLogId(const std::string& log_id);
   // Accepts batches in any order, and ignores those that it has. If `batch` shows that the log was
   // replaced, as by a restore of the store, renames the directory and starts a new archive.
   Status Append(const pb::LogBatch& batch);
   Status Sync();
-  // Deletes the oldest segments while a limit of the configuration is exceeded.
-  Status EnforceRetention(Duration unix_time);
+  // Deletes the oldest segments while a limit of the configuration is exceeded. Either clock can
+  // jump, so a segment must be past the retention by both the wall clock and the log's ledger time.
+  Status EnforceRetention(Duration unix_time, Duration ledger_time);
+  // Rebuilds the next index of format version 1, if there is one.
+  Status UpgradeNextIndex();
   // EnforceRetention has deleted the earlier batches, possibly before a restart.
   uint64_t GetFirstRetainedSequence() const { return first_retained_sequence_; }
 
@@ -50,11 +56,15 @@ class AuditArchive {
 
  private:
   bool IsFull(const AuditSegment::Summary& summary) const;
-  Status StartNewHistory(const pb::LogBatch& batch);
+  Status StartNewHistory(Duration unix_time);
+  Status SaveLogId();
   std::vector<std::shared_ptr<const AuditSegment>> SelectSegments(const BatchQuery& query) const;
 
   const std::filesystem::path directory_;
   const AuditConfig config_;
+  std::string log_id_;
+  bool is_log_id_saved_ = true;
+  uint64_t next_upgrade_sequence_ = 0;
   std::atomic<uint64_t> first_retained_sequence_ = 1;
   mutable std::mutex mutex_;  // The writing thread needs it only to modify segments_.
   std::map<uint64_t, std::shared_ptr<AuditSegment>> segments_;  // By begin_sequence.

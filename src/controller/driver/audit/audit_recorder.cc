@@ -25,6 +25,13 @@ bool IsWithinAny(SequenceRange range, const std::vector<SequenceRange>& others) 
   });
 }
 
+// A peer that has not read the log yet may still have the archive of a lost one.
+Result<LogPage> ReadPeerArchive(const AuditPeer& peer, SequenceRange range) {
+  WL_ASSIGN_OR_RETURN(const ArchiveState state, peer.fetch_state());
+  if (state.end_sequence > 0) return peer.read_archive(range);
+  return MakeError(ErrorCode::kUnavailable, "the controller has not read the log yet");
+}
+
 }  // namespace
 
 AuditRecorder::AuditRecorder(AuditRecorderOptions options, MetricRegistry& metrics)
@@ -121,15 +128,29 @@ Status AuditRecorder::WaitForSequence(uint64_t end_sequence, Instant deadline) {
 
 void AuditRecorder::Run(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "audit");
+  WaitForLogId(stop);
   Instant next_maintenance_time;
   while (!stop.stop_requested()) {
     RecordQueuedBatches(stop);
     if (IsReady(pending_fetch_) && HandleFetchResult(pending_fetch_.get())) StartFetch();
     if (ReadClock() < next_maintenance_time || state_.end_sequence == 0) continue;
     next_maintenance_time = ReadClock() + kMaintenanceInterval;
-    CheckStatus(archive_.EnforceRetention(ReadUnixTime()));
+    CheckStatus(archive_.UpgradeNextIndex());
+    CheckStatus(archive_.EnforceRetention(ReadUnixTime(), ledger_time_));
     StartFetch();
     StartTrim();
+  }
+}
+
+void AuditRecorder::WaitForLogId(const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  while (state_changed_.wait(lock, stop, [&] { return !queue_.empty(); }) &&
+         !stop.stop_requested()) {
+    lock.unlock();
+    const Result<std::string> id = options_.log.read_id();
+    if (CheckStatus(id ? archive_.SetLogId(*id) : id.error())) return;
+    lock.lock();
+    state_changed_.wait_for(lock, stop, kMaintenanceInterval, [] { return false; });
   }
 }
 
@@ -143,6 +164,7 @@ void AuditRecorder::RecordQueuedBatches(const std::stop_token& stop) {
   lock.unlock();
   for (auto& batch : batches) {
     CheckStatus(archive_.Append(*batch));
+    ledger_time_ = Duration(batch->ledger_time_us());
     if (const uint64_t sequence = batch->snapshot_start_sequence(); sequence != 0) {
       recent_snapshots_.push_back({sequence, ReadClock() + options_.trim_delay});
     }
@@ -207,7 +229,8 @@ void AuditRecorder::StartFetch() {
   if (gaps.empty()) return;
   std::vector<BatchSource> sources;
   sources.reserve(options_.peers.size() + 1);
-  for (const AuditPeer& peer : options_.peers) sources.push_back(peer.read_archive);
+  for (const AuditPeer& peer : options_.peers)
+    sources.emplace_back(std::bind_front(ReadPeerArchive, peer));
   sources.push_back(options_.log.read_batches);
   pending_fetch_ =
       std::async(std::launch::async, FetchMissingBatches, std::move(sources), std::move(gaps));
@@ -241,7 +264,7 @@ void AuditRecorder::StartTrim() {
       forced_trim_counter_.Increment();
       spdlog::error(
           "The store is nearly full, so the log was trimmed before batch {} although those batches "
-          "are not on the disks of two controllers",
+          "are only on this controller's disk",
           trimming_sequence_);
     }
   }

@@ -56,6 +56,8 @@ class AuditRecorder {
                                          const std::vector<SequenceRange>& gaps);
 
   void Run(const std::stop_token& stop);
+  // Returns once a batch has arrived and the archive is that of its log, or on a stop.
+  void WaitForLogId(const std::stop_token& stop);
   void RecordQueuedBatches(const std::stop_token& stop);
   // Returns true if the result has batches and all were archived.
   bool HandleFetchResult(const FetchResult& result);
@@ -81,6 +83,7 @@ class AuditRecorder {
   uint64_t trimming_sequence_ = 0;         // The snapshot of the last trim that was started.
   uint64_t replay_start_sequence_ = 0;     // The last that the store has confirmed.
   uint64_t trimmed_sequence_ = 0;
+  Duration ledger_time_{};  // Of the last batch.
   Instant next_warning_time_;
   Instant next_lost_gap_fetch_time_;
   std::future<FetchResult> pending_fetch_;

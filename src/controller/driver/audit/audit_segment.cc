@@ -1,23 +1,22 @@
 #include "controller/driver/audit/audit_segment.h"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 #include <xxhash.h>
 
 #include <algorithm>
 #include <bit>
-#include <ranges>
 #include <span>
 
 #include "base/file.h"
+#include "controller/driver/audit/audit_index_file.h"
 
 namespace wavelength {
 namespace {
 
 static_assert(std::endian::native == std::endian::little);
 
-// Each ends in the format version.
-constexpr std::string_view kDataMagic = "WLAUDIT1";
-constexpr std::string_view kIndexMagic = "WLINDEX1";
+constexpr std::string_view kDataMagic = "WLAUDIT1";  // It ends in the format version.
 constexpr Bytes kMagicSize = 8_B;
 constexpr uint32_t kMaxBatchSize = 16 << 20;
 
@@ -30,46 +29,42 @@ uint32_t ComputeChecksum(std::string_view data) {
   return static_cast<uint32_t>(XXH3_64bits(data.data(), data.size()));
 }
 
-template <typename T>
-std::string_view ViewBytes(const T* values, size_t count) {
-  return {reinterpret_cast<const char*>(values), count * sizeof(T)};
+Status CheckMagic(const FileDescriptor& file) {
+  std::string magic(kDataMagic.size(), '\0');
+  WL_RETURN_IF_ERROR(ReadExactly(file, 0_B, magic));
+  if (magic == kDataMagic) return {};
+  return MakeError(ErrorCode::kDataLoss, "the file does not start with {}", kDataMagic);
 }
 
-template <typename T>
-Status ReadAt(const FileDescriptor& file, Bytes offset, T* values, size_t count) {
-  const ssize_t size = pread(file.get(), values, count * sizeof(T), offset.count());
-  if (size < 0) return MakeSystemError("pread");
-  if (std::cmp_equal(size, count * sizeof(T))) return {};
-  return MakeError(ErrorCode::kDataLoss, "the file is truncated after offset {}", offset.count());
-}
-
-Status CheckMagic(const FileDescriptor& file, std::string_view expected) {
-  std::string magic(expected.size(), '\0');
-  WL_RETURN_IF_ERROR(ReadAt(file, 0_B, magic.data(), magic.size()));
-  if (magic == expected) return {};
-  return MakeError(ErrorCode::kDataLoss, "the file does not start with {}", expected);
+Status WriteAt(const FileDescriptor& file, Bytes offset, std::string_view data) {
+  lseek(file.get(), offset.count(), SEEK_SET);
+  return WriteAll(file.get(), data);
 }
 
 std::string FormatDataFileName(uint64_t begin_sequence) {
   return fmt::format("{:020}.log", begin_sequence);
 }
 
-Bytes GetEntryOffset(size_t index) {
-  return kMagicSize +
-         1_B * (sizeof(AuditSegment::Summary) + index * sizeof(AuditSegment::IndexEntry));
+std::vector<AuditSegment::IndexEntry> SelectEntries(
+    std::span<const AuditSegment::IndexEntry> entries, AuditKey key) {
+  std::vector<AuditSegment::IndexEntry> selection;
+  std::ranges::copy_if(entries, std::back_inserter(selection),
+                       [key](const auto& entry) { return entry.key == key; });
+  return selection;
 }
 
 }  // namespace
 
 Bytes AuditSegment::Summary::GetTotalSize() const {
-  return data_size + GetEntryOffset(entry_count);
+  return data_size + GetIndexFileSize(entry_count);
 }
 
 Result<std::shared_ptr<AuditSegment>> AuditSegment::Create(const std::filesystem::path& directory,
                                                            const pb::LogBatch& first_batch) {
   auto segment = std::make_shared<AuditSegment>();
   segment->data_path_ = directory / FormatDataFileName(first_batch.sequence());
-  segment->summary_.data_size = kMagicSize;
+  segment->index_.summary.data_size = kMagicSize;
+  segment->RemoveIndex();  // It may have outlasted a deleted data file.
   const auto write_file = [&]() -> Status {
     WL_ASSIGN_OR_RETURN(segment->file_,
                         OpenFile(segment->data_path_, O_CREAT | O_TRUNC | O_RDWR, 0600));
@@ -88,49 +83,76 @@ Result<std::shared_ptr<AuditSegment>> AuditSegment::Open(const std::filesystem::
   if (segment->LoadSummary()) return segment;
 
   WL_ASSIGN_OR_RETURN(segment->file_, OpenFile(data_path, O_RDWR));
-  WL_RETURN_IF_ERROR(CheckMagic(segment->file_, kDataMagic));
-  segment->summary_ = {.data_size = kMagicSize};
-  Bytes offset = kMagicSize;
-  while (const Result<pb::LogBatch> batch = ReadBatch(segment->file_, offset)) {
-    segment->IndexBatch(*batch, offset);
+  WL_RETURN_IF_ERROR(CheckMagic(segment->file_));
+  segment->index_ = ScanBatches(segment->file_);
+  if (segment->index_.entries.empty()) {
+    return MakeError(ErrorCode::kDataLoss, "the file has no batch");
   }
-  if (segment->entries_.empty()) return MakeError(ErrorCode::kDataLoss, "the file has no batch");
   return segment;
+}
+
+AuditSegment::Index AuditSegment::ScanBatches(const FileDescriptor& file) {
+  Index index{.summary = {.data_size = kMagicSize}};
+  Bytes offset = kMagicSize;
+  while (const Result<pb::LogBatch> batch = ReadBatch(file, offset)) index.AddBatch(*batch, offset);
+  return index;
 }
 
 Status AuditSegment::Append(const pb::LogBatch& batch) {
   std::string data = batch.SerializeAsString();
   const BatchHeader header{static_cast<uint32_t>(data.size()), ComputeChecksum(data)};
-  data.insert(0, ViewBytes(&header, 1));
+  data.insert(0, reinterpret_cast<const char*>(&header), sizeof header);
   // Overwrites what a failed append left.
-  lseek(file_.get(), summary_.data_size.count(), SEEK_SET);
-  WL_RETURN_IF_ERROR(WriteAll(file_.get(), data));
-  IndexBatch(batch, summary_.data_size + Bytes(std::ssize(data)));
+  WL_RETURN_IF_ERROR(WriteAt(file_, index_.summary.data_size, data));
+  const std::lock_guard lock(mutex_);
+  index_.AddBatch(batch, index_.summary.data_size + Bytes(std::ssize(data)));
   return {};
 }
 
 Status AuditSegment::Sync() {
-  if (file_ && fdatasync(file_.get()) != 0) return MakeSystemError("fdatasync");
-  return {};
+  if (!file_) return {};
+  if (has_failed_sync_) WL_RETURN_IF_ERROR(RewriteData());
+  has_failed_sync_ = fdatasync(file_.get()) != 0;
+  return has_failed_sync_ ? MakeSystemError("fdatasync") : Status();
+}
+
+// The kernel reports a failed write-back once, and marks the pages clean. It may have dropped them.
+Status AuditSegment::RewriteData() {
+  const Summary former = index_.summary;
+  std::string data(former.data_size.count(), '\0');
+  WL_RETURN_IF_ERROR(ReadExactly(file_, 0_B, data));
+  WL_RETURN_IF_ERROR(WriteAt(file_, 0_B, data.replace(0, kDataMagic.size(), kDataMagic)));
+  Index index = ScanBatches(file_);
+  if (index.entries.empty()) {
+    index.summary.begin_sequence = index.summary.end_sequence = former.begin_sequence;
+  }
+  if (index.summary.end_sequence >= former.end_sequence) return {};
+  const std::lock_guard lock(mutex_);
+  index_ = std::move(index);
+  return MakeError(ErrorCode::kDataLoss, "the disk has lost batches {} to {}",
+                   index_.summary.end_sequence, former.end_sequence - 1);
 }
 
 Status AuditSegment::Seal() {
   WL_RETURN_IF_ERROR(Sync());
-  std::vector<IndexEntry> entries = entries_;
-  std::ranges::sort(entries);
-  std::string contents(kIndexMagic);
-  contents.append(ViewBytes(&summary_, 1)).append(ViewBytes(entries.data(), entries.size()));
-  WL_RETURN_IF_ERROR(WriteFileAtomically(GetIndexPath(), contents));
+  WL_RETURN_IF_ERROR(WriteIndexFile(GetIndexPath(), index_.summary, index_.entries));
   const std::lock_guard lock(mutex_);
   file_.reset();
-  entries_ = std::vector<IndexEntry>();
+  index_.entries = std::vector<IndexEntry>();
   return {};
 }
 
 void AuditSegment::RemoveFiles() {
+  const std::lock_guard lock(rebuild_mutex_);
+  is_removed_ = true;
+  RemoveIndex();
+  std::error_code error;
+  std::filesystem::remove(data_path_, error);
+}
+
+void AuditSegment::RemoveIndex() {
   std::error_code error;
   std::filesystem::remove(GetIndexPath(), error);
-  std::filesystem::remove(data_path_, error);
 }
 
 bool AuditSegment::is_sealed() const {
@@ -140,37 +162,64 @@ bool AuditSegment::is_sealed() const {
 
 AuditSegment::Summary AuditSegment::summary() const {
   const std::lock_guard lock(mutex_);
-  return summary_;
+  return index_.summary;
 }
 
 Result<std::vector<AuditSegment::IndexEntry>> AuditSegment::FindEntries(AuditKey key) const {
-  std::vector<IndexEntry> entries;
-  if (const std::lock_guard lock(mutex_); file_) {
-    std::ranges::copy_if(entries_, std::back_inserter(entries),
-                         [key](const IndexEntry& entry) { return entry.key == key; });
-    return entries;
+  if (const std::lock_guard lock(mutex_); file_) return SelectEntries(index_.entries, key);
+  const auto entries = ReadEntries(key);
+  return entries ? entries : RebuildEntries(key);
+}
+
+Result<std::vector<AuditSegment::IndexEntry>> AuditSegment::ReadEntries(AuditKey key) const {
+  WL_ASSIGN_OR_RETURN(const auto index_file, IndexFileReader::Open(GetIndexPath(), summary()));
+  return index_file.FindEntries(key);
+}
+
+Result<std::vector<AuditSegment::IndexEntry>> AuditSegment::RebuildEntries(AuditKey key) const {
+  const std::lock_guard rebuild_lock(rebuild_mutex_);
+  const auto entries = ReadEntries(key);  // Another thread may have rebuilt them.
+  if (entries) return entries;
+  WL_ASSIGN_OR_RETURN(const FileDescriptor file, OpenFile(data_path_, O_RDONLY));
+  const Index index = ScanBatches(file);
+  if (index.summary.end_sequence != summary().end_sequence) {
+    return MakeError(ErrorCode::kDataLoss, "the batch at offset {} is damaged",
+                     index.summary.data_size.count());
   }
-  WL_ASSIGN_OR_RETURN(const FileDescriptor file, OpenFile(GetIndexPath(), O_RDONLY));
-  Status status;
-  const auto read_key = [&](uint32_t index) {
-    IndexEntry entry;
-    if (status) status = ReadAt(file, GetEntryOffset(index), &entry, 1);
-    return entry.key;
-  };
-  const auto indices = std::ranges::equal_range(
-      std::views::iota(0U, static_cast<uint32_t>(summary_.entry_count)), key, {}, read_key);
-  WL_RETURN_IF_ERROR(status);
-  if (indices.empty()) return entries;
-  entries.resize(indices.size());
-  WL_RETURN_IF_ERROR(ReadAt(file, GetEntryOffset(indices.front()), entries.data(), entries.size()));
-  return entries;
+  spdlog::info("Rebuilding {}: {}", GetIndexPath().string(), entries.error().message);
+  // With a full disk, the next query scans the batches again.
+  std::ignore = WriteIndexFile(GetIndexPath(), index.summary, index.entries);
+  const std::lock_guard lock(mutex_);
+  index_.summary = index.summary;
+  return SelectEntries(index.entries, key);
+}
+
+Result<pb::LogBatch> AuditSegment::FindBatch(uint64_t sequence) const {
+  const uint64_t batch_index = sequence - summary().begin_sequence;
+  Bytes offset;
+  if (std::unique_lock lock(mutex_); file_) {
+    offset =
+        Bytes(std::ranges::lower_bound(index_.entries, batch_index, {}, &IndexEntry::batch_index)
+                  ->offset);
+  } else {
+    lock.unlock();
+    static_assert(kEveryBatchKey == 0, "its entries must be the first of an index file");
+    const auto index_file = IndexFileReader::Open(GetIndexPath(), summary());
+    auto entries = index_file ? index_file->ReadEntries(batch_index, 1) : index_file.error();
+    const size_t entry_index = entries ? 0 : batch_index;
+    if (!entries) entries = RebuildEntries(kEveryBatchKey);
+    WL_RETURN_IF_ERROR(entries);
+    offset = Bytes(entries->at(entry_index).offset);
+  }
+  WL_ASSIGN_OR_RETURN(const FileDescriptor file, OpenFile(data_path_, O_RDONLY));
+  return ReadBatch(file, offset);
 }
 
 Result<pb::LogBatch> AuditSegment::ReadBatch(const FileDescriptor& file, Bytes& offset) {
   BatchHeader header;
-  WL_RETURN_IF_ERROR(ReadAt(file, offset, &header, 1));
+  WL_RETURN_IF_ERROR(ReadExactly(file, offset, {reinterpret_cast<char*>(&header), sizeof header}));
   std::string data(std::min(header.size, kMaxBatchSize), '\0');
-  WL_RETURN_IF_ERROR(ReadAt(file, offset + Bytes(sizeof header), data.data(), data.size()));
+  WL_RETURN_IF_ERROR(ReadExactly(file, offset + Bytes(sizeof header), data));
   pb::LogBatch batch;
   if (ComputeChecksum(data) != header.checksum || !batch.ParseFromString(data)) {
     return MakeError(ErrorCode::kDataLoss, "the batch at offset {} is damaged", offset.count());
@@ -184,40 +233,30 @@ std::filesystem::path AuditSegment::GetIndexPath() const {
 }
 
 Status AuditSegment::LoadSummary() {
-  WL_ASSIGN_OR_RETURN(const FileDescriptor file, OpenFile(GetIndexPath(), O_RDONLY));
-  WL_RETURN_IF_ERROR(CheckMagic(file, kIndexMagic));
-  WL_RETURN_IF_ERROR(ReadAt(file, kMagicSize, &summary_, 1));
-  // The summary has no checksum. A wrong one would hide batches, or make retention delete them.
+  WL_ASSIGN_OR_RETURN(const Summary summary, ReadIndexSummary(GetIndexPath()));
   std::error_code error;
-  const uintmax_t data_size = std::filesystem::file_size(data_path_, error);
-  const uintmax_t entries_size =
-      std::filesystem::file_size(GetIndexPath(), error) - GetEntryOffset(0).count();
-  if (data_path_.filename() != FormatDataFileName(summary_.begin_sequence) ||
-      summary_.entry_count != entries_size / sizeof(IndexEntry) ||
-      summary_.end_sequence <= summary_.begin_sequence ||
-      summary_.end_sequence - summary_.begin_sequence > summary_.entry_count ||
-      summary_.min_time > summary_.max_time || summary_.data_size < kMagicSize ||
-      std::cmp_greater(summary_.data_size.count(), data_size)) {
-    return MakeError(ErrorCode::kDataLoss, "the summary contradicts the segment's files");
+  if (data_path_.filename() != FormatDataFileName(summary.begin_sequence) ||
+      std::cmp_greater(summary.data_size.count(), std::filesystem::file_size(data_path_, error))) {
+    return MakeError(ErrorCode::kDataLoss, "the summary contradicts the data file");
   }
+  index_.summary = summary;
   return {};
 }
 
-void AuditSegment::IndexBatch(const pb::LogBatch& batch, Bytes end_offset) {
-  const std::vector<AuditKey> keys = ListAuditKeys(batch);
+void AuditSegment::Index::AddBatch(const pb::LogBatch& batch, Bytes end_offset) {
   const Duration time(batch.unix_time_us());
-  const std::lock_guard lock(mutex_);
-  if (entries_.empty()) summary_.begin_sequence = batch.sequence();
-  for (const AuditKey key : keys) {
-    entries_.push_back({key, static_cast<uint32_t>(batch.sequence() - summary_.begin_sequence),
-                        static_cast<uint32_t>(summary_.data_size.count()),
-                        static_cast<uint32_t>(time / 1s)});
+  if (entries.empty()) summary.begin_sequence = batch.sequence();
+  for (const AuditKey key : ListAuditKeys(batch)) {
+    entries.push_back({key, static_cast<uint32_t>(batch.sequence() - summary.begin_sequence),
+                       static_cast<uint32_t>(summary.data_size.count()),
+                       static_cast<uint32_t>(time / 1s)});
   }
-  summary_.end_sequence = batch.sequence() + 1;
-  summary_.min_time = std::min(summary_.min_time, time);
-  summary_.max_time = std::max(summary_.max_time, time);
-  summary_.data_size = end_offset;
-  summary_.entry_count = entries_.size();
+  summary.end_sequence = batch.sequence() + 1;
+  summary.min_time = std::min(summary.min_time, time);
+  summary.max_time = std::max(summary.max_time, time);
+  summary.data_size = end_offset;
+  summary.entry_count = entries.size();
+  summary.ledger_time = Duration(batch.ledger_time_us());
 }
 
 }  // namespace wavelength

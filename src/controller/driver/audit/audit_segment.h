@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <filesystem>
 #include <memory>
 #include <mutex>
@@ -17,6 +18,8 @@ namespace wavelength {
 // while any others call the const ones.
 class AuditSegment {
  public:
+  static constexpr Duration kUnknownTime = Duration::max();
+
   struct Summary {
     uint64_t begin_sequence = 0;
     uint64_t end_sequence = 0;
@@ -24,6 +27,8 @@ class AuditSegment {
     Duration max_time = Duration::min();
     Bytes data_size;
     uint64_t entry_count = 0;
+    // Of the last batch. Absent from an index of format version 1.
+    Duration ledger_time = kUnknownTime;
 
     Bytes GetTotalSize() const;
   };
@@ -44,30 +49,51 @@ class AuditSegment {
 
   // `batch` must follow the last one. A failure leaves the segment unchanged.
   Status Append(const pb::LogBatch& batch);
+  // The call after a failure writes the file again, and fails if that shows lost batches. The
+  // segment then ends before them.
   Status Sync();
   // Makes the segment durable and read-only.
   Status Seal();
   void RemoveFiles();
   bool is_sealed() const;
+  bool is_removed() const { return is_removed_; }
 
   Summary summary() const;
   const std::filesystem::path& data_path() const { return data_path_; }
-  // In sequence order.
+  // In sequence order. Rebuilds an index that is missing, damaged or of format version 1.
   Result<std::vector<IndexEntry>> FindEntries(AuditKey key) const;
+  // `sequence` must be in the segment.
+  Result<pb::LogBatch> FindBatch(uint64_t sequence) const;
 
   // Reads the batch at `offset` of a data file, and advances `offset` past it.
   static Result<pb::LogBatch> ReadBatch(const FileDescriptor& file, Bytes& offset);
 
  private:
+  struct Index {
+    // `end_offset` follows the batch in the data file.
+    void AddBatch(const pb::LogBatch& batch, Bytes end_offset);
+
+    Summary summary;
+    std::vector<IndexEntry> entries;
+  };
+
+  // Reads the batches up to the first damaged one.
+  static Index ScanBatches(const FileDescriptor& file);
+
   std::filesystem::path GetIndexPath() const;
+  void RemoveIndex();
   Status LoadSummary();
-  void IndexBatch(const pb::LogBatch& batch, Bytes end_offset);
+  Status RewriteData();
+  Result<std::vector<IndexEntry>> ReadEntries(AuditKey key) const;
+  Result<std::vector<IndexEntry>> RebuildEntries(AuditKey key) const;
 
   std::filesystem::path data_path_;
   mutable std::mutex mutex_;
-  Summary summary_;
-  FileDescriptor file_;              // Until the segment is sealed.
-  std::vector<IndexEntry> entries_;  // Until the segment is sealed.
+  mutable Index index_;  // It has entries until the segment is sealed.
+  FileDescriptor file_;  // Until the segment is sealed.
+  bool has_failed_sync_ = false;
+  mutable std::mutex rebuild_mutex_;  // Keeps a rebuild from recreating a removed file.
+  std::atomic<bool> is_removed_ = false;
 };
 
 }  // namespace wavelength

@@ -34,6 +34,7 @@ Result<uint64_t> FindTrimmableEnd(const AuditLog& log, std::span<const AuditPeer
 
 AuditLog MakeAuditLog(ShardLog& log, Bytes store_quota) {
   return {
+      .read_id = [&log] { return RunBlocking(log.ReadId()); },
       .read_batches =
           [&log](SequenceRange range) {
             return RunBlocking(range.end == SequenceRange().end
@@ -60,7 +61,13 @@ Result<TrimOutcome> TrimLog(const AuditLog& log, std::span<const AuditPeer> peer
 
   WL_ASSIGN_OR_RETURN(const bool is_nearly_full, log.is_store_nearly_full());
   if (!is_nearly_full) return TrimOutcome::kWaiting;
-  WL_RETURN_IF_ERROR(log.trim_before(snapshot_sequence));
+  // A controller with a full disk leaves the trim to another. If all are full, admissions stop.
+  const SequenceRange own = request.synced_sequences;
+  WL_ASSIGN_OR_RETURN(const bool has_unarchived_batches, HasBatchesBefore(log, own.begin));
+  if (has_unarchived_batches || own.end <= end) return TrimOutcome::kWaiting;
+  WL_ASSIGN_OR_RETURN(const bool has_archived_batches, HasBatchesBefore(log, own.end));
+  if (!has_archived_batches) return TrimOutcome::kWaiting;
+  WL_RETURN_IF_ERROR(log.trim_before(own.end));
   return TrimOutcome::kForced;
 }
 

@@ -9,6 +9,7 @@ namespace wavelength {
 
 // The shard's log in the store. Every function blocks.
 struct AuditLog {
+  std::function<Result<std::string>()> read_id;
   BatchSource read_batches;
   std::function<Status(uint64_t sequence)> set_replay_start;
   std::function<Status(uint64_t sequence)> trim_before;
@@ -28,11 +29,11 @@ struct TrimRequest {
 enum class TrimOutcome {
   kComplete,  // The log starts at the snapshot or later.
   kWaiting,   // The store keeps batches that are not on two disks yet.
-  kForced,    // Such batches were trimmed, because the store is nearly full.
+  kForced,    // Batches that are on one disk were trimmed, because the store is nearly full.
 };
 
-// Deletes the batches before the snapshot that are on this controller's disk and on a peer's.
-// Blocks.
+// Deletes the batches before the snapshot that are on this controller's disk and on a peer's. If
+// the store is nearly full, this controller's disk suffices. Blocks.
 Result<TrimOutcome> TrimLog(const AuditLog& log, std::span<const AuditPeer> peers,
                             const TrimRequest& request);
 
