@@ -23,7 +23,7 @@ set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION video)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS
-    "etcd-server (>= 3.4), etcd-server (<< 3.6), ffmpeg, iproute2, nftables, openssl, passwd")
+    "etcd-server (>= 3.4), etcd-server (<< 3.6), ffmpeg, iproute2, nftables, openssl, passwd, procps")
 set(CPACK_DEBIAN_PACKAGE_SUGGESTS libfaketime)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA
   ${CMAKE_CURRENT_SOURCE_DIR}/debian/postinst ${CMAKE_CURRENT_SOURCE_DIR}/debian/prerm

@@ -77,16 +77,34 @@ class TableParser final : public TomlMapper {
   }
 
  private:
-  const toml::node* FindNode(std::string_view key) const {
+  // One node for each spelling of `key`.
+  std::vector<const toml::node*> FindNodes(std::string_view key) const {
+    std::vector<const toml::node*> nodes;
     for (const auto& [name, node] : table_) {
-      if (name.length() == key.size() && boost::iequals(name.str(), key)) return &node;
+      if (name.length() == key.size() && boost::iequals(name.str(), key)) nodes.push_back(&node);
     }
-    return nullptr;
+    return nodes;
+  }
+
+  const toml::node* FindNode(std::string_view key) const {
+    const std::vector<const toml::node*> nodes = FindNodes(key);
+    return nodes.empty() ? nullptr : nodes.front();
+  }
+
+  std::vector<const toml::node*> ConsumeSpellings(std::string_view key) {
+    known_keys_.emplace_back(key);
+    std::vector<const toml::node*> nodes = FindNodes(key);
+    mapped_nodes_.insert(nodes.begin(), nodes.end());
+    return nodes;
   }
 
   const toml::node* ConsumeKey(std::string_view key) {
-    known_keys_.emplace_back(key);
-    return *mapped_nodes_.insert(FindNode(key)).first;
+    const std::vector<const toml::node*> nodes = ConsumeSpellings(key);
+    if (nodes.size() > 1) {
+      RejectValue(key, fmt::format("line {} has this key too, in another letter case",
+                                   nodes[1]->source().begin.line));
+    }
+    return nodes.empty() ? nullptr : nodes.front();
   }
 
   void ParseSubtable(const toml::table& table, std::string_view name, const TableVisitor& visitor) {
@@ -110,14 +128,16 @@ class TableParser final : public TomlMapper {
 
   void VisitTables(std::string_view key, size_t /*current_count*/,
                    const TableVisitor& visitor) override {
-    const toml::node* node = ConsumeKey(key);
-    if (node == nullptr || (node->is_array() && node->as_array()->empty())) return;
-    if (!node->is_array_of_tables()) {
-      return RejectValue(key, fmt::format("expected [[{}]] tables", key));
+    std::vector<const toml::table*> tables;
+    for (const toml::node* node : ConsumeSpellings(key)) {
+      if (!node->is_array_of_tables() && !(node->is_array() && node->as_array()->empty())) {
+        return RejectValue(key, fmt::format("expected [[{}]] tables", key));
+      }
+      for (const toml::node& element : *node->as_array()) tables.push_back(element.as_table());
     }
-    size_t index = 0;
-    for (const toml::node& element : *node->as_array()) {
-      ParseSubtable(*element.as_table(), fmt::format("{}[{}]", key, index++), visitor);
+    std::ranges::stable_sort(tables, {}, [](auto* table) { return table->source().begin.line; });
+    for (size_t index = 0; index < tables.size(); ++index) {
+      ParseSubtable(*tables[index], fmt::format("{}[{}]", key, index), visitor);
     }
   }
 

@@ -38,9 +38,26 @@ void WarnOfSharedCredentials(const InitOptions& options, const ClusterConfig& co
   }
 }
 
+void WarnOfIncompleteHostFiles(const InitOptions& options, const ClusterConfig& config) {
+  if (!AreOriginsExcludedFromStore(options.directory)) {
+    PrintDiagnostic(
+        "Warning: the origins' certificates can write to the store. Once no origin runs release "
+        "0.2.0, run `wavelength init {} --exclude-origins-from-store`.\n",
+        options.directory.string());
+  }
+  for (const auto& path : {config.tls->public_certificate_file, config.tls->public_key_file}) {
+    if (path.empty() || ::access(path.c_str(), F_OK) == 0) continue;
+    PrintDiagnostic("Warning: {} does not exist here. Each controller and relay needs it.\n",
+                    path.string());
+  }
+}
+
 Status RunInit(const InitOptions& options) {
   WL_ASSIGN_OR_RETURN(ClusterConfig config, InitializeCluster(options));
-  if (config.tls) WarnOfSharedCredentials(options, config);
+  if (config.tls) {
+    WarnOfSharedCredentials(options, config);
+    WarnOfIncompleteHostFiles(options, config);
+  }
   fmt::print("The configuration is {}.\n", (options.directory / kClusterConfigFileName).string());
   if (config.tls)
     fmt::print(
@@ -101,6 +118,8 @@ CommandAction ConfigureInit(CLI::App& command) {
       "The parent of the nodes' data (default: /var/lib/wavelength, or DIRECTORY/data "
       "for a loopback cluster outside /etc)");
   command.add_flag("--tls", options->uses_tls, "Use TLS even on loopback");
+  command.add_flag("--exclude-origins-from-store", options->excludes_origins,
+                   "After an upgrade from 0.2.0: replace and revoke the origins' certificates");
   command.footer(
       "Without hosts, the cluster runs on 127.0.0.1. After you edit cluster.toml, run\n"
       "`wavelength init DIRECTORY` again to update hosts/ and certify new hosts.");

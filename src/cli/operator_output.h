@@ -12,8 +12,10 @@ namespace wavelength {
 inline std::string FormatForTerminal(const boost::json::value& value) {
   const auto* text = value.if_string();
   const auto is_plain = [](unsigned char byte) { return byte > ' ' && byte != '"'; };
-  return text && !text->empty() && std::ranges::all_of(*text, is_plain) ? std::string(*text)
-                                                                        : FormatJson(value);
+  std::string json = FormatJson(value);
+  const bool is_word = text && !text->empty() && std::ranges::all_of(*text, is_plain) &&
+                       json.find("\\u") == std::string::npos;
+  return is_word ? std::string(*text) : json;
 }
 
 }  // namespace wavelength

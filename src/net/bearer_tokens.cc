@@ -9,7 +9,7 @@
 namespace wavelength {
 
 Result<BearerTokens> BearerTokens::LoadFile(const std::filesystem::path& file) {
-  return Load(std::bind_front(ReadAcceptedSecrets, file));
+  return Load(std::bind_front(&SecretReloader::ReadSecrets, SecretReloader(file)));
 }
 
 Result<BearerTokens> BearerTokens::Load(

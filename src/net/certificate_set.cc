@@ -103,13 +103,19 @@ Result<SharedContext> LoadContext(const std::filesystem::path& ca_file,
 }
 
 // Returns an X509_V_ code.
-int VerifyOwnCertificate(SSL_CTX* context) {
+int VerifyOwnCertificate(SSL_CTX* context, const std::string& host) {
   const std::unique_ptr<X509_STORE_CTX, decltype(&X509_STORE_CTX_free)> verification(
       X509_STORE_CTX_new(), X509_STORE_CTX_free);
   STACK_OF(X509)* chain = nullptr;
   SSL_CTX_get0_chain_certs(context, static_cast<void*>(&chain));
   WL_CHECK(X509_STORE_CTX_init(verification.get(), SSL_CTX_get_cert_store(context),
                                SSL_CTX_get0_certificate(context), chain) == 1);
+  X509_VERIFY_PARAM* parameters = X509_STORE_CTX_get0_param(verification.get());
+  if (IsIpAddress(host)) {
+    X509_VERIFY_PARAM_set1_ip_asc(parameters, host.c_str());
+  } else if (!host.empty()) {
+    X509_VERIFY_PARAM_set1_host(parameters, host.data(), host.size());
+  }
   X509_verify_cert(verification.get());
   return X509_STORE_CTX_get_error(verification.get());
 }
@@ -132,9 +138,10 @@ time_t GetEarliestAuthorityExpiry(const SSL_CTX* context) {
 
 }  // namespace
 
-Result<CertificateSet> CertificateSet::Load(const TlsConfig& files) {
+Result<CertificateSet> CertificateSet::Load(const TlsConfig& files, const std::string& host) {
   CertificateSet set;
   set.files_ = files;
+  set.host_ = host;
   WL_ASSIGN_OR_RETURN(set.context_,
                       LoadContext(files.ca_file, files.certificate_file, files.key_file));
   if (files.public_certificate_file.empty()) return set;
@@ -150,7 +157,7 @@ Result<CertificateSet> CertificateSet::Load(const TlsConfig& files) {
 
 Status CertificateSet::ValidateReplacement() const {
   if (files_.certificate_file.empty()) return {};
-  if (const int code = VerifyOwnCertificate(context()); code != X509_V_OK) {
+  if (const int code = VerifyOwnCertificate(context(), host_); code != X509_V_OK) {
     return MakeLoadError("certificate", files_.certificate_file,
                          X509_verify_cert_error_string(code));
   }

@@ -13,8 +13,8 @@ class MetricRegistry;
 // The contents of a process's TLS files at one time. Immutable and cheap to copy.
 class CertificateSet {
  public:
-  // TlsContext::Load describes the files.
-  static Result<CertificateSet> Load(const TlsConfig& files);
+  // TlsContext::Load describes the parameters.
+  static Result<CertificateSet> Load(const TlsConfig& files, const std::string& host);
 
   // Fails if the peers would refuse one of the certificates.
   Status ValidateReplacement() const;
@@ -25,6 +25,7 @@ class CertificateSet {
 
  private:
   TlsConfig files_;
+  std::string host_;
   std::shared_ptr<ssl_ctx_st> context_;
 };
 

@@ -26,6 +26,7 @@ class HttpConnection {
   Task<Status> ReadBody(std::string& body, Bytes max_size);
   Task<Status> SaveBody(int descriptor, Bytes max_size);
   bool is_message_complete() const { return parser_->is_done(); }
+  bool is_header_too_large() const { return parser_->is_header_too_large(); }
   // The declared size of the body, or else the size received so far.
   Bytes body_size() const { return std::max(declared_size_, received_size_); }
 

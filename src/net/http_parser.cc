@@ -37,14 +37,18 @@ class BeastParser final : public HttpParser, http::basic_parser<kIsRequest> {
     // Beast 1.81 fails an assertion if it gets a prefix of an empty chunked body twice.
     if (expects_first_chunk_ && input.size() < kShortestChunkedBody.size()) return 0;
     sink_ = &sink;
-    Base::eager(is_header_done());
+    const bool is_in_header = !is_header_done();
+    Base::eager(!is_in_header);
     error_code error;
     const size_t size = Base::put(boost::asio::const_buffer(input.data(), input.size()), error);
-    if (error == http::error::need_more) {
-      // Beast bounds neither chunk extensions nor trailers.
-      if (input.size() - size <= kMaxHttpHeaderSize) return size;
+    // Beast applies its limit to each call, and bounds neither chunk extensions nor trailers.
+    const size_t pending_size = error == http::error::need_more ? input.size() - size : 0;
+    if (is_in_header) header_size_ += size;
+    if ((is_in_header ? header_size_ : 0) + pending_size > kMaxHttpHeaderSize) {
       error = http::error::header_limit;
     }
+    if (error == http::error::need_more) return size;
+    is_header_too_large_ = error == http::error::header_limit;
     if (error) return MakeInvalidArgument("invalid HTTP message: {}", error.message());
     return size;
   }
@@ -58,6 +62,7 @@ class BeastParser final : public HttpParser, http::basic_parser<kIsRequest> {
 
   bool is_header_done() const override { return Base::is_header_done(); }
   bool is_done() const override { return Base::is_done(); }
+  bool is_header_too_large() const override { return is_header_too_large_; }
   HttpHead& head() override { return head_; }
 
  private:
@@ -74,9 +79,10 @@ class BeastParser final : public HttpParser, http::basic_parser<kIsRequest> {
   }
 
   void on_field_impl(http::field, string_view name, string_view value, error_code& error) override {
-    // Beast applies its own limit to each call, not to the header.
-    fields_size_ += name.size() + value.size();
-    if (fields_size_ > kMaxHttpHeaderSize) error = http::error::header_limit;
+    fields_size_ += name.size() + value.size();  // Includes the trailers.
+    if (fields_size_ > kMaxHttpHeaderSize || ++field_count_ > kMaxHttpFieldCount) {
+      error = http::error::header_limit;
+    }
     if (!is_header_done()) head_.headers.Add(name, value);
   }
 
@@ -105,7 +111,10 @@ class BeastParser final : public HttpParser, http::basic_parser<kIsRequest> {
   void on_finish_impl(error_code&) override {}
 
   HttpHead head_;
+  size_t header_size_ = 0;
   size_t fields_size_ = 0;
+  size_t field_count_ = 0;
+  bool is_header_too_large_ = false;
   bool has_skipped_empty_line_ = false;
   bool expects_first_chunk_ = false;
   const BodySink* sink_ = nullptr;

@@ -11,6 +11,8 @@
 namespace wavelength {
 
 inline constexpr size_t kMaxHttpHeaderSize = 16 * 1024;
+// A field takes far more memory than its text.
+inline constexpr size_t kMaxHttpFieldCount = 128;
 
 // The start line and fields of a received message.
 struct HttpHead {
@@ -42,7 +44,8 @@ class HttpParser {
 
   virtual bool is_header_done() const = 0;
   virtual bool is_done() const = 0;
-  virtual HttpHead& head() = 0;  // Valid once is_header_done().
+  virtual bool is_header_too_large() const = 0;  // The cause of the failure of Parse.
+  virtual HttpHead& head() = 0;                  // Valid once is_header_done().
 };
 
 }  // namespace wavelength

@@ -42,10 +42,15 @@ Task<HttpResponse> CallInBackground(
   thread_local int call_count = 0;
   HttpResponse response;
   const std::function<void()> call = [&] { response = ToResponse(function(request)); };
-  if (++call_count <= kMaxBlockingCallCount) {
+  if (call_count == kMaxBlockingCallCount) {
+    co_return MakeOverloadResponse("too many requests of this kind are in progress");
+  }
+  ++call_count;
+  try {
     co_await RunInBackground(call);
-  } else {
-    response = MakeOverloadResponse("too many requests of this kind are in progress");
+  } catch (const std::exception&) {
+    --call_count;
+    throw;
   }
   --call_count;
   co_return response;

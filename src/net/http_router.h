@@ -27,8 +27,11 @@ class ServerRequest : public HttpRequest {
   // handler must call EvaluatePreconditions first.
   virtual StreamSocket TakeSocket() = 0;
 
-  // True if the client has closed the connection, and so no longer waits for the response.
+  // True if the client no longer waits for the response; closing only its sending side is not that.
+  // Polling detects it one round trip late. Neither may precede SaveBody or TakeSocket.
   virtual bool IsAbandoned() = 0;
+  // The same, but waits for that round trip if necessary.
+  virtual Task<bool> CheckAbandonment() = 0;
   // True if requests in progress hold most of the server's connections, or preferred handshakes
   // are backlogged. A handler should then refuse all but urgent requests.
   virtual bool IsServerBusy() = 0;
@@ -45,7 +48,7 @@ class ServerRequest : public HttpRequest {
   ~ServerRequest() = default;
 };
 
-// Handlers run concurrently on the server's threads and must not block.
+// Handlers run concurrently on the server's threads and must not block. An exception gives a 500.
 using HttpHandler = std::function<Task<HttpResponse>(ServerRequest&)>;
 
 // A 503 response with Retry-After.

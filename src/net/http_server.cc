@@ -2,6 +2,7 @@
 
 #include <fmt/chrono.h>
 #include <google/protobuf/stubs/common.h>
+#include <spdlog/spdlog.h>
 
 #include <boost/beast/core/string.hpp>
 #include <boost/url/parse.hpp>
@@ -16,6 +17,8 @@ namespace {
 
 // How long a closing connection discards input, so that a reset cannot destroy the response.
 constexpr Duration kLingerTimeout = 1s;
+// Every response starts with this.
+constexpr std::string_view kResponsePrefix = "HTTP/1.1 ";
 
 const std::string& GetHttpDate() {
   thread_local std::time_t cached_time = 0;
@@ -97,11 +100,17 @@ class HttpSession final : ServerRequest {
         co_await connection_.ReadInput();
         if (connection_.buffered_size() == 0) co_return;
       }
-      HttpResponse response = co_await HandleRequest();
+      HttpResponse response;
+      try {
+        response = co_await HandleRequest();
+      } catch (const std::exception& exception) {
+        response = DescribeException(exception);
+      }
       if (is_socket_taken_) co_return;
       RestartPeerWait();
       const Status status = co_await SendResponse(response);
       if (!status) co_return;
+      static_cast<HttpRequest&>(*this) = HttpRequest();
     } while (keeps_alive_);
     co_await CloseGracefully();
   }
@@ -121,7 +130,24 @@ class HttpSession final : ServerRequest {
     return connection_.socket().Release();
   }
 
-  bool IsAbandoned() override { return connection_.socket().stream().HasPeerClosed(); }
+  // A FIN may be a half-close (RFC 9112, section 9.6). A client that is gone answers data with a
+  // reset, so each call sends one more byte of the response's start.
+  bool IsAbandoned() override {
+    StreamSocket& stream = connection_.socket().stream();
+    if (!stream.HasPeerClosed()) return false;
+    if (sent_prefix_size_ < kResponsePrefix.size()) {
+      const IoResult result = stream.Write(kResponsePrefix.substr(sent_prefix_size_, 1));
+      if (result.status == IoStatus::kOk) sent_prefix_size_ += result.size;
+    }
+    return stream.IsReset();
+  }
+
+  Task<bool> CheckAbandonment() override {
+    if (!connection_.socket().stream().HasPeerClosed()) co_return false;
+    if (!IsAbandoned()) co_await SleepFor(2 * GetRoundTrip());
+    co_return connection_.socket().stream().IsReset();
+  }
+
   bool IsServerBusy() override { return slot_.IsServerBusy(); }
   Duration GetAge() override { return connection_.socket().stream().GetReceiveIdleTime(); }
   Duration GetRoundTrip() override { return connection_.socket().stream().GetMinRoundTrip(); }
@@ -134,7 +160,6 @@ class HttpSession final : ServerRequest {
   }
 
   Task<HttpResponse> HandleRequest() {
-    static_cast<HttpRequest&>(*this) = HttpRequest();
     keeps_alive_ = false;
     idle_timeout_ = options_.idle_timeout;
     connection_.StartTimeout(options_.transfer_timeout);
@@ -182,10 +207,19 @@ class HttpSession final : ServerRequest {
     co_return response;
   }
 
+  // The log omits the target, which may hold a credential.
+  HttpResponse DescribeException(const std::exception& exception) {
+    spdlog::error("A {} request raised an exception: {}", QuoteText(method), exception.what());
+    keeps_alive_ = false;
+    return MakeErrorResponse(
+        {ErrorCode::kIo, "the request raised an exception; see the node's log"});
+  }
+
   HttpResponse DescribeHeaderError(const Error& error) const {
-    if (connection_.buffered_size() < kMaxHttpHeaderSize) return DescribeReadError(error);
+    if (!connection_.is_header_too_large()) return DescribeReadError(error);
     return MakeProblemResponse(431, "request_too_large",
-                               fmt::format("the header exceeds {} bytes", kMaxHttpHeaderSize));
+                               fmt::format("the header exceeds {} bytes or {} fields",
+                                           kMaxHttpHeaderSize, kMaxHttpFieldCount));
   }
 
   HttpResponse DescribeBodyError(const Error& error) const {
@@ -241,7 +275,8 @@ class HttpSession final : ServerRequest {
     if (options_.allows_cross_origin && !headers.Get("Origin").empty()) {
       AddCorsHeaders(response.headers);
     }
-    const std::string text = SerializeResponse(response, method == "HEAD");
+    std::string text = SerializeResponse(response, method == "HEAD");
+    text.erase(0, std::exchange(sent_prefix_size_, 0));
     if (method == "HEAD") response.file.reset();
     connection_.StartTimeout(options_.transfer_timeout);
     const std::function<void()> restart_wait = [this] { RestartPeerWait(); };
@@ -263,6 +298,7 @@ class HttpSession final : ServerRequest {
   ConnectionSlot& slot_;
   std::optional<EvictableScope> evictable_;
   Duration idle_timeout_ = options_.idle_timeout;
+  size_t sent_prefix_size_ = 0;
   bool keeps_alive_ = false;
   bool is_socket_taken_ = false;
 };
@@ -291,8 +327,8 @@ Result<std::unique_ptr<TcpServer>> StartHttpServer(const HttpServerOptions& opti
 }
 
 std::string FormatResponseHeader(int status, const HttpHeaders& headers) {
-  std::string text =
-      fmt::format("HTTP/1.1 {} {}\r\nDate: {}\r\n", status, GetReasonPhrase(status), GetHttpDate());
+  std::string text = fmt::format("{}{} {}\r\nDate: {}\r\n", kResponsePrefix, status,
+                                 GetReasonPhrase(status), GetHttpDate());
   AppendHeaderFields(headers, text);
   return text;
 }

@@ -1,5 +1,7 @@
 #include "net/node_settings.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <thread>
 
@@ -25,11 +27,20 @@ Result<NodeCredentials> LoadNodeCredentials(const ClusterConfig& config,
     WL_ASSIGN_OR_RETURN(credentials.cluster_secret,
                         ClusterSecret::Load(config.secret_file, key_paths));
   }
-  if (const auto& tls = config.tls) {
-    WL_ASSIGN_OR_RETURN(credentials.tls,
-                        TlsContext::Load(tls->ca_file, tls->certificate_file, tls->key_file,
-                                         tls->public_certificate_file, tls->public_key_file));
+  if (!config.tls) return credentials;
+  TlsConfig tls = *config.tls;
+  std::string host;
+  for (const NodeConfig* node : config.ListNodes()) {
+    if (node->name == node_name) host = node->host;
   }
+  const bool serves_viewers = FindConfigEntry(config.controllers, "controller", node_name) ||
+                              FindConfigEntry(config.relays, "relay", node_name);
+  if (!serves_viewers && ::access(tls.public_certificate_file.c_str(), F_OK) != 0) {
+    tls.public_certificate_file.clear();
+  }
+  WL_ASSIGN_OR_RETURN(credentials.tls,
+                      TlsContext::Load(tls.ca_file, tls.certificate_file, tls.key_file,
+                                       tls.public_certificate_file, tls.public_key_file, host));
   return credentials;
 }
 

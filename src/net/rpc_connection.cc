@@ -26,6 +26,15 @@ void AppendFrameHeader(uint32_t value, std::string& output) {
   output.append(reinterpret_cast<const char*>(header.data()), sizeof header);
 }
 
+// An exception ends only the connection whose message raised it.
+Status HandleMessage(const RpcConnection::MessageHandler& handler, std::string_view message) {
+  try {
+    return handler(message);
+  } catch (const std::exception& exception) {
+    return MakeError(ErrorCode::kIo, "a message raised an exception: {}", exception.what());
+  }
+}
+
 // Passes each complete message of `input` to `handler`, and returns the bytes consumed.
 Result<size_t> DispatchFrames(std::string_view input, Bytes max_message_size,
                               const RpcConnection::MessageHandler& handler) {
@@ -39,7 +48,7 @@ Result<size_t> DispatchFrames(std::string_view input, Bytes max_message_size,
     }
     const std::string_view message = input.substr(offset + sizeof header, size);
     if (message.size() < size) break;
-    if (header.value() != kKeepaliveHeader) WL_RETURN_IF_ERROR(handler(message));
+    if (header.value() != kKeepaliveHeader) WL_RETURN_IF_ERROR(HandleMessage(handler, message));
     offset += sizeof header + size;
   }
   return offset;

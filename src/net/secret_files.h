@@ -20,4 +20,19 @@ std::vector<std::filesystem::path> ListSecretFiles(const std::filesystem::path& 
 // The values of these files.
 Result<std::vector<std::string>> ReadAcceptedSecrets(const std::filesystem::path& path);
 
+// ReadAcceptedSecrets for a node, whose later calls are reloads and refuse a truncated file. A
+// secret has no fixed length, so that is one that holds the start of a secret of the previous call,
+// or lacks the final line break that all files had then. Not thread-safe.
+class SecretReloader {
+ public:
+  explicit SecretReloader(std::filesystem::path path) : path_(std::move(path)) {}
+
+  Result<std::vector<std::string>> ReadSecrets();
+
+ private:
+  std::filesystem::path path_;
+  std::vector<std::string> secrets_;
+  bool requires_line_break_ = false;
+};
+
 }  // namespace wavelength

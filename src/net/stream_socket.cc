@@ -92,6 +92,11 @@ Duration StreamSocket::GetMinRoundTrip() const {
   return Duration(std::min(info.tcpi_min_rtt, info.tcpi_rtt));
 }
 
+bool StreamSocket::IsReset() const {
+  pollfd request{.fd = descriptor()};  // POLLERR and POLLHUP need no request.
+  return poll(&request, 1, 0) > 0;
+}
+
 bool StreamSocket::HasPeerClosed() const {
   pollfd request{.fd = descriptor(), .events = POLLRDHUP};
   return poll(&request, 1, 0) > 0;

@@ -86,6 +86,8 @@ class StreamSocket {
 
   // True once a FIN or a reset has arrived, even if unread bytes precede it.
   bool HasPeerClosed() const;
+  // True once the connection can carry nothing in either direction.
+  bool IsReset() const;
   // The time since the kernel last received data, whether or not that has been read.
   Duration GetReceiveIdleTime() const;
   // The least round trip that TCP has measured.

@@ -34,11 +34,17 @@ Task<> SleepFor(Duration duration) {
 
 Task<> RunInBackground(const std::function<void()>& function) {
   AsyncEvent completion;
+  std::exception_ptr exception;
   const std::jthread worker([&] {
-    function();
+    try {
+      function();
+    } catch (...) {
+      exception = std::current_exception();
+    }
     completion.Notify();
   });
   co_await completion.WaitIndefinitely();
+  if (exception) std::rethrow_exception(exception);
 }
 
 void RunBlocking(Task<> task) {

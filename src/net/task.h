@@ -25,7 +25,8 @@ void PostFunction(const Executor& executor, std::function<void()> function);
 
 Task<> SleepFor(Duration duration);
 
-// Runs blocking work, such as fsync, on a new thread while the executor serves other tasks.
+// Runs blocking work, such as fsync, on a new thread while the executor serves other tasks. Its
+// exception, or the failure to start a thread, is thrown to the caller.
 Task<> RunInBackground(const std::function<void()>& function);
 
 // Runs `task` to completion on the calling thread, which must not be an event loop's.

@@ -97,7 +97,7 @@ Task<Result<StreamSocket>> ConnectTcp(std::string address, std::shared_ptr<const
     WL_CO_ASSIGN_OR_RETURN(source, ParseSourceEndpoint(source_ip));
   }
   const Instant deadline = ReadClock() + timeout;
-  const Result<std::vector<TcpEndpoint>> endpoints = co_await ResolveAddress(address);
+  const Result<std::vector<TcpEndpoint>> endpoints = co_await ResolveAddress(address, deadline);
   Error error = endpoints.error();
   for (size_t i = 0; endpoints && i < endpoints->size(); ++i) {
     // An address that drops packets must leave time for the host's other addresses.

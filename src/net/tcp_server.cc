@@ -13,6 +13,7 @@
 namespace wavelength {
 namespace {
 
+constexpr Duration kResolveTimeout = 1min;
 constexpr Duration kAcceptRetryDelay = 100ms;
 // For other threads to close evicted connections.
 constexpr Duration kEvictionDelay = 1ms;
@@ -143,7 +144,8 @@ Result<std::unique_ptr<TcpServer>> TcpServer::Start(const ListenOptions& options
 
 Result<std::unique_ptr<TcpServer>> TcpServer::Start(const ListenOptions& options,
                                                     SlotHandler handler, std::string refusal) {
-  WL_ASSIGN_OR_RETURN(const auto endpoints, RunBlocking(ResolveAddress(options.address)));
+  WL_ASSIGN_OR_RETURN(const auto endpoints,
+                      RunBlocking(ResolveAddress(options.address, ReadClock() + kResolveTimeout)));
   TcpEndpoint endpoint = endpoints.front();
   WL_ASSIGN_OR_RETURN(FileDescriptor listener, OpenSocket(endpoint));
   auto size = static_cast<socklen_t>(endpoint.size());

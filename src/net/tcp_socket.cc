@@ -4,12 +4,11 @@
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
-#include <boost/asio/redirect_error.hpp>
-#include <boost/asio/use_awaitable.hpp>
 #include <mutex>
 
 #include "base/number_text.h"
 #include "net/connection_table.h"
+#include "net/host_resolver.h"
 #include "net/tcp.h"
 
 namespace wavelength {
@@ -28,7 +27,8 @@ std::string GetAddressHost(std::string_view address) {
   return std::string(host);
 }
 
-Task<Result<std::vector<TcpEndpoint>>> ResolveAddress(const std::string& address) {
+Task<Result<std::vector<TcpEndpoint>>> ResolveAddress(const std::string& address,
+                                                      Instant deadline) {
   const std::string host = GetAddressHost(address);
   const auto port = ParseNumber<int64_t>(std::string_view(address).substr(address.rfind(':') + 1));
   if (host.empty() || !port || *port < 0 || *port > UINT16_MAX) {
@@ -41,11 +41,8 @@ Task<Result<std::vector<TcpEndpoint>>> ResolveAddress(const std::string& address
     endpoints.emplace_back(numeric_host, *port);
     co_return endpoints;
   }
-  boost::asio::ip::tcp::resolver resolver(co_await kCurrentExecutor);
-  const auto entries =
-      co_await resolver.async_resolve(host, "0", redirect_error(boost::asio::use_awaitable, error));
-  if (error) co_return MakeError(ErrorCode::kIo, "cannot resolve {}: {}", host, error.message());
-  for (const auto& entry : entries) endpoints.emplace_back(entry.endpoint().address(), *port);
+  WL_CO_ASSIGN_OR_RETURN(const auto ip_addresses, co_await ResolveHost(host, deadline));
+  for (const auto& ip_address : ip_addresses) endpoints.emplace_back(ip_address, *port);
   co_return endpoints;
 }
 

@@ -23,7 +23,7 @@ bool EvictIfNearLimit(const FileDescriptor& descriptor);
 
 // Without the brackets of an IPv6 address.
 std::string GetAddressHost(std::string_view address);
-Task<Result<std::vector<TcpEndpoint>>> ResolveAddress(const std::string& address);
+Task<Result<std::vector<TcpEndpoint>>> ResolveAddress(const std::string& address, Instant deadline);
 
 // A non-blocking socket of the endpoint's family.
 Result<FileDescriptor> OpenSocket(const TcpEndpoint& endpoint);

@@ -27,12 +27,13 @@ class TlsContext {
   // All files are PEM. An empty `ca_file` selects the system's authorities; a process that accepts
   // no connections needs no certificate or key. Makes the process ignore SIGPIPE, which OpenSSL's
   // writes would raise. A server presents the public certificate to a client that asks
-  // for a name that only it has.
+  // for a name that only it has. A reload refuses a certificate that is not valid for `host`,
+  // unless that is empty.
   static Result<std::shared_ptr<const TlsContext>> Load(
       const std::filesystem::path& ca_file, const std::filesystem::path& certificate_file = {},
       const std::filesystem::path& key_file = {},
       const std::filesystem::path& public_certificate_file = {},
-      const std::filesystem::path& public_key_file = {});
+      const std::filesystem::path& public_key_file = {}, const std::string& host = {});
 
   // Returns a context whose client sessions negotiate HTTP/2.
   std::shared_ptr<const TlsContext> CopyForHttp2() const;

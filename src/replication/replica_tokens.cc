@@ -41,12 +41,13 @@ bool ContainsToken(const TokenList& tokens, std::string_view token) {
 }
 
 Result<TokenList> ReadReplicaTokens(const std::filesystem::path& secret_file,
-                                    const std::filesystem::path& operator_token_file) {
+                                    const std::filesystem::path& operator_token_file,
+                                    SecretReloader& operator_token) {
   WL_ASSIGN_OR_RETURN(const std::vector<KeyTree> trees, ReadAcceptedKeyTrees(secret_file));
   TokenList tokens = DeriveReplicaTokens(trees);
   const bool needs_operator_token = tokens.empty() || trees.front().is_flat();
   if (needs_operator_token || HasSecretFile(operator_token_file)) {
-    WL_ASSIGN_OR_RETURN(const TokenList operator_tokens, ReadAcceptedSecrets(operator_token_file));
+    WL_ASSIGN_OR_RETURN(const TokenList operator_tokens, operator_token.ReadSecrets());
     tokens.insert(needs_operator_token ? tokens.begin() : tokens.end(), operator_tokens.begin(),
                   operator_tokens.end());
   }
@@ -56,8 +57,9 @@ Result<TokenList> ReadReplicaTokens(const std::filesystem::path& secret_file,
 }  // namespace
 
 Result<BearerTokens> LoadReplicaTokens(const ClusterConfig& config) {
-  return BearerTokens::Load(
-      std::bind_front(ReadReplicaTokens, config.secret_file, config.operator_token_file));
+  return BearerTokens::Load(std::bind_front(ReadReplicaTokens, config.secret_file,
+                                            config.operator_token_file,
+                                            SecretReloader(config.operator_token_file)));
 }
 
 std::string SignOriginToken(const ClusterSecret& secret, OriginTokenKind kind,

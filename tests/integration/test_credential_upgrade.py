@@ -69,12 +69,17 @@ def test_origin_certified_for_the_store_loses_it_after_the_upgrade_steps(tmp_pat
                     STORE_CLIENT_EXECUTABLE or EXECUTABLE)
         if not STORE_CLIENT_EXECUTABLE:
             certify_as_store_client(site, "origin-0")
+            (site.directory / "origins_excluded_from_store").unlink()
         site.start_nodes()
         old_files = shutil.copytree(site.get_machine_directory("origin-0"), tmp_path / "old")
         assert site.can_use_store(old_files)
+        assert "--exclude-origins-from-store" in run_wavelength("init", site.directory).stderr
+        site.install_and_reload()
+        assert site.can_use_store(old_files)
+        assert site.can_use_store(site.get_machine_directory("origin-0"))
         upgrade_nodes(site)
 
-        run_wavelength("init", site.directory)
+        run_wavelength("init", site.directory, "--exclude-origins-from-store")
         site.install_and_reload()
         assert not site.can_use_store(old_files)
         assert not site.can_use_store(site.get_machine_directory("origin-0"))

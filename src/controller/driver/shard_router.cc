@@ -16,6 +16,7 @@ constexpr const char* kForwardingDelayHeader = "Wavelength-Forwarding-Delay-Us";
 constexpr const char* kRoundTripHeader = "Wavelength-Round-Trip-Us";
 constexpr Duration kTakeoverTimeout = 2500ms;
 constexpr Duration kRetryDelay = 25ms;
+constexpr Duration kMaxUnattendedAge = 200ms;
 constexpr Duration kConnectTimeout = 500ms;
 constexpr Duration kQueryTimeout = 10s;
 constexpr int kMaxForwardedCount = 2048;  // Each request takes a second descriptor.
@@ -73,7 +74,14 @@ Task<HttpResponse> ShardRouter::RouteToLeader(uint32_t shard, ServerRequest& req
     co_return MakeNoLeaderResponse(shard);
   }
   std::optional<Instant> deadline;  // Counts from the first failure, since a call may long-poll.
-  while (!request.IsAbandoned()) {
+  // A client need not wait for the reply to a call such as a stop. But one that has given up on an
+  // old call may have made a later one.
+  const bool is_fresh = !is_forwarded && request.GetAge() < kMaxUnattendedAge;
+  while (true) {
+    if (deadline || !is_fresh) {
+      const bool is_abandoned = co_await request.CheckAbandonment();
+      if (is_abandoned) break;
+    }
     if (is_forwarded) co_return co_await handler(request);
     std::optional<HttpResponse> response = co_await TryLeader(shard, request, handler);
     if (response) co_return std::move(*response);

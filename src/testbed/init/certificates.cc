@@ -88,7 +88,10 @@ Result<bool> HasCertificateName(const std::filesystem::path& certificate, std::s
 
 Status RevokeCertificate(const KeyPairFiles& authority, const std::filesystem::path& database,
                          const std::filesystem::path& certificate) {
-  return RunAuthority(authority, database, {"-revoke", certificate});
+  const Status status = RunAuthority(authority, database, {"-revoke", certificate});
+  const bool was_revoked =
+      !status && status.error().message.find("Already revoked") != std::string::npos;
+  return was_revoked ? Status() : status;
 }
 
 Status WriteRevocationList(const KeyPairFiles& authority, const std::filesystem::path& database,

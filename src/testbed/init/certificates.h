@@ -26,7 +26,7 @@ Status IssueHostCertificate(const KeyPairFiles& authority, const std::vector<std
 // False if the certificate does not exist.
 Result<bool> HasCertificateName(const std::filesystem::path& certificate, std::string_view name);
 
-// `database` is a directory that keeps the revocations.
+// `database` is a directory that keeps the revocations. Safe to repeat.
 Status RevokeCertificate(const KeyPairFiles& authority, const std::filesystem::path& database,
                          const std::filesystem::path& certificate);
 Status WriteRevocationList(const KeyPairFiles& authority, const std::filesystem::path& database,

@@ -92,6 +92,38 @@ void AssignHosts(const InitOptions& options, const std::vector<std::string>& hos
   }
 }
 
+bool HaveCommonAddress(const NodeConfig& first, const NodeConfig& second) {
+  const auto is_wildcard = [](const NodeConfig& node) {
+    return node.bind_address == "0.0.0.0" || node.bind_address == "::";
+  };
+  return first.bind_address == second.bind_address || is_wildcard(first) || is_wildcard(second);
+}
+
+// Refuses a port or a data directory that is used twice on one host.
+Status CheckNodeConflicts(ClusterConfig& config) {
+  std::multimap<std::pair<std::string, uint16_t>, const NodeConfig*> nodes_by_port;
+  std::map<std::pair<std::string, std::filesystem::path>, const NodeConfig*> nodes_by_directory;
+  for (const auto& [role, node, ports] : ListNodeSlots(config)) {
+    for (const uint16_t* port : ports) {
+      const auto [begin, end] = nodes_by_port.equal_range({node->host, *port});
+      for (auto other = begin; *port != 0 && other != end; ++other) {
+        if (!HaveCommonAddress(*node, *other->second)) continue;
+        return MakeInvalidArgument("{} and {} both use port {} of host {}", other->second->name,
+                                   node->name, *port, node->host);
+      }
+      nodes_by_port.emplace(std::pair(node->host, *port), node);
+    }
+    if (node->data_directory.empty()) continue;
+    const auto [other, is_new] = nodes_by_directory.try_emplace(
+        {node->host, (node->data_directory / "").lexically_normal()}, node);
+    if (is_new) continue;
+    return MakeInvalidArgument("{} and {} both have data_directory = \"{}\" on host {}",
+                               other->second->name, node->name, node->data_directory.string(),
+                               node->host);
+  }
+  return {};
+}
+
 Status WriteNewConfig(const InitOptions& options, const std::vector<std::string>& hosts) {
   WL_ASSIGN_OR_RETURN(const Scenario scenario, options.scenario_file.empty()
                                                    ? MakeScenarioFromOptions(options)
@@ -133,11 +165,14 @@ Result<ClusterConfig> InitializeCluster(const InitOptions& options) {
   WL_ASSIGN_OR_RETURN(const std::vector<std::string> hosts, ListHostOptions(options));
   if (::access(config_file.c_str(), F_OK) != 0) {
     WL_RETURN_IF_ERROR(WriteNewConfig(options, hosts));
-  } else if (options != InitOptions{.directory = options.directory}) {
+  } else if (options != InitOptions{.directory = options.directory,
+                                    .excludes_origins = options.excludes_origins}) {
     return MakeError(ErrorCode::kConflict, "{} exists; edit it, and then run init without options",
                      config_file.string());
   }
   WL_ASSIGN_OR_RETURN(ClusterConfig config, LoadClusterConfig(config_file));
+  WL_RETURN_IF_ERROR(CheckNodeConflicts(config));
+  if (options.excludes_origins) WL_RETURN_IF_ERROR(ExcludeOriginsFromStore(options.directory));
   if (config.tls) WL_RETURN_IF_ERROR(WriteHostDirectories(options.directory, config));
   return config;
 }

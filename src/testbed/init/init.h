@@ -26,8 +26,9 @@ struct InitOptions {
   Bytes relay_buffer = 1_GiB;
   uint16_t first_port = 7400;  // Of each host.
   std::filesystem::path
-      data_directory;     // The parent of the nodes' directories; empty for the default.
-  bool uses_tls = false;  // Implied by any host but 127.0.0.1.
+      data_directory;             // The parent of the nodes' directories; empty for the default.
+  bool uses_tls = false;          // Implied by any host but 127.0.0.1.
+  bool excludes_origins = false;  // Calls ExcludeOriginsFromStore.
 
   bool operator==(const InitOptions&) const = default;
 };

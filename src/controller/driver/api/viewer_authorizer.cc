@@ -6,10 +6,11 @@ namespace wavelength {
 
 Result<ViewerTokenKey> LoadViewerTokenKey(const ClusterConfig& config) {
   if (config.viewer_token_key_file.empty()) return ViewerTokenKey();
-  return Reloadable<Signer>::Load([file = config.viewer_token_key_file]() -> Result<Signer> {
-    WL_ASSIGN_OR_RETURN(const std::vector<std::string> keys, ReadAcceptedSecrets(file));
-    return Signer(keys);
-  });
+  return Reloadable<Signer>::Load(
+      [file = SecretReloader(config.viewer_token_key_file)]() mutable -> Result<Signer> {
+        WL_ASSIGN_OR_RETURN(const std::vector<std::string> keys, file.ReadSecrets());
+        return Signer(keys);
+      });
 }
 
 Result<std::optional<std::string>> ViewerAuthorizer::AuthorizeViewer(
