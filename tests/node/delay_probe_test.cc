@@ -23,9 +23,11 @@ class DelayProbeTest : public DataNodeTest {
                  [this, hello] { probe_.SetPeers(loop_.executor(), {hello}, pb::ROLE_ORIGIN); });
   }
 
-  bool WaitForDelays(QueueDelays expected) {
+  // Each reply is further delayed by `egress_delay`, which the peer reports.
+  bool WaitForDelays(QueueDelays expected, Duration egress_delay = 0us) {
     request_delay_ = expected.forward;
-    reply_delay_ = expected.reverse;
+    reply_delay_ = expected.reverse + egress_delay;
+    egress_delay_ = egress_delay;
     const int min_reply_count = reply_count_ + 2;
     for (const Instant deadline = ReadClock() + 10s; ReadClock() < deadline;) {
       std::this_thread::sleep_for(kDelay * 3 / 2);
@@ -49,9 +51,9 @@ class DelayProbeTest : public DataNodeTest {
                                                std::string(kProbeKeyPath), std::move(handler)));
   }
 
-  static Task<> ServePeer(StreamSocket stream, AuthenticatedPeer /*peer*/) {
+  Task<> ServePeer(StreamSocket stream, AuthenticatedPeer /*peer*/) {
     AsyncSocket socket(co_await kCurrentExecutor, std::move(stream));
-    co_await DelayProbe::ServeConnection(socket);
+    co_await DelayProbe::ServeConnection(socket, egress_delay_);
   }
 
   static Task<Status> ForwardMessage(AsyncSocket& source, AsyncSocket& target, Duration delay) {
@@ -77,8 +79,10 @@ class DelayProbeTest : public DataNodeTest {
 
   std::atomic<Duration> request_delay_;
   std::atomic<Duration> reply_delay_;
+  std::atomic<Duration> egress_delay_;
   std::atomic<int> reply_count_ = 0;
-  const std::unique_ptr<TcpServer> peer_ = StartServer(ServePeer);
+  const std::unique_ptr<TcpServer> peer_ =
+      StartServer(std::bind_front(&DelayProbeTest::ServePeer, this));
   const std::unique_ptr<TcpServer> proxy_ =
       StartServer(std::bind_front(&DelayProbeTest::ServeProxy, this));
   DelayProbe probe_{credentials_};
@@ -89,6 +93,11 @@ TEST_P(DelayProbeTest, AttributesADelayToItsDirection) {
   ASSERT_TRUE(WaitForDelays({}));
   ASSERT_TRUE(WaitForDelays({.forward = kDelay}));
   ASSERT_TRUE(WaitForDelays({.reverse = kDelay}));
+}
+
+TEST_P(DelayProbeTest, DiscountsTheQueueThatThePeerReportsForItsEgress) {
+  ASSERT_TRUE(WaitForDelays({}));
+  ASSERT_TRUE(WaitForDelays({}, /*egress_delay=*/kDelay));
 }
 
 INSTANTIATE_TEST_SUITE_P(Plaintext, DelayProbeTest, testing::Values(false));

@@ -5,6 +5,7 @@
 #include <list>
 
 #include "base/unit_text.h"
+#include "capacity/backlog_detector.h"
 #include "capacity/link_estimator.h"
 #include "capacity/link_rates.h"
 #include "net/event_loop.h"
@@ -174,6 +175,11 @@ class ProbingMonitor final : public PassiveMonitor {
 
   QueueDelays SampleQueueDelays(const MeasuredLink& link, Instant now) {
     QueueDelays delays = delay_probe_.SampleDelays(now).value_or(QueueDelays());
+    // A queue of this relay's egress would hide from the others that their ingress has none. They
+    // may discount it only if a queue from the origins delays this relay too.
+    if (!path_probe_) {
+      probe_server_.SetEgressDelay(delays.reverse >= kMinQueueingDelay ? delays.forward : 0us);
+    }
     if (link.is_egress) return delays;
     std::swap(delays.forward, delays.reverse);
     if (const auto local = local_delay_probe_.SampleDelays(now))

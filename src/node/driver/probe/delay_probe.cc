@@ -22,8 +22,9 @@ constexpr Duration kReconnectDelay = 500ms;
 struct Timestamps {
   boost::endian::little_int56_t request_time_us = 0;
   boost::endian::little_int56_t peer_time_us = 0;
+  boost::endian::little_int32_t egress_delay_us = 0;  // Release 0.2.0 returns it unchanged.
   // Some queues give priority to packets of the size of an acknowledgement.
-  std::array<char, 114> padding{};
+  std::array<char, 110> padding{};
 };
 
 using TimestampBytes = std::array<char, sizeof(Timestamps)>;
@@ -53,10 +54,12 @@ struct DelayProbe::Peer {
   Instant expiry_time;  // Of `delays`.
 };
 
-Task<Status> DelayProbe::ServeConnection(AsyncSocket& socket) {
+Task<Status> DelayProbe::ServeConnection(AsyncSocket& socket,
+                                         const std::atomic<Duration>& egress_delay) {
   while (true) {
     WL_CO_ASSIGN_OR_RETURN(Timestamps timestamps, co_await ReceiveTimestamps(socket));
     timestamps.peer_time_us = ReadClockMicroseconds();
+    timestamps.egress_delay_us = static_cast<int32_t>(egress_delay.load().count());
     WL_CO_RETURN_IF_ERROR(co_await SendTimestamps(socket, timestamps));
   }
 }
@@ -114,6 +117,8 @@ Task<> DelayProbe::ReceiveReplies(std::shared_ptr<AsyncSocket> socket, std::shar
     const Duration peer_time(reply->peer_time_us.value());
     peer->delays = {peer->forward_filter.AddSample(peer_time - request_time, now),
                     peer->reverse_filter.AddSample(now.time_since_epoch() - peer_time, now)};
+    peer->delays.reverse -=
+        std::clamp(Duration(reply->egress_delay_us.value()), 0us, peer->delays.reverse);
     peer->expiry_time = now + kReplyLifetime;
   }
   ::shutdown(socket->stream().descriptor(), SHUT_RDWR);  // Fails the next request.

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "capacity/link_sample.h"
@@ -18,8 +20,10 @@ class DelayProbe {
  public:
   explicit DelayProbe(NodeCredentials credentials) : credentials_(std::move(credentials)) {}
 
-  // Answers a peer's DelayProbe until the connection fails.
-  static Task<Status> ServeConnection(AsyncSocket& socket);
+  // Answers a peer's DelayProbe until the connection fails. The peer subtracts the value of
+  // `egress_delay` from the delay of each reply.
+  static Task<Status> ServeConnection(AsyncSocket& socket,
+                                      const std::atomic<Duration>& egress_delay);
 
   // Connects to the first two of `peers` that have `role`.
   void SetPeers(const Executor& executor, const ProbePeers& peers, pb::NodeRole role);

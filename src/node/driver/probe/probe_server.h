@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <mutex>
 
 #include "node/driver/probe/capacity_forwarder.h"
@@ -19,6 +20,8 @@ class ProbeServer {
   Task<> ServeConnection(StreamSocket stream);
 
   void SetEgressRates(Rate limit, Rate idle_rate);
+  // See DelayProbe::ServeConnection.
+  void SetEgressDelay(Duration delay) { egress_delay_ = delay; }
 
  private:
   Task<Status> ServePulls(PaddingSocket& socket);
@@ -28,6 +31,7 @@ class ProbeServer {
   TrafficMeter& egress_meter_;
   TrafficMeter& ingress_meter_;
   const CapacityForwarder& forwarder_;
+  std::atomic<Duration> egress_delay_{};
   std::mutex mutex_;  // Guards the following members.
   Rate limit_;
   Rate idle_rate_;
