@@ -421,6 +421,22 @@ Rate Planner::GetMaxLoggedLoad(ResourceId link, LedgerTime now) {
       LoggedLoad(state.ledger, state.streams).FindMaxLoad(state.ledger.GetResource(link))));
 }
 
+bool Planner::HasWaitingStreams(ResourceId link, LedgerTime now) {
+  const ResourceBudget& budget = components_->ledger.GetResource(link).budget;
+  return budget.IsClosedFor(ClosureReason::kReturningViewer, now) ||
+         budget.IsClosedFor(ClosureReason::kUpgrade, now);
+}
+
+Duration Planner::GetQueueWait(ResourceId link, LedgerTime now) {
+  return now - std::min(components_->ledger.GetResource(link).budget.first_arrival_time, now);
+}
+
+void Planner::YieldToOtherQueue(ResourceId link, LedgerTime arrival_time, LedgerTime end_time) {
+  ResourceBudget& budget = components_->ledger.GetResource(link).budget;
+  budget.other_arrival_time = arrival_time;
+  budget.other_queue_until = end_time;
+}
+
 void Planner::CloseLink(ResourceId link, LedgerTime now, ClosureReason reason) {
   components_->AdvanceTo(now).ledger.CloseToAdmissions(link, reason);
 }

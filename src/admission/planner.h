@@ -122,6 +122,12 @@ class Planner {
   Rate GetLoggedPeakLoad(ResourceId link, LedgerTime now);  // Without unlogged changes.
   // The most that the log holds on the link, or can hold until its measured capacity rises.
   Rate GetMaxLoggedLoad(ResourceId link, LedgerTime now);
+  // Whether admitted streams wait for capacity on the link, for an upgrade or to continue.
+  bool HasWaitingStreams(ResourceId link, LedgerTime now);
+  // Of the oldest request that is queued for the link, or 0.
+  Duration GetQueueWait(ResourceId link, LedgerTime now);
+  // Until `end_time`, the link takes no request that arrived after `arrival_time`.
+  void YieldToOtherQueue(ResourceId link, LedgerTime arrival_time, LedgerTime end_time);
   // Keeps new admissions off the link for about a second.
   void CloseLink(ResourceId link, LedgerTime now, ClosureReason reason);
 

@@ -80,10 +80,10 @@ void Ledger::SetBudget(ResourceId id, const LinkBudget& link, bool is_relay_link
   budget.queue_delay = link.queue_delay;
   budget.is_saturated = link.is_saturated;
   if (IsLargeDrop(budget.limit_before_drop, budget.limit)) {
-    StartHoldDown(id);
     budget.limit_before_drop = 0;
     // A shard's share of any other link also falls in an exchange, but not below its load.
     if (is_relay_link || GetResource(id).FindOvercommitment() > 0) {
+      StartHoldDown(id);
       budget.congested_until = now() + kCongestionPeriod;
     }
   }

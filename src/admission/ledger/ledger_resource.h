@@ -26,7 +26,12 @@ struct ResourceBudget {
     for (size_t i = 0; now < closed_until && i < closure_end_times.size(); ++i) {
       if (now < closure_end_times[i]) return static_cast<ClosureReason>(i);
     }
-    return first_arrival_time < arrival_time ? std::optional(ClosureReason::kQueue) : std::nullopt;
+    const bool is_behind_queue = first_arrival_time < arrival_time ||
+                                 (now < other_queue_until && other_arrival_time < arrival_time);
+    return is_behind_queue ? std::optional(ClosureReason::kQueue) : std::nullopt;
+  }
+  bool IsClosedFor(ClosureReason reason, LedgerTime now) const {
+    return now < closure_end_times[static_cast<size_t>(reason)];
   }
   // The load up to which a change may raise the resource when it enters the log.
   LoadUnits GetAvailableRate() const { return std::max(measured - withheld, 0); }
@@ -45,6 +50,9 @@ struct ResourceBudget {
   LedgerTime closed_until{};  // The latest of closure_end_times.
   // The arrival of the oldest request that is queued for this link. Later ones must wait.
   LedgerTime first_arrival_time = LedgerTime::max();
+  // The same for the queues of other shards, until their notices expire.
+  LedgerTime other_arrival_time = LedgerTime::max();
+  LedgerTime other_queue_until{};
   // Until then, the limit has fallen too recently for an upgrade.
   LedgerTime hold_down_until = LedgerTime::min();
   LedgerTime congested_until{};     // Until then, a large drop may have left its streams late.

@@ -218,6 +218,8 @@ void ShareExchange::HandleNotices(ResourceId link, std::span<const pb::ShareNoti
     if (!notices.empty()) DonateSurplus(link, exchange);
   }
 
+  if (!notices.empty()) YieldToWaitingShards(link, exchange);
+
   // A link whose capacity fell admits no stream until every shard fits its share again.
   const int64_t limit_bps = VisitRecord(link, [](auto& record) { return GetLimit(record); });
   const auto is_overcommitted = [&](const auto& entry) {
@@ -227,6 +229,22 @@ void ShareExchange::HandleNotices(ResourceId link, std::span<const pb::ShareNoti
   if (IsEnforced(link) && std::ranges::any_of(exchange.notices, is_overcommitted)) {
     context_.planner.CloseLink(link, context_.ledger_time(), ClosureReason::kShareExchange);
   }
+}
+
+void ShareExchange::YieldToWaitingShards(ResourceId link, const Exchange& exchange) {
+  const LedgerTime now = context_.ledger_time();
+  LedgerTime arrival_time = LedgerTime::max();
+  for (const auto& [shard, notice] : exchange.notices) {
+    const Duration age = context_.now - exchange.notice_times.at(shard);
+    if (age > kMaxShareNoticeAge) continue;
+    if (notice.has_waiting_streams()) {
+      context_.planner.CloseLink(link, now, ClosureReason::kShareExchange);
+    }
+    if (const Duration wait(notice.queue_wait_us()); wait > kQueueOrderTolerance) {
+      arrival_time = std::min(arrival_time, now - age - wait + kQueueOrderTolerance);
+    }
+  }
+  context_.planner.YieldToOtherQueue(link, arrival_time, now + kMaxShareNoticeAge);
 }
 
 // A notice stays valid however old it is, because a shard without a leader releases nothing.
@@ -284,6 +302,8 @@ pb::ShareNotice ShareExchange::MakeNotice(ResourceId link) {
   });
   notice.set_peak_load_bps(context_.planner.GetPeakLoad(link, now).count());
   notice.set_max_load_bps(context_.planner.GetMaxLoggedLoad(link, now).count());
+  notice.set_has_waiting_streams(context_.planner.HasWaitingStreams(link, now));
+  notice.set_queue_wait_us(context_.planner.GetQueueWait(link, now).count());
   if (link.is_shared_link()) {
     DescribeSharedLink(link, notice);
   } else {

@@ -78,11 +78,22 @@ class ShareDivisionTest : public ::testing::Test {
     RestartLeader(index);
   }
 
+  StreamCall MakeShortPlayCall() {
+    StreamCall call = MakePlayCall(++last_stream_id_);
+    call.position = 270s;
+    return call;
+  }
+
+  void SetOriginRates(Rate rate) {
+    for (ScriptedShard& shard : shards_) shard.nodes[0].link_rate = shard.nodes[1].link_rate = rate;
+    RunFor(500ms);
+  }
+
   // Returns the number that were admitted.
   int PlayStreams(uint32_t index, int count) {
     int admitted_count = 0;
     for (int play = 0; play < count; ++play) {
-      const CallId call = shards_[index].StartCall(MakePlayCall(++last_stream_id_));
+      const CallId call = shards_[index].StartCall(MakeShortPlayCall());
       RunFor(20ms);
       admitted_count += shards_[index].WaitForReply(call).problem ? 0 : 1;
     }
@@ -199,6 +210,50 @@ TEST_F(ShareDivisionTest, AShardAdoptsALinkThatOnlyAnotherHasInferred) {
   }
   RunFor(800ms);
   EXPECT_NEAR(GetLinkShare(0, kInferredLinkName), 0.5 * kWholeSharePpm, 1000);
+}
+
+TEST_F(ShareDivisionTest, AQueuedPlayPrecedesLaterPlaysOfAnotherShard) {
+  StartShards(2);
+  SetOriginRates(100_Mbps);
+  ASSERT_EQ(PlayStreams(0, 6), 6);
+  ASSERT_LT(PlayStreams(1, 60), 60);
+  ASSERT_LT(PlayStreams(0, 6), 6);
+  constexpr int kQueuedCount = 3;
+  for (int index = 0; index < kQueuedCount; ++index) {
+    StreamCall play = MakeShortPlayCall();
+    play.max_wait = 300s;
+    ASSERT_EQ(shards_[0].ExecuteCall(play).state, pb::STREAM_QUEUED);
+  }
+  RunFor(1500ms);
+  const auto count_waiting = [&] {
+    return kQueuedCount - shards_[0].controllers[0].CountChanges(pb::CAUSE_DEQUEUE);
+  };
+  ASSERT_GT(count_waiting(), 0);
+  for (StreamId id = 7; id < 17 && count_waiting() > 0; ++id) {
+    shards_[1].StartCall({.kind = StreamCallKind::kStop, .stream_id = id});
+    RunFor(20ms);
+    EXPECT_EQ(PlayStreams(1, 1), 0);
+    RunFor(300ms);
+  }
+  EXPECT_EQ(count_waiting(), 0);
+}
+
+TEST_F(ShareDivisionTest, ViewersThatADropHasAffectedPrecedePlaysOfAnotherShard) {
+  StartShards(2);
+  SetOriginRates(100_Mbps);
+  ASSERT_LT(PlayStreams(0, 60), 60);
+  RunFor(2s);
+  SetOriginRates(10_Mbps);
+  RunFor(1s);
+  ASSERT_GT(GetStatus(0).suspended_count, 0);
+  for (StreamId id = 1; id <= last_stream_id_; ++id) {
+    shards_[0].StartCall({.kind = StreamCallKind::kResume, .stream_id = id});
+  }
+  SetOriginRates(200_Mbps);
+  RunFor(1700ms);
+  EXPECT_EQ(PlayStreams(1, 1), 0);
+  RunFor(4s);
+  EXPECT_EQ(PlayStreams(1, 1), 1);
 }
 
 TEST_F(ShareDivisionTest, TheOnlyRemainingShardGetsTheWholeOrigin) {

@@ -7,6 +7,14 @@ namespace {
 // kMinTransferPpm.
 constexpr double kMinSurplusFraction = 0.25;
 constexpr double kMinTransferPpm = 100;
+// Of the usual weight of a shard that admits nobody while another waits. It is left for seeks.
+constexpr double kYieldingWeightFraction = 0.125;
+
+bool YieldsTo(const pb::ShareNotice& notice, const pb::ShareNotice& other) {
+  if (notice.has_waiting_streams()) return false;
+  return other.has_waiting_streams() ||
+         Duration(other.queue_wait_us() - notice.queue_wait_us()) > kQueueOrderTolerance;
+}
 
 // The share of notices[index] once it has credited everything that was given to it.
 int64_t ComputeEventualShare(std::span<const pb::ShareNotice> notices, size_t index) {
@@ -49,9 +57,17 @@ std::vector<int64_t> ComputeDonations(std::span<const pb::ShareNotice> notices) 
   }
   const double spare = share_sum - required_sum;
   const double equal_weight = std::max(required_sum, spare) / static_cast<double>(notices.size());
-  const double weight_sum = required_sum + equal_weight * static_cast<double>(notices.size());
+  std::vector<double> weights;
+  weights.reserve(notices.size());
+  for (const pb::ShareNotice& notice : notices) {
+    const bool yields =
+        std::ranges::any_of(notices, [&](const auto& other) { return YieldsTo(notice, other); });
+    weights.push_back((notice.required_ppm() + equal_weight) *
+                      (yields ? kYieldingWeightFraction : 1));
+  }
+  const double weight_sum = std::reduce(weights.begin(), weights.end());
   const auto compute_fair_spare = [&](size_t index) {
-    return spare > 0 ? spare * (notices[index].required_ppm() + equal_weight) / weight_sum : 0;
+    return spare > 0 ? spare * weights[index] / weight_sum : 0;
   };
   const auto compute_deficit = [&](size_t index) {
     return notices[index].required_ppm() + compute_fair_spare(index) - shares[index];

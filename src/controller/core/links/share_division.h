@@ -13,6 +13,9 @@ namespace wavelength {
 
 // A shard whose notice is older has no leader, and gets nothing.
 inline constexpr Duration kMaxShareNoticeAge = 1s;
+// A request yields only to those of other shards that have waited this much longer. Each change of
+// turn takes an exchange, so a strict order would admit only a few requests a second.
+inline constexpr Duration kQueueOrderTolerance = 1s;
 
 using TransferTotals = google::protobuf::RepeatedField<uint64_t>;  // Indexed by shard.
 
@@ -54,7 +57,8 @@ void MergeTransfers(uint32_t shard, const pb::ShareNotice& notice, auto& record)
 int64_t ComputeUnclaimedShare(std::span<const pb::ShareNotice> notices);
 
 // Element i is what the shard of notices.back() should give to that of notices[i]. Each shard's
-// target is what it requires, plus a part of the spare that grows with what it requires.
+// target is what it requires, plus a part of the spare that grows with what it requires. Most of
+// the spare goes to the shards whose streams wait for capacity, or else to the oldest queue.
 std::vector<int64_t> ComputeDonations(std::span<const pb::ShareNotice> notices);
 
 }  // namespace wavelength
