@@ -10,3 +10,5 @@
   `tests/controller/core/call_order_test.cc`.
 - **Cost:** 9 s of stops in each controller's memory. Snapshots omit the table, so a controller that starts from a later
   snapshot answers 404.
+- **A second find:** a model tester of the fix repeated a `DELETE` after a later play with the same key, which ended the new
+  stream. A stop whose number the table already has is now only answered.

@@ -13,3 +13,6 @@
   `test_rolling_upgrade.py` with `WAVELENGTH_PREVIOUS_EXECUTABLE`.
 - **Cost:** Until the last node is upgraded, a revoked origin can read as it could in 0.2.0. Two new message fields. `ingest`
   must be upgraded before the origins.
+- **A second find:** a model tester of the fix upgraded the origins before the controllers. A leader of 0.2.0 sends neither
+  tokens nor the flag, so every viewer stalled. A leader now sends each origin its own token, and an origin whose leader has not
+  done so permits reads without one.

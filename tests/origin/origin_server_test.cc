@@ -116,12 +116,29 @@ TEST_P(OriginServerTest, KeyOfARelayReadsOnlyWithItsTokenForThisOrigin) {
   // A relay of release 0.2.0 has no token.
   FakeController controller(config_);
   pb::NodeCommand command;
+  (*command.mutable_read_tokens_by_origin())["origin-0"] = "a token";
   controller.ExecuteOriginCommand(command);
   EXPECT_FALSE(can_read(""));
   command.set_has_tokenless_nodes(true);
   controller.ExecuteOriginCommand(command);
   controller.ExecuteOriginCommand(command);  // The first has now taken effect.
   EXPECT_TRUE(can_read(""));
+}
+
+TEST_P(OriginServerTest, ServesRelaysWithoutTokensUnderALeaderOfRelease020) {
+  origin_ = nullptr;
+  WriteFileAtomically(config_.secret_file, KeyTree::Generate().Format()).value();
+  const OriginConfig& config = config_.origins.front();
+  FakeController controller(config_);
+  auto titles = std::make_unique<FakeOriginTitles>(directory_.path());
+  origin_ = OriginServer::StartWithTitles(config_, config, std::move(titles)).value();
+  controller.ExecuteOriginCommand({});
+  controller.ExecuteOriginCommand({});  // The first has now taken effect.
+  socket_ = RunBlocking(ConnectToOrigin(config.FormatAddress(config.data_port),
+                                        LoadNodeCredentials(config_).value(), "relay-0"))
+                .value();
+  SendRead({1, 1, 0, 0_B, 100_B});
+  ExpectReply(1, MakeMedia(0, 0_B, 100_B));
 }
 
 TEST_P(OriginServerTest, RelayWithoutATokenSendsThePreambleOfRelease020) {

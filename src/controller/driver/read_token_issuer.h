@@ -18,19 +18,21 @@ class ReadTokenIssuer {
   void RemoveConnection(ConnectionId connection);
 
   // Appends the tokens that the receiver of `command` lacks to `output`, which ends with the
-  // serialized `command`. An origin is told instead whether it must serve nodes without tokens.
+  // serialized `command`. An origin gets only its own, which shows that this leader issues tokens,
+  // and is told whether it must serve nodes without them.
   void AppendTokens(ConnectionId connection, const pb::NodeCommand& command, std::string& output);
 
  private:
-  struct Relay {
+  struct Node {
     std::string name;
+    bool is_origin = false;
     std::set<std::string> origin_names;                 // For which it has a token.
     std::shared_ptr<const std::vector<KeyTree>> trees;  // Which signed those tokens.
     uint64_t epoch = 0;  // The relay ignores the commands of a former epoch.
   };
 
   const ClusterSecret secret_;
-  boost::unordered_flat_map<ConnectionId, Relay> relays_;
+  boost::unordered_flat_map<ConnectionId, Node> nodes_;
   std::set<ConnectionId> tokenless_nodes_;
 };
 

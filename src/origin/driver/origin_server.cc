@@ -55,7 +55,10 @@ void OriginServer::HandleCommand(const CommandHandle& command) {
   titles_->SetUnreservedEgress(node_->GetUnreservedEgress());
   // Longer than a takeover, during which no command arrives.
   constexpr Duration kTokenlessReadsTimeout = 5s;
-  if (command->has_tokenless_nodes())
+  uint64_t& issuer_epoch = issuer_epochs_by_shard_[command->shard()];
+  if (!command->read_tokens_by_origin().empty()) issuer_epoch = command->epoch();
+  // A leader of release 0.2.0 gives its relays no tokens.
+  if (command->has_tokenless_nodes() || command->epoch() != issuer_epoch)
     tokenless_reads_end_time_ = ReadClock() + kTokenlessReadsTimeout;
   if (!command->has_revoked_nodes()) return;
   library_.taken_down_titles().SetNames(command->shard(), command->taken_down_title_ids());

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <map>
 #include <memory>
 #include <string_view>
 #include <vector>
@@ -38,6 +39,8 @@ class OriginServer {
   LinkPacer pacer_;
   OriginCounters counters_;
   Denylist revoked_nodes_;
+  // Of the last leader that has issued tokens. Used only by HandleCommand.
+  std::map<uint32_t, uint64_t> issuer_epochs_by_shard_;
   std::atomic<Instant> tokenless_reads_end_time_{Instant::min()};
   std::unique_ptr<DataNode> node_;
   std::vector<std::unique_ptr<OriginWorker>> workers_;

@@ -66,6 +66,10 @@ TEST_P(CallOrderTest, DelayedPlayDoesNotUndoAStop) {
   StreamCall later_play = MakePlayCall(1);
   later_play.sequence = 3;
   EXPECT_EQ(GetReason(shard_.ExecuteCall(later_play, leader_index_)), std::nullopt);
+  EXPECT_EQ(GetReason(SendCall(kStop, 2)), std::nullopt);
+  EXPECT_EQ(SendCall(kGet, 0).state, pb::STREAM_ADMITTED);
+  SendCall(kStop, 4);
+  EXPECT_EQ(GetReason(SendCall(kGet, 0)), ProblemReason::kUnknownStream);
 }
 
 TEST_P(CallOrderTest, RepeatedStopSucceeds) {

@@ -101,15 +101,20 @@ void CallHandler::ExecuteCall(CallId id) {
   }
 
   const EndedStreamTable& ended = context_.state.ended_streams();
-  if (entry) {
+  // A later play can have the ID of the stream that this call has stopped.
+  const bool is_repeated_stop =
+      call.kind == StreamCallKind::kStop &&
+      (entry ? call.sequence != 0 && ended.IsPlaySuperseded(call.stream_id, call.sequence - 1)
+             : ended.IsStopped(call.stream_id));
+  if (is_repeated_stop) {
+    calls_.SendReply(id, {.stream_id = call.stream_id, .state = pb::STREAM_ENDED});
+  } else if (entry) {
     ExecuteOnStream(id, call, *entry);
   } else if (const auto cause = context_.state.takedowns().FindCause(call.stream_id)) {
     RefuseCall(id, MakeTakedownProblem(*cause));
   } else if (call.kind == StreamCallKind::kPlay &&
              !ended.IsPlaySuperseded(call.stream_id, call.sequence)) {
     ExecutePlay(id, call);
-  } else if (call.kind == StreamCallKind::kStop && ended.IsStopped(call.stream_id)) {
-    calls_.SendReply(id, {.stream_id = call.stream_id, .state = pb::STREAM_ENDED});
   } else if (ended.HasTimedOut(call.stream_id)) {
     calls_.FailCall(id, MakeQueueTimeoutProblem());
   } else {
