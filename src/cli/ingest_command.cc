@@ -1,6 +1,7 @@
 #include <thread>
 
 #include "base/file.h"
+#include "base/logging.h"
 #include "base/standard_streams.h"
 #include "cli/cluster_options.h"
 #include "cli/command.h"
@@ -52,6 +53,7 @@ class IngestSummary {
 
 Status RunIngest(IngestCommandOptions options) {
   WL_ASSIGN_OR_RETURN(const ClusterAccess cluster, ResolveClusterAccess(options.cluster));
+  ConfigureLogging("ingest");  // The default log is standard output, which has the summary.
   IngestSummary summary;
   const auto report_failure = [&summary](std::string_view title_id, const Error& error) {
     PrintDiagnostic("{}\n", error.message);

@@ -85,6 +85,37 @@ Result<SourceMedia> JoinPrograms(const SourceMedia& source, std::vector<Bytes> o
   return ProbeSource(output_file);
 }
 
+// Whether each track of `joined` is as long as the parts of one of `source` together.
+bool HasJoinedDurations(const SourceMedia& source, const SourceMedia& joined) {
+  const bool has_gaps = !source.gaps.empty();
+  std::vector<Duration> expected_durations;
+  for (const SourceTrack& track : ListMediaTracks(source)) {
+    expected_durations.push_back(
+        has_gaps ? SubtractGaps(track.end, source.gaps) - SubtractGaps(track.start, source.gaps)
+                 : source.timeline.ComputeJoinedDuration(track.stream_index));
+  }
+  std::vector<Duration> durations;
+  for (const SourceTrack& track : ListMediaTracks(joined))
+    durations.push_back(track.end - (has_gaps ? track.start : track.first_packet_time));
+  // A container can reorder the tracks, and give the last frame another duration.
+  std::ranges::sort(expected_durations);
+  std::ranges::sort(durations);
+  return std::ranges::equal(durations, expected_durations, [&](Duration left, Duration right) {
+    return abs(left - right) <= 1s + joined.video.gaps.longest_interval;
+  });
+}
+
+// FFmpeg gives a bitstream filter the time base of the input, but packets in that of the muxer.
+void SetMuxerTimeBase(FfmpegCommand& command, const fs::path& output_file) {
+  const fs::path extension = output_file.extension();
+  if (extension == ".mp4" || extension == ".mov") {
+    command.AddArguments({"-time_base:v", "1/90000", "-video_track_timescale", "90000"});
+  } else {
+    command.AddArguments(
+        {"-time_base", extension == ".mkv" || extension == ".flv" ? "1/1000" : "1/90000"});
+  }
+}
+
 // Adds the offset in seconds that `format_offset` returns, for a track and the expression of a
 // timestamp.
 Result<SourceMedia> ShiftTimestamps(const SourceMedia& source, FfmpegCommand command,
@@ -99,10 +130,11 @@ Result<SourceMedia> ShiftTimestamps(const SourceMedia& source, FfmpegCommand com
         {fmt::format("-bsf:{}", index++), fmt::format("setts=pts='{}':dts='{}':duration='{}'",
                                                       shift("PTS"), shift("DTS"), duration)});
   }
+  SetMuxerTimeBase(command, output_file);
   WL_RETURN_IF_ERROR(command.AddOutput(output_file).Run());
   Result<SourceMedia> joined = ProbeSource(output_file);
   if (joined && joined->timeline.discontinuity_count() == 0 && joined->gaps.empty() &&
-      joined->audio_tracks.size() == source.audio_tracks.size()) {
+      HasJoinedDurations(source, *joined)) {
     return joined;
   }
   return MakeInvalidArgument(

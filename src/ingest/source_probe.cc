@@ -99,6 +99,7 @@ struct ProbeOutput {
     const bool is_first_keyframe =
         flags.starts_with('K') &&
         first_keyframe_offsets.try_emplace(stream_index, track.last_offset.value_or(0_B)).second;
+    if (track.size == 0_B) track.first_packet_time = FromSeconds(time);
     if (track.size == 0_B || is_first_keyframe) {
       track.start = FromSeconds(time);
       track.packet_count = 0;
@@ -306,6 +307,7 @@ SourceMedia DescribeSource(const ProbeOutput& output) {
     track.start = std::max({FromSeconds(GetNumber(line, "start_time")), track.start, file_start}) -
                   file_start;
     track.end -= file_start;
+    track.first_packet_time -= file_start;
     const std::vector<Duration>& times = output.presentation_times.at(stream_index);
     track.gaps = MeasureGaps(times);
     track.has_timestamps = !times.empty();

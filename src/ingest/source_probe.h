@@ -24,6 +24,7 @@ struct SourceTrack {
   std::string language;  // Lower-case letters, digits and hyphens; "und" if unknown.
   Duration start{};      // From the start of the file; of video, from its first keyframe.
   Duration end{};
+  Duration first_packet_time{};
   Bytes size;
   // These five omit the packets before `start`, and those that an edit list hides.
   int64_t packet_count = 0;

@@ -50,21 +50,34 @@ size_t TimelineJoiner::ChooseSegment(int stream_index, const Track& track, Durat
 
 std::string TimelineJoiner::FormatOffsetExpression(int stream_index) const {
   std::string expression = "0";
-  std::map<int, Duration> joined_ends;  // By stream index.
   Duration track_offset{};
+  for (const auto& [run, offset] : ListShiftedRuns(stream_index)) {
+    const Duration step = offset - std::exchange(track_offset, offset);
+    expression += fmt::format("+gte(N,{})*({:.6f})", run.first_packet_index, ToSeconds(step));
+  }
+  return expression;
+}
+
+Duration TimelineJoiner::ComputeJoinedDuration(int stream_index) const {
+  const auto runs = ListShiftedRuns(stream_index);
+  if (runs.empty()) return {};
+  return runs.back().first.end + runs.back().second - runs[0].first.start - runs[0].second;
+}
+
+std::vector<std::pair<TimelineJoiner::Run, Duration>> TimelineJoiner::ListShiftedRuns(
+    int stream_index) const {
+  std::vector<std::pair<Run, Duration>> runs;
+  std::map<int, Duration> joined_ends;  // By stream index.
   for (const Segment& segment : segments_) {
     Duration offset = joined_ends.empty() ? 0s : Duration::min();
     for (const auto& [index, run] : segment.runs) {
       if (joined_ends.contains(index)) offset = std::max(offset, joined_ends[index] - run.start);
     }
     for (const auto& [index, run] : segment.runs) joined_ends[index] = run.end + offset;
-    if (const auto run = segment.runs.find(stream_index); run != segment.runs.end()) {
-      const Duration step = offset - std::exchange(track_offset, offset);
-      expression +=
-          fmt::format("+gte(N,{})*({:.6f})", run->second.first_packet_index, ToSeconds(step));
-    }
+    if (const auto run = segment.runs.find(stream_index); run != segment.runs.end())
+      runs.emplace_back(run->second, offset);
   }
-  return expression;
+  return runs;
 }
 
 }  // namespace wavelength

@@ -24,6 +24,8 @@ class TimelineJoiner {
 
   // An FFmpeg expression of the packet index N: the offset in seconds that joins the segments.
   std::string FormatOffsetExpression(int stream_index) const;
+  // From the track's first packet to its end, once the segments are joined.
+  Duration ComputeJoinedDuration(int stream_index) const;
 
  private:
   // The packets of one track in one segment.
@@ -42,6 +44,8 @@ class TimelineJoiner {
     Duration last_time{};
   };
 
+  // The track's runs, each with the offset that joins it.
+  std::vector<std::pair<Run, Duration>> ListShiftedRuns(int stream_index) const;
   size_t ChooseSegment(int stream_index, const Track& track, Duration time) const;
 
   std::map<int, Track> tracks_;  // By stream index.

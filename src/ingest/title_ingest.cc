@@ -171,7 +171,8 @@ Result<IngestOutcome> IngestTitle(const ClusterAccess& cluster, const IngestJob&
   const LabelChange label = published.label
                                 ? LabelChange{job.name, job.description}
                                 : LabelChange{job.GetName(), job.description.value_or("")};
-  WL_RETURN_IF_ERROR(PublishTitle(client, *manifest, files_directory, label));
+  WL_RETURN_IF_ERROR(
+      PublishTitle(client, *manifest, files_directory, label, observer.report_warning));
   std::ignore = RemoveRecursively(files_directory);
   return IngestOutcome::kPublished;
 }

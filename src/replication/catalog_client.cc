@@ -1,5 +1,9 @@
 #include "replication/catalog_client.h"
 
+#include <google/protobuf/util/delimited_message_util.h>
+
+#include <sstream>
+
 #include "replication/message_body.h"
 #include "store/etcd_gateway.h"
 
@@ -27,8 +31,11 @@ Result<pb::CatalogUpdate> CatalogClient::ReadUpdate(const pb::CatalogQuery& quer
   return ParseMessageBody<pb::CatalogUpdate>(response.body);
 }
 
-Status CatalogClient::ReportReplicas(const pb::ReplicaReport& report) {
-  WL_RETURN_IF_ERROR(PostMessage("replicas", report.SerializeAsString()));
+Status CatalogClient::ReportReplicas(std::span<const pb::ReplicaReport> reports) {
+  std::ostringstream body;
+  for (const pb::ReplicaReport& report : reports)
+    google::protobuf::util::SerializeDelimitedToOstream(report, &body);
+  WL_RETURN_IF_ERROR(PostMessage("replicas", std::move(body).str()));
   return {};
 }
 

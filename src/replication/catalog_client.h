@@ -13,7 +13,8 @@ class CatalogClient {
 
   Status RegisterOrigin(const pb::OriginAddress& address);
   Result<pb::CatalogUpdate> ReadUpdate(const pb::CatalogQuery& query);
-  Status ReportReplicas(const pb::ReplicaReport& report);
+  // Of different titles, at most TitleStore::kMaxUpdatedRecordCount.
+  Status ReportReplicas(std::span<const pb::ReplicaReport> reports);
 
  private:
   Result<HttpResponse> PostMessage(std::string_view resource, std::string body);

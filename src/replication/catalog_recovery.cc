@@ -26,7 +26,12 @@ CatalogRecovery::CatalogRecovery(const pb::StoreBackup& backup) {
     AddRecord(record);
     titles_[record.title_id()].backup = version;
   }
-  for (const pb::TitleRecord& record : backup.withdrawn_titles()) AddRecord(record);
+  for (pb::TitleRecord record : backup.withdrawn_titles()) {
+    if (!record.versions().empty())
+      titles_[record.title_id()].taken_down_version = record.versions(0);
+    record.clear_versions();
+    AddRecord(record);
+  }
 }
 
 void CatalogRecovery::AddInventory(const std::string& origin,
@@ -85,12 +90,17 @@ CatalogRecovery::Outcome CatalogRecovery::RecoverRecord(pb::TitleRecord record,
   Outcome outcome;
   outcome.is_changed =
       evidence.newest_record && AdoptRecoveredRecord(record, *evidence.newest_record);
+  const std::optional<pb::VersionRecord>& taken_down = evidence.taken_down_version;
+  const bool is_takedown_undone = taken_down && !record.is_taken_down() &&
+                                  FindVersion(record, taken_down->manifest().version());
+  const std::optional<pb::VersionRecord>& backup =
+      is_takedown_undone ? taken_down : evidence.backup;
   // Repeating the restore of a lost store must not undo a removal.
   outcome.is_republished =
-      record.current_version() == 0 && evidence.backup &&
-      (!record.has_restored_revision() || evidence.backup->revision() > record.restored_revision());
+      record.current_version() == 0 && backup &&
+      (!record.has_restored_revision() || backup->revision() > record.restored_revision());
   if (outcome.is_republished) {
-    SetCurrentVersion(record, *evidence.backup);
+    SetCurrentVersion(record, *backup);
     AdvanceRevision(record);
     outcome.is_changed = true;
   }
@@ -133,10 +143,10 @@ void CatalogRecovery::ReportDifferences(const Outcome& outcome, const Evidence& 
   const std::optional<pb::VersionRecord>& backup = evidence.backup;
   if (!current) {
     if (backup) add_difference(Difference::WITHDRAWN, backup->manifest().version());
-  } else if (!backup) {
-    add_difference(Difference::ADDED, number);
   } else if (outcome.is_republished) {
     add_difference(Difference::REPUBLISHED, number);
+  } else if (!backup) {
+    add_difference(Difference::ADDED, number);
   } else if (number != backup->manifest().version()) {
     add_difference(Difference::REPLACED, number);
   } else if (current->label().SerializeAsString() != backup->label().SerializeAsString()) {

@@ -27,6 +27,7 @@ class CatalogRecovery {
   // What is known of one title outside the store.
   struct Evidence {
     std::optional<pb::VersionRecord> backup;
+    std::optional<pb::VersionRecord> taken_down_version;  // At the time of the backup.
     std::optional<pb::TitleRecord> newest_record;
     std::map<uint64_t, pb::VersionRecord> recorded_versions;
     std::map<uint64_t, std::set<std::string>> holders_by_version;

@@ -1,10 +1,40 @@
 #include "replication/catalog_server.h"
 
+#include <google/protobuf/util/delimited_message_util.h>
+
+#include <ranges>
+
 #include "base/quoted_text.h"
 #include "replication/message_body.h"
 #include "replication/replica_tokens.h"
 
 namespace wavelength {
+namespace {
+
+// By title ID.
+Result<std::map<std::string, pb::ReplicaReport>> ParseReports(const std::string& body) {
+  std::map<std::string, pb::ReplicaReport> reports;
+  google::protobuf::io::CodedInputStream input(reinterpret_cast<const uint8_t*>(body.data()),
+                                               static_cast<int>(body.size()));
+  while (std::cmp_less(input.CurrentPosition(), body.size())) {
+    pb::ReplicaReport report;
+    if (!google::protobuf::util::ParseDelimitedFromCodedStream(&report, &input, nullptr) ||
+        reports.size() == TitleStore::kMaxUpdatedRecordCount) {
+      return MakeInvalidArgument("the body is not a sequence of at most {} ReplicaReport messages",
+                                 TitleStore::kMaxUpdatedRecordCount);
+    }
+    reports[report.title_id()] = report;
+  }
+  return reports;
+}
+
+bool ListsUnknownOrigin(const pb::TitleRecord& record, const OriginRoster& roster) {
+  return std::ranges::any_of(record.versions(), [&](const pb::VersionRecord& version) {
+    return !std::ranges::includes(std::views::keys(roster.addresses), ListHolders(version));
+  });
+}
+
+}  // namespace
 
 void CatalogServer::AddRoutes(HttpRouter& router, ControllerHooks hooks) {
   hooks_ = std::move(hooks);
@@ -69,13 +99,15 @@ Result<HttpResponse> CatalogServer::ReadUpdate(const std::string& origin,
 
 Result<HttpResponse> CatalogServer::RecordReplicas(const std::string& origin,
                                                    const std::string& body) const {
-  WL_ASSIGN_OR_RETURN(const auto report, ParseMessageBody<pb::ReplicaReport>(body));
-  Result<OriginRoster> roster;
-  WL_RETURN_IF_ERROR(store_.UpdateRecord(report.title_id(), [&](pb::TitleRecord& record) {
+  WL_ASSIGN_OR_RETURN(const auto reports, ParseReports(body));
+  const auto title_ids = std::views::keys(reports);
+  Result<OriginRoster> roster = store_.ReadRoster();
+  const auto apply_report = [&](pb::TitleRecord& record) {
     // Read after `record`, so that it includes each origin that has added itself to `record`.
-    roster = store_.ReadRoster();
-    if (roster) ApplyReplicaReport(record, origin, report, *roster);
-  }));
+    if (roster && ListsUnknownOrigin(record, *roster)) roster = store_.ReadRoster();
+    if (roster) ApplyReplicaReport(record, origin, reports.at(record.title_id()), *roster);
+  };
+  WL_RETURN_IF_ERROR(store_.UpdateRecords({title_ids.begin(), title_ids.end()}, apply_report));
   if (!roster) return roster.error();
   return MakeEmptyResponse();
 }

@@ -1,7 +1,5 @@
 #include "replication/publisher.h"
 
-#include <spdlog/spdlog.h>
-
 #include <deque>
 #include <future>
 
@@ -28,7 +26,8 @@ struct UploadOutcome {
 // from a site without a replica.
 Result<UploadOutcome> UploadReplicas(ReplicaClient& client, const pb::UploadPlan& plan,
                                      const pb::TitleManifest& manifest,
-                                     const std::filesystem::path& directory) {
+                                     const std::filesystem::path& directory,
+                                     const WarningListener& report_warning) {
   std::vector<pb::OriginAddress> candidates(plan.origins().begin(), plan.origins().end());
   std::map<std::string, int> replica_counts_by_site;  // Including the uploads in progress.
   std::deque<std::pair<pb::OriginAddress, std::future<Status>>> uploads;
@@ -67,26 +66,28 @@ Result<UploadOutcome> UploadReplicas(ReplicaClient& client, const pb::UploadPlan
     Error error = MakeError(ErrorCode::kUnavailable, "only {} of {} origins stored title {}{}",
                             stored_count, plan.replica_count(), title, failures);
     if (std::cmp_less(stored_count, plan.min_replica_count())) return error;
-    spdlog::warn("{}", error.message);
+    report_warning(error.message);
   }
   const auto site_count = std::ranges::count_if(replica_counts_by_site,
                                                 [](const auto& entry) { return entry.second > 0; });
   if (site_count == 1 && stored_count > 1 && replica_counts_by_site.size() > 1)
-    spdlog::warn("Only one site stored title {}{}", title, failures);
+    report_warning(fmt::format("only one site stored title {}{}", title, failures));
   return outcome;
 }
 
 }  // namespace
 
 Status PublishTitle(PublicationClient& client, const pb::TitleManifest& manifest,
-                    const std::filesystem::path& directory, const LabelChange& label) {
+                    const std::filesystem::path& directory, const LabelChange& label,
+                    const WarningListener& report_warning) {
   const ClusterAccess& cluster = client.cluster();
   WL_ASSIGN_OR_RETURN(const auto title, OpenTitleDirectory(directory));
   for (int plan_count = 1;; ++plan_count) {
     WL_ASSIGN_OR_RETURN(const pb::UploadPlan plan, client.FetchUploadPlan());
     ReplicaClient origins(
         plan.upload_token().empty() ? cluster.operator_token : plan.upload_token(), cluster.tls);
-    WL_ASSIGN_OR_RETURN(UploadOutcome upload, UploadReplicas(origins, plan, manifest, directory));
+    WL_ASSIGN_OR_RETURN(UploadOutcome upload,
+                        UploadReplicas(origins, plan, manifest, directory, report_warning));
     upload.version.mutable_label()->set_name(title->name());
     upload.version.mutable_label()->set_description(title->description());
     Status status = client.RecordVersion(upload.version, label, upload.failed_origins);

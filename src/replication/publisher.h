@@ -11,6 +11,8 @@
 // The client side of publishing. All functions block, are thread-safe and are safe to repeat.
 namespace wavelength {
 
+using WarningListener = std::function<void(std::string_view message)>;
+
 // Publishes the files of `directory`, which has no subdirectories: exactly one catalog file of one
 // title (*.catalog), its media (*.ts), and others that controllers also need, such as subtitles.
 // File names consist of letters, digits, '.', '_' and '-'.
@@ -20,8 +22,10 @@ namespace wavelength {
 // and playable. After a failure it is either unpublished or complete, and a repeated call skips
 // the files that have arrived, and replaces those that are damaged. `manifest` is that of
 // `directory`.
-Status PublishTitle(PublicationClient& client, const pb::TitleManifest& manifest,
-                    const std::filesystem::path& directory, const LabelChange& label = {});
+Status PublishTitle(
+    PublicationClient& client, const pb::TitleManifest& manifest,
+    const std::filesystem::path& directory, const LabelChange& label = {},
+    const WarningListener& report_warning = [](std::string_view) {});
 
 // Removes a title from the catalog; playing streams finish. kNotFound if it is not published.
 Status RemoveTitle(const ClusterAccess& cluster, std::string_view title_id);

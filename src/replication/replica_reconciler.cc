@@ -32,6 +32,7 @@ Duration ReplicaReconciler::RunStep() {
   if (!failures_.CheckStatus(PollStore(), "read the title records")) return kPollInterval;
   next_poll_time_ = ReadClock() + kPollInterval;
   follower_.ProcessQueue(std::bind_front(&ReplicaReconciler::ReconcileTitle, this));
+  SendReports();
   failures_.CheckStatus(log_.Sync(), "write the publication log");
   return follower_.has_queued_records() ? 0ms : kLocalPollInterval;
 }
@@ -72,8 +73,7 @@ bool ReplicaReconciler::ReconcileTitle(const pb::TitleRecord& record) {
   const pb::ReplicaReport report = MakeReport(record);
   ApplyReplicaReport(corrected, origin_.name(), report, follower_.roster());
   if (corrected.SerializeAsString() != record.SerializeAsString()) {
-    failures_.CheckStatus(catalog_.ReportReplicas(report), "update a title record");
-    next_poll_time_ = {};
+    QueueReport(report);
     return false;
   }
   bool is_settled = true;
@@ -82,6 +82,22 @@ bool ReplicaReconciler::ReconcileTitle(const pb::TitleRecord& record) {
         ReconcileVersion(version, version.manifest().version() == record.current_version());
   }
   return is_settled;
+}
+
+void ReplicaReconciler::QueueReport(const pb::ReplicaReport& report) {
+  size_t size = report.ByteSizeLong();
+  for (const pb::ReplicaReport& queued : queued_reports_) size += queued.ByteSizeLong();
+  if (size > kLargeRecordSize || queued_reports_.size() == TitleStore::kMaxUpdatedRecordCount)
+    SendReports();
+  queued_reports_.push_back(report);
+}
+
+// ReconcileTitle is called again for these titles, which repeats a report that has failed.
+void ReplicaReconciler::SendReports() {
+  if (queued_reports_.empty()) return;
+  failures_.CheckStatus(catalog_.ReportReplicas(std::exchange(queued_reports_, {})),
+                        "update the title records");
+  next_poll_time_ = {};
 }
 
 bool ReplicaReconciler::ReconcileVersion(const pb::VersionRecord& version, bool is_current) {

@@ -30,6 +30,8 @@ class ReplicaReconciler {
   bool ReconcileVersion(const pb::VersionRecord& version, bool is_current);
   bool DeleteAfterRetention(const pb::VersionRecord& version, bool is_current);
 
+  void QueueReport(const pb::ReplicaReport& report);
+  void SendReports();
   // What this origin knows better than the store.
   pb::ReplicaReport MakeReport(const pb::TitleRecord& record) const;
   std::vector<std::string> SelectAssignedOrigins(const pb::VersionRecord& version) const;
@@ -50,6 +52,7 @@ class ReplicaReconciler {
   std::set<std::string> silent_origins_;
   ReplicaPlacement placement_;
   ReplicaPlacement live_placement_;  // Without the silent origins.
+  std::vector<pb::ReplicaReport> queued_reports_;
   Instant next_poll_time_;
   Instant next_registration_time_;
   FailureLog failures_;

@@ -25,6 +25,10 @@ Status ValidateBackup(const pb::StoreBackup& backup) {
   for (const pb::VersionRecord& title : backup.titles()) {
     WL_RETURN_IF_ERROR(ValidateManifest(title.manifest()));
   }
+  for (const pb::TitleRecord& record : backup.withdrawn_titles()) {
+    for (const pb::VersionRecord& version : record.versions())
+      WL_RETURN_IF_ERROR(ValidateManifest(version.manifest()));
+  }
   return {};
 }
 
@@ -66,6 +70,8 @@ Result<pb::StoreBackup> ReadBackup(const TitleStore& store) {
       pb::TitleRecord& withdrawn = *backup.add_withdrawn_titles();
       withdrawn.set_title_id(record.title_id());
       withdrawn.set_revision(record.revision());
+      // The record can lag behind the undo of a takedown.
+      if (current) (*withdrawn.add_versions() = *current).set_revision(record.revision());
     }
   }
   return backup;

@@ -102,7 +102,9 @@ Status TitleStore::TryUpdateRecords(std::set<std::string>& title_ids,
   WL_ASSIGN_OR_RETURN(const ChangeCount count, ReadChangeCount(etcd_));
   const EtcdKeyRange keys{kRecordPrefix + *title_ids.begin(),
                           kRecordPrefix + *title_ids.rbegin() + '\0'};
-  WL_ASSIGN_OR_RETURN(const auto records, ReadMessages<pb::TitleRecord>({keys}));
+  // The IDs can be far apart. Those after one page are left to the next transaction.
+  WL_ASSIGN_OR_RETURN(const EtcdPage page,
+                      RunBlocking(etcd_.ReadPage({keys, kMaxUpdatedRecordCount * 4})));
 
   EtcdTransaction transaction{.conditions = {{{kChangeCountKey}, count.key_revision}}};
   uint64_t new_count = count.value;
@@ -110,8 +112,11 @@ Status TitleStore::TryUpdateRecords(std::set<std::string>& title_ids,
   auto next_id = title_ids.begin();
   for (; next_id != title_ids.end(); ++next_id) {
     const std::string& title_id = *next_id;
-    const auto existing = std::ranges::find(records, title_id, &pb::TitleRecord::title_id);
-    pb::TitleRecord record = existing != records.end() ? *existing : pb::TitleRecord();
+    const std::string key = kRecordPrefix + title_id;
+    if (page.has_more && key > page.entries.back().key) break;
+    const auto existing = std::ranges::find(page.entries, key, &EtcdEntry::key);
+    pb::TitleRecord record;
+    if (existing != page.entries.end()) WL_RETURN_IF_ERROR(ParseEntry(*existing, record));
     WL_RETURN_IF_ERROR(CheckRecordFormat(record));
     record.set_title_id(title_id);
     const std::string old_value = record.SerializeAsString();
@@ -124,7 +129,7 @@ Status TitleStore::TryUpdateRecords(std::set<std::string>& title_ids,
     total_size += new_value.size();
     if (total_size > kMaxTransactionRecordSize && !transaction.puts.empty()) break;
     transaction.puts.push_back({FormatChangeKey(new_count++), new_value});
-    transaction.puts.push_back({kRecordPrefix + title_id, new_value});
+    transaction.puts.push_back({key, new_value});
   }
   if (!transaction.puts.empty()) {
     transaction.puts.push_back({kChangeCountKey, FormatHexWord(new_count)});

@@ -35,8 +35,7 @@ class TitleStore {
   explicit TitleStore(EtcdClient etcd) : etcd_(std::move(etcd)) {}
 
   // Applies `modify` to each title's record, which is empty at first. Each record changes
-  // atomically, and `modify` runs again if another writer or AdvanceFence intervenes. Reads every
-  // record between the first and the last ID.
+  // atomically, and `modify` runs again if another writer or AdvanceFence intervenes.
   Status UpdateRecords(std::set<std::string> title_ids, const RecordModifier& modify) const;
   Status UpdateRecord(const std::string& title_id, const RecordModifier& modify) const {
     return UpdateRecords({title_id}, modify);

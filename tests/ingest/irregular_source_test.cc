@@ -75,6 +75,19 @@ TEST_F(IrregularSourceTest, JoinsRecordingsWithLinearPcm) {
   ExpectTwoPartsInSync({"in.m2ts"});
 }
 
+TEST_F(IrregularSourceTest, JoinsPartsWhoseTimeBaseTheMuxerChanges) {
+  RunScript(fmt::format(R"({} input=parts.ts; format='-c:v libx264 -bf 0 -c:a mp2 -f mpegts'
+      append_part 1 4 "$format"; append_part 61 4 "$format"
+      generate -dts_delta_threshold 1000 -i parts.ts -c copy in.nut
+      generate -dts_delta_threshold 1000 -i parts.ts -c copy -video_track_timescale 600 in.mov
+      generate -threads 1 $V $A -threads 1 -c:a pcm_dvd -ac 2 -f dvd part.vob
+      cat part.vob part.vob > in.vob)",
+                        kPartFunction));
+  ExpectTwoPartsInSync({"in.nut"});
+  ExpectTwoPartsInSync({"in.mov"});
+  EXPECT_EQ(BuildTitle({"in.vob"}).value()->frame_count(), 200);
+}
+
 TEST_F(IrregularSourceTest, FindsTracksThatBeginAfterThePartThatFfmpegExamines) {
   RunWithMarkers(15, R"(late="select='gte(t,11)'"
       generate $FLASH $TONE -vf $late -fps_mode vfr -c:v libx264 video.ts

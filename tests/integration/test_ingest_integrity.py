@@ -1,5 +1,6 @@
 """`ingest` succeeds only with a whole, playable title, and keeps a good version otherwise."""
 
+import json
 import os
 import shutil
 import subprocess
@@ -53,6 +54,15 @@ def test_a_title_whose_origins_are_lost_is_not_unchanged(start_cluster, tmp_path
     assert run_ingest(cluster, trace).stdout == "1 published\n"
     assert not set(get_title(cluster)["origins"]) & set(lost_origins)
     wait_until(lambda: cluster.run_command("play", "film", check=False).returncode == 0)
+
+
+def test_a_missing_replica_gives_a_warning_beside_valid_json(start_cluster, tmp_path):
+    cluster = start_cluster({"catalog": {"title_count": 0}, "topology": {"origin_count": 3}},
+                            ["--loopback"])
+    cluster.run_command("fault", "kill", "origin-0")
+    result = run_ingest(cluster, write_trace(tmp_path / "film.csv", 25), "--json")
+    assert json.loads(result.stdout) == {"titles": [{"id": "film", "status": "published"}]}
+    assert "film: warning: only 2 of 3 origins" in result.stderr
 
 
 def test_a_transport_stream_replaces_a_longer_title_only_on_request(cluster, tmp_path):

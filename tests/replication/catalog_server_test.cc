@@ -38,7 +38,7 @@ TEST_F(CatalogServerTest, AReportChangesOnlyTheEntriesOfItsOrigin) {
   for (const char* title_id : {"film", "unpublished"}) {
     report.set_title_id(title_id);
     report.mutable_recovered_record()->set_title_id(title_id);
-    client_.ReportReplicas(report).value();
+    client_.ReportReplicas({&report, 1}).value();
   }
 
   const pb::CatalogUpdate catalog = ReadCatalog();

@@ -70,6 +70,19 @@ TEST_F(RestoreTest, ABackupOfARestoredStoreUndoesARemoval) {
   EXPECT_TRUE(cluster_.registry().FindById("film"));
 }
 
+TEST_F(RestoreTest, ABackupDuringATakedownUndoesARemovalOnlyAfterItsUndo) {
+  cluster_.config.catalog.retention = 1h;
+  cluster_.origins.clear();
+  for (const int index : {0, 1}) cluster_.StartOrigin(index);
+  cluster_.AddTitle("film");
+  TakeDownTitle("film");
+  const auto path = SaveBackup("backup");
+  RemoveTitle(cluster_.access, "film").value();
+  EXPECT_THAT(RestoreAndListDifferences(cluster_, path), IsEmpty());
+  cluster_.controllers.at(0).titles->SetTakenDownTitles({}).value();
+  EXPECT_THAT(RestoreAndListDifferences(cluster_, path), ElementsAre("film REPUBLISHED"));
+}
+
 TEST_F(RestoreTest, RecordsMayExceedTheRequestLimitOfTheStore) {
   cluster_.AddTitle("film");
   cluster_.origins.clear();
