@@ -3,7 +3,6 @@
 #include <poll.h>
 #include <sys/signalfd.h>
 
-#include <algorithm>
 #include <array>
 #include <boost/algorithm/string.hpp>
 #include <csignal>
@@ -21,10 +20,9 @@ constexpr size_t kMaxLineLength = 256;
 
 Status SeekPlayer(Player& player, std::string_view target) {
   const int direction = target.starts_with('+') - target.starts_with('-');
-  WL_ASSIGN_OR_RETURN(Duration position, ParsePosition(target.substr(direction == 0 ? 0 : 1)));
-  const PlayerStatus status = player.GetStatus();
-  if (direction != 0) position = std::max(status.position + direction * position, 0us);
-  player.Seek(position);
+  WL_ASSIGN_OR_RETURN(const Duration position,
+                      ParsePosition(target.substr(direction == 0 ? 0 : 1)));
+  direction == 0 ? player.Seek(position) : player.SeekBy(direction * position);
   return {};
 }
 

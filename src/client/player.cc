@@ -44,7 +44,8 @@ Player::~Player() {
 
 Result<size_t> Player::Read(std::span<char> output) {
   std::unique_lock lock(mutex_);
-  changed_.wait(lock, [this] { return readable_size_ > 0 || has_ended_; });
+  changed_.wait(lock, [this] { return readable_size_ > 0 || has_ended_ || is_stopped_; });
+  if (is_stopped_) return 0;
   if (readable_size_ == 0 && error_) return *error_;
   const size_t size = std::min(readable_size_, output.size());
   std::copy_n(bytes_.begin(), size, output.data());
@@ -55,7 +56,17 @@ Result<size_t> Player::Read(std::span<char> output) {
 
 void Player::Pause() { PostCommand(&ClientCore::Pause); }
 void Player::Resume() { PostCommand(&ClientCore::Resume); }
-void Player::Stop() { PostCommand(&ClientCore::Stop); }
+
+void Player::Stop() {
+  PostCommand(&ClientCore::Stop);
+  const std::lock_guard lock(mutex_);
+  is_stopped_ = true;
+  changed_.notify_all();
+}
+
+void Player::SeekBy(Duration distance) {
+  PostCommand([distance](ClientCore& core, Instant now) { core.SeekBy(distance, now); });
+}
 
 void Player::Seek(Duration position) {
   PostCommand([position](ClientCore& core, Instant now) { core.Seek(position, now); });

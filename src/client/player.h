@@ -44,6 +44,7 @@ class Player final : private StreamObserver {
   void Resume();
   // Read continues with a keyframe at or before `position`.
   void Seek(Duration position);
+  void SeekBy(Duration distance);  // Counts from the target of an earlier play or seek.
   void Stop();
 
   PlayerStatus GetStatus() const;
@@ -70,6 +71,7 @@ class Player final : private StreamObserver {
   PlayerStatus status_;
   std::optional<Error> error_;
   bool has_ended_ = false;
+  bool is_stopped_ = false;
   bool is_released_ = false;
 
   // The player's thread only.

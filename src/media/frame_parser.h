@@ -40,6 +40,9 @@ class FrameParser {
   // The rendition of the latest frame that has stated one, complete or not.
   virtual std::optional<int> GetCurrentRendition() const = 0;
 
+  // The decode time of the incomplete frame, if the frame rate can vary and that has arrived.
+  virtual std::optional<Duration> GetPendingDecodeTime() const { return std::nullopt; }
+
   // Discards the last bytes of the input if they begin a header that may state another rendition,
   // and returns their size. GetCurrentRendition() is then that of the last remaining byte.
   virtual Bytes DiscardPartialHeader() = 0;

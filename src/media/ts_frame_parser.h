@@ -19,6 +19,9 @@ class TsFrameParser final : public FrameParser {
   std::optional<ParsedFrame> ParseNext(std::span<const std::byte>& input) override;
   std::optional<ParsedFrame> Finish() override;
   std::optional<int> GetCurrentRendition() const override { return rendition_; }
+  std::optional<Duration> GetPendingDecodeTime() const override {
+    return has_video_ ? std::optional(frame_.decode_time) : std::nullopt;
+  }
   Bytes DiscardPartialHeader() override;
 
  private:

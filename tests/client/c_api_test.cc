@@ -128,6 +128,15 @@ TEST_F(CApiTest, OutputIsExactAcrossBrokenConnectionsAndNeverExceedsTheBuffer) {
   EXPECT_TRUE(is_released);
 }
 
+TEST_F(CApiTest, ReadReturnsNothingAfterStop) {
+  ASSERT_EQ(OpenPlayer("film"), WAVELENGTH_OK);
+  ASSERT_EQ(wavelength_player_read(player, buffer.data(), buffer.size(), &size), WAVELENGTH_OK);
+  ASSERT_LT(size, kFrameSize);
+  wavelength_player_stop(player);
+  EXPECT_EQ(wavelength_player_read(player, buffer.data(), buffer.size(), &size), WAVELENGTH_OK);
+  EXPECT_EQ(size, 0);
+}
+
 // The sockets of this process that wait for a SYN-ACK.
 int CountConnectingSockets() {
   int count = 0;

@@ -89,6 +89,14 @@ void ClientCore::Seek(Duration position, Instant now) {
   ReportEvent(kSeekStarted, now);
 }
 
+void ClientCore::SeekBy(Duration distance, Instant now) {
+  AdvancePlayout(now);
+  Duration position =
+      seek_position_.value_or(is_undecided() ? request_.position : buffer().position());
+  if (!is_undecided() && stream_) position = std::min(position, stream_->title_duration);
+  Seek(std::max(position + distance, 0us), now);
+}
+
 void ClientCore::Stop(Instant now) {
   AdvancePlayout(now);
   is_stop_requested_ = true;
@@ -223,11 +231,12 @@ void ClientCore::HandleSilenceReply(const StreamReply& reply, Instant now) {
 }
 
 void ClientCore::HandleMediaData(Bytes size, std::span<const ParsedFrame> frames,
-                                 std::optional<int> rendition, Instant now) {
+                                 std::optional<int> rendition, Instant now,
+                                 std::optional<Duration> pending_time) {
   AdvancePlayout(now);
   if (phase_ != Phase::kReceiving) return;
-  const Duration buffered_end =
-      frames.empty() ? buffer().last_frame_time().value_or(0s) : frames.back().decode_time;
+  const Duration buffered_end = pending_time.value_or(
+      frames.empty() ? buffer().last_frame_time().value_or(0s) : frames.back().decode_time);
   const bool has_ample_buffer = buffered_end - buffer().position() >= kAmpleBufferTime;
   RestartSilenceTimer(has_ample_buffer, now);
   received_rendition_ = rendition;
@@ -235,7 +244,7 @@ void ClientCore::HandleMediaData(Bytes size, std::span<const ParsedFrame> frames
     playout_.set_connected(true);
     ReportEvent(kMediaStarted, now);
   }
-  playout_.AddData(size, frames, now);
+  playout_.AddData(size, frames, pending_time, now);
   if (!playout_.is_clock_running()) return RestartClockIfBuffered(now);
   if (!frames.empty()) reconnect_count_ = 0;
   if (!is_playing() && now >= locate_time_ + kStartupReplanInterval &&

@@ -27,7 +27,8 @@ class ClientCore final : private PlayoutListener {
   void Start(Instant now);
   void Pause(Instant now);
   void Resume(Instant now);
-  void Seek(Duration position, Instant now);  // Clamped to the title. Also resumes.
+  void Seek(Duration position, Instant now);    // Clamped to the title. Also resumes.
+  void SeekBy(Duration distance, Instant now);  // From the target of a pending play or seek.
   void Stop(Instant now);
 
   void HandleReply(CallAttempt attempt, const StreamReply& reply, Instant now);
@@ -37,8 +38,10 @@ class ClientCore final : private PlayoutListener {
   void HandleMediaResponse(Duration relay_clock, Instant request_time, Instant now,
                            Bytes burst_end_offset = {});
   // `frames` are those that the `size` new bytes complete; `rendition` is that of the last byte.
+  // `pending_time` is the decode time of the incomplete frame that follows, if it is known.
   void HandleMediaData(Bytes size, std::span<const ParsedFrame> frames,
-                       std::optional<int> rendition, Instant now);
+                       std::optional<int> rendition, Instant now,
+                       std::optional<Duration> pending_time = {});
   void HandleMediaEnd(Instant now);
   void HandleMediaFailure(MediaFailure failure, Instant now);
 

@@ -11,6 +11,7 @@ void Playout::BeginPlayback(const StreamReply& stream) {
   frame_count_ = stream.frame_count;
   mean_frame_interval_ = stream.title_duration / std::max(stream.frame_count, 1U);
   has_constant_frame_rate_ = stream.is_synthetic;
+  pending_time_.reset();
   is_complete_ = false;
 }
 
@@ -32,16 +33,19 @@ void Playout::StallIfAheadOfRelay(Duration relay_clock, Instant time) {
 bool Playout::HasVideoFor(Duration duration) const {
   const Duration end_time = buffer_.last_frame_time().value_or(buffer_.position());
   return buffer_.next_frame_index() >= frame_count_ ||
-         end_time + mean_frame_interval_ >= buffer_.position() + duration;
+         pending_time_.value_or(end_time + mean_frame_interval_) >= buffer_.position() + duration;
 }
 
 bool Playout::HasStartLead() const {
-  return is_complete_ || buffer_.level() * 2 > buffer_size_ ||
+  const bool has_due_frame = buffer_.last_frame_time() && HasVideoFor(1us);
+  return is_complete_ || buffer_.level() >= buffer_size_ ||
+         (has_due_frame && buffer_.level() * 2 > buffer_size_) ||
          (HasVideoFor(start_lead_) && buffer_.received_offset() >= burst_end_offset_);
 }
 
 std::optional<Duration> Playout::GetUnderrunClock() const {
   if (!buffer_.last_frame_time()) return buffer_.position();
+  if (pending_time_) return std::max(buffer_.position(), *pending_time_);
   // With a variable frame rate, only the next frame itself tells whether it is late.
   if (is_connected_ && !has_constant_frame_rate_) return std::nullopt;
   return std::max(buffer_.position(), *buffer_.last_frame_time() + mean_frame_interval_);
@@ -89,7 +93,9 @@ Instant Playout::GetNextDeadline() const {
   return clock ? *clock_zero_ + *clock + 1us : Instant::max();
 }
 
-void Playout::AddData(Bytes size, std::span<const ParsedFrame> frames, Instant now) {
+void Playout::AddData(Bytes size, std::span<const ParsedFrame> frames,
+                      std::optional<Duration> pending_time, Instant now) {
+  pending_time_ = pending_time;
   buffer_.AddBytes(size);
   for (const ParsedFrame& frame : frames) {
     CheckFrame(frame, now);
@@ -107,7 +113,10 @@ void Playout::CheckFrame(const ParsedFrame& frame, Instant now) {
     const bool is_gap = frame.index > buffer_.next_frame_index();
     listener_.HandlePlayoutEvent(is_gap ? ClientEventKind::kGap : ClientEventKind::kDuplicate, now);
   }
-  if (is_playing_ && *clock_zero_ + frame.decode_time < now) BeginStall(frame.decode_time);
+  if (is_playing_ && *clock_zero_ + frame.decode_time < now) {
+    buffer_.RewindPosition(frame.decode_time);
+    BeginStall(frame.decode_time);
+  }
 }
 
 void Playout::CompleteData(Instant now) {

@@ -30,8 +30,8 @@ class Playout {
   void StopClock();
   void set_start_lead(Duration lead) { start_lead_ = lead; }
   void set_burst_end_offset(Bytes offset) { burst_end_offset_ = offset; }
-  // Whether the buffer holds that much video and the bytes before that offset, or is half full.
-  // Otherwise playback that is due does not start, and the clock stops.
+  // Whether the buffer holds that much video and the bytes before that offset, or is half full
+  // and has a whole frame. Otherwise playback that is due does not start, and the clock stops.
   bool HasStartLead() const;
   // Begins a stall if the buffer cannot last until a relay's clock, which read `relay_clock` at
   // `time`, reaches the position. The stall then ends sooner than one that follows an underrun.
@@ -45,7 +45,9 @@ class Playout {
   Instant GetNextDeadline() const;
 
   // `frames` are those that the `size` new bytes complete. A late one stops the clock.
-  void AddData(Bytes size, std::span<const ParsedFrame> frames, Instant now);
+  // `pending_time` is the decode time of the next frame, if it is known.
+  void AddData(Bytes size, std::span<const ParsedFrame> frames,
+               std::optional<Duration> pending_time, Instant now);
   void DiscardBytes(Bytes size) { buffer_.DiscardBytes(size); }
   // No more data follows.
   void CompleteData(Instant now);
@@ -72,6 +74,7 @@ class Playout {
   Duration start_lead_{};
   Bytes burst_end_offset_;
   Duration mean_frame_interval_{};
+  std::optional<Duration> pending_time_;
   uint32_t frame_count_ = 0;
   bool has_constant_frame_rate_ = false;
   bool is_connected_ = false;

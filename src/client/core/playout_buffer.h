@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <optional>
 
@@ -24,6 +25,10 @@ class PlayoutBuffer {
   // Plays the frames whose decode time is at most `clock`, but stops after one that changes the
   // rendition and then returns false.
   bool PlayUntil(Duration clock);
+  // Sets the position back to `time`, the decode time of a frame that had not arrived by then.
+  void RewindPosition(Duration time) {
+    position_ = std::min(position_, std::max(time, played_frame_time_));
+  }
   // Also plays the bytes that are not part of a complete frame.
   void PlayRemainder() { played_offset_ = received_offset_; }
 

@@ -191,7 +191,8 @@ void StreamClient::DeliverBody(const MediaRead& read, Instant now) {
   if (read.state == MediaRead::State::kEnded) {
     if (const auto frame = frame_parser_->Finish()) frames.push_back(*frame);
   }
-  core_.HandleMediaData(size, frames, frame_parser_->GetCurrentRendition(), now);
+  core_.HandleMediaData(size, frames, frame_parser_->GetCurrentRendition(), now,
+                        frame_parser_->GetPendingDecodeTime());
 }
 
 void StreamClient::ScheduleTimer() {
