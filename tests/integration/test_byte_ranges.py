@@ -76,3 +76,15 @@ def test_reconnection_keeps_the_other_cookies_of_a_full_jar(cluster):
         assert {cookie.name for cookie in jar} == names
     for response in responses:
         response.close()
+
+
+def test_changes_omit_a_former_stream_with_the_same_key(cluster):
+    def request_play(title):
+        body = {"title": title, "buffer_bytes": 4 << 20}
+        reply = cluster.send_request("POST", "/v1/streams", body, {"Idempotency-Key": "reused"})
+        return reply.headers["Location"]
+
+    assert cluster.send_request("DELETE", request_play("title-0")).status == 204
+    changes = cluster.send_request("GET", request_play("title-1")).json()["changes"]
+    causes = [change["cause"] for change in changes]
+    assert causes[0] == "play" and "stop" not in causes

@@ -19,7 +19,8 @@ constexpr Duration kRetryDelay = 25ms;
 constexpr Duration kMaxUnattendedAge = 200ms;
 constexpr Duration kConnectTimeout = 500ms;
 constexpr Duration kQueryTimeout = 10s;
-constexpr int kMaxForwardedCount = 2048;  // Each request takes a second descriptor.
+constexpr int kMaxForwardedCount = 3072;  // Each request takes a second descriptor.
+constexpr int kMaxForwardedCountForPlay = 2048;
 
 HttpResponse MakeNoLeaderResponse(uint32_t shard) {
   return EncodeProblem(MakeTransientProblem(
@@ -67,7 +68,7 @@ std::vector<uint32_t> ShardRouter::ListShards(const ServerRequest& request) cons
 }
 
 Task<HttpResponse> ShardRouter::RouteToLeader(uint32_t shard, ServerRequest& request,
-                                              const HttpHandler& handler) {
+                                              const HttpHandler& handler, bool may_wait) {
   const bool is_forwarded = FindForwardedIp(request).has_value();
   // Either happens only if the shards of the configuration have changed.
   if (is_forwarded ? shard != self_.shard : shard >= config_.GetShardCount()) {
@@ -83,7 +84,7 @@ Task<HttpResponse> ShardRouter::RouteToLeader(uint32_t shard, ServerRequest& req
       if (is_abandoned) break;
     }
     if (is_forwarded) co_return co_await handler(request);
-    std::optional<HttpResponse> response = co_await TryLeader(shard, request, handler);
+    std::optional<HttpResponse> response = co_await TryLeader(shard, request, handler, may_wait);
     if (response) co_return std::move(*response);
     if (!deadline) deadline = ReadClock() + kTakeoverTimeout;
     if (ReadClock() >= deadline) break;
@@ -124,7 +125,8 @@ std::optional<std::string_view> ShardRouter::FindForwardedIp(const ServerRequest
 }
 
 Task<std::optional<HttpResponse>> ShardRouter::TryLeader(uint32_t shard, ServerRequest& request,
-                                                         const HttpHandler& handler) {
+                                                         const HttpHandler& handler,
+                                                         bool may_wait) {
   const ControllerConfig* leader = leaders_.FindLeader(shard);
   if (!leader) co_return std::nullopt;
   Result<HttpResponse> response;
@@ -137,7 +139,7 @@ Task<std::optional<HttpResponse>> ShardRouter::TryLeader(uint32_t shard, ServerR
           return leaders_.FindLeader(shard) != leader || !leaders_.IsReachable(*leader) ||
                  request.IsAbandoned();
         }};
-    response = co_await ForwardRequest(*leader, request, options);
+    response = co_await ForwardRequest(*leader, request, options, may_wait);
     if (response) response->headers.Add(kLeaderHeader, config_.GetPublicUrl(*leader));
   }
   if (!response || IsFromFormerLeader(*response)) co_return std::nullopt;
@@ -146,10 +148,12 @@ Task<std::optional<HttpResponse>> ShardRouter::TryLeader(uint32_t shard, ServerR
 
 Task<Result<HttpResponse>> ShardRouter::ForwardRequest(const ControllerConfig& target,
                                                        ServerRequest& request,
-                                                       const HttpCallOptions& options) {
-  if (forwarded_count_ >= kMaxForwardedCount) {
+                                                       const HttpCallOptions& options,
+                                                       bool may_wait) {
+  const int max_count = may_wait ? kMaxForwardedCountForPlay : kMaxForwardedCount;
+  if (forwarded_count_ >= max_count) {
     co_return MakeOverloadResponse(
-        fmt::format("{} requests already wait for another controller", kMaxForwardedCount));
+        fmt::format("{} requests already wait for another controller", max_count));
   }
   HttpRequest forwarded{.method = request.method, .target = request.target, .body = request.body};
   for (const char* name :

@@ -22,9 +22,10 @@ class ShardRouter {
   std::vector<uint32_t> ListShards(const ServerRequest& request) const;
 
   // Calls `handler` if this controller leads `shard`, and otherwise forwards the request. Repeats
-  // either across a takeover, so the request must be idempotent.
+  // either across a takeover, so the request must be idempotent. A request that `may_wait` in the
+  // queue cannot take the last slots for forwarding.
   Task<HttpResponse> RouteToLeader(uint32_t shard, ServerRequest& request,
-                                   const HttpHandler& handler);
+                                   const HttpHandler& handler, bool may_wait = false);
   // For queries, which any controller of `shard` can answer: prefers the leader, and tries
   // the next controller after a 503.
   Task<HttpResponse> RouteToShard(uint32_t shard, ServerRequest& request,
@@ -34,9 +35,9 @@ class ShardRouter {
   std::optional<std::string_view> FindForwardedIp(const ServerRequest& request) const;
   // Absent if the attempt should be repeated.
   Task<std::optional<HttpResponse>> TryLeader(uint32_t shard, ServerRequest& request,
-                                              const HttpHandler& handler);
+                                              const HttpHandler& handler, bool may_wait);
   Task<Result<HttpResponse>> ForwardRequest(const ControllerConfig& target, ServerRequest& request,
-                                            const HttpCallOptions& options);
+                                            const HttpCallOptions& options, bool may_wait = false);
 
   const ClusterConfig& config_;
   const ControllerConfig& self_;

@@ -23,6 +23,15 @@ Result<StreamCall> DecodeMediaRequest(const ServerRequest& request) {
   return call;
 }
 
+// A play that reuses the Idempotency-Key of an ended stream gets the ID of that stream.
+void EraseChangesOfFormerStreams(boost::json::array& changes) {
+  const auto is_new_play = [](const boost::json::value& later, const boost::json::value& earlier) {
+    return later.at("cause") == "play" && earlier.at("cause") != "rollback";
+  };
+  const auto play = std::adjacent_find(changes.rbegin(), changes.rend(), is_new_play);
+  if (play != changes.rend()) changes.erase(changes.begin(), std::prev(play.base()));
+}
+
 class StreamRoutes {
  public:
   explicit StreamRoutes(const ApiContext& context) : context_(context), service_(context) {}
@@ -47,7 +56,7 @@ class StreamRoutes {
     }
     const HttpHandler execute = [&](ServerRequest& routed) { return ExecuteCall(routed, *call); };
     HttpResponse response = co_await context_.shard_router.RouteToLeader(
-        GetShardOfStream(call->stream_id), request, execute);
+        GetShardOfStream(call->stream_id), request, execute, may_wait);
     service_.RecordCaller(request, *call, response);
     co_return response;
   }
@@ -96,6 +105,7 @@ class StreamRoutes {
     const bool is_archive_complete = archive.ListGaps({0, end_sequence}).empty();
     WL_ASSIGN_OR_RETURN(boost::json::array changes, FindEvents(archive, context_.formatter, query));
     std::ranges::reverse(changes);
+    EraseChangesOfFormerStreams(changes);
     const bool has_all_changes =
         changes.size() < kMaxChangeCount &&
         (is_archive_complete ||
