@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "admission/admission_queue.h"
+#include "admission/busy_scene_cache.h"
 #include "admission/cache/cache_policy.h"
 #include "admission/ledger/resource_usage.h"
 #include "admission/logged_load.h"
@@ -121,6 +122,7 @@ struct Planner::Components {
   AdmissionQueue queue{ledger, streams, placer};
   PathRepair path_repair{ledger, streams, placer};
   BatchReplanner replanner{ledger, streams, placer, random};
+  BusySceneCache busy_scenes;
 };
 
 Planner::Planner(const AdmissionConfig& config, uint32_t shard, uint64_t seed)
@@ -193,6 +195,11 @@ PlanOutcome Planner::ContinueStream(const StreamProgress& progress,
                                          progress.acknowledged_offset.count(), end_offset.count()),
                    .stream_size = end_offset};
   }
+  // Only a player that states no playout position can return to an earlier offset.
+  if (!progress.is_connected && (stream.is_stock_player || !progress.clock) &&
+      position.offset < stream.reservation.GetStartPoint().offset) {
+    DropLaterSplices(stream.ladder, position);
+  }
   PlanResult result = state.playback.PlanContinuation(stream, position, cause, failed_relay);
   const auto* shortage = std::get_if<Shortage>(&result);
   if (shortage == nullptr) {
@@ -219,14 +226,18 @@ StreamChange Planner::PauseStream(const StreamProgress& progress, LedgerTime now
   Components& state = components_->AdvanceTo(now);
   const PlannedStream& stream = state.streams.Get(progress.stream_id);
   const auto next_state = stream.reservation.has_path() ? pb::STREAM_PAUSED : pb::STREAM_PARKED;
-  state.streams.ReplaceReservation(
-      stream, DraftStopped(stream, next_state, ResolvePosition(stream, progress, now)));
+  PlaybackPosition position = ResolvePosition(stream, progress, now);
+  // During a startup, the stream clock has not reached the playout position yet.
+  if (stream.reservation.send && stream.reservation.startup_delay > 0s) {
+    position.clock = std::max(position.clock, stream.reservation.GetStartupEndClock());
+  }
+  state.streams.ReplaceReservation(stream, DraftStopped(stream, next_state, std::move(position)));
   return {stream.id, pb::CAUSE_PAUSE, pb::CLOCK_STOPPED};
 }
 
-StreamChange Planner::ParkStream(StreamId id, LedgerTime now) {
+StreamChange Planner::ParkStream(StreamId id, LedgerTime now, pb::ChangeCause cause) {
   Components& state = components_->AdvanceTo(now);
-  return state.streams.ParkStream(state.streams.Get(id), pb::CAUSE_PAUSE_TIMEOUT);
+  return state.streams.ParkStream(state.streams.Get(id), cause);
 }
 
 StreamChange Planner::EndStream(StreamId id, pb::ChangeCause cause, LedgerTime now) {
@@ -277,6 +288,9 @@ void Planner::WritePlan(const StreamChange& change, pb::StreamPlan& plan) const 
   Components& state = *components_;
   const PlannedStream& stream = state.streams.Get(change.stream_id);
   EncodePlan(stream, change.clock_mode, state.ledger.topology(), plan);
+  if (stream.reservation.send && !stream.reservation.is_cache_fill()) {
+    state.busy_scenes.WriteBusyScenes(stream, plan);
+  }
   // A viewer that has lost its connection waits for its next frame.
   const bool is_interrupted = change.clock_mode == pb::CLOCK_RUNNING ||
                               change.cause == pb::CAUSE_RELAY_FAILOVER ||
@@ -384,6 +398,7 @@ void Planner::RestoreStream(StreamId id, std::shared_ptr<const PlacedTitle> titl
   if (reservation.state() == pb::STREAM_ENDED) return;
 
   PlannedStream stream = MakeStream(state.ledger, id, std::move(title), reservation.request());
+  stream.cannot_reconnect |= stream.is_stock_player && !reservation.request().can_reconnect();
   Reservation decoded = DecodeReservation(stream.ladder, reservation);
   // A cache fill has no client.
   if (SetPlayableRenditions(stream)) stream.renditions = {decoded.rendition(), decoded.rendition()};

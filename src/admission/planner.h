@@ -54,7 +54,8 @@ class Planner {
   // The video that the client holds at `progress`.
   Duration EstimateBufferedTime(const StreamProgress& progress, LedgerTime now) const;
   StreamChange PauseStream(const StreamProgress& progress, LedgerTime now);  // Stores the position.
-  StreamChange ParkStream(StreamId id, LedgerTime now);
+  StreamChange ParkStream(StreamId id, LedgerTime now,
+                          pb::ChangeCause cause = pb::CAUSE_PAUSE_TIMEOUT);
   StreamChange EndStream(StreamId id, pb::ChangeCause cause,
                          LedgerTime now);  // ConfirmChange erases the stream.
   // Where the reservation says that the stream is, with its splices; the stored position if it is

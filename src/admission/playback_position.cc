@@ -181,6 +181,14 @@ std::optional<PlaybackPosition> SwitchRendition(const PlannedStream& stream,
   return position;
 }
 
+void DropLaterSplices(RenditionLadder ladder, PlaybackPosition& position) {
+  const StreamSplice& splice = FindSplice(position.splices, position.offset);
+  const auto next = FindSwitchSplice(ladder, splice, position.offset, splice.rendition);
+  std::erase_if(position.splices, [&](const StreamSplice& other) {
+    return next && other.keyframe_index > next->keyframe_index;
+  });
+}
+
 Duration EstimateBufferedTime(RenditionLadder ladder, const PlaybackPosition& position) {
   return EstimateDecodeTime(ladder, position.splices, position.offset) - position.clock;
 }

@@ -36,6 +36,10 @@ PlaybackPosition ResolveReconnectPosition(const PlannedStream& stream, StreamPro
 std::optional<PlaybackPosition> SwitchRendition(const PlannedStream& stream,
                                                 PlaybackPosition position, uint32_t rendition);
 
+// Removes the splices after the next keyframe, for a viewer that has returned to an earlier offset.
+// They would keep a lower rendition from starting at that keyframe.
+void DropLaterSplices(RenditionLadder ladder, PlaybackPosition& position);
+
 // How much video the client has, if it has every byte before position.offset.
 Duration EstimateBufferedTime(RenditionLadder ladder, const PlaybackPosition& position);
 

@@ -51,6 +51,7 @@ void EncodeRequest(const PlannedStream& stream, pb::StreamRequest& request) {
   request.set_position_us(stream.requested_position.count());
   request.set_is_stock_player(stream.is_stock_player);
   request.set_cannot_reconnect(stream.cannot_reconnect);
+  request.set_can_reconnect(stream.is_stock_player && !stream.cannot_reconnect);
   request.set_awaits_burst(stream.awaits_burst);
   request.set_guard_margin_us(stream.guard_margin.count());
 }

@@ -25,6 +25,7 @@ class RelayCoreTest : public testing::Test, public RelayEffects {
     std::optional<bool> is_complete;  // Set when the relay closes.
     std::string body;
     std::vector<Instant> write_times;
+    std::vector<Bytes> end_sizes;         // The size of `body` after each write with is_last.
     Bytes acknowledgement_limit = 1_GiB;  // The socket accepts 16 KiB more than this.
     bool is_reachable = true;
     Duration acknowledgement_age{};
@@ -93,6 +94,7 @@ class RelayCoreTest : public testing::Test, public RelayEffects {
   std::set<std::string> silent_origins_;
   std::set<std::string> origins_without_title_;
   std::map<std::string, Bytes> read_sizes_;
+  Bytes requested_size_;
   RangeRead last_read_;
   std::vector<ReadId> cancelled_read_ids_;
 
@@ -128,6 +130,7 @@ class RelayCoreTest : public testing::Test, public RelayEffects {
         std::min(write.range.size, viewer.acknowledgement_limit + 16_KiB - viewer.size());
     for (int64_t i = 0; i < size.count(); ++i) viewer.body += GetPoolByte(write.range, i);
     viewer.write_times.push_back(now_);
+    if (write.is_last) viewer.end_sizes.push_back(viewer.size());
     return size;
   }
   ViewerBacklog GetViewerBacklog(ViewerConnectionId id) override {
@@ -140,6 +143,7 @@ class RelayCoreTest : public testing::Test, public RelayEffects {
   }
   void SendRead(const std::string& origin, const RangeRead& read) override {
     if (read.size > 0_B) last_read_ = read;
+    requested_size_ += read.size;
     if (const ReadId id = GetCancelledReadId(read)) cancelled_read_ids_.push_back(id);
     const Duration delay = delayed_origin_.value_or(origin) == origin ? queueing_delay_ : 0us;
     const Duration jitter = FromSeconds(random_.DrawUniform(0, ToSeconds(max_jitter_)));

@@ -62,6 +62,14 @@ TEST_F(ViewerConnectionTest, ReusingABlockDoesNotChangeTheBytesWrittenFromIt) {
   EXPECT_TRUE(ReadUntilAcknowledged() == "5000\r\n" + media_ + "\r\n5000\r\n" + other_media);
 }
 
+TEST_F(ViewerConnectionTest, EndsTheBodyOnceAndBeforeItsAcknowledgement) {
+  WriteBody(media_);
+  connection_->EndBody();
+  EXPECT_TRUE(ReadUntilAcknowledged() == "5000\r\n" + media_ + "\r\n0\r\n\r\n");
+  connection_->EndResponse();
+  EXPECT_EQ(ReadUntilAcknowledged(), "");
+}
+
 TEST_F(ViewerConnectionTest, ContinuesPastTheEndOfAPartlyWrittenChunk) {
   StreamBuffer buffer(allocator_);
   const BufferRange chunk{&buffer, 0_B, buffer.Extend(20_KiB)};

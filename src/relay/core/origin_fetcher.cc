@@ -14,7 +14,7 @@ constexpr Duration kMonitorPollInterval = 2 * StepScheduler::kTick;
 // A read is postponed, to merge it with the next, while the window holds this many times its size.
 constexpr int kMinWindowToReadRatio = 3;
 
-// A viewer's stream has one pending read, so without read-ahead it is late by twice the reply time.
+// Most streams have one pending read, so without read-ahead it is late by twice the reply time.
 // With less guard time than this, it reads ahead even from a congested origin.
 constexpr Duration kMinGuardTimeWithoutReadAhead = 1s;
 
@@ -26,7 +26,7 @@ constexpr Duration kMinGuardTimeAtSlowOrigin = 1s;
 constexpr Duration kSlowOriginHoldDown = 3s;
 // Longer than an origin takes to repair a damaged range.
 constexpr Duration kRefusalTimeout = 2s;
-constexpr int64_t kMaxPendingFillReadCount = 64;
+constexpr int64_t kMaxPendingReadCount = 64;
 
 // Whether a pending read's current `deadline` is soon, and well before its `stated_deadline`.
 bool IsNeededSooner(Instant deadline, Instant stated_deadline, Instant now) {
@@ -174,9 +174,14 @@ Duration OriginFetcher::GetMaxReadTime(const std::string& origin) const {
 bool OriginFetcher::CanBeginRead(RelayStream& stream) const {
   const auto pending_count = static_cast<int64_t>(stream.window().pending_read_count());
   if (pending_count == 0) return true;
-  if (!stream.plan().is_cache_fill || pending_count >= kMaxPendingFillReadCount) return false;
+  if (pending_count >= kMaxPendingReadCount) return false;
+  const TransferSchedule& schedule = stream.plan().fetch_schedule;
+  const Duration read_time = GetMaxReadTime(stream.origins().current());
+  const Duration end_clock = schedule.GetTime(stream.window().fetched_offset()) + read_time;
   const Bytes window_size =
-      stream.plan().fetch_schedule.GetCatchUpRate() * GetMaxReadTime(stream.origins().current());
+      stream.plan().is_cache_fill
+          ? schedule.GetCatchUpRate() * read_time
+          : schedule.GetCatchUpSize(end_clock, read_time, /*max_transfer_size=*/0_B);
   return resources_.max_transfer_size() * pending_count < window_size;
 }
 
@@ -258,7 +263,7 @@ Bytes OriginFetcher::ChooseReadSize(RelayStream& stream, Bytes due_size, Instant
   const Bytes max_size = ComputeMaxReadSize(stream);
   due_size = std::min(due_size, max_size);
   if (stream.plan().is_cache_fill) return due_size;
-  const Bytes offset = stream.window().fetched_offset();
+  const Bytes offset = stream.window().GetRequestedOffset();
   // The bytes that follow a first frame must not share its early deadline.
   const Bytes first_frame_size = stream.send_pacer().GetFirstFrameFetchOffset() - offset;
   if (first_frame_size > 0_B) return std::min(due_size, first_frame_size);

@@ -53,7 +53,8 @@ void RelayCore::StepStream(RelayStream& stream, Instant now) {
   const bool is_complete = viewer_status == ViewerStatus::kComplete;
   if (is_complete || viewer_status == ViewerStatus::kVanished) {
     if (!DisconnectViewer(stream, is_complete, now)) return;
-  } else if (ShouldResetViewer(stream, now) && !ResetViewer(stream, now)) {
+  } else if ((viewer_status == ViewerStatus::kOutgrown || ShouldResetViewer(stream, now)) &&
+             !ResetViewer(stream, now)) {
     return;
   }
   stream.AdvanceTargets(now);

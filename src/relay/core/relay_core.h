@@ -86,7 +86,7 @@ class RelayCore {
   void ResumeHeldRequest(StreamId id, Instant now);
   void ServeRequest(RelayStream& stream, ViewerConnectionId viewer, const MediaRequest& request,
                     Instant now);
-  RelayStream& CreateRangeProbeStream(const RelayStream& stream, Bytes end_offset, Instant now);
+  RelayStream& CreateRangeProbeStream(RelayStream& stream, Bytes end_offset, Instant now);
   ViewerStatus PollViewer(RelayStream& stream, Instant now);
   void CloseViewer(RelayStream& stream, bool is_complete, Instant now);
   // Closes the viewer and reports it. Returns false if that has erased the stream.

@@ -93,8 +93,7 @@ void RelayCore::ServeRequest(RelayStream& stream, ViewerConnectionId viewer,
 }
 
 // A range probe gets a stream of its own, under the complement of the ID, whose bytes are all due.
-RelayStream& RelayCore::CreateRangeProbeStream(const RelayStream& stream, Bytes end_offset,
-                                               Instant now) {
+RelayStream& RelayCore::CreateRangeProbeStream(RelayStream& stream, Bytes end_offset, Instant now) {
   const StreamId id = ~stream.id();
   if (RelayStream* previous = FindStream(streams_, id)) EraseStream(*previous, now);
   RelayPlan plan = stream.plan();
@@ -103,8 +102,11 @@ RelayStream& RelayCore::CreateRangeProbeStream(const RelayStream& stream, Bytes 
   plan.send_schedule = TransferSchedule(end_offset);
   plan.fetch_schedule = TransferSchedule();
   plan.cache_fill_id = 0;
-  plan.burst_end_offset = 0_B;
-  return ActivatePlan(id, std::move(plan), now);
+  plan.burst_end_offset = plan.lead_end_offset = 0_B;
+  plan.first_frame_end_offset = plan.max_first_frame_end_offset = 0_B;
+  RelayStream& probe = ActivatePlan(id, std::move(plan), now);
+  probe.ScheduleProbe(stream, now);
+  return probe;
 }
 
 ViewerStatus RelayCore::PollViewer(RelayStream& stream, Instant now) {

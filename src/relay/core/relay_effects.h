@@ -27,6 +27,8 @@ struct MediaRequest {
   bool is_head = false;
   Instant arrival_time{};
   Duration age{};  // For how long it was in its socket before arrival_time, as in a relay's pause.
+  std::optional<Bytes> stated_length;  // See kLengthParameter.
+  bool renews_length = false;          // See kRenewalParameter.
 };
 
 // Whether the request is for a few bytes, which are served beside the playing connection.
@@ -43,6 +45,9 @@ struct MediaResponse {
   Bytes burst_end_offset;           // See pb::StreamPlan.
   // No rendition switch can change the response. Otherwise end_offset is an upper bound.
   bool has_exact_end = false;
+  // The request's, or the stream's size if that is greater. It replaces max_end_offset as the
+  // total.
+  std::optional<Bytes> stated_length;
 };
 
 enum class MediaRefusalReason {
@@ -61,6 +66,7 @@ struct MediaRefusal {
 struct MediaWrite {
   BufferRange range;
   SourcePosition source;
+  bool is_last = false;  // The range ends the response.
 };
 
 struct ViewerBacklog {

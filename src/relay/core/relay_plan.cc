@@ -13,6 +13,15 @@ InitialGuard GetInitialGuard(const pb::StreamPlan& plan) {
   return {Duration(plan.initial_guard_us()), Duration(plan.guard_growth_clock_us())};
 }
 
+std::vector<BusyScene> GetBusyScenes(const pb::StreamPlan& plan) {
+  const auto& values = plan.busy_scenes();
+  std::vector<BusyScene> scenes;
+  for (int index = 0; index + 2 < values.size(); index += 3) {
+    scenes.push_back({Bytes(values[index]), Bytes(values[index + 1]), Duration(values[index + 2])});
+  }
+  return scenes;
+}
+
 }  // namespace
 
 std::optional<RelayPlan> RelayPlan::Parse(const pb::StreamPlan& plan, Instant arrival_time) {
@@ -42,6 +51,7 @@ std::optional<RelayPlan> RelayPlan::Parse(const pb::StreamPlan& plan, Instant ar
       .send_schedule = std::move(*send_schedule),
       .fetch_schedule = std::move(*fetch_schedule),
       .decoded_bound = std::move(*decoded_bound),
+      .busy_scenes = GetBusyScenes(plan),
       .lead_end_offset = Bytes(plan.lead_end_offset()),
       .burst_end_offset = Bytes(plan.burst_end_offset()),
       .first_frame_end_offset = Bytes(plan.first_frame_end_offset()),

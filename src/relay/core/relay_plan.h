@@ -2,12 +2,14 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/units.h"
 #include "protocol/plan.pb.h"
 #include "protocol/stream_id.h"
 #include "relay/core/splice_map.h"
 #include "relay/core/transfer_schedule.h"
+#include "smoothing/busy_scenes.h"
 #include "smoothing/guard_time.h"
 
 namespace wavelength {
@@ -30,6 +32,7 @@ struct RelayPlan {
   TransferSchedule send_schedule;
   TransferSchedule fetch_schedule;
   TransferSchedule decoded_bound;
+  std::vector<BusyScene> busy_scenes;
   Bytes lead_end_offset;
   Bytes burst_end_offset;
   Bytes first_frame_end_offset;

@@ -55,6 +55,11 @@ void RelayStream::ActivatePlan(RelayPlan plan, Instant now) {
   } else if (KeepsViewer(plan)) {
     plan.first_frame_end_offset = plan.max_first_frame_end_offset = 0_B;
   }
+  // The controller has admitted the first connection of a new token.
+  if (plan.min_token_generation > plan_.min_token_generation) {
+    restart_limiter_.Refill();
+    restart_time_ = Instant::min();
+  }
   const bool is_pause = plan.clock_mode == pb::CLOCK_STOPPED;
   // A pause that the controller planned before it heard of the viewer's return does not answer it.
   has_viewer_returned_ &= is_pause && !plan.is_paused_by_call && viewer_.is_connected();
@@ -99,6 +104,12 @@ void RelayStream::StartClock(Instant now) {
 void RelayStream::AttachViewer(ViewerConnectionId id, const MediaRequest& request, Instant now) {
   viewer_.Attach(id, request, now);
   is_viewer_blocked_ = false;
+  renewal_length_ = request.renews_length
+                        ? MakeResponse(request).stated_length.value_or(kUnboundedOffset)
+                        : kUnboundedOffset;
+  const bool keeps_window =
+      request.offset >= window_.sent_offset() && request.offset <= window_.fetched_offset();
+  if (!keeps_window && !plan_.is_range_probe) restart_time_ = restart_limiter_.ScheduleRestart(now);
   window_.Seek(request.offset);
   send_pacer_.HandleConnection(now);
   origins_.ClearRefusals();
@@ -107,6 +118,14 @@ void RelayStream::AttachViewer(ViewerConnectionId id, const MediaRequest& reques
   if (clock_state_ == ClockState::kRunning) return LimitLag(kFullGuardTime, now);
   if (now - plan_.arrival_time > kStartTolerance) MarkOffPlan(now);
   StartClock(now);
+}
+
+void RelayStream::ScheduleProbe(RelayStream& probed_stream, Instant now) {
+  restart_time_ = probed_stream.probe_limiter_.ScheduleRestart(now);
+}
+
+Bytes RelayStream::GetConnectionEnd() const {
+  return GetResponseEnd() > renewal_length_ ? renewal_length_ - 1_B : GetResponseEnd();
 }
 
 void RelayStream::RecordViewerReturn(Instant now) {
@@ -121,9 +140,9 @@ ViewerStatus RelayStream::UpdateViewer(const ViewerBacklog& backlog, Instant now
       RecordViewerReturn(now);
     if (clock_state_ == ClockState::kBlocked) StartClock(now);
   }
-  if (clock_state_ != ClockState::kPaused &&
-      viewer_.acknowledged_offset() >= std::min(viewer_.end_offset(), plan_.end_offset)) {
-    return ViewerStatus::kComplete;
+  if (clock_state_ != ClockState::kPaused && viewer_.acknowledged_offset() >= GetConnectionEnd()) {
+    return GetConnectionEnd() < GetResponseEnd() ? ViewerStatus::kOutgrown
+                                                 : ViewerStatus::kComplete;
   }
   if (backlog.is_window_closed) return HandleClosedWindow(now);
   return viewer_.GetSilenceTime(now) >= kViewerSilenceTimeout ? ViewerStatus::kVanished
@@ -177,8 +196,10 @@ Duration RelayStream::ReadFetchClock(Instant now) const {
 }
 
 Bytes RelayStream::GetSendTarget() const {
-  if (!viewer_.is_connected() || clock_state_ != ClockState::kRunning) return window_.sent_offset();
-  return std::min({send_pacer_.target(), viewer_.end_offset(), plan_.end_offset});
+  if (!viewer_.is_connected() || clock_state_ != ClockState::kRunning || IsAwaitingRestart()) {
+    return window_.sent_offset();
+  }
+  return std::min(send_pacer_.target(), GetConnectionEnd());
 }
 
 bool RelayStream::IsAheadOfSchedule() const {
@@ -187,7 +208,7 @@ bool RelayStream::IsAheadOfSchedule() const {
 }
 
 Bytes RelayStream::GetFetchTarget() const {
-  if (clock_state_ == ClockState::kPaused) return window_.fetched_offset();
+  if (clock_state_ == ClockState::kPaused || IsAwaitingRestart()) return window_.fetched_offset();
   if (plan_.is_cache_fill) return std::min(fetch_target_, plan_.end_offset);
   const Bytes buffer_end = window_.sent_offset() + plan_.relay_buffer_size;
   // Bytes that are already due pass through without occupying the reserved buffer.
@@ -197,7 +218,7 @@ Bytes RelayStream::GetFetchTarget() const {
 }
 
 Bytes RelayStream::GetPrefetchTarget(Instant now) const {
-  if (clock_state_ == ClockState::kPaused || plan_.is_cache_fill ||
+  if (clock_state_ == ClockState::kPaused || plan_.is_cache_fill || IsAwaitingRestart() ||
       !send_pacer_.HasShortGuardTime()) {
     return 0_B;
   }
@@ -239,6 +260,9 @@ MediaResponse RelayStream::MakeResponse(const MediaRequest& request) const {
                          plan_.max_end_offset,
                          clock_.Read(request.arrival_time),
                          plan_.burst_end_offset};
+  if (request.stated_length) {
+    response.stated_length = std::max(*request.stated_length, plan_.end_offset);
+  }
   if (request.end_offset) {
     response.has_exact_end = IsRangeProbe(request);
     response.end_offset = std::min(

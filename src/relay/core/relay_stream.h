@@ -10,6 +10,7 @@
 #include "relay/core/origin_choice.h"
 #include "relay/core/relay_effects.h"
 #include "relay/core/relay_plan.h"
+#include "relay/core/restart_limiter.h"
 #include "relay/core/send_pacer.h"
 #include "relay/core/stream_clock.h"
 #include "relay/core/stream_window.h"
@@ -23,6 +24,7 @@ enum class ViewerStatus {
   kBlocked,   // It stopped reading, and the stream stopped its clock.
   kVanished,  // Its host acknowledges nothing.
   kComplete,  // It has the last byte of its range.
+  kOutgrown,  // It has to reconnect, because the stream exceeds the length that it was told.
 };
 
 // One stream on a relay. It applies plans and the viewer's behavior to the stream clock, and
@@ -63,10 +65,14 @@ class RelayStream {
   void ActivatePlan(RelayPlan plan, Instant now);
 
   void AttachViewer(ViewerConnectionId id, const MediaRequest& request, Instant now);
+  // For a range probe, before AttachViewer: shares the limit of the probes of `probed_stream`.
+  void ScheduleProbe(RelayStream& probed_stream, Instant now);
   ViewerStatus UpdateViewer(const ViewerBacklog& backlog, Instant now);
 
   // Moves both targets along their schedules. A hop that is behind gains at a bounded rate.
   void AdvanceTargets(Instant now);
+  // The end of the bytes that the viewer's request asks for. Requires a viewer.
+  Bytes GetResponseEnd() const { return std::min(viewer_.end_offset(), plan_.end_offset); }
   // The offsets up to which each hop may transfer now.
   Bytes GetSendTarget() const;
   Bytes GetFetchTarget() const;
@@ -102,6 +108,9 @@ class RelayStream {
   void LimitLag(Duration max_lag, Instant now);
   ViewerStatus HandleClosedWindow(Instant now);
   Duration ReadFetchClock(Instant now) const;
+  // GetResponseEnd, or the lower offset at which the viewer is kOutgrown.
+  Bytes GetConnectionEnd() const;
+  bool IsAwaitingRestart() const { return advance_time_ < restart_time_; }
 
   const StreamId id_;
   const Bytes max_transfer_size_;
@@ -118,6 +127,10 @@ class RelayStream {
   bool is_viewer_blocked_ = false;
   bool has_viewer_returned_ = false;  // And no plan has resumed the stream since.
   Instant advance_time_{};
+  RestartLimiter restart_limiter_{/*interval=*/1s, /*burst_count=*/4};
+  RestartLimiter probe_limiter_{/*interval=*/50ms, /*burst_count=*/16};
+  Instant restart_time_ = Instant::min();    // Until then, neither hop transfers.
+  Bytes renewal_length_ = kUnboundedOffset;  // What a viewer with renews_length was told.
   Bytes fetch_target_;
   Instant off_plan_report_time_ = Instant::max();
 };

@@ -54,7 +54,10 @@ void SendPacer::AdvanceTarget(Duration clock, Duration elapsed, Instant now) {
   target_ = std::max({std::min(ExtendLead(clock, elapsed, write_duration, now), max_target),
                       plan_.first_frame_end_offset, plan_.burst_end_offset});
   // A new plan can start behind the sent offset, and at a low rate take seconds to reach it.
-  if (IsKeepaliveDue(now) && scheduled_offset < window_.sent_offset()) {
+  // Between distant frames, a schedule can also stand still.
+  if (IsKeepaliveDue(now) &&
+      (scheduled_offset < window_.sent_offset() ||
+       schedule.GetOffset(clock + kKeepaliveInterval) == window_.sent_offset())) {
     target_ = std::max(target_, window_.sent_offset() + 1_B);
   }
   const bool is_behind = viewer_.is_connected() && target_ < scheduled_offset;
@@ -81,7 +84,8 @@ Bytes SendPacer::ExtendLead(Duration clock, Duration elapsed, Duration write_dur
 
 Duration SendPacer::EstimateGuardTime(Duration clock) const {
   if (plan_.is_cache_fill) return kMinGuardTime;  // It may supply streams that just started.
-  const Duration guard = EvaluateGuardRamp(plan_.initial_guard, clock);
+  const Duration guard =
+      std::min(EvaluateGuardRamp(plan_.initial_guard, clock), FindBusySceneGuardTime(clock));
   // A schedule may keep as little as half of the client's buffer filled. That lasts at least until
   // the schedule has sent as much again, or would at the rate of its last bytes.
   const TransferSchedule& schedule = plan_.send_schedule;
@@ -92,6 +96,19 @@ Duration SendPacer::EstimateGuardTime(Duration clock) const {
   const Bytes sent_size = end_offset - schedule.GetOffset(start_clock);
   if (sent_size <= 0_B) return guard;
   return std::min(guard, FromSeconds(ToSeconds(end_clock - start_clock) * (size / sent_size)));
+}
+
+Duration SendPacer::FindBusySceneGuardTime(Duration clock) const {
+  const TransferSchedule& schedule = plan_.send_schedule;
+  auto scene = std::ranges::upper_bound(plan_.busy_scenes,
+                                        std::min(schedule.GetOffset(clock), window_.sent_offset()),
+                                        {}, &BusyScene::end_offset);
+  const Bytes end_offset = schedule.GetOffset(clock + kAmpleBufferWriteInterval);
+  Duration guard_time = kFullGuardTime;
+  for (; scene != plan_.busy_scenes.end() && scene->begin_offset < end_offset; ++scene) {
+    guard_time = std::min(guard_time, scene->guard_time);
+  }
+  return guard_time;
 }
 
 std::optional<Duration> SendPacer::FindStatedGuardTime(Bytes offset, Duration due_clock) const {

@@ -52,6 +52,8 @@ class SendPacer {
   // permit, in a write of at most `write_duration` of its schedule.
   Bytes ExtendLead(Duration clock, Duration elapsed, Duration write_duration, Instant now);
   Duration EstimateGuardTime(Duration clock) const;
+  // The least guard time of the busy scenes that are unsent and due by the next step.
+  Duration FindBusySceneGuardTime(Duration clock) const;
   // The guard time of the byte at `offset`, which is due at `due_clock`, if the plan states it.
   std::optional<Duration> FindStatedGuardTime(Bytes offset, Duration due_clock) const;
 

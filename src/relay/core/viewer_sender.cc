@@ -59,8 +59,9 @@ void ViewerSender::WriteNextRange(RelayStream& stream, Bytes max_size, Instant n
   const Bytes end_offset =
       std::min(stream.send_pacer().WithholdKeepalives(stream.GetSendTarget(), now),
                window.sent_offset() + max_size);
-  const std::optional<MediaWrite> write = window.GetNextWrite(stream.plan(), end_offset);
+  std::optional<MediaWrite> write = window.GetNextWrite(stream.plan(), end_offset);
   if (!write) return;
+  write->is_last = window.sent_offset() + write->range.size >= stream.GetResponseEnd();
   stream.viewer().RecordWrite(now);
   const Bytes size = effects_.WriteToViewer(stream.viewer().id(), *write);
   window.Seek(window.sent_offset() + size);

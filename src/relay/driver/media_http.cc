@@ -39,18 +39,15 @@ MediaRequest ParseMediaRequest(const HttpRequest& request, const MediaToken& tok
   if (const std::optional<HttpByteRange> range = FindByteRange(request)) {
     parsed.offset = range->first;
     if (range->last && range->last != kUnboundedOffset) parsed.end_offset = *range->last + 1_B;
+    const auto length = FindIntegerParameter(request.target, kLengthParameter);
+    if (length && *length) parsed.stated_length = Bytes(**length);
+    parsed.renews_length = FindQueryParameter(request.target, kRenewalParameter).has_value();
   }
   return parsed;
 }
 
-std::optional<Bytes> FindStatedLength(const HttpRequest& request) {
-  const auto length = FindIntegerParameter(request.target, kLengthParameter);
-  if (!length || !*length || !FindByteRange(request)) return std::nullopt;
-  return Bytes(**length);
-}
-
 std::string FormatMediaHeader(const MediaResponse& response, std::string_view relay,
-                              bool is_chunked, std::optional<Bytes> stated_length) {
+                              bool is_chunked) {
   HttpHeaders headers;
   headers.Add("Content-Type", std::string(response.content_type));
   headers.Add("Accept-Ranges", "bytes");
@@ -58,11 +55,10 @@ std::string FormatMediaHeader(const MediaResponse& response, std::string_view re
   if (response.burst_end_offset > response.offset) {
     headers.Add(kBurstEndOffsetHeader, std::to_string(response.burst_end_offset.count()));
   }
-  const bool is_partial = stated_length || response.offset > 0_B || response.end_offset;
+  const bool is_partial = response.stated_length || response.offset > 0_B || response.end_offset;
   if (is_partial) {
-    const bool is_within_length =
-        response.end_offset.value_or(response.offset + 1_B) <= stated_length;
-    const Bytes total = is_within_length ? *stated_length : response.max_end_offset;
+    const bool is_within_length = response.end_offset.value_or(0_B) <= response.stated_length;
+    const Bytes total = is_within_length ? *response.stated_length : response.max_end_offset;
     const Bytes end_offset = response.end_offset.value_or(total);
     headers.Add("Content-Range", fmt::format("bytes {}-{}/{}", response.offset.count(),
                                              end_offset.count() - 1, total.count()));

@@ -11,13 +11,11 @@
 namespace wavelength {
 
 MediaRequest ParseMediaRequest(const HttpRequest& request, const MediaToken& token, Instant now);
-// The value of kLengthParameter, if the request has a range.
-std::optional<Bytes> FindStatedLength(const HttpRequest& request);
 
 // The status line and the fields. Only the body of a range probe has a stated length, because a
 // rendition switch changes that of the stream.
 std::string FormatMediaHeader(const MediaResponse& response, std::string_view relay,
-                              bool is_chunked, std::optional<Bytes> stated_length);
+                              bool is_chunked);
 
 // A whole response.
 std::string FormatMediaRefusal(MediaRefusal refusal, std::string_view relay, bool has_body);

@@ -60,7 +60,10 @@ void RelayWorker::RefuseViewer(ViewerConnectionId viewer, MediaRefusal refusal) 
 }
 
 Bytes RelayWorker::WriteToViewer(ViewerConnectionId viewer, const MediaWrite& write) {
-  return viewers_.at(viewer)->WriteBody(memory_, write.range);
+  ViewerConnection& connection = *viewers_.at(viewer);
+  const Bytes size = connection.WriteBody(memory_, write.range);
+  if (write.is_last && size == write.range.size) connection.EndBody();
+  return size;
 }
 
 ViewerBacklog RelayWorker::GetViewerBacklog(ViewerConnectionId viewer) {

@@ -32,7 +32,7 @@ void ViewerConnection::RefuseRequest(MediaRefusal refusal, std::string_view rela
 
 void ViewerConnection::BeginResponse(const MediaResponse& response, std::string_view relay) {
   const bool is_chunked = !response.has_exact_end && !options_.is_http_1_0;
-  pending_output_ = FormatMediaHeader(response, relay, is_chunked, options_.stated_length);
+  pending_output_ = FormatMediaHeader(response, relay, is_chunked);
   is_chunked_ = is_chunked && !options_.is_head;
   WritePendingOutput();
 }
@@ -83,11 +83,18 @@ Bytes ViewerConnection::CopyToPendingOutput(const PoolMemory& memory, BufferRang
   return range.size;
 }
 
-void ViewerConnection::EndResponse() {
-  // A switch has shortened the stream to less than its last chunk, which cannot be completed.
-  if (is_chunked_ && remaining_chunk_size_ > 0_B) return;
-  if (is_chunked_) pending_output_.append(chunk_terminator_).append("0\r\n\r\n");
+void ViewerConnection::EndBody() {
+  // A switch may have shortened the stream to less than its last chunk, which cannot be completed.
+  if (is_chunked_ && remaining_chunk_size_ == 0_B) {
+    pending_output_.append(chunk_terminator_).append("0\r\n\r\n");
+    is_chunked_ = false;
+  }
   WritePendingOutput();
+}
+
+void ViewerConnection::EndResponse() {
+  EndBody();
+  if (is_chunked_) return;
   SetResetOnClose(descriptor(), false);
   socket_.ShutdownWrite();
 }

@@ -19,7 +19,6 @@ class ViewerConnection {
     bool is_head = false;
     bool is_http_1_0 = false;
     Bytes max_unsent_size;
-    std::optional<Bytes> stated_length;  // See kLengthParameter.
   };
 
   ViewerConnection(StreamSocket socket, const Options& options, TrafficMeter& meter);
@@ -30,6 +29,8 @@ class ViewerConnection {
   void BeginResponse(const MediaResponse& response, std::string_view relay);
   // Returns the size accepted. A failed connection accepts nothing, and its poller reports it.
   Bytes WriteBody(const PoolMemory& memory, BufferRange range);
+  // Writes the last chunk, by which a viewer knows that its last frame is complete.
+  void EndBody();
   // Requires that the viewer has acknowledged the body, so that the socket has buffer space.
   void EndResponse();
 

@@ -79,8 +79,10 @@ class StockPlayerHandler {
     const HttpHandler execute = [&](ServerRequest& routed) {
       return RedirectToRelay(routed, *calls);
     };
+    // Only a request for offset 0 can become a play.
+    const bool may_wait = calls->locate.client_position->offset == 0_B;
     HttpResponse response = co_await context_.shard_router.RouteToLeader(
-        GetShardOfStream(calls->play.stream_id), request, execute);
+        GetShardOfStream(calls->play.stream_id), request, execute, may_wait);
     service_.RecordCaller(request, calls->play, response);
     co_return response;
   }
@@ -149,7 +151,8 @@ class StockPlayerHandler {
   }
 
   // A demuxer seeks by a binary search over byte offsets, and first reads the end of the stream.
-  // It is told the length without rendition switches, which stays the same for a whole playback.
+  // It is told the length without rendition switches, or by the relay a greater one after an
+  // upgrade.
   Task<> AddStreamLength(ApiReply& located) const {
     const StreamCall get{.kind = StreamCallKind::kGet, .stream_id = located.stream.stream_id};
     const StreamReply stream = (co_await service_.ExecuteCall(get)).stream;
@@ -159,6 +162,9 @@ class StockPlayerHandler {
     const Bytes length = placed->title->renditions()[start.rendition()].size() -
                          Bytes(start.source_offset() - start.stream_offset());
     located.location += fmt::format("?{}={}", kLengthParameter, length.count());
+    if (!stream.reservation->request().cannot_reconnect()) {
+      located.location += fmt::format("&{}=1", kRenewalParameter);
+    }
   }
 
   Task<ApiReply> StartPlayback(ServerRequest& request, Calls calls) const {

@@ -1,0 +1,8 @@
+# A pause during a startup rewound the position
+
+- **Finder:** the model tester of the recorded histories.
+- **Symptom:** After a pause without a position in the startup of a resume, frames arrived over 2 s late.
+- **Cause:** The stream clock was stored as the playout position, although it precedes that during a startup.
+- **Fix:** A pause stores at least the clock at which the plan's startup ends.
+- **Test:** `StockPlayerPlanTest.APauseDuringAStartupKeepsThePlayoutPosition`.
+- **Cost:** None.
