@@ -1,5 +1,6 @@
 #include "simulation/recovery_check.h"
 
+#include <map>
 #include <set>
 
 #include "simulation/process/relay_process.h"
@@ -61,7 +62,8 @@ std::string CheckNodesAreUp(SimulatedWorld& world, const ShardStatus& status,
 
 // Cache fills outlast their viewers by minutes, and so are exempt.
 std::string CheckLedgerIsEmpty(const ShardStatus& status,
-                               std::span<const pb::StreamRecord* const> fills) {
+                               std::span<const pb::StreamRecord* const> fills,
+                               size_t parked_count) {
   std::set<uint32_t> filling_nodes;
   size_t fill_count = 0;
   for (const pb::StreamRecord* fill : fills) {
@@ -70,7 +72,7 @@ std::string CheckLedgerIsEmpty(const ShardStatus& status,
     const pb::Path& path = fill->reservation().path();
     filling_nodes.insert({path.relay(), path.origin(), path.backup_origin()});
   }
-  if (status.stream_count != 0 || status.cache_fill_count != fill_count) {
+  if (status.stream_count != parked_count || status.cache_fill_count != fill_count) {
     return fmt::format("the ledger has {} streams and {} cache fills", status.stream_count,
                        status.cache_fill_count);
   }
@@ -99,8 +101,15 @@ std::string CheckQueueIsEmpty(const SimulatedWorld& world) {
 
 std::string CheckClusterIsEmpty(SimulatedWorld& world) {
   std::vector<const pb::StreamRecord*> fills;
+  std::map<uint32_t, size_t> parked_counts;  // By shard.
   for (const auto& [id, record] : world.log.streams()) {
     if (record->reservation().state() == pb::STREAM_ENDED) continue;
+    // It holds no capacity, and is kept for hours in case its player has bytes left to read.
+    if (record->reservation().state() == pb::STREAM_PARKED &&
+        record->reservation().request().is_stock_player()) {
+      ++parked_counts[GetShardOfStream(id)];
+      continue;
+    }
     if (record->reservation().fill_rate_bps() == 0)
       return fmt::format("stream {:016x} remains", id);
     fills.push_back(record);
@@ -118,9 +127,9 @@ std::string CheckClusterIsEmpty(SimulatedWorld& world) {
   for (const ControllerConfig& config : world.cluster.controllers) {
     auto& controller = *world.FindProcess<ControllerProcess>(config.name);
     if (controller.pending_call_count() > 0) return config.name + " has unanswered calls";
-    if (std::string failure = CheckLedgerIsEmpty(controller.GetStatus(), fills); !failure.empty()) {
-      return fmt::format("on {}, {}", config.name, failure);
-    }
+    const std::string failure =
+        CheckLedgerIsEmpty(controller.GetStatus(), fills, parked_counts[config.shard]);
+    if (!failure.empty()) return fmt::format("on {}, {}", config.name, failure);
   }
   return {};
 }

@@ -5,6 +5,7 @@ import http.client
 import socket
 import time
 from urllib.parse import urlsplit
+from urllib.request import Request, urlopen
 
 import pytest
 
@@ -25,6 +26,21 @@ def open_stream(cluster, viewer):
         response = http.client.HTTPResponse(connection)
     response.begin()
     return response, {"Cookie": redirect.headers["Set-Cookie"].split(";")[0]}
+
+
+def test_paused_player_continues_long_after_its_relay_has_crashed(start_cluster):
+    cluster = start_cluster({"catalog": CATALOG}, ["--loopback"])
+    response, cookie = open_stream(cluster, "returning")
+    with response:
+        data = response.read(20_000)
+        wait_until(lambda: "pause" in list_causes(cluster, "returning"))
+        cluster.run_command("fault", "kill", wait_for_reservation(cluster, "returning")["relay"])
+        wait_until(lambda: "vanish" in list_causes(cluster, "returning"))
+
+    request = Request(f"{cluster.url}/v1/titles/title-0/stream.ts?viewer=returning",
+                      headers=cookie | {"Range": "bytes=10000-"})
+    with urlopen(request, timeout=30) as continuation:
+        assert continuation.read(10_000) == data[10_000:]
 
 
 def has_retransmission_timeout_limit():

@@ -202,11 +202,10 @@ void Leader::RunTimers() {
 void Leader::RunMaintenance() {
   Planner& planner = context_.planner;
   const LedgerTime ledger_time = context_.ledger_time();
-  for (const auto& [id, cause] : viewers_.CollectExpiredStreams()) {
+  for (const auto& [id, cause, is_parked] : viewers_.CollectExpiredStreams()) {
     if (changes_.IsPending(id)) continue;
-    changes_.SubmitChange(cause == pb::CAUSE_PAUSE_TIMEOUT
-                              ? planner.ParkStream(id, ledger_time)
-                              : planner.EndStream(id, cause, ledger_time));
+    changes_.SubmitChange(is_parked ? planner.ParkStream(id, ledger_time, cause)
+                                    : planner.EndStream(id, cause, ledger_time));
   }
   title_enforcer_.RunTimers();
   replanner_.StartRound();

@@ -119,6 +119,7 @@ void ShardState::EraseStream(StreamId id) {
   const auto found = streams_.find(id);
   const uint64_t quota_key = found->second->quota_key;
   if (quota_key != 0 && --quota_counts_[quota_key] == 0) quota_counts_.erase(quota_key);
+  parked_stock_streams_.erase({quota_key, id});
   --state_counts_[found->second->state];
   cache_fill_count_ -= found->second->is_cache_fill;
   streams_.erase(found);
@@ -142,6 +143,11 @@ void ShardState::SetRevision(StreamId id, StreamRevision revision) {
   entry.revision = std::move(revision);
   --state_counts_[std::exchange(entry.state, summary.state)];
   ++state_counts_[entry.state];
+  if (summary.is_stock_player && entry.state == pb::STREAM_PARKED) {
+    parked_stock_streams_.emplace(entry.quota_key, id);
+  } else if (summary.is_stock_player) {
+    parked_stock_streams_.erase({entry.quota_key, id});
+  }
   entry.relay = summary.path ? std::optional(summary.path->relay) : std::nullopt;
   entry.origin = summary.path ? summary.path->origin : 0;
   cache_fill_count_ -= std::exchange(entry.is_cache_fill, summary.is_cache_fill);
@@ -152,6 +158,12 @@ void ShardState::SetRevision(StreamId id, StreamRevision revision) {
 int ShardState::CountStreamsInQuota(uint64_t quota_key) const {
   const auto found = quota_counts_.find(quota_key);
   return found == quota_counts_.end() ? 0 : found->second;
+}
+
+std::optional<StreamId> ShardState::FindParkedStockStream(uint64_t quota_key) const {
+  const auto found = parked_stock_streams_.lower_bound({quota_key, 0});
+  if (found == parked_stock_streams_.end() || found->first != quota_key) return std::nullopt;
+  return found->second;
 }
 
 void ShardState::ApplyOperatorCommand(const pb::OperatorRecord& command, LedgerTime now) {

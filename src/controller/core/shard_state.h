@@ -4,6 +4,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 #include <memory>
+#include <set>
 
 #include "admission/planner.h"
 #include "catalog/title_registry.h"
@@ -48,6 +49,8 @@ struct StreamEntry {
   uint32_t located_sequence = 0;             // Of the last kLocate that needed no change.
   uint32_t answered_sequence = 0;            // Of the last call of any kind that needed no change.
   uint32_t durable_sequence = 0;             // The highest answered_sequence that is in the log.
+  // The viewer has closed its last connection or fallen silent, or has never had one.
+  bool has_viewer_left = false;
   // No kLocate of this playback has been answered at or past it. Absent after a takeover.
   std::optional<Bytes> first_unlocated_offset;
   Instant last_contact_time;     // Of its last call, or of an event that may have hidden one.
@@ -83,6 +86,8 @@ class ShardState {
   size_t CountStreams(pb::StreamState state) const { return state_counts_[state]; }
   size_t cache_fill_count() const { return cache_fill_count_; }
   int CountStreamsInQuota(uint64_t quota_key) const;
+  // One of those streams that is parked and has a stock player, which may be gone.
+  std::optional<StreamId> FindParkedStockStream(uint64_t quota_key) const;
 
   void ApplyOperatorCommand(const pb::OperatorRecord& command, LedgerTime now);
   // The targets of the commands of `kind` that are in force.
@@ -114,6 +119,7 @@ class ShardState {
   SharedLinkTable shared_links_{planner_, nodes_, layout_.byte_scale};
   boost::unordered_flat_map<StreamId, std::unique_ptr<StreamEntry>> streams_;
   boost::unordered_flat_map<uint64_t, int> quota_counts_;
+  std::set<std::pair<uint64_t, StreamId>> parked_stock_streams_;  // With their quota keys.
   std::array<size_t, pb::StreamState_ARRAYSIZE> state_counts_{};
   size_t cache_fill_count_ = 0;
   std::map<std::pair<int, std::string>, pb::OperatorRecord> operator_settings_;

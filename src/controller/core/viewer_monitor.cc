@@ -19,6 +19,8 @@ constexpr Duration kMaxReportJitter = 100ms;
 constexpr Duration kMaxConnectionReportDelay = 4s;
 // After a longer silence, the stream remains only because calls could not be answered.
 constexpr Duration kMaxInheritedSilence = kVanishTimeout + 1500ms;
+// How long a stock player can continue a parked stream, which holds no capacity.
+constexpr Duration kStockPlayerRetention = 3h;
 
 Instant GetSilenceStart(const StreamEntry& entry) {
   return std::max(entry.last_contact_time, entry.disconnection_time);
@@ -83,6 +85,7 @@ void ViewerMonitor::LogSilence(StreamEntry& entry, std::optional<LedgerTime> sta
 void ViewerMonitor::RecordConnection(StreamEntry& entry) {
   if (!std::exchange(entry.is_connected, true)) connected_by_relay_[*entry.relay].push_back(entry);
   entry.unused_plan.reset();
+  entry.has_viewer_left = false;
   RestartSilence(entry, context_.now, kLogDelayAfterDisconnection);
 }
 
@@ -100,8 +103,10 @@ void ViewerMonitor::RecordDisconnection(StreamEntry& entry, Instant time) {
 void ViewerMonitor::HandleStateChange(StreamEntry& entry, pb::StreamState previous_state) {
   if (entry.is_connected || entry.is_cache_fill) RecordConnection(entry);
   // Any other change follows a call, which has already counted, or is no sign of the viewer.
-  if (previous_state == pb::STREAM_ENDED || previous_state == pb::STREAM_QUEUED)
+  if (previous_state == pb::STREAM_ENDED || previous_state == pb::STREAM_QUEUED) {
+    entry.has_viewer_left = !entry.is_connected;
     RecordContact(entry);
+  }
   ScheduleCheck(entry, GetCheckTime(entry));
 }
 
@@ -138,7 +143,16 @@ Instant ViewerMonitor::GetVanishTime(const StreamEntry& entry) const {
   // The queue bounds the life of a queued stream.
   if (entry.is_connected || entry.state == pb::STREAM_QUEUED) return Instant::max();
   if (entry.is_cache_fill) return GetSilenceStart(entry);
-  return std::max(GetSilenceStart(entry), earliest_contact_time_) + kVanishTimeout;
+  const Instant time = std::max(GetSilenceStart(entry), earliest_contact_time_) + kVanishTimeout;
+  if (entry.state != pb::STREAM_PARKED || !MayStockPlayerReturn(entry)) return time;
+  const LedgerTime park_time = context_.planner.SummarizeStream(entry.id).planned_at;
+  return std::max(time, context_.ledger_origin + park_time + kStockPlayerRetention);
+}
+
+// A stock player sends no heartbeats, and notices that the cluster has ended its connection only
+// once it has read the bytes before that. If it is paused, that can take hours.
+bool ViewerMonitor::MayStockPlayerReturn(const StreamEntry& entry) const {
+  return !entry.has_viewer_left && context_.planner.SummarizeStream(entry.id).is_stock_player;
 }
 
 Instant ViewerMonitor::GetParkTime(const StreamEntry& entry) const {
@@ -189,9 +203,10 @@ std::vector<ExpiredStream> ViewerMonitor::CollectExpiredStreams() {
     ScheduleCheck(*entry, std::max(GetCheckTime(*entry), now + kRecheckInterval));
     if (MayHaveUnreportedConnection(*entry)) continue;
     if (vanish_time <= now) {
-      expired.push_back({id, entry->is_cache_fill ? pb::CAUSE_CACHE_EVICTION : pb::CAUSE_VANISH});
+      expired.push_back({id, entry->is_cache_fill ? pb::CAUSE_CACHE_EVICTION : pb::CAUSE_VANISH,
+                         entry->state != pb::STREAM_PARKED && MayStockPlayerReturn(*entry)});
     } else if (GetParkTime(*entry) <= now) {
-      expired.push_back({id, pb::CAUSE_PAUSE_TIMEOUT});
+      expired.push_back({id, pb::CAUSE_PAUSE_TIMEOUT, /*is_parked=*/true});
     }
   }
   return expired;

@@ -11,6 +11,7 @@ namespace wavelength {
 struct ExpiredStream {
   StreamId stream_id = 0;
   pb::ChangeCause cause = pb::CAUSE_VANISH;  // Or CAUSE_PAUSE_TIMEOUT or CAUSE_CACHE_EVICTION.
+  bool is_parked = false;                    // Otherwise the stream ends.
 };
 
 // Tracks which viewers are connected, and finds the streams whose viewers vanished or paused for
@@ -49,6 +50,7 @@ class ViewerMonitor {
   bool RestartSilence(StreamEntry& entry, Instant time, Duration log_delay);
   void LogSilence(StreamEntry& entry, std::optional<LedgerTime> start);
   bool MayHaveUnreportedConnection(const StreamEntry& entry) const;
+  bool MayStockPlayerReturn(const StreamEntry& entry) const;
   Instant GetCheckTime(const StreamEntry& entry) const;
   Instant GetSilenceLogTime(const StreamEntry& entry) const;
   Instant GetVanishTime(const StreamEntry& entry) const;

@@ -197,6 +197,13 @@ void CallHandler::ExecutePlay(CallId id, const StreamCall& call) {
   }
   if (config.max_streams_per_viewer > 0 &&
       context_.state.CountStreamsInQuota(call.quota_key) >= config.max_streams_per_viewer) {
+    if (const auto parked_id = context_.state.FindParkedStockStream(call.quota_key)) {
+      const auto retry = [this, id](bool) { ExecuteCall(id); };
+      if (changes_.IsPending(*parked_id)) return changes_.AwaitChange(*parked_id, retry);
+      return changes_.SubmitChange(
+          context_.planner.EndStream(*parked_id, pb::CAUSE_VANISH, context_.ledger_time()), {},
+          retry);
+    }
     return RefuseCall(id,
                       {ProblemReason::kQuotaExceeded,
                        fmt::format("the limit of {} concurrent streams for one viewer is reached",
@@ -262,7 +269,9 @@ void CallHandler::ExecuteStop(CallId id, const StreamCall& call) {
 }
 
 void CallHandler::ExecutePause(CallId id, const StreamCall& call, const StreamEntry& entry) {
-  if (entry.state != pb::STREAM_ADMITTED) return ReplyWithoutChange(id);
+  // The relay would resume a stream that is paused because its viewer stopped reading.
+  const bool may_be_blocked = entry.state == pb::STREAM_PAUSED && entry.is_connected;
+  if (entry.state != pb::STREAM_ADMITTED && !may_be_blocked) return ReplyWithoutChange(id);
   const LedgerTime now = context_.ledger_time();
   std::optional<StreamProgress> progress;
   if (call.client_position) {

@@ -47,6 +47,8 @@ void ReportHandler::UpdateConnection(StreamEntry& entry, const pb::StreamReport&
   const bool is_connected = is_current && (report.is_connected() || entry.is_cache_fill);
   entry.was_reset_by_relay = is_current && report.has_reset_viewer();
   if (is_connected && !entry.is_connected) viewers_.RecordConnection(entry);
+  if (is_current && report.has_disconnected_us())
+    entry.has_viewer_left = !report.has_reset_viewer();
   if (!is_connected && (entry.is_connected || report.has_disconnected_us())) {
     viewers_.RecordDisconnection(entry, context_.now - Duration(report.disconnected_us()));
   }
