@@ -70,8 +70,13 @@ export class PlayerView {
   }
 
   #bindControls() {
-    playButton.onclick = () => this.#togglePlayback();
-    video.onclick = () => playButton.click();
+    let hasClickStarted = false;
+    playButton.onclick = video.onclick = ({ detail: clickCount }) => {
+      // The second click of a double click would cancel what the first has started.
+      if (playButton.disabled || (clickCount > 1 && hasClickStarted)) return;
+      hasClickStarted = !this.#session;
+      this.#togglePlayback();
+    };
     navigator.mediaSession.setActionHandler("play", () => this.#session?.setPaused(false));
     navigator.mediaSession.setActionHandler("pause", () => this.#session?.setPaused(true));
     video.onended = () => {
@@ -107,8 +112,13 @@ export class PlayerView {
       positionSeconds: this.#positionSeconds,
       audioTrackIndex: Math.max(0, this.#audioMenu.selectedIndex),
       handleStart: (stream) => {
-        this.#subtitles.setStream(stream);
+        this.#subtitles.setVersion(stream.title_version);
         if (stream.title_version !== this.#title.version) this.#reloadTitle(stream.title_version);
+      },
+      handleTimeline: (startSeconds) => {
+        // Until the target, the video shows the keyframe before it.
+        video.classList.toggle("has-picture", startSeconds !== undefined);
+        this.#subtitles.setStartSeconds(startSeconds);
       },
       handleSlowConnection: (isTooSlow) => this.#showNotice(explainSlowConnection(isTooSlow)),
       handleFailure: (error) => this.#stopSession(explainError(error)),

@@ -1,5 +1,7 @@
 // An mpegts.js player whose bytes come from the page.
 
+import { createVideoTerminator } from "./transport_stream.js";
+
 /** @typedef {InstanceType<typeof mpegts.BaseLoader>} Loader */
 
 /**
@@ -34,4 +36,22 @@ export function createPushPlayer(video, url) {
   player.attachMediaElement(video);
   player.load();
   return { player, loaderPromise };
+}
+
+/**
+ * Ends the input after `size` bytes. mpegts.js by itself drops the last frame if that states no
+ * length or has arrived alone, and has no public call that flushes it.
+ * @param {ReturnType<typeof mpegts.createPlayer>} player
+ * @param {Loader} loader @param {number} size
+ * @param {number} lastFrameDuration In seconds. Used if no other frame precedes that one.
+ */
+export function completeInput(player, loader, size, lastFrameDuration) {
+  loader.onDataArrival(createVideoTerminator(), size);
+  const controller = /** @type {any} */ (player)._player_engine._transmuxer._controller;
+  const remuxer = controller._remuxer;
+  if (remuxer?._videoMeta) {
+    remuxer._videoMeta.refSampleDuration = 1000 * lastFrameDuration;
+    remuxer._remuxVideo(controller._demuxer.video_track_, true);
+  }
+  loader.onComplete(0, size - 1);
 }

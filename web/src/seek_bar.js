@@ -24,10 +24,12 @@ export class SeekBar {
       handleSeek(slider.valueAsNumber);
     };
     slider.oninput = () => this.#showTime();
-    slider.onpointerdown = () => (this.#heldInput = "pointer");
+    // A context menu takes the release of its button.
+    slider.onpointerdown = ({ button }) => (this.#heldInput = button === 0 ? "pointer" : undefined);
     // No change event follows a drag that ends at its start. Otherwise it precedes this timer.
-    slider.onpointerup = slider.onpointercancel = () =>
+    slider.onpointerup = slider.onpointercancel = slider.oncontextmenu = () => {
       setTimeout(() => (this.#heldInput = undefined));
+    };
     slider.onkeydown = (event) => {
       const step = SECONDS_BY_KEY[event.key];
       if (!step || event.altKey || event.metaKey) return;

@@ -24,8 +24,11 @@ export class StreamClient {
   async requestStream(body, token, handleQueued, signal) {
     const headers = { "Idempotency-Key": generateIdempotencyKey() };
     const playPath = buildUrl("v1/streams", { sequence: ++this.#sequence, awaits_burst: 1 });
-    let stream = await fetchJson(playPath, { method: "POST", headers, body, token, signal });
+    // `signal` does not abort this call, because only its reply names the stream to release.
+    let stream = await fetchJson(playPath, { method: "POST", headers, body, token });
     this.#path = `v1/streams/${stream.id}`;
+    if (signal.aborted) this.releaseStream();
+    signal.throwIfAborted();
     const url = buildUrl(this.#path, { changes: 0, max_wait_s: QUEUE_POLL_SECONDS });
     const pollQueue = () => fetchJson(url, { signal, holdMs: QUEUE_POLL_SECONDS * 1000 });
     while (stream.state === "queued") {

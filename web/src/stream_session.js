@@ -25,7 +25,8 @@ const RESTART_REASONS = ["unknown_stream", "stale_playback", "switch_unresolved"
  * @property {ViewerIdentity} identity
  * @property {number} positionSeconds
  * @property {number} audioTrackIndex
- * @property {(stream: StreamReply) => void} handleStart The video's time 0 is stream.position_s.
+ * @property {(stream: StreamReply) => void} handleStart
+ * @property {import("./playback.js").PlaybackOptions["handleTimeline"]} handleTimeline
  * @property {(isBelowLowestRendition: boolean) => void} handleSlowConnection
  * @property {(error: unknown) => void} handleFailure The owner must call releaseStream.
  */
@@ -198,9 +199,11 @@ export class StreamSession {
   #replacePlayback(stream, targetSeconds) {
     this.playback?.destroyPlayer();
     this.playback = new Playback(this.#video, stream, {
+      title: this.#options.title,
       targetSeconds,
       audioTrackIndex: this.#audioTrackIndex,
       buildLocateUrl: (parameters) => this.#client.buildLocateUrl(stream, parameters),
+      handleTimeline: this.#options.handleTimeline,
       handleRetry: (error) => (this.retryError = error),
       handleFailure: this.#options.handleFailure,
     });

@@ -31,7 +31,12 @@ export class SubtitleMenu {
   #token;
   #handleFailure;
   #version;
-  #startSeconds = 0;
+  /** The viewer's choice, which outlasts a failed download. */
+  #language = "";
+  /** The position at the video's time 0, while it has a picture. @type {number | undefined} */
+  #startSeconds;
+  /** @type {TextTrack | undefined} */
+  #track;
   /** With their times on the title's timeline.
    * @type {{cue: TextTrackCue, start: number, end: number}[]} */
   #cues = [];
@@ -46,7 +51,10 @@ export class SubtitleMenu {
     this.#token = token;
     this.#handleFailure = handleFailure;
     this.#version = title.version;
-    menu.onchange = () => this.#loadTrack();
+    menu.onchange = () => {
+      this.#language = menu.value;
+      this.#loadTrack();
+    };
     this.fillMenu(language);
   }
 
@@ -56,17 +64,26 @@ export class SubtitleMenu {
     menu.replaceChildren(new Option("Subtitles off", ""), ...languages.map(createOption));
     menu.hidden = languages.length === 0;
     menu.selectedIndex = 1 + languages.indexOf(language ?? "");
+    this.#language = menu.value;
     this.#loadTrack();
   }
 
   getLanguage() {
-    return menu.value;
+    return this.#language;
   }
 
-  /** Aligns the cues with a playback. @param {StreamReply} stream */
-  setStream({ position_s: startSeconds, title_version: version }) {
-    this.#startSeconds = startSeconds;
-    this.#shiftCues();
+  /**
+   * Aligns the cues with a playback. Must be called with undefined before the video is emptied,
+   * because Chromium otherwise draws the active cues until the page is closed.
+   * @param {number | undefined} seconds
+   */
+  setStartSeconds(seconds) {
+    this.#startSeconds = seconds;
+    this.#scheduleCues();
+  }
+
+  /** @param {string} version Of the title that is played. */
+  setVersion(version) {
     if (version === this.#version) return;
     this.#version = version;
     this.#loadTrack();
@@ -75,13 +92,22 @@ export class SubtitleMenu {
   removeTrack() {
     this.#download.abort();
     this.#cues = [];
+    this.#scheduleCues();
+    this.#track = undefined;
     video.replaceChildren();
   }
 
-  #shiftCues() {
+  /** Cues change only outside the track, whose index of their times would otherwise be stale. */
+  #scheduleCues() {
+    const track = this.#track;
+    if (!track) return;
+    for (const cue of [...(track.cues ?? [])]) track.removeCue(cue);
+    if (this.#startSeconds === undefined) return;
     for (const { cue, start, end } of this.#cues) {
-      cue.startTime = start - this.#startSeconds;
+      if (end <= this.#startSeconds) continue;
+      cue.startTime = Math.max(0, start - this.#startSeconds);
       cue.endTime = end - this.#startSeconds;
+      track.addCue(cue);
     }
   }
 
@@ -96,7 +122,8 @@ export class SubtitleMenu {
       signal.throwIfAborted();
       const cues = [...(track.cues ?? [])];
       this.#cues = cues.map((cue) => ({ cue, start: cue.startTime, end: cue.endTime }));
-      this.#shiftCues();
+      this.#track = track;
+      this.#scheduleCues();
       track.mode = "showing";
     } catch (error) {
       if (signal.aborted) return;

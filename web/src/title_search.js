@@ -42,7 +42,9 @@ export function startTitleSearch(linkParameters = {}) {
       /** @type {TitlePage} */
       const page = await fetchJson(url, { signal });
       if (offset === 0) list.replaceChildren();
-      list.append(...page.titles.map((title) => createTitleCard(title, linkParameters)));
+      const cards = page.titles.map((title) => createTitleCard(title, linkParameters));
+      list.append(...cards);
+      if (document.activeElement === moreButton) cards.at(0)?.focus({ preventScroll: true });
       summary.textContent = formatCount(page.total_count, "title");
       moreButton.textContent = "Show more";
       moreButton.hidden = page.next_offset === undefined;

@@ -29,6 +29,7 @@ interface AudioTrack {
 
 interface Title extends TitleSummary {
   version: string;
+  frame_count: number;
   audio_languages: string[];
   /** Absent before release 0.2.0, which another controller may still run. */
   audio_tracks?: AudioTrack[];
@@ -50,6 +51,13 @@ interface StreamReply {
   playback_index: number;
   title_version: string;
   position_s: number;
+}
+
+/** In seconds, modulo the period of a 33-bit timestamp. */
+interface PesTimestamps {
+  isVideo: boolean;
+  pts: number;
+  dts: number;
 }
 
 interface ViewerIdentity {
