@@ -492,6 +492,9 @@ components:
               reason: {type: string}
               detail: {type: string}
               resource: {type: string}
+              outcome:
+                description: Of a setting that failed with 503. If it is partial, it is recorded
+                enum: [partial, unknown]
     Stream:
       description: The stream
       content:
@@ -685,6 +688,7 @@ components:
             unavailable_count: {type: integer}
             damaged_count: {type: integer}
             single_site_count: {type: integer}
+            no_backup_count: {type: integer}
             missing_origin_count: {type: integer}
             damaged_titles: {$ref: "#/components/schemas/Strings"}
             dependent_titles_by_origin: {additionalProperties: {type: integer}}

@@ -73,6 +73,7 @@ struct NodeDescription {
   NodeAvailability availability = NodeAvailability::kUp;
   std::string site;          // Of an origin.
   bool sends_bursts = true;  // As in pb::NodeHello.
+  bool is_removed = false;   // It has left the shard, so no stream needs it as a backup.
 };
 
 // A link that carries everything that any of `relays` fetches from any of `origins`.
@@ -87,6 +88,7 @@ struct SharedLinkDescription {
 enum class ClosureReason : uint8_t {
   kCpuLoad,          // The node exceeds max_cpu_load.
   kLateDelivery,     // Its streams arrive behind their schedules.
+  kUnloadedTitle,    // A stream of unknown rate has ended, and its relay may still serve it.
   kShareExchange,    // Another shard needs the capacity.
   kReturningViewer,  // An admitted viewer waits to continue.
   kReprotection,     // Its streams lack backups.
@@ -96,7 +98,7 @@ enum class ClosureReason : uint8_t {
 };
 
 inline constexpr std::array kClosureReasonNames{
-    "cpu_load",     "late_delivery", "share_exchange", "returning_viewer",
+    "cpu_load",     "late_delivery", "unloaded_title", "share_exchange", "returning_viewer",
     "reprotection", "cache_fill",    "upgrade",        "queue"};
 
 inline std::string_view FormatClosureReason(ClosureReason reason) {

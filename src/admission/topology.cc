@@ -11,8 +11,8 @@ void Topology::SetNode(NodeIndex index, const NodeDescription& description) {
   if (index >= nodes_.size()) nodes_.resize(index + 1);
   Node& node = nodes_[index];
   if (node.availability != description.availability) ++availability_change_count_;
-  node = {description.availability, description.name, description.site, node.region,
-          description.sends_bursts};
+  node = {description.availability, description.name,      description.site, node.region,
+          description.sends_bursts, description.is_removed};
   if (description.role == pb::ROLE_ORIGIN) {
     origins_by_name_[description.name] = index;
     return;
@@ -33,6 +33,8 @@ void Topology::SetNode(NodeIndex index, const NodeDescription& description) {
 void Topology::SummarizeRelays(Region& region) const {
   region.active_relay_count =
       std::ranges::count_if(region.relays, [this](NodeIndex relay) { return KeepsStreams(relay); });
+  region.existing_relay_count = std::ranges::count_if(
+      region.relays, [this](NodeIndex relay) { return !nodes_[relay].is_removed; });
   region.sends_bursts = std::ranges::all_of(region.relays, [this](NodeIndex relay) {
     return nodes_[relay].sends_bursts || GetAvailability(relay) == NodeAvailability::kDown;
   });
@@ -52,6 +54,14 @@ NodeList Topology::FindOrigins(const PlacedTitle& title) const {
     if (entry != origins_by_name_.end()) origins.push_back(entry->second);
   }
   return origins;
+}
+
+size_t Topology::CountReplicas(const PlacedTitle& title) const {
+  const auto exists = [this](const std::string& name) {
+    const auto entry = origins_by_name_.find(name);
+    return entry == origins_by_name_.end() || !nodes_[entry->second].is_removed;
+  };
+  return std::min<size_t>(std::ranges::count_if(title.origins, exists), title.replica_count);
 }
 
 LinkScope::LinkScope(const SharedLinkDescription& link, const Topology& topology)

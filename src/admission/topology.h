@@ -18,6 +18,7 @@ struct Region {
   uint32_t index = 0;
   std::vector<NodeIndex> relays;
   ptrdiff_t active_relay_count = 0;  // Neither down nor draining.
+  size_t existing_relay_count = 0;   // Without the removed ones.
   bool sends_bursts = true;          // Every relay does, unless it is down.
 };
 
@@ -30,6 +31,8 @@ class Topology {
   Region& GetOrAddRegion(const std::string& name);
   // The known origins that hold `title`, whatever their availability.
   NodeList FindOrigins(const PlacedTitle& title) const;
+  // The replicas that `title` has without removed origins, and keeps once its copies have moved.
+  size_t CountReplicas(const PlacedTitle& title) const;
 
   NodeAvailability GetAvailability(NodeIndex node) const {
     return node < nodes_.size() ? nodes_[node].availability : NodeAvailability::kDown;
@@ -62,6 +65,7 @@ class Topology {
     std::string site;
     Region* region = nullptr;  // Of a relay.
     bool sends_bursts = false;
+    bool is_removed = false;
   };
 
   void SummarizeRelays(Region& region) const;

@@ -10,12 +10,12 @@
 
 #include "base/file.h"
 #include "base/toml_mapper.h"
+#include "base/valid_name.h"
 
 namespace wavelength {
 namespace {
 
 constexpr size_t kMinSecretLength = 16;
-constexpr size_t kMaxNameLength = 63;
 constexpr NumericRange kPortRange{1, 65'535};
 constexpr NumericRange kShardRange{0, 255};
 constexpr NumericRange kCapacityRange{1, 1e13};
@@ -37,7 +37,7 @@ bool IsSubnet(const std::string& text) {
 // Names appear in paths, URLs, metric labels and etcd's arguments.
 void MapIdentifier(TomlMapper& table, std::string_view key, std::string& name) {
   table.MapOptional(key, name);
-  if (name.size() > kMaxNameLength || !IsAlphanumericOr(name, "-_") || name.starts_with('-')) {
+  if (!IsValidName(name)) {
     table.RejectValue(key, "expected at most 63 letters, digits, '_' and non-leading '-'");
   }
 }

@@ -1,8 +1,8 @@
 #include "catalog/catalog_file.h"
 
 #include <fcntl.h>
-#include <sys/mman.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <iterator>
@@ -15,15 +15,47 @@
 namespace wavelength {
 namespace {
 
-Result<TitleList> MapCatalog(int descriptor) {
+// The file is read and not mapped, because a write to a mapped file would change verified titles,
+// and its truncation would raise SIGBUS.
+struct OpenCatalog {
+  FileDescriptor file;
+  std::vector<uint64_t> index_words;  // With the header.
+};
+
+// `offset` is in words.
+Status ReadWordsAt(const OpenCatalog& catalog, size_t offset, std::span<uint64_t> words) {
+  std::span<std::byte> bytes = std::as_writable_bytes(words);
+  for (auto position = static_cast<off_t>(offset * sizeof(uint64_t)); !bytes.empty();) {
+    const ssize_t size = ::pread(catalog.file.get(), bytes.data(), bytes.size(), position);
+    if (size < 0) return MakeSystemError("pread");
+    if (size == 0) return MakeError(ErrorCode::kDataLoss, "the file ends at offset {}", position);
+    position += size;
+    bytes = bytes.subspan(size);
+  }
+  return {};
+}
+
+Result<TitleList> ReadCatalogIndex(FileDescriptor file) {
   struct stat attributes{};
-  if (::fstat(descriptor, &attributes) != 0) return MakeSystemError("fstat");
-  const size_t size = attributes.st_size;
-  if (size == 0) return MakeError(ErrorCode::kDataLoss, "the file is empty");
-  void* address = ::mmap(nullptr, size, PROT_READ, MAP_SHARED, descriptor, 0);
-  if (address == MAP_FAILED) return MakeSystemError("mmap");
-  const std::shared_ptr<void> mapping(address, [size](void* start) { ::munmap(start, size); });
-  return DecodeCatalog({static_cast<const uint64_t*>(address), size / sizeof(uint64_t)}, mapping);
+  if (::fstat(file.get(), &attributes) != 0) return MakeSystemError("fstat");
+  if (attributes.st_size == 0) return MakeError(ErrorCode::kDataLoss, "the file is empty");
+  const size_t file_word_count = attributes.st_size / sizeof(uint64_t);
+  const auto catalog = std::make_shared<OpenCatalog>(OpenCatalog{std::move(file)});
+  std::vector<uint64_t>& words = catalog->index_words;
+  words.resize(std::min(file_word_count, kCatalogHeaderWordCount));
+  WL_RETURN_IF_ERROR(ReadWordsAt(*catalog, 0, words));
+  if (!words.empty() && words.back() <= file_word_count - words.size()) {
+    words.resize(words.size() + words.back());
+    WL_RETURN_IF_ERROR(ReadWordsAt(*catalog, 0, words));
+  }
+  WL_ASSIGN_OR_RETURN(auto located_titles, DecodeCatalogIndex(words, file_word_count));
+  TitleList titles;
+  for (auto& [entry, offset, word_count] : located_titles) {
+    titles.push_back(std::make_shared<const Title>(
+        std::move(entry), word_count, std::bind_front(ReadWordsAt, std::cref(*catalog), offset),
+        catalog));
+  }
+  return titles;
 }
 
 Result<std::vector<std::filesystem::path>> ListCatalogFiles(
@@ -58,8 +90,8 @@ Status WriteCatalogFile(const std::filesystem::path& path,
 }
 
 Result<TitleList> OpenCatalogFile(const std::filesystem::path& path) {
-  WL_ASSIGN_OR_RETURN(const FileDescriptor file, OpenFile(path, O_RDONLY));
-  Result<TitleList> titles = MapCatalog(file.get());
+  WL_ASSIGN_OR_RETURN(FileDescriptor file, OpenFile(path, O_RDONLY));
+  Result<TitleList> titles = ReadCatalogIndex(std::move(file));
   if (!titles) return titles.error().WithContext(path.string());
   return titles;
 }

@@ -27,8 +27,8 @@ Result<PrecomputedTitle> PrecomputeTitle(TitleMetadata metadata,
 Status WriteCatalogFile(const std::filesystem::path& path,
                         std::span<const PrecomputedTitle> titles);
 
-// Maps a file and checks its index; Title::VerifyChecksums checks the rest. The file may be
-// unlinked or replaced by a rename while it is mapped, but not modified.
+// Reads and checks a file's index; Title::VerifyChecksums reads and checks the rest. The titles
+// keep the file open. A change of it affects only titles that have not been verified yet.
 Result<TitleList> OpenCatalogFile(const std::filesystem::path& path);
 
 // Opens each file in `directory` that has kCatalogFileExtension, in the order of their names.

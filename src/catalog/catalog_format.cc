@@ -158,7 +158,7 @@ std::vector<uint64_t> EncodeCatalog(std::span<const PrecomputedTitle> titles) {
   return words;
 }
 
-Result<TitleList> DecodeCatalog(WordSpan words, const std::shared_ptr<const void>& storage) {
+Result<std::vector<LocatedTitle>> DecodeCatalogIndex(WordSpan words, size_t file_word_count) {
   WordReader file_reader(words);
   WL_ASSIGN_OR_RETURN(const WordSpan index, ReadVerifiedIndex(file_reader));
   WordReader index_reader(index);
@@ -168,16 +168,28 @@ Result<TitleList> DecodeCatalog(WordSpan words, const std::shared_ptr<const void
     WL_RETURN_IF_ERROR(ValidatePackedTrace(trace));
   }
 
-  TitleList titles(index_reader.ReadCount());
-  for (auto& title : titles) {
-    WL_ASSIGN_OR_RETURN(TitleIndexEntry entry, ReadIndexEntry(index_reader, traces));
-    const WordSpan ladder_words = file_reader.ReadWords(index_reader.ReadWord());
-    if (file_reader.has_failed()) {
-      return MakeDataLossError("the file ends within title {}", QuoteText(entry.metadata.id));
+  std::vector<LocatedTitle> titles(index_reader.ReadCount());
+  size_t offset = kCatalogHeaderWordCount + index.size();
+  for (LocatedTitle& title : titles) {
+    WL_ASSIGN_OR_RETURN(title.entry, ReadIndexEntry(index_reader, traces));
+    title.ladder_offset = offset;
+    title.ladder_word_count = index_reader.ReadWord();
+    if (title.ladder_word_count > file_word_count - offset) {
+      return MakeDataLossError("the file ends within title {}", QuoteText(title.entry.metadata.id));
     }
-    title = std::make_shared<const Title>(std::move(entry), ladder_words, storage);
+    offset += title.ladder_word_count;
   }
   if (index_reader.has_failed()) return MakeDataLossError("the index is malformed");
+  return titles;
+}
+
+Result<TitleList> DecodeCatalog(WordSpan words, const std::shared_ptr<const void>& storage) {
+  WL_ASSIGN_OR_RETURN(auto located_titles, DecodeCatalogIndex(words, words.size()));
+  TitleList titles;
+  for (auto& [entry, offset, word_count] : located_titles) {
+    titles.push_back(std::make_shared<const Title>(std::move(entry),
+                                                   words.subspan(offset, word_count), storage));
+  }
   return titles;
 }
 

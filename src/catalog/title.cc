@@ -4,10 +4,14 @@
 
 #include "base/quoted_text.h"
 #include "catalog/checksum.h"
+#include "smoothing/ladder_validation.h"
 #include "smoothing/precompute.h"
 
 namespace wavelength {
 namespace {
+
+// A file that is being overwritten can be intact again later.
+constexpr Duration kLoadRetryDelay = 1s;
 
 Result<std::vector<Rendition>> VerifyAndDecodeLadder(const TitleIndexEntry& entry, WordSpan words) {
   if (const uint64_t checksum = ComputeWordChecksum(words); checksum != entry.ladder_checksum) {
@@ -19,13 +23,24 @@ Result<std::vector<Rendition>> VerifyAndDecodeLadder(const TitleIndexEntry& entr
     return MakeError(ErrorCode::kDataLoss, "the ladder has {} renditions; expected {}",
                      renditions.size(), entry.rendition_count);
   }
+  WL_RETURN_IF_ERROR(ValidateLadderValues(renditions));
   return renditions;
 }
 
 }  // namespace
 
 Title::Title(TitleIndexEntry entry, WordSpan ladder_words, std::shared_ptr<const void> storage)
-    : entry_(std::move(entry)), ladder_words_(ladder_words), storage_(std::move(storage)) {}
+    : entry_(std::move(entry)),
+      ladder_words_(ladder_words),
+      storage_(std::move(storage)),
+      ladder_word_count_(ladder_words.size()) {}
+
+Title::Title(TitleIndexEntry entry, size_t ladder_word_count, LadderReader read_ladder,
+             std::shared_ptr<const void> storage)
+    : entry_(std::move(entry)),
+      storage_(std::move(storage)),
+      read_ladder_(std::move(read_ladder)),
+      ladder_word_count_(ladder_word_count) {}
 
 std::shared_ptr<const Title> Title::CopyToMemory(
     std::function<Result<std::string>()> read_file) const {
@@ -36,41 +51,44 @@ std::shared_ptr<const Title> Title::CopyToMemory(
         std::make_shared<const std::vector<uint64_t>>(recipe->trace.begin(), recipe->trace.end());
     recipe->trace = *trace;
   }
-  const auto copy = std::make_shared<Title>(std::move(entry), WordSpan(), std::move(trace));
-  copy->read_file_ = std::move(read_file);
-  copy->ladder_word_count_ = ladder_words_.size();
-  return copy;
+  const auto read_ladder = [read_file = std::move(read_file)](std::span<uint64_t> words) -> Status {
+    WL_ASSIGN_OR_RETURN(const std::string contents, read_file());
+    const size_t size = std::min(contents.size(), words.size_bytes());
+    contents.copy(reinterpret_cast<char*>(words.data()), size, contents.size() - size);
+    return {};
+  };
+  return std::make_shared<Title>(std::move(entry), ladder_word_count_, read_ladder,
+                                 std::move(trace));
 }
 
 Status Title::VerifyChecksums() const {
-  if (const auto& renditions = LoadRenditions(); !renditions) return renditions.error();
-  return {};
+  if (is_loaded_) return {};
+  const std::scoped_lock lock(load_mutex_);
+  if (is_loaded_ || ReadClock() < next_load_time_) return load_status_;
+  const Status status = LoadRenditions();
+  if (status) {
+    is_loaded_ = true;
+    return load_status_ = status;
+  }
+  const Error error =
+      status.error().WithContext(fmt::format("title {} is corrupt", QuoteText(id())));
+  if (load_status_) spdlog::error("{}", error.message);
+  next_load_time_ = ReadClock() + kLoadRetryDelay;
+  return load_status_ = error;
 }
 
 RenditionLadder Title::renditions() const {
-  const auto& renditions = LoadRenditions();
-  return renditions ? RenditionLadder(*renditions) : RenditionLadder();
+  return is_loaded_ || VerifyChecksums() ? RenditionLadder(renditions_) : RenditionLadder();
 }
 
-Result<WordSpan> Title::ReadLadderWords() const {
-  if (!read_file_) return ladder_words_;
-  WL_ASSIGN_OR_RETURN(const std::string contents, read_file_());
-  ladder_copy_.resize(ladder_word_count_);
-  const size_t size = std::min(contents.size(), std::span(ladder_copy_).size_bytes());
-  contents.copy(reinterpret_cast<char*>(ladder_copy_.data()), size, contents.size() - size);
-  return WordSpan(ladder_copy_);
-}
-
-const Result<std::vector<Rendition>>& Title::LoadRenditions() const {
-  std::call_once(load_flag_, [this] {
-    const Result<WordSpan> words = ReadLadderWords();
-    renditions_ = words ? VerifyAndDecodeLadder(entry_, *words) : words.error();
-    if (renditions_) return;
-    renditions_ =
-        renditions_.error().WithContext(fmt::format("title {} is corrupt", QuoteText(id())));
-    spdlog::error("{}", renditions_.error().message);
-  });
-  return renditions_;
+Status Title::LoadRenditions() const {
+  if (read_ladder_) {
+    ladder_copy_.resize(ladder_word_count_);
+    WL_RETURN_IF_ERROR(read_ladder_(ladder_copy_));
+  }
+  WL_ASSIGN_OR_RETURN(renditions_,
+                      VerifyAndDecodeLadder(entry_, read_ladder_ ? ladder_copy_ : ladder_words_));
+  return {};
 }
 
 }  // namespace wavelength

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <mutex>
@@ -35,12 +36,18 @@ struct TitleIndexEntry {
   uint64_t ladder_checksum = 0;
 };
 
-// An immutable, thread-safe view of one version of a title. It keeps its catalog file mapped, so
-// references into it, recipe().trace included, are valid for its lifetime.
+// An immutable, thread-safe view of one version of a title. References into it, recipe().trace
+// included, are valid for its lifetime.
 class Title {
  public:
+  // Fills its argument with the title's ladder.
+  using LadderReader = std::function<Status(std::span<uint64_t>)>;
+
   // `storage` owns `ladder_words` and the recipe's trace.
   Title(TitleIndexEntry entry, WordSpan ladder_words, std::shared_ptr<const void> storage);
+  // `read_ladder` is called once the precomputed data is needed.
+  Title(TitleIndexEntry entry, size_t ladder_word_count, LadderReader read_ladder,
+        std::shared_ptr<const void> storage);
 
   // Returns a title that does not refer to the catalog file, in which this must be the only title.
   // `read_file` returns that file's contents, and is called once the precomputed data is needed.
@@ -58,25 +65,27 @@ class Title {
   bool is_synthetic() const { return entry_.metadata.recipe.has_value(); }
   const SyntheticRecipe& recipe() const { return entry_.metadata.recipe.value(); }
 
-  // Checks the checksum and structure of the precomputed data. Only the first call reads it.
+  // Checks the checksum and the values of the precomputed data. No call reads it after a success,
+  // or within a second after a failure.
   Status VerifyChecksums() const;
   // Calls VerifyChecksums(), and is empty if that fails. A title from a TitleRegistry lookup has
   // passed it.
   RenditionLadder renditions() const;
 
  private:
-  Result<WordSpan> ReadLadderWords() const;
-  const Result<std::vector<Rendition>>& LoadRenditions() const;
+  Status LoadRenditions() const;
 
   TitleIndexEntry entry_;
-  WordSpan ladder_words_;
+  WordSpan ladder_words_;  // Unless read_ladder_ is set.
   std::shared_ptr<const void> storage_;
-  // If set, the ladder is the last ladder_word_count_ words of what it returns.
-  std::function<Result<std::string>()> read_file_;
+  LadderReader read_ladder_;
   size_t ladder_word_count_ = 0;
+  mutable std::atomic<bool> is_loaded_ = false;
+  mutable std::mutex load_mutex_;  // Guards the following members until is_loaded_ is set.
   mutable std::vector<uint64_t> ladder_copy_;
-  mutable std::once_flag load_flag_;
-  mutable Result<std::vector<Rendition>> renditions_;
+  mutable std::vector<Rendition> renditions_;
+  mutable Status load_status_;
+  mutable Instant next_load_time_ = Instant::min();
 };
 
 using TitleList = std::vector<std::shared_ptr<const Title>>;

@@ -51,6 +51,22 @@ void TitleRegistry::Erase(uint64_t version) {
   titles_by_version_.erase(version);
 }
 
+void TitleRegistry::PutUnloaded(PlacedTitle placed) {
+  const std::string id = placed.title->id();
+  const std::unique_lock lock(mutex_);
+  unloaded_titles_by_id_.insert_or_assign(id, std::move(placed));
+}
+
+void TitleRegistry::EraseUnloaded(const std::string& id) {
+  const std::unique_lock lock(mutex_);
+  unloaded_titles_by_id_.erase(id);
+}
+
+std::map<std::string, PlacedTitle> TitleRegistry::ListUnloadedTitles() const {
+  const std::shared_lock lock(mutex_);
+  return unloaded_titles_by_id_;
+}
+
 void TitleRegistry::SetDamaged(uint64_t version, bool is_damaged) {
   if (is_damaged) damaged_versions_.insert(version);
   if (is_damaged || damaged_versions_.erase(version) > 0) ++damage_change_count_;
@@ -88,14 +104,15 @@ std::shared_ptr<const PlacedTitle> TitleRegistry::FindByVersion(uint64_t version
 }
 
 bool TitleRegistry::HasCurrentVersion(std::string_view id) const {
+  const std::string key(id);
   const std::shared_lock lock(mutex_);
-  return hashed_titles_by_id_.contains(std::string(id));
+  return hashed_titles_by_id_.contains(key) || unloaded_titles_by_id_.contains(key);
 }
 
 bool TitleRegistry::HasTitle(std::string_view id) const {
+  if (HasCurrentVersion(id)) return true;
   const std::shared_lock lock(mutex_);
-  return hashed_titles_by_id_.contains(std::string(id)) ||
-         std::ranges::any_of(titles_by_version_,
+  return std::ranges::any_of(titles_by_version_,
                              [&](const auto& entry) { return entry.second->title->id() == id; });
 }
 

@@ -35,6 +35,8 @@ struct PlacedTitle {
   // Those with a damaged file. One whose media is intact is also in `origins`.
   std::vector<std::string> damaged_origins;
   std::optional<TitleLabel> label;  // Overrides the text of `title`.
+  // The copies that the catalog maintains. `origins` has more while a replica moves.
+  size_t replica_count = SIZE_MAX;
 };
 
 struct TitleQuery {
@@ -62,10 +64,17 @@ class TitleRegistry {
   // Ignores an unknown version.
   void Erase(uint64_t version);
 
+  // Records a current version whose files are not loaded; `placed.title` has only the ID and the
+  // version. Lookups keep returning the ID's previous version, if they have one.
+  void PutUnloaded(PlacedTitle placed);
+  // Ignores an ID that PutUnloaded has not recorded.
+  void EraseUnloaded(const std::string& id);
+  std::map<std::string, PlacedTitle> ListUnloadedTitles() const;
+
   // Null if there is no such title, or if it fails Title::VerifyChecksums, which logs the reason.
   std::shared_ptr<const PlacedTitle> FindById(std::string_view id) const;
   std::shared_ptr<const PlacedTitle> FindByVersion(uint64_t version) const;
-  // Whether the ID has a current version, also one that fails its verification.
+  // Whether the ID has a current version, also one that is not loaded or fails its verification.
   bool HasCurrentVersion(std::string_view id) const;
   // Whether the ID has a current or a retired version. It may visit every version.
   bool HasTitle(std::string_view id) const;
@@ -96,6 +105,7 @@ class TitleRegistry {
   std::atomic<uint64_t> damage_change_count_ = 0;
   mutable std::shared_mutex mutex_;
   std::set<uint64_t> damaged_versions_;
+  std::map<std::string, PlacedTitle> unloaded_titles_by_id_;
   std::map<std::string, CurrentTitle, NaturalOrder> titles_by_id_;
   // The same titles, for lookups that cannot afford NaturalOrder.
   std::unordered_map<std::string, std::shared_ptr<const PlacedTitle>> hashed_titles_by_id_;

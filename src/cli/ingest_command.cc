@@ -5,6 +5,7 @@
 #include "base/standard_streams.h"
 #include "cli/cluster_options.h"
 #include "cli/command.h"
+#include "cli/takedown_warning.h"
 #include "ingest/archive_ingest.h"
 #include "protocol/json_text.h"
 #include "replication/publisher.h"
@@ -81,11 +82,14 @@ Status RunIngest(IngestCommandOptions options) {
     options.ingest.work_directory = cache_directory / "ingest";
   }
   const auto results = IngestArchive(cluster, list.jobs, options.ingest, options.thread_count);
+  std::set<std::string> published_ids;
   for (size_t index = 0; index < results.size(); ++index) {
     const std::string& title_id = list.jobs[index].title_id;
+    if (results[index]) published_ids.insert(title_id);
     results[index] ? summary.AddTitle(title_id, FormatIngestResult(results[index]))
                    : summary.AddFailure(title_id, results[index].error());
   }
+  WarnOfTakedowns(cluster, published_ids);
   return summary.Print(options.prints_json);
 }
 

@@ -6,6 +6,8 @@
 #include "base/unit_text.h"
 #include "cli/cluster_options.h"
 #include "cli/command.h"
+#include "protocol/header_names.h"
+#include "protocol/json_reader.h"
 #include "protocol/json_text.h"
 
 namespace wavelength {
@@ -14,6 +16,8 @@ namespace {
 namespace json = boost::json;
 
 constexpr Duration kDrainPollInterval = 250ms;
+// The shards answer in turn, and each can wait for a takeover and for its nodes.
+constexpr Duration kCommandTimeout = 1min;
 
 struct SettingOptions {
   ClusterOptions cluster;
@@ -90,6 +94,21 @@ HttpRequest MakeRequest(const SettingOptions& options, const json::object& setti
   return options.undoes ? HttpRequest{"DELETE", path} : MakeJsonRequest("PUT", path, setting);
 }
 
+Status SendSetting(ClusterClient& client, const SettingOptions& options,
+                   const json::object& setting) {
+  const Result<HttpResponse> response =
+      client.Send(MakeRequest(options, setting), {.timeout = kCommandTimeout});
+  if (response && response->headers.Get(kUnknownTargetHeader) == "1") {
+    fmt::print(stderr, "warning: no relay or origin has registered as {}; check the name\n",
+               options.target);
+  }
+  const Status status = response ? CheckHttpStatus(*response) : response.error();
+  if (status || (response && response->status < 500)) return status;
+  const bool states_outcome = response && JsonReader(response->body).GetString("outcome");
+  return MakeError(status.error().code, "{}{}; repeat the command", status.error().message,
+                   states_outcome ? "" : "; the outcome is unknown");
+}
+
 Status RunSetting(const SettingOptions& options) {
   json::object setting{
       {"kind", options.kind}, {"target", options.target}, {"enabled", !options.undoes}};
@@ -100,12 +119,7 @@ Status RunSetting(const SettingOptions& options) {
   }
   WL_ASSIGN_OR_RETURN(ClusterAccess access, ResolveClusterAccess(options.cluster));
   ClusterClient client(std::move(access));
-  if (const auto reply = client.FetchJson(MakeRequest(options, setting)); !reply) {
-    if (reply.error().code != ErrorCode::kUnavailable) return reply.error();
-    return MakeError(ErrorCode::kUnavailable,
-                     "{}; repeat the command, because some shards may have recorded it",
-                     reply.error().message);
-  }
+  WL_RETURN_IF_ERROR(SendSetting(client, options, setting));
   const bool waits = !options.undoes && options.timeout_seconds > 0;
   if (waits) WL_RETURN_IF_ERROR(WaitUntilDrained(client, options));
   if (options.prints_json) {

@@ -19,7 +19,8 @@ struct Origin {
 class HealthCounter {
  public:
   HealthCounter(const OriginRoster& roster, const std::set<std::string>& connected_origins,
-                const ClusterConfig& config) {
+                const ClusterConfig& config, const std::set<std::string>& revoked_nodes)
+      : revoked_nodes_(revoked_nodes) {
     const ReplicaPlacement placement = roster.MakePlacement(config);
     expected_copy_count_ = std::min<size_t>(config.catalog.replica_count, placement.origin_count());
     health_.missing_origin_count =
@@ -32,17 +33,23 @@ class HealthCounter {
     }
   }
 
-  void AddTitle(const PlacedTitle& placed) {
+  void AddTitle(const PlacedTitle& placed, bool is_loaded) {
     ++health_.title_count;
     copies_.clear();
     bool is_available = false;
+    size_t holder_count = 0;
+    size_t undrained_count = 0;
     for (const std::string& name : placed.origins) {
       const Origin* origin = FindOrigin(name);
+      holder_count += !revoked_nodes_.contains(name);
       if (!origin || !origin->is_connected) continue;
-      is_available = true;
+      is_available = is_loaded;
+      undrained_count += !origin->is_drained;
       if (std::ranges::count(placed.damaged_origins, name) == 0) copies_.push_back(origin);
     }
     health_.unavailable_count += !is_available;
+    health_.no_backup_count +=
+        is_available && undrained_count < std::min({holder_count, placed.replica_count, size_t{2}});
     health_.under_replicated_count += copies_.size() < expected_copy_count_;
     health_.single_site_count += expected_site_count_ > 1 && CountCopies(nullptr).site_count == 1;
     health_.damaged_count += !placed.damaged_origins.empty();
@@ -88,6 +95,7 @@ class HealthCounter {
         others.copy_count < expected_copy_count_ || others.site_count < expected_site_count_;
   }
 
+  const std::set<std::string>& revoked_nodes_;
   size_t expected_copy_count_ = 0;
   size_t expected_site_count_ = 0;
   std::unordered_map<std::string, Origin> origins_;
@@ -101,10 +109,16 @@ class HealthCounter {
 
 CatalogHealth ComputeCatalogHealth(const TitleRegistry& registry, const OriginRoster& roster,
                                    const std::set<std::string>& connected_origins,
-                                   const ClusterConfig& config) {
-  HealthCounter counter(roster, connected_origins, config);
-  for (const auto& placed : registry.ListTitles({.limit = SIZE_MAX}).titles)
-    counter.AddTitle(*placed);
+                                   const ClusterConfig& config,
+                                   const std::set<std::string>& revoked_nodes) {
+  HealthCounter counter(roster, connected_origins, config, revoked_nodes);
+  // In this order, a title that is loaded meanwhile is in at least one list.
+  const auto unloaded_titles = registry.ListUnloadedTitles();
+  for (const auto& [id, placed] : unloaded_titles) counter.AddTitle(placed, /*is_loaded=*/false);
+  for (const auto& placed : registry.ListTitles({.limit = SIZE_MAX}).titles) {
+    if (!unloaded_titles.contains(placed->title->id()))
+      counter.AddTitle(*placed, /*is_loaded=*/true);
+  }
   return counter.health();
 }
 
@@ -113,6 +127,7 @@ boost::json::object FormatCatalogHealth(const CatalogHealth& health) {
       {"title_count", health.title_count},
       {"under_replicated_count", health.under_replicated_count},
       {"unavailable_count", health.unavailable_count},
+      {"no_backup_count", health.no_backup_count},
       {"damaged_count", health.damaged_count},
       {"single_site_count", health.single_site_count},
       {"missing_origin_count", health.missing_origin_count},

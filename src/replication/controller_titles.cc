@@ -18,8 +18,9 @@ class ReplicatedControllerTitles final : public ControllerTitles {
         server_(*context_, store_, updater_),
         catalog_server_(store_, context_->secret),
         scrubber_(context_->directory),
-        thread_(
-            StartPeriodicThread([this](const std::stop_token&) { return updater_.RunStep(); })) {}
+        thread_(StartPeriodicThread([this](const std::stop_token&) { return updater_.RunStep(); })),
+        retry_thread_(
+            StartPeriodicThread(std::bind_front(&RegistryUpdater::RetryDownloads, &updater_))) {}
 
   const TitleRegistry& registry() const override { return registry_; }
 
@@ -29,15 +30,13 @@ class ReplicatedControllerTitles final : public ControllerTitles {
     return ReadCachedFile(version, name);
   }
 
-  CatalogHealth GetCatalogHealth(const std::set<std::string>& connected_origins) const override {
+  void RefreshRegistry() override { updater_.RunStep(); }
+
+  CatalogHealth GetCatalogHealth(const std::set<std::string>& connected_origins,
+                                 const std::set<std::string>& revoked_nodes) const override {
     const OriginRoster roster = updater_.GetRoster().WithConfiguredOrigins(context_->config);
-    CatalogHealth health =
-        ComputeCatalogHealth(registry_, roster, connected_origins, context_->config);
-    const int64_t unloaded_count = updater_.unloaded_title_count();
-    health.title_count += unloaded_count;
-    health.under_replicated_count += unloaded_count;
-    health.unavailable_count += unloaded_count;
-    return health;
+    return ComputeCatalogHealth(registry_, roster, connected_origins, context_->config,
+                                revoked_nodes);
   }
 
   Status SetDrainedNodes(std::span<const std::string> names) override {
@@ -57,9 +56,8 @@ class ReplicatedControllerTitles final : public ControllerTitles {
     std::set<std::string> undone_ids = updater_.GetTakenDownTitleIds();
     for (const std::string& title_id : title_ids) {
       if (undone_ids.erase(title_id) > 0) continue;
-      const auto placed = registry_.FindById(title_id);
-      const bool is_published = placed && context_->directory.FindTitle(placed->title->version());
-      if (is_published) WL_RETURN_IF_ERROR(server_.MarkTakedown(title_id, /*is_taken_down=*/true));
+      if (!updater_.IsPublished(title_id)) continue;
+      WL_RETURN_IF_ERROR(server_.MarkTakedown(title_id, /*is_taken_down=*/true));
     }
     for (const std::string& title_id : undone_ids) {
       WL_RETURN_IF_ERROR(server_.MarkTakedown(title_id, /*is_taken_down=*/false));
@@ -80,7 +78,8 @@ class ReplicatedControllerTitles final : public ControllerTitles {
  private:
   Result<std::string> ReadCachedFile(uint64_t version, std::string_view name) const {
     if (const auto file = context_->directory.FindFile(version, name)) return file->ReadContents();
-    return MakeError(ErrorCode::kNotFound, "the title has no file {}", name);
+    return MakeError(ErrorCode::kUnavailable, "this controller has not cached {} of the title",
+                     name);
   }
 
   const std::unique_ptr<ReplicationContext> context_;
@@ -91,6 +90,7 @@ class ReplicatedControllerTitles final : public ControllerTitles {
   CatalogServer catalog_server_;
   ReplicaScrubber scrubber_;
   std::jthread thread_;
+  std::jthread retry_thread_;
 };
 
 }  // namespace

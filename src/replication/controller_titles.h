@@ -26,8 +26,12 @@ class ControllerTitles {
   // damaged copy is fetched again first. Blocks.
   virtual Result<std::string> ReadTitleFile(uint64_t version, std::string_view name) = 0;
 
+  // Applies the newest title records to the registry. Blocks.
+  virtual void RefreshRegistry() = 0;
+
   // Takes time in proportion to the titles, and does no I/O.
-  virtual CatalogHealth GetCatalogHealth(const std::set<std::string>& connected_origins) const = 0;
+  virtual CatalogHealth GetCatalogHealth(const std::set<std::string>& connected_origins,
+                                         const std::set<std::string>& revoked_nodes) const = 0;
 
   // Has the titles of the origins among `names` copied to the other origins. Blocks, unless those
   // are unchanged.

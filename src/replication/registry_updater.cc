@@ -1,8 +1,5 @@
 #include "replication/registry_updater.h"
 
-#include "base/quoted_text.h"
-#include "replication/title_manifest.h"
-
 namespace wavelength {
 
 RegistryUpdater::RegistryUpdater(ReplicationContext& context, const TitleStore& store,
@@ -26,12 +23,17 @@ Duration RegistryUpdater::RunStep() {
     const std::scoped_lock view_lock(view_mutex_);
     roster_ = follower_.roster();
   }
+  sources_ = follower_.roster().WithConfiguredOrigins(context_.config).addresses;
   follower_.ProcessQueue(std::bind_front(&RegistryUpdater::ApplyRecord, this));
-  unloaded_title_count_ = std::ssize(unloaded_title_ids_);
   has_queued_records_ = follower_.has_queued_records();
   if (has_queued_records_) return kBusyInterval;
   is_ready_ = true;
   return kPollInterval;
+}
+
+Duration RegistryUpdater::RetryDownloads(const std::stop_token& stop) {
+  loader_.RetryDownloads(GetRoster().WithConfiguredOrigins(context_.config).addresses, stop);
+  return 500ms;
 }
 
 OriginRoster RegistryUpdater::GetRoster() const {
@@ -44,13 +46,14 @@ std::set<std::string> RegistryUpdater::GetTakenDownTitleIds() const {
   return taken_down_title_ids_;
 }
 
-Status RegistryUpdater::CacheVersion(pb::VersionRecord version, const OriginRoster& roster) const {
-  auto& files = *version.mutable_manifest()->mutable_files();
-  files.erase(std::ranges::remove_if(files, IsMediaFileName, &pb::TitleFile::name).begin(),
-              files.end());
-  if (context_.directory.GetState(version.manifest()) == ReplicaState::kIntact) return {};
-  return context_.client.DownloadVersion(
-      version, roster.WithConfiguredOrigins(context_.config).addresses, context_.directory);
+bool RegistryUpdater::IsPublished(const std::string& title_id) const {
+  const std::scoped_lock lock(view_mutex_);
+  return published_title_ids_.contains(title_id);
+}
+
+Status RegistryUpdater::CacheVersion(const pb::VersionRecord& version, const OriginRoster& roster) {
+  return loader_.CacheVersion(version, roster.WithConfiguredOrigins(context_.config).addresses,
+                              ReadClock());
 }
 
 void RegistryUpdater::PlaceGeneratedTitles(const std::set<std::string>& drained_origins) {
@@ -66,45 +69,64 @@ void RegistryUpdater::PlaceGeneratedTitles(const std::set<std::string>& drained_
 }
 
 bool RegistryUpdater::ApplyRecord(const pb::TitleRecord& record) {
-  bool is_complete = true;
-  std::set<uint64_t> versions;
-  std::vector<PlacedTitle> retired_versions;
-  unloaded_title_ids_.erase(record.title_id());
   {
     const std::scoped_lock lock(view_mutex_);
     taken_down_title_ids_.erase(record.title_id());
     if (record.is_taken_down()) taken_down_title_ids_.insert(record.title_id());
+    published_title_ids_.erase(record.title_id());
+    if (record.current_version() != 0) published_title_ids_.insert(record.title_id());
   }
+  bool is_complete = true;
+  std::set<uint64_t> versions;
   for (const pb::VersionRecord& version : record.versions()) {
-    const uint64_t number = version.manifest().version();
-    const bool is_current = number == record.current_version();
-    versions.insert(number);
-    is_complete &=
-        failures_.CheckStatus(CacheVersion(version, follower_.roster()),
-                              fmt::format("fetch title {}", QuoteText(record.title_id())));
-    PlacedTitle placed{context_.directory.FindTitle(number),
-                       {version.origins().begin(), version.origins().end()},
-                       {version.damaged_origins().begin(), version.damaged_origins().end()}};
-    if (version.has_label()) placed.label = {version.label().name(), version.label().description()};
-    if (!placed.title) {
-      if (is_current && !registry_.FindById(record.title_id()))
-        unloaded_title_ids_.insert(record.title_id());
-    } else if (is_current) {
-      registry_.Put(std::move(placed));
-    } else {
-      retired_versions.push_back(std::move(placed));
-    }
+    versions.insert(version.manifest().version());
+    is_complete &= loader_.RequestVersion(version, sources_);
   }
-  // After the current version, so that a replaced title is never absent.
-  for (PlacedTitle& placed : retired_versions) registry_.PutRetired(std::move(placed));
+  RegisterVersions(record);
 
   for (const uint64_t former : std::exchange(versions_by_title_id_[record.title_id()], versions)) {
     if (versions.contains(former)) continue;
     registry_.Erase(former);
+    loader_.EraseVersion(former);
     context_.directory.ScheduleExpiry(former, ReadClock());
     failures_.CheckStatus(context_.directory.RemoveIfExpired(former), "delete cached files");
   }
   return is_complete;
+}
+
+void RegistryUpdater::RegisterVersions(const pb::TitleRecord& record) {
+  const std::string& id = record.title_id();
+  std::shared_ptr<const PlacedTitle> substitute;  // It plays until the current version is loaded.
+  bool is_loaded = true;
+  std::vector<PlacedTitle> retired_versions;
+  for (const pb::VersionRecord& version : record.versions()) {
+    const uint64_t number = version.manifest().version();
+    PlacedTitle placed{loader_.FindTitle(number),
+                       {version.origins().begin(), version.origins().end()},
+                       {version.damaged_origins().begin(), version.damaged_origins().end()}};
+    if (version.has_label()) placed.label = {version.label().name(), version.label().description()};
+    placed.replica_count = context_.config.catalog.replica_count;
+    if (number != record.current_version()) {
+      if (placed.title) retired_versions.push_back(std::move(placed));
+    } else if (placed.title) {
+      registry_.Put(std::move(placed));
+    } else {
+      is_loaded = false;
+      substitute = registry_.FindById(id);
+      placed.title = std::make_shared<Title>(
+          TitleIndexEntry{.metadata = {.id = id}, .version = number}, WordSpan(), nullptr);
+      registry_.PutUnloaded(std::move(placed));
+    }
+  }
+  if (is_loaded) registry_.EraseUnloaded(id);
+  // After the current version, so that a replaced title is never absent.
+  for (PlacedTitle& placed : retired_versions) {
+    if (substitute && substitute->title->version() == placed.title->version()) {
+      registry_.Put(std::move(placed));
+    } else {
+      registry_.PutRetired(std::move(placed));
+    }
+  }
 }
 
 }  // namespace wavelength

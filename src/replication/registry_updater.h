@@ -7,6 +7,7 @@
 #include "catalog/title_registry.h"
 #include "replication/replication_context.h"
 #include "replication/title_follower.h"
+#include "replication/version_loader.h"
 
 namespace wavelength {
 
@@ -21,40 +22,43 @@ class RegistryUpdater {
   // Applies the newest changes and repairs the cache, and blocks meanwhile. Returns the delay
   // before the next call.
   Duration RunStep();
+  // Repeats the downloads that have failed, on another thread than RunStep. Returns the same.
+  Duration RetryDownloads(const std::stop_token& stop);
 
   const TitleRegistry& registry() const { return registry_; }
   // Whether the last step has left records that it had no time for.
   bool has_queued_records() const { return has_queued_records_; }
   // Whether every record has been processed once.
   bool is_ready() const { return is_ready_; }
-  // Published titles that the registry lacks, because no origin has supplied their files.
-  int64_t unloaded_title_count() const { return unloaded_title_count_; }
   // As last read from the store. They do not block.
   OriginRoster GetRoster() const;
   std::set<std::string> GetTakenDownTitleIds() const;
+  bool IsPublished(const std::string& title_id) const;
 
   // Downloads the files of `version` other than its media, unless they are cached intact.
-  Status CacheVersion(pb::VersionRecord version, const OriginRoster& roster) const;
+  Status CacheVersion(const pb::VersionRecord& version, const OriginRoster& roster);
 
  private:
   // Every configured origin can serve them, so they move without a copy.
   void PlaceGeneratedTitles(const std::set<std::string>& drained_origins);
   // Returns whether every version is cached intact.
   bool ApplyRecord(const pb::TitleRecord& record);
+  void RegisterVersions(const pb::TitleRecord& record);
 
   ReplicationContext& context_;
   TitleRegistry& registry_;
   const TitleList generated_titles_;
   std::atomic<bool> is_ready_ = false;
   std::atomic<bool> has_queued_records_ = false;
-  std::atomic<int64_t> unloaded_title_count_ = 0;
-  mutable std::mutex view_mutex_;  // Guards the next two members; never held during I/O.
+  VersionLoader loader_{context_};
+  mutable std::mutex view_mutex_;  // Guards the next three members; never held during I/O.
   OriginRoster roster_;
   std::set<std::string> taken_down_title_ids_;
+  std::set<std::string> published_title_ids_;
   std::mutex mutex_;  // Guards the following members.
   TitleFollower follower_;
   std::unordered_map<std::string, std::set<uint64_t>> versions_by_title_id_;  // As last applied.
-  std::set<std::string> unloaded_title_ids_;
+  OriginAddressMap sources_;  // The registered and the configured origins.
   FailureLog failures_;
 };
 

@@ -25,7 +25,7 @@ pb::TitleFile DescribeManifestFile(std::string_view contents) {
   return file;
 }
 
-// The title keeps no mapping, through which a write to `file` would change it.
+// The title keeps no descriptor, and a failure to read it marks `file` as damaged.
 Result<std::shared_ptr<const Title>> OpenTitle(const fs::path& directory,
                                                const std::shared_ptr<ReplicaFile>& file) {
   WL_ASSIGN_OR_RETURN(const auto title, OpenTitleDirectory(directory));

@@ -81,6 +81,18 @@ Status ReplicaClient::DownloadVersion(const pb::VersionRecord& version,
   return directory.InstallVersion(manifest);
 }
 
+Result<std::string> ReplicaClient::FetchFile(uint64_t version, const pb::TitleFile& file,
+                                             const pb::OriginAddress& origin) {
+  std::array sources{&origin};
+  std::string contents;
+  while (std::ssize(contents) < file.size_bytes()) {
+    WL_ASSIGN_OR_RETURN(const std::string block,
+                        FetchBlock(version, file.name(), Bytes(std::ssize(contents)), sources));
+    contents += block;
+  }
+  return contents;
+}
+
 bool ReplicaClient::HasReplica(const pb::OriginAddress& origin, const pb::TitleManifest& manifest) {
   const Result<HttpResponse> response =
       SendReadRequest(origin, MakeManifestOffer(manifest), {.timeout = kRequestTimeout});

@@ -34,6 +34,10 @@ class ReplicaClient {
   Status DownloadVersion(const pb::VersionRecord& version, const OriginAddressMap& origins,
                          ReplicaDirectory& directory, const std::stop_token& stop = {});
 
+  // The contents of `file`, which the caller must verify.
+  Result<std::string> FetchFile(uint64_t version, const pb::TitleFile& file,
+                                const pb::OriginAddress& origin);
+
   // Whether the origin knows of no damage in its replica.
   bool HasReplica(const pb::OriginAddress& origin, const pb::TitleManifest& manifest);
 

@@ -24,9 +24,8 @@ Result<std::unique_ptr<ReplicationContext>> ReplicationContext::Create(const Clu
   std::unique_ptr<ReplicationContext> context(new ReplicationContext{
       config, route_tokens, credentials.cluster_secret,
       ReplicaClient(replica_tokens, credentials.tls, get_read_token),
-      ReplicaDirectory(
-          node.data_directory,
-          /*is_durable=*/FindConfigEntry(config.origins, "origin", node.name).has_value())});
+      // After a power loss, a controller needs the titles of its streams before an origin runs.
+      ReplicaDirectory(node.data_directory, /*is_durable=*/true)});
   WL_RETURN_IF_ERROR(context->directory.LoadVersions());
   return context;
 }

@@ -154,6 +154,15 @@ KeyframeTable KeyframeTable::Decode(WordReader& reader, const KeyframeTimeline& 
   return table;
 }
 
+bool KeyframeTable::HasValidDeviations() const {
+  for (const PackedColumn& column : {excesses_, deficits_}) {
+    for (size_t index = 0; index < column.size(); ++index) {
+      if (column[index] < 0 || column[index] > kDeviationUnitCount) return false;
+    }
+  }
+  return true;
+}
+
 size_t KeyframeTable::FindAtOrBeforeTime(Duration time) const {
   return std::clamp<size_t>(timeline_.times.CountAtMost(time.count()), 1, size()) - 1;
 }

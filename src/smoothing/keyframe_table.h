@@ -60,6 +60,9 @@ class KeyframeTable {
             Bytes(offsets_[index])};
   }
 
+  // Whether each stored excess and deficit is within its range.
+  bool HasValidDeviations() const;
+
   // The last entry whose time is at most `time`; 0 for a negative time.
   size_t FindAtOrBeforeTime(Duration time) const;
   // The first entry whose offset is at least `offset`; size() if there is none.

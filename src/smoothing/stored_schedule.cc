@@ -33,6 +33,18 @@ size_t StoredSchedule::FindPointAfter(Duration time) const {
   return time < Duration::zero() ? 0 : ticks_.CountAtMost(time / kScheduleTick);
 }
 
+bool StoredSchedule::HasOrderedPoints(Duration max_time, Bytes end_offset) const {
+  const size_t last = point_count() - 1;
+  if (ticks_[0] != 0 || ticks_[last] > max_time / kScheduleTick || offsets_[0] < 0 ||
+      offsets_[last] != end_offset.count()) {
+    return false;
+  }
+  for (size_t index = 0; index < last; ++index) {
+    if (ticks_[index] >= ticks_[index + 1] || offsets_[index] > offsets_[index + 1]) return false;
+  }
+  return true;
+}
+
 Bytes StoredSchedule::EvaluateOffset(Duration time) const {
   const size_t next = FindPointAfter(time);
   const std::array segment{GetPoint(next == 0 ? 0 : next - 1),

@@ -32,6 +32,9 @@ class StoredSchedule {
   size_t FindPointAfter(Duration time) const;
   // The offset at `time`, rounded down.
   Bytes EvaluateOffset(Duration time) const;
+  // Whether the times rise from 0 to at most `max_time`, and the offsets from 0 or more to
+  // `end_offset`. Unless this holds, the other methods can overflow.
+  bool HasOrderedPoints(Duration max_time, Bytes end_offset) const;
 
  private:
   Bytes buffer_size_;

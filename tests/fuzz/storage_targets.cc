@@ -11,6 +11,7 @@
 #include "media/media_source.h"
 #include "protocol/json_text.h"
 #include "replication/store_backup.h"
+#include "smoothing/ladder_validation.h"
 #include "tests/fuzz/fuzz_target.h"
 
 namespace wavelength {
@@ -69,11 +70,12 @@ SeedInputs MakeCatalogFileSeeds() {
 
 const FuzzRegistration kCatalogFile("catalog_file", {FuzzCatalogFile, MakeCatalogFileSeeds});
 
-// Lookups must stay in bounds. Only the checksum protects the values between a column's ends.
+// Lookups must stay in bounds, and a ladder that passes its validation has no negative offset.
 bool FuzzCatalogLadder(std::string_view input) {
   const std::vector<uint64_t> words = CopyToWords(input);
   const Result<std::vector<Rendition>> ladder = DecodeLadder(words);
   if (!ladder) return false;
+  const bool is_valid = ValidateLadderValues(*ladder).has_value();
   for (const Rendition& rendition : *ladder) {
     const KeyframeTable& keyframes = rendition.keyframes();
     const Duration time = rendition.duration() / 2;
@@ -82,6 +84,7 @@ bool FuzzCatalogLadder(std::string_view input) {
     WL_CHECK(keyframes.FindAtOrAfterOffset(rendition.size() / 2) <= keyframes.size());
     for (const StoredSchedule& schedule : rendition.schedules()) {
       WL_CHECK(schedule.FindPointAfter(time) <= schedule.point_count());
+      if (is_valid) WL_CHECK(schedule.EvaluateOffset(time) >= 0_B);
     }
   }
   return true;

@@ -137,8 +137,7 @@ def test_two_shards_count_an_origin_once_and_one_can_be_down(start_cluster, brow
     result = cluster.run_command("takedown", "title-1", check=False)
     assert result.returncode == 1 and "repeat the command" in result.stderr
     cluster.run_command("fault", "restart", "controller-2")
-    problem = wait_for_problem(cluster, "settings_missing", "shard-1")
-    assert '"takedown title-1";' in problem["problem"]
-    cluster.run_command("takedown", "title-1")
+    play = {"title": "title-1", "region": "region-1", "buffer_bytes": 4 << 20}
+    wait_until(lambda: cluster.send_request("POST", "/v1/streams", play).status == 410)
     wait_until(lambda: all(
         problem["kind"] != "settings_missing" for problem in get_status(cluster)["problems"]))

@@ -141,7 +141,8 @@ def test_takedown_at_a_relay_that_reaches_no_controller(start_cluster, network_n
 
     cluster.run_command("takedown", "--stream", streams[1]["id"])
     assert read_origin_metric("unavailable_reads_total") == 0
-    cluster.run_command("takedown", "title-0")
+    result = cluster.run_command("takedown", "title-0", check=False)
+    assert result.returncode == 1 and "may not apply the setting: relay-0" in result.stderr
     wait_until(lambda: read_origin_metric("unavailable_reads_total") > 0, 10)
 
     cluster.run_command("fault", "heal", "relay-0")

@@ -127,7 +127,7 @@ struct TestReplicationCluster : TestStore {
   CatalogHealth GetHealth() const {
     std::set<std::string> names;
     for (const auto& [index, origin] : origins) names.insert(config.origins[index].name);
-    return controllers.at(1).titles->GetCatalogHealth(names);
+    return controllers.at(1).titles->GetCatalogHealth(names, {});
   }
 
   size_t media_size = 200'000;

@@ -159,7 +159,7 @@ class PathSearch {
         rules_.priority < Priority::kUrgent) {
       return failure;
     }
-    return RequiresBackup(stream_.region->relays.size(), relays, former_.path.backup_relay)
+    return RequiresBackup(stream_.region->existing_relay_count, relays, former_.path.backup_relay)
                ? failure
                : std::nullopt;
   }
@@ -194,8 +194,8 @@ class PathSearch {
       return failure;
     }
     const bool is_required =
-        draft_.uses_origin() &&
-        RequiresBackup(stream_.title->origins.size(), origins, former_.path.backup_origin);
+        draft_.uses_origin() && RequiresBackup(ledger_.topology().CountReplicas(*stream_.title),
+                                               origins, former_.path.backup_origin);
     return is_required ? failure : std::nullopt;
   }
 

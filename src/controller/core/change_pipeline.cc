@@ -218,6 +218,8 @@ void ChangePipeline::AppendToLog(StreamId id) {
   const auto write_record = [&](pb::LogRecord& record) {
     pb::StreamRecord& stream = *record.mutable_stream();
     WriteStreamRecord(context_.state, id, pending.revision, stream);
+    stream.mutable_reservation()->mutable_request()->set_title_id(
+        context_.planner.SummarizeStream(id).title->title->id());
     const StreamChange& change = pending.change;
     if (const auto resource = FindCausingResource(change, *context_.state.FindStream(id))) {
       stream.set_resource(context_.planner.FormatResource(*resource));

@@ -1,5 +1,6 @@
 #include "controller/core/controller_core.h"
 
+#include <ranges>
 #include <unordered_set>
 
 #include "controller/core/calls/problems.h"
@@ -39,8 +40,39 @@ void ControllerCore::HandleDroppedCalls() {
 
 void ControllerCore::HandleOperatorCommand(CallId id, const pb::OperatorRecord& command,
                                            Instant now) {
+  if (auto problem = CheckTarget(command)) return effects_.SendReply(id, {.problem = problem});
+  ApplySetting(id, command, now);
+}
+
+void ControllerCore::ApplySetting(CallId id, const pb::OperatorRecord& command, Instant now) {
   if (!leader_) return effects_.SendReply(id, {.problem = MakeNotLeaderProblem()});
-  leader_->HandleOperatorCommand(id, command, now);
+  leader_->ApplySetting(id, command, now);
+}
+
+void ControllerCore::AwaitNodes(CallId id, pb::NodeRole role, Instant now) {
+  if (!leader_) return effects_.SendReply(id, {.problem = MakeNotLeaderProblem()});
+  leader_->AwaitNodes(id, role, now);
+}
+
+std::optional<Problem> ControllerCore::CheckTarget(const pb::OperatorRecord& command) const {
+  return leader_ ? leader_->CheckTarget(command) : MakeNotLeaderProblem();
+}
+
+std::vector<pb::OperatorRecord> ControllerCore::ListSettings() const {
+  const auto settings = std::views::values(GetState().operator_settings());
+  return {settings.begin(), settings.end()};
+}
+
+uint64_t ControllerCore::GetLeaderEpoch() const { return leader_ ? leader_->context().epoch : 0; }
+
+ShardState& ControllerCore::GetState() const {
+  return leader_ ? leader_->context().state : follower_->state();
+}
+
+void ControllerCore::CountConnections() {
+  connectivity_.relay_count =
+      std::ranges::count(std::views::values(connections_), pb::ROLE_RELAY, &pb::NodeHello::role);
+  connectivity_.origin_count = connections_.size() - connectivity_.relay_count;
 }
 
 void ControllerCore::HandleEvents(CallId id, const pb::LogBatch& events, Instant now) {
@@ -50,7 +82,10 @@ void ControllerCore::HandleEvents(CallId id, const pb::LogBatch& events, Instant
 
 void ControllerCore::HandleNodeMessage(ConnectionId connection, const pb::NodeMessage& message,
                                        Instant now) {
-  if (message.has_hello()) connections_[connection] = message.hello();
+  if (message.has_hello()) {
+    connections_[connection] = message.hello();
+    CountConnections();
+  }
   if (!leader_) return follower_->HandleNodeMessage(connection, message, now);
   // A leader that is cut off from the store learns of its successor only from the nodes.
   if (message.epoch() > leader_->context().epoch) return BecomeFollower(now);
@@ -60,6 +95,7 @@ void ControllerCore::HandleNodeMessage(ConnectionId connection, const pb::NodeMe
 
 void ControllerCore::HandleDisconnect(ConnectionId connection, Instant now) {
   const auto closed = connections_.extract(connection);
+  CountConnections();
   if (!closed || !leader_ || !leader_->HandleDisconnect(connection, now)) return;
   // The late hello of a process that has died can have replaced the session of its successor.
   for (const auto& [other, hello] : connections_) {
@@ -88,9 +124,9 @@ void ControllerCore::HandleReadResult(const Result<LogPage>& page, Instant now) 
 
 void ControllerCore::Flush(Instant now, Duration unix_time) {
   if (leader_) {
-    leader_->Flush(now, unix_time);
+    leader_->Flush(connectivity_, now, unix_time);
   } else if (!is_former_append_pending_) {
-    follower_->Flush(connections_.size(), now, unix_time);
+    follower_->Flush(connectivity_, now, unix_time);
   }
 }
 
@@ -116,12 +152,16 @@ void ControllerCore::PublishNewBatch(const std::shared_ptr<const pb::LogBatch>& 
   effects_.PublishBatch(batch);
 }
 
+Status ControllerCore::CheckReplay(Instant now) const {
+  return follower_ ? follower_->CheckReplay(now) : Status();
+}
+
 const std::string& ControllerCore::leader_name() const {
   return leader_ ? options_.name : follower_->leader_name();
 }
 
 ShardStatus ControllerCore::GetStatus(Instant now, NodeIndex first_node, size_t max_node_count) {
-  ShardState& state = leader_ ? leader_->context().state : follower_->state();
+  ShardState& state = GetState();
   ShardStatus status{
       .shard = options_.shard,
       .is_leader = is_leader(),
@@ -151,16 +191,18 @@ ShardStatus ControllerCore::GetStatus(Instant now, NodeIndex first_node, size_t 
   }
   if (status.nodes.size() == max_node_count) return status;
   status.shared_links = ListSharedLinkStatuses(state, status.ledger_time);
-  for (const auto& [key, command] : state.operator_settings()) {
-    status.operator_settings.push_back(command);
-  }
+  status.operator_settings = ListSettings();
   return status;
 }
 
 std::vector<StreamViewer> ControllerCore::ListStreamsOfResource(std::string_view name,
                                                                 size_t limit) {
-  return FindStreamsOfResource(leader_ ? leader_->context().state : follower_->state(), name,
-                               limit);
+  return FindStreamsOfResource(GetState(), name, limit);
+}
+
+int64_t ControllerCore::CountStreamsOfResource(std::string_view name,
+                                               std::span<const StreamId> ids) {
+  return wavelength::CountStreamsOfResource(GetState(), name, ids);
 }
 
 }  // namespace wavelength

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "base/result.h"
+#include "controller/core/connectivity.h"
 #include "controller/core/controller_effects.h"
 #include "controller/core/controller_options.h"
 #include "controller/core/shard_status.h"
@@ -30,8 +31,13 @@ class ControllerCore {
   void HandleCall(CallId id, StreamCall call, Instant now);
   // Overload has kept calls from the core, so a viewer's silence does not mean that it has left.
   void HandleDroppedCalls();
-  // Only `problem` matters in the reply.
+  // Only `problem` matters in the replies of the next three. The first is CheckTarget, and then the
+  // second.
   void HandleOperatorCommand(CallId id, const pb::OperatorRecord& command, Instant now);
+  // Logs a command, also one whose target this shard does not know.
+  void ApplySetting(CallId id, const pb::OperatorRecord& command, Instant now);
+  // See NodeBarrier.
+  void AwaitNodes(CallId id, pb::NodeRole role, Instant now);
   // Logs the records of `events`, which change no state. Only `problem` matters in the reply.
   void HandleEvents(CallId id, const pb::LogBatch& events, Instant now);
   void HandleNodeMessage(ConnectionId connection, const pb::NodeMessage& message, Instant now);
@@ -44,6 +50,12 @@ class ControllerCore {
   void Flush(Instant now, Duration unix_time);
 
   bool is_leader() const { return leader_ != nullptr; }
+  uint64_t GetLeaderEpoch() const;  // 0 on a standby.
+  // A problem unless this controller leads a shard that has the target of `command`.
+  std::optional<Problem> CheckTarget(const pb::OperatorRecord& command) const;
+  std::vector<pb::OperatorRecord> ListSettings() const;  // Those in force.
+  // Fails, with the reason, on a standby that could not take over.
+  Status CheckReplay(Instant now) const;
   // The author of the newest known batch; may be empty.
   const std::string& leader_name() const;
   // The result has at most `max_node_count` nodes, from index `first_node` on. Only a result with
@@ -51,8 +63,12 @@ class ControllerCore {
   ShardStatus GetStatus(Instant now, NodeIndex first_node = 0, size_t max_node_count = SIZE_MAX);
   // See FindStreamsOfResource.
   std::vector<StreamViewer> ListStreamsOfResource(std::string_view name, size_t limit);
+  // See wavelength::CountStreamsOfResource.
+  int64_t CountStreamsOfResource(std::string_view name, std::span<const StreamId> ids);
 
  private:
+  ShardState& GetState() const;
+  void CountConnections();
   void BecomeLeader(const pb::LogBatch& claim, Instant now);
   void BecomeFollower(Instant now);
   void PublishNewBatch(const std::shared_ptr<const pb::LogBatch>& batch);
@@ -65,6 +81,7 @@ class ControllerCore {
   std::unique_ptr<Leader> leader_;
   bool is_former_append_pending_ = false;  // Of a leader role that has ended.
   std::map<ConnectionId, pb::NodeHello> connections_;
+  Connectivity connectivity_;  // Of connections_.
   uint64_t published_sequence_ = 0;
 };
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "base/admission_config.h"
 #include "capacity/paths/network_layout.h"
@@ -13,6 +14,7 @@ struct ControllerOptions {
   uint32_t shard_count = 1;
   AdmissionConfig admission;
   NetworkLayout layout;
+  std::vector<std::string> other_shards_relays;  // According to the configuration.
   uint64_t seed = 0;
   bool has_ledger_worker = false;  // A server sets it; see Planner::StartLedgerWorker.
   // The least number of batches and records between two snapshots.

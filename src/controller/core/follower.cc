@@ -1,5 +1,6 @@
 #include "controller/core/follower.h"
 
+#include "base/number_text.h"
 #include "controller/core/log/log_writer.h"
 
 namespace wavelength {
@@ -12,8 +13,11 @@ constexpr int kAppendsPerSilence = 3;
 // While the store has no leader, neither controller can append. If a successful read comes this
 // much later than the measured read time predicts, the leader gets this long again to resume.
 constexpr Duration kStoreOutageThreshold = 250ms;
-// How long a leader may reach fewer than half as many nodes as the standby.
+// How long a leader may reach fewer than half as many nodes or paths as the standby.
 constexpr Duration kLowConnectivityTimeout = 1500ms;
+// A takeover ends the streams of a title version that is not loaded, so it waits this long for a
+// download, which can include one timeout of an origin.
+constexpr Duration kTitleLoadTimeout = 7s;
 
 }  // namespace
 
@@ -32,6 +36,7 @@ std::span<const std::shared_ptr<const pb::LogBatch>> Follower::HandleReadResult(
   is_request_pending_ = false;
   next_request_time_ = now + kLogPollInterval;
   log_end_seen_at_.reset();
+  read_status_ = page ? Status() : page.error().WithContext("the store cannot be read");
   if (!page) return {};
   const Duration max_read_interval = read_time_.timing().GetMaxRoundTrip() + kStoreOutageThreshold;
   if (now - std::exchange(read_success_time_, now) > max_read_interval) {
@@ -47,20 +52,27 @@ std::span<const std::shared_ptr<const pb::LogBatch>> Follower::HandleReadResult(
       next_request_time_ = now;
     } else {
       log_end_seen_at_ = request_time_;
+      has_reached_log_end_ = true;
     }
   }
+  UpdateUnloadedVersions(now);
   return std::span(page->batches).first(count);
 }
 
 bool Follower::ConsumeBatch(const std::shared_ptr<const pb::LogBatch>& batch, Instant now) {
   // A controller must not lead a log that it only partly understands.
-  if (batch->format_version() > kLogFormatVersion) return false;
+  if (batch->format_version() > kLogFormatVersion) {
+    read_status_ = MakeError(ErrorCode::kUnavailable,
+                             "batch {} has format version {}; this release reads up to {}",
+                             batch->sequence(), batch->format_version(), kLogFormatVersion);
+    return false;
+  }
   if (batch->sequence() != last_batch_->sequence() + 1) {
     state_ = std::make_unique<ShardState>(options_, titles_);
     awaits_snapshot_ = true;
   }
   if (!awaits_snapshot_ || batch->starts_snapshot()) {
-    if (!state_->ReplayBatch(*batch)) return false;
+    state_->ReplayBatch(*batch);
     awaits_snapshot_ = false;
   }
   if (batch->epoch() != epoch()) leader_loss_times_.clear();
@@ -70,20 +82,58 @@ bool Follower::ConsumeBatch(const std::shared_ptr<const pb::LogBatch>& batch, In
   return true;
 }
 
+void Follower::UpdateUnloadedVersions(Instant now) {
+  state_->RestoreLoadedStreams(replayed_time());
+  const auto& versions = state_->unloaded_streams().ids_by_version();
+  std::erase_if(unloaded_since_,
+                [&](const auto& entry) { return !versions.contains(entry.first); });
+  for (const auto& [version, ids] : versions) unloaded_since_.try_emplace(version, now);
+}
+
+std::optional<uint64_t> Follower::FindAwaitedVersion(Instant now) const {
+  for (const auto& [version, time] : unloaded_since_) {
+    if (now - time < kTitleLoadTimeout) return version;
+  }
+  return std::nullopt;
+}
+
+Status Follower::CheckReplay(Instant now) const {
+  const auto make_error = [this](std::string_view reason) {
+    return MakeError(ErrorCode::kUnavailable, "the replay is at batch {}: {}",
+                     last_batch_->sequence(), reason);
+  };
+  if (!read_status_) return make_error(read_status_.error().message);
+  if (!has_reached_log_end_) return make_error("it has not reached the end of the log");
+  if (awaits_snapshot_) return make_error("earlier batches are missing, and no snapshot follows");
+  const std::optional<uint64_t> version = FindAwaitedVersion(now);
+  if (!version) return {};
+  return make_error(fmt::format("streams wait for title version {}", FormatHexWord(*version)));
+}
+
 void Follower::HandleNodeMessage(ConnectionId connection, const pb::NodeMessage& message,
                                  Instant now) {
   if (message.has_lost_leader() && message.epoch() == epoch()) leader_loss_times_[connection] = now;
 }
 
-bool Follower::ShouldClaimLog(size_t connected_node_count, Instant now) {
-  if (connected_node_count <= size_t{2} * last_batch_->reachable_node_count()) {
+bool Follower::IsBetterConnectedThanLeader(Connectivity connectivity) const {
+  // The paths decide first, so that no two controllers take the log from each other in turn.
+  if (last_batch_->has_connected_path_count()) {
+    if (connectivity.GetPathCount() > 2 * last_batch_->connected_path_count()) return true;
+    if (2 * connectivity.GetPathCount() < last_batch_->connected_path_count()) return false;
+  }
+  return connectivity.GetNodeCount() > size_t{2} * last_batch_->reachable_node_count();
+}
+
+bool Follower::ShouldClaimLog(Connectivity connectivity, Instant now) {
+  const size_t connected_node_count = connectivity.GetNodeCount();
+  if (!IsBetterConnectedThanLeader(connectivity)) {
     low_connectivity_since_.reset();
   } else if (!low_connectivity_since_) {
     low_connectivity_since_ = now;
   }
   std::erase_if(leader_loss_times_,
                 [&](const auto& entry) { return now - entry.second >= kLeaderSilenceTimeout; });
-  if (!log_end_seen_at_ || awaits_snapshot_) return false;
+  if (!log_end_seen_at_ || awaits_snapshot_ || FindAwaitedVersion(now)) return false;
   if (last_batch_->sequence() == 0) return true;
   // The kernel closes all connections of a process that exits, so no timeout has to pass.
   if (2 * leader_loss_times_.size() >
@@ -100,13 +150,14 @@ bool Follower::ShouldClaimLog(size_t connected_node_count, Instant now) {
   return *log_end_seen_at_ - silent_since_ >= timeout;
 }
 
-void Follower::Flush(size_t connected_node_count, Instant now, Duration unix_time) {
+void Follower::Flush(Connectivity connectivity, Instant now, Duration unix_time) {
   if (is_request_pending_) return;
-  if (!claim_ && ShouldClaimLog(connected_node_count, now)) {
+  if (!claim_ && ShouldClaimLog(connectivity, now)) {
     auto claim = std::make_shared<pb::LogBatch>();
     WriteBatchHeader(options_, {last_batch_->sequence() + 1, last_batch_->epoch() + 1},
                      EstimateLedgerTime(now), unix_time, *claim);
-    claim->set_reachable_node_count(connected_node_count);
+    claim->set_reachable_node_count(connectivity.GetNodeCount());
+    claim->set_connected_path_count(connectivity.GetPathCount());
     claim_ = std::move(claim);
     log_end_seen_at_.reset();
   } else if (now < next_request_time_) {

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/result.h"
+#include "controller/core/connectivity.h"
 #include "controller/core/controller_effects.h"
 #include "controller/core/shard_state.h"
 #include "protocol/path_timing.h"
@@ -24,7 +25,10 @@ class Follower {
   // Returns the batch that made this controller the leader, or null.
   std::shared_ptr<const pb::LogBatch> HandleAppendResult(const Status& status, Instant now);
   void HandleNodeMessage(ConnectionId connection, const pb::NodeMessage& message, Instant now);
-  void Flush(size_t connected_node_count, Instant now, Duration unix_time);
+  void Flush(Connectivity connectivity, Instant now, Duration unix_time);
+
+  // Fails, with the reason, while this controller could not take over.
+  Status CheckReplay(Instant now) const;
 
   LedgerTime EstimateLedgerTime(Instant now) const { return now - ledger_origin_; }
   const std::string& leader_name() const { return last_batch_->leader(); }
@@ -35,7 +39,11 @@ class Follower {
 
  private:
   bool ConsumeBatch(const std::shared_ptr<const pb::LogBatch>& batch, Instant now);
-  bool ShouldClaimLog(size_t connected_node_count, Instant now);
+  void UpdateUnloadedVersions(Instant now);
+  // A version that has been missing for so short a time that it may be about to load.
+  std::optional<uint64_t> FindAwaitedVersion(Instant now) const;
+  bool IsBetterConnectedThanLeader(Connectivity connectivity) const;
+  bool ShouldClaimLog(Connectivity connectivity, Instant now);
 
   const ControllerOptions& options_;
   const TitleRegistry& titles_;
@@ -45,6 +53,10 @@ class Follower {
   std::shared_ptr<const pb::LogBatch> last_batch_ = std::make_shared<pb::LogBatch>();
   bool awaits_snapshot_ = false;  // Batches were trimmed: replay restarts at the next snapshot.
   Instant ledger_origin_;         // The local time at which the ledger time was 0.
+
+  Status read_status_;  // Why the last read did not advance the replay.
+  bool has_reached_log_end_ = false;
+  std::map<uint64_t, Instant> unloaded_since_;  // By the title version that streams lack.
 
   bool is_request_pending_ = false;
   Instant request_time_;

@@ -30,7 +30,8 @@ bool HasTarget(ShardState& state, const pb::OperatorRecord& command) {
     case pb::OperatorRecord::CLOSE_REGION:
       return state.nodes().HasRegion(command.target());
     case pb::OperatorRecord::PIN_TITLE:
-      return state.titles().FindById(command.target()) && !state.IsTakenDown(command.target());
+      return state.titles().HasCurrentVersion(command.target()) &&
+             !state.IsTakenDown(command.target());
     case pb::OperatorRecord::TAKE_DOWN_TITLE:
       return state.titles().HasTitle(command.target());
     default:
@@ -97,15 +98,22 @@ void Leader::HandleCall(CallId id, StreamCall call, Instant now) {
   if (AcceptCall(id, std::move(call))) call_handler_.StartCall(id);
 }
 
-void Leader::HandleOperatorCommand(CallId id, const pb::OperatorRecord& command, Instant now) {
+std::optional<Problem> Leader::CheckTarget(const pb::OperatorRecord& command) const {
+  if (HasTarget(*state_, command)) return std::nullopt;
+  return Problem{.reason = ProblemReason::kUnknownResource,
+                 .detail = fmt::format("\"{}\" is not {}", command.target(),
+                                       DescribeTargetKind(command.kind())),
+                 .resource = command.target()};
+}
+
+void Leader::AwaitNodes(CallId id, pb::NodeRole role, Instant now) {
+  AdvanceClock(now);
+  if (AcceptCall(id, {})) barrier_.AddCall(id, role);
+}
+
+void Leader::ApplySetting(CallId id, const pb::OperatorRecord& command, Instant now) {
   AdvanceClock(now);
   if (!AcceptCall(id, {})) return;
-  if (!HasTarget(*state_, command)) {
-    return calls_.FailCall(id, {.reason = ProblemReason::kUnknownResource,
-                                .detail = fmt::format("\"{}\" is not {}", command.target(),
-                                                      DescribeTargetKind(command.kind())),
-                                .resource = command.target()});
-  }
   state_->ApplyOperatorCommand(command, context_.ledger_time());
   pb::LogRecord record;
   *record.mutable_operator_command() = command;
@@ -169,7 +177,7 @@ std::shared_ptr<const pb::LogBatch> Leader::HandleAppendResult(const Status& sta
   return log_.HandleAppendResult(status);
 }
 
-void Leader::Flush(Instant now, Duration unix_time) {
+void Leader::Flush(Connectivity connectivity, Instant now, Duration unix_time) {
   AdvanceClock(now);
   if (now >= next_timer_time_) {
     next_timer_time_ = now + kTimerInterval;
@@ -182,17 +190,19 @@ void Leader::Flush(Instant now, Duration unix_time) {
     link_writer_.LogRecords();
     changes_.LogChanges();
   }
-  log_.Flush(sessions_.up_count(), unix_time);
+  log_.Flush(sessions_.up_count(), connectivity, unix_time);
   sessions_.Flush();
 }
 
 void Leader::RunTimers() {
   sessions_.RunTimers();
+  barrier_.RunTimers();
   shares_.RunTimers();
   shared_links_.RunTimers();
   delivery_.RunTimers();
   queries_.RunTimers();
   quarantine_.RunTimers();
+  unloaded_streams_.RunTimers();
   changes_.RunTimers();
   if (sessions_.IsTakeoverComplete() && !log_.IsStalled()) RunMaintenance();
   call_handler_.RunTimers();

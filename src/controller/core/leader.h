@@ -3,9 +3,11 @@
 #include "controller/core/calls/call_handler.h"
 #include "controller/core/links/delivery_monitor.h"
 #include "controller/core/log/snapshot_writer.h"
+#include "controller/core/nodes/node_barrier.h"
 #include "controller/core/nodes/report_handler.h"
 #include "controller/core/share_exchange.h"
 #include "controller/core/title_enforcer.h"
+#include "controller/core/unloaded_stream_releaser.h"
 
 namespace wavelength {
 
@@ -19,7 +21,9 @@ class Leader {
 
   void HandleCall(CallId id, StreamCall call, Instant now);
   void HandleDroppedCalls() { viewers_.PostponeVanishing(); }
-  void HandleOperatorCommand(CallId id, const pb::OperatorRecord& command, Instant now);
+  std::optional<Problem> CheckTarget(const pb::OperatorRecord& command) const;
+  void ApplySetting(CallId id, const pb::OperatorRecord& command, Instant now);
+  void AwaitNodes(CallId id, pb::NodeRole role, Instant now);
   void HandleEvents(CallId id, const pb::LogBatch& events, Instant now);
   void HandleHello(ConnectionId connection, const pb::NodeHello& hello, Instant now);
   void HandleNodeMessage(ConnectionId connection, const pb::NodeMessage& message, Instant now);
@@ -27,7 +31,7 @@ class Leader {
   bool HandleDisconnect(ConnectionId connection, Instant now);
   // `status` is not a conflict. Returns the batch if it is durable, or null.
   std::shared_ptr<const pb::LogBatch> HandleAppendResult(const Status& status, Instant now);
-  void Flush(Instant now, Duration unix_time);
+  void Flush(Connectivity connectivity, Instant now, Duration unix_time);
   // Fails the open calls, before the role ends.
   void Resign(const Problem& problem) { calls_.FailAll(problem); }
 
@@ -48,6 +52,7 @@ class Leader {
   LogWriter log_;
   CallTable calls_{context_};
   NodeSessions sessions_{context_, log_};
+  NodeBarrier barrier_{context_, sessions_, calls_};
   SharedLinkWriter link_writer_{context_, log_};
   ShareExchange shares_{context_, sessions_, link_writer_};
   SharedLinkMonitor shared_links_{context_, sessions_, link_writer_, shares_};
@@ -62,6 +67,7 @@ class Leader {
   CallHandler call_handler_{context_, calls_,   log_,     sessions_,
                             viewers_, changes_, queries_, quarantine_};
   TitleEnforcer title_enforcer_{context_, log_, changes_, call_handler_};
+  UnloadedStreamReleaser unloaded_streams_{context_, log_, sessions_};
   SnapshotWriter snapshots_{context_, log_, changes_};
   Instant next_timer_time_ = context_.now;
 };

@@ -6,11 +6,9 @@
 namespace wavelength {
 namespace {
 
-void ReplaySilence(const ShardState& state, const auto& record) {
-  StreamEntry* entry = state.FindStream(record.stream_id());
-  if (!entry) return;
-  entry->logged_silence_start.reset();
-  if (record.has_silence_start_us()) entry->logged_silence_start.emplace(record.silence_start_us());
+void SetSilenceStart(StreamEntry& entry, const auto& record) {
+  entry.logged_silence_start.reset();
+  if (record.has_silence_start_us()) entry.logged_silence_start.emplace(record.silence_start_us());
 }
 
 std::vector<SpliceList> ReadPreviousHistories(const pb::StreamRecord& record) {
@@ -31,34 +29,24 @@ ShardState::ShardState(const ControllerOptions& options, const TitleRegistry& ti
       layout_(options.layout) {
   planner_.SetTitleRegistry(titles);
   if (options.has_ledger_worker) planner_.StartLedgerWorker();
+  for (const std::string& name : options.other_shards_relays) {
+    nodes_.ChangeSettings(name, [](NodeSettings& node) { node.is_in_other_shard = true; }, {});
+  }
 }
 
-bool ShardState::ReplayBatch(const pb::LogBatch& batch) {
-  std::vector<std::shared_ptr<const PlacedTitle>> titles(batch.records_size());
-  for (int index = 0; index < batch.records_size(); ++index) {
-    const pb::LogRecord& record = batch.records(index);
-    const pb::Reservation& reservation = record.stream().reservation();
-    if (!record.has_stream() || reservation.state() == pb::STREAM_ENDED) continue;
-    titles[index] = titles_.FindByVersion(reservation.request().title_version());
-    if (!titles[index]) return false;
-  }
-
+void ShardState::ReplayBatch(const pb::LogBatch& batch) {
   replayed_entry_count_ += 1 + batch.records_size();
   if (batch.snapshot_start_sequence() != 0) replayed_entry_count_ = 0;
   const LedgerTime now(batch.ledger_time_us());
   takedowns_.EraseExpired(now);
   ended_streams_.EraseExpired(now);
-  for (int index = 0; index < batch.records_size(); ++index) {
-    const pb::LogRecord& record = batch.records(index);
+  for (const pb::LogRecord& record : batch.records()) {
     if (record.has_stream()) {
-      ReplayStream(record.stream(), std::move(titles[index]), now);
+      ReplayStream(record.stream(), now);
     } else if (record.has_switch_applied()) {
-      StreamEntry* entry = FindStream(record.switch_applied().stream_id());
-      if (entry && entry->revision.generation == record.switch_applied().generation()) {
-        entry->revision.previous_histories.clear();
-      }
+      ReplaySwitch(record.switch_applied());
     } else if (record.has_silence()) {
-      ReplaySilence(*this, record.silence());
+      ReplaySilence(record.silence());
     } else if (record.has_node()) {
       ReplayNode(record.node(), now);
     } else if (record.has_shared_link()) {
@@ -67,7 +55,46 @@ bool ShardState::ReplayBatch(const pb::LogBatch& batch) {
       ApplyOperatorCommand(record.operator_command(), now);
     }
   }
-  return true;
+}
+
+void ShardState::RestoreLoadedStreams(LedgerTime now) {
+  std::vector<StreamId> loaded_ids;
+  for (const auto& [version, ids] : unloaded_streams_.ids_by_version()) {
+    if (titles_.FindByVersion(version)) loaded_ids.insert(loaded_ids.end(), ids.begin(), ids.end());
+  }
+  for (const StreamId id : loaded_ids) {
+    const pb::StreamRecord record = *unloaded_streams_.FindRecord(id);
+    ReplayStream(record, now);
+  }
+}
+
+void ShardState::ReplaySwitch(const pb::StreamGeneration& applied) {
+  StreamEntry* entry = FindStream(applied.stream_id());
+  if (entry && entry->revision.generation == applied.generation()) {
+    entry->revision.previous_histories.clear();
+  }
+  pb::StreamRecord* record = unloaded_streams_.FindRecord(applied.stream_id());
+  if (record && record->generation() == applied.generation()) {
+    record->clear_previous_splices();
+    record->clear_other_histories();
+  }
+}
+
+void ShardState::ReplaySilence(const pb::SilenceRecord& silence) {
+  if (StreamEntry* entry = FindStream(silence.stream_id())) SetSilenceStart(*entry, silence);
+  if (pb::StreamRecord* record = unloaded_streams_.FindRecord(silence.stream_id())) {
+    record->clear_silence_start_us();
+    if (silence.has_silence_start_us()) record->set_silence_start_us(silence.silence_start_us());
+  }
+}
+
+std::shared_ptr<const PlacedTitle> ShardState::FindTitle(const pb::StreamRecord& record) const {
+  const uint64_t version = record.reservation().request().title_version();
+  if (auto title = titles_.FindByVersion(version)) return title;
+  if (!FindStream(record.stream_id())) return nullptr;
+  // A stream keeps a version that the registry has erased, as it does on the leader.
+  const PlacedTitle& title = *planner_.SummarizeStream(record.stream_id()).title;
+  return title.title->version() == version ? std::make_shared<PlacedTitle>(title) : nullptr;
 }
 
 void ShardState::ReplayNode(const pb::NodeRecord& record, LedgerTime now) {
@@ -78,23 +105,31 @@ void ShardState::ReplayNode(const pb::NodeRecord& record, LedgerTime now) {
   if (!has_same_region) shared_links_.UpdateMembers(now);
 }
 
-void ShardState::ReplayStream(const pb::StreamRecord& record,
-                              std::shared_ptr<const PlacedTitle> title, LedgerTime now) {
+void ShardState::ReplayStream(const pb::StreamRecord& record, LedgerTime now) {
   const StreamId id = record.stream_id();
   const bool is_ended = record.reservation().state() == pb::STREAM_ENDED;
-  const StreamEntry* entry = FindStream(id);
+  std::shared_ptr<const PlacedTitle> title = is_ended ? nullptr : FindTitle(record);
+  StreamEntry* entry = FindStream(id);
+  unloaded_streams_.EraseStream(id);
+  if (!title) {
+    if (is_ended) {
+      takedowns_.RecordEnd(id, record.cause(), now);
+      ended_streams_.RecordEnd(id, record.cause(), record.call_sequence(), now);
+    } else {
+      unloaded_streams_.PutRecord(record);
+    }
+    // Replay from a snapshot can meet the end of a stream before any other record of it.
+    if (!entry) return;
+    pb::Reservation ended;
+    ended.set_state(pb::STREAM_ENDED);
+    planner_.RestoreStream(id, nullptr, ended, now);
+    return EraseStream(id);
+  }
   // A snapshot repeats reservations faster than a standby could restore them.
   const bool is_known = entry && entry->revision.generation == record.generation();
-  if (is_ended) takedowns_.RecordEnd(id, record.cause(), now);
-  if (is_ended) ended_streams_.RecordEnd(id, record.cause(), record.call_sequence(), now);
-  if (!entry) {
-    // Replay from a snapshot can meet the end of a stream before any other record of it.
-    if (is_ended) return;
-    AddStream(id, record.viewer(), record.quota_key());
-  }
+  if (!entry) entry = &AddStream(id, record.viewer(), record.quota_key());
   if (!is_known) planner_.RestoreStream(id, std::move(title), record.reservation(), now);
-  if (is_ended) return EraseStream(id);
-  ReplaySilence(*this, record);
+  SetSilenceStart(*entry, record);
   SetRevision(id, {.generation = record.generation(),
                    .min_token_generation = record.min_token_generation(),
                    .playback_index = record.playback_index(),
@@ -178,17 +213,14 @@ void ShardState::ApplyOperatorCommand(const pb::OperatorRecord& command, LedgerT
       command.kind() == pb::OperatorRecord::TAKE_DOWN_TITLE) {
     ++revocation_count_;
   }
-  if (command.kind() == pb::OperatorRecord::DRAIN_NODE ||
-      command.kind() == pb::OperatorRecord::REVOKE_NODE) {
-    const bool is_draining =
-        IsRevoked(key.second) ||
-        operator_settings_.contains({pb::OperatorRecord::DRAIN_NODE, key.second});
-    nodes_.SetDraining(nodes_.FindNode(key.second).value(), is_draining, now);
+  if (command.kind() == pb::OperatorRecord::DRAIN_NODE) {
+    nodes_.ChangeSettings(
+        command.target(), [&](NodeSettings& node) { node.is_drained = command.is_enabled(); }, now);
+  } else if (command.kind() == pb::OperatorRecord::REVOKE_NODE) {
+    nodes_.ChangeSettings(
+        command.target(), [&](NodeSettings& node) { node.is_revoked = command.is_enabled(); }, now);
   } else if (command.kind() == pb::OperatorRecord::CAP_LINK) {
-    const auto cap = command.is_enabled() ? std::optional(Rate(command.rate_bps())) : std::nullopt;
-    // A shared link can have left the configuration since the command.
-    if (const auto link = nodes_.FindLink(command.target())) nodes_.SetLinkCap(*link, cap, now);
-    shared_links_.SetCap(command.target(), cap, now);
+    ApplyCap(command, now);
   } else if (command.kind() == pb::OperatorRecord::PIN_TITLE) {
     if (auto title = titles_.FindById(command.target())) {
       planner_.SetTitlePinned(std::move(title), command.is_enabled());
@@ -197,6 +229,19 @@ void ShardState::ApplyOperatorCommand(const pb::OperatorRecord& command, LedgerT
     }
   } else if (command.kind() == pb::OperatorRecord::TAKE_DOWN_TITLE && command.is_enabled()) {
     planner_.ClearTitleDemand(command.target());
+  }
+}
+
+void ShardState::ApplyCap(const pb::OperatorRecord& command, LedgerTime now) {
+  const auto cap = command.is_enabled() ? std::optional(Rate(command.rate_bps())) : std::nullopt;
+  const std::string& link = command.target();
+  const std::string name = link.substr(0, link.rfind('/'));
+  if (link == FormatResourceName(name, ResourceKind::kEgress)) {
+    nodes_.ChangeSettings(name, [&](NodeSettings& node) { node.egress_cap = cap; }, now);
+  } else if (link == FormatResourceName(name, ResourceKind::kIngress)) {
+    nodes_.ChangeSettings(name, [&](NodeSettings& node) { node.ingress_cap = cap; }, now);
+  } else {
+    shared_links_.SetCap(link, cap, now);
   }
 }
 

@@ -13,6 +13,7 @@
 #include "controller/core/links/shared_link_table.h"
 #include "controller/core/splice_resolution.h"
 #include "controller/core/takedown_table.h"
+#include "controller/core/unloaded_stream_table.h"
 
 namespace wavelength {
 
@@ -71,8 +72,10 @@ class ShardState {
   ShardState(const ShardState&) = delete;
   ShardState& operator=(const ShardState&) = delete;
 
-  // Returns false, and changes nothing, if the batch needs a title that is not registered yet.
-  bool ReplayBatch(const pb::LogBatch& batch);
+  // A stream whose title version is not loaded enters unloaded_streams() instead of streams().
+  void ReplayBatch(const pb::LogBatch& batch);
+  // Moves the streams whose versions have been loaded since from the first to the second.
+  void RestoreLoadedStreams(LedgerTime now);
   // The replayed batches and records after the last complete snapshot.
   int64_t replayed_entry_count() const { return replayed_entry_count_; }
 
@@ -89,6 +92,7 @@ class ShardState {
   // One of those streams that is parked and has a stock player, which may be gone.
   std::optional<StreamId> FindParkedStockStream(uint64_t quota_key) const;
 
+  // The target need not exist yet.
   void ApplyOperatorCommand(const pb::OperatorRecord& command, LedgerTime now);
   // The targets of the commands of `kind` that are in force.
   std::vector<std::string> ListSettingTargets(pb::OperatorRecord::Kind kind) const;
@@ -97,6 +101,7 @@ class ShardState {
   // Increases whenever a node is revoked or a title is taken down, or that is undone.
   int64_t revocation_count() const { return revocation_count_; }
 
+  UnloadedStreamTable& unloaded_streams() { return unloaded_streams_; }
   TakedownTable& takedowns() { return takedowns_; }
   EndedStreamTable& ended_streams() { return ended_streams_; }
   Planner& planner() { return planner_; }
@@ -108,9 +113,13 @@ class ShardState {
   const auto& operator_settings() const { return operator_settings_; }
 
  private:
+  void ApplyCap(const pb::OperatorRecord& command, LedgerTime now);
   void ReplayNode(const pb::NodeRecord& record, LedgerTime now);
-  void ReplayStream(const pb::StreamRecord& record, std::shared_ptr<const PlacedTitle> title,
-                    LedgerTime now);
+  void ReplayStream(const pb::StreamRecord& record, LedgerTime now);
+  void ReplaySwitch(const pb::StreamGeneration& applied);
+  void ReplaySilence(const pb::SilenceRecord& silence);
+  // Null if neither the registry nor the planner has the version of `record`.
+  std::shared_ptr<const PlacedTitle> FindTitle(const pb::StreamRecord& record) const;
 
   const TitleRegistry& titles_;
   Planner planner_;
@@ -123,6 +132,7 @@ class ShardState {
   std::array<size_t, pb::StreamState_ARRAYSIZE> state_counts_{};
   size_t cache_fill_count_ = 0;
   std::map<std::pair<int, std::string>, pb::OperatorRecord> operator_settings_;
+  UnloadedStreamTable unloaded_streams_;
   TakedownTable takedowns_;
   EndedStreamTable ended_streams_;
   int64_t revocation_count_ = 0;

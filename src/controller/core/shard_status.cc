@@ -39,10 +39,12 @@ NodeStatus GetNodeStatus(ShardState& state, NodeIndex index, NodeAvailability re
   const NodeEntry& node = state.nodes()[index];
   const NodeDescription description = node.DescribeNode();
   const bool is_up = reachability == NodeAvailability::kUp;
-  const bool is_draining = is_up && (node.is_draining || node.is_quarantined);
-  NodeStatus status{.record = node.record,
-                    .availability = is_draining ? NodeAvailability::kDraining : reachability,
-                    .is_quarantined = is_up && node.is_quarantined && !node.is_draining};
+  const bool is_draining = is_up && (node.is_draining() || node.is_quarantined);
+  NodeStatus status{
+      .record = node.record,
+      .availability = is_draining ? NodeAvailability::kDraining : reachability,
+      .is_quarantined = is_up && node.is_quarantined && !node.is_draining(),
+      .is_removed = node.settings.is_revoked || (node.settings.is_in_other_shard && !is_up)};
   const auto add_link = [&](ResourceKind kind, const LinkBudget& budget,
                             const pb::LinkCapacity& logged, int64_t used, int64_t delivery_limit) {
     ResourceStatus& link = status.resources.emplace_back(
@@ -97,6 +99,14 @@ std::vector<StreamViewer> FindStreamsOfResource(ShardState& state, std::string_v
     }
   }
   return streams;
+}
+
+int64_t CountStreamsOfResource(ShardState& state, std::string_view name,
+                               std::span<const StreamId> ids) {
+  const std::optional<ResourceId> resource = FindResource(state, name);
+  return std::ranges::count_if(ids, [&](StreamId id) {
+    return resource && state.FindStream(id) && state.planner().UsesResource(id, *resource);
+  });
 }
 
 }  // namespace wavelength

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -41,6 +42,7 @@ struct NodeStatus {
   pb::NodeRecord record;
   NodeAvailability availability = NodeAvailability::kUp;
   bool is_quarantined = false;  // The only reason why `availability` is kDraining.
+  bool is_removed = false;      // It is revoked, or has moved to another shard.
   std::vector<ResourceStatus> resources;
 };
 
@@ -85,5 +87,8 @@ std::vector<SharedLinkStatus> ListSharedLinkStatuses(ShardState& state, LedgerTi
 // stream.
 std::vector<StreamViewer> FindStreamsOfResource(ShardState& state, std::string_view name,
                                                 size_t limit);
+// How many of `ids` that function would list.
+int64_t CountStreamsOfResource(ShardState& state, std::string_view name,
+                               std::span<const StreamId> ids);
 
 }  // namespace wavelength

@@ -9,7 +9,10 @@ constexpr Duration kRetention = 1h;
 }  // namespace
 
 void TakedownTable::RecordEnd(StreamId id, pb::ChangeCause cause, LedgerTime now) {
-  if (cause != pb::CAUSE_TITLE_TAKEDOWN && cause != pb::CAUSE_STREAM_TAKEDOWN) return;
+  if (cause != pb::CAUSE_TITLE_TAKEDOWN && cause != pb::CAUSE_STREAM_TAKEDOWN &&
+      cause != pb::CAUSE_TITLE_UNAVAILABLE) {
+    return;
+  }
   if (causes_.emplace(id, cause).second) expiries_.emplace_back(now + kRetention, id);
 }
 
@@ -27,6 +30,10 @@ std::optional<pb::ChangeCause> TakedownTable::FindCause(StreamId id) const {
 Problem MakeTakedownProblem(pb::ChangeCause cause) {
   if (cause == pb::CAUSE_TITLE_TAKEDOWN) {
     return {ProblemReason::kTitleTakenDown, "an operator has taken the title down"};
+  }
+  if (cause == pb::CAUSE_TITLE_UNAVAILABLE) {
+    return {ProblemReason::kUnknownStream,
+            "the stream has ended, because its version of the title is no longer available"};
   }
   return {ProblemReason::kStreamTakenDown, "an operator has ended the stream"};
 }

@@ -10,10 +10,11 @@
 
 namespace wavelength {
 
-// The streams that a takedown has recently ended, so that their viewers learn the reason.
+// The streams that a takedown or the loss of their title has recently ended, so that their viewers
+// learn the reason.
 class TakedownTable {
  public:
-  // Does nothing unless `cause` is a takedown.
+  // Does nothing unless `cause` is one of those.
   void RecordEnd(StreamId id, pb::ChangeCause cause, LedgerTime now);
   void EraseExpired(LedgerTime now);
 
@@ -25,7 +26,7 @@ class TakedownTable {
   std::deque<std::pair<LedgerTime, StreamId>> expiries_;  // The earliest first.
 };
 
-// `cause` is CAUSE_TITLE_TAKEDOWN or CAUSE_STREAM_TAKEDOWN.
+// `cause` is one that TakedownTable records.
 Problem MakeTakedownProblem(pb::ChangeCause cause);
 
 }  // namespace wavelength

@@ -64,7 +64,7 @@ void TitleEnforcer::UpdatePins() {
   ShardState& state = context_.state;
   for (const std::string& id : state.ListSettingTargets(pb::OperatorRecord::PIN_TITLE)) {
     // A title that this controller has never loaded may still be published.
-    const bool is_removed = state.titles().HasTitle(id) && !state.titles().FindById(id);
+    const bool is_removed = state.titles().HasTitle(id) && !state.titles().HasCurrentVersion(id);
     pb::LogRecord record;
     pb::OperatorRecord& pin = *record.mutable_operator_command();
     pin.set_kind(pb::OperatorRecord::PIN_TITLE);

@@ -4,6 +4,7 @@
 
 #include "base/periodic_thread.h"
 #include "controller/driver/api/api_context.h"
+#include "controller/driver/settings/settings_reconciler.h"
 #include "net/node_settings.h"
 
 namespace wavelength {
@@ -66,6 +67,7 @@ class RunningController final : public ControllerServer {
     AddStreamRoutes(router, context_);
     AddTitleRoutes(router, context_);
     AddOperatorRoutes(router, context_);
+    AddSettingRoutes(router, context_);
     AddAuditRoutes(router, context_);
     AddPageRoutes(router);
     leaders_.AddRoutes(router);
@@ -78,6 +80,7 @@ class RunningController final : public ControllerServer {
         [this] { return metrics_.Serialize() + monitor_.SerializeMetrics(); },
         [this]() -> Status {
           WL_RETURN_IF_ERROR(inputs_.titles->CheckReady());
+          WL_RETURN_IF_ERROR(core_.CheckReplay());
           return leaders_.CheckLogProgress();
         });
     return router;
@@ -95,18 +98,24 @@ class RunningController final : public ControllerServer {
     };
     hooks.on_origin_token_refusal =
         std::bind_front(&RunningController::ReportRefusal, this, "origin");
-    hooks.is_leader = [this] { return monitor_.is_leader(); };
+    hooks.is_leader = [this] { return monitor_.is_leader() && core_.are_settings_loaded(); };
     hooks.is_revoked =
         std::bind_front(&SettingsView::HasSetting, &settings_, pb::OperatorRecord::REVOKE_NODE);
     return hooks;
   }
 
   ControllerOptions MakeCoreOptions() const {
+    std::vector<std::string> other_shards_relays;
+    for (const RelayConfig& relay : config_.relays) {
+      if (config_.GetShardOfRegion(relay.region) != self_.shard)
+        other_shards_relays.push_back(relay.name);
+    }
     return {.name = self_.name,
             .shard = self_.shard,
             .shard_count = config_.GetShardCount(),
             .admission = config_.admission,
             .layout = DescribeNetworkLayout(config_),
+            .other_shards_relays = std::move(other_shards_relays),
             .seed = std::random_device()(),
             .has_ledger_worker = true};
   }
@@ -135,7 +144,7 @@ class RunningController final : public ControllerServer {
   // Origins do not read the log, so the leader of shard 0 copies its drains and takedowns to the
   // store.
   Duration PublishSettings() {
-    if (leaders_.FindLeader(0) == &self_ && leaders_.CheckLogProgress()) {
+    if (leaders_.FindLeader(0) == &self_ && leaders_.CheckLogProgress() && core_.CheckReplay()) {
       // The titles of a revoked origin are copied as those of a drained one are.
       std::vector<std::string> names = settings_.ListTargets(pb::OperatorRecord::DRAIN_NODE);
       std::ranges::copy(settings_.ListTargets(pb::OperatorRecord::REVOKE_NODE),
@@ -167,6 +176,7 @@ class RunningController final : public ControllerServer {
   AuditRecorder recorder_{MakeRecorderOptions(), metrics_};
   CoreRunner core_{MakeCoreOptions(), inputs_.credentials.cluster_secret, *inputs_.titles, log_,
                    std::bind_front(&RunningController::HandleBatch, this)};
+  SettingsReconciler reconciler_{EtcdClient(inputs_.store), core_, *inputs_.titles};
   ShardMonitor monitor_{{.config = config_,
                          .self = self_,
                          .operator_token = inputs_.operator_token,
@@ -184,6 +194,7 @@ class RunningController final : public ControllerServer {
                             .titles = *inputs_.titles,
                             .settings = settings_,
                             .core = core_,
+                            .reconciler = reconciler_,
                             .shard_router = shard_router_,
                             .admitted_addresses = admitted_addresses_,
                             .monitor = monitor_,
@@ -191,6 +202,8 @@ class RunningController final : public ControllerServer {
                             .formatter = formatter_};
   std::jthread settings_thread_ =
       StartPeriodicThread([this](const std::stop_token&) { return PublishSettings(); });
+  std::jthread reconciler_thread_ =
+      StartPeriodicThread([this](const std::stop_token&) { return reconciler_.RunStep(); });
   std::unique_ptr<TcpServer> node_server_;
   std::unique_ptr<TcpServer> http_server_;
 };

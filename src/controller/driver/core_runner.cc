@@ -1,5 +1,7 @@
 #include "controller/driver/core_runner.h"
 
+#include <spdlog/spdlog.h>
+
 #include <future>
 
 #include "base/check.h"
@@ -14,6 +16,8 @@ constexpr Duration kMaxFlushInterval = 5ms;
 // Lets jobs accumulate, so that they share wakeups and commands.
 constexpr Duration kMinIdleTurnTime = 500us;
 constexpr size_t kJobsPerPrefetch = 32;
+constexpr Duration kFirstReplayWarningDelay = 2s;
+constexpr Duration kReplayWarningInterval = 10s;
 constexpr std::string_view kOverloadMessage = "the controller is overloaded";
 
 }  // namespace
@@ -44,10 +48,16 @@ Task<StreamReply> CoreRunner::ExecuteCall(StreamCall call) {
   return AwaitReply(priority, std::move(pending));
 }
 
-Task<StreamReply> CoreRunner::ExecuteOperatorCommand(pb::OperatorRecord command) {
+Task<StreamReply> CoreRunner::AwaitNodes(pb::NodeRole role) {
+  auto pending = std::make_shared<PendingCall>();
+  pending->start = [this, role](CallId id) { core_.AwaitNodes(id, role, ReadClock()); };
+  return AwaitReply(CorePriority::kCall, std::move(pending));
+}
+
+Task<StreamReply> CoreRunner::ApplySetting(pb::OperatorRecord command) {
   auto pending = std::make_shared<PendingCall>();
   pending->start = [this, command = std::move(command)](CallId id) {
-    core_.HandleOperatorCommand(id, command, ReadClock());
+    core_.ApplySetting(id, command, ReadClock());
   };
   return AwaitReply(CorePriority::kCall, std::move(pending));
 }
@@ -109,6 +119,10 @@ void CoreRunner::StartCall(PendingCall& call) {
   pending_calls_.emplace(++last_call_id_, call.shared_from_this());
   if (call.start) {
     call.start(last_call_id_);
+  } else if (call.call.kind == StreamCallKind::kPlay && !are_settings_loaded_) {
+    SendReply(last_call_id_,
+              {.problem = MakeTransientProblem(ProblemReason::kNotLeader,
+                                               "the operator's settings are not loaded yet")});
   } else {
     core_.HandleCall(last_call_id_, std::move(call.call), ReadClock());
   }
@@ -140,6 +154,7 @@ void CoreRunner::RunCore(const std::stop_token& stop) {
       core_.HandleDroppedCalls();
     }
     core_.Flush(ReadClock(), ReadUnixTime());
+    nodes_.SetLeaderEpoch(core_.GetLeaderEpoch());
     if (!jobs.empty() || !output_.replied_calls.empty() || !output_.command_sizes.empty()) {
       TurnOutput output{std::exchange(output_.replied_calls, {}), output_.command_sizes,
                         output_.command_data};
@@ -173,7 +188,30 @@ Task<> CoreRunner::RunRead(uint64_t sequence) {
   // Until it has read the log, the core cannot lead, and so cannot refuse a title that exists.
   while (!titles_.CheckReady()) co_await SleepFor(kMaxFlushInterval);
   Result<LogPage> page = co_await log_.ReadForReplay(sequence);
-  PushStoreResult([this, page = std::move(page)] { core_.HandleReadResult(page, ReadClock()); });
+  PushStoreResult([this, page = std::move(page)] {
+    core_.HandleReadResult(page, ReadClock());
+    UpdateReplayStatus();
+  });
+}
+
+void CoreRunner::UpdateReplayStatus() {
+  const Instant now = ReadClock();
+  const Status status = core_.CheckReplay(now);
+  if (status) {
+    next_replay_warning_time_ = Instant::max();
+  } else if (next_replay_warning_time_ == Instant::max()) {
+    next_replay_warning_time_ = now + kFirstReplayWarningDelay;
+  } else if (now >= next_replay_warning_time_) {
+    spdlog::warn("This controller cannot take over: {}", status.error().message);
+    next_replay_warning_time_ = now + kReplayWarningInterval;
+  }
+  const std::scoped_lock lock(replay_mutex_);
+  replay_status_ = status;
+}
+
+Status CoreRunner::CheckReplay() const {
+  const std::scoped_lock lock(replay_mutex_);
+  return replay_status_;
 }
 
 void CoreRunner::PushStoreResult(std::function<void()> handler) {

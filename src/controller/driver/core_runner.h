@@ -26,11 +26,19 @@ class CoreRunner final : ControllerEffects {
   ~CoreRunner() override;
 
   Task<StreamReply> ExecuteCall(StreamCall call);
-  Task<StreamReply> ExecuteOperatorCommand(pb::OperatorRecord command);
+  Task<StreamReply> ApplySetting(pb::OperatorRecord command);
+  Task<StreamReply> AwaitNodes(pb::NodeRole role);
   Task<StreamReply> LogEvents(pb::LogBatch events);
 
   // Runs `function` on the core thread and blocks until it returns. Fails under overload.
   Status InspectCore(const std::function<void(ControllerCore&)>& function);
+
+  // See ControllerCore::CheckReplay. Does not block.
+  Status CheckReplay() const;
+
+  // Until the shard has the cluster's settings, a play is refused as by a standby.
+  void MarkSettingsLoaded() { are_settings_loaded_ = true; }
+  bool are_settings_loaded() const { return are_settings_loaded_; }
 
   void ReportDroppedCall() { has_dropped_call_ = true; }
 
@@ -55,6 +63,7 @@ class CoreRunner final : ControllerEffects {
   void DeliverOutput(const TurnOutput& output);
   Task<> RunAppend(std::shared_ptr<const pb::LogBatch> batch);
   Task<> RunRead(uint64_t sequence);
+  void UpdateReplayStatus();
   void PushStoreResult(std::function<void()> handler);
 
   void SendReply(CallId call, StreamReply reply) override;
@@ -69,6 +78,9 @@ class CoreRunner final : ControllerEffects {
   NodeConnections nodes_;
   CoreQueue queue_;
   std::atomic<bool> has_dropped_call_ = false;
+  std::atomic<bool> are_settings_loaded_ = false;
+  mutable std::mutex replay_mutex_;
+  Status replay_status_;  // Guarded by replay_mutex_.
 
   // Used only by core_thread_.
   ControllerCore core_;
@@ -76,6 +88,7 @@ class CoreRunner final : ControllerEffects {
   CallId last_call_id_ = 0;
   boost::unordered_flat_map<CallId, std::shared_ptr<PendingCall>> pending_calls_;
   TurnOutput output_;
+  Instant next_replay_warning_time_ = Instant::max();
 
   EventLoop output_loop_{"output"};  // Delivers output_ and runs the requests to the store.
   std::jthread core_thread_;

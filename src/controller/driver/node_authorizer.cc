@@ -4,7 +4,7 @@
 
 namespace wavelength {
 
-Status NodeAuthorizer::AuthorizeMessage(const pb::NodeMessage& message) {
+Status NodeAuthorizer::AuthenticateMessage(const pb::NodeMessage& message) {
   if (message.has_hello()) {
     if (!peer_.HasKey(FormatNodeKeyPath(shard_, message.hello()))) {
       return MakeError(ErrorCode::kPermissionDenied, "the peer at {} lacks the key of node {}",
@@ -13,8 +13,7 @@ Status NodeAuthorizer::AuthorizeMessage(const pb::NodeMessage& message) {
     node_name_ = message.hello().name();
   }
   if (node_name_.empty()) return MakeInvalidArgument("the peer at {} has sent no hello", peer_.ip);
-  if (!settings_.HasSetting(pb::OperatorRecord::REVOKE_NODE, node_name_)) return {};
-  return MakeError(ErrorCode::kPermissionDenied, "an operator has revoked the node");
+  return {};
 }
 
 }  // namespace wavelength

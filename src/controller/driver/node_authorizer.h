@@ -12,8 +12,12 @@ class NodeAuthorizer {
   NodeAuthorizer(AuthenticatedPeer peer, uint32_t shard, const SettingsView& settings)
       : peer_(std::move(peer)), shard_(shard), settings_(settings) {}
 
-  // Fails unless the peer has the key of the node in its hello, and that node is not revoked.
-  Status AuthorizeMessage(const pb::NodeMessage& message);
+  // Fails unless the peer has the key of the node in its hello.
+  Status AuthenticateMessage(const pb::NodeMessage& message);
+  bool IsRevoked() const {
+    return settings_.HasSetting(pb::OperatorRecord::REVOKE_NODE, node_name_);
+  }
+  uint32_t shard() const { return shard_; }
   // Empty before the hello.
   const std::string& node_name() const { return node_name_; }
 

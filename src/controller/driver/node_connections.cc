@@ -6,6 +6,12 @@
 #include "node/driver/tcp_options.h"
 
 namespace wavelength {
+namespace {
+
+// A revoked node's connection stays open for this long, so that it receives its last command.
+constexpr Duration kRevocationDeliveryTime = 1s;
+
+}  // namespace
 
 Task<ConnectionId> NodeConnections::ServeConnection(StreamSocket socket, NodeAuthorizer authorizer,
                                                     MessageHandler handler) {
@@ -13,9 +19,11 @@ Task<ConnectionId> NodeConnections::ServeConnection(StreamSocket socket, NodeAut
   if (IsPeerDistant(socket.descriptor())) StartBbr(socket.descriptor());
   std::unique_lock lock(mutex_);
   const ConnectionId id = ++last_id_;
-  RpcConnection& connection =
-      connections_.try_emplace(id, RpcLimits{.silence_timeout = 3s}).first->second;
+  const auto connection = std::make_shared<RpcConnection>(RpcLimits{.silence_timeout = 3s});
+  connections_[id] = connection;
   lock.unlock();
+  std::optional<Instant> revocation_time;
+  bool was_accepted = false;
 
   const RpcConnection::MessageHandler parse_message = [&](std::string_view data) -> Status {
     auto received = std::make_shared<ReceivedNodeMessage>();
@@ -24,11 +32,22 @@ Task<ConnectionId> NodeConnections::ServeConnection(StreamSocket socket, NodeAut
     if (!message.ParseFromArray(data.data(), static_cast<int>(data.size()))) {
       return MakeInvalidArgument("a message of {} bytes is not a NodeMessage", data.size());
     }
-    WL_RETURN_IF_ERROR(authorizer.AuthorizeMessage(message));
-    return handler(std::move(received));
+    WL_RETURN_IF_ERROR(authorizer.AuthenticateMessage(message));
+    if (!revocation_time && authorizer.IsRevoked()) {
+      revocation_time = ReadClock();
+      SendRevocation(id, authorizer.shard());
+    }
+    was_accepted |= !revocation_time;
+    if (!revocation_time) return handler(std::move(received));
+    if (ReadClock() - *revocation_time < kRevocationDeliveryTime) return {};
+    return MakeError(ErrorCode::kPermissionDenied, "the node has not closed it");
   };
-  const Error error = co_await connection.Run(std::move(socket), parse_message);
-  spdlog::info("The connection of {} ended: {}", authorizer.node_name(), error.message);
+  const Error error = co_await connection->Run(std::move(socket), parse_message);
+  // A revoked node that runs keeps connecting.
+  if (!revocation_time || was_accepted) {
+    spdlog::info("The connection of {} ended: {}", authorizer.node_name(),
+                 revocation_time ? "an operator has revoked the node" : error.message);
+  }
   lock.lock();
   connections_.erase(id);
   co_return id;
@@ -37,7 +56,16 @@ Task<ConnectionId> NodeConnections::ServeConnection(StreamSocket socket, NodeAut
 void NodeConnections::SendCommand(ConnectionId id, std::string_view serialized_command) {
   const std::lock_guard lock(mutex_);
   const auto connection = connections_.find(id);
-  if (connection != connections_.end()) connection->second.Send(serialized_command);
+  if (connection != connections_.end()) connection->second->Send(serialized_command);
+}
+
+void NodeConnections::SendRevocation(ConnectionId id, uint32_t shard) {
+  pb::NodeCommand command;
+  command.set_shard(shard);
+  command.set_epoch(leader_epoch_);
+  command.set_is_revoked(true);
+  const std::lock_guard lock(mutex_);
+  connections_.extract(id).mapped()->Send(command.SerializeAsString());
 }
 
 }  // namespace wavelength

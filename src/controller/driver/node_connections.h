@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <mutex>
@@ -29,13 +30,20 @@ class NodeConnections {
   Task<ConnectionId> ServeConnection(StreamSocket socket, NodeAuthorizer authorizer,
                                      MessageHandler handler);
 
-  // Does nothing if the connection has closed.
+  // 0 while this controller is a standby.
+  void SetLeaderEpoch(uint64_t epoch) { leader_epoch_.store(epoch, std::memory_order_relaxed); }
+
+  // Does nothing if the connection has closed, or its node is revoked.
   void SendCommand(ConnectionId id, std::string_view serialized_command);
 
  private:
+  // Sends the connection's last command, after which the node closes it.
+  void SendRevocation(ConnectionId id, uint32_t shard);
+
+  std::atomic<uint64_t> leader_epoch_ = 0;
   std::mutex mutex_;
   ConnectionId last_id_ = 0;
-  std::unordered_map<ConnectionId, RpcConnection> connections_;
+  std::unordered_map<ConnectionId, std::shared_ptr<RpcConnection>> connections_;
 };
 
 }  // namespace wavelength

@@ -18,6 +18,9 @@ class ShardRouter {
   Duration GetForwardingDelay(ServerRequest& request) const;
   // The round trip between the client and the controller that it called.
   Duration GetClientRoundTrip(ServerRequest& request) const;
+  bool IsForwarded(const ServerRequest& request) const {
+    return FindForwardedIp(request).has_value();
+  }
   // The shards that a request about the whole cluster covers: only this one if it was forwarded.
   std::vector<uint32_t> ListShards(const ServerRequest& request) const;
 

@@ -8,6 +8,9 @@ namespace {
 // TCP, TLS and the authentication each take round trips through a link that may be congested.
 constexpr Duration kConnectTimeout = 2s;
 constexpr Duration kReconnectDelay = 200ms;
+// A revoked node connects only to learn of an undo.
+constexpr Duration kRevokedReconnectDelay = 1s;
+constexpr std::string_view kRevocationMessage = "an operator has revoked this node";
 
 }  // namespace
 
@@ -75,15 +78,18 @@ Task<> ControllerLink::MaintainConnection(ControllerConfig controller, CommandHa
     Result<StreamSocket> socket =
         co_await ConnectAuthenticated(address, credentials_, key_path, kConnectTimeout);
     if (socket) {
-      spdlog::info("connected to controller {}", controller.name);
-      logged_message.clear();
+      if (logged_message != kRevocationMessage) {
+        spdlog::info("connected to controller {}", controller.name);
+        logged_message.clear();
+      }
       socket = co_await RunConnection(std::move(*socket), controller.shard, handler);
     }
     if (socket.error().message != logged_message) {
       logged_message = socket.error().message;
       spdlog::warn("no connection to controller {}: {}", controller.name, logged_message);
     }
-    co_await SleepFor(kReconnectDelay);
+    co_await SleepFor(logged_message == kRevocationMessage ? kRevokedReconnectDelay
+                                                           : kReconnectDelay);
   }
 }
 
@@ -101,8 +107,13 @@ Task<Error> ControllerLink::RunConnection(StreamSocket socket, uint32_t shard,
     if (!command->ParseFromArray(message.data(), static_cast<int>(message.size()))) {
       return MakeInvalidArgument("a message of {} bytes is not a NodeCommand", message.size());
     }
-    if (const CommandHandle handle = AcceptCommand(id, std::move(command))) handler(handle);
-    return {};
+    const bool is_revoked = command->is_revoked();
+    // A standby's log may be out of date.
+    if (!is_revoked || command->epoch() != 0) {
+      if (const CommandHandle handle = AcceptCommand(id, std::move(command))) handler(handle);
+    }
+    if (!is_revoked) return {};
+    return Error{ErrorCode::kPermissionDenied, std::string(kRevocationMessage)};
   };
   Error error = co_await connection->Run(std::move(socket), handle_message);
 

@@ -7,6 +7,11 @@ void RelayCore::HandleCommand(const pb::NodeCommand& command, Instant now) {
   const auto is_owned = [&](StreamId id) {
     return GetWorkerOfStream(id, options_.worker_count) == options_.worker_index;
   };
+  if (command.is_revoked()) {
+    prepared_plans_.clear();
+    while (!streams_.empty()) EraseStream(streams_.begin()->second, now);
+    return;
+  }
   resources_.lead_pacer().SetMaxRate(Rate(command.max_lead_bps()));
   for (const pb::StreamGeneration& commit : command.commits()) {
     if (is_owned(commit.stream_id())) CommitPlan(commit.stream_id(), commit.generation(), now);

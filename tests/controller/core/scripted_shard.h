@@ -124,6 +124,19 @@ class ScriptedShard {
   // Those of the controllers that start from now on.
   ControllerOptions& options() { return options_; }
 
+  // A command of an operator to the leader `controller`.
+  StreamReply ExecuteCommand(pb::OperatorRecord::Kind kind, const std::string& target,
+                             bool is_enabled = true, size_t controller = 0) {
+    pb::OperatorRecord command;
+    command.set_kind(kind);
+    command.set_target(target);
+    command.set_is_enabled(is_enabled);
+    controllers[controller].core->HandleOperatorCommand(++last_call_id_, command, now);
+    return WaitForReply(last_call_id_, controller);
+  }
+
+  TitleRegistry& titles() { return titles_; }  // Of both controllers.
+
   ScriptedNode& GetNode(const std::string& name) {
     return *std::ranges::find(nodes, name, [](const auto& node) { return node.hello.name(); });
   }

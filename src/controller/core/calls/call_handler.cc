@@ -31,6 +31,7 @@ constexpr size_t kMaxLongPollsPerStream = 4;
 pb::StreamRequest MakeStreamRequest(const StreamCall& call, const PlacedTitle* title) {
   pb::StreamRequest request;
   if (title) request.set_title_version(title->title->version());
+  if (title) request.set_title_id(title->title->id());
   request.set_region(call.region);
   request.set_client_buffer_bytes(call.buffer_size.count());
   request.set_max_rate_bps(call.max_rate.value_or(Rate()).count());

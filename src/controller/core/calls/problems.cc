@@ -41,7 +41,7 @@ Problem ToProblem(const Refusal& refusal, const NodeTable& nodes) {
 Problem MakeTitleReloadingProblem(std::string_view title_id) {
   return MakeTransientProblem(
       ProblemReason::kNodeUnavailable,
-      fmt::format("the controller's catalog file of title \"{}\" is damaged", title_id));
+      fmt::format("the controller has no intact catalog file of title \"{}\" yet", title_id));
 }
 
 Problem MakeTitleDamagedProblem(const PlacedTitle& placed) {

@@ -68,7 +68,7 @@ bool LogWriter::CanSealBatch() const {
   return context_.now >= next_append_time_ && (batches_.empty() || !batches_.front().is_sealed);
 }
 
-void LogWriter::Flush(size_t reachable_node_count, Duration unix_time) {
+void LogWriter::Flush(size_t reachable_node_count, Connectivity connectivity, Duration unix_time) {
   if (is_append_pending_ || context_.now < next_append_time_) return;
   if (batches_.empty()) {
     if (context_.now - sealed_at_ < kLogHeartbeatInterval) return;
@@ -79,6 +79,7 @@ void LogWriter::Flush(size_t reachable_node_count, Duration unix_time) {
     WriteBatchHeader(context_.options, {last_sequence_ + 1, context_.epoch}, context_.ledger_time(),
                      unix_time, *first.batch);
     first.batch->set_reachable_node_count(reachable_node_count);
+    first.batch->set_connected_path_count(connectivity.GetPathCount());
     first.is_sealed = true;
     sealed_at_ = context_.now;
     ++entry_count_;
@@ -105,7 +106,10 @@ std::shared_ptr<const pb::LogBatch> LogWriter::HandleAppendResult(const Status& 
 // A standby that reaches more nodes needs a read and an append to claim the log, and would never
 // complete both between two consecutive appends of this leader.
 void LogWriter::OpenClaimWindow(const pb::LogBatch& durable_batch) {
-  if (2 * durable_batch.reachable_node_count() >= context_.nodes.size()) {
+  const Connectivity all{context_.nodes.existing_relay_count(),
+                         context_.nodes.existing_origin_count()};
+  if (size_t{2} * durable_batch.reachable_node_count() >= all.GetNodeCount() &&
+      2 * durable_batch.connected_path_count() >= all.GetPathCount()) {
     next_claim_window_time_ = context_.now + kClaimWindowInterval;
   } else if (const Duration append_time = context_.now - sealed_at_;
              context_.now >= next_claim_window_time_ && append_time <= kStallTimeout) {

@@ -4,12 +4,13 @@
 #include <functional>
 
 #include "base/result.h"
+#include "controller/core/connectivity.h"
 #include "controller/core/leader_context.h"
 
 namespace wavelength {
 
-// Version 2 adds kinds of records and commands, so a batch of version 1 needs no conversion.
-inline constexpr uint32_t kLogFormatVersion = 2;
+// Each version only adds fields and kinds of records, so an earlier batch needs no conversion.
+inline constexpr uint32_t kLogFormatVersion = 3;
 // Between a standby's reads.
 inline constexpr Duration kLogPollInterval = 25ms;
 
@@ -49,7 +50,7 @@ class LogWriter {
   // Whether the next Flush can seal a batch, so that a record appended now does not wait.
   bool CanSealBatch() const;
   // Starts an append if none is pending and there is a record, a barrier or a heartbeat to write.
-  void Flush(size_t reachable_node_count, Duration unix_time);
+  void Flush(size_t reachable_node_count, Connectivity connectivity, Duration unix_time);
   // `status` is not a conflict. Returns the batch if it is durable, or null.
   std::shared_ptr<const pb::LogBatch> HandleAppendResult(const Status& status);
 

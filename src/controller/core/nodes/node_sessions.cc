@@ -281,7 +281,7 @@ void NodeSessions::UpdateCapacityAge(NodeIndex node) {
 }
 
 bool NodeSessions::IsTakeoverComplete() const {
-  return up_count_ == sessions_.size() || context_.now > takeover_deadline_;
+  return up_count_ >= context_.nodes.existing_count() || context_.now > takeover_deadline_;
 }
 
 void NodeSessions::MarkUnreachable(NodeIndex node) {
@@ -314,6 +314,8 @@ void NodeSessions::SetReachability(NodeIndex node, NodeAvailability reachability
 void NodeSessions::RunTimers() {
   silent_nodes_.clear();
   peer_list_count_ = 0;
+  const size_t existing_count = context_.nodes.existing_count();
+  if (std::exchange(existing_count_, existing_count) != existing_count) InvalidatePeerSelection();
   for (NodeIndex node = 0; node < sessions_.size(); ++node) {
     Session& session = sessions_[node];
     if (IsOverdue(node)) {

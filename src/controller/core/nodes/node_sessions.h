@@ -130,6 +130,7 @@ class NodeSessions {
   uint64_t peer_revision_ = 1;
   int peer_list_count_ = 0;  // Written since the last RunTimers.
   size_t up_count_ = 0;
+  size_t existing_count_ = context_.nodes.existing_count();  // At the last RunTimers.
   Instant takeover_deadline_;
   std::set<NodeIndex> nodes_with_unlogged_capacity_;
   RoundTripEstimator shard_round_trip_{kSlowestBackbonePath};

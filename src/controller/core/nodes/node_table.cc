@@ -35,13 +35,15 @@ NodeDescription NodeEntry::DescribeNode() const {
       .role = record.hello().role(),
       .region = record.hello().region(),
       .buffer_size = Bytes(record.hello().buffer_bytes()),
-      .egress = ComputeLinkBudget(record.capacity().egress(), egress_cap, record.share_ppm(),
-                                  other_shards_load, kMaxEgressQueueDelay),
-      .ingress = ComputeLinkBudget(record.capacity().ingress(), ingress_cap, record.share_ppm(),
-                                   /*other_shards_load=*/Rate(), kMaxIngressQueueDelay),
+      .egress = ComputeLinkBudget(record.capacity().egress(), settings.egress_cap,
+                                  record.share_ppm(), other_shards_load, kMaxEgressQueueDelay),
+      .ingress =
+          ComputeLinkBudget(record.capacity().ingress(), settings.ingress_cap, record.share_ppm(),
+                            /*other_shards_load=*/Rate(), kMaxIngressQueueDelay),
       .availability = GetAvailability(),
       .site = record.hello().site().empty() ? site : record.hello().site(),
-      .sends_bursts = record.hello().sends_bursts()};
+      .sends_bursts = record.hello().sends_bursts(),
+      .is_removed = IsRemoved()};
   // A node that does not answer cannot report a drop.
   if (reachability != NodeAvailability::kUp || is_capacity_outdated)
     description.egress.withheld = description.egress.measured;
@@ -50,13 +52,13 @@ NodeDescription NodeEntry::DescribeNode() const {
 
 NodeAvailability NodeEntry::GetAvailability() const {
   const bool is_up = reachability == NodeAvailability::kUp;
-  return is_up && (is_draining || is_quarantined) ? NodeAvailability::kDraining : reachability;
+  return is_up && (is_draining() || is_quarantined) ? NodeAvailability::kDraining : reachability;
 }
 
 void NodeTable::PutRecord(const pb::NodeRecord& record, LedgerTime now) {
   WL_CHECK(record.index() <= size());
   if (record.index() == size()) {
-    nodes_.emplace_back();
+    nodes_.emplace_back().settings = settings_by_name_[record.hello().name()];
     if (const auto origin = layout_.FindOrigin(record.hello().name()))
       nodes_.back().site = layout_.origins[*origin].site;
     index_by_name_[record.hello().name()] = record.index();
@@ -78,9 +80,14 @@ void NodeTable::SetReachability(NodeIndex index, NodeAvailability reachability, 
   UpdatePlanner(index, now);
 }
 
-void NodeTable::SetDraining(NodeIndex index, bool is_draining, LedgerTime now) {
-  nodes_[index].is_draining = is_draining;
-  UpdatePlanner(index, now);
+void NodeTable::ChangeSettings(const std::string& name,
+                               const std::function<void(NodeSettings&)>& change, LedgerTime now) {
+  NodeSettings& settings = settings_by_name_[name];
+  change(settings);
+  const std::optional<NodeIndex> index = FindNode(name);
+  if (!index) return;
+  nodes_[*index].settings = settings;
+  UpdatePlanner(*index, now);
 }
 
 void NodeTable::SetQuarantined(NodeIndex index, bool is_quarantined, LedgerTime now) {
@@ -96,12 +103,6 @@ void NodeTable::SetCapacityOutdated(NodeIndex origin, bool is_outdated, LedgerTi
   if (std::exchange(nodes_[origin].is_capacity_outdated, is_outdated) != is_outdated) {
     UpdatePlanner(origin, now);
   }
-}
-
-void NodeTable::SetLinkCap(ResourceId link, std::optional<Rate> cap, LedgerTime now) {
-  NodeEntry& node = nodes_[link.node];
-  (link.kind == ResourceKind::kEgress ? node.egress_cap : node.ingress_cap) = cap;
-  UpdatePlanner(link.node, now);
 }
 
 std::optional<NodeIndex> NodeTable::FindNode(std::string_view name) const {
@@ -125,7 +126,15 @@ std::string NodeTable::FormatResource(ResourceId resource) const {
 }
 
 void NodeTable::UpdatePlanner(NodeIndex index, LedgerTime now) {
-  planner_.SetNode(index, nodes_[index].DescribeNode(), now);
+  const NodeEntry& node = nodes_[index];
+  (node.is_relay() ? existing_origins_ : existing_relays_).erase(index);
+  std::set<NodeIndex>& existing_nodes = node.is_relay() ? existing_relays_ : existing_origins_;
+  if (node.IsRemoved()) {
+    existing_nodes.erase(index);
+  } else {
+    existing_nodes.insert(index);
+  }
+  planner_.SetNode(index, node.DescribeNode(), now);
 }
 
 }  // namespace wavelength

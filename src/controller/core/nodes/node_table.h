@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <map>
 #include <optional>
 #include <set>
@@ -21,12 +22,19 @@ inline constexpr uint32_t kWholeSharePpm = 1'000'000;
 LinkBudget ComputeLinkBudget(const pb::LinkCapacity& capacity, std::optional<Rate> cap,
                              uint32_t share_ppm, Rate other_shards_load, Duration max_queue_delay);
 
+// What operators and the configuration say about a node's name, whether or not it has registered.
+struct NodeSettings {
+  bool is_drained = false;
+  bool is_revoked = false;
+  bool is_in_other_shard = false;
+  std::optional<Rate> egress_cap;
+  std::optional<Rate> ingress_cap;
+};
+
 struct NodeEntry {
   pb::NodeRecord record;
   std::string site;  // Of an origin, from the configuration.
-  bool is_draining = false;
-  std::optional<Rate> egress_cap;
-  std::optional<Rate> ingress_cap;
+  NodeSettings settings;
   std::optional<LedgerTime>
       large_drop_time;  // When a link last had a drop for which IsLargeDrop holds.
   // What this controller observes; not in the log. Never kDraining.
@@ -40,6 +48,12 @@ struct NodeEntry {
 
   const std::string& name() const { return record.hello().name(); }
   bool is_relay() const { return record.hello().role() == pb::ROLE_RELAY; }
+  bool is_draining() const { return settings.is_drained || settings.is_revoked; }
+  // Whether it has left the shard. Its record remains, because reservations name nodes by index.
+  bool IsRemoved() const {
+    return settings.is_revoked ||
+           (settings.is_in_other_shard && reachability != NodeAvailability::kUp);
+  }
 
   // The node as the planner sees it: with the shard's share and the operator's settings applied.
   NodeDescription DescribeNode() const;
@@ -57,13 +71,18 @@ class NodeTable {
   void SetReachability(NodeIndex index, NodeAvailability reachability, LedgerTime now);
   void SetConnectTime(NodeIndex index, Instant time) { nodes_[index].connect_time = time; }
   void RecordRoundTrip(NodeIndex index, Duration time) { nodes_[index].round_trip.AddSample(time); }
-  void SetDraining(NodeIndex index, bool is_draining, LedgerTime now);
+  // Also for a node that registers later.
+  void ChangeSettings(const std::string& name, const std::function<void(NodeSettings&)>& change,
+                      LedgerTime now);
   void SetQuarantined(NodeIndex index, bool is_quarantined, LedgerTime now);
   void SetOtherShardsLoad(NodeIndex origin, Rate load, LedgerTime now);
   void SetCapacityOutdated(NodeIndex origin, bool is_outdated, LedgerTime now);
-  void SetLinkCap(ResourceId link, std::optional<Rate> cap, LedgerTime now);
 
   NodeIndex size() const { return nodes_.size(); }
+  // Without the removed nodes.
+  size_t existing_relay_count() const { return existing_relays_.size(); }
+  size_t existing_origin_count() const { return existing_origins_.size(); }
+  size_t existing_count() const { return existing_relay_count() + existing_origin_count(); }
   const NodeEntry& operator[](NodeIndex index) const { return nodes_[index]; }
   std::optional<NodeIndex> FindNode(std::string_view name) const;
   // `name` is "NODE/egress" or "RELAY/ingress".
@@ -79,6 +98,9 @@ class NodeTable {
   std::vector<NodeEntry> nodes_;
   std::map<std::string, NodeIndex, std::less<>> index_by_name_;
   std::set<std::string, std::less<>> regions_;
+  std::map<std::string, NodeSettings> settings_by_name_;
+  std::set<NodeIndex> existing_relays_;
+  std::set<NodeIndex> existing_origins_;
 };
 
 }  // namespace wavelength

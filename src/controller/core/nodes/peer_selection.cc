@@ -32,7 +32,7 @@ PeerSelection::PeerSelection(const NodeTable& nodes) : nodes_(nodes) {
 
 std::vector<NodeIndex> PeerSelection::SelectPeers(NodeIndex node) const {
   std::vector<NodeIndex> peers = origins_;
-  std::erase(peers, node);
+  std::erase_if(peers, [&](NodeIndex peer) { return peer == node || nodes_[peer].IsRemoved(); });
   if (nodes_[node].is_relay()) {
     const std::vector<NodeIndex>& region =
         relays_by_region_.at(nodes_[node].record.hello().region());
@@ -57,7 +57,7 @@ void PeerSelection::AppendRelays(const std::vector<NodeIndex>& relays, size_t fi
     for (size_t step = 0; step < relays.size() && peers.size() < former_size + count; ++step) {
       const NodeIndex relay = relays[(first + step) % relays.size()];
       if (relay != node && nodes_[relay].reachability != NodeAvailability::kDown &&
-          HasDeepDrop(nodes_[relay].record) == has_deep_drop) {
+          !nodes_[relay].IsRemoved() && HasDeepDrop(nodes_[relay].record) == has_deep_drop) {
         peers.push_back(relay);
       }
     }

@@ -13,6 +13,7 @@ void ReportHandler::HandleReport(NodeIndex relay, const pb::StreamReport& report
     return;
   }
   if (!entry || entry->relay != relay) {
+    if (context_.state.unloaded_streams().FindRecord(id)) return;  // Its end is not durable yet.
     if (report.generation() != 0) sessions_.SendRelease(relay, id, report.generation());
     return;
   }

@@ -13,6 +13,8 @@
 
 namespace wavelength {
 
+class SettingsReconciler;
+
 // The parts of a controller that its HTTP handlers use. It must outlive the HTTP server.
 struct ApiContext {
   const ClusterConfig& config;
@@ -25,6 +27,7 @@ struct ApiContext {
   ControllerTitles& titles;
   const SettingsView& settings;
   CoreRunner& core;
+  SettingsReconciler& reconciler;
   ShardRouter& shard_router;
   AdmittedAddresses& admitted_addresses;
   ShardMonitor& monitor;
@@ -36,6 +39,7 @@ struct ApiContext {
 void AddStreamRoutes(HttpRouter& router, const ApiContext& context);
 void AddTitleRoutes(HttpRouter& router, const ApiContext& context);
 void AddOperatorRoutes(HttpRouter& router, const ApiContext& context);
+void AddSettingRoutes(HttpRouter& router, const ApiContext& context);
 void AddAuditRoutes(HttpRouter& router, const ApiContext& context);
 void AddPageRoutes(HttpRouter& router);
 

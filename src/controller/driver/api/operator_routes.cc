@@ -1,11 +1,7 @@
-#include "admission/cache/copy_size.h"
 #include "base/quoted_text.h"
-#include "base/unit_text.h"
 #include "controller/driver/api/api_context.h"
 #include "controller/driver/status/status_format.h"
 #include "controller/driver/status/status_merge.h"
-#include "protocol/api_codec.h"
-#include "protocol/json_reader.h"
 #include "protocol/json_text.h"
 
 namespace wavelength {
@@ -98,91 +94,22 @@ Task<HttpResponse> QueryAllShards(ShardRouter& shard_router, const HttpHandler& 
   co_return MakeJsonResponse(total);
 }
 
-Result<pb::OperatorRecord> DecodeSetting(const ServerRequest& request) {
-  const auto* kind = std::ranges::find(kSettingKinds, request.path_parameters[0]);
-  if (kind == kSettingKinds.end()) {
-    return MakeError(ErrorCode::kNotFound, "the setting {} is not one of {}",
-                     QuoteText(request.path_parameters[0]), fmt::join(kSettingKinds, ", "));
-  }
-  pb::OperatorRecord setting;
-  setting.set_kind(static_cast<pb::OperatorRecord::Kind>(kind - kSettingKinds.begin()));
-  setting.set_target(request.path_parameters[1]);
-  setting.set_is_enabled(request.method == "PUT");
-  if (setting.kind() == pb::OperatorRecord::CAP_LINK && setting.is_enabled()) {
-    JsonReader body(request.body);
-    body.RequireFields({"rate_bps"});
-    setting.set_rate_bps(body.GetInteger("rate_bps", 1, (10'000_Gbps).count()).value_or(0));
-    WL_RETURN_IF_ERROR(body.status());
-  }
-  return setting;
-}
-
-// Responds with 204 if a relay can cache the title beside the other pinned ones.
-Result<HttpResponse> CheckPinFits(const ApiContext& context, const std::string& title_id,
-                                  const ServerRequest&) {
-  const TitleRegistry& titles = context.titles.registry();
-  const AdmissionConfig& config = context.config.admission;
-  WL_ASSIGN_OR_RETURN(const auto status, context.monitor.GetStatus());
-  PinStatus pins = ComputePinStatus(*status, titles, config, title_id);
-  for (const RelayConfig& relay : context.config.relays) {  // Also those of other shards.
-    pins.largest_cache_size =
-        std::max(pins.largest_cache_size, ComputeCacheSize(config, relay.buffer_size));
-  }
-  if (pins.size <= pins.largest_cache_size || !titles.FindById(title_id)) {
-    return MakeEmptyResponse();
-  }
-  return EncodeProblem(
-      {ProblemReason::kBufferTooSmall,
-       fmt::format("{} does not fit: the pinned titles would need {}, and "
-                   "admission.max_cache_fraction of the largest relay buffer is {}",
-                   QuoteText(title_id), FormatBytes(pins.size),
-                   FormatBytes(pins.largest_cache_size))});
-}
-
-// Every shard that knows the target records the setting.
-Task<HttpResponse> ChangeSetting(const ApiContext& context, ServerRequest& request) {
-  const Result<pb::OperatorRecord> setting = DecodeSetting(request);
-  if (!setting) co_return MakeErrorResponse(setting.error());
-  if (setting->kind() == pb::OperatorRecord::PIN_TITLE && setting->is_enabled()) {
-    const HttpHandler check_pin =
-        MakeBlockingHandler(std::bind_front(CheckPinFits, std::cref(context), setting->target()));
-    HttpResponse response = co_await check_pin(request);
-    if (response.status != 204) co_return response;
-  }
-  const HttpHandler execute = [&](ServerRequest&) -> Task<HttpResponse> {
-    const StreamReply reply = co_await context.core.ExecuteOperatorCommand(*setting);
-    if (reply.problem) co_return EncodeProblem(*reply.problem);
-    co_return MakeEmptyResponse();
-  };
-  HttpResponse result = MakeEmptyResponse(404);
-  for (const uint32_t shard : context.shard_router.ListShards(request)) {
-    HttpResponse response = co_await context.shard_router.RouteToLeader(shard, request, execute);
-    if (result.status == 404 || response.status >= 500) result = std::move(response);
-  }
-  co_return result;
-}
-
 }  // namespace
 
 void AddOperatorRoutes(HttpRouter& router, const ApiContext& context) {
-  const auto add_route = [&](const char* method, const char* pattern, HttpHandler handler) {
-    router.AddRoute(method, pattern, std::move(handler), {.bearer_token = context.operator_token});
-  };
   const auto add_query = [&](const char* pattern, auto query_shard, ReplyCompleter complete_reply) {
-    add_route("GET", pattern,
-              std::bind_front(QueryAllShards, std::ref(context.shard_router),
-                              MakeBlockingHandler(std::bind_front(query_shard, std::cref(context))),
-                              std::move(complete_reply)));
+    router.AddRoute(
+        "GET", pattern,
+        std::bind_front(QueryAllShards, std::ref(context.shard_router),
+                        MakeBlockingHandler(std::bind_front(query_shard, std::cref(context))),
+                        std::move(complete_reply)),
+        {.bearer_token = context.operator_token});
   };
   add_query("/v1/resources", ListResources, CompleteClusterStatus);
   for (const char* pattern : {"/v1/resources/{link}", "/v1/resources/{node}/{kind}"}) {
     add_query(pattern, GetResource, [](auto& reply, auto&) { CompleteResourceDetail(reply); });
   }
   add_query("/v1/nodes/{node}/streams", ListNodeStreams, [](auto&, auto&) {});
-  for (const char* method : {"PUT", "DELETE"}) {
-    add_route(method, "/v1/settings/{kind}/{target}",
-              std::bind_front(ChangeSetting, std::cref(context)));
-  }
 }
 
 }  // namespace wavelength

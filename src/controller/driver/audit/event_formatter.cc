@@ -158,7 +158,9 @@ json::object EventFormatter::DescribeRecord(const pb::LogRecord& record) const {
 
 json::object EventFormatter::DescribeRequest(const pb::StreamRequest& request) const {
   json::object fields;
-  if (const auto title = titles_.FindByVersion(request.title_version())) {
+  if (!request.title_id().empty()) {
+    fields["title"] = request.title_id();
+  } else if (const auto title = titles_.FindByVersion(request.title_version())) {
     fields["title"] = title->title->id();
   }
   fields["title_version"] = FormatHexWord(request.title_version());

@@ -146,6 +146,15 @@ LogStatistics::Snapshot LogStatistics::TakeSnapshot(size_t max_viewer_count) con
   return snapshot;
 }
 
+std::vector<uint64_t> LogStatistics::ListChangedStreams(const std::string& resource) const {
+  std::vector<uint64_t> ids;
+  const std::lock_guard lock(mutex_);
+  const auto viewers = summary_.changed_viewers().find(resource);
+  if (viewers == summary_.changed_viewers().end()) return ids;
+  for (const auto& [id, viewer] : viewers->second.by_stream()) ids.push_back(id);
+  return ids;
+}
+
 uint64_t LogStatistics::GetFirstSequence() const {
   const std::lock_guard lock(mutex_);
   return summary_.first_sequence();

@@ -35,6 +35,8 @@ class LogStatistics {
     int64_t stalled_viewer_count = 0;
   };
   Snapshot TakeSnapshot(size_t max_viewer_count) const;
+  // All streams that `resource` has changed.
+  std::vector<uint64_t> ListChangedStreams(const std::string& resource) const;
   // UINT64_MAX until the first batch.
   uint64_t GetFirstSequence() const;
 

@@ -43,6 +43,11 @@ class ProblemFinder {
     for (const std::string& name : report_.unavailable_regions) {
       AddFailure("region_unavailable", name, "no relay takes new streams, so plays are refused");
     }
+    for (const std::string& name : report_.regions_without_backup) {
+      AddFailure("region_without_backup", name,
+                 "only one relay takes new streams, so plays are refused for lack of a backup; "
+                 "revoke a relay that will not return");
+    }
     CheckOrigins();
     CheckViewers();
     CheckCatalog(report_.catalog);
@@ -108,8 +113,12 @@ class ProblemFinder {
       }
       return;
     }
-    AddChangedViewers(problems_.back());
-    AddCurrentViewers(egress, problems_.back());
+    ClusterProblem& problem = problems_.back();
+    AddChangedViewers(problem);
+    AddCurrentViewers(egress, problem);
+    const auto overlap = report_.remaining_viewer_counts.find(egress.name);
+    if (overlap == report_.remaining_viewer_counts.end()) return;
+    problem.viewer_count -= std::min(overlap->second, egress.usage.stream_count);
   }
 
   void CheckResource(const ResourceStatus& resource) {
@@ -164,8 +173,13 @@ class ProblemFinder {
       AddWarning(kind, "catalog",
                  fmt::format("{} of {} titles {}", count, catalog.title_count, state));
     };
-    check_count("titles_unavailable", catalog.unavailable_count, "are on no connected origin");
+    check_count("titles_unavailable", catalog.unavailable_count,
+                "are on no connected origin, or not loaded by the controller");
     if (catalog.unavailable_count > 0) problems_.back().severity = Severity::kFailure;
+    check_count(
+        "titles_without_backup", catalog.no_backup_count,
+        "lack origins for a stream and its backup, so plays are refused unless relays cache them");
+    if (catalog.no_backup_count > 0) problems_.back().severity = Severity::kFailure;
     check_count("titles_under_replicated", catalog.under_replicated_count, "are under-replicated");
     check_count("titles_damaged", catalog.damaged_count,
                 fmt::format("have a damaged replica, such as {}",
@@ -198,11 +212,11 @@ ClusterProblem MakeUnreachableShardProblem(uint32_t shard) {
 }
 
 ClusterProblem MakeMissingSettingsProblem(uint32_t shard, const std::vector<std::string>& names) {
-  return {
-      .kind = "settings_missing",
-      .subject = FormatShardName(shard),
-      .description = fmt::format("only other shards have \"{}\"; repeat the command or its undo",
-                                 fmt::join(names, "\", \""))};
+  return {.kind = "settings_missing",
+          .subject = FormatShardName(shard),
+          .description = fmt::format(
+              "only other shards have \"{}\"; if that lasts, repeat the command or its undo",
+              fmt::join(names, "\", \""))};
 }
 
 std::set<std::string> ListFailingResources(const std::vector<ClusterProblem>& problems) {

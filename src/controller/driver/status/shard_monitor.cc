@@ -101,12 +101,27 @@ Result<ShardReport> ShardMonitor::GetReport(const ReportQuery& query) {
                      .control_nodes = health_poller_.ListNodes(),
                      .unregistered_nodes = ListUnregisteredNodes(options_.config, *status),
                      .unavailable_regions = ListUnavailableRegions(options_.config, *status),
+                     .regions_without_backup = ListRegionsWithoutBackup(*status),
                      .catalog = GetCatalogHealth(*status, query.counts_titles),
                      .statistics = options_.statistics.TakeSnapshot(query.max_viewer_count)};
   EraseRemovedNodes(report.status);
+  WL_RETURN_IF_ERROR(CountRemainingViewers(report));
   report.pins =
       ComputePinStatus(report.status, options_.titles.registry(), options_.config.admission);
   return report;
+}
+
+Status ShardMonitor::CountRemainingViewers(ShardReport& report) const {
+  for (const NodeStatus& node : report.status.nodes) {
+    const ResourceStatus& egress = node.egress();
+    if ((node.is_responsive() && !node.is_quarantined) || egress.usage.stream_count == 0) continue;
+    const std::vector<StreamId> ids = options_.statistics.ListChangedStreams(egress.name);
+    if (ids.empty()) continue;
+    WL_RETURN_IF_ERROR(options_.core.InspectCore([&](ControllerCore& core) {
+      report.remaining_viewer_counts[egress.name] = core.CountStreamsOfResource(egress.name, ids);
+    }));
+  }
+  return {};
 }
 
 CatalogHealth ShardMonitor::GetCatalogHealth(const ShardStatus& status, bool counts_titles) {
@@ -114,9 +129,13 @@ CatalogHealth ShardMonitor::GetCatalogHealth(const ShardStatus& status, bool cou
   for (const NodeStatus& node : status.nodes) {
     if (!node.is_relay() && node.is_responsive()) origins.insert(node.name());
   }
+  std::set<std::string> revoked_nodes;
+  for (const pb::OperatorRecord& setting : status.operator_settings) {
+    if (setting.kind() == pb::OperatorRecord::REVOKE_NODE) revoked_nodes.insert(setting.target());
+  }
   const std::lock_guard lock(mutex_);
   if (counts_titles || origins != catalog_origins_ || ReadClock() >= catalog_expiry_) {
-    catalog_ = options_.titles.GetCatalogHealth(origins);
+    catalog_ = options_.titles.GetCatalogHealth(origins, revoked_nodes);
     catalog_origins_ = std::move(origins);
     catalog_expiry_ = ReadClock() + kCatalogHealthLifetime;
   }

@@ -48,6 +48,7 @@ class ShardMonitor {
  private:
   Result<ShardStatus> CollectStatus();
   void FillUseFromHistory(ShardStatus& status) const;
+  Status CountRemainingViewers(ShardReport& report) const;
   CatalogHealth GetCatalogHealth(const ShardStatus& status, bool counts_titles);
   Duration TakeSample();
   void SetFailingResources(std::set<std::string> resources);

@@ -18,11 +18,10 @@ std::set<std::string_view> ListTargets(const ShardStatus& status, pb::OperatorRe
 }  // namespace
 
 void EraseRemovedNodes(ShardStatus& status) {
-  std::set<std::string_view> names = ListTargets(status, pb::OperatorRecord::DRAIN_NODE);
-  names.merge(ListTargets(status, pb::OperatorRecord::REVOKE_NODE));
+  const std::set<std::string_view> names = ListTargets(status, pb::OperatorRecord::DRAIN_NODE);
   std::erase_if(status.nodes, [&](const NodeStatus& node) {
     return !node.is_responsive() && node.egress().usage.stream_count == 0 &&
-           names.contains(node.name());
+           (node.is_removed || names.contains(node.name()));
   });
 }
 
@@ -34,7 +33,18 @@ std::vector<std::string> ListUnregisteredNodes(const ClusterConfig& config,
     if (config.GetShardOfRegion(relay.region) == status.shard) names.insert(relay.name);
   }
   for (const NodeStatus& node : status.nodes) names.erase(node.name());
+  for (const auto name : ListTargets(status, pb::OperatorRecord::REVOKE_NODE)) names.erase(name);
   return {names.begin(), names.end()};
+}
+
+std::vector<std::string> ListRegionsWithoutBackup(const ShardStatus& status) {
+  std::vector<std::string> names;
+  for (const auto& [name, region] : ListRegions(status)) {
+    if (region.up_relay_count == 1 && region.existing_relay_count > 1 && !region.is_closed) {
+      names.push_back(name);
+    }
+  }
+  return names;
 }
 
 std::vector<std::string> ListUnavailableRegions(const ClusterConfig& config,
@@ -96,6 +106,7 @@ std::map<std::string, RegionStatus> ListRegions(const ShardStatus& status) {
     if (!node.is_relay()) continue;
     RegionStatus& region = regions[node.record.hello().region()];
     ++region.relay_count;
+    region.existing_relay_count += !node.is_removed;
     region.up_relay_count += node.availability == NodeAvailability::kUp;
     region.stream_count += node.egress().usage.stream_count;
     region.unprotected_count += node.egress().usage.unprotected_count;

@@ -22,6 +22,7 @@ struct ResourcePool {
 
 struct RegionStatus {
   int64_t relay_count = 0;
+  int64_t existing_relay_count = 0;  // Neither revoked nor moved to another shard.
   int64_t up_relay_count = 0;
   int64_t stream_count = 0;
   int64_t unprotected_count = 0;
@@ -42,18 +43,24 @@ struct ShardReport {
   std::vector<ControlNodeStatus> control_nodes;
   std::vector<std::string> unregistered_nodes;  // Configured, but never connected.
   std::vector<std::string> unavailable_regions;
+  std::vector<std::string> regions_without_backup;
   CatalogHealth catalog;
   PinStatus pins;
   LogStatistics::Snapshot statistics;
+  // By the egress of a failing node: how many of its changed viewers still use it.
+  std::map<std::string, int64_t> remaining_viewer_counts;
 };
 
-// Takes out the nodes that stopped after a drain or a revocation: they have not failed.
+// Takes out the nodes that left after a drain, a revocation or a move to another shard: they have
+// not failed.
 void EraseRemovedNodes(ShardStatus& status);
 std::vector<std::string> ListUnregisteredNodes(const ClusterConfig& config,
                                                const ShardStatus& status);
 // The shard's regions that are not closed and have no relay that is up.
 std::vector<std::string> ListUnavailableRegions(const ClusterConfig& config,
                                                 const ShardStatus& status);
+// Those that are not closed, and refuse plays because only one of several relays is up.
+std::vector<std::string> ListRegionsWithoutBackup(const ShardStatus& status);
 // For the pinned titles of `status`, and `added_title_id` if that is not empty.
 PinStatus ComputePinStatus(const ShardStatus& status, const TitleRegistry& titles,
                            const AdmissionConfig& config, std::string_view added_title_id = {});

@@ -1,0 +1,183 @@
+#include "admission/cache/copy_size.h"
+#include "base/quoted_text.h"
+#include "base/unit_text.h"
+#include "base/valid_name.h"
+#include "controller/driver/api/api_context.h"
+#include "controller/driver/settings/settings_reconciler.h"
+#include "controller/driver/status/status_format.h"
+#include "protocol/api_codec.h"
+#include "protocol/header_names.h"
+#include "protocol/json_reader.h"
+#include "protocol/json_text.h"
+
+namespace wavelength {
+namespace {
+
+using ShardResponses = std::map<uint32_t, HttpResponse>;
+
+Result<pb::OperatorRecord> DecodeSetting(const ServerRequest& request) {
+  const auto* kind = std::ranges::find(kSettingKinds, request.path_parameters[0]);
+  if (kind == kSettingKinds.end()) {
+    return MakeError(ErrorCode::kNotFound, "the setting {} is not one of {}",
+                     QuoteText(request.path_parameters[0]), fmt::join(kSettingKinds, ", "));
+  }
+  pb::OperatorRecord setting;
+  setting.set_kind(static_cast<pb::OperatorRecord::Kind>(kind - kSettingKinds.begin()));
+  // A reverse proxy can decode the slash of a link's name.
+  setting.set_target(fmt::to_string(fmt::join(std::span(request.path_parameters).subspan(1), "/")));
+  setting.set_is_enabled(request.method == "PUT");
+  if (setting.kind() == pb::OperatorRecord::CAP_LINK && setting.is_enabled()) {
+    JsonReader body(request.body);
+    body.RequireFields({"rate_bps"});
+    setting.set_rate_bps(body.GetInteger("rate_bps", 1, (10'000_Gbps).count()).value_or(0));
+    WL_RETURN_IF_ERROR(body.status());
+  }
+  return setting;
+}
+
+// Responds with 204 if a relay can cache the title beside the other pinned ones.
+Result<HttpResponse> CheckPinFits(const ApiContext& context, const std::string& title_id,
+                                  const ServerRequest&) {
+  const TitleRegistry& titles = context.titles.registry();
+  const AdmissionConfig& config = context.config.admission;
+  WL_ASSIGN_OR_RETURN(const auto status, context.monitor.GetStatus());
+  PinStatus pins = ComputePinStatus(*status, titles, config, title_id);
+  for (const RelayConfig& relay : context.config.relays) {  // Also those of other shards.
+    pins.largest_cache_size =
+        std::max(pins.largest_cache_size, ComputeCacheSize(config, relay.buffer_size));
+  }
+  if (pins.size <= pins.largest_cache_size || !titles.FindById(title_id)) {
+    return MakeEmptyResponse();
+  }
+  return EncodeProblem(
+      {ProblemReason::kBufferTooSmall,
+       fmt::format("{} does not fit: the pinned titles would need {}, and "
+                   "admission.max_cache_fraction of the largest relay buffer is {}",
+                   QuoteText(title_id), FormatBytes(pins.size),
+                   FormatBytes(pins.largest_cache_size))});
+}
+
+HttpResponse EncodeOutcome(const std::optional<Problem>& problem) {
+  return problem ? EncodeProblem(*problem) : MakeEmptyResponse();
+}
+
+// Relays carry out a takedown, and origins a revocation.
+Result<HttpResponse> ExecuteOnLeader(const ApiContext& context, const pb::OperatorRecord& setting,
+                                     const ServerRequest&) {
+  if (auto problem = context.reconciler.ExecuteCommand(setting)) return EncodeProblem(*problem);
+  std::optional<pb::NodeRole> role;
+  if (setting.kind() == pb::OperatorRecord::TAKE_DOWN_TITLE) role = pb::ROLE_RELAY;
+  if (setting.kind() == pb::OperatorRecord::REVOKE_NODE) role = pb::ROLE_ORIGIN;
+  if (!role || !setting.is_enabled()) return MakeEmptyResponse();
+  return EncodeOutcome(RunBlocking(context.core.AwaitNodes(*role)).problem);
+}
+
+// A retired node is unknown to a new log, and must be refused before it registers.
+bool MayRevokeUnknownName(const ClusterConfig& config, const pb::OperatorRecord& setting) {
+  return setting.kind() == pb::OperatorRecord::REVOKE_NODE && setting.is_enabled() &&
+         IsValidName(setting.target()) && !config.IsControlPlaneNode(setting.target());
+}
+
+// Whether every shard uses the target. A leader of release 0.2.0 records no other setting for a
+// target that it does not know.
+bool IsTargetShared(const ClusterConfig& config, const pb::OperatorRecord& setting) {
+  if (setting.kind() == pb::OperatorRecord::PIN_TITLE ||
+      setting.kind() == pb::OperatorRecord::TAKE_DOWN_TITLE) {
+    return true;
+  }
+  const std::string node = setting.target().substr(0, setting.target().find('/'));
+  return setting.kind() != pb::OperatorRecord::CLOSE_REGION &&
+         std::ranges::count(config.origins, node, &OriginConfig::name) > 0;
+}
+
+bool HasRecorded(const HttpResponse& response) {
+  return response.status == 204 || JsonReader(response.body).GetString("reason") ==
+                                       GetReasonName(ProblemReason::kNodeUnavailable);
+}
+
+// `failures` are those of the shards that have not confirmed the command.
+HttpResponse DescribeFailure(const ShardResponses& failures, bool is_recorded) {
+  std::string detail = is_recorded ? "the command is recorded, but not yet in force everywhere"
+                                   : "the outcome is unknown: the command may be recorded";
+  std::string reason(GetReasonName(ProblemReason::kNodeUnavailable));
+  for (const auto& [shard, response] : failures) {
+    JsonReader body(response.body);
+    if (response.status == 503) reason = body.GetString("reason").value_or(reason);
+    detail += fmt::format("; shard {}: {}", shard,
+                          body.GetString("detail", response.body.size()).value_or("no answer"));
+  }
+  HttpResponse response = MakeProblemResponse(503, reason, detail);
+  boost::json::value body = ParseJson(response.body).value();
+  body.as_object()["outcome"] = is_recorded ? "partial" : "unknown";
+  response.body = FormatJson(body);
+  response.headers.Add("Retry-After", "1");
+  return response;
+}
+
+// The first leader that knows the target stores the command, after which the others accept it.
+Task<HttpResponse> ExecuteOnAllShards(const ApiContext& context, const pb::OperatorRecord& setting,
+                                      const HttpHandler& execute, ServerRequest& request) {
+  ShardRouter& router = context.shard_router;
+  ShardResponses responses;
+  bool is_recorded = false;
+  bool is_unknown_target = true;
+  for (const uint32_t shard : router.ListShards(request)) {
+    HttpResponse response = co_await router.RouteToLeader(shard, request, execute);
+    is_recorded |= HasRecorded(response);
+    is_unknown_target &= response.status == 404;
+    if (response.status / 100 == 4 && response.status != 404 && !is_recorded) co_return response;
+    responses[shard] = std::move(response);
+  }
+  if (is_unknown_target) {
+    if (!MayRevokeUnknownName(context.config, setting)) co_return responses.begin()->second;
+    const HttpHandler store = MakeBlockingHandler([&](const ServerRequest&) {
+      return EncodeOutcome(context.reconciler.StoreCommand(setting));
+    });
+    HttpResponse response = co_await store(request);
+    if (response.status != 204) co_return DescribeFailure({{context.self.shard, response}}, false);
+    is_recorded = true;
+  }
+  ShardResponses failures;
+  for (auto& [shard, response] : responses) {
+    if (response.status == 404 && is_recorded) {
+      response = co_await router.RouteToLeader(shard, request, execute);
+    }
+    const bool is_needed =
+        response.status != 404 || (is_recorded && IsTargetShared(context.config, setting));
+    if (response.status != 204 && is_needed) failures[shard] = response;
+  }
+  if (!failures.empty()) co_return DescribeFailure(failures, is_recorded);
+  HttpResponse success = MakeEmptyResponse();
+  if (is_unknown_target) success.headers.Add(kUnknownTargetHeader, "1");
+  co_return success;
+}
+
+Task<HttpResponse> ChangeSetting(const ApiContext& context, ServerRequest& request) {
+  const Result<pb::OperatorRecord> setting = DecodeSetting(request);
+  if (!setting) co_return MakeErrorResponse(setting.error());
+  const bool is_forwarded = context.shard_router.IsForwarded(request);
+  if (setting->kind() == pb::OperatorRecord::PIN_TITLE && setting->is_enabled() && !is_forwarded) {
+    const HttpHandler check_pin =
+        MakeBlockingHandler(std::bind_front(CheckPinFits, std::cref(context), setting->target()));
+    HttpResponse response = co_await check_pin(request);
+    if (response.status != 204) co_return response;
+  }
+  const HttpHandler execute =
+      MakeBlockingHandler(std::bind_front(ExecuteOnLeader, std::cref(context), *setting));
+  if (is_forwarded) co_return co_await execute(request);
+  co_return co_await ExecuteOnAllShards(context, *setting, execute, request);
+}
+
+}  // namespace
+
+void AddSettingRoutes(HttpRouter& router, const ApiContext& context) {
+  for (const char* pattern :
+       {"/v1/settings/{kind}/{target}", "/v1/settings/{kind}/{node}/{direction}"}) {
+    for (const char* method : {"PUT", "DELETE"}) {
+      router.AddRoute(method, pattern, std::bind_front(ChangeSetting, std::cref(context)),
+                      {.bearer_token = context.operator_token});
+    }
+  }
+}
+
+}  // namespace wavelength

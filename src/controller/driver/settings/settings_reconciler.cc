@@ -1,0 +1,126 @@
+#include "controller/driver/settings/settings_reconciler.h"
+
+#include "controller/core/calls/problems.h"
+
+namespace wavelength {
+namespace {
+
+constexpr Duration kPollInterval = 250ms;
+constexpr Duration kStartPollInterval = 50ms;  // While plays wait for the settings.
+constexpr int kMaxWriteAttemptCount = 5;
+
+Problem MakeStoreProblem(const Error& error) {
+  return MakeTransientProblem(ProblemReason::kStoreUnavailable, error.message);
+}
+
+bool IsInForce(const pb::OperatorRecord& command,
+               const std::map<SettingKey, pb::OperatorRecord>& settings) {
+  const auto setting = settings.find(GetSettingKey(command));
+  if (setting == settings.end() || !setting->second.is_enabled()) return !command.is_enabled();
+  return command.is_enabled() && setting->second.rate_bps() == command.rate_bps();
+}
+
+}  // namespace
+
+std::optional<Problem> SettingsReconciler::ExecuteCommand(const pb::OperatorRecord& command) {
+  const std::scoped_lock lock(mutex_);
+  if (const Status status = store_.ReadCommands(); !status) return MakeStoreProblem(status.error());
+  if (auto problem = CheckTarget(command)) return problem;
+  if (const Status status = WriteCommand(command); !status) return MakeStoreProblem(status.error());
+  if (command.kind() == pb::OperatorRecord::TAKE_DOWN_TITLE) std::ignore = UndoObsoletePins();
+  return RunBlocking(core_.ApplySetting(command)).problem;
+}
+
+std::optional<Problem> SettingsReconciler::StoreCommand(const pb::OperatorRecord& command) {
+  const std::scoped_lock lock(mutex_);
+  Status status = store_.ReadCommands();
+  if (status) status = WriteCommand(command);
+  return status ? std::nullopt : std::optional(MakeStoreProblem(status.error()));
+}
+
+std::optional<Problem> SettingsReconciler::CheckTarget(const pb::OperatorRecord& command) {
+  std::optional<Problem> problem;
+  const Status status =
+      core_.InspectCore([&](ControllerCore& core) { problem = core.CheckTarget(command); });
+  if (!status) return MakeTransientProblem(ProblemReason::kOverloaded, status.error().message);
+  if (!problem || problem->reason != ProblemReason::kUnknownResource) return problem;
+  // Another shard has known the target. A title that was once pinned can have been removed.
+  const SettingKey key = GetSettingKey(command);
+  const bool is_pin = command.kind() == pb::OperatorRecord::PIN_TITLE && command.is_enabled();
+  if (is_pin ? IsStoredAndEnabled(key) : store_.commands().contains(key)) return std::nullopt;
+  return problem;
+}
+
+Status SettingsReconciler::WriteCommand(const pb::OperatorRecord& command) {
+  for (int attempt = 1;; ++attempt) {
+    if (store_.commands().contains(GetSettingKey(command)) && IsInForce(command, store_.commands()))
+      return {};
+    const Status status = store_.WriteCommand(command);
+    if (status || status.error().code != ErrorCode::kConflict || attempt == kMaxWriteAttemptCount)
+      return status;
+  }
+}
+
+// The leader's core undoes these pins in its log, where ReconcileSettings would restore them.
+Status SettingsReconciler::UndoObsoletePins() {
+  const TitleRegistry& registry = titles_.registry();
+  std::vector<pb::OperatorRecord> undos;
+  for (const auto& [key, command] : store_.commands()) {
+    if (command.kind() != pb::OperatorRecord::PIN_TITLE || !command.is_enabled()) continue;
+    const std::string& id = command.target();
+    const auto is_removed = [&] {
+      return !registry.HasCurrentVersion(id) && registry.HasTitle(id);
+    };
+    // The pin may follow a publication that the registry lacks.
+    if (is_removed()) titles_.RefreshRegistry();
+    if (is_removed() || IsStoredAndEnabled({pb::OperatorRecord::TAKE_DOWN_TITLE, id})) {
+      undos.emplace_back(command).set_is_enabled(false);
+    }
+  }
+  for (const pb::OperatorRecord& undo : undos) WL_RETURN_IF_ERROR(store_.WriteCommand(undo));
+  return {};
+}
+
+Status SettingsReconciler::ReconcileSettings() {
+  WL_RETURN_IF_ERROR(store_.ReadCommands());
+  bool is_leader = false;
+  SettingMap logged;
+  WL_RETURN_IF_ERROR(core_.InspectCore([&](ControllerCore& core) {
+    is_leader = core.is_leader();
+    for (pb::OperatorRecord& setting : core.ListSettings()) {
+      logged[GetSettingKey(setting)].Swap(&setting);
+    }
+  }));
+  if (is_leader) {
+    // Release 0.2.0 kept the settings only in the logs.
+    for (const auto& [key, setting] : logged) {
+      if (!store_.commands().contains(key)) WL_RETURN_IF_ERROR(store_.WriteCommand(setting));
+    }
+    WL_RETURN_IF_ERROR(UndoObsoletePins());
+  }
+  for (const auto& [key, command] : store_.commands()) {
+    if (IsInForce(command, logged)) continue;
+    if (!is_leader) return {};
+    if (const auto problem = RunBlocking(core_.ApplySetting(command)).problem) {
+      return Error{ErrorCode::kUnavailable, problem->detail};
+    }
+  }
+  core_.MarkSettingsLoaded();
+  return {};
+}
+
+bool SettingsReconciler::IsStoredAndEnabled(const SettingKey& key) const {
+  const auto command = store_.commands().find(key);
+  return command != store_.commands().end() && command->second.is_enabled();
+}
+
+Duration SettingsReconciler::RunStep() {
+  const std::scoped_lock lock(mutex_);
+  const Status status = ReconcileSettings();
+  if (status || status.error().code != ErrorCode::kConflict) {
+    failures_.CheckStatus(status, "copy the operator's settings to the log");
+  }
+  return core_.are_settings_loaded() ? kPollInterval : kStartPollInterval;
+}
+
+}  // namespace wavelength

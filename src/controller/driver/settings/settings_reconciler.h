@@ -1,0 +1,44 @@
+#pragma once
+
+#include "controller/driver/core_runner.h"
+#include "controller/driver/settings/setting_store.h"
+#include "replication/replication_context.h"
+
+namespace wavelength {
+
+// Keeps the operator's settings in this shard's log equal to those in the SettingStore, which
+// decides. A shard thus gets the commands that it has missed, or that precede it. Thread-safe;
+// every method blocks.
+class SettingsReconciler {
+ public:
+  // `core` and `titles` must outlive it.
+  SettingsReconciler(EtcdClient etcd, CoreRunner& core, ControllerTitles& titles)
+      : core_(core), titles_(titles), store_(std::move(etcd)) {}
+
+  // On the leader: stores `command` if this shard or another knows its target, and logs it.
+  std::optional<Problem> ExecuteCommand(const pb::OperatorRecord& command);
+  // Stores `command`, whatever its target. Every leader then logs it.
+  std::optional<Problem> StoreCommand(const pb::OperatorRecord& command);
+
+  // Returns the delay before the next call.
+  Duration RunStep();
+
+ private:
+  using SettingMap = std::map<SettingKey, pb::OperatorRecord>;
+
+  // These require a lock of mutex_.
+  std::optional<Problem> CheckTarget(const pb::OperatorRecord& command);
+  Status WriteCommand(const pb::OperatorRecord& command);
+  Status UndoObsoletePins();
+  Status ReconcileSettings();
+  bool IsStoredAndEnabled(const SettingKey& key) const;
+
+  CoreRunner& core_;
+  ControllerTitles& titles_;
+  // Held from a read of the store until the log has what was read, so that the log never goes back.
+  std::mutex mutex_;
+  SettingStore store_;
+  FailureLog failures_;
+};
+
+}  // namespace wavelength
