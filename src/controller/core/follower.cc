@@ -76,6 +76,7 @@ bool Follower::ConsumeBatch(const std::shared_ptr<const pb::LogBatch>& batch, In
     awaits_snapshot_ = false;
   }
   if (batch->epoch() != epoch()) leader_loss_times_.clear();
+  has_followed_leader_ |= has_reached_log_end_ && batch->reachable_node_count() > 0;
   last_batch_ = batch;
   silent_since_ = now;
   ledger_origin_ = std::min(ledger_origin_, now - LedgerTime(batch->ledger_time_us()));

@@ -31,6 +31,8 @@ class Follower {
   Status CheckReplay(Instant now) const;
 
   LedgerTime EstimateLedgerTime(Instant now) const { return now - ledger_origin_; }
+  // Whether that estimate continues the time of a leader that ran while this controller did.
+  bool has_followed_leader() const { return has_followed_leader_; }
   const std::string& leader_name() const { return last_batch_->leader(); }
   uint64_t epoch() const { return last_batch_->epoch(); }
   LedgerTime replayed_time() const { return LedgerTime(last_batch_->ledger_time_us()); }
@@ -56,6 +58,7 @@ class Follower {
 
   Status read_status_;  // Why the last read did not advance the replay.
   bool has_reached_log_end_ = false;
+  bool has_followed_leader_ = false;
   std::map<uint64_t, Instant> unloaded_since_;  // By the title version that streams lack.
 
   bool is_request_pending_ = false;

@@ -1,6 +1,7 @@
 #include "controller/core/leader.h"
 
 #include "controller/core/calls/problems.h"
+#include "protocol/ledger_time.h"
 
 namespace wavelength {
 namespace {
@@ -57,7 +58,7 @@ std::string_view DescribeTargetKind(pb::OperatorRecord::Kind kind) {
 
 Leader::Leader(const ControllerOptions& options, ControllerEffects& effects,
                std::unique_ptr<ShardState> state, LogPosition position, LedgerTime ledger_time,
-               Instant now)
+               bool has_followed_leader, Instant now)
     : state_(std::move(state)),
       context_{.options = options,
                .effects = effects,
@@ -67,7 +68,8 @@ Leader::Leader(const ControllerOptions& options, ControllerEffects& effects,
                .epoch = position.epoch,
                .start_time = now,
                .now = now,
-               .ledger_origin = now - ledger_time},
+               .ledger_origin = now - ledger_time,
+               .has_followed_leader = has_followed_leader},
       log_(context_, position.sequence) {}
 
 // Runs before each event, so that a leader that was paused fails its old calls before the result
@@ -159,10 +161,27 @@ void Leader::HandleNodeMessage(ConnectionId connection, const pb::NodeMessage& m
   for (const pb::StreamReport& report : message.reports()) {
     report_handler_.HandleReport(*node, report);
   }
+  const bool was_up = sessions_.IsUp(*node);
   sessions_.HandleMessage(*node, message);
+  if (!was_up && message.acknowledged_sequence() != 0 &&
+      LedgerTime(message.ledger_time_us()) > context_.ledger_time() + kMaxLedgerTimeError) {
+    ReplanStreamsOfRelay(*node);
+  }
   shares_.HandleMessage(*node, message);
   shared_links_.HandleMessage(*node, message);
   delivery_.HandleMessage(*node, message);
+}
+
+// They have played through an outage that the ledger time omits, so they are ahead of their
+// reservations.
+void Leader::ReplanStreamsOfRelay(NodeIndex relay) {
+  if (!context_.nodes[relay].is_relay()) return;
+  for (const auto& [id, entry] : state_->streams()) {
+    if (entry->relay == relay && entry->state == pb::STREAM_ADMITTED && entry->is_connected &&
+        !entry->is_cache_fill) {
+      replanner_.RequestReplan(id, ReplanReason::kOffPlan);
+    }
+  }
 }
 
 bool Leader::HandleDisconnect(ConnectionId connection, Instant now) {

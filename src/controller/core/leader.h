@@ -17,7 +17,7 @@ class Leader {
  public:
   Leader(const ControllerOptions& options, ControllerEffects& effects,
          std::unique_ptr<ShardState> state, LogPosition position, LedgerTime ledger_time,
-         Instant now);
+         bool has_followed_leader, Instant now);
 
   void HandleCall(CallId id, StreamCall call, Instant now);
   void HandleDroppedCalls() { viewers_.PostponeVanishing(); }
@@ -44,6 +44,7 @@ class Leader {
   void AdvanceClock(Instant now);
   // Answers the call with a problem, and returns false, if it cannot be executed promptly.
   bool AcceptCall(CallId id, StreamCall call);
+  void ReplanStreamsOfRelay(NodeIndex relay);
   void RunTimers();
   void RunMaintenance();
 

@@ -15,7 +15,8 @@ struct LeaderContext {
   const uint64_t epoch;
   const Instant start_time;
   Instant now;
-  Instant ledger_origin;  // The local time at which the ledger time was 0.
+  Instant ledger_origin;           // The local time at which the ledger time was 0.
+  const bool has_followed_leader;  // See Follower.
 
   LedgerTime ledger_time() const { return now - ledger_origin; }
 };

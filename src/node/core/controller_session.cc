@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/ledger_time.h"
 #include "protocol/timing.h"
 
 namespace wavelength {
@@ -10,6 +11,8 @@ namespace {
 
 // Three commands have not arrived.
 constexpr Duration kLeaderSilenceTimeout = 600ms;
+// A leader that has not taken a node's later ledger time after this long will keep its own.
+constexpr Duration kLedgerTimeAdoptionTimeout = 1s;
 
 bool IsOvercommitted(const pb::LinkCapacity& link, int64_t demand_bps) {
   return link.limit_bps() < std::min(demand_bps, link.nominal_bps());
@@ -57,13 +60,21 @@ bool ControllerSession::AcceptCommand(ControllerConnectionId connection,
     SendMessage(connection, message);
     return false;
   }
-  shard.epoch = command.epoch();
+  if (std::exchange(shard.epoch, command.epoch()) != command.epoch()) shard.ahead_since.reset();
   shard.command_time = now;
   shard.egress_demand_bps = command.egress_demand_bps();
   shard.ingress_demand_bps = command.ingress_demand_bps();
-  shard.ledger_origin = std::min(shard.ledger_origin, now - Duration(command.ledger_time_us()));
+  UpdateLedgerOrigin(shard, now - Duration(command.ledger_time_us()), now);
   leader_connection_ = shard.leader_connection = connection;
   return true;
+}
+
+// The earliest origin is that of the least delayed command.
+void ControllerSession::UpdateLedgerOrigin(Shard& shard, Instant origin, Instant now) {
+  shard.ledger_origin = std::min(shard.ledger_origin, origin);
+  if (origin - shard.ledger_origin <= kMaxLedgerTimeError) return shard.ahead_since.reset();
+  shard.ahead_since = shard.ahead_since.value_or(now);
+  if (now - *shard.ahead_since >= kLedgerTimeAdoptionTimeout) shard.ledger_origin = origin;
 }
 
 void ControllerSession::AcknowledgeBatch(ControllerConnectionId connection,

@@ -74,11 +74,13 @@ class ControllerSession {
     int64_t egress_demand_bps = 0;
     int64_t ingress_demand_bps = 0;
     Instant ledger_origin = Instant::max();  // When the ledger time was 0.
+    std::optional<Instant> ahead_since;      // Of the present leader's ledger time.
     std::optional<pb::ShareNotice> share_notice;
     std::vector<pb::ShareNotice> shared_link_notices;
     Instant share_notice_time;
   };
 
+  static void UpdateLedgerOrigin(Shard& shard, Instant origin, Instant now);
   void ExchangeShareNotices(const pb::NodeCommand& command, Instant now, pb::NodeMessage& message);
   // Adds the epoch. Does nothing if `connection` is closed.
   void SendMessage(ControllerConnectionId connection, pb::NodeMessage& message);
