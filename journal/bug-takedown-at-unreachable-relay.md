@@ -10,7 +10,7 @@
 **Fix:** It also waits until every relay (for `revoke`, every origin) has acknowledged a later command or is
 down, and fails after 5 s with the names of the others. A relay that neither a controller nor an origin hears
 cannot be told from a stopped one, and still serves what it has: a lease would end streams whenever the
-controllers fail. `takedown --stream` does not wait.
+controllers fail.
 
 **Test:** `BarrierFailsForARunningRelayAndNotForAStoppedOne`;
 `test_takedown_at_a_relay_that_reaches_no_controller`.

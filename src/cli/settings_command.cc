@@ -99,8 +99,8 @@ Status SendSetting(ClusterClient& client, const SettingOptions& options,
   const Result<HttpResponse> response =
       client.Send(MakeRequest(options, setting), {.timeout = kCommandTimeout});
   if (response && response->headers.Get(kUnknownTargetHeader) == "1") {
-    fmt::print(stderr, "warning: no relay or origin has registered as {}; check the name\n",
-               options.target);
+    PrintDiagnostic("warning: no relay or origin has registered as {}; check the name\n",
+                    options.target);
   }
   const Status status = response ? CheckHttpStatus(*response) : response.error();
   if (status || (response && response->status < 500)) return status;

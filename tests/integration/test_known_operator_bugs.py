@@ -8,7 +8,7 @@ from urllib.request import urlopen
 
 import pytest
 
-from api_support import CATALOG, PLAY, admit_stream
+from api_support import CATALOG, PLAY, admit_stream, list_events
 from harness import wait_until
 from site_support import Site, sign_node_token
 
@@ -83,14 +83,17 @@ def test_revocation_outlasts_a_loss_of_the_store(site):
     require_correct("revoke relay-2" in site.run_command("status").stdout)
 
 
-@known_bug("the leader does not wait for the relay when it takes one stream down")
-def test_stream_takedown_fails_or_reaches_the_relay(start_cluster, network_namespaces):
-    cluster = start_cluster({"catalog": CATALOG, "topology": {"origin_count": 1, "relay_count": 1}})
-    stream = admit_stream(cluster)
-    with urlopen(stream["media_url"], timeout=30) as response:
-        cluster.run_command("fault", "isolate", "relay-0", "--peer", "controllers")
-        result = cluster.run_command("takedown", "--stream", stream["id"], check=False)
-        if result.returncode == 0:
+@known_bug("a relay that no node hears cannot be told from one that has stopped")
+def test_takedown_fails_or_reaches_an_isolated_relay(start_cluster, network_namespaces):
+    cluster = start_cluster({"catalog": CATALOG | {"duration_s": 120},
+                             "topology": {"origin_count": 1, "relay_count": 1}})
+    cluster.run_command("pin", "title-0")
+    wait_until(lambda: sum("previous_reservation" in event
+                           for event in list_events(cluster, "--type", "stream")) >= 2, 60)
+    with urlopen(admit_stream(cluster)["media_url"], timeout=30) as response:
+        for peers in ("controllers", "origins"):
+            cluster.run_command("fault", "isolate", "relay-0", "--peer", peers)
+        if cluster.run_command("takedown", "title-0", check=False).returncode == 0:
             with contextlib.suppress(ConnectionError, http.client.IncompleteRead):
                 require_correct(not response.read(PLAY["buffer_bytes"] // 8))
 

@@ -139,7 +139,8 @@ def test_takedown_at_a_relay_that_reaches_no_controller(start_cluster, network_n
     responses = [urlopen(stream["media_url"], timeout=30) for stream in streams]
     cluster.run_command("fault", "isolate", "relay-0", "--peer", "controllers")
 
-    cluster.run_command("takedown", "--stream", streams[1]["id"])
+    result = cluster.run_command("takedown", "--stream", streams[1]["id"], check=False)
+    assert result.returncode == 1 and "may not apply the setting: relay-0" in result.stderr
     assert read_origin_metric("unavailable_reads_total") == 0
     result = cluster.run_command("takedown", "title-0", check=False)
     assert result.returncode == 1 and "may not apply the setting: relay-0" in result.stderr

@@ -72,7 +72,9 @@ class StreamRoutes {
       const ApiReply reply = co_await service_.ExecuteCall(call);
       const std::optional<Problem>& problem = reply.stream.problem;
       const bool has_ended = !problem || problem->reason == ProblemReason::kStreamTakenDown;
-      co_return has_ended ? MakeEmptyResponse() : EncodeProblem(*problem);
+      if (!has_ended) co_return EncodeProblem(*problem);
+      const StreamReply relays = co_await context_.core.AwaitNodes(pb::ROLE_RELAY);
+      co_return relays.problem ? EncodeProblem(*relays.problem) : MakeEmptyResponse();
     };
     co_return co_await context_.shard_router.RouteToLeader(GetShardOfStream(*id), request, execute);
   }
