@@ -19,8 +19,8 @@ struct Origin {
 class HealthCounter {
  public:
   HealthCounter(const OriginRoster& roster, const std::set<std::string>& connected_origins,
-                const ClusterConfig& config, const std::set<std::string>& revoked_nodes)
-      : revoked_nodes_(revoked_nodes) {
+                const ClusterConfig& config, const std::set<std::string>& removed_origins)
+      : removed_origins_(removed_origins) {
     const ReplicaPlacement placement = roster.MakePlacement(config);
     expected_copy_count_ = std::min<size_t>(config.catalog.replica_count, placement.origin_count());
     health_.missing_origin_count =
@@ -41,7 +41,7 @@ class HealthCounter {
     size_t undrained_count = 0;
     for (const std::string& name : placed.origins) {
       const Origin* origin = FindOrigin(name);
-      holder_count += !revoked_nodes_.contains(name);
+      holder_count += !removed_origins_.contains(name);
       if (!origin || !origin->is_connected) continue;
       is_available = is_loaded;
       undrained_count += !origin->is_drained;
@@ -95,7 +95,7 @@ class HealthCounter {
         others.copy_count < expected_copy_count_ || others.site_count < expected_site_count_;
   }
 
-  const std::set<std::string>& revoked_nodes_;
+  const std::set<std::string>& removed_origins_;
   size_t expected_copy_count_ = 0;
   size_t expected_site_count_ = 0;
   std::unordered_map<std::string, Origin> origins_;
@@ -110,8 +110,8 @@ class HealthCounter {
 CatalogHealth ComputeCatalogHealth(const TitleRegistry& registry, const OriginRoster& roster,
                                    const std::set<std::string>& connected_origins,
                                    const ClusterConfig& config,
-                                   const std::set<std::string>& revoked_nodes) {
-  HealthCounter counter(roster, connected_origins, config, revoked_nodes);
+                                   const std::set<std::string>& removed_origins) {
+  HealthCounter counter(roster, connected_origins, config, removed_origins);
   // In this order, a title that is loaded meanwhile is in at least one list.
   const auto unloaded_titles = registry.ListUnloadedTitles();
   for (const auto& [id, placed] : unloaded_titles) counter.AddTitle(placed, /*is_loaded=*/false);

@@ -29,7 +29,7 @@ struct CatalogHealth {
 CatalogHealth ComputeCatalogHealth(const TitleRegistry& registry, const OriginRoster& roster,
                                    const std::set<std::string>& connected_origins,
                                    const ClusterConfig& config,
-                                   const std::set<std::string>& revoked_nodes = {});
+                                   const std::set<std::string>& removed_origins = {});
 
 // The "catalog" object of GET /v1/resources.
 boost::json::object FormatCatalogHealth(const CatalogHealth& health);

@@ -33,10 +33,10 @@ class ReplicatedControllerTitles final : public ControllerTitles {
   void RefreshRegistry() override { updater_.RunStep(); }
 
   CatalogHealth GetCatalogHealth(const std::set<std::string>& connected_origins,
-                                 const std::set<std::string>& revoked_nodes) const override {
+                                 const std::set<std::string>& removed_origins) const override {
     const OriginRoster roster = updater_.GetRoster().WithConfiguredOrigins(context_->config);
     return ComputeCatalogHealth(registry_, roster, connected_origins, context_->config,
-                                revoked_nodes);
+                                removed_origins);
   }
 
   Status SetDrainedNodes(std::span<const std::string> names) override {

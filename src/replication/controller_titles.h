@@ -31,7 +31,7 @@ class ControllerTitles {
 
   // Takes time in proportion to the titles, and does no I/O.
   virtual CatalogHealth GetCatalogHealth(const std::set<std::string>& connected_origins,
-                                         const std::set<std::string>& revoked_nodes) const = 0;
+                                         const std::set<std::string>& removed_origins) const = 0;
 
   // Has the titles of the origins among `names` copied to the other origins. Blocks, unless those
   // are unchanged.

@@ -40,11 +40,10 @@ NodeStatus GetNodeStatus(ShardState& state, NodeIndex index, NodeAvailability re
   const NodeDescription description = node.DescribeNode();
   const bool is_up = reachability == NodeAvailability::kUp;
   const bool is_draining = is_up && (node.is_draining() || node.is_quarantined);
-  NodeStatus status{
-      .record = node.record,
-      .availability = is_draining ? NodeAvailability::kDraining : reachability,
-      .is_quarantined = is_up && node.is_quarantined && !node.is_draining(),
-      .is_removed = node.settings.is_revoked || (node.settings.is_in_other_shard && !is_up)};
+  NodeStatus status{.record = node.record,
+                    .availability = is_draining ? NodeAvailability::kDraining : reachability,
+                    .is_quarantined = is_up && node.is_quarantined && !node.is_draining(),
+                    .is_removed = node.settings.IsRemoved(reachability)};
   const auto add_link = [&](ResourceKind kind, const LinkBudget& budget,
                             const pb::LinkCapacity& logged, int64_t used, int64_t delivery_limit) {
     ResourceStatus& link = status.resources.emplace_back(

@@ -42,7 +42,7 @@ struct NodeStatus {
   pb::NodeRecord record;
   NodeAvailability availability = NodeAvailability::kUp;
   bool is_quarantined = false;  // The only reason why `availability` is kDraining.
-  bool is_removed = false;      // It is revoked, or has moved to another shard.
+  bool is_removed = false;      // See NodeSettings::IsRemoved.
   std::vector<ResourceStatus> resources;
 };
 

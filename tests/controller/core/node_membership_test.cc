@@ -29,6 +29,14 @@ TEST(NodeMembershipTest, RevokedRelayOrOriginIsNoRequiredBackup) {
   }
 }
 
+TEST(NodeMembershipTest, DrainedRelayIsARequiredBackupUntilItStops) {
+  ScriptedShard shard(/*relay_count=*/2);
+  shard.ExecuteCommand(Setting::DRAIN_NODE, "relay-1");
+  EXPECT_EQ(GetReason(shard.ExecuteCall(MakePlayCall(1))), kNoBackup);
+  StopNode(shard, "relay-1");
+  EXPECT_EQ(GetReason(shard.ExecuteCall(MakePlayCall(2))), std::nullopt);
+}
+
 TEST(NodeMembershipTest, SingleReplicaNeedsNoBackupOnItsDrainedOrigin) {
   ScriptedShard shard;
   PlacedTitle title = *shard.titles().FindById("title-0");

@@ -19,7 +19,7 @@ bool NodeBarrier::TryReply(const WaitingCall& call) {
   std::vector<std::string_view> names;
   for (NodeIndex index = 0; index < context_.nodes.size(); ++index) {
     const NodeEntry& node = context_.nodes[index];
-    if (node.record.hello().role() == call.role && !node.IsRemoved() &&
+    if (node.record.hello().role() == call.role && !node.settings.is_revoked &&
         node.reachability != NodeAvailability::kDown &&
         sessions_.GetAcknowledgedCommandTime(index) <= call.start_time) {
       names.push_back(node.name());

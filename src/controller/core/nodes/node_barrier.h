@@ -11,7 +11,7 @@ class NodeBarrier {
   NodeBarrier(LeaderContext& context, const NodeSessions& sessions, CallTable& calls)
       : context_(context), sessions_(sessions), calls_(calls) {}
 
-  // Replies once each node of `role` has acknowledged a later command, is down or is removed. Fails
+  // Replies once each node of `role` has acknowledged a later command, is down or is revoked. Fails
   // with the names of those that still run and do not answer.
   void AddCall(CallId id, pb::NodeRole role) { waiting_calls_.push_back({id, role, context_.now}); }
   void RunTimers();

@@ -29,6 +29,11 @@ LinkBudget ComputeLinkBudget(const pb::LinkCapacity& capacity, std::optional<Rat
                                  Rate(), std::max(measured, Rate()))};
 }
 
+bool NodeSettings::IsRemoved(NodeAvailability reachability) const {
+  return is_revoked || (is_in_other_shard && reachability != NodeAvailability::kUp) ||
+         (is_drained && reachability == NodeAvailability::kDown);
+}
+
 NodeDescription NodeEntry::DescribeNode() const {
   NodeDescription description{
       .name = name(),

@@ -24,6 +24,9 @@ LinkBudget ComputeLinkBudget(const pb::LinkCapacity& capacity, std::optional<Rat
 
 // What operators and the configuration say about a node's name, whether or not it has registered.
 struct NodeSettings {
+  // Whether a node with these settings has left the shard.
+  bool IsRemoved(NodeAvailability reachability) const;
+
   bool is_drained = false;
   bool is_revoked = false;
   bool is_in_other_shard = false;
@@ -49,11 +52,8 @@ struct NodeEntry {
   const std::string& name() const { return record.hello().name(); }
   bool is_relay() const { return record.hello().role() == pb::ROLE_RELAY; }
   bool is_draining() const { return settings.is_drained || settings.is_revoked; }
-  // Whether it has left the shard. Its record remains, because reservations name nodes by index.
-  bool IsRemoved() const {
-    return settings.is_revoked ||
-           (settings.is_in_other_shard && reachability != NodeAvailability::kUp);
-  }
+  // The record of a removed node remains, because reservations name nodes by index.
+  bool IsRemoved() const { return settings.IsRemoved(reachability); }
 
   // The node as the planner sees it: with the shard's share and the operator's settings applied.
   NodeDescription DescribeNode() const;

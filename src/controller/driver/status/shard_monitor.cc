@@ -126,17 +126,17 @@ Status ShardMonitor::CountRemainingViewers(ShardReport& report) const {
 
 CatalogHealth ShardMonitor::GetCatalogHealth(const ShardStatus& status, bool counts_titles) {
   std::set<std::string> origins;
+  std::set<std::string> removed_origins;
   for (const NodeStatus& node : status.nodes) {
+    if (!node.is_relay() && node.is_removed) removed_origins.insert(node.name());
     if (!node.is_relay() && node.is_responsive()) origins.insert(node.name());
   }
-  std::set<std::string> revoked_nodes;
-  for (const pb::OperatorRecord& setting : status.operator_settings) {
-    if (setting.kind() == pb::OperatorRecord::REVOKE_NODE) revoked_nodes.insert(setting.target());
-  }
   const std::lock_guard lock(mutex_);
-  if (counts_titles || origins != catalog_origins_ || ReadClock() >= catalog_expiry_) {
-    catalog_ = options_.titles.GetCatalogHealth(origins, revoked_nodes);
+  if (counts_titles || origins != catalog_origins_ || removed_origins != catalog_removed_origins_ ||
+      ReadClock() >= catalog_expiry_) {
+    catalog_ = options_.titles.GetCatalogHealth(origins, removed_origins);
     catalog_origins_ = std::move(origins);
+    catalog_removed_origins_ = std::move(removed_origins);
     catalog_expiry_ = ReadClock() + kCatalogHealthLifetime;
   }
   return catalog_;

@@ -68,6 +68,7 @@ class ShardMonitor {
   std::mutex mutex_;
   CatalogHealth catalog_;
   std::set<std::string> catalog_origins_;  // Those that were connected when catalog_ was counted.
+  std::set<std::string> catalog_removed_origins_;
   Instant catalog_expiry_ = Instant::min();
   std::set<std::string> failing_resources_;
 

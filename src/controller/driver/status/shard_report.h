@@ -22,7 +22,7 @@ struct ResourcePool {
 
 struct RegionStatus {
   int64_t relay_count = 0;
-  int64_t existing_relay_count = 0;  // Neither revoked nor moved to another shard.
+  int64_t existing_relay_count = 0;  // Without the removed ones.
   int64_t up_relay_count = 0;
   int64_t stream_count = 0;
   int64_t unprotected_count = 0;
