@@ -46,7 +46,7 @@ TEST(CatalogSafetyTest, RefusesInvalidSchedulesWithACorrectChecksum) {
   EXPECT_THAT(VerifyWithChangedWord(1, -1).error().message, HasSubstr("curve rate is -1"));
   EXPECT_THAT(VerifyWithChangedWord(1, 1000).error().message, HasSubstr("exceeds the curve rate"));
   // The bases of the columns of the times and of the offsets.
-  for (const ptrdiff_t distance : {3, 7}) {
+  for (const ptrdiff_t distance : {3, 8}) {
     EXPECT_THAT(VerifyWithChangedWord(distance, -5).error().message, HasSubstr("do not ascend"));
   }
 }
