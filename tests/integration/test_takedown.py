@@ -4,6 +4,7 @@ import contextlib
 import http.client
 import re
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from urllib.request import urlopen
 
 import pytest
@@ -23,9 +24,9 @@ def cluster(tmp_path_factory):
         yield shared_cluster
 
 
-def read_until_reset(response):
+def read_until_reset(response, size=PLAY["buffer_bytes"]):
     with response, pytest.raises((ConnectionError, http.client.IncompleteRead)):
-        response.read(PLAY["buffer_bytes"])
+        response.read(size)
 
 
 def sum_relay_metric(cluster, name):
@@ -136,7 +137,11 @@ def test_takedown_at_a_relay_that_reaches_no_controller(start_cluster, network_n
         text = send_request("GET", cluster.get_node("origin-0")["url"] + "/metrics").body.decode()
         return float(re.search(rf"^wavelength_origin_{name} (.+)$", text, re.M)[1])
     streams = [admit_stream(cluster, title=title) for title in ("title-0", "title-1")]
-    responses = [urlopen(stream["media_url"], timeout=30) for stream in streams]
+    # A relay stops fetching for a viewer that does not read while the commands wait.
+    pool = ThreadPoolExecutor()
+    readers = [pool.submit(read_until_reset, urlopen(stream["media_url"], timeout=30), 1 << 30)
+               for stream in streams]
+    pool.shutdown(wait=False)
     cluster.run_command("fault", "isolate", "relay-0", "--peer", "controllers")
 
     result = cluster.run_command("takedown", "--stream", streams[1]["id"], check=False)
@@ -147,8 +152,8 @@ def test_takedown_at_a_relay_that_reaches_no_controller(start_cluster, network_n
     wait_until(lambda: read_origin_metric("unavailable_reads_total") > 0, 10)
 
     cluster.run_command("fault", "heal", "relay-0")
-    for response in responses:
-        read_until_reset(response)
+    for reader in readers:
+        reader.result(timeout=30)
     cluster.run_command("takedown", "title-0", "--undo")
     stream = wait_until(lambda: (
         reply := cluster.send_request("POST", "/v1/streams", PLAY)).status == 201 and reply.json())
