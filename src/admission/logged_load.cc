@@ -39,7 +39,13 @@ bool LoggedLoad::FitsPendingLoad(StreamId id, bool includes_holds) {
   return CheckFullResources(id, [&](LedgerResource& resource, const SlotLoad& load,
                                     const SlotLoad& former, bool /*is_shedding*/) {
     const LoadUnits held = includes_holds ? resource.budget.held : 0;
-    return resource.GetLoad().FitsIncrease(load, former, resource.budget.GetAvailableRate() - held);
+    if (resource.GetLoad().FitsIncrease(load, former, resource.budget.GetAvailableRate() - held)) {
+      return true;
+    }
+    // A stream without a path does not wait in TryAddChange. Its own load would raise no probe
+    // above what another shard, with a higher measurement, may use.
+    if (resource.budget.withheld > 0) RequestProbe(resource, load);
+    return false;
   });
 }
 
@@ -52,9 +58,7 @@ bool LoggedLoad::TryAddChange(StreamId id) {
     const LoadUnits capacity =
         std::max(budget.GetAvailableRate(), is_shedding ? sum.peak_load() : 0);
     if (sum.FitsLoad(load, {&former}, capacity, {.covers_any_failure = false})) return true;
-    // The demand must outlast the change, which may be aborted before a probe has run.
-    if (budget.measured < budget.unrestricted_limit)
-      ledger_.RaiseUnmeasuredDemand(resource.id, load.peaks.FindPeak() + budget.withheld);
+    RequestProbe(resource, load);
     if (resource.is_link() && IsOverdueFailover(id) &&
         budget.GetAvailableRate() >= kMinRestrictedFraction * sum.peak_load()) {
       ledger_.RestrictLimit(resource.budget);
@@ -68,6 +72,13 @@ bool LoggedLoad::TryAddChange(StreamId id) {
   }
   streams_.RecordLoggedChange(id);
   return true;
+}
+
+// The demand must outlast the change, which may be aborted before a probe has run.
+void LoggedLoad::RequestProbe(const LedgerResource& resource, const SlotLoad& load) {
+  if (resource.budget.measured < resource.budget.unrestricted_limit) {
+    ledger_.RaiseUnmeasuredDemand(resource.id, load.peaks.FindPeak() + resource.budget.withheld);
+  }
 }
 
 bool LoggedLoad::IsOverdueFailover(StreamId id) const {

@@ -27,6 +27,7 @@ class LoggedLoad {
   LoadUnits FindMaxLoad(LedgerResource& resource);
 
  private:
+  void RequestProbe(const LedgerResource& resource, const SlotLoad& load);
   bool IsOverdueFailover(StreamId id) const;
   // Calls fits(resource, load, former_load, is_shedding) for each resource that may lack measured
   // capacity.

@@ -1,8 +1,10 @@
 #include "simulation/recovery_check.h"
 
 #include <map>
+#include <numeric>
 #include <set>
 
+#include "controller/core/nodes/node_table.h"
 #include "simulation/process/relay_process.h"
 #include "simulation/process/viewer_process.h"
 #include "simulation/simulated_cluster.h"
@@ -22,6 +24,7 @@ constexpr Duration kPlaybackTimeout = 10s;
 // On a full link, a resumed stream may have to fill its buffer at its floor rate.
 constexpr Duration kMaxStartupDelay = 120s;
 constexpr Duration kReleaseTimeout = 15s;
+constexpr Duration kShareTimeout = 10s;  // The shares sum to less while a transfer is in flight.
 // Cache fills in progress can occupy the origins of a small cluster.
 constexpr Duration kAdmissionTimeout = 60s;
 
@@ -86,6 +89,30 @@ std::string CheckLedgerIsEmpty(const ShardStatus& status,
         return fmt::format("{} has reserved {}, spare {}, floors {}", resource.name, usage.reserved,
                            usage.backup_spare, usage.floor_sum);
       }
+    }
+  }
+  return {};
+}
+
+// A shard reports only the shared links on which it has a limit.
+std::string CheckSharesSumToOne(SimulatedWorld& world) {
+  std::map<std::string, std::vector<int64_t>> shares_by_link;
+  const std::string failure = CheckLeaders(world, [&](const ShardStatus& status) {
+    for (const NodeStatus& node : status.nodes) {
+      if (node.record.hello().role() != pb::ROLE_ORIGIN) continue;
+      shares_by_link[node.record.hello().name()].push_back(node.record.share_ppm());
+    }
+    for (const SharedLinkStatus& link : status.shared_links) {
+      shares_by_link[link.record.name()].push_back(link.record.share_ppm());
+    }
+    return std::string();
+  });
+  if (!failure.empty()) return failure;
+  for (const auto& [name, shares] : shares_by_link) {
+    const int64_t sum = std::reduce(shares.begin(), shares.end());
+    if (sum > kWholeSharePpm ||
+        (sum < kWholeSharePpm && shares.size() == world.cluster.GetShardCount())) {
+      return fmt::format("the shards hold {} millionths of {}", sum, name);
     }
   }
   return {};
@@ -196,6 +223,7 @@ void CheckRecovery(SimulatedWorld& world) {
   for (uint32_t index = 0; index < world.cluster.regions.size(); ++index) {
     RequireNewViewerPlays(world, index);
   }
+  RequireWithin(world, kShareTimeout, [&] { return CheckSharesSumToOne(world); });
 }
 
 }  // namespace wavelength

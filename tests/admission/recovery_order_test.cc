@@ -27,6 +27,22 @@ TEST(RecoveryOrderTest, DowngradedViewersPrecedePlaysThatAcceptALowerRendition) 
   EXPECT_EQ(count_downgraded(), 0);
 }
 
+TEST(RecoveryOrderTest, AParkedStreamAsksForAProbeAboveWhatOtherShardsMayUse) {
+  TestNetwork network({});
+  const ResourceId link = network.AddSharedLink(280_Mbps);
+  network.PlayTitle(0, network.MakeRequest());
+  network.RunFor(5s);
+  network.ConfirmOutcome(network.planner.PauseStream(network.ReportProgress(1), network.now));
+  network.ConfirmOutcome(network.planner.ParkStream(1, network.now));
+  network.links[0].budget = {.measured = 35_Mbps, .limit = 280_Mbps, .withheld = 35_Mbps};
+  network.planner.SetSharedLink(0, network.links[0], network.now);
+  ASSERT_TRUE(std::holds_alternative<StreamChange>(network.planner.ContinueStream(
+      network.planner.EstimateProgress(1, network.now), std::nullopt, network.now)));
+  ASSERT_FALSE(network.planner.FitsWithHolds(1, network.now));
+  network.planner.AbortChange(1, network.now);
+  EXPECT_GT(network.planner.GetDemand(link, network.now), 35_Mbps);
+}
+
 TEST(DrainTest, MovesViewersWhoseBuffersNeverHoldTheFailoverGuardTime) {
   TestNetwork network({});
   for (const Bytes size : {512_KiB, 768_KiB, 1_MiB}) {

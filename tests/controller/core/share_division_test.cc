@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -236,6 +237,17 @@ TEST_F(ShareDivisionTest, AQueuedPlayPrecedesLaterPlaysOfAnotherShard) {
     RunFor(300ms);
   }
   EXPECT_EQ(count_waiting(), 0);
+}
+
+// Expected to fail: the forecast of a wait counts only the streams of the request's own shard.
+TEST_F(ShareDivisionTest, AShardWithoutStreamsQueuesForALinkThatAnotherHasFilled) {
+  StartShards(2);
+  SetOriginRates(100_Mbps);
+  ASSERT_LT(PlayStreams(1, 80), 80);
+  StreamCall play = MakeShortPlayCall();
+  play.max_wait = 300s;
+  const StreamReply reply = shards_[0].ExecuteCall(play);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(GetReason(reply), std::nullopt), "GetReason");
 }
 
 TEST_F(ShareDivisionTest, ViewersThatADropHasAffectedPrecedePlaysOfAnotherShard) {
