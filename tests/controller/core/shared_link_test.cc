@@ -16,16 +16,17 @@ ControllerOptions MakeOptions() {
 
 class SharedLinkTest : public testing::Test {
  protected:
-  // Each of the first `relay_count` relays gets only 10 Mb/s from each of the first `origin_count`
-  // origins, for `max_duration`.
-  void ReportLatePaths(int relay_count, Duration max_duration, int origin_count = 1) {
-    for (Duration duration = 300ms; duration <= max_duration; duration += 100ms) {
+  // Each of the first `relay_count` relays gets only delivered_rate_ from each of the first
+  // `origin_count` origins, for `max_duration`.
+  void ReportLatePaths(int relay_count, Duration max_duration, int origin_count = 1,
+                       Duration min_duration = 300ms) {
+    for (Duration duration = min_duration; duration <= max_duration; duration += 100ms) {
       pb::NodeMessage message;
       for (int origin = 0; origin < origin_count; ++origin) {
         pb::LatePath& path = *message.add_late_paths();
         path.set_origin("origin-" + std::to_string(origin));
         path.set_duration_us(duration.count());
-        path.set_delivered_bps((10_Mbps).count());
+        path.set_delivered_bps(delivered_rate_.count());
       }
       for (int relay = 0; relay < relay_count; ++relay) {
         shard_.controllers[0].core->HandleNodeMessage(3 + relay, message, shard_.now);
@@ -50,6 +51,7 @@ class SharedLinkTest : public testing::Test {
   }
 
   ScriptedShard shard_{3, 1_Gbps, MakeOptions()};
+  Rate delivered_rate_ = 10_Mbps;
 };
 
 TEST_F(SharedLinkTest, ACapOfADeclaredLinkSurvivesATakeover) {
@@ -97,6 +99,34 @@ TEST_F(SharedLinkTest, ADeepDropThatProbesHaveMeasuredExplainsLatePaths) {
   shard_.RunFor(4s);
   ReportLatePaths(1, 3s);
   EXPECT_EQ(GetLoggedLimit("origin-0->relay-0"), 0);
+}
+
+TEST_F(SharedLinkTest, ADeliveryLimitNearZeroSoonAdmitsAStream) {
+  shard_.RunFor(4s);
+  delivered_rate_ = 20_kbps;
+  ReportLatePaths(3, 1s);
+  ASSERT_LT(GetLoggedLimit("origin-0"), 0.1);
+  shard_.RunFor(20s);
+  EXPECT_EQ(GetReason(shard_.ExecuteCall(MakePlayCall(1))), std::nullopt);
+}
+
+TEST_F(SharedLinkTest, APathThatCatchesUpAfterADropIsNoNewLink) {
+  shard_.RunFor(4s);
+  shard_.GetNode("relay-0").link_rate = 600_Mbps;
+  ReportLatePaths(1, 5s);
+  EXPECT_EQ(GetLoggedLimit("origin-0->relay-0"), 0);
+  ReportLatePaths(1, 6500ms, /*origin_count=*/1, /*min_duration=*/5100ms);
+  EXPECT_GT(GetLoggedLimit("origin-0->relay-0"), 0);
+}
+
+TEST_F(SharedLinkTest, AnInferredLinkEndsAtTheLimitOfItsNodes) {
+  shard_.RunFor(4s);
+  ReportLatePaths(1, 3s);
+  ASSERT_GT(GetLoggedLimit("origin-0->relay-0"), 0);
+  for (int second = 0; second < 90; ++second) {
+    shard_.RunFor(1s);
+    ASSERT_LT(GetLoggedLimit("origin-0->relay-0"), 1000);
+  }
 }
 
 TEST_F(SharedLinkTest, ALatePathAdmitsNobodyBeforeItHasALimit) {

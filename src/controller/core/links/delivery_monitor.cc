@@ -22,6 +22,8 @@ constexpr double kMinFullFraction = 0.65;
 constexpr double kMaxFailedProbeFraction = 0.9;
 // Of the rate at which a limit ends. A step that is too high admits nobody whom no probe covers.
 constexpr double kMinProbedStepFraction = 0.05;
+// Times byte_scale. A step that admits no further stream tests nothing.
+constexpr Rate kMinLimitStep = 2_Mbps;
 constexpr int kMaxInferredLinkCount = 64;
 
 Rate ExtrapolateShare(Rate rate, uint32_t share_ppm) {
@@ -179,12 +181,16 @@ void DeliveryMonitor::ExplainLatePaths() {
       limit->second.PostponeIncrease(context_.now);
     }
   }
+  std::erase_if(explanation_times_, [&](const auto& entry) {
+    return context_.now - entry.second >= kMinInferredLateDuration;
+  });
   for (auto& [nodes, path] : late_paths_) {
     const bool is_origin_slow = FailsOwnProbes(nodes.first);
     path.is_explained =
         std::ranges::any_of(ListLinksOfPath(nodes.first, nodes.second), [&](ResourceId id) {
           return full_links.contains(id) && !(is_origin_slow && id.is_shared_link());
         });
+    if (path.is_explained) explanation_times_[nodes] = context_.now;
   }
 }
 
@@ -205,6 +211,21 @@ void DeliveryMonitor::CloseLatePaths() {
   }
 }
 
+std::optional<Rate> DeliveryMonitor::SumNodeLimits(ResourceId link) const {
+  if (!link.is_shared_link()) return std::nullopt;
+  const SharedLinkEntry& entry = context_.state.shared_links()[link.shared_link];
+  if (entry.record.relays().empty()) return std::nullopt;
+  Rate egress;
+  Rate ingress;
+  for (const NodeIndex node : entry.origins) {
+    egress += Rate(context_.nodes[node].record.capacity().egress().limit_bps());
+  }
+  for (const NodeIndex node : entry.relays) {
+    ingress += Rate(context_.nodes[node].record.capacity().ingress().limit_bps());
+  }
+  return std::min(egress, ingress);
+}
+
 void DeliveryMonitor::UpdateLimits() {
   Rate max_rate;
   for (const NetworkLayout::Origin& origin : writer_.layout().origins) {
@@ -217,7 +238,10 @@ void DeliveryMonitor::UpdateLimits() {
     // No new load tests a higher limit on a node that takes no commands.
     if (view.is_reachable) {
       const Rate end_rate = view.own_limit > Rate() ? view.own_limit : max_rate;
-      limit.Advance(end_rate.ScaleBy(view.is_path_probed ? kMinProbedStepFraction : 0), end_rate,
+      const Rate min_step =
+          std::max(end_rate.ScaleBy(view.is_path_probed ? kMinProbedStepFraction : 0),
+                   kMinLimitStep.ScaleBy(writer_.layout().byte_scale));
+      limit.Advance(min_step, std::min(end_rate, SumNodeLimits(link).value_or(end_rate)),
                     context_.now);
     }
     if (limit.rate() != former_rate) SetLimit(link, limit.rate());
@@ -249,7 +273,10 @@ void DeliveryMonitor::LimitBottlenecks() {
     if (path == late_paths_.end()) return;
     states[index] = path->second.is_explained ? PathState::kIgnored : PathState::kLate;
     rates[index] = path->second.delivered;
-    lasting_paths[index] = path->second.duration >= kMinInferredLateDuration ? 1 : 0;
+    // The last paths to catch up after another link's drop have been late for long.
+    const bool is_lasting = path->second.duration >= kMinInferredLateDuration &&
+                            !explanation_times_.contains(path->first);
+    lasting_paths[index] = is_lasting ? 1 : 0;
   });
 
   for (const Bottleneck& bottleneck : FindBottlenecks(states, link_paths)) {

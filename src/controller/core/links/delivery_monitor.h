@@ -46,6 +46,8 @@ class DeliveryMonitor {
   void LowerLimit(ResourceId link, Rate limit);
   // Until a limit explains a late path, the end of it with more late paths admits nobody.
   void CloseLatePaths();
+  // The most that the nodes behind a link that was inferred for single relays let it carry.
+  std::optional<Rate> SumNodeLimits(ResourceId link) const;
   void UpdateLimits();
   // Whether the origin's own probes, which need no shared link, carry less than its demand.
   bool FailsOwnProbes(NodeIndex origin) const;
@@ -65,6 +67,8 @@ class DeliveryMonitor {
   SharedLinkWriter& writer_;
   SharedLinkMonitor& links_;
   std::map<std::pair<NodeIndex, NodeIndex>, LatePath> late_paths_;  // By origin and relay.
+  // When a full link last explained each path, if that was recently.
+  std::map<std::pair<NodeIndex, NodeIndex>, Instant> explanation_times_;
   std::map<ResourceId, DeliveryLimit> limits_;
   Instant next_check_time_;
 };
