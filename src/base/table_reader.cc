@@ -283,7 +283,10 @@ Status ReadTable(std::string_view text, std::span<const TableColumn> columns,
     const size_t first_line_number = ++line_number;
     const std::string_view remaining_text = text;
     const std::string_view line = TakeLine(text);
-    if (IsBlankOrComment(line, layout.delimiter)) return {};
+    if (IsBlankOrComment(line, layout.delimiter) &&
+        !(options.identifies_row && options.identifies_row(std::string(line)))) {
+      return {};
+    }
     std::optional<size_t> length = line.find('"') == std::string_view::npos
                                        ? line.size()
                                        : FindRecordLength(remaining_text, layout.delimiter);

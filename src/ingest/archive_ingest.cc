@@ -9,6 +9,7 @@ namespace wavelength {
 namespace {
 
 constexpr Duration kProgressInterval = 5s;
+constexpr size_t kBaselineThreadCount = 8;
 
 IngestObserver MakePrintingObserver(const IngestJob& job) {
   const auto print_progress = [&job, next_time = ReadClock() + kProgressInterval,
@@ -32,11 +33,19 @@ std::vector<Result<IngestOutcome>> IngestArchive(const ClusterAccess& cluster,
                                                  const IngestOptions& options,
                                                  size_t thread_count) {
   std::vector<Result<IngestOutcome>> results(jobs.size());
+  // A title's turn can come hours later, and must not undo what other commands have done by then.
+  std::vector<Result<Publication>> baselines(jobs.size());
+  ClusterClient controllers(cluster);
+  RunInParallel(jobs.size(), kBaselineThreadCount, [&](size_t index) {
+    baselines[index] = FetchPublication(controllers, jobs[index].title_id);
+  });
   std::atomic<size_t> finished_count = 0;
   RunInParallel(jobs.size(), thread_count, [&](size_t index) {
     const IngestJob& job = jobs[index];
     Result<IngestOutcome>& result = results[index];
-    result = IngestTitle(cluster, job, options, MakePrintingObserver(job));
+    result = baselines[index]
+                 ? IngestTitle(cluster, job, *baselines[index], options, MakePrintingObserver(job))
+                 : baselines[index].error();
     if (!result && !job.files.empty())
       result = result.error().WithContext(job.files.front().string());
     PrintDiagnostic("[{}/{}] {}: {}{}\n", ++finished_count, jobs.size(), job.title_id,

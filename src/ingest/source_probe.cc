@@ -56,6 +56,7 @@ struct ProbeOutput {
   std::map<int, std::vector<Duration>> presentation_times;
   std::map<int, Bytes> first_keyframe_offsets;
   std::string format_line;
+  std::string messages;
   Duration max_packet_interval{};  // Of packets that state no duration.
   TimelineJoiner timeline;
   GapFinder gap_finder;
@@ -142,6 +143,7 @@ Duration GetStatedDuration(const ProbeOutput& output) {
   // FFmpeg scales the duration of an AVI file to its size, but not the frame count.
   for (const std::string& line : output.stream_lines | std::views::values) {
     if (GetEntry(line, "codec_type") != "video") continue;
+    if (GetNumber(line, "nb_frames") == kUnknownAviFrameCount) return {};
     const std::string_view time_base = GetEntry(line, "time_base");
     seconds = GetNumber(line, "nb_frames") * GetNumber(line, "time_base") /
               ParseFfmpegNumber(time_base.substr(time_base.find('/') + 1)).value_or(1);
@@ -185,6 +187,19 @@ Status CheckVideoSpansAllParts(const ProbeOutput& output, const SourceMedia& med
         std::min(index, video_index), std::max(index, video_index));
   }
   return {};
+}
+
+// A demultiplexer skips what it cannot read, such as the zeros of an unfinished download. That must
+// not pass for a pause of the recording.
+Status CheckNoPartIsSkipped(const ProbeOutput& output, const SourceMedia& media) {
+  const size_t error_offset = output.messages.find(fmt::format("[{} @", media.format));
+  if (media.IsConcatenable() || error_offset == std::string::npos ||
+      media.video.gaps.total_excess <= kDurationTolerance) {
+    return {};
+  }
+  return MakeInvalidArgument("the file is damaged: it has no picture for {:.1f} s: {}",
+                             ToSeconds(media.video.gaps.longest_interval),
+                             SummarizeFfmpegErrors(output.messages.substr(error_offset)));
 }
 
 // Nothing tells which service of a multiplex is meant, and tracks of different ones do not match.
@@ -345,6 +360,7 @@ Result<ProbeOutput> RunProbe(const std::filesystem::path& path, std::optional<By
   }
   WL_RETURN_IF_ERROR(CheckFileEnd(path, GetEntry(output.format_line, "format_name")));
   WL_RETURN_IF_ERROR(CheckComplete(output, *messages));
+  output.messages = *messages;
   return output;
 }
 
@@ -389,6 +405,7 @@ Result<SourceMedia> ProbeSource(const std::filesystem::path& path) {
   if (media.pixel_count == 0) return MakeInvalidArgument("the file has no video track");
   WL_RETURN_IF_ERROR(CheckDolbyVision(output.stream_lines.at(media.video.stream_index)));
   WL_RETURN_IF_ERROR(CheckVideoSpansAllParts(output, media));
+  WL_RETURN_IF_ERROR(CheckNoPartIsSkipped(output, media));
   WL_RETURN_IF_ERROR(CheckOneProgram(output, media));
   return media;
 }

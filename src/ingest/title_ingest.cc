@@ -18,6 +18,8 @@ namespace fs = std::filesystem;
 
 // Another encode of the same source can differ by a few frames.
 constexpr Duration kDurationTolerance = 200ms;
+// Audio may extend beyond each end of the video by 1 s without a held picture.
+constexpr Duration kStatedDurationTolerance = 2s;
 
 // A text that changes with any input of the build, except the name and the description.
 Result<std::string> DescribeInputs(const IngestJob& job, const TitleBuildOptions& options) {
@@ -114,31 +116,35 @@ Result<pb::TitleManifest> BuildFiles(const IngestJob& job, std::string_view inpu
 // A cut that leaves a valid file is evident only from the title that it would replace.
 Status CheckNotShortened(PublicationClient& client, const IngestJob& job,
                          const fs::path& directory) {
-  if (job.kind == SourceKind::kTrace || client.initial_state().version == 0) return {};
+  if (client.initial_state().version == 0) return {};
   WL_ASSIGN_OR_RETURN(const std::optional<Duration> former_duration, client.FetchDuration());
   WL_ASSIGN_OR_RETURN(const auto title, OpenTitleDirectory(directory));
   if (!former_duration || title->duration() + kDurationTolerance >= *former_duration) return {};
   for (const fs::path& file : job.files) {
-    WL_ASSIGN_OR_RETURN(const bool states_duration, StatesDuration(file));
-    if (states_duration) return {};
+    if (job.kind == SourceKind::kTrace) break;
+    WL_ASSIGN_OR_RETURN(const std::optional<Duration> stated_duration, FindStatedDuration(file));
+    if (stated_duration && *stated_duration <= title->duration() + kStatedDurationTolerance)
+      return {};
   }
   return MakeInvalidArgument(
-      "the file may be truncated: it states no duration, and its {:.1f} s would replace a title of "
-      "{:.1f} s; if it is complete, add --allow-shorter",
+      "the file may be truncated: its {:.1f} s, a duration that it does not state, would replace a "
+      "title of {:.1f} s; if it is complete, add --allow-shorter",
       ToSeconds(title->duration()), ToSeconds(*former_duration));
 }
 
 }  // namespace
 
 Result<IngestOutcome> IngestTitle(const ClusterAccess& cluster, const IngestJob& job,
-                                  const IngestOptions& options, const IngestObserver& observer) {
+                                  const Publication& baseline, const IngestOptions& options,
+                                  const IngestObserver& observer) {
   const fs::path title_directory = options.work_directory / job.title_id;
   const fs::path files_directory = title_directory / "files";
   const fs::path record_file = title_directory / "build_record";
   WL_RETURN_IF_ERROR(CreateDirectories(title_directory));
   WL_ASSIGN_OR_RETURN(const FileDescriptor lock, LockDirectory(title_directory));
 
-  WL_ASSIGN_OR_RETURN(PublicationClient client, PublicationClient::Open(cluster, job.title_id));
+  WL_ASSIGN_OR_RETURN(PublicationClient client,
+                      PublicationClient::Open(cluster, job.title_id, baseline));
   const Publication& published = client.initial_state();
   if (job.files.empty()) {
     if (published.version == 0) return MakeNotPublishedError(job.title_id);

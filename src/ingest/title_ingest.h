@@ -3,7 +3,7 @@
 #include <filesystem>
 
 #include "ingest/title_builder.h"
-#include "net/cluster_client.h"
+#include "replication/publication_client.h"
 
 namespace wavelength {
 
@@ -22,8 +22,10 @@ enum class IngestOutcome {
 
 // Builds and publishes one title, and returns once it is durable and playable. A repeated call
 // skips the steps that an earlier one completed, unless the sources or options have changed or
-// too few intact replicas remain. Threads and processes may share a work directory.
+// too few intact replicas remain. Threads and processes may share a work directory. `baseline` is
+// the title's state when the command began.
 Result<IngestOutcome> IngestTitle(const ClusterAccess& cluster, const IngestJob& job,
-                                  const IngestOptions& options, const IngestObserver& observer);
+                                  const Publication& baseline, const IngestOptions& options,
+                                  const IngestObserver& observer);
 
 }  // namespace wavelength

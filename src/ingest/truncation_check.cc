@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <boost/endian/conversion.hpp>
-#include <set>
+#include <map>
 
 #include "base/file.h"
 #include "ingest/ffmpeg_process.h"
@@ -109,26 +109,30 @@ Status CheckFileEnd(const std::filesystem::path& path, std::string_view format) 
   return {};
 }
 
-Result<bool> StatesDuration(const std::filesystem::path& path) {
-  std::set<std::string, std::less<>> lines;
+Result<std::optional<Duration>> FindStatedDuration(const std::filesystem::path& path) {
+  std::map<std::string, std::string> entries;
+  const auto add_entry = [&](std::string_view line) {
+    const size_t separator = line.find('=');
+    entries.emplace(line.substr(0, separator), line.substr(separator + 1));
+  };
   WL_RETURN_IF_ERROR(
       FfmpegCommand("ffprobe")
           .AddArguments({"-of", "default=nw=1", "-select_streams", "V"})
           .AddArguments({"-show_entries", "format=format_name,duration:stream=nb_frames"})
           .AddInput(path)
-          .Run([&](std::string_view line) { lines.emplace(line); }));
-  const auto has_format = [&](std::string_view name) {
-    const std::string prefix = fmt::format("format_name={}", name);
-    const auto line = lines.lower_bound(prefix);
-    return line != lines.end() && line->starts_with(prefix);
-  };
-  // A fragmented MP4 file counts no frames.
-  if (has_format("mov") || has_format("avi")) return !lines.contains("nb_frames=N/A");
-  if (has_format("asf")) {
-    WL_ASSIGN_OR_RETURN(const FileEnds file, ReadFileEnds(path));
-    return FindStatedAsfSize(file.head).has_value();
-  }
-  return (has_format("matroska") || has_format("mxf")) && !lines.contains("duration=N/A");
+          .Run(add_entry));
+  WL_ASSIGN_OR_RETURN(const FileEnds file, ReadFileEnds(path));
+  const std::string& format = entries["format_name"];
+  const std::optional<double> frame_count = ParseFfmpegNumber(entries["nb_frames"]);
+  const std::optional<double> seconds = ParseFfmpegNumber(entries["duration"]);
+  // The box "mvex" announces fragments, which FFmpeg adds to the duration as it finds them.
+  const bool is_stated =
+      format.starts_with("matroska") || format == "mxf" ||
+      (format.starts_with("mov") && frame_count && file.head.find("mvex") == std::string::npos) ||
+      (format == "avi" && frame_count && *frame_count != kUnknownAviFrameCount) ||
+      (format == "asf" && FindStatedAsfSize(file.head));
+  if (!is_stated || !seconds) return std::nullopt;
+  return FromSeconds(*seconds);
 }
 
 }  // namespace wavelength

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string_view>
 
 #include "base/result.h"
+#include "base/units.h"
 
 namespace wavelength {
 
@@ -11,7 +13,10 @@ namespace wavelength {
 // name.
 Status CheckFileEnd(const std::filesystem::path& path, std::string_view format);
 
-// Whether the file states its extent, so that ProbeSource detects any truncation.
-Result<bool> StatesDuration(const std::filesystem::path& path);
+// FFmpeg writes this where it cannot return to the header of an AVI file.
+inline constexpr int kUnknownAviFrameCount = 1 << 30;
+
+// Absent unless the file states its extent, so that ProbeSource detects any truncation.
+Result<std::optional<Duration>> FindStatedDuration(const std::filesystem::path& path);
 
 }  // namespace wavelength

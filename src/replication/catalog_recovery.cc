@@ -15,6 +15,15 @@ Status CheckFence(const TitleStore& store, uint64_t expected_fence) {
                    "backup; repeat the restore to publish that title again");
 }
 
+// Whether `recovered` is the restored `record` with the revision that ReadBackup gives it.
+bool IsBackupOfRecord(const pb::TitleRecord& recovered, const pb::TitleRecord& record) {
+  const pb::VersionRecord* version = FindVersion(record, record.current_version());
+  const pb::VersionRecord* recovered_version = FindVersion(recovered, recovered.current_version());
+  return recovered.revision() == record.revision() + 1 && !recovered.is_taken_down() && version &&
+         recovered_version && recovered.current_version() == record.current_version() &&
+         recovered_version->label().SerializeAsString() == version->label().SerializeAsString();
+}
+
 }  // namespace
 
 CatalogRecovery::CatalogRecovery(const pb::StoreBackup& backup) {
@@ -88,8 +97,9 @@ Result<pb::RestoreReply> CatalogRecovery::WriteRecords(const TitleStore& store,
 CatalogRecovery::Outcome CatalogRecovery::RecoverRecord(pb::TitleRecord record,
                                                         const Evidence& evidence) const {
   Outcome outcome;
-  outcome.is_changed =
-      evidence.newest_record && AdoptRecoveredRecord(record, *evidence.newest_record);
+  outcome.is_changed = evidence.newest_record &&
+                       !IsBackupOfRecord(*evidence.newest_record, record) &&
+                       AdoptRecoveredRecord(record, *evidence.newest_record);
   const std::optional<pb::VersionRecord>& taken_down = evidence.taken_down_version;
   const bool is_takedown_undone = taken_down && !record.is_taken_down() &&
                                   FindVersion(record, taken_down->manifest().version());

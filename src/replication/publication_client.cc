@@ -35,7 +35,57 @@ Error MakeSupersededError(std::string_view title_id, std::string_view change) {
                    change, QuoteText(title_id));
 }
 
+std::string FormatPublicationPath(std::string_view title_id) {
+  return "/v1/publications/" + EncodeUrlComponent(title_id);
+}
+
+// Null if the title is not listed.
+Result<boost::json::value> FetchListedTitle(ClusterClient& controllers, std::string_view title_id) {
+  Result<boost::json::value> title =
+      controllers.FetchJson({.target = "/v1/titles/" + EncodeUrlComponent(title_id)});
+  if (!title && title.error().code == ErrorCode::kNotFound) return boost::json::value();
+  return title;
+}
+
+Status AddListedTitle(ClusterClient& controllers, std::string_view title_id, Publication& state) {
+  WL_ASSIGN_OR_RETURN(const boost::json::value title, FetchListedTitle(controllers, title_id));
+  if (title.is_null()) return {};
+  state.version = ParseHexWord(GetStringField(title, "/version")).value_or(0);
+  state.label.emplace();
+  state.label->set_name(GetStringField(title, "/name"));
+  state.label->set_description(GetStringField(title, "/description"));
+  return {};
+}
+
 }  // namespace
+
+Result<Publication> FetchPublication(ClusterClient& controllers, std::string_view title_id,
+                                     std::string_view query) {
+  WL_ASSIGN_OR_RETURN(
+      const auto reply,
+      RequestState(controllers, {.target = FormatPublicationPath(title_id) + std::string(query)}));
+  Publication state;
+  if (!reply) {
+    WL_RETURN_IF_ERROR(AddListedTitle(controllers, title_id, state));
+    return state;
+  }
+  const pb::TitleRecord& record = reply->record();
+  const pb::VersionRecord* current = FindVersion(record, record.current_version());
+  if (current && current->has_label()) {
+    state.label = current->label();
+  } else if (current || record.revision() == 0) {
+    // A generated title, or one of release 0.1.1, has its text only in its catalog file.
+    const Status status = AddListedTitle(controllers, title_id, state);
+    if (!status && status.error().code != ErrorCode::kUnavailable) return status.error();
+  }
+  state.version = record.current_version();
+  state.revision = record.revision();
+  state.is_taken_down = record.is_taken_down();
+  state.precondition = fmt::format("revision={}&fence={}", FormatHexWord(record.revision()),
+                                   FormatHexWord(reply->fence()));
+  state.is_durable = reply->is_durable();
+  return state;
+}
 
 Result<std::string> FenceEarlierRequests(ClusterClient& controllers) {
   WL_ASSIGN_OR_RETURN(const auto state,
@@ -47,23 +97,27 @@ PublicationClient::PublicationClient(const ClusterAccess& cluster, std::string t
     : cluster_(cluster),
       controllers_(std::make_unique<ClusterClient>(cluster)),
       title_id_(std::move(title_id)),
-      path_("/v1/publications/" + EncodeUrlComponent(title_id_)) {}
+      path_(FormatPublicationPath(title_id_)) {}
 
 Result<PublicationClient> PublicationClient::Open(const ClusterAccess& cluster,
-                                                  std::string title_id) {
+                                                  std::string title_id,
+                                                  std::optional<Publication> baseline) {
   PublicationClient client(cluster, std::move(title_id));
-  WL_ASSIGN_OR_RETURN(client.initial_state_, client.FetchState());
+  WL_ASSIGN_OR_RETURN(client.initial_state_,
+                      FetchPublication(*client.controllers_, client.title_id_));
+  client.baseline_ = std::move(baseline).value_or(client.initial_state_);
   return client;
 }
 
 Result<bool> PublicationClient::VerifyPublication() {
-  WL_ASSIGN_OR_RETURN(const Publication state, FetchState("?verify=1"));
+  WL_ASSIGN_OR_RETURN(const Publication state,
+                      FetchPublication(*controllers_, title_id_, "?verify=1"));
   WL_RETURN_IF_ERROR(CheckVersion(state, initial_state_.version));
   return state.is_durable;
 }
 
 Result<std::optional<Duration>> PublicationClient::FetchDuration() {
-  const Result<boost::json::value> title = FetchListedTitle();
+  const Result<boost::json::value> title = FetchListedTitle(*controllers_, title_id_);
   if (!title && title.error().code != ErrorCode::kUnavailable) return title.error();
   std::error_code ignored;
   const boost::json::value* field = title ? title->find_pointer("/duration_s", ignored) : nullptr;
@@ -110,52 +164,9 @@ Status PublicationClient::RemoveTitle() {
   });
 }
 
-Result<Publication> PublicationClient::FetchState(std::string_view query) {
-  WL_ASSIGN_OR_RETURN(const auto reply,
-                      RequestState(*controllers_, {.target = path_ + std::string(query)}));
-  Publication state;
-  if (!reply) {
-    WL_RETURN_IF_ERROR(AddListedTitle(state));
-    return state;
-  }
-  const pb::TitleRecord& record = reply->record();
-  const pb::VersionRecord* current = FindVersion(record, record.current_version());
-  if (current && current->has_label()) {
-    state.label = current->label();
-  } else if (current || record.revision() == 0) {
-    // A generated title, or one of release 0.1.1, has its text only in its catalog file.
-    const Status status = AddListedTitle(state);
-    if (!status && status.error().code != ErrorCode::kUnavailable) return status.error();
-  }
-  state.version = record.current_version();
-  state.revision = record.revision();
-  state.is_taken_down = record.is_taken_down();
-  state.precondition = fmt::format("revision={}&fence={}", FormatHexWord(record.revision()),
-                                   FormatHexWord(reply->fence()));
-  state.is_durable = reply->is_durable();
-  return state;
-}
-
-Result<boost::json::value> PublicationClient::FetchListedTitle() {
-  Result<boost::json::value> title =
-      controllers_->FetchJson({.target = "/v1/titles/" + EncodeUrlComponent(title_id_)});
-  if (!title && title.error().code == ErrorCode::kNotFound) return boost::json::value();
-  return title;
-}
-
-Status PublicationClient::AddListedTitle(Publication& state) {
-  WL_ASSIGN_OR_RETURN(const boost::json::value title, FetchListedTitle());
-  if (title.is_null()) return {};
-  state.version = ParseHexWord(GetStringField(title, "/version")).value_or(0);
-  state.label.emplace();
-  state.label->set_name(GetStringField(title, "/name"));
-  state.label->set_description(GetStringField(title, "/description"));
-  return {};
-}
-
 Status PublicationClient::SubmitChange(const RequestBuilder& build_request) {
   for (int attempt = 1;; ++attempt) {
-    WL_ASSIGN_OR_RETURN(const Publication state, FetchState());
+    WL_ASSIGN_OR_RETURN(const Publication state, FetchPublication(*controllers_, title_id_));
     WL_ASSIGN_OR_RETURN(HttpRequest request, build_request(state));
     WL_ASSIGN_OR_RETURN(const HttpResponse response,
                         controllers_->Send(std::move(request), {.timeout = kControllerTimeout}));
@@ -170,14 +181,13 @@ bool PublicationClient::IsReconfirmed(const Publication& state) const {
                       publication.label.value_or(pb::TitleLabel()).SerializeAsString());
   };
   // Without a precondition, there is no revision either.
-  return !state.precondition.empty() && !initial_state_.precondition.empty() &&
-         state.revision != initial_state_.revision &&
-         get_fields(state) == get_fields(initial_state_);
+  return !state.precondition.empty() && !baseline_.precondition.empty() &&
+         state.revision != baseline_.revision && get_fields(state) == get_fields(baseline_);
 }
 
 Status PublicationClient::CheckVersion(const Publication& state, uint64_t new_version) const {
   if (state.version == new_version) return {};
-  if (state.version == initial_state_.version && !IsReconfirmed(state)) return {};
+  if (state.version == baseline_.version && !IsReconfirmed(state)) return {};
   return MakeSupersededError(title_id_, state.version == 0 ? "removed" : "published");
 }
 
@@ -185,7 +195,7 @@ Result<pb::TitleLabel> PublicationClient::MergeLabel(const Publication& state,
                                                      const LabelChange& change,
                                                      const pb::TitleLabel& default_label) const {
   const pb::TitleLabel current = state.label.value_or(default_label);
-  const pb::TitleLabel initial = initial_state_.label.value_or(default_label);
+  const pb::TitleLabel initial = baseline_.label.value_or(default_label);
   pb::TitleLabel label;
   label.set_name(change.name.value_or(current.name()));
   label.set_description(change.description.value_or(current.description()));

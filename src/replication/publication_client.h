@@ -29,11 +29,17 @@ struct LabelChange {
 // change titles calls it first. Returns the query that is valid until the next call. Blocks.
 Result<std::string> FenceEarlierRequests(ClusterClient& controllers);
 
+// `query` is empty or starts with '?'. Blocks.
+Result<Publication> FetchPublication(ClusterClient& controllers, std::string_view title_id,
+                                     std::string_view query = "");
+
 // One change of one title. It fails with kConflict instead of overwriting a version, name or
-// description that another command has set since Open. Every method blocks.
+// description that another command has set since its baseline. Every method blocks.
 class PublicationClient {
  public:
-  static Result<PublicationClient> Open(const ClusterAccess& cluster, std::string title_id);
+  // `baseline` is the state when the command began, by default the present one.
+  static Result<PublicationClient> Open(const ClusterAccess& cluster, std::string title_id,
+                                        std::optional<Publication> baseline = {});
 
   const ClusterAccess& cluster() const { return cluster_; }
   const Publication& initial_state() const { return initial_state_; }
@@ -58,13 +64,9 @@ class PublicationClient {
 
   PublicationClient(const ClusterAccess& cluster, std::string title_id);
 
-  Result<Publication> FetchState(std::string_view query = "");
-  // Null if the title is not listed.
-  Result<boost::json::value> FetchListedTitle();
-  Status AddListedTitle(Publication& state);
   // Reads the state and sends the request, until no other change comes between the two.
   Status SubmitChange(const RequestBuilder& build_request);
-  // Whether another command has set the initial state again, as by undoing this one's change.
+  // Whether another command has set the baseline again, as by undoing this one's change.
   bool IsReconfirmed(const Publication& state) const;
   Status CheckVersion(const Publication& state, uint64_t new_version) const;
   Result<pb::TitleLabel> MergeLabel(const Publication& state, const LabelChange& change,
@@ -74,7 +76,8 @@ class PublicationClient {
   std::unique_ptr<ClusterClient> controllers_;
   std::string title_id_;
   std::string path_;
-  Publication initial_state_;
+  Publication initial_state_;  // At Open.
+  Publication baseline_;
 };
 
 }  // namespace wavelength

@@ -52,6 +52,11 @@ TEST_F(ManifestRowTest, RowsBetweenTwoStrayQuotesAreReported) {
   EXPECT_THAT(errors_, ElementsAre(HasSubstr("line 2")));
 }
 
+TEST_F(ManifestRowTest, ALineThatNamesAFileIsNoComment) {
+  RunScript("touch '#1.mp4'");
+  EXPECT_THAT(ListRows("file\r\n#1.mp4\r\n#a.mp4\r\n\r\nb.mp4\r\n"), ElementsAre("1:", "b:"));
+}
+
 TEST_F(ManifestRowTest, SubtitlesBelongToTheFileWithTheLongestStem) {
   RunScript("touch Bay.mp4 Bay.2.MKV Bay.en.srt Bay.2.en.srt Bay.2.srt Bay.de.forced.srt");
   const IngestJobList list = ListIngestJobs({.paths = {GetPath("")}}).value();

@@ -40,11 +40,31 @@ TEST_F(TruncationCheckTest, KnowsWhichFilesStateTheirDuration) {
       R"(generate $V a.mp4; for name in a.mkv a.avi a.ts a.nut; do generate -i a.mp4 -c copy $name; done
       generate $V a.wmv; generate $V a.mpg
       generate -i a.mp4 -c copy -movflags empty_moov fragments.mp4
+      generate $V -g 25 -movflags frag_keyframe keyframes.mp4; generate $V -f avi - > piped.avi
       generate -i a.mp4 -c copy -live 1 live.mkv)");
   for (const char* name : {"a.mp4", "a.mkv", "a.avi", "a.wmv"})
-    EXPECT_TRUE(StatesDuration(GetPath(name)).value()) << name;
-  for (const char* name : {"a.ts", "a.nut", "a.mpg", "fragments.mp4", "live.mkv"})
-    EXPECT_FALSE(StatesDuration(GetPath(name)).value()) << name;
+    EXPECT_NEAR(ToSeconds(FindStatedDuration(GetPath(name)).value().value()), 4, 0.1) << name;
+  for (const char* name :
+       {"a.ts", "a.nut", "a.mpg", "fragments.mp4", "keyframes.mp4", "piped.avi", "live.mkv"})
+    EXPECT_FALSE(FindStatedDuration(GetPath(name)).value()) << name;
+}
+
+TEST_F(TruncationCheckTest, AcceptsAnAviFileThatWasWrittenToAPipe) {
+  RunScript("generate $V $A -f avi - > piped.avi");
+  EXPECT_EQ(GetProbeError("piped.avi"), "");
+}
+
+TEST_F(TruncationCheckTest, RefusesFilesWhoseMiddleIsZeros) {
+  RunScript(R"(generate -f lavfi -i testsrc2=s=160x90:d=12 -f lavfi -i sine=d=12 -g 25 a.mp4
+      for name in a.mkv a.flv; do generate -i a.mp4 -c copy $name; done
+      generate -i a.mp4 -an -c copy silent.mkv; generate -i a.mp4 a.wmv; generate -i a.mp4 a.avi
+      for name in *.*; do
+        size=$(stat -c %s $name)
+        dd if=/dev/zero of=$name bs=$((size / 4)) seek=1 count=2 conv=notrunc status=none
+      done)");
+  for (const char* name : {"a.mp4", "a.mkv", "silent.mkv", "a.flv", "a.wmv", "a.avi"})
+    EXPECT_FALSE(BuildTitle({name})) << name;
+  for (const char* name : {"a.mp4", "a.mkv"}) EXPECT_FALSE(BuildTitle({name, name})) << name;
 }
 
 using TraceVersionTest = MediaFixture;

@@ -1,5 +1,7 @@
 """`ingest` succeeds only with a whole, playable title, and keeps a good version otherwise."""
 
+import concurrent.futures
+import fcntl
 import json
 import os
 import shutil
@@ -79,6 +81,41 @@ def test_a_transport_stream_replaces_a_longer_title_only_on_request(cluster, tmp
     assert get_title(cluster, "recording")["duration_s"] < 2
     run_ingest(cluster, generate_clip(tmp_path / "clip.mp4", 0.5), "--title", "recording")
     assert get_title(cluster, "recording")["duration_s"] == pytest.approx(0.5, abs=0.1)
+
+
+def test_a_manifest_undoes_no_change_made_before_the_turn_of_a_row(cluster, tmp_path):
+    names = ("removed", "replaced", "renamed", "untouched")
+    write_trace(tmp_path / "old.csv", 25)
+    manifest = tmp_path / "manifest.csv"
+    rows = "".join(f"old.csv,{name},Old\n" for name in names)
+    manifest.write_text("file,id,name\n" + rows)
+    run_ingest(cluster, manifest)
+    manifest.write_text("file,id,name\nold.csv,first,\nold.csv,blocked,\n" + rows)
+    blocked_directory = cluster.directory / "ingest/blocked"
+    blocked_directory.mkdir()
+    lock = os.open(blocked_directory, os.O_RDONLY)
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        try:
+            fcntl.flock(lock, fcntl.LOCK_EX)
+            older = executor.submit(run_ingest, cluster, manifest, "--jobs", "1", "--json",
+                                    check=False)
+            wait_until(lambda: "version" in get_title(cluster, "first"))
+            run_ingest(cluster, "--remove", "removed")
+            run_ingest(cluster, write_trace(tmp_path / "new.csv", 50), "--title", "replaced")
+            run_ingest(cluster, "--title", "renamed", "--name", "New")
+        finally:
+            os.close(lock)
+    statuses = [title["status"] for title in json.loads(older.result().stdout)["titles"]]
+    assert statuses == ["published"] * 2 + ["failed"] * 3 + ["unchanged"]
+    assert "version" not in get_title(cluster, "removed")
+    assert get_title(cluster, "replaced")["frame_count"] == 50
+    assert get_title(cluster, "renamed")["name"] == "New"
+
+
+def test_a_cut_trace_does_not_replace_its_title(cluster, tmp_path):
+    run_ingest(cluster, write_trace(tmp_path / "cut.csv", 50))
+    result = run_ingest(cluster, write_trace(tmp_path / "cut.csv", 25), check=False)
+    assert result.returncode == 1 and "--allow-shorter" in result.stderr
 
 
 def test_a_source_that_changes_during_its_encode_is_refused(cluster, tmp_path, monkeypatch):

@@ -64,6 +64,7 @@ TEST_F(RestoreTest, ABackupOfARestoredStoreUndoesARemoval) {
   for (const int index : {0, 1}) cluster_.StartOrigin(index);
   EXPECT_THAT(RestoreAndListDifferences(cluster_, first_path), IsEmpty());
   const auto second_path = SaveBackup("second");
+  EXPECT_THAT(RestoreAndListDifferences(cluster_, second_path), IsEmpty());
   RemoveTitle(cluster_.access, "film").value();
   EXPECT_THAT(RestoreAndListDifferences(cluster_, first_path), ElementsAre("film WITHDRAWN"));
   EXPECT_THAT(RestoreAndListDifferences(cluster_, second_path), ElementsAre("film REPUBLISHED"));
