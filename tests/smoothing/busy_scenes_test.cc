@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
+
 #include "smoothing/hop_schedule.h"
 #include "smoothing/precompute.h"
 
