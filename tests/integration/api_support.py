@@ -13,7 +13,7 @@ def request_play(cluster, **fields):
     def send_play():
         response = cluster.send_request("POST", "/v1/streams", PLAY | fields)
         return b"has not been measured yet" not in response.body and response
-    return wait_until(send_play)
+    return wait_until(send_play, timeout=3)
 
 
 def admit_stream(cluster, **fields):
