@@ -6,5 +6,4 @@
 - **Fix:** A notice states whether admitted streams wait for the link, and the age of the oldest queued request. Other shards then admit nobody, or no request that is over 1 s
   younger, and keep an eighth of their usual weight in the spare. A donation also no longer starts the 15 s hold-down of upgrades, which would now close the link for all.
 - **Test:** `ShareDivisionTest.AQueuedPlayPrecedes...` and `ViewersThatADropHasAffected...`.
-- **Cost:** A shard refuses or queues plays for another's sake. Plays can overtake another shard's request by 1 s plus an exchange. Still open: the forecast of a wait counts only the
-  shard's own streams, so a shard with none on a full link refuses where one shard would queue.
+- **Cost:** A shard refuses or queues plays for another's sake. Plays can overtake another shard's request by 1 s plus an exchange.

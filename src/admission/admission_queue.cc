@@ -179,9 +179,18 @@ Duration AdmissionQueue::ForecastWait(const PlannedStream& stream, const Shortag
     if (queue.arrivals.empty() || queue.demand <= rate) return 0s;
     return queue.mean_demand <= rate ? kLoadDeclineTime : horizon;
   }
-  const Rate departures_per_second = queue.GetDepartedRate(now).ScaleBy(
+  Rate departures_per_second = queue.GetDepartedRate(now).ScaleBy(
       kTrustedDepartureFraction / ToSeconds(kDepartureTimeConstant));
   Rate demand = queue.demand.ScaleBy(kDemandSafetyFactor) + GetRequestedRate(stream);
+  if (shortage.resource) {
+    // Other shards give up their spare, and then what their streams release. Those are assumed to
+    // last as long as this one.
+    const OtherShards others = ledger_.GetResource(*shortage.resource).budget.GetOtherShards(now);
+    const Rate rate(ledger_.scale().ConvertToAmount(others.floor_limit));
+    demand -= rate.ScaleBy(others.spare_fraction);
+    departures_per_second += rate.ScaleBy((1 - others.spare_fraction) * kTrustedDepartureFraction /
+                                          ToSeconds(stream.title->title->duration()));
+  }
   Rate ended_rate;
   Duration wait{};
   for (; demand > ended_rate && wait < horizon; wait += 1s) {

@@ -446,10 +446,12 @@ Duration Planner::GetQueueWait(ResourceId link, LedgerTime now) {
   return now - std::min(components_->ledger.GetResource(link).budget.first_arrival_time, now);
 }
 
-void Planner::YieldToOtherQueue(ResourceId link, LedgerTime arrival_time, LedgerTime end_time) {
-  ResourceBudget& budget = components_->ledger.GetResource(link).budget;
-  budget.other_arrival_time = arrival_time;
-  budget.other_queue_until = end_time;
+void Planner::SetOtherShards(ResourceId link, Rate limit, double spare_fraction,
+                             LedgerTime arrival_time, LedgerTime end_time) {
+  Ledger& ledger = components_->ledger;
+  const LoadUnits units = ledger.scale().ConvertCapacity(limit.count());
+  ledger.GetResource(link).budget.other_shards = {units, ledger.ComputeFloorLimit(units),
+                                                  spare_fraction, arrival_time, end_time};
 }
 
 void Planner::CloseLink(ResourceId link, LedgerTime now, ClosureReason reason) {

@@ -127,8 +127,10 @@ class Planner {
   bool HasWaitingStreams(ResourceId link, LedgerTime now);
   // Of the oldest request that is queued for the link, or 0.
   Duration GetQueueWait(ResourceId link, LedgerTime now);
-  // Until `end_time`, the link takes no request that arrived after `arrival_time`.
-  void YieldToOtherQueue(ResourceId link, LedgerTime arrival_time, LedgerTime end_time);
+  // Until `end_time`, the link takes no request that arrived after `arrival_time`, and requests may
+  // wait for `limit`, which other shards hold. They do not require `spare_fraction` of it.
+  void SetOtherShards(ResourceId link, Rate limit, double spare_fraction, LedgerTime arrival_time,
+                      LedgerTime end_time);
   // Keeps new admissions off the link for about a second.
   void CloseLink(ResourceId link, LedgerTime now, ClosureReason reason);
 

@@ -1,6 +1,8 @@
 #include <gtest/gtest.h>
 
+#include "catalog/catalog_file.h"
 #include "tests/admission/test_network.h"
+#include "tests/smoothing/test_frames.h"
 
 namespace wavelength {
 namespace {
@@ -44,18 +46,15 @@ TEST(RecoveryOrderTest, AParkedStreamAsksForAProbeAboveWhatOtherShardsMayUse) {
 }
 
 TEST(DrainTest, MovesViewersWhoseBuffersNeverHoldTheFailoverGuardTime) {
-  TestNetwork network({});
-  for (const Bytes size : {512_KiB, 768_KiB, 1_MiB}) {
-    for (size_t title = 0; title < network.titles.size(); ++title) {
-      network.PlayTitle(title, network.MakeRequest(0s, size));
-    }
-  }
+  const FrameIndex frames = MakeConstantRateFrames(300s, 2_Mbps);
+  const PrecomputedTitle title = PrecomputeTitle({.id = "film"}, {&frames, 1}).value();
+  TestNetwork network({}, LoadTitlesInMemory({&title, 1}));
+  network.PlayTitle(0, network.MakeRequest(0s, 1_MiB));
   network.RunFor(15s);
-  const NodeIndex relay = network.GetRelay(0);
-  ASSERT_GT(network.FindStreamsOn(relay).size(), 5);
+  const NodeIndex relay = network.planner.SummarizeStream(1).path->relay;
   network.SetAvailability(relay, NodeAvailability::kDraining);
-  network.RunFor(20s);
-  EXPECT_EQ(network.FindStreamsOn(relay).size(), 0);
+  network.RunFor(2s);
+  EXPECT_NE(network.planner.SummarizeStream(1).path->relay, relay);
 }
 
 }  // namespace

@@ -30,7 +30,7 @@ class DelayProbeTest : public DataNodeTest {
     egress_delay_ = egress_delay;
     const int min_reply_count = reply_count_ + 2;
     for (const Instant deadline = ReadClock() + 10s; ReadClock() < deadline;) {
-      std::this_thread::sleep_for(kDelay * 3 / 2);
+      std::this_thread::sleep_for((kDelay + egress_delay) * 3 / 2);
       const auto promise = std::make_shared<std::promise<QueueDelays>>();
       std::future<QueueDelays> future = promise->get_future();
       PostFunction(loop_.executor(), [this, promise] {
@@ -97,7 +97,7 @@ TEST_P(DelayProbeTest, AttributesADelayToItsDirection) {
 
 TEST_P(DelayProbeTest, DiscountsTheQueueThatThePeerReportsForItsEgress) {
   ASSERT_TRUE(WaitForDelays({}));
-  ASSERT_TRUE(WaitForDelays({}, /*egress_delay=*/kDelay));
+  ASSERT_TRUE(WaitForDelays({.reverse = kDelay}, /*egress_delay=*/kDelay));
 }
 
 INSTANTIATE_TEST_SUITE_P(Plaintext, DelayProbeTest, testing::Values(false));

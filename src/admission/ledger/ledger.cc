@@ -67,6 +67,11 @@ void Ledger::SetSharedLink(SharedLinkIndex index, LinkScope scope) {
   SetBudget(link.id, link.scope->description.budget.value_or(LinkBudget()));
 }
 
+LoadUnits Ledger::ComputeFloorLimit(LoadUnits limit) const {
+  return static_cast<LoadUnits>(kMaxFloorFractionAfterDrop * (1 - config_.max_capacity_drop) *
+                                limit);
+}
+
 void Ledger::SetBudget(ResourceId id, const LinkBudget& link, bool is_relay_link) {
   ResourceBudget& budget = GetResource(id).budget;
   const LoadUnits measured = scale_.ConvertCapacity(std::min(link.measured, link.limit).count());
@@ -75,8 +80,7 @@ void Ledger::SetBudget(ResourceId id, const LinkBudget& link, bool is_relay_link
   budget.measured = measured;
   const LoadUnits former_limit = budget.limit;
   budget.limit = budget.unrestricted_limit = scale_.ConvertCapacity(link.limit.count());
-  budget.floor_limit = static_cast<LoadUnits>(kMaxFloorFractionAfterDrop *
-                                              (1 - config_.max_capacity_drop) * budget.limit);
+  budget.floor_limit = ComputeFloorLimit(budget.limit);
   budget.queue_delay = link.queue_delay;
   budget.is_saturated = link.is_saturated;
   if (IsLargeDrop(budget.limit_before_drop, budget.limit)) {

@@ -31,6 +31,7 @@ class Ledger {
   }
   // In bits per second or bytes.
   int64_t GetLimit(ResourceId id) { return scale_.ConvertToAmount(GetResource(id).budget.limit); }
+  LoadUnits ComputeFloorLimit(LoadUnits limit) const;  // See ResourceBudget.
   std::span<LedgerResource* const> links() const { return links_; }
 
   const Region& GetOrAddRegion(const std::string& name) { return topology_.GetOrAddRegion(name); }

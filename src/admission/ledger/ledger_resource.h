@@ -12,6 +12,16 @@ struct BurstBacklog {
   Rate idle_rate;  // Measured and not reserved, at `time`.
 };
 
+// What the other shards that have a leader hold of a link, and may give to this one.
+struct OtherShards {
+  LoadUnits limit = 0;
+  LoadUnits floor_limit = 0;
+  double spare_fraction = 0;  // Of both. They do not require it.
+  // Requests that arrived later must wait for their queues.
+  LedgerTime first_arrival_time = LedgerTime::max();
+  LedgerTime expiry{};
+};
+
 // The capacity of one resource, and what besides reservations keeps streams off it.
 struct ResourceBudget {
   // What new streams leave free for seeks and resumes. The fraction is enough for the startup of
@@ -26,9 +36,12 @@ struct ResourceBudget {
     for (size_t i = 0; now < closed_until && i < closure_end_times.size(); ++i) {
       if (now < closure_end_times[i]) return static_cast<ClosureReason>(i);
     }
-    const bool is_behind_queue = first_arrival_time < arrival_time ||
-                                 (now < other_queue_until && other_arrival_time < arrival_time);
+    const bool is_behind_queue =
+        std::min(first_arrival_time, GetOtherShards(now).first_arrival_time) < arrival_time;
     return is_behind_queue ? std::optional(ClosureReason::kQueue) : std::nullopt;
+  }
+  OtherShards GetOtherShards(LedgerTime now) const {
+    return now < other_shards.expiry ? other_shards : OtherShards();
   }
   bool IsClosedFor(ClosureReason reason, LedgerTime now) const {
     return now < closure_end_times[static_cast<size_t>(reason)];
@@ -50,9 +63,6 @@ struct ResourceBudget {
   LedgerTime closed_until{};  // The latest of closure_end_times.
   // The arrival of the oldest request that is queued for this link. Later ones must wait.
   LedgerTime first_arrival_time = LedgerTime::max();
-  // The same for the queues of other shards, until their notices expire.
-  LedgerTime other_arrival_time = LedgerTime::max();
-  LedgerTime other_queue_until{};
   // Until then, the limit has fallen too recently for an upgrade.
   LedgerTime hold_down_until = LedgerTime::min();
   LedgerTime congested_until{};     // Until then, a large drop may have left its streams late.
@@ -73,6 +83,7 @@ struct ResourceBudget {
   LoadUnits unmeasured_demand = 0;
   LedgerTime unmeasured_demand_until = LedgerTime::min();
   std::array<LedgerTime, kClosureReasonNames.size()> closure_end_times{};  // By ClosureReason.
+  OtherShards other_shards;
 };
 
 // One link or buffer. While it has queued updates, its series belong to the updater's worker, and

@@ -144,7 +144,7 @@ PlacementFailure NodeRanker::CheckAnyNode(std::span<const NodeIndex> nodes,
     if (full_link == links.end()) return std::nullopt;
     const ResourceId id{node, *full_link};
     const ResourceBudget& budget = ledger_.GetResource(id).budget;
-    if (floor > budget.unrestricted_limit) {
+    if (floor > budget.unrestricted_limit + budget.GetOtherShards(ledger_.now()).limit) {
       if (!shortage.resource) shortage = {RefusalReason::kNoCapacity, id, {}, true};
       continue;
     }

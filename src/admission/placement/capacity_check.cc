@@ -61,16 +61,21 @@ PlacementFailure CapacityCheck::CheckPart(PathPart part) {
 
 bool CapacityCheck::ExceedsEmptyResource(const Claim& claim) {
   const LedgerResource& resource = *claim.resource;
-  const LoadUnits limit = std::max(resource.budget.limit, resource.budget.unrestricted_limit) -
-                          ComputeSeekHeadroom(resource, rules_);
-  if (bounds_[claim.load] <= limit && !ExceedsFloorLimit(resource, bounds_[claim.load])) {
+  // Other shards make room for a viewer, but not for a cache fill.
+  const OtherShards others =
+      draft_.is_cache_fill() ? OtherShards() : resource.budget.GetOtherShards(ledger_.now());
+  const LoadUnits limit = std::max(resource.budget.limit, resource.budget.unrestricted_limit) +
+                          others.limit - ComputeSeekHeadroom(resource, rules_);
+  if (bounds_[claim.load] <= limit &&
+      !ExceedsFloorLimit(resource, bounds_[claim.load] - others.floor_limit)) {
     return false;
   }
   const StreamLoad& load = GetLoad(claim.load);
   if (claim.is_backup()) return load.GetBackup(claim.load).FindPeak() > limit;
   const BlockLoad& peaks = load.GetPrimary(claim.load).peaks;
   return peaks.FindPeak() > limit ||
-         (rules_.priority < Priority::kUrgent && ExceedsFloorLimit(resource, peaks.floor));
+         (rules_.priority < Priority::kUrgent &&
+          ExceedsFloorLimit(resource, peaks.floor - others.floor_limit));
 }
 
 bool CapacityCheck::FitsUpperBounds(LedgerResource& resource, LoadUnits added_peak) const {

@@ -218,7 +218,7 @@ void ShareExchange::HandleNotices(ResourceId link, std::span<const pb::ShareNoti
     if (!notices.empty()) DonateSurplus(link, exchange);
   }
 
-  if (!notices.empty()) YieldToWaitingShards(link, exchange);
+  if (!notices.empty()) UpdateOtherShardsDemand(link, exchange);
 
   // A link whose capacity fell admits no stream until every shard fits its share again.
   const int64_t limit_bps = VisitRecord(link, [](auto& record) { return GetLimit(record); });
@@ -231,12 +231,25 @@ void ShareExchange::HandleNotices(ResourceId link, std::span<const pb::ShareNoti
   }
 }
 
-void ShareExchange::YieldToWaitingShards(ResourceId link, const Exchange& exchange) {
+Rate ShareExchange::GetWholeLimit(ResourceId link) const {
+  if (link.is_shared_link()) return GetSharedLink(link).GetLimit().value_or(Rate());
+  const NodeEntry& origin = context_.nodes[link.node];
+  const Rate limit(GetLimit(origin.record));
+  return std::min(limit, origin.settings.egress_cap.value_or(limit));
+}
+
+void ShareExchange::UpdateOtherShardsDemand(ResourceId link, const Exchange& exchange) {
   const LedgerTime now = context_.ledger_time();
   LedgerTime arrival_time = LedgerTime::max();
+  int64_t share_ppm = 0;
+  int64_t spare_ppm = 0;
   for (const auto& [shard, notice] : exchange.notices) {
     const Duration age = context_.now - exchange.notice_times.at(shard);
     if (age > kMaxShareNoticeAge) continue;
+    share_ppm += notice.share_ppm();
+    if (!notice.has_waiting_streams() && notice.queue_wait_us() == 0) {
+      spare_ppm += notice.share_ppm() - std::min(notice.required_ppm(), notice.share_ppm());
+    }
     if (notice.has_waiting_streams()) {
       context_.planner.CloseLink(link, now, ClosureReason::kShareExchange);
     }
@@ -244,7 +257,11 @@ void ShareExchange::YieldToWaitingShards(ResourceId link, const Exchange& exchan
       arrival_time = std::min(arrival_time, now - age - wait + kQueueOrderTolerance);
     }
   }
-  context_.planner.YieldToOtherQueue(link, arrival_time, now + kMaxShareNoticeAge);
+  const double spare_fraction =
+      static_cast<double>(spare_ppm) / static_cast<double>(std::max<int64_t>(share_ppm, 1));
+  context_.planner.SetOtherShards(
+      link, Rate(MultiplyDivideFloor(GetWholeLimit(link).count(), share_ppm, kWholeSharePpm)),
+      spare_fraction, arrival_time, now + kMaxShareNoticeAge);
 }
 
 // A notice stays valid however old it is, because a shard without a leader releases nothing.

@@ -63,8 +63,10 @@ class ShareExchange {
 
   void HandleNotices(ResourceId link, std::span<const pb::ShareNotice> notices);
   void UpdateOtherShardsLoad(ResourceId link, const Exchange& exchange);
-  // Keeps new requests off the link while admitted streams or older requests of others wait for it.
-  void YieldToWaitingShards(ResourceId link, const Exchange& exchange);
+  Rate GetWholeLimit(ResourceId link) const;  // After the operator's cap.
+  // Keeps new requests off the link while admitted streams or older requests of others wait for it,
+  // and tells the queue what the others may give.
+  void UpdateOtherShardsDemand(ResourceId link, const Exchange& exchange);
   void ApplyTransfers(ResourceId link, const pb::ShareNotice& notice);
   // Those of the shards that have a leader. The last is this shard's.
   std::vector<pb::ShareNotice> ListCurrentNotices(ResourceId link, Exchange& exchange);

@@ -239,15 +239,30 @@ TEST_F(ShareDivisionTest, AQueuedPlayPrecedesLaterPlaysOfAnotherShard) {
   EXPECT_EQ(count_waiting(), 0);
 }
 
-// Expected to fail: the forecast of a wait counts only the streams of the request's own shard.
 TEST_F(ShareDivisionTest, AShardWithoutStreamsQueuesForALinkThatAnotherHasFilled) {
   StartShards(2);
   SetOriginRates(100_Mbps);
   ASSERT_LT(PlayStreams(1, 80), 80);
   StreamCall play = MakeShortPlayCall();
   play.max_wait = 300s;
-  const StreamReply reply = shards_[0].ExecuteCall(play);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(GetReason(reply), std::nullopt), "GetReason");
+  ASSERT_EQ(shards_[0].ExecuteCall(play).state, pb::STREAM_QUEUED);
+  for (StreamId id = 1; id <= 3; ++id) {
+    shards_[1].StartCall({.kind = StreamCallKind::kStop, .stream_id = id});
+  }
+  RunFor(2s);
+  EXPECT_EQ(shards_[0].controllers[0].CountChanges(pb::CAUSE_DEQUEUE), 1);
+}
+
+// Expected to fail: only a queued request makes the other shards give up their spare.
+TEST_F(ShareDivisionTest, APlayThatCannotWaitGetsTheSpareOfAnotherShard) {
+  StartShards(2);
+  SetOriginRates(100_Mbps);
+  ASSERT_LT(PlayStreams(1, 80), 80);
+  shards_[1].StartCall({.kind = StreamCallKind::kStop, .stream_id = 1});
+  RunFor(1s);
+  const int admitted_count = PlayStreams(0, 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(admitted_count, 1), "admitted_count");
+  EXPECT_EQ(PlayStreams(1, 1), 1);
 }
 
 TEST_F(ShareDivisionTest, ViewersThatADropHasAffectedPrecedePlaysOfAnotherShard) {
