@@ -53,7 +53,8 @@ def test_every_shard_has_the_settings_of_relays_and_regions(start_cluster):
     for shard in (0, 1):
         assert list_logged_settings(cluster, shard) == [
             "cap relay-0/egress", "close region-1", "revoke retired-relay"]
-    for arguments in (("revoke", "controller-0"), ("revoke", "a b"), ("drain", "retired-relay")):
+    for arguments in (("revoke", "controller-0"), ("revoke", "a b"), ("revoke", ""),
+                      ("drain", "retired-relay")):
         assert "HTTP 404" in cluster.run_command(*arguments, check=False).stderr
 
 

@@ -44,6 +44,7 @@ def test_shard_gets_a_leader_without_the_title_of_a_stream(start_cluster, tmp_pa
     cluster.run_command("fault", "restart", "controllers")
 
     wait_for_stream(cluster, intact_title)
+    wait_until(lambda: all(map(is_healthy, cluster.controller_urls)))
     assert wait_until(lambda: [
         event["title"] for event in list_events(cluster, "--type", "stream")
         if event["cause"] == "title_unavailable"]) == [lost_title]

@@ -180,8 +180,10 @@ void CoreRunner::DeliverOutput(const TurnOutput& output) {
 
 Task<> CoreRunner::RunAppend(std::shared_ptr<const pb::LogBatch> batch) {
   Status status = co_await log_.Append(std::move(batch));
-  PushStoreResult(
-      [this, status = std::move(status)] { core_.HandleAppendResult(status, ReadClock()); });
+  PushStoreResult([this, status = std::move(status)] {
+    core_.HandleAppendResult(status, ReadClock());
+    UpdateReplayStatus();  // The append may have been a claim.
+  });
 }
 
 Task<> CoreRunner::RunRead(uint64_t sequence) {

@@ -75,7 +75,8 @@ Result<HttpResponse> ExecuteOnLeader(const ApiContext& context, const pb::Operat
 // A retired node is unknown to a new log, and must be refused before it registers.
 bool MayRevokeUnknownName(const ClusterConfig& config, const pb::OperatorRecord& setting) {
   return setting.kind() == pb::OperatorRecord::REVOKE_NODE && setting.is_enabled() &&
-         IsValidName(setting.target()) && !config.IsControlPlaneNode(setting.target());
+         !setting.target().empty() && IsValidName(setting.target()) &&
+         !config.IsControlPlaneNode(setting.target());
 }
 
 // Whether every shard uses the target. A leader of release 0.2.0 records no other setting for a
