@@ -101,15 +101,29 @@ TEST(ReplicaDurabilityTest, TwoOriginsCannotShareADataDirectory) {
 }
 
 TEST(ReplicaDurabilityTest, APublicationFailsUntilTheLeaderHasLoadedIt) {
+  TestReplicationCluster cluster(1);
+  // The origin refuses the downloads of a controller that has another secret.
+  ClusterConfig config = cluster.config;
+  config.secret_file = cluster.directory.path() / "other_secret";
+  WriteFileAtomically(config.secret_file, KeyTree::Generate().Format()).value();
+  cluster.controllers.erase(1);
+  cluster.controllers.try_emplace(1, config, config.controllers[1]);
+  const TestTitle title = cluster.WriteTitle("film");
+  const Status status = PublishTitle(cluster.access, title.directory);
+  ASSERT_FALSE(status);
+  EXPECT_THAT(status.error().message, HasSubstr("controller-1: it has not loaded version"));
+  cluster.controllers.erase(1);
+  cluster.StartController(1);
+  EXPECT_TRUE(VerifyFilm(cluster).value());
+  EXPECT_TRUE(cluster.registry().FindById("film"));
+}
+
+TEST(ReplicaDurabilityTest, ALeaderWhoseDiskRefusesATitleLoadsItIntoMemory) {
   const TestReplicationCluster cluster(1);
   const std::filesystem::path incoming = cluster.config.controllers[1].data_directory / "incoming";
   RemoveRecursively(incoming).value();
   WriteFileAtomically(incoming, "not a directory").value();
-  const TestTitle title = cluster.WriteTitle("film");
-  EXPECT_THAT(PublishTitle(cluster.access, title.directory).error().message,
-              HasSubstr("controller-1: it has not loaded version"));
-  remove(incoming);
-  EXPECT_TRUE(VerifyFilm(cluster).value());
+  cluster.AddTitle("film");
   EXPECT_TRUE(cluster.registry().FindById("film"));
 }
 
