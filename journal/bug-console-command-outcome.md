@@ -11,6 +11,7 @@ the controller's earlier replies.
 other 5xx or a lost reply makes the outcome unknown, also if a later attempt is refused. Concurrent commands each have a
 line.
 
-**Test.** `test_outcome_is_stated` in `test_console_commands.py`, with scripted replies.
+**Test.** `test_outcome_is_stated` in `test_console_commands.py`, with scripted replies, and
+`test_command_that_misses_a_shard_is_not_reported_as_failed` in `test_console_views.py`, with a dead shard.
 
 **Cost.** None.

@@ -122,3 +122,17 @@ def test_unknown_limit_and_missing_shard_are_stated(start_cluster, browser):
     browser.open_console(cluster, "view=resource&name=relay-0/egress")
     browser.wait_for_text("#resource", "Drain")
     assert "lack" not in browser.read_text("#resource")
+
+
+def test_command_that_misses_a_shard_is_not_reported_as_failed(start_cluster, browser):
+    cluster = start_cluster(
+        {"catalog": CATALOG, "topology": {"relay_count": 4, "region_count": 2, "shard_count": 2}})
+    browser.open_console(cluster, "view=title&title=title-1")
+    browser.wait_for_text("#title-commands", "Take down")
+    for name in ("controller-2", "controller-3"):
+        cluster.run_command("fault", "kill", name)
+    browser.find_match("button[aria-label='Take down title-1']").click()
+    browser.switch_to.alert.accept()
+    result = browser.find_match("#command-result .warning, #command-result .failure").text
+    assert "only partly in force" in result or "the outcome is unknown" in result
+    assert "takedown title-1" in [setting["name"] for setting in get_status(cluster)["settings"]]

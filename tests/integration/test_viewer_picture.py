@@ -142,3 +142,19 @@ def test_frames_that_are_seconds_apart_are_requested_ahead(cluster, browser, tmp
     wait_until(lambda: browser.read_video("buffered.length") and browser.read_video(
         "buffered.end(0)") - browser.read_video("buffered.start(0)") >= 40)
     browser.wait_for_playback_past(1)
+
+
+@pytest.mark.xfail(reason="Chromium sometimes presents frames that are seconds apart early")
+def test_slides_are_presented_at_their_times(cluster, browser, tmp_path):
+    ingest_clock(cluster, tmp_path / "timed.mp4", "1/3")
+    browser.play_title(cluster, "timed", "timed")
+    browser.wait_for_playback_past(0)
+    browser.execute_script("""
+        const video = document.querySelector("video");
+        window.leads = [];
+        video.requestVideoFrameCallback(function recordLead(_, {mediaTime}) {
+          leads.push(mediaTime - video.currentTime);
+          video.requestVideoFrameCallback(recordLead);
+        });""")
+    browser.wait_for_playback_past(12)
+    assert max(browser.execute_script("return leads")) < 0.5
