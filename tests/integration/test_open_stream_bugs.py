@@ -1,11 +1,12 @@
 """Known issues of streams. Each test raises PromiseBrokenError where the bug shows."""
 
 import contextlib
+import subprocess
 
 import pytest
 
 from api_support import CATALOG, PLAY, write_trace
-from harness import send_request, wait_until
+from harness import EXECUTABLE, send_request, wait_until
 from media_support import set_egress_caps, wait_for_reservation
 from site_support import Site, sign_viewer_token
 from test_paused_readers import open_stream
@@ -54,9 +55,12 @@ def test_media_url_of_a_stopped_stream_serves_no_later_play_with_the_same_key(st
 @pytest.mark.xfail(raises=PromiseBrokenError, strict=True,
                    reason="parking a stream closes its connection")
 def test_player_that_is_not_reading_keeps_its_connection_through_a_deep_drop(start_cluster):
-    cluster = start_cluster({"catalog": CATALOG}, ["--loopback"])
+    cluster = start_cluster({"catalog": CATALOG, "topology": {"relay_count": 1}}, ["--loopback"])
     response, _ = open_stream(cluster, "paused")
-    with response:
+    with response, contextlib.ExitStack() as stack:
+        player = subprocess.Popen([EXECUTABLE, "play", "title-1", "--cluster", cluster.directory],
+                                  stdin=subprocess.DEVNULL)
+        stack.callback(stack.enter_context(player).kill)
         wait_until(lambda: wait_for_reservation(cluster, "paused")["state"] == "paused")
         set_egress_caps(cluster, "PUT", {"rate_bps": 100_000})
         wait_until(lambda: wait_for_reservation(cluster, "paused")["state"] != "paused")
