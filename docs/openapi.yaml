@@ -120,6 +120,9 @@ paths:
                 properties:
                   titles: {type: array, items: {$ref: "#/components/schemas/Title"}}
                   total_count: {type: integer}
+                  unloaded_count:
+                    description: Published titles that this controller cannot list or search yet
+                    type: integer
                   next_offset: {type: integer}
         default: {$ref: "#/components/responses/Problem"}
   /v1/titles/{id}:

@@ -1,6 +1,6 @@
 # A leader kept the replay status that it had as a standby
 
-**Finder:** The model developer, reading the fix of the replay.
+**Finder:** The model developer and the model tester of the replay, independently.
 
 **Symptom:** A controller that took over after waiting for a title version answered `/healthz` with 503 for as
 long as it led, and did not copy drains to the origins' roster. No release had this bug.

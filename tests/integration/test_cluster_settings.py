@@ -1,13 +1,15 @@
 """Settings hold in every shard, and a command states an outcome that is not complete."""
 
 import http.client
+import time
+from concurrent.futures import ThreadPoolExecutor
 from urllib.request import urlopen
 
 import pytest
 
 from api_support import (CATALOG, PLAY, admit_stream, get_reason, get_status, list_events,
-                         write_trace)
-from harness import wait_until
+                         select_standby, write_trace)
+from harness import send_request, wait_until
 
 TWO_SHARDS = {"catalog": CATALOG,
               "topology": {"relay_count": 4, "region_count": 2, "shard_count": 2}}
@@ -40,6 +42,27 @@ def test_shard_that_missed_commands_applies_them_before_its_first_play(start_clu
     replies = iter(lambda: cluster.send_request("POST", "/v1/streams", play), None)
     assert wait_until(lambda: (reply := next(replies)).status != 503 and reply).status == 410
     assert list_logged_settings(cluster, 1) == ["takedown title-0"]
+
+
+def test_former_leader_does_not_repeat_an_undo_after_a_later_takedown(start_cluster):
+    cluster = start_cluster({"catalog": CATALOG}, ["--loopback"])
+    path = "/v1/settings/takedown/title-0"
+    cluster.run_command("takedown", "title-0")
+    for _ in range(3):
+        leader = select_standby(cluster)
+        node = cluster.get_node(leader)
+        # The leader is paused while it waits for the store with the forwarded undo.
+        cluster.run_command("fault", "pause", "stores")
+        with ThreadPoolExecutor() as pool:
+            pool.submit(cluster.send_request, "DELETE", path, as_operator=True)
+            cluster.run_command("fault", "pause", leader)
+            cluster.run_command("fault", "resume", "stores")
+        wait_until(lambda: cluster.send_request("PUT", path, as_operator=True).status == 204)
+        cluster.run_command("fault", "resume", leader)
+        wait_until(lambda: send_request("GET", node["url"] + "/v1/leader").json()[
+            "leader"] == get_status(cluster)["shards"][0]["leader"])
+        time.sleep(1)  # The leader would copy an undo from the store within 250 ms.
+        assert "takedown title-0" in list_logged_settings(cluster, 0)
 
 
 def test_every_shard_has_the_settings_of_relays_and_regions(start_cluster):

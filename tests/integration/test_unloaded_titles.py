@@ -50,6 +50,8 @@ def test_shard_gets_a_leader_without_the_title_of_a_stream(start_cluster, tmp_pa
         if event["cause"] == "title_unavailable"]) == [lost_title]
     assert cluster.send_request("POST", "/v1/streams", PLAY | {"title": lost_title}).status == 503
     assert cluster.send_request("GET", f"/v1/titles/{lost_title}").status == 503
+    page = cluster.send_request("GET", "/v1/titles").json()
+    assert page["total_count"] + page["unloaded_count"] == 8
     assert get_status(cluster)["catalog"]["dependent_titles_by_origin"][origin] > 0
     cluster.run_command("fault", "restart", origin)
     wait_for_stream(cluster, lost_title)

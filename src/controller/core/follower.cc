@@ -2,6 +2,7 @@
 
 #include "base/number_text.h"
 #include "controller/core/log/log_writer.h"
+#include "protocol/ledger_time.h"
 
 namespace wavelength {
 namespace {
@@ -35,6 +36,7 @@ std::span<const std::shared_ptr<const pb::LogBatch>> Follower::HandleReadResult(
     const Result<LogPage>& page, Instant now) {
   is_request_pending_ = false;
   next_request_time_ = now + kLogPollInterval;
+  const bool is_new = log_end_seen_at_ && now - *log_end_seen_at_ <= kMaxLedgerTimeError;
   log_end_seen_at_.reset();
   read_status_ = page ? Status() : page.error().WithContext("the store cannot be read");
   if (!page) return {};
@@ -46,7 +48,9 @@ std::span<const std::shared_ptr<const pb::LogBatch>> Follower::HandleReadResult(
   if (!page->has_more) read_time_.AddSample(now - request_time_);
 
   size_t count = 0;
-  while (count < page->batches.size() && ConsumeBatch(page->batches[count], now)) ++count;
+  while (count < page->batches.size() && ConsumeBatch(page->batches[count], is_new, now)) {
+    ++count;
+  }
   if (count == page->batches.size()) {
     if (page->has_more) {
       next_request_time_ = now;
@@ -59,7 +63,8 @@ std::span<const std::shared_ptr<const pb::LogBatch>> Follower::HandleReadResult(
   return std::span(page->batches).first(count);
 }
 
-bool Follower::ConsumeBatch(const std::shared_ptr<const pb::LogBatch>& batch, Instant now) {
+bool Follower::ConsumeBatch(const std::shared_ptr<const pb::LogBatch>& batch, bool is_new,
+                            Instant now) {
   // A controller must not lead a log that it only partly understands.
   if (batch->format_version() > kLogFormatVersion) {
     read_status_ = MakeError(ErrorCode::kUnavailable,
@@ -76,11 +81,23 @@ bool Follower::ConsumeBatch(const std::shared_ptr<const pb::LogBatch>& batch, In
     awaits_snapshot_ = false;
   }
   if (batch->epoch() != epoch()) leader_loss_times_.clear();
-  has_followed_leader_ |= has_reached_log_end_ && batch->reachable_node_count() > 0;
+  UpdateLedgerOrigin(*batch, is_new, now);
   last_batch_ = batch;
   silent_since_ = now;
-  ledger_origin_ = std::min(ledger_origin_, now - LedgerTime(batch->ledger_time_us()));
   return true;
+}
+
+// The earliest origin is that of the least delayed batch, unless the leader's time has fallen
+// behind: it stands still during an outage that this controller can outlast.
+void Follower::UpdateLedgerOrigin(const pb::LogBatch& batch, bool is_new, Instant now) {
+  const Instant origin = now - LedgerTime(batch.ledger_time_us());
+  if (origin - ledger_origin_ > kMaxLedgerTimeError && (is_new || batch.epoch() != epoch())) {
+    ledger_origin_ = origin;
+    has_followed_leader_ = false;
+    return;
+  }
+  ledger_origin_ = std::min(ledger_origin_, origin);
+  has_followed_leader_ |= is_new && batch.reachable_node_count() > 0;
 }
 
 void Follower::UpdateUnloadedVersions(Instant now) {

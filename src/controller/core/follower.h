@@ -40,7 +40,9 @@ class Follower {
   std::unique_ptr<ShardState> ReleaseState() { return std::move(state_); }
 
  private:
-  bool ConsumeBatch(const std::shared_ptr<const pb::LogBatch>& batch, Instant now);
+  // `is_new`: the batch has only just been appended.
+  bool ConsumeBatch(const std::shared_ptr<const pb::LogBatch>& batch, bool is_new, Instant now);
+  void UpdateLedgerOrigin(const pb::LogBatch& batch, bool is_new, Instant now);
   void UpdateUnloadedVersions(Instant now);
   // A version that has been missing for so short a time that it may be about to load.
   std::optional<uint64_t> FindAwaitedVersion(Instant now) const;

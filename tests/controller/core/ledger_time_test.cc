@@ -27,6 +27,23 @@ TEST(LedgerTimeTest, OnlyAControllerThatMissedTheOutageAdoptsANodesTime) {
   }
 }
 
+TEST(LedgerTimeTest, StandbyThatOutlastsAnOutageTakesTheNextLeadersTime) {
+  ScriptedShard shard;
+  shard.controllers[0].core.reset();
+  shard.controllers[1].is_paused = true;
+  shard.now += kOutage;
+  shard.RestartController(0);
+  shard.RunFor(2s);
+  shard.controllers[1].is_paused = false;
+  shard.RunFor(2s);
+  ASSERT_TRUE(shard.controllers[0].core->is_leader());
+  shard.controllers[0].core.reset();
+  shard.RunFor(2s);
+  const ShardStatus status = shard.controllers[1].core->GetStatus(shard.now);
+  ASSERT_TRUE(status.is_leader);
+  EXPECT_LT(status.ledger_time, kOutage);
+}
+
 TEST(LedgerTimeTest, StreamsOfARelayThatReturnsWithALaterTimeAreReplanned) {
   ScriptedShard shard;
   shard.RunFor(4s);

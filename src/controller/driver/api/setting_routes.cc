@@ -2,6 +2,7 @@
 #include "base/quoted_text.h"
 #include "base/unit_text.h"
 #include "base/valid_name.h"
+#include "controller/core/calls/problems.h"
 #include "controller/driver/api/api_context.h"
 #include "controller/driver/settings/settings_reconciler.h"
 #include "controller/driver/status/status_format.h"
@@ -12,6 +13,14 @@
 
 namespace wavelength {
 namespace {
+
+// Marks the second attempt of a revocation whose name no shard knows.
+constexpr char kUnknownTargetParameter[] = "unknown_target";
+// After these times the sender may have given up, and its later commands may have been confirmed. A
+// controller abandons a leader that is silent for a second, and a command waits for a minute.
+constexpr Duration kMaxForwardedRequestAge = 1s;
+constexpr Duration kMaxForwardingDelay = 45s;
+constexpr char kDelayMessage[] = "the command has waited too long to be executed";
 
 using ShardResponses = std::map<uint32_t, HttpResponse>;
 
@@ -61,22 +70,26 @@ HttpResponse EncodeOutcome(const std::optional<Problem>& problem) {
   return problem ? EncodeProblem(*problem) : MakeEmptyResponse();
 }
 
-// Relays carry out a takedown, and origins a revocation.
-Result<HttpResponse> ExecuteOnLeader(const ApiContext& context, const pb::OperatorRecord& setting,
-                                     const ServerRequest&) {
-  if (auto problem = context.reconciler.ExecuteCommand(setting)) return EncodeProblem(*problem);
-  std::optional<pb::NodeRole> role;
-  if (setting.kind() == pb::OperatorRecord::TAKE_DOWN_TITLE) role = pb::ROLE_RELAY;
-  if (setting.kind() == pb::OperatorRecord::REVOKE_NODE) role = pb::ROLE_ORIGIN;
-  if (!role || !setting.is_enabled()) return MakeEmptyResponse();
-  return EncodeOutcome(RunBlocking(context.core.AwaitNodes(*role)).problem);
-}
-
 // A retired node is unknown to a new log, and must be refused before it registers.
 bool MayRevokeUnknownName(const ClusterConfig& config, const pb::OperatorRecord& setting) {
   return setting.kind() == pb::OperatorRecord::REVOKE_NODE && setting.is_enabled() &&
          !setting.target().empty() && IsValidName(setting.target()) &&
          !config.IsControlPlaneNode(setting.target());
+}
+
+// Relays carry out a takedown, and origins a revocation.
+Result<HttpResponse> ExecuteOnLeader(const ApiContext& context, const pb::OperatorRecord& setting,
+                                     const ServerRequest& request) {
+  const bool accepts_unknown_target = FindQueryParameter(request.target, kUnknownTargetParameter) &&
+                                      MayRevokeUnknownName(context.config, setting);
+  if (auto problem = context.reconciler.ExecuteCommand(setting, accepts_unknown_target)) {
+    return EncodeProblem(*problem);
+  }
+  std::optional<pb::NodeRole> role;
+  if (setting.kind() == pb::OperatorRecord::TAKE_DOWN_TITLE) role = pb::ROLE_RELAY;
+  if (setting.kind() == pb::OperatorRecord::REVOKE_NODE) role = pb::ROLE_ORIGIN;
+  if (!role || !setting.is_enabled()) return MakeEmptyResponse();
+  return EncodeOutcome(RunBlocking(context.core.AwaitNodes(*role)).problem);
 }
 
 // Whether every shard uses the target. A leader of release 0.2.0 records no other setting for a
@@ -131,22 +144,21 @@ Task<HttpResponse> ExecuteOnAllShards(const ApiContext& context, const pb::Opera
   }
   if (is_unknown_target) {
     if (!MayRevokeUnknownName(context.config, setting)) co_return responses.begin()->second;
-    const HttpHandler store = MakeBlockingHandler([&](const ServerRequest&) {
-      return EncodeOutcome(context.reconciler.StoreCommand(setting));
-    });
-    HttpResponse response = co_await store(request);
-    if (response.status != 204) co_return DescribeFailure({{context.self.shard, response}}, false);
-    is_recorded = true;
+    request.target = fmt::format("{}?{}=1", request.target.substr(0, request.target.find('?')),
+                                 kUnknownTargetParameter);
   }
-  ShardResponses failures;
   for (auto& [shard, response] : responses) {
-    if (response.status == 404 && is_recorded) {
-      response = co_await router.RouteToLeader(shard, request, execute);
-    }
-    const bool is_needed =
-        response.status != 404 || (is_recorded && IsTargetShared(context.config, setting));
+    if (response.status != 404 || !(is_recorded || is_unknown_target)) continue;
+    response = co_await router.RouteToLeader(shard, request, execute);
+    is_recorded |= HasRecorded(response);
+  }
+  const bool needs_all_shards = is_unknown_target || IsTargetShared(context.config, setting);
+  ShardResponses failures;
+  for (const auto& [shard, response] : responses) {
+    const bool is_needed = response.status != 404 || (is_recorded && needs_all_shards);
     if (response.status != 204 && is_needed) failures[shard] = response;
   }
+  if (failures.empty() && !is_recorded) co_return responses.begin()->second;
   if (!failures.empty()) co_return DescribeFailure(failures, is_recorded);
   HttpResponse success = MakeEmptyResponse();
   if (is_unknown_target) success.headers.Add(kUnknownTargetHeader, "1");
@@ -163,9 +175,20 @@ Task<HttpResponse> ChangeSetting(const ApiContext& context, ServerRequest& reque
     HttpResponse response = co_await check_pin(request);
     if (response.status != 204) co_return response;
   }
-  const HttpHandler execute =
+  const HttpHandler execute_now =
       MakeBlockingHandler(std::bind_front(ExecuteOnLeader, std::cref(context), *setting));
-  if (is_forwarded) co_return co_await execute(request);
+  const HttpHandler execute = [&](ServerRequest&) -> Task<HttpResponse> {
+    if (is_forwarded && request.GetAge() > kMaxForwardedRequestAge) {
+      co_return EncodeProblem(MakeTransientProblem(ProblemReason::kNotLeader, kDelayMessage));
+    }
+    if (context.shard_router.GetForwardingDelay(request) > kMaxForwardingDelay) {
+      co_return MakeOverloadResponse(kDelayMessage);
+    }
+    co_return co_await execute_now(request);
+  };
+  if (is_forwarded) {
+    co_return co_await context.shard_router.RouteToLeader(context.self.shard, request, execute);
+  }
   co_return co_await ExecuteOnAllShards(context, *setting, execute, request);
 }
 

@@ -48,6 +48,14 @@ Result<HttpResponse> ListTitles(const ApiContext& context, const ServerRequest& 
   json::array titles;
   for (const auto& placed : page.titles) titles.push_back(SummarizeTitle(*placed));
   json::object body{{"titles", std::move(titles)}, {"total_count", page.total_count}};
+  const TitleRegistry& registry = context.titles.registry();
+  const auto is_omitted = [&](const auto& entry) {
+    return !registry.FindById(entry.first) &&
+           !std::ranges::binary_search(query.excluded_ids, entry.first);
+  };
+  if (const auto count = std::ranges::count_if(registry.ListUnloadedTitles(), is_omitted)) {
+    body["unloaded_count"] = count;
+  }
   const size_t next_offset = query.offset + page.titles.size();
   if (next_offset < page.total_count) body["next_offset"] = next_offset;
   return MakeJsonResponse(body);

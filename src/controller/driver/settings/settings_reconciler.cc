@@ -16,26 +16,20 @@ Problem MakeStoreProblem(const Error& error) {
 bool IsInForce(const pb::OperatorRecord& command,
                const std::map<SettingKey, pb::OperatorRecord>& settings) {
   const auto setting = settings.find(GetSettingKey(command));
-  if (setting == settings.end() || !setting->second.is_enabled()) return !command.is_enabled();
+  if (setting == settings.end()) return !command.is_enabled();
   return command.is_enabled() && setting->second.rate_bps() == command.rate_bps();
 }
 
 }  // namespace
 
-std::optional<Problem> SettingsReconciler::ExecuteCommand(const pb::OperatorRecord& command) {
+std::optional<Problem> SettingsReconciler::ExecuteCommand(const pb::OperatorRecord& command,
+                                                          bool accepts_unknown_target) {
   const std::scoped_lock lock(mutex_);
   if (const Status status = store_.ReadCommands(); !status) return MakeStoreProblem(status.error());
-  if (auto problem = CheckTarget(command)) return problem;
-  if (const Status status = WriteCommand(command); !status) return MakeStoreProblem(status.error());
+  if (auto problem = accepts_unknown_target ? std::nullopt : CheckTarget(command)) return problem;
+  if (auto problem = StoreCommand(command)) return problem;
   if (command.kind() == pb::OperatorRecord::TAKE_DOWN_TITLE) std::ignore = UndoObsoletePins();
   return RunBlocking(core_.ApplySetting(command)).problem;
-}
-
-std::optional<Problem> SettingsReconciler::StoreCommand(const pb::OperatorRecord& command) {
-  const std::scoped_lock lock(mutex_);
-  Status status = store_.ReadCommands();
-  if (status) status = WriteCommand(command);
-  return status ? std::nullopt : std::optional(MakeStoreProblem(status.error()));
 }
 
 std::optional<Problem> SettingsReconciler::CheckTarget(const pb::OperatorRecord& command) {
@@ -51,13 +45,16 @@ std::optional<Problem> SettingsReconciler::CheckTarget(const pb::OperatorRecord&
   return problem;
 }
 
-Status SettingsReconciler::WriteCommand(const pb::OperatorRecord& command) {
+// An append between the read and the write proves that this controller led after the read. Every
+// command writes its key, so a former leader's write fails if a later command has been confirmed.
+std::optional<Problem> SettingsReconciler::StoreCommand(const pb::OperatorRecord& command) {
   for (int attempt = 1;; ++attempt) {
-    if (store_.commands().contains(GetSettingKey(command)) && IsInForce(command, store_.commands()))
-      return {};
+    if (auto problem = RunBlocking(core_.LogEvents({})).problem) return problem;
     const Status status = store_.WriteCommand(command);
-    if (status || status.error().code != ErrorCode::kConflict || attempt == kMaxWriteAttemptCount)
-      return status;
+    if (status) return std::nullopt;
+    if (status.error().code != ErrorCode::kConflict || attempt == kMaxWriteAttemptCount) {
+      return MakeStoreProblem(status.error());
+    }
   }
 }
 

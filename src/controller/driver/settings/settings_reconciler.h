@@ -15,10 +15,10 @@ class SettingsReconciler {
   SettingsReconciler(EtcdClient etcd, CoreRunner& core, ControllerTitles& titles)
       : core_(core), titles_(titles), store_(std::move(etcd)) {}
 
-  // On the leader: stores `command` if this shard or another knows its target, and logs it.
-  std::optional<Problem> ExecuteCommand(const pb::OperatorRecord& command);
-  // Stores `command`, whatever its target. Every leader then logs it.
-  std::optional<Problem> StoreCommand(const pb::OperatorRecord& command);
+  // On the leader: stores `command` and logs it. Unless `accepts_unknown_target`, this shard or
+  // another must know the target.
+  std::optional<Problem> ExecuteCommand(const pb::OperatorRecord& command,
+                                        bool accepts_unknown_target);
 
   // Returns the delay before the next call.
   Duration RunStep();
@@ -28,7 +28,7 @@ class SettingsReconciler {
 
   // These require a lock of mutex_.
   std::optional<Problem> CheckTarget(const pb::OperatorRecord& command);
-  Status WriteCommand(const pb::OperatorRecord& command);
+  std::optional<Problem> StoreCommand(const pb::OperatorRecord& command);
   Status UndoObsoletePins();
   Status ReconcileSettings();
   bool IsStoredAndEnabled(const SettingKey& key) const;
