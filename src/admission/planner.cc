@@ -7,6 +7,7 @@
 #include "admission/cache/cache_policy.h"
 #include "admission/ledger/resource_usage.h"
 #include "admission/logged_load.h"
+#include "admission/placement/start_burst.h"
 #include "admission/replanning/batch_replanner.h"
 #include "admission/replanning/path_repair.h"
 #include "admission/reservation_codec.h"
@@ -404,6 +405,7 @@ void Planner::RestoreStream(StreamId id, std::shared_ptr<const PlacedTitle> titl
   if (SetPlayableRenditions(stream)) stream.renditions = {decoded.rendition(), decoded.rendition()};
   state.streams.Insert(std::move(stream));
   state.streams.RestoreReservation(id, std::move(decoded));
+  RestoreBurst(state.ledger, state.streams.Get(id).reservation);
 }
 
 std::string Planner::FormatResource(ResourceId resource) const {

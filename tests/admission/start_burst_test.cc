@@ -50,6 +50,21 @@ TEST(StartBurstTest, NeedsEveryRunningRelayToSendBursts) {
   EXPECT_LT(GetStartupDelay(network, StartStream(network, network.MakeRequest())), 100ms);
 }
 
+TEST(StartBurstTest, ANewLeaderCountsTheBurstsOfTheFormerOne) {
+  const TestNetworkOptions options{
+      .admission = {.max_cache_fraction = 0}, .relay_count = 1, .relay_egress = 500_Mbps};
+  TestNetwork former(options);
+  ASSERT_GT(ExhaustBurstCapacity(former), 0_B);
+  TestNetwork network(options);
+  for (const auto& [id, reservation] : former.log) {
+    network.planner.RestoreStream(id, network.titles[0], reservation, network.now);
+  }
+  network.last_id = former.last_id;
+  EXPECT_EQ(ExhaustBurstCapacity(network), 0_B);
+  network.RunFor(1s);
+  EXPECT_GT(ExhaustBurstCapacity(network), 0_B);
+}
+
 TEST(StartBurstTest, PendingBurstNoLongerFitsAfterItsLinkDrops) {
   TestNetwork network({});
   const StreamId id = StartStream(network, network.MakeRequest());

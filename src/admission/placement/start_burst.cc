@@ -83,6 +83,14 @@ bool FitsBurstLimits(Ledger& ledger, const Reservation& reservation) {
   return fits;
 }
 
+void RestoreBurst(Ledger& ledger, const Reservation& reservation) {
+  if (ledger.now() - reservation.planned_at > kIdleRateLifetime) return;
+  VisitBurstLinks(ledger, reservation, [&](LedgerResource& link, Bytes /*burst_size*/) {
+    const Rate measured(ledger.scale().ConvertToAmount(link.budget.measured));
+    link.budget.burst_backlog = {ledger.now(), measured * kMaxBurstBacklogTime, measured};
+  });
+}
+
 void ReserveBurst(Ledger& ledger, const Reservation& reservation) {
   VisitBurstLinks(ledger, reservation, [&](LedgerResource& link, Bytes burst_size) {
     link.budget.burst_backlog = ComputePresentBacklog(ledger, link);

@@ -22,6 +22,9 @@ Duration ComputeBurstQueueDelay(Ledger& ledger, const Reservation& reservation);
 
 // Adds the reservation's burst to the backlogs of its links.
 void ReserveBurst(Ledger& ledger, const Reservation& reservation);
+// For log replay. The log does not show how backlogs drained, so a recent burst counts as one that
+// has filled those of its links.
+void RestoreBurst(Ledger& ledger, const Reservation& reservation);
 // Whether a reserved burst still fits, although a link's limit may have fallen or appeared since.
 bool FitsBurstLimits(Ledger& ledger, const Reservation& reservation);
 
