@@ -183,11 +183,11 @@ Duration AdmissionQueue::ForecastWait(const PlannedStream& stream, const Shortag
       kTrustedDepartureFraction / ToSeconds(kDepartureTimeConstant));
   Rate demand = queue.demand.ScaleBy(kDemandSafetyFactor) + GetRequestedRate(stream);
   if (shortage.resource) {
-    // Other shards give up their spare, and then what their streams release. Those are assumed to
-    // last as long as this one.
+    // Other shards give up their spare, which is certain, and then what their streams release.
+    // Those are assumed to last as long as this one.
     const OtherShards others = ledger_.GetResource(*shortage.resource).budget.GetOtherShards(now);
     const Rate rate(ledger_.scale().ConvertToAmount(others.floor_limit));
-    demand -= rate.ScaleBy(others.spare_fraction);
+    demand -= rate.ScaleBy(others.spare_fraction * kDemandSafetyFactor);
     departures_per_second += rate.ScaleBy((1 - others.spare_fraction) * kTrustedDepartureFraction /
                                           ToSeconds(stream.title->title->duration()));
   }

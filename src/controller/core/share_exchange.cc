@@ -11,6 +11,8 @@ constexpr int kSharedLinkCarrierCount = 2;
 // A shard that the configuration lacks counts as removed once it has been silent for this long,
 // which is several takeovers. Until then it may be one that a newer configuration has added.
 constexpr Duration kRemovedShardTimeout = 10s;
+// Times byte_scale. With less than this, which is a few streams, a shard could not use its spare.
+constexpr Rate kBaseSpare = 20_Mbps;
 
 int64_t GetLimit(const pb::NodeRecord& record) { return record.capacity().egress().limit_bps(); }
 
@@ -417,7 +419,9 @@ void ShareExchange::ReclaimRemovedShares(ResourceId link, Exchange& exchange) {
 
 void ShareExchange::DonateSurplus(ResourceId link, Exchange& exchange) {
   const std::vector<pb::ShareNotice> notices = ListCurrentNotices(link, exchange);
-  const std::vector<int64_t> donations = ComputeDonations(notices);
+  const Rate base_spare = kBaseSpare.ScaleBy(link_writer_.layout().byte_scale);
+  const std::vector<int64_t> donations = ComputeDonations(
+      notices, kWholeSharePpm * (base_spare / std::max(GetWholeLimit(link), base_spare)));
   if (donations.empty()) return;
 
   exchange.is_debit_pending = true;

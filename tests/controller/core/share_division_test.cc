@@ -243,26 +243,50 @@ TEST_F(ShareDivisionTest, AShardWithoutStreamsQueuesForALinkThatAnotherHasFilled
   StartShards(2);
   SetOriginRates(100_Mbps);
   ASSERT_LT(PlayStreams(1, 80), 80);
+  SetOriginRates(95_Mbps);  // Removes the spare.
   StreamCall play = MakeShortPlayCall();
   play.max_wait = 300s;
   ASSERT_EQ(shards_[0].ExecuteCall(play).state, pb::STREAM_QUEUED);
-  for (StreamId id = 1; id <= 3; ++id) {
+  for (StreamId id = 1; id <= 6; ++id) {
     shards_[1].StartCall({.kind = StreamCallKind::kStop, .stream_id = id});
   }
   RunFor(2s);
   EXPECT_EQ(shards_[0].controllers[0].CountChanges(pb::CAUSE_DEQUEUE), 1);
 }
 
-// Expected to fail: only a queued request makes the other shards give up their spare.
-TEST_F(ShareDivisionTest, APlayThatCannotWaitGetsTheSpareOfAnotherShard) {
+TEST_F(ShareDivisionTest, AnIdleShardGetsHalfOfASmallSpare) {
   StartShards(2);
   SetOriginRates(100_Mbps);
   ASSERT_LT(PlayStreams(1, 80), 80);
-  shards_[1].StartCall({.kind = StreamCallKind::kStop, .stream_id = 1});
+  for (StreamId id = 1; id <= 4; ++id) {
+    shards_[1].StartCall({.kind = StreamCallKind::kStop, .stream_id = id});
+  }
   RunFor(1s);
-  const int admitted_count = PlayStreams(0, 1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(admitted_count, 1), "admitted_count");
-  EXPECT_EQ(PlayStreams(1, 1), 1);
+  for (const auto& commands : last_commands_) {
+    const pb::ShareNotice& busy = commands.at(1).second.share_notice();
+    EXPECT_GT(commands.at(0).second.share_notice().share_ppm(),
+              0.37 * (kWholeSharePpm - busy.required_ppm()));
+  }
+}
+
+// Expected to fail: only a queued request makes the other shards give up their spare.
+TEST_F(ShareDivisionTest, APlayThatCannotWaitGetsTheSpareOfAnotherShard) {
+  int refused_count = 0;  // Of plays that then got the spare by queueing.
+  for (Rate rate = 100_Mbps; rate > 95_Mbps; rate -= 250_kbps) {
+    shards_.clear();
+    last_commands_ = {};
+    StartShards(2);
+    SetOriginRates(100_Mbps);
+    ASSERT_LT(PlayStreams(1, 80), 80);
+    SetOriginRates(rate);
+    if (PlayStreams(0, 1) == 1) continue;
+    StreamCall play = MakeShortPlayCall();
+    play.max_wait = 300s;
+    shards_[0].ExecuteCall(play);
+    RunFor(2s);
+    refused_count += shards_[0].controllers[0].CountChanges(pb::CAUSE_DEQUEUE) > 0 ? 1 : 0;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused_count, 0), "refused_count");
 }
 
 TEST_F(ShareDivisionTest, ViewersThatADropHasAffectedPrecedePlaysOfAnotherShard) {

@@ -47,7 +47,8 @@ int64_t ComputeUnclaimedShare(std::span<const pb::ShareNotice> notices) {
   return share;
 }
 
-std::vector<int64_t> ComputeDonations(std::span<const pb::ShareNotice> notices) {
+std::vector<int64_t> ComputeDonations(std::span<const pb::ShareNotice> notices,
+                                      double base_spare_ppm) {
   std::vector<double> shares;
   double share_sum = 0;
   double required_sum = 0;
@@ -57,17 +58,20 @@ std::vector<int64_t> ComputeDonations(std::span<const pb::ShareNotice> notices) 
   }
   const double spare = share_sum - required_sum;
   const double equal_weight = std::max(required_sum, spare) / static_cast<double>(notices.size());
+  double base_spare = std::min(base_spare_ppm, spare / static_cast<double>(notices.size()));
   std::vector<double> weights;
   weights.reserve(notices.size());
   for (const pb::ShareNotice& notice : notices) {
     const bool yields =
         std::ranges::any_of(notices, [&](const auto& other) { return YieldsTo(notice, other); });
+    if (yields) base_spare = 0;
     weights.push_back((notice.required_ppm() + equal_weight) *
                       (yields ? kYieldingWeightFraction : 1));
   }
   const double weight_sum = std::reduce(weights.begin(), weights.end());
   const auto compute_fair_spare = [&](size_t index) {
-    return spare > 0 ? spare * weights[index] / weight_sum : 0;
+    const double rest = spare - base_spare * static_cast<double>(notices.size());
+    return spare > 0 ? base_spare + rest * weights[index] / weight_sum : 0;
   };
   const auto compute_deficit = [&](size_t index) {
     return notices[index].required_ppm() + compute_fair_spare(index) - shares[index];
