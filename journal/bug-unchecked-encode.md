@@ -6,7 +6,7 @@
 - **Cause:** FFmpeg succeeds after it has dropped or shifted frames.
 - **Fix:** The packaged title is compared with the source; `docs/ingest.md` has the tolerances. The expected frame count
   comes from a second output of the encode's own decoders, because packets are no frames in field-coded H.264, VP8 or
-  AVI. Of 70 generated files in 20 containers, it refused one, rightly (`bug-held-pictures.md`). It does not notice a
+  AVI. Of 68 generated files in 20 containers, it refused one, rightly (`bug-held-pictures.md`). It does not notice a
   wrong picture, an error that a decoder conceals, or a shift that is undone before the end.
 - **Test:** `ComparesTheFramesAndTracksWithTheSource`, `RefusesASourceOfWhichMuchCannotBeDecoded`.
 - **Cost:** One short run of FFmpeg for each rendition and audio track; not measured. A recording that has lost over 2%

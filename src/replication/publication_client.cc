@@ -168,6 +168,7 @@ Status PublicationClient::SubmitChange(const RequestBuilder& build_request) {
   for (int attempt = 1;; ++attempt) {
     WL_ASSIGN_OR_RETURN(const Publication state, FetchPublication(*controllers_, title_id_));
     WL_ASSIGN_OR_RETURN(HttpRequest request, build_request(state));
+    if (!first_sent_revision_ && !state.precondition.empty()) first_sent_revision_ = state.revision;
     WL_ASSIGN_OR_RETURN(const HttpResponse response,
                         controllers_->Send(std::move(request), {.timeout = kControllerTimeout}));
     if (response.status != kStaleRequestStatus || attempt == kMaxAttemptCount)
@@ -176,13 +177,15 @@ Status PublicationClient::SubmitChange(const RequestBuilder& build_request) {
 }
 
 bool PublicationClient::IsReconfirmed(const Publication& state) const {
+  if (state.precondition.empty()) return false;  // There is no revision either.
+  // A request whose reply was lost may have taken effect, and must not do so twice.
+  if (first_sent_revision_ && state.revision != *first_sent_revision_) return true;
   const auto get_fields = [](const Publication& publication) {
     return std::tuple(publication.version, publication.is_taken_down,
                       publication.label.value_or(pb::TitleLabel()).SerializeAsString());
   };
-  // Without a precondition, there is no revision either.
-  return !state.precondition.empty() && !baseline_.precondition.empty() &&
-         state.revision != baseline_.revision && get_fields(state) == get_fields(baseline_);
+  return !baseline_.precondition.empty() && state.revision != baseline_.revision &&
+         get_fields(state) == get_fields(baseline_);
 }
 
 Status PublicationClient::CheckVersion(const Publication& state, uint64_t new_version) const {

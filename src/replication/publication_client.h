@@ -66,7 +66,7 @@ class PublicationClient {
 
   // Reads the state and sends the request, until no other change comes between the two.
   Status SubmitChange(const RequestBuilder& build_request);
-  // Whether another command has set the baseline again, as by undoing this one's change.
+  // Whether a field that equals the baseline may have been set again by another command.
   bool IsReconfirmed(const Publication& state) const;
   Status CheckVersion(const Publication& state, uint64_t new_version) const;
   Result<pb::TitleLabel> MergeLabel(const Publication& state, const LabelChange& change,
@@ -78,6 +78,7 @@ class PublicationClient {
   std::string path_;
   Publication initial_state_;  // At Open.
   Publication baseline_;
+  std::optional<uint64_t> first_sent_revision_;  // The precondition of the first request.
 };
 
 }  // namespace wavelength

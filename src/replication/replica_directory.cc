@@ -152,6 +152,10 @@ Status ReplicaDirectory::InstallVersion(const pb::TitleManifest& manifest) {
 
 bool ReplicaDirectory::RetainIfIntact(const pb::TitleManifest& manifest) {
   const std::scoped_lock lock(installation_mutex_);
+  // The caller relies on this replica, and the scrubber finds a deleted file only later.
+  if (const auto replica = FindReplica(manifest.version())) {
+    for (const auto& file : replica->files) std::ignore = file->CheckAttributes();
+  }
   if (GetState(manifest) != ReplicaState::kIntact) return false;
   CancelExpiry(manifest.version());
   return true;

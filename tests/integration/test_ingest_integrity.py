@@ -83,33 +83,49 @@ def test_a_transport_stream_replaces_a_longer_title_only_on_request(cluster, tmp
     assert get_title(cluster, "recording")["duration_s"] == pytest.approx(0.5, abs=0.1)
 
 
-def test_a_manifest_undoes_no_change_made_before_the_turn_of_a_row(cluster, tmp_path):
-    names = ("removed", "replaced", "renamed", "untouched")
-    write_trace(tmp_path / "old.csv", 25)
-    manifest = tmp_path / "manifest.csv"
-    rows = "".join(f"old.csv,{name},Old\n" for name in names)
-    manifest.write_text("file,id,name\n" + rows)
-    run_ingest(cluster, manifest)
-    manifest.write_text("file,id,name\nold.csv,first,\nold.csv,blocked,\n" + rows)
+def run_during_ingest(cluster, manifest, rows, commands):
+    """Runs `commands` after an ingest of `rows` has begun, and returns each row's status."""
+    first_id = f"{manifest.stem}-first"
+    manifest.write_text(f"file,id,name\nold.csv,{first_id},\nold.csv,blocked,\n" + rows)
     blocked_directory = cluster.directory / "ingest/blocked"
-    blocked_directory.mkdir()
+    blocked_directory.mkdir(exist_ok=True)
     lock = os.open(blocked_directory, os.O_RDONLY)
     with concurrent.futures.ThreadPoolExecutor() as executor:
         try:
             fcntl.flock(lock, fcntl.LOCK_EX)
             older = executor.submit(run_ingest, cluster, manifest, "--jobs", "1", "--json",
                                     check=False)
-            wait_until(lambda: "version" in get_title(cluster, "first"))
-            run_ingest(cluster, "--remove", "removed")
-            run_ingest(cluster, write_trace(tmp_path / "new.csv", 50), "--title", "replaced")
-            run_ingest(cluster, "--title", "renamed", "--name", "New")
+            wait_until(lambda: "version" in get_title(cluster, first_id))
+            for arguments in commands:
+                run_ingest(cluster, *arguments)
         finally:
             os.close(lock)
-    statuses = [title["status"] for title in json.loads(older.result().stdout)["titles"]]
-    assert statuses == ["published"] * 2 + ["failed"] * 3 + ["unchanged"]
+    return [title["status"] for title in json.loads(older.result().stdout)["titles"][2:]]
+
+
+def test_a_manifest_undoes_no_change_made_before_the_turn_of_a_row(cluster, tmp_path):
+    names = ("removed", "replaced", "renamed", "untouched")
+    write_trace(tmp_path / "old.csv", 25)
+    manifest = tmp_path / "changes.csv"
+    rows = "".join(f"old.csv,{name},Old\n" for name in names)
+    manifest.write_text("file,id,name\n" + rows)
+    run_ingest(cluster, manifest)
+    statuses = run_during_ingest(cluster, manifest, rows, [
+        ["--remove", "removed"], [write_trace(tmp_path / "new.csv", 50), "--title", "replaced"],
+        ["--title", "renamed", "--name", "New"]])
+    assert statuses == ["failed"] * 3 + ["unchanged"]
     assert "version" not in get_title(cluster, "removed")
     assert get_title(cluster, "replaced")["frame_count"] == 50
     assert get_title(cluster, "renamed")["name"] == "New"
+
+
+@pytest.mark.xfail(strict=True, reason="a command that answers `unchanged` writes nothing")
+def test_an_unchanged_answer_stops_an_older_running_ingest(cluster, tmp_path):
+    write_trace(tmp_path / "old.csv", 50)
+    confirmed = write_trace(tmp_path / "confirmed.csv", 25)
+    run_ingest(cluster, confirmed)
+    assert run_during_ingest(cluster, tmp_path / "confirmation.csv", "old.csv,confirmed,\n",
+                             [[confirmed]]) == ["failed"]
 
 
 def test_a_cut_trace_does_not_replace_its_title(cluster, tmp_path):

@@ -101,6 +101,19 @@ TEST_F(PublicationOrderTest, AChangeWhoseReplyWasLostCanBeRepeated) {
   for (int count = 0; count < 2; ++count) EXPECT_TRUE(client.RemoveTitle());
 }
 
+TEST_F(PublicationOrderTest, AChangeWhoseReplyWasLostDoesNotTakeEffectTwice) {
+  PublicationClient client = OpenClient();
+  client.RemoveTitle().value();
+  PublishTitle(cluster_.access, first_.directory, {.name = "Right"}).value();
+  EXPECT_FALSE(client.RemoveTitle());
+
+  client = OpenClient();
+  client.ChangeLabel({.name = "Wrong"}).value();
+  OpenClient().ChangeLabel({.name = "Right", .description = "Corrected"}).value();
+  EXPECT_FALSE(client.ChangeLabel({.name = "Wrong"}));
+  EXPECT_EQ(cluster_.registry().FindById("film")->name(), "Right");
+}
+
 TEST_F(PublicationOrderTest, ADelayedRestoreUndoesNoLaterRemoval) {
   const HttpRequest request{
       .method = "POST",

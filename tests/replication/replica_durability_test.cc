@@ -36,6 +36,12 @@ TEST(ReplicaDurabilityTest, ATitleWhoseOriginsAreLostIsPublishedToOthers) {
   EXPECT_THAT(VerifyFilm(cluster).error().message, HasSubstr("only 1 answer"));
 }
 
+TEST(ReplicaDurabilityTest, AVerificationNoticesADeletedFileAtOnce) {
+  const TestReplicationCluster cluster(1);
+  remove(cluster.GetMediaPath(0, cluster.AddTitle("film")));
+  EXPECT_FALSE(VerifyFilm(cluster).value());
+}
+
 TEST(ReplicaDurabilityTest, AFailedUploadIsReplacedWithinItsSite) {
   TestReplicationCluster cluster(0, /*replica_count=*/2);
   for (int index = 0; index < 6; ++index) {
