@@ -41,6 +41,9 @@ def test_drain_and_undo(cluster, browser):
 
 
 def test_takedown_of_a_stream_and_a_title_needs_confirmation(cluster, browser):
+    # The page loads first, because a stream without a connection is released after 9 s.
+    browser.open_console(cluster, "view=events")
+    browser.find_match("#event-rows td")
     stream_id = admit_stream(cluster, title="title-7")["id"]
     browser.open_console(cluster, f"view=events&stream={stream_id[:16]}")
     click_command(browser, f"End stream {stream_id[:16]}")
