@@ -102,7 +102,7 @@ Status SendSetting(ClusterClient& client, const SettingOptions& options,
     PrintDiagnostic("warning: no relay or origin has registered as {}; check the name\n",
                     options.target);
   }
-  const Status status = response ? CheckHttpStatus(*response) : response.error();
+  Status status = response ? CheckHttpStatus(*response) : response.error();
   if (status || (response && response->status < 500)) return status;
   const bool states_outcome = response && JsonReader(response->body).GetString("outcome");
   return MakeError(status.error().code, "{}{}; repeat the command", status.error().message,

@@ -178,7 +178,7 @@ Result<std::vector<AuditSegment::IndexEntry>> AuditSegment::ReadEntries(AuditKey
 
 Result<std::vector<AuditSegment::IndexEntry>> AuditSegment::RebuildEntries(AuditKey key) const {
   const std::lock_guard rebuild_lock(rebuild_mutex_);
-  const auto entries = ReadEntries(key);  // Another thread may have rebuilt them.
+  auto entries = ReadEntries(key);  // Another thread may have rebuilt them.
   if (entries) return entries;
   WL_ASSIGN_OR_RETURN(const FileDescriptor file, OpenFile(data_path_, O_RDONLY));
   const Index index = ScanBatches(file);
@@ -208,7 +208,7 @@ Result<pb::LogBatch> AuditSegment::FindBatch(uint64_t sequence) const {
     auto entries = index_file ? index_file->ReadEntries(batch_index, 1) : index_file.error();
     const size_t entry_index = entries ? 0 : batch_index;
     if (!entries) entries = RebuildEntries(kEveryBatchKey);
-    WL_RETURN_IF_ERROR(entries);
+    if (!entries) return entries.error();
     offset = Bytes(entries->at(entry_index).offset);
   }
   WL_ASSIGN_OR_RETURN(const FileDescriptor file, OpenFile(data_path_, O_RDONLY));
