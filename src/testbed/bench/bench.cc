@@ -13,6 +13,7 @@
 #include "testbed/bench/audit_collector.h"
 #include "testbed/bench/fault_history.h"
 #include "testbed/bench/html_report.h"
+#include "testbed/bench/ingested_streams.h"
 #include "testbed/bench/load_processes.h"
 #include "testbed/bench/scenario_run.h"
 
@@ -43,12 +44,18 @@ Result<boost::json::object> WriteReports(const Scenario& scenario,
       !directory.empty()) {
     WL_ASSIGN_OR_RETURN(record.history.titles, OpenCatalogDirectory(directory));
   }
+  const size_t unchecked_count = EraseIngestedStreams(record.history);
+  if (unchecked_count > 0) {
+    spdlog::warn("{} streams played ingested titles, and are missing from the links' loads",
+                 unchecked_count);
+  }
   const Duration max_load_lateness = FindMaxLoadLateness(record.history);
   const Instant start_time = ReadClock();
   const HistoryReport report = CheckHistory(std::move(record.history));
   spdlog::info("Checked the history in {:.1f} s", ToSeconds(ReadClock() - start_time));
 
   boost::json::object json = ConvertReportToJson(report);
+  json["unchecked_stream_count"] = unchecked_count;
   json["crash_count"] = record.crashes.size();
   json["crashes"] = boost::json::value_from(record.crashes);
   json["usage_by_role"] = record.role_usage;

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "checker/history.h"
+
+namespace wavelength {
+
+// Erases the records of each stream whose title was published in one of the logs and is not in
+// history.titles, since its schedules are unknown. Returns the number of those streams.
+size_t EraseIngestedStreams(History& history);
+
+}  // namespace wavelength
