@@ -11,7 +11,9 @@ whose sender closed at once was not executed.
 a reset. A call that is less than 200 ms old is executed in either case. An older one still is not if its
 client is gone, because that client may have made a later call.
 
-**Test.** `RequestContainmentTest.HalfClosedRequestIsNotAbandoned` and `ClosedRequestIsAbandoned`,
+A relay keeps serving if the FIN arrived before its header could have reached the viewer.
+
+**Test.** `test_relay_serves_a_half_closed_request`, `RequestContainmentTest.HalfClosedRequestIsNotAbandoned` and `ClosedRequestIsAbandoned`,
 `test_half_closed_request_is_answered_by_every_controller`.
 
 **Cost.** An abandoned wait ends one round trip and one poll later.

@@ -9,7 +9,7 @@ from urllib.parse import urlsplit
 
 import pytest
 from api_support import CATALOG, list_events
-from harness import EXECUTABLE, Cluster, wait_until
+from harness import EXECUTABLE, Cluster, send_request, wait_until
 
 
 @pytest.fixture(scope="module")
@@ -57,6 +57,18 @@ def test_half_closed_request_is_answered_by_every_controller(cluster):
             response = http.client.HTTPResponse(connection)
             response.begin()
             assert response.status == 200, response.read()
+
+
+def test_relay_serves_a_half_closed_request(cluster):
+    media_url = admit_when_possible(cluster, "half-closed")["media_url"]
+    url = urlsplit(wait_until(lambda: send_request("GET", media_url).headers["Location"]))
+    with socket.create_connection((url.hostname, url.port), 30) as connection:
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
+        connection.sendall(f"GET {url.path}?{url.query} HTTP/1.1\r\nHost: x\r\n\r\n".encode())
+        connection.shutdown(socket.SHUT_WR)
+        response = http.client.HTTPResponse(connection)
+        response.begin()
+        assert len(response.read(100_000)) == 100_000
 
 
 def test_follow_prints_only_new_events_although_the_clocks_differ(cluster, tmp_path):

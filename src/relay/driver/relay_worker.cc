@@ -110,9 +110,11 @@ Instant RelayWorker::Flush(Instant now) {
 }
 
 void RelayWorker::HandleViewerEvents(ViewerConnectionId viewer, uint32_t events, Instant now) {
-  if ((events & kSocketClosedEvents) != 0) return core_.HandleViewerClosed(viewer, now);
   const auto entry = viewers_.find(viewer);
   if (entry == viewers_.end()) return;
+  if ((events & EPOLLHUP) != 0 || ((events & EPOLLRDHUP) != 0 && !entry->second->IsHalfClosed())) {
+    return core_.HandleViewerClosed(viewer, now);
+  }
   entry->second->WritePendingOutput();
   core_.HandleViewerWritable(viewer, now);
 }

@@ -34,7 +34,14 @@ void ViewerConnection::BeginResponse(const MediaResponse& response, std::string_
   const bool is_chunked = !response.has_exact_end && !options_.is_http_1_0;
   pending_output_ = FormatMediaHeader(response, relay, is_chunked);
   is_chunked_ = is_chunked && !options_.is_head;
+  is_half_closed_ = socket_.HasPeerClosed();
+  response_time_ = ReadClock();
   WritePendingOutput();
+}
+
+bool ViewerConnection::IsHalfClosed() {
+  is_half_closed_ = is_half_closed_ || ReadClock() - response_time_ < socket_.GetMinRoundTrip();
+  return is_half_closed_;
 }
 
 // A short write must mean a full socket, because the caller then waits until it is writable.

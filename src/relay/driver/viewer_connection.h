@@ -34,6 +34,10 @@ class ViewerConnection {
   // Requires that the viewer has acknowledged the body, so that the socket has buffer space.
   void EndResponse();
 
+  // For a FIN that has just been reported. One that precedes the response may only end the request
+  // (RFC 9112, section 9.6); if the viewer is gone, the response draws a reset.
+  bool IsHalfClosed();
+
   // Writes output that an earlier call accepted and the socket did not.
   void WritePendingOutput();
 
@@ -52,6 +56,8 @@ class ViewerConnection {
   const Options options_;
   bool is_probing_window_ = false;
   bool is_chunked_ = false;
+  bool is_half_closed_ = false;
+  Instant response_time_;
   std::string_view chunk_terminator_;  // Precedes the next chunk size; empty before the first.
   Bytes remaining_chunk_size_;
   std::string pending_output_;
