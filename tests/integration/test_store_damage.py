@@ -40,9 +40,8 @@ def read_value(store, index):
     return entries and base64.b64decode(entries[0]["value"])
 
 
-def list_member_ids(store, index):
-    members = wait_until(lambda: store.call_etcd(index, "cluster/member/list"))["members"]
-    return {member["ID"] for member in members}
+def get_raft_index(store, index):
+    return int(wait_until(lambda: store.call_etcd(index, "maintenance/status"))["raftIndex"])
 
 
 @pytest.mark.parametrize("damaged", MEMBERS)
@@ -94,13 +93,12 @@ def test_member_that_cannot_discard_its_disk_is_not_replaced_continuously(store)
     directory = store.directory / f"store-{blocked}/etcd"
     directory.rename(directory.with_name("former"))
     directory.write_text("a file where the directory belongs")
-    former_ids = list_member_ids(store, leader)
+    first_index, start_time = get_raft_index(store, leader), time.monotonic()
     store.start_members(blocked)
-    wait_until(lambda: list_member_ids(store, leader) - former_ids)
-    ids, deadline = set(), time.monotonic() + 5
-    while time.monotonic() < deadline:
-        ids |= list_member_ids(store, leader) - former_ids
-    assert len(ids) <= 8
+    wait_until(lambda: get_raft_index(store, leader) > first_index)
+    time.sleep(5)
+    # A replacement takes a few entries, and so does an election.
+    assert get_raft_index(store, leader) - first_index < 30 + time.monotonic() - start_time
 
 
 @pytest.mark.xfail(strict=True, reason="the only current copies are the lost and the replaced disk")
