@@ -9,6 +9,8 @@ namespace wavelength {
 // thread, and must not block.
 struct ControllerHooks {
   PublicationListener on_publication;
+  // The exception: it blocks until the audit record has the publications so far.
+  std::function<Status()> wait_for_events;
   std::function<void(const ServerRequest&)> on_origin_token_refusal;
   // Only a leader is certain to know every revocation.
   std::function<bool()> is_leader;

@@ -272,6 +272,7 @@ Result<HttpResponse> PublicationServer::RestoreTitles(const ServerRequest& reque
                       recovery.WriteRecords(store_, hooks_.on_publication, fence));
   for (const auto& [name, error] : errors_by_origin) reply.add_unreachable_origins(name);
   WL_RETURN_IF_ERROR(RefreshControllers(context_));
+  WL_RETURN_IF_ERROR(hooks_.wait_for_events());
   return MakeMessageResponse(reply);
 }
 
@@ -325,6 +326,7 @@ Result<HttpResponse> PublicationServer::ChangePublication(const ServerRequest& r
   hooks_.on_publication(new_record);
   const std::jthread origin_thread([&] { LogOnOrigins(new_record); });
   WL_RETURN_IF_ERROR(RefreshControllers(context_, title_id));
+  WL_RETURN_IF_ERROR(hooks_.wait_for_events());
   return MakeEmptyResponse();
 }
 

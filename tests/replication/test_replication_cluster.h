@@ -33,6 +33,7 @@ struct TestTitleNode {
     HttpRouter router;
     if constexpr (std::is_same_v<Titles, ControllerTitles>) {
       titles->AddRoutes(router, {.on_publication = [](const pb::TitleRecord&) {},
+                                 .wait_for_events = [] { return Status(); },
                                  .on_origin_token_refusal = [](const ServerRequest&) {},
                                  .is_leader = [] { return true; },
                                  .is_revoked = [](const std::string&) { return false; }});

@@ -96,6 +96,7 @@ class RunningController final : public ControllerServer {
     hooks.on_publication = [this](const pb::TitleRecord& record) {
       events_.ReportPublication(record.title_id(), record.current_version());
     };
+    hooks.wait_for_events = [this] { return events_.WaitUntilLogged(); };
     hooks.on_origin_token_refusal =
         std::bind_front(&RunningController::ReportRefusal, this, "origin");
     hooks.is_leader = [this] { return monitor_.is_leader() && core_.are_settings_loaded(); };

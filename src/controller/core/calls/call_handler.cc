@@ -54,6 +54,12 @@ bool IsQueueAnswerDue(const StreamCall& call, const StreamEntry& entry, LedgerTi
          now + PathTiming{call.round_trip}.GetReplyTimeout(1) >= entry.queue_deadline;
 }
 
+Problem MakeChangeRateProblem() {
+  return {.reason = ProblemReason::kQuotaExceeded,
+          .detail = "this viewer has made too many plays, seeks and pauses",
+          .retry_after = ViewerLogLimiter::Budget::kRefillInterval};
+}
+
 Problem MakeDelayedCallProblem(const StreamCall& call) {
   return MakeTransientProblem(
       ProblemReason::kOverloaded,
@@ -155,6 +161,8 @@ void CallHandler::ExecuteOnStream(CallId id, const StreamCall& call, StreamEntry
     RefuseCall(id, {ProblemReason::kStalePlayback, "a seek has replaced this media_url"});
   } else if (IsSuperseded(call, entry)) {
     ReplyWithoutChange(id);
+  } else if (!log_limiter_.CanLogChange(entry.quota_key, context_.now)) {
+    RefuseCall(id, MakeChangeRateProblem());
   } else if (call.kind == StreamCallKind::kPause) {
     ExecutePause(id, call, entry);
   } else if (call.kind == StreamCallKind::kResume) {
@@ -195,6 +203,9 @@ void CallHandler::ExecutePlay(CallId id, const StreamCall& call) {
                       {.reason = ProblemReason::kRegionClosed,
                        .detail = fmt::format("an operator has closed region \"{}\"", call.region),
                        .retry_after = 1min});
+  }
+  if (!log_limiter_.CanLogChange(call.quota_key, context_.now)) {
+    return RefuseCall(id, MakeChangeRateProblem());
   }
   if (config.max_streams_per_viewer > 0 &&
       context_.state.CountStreamsInQuota(call.quota_key) >= config.max_streams_per_viewer) {
@@ -414,7 +425,11 @@ void CallHandler::ReplyWithoutChange(CallId id) {
 
 void CallHandler::HandleOutcome(CallId id, const PlanOutcome& outcome, ChangeDetails details) {
   if (const auto* refusal = std::get_if<Refusal>(&outcome)) return HandleRefusal(id, *refusal);
-  details.call_sequence = calls_.Find(id)->call.sequence;
+  const StreamCall& call = calls_.Find(id)->call;
+  details.call_sequence = call.sequence;
+  if (const StreamEntry* entry = context_.state.FindStream(call.stream_id)) {
+    log_limiter_.CountChange(GetLimitedKey(entry->quota_key), context_.now);
+  }
   changes_.SubmitChange(
       std::get<StreamChange>(outcome), std::move(details), [this, id](bool is_durable) {
         if (is_durable) return calls_.ReplyWithStream(id);
@@ -460,13 +475,14 @@ void CallHandler::RefuseCall(CallId id, Problem problem) {
   if (call.kind == StreamCallKind::kPlay) {
     LogRefusal(call.stream_id,
                MakeStreamRequest(call, context_.state.titles().FindById(call.title).get()),
-               call.viewer, problem);
+               call.viewer, call.quota_key, problem);
   }
   log_.AppendBarrier([this, id, problem = std::move(problem)] { calls_.FailCall(id, problem); });
 }
 
 void CallHandler::LogRefusal(StreamId stream_id, const pb::StreamRequest& request,
-                             const std::string& viewer, const Problem& problem) {
+                             const std::string& viewer, uint64_t quota_key,
+                             const Problem& problem) {
   pb::LogRecord record;
   pb::RefusalRecord& refusal = *record.mutable_refusal();
   refusal.set_stream_id(stream_id);
@@ -474,18 +490,29 @@ void CallHandler::LogRefusal(StreamId stream_id, const pb::StreamRequest& reques
   refusal.set_reason(std::string(GetReasonName(problem.reason)));
   refusal.set_resource(problem.resource);
   refusal.set_viewer(viewer);
+  LogViewerEvent(quota_key, std::move(record));
+}
+
+void CallHandler::LogViewerEvent(uint64_t quota_key, pb::LogRecord record) {
+  if (!log_limiter_.AdmitEvent(GetLimitedKey(quota_key), record, context_.now)) return;
   log_.Append(std::move(record));
 }
 
+uint64_t CallHandler::GetLimitedKey(uint64_t quota_key) const {
+  return context_.options.admission.max_streams_per_viewer > 0 ? quota_key : 0;
+}
+
 void CallHandler::RecordPlayback(const StreamCall& call, const StreamEntry& entry) {
+  const PlaybackReport& report = *call.report;
+  if (report.startup == 0s && report.stall_count == 0 && report.stall_time == 0s) return;
   pb::LogRecord record;
   pb::PlaybackRecord& playback = *record.mutable_playback();
   playback.set_stream_id(call.stream_id);
   playback.set_viewer(entry.viewer);
-  playback.set_startup_us(call.report->startup.count());
-  playback.set_stall_count(call.report->stall_count);
-  playback.set_stall_us(call.report->stall_time.count());
-  log_.Append(std::move(record));
+  playback.set_startup_us(report.startup.count());
+  playback.set_stall_count(report.stall_count);
+  playback.set_stall_us(report.stall_time.count());
+  LogViewerEvent(entry.quota_key, std::move(record));
 }
 
 void CallHandler::SubmitQueueDecision(const StreamChange& change) {
@@ -495,8 +522,8 @@ void CallHandler::SubmitQueueDecision(const StreamChange& change) {
     context_.planner.WriteReservation(stream_id, reservation);
     Problem problem{.reason = ProblemReason::kQueueTimeout};
     if (change.resource) problem.resource = context_.planner.FormatResource(*change.resource);
-    LogRefusal(stream_id, reservation.request(), context_.state.FindStream(stream_id)->viewer,
-               problem);
+    const StreamEntry& entry = *context_.state.FindStream(stream_id);
+    LogRefusal(stream_id, reservation.request(), entry.viewer, entry.quota_key, problem);
   }
   changes_.SubmitChange(change, {}, [this, stream_id](bool) { WakeLongPolls(stream_id); });
 }
@@ -527,6 +554,9 @@ void CallHandler::RunTimers() {
   const std::vector<CallId> due_retries(retries_.begin(), retries_end);
   retries_.erase(retries_.begin(), retries_end);
   for (const CallId id : due_retries) ExecuteCall(id);
+  for (pb::LogRecord& summary : log_limiter_.TakeDueSummaries(context_.now)) {
+    log_.Append(std::move(summary));
+  }
   context_.state.ended_streams().EraseExpired(context_.ledger_time());
 }
 

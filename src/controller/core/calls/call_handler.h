@@ -5,6 +5,7 @@
 
 #include "controller/core/calls/call_table.h"
 #include "controller/core/calls/relay_quarantine.h"
+#include "controller/core/calls/viewer_log_limiter.h"
 #include "controller/core/change_pipeline.h"
 #include "controller/core/nodes/progress_queries.h"
 #include "protocol/timing.h"
@@ -55,7 +56,10 @@ class CallHandler {
   // Answers after the next append: a deposed leader must not deny what its successor knows.
   void RefuseCall(CallId id, Problem problem);
   void LogRefusal(StreamId stream_id, const pb::StreamRequest& request, const std::string& viewer,
-                  const Problem& problem);
+                  uint64_t quota_key, const Problem& problem);
+  void LogViewerEvent(uint64_t quota_key, pb::LogRecord record);
+  // 0 if the configuration does not limit viewers.
+  uint64_t GetLimitedKey(uint64_t quota_key) const;
   void RecordPlayback(const StreamCall& call, const StreamEntry& entry);
   void WakeLongPolls(StreamId stream_id);
   void ExpireLongPoll(CallId id);
@@ -69,6 +73,7 @@ class CallHandler {
   ProgressQueries& queries_;
   RelayQuarantine& quarantine_;
 
+  ViewerLogLimiter log_limiter_;
   std::vector<CallId> retries_;
   Instant burst_end_time_ = Instant::min();
   std::multimap<StreamId, CallId> long_polls_;

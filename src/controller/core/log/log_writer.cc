@@ -73,6 +73,10 @@ void LogWriter::Flush(size_t reachable_node_count, Connectivity connectivity, Du
   if (batches_.empty()) {
     if (context_.now - sealed_at_ < kLogHeartbeatInterval) return;
     batches_.emplace_back();
+  } else if (batches_.size() == 1 && !batches_.front().is_sealed &&
+             batches_.front().batch->records().empty()) {
+    if (!barrier_budget_.HasToken(context_.now)) return;
+    barrier_budget_.TakeToken(context_.now);
   }
   QueuedBatch& first = batches_.front();
   if (!first.is_sealed) {

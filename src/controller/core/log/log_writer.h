@@ -6,6 +6,7 @@
 #include "base/result.h"
 #include "controller/core/connectivity.h"
 #include "controller/core/leader_context.h"
+#include "controller/core/log/log_budget.h"
 
 namespace wavelength {
 
@@ -85,6 +86,7 @@ class LogWriter {
   Instant next_append_time_;
   Instant next_claim_window_time_;
   int64_t entry_count_;
+  LogBudget<50> barrier_budget_;  // For batches that only barriers need.
 };
 
 }  // namespace wavelength

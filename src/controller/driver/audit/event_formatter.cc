@@ -135,6 +135,7 @@ json::object EventFormatter::DescribeRecord(const pb::LogRecord& record) const {
     fields = DescribeRequest(record.refusal().request());
     fields["reason"] = record.refusal().reason();
     fields["resource"] = record.refusal().resource();
+    if (const uint32_t count = record.refusal().repeat_count()) fields["repeat_count"] = count;
   } else if (record.has_switch_applied()) {
     fields["generation"] = std::to_string(record.switch_applied().generation());
   } else if (record.has_playback()) {

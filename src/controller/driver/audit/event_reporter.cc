@@ -12,6 +12,7 @@ constexpr size_t kMaxViewerLength = 256;
 constexpr size_t kRecordOverhead = 4;  // Its tag and length in a batch.
 constexpr Duration kSendTimeout = 3s;
 constexpr Duration kRetryDelay = 100ms;
+constexpr Duration kProgressTimeout = 2 * kSendTimeout;
 
 bool IsReportedEvent(const pb::LogRecord& record) {
   return record.has_publication() || record.has_token_refusal();
@@ -48,6 +49,18 @@ void EventReporter::ReportPublication(const std::string& title_id, uint64_t vers
   QueueEvent(std::move(event));
 }
 
+Status EventReporter::WaitUntilLogged() {
+  std::unique_lock lock(mutex_);
+  const uint64_t end_count = logged_count_ + events_.size();
+  while (logged_count_ < end_count) {
+    const auto has_progressed = [&, count = logged_count_] { return logged_count_ > count; };
+    if (changed_.wait_for(lock, kProgressTimeout, has_progressed)) continue;
+    return MakeError(ErrorCode::kUnavailable,
+                     "the change is stored, but shard {} has not logged its event yet", shard_);
+  }
+  return {};
+}
+
 void EventReporter::ReportTokenRefusal(const char* token, const char* reason,
                                        const std::string& address, const std::string& viewer) {
   metrics_
@@ -71,7 +84,7 @@ void EventReporter::AddRoutes(HttpRouter& router, CoreRunner& core) const {
 
 void EventReporter::QueueEvent(pb::LogRecord event) {
   if (events_.size() < kMaxQueuedCount) events_.push_back(std::move(event));
-  changed_.notify_one();
+  changed_.notify_all();
 }
 
 pb::LogBatch EventReporter::CopyOldestEvents() const {
@@ -106,7 +119,10 @@ void EventReporter::SendEvents(const std::stop_token& stop) {
     const bool is_durable = SendBatch(batch);
     if (!is_durable) std::this_thread::sleep_for(kRetryDelay);
     lock.lock();
-    if (is_durable) events_.erase(events_.begin(), events_.begin() + batch.records_size());
+    if (!is_durable) continue;
+    events_.erase(events_.begin(), events_.begin() + batch.records_size());
+    logged_count_ += batch.records_size();
+    changed_.notify_all();
   }
 }
 

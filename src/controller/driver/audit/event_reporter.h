@@ -12,7 +12,8 @@
 namespace wavelength {
 
 // Takes the events that any controller observes to the log of its shard's leader, and repeats that
-// until they are durable. Thread-safe, and no method blocks. The arguments must outlive it.
+// until they are durable. Thread-safe, and only WaitUntilLogged blocks. The arguments must outlive
+// it.
 class EventReporter {
  public:
   EventReporter(const ClusterConfig& config, const ControllerConfig& self,
@@ -21,6 +22,8 @@ class EventReporter {
 
   // `version` is 0 for a removal.
   void ReportPublication(const std::string& title_id, uint64_t version);
+  // Blocks until the events that were reported before the call are in the log, or fails.
+  Status WaitUntilLogged();
   // `token` is "viewer" or "operator", and `reason` is "missing", "invalid" or "expired".
   void ReportTokenRefusal(const char* token, const char* reason, const std::string& address,
                           const std::string& viewer = {});
@@ -46,6 +49,7 @@ class EventReporter {
   std::condition_variable_any changed_;
   TokenRefusalLimiter limiter_;       // Guarded by mutex_.
   std::deque<pb::LogRecord> events_;  // Guarded by mutex_.
+  uint64_t logged_count_ = 0;         // Guarded by mutex_.
   std::jthread thread_;
 };
 

@@ -71,7 +71,7 @@ void LogStatistics::CountRecord(const pb::LogRecord& record) {
     const pb::RefusalRecord& refusal = record.refusal();
     GetLabeledCounter("refusals_total", "Logged refusals of play requests",
                       {{"reason", refusal.reason()}, {"resource", refusal.resource()}})
-        .Increment();
+        .Increment(1.0 + refusal.repeat_count());
   } else if (record.has_playback()) {
     stall_counter_.Increment(record.playback().stall_count());
     stall_time_counter_.Increment(ToSeconds(Duration(record.playback().stall_us())));
@@ -95,7 +95,8 @@ prometheus::Counter& LogStatistics::GetLabeledCounter(const char* name, const ch
 bool LogStatistics::SummarizeRecord(const pb::LogRecord& record, int64_t unix_time_us) {
   if (record.has_refusal()) {
     auto& refusals = (*summary_.mutable_refusals_by_reason())[record.refusal().reason()];
-    ++(*refusals.mutable_counts_by_resource())[record.refusal().resource()];
+    (*refusals.mutable_counts_by_resource())[record.refusal().resource()] +=
+        1 + record.refusal().repeat_count();
   } else if (record.has_stream() && IsForcedChange(record.stream())) {
     AddViewer(record.stream(), unix_time_us,
               (*summary_.mutable_changed_viewers())[record.stream().resource()]);
