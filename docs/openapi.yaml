@@ -381,6 +381,7 @@ paths:
                 properties:
                   synced_begin: {type: integer}
                   synced_end: {type: integer}
+                  first_retained: {type: integer}
                   end: {type: integer}
         default: {$ref: "#/components/responses/Problem"}
   # These bodies are messages of src/protocol/title.proto; see replication.md.

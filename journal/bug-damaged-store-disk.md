@@ -20,3 +20,5 @@ finds their effects.
 **Cost.** A supervisor reads its database at each start, a rejoin first reads both other members' keys, and
 each member spends up to 1% of the time on comparisons; not measured. With one damaged and one old or empty
 disk, the store waits for the operator instead of choosing at random.
+
+One rejoin with 600,000 keys took 47 s on three shared cores; the comparison's part of that was not measured.

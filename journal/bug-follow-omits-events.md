@@ -10,4 +10,4 @@
 
 **Test.** `test_follow_prints_only_new_events_although_the_clocks_differ`.
 
-**Cost.** A new value of an API parameter. Against controllers of 0.2.0, `--follow` needs `--since`.
+**Cost.** A new value of an API parameter. Against controllers of 0.2.0, `--follow` still uses the clock.

@@ -3,20 +3,27 @@
 #include <openssl/pem.h>
 #include <spdlog/spdlog.h>
 
-#include <map>
-
 #include "base/file.h"
 #include "net/tls.h"
 
 namespace wavelength {
 namespace {
 
+using Input = std::unique_ptr<BIO, decltype(&BIO_free)>;
+using RevocationList = std::unique_ptr<X509_CRL, decltype(&X509_CRL_free)>;
+
+// `text` must outlive the result.
+Input OpenText(const std::string& text) {
+  return {BIO_new_mem_buf(text.data(), static_cast<int>(text.size())), BIO_free};
+}
+
+RevocationList ParseRevocationList(const std::string& text) {
+  return {PEM_read_bio_X509_CRL(OpenText(text).get(), nullptr, nullptr, nullptr), X509_CRL_free};
+}
+
 Result<std::string> ReadRevocationList(const std::filesystem::path& path) {
   WL_ASSIGN_OR_RETURN(std::string text, ReadFile(path));
-  const std::unique_ptr<BIO, decltype(&BIO_free)> input(
-      BIO_new_mem_buf(text.data(), static_cast<int>(text.size())), BIO_free);
-  const std::unique_ptr<X509_CRL, decltype(&X509_CRL_free)> list(
-      PEM_read_bio_X509_CRL(input.get(), nullptr, nullptr, nullptr), X509_CRL_free);
+  const RevocationList list = ParseRevocationList(text);
   if (list) return text;
   return MakeInvalidArgument("cannot load the revocation list {}: {}", path.string(),
                              TakeTlsError());
@@ -37,8 +44,7 @@ Result<std::string> ExtractIssuers(const std::string& chain, const std::filesyst
 Result<std::shared_ptr<EtcdCredentials>> EtcdCredentials::Install(const TlsConfig& tls,
                                                                   const StoreConfig& store) {
   auto credentials = std::make_shared<EtcdCredentials>(tls, store);
-  WL_ASSIGN_OR_RETURN(const auto write_copies, credentials->PrepareCopies());
-  WL_RETURN_IF_ERROR(write_copies());
+  WL_ASSIGN_OR_RETURN(credentials->copies_, credentials->ReadSources());
   RegisterCredentialSource(credentials);
   return credentials;
 }
@@ -56,20 +62,25 @@ std::filesystem::path EtcdCredentials::GetRevocationListPath(const StoreConfig& 
 }
 
 Result<CredentialSource::Commit> EtcdCredentials::PrepareReload() {
-  WL_ASSIGN_OR_RETURN(const auto write_copies, PrepareCopies());
-  return [write_copies] {
-    if (const Status status = write_copies(); !status) {
+  WL_ASSIGN_OR_RETURN(FileContents copies, ReadSources());
+  if (!tls_.revocation_file.empty()) {
+    WL_RETURN_IF_ERROR(CheckRevocationIssuer(copies.at(GetRevocationListPath(store_))));
+  }
+  return [this, copies = std::move(copies)] {
+    std::unique_lock lock(mutex_);
+    copies_ = copies;
+    lock.unlock();
+    if (const Status status = WriteCopies(); !status) {
       spdlog::error("etcd keeps its old credentials: {}", status.error().message);
     }
   };
 }
 
 // The node's TlsContext validates the certificate and the key in the same reload.
-Result<std::function<Status()>> EtcdCredentials::PrepareCopies() const {
+Result<EtcdCredentials::FileContents> EtcdCredentials::ReadSources() const {
   WL_ASSIGN_OR_RETURN(const std::string certificate, ReadFile(tls_.certificate_file));
   WL_ASSIGN_OR_RETURN(const std::string key, ReadFile(tls_.key_file));
-  std::map<std::filesystem::path, std::string> copies{
-      {GetCertificatePath(store_), certificate + "\n" + key}};
+  FileContents copies{{GetCertificatePath(store_), certificate + "\n" + key}};
   if (tls_.check_store_roles) {
     WL_ASSIGN_OR_RETURN(copies[GetAuthorityPath(store_)],
                         ExtractIssuers(certificate, tls_.certificate_file));
@@ -78,12 +89,34 @@ Result<std::function<Status()>> EtcdCredentials::PrepareCopies() const {
     WL_ASSIGN_OR_RETURN(copies[GetRevocationListPath(store_)],
                         ReadRevocationList(tls_.revocation_file));
   }
-  return [copies]() -> Status {
-    for (const auto& [path, contents] : copies) {
-      WL_RETURN_IF_ERROR(WriteFileAtomically(path, contents, {.sync = false, .mode = 0600}));
-    }
-    return {};
-  };
+  return copies;
+}
+
+// etcd compares only serial numbers, so another authority's list would undo every revocation.
+Status EtcdCredentials::CheckRevocationIssuer(const std::string& list) const {
+  WL_ASSIGN_OR_RETURN(const std::string chain, ReadFile(tls_.certificate_file));
+  WL_ASSIGN_OR_RETURN(const std::string roots, ReadFile(tls_.ca_file));
+  const std::string certificates = chain + "\n" + roots;
+  const Input input = OpenText(certificates);
+  const RevocationList parsed_list = ParseRevocationList(list);
+  bool is_signed = false;
+  while (X509* certificate = PEM_read_bio_X509(input.get(), nullptr, nullptr, nullptr)) {
+    is_signed = is_signed || X509_CRL_verify(parsed_list.get(), X509_get0_pubkey(certificate)) == 1;
+    X509_free(certificate);
+  }
+  std::ignore = TakeTlsError();
+  if (is_signed) return {};
+  return MakeInvalidArgument("the revocation list {} is from another authority",
+                             tls_.revocation_file.string());
+}
+
+Status EtcdCredentials::WriteCopies() {
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [path, contents] : copies_) {
+    if (const Result<std::string> former = ReadFile(path); former && *former == contents) continue;
+    WL_RETURN_IF_ERROR(WriteFileAtomically(path, contents, {.sync = false, .mode = 0600}));
+  }
+  return {};
 }
 
 }  // namespace wavelength

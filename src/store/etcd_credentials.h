@@ -1,6 +1,8 @@
 #pragma once
 
+#include <map>
 #include <memory>
+#include <mutex>
 
 #include "base/cluster_config.h"
 #include "net/reloadable.h"
@@ -11,9 +13,13 @@ namespace wavelength {
 // file would take effect at once. It is given copies instead, which only a valid reload replaces.
 class EtcdCredentials final : public CredentialSource {
  public:
-  // The copies follow reloads until the result is destroyed.
+  // Reads the files and writes nothing, so a full disk is no error. The copies follow reloads until
+  // the result is destroyed.
   static Result<std::shared_ptr<EtcdCredentials>> Install(const TlsConfig& tls,
                                                           const StoreConfig& store);
+
+  // Writes the copies that differ. Call it before etcd starts.
+  Status WriteCopies();
 
   // Holds the key as well, so that one rename replaces both.
   static std::filesystem::path GetCertificatePath(const StoreConfig& store);
@@ -25,12 +31,16 @@ class EtcdCredentials final : public CredentialSource {
       : tls_(std::move(tls)), store_(std::move(store)) {}
 
  private:
+  using FileContents = std::map<std::filesystem::path, std::string>;
+
   Result<Commit> PrepareReload() override;
-  // Reads the files, and returns the function that writes their copies.
-  Result<std::function<Status()>> PrepareCopies() const;
+  Result<FileContents> ReadSources() const;
+  Status CheckRevocationIssuer(const std::string& list) const;
 
   const TlsConfig tls_;
   const StoreConfig store_;
+  std::mutex mutex_;
+  FileContents copies_;  // Guarded by mutex_.
 };
 
 }  // namespace wavelength

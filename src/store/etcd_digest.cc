@@ -22,11 +22,15 @@ EtcdDigest HashEntry(std::string_view key, std::string_view value, EtcdRevision 
   return HashBytes(value, HashBytes(key, revision));
 }
 
+uint64_t LoadBigEndian(std::string_view bytes) {
+  return boost::endian::load_big_u64(reinterpret_cast<const unsigned char*>(bytes.data()));
+}
+
 Result<EtcdRevision> DecodeRevision(std::string_view bytes) {
   if (bytes.size() < kRevisionSize) {
     return MakeError(ErrorCode::kDataLoss, "the database has a revision of {} bytes", bytes.size());
   }
-  return boost::endian::load_big_u64(reinterpret_cast<const unsigned char*>(bytes.data()));
+  return LoadBigEndian(bytes);
 }
 
 // The least key that follows all keys with `prefix`, or etcd's notation for no bound.
@@ -44,6 +48,12 @@ Result<EtcdHistory> EtcdHistory::Load(const std::filesystem::path& etcd_director
   const Status status = VisitBoltFile(etcd_directory / "member" / "snap" / "db",
                                       std::bind_front(&EtcdHistory::AddBoltEntry, &history));
   if (!status && status.error().code != ErrorCode::kNotFound) return status.error();
+  // etcd would raise its revision to a later compaction's.
+  if (history.finished_compaction_revision_ > history.compacted_revision_ ||
+      history.compacted_revision_ > history.last_revision_) {
+    return MakeError(ErrorCode::kDataLoss, "the database has a compaction past its revision {}",
+                     history.last_revision_);
+  }
   std::ranges::stable_sort(history.changes_, {}, &Change::key_hash);
   return history;
 }
@@ -52,6 +62,12 @@ Status EtcdHistory::AddBoltEntry(std::string_view bucket, std::string_view key,
                                  std::string_view value) {
   if (bucket == "meta" && key == "scheduledCompactRev") {
     WL_ASSIGN_OR_RETURN(compacted_revision_, DecodeRevision(value));
+  }
+  if (bucket == "meta" && key == "finishedCompactRev") {
+    WL_ASSIGN_OR_RETURN(finished_compaction_revision_, DecodeRevision(value));
+  }
+  if (bucket == "meta" && key == "consistent_index" && value.size() == sizeof applied_index_) {
+    applied_index_ = LoadBigEndian(value);
   }
   if (bucket != "key") return {};
   WL_ASSIGN_OR_RETURN(last_revision_, DecodeRevision(key));

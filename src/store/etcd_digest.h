@@ -20,6 +20,7 @@ class EtcdHistory {
   static Result<EtcdHistory> Load(const std::filesystem::path& etcd_directory);
 
   EtcdRevision last_revision() const { return last_revision_; }
+  uint64_t applied_index() const { return applied_index_; }  // In the Raft log.
   // Absent if `revision` is compacted or in the future.
   std::optional<EtcdDigest> ComputeDigest(EtcdRevision revision) const;
 
@@ -34,7 +35,9 @@ class EtcdHistory {
 
   std::vector<Change> changes_;  // By key_hash, and then oldest first.
   EtcdRevision compacted_revision_ = 0;
+  EtcdRevision finished_compaction_revision_ = 0;
   EtcdRevision last_revision_ = 0;
+  uint64_t applied_index_ = 0;
 };
 
 // Reads every key of the one running member that `member` reaches, in short pages. Blocks. Fails if

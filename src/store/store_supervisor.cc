@@ -121,7 +121,11 @@ Duration StoreSupervisor::RunStep(const std::stop_token& stop) {
   const Status status = bootstrap ? StartMember(*bootstrap) : bootstrap.error();
   if (status) return kPollInterval;
   SetHealth(status);
-  return bootstrap ? RecordFailure() : kPollInterval;
+  if (!bootstrap) return kPollInterval;
+  const Duration delay = RecordFailure();
+  const std::scoped_lock lock(mutex_);
+  state_.is_failing = state_.is_failing || failure_count_ >= kFailingExitCount;
+  return delay;
 }
 
 Duration StoreSupervisor::HandleExit() {
@@ -141,6 +145,11 @@ void StoreSupervisor::StopMember() {
   process_.reset();
   const RaftPosition position = ReadLastRaftPosition(GetEtcdDirectory(store_));
   Result<EtcdHistory> history = EtcdHistory::Load(GetEtcdDirectory(store_));
+  // etcd would skip every entry up to that index.
+  if (history && history->applied_index() > position.index) {
+    history = MakeError(ErrorCode::kDataLoss, "it has applied entry {}, but the log ends at {}",
+                        history->applied_index(), position.index);
+  }
   if (!history) spdlog::error("Cannot read etcd's database: {}", history.error().message);
   const std::scoped_lock lock(mutex_);
   state_ = {.name = store_.name,
@@ -298,6 +307,7 @@ Status StoreSupervisor::StartMember(EtcdBootstrap bootstrap) {
   if (bootstrap.members.empty()) {
     WL_ASSIGN_OR_RETURN(bootstrap, PrepareRejoin());
   }
+  if (etcd_credentials_) WL_RETURN_IF_ERROR(etcd_credentials_->WriteCopies());
   WL_ASSIGN_OR_RETURN(ChildProcess process, StartEtcdProcess(config_, store_, bootstrap));
   process_.emplace(std::move(process));
   next_yield_check_time_ = ReadClock() + kYieldDelay;

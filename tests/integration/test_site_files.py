@@ -11,6 +11,7 @@ from harness import run_wavelength
 from site_support import Site
 
 ROLES = {"store": 1, "controller": 2, "origin": 1, "relay": 2}
+PUBLIC_KEYS = 'public_certificate_file = "tls/public.pem"\npublic_key_file = "public.key"\n'
 
 
 @pytest.fixture
@@ -21,6 +22,13 @@ def site(tmp_path):
 
 def get_host_directory(site, name):
     return site.directory / "hosts" / site.nodes[name]["host"]
+
+
+def write_public_certificate(directory, name):
+    (directory / "tls").mkdir(exist_ok=True)
+    subprocess.run(["openssl", "req", "-x509", "-newkey", "ed25519", "-noenc", "-subj",
+                    f"/CN={name}", "-keyout", "public.key", "-out", "tls/public.pem"],
+                   cwd=directory, check=True, capture_output=True)
 
 
 def test_retired_host_loses_the_store_with_every_certificate_that_it_had(site):
@@ -42,12 +50,8 @@ def test_retired_host_loses_the_store_with_every_certificate_that_it_had(site):
 
 
 def test_only_controllers_and_relays_get_and_need_the_public_certificate(site):
-    (site.directory / "tls").mkdir()
-    subprocess.run(["openssl", "req", "-x509", "-newkey", "ed25519", "-noenc", "-subj", "/CN=vod",
-                    "-keyout", "public.key", "-out", "tls/public.pem"],
-                   cwd=site.directory, check=True, capture_output=True)
-    keys = 'public_certificate_file = "tls/public.pem"\npublic_key_file = "public.key"\n'
-    site.edit_configuration(lambda text: text.replace("[tls]\n", "[tls]\n" + keys))
+    write_public_certificate(site.directory, "vod")
+    site.edit_configuration(lambda text: text.replace("[tls]\n", "[tls]\n" + PUBLIC_KEYS))
     for name, node in site.nodes.items():
         has_key = (get_host_directory(site, name) / "public.key").exists()
         assert has_key == (node["role"] in ("controller", "relay"))
@@ -70,6 +74,23 @@ def test_reload_refuses_truncated_secrets_and_the_certificate_of_another_host(si
                     site.get_machine_directory("relay-0"))
     site.reload_node("relay-0", "IP address mismatch")
     assert site.send_request("GET", "/healthz", node="relay-0").status == 200
+
+
+def test_reload_refuses_the_revocation_list_of_another_authority(site):
+    site.start_nodes()
+    run_wavelength("init", site.root / "other", "--tls")
+    shutil.copy(site.root / "other/revoked.crl", site.get_machine_directory("store-0"))
+    site.reload_node("store-0", "is from another authority")
+
+
+@pytest.mark.xfail(strict=True, reason="a reload does not compare the public certificate's names")
+def test_reload_refuses_a_public_certificate_for_another_name(site):
+    write_public_certificate(site.directory, "vod")
+    site.edit_configuration(lambda text: text.replace("[tls]\n", "[tls]\n" + PUBLIC_KEYS))
+    site.start_nodes()
+    write_public_certificate(site.get_machine_directory("relay-0"), "other")
+    site.reload_node("relay-0", " credentials")
+    assert "Keeping the old credentials" in site.read_log("relay-0")
 
 
 @pytest.mark.parametrize("pattern, replacement, message", [

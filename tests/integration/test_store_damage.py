@@ -53,6 +53,33 @@ def test_damaged_value_is_never_served_after_a_power_loss(store, damaged):
         assert wait_until(lambda: read_value(store, index)) == VALUE
 
 
+@pytest.mark.parametrize("key", [b"consistent_index", b"finishedCompactRev"])
+def test_member_with_damaged_metadata_does_not_start_from_its_disk(store, key):
+    wait_until(lambda: store.call_etcd(2, "kv/compaction", revision=1, physical=True)
+               or b"finishedCompactRev" in get_database_path(store, 2).read_bytes())
+    member_id = wait_until(lambda: store.call_etcd(2, "maintenance/status"))["header"]["member_id"]
+    store.kill_members(*MEMBERS)
+    path = get_database_path(store, 2)
+    assert key + b"\0" in path.read_bytes()
+    path.write_bytes(path.read_bytes().replace(key + b"\0", key + b"\1"))
+    store.start_members(*MEMBERS)
+    store.put_key(0, "later")
+    assert store.has_key(2, "later")
+    status = wait_until(lambda: store.call_etcd(2, "maintenance/status"))
+    assert status["header"]["member_id"] != member_id
+
+
+def test_member_that_cannot_write_its_certificate_blocks_no_restart(tmp_path):
+    with StoreCluster(tmp_path, uses_tls=True) as store:
+        store.put_key(0, "confirmed")
+        store.wait_until_healthy()
+        store.kill_members(*MEMBERS)
+        (tmp_path / "store-2/etcd.pem").unlink()
+        (tmp_path / "store-2/etcd.pem").mkdir()
+        store.start_members(*MEMBERS)
+        assert store.has_key(0, "confirmed")
+
+
 def test_running_member_replaces_its_damaged_database(store):
     leader = store.list_members_leader_first()[0]
     damage_value(store, leader)

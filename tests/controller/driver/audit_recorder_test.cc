@@ -211,6 +211,16 @@ TEST_F(AuditRecorderTest, BatchesThatNobodyHasDoNotBlockAnswers) {
   EXPECT_TRUE(WaitForTrim());
 }
 
+TEST_F(AuditRecorderTest, BatchesThatAPeersRetentionDeletedAreNotLost) {
+  log_start_ = 10;
+  CreateDirectories(GetDirectory(1)).value();
+  WriteFileAtomically(GetDirectory(1) / "first-sequence", "7").value();
+  StartRecorder(1, 10);
+  AuditRecorder& recorder = StartRecorder(0, 10);
+  ASSERT_TRUE(WaitUntilComplete(recorder));
+  EXPECT_EQ(recorder.WaitForArchive().ListGaps({0, 10}), (std::vector<SequenceRange>{{7, 10}}));
+}
+
 TEST_F(AuditRecorderTest, ControllerThatIsBehindTheLogIsIncomplete) {
   AuditRecorder& behind = StartRecorder(0, 1, 10);
   EXPECT_FALSE(behind.WaitUntilComplete(0));

@@ -140,8 +140,12 @@ Status AuditArchive::EnforceRetention(Duration unix_time, Duration ledger_time) 
     segments_.erase(segments_.begin());
   }
   if (first_retained_sequence_ == former_first_sequence) return {};
-  return WriteFileAtomically(directory_ / kFirstSequenceFileName,
-                             std::to_string(GetFirstRetainedSequence()));
+  return SetFirstRetainedSequence(first_retained_sequence_);
+}
+
+Status AuditArchive::SetFirstRetainedSequence(uint64_t sequence) {
+  first_retained_sequence_ = sequence;
+  return WriteFileAtomically(directory_ / kFirstSequenceFileName, std::to_string(sequence));
 }
 
 Status AuditArchive::UpgradeNextIndex() {

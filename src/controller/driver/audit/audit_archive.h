@@ -42,6 +42,8 @@ class AuditArchive {
   // Deletes the oldest segments while a limit of the configuration is exceeded. Either clock can
   // jump, so a segment must be past the retention by both the wall clock and the log's ledger time.
   Status EnforceRetention(Duration unix_time, Duration ledger_time);
+  // Records that a retention elsewhere has deleted the batches before `sequence`, which this lacks.
+  Status SetFirstRetainedSequence(uint64_t sequence);
   // Rebuilds the next index of format version 1, if there is one.
   Status UpgradeNextIndex();
   // EnforceRetention has deleted the earlier batches, possibly before a restart.

@@ -44,7 +44,8 @@ Result<ArchiveState> FetchArchiveState(const PeerClient& peer) {
     return body.GetInteger(key, 0, INT64_MAX).value_or(0);
   };
   return ArchiveState{{get_sequence("synced_begin"), get_sequence("synced_end")},
-                      get_sequence("end")};
+                      get_sequence("end"),
+                      get_sequence("first_retained")};
 }
 
 }  // namespace
@@ -52,7 +53,8 @@ Result<ArchiveState> FetchArchiveState(const PeerClient& peer) {
 boost::json::object EncodeArchiveState(const ArchiveState& state) {
   return {{"synced_begin", state.synced_sequences.begin},
           {"synced_end", state.synced_sequences.end},
-          {"end", state.end_sequence}};
+          {"end", state.end_sequence},
+          {"first_retained", state.first_retained_sequence}};
 }
 
 AuditPeer ConnectAuditPeer(std::string url, BearerTokens operator_token,

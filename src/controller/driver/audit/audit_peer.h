@@ -17,7 +17,8 @@ using BatchSource = std::function<Result<LogPage>(SequenceRange range)>;
 struct ArchiveState {
   // Each of these batches is synced to its disk, or past its retention.
   SequenceRange synced_sequences{0, 0};
-  uint64_t end_sequence = 0;  // Follows the last batch that it has read from the log.
+  uint64_t end_sequence = 0;             // Follows the last batch that it has read from the log.
+  uint64_t first_retained_sequence = 0;  // Its retention has deleted the earlier batches.
 };
 
 inline constexpr const char* kArchiveStatePath = "/v1/log/state";

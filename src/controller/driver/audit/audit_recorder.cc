@@ -84,7 +84,9 @@ Status AuditRecorder::WaitUntilComplete(uint64_t sequence) {
 
 ArchiveState AuditRecorder::GetState() const {
   const std::lock_guard lock(mutex_);
-  return state_;
+  ArchiveState state = state_;
+  state.first_retained_sequence = archive_.GetFirstRetainedSequence();
+  return state;
 }
 
 std::vector<SequenceRange> AuditRecorder::ListUnfetchedGaps(uint64_t sequence) const {
@@ -205,7 +207,13 @@ bool AuditRecorder::HandleFetchResult(const FetchResult& result) {
       return gap.begin <= sequence && sequence < gap.end;
     });
   }
-  for (const SequenceRange& gap : result.lost_gaps) {
+  for (SequenceRange gap : result.lost_gaps) {
+    const uint64_t deleted_end = std::min(gap.end, result.peers_first_retained_sequence);
+    if (gap.begin == archive_.GetFirstRetainedSequence() && gap.begin < deleted_end) {
+      CheckStatus(archive_.SetFirstRetainedSequence(deleted_end));
+      gap.begin = deleted_end;
+    }
+    if (gap.begin == gap.end) continue;
     if (IsWithinAny(gap, lost_gaps_)) continue;
     spdlog::warn("Neither the store nor another controller has batches {} to {} of the log",
                  gap.begin, gap.end - 1);
@@ -232,8 +240,17 @@ void AuditRecorder::StartFetch() {
   for (const AuditPeer& peer : options_.peers)
     sources.emplace_back(std::bind_front(ReadPeerArchive, peer));
   sources.push_back(options_.log.read_batches);
-  pending_fetch_ =
-      std::async(std::launch::async, FetchMissingBatches, std::move(sources), std::move(gaps));
+  pending_fetch_ = std::async(std::launch::async, [this, sources, gaps] {
+    FetchResult result = FetchMissingBatches(sources, gaps);
+    if (result.lost_gaps.empty()) return result;
+    for (const AuditPeer& peer : options_.peers) {
+      const Result<ArchiveState> state = peer.fetch_state();
+      if (!state) continue;
+      result.peers_first_retained_sequence =
+          std::max(result.peers_first_retained_sequence, state->first_retained_sequence);
+    }
+    return result;
+  });
 }
 
 // Publishes the consecutive batches that precede the snapshot, once they are on the disk.

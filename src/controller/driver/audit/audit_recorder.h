@@ -50,6 +50,7 @@ class AuditRecorder {
   struct FetchResult {
     LogPage page;
     std::vector<SequenceRange> lost_gaps;  // Every source has answered, and none has their batches.
+    uint64_t peers_first_retained_sequence = 0;
   };
 
   static FetchResult FetchMissingBatches(const std::vector<BatchSource>& sources,
