@@ -12,8 +12,7 @@ before a start without a quorum, and through etcd before a rejoin and periodical
 two equal ones rejoins; one that differs from one waits. Checksums in the values were rejected: they cover
 neither lost keys nor existing data, and an older controller would keep a stale one when it rewrites a record.
 etcd's `HashKV` needs a quorum first and blocks writes while it runs. Still unchecked at a start: the
-revisions that only the most advanced file has (about 100 ms) and etcd's own metadata; the periodic comparison
-finds their effects.
+revisions that only the most advanced file has (about 100 ms), and most of [etcd's metadata](bug-damaged-etcd-metadata.md).
 
 **Test.** `tests/integration/test_store_damage.py`, `tests/store/etcd_digest_test.cc`.
 

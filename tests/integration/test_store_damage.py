@@ -1,6 +1,7 @@
 """The store with one damaged, full or read-only disk."""
 
 import base64
+import re
 import time
 
 import pytest
@@ -65,6 +66,22 @@ def test_member_with_damaged_metadata_does_not_start_from_its_disk(store, key):
     store.start_members(*MEMBERS)
     store.put_key(0, "later")
     assert store.has_key(2, "later")
+    status = wait_until(lambda: store.call_etcd(2, "maintenance/status"))
+    assert status["header"]["member_id"] != member_id
+
+
+@pytest.mark.xfail(reason="an applied index within the log is not verified")
+def test_member_with_a_plausible_wrong_applied_index_does_not_start_from_its_disk(store):
+    member_id = wait_until(lambda: store.call_etcd(2, "maintenance/status"))["header"]["member_id"]
+    path = get_database_path(store, 2)
+    old_database = path.read_bytes()
+    store.put_key(0, "confirmed")
+    assert store.has_key(2, "confirmed")
+    last_index = get_raft_index(store, 2)
+    store.kill_members(*MEMBERS)
+    path.write_bytes(re.sub(rb"(?s)(?<=consistent_index).{8}",
+                            lambda _: last_index.to_bytes(8, "big"), old_database))
+    store.start_members(*MEMBERS)
     status = wait_until(lambda: store.call_etcd(2, "maintenance/status"))
     assert status["header"]["member_id"] != member_id
 
