@@ -92,8 +92,13 @@ def test_ingest_warns_that_a_title_is_taken_down(start_cluster, tmp_path):
     assert 'title "film" is taken down' in ingest_film(500)
 
 
-def test_revoked_relay_ends_the_connections_of_a_cached_title(start_cluster):
-    cluster = start_cluster({"catalog": CATALOG | {"duration_s": 120}}, ["--loopback"])
+@pytest.mark.parametrize("reaches_leader", [True, False])
+def test_revoked_relay_ends_the_connections_of_a_cached_title(start_cluster, request,
+                                                              reaches_leader):
+    if not reaches_leader:
+        request.getfixturevalue("network_namespaces")
+    cluster = start_cluster({"catalog": CATALOG | {"duration_s": 120}},
+                            ["--loopback"] if reaches_leader else [])
     cluster.run_command("pin", "title-0")
 
     def count_complete_fills():
@@ -103,6 +108,9 @@ def test_revoked_relay_ends_the_connections_of_a_cached_title(start_cluster):
     wait_until(lambda: count_complete_fills() >= 6, 60)
     stream = admit_stream(cluster)
     with urlopen(stream["media_url"], timeout=30) as response:
+        if not reaches_leader:
+            leader = get_status(cluster)["shards"][0]["leader"]
+            cluster.run_command("fault", "isolate", stream["relay"], "--peer", leader)
         cluster.run_command("revoke", stream["relay"])
         with pytest.raises((ConnectionError, http.client.IncompleteRead)):
             response.read(PLAY["buffer_bytes"])

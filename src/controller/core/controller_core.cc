@@ -63,7 +63,9 @@ std::vector<pb::OperatorRecord> ControllerCore::ListSettings() const {
   return {settings.begin(), settings.end()};
 }
 
-uint64_t ControllerCore::GetLeaderEpoch() const { return leader_ ? leader_->context().epoch : 0; }
+uint64_t ControllerCore::GetLeaderEpoch() const {
+  return leader_ ? leader_->context().epoch : follower_->epoch();
+}
 
 ShardState& ControllerCore::GetState() const {
   return leader_ ? leader_->context().state : follower_->state();
@@ -167,7 +169,7 @@ ShardStatus ControllerCore::GetStatus(Instant now, NodeIndex first_node, size_t 
       .is_leader = is_leader(),
       .observes_nodes = leader_ && leader_->sessions().IsTakeoverComplete(),
       .leader_name = leader_name(),
-      .epoch = leader_ ? leader_->context().epoch : follower_->epoch(),
+      .epoch = GetLeaderEpoch(),
       .sequence = published_sequence_,
       .is_log_stalled = leader_ && leader_->is_log_stalled(),
       .ledger_time = leader_ ? now - leader_->context().ledger_origin : follower_->replayed_time(),

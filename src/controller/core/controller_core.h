@@ -50,7 +50,7 @@ class ControllerCore {
   void Flush(Instant now, Duration unix_time);
 
   bool is_leader() const { return leader_ != nullptr; }
-  uint64_t GetLeaderEpoch() const;  // 0 on a standby.
+  uint64_t GetLeaderEpoch() const;  // That of the newest known batch.
   // A problem unless this controller leads a shard that has the target of `command`.
   std::optional<Problem> CheckTarget(const pb::OperatorRecord& command) const;
   std::vector<pb::OperatorRecord> ListSettings() const;  // Those in force.

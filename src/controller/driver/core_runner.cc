@@ -154,7 +154,6 @@ void CoreRunner::RunCore(const std::stop_token& stop) {
       core_.HandleDroppedCalls();
     }
     core_.Flush(ReadClock(), ReadUnixTime());
-    nodes_.SetLeaderEpoch(core_.GetLeaderEpoch());
     if (!jobs.empty() || !output_.replied_calls.empty() || !output_.command_sizes.empty()) {
       TurnOutput output{std::exchange(output_.replied_calls, {}), output_.command_sizes,
                         output_.command_data};
@@ -199,6 +198,7 @@ Task<> CoreRunner::RunRead(uint64_t sequence) {
 void CoreRunner::UpdateReplayStatus() {
   const Instant now = ReadClock();
   const Status status = core_.CheckReplay(now);
+  nodes_.SetLeaderEpoch(status ? core_.GetLeaderEpoch() : 0);
   if (status) {
     next_replay_warning_time_ = Instant::max();
   } else if (next_replay_warning_time_ == Instant::max()) {

@@ -30,7 +30,7 @@ class NodeConnections {
   Task<ConnectionId> ServeConnection(StreamSocket socket, NodeAuthorizer authorizer,
                                      MessageHandler handler);
 
-  // 0 while this controller is a standby.
+  // 0 while this controller's log may be out of date, so that its revocations end no stream.
   void SetLeaderEpoch(uint64_t epoch) { leader_epoch_.store(epoch, std::memory_order_relaxed); }
 
   // Does nothing if the connection has closed, or its node is revoked.

@@ -108,7 +108,7 @@ Task<Error> ControllerLink::RunConnection(StreamSocket socket, uint32_t shard,
       return MakeInvalidArgument("a message of {} bytes is not a NodeCommand", message.size());
     }
     const bool is_revoked = command->is_revoked();
-    // A standby's log may be out of date.
+    // Without an epoch, the sender's log may be out of date.
     if (!is_revoked || command->epoch() != 0) {
       if (const CommandHandle handle = AcceptCommand(id, std::move(command))) handler(handle);
     }
