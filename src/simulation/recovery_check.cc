@@ -133,7 +133,7 @@ std::string CheckClusterIsEmpty(SimulatedWorld& world) {
     if (record->reservation().state() == pb::STREAM_ENDED) continue;
     // It holds no capacity, and is kept for hours in case its player has bytes left to read.
     if (record->reservation().state() == pb::STREAM_PARKED &&
-        record->reservation().request().is_stock_player()) {
+        !record->reservation().has_path() && record->reservation().request().is_stock_player()) {
       ++parked_counts[GetShardOfStream(id)];
       continue;
     }
