@@ -97,7 +97,7 @@ std::string CheckLedgerIsEmpty(const ShardStatus& status,
 // A shard reports only the shared links on which it has a limit.
 std::string CheckSharesSumToOne(SimulatedWorld& world) {
   std::map<std::string, std::vector<int64_t>> shares_by_link;
-  const std::string failure = CheckLeaders(world, [&](const ShardStatus& status) {
+  std::string failure = CheckLeaders(world, [&](const ShardStatus& status) {
     for (const NodeStatus& node : status.nodes) {
       if (node.record.hello().role() != pb::ROLE_ORIGIN) continue;
       shares_by_link[node.record.hello().name()].push_back(node.record.share_ppm());
@@ -132,8 +132,8 @@ std::string CheckClusterIsEmpty(SimulatedWorld& world) {
   for (const auto& [id, record] : world.log.streams()) {
     if (record->reservation().state() == pb::STREAM_ENDED) continue;
     // It holds no capacity, and is kept for hours in case its player has bytes left to read.
-    if (record->reservation().state() == pb::STREAM_PARKED &&
-        !record->reservation().has_path() && record->reservation().request().is_stock_player()) {
+    if (record->reservation().state() == pb::STREAM_PARKED && !record->reservation().has_path() &&
+        record->reservation().request().is_stock_player()) {
       ++parked_counts[GetShardOfStream(id)];
       continue;
     }
@@ -154,7 +154,7 @@ std::string CheckClusterIsEmpty(SimulatedWorld& world) {
   for (const ControllerConfig& config : world.cluster.controllers) {
     auto& controller = *world.FindProcess<ControllerProcess>(config.name);
     if (controller.pending_call_count() > 0) return config.name + " has unanswered calls";
-    const std::string failure =
+    std::string failure =
         CheckLedgerIsEmpty(controller.GetStatus(), fills, parked_counts[config.shard]);
     if (!failure.empty()) return fmt::format("on {}, {}", config.name, failure);
   }

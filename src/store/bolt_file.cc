@@ -71,7 +71,7 @@ template <typename T>
 Result<T> DecodeStruct(std::string_view data, uint64_t offset) {
   WL_ASSIGN_OR_RETURN(const std::string_view bytes, GetSlice(data, offset, sizeof(T)));
   T value;
-  std::memcpy(&value, bytes.data(), sizeof value);
+  std::memcpy(&value, bytes.data(), bytes.size());
   return value;
 }
 

@@ -239,8 +239,7 @@ Status StoreSupervisor::CheckOwnDatabase(std::span<const StoreMemberState> other
     is_outvoted_ = state_.is_failing = true;
   }
   if (!state_.has_conflict) return {};
-  const Error error =
-      MakeError(ErrorCode::kDataLoss, "etcd's database differs from another member's");
+  Error error = MakeError(ErrorCode::kDataLoss, "etcd's database differs from another member's");
   if (!had_conflict) spdlog::error("{}", error.message);
   return error;
 }

@@ -48,7 +48,8 @@ class Browser(webdriver.Chrome):
 
     def seek_to_position(self, seconds):
         self.execute_script(
-            "arguments[0].value = arguments[1]; arguments[0].dispatchEvent(new Event('change'))",
+            "arguments[0].value = arguments[1];"
+            "for (const type of ['input', 'change']) arguments[0].dispatchEvent(new Event(type))",
             self.find_match("#seek"), seconds)
 
     def limit_network(self, offline=False, rate_bps=10**10):
