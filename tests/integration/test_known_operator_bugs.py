@@ -1,4 +1,4 @@
-"""Known bugs of revocations, rotations, takedowns and the history of the status."""
+"""Known bugs of revocations, rotations, takedowns, the list of titles and the status history."""
 
 import contextlib
 import http.client
@@ -8,7 +8,7 @@ from urllib.request import urlopen
 
 import pytest
 
-from api_support import CATALOG, PLAY, admit_stream, list_events
+from api_support import CATALOG, PLAY, admit_stream, list_events, write_trace
 from harness import wait_until
 from site_support import Site, sign_node_token
 
@@ -84,7 +84,8 @@ def test_revocation_outlasts_a_loss_of_the_store(site):
 
 
 @known_bug("a relay that no node hears cannot be told from one that has stopped")
-def test_takedown_fails_or_reaches_an_isolated_relay(start_cluster, network_namespaces):
+@pytest.mark.parametrize("command", ["takedown title-0", "revoke relay-0"])
+def test_command_fails_or_reaches_an_isolated_relay(start_cluster, network_namespaces, command):
     cluster = start_cluster({"catalog": CATALOG | {"duration_s": 120},
                              "topology": {"origin_count": 1, "relay_count": 1}})
     cluster.run_command("pin", "title-0")
@@ -93,9 +94,25 @@ def test_takedown_fails_or_reaches_an_isolated_relay(start_cluster, network_name
     with urlopen(admit_stream(cluster)["media_url"], timeout=30) as response:
         for peers in ("controllers", "origins"):
             cluster.run_command("fault", "isolate", "relay-0", "--peer", peers)
-        if cluster.run_command("takedown", "title-0", check=False).returncode == 0:
+        if cluster.run_command(*command.split(), check=False).returncode == 0:
             with contextlib.suppress(ConnectionError, http.client.IncompleteRead):
                 require_correct(not response.read(PLAY["buffer_bytes"] // 8))
+
+
+@known_bug("a title's duration and default name are only in its catalog file")
+def test_list_has_a_title_that_the_controllers_cannot_load(start_cluster, tmp_path):
+    cluster = start_cluster({"catalog": {"title_count": 0}}, ["--loopback"])
+    cluster.run_command("ingest", write_trace(tmp_path / "film.csv"),
+                        "--work-directory", tmp_path / "work")
+    for nodes in ("controllers", "origins"):
+        cluster.run_command("fault", "kill", nodes)
+    cluster.run_command("fault", "restart", "controllers", "--disk", "empty")
+
+    def is_healthy():
+        with contextlib.suppress(OSError):
+            return cluster.send_request("GET", "/healthz").status == 200
+    wait_until(is_healthy)
+    require_correct(cluster.send_request("GET", "/v1/titles").json()["titles"])
 
 
 @known_bug("the history of the resources is only in the controllers' memory")
