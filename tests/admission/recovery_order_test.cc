@@ -29,6 +29,19 @@ TEST(RecoveryOrderTest, DowngradedViewersPrecedePlaysThatAcceptALowerRendition) 
   EXPECT_EQ(count_downgraded(), 0);
 }
 
+TEST(RecoveryOrderTest, ADowngradedViewerClosesEachLinkThatItWaitsFor) {
+  TestNetwork network({.admission = {.max_cache_fraction = 0},
+                       .origin_count = 1,
+                       .relay_count = 1,
+                       .origin_egress = 200_Mbps});
+  ReachFullLoad(network);
+  network.SetLimit({0}, 125_Mbps);
+  network.RunFor(1s);
+  network.SetLimit({network.GetRelay(0), ResourceKind::kIngress}, 80_Mbps);
+  network.RunFor(5s);
+  EXPECT_EQ(network.planner.GetUsage({0}, network.now).closure, ClosureReason::kUpgrade);
+}
+
 TEST(RecoveryOrderTest, AParkedStreamAsksForAProbeAboveWhatOtherShardsMayUse) {
   TestNetwork network({});
   const ResourceId link = network.AddSharedLink(280_Mbps);

@@ -78,15 +78,19 @@ bool BatchReplanner::MayUpgrade(const PlannedStream& stream, ExpectedLoads& expe
   // The buffered video of the lower rendition lets an upgrade start below the mean rate.
   const LoadUnits added_load = ledger_.scale().ConvertLoad(added_rate.count() / 2);
   std::vector<ResourceId> links;
+  bool has_capacity = true;
   for (const Claim& claim : ledger_.ListPrimaryClaims(reservation)) {
     if (!claim.resource->is_link()) continue;
     const auto link = FindUpgradeLink(stream, claim.resource->id, added_load, expected_loads);
-    if (!link) {
+    if (link) {
+      links.push_back(*link);
+    } else {
+      // Otherwise other regions would fill this link while the stream waits for an earlier one.
       CloseForUpgrade(stream, claim.resource->id);
-      return false;
+      has_capacity = false;
     }
-    links.push_back(*link);
   }
+  if (!has_capacity) return false;
   for (const ResourceId id : links) expected_loads[id] += added_load;
   return true;
 }
