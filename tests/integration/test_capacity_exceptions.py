@@ -1,0 +1,42 @@
+"""Shows known exceptions of docs/promises.md in the simulation. Each test is expected to fail."""
+
+import pytest
+
+from harness import run_wavelength
+from test_simulated_scenarios import SCENARIO_DIRECTORY, simulate_scenario
+
+
+def simulate_drop_of_only_origin(directory, capacity):
+    text = (SCENARIO_DIRECTORY / "deep_drop.toml").read_text()
+    for old, new in [("origin_count = 3", "origin_count = 1"), ("= 420", "= 160"),
+                     ('"15 Mb/s"', f'"{capacity}"')]:
+        text = text.replace(old, new)
+    path = directory / "scenario.toml"
+    path.write_text(text)
+    return simulate_scenario(path, "regional")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="only late delivery finds a bottleneck that matches no link")
+def test_a_bottleneck_that_matches_no_link_is_detected_within_one_second():
+    report = simulate_scenario(SCENARIO_DIRECTORY / "unmatched_bottleneck.toml", "regional")
+    assert report["max_drop_detection_s"] <= 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="buffers still hold the top rendition, so floors are not enough")
+def test_a_deep_drop_suspends_only_what_the_floors_require(tmp_path):
+    report = simulate_drop_of_only_origin(tmp_path, "15 Mb/s")
+    assert report["suspended_count"] <= report["required_suspension_count"]
+
+
+# The following are not strict, because any change of timing gives a seed another history.
+
+@pytest.mark.xfail(raises=AssertionError, reason="the bytes in the sockets take seconds to drain")
+def test_a_drop_of_99_percent_stalls_no_stream_that_it_does_not_suspend(tmp_path):
+    assert simulate_drop_of_only_origin(tmp_path, "3 Mb/s")["stall_count"] == 0
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a viewer stalls for 0.05 s")
+def test_a_failing_seed_of_the_last_sweep_keeps_every_promise():
+    assert run_wavelength("simulate", "--seed", 6005438, check=False).returncode == 0
