@@ -60,6 +60,11 @@ bool ControllerSession::AcceptCommand(ControllerConnectionId connection,
     SendMessage(connection, message);
     return false;
   }
+  // A leader sends no command to a revoked node, so this is a standby that has yet to read an undo.
+  if (command.is_revoked() && command.epoch() == shard.epoch &&
+      connection != shard.leader_connection && now < shard.command_time + kLeaderSilenceTimeout) {
+    return false;
+  }
   if (std::exchange(shard.epoch, command.epoch()) != command.epoch()) shard.ahead_since.reset();
   shard.command_time = now;
   shard.egress_demand_bps = command.egress_demand_bps();
