@@ -144,19 +144,23 @@ bool ReplicaReconciler::DeleteAfterRetention(const pb::VersionRecord& version, b
 pb::ReplicaReport ReplicaReconciler::MakeReport(const pb::TitleRecord& record) const {
   pb::ReplicaReport report;
   report.set_title_id(record.title_id());
+  // This origin may have been down during a restore, the store was lost and never restored, or a
+  // publication has overtaken the last poll.
+  std::optional<pb::TitleRecord> newer = log_.FindNewerRecord(record);
+  // The holders that make this copy surplus may have left the record that the report will change.
+  const bool is_outdated = newer && !record.has_restored_revision();
   const auto add_replicas = [&](const pb::TitleRecord& source, uint64_t current_version) {
     for (const pb::VersionRecord& version : source.versions()) {
       const uint64_t number = version.manifest().version();
       ReplicaState state = context_.directory.GetState(version.manifest());
-      if (state != ReplicaState::kAbsent && number == current_version && IsSurplus(version))
+      if (state != ReplicaState::kAbsent && number == current_version && !is_outdated &&
+          IsSurplus(version))
         state = ReplicaState::kAbsent;
       pb::ReplicaReport::Replica& replica = (*report.mutable_replicas_by_version())[number];
       replica.set_has_intact_media(state > ReplicaState::kMediaDamaged);
       replica.set_is_damaged(state != ReplicaState::kAbsent && state != ReplicaState::kIntact);
     }
   };
-  // This origin may have been down during a restore, or the store was lost and never restored.
-  std::optional<pb::TitleRecord> newer = log_.FindNewerRecord(record);
   if (newer) report.set_logged_revision(newer->revision());
   if (!record.has_restored_revision()) newer.reset();
   if (newer && newer->ByteSizeLong() > kLargeRecordSize) {  // The report must fit a request.
