@@ -73,6 +73,15 @@ PeerStates StorePeers::FetchOtherStates() {
   return peers;
 }
 
+void StorePeers::RefreshRevisions(std::span<StoreMemberState> states) {
+  const EtcdQuery query{.keys = {"/"}, .page_size = 1, .timeout = kStateTimeout};
+  for (StoreMemberState& state : states) {
+    if (!state.is_running) continue;
+    if (const auto page = RunBlocking(members_.at(state.name).ReadPage(query)))
+      state.revision = page->store_revision;
+  }
+}
+
 Result<std::optional<EtcdDigest>> StorePeers::FetchDigest(const StoreMemberState& member,
                                                           EtcdRevision revision,
                                                           const std::stop_token& stop) {

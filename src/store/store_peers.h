@@ -29,6 +29,9 @@ class StorePeers {
              const std::shared_ptr<const TlsContext>& tls);
 
   PeerStates FetchOtherStates();
+  // A supervisor states the revision of its last poll. This raises that of each running member to
+  // the committed one, if the member answers.
+  void RefreshRevisions(std::span<StoreMemberState> states);
   // A DigestReader for any member.
   Result<std::optional<EtcdDigest>> FetchDigest(const StoreMemberState& member,
                                                 EtcdRevision revision, const std::stop_token& stop);

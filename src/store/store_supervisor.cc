@@ -38,6 +38,16 @@ Status DiscardEtcdDirectory(const StoreConfig& store) {
   return RemoveRecursively(discarded);
 }
 
+// etcd derives a member's ID from its URL and the current second, and refuses an ID that it has
+// removed. A replacement within the second of the last one would leave the cluster a member short.
+void WaitForNewMemberId(const StoreConfig& store) {
+  std::error_code error;
+  const auto join_time = std::filesystem::last_write_time(GetEtcdDirectory(store), error);
+  if (error) return;
+  const auto age = std::filesystem::file_time_type::clock::now() - join_time;
+  if (age >= 0s) std::this_thread::sleep_for(1s - age);
+}
+
 // A second supervisor would replace the running member and delete its files.
 Result<FileDescriptor> LockDataDirectory(const std::filesystem::path& path) {
   WL_RETURN_IF_ERROR(CreateDirectories(path));
@@ -270,7 +280,7 @@ std::optional<EtcdDigest> StoreSupervisor::ComputeDiskDigest(EtcdRevision revisi
 }
 
 Result<EtcdBootstrap> StoreSupervisor::ChooseBootstrap(const std::stop_token& stop) {
-  const PeerStates others = peers_.FetchOtherStates();
+  PeerStates others = peers_.FetchOtherStates();
   // The quorum check takes its whole timeout if it fails, so skip it if it cannot succeed.
   const bool may_have_quorum =
       !others.status || std::ranges::count(others.states, true, &StoreMemberState::is_running) >
@@ -278,6 +288,8 @@ Result<EtcdBootstrap> StoreSupervisor::ChooseBootstrap(const std::stop_token& st
   const bool may_start = others.status && MayStartWithoutQuorum(GetState(), others.states);
   const bool trusts_disk = std::exchange(trusts_disk_, false);
   if (!may_start && may_have_quorum && CanCommit(*other_members_, kPeerTimeout)) {
+    WaitForNewMemberId(store_);
+    peers_.RefreshRevisions(others.states);
     if (!trusts_disk) WL_RETURN_IF_ERROR(CheckOtherDatabases(others.states, stop));
     return EtcdBootstrap();
   }

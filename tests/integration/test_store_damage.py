@@ -27,17 +27,17 @@ def get_database_path(store, index):
     return store.directory / f"store-{index}/etcd/member/snap/db"
 
 
-def damage_value(store, index):
+def damage_value(store, index, value=VALUE):
     """Flips one bit in place, so that a running etcd sees it too."""
     with get_database_path(store, index).open("r+b") as file:
         data, offset = file.read(), -1
-        while (offset := data.find(VALUE, offset + 1)) >= 0:
+        while (offset := data.find(value, offset + 1)) >= 0:
             file.seek(offset)
-            file.write(bytes([VALUE[0] ^ 1]))
+            file.write(bytes([value[0] ^ 1]))
 
 
-def read_value(store, index):
-    entries = store.call_etcd(index, "kv/range", key=encode_bytes("key")).get("kvs")
+def read_value(store, index, key="key"):
+    entries = store.call_etcd(index, "kv/range", key=encode_bytes(key)).get("kvs")
     return entries and base64.b64decode(entries[0]["value"])
 
 
@@ -109,6 +109,27 @@ def test_restarted_member_keeps_its_disk_while_another_is_damaged(store):
     damage_value(store, leader)
     store.start_members(restarted)
     wait_until(lambda: all(read_value(store, index) == VALUE for index in MEMBERS), 120)
+
+
+def test_restarted_member_keeps_its_disk_if_the_newest_value_is_damaged(store):
+    leader, restarted, _ = store.list_members_leader_first()
+    store.kill_members(restarted)
+    value = "the newest value"
+    wait_until(lambda: store.call_etcd(leader, "kv/put", key=encode_bytes("new"),
+                                       value=encode_bytes(value)))
+    wait_until(lambda: store.call_etcd(leader, "maintenance/hash"))
+    damage_value(store, leader, value.encode())
+    # etcd serves a recent value from memory until a later write is in the file.
+    for _ in range(100):
+        if read_value(store, leader, "new") != value.encode():
+            break
+        store.put_key(leader, "later")
+        store.call_etcd(leader, "maintenance/hash")
+    assert read_value(store, leader, "new") != value.encode()
+    store.start_members(restarted)
+    state = wait_until(lambda: (state := store.get_state(restarted))
+                       and (state["has_conflict"] or state["is_running"]) and state)
+    assert not state["is_running"]
 
 
 def test_member_that_cannot_store_the_database_blocks_no_restart(store, tmp_path, monkeypatch):
