@@ -55,7 +55,8 @@ struct StreamProgress {
   Bytes fetched_offset;
   std::vector<pb::Splice> splices;  // What the client really gets; overrides the reservation's.
   std::optional<NodeIndex> origin;  // The origin in use, if known.
-  bool is_off_plan = false;         // ReplanStreams must give this stream a new plan.
+  std::optional<NodeIndex> parked_relay;  // As in pb::StreamRecord; ContinueStream uses only it.
+  bool is_off_plan = false;               // ReplanStreams must give this stream a new plan.
   // Of a relay's report: how long ago the relay wrote it, and the relay's path to the controller.
   Duration age{};
   PathTiming control_timing{};

@@ -108,6 +108,7 @@ HttpRequest EncodeStreamCall(const StreamCall& call, const StreamCredentials& cr
       return EncodeLocateCall(call, path);
     case StreamCallKind::kTakeDown:
       return {.method = "POST", .target = path + "/takedown"};
+    case StreamCallKind::kClaim:  // Only a leader's own driver makes one.
     case StreamCallKind::kHeartbeat:
       return EncodeReportCall(call, "POST", path + "/heartbeat");
   }

@@ -59,6 +59,6 @@ std::string GetStateName(pb::StreamState state);
 std::string GetCauseName(pb::ChangeCause cause);
 // Indexed by StreamCallKind.
 inline constexpr auto kCallNames = std::to_array<const char*>(
-    {"play", "get", "pause", "resume", "seek", "stop", "locate", "heartbeat", "takedown"});
+    {"play", "get", "pause", "resume", "seek", "stop", "locate", "heartbeat", "takedown", "claim"});
 
 }  // namespace wavelength

@@ -2,6 +2,7 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/units.h"
 #include "protocol/reservation.pb.h"
@@ -35,6 +36,7 @@ enum class StreamCallKind {
   kLocate,     // GET media_url: find or make a plan that serves the client's position
   kHeartbeat,  // POST /v1/streams/ID/heartbeat
   kTakeDown,   // POST /v1/streams/ID/takedown, by an operator
+  kClaim,      // GET stream.ts: find a stream that a stock player has only probed
 };
 
 // Every call may be repeated after a lost reply.
@@ -60,6 +62,12 @@ struct StreamCall {
   bool is_stock_player = false;
   bool cannot_reconnect = false;  // As in pb::StreamRequest.
   bool awaits_burst = false;      // Likewise.
+  // The IDs that an attempt of this play gets under the other secrets of a rotation.
+  std::vector<StreamId> alternate_stream_ids;
+
+  // kPlay of a probe, and kClaim, which seeks a stream with this key if stream_id is 0.
+  uint64_t prober_key = 0;
+  bool is_probe = false;  // kClaim: a later call can claim the stream again.
 
   Duration position{};                            // kPlay, kSeek.
   std::optional<ClientPosition> client_position;  // kLocate; optional for kPause and kResume.

@@ -37,6 +37,8 @@ class Signer {
   bool HasSigned(std::string_view text, const auto& sign) const {
     return AreSecretsEqual(text, sign(*this)) || (alternate_ && alternate_->HasSigned(text, sign));
   }
+  // Signs with the next of the secrets. Null if there is none.
+  const Signer* alternate() const { return alternate_.get(); }
 
  private:
   std::shared_ptr<evp_mac_ctx_st> keyed_context_;
