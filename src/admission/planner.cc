@@ -201,7 +201,8 @@ PlanOutcome Planner::ContinueStream(const StreamProgress& progress,
       position.offset < stream.reservation.GetStartPoint().offset) {
     DropLaterSplices(stream.ladder, position);
   }
-  PlanResult result = state.playback.PlanContinuation(stream, position, cause, failed_relay);
+  PlanResult result =
+      state.playback.PlanContinuation(stream, position, cause, failed_relay, progress.parked_relay);
   const auto* shortage = std::get_if<Shortage>(&result);
   if (shortage == nullptr) {
     std::get<StreamChange>(result).viewer_offset = progress.acknowledged_offset;
@@ -359,6 +360,7 @@ StreamSummary Planner::SummarizeStream(StreamId id) const {
           .is_protected = reservation.is_protected(),
           .is_cache_fill = reservation.is_cache_fill(),
           .is_stock_player = stream.is_stock_player,
+          .cannot_reconnect = stream.cannot_reconnect,
           .startup_delay = reservation.startup_delay,
           .guard_margin = stream.guard_margin,
           .first_frame_index = stream.first_keyframe.frame_index,

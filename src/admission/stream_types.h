@@ -94,6 +94,7 @@ struct StreamSummary {
   bool is_protected = false;
   bool is_cache_fill = false;
   bool is_stock_player = false;
+  bool cannot_reconnect = false;  // As in pb::StreamRequest.
   Duration startup_delay{};
   Duration guard_margin{};
   uint32_t first_frame_index = 0;

@@ -205,7 +205,8 @@ PlanResult PlaybackPlanner::PlanDrain(const PlannedStream& stream, PlaybackPosit
 
 PlanResult PlaybackPlanner::PlanContinuation(const PlannedStream& stream,
                                              PlaybackPosition& position, pb::ChangeCause cause,
-                                             std::optional<NodeIndex> avoided_node) {
+                                             std::optional<NodeIndex> avoided_node,
+                                             std::optional<NodeIndex> required_relay) {
   using namespace situation;  // NOLINT(google-build-using-namespace)
   // Such a viewer would stall before its first byte arrives, and asks again when it does.
   if (stream.reservation.state == pb::STREAM_SUSPENDED && position.clock_origin &&
@@ -233,7 +234,7 @@ PlanResult PlaybackPlanner::PlanContinuation(const PlannedStream& stream,
     facts |= kStart;
   }
   return OptionSearch(ledger_, streams_.cache(), placer_, stream, position)
-      .Run(cause, facts, {.avoided_node = avoided_node});
+      .Run(cause, facts, {.required_relay = required_relay, .avoided_node = avoided_node});
 }
 
 PlanResult PlaybackPlanner::PlanSeek(const PlannedStream& stream, Duration time) {

@@ -19,9 +19,10 @@ class PlaybackPlanner {
   // Plans a seek, resume, reconnection or failover. Stops the clock of `position` if the client's
   // buffer may be empty. For a stream that has a path, it fails only if no relay can be reached, if
   // a failover finds neither a backup nor free capacity, if a link cannot carry the floors, or if
-  // the stream leaves its cache fill for full origins.
+  // the stream leaves its cache fill for full origins. `required_relay` is for one without a path.
   PlanResult PlanContinuation(const PlannedStream& stream, PlaybackPosition& position,
-                              pb::ChangeCause cause, std::optional<NodeIndex> avoided_node = {});
+                              pb::ChangeCause cause, std::optional<NodeIndex> avoided_node = {},
+                              std::optional<NodeIndex> required_relay = {});
 
   // Starts a new playback at `time`. If no cache fill has reached it and no origin has free
   // capacity, a cached stream is paused there, and its startup delay states when its own fills
