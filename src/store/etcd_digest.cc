@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <boost/endian/conversion.hpp>
+#include <span>
 
 #include "protocol/etcd.pb.h"
 #include "store/bolt_file.h"
@@ -43,11 +44,21 @@ std::string GetPrefixEnd(std::string prefix) {
 
 }  // namespace
 
+bool ContainsKey(const EtcdKeyRange& keys, std::string_view key) {
+  if (keys.end.empty()) return key == keys.begin;
+  return key >= keys.begin && (key < keys.end || keys.end == GetPrefixEnd(""));
+}
+
 Result<EtcdHistory> EtcdHistory::Load(const std::filesystem::path& etcd_directory) {
   EtcdHistory history;
   const Status status = VisitBoltFile(etcd_directory / "member" / "snap" / "db",
                                       std::bind_front(&EtcdHistory::AddBoltEntry, &history));
   if (!status && status.error().code != ErrorCode::kNotFound) return status.error();
+  // A compaction at a deletion removes that revision from the file.
+  if (history.finished_compaction_revision_ == history.compacted_revision_) {
+    history.last_revision_ = std::max(history.last_revision_, history.compacted_revision_);
+  }
+  if (history.last_revision_ <= history.compacted_revision_) history.last_change_.reset();
   // etcd would raise its revision to a later compaction's.
   if (history.finished_compaction_revision_ > history.compacted_revision_ ||
       history.compacted_revision_ > history.last_revision_) {
@@ -69,6 +80,7 @@ Status EtcdHistory::AddBoltEntry(std::string_view bucket, std::string_view key,
   if (bucket == "meta" && key == "consistent_index" && value.size() == sizeof applied_index_) {
     applied_index_ = LoadBigEndian(value);
   }
+  has_alarm_ |= bucket == "alarm";
   if (bucket != "key") return {};
   WL_ASSIGN_OR_RETURN(last_revision_, DecodeRevision(key));
   const bool is_deletion = key.substr(kRevisionSize) == "t";
@@ -78,9 +90,29 @@ Status EtcdHistory::AddBoltEntry(std::string_view bucket, std::string_view key,
     return MakeError(ErrorCode::kDataLoss, "revision {} of the database is damaged",
                      last_revision_);
   }
-  changes_.push_back({HashBytes(entry.key(), 0), last_revision_,
+  const bool is_new_revision = changes_.empty() || changes_.back().revision != last_revision_;
+  changes_.push_back({entry.key(), HashBytes(entry.key(), 0), last_revision_,
                       is_deletion ? 0 : HashEntry(entry.key(), entry.value(), last_revision_)});
+  if (!is_new_revision) return {};
+  last_change_ = {entry.key()};
+  if (!is_deletion) last_change_->value = std::move(*entry.mutable_value());
   return {};
+}
+
+std::vector<EtcdRevision> EtcdHistory::ListRevisions(const EtcdKeyRange& keys) const {
+  std::span<const Change> candidates = changes_;
+  if (keys.end.empty()) {
+    candidates =
+        std::ranges::equal_range(changes_, HashBytes(keys.begin, 0), {}, &Change::key_hash);
+  }
+  std::vector<EtcdRevision> revisions;
+  for (auto change = candidates.begin(); change != candidates.end(); ++change) {
+    const auto next = std::next(change);
+    const bool is_replaced = next != candidates.end() && next->key_hash == change->key_hash;
+    if (!is_replaced && change->entry_hash != 0 && ContainsKey(keys, change->key))
+      revisions.push_back(change->revision);
+  }
+  return revisions;
 }
 
 std::optional<EtcdDigest> EtcdHistory::ComputeDigest(EtcdRevision revision) const {

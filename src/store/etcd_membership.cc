@@ -8,6 +8,7 @@ namespace {
 using namespace etcd_json;
 
 constexpr Duration kChangeTimeout = 8s;
+constexpr Duration kStatusTimeout = 2s;
 constexpr Duration kTransferTimeout = 500ms;
 
 std::vector<EtcdMember> DecodeMembers(const boost::json::object& reply) {
@@ -18,6 +19,9 @@ std::vector<EtcdMember> DecodeMembers(const boost::json::object& reply) {
     if (urls.empty() || !urls[0].is_string()) continue;
     members.push_back({std::string(GetString(member, "name")), std::string(urls[0].get_string()),
                        GetInteger(member, "ID")});
+    const boost::json::array& client_urls = GetList(member, "clientURLs");
+    if (!client_urls.empty() && client_urls[0].is_string())
+      members.back().client_url = client_urls[0].get_string();
   }
   return members;
 }
@@ -37,6 +41,13 @@ Result<std::vector<EtcdMember>> ChangeMembers(const EtcdGateway& gateway, const 
   return DecodeMembers(reply);
 }
 
+bool IsRunning(const EtcdMember& member, const std::shared_ptr<const TlsContext>& tls) {
+  if (member.client_url.empty()) return false;
+  const EtcdGateway gateway({{member.client_url}, tls});
+  const auto status = RunBlocking(gateway.CallMethodOnce("maintenance/status", {}, kStatusTimeout));
+  return status && GetInteger(GetMessage(*status, "header"), "member_id") == member.id;
+}
+
 }  // namespace
 
 bool HasQuorum(const EtcdGateway& gateway, Duration timeout) {
@@ -51,10 +62,33 @@ bool CanCommit(const EtcdGateway& gateway, Duration timeout) {
 }
 
 Result<std::vector<EtcdMember>> ReplaceEtcdMember(const EtcdGateway& gateway,
-                                                  const EtcdMember& member) {
+                                                  const EtcdMember& member,
+                                                  const std::vector<EtcdMember>& configured,
+                                                  const std::shared_ptr<const TlsContext>& tls) {
   WL_ASSIGN_OR_RETURN(std::vector<EtcdMember> members, ListMembers(gateway, kChangeTimeout));
+  const size_t new_count =
+      members.size() + 1 - std::ranges::count(members, member.peer_url, &EtcdMember::peer_url);
+  std::vector<EtcdMember> removals;
   for (const EtcdMember& former : members) {
-    if (former.peer_url != member.peer_url) continue;
+    const bool is_former_self = former.name == member.name;
+    const bool is_surplus =
+        new_count > configured.size() &&
+        std::ranges::count(configured, former.peer_url, &EtcdMember::peer_url) == 0;
+    if (former.peer_url == member.peer_url ||
+        ((is_former_self || is_surplus) && !IsRunning(former, tls))) {
+      removals.push_back(former);
+    } else if (is_former_self) {
+      return MakeError(ErrorCode::kConflict, "{} still runs at {}; stop it there first",
+                       member.name, former.peer_url);
+    }
+  }
+  // A retired machine has returned, or this one's configuration is out of date.
+  if (removals.empty() && new_count > configured.size()) {
+    return MakeError(ErrorCode::kConflict,
+                     "the store would have {} running members, but the configuration has {}",
+                     new_count, configured.size());
+  }
+  for (const EtcdMember& former : removals) {
     WL_RETURN_IF_ERROR(ChangeMembers(gateway, "remove", {{"ID", std::to_string(former.id)}}));
   }
   boost::json::object addition;

@@ -15,9 +15,12 @@ bool HasQuorum(const EtcdGateway& gateway, Duration timeout);
 bool CanCommit(const EtcdGateway& gateway, Duration timeout);
 
 // Removes any member with the peer URL of `member`, and adds one with a new ID, which has cast no
-// vote and acknowledged no entry. Returns all members. Safe to repeat.
+// vote and acknowledged no entry. `configured` includes `member`. While there would be more members
+// than those, it also removes the silent ones that they lack. Returns all members. Safe to repeat.
 Result<std::vector<EtcdMember>> ReplaceEtcdMember(const EtcdGateway& gateway,
-                                                  const EtcdMember& member);
+                                                  const EtcdMember& member,
+                                                  const std::vector<EtcdMember>& configured,
+                                                  const std::shared_ptr<const TlsContext>& tls);
 
 // Asks `leader` to hand over to another member, which spares the cluster an election timeout.
 Status TransferEtcdLeadership(const EtcdGateway& leader, std::string_view leader_name);

@@ -13,6 +13,7 @@ struct EtcdMember {
   std::string name;
   std::string peer_url;
   uint64_t id = 0;
+  std::string client_url;  // Known only once it has started.
 };
 
 // How a member with an empty directory finds its cluster. etcd ignores it once it has a log.

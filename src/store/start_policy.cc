@@ -26,6 +26,24 @@ bool MayStartWithoutQuorum(const StoreMemberState& member,
   return preceding_count < GetQuorumSize(others);
 }
 
+Status CheckTrustedStart(const StoreMemberState& member, std::span<const StoreMemberState> others,
+                         size_t member_count) {
+  if (member.position == RaftPosition()) {
+    return MakeError(ErrorCode::kUnavailable,
+                     "waiting for a quorum of the other members, because --trust-disk does not "
+                     "apply to an empty disk");
+  }
+  // The operator decides between conflicting databases.
+  const size_t preceding_count = std::ranges::count_if(others, [&](const StoreMemberState& other) {
+    return other.is_running || (!other.has_conflict && GetRank(other) > GetRank(member));
+  });
+  if (preceding_count <= member_count / 2) return {};
+  return MakeError(ErrorCode::kUnavailable,
+                   "waiting in spite of --trust-disk, because {} other members run or have a more "
+                   "advanced log",
+                   preceding_count);
+}
+
 bool MustYieldToStoppedMember(const StoreMemberState& member,
                               std::span<const StoreMemberState> others) {
   const auto running_count = std::ranges::count(others, true, &StoreMemberState::is_running) + 1;

@@ -3,6 +3,7 @@
 #include <span>
 #include <string>
 
+#include "base/result.h"
 #include "store/etcd_wal.h"
 
 // When an etcd member may start although the other members have no quorum. Its disk may have been
@@ -28,6 +29,11 @@ inline bool HasSeenLeader(const StoreMemberState& member) { return member.positi
 // leader has every committed entry. The remaining members rejoin once there is a quorum.
 bool MayStartWithoutQuorum(const StoreMemberState& member,
                            std::span<const StoreMemberState> others);
+
+// For a member whose disk the operator trusts; `others` are the supervisors that answer. Fails if
+// the disk is empty, or if the member could complete a quorum without a more advanced log.
+Status CheckTrustedStart(const StoreMemberState& member, std::span<const StoreMemberState> others,
+                         size_t member_count);
 
 // Whether a running member that has no quorum must stop, because it keeps a member with a more
 // advanced log from starting. It may be unable to catch up, as with a full disk.

@@ -6,6 +6,7 @@
 #include "base/file.h"
 #include "base/periodic_thread.h"
 #include "net/node_settings.h"
+#include "store/applied_index.h"
 #include "store/etcd_membership.h"
 
 namespace wavelength {
@@ -29,6 +30,13 @@ EtcdMember DescribeMember(const ClusterConfig& config, const StoreConfig& store)
   return {store.name, FormatEtcdUrl(config, store, store.peer_port)};
 }
 
+std::vector<EtcdMember> DescribeMembers(const ClusterConfig& config) {
+  std::vector<EtcdMember> members;
+  members.reserve(config.stores.size());
+  for (const StoreConfig& store : config.stores) members.push_back(DescribeMember(config, store));
+  return members;
+}
+
 // The rename ensures that a crash leaves no partial directory for etcd to start from.
 Status DiscardEtcdDirectory(const StoreConfig& store) {
   const std::filesystem::path discarded = store.data_directory / "etcd-discarded";
@@ -46,6 +54,18 @@ void WaitForNewMemberId(const StoreConfig& store) {
   if (error) return;
   const auto age = std::filesystem::file_time_type::clock::now() - join_time;
   if (age >= 0s) std::this_thread::sleep_for(1s - age);
+}
+
+Result<EtcdHistory> LoadVerifiedHistory(const std::filesystem::path& etcd_directory,
+                                        RaftPosition position) {
+  WL_ASSIGN_OR_RETURN(EtcdHistory history, EtcdHistory::Load(etcd_directory));
+  // etcd would skip every entry up to that index.
+  if (history.applied_index() > position.index) {
+    return MakeError(ErrorCode::kDataLoss, "it has applied entry {}, but the log ends at {}",
+                     history.applied_index(), position.index);
+  }
+  WL_RETURN_IF_ERROR(VerifyAppliedIndex(etcd_directory, history));
+  return history;
 }
 
 // A second supervisor would replace the running member and delete its files.
@@ -86,6 +106,7 @@ StoreSupervisor::StoreSupervisor(const ClusterConfig& config, const StoreConfig&
                                  const std::shared_ptr<const TlsContext>& tls)
     : config_(config),
       store_(store),
+      tls_(tls),
       member_({{FormatEtcdUrl(config_, store_, store_.client_port)}, tls}),
       peers_(config_, store_.name, tls),
       health_(MakeError(ErrorCode::kUnavailable, "etcd has not started")),
@@ -154,12 +175,7 @@ Duration StoreSupervisor::RecordFailure() {
 void StoreSupervisor::StopMember() {
   process_.reset();
   const RaftPosition position = ReadLastRaftPosition(GetEtcdDirectory(store_));
-  Result<EtcdHistory> history = EtcdHistory::Load(GetEtcdDirectory(store_));
-  // etcd would skip every entry up to that index.
-  if (history && history->applied_index() > position.index) {
-    history = MakeError(ErrorCode::kDataLoss, "it has applied entry {}, but the log ends at {}",
-                        history->applied_index(), position.index);
-  }
+  Result<EtcdHistory> history = LoadVerifiedHistory(GetEtcdDirectory(store_), position);
   if (!history) spdlog::error("Cannot read etcd's database: {}", history.error().message);
   const std::scoped_lock lock(mutex_);
   state_ = {.name = store_.name,
@@ -286,14 +302,15 @@ Result<EtcdBootstrap> StoreSupervisor::ChooseBootstrap(const std::stop_token& st
       !others.status || std::ranges::count(others.states, true, &StoreMemberState::is_running) >
                             std::ssize(config_.stores) / 2;
   const bool may_start = others.status && MayStartWithoutQuorum(GetState(), others.states);
-  const bool trusts_disk = std::exchange(trusts_disk_, false);
   if (!may_start && may_have_quorum && CanCommit(*other_members_, kPeerTimeout)) {
     WaitForNewMemberId(store_);
     peers_.RefreshRevisions(others.states);
-    if (!trusts_disk) WL_RETURN_IF_ERROR(CheckOtherDatabases(others.states, stop));
+    if (!trusts_disk_) WL_RETURN_IF_ERROR(CheckOtherDatabases(others.states, stop));
     return EtcdBootstrap();
   }
-  if (!trusts_disk) {
+  if (trusts_disk_ && !may_start) {
+    WL_RETURN_IF_ERROR(CheckTrustedStart(GetState(), others.states, config_.stores.size()));
+  } else if (!trusts_disk_) {
     if (others.status) WL_RETURN_IF_ERROR(CheckOwnDatabase(others.states, stop));
     const std::scoped_lock lock(mutex_);
     if (!may_start || is_outvoted_) {
@@ -302,12 +319,9 @@ Result<EtcdBootstrap> StoreSupervisor::ChooseBootstrap(const std::stop_token& st
           others.status ? "" : ", or for the log position of " + others.status.error().message);
     }
   }
-  EtcdBootstrap bootstrap{.is_new_cluster = true};
-  for (const StoreConfig& store : config_.stores) {
-    if (store.name == store_.name)
-      std::this_thread::sleep_for(kStartStagger * bootstrap.members.size());
-    bootstrap.members.push_back(DescribeMember(config_, store));
-  }
+  EtcdBootstrap bootstrap{.members = DescribeMembers(config_), .is_new_cluster = true};
+  const auto self = std::ranges::find(bootstrap.members, store_.name, &EtcdMember::name);
+  std::this_thread::sleep_for(kStartStagger * (self - bootstrap.members.begin()));
   const RaftPosition position = GetState().position;
   spdlog::info("Starting etcd from its disk, at term {} and index {}", position.term,
                position.index);
@@ -321,6 +335,7 @@ Status StoreSupervisor::StartMember(EtcdBootstrap bootstrap) {
   if (etcd_credentials_) WL_RETURN_IF_ERROR(etcd_credentials_->WriteCopies());
   WL_ASSIGN_OR_RETURN(ChildProcess process, StartEtcdProcess(config_, store_, bootstrap));
   process_.emplace(std::move(process));
+  trusts_disk_ = false;
   next_yield_check_time_ = ReadClock() + kYieldDelay;
   const std::scoped_lock lock(mutex_);
   state_.is_running = true;
@@ -333,7 +348,8 @@ Result<EtcdBootstrap> StoreSupervisor::PrepareRejoin() {
   }
   spdlog::info("The other members have a quorum; joining them as a new member");
   WL_ASSIGN_OR_RETURN(std::vector<EtcdMember> members,
-                      ReplaceEtcdMember(*other_members_, DescribeMember(config_, store_)));
+                      ReplaceEtcdMember(*other_members_, DescribeMember(config_, store_),
+                                        DescribeMembers(config_), tls_));
   WL_RETURN_IF_ERROR(DiscardEtcdDirectory(store_));
   const std::scoped_lock lock(mutex_);
   state_ = {.name = store_.name, .is_failing = state_.is_failing};

@@ -20,7 +20,7 @@ namespace wavelength {
 // kills the member.
 class StoreSupervisor {
  public:
-  // `trusts_disk` makes the first start use the disk without comparing logs, which restores a
+  // `trusts_disk` makes the first start use the disk without every member's log, which restores a
   // quorum when another member is permanently lost. It is off by default because a rolled-back disk
   // then loses confirmed writes; see journal/store-restart.md.
   static Result<std::unique_ptr<StoreSupervisor>> Start(const ClusterConfig& config,
@@ -61,6 +61,7 @@ class StoreSupervisor {
 
   const ClusterConfig config_;
   const StoreConfig store_;
+  const std::shared_ptr<const TlsContext> tls_;
   FileDescriptor directory_lock_;
   std::shared_ptr<EtcdCredentials> etcd_credentials_;  // Null without TLS.
   const EtcdGateway member_;

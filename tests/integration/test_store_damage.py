@@ -70,7 +70,6 @@ def test_member_with_damaged_metadata_does_not_start_from_its_disk(store, key):
     assert status["header"]["member_id"] != member_id
 
 
-@pytest.mark.xfail(reason="an applied index within the log is not verified")
 def test_member_with_a_plausible_wrong_applied_index_does_not_start_from_its_disk(store):
     member_id = wait_until(lambda: store.call_etcd(2, "maintenance/status"))["header"]["member_id"]
     path = get_database_path(store, 2)

@@ -40,7 +40,8 @@ TEST_F(EtcdStubTest, SendsASlowMembershipChangeOnce) {
     co_return MakeTextResponse("application/json",
                                R"({"members": [{"ID": "7", "peerURLs": ["http://peer"]}]})");
   });
-  const auto members = ReplaceEtcdMember(StartMember(), {"store-0", "http://peer"});
+  const EtcdMember member{"store-0", "http://peer"};
+  const auto members = ReplaceEtcdMember(StartMember(), member, {member}, nullptr);
   ASSERT_TRUE(members);
   EXPECT_EQ(members->at(0).name, "store-0");
   EXPECT_EQ(addition_count, 1);
