@@ -8,6 +8,9 @@
 // The tc scripts that limit what a device sends.
 namespace wavelength {
 
+// Packets to this multicast group, which has no members, get only the time that others leave.
+inline constexpr const char* kFillerAddress = "224.0.0.254";
+
 // The largest segmentation-offload packet for a shaper of `rate`. A shaper releases a packet at
 // once, where a real link would deliver its segments one by one. Smaller ones cost more CPU time.
 Bytes ComputeMaxPacketSize(Rate rate);
@@ -25,7 +28,8 @@ std::string FormatMediaShaperCreation(std::string_view device, std::string_view 
 // queued packets of their connection, which TCP then retransmits, so this must not select media.
 std::string FormatRequestBypass(std::string_view device, std::string_view selector);
 
-// Changes the rate, and keeps the size of the queue.
-std::string FormatShaperChange(std::string_view device, Rate rate);
+// Changes the rate, and keeps the size of the queue. With `has_filler`, a shaper whose timer was
+// late makes up for it with the packets that have waited, as a real link would have carried them.
+std::string FormatShaperChange(std::string_view device, Rate rate, bool has_filler);
 
 }  // namespace wavelength

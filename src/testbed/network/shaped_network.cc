@@ -86,6 +86,7 @@ Result<std::unique_ptr<ShapedNetwork>> ShapedNetwork::Create(const Scenario& sce
   WL_RETURN_IF_ERROR(network->ConfigureHosts());
   if (scenario.network.HasDelayOrLoss()) WL_RETURN_IF_ERROR(network->AddViewerNamespace());
   WL_RETURN_IF_ERROR(ConfigureViewerAddresses(network->GetViewerNamespace()));
+  WL_RETURN_IF_ERROR(network->EnableCatchUp());
   return network;
 }
 
@@ -103,8 +104,9 @@ Status ShapedNetwork::AddHosts() {
             .emplace(name, Host{std::move(network_namespace), FormatHostAddress(subnet, index),
                                 fmt::format("host{}", index), egress, ingress})
             .first->second;
-    if (egress) shapers_[name + "/egress"] = {&host.network_namespace, std::string(kHostDevice)};
-    if (ingress) shapers_[name + "/ingress"] = {&router_, host.router_device};
+    if (egress)
+      shapers_[name + "/egress"] = {&host.network_namespace, std::string(kHostDevice), *egress};
+    if (ingress) shapers_[name + "/ingress"] = {&router_, host.router_device, *ingress};
     return {};
   };
   for (const auto& store : cluster_.stores)
@@ -164,7 +166,7 @@ Result<RoutingStage> ShapedNetwork::AddSharedLink(const SharedLink& link) {
   }
   RoutingStage stage{
       fmt::format("entry{}", shapers_.size()), fmt::format("exit{}", shapers_.size()), {selection}};
-  shapers_[link.name] = {&router_, stage.entry_device};
+  shapers_[link.name] = {&router_, stage.entry_device, *link.rate};
   WL_RETURN_IF_ERROR(
       router_.RunScript("ip", FormatVethCreation(stage.entry_device, stage.exit_device, router_) +
                                   FormatDeviceActivation(stage.entry_device) +
@@ -192,6 +194,17 @@ Status ShapedNetwork::AddViewerNamespace() {
   return viewers_->RunScript(
       "ip", fmt::format("address add {0} dev {1}\nroute add default dev {1} congctl cubic\n",
                         kDefaultViewerAddress, device));
+}
+
+Status ShapedNetwork::EnableCatchUp() {
+  std::vector<Shaper> shapers;
+  shapers.reserve(shapers_.size());
+  for (const auto& [link, shaper] : shapers_) shapers.push_back(shaper);
+  if (!IsIdleFillerAffordable(shapers)) return {};
+  WL_ASSIGN_OR_RETURN(idle_filler_, StartIdleFiller(shapers));
+  for (const auto& [link, shaper] : shapers_)
+    WL_RETURN_IF_ERROR(SetLinkRate(link, shaper.initial_rate));
+  return {};
 }
 
 Status ShapedNetwork::StartDelayLine(DelayLineOptions options) {
@@ -256,7 +269,8 @@ Status ShapedNetwork::ConfigureHost(const Host& host, Bytes max_packet_size) con
 
 Status ShapedNetwork::SetLinkRate(const std::string& link, Rate rate) const {
   const Shaper& shaper = shapers_.at(link);
-  return shaper.network_namespace->RunScript("tc", FormatShaperChange(shaper.device, rate));
+  return shaper.network_namespace->RunScript(
+      "tc", FormatShaperChange(shaper.device, rate, idle_filler_ != nullptr));
 }
 
 // Each isolated node has a table in the router, named after its device. The prerouting hook sees

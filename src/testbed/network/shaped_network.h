@@ -8,6 +8,7 @@
 #include "base/cluster_config.h"
 #include "scenario/scenario.h"
 #include "testbed/network/delay_line.h"
+#include "testbed/network/idle_filler.h"
 #include "testbed/network/network_namespace.h"
 #include "testbed/network/routing_stages.h"
 
@@ -60,11 +61,6 @@ class ShapedNetwork {
     std::optional<Rate> ingress;
   };
 
-  struct Shaper {
-    const NetworkNamespace* network_namespace;
-    std::string device;
-  };
-
   Status AddHosts();
   Status ConfigureRouter();
   Status ConfigureHosts() const;
@@ -72,6 +68,7 @@ class ShapedNetwork {
   Result<RoutingStage> AddSharedLink(const SharedLink& link);
   Result<RoutingStage> AddBackboneDelay();
   Status AddViewerNamespace();
+  Status EnableCatchUp();
   Status StartDelayLine(DelayLineOptions options);
   std::string FormatShaper(std::string_view device, std::string_view selector, Rate rate) const;
   bool IsScaledDown() const { return cluster_.byte_scale < 1; }
@@ -85,6 +82,7 @@ class ShapedNetwork {
   std::map<std::string, Shaper> shapers_;  // By the name of the link.
   std::vector<std::unique_ptr<DelayLine>> delay_lines_;
   std::set<std::string> isolated_nodes_;
+  std::unique_ptr<std::jthread> idle_filler_;  // Null in a large network.
 };
 
 }  // namespace wavelength
