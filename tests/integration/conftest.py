@@ -8,12 +8,30 @@ import pytest
 pytest.register_assert_rewrite("harness")
 
 from harness import Cluster, format_toml, run_wavelength  # noqa: E402
+from steal_time import StealGate  # noqa: E402
+
+
+def pytest_addoption(parser):
+    parser.addoption("--max-steal-fraction", type=float, default=1,
+                     help="start no test while the host withholds more of the CPU time")
+
+
+def pytest_configure(config):
+    config.addinivalue_line("markers", "real_time: checks time bounds on a loaded cluster")
+    config.steal_gate = StealGate(config.getoption("max_steal_fraction"))
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_runtest_setup(item):
+    item.config.steal_gate.wait_for_cpu_time()
 
 
 @pytest.hookimpl(tryfirst=True)
 def pytest_collection_modifyitems(items):
     """Runs the tests that share a module's fixtures in one process, and others in any process."""
     for item in items:
+        if {"run_bench", "run_faults"} & set(item.fixturenames):
+            item.add_marker(pytest.mark.real_time)
         if any(definitions[-1].scope == "module" and name != "clean_module_directories"
                for name, definitions in item._fixtureinfo.name2fixturedefs.items()):
             item.add_marker(pytest.mark.xdist_group(item.module.__name__))

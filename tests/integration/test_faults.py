@@ -96,6 +96,7 @@ def test_power_loss_of_every_node_loses_only_time(run_bench, tmp_path):
     assert min(deadlines.values(), default=25) >= 25
 
 
+@pytest.mark.real_time
 def test_rolling_restart_stalls_nobody(start_cluster, tmp_path):
     cluster = start_cluster({
         "duration_s": 30, "byte_scale": 0.0625,

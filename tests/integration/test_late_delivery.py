@@ -49,6 +49,7 @@ def enforce_cpu_quota(pid: int, core_count: float, duration_s: float) -> None:
     os.kill(pid, signal.SIGCONT)
 
 
+@pytest.mark.real_time
 @pytest.mark.parametrize("quota_fraction", [0.1, 0.5])
 def test_viewers_leave_an_origin_with_a_cpu_quota_without_a_stall(
         tmp_path: Path, network_namespaces: None, quota_fraction: float) -> None:

@@ -8,6 +8,7 @@ import json
 import subprocess
 import time
 
+import pytest
 from harness import EXECUTABLE, format_toml
 from site_support import PREVIOUS_EXECUTABLE, Site
 
@@ -32,6 +33,7 @@ def upgrade_nodes(site):
             site.wait_until_up([name])
 
 
+@pytest.mark.real_time
 def test_upgrade_under_load_stalls_nobody(tmp_path):
     scenario_file, history_file = tmp_path / "scenario.toml", tmp_path / "viewers.csv"
     scenario_file.write_text(format_toml(SCENARIO))
