@@ -89,6 +89,8 @@ ChangePipeline::PendingChange& ChangePipeline::CreatePendingChange(const StreamC
   pending.change = change;
   pending.submit_time = context_.now;
   pending.is_ending = summary.state == pb::STREAM_ENDED;
+  context_.has_planned_streams |=
+      summary.state == pb::STREAM_ADMITTED || summary.state == pb::STREAM_QUEUED;
   if (summary.path) pending.relay = summary.path->relay;
   pending.is_admission = summary.path && !entry->relay;
   pending.is_measured_reconnect =

@@ -27,6 +27,24 @@ TEST(LedgerTimeTest, OnlyAControllerThatMissedTheOutageAdoptsANodesTime) {
   }
 }
 
+TEST(LedgerTimeTest, ANodeThatConnectsAfterAnAdmissionDoesNotMoveTheTime) {
+  ScriptedShard shard;
+  shard.RunFor(4s);
+  ScriptedNode& relay = shard.GetNode("relay-0");
+  relay.is_responsive = false;
+  shard.controllers[0].core.reset();
+  shard.RestartController(1);
+  const ControllerCore& core = *shard.controllers[1].core;
+  while (!core.is_leader()) shard.RunFor(10ms);
+  const Instant takeover_time = shard.now;
+  ASSERT_FALSE(shard.ExecuteCall(MakePlayCall(1), 1).relay.empty());
+  ASSERT_LT(shard.now - takeover_time, 2s);
+  SetLedgerTimeAhead(shard, relay);
+  shard.ResumeNode(relay, 1);
+  shard.RunFor(1s);
+  EXPECT_LT(shard.controllers[1].core->GetStatus(shard.now).ledger_time, kOutage);
+}
+
 TEST(LedgerTimeTest, StandbyThatOutlastsAnOutageTakesTheNextLeadersTime) {
   ScriptedShard shard;
   shard.controllers[0].core.reset();

@@ -141,11 +141,11 @@ class ScriptedShard {
     return *std::ranges::find(nodes, name, [](const auto& node) { return node.hello.name(); });
   }
 
-  // The node answers again, beginning with the commands of controller 0 that it has missed.
-  void ResumeNode(ScriptedNode& node) {
+  // The node answers again, beginning with the commands of `controller` that it has missed.
+  void ResumeNode(ScriptedNode& node, size_t controller = 0) {
     node.is_responsive = true;
     for (const pb::NodeCommand& command : std::exchange(node.unanswered_commands, {})) {
-      controllers[0].commands.emplace_back(&node - nodes.data() + 1, command);
+      controllers[controller].commands.emplace_back(&node - nodes.data() + 1, command);
     }
   }
 

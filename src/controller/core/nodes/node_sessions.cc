@@ -177,8 +177,9 @@ void NodeSessions::LogCapacities() {
 // Streams keep playing while no controller runs, and only their nodes know for how long.
 void NodeSessions::AdoptLedgerTime(LedgerTime node_estimate) {
   if (context_.now - context_.start_time > kLedgerTimeAdoptionPeriod && up_count_ > 0) return;
-  // The former leader has planned streams without that time, and a jump would shift them.
-  if (context_.has_followed_leader && node_estimate > context_.ledger_time() + kMaxLedgerTimeError)
+  // This or the former leader has planned streams without that time, and a jump would shift them.
+  if ((context_.has_followed_leader || context_.has_planned_streams) &&
+      node_estimate > context_.ledger_time() + kMaxLedgerTimeError)
     return;
   context_.ledger_origin = std::min(context_.ledger_origin, context_.now - node_estimate);
 }
