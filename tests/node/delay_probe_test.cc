@@ -45,6 +45,9 @@ class DelayProbeTest : public DataNodeTest {
     return false;
   }
 
+  TrafficMeter probe_meter_{LinkDirection::kEgress};
+  TrafficMeter peer_meter_{LinkDirection::kEgress};
+
  private:
   std::unique_ptr<TcpServer> StartServer(AuthenticatedHandler handler) const {
     return std::move(*StartAuthenticatedServer({"127.0.0.1:0"}, credentials_.cluster_secret,
@@ -53,7 +56,7 @@ class DelayProbeTest : public DataNodeTest {
 
   Task<> ServePeer(StreamSocket stream, AuthenticatedPeer /*peer*/) {
     AsyncSocket socket(co_await kCurrentExecutor, std::move(stream));
-    co_await DelayProbe::ServeConnection(socket, egress_delay_);
+    co_await DelayProbe::ServeConnection(socket, peer_meter_, egress_delay_);
   }
 
   static Task<Status> ForwardMessage(AsyncSocket& source, AsyncSocket& target, Duration delay) {
@@ -85,7 +88,7 @@ class DelayProbeTest : public DataNodeTest {
       StartServer(std::bind_front(&DelayProbeTest::ServePeer, this));
   const std::unique_ptr<TcpServer> proxy_ =
       StartServer(std::bind_front(&DelayProbeTest::ServeProxy, this));
-  DelayProbe probe_{credentials_};
+  DelayProbe probe_{credentials_, probe_meter_};
   EventLoop loop_{"test"};
 };
 
@@ -98,6 +101,12 @@ TEST_P(DelayProbeTest, AttributesADelayToItsDirection) {
 TEST_P(DelayProbeTest, DiscountsTheQueueThatThePeerReportsForItsEgress) {
   ASSERT_TRUE(WaitForDelays({}));
   ASSERT_TRUE(WaitForDelays({.reverse = kDelay}, /*egress_delay=*/kDelay));
+}
+
+TEST_P(DelayProbeTest, TheTimestampsCountAsTrafficOfEachEgress) {
+  ASSERT_TRUE(WaitForDelays({}));
+  EXPECT_GE(probe_meter_.Read().delivered, 128_B);
+  EXPECT_GE(peer_meter_.Read().delivered, 128_B);
 }
 
 INSTANTIATE_TEST_SUITE_P(Plaintext, DelayProbeTest, testing::Values(false));

@@ -97,8 +97,8 @@ class ProbingMonitor final : public PassiveMonitor {
         listener_(std::move(listener)),
         send_evidence_(options.send_evidence),
         forwarder_(options.credentials, options.forwarding),
-        delay_probe_(options.credentials),
-        local_delay_probe_(options.credentials),
+        delay_probe_(options.credentials, GetMeters(LinkDirection::kEgress).padding),
+        local_delay_probe_(options.credentials, GetMeters(LinkDirection::kEgress).padding),
         probe_server_(GetMeters(LinkDirection::kEgress).padding,
                       GetMeters(LinkDirection::kIngress).padding, forwarder_) {
     for (const LinkDirection direction : {LinkDirection::kEgress, LinkDirection::kIngress}) {

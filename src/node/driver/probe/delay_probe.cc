@@ -31,10 +31,12 @@ using TimestampBytes = std::array<char, sizeof(Timestamps)>;
 
 int64_t ReadClockMicroseconds() { return ReadClock().time_since_epoch().count(); }
 
-Task<Status> SendTimestamps(AsyncSocket& socket, Timestamps timestamps) {
+Task<Status> SendTimestamps(AsyncSocket& socket, TrafficMeter::Flow& flow, Timestamps timestamps) {
   const auto bytes = std::bit_cast<TimestampBytes>(timestamps);
-  co_return co_await socket.WriteAll(std::string_view(bytes.data(), bytes.size()),
-                                     ReadClock() + kIoTimeout);
+  Status status = co_await socket.WriteAll(std::string_view(bytes.data(), bytes.size()),
+                                           ReadClock() + kIoTimeout);
+  flow.MarkWritten();
+  co_return status;
 }
 
 Task<Result<Timestamps>> ReceiveTimestamps(AsyncSocket& socket) {
@@ -54,13 +56,14 @@ struct DelayProbe::Peer {
   Instant expiry_time;  // Of `delays`.
 };
 
-Task<Status> DelayProbe::ServeConnection(AsyncSocket& socket,
+Task<Status> DelayProbe::ServeConnection(AsyncSocket& socket, TrafficMeter& egress_meter,
                                          const std::atomic<Duration>& egress_delay) {
+  TrafficMeter::Flow flow(egress_meter, socket.stream().descriptor());
   while (true) {
     WL_CO_ASSIGN_OR_RETURN(Timestamps timestamps, co_await ReceiveTimestamps(socket));
     timestamps.peer_time_us = ReadClockMicroseconds();
     timestamps.egress_delay_us = static_cast<int32_t>(egress_delay.load().count());
-    WL_CO_RETURN_IF_ERROR(co_await SendTimestamps(socket, timestamps));
+    WL_CO_RETURN_IF_ERROR(co_await SendTimestamps(socket, flow, timestamps));
   }
 }
 
@@ -96,11 +99,12 @@ Task<> DelayProbe::KeepConnected(std::string address, std::shared_ptr<Peer> peer
         address, credentials_, std::string(kProbeKeyPath), kIoTimeout);
     if (stream) {
       const auto socket = std::make_shared<AsyncSocket>(executor, std::move(*stream));
+      TrafficMeter::Flow flow(egress_meter_, socket->stream().descriptor());
       SpawnTask(executor, ReceiveReplies(socket, peer));
       Status status = co_await socket->WriteAll(preamble, ReadClock() + kIoTimeout);
       while (status && !peer->is_removed) {
         const Timestamps request{.request_time_us = ReadClockMicroseconds()};
-        status = co_await SendTimestamps(*socket, request);
+        status = co_await SendTimestamps(*socket, flow, request);
         co_await peer->request_event.Wait(kReplyLifetime);
       }
     }

@@ -10,6 +10,7 @@
 #include "net/async_socket.h"
 #include "net/authentication.h"
 #include "node/driver/probe/probe_peers.h"
+#include "node/driver/traffic_meter.h"
 
 namespace wavelength {
 
@@ -18,11 +19,13 @@ namespace wavelength {
 // this object is destroyed.
 class DelayProbe {
  public:
-  explicit DelayProbe(NodeCredentials credentials) : credentials_(std::move(credentials)) {}
+  // `egress_meter` counts the timestamps, which are over 1% of a slow link's traffic.
+  DelayProbe(NodeCredentials credentials, TrafficMeter& egress_meter)
+      : credentials_(std::move(credentials)), egress_meter_(egress_meter) {}
 
   // Answers a peer's DelayProbe until the connection fails. The peer subtracts the value of
   // `egress_delay` from the delay of each reply.
-  static Task<Status> ServeConnection(AsyncSocket& socket,
+  static Task<Status> ServeConnection(AsyncSocket& socket, TrafficMeter& egress_meter,
                                       const std::atomic<Duration>& egress_delay);
 
   // Connects to the first two of `peers` that have `role`.
@@ -39,6 +42,7 @@ class DelayProbe {
   static Task<> ReceiveReplies(std::shared_ptr<AsyncSocket> socket, std::shared_ptr<Peer> peer);
 
   const NodeCredentials credentials_;
+  TrafficMeter& egress_meter_;
   std::map<std::string, std::shared_ptr<Peer>> peers_;  // By address.
 };
 
