@@ -1,5 +1,9 @@
 #include "net/handshake_queue.h"
 
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/socket.h>
+
 #include <bit>
 
 #include "net/connection_table.h"
@@ -17,6 +21,15 @@ constexpr uint64_t kManyPeerConnectionCount = 64;
 // With more, one preferred peer could occupy every thread, and starve all others.
 constexpr uint64_t kMaxPreferredPeerConnectionCount = 8;
 constexpr int kPreferredPriority = 1;
+// A preferred handshake waits this long for an ordinary one that is postponed.
+constexpr Duration kBacklogPollInterval = 5ms;
+
+uint32_t GetAcceptQueueLength(int listener) {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  getsockopt(listener, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info.tcpi_unacked;  // Its meaning for a listening socket.
+}
 
 }  // namespace
 
@@ -35,7 +48,7 @@ Task<Status> HandshakeQueue::AcceptHandshake(AsyncSocket& socket, std::string_vi
   const bool is_sheddable = !is_preferred && mutex_.GetLockedTime() > kMaxHandshakeBurstTime;
   const Duration timeout = is_sheddable ? kOverloadedHandshakeDelay : deadline - arrival_time;
   if (is_preferred) slot.BeginPreferredWait();
-  const bool is_locked = co_await mutex_.TryLockFor(timeout, priority);
+  const bool is_locked = co_await WaitForTurn(priority, arrival_time + timeout);
   if (is_preferred) slot.EndPreferredWait();
   if (ReadClock() - arrival_time >= kOverloadedHandshakeDelay) options_.overload_listener();
   if (!is_locked) co_return MakeError(ErrorCode::kTimeout, "too many TLS handshakes are waiting");
@@ -45,6 +58,21 @@ Task<Status> HandshakeQueue::AcceptHandshake(AsyncSocket& socket, std::string_vi
   mutex_.Unlock();
   if (IsConnectionLost(status)) co_return MakePeerClosedError();
   co_return co_await socket.CompleteHandshake(deadline);
+}
+
+Task<bool> HandshakeQueue::WaitForTurn(int priority, Instant deadline) {
+  do {
+    const bool is_locked = co_await mutex_.TryLockFor(deadline - ReadClock(), priority);
+    if (!is_locked || priority == kPreferredPriority) co_return is_locked;
+    if (ReadClock() - ordinary_handshake_time_ >= kBackloggedHandshakeInterval ||
+        GetAcceptQueueLength(listener_) < kAcceptBacklogSize) {
+      ordinary_handshake_time_ = ReadClock();
+      co_return true;
+    }
+    co_await SleepFor(kBacklogPollInterval);
+    mutex_.Unlock();
+  } while (ReadClock() < deadline);
+  co_return false;
 }
 
 int HandshakeQueue::ChoosePriority(const StreamSocket& socket, std::string_view peer_ip,

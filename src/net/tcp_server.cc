@@ -1,4 +1,5 @@
 // The part of tcp.h that accepts connections.
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 
 #include <deque>
@@ -46,9 +47,10 @@ class ThreadedTcpServer final : public TcpServer {
         options_(options),
         handler_(std::move(handler)),
         refusal_(options.tls ? "" : std::move(refusal)),
+        listener_(fcntl(listener.get(), F_DUPFD_CLOEXEC, 0)),
         connections_(options.max_connection_count) {
     for (int index = 0; index < std::max(1, options.thread_count); ++index) {
-      handshake_queues_.emplace_back(options_);
+      handshake_queues_.emplace_back(options_, listener_.get());
       loops_.emplace_back("server");
     }
     SpawnTask(loops_.front().executor(), AcceptConnections(std::move(listener)));
@@ -127,6 +129,7 @@ class ThreadedTcpServer final : public TcpServer {
   const ListenOptions options_;
   const SlotHandler handler_;
   const std::string refusal_;
+  const FileDescriptor listener_;  // A duplicate that outlives all loops.
   ConnectionTable connections_;
   size_t next_loop_index_ = 0;
   std::deque<HandshakeQueue> handshake_queues_;  // One for each loop.
