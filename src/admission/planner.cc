@@ -228,12 +228,8 @@ StreamChange Planner::PauseStream(const StreamProgress& progress, LedgerTime now
   Components& state = components_->AdvanceTo(now);
   const PlannedStream& stream = state.streams.Get(progress.stream_id);
   const auto next_state = stream.reservation.has_path() ? pb::STREAM_PAUSED : pb::STREAM_PARKED;
-  PlaybackPosition position = ResolvePosition(stream, progress, now);
-  // During a startup, the stream clock has not reached the playout position yet.
-  if (stream.reservation.send && stream.reservation.startup_delay > 0s) {
-    position.clock = std::max(position.clock, stream.reservation.GetStartupEndClock());
-  }
-  state.streams.ReplaceReservation(stream, DraftStopped(stream, next_state, std::move(position)));
+  state.streams.ReplaceReservation(
+      stream, DraftInterrupted(stream, next_state, ResolvePosition(stream, progress, now)));
   return {stream.id, pb::CAUSE_PAUSE, pb::CLOCK_STOPPED};
 }
 

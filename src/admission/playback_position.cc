@@ -193,6 +193,12 @@ Duration EstimateBufferedTime(RenditionLadder ladder, const PlaybackPosition& po
   return EstimateDecodeTime(ladder, position.splices, position.offset) - position.clock;
 }
 
+Duration GetMinPlayoutPosition(const Reservation& reservation) {
+  if (!reservation.send) return Duration::min();
+  return reservation.startup_delay > 0s ? reservation.GetStartupEndClock()
+                                        : reservation.stopped_position.time;
+}
+
 SchedulePoint EstimatePosition(const Reservation& reservation, LedgerTime now) {
   if (!reservation.send) return reservation.stopped_position;
   const Duration clock = now - reservation.clock_origin;

@@ -43,6 +43,10 @@ void DropLaterSplices(RenditionLadder ladder, PlaybackPosition& position);
 // How much video the client has, if it has every byte before position.offset.
 Duration EstimateBufferedTime(RenditionLadder ladder, const PlaybackPosition& position);
 
+// During a startup the stream clock precedes the playout position, which is then this. A plan that
+// continues that clock keeps the value in its stopped_position.
+Duration GetMinPlayoutPosition(const Reservation& reservation);
+
 // Where the reservation says that the stream is at `now`.
 SchedulePoint EstimatePosition(const Reservation& reservation, LedgerTime now);
 

@@ -77,6 +77,12 @@ Duration EstimateMinGuardTime(RenditionLadder ladder, PlaybackPosition position,
   return std::max(guard_time, kMinGuardTime);
 }
 
+// 0 unless the stream is in a startup at `clock`.
+Duration FindUnreachedPlayoutPosition(const PlannedStream& stream, Duration clock) {
+  const Duration position = GetMinPlayoutPosition(stream.reservation);
+  return position > clock ? position : 0us;
+}
+
 }  // namespace
 
 std::optional<Refusal> SetPlayableRenditions(PlannedStream& stream) {
@@ -142,14 +148,17 @@ std::optional<Reservation> DraftJoinedSend(Ledger& ledger, const PlannedStream& 
   const Duration start_clock = join->schedule.prefix.front().time;
   const AdmissionPolicy policy =
       options.deferral_duration == 0s ? ledger.config().policy : AdmissionPolicy::kProfile;
-  return Reservation{.state = pb::STREAM_ADMITTED,
-                     .splices = position.splices,
-                     .clock_origin = position.clock_origin.value_or(ledger.now() - start_clock),
-                     .send = std::move(join->schedule),
-                     .policy = policy,
-                     .send_floor = min_rate,
-                     .startup_delay = join->startup_delay,
-                     .initial_guard = join->initial_guard};
+  return Reservation{
+      .state = pb::STREAM_ADMITTED,
+      .splices = position.splices,
+      .clock_origin = position.clock_origin.value_or(ledger.now() - start_clock),
+      .send = std::move(join->schedule),
+      .policy = policy,
+      .send_floor = min_rate,
+      .startup_delay = join->startup_delay,
+      .initial_guard = join->initial_guard,
+      .stopped_position = {
+          position.clock_origin ? FindUnreachedPlayoutPosition(stream, position.clock) : 0us, 0_B}};
 }
 
 std::optional<Reservation> DraftDelayedSend(const PlannedStream& stream,
@@ -185,7 +194,14 @@ Reservation DraftRemainder(const PlannedStream& stream, Duration clock) {
   Reservation draft = stream.reservation;
   draft.send->prefix = ClipPolyline(draft.send->ListPoints(clock), clock);
   draft.startup_delay = draft.skipped_delay = {};
+  draft.stopped_position.time = FindUnreachedPlayoutPosition(stream, clock);
   return draft;
+}
+
+Reservation DraftInterrupted(const PlannedStream& stream, pb::StreamState state,
+                             PlaybackPosition position) {
+  position.clock = std::max(position.clock, GetMinPlayoutPosition(stream.reservation));
+  return DraftStopped(stream, state, std::move(position));
 }
 
 Reservation DraftStopped(const PlannedStream& stream, pb::StreamState state,

@@ -58,5 +58,8 @@ Reservation DraftRemainder(const PlannedStream& stream, Duration clock);
 // floors.
 Reservation DraftStopped(const PlannedStream& stream, pb::StreamState state,
                          PlaybackPosition position);
+// Likewise, where the clock of `position` is the stream clock of the present reservation.
+Reservation DraftInterrupted(const PlannedStream& stream, pb::StreamState state,
+                             PlaybackPosition position);
 
 }  // namespace wavelength

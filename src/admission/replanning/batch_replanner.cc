@@ -173,8 +173,8 @@ void BatchReplanner::ReplanOffPlanStream(ReportedStream& reported) {
     if (!failure) cause = pb::CAUSE_ORIGIN_FAILOVER;
     // The relay would keep reading from an origin that cannot carry even the floor.
     if (failure && failure->resource && reservation.send && !ledger_.topology().IsUp(origin)) {
-      streams_.ReplaceReservation(stream,
-                                  DraftStopped(stream, pb::STREAM_SUSPENDED, reported.position));
+      streams_.ReplaceReservation(
+          stream, DraftInterrupted(stream, pb::STREAM_SUSPENDED, reported.position));
       reported.change = {stream.id, pb::CAUSE_CAPACITY_DROP, pb::CLOCK_STOPPED, "suspend",
                          failure->resource};
       return;

@@ -245,7 +245,7 @@ class LoadShedder {
       default:  // The actions for which MaySuspend holds.
         if (!MoveStream(reported, option.priority)) {
           streams_.ReplaceReservation(
-              stream, DraftStopped(stream, pb::STREAM_SUSPENDED, reported.position));
+              stream, DraftInterrupted(stream, pb::STREAM_SUSPENDED, reported.position));
         }
         return true;
     }
