@@ -20,7 +20,9 @@ account for them. `Follower::CheckReplay` gives `/healthz` and the log the reaso
 `VersionLoader` skips a silent origin and retries on its own thread. The cache is synced, so that a power loss
 ends no stream. Events carry the title's ID, which they lost when the version was erased.
 
-**Test:** `tests/controller/core/unloaded_title_test.cc`; `tests/integration/test_unloaded_titles.py`.
+**Test:** `tests/controller/core/unloaded_title_test.cc`; `tests/integration/test_unloaded_titles.py`. The tester's script
+`catalog/paused_viewer_of_deleted_version` replaces a title by a shorter one, which `ingest` now refuses, so it needs
+`--allow-shorter` in that step. With that, it reports correct behavior.
 
 **Cost:** Log format version 3. A takeover can take 7 s if a version has just gone missing. A controller syncs
 each title that it caches, and each silent origin still costs one timeout at a start with an empty disk;

@@ -4,13 +4,15 @@
 - **Symptom:** A paused stock player whose host vanished kept its floor for 195 s.
 - **Cause:** The relay waited for three unanswered window probes, whose interval Linux doubles up to 120 s. Linux sends
   no keepalive while a socket has unsent bytes.
-- **Fix:** `TCP_RTO_MAX_MS` limits that interval to 1 s while the window is closed and nothing is in flight. It needs
-  Linux 6.15, so the bug remains on earlier kernels. Rejected for those: `TCP_USER_TIMEOUT` also ends the connections of
-  live paused viewers, and `TCP_REPAIR` needs `CAP_NET_ADMIN`.
-  It also remains, for up to 4 minutes, if the viewer's host discarded a segment before it closed its window, so that TCP
-  retransmits instead of probing. That was the state of about 7% of paused connections on loopback, and of none of 64 between
-  network namespaces. The limit is not applied there because, by the kernel's rule as we know it, one lost
-  retransmission would then end a live viewer's connection; that was not tried.
-- **Test:** `test_viewer_that_vanishes_while_not_reading_is_released`, which is an expected failure on earlier kernels.
-- **Cost:** One probe a second for each viewer that does not read. Such a viewer is now disconnected by a network outage
-  of 3.8 s, like a playing one.
+- **Fix:** From Linux 6.15 on, `TCP_RTO_MAX_MS` limits that interval to 1 s. On an earlier kernel, the relay keeps what exceeds the
+  viewer's window out of the socket, so TCP sends keepalives. No poller reports that the window has opened, so the worker polls it
+  after a quarter of the wait so far, between 2 and 250 ms.
+  If the viewer's host discards a segment and closes its window, TCP retransmits instead. That was the state of about 7% of paused
+  connections on loopback, and of none of 64 between network namespaces. The limit is then 2 s. TCP gives up after twice the limit, so the
+  relay raises it after one loss, and disconnects the viewer itself after 9 s. That case remains open before 6.15.
+- **Rejected:** `TCP_REPAIR` needs `CAP_NET_ADMIN`. `TCP_USER_TIMEOUT` shortens the interval of probes too, and raising it at each step
+  would keep a live viewer. But by our recollection of the kernel it counts from a time that a partly opened window does not reset, and
+  that we cannot read. That was not tried.
+- **Test:** `ClosedWindowTest`; `test_viewer_that_vanishes_while_not_reading_is_released`.
+- **Cost:** One probe a second for each viewer that does not read. Such a viewer is disconnected by a network outage
+  of 3.8 s, like a playing one. Before 6.15, a write costs up to two more system calls, and a paused viewer four polls a second.

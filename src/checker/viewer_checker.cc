@@ -115,8 +115,13 @@ class PlayChecker {
     disconnection_time_.reset();
     if (event.kind == ViewerEventKind::kSeekStarted) has_new_playback_ = true;
     if (event.kind != ViewerEventKind::kEnded || states_.empty()) return;
-    const bool is_released = states_.back().state == pb::STREAM_ENDED;
-    const Duration release_time = is_released ? states_.back().time : history_.duration;
+    // A stream that is parked for a silent viewer has no reservation either.
+    Duration release_time = history_.duration;
+    for (auto state = states_.rbegin(); state != states_.rend(); ++state) {
+      const bool is_parked = state->state == pb::STREAM_PARKED && state->cause == pb::CAUSE_VANISH;
+      if (state->state != pb::STREAM_ENDED && !is_parked) break;
+      release_time = state->time;
+    }
     // A viewer that vanishes in the queue has no reservation until it is admitted. A rollback
     // releases that reservation, and returns the viewer to the queue.
     const auto last_rollback =

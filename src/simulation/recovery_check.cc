@@ -131,9 +131,10 @@ std::string CheckClusterIsEmpty(SimulatedWorld& world) {
   std::map<uint32_t, size_t> parked_counts;  // By shard.
   for (const auto& [id, record] : world.log.streams()) {
     if (record->reservation().state() == pb::STREAM_ENDED) continue;
-    // It holds no capacity, and is kept for hours in case its player has bytes left to read.
+    // It holds no capacity, and is kept in case its viewer is cut off or has bytes left to read.
     if (record->reservation().state() == pb::STREAM_PARKED && !record->reservation().has_path() &&
-        record->reservation().request().is_stock_player()) {
+        (record->reservation().request().is_stock_player() ||
+         record->cause() == pb::CAUSE_VANISH)) {
       ++parked_counts[GetShardOfStream(id)];
       continue;
     }

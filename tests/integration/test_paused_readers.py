@@ -1,22 +1,19 @@
 """Stock players that pause by not reading their connections."""
 
-import contextlib
 import http.client
 import socket
 import time
 from urllib.parse import urlsplit
 from urllib.request import Request, urlopen
 
-import pytest
-
 from api_support import CATALOG
 from harness import wait_until
 from media_support import list_causes, wait_for_reservation
 
 
-def open_stream(cluster, viewer):
+def open_stream(cluster, viewer, title="title-0"):
     """Returns the response of a connection with a small receive buffer, and the cookie header."""
-    redirect = cluster.send_request("GET", f"/v1/titles/title-0/stream.ts?viewer={viewer}")
+    redirect = cluster.send_request("GET", f"/v1/titles/{title}/stream.ts?viewer={viewer}")
     location = urlsplit(redirect.headers["Location"])
     with socket.socket() as connection:
         connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 16 * 1024)
@@ -43,13 +40,6 @@ def test_paused_player_continues_long_after_its_relay_has_crashed(start_cluster)
         assert continuation.read(10_000) == data[10_000:]
 
 
-def has_retransmission_timeout_limit():
-    with socket.socket() as connection, contextlib.suppress(OSError):
-        return connection.getsockopt(socket.IPPROTO_TCP, 44) > 0  # TCP_RTO_MAX_MS
-
-
-@pytest.mark.xfail(not has_retransmission_timeout_limit(), strict=True,
-                   reason="before Linux 6.15, the interval of window probes grows to 120 s")
 def test_viewer_that_vanishes_while_not_reading_is_released(start_cluster, network_namespaces):
     cluster = start_cluster({"catalog": CATALOG})
     response, _ = open_stream(cluster, "asleep")

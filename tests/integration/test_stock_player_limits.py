@@ -1,4 +1,4 @@
-"""Expected failures of players that do not follow the set-top protocol."""
+"""Limits of players that do not follow the set-top protocol."""
 
 import subprocess
 
@@ -12,20 +12,28 @@ from test_players import get_stream_url
 DURATION_S = 30
 
 
-@pytest.mark.xfail(strict=True, reason="ffmpeg needs -reconnect 1 to return to the controller")
-def test_plain_ffmpeg_finishes_after_a_relay_crash(start_cluster, tmp_path):
+def crash_relay_under_ffmpeg(start_cluster, tmp_path, *options):
+    """Returns ffmpeg's exit status and whether it has written every frame."""
     cluster = start_cluster({"catalog": {"title_count": 1}}, ["--loopback"])
     run_ingest(cluster, generate_clip(tmp_path / "film.mp4", DURATION_S))
-    command = ["ffmpeg", "-v", "quiet", "-i", get_stream_url(cluster, "film", "plain"),
+    command = ["ffmpeg", "-v", "quiet", *options, "-i", get_stream_url(cluster, "film", "plain"),
                "-an", "-c", "copy", "-flush_packets", "1", "-f", "framecrc", "-"]
     with subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE) as player:
         output = player.stdout.readline()
         cluster.run_command("fault", "kill", wait_for_reservation(cluster, "plain")["relay"])
         output += player.stdout.read()
-    assert output.count(b"\n0,") == DURATION_S * FRAME_RATE
+    return player.returncode, output.count(b"\n0,") == DURATION_S * FRAME_RATE
 
 
-@pytest.mark.xfail(strict=True, reason="only the leader's memory has the streams of probes")
+@pytest.mark.xfail(strict=True, reason="ffmpeg needs -reconnect 1 to return to the controller")
+def test_plain_ffmpeg_finishes_after_a_relay_crash(start_cluster, tmp_path):
+    assert crash_relay_under_ffmpeg(start_cluster, tmp_path) == (0, True)
+
+
+def test_ffmpeg_with_xerror_fails_if_a_relay_crash_truncates_its_film(start_cluster, tmp_path):
+    assert crash_relay_under_ffmpeg(start_cluster, tmp_path, "-xerror") == (1, False)
+
+
 def test_probe_and_playback_take_one_reservation_across_a_takeover(start_cluster):
     cluster = start_cluster({"catalog": CATALOG}, ["--loopback"])
     leader = select_standby(cluster)

@@ -33,7 +33,7 @@ TEST_F(ControllerSessionTest, FencesOlderEpochsOfTheSameShardOnly) {
   EXPECT_FALSE(session_.AcceptCommand(1, MakeCommand(0, 4), now_));
   EXPECT_EQ(last_messages_[1].epoch(), 5);
   EXPECT_EQ(last_messages_[1].acknowledged_sequence(), 0);
-  session_.SendReports({pb::StreamReport()});
+  session_.SendReports({pb::StreamReport()}, Instant());
   EXPECT_EQ(last_messages_[2].reports_size(), 1);
   EXPECT_TRUE(session_.AcceptCommand(3, MakeCommand(1, 1), now_));
 }

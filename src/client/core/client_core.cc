@@ -36,7 +36,8 @@ bool IsRetryable(StreamCallKind kind, ProblemReason reason) {
   if (kind == StreamCallKind::kPlay) {
     return reason == ProblemReason::kNotLeader || reason == ProblemReason::kStoreUnavailable;
   }
-  return reason >= ProblemReason::kNoCapacity && reason != ProblemReason::kQueueTimeout;
+  return reason == ProblemReason::kQuotaExceeded ||
+         (reason >= ProblemReason::kNoCapacity && reason != ProblemReason::kQueueTimeout);
 }
 
 Duration GetRetryTimeout(StreamCallKind kind) {

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/check.h"
+#include "controller/core/calls/playback_index.h"
 
 namespace wavelength {
 namespace {
@@ -12,6 +13,16 @@ namespace {
 constexpr int kGenerationCounterBits = 40;
 // The relay or the viewer has passed the position of an older plan, and its call has been refused.
 constexpr Duration kMaxPlanAge = 2s;
+
+// A player that cannot reconnect keeps its connection while it is parked. The relay then still has
+// the plan of its pause, which uses no capacity.
+std::optional<NodeIndex> ChooseParkedRelay(const StreamEntry& entry, const StreamSummary& summary) {
+  const bool is_idle = entry.state == pb::STREAM_PAUSED || entry.state == pb::STREAM_PARKED;
+  return summary.state == pb::STREAM_PARKED && summary.cannot_reconnect && is_idle &&
+                 entry.is_connected
+             ? entry.GetViewerRelay()
+             : std::nullopt;
+}
 
 // Whether the viewer must get a new media token and connection for the changed stream.
 bool NeedsNewConnection(const StreamChange& change, const ChangeDetails& details,
@@ -102,7 +113,13 @@ ChangePipeline::PendingChange& ChangePipeline::CreatePendingChange(const StreamC
   revision.call_sequence = std::max(revision.call_sequence, details.call_sequence);
   if (change.cause == pb::CAUSE_STOP) revision.call_sequence = details.call_sequence;
   if (change.cause == pb::CAUSE_SEEK) ++revision.playback_index;
-  if (NeedsNewConnection(change, details, pending.relay == entry->relay)) {
+  if (entry->revision.generation == 0) {
+    revision.playback_index = ChooseFirstPlaybackIndex(revision.generation);
+    revision.prober_key = details.prober_key;
+  }
+  revision.parked_relay = ChooseParkedRelay(*entry, summary);
+  const auto viewer_relay = pending.relay ? pending.relay : revision.parked_relay;
+  if (NeedsNewConnection(change, details, viewer_relay == entry->GetViewerRelay())) {
     revision.min_token_generation = revision.generation;
   }
   if (details.live_splices) {
@@ -244,8 +261,12 @@ void ChangePipeline::CommitChange(StreamId id) {
 
   const CapacityHold hold = context_.planner.ConfirmChange(id);
   if (pending->relay) sessions_.SendCommit(*pending->relay, id, generation);
+  if (const auto former_relay = entry.GetViewerRelay();
+      former_relay && former_relay != pending->relay &&
+      former_relay != pending->revision.parked_relay) {
+    sessions_.SendRelease(*former_relay, id, generation);
+  }
   if (entry.relay) {
-    if (entry.relay != pending->relay) sessions_.SendRelease(*entry.relay, id, generation);
     sessions_.ReleaseHoldAfterNextCommand(*entry.relay, hold);
   } else {
     context_.planner.ReleaseHold(hold);

@@ -23,6 +23,7 @@ struct ChangeDetails {
   bool is_reconnect = false;
   // The change follows the relay's report. A pause otherwise follows a call of the viewer.
   bool is_from_report = false;
+  uint64_t prober_key = 0;  // Of a new stream; see pb::StreamRecord.
 };
 
 // Carries the planner's changes through confirmation: the relay prepares the plan, the path's nodes

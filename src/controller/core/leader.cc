@@ -97,6 +97,7 @@ bool Leader::AcceptCall(CallId id, StreamCall call) {
 void Leader::HandleCall(CallId id, StreamCall call, Instant now) {
   AdvanceClock(now);
   if (call.kind == StreamCallKind::kLocate && !call.client_position) call.client_position.emplace();
+  call_handler_.ResolveStreamId(call);
   if (AcceptCall(id, std::move(call))) call_handler_.StartCall(id);
 }
 
@@ -161,6 +162,8 @@ void Leader::HandleNodeMessage(ConnectionId connection, const pb::NodeMessage& m
   for (const pb::StreamReport& report : message.reports()) {
     report_handler_.HandleReport(*node, report);
   }
+  if (message.has_forwarded_capacity())
+    report_handler_.HandleViewerlessStreams(message.forwarded_capacity());
   const bool was_up = sessions_.IsUp(*node);
   sessions_.HandleMessage(*node, message);
   if (!was_up && message.acknowledged_sequence() != 0 &&

@@ -28,6 +28,10 @@ void Replanner::FinishRound(const Requests& requests, std::vector<ReportedProgre
     const StreamId id = answer.progress.stream_id;
     if (changes_.IsPending(id)) continue;
     const Request* request = unserved.erase(id) > 0 ? &requests.at(id) : nullptr;
+    if (answer.progress.parked_relay) {
+      if (request && answer.progress.is_connected) ResumeStream(*request, answer);
+      continue;
+    }
     if (request && ChangePauseState(*request, answer)) continue;
     const bool has_missed_plan = answer.relay_generation < answer.logged_generation;
     if (answer.progress.is_connected || context_.state.FindStream(id)->is_cache_fill) {
@@ -69,14 +73,20 @@ bool Replanner::ChangePauseState(const Request& request, const ReportedProgress&
     SubmitChange(context_.planner.PauseStream(progress, now), progress, &request);
     return true;
   }
-  if (is_paused && request.reason == ReplanReason::kOffPlan &&
-      request.generation == answer.logged_generation) {
-    const PlanOutcome outcome = context_.planner.ContinueStream(progress, std::nullopt, now);
-    if (const auto* change = std::get_if<StreamChange>(&outcome)) {
-      SubmitChange(*change, progress, &request);
-    }
-  }
+  if (is_paused) ResumeStream(request, answer);
   return is_paused;
+}
+
+// After a refusal, the relay repeats its report.
+void Replanner::ResumeStream(const Request& request, const ReportedProgress& answer) {
+  if (request.reason != ReplanReason::kOffPlan || request.generation != answer.logged_generation) {
+    return;
+  }
+  const PlanOutcome outcome =
+      context_.planner.ContinueStream(answer.progress, std::nullopt, context_.ledger_time());
+  if (const auto* change = std::get_if<StreamChange>(&outcome)) {
+    SubmitChange(*change, answer.progress, &request);
+  }
 }
 
 void Replanner::SubmitChange(const StreamChange& change, const StreamProgress& progress,

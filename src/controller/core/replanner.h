@@ -34,6 +34,8 @@ class Replanner {
   void FinishRound(const Requests& requests, std::vector<ReportedProgress> answers);
   // Handles a request that pauses or resumes its stream; returns false for any other.
   bool ChangePauseState(const Request& request, const ReportedProgress& answer);
+  // Does nothing unless `request` says that the viewer reads again.
+  void ResumeStream(const Request& request, const ReportedProgress& answer);
   void SubmitChange(const StreamChange& change, const StreamProgress& progress,
                     const Request* request);
 

@@ -21,6 +21,16 @@ std::vector<SpliceList> ReadPreviousHistories(const pb::StreamRecord& record) {
   return histories;
 }
 
+std::vector<StreamId> ListStreamsWithKey(const std::set<std::pair<uint64_t, StreamId>>& index,
+                                         uint64_t key) {
+  std::vector<StreamId> ids;
+  for (auto entry = index.lower_bound({key, 0}); entry != index.end() && entry->first == key;
+       ++entry) {
+    ids.push_back(entry->second);
+  }
+  return ids;
+}
+
 }  // namespace
 
 ShardState::ShardState(const ControllerOptions& options, const TitleRegistry& titles)
@@ -135,6 +145,10 @@ void ShardState::ReplayStream(const pb::StreamRecord& record, LedgerTime now) {
                    .playback_index = record.playback_index(),
                    .call_sequence = record.call_sequence(),
                    .cause = record.cause(),
+                   .prober_key = record.prober_key(),
+                   .parked_relay = record.has_parked_relay()
+                                       ? std::optional<NodeIndex>(record.parked_relay())
+                                       : std::nullopt,
                    .previous_histories = ReadPreviousHistories(record)});
 }
 
@@ -154,7 +168,8 @@ void ShardState::EraseStream(StreamId id) {
   const auto found = streams_.find(id);
   const uint64_t quota_key = found->second->quota_key;
   if (quota_key != 0 && --quota_counts_[quota_key] == 0) quota_counts_.erase(quota_key);
-  parked_stock_streams_.erase({quota_key, id});
+  disposable_streams_.erase({quota_key, id});
+  probed_streams_.erase({found->second->revision.prober_key, id});
   --state_counts_[found->second->state];
   cache_fill_count_ -= found->second->is_cache_fill;
   streams_.erase(found);
@@ -175,13 +190,16 @@ void ShardState::PrefetchStreams(std::span<const StreamId> ids) const {
 void ShardState::SetRevision(StreamId id, StreamRevision revision) {
   const StreamSummary summary = planner_.SummarizeStream(id);
   StreamEntry& entry = *FindStream(id);
+  if (entry.revision.prober_key != 0) probed_streams_.erase({entry.revision.prober_key, id});
+  if (revision.prober_key != 0) probed_streams_.emplace(revision.prober_key, id);
   entry.revision = std::move(revision);
   --state_counts_[std::exchange(entry.state, summary.state)];
   ++state_counts_[entry.state];
-  if (summary.is_stock_player && entry.state == pb::STREAM_PARKED) {
-    parked_stock_streams_.emplace(entry.quota_key, id);
-  } else if (summary.is_stock_player) {
-    parked_stock_streams_.erase({entry.quota_key, id});
+  if (entry.state == pb::STREAM_PARKED &&
+      (summary.is_stock_player || entry.revision.cause == pb::CAUSE_VANISH)) {
+    disposable_streams_.emplace(entry.quota_key, id);
+  } else {
+    disposable_streams_.erase({entry.quota_key, id});
   }
   entry.relay = summary.path ? std::optional(summary.path->relay) : std::nullopt;
   entry.origin = summary.path ? summary.path->origin : 0;
@@ -195,10 +213,12 @@ int ShardState::CountStreamsInQuota(uint64_t quota_key) const {
   return found == quota_counts_.end() ? 0 : found->second;
 }
 
-std::optional<StreamId> ShardState::FindParkedStockStream(uint64_t quota_key) const {
-  const auto found = parked_stock_streams_.lower_bound({quota_key, 0});
-  if (found == parked_stock_streams_.end() || found->first != quota_key) return std::nullopt;
-  return found->second;
+std::vector<StreamId> ShardState::ListDisposableStreams(uint64_t quota_key) const {
+  return ListStreamsWithKey(disposable_streams_, quota_key);
+}
+
+std::vector<StreamId> ShardState::ListProbedStreams(uint64_t prober_key) const {
+  return ListStreamsWithKey(probed_streams_, prober_key);
 }
 
 void ShardState::ApplyOperatorCommand(const pb::OperatorRecord& command, LedgerTime now) {
@@ -273,6 +293,8 @@ void WriteStreamRecord(ShardState& state, StreamId id, const StreamRevision& rev
   record.set_generation(revision.generation);
   record.set_min_token_generation(revision.min_token_generation);
   record.set_playback_index(revision.playback_index);
+  record.set_prober_key(revision.prober_key);
+  if (revision.parked_relay) record.set_parked_relay(*revision.parked_relay);
   record.set_call_sequence(std::max(revision.call_sequence, entry.answered_sequence));
   for (const SpliceList& history : revision.previous_histories) {
     auto* splices = record.previous_splices().empty()

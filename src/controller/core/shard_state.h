@@ -24,6 +24,8 @@ struct StreamRevision {
   uint32_t playback_index = 0;
   uint32_t call_sequence = 0;
   pb::ChangeCause cause = pb::CAUSE_PLAY;
+  uint64_t prober_key = 0;
+  std::optional<NodeIndex> parked_relay;
   // While a switch is unresolved: each history that the viewer may have received instead of the
   // reservation's splices. No two are equal.
   std::vector<SpliceList> previous_histories;
@@ -31,6 +33,9 @@ struct StreamRevision {
 
 // What the controller knows about a stream beyond the planner's reservation.
 struct StreamEntry {
+  // The relay to which the viewer may be connected.
+  std::optional<NodeIndex> GetViewerRelay() const { return relay ? relay : revision.parked_relay; }
+
   StreamId id = 0;
   // These reflect the log: unlike the planner, they do not show a pending change.
   StreamRevision revision;
@@ -50,7 +55,7 @@ struct StreamEntry {
   uint32_t located_sequence = 0;             // Of the last kLocate that needed no change.
   uint32_t answered_sequence = 0;            // Of the last call of any kind that needed no change.
   uint32_t durable_sequence = 0;             // The highest answered_sequence that is in the log.
-  // The viewer has closed its last connection or fallen silent, or has never had one.
+  // The viewer has closed its last connection, or has never had one.
   bool has_viewer_left = false;
   // No kLocate of this playback has been answered at or past it. Absent after a takeover.
   std::optional<Bytes> first_unlocated_offset;
@@ -58,6 +63,7 @@ struct StreamEntry {
   Instant disconnection_time;    // An estimate, until its relay reports it.
   Duration silence_log_delay{};  // From the later of those two.
   Instant last_seen_on_relay;    // When its relay last reported it or accepted a plan.
+  Instant viewerless_report_time = Instant::min();  // Of the last REPORT_NO_VIEWER.
   Instant next_check = Instant::max();
   // Links the connected streams of one relay.
   boost::intrusive::list_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>
@@ -89,8 +95,13 @@ class ShardState {
   size_t CountStreams(pb::StreamState state) const { return state_counts_[state]; }
   size_t cache_fill_count() const { return cache_fill_count_; }
   int CountStreamsInQuota(uint64_t quota_key) const;
-  // One of those streams that is parked and has a stock player, which may be gone.
-  std::optional<StreamId> FindParkedStockStream(uint64_t quota_key) const;
+  // Those of them that are parked for a viewer that may be gone.
+  std::vector<StreamId> ListDisposableStreams(uint64_t quota_key) const;
+  bool IsDisposable(const StreamEntry& entry) const {
+    return disposable_streams_.contains({entry.quota_key, entry.id});
+  }
+  // The streams whose StreamRevision has `prober_key`.
+  std::vector<StreamId> ListProbedStreams(uint64_t prober_key) const;
 
   // The target need not exist yet.
   void ApplyOperatorCommand(const pb::OperatorRecord& command, LedgerTime now);
@@ -128,7 +139,8 @@ class ShardState {
   SharedLinkTable shared_links_{planner_, nodes_, layout_.byte_scale};
   boost::unordered_flat_map<StreamId, std::unique_ptr<StreamEntry>> streams_;
   boost::unordered_flat_map<uint64_t, int> quota_counts_;
-  std::set<std::pair<uint64_t, StreamId>> parked_stock_streams_;  // With their quota keys.
+  std::set<std::pair<uint64_t, StreamId>> disposable_streams_;  // With their quota keys.
+  std::set<std::pair<uint64_t, StreamId>> probed_streams_;      // With their prober keys.
   std::array<size_t, pb::StreamState_ARRAYSIZE> state_counts_{};
   size_t cache_fill_count_ = 0;
   std::map<std::pair<int, std::string>, pb::OperatorRecord> operator_settings_;

@@ -17,10 +17,14 @@ constexpr Duration kMinRemainingTimeout = 1s;
 constexpr Duration kMaxReportJitter = 100ms;
 // From a locate call until its connection is reported, or the relay counts as unreachable.
 constexpr Duration kMaxConnectionReportDelay = 4s;
+// Longer than kRecheckInterval, so that a check follows each report.
+constexpr Duration kViewerlessReportLifetime = 2 * kRecheckInterval;
 // After a longer silence, the stream remains only because calls could not be answered.
 constexpr Duration kMaxInheritedSilence = kVanishTimeout + 1500ms;
 // How long a stock player can continue a parked stream, which holds no capacity.
 constexpr Duration kStockPlayerRetention = 3h;
+// Likewise for any other client, which repeats a call for that long.
+constexpr Duration kSetTopRetention = 2min;
 
 Instant GetSilenceStart(const StreamEntry& entry) {
   return std::max(entry.last_contact_time, entry.disconnection_time);
@@ -83,7 +87,8 @@ void ViewerMonitor::LogSilence(StreamEntry& entry, std::optional<LedgerTime> sta
 }
 
 void ViewerMonitor::RecordConnection(StreamEntry& entry) {
-  if (!std::exchange(entry.is_connected, true)) connected_by_relay_[*entry.relay].push_back(entry);
+  if (!std::exchange(entry.is_connected, true))
+    connected_by_relay_[*entry.GetViewerRelay()].push_back(entry);
   entry.unused_plan.reset();
   entry.has_viewer_left = false;
   RestartSilence(entry, context_.now, kLogDelayAfterDisconnection);
@@ -133,7 +138,8 @@ Instant ViewerMonitor::GetCheckTime(const StreamEntry& entry) const {
 
 Instant ViewerMonitor::GetSilenceLogTime(const StreamEntry& entry) const {
   const Instant vanish_time = GetVanishTime(entry);
-  if (vanish_time == Instant::max() || entry.is_cache_fill || entry.logged_silence_start) {
+  if (vanish_time == Instant::max() || entry.is_connected || entry.is_cache_fill ||
+      entry.logged_silence_start) {
     return Instant::max();
   }
   return vanish_time - kVanishTimeout + entry.silence_log_delay;
@@ -141,18 +147,24 @@ Instant ViewerMonitor::GetSilenceLogTime(const StreamEntry& entry) const {
 
 Instant ViewerMonitor::GetVanishTime(const StreamEntry& entry) const {
   // The queue bounds the life of a queued stream.
-  if (entry.is_connected || entry.state == pb::STREAM_QUEUED) return Instant::max();
+  if (entry.state == pb::STREAM_QUEUED || (entry.is_connected && entry.state != pb::STREAM_PARKED))
+    return Instant::max();
   if (entry.is_cache_fill) return GetSilenceStart(entry);
   const Instant time = std::max(GetSilenceStart(entry), earliest_contact_time_) + kVanishTimeout;
-  if (entry.state != pb::STREAM_PARKED || !MayStockPlayerReturn(entry)) return time;
-  const LedgerTime park_time = context_.planner.SummarizeStream(entry.id).planned_at;
-  return std::max(time, context_.ledger_origin + park_time + kStockPlayerRetention);
+  if (entry.state != pb::STREAM_PARKED || entry.has_viewer_left) return time;
+  const StreamSummary summary = context_.planner.SummarizeStream(entry.id);
+  // A stock player sends no heartbeats, and notices that the cluster has ended its connection only
+  // once it has read the bytes before that. If it is paused, that can take hours.
+  if (!summary.is_stock_player && entry.revision.cause != pb::CAUSE_VANISH) return time;
+  return std::max(time, context_.ledger_origin + summary.planned_at +
+                            (summary.is_stock_player ? kStockPlayerRetention : kSetTopRetention));
 }
 
-// A stock player sends no heartbeats, and notices that the cluster has ended its connection only
-// once it has read the bytes before that. If it is paused, that can take hours.
-bool ViewerMonitor::MayStockPlayerReturn(const StreamEntry& entry) const {
-  return !entry.has_viewer_left && context_.planner.SummarizeStream(entry.id).is_stock_player;
+// Whether a failure may have ended its connection. For a set-top, this leader must have seen that.
+bool ViewerMonitor::MayViewerReturn(const StreamEntry& entry) const {
+  if (entry.has_viewer_left || entry.is_cache_fill) return false;
+  return entry.disconnection_time != Instant() ||
+         context_.planner.SummarizeStream(entry.id).is_stock_player;
 }
 
 Instant ViewerMonitor::GetParkTime(const StreamEntry& entry) const {
@@ -164,7 +176,8 @@ Instant ViewerMonitor::GetParkTime(const StreamEntry& entry) const {
 // A relay that only the controller cannot reach may still be serving the viewer. But a client that
 // numbers its calls follows the set-top protocol, and connects only just after such a call.
 bool ViewerMonitor::MayHaveUnreportedConnection(const StreamEntry& entry) const {
-  if (!entry.relay) return false;
+  if (!entry.relay || context_.now <= entry.viewerless_report_time + kViewerlessReportLifetime)
+    return false;
   const NodeEntry& relay = context_.nodes[*entry.relay];
   if (relay.reachability != NodeAvailability::kUnreachable) return false;
   // located_sequence is not in the log, so a new leader has only call_sequence.
@@ -204,7 +217,7 @@ std::vector<ExpiredStream> ViewerMonitor::CollectExpiredStreams() {
     if (MayHaveUnreportedConnection(*entry)) continue;
     if (vanish_time <= now) {
       expired.push_back({id, entry->is_cache_fill ? pb::CAUSE_CACHE_EVICTION : pb::CAUSE_VANISH,
-                         entry->state != pb::STREAM_PARKED && MayStockPlayerReturn(*entry)});
+                         entry->state != pb::STREAM_PARKED && MayViewerReturn(*entry)});
     } else if (GetParkTime(*entry) <= now) {
       expired.push_back({id, pb::CAUSE_PAUSE_TIMEOUT, /*is_parked=*/true});
     }

@@ -23,7 +23,7 @@ class ViewerMonitor {
   // Restarts the stream's vanish timeout, as of `age` ago. Returns true if that appended a record,
   // without which the next leader would continue the earlier timeout.
   bool RecordContact(StreamEntry& entry, Duration age = {});
-  void RecordConnection(StreamEntry& entry);  // To entry.relay.
+  void RecordConnection(StreamEntry& entry);  // To entry.GetViewerRelay().
   // The vanish timeout counts from `time`, unless the viewer has called since.
   void RecordDisconnection(StreamEntry& entry, Instant time);
   // Must follow each change of entry.state.
@@ -50,7 +50,7 @@ class ViewerMonitor {
   bool RestartSilence(StreamEntry& entry, Instant time, Duration log_delay);
   void LogSilence(StreamEntry& entry, std::optional<LedgerTime> start);
   bool MayHaveUnreportedConnection(const StreamEntry& entry) const;
-  bool MayStockPlayerReturn(const StreamEntry& entry) const;
+  bool MayViewerReturn(const StreamEntry& entry) const;
   Instant GetCheckTime(const StreamEntry& entry) const;
   Instant GetSilenceLogTime(const StreamEntry& entry) const;
   Instant GetVanishTime(const StreamEntry& entry) const;

@@ -13,6 +13,9 @@ namespace {
 constexpr Duration kLeaderSilenceTimeout = 600ms;
 // A leader that has not taken a node's later ledger time after this long will keep its own.
 constexpr Duration kLedgerTimeAdoptionTimeout = 1s;
+// A relay repeats a REPORT_NO_VIEWER at each step of its stream.
+constexpr Duration kViewerlessReportLifetime = kAmpleBufferWriteInterval * 3 / 2;
+constexpr size_t kMaxViewerlessStreamsPerMessage = 128;
 
 bool IsOvercommitted(const pb::LinkCapacity& link, int64_t demand_bps) {
   return link.limit_bps() < std::min(demand_bps, link.nominal_bps());
@@ -67,6 +70,7 @@ bool ControllerSession::AcceptCommand(ControllerConnectionId connection,
   }
   if (std::exchange(shard.epoch, command.epoch()) != command.epoch()) shard.ahead_since.reset();
   shard.command_time = now;
+  viewerless_streams_.clear();
   shard.egress_demand_bps = command.egress_demand_bps();
   shard.ingress_demand_bps = command.ingress_demand_bps();
   UpdateLedgerOrigin(shard, now - Duration(command.ledger_time_us()), now);
@@ -119,7 +123,13 @@ void ControllerSession::ExchangeShareNotices(const pb::NodeCommand& command, Ins
   }
 }
 
-void ControllerSession::SendReports(std::vector<pb::StreamReport> reports) {
+void ControllerSession::SendReports(std::vector<pb::StreamReport> reports, Instant now) {
+  for (const pb::StreamReport& report : reports) {
+    if (report.kind() == pb::REPORT_NO_VIEWER)
+      viewerless_streams_[report.stream_id()] = {report, now};
+    if (report.is_connected()) viewerless_streams_.erase(report.stream_id());
+  }
+  std::erase_if(reports, [](const auto& report) { return report.kind() == pb::REPORT_NO_VIEWER; });
   if (reports.empty()) return;
   pb::NodeMessage message = MakeReportMessage(std::move(reports));
   SendMessage(leader_connection_, message);
@@ -145,10 +155,25 @@ std::optional<pb::ForwardedCapacity> ControllerSession::GetUnreportedCapacity(In
       message.add_shards(index);
     }
   }
-  if (message.shards().empty()) return std::nullopt;
+  AddViewerlessStreams(now, message);
+  if (message.shards().empty() && message.viewerless_streams().empty()) return std::nullopt;
   message.set_node(hello_.name());
   *message.mutable_capacity() = capacity_;
   return message;
+}
+
+// Successive messages take turns through a long list.
+void ControllerSession::AddViewerlessStreams(Instant now, pb::ForwardedCapacity& message) const {
+  const size_t page_count = viewerless_streams_.size() / kMaxViewerlessStreamsPerMessage + 1;
+  const size_t page = now.time_since_epoch() / kForwardingInterval % page_count;
+  size_t index = 0;
+  for (const auto& [id, entry] : viewerless_streams_) {
+    const Duration age = now - entry.time;
+    if (index++ % page_count != page || age > kViewerlessReportLifetime) continue;
+    pb::StreamReport& report = *message.add_viewerless_streams() = entry.report;
+    if (report.has_disconnected_us())
+      report.set_disconnected_us(report.disconnected_us() + age.count());
+  }
 }
 
 bool ControllerSession::ForwardCapacity(const pb::ForwardedCapacity& capacity, Instant now) {

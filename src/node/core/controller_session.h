@@ -43,8 +43,9 @@ class ControllerSession {
                         std::vector<pb::StreamReport> reports, Instant now);
 
   // Sends to the connection of the last accepted command. If that is closed, the reports are
-  // dropped: a leader queries all streams after it connects.
-  void SendReports(std::vector<pb::StreamReport> reports);
+  // dropped: a leader queries all streams after it connects. A REPORT_NO_VIEWER goes into
+  // GetUnreportedCapacity instead.
+  void SendReports(std::vector<pb::StreamReport> reports, Instant now);
 
   // Sends `capacity` to every controller, unless its version is the current one.
   void SetCapacity(const pb::NodeCapacity& capacity);
@@ -52,7 +53,8 @@ class ControllerSession {
   // Sends `message` to every controller.
   void BroadcastMessage(pb::NodeMessage message);
 
-  // Present while a link's limit is below its demand and a shard's leader is silent.
+  // Present while a shard's leader is silent, if a link's limit is below its demand or a stream
+  // has no viewer.
   std::optional<pb::ForwardedCapacity> GetUnreportedCapacity(Instant now) const;
   // Sends a peer's `capacity` to the controllers. Returns whether one of its shards has a leader.
   bool ForwardCapacity(const pb::ForwardedCapacity& capacity, Instant now);
@@ -80,6 +82,12 @@ class ControllerSession {
     Instant share_notice_time;
   };
 
+  struct TimedReport {
+    pb::StreamReport report;
+    Instant time;
+  };
+
+  void AddViewerlessStreams(Instant now, pb::ForwardedCapacity& message) const;
   static void UpdateLedgerOrigin(Shard& shard, Instant origin, Instant now);
   void ExchangeShareNotices(const pb::NodeCommand& command, Instant now, pb::NodeMessage& message);
   // Adds the epoch. Does nothing if `connection` is closed.
@@ -93,6 +101,7 @@ class ControllerSession {
   std::map<ControllerConnectionId, uint32_t> shard_by_connection_;
   ControllerConnectionId leader_connection_ = 0;
   std::map<std::string, Instant> peer_activity_times_;
+  std::map<uint64_t, TimedReport> viewerless_streams_;  // By stream ID.
 };
 
 }  // namespace wavelength

@@ -32,7 +32,7 @@ void ControllerLink::Connect(const ControllerConfig& controller, CommandHandler 
 
 void ControllerLink::SendReports(std::vector<pb::StreamReport> reports) {
   const std::lock_guard lock(mutex_);
-  session_.SendReports(std::move(reports));
+  session_.SendReports(std::move(reports), ReadClock());
 }
 
 void ControllerLink::SetCapacity(const pb::NodeCapacity& capacity) {

@@ -10,6 +10,7 @@
 #include <algorithm>
 #include <fstream>
 
+#include "base/file_descriptor.h"
 #include "net/tcp.h"
 #include "node/driver/tcp_statistics.h"
 
@@ -17,10 +18,8 @@ namespace wavelength {
 namespace {
 
 constexpr int kMaxUnansweredProbeCount = 3;
-// TCP_RTO_MAX_MS and its range. Older headers lack it.
+// TCP_RTO_MAX_MS. Older headers lack it.
 constexpr int kMaxRetransmissionTimeoutOption = 44;
-constexpr int kMinRetransmissionTimeoutLimitMs = 1000;
-constexpr int kMaxRetransmissionTimeoutLimitMs = 120'000;
 constexpr Duration kMinDistantRoundTrip = 2ms;
 
 template <typename T>
@@ -52,9 +51,20 @@ void EnableTcpKeepalive(int descriptor) {
   SetOption(descriptor, SOL_SOCKET, SO_KEEPALIVE, 1);
 }
 
-void SetFrequentWindowProbes(int descriptor, bool is_enabled) {
+bool CanLimitRetransmissionTimeout() {
+  static const bool is_supported = [] {
+    const FileDescriptor probe(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+    int limit_ms = 0;
+    socklen_t size = sizeof(limit_ms);
+    return getsockopt(probe.get(), IPPROTO_TCP, kMaxRetransmissionTimeoutOption, &limit_ms,
+                      &size) == 0;
+  }();
+  return is_supported;
+}
+
+void LimitRetransmissionTimeout(int descriptor, Duration limit) {
   SetOption(descriptor, IPPROTO_TCP, kMaxRetransmissionTimeoutOption,
-            is_enabled ? kMinRetransmissionTimeoutLimitMs : kMaxRetransmissionTimeoutLimitMs);
+            static_cast<int>(limit / 1ms));
 }
 
 bool IsPeerDistant(int descriptor) {
@@ -72,10 +82,14 @@ TcpSendState GetTcpSendState(int descriptor) {
   socklen_t info_size = sizeof(info);
   getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &info_size);
   const bool is_drained = info.tcpi_unacked == 0 && info.tcpi_notsent_bytes == 0;
-  return {is_drained ? 0_B : GetUnacknowledgedSize(descriptor),
+  const Bytes unacknowledged_size = is_drained ? 0_B : GetUnacknowledgedSize(descriptor);
+  return {unacknowledged_size,
           info.tcpi_snd_wnd < info.tcpi_snd_mss && info.tcpi_probes < kMaxUnansweredProbeCount,
           !is_drained && info.tcpi_unacked == 0,
-          Duration(std::min(info.tcpi_min_rtt, info.tcpi_rtt)), 1ms * info.tcpi_last_ack_recv};
+          Duration(std::min(info.tcpi_min_rtt, info.tcpi_rtt)),
+          1ms * info.tcpi_last_ack_recv,
+          info.tcpi_snd_wnd == 0 && info.tcpi_unacked > 0,
+          Bytes(info.tcpi_snd_wnd) - unacknowledged_size};
 }
 
 void PushUnsentBytes(int descriptor) { SetOption(descriptor, IPPROTO_TCP, TCP_NODELAY, 1); }

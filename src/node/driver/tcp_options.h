@@ -20,11 +20,14 @@ void LimitUnsentSize(int descriptor, Bytes size);
 // Makes an idle connection fail within about 6 s after its peer's host has vanished.
 void EnableTcpKeepalive(int descriptor);
 
-// Makes TCP probe a closed window every second. It otherwise doubles that interval up to 120 s, and
-// sends no keepalive meanwhile. Needs Linux 6.15. Disable it while bytes are in flight: it also
-// limits their retransmission timeout, and TCP then gives up a closed window after one lost
-// segment.
-void SetFrequentWindowProbes(int descriptor, bool is_enabled);
+// Whether the kernel has TCP_RTO_MAX_MS, as Linux 6.15 does.
+bool CanLimitRetransmissionTimeout();
+
+// Limits the interval of window probes and of retransmissions, which otherwise doubles up to 120 s
+// with no keepalive in between. `limit` is at least 1 s. If the window is closed on bytes in
+// flight, TCP gives up after twice the limit without an acknowledgement.
+void LimitRetransmissionTimeout(int descriptor, Duration limit);
+inline constexpr Duration kDefaultRetransmissionTimeoutLimit = 120s;
 
 // Whether the connection needs BBR. With a 20 ms round trip and 0.1% loss, a CUBIC
 // connection carries only about 20 Mb/s; see journal/separate-machines.md.
@@ -40,6 +43,9 @@ struct TcpSendState {
   bool is_transmission_delayed = false;  // Bytes are unsent, and none is in flight.
   Duration min_round_trip{};
   Duration acknowledgement_age{};
+  // The peer has discarded bytes and closed its window, so TCP retransmits instead of probing.
+  bool is_window_retracted = false;
+  Bytes window_space;  // What the peer's window takes beyond the bytes written; can be negative.
 };
 TcpSendState GetTcpSendState(int descriptor);
 

@@ -52,6 +52,7 @@ void RelayCore::StepStream(RelayStream& stream, Instant now) {
   const ViewerStatus viewer_status = PollViewer(stream, now);
   const bool is_complete = viewer_status == ViewerStatus::kComplete;
   if (is_complete || viewer_status == ViewerStatus::kVanished) {
+    if (!is_complete) stream.viewer().MarkTimedOut(stream.viewer().GetSilenceTime(now), now);
     if (!DisconnectViewer(stream, is_complete, now)) return;
   } else if ((viewer_status == ViewerStatus::kOutgrown || ShouldResetViewer(stream, now)) &&
              !ResetViewer(stream, now)) {
@@ -62,6 +63,10 @@ void RelayCore::StepStream(RelayStream& stream, Instant now) {
   fetcher_.EnqueueStream(stream, now);
   if (stream.TakeOffPlanReport(now)) SendReport(stream, pb::REPORT_OFF_PLAN, now);
   if (stream.TakeFillReport(now)) SendReport(stream, pb::REPORT_FILL_PROGRESS, now);
+  if (now - command_time_ >= kViewerlessReportDelay && !stream.viewer().is_connected() &&
+      !stream.plan().is_cache_fill) {
+    SendReport(stream, pb::REPORT_NO_VIEWER, now);
+  }
   steps_.ScheduleNextStep(stream, now);
 }
 

@@ -44,7 +44,8 @@ class RelayCore {
   void HandleViewerHeartbeat(StreamId id, Instant now);
   // These two ignore a viewer that is not accepted and open.
   void HandleViewerWritable(ViewerConnectionId viewer, Instant now);
-  void HandleViewerClosed(ViewerConnectionId viewer, Instant now);
+  // `silence_time` is the age of the last acknowledgement from the viewer's host.
+  void HandleViewerClosed(ViewerConnectionId viewer, Instant now, Duration silence_time = {});
 
   // Where the payload of a read belongs. Absent if it is no longer needed, which can change while
   // the payload arrives.
@@ -102,6 +103,8 @@ class RelayCore {
 
   static constexpr Duration kPreparedPlanLifetime = 10s;
   static constexpr Duration kMaxHoldTime = 1s;
+  // Without a command. It exceeds a takeover, and is well below kVanishTimeout.
+  static constexpr Duration kViewerlessReportDelay = 4s;
 
   const RelayCoreOptions options_;
   RelayResources& resources_;
@@ -115,6 +118,7 @@ class RelayCore {
   ViewerPartitionDetector partition_detector_;
   std::unordered_set<StreamId> heartbeat_streams_;  // Reported in the current window.
   Instant heartbeat_window_end_ = Instant::min();
+  Instant command_time_{};
   StepScheduler steps_;
   ViewerSender sender_;
   OriginFetcher fetcher_;

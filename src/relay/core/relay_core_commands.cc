@@ -7,6 +7,7 @@ void RelayCore::HandleCommand(const pb::NodeCommand& command, Instant now) {
   const auto is_owned = [&](StreamId id) {
     return GetWorkerOfStream(id, options_.worker_count) == options_.worker_index;
   };
+  command_time_ = now;
   if (command.is_revoked()) {
     prepared_plans_.clear();
     while (!streams_.empty()) EraseStream(streams_.begin()->second, now);

@@ -1,4 +1,5 @@
 // The part of RelayCore that accepts, observes and closes viewers' connections.
+#include "protocol/timing.h"
 #include "relay/core/relay_core.h"
 
 namespace wavelength {
@@ -58,10 +59,12 @@ void RelayCore::HandleViewerWritable(ViewerConnectionId viewer, Instant now) {
   if (entry != stream_by_viewer_.end()) sender_.EnqueueStream(streams_.at(entry->second), now);
 }
 
-void RelayCore::HandleViewerClosed(ViewerConnectionId viewer, Instant now) {
+void RelayCore::HandleViewerClosed(ViewerConnectionId viewer, Instant now, Duration silence_time) {
   const auto entry = stream_by_viewer_.find(viewer);
   if (entry == stream_by_viewer_.end()) return;
-  DisconnectViewer(streams_.at(entry->second), /*is_complete=*/false, now);
+  RelayStream& stream = streams_.at(entry->second);
+  if (silence_time >= kViewerSilenceTimeout) stream.viewer().MarkTimedOut(silence_time, now);
+  DisconnectViewer(stream, /*is_complete=*/false, now);
 }
 
 void RelayCore::HoldRequest(ViewerConnectionId viewer, const MediaRequest& request) {

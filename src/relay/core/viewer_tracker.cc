@@ -17,7 +17,12 @@ void ViewerTracker::Attach(ViewerConnectionId id, const MediaRequest& request, I
   connection_ = {id, request.generation, request.end_offset.value_or(kUnboundedOffset), now,
                  now - request.age};
   acknowledged_offset_ = request.offset;
-  was_reset_ = false;
+  was_reset_ = has_timed_out_ = false;
+}
+
+void ViewerTracker::MarkTimedOut(Duration silence_time, Instant now) {
+  has_timed_out_ = true;
+  connection_->alive_time = std::min(connection_->alive_time, now - silence_time);
 }
 
 void ViewerTracker::Detach(Instant now) {

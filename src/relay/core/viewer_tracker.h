@@ -27,6 +27,8 @@ class ViewerTracker {
   // Whether the relay ended that connection so that its viewer fails over, and has none since.
   bool was_reset() const { return was_reset_; }
   void MarkReset() { was_reset_ = true; }
+  // Whether that connection ended because the viewer's host did not answer, likewise.
+  bool has_timed_out() const { return has_timed_out_; }
   // As of the last Update; 0 before the first.
   Duration round_trip() const { return connection_ ? connection_->round_trip : 0us; }
   // For how long the viewer's host has owed an acknowledgement, as of the last Update.
@@ -43,6 +45,8 @@ class ViewerTracker {
   Instant progress_time() const { return connection_->progress_time; }
   void RestartProgressTime(Instant now) { connection_->progress_time = now; }
 
+  // Must precede Detach if the viewer's host has not answered for `silence_time`.
+  void MarkTimedOut(Duration silence_time, Instant now);
   // Must precede each write.
   void RecordWrite(Instant now);
   // Returns true if the viewer has acknowledged more, or everything.
@@ -69,6 +73,7 @@ class ViewerTracker {
   std::optional<Instant> disconnection_time_;
   Bytes acknowledged_offset_;
   bool was_reset_ = false;
+  bool has_timed_out_ = false;
 };
 
 }  // namespace wavelength

@@ -122,7 +122,8 @@ HttpResponse RelayServer::HandleMediaRequest(const Signer& signer, ServerRequest
   MediaRequest media_request = ParseMediaRequest(request, *token, now);
   media_request.age = request.GetAge();
   const ViewerConnection::Options options{media_request.is_head, request.is_http_1_0,
-                                          resources_.max_transfer_size() / 2};
+                                          resources_.max_transfer_size() / 2,
+                                          !CanLimitRetransmissionTimeout()};
   worker.PostRequest(std::make_shared<ViewerConnection>(request.TakeSocket(), options,
                                                         node_->GetMeter(LinkDirection::kEgress)),
                      media_request);

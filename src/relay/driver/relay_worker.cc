@@ -51,7 +51,7 @@ void RelayWorker::AcceptViewer(ViewerConnectionId viewer, const MediaResponse& r
   ViewerConnection& connection = *viewers_.at(viewer);
   connection.BeginResponse(response, node_.name());
   // Without events the stream still advances at each step, and ends by kViewerSilenceTimeout.
-  const Status status = thread_.AddSocket(connection.descriptor(), EPOLLOUT, viewer);
+  const Status status = thread_.AddSocket(connection.descriptor(), EPOLLIN | EPOLLOUT, viewer);
   if (!status) spdlog::warn("cannot poll a viewer's socket: {}", status.error().message);
 }
 
@@ -63,7 +63,15 @@ Bytes RelayWorker::WriteToViewer(ViewerConnectionId viewer, const MediaWrite& wr
   ViewerConnection& connection = *viewers_.at(viewer);
   const Bytes size = connection.WriteBody(memory_, write.range);
   if (write.is_last && size == write.range.size) connection.EndBody();
+  ScheduleWindowPoll(viewer, connection);
   return size;
+}
+
+void RelayWorker::ScheduleWindowPoll(ViewerConnectionId viewer,
+                                     const ViewerConnection& connection) {
+  if (connection.awaits_window() && polled_viewers_.insert(viewer).second) {
+    window_polls_.Push(connection.GetWindowPollTime(), viewer);
+  }
 }
 
 ViewerBacklog RelayWorker::GetViewerBacklog(ViewerConnectionId viewer) {
@@ -96,7 +104,13 @@ void RelayWorker::HandleSocketEvents(uint64_t tag, uint32_t events, Instant now)
 }
 
 Instant RelayWorker::Flush(Instant now) {
+  while (window_polls_.GetEarliestDeadline() <= now) {
+    const ViewerConnectionId viewer = window_polls_.Pop();
+    polled_viewers_.erase(viewer);
+    HandleViewerEvents(viewer, EPOLLOUT, now);
+  }
   Instant flush_time = core_.Flush(now);
+  flush_time = std::min(flush_time, window_polls_.GetEarliestDeadline());
   for (Origin& origin : origins_) {
     if (origin.connection.SendRequests()) continue;
     core_.HandleOriginFailure(origin.connection.origin(), now);
@@ -113,9 +127,12 @@ void RelayWorker::HandleViewerEvents(ViewerConnectionId viewer, uint32_t events,
   const auto entry = viewers_.find(viewer);
   if (entry == viewers_.end()) return;
   if ((events & EPOLLHUP) != 0 || ((events & EPOLLRDHUP) != 0 && !entry->second->IsHalfClosed())) {
-    return core_.HandleViewerClosed(viewer, now);
+    return core_.HandleViewerClosed(viewer, now, entry->second->PollBacklog().acknowledgement_age);
   }
+  // OpenSSL ends a session that reads a FIN without a close_notify.
+  if ((events & (EPOLLIN | EPOLLRDHUP)) == EPOLLIN) entry->second->DiscardInput();
   entry->second->WritePendingOutput();
+  ScheduleWindowPoll(viewer, *entry->second);
   core_.HandleViewerWritable(viewer, now);
 }
 

@@ -5,6 +5,7 @@
 #include <mutex>
 #include <string>
 #include <unordered_map>
+#include <unordered_set>
 #include <vector>
 
 #include "node/driver/data_node.h"
@@ -58,6 +59,7 @@ class RelayWorker final : RelayEffects, WorkerThread::Handler {
   Instant Flush(Instant now) override;
 
   void HandleViewerEvents(ViewerConnectionId viewer, uint32_t events, Instant now);
+  void ScheduleWindowPoll(ViewerConnectionId viewer, const ViewerConnection& connection);
   void HandleOriginEvents(OriginConnection& connection, uint32_t events, Instant now);
   size_t GetOriginIndex(const std::string& name);
   // Runs on the controller link's thread.
@@ -69,6 +71,8 @@ class RelayWorker final : RelayEffects, WorkerThread::Handler {
   const PoolMemory& memory_;
   RelayCore core_;
   std::unordered_map<ViewerConnectionId, std::shared_ptr<ViewerConnection>> viewers_;
+  DeadlineQueue<ViewerConnectionId> window_polls_;
+  std::unordered_set<ViewerConnectionId> polled_viewers_;  // Those in window_polls_.
   ViewerConnectionId last_viewer_id_ = 0;
   std::deque<Origin> origins_;
   std::unordered_map<std::string, size_t> origin_indexes_;

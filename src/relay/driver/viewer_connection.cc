@@ -4,14 +4,33 @@
 #include <sys/socket.h>
 
 #include <algorithm>
+#include <array>
 
-#include "node/driver/tcp_options.h"
 #include "relay/driver/media_http.h"
 
 namespace wavelength {
 namespace {
 
 constexpr Bytes kMaxTlsRecordSize = 16_KiB;
+// Of one record, with any cipher, and of a KeyUpdate before it.
+constexpr Bytes kMaxTlsRecordOverhead = 128_B;
+constexpr Duration kMinWindowPollInterval = 2ms;
+constexpr Duration kMaxWindowPollInterval = 250ms;
+constexpr int kMaxInputReadCount = 1024;  // A viewer cannot occupy the worker with its input.
+
+// In a retracted window, TCP retransmits 2, 4 and 8 s after the last acknowledgement. The limit
+// rises after the first loss, because TCP would otherwise give up at the second.
+constexpr Duration kRetractedWindowInterval = 2s;
+constexpr Duration kRetractedWindowTimeout = 9s;
+
+Duration ChooseRetransmissionTimeoutLimit(const TcpSendState& state) {
+  if (state.is_window_retracted) {
+    return state.acknowledgement_age < kRetractedWindowInterval * 5 / 4 ? kRetractedWindowInterval
+                                                                        : kRetractedWindowTimeout;
+  }
+  const bool is_probing = state.is_window_closed && state.is_transmission_delayed;
+  return is_probing ? 1s : kDefaultRetransmissionTimeoutLimit;
+}
 
 }  // namespace
 
@@ -68,15 +87,63 @@ Bytes ViewerConnection::WriteWithinChunk(const PoolMemory& memory, BufferRange r
 }
 
 Bytes ViewerConnection::CopyBody(const PoolMemory& memory, BufferRange range) {
+  const Bytes total_size = Bytes(std::ssize(pending_output_)) + range.size;
+  if (LimitToWindow(total_size) < total_size) return CopyBodyInParts(memory, range);
   TransferIovecs iovecs{iovec{pending_output_.data(), pending_output_.size()}};
   memory.AppendIovecs(range, iovecs);
-  const size_t written_size = socket_.WriteVector({iovecs.data(), iovecs.size()}).size;
+  const size_t written_size = WriteToSocket({iovecs.data(), iovecs.size()}, total_size);
   const size_t framing_size = std::min(written_size, pending_output_.size());
   pending_output_.erase(0, framing_size);
   Bytes size(static_cast<int64_t>(written_size - framing_size));
   // TLS has already encrypted the next record, so a rendition switch must not change its bytes.
   if (socket_.is_encrypted()) size += CopyToPendingOutput(memory, range.DropPrefix(size));
   return size;
+}
+
+// What does not fit the window stays in pending_output_, and so counts as unacknowledged.
+Bytes ViewerConnection::CopyBodyInParts(const PoolMemory& memory, BufferRange range) {
+  Bytes size;
+  do {
+    size += CopyToPendingOutput(memory, range.DropPrefix(size));
+    WritePendingOutput();
+  } while (pending_output_.empty() && size < range.size);
+  return size;
+}
+
+Bytes ViewerConnection::LimitToWindow(Bytes size) {
+  if (!options_.writes_within_window) return size;
+  if (size > window_space_) {
+    const Bytes space = GetTcpSendState(descriptor()).window_space;
+    const int64_t record_count = space.count() / kMaxTlsRecordSize.count() + 1;
+    // It never shrinks, because TLS must repeat the bytes of an incomplete write.
+    window_space_ = std::max(window_space_, space - kMaxTlsRecordOverhead * record_count);
+  }
+  awaits_window_ = size > window_space_;
+  return std::clamp(window_space_, 0_B, size);
+}
+
+size_t ViewerConnection::WriteToSocket(std::span<const iovec> buffers, Bytes size) {
+  const size_t written_size = socket_.WriteVector(buffers).size;
+  if (options_.writes_within_window && written_size > 0) {
+    window_space_ -= 1_B * written_size;
+    if (1_B * written_size == size) window_space_ -= kMaxTlsRecordOverhead;
+    write_time_ = ReadClock();
+  }
+  return written_size;
+}
+
+// The interval grows with the wait, so a distant viewer costs few polls and a paused one fewer.
+Instant ViewerConnection::GetWindowPollTime() const {
+  const Instant now = ReadClock();
+  return now + std::clamp<Duration>((now - write_time_) / 4, kMinWindowPollInterval,
+                                    kMaxWindowPollInterval);
+}
+
+void ViewerConnection::DiscardInput() {
+  if (input_read_count_ == kMaxInputReadCount) return;
+  ++input_read_count_;
+  std::array<char, 1024> buffer{};
+  socket_.Read(buffer);
 }
 
 Bytes ViewerConnection::CopyToPendingOutput(const PoolMemory& memory, BufferRange range) {
@@ -100,6 +167,7 @@ void ViewerConnection::EndBody() {
 }
 
 void ViewerConnection::EndResponse() {
+  options_.writes_within_window = false;
   EndBody();
   if (is_chunked_) return;
   SetResetOnClose(descriptor(), false);
@@ -107,19 +175,26 @@ void ViewerConnection::EndResponse() {
 }
 
 void ViewerConnection::WritePendingOutput() {
-  if (!pending_output_.empty()) pending_output_.erase(0, socket_.Write(pending_output_).size);
+  if (pending_output_.empty()) return;
+  const Bytes size = LimitToWindow(Bytes(std::ssize(pending_output_)));
+  const iovec buffer{pending_output_.data(), static_cast<size_t>(size.count())};
+  if (size > 0_B) pending_output_.erase(0, WriteToSocket({&buffer, 1}, size));
 }
 
 ViewerBacklog ViewerConnection::PollBacklog() {
   const TcpSendState state = GetTcpSendState(descriptor());
   if (state.is_transmission_delayed && !state.is_window_closed) PushUnsentBytes(descriptor());
   const Bytes size = state.unacknowledged_size + Bytes(std::ssize(pending_output_));
-  const bool is_probing = state.is_window_closed && state.is_transmission_delayed;
-  if (std::exchange(is_probing_window_, is_probing) != is_probing) {
-    SetFrequentWindowProbes(descriptor(), is_probing);
+  bool is_window_closed = size > 0_B && state.is_window_closed;
+  if (CanLimitRetransmissionTimeout()) {
+    const Duration limit = ChooseRetransmissionTimeoutLimit(state);
+    if (std::exchange(retransmission_timeout_limit_, limit) != limit) {
+      LimitRetransmissionTimeout(descriptor(), limit);
+    }
+    if (state.is_window_retracted && state.acknowledgement_age >= kRetractedWindowTimeout)
+      is_window_closed = false;
   }
-  return {size, size > 0_B && state.is_window_closed, state.min_round_trip,
-          state.acknowledgement_age};
+  return {size, is_window_closed, state.min_round_trip, state.acknowledgement_age};
 }
 
 }  // namespace wavelength

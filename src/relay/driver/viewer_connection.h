@@ -5,6 +5,7 @@
 
 #include "net/stream_socket.h"
 #include "node/driver/bbr_restarter.h"
+#include "node/driver/tcp_options.h"
 #include "node/driver/traffic_meter.h"
 #include "relay/core/relay_effects.h"
 #include "relay/driver/pool_memory.h"
@@ -19,6 +20,9 @@ class ViewerConnection {
     bool is_head = false;
     bool is_http_1_0 = false;
     Bytes max_unsent_size;
+    // Writes nothing beyond the viewer's window, so that TCP sends keepalives while it is closed.
+    // For a kernel that cannot limit the interval of window probes.
+    bool writes_within_window = false;
   };
 
   ViewerConnection(StreamSocket socket, const Options& options, TrafficMeter& meter);
@@ -40,6 +44,12 @@ class ViewerConnection {
 
   // Writes output that an earlier call accepted and the socket did not.
   void WritePendingOutput();
+  // No poller reports the end of this wait, so call WritePendingOutput at GetWindowPollTime.
+  bool awaits_window() const { return awaits_window_; }
+  Instant GetWindowPollTime() const;
+
+  // Reads what the viewer sends after its request, such as a TLS KeyUpdate.
+  void DiscardInput();
 
   ViewerBacklog PollBacklog();
 
@@ -47,14 +57,23 @@ class ViewerConnection {
   // These return the size accepted.
   Bytes WriteWithinChunk(const PoolMemory& memory, BufferRange range);
   Bytes CopyBody(const PoolMemory& memory, BufferRange range);
+  Bytes CopyBodyInParts(const PoolMemory& memory, BufferRange range);
   // Moves up to one TLS record of `range` to pending_output_, and returns its size.
   Bytes CopyToPendingOutput(const PoolMemory& memory, BufferRange range);
+  // Returns how much of `size` may be written.
+  Bytes LimitToWindow(Bytes size);
+  // Returns the size written.
+  size_t WriteToSocket(std::span<const iovec> buffers, Bytes size);
 
   StreamSocket socket_;
   TrafficMeter::Flow flow_;
   BbrRestarter bbr_restarter_;
-  const Options options_;
-  bool is_probing_window_ = false;
+  Options options_;
+  Duration retransmission_timeout_limit_ = kDefaultRetransmissionTimeoutLimit;
+  Bytes window_space_;  // A lower bound, in bytes before encryption.
+  bool awaits_window_ = false;
+  Instant write_time_;  // Only with Options::writes_within_window.
+  int input_read_count_ = 0;
   bool is_chunked_ = false;
   bool is_half_closed_ = false;
   Instant response_time_;

@@ -32,7 +32,7 @@ RelayProcess::RelayProcess(SimulatedWorld& world, SimulatedHost& host, const Rel
 Instant RelayProcess::FlushData() {
   const int64_t exhaustion_count = core_.counters().pool_exhaustion_count;
   const Instant next_time = core_.Flush(now());
-  session().SendReports(std::exchange(reports_, {}));
+  session().SendReports(std::exchange(reports_, {}), now());
   if (exhaustion_count == 0 && core_.counters().pool_exhaustion_count > 0) {
     world().ReportViolation(host().name() + " has exhausted its pool");
   }

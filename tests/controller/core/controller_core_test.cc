@@ -148,12 +148,12 @@ TEST(ControllerCoreTest, RepeatedPlayReservesOnce) {
 
 TEST(ControllerCoreTest, DelayedSeekHasNoEffect) {
   ScriptedShard shard;
-  shard.ExecuteCall(MakePlayCall(1));
+  const StreamReply admission = shard.ExecuteCall(MakePlayCall(1));
   const StreamReply latest =
       shard.ExecuteCall({.kind = kSeek, .stream_id = 1, .sequence = 2, .position = 200s});
   const StreamReply delayed =
       shard.ExecuteCall({.kind = kSeek, .stream_id = 1, .sequence = 1, .position = 50s});
-  EXPECT_EQ(delayed.playback_index, 1);
+  EXPECT_EQ(delayed.playback_index, admission.playback_index + 1);
   EXPECT_EQ(delayed.first_frame_time, latest.first_frame_time);
 }
 
@@ -276,9 +276,12 @@ TEST(ControllerCoreTest, RelayKeepsItsStreamsWhileItsPeersReachIt) {
   relay.is_responsive = false;
   shard.RunFor(30s);
   EXPECT_EQ(CountStreams(shard), 1);
+  EXPECT_TRUE(shard.HasReservations());
 
   relay.is_seen_by_peers = false;
   shard.RunFor(15s);
+  EXPECT_FALSE(shard.HasReservations());
+  shard.RunFor(2min);
   EXPECT_EQ(CountStreams(shard), 0);
 }
 

@@ -135,6 +135,17 @@ class ScriptedShard {
     return WaitForReply(last_call_id_, controller);
   }
 
+  // Whether controller 0 has reserved anything on any node.
+  bool HasReservations() {
+    const auto is_reserved = [](const ResourceStatus& resource) {
+      const ResourceUsage& usage = resource.usage;
+      return usage.reserved != 0 || usage.backup_spare != 0 || usage.floor_sum != 0;
+    };
+    return std::ranges::any_of(controllers[0].core->GetStatus(now).nodes, [&](const auto& node) {
+      return std::ranges::any_of(node.resources, is_reserved);
+    });
+  }
+
   TitleRegistry& titles() { return titles_; }  // Of both controllers.
 
   ScriptedNode& GetNode(const std::string& name) {

@@ -66,7 +66,10 @@ TEST_F(VanishTimeoutTest, CountsFromTheFailureOfTheRelay) {
   relay_.is_responsive = false;
   shard_.RunFor(kPeerActivityWindow);
   relay_.is_seen_by_peers = false;
-  EXPECT_NEAR(MeasureSecondsToRelease() + ToSeconds(kPeerActivityWindow), 9.5, 0.5);
+  shard_.RunFor(9s - kPeerActivityWindow);
+  EXPECT_TRUE(shard_.HasReservations());
+  shard_.RunFor(1s);
+  EXPECT_FALSE(shard_.HasReservations());
 }
 
 TEST_F(VanishTimeoutTest, IsRestartedByAHeartbeatThroughARelay) {

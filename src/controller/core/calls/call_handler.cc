@@ -2,6 +2,7 @@
 
 #include "controller/core/calls/locate_policy.h"
 #include "controller/core/calls/offset_seek.h"
+#include "controller/core/calls/playback_index.h"
 #include "controller/core/calls/problems.h"
 #include "protocol/api_codec.h"
 #include "protocol/guard_margin.h"
@@ -60,6 +61,12 @@ Problem MakeChangeRateProblem() {
           .retry_after = ViewerLogLimiter::Budget::kRefillInterval};
 }
 
+Problem MakeQuotaProblem(const AdmissionConfig& config) {
+  return {ProblemReason::kQuotaExceeded,
+          fmt::format("the limit of {} concurrent streams for one viewer is reached",
+                      config.max_streams_per_viewer)};
+}
+
 Problem MakeDelayedCallProblem(const StreamCall& call) {
   return MakeTransientProblem(
       ProblemReason::kOverloaded,
@@ -78,6 +85,18 @@ bool IsFullyProbed(const Refusal& refusal, const SharedLinkTable& links) {
          refusal.resource->is_shared_link() && links[refusal.resource->shared_link].is_fully_probed;
 }
 
+// For how long after `time` the stream's origin can be silent without being down. Its backup takes
+// no added load until then.
+Duration GetOriginDetectionDelay(const LeaderContext& context, const StreamEntry* entry,
+                                 Instant time) {
+  if (!entry || !entry->relay) return 0s;
+  const NodeEntry& origin = context.nodes[entry->origin];
+  if (origin.reachability == NodeAvailability::kUp || !origin.outage_time) return 0s;
+  const Instant down_time =
+      context.ledger_origin + *origin.outage_time + kPeerActivityWindow + kNodeDownTimeout;
+  return std::max<Duration>(down_time - time, 0s);
+}
+
 // Whether the call, or a later one of its client, has already been executed.
 bool IsSuperseded(const StreamCall& call, const StreamEntry& entry) {
   if (call.sequence == 0) return false;
@@ -87,6 +106,17 @@ bool IsSuperseded(const StreamCall& call, const StreamEntry& entry) {
 }
 
 }  // namespace
+
+void CallHandler::ResolveStreamId(StreamCall& call) const {
+  ShardState& state = context_.state;
+  if (call.alternate_stream_ids.empty() || state.FindStream(call.stream_id)) return;
+  for (const StreamId id : call.alternate_stream_ids) {
+    if (state.FindStream(id) || state.takedowns().FindCause(id) ||
+        state.ended_streams().IsPlaySuperseded(id, call.sequence)) {
+      call.stream_id = id;
+    }
+  }
+}
 
 void CallHandler::StartCall(CallId id) {
   const StreamCall& call = calls_.Find(id)->call;
@@ -103,6 +133,7 @@ void CallHandler::ExecuteCall(CallId id) {
   const StreamCall& call = open->call;
   StreamEntry* entry = context_.state.FindStream(call.stream_id);
   if (!sessions_.IsTakeoverComplete()) return retries_.push_back(id);
+  if (call.kind == StreamCallKind::kClaim) return ExecuteClaim(id, call);
   if (changes_.IsPending(call.stream_id)) {
     return changes_.AwaitChange(call.stream_id, [this, id](bool) { ExecuteCall(id); });
   }
@@ -157,14 +188,17 @@ void CallHandler::ExecuteOnStream(CallId id, const StreamCall& call, StreamEntry
 
   if (entry.state == pb::STREAM_QUEUED) {
     RefuseCall(id, MakeTransientProblem(ProblemReason::kQueued, "the stream is still queued"));
-  } else if (call.playback_index && *call.playback_index != entry.revision.playback_index) {
-    RefuseCall(id, {ProblemReason::kStalePlayback, "a seek has replaced this media_url"});
+  } else if (call.playback_index &&
+             !NamesPlayback(*call.playback_index, entry.revision.playback_index)) {
+    RefuseCall(id, {ProblemReason::kStalePlayback, "a seek or a play has replaced this playback"});
   } else if (IsSuperseded(call, entry)) {
     ReplyWithoutChange(id);
-  } else if (!log_limiter_.CanLogChange(entry.quota_key, context_.now)) {
+  } else if (!log_limiter_.CanLogChange(entry.quota_key, entry.id, context_.now)) {
     RefuseCall(id, MakeChangeRateProblem());
   } else if (call.kind == StreamCallKind::kPause) {
     ExecutePause(id, call, entry);
+  } else if (context_.state.IsDisposable(entry) && IsQuotaFull(entry.quota_key)) {
+    RefuseCall(id, MakeQuotaProblem(context_.options.admission));
   } else if (call.kind == StreamCallKind::kResume) {
     ExecuteResume(id, call, entry);
   } else if (call.kind == StreamCallKind::kLocate) {
@@ -204,23 +238,10 @@ void CallHandler::ExecutePlay(CallId id, const StreamCall& call) {
                        .detail = fmt::format("an operator has closed region \"{}\"", call.region),
                        .retry_after = 1min});
   }
-  if (!log_limiter_.CanLogChange(call.quota_key, context_.now)) {
+  if (!log_limiter_.CanLogPlay(call.quota_key, context_.now)) {
     return RefuseCall(id, MakeChangeRateProblem());
   }
-  if (config.max_streams_per_viewer > 0 &&
-      context_.state.CountStreamsInQuota(call.quota_key) >= config.max_streams_per_viewer) {
-    if (const auto parked_id = context_.state.FindParkedStockStream(call.quota_key)) {
-      const auto retry = [this, id](bool) { ExecuteCall(id); };
-      if (changes_.IsPending(*parked_id)) return changes_.AwaitChange(*parked_id, retry);
-      return changes_.SubmitChange(
-          context_.planner.EndStream(*parked_id, pb::CAUSE_VANISH, context_.ledger_time()), {},
-          retry);
-    }
-    return RefuseCall(id,
-                      {ProblemReason::kQuotaExceeded,
-                       fmt::format("the limit of {} concurrent streams for one viewer is reached",
-                                   config.max_streams_per_viewer)});
-  }
+  if (IsQuotaFull(call.quota_key)) return RefuseCall(id, MakeQuotaProblem(config));
 
   const pb::StreamRequest request = MakeStreamRequest(call, title.get());
   const Duration max_wait =
@@ -242,7 +263,60 @@ void CallHandler::ExecutePlay(CallId id, const StreamCall& call) {
   if (std::holds_alternative<StreamChange>(outcome)) {
     context_.state.AddStream(call.stream_id, call.viewer, call.quota_key);
   }
-  HandleOutcome(id, outcome, {.live_splices = SpliceList()});
+  HandleOutcome(id, outcome, {.live_splices = SpliceList(), .prober_key = call.prober_key});
+}
+
+bool CallHandler::IsQuotaFull(uint64_t quota_key) const {
+  const int limit = context_.options.admission.max_streams_per_viewer;
+  int count = context_.state.CountStreamsInQuota(quota_key);
+  if (limit <= 0 || count < limit) return false;
+  for (const StreamId id : context_.state.ListDisposableStreams(quota_key)) {
+    const bool is_resuming = context_.planner.SummarizeStream(id).path.has_value();
+    count -= !is_resuming;
+  }
+  return count >= limit;
+}
+
+bool CallHandler::EndExcessParkedStream(StreamId admitted_id, ChangePipeline::Callback on_done) {
+  const StreamEntry* entry = context_.state.FindStream(admitted_id);
+  const int limit = context_.options.admission.max_streams_per_viewer;
+  if (!entry || entry->state != pb::STREAM_ADMITTED || limit <= 0 ||
+      context_.state.CountStreamsInQuota(entry->quota_key) <= limit) {
+    return false;
+  }
+  for (const StreamId id : context_.state.ListDisposableStreams(entry->quota_key)) {
+    if (changes_.IsPending(id)) continue;
+    changes_.SubmitChange(context_.planner.EndStream(id, pb::CAUSE_VANISH, context_.ledger_time()),
+                          {}, std::move(on_done));
+    return true;
+  }
+  return false;
+}
+
+// Players without cookies differ only by their key, so each stream is given out once, also across
+// a takeover.
+void CallHandler::ExecuteClaim(CallId id, const StreamCall& call) {
+  for (const StreamId stream_id : call.stream_id == 0
+                                      ? context_.state.ListProbedStreams(call.prober_key)
+                                      : std::vector{call.stream_id}) {
+    StreamEntry* entry = context_.state.FindStream(stream_id);
+    if (!entry || entry->revision.prober_key == 0) continue;
+    // The player that probed may be reading from the URL to which its probe was redirected.
+    if (call.stream_id == 0 && IsViewerConnected(context_, *entry)) continue;
+    if (changes_.IsPending(stream_id)) {
+      return changes_.AwaitChange(stream_id, [this, id](bool) { ExecuteCall(id); });
+    }
+    const auto reply = [this, id, stream_id] { calls_.SendReply(id, {.stream_id = stream_id}); };
+    if (call.is_probe) return reply();
+    StreamRevision revision = entry->revision;
+    revision.prober_key = 0;
+    context_.state.SetRevision(stream_id, std::move(revision));
+    return LogStreamState(*entry, reply);
+  }
+  Problem problem{ProblemReason::kUnknownStream, "the player has no probed stream"};
+  // Without a cookie a play follows, which a deposed leader cannot confirm.
+  call.stream_id == 0 ? calls_.FailCall(id, std::move(problem))
+                      : RefuseCall(id, std::move(problem));
 }
 
 void CallHandler::ExecuteRepeatedPlay(CallId id, const StreamCall& call, const StreamEntry& entry) {
@@ -312,7 +386,7 @@ void CallHandler::ExecuteResume(CallId id, const StreamCall& call, StreamEntry& 
         changes_.IsPending(stream_id)) {
       return ExecuteCall(id);
     }
-    if (answers.empty() && current->is_connected && sessions_.IsUp(*current->relay)) {
+    if (answers.empty() && current->is_connected && sessions_.IsUp(*current->GetViewerRelay())) {
       return HandleRefusal(id, {RefusalReason::kNodeUnavailable, {}, "the relay did not answer"});
     }
     // Without a connection, the relay does not know which bytes the viewer has.
@@ -410,17 +484,21 @@ void CallHandler::ReplyWithoutChange(CallId id) {
   // Without a gap in the numbers, the log already supersedes every earlier call.
   const uint64_t logged_sequence = std::max(entry.revision.call_sequence, entry.durable_sequence);
   if (call.sequence <= logged_sequence + 1) return calls_.ReplyWithStream(id);
+  LogStreamState(entry, [this, id, stream_id, sequence = entry.answered_sequence] {
+    StreamEntry* current = context_.state.FindStream(stream_id);
+    if (current) current->durable_sequence = sequence;
+    if (!current || changes_.IsPending(stream_id)) return ExecuteCall(id);
+    calls_.ReplyWithStream(id);
+  });
+}
+
+void CallHandler::LogStreamState(const StreamEntry& entry, LogWriter::Callback on_durable) {
   log_.AppendInPlace(
       [&](pb::LogRecord& record) {
         record.set_is_snapshot(true);
-        WriteStreamRecord(context_.state, stream_id, entry.revision, *record.mutable_stream());
+        WriteStreamRecord(context_.state, entry.id, entry.revision, *record.mutable_stream());
       },
-      [this, id, stream_id, sequence = entry.answered_sequence] {
-        StreamEntry* current = context_.state.FindStream(stream_id);
-        if (current) current->durable_sequence = sequence;
-        if (!current || changes_.IsPending(stream_id)) return ExecuteCall(id);
-        calls_.ReplyWithStream(id);
-      });
+      std::move(on_durable));
 }
 
 void CallHandler::HandleOutcome(CallId id, const PlanOutcome& outcome, ChangeDetails details) {
@@ -428,10 +506,14 @@ void CallHandler::HandleOutcome(CallId id, const PlanOutcome& outcome, ChangeDet
   const StreamCall& call = calls_.Find(id)->call;
   details.call_sequence = call.sequence;
   if (const StreamEntry* entry = context_.state.FindStream(call.stream_id)) {
-    log_limiter_.CountChange(GetLimitedKey(entry->quota_key), context_.now);
+    log_limiter_.CountChange(GetLimitedKey(entry->quota_key), entry->id, context_.now);
   }
   changes_.SubmitChange(
-      std::get<StreamChange>(outcome), std::move(details), [this, id](bool is_durable) {
+      std::get<StreamChange>(outcome), std::move(details),
+      [this, id, stream_id = call.stream_id,
+       is_play = call.kind == StreamCallKind::kPlay](bool is_durable) {
+        const auto repeat_play = [this, id](bool) { ExecuteCall(id); };
+        if (is_durable && is_play && EndExcessParkedStream(stream_id, repeat_play)) return;
         if (is_durable) return calls_.ReplyWithStream(id);
         HandleRefusal(id, {RefusalReason::kNodeUnavailable, {}, "a node did not confirm the plan"});
       });
@@ -461,7 +543,8 @@ void CallHandler::HandleRefusal(CallId id, const Refusal& refusal) {
     return RefuseCall(id, std::move(problem));
   }
   const Duration timeout =
-      is_play ? kMaxPlayAge - open->call.forwarding_delay : kStreamRetryTimeout;
+      is_play ? kMaxPlayAge - open->call.forwarding_delay
+              : kStreamRetryTimeout + GetOriginDetectionDelay(context_, entry, open->arrival_time);
   RetryOrRefuse(id, timeout, std::move(problem));
 }
 
@@ -525,7 +608,10 @@ void CallHandler::SubmitQueueDecision(const StreamChange& change) {
     const StreamEntry& entry = *context_.state.FindStream(stream_id);
     LogRefusal(stream_id, reservation.request(), entry.viewer, entry.quota_key, problem);
   }
-  changes_.SubmitChange(change, {}, [this, stream_id](bool) { WakeLongPolls(stream_id); });
+  changes_.SubmitChange(change, {}, [this, stream_id](bool) {
+    EndExcessParkedStream(stream_id);
+    WakeLongPolls(stream_id);
+  });
 }
 
 void CallHandler::WakeLongPolls(StreamId stream_id) {

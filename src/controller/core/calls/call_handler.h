@@ -28,6 +28,8 @@ class CallHandler {
         queries_(queries),
         quarantine_(quarantine) {}
 
+  // Gives a play the ID that an earlier attempt got under another secret, if there is one.
+  void ResolveStreamId(StreamCall& call) const;
   // For a call that has just arrived.
   void StartCall(CallId id);
   // Submits a change that takes a stream out of the queue, and answers its long polls.
@@ -40,6 +42,7 @@ class CallHandler {
   void ExecuteOnStream(CallId id, const StreamCall& call, StreamEntry& entry);
   void ExecutePlay(CallId id, const StreamCall& call);
   void ExecuteRepeatedPlay(CallId id, const StreamCall& call, const StreamEntry& entry);
+  void ExecuteClaim(CallId id, const StreamCall& call);
   void ExecuteGet(CallId id, const StreamCall& call, const StreamEntry& entry);
   void ExecuteStop(CallId id, const StreamCall& call);
   void ExecutePause(CallId id, const StreamCall& call, const StreamEntry& entry);
@@ -49,6 +52,13 @@ class CallHandler {
 
   // Answers a call that needs no change, once no attempt of an earlier call can undo it.
   void ReplyWithoutChange(CallId id);
+  // Logs the stream's state without a change or an event.
+  void LogStreamState(const StreamEntry& entry, LogWriter::Callback on_durable);
+  // Whether the limit of streams is reached without the parked ones that a play may end.
+  bool IsQuotaFull(uint64_t quota_key) const;
+  // Ends one of those if the admission of `admitted_id` has exceeded the limit. Returns whether it
+  // did, and only then calls back.
+  bool EndExcessParkedStream(StreamId admitted_id, ChangePipeline::Callback on_done = nullptr);
   // Answers the call once the change is durable, or retries or refuses it.
   void HandleOutcome(CallId id, const PlanOutcome& outcome, ChangeDetails details);
   void HandleRefusal(CallId id, const Refusal& refusal);
@@ -73,7 +83,7 @@ class CallHandler {
   ProgressQueries& queries_;
   RelayQuarantine& quarantine_;
 
-  ViewerLogLimiter log_limiter_;
+  ViewerLogLimiter log_limiter_{context_.options.admission.max_streams_per_viewer};
   std::vector<CallId> retries_;
   Instant burst_end_time_ = Instant::min();
   std::multimap<StreamId, CallId> long_polls_;

@@ -3,6 +3,8 @@
 #include <limits>
 #include <ranges>
 
+#include "base/admission_config.h"
+
 namespace wavelength {
 namespace {
 
@@ -17,28 +19,33 @@ void AddReport(const pb::PlaybackRecord& report, pb::PlaybackRecord& sum) {
   sum.set_stall_us(AddSaturating(sum.stall_us(), report.stall_us()));
 }
 
-}  // namespace
-
-bool ViewerLogLimiter::HasBudget(const BudgetTable& budgets, uint64_t quota_key, Instant now) {
-  const auto budget = budgets.find(quota_key);
+bool HasBudget(const auto& budgets, uint64_t key, Instant now) {
+  const auto budget = budgets.find(key);
   return budget == budgets.end() || budget->second.HasToken(now);
 }
 
-void ViewerLogLimiter::ChargeBudget(BudgetTable& budgets, uint64_t quota_key, Instant now) {
-  if (quota_key != 0) budgets[quota_key].TakeToken(now);
-}
+}  // namespace
 
-bool ViewerLogLimiter::CanLogChange(uint64_t quota_key, Instant now) const {
+ViewerLogLimiter::ViewerLogLimiter(int max_streams_per_viewer)
+    : change_budget_multiple_(
+          std::max(max_streams_per_viewer / AdmissionConfig().max_streams_per_viewer, 1)) {}
+
+bool ViewerLogLimiter::CanLogPlay(uint64_t quota_key, Instant now) const {
   return HasBudget(change_budgets_, quota_key, now);
 }
 
-void ViewerLogLimiter::CountChange(uint64_t quota_key, Instant now) {
-  ChargeBudget(change_budgets_, quota_key, now);
+bool ViewerLogLimiter::CanLogChange(uint64_t quota_key, StreamId id, Instant now) const {
+  return CanLogPlay(quota_key, now) || HasBudget(stream_budgets_, id, now);
+}
+
+void ViewerLogLimiter::CountChange(uint64_t quota_key, StreamId id, Instant now) {
+  if (!CanLogPlay(quota_key, now)) return stream_budgets_[id].TakeToken(now);
+  if (quota_key != 0) change_budgets_[quota_key].TakeToken(now, change_budget_multiple_);
 }
 
 bool ViewerLogLimiter::AdmitEvent(uint64_t quota_key, const pb::LogRecord& record, Instant now) {
   if (HasBudget(event_budgets_, quota_key, now)) {
-    ChargeBudget(event_budgets_, quota_key, now);
+    if (quota_key != 0) event_budgets_[quota_key].TakeToken(now);
     return true;
   }
   const uint64_t subject = record.has_playback() ? record.playback().stream_id() : quota_key;
@@ -56,9 +63,10 @@ bool ViewerLogLimiter::AdmitEvent(uint64_t quota_key, const pb::LogRecord& recor
 std::vector<pb::LogRecord> ViewerLogLimiter::TakeDueSummaries(Instant now) {
   if (now < next_summary_time_) return {};
   next_summary_time_ = now + kSummaryInterval;
-  for (BudgetTable* budgets : {&change_budgets_, &event_budgets_}) {
-    std::erase_if(*budgets, [now](const auto& budget) { return budget.second.IsFull(now); });
-  }
+  const auto is_full = [now](const auto& budget) { return budget.second.IsFull(now); };
+  std::erase_if(change_budgets_, is_full);
+  std::erase_if(stream_budgets_, is_full);
+  std::erase_if(event_budgets_, is_full);
   const auto records = std::views::values(summaries_);
   std::vector<pb::LogRecord> due_summaries(records.begin(), records.end());
   summaries_.clear();

@@ -7,6 +7,7 @@
 
 #include "controller/core/log/log_budget.h"
 #include "protocol/log.pb.h"
+#include "protocol/stream_id.h"
 
 namespace wavelength {
 
@@ -17,9 +18,15 @@ class ViewerLogLimiter {
  public:
   using Budget = LogBudget<2000>;
   static constexpr Duration kSummaryInterval = 1min;
+  // What an admitted stream may still change once others of its quota have used their budget.
+  using StreamBudget = LogBudget<10'000, 32>;
 
-  bool CanLogChange(uint64_t quota_key, Instant now) const;
-  void CountChange(uint64_t quota_key, Instant now);
+  // The budget of changes grows with `max_streams_per_viewer` beyond its default.
+  explicit ViewerLogLimiter(int max_streams_per_viewer);
+
+  bool CanLogPlay(uint64_t quota_key, Instant now) const;
+  bool CanLogChange(uint64_t quota_key, StreamId id, Instant now) const;
+  void CountChange(uint64_t quota_key, StreamId id, Instant now);
 
   // For a refusal or a playback report. If it returns false, a summary will include `record`.
   bool AdmitEvent(uint64_t quota_key, const pb::LogRecord& record, Instant now);
@@ -30,9 +37,8 @@ class ViewerLogLimiter {
  private:
   using BudgetTable = std::unordered_map<uint64_t, Budget>;  // By quota key.
 
-  static bool HasBudget(const BudgetTable& budgets, uint64_t quota_key, Instant now);
-  static void ChargeBudget(BudgetTable& budgets, uint64_t quota_key, Instant now);
-
+  const int change_budget_multiple_;
+  std::unordered_map<StreamId, StreamBudget> stream_budgets_;
   BudgetTable change_budgets_;
   BudgetTable event_budgets_;
   // By quota key and reason, or by stream ID and "".

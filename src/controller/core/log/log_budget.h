@@ -8,16 +8,19 @@ namespace wavelength {
 
 // A token bucket for entries of the log, so that a flood of calls cannot push older events out of
 // the audit archive.
-template <int kRefillIntervalMs>
+template <int kRefillIntervalMs, int kTokenCount = 25'000>
 class LogBudget {
  public:
-  static constexpr int kBurstSize = 25'000;
+  static constexpr int kBurstSize = kTokenCount;
   static constexpr Duration kRefillInterval = 1ms * kRefillIntervalMs;
 
   bool HasToken(Instant now) const {
     return full_time_ <= now + (kBurstSize - 1) * kRefillInterval;
   }
-  void TakeToken(Instant now) { full_time_ = std::max(full_time_, now) + kRefillInterval; }
+  // Takes the fraction 1 / `divisor` of a token.
+  void TakeToken(Instant now, int divisor = 1) {
+    full_time_ = std::max(full_time_, now) + kRefillInterval / divisor;
+  }
   bool IsFull(Instant now) const { return full_time_ <= now; }
 
  private:

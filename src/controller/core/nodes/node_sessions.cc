@@ -334,9 +334,7 @@ void NodeSessions::RunTimers() {
 
     if (context_.now - session.last_seen <= kNodeDownTimeout) {
       SetReachability(node, NodeAvailability::kUnreachable);
-      if (IsTakeoverComplete() && silent_nodes_.size() < kMaxSilentNodesPerCommand) {
-        silent_nodes_.push_back(node);
-      }
+      if (IsTakeoverComplete()) silent_nodes_.push_back(node);
       continue;
     }
     SetReachability(node, NodeAvailability::kDown);
@@ -405,7 +403,10 @@ void NodeSessions::SendNextCommand(NodeIndex node) {
   command.set_max_lead_bps(session.unreserved_rates.lead.count());
   command.set_max_origin_padding_bps(session.unreserved_rates.padding.count());
   command.set_ingress_demand_bps(session.ingress_demand_bps);
-  for (const NodeIndex peer : silent_nodes_) {
+  // Successive commands take turns through a long list.
+  for (size_t step = 0; step < std::min(silent_nodes_.size(), kMaxSilentNodesPerCommand); ++step) {
+    const NodeIndex peer = silent_nodes_[(command.sequence() * kMaxSilentNodesPerCommand + step) %
+                                         silent_nodes_.size()];
     if (context_.nodes[peer].is_relay() != is_relay) {
       command.add_unreachable_peers(context_.nodes[peer].name());
     }

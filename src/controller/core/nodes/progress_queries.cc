@@ -27,8 +27,9 @@ void ProgressQueries::QueryStreams(std::span<const StreamId> ids, Callback callb
   query.callback = std::move(callback);
   for (const StreamId id : ids) {
     const StreamEntry* entry = context_.state.FindStream(id);
-    if (!entry || !entry->relay || !sessions_.IsUp(*entry->relay)) continue;
-    const NodeIndex relay = *entry->relay;
+    if (!entry || !entry->GetViewerRelay()) continue;
+    const NodeIndex relay = *entry->GetViewerRelay();
+    if (!sessions_.IsUp(relay)) continue;
     if (!query.unanswered.emplace(id, entry->revision.generation).second) continue;
     sessions_.GetNextCommand(relay).add_progress_queries(id);
     if (!query.relays.insert(relay).second) continue;
@@ -85,7 +86,9 @@ void ProgressQueries::FinishQuery(uint64_t query_id) {
            entry->revision.generation != answer.logged_generation;
   });
   for (ReportedProgress& answer : query.answers) {
-    const NodeIndex relay = *context_.state.FindStream(answer.progress.stream_id)->relay;
+    const StreamEntry& entry = *context_.state.FindStream(answer.progress.stream_id);
+    const NodeIndex relay = *entry.GetViewerRelay();
+    answer.progress.parked_relay = entry.revision.parked_relay;
     const Instant report_time = query.report_times.emplace(relay, query.start_time).first->second;
     answer.progress.age = context_.now - report_time;
     answer.progress.control_timing = context_.nodes[relay].round_trip.timing();

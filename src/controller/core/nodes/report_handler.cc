@@ -12,6 +12,7 @@ void ReportHandler::HandleReport(NodeIndex relay, const pb::StreamReport& report
     viewers_.RecordContact(*entry);
     return;
   }
+  if (entry && entry->revision.parked_relay == relay) return HandleParkedReport(*entry, report);
   if (!entry || entry->relay != relay) {
     if (context_.state.unloaded_streams().FindRecord(id)) return;  // Its end is not durable yet.
     if (report.generation() != 0) sessions_.SendRelease(relay, id, report.generation());
@@ -43,19 +44,47 @@ void ReportHandler::HandleReport(NodeIndex relay, const pb::StreamReport& report
   }
 }
 
+void ReportHandler::HandleParkedReport(StreamEntry& entry, const pb::StreamReport& report) {
+  const NodeIndex relay = *entry.revision.parked_relay;
+  UpdateConnection(entry, report);
+  // A relay that has missed the plan of the pause would send without a reservation.
+  if (!entry.is_connected || report.is_clock_running() || report.kind() == pb::REPORT_MISSED) {
+    if (entry.is_connected) viewers_.RecordDisconnection(entry, context_.now);
+    if (report.generation() != 0) sessions_.SendRelease(relay, entry.id, report.generation());
+  } else if (report.kind() == pb::REPORT_OFF_PLAN) {
+    replanner_.RequestReplan(entry.id, ReplanReason::kOffPlan);
+  }
+  if (report.kind() == pb::REPORT_PROGRESS) queries_.HandleReport(relay, report);
+}
+
+void ReportHandler::HandleViewerlessStreams(const pb::ForwardedCapacity& forwarded) {
+  const std::optional<NodeIndex> relay = context_.nodes.FindNode(forwarded.node());
+  // The direct reports of a relay that is up may be newer.
+  if (!relay || sessions_.IsUp(*relay)) return;
+  for (const pb::StreamReport& report : forwarded.viewerless_streams()) {
+    StreamEntry* entry = context_.state.FindStream(report.stream_id());
+    if (!entry || entry->GetViewerRelay() != relay ||
+        report.generation() < entry->revision.min_token_generation) {
+      continue;
+    }
+    UpdateConnection(*entry, report);
+    entry->viewerless_report_time = context_.now;
+  }
+}
+
 void ReportHandler::UpdateConnection(StreamEntry& entry, const pb::StreamReport& report) {
   const bool is_current = report.generation() >= entry.revision.min_token_generation;
   const bool is_connected = is_current && (report.is_connected() || entry.is_cache_fill);
   entry.was_reset_by_relay = is_current && report.has_reset_viewer();
   if (is_connected && !entry.is_connected) viewers_.RecordConnection(entry);
   if (is_current && report.has_disconnected_us())
-    entry.has_viewer_left = !report.has_reset_viewer();
+    entry.has_viewer_left = !report.has_reset_viewer() && !report.has_viewer_timed_out();
   if (!is_connected && (entry.is_connected || report.has_disconnected_us())) {
     viewers_.RecordDisconnection(entry, context_.now - Duration(report.disconnected_us()));
   }
   // The relay has lost the plan that should have closed an earlier playback's connection.
   if (!is_current && report.generation() != 0 && report.kind() == pb::REPORT_MISSED) {
-    sessions_.SendRelease(*entry.relay, report.stream_id(), report.generation());
+    sessions_.SendRelease(*entry.GetViewerRelay(), report.stream_id(), report.generation());
   }
 }
 

@@ -19,8 +19,11 @@ class ReportHandler {
         replanner_(replanner) {}
 
   void HandleReport(NodeIndex relay, const pb::StreamReport& report);
+  // For the reports of a relay that reaches this controller only through a peer.
+  void HandleViewerlessStreams(const pb::ForwardedCapacity& forwarded);
 
  private:
+  void HandleParkedReport(StreamEntry& entry, const pb::StreamReport& report);
   void UpdateConnection(StreamEntry& entry, const pb::StreamReport& report);
   void ResolveSwitch(StreamEntry& entry, const pb::StreamReport& report);
   void HandleInitialReport(NodeIndex relay, const StreamEntry& entry,

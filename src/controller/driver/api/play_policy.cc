@@ -52,13 +52,22 @@ Status PlayPolicy::CompleteCall(const Signer& signer, const PlayCaller& caller,
     WL_ASSIGN_OR_RETURN(call.region, FindRegion(caller.ip));
   }
   const std::string subject = caller.viewer ? call.viewer : FormatQuotaSubject(caller.ip);
-  call.quota_key = signer.HashMessage("quota", subject) | 1;
+  const auto hash_subject = [&](const Signer& key) {
+    return key.HashMessage("quota", subject) | 1;
+  };
   // Shard 0 knows whether a relay of a region that this configuration lacks has since joined.
   const auto shard = shards_by_region_.find(call.region);
-  const std::string identity =
-      fmt::format("{}\n{}\n{}", call.quota_key, caller.idempotency_key, call.viewer);
-  call.stream_id = MakeStreamId(shard == shards_by_region_.end() ? 0 : shard->second,
-                                signer.HashMessage("idempotency", identity));
+  const auto derive_stream_id = [&](const Signer& key) {
+    const std::string identity =
+        fmt::format("{}\n{}\n{}", hash_subject(key), caller.idempotency_key, call.viewer);
+    return MakeStreamId(shard == shards_by_region_.end() ? 0 : shard->second,
+                        key.HashMessage("idempotency", identity));
+  };
+  call.quota_key = hash_subject(signer);
+  call.stream_id = derive_stream_id(signer);
+  for (const Signer* key = signer.alternate(); key; key = key->alternate()) {
+    call.alternate_stream_ids.push_back(derive_stream_id(*key));
+  }
   return {};
 }
 

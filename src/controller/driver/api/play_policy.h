@@ -22,7 +22,7 @@ class PlayPolicy {
  public:
   explicit PlayPolicy(const std::vector<RegionConfig>& regions);
 
-  // Sets stream_id and quota_key, the viewer if tokens are required, and an empty region.
+  // Sets the stream IDs and quota_key, the viewer if tokens are required, and an empty region.
   Status CompleteCall(const Signer& signer, const PlayCaller& caller, StreamCall& call) const;
 
  private:

@@ -5,7 +5,8 @@
 
 #include "base/number_text.h"
 
-// A cookie is "wavelength_stream_HASH=HASH.ID[.PROBED_SIZE.probe]", where HASH identifies the URL.
+// A cookie is "wavelength_stream_HASH=HASH.ID.PLAYBACK_INDEX[.PROBED_SIZE.probe]", where HASH
+// identifies the URL.
 namespace wavelength {
 namespace {
 
@@ -40,9 +41,10 @@ std::optional<PlaybackCookie> FindPlaybackCookie(const Signer& signer, const Htt
     if (fields.size() < 3 || !signer.HasSigned(fields[1], hash_url)) continue;
     const std::optional<StreamId> id = VerifyStreamId(signer, fields[2]);
     if (!id) continue;
-    newest = {*id};
+    newest = {*id, fields.size() > 3 ? ParseNumber<uint32_t>(fields[3]) : std::nullopt};
     if (fields.back() == kProbeMark) {
-      newest->probed_size = Bytes(ParseNumber<int64_t>(fields[3]).value_or(0));
+      newest->probed_size =
+          Bytes(fields.size() > 4 ? ParseNumber<int64_t>(fields[4]).value_or(0) : 0);
     }
   }
   return newest;
@@ -58,7 +60,8 @@ void SetPlaybackCookie(const Signer& signer, const HttpRequest& request, Playbac
   if (is_new && cookies.size() >= kMaxCookieCount) {
     response.headers.Add("Set-Cookie", cookies.front().front() + "=; Path=/; Max-Age=0");
   }
-  std::string value = fmt::format("{}.{}", hash, SignStreamId(signer, cookie.stream_id));
+  std::string value =
+      fmt::format("{}.{}.{}", hash, SignStreamId(signer, cookie.stream_id), *cookie.playback_index);
   if (cookie.probed_size) value += fmt::format(".{}.{}", cookie.probed_size->count(), kProbeMark);
   response.headers.Add("Set-Cookie", fmt::format("{}={}; Path=/; HttpOnly", name, value));
 }

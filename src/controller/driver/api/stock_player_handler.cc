@@ -3,7 +3,6 @@
 #include <boost/json/object.hpp>
 
 #include "controller/driver/api/playback_cookie.h"
-#include "controller/driver/api/probed_streams.h"
 #include "controller/driver/api/stream_service.h"
 #include "protocol/json_text.h"
 
@@ -46,7 +45,8 @@ bool HasEnded(const ApiReply& reply, const StreamCall& locate) {
   if (!reply.stream.problem) return false;
   const ProblemReason reason = reply.stream.problem->reason;
   return reason == ProblemReason::kUnknownStream ||
-         (reason == ProblemReason::kTitleTakenDown && locate.client_position->offset == 0_B);
+         ((reason == ProblemReason::kTitleTakenDown || reason == ProblemReason::kStalePlayback) &&
+          locate.client_position->offset == 0_B);
 }
 
 // An offset is valid in one playback only, since renditions can change.
@@ -99,6 +99,7 @@ class StockPlayerHandler {
     WL_ASSIGN_OR_RETURN(calls.locate, DecodeLocateCall(request));
     calls.locate.seeks_by_offset = IsMpv(request);
     WL_RETURN_IF_ERROR(service_.PreparePlay(request, calls.play));
+    if (IsProbeRequest(request)) calls.play.prober_key = ComputePlayerKey(request);
     return calls;
   }
 
@@ -107,17 +108,31 @@ class StockPlayerHandler {
     const std::optional<PlaybackCookie> cookie = FindPlaybackCookie(signer, request);
     bool is_playing = cookie && !cookie->probed_size;
     std::optional<StreamId> id = cookie ? std::optional(cookie->stream_id) : std::nullopt;
+    const Bytes offset = calls.locate.client_position->offset;
     if (!is_playing) {
-      const Bytes offset = calls.locate.client_position->offset;
       if (!MayBelongToProbedStream(request, cookie, offset)) {
         co_return EncodeProblem(MakeForeignOffsetProblem());
       }
-      id = co_await TakeProbedStream(request, id);
+      const StreamCall claim{.kind = StreamCallKind::kClaim,
+                             .stream_id = id.value_or(0),
+                             .prober_key = ComputePlayerKey(request),
+                             .is_probe = IsProbeRequest(request)};
+      const StreamReply claimed = (co_await service_.ExecuteCall(claim)).stream;
+      if (claimed.problem && claimed.problem->reason != ProblemReason::kUnknownStream) {
+        co_return EncodeProblem(*claimed.problem);
+      }
+      id = claimed.problem ? std::nullopt : std::optional(claimed.stream_id);
+    }
+    if (id && (offset == 0_B || IsProbeRequest(request))) {
+      const bool can_continue = co_await PrepareParkedStream(request, *id, offset);
+      if (!can_continue) id.reset();
     }
     ApiReply reply;
     if (id) {
-      calls.locate.stream_id = *id;
-      reply = co_await service_.LocateMedia(request, calls.locate);
+      StreamCall locate = calls.locate;
+      locate.stream_id = *id;
+      if (cookie) locate.playback_index = cookie->playback_index;
+      reply = co_await service_.LocateMedia(request, std::move(locate));
     }
     const bool is_new = !id || HasEnded(reply, calls.locate);
     if (is_new) {
@@ -129,9 +144,8 @@ class StockPlayerHandler {
     HttpResponse response =
         EncodeStreamReply(is_play_refused ? StreamCallKind::kPlay : StreamCallKind::kLocate, reply);
     if (reply.stream.problem) co_return response;
-    PlaybackCookie next_cookie{reply.stream.stream_id};
+    PlaybackCookie next_cookie{reply.stream.stream_id, reply.stream.playback_index};
     if (!is_playing && IsProbeRequest(request)) {
-      probed_streams_.PutStream(ComputePlayerKey(request), next_cookie.stream_id);
       const bool is_same_stream = cookie && cookie->stream_id == next_cookie.stream_id;
       next_cookie.probed_size =
           ExtendProbedSize(is_same_stream ? cookie->probed_size.value_or(0_B) : 0_B, request);
@@ -140,14 +154,19 @@ class StockPlayerHandler {
     co_return response;
   }
 
-  Task<std::optional<StreamId>> TakeProbedStream(ServerRequest& request,
-                                                 std::optional<StreamId> cookie_id) {
-    const auto id = probed_streams_.TakeStream(ComputePlayerKey(request), cookie_id);
-    if (!id || cookie_id) co_return id;
-    // The player that probed may be reading from the URL to which its probe was redirected.
-    const StreamCall heartbeat{.kind = StreamCallKind::kHeartbeat, .stream_id = *id};
-    const ApiReply reply = co_await service_.ExecuteCall(heartbeat);
-    co_return reply.stream.problem || reply.stream.is_connected ? std::nullopt : id;
+  // A parked stream can be hours old, and has no relay that could answer a probe. Returns false if
+  // it would replay a version that the catalog no longer offers.
+  Task<bool> PrepareParkedStream(ServerRequest& request, StreamId id, Bytes offset) const {
+    StreamCall call{.kind = StreamCallKind::kHeartbeat, .stream_id = id};
+    const StreamReply stream = (co_await service_.ExecuteCall(call)).stream;
+    if (stream.problem || stream.state != pb::STREAM_PARKED) co_return true;
+    const auto current = context_.titles.registry().FindById(request.path_parameters[0]);
+    if (offset == 0_B && (!current || current->title->version() != stream.title_version)) {
+      co_return false;
+    }
+    call.kind = StreamCallKind::kResume;
+    if (IsProbeRequest(request)) co_await service_.ExecuteCall(call);
+    co_return true;
   }
 
   // A demuxer seeks by a binary search over byte offsets, and first reads the end of the stream.
@@ -177,9 +196,9 @@ class StockPlayerHandler {
       reply.stream.problem = MakeBusyServerProblem();
       co_return reply;
     }
-    calls.locate.stream_id = calls.play.stream_id;
     reply = co_await service_.ExecuteCall(calls.play);
-    const StreamCall long_poll{.kind = StreamCallKind::kGet, .stream_id = calls.play.stream_id};
+    calls.locate.stream_id = reply.stream.stream_id;
+    const StreamCall long_poll{.kind = StreamCallKind::kGet, .stream_id = reply.stream.stream_id};
     if (!reply.stream.problem && reply.stream.state == pb::STREAM_QUEUED) {
       reply = co_await service_.ExecuteCall(long_poll);
     }
@@ -187,15 +206,14 @@ class StockPlayerHandler {
     co_return co_await service_.LocateMedia(request, calls.locate);
   }
 
-  size_t ComputePlayerKey(const ServerRequest& request) const {
-    return std::hash<std::string>()(fmt::format("{} {} {}",
-                                                context_.shard_router.GetClientIp(request),
-                                                request.target, request.headers.Get("User-Agent")));
+  uint64_t ComputePlayerKey(const ServerRequest& request) const {
+    const std::string player = fmt::format("{} {} {}", context_.shard_router.GetClientIp(request),
+                                           request.target, request.headers.Get("User-Agent"));
+    return context_.secret.GetSigner(kControllerKeyPath).HashMessage("player", player) | 1;
   }
 
   const ApiContext& context_;
   const StreamService service_;
-  ProbedStreams probed_streams_;
 };
 
 }  // namespace

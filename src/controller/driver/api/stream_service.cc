@@ -1,5 +1,6 @@
 #include "controller/driver/api/stream_service.h"
 
+#include "controller/core/calls/playback_index.h"
 #include "controller/core/calls/problems.h"
 #include "net/session_tickets.h"
 
@@ -84,8 +85,9 @@ Task<ApiReply> StreamService::LocateMedia(ServerRequest& request, StreamCall cal
     call.kind = StreamCallKind::kHeartbeat;
     reply = co_await ExecuteCall(call);
     const uint32_t index = reply.stream.playback_index;
-    if (!reply.stream.problem && call.playback_index.value_or(index) != index) {
-      reply.stream.problem = {ProblemReason::kStalePlayback, "a seek has replaced this media_url"};
+    if (!reply.stream.problem && !NamesPlayback(call.playback_index.value_or(index), index)) {
+      reply.stream.problem = {ProblemReason::kStalePlayback,
+                              "a seek or a play has replaced this playback"};
     }
   } else if (FindQueryParameter(request.target, "playing")) {
     reply = co_await ExecuteCall(std::move(call));

@@ -1,9 +1,8 @@
-"""Known issues of streams. Each test raises PromiseBrokenError where the bug shows."""
+"""Streams across a rotation, a reused Idempotency-Key and a deep drop."""
 
 import contextlib
+import struct
 import subprocess
-
-import pytest
 
 from api_support import CATALOG, PLAY, write_trace
 from harness import EXECUTABLE, send_request, wait_until
@@ -12,12 +11,6 @@ from site_support import Site, sign_viewer_token
 from test_paused_readers import open_stream
 
 
-class PromiseBrokenError(Exception):
-    pass
-
-
-@pytest.mark.xfail(raises=PromiseBrokenError, strict=True,
-                   reason="IDs derive only from the current secret")
 def test_play_that_is_repeated_across_a_rotation_returns_the_same_stream(tmp_path):
     with contextlib.ExitStack() as stack:
         site = Site(tmp_path, stack)
@@ -35,12 +28,9 @@ def test_play_that_is_repeated_across_a_rotation_returns_the_same_stream(tmp_pat
 
         first_id = wait_until(request_stream_id)
         site.rotate_secret("cluster-secret")
-        if wait_until(request_stream_id) != first_id:
-            raise PromiseBrokenError
+        assert wait_until(request_stream_id) == first_id
 
 
-@pytest.mark.xfail(raises=PromiseBrokenError, strict=True,
-                   reason="the key alone determines the stream's ID")
 def test_media_url_of_a_stopped_stream_serves_no_later_play_with_the_same_key(start_cluster):
     cluster = start_cluster({"catalog": CATALOG}, ["--loopback"])
     headers = {"Idempotency-Key": "one key for both plays"}
@@ -48,12 +38,23 @@ def test_media_url_of_a_stopped_stream_serves_no_later_play_with_the_same_key(st
     assert cluster.send_request("DELETE", f"/v1/streams/{first['id']}").status == 204
     second = cluster.send_request("POST", "/v1/streams", PLAY | {"position_s": 60}, headers)
     assert second.status == 201
-    if send_request("GET", first["media_url"], headers={"Range": "bytes=50000-"}).status == 302:
-        raise PromiseBrokenError
+    for method in ("GET", "HEAD"):
+        former = send_request(method, first["media_url"], headers={"Range": "bytes=50000-"})
+        assert former.status == 410
+    assert send_request("GET", second.json()["media_url"]).status == 302
 
 
-@pytest.mark.xfail(raises=PromiseBrokenError, strict=True,
-                   reason="parking a stream closes its connection")
+def test_cookie_of_a_stopped_stream_serves_no_later_play_with_the_same_key(start_cluster):
+    cluster = start_cluster({"catalog": CATALOG}, ["--loopback"])
+    path = "/v1/titles/title-0/stream.ts"
+    key = {"Idempotency-Key": "one key for both plays"}
+    cookie = cluster.send_request("GET", path, headers=key).headers["Set-Cookie"].split(";")[0]
+    assert cluster.send_request("DELETE", f"/v1/streams/{cookie.split('.')[1]}").status == 204
+    assert cluster.send_request("GET", path + "?position_s=60", headers=key).status == 302
+    former = cluster.send_request("GET", path, headers={"Cookie": cookie, "Range": "bytes=50000-"})
+    assert former.status == 410
+
+
 def test_player_that_is_not_reading_keeps_its_connection_through_a_deep_drop(start_cluster):
     cluster = start_cluster({"catalog": CATALOG, "topology": {"relay_count": 1}}, ["--loopback"])
     response, _ = open_stream(cluster, "paused")
@@ -65,7 +66,10 @@ def test_player_that_is_not_reading_keeps_its_connection_through_a_deep_drop(sta
         set_egress_caps(cluster, "PUT", {"rate_bps": 100_000})
         wait_until(lambda: wait_for_reservation(cluster, "paused")["state"] != "paused")
         set_egress_caps(cluster, "DELETE")
-        try:
-            assert len(response.read(1 << 20)) == 1 << 20
-        except ConnectionResetError as error:
-            raise PromiseBrokenError from error
+        data = response.read(1 << 20)
+        indexes, offset = [], 0
+        while offset + 8 <= len(data):
+            size, index = struct.unpack_from("<II", data, offset)
+            indexes.append(index)
+            offset += size
+        assert len(data) == 1 << 20 and indexes == list(range(len(indexes)))

@@ -1,0 +1,35 @@
+#include <gtest/gtest.h>
+
+#include "tests/controller/core/scripted_shard.h"
+
+namespace wavelength {
+namespace {
+
+// The seeks fit the other origin only once the silent one is down, which frees the spare there.
+TEST(SilentOriginSeekTest, SeeksOnFullOriginsOutlastTheDetectionOfAFailure) {
+  ScriptedShard shard;
+  for (const char* name : {"origin-0", "origin-1"}) shard.GetNode(name).link_rate = 40_Mbps;
+  shard.RunFor(5s);
+  std::vector<StreamId> ids;
+  for (StreamId id = 1; id < 60; ++id) {
+    StreamCall play = MakePlayCall(id);
+    play.position = 3s * id;
+    const StreamReply reply = shard.ExecuteCall(play);
+    if (!reply.problem && reply.origin == "origin-0") ids.push_back(id);
+  }
+  ASSERT_GT(ids.size(), 1);
+
+  ScriptedNode& origin = shard.GetNode("origin-0");
+  origin.is_responsive = false;
+  shard.RunFor(700ms);
+  std::vector<CallId> seeks;
+  for (const StreamId id : ids) {
+    seeks.push_back(shard.StartCall({.kind = StreamCallKind::kSeek, .stream_id = id}));
+  }
+  shard.RunFor(1500ms);
+  origin.is_seen_by_peers = false;
+  for (const CallId id : seeks) EXPECT_EQ(GetReason(shard.WaitForReply(id)), std::nullopt);
+}
+
+}  // namespace
+}  // namespace wavelength
