@@ -3,17 +3,21 @@
 #include <spdlog/spdlog.h>
 
 #include "net/async_socket.h"
+#include "net/connection_registry.h"
 #include "net/connection_table.h"
 
 // Each side sends a challenge (a version and a nonce), and then its signature of both challenges.
 // The signature names the signer's role, so it cannot be reflected. A client whose secret is not
-// flat sends kKeyedVersion, and its key's path after the nonce.
+// flat sends kKeyedVersion, and its key's path after the nonce. With kRenewalVersion, the
+// challenge of an open connection follows that path, and the exchange only replaces that one's key.
 namespace wavelength {
 namespace {
 
 constexpr std::string_view kFlatVersion = "WLN1";
 constexpr std::string_view kKeyedVersion = "WLN2";
+constexpr std::string_view kRenewalVersion = "WLN3";
 constexpr Duration kAcceptTimeout = 5s;
+constexpr Duration kRenewalTimeout = 3s;
 
 std::string MakeChallenge(std::string_view version) {
   return fmt::format("{}{}", version, GenerateSecret());
@@ -31,33 +35,36 @@ struct ServerSettings {
   ClusterSecret cluster_secret;
   std::string key_path;
   AuthenticatedHandler handler;
+  PeerFilter is_permitted;
 
-  // Returns the signer of the accepted key with which `peer` has made `proof`.
-  std::optional<Signer> FindSigner(const AuthenticatedPeer& peer, std::string_view challenges,
-                                   std::string_view proof) const {
-    const std::string path = peer.key_path.value_or(key_path);
-    if (!IsWithinKeyPath(path, key_path)) return std::nullopt;
+  // Returns the accepted key with which the client of `connection` has made `proof`.
+  std::optional<std::string> FindKey(const AuthenticatedConnection& connection,
+                                     std::string_view challenges, std::string_view proof) const {
+    if (!IsWithinKeyPath(connection.key_path, key_path)) return std::nullopt;
     const auto trees = cluster_secret.GetTrees();
     for (const KeyTree& tree : *trees) {
-      const auto key = tree.is_flat() == !peer.key_path ? tree.FindKey(path) : std::nullopt;
-      if (!key) continue;
-      Signer signer(*key);
-      if (AreSecretsEqual(proof, signer.SignMessage("client", challenges))) return signer;
+      if (tree.is_flat() != connection.is_flat) continue;
+      std::optional<std::string> key = tree.FindKey(connection.key_path);
+      if (key && AreSecretsEqual(proof, Signer(*key).SignMessage("client", challenges))) return key;
     }
     return std::nullopt;
   }
 };
 
-// The client's proof comes first, because during a rotation it selects the key.
-Task<Status> AuthenticateClient(AsyncSocket& socket, const ServerSettings& settings,
-                                AuthenticatedPeer& peer, ConnectionSlot& slot) {
+// Returns whether the socket is to be served. The client's proof comes first, because during a
+// rotation it selects the key.
+Task<Result<bool>> AuthenticateClient(AsyncSocket& socket, const ServerSettings& settings,
+                                      AuthenticatedPeer& peer, ConnectionSlot& slot) {
   const EvictableScope evictable(slot, socket.stream().descriptor());
   const Instant deadline = ReadClock() + kAcceptTimeout;
   const std::string challenge = MakeChallenge(kFlatVersion);
   std::string client_challenge(challenge.size(), '\0');
   WL_CO_RETURN_IF_ERROR(co_await socket.WriteAll(challenge, deadline));
   WL_CO_RETURN_IF_ERROR(co_await socket.ReadExactly(client_challenge, deadline));
-  if (client_challenge.starts_with(kKeyedVersion)) {
+  AuthenticatedConnection connection;
+  connection.id = client_challenge;
+  const bool is_renewal = client_challenge.starts_with(kRenewalVersion);
+  if (is_renewal || client_challenge.starts_with(kKeyedVersion)) {
     std::string padded_path(kMaxKeyPathLength, '\0');
     WL_CO_RETURN_IF_ERROR(co_await socket.ReadExactly(padded_path, deadline));
     client_challenge += padded_path;
@@ -65,17 +72,29 @@ Task<Status> AuthenticateClient(AsyncSocket& socket, const ServerSettings& setti
   } else if (!client_challenge.starts_with(kFlatVersion)) {
     co_return MakeProtocolError();
   }
+  if (is_renewal) {
+    WL_CO_RETURN_IF_ERROR(co_await socket.ReadExactly(connection.id, deadline));
+    client_challenge += connection.id;
+  }
+  connection.key_path = peer.key_path.value_or(settings.key_path);
+  connection.is_flat = !peer.key_path;
 
   std::string client_proof(Signer::kSignatureLength, '\0');
   WL_CO_RETURN_IF_ERROR(co_await socket.ReadExactly(client_proof, deadline));
   const std::string challenges = client_challenge + challenge;
-  const std::optional<Signer> signer = settings.FindSigner(peer, challenges, client_proof);
+  const std::optional<std::string> key = settings.FindKey(connection, challenges, client_proof);
+  connection.key = key.value_or("");
+  ConnectionRegistry& registry = settings.cluster_secret.connections();
+  // The registration comes first, so that a revocation between the two closes the connection.
+  if (key && !is_renewal) registry.AddConnection(socket.stream().descriptor(), connection);
+  const bool is_accepted = key && (is_renewal ? registry.RenewAcceptedConnection(connection)
+                                              : !settings.is_permitted || settings.is_permitted(peer));
   // A refused client gets an invalid proof, from which it learns the cause.
-  const std::string proof =
-      signer ? signer->SignMessage("server", challenges) : std::string(client_proof.size(), '-');
+  const std::string proof = is_accepted ? Signer(*key).SignMessage("server", challenges)
+                                        : std::string(client_proof.size(), '-');
   WL_CO_RETURN_IF_ERROR(co_await socket.WriteAll(proof, deadline));
-  if (!signer) co_return MakeSecretError();
-  co_return Status();
+  if (!key) co_return MakeSecretError();
+  co_return is_accepted && !is_renewal;
 }
 
 Task<> ServePeer(const ServerSettings& settings, StreamSocket stream, std::string peer_ip,
@@ -83,54 +102,86 @@ Task<> ServePeer(const ServerSettings& settings, StreamSocket stream, std::strin
   const Executor executor = co_await kCurrentExecutor;
   AsyncSocket socket(executor, std::move(stream));
   AuthenticatedPeer peer{.ip = std::move(peer_ip)};
-  const Status status = co_await AuthenticateClient(socket, settings, peer, slot);
-  if (status) {
+  const Result<bool> is_served = co_await AuthenticateClient(socket, settings, peer, slot);
+  if (is_served && *is_served) {
     co_await settings.handler(socket.Release(), std::move(peer));
-  } else if (status.error().code == ErrorCode::kPermissionDenied) {
-    spdlog::warn("Refused a node connection from {}: {}", peer.ip, status.error().message);
+  } else if (!is_served && is_served.error().code == ErrorCode::kPermissionDenied) {
+    spdlog::warn("Refused a node connection from {}: {}", peer.ip, is_served.error().message);
   }
+}
+
+// The client's side of one connection.
+struct ClientSettings {
+  std::string address;
+  std::shared_ptr<const TlsContext> tls;
+  std::string key_path;
+
+  // With the secret `tree`. `own_challenge` is from MakeChallenge, and `renewed_id` may be empty.
+  Task<Result<StreamSocket>> Connect(const KeyTree& tree, const std::string& own_challenge,
+                                     const std::string& renewed_id, Duration timeout) const {
+    const Instant deadline = ReadClock() + timeout;
+    const std::optional<std::string> key = tree.FindKey(key_path);
+    if (!key)
+      co_return MakeError(ErrorCode::kPermissionDenied, "this node has no key {}", key_path);
+    WL_CO_ASSIGN_OR_RETURN(StreamSocket stream, co_await ConnectTcp(address, tls, timeout));
+    const Executor executor = co_await kCurrentExecutor;
+    AsyncSocket socket(executor, std::move(stream));
+
+    std::string padded_path = key_path;
+    padded_path.resize(own_challenge.starts_with(kFlatVersion) ? 0 : kMaxKeyPathLength);
+    const std::string challenge = own_challenge + padded_path + renewed_id;
+    std::string server_challenge(own_challenge.size(), '\0');
+    WL_CO_RETURN_IF_ERROR(co_await socket.WriteAll(challenge, deadline));
+    WL_CO_RETURN_IF_ERROR(co_await socket.ReadExactly(server_challenge, deadline));
+    if (!server_challenge.starts_with(kFlatVersion)) co_return MakeProtocolError();
+
+    const Signer signer(*key);
+    const std::string challenges = challenge + server_challenge;
+    const std::string proof = signer.SignMessage("client", challenges);
+    std::string server_proof(proof.size(), '\0');
+    WL_CO_RETURN_IF_ERROR(co_await socket.WriteAll(proof, deadline));
+    WL_CO_RETURN_IF_ERROR(co_await socket.ReadExactly(server_proof, deadline));
+    if (!AreSecretsEqual(server_proof, signer.SignMessage("server", challenges))) {
+      co_return MakeSecretError();
+    }
+    co_return socket.Release();
+  }
+};
+
+Task<Status> RenewConnection(const ClientSettings& client, const std::string& id,
+                             const KeyTree& tree) {
+  const std::string challenge = MakeChallenge(kRenewalVersion);
+  const Result<StreamSocket> socket = co_await client.Connect(tree, challenge, id, kRenewalTimeout);
+  if (!socket) co_return socket.error().WithContext(client.address);
+  co_return Status();
 }
 
 }  // namespace
 
 Task<Result<StreamSocket>> ConnectAuthenticated(std::string address, NodeCredentials credentials,
                                                 std::string key_path, Duration timeout) {
-  const Instant deadline = ReadClock() + timeout;
+  if (credentials.get_key_path_suffix) key_path += credentials.get_key_path_suffix(address);
+  const ClientSettings client{std::move(address), credentials.tls, std::move(key_path)};
   const auto trees = credentials.cluster_secret.GetTrees();
-  const std::optional<std::string> key = trees->front().FindKey(key_path);
-  if (!key) co_return MakeError(ErrorCode::kPermissionDenied, "this node has no key {}", key_path);
-  WL_CO_ASSIGN_OR_RETURN(StreamSocket stream,
-                         co_await ConnectTcp(address, credentials.tls, timeout));
-  const Executor executor = co_await kCurrentExecutor;
-  AsyncSocket socket(executor, std::move(stream));
-
-  const bool is_flat = trees->front().is_flat();
-  std::string challenge = MakeChallenge(is_flat ? kFlatVersion : kKeyedVersion);
-  std::string server_challenge(challenge.size(), '\0');
-  key_path.resize(is_flat ? 0 : kMaxKeyPathLength);
-  challenge += key_path;
-  WL_CO_RETURN_IF_ERROR(co_await socket.WriteAll(challenge, deadline));
-  WL_CO_RETURN_IF_ERROR(co_await socket.ReadExactly(server_challenge, deadline));
-  if (!server_challenge.starts_with(kFlatVersion)) co_return MakeProtocolError();
-
-  const Signer signer(*key);
-  const std::string challenges = challenge + server_challenge;
-  const std::string proof = signer.SignMessage("client", challenges);
-  std::string server_proof(proof.size(), '\0');
-  WL_CO_RETURN_IF_ERROR(co_await socket.WriteAll(proof, deadline));
-  WL_CO_RETURN_IF_ERROR(co_await socket.ReadExactly(server_proof, deadline));
-  if (!AreSecretsEqual(server_proof, signer.SignMessage("server", challenges))) {
-    co_return MakeSecretError();
-  }
-  co_return socket.Release();
+  const KeyTree& tree = trees->front();
+  AuthenticatedConnection connection;
+  connection.id = MakeChallenge(tree.is_flat() ? kFlatVersion : kKeyedVersion);
+  const std::string no_id;
+  WL_CO_ASSIGN_OR_RETURN(StreamSocket socket,
+                         co_await client.Connect(tree, connection.id, no_id, timeout));
+  connection.key_path = client.key_path;
+  connection.key = tree.FindKey(client.key_path).value_or("");
+  connection.renew = std::bind_front(RenewConnection, client, connection.id);
+  credentials.cluster_secret.connections().AddConnection(socket.descriptor(), std::move(connection));
+  co_return socket;
 }
 
 Result<std::unique_ptr<TcpServer>> StartAuthenticatedServer(const ListenOptions& options,
                                                             ClusterSecret cluster_secret,
                                                             std::string_view key_path,
-                                                            AuthenticatedHandler handler) {
+                                                            AuthenticatedHandler handler, PeerFilter is_permitted) {
   const ServerSettings settings{std::move(cluster_secret), std::string(key_path),
-                                std::move(handler)};
+                                std::move(handler), std::move(is_permitted)};
   return TcpServer::Start(
       options, [settings](StreamSocket socket, std::string peer_ip, ConnectionSlot& slot) {
         return ServePeer(settings, std::move(socket), std::move(peer_ip), slot);

@@ -28,13 +28,14 @@ SSL_CTX* FindPublicContext(const SSL_CTX* context) {
   return static_cast<SSL_CTX*>(SSL_CTX_get_ex_data(context, GetPublicContextIndex()));
 }
 
+bool HasName(const SSL_CTX* context, const std::string& name) {
+  return X509_check_host(SSL_CTX_get0_certificate(context), name.data(), name.size(), 0, nullptr) == 1;
+}
+
 int SelectCertificate(SSL* session, int* /*alert*/, void* public_context) {
   const char* name = SSL_get_servername(session, TLSEXT_NAMETYPE_host_name);
-  const auto has_name = [name](const SSL_CTX* context) {
-    return X509_check_host(SSL_CTX_get0_certificate(context), name, 0, 0, nullptr) == 1;
-  };
   auto* alternative = static_cast<SSL_CTX*>(public_context);
-  if (name && !has_name(SSL_get_SSL_CTX(session)) && has_name(alternative)) {
+  if (name && !HasName(SSL_get_SSL_CTX(session), name) && HasName(alternative, name)) {
     SSL_set_SSL_CTX(session, alternative);
   }
   return SSL_TLSEXT_ERR_OK;
@@ -58,6 +59,12 @@ void PreferFastestSuite(SSL_CTX* context) {
   }
   WL_CHECK(SSL_CTX_set_ciphersuites(context, fmt::to_string(fmt::join(names, ":")).c_str()) == 1);
   SSL_CTX_set_options(context, SSL_OP_CIPHER_SERVER_PREFERENCE | SSL_OP_PRIORITIZE_CHACHA);
+}
+
+STACK_OF(X509)* GetChain(SSL_CTX* context) {
+  STACK_OF(X509)* chain = nullptr;
+  SSL_CTX_get0_chain_certs(context, static_cast<void*>(&chain));
+  return chain;
 }
 
 Result<SharedContext> LoadContext(const std::filesystem::path& ca_file,
@@ -91,9 +98,7 @@ Result<SharedContext> LoadContext(const std::filesystem::path& ca_file,
     return MakeLoadError("key", key_file, TakeTlsError());
   }
   // OpenSSL would otherwise build a missing chain in each handshake, and send the root too.
-  STACK_OF(X509)* chain = nullptr;
-  SSL_CTX_get0_chain_certs(context, static_cast<void*>(&chain));
-  if (chain == nullptr) {
+  if (GetChain(context) == nullptr) {
     SSL_CTX_build_cert_chain(context, SSL_BUILD_CHAIN_FLAG_NO_ROOT |
                                           SSL_BUILD_CHAIN_FLAG_IGNORE_ERROR |
                                           SSL_BUILD_CHAIN_FLAG_CLEAR_ERROR);
@@ -103,13 +108,11 @@ Result<SharedContext> LoadContext(const std::filesystem::path& ca_file,
 }
 
 // Returns an X509_V_ code.
-int VerifyOwnCertificate(SSL_CTX* context, const std::string& host) {
+int VerifyOwnCertificate(SSL_CTX* context, X509_STORE* authorities, const std::string& host) {
   const std::unique_ptr<X509_STORE_CTX, decltype(&X509_STORE_CTX_free)> verification(
       X509_STORE_CTX_new(), X509_STORE_CTX_free);
-  STACK_OF(X509)* chain = nullptr;
-  SSL_CTX_get0_chain_certs(context, static_cast<void*>(&chain));
-  WL_CHECK(X509_STORE_CTX_init(verification.get(), SSL_CTX_get_cert_store(context),
-                               SSL_CTX_get0_certificate(context), chain) == 1);
+  WL_CHECK(X509_STORE_CTX_init(verification.get(), authorities, SSL_CTX_get0_certificate(context),
+                               GetChain(context)) == 1);
   X509_VERIFY_PARAM* parameters = X509_STORE_CTX_get0_param(verification.get());
   if (IsIpAddress(host)) {
     X509_VERIFY_PARAM_set1_ip_asc(parameters, host.c_str());
@@ -126,6 +129,54 @@ time_t GetExpiry(const X509* certificate) {
   return timegm(&time);
 }
 
+// Its DNS names, or without any its common name.
+std::vector<std::string> ListNames(const SSL_CTX* context) {
+  const X509* certificate = SSL_CTX_get0_certificate(context);
+  std::vector<std::string> names;
+  auto* entries = static_cast<GENERAL_NAMES*>(
+      X509_get_ext_d2i(certificate, NID_subject_alt_name, nullptr, nullptr));
+  for (int index = 0; index < sk_GENERAL_NAME_num(entries); ++index) {
+    const GENERAL_NAME* entry = sk_GENERAL_NAME_value(entries, index);
+    if (entry->type != GEN_DNS) continue;
+    names.emplace_back(reinterpret_cast<const char*>(ASN1_STRING_get0_data(entry->d.dNSName)),
+                       ASN1_STRING_length(entry->d.dNSName));
+  }
+  GENERAL_NAMES_free(entries);
+  std::array<char, 256> common_name{};
+  if (names.empty() && X509_NAME_get_text_by_NID(X509_get_subject_name(certificate), NID_commonName,
+                                                 common_name.data(), common_name.size()) > 0) {
+    names.emplace_back(common_name.data());
+  }
+  return names;
+}
+
+// Returns why viewers that accept the certificate of `former` would refuse that of `replacement`.
+std::optional<std::string> FindPublicCertificateProblem(SSL_CTX* replacement, SSL_CTX* former,
+                                                        const std::string& public_host) {
+  if (GetExpiry(SSL_CTX_get0_certificate(replacement)) <= std::time(nullptr))
+    return "certificate has expired";
+  if (!public_host.empty() && HasName(former, public_host) && !HasName(replacement, public_host))
+    return fmt::format("it lacks the name {} of public_url", public_host);
+  // Either may have a wildcard.
+  const std::vector<std::string> former_names = ListNames(former);
+  if (!former_names.empty() &&
+      std::ranges::none_of(former_names, std::bind_front(HasName, replacement)) &&
+      std::ranges::none_of(ListNames(replacement), std::bind_front(HasName, former))) {
+    return fmt::format("it has none of the names {}", fmt::join(former_names, ", "));
+  }
+  const std::unique_ptr<X509_STORE, decltype(&X509_STORE_free)> system_authorities(X509_STORE_new(),
+                                                                                   X509_STORE_free);
+  X509_STORE_set_default_paths(system_authorities.get());
+  X509_STORE_set_flags(system_authorities.get(), X509_V_FLAG_NO_CHECK_TIME);
+  const int code = VerifyOwnCertificate(replacement, system_authorities.get(), "");
+  // Viewers may have an authority that this host lacks.
+  const bool is_regression =
+      VerifyOwnCertificate(former, system_authorities.get(), "") == X509_V_OK ||
+      sk_X509_num(GetChain(replacement)) < sk_X509_num(GetChain(former));
+  if (code == X509_V_OK || !is_regression) return std::nullopt;
+  return fmt::format("its chain is incomplete or untrusted: {}", X509_verify_cert_error_string(code));
+}
+
 time_t GetEarliestAuthorityExpiry(const SSL_CTX* context) {
   STACK_OF(X509)* authorities = X509_STORE_get1_all_certs(SSL_CTX_get_cert_store(context));
   time_t expiry = std::numeric_limits<time_t>::max();
@@ -138,10 +189,11 @@ time_t GetEarliestAuthorityExpiry(const SSL_CTX* context) {
 
 }  // namespace
 
-Result<CertificateSet> CertificateSet::Load(const TlsConfig& files, const std::string& host) {
+Result<CertificateSet> CertificateSet::Load(const TlsConfig& files, const std::string& host, const std::string& public_host) {
   CertificateSet set;
   set.files_ = files;
   set.host_ = host;
+  set.public_host_ = public_host;
   WL_ASSIGN_OR_RETURN(set.context_,
                       LoadContext(files.ca_file, files.certificate_file, files.key_file));
   if (files.public_certificate_file.empty()) return set;
@@ -155,15 +207,18 @@ Result<CertificateSet> CertificateSet::Load(const TlsConfig& files, const std::s
   return set;
 }
 
-Status CertificateSet::ValidateReplacement() const {
+Status CertificateSet::ValidateReplacement(const CertificateSet& former) const {
   if (files_.certificate_file.empty()) return {};
-  if (const int code = VerifyOwnCertificate(context(), host_); code != X509_V_OK) {
+  const int code = VerifyOwnCertificate(context(), SSL_CTX_get_cert_store(context()), host_);
+  if (code != X509_V_OK) {
     return MakeLoadError("certificate", files_.certificate_file,
                          X509_verify_cert_error_string(code));
   }
-  const SSL_CTX* public_context = FindPublicContext(context());
-  if (public_context && GetExpiry(SSL_CTX_get0_certificate(public_context)) <= std::time(nullptr)) {
-    return MakeLoadError("certificate", files_.public_certificate_file, "certificate has expired");
+  SSL_CTX* public_context = FindPublicContext(context());
+  if (!public_context) return {};
+  if (const auto problem = FindPublicCertificateProblem(
+          public_context, FindPublicContext(former.context()), public_host_)) {
+    return MakeLoadError("certificate", files_.public_certificate_file, *problem);
   }
   return {};
 }

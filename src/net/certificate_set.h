@@ -14,10 +14,10 @@ class MetricRegistry;
 class CertificateSet {
  public:
   // TlsContext::Load describes the parameters.
-  static Result<CertificateSet> Load(const TlsConfig& files, const std::string& host);
+  static Result<CertificateSet> Load(const TlsConfig& files, const std::string& host, const std::string& public_host);
 
   // Fails if the peers would refuse one of the certificates.
-  Status ValidateReplacement() const;
+  Status ValidateReplacement(const CertificateSet& former) const;
   void ExportMetrics(MetricRegistry& metrics) const;
 
   // A session keeps it alive, together with the public certificate.
@@ -26,6 +26,7 @@ class CertificateSet {
  private:
   TlsConfig files_;
   std::string host_;
+  std::string public_host_;
   std::shared_ptr<ssl_ctx_st> context_;
 };
 

@@ -1,6 +1,7 @@
 #include "net/cluster_secret.h"
 
 #include "base/cluster_config.h"
+#include "net/connection_registry.h"
 #include "net/secret_files.h"
 
 namespace wavelength {
@@ -41,6 +42,10 @@ Result<ClusterSecret> ClusterSecret::Load(const std::filesystem::path& file,
   };
   ClusterSecret secret;
   WL_ASSIGN_OR_RETURN(secret.keys_, Reloadable<Keys>::Load(read_keys));
+  // The bound copy has no registry, so this is no cycle.
+  secret.connections_ =
+      std::make_shared<ConnectionRegistry>(std::bind_front(&ClusterSecret::GetTrees, secret));
+  RegisterCredentialSource(secret.connections_);
   return secret;
 }
 

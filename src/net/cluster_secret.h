@@ -9,6 +9,8 @@
 
 namespace wavelength {
 
+class ConnectionRegistry;
+
 Result<KeyTree> ReadKeyTree(const std::filesystem::path& file);
 // The file's tree, and then those that are also accepted during a rotation.
 Result<std::vector<KeyTree>> ReadAcceptedKeyTrees(const std::filesystem::path& file);
@@ -25,11 +27,13 @@ class ClusterSecret {
   std::shared_ptr<const std::vector<KeyTree>> GetTrees() const;
   // `path` is at or below a required path. The result is cached, so a request must not choose it.
   Signer GetSigner(std::string_view path) const;
+  ConnectionRegistry& connections() const { return *connections_; }
 
  private:
   struct Keys;
 
   std::shared_ptr<const Reloadable<Keys>> keys_;
+  std::shared_ptr<ConnectionRegistry> connections_;
 };
 
 }  // namespace wavelength

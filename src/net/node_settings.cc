@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <thread>
 
+#include "net/tcp_socket.h"
+
 namespace wavelength {
 
 std::vector<std::string> ListKeyPaths(const ClusterConfig& config, std::string_view node_name) {
@@ -30,8 +32,11 @@ Result<NodeCredentials> LoadNodeCredentials(const ClusterConfig& config,
   if (!config.tls) return credentials;
   TlsConfig tls = *config.tls;
   std::string host;
+  std::string public_host;
   for (const NodeConfig* node : config.ListNodes()) {
-    if (node->name == node_name) host = node->host;
+    if (node->name != node_name) continue;
+    host = node->host;
+    if (const auto url = SplitUrl(node->public_url)) public_host = GetAddressHost(url->address);
   }
   const bool serves_viewers = FindConfigEntry(config.controllers, "controller", node_name) ||
                               FindConfigEntry(config.relays, "relay", node_name);
@@ -40,7 +45,7 @@ Result<NodeCredentials> LoadNodeCredentials(const ClusterConfig& config,
   }
   WL_ASSIGN_OR_RETURN(credentials.tls,
                       TlsContext::Load(tls.ca_file, tls.certificate_file, tls.key_file,
-                                       tls.public_certificate_file, tls.public_key_file, host));
+                                       tls.public_certificate_file, tls.public_key_file, host, public_host));
   return credentials;
 }
 

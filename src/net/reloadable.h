@@ -24,12 +24,12 @@ class CredentialSource {
 
 // The process's reloads and metrics cover `source` until it is destroyed.
 void RegisterCredentialSource(std::weak_ptr<CredentialSource> source);
-// Reloads every source, or none if one fails.
+// Reloads every source in the order of registration, or none if one fails.
 Status ReloadCredentials();
 void ExportCredentialMetrics(MetricRegistry& metrics);
 
 // An immutable value that a reload replaces. Thread-safe. T may have the methods ExportMetrics and
-// ValidateReplacement; the latter can refuse a value that was loaded by a reload.
+// ValidateReplacement; the latter gets the former value, and can refuse one that a reload has loaded.
 template <typename T>
 class Reloadable final : public CredentialSource {
  public:
@@ -52,8 +52,8 @@ class Reloadable final : public CredentialSource {
  private:
   Result<Commit> PrepareReload() override {
     WL_ASSIGN_OR_RETURN(T value, load_());
-    if constexpr (requires { value.ValidateReplacement(); }) {
-      WL_RETURN_IF_ERROR(value.ValidateReplacement());
+    if constexpr (requires { value.ValidateReplacement(value); }) {
+      WL_RETURN_IF_ERROR(value.ValidateReplacement(*GetValue()));
     }
     return [this, replacement = std::make_shared<const T>(std::move(value))] {
       const std::lock_guard lock(mutex_);

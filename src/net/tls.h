@@ -28,12 +28,12 @@ class TlsContext {
   // no connections needs no certificate or key. Makes the process ignore SIGPIPE, which OpenSSL's
   // writes would raise. A server presents the public certificate to a client that asks
   // for a name that only it has. A reload refuses a certificate that is not valid for `host`,
-  // unless that is empty.
+  // unless that is empty, and a public one that loses the name `public_host`.
   static Result<std::shared_ptr<const TlsContext>> Load(
       const std::filesystem::path& ca_file, const std::filesystem::path& certificate_file = {},
       const std::filesystem::path& key_file = {},
       const std::filesystem::path& public_certificate_file = {},
-      const std::filesystem::path& public_key_file = {}, const std::string& host = {});
+      const std::filesystem::path& public_key_file = {}, const std::string& host = {}, const std::string& public_host = {});
 
   // Returns a context whose client sessions negotiate HTTP/2.
   std::shared_ptr<const TlsContext> CopyForHttp2() const;

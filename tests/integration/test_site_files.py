@@ -83,7 +83,6 @@ def test_reload_refuses_the_revocation_list_of_another_authority(site):
     site.reload_node("store-0", "is from another authority")
 
 
-@pytest.mark.xfail(strict=True, reason="a reload does not compare the public certificate's names")
 def test_reload_refuses_a_public_certificate_for_another_name(site):
     write_public_certificate(site.directory, "vod")
     site.edit_configuration(lambda text: text.replace("[tls]\n", "[tls]\n" + PUBLIC_KEYS))

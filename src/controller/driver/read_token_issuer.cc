@@ -1,5 +1,6 @@
 #include "controller/driver/read_token_issuer.h"
 
+#include "node/driver/peer_authorizer.h"
 #include "replication/replica_tokens.h"
 
 namespace wavelength {
@@ -24,7 +25,7 @@ void ReadTokenIssuer::AppendTokens(ConnectionId connection, const pb::NodeComman
   Node& node = entry->second;
   const auto trees = secret_.GetTrees();
   const bool is_outdated = node.trees != trees || node.epoch != command.epoch();
-  const bool has_tokenless_nodes = node.is_origin && !tokenless_nodes_.empty();
+  const bool has_tokenless_nodes = !tokenless_nodes_.empty();
   if (!is_outdated && !command.has_peer_list() && !has_tokenless_nodes) return;
   node.trees = trees;
   node.epoch = command.epoch();
@@ -38,6 +39,17 @@ void ReadTokenIssuer::AppendTokens(ConnectionId connection, const pb::NodeComman
     if (!node.is_origin && peer.role() == pb::ROLE_ORIGIN &&
         node.origin_names.insert(peer.name()).second)
       add_token(peer.name());
+  }
+  if (command.has_peer_list()) node.peer_roles.clear();
+  for (const pb::NodeHello& peer : command.peer_list().peers())
+    node.peer_roles[peer.name()] = peer.role();
+  if (is_outdated || command.has_peer_list()) {
+    node.peer_roles[node.name] = node.is_origin ? pb::ROLE_ORIGIN : pb::ROLE_RELAY;
+    for (const auto& [name, role] : node.peer_roles) {
+      const std::string key_path = role == pb::ROLE_ORIGIN ? FormatOriginKeyPath(name)
+                                                           : FormatRelayKeyPath(command.shard(), name);
+      (*addition.mutable_probe_tokens_by_peer())[name] = SignProbeToken(secret_, key_path, node.name);
+    }
   }
   addition.AppendToString(&output);
 }

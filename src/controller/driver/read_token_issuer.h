@@ -8,8 +8,8 @@
 
 namespace wavelength {
 
-// Gives each relay the tokens with which it reads from the origins. The core has no secret, so they
-// are added to its commands. Not thread-safe.
+// Gives each relay the tokens with which it reads from the origins, and each node those with which
+// it probes its peers. The core has no secret, so they are added to its commands. Not thread-safe.
 class ReadTokenIssuer {
  public:
   explicit ReadTokenIssuer(ClusterSecret secret) : secret_(std::move(secret)) {}
@@ -18,8 +18,8 @@ class ReadTokenIssuer {
   void RemoveConnection(ConnectionId connection);
 
   // Appends the tokens that the receiver of `command` lacks to `output`, which ends with the
-  // serialized `command`. An origin gets only its own, which shows that this leader issues tokens,
-  // and is told whether it must serve nodes without them.
+  // serialized `command`. A node also gets a token for itself, which shows that this leader issues
+  // tokens, and is told whether it must serve nodes without them.
   void AppendTokens(ConnectionId connection, const pb::NodeCommand& command, std::string& output);
 
  private:
@@ -27,6 +27,7 @@ class ReadTokenIssuer {
     std::string name;
     bool is_origin = false;
     std::set<std::string> origin_names;                 // For which it has a token.
+    std::map<std::string, pb::NodeRole> peer_roles;     // Of its last peer list.
     std::shared_ptr<const std::vector<KeyTree>> trees;  // Which signed those tokens.
     uint64_t epoch = 0;  // The relay ignores the commands of a former epoch.
   };

@@ -27,6 +27,7 @@ struct CapacityMonitorOptions {
   // Sends the evidence about shared links to all controllers, on the monitor's thread.
   std::function<void(pb::NodeMessage)> send_evidence;
   ForwardingCallbacks forwarding;
+  PeerFilter may_probe;  // May be empty. Must be thread-safe.
 };
 
 // Measures a node's links on a thread of its own, and serves the probes of other nodes.

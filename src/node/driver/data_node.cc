@@ -54,6 +54,9 @@ Result<std::unique_ptr<DataNode>> DataNode::Create(const ClusterConfig& cluster,
       .send_evidence = [&link = node->link_](pb::NodeMessage message) {
         link.BroadcastMessage(std::move(message));
       }};
+  monitor_options.credentials.get_key_path_suffix =
+      std::bind_front(&DataNode::GetProbeKeyPathSuffix, node.get());
+  monitor_options.may_probe = std::bind_front(&PeerAuthorizer::MayProbe, &node->peer_authorizer_);
   monitor_options.forwarding = {
       std::bind_front(&ControllerLink::GetUnreportedCapacity, &node->link_),
       std::bind_front(&ControllerLink::ForwardCapacity, &node->link_), options.handle_isolation};
@@ -69,6 +72,8 @@ DataNode::DataNode(const ClusterConfig& cluster, const DataNodeConfig& config,
       data_directory_(config.data_directory),
       http_options_(MakeHttpServerOptions(cluster, config, credentials)),
       credentials_(credentials),
+      peer_authorizer_(credentials.cluster_secret,
+                       FormatNodeKeyPath(options.shard.value_or(0), options.hello)),
       link_(options.hello, credentials) {
   http_options_.allows_cross_origin = true;
   if (options.hello.role() == pb::ROLE_RELAY)
@@ -91,6 +96,7 @@ Status DataNode::Start(HttpRouter router, std::function<void(MetricRegistry&)> u
   WL_ASSIGN_OR_RETURN(http_server_, StartHttpServer(http_options_, std::move(router)));
   for (const ControllerConfig& controller : controllers_) {
     link_.Connect(controller, [this, handle_command](const CommandHandle& command) {
+      peer_authorizer_.HandleCommand(*command);
       UpdateShardState(*command);
       link_.SetCpuLoad(load_meter_.MeasureLoad(ReadClock()));
       handle_command(command);
@@ -118,6 +124,18 @@ std::string DataNode::GetReadToken(const std::string& origin) {
   return read_tokens_by_origin_[origin];
 }
 
+// A relay that has moved to another shard has another key, and the former shard lists it briefly.
+std::string DataNode::GetProbeKeyPathSuffix(const std::string& probe_address) const {
+  const std::lock_guard lock(mutex_);
+  for (const auto& [index, shard] : shards_) {
+    const auto& peers = shard.peer_list.peers();
+    const auto peer = std::ranges::find(peers, probe_address, &pb::NodeHello::probe_address);
+    if (peer != peers.end() && shard.probe_tokens_by_peer.contains(peer->name()))
+      return "/" + shard.probe_tokens_by_peer.at(peer->name());
+  }
+  return {};
+}
+
 std::optional<pb::NodeHello> DataNode::FindPeer(const std::string& name) const {
   const std::lock_guard lock(mutex_);
   const auto peer = peers_.find(name);
@@ -143,6 +161,8 @@ void DataNode::UpdateShardState(const pb::NodeCommand& command) {
 
   for (const auto& [origin, token] : command.read_tokens_by_origin())
     read_tokens_by_origin_[origin] = token;
+  if (!command.probe_tokens_by_peer().empty())
+    state.probe_tokens_by_peer = command.probe_tokens_by_peer();
   if (!command.has_peer_list()) return;
   state.peer_list = command.peer_list();
   peers_.clear();

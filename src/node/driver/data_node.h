@@ -14,6 +14,7 @@
 #include "node/driver/capacity_monitor.h"
 #include "node/driver/controller_link.h"
 #include "node/driver/cpu_load_meter.h"
+#include "node/driver/peer_authorizer.h"
 
 namespace wavelength {
 
@@ -47,6 +48,7 @@ class DataNode {
 
   const std::string& name() const { return name_; }
   const NodeCredentials& credentials() const { return credentials_; }
+  const PeerAuthorizer& peer_authorizer() const { return peer_authorizer_; }
   ControllerLink& link() { return link_; }
   // Every worker thread must add itself.
   CpuLoadMeter& load_meter() { return load_meter_; }
@@ -62,6 +64,7 @@ class DataNode {
     Rate egress_demand;
     Rate ingress_demand;
     pb::PeerList peer_list;
+    google::protobuf::Map<std::string, std::string> probe_tokens_by_peer;
   };
 
   DataNode(const ClusterConfig& cluster, const DataNodeConfig& config,
@@ -69,6 +72,7 @@ class DataNode {
 
   std::optional<pb::NodeHello> FindPeer(const std::string& name) const;
   std::string GetReadToken(const std::string& origin);
+  std::string GetProbeKeyPathSuffix(const std::string& probe_address) const;
   void UpdateShardState(const pb::NodeCommand& command);
 
   const std::string name_;
@@ -76,6 +80,7 @@ class DataNode {
   const std::filesystem::path data_directory_;
   HttpServerOptions http_options_;
   const NodeCredentials credentials_;
+  PeerAuthorizer peer_authorizer_;
   std::vector<ControllerConfig> controllers_;
   MetricRegistry metrics_;
   CpuLoadMeter load_meter_;

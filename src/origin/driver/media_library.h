@@ -8,7 +8,7 @@
 #include <optional>
 
 #include "node/core/range_read.h"
-#include "origin/driver/denylist.h"
+#include "node/driver/denylist.h"
 #include "origin/driver/media_file.h"
 #include "replication/origin_titles.h"
 

@@ -44,7 +44,7 @@ Status OriginServer::StartListeners(const OriginConfig& config) {
                                node_->credentials().cluster_secret, kReadKeyPath,
                                std::bind_front(&OriginServer::HandleConnection, this)));
   HttpRouter router;
-  titles_->AddRoutes(router, std::bind_front(&OriginServer::IsReaderRefused, this));
+  titles_->AddRoutes(router, std::bind_front(&PeerAuthorizer::IsRefused, &node_->peer_authorizer()));
   return node_->Start(std::move(router), std::bind_front(&OriginServer::UpdateMetrics, this),
                       std::bind_front(&OriginServer::HandleCommand, this));
 }
@@ -53,22 +53,10 @@ Status OriginServer::StartListeners(const OriginConfig& config) {
 // takedowns.
 void OriginServer::HandleCommand(const CommandHandle& command) {
   titles_->SetUnreservedEgress(node_->GetUnreservedEgress());
-  // Longer than a takeover, during which no command arrives.
-  constexpr Duration kTokenlessReadsTimeout = 5s;
-  uint64_t& issuer_epoch = issuer_epochs_by_shard_[command->shard()];
-  if (!command->read_tokens_by_origin().empty()) issuer_epoch = command->epoch();
-  // A leader of release 0.2.0 gives its relays no tokens.
-  if (command->has_tokenless_nodes() || command->epoch() != issuer_epoch)
-    tokenless_reads_end_time_ = ReadClock() + kTokenlessReadsTimeout;
   if (!command->has_revoked_nodes()) return;
   library_.taken_down_titles().SetNames(command->shard(), command->taken_down_title_ids());
-  revoked_nodes_.SetNames(command->shard(), command->revoked_nodes().names());
-  for (const auto& worker : workers_) worker->CloseRevokedConnections(revoked_nodes_);
-}
-
-bool OriginServer::IsReaderRefused(std::string_view name) const {
-  return name.empty() ? ReadClock() >= tokenless_reads_end_time_.load()
-                      : revoked_nodes_.Contains(name);
+  for (const auto& worker : workers_)
+    worker->CloseRevokedConnections(node_->peer_authorizer().revoked_nodes());
 }
 
 Status OriginServer::AuthorizeRelay(const ReadConnection& connection,
@@ -76,7 +64,7 @@ Status OriginServer::AuthorizeRelay(const ReadConnection& connection,
   if (!peer.HasKey(FormatReadKeyPath(connection.relay_name)))
     return MakeError(ErrorCode::kPermissionDenied, "it has the key of another relay");
   // Every origin can derive that key, also a revoked one. A flat secret yields every token too.
-  if (peer.key_path && IsReaderRefused("") &&
+  if (peer.key_path && node_->peer_authorizer().IsRefused("") &&
       VerifyReadToken(node_->credentials().cluster_secret, node_->name(), connection.read_token) !=
           connection.relay_name) {
     return MakeError(ErrorCode::kPermissionDenied, "it lacks the read token of its name");
@@ -92,7 +80,7 @@ Task<> OriginServer::HandleConnection(StreamSocket socket, AuthenticatedPeer pee
     co_return;
   }
   workers_[accepted_count_++ % workers_.size()]->PostConnection(std::move(*connection),
-                                                                revoked_nodes_);
+                                                                node_->peer_authorizer().revoked_nodes());
 }
 
 void OriginServer::UpdateMetrics(MetricRegistry& metrics) {

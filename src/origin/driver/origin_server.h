@@ -1,13 +1,10 @@
 #pragma once
 
-#include <atomic>
-#include <map>
 #include <memory>
 #include <string_view>
 #include <vector>
 
 #include "base/cluster_config.h"
-#include "origin/driver/denylist.h"
 #include "origin/driver/origin_worker.h"
 
 namespace wavelength {
@@ -27,8 +24,6 @@ class OriginServer {
   OriginServer(const OriginConfig& config, std::unique_ptr<OriginTitles> titles);
 
   Status StartListeners(const OriginConfig& config);
-  // A RevocationCheck.
-  bool IsReaderRefused(std::string_view name) const;
   Status AuthorizeRelay(const ReadConnection& connection, const AuthenticatedPeer& peer) const;
   Task<> HandleConnection(StreamSocket socket, AuthenticatedPeer peer);
   void HandleCommand(const CommandHandle& command);
@@ -38,10 +33,6 @@ class OriginServer {
   MediaLibrary library_;
   LinkPacer pacer_;
   OriginCounters counters_;
-  Denylist revoked_nodes_;
-  // Of the last leader that has issued tokens. Used only by HandleCommand.
-  std::map<uint32_t, uint64_t> issuer_epochs_by_shard_;
-  std::atomic<Instant> tokenless_reads_end_time_{Instant::min()};
   std::unique_ptr<DataNode> node_;
   std::vector<std::unique_ptr<OriginWorker>> workers_;
   size_t accepted_count_ = 0;  // Used on the thread of data_server_.

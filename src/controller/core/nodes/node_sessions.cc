@@ -368,11 +368,12 @@ void NodeSessions::AddPeerList(NodeIndex node) {
   session.peers = std::move(peers);
 }
 
-void NodeSessions::AddRevokedNodes(Session& session) const {
+void NodeSessions::AddRevokedNodes(Session& session, bool is_relay) const {
   const int64_t count = context_.state.revocation_count();
   if (std::exchange(session.revocation_count, count) == count) return;
   const auto names = context_.state.ListSettingTargets(pb::OperatorRecord::REVOKE_NODE);
   session.next_command.mutable_revoked_nodes()->mutable_names()->Add(names.begin(), names.end());
+  if (is_relay) return;
   for (const auto& title_id :
        context_.state.ListSettingTargets(pb::OperatorRecord::TAKE_DOWN_TITLE))
     session.next_command.add_taken_down_title_ids(title_id);
@@ -412,7 +413,7 @@ void NodeSessions::SendNextCommand(NodeIndex node) {
     }
   }
   AddPeerList(node);
-  if (!is_relay) AddRevokedNodes(session);
+  AddRevokedNodes(session, is_relay);
 
   context_.effects.SendCommand(session.connection, command);
   session.last_sent = context_.now;

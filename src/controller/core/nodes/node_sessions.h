@@ -116,7 +116,7 @@ class NodeSessions {
   void MarkUnreachable(NodeIndex node);
   void SetReachability(NodeIndex node, NodeAvailability reachability);
   void InvalidatePeerSelection();
-  void AddRevokedNodes(Session& session) const;
+  void AddRevokedNodes(Session& session, bool is_relay) const;
   void AddPeerList(NodeIndex node);  // To its next command, if the list has changed.
   void SendNextCommand(NodeIndex node);
 

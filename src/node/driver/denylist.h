@@ -9,7 +9,7 @@
 
 namespace wavelength {
 
-// The nodes or titles that an origin must not serve: the union of one list from each shard.
+// The nodes or titles that a node must not serve: the union of one list from each shard.
 // Thread-safe.
 class Denylist {
  public:
