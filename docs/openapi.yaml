@@ -436,6 +436,15 @@ paths:
         "202": {description: Some records remain to be loaded}
         "204": {description: Loaded}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/relays/{name}/idle:
+    get:
+      summary: Whether this controller finds a relay stopped or without streams
+      security: [{operatorToken: []}]
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+      responses:
+        "204": {description: It does}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/catalog/backup:
     get:
       summary: The records of all published titles

@@ -8,9 +8,7 @@
 **Cause:** The command waited only for the log.
 
 **Fix:** It also waits until every relay (for `revoke`, every origin) has acknowledged a later command or is
-down, and fails after 5 s with the names of the others. A relay that neither a controller nor an origin hears
-cannot be told from a stopped one, and still serves what it has: a lease would end streams whenever the
-controllers fail.
+down, and fails after 5 s with the names of the others. A relay that neither a controller nor an origin hears has [its own check](bug-takedown-at-silent-relay.md).
 
 **Test:** `BarrierFailsForARunningRelayAndNotForAStoppedOne`;
 `test_takedown_at_a_relay_that_reaches_no_controller`.

@@ -62,15 +62,18 @@ void PrintRestoreSummary(const RestoreSummary& summary, bool prints_json) {
       fmt::print("{} {} (version {}): {}\n", kind, difference.title_id(), version, explanation);
   }
   const auto& origins = reply.unreachable_origins();
+  const auto& revoked = reply.revoked_nodes();
   if (prints_json) {
     fmt::print("{}\n",
                FormatJson(boost::json::object{
                    {"title_count", summary.title_count},
                    {"restored_count", reply.restored_count()},
                    {"differences", differences},
+                   {"revoked_nodes", boost::json::array(revoked.begin(), revoked.end())},
                    {"unreachable_origins", boost::json::array(origins.begin(), origins.end())}}));
     return;
   }
+  if (!revoked.empty()) fmt::print("Revoked again: {}\n", fmt::join(revoked, ", "));
   fmt::print("Restored {} titles; {} differences from the backup's {} titles\n",
              reply.restored_count(), differences.size(), summary.title_count);
   if (origins.empty()) return;

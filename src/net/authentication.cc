@@ -87,8 +87,9 @@ Task<Result<bool>> AuthenticateClient(AsyncSocket& socket, const ServerSettings&
   ConnectionRegistry& registry = settings.cluster_secret.connections();
   // The registration comes first, so that a revocation between the two closes the connection.
   if (key && !is_renewal) registry.AddConnection(socket.stream().descriptor(), connection);
-  const bool is_accepted = key && (is_renewal ? registry.RenewAcceptedConnection(connection)
-                                              : !settings.is_permitted || settings.is_permitted(peer));
+  const bool is_accepted =
+      key && (is_renewal ? registry.RenewAcceptedConnection(connection)
+                         : !settings.is_permitted || settings.is_permitted(peer));
   // A refused client gets an invalid proof, from which it learns the cause.
   const std::string proof = is_accepted ? Signer(*key).SignMessage("server", challenges)
                                         : std::string(client_proof.size(), '-');
@@ -172,14 +173,16 @@ Task<Result<StreamSocket>> ConnectAuthenticated(std::string address, NodeCredent
   connection.key_path = client.key_path;
   connection.key = tree.FindKey(client.key_path).value_or("");
   connection.renew = std::bind_front(RenewConnection, client, connection.id);
-  credentials.cluster_secret.connections().AddConnection(socket.descriptor(), std::move(connection));
+  credentials.cluster_secret.connections().AddConnection(socket.descriptor(),
+                                                         std::move(connection));
   co_return socket;
 }
 
 Result<std::unique_ptr<TcpServer>> StartAuthenticatedServer(const ListenOptions& options,
                                                             ClusterSecret cluster_secret,
                                                             std::string_view key_path,
-                                                            AuthenticatedHandler handler, PeerFilter is_permitted) {
+                                                            AuthenticatedHandler handler,
+                                                            PeerFilter is_permitted) {
   const ServerSettings settings{std::move(cluster_secret), std::string(key_path),
                                 std::move(handler), std::move(is_permitted)};
   return TcpServer::Start(

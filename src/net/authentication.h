@@ -39,6 +39,7 @@ Task<Result<StreamSocket>> ConnectAuthenticated(std::string address, NodeCredent
 Result<std::unique_ptr<TcpServer>> StartAuthenticatedServer(const ListenOptions& options,
                                                             ClusterSecret cluster_secret,
                                                             std::string_view key_path,
-                                                            AuthenticatedHandler handler, PeerFilter is_permitted = {});
+                                                            AuthenticatedHandler handler,
+                                                            PeerFilter is_permitted = {});
 
 }  // namespace wavelength

@@ -29,7 +29,8 @@ SSL_CTX* FindPublicContext(const SSL_CTX* context) {
 }
 
 bool HasName(const SSL_CTX* context, const std::string& name) {
-  return X509_check_host(SSL_CTX_get0_certificate(context), name.data(), name.size(), 0, nullptr) == 1;
+  return X509_check_host(SSL_CTX_get0_certificate(context), name.data(), name.size(), 0, nullptr) ==
+         1;
 }
 
 int SelectCertificate(SSL* session, int* /*alert*/, void* public_context) {
@@ -61,7 +62,7 @@ void PreferFastestSuite(SSL_CTX* context) {
   SSL_CTX_set_options(context, SSL_OP_CIPHER_SERVER_PREFERENCE | SSL_OP_PRIORITIZE_CHACHA);
 }
 
-STACK_OF(X509)* GetChain(SSL_CTX* context) {
+STACK_OF(X509) * GetChain(SSL_CTX* context) {
   STACK_OF(X509)* chain = nullptr;
   SSL_CTX_get0_chain_certs(context, static_cast<void*>(&chain));
   return chain;
@@ -174,7 +175,8 @@ std::optional<std::string> FindPublicCertificateProblem(SSL_CTX* replacement, SS
       VerifyOwnCertificate(former, system_authorities.get(), "") == X509_V_OK ||
       sk_X509_num(GetChain(replacement)) < sk_X509_num(GetChain(former));
   if (code == X509_V_OK || !is_regression) return std::nullopt;
-  return fmt::format("its chain is incomplete or untrusted: {}", X509_verify_cert_error_string(code));
+  return fmt::format("its chain is incomplete or untrusted: {}",
+                     X509_verify_cert_error_string(code));
 }
 
 time_t GetEarliestAuthorityExpiry(const SSL_CTX* context) {
@@ -189,7 +191,8 @@ time_t GetEarliestAuthorityExpiry(const SSL_CTX* context) {
 
 }  // namespace
 
-Result<CertificateSet> CertificateSet::Load(const TlsConfig& files, const std::string& host, const std::string& public_host) {
+Result<CertificateSet> CertificateSet::Load(const TlsConfig& files, const std::string& host,
+                                            const std::string& public_host) {
   CertificateSet set;
   set.files_ = files;
   set.host_ = host;

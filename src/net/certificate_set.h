@@ -14,7 +14,8 @@ class MetricRegistry;
 class CertificateSet {
  public:
   // TlsContext::Load describes the parameters.
-  static Result<CertificateSet> Load(const TlsConfig& files, const std::string& host, const std::string& public_host);
+  static Result<CertificateSet> Load(const TlsConfig& files, const std::string& host,
+                                     const std::string& public_host);
 
   // Fails if the peers would refuse one of the certificates.
   Status ValidateReplacement(const CertificateSet& former) const;

@@ -43,9 +43,9 @@ Result<NodeCredentials> LoadNodeCredentials(const ClusterConfig& config,
   if (!serves_viewers && ::access(tls.public_certificate_file.c_str(), F_OK) != 0) {
     tls.public_certificate_file.clear();
   }
-  WL_ASSIGN_OR_RETURN(credentials.tls,
-                      TlsContext::Load(tls.ca_file, tls.certificate_file, tls.key_file,
-                                       tls.public_certificate_file, tls.public_key_file, host, public_host));
+  WL_ASSIGN_OR_RETURN(credentials.tls, TlsContext::Load(tls.ca_file, tls.certificate_file,
+                                                        tls.key_file, tls.public_certificate_file,
+                                                        tls.public_key_file, host, public_host));
   return credentials;
 }
 

@@ -29,7 +29,8 @@ Status ReloadCredentials();
 void ExportCredentialMetrics(MetricRegistry& metrics);
 
 // An immutable value that a reload replaces. Thread-safe. T may have the methods ExportMetrics and
-// ValidateReplacement; the latter gets the former value, and can refuse one that a reload has loaded.
+// ValidateReplacement; the latter gets the former value, and can refuse one that a reload has
+// loaded.
 template <typename T>
 class Reloadable final : public CredentialSource {
  public:

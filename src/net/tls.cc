@@ -20,7 +20,8 @@ void TlsSessionDeleter::operator()(SSL* session) const { SSL_free(session); }
 Result<std::shared_ptr<const TlsContext>> TlsContext::Load(
     const std::filesystem::path& ca_file, const std::filesystem::path& certificate_file,
     const std::filesystem::path& key_file, const std::filesystem::path& public_certificate_file,
-    const std::filesystem::path& public_key_file, const std::string& host, const std::string& public_host) {
+    const std::filesystem::path& public_key_file, const std::string& host,
+    const std::string& public_host) {
   std::signal(SIGPIPE, SIG_IGN);
   const TlsConfig files{ca_file, certificate_file, key_file, public_certificate_file,
                         public_key_file};

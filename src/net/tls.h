@@ -33,7 +33,8 @@ class TlsContext {
       const std::filesystem::path& ca_file, const std::filesystem::path& certificate_file = {},
       const std::filesystem::path& key_file = {},
       const std::filesystem::path& public_certificate_file = {},
-      const std::filesystem::path& public_key_file = {}, const std::string& host = {}, const std::string& public_host = {});
+      const std::filesystem::path& public_key_file = {}, const std::string& host = {},
+      const std::string& public_host = {});
 
   // Returns a context whose client sessions negotiate HTTP/2.
   std::shared_ptr<const TlsContext> CopyForHttp2() const;

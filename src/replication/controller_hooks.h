@@ -6,15 +6,19 @@
 namespace wavelength {
 
 // What the replication routes need from the rest of a controller. Each function is called on any
-// thread, and must not block.
+// thread, and must not block unless it says so.
 struct ControllerHooks {
   PublicationListener on_publication;
-  // The exception: it blocks until the audit record has the publications so far.
+  // It blocks until the audit record has the publications so far.
   std::function<Status()> wait_for_events;
   std::function<void(const ServerRequest&)> on_origin_token_refusal;
   // Only a leader is certain to know every revocation.
   std::function<bool()> is_leader;
   std::function<bool(const std::string& node_name)> is_revoked;
+  // Both block. The second revokes the names about which the store has no command, and returns
+  // them.
+  std::function<Result<pb::Revocations>()> read_revocations;
+  std::function<Result<std::vector<std::string>>(const std::set<std::string>&)> restore_revocations;
 };
 
 }  // namespace wavelength

@@ -65,6 +65,10 @@ class ReplicatedControllerTitles final : public ControllerTitles {
     return {};
   }
 
+  void SendRevocations(const pb::Revocations& revocations) override {
+    server_.SendRevocations(revocations);
+  }
+
   Status CheckReady() const override {
     if (updater_.is_ready()) return {};
     return MakeError(ErrorCode::kUnavailable, "the published titles have not been loaded");

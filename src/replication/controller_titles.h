@@ -41,6 +41,9 @@ class ControllerTitles {
   // Blocks, unless they are marked.
   virtual Status SetTakenDownTitles(std::span<const std::string> title_ids) = 0;
 
+  // Has the origins that answer keep them for a restore. Blocks.
+  virtual void SendRevocations(const pb::Revocations& revocations) = 0;
+
   // Fails until the title records have been read once; until then an unknown title may exist.
   virtual Status CheckReady() const = 0;
 

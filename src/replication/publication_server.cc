@@ -12,6 +12,7 @@
 #include "replication/controller_refresh.h"
 #include "replication/message_body.h"
 #include "replication/origin_monitor.h"
+#include "replication/revocation_backup.h"
 #include "replication/store_backup.h"
 #include "replication/title_manifest.h"
 
@@ -73,6 +74,12 @@ Status PublicationServer::MarkTakedown(const std::string& title_id, bool is_take
   }));
   LogOnOrigins(new_record);
   return {};
+}
+
+// It may run before AddRoutes, so it uses no hook.
+void PublicationServer::SendRevocations(const pb::Revocations& revocations) {
+  const OriginRoster roster = updater_.GetRoster().WithConfiguredOrigins(context_.config);
+  SendRevocationsToOrigins(context_, roster.addresses, revocations);
 }
 
 Result<HttpResponse> PublicationServer::AdvanceFence(const ServerRequest& /*request*/) {
@@ -228,7 +235,8 @@ Result<HttpResponse> PublicationServer::RefreshRegistry(const ServerRequest& req
 }
 
 Result<HttpResponse> PublicationServer::GetBackup(const ServerRequest& /*request*/) {
-  WL_ASSIGN_OR_RETURN(const pb::StoreBackup backup, ReadBackup(store_));
+  WL_ASSIGN_OR_RETURN(pb::StoreBackup backup, ReadBackup(store_));
+  WL_ASSIGN_OR_RETURN(*backup.mutable_revocations(), hooks_.read_revocations());
   return MakeMessageResponse(backup);
 }
 
@@ -250,6 +258,11 @@ Result<HttpResponse> PublicationServer::RestoreTitles(const ServerRequest& reque
   WL_ASSIGN_OR_RETURN(const std::string body, ReadFile(backup_path, kMaxCatalogMessageSize));
   WL_ASSIGN_OR_RETURN(const auto backup, ParseMessageBody<pb::StoreBackup>(body));
   WL_RETURN_IF_ERROR(ValidateBackup(backup));
+  // First, so that a revoked origin supplies no record.
+  WL_ASSIGN_OR_RETURN(const OriginRoster witnesses, ReadRoster());
+  WL_ASSIGN_OR_RETURN(const auto revoked_nodes,
+                      hooks_.restore_revocations(CollectRevokedNodes(context_, witnesses.addresses,
+                                                                     backup.revocations())));
   WL_ASSIGN_OR_RETURN(const OriginRoster roster, ReadRoster());
   const std::vector<std::pair<std::string, pb::OriginAddress>> origins(roster.addresses.begin(),
                                                                        roster.addresses.end());
@@ -270,6 +283,7 @@ Result<HttpResponse> PublicationServer::RestoreTitles(const ServerRequest& reque
   }
   WL_ASSIGN_OR_RETURN(pb::RestoreReply reply,
                       recovery.WriteRecords(store_, hooks_.on_publication, fence));
+  reply.mutable_revoked_nodes()->Assign(revoked_nodes.begin(), revoked_nodes.end());
   for (const auto& [name, error] : errors_by_origin) reply.add_unreachable_origins(name);
   WL_RETURN_IF_ERROR(RefreshControllers(context_));
   WL_RETURN_IF_ERROR(hooks_.wait_for_events());

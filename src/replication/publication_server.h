@@ -17,6 +17,8 @@ class PublicationServer {
 
   // Changes the title's record as a new revision. Blocks.
   Status MarkTakedown(const std::string& title_id, bool is_taken_down);
+  // See ControllerTitles::SendRevocations.
+  void SendRevocations(const pb::Revocations& revocations);
 
  private:
   using RecordChange = std::function<Status(pb::TitleRecord&)>;

@@ -31,6 +31,7 @@ ReplicaServer::ReplicaServer(ReplicationContext& context, PublicationLog& log,
       origin_name_(origin.name),
       directory_(context.directory),
       log_(log),
+      revocations_(origin.data_directory),
       min_copy_rate_(std::max(origin.egress.ScaleBy(kMinEgressFraction), 100_kbps)) {
   SetUnreservedEgress(origin.egress);
 }
@@ -46,6 +47,8 @@ void ReplicaServer::AddRoutes(HttpRouter& router, RevocationCheck is_revoked) {
   add_route("GET", "/v1/replicas/{version}/{file}", &ReplicaServer::SendBlock);
   add_route("GET", "/v1/inventory", &ReplicaServer::GetInventory);
   add_route("POST", "/v1/inventory", &ReplicaServer::LogRecord);
+  add_route("GET", kRevocationsPath, &ReplicaServer::GetRevocations);
+  add_route("POST", kRevocationsPath, &ReplicaServer::KeepRevocations);
   router.AddRoute(
       "PUT", "/v1/replicas/{version}/{file}",
       [this](ServerRequest& request) { return AwaitHttpResponse(ReceiveFile(request)); },
@@ -148,6 +151,18 @@ Result<HttpResponse> ReplicaServer::LogRecord(const ServerRequest& request) {
   WL_ASSIGN_OR_RETURN(const auto record, ParseMessageBody<pb::TitleRecord>(request.body));
   log_.AddRecord(record);
   WL_RETURN_IF_ERROR(log_.Sync());
+  return MakeEmptyResponse();
+}
+
+Result<HttpResponse> ReplicaServer::GetRevocations(const ServerRequest& request) {
+  WL_RETURN_IF_ERROR(AuthorizeWrite(request));
+  return MakeMessageResponse(revocations_.ReadRevocations());
+}
+
+Result<HttpResponse> ReplicaServer::KeepRevocations(const ServerRequest& request) {
+  WL_RETURN_IF_ERROR(AuthorizeWrite(request));
+  WL_ASSIGN_OR_RETURN(const auto revocations, ParseMessageBody<pb::Revocations>(request.body));
+  WL_RETURN_IF_ERROR(revocations_.MergeRevocations(revocations));
   return MakeEmptyResponse();
 }
 

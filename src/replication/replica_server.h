@@ -5,6 +5,7 @@
 #include "net/http_router.h"
 #include "replication/publication_log.h"
 #include "replication/replication_context.h"
+#include "replication/revocation_backup.h"
 
 namespace wavelength {
 
@@ -28,6 +29,8 @@ class ReplicaServer {
   Result<HttpResponse> SendBlock(const ServerRequest& request);
   Result<HttpResponse> GetInventory(const ServerRequest& request);
   Result<HttpResponse> LogRecord(const ServerRequest& request);
+  Result<HttpResponse> GetRevocations(const ServerRequest& request);
+  Result<HttpResponse> KeepRevocations(const ServerRequest& request);
   // Waits until a block of media may be sent, and returns its size, of at most `max_size`.
   Bytes PaceBlock(Bytes max_size);
 
@@ -35,6 +38,7 @@ class ReplicaServer {
   const std::string origin_name_;
   ReplicaDirectory& directory_;
   PublicationLog& log_;
+  RevocationFile revocations_;
   const Rate min_copy_rate_;
   RevocationCheck is_revoked_;
   std::mutex mutex_;

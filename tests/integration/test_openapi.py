@@ -94,6 +94,7 @@ def test_every_operation_matches_its_description(cluster, tmp_path):
     call("delete", "/v1/publications/{id}", 204, id="trace")
     call("post", "/v1/catalog/restore", 200, backup)
     call("post", "/v1/events", 400, b"no message")
+    call("get", "/v1/relays/{name}/idle", 404, name="absent")
     call("get", "/metrics", 200)
     call("get", "/healthz", 200)
     assert not client.unused_operations

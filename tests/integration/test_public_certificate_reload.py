@@ -31,7 +31,8 @@ def test_reload_refuses_a_cut_chain_and_the_loss_of_the_public_host(tmp_path):
         site = Site(tmp_path, stack, {"store": 1, "controller": 2, "origin": 1, "relay": 1})
         hosts = ["relay.vod.test", "www.vod.test"]
         install_certificate(site.directory, hosts, intermediate)
-        site.edit_configuration(lambda text: text.replace("[tls]\n", "[tls]\n" + PUBLIC_KEYS).replace(
+        site.edit_configuration(lambda text: text.replace("[tls]\n", "[tls]\n" + PUBLIC_KEYS))
+        site.edit_configuration(lambda text: text.replace(
             'name = "relay-0"\n', 'name = "relay-0"\npublic_url = "https://relay.vod.test"\n'))
         site.start_nodes()
         for new_hosts, chain, message in (

@@ -1,10 +1,13 @@
 """What a revoked node, or one with an old secret, can still do."""
 
 import contextlib
+import shutil
 import socket
+from urllib.request import urlopen
 
 import pytest
 
+from api_support import CATALOG, admit_stream, list_events, write_trace
 from harness import wait_until
 from site_support import Site, sign_node_token
 
@@ -37,7 +40,7 @@ def test_revoked_relay_cannot_probe(site, server, key_path):
                                 f"probe:{key_path} relay-2")
     path = f"/probe/relay-2.{signature}"
     with connect_as_probe(site, "relay-2", server, path) as connection:
-        connection.sendall(b"PUSH_MODE")
+        connection.sendall(b"\1")  # The mode in which the listener only reads.
         site.run_command("revoke", "relay-2")
         with contextlib.suppress(ConnectionError):
             assert not connection.recv(1)
@@ -54,3 +57,49 @@ def test_rotation_disconnects_a_node_that_has_only_the_old_secret(site):
         finally:
             old_relay.terminate()
     site.wait_until_up(["origin-0", "origin-1", "relay-0", "relay-1"])
+
+
+def test_revocations_and_takedowns_outlast_a_loss_of_the_store(site):
+    site.run_command("ingest", write_trace(site.root / "film.csv"),
+                     "--work-directory", site.root / "work")
+    for name in ("relay-0", "retired-before"):
+        site.run_command("revoke", name)
+    site.run_command("backup", site.root / "backup")
+    site.run_command("revoke", "relay-0", "--undo")
+    site.run_command("revoke", "relay-2")
+    site.run_command("takedown", "film")
+    for process in site.processes.values():
+        process.kill()
+    for name in list(site.processes):
+        site.stop_node(name)
+    for name in ("store-0", "controller-0", "controller-1"):
+        shutil.rmtree(site.root / "data" / name)
+    site.start_nodes()
+    output = site.run_command("restore", site.root / "backup").stdout
+    assert "Revoked again: relay-2, retired-before\n" in output and "withdrawn film" in output
+    wait_until(lambda: "revoke relay-2" in site.run_command("status", check=False).stdout)
+    assert "Revoked again" not in site.run_command("restore", site.root / "backup").stdout
+
+
+@pytest.mark.parametrize("commands", [["takedown title-0"],
+                                      ["revoke relay-0", "takedown title-0"]])
+def test_command_fails_until_an_isolated_relay_has_stopped(start_cluster, network_namespaces,
+                                                           commands):
+    cluster = start_cluster({"catalog": CATALOG | {"duration_s": 120},
+                             "topology": {"origin_count": 1, "relay_count": 1}})
+    cluster.run_command("pin", "title-0")
+    wait_until(lambda: sum("previous_reservation" in event
+                           for event in list_events(cluster, "--type", "stream")) >= 2, 60)
+    with urlopen(admit_stream(cluster)["media_url"], timeout=30):
+        for peers in ("controllers", "origins"):
+            cluster.run_command("fault", "isolate", "relay-0", "--peer", peers)
+        for command in commands:
+            result = cluster.run_command(*command.split(), check=False)
+            assert result.returncode == 1, command
+    if len(commands) == 1:
+        cluster.run_command("fault", "kill", "relay-0")
+        cluster.run_command("fault", "heal", "relay-0")
+    else:
+        cluster.run_command("drain", "relay-0", "--timeout", "0")
+    for command in commands:
+        wait_until(lambda: cluster.run_command(*command.split(), check=False).returncode == 0, 60)

@@ -21,7 +21,8 @@ Task<> TakeSocket(std::promise<StreamSocket>& result, StreamSocket socket, Authe
 void WriteSecret(const SecretFiles& files, const KeyTree& current, const KeyTree* previous) {
   WriteFileAtomically(files.path, current.Format()).value();
   const std::string previous_path = files.path.string() + ".previous";
-  (previous ? WriteFileAtomically(previous_path, previous->Format()) : RemoveRecursively(previous_path))
+  (previous ? WriteFileAtomically(previous_path, previous->Format())
+            : RemoveRecursively(previous_path))
       .value();
 }
 

@@ -4,7 +4,8 @@
 
 #include "base/periodic_thread.h"
 #include "controller/driver/api/api_context.h"
-#include "controller/driver/settings/settings_reconciler.h"
+#include "controller/driver/settings/settings_publisher.h"
+#include "controller/driver/settings/silent_relay_checker.h"
 #include "net/node_settings.h"
 
 namespace wavelength {
@@ -72,6 +73,7 @@ class RunningController final : public ControllerServer {
     AddPageRoutes(router);
     leaders_.AddRoutes(router);
     monitor_.AddRoutes(router);
+    relay_checker_.AddRoutes(router);
     events_.AddRoutes(router, core_);
     router.SetRefusalListener(std::bind_front(&RunningController::ReportRefusal, this, "operator"));
     inputs_.titles->AddRoutes(router, MakeReplicationHooks());
@@ -102,6 +104,9 @@ class RunningController final : public ControllerServer {
     hooks.is_leader = [this] { return monitor_.is_leader() && core_.are_settings_loaded(); };
     hooks.is_revoked =
         std::bind_front(&SettingsView::HasSetting, &settings_, pb::OperatorRecord::REVOKE_NODE);
+    hooks.read_revocations = std::bind_front(&SettingsReconciler::ReadRevocations, &reconciler_);
+    hooks.restore_revocations =
+        std::bind_front(&SettingsPublisher::RestoreRevocations, &settings_publisher_);
     return hooks;
   }
 
@@ -142,22 +147,6 @@ class RunningController final : public ControllerServer {
     recorder_.AddBatch(std::move(batch));
   }
 
-  // Origins do not read the log, so the leader of shard 0 copies its drains and takedowns to the
-  // store.
-  Duration PublishSettings() {
-    if (leaders_.FindLeader(0) == &self_ && leaders_.CheckLogProgress() && core_.CheckReplay()) {
-      // The titles of a revoked origin are copied as those of a drained one are.
-      std::vector<std::string> names = settings_.ListTargets(pb::OperatorRecord::DRAIN_NODE);
-      std::ranges::copy(settings_.ListTargets(pb::OperatorRecord::REVOKE_NODE),
-                        std::back_inserter(names));
-      // The next call repeats a write that has failed.
-      std::ignore = inputs_.titles->SetDrainedNodes(names);
-      std::ignore = inputs_.titles->SetTakenDownTitles(
-          settings_.ListTargets(pb::OperatorRecord::TAKE_DOWN_TITLE));
-    }
-    return 250ms;
-  }
-
   // Each member uses only those above it.
   const ClusterConfig config_;
   const ControllerConfig& self_;
@@ -178,6 +167,10 @@ class RunningController final : public ControllerServer {
   CoreRunner core_{MakeCoreOptions(), inputs_.credentials.cluster_secret, *inputs_.titles, log_,
                    std::bind_front(&RunningController::HandleBatch, this)};
   SettingsReconciler reconciler_{EtcdClient(inputs_.store), core_, *inputs_.titles};
+  SettingsPublisher settings_publisher_{self_,     leaders_,    core_,
+                                        settings_, reconciler_, *inputs_.titles};
+  const SilentRelayChecker relay_checker_{config_, self_, core_, peer_client_,
+                                          inputs_.operator_token};
   ShardMonitor monitor_{{.config = config_,
                          .self = self_,
                          .operator_token = inputs_.operator_token,
@@ -196,13 +189,13 @@ class RunningController final : public ControllerServer {
                             .settings = settings_,
                             .core = core_,
                             .reconciler = reconciler_,
+                            .settings_publisher = settings_publisher_,
+                            .relay_checker = relay_checker_,
                             .shard_router = shard_router_,
                             .admitted_addresses = admitted_addresses_,
                             .monitor = monitor_,
                             .recorder = recorder_,
                             .formatter = formatter_};
-  std::jthread settings_thread_ =
-      StartPeriodicThread([this](const std::stop_token&) { return PublishSettings(); });
   std::jthread reconciler_thread_ =
       StartPeriodicThread([this](const std::stop_token&) { return reconciler_.RunStep(); });
   std::unique_ptr<TcpServer> node_server_;

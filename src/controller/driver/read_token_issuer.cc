@@ -46,9 +46,11 @@ void ReadTokenIssuer::AppendTokens(ConnectionId connection, const pb::NodeComman
   if (is_outdated || command.has_peer_list()) {
     node.peer_roles[node.name] = node.is_origin ? pb::ROLE_ORIGIN : pb::ROLE_RELAY;
     for (const auto& [name, role] : node.peer_roles) {
-      const std::string key_path = role == pb::ROLE_ORIGIN ? FormatOriginKeyPath(name)
-                                                           : FormatRelayKeyPath(command.shard(), name);
-      (*addition.mutable_probe_tokens_by_peer())[name] = SignProbeToken(secret_, key_path, node.name);
+      const std::string key_path = role == pb::ROLE_ORIGIN
+                                       ? FormatOriginKeyPath(name)
+                                       : FormatRelayKeyPath(command.shard(), name);
+      (*addition.mutable_probe_tokens_by_peer())[name] =
+          SignProbeToken(secret_, key_path, node.name);
     }
   }
   addition.AppendToString(&output);

@@ -122,9 +122,10 @@ class ProbingMonitor final : public PassiveMonitor {
     const auto serve = [this](StreamSocket socket, const AuthenticatedPeer&) {
       return probe_server_.ServeConnection(std::move(socket));
     };
-    WL_ASSIGN_OR_RETURN(tcp_server_, StartAuthenticatedServer(
-                                         {options.listen_address, options.credentials.tls},
-                                         options.credentials.cluster_secret, kProbeKeyPath, serve, options.may_probe));
+    WL_ASSIGN_OR_RETURN(tcp_server_,
+                        StartAuthenticatedServer({options.listen_address, options.credentials.tls},
+                                                 options.credentials.cluster_secret, kProbeKeyPath,
+                                                 serve, options.may_probe));
     capacity_.set_version(1);
     listener_(capacity_);
     for (MeasuredLink& link : links_) SpawnTask(loop_.executor(), MeasureLink(link));

@@ -35,7 +35,8 @@ class PeerAuthorizer {
   const ClusterSecret secret_;
   const std::string key_path_;
   Denylist revoked_nodes_;
-  std::map<uint32_t, uint64_t> issuer_epochs_by_shard_;  // Of the last leader that has issued tokens.
+  std::map<uint32_t, uint64_t>
+      issuer_epochs_by_shard_;  // Of the last leader that has issued tokens.
   std::atomic<Instant> tokenless_end_time_{Instant::min()};
 };
 

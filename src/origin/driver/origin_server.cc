@@ -44,7 +44,8 @@ Status OriginServer::StartListeners(const OriginConfig& config) {
                                node_->credentials().cluster_secret, kReadKeyPath,
                                std::bind_front(&OriginServer::HandleConnection, this)));
   HttpRouter router;
-  titles_->AddRoutes(router, std::bind_front(&PeerAuthorizer::IsRefused, &node_->peer_authorizer()));
+  titles_->AddRoutes(router,
+                     std::bind_front(&PeerAuthorizer::IsRefused, &node_->peer_authorizer()));
   return node_->Start(std::move(router), std::bind_front(&OriginServer::UpdateMetrics, this),
                       std::bind_front(&OriginServer::HandleCommand, this));
 }
@@ -79,8 +80,8 @@ Task<> OriginServer::HandleConnection(StreamSocket socket, AuthenticatedPeer pee
     spdlog::warn("refused the relay at {}: {}", peer.ip, status.error().message);
     co_return;
   }
-  workers_[accepted_count_++ % workers_.size()]->PostConnection(std::move(*connection),
-                                                                node_->peer_authorizer().revoked_nodes());
+  workers_[accepted_count_++ % workers_.size()]->PostConnection(
+      std::move(*connection), node_->peer_authorizer().revoked_nodes());
 }
 
 void OriginServer::UpdateMetrics(MetricRegistry& metrics) {

@@ -6,10 +6,10 @@
 #include <vector>
 
 #include "node/driver/data_node.h"
+#include "node/driver/denylist.h"
 #include "node/driver/peer_activity_reporter.h"
 #include "node/driver/worker_thread.h"
 #include "origin/core/origin_core.h"
-#include "node/driver/denylist.h"
 #include "origin/driver/media_library.h"
 #include "origin/driver/relay_connection.h"
 

@@ -13,7 +13,9 @@
 
 namespace wavelength {
 
+class SettingsPublisher;
 class SettingsReconciler;
+class SilentRelayChecker;
 
 // The parts of a controller that its HTTP handlers use. It must outlive the HTTP server.
 struct ApiContext {
@@ -28,6 +30,8 @@ struct ApiContext {
   const SettingsView& settings;
   CoreRunner& core;
   SettingsReconciler& reconciler;
+  SettingsPublisher& settings_publisher;
+  const SilentRelayChecker& relay_checker;
   ShardRouter& shard_router;
   AdmittedAddresses& admitted_addresses;
   ShardMonitor& monitor;

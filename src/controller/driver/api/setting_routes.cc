@@ -4,7 +4,9 @@
 #include "base/valid_name.h"
 #include "controller/core/calls/problems.h"
 #include "controller/driver/api/api_context.h"
+#include "controller/driver/settings/settings_publisher.h"
 #include "controller/driver/settings/settings_reconciler.h"
+#include "controller/driver/settings/silent_relay_checker.h"
 #include "controller/driver/status/status_format.h"
 #include "protocol/api_codec.h"
 #include "protocol/header_names.h"
@@ -85,11 +87,18 @@ Result<HttpResponse> ExecuteOnLeader(const ApiContext& context, const pb::Operat
   if (auto problem = context.reconciler.ExecuteCommand(setting, accepts_unknown_target)) {
     return EncodeProblem(*problem);
   }
-  std::optional<pb::NodeRole> role;
-  if (setting.kind() == pb::OperatorRecord::TAKE_DOWN_TITLE) role = pb::ROLE_RELAY;
-  if (setting.kind() == pb::OperatorRecord::REVOKE_NODE) role = pb::ROLE_ORIGIN;
-  if (!role || !setting.is_enabled()) return MakeEmptyResponse();
-  return EncodeOutcome(RunBlocking(context.core.AwaitNodes(*role)).problem);
+  const bool is_takedown = setting.kind() == pb::OperatorRecord::TAKE_DOWN_TITLE;
+  if (!is_takedown && setting.kind() != pb::OperatorRecord::REVOKE_NODE) return MakeEmptyResponse();
+  if (const Status status = context.settings_publisher.PublishSetting(setting.kind()); !status) {
+    return EncodeProblem(
+        MakeTransientProblem(ProblemReason::kStoreUnavailable, status.error().message));
+  }
+  if (!setting.is_enabled()) return MakeEmptyResponse();
+  const pb::NodeRole role = is_takedown ? pb::ROLE_RELAY : pb::ROLE_ORIGIN;
+  if (auto problem = RunBlocking(context.core.AwaitNodes(role)).problem)
+    return EncodeProblem(*problem);
+  return EncodeOutcome(is_takedown ? context.relay_checker.WaitUntilIdle()
+                                   : context.relay_checker.WaitUntilIdle(setting.target()));
 }
 
 // Whether every shard uses the target. A leader of release 0.2.0 records no other setting for a

@@ -3,6 +3,7 @@
 #include "controller/driver/api/stock_player_handler.h"
 #include "controller/driver/api/stream_service.h"
 #include "controller/driver/audit/event_query.h"
+#include "controller/driver/settings/silent_relay_checker.h"
 #include "protocol/json_text.h"
 
 namespace wavelength {
@@ -73,7 +74,11 @@ class StreamRoutes {
       const std::optional<Problem>& problem = reply.stream.problem;
       const bool has_ended = !problem || problem->reason == ProblemReason::kStreamTakenDown;
       if (!has_ended) co_return EncodeProblem(*problem);
-      const StreamReply relays = co_await context_.core.AwaitNodes(pb::ROLE_RELAY);
+      StreamReply relays = co_await context_.core.AwaitNodes(pb::ROLE_RELAY);
+      const std::function<void()> check = [&] {
+        relays.problem = context_.relay_checker.WaitUntilIdle();
+      };
+      if (!relays.problem) co_await RunInBackground(check);
       co_return relays.problem ? EncodeProblem(*relays.problem) : MakeEmptyResponse();
     };
     co_return co_await context_.shard_router.RouteToLeader(GetShardOfStream(*id), request, execute);

@@ -32,6 +32,34 @@ std::optional<Problem> SettingsReconciler::ExecuteCommand(const pb::OperatorReco
   return RunBlocking(core_.ApplySetting(command)).problem;
 }
 
+Result<pb::Revocations> SettingsReconciler::ReadRevocations() {
+  const std::scoped_lock lock(mutex_);
+  WL_RETURN_IF_ERROR(store_.ReadCommands());
+  pb::Revocations revocations;
+  for (const auto& [key, command] : store_.commands()) {
+    if (command.kind() == pb::OperatorRecord::REVOKE_NODE)
+      (*revocations.mutable_is_revoked_by_node())[command.target()] = command.is_enabled();
+  }
+  return revocations;
+}
+
+Result<std::vector<std::string>> SettingsReconciler::AddMissingRevocations(
+    const std::set<std::string>& names) {
+  const std::scoped_lock lock(mutex_);
+  WL_RETURN_IF_ERROR(store_.ReadCommands());
+  std::vector<std::string> added;
+  for (const std::string& name : names) {
+    pb::OperatorRecord command;
+    command.set_kind(pb::OperatorRecord::REVOKE_NODE);
+    command.set_target(name);
+    command.set_is_enabled(true);
+    if (store_.commands().contains(GetSettingKey(command))) continue;
+    WL_RETURN_IF_ERROR(store_.WriteCommand(command));
+    added.push_back(name);
+  }
+  return added;
+}
+
 std::optional<Problem> SettingsReconciler::CheckTarget(const pb::OperatorRecord& command) {
   std::optional<Problem> problem;
   const Status status =

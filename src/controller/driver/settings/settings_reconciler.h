@@ -20,6 +20,11 @@ class SettingsReconciler {
   std::optional<Problem> ExecuteCommand(const pb::OperatorRecord& command,
                                         bool accepts_unknown_target);
 
+  // Those of the store, undone ones included.
+  Result<pb::Revocations> ReadRevocations();
+  // Stores a revocation of each of `names` about which the store has no command, and returns those.
+  Result<std::vector<std::string>> AddMissingRevocations(const std::set<std::string>& names);
+
   // Returns the delay before the next call.
   Duration RunStep();
 

@@ -1,0 +1,83 @@
+#include "controller/driver/settings/settings_publisher.h"
+
+#include "base/periodic_thread.h"
+
+namespace wavelength {
+namespace {
+
+constexpr Duration kCatalogInterval = 250ms;
+// For the origins that were down or absent at a command.
+constexpr Duration kRevocationInterval = 10s;
+constexpr Duration kRestoreTimeout = 15s;
+constexpr Duration kRestorePollInterval = 50ms;
+
+}  // namespace
+
+// Each step repeats a write that has failed.
+SettingsPublisher::SettingsPublisher(const ControllerConfig& self, const LeaderDirectory& leaders,
+                                     const CoreRunner& core, const SettingsView& settings,
+                                     SettingsReconciler& reconciler, ControllerTitles& titles)
+    : self_(self),
+      leaders_(leaders),
+      core_(core),
+      settings_(settings),
+      reconciler_(reconciler),
+      titles_(titles),
+      catalog_thread_(StartPeriodicThread([this](const std::stop_token&) {
+        if (!IsPublisher()) return kCatalogInterval;
+        std::ignore = PublishDrains();
+        std::ignore = PublishTakedowns();
+        return kCatalogInterval;
+      })),
+      revocation_thread_(StartPeriodicThread([this](const std::stop_token&) {
+        if (IsPublisher()) std::ignore = PublishRevocations();
+        return kRevocationInterval;
+      })) {}
+
+Status SettingsPublisher::PublishSetting(pb::OperatorRecord::Kind kind) {
+  if (self_.shard != 0) return {};
+  if (kind == pb::OperatorRecord::REVOKE_NODE) return PublishRevocations();
+  titles_.RefreshRegistry();  // It tells which records are marked already.
+  return PublishTakedowns();
+}
+
+Result<std::vector<std::string>> SettingsPublisher::RestoreRevocations(
+    const std::set<std::string>& names) {
+  WL_ASSIGN_OR_RETURN(std::vector<std::string> added, reconciler_.AddMissingRevocations(names));
+  const Instant deadline = ReadClock() + kRestoreTimeout;
+  for (; ReadClock() < deadline; std::this_thread::sleep_for(kRestorePollInterval)) {
+    WL_ASSIGN_OR_RETURN(const pb::Revocations stored, reconciler_.ReadRevocations());
+    const auto is_in_force = [&](const auto& entry) {
+      return !entry.second || settings_.HasSetting(pb::OperatorRecord::REVOKE_NODE, entry.first);
+    };
+    if (std::ranges::all_of(stored.is_revoked_by_node(), is_in_force)) return added;
+  }
+  return MakeError(ErrorCode::kUnavailable,
+                   "the revocations are stored, but shard {} has not logged them yet", self_.shard);
+}
+
+bool SettingsPublisher::IsPublisher() const {
+  return leaders_.FindLeader(0) == &self_ && leaders_.CheckLogProgress() && core_.CheckReplay();
+}
+
+// The titles of a revoked origin are copied as those of a drained one are.
+Status SettingsPublisher::PublishDrains() {
+  std::vector<std::string> names = settings_.ListTargets(pb::OperatorRecord::DRAIN_NODE);
+  std::ranges::copy(settings_.ListTargets(pb::OperatorRecord::REVOKE_NODE),
+                    std::back_inserter(names));
+  return titles_.SetDrainedNodes(names);
+}
+
+Status SettingsPublisher::PublishTakedowns() {
+  const std::scoped_lock lock(takedown_mutex_);
+  return titles_.SetTakenDownTitles(settings_.ListTargets(pb::OperatorRecord::TAKE_DOWN_TITLE));
+}
+
+Status SettingsPublisher::PublishRevocations() {
+  const std::scoped_lock lock(revocation_mutex_);
+  WL_ASSIGN_OR_RETURN(const pb::Revocations revocations, reconciler_.ReadRevocations());
+  if (!revocations.is_revoked_by_node().empty()) titles_.SendRevocations(revocations);
+  return {};
+}
+
+}  // namespace wavelength

@@ -1,0 +1,44 @@
+#pragma once
+
+#include "controller/driver/leader_directory.h"
+#include "controller/driver/settings/settings_reconciler.h"
+#include "controller/driver/settings_view.h"
+
+namespace wavelength {
+
+// Origins do not read the log, and are the backup of the store. The leader of shard 0 therefore
+// copies its drains and takedowns to the catalog, and the revocations to the origins' disks; on
+// other controllers this does nothing. Thread-safe. The arguments must outlive it.
+class SettingsPublisher {
+ public:
+  SettingsPublisher(const ControllerConfig& self, const LeaderDirectory& leaders,
+                    const CoreRunner& core, const SettingsView& settings,
+                    SettingsReconciler& reconciler, ControllerTitles& titles);
+
+  // Blocks until the settings of that kind, takedowns or revocations, survive a loss of the store.
+  Status PublishSetting(pb::OperatorRecord::Kind kind);
+
+  // Revokes those of `names` about which the store has no command, and returns them. Blocks until
+  // this shard has them in force; the others follow by polling.
+  Result<std::vector<std::string>> RestoreRevocations(const std::set<std::string>& names);
+
+ private:
+  bool IsPublisher() const;
+  Status PublishDrains();
+  Status PublishTakedowns();
+  Status PublishRevocations();
+
+  const ControllerConfig& self_;
+  const LeaderDirectory& leaders_;
+  const CoreRunner& core_;
+  const SettingsView& settings_;
+  SettingsReconciler& reconciler_;
+  ControllerTitles& titles_;
+  // Each is held from the read of the settings until their copy, so that the copy never goes back.
+  std::mutex takedown_mutex_;
+  std::mutex revocation_mutex_;
+  std::jthread catalog_thread_;
+  std::jthread revocation_thread_;
+};
+
+}  // namespace wavelength

@@ -1,0 +1,100 @@
+#include "controller/driver/settings/silent_relay_checker.h"
+
+#include <cstring>
+#include <thread>
+
+#include "base/parallel_for.h"
+#include "controller/core/calls/problems.h"
+#include "controller/driver/settings/setting_store.h"
+
+namespace wavelength {
+namespace {
+
+constexpr Duration kRequestTimeout = 1s;
+// A revoked relay learns of that with its next connection to a controller.
+constexpr Duration kCheckTimeout = 4s;
+constexpr Duration kRetryDelay = 100ms;
+constexpr size_t kThreadCount = 32;
+constexpr size_t kNodesPerInspection = 16;
+
+}  // namespace
+
+std::optional<Problem> SilentRelayChecker::WaitUntilIdle(
+    const std::optional<std::string>& only_name) const {
+  Result<std::vector<pb::NodeHello>> relays = ListSilentRelays();
+  if (!relays) return MakeTransientProblem(ProblemReason::kOverloaded, relays.error().message);
+  std::erase_if(*relays, [&](const auto& relay) { return only_name && relay.name() != only_name; });
+  std::vector<std::string> names(relays->size());  // Empty once the relay is idle.
+  const Instant deadline = ReadClock() + kCheckTimeout;
+  RunInParallel(relays->size(), kThreadCount, [&](size_t index) {
+    const pb::NodeHello& relay = (*relays)[index];
+    for (; ReadClock() < deadline; std::this_thread::sleep_for(kRetryDelay)) {
+      if (IsIdleForAnyController(relay)) return;
+    }
+    names[index] = relay.name();
+  });
+  std::erase(names, "");
+  if (names.empty()) return std::nullopt;
+  return MakeTransientProblem(
+      ProblemReason::kNodeUnavailable,
+      fmt::format("these relays do not answer, and may still serve viewers unless they have "
+                  "stopped; `drain` those that have: {}",
+                  fmt::join(names, ", ")));
+}
+
+void SilentRelayChecker::AddRoutes(HttpRouter& router) const {
+  const auto check_relay = [this](const ServerRequest& request) -> Result<HttpResponse> {
+    WL_ASSIGN_OR_RETURN(const RelayConfig* relay,
+                        FindConfigEntry(config_.relays, "relay", request.path_parameters[0]));
+    if (IsIdle(config_.GetInternalUrl(*relay))) return MakeEmptyResponse();
+    return MakeError(ErrorCode::kUnavailable, "{} has streams or does not answer", relay->name);
+  };
+  router.AddRoute("GET", "/v1/relays/{name}/idle", MakeBlockingHandler(check_relay),
+                  {.bearer_token = operator_token_});
+}
+
+Result<std::vector<pb::NodeHello>> SilentRelayChecker::ListSilentRelays() const {
+  std::vector<NodeStatus> nodes;
+  ShardStatus page;
+  do {
+    WL_RETURN_IF_ERROR(core_.InspectCore([&](ControllerCore& core) {
+      page = core.GetStatus(ReadClock(), nodes.size(), kNodesPerInspection);
+    }));
+    nodes.insert(nodes.end(), page.nodes.begin(), page.nodes.end());
+  } while (page.nodes.size() == kNodesPerInspection);
+  std::set<SettingKey> settings;
+  for (const pb::OperatorRecord& setting : page.operator_settings)
+    settings.insert(GetSettingKey(setting));
+  std::vector<pb::NodeHello> relays;
+  for (const NodeStatus& node : nodes) {
+    const bool is_silent = settings.contains({pb::OperatorRecord::REVOKE_NODE, node.name()})
+                               ? !settings.contains({pb::OperatorRecord::DRAIN_NODE, node.name()})
+                               : node.availability == NodeAvailability::kDown && !node.is_removed;
+    if (node.is_relay() && is_silent) relays.push_back(node.record.hello());
+  }
+  return relays;
+}
+
+bool SilentRelayChecker::IsIdleForAnyController(const pb::NodeHello& relay) const {
+  const auto configured = FindConfigEntry(config_.relays, "relay", relay.name());
+  if (IsIdle(configured ? config_.GetInternalUrl(**configured) : relay.url())) return true;
+  HttpRequest request{.target =
+                          fmt::format("/v1/relays/{}/idle", EncodeUrlComponent(relay.name()))};
+  AddBearerToken(request, operator_token_.GetCurrentToken());
+  return std::ranges::any_of(config_.controllers, [&](const ControllerConfig& peer) {
+    if (peer.shard != self_.shard || &peer == &self_) return false;
+    const Result<HttpResponse> response = client_.SendBlocking(
+        config_.GetInternalUrl(peer), request, {.timeout = 2 * kRequestTimeout});
+    return response && response->status == 204;
+  });
+}
+
+bool SilentRelayChecker::IsIdle(const std::string& relay_url) const {
+  const Result<HttpResponse> response =
+      client_.SendBlocking(relay_url, {.target = "/metrics"}, {.timeout = kRequestTimeout});
+  // A host refuses connections once the process has ended.
+  if (!response) return response.error().message.ends_with(std::strerror(ECONNREFUSED));
+  return response->body.find("\nwavelength_relay_streams 0\n") != std::string::npos;
+}
+
+}  // namespace wavelength

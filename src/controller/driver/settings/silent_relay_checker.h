@@ -1,0 +1,42 @@
+#pragma once
+
+#include "controller/driver/core_runner.h"
+#include "net/bearer_tokens.h"
+#include "net/http_client.h"
+#include "net/http_router.h"
+
+namespace wavelength {
+
+// A relay that is down or revoked acknowledges no command, and may still serve what it has
+// buffered. This finds out whether it does, through its HTTP listener. Thread-safe. The arguments
+// must outlive it.
+class SilentRelayChecker {
+ public:
+  SilentRelayChecker(const ClusterConfig& config, const ControllerConfig& self, CoreRunner& core,
+                     HttpClient& client, BearerTokens operator_token)
+      : config_(config),
+        self_(self),
+        core_(core),
+        client_(client),
+        operator_token_(std::move(operator_token)) {}
+
+  // Blocks until each such relay of the shard, or only the one named, has stopped or has no
+  // streams, or fails with their names. Draining a relay that is down declares it stopped.
+  std::optional<Problem> WaitUntilIdle(const std::optional<std::string>& only_name = {}) const;
+
+  // Adds the route on which the shard's leader asks the other controllers.
+  void AddRoutes(HttpRouter& router) const;
+
+ private:
+  Result<std::vector<pb::NodeHello>> ListSilentRelays() const;
+  bool IsIdleForAnyController(const pb::NodeHello& relay) const;
+  bool IsIdle(const std::string& relay_url) const;
+
+  const ClusterConfig& config_;
+  const ControllerConfig& self_;
+  CoreRunner& core_;
+  HttpClient& client_;
+  const BearerTokens operator_token_;
+};
+
+}  // namespace wavelength

@@ -1,0 +1,103 @@
+#include "replication/revocation_backup.h"
+
+#include <xxhash.h>
+
+#include "base/file.h"
+#include "base/number_text.h"
+#include "base/parallel_for.h"
+#include "base/valid_name.h"
+#include "replication/message_body.h"
+#include "replication/replica_tokens.h"
+
+namespace wavelength {
+namespace {
+
+constexpr Duration kWriteTimeout = 2s;
+constexpr Duration kReadTimeout = 10s;
+constexpr size_t kThreadCount = 32;
+
+std::string EncodeFile(std::string_view payload) {
+  return fmt::format("wavelength-revocations 1 {}\n{}",
+                     FormatHexWord(XXH3_64bits(payload.data(), payload.size())), payload);
+}
+
+// Returns the responses, of any status, by the name of their origin.
+std::map<std::string, HttpResponse> SendToOrigins(ReplicationContext& context,
+                                                  const OriginAddressMap& origins,
+                                                  const HttpRequest& common, Duration timeout) {
+  const std::vector<std::pair<std::string, pb::OriginAddress>> list(origins.begin(), origins.end());
+  std::map<std::string, HttpResponse> responses;
+  std::mutex mutex;
+  RunInParallel(list.size(), kThreadCount, [&](size_t index) {
+    const auto& [name, address] = list[index];
+    HttpRequest request = common;
+    AddBearerToken(request, context.client.tokens().GetCurrentToken());
+    request.headers.Add(kWriteTokenHeader,
+                        SignOriginToken(context.secret, OriginTokenKind::kWrite, name));
+    Result<HttpResponse> response =
+        context.client.http().SendBlocking(address.internal_url(), request, {.timeout = timeout});
+    const std::scoped_lock lock(mutex);
+    if (response) responses[name] = *std::move(response);
+  });
+  return responses;
+}
+
+}  // namespace
+
+pb::Revocations RevocationFile::ReadRevocations() const {
+  const std::string contents = ReadFile(path_).value_or("");
+  const std::string payload = contents.substr(contents.find('\n') + 1);
+  if (contents != EncodeFile(payload)) return {};
+  return ParseMessageBody<pb::Revocations>(payload).value_or(pb::Revocations());
+}
+
+Status RevocationFile::MergeRevocations(const pb::Revocations& revocations) {
+  const std::scoped_lock lock(mutex_);
+  pb::Revocations merged = ReadRevocations();
+  bool is_changed = false;
+  for (const auto& [name, is_revoked] : revocations.is_revoked_by_node()) {
+    auto& states = *merged.mutable_is_revoked_by_node();
+    is_changed |= !states.contains(name) || states.at(name) != is_revoked;
+    states[name] = is_revoked;
+  }
+  return is_changed ? WriteFileAtomically(path_, EncodeFile(merged.SerializeAsString())) : Status();
+}
+
+void SendRevocationsToOrigins(ReplicationContext& context, const OriginAddressMap& origins,
+                              const pb::Revocations& revocations) {
+  OriginAddressMap trusted = origins;
+  for (const auto& [name, is_revoked] : revocations.is_revoked_by_node()) {
+    if (is_revoked) trusted.erase(name);
+  }
+  SendToOrigins(
+      context, trusted,
+      {.method = "POST", .target = kRevocationsPath, .body = revocations.SerializeAsString()},
+      kWriteTimeout);
+}
+
+std::set<std::string> CollectRevokedNodes(ReplicationContext& context,
+                                          const OriginAddressMap& origins,
+                                          const pb::Revocations& backup) {
+  const auto responses =
+      SendToOrigins(context, origins, {.target = kRevocationsPath}, kReadTimeout);
+  if (responses.empty() && !origins.empty()) return {};
+  std::map<std::string, bool> is_revoked_by_node;
+  for (const auto& [origin, response] : responses) {
+    // An origin of release 0.2.0 answers with 404.
+    const auto copy =
+        ParseMessageBody<pb::Revocations>(response.status == 200 ? response.body : "");
+    if (!copy) continue;
+    for (const auto& [name, is_revoked] : copy->is_revoked_by_node()) {
+      if (name != origin) is_revoked_by_node[name] |= is_revoked;
+    }
+  }
+  for (const auto& [name, is_revoked] : backup.is_revoked_by_node())
+    is_revoked_by_node.emplace(name, is_revoked);
+  std::set<std::string> names;
+  for (const auto& [name, is_revoked] : is_revoked_by_node) {
+    if (is_revoked && !name.empty() && IsValidName(name)) names.insert(name);
+  }
+  return names;
+}
+
+}  // namespace wavelength

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <mutex>
+#include <set>
+
+#include "replication/replication_context.h"
+
+// The origins' copies of the revocations, from which a restore recovers them.
+namespace wavelength {
+
+inline constexpr char kRevocationsPath[] = "/v1/revocations";
+
+// An origin's copy; docs/replication.md has the format. Thread-safe, and its methods block.
+class RevocationFile {
+ public:
+  explicit RevocationFile(const std::filesystem::path& data_directory)
+      : path_(data_directory / "revocations") {}
+
+  // A missing or damaged file has none.
+  pb::Revocations ReadRevocations() const;
+  // Keeps the nodes that `revocations` lacks, as it does after a loss of the store.
+  Status MergeRevocations(const pb::Revocations& revocations);
+
+ private:
+  const std::filesystem::path path_;
+  std::mutex mutex_;
+};
+
+// Omits the revoked origins, and ignores failures. Blocks.
+void SendRevocationsToOrigins(ReplicationContext& context, const OriginAddressMap& origins,
+                              const pb::Revocations& revocations);
+
+// The nodes that an origin has as revoked, or that `backup` has unless an origin knows of an undo.
+// No origin's word about itself counts. Empty if there are origins and none answers. Blocks.
+std::set<std::string> CollectRevokedNodes(ReplicationContext& context,
+                                          const OriginAddressMap& origins,
+                                          const pb::Revocations& backup);
+
+}  // namespace wavelength
