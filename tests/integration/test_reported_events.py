@@ -1,6 +1,5 @@
 """Events that a controller observes outside its core, through a crash just after its reply."""
 
-import pytest
 from api_support import CATALOG, select_standby, write_trace
 from harness import wait_until
 
@@ -30,15 +29,16 @@ def test_publication_is_confirmed_only_once_it_is_logged(network_namespaces, sta
     assert wait_for_events(cluster, "publication")[0]["action"] == "removed"
 
 
-@pytest.mark.xfail(strict=True, reason="a token refusal is logged after its reply")
 def test_token_refusal_survives_a_crash_of_its_controller(start_cluster):
     cluster = start_cluster({"catalog": CATALOG})
     stores = ("store-0", "store-1", "store-2")
     for name in stores:
         cluster.run_command("fault", "kill", name)
-    assert cluster.send_request("GET", "/v1/resources").status == 401
+    for _ in range(3):
+        assert cluster.send_request("GET", "/v1/resources").status == 401
     for name in CONTROLLERS:
         cluster.run_command("fault", "kill", name)
     for name in stores + CONTROLLERS:
         cluster.run_command("fault", "restart", name)
-    assert wait_for_events(cluster, "token_refusal")
+    wait_until(lambda: sum(
+        event["count"] for event in wait_for_events(cluster, "token_refusal")) >= 3)

@@ -39,7 +39,11 @@ EventReporter::EventReporter(const ClusterConfig& config, const ControllerConfig
       client_(client),
       operator_token_(std::move(operator_token)),
       metrics_(metrics),
-      thread_(std::bind_front(&EventReporter::SendEvents, this)) {}
+      spool_(self.data_directory) {
+  QueueRefusals(spool_.ReadRefusals());
+  UpdateSpool();
+  thread_ = std::jthread(std::bind_front(&EventReporter::SendEvents, this));
+}
 
 void EventReporter::ReportPublication(const std::string& title_id, uint64_t version) {
   pb::LogRecord event;
@@ -66,20 +70,42 @@ void EventReporter::ReportTokenRefusal(const char* token, const char* reason,
   metrics_
       .GetCounter("token_refusals_total", "Requests refused for their token", {{"token", token}})
       .Increment();
-  pb::LogRecord event;
-  pb::TokenRefusalRecord& refusal = *event.mutable_token_refusal();
+  pb::TokenRefusalRecord refusal;
   refusal.set_token(token);
   refusal.set_reason(reason);
   refusal.set_address(address);
   if (viewer.size() <= kMaxViewerLength) refusal.set_viewer(viewer);
   refusal.set_count(1);
   const std::lock_guard lock(mutex_);
-  if (limiter_.AdmitRefusal(refusal)) QueueEvent(std::move(event));
+  if (limiter_.AdmitRefusal(refusal)) {
+    QueueRefusals({refusal});
+  } else {
+    refusal.clear_reason();
+    refusal.clear_address();
+    refusal.clear_viewer();
+  }
+  spool_.AppendRefusal(refusal);
 }
 
 void EventReporter::AddRoutes(HttpRouter& router, CoreRunner& core) const {
   router.AddRoute("POST", kEventsPath, std::bind_front(LogEvents, std::ref(core)),
                   {.bearer_token = operator_token_});
+}
+
+void EventReporter::QueueRefusals(const std::vector<pb::TokenRefusalRecord>& refusals) {
+  for (const pb::TokenRefusalRecord& refusal : refusals) {
+    pb::LogRecord event;
+    *event.mutable_token_refusal() = refusal;
+    QueueEvent(std::move(event));
+  }
+}
+
+void EventReporter::UpdateSpool() {
+  std::vector<pb::TokenRefusalRecord> refusals = limiter_.ListSummaries();
+  for (const pb::LogRecord& event : events_) {
+    if (event.has_token_refusal()) refusals.push_back(event.token_refusal());
+  }
+  spool_.ReplaceRefusals(refusals);
 }
 
 void EventReporter::QueueEvent(pb::LogRecord event) {
@@ -104,11 +130,8 @@ void EventReporter::SendEvents(const std::stop_token& stop) {
   while (!stop.stop_requested()) {
     if (ReadClock() >= summary_time) {
       summary_time = ReadClock() + TokenRefusalLimiter::kInterval;
-      for (pb::TokenRefusalRecord& summary : limiter_.TakeSummaries()) {
-        pb::LogRecord event;
-        *event.mutable_token_refusal() = std::move(summary);
-        QueueEvent(std::move(event));
-      }
+      QueueRefusals(limiter_.TakeSummaries());
+      if (!spool_.is_empty()) UpdateSpool();
     }
     if (!changed_.wait_for(lock, stop, summary_time - ReadClock(),
                            [&] { return !events_.empty(); })) {
@@ -121,6 +144,7 @@ void EventReporter::SendEvents(const std::stop_token& stop) {
     lock.lock();
     if (!is_durable) continue;
     events_.erase(events_.begin(), events_.begin() + batch.records_size());
+    if (!spool_.is_empty()) UpdateSpool();
     logged_count_ += batch.records_size();
     changed_.notify_all();
   }

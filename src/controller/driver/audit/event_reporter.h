@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "controller/driver/audit/token_refusal_limiter.h"
+#include "controller/driver/audit/token_refusal_spool.h"
 #include "controller/driver/core_runner.h"
 #include "controller/driver/leader_directory.h"
 #include "net/metrics.h"
@@ -32,7 +33,9 @@ class EventReporter {
   void AddRoutes(HttpRouter& router, CoreRunner& core) const;
 
  private:
-  // These two require mutex_.
+  // These require mutex_.
+  void QueueRefusals(const std::vector<pb::TokenRefusalRecord>& refusals);
+  void UpdateSpool();
   void QueueEvent(pb::LogRecord event);
   pb::LogBatch CopyOldestEvents() const;
 
@@ -48,6 +51,7 @@ class EventReporter {
   std::mutex mutex_;
   std::condition_variable_any changed_;
   TokenRefusalLimiter limiter_;       // Guarded by mutex_.
+  TokenRefusalSpool spool_;  // Guarded by mutex_.
   std::deque<pb::LogRecord> events_;  // Guarded by mutex_.
   uint64_t logged_count_ = 0;         // Guarded by mutex_.
   std::jthread thread_;

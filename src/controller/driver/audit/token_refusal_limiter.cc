@@ -1,7 +1,5 @@
 #include "controller/driver/audit/token_refusal_limiter.h"
 
-#include <utility>
-
 namespace wavelength {
 
 bool TokenRefusalLimiter::AdmitRefusal(const pb::TokenRefusalRecord& refusal) {
@@ -14,9 +12,15 @@ bool TokenRefusalLimiter::AdmitRefusal(const pb::TokenRefusalRecord& refusal) {
 }
 
 std::vector<pb::TokenRefusalRecord> TokenRefusalLimiter::TakeSummaries() {
+  std::vector<pb::TokenRefusalRecord> summaries = ListSummaries();
   admitted_refusals_.clear();
+  omitted_counts_by_token_.clear();
+  return summaries;
+}
+
+std::vector<pb::TokenRefusalRecord> TokenRefusalLimiter::ListSummaries() const {
   std::vector<pb::TokenRefusalRecord> summaries;
-  for (const auto& [token, count] : std::exchange(omitted_counts_by_token_, {})) {
+  for (const auto& [token, count] : omitted_counts_by_token_) {
     pb::TokenRefusalRecord& summary = summaries.emplace_back();
     summary.set_token(token);
     summary.set_count(count);

@@ -18,7 +18,9 @@ class TokenRefusalLimiter {
 
   // Returns whether `refusal` gets an event of its own. A repetition within an interval gets none.
   bool AdmitRefusal(const pb::TokenRefusalRecord& refusal);
-  // Ends an interval. Returns, for each kind of token, the count of the refusals without an event.
+  // For each kind of token, the count of the interval's refusals without an event.
+  std::vector<pb::TokenRefusalRecord> ListSummaries() const;
+  // Also ends the interval.
   std::vector<pb::TokenRefusalRecord> TakeSummaries();
 
  private:
