@@ -1,9 +1,11 @@
 #include "store/etcd_client.h"
 
 #include <algorithm>
+#include <map>
 
 #include "protocol/etcd.pb.h"
 #include "store/etcd_json.h"
+#include "store/value_checksum.h"
 
 namespace wavelength {
 namespace {
@@ -45,6 +47,30 @@ EtcdPage DecodePage(pb::etcd::RangeReply reply) {
   return page;
 }
 
+bool MatchesChecksums(const pb::etcd::RangeReply& reply) {
+  return std::ranges::all_of(reply.entries(), [](const pb::etcd::Entry& entry) {
+    return MatchesChecksum(entry.key(), entry.value());
+  });
+}
+
+// A checksum is wrong on a damaged disk, or on all disks if release 0.2.0 has changed the value.
+Task<Result<pb::etcd::RangeReply>> ReadIntactRange(const EtcdGateway& gateway,
+                                                   const pb::etcd::RangeRequest& request,
+                                                   Duration timeout) {
+  std::map<std::string, size_t> counts_by_contents;
+  for (size_t index = 0; index < gateway.GetMemberCount(); ++index) {
+    Result<pb::etcd::RangeReply> reply = co_await gateway.ReadRangeFromMember(index, request, timeout);
+    if (!reply) continue;
+    std::string contents;
+    for (const pb::etcd::Entry& entry : reply->entries()) entry.AppendToString(&contents);
+    if (MatchesChecksums(*reply) || ++counts_by_contents[contents] > gateway.GetMemberCount() / 2)
+      co_return reply;
+  }
+  co_return MakeError(ErrorCode::kUnavailable,
+                      "no member of the store has answered with an intact value of the keys from {}",
+                      request.key());
+}
+
 bool IsCommitted(const EtcdTransaction& transaction, const pb::etcd::TransactionReply& reply) {
   if (reply.succeeded()) return true;
   const auto is_applied = [](const EtcdEntry& put, const pb::etcd::OperationReply& operation) {
@@ -63,6 +89,11 @@ EtcdKeyRange EtcdKeyRange::FromPrefix(const std::string& prefix) {
   return keys;
 }
 
+EtcdEntry MakeChecksummedEntry(std::string key, std::string message) {
+  std::string value = AppendChecksum(key, std::move(message));
+  return {std::move(key), std::move(value)};
+}
+
 size_t ChooseNextPageSize(const EtcdPage& page) {
   constexpr Bytes kTargetPageBytes = 1_MiB;
   size_t byte_count = 1;
@@ -79,7 +110,16 @@ Task<Result<EtcdPage>> EtcdClient::ReadPage(EtcdQuery query) const {
   request.set_keys_only(query.omits_values);
   request.set_serializable(query.is_local);
   WL_CO_ASSIGN_OR_RETURN(auto reply, co_await gateway_.ReadRange(request, query.timeout));
-  co_return DecodePage(std::move(reply));
+  if (query.is_local) co_return DecodePage(std::move(reply));
+  const EtcdRevision store_revision = reply.header().revision();
+  if (!MatchesChecksums(reply)) {
+    if (query.revision == 0) request.set_revision(store_revision);
+    WL_CO_ASSIGN_OR_RETURN(reply, co_await ReadIntactRange(gateway_, request, query.timeout));
+  }
+  EtcdPage page = DecodePage(std::move(reply));
+  page.store_revision = store_revision;
+  for (EtcdEntry& entry : page.entries) RemoveChecksum(entry.value);
+  co_return page;
 }
 
 Task<Status> EtcdClient::VisitEntries(EtcdQuery query,

@@ -28,12 +28,15 @@ struct EtcdEntry {
   EtcdRevision revision = 0;  // Of its last modification. Ignored in a put.
 };
 
+// For a put of a serialized protobuf message, with a checksum that reads verify and remove.
+EtcdEntry MakeChecksummedEntry(std::string key, std::string message);
+
 struct EtcdQuery {
   EtcdKeyRange keys;
   size_t page_size = 1000;
   EtcdRevision revision = 0;  // Reads the state at that revision; 0 for the current one.
   bool omits_values = false;
-  bool is_local = false;  // Reads what one member has, even without a quorum.
+  bool is_local = false;  // Reads exactly what one member has, even without a quorum.
 
   Duration timeout = EtcdGateway::kDefaultTimeout;  // For each page.
 };
@@ -69,7 +72,8 @@ class EtcdClient {
  public:
   explicit EtcdClient(EtcdEndpoints endpoints) : gateway_(std::move(endpoints)) {}
 
-  // Reads are linearizable, so they need a quorum.
+  // Reads are linearizable, so they need a quorum. After a wrong checksum, the page comes from a
+  // member with correct ones, or from a majority.
   Task<Result<EtcdPage>> ReadPage(EtcdQuery query) const;
   // Passes every entry to `visit`, and stops at its first error. Without `query.revision`, each
   // page is current when it is read. With it, the call fails once etcd has compacted that revision.

@@ -121,6 +121,7 @@ struct EtcdGateway::PendingCall {
   HttpRequest request;
   bool is_grpc = false;
   bool is_idempotent = true;
+  std::optional<size_t> first_index;  // Absent for the preferred member.
   Instant deadline;
   AsyncEvent attempt_ended;
   bool is_answered = false;
@@ -164,11 +165,13 @@ Task<Result<boost::json::object>> EtcdGateway::CallJsonMethod(std::string_view m
 
 template <typename Reply>
 Task<Result<Reply>> EtcdGateway::CallKvMethod(std::string_view method, std::string request,
-                                              Duration timeout) const {
+                                              Duration timeout, std::optional<size_t> only_member) const {
   const auto call = std::make_shared<PendingCall>();
   call->request.target = fmt::format("/etcdserverpb.KV/{}", method);
   call->request.body = std::move(request);
   call->is_grpc = true;
+  call->is_idempotent = !only_member;
+  call->first_index = only_member;
   WL_CO_ASSIGN_OR_RETURN(const std::string body, co_await SendUntilAnswered(call, timeout));
   Reply reply;
   if (!reply.ParseFromString(body) || !reply.has_header()) {
@@ -184,6 +187,13 @@ Task<Result<pb::etcd::RangeReply>> EtcdGateway::ReadRange(const pb::etcd::RangeR
   return CallKvMethod<pb::etcd::RangeReply>("Range", request.SerializeAsString(), timeout);
 }
 
+Task<Result<pb::etcd::RangeReply>> EtcdGateway::ReadRangeFromMember(
+    size_t index, const pb::etcd::RangeRequest& request, Duration timeout) const {
+  return CallKvMethod<pb::etcd::RangeReply>("Range", request.SerializeAsString(), timeout, index);
+}
+
+size_t EtcdGateway::GetMemberCount() const { return members_->urls.size(); }
+
 Task<Result<pb::etcd::TransactionReply>> EtcdGateway::ExecuteTransaction(
     const pb::etcd::TransactionRequest& request) const {
   return CallKvMethod<pb::etcd::TransactionReply>("Txn", request.SerializeAsString(),
@@ -194,7 +204,7 @@ Task<Result<std::string>> EtcdGateway::SendUntilAnswered(std::shared_ptr<Pending
                                                          Duration timeout) const {
   const Executor executor = co_await kCurrentExecutor;
   const size_t member_count = members_->urls.size();
-  const size_t first_index = members_->preferred_index;
+  const size_t first_index = call->first_index.value_or(members_->preferred_index);
   call->deadline = ReadClock() + timeout;
   call->member_index = first_index;
   // A caller that allows more time expects a slower reply.

@@ -2,6 +2,7 @@
 
 #include <boost/json/object.hpp>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -53,8 +54,14 @@ class EtcdGateway {
   // These use gRPC, because etcd converts large values from JSON slowly.
   Task<Result<pb::etcd::RangeReply>> ReadRange(const pb::etcd::RangeRequest& request,
                                                Duration timeout) const;
+  // One attempt, on the member of that index in the endpoints.
+  Task<Result<pb::etcd::RangeReply>> ReadRangeFromMember(size_t index,
+                                                         const pb::etcd::RangeRequest& request,
+                                                         Duration timeout) const;
   Task<Result<pb::etcd::TransactionReply>> ExecuteTransaction(
       const pb::etcd::TransactionRequest& request) const;
+
+  size_t GetMemberCount() const;
 
  private:
   struct Members;
@@ -68,7 +75,7 @@ class EtcdGateway {
                                                    Duration timeout, bool is_idempotent) const;
   template <typename Reply>
   Task<Result<Reply>> CallKvMethod(std::string_view method, std::string request,
-                                   Duration timeout) const;
+                                   Duration timeout, std::optional<size_t> only_member = {}) const;
   // Asks each member whether it leads, if `raft_term` is new or the last search is old.
   void UpdateLeader(const Executor& executor, uint64_t raft_term) const;
 

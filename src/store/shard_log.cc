@@ -36,7 +36,7 @@ Task<Status> ShardLog::Append(std::shared_ptr<const pb::LogBatch> batch) {
     transaction.conditions = {RequirePresent(FormatKey(sequence - 1)),
                               {.keys = {FormatKey(sequence)}}};
   }
-  transaction.puts.push_back({FormatKey(sequence), batch->SerializeAsString()});
+  transaction.puts.push_back(MakeChecksummedEntry(FormatKey(sequence), batch->SerializeAsString()));
   return etcd_.CommitTransaction(std::move(transaction));
 }
 

@@ -43,7 +43,7 @@ Status SettingStore::WriteCommand(const pb::OperatorRecord& command) {
   const std::string key = FormatKey(command);
   Status status = RunBlocking(
       etcd_.CommitTransaction({.conditions = {{{key}, revisions_[GetSettingKey(command)]}},
-                               .puts = {{key, command.SerializeAsString()}, {kChangeKey, "1"}}}));
+                               .puts = {MakeChecksummedEntry(key, command.SerializeAsString()), {kChangeKey, "1"}}}));
   if (status || status.error().code == ErrorCode::kConflict) WL_RETURN_IF_ERROR(ReadCommands());
   return status;
 }

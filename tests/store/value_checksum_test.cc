@@ -1,0 +1,82 @@
+#include "store/value_checksum.h"
+
+#include <gtest/gtest.h>
+
+#include <fstream>
+
+#include "store/shard_log.h"
+#include "tests/store/test_store.h"
+
+namespace wavelength {
+namespace {
+
+constexpr std::string_view kLeaderName = "the name in the batch";
+
+// Flips a bit of kLeaderName in place.
+void DamageDatabase(const StoreConfig& store) {
+  const std::filesystem::path path = GetEtcdDirectory(store) / "member/snap/db";
+  const std::string contents = ReadFile(path).value_or("");
+  std::fstream file(path, std::ios::in | std::ios::out | std::ios::binary);
+  for (size_t offset = contents.find(kLeaderName); offset != std::string::npos;
+       offset = contents.find(kLeaderName, offset + 1)) {
+    file.seekp(static_cast<std::streamoff>(offset)).put(kLeaderName[0] ^ 1);
+  }
+}
+
+class ValueChecksumTest : public testing::Test {
+ protected:
+  void PutEntry(const EtcdEntry& entry) const {
+    ASSERT_TRUE(WaitUntil(
+        [&] { return RunBlocking(etcd.CommitTransaction({.puts = {entry}})).has_value(); }, 60s));
+  }
+
+  const TestStore store{3};
+  const EtcdClient etcd{store.GetEndpoints()};
+};
+
+TEST_F(ValueChecksumTest, BatchThatIsOverwrittenUnderARunningMemberComesFromAnother) {
+  auto batch = std::make_shared<pb::LogBatch>();
+  batch->set_sequence(1);
+  batch->set_leader(std::string(kLeaderName));
+  ShardLog writer(etcd, 0);
+  ASSERT_TRUE(WaitUntil([&] { return RunBlocking(writer.Append(batch)).has_value(); }, 60s));
+  const EtcdClient damaged_member({{store.GetEndpoints().urls[0]}});
+  // etcd serves a recent value from memory until a later write is in the file.
+  ASSERT_TRUE(WaitUntil(
+      [&] {
+        PutEntry({"/later", "value"});
+        DamageDatabase(store.config.stores[0]);
+        const auto page = RunBlocking(damaged_member.ReadPage(
+            {.keys = EtcdKeyRange::FromPrefix(kLogKeyPrefix), .is_local = true}));
+        return page && !page->entries.empty() &&
+               page->entries[0].value.find(kLeaderName) == std::string::npos;
+      },
+      60s));
+
+  Result<LogPage> page;
+  // A new client asks the first member first.
+  ASSERT_TRUE(WaitUntil(
+      [&] {
+        ShardLog reader(EtcdClient(store.GetEndpoints()), 0);
+        return (page = RunBlocking(reader.Read(1))).has_value();
+      },
+      60s));
+  ASSERT_EQ(page->batches.size(), 1);
+  EXPECT_EQ(page->batches[0]->SerializeAsString(), batch->SerializeAsString());
+}
+
+TEST_F(ValueChecksumTest, MessageThatAnOlderReleaseHasChangedIsRead) {
+  pb::LogBatch message;
+  ASSERT_TRUE(message.ParseFromString(AppendChecksum("/key", "")));
+  message.set_leader("changed");
+  ASSERT_FALSE(MatchesChecksum("/key", message.SerializeAsString()));
+  PutEntry({"/key", message.SerializeAsString()});
+  Result<EtcdPage> page;
+  ASSERT_TRUE(
+      WaitUntil([&] { return (page = RunBlocking(etcd.ReadPage({{"/key"}}))).has_value(); }, 60s));
+  message.DiscardUnknownFields();
+  EXPECT_EQ(page->entries.at(0).value, message.SerializeAsString());
+}
+
+}  // namespace
+}  // namespace wavelength
