@@ -45,10 +45,12 @@ std::map<std::string, HttpResponse> SendToOrigins(ReplicationContext& context,
 }  // namespace
 
 pb::Revocations RevocationFile::ReadRevocations() const {
-  const std::string contents = ReadFile(path_).value_or("");
-  const std::string payload = contents.substr(contents.find('\n') + 1);
-  if (contents != EncodeFile(payload)) return {};
-  return ParseMessageBody<pb::Revocations>(payload).value_or(pb::Revocations());
+  const Result<std::string> contents = ReadFile(path_);
+  if (!contents) return {};
+  const std::string payload = contents->substr(contents->find('\n') + 1);
+  pb::Revocations revocations;
+  if (*contents != EncodeFile(payload) || !revocations.ParseFromString(payload)) return {};
+  return revocations;
 }
 
 Status RevocationFile::MergeRevocations(const pb::Revocations& revocations) {

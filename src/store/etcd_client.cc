@@ -59,16 +59,18 @@ Task<Result<pb::etcd::RangeReply>> ReadIntactRange(const EtcdGateway& gateway,
                                                    Duration timeout) {
   std::map<std::string, size_t> counts_by_contents;
   for (size_t index = 0; index < gateway.GetMemberCount(); ++index) {
-    Result<pb::etcd::RangeReply> reply = co_await gateway.ReadRangeFromMember(index, request, timeout);
+    Result<pb::etcd::RangeReply> reply =
+        co_await gateway.ReadRangeFromMember(index, request, timeout);
     if (!reply) continue;
     std::string contents;
     for (const pb::etcd::Entry& entry : reply->entries()) entry.AppendToString(&contents);
     if (MatchesChecksums(*reply) || ++counts_by_contents[contents] > gateway.GetMemberCount() / 2)
       co_return reply;
   }
-  co_return MakeError(ErrorCode::kUnavailable,
-                      "no member of the store has answered with an intact value of the keys from {}",
-                      request.key());
+  co_return MakeError(
+      ErrorCode::kUnavailable,
+      "no member of the store has answered with an intact value of the keys from {}",
+      request.key());
 }
 
 bool IsCommitted(const EtcdTransaction& transaction, const pb::etcd::TransactionReply& reply) {

@@ -165,7 +165,8 @@ Task<Result<boost::json::object>> EtcdGateway::CallJsonMethod(std::string_view m
 
 template <typename Reply>
 Task<Result<Reply>> EtcdGateway::CallKvMethod(std::string_view method, std::string request,
-                                              Duration timeout, std::optional<size_t> only_member) const {
+                                              Duration timeout,
+                                              std::optional<size_t> only_member) const {
   const auto call = std::make_shared<PendingCall>();
   call->request.target = fmt::format("/etcdserverpb.KV/{}", method);
   call->request.body = std::move(request);

@@ -74,8 +74,8 @@ class EtcdGateway {
                                                    const boost::json::object& request,
                                                    Duration timeout, bool is_idempotent) const;
   template <typename Reply>
-  Task<Result<Reply>> CallKvMethod(std::string_view method, std::string request,
-                                   Duration timeout, std::optional<size_t> only_member = {}) const;
+  Task<Result<Reply>> CallKvMethod(std::string_view method, std::string request, Duration timeout,
+                                   std::optional<size_t> only_member = {}) const;
   // Asks each member whether it leads, if `raft_term` is new or the last search is old.
   void UpdateLeader(const Executor& executor, uint64_t raft_term) const;
 

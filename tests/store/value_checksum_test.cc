@@ -15,7 +15,7 @@ constexpr std::string_view kLeaderName = "the name in the batch";
 // Flips a bit of kLeaderName in place.
 void DamageDatabase(const StoreConfig& store) {
   const std::filesystem::path path = GetEtcdDirectory(store) / "member/snap/db";
-  const std::string contents = ReadFile(path).value_or("");
+  const std::string contents = ReadFile(path).value();
   std::fstream file(path, std::ios::in | std::ios::out | std::ios::binary);
   for (size_t offset = contents.find(kLeaderName); offset != std::string::npos;
        offset = contents.find(kLeaderName, offset + 1)) {

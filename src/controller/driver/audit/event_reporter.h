@@ -51,7 +51,7 @@ class EventReporter {
   std::mutex mutex_;
   std::condition_variable_any changed_;
   TokenRefusalLimiter limiter_;       // Guarded by mutex_.
-  TokenRefusalSpool spool_;  // Guarded by mutex_.
+  TokenRefusalSpool spool_;           // Guarded by mutex_.
   std::deque<pb::LogRecord> events_;  // Guarded by mutex_.
   uint64_t logged_count_ = 0;         // Guarded by mutex_.
   std::jthread thread_;

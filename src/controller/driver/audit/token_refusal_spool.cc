@@ -22,10 +22,10 @@ std::string EncodeRefusal(const pb::TokenRefusalRecord& refusal) {
 }  // namespace
 
 std::vector<pb::TokenRefusalRecord> TokenRefusalSpool::ReadRefusals() const {
-  const std::string contents = ReadFile(path_).value_or("");
-  if (!contents.starts_with(kSignature)) return {};
-  google::protobuf::io::CodedInputStream input(reinterpret_cast<const uint8_t*>(contents.data()),
-                                               static_cast<int>(contents.size()));
+  const Result<std::string> contents = ReadFile(path_);
+  if (!contents || !contents->starts_with(kSignature)) return {};
+  google::protobuf::io::CodedInputStream input(reinterpret_cast<const uint8_t*>(contents->data()),
+                                               static_cast<int>(contents->size()));
   input.Skip(kSignature.size());
   std::vector<pb::TokenRefusalRecord> refusals;
   std::map<std::string, pb::TokenRefusalRecord> sums_by_token;

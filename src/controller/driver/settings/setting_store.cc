@@ -41,9 +41,9 @@ Status SettingStore::ReadCommands() {
 
 Status SettingStore::WriteCommand(const pb::OperatorRecord& command) {
   const std::string key = FormatKey(command);
-  Status status = RunBlocking(
-      etcd_.CommitTransaction({.conditions = {{{key}, revisions_[GetSettingKey(command)]}},
-                               .puts = {MakeChecksummedEntry(key, command.SerializeAsString()), {kChangeKey, "1"}}}));
+  Status status = RunBlocking(etcd_.CommitTransaction(
+      {.conditions = {{{key}, revisions_[GetSettingKey(command)]}},
+       .puts = {MakeChecksummedEntry(key, command.SerializeAsString()), {kChangeKey, "1"}}}));
   if (status || status.error().code == ErrorCode::kConflict) WL_RETURN_IF_ERROR(ReadCommands());
   return status;
 }
