@@ -1,5 +1,7 @@
 """Events that a controller observes outside its core, through a crash just after its reply."""
 
+import contextlib
+
 from api_support import CATALOG, select_standby, write_trace
 from harness import wait_until
 
@@ -8,8 +10,10 @@ CONTROLLERS = ("controller-0", "controller-1")
 
 def wait_for_events(cluster, event_type):
     def fetch_page():
-        response = cluster.send_request("GET", f"/v1/events?type={event_type}", as_operator=True)
-        return response.status == 200 and response.json()
+        with contextlib.suppress(OSError):  # A restarted controller does not listen at once.
+            response = cluster.send_request("GET", f"/v1/events?type={event_type}",
+                                            as_operator=True)
+            return response.status == 200 and response.json()
     return wait_until(fetch_page, 60)["events"]
 
 

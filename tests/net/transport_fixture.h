@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <cstdlib>
+#include <deque>
 
 #include "base/check.h"
 #include "base/cluster_config.h"
@@ -23,8 +24,10 @@ inline TlsConfig WriteSelfSignedCertificate(const TemporaryDirectory& directory)
   return {certificate, certificate, key};
 }
 
+// The files outlast the test, because a later test's reload covers a static context too.
 inline std::shared_ptr<const TlsContext> MakeSelfSignedContext() {
-  const TemporaryDirectory directory = TemporaryDirectory::Create().value();
+  static std::deque<TemporaryDirectory> directories;
+  const auto& directory = directories.emplace_back(TemporaryDirectory::Create().value());
   const TlsConfig files = WriteSelfSignedCertificate(directory);
   return TlsContext::Load(files.ca_file, files.certificate_file, files.key_file).value();
 }

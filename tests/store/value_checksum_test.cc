@@ -47,7 +47,7 @@ TEST_F(ValueChecksumTest, BatchThatIsOverwrittenUnderARunningMemberComesFromAnot
         PutEntry({"/later", "value"});
         DamageDatabase(store.config.stores[0]);
         const auto page = RunBlocking(damaged_member.ReadPage(
-            {.keys = EtcdKeyRange::FromPrefix(kLogKeyPrefix), .is_local = true}));
+            {.keys = EtcdKeyRange::FromPrefix("/wavelength/log/"), .is_local = true}));
         return page && !page->entries.empty() &&
                page->entries[0].value.find(kLeaderName) == std::string::npos;
       },
