@@ -56,8 +56,10 @@ void EventReporter::ReportPublication(const std::string& title_id, uint64_t vers
 Status EventReporter::WaitUntilLogged() {
   std::unique_lock lock(mutex_);
   const uint64_t end_count = logged_count_ + events_.size();
-  while (logged_count_ < end_count) {
-    const auto has_progressed = [&, count = logged_count_] { return logged_count_ > count; };
+  while (logged_count_ < end_count && leader_takes_events_) {
+    const auto has_progressed = [&, count = logged_count_] {
+      return logged_count_ > count || !leader_takes_events_;
+    };
     if (changed_.wait_for(lock, kProgressTimeout, has_progressed)) continue;
     return MakeError(ErrorCode::kUnavailable,
                      "the change is stored, but shard {} has not logged its event yet", shard_);
@@ -139,26 +141,28 @@ void EventReporter::SendEvents(const std::stop_token& stop) {
     }
     const pb::LogBatch batch = CopyOldestEvents();
     lock.unlock();
-    const bool is_durable = SendBatch(batch);
+    const int status = SendBatch(batch);
+    // A batch that can never be accepted must not delay the later events.
+    const bool is_durable = status == 204 || status == 400;
     if (!is_durable) std::this_thread::sleep_for(kRetryDelay);
     lock.lock();
+    leader_takes_events_ = status != 404 && status != 405;
+    changed_.notify_all();
     if (!is_durable) continue;
     events_.erase(events_.begin(), events_.begin() + batch.records_size());
     if (!spool_.is_empty()) UpdateSpool();
     logged_count_ += batch.records_size();
-    changed_.notify_all();
   }
 }
 
-bool EventReporter::SendBatch(const pb::LogBatch& events) {
+int EventReporter::SendBatch(const pb::LogBatch& events) {
   const ControllerConfig* leader = leaders_.FindLeader(shard_);
-  if (!leader) return false;
+  if (!leader) return 0;
   HttpRequest request{.method = "POST", .target = kEventsPath, .body = events.SerializeAsString()};
   AddBearerToken(request, operator_token_.GetCurrentToken());
   const Result<HttpResponse> response =
       client_.SendBlocking(config_.GetInternalUrl(*leader), request, {.timeout = kSendTimeout});
-  // A batch that can never be accepted must not delay the later events.
-  return response && (response->status == 204 || response->status == 400);
+  return response ? response->status : 0;
 }
 
 }  // namespace wavelength
