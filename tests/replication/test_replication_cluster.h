@@ -32,11 +32,15 @@ struct TestTitleNode {
       : titles(Titles::Start(config, node).value()) {
     HttpRouter router;
     if constexpr (std::is_same_v<Titles, ControllerTitles>) {
-      titles->AddRoutes(router, {.on_publication = [](const pb::TitleRecord&) {},
-                                 .wait_for_events = [] { return Status(); },
-                                 .on_origin_token_refusal = [](const ServerRequest&) {},
-                                 .is_leader = [] { return true; },
-                                 .is_revoked = [](const std::string&) { return false; }});
+      titles->AddRoutes(
+          router, {.on_publication = [](const pb::TitleRecord&) {},
+                   .wait_for_events = [] { return Status(); },
+                   .on_origin_token_refusal = [](const ServerRequest&) {},
+                   .is_leader = [] { return true; },
+                   .is_revoked = [](const std::string&) { return false; },
+                   .read_revocations = [] { return pb::Revocations(); },
+                   .restore_revocations =
+                       [](const auto& names) { return std::vector(names.begin(), names.end()); }});
     } else {
       titles->AddRoutes(router, [read_delay](std::string_view) {
         std::this_thread::sleep_for(read_delay);
