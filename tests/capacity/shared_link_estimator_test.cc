@@ -79,6 +79,18 @@ TEST_F(SharedLinkEstimatorTest, ALinkWithinAFullOneRenewsItsBestProofUpToTheCarr
   EXPECT_EQ(run_probes(47_Mbps, 45_Mbps), 47);
 }
 
+TEST_F(SharedLinkEstimatorTest, QueuedProbesRenewAProofOnlyUpToTheirMeanRate) {
+  for (int count = 0; count < 2; ++count) RunProbe({.carried = 60_Mbps, .proven = 60_Mbps});
+  for (int count = 0; count < 20; ++count) {
+    RunProbe({.carried = count % 3 == 0 ? 56_Mbps : 47_Mbps,
+              .proven = 15_Mbps,
+              .is_within_full_link = true,
+              .is_queued = true});
+  }
+  EXPECT_NEAR(link_.estimate().measured / 50_Mbps, 1, 0.02);
+  EXPECT_NEAR(link_.estimate().carried / 50_Mbps, 1, 0.02);
+}
+
 TEST_F(SharedLinkEstimatorTest, NoProofFromBeforeADropIsRenewed) {
   RunProbe({.carried = 90_Mbps, .proven = 90_Mbps});
   link_.HandleSaturation(62_Mbps, now_);

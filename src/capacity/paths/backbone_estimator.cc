@@ -258,8 +258,9 @@ LinkObservation BackboneEstimator::ObserveLink(size_t index, const ProbeEvidence
     has_open_path |=
         evidence.full_resource_counts[path] == own_count && evidence.full_egress_counts[path] == 0;
   });
+  observation.is_queued = has_open_path && evidence.HasStandingQueue(paths);
   if (has_open_path && evidence.HasShortfall(paths)) {
-    observation.has_standing_queue = evidence.HasStandingQueue(paths);
+    observation.has_standing_queue = observation.is_queued;
     observation.is_backlogged = ArePathsLate(evidence.states, paths);
   }
   return observation;

@@ -163,7 +163,8 @@ void SharedLinkEstimator::AddMeasurement(const LinkObservation& observation, Ins
   Rate carried = observation.carried + observation.unreported_media;
   if (IsFull(carried)) carried = AddSlack(carried);
   measurements_.push_back({observation.start_time + kMeasurementLifetime, rate, carried, demand_,
-                           IsFull(observation.carried) || observation.is_within_full_link});
+                           IsFull(observation.carried) || observation.is_within_full_link,
+                           observation.proven, observation.is_queued});
   const Rate former_rate = estimate_.measured;
   const Rate target = ComputeTarget();
   rate = std::min(rate, target);
@@ -174,14 +175,29 @@ void SharedLinkEstimator::AddMeasurement(const LinkObservation& observation, Ins
   ExpireMeasurements(now);
 }
 
+std::optional<Rate> SharedLinkEstimator::ComputeMeanQueuedRate() const {
+  Rate sum;
+  int count = 0;
+  for (const Measurement& measurement : measurements_) {
+    if (!measurement.is_queued) continue;
+    sum += measurement.carried;
+    ++count;
+  }
+  return count > 1 ? std::optional(sum / count) : std::nullopt;
+}
+
 void SharedLinkEstimator::ExpireMeasurements(Instant now) {
   std::erase_if(measurements_, [&](const Measurement& entry) { return entry.expiry <= now; });
   if (measurements_.empty()) estimate_.is_suspected = false;
   Rate rate;
   estimate_.carried = Rate();
+  // Behind a queue, windows scatter around the link's rate, so the highest exceeds it.
+  const Rate max_unproven_rate = ComputeMeanQueuedRate().value_or(Rate(INT64_MAX));
   for (const Measurement& measurement : measurements_) {
-    rate = std::max(rate, measurement.rate);
-    estimate_.carried = std::max(estimate_.carried, measurement.carried);
+    rate =
+        std::max(rate, std::min(measurement.rate, std::max(measurement.proven, max_unproven_rate)));
+    estimate_.carried =
+        std::max(estimate_.carried, std::min(measurement.carried, max_unproven_rate));
   }
   if (rate < estimate_.measured.ScaleBy(1 - kMinMeasuredChange)) estimate_.measured = rate;
   const Rate renewable_rate = std::min(max_proven_rate_, GetUpperBound());

@@ -19,6 +19,8 @@ struct LinkObservation {
   // A full link that carries all of its paths, and others, left little capacity for padding.
   bool is_within_full_link = false;
   Rate unreported_media;  // The last known media of origins that did not report.
+  // As has_standing_queue, but also if the link carried nearly all of the offer.
+  bool is_queued = false;
 };
 
 // The durable part of a SharedLinkEstimator. Rates are goodput, before the slack is subtracted.
@@ -27,7 +29,9 @@ struct SharedLinkEstimate {
   std::optional<Rate> limit;  // Absent if the link has no configured rate and never was full.
   Rate nominal;               // See pb::LinkCapacity.
   bool is_suspected = false;  // See pb::SharedLinkRecord.
-  Rate carried;               // The highest of the last second. It can exceed the link's rate.
+  // The highest of the last second, up to the mean of its queued probes. It can exceed the link's
+  // rate.
+  Rate carried;
   // A recent probe has filled the link or what contains it, and the last one proved no more.
   bool is_fully_probed = false;
 };
@@ -88,6 +92,8 @@ class SharedLinkEstimator {
     Rate carried;
     Rate demand;
     bool is_full = false;  // Its probe filled the link, or what contains it.
+    Rate proven;
+    bool is_queued = false;
   };
 
   Rate GetUpperBound() const { return estimate_.limit.value_or(max_rate_); }
@@ -98,6 +104,9 @@ class SharedLinkEstimator {
   Rate ComputeTarget() const;
   // The rate that `observation` lets the link offer for reservations.
   Rate ComputeConfirmedRate(const LinkObservation& observation) const;
+  // What the link carried on average while it had a queue, if several probes of the last second
+  // did.
+  std::optional<Rate> ComputeMeanQueuedRate() const;
   void HandleRemeasurement(const LinkObservation& observation, Instant now);
   // A saturated link carries its capacity, so any higher measurement is outdated.
   void CapMeasurements(Rate max_rate);
