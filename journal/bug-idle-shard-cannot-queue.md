@@ -8,4 +8,4 @@
   [yield](bug-shards-ignore-waiting-viewers.md). The first 20 Mb/s of spare for each shard are also divided equally, so that an idle shard seldom has to queue.
   A cache fill still counts only its shard's share.
 - **Test:** `ShareDivisionTest.AShardWithoutStreamsQueuesForALinkThatAnotherHasFilled` and `AnIdleShardGetsHalfOfASmallSpare`.
-- **Cost:** Such a play waits for over 1 s. Still open: a play with `max_wait_s` 0 is refused if the spare suffices only when all shards pool it.
+- **Cost:** Such a play waits for over 1 s.

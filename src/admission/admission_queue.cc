@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "admission/ledger/resource_usage.h"
+
 namespace wavelength {
 namespace {
 
@@ -21,16 +23,6 @@ constexpr Duration kMaxRetryAfter = 30s;
 // The forecast relies on this fraction of the early departures seen within about this time.
 constexpr double kTrustedDepartureFraction = 0.6;
 constexpr Duration kDepartureTimeConstant = 20s;
-// The forecast counts the startups that end within this time, and not sooner, because the startups
-// of seeks and resumes replace them at first.
-constexpr Duration kLoadDeclineTime = 20s;
-
-// By how much the reserved load of `link` falls for good within kLoadDeclineTime, as a fraction of
-// what remains.
-double FindLoadDecline(LedgerResource& link) {
-  const ResourceLedger& load = link.GetLoad();
-  return (load.peak_load() + 1.0) / (load.FindPeakSlot(kLoadDeclineTime).load + 1.0) - 1;
-}
 
 // What the limits of `link` and of the region's relays leave for new streams, once it is measured.
 Rate FindUnreservedRate(Ledger& ledger, const Region& region, ResourceId link) {
@@ -61,6 +53,19 @@ Rate GetRequestedRate(const PlannedStream& stream) {
 
 Rate GetRequestedMeanRate(const PlannedStream& stream) {
   return stream.ladder[stream.renditions.best].mean_rate();
+}
+
+// Whether `link` would still have room for `stream` after a later request of the same rate.
+bool HasAmpleRoom(Ledger& ledger, LedgerResource& link, const PlannedStream& stream) {
+  const auto compute_load = [&](uint32_t rendition) {
+    return ledger.scale().ConvertLoad(
+        stream.GetCurveRate(rendition).ScaleBy(kDemandSafetyFactor).count());
+  };
+  const ResourceBudget& budget = link.budget;
+  const LoadUnits headroom = budget.GetSeekHeadroom() + budget.GetResumeHeadroom();
+  return link.FindPeakDemand() + compute_load(stream.renditions.best) + headroom <= budget.limit &&
+         link.GetBounds().floor + compute_load(stream.renditions.lowest) + headroom <=
+             budget.floor_limit;
 }
 
 }  // namespace
@@ -141,8 +146,9 @@ void AdmissionQueue::LeaveQueue(const PlannedStream& stream) {
 }
 
 void AdmissionQueue::AwaitLink(const PlannedStream& stream, ResourceId link) {
-  if (!waiters_by_link_[link].emplace(stream.reservation.planned_at, stream.id).second) return;
-  awaited_links_.emplace(stream.id, link);
+  if (waiters_by_link_[link].emplace(stream.reservation.planned_at, stream.id).second) {
+    awaited_links_.emplace(stream.id, link);
+  }
   PublishFirstArrival(link);
 }
 
@@ -154,9 +160,14 @@ void AdmissionQueue::ReleaseLinks(const PlannedStream& stream) {
 }
 
 void AdmissionQueue::PublishFirstArrival(ResourceId link) {
-  const std::set<TimedStream>& waiters = waiters_by_link_[link];
-  ledger_.GetResource(link).budget.first_arrival_time =
-      waiters.empty() ? LedgerTime::max() : waiters.begin()->first;
+  LedgerResource& resource = ledger_.GetResource(link);
+  const std::set<TimedStream>* waiters = &waiters_by_link_[link];
+  if (!waiters->empty() &&
+      HasAmpleRoom(ledger_, resource, streams_.Get(waiters->begin()->second))) {
+    waiters = &queues_[{QueueKind::kLink, 0, link}].arrivals;
+  }
+  resource.budget.first_arrival_time =
+      waiters->empty() ? LedgerTime::max() : waiters->begin()->first;
 }
 
 PlacementFailure AdmissionQueue::FindWaitingShortage(const Region& region) {
@@ -182,12 +193,15 @@ Duration AdmissionQueue::ForecastWait(const PlannedStream& stream, const Shortag
   Rate departures_per_second = queue.GetDepartedRate(now).ScaleBy(
       kTrustedDepartureFraction / ToSeconds(kDepartureTimeConstant));
   Rate demand = queue.demand.ScaleBy(kDemandSafetyFactor) + GetRequestedRate(stream);
+  Rate other_transient_rate;
   if (shortage.resource) {
-    // Other shards give up their spare, which is certain, and then what their streams release.
-    // Those are assumed to last as long as this one.
+    // Other shards give up their spare, which is certain, and then what their startups and their
+    // streams release. Those streams are assumed to last as long as this one.
     const OtherShards others = ledger_.GetResource(*shortage.resource).budget.GetOtherShards(now);
     const Rate rate(ledger_.scale().ConvertToAmount(others.floor_limit));
     demand -= rate.ScaleBy(others.spare_fraction * kDemandSafetyFactor);
+    other_transient_rate =
+        Rate(ledger_.scale().ConvertToAmount(others.limit)).ScaleBy(others.transient_fraction);
     departures_per_second += rate.ScaleBy((1 - others.spare_fraction) * kTrustedDepartureFraction /
                                           ToSeconds(stream.title->title->duration()));
   }
@@ -200,13 +214,15 @@ Duration AdmissionQueue::ForecastWait(const PlannedStream& stream, const Shortag
     if (wait == kLoadDeclineTime && shortage.resource) {
       const double decline = FindLoadDecline(ledger_.GetResource(*shortage.resource));
       // The decline includes the streams that end. The rest is certain, and needs no safety factor.
-      demand -= std::max(queue.playing_rate.ScaleBy(decline) - ended_rate, Rate())
-                    .ScaleBy(kDemandSafetyFactor);
+      const Rate own_rate = std::max(queue.playing_rate.ScaleBy(decline) - ended_rate, Rate());
+      demand -= (own_rate + other_transient_rate).ScaleBy(kDemandSafetyFactor);
     }
   }
   // The oldest request shows delays that the ledger cannot predict, such as a missing backup.
   return queue.arrivals.empty() ? wait : std::max(wait, 2 * (now - queue.arrivals.begin()->first));
 }
+
+bool AdmissionQueue::PermitsQueueing(Duration max_wait) { return max_wait >= kWaitMargin; }
 
 std::optional<Refusal> AdmissionQueue::Enqueue(const PlannedStream& stream,
                                                const Shortage& shortage, Duration max_wait) {
@@ -257,6 +273,7 @@ void AdmissionQueue::ServeRequests(std::vector<StreamChange>& changes) {
   std::erase_if(queues_, [](const auto& entry) {
     return entry.first.kind == QueueKind::kRecovery && entry.second.arrivals.empty();
   });
+  for (const auto& [link, waiters] : waiters_by_link_) PublishFirstArrival(link);
   const size_t max_size = changes.size() + kMaxChangesPerCall;
   for (auto& [key, queue] : queues_) {
     bool is_moving = ledger_.now() >= queue.next_attempt_time;

@@ -26,6 +26,8 @@ class AdmissionQueue {
   // probes, if any do.
   PlacementFailure FindWaitingShortage(const Region& region);
 
+  // False if Enqueue refuses every request with `max_wait`.
+  static bool PermitsQueueing(Duration max_wait);
   // Queues `stream` as a pending change, or returns the refusal without its detail.
   std::optional<Refusal> Enqueue(const PlannedStream& stream, const Shortage& shortage,
                                  Duration max_wait);
@@ -70,7 +72,7 @@ class AdmissionQueue {
   void JoinQueue(const PlannedStream& stream, QueueKey key, const Shortage& shortage);
   void LeaveQueue(const PlannedStream& stream);
   // A request needs several links at once, and moves between their queues. So it keeps later
-  // requests off each link that it has waited for, until ReleaseLinks.
+  // requests off each link that it has waited for and that lacks room for it, until ReleaseLinks.
   void AwaitLink(const PlannedStream& stream, ResourceId link);
   void ReleaseLinks(const PlannedStream& stream);
   void PublishFirstArrival(ResourceId link);

@@ -87,6 +87,17 @@ bool LoggedLoad::IsOverdueFailover(StreamId id) const {
          ledger_.now() >= streams_.Get(id).reservation.planned_at + kMaxFailoverProbeWait;
 }
 
+bool LoggedLoad::ShedsLoadForFailover(StreamId id) const {
+  const auto change = streams_.pending_changes().find(id);
+  if (change == streams_.pending_changes().end() || !change->second.is_shedding ||
+      !streams_.Get(id).reservation.has_path()) {
+    return false;
+  }
+  return std::ranges::any_of(
+      ledger_.ListPrimaryClaims(change->second.confirmed),
+      [&](const Claim& claim) { return ledger_.now() < claim.resource->budget.restricted_until; });
+}
+
 LoadUnits LoggedLoad::FindMaxLoad(LedgerResource& resource) {
   const ResourceBudget& budget = resource.budget;
   if (resource.FindPeakLoad() + budget.held <= budget.measured) return budget.measured;

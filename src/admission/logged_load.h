@@ -15,8 +15,10 @@ class LoggedLoad {
   LoggedLoad(Ledger& ledger, StreamTable& streams) : ledger_(ledger), streams_(streams) {}
 
   // A sufficient test that takes constant time in the number of pending changes: the stream's
-  // change fits beside all of them and their holds.
-  bool FitsWithHolds(StreamId id) { return FitsPendingLoad(id, /*includes_holds=*/true); }
+  // change fits beside all of them and their holds, and need not be logged with another.
+  bool FitsWithHolds(StreamId id) {
+    return !ShedsLoadForFailover(id) && FitsPendingLoad(id, /*includes_holds=*/true);
+  }
   // Without the holds the test is a necessary one: the change fits once all others are logged.
   bool FitsPendingLoad(StreamId id, bool includes_holds);
   // If the change fits, counts it as logged. Otherwise asks for probes of what is unmeasured, and
@@ -29,6 +31,9 @@ class LoggedLoad {
  private:
   void RequestProbe(const LedgerResource& resource, const SlotLoad& load);
   bool IsOverdueFailover(StreamId id) const;
+  // Such a change must share a log batch with the failover. A measured rate that only covers the
+  // logged load would otherwise fall by what it releases.
+  bool ShedsLoadForFailover(StreamId id) const;
   // Calls fits(resource, load, former_load, is_shedding) for each resource that may lack measured
   // capacity.
   bool CheckFullResources(StreamId id, auto fits);

@@ -16,6 +16,8 @@ namespace wavelength {
 namespace {
 
 constexpr Duration kMinRetryAfter = 1s;
+// Longer than the interval at which a waiting play is retried.
+constexpr Duration kSpareRequestLifetime = 100ms;
 
 // Leaves `renditions` unset.
 PlannedStream MakeStream(Ledger& ledger, StreamId id, std::shared_ptr<const PlacedTitle> title,
@@ -88,12 +90,37 @@ struct Planner::Components {
     return *this;
   }
 
+  // Returns false if `stream` would not fit even with that spare.
+  bool RequestSpareOfOtherShards(const PlannedStream& stream, const Shortage& shortage) {
+    if (!shortage.resource || shortage.closure || shortage.exceeds_empty_resource) return false;
+    LedgerResource& link = ledger.GetResource(*shortage.resource);
+    const OtherShards others = link.budget.GetOtherShards(ledger.now());
+    const bool lacks_measurement = shortage.reason == RefusalReason::kUnmeasured;
+    const double other_spare =
+        others.spare_fraction * (lacks_measurement ? others.measured : others.limit);
+    if (other_spare <= 0) return false;
+    const double own_spare = std::max(1 - ComputeRequiredFraction(ledger, link.id), 0.0) *
+                             (lacks_measurement ? link.budget.measured : link.budget.limit);
+    const auto [best, lowest] = stream.renditions;
+    const auto last = std::clamp<uint32_t>(ledger.config().max_initial_rendition, best, lowest);
+    if (other_spare + own_spare <
+        ledger.scale().ConvertLoad(stream.ladder[last].mean_rate().count())) {
+      return false;
+    }
+    link.budget.spare_request_time = ledger.now();
+    return true;
+  }
+
   // Leaves a pending change unless it returns a refusal.
   std::optional<Refusal> AdmitOrQueue(const PlannedStream& stream, Duration max_wait,
                                       uint64_t viewer_key, bool queues_for_probe) {
     PlacementFailure failure = queue.FindWaitingShortage(*stream.region);
     queues_for_probe |= failure.has_value();
     if (!failure) failure = placer.PlanAdmission(stream);
+    if (failure && !queues_for_probe && !AdmissionQueue::PermitsQueueing(max_wait) &&
+        RequestSpareOfOtherShards(stream, *failure)) {
+      return MakeRefusal({RefusalReason::kUnmeasured});
+    }
     const bool is_final =
         !failure || failure->reason != RefusalReason::kUnmeasured || queues_for_probe;
     if (is_final) cache_policy.CountRequest(stream, failure ? viewer_key : 0);
@@ -267,6 +294,7 @@ void Planner::RecordFillProgress(StreamId id, Bytes offset, LedgerTime now) {
 std::vector<StreamChange> Planner::RunMaintenance(LedgerTime now) {
   components_->AdvanceTo(now);
   std::vector<StreamChange> changes;
+  components_->replanner.ClearIdleLinks(changes);
   components_->path_repair.RepairPaths(changes);
   components_->cache_policy.MaintainFills(changes);
   components_->queue.ServeRequests(changes);
@@ -324,7 +352,11 @@ std::vector<StreamId> Planner::SelectChangesToLog(std::span<const StreamId> ids,
   Components& state = components_->AdvanceTo(now);
   LoggedLoad load(state.ledger, state.streams);
   std::vector<StreamId> selected_ids;
-  for (const StreamId id : ids) {
+  std::vector<StreamId> skipped_ids;
+  for (const StreamId id : ids) (load.TryAddChange(id) ? selected_ids : skipped_ids).push_back(id);
+  if (selected_ids.empty()) return selected_ids;
+  // A change precedes those that make room for it in `ids`.
+  for (const StreamId id : skipped_ids) {
     if (load.TryAddChange(id)) selected_ids.push_back(id);
   }
   return selected_ids;
@@ -420,6 +452,10 @@ double Planner::GetRequiredFraction(ResourceId link, LedgerTime now) {
   return ComputeRequiredFraction(components_->AdvanceTo(now).ledger, link);
 }
 
+double Planner::GetTransientFraction(ResourceId link, LedgerTime now) {
+  return ComputeTransientFraction(components_->AdvanceTo(now).ledger, link);
+}
+
 Rate Planner::GetPeakLoad(ResourceId link, LedgerTime now) {
   return ComputePeakLoad(components_->AdvanceTo(now).ledger, link);
 }
@@ -446,12 +482,22 @@ Duration Planner::GetQueueWait(ResourceId link, LedgerTime now) {
   return now - std::min(components_->ledger.GetResource(link).budget.first_arrival_time, now);
 }
 
-void Planner::SetOtherShards(ResourceId link, Rate limit, double spare_fraction,
-                             LedgerTime arrival_time, LedgerTime end_time) {
+bool Planner::RequestsSpare(ResourceId link, LedgerTime now) {
+  return now - kSpareRequestLifetime <
+         components_->ledger.GetResource(link).budget.spare_request_time;
+}
+
+void Planner::SetOtherShards(ResourceId link, const OtherShardsState& state, LedgerTime end_time) {
   Ledger& ledger = components_->ledger;
-  const LoadUnits units = ledger.scale().ConvertCapacity(limit.count());
-  ledger.GetResource(link).budget.other_shards = {units, ledger.ComputeFloorLimit(units),
-                                                  spare_fraction, arrival_time, end_time};
+  const LoadUnits limit = ledger.scale().ConvertCapacity(state.limit.count());
+  ledger.GetResource(link).budget.other_shards = {
+      .measured = ledger.scale().ConvertCapacity(state.measured.count()),
+      .limit = limit,
+      .floor_limit = ledger.ComputeFloorLimit(limit),
+      .spare_fraction = state.spare_fraction,
+      .transient_fraction = state.transient_fraction,
+      .first_arrival_time = state.first_arrival_time,
+      .expiry = end_time};
 }
 
 void Planner::CloseLink(ResourceId link, LedgerTime now, ClosureReason reason) {

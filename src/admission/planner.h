@@ -11,6 +11,16 @@ namespace wavelength {
 
 class TitleRegistry;
 
+// What the other shards that have a leader hold of a link. Requests may wait for it.
+struct OtherShardsState {
+  Rate measured;
+  Rate limit;
+  double spare_fraction = 0;      // They do not require it.
+  double transient_fraction = 0;  // They require it only until their startups end.
+  // The link takes no request that arrived later.
+  LedgerTime first_arrival_time = LedgerTime::max();
+};
+
 // Decides the path, rendition and schedules of every stream of one shard. Deterministic and
 // single-threaded, with no I/O and no clock. AbortChange, ConfirmChange and the queries require a
 // known stream.
@@ -36,7 +46,8 @@ class Planner {
 
   // The new state is STREAM_ADMITTED or STREAM_QUEUED. `viewer_key` is equal in the requests of one
   // viewer, or 0 if the viewer is unknown. Capacity that is not measured yet gives kUnmeasured,
-  // unless `queues_for_probe` is set and `max_wait` permits queueing.
+  // unless `queues_for_probe` is set and `max_wait` permits queueing. If neither holds, so does
+  // capacity that other shards can give; see RequestsSpare.
   PlanOutcome AdmitStream(StreamId id, std::shared_ptr<const PlacedTitle> title,
                           const pb::StreamRequest& request, Duration max_wait, LedgerTime now,
                           uint64_t viewer_key = 0, bool queues_for_probe = false);
@@ -84,8 +95,8 @@ class Planner {
   bool FitsWithHolds(StreamId id, LedgerTime now);
   // True if it may enter the log once all other pending changes have.
   bool FitsAfterPendingChanges(StreamId id, LedgerTime now);
-  // Those of the pending changes `ids` that fit beside what is in the log, if logged in this order.
-  // The caller must log them.
+  // Those of the pending changes `ids` that fit beside what is in the log. The caller must log them
+  // in one batch, in the returned order.
   std::vector<StreamId> SelectChangesToLog(std::span<const StreamId> ids, LedgerTime now);
   void RecordLoggedChange(StreamId id);        // The pending change precedes all later records.
   CapacityHold ConfirmChange(StreamId id);     // The change is in the log.
@@ -119,6 +130,8 @@ class Planner {
   // For sharing a link with other shards. The least fraction of the link's present budget with
   // which its reservations, backups, floors and holds are valid; above 1 if they need more.
   double GetRequiredFraction(ResourceId link, LedgerTime now);
+  // The part of that fraction that startups are about to release. 0 on a link with ample room.
+  double GetTransientFraction(ResourceId link, LedgerTime now);
   Rate GetPeakLoad(ResourceId link, LedgerTime now);
   Rate GetLoggedPeakLoad(ResourceId link, LedgerTime now);  // Without unlogged changes.
   // The most that the log holds on the link, or can hold until its measured capacity rises.
@@ -127,10 +140,10 @@ class Planner {
   bool HasWaitingStreams(ResourceId link, LedgerTime now);
   // Of the oldest request that is queued for the link, or 0.
   Duration GetQueueWait(ResourceId link, LedgerTime now);
-  // Until `end_time`, the link takes no request that arrived after `arrival_time`, and requests may
-  // wait for `limit`, which other shards hold. They do not require `spare_fraction` of it.
-  void SetOtherShards(ResourceId link, Rate limit, double spare_fraction, LedgerTime arrival_time,
-                      LedgerTime end_time);
+  // Whether a play that cannot be queued waits for the other shards' spare on the link.
+  bool RequestsSpare(ResourceId link, LedgerTime now);
+  // `state` applies until `end_time`.
+  void SetOtherShards(ResourceId link, const OtherShardsState& state, LedgerTime end_time);
   // Keeps new admissions off the link for about a second.
   void CloseLink(ResourceId link, LedgerTime now, ClosureReason reason);
 

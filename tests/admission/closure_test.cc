@@ -64,7 +64,7 @@ StreamId QueuePlay(TestNetwork& network, size_t title_index) {
 TEST(ClosureTest, QueuedPlayWithoutABackupOriginHoldsBackNoOtherTitle) {
   TestNetwork network(
       {.admission = {.max_cache_fraction = 0}, .origin_count = 4, .origin_egress = 40_Mbps},
-      MakeTitles({2_Mbps, 2_Mbps}));
+      MakeTitles({2_Mbps, 1_Mbps}));
   for (size_t index = 0; index < 2; ++index) {
     network.titles[index] = std::make_shared<PlacedTitle>(
         PlacedTitle{network.titles[index]->title,
@@ -114,6 +114,29 @@ TEST(ClosureTest, LaterPlaysDoNotStarveAQueuedLargeTitle) {
   EXPECT_TRUE(network.log.contains(id)) << "the request has timed out";
 }
 
+TEST(ClosureTest, PlayThatWaitsForItsRelayDoesNotCloseAnOriginWithRoom) {
+  TestNetwork network({.admission = {.max_cache_fraction = 0},
+                       .origin_count = 1,
+                       .relay_count = 2,
+                       .region_count = 2,
+                       .origin_egress = 100_Mbps},
+                      MakeTitles({1_Mbps}));
+  network.SetLimit({network.GetRelay(0)}, 10_Mbps);
+  const auto play_in_region = [&](const char* region, Duration max_wait = 0s) {
+    pb::StreamRequest request = network.MakeRequest(500s);
+    request.set_region(region);
+    return !GetRefusalReason(network.PlayTitle(0, request, max_wait));
+  };
+  while (play_in_region("region-1")) {
+  }
+  const std::vector<StreamId> playing_ids = network.FindStreamsInState(pb::STREAM_ADMITTED);
+  for (int index = 0; index < 15; ++index) ASSERT_TRUE(play_in_region("region-0", 300s));
+  for (const StreamId id : playing_ids) StopStream(network, id);
+  network.RunFor(1s);
+  ASSERT_FALSE(network.FindStreamsInState(pb::STREAM_QUEUED).empty());
+  EXPECT_TRUE(play_in_region("region-1"));
+}
+
 TEST(ClosureTest, PlayThatExceedsTheEmptyLinkIsNotQueued) {
   TestNetwork network({.relay_count = 1, .relay_egress = 10_Mbps}, MakeTitles({12_Mbps, 1_Mbps}));
   CountRefusals(network, 1, 60);  // The forecast counts these departures.
@@ -135,6 +158,18 @@ TEST(ClosureTest, FillThatExceedsTheEmptyLinkDoesNotCloseIt) {
   CountRefusals(network, 0, 10);
   network.RunFor(1s);
   EXPECT_EQ(network.planner.GetUsage({0}, network.now).closure, std::nullopt);
+}
+
+TEST(ClosureTest, FillsLeaveRoomForAViewerOnAnOtherwiseIdleLink) {
+  for (Rate limit = 16_Mbps; limit < 30_Mbps; limit += 500_kbps) {
+    TestNetwork network({.relay_count = 6, .relay_buffer = 4_GiB}, MakeTitles({2_Mbps, 1_Mbps}));
+    const ResourceId link = network.AddSharedLink(limit);
+    network.planner.SetTitlePinned(network.titles[0], true);
+    network.RunFor(1s);
+    ASSERT_GT(network.planner.GetUsage(link, network.now).cache_fill_count, 0);
+    EXPECT_EQ(GetRefusalReason(network.PlayTitle(1, network.MakeRequest())), std::nullopt)
+        << limit.count();
+  }
 }
 
 TEST(ClosureTest, PinnedTitleIsCachedThroughALinkThatIsTooSlowForTheUsualFill) {

@@ -186,17 +186,43 @@ TEST_P(FailoverTest, ResumesFromAFailedRelayLeaveTheBackupCapacityOfPlayingStrea
   EXPECT_TRUE(ReferenceLedger(network).FitsCapacity());
 }
 
-TEST_P(FailoverTest, OtherStreamsMakeRoomForAFailoverThatNoProbeHasMeasured) {
-  TestNetwork network({.admission = MakeConfig(), .relay_count = 2, .relay_egress = 200_Mbps});
+// Leaves a pending failover to a relay whose measured rate only covers its present load.
+StreamId PlanUnmeasuredFailover(TestNetwork& network) {
   ReachFullLoad(network);
   Planner& planner = network.planner;
   const NodeIndex relay = network.GetRelay(0);
   const NodeIndex backup = network.GetRelay(1);
   network.nodes[backup].egress.measured = planner.GetPeakLoad({backup}, network.now);
   planner.SetNode(backup, network.nodes[backup], network.now);
-  const std::vector<StreamId> ids{network.FindStreamsOn(relay).front()};
-  ASSERT_TRUE(std::holds_alternative<StreamChange>(
-      planner.ContinueStream(planner.EstimateProgress(ids[0], network.now), relay, network.now)));
+  const StreamId id = network.FindStreamsOn(relay).front();
+  EXPECT_TRUE(std::holds_alternative<StreamChange>(
+      planner.ContinueStream(planner.EstimateProgress(id, network.now), relay, network.now)));
+  return id;
+}
+
+// Such a measured rate falls with the load of each log batch.
+TEST_P(FailoverTest, AFailoverIsLoggedInOneBatchWithTheChangesThatMakeRoomForIt) {
+  TestNetwork network({.admission = MakeConfig(), .relay_count = 2, .relay_egress = 200_Mbps});
+  Planner& planner = network.planner;
+  std::vector<StreamId> ids{PlanUnmeasuredFailover(network)};
+  network.now += 200ms;
+  ASSERT_THAT(planner.SelectChangesToLog(ids, network.now), IsEmpty());
+  std::vector<StreamProgress> reports;
+  for (const StreamId id : planner.SelectStreamsToReplan(network.now)) {
+    reports.push_back(network.ReportProgress(id));
+  }
+  for (const StreamChange& change : planner.ReplanStreams(reports, network.now)) {
+    EXPECT_FALSE(planner.FitsWithHolds(change.stream_id, network.now));
+    ids.push_back(change.stream_id);
+  }
+  EXPECT_THAT(planner.SelectChangesToLog(ids, network.now),
+              testing::UnorderedElementsAreArray(ids));
+}
+
+TEST_P(FailoverTest, OtherStreamsMakeRoomForAFailoverThatNoProbeHasMeasured) {
+  TestNetwork network({.admission = MakeConfig(), .relay_count = 2, .relay_egress = 200_Mbps});
+  Planner& planner = network.planner;
+  const std::vector<StreamId> ids{PlanUnmeasuredFailover(network)};
   const auto is_logged_after = [&](Duration delay) {
     network.now += delay;
     network.RunBackgroundChanges();

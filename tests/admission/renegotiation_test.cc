@@ -304,7 +304,7 @@ TEST_P(RenegotiationTest, ReleasesFloorsInEachBatchOfALargeLink) {
   network.SetLimit(kOriginLink, limit);
   network.RunFor(1s);
   EXPECT_LE(network.planner.GetPeakLoad(kOriginLink, network.now), limit);
-  EXPECT_LE(network.FindStreamsInState(pb::STREAM_SUSPENDED).size(), network.log.size() * 7 / 100);
+  EXPECT_LE(network.FindStreamsInState(pb::STREAM_SUSPENDED).size(), network.log.size() * 5 / 100);
 }
 
 TEST_P(RenegotiationTest, SuspendsAYoungStreamOnlyIfTheBacklogOfADeepDropWouldStallIt) {

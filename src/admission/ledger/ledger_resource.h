@@ -12,12 +12,13 @@ struct BurstBacklog {
   Rate idle_rate;  // Measured and not reserved, at `time`.
 };
 
-// What the other shards that have a leader hold of a link, and may give to this one.
+// An OtherShardsState in the ledger's units.
 struct OtherShards {
+  LoadUnits measured = 0;
   LoadUnits limit = 0;
   LoadUnits floor_limit = 0;
-  double spare_fraction = 0;  // Of both. They do not require it.
-  // Requests that arrived later must wait for their queues.
+  double spare_fraction = 0;
+  double transient_fraction = 0;
   LedgerTime first_arrival_time = LedgerTime::max();
   LedgerTime expiry{};
 };
@@ -84,6 +85,7 @@ struct ResourceBudget {
   LedgerTime unmeasured_demand_until = LedgerTime::min();
   std::array<LedgerTime, kClosureReasonNames.size()> closure_end_times{};  // By ClosureReason.
   OtherShards other_shards;
+  LedgerTime spare_request_time = LedgerTime::min();  // When a play last waited for their spare.
 };
 
 // One link or buffer. While it has queued updates, its series belong to the updater's worker, and

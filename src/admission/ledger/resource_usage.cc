@@ -45,7 +45,17 @@ void AddForecast(LoadScale scale, auto get_block, std::vector<int64_t>& forecast
   }
 }
 
+// The added units cover the rounding of a reduced budget and of its floor limit.
+double ComputeFloorFraction(LedgerResource& link) {
+  return (link.GetBounds().floor + 2.0) / std::max(link.budget.floor_limit, 1);
+}
+
 }  // namespace
+
+double FindLoadDecline(LedgerResource& link) {
+  const ResourceLedger& load = link.GetLoad();
+  return (load.peak_load() + 1.0) / (load.FindPeakSlot(kLoadDeclineTime).load + 1.0) - 1;
+}
 
 Rate ComputePeakLoad(Ledger& ledger, ResourceId link) {
   int64_t sum = 0;
@@ -69,9 +79,16 @@ double ComputeRequiredFraction(Ledger& ledger, ResourceId link) {
   const ResourceBudget& budget = resource.budget;
   if (budget.measured == 0) return 1;
   const double demand = ledger.scale().ConvertLoad(ComputeDemand(ledger, link).count());
-  // The added units cover the rounding of a reduced budget and of its floor limit.
-  return std::max((demand + budget.held + 1) / budget.measured,
-                  (resource.GetBounds().floor + 2.0) / std::max(budget.floor_limit, 1));
+  return std::max((demand + budget.held + 1) / budget.measured, ComputeFloorFraction(resource));
+}
+
+double ComputeTransientFraction(Ledger& ledger, ResourceId link) {
+  LedgerResource& resource = ledger.GetResource(link);
+  // The exact load would wait for the ledger's worker.
+  if (resource.FindPeakDemand() <= resource.budget.limit / 2) return 0;
+  const double fraction = ComputeRequiredFraction(ledger, link);
+  return fraction - std::clamp(ComputeFloorFraction(resource),
+                               fraction / (1 + FindLoadDecline(resource)), fraction);
 }
 
 ResourceUsage ComputeUsage(Ledger& ledger, ResourceId id) {

@@ -6,9 +6,18 @@
 // is summarized by the load of its origins or of its relays, whichever carry fewer streams.
 namespace wavelength {
 
+// A forecast counts the startups that end within this time, and not sooner, because the startups of
+// seeks and resumes replace them at first.
+inline constexpr Duration kLoadDeclineTime = 20s;
+
+// By how much the reserved load of `link` falls for good within kLoadDeclineTime, as a fraction of
+// what remains.
+double FindLoadDecline(LedgerResource& link);
+
 Rate ComputePeakLoad(Ledger& ledger, ResourceId link);
 Rate ComputeDemand(Ledger& ledger, ResourceId link);
 double ComputeRequiredFraction(Ledger& ledger, ResourceId link);
+double ComputeTransientFraction(Ledger& ledger, ResourceId link);
 ResourceUsage ComputeUsage(Ledger& ledger, ResourceId id);
 
 }  // namespace wavelength

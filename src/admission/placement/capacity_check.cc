@@ -115,7 +115,13 @@ PlacementFailure CapacityCheck::CheckPrimary(const Claim& claim) {
   if (shortage.closure || &resource == rules_.avoided_link) return shortage;
   const bool is_relieved = rules_.relieved_link && &resource == &rules_.relieved_link->link();
   const bool is_backlogged = budget.is_saturated || ledger_.now() < budget.backlogged_until;
-  if (!is_relieved && !is_backlogged && FitsUpperBounds(resource, bounds_[claim.load])) {
+  // Several fills must not take the whole floor limit, or an idle link would admit nobody.
+  const bool joins_fills =
+      draft_.is_cache_fill() && resource.is_link() && resource.cache_fill_count > 0;
+  const LoadUnits viewer_floor =
+      joins_fills ? ledger_.scale().ConvertLoad(stream_.ladder[0].mean_rate().count()) : 0;
+  if (!is_relieved && !is_backlogged &&
+      FitsUpperBounds(resource, bounds_[claim.load] + viewer_floor)) {
     return std::nullopt;
   }
 
@@ -145,7 +151,7 @@ PlacementFailure CapacityCheck::CheckPrimary(const Claim& claim) {
 
   const bool is_urgent = rules_.priority >= Priority::kUrgent;
   if (!is_urgent && added_floor > 0 &&
-      ExceedsFloorLimit(resource, sum.reserved().floor() + added_floor)) {
+      ExceedsFloorLimit(resource, sum.reserved().floor() + added_floor + viewer_floor)) {
     return shortage;
   }
   SpareRule spare{.covers_any_failure = !is_urgent};

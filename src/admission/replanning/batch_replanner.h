@@ -19,6 +19,7 @@ class BatchReplanner {
 
   std::vector<StreamId> SelectStreams();
   std::vector<StreamChange> ReplanStreams(std::span<const StreamProgress> reports);
+  void ClearIdleLinks(std::vector<StreamChange>& changes) { renegotiator_.ClearIdleLinks(changes); }
 
  private:
   // The headroom of each link that the upgrades selected so far are expected to take.

@@ -110,6 +110,7 @@ Renegotiator::Round Renegotiator::StartRound(ResourceId link,
       candidates.push_back(entry.stream.get());
     }
   }
+  round.awaits_idle_clearing = video_rate == Rate();
   round.video_fraction = video_rate / Rate(ledger_.scale().ConvertToAmount(peak_load));
   round.remaining_ids = SelectCandidates(ledger_, random_, link, candidates);
   return round;
@@ -123,6 +124,15 @@ void Renegotiator::TakeBatch(Round& round, std::vector<StreamId>& ids) const {
   const std::span batch = std::span(round.remaining_ids).last(round.batch_size);
   ids.insert(ids.end(), batch.begin(), batch.end());
   round.remaining_ids.resize(count - round.batch_size);
+}
+
+void Renegotiator::ClearIdleLinks(std::vector<StreamChange>& changes) {
+  for (auto& [link, overcommitment] : overcommitments_) {
+    if (!std::exchange(overcommitment.round.awaits_idle_clearing, false)) continue;
+    SheddingTarget target(ledger_.GetResource(link), /*later_fraction=*/0, ledger_.now());
+    ShedLoad(ledger_, streams_, placer_, target, overcommitment.round.facts, /*video_fraction=*/0,
+             /*batch=*/{}, changes);
+  }
 }
 
 void Renegotiator::ClearOvercommitments(std::span<ReportedStream> streams,

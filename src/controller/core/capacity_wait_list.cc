@@ -38,12 +38,12 @@ void CapacityWaitList::ResolveChanges(const ChangeHandler& log_change,
   std::vector<StreamId> ids(entries_.size());
   std::ranges::transform(entries_, ids.begin(), &Entry::id);
   ids = context_.planner.SelectChangesToLog(ids, context_.ledger_time());
-  auto next_logged = ids.begin();
+  for (const StreamId id : ids) log_change(id);
+  std::ranges::sort(ids);
   std::vector<StreamId> expired_ids;
   for (const Entry& entry : std::exchange(entries_, {})) {
-    if (next_logged != ids.end() && *next_logged == entry.id) {
-      log_change(*next_logged++);
-    } else if (context_.now >= entry.deadline) {
+    if (std::ranges::binary_search(ids, entry.id)) continue;
+    if (context_.now >= entry.deadline) {
       expired_ids.push_back(entry.id);
     } else {
       entries_.push_back(entry);

@@ -6,6 +6,8 @@ namespace wavelength {
 namespace {
 
 constexpr Duration kNoticeInterval = 150ms;
+// While a play waits for the others' spare. It can need that of several links in turn.
+constexpr Duration kSpareRequestInterval = 30ms;
 // The notices of shared links pass through this many origins, so that one may fail.
 constexpr int kSharedLinkCarrierCount = 2;
 // A shard that the configuration lacks counts as removed once it has been silent for this long,
@@ -18,6 +20,14 @@ int64_t GetLimit(const pb::NodeRecord& record) { return record.capacity().egress
 
 int64_t GetLimit(const pb::SharedLinkRecord& record) {
   return record.has_capacity() ? record.capacity().limit_bps() : INT64_MAX;
+}
+
+int64_t GetMeasuredRate(const pb::NodeRecord& record) {
+  return record.capacity().egress().measured_bps();
+}
+
+int64_t GetMeasuredRate(const pb::SharedLinkRecord& record) {
+  return record.has_capacity() ? record.capacity().measured_bps() : INT64_MAX;
 }
 
 std::vector<NetworkLayout::Region> ReadRegions(const pb::ShareNotice& notice) {
@@ -102,16 +112,27 @@ void ShareExchange::RunTimers() {
     if (node && sessions_.IsUp(*node)) carriers.push_back(*node);
     if (carriers.size() == kSharedLinkCarrierCount) break;
   }
+  const Duration interval = HasSpareRequest() ? kSpareRequestInterval : kNoticeInterval;
   for (NodeIndex node = 0; node < context_.nodes.size(); ++node) {
     if (context_.nodes[node].is_relay() || !sessions_.IsUp(node)) continue;
     const ResourceId link{node, ResourceKind::kEgress};
     Exchange& exchange = GetExchange(link);
-    if (exchange.is_debit_pending || context_.now < exchange.next_notice_time) continue;
-    exchange.next_notice_time = context_.now + kNoticeInterval;
+    if (exchange.is_debit_pending || context_.now < exchange.last_notice_time + interval) continue;
+    exchange.last_notice_time = context_.now;
     pb::NodeCommand& command = sessions_.GetNextCommand(node);
     *command.mutable_share_notice() = MakeNotice(link);
     if (std::ranges::count(carriers, node) > 0) AddSharedLinkNotices(command);
   }
+}
+
+bool ShareExchange::HasSpareRequest() const {
+  return std::ranges::any_of(exchanges_, [&](const auto& entry) {
+    return context_.planner.RequestsSpare(entry.first, context_.ledger_time()) ||
+           std::ranges::any_of(entry.second.notices, [&](const auto& other) {
+             return other.second.requests_spare() &&
+                    context_.now - entry.second.notice_times.at(other.first) <= kNoticeInterval;
+           });
+  });
 }
 
 void ShareExchange::AddSharedLinkNotices(pb::NodeCommand& command) {
@@ -225,8 +246,14 @@ void ShareExchange::HandleNotices(ResourceId link, std::span<const pb::ShareNoti
   // A link whose capacity fell admits no stream until every shard fits its share again.
   const int64_t limit_bps = VisitRecord(link, [](auto& record) { return GetLimit(record); });
   const auto is_overcommitted = [&](const auto& entry) {
-    return entry.second.peak_load_bps() >
-           MultiplyDivideCeil(limit_bps, entry.second.share_ppm(), kWholeSharePpm);
+    const pb::ShareNotice& notice = entry.second;
+    // A shard that awaits its share may keep what the other shards' streams leave.
+    if (notice.awaits_share() && link.is_shared_link()) {
+      const Rate own_load = context_.planner.GetPeakLoad(link, context_.ledger_time());
+      return own_load + SumOtherPeakLoads(link) > GetWholeLimit(link);
+    }
+    return notice.peak_load_bps() >
+           MultiplyDivideCeil(limit_bps, notice.share_ppm(), kWholeSharePpm);
   };
   if (IsEnforced(link) && std::ranges::any_of(exchange.notices, is_overcommitted)) {
     context_.planner.CloseLink(link, context_.ledger_time(), ClosureReason::kShareExchange);
@@ -245,12 +272,14 @@ void ShareExchange::UpdateOtherShardsDemand(ResourceId link, const Exchange& exc
   LedgerTime arrival_time = LedgerTime::max();
   int64_t share_ppm = 0;
   int64_t spare_ppm = 0;
+  int64_t transient_ppm = 0;
   for (const auto& [shard, notice] : exchange.notices) {
     const Duration age = context_.now - exchange.notice_times.at(shard);
     if (age > kMaxShareNoticeAge) continue;
     share_ppm += notice.share_ppm();
     if (!notice.has_waiting_streams() && notice.queue_wait_us() == 0) {
       spare_ppm += notice.share_ppm() - std::min(notice.required_ppm(), notice.share_ppm());
+      transient_ppm += notice.transient_ppm();
     }
     if (notice.has_waiting_streams()) {
       context_.planner.CloseLink(link, now, ClosureReason::kShareExchange);
@@ -259,11 +288,21 @@ void ShareExchange::UpdateOtherShardsDemand(ResourceId link, const Exchange& exc
       arrival_time = std::min(arrival_time, now - age - wait + kQueueOrderTolerance);
     }
   }
-  const double spare_fraction =
-      static_cast<double>(spare_ppm) / static_cast<double>(std::max<int64_t>(share_ppm, 1));
+  const auto compute_rate = [&](Rate whole_rate) {
+    return Rate(MultiplyDivideFloor(whole_rate.count(), share_ppm, kWholeSharePpm));
+  };
+  const auto compute_fraction = [&](int64_t part_ppm) {
+    return static_cast<double>(part_ppm) / static_cast<double>(std::max<int64_t>(share_ppm, 1));
+  };
+  const Rate measured(VisitRecord(link, [](auto& record) { return GetMeasuredRate(record); }));
   context_.planner.SetOtherShards(
-      link, Rate(MultiplyDivideFloor(GetWholeLimit(link).count(), share_ppm, kWholeSharePpm)),
-      spare_fraction, arrival_time, now + kMaxShareNoticeAge);
+      link,
+      {.measured = compute_rate(std::min(measured, GetWholeLimit(link))),
+       .limit = compute_rate(GetWholeLimit(link)),
+       .spare_fraction = compute_fraction(spare_ppm),
+       .transient_fraction = compute_fraction(transient_ppm),
+       .first_arrival_time = arrival_time},
+      now + kMaxShareNoticeAge);
 }
 
 // A notice stays valid however old it is, because a shard without a leader releases nothing.
@@ -323,6 +362,7 @@ pb::ShareNotice ShareExchange::MakeNotice(ResourceId link) {
   notice.set_max_load_bps(context_.planner.GetMaxLoggedLoad(link, now).count());
   notice.set_has_waiting_streams(context_.planner.HasWaitingStreams(link, now));
   notice.set_queue_wait_us(context_.planner.GetQueueWait(link, now).count());
+  notice.set_requests_spare(context_.planner.RequestsSpare(link, now));
   if (link.is_shared_link()) {
     DescribeSharedLink(link, notice);
   } else {
@@ -330,6 +370,10 @@ pb::ShareNotice ShareExchange::MakeNotice(ResourceId link) {
   }
   notice.set_required_ppm(
       std::min<double>(std::ceil(ComputeRequiredShare(link, notice)), kWholeSharePpm));
+  if (IsEnforced(link)) {
+    notice.set_transient_ppm(notice.share_ppm() *
+                             std::min(context_.planner.GetTransientFraction(link, now), 1.0));
+  }
   return notice;
 }
 
@@ -338,6 +382,7 @@ void ShareExchange::DescribeSharedLink(ResourceId link, pb::ShareNotice& notice)
   notice.set_shared_link(entry.name());
   notice.set_demand_bps(context_.planner.GetDemand(link, context_.ledger_time()).count());
   if (!IsDivided(link)) return;
+  notice.set_awaits_share(entry.record.awaits_share());
   if (!entry.is_enforced) notice.set_max_load_bps(notice.peak_load_bps());
   if (!entry.GetLimit()) return;
   notice.set_limit_bps(entry.GetLimit()->count());
@@ -389,10 +434,11 @@ std::vector<pb::ShareNotice> ShareExchange::ListCurrentNotices(ResourceId link,
 }
 
 // Shard 0 records what no remaining shard holds as a donation of the highest removed one. If that
-// shard returns, it debits the donation.
+// shard returns, it debits the donation. If a lower one returns, its share has been counted twice,
+// so shard 0 gives the excess back.
 void ShareExchange::ReclaimRemovedShares(ResourceId link, Exchange& exchange) {
   const uint32_t shard_count = context_.options.shard_count;
-  if (context_.options.shard != 0 || !IsRemovedShard(shard_count, context_.start_time) ||
+  if (context_.options.shard != 0 ||
       exchange.notices.lower_bound(shard_count) != exchange.notices.end()) {
     return;
   }
@@ -410,9 +456,12 @@ void ShareExchange::ReclaimRemovedShares(ResourceId link, Exchange& exchange) {
   }
   for (const pb::ShareNotice& notice : notices) silent_shards.erase(notice.shard());
   const int64_t amount = ComputeUnclaimedShare(notices);
-  if (!silent_shards.empty() || amount <= 0) return;
+  const bool may_reclaim =
+      silent_shards.empty() && IsRemovedShard(shard_count, context_.start_time);
+  if (amount == 0 || (amount > 0 && !may_reclaim)) return;
   VisitRecord(link, [&](auto record) {
-    AddToTotal(*record.mutable_received_ppm(), former_count - 1, amount);
+    AddToTotal(amount > 0 ? *record.mutable_received_ppm() : *record.mutable_given_ppm(),
+               former_count - 1, std::abs(amount));
     PutRecord(std::move(record), nullptr);
   });
 }
@@ -429,9 +478,9 @@ void ShareExchange::DonateSurplus(ResourceId link, Exchange& exchange) {
     for (size_t index = 0; index < donations.size(); ++index) {
       AddToTotal(*record.mutable_given_ppm(), notices[index].shard(), donations[index]);
     }
-    PutRecord(std::move(record), [this, &exchange] {
+    PutRecord(std::move(record), [&exchange] {
       exchange.is_debit_pending = false;
-      exchange.next_notice_time = context_.now;
+      exchange.last_notice_time = Instant::min();
     });
   });
 }

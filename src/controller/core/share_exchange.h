@@ -34,7 +34,7 @@ class ShareExchange {
     // The most that the link can have measured under former leaders, as far as the log shows.
     Rate inherited_capacity;
     bool is_debit_pending = false;
-    Instant next_notice_time;
+    Instant last_notice_time = Instant::min();
     std::optional<Instant> claim_time;  // See ClaimUnknownLink.
   };
 
@@ -52,6 +52,7 @@ class ShareExchange {
   bool IsRemovedShard(uint32_t shard, Instant notice_time) const;
   Rate SumNotices(ResourceId link, int64_t (pb::ShareNotice::*get_bps)() const) const;
 
+  bool HasSpareRequest() const;  // On any link.
   void AddSharedLinkNotices(pb::NodeCommand& command);
   pb::ShareNotice MakeNotice(ResourceId link);
   void DescribeSharedLink(ResourceId link, pb::ShareNotice& notice) const;

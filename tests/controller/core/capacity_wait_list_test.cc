@@ -97,6 +97,32 @@ TEST_F(CapacityWaitListTest, SeekIsLoggedOnceAStopMakesRoom) {
   EXPECT_TRUE(IsAnswered(seek));
 }
 
+TEST(LogOrderTest, SeekIsNotLoggedBeforeThePendingFailoverThatMakesRoom) {
+  ScriptedShard shard(/*relay_count=*/2);
+  ScriptedNode& relay = shard.GetNode("relay-0");
+  ScriptedNode& other_relay = shard.GetNode("relay-1");
+  other_relay.link_rate = 100_Mbps;
+  other_relay.round_trip = 100ms;
+  shard.RunFor(2s);
+  for (const StreamId id : {1, 2}) ASSERT_EQ(shard.ExecuteCall(MakePlayCall(id)).relay, "relay-0");
+  shard.ExecuteCall({.kind = kPause, .stream_id = 1});
+  relay.amend_acknowledgement = [](const auto&, pb::NodeMessage& message) {
+    message.mutable_capacity()->mutable_egress()->set_measured_bps((4500_kbps).count());
+  };
+  shard.RunFor(300ms);
+  shard.StartCall({.kind = kLocate,
+                   .stream_id = 2,
+                   .sequence = 2,
+                   .client_position = ClientPosition{0_B, 0s},
+                   .failed_relay = "relay-0"});
+  EXPECT_EQ(shard.ExecuteCall({.kind = kSeek, .stream_id = 1}).relay, "relay-0");
+  const auto& records = shard.controllers[0].records;
+  const auto find_change = [&](pb::ChangeCause cause) {
+    return std::ranges::find(records, cause, [](auto& record) { return record.stream().cause(); });
+  };
+  EXPECT_LT(find_change(pb::CAUSE_RELAY_FAILOVER), find_change(pb::CAUSE_SEEK));
+}
+
 TEST_F(CapacityWaitListTest, SeekAtTheFloorIsLoggedAtOnceOnAnOvercommittedLink) {
   shard_.GetNode("origin-0").link_rate = 1_Mbps;
   shard_.RunFor(1s);

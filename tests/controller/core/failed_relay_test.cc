@@ -50,5 +50,13 @@ TEST_F(FailedRelayTest, ADropSuspendsAStreamThatItsRelayHasLostInARestart) {
             pb::STREAM_SUSPENDED);
 }
 
+TEST_F(FailedRelayTest, ADropOfALinkWithOnlyAPausedStreamParksIt) {
+  ASSERT_FALSE(shard_.ExecuteCall({.kind = StreamCallKind::kPause, .stream_id = 1}).problem);
+  shard_.GetNode(stream_.relay).link_rate = 10_kbps;
+  shard_.RunFor(1s);
+  EXPECT_EQ(shard_.ExecuteCall({.kind = StreamCallKind::kGet, .stream_id = 1}).state,
+            pb::STREAM_PARKED);
+}
+
 }  // namespace
 }  // namespace wavelength

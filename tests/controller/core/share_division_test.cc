@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -81,7 +80,7 @@ class ShareDivisionTest : public ::testing::Test {
 
   StreamCall MakeShortPlayCall() {
     StreamCall call = MakePlayCall(++last_stream_id_);
-    call.position = 270s;
+    call.position = title_position_;
     return call;
   }
 
@@ -96,6 +95,11 @@ class ShareDivisionTest : public ::testing::Test {
     for (int play = 0; play < count; ++play) {
       const CallId call = shards_[index].StartCall(MakeShortPlayCall());
       RunFor(20ms);
+      // A play can wait for the other shards.
+      for (int step = 0; step < 100 && !shards_[index].controllers[0].replies.contains(call);
+           ++step) {
+        RunFor(10ms);
+      }
       admitted_count += shards_[index].WaitForReply(call).problem ? 0 : 1;
     }
     return admitted_count;
@@ -143,6 +147,7 @@ class ShareDivisionTest : public ::testing::Test {
   std::array<std::map<uint32_t, std::pair<Duration, pb::NodeCommand>>, 2> last_commands_;
   Duration elapsed_time_{};
   StreamId last_stream_id_ = 0;
+  Duration title_position_ = 270s;
   bool is_first_shard_outdated_ = false;
 };
 
@@ -269,7 +274,6 @@ TEST_F(ShareDivisionTest, AnIdleShardGetsHalfOfASmallSpare) {
   }
 }
 
-// Expected to fail: only a queued request makes the other shards give up their spare.
 TEST_F(ShareDivisionTest, APlayThatCannotWaitGetsTheSpareOfAnotherShard) {
   int refused_count = 0;  // Of plays that then got the spare by queueing.
   for (Rate rate = 100_Mbps; rate > 95_Mbps; rate -= 250_kbps) {
@@ -286,7 +290,40 @@ TEST_F(ShareDivisionTest, APlayThatCannotWaitGetsTheSpareOfAnotherShard) {
     RunFor(2s);
     refused_count += shards_[0].controllers[0].CountChanges(pb::CAUSE_DEQUEUE) > 0 ? 1 : 0;
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused_count, 0), "refused_count");
+  EXPECT_EQ(refused_count, 0);
+}
+
+TEST_F(ShareDivisionTest, APlayIsQueuedForWhatTheStartupsOfAnotherShardWillRelease) {
+  StartShards(2);
+  SetOriginRates(100_Mbps);
+  title_position_ = 0s;
+  ASSERT_LT(PlayStreams(1, 80), 80);
+  ASSERT_LT(PlayStreams(0, 3), 3);
+  SetOriginRates(98_Mbps);  // Removes the spare.
+  StreamCall play = MakeShortPlayCall();
+  play.max_wait = 30s;
+  EXPECT_EQ(shards_[0].ExecuteCall(play).state, pb::STREAM_QUEUED);
+}
+
+TEST_F(ShareDivisionTest, AShardThatAwaitsItsFirstShareClosesNoLinkWithRoom) {
+  StartShards(2);
+  DeclareLink(0, 1_Gbps);
+  shards_.pop_back();
+  for (const Rate load : {10_Mbps, 2_Gbps}) {
+    for (auto& commands : last_commands_) {
+      commands.at(1).first = elapsed_time_;
+      commands.at(1).second.clear_shared_link_notices();
+      pb::ShareNotice& notice = *commands.at(1).second.add_shared_link_notices();
+      notice.set_shard(1);
+      notice.set_shared_link(kLinkName);
+      notice.set_peak_load_bps(load.count());
+      notice.set_awaits_share(true);
+    }
+    RunFor(300ms);
+    const StreamReply reply = shards_[0].ExecuteCall(MakeShortPlayCall());
+    EXPECT_EQ(reply.problem && reply.problem->detail.ends_with("share_exchange"), load > 1_Gbps);
+    EXPECT_EQ(reply.problem.has_value(), load > 1_Gbps);
+  }
 }
 
 TEST_F(ShareDivisionTest, ViewersThatADropHasAffectedPrecedePlaysOfAnotherShard) {
@@ -322,6 +359,21 @@ TEST_F(ShareDivisionTest, TwoRemainingShardsDivideTheShareOfAThird) {
   RunFor(10s);
   EXPECT_EQ(GetOriginShare(0) + GetOriginShare(1), kWholeSharePpm);
   EXPECT_GT(GetOriginShare(1), 0.4 * kWholeSharePpm);
+}
+
+TEST_F(ShareDivisionTest, SharesSumToOneWhenTheLowerOfTwoRemovedShardsReturns) {
+  StartShards(3);
+  RemoveLastShard();
+  RunFor(10s);
+  for (ScriptedController& controller : shards_[1].controllers) controller.is_paused = true;
+  shards_[0].options().shard_count = 1;
+  RestartLeader(0);
+  RunFor(10s);
+  ASSERT_EQ(GetOriginShare(0), kWholeSharePpm);
+  shards_[0].options().shard_count = 2;
+  RestartLeader(1);
+  RestartLeader(0);
+  EXPECT_EQ(GetOriginShare(0) + GetOriginShare(1), kWholeSharePpm);
 }
 
 TEST_F(ShareDivisionTest, ARunningShardKeepsItsShareIfALeaderHasAnOlderConfiguration) {

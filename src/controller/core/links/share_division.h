@@ -58,8 +58,9 @@ int64_t ComputeUnclaimedShare(std::span<const pb::ShareNotice> notices);
 
 // Element i is what the shard of notices.back() should give to that of notices[i]. Each shard's
 // target is what it requires, plus a part of the spare that grows with what it requires. Most of
-// the spare goes to the shards whose streams wait for capacity, or else to the oldest queue.
-// Otherwise the first `base_spare_ppm` for each shard are divided equally.
+// the spare goes to the shards whose streams wait for capacity, or else to the oldest queue, or
+// else to the shards that request it. Otherwise the first `base_spare_ppm` for each shard are
+// divided equally.
 std::vector<int64_t> ComputeDonations(std::span<const pb::ShareNotice> notices,
                                       double base_spare_ppm);
 
