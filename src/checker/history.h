@@ -50,6 +50,9 @@ struct History {
   std::vector<std::vector<TimedBatch>> shard_logs;
   std::vector<NodeFailure> failures;
   std::vector<ShaperChange> shaper_changes;  // Ascending in time.
+  // While a running relay was cut off from a controller, which then cannot see its viewers leave.
+  // They do not overlap.
+  std::vector<ValueInterval<Duration>> relay_partitions;
   // A record may seem this much later than a viewer's event that it preceded.
   Duration clock_tolerance = kLocalClockTolerance;
 };

@@ -119,7 +119,18 @@ void SampledLedger::ApplySharedLinkRecord(const pb::SharedLinkRecord& record) {
   const LinkMembers members = ListLinkMembers(cluster_, record);
   for (size_t index = 0; index < shared_links_.size(); ++index) {
     Resource& link = shared_links_[index];
-    if (link.name != record.name()) continue;
+    if (link.name != record.name()) {
+      if (link.has_logged_capacity || !record.has_capacity() ||
+          link_members_[index].origins != members.origins ||
+          link_members_[index].relays != members.relays) {
+        continue;
+      }
+      // The log has the estimate of an undeclared link under the name of another with its paths.
+      const bool has_limit = record.probed_limit_bps() != 0 || record.delivery_limit_bps() != 0;
+      link.limit = has_limit ? record.capacity().limit_bps() : 0;
+      changes_.try_emplace(&link);
+      continue;
+    }
     link.has_logged_capacity = record.has_capacity() && link_members_[index] == members &&
                                record.kind() != pb::SharedLinkRecord::REMOVED;
     link.measured = record.capacity().measured_bps();
@@ -141,12 +152,23 @@ void SampledLedger::DetectExcess(const Resource& resource, const LinkMembers& pa
   }
 }
 
+// The controller may know a shared link only by another link of its paths.
+bool SampledLedger::RelievesLink(const pb::StreamRecord& record, const Resource& link) const {
+  if (record.cause() != pb::CAUSE_CAPACITY_DROP) return false;
+  if (std::ranges::count(shared_links_, link.name, &Resource::name) == 0) {
+    return record.resource() == link.name;
+  }
+  return std::ranges::none_of(cluster_.relays, [&](const RelayConfig& relay) {
+    return record.resource() == relay.name + "/egress";
+  });
+}
+
 void SampledLedger::ApplyStreamRecord(const pb::StreamRecord& record) {
   if (undone_admissions_.contains(&record)) return;
   const auto previous = reservations_.extract(record.stream_id());
   if (previous) {
     for (const Claim& claim : AddReservation(*previous.mapped(), -1)) {
-      if (!claim.failed_node && record.cause() == pb::CAUSE_CAPACITY_DROP)
+      if (!claim.failed_node && RelievesLink(record, *claim.resource))
         changes_[claim.resource].detects_excess = true;
     }
   }

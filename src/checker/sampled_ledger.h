@@ -87,6 +87,8 @@ class SampledLedger {
   void ApplySharedLinkRecord(const pb::SharedLinkRecord& record);
   // If the limit of `resource`, which carries `paths`, is below its load.
   void DetectExcess(const Resource& resource, const LinkMembers& paths);
+  // Whether `record` sheds load because of an overcommitment of `link`, which its stream loads.
+  bool RelievesLink(const pb::StreamRecord& record, const Resource& link) const;
   void ApplyStreamRecord(const pb::StreamRecord& record);
   void CheckAdmission(const pb::StreamRecord& record, std::span<const Claim> claims);
   void CheckBuffers();

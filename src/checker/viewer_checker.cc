@@ -123,15 +123,20 @@ class PlayChecker {
       release_time = state->time;
     }
     // A viewer that vanishes in the queue has no reservation until it is admitted. A rollback
-    // releases that reservation, and returns the viewer to the queue.
+    // releases that reservation, and the play is then queued or decided again.
     const auto last_rollback =
         std::ranges::find_if(states_.rbegin(), states_.rend(), [](const AuditedState& state) {
-          return state.cause == pb::CAUSE_ROLLBACK && state.state == pb::STREAM_QUEUED;
+          return state.cause == pb::CAUSE_ROLLBACK &&
+                 (state.state == pb::STREAM_QUEUED || state.state == pb::STREAM_ENDED);
         });
     const auto admission = std::ranges::find(last_rollback.base(), states_.end(),
                                              pb::STREAM_ADMITTED, &AuditedState::state);
     if (admission == states_.end()) return;
-    const Duration delay = release_time - std::max(event.time, admission->time);
+    const Duration start_time = std::max(event.time, admission->time);
+    Duration delay = release_time - start_time;
+    for (const auto [start, end] : history_.relay_partitions) {
+      delay -= std::max(std::min(end, release_time) - std::max(start, start_time), Duration());
+    }
     if (delay <= report_.max_reclaim) return;
     report_.max_reclaim = delay;
     report_.slowest_reclaim_stream = stream_id_;

@@ -4,6 +4,7 @@
 
 #include "checker/checker.h"
 #include "protocol/timing.h"
+#include "simulation/fault_intervals.h"
 
 namespace wavelength {
 namespace {
@@ -59,6 +60,7 @@ Duration GetFailoverTarget(const Scenario& scenario) {
 // Whether a relay stops answering a controller although its origins still hear it. It may then be
 // serving its viewers, so their streams are kept.
 bool HidesViewersFromControllers(const Fault& fault) {
+  if (fault.action != FaultAction::kIsolate) return false;
   const auto has_peer = [&](const char* peer) { return std::ranges::count(fault.peers, peer) > 0; };
   if (fault.target.starts_with("controller")) return has_peer("relays");
   const bool receives_nothing =
@@ -67,26 +69,26 @@ bool HidesViewersFromControllers(const Fault& fault) {
 }
 
 void CheckTargets(const Scenario& scenario, const HistoryReport& report, SimulatedWorld& world) {
-  if (report.suspended_count > 0) {
-    world.ReportViolation(fmt::format("{} streams were suspended", report.suspended_count));
-  }
   const auto check_duration = [&](std::string_view name, Duration duration, Duration limit) {
     if (duration > limit)
       world.ReportViolation(fmt::format("{} is {:.3f}", name, ToSeconds(duration)));
   };
-  check_duration(fmt::format("max_failover_s (stream {:016x})", report.slowest_failover_stream),
-                 report.max_failover, GetFailoverTarget(scenario));
-  check_duration("max_measured_overcommit_s", report.max_measured_overcommit, 2s);
+  if (SupportsTimeBounds(scenario.network)) {
+    if (report.suspended_count > 0) {
+      world.ReportViolation(fmt::format("{} streams were suspended", report.suspended_count));
+    }
+    check_duration(fmt::format("max_failover_s (stream {:016x})", report.slowest_failover_stream),
+                   report.max_failover, GetFailoverTarget(scenario));
+    check_duration("max_measured_overcommit_s", report.max_measured_overcommit, 2s);
+  }
   // A viewer also waits for its handshakes, its call and the controller's prepare.
   const NetworkProfile& network = scenario.network;
   check_duration("max_log_gap_s", report.max_log_gap, kMaxAdmissionOutage);
   check_duration(
       "max_admission_outage_s", report.max_admission_outage,
       kMaxAdmissionOutage + 3 * network.access_round_trip + 4 * network.backbone_round_trip);
-  if (std::ranges::none_of(scenario.faults, HidesViewersFromControllers)) {
-    check_duration(fmt::format("max_reclaim_s (stream {:016x})", report.slowest_reclaim_stream),
-                   report.max_reclaim, 15s);
-  }
+  check_duration(fmt::format("max_reclaim_s (stream {:016x})", report.slowest_reclaim_stream),
+                 report.max_reclaim, 15s);
 }
 
 }  // namespace
@@ -103,13 +105,16 @@ HistoryReport CheckRecordedHistory(const SimulationPlan& plan, History history,
     // Simulated controllers get the true time as their Unix time.
     history.shard_logs[batch->shard()].push_back({Duration(batch->unix_time_us()), batch});
   }
-  if (plan.has_overlapping_faults) IgnoreUnreachableViewers(world.log, history);
+  if (plan.has_overlapping_faults) {
+    IgnoreUnreachableViewers(world.log, history);
+  } else {
+    history.relay_partitions = ListFaultIntervals(plan.scenario, HidesViewersFromControllers);
+  }
   HistoryReport report = CheckHistory(std::move(history));
   for (std::string& description : report.violations.ListDescriptions(ListExcusedKinds(plan))) {
     world.violations.push_back(std::move(description));
   }
-  if (plan.checks_targets && SupportsTimeBounds(plan.scenario.network))
-    CheckTargets(plan.scenario, report, world);
+  if (plan.checks_targets) CheckTargets(plan.scenario, report, world);
   return report;
 }
 

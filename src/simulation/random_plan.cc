@@ -23,6 +23,7 @@ class PlanGenerator {
     const FaultProfile profile = requested_profile.value_or(
         ChooseOption({kNone, kSingle, kSingle, kOverlapping, kOverlapping}));
     scenario_.duration = DrawDuration(25, 50);
+    plan_.model.parked_stream_retention = 50s;
     scenario_.measurement_window = {0s, scenario_.duration};
     DrawCluster();
     DrawLoad();

@@ -5,6 +5,8 @@
 #include <set>
 
 #include "controller/core/nodes/node_table.h"
+#include "protocol/timing.h"
+#include "simulation/fault_intervals.h"
 #include "simulation/process/relay_process.h"
 #include "simulation/process/viewer_process.h"
 #include "simulation/simulated_cluster.h"
@@ -24,7 +26,8 @@ constexpr Duration kPlaybackTimeout = 10s;
 // On a full link, a resumed stream may have to fill its buffer at its floor rate.
 constexpr Duration kMaxStartupDelay = 120s;
 constexpr Duration kReleaseTimeout = 15s;
-constexpr Duration kShareTimeout = 10s;  // The shares sum to less while a transfer is in flight.
+constexpr Duration kReconnectionTime = 3s;  // After a repair, until the nodes report again.
+constexpr Duration kShareTimeout = 10s;     // The shares sum to less while a transfer is in flight.
 // Cache fills in progress can occupy the origins of a small cluster.
 constexpr Duration kAdmissionTimeout = 60s;
 
@@ -63,32 +66,50 @@ std::string CheckNodesAreUp(SimulatedWorld& world, const ShardStatus& status,
   return {};
 }
 
-// Cache fills outlast their viewers by minutes, and so are exempt.
+// Cache fills outlast their viewers by minutes, so each resource may still have their reservations.
 std::string CheckLedgerIsEmpty(const ShardStatus& status,
                                std::span<const pb::StreamRecord* const> fills,
                                size_t parked_count) {
-  std::set<uint32_t> filling_nodes;
+  // Upper bounds, because the ledger rounds each load up.
+  constexpr double kRoundingFactor = 1.01;
+  std::map<uint32_t, double> fill_rates;  // By node index.
+  std::map<uint32_t, double> fill_buffer_sizes;
+  double total_fill_rate = 0;
   size_t fill_count = 0;
   for (const pb::StreamRecord* fill : fills) {
     if (GetShardOfStream(fill->stream_id()) != status.shard) continue;
     ++fill_count;
     const pb::Path& path = fill->reservation().path();
-    filling_nodes.insert({path.relay(), path.origin(), path.backup_origin()});
+    const double rate = kRoundingFactor * static_cast<double>(fill->reservation().fill_rate_bps());
+    total_fill_rate += rate;
+    fill_rates[path.relay()] += rate;
+    fill_rates[path.origin()] += rate;
+    if (path.has_backup_origin()) fill_rates[path.backup_origin()] += rate;
+    fill_buffer_sizes[path.relay()] +=
+        kRoundingFactor * static_cast<double>(fill->reservation().relay_buffer_bytes());
   }
   if (status.stream_count != parked_count || status.cache_fill_count != fill_count) {
     return fmt::format("the ledger has {} streams and {} cache fills", status.stream_count,
                        status.cache_fill_count);
   }
+  std::vector<std::pair<const ResourceStatus*, double>> max_loads;
   for (const NodeStatus& node : status.nodes) {
     for (const ResourceStatus& resource : node.resources) {
       const bool is_last_hop =
           node.record.hello().role() == pb::ROLE_RELAY && resource.kind == ResourceKind::kEgress;
-      if (!is_last_hop && filling_nodes.contains(node.record.index())) continue;
-      const ResourceUsage& usage = resource.usage;
-      if (usage.reserved != 0 || usage.backup_spare != 0 || usage.floor_sum != 0) {
-        return fmt::format("{} has reserved {}, spare {}, floors {}", resource.name, usage.reserved,
-                           usage.backup_spare, usage.floor_sum);
-      }
+      auto& fill_loads = resource.kind == ResourceKind::kBuffer ? fill_buffer_sizes : fill_rates;
+      max_loads.emplace_back(&resource, is_last_hop ? 0 : fill_loads[node.record.index()]);
+    }
+  }
+  for (const SharedLinkStatus& link : status.shared_links) {
+    max_loads.emplace_back(&link.resource, total_fill_rate);
+  }
+  for (const auto& [resource, max_load] : max_loads) {
+    const ResourceUsage& usage = resource->usage;
+    if (static_cast<double>(std::max(usage.reserved, usage.floor_sum) + usage.backup_spare) >
+        max_load) {
+      return fmt::format("{} has reserved {}, spare {}, floors {}", resource->name, usage.reserved,
+                         usage.backup_spare, usage.floor_sum);
     }
   }
   return {};
@@ -118,23 +139,43 @@ std::string CheckSharesSumToOne(SimulatedWorld& world) {
   return {};
 }
 
-std::string CheckQueueIsEmpty(const SimulatedWorld& world) {
+std::string CheckNoStreamHasState(const SimulatedWorld& world, pb::StreamState state) {
   for (const auto& [id, record] : world.log.streams()) {
-    if (record->reservation().state() == pb::STREAM_QUEUED)
-      return fmt::format("stream {:016x} is still queued", id);
+    if (record->reservation().state() == state)
+      return fmt::format("stream {:016x} is still {}", id, pb::StreamState_Name(state));
   }
   return {};
 }
 
-std::string CheckClusterIsEmpty(SimulatedWorld& world) {
+std::string CheckQueueIsEmpty(const SimulatedWorld& world) {
+  return CheckNoStreamHasState(world, pb::STREAM_QUEUED);
+}
+
+// Such a stream holds no capacity, and is kept in case its viewer is cut off or has bytes left to
+// read. A player that has closed its connection has left, unless a fault has kept that from the
+// controller.
+bool IsParkedForReturningViewer(const pb::StreamRecord& record, const Scenario& scenario,
+                                const SimulatedWorld& world) {
+  const pb::Reservation& reservation = record.reservation();
+  if (reservation.state() != pb::STREAM_PARKED || reservation.has_path() ||
+      (!reservation.request().is_stock_player() && record.cause() != pb::CAUSE_VANISH)) {
+    return false;
+  }
+  const auto close = world.stock_player_close_times.find(record.stream_id());
+  if (close == world.stock_player_close_times.end()) return true;
+  const auto faults = ListFaultIntervals(
+      scenario, [](const Fault& fault) { return fault.action != FaultAction::kSetCapacity; });
+  return std::ranges::any_of(faults, [time = close->second](const ValueInterval<Duration>& fault) {
+    return fault.low <= time + kVanishTimeout && time <= fault.high + kReconnectionTime;
+  });
+}
+
+std::string CheckClusterIsEmpty(const Scenario& scenario, SimulatedWorld& world) {
   std::vector<const pb::StreamRecord*> fills;
   std::map<uint32_t, size_t> parked_counts;  // By shard.
   for (const auto& [id, record] : world.log.streams()) {
     if (record->reservation().state() == pb::STREAM_ENDED) continue;
-    // It holds no capacity, and is kept in case its viewer is cut off or has bytes left to read.
-    if (record->reservation().state() == pb::STREAM_PARKED && !record->reservation().has_path() &&
-        (record->reservation().request().is_stock_player() ||
-         record->cause() == pb::CAUSE_VANISH)) {
+    if (IsParkedForReturningViewer(*record, scenario, world)) {
       ++parked_counts[GetShardOfStream(id)];
       continue;
     }
@@ -163,8 +204,9 @@ std::string CheckClusterIsEmpty(SimulatedWorld& world) {
 }
 
 // A viewer that has lost its reservation may have to wait until others leave, so each viewer
-// leaves once it has played.
-std::string StopPlayingViewers(SimulatedWorld& world, bool permits_startup) {
+// leaves once it has played. `stopped_viewers` may still await the replies to their stops.
+std::string StopPlayingViewers(SimulatedWorld& world, bool permits_startup,
+                               std::set<int64_t>& stopped_viewers) {
   std::string failure;
   for (const auto& [number, host] : world.viewer_hosts) {
     const auto* viewer = world.FindProcess<ViewerProcess>(host->name());
@@ -173,7 +215,8 @@ std::string StopPlayingViewers(SimulatedWorld& world, bool permits_startup) {
     if (progress == kFinished || (progress == kStarting && permits_startup)) continue;
     if (progress == kPlaying || progress == kIdle) {
       ExecuteViewerRequest(world, {world.clock.now(), number, ViewerAction::kStop});
-    } else {
+      stopped_viewers.insert(number);
+    } else if (!permits_startup || !stopped_viewers.contains(number)) {
       failure = host->name() + " does not play";
     }
   }
@@ -200,7 +243,7 @@ void RequireNewViewerPlays(SimulatedWorld& world, uint32_t region_index) {
 
 }  // namespace
 
-void CheckRecovery(SimulatedWorld& world) {
+void CheckRecovery(const Scenario& scenario, SimulatedWorld& world) {
   for (const bool permits_quarantine : {true, false}) {
     RequireWithin(world, permits_quarantine ? kLeadershipTimeout : kMaxQuarantineDuration, [&] {
       return CheckLeaders(world, [&](const ShardStatus& status) {
@@ -208,10 +251,11 @@ void CheckRecovery(SimulatedWorld& world) {
       });
     });
   }
-  RequireWithin(world, kPlaybackTimeout,
-                [&] { return StopPlayingViewers(world, /*permits_startup=*/true); });
-  RequireWithin(world, kMaxStartupDelay,
-                [&] { return StopPlayingViewers(world, /*permits_startup=*/false); });
+  std::set<int64_t> stopped_viewers;
+  for (const bool permits_startup : {true, false}) {
+    RequireWithin(world, permits_startup ? kPlaybackTimeout : kMaxStartupDelay,
+                  [&] { return StopPlayingViewers(world, permits_startup, stopped_viewers); });
+  }
   // A viewer that vanishes while it is queued has no reservation to release until it is admitted.
   // Its play can also reach the leader, and the queue, after it has left.
   const auto has_queued_stream = [&] { return !CheckQueueIsEmpty(world).empty(); };
@@ -219,12 +263,16 @@ void CheckRecovery(SimulatedWorld& world) {
     RequireWithin(world, world.cluster.admission.default_queue_wait,
                   [&] { return CheckQueueIsEmpty(world); });
     RequireWithin(world, kReleaseTimeout,
-                  [&] { return has_queued_stream() ? "" : CheckClusterIsEmpty(world); });
+                  [&] { return has_queued_stream() ? "" : CheckClusterIsEmpty(scenario, world); });
   } while (has_queued_stream() && world.violations.empty());
   for (uint32_t index = 0; index < world.cluster.regions.size(); ++index) {
     RequireNewViewerPlays(world, index);
   }
   RequireWithin(world, kShareTimeout, [&] { return CheckSharesSumToOne(world); });
+  if (const std::optional<Duration> retention = world.model.parked_stream_retention) {
+    RequireWithin(world, *retention + kReleaseTimeout,
+                  [&] { return CheckNoStreamHasState(world, pb::STREAM_PARKED); });
+  }
 }
 
 }  // namespace wavelength

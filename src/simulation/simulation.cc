@@ -85,7 +85,7 @@ Result<SimulationResult> RunSimulation(const SimulationPlan& plan, std::FILE* tr
   HistoryReport report = CheckRecordedHistory(plan, std::move(history), world);
 
   faults.RepairAll();
-  CheckRecovery(world);
+  CheckRecovery(scenario, world);
   // A stock player names no rendition, so only its relay or the log can resolve a switch.
   if (!plan.has_overlapping_faults && world.unresolved_stock_player_count > 0) {
     world.ReportViolation("a stock player lost its stream: switch_unresolved");

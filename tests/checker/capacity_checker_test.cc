@@ -158,6 +158,17 @@ TEST_F(CapacityCheckerTest, CatchesALateDetection) {
   EXPECT_THAT(CountViolations(), IsOnly("late_renegotiation"));
 }
 
+TEST_F(CapacityCheckerTest, TakesNoChangeForAnotherLinkAsTheDetection) {
+  history.shaper_changes.push_back({"origin-0/egress", 20s, 3_Mbps});
+  pb::StreamRecord& record = LogStream(20500ms, 1, 3500_kbps);
+  record.set_cause(pb::CAUSE_CAPACITY_DROP);
+  record.set_resource("origin-0/egress");
+  LogStream(21500ms, 1, 2_Mbps).set_cause(pb::CAUSE_CAPACITY_DROP);
+  EXPECT_THAT(CountViolations(), IsEmpty());
+  record.set_resource("relay-0/egress");
+  EXPECT_THAT(CountViolations(), IsOnly("late_renegotiation"));
+}
+
 TEST_F(CapacityCheckerTest, CatchesALateRenegotiation) {
   DropCapacity(20600ms, 22100ms);
   EXPECT_THAT(CountViolations(), IsOnly("late_renegotiation"));
@@ -236,7 +247,7 @@ class SharedLinkCheckerTest : public CapacityCheckerTest {
     history.cluster.declared_links = {{.name = "backbone", .rate = 8_Mbps, .regions = {"north"}}};
   }
 
-  void LogUplink(Duration time, Rate rate) {
+  pb::SharedLinkRecord& LogUplink(Duration time, Rate rate) {
     pb::SharedLinkRecord& record = *LogBatch(time).add_records()->mutable_shared_link();
     record.set_name("site-0/uplink");
     record.set_share_ppm(1'000'000);
@@ -244,6 +255,7 @@ class SharedLinkCheckerTest : public CapacityCheckerTest {
     for (const char* region : {"north", "south"}) record.add_regions(region);
     record.mutable_capacity()->set_measured_bps(rate.count());
     record.mutable_capacity()->set_limit_bps(rate.count());
+    return record;
   }
 };
 
@@ -269,6 +281,14 @@ TEST_F(SharedLinkCheckerTest, TakesTheLimitOfAnImplicitLinkAsTheDetection) {
   LogStream(21500ms, 1, 2_Mbps).set_cause(pb::CAUSE_CAPACITY_DROP);
   EXPECT_THAT(CountViolations(), IsEmpty());
   EXPECT_EQ(report.max_drop_detection, 400ms);
+}
+
+TEST_F(SharedLinkCheckerTest, ComparesAnUndeclaredLinkWithTheLimitOfAnotherWithItsPaths) {
+  history.cluster.declared_links[0].regions = {"north", "south"};
+  history.shaper_changes.push_back({"backbone", 20s, 3_Mbps});
+  LogUplink(20400ms, ToGoodput(3_Mbps).ScaleBy(0.97 / 2)).set_probed_limit_bps(1);
+  CountViolations();
+  EXPECT_NEAR(report.max_estimate_error, 0.5, 0.001);
 }
 
 TEST_F(SharedLinkCheckerTest, CatchesAnAdmissionPastTheMeasuredCapacityOfAnImplicitLink) {

@@ -21,6 +21,13 @@ class ViewerCheckerTest : public HistoryFixture {
     AddEvent(start, kStalled, 701);
     AddEvent(end, kStallEnded);
   }
+
+  void LogStateOfSecondStream(Duration time, pb::ChangeCause cause, pb::StreamState state) {
+    pb::StreamRecord& record = LogStream(time, 2, 1_Mbps);
+    record.set_cause(cause);
+    record.mutable_reservation()->set_state(state);
+    if (state != pb::STREAM_ADMITTED) record.mutable_reservation()->clear_path();
+  }
 };
 
 TEST_F(ViewerCheckerTest, AcceptsACorrectFailover) {
@@ -33,19 +40,29 @@ TEST_F(ViewerCheckerTest, AcceptsACorrectFailover) {
 
 TEST_F(ViewerCheckerTest, TimesTheReclaimOfAQueuedViewerFromTheAdmissionThatWasNotRolledBack) {
   viewer = 2;
-  const auto log_state = [&](Duration time, pb::ChangeCause cause, pb::StreamState state) {
-    pb::StreamRecord& record = LogStream(time, 2, 1_Mbps);
-    record.set_cause(cause);
-    record.mutable_reservation()->set_state(state);
-    if (state != pb::STREAM_ADMITTED) record.mutable_reservation()->clear_path();
-  };
-  log_state(20s, pb::CAUSE_PLAY, pb::STREAM_QUEUED);
+  LogStateOfSecondStream(20s, pb::CAUSE_PLAY, pb::STREAM_QUEUED);
   AddEvent(20010ms, kQueued, Duration(30s).count());
-  log_state(21s, pb::CAUSE_DEQUEUE, pb::STREAM_ADMITTED);
-  log_state(21010ms, pb::CAUSE_ROLLBACK, pb::STREAM_QUEUED);
+  LogStateOfSecondStream(21s, pb::CAUSE_DEQUEUE, pb::STREAM_ADMITTED);
+  LogStateOfSecondStream(21010ms, pb::CAUSE_ROLLBACK, pb::STREAM_QUEUED);
   AddEvent(22s, kEnded, 0, "vanish");
-  log_state(28s, pb::CAUSE_DEQUEUE, pb::STREAM_ADMITTED);
-  log_state(44s, pb::CAUSE_VANISH, pb::STREAM_ENDED);
+  LogStateOfSecondStream(28s, pb::CAUSE_DEQUEUE, pb::STREAM_ADMITTED);
+  LogStateOfSecondStream(44s, pb::CAUSE_VANISH, pb::STREAM_ENDED);
+  CountViolations();
+  EXPECT_EQ(report.max_reclaim, 16s);
+  history.relay_partitions = {{10s, 12s}, {27s, 31s}};
+  CountViolations();
+  EXPECT_EQ(report.max_reclaim, 13s);
+}
+
+TEST_F(ViewerCheckerTest, TimesNoReclaimFromAnAdmissionThatWasRolledBackBeforeThePlayWasQueued) {
+  viewer = 2;
+  LogStream(19s, 2, 1_Mbps);
+  LogStateOfSecondStream(19010ms, pb::CAUSE_ROLLBACK, pb::STREAM_ENDED);
+  LogStateOfSecondStream(20s, pb::CAUSE_PLAY, pb::STREAM_QUEUED);
+  AddEvent(20010ms, kQueued, Duration(30s).count());
+  AddEvent(22s, kEnded, 0, "vanish");
+  LogStateOfSecondStream(28s, pb::CAUSE_DEQUEUE, pb::STREAM_ADMITTED);
+  LogStateOfSecondStream(44s, pb::CAUSE_VANISH, pb::STREAM_ENDED);
   CountViolations();
   EXPECT_EQ(report.max_reclaim, 16s);
 }

@@ -58,7 +58,7 @@ def test_subtitles_need_a_viewer_token(site):
 
 
 def test_token_refusals_are_events_and_a_flood_is_summed(site):
-    expired = sign_viewer_token(site.read_secret("viewer_key"), "late", lifetime_s=-1)
+    expired = sign_viewer_token(site.read_secret("viewer_key"), "late", lifetime_s=0)
     play = {"title": "long", "buffer_bytes": 4 << 20}
     for node in ("controller-0", "controller-1"):
         assert site.send_request("POST", "/v1/streams", play, expired, node).status == 401

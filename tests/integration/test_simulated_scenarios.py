@@ -72,3 +72,10 @@ def test_a_relay_without_a_controller_clears_its_drop(direction: str, tmp_path: 
 def test_overlapping_failures_overbook_no_link(name: str, network: str) -> None:
     report = simulate_scenario(SCENARIO_DIRECTORY / f"{name}.toml", network)
     assert {key: report[key] for key in SAFETY_COUNTS} == dict.fromkeys(SAFETY_COUNTS, 0)
+
+
+@pytest.mark.parametrize("network", NETWORKS)
+def test_a_relay_failure_after_a_drop_keeps_every_promise(network: str) -> None:
+    report = simulate_scenario(SCENARIO_DIRECTORY / "failure_after_drop.toml", network)
+    assert report["first_violations"] == []
+    assert report["failover_count"] > 0 and report["suspended_count"] == 0

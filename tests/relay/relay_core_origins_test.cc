@@ -74,7 +74,10 @@ TEST_F(RelayOriginsTest, StreamAheadOfItsFillWaitsAndReadsNothingFromItsOrigin) 
   pb::StreamPlan plan = MakeCachedPlan(1);
   plan.mutable_splices(0)->set_source_offset((kRate * 10s).count());
   const Viewer& viewer = PlayStream(plan);
-  RunFor(62s);
+  RunFor(5s);  // The fill reaches the stream's position.
+  RunFor(2s);
+  EXPECT_GE(std::ssize(viewer.body), (kRate * 1500ms).count());
+  RunFor(55s);
   EXPECT_TRUE(viewer.body == MakeMedia(0, kRate * 10s, kRate * 60s));
   EXPECT_EQ(read_sizes_["origin-0"], 0_B);
 }

@@ -19,6 +19,10 @@ struct ControllerOptions {
   bool has_ledger_worker = false;  // A server sets it; see Planner::StartLedgerWorker.
   // The least number of batches and records between two snapshots.
   int64_t min_snapshot_interval = 20'000;
+  // How long a stock player can continue a parked stream, which holds no capacity.
+  Duration stock_player_retention = 3h;
+  // Likewise for any other client, which repeats a call for that long.
+  Duration set_top_retention = 2min;
 };
 
 }  // namespace wavelength

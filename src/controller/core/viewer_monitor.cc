@@ -21,10 +21,6 @@ constexpr Duration kMaxConnectionReportDelay = 4s;
 constexpr Duration kViewerlessReportLifetime = 2 * kRecheckInterval;
 // After a longer silence, the stream remains only because calls could not be answered.
 constexpr Duration kMaxInheritedSilence = kVanishTimeout + 1500ms;
-// How long a stock player can continue a parked stream, which holds no capacity.
-constexpr Duration kStockPlayerRetention = 3h;
-// Likewise for any other client, which repeats a call for that long.
-constexpr Duration kSetTopRetention = 2min;
 
 Instant GetSilenceStart(const StreamEntry& entry) {
   return std::max(entry.last_contact_time, entry.disconnection_time);
@@ -157,7 +153,8 @@ Instant ViewerMonitor::GetVanishTime(const StreamEntry& entry) const {
   // once it has read the bytes before that. If it is paused, that can take hours.
   if (!summary.is_stock_player && entry.revision.cause != pb::CAUSE_VANISH) return time;
   return std::max(time, context_.ledger_origin + summary.planned_at +
-                            (summary.is_stock_player ? kStockPlayerRetention : kSetTopRetention));
+                            (summary.is_stock_player ? context_.options.stock_player_retention
+                                                     : context_.options.set_top_retention));
 }
 
 // Whether a failure may have ended its connection. For a set-top, this leader must have seen that.

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "base/units.h"
 
 namespace wavelength {
@@ -14,6 +16,8 @@ struct ModelOptions {
   // A drop of an origin's egress stands for a lack of CPU time, which its probes cannot attribute.
   bool are_origin_drops_cpu_limits = false;
   bool has_ledger_worker = true;  // As in a server; it also enables the fast admission path.
+  // Replaces both retentions of ControllerOptions, which are too long to simulate.
+  std::optional<Duration> parked_stream_retention;
 };
 
 }  // namespace wavelength

@@ -17,15 +17,20 @@ constexpr Duration kRoutingRetryDelay = 25ms;
 constexpr Duration kLeaderReportLifetime = 1s;
 
 ControllerOptions DrawOptions(SimulatedWorld& world, const ControllerConfig& config) {
-  return {.name = config.name,
-          .shard = config.shard,
-          .shard_count = world.cluster.GetShardCount(),
-          .admission = world.cluster.admission,
-          .layout = DescribeNetworkLayout(world.cluster),
-          .seed = world.random.DrawBits(),
-          .has_ledger_worker = world.model.has_ledger_worker,
-          // Small, so that most recoveries start from a snapshot.
-          .min_snapshot_interval = 50 + static_cast<int64_t>(world.random.DrawIndex(500))};
+  ControllerOptions options{
+      .name = config.name,
+      .shard = config.shard,
+      .shard_count = world.cluster.GetShardCount(),
+      .admission = world.cluster.admission,
+      .layout = DescribeNetworkLayout(world.cluster),
+      .seed = world.random.DrawBits(),
+      .has_ledger_worker = world.model.has_ledger_worker,
+      // Small, so that most recoveries start from a snapshot.
+      .min_snapshot_interval = 50 + static_cast<int64_t>(world.random.DrawIndex(500))};
+  if (const std::optional<Duration> retention = world.model.parked_stream_retention) {
+    options.stock_player_retention = options.set_top_retention = *retention;
+  }
+  return options;
 }
 
 Result<LogPage> GetStoreResult(const SimulatedMessage* response) {

@@ -26,11 +26,12 @@ class StockPlayerProcess final : public ViewerProcess {
   void HandleReply(StreamCallKind kind, const StreamReply& reply);
   void HandleData(const MediaDataMessage& data);
   void Reconnect();
-  void CloseMedia() { Close(std::exchange(media_socket_, 0)); }
+  void CloseMedia();
   void Finish();
 
   bool is_call_pending_ = false;
-  bool has_decision_ = false;  // The play has been answered.
+  bool has_decision_ = false;      // The play has been answered.
+  bool has_media_header_ = false;  // On media_socket_.
   bool is_paused_ = false;
   bool is_finished_ = false;
   uint32_t playback_index_ = 0;

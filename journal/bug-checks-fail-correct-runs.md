@@ -1,0 +1,9 @@
+# Two checks failed runs that kept every promise
+
+- **Finder:** simulation seeds 4015910 and 4021985.
+- **Symptom:** A release "after 16.3 s" came 9 s after the admission. A viewer that had played again was reported as not playing.
+- **Cause:** The first play had been admitted, rolled back and then queued. The checker ignored only admissions that a rollback returned to the queue, and so
+  timed the wait in the queue too. The second viewer had been told to stop once it played, and still awaited the reply of a store with 228 ms of latency.
+- **Fix:** The checker ignores an admission that is rolled back to either state. The recovery check remembers whom it has stopped; such a viewer must still finish.
+- **Test:** `ViewerCheckerTest.TimesNoReclaimFromAnAdmissionThatWasRolledBackBeforeThePlayWasQueued`. The second has none of its own.
+- **Cost:** None. Both changes were made by the model that traced the seeds, and have had no second review.
