@@ -115,8 +115,9 @@ std::string CheckLedgerIsEmpty(const ShardStatus& status,
   return {};
 }
 
-// A shard reports only the shared links on which it has a limit.
-std::string CheckSharesSumToOne(SimulatedWorld& world) {
+// A shard reports only the shared links on which it has a limit. The shares of `whole_links` have
+// summed to 1 in an earlier call; some link may always have a transfer in flight.
+std::string CheckSharesSumToOne(SimulatedWorld& world, std::set<std::string>& whole_links) {
   std::map<std::string, std::vector<int64_t>> shares_by_link;
   std::string failure = CheckLeaders(world, [&](const ShardStatus& status) {
     for (const NodeStatus& node : status.nodes) {
@@ -131,12 +132,13 @@ std::string CheckSharesSumToOne(SimulatedWorld& world) {
   if (!failure.empty()) return failure;
   for (const auto& [name, shares] : shares_by_link) {
     const int64_t sum = std::reduce(shares.begin(), shares.end());
+    if (sum == kWholeSharePpm) whole_links.insert(name);
     if (sum > kWholeSharePpm ||
-        (sum < kWholeSharePpm && shares.size() == world.cluster.GetShardCount())) {
-      return fmt::format("the shards hold {} millionths of {}", sum, name);
+        (!whole_links.contains(name) && shares.size() == world.cluster.GetShardCount())) {
+      failure = fmt::format("the shards hold {} millionths of {}", sum, name);
     }
   }
-  return {};
+  return failure;
 }
 
 std::string CheckNoStreamHasState(const SimulatedWorld& world, pb::StreamState state) {
@@ -268,7 +270,8 @@ void CheckRecovery(const Scenario& scenario, SimulatedWorld& world) {
   for (uint32_t index = 0; index < world.cluster.regions.size(); ++index) {
     RequireNewViewerPlays(world, index);
   }
-  RequireWithin(world, kShareTimeout, [&] { return CheckSharesSumToOne(world); });
+  std::set<std::string> whole_links;
+  RequireWithin(world, kShareTimeout, [&] { return CheckSharesSumToOne(world, whole_links); });
   if (const std::optional<Duration> retention = world.model.parked_stream_retention) {
     RequireWithin(world, *retention + kReleaseTimeout,
                   [&] { return CheckNoStreamHasState(world, pb::STREAM_PARKED); });

@@ -151,6 +151,17 @@ TEST_F(SharedLinkTest, OneLatePathLimitsOnlyAnInferredLink) {
   EXPECT_EQ(GetLoggedLimit("origin-0->relay-0"), 0);
 }
 
+TEST_F(SharedLinkTest, AnOriginWithRoomDoesNotExplainItsOnlyLatePath) {
+  for (const Rate used : {9500_Mbps, 7_Gbps}) {
+    shard_.GetNode("origin-0").amend_acknowledgement = [used](auto&, pb::NodeMessage& message) {
+      message.mutable_capacity()->mutable_egress()->set_used_bps(used.count());
+    };
+    shard_.RunFor(4s);
+    ReportLatePaths(1, 3s);
+    EXPECT_EQ(GetLoggedLimit("origin-0->relay-0") > 0, used == 7_Gbps);
+  }
+}
+
 void EnablePathProbes(ScriptedShard& shard, Duration round_trip, const auto& report_probe,
                       bool reports_proofs = true) {
   for (size_t node = 0; node < shard.nodes.size(); ++node) {

@@ -18,6 +18,8 @@ constexpr Duration kMinInferredLateDuration = 2500ms;
 constexpr Duration kDropBacklogTime = 3s;
 // Of a link's limit. Padding and the draining of its queue can take the rest of a full link.
 constexpr double kMinFullFraction = 0.65;
+// If most of its media is on time, a link explains its only late path from this fraction on.
+constexpr double kMinFullFractionForOnePath = 0.9;
 // Of the rate that a probe tests. A higher result is within its error.
 constexpr double kMaxFailedProbeFraction = 0.9;
 // Of the rate at which a limit ends. A step that is too high admits nobody whom no probe covers.
@@ -163,17 +165,22 @@ void DeliveryMonitor::LimitQueuedOrigin() {
 
 void DeliveryMonitor::ExplainLatePaths() {
   std::map<ResourceId, Rate> late_rates;
+  std::map<ResourceId, int> late_path_counts;
   for (const auto& [nodes, path] : late_paths_) {
     for (const ResourceId link : ListLinksOfPath(nodes.first, nodes.second)) {
       late_rates[link] += path.delivered;
+      ++late_path_counts[link];
     }
   }
   std::set<ResourceId> full_links;
   for (const auto& [link, late_rate] : late_rates) {
     const LinkView view = ViewLink(link);
-    const Rate used = std::max(view.used, ExtrapolateShare(late_rate, view.share_ppm));
-    if ((view.limit > Rate() && used >= view.limit.ScaleBy(kMinFullFraction)) ||
-        view.has_deep_drop || view.drop_time > context_.ledger_time() - kDropBacklogTime) {
+    const Rate whole_late_rate = ExtrapolateShare(late_rate, view.share_ppm);
+    const Rate used = std::max(view.used, whole_late_rate);
+    const bool is_mostly_on_time = late_path_counts[link] == 1 && whole_late_rate * 3 < used;
+    const double min_fraction = is_mostly_on_time ? kMinFullFractionForOnePath : kMinFullFraction;
+    if ((view.limit > Rate() && used >= view.limit.ScaleBy(min_fraction)) || view.has_deep_drop ||
+        view.drop_time > context_.ledger_time() - kDropBacklogTime) {
       full_links.insert(link);
     }
     const auto limit = limits_.find(link);
