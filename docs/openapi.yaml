@@ -112,7 +112,7 @@ paths:
         - {name: limit, in: query, schema: {type: integer, default: 50, maximum: 1000}}
       responses:
         "200":
-          description: Titles in the order of their IDs
+          description: Titles in the order of their IDs; with q, the best matches first
           content:
             application/json:
               schema:

@@ -141,6 +141,18 @@ struct Planner::Components {
     return refusal;
   }
 
+  // Viewers follow the last relay of their region to its new one, since they have no other path.
+  std::vector<PlannedStream*> ListStreamsToMove(NodeIndex index, const NodeDescription& node) {
+    const Region* region = ledger.topology().FindRegionOfRelay(index);
+    if (!region || region->relays.size() > 1 || region->name == node.region) return {};
+    std::vector<PlannedStream*> viewer_streams;
+    for (const StreamTableEntry& entry : streams.entries()) {
+      if (entry.stream->region == region && !entry.is_cache_fill)
+        viewer_streams.push_back(entry.stream.get());
+    }
+    return viewer_streams;
+  }
+
   Random random;
   Ledger ledger;
   StreamTable streams{ledger, std::bind_front(&AdmissionQueue::CountReservation, &queue)};
@@ -165,7 +177,14 @@ void Planner::SetTitleRegistry(const TitleRegistry& titles) {
 void Planner::StartLedgerWorker() { components_->ledger.StartWorker(); }
 
 void Planner::SetNode(NodeIndex index, const NodeDescription& node, LedgerTime now) {
-  components_->AdvanceTo(now).ledger.SetNode(index, node);
+  Components& state = components_->AdvanceTo(now);
+  const std::vector<PlannedStream*> moved_streams = state.ListStreamsToMove(index, node);
+  for (const PlannedStream* stream : moved_streams) state.queue.CountReservation(*stream, -1);
+  state.ledger.SetNode(index, node);
+  for (PlannedStream* stream : moved_streams) {
+    stream->region = &state.ledger.GetOrAddRegion(node.region);
+    state.queue.CountReservation(*stream, 1);
+  }
 }
 
 void Planner::SetSharedLink(SharedLinkIndex index, const SharedLinkDescription& link,

@@ -29,6 +29,10 @@ class Topology {
 
   // The result is valid for the lifetime of this object.
   Region& GetOrAddRegion(const std::string& name);
+  // Null unless `node` is a known relay.
+  const Region* FindRegionOfRelay(NodeIndex node) const {
+    return node < nodes_.size() ? nodes_[node].region : nullptr;
+  }
   // The known origins that hold `title`, whatever their availability.
   NodeList FindOrigins(const PlacedTitle& title) const;
   // The replicas that `title` has without removed origins, and keeps once its copies have moved.

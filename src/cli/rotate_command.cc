@@ -1,6 +1,7 @@
 #include <array>
 
 #include "cli/command.h"
+#include "net/cluster_secret.h"
 #include "net/secret_files.h"
 #include "testbed/cluster/cluster_setup.h"
 #include "testbed/init/init.h"
@@ -25,6 +26,18 @@ constexpr auto kStepDescriptions = std::to_array<const char*>(
      "the new value is in {}, and nodes will use it and still accept the old one",
      "nodes will refuse the old value of {}"});
 
+// Origins do not get the next operator token while a flat secret is being replaced.
+Status CheckOperatorTokenStep(const ClusterConfig& config) {
+  WL_ASSIGN_OR_RETURN(const KeyTree secret, ReadKeyTree(config.secret_file));
+  if (!config.tls || !secret.is_flat() || !HasSecretFile(GetNextSecretPath(config.secret_file)) ||
+      !HasSecretFile(GetNextSecretPath(config.operator_token_file))) {
+    return {};
+  }
+  return MakeInvalidArgument(
+      "take step 2 of cluster-secret first; with the flat secret, origins would need the new "
+      "operator token");
+}
+
 Status RunRotate(const RotateOptions& options) {
   WL_ASSIGN_OR_RETURN(const ClusterConfig config,
                       LoadClusterConfig(options.directory / kClusterConfigFileName));
@@ -35,6 +48,7 @@ Status RunRotate(const RotateOptions& options) {
     return MakeInvalidArgument("{} has no {}; name the directory that init wrote, not a host's",
                                options.directory.string(), kAuthorityKeyFileName);
   }
+  if (&file == &config.operator_token_file) WL_RETURN_IF_ERROR(CheckOperatorTokenStep(config));
   WL_ASSIGN_OR_RETURN(const RotationStep step,
                       is_cluster_secret ? RotateClusterSecret(file) : RotateToken(file));
   WL_RETURN_IF_ERROR(InitializeCluster({.directory = options.directory}));

@@ -1,10 +1,11 @@
 #include "store/etcd_credentials.h"
 
 #include <openssl/pem.h>
+#include <openssl/ssl.h>
 #include <spdlog/spdlog.h>
 
 #include "base/file.h"
-#include "net/tls.h"
+#include "protocol/http_message.h"
 
 namespace wavelength {
 namespace {
@@ -108,6 +109,26 @@ Status EtcdCredentials::CheckRevocationIssuer(const std::string& list) const {
   if (is_signed) return {};
   return MakeInvalidArgument("the revocation list {} is from another authority",
                              tls_.revocation_file.string());
+}
+
+Status EtcdCredentials::CheckServer(std::string_view url, const TlsContext& context,
+                                    Duration timeout) const {
+  if (tls_.revocation_file.empty()) return {};
+  WL_ASSIGN_OR_RETURN(const UrlParts parts, SplitUrl(url));
+  const Input socket(BIO_new_connect(parts.address.c_str()), BIO_free);
+  const TlsSession session = context.CreateClientSession(BIO_get_conn_hostname(socket.get()));
+  const Input filter(BIO_new(BIO_f_ssl()), BIO_free);
+  BIO_set_ssl(filter.get(), session.get(), BIO_NOCLOSE);
+  const auto timeout_s = static_cast<int>(std::chrono::ceil<std::chrono::seconds>(timeout).count());
+  if (BIO_do_connect_retry(BIO_push(filter.get(), socket.get()), timeout_s,
+                           /*nap_milliseconds=*/0) != 1) {
+    return MakeError(ErrorCode::kUnavailable, "no TLS handshake with {}: {}", url, TakeTlsError());
+  }
+  const std::scoped_lock lock(mutex_);
+  const RevocationList list = ParseRevocationList(copies_.at(GetRevocationListPath(store_)));
+  const ASN1_INTEGER* serial = X509_get0_serialNumber(SSL_get0_peer_certificate(session.get()));
+  if (X509_CRL_get0_by_serial(list.get(), nullptr, serial) == 0) return {};
+  return MakeError(ErrorCode::kPermissionDenied, "the certificate of {} is revoked", url);
 }
 
 Status EtcdCredentials::WriteCopies() {

@@ -6,6 +6,7 @@
 
 #include "base/cluster_config.h"
 #include "net/reloadable.h"
+#include "net/tls.h"
 
 namespace wavelength {
 
@@ -20,6 +21,10 @@ class EtcdCredentials final : public CredentialSource {
 
   // Writes the copies that differ. Call it before etcd starts.
   Status WriteCopies();
+
+  // Fails if there is a revocation list, and the server at `url` does not present a certificate
+  // that is absent from it. Blocks.
+  Status CheckServer(std::string_view url, const TlsContext& context, Duration timeout) const;
 
   // Holds the key as well, so that one rename replaces both.
   static std::filesystem::path GetCertificatePath(const StoreConfig& store);
@@ -39,7 +44,7 @@ class EtcdCredentials final : public CredentialSource {
 
   const TlsConfig tls_;
   const StoreConfig store_;
-  std::mutex mutex_;
+  mutable std::mutex mutex_;
   FileContents copies_;  // Guarded by mutex_.
 };
 

@@ -41,8 +41,12 @@ Result<std::vector<EtcdMember>> ChangeMembers(const EtcdGateway& gateway, const 
   return DecodeMembers(reply);
 }
 
-bool IsRunning(const EtcdMember& member, const std::shared_ptr<const TlsContext>& tls) {
+// A member with a revoked certificate counts as stopped, since the operator may not control it.
+bool IsRunning(const EtcdMember& member, const std::shared_ptr<const TlsContext>& tls,
+               const EtcdCredentials* credentials) {
   if (member.client_url.empty()) return false;
+  if (credentials && !credentials->CheckServer(member.client_url, *tls, kStatusTimeout))
+    return false;
   const EtcdGateway gateway({{member.client_url}, tls});
   const auto status = RunBlocking(gateway.CallMethodOnce("maintenance/status", {}, kStatusTimeout));
   return status && GetInteger(GetMessage(*status, "header"), "member_id") == member.id;
@@ -64,7 +68,8 @@ bool CanCommit(const EtcdGateway& gateway, Duration timeout) {
 Result<std::vector<EtcdMember>> ReplaceEtcdMember(const EtcdGateway& gateway,
                                                   const EtcdMember& member,
                                                   const std::vector<EtcdMember>& configured,
-                                                  const std::shared_ptr<const TlsContext>& tls) {
+                                                  const std::shared_ptr<const TlsContext>& tls,
+                                                  const EtcdCredentials* credentials) {
   WL_ASSIGN_OR_RETURN(std::vector<EtcdMember> members, ListMembers(gateway, kChangeTimeout));
   const size_t new_count =
       members.size() + 1 - std::ranges::count(members, member.peer_url, &EtcdMember::peer_url);
@@ -75,7 +80,7 @@ Result<std::vector<EtcdMember>> ReplaceEtcdMember(const EtcdGateway& gateway,
         new_count > configured.size() &&
         std::ranges::count(configured, former.peer_url, &EtcdMember::peer_url) == 0;
     if (former.peer_url == member.peer_url ||
-        ((is_former_self || is_surplus) && !IsRunning(former, tls))) {
+        ((is_former_self || is_surplus) && !IsRunning(former, tls, credentials))) {
       removals.push_back(former);
     } else if (is_former_self) {
       return MakeError(ErrorCode::kConflict, "{} still runs at {}; stop it there first",

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "store/etcd_credentials.h"
 #include "store/etcd_gateway.h"
 #include "store/etcd_process.h"
 
@@ -16,11 +17,13 @@ bool CanCommit(const EtcdGateway& gateway, Duration timeout);
 
 // Removes any member with the peer URL of `member`, and adds one with a new ID, which has cast no
 // vote and acknowledged no entry. `configured` includes `member`. While there would be more members
-// than those, it also removes the silent ones that they lack. Returns all members. Safe to repeat.
+// than those, it also removes those that they lack and that are silent, or revoked according to
+// `credentials`. Returns all members. Safe to repeat.
 Result<std::vector<EtcdMember>> ReplaceEtcdMember(const EtcdGateway& gateway,
                                                   const EtcdMember& member,
                                                   const std::vector<EtcdMember>& configured,
-                                                  const std::shared_ptr<const TlsContext>& tls);
+                                                  const std::shared_ptr<const TlsContext>& tls,
+                                                  const EtcdCredentials* credentials = nullptr);
 
 // Asks `leader` to hand over to another member, which spares the cluster an election timeout.
 Status TransferEtcdLeadership(const EtcdGateway& leader, std::string_view leader_name);

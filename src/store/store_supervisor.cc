@@ -349,7 +349,7 @@ Result<EtcdBootstrap> StoreSupervisor::PrepareRejoin() {
   spdlog::info("The other members have a quorum; joining them as a new member");
   WL_ASSIGN_OR_RETURN(std::vector<EtcdMember> members,
                       ReplaceEtcdMember(*other_members_, DescribeMember(config_, store_),
-                                        DescribeMembers(config_), tls_));
+                                        DescribeMembers(config_), tls_, etcd_credentials_.get()));
   WL_RETURN_IF_ERROR(DiscardEtcdDirectory(store_));
   const std::scoped_lock lock(mutex_);
   state_ = {.name = store_.name, .is_failing = state_.is_failing};

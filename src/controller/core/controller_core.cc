@@ -154,6 +154,10 @@ void ControllerCore::PublishNewBatch(const std::shared_ptr<const pb::LogBatch>& 
   effects_.PublishBatch(batch);
 }
 
+Status ControllerCore::CheckConnectivity(Instant now) const {
+  return follower_ ? follower_->CheckConnectivity(connectivity_, now) : Status();
+}
+
 Status ControllerCore::CheckReplay(Instant now) const {
   return follower_ ? follower_->CheckReplay(now) : Status();
 }

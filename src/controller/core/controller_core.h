@@ -56,6 +56,8 @@ class ControllerCore {
   std::vector<pb::OperatorRecord> ListSettings() const;  // Those in force.
   // Fails, with the reason, on a standby that could not take over.
   Status CheckReplay(Instant now) const;
+  // Fails on a standby that would lose nodes if it took over.
+  Status CheckConnectivity(Instant now) const;
   // The author of the newest known batch; may be empty.
   const std::string& leader_name() const;
   // The result has at most `max_node_count` nodes, from index `first_node` on. Only a result with

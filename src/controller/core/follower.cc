@@ -19,6 +19,8 @@ constexpr Duration kLowConnectivityTimeout = 1500ms;
 // A takeover ends the streams of a title version that is not loaded, so it waits this long for a
 // download, which can include one timeout of an origin.
 constexpr Duration kTitleLoadTimeout = 7s;
+// The controllers notice a node's start or failure at different times.
+constexpr Duration kMaxConnectivityLag = 3s;
 
 }  // namespace
 
@@ -128,6 +130,15 @@ Status Follower::CheckReplay(Instant now) const {
   return make_error(fmt::format("streams wait for title version {}", FormatHexWord(*version)));
 }
 
+Status Follower::CheckConnectivity(Connectivity connectivity, Instant now) const {
+  if (connectivity.GetNodeCount() >= last_batch_->reachable_node_count()) return {};
+  if (full_connectivity_time_ && now - *full_connectivity_time_ <= kMaxConnectivityLag) return {};
+  return MakeError(ErrorCode::kUnavailable,
+                   "only {} of the leader's {} relays and origins are connected to it; a node "
+                   "reads the controllers' addresses only when it starts",
+                   connectivity.GetNodeCount(), last_batch_->reachable_node_count());
+}
+
 void Follower::HandleNodeMessage(ConnectionId connection, const pb::NodeMessage& message,
                                  Instant now) {
   if (message.has_lost_leader() && message.epoch() == epoch()) leader_loss_times_[connection] = now;
@@ -169,6 +180,8 @@ bool Follower::ShouldClaimLog(Connectivity connectivity, Instant now) {
 }
 
 void Follower::Flush(Connectivity connectivity, Instant now, Duration unix_time) {
+  if (has_reached_log_end_ && connectivity.GetNodeCount() >= last_batch_->reachable_node_count())
+    full_connectivity_time_ = now;
   if (is_request_pending_) return;
   if (!claim_ && ShouldClaimLog(connectivity, now)) {
     auto claim = std::make_shared<pb::LogBatch>();

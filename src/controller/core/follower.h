@@ -29,6 +29,8 @@ class Follower {
 
   // Fails, with the reason, while this controller could not take over.
   Status CheckReplay(Instant now) const;
+  // Fails while a takeover would lose nodes that the leader reaches.
+  Status CheckConnectivity(Connectivity connectivity, Instant now) const;
 
   LedgerTime EstimateLedgerTime(Instant now) const { return now - ledger_origin_; }
   // Whether that estimate continues the time of a leader that ran while this controller did.
@@ -70,6 +72,8 @@ class Follower {
   Instant silent_since_;
   std::optional<Instant> log_end_seen_at_;  // The start of the last read, if it reached the end.
   std::optional<Instant> low_connectivity_since_;  // Of the leader.
+  // When this controller last had as many nodes as the leader.
+  std::optional<Instant> full_connectivity_time_;
   // When each node reported that its connection to the leader of epoch() had closed.
   std::map<ConnectionId, Instant> leader_loss_times_;
   RoundTripEstimator read_time_{PathTiming()};

@@ -197,8 +197,9 @@ Task<> CoreRunner::RunRead(uint64_t sequence) {
 
 void CoreRunner::UpdateReplayStatus() {
   const Instant now = ReadClock();
-  const Status status = core_.CheckReplay(now);
+  Status status = core_.CheckReplay(now);
   nodes_.SetLeaderEpoch(status ? core_.GetLeaderEpoch() : 0);
+  if (status) status = core_.CheckConnectivity(now);
   if (status) {
     next_replay_warning_time_ = Instant::max();
   } else if (next_replay_warning_time_ == Instant::max()) {

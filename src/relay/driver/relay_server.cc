@@ -7,9 +7,6 @@
 namespace wavelength {
 namespace {
 
-// A heartbeat gets no media, and has the token of a connection that may have lasted for hours.
-constexpr Duration kHeartbeatTokenExtension = 12h;
-
 struct CounterMetric {
   int64_t RelayCounters::* field;
   const char* name;
@@ -84,6 +81,8 @@ Status RelayServer::StartWorkers(const RelayConfig& config) {
 }
 
 Status RelayServer::StartNode(const std::string& key_path) {
+  heartbeat_verifier_.SetSigner(node_->credentials().cluster_secret.GetSigner(key_path),
+                                ReadClock());
   HttpRouter router;
   for (const char* method : {"GET", "POST"}) {
     router.AddRoute(method, std::string(kRelayMediaPath) + "{token}",
@@ -102,13 +101,16 @@ void RelayServer::HandleCommand(const CommandHandle& command) {
 }
 
 HttpResponse RelayServer::HandleMediaRequest(const Signer& signer, ServerRequest& request) {
-  const std::optional<MediaToken> token =
-      VerifyMediaToken(signer, request.path_parameters.front(), node_->name());
+  const bool is_heartbeat = request.method == "POST";
+  const Instant now = ReadClock();
+  heartbeat_verifier_.SetSigner(signer, now);
+  const std::string_view text = request.path_parameters.front();
+  const std::optional<MediaToken> token = is_heartbeat
+                                              ? heartbeat_verifier_.VerifyToken(text, node_->name())
+                                              : VerifyMediaToken(signer, text, node_->name());
   if (!token) {
     return MakeProblemResponse(403, "invalid_token", "the media token is not valid on this relay");
   }
-  const bool is_heartbeat = request.method == "POST";
-  const Instant now = ReadClock();
   const auto expiry = token->expiry + (is_heartbeat ? kHeartbeatTokenExtension : 0us);
   if (node_->link().GetLedgerTime(GetShardOfStream(token->stream_id), now) > expiry) {
     return MakeProblemResponse(403, "expired_token", "the media token has expired");

@@ -6,6 +6,7 @@
 
 #include "base/cluster_config.h"
 #include "protocol/tokens.h"
+#include "relay/driver/heartbeat_verifier.h"
 #include "relay/driver/relay_worker.h"
 
 namespace wavelength {
@@ -30,6 +31,7 @@ class RelayServer {
 
   RelayResources resources_;
   PoolMemory memory_;
+  HeartbeatVerifier heartbeat_verifier_;
   std::unique_ptr<DataNode> node_;
   std::vector<std::unique_ptr<RelayWorker>> workers_;
 };

@@ -49,13 +49,19 @@ Status WriteHostSecrets(const ClusterConfig& config, const std::string& host,
   }
   WL_ASSIGN_OR_RETURN(const std::vector<KeyTree> trees, ReadAcceptedKeyTrees(config.secret_file));
   const bool has_controller = std::ranges::count(config.controllers, host, &NodeConfig::host) > 0;
-  // With a flat secret, the origins' routes take the operator token.
-  const bool needs_operator_token =
-      has_controller || (std::ranges::count(config.origins, host, &NodeConfig::host) > 0 &&
-                         std::ranges::any_of(trees, &KeyTree::is_flat));
-
-  WL_RETURN_IF_ERROR(WriteSecretFiles(config.operator_token_file,
-                                      std::bind_front(ReadIfNeeded, needs_operator_token), target));
+  // With a flat secret, the origins' routes take the operator token. Once its replacement has
+  // begun, origins keep the token that they have, and get no new one.
+  const bool is_flat_origin = !has_controller &&
+                              std::ranges::count(config.origins, host, &NodeConfig::host) > 0 &&
+                              std::ranges::any_of(trees, &KeyTree::is_flat);
+  if (!is_flat_origin || trees.front().is_flat()) {
+    const auto read_token = [&](const std::filesystem::path& file) {
+      const bool is_withheld = HasSecretFile(GetNextSecretPath(config.secret_file)) &&
+                               file == GetNextSecretPath(config.operator_token_file);
+      return ReadIfNeeded(has_controller || (is_flat_origin && !is_withheld), file);
+    };
+    WL_RETURN_IF_ERROR(WriteSecretFiles(config.operator_token_file, read_token, target));
+  }
   if (!config.viewer_token_key_file.empty()) {
     WL_RETURN_IF_ERROR(WriteSecretFiles(config.viewer_token_key_file,
                                         std::bind_front(ReadIfNeeded, has_controller), target));

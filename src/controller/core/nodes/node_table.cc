@@ -13,6 +13,18 @@ constexpr Duration kMaxIngressQueueDelay = 1500ms;
 // Bounds the time for which one report closes a link. A drop of 99% can leave a queue of 8 s.
 constexpr Duration kMaxEgressQueueDelay = 10s;
 
+// A configured region whose relays are all revoked can get others.
+std::set<std::string, std::less<>> ListRelayRegions(const std::vector<NodeEntry>& nodes,
+                                                    const NetworkLayout& layout) {
+  std::set<std::string, std::less<>> regions;
+  for (const NodeEntry& node : nodes) {
+    const std::string& region = node.record.hello().region();
+    if (node.is_relay() && (!node.settings.is_revoked || layout.FindRegion(region)))
+      regions.insert(region);
+  }
+  return regions;
+}
+
 }  // namespace
 
 LinkBudget ComputeLinkBudget(const pb::LinkCapacity& capacity, std::optional<Rate> cap,
@@ -74,8 +86,10 @@ void NodeTable::PutRecord(const pb::NodeRecord& record, LedgerTime now) {
       IsLargeDrop(former.ingress().limit_bps(), record.capacity().ingress().limit_bps())) {
     node.large_drop_time = now;
   }
+  const bool has_new_region =
+      !node.record.has_hello() || node.record.hello().region() != record.hello().region();
   node.record = record;
-  if (node.is_relay()) regions_.insert(record.hello().region());
+  if (has_new_region) regions_ = ListRelayRegions(nodes_, layout_);
   UpdatePlanner(record.index(), now);
 }
 
@@ -92,6 +106,7 @@ void NodeTable::ChangeSettings(const std::string& name,
   const std::optional<NodeIndex> index = FindNode(name);
   if (!index) return;
   nodes_[*index].settings = settings;
+  regions_ = ListRelayRegions(nodes_, layout_);
   UpdatePlanner(*index, now);
 }
 

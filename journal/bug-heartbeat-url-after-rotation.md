@@ -1,0 +1,17 @@
+# A rotation invalidated heartbeat URLs before their 12 hours
+
+**Finder.** The model tester of the operator's procedures, as a lead.
+
+**Symptom.** After step 3 of the cluster secret, a relay answered 403 to the heartbeats of earlier streams. A viewer
+without a media connection who reached no controller would then lose its stream.
+
+**Cause.** Heartbeats were verified with the keys of media URLs, which step 3 retires.
+
+**Fix.** A relay keeps a retired key in memory for 12 hours, for heartbeats only. Renewing the URL in replies was
+rejected: a connected client makes no calls, and released clients would ignore it.
+
+**Test.** `tests/relay/heartbeat_verifier_test.cc`, `tests/integration/test_rotation_steps.py`.
+
+**Cost.** For that time, a holder of the old secret can keep a stream whose ID it knows reserved; the retained key of
+stream IDs permits more. A relay that restarts after step 3 forgets the key. One more HMAC for each media request; not
+measured.
