@@ -2,6 +2,7 @@
 
 #include "base/file.h"
 #include "base/logging.h"
+#include "base/quoted_text.h"
 #include "base/standard_streams.h"
 #include "cli/cluster_options.h"
 #include "cli/command.h"
@@ -77,6 +78,11 @@ Status RunIngest(IngestCommandOptions options) {
   if (!options.removed_title_ids.empty()) return summary.Print(options.prints_json);
 
   for (const Error& error : list.errors) report_failure("", error);
+  for (const auto& [extension, count] : list.skipped_counts_by_extension) {
+    PrintDiagnostic(
+        "warning: skipped {} file(s) with the extension {}; name a video to ingest it\n", count,
+        QuoteText(extension));
+  }
   if (options.ingest.work_directory.empty()) {
     WL_ASSIGN_OR_RETURN(const std::filesystem::path cache_directory, GetCacheDirectory());
     options.ingest.work_directory = cache_directory / "ingest";
@@ -110,7 +116,8 @@ CommandAction ConfigureIngest(CLI::App& command) {
       ->type_name("ID")
       ->excludes(files);
   command.add_flag("--allow-shorter", options->ingest.allows_shorter,
-                   "Let a file that states no duration, such as MPEG-TS, replace a longer title");
+                   "Let a file that states no duration, such as MPEG-TS, end within a frame or "
+                   "replace a longer title");
   command.add_option("--crf", build.encoder.crf, "Quality of the top rendition; lower is better")
       ->check(CLI::Range(10, 39))
       ->capture_default_str();

@@ -1,2 +1,2 @@
 wavelength_add_module(ingest MODULES base smoothing media catalog protocol net replication
-  TEST_SHARD_COUNT 5)
+  LIBRARIES ICU::uc TEST_SHARD_COUNT 5)

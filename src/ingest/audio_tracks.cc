@@ -26,16 +26,22 @@ constexpr auto kChannelNames = std::to_array<std::string_view>(
 struct AudioOutput {
   std::string FormatSourceFilter(size_t input_index) const {
     if (!mono_streams.empty()) {
+      std::string alignments;
       std::string inputs;
       std::vector<std::string_view> names;
       std::vector<std::string> mappings;
       for (const auto& [channel, stream_index] : mono_streams) {
-        inputs += fmt::format("[{}:{}]", input_index, stream_index);
+        // `join` ignores timestamps, and ends with its shortest input.
+        alignments += fmt::format(
+            "[{}:{}]aresample={},aresample=async=1:first_pts={},apad=whole_dur={:.6f}[c{}];",
+            input_index, stream_index, kSampleRate, track.start * kSampleRate / 1s,
+            ToSeconds(track.end - track.start), channel);
+        inputs += fmt::format("[c{}]", channel);
         names.push_back(kChannelNames.at(channel));
         mappings.push_back(fmt::format("{}.0-{}", mappings.size(), names.back()));
       }
-      return fmt::format("{}join=inputs={}:channel_layout={}:map={}", inputs, names.size(),
-                         fmt::join(names, "+"), fmt::join(mappings, "|"));
+      return fmt::format("{}{}join=inputs={}:channel_layout={}:map={}", alignments, inputs,
+                         names.size(), fmt::join(names, "+"), fmt::join(mappings, "|"));
     }
     const std::string input = fmt::format("[{}:{}]", input_index, track.stream_index);
     if (!left_channel) return input + "anull";
@@ -49,7 +55,7 @@ struct AudioOutput {
     return left_channel ? 2 : track.channel_count;
   }
 
-  SourceTrack track;
+  SourceTrack track;  // With `mono_streams`, the first one, extended to span them all.
   std::map<size_t, int> mono_streams;  // Stream indexes, by the index in kChannelNames.
   std::optional<int> left_channel;     // The first of two channels of `track`, or its last.
 };
@@ -107,7 +113,11 @@ std::vector<AudioOutput> AssembleChannels(std::span<const SourceTrack> tracks) {
       for (int channel = 0; channel < track.channel_count; channel += 2)
         outputs.push_back({.track = track, .left_channel = channel});
     } else {
-      outputs.push_back({track, streams});
+      SourceTrack& spanning = outputs.emplace_back(AudioOutput{track, streams}).track;
+      for (const SourceTrack& channel : tracks.first(streams.size())) {
+        spanning.start = std::min(spanning.start, channel.start);
+        spanning.end = std::max(spanning.end, channel.end);
+      }
     }
     tracks = tracks.subspan(std::max<size_t>(streams.size(), 1));
   }

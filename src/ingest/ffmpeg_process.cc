@@ -83,6 +83,21 @@ Result<std::string> FfmpegCommand::Run(const LineVisitor& visit_line) const {
                    SummarizeFfmpegErrors(messages));
 }
 
+Result<std::map<std::string, std::string>> ProbeVideoEntries(const std::filesystem::path& path,
+                                                             const std::string& entry_list) {
+  std::map<std::string, std::string> entries;
+  const auto add_entry = [&](std::string_view line) {
+    const size_t separator = line.find('=');
+    entries.emplace(line.substr(0, separator), line.substr(separator + 1));
+  };
+  WL_RETURN_IF_ERROR(FfmpegCommand("ffprobe")
+                         .AddArguments({"-of", "default=nw=1", "-select_streams", "V"})
+                         .AddArguments({"-show_entries", entry_list})
+                         .AddInput(path)
+                         .Run(add_entry));
+  return entries;
+}
+
 std::string SummarizeFfmpegErrors(std::string_view messages) {
   return boost::replace_all_copy(
       boost::trim_copy(std::string(messages.substr(0, kMaxSummaryLength))), "\n", "; ");

@@ -35,6 +35,10 @@ class FfmpegCommand {
   std::vector<std::string> arguments_;
 };
 
+// The values of ffprobe's `-show_entries` for the file and its first video stream, by name.
+Result<std::map<std::string, std::string>> ProbeVideoEntries(const std::filesystem::path& path,
+                                                             const std::string& entry_list);
+
 // The first few of FFmpeg's messages, on one line.
 std::string SummarizeFfmpegErrors(std::string_view messages);
 

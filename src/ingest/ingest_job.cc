@@ -11,6 +11,7 @@
 #include "base/file.h"
 #include "base/quoted_text.h"
 #include "base/table_reader.h"
+#include "ingest/equivalent_names.h"
 #include "ingest/source_probe.h"
 
 namespace wavelength {
@@ -21,9 +22,11 @@ namespace fs = std::filesystem;
 constexpr size_t kMaxTitleIdLength = 128;
 constexpr size_t kMaxTextLength = 4096;
 constexpr auto kMediaExtensions = std::to_array<std::string_view>(
-    {".3gp", ".asf", ".avi", ".dv",  ".flv",  ".gxf", ".m2ts", ".m2v",
-     ".m4v", ".mkv", ".mov", ".mp4", ".mpeg", ".mpg", ".mts",  ".mxf",
-     ".nut", ".ogv", ".ts",  ".vob", ".webm", ".wmv", ".wtv",  ".y4m"});
+    {".3g2", ".3gp", ".asf",  ".avi",  ".dif",  ".divx", ".dv",  ".dvr-ms", ".f4v",
+     ".flv", ".gxf", ".h264", ".hevc", ".ismv", ".m1v",  ".m2p", ".m2t",    ".m2ts",
+     ".m2v", ".m4v", ".mkv",  ".mod",  ".mov",  ".mp4",  ".mpe", ".mpeg",   ".mpg",
+     ".mpv", ".mts", ".mxf",  ".nut",  ".ogm",  ".ogv",  ".qt",  ".rm",     ".rmvb",
+     ".tod", ".trp", ".ts",   ".vob",  ".vro",  ".webm", ".wmv", ".wtv",    ".y4m"});
 constexpr auto kSubtitleExtensions =
     std::to_array<std::string_view>({".ass", ".srt", ".ssa", ".vtt"});
 
@@ -106,7 +109,7 @@ std::vector<fs::path> ParseFileCell(std::string_view text, const fs::path& direc
   std::vector<fs::path> files;
   for (std::string& name : boost::split(names, text, boost::is_any_of("|"))) {
     std::ranges::replace(name, '\\', '/');
-    files.push_back(directory / boost::trim_copy(name));
+    files.push_back(ResolveEquivalentPath(directory, boost::trim_copy(name)));
   }
   return files;
 }
@@ -184,6 +187,8 @@ class JobCollector {
       } else if (HasExtension(path, kMediaExtensions) ||
                  (boost::iends_with(name, ".csv") && !IsManifest(path))) {
         RecordError(AddJob({.files = {path}}));
+      } else if (!HasExtension(path, kSubtitleExtensions) && !boost::iends_with(name, ".csv")) {
+        ++list_.skipped_counts_by_extension[boost::to_lower_copy(path.extension().string())];
       }
     }
     return {};
@@ -216,7 +221,14 @@ class JobCollector {
     if (inputs_.description) job.description = inputs_.description;
     WL_RETURN_IF_ERROR(ValidateJob(job));
     if (job.kind == SourceKind::kMedia && IsTextFile(file)) job.kind = SourceKind::kTrace;
-    for (const fs::path& path : job.files) WL_RETURN_IF_ERROR(AddSubtitleFiles(path, job));
+    for (const fs::path& path : job.files) {
+      for (const std::string& name : ListEquivalentNames(path.filename())) {
+        const fs::path alias = fs::path(path).replace_filename(name);
+        // Another file of that name has subtitles of its own.
+        if (std::error_code ignored; alias == path || !fs::exists(alias, ignored))
+          WL_RETURN_IF_ERROR(AddSubtitleFiles(alias, job));
+      }
+    }
     if (const auto [other, is_new] = files_by_title_id_.emplace(job.title_id, file); !is_new) {
       return MakeInvalidArgument("{}: title ID \"{}\" is also that of {}", file.string(),
                                  job.title_id, other->second.string());

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -48,6 +49,8 @@ struct IngestInputs {
 struct IngestJobList {
   std::vector<IngestJob> jobs;  // Their title IDs are valid and distinct.
   std::vector<Error> errors;    // One for each input or manifest row that gives no job.
+  // The files of directories that are no known video, trace, manifest or subtitles.
+  std::map<std::string, int> skipped_counts_by_extension;
 };
 
 // Fails only if the arguments contradict each other or select nothing.

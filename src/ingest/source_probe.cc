@@ -25,7 +25,7 @@ constexpr const char* kProbedEntries =
     "packet=stream_index,codec_type,pts_time,dts_time,duration_time,size,pos,flags:"
     "stream=index,id,codec_name,codec_type,width,height,field_order,pix_fmt,sample_aspect_ratio,"
     "color_primaries,color_transfer,color_space,color_range,channels,channel_layout,start_time,"
-    "duration,nb_frames,time_base:stream_tags=language:"
+    "duration,nb_frames,time_base,has_b_frames:stream_tags=language:"
     "stream_disposition=default,attached_pic,visual_impaired,descriptions,hearing_impaired,comment:"
     "stream_side_data=displaymatrix,dv_profile,dv_bl_signal_compatibility_id:"
     "format=format_name,start_time,duration";
@@ -100,9 +100,14 @@ struct ProbeOutput {
     const bool is_first_keyframe =
         flags.starts_with('K') &&
         first_keyframe_offsets.try_emplace(stream_index, track.last_offset.value_or(0_B)).second;
-    if (track.size == 0_B) track.first_packet_time = FromSeconds(time);
+    if (track.size == 0_B) {
+      track.first_packet_time = FromSeconds(time);
+      track.first_decode_time =
+          FromSeconds(ParseFfmpegNumber(GetEntry(line, "dts_time")).value_or(time));
+    }
     if (track.size == 0_B || is_first_keyframe) {
       track.start = FromSeconds(time);
+      track.has_first_pts = !GetProperty(line, "pts_time").empty();
       track.packet_count = 0;
       track.total_packet_duration = {};
       presentation_times[stream_index].clear();
@@ -132,14 +137,16 @@ bool IsMediaStream(std::string_view line) {
 
 Duration GetStatedDuration(const ProbeOutput& output) {
   double seconds = GetNumber(output.format_line, "duration");
-  if (GetEntry(output.format_line, "format_name").starts_with("mov")) {
-    // The file's duration includes timecode and chapter tracks, which can be longer.
+  const std::string_view format = GetEntry(output.format_line, "format_name");
+  if (format.starts_with("mov") || format == "asf") {
+    // A QuickTime file's duration includes timecode and chapter tracks, which can be longer. To
+    // that of an ASF file, FFmpeg adds the latest start of a track.
     seconds = 0;
     for (const std::string& line : output.stream_lines | std::views::values) {
       if (IsMediaStream(line)) seconds = std::max(seconds, GetNumber(line, "duration"));
     }
   }
-  if (GetEntry(output.format_line, "format_name") != "avi") return FromSeconds(seconds);
+  if (format != "avi") return FromSeconds(seconds);
   // FFmpeg scales the duration of an AVI file to its size, but not the frame count.
   for (const std::string& line : output.stream_lines | std::views::values) {
     if (GetEntry(line, "codec_type") != "video") continue;
@@ -296,6 +303,7 @@ void SelectVideo(SourceMedia& media, const std::vector<SourceTrack>& tracks,
   const std::string_view field_order = GetEntry(line, "field_order");
   media.pixel_count = GetPixelCount(line);
   media.is_interlaced = field_order.starts_with('t') || field_order.starts_with('b');
+  media.reorders_frames = GetNumber(line, "has_b_frames") > 0;
   media.pixel_format = GetProperty(line, "pix_fmt");
   media.display = GetDisplayProperties(line);
 }
@@ -323,6 +331,7 @@ SourceMedia DescribeSource(const ProbeOutput& output) {
                   file_start;
     track.end -= file_start;
     track.first_packet_time -= file_start;
+    track.first_decode_time -= file_start;
     const std::vector<Duration>& times = output.presentation_times.at(stream_index);
     track.gaps = MeasureGaps(times);
     track.has_timestamps = !times.empty();

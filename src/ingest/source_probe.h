@@ -25,6 +25,7 @@ struct SourceTrack {
   Duration start{};      // From the start of the file; of video, from its first keyframe.
   Duration end{};
   Duration first_packet_time{};
+  Duration first_decode_time{};
   Bytes size;
   // These five omit the packets before `start`, and those that an edit list hides.
   int64_t packet_count = 0;
@@ -32,6 +33,7 @@ struct SourceTrack {
   Duration last_packet_duration{};
   GapStatistics gaps;
   bool has_timestamps = false;
+  bool has_first_pts = false;
   // In the file, of its first and last packet that state one.
   std::optional<Bytes> first_offset;
   std::optional<Bytes> last_offset;
@@ -69,6 +71,7 @@ struct SourceMedia {
   std::vector<int> omitted_video_indexes;  // Of the other streams with moving pictures.
   int64_t pixel_count = 0;
   bool is_interlaced = false;
+  bool reorders_frames = false;
   std::string pixel_format;  // FFmpeg's name.
   DisplayProperties display;
   std::vector<SourceTrack> audio_tracks;  // The default track first.

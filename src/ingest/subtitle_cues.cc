@@ -27,9 +27,7 @@ std::string ConvertToUtf8(std::string_view contents) {
 }
 
 Result<std::vector<std::string>> SplitLines(std::string_view contents) {
-  std::string text = ConvertToUtf8(contents);
-  boost::erase_all(text, kByteOrderMark);
-  text = std::regex_replace(text, std::regex("\r{1,2}\n|\r"), "\n");
+  const std::string text = NormalizeSubtitleText(contents);
   std::vector<std::string> lines;
   boost::split(lines, text, boost::is_any_of("\n"));
   for (size_t index = 0; index < lines.size(); ++index) {
@@ -114,6 +112,12 @@ std::string FormatTime(Duration time) {
 }
 
 }  // namespace
+
+std::string NormalizeSubtitleText(std::string_view contents) {
+  std::string text = ConvertToUtf8(contents);
+  boost::erase_all(text, kByteOrderMark);
+  return std::regex_replace(text, std::regex("\r{1,2}\n|\r"), "\n");
+}
 
 Result<std::vector<SubtitleCue>> ParseSubtitles(std::string_view contents) {
   WL_ASSIGN_OR_RETURN(const std::vector<std::string> lines, SplitLines(contents));

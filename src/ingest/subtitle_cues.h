@@ -17,6 +17,9 @@ struct SubtitleCue {
   std::string text;      // WebVTT cue text; each line ends with a line feed.
 };
 
+// Returns UTF-8 without a byte order mark, with a line feed for each line end.
+std::string NormalizeSubtitleText(std::string_view contents);
+
 // Parses SubRip or WebVTT, and returns the cues that have text, by their start. Errors name the
 // line.
 Result<std::vector<SubtitleCue>> ParseSubtitles(std::string_view contents);

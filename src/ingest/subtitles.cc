@@ -60,8 +60,13 @@ Result<std::vector<SubtitleCue>> ReadSubtitleFile(const std::filesystem::path& p
   const bool is_ass = boost::iends_with(path.native(), ".ass") ||
                       boost::iends_with(path.native(), ".ssa") ||
                       boost::contains(contents, "[Script Info]");
-  return is_ass && !contents.empty() ? ExtractCues(path, std::nullopt, 0, "ass")
-                                     : ParseSubtitles(contents);
+  if (!is_ass || contents.empty()) return ParseSubtitles(contents);
+  // FFmpeg does not end a line at a carriage return.
+  WL_ASSIGN_OR_RETURN(const TemporaryDirectory directory, TemporaryDirectory::Create());
+  const std::filesystem::path script_file = directory.path() / path.filename();
+  WL_RETURN_IF_ERROR(
+      WriteFileAtomically(script_file, NormalizeSubtitleText(contents), {.sync = false}));
+  return ExtractCues(script_file, std::nullopt, 0, "ass");
 }
 
 }  // namespace

@@ -21,6 +21,8 @@ constexpr std::array<LadderStep, 4> kLadderSteps{{{0, 1.0}, {3, 0.7}, {7, 0.45},
 constexpr Duration kDurationTolerance = 1s;
 
 constexpr double kMinHeldFrameIntervalS = 0.033;
+constexpr Duration kMaxMeanFrameInterval = 600ms;
+constexpr int kRepeatedFrameRate = 4;
 
 // Bounds the top rendition's rate over a few seconds; 8.3 Mb/s at 1080p.
 Rate ChooseMaxVideoRate(int64_t pixel_count) {
@@ -91,6 +93,22 @@ std::string BuildHoldFilters(const SourceMedia& source) {
                      start - 0.0005, ToSeconds(source.video.end), kMinHeldFrameIntervalS);
 }
 
+// At 1 frame a second or less, Chromium shows frames up to an interval early.
+bool IsSlideShow(const SourceTrack& video) {
+  return video.has_timestamps &&
+         video.end - video.start > video.packet_count * kMaxMeanFrameInterval;
+}
+
+// Keeps every picture at its time, and repeats it on a grid until the next one or `end`. Only the
+// copies have odd timestamps, so `select` drops those that closely follow any frame.
+std::string BuildRepeatFilters(Duration end) {
+  return fmt::format(
+      "settb=AVTB,setpts=2*round(PTS/2),split[pictures][copies];"
+      "[copies]fps={0}:round=up,settb=AVTB,setpts=PTS+1[grid];[pictures][grid]interleave,"
+      "select='not(mod(pts,2))+lt(t,{1})*gte(t-prev_selected_t,0.5/{0})'",
+      kRepeatedFrameRate, ToSeconds(end));
+}
+
 // Every rendition has the same picture size, so that a switch never reconfigures a decoder.
 std::string BuildFilterGraph(const SourceMedia& source, PictureSize output_size) {
   std::string graph = fmt::format("[0:{}]yadif=deint={}", source.video.stream_index,
@@ -100,6 +118,8 @@ std::string BuildFilterGraph(const SourceMedia& source, PictureSize output_size)
                        BuildPadFilters(output_size));
   if (source.HasLateVideo() || ComputeHoldDuration(source) > 0s)
     graph += ',' + BuildHoldFilters(source);
+  if (IsSlideShow(source.video))
+    graph += ',' + BuildRepeatFilters(source.video.end + ComputeHoldDuration(source));
   graph += fmt::format(",split={}", kLadderSteps.size());
   for (size_t index = 0; index < kLadderSteps.size(); ++index) graph += fmt::format("[v{}]", index);
   return graph;
@@ -135,6 +155,8 @@ Status CheckCopyable(const SourceMedia& source) {
         source.path.string(), cause);
   };
   if (source.video.codec != "h264") return make_refusal("its video is " + source.video.codec);
+  if (source.reorders_frames && !source.video.has_first_pts)
+    return make_refusal("its video has B-frames but no presentation times, as in raw H.264 or AVI");
   if (source.video.has_preroll) return make_refusal("its video has frames that an edit list hides");
   if (source.pixel_format != "yuv420p" && source.pixel_format != "yuvj420p") {
     return make_refusal(
@@ -144,6 +166,14 @@ Status CheckCopyable(const SourceMedia& source) {
   if (source.display.is_rotated_or_mirrored)
     return make_refusal("its container rotates or mirrors the picture");
   return {};
+}
+
+// In a transport or program stream, FFmpeg takes a DTS that is over 0.1 s before the file's start
+// for a discontinuity, and shifts the later timestamps. Reordered frames at a low rate have one.
+void AddSource(FfmpegCommand& command, const SourceMedia& source) {
+  if (source.IsConcatenable() && source.video.first_decode_time < -100ms)
+    command.AddArguments({"-copyts", "-start_at_zero"});
+  command.AddInput(source.path, source.probe_size);
 }
 
 void AddMultiplexOutput(FfmpegCommand& command, const std::filesystem::path& output_file) {
@@ -212,7 +242,7 @@ Result<TranscodedLadder> EncodeLadder(const SourceMedia& source, const EncoderSe
                                       const std::filesystem::path& output_file,
                                       const IngestObserver& observer) {
   FfmpegCommand command("ffmpeg");
-  command.AddInput(source.path, source.probe_size);
+  AddSource(command, source);
   WL_RETURN_IF_ERROR(AddVideoEncoders(command, source, settings));
   SourceMedia extended_source = source;
   if (source.HasLateVideo()) extended_source.video.start = 0s;
@@ -243,7 +273,7 @@ Result<TranscodedLadder> CopyLadder(std::span<const SourceMedia> sources,
   FfmpegCommand command("ffmpeg");
   for (const SourceMedia& source : sources) {
     WL_RETURN_IF_ERROR(CheckCopyable(source));
-    command.AddInput(source.path, source.probe_size);
+    AddSource(command, source);
   }
   for (size_t index = 0; index < sources.size(); ++index) {
     command.AddArguments({"-map", fmt::format("{}:{}", index, sources[index].video.stream_index)});

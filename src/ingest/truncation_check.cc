@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <array>
 #include <boost/endian/conversion.hpp>
-#include <map>
 
 #include "base/file.h"
 #include "ingest/ffmpeg_process.h"
@@ -110,19 +109,13 @@ Status CheckFileEnd(const std::filesystem::path& path, std::string_view format) 
 }
 
 Result<std::optional<Duration>> FindStatedDuration(const std::filesystem::path& path) {
-  std::map<std::string, std::string> entries;
-  const auto add_entry = [&](std::string_view line) {
-    const size_t separator = line.find('=');
-    entries.emplace(line.substr(0, separator), line.substr(separator + 1));
-  };
-  WL_RETURN_IF_ERROR(
-      FfmpegCommand("ffprobe")
-          .AddArguments({"-of", "default=nw=1", "-select_streams", "V"})
-          .AddArguments({"-show_entries", "format=format_name,duration:stream=nb_frames"})
-          .AddInput(path)
-          .Run(add_entry));
+  WL_ASSIGN_OR_RETURN(auto entries,
+                      ProbeVideoEntries(path, "format=format_name,duration:stream=nb_frames"));
   WL_ASSIGN_OR_RETURN(const FileEnds file, ReadFileEnds(path));
-  const std::string& format = entries["format_name"];
+  const std::string format = entries["format_name"];
+  if (format == "asf") {  // FFmpeg adds the latest start of a track to the file's duration.
+    WL_ASSIGN_OR_RETURN(entries, ProbeVideoEntries(path, "stream=duration"));
+  }
   const std::optional<double> frame_count = ParseFfmpegNumber(entries["nb_frames"]);
   const std::optional<double> seconds = ParseFfmpegNumber(entries["duration"]);
   // The box "mvex" announces fragments, which FFmpeg adds to the duration as it finds them.

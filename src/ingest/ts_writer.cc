@@ -48,14 +48,21 @@ std::string BuildPat(int rendition) {
   return BuildTable(kPatTableId, rendition + 1, body);
 }
 
-std::string BuildPmt(std::span<const std::string> audio_languages) {
+// A registration descriptor, which other players ignore.
+std::string BuildDelayDescriptor(TsTicks presentation_delay) {
+  std::string descriptor = "\x05\x08WVL1";
+  AppendBigEndian(descriptor, presentation_delay.count(), 4);
+  return descriptor;
+}
+
+std::string BuildPmt(std::span<const std::string> audio_languages, TsTicks presentation_delay) {
   std::string body;
   const auto append_pid = [&body](uint16_t pid, std::string_view descriptors) {
     AppendBigEndian(body, kPidReservedBits | pid, 2);
     AppendBigEndian(body, kLengthReservedBits | descriptors.size(), 2);
     body += descriptors;
   };
-  append_pid(kVideoPid, "");  // Carries the PCR.
+  append_pid(kVideoPid, BuildDelayDescriptor(presentation_delay));  // Carries the PCR.
   AppendBigEndian(body, kH264StreamType, 1);
   append_pid(kVideoPid, "");
   uint16_t pid = kFirstAudioPid;
@@ -99,9 +106,10 @@ size_t CountPackets(size_t size) { return (size + kTsBodySize - 1) / kTsBodySize
 }  // namespace
 
 TsWriter::TsWriter(int rendition, std::span<const std::string> audio_languages)
-    : pat_(BuildPat(rendition)), pmt_(BuildPmt(audio_languages)) {}
+    : pat_(BuildPat(rendition)), audio_languages_(audio_languages.begin(), audio_languages.end()) {}
 
 void TsWriter::WriteVideo(const PesPacket& packet, bool is_keyframe, bool is_last_in_gop) {
+  if (pmt_.empty()) pmt_ = BuildPmt(audio_languages_, packet.pts - packet.dts);
   if (is_keyframe) {
     WritePackets(kPatPid, pat_, "", 1);
     WritePackets(kPmtPid, pmt_, "", 1);

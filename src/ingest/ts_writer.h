@@ -27,7 +27,8 @@ class TsWriter {
                     size_t packet_count);
 
   std::string pat_;
-  std::string pmt_;
+  std::vector<std::string> audio_languages_;
+  std::string pmt_;  // Empty until the first frame.
   std::array<uint8_t, kFirstAudioPid + kMaxAudioTrackCount> counters_{};  // By PID.
   std::string output_;
 };

@@ -107,11 +107,14 @@ def test_seek_far_past_a_keyframe_does_not_wait_for_the_relays_clock(cluster, br
     browser.wait_for_playback_past(24)
 
 
-@pytest.mark.parametrize("name, rate, filters", [
-    ("slow", 1, ""),
-    ("variable", 25, "select='not(between(t,20.01,29.99))',")])
-def test_time_and_subtitles_match_the_picture(cluster, browser, tmp_path, name, rate, filters):
-    ingest_clock(cluster, tmp_path / f"{name}.mp4", rate, filters=filters)
+@pytest.mark.parametrize("name, rate, filters, options", [
+    ("slow", 1, "", []),
+    ("slow-ladder", 1, "", ["--ladder"]),
+    ("variable", 25, "select='not(between(t,20.01,29.99))',", [])])
+def test_time_and_subtitles_match_the_picture(
+        cluster, browser, tmp_path, name, rate, filters, options):
+    ingest_clock(cluster, tmp_path / f"{name}.mp4", rate, "-g", "5", filters=filters,
+                 options=options)
     start_paused(cluster, browser, name, name)
     for target in (39, 30, 19, 0):
         browser.seek_to_position(target)
@@ -120,10 +123,23 @@ def test_time_and_subtitles_match_the_picture(cluster, browser, tmp_path, name, 
         assert browser.read_position() == target
 
 
+def test_picture_is_that_of_a_seeks_target_after_the_frame_rate_has_changed(
+        cluster, browser, tmp_path):
+    """The keyframes after 20 s are presented 0.96 s after their DTS, and the first 0.08 s."""
+    ingest_clock(cluster, tmp_path / "change.mp4", 25, filters="select='lt(t,20)+not(mod(n,12))',")
+    start_paused(cluster, browser, "change", "change")
+    for target in (36, 48):
+        browser.execute_script("document.querySelector('#seek').step = 'any'")
+        browser.seek_to_position(target + 0.6)
+        wait_until(lambda: browser.read_position() == target)
+        wait_for_picture(browser, target)
+
+
 @pytest.mark.parametrize("has_audio", [True, False])
 def test_slides_play_to_their_end(cluster, browser, tmp_path, has_audio):
     name = f"slides-{has_audio}".lower()
-    ingest_clock(cluster, tmp_path / f"{name}.mp4", "1/5", has_audio=has_audio)
+    ingest_clock(cluster, tmp_path / f"{name}.mp4", "1/5", "-g", "1", has_audio=has_audio,
+                 options=["--ladder"])  # An encode would repeat the frames.
     start_paused(cluster, browser, name, name)
     for target in (32, 57):
         browser.seek_to_position(target)
@@ -136,7 +152,7 @@ def test_slides_play_to_their_end(cluster, browser, tmp_path, has_audio):
 
 
 def test_frames_that_are_seconds_apart_are_requested_ahead(cluster, browser, tmp_path):
-    ingest_clock(cluster, tmp_path / "sparse.mp4", "1/10")
+    ingest_clock(cluster, tmp_path / "sparse.mp4", "1/10", "-g", "1", options=["--ladder"])
     browser.play_title(cluster, "sparse", "sparse")
     # At the pace of the relay's clock, these frames would arrive after the timeout of a wait.
     wait_until(lambda: browser.read_video("buffered.length") and browser.read_video(
@@ -144,10 +160,12 @@ def test_frames_that_are_seconds_apart_are_requested_ahead(cluster, browser, tmp
     browser.wait_for_playback_past(1)
 
 
-@pytest.mark.xfail(reason="Chromium sometimes presents frames that are seconds apart early")
-def test_slides_are_presented_at_their_times(cluster, browser, tmp_path):
-    ingest_clock(cluster, tmp_path / "timed.mp4", "1/3")
-    browser.play_title(cluster, "timed", "timed")
+@pytest.mark.parametrize("name, options", [("timed", []), pytest.param(
+    "timed-ladder", ["--ladder"], marks=pytest.mark.xfail(
+        reason="Chromium sometimes presents frames that are seconds apart early"))])
+def test_slides_are_presented_at_their_times(cluster, browser, tmp_path, name, options):
+    ingest_clock(cluster, tmp_path / f"{name}.mp4", "1/3", "-g", "3", options=options)
+    browser.play_title(cluster, name, name)
     browser.wait_for_playback_past(0)
     browser.execute_script("""
         const video = document.querySelector("video");

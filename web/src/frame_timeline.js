@@ -17,8 +17,9 @@ function unwrapDifference(seconds) {
 }
 
 /**
- * The PTS minus the DTS of the title's first frame. Every keyframe has the same difference at a
- * constant frame rate; at a variable one, it is derived from the range of the first PTS.
+ * The PTS minus the DTS of the first frame of a title that does not state it. Every keyframe has
+ * the same difference at a constant frame rate; at a variable one, it is derived from the range of
+ * the first PTS.
  * @param {PesTimestamps} keyframe @param {number} keyframeSeconds
  */
 function computePresentationDelay({ pts, dts }, keyframeSeconds) {
@@ -31,6 +32,8 @@ function computePresentationDelay({ pts, dts }, keyframeSeconds) {
 export class FrameTimeline {
   /** A decode time minus the position that is shown then. */
   presentationDelay = 0;
+  /** That value, if the media has stated it. @type {number | undefined} */
+  statedDelay;
   /** At the video element's time 0: the earliest timestamp of either track. */
   startSeconds;
   /** The DTS of the latest frame. */
@@ -50,7 +53,8 @@ export class FrameTimeline {
   /** @param {PesTimestamps} timestamps */
   addTimestamps(timestamps) {
     if (this.#lastDts === undefined) {
-      this.presentationDelay = computePresentationDelay(timestamps, this.lastFrameSeconds);
+      this.presentationDelay =
+        this.statedDelay ?? computePresentationDelay(timestamps, this.lastFrameSeconds);
     }
     const lastDts = (this.#lastDts ??= timestamps.dts);
     const ptsSeconds = this.lastFrameSeconds + unwrapDifference(timestamps.pts - lastDts);

@@ -4,7 +4,7 @@ import { FrameTimeline } from "./frame_timeline.js";
 import { MediaDownload } from "./media_download.js";
 import { completeInput, createPushPlayer } from "./push_player.js";
 import { waitUntil } from "./timing.js";
-import { listTimestamps, selectAudioTrack } from "./transport_stream.js";
+import { findPresentationDelay, listTimestamps, selectAudioTrack } from "./transport_stream.js";
 
 // The demuxer and the decoder need this much video past the picture on screen, so the picture runs
 // this far behind the stream clock.
@@ -69,6 +69,7 @@ export class Playback {
       },
       handlePackets: async (packets, offset) => {
         selectAudioTrack(packets, options.audioTrackIndex);
+        this.#timeline.statedDelay ??= findPresentationDelay(packets);
         for (const timestamps of listTimestamps(packets)) this.#timeline.addTimestamps(timestamps);
         this.#prefetchRequiredFrames();
         (await loaderPromise).onDataArrival(packets, offset);

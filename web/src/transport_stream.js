@@ -3,6 +3,7 @@
 export const TS_PACKET_SIZE = 188;
 const PID_MASK = 0x1fff;
 const PAT_PID = 0;
+const PMT_PID = 0x20;
 const VIDEO_PID = 0x21;
 const FIRST_AUDIO_PID = 0x22;
 const NULL_PID = 0x1fff;
@@ -10,6 +11,8 @@ const PAYLOAD_START_FLAG = 0x40;
 const ADAPTATION_FIELD_FLAG = 0x20;
 const DTS_FLAG = 0x40;
 const TICKS_PER_SECOND = 90000;
+const PROGRAM_DESCRIPTOR_OFFSET = 17;
+const FORMAT_IDENTIFIER = 0x57564c31; // "WVL1"
 
 /** @param {ArrayBuffer} packets @param {(packet: DataView, pid: number) => void} visitPacket */
 function visitPackets(packets, visitPacket) {
@@ -28,6 +31,22 @@ export function findRendition(packets) {
     if (pid === PAT_PID) rendition = packet.getUint16(8) - 1;
   });
   return rendition;
+}
+
+/**
+ * The PTS minus the DTS of the title's first frame, in seconds. Absent unless `packets` have a
+ * keyframe of a title that release 0.3.0 or later has encoded.
+ * @param {ArrayBuffer} packets
+ */
+export function findPresentationDelay(packets) {
+  /** @type {number | undefined} */
+  let seconds;
+  visitPackets(packets, (packet, pid) => {
+    if (pid === PMT_PID && packet.getUint32(PROGRAM_DESCRIPTOR_OFFSET + 2) === FORMAT_IDENTIFIER) {
+      seconds = packet.getUint32(PROGRAM_DESCRIPTOR_OFFSET + 6) / TICKS_PER_SECOND;
+    }
+  });
+  return seconds;
 }
 
 /** In seconds. @param {DataView} packet @param {number} offset */
