@@ -62,10 +62,14 @@ void PrintRegions(const json::value& status) {
 void PrintShards(const json::value& status) {
   for (const json::value& shard : GetList(status, "shards")) {
     const auto field = std::bind_front(FormatField, std::cref(shard));
+    // A controller of release 0.2.0 does not count them.
+    const json::value* parked_count = shard.as_object().if_contains("parked_count");
+    const std::string parked_text =
+        parked_count && *parked_count != 0 ? fmt::format(", {} parked", field("parked_count")) : "";
     fmt::print(
-        "Shard {}: leader {}, {} streams ({} queued, {} paused, {} suspended){}\n", field("shard"),
-        field("leader"), field("stream_count"), field("queued_count"), field("paused_count"),
-        field("suspended_count"),
+        "Shard {}: leader {}, {} streams ({} queued, {} paused, {} suspended{}){}\n",
+        field("shard"), field("leader"), field("stream_count"), field("queued_count"),
+        field("paused_count"), field("suspended_count"), parked_text,
         shard.at("available").as_bool() ? "" : "; NOT ADMITTING: no leader can write the log");
   }
   for (const json::value& shard : GetList(status, "unreachable_shards")) {

@@ -113,6 +113,7 @@ struct RpcConnection::State {
   std::mutex mutex;
   std::string queue;
   std::optional<Error> failure;
+  int descriptor = -1;  // Open until `failure` is set.
 };
 
 RpcConnection::RpcConnection(const RpcLimits& limits) : state_(std::make_shared<State>(limits)) {}
@@ -124,10 +125,22 @@ Task<Error> RpcConnection::Run(StreamSocket socket, const MessageHandler& handle
   const int is_enabled = 1;
   setsockopt(socket.descriptor(), IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, &is_enabled,
              sizeof is_enabled);
+  {
+    const std::lock_guard lock(state->mutex);
+    state->descriptor = socket.descriptor();
+  }
   const auto async_socket = std::make_shared<AsyncSocket>(executor, std::move(socket));
   SpawnTask(executor, State::SendMessages(state, async_socket));
   Error error = co_await ReceiveMessages(*async_socket, state->limits, handler);
   co_return state->Fail(std::move(error));
+}
+
+Duration RpcConnection::MeasureSilence() const {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  const std::lock_guard lock(state_->mutex);
+  if (!state_->failure) getsockopt(state_->descriptor, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return std::chrono::milliseconds(info.tcpi_last_data_recv);
 }
 
 void RpcConnection::Send(std::string_view message) {

@@ -34,6 +34,10 @@ class RpcConnection {
   // that exceeds a limit closes the connection, so the peer never sees a gap.
   void Send(std::string_view message);
 
+  // How long the kernel has received no data, also if this process was not running. 0 unless Run is
+  // in progress. Thread-safe.
+  Duration MeasureSilence() const;
+
  private:
   struct State;
 

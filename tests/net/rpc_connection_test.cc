@@ -63,6 +63,19 @@ TEST_P(RpcConnectionTest, FailsWhenThePeerIsSilent) {
             ErrorCode::kTimeout);
 }
 
+TEST_P(RpcConnectionTest, MeasuresTheSilenceOfItsPeerWhileItRuns) {
+  RpcConnection connection({.max_message_size = 1_B, .silence_timeout = 1min});
+  StreamSocket socket = Connect(StaySilent).value();
+  EXPECT_EQ(connection.MeasureSilence(), 0s);
+  const std::jthread observer([&] {
+    while (connection.MeasureSilence() < 100ms) std::this_thread::sleep_for(10ms);
+    connection.Send("over the limit");
+  });
+  EXPECT_THAT(RunBlocking(connection.Run(std::move(socket), IgnoreMessage)).message,
+              HasSubstr("exceeds a limit"));
+  EXPECT_EQ(connection.MeasureSilence(), 0s);
+}
+
 TEST_P(RpcConnectionTest, FailsWhenItsQueueOverflows) {
   RpcConnection connection({.max_queue_size = 1_KiB});
   for (int i = 0; i < 2; ++i) connection.Send(MakePayload(600));

@@ -21,6 +21,7 @@ function showTotals({ shards, regions, nodes, control_nodes: controlNodes }) {
     Streams: sumShards("stream_count"),
     Queued: sumShards("queued_count"),
     Paused: sumShards("paused_count"),
+    Parked: sumShards("parked_count"),
     Suspended: sumShards("suspended_count"),
     Unprotected: sumValues(regions, (region) => region.unprotected_count).toLocaleString(),
     "Stalled, last minute": sumShards("stalled_count"),

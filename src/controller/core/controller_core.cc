@@ -1,7 +1,7 @@
 #include "controller/core/controller_core.h"
 
 #include <ranges>
-#include <unordered_set>
+#include <unordered_map>
 
 #include "controller/core/calls/problems.h"
 #include "controller/core/follower.h"
@@ -166,7 +166,8 @@ const std::string& ControllerCore::leader_name() const {
   return leader_ ? options_.name : follower_->leader_name();
 }
 
-ShardStatus ControllerCore::GetStatus(Instant now, NodeIndex first_node, size_t max_node_count) {
+ShardStatus ControllerCore::GetStatus(Instant now, NodeIndex first_node, size_t max_node_count,
+                                      const std::function<bool(ConnectionId)>& is_silent) {
   ShardState& state = GetState();
   ShardStatus status{
       .shard = options_.shard,
@@ -181,16 +182,23 @@ ShardStatus ControllerCore::GetStatus(Instant now, NodeIndex first_node, size_t 
       .cache_fill_count = state.cache_fill_count(),
       .queued_count = state.CountStreams(pb::STREAM_QUEUED),
       .paused_count = state.CountStreams(pb::STREAM_PAUSED),
+      .parked_count = state.CountStreams(pb::STREAM_PARKED),
       .suspended_count = state.CountStreams(pb::STREAM_SUSPENDED)};
-  std::unordered_set<std::string_view> connected_names;
+  std::unordered_multimap<std::string_view, ConnectionId> connections_by_name;
   if (!status.observes_nodes) {
-    for (const auto& [connection, hello] : connections_) connected_names.insert(hello.name());
+    for (const auto& [connection, hello] : connections_)
+      connections_by_name.emplace(hello.name(), connection);
   }
   for (NodeIndex index = first_node;
        index < state.nodes().size() && status.nodes.size() < max_node_count; ++index) {
     const NodeEntry& node = state.nodes()[index];
-    const NodeAvailability reachability =
-        connected_names.contains(node.name()) ? NodeAvailability::kUp : node.reachability;
+    NodeAvailability reachability = node.reachability;
+    if (const auto [first, last] = connections_by_name.equal_range(node.name()); first != last) {
+      const bool is_hung = is_silent && std::all_of(first, last, [&](const auto& entry) {
+                             return is_silent(entry.second);
+                           });
+      reachability = is_hung ? NodeAvailability::kUnreachable : NodeAvailability::kUp;
+    }
     const pb::NodeCapacity reported =
         leader_ ? leader_->sessions().GetReportedCapacity(index) : pb::NodeCapacity();
     status.nodes.push_back(GetNodeStatus(state, index, reachability, reported, status.ledger_time));

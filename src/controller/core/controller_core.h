@@ -61,8 +61,10 @@ class ControllerCore {
   // The author of the newest known batch; may be empty.
   const std::string& leader_name() const;
   // The result has at most `max_node_count` nodes, from index `first_node` on. Only a result with
-  // fewer has the shared links and the settings.
-  ShardStatus GetStatus(Instant now, NodeIndex first_node = 0, size_t max_node_count = SIZE_MAX);
+  // fewer has the shared links and the settings. `is_silent` tells whether a connection's keepalive
+  // is overdue.
+  ShardStatus GetStatus(Instant now, NodeIndex first_node = 0, size_t max_node_count = SIZE_MAX,
+                        const std::function<bool(ConnectionId)>& is_silent = {});
   // See FindStreamsOfResource.
   std::vector<StreamViewer> ListStreamsOfResource(std::string_view name, size_t limit);
   // See wavelength::CountStreamsOfResource.

@@ -61,7 +61,7 @@ struct ShardStatus {
   uint32_t shard = 0;
   bool is_leader = false;
   // False on a standby, and on a new leader until the nodes have answered. A node then counts as up
-  // if it has a connection to this controller, and `used` is unknown.
+  // if its connection to this controller is not silent, and `used` is unknown.
   bool observes_nodes = false;
   std::string leader_name;
   uint64_t epoch = 0;
@@ -72,6 +72,7 @@ struct ShardStatus {
   size_t cache_fill_count = 0;
   size_t queued_count = 0;
   size_t paused_count = 0;
+  size_t parked_count = 0;
   size_t suspended_count = 0;
   std::vector<NodeStatus> nodes;
   std::vector<SharedLinkStatus> shared_links;  // Those that have a capacity.

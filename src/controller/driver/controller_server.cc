@@ -162,7 +162,7 @@ class RunningController final : public ControllerServer {
   SettingsView settings_;
   EventReporter events_{config_, self_, leaders_, peer_client_, inputs_.operator_token, metrics_};
   EventFormatter formatter_{inputs_.titles->registry()};
-  LogStatistics statistics_{metrics_};
+  LogStatistics statistics_{metrics_, StatusFiles(self_.data_directory).LoadSummary()};
   AuditRecorder recorder_{MakeRecorderOptions(), metrics_};
   CoreRunner core_{MakeCoreOptions(), inputs_.credentials.cluster_secret, *inputs_.titles, log_,
                    std::bind_front(&RunningController::HandleBatch, this)};

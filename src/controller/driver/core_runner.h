@@ -34,6 +34,10 @@ class CoreRunner final : ControllerEffects {
   Status InspectCore(const std::function<void(ControllerCore&)>& function);
 
   // See ControllerCore::CheckReplay and CheckConnectivity. Does not block.
+
+  bool IsConnectionSilent(ConnectionId id) { return nodes_.IsSilent(id); }
+
+  // See ControllerCore::CheckReplay. Does not block.
   Status CheckReplay() const;
 
   // Until the shard has the cluster's settings, a play is refused as by a standby.

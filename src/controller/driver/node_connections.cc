@@ -10,6 +10,8 @@ namespace {
 
 // A revoked node's connection stays open for this long, so that it receives its last command.
 constexpr Duration kRevocationDeliveryTime = 1s;
+// One and a half intervals between the keepalive frames of a node.
+constexpr Duration kMaxSilence = RpcLimits().silence_timeout / 4;
 
 }  // namespace
 
@@ -57,6 +59,12 @@ void NodeConnections::SendCommand(ConnectionId id, std::string_view serialized_c
   const std::lock_guard lock(mutex_);
   const auto connection = connections_.find(id);
   if (connection != connections_.end()) connection->second->Send(serialized_command);
+}
+
+bool NodeConnections::IsSilent(ConnectionId id) {
+  const std::lock_guard lock(mutex_);
+  const auto connection = connections_.find(id);
+  return connection == connections_.end() || connection->second->MeasureSilence() > kMaxSilence;
 }
 
 void NodeConnections::SendRevocation(ConnectionId id, uint32_t shard) {

@@ -36,6 +36,9 @@ class NodeConnections {
   // Does nothing if the connection has closed, or its node is revoked.
   void SendCommand(ConnectionId id, std::string_view serialized_command);
 
+  // Whether the node's keepalive is overdue, or the connection has closed.
+  bool IsSilent(ConnectionId id);
+
  private:
   // Sends the connection's last command, after which the node closes it.
   void SendRevocation(ConnectionId id, uint32_t shard);

@@ -38,7 +38,8 @@ bool IsForcedChange(const pb::StreamRecord& record) {
 
 }  // namespace
 
-LogStatistics::LogStatistics(MetricRegistry& metrics)
+LogStatistics::LogStatistics(MetricRegistry& metrics,
+                             const std::optional<pb::LogSummary>& saved_summary)
     : metrics_(metrics),
       stall_counter_(metrics.GetCounter("viewer_stalls_total", "Stalls that clients reported")),
       stall_time_counter_(metrics.GetCounter("viewer_stall_seconds_total",
@@ -49,21 +50,45 @@ LogStatistics::LogStatistics(MetricRegistry& metrics)
                             {{"cause", GetCauseName(static_cast<pb::ChangeCause>(cause))}}));
   }
   summary_.set_first_sequence(UINT64_MAX);
+  if (!saved_summary) return;
+  summary_ = *saved_summary;
+  summary_.clear_changed_viewers();
+  // A controller that has kept running also has the viewers, so its summary must be preferred.
+  summary_.set_first_sequence(summary_.first_sequence() + 1);
+  last_change_sequence_ = summary_.last_sequence();
+  is_restored_ = true;
 }
 
 void LogStatistics::HandleBatch(const pb::LogBatch& batch) {
   const bool is_replayed = Duration(batch.unix_time_us()) < start_time_;
   const std::lock_guard lock(mutex_);
+  AlignSummary(batch);
   const bool is_summarized = batch.sequence() <= summary_.last_sequence();
   for (const pb::LogRecord& record : batch.records()) {
     if (record.is_snapshot()) continue;
     if (!is_replayed) CountRecord(record);
-    if (!is_summarized && SummarizeRecord(record, batch.unix_time_us())) {
-      last_change_sequence_ = batch.sequence();
-    }
+    if (is_summarized && (!is_restored_ || record.has_refusal())) continue;
+    if (SummarizeRecord(record, batch.unix_time_us()))
+      last_change_sequence_ = std::max(last_change_sequence_, batch.sequence());
   }
+  if (is_summarized) return;
   summary_.set_first_sequence(std::min(summary_.first_sequence(), batch.sequence()));
-  summary_.set_last_sequence(std::max(summary_.last_sequence(), batch.sequence()));
+  summary_.set_last_sequence(batch.sequence());
+  summary_.set_last_unix_time_us(batch.unix_time_us());
+}
+
+void LogStatistics::AlignSummary(const pb::LogBatch& batch) {
+  const uint64_t last_sequence = summary_.last_sequence();
+  if (last_sequence == 0) return;
+  if (batch.sequence() > last_sequence) {
+    // A summary that has missed fewer batches then starts earlier, and replaces this one.
+    summary_.set_first_sequence(summary_.first_sequence() + batch.sequence() - last_sequence - 1);
+  } else if (summary_.last_unix_time_us() != 0 &&  // Release 0.2.0 does not state it.
+             batch.unix_time_us() > summary_.last_unix_time_us()) {
+    summary_.Clear();
+    summary_.set_first_sequence(UINT64_MAX);
+    last_change_sequence_ = 0;
+  }
 }
 
 void LogStatistics::CountRecord(const pb::LogRecord& record) {
@@ -128,6 +153,7 @@ void LogStatistics::AdoptSummary(const pb::LogSummary& summary) {
     return;
   }
   summary_ = summary;
+  is_restored_ = false;
   last_change_sequence_ = summary.last_sequence();
 }
 
@@ -137,6 +163,7 @@ LogStatistics::Snapshot LogStatistics::TakeSnapshot(size_t max_viewer_count) con
   const std::lock_guard lock(mutex_);
   summary.set_first_sequence(summary_.first_sequence());
   summary.set_last_sequence(summary_.last_sequence());
+  summary.set_last_unix_time_us(summary_.last_unix_time_us());
   *summary.mutable_refusals_by_reason() = summary_.refusals_by_reason();
   snapshot.stalled_viewer_count =
       CopyViewers(summary_.stalled_viewers(), max_viewer_count, *summary.mutable_stalled_viewers());

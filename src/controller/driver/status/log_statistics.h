@@ -2,6 +2,7 @@
 
 #include <map>
 #include <mutex>
+#include <optional>
 #include <set>
 #include <vector>
 
@@ -19,7 +20,9 @@ inline constexpr Duration kStallWindow = 1min;
 // in `metrics` start with this process; the summary can continue another controller's. Thread-safe.
 class LogStatistics {
  public:
-  explicit LogStatistics(MetricRegistry& metrics);
+  // Continues the refusal counts of `saved_summary`, and takes the viewers from the replay.
+  explicit LogStatistics(MetricRegistry& metrics,
+                         const std::optional<pb::LogSummary>& saved_summary = {});
 
   void HandleBatch(const pb::LogBatch& batch);
 
@@ -42,6 +45,9 @@ class LogStatistics {
 
  private:
   void CountRecord(const pb::LogRecord& record);
+  // Starts again with the log of a new store, and accounts for the batches that were missed before
+  // `batch`. Requires mutex_.
+  void AlignSummary(const pb::LogBatch& batch);
   // Returns whether summary_ has changed. Requires mutex_.
   bool SummarizeRecord(const pb::LogRecord& record, int64_t unix_time_us);
   prometheus::Counter& GetLabeledCounter(const char* name, const char* help,
@@ -57,6 +63,8 @@ class LogStatistics {
 
   mutable std::mutex mutex_;
   pb::LogSummary summary_;
+  bool is_restored_ =
+      false;  // summary_ lacks the viewers of the batches that are not replayed yet.
   uint64_t last_change_sequence_ = 0;  // Of the last batch that changed summary_.
 };
 

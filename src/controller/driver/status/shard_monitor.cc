@@ -39,9 +39,9 @@ pb::HistoryPage SampleResources(const ShardStatus& status, std::chrono::seconds 
 }  // namespace
 
 ShardMonitor::ShardMonitor(ShardMonitorOptions options)
-    : options_(std::move(options)),
-      health_poller_(options_.config, options_.client),
-      sampling_thread_(StartPeriodicThread([this](const auto&) { return TakeSample(); })) {
+    : options_(std::move(options)), health_poller_(options_.config, options_.client) {
+  for (const pb::HistoryPage& page : files_.LoadPages(ReadUnixTime())) history_.AddPage(page);
+  sampling_thread_ = StartPeriodicThread([this](const auto&) { return TakeSample(); });
   for (const ControllerConfig& peer : options_.config.controllers) {
     if (peer.shard != options_.self.shard || &peer == &options_.self) continue;
     SpawnTask(loop_.executor(), CopyFromPeer(options_.config.GetInternalUrl(peer)));
@@ -71,7 +71,8 @@ Result<ShardStatus> ShardMonitor::CollectStatus() {
     ShardStatus step;
     WL_RETURN_IF_ERROR(options_.core.InspectCore([&](ControllerCore& core) {
       const Instant now = ReadClock();
-      step = core.GetStatus(now, status.nodes.size(), kNodesPerStep);
+      step = core.GetStatus(now, status.nodes.size(), kNodesPerStep,
+                            std::bind_front(&CoreRunner::IsConnectionSilent, &options_.core));
       step_cost = ReadClock() - now;
     }));
     status_cost_ += step_cost;
@@ -156,11 +157,17 @@ Duration ShardMonitor::TakeSample() {
   if (is_leader) {
     const Result<ShardReport> report = GetReport({});
     if (report && report->status.observes_nodes) {
-      history_.AddPage(SampleResources(report->status, time));
+      AddHistoryPage(SampleResources(report->status, time));
       SetFailingResources(ListFailingResources(ListProblems(*report)));
     }
   }
+  files_.SaveSummary(options_.statistics.TakeSnapshot(0).summary);
   return kSampleInterval - ReadUnixTime() % kSampleInterval;
+}
+
+void ShardMonitor::AddHistoryPage(const pb::HistoryPage& page) {
+  files_.SavePage(page);
+  history_.AddPage(page);
 }
 
 void ShardMonitor::SetFailingResources(std::set<std::string> resources) {
@@ -206,7 +213,7 @@ Task<> ShardMonitor::CopyFromPeer(std::string url) {
     const Result<HttpResponse> response = co_await options_.client.Send(url, request, call_options);
     pb::MonitorReply reply;
     if (response && response->status == 200 && reply.ParseFromString(response->body)) {
-      history_.AddPage(reply.history());
+      AddHistoryPage(reply.history());
       after = reply.history().end_time_s();
       if (reply.has_summary()) options_.statistics.AdoptSummary(reply.summary());
       if (reply.is_leader()) {

@@ -3,6 +3,7 @@
 #include "controller/driver/core_runner.h"
 #include "controller/driver/status/resource_history.h"
 #include "controller/driver/status/shard_report.h"
+#include "controller/driver/status/status_files.h"
 #include "net/http_router.h"
 
 namespace wavelength {
@@ -51,12 +52,14 @@ class ShardMonitor {
   Status CountRemainingViewers(ShardReport& report) const;
   CatalogHealth GetCatalogHealth(const ShardStatus& status, bool counts_titles);
   Duration TakeSample();
+  void AddHistoryPage(const pb::HistoryPage& page);
   void SetFailingResources(std::set<std::string> resources);
   Result<HttpResponse> ServePeer(const ServerRequest& request);
   Task<> CopyFromPeer(std::string url);
 
   const ShardMonitorOptions options_;
   HealthPoller health_poller_;
+  const StatusFiles files_{options_.self.data_directory};
   ResourceHistory history_;
   std::atomic<bool> is_sampling_ = false;
 

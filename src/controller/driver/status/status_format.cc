@@ -52,6 +52,7 @@ json::object DescribeShard(const ShardReport& report) {
           {"cache_fill_count", status.cache_fill_count},
           {"queued_count", status.queued_count},
           {"paused_count", status.paused_count},
+          {"parked_count", status.parked_count},
           {"suspended_count", status.suspended_count},
           {"stalled_count", report.statistics.stalled_viewer_count}};
 }

@@ -46,6 +46,7 @@ class StatusMetrics {
     SetGauge("streams", "Streams in any state", status_.stream_count);
     SetGauge("queued_streams", "Streams that wait for admission", status_.queued_count);
     SetGauge("paused_streams", "Paused streams that hold a reservation", status_.paused_count);
+    SetGauge("parked_streams", "Streams that hold only their position", status_.parked_count);
     SetGauge("suspended_streams", "Streams stopped by a capacity drop", status_.suspended_count);
     SetGauge("stalled_streams", "Streams whose clients reported a stall in the last minute",
              report_.statistics.stalled_viewer_count);
