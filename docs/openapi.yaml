@@ -120,9 +120,6 @@ paths:
                 properties:
                   titles: {type: array, items: {$ref: "#/components/schemas/Title"}}
                   total_count: {type: integer}
-                  unloaded_count:
-                    description: Published titles that this controller cannot list or search yet
-                    type: integer
                   next_offset: {type: integer}
         default: {$ref: "#/components/responses/Problem"}
   /v1/titles/{id}:
@@ -574,6 +571,9 @@ components:
         description: {type: string}
         duration_s: {type: number}
         synthetic: {type: boolean}
+        loaded:
+          description: If false, this controller lacks the title's files, and duration_s is 0
+          type: boolean
         content_hash: {type: string}
         frame_count: {type: integer}
         audio_languages: {$ref: "#/components/schemas/Strings"}
@@ -709,7 +709,7 @@ components:
           type: array
           items:
             patternProperties:
-              "^(stream|cache_fill|queued|paused|suspended|stalled)_count$": {type: integer}
+              "^(stream|cache_fill|queued|paused|parked|suspended|stalled)_count$": {type: integer}
             properties:
               name: {type: string}
               shard: {type: integer}

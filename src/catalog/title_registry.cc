@@ -52,9 +52,11 @@ void TitleRegistry::Erase(uint64_t version) {
 }
 
 void TitleRegistry::PutUnloaded(PlacedTitle placed) {
-  const std::string id = placed.title->id();
+  placed.is_loaded = false;
+  const auto shared = std::make_shared<const PlacedTitle>(std::move(placed));
+  SearchDocument document(shared->title->id(), shared->name(), shared->description());
   const std::unique_lock lock(mutex_);
-  unloaded_titles_by_id_.insert_or_assign(id, std::move(placed));
+  unloaded_titles_by_id_[shared->title->id()] = {shared, std::move(document)};
 }
 
 void TitleRegistry::EraseUnloaded(const std::string& id) {
@@ -63,8 +65,10 @@ void TitleRegistry::EraseUnloaded(const std::string& id) {
 }
 
 std::map<std::string, PlacedTitle> TitleRegistry::ListUnloadedTitles() const {
+  std::map<std::string, PlacedTitle> titles;
   const std::shared_lock lock(mutex_);
-  return unloaded_titles_by_id_;
+  for (const auto& [id, title] : unloaded_titles_by_id_) titles.emplace(id, *title.placed);
+  return titles;
 }
 
 void TitleRegistry::SetDamaged(uint64_t version, bool is_damaged) {
@@ -116,6 +120,21 @@ bool TitleRegistry::HasTitle(std::string_view id) const {
                              [&](const auto& entry) { return entry.second->title->id() == id; });
 }
 
+void TitleRegistry::VisitTitles(const TitleQuery& query, auto visit) const {
+  const NaturalOrder precedes;
+  auto loaded = titles_by_id_.begin();
+  const auto unloaded_end = unloaded_titles_by_id_.end();
+  auto unloaded = query.includes_unloaded ? unloaded_titles_by_id_.begin() : unloaded_end;
+  while (loaded != titles_by_id_.end() || unloaded != unloaded_end) {
+    const bool is_loaded_next =
+        unloaded == unloaded_end ||
+        (loaded != titles_by_id_.end() && !precedes(unloaded->first, loaded->first));
+    const auto& [id, title] = is_loaded_next ? *loaded++ : *unloaded;
+    if (unloaded != unloaded_end && unloaded->first == id) ++unloaded;
+    if (!std::ranges::binary_search(query.excluded_ids, id) && !visit(title)) return;
+  }
+}
+
 TitlePage TitleRegistry::ListTitles(const TitleQuery& query) const {
   const SearchQuery search(query.search_text);
   TitlePage page;
@@ -131,19 +150,23 @@ TitlePage TitleRegistry::ListTitles(const TitleQuery& query) const {
   if (search.empty()) {
     page.total_count = titles_by_id_.size();
     for (const std::string& id : query.excluded_ids) page.total_count -= titles_by_id_.count(id);
-    for (const auto& [id, title] : titles_by_id_) {
-      if (is_page_full()) break;
-      if (!is_excluded(id)) add_to_page(title);
+    for (const auto& [id, title] : unloaded_titles_by_id_) {
+      if (!query.includes_unloaded) break;
+      page.total_count += !is_excluded(id) && !hashed_titles_by_id_.contains(id);
     }
+    VisitTitles(query, [&](const CurrentTitle& title) {
+      if (!is_page_full()) add_to_page(title);
+      return !is_page_full();
+    });
     return page;
   }
 
   std::map<SearchRank, std::vector<const CurrentTitle*>> matches;
-  for (const auto& [id, title] : titles_by_id_) {
-    if (const auto rank = search.RankDocument(title.search_document); rank && !is_excluded(id)) {
+  VisitTitles(query, [&](const CurrentTitle& title) {
+    if (const auto rank = search.RankDocument(title.search_document))
       matches[*rank].push_back(&title);
-    }
-  }
+    return true;
+  });
   for (const CurrentTitle* title : std::views::join(std::views::values(matches))) {
     ++page.total_count;
     if (!is_page_full()) add_to_page(*title);

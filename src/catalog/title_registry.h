@@ -37,6 +37,8 @@ struct PlacedTitle {
   std::optional<TitleLabel> label;  // Overrides the text of `title`.
   // The copies that the catalog maintains. `origins` has more while a replica moves.
   size_t replica_count = SIZE_MAX;
+  bool is_loaded = true;         // See TitleRegistry::PutUnloaded.
+  bool has_media_files = false;  // Only if it is not loaded.
 };
 
 struct TitleQuery {
@@ -45,6 +47,7 @@ struct TitleQuery {
   size_t offset = 0;
   size_t limit = 50;
   std::vector<std::string> excluded_ids;  // Sorted.
+  bool includes_unloaded = false;         // The unloaded versions of IDs that have no loaded one.
 };
 
 struct TitlePage {
@@ -98,6 +101,8 @@ class TitleRegistry {
     SearchDocument search_document;
   };
 
+  // Calls visit(title) in the order of the IDs until it returns false. Requires a lock of mutex_.
+  void VisitTitles(const TitleQuery& query, auto visit) const;
   // These require an exclusive lock of mutex_.
   void RemoveIfCurrent(uint64_t version);
   void SetDamaged(uint64_t version, bool is_damaged);
@@ -105,7 +110,7 @@ class TitleRegistry {
   std::atomic<uint64_t> damage_change_count_ = 0;
   mutable std::shared_mutex mutex_;
   std::set<uint64_t> damaged_versions_;
-  std::map<std::string, PlacedTitle> unloaded_titles_by_id_;
+  std::map<std::string, CurrentTitle, NaturalOrder> unloaded_titles_by_id_;
   std::map<std::string, CurrentTitle, NaturalOrder> titles_by_id_;
   // The same titles, for lookups that cannot afford NaturalOrder.
   std::unordered_map<std::string, std::shared_ptr<const PlacedTitle>> hashed_titles_by_id_;

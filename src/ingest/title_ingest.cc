@@ -5,6 +5,7 @@
 
 #include "base/file.h"
 #include "base/number_text.h"
+#include "ingest/last_frame_check.h"
 #include "ingest/truncation_check.h"
 #include "media/title_files.h"
 #include "replication/publisher.h"
@@ -72,11 +73,10 @@ Status WriteBuildRecord(const fs::path& record_file, std::string_view inputs,
 }
 
 Result<IngestOutcome> UpdateLabel(PublicationClient& client, const IngestJob& job) {
-  const std::optional<pb::TitleLabel>& label = client.initial_state().label;
-  if (label && job.name.value_or(label->name()) == label->name() &&
-      job.description.value_or(label->description()) == label->description()) {
-    return IngestOutcome::kUnchanged;
-  }
+  const uint64_t version = job.files.empty() ? 0 : client.initial_state().version;
+  WL_ASSIGN_OR_RETURN(const bool is_unchanged,
+                      client.ConfirmPublication(version, {job.name, job.description}));
+  if (is_unchanged) return IngestOutcome::kUnchanged;
   WL_RETURN_IF_ERROR(client.ChangeLabel({job.name, job.description}));
   return IngestOutcome::kPublished;
 }
@@ -113,13 +113,30 @@ Result<pb::TitleManifest> BuildFiles(const IngestJob& job, std::string_view inpu
   return manifest;
 }
 
+// A recorder can also stop within a frame, so the operator decides.
+Status CheckLastFrames(const IngestJob& job) {
+  if (job.kind == SourceKind::kTrace) return {};
+  for (const fs::path& file : job.files) {
+    WL_ASSIGN_OR_RETURN(const bool is_cut, EndsWithinFrame(file));
+    if (!is_cut) continue;
+    return MakeInvalidArgument(
+        "the file may be truncated: {} ends within a frame; if it is a recording that was stopped "
+        "there, add --allow-shorter",
+        file.filename().string());
+  }
+  return {};
+}
+
 // A cut that leaves a valid file is evident only from the title that it would replace.
 Status CheckNotShortened(PublicationClient& client, const IngestJob& job,
                          const fs::path& directory) {
   if (client.initial_state().version == 0) return {};
   WL_ASSIGN_OR_RETURN(const std::optional<Duration> former_duration, client.FetchDuration());
   WL_ASSIGN_OR_RETURN(const auto title, OpenTitleDirectory(directory));
-  if (!former_duration || title->duration() + kDurationTolerance >= *former_duration) return {};
+  if (title->version() == client.initial_state().version ||
+      (former_duration && title->duration() + kDurationTolerance >= *former_duration)) {
+    return {};
+  }
   for (const fs::path& file : job.files) {
     if (job.kind == SourceKind::kTrace) break;
     WL_ASSIGN_OR_RETURN(const std::optional<Duration> stated_duration, FindStatedDuration(file));
@@ -128,8 +145,10 @@ Status CheckNotShortened(PublicationClient& client, const IngestJob& job,
   }
   return MakeInvalidArgument(
       "the file may be truncated: its {:.1f} s, a duration that it does not state, would replace a "
-      "title of {:.1f} s; if it is complete, add --allow-shorter",
-      ToSeconds(title->duration()), ToSeconds(*former_duration));
+      "title {}; if it is complete, add --allow-shorter",
+      ToSeconds(title->duration()),
+      former_duration ? fmt::format("of {:.1f} s", ToSeconds(*former_duration))
+                      : "that no controller has loaded");
 }
 
 }  // namespace
@@ -157,6 +176,7 @@ Result<IngestOutcome> IngestTitle(const ClusterAccess& cluster, const IngestJob&
     if (is_playable) return UpdateLabel(client, job);
   }
 
+  if (!options.allows_shorter) WL_RETURN_IF_ERROR(CheckLastFrames(job));
   // The hash also exposes files that a crash has left incomplete, so they need no sync.
   Result<pb::TitleManifest> manifest = built ? BuildTitleManifest(files_directory) : Error();
   if (!manifest || HashManifest(*manifest) != built->manifest_hash) {

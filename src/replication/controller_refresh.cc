@@ -53,6 +53,7 @@ Result<HttpResponse> LoadRecords(const ServerRequest& request, const TitleStore&
 struct RefreshRound {
   Status status;
   bool is_loading = false;
+  bool has_outdated_standby = false;
 };
 
 RefreshRound SendRefreshRequests(ReplicationContext& context, const HttpRequest& request) {
@@ -78,6 +79,7 @@ RefreshRound SendRefreshRequests(ReplicationContext& context, const HttpRequest&
       round.is_loading = true;
       status = MakeError(ErrorCode::kUnavailable, "it is still loading the titles");
     } else if (!is_from_leader(index) && shards_with_leader.contains(controllers[index].shard)) {
+      round.has_outdated_standby |= !status;
       continue;  // It finds the change by polling.
     }
     // One that has yet to reload a rotated token also finds it by polling.
@@ -104,6 +106,8 @@ Status RefreshControllers(ReplicationContext& context, const std::string& title_
   Instant deadline = start + kLoadTimeout;
   while (true) {
     const RefreshRound round = SendRefreshRequests(context, request);
+    if (round.status && round.has_outdated_standby)
+      std::this_thread::sleep_until(start + kRegistryLifetime);
     if (round.status) return {};
     if (round.is_loading)
       deadline = std::min(ReadClock() + kLoadTimeout, start + kMaxTotalLoadTime);

@@ -74,6 +74,8 @@ class ReplicatedControllerTitles final : public ControllerTitles {
     return MakeError(ErrorCode::kUnavailable, "the published titles have not been loaded");
   }
 
+  Instant GetRegistryExpiry() const override { return updater_.expiry(); }
+
   void AddRoutes(HttpRouter& router, const ControllerHooks& hooks) override {
     server_.AddRoutes(router, hooks);
     catalog_server_.AddRoutes(router, hooks);

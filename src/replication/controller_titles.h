@@ -47,6 +47,9 @@ class ControllerTitles {
   // Fails until the title records have been read once; until then an unknown title may exist.
   virtual Status CheckReady() const = 0;
 
+  // Until then, the registry has every change that a publisher has been told of. Does not block.
+  virtual Instant GetRegistryExpiry() const = 0;
+
   // Adds the routes below /v1/publications and /v1/catalog, which check the operator token, and
   // those below /v1/origins.
   virtual void AddRoutes(HttpRouter& router, const ControllerHooks& hooks) = 0;

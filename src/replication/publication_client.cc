@@ -12,12 +12,17 @@ constexpr Duration kControllerTimeout = 30s;
 // An attempt is repeated only because another command has made progress.
 constexpr int kMaxAttemptCount = 100;
 
-// Absent if the controller lacks the route, as those of release 0.2.0 do during an upgrade.
+// As a controller of release 0.2.0 does during an upgrade.
+bool LacksRoute(const HttpResponse& response) {
+  return response.status == 404 || response.status == 405;
+}
+
+// Absent if the controller lacks the route.
 Result<std::optional<pb::PublicationState>> RequestState(ClusterClient& controllers,
                                                          HttpRequest request) {
   WL_ASSIGN_OR_RETURN(const HttpResponse response,
                       controllers.Send(std::move(request), {.timeout = kControllerTimeout}));
-  if (response.status == 404 || response.status == 405) return std::nullopt;
+  if (LacksRoute(response)) return std::nullopt;
   WL_RETURN_IF_ERROR(CheckHttpStatus(response));
   WL_ASSIGN_OR_RETURN(auto state, ParseMessageBody<pb::PublicationState>(response.body));
   return std::optional(std::move(state));
@@ -81,8 +86,11 @@ Result<Publication> FetchPublication(ClusterClient& controllers, std::string_vie
   state.version = record.current_version();
   state.revision = record.revision();
   state.is_taken_down = record.is_taken_down();
-  state.precondition = fmt::format("revision={}&fence={}", FormatHexWord(record.revision()),
-                                   FormatHexWord(reply->fence()));
+  state.precondition = fmt::format("revision={}&fence={}&confirmation={}",
+                                   FormatHexWord(record.revision()), FormatHexWord(reply->fence()),
+                                   FormatHexWord(SumConfirmation(reply->confirmation())));
+  state.confirmation = reply->confirmation();
+  state.store_revision = reply->store_revision();
   state.is_durable = reply->is_durable();
   return state;
 }
@@ -116,6 +124,43 @@ Result<bool> PublicationClient::VerifyPublication() {
   return state.is_durable;
 }
 
+Result<bool> PublicationClient::ConfirmPublication(uint64_t version, const LabelChange& label) {
+  WL_ASSIGN_OR_RETURN(const Publication state, ConfirmFields(version, label));
+  if (state.version == 0) return MakeSupersededError(title_id_, "removed");
+  if (version != 0 && state.version != version) return MakeSupersededError(title_id_, "published");
+  return state.label && label.name.value_or(state.label->name()) == state.label->name() &&
+         label.description.value_or(state.label->description()) == state.label->description();
+}
+
+Result<Publication> PublicationClient::ConfirmFields(uint64_t version, const LabelChange& label) {
+  Publication state = initial_state_;
+  for (int attempt = 1;; ++attempt) {
+    const uint64_t start = baseline_.store_revision;
+    pb::TitleConfirmation confirmation;
+    if (version != 0 && version == state.version) confirmation.set_version_store_revision(start);
+    if (state.label && label.name == state.label->name())
+      confirmation.set_name_store_revision(start);
+    if (state.label && label.description == state.label->description())
+      confirmation.set_description_store_revision(start);
+    if (SumConfirmation(confirmation) == 0) return state;
+    HttpRequest request{
+        .method = "PUT",
+        .target = fmt::format("{}/confirmation?revision={}", path_, FormatHexWord(state.revision)),
+        .body = confirmation.SerializeAsString()};
+    WL_ASSIGN_OR_RETURN(const HttpResponse response,
+                        controllers_->Send(std::move(request), {.timeout = kControllerTimeout}));
+    if (response.status != kStaleRequestStatus || attempt == kMaxAttemptCount) {
+      if (!LacksRoute(response)) WL_RETURN_IF_ERROR(CheckHttpStatus(response));
+      return state;
+    }
+    WL_ASSIGN_OR_RETURN(state, FetchPublication(*controllers_, title_id_));
+  }
+}
+
+bool PublicationClient::IsLaterCommand(uint64_t store_revision) const {
+  return baseline_.store_revision != 0 && store_revision > baseline_.store_revision;
+}
+
 Result<std::optional<Duration>> PublicationClient::FetchDuration() {
   const Result<boost::json::value> title = FetchListedTitle(*controllers_, title_id_);
   if (!title && title.error().code != ErrorCode::kUnavailable) return title.error();
@@ -134,6 +179,7 @@ Result<pb::UploadPlan> PublicationClient::FetchUploadPlan() {
 
 Status PublicationClient::RecordVersion(pb::VersionRecord version, const LabelChange& change,
                                         const std::vector<std::string>& failed_origins) {
+  WL_RETURN_IF_ERROR(ConfirmFields(version.manifest().version(), change));
   const pb::TitleLabel default_label = version.label();
   const std::string query =
       "failed_origins=" + EncodeUrlComponent(fmt::to_string(fmt::join(failed_origins, ",")));
@@ -190,7 +236,10 @@ bool PublicationClient::IsReconfirmed(const Publication& state) const {
 
 Status PublicationClient::CheckVersion(const Publication& state, uint64_t new_version) const {
   if (state.version == new_version) return {};
-  if (state.version == baseline_.version && !IsReconfirmed(state)) return {};
+  if (state.version == baseline_.version && !IsReconfirmed(state) &&
+      !IsLaterCommand(state.confirmation.version_store_revision())) {
+    return {};
+  }
   return MakeSupersededError(title_id_, state.version == 0 ? "removed" : "published");
 }
 
@@ -202,12 +251,15 @@ Result<pb::TitleLabel> PublicationClient::MergeLabel(const Publication& state,
   pb::TitleLabel label;
   label.set_name(change.name.value_or(current.name()));
   label.set_description(change.description.value_or(current.description()));
-  const auto is_overwritten = [&](const auto& get_text) {
+  const auto is_overwritten = [&](const auto& get_text, uint64_t confirmation) {
     return get_text(current) != get_text(label) &&
-           (get_text(current) != get_text(initial) || IsReconfirmed(state));
+           (get_text(current) != get_text(initial) || IsReconfirmed(state) ||
+            IsLaterCommand(confirmation));
   };
-  if (is_overwritten(std::mem_fn(&pb::TitleLabel::name)) ||
-      is_overwritten(std::mem_fn(&pb::TitleLabel::description))) {
+  if (is_overwritten(std::mem_fn(&pb::TitleLabel::name),
+                     state.confirmation.name_store_revision()) ||
+      is_overwritten(std::mem_fn(&pb::TitleLabel::description),
+                     state.confirmation.description_store_revision())) {
     return MakeSupersededError(title_id_, "changed the name or description of");
   }
   return label;

@@ -17,6 +17,8 @@ struct Publication {
   // none.
   std::string precondition;
   bool is_durable = false;  // See PublicationClient::VerifyPublication.
+  pb::TitleConfirmation confirmation;
+  uint64_t store_revision = 0;  // At this read. 0 from a controller of release 0.2.0.
 };
 
 // An absent field keeps its text.
@@ -34,7 +36,8 @@ Result<Publication> FetchPublication(ClusterClient& controllers, std::string_vie
                                      std::string_view query = "");
 
 // One change of one title. It fails with kConflict instead of overwriting a version, name or
-// description that another command has set since its baseline. Every method blocks.
+// description that another command has set since its baseline, or that a command with a later
+// baseline has confirmed. Every method blocks.
 class PublicationClient {
  public:
   // `baseline` is the state when the command began, by default the present one.
@@ -47,6 +50,10 @@ class PublicationClient {
   // Whether the initial version is still current, enough origins confirm its files, and the
   // shards' leaders have loaded it. False if publishing it again can achieve that.
   Result<bool> VerifyPublication();
+
+  // Keeps earlier commands from changing `version`, unless it is 0, and those texts of `label` that
+  // the title has. Returns whether it has all of them. kConflict if it has another version.
+  Result<bool> ConfirmPublication(uint64_t version, const LabelChange& label);
 
   // Absent if no controller has loaded the title.
   Result<std::optional<Duration>> FetchDuration();
@@ -64,6 +71,10 @@ class PublicationClient {
 
   PublicationClient(const ClusterAccess& cluster, std::string title_id);
 
+  // Confirms each of the stated fields that the title has. Returns the state at that time.
+  Result<Publication> ConfirmFields(uint64_t version, const LabelChange& label);
+  // Whether the command with this field of a pb::TitleConfirmation began after this one.
+  bool IsLaterCommand(uint64_t store_revision) const;
   // Reads the state and sends the request, until no other change comes between the two.
   Status SubmitChange(const RequestBuilder& build_request);
   // Whether a field that equals the baseline may have been set again by another command.

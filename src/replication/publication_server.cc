@@ -31,6 +31,11 @@ Result<std::optional<uint64_t>> FindHexParameter(const ServerRequest& request,
   return *value;
 }
 
+HttpResponse MakeStaleRequestResponse() {
+  return MakeProblemResponse(kStaleRequestStatus, "stale_request",
+                             "the title's revision, its confirmation or the fence has changed");
+}
+
 // An origin that does hold the version lists itself again.
 void EraseFailedOrigins(const ServerRequest& request, pb::VersionRecord& version) {
   std::set<std::string> names;
@@ -55,6 +60,7 @@ void PublicationServer::AddRoutes(HttpRouter& router, ControllerHooks hooks) {
   add_route("GET", "/v1/publications/{id}", &PublicationServer::GetPublication);
   add_route("GET", "/v1/publications/{id}/origins", &PublicationServer::GetUploadPlan);
   add_route("PUT", "/v1/publications/{id}", &PublicationServer::PublishVersion);
+  add_route("PUT", "/v1/publications/{id}/confirmation", &PublicationServer::ConfirmPublication);
   add_route("PATCH", "/v1/publications/{id}", &PublicationServer::ChangeLabel);
   add_route("DELETE", "/v1/publications/{id}", &PublicationServer::RemovePublication);
   add_route("POST", "/v1/catalog/refresh", &PublicationServer::RefreshRegistry);
@@ -91,7 +97,7 @@ Result<HttpResponse> PublicationServer::AdvanceFence(const ServerRequest& /*requ
 
 Result<HttpResponse> PublicationServer::GetPublication(const ServerRequest& request) {
   const std::string& title_id = request.path_parameters[0];
-  pb::PublicationState state;
+  WL_ASSIGN_OR_RETURN(pb::PublicationState state, store_.ReadConfirmation(title_id));
   WL_ASSIGN_OR_RETURN(const uint64_t fence, store_.ReadFence());
   state.set_fence(fence);
   WL_ASSIGN_OR_RETURN(*state.mutable_record(), store_.ReadRecord(title_id));
@@ -125,9 +131,8 @@ Result<HttpResponse> PublicationServer::PublishVersion(const ServerRequest& requ
   const std::string& title_id = request.path_parameters[0];
   WL_ASSIGN_OR_RETURN(const auto version, ParseMessageBody<pb::VersionRecord>(request.body));
   WL_ASSIGN_OR_RETURN(const OriginRoster roster, ReadRoster());
-  WL_RETURN_IF_ERROR(updater_.CacheVersion(version, roster));
+  WL_ASSIGN_OR_RETURN(const auto title, updater_.LoadVersion(version, roster));
   const uint64_t number = version.manifest().version();
-  const auto title = context_.directory.FindTitle(number);
   if (!title || title->id() != title_id) {
     return MakeInvalidArgument("{} is not a version of title {}", FormatHexWord(number),
                                QuoteText(title_id));
@@ -201,6 +206,16 @@ Status PublicationServer::RegisterHolders(const pb::VersionRecord& version,
     WL_RETURN_IF_ERROR(store_.RegisterOrigin(trusted.addresses.at(name)));
   }
   return {};
+}
+
+Result<HttpResponse> PublicationServer::ConfirmPublication(const ServerRequest& request) {
+  WL_ASSIGN_OR_RETURN(const auto confirmation,
+                      ParseMessageBody<pb::TitleConfirmation>(request.body));
+  WL_ASSIGN_OR_RETURN(const auto revision, FindHexParameter(request, "revision"));
+  if (!revision) return MakeInvalidArgument("the query lacks the parameter revision");
+  WL_ASSIGN_OR_RETURN(const bool is_added,
+                      store_.AddConfirmation(request.path_parameters[0], *revision, confirmation));
+  return is_added ? MakeEmptyResponse() : MakeStaleRequestResponse();
 }
 
 Result<HttpResponse> PublicationServer::ChangeLabel(const ServerRequest& request) {
@@ -309,7 +324,12 @@ Result<bool> PublicationServer::MatchesPrecondition(const ServerRequest& request
                                                     const pb::TitleRecord& record) const {
   WL_ASSIGN_OR_RETURN(const auto revision, FindHexParameter(request, "revision"));
   WL_ASSIGN_OR_RETURN(const auto expected_fence, FindHexParameter(request, "fence"));
+  WL_ASSIGN_OR_RETURN(const auto confirmation_sum, FindHexParameter(request, "confirmation"));
   if (revision && *revision != record.revision()) return false;
+  if (confirmation_sum) {
+    WL_ASSIGN_OR_RETURN(const auto state, store_.ReadConfirmation(record.title_id()));
+    if (SumConfirmation(state.confirmation()) != *confirmation_sum) return false;
+  }
   if (!expected_fence) return true;
   WL_ASSIGN_OR_RETURN(const uint64_t fence, store_.ReadFence());
   return fence == *expected_fence;
@@ -332,10 +352,7 @@ Result<HttpResponse> PublicationServer::ChangePublication(const ServerRequest& r
   WL_RETURN_IF_ERROR(store_.UpdateRecord(
       title_id, [&](pb::TitleRecord& record) { is_changed = apply_change(record); }));
   if (!is_changed) return is_changed.error();
-  if (!*is_changed) {
-    return MakeProblemResponse(kStaleRequestStatus, "stale_request",
-                               "the title's revision or the fence has changed");
-  }
+  if (!*is_changed) return MakeStaleRequestResponse();
   spdlog::info("{}", log_message);
   hooks_.on_publication(new_record);
   const std::jthread origin_thread([&] { LogOnOrigins(new_record); });

@@ -27,6 +27,7 @@ class PublicationServer {
   Result<HttpResponse> GetPublication(const ServerRequest& request);
   Result<HttpResponse> GetUploadPlan(const ServerRequest& request);
   Result<HttpResponse> PublishVersion(const ServerRequest& request);
+  Result<HttpResponse> ConfirmPublication(const ServerRequest& request);
   Result<HttpResponse> ChangeLabel(const ServerRequest& request);
   Result<HttpResponse> RemovePublication(const ServerRequest& request);
   Result<HttpResponse> RefreshRegistry(const ServerRequest& request);
@@ -50,7 +51,8 @@ class PublicationServer {
   Result<bool> HasDurableReplicas(const pb::VersionRecord& version) const;
   // Refuses a version whose origins were drained or revoked during its upload.
   Status CheckHolders(const pb::VersionRecord& version) const;
-  // Whether `record` and the fence are as the sender of `request` has read them, if it states that.
+  // Whether `record`, its confirmation and the fence are as the sender of `request` has read them,
+  // if it states that.
   Result<bool> MatchesPrecondition(const ServerRequest& request,
                                    const pb::TitleRecord& record) const;
   // Applies `change` to the record of the request's title as a new revision, unless it fails or the

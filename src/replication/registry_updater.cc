@@ -1,5 +1,7 @@
 #include "replication/registry_updater.h"
 
+#include "replication/title_manifest.h"
+
 namespace wavelength {
 
 RegistryUpdater::RegistryUpdater(ReplicationContext& context, const TitleStore& store,
@@ -16,6 +18,7 @@ Duration RegistryUpdater::RunStep() {
   constexpr Duration kBusyInterval = 1ms;  // Lets another caller take the mutex.
   const std::scoped_lock lock(mutex_);
   follower_.EnqueueTitles(context_.directory.TakeChangedTitleIds());
+  const Instant read_time = ReadClock();
   if (!failures_.CheckStatus(follower_.PollStore(), "read the title records")) return kPollInterval;
   if (const OriginRoster former = GetRoster(); former != follower_.roster()) {
     const std::set<std::string>& drained_names = follower_.roster().drained_names;
@@ -27,6 +30,7 @@ Duration RegistryUpdater::RunStep() {
   follower_.ProcessQueue(std::bind_front(&RegistryUpdater::ApplyRecord, this));
   has_queued_records_ = follower_.has_queued_records();
   if (has_queued_records_) return kBusyInterval;
+  expiry_ = read_time + kRegistryLifetime;
   is_ready_ = true;
   return kPollInterval;
 }
@@ -51,9 +55,13 @@ bool RegistryUpdater::IsPublished(const std::string& title_id) const {
   return published_title_ids_.contains(title_id);
 }
 
-Status RegistryUpdater::CacheVersion(const pb::VersionRecord& version, const OriginRoster& roster) {
-  return loader_.CacheVersion(version, roster.WithConfiguredOrigins(context_.config).addresses,
-                              ReadClock());
+Result<std::shared_ptr<const Title>> RegistryUpdater::LoadVersion(const pb::VersionRecord& version,
+                                                                  const OriginRoster& roster) {
+  const Status status = loader_.CacheVersion(
+      version, roster.WithConfiguredOrigins(context_.config).addresses, ReadClock());
+  std::shared_ptr<const Title> title = loader_.FindTitle(version.manifest().version());
+  if (!status && !(title && status.error().code == ErrorCode::kIo)) return status.error();
+  return title;
 }
 
 void RegistryUpdater::PlaceGeneratedTitles(const std::set<std::string>& drained_origins) {
@@ -114,7 +122,10 @@ void RegistryUpdater::RegisterVersions(const pb::TitleRecord& record) {
       is_loaded = false;
       substitute = registry_.FindById(id);
       placed.title = std::make_shared<Title>(
-          TitleIndexEntry{.metadata = {.id = id}, .version = number}, WordSpan(), nullptr);
+          TitleIndexEntry{.metadata = {.id = id, .name = id}, .version = number}, WordSpan(),
+          nullptr);
+      placed.has_media_files =
+          std::ranges::any_of(version.manifest().files(), IsMediaFileName, &pb::TitleFile::name);
       registry_.PutUnloaded(std::move(placed));
     }
   }

@@ -11,6 +11,10 @@
 
 namespace wavelength {
 
+// A registry is current for this long after the start of a read of the store. A change is confirmed
+// to its publisher only once each standby has loaded it or this time has passed.
+inline constexpr Duration kRegistryLifetime = 2s;
+
 // Applies the title records and the placement of the generated titles to a controller's registry,
 // and caches the files that this needs. Thread-safe.
 class RegistryUpdater {
@@ -30,13 +34,17 @@ class RegistryUpdater {
   bool has_queued_records() const { return has_queued_records_; }
   // Whether every record has been processed once.
   bool is_ready() const { return is_ready_; }
+  // Until then, the registry has every change that is older than kRegistryLifetime.
+  Instant expiry() const { return expiry_; }
   // As last read from the store. They do not block.
   OriginRoster GetRoster() const;
   std::set<std::string> GetTakenDownTitleIds() const;
   bool IsPublished(const std::string& title_id) const;
 
-  // Downloads the files of `version` other than its media, unless they are cached intact.
-  Status CacheVersion(const pb::VersionRecord& version, const OriginRoster& roster);
+  // Downloads the files of `version` other than its media, unless they are cached intact. The title
+  // is only in memory if the disk refuses them, and is null if they do not have it.
+  Result<std::shared_ptr<const Title>> LoadVersion(const pb::VersionRecord& version,
+                                                   const OriginRoster& roster);
 
  private:
   // Every configured origin can serve them, so they move without a copy.
@@ -50,6 +58,7 @@ class RegistryUpdater {
   const TitleList generated_titles_;
   std::atomic<bool> is_ready_ = false;
   std::atomic<bool> has_queued_records_ = false;
+  std::atomic<Instant> expiry_ = Instant::min();
   VersionLoader loader_{context_};
   mutable std::mutex view_mutex_;  // Guards the next three members; never held during I/O.
   OriginRoster roster_;

@@ -101,8 +101,9 @@ bool ReplicaClient::HasReplica(const pb::OriginAddress& origin, const pb::TitleM
   return missing && missing->files().empty();
 }
 
-bool ReplicaClient::IsReachable(const pb::OriginAddress& origin, const std::stop_token& stop) {
-  const HttpCallOptions options{.timeout = kRequestTimeout,
+bool ReplicaClient::IsReachable(const pb::OriginAddress& origin, const std::stop_token& stop,
+                                std::optional<Duration> timeout) {
+  const HttpCallOptions options{.timeout = timeout.value_or(kRequestTimeout),
                                 .is_cancelled = [&] { return stop.stop_requested(); }};
   return http_.SendBlocking(origin.internal_url(), {.target = "/healthz"}, options).has_value();
 }

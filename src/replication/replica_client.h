@@ -42,7 +42,8 @@ class ReplicaClient {
   bool HasReplica(const pb::OriginAddress& origin, const pb::TitleManifest& manifest);
 
   // Whether the origin sends any response.
-  bool IsReachable(const pb::OriginAddress& origin, const std::stop_token& stop = {});
+  bool IsReachable(const pb::OriginAddress& origin, const std::stop_token& stop = {},
+                   std::optional<Duration> timeout = {});
 
   Result<pb::OriginInventory> FetchInventory(const pb::OriginAddress& origin);
 

@@ -151,11 +151,14 @@ Status ReplicaDirectory::InstallVersion(const pb::TitleManifest& manifest) {
 }
 
 bool ReplicaDirectory::RetainIfIntact(const pb::TitleManifest& manifest) {
-  const std::scoped_lock lock(installation_mutex_);
-  // The caller relies on this replica, and the scrubber finds a deleted file only later.
+  // The caller relies on this replica, and the scrubber finds a changed file only later.
   if (const auto replica = FindReplica(manifest.version())) {
-    for (const auto& file : replica->files) std::ignore = file->CheckAttributes();
+    for (const auto& file : replica->files) {
+      const Result<bool> is_modified = file->CheckAttributes();
+      if (is_modified && *is_modified && !file->is_damaged()) std::ignore = file->VerifyContents();
+    }
   }
+  const std::scoped_lock lock(installation_mutex_);
   if (GetState(manifest) != ReplicaState::kIntact) return false;
   CancelExpiry(manifest.version());
   return true;

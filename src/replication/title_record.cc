@@ -64,6 +64,11 @@ void AdvanceRevision(pb::TitleRecord& record) {
   record.set_revision(std::max(record.revision() + 1, unix_time_us));
 }
 
+uint64_t SumConfirmation(const pb::TitleConfirmation& confirmation) {
+  return confirmation.version_store_revision() + confirmation.name_store_revision() +
+         confirmation.description_store_revision();
+}
+
 bool IsRestoredRecord(const pb::TitleRecord& record) {
   return record.has_restored_revision() && record.restored_revision() == record.revision();
 }

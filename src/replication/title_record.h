@@ -38,6 +38,9 @@ void ClearRetiredLabels(pb::TitleRecord& record);
 // Call with each publication, removal and change of a label.
 void AdvanceRevision(pb::TitleRecord& record);
 
+// Rises with each change of `confirmation`, whose fields never fall.
+uint64_t SumConfirmation(const pb::TitleConfirmation& confirmation);
+
 // Whether a restore wrote `record`, which has not changed since.
 bool IsRestoredRecord(const pb::TitleRecord& record);
 

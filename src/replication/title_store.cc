@@ -18,6 +18,7 @@ constexpr char kRecordPrefix[] = "/wavelength/titles/";
 constexpr char kChangePrefix[] = "/wavelength/title-changes/";
 constexpr char kChangeCountKey[] = "/wavelength/title-change-count";
 constexpr char kFenceKey[] = "/wavelength/title-fence";
+constexpr char kConfirmationPrefix[] = "/wavelength/title-confirmations/";
 constexpr char kOriginPrefix[] = "/wavelength/origins/";
 constexpr char kDrainedOriginsKey[] = "/wavelength/drained-origins";
 
@@ -48,6 +49,13 @@ template <typename Message>
 Status ParseEntry(const EtcdEntry& entry, Message& message) {
   if (message.ParseFromString(entry.value)) return {};
   return MakeError(ErrorCode::kDataLoss, "etcd key {} has a malformed value", QuoteText(entry.key));
+}
+
+// Writing the count again fails the updates that have read the entry's former value.
+Status PutWithChangeCount(const EtcdClient& etcd, const ChangeCount& count, EtcdEntry entry) {
+  return RunBlocking(etcd.CommitTransaction(
+      {.conditions = {{{kChangeCountKey}, count.key_revision}},
+       .puts = {std::move(entry), {kChangeCountKey, FormatHexWord(count.value)}}}));
 }
 
 Status RepeatOnConflict(const std::function<Status()>& commit) {
@@ -162,13 +170,44 @@ Result<uint64_t> TitleStore::AdvanceFence() const {
   const uint64_t fence = std::uniform_int_distribution<uint64_t>(1)(device);
   WL_RETURN_IF_ERROR(RepeatOnConflict([&]() -> Status {
     WL_ASSIGN_OR_RETURN(const ChangeCount count, ReadChangeCount(etcd_));
-    // Writing the count again fails the updates that have read the former fence.
-    return RunBlocking(
-        etcd_.CommitTransaction({.conditions = {{{kChangeCountKey}, count.key_revision}},
-                                 .puts = {{kFenceKey, FormatHexWord(fence)},
-                                          {kChangeCountKey, FormatHexWord(count.value)}}}));
+    return PutWithChangeCount(etcd_, count, {kFenceKey, FormatHexWord(fence)});
   }));
   return fence;
+}
+
+Result<pb::PublicationState> TitleStore::ReadConfirmation(const std::string& title_id) const {
+  WL_ASSIGN_OR_RETURN(const EtcdPage page,
+                      RunBlocking(etcd_.ReadPage({{kConfirmationPrefix + title_id}})));
+  pb::PublicationState state;
+  state.set_store_revision(page.store_revision);
+  for (const EtcdEntry& entry : page.entries)
+    WL_RETURN_IF_ERROR(ParseEntry(entry, *state.mutable_confirmation()));
+  return state;
+}
+
+Result<bool> TitleStore::AddConfirmation(const std::string& title_id, uint64_t revision,
+                                         const pb::TitleConfirmation& confirmation) const {
+  bool has_revision = false;
+  WL_RETURN_IF_ERROR(RepeatOnConflict([&]() -> Status {
+    WL_ASSIGN_OR_RETURN(const ChangeCount count, ReadChangeCount(etcd_));
+    WL_ASSIGN_OR_RETURN(const pb::TitleRecord record, ReadRecord(title_id));
+    has_revision = record.revision() == revision;
+    if (!has_revision) return {};
+    WL_ASSIGN_OR_RETURN(const pb::PublicationState state, ReadConfirmation(title_id));
+    // A command that began before the loss of a store can state a future revision.
+    const auto merge_field = [&](auto get_field) {
+      return std::max(std::invoke(get_field, state.confirmation()),
+                      std::min(std::invoke(get_field, confirmation), state.store_revision()));
+    };
+    pb::TitleConfirmation merged;
+    merged.set_version_store_revision(merge_field(&pb::TitleConfirmation::version_store_revision));
+    merged.set_name_store_revision(merge_field(&pb::TitleConfirmation::name_store_revision));
+    merged.set_description_store_revision(
+        merge_field(&pb::TitleConfirmation::description_store_revision));
+    return PutWithChangeCount(etcd_, count,
+                              {kConfirmationPrefix + title_id, merged.SerializeAsString()});
+  }));
+  return has_revision;
 }
 
 Result<TitleChanges> TitleStore::ReadChanges(std::optional<uint64_t> change_count) const {

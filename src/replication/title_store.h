@@ -49,6 +49,14 @@ class TitleStore {
   Result<uint64_t> ReadFence() const;
   Result<uint64_t> AdvanceFence() const;
 
+  // Has only `confirmation` and `store_revision`.
+  Result<pb::PublicationState> ReadConfirmation(const std::string& title_id) const;
+  // Raises each field of the title's confirmation to that of `confirmation`. Returns false, and
+  // changes nothing, unless the title's record has `revision`. Like AdvanceFence, it makes a
+  // concurrent `modify` run again.
+  Result<bool> AddConfirmation(const std::string& title_id, uint64_t revision,
+                               const pb::TitleConfirmation& confirmation) const;
+
   // The records written after the first `change_count` changes. All records if that is absent or
   // too far in the past.
   Result<TitleChanges> ReadChanges(std::optional<uint64_t> change_count) const;

@@ -3,6 +3,7 @@
 #include <random>
 
 #include "catalog/catalog_format.h"
+#include "replication/origin_monitor.h"
 #include "replication/title_manifest.h"
 #include "replication/title_record.h"
 
@@ -13,6 +14,8 @@ namespace {
 constexpr Duration kMinSilence = 1s;
 // For this long after that, only RetryDownloads asks it.
 constexpr Duration kSilenceRetention = 1min;
+// An origin that has answered a probe is not probed again for this long.
+constexpr Duration kProbeRetention = 1s;
 
 pb::VersionRecord OmitMediaFiles(pb::VersionRecord version) {
   auto& files = *version.mutable_manifest()->mutable_files();
@@ -38,6 +41,7 @@ Status VersionLoader::CacheVersion(pb::VersionRecord version, const OriginAddres
   const pb::TitleManifest& manifest = version.manifest();
   if (context_.directory.GetState(manifest) == ReplicaState::kIntact) return {};
   WL_RETURN_IF_ERROR(ValidateManifest(manifest));
+  ProbeHolders(version, origins);
   Status status = MakeError(ErrorCode::kUnavailable, "no origin that holds it answers");
   for (const std::string& name : SelectSources(version, min_silence_time)) {
     const auto origin = origins.find(name);
@@ -48,6 +52,7 @@ Status VersionLoader::CacheVersion(pb::VersionRecord version, const OriginAddres
     if (status || (is_disk_failure && LoadIntoMemory(manifest, origin->second))) {
       const std::scoped_lock lock(mutex_);
       silence_times_.erase(name);
+      probe_results_[name] = {ReadClock() + kProbeRetention};
       break;
     }
     const std::scoped_lock lock(mutex_);
@@ -90,6 +95,27 @@ void VersionLoader::EraseVersion(uint64_t version) {
   titles_in_memory_.erase(version);
 }
 
+void VersionLoader::ProbeHolders(const pb::VersionRecord& version, OriginAddressMap origins) {
+  const std::set<std::string> holders = ListHolders(version);
+  if (holders.size() < 2) return;
+  std::unique_lock lock(mutex_);
+  std::erase_if(probe_results_,
+                [](const auto& entry) { return entry.second.expiry < ReadClock(); });
+  std::erase_if(origins, [&](const auto& entry) {
+    return !holders.contains(entry.first) || probe_results_.contains(entry.first);
+  });
+  lock.unlock();
+  const std::set<std::string> slow_origins =
+      SelectOriginsByProbe(origins, [&](const pb::OriginAddress& origin) {
+        return !context_.client.IsReachable(origin, {}, kMinSilence);
+      });
+  lock.lock();
+  for (const auto& [name, address] : origins) {
+    const bool is_slow = slow_origins.contains(name);
+    probe_results_[name] = {ReadClock() + (is_slow ? kSilenceRetention : kProbeRetention), is_slow};
+  }
+}
+
 std::vector<std::string> VersionLoader::SelectSources(const pb::VersionRecord& version,
                                                       Instant min_silence_time) const {
   const std::set<std::string> holders = ListHolders(version);
@@ -102,7 +128,9 @@ std::vector<std::string> VersionLoader::SelectSources(const pb::VersionRecord& v
   };
   std::erase_if(names, [&](const auto& name) { return get_silence_time(name) > min_silence_time; });
   std::ranges::stable_sort(names, {}, [&](const std::string& name) {
-    return std::pair(get_silence_time(name), !HasIntactReplica(version, name));
+    const auto probe = probe_results_.find(name);
+    const bool is_slow = probe != probe_results_.end() && probe->second.is_slow;
+    return std::tuple(get_silence_time(name), is_slow, !HasIntactReplica(version, name));
   });
   return names;
 }

@@ -7,8 +7,8 @@
 
 namespace wavelength {
 
-// Gets the files of title versions, other than their media, from the origins to a controller. A
-// silent origin delays one download and not each. Thread-safe.
+// Gets the files of title versions, other than their media, from the origins to a controller.
+// Silent origins together delay one download and not each. Thread-safe.
 class VersionLoader {
  public:
   // `context` must outlive this.
@@ -30,6 +30,13 @@ class VersionLoader {
   void EraseVersion(uint64_t version);
 
  private:
+  struct ProbeResult {
+    Instant expiry;
+    bool is_slow = false;
+  };
+
+  // Probes in parallel those of several holders that have no current ProbeResult.
+  void ProbeHolders(const pb::VersionRecord& version, OriginAddressMap origins);
   // The holders to ask, in order.
   std::vector<std::string> SelectSources(const pb::VersionRecord& version,
                                          Instant min_silence_time) const;
@@ -38,7 +45,8 @@ class VersionLoader {
 
   ReplicationContext& context_;
   mutable std::mutex mutex_;  // Guards the following members; never held during I/O.
-  std::map<std::string, Instant> silence_times_;  // By origin.
+  std::map<std::string, Instant> silence_times_;      // By origin.
+  std::map<std::string, ProbeResult> probe_results_;  // By origin.
   std::map<uint64_t, pb::VersionRecord> failed_versions_;
   std::map<uint64_t, std::shared_ptr<const Title>> titles_in_memory_;
   FailureLog failures_;

@@ -119,7 +119,6 @@ def test_a_manifest_undoes_no_change_made_before_the_turn_of_a_row(cluster, tmp_
     assert get_title(cluster, "renamed")["name"] == "New"
 
 
-@pytest.mark.xfail(strict=True, reason="a command that answers `unchanged` writes nothing")
 def test_an_unchanged_answer_stops_an_older_running_ingest(cluster, tmp_path):
     write_trace(tmp_path / "old.csv", 50)
     confirmed = write_trace(tmp_path / "confirmed.csv", 25)
@@ -143,3 +142,15 @@ def test_a_source_that_changes_during_its_encode_is_refused(cluster, tmp_path, m
     result = run_ingest(cluster, clip, check=False)
     assert result.returncode == 1 and "has changed during the encode" in result.stderr
     assert cluster.send_request("GET", "/v1/titles/growing").status == 404
+
+
+def test_a_stream_that_ends_within_a_frame_is_published_only_on_request(cluster, tmp_path):
+    source = tmp_path / "first.ts"
+    subprocess.run(["ffmpeg", "-v", "error", "-f", "lavfi", "-i", "testsrc2=s=320x180:d=2",
+                    "-g", "1", "-q", "1", source], check=True)
+    os.truncate(source, source.stat().st_size - 188 * 10)
+    result = run_ingest(cluster, source, check=False)
+    assert result.returncode == 1 and "ends within a frame" in result.stderr
+    assert "version" not in get_title(cluster, "first")
+    run_ingest(cluster, source, "--allow-shorter")
+    assert "version" in get_title(cluster, "first")

@@ -51,7 +51,8 @@ def test_shard_gets_a_leader_without_the_title_of_a_stream(start_cluster, tmp_pa
     assert cluster.send_request("POST", "/v1/streams", PLAY | {"title": lost_title}).status == 503
     assert cluster.send_request("GET", f"/v1/titles/{lost_title}").status == 503
     page = cluster.send_request("GET", "/v1/titles").json()
-    assert page["total_count"] + page["unloaded_count"] == 8
+    assert page["total_count"] == len(page["titles"]) == 8
+    assert lost_title in [title["id"] for title in page["titles"] if not title["loaded"]]
     assert get_status(cluster)["catalog"]["dependent_titles_by_origin"][origin] > 0
     cluster.run_command("fault", "restart", origin)
     wait_for_stream(cluster, lost_title)
@@ -66,7 +67,8 @@ def test_silent_origin_delays_one_download_of_a_new_controller(start_cluster, tm
     cluster.run_command("fault", "pause", "origin-0")
     cluster.run_command("fault", "restart", standby["name"], "--disk", "empty")
     wait_until(lambda: is_healthy(cluster.url))
-    assert cluster.send_request("GET", "/v1/titles").json()["total_count"] == len(traces)
+    titles = cluster.send_request("GET", "/v1/titles?limit=100").json()["titles"]
+    assert sum(title["loaded"] for title in titles) == len(traces)
     cluster.run_command("fault", "resume", "origin-0")
 
 

@@ -10,10 +10,12 @@ const PAGE_SIZE = 48;
 /** @param {TitleSummary} title @param {Record<string, string>} linkParameters */
 function createTitleCard(title, linkParameters) {
   const kind = title.synthetic ? " · test title without a picture" : "";
+  const duration =
+    title.loaded === false ? "Temporarily unavailable" : formatDuration(title.duration_s);
   return createLink(
     { ...linkParameters, title: title.id },
     createElement("strong", {}, title.name || title.id),
-    createElement("small", {}, formatDuration(title.duration_s) + kind),
+    createElement("small", {}, duration + kind),
     createElement("p", {}, title.description),
   );
 }

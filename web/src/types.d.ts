@@ -9,6 +9,8 @@ interface TitleSummary {
   description: string;
   duration_s: number;
   synthetic: boolean;
+  /** Absent before release 0.3.0. */
+  loaded?: boolean;
 }
 
 interface TitlePage {
@@ -130,7 +132,7 @@ interface Setting {
 }
 
 type ShardCounts = Partial<
-  Record<`${"stream" | "queued" | "paused" | "suspended" | "stalled"}_count`, number>
+  Record<`${"stream" | "queued" | "paused" | "parked" | "suspended" | "stalled"}_count`, number>
 >;
 
 interface ClusterStatus {

@@ -33,11 +33,9 @@ class CoreRunner final : ControllerEffects {
   // Runs `function` on the core thread and blocks until it returns. Fails under overload.
   Status InspectCore(const std::function<void(ControllerCore&)>& function);
 
-  // See ControllerCore::CheckReplay and CheckConnectivity. Does not block.
-
   bool IsConnectionSilent(ConnectionId id) { return nodes_.IsSilent(id); }
 
-  // See ControllerCore::CheckReplay. Does not block.
+  // See ControllerCore::CheckReplay and CheckConnectivity. Does not block.
   Status CheckReplay() const;
 
   // Until the shard has the cluster's settings, a play is refused as by a standby.

@@ -16,6 +16,35 @@ namespace json = boost::json;
 
 constexpr int64_t kMaxPageSize = 1000;
 constexpr size_t kMaxSearchLength = 256;
+constexpr Duration kRegistryWaitTimeout = 2s;
+constexpr Duration kRegistryPollInterval = 20ms;
+
+// Delays requests while the registry catches up, as after a stall of this process. Requests that
+// arrive later in a long outage of the store do not wait. Thread-safe.
+class RegistryWaiter {
+ public:
+  explicit RegistryWaiter(const ControllerTitles& titles) : titles_(titles) {}
+
+  Task<HttpResponse> CallHandler(const HttpHandler& handler, ServerRequest& request) {
+    while (MustWait()) co_await SleepFor(kRegistryPollInterval);
+    co_return co_await handler(request);
+  }
+
+ private:
+  bool MustWait() {
+    const Instant expiry = titles_.GetRegistryExpiry();
+    const Instant now = ReadClock();
+    if (now < expiry) return false;
+    const std::scoped_lock lock(mutex_);
+    // The registry has been current since the last wait began.
+    if (expiry > wait_start_) wait_start_ = now;
+    return now < wait_start_ + kRegistryWaitTimeout;
+  }
+
+  const ControllerTitles& titles_;
+  std::mutex mutex_;
+  Instant wait_start_ = Instant::min();
+};
 
 json::object SummarizeTitle(const PlacedTitle& placed) {
   const Title& title = *placed.title;
@@ -24,7 +53,8 @@ json::object SummarizeTitle(const PlacedTitle& placed) {
           {"name", placed.name()},
           {"description", placed.description()},
           {"duration_s", ToSeconds(title.duration())},
-          {"synthetic", title.is_synthetic()}};
+          {"synthetic", placed.is_loaded ? title.is_synthetic() : !placed.has_media_files},
+          {"loaded", placed.is_loaded}};
 }
 
 json::object DescribeCurvePoint(const StoredSchedule& schedule) {
@@ -33,7 +63,8 @@ json::object DescribeCurvePoint(const StoredSchedule& schedule) {
 }
 
 Result<HttpResponse> ListTitles(const ApiContext& context, const ServerRequest& request) {
-  TitleQuery query{.search_text = FindQueryParameter(request.target, "q").value_or("")};
+  TitleQuery query{.search_text = FindQueryParameter(request.target, "q").value_or(""),
+                   .includes_unloaded = true};
   if (query.search_text.size() > kMaxSearchLength) {
     return MakeInvalidArgument("q has {} bytes; the limit is {}", query.search_text.size(),
                                kMaxSearchLength);
@@ -48,14 +79,6 @@ Result<HttpResponse> ListTitles(const ApiContext& context, const ServerRequest& 
   json::array titles;
   for (const auto& placed : page.titles) titles.push_back(SummarizeTitle(*placed));
   json::object body{{"titles", std::move(titles)}, {"total_count", page.total_count}};
-  const TitleRegistry& registry = context.titles.registry();
-  const auto is_omitted = [&](const auto& entry) {
-    return !registry.FindById(entry.first) &&
-           !std::ranges::binary_search(query.excluded_ids, entry.first);
-  };
-  if (const auto count = std::ranges::count_if(registry.ListUnloadedTitles(), is_omitted)) {
-    body["unloaded_count"] = count;
-  }
   const size_t next_offset = query.offset + page.titles.size();
   if (next_offset < page.total_count) body["next_offset"] = next_offset;
   return MakeJsonResponse(body);
@@ -141,6 +164,12 @@ std::shared_ptr<const PlacedTitle> FindTitle(const TitleRegistry& registry,
 
 void AddTitleRoutes(HttpRouter& router, const ApiContext& context) {
   const ControllerTitles& titles = context.titles;
+  const auto add_route = [&router, waiter = std::make_shared<RegistryWaiter>(titles)](
+                             const char* pattern, auto handler) {
+    router.AddRoute("GET", pattern,
+                    std::bind_front(&RegistryWaiter::CallHandler, waiter,
+                                    MakeBlockingHandler(std::move(handler))));
+  };
   const auto add_title_route = [&](const char* pattern, auto respond) {
     const auto find_title = [&context, &titles,
                              respond](const ServerRequest& request) -> Result<HttpResponse> {
@@ -150,22 +179,27 @@ void AddTitleRoutes(HttpRouter& router, const ApiContext& context) {
           !context.operator_token.AcceptsToken(GetBearerToken(request))) {
         return EncodeProblem(MakeTakedownProblem(pb::CAUSE_TITLE_TAKEDOWN));
       }
+      const bool is_current = ReadClock() < titles.GetRegistryExpiry();
       if (const auto placed = FindTitle(titles.registry(), request))
         return respond(request, *placed);
       WL_RETURN_IF_ERROR(titles.CheckReady());
       if (!FindQueryParameter(request.target, "version") && titles.registry().HasCurrentVersion(id))
         return EncodeProblem(MakeTitleReloadingProblem(id));
+      if (!is_current) {
+        return MakeError(ErrorCode::kUnavailable,
+                         "this controller's catalog lacks title {}, but may be out of date",
+                         QuoteText(id));
+      }
       return EncodeProblem({ProblemReason::kUnknownTitle,
                             fmt::format("title {} is not in the catalog", QuoteText(id))});
     };
-    router.AddRoute("GET", pattern, MakeBlockingHandler(find_title));
+    add_route(pattern, find_title);
   };
   add_title_route("/v1/titles/{id}", GetTitle);
   add_title_route("/v1/titles/{id}/schedule", GetSchedule);
   add_title_route("/v1/titles/{id}/subtitles/{file}",
                   std::bind_front(GetSubtitles, std::cref(context)));
-  router.AddRoute("GET", "/v1/titles",
-                  MakeBlockingHandler(std::bind_front(ListTitles, std::cref(context))));
+  add_route("/v1/titles", std::bind_front(ListTitles, std::cref(context)));
   router.AddRoute("GET", "/v1/regions", MakeSyncHandler([&context](ServerRequest&) {
                     json::array names;
                     for (const auto& region : context.config.regions)
