@@ -117,5 +117,19 @@ TEST_F(ClientCoreTest, ReportsARenditionChangeAtItsPlayoutTime) {
   EXPECT_EQ(core.buffer().rendition(), 2);
 }
 
+TEST_F(ClientCoreTest, ReportsAStallAtTheMissedDeadlineJustAfterTheStart) {
+  StartPlayback(4);
+  AdvanceClock(500ms);
+  EXPECT_THAT(event_times[kStalled], ElementsAre(kStartupDelay + 400ms));
+}
+
+TEST_F(ClientCoreTest, DistantClientWithLittleVideoNamesItsFailedRelay) {
+  ConnectDistantClient(*this, /*round_trip=*/60ms);
+  DeliverFrames(14);
+  AdvanceClock(kStartupDelay + 400ms);
+  core.HandleMediaFailure(MediaFailure::kConnectionLost, now);
+  EXPECT_EQ(GetLastCall().failed_relay, "relay-0");
+}
+
 }  // namespace
 }  // namespace wavelength

@@ -7,7 +7,7 @@ differently: after MAX_TOTAL_WAIT_S, tests start whatever the steal time is.
 import time
 from pathlib import Path
 
-MAX_TOTAL_WAIT_S = 15 * 60
+MAX_TOTAL_WAIT_S = 12 * 60
 SAMPLE_INTERVAL_S = 2
 
 

@@ -47,6 +47,8 @@ class DelayProbeTest : public DataNodeTest {
 
   TrafficMeter probe_meter_{LinkDirection::kEgress};
   TrafficMeter peer_meter_{LinkDirection::kEgress};
+  TrafficMeter probe_ingress_meter_{LinkDirection::kIngress};
+  TrafficMeter peer_ingress_meter_{LinkDirection::kIngress};
 
  private:
   std::unique_ptr<TcpServer> StartServer(AuthenticatedHandler handler) const {
@@ -56,7 +58,7 @@ class DelayProbeTest : public DataNodeTest {
 
   Task<> ServePeer(StreamSocket stream, AuthenticatedPeer /*peer*/) {
     AsyncSocket socket(co_await kCurrentExecutor, std::move(stream));
-    co_await DelayProbe::ServeConnection(socket, peer_meter_, egress_delay_);
+    co_await DelayProbe::ServeConnection(socket, {peer_meter_, peer_ingress_meter_}, egress_delay_);
   }
 
   static Task<Status> ForwardMessage(AsyncSocket& source, AsyncSocket& target, Duration delay) {
@@ -88,7 +90,7 @@ class DelayProbeTest : public DataNodeTest {
       StartServer(std::bind_front(&DelayProbeTest::ServePeer, this));
   const std::unique_ptr<TcpServer> proxy_ =
       StartServer(std::bind_front(&DelayProbeTest::ServeProxy, this));
-  DelayProbe probe_{credentials_, probe_meter_};
+  DelayProbe probe_{credentials_, {probe_meter_, probe_ingress_meter_}};
   EventLoop loop_{"test"};
 };
 
@@ -103,10 +105,12 @@ TEST_P(DelayProbeTest, DiscountsTheQueueThatThePeerReportsForItsEgress) {
   ASSERT_TRUE(WaitForDelays({.reverse = kDelay}, /*egress_delay=*/kDelay));
 }
 
-TEST_P(DelayProbeTest, TheTimestampsCountAsTrafficOfEachEgress) {
+TEST_P(DelayProbeTest, TheTimestampsCountAsTrafficOfEachLink) {
   ASSERT_TRUE(WaitForDelays({}));
-  EXPECT_GE(probe_meter_.Read().delivered, 128_B);
-  EXPECT_GE(peer_meter_.Read().delivered, 128_B);
+  for (TrafficMeter* meter :
+       {&probe_meter_, &peer_meter_, &probe_ingress_meter_, &peer_ingress_meter_}) {
+    EXPECT_GE(meter->Read().delivered, 128_B);
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Plaintext, DelayProbeTest, testing::Values(false));

@@ -97,8 +97,8 @@ class ProbingMonitor final : public PassiveMonitor {
         listener_(std::move(listener)),
         send_evidence_(options.send_evidence),
         forwarder_(options.credentials, options.forwarding),
-        delay_probe_(options.credentials, GetMeters(LinkDirection::kEgress).padding),
-        local_delay_probe_(options.credentials, GetMeters(LinkDirection::kEgress).padding),
+        delay_probe_(options.credentials, GetPaddingMeters()),
+        local_delay_probe_(options.credentials, GetPaddingMeters()),
         probe_server_(GetMeters(LinkDirection::kEgress).padding,
                       GetMeters(LinkDirection::kIngress).padding, forwarder_) {
     for (const LinkDirection direction : {LinkDirection::kEgress, LinkDirection::kIngress}) {
@@ -167,6 +167,10 @@ class ProbingMonitor final : public PassiveMonitor {
   }
 
  private:
+  DelayProbe::Meters GetPaddingMeters() {
+    return {GetMeters(LinkDirection::kEgress).padding, GetMeters(LinkDirection::kIngress).padding};
+  }
+
   Task<> ReportLatePaths(DeliveryMeter& meter) {
     while (true) {
       co_await SleepFor(DeliveryMeter::kSampleInterval);

@@ -56,9 +56,10 @@ struct DelayProbe::Peer {
   Instant expiry_time;  // Of `delays`.
 };
 
-Task<Status> DelayProbe::ServeConnection(AsyncSocket& socket, TrafficMeter& egress_meter,
+Task<Status> DelayProbe::ServeConnection(AsyncSocket& socket, Meters meters,
                                          const std::atomic<Duration>& egress_delay) {
-  TrafficMeter::Flow flow(egress_meter, socket.stream().descriptor());
+  TrafficMeter::Flow flow(meters.egress, socket.stream().descriptor());
+  TrafficMeter::Flow ingress_flow(meters.ingress, socket.stream().descriptor());
   while (true) {
     WL_CO_ASSIGN_OR_RETURN(Timestamps timestamps, co_await ReceiveTimestamps(socket));
     timestamps.peer_time_us = ReadClockMicroseconds();
@@ -99,7 +100,8 @@ Task<> DelayProbe::KeepConnected(std::string address, std::shared_ptr<Peer> peer
         address, credentials_, std::string(kProbeKeyPath), kIoTimeout);
     if (stream) {
       const auto socket = std::make_shared<AsyncSocket>(executor, std::move(*stream));
-      TrafficMeter::Flow flow(egress_meter_, socket->stream().descriptor());
+      TrafficMeter::Flow flow(meters_.egress, socket->stream().descriptor());
+      TrafficMeter::Flow ingress_flow(meters_.ingress, socket->stream().descriptor());
       SpawnTask(executor, ReceiveReplies(socket, peer));
       Status status = co_await socket->WriteAll(preamble, ReadClock() + kIoTimeout);
       while (status && !peer->is_removed) {

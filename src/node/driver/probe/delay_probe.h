@@ -19,13 +19,18 @@ namespace wavelength {
 // this object is destroyed.
 class DelayProbe {
  public:
-  // `egress_meter` counts the timestamps, which are over 1% of a slow link's traffic.
-  DelayProbe(NodeCredentials credentials, TrafficMeter& egress_meter)
-      : credentials_(std::move(credentials)), egress_meter_(egress_meter) {}
+  // They count the timestamps, which are over 1% of a slow link's traffic.
+  struct Meters {
+    TrafficMeter& egress;
+    TrafficMeter& ingress;
+  };
+
+  DelayProbe(NodeCredentials credentials, Meters meters)
+      : credentials_(std::move(credentials)), meters_(meters) {}
 
   // Answers a peer's DelayProbe until the connection fails. The peer subtracts the value of
   // `egress_delay` from the delay of each reply.
-  static Task<Status> ServeConnection(AsyncSocket& socket, TrafficMeter& egress_meter,
+  static Task<Status> ServeConnection(AsyncSocket& socket, Meters meters,
                                       const std::atomic<Duration>& egress_delay);
 
   // Connects to the first two of `peers` that have `role`.
@@ -42,7 +47,7 @@ class DelayProbe {
   static Task<> ReceiveReplies(std::shared_ptr<AsyncSocket> socket, std::shared_ptr<Peer> peer);
 
   const NodeCredentials credentials_;
-  TrafficMeter& egress_meter_;
+  const Meters meters_;
   std::map<std::string, std::shared_ptr<Peer>> peers_;  // By address.
 };
 

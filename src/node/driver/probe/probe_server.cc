@@ -29,7 +29,7 @@ Task<> ProbeServer::ServeConnection(StreamSocket stream) {
     co_return;
   }
   if (static_cast<ProbeMode>(mode) == ProbeMode::kTimestamps) {
-    co_await DelayProbe::ServeConnection(unmetered, egress_meter_, egress_delay_);
+    co_await DelayProbe::ServeConnection(unmetered, {egress_meter_, ingress_meter_}, egress_delay_);
     co_return;
   }
   const bool has_region = static_cast<ProbeMode>(mode) == ProbeMode::kPullForRegion;
