@@ -6,10 +6,13 @@
   no keepalive while a socket has unsent bytes.
 - **Fix:** From Linux 6.15 on, `TCP_RTO_MAX_MS` limits that interval to 1 s. On an earlier kernel, the relay keeps what exceeds the
   viewer's window out of the socket, so TCP sends keepalives. No poller reports that the window has opened, so the worker polls it
-  after a quarter of the wait so far, between 2 and 250 ms.
+  after a quarter of the wait so far, between 2 and 250 ms. Our first version also wrote into the last unit of the window's scale, which
+  a receiver rounds up and so never closes; 34 of 40 paused readers then discarded a segment. With a shim that hides the option, and no such
+  write, 20 of 20 vanished readers were released within 13 s, and 30 live ones continued. No earlier kernel was run.
   If the viewer's host discards a segment and closes its window, TCP retransmits instead. That was the state of about 7% of paused
   connections on loopback, and of none of 64 between network namespaces. The limit is then 2 s. TCP gives up after twice the limit, so the
-  relay raises it after one loss, and disconnects the viewer itself after 9 s. That case remains open before 6.15.
+  relay raises it after one loss, and disconnects the viewer itself after 9 s. All of 30 vanished readers, a third of them in that
+  state, were released within 12.6 s. That case remains open before 6.15.
 - **Rejected:** `TCP_REPAIR` needs `CAP_NET_ADMIN`. `TCP_USER_TIMEOUT` shortens the interval of probes too, and raising it at each step
   would keep a live viewer. But by our recollection of the kernel it counts from a time that a partly opened window does not reset, and
   that we cannot read. That was not tried.

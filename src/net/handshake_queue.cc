@@ -65,7 +65,7 @@ Task<bool> HandshakeQueue::WaitForTurn(int priority, Instant deadline) {
     const bool is_locked = co_await mutex_.TryLockFor(deadline - ReadClock(), priority);
     if (!is_locked || priority == kPreferredPriority) co_return is_locked;
     if (ReadClock() - ordinary_handshake_time_ >= kBackloggedHandshakeInterval ||
-        GetAcceptQueueLength(listener_) < kAcceptBacklogSize) {
+        GetAcceptQueueLength(listener_) < kAcceptBacklogSize || !options_.get_ticket_signer()) {
       ordinary_handshake_time_ = ReadClock();
       co_return true;
     }

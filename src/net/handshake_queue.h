@@ -12,7 +12,8 @@ namespace wavelength {
 class HandshakeQueue {
  public:
   // The kernel's accept queue has no priorities, so the thread that drains it must get the CPU.
-  // While that queue is this long, a thread starts one ordinary handshake in each interval.
+  // While that queue is this long, a thread starts one ordinary handshake in each interval,
+  // unless the server issues no tickets and so has no callers to prefer.
   static constexpr uint32_t kAcceptBacklogSize = 64;
   static constexpr Duration kBackloggedHandshakeInterval = 50ms;
 

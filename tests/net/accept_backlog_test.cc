@@ -17,10 +17,13 @@ TEST(AcceptBacklogTest, OrdinaryHandshakesAreSpacedWhileConnectionsWaitToBeAccep
   std::latch blocked(1);
   std::latch released(1);
   const auto server =
-      TcpServer::Start({.tls = tls, .thread_count = 2}, [&](StreamSocket, std::string) -> Task<> {
-        blocked.count_down();
-        co_return released.wait();
-      }).value();
+      TcpServer::Start(
+          {.tls = tls, .thread_count = 2, .get_ticket_signer = [] { return Signer("secret"); }},
+          [&](StreamSocket, std::string) -> Task<> {
+            blocked.count_down();
+            co_return released.wait();
+          })
+          .value();
   const auto connect = [&](std::shared_ptr<const TlsContext> context = nullptr) {
     return RunBlocking(ConnectTcp(server->address(), std::move(context), 30s)).value();
   };

@@ -83,13 +83,19 @@ TcpSendState GetTcpSendState(int descriptor) {
   getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &info_size);
   const bool is_drained = info.tcpi_unacked == 0 && info.tcpi_notsent_bytes == 0;
   const Bytes unacknowledged_size = is_drained ? 0_B : GetUnacknowledgedSize(descriptor);
-  return {unacknowledged_size,
-          info.tcpi_snd_wnd < info.tcpi_snd_mss && info.tcpi_probes < kMaxUnansweredProbeCount,
-          !is_drained && info.tcpi_unacked == 0,
-          Duration(std::min(info.tcpi_min_rtt, info.tcpi_rtt)),
-          1ms * info.tcpi_last_ack_recv,
-          info.tcpi_snd_wnd == 0 && info.tcpi_unacked > 0,
-          Bytes(info.tcpi_snd_wnd) - unacknowledged_size};
+  // A receiver rounds its window up to a multiple of its scale, so writes into the last unit never
+  // close it, and go on until the receiver discards one.
+  const Bytes min_window = 2_B * (1 << info.tcpi_snd_wscale);
+  const Bytes window(info.tcpi_snd_wnd);
+  const Bytes space = window - unacknowledged_size;
+  return {.unacknowledged_size = unacknowledged_size,
+          .is_window_closed = window < std::max(Bytes(info.tcpi_snd_mss), min_window) &&
+                              info.tcpi_probes < kMaxUnansweredProbeCount,
+          .is_transmission_delayed = !is_drained && info.tcpi_unacked == 0,
+          .min_round_trip = Duration(std::min(info.tcpi_min_rtt, info.tcpi_rtt)),
+          .acknowledgement_age = 1ms * info.tcpi_last_ack_recv,
+          .is_window_retracted = window == 0_B && info.tcpi_unacked > 0,
+          .window_space = space < min_window ? std::min(space, 0_B) : space};
 }
 
 void PushUnsentBytes(int descriptor) { SetOption(descriptor, IPPROTO_TCP, TCP_NODELAY, 1); }
