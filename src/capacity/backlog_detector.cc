@@ -1,5 +1,7 @@
 #include "capacity/backlog_detector.h"
 
+#include <algorithm>
+
 namespace wavelength {
 namespace {
 
@@ -7,6 +9,10 @@ namespace {
 constexpr Duration kMinMediaDelay = 35ms;
 // A connection sends in bursts, and shows nothing of the queue between them.
 constexpr Duration kEvidenceLifetime = 60ms;
+// A sample with unsent media scores 1, so the score rises if over two thirds of them have some.
+constexpr int kSentSampleScore = -2;
+constexpr int kMinWaitingScore = 5;
+constexpr int kMaxWaitingScore = 12;
 
 }  // namespace
 
@@ -42,5 +48,12 @@ bool BacklogCount::IsLinkBacklogged() const {
 bool BacklogCount::IsPathBacklogged() const {
   return backlogged_count_ * 3 > evidence_count_ * 2 && backlogged_count_ * 2 > active_count_;
 }
+
+void UnsentMediaDetector::AddSample(int unsent_count, int active_count) {
+  const bool is_unsent = unsent_count > 0 && unsent_count * 2 >= active_count;
+  score_ = std::clamp(score_ + (is_unsent ? 1 : kSentSampleScore), 0, kMaxWaitingScore);
+}
+
+bool UnsentMediaDetector::IsMediaWaiting() const { return score_ >= kMinWaitingScore; }
 
 }  // namespace wavelength

@@ -55,4 +55,16 @@ class BacklogCount {
   int backlogged_count_ = 0;
 };
 
+// Decides whether media waits for its connections, which other traffic then slows down without a
+// long queue in the network. A burst also waits, but only for a few samples.
+class UnsentMediaDetector {
+ public:
+  // Of `active_count` connections, `unsent_count` have bytes that TCP has not sent yet.
+  void AddSample(int unsent_count, int active_count);
+  bool IsMediaWaiting() const;
+
+ private:
+  int score_ = 0;
+};
+
 }  // namespace wavelength

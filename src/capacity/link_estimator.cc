@@ -127,6 +127,7 @@ Rate LinkEstimator::GetIdleRate() const {
 pb::LinkCapacity LinkEstimator::GetCapacity() const {
   pb::LinkCapacity capacity = MakeLinkCapacity(measured_, limit_, configured_);
   capacity.set_used_bps(media_rate_.count());
+  capacity.set_carried_bps(pacing_.GetCarriedRate().count());
   capacity.set_queue_delay_us(pacing_.GetQueueDelay().count());
   return capacity;
 }

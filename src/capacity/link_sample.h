@@ -40,6 +40,7 @@ struct LinkSample {
   // by cancelled transfers.
   Bytes media_submitted;
   bool is_media_backlogged = false;
+  bool is_media_waiting = false;  // Of an origin; see UnsentMediaDetector.
   // Of an ingress. An egress counts acknowledgements, whose delay varies.
   bool is_counted_on_arrival = false;
   // The mean time from a media byte's transmission until it counts as delivered. 0 on an ingress.

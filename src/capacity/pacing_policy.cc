@@ -11,7 +11,10 @@ namespace {
 // Media leaves unused the rate that would drain the queue in this time.
 constexpr Duration kDrainTimeConstant = 100ms;
 constexpr double kMinDrainingRateFraction = 0.65;  // Of the limit.
-constexpr Duration kMaxSampleInterval = 1min;      // The first sample has no predecessor.
+// Origins spread their padding over a region's relays, and spare only one that has a queue. Media
+// that made room for it at once would keep that queue short, and lose the padding's share.
+constexpr Duration kToleratedIngressQueueDelay = 25ms;
+constexpr Duration kMaxSampleInterval = 1min;  // The first sample has no predecessor.
 constexpr Duration kMaxUnexplainedBacklogTime = 25ms;
 // A link that carries this fraction of its limit for such an interval is full.
 constexpr double kMinFullLoadFraction = 0.93;
@@ -59,6 +62,16 @@ void PacingPolicy::AddSample(const LinkSample& sample) {
     backoff_end_time_ = sample.time + kBackoffTime;
   }
   last_sample_ = sample;
+  recent_totals_.push_back({sample.time, sample.GetTotalDelivered()});
+  while (recent_totals_.size() > 1 && sample.time - recent_totals_[1].time >= kMinLoadInterval) {
+    recent_totals_.pop_front();
+  }
+}
+
+Rate PacingPolicy::GetCarriedRate() const {
+  if (recent_totals_.empty()) return Rate();
+  const auto& [time, size] = recent_totals_.front();
+  return (recent_totals_.back().size - size) / std::max(last_sample_.time - time, kMinLoadInterval);
 }
 
 void PacingPolicy::SetLimit(Rate limit) {
@@ -79,8 +92,13 @@ bool PacingPolicy::HasUnexplainedBacklog() const {
 Rate PacingPolicy::GetRate() const {
   Rate rate =
       std::max(limit_ - queue_size_ / kDrainTimeConstant, limit_.ScaleBy(kMinDrainingRateFraction));
-  if (HasDropSince(last_sample_.time - kCatchUpTime))
-    rate = std::min(rate, limit_.ScaleBy(kUsableGoodputFraction));
+  const Rate usable_rate = limit_.ScaleBy(kUsableGoodputFraction);
+  if (HasDropSince(last_sample_.time - kCatchUpTime)) {
+    rate = std::min(rate, usable_rate);
+  } else if (is_media_waiting_ && last_sample_.is_counted_on_arrival) {
+    const Bytes excess = std::max(queue_size_ - limit_ * kToleratedIngressQueueDelay, 0_B);
+    rate = std::max(rate, usable_rate - excess / kDrainTimeConstant);
+  }
   if (last_sample_.time < backoff_end_time_)
     rate = std::min(rate, limit_.ScaleBy(kBackoffRateFraction));
   return std::min(rate, provisional_rate_.value_or(rate));

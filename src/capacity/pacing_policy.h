@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <optional>
 
 #include "capacity/link_sample.h"
@@ -27,17 +28,26 @@ class PacingPolicy {
   Rate GetRate() const;
   Duration GetQueueDelay() const { return queue_size_ / limit_; }
   Bytes queue_size() const { return queue_size_; }
-  // Whether media has recently used the whole rate, so that any padding displaces media.
-  bool is_media_waiting() const { return is_media_waiting_; }
+  // Whether media has recently used the whole rate, or waits for its connections, so that any
+  // padding displaces media.
+  bool is_media_waiting() const { return is_media_waiting_ || last_sample_.is_media_waiting; }
+  // See pb::LinkCapacity::carried_bps.
+  Rate GetCarriedRate() const;
   bool HasDropSince(Instant time) const { return drop_time_ > time; }
   // Whether more media is undelivered than a link at its limit would hold. The cause is a drop or
   // a slow peer.
   bool HasUnexplainedBacklog() const;
 
  private:
+  struct DeliveredTotal {
+    Instant time;
+    Bytes size;
+  };
+
   Rate limit_;
   std::optional<Rate> provisional_rate_;
   LinkSample last_sample_;
+  std::deque<DeliveredTotal> recent_totals_;  // The oldest is first.
   Instant drop_time_ = Instant::min();
   Bytes queue_size_;     // Of a link that carries its limit, so slow peers do not raise it.
   Bytes media_backlog_;  // Measured. It drifts, so each probe resets it to queue_size_.

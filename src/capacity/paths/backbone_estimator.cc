@@ -30,8 +30,9 @@ constexpr double kMinFullEgressFraction = 0.8;
 constexpr double kMinAmbiguousIngressFraction = 0.4;
 // From here on, padding between relays can fill the rest of their links for a whole probe.
 constexpr double kMinPossiblyFullIngressFraction = 0.7;
-constexpr double kMinFullIngressFraction = 0.85;  // From here on, their links explain any queue.
-constexpr double kMaxMediaLossFraction = 0.8;     // Of the media before the probe.
+constexpr double kMinFullIngressFraction = 0.85;   // From here on, their links explain any queue.
+constexpr double kMinFullReceivedFraction = 0.93;  // Likewise, with the padding between relays.
+constexpr double kMaxMediaLossFraction = 0.8;      // Of the media before the probe.
 constexpr double kMaxAmbiguousCarriedFraction = 0.87;  // Of the offered rate.
 constexpr double kMaxRepeatedRateChange = 0.04;
 constexpr int kAmbiguousProbeCount = 3;
@@ -39,6 +40,8 @@ constexpr int kAmbiguousProbeCount = 3;
 constexpr double kMaxDecreaseAfterShortProbe = 0.2;
 constexpr double kMaxDecreaseAfterLongProbe = 0.1;
 constexpr double kMinImmediateDrop = 0.15;  // A smaller drop is measured twice.
+// For this long before and after an origin's limit falls, its drop explains its paths' backlog.
+constexpr Duration kOriginDropTime = 1500ms;
 
 Rate SumNodeLimits(const NodeLimits& limits, const PathSet& paths) {
   Rate egress;
@@ -67,7 +70,10 @@ bool MayBeCongestedRelays(const Bottleneck& bottleneck, const ProbeEvidence& evi
 }  // namespace
 
 BackboneEstimator::BackboneEstimator(NetworkLayout layout)
-    : layout_(std::move(layout)), media_(layout_.origins.size(), layout_.regions.size()) {}
+    : layout_(std::move(layout)),
+      media_(layout_.origins.size(), layout_.regions.size()),
+      origin_limits_(layout_.origins.size()),
+      origin_drop_times_(layout_.origins.size(), Instant::min()) {}
 
 SharedLinkEstimator& BackboneEstimator::AddLink(const PathSet& paths,
                                                 std::optional<Rate> configured_rate) {
@@ -196,6 +202,7 @@ ProbeEvidence BackboneEstimator::CollectEvidence(const PathProbeReports& reports
     paths.VisitPaths([&](PathIndex path) { ++evidence.full_resource_counts[path]; });
   };
   round_trip_ = {};
+  RecordOriginDrops(limits, now);
   for (size_t origin = 0; origin < origin_count; ++origin) {
     const PathSet paths = media_.SelectOrigin(origin);
     if (limits.origins[origin] == Rate() || reports[origin]) media_.FillPaths(paths, Rate());
@@ -212,6 +219,8 @@ ProbeEvidence BackboneEstimator::CollectEvidence(const PathProbeReports& reports
       media_[{origin, *region}] = Rate(delivery.media_bps());
       evidence.AddDelivery({origin, *region}, delivery);
     }
+    // Its link is not always full while TCP recovers, and its regions get unequal parts of it.
+    if (HasJustDropped(origin, now)) evidence.full_egress_counts.FillPaths(paths, 1);
     if (!reports[origin]->is_egress_full()) continue;
     const PathSet explained_paths = evidence.SelectLeastDelayedPaths(origin);
     evidence.full_egress_counts.FillPaths(explained_paths, 1);
@@ -266,8 +275,26 @@ LinkObservation BackboneEstimator::ObserveLink(size_t index, const ProbeEvidence
   return observation;
 }
 
+void BackboneEstimator::RecordOriginDrops(const NodeLimits& limits, Instant now) {
+  for (size_t origin = 0; origin < origin_limits_.size(); ++origin) {
+    const Rate limit = limits.origins[origin];
+    const Rate former_limit = std::exchange(origin_limits_[origin], limit);
+    if (limit > Rate() && limit < former_limit.ScaleBy(1 - kMinImmediateDrop)) {
+      origin_drop_times_[origin] = now;
+    }
+  }
+}
+
+bool BackboneEstimator::HasJustDropped(size_t origin, Instant now) const {
+  return origin_drop_times_[origin] > now - kOriginDropTime;
+}
+
 void BackboneEstimator::ApplyNodeLimits(const NodeLimits& limits, Instant now) {
   for (size_t index = 0; index < links_.size(); ++index) {
+    const std::vector<size_t>& origins = link_paths_[index].origins;
+    if (std::ranges::all_of(origins, [&](size_t i) { return HasJustDropped(i, now); })) {
+      links_[index].ForgetLimitSince(origin_drop_times_[origins.front()] - kOriginDropTime, now);
+    }
     links_[index].HandleNodeLimits(SumNodeLimits(limits, link_paths_[index]),
                                    limits.unreachable_since, now);
   }
@@ -296,7 +323,7 @@ void BackboneEstimator::HandleReports(const PathProbeReports& reports, const Nod
   for (size_t index = 0; index < links_.size(); ++index) {
     links_[index].HandleObservation(ObserveLink(index, evidence), now);
   }
-  IgnoreExplainedPaths(evidence);
+  IgnoreExplainedPaths(limits, evidence);
   const std::vector<Suspect> former_suspects = std::exchange(suspects_, {});
   for (const Bottleneck& bottleneck :
        FindBottlenecks(evidence.states, link_paths_, &evidence.queueing_delays)) {
@@ -312,7 +339,8 @@ void BackboneEstimator::HandleReports(const PathProbeReports& reports, const Nod
   }
 }
 
-void BackboneEstimator::IgnoreExplainedPaths(ProbeEvidence& evidence) const {
+void BackboneEstimator::IgnoreExplainedPaths(const NodeLimits& limits,
+                                             ProbeEvidence& evidence) const {
   PathGrid<int> counts = evidence.full_resource_counts;
   // A link's own queue delays all of its paths. Otherwise a standing queue is that of another link.
   for (size_t index = 0; index < links_.size(); ++index) {
@@ -329,6 +357,12 @@ void BackboneEstimator::IgnoreExplainedPaths(ProbeEvidence& evidence) const {
   for (size_t region = 0; region < layout_.regions.size(); ++region) {
     const PathSet paths = counts.SelectDestination(region);
     if (evidence.ComputeIngressLoad(paths) >= kMinFullIngressFraction) counts.FillPaths(paths, 1);
+  }
+  // The relays' reports can be older than a short probe, and so than a drop.
+  for (const auto& [region, rate] : limits.received_rates) {
+    if (evidence.is_long && rate > limits.regions[region].ScaleBy(kMinFullReceivedFraction)) {
+      counts.FillPaths(counts.SelectDestination(region), 1);
+    }
   }
   counts.all_paths().VisitPaths([&](PathIndex path) {
     if (counts[path] > 0) evidence.states[path] = PathState::kIgnored;
@@ -372,7 +406,9 @@ BackboneEstimator::Suspect BackboneEstimator::AdvanceSuspect(const Suspect& form
       former.is_new() || former.carried > suspect.carried.ScaleBy(1 + max_decrease);
   // Long probes from before a drop do not measure it.
   if (suspect.may_be_falling) suspect.long_probe_count = 0;
-  if (IsMeasurement(paths, evidence)) ++suspect.long_probe_count;
+  // A link that pauses in one probe after another has lost that part of its rate.
+  suspect.was_paused = evidence.is_long && !former.was_paused && evidence.HasPause(paths);
+  if (IsMeasurement(paths, evidence) && !suspect.was_paused) ++suspect.long_probe_count;
   return suspect;
 }
 
@@ -384,10 +420,13 @@ void BackboneEstimator::HandleBottleneck(const Bottleneck& bottleneck,
   const Rate offered = evidence.offered.SumValues(paths);
   spdlog::debug(
       "{} backlogged paths: is_long {} offered_bps {} carried_bps {} media_bps {} "
-      "has_standing_queue {}",
+      "has_standing_queue {} has_pause {}",
       paths.size(), evidence.is_long, offered.count(), reported_rate.count(),
-      media_.SumValues(paths).count(), evidence.HasStandingQueue(paths));
+      media_.SumValues(paths).count(), evidence.HasStandingQueue(paths), evidence.HasPause(paths));
   const Suspect suspect = AdvanceSuspect(former, evidence);
+  const bool has_similar_probe =
+      former.long_probe_count > 0 &&
+      former.carried <= suspect.carried.ScaleBy(1 + kMaxDecreaseAfterShortProbe);
   int required_count = kAmbiguousProbeCount;
   if (MayBeCongestedRelays(bottleneck, evidence, suspect.carried, suspect.media)) {
     // A saturated link carries the same rate in every probe.
@@ -396,21 +435,24 @@ void BackboneEstimator::HandleBottleneck(const Bottleneck& bottleneck,
         std::abs(former.carried / suspect.carried - 1) > kMaxRepeatedRateChange;
     if (has_changed || reported_rate > offered.ScaleBy(kMaxAmbiguousCarriedFraction)) return;
   } else {
-    // A short probe often reads too high. With a standing queue, the long one is an upper bound.
-    const bool corrects_short_probe =
-        !former.is_new() && former.long_probe_count == 0 && IsKnownLinkQueued(bottleneck, evidence);
-    const bool is_unsettled = suspect.may_be_falling && !corrects_short_probe;
+    // A short probe often reads too high, and long ones scatter. With a standing queue, this one is
+    // an upper bound.
+    const bool corrects_former_probe = !former.is_new() &&
+                                       (former.long_probe_count == 0 || has_similar_probe) &&
+                                       IsKnownLinkQueued(bottleneck, evidence);
+    const bool is_unsettled = suspect.may_be_falling && !corrects_former_probe;
     required_count = is_unsettled || NeedsSecondProbe(bottleneck, suspect.carried) ? 2 : 1;
     if (bottleneck.resource_index && evidence.HasShortfall(paths)) {
       links_[*bottleneck.resource_index].HandleSuspicion(suspect.carried, now);
     }
   }
-  if (!IsMeasurement(paths, evidence) || suspect.long_probe_count < required_count) {
+  if (!IsMeasurement(paths, evidence) || suspect.was_paused ||
+      suspect.long_probe_count < required_count) {
     return suspects_.push_back(suspect);
   }
   // Heavy losses can inflate one long probe, and a timeout can deflate one.
-  const auto [min_rate, max_rate] = std::minmax(
-      {suspect.carried, suspect.long_probe_count > 1 ? former.carried : suspect.carried});
+  const auto [min_rate, max_rate] =
+      std::minmax({suspect.carried, has_similar_probe ? former.carried : suspect.carried});
   LowerLimit(bottleneck, std::max(min_rate, max_rate.ScaleBy(1 - kMaxRepeatedRateChange)), now);
   if (suspect.may_be_falling) suspects_.push_back(suspect);
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -19,6 +20,8 @@ struct NodeLimits {
   // If `regions` omits relays that are not known to be down, the time of their newest answer.
   std::optional<Instant> unreachable_since;
   std::vector<size_t> unreachable_origins;  // They execute no probe, but may still send media.
+  // What the relays of each region have recently received, with the padding from other relays.
+  std::map<size_t, Rate> received_rates;
 };
 
 // One report for each origin of a NetworkLayout, if it has arrived in time.
@@ -69,6 +72,7 @@ class BackboneEstimator {
     Rate media;  // Before the first of the consecutive probes.
     int long_probe_count = 0;
     bool may_be_falling = false;  // The rate may have dropped within the last probe.
+    bool was_paused = false;      // A pause of all its paths has deflated the last long probe.
 
     bool is_new() const { return carried == Rate(); }
   };
@@ -77,10 +81,12 @@ class BackboneEstimator {
   void AddNodeGoals(const NodeLimits& limits, Instant now, std::vector<PaddingGoal>& goals) const;
   ProbeEvidence CollectEvidence(const PathProbeReports& reports, const NodeLimits& limits,
                                 Instant now, Duration max_report_age);
+  void RecordOriginDrops(const NodeLimits& limits, Instant now);
+  bool HasJustDropped(size_t origin, Instant now) const;
   void ApplyNodeLimits(const NodeLimits& limits, Instant now);
   LinkObservation ObserveLink(size_t index, const ProbeEvidence& evidence) const;
   // Ignores the paths whose delay a resource that carries its limit explains.
-  void IgnoreExplainedPaths(ProbeEvidence& evidence) const;
+  void IgnoreExplainedPaths(const NodeLimits& limits, ProbeEvidence& evidence) const;
   // Whether the backlog of `bottleneck` can be that of a shared link.
   bool IsSuspect(const Bottleneck& bottleneck, const ProbeEvidence& evidence, bool is_new) const;
   static Suspect AdvanceSuspect(const Suspect& former, const ProbeEvidence& evidence);
@@ -94,6 +100,8 @@ class BackboneEstimator {
   std::vector<PathSet> link_paths_;
   std::vector<SharedLinkEstimator> links_;
   PathGrid<Rate> media_;
+  std::vector<Rate> origin_limits_;  // At the last probe.
+  std::vector<Instant> origin_drop_times_;
   std::optional<size_t> queued_origin_;
   std::vector<Suspect> suspects_;
   Duration round_trip_{};

@@ -21,6 +21,9 @@ constexpr Duration kMaxPaddingDelay = 60ms;
 constexpr double kMaxReplacedFraction = 0.35;  // Of the offered rate, at that delay.
 // A longer gap between samples means that this machine was overloaded or paused.
 constexpr Duration kMaxSampleInterval = 50ms;
+// Of the offered rate. TCP shares a link equally among connections, so padding that replaced
+// waiting media would keep the share that it has taken. This much still saturates the link.
+constexpr double kMaxCompetingFraction = 0.1;
 constexpr double kMinFullEgressFraction = 0.93;
 
 // is_media_backlogged needs several samples, but queueing_delay is valid from a probe's first.
@@ -97,6 +100,11 @@ void PathProbe::AdjustPaddingRate(const RegionSample& sample, Instant now,
                                   RegionState& region) const {
   if (now == start_time_) region.initial_media = sample.media_delivered;
   const Rate offered(region.order.offered_bps());
+  if (sample.is_media_waiting && !report_->is_long()) {
+    region.padding_rate =
+        std::min(offered.ScaleBy(kMaxCompetingFraction), Rate(region.order.rate_bps()));
+    return;
+  }
   if (!region.order.replaces_media()) {
     // After a burst of admissions, the media far exceeds the rate that the order assumes.
     const Duration elapsed = now - *start_time_;
@@ -128,13 +136,24 @@ Bytes PathProbe::ComputeMaxOutstanding(const RegionSample& sample,
          (round_trip_ + (yields ? kSampleInterval : kMaxPaddingDelay));
 }
 
+uint32_t PathProbe::ComputeIntervalMask(Instant time) const {
+  const auto compute_mask_until = [&](Instant end) {
+    const Duration elapsed = std::clamp(end - window_start_, 0us, kLongWindow);
+    return (1U << (elapsed + kSampleInterval / 2) / kSampleInterval) - 1;
+  };
+  return compute_mask_until(time) & ~compute_mask_until(last_sample_.time);
+}
+
 void PathProbe::AddSample(PathSample sample) {
   start_time_ = start_time_.value_or(sample.time);
   const Duration interval = sample.time - last_sample_.time;
   for (auto& [name, region] : regions_) {
     const RegionSample& current = sample.regions[name];
     if (sample.time == start_time_) {
-      region.initial_sent = current.media_delivered + current.padding_delivered + current.in_flight;
+      region.initial_sent = current.GetTotalDelivered() + current.in_flight;
+    } else if (interval > 2 * kSampleInterval ||
+               current.GetTotalDelivered() == last_sample_.regions[name].GetTotalDelivered()) {
+      region.silent_interval_mask |= ComputeIntervalMask(sample.time);
     }
     region.outstanding = current.padding.outstanding;
     AdjustPaddingRate(current, sample.time, region);
@@ -165,8 +184,7 @@ void PathProbe::FinishProbe() {
   for (const auto& [name, region] : regions_) {
     const RegionSample& first = first_sample_->regions[name];
     const RegionSample& last = last_sample_.regions[name];
-    const Bytes carried = last.media_delivered + last.padding_delivered - first.media_delivered -
-                          first.padding_delivered;
+    const Bytes carried = last.GetTotalDelivered() - first.GetTotalDelivered();
     const Bytes media = last.media_delivered - media_start_sample_->regions[name].media_delivered;
     pb::RegionDelivery& delivery = *report_->add_regions();
     delivery.set_region(name);
@@ -174,10 +192,11 @@ void PathProbe::FinishProbe() {
     delivery.set_carried_bps((std::max(carried, 0_B) / window).count());
     // No byte crosses a link during the round trip that it and its acknowledgement need.
     const Duration transfer_time = last_sample_.time - *start_time_ - last.padding.round_trip;
-    const Bytes proven = last.media_delivered + last.padding_delivered - region.initial_sent;
+    const Bytes proven = last.GetTotalDelivered() - region.initial_sent;
     delivery.set_proven_bps((std::max(proven, 0_B) / std::max(transfer_time, window)).count());
     delivery.set_media_bps(
         (std::max(media, 0_B) / (last_sample_.time - media_start_sample_->time)).count());
+    delivery.set_silent_interval_mask(region.silent_interval_mask);
     if (region.min_queueing_delay) {
       delivery.set_min_queueing_delay_us(region.min_queueing_delay->count());
     }

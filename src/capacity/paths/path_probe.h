@@ -16,9 +16,12 @@ struct RegionSample {
   Bytes in_flight;                   // Media and all padding that is sent and not delivered.
   bool is_media_backlogged = false;  // On most of the connections that carry media.
   bool has_unsent_media = false;     // On any connection.
+  bool is_media_waiting = false;     // See UnsentMediaDetector.
   // The least excess over its minimum round trip of any connection that carries media.
   std::optional<Duration> queueing_delay;
   PaddingStatus padding;  // Of the PathProbe alone.
+
+  Bytes GetTotalDelivered() const { return media_delivered + padding_delivered; }
 };
 
 struct PathSample {
@@ -62,6 +65,7 @@ class PathProbe {
     Bytes initial_sent;   // Media and all padding that was sent before the probe.
     Bytes outstanding;    // At the last sample, plus the orders since.
     Duration backlog_time{};
+    uint32_t silent_interval_mask = 0;           // See pb::RegionDelivery.
     std::optional<Duration> min_queueing_delay;  // In the window.
     Bytes max_outstanding;
     bool has_media_caught_up = false;  // At any sample of this probe.
@@ -72,6 +76,8 @@ class PathProbe {
   void OrderPadding(Instant now, bool has_sampled);
   void AdjustPaddingRate(const RegionSample& sample, Instant now, RegionState& region) const;
   Bytes ComputeMaxOutstanding(const RegionSample& sample, const RegionState& region) const;
+  // The bits of the window's sample intervals from the last sample until `time`.
+  uint32_t ComputeIntervalMask(Instant time) const;
   void AddSample(PathSample sample);
   void FinishProbe();
 

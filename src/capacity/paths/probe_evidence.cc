@@ -39,12 +39,14 @@ ProbeEvidence::ProbeEvidence(const PathGrid<Rate>& media, size_t origin_count,
       queue_states(states),
       full_resource_counts(origin_count, ingress.size()),
       full_egress_counts(full_resource_counts),
-      queueing_delays(origin_count, ingress.size()) {}
+      queueing_delays(origin_count, ingress.size()),
+      silent_interval_masks(origin_count, ingress.size()) {}
 
 void ProbeEvidence::AddDelivery(PathIndex path, const pb::RegionDelivery& delivery) {
   carried[path] = Rate(delivery.carried_bps());
   proven[path] = Rate(delivery.proven_bps());
   offered[path] = Rate(delivery.offered_bps());
+  silent_interval_masks[path] = delivery.silent_interval_mask();
   states[path] = ClassifyPath(delivery);
   queue_states[path] = ClassifyQueue(delivery);
   if (delivery.has_min_queueing_delay_us()) {
@@ -56,6 +58,14 @@ bool ProbeEvidence::HasShortfall(const PathSet& paths) const {
   return carried.SumValues(paths) <
          offered.SumValues(paths).ScaleBy(is_long ? kMaxLongShortfallFraction
                                                   : kMaxShortShortfallFraction);
+}
+
+bool ProbeEvidence::HasPause(const PathSet& paths) const {
+  uint32_t mask = UINT32_MAX;
+  paths.VisitPaths([&](PathIndex path) {
+    if (carried[path] > Rate()) mask &= silent_interval_masks[path];
+  });
+  return mask != 0;
 }
 
 bool ProbeEvidence::HasStandingQueue(const PathSet& paths) const {

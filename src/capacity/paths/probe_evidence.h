@@ -24,6 +24,9 @@ struct ProbeEvidence {
   PathSet SelectLeastDelayedPaths(size_t origin) const;
   // Whether `paths` carried clearly less than was offered. A burst also makes a path late.
   bool HasShortfall(const PathSet& paths) const;
+  // Whether all of `paths` that carried anything were silent at the same time. A link that is only
+  // slow serves one of them at any time.
+  bool HasPause(const PathSet& paths) const;
   // The least fraction of its relays' links that any destination of `paths` has used.
   double ComputeIngressLoad(const PathSet& paths) const;
   // The origin whose media waited for over kMaxQueueDelay longer than that of all others.
@@ -42,6 +45,7 @@ struct ProbeEvidence {
   PathGrid<int> full_resource_counts;
   PathGrid<int> full_egress_counts;  // 1 if the origin's link was full, also of its own padding.
   QueueingDelays queueing_delays;
+  PathGrid<uint32_t> silent_interval_masks;
 };
 
 }  // namespace wavelength

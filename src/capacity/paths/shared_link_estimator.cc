@@ -252,6 +252,12 @@ void SharedLinkEstimator::HandleNodeLimits(Rate node_rate, std::optional<Instant
   ExpireMeasurements(now);
 }
 
+void SharedLinkEstimator::ForgetLimitSince(Instant time, Instant now) {
+  if (last_decrease_time_ < time) return;
+  ResetLimit();
+  ExpireMeasurements(now);
+}
+
 void SharedLinkEstimator::HandleRemeasurement(const LinkObservation& observation, Instant now) {
   const Rate rate =
       (observation.is_long ? observation.carried : observation.proven).ScaleBy(1 - kLongProbeError);

@@ -77,6 +77,8 @@ class SharedLinkEstimator {
   // Forgets a limit that `node_rate`, the sum of its nodes' limits, explains. A limit from before
   // `valid_since` stays, because more nodes were up then.
   void HandleNodeLimits(Rate node_rate, std::optional<Instant> valid_since, Instant now);
+  // Forgets a limit that has fallen since `time`, because another link was the bottleneck.
+  void ForgetLimitSince(Instant time, Instant now);
   void ExpireMeasurements(Instant now);
 
   // The former leader's `measured` during the first second after a takeover, and otherwise 0.

@@ -68,6 +68,7 @@ struct MeasuredLink {
       sample.media_delivered = media.delivered;
       sample.media_round_trip = media.round_trip;
       sample.is_media_backlogged |= media.is_backlogged;
+      sample.is_media_waiting = media.is_waiting;
       sample.padding_delivered = meters.padding.Read().delivered;
       sample.time = ReadClock();
       if (sample.time - start <= kMaxReadingTime) break;
@@ -234,7 +235,8 @@ class ProbingMonitor final : public PassiveMonitor {
     if (current.limit_bps() != former.limit_bps() ||
         current.measured_bps() != former.measured_bps()) {
       capacity_.set_version(capacity_.version() + 1);
-    } else if (current.used_bps() == former.used_bps()) {
+    } else if (current.used_bps() == former.used_bps() &&
+               current.carried_bps() == former.carried_bps()) {
       return;
     }
     listener_(capacity_);

@@ -66,10 +66,14 @@ TrafficMeter::Reading TrafficMeter::Read() {
   Reading reading{delivered_, count.IsLinkBacklogged()};
   reading.round_trip = round_trip_sum / std::max(active_count, 1);
   for (auto& [name, region] : regions_) {
-    reading.regions[name] = {region.delivered, std::exchange(region.in_flight, 0_B),
+    region.unsent_detector.AddSample(region.unsent_count, std::exchange(region.active_count, 0));
+    reading.is_waiting |= region.unsent_detector.IsMediaWaiting();
+    reading.regions[name] = {region.delivered,
+                             std::exchange(region.in_flight, 0_B),
                              std::exchange(region.backlog_count, {}).IsPathBacklogged(),
-                             std::exchange(region.has_unsent_data, false),
-                             std::exchange(region.queueing_delay, std::nullopt)};
+                             std::exchange(region.unsent_count, 0) > 0,
+                             std::exchange(region.queueing_delay, std::nullopt),
+                             region.unsent_detector.IsMediaWaiting()};
   }
   return reading;
 }
@@ -77,7 +81,8 @@ TrafficMeter::Reading TrafficMeter::Read() {
 void TrafficMeter::RegionTotals::AddActiveFlow(const Flow& flow, Instant now) {
   backlog_count.AddConnection(flow.backlog_, now);
   in_flight += flow.statistics_.in_flight;
-  has_unsent_data |= flow.statistics_.has_unsent_data;
+  ++active_count;
+  unsent_count += flow.statistics_.has_unsent_data;
   const Duration delay = flow.statistics_.round_trip - flow.statistics_.min_round_trip;
   queueing_delay = std::min(delay, queueing_delay.value_or(delay));
 }

@@ -59,13 +59,15 @@ class TrafficMeter {
     bool is_backlogged = false;  // See BacklogCount::IsPathBacklogged.
     bool has_unsent_data = false;
     std::optional<Duration> queueing_delay;  // The least of any active flow.
+    bool is_waiting = false;                 // See UnsentMediaDetector.
   };
 
   struct Reading {
     Bytes delivered;             // By all flows, including former ones.
     bool is_backlogged = false;  // Egress only. See BacklogCount::IsLinkBacklogged.
     std::map<std::string, RegionReading> regions;
-    Duration round_trip{};  // Egress only. The mean of the active flows, without queueing.
+    Duration round_trip{};    // Egress only. The mean of the active flows, without queueing.
+    bool is_waiting = false;  // In any of `regions`.
   };
 
   explicit TrafficMeter(LinkDirection direction) : direction_(direction) {}
@@ -78,10 +80,12 @@ class TrafficMeter {
     void AddActiveFlow(const Flow& flow, Instant now);
 
     Bytes delivered;
+    UnsentMediaDetector unsent_detector;
     // Of the current reading.
     Bytes in_flight;
     BacklogCount backlog_count;
-    bool has_unsent_data = false;
+    int active_count = 0;
+    int unsent_count = 0;
     std::optional<Duration> queueing_delay;
   };
 

@@ -152,8 +152,12 @@ NodeLimits PathProbeCoordinator::CollectNodeLimits() const {
         continue;
       }
       const std::optional<size_t> region = layout_.FindRegion(record.hello().region());
-      if (region)
-        limits.regions[*region] += AddSlack(Rate(record.capacity().ingress().limit_bps()));
+      if (!region) continue;
+      limits.regions[*region] += AddSlack(Rate(record.capacity().ingress().limit_bps()));
+      if (sessions_.HasCurrentCapacity(node)) {
+        limits.received_rates[*region] +=
+            Rate(sessions_.GetReportedCapacity(node).ingress().carried_bps());
+      }
     } else if (const std::optional<size_t> origin = layout_.FindOrigin(record.hello().name())) {
       limits.origins[*origin] = AddSlack(Rate(record.capacity().egress().limit_bps()));
       if (!sessions_.IsUp(node)) limits.unreachable_origins.push_back(*origin);

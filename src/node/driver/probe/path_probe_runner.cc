@@ -33,6 +33,7 @@ PathSample PathProbeRunner::TakePathSample() {
                             .in_flight = reading.in_flight,
                             .is_media_backlogged = reading.is_backlogged,
                             .has_unsent_media = reading.has_unsent_data,
+                            .is_media_waiting = reading.is_waiting,
                             .queueing_delay = reading.queueing_delay};
   }
   for (const auto& [name, reading] : padding.regions) {

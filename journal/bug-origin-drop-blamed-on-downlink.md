@@ -1,0 +1,14 @@
+# A drop of the only origin was also blamed on a region's downlink
+
+**Finder.** The developer of the links, in a model tester's script.
+
+**Symptom.** After a drop from 300 to 183 Mb/s, `region-0/downlink` got a limit of 60 Mb/s. Its viewers lost more quality, and regained it late.
+
+**Cause.** While TCP recovers, the origin's link is not always full, and its padding to an idle region takes a part. The busy region's paths were late and carried less than the
+origin's limit, so nothing explained them.
+
+**Fix.** An origin whose limit falls by 15% explains its paths for 1.5 s. A limit that a link got up to 1.5 s before all its origins' limits fell is removed.
+
+**Test.** `FalseDropTest.ADropOfTheOriginsIsNotBlamedOnADownlink`.
+
+**Cost.** A shared link that drops together with all its origins is limited up to 1.8 s later.
