@@ -145,6 +145,20 @@ TEST(ClosureTest, PlayThatExceedsTheEmptyLinkIsNotQueued) {
   EXPECT_EQ(CountRefusals(network, 1), 0);
 }
 
+TEST(ClosureTest, UpgradeThatExceedsTheEmptyLinkDoesNotCloseIt) {
+  TestNetwork network({.admission = {.max_cache_fraction = 0}, .relay_count = 1},
+                      MakeTitles({12_Mbps, 200_kbps}));
+  ASSERT_TRUE(TryPlay(network, 0));
+  network.RunFor(20s);
+  network.SetLimit({network.GetRelay(0)}, 11_Mbps);
+  network.RunFor(10s);
+  ASSERT_EQ(network.FindDowngradedStreams().size(), 1);
+  for (int count = 0; count < 40; ++count) {
+    network.RunFor(1s);
+    ASSERT_EQ(network.planner.GetUsage({network.GetRelay(0)}, network.now).closure, std::nullopt);
+  }
+}
+
 TEST(ClosureTest, FillThatExceedsTheEmptyLinkDoesNotCloseIt) {
   TestNetwork network(
       {.origin_count = 1, .relay_count = 1, .origin_egress = 100_Mbps, .relay_buffer = 8_GiB},

@@ -79,16 +79,16 @@ TEST_F(SharedLinkEstimatorTest, ALinkWithinAFullOneRenewsItsBestProofUpToTheCarr
   EXPECT_EQ(run_probes(47_Mbps, 45_Mbps), 47);
 }
 
-TEST_F(SharedLinkEstimatorTest, QueuedProbesRenewAProofOnlyUpToTheirMeanRate) {
+TEST_F(SharedLinkEstimatorTest, QueuedProbesRenewAProofOnlyUpToTheirMeanAndNewestRates) {
+  const auto run_queued_probe = [&](Rate carried) {
+    return RunProbe(
+        {.carried = carried, .proven = 15_Mbps, .is_within_full_link = true, .is_queued = true});
+  };
   for (int count = 0; count < 2; ++count) RunProbe({.carried = 60_Mbps, .proven = 60_Mbps});
-  for (int count = 0; count < 20; ++count) {
-    RunProbe({.carried = count % 3 == 0 ? 56_Mbps : 47_Mbps,
-              .proven = 15_Mbps,
-              .is_within_full_link = true,
-              .is_queued = true});
-  }
+  for (int count = 1; count <= 21; ++count) run_queued_probe(count % 3 == 0 ? 56_Mbps : 47_Mbps);
   EXPECT_NEAR(link_.estimate().measured / 50_Mbps, 1, 0.02);
   EXPECT_NEAR(link_.estimate().carried / 50_Mbps, 1, 0.02);
+  EXPECT_EQ(run_queued_probe(45_Mbps), 45_Mbps);
 }
 
 TEST_F(SharedLinkEstimatorTest, NoProofFromBeforeADropIsRenewed) {

@@ -128,7 +128,13 @@ void BatchReplanner::CloseForUpgrade(const PlannedStream& stream, ResourceId res
   const uint32_t acceptable_rendition =
       std::max(stream.renditions.best,
                std::min<uint32_t>(former_rendition, ledger_.config().max_initial_rendition));
-  if (stream.reservation.rendition() > acceptable_rendition || IsLagging(stream)) {
+  const ResourceBudget& budget = ledger_.GetResource(resource).budget;
+  const bool exceeds_empty_link =
+      resource.kind != ResourceKind::kBuffer &&
+      ledger_.scale().ConvertLoad(stream.ladder[stream.renditions.best].mean_rate().count()) >
+          budget.unrestricted_limit + budget.GetOtherShards(ledger_.now()).limit;
+  if ((stream.reservation.rendition() > acceptable_rendition && !exceeds_empty_link) ||
+      IsLagging(stream)) {
     ledger_.CloseToAdmissions(resource, ClosureReason::kUpgrade);
   }
 }
@@ -235,7 +241,7 @@ void BatchReplanner::UpgradeStream(ReportedStream& reported) {
   if (!failure || (may_move && !reported.PlanReconnection(placer_, ledger_.now(),
                                                           stream.renditions.best, move))) {
     reported.RecordChange(pb::CAUSE_UPGRADE);
-  } else if (failure->resource) {
+  } else if (failure->resource && !failure->exceeds_empty_resource) {
     CloseForUpgrade(stream, *failure->resource);
   }
 }

@@ -175,7 +175,7 @@ void SharedLinkEstimator::AddMeasurement(const LinkObservation& observation, Ins
   ExpireMeasurements(now);
 }
 
-std::optional<Rate> SharedLinkEstimator::ComputeMeanQueuedRate() const {
+std::optional<Rate> SharedLinkEstimator::EstimateQueuedRate() const {
   Rate sum;
   int count = 0;
   for (const Measurement& measurement : measurements_) {
@@ -183,7 +183,10 @@ std::optional<Rate> SharedLinkEstimator::ComputeMeanQueuedRate() const {
     sum += measurement.carried;
     ++count;
   }
-  return count > 1 ? std::optional(sum / count) : std::nullopt;
+  if (count <= 1) return std::nullopt;
+  // A later queue that drains can inflate several windows in a row.
+  const Measurement& newest = measurements_.back();
+  return newest.is_queued ? std::min(sum / count, newest.carried) : sum / count;
 }
 
 void SharedLinkEstimator::ExpireMeasurements(Instant now) {
@@ -192,7 +195,7 @@ void SharedLinkEstimator::ExpireMeasurements(Instant now) {
   Rate rate;
   estimate_.carried = Rate();
   // Behind a queue, windows scatter around the link's rate, so the highest exceeds it.
-  const Rate max_unproven_rate = ComputeMeanQueuedRate().value_or(Rate(INT64_MAX));
+  const Rate max_unproven_rate = EstimateQueuedRate().value_or(Rate(INT64_MAX));
   for (const Measurement& measurement : measurements_) {
     rate =
         std::max(rate, std::min(measurement.rate, std::max(measurement.proven, max_unproven_rate)));

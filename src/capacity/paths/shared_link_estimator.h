@@ -29,7 +29,7 @@ struct SharedLinkEstimate {
   std::optional<Rate> limit;  // Absent if the link has no configured rate and never was full.
   Rate nominal;               // See pb::LinkCapacity.
   bool is_suspected = false;  // See pb::SharedLinkRecord.
-  // The highest of the last second, up to the mean of its queued probes. It can exceed the link's
+  // The highest of the last second, up to what its queued probes carried. It can exceed the link's
   // rate.
   Rate carried;
   // A recent probe has filled the link or what contains it, and the last one proved no more.
@@ -106,9 +106,8 @@ class SharedLinkEstimator {
   Rate ComputeTarget() const;
   // The rate that `observation` lets the link offer for reservations.
   Rate ComputeConfirmedRate(const LinkObservation& observation) const;
-  // What the link carried on average while it had a queue, if several probes of the last second
-  // did.
-  std::optional<Rate> ComputeMeanQueuedRate() const;
+  // If several probes of the last second had a queue, their mean rate, up to that of the newest.
+  std::optional<Rate> EstimateQueuedRate() const;
   void HandleRemeasurement(const LinkObservation& observation, Instant now);
   // A saturated link carries its capacity, so any higher measurement is outdated.
   void CapMeasurements(Rate max_rate);

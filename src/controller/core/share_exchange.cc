@@ -18,10 +18,6 @@ constexpr Rate kBaseSpare = 20_Mbps;
 
 int64_t GetLimit(const pb::NodeRecord& record) { return record.capacity().egress().limit_bps(); }
 
-int64_t GetLimit(const pb::SharedLinkRecord& record) {
-  return record.has_capacity() ? record.capacity().limit_bps() : INT64_MAX;
-}
-
 int64_t GetMeasuredRate(const pb::NodeRecord& record) {
   return record.capacity().egress().measured_bps();
 }
@@ -244,16 +240,16 @@ void ShareExchange::HandleNotices(ResourceId link, std::span<const pb::ShareNoti
   if (!notices.empty()) UpdateOtherShardsDemand(link, exchange);
 
   // A link whose capacity fell admits no stream until every shard fits its share again.
-  const int64_t limit_bps = VisitRecord(link, [](auto& record) { return GetLimit(record); });
+  const Rate limit = GetWholeLimit(link);
   const auto is_overcommitted = [&](const auto& entry) {
     const pb::ShareNotice& notice = entry.second;
     // A shard that awaits its share may keep what the other shards' streams leave.
     if (notice.awaits_share() && link.is_shared_link()) {
       const Rate own_load = context_.planner.GetPeakLoad(link, context_.ledger_time());
-      return own_load + SumOtherPeakLoads(link) > GetWholeLimit(link);
+      return own_load + SumOtherPeakLoads(link) > limit;
     }
     return notice.peak_load_bps() >
-           MultiplyDivideCeil(limit_bps, notice.share_ppm(), kWholeSharePpm);
+           MultiplyDivideCeil(limit.count(), notice.share_ppm(), kWholeSharePpm);
   };
   if (IsEnforced(link) && std::ranges::any_of(exchange.notices, is_overcommitted)) {
     context_.planner.CloseLink(link, context_.ledger_time(), ClosureReason::kShareExchange);

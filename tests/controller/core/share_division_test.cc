@@ -190,6 +190,17 @@ TEST_F(ShareDivisionTest, AFirstCapShedsOnlyIfTheWholeLinkIsOvercommitted) {
   EXPECT_GT(CountDrops(1), 0);
 }
 
+TEST_F(ShareDivisionTest, ACapThatAShardWithoutALeaderExceedsAdmitsNobody) {
+  StartShards(2);
+  for (const uint32_t index : {0, 1}) DeclareLink(index, 1_Gbps);
+  ASSERT_EQ(PlayStreams(1, 20), 20);
+  RunFor(500ms);
+  for (ScriptedController& controller : shards_[1].controllers) controller.is_paused = true;
+  CapLink(0, 30_Mbps);
+  RunFor(500ms);
+  EXPECT_EQ(PlayStreams(0, 1), 0);
+}
+
 TEST_F(ShareDivisionTest, SharesSumToTheLinkAfterOneShardHasForgottenItsTransfers) {
   StartShards(2);
   for (const uint32_t index : {0, 1}) DeclareLink(index, 1_Gbps);
