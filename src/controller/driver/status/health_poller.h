@@ -23,15 +23,24 @@ class HealthPoller {
  public:
   HealthPoller(const ClusterConfig& config, HttpClient& client);
 
-  // A node is up until its first poll has failed.
+  // A node is up until its first poll has failed. Controllers of a shard that keep naming different
+  // leaders are unhealthy, since they follow different logs.
   std::vector<ControlNodeStatus> ListNodes() const;
 
  private:
-  Task<> PollNode(size_t index, std::string url);
+  // The leader that a healthy controller has named at each poll from first_time to last_time.
+  struct LeaderReport {
+    std::string leader;
+    Instant first_time;
+    Instant last_time;
+  };
+
+  Task<> PollNode(size_t index, std::string url, bool is_controller);
 
   HttpClient& client_;
   mutable std::mutex mutex_;
   std::vector<ControlNodeStatus> nodes_;
+  std::vector<LeaderReport> leader_reports_;  // Parallel to nodes_.
   EventLoop loop_{"health"};
 };
 
