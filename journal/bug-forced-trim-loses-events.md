@@ -13,7 +13,7 @@ controller was down are still lost with that disk, which is a second failure; ke
 controller stop all admissions.
 
 **Test.** `AuditRecorderTest.NearlyFullStoreKeepsBatchesThatNoDiskHas`,
-`test_query_names_the_batches_that_every_disk_has_lost`.
+`test_query_names_the_batches_that_every_disk_has_lost`; `BatchesOfAForcedTrimSurviveTheLossOfOneDisk` is an expected failure.
 
 **Cost.** If every controller of a shard has a full disk until the store reaches its quota, no shard decides
 anything until one has room.

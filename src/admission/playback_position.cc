@@ -171,6 +171,8 @@ std::optional<PlaybackPosition> SwitchRendition(const PlannedStream& stream,
   }
   if (position.min_switch_offset == 0_B) {
     splices.front().rendition = rendition;
+  } else if (splices.size() >= kMaxSpliceCount && rendition < position.rendition()) {
+    return std::nullopt;
   } else if (const auto splice = FindSwitchSplice(stream.ladder, splices.back(),
                                                   position.min_switch_offset, rendition)) {
     splices.push_back(*splice);

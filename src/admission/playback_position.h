@@ -31,8 +31,12 @@ PlaybackPosition ResolvePosition(const PlannedStream& stream, const StreamProgre
 PlaybackPosition ResolveReconnectPosition(const PlannedStream& stream, StreamProgress progress,
                                           LedgerTime now);
 
+// Each log record of a stream has all its splices since the last seek, and must fit a batch. From
+// this many on it gets no upgrade, so only a downgrade to each lower rendition can follow.
+inline constexpr size_t kMaxSpliceCount = 2000;
+
 // The same position, continuing in `rendition` from the first keyframe that can still be changed.
-// Empty if there is no such keyframe.
+// Empty if there is no such keyframe, or for an upgrade past kMaxSpliceCount.
 std::optional<PlaybackPosition> SwitchRendition(const PlannedStream& stream,
                                                 PlaybackPosition position, uint32_t rendition);
 

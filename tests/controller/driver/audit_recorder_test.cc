@@ -1,5 +1,6 @@
 #include "controller/driver/audit/audit_recorder.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "base/file.h"
@@ -173,6 +174,21 @@ TEST_F(AuditRecorderTest, TrimsUnreplicatedBatchesBeforeTheStoreFills) {
   EXPECT_TRUE(WaitForTrim());
   EXPECT_TRUE(WaitUntil(
       [&] { return metrics_[0].GetCounter("audit_forced_trims_total", "").Value() == 1; }));
+}
+
+// A known bug: the forced trim leaves one copy.
+TEST_F(AuditRecorderTest, BatchesOfAForcedTrimSurviveTheLossOfOneDisk) {
+  is_store_nearly_full_ = true;
+  StartRecorder(0);
+  ASSERT_TRUE(WaitForTrim());
+  StopRecorder(0);
+  std::filesystem::remove_all(GetDirectory(0));
+
+  AuditRecorder& recorder = StartRecorder(0, kSnapshotSequence);
+  StartRecorder(1, kSnapshotSequence);
+  ASSERT_TRUE(WaitUntilComplete(recorder));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ReadArchive(recorder).batches.size(), kSnapshotSequence),
+                          "kSnapshotSequence");
 }
 
 TEST_F(AuditRecorderTest, NearlyFullStoreKeepsBatchesThatNoDiskHas) {
