@@ -13,9 +13,10 @@ whatever they hold.
 changes, which must be recorded, are refused. The two have separate buckets, so a flood of refusals does not
 keep that address from playing. Batches without records have one bucket for the shard. A report of only zeros
 is not logged. Thinning old segments instead was rejected: the two archives would differ, and records do not
-name the caller. The buckets are sized for the default archive; one of a few MiB can still be filled.
+name the caller. A viewer's buckets shrink with an archive
+below 1.6 GiB. Their refill does not, since it is of the order of an idle leader's own batches.
 
-**Test.** `tests/controller/core/viewer_log_limit_test.cc`.
+**Test.** `tests/controller/core/viewer_log_limit_test.cc`, `test_small_archive.py`.
 
 **Cost.** A new field of `RefusalRecord`. A takeover loses up to a minute of sums. On a shard with over 20
 record-less batches a second for long, such replies wait up to 50 ms. Not measured.

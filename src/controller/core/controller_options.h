@@ -15,6 +15,7 @@ struct ControllerOptions {
   AdmissionConfig admission;
   NetworkLayout layout;
   std::vector<std::string> other_shards_relays;  // According to the configuration.
+  Bytes audit_archive_size = Bytes(INT64_MAX);
   uint64_t seed = 0;
   bool has_ledger_worker = false;  // A server sets it; see Planner::StartLedgerWorker.
   // The least number of batches and records between two snapshots.

@@ -122,6 +122,7 @@ class RunningController final : public ControllerServer {
             .admission = config_.admission,
             .layout = DescribeNetworkLayout(config_),
             .other_shards_relays = std::move(other_shards_relays),
+            .audit_archive_size = config_.audit.max_size,
             .seed = std::random_device()(),
             .has_ledger_worker = true};
   }

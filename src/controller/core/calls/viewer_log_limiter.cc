@@ -8,6 +8,10 @@
 namespace wavelength {
 namespace {
 
+// A record has about 1 KiB or less, so that a viewer's bursts take a few percent of the archive.
+constexpr Bytes kArchiveSizePerToken = 64_KiB;
+constexpr int kMinBurstSize = 100;
+
 template <typename T>
 T AddSaturating(T first, T second) {
   return first + std::min(second, std::numeric_limits<T>::max() - first);
@@ -19,23 +23,24 @@ void AddReport(const pb::PlaybackRecord& report, pb::PlaybackRecord& sum) {
   sum.set_stall_us(AddSaturating(sum.stall_us(), report.stall_us()));
 }
 
-bool HasBudget(const auto& budgets, uint64_t key, Instant now) {
+bool HasBudget(const auto& budgets, uint64_t key, Instant now, int burst_size) {
   const auto budget = budgets.find(key);
-  return budget == budgets.end() || budget->second.HasToken(now);
+  return budget == budgets.end() || budget->second.HasToken(now, burst_size);
 }
 
 }  // namespace
 
-ViewerLogLimiter::ViewerLogLimiter(int max_streams_per_viewer)
+ViewerLogLimiter::ViewerLogLimiter(int max_streams_per_viewer, Bytes archive_size)
     : change_budget_multiple_(
-          std::max(max_streams_per_viewer / AdmissionConfig().max_streams_per_viewer, 1)) {}
+          std::max(max_streams_per_viewer / AdmissionConfig().max_streams_per_viewer, 1)),
+      burst_size_(static_cast<int>(std::clamp<int64_t>(archive_size.count() / kArchiveSizePerToken.count(), kMinBurstSize, Budget::kBurstSize))) {}
 
 bool ViewerLogLimiter::CanLogPlay(uint64_t quota_key, Instant now) const {
-  return HasBudget(change_budgets_, quota_key, now);
+  return HasBudget(change_budgets_, quota_key, now, burst_size_);
 }
 
 bool ViewerLogLimiter::CanLogChange(uint64_t quota_key, StreamId id, Instant now) const {
-  return CanLogPlay(quota_key, now) || HasBudget(stream_budgets_, id, now);
+  return CanLogPlay(quota_key, now) || HasBudget(stream_budgets_, id, now, StreamBudget::kBurstSize);
 }
 
 void ViewerLogLimiter::CountChange(uint64_t quota_key, StreamId id, Instant now) {
@@ -44,7 +49,7 @@ void ViewerLogLimiter::CountChange(uint64_t quota_key, StreamId id, Instant now)
 }
 
 bool ViewerLogLimiter::AdmitEvent(uint64_t quota_key, const pb::LogRecord& record, Instant now) {
-  if (HasBudget(event_budgets_, quota_key, now)) {
+  if (HasBudget(event_budgets_, quota_key, now, burst_size_)) {
     if (quota_key != 0) event_budgets_[quota_key].TakeToken(now);
     return true;
   }

@@ -21,8 +21,9 @@ class ViewerLogLimiter {
   // What an admitted stream may still change once others of its quota have used their budget.
   using StreamBudget = LogBudget<10'000, 32>;
 
-  // The budget of changes grows with `max_streams_per_viewer` beyond its default.
-  explicit ViewerLogLimiter(int max_streams_per_viewer);
+  // The budget of changes grows with `max_streams_per_viewer` beyond its default. A small
+  // `archive_size` lowers the bursts.
+  ViewerLogLimiter(int max_streams_per_viewer, Bytes archive_size);
 
   bool CanLogPlay(uint64_t quota_key, Instant now) const;
   bool CanLogChange(uint64_t quota_key, StreamId id, Instant now) const;
@@ -38,6 +39,7 @@ class ViewerLogLimiter {
   using BudgetTable = std::unordered_map<uint64_t, Budget>;  // By quota key.
 
   const int change_budget_multiple_;
+  const int burst_size_;
   std::unordered_map<StreamId, StreamBudget> stream_budgets_;
   BudgetTable change_budgets_;
   BudgetTable event_budgets_;

@@ -14,8 +14,8 @@ class LogBudget {
   static constexpr int kBurstSize = kTokenCount;
   static constexpr Duration kRefillInterval = 1ms * kRefillIntervalMs;
 
-  bool HasToken(Instant now) const {
-    return full_time_ <= now + (kBurstSize - 1) * kRefillInterval;
+  bool HasToken(Instant now, int burst_size = kBurstSize) const {
+    return full_time_ <= now + (burst_size - 1) * kRefillInterval;
   }
   // Takes the fraction 1 / `divisor` of a token.
   void TakeToken(Instant now, int divisor = 1) {
