@@ -6,13 +6,12 @@
 
 **Cause.** The event was queued in memory and logged after the reply.
 
-**Fix.** A publication, rename, removal or restore is confirmed only once its events are in the log. Still
-open: a crash between the store's write and the append leaves a change without an event, if the client's
-repetition then finds it done; token refusals are logged after their reply, which must not need a quorum; and
-a takeover can repeat an event.
+**Fix.** A publication, rename, removal or restore is confirmed only once its events are in the log. The
+store's write also holds the events until then, so the leader of shard 0 logs those of a request whose controller
+crashed or never learned the outcome. A failure can thus repeat an event. [Token refusals](bug-crash-loses-token-refusals.md) have their own fix.
 
 **Test.** `test_publication_is_confirmed_only_once_it_is_logged`;
-`test_token_refusal_survives_a_crash_of_its_controller` is an expected failure.
+`test_publication_is_logged_although_its_controller_crashes`.
 
-**Cost.** One more append before the reply, and a publication fails while its controller's shard has no
+**Cost.** One more append and one deletion before the reply, and a publication fails while its controller's shard has no
 leader.

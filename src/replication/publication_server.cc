@@ -296,12 +296,14 @@ Result<HttpResponse> PublicationServer::RestoreTitles(const ServerRequest& reque
                      "no origin has reported the changes since the backup; start one ({}: {})",
                      errors_by_origin.begin()->first, errors_by_origin.begin()->second);
   }
+  const TitleStore store = store_.TrackEvents();
   WL_ASSIGN_OR_RETURN(pb::RestoreReply reply,
-                      recovery.WriteRecords(store_, hooks_.on_publication, fence));
+                      recovery.WriteRecords(store, hooks_.on_publication, fence));
+  const Status log_status = WaitForEvents(store);
   reply.mutable_revoked_nodes()->Assign(revoked_nodes.begin(), revoked_nodes.end());
   for (const auto& [name, error] : errors_by_origin) reply.add_unreachable_origins(name);
   WL_RETURN_IF_ERROR(RefreshControllers(context_));
-  WL_RETURN_IF_ERROR(hooks_.wait_for_events());
+  WL_RETURN_IF_ERROR(log_status);
   return MakeMessageResponse(reply);
 }
 
@@ -349,16 +351,24 @@ Result<HttpResponse> PublicationServer::ChangePublication(const ServerRequest& r
     new_record = record;
     return true;
   };
-  WL_RETURN_IF_ERROR(store_.UpdateRecord(
+  const TitleStore store = store_.TrackEvents();
+  WL_RETURN_IF_ERROR(store.UpdateRecord(
       title_id, [&](pb::TitleRecord& record) { is_changed = apply_change(record); }));
   if (!is_changed) return is_changed.error();
   if (!*is_changed) return MakeStaleRequestResponse();
   spdlog::info("{}", log_message);
   hooks_.on_publication(new_record);
   const std::jthread origin_thread([&] { LogOnOrigins(new_record); });
+  const Status log_status = WaitForEvents(store);
   WL_RETURN_IF_ERROR(RefreshControllers(context_, title_id));
-  WL_RETURN_IF_ERROR(hooks_.wait_for_events());
+  WL_RETURN_IF_ERROR(log_status);
   return MakeEmptyResponse();
+}
+
+Status PublicationServer::WaitForEvents(const TitleStore& store) const {
+  WL_RETURN_IF_ERROR(hooks_.wait_for_events());
+  std::ignore = store.ClearEvents();  // After a failure, the events are logged twice.
+  return {};
 }
 
 void PublicationServer::LogOnOrigins(const pb::TitleRecord& record) {

@@ -8,6 +8,8 @@
 #include "base/number_text.h"
 #include "base/quoted_text.h"
 #include "base/random.h"
+#include "protocol/tokens.h"
+#include "replication/abandoned_event_reporter.h"
 #include "replication/title_manifest.h"
 #include "replication/title_record.h"
 
@@ -117,6 +119,7 @@ Status TitleStore::TryUpdateRecords(std::set<std::string>& title_ids,
   EtcdTransaction transaction{.conditions = {{{kChangeCountKey}, count.key_revision}}};
   uint64_t new_count = count.value;
   size_t total_size = 0;
+  pb::CatalogUpdate events;
   auto next_id = title_ids.begin();
   for (; next_id != title_ids.end(); ++next_id) {
     const std::string& title_id = *next_id;
@@ -128,6 +131,7 @@ Status TitleStore::TryUpdateRecords(std::set<std::string>& title_ids,
     WL_RETURN_IF_ERROR(CheckRecordFormat(record));
     record.set_title_id(title_id);
     const std::string old_value = record.SerializeAsString();
+    const std::pair old_state(record.revision(), record.current_version());
     modify(record);
     if (record.SerializeAsString() == old_value) continue;
     WL_RETURN_IF_ERROR(CheckRecordFormat(record));  // A restore adopts records from origins.
@@ -136,8 +140,16 @@ Status TitleStore::TryUpdateRecords(std::set<std::string>& title_ids,
     const std::string new_value = record.SerializeAsString();
     total_size += new_value.size();
     if (total_size > kMaxTransactionRecordSize && !transaction.puts.empty()) break;
-    transaction.puts.push_back({FormatChangeKey(new_count++), new_value});
-    transaction.puts.push_back({key, new_value});
+    transaction.puts.push_back(MakeChecksummedEntry(FormatChangeKey(new_count++), new_value));
+    transaction.puts.push_back(MakeChecksummedEntry(key, new_value));
+    if (old_state == std::pair(record.revision(), record.current_version())) continue;
+    pb::TitleRecord& event = *events.add_records();
+    event.set_title_id(title_id);
+    event.set_current_version(record.current_version());
+  }
+  if (!event_prefix_.empty() && !events.records().empty()) {
+    transaction.puts.push_back(
+        MakeChecksummedEntry(event_prefix_ + FormatHexWord(new_count), events.SerializeAsString()));
   }
   if (!transaction.puts.empty()) {
     transaction.puts.push_back({kChangeCountKey, FormatHexWord(new_count)});
@@ -149,6 +161,18 @@ Status TitleStore::TryUpdateRecords(std::set<std::string>& title_ids,
   }
   title_ids.erase(title_ids.begin(), next_id);
   return {};
+}
+
+TitleStore TitleStore::TrackEvents() const {
+  TitleStore copy = *this;
+  copy.event_prefix_ = fmt::format("{}{}/", kUnloggedEventPrefix, GenerateSecret());
+  return copy;
+}
+
+Status TitleStore::ClearEvents() const {
+  WL_CHECK(!event_prefix_.empty());
+  return RunBlocking(
+      etcd_.CommitTransaction({.deletions = {EtcdKeyRange::FromPrefix(event_prefix_)}}));
 }
 
 Result<pb::TitleRecord> TitleStore::ReadRecord(const std::string& title_id) const {

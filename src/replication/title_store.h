@@ -41,6 +41,11 @@ class TitleStore {
     return UpdateRecords({title_id}, modify);
   }
 
+  // Returns a copy for one request, whose updates also store each publication and removal as an
+  // event. Unless ClearEvents follows once they are logged, AbandonedEventReporter logs them.
+  TitleStore TrackEvents() const;
+  Status ClearEvents() const;
+
   // Empty, except for its ID, if the title has none.
   Result<pb::TitleRecord> ReadRecord(const std::string& title_id) const;
 
@@ -79,6 +84,7 @@ class TitleStore {
   Result<std::vector<Message>> ReadMessages(const EtcdQuery& query) const;
 
   EtcdClient etcd_;
+  std::string event_prefix_;  // Empty unless it tracks events.
 };
 
 }  // namespace wavelength

@@ -33,6 +33,22 @@ def test_publication_is_confirmed_only_once_it_is_logged(network_namespaces, sta
     assert wait_for_events(cluster, "publication")[0]["action"] == "removed"
 
 
+def test_publication_is_logged_although_its_controller_crashes(network_namespaces, start_cluster,
+                                                               tmp_path):
+    cluster = start_cluster({"catalog": CATALOG})
+    cluster.run_command("ingest", write_trace(tmp_path / "film.csv"),
+                        "--work-directory", tmp_path / "ingest")
+    leader = select_standby(cluster)
+    cluster.run_command("fault", "isolate", "controller-0", "--peer", "controller-1")
+    response = cluster.send_request("DELETE", "/v1/publications/film", as_operator=True)
+    assert response.status in (204, 503)
+    cluster.run_command("fault", "kill", (set(CONTROLLERS) - {leader}).pop())
+    cluster.url = cluster.get_node(leader)["url"]
+    cluster.run_command("fault", "heal", "controller-0")
+    wait_until(lambda: any(event["action"] == "removed"
+                           for event in wait_for_events(cluster, "publication")), 90)
+
+
 def test_token_refusal_survives_a_crash_of_its_controller(start_cluster):
     cluster = start_cluster({"catalog": CATALOG})
     stores = ("store-0", "store-1", "store-2")

@@ -7,8 +7,9 @@ from urllib.request import urlopen
 
 import pytest
 
-from api_support import CATALOG, admit_stream, list_events, write_trace
+from api_support import CATALOG, admit_stream, list_events, select_standby, write_trace
 from harness import wait_until
+from media_support import generate_clip, run_ingest
 from site_support import Site, sign_node_token
 
 
@@ -103,3 +104,19 @@ def test_command_fails_until_an_isolated_relay_has_stopped(start_cluster, networ
         cluster.run_command("drain", "relay-0", "--timeout", "0")
     for command in commands:
         wait_until(lambda: cluster.run_command(*command.split(), check=False).returncode == 0, 60)
+
+
+def test_controller_without_the_store_serves_no_subtitles_of_a_taken_down_title(
+        start_cluster, network_namespaces, tmp_path):
+    cluster = start_cluster({"catalog": {"title_count": 0}})
+    (tmp_path / "clip.en.srt").write_text("1\n00:00:00,100 --> 00:00:01,000\nHello\n")
+    run_ingest(cluster, generate_clip(tmp_path / "clip.mp4", 2))
+    leader = select_standby(cluster)
+    standby = ({"controller-0", "controller-1"} - {leader}).pop()
+
+    def get_subtitle_status():
+        return cluster.send_request("GET", "/v1/titles/clip/subtitles/en.vtt").status
+    wait_until(lambda: get_subtitle_status() == 200)
+    cluster.run_command("fault", "isolate", standby, "--peer", "stores")
+    wait_until(lambda: cluster.run_command("takedown", "clip", check=False).returncode == 0, 60)
+    wait_until(lambda: get_subtitle_status() in (410, 503))

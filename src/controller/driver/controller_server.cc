@@ -7,6 +7,7 @@
 #include "controller/driver/settings/settings_publisher.h"
 #include "controller/driver/settings/silent_relay_checker.h"
 #include "net/node_settings.h"
+#include "replication/abandoned_event_reporter.h"
 
 namespace wavelength {
 namespace {
@@ -148,6 +149,13 @@ class RunningController final : public ControllerServer {
     recorder_.AddBatch(std::move(batch));
   }
 
+  Duration ReportAbandonedEvents() {
+    // The next call repeats what has failed.
+    if (leaders_.FindLeader(0) == &self_ && leaders_.CheckLogProgress())
+      std::ignore = abandoned_events_.ReportEvents(ReadClock());
+    return 1s;
+  }
+
   // Each member uses only those above it.
   const ClusterConfig config_;
   const ControllerConfig& self_;
@@ -192,11 +200,15 @@ class RunningController final : public ControllerServer {
                             .reconciler = reconciler_,
                             .settings_publisher = settings_publisher_,
                             .relay_checker = relay_checker_,
+                            .leaders = leaders_,
                             .shard_router = shard_router_,
                             .admitted_addresses = admitted_addresses_,
                             .monitor = monitor_,
                             .recorder = recorder_,
                             .formatter = formatter_};
+  AbandonedEventReporter abandoned_events_{EtcdClient(inputs_.store), MakeReplicationHooks()};
+  std::jthread abandoned_event_thread_ =
+      StartPeriodicThread([this](const std::stop_token&) { return ReportAbandonedEvents(); });
   std::jthread reconciler_thread_ =
       StartPeriodicThread([this](const std::stop_token&) { return reconciler_.RunStep(); });
   std::unique_ptr<TcpServer> node_server_;

@@ -10,6 +10,7 @@ namespace {
 constexpr Duration kPollInterval = 100ms;
 constexpr Duration kReportLifetime = 1s;
 constexpr Duration kMaxLogSilence = 2s;
+constexpr uint64_t kMaxBatchLag = 10;  // An idle leader writes these in a second.
 constexpr const char* kLeaderPath = "/v1/leader";
 
 }  // namespace
@@ -54,6 +55,17 @@ Status LeaderDirectory::CheckLogProgress() const {
   if (report.sequence > 0 && ReadClock() - report.time <= kMaxLogSilence) return {};
   return MakeError(ErrorCode::kUnavailable, "the shard's log has not advanced past batch {}",
                    report.sequence);
+}
+
+Status LeaderDirectory::CheckLogIsCurrent() const {
+  Status status = CheckLogProgress();
+  const std::lock_guard lock(mutex_);
+  const uint64_t sequence = reports_[self_index_].sequence;
+  for (size_t index = 0; index < reports_.size(); ++index) {
+    if (config_.controllers[index].shard != config_.controllers[self_index_].shard) continue;
+    if (!HasFreshReport(index) || reports_[index].sequence > sequence + kMaxBatchLag) return status;
+  }
+  return {};
 }
 
 void LeaderDirectory::AddRoutes(HttpRouter& router) const {

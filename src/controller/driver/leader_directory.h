@@ -30,6 +30,10 @@ class LeaderDirectory {
   // Fails unless this controller has recently read or written a batch.
   Status CheckLogProgress() const;
 
+  // Also succeeds if the log has stopped for all controllers of the shard, so that this one has
+  // missed no more than its last second.
+  Status CheckLogIsCurrent() const;
+
   // Adds the route that the other controllers poll, and the list of controllers for clients.
   void AddRoutes(HttpRouter& router) const;
 

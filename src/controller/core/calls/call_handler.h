@@ -83,7 +83,8 @@ class CallHandler {
   ProgressQueries& queries_;
   RelayQuarantine& quarantine_;
 
-  ViewerLogLimiter log_limiter_{context_.options.admission.max_streams_per_viewer, context_.options.audit_archive_size};
+  ViewerLogLimiter log_limiter_{context_.options.admission.max_streams_per_viewer,
+                                context_.options.audit_archive_size};
   std::vector<CallId> retries_;
   Instant burst_end_time_ = Instant::min();
   std::multimap<StreamId, CallId> long_polls_;

@@ -33,14 +33,17 @@ bool HasBudget(const auto& budgets, uint64_t key, Instant now, int burst_size) {
 ViewerLogLimiter::ViewerLogLimiter(int max_streams_per_viewer, Bytes archive_size)
     : change_budget_multiple_(
           std::max(max_streams_per_viewer / AdmissionConfig().max_streams_per_viewer, 1)),
-      burst_size_(static_cast<int>(std::clamp<int64_t>(archive_size.count() / kArchiveSizePerToken.count(), kMinBurstSize, Budget::kBurstSize))) {}
+      burst_size_(
+          static_cast<int>(std::clamp<int64_t>(archive_size.count() / kArchiveSizePerToken.count(),
+                                               kMinBurstSize, Budget::kBurstSize))) {}
 
 bool ViewerLogLimiter::CanLogPlay(uint64_t quota_key, Instant now) const {
   return HasBudget(change_budgets_, quota_key, now, burst_size_);
 }
 
 bool ViewerLogLimiter::CanLogChange(uint64_t quota_key, StreamId id, Instant now) const {
-  return CanLogPlay(quota_key, now) || HasBudget(stream_budgets_, id, now, StreamBudget::kBurstSize);
+  return CanLogPlay(quota_key, now) ||
+         HasBudget(stream_budgets_, id, now, StreamBudget::kBurstSize);
 }
 
 void ViewerLogLimiter::CountChange(uint64_t quota_key, StreamId id, Instant now) {

@@ -32,6 +32,7 @@ struct ApiContext {
   SettingsReconciler& reconciler;
   SettingsPublisher& settings_publisher;
   const SilentRelayChecker& relay_checker;
+  const LeaderDirectory& leaders;
   ShardRouter& shard_router;
   AdmittedAddresses& admitted_addresses;
   ShardMonitor& monitor;

@@ -145,6 +145,7 @@ Result<HttpResponse> GetSubtitles(const ApiContext& context, const ServerRequest
   if (std::ranges::find(languages, name, GetSubtitleFileName) == languages.end()) {
     return MakeError(ErrorCode::kNotFound, "the title has no subtitles {}", QuoteText(name));
   }
+  WL_RETURN_IF_ERROR(context.leaders.CheckLogIsCurrent());  // It may have missed a takedown.
   WL_ASSIGN_OR_RETURN(std::string text,
                       context.titles.ReadTitleFile(placed.title->version(), name));
   return MakeTextResponse("text/vtt; charset=utf-8", std::move(text));
