@@ -19,7 +19,7 @@ int UseBudget(ViewerLogLimiter& limiter, StreamId id) {
 }
 
 TEST(SharedChangeBudgetTest, AnAdmittedStreamCanChangeAfterOthersHaveUsedTheBudget) {
-  ViewerLogLimiter limiter(16);
+  ViewerLogLimiter limiter(16, 16_GiB);
   UseBudget(limiter, 1);
   EXPECT_FALSE(limiter.CanLogPlay(kQuotaKey, kNow));
   EXPECT_EQ(UseBudget(limiter, 2), ViewerLogLimiter::StreamBudget::kBurstSize);
@@ -27,7 +27,7 @@ TEST(SharedChangeBudgetTest, AnAdmittedStreamCanChangeAfterOthersHaveUsedTheBudg
 }
 
 TEST(SharedChangeBudgetTest, GrowsWithTheLimitOfStreams) {
-  ViewerLogLimiter limiter(160);
+  ViewerLogLimiter limiter(160, 16_GiB);
   EXPECT_GT(UseBudget(limiter, 1), 10 * ViewerLogLimiter::Budget::kBurstSize);
   EXPECT_TRUE(limiter.CanLogPlay(kQuotaKey, kNow + ViewerLogLimiter::Budget::kRefillInterval / 10));
 }
