@@ -12,6 +12,9 @@ and parked ones. A standby does the same when it replays the node's record. Endi
 because their relays still exist. The known regions are derived from the present relays; one whose relays are all
 revoked is known only while it is configured. The drain of the last relay still times out, which warns the operator.
 
+The first fix counted removed relays, so a retired one kept the streams in the former region; the model tester of revocation
+found that. Now only existing relays count. If the last of them is removed instead of moved, each stream takes the region of its own relay.
+
 **Test.** `tests/controller/core/renamed_region_test.cc`.
 
 **Cost.** One pass over the shard's streams when a region loses its last relay; not measured.

@@ -141,16 +141,24 @@ struct Planner::Components {
     return refusal;
   }
 
-  // Viewers follow the last relay of their region to its new one, since they have no other path.
-  std::vector<PlannedStream*> ListStreamsToMove(NodeIndex index, const NodeDescription& node) {
-    const Region* region = ledger.topology().FindRegionOfRelay(index);
-    if (!region || region->relays.size() > 1 || region->name == node.region) return {};
-    std::vector<PlannedStream*> viewer_streams;
+  // If `node` leaves its region without a relay, viewers get the region of their own relay, or else
+  // the new one of `node`.
+  std::vector<std::pair<PlannedStream*, const Region*>> ListRegionChanges(
+      NodeIndex index, const NodeDescription& node) {
+    const Topology& topology = ledger.topology();
+    const Region* region = topology.FindRegionOfRelay(index);
+    if (!region) return {};
+    const bool was_removed = topology.IsRemoved(index);
+    const bool is_leaving = region->name != node.region || (node.is_removed && !was_removed);
+    if (!is_leaving || region->existing_relay_count > (was_removed ? 0 : 1)) return {};
+    std::vector<std::pair<PlannedStream*, const Region*>> changes;
     for (const StreamTableEntry& entry : streams.entries()) {
-      if (entry.stream->region == region && !entry.is_cache_fill)
-        viewer_streams.push_back(entry.stream.get());
+      if (entry.stream->region != region || entry.is_cache_fill) continue;
+      const Region* target = entry.has_path ? topology.FindRegionOfRelay(entry.path.relay) : region;
+      if (!target || target == region) target = &ledger.GetOrAddRegion(node.region);
+      if (target != region) changes.emplace_back(entry.stream.get(), target);
     }
-    return viewer_streams;
+    return changes;
   }
 
   Random random;
@@ -178,11 +186,11 @@ void Planner::StartLedgerWorker() { components_->ledger.StartWorker(); }
 
 void Planner::SetNode(NodeIndex index, const NodeDescription& node, LedgerTime now) {
   Components& state = components_->AdvanceTo(now);
-  const std::vector<PlannedStream*> moved_streams = state.ListStreamsToMove(index, node);
-  for (const PlannedStream* stream : moved_streams) state.queue.CountReservation(*stream, -1);
+  const auto changes = state.ListRegionChanges(index, node);
+  for (const auto& [stream, region] : changes) state.queue.CountReservation(*stream, -1);
   state.ledger.SetNode(index, node);
-  for (PlannedStream* stream : moved_streams) {
-    stream->region = &state.ledger.GetOrAddRegion(node.region);
+  for (const auto& [stream, region] : changes) {
+    stream->region = region;
     state.queue.CountReservation(*stream, 1);
   }
 }

@@ -49,6 +49,7 @@ class Topology {
   bool AcceptsPlans(NodeIndex node) const {
     return IsUp(node) || GetAvailability(node) == NodeAvailability::kDraining;
   }
+  bool IsRemoved(NodeIndex node) const { return node < nodes_.size() && nodes_[node].is_removed; }
   // Both nodes must have been described.
   bool ShareSite(NodeIndex first, NodeIndex second) const {
     return nodes_[first].site == nodes_[second].site;

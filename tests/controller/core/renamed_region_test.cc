@@ -37,6 +37,24 @@ TEST(RenamedRegionTest, StreamFollowsTheLastRelayAndTheFormerNameIsUnknown) {
   }
 }
 
+TEST(RenamedRegionTest, RevokedRelayKeepsNoStreamInTheFormerRegion) {
+  for (const bool is_revoked_first : {true, false}) {
+    ScriptedShard shard;
+    shard.ExecuteCommand(pb::OperatorRecord::DRAIN_NODE, "relay-2");
+    ASSERT_EQ(GetReason(shard.ExecuteCall(MakePlayCall(1))), std::nullopt);
+    if (is_revoked_first) shard.ExecuteCommand(pb::OperatorRecord::REVOKE_NODE, "relay-2");
+    MoveRelay(shard, "relay-0", "upland");
+    MoveRelay(shard, "relay-1", "upland");
+    if (!is_revoked_first) shard.ExecuteCommand(pb::OperatorRecord::REVOKE_NODE, "relay-2");
+    const StreamCall seek{.kind = StreamCallKind::kSeek, .stream_id = 1, .position = 60s};
+    EXPECT_EQ(GetReason(shard.ExecuteCall(seek)), std::nullopt);
+    const auto& records = shard.controllers[0].records;
+    const auto record =
+        std::find_if(records.rbegin(), records.rend(), std::mem_fn(&pb::LogRecord::has_stream));
+    EXPECT_EQ(record->stream().reservation().request().region(), "upland") << is_revoked_first;
+  }
+}
+
 TEST(RenamedRegionTest, RegionOfRevokedRelaysIsUnknownUnlessItIsConfigured) {
   for (const bool is_configured : {false, true}) {
     ControllerOptions options;
