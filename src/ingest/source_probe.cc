@@ -23,7 +23,8 @@ constexpr Bytes kMaxProbeSize = 1_GiB;  // FFmpeg holds it in memory.
 
 constexpr const char* kProbedEntries =
     "packet=stream_index,codec_type,pts_time,dts_time,duration_time,size,pos,flags:"
-    "stream=index,id,codec_name,codec_type,width,height,field_order,pix_fmt,sample_aspect_ratio,"
+    "stream=index,id,codec_name,codec_type,codec_tag_string,width,height,field_order,pix_fmt,"
+    "sample_aspect_ratio,"
     "color_primaries,color_transfer,color_space,color_range,channels,channel_layout,start_time,"
     "duration,nb_frames,time_base,has_b_frames:stream_tags=language:"
     "stream_disposition=default,attached_pic,visual_impaired,descriptions,hearing_impaired,comment:"
@@ -58,7 +59,7 @@ struct ProbeOutput {
   std::string format_line;
   std::string messages;
   Duration max_packet_interval{};  // Of packets that state no duration.
-  TimelineJoiner timeline;
+  std::vector<PacketTiming> packet_timings;
   GapFinder gap_finder;
 
   void AddLine(std::string_view line) {
@@ -75,12 +76,16 @@ struct ProbeOutput {
 
   void AddPacket(std::string_view line) {
     const auto stream_index = static_cast<int>(GetNumber(line, "stream_index"));
+    const std::string_view flags = GetEntry(line, "flags");
+    const bool is_hidden = flags.find('D') != std::string_view::npos;
     if (const std::string_view type = GetEntry(line, "codec_type");
         type == "video" || type == "audio") {
       const std::optional<double> time = ParseFfmpegNumber(GetEntry(line, "dts_time"));
       const Duration duration = FromSeconds(GetNumber(line, "duration_time"));
-      timeline.AddPacket(stream_index, time ? std::optional(FromSeconds(*time)) : std::nullopt,
-                         duration);
+      // After each cut of an edit list, hidden packets repeat earlier times.
+      PacketTiming& timing = packet_timings.emplace_back(PacketTiming{stream_index});
+      if (!is_hidden) timing.duration = duration;
+      if (!is_hidden && time) timing.time = FromSeconds(*time);
       if (const auto pts = ParseFfmpegNumber(GetEntry(line, "pts_time")); pts || time)
         gap_finder.AddPacket(stream_index, type == "audio", FromSeconds(pts ? *pts : *time),
                              duration);
@@ -96,7 +101,6 @@ struct ProbeOutput {
     if (track.size > 0_B && GetNumber(line, "duration_time") == 0) {
       max_packet_interval = std::max(max_packet_interval, end - track.end);
     }
-    const std::string_view flags = GetEntry(line, "flags");
     const bool is_first_keyframe =
         flags.starts_with('K') &&
         first_keyframe_offsets.try_emplace(stream_index, track.last_offset.value_or(0_B)).second;
@@ -113,7 +117,7 @@ struct ProbeOutput {
       presentation_times[stream_index].clear();
     }
     track.size += Bytes(GetNumber(line, "size"));
-    if (flags.find('D') != std::string_view::npos) {
+    if (is_hidden) {
       track.has_preroll = true;
       return;
     }
@@ -171,6 +175,12 @@ Status CheckComplete(const ProbeOutput& output, const std::string& messages) {
   if (!is_estimated && end + output.max_packet_interval + kDurationTolerance < stated_duration) {
     return MakeInvalidArgument("the file is truncated: it states {:.1f} s but ends after {:.1f} s",
                                ToSeconds(stated_duration), ToSeconds(end));
+  }
+  // FFmpeg stops at the second link of a chain that has video.
+  if (format == "ogg" && boost::contains(messages, "failed to create or replace stream")) {
+    return MakeInvalidArgument(
+        "another Ogg file is chained to this one after {:.1f} s; export them as one",
+        ToSeconds(end));
   }
   if (ReportsIncompleteInput(messages)) {
     return MakeInvalidArgument("the file is truncated within a packet at {:.1f} s", ToSeconds(end));
@@ -312,8 +322,9 @@ SourceMedia DescribeSource(const ProbeOutput& output) {
   SourceMedia media{.format = std::string(GetEntry(output.format_line, "format_name"))};
   const Duration file_start = FromSeconds(GetNumber(output.format_line, "start_time"));
   media.file_start = file_start;
-  if (media.IsConcatenable() || output.timeline.has_backward_jump()) {
-    media.timeline = output.timeline;
+  if (TimelineJoiner timeline(output.packet_timings);
+      media.IsConcatenable() || timeline.has_backward_jump()) {
+    media.timeline = std::move(timeline);
   } else {
     media.gaps = output.gap_finder.ListGaps(file_start);
   }
@@ -337,7 +348,11 @@ SourceMedia DescribeSource(const ProbeOutput& output) {
     track.has_timestamps = !times.empty();
     if (IsVideoStream(line)) {
       video_tracks.push_back(track);
+    } else if (GetEntry(line, "codec_tag_string") == "stpp") {  // FFmpeg calls it data.
+      track.codec = "ttml";
+      media.subtitle_tracks.push_back(track);
     } else if (GetEntry(line, "codec_type") == "subtitle") {
+      for (const Duration time : times) track.packet_times.push_back(time - file_start);
       media.subtitle_tracks.push_back(track);
     } else if (GetEntry(line, "codec_type") == "audio") {
       track.role = GetAudioRole(line);

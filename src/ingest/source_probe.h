@@ -37,7 +37,8 @@ struct SourceTrack {
   // In the file, of its first and last packet that state one.
   std::optional<Bytes> first_offset;
   std::optional<Bytes> last_offset;
-  bool has_preroll = false;  // An edit list hides some of its packets.
+  bool has_preroll = false;            // An edit list hides some of its packets.
+  std::vector<Duration> packet_times;  // Subtitles only.
   // Audio only.
   AudioRole role = kMainAudio;
   int channel_count = 0;

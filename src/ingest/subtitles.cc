@@ -55,6 +55,17 @@ Result<std::vector<SubtitleCue>> ExtractCues(const std::filesystem::path& path,
   return ParseSubtitles(*text);
 }
 
+// In a fragmented MP4, FFmpeg states no duration of a cue. The track's next packet ends it.
+void ExtendEmptyCues(const SourceMedia& source, const SourceTrack& track,
+                     std::vector<SubtitleCue>& cues) {
+  constexpr Duration kRoundingError = 1ms;
+  for (SubtitleCue& cue : cues) {
+    if (cue.end != cue.start) continue;
+    const auto next = std::ranges::upper_bound(track.packet_times, cue.start + kRoundingError);
+    cue.end = next != track.packet_times.end() ? *next : std::max(cue.start, source.video.end);
+  }
+}
+
 Result<std::vector<SubtitleCue>> ReadSubtitleFile(const std::filesystem::path& path) {
   WL_ASSIGN_OR_RETURN(const std::string contents, ReadFile(path, kMaxSubtitleFileSize));
   const bool is_ass = boost::iends_with(path.native(), ".ass") ||
@@ -108,15 +119,16 @@ Result<std::vector<std::string>> ConvertSubtitles(std::span<const SourceMedia> s
     for (const SourceTrack& track : source.subtitle_tracks) {
       if (earlier_languages.contains(track.language)) continue;
       const std::string description = fmt::format("subtitle stream {}", track.stream_index);
-      const auto cues =
+      auto cues =
           std::ranges::count(kTextCodecs, track.codec) > 0
               ? ExtractCues(source.path, source.probe_size, track.stream_index, track.codec)
-              : MakeInvalidArgument("{} is not a text format", track.codec);
+              : MakeInvalidArgument("{} is not a text format that FFmpeg decodes", track.codec);
       if (!cues) {
         observer.report_warning(
             fmt::format("{} is omitted: {}", description, cues.error().message));
         continue;
       }
+      if (track.codec == "mov_text") ExtendEmptyCues(source, track, *cues);
       WL_RETURN_IF_ERROR(write_cues(source, description, track.language, *cues));
       if (!cues->empty()) track_languages.insert(track.language);
     }

@@ -8,14 +8,18 @@
 namespace wavelength {
 namespace {
 
-// Reordering and jitter move a packet by less than this from the end of its predecessor.
-constexpr Duration kTimestampTolerance = 500ms;
 // A gap in one track is no discontinuity, and tracks are multiplexed at most this far apart.
 constexpr Duration kMaxTrackSkew = 2s;
 // Nothing distinguishes a shorter gap in the only track from a still picture.
 constexpr Duration kMaxSingleTrackGap = 10s;
 
 }  // namespace
+
+TimelineJoiner::TimelineJoiner(std::vector<PacketTiming> packets)
+    : outliers_(CorrectOutliers(packets)) {
+  for (const auto& [stream_index, time, duration] : packets)
+    AddPacket(stream_index, time, duration);
+}
 
 void TimelineJoiner::AddPacket(int stream_index, std::optional<Duration> time, Duration duration) {
   Track& track = tracks_[stream_index];
@@ -36,14 +40,14 @@ void TimelineJoiner::AddPacket(int stream_index, std::optional<Duration> time, D
 }
 
 size_t TimelineJoiner::ChooseSegment(int stream_index, const Track& track, Duration time) const {
-  if (!track.segment_index) return discontinuity_count();
+  if (!track.segment_index) return segments_.empty() ? 0 : segments_.size() - 1;
   const Segment& own = segments_[*track.segment_index];
   const bool is_backward = time < track.last_time - kTimestampTolerance;
   if (!is_backward && time <= own.runs.at(stream_index).end + kTimestampTolerance) {
     return *track.segment_index;
   }
   const Segment& newest = segments_.back();
-  if (&own != &newest && abs(time - newest.end) < kMaxSingleTrackGap) return discontinuity_count();
+  if (&own != &newest && abs(time - newest.end) < kMaxSingleTrackGap) return segments_.size() - 1;
   const Duration max_gap = tracks_.size() > 1 ? kMaxTrackSkew : kMaxSingleTrackGap;
   return is_backward || time > own.end + max_gap ? segments_.size() : *track.segment_index;
 }
@@ -54,6 +58,11 @@ std::string TimelineJoiner::FormatOffsetExpression(int stream_index) const {
   for (const auto& [run, offset] : ListShiftedRuns(stream_index)) {
     const Duration step = offset - std::exchange(track_offset, offset);
     expression += fmt::format("+gte(N,{})*({:.6f})", run.first_packet_index, ToSeconds(step));
+  }
+  for (const TimestampOutlier& outlier : outliers_) {
+    if (outlier.stream_index != stream_index) continue;
+    expression += fmt::format("+between(N,{},{})*({:.6f})", outlier.first_packet_index,
+                              outlier.last_packet_index, ToSeconds(outlier.correction));
   }
   return expression;
 }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/units.h"
+#include "ingest/timestamp_outliers.h"
 
 namespace wavelength {
 
@@ -14,13 +15,15 @@ namespace wavelength {
 // that lets each of them follow its earlier packets.
 class TimelineJoiner {
  public:
-  // Takes every audio and video packet, in the order of the file. `time` is absent if the packet
-  // has no timestamp.
-  void AddPacket(int stream_index, std::optional<Duration> time, Duration duration);
+  // Takes every audio and video packet, in the order of the file.
+  explicit TimelineJoiner(std::vector<PacketTiming> packets);
+  TimelineJoiner() = default;
 
-  size_t discontinuity_count() const { return segments_.empty() ? 0 : segments_.size() - 1; }
+  size_t discontinuity_count() const {
+    return outliers_.size() + (segments_.empty() ? 0 : segments_.size() - 1);
+  }
 
-  bool has_backward_jump() const { return has_backward_jump_; }
+  bool has_backward_jump() const { return has_backward_jump_ || !outliers_.empty(); }
 
   // An FFmpeg expression of the packet index N: the offset in seconds that joins the segments.
   std::string FormatOffsetExpression(int stream_index) const;
@@ -44,12 +47,14 @@ class TimelineJoiner {
     Duration last_time{};
   };
 
+  void AddPacket(int stream_index, std::optional<Duration> time, Duration duration);
   // The track's runs, each with the offset that joins it.
   std::vector<std::pair<Run, Duration>> ListShiftedRuns(int stream_index) const;
   size_t ChooseSegment(int stream_index, const Track& track, Duration time) const;
 
   std::map<int, Track> tracks_;  // By stream index.
   std::vector<Segment> segments_;
+  std::vector<TimestampOutlier> outliers_;
   bool has_backward_jump_ = false;
 };
 

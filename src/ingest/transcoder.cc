@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <fstream>
+#include <set>
 
 #include "ingest/audio_tracks.h"
 #include "ingest/ffmpeg_process.h"
@@ -148,6 +149,19 @@ Status AddVideoEncoders(FfmpegCommand& command, const SourceMedia& source,
   return {};
 }
 
+// Each keyframe can have other parameter sets, as where recordings are concatenated.
+Result<std::set<std::string>> ListPixelFormats(const SourceMedia& source) {
+  std::set<std::string> formats{source.pixel_format};
+  WL_RETURN_IF_ERROR(
+      FfmpegCommand("ffprobe")
+          .AddArguments({"-select_streams", std::to_string(source.video.stream_index)})
+          .AddArguments({"-skip_frame", "nokey", "-show_entries", "frame=pix_fmt"})
+          .AddArguments({"-of", "default=nw=1:nk=1"})
+          .AddInput(source.path, source.probe_size)
+          .Run([&](std::string_view line) { formats.emplace(line); }));
+  return formats;
+}
+
 Status CheckCopyable(const SourceMedia& source) {
   const auto make_refusal = [&](std::string_view cause) {
     return MakeInvalidArgument(
@@ -158,10 +172,11 @@ Status CheckCopyable(const SourceMedia& source) {
   if (source.reorders_frames && !source.video.has_first_pts)
     return make_refusal("its video has B-frames but no presentation times, as in raw H.264 or AVI");
   if (source.video.has_preroll) return make_refusal("its video has frames that an edit list hides");
-  if (source.pixel_format != "yuv420p" && source.pixel_format != "yuvj420p") {
-    return make_refusal(
-        fmt::format("its pixel format is {}, and hardware decoders of H.264 need 8-bit 4:2:0",
-                    source.pixel_format));
+  WL_ASSIGN_OR_RETURN(const std::set<std::string> pixel_formats, ListPixelFormats(source));
+  for (const std::string& pixel_format : pixel_formats) {
+    if (pixel_format == "yuv420p" || pixel_format == "yuvj420p") continue;
+    return make_refusal(fmt::format(
+        "its pixel format is {}, and hardware decoders of H.264 need 8-bit 4:2:0", pixel_format));
   }
   if (source.display.is_rotated_or_mirrored)
     return make_refusal("its container rotates or mirrors the picture");

@@ -1,0 +1,13 @@
+# One wrong timestamp put the sound out of sync to the end
+
+**Finder.** The model tester of the pages and media.
+
+**Symptom.** One packet that was 0.5 to 2 s off shifted its track by that much, with exit status 0.
+
+**Cause.** Its step back opened a segment for that track alone, while the opposite step counted as a gap.
+
+**Fix.** Up to 2 s of packets between two steps that cancel are moved back before the segments are sought.
+
+**Test.** `EditedSourceTest.OneWrongTimestampShiftsNoOther` and `TimestampOutliersTest`.
+
+**Cost.** The probe holds 32 more bytes for each packet. A longer excursion of one track is still joined as a part.
