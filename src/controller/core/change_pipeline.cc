@@ -41,8 +41,10 @@ bool FitsPresentCapacity(LeaderContext& context, StreamId id, pb::ChangeCause ca
 }
 
 // `entry` still has the path from before the change.
-std::optional<ResourceId> FindCausingResource(const StreamChange& change,
-                                              const StreamEntry& entry) {
+std::optional<ResourceId> FindCausingResource(const StreamChange& change, const StreamEntry& entry,
+                                              const NodeTable& nodes) {
+  if (entry.relay && change.cause == pb::CAUSE_DRAIN && nodes[*entry.relay].is_quarantined)
+    return ResourceId{*entry.relay};
   if (entry.relay && change.cause == pb::CAUSE_RELAY_FAILOVER) return ResourceId{*entry.relay};
   if (entry.relay && change.cause == pb::CAUSE_ORIGIN_FAILOVER) return ResourceId{entry.origin};
   return change.resource;
@@ -240,7 +242,8 @@ void ChangePipeline::AppendToLog(StreamId id) {
     stream.mutable_reservation()->mutable_request()->set_title_id(
         context_.planner.SummarizeStream(id).title->title->id());
     const StreamChange& change = pending.change;
-    if (const auto resource = FindCausingResource(change, *context_.state.FindStream(id))) {
+    if (const auto resource =
+            FindCausingResource(change, *context_.state.FindStream(id), context_.nodes)) {
       stream.set_resource(context_.planner.FormatResource(*resource));
     }
     if (!change.plan_option.empty()) stream.set_plan_option(std::string(change.plan_option));

@@ -38,6 +38,23 @@ TEST_F(RelayQuarantineTest, AvoidsARelayThatFailsManyClientsForALimitedTime) {
   EXPECT_EQ(GetAvailability(), NodeAvailability::kUp);
 }
 
+TEST_F(RelayQuarantineTest, TheRecordOfAStreamThatItMovesNamesTheRelay) {
+  StreamId id = 100;
+  while (shard_.ExecuteCall(MakePlayCall(id)).relay != "relay-0") ++id;
+  shard_.ExecuteCall({.kind = StreamCallKind::kPause, .stream_id = id});
+  ReportFailures(30, 0);
+  shard_.RunFor(500ms);
+  std::vector<std::string> resources;
+  for (const auto& [sequence, batch] : shard_.log) {
+    for (const pb::LogRecord& record : batch->records()) {
+      const pb::StreamRecord& stream = record.stream();
+      if (!record.is_snapshot() && stream.stream_id() == id && stream.cause() == pb::CAUSE_DRAIN)
+        resources.push_back(stream.resource());
+    }
+  }
+  EXPECT_EQ(resources, std::vector<std::string>{"relay-0/egress"});
+}
+
 TEST_F(RelayQuarantineTest, StreamsReturnToTheirRelaysAfterTheWholeClusterRestarts) {
   std::map<StreamId, std::string> relays;
   for (StreamId id = 1; id <= 30; ++id) relays[id] = shard_.ExecuteCall(MakePlayCall(id)).relay;
