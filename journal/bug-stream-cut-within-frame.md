@@ -13,6 +13,9 @@ only a cut one. A last video packet without stuffing was rejected as evidence, b
 Recorders also stop within a frame, so `--allow-shorter` publishes such a file. That option is now also needed if no
 controller can state the duration of the title that a file would replace.
 
+The first version tried all three record sizes, and a model tester found that it refused up to a third of complete files: a
+wrong size reads every 48th packet. It now takes the size that finds the most packets.
+
 **Test.** `LastFrameCheckTest`, and `test_a_stream_that_ends_within_a_frame_is_published_only_on_request`.
 
 **Cost.** The last 8 MiB or more are decoded once more. A cut between two frames stays undetected, and must:

@@ -63,10 +63,14 @@ Result<bool> EndsWithinPesPacket(const fs::path& path, Bytes file_size) {
   WL_ASSIGN_OR_RETURN(const FileDescriptor file, OpenFile(path, O_RDONLY));
   std::string tail(std::min(file_size, kMinTailSize).count(), '\0');
   WL_RETURN_IF_ERROR(ReadExactly(file, file_size - Bytes(std::ssize(tail)), tail));
-  // With the wrong layout, no packets follow one another.
-  return std::ranges::any_of(kTsRecordLayouts, [&](const TsRecordLayout& layout) {
-    return HasIncompletePesPacket(tail, layout);
-  });
+  // A wrong layout also finds a packet in every few dozen records.
+  const auto count_packets = [&](const TsRecordLayout& layout) {
+    size_t count = 0;
+    for (size_t offset = tail.size() % layout.size; offset < tail.size(); offset += layout.size)
+      count += tail[offset + layout.packet_offset] == kTsSyncByte;
+    return count;
+  };
+  return HasIncompletePesPacket(tail, std::ranges::max(kTsRecordLayouts, {}, count_packets));
 }
 
 FfmpegCommand MakeTailCommand(std::string program, const fs::path& path, const std::string& format,

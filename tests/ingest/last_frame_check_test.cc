@@ -43,6 +43,17 @@ TEST_F(LastFrameCheckTest, FindsACutAudioPacket) {
   }
 }
 
+// Null packets move the records that a parse with another record size would read.
+TEST_F(LastFrameCheckTest, AcceptsACompleteFileOfAnyPacketCount) {
+  RunScript("generate -f lavfi -i testsrc2=s=32x18:d=8 -f lavfi -i anoisesrc=d=8 -b:a 64k a.ts");
+  std::string file = ReadFile(GetPath("a.ts")).value();
+  for (int count = 0; count < 12; ++count) {
+    WriteFileAtomically(GetPath("a.ts"), file, {.sync = false}).value();
+    EXPECT_FALSE(IsCut("a.ts")) << count;
+    file += std::string("\x47\x1F\xFF\x10") + std::string(kTsPacketSize - kTsHeaderSize, '\xFF');
+  }
+}
+
 TEST_F(LastFrameCheckTest, FindsACutBetweenThePacksOfAProgramStream) {
   RunScript(R"(generate -f lavfi -i testsrc2=s=640x360:d=2 -g 1 -q 1 a.mpg
       head -c $((2048 * 100)) a.mpg >cut.mpg)");
