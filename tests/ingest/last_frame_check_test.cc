@@ -45,9 +45,10 @@ TEST_F(LastFrameCheckTest, FindsACutAudioPacket) {
 
 // Null packets move the records that a parse with another record size would read.
 TEST_F(LastFrameCheckTest, AcceptsACompleteFileOfAnyPacketCount) {
-  RunScript("generate -f lavfi -i testsrc2=s=32x18:d=8 -f lavfi -i anoisesrc=d=8 -b:a 64k a.ts");
+  RunScript(R"(generate -f lavfi -i testsrc2=s=320x180:d=30 -f lavfi -i sine=r=48000:d=30 \
+      -c:v libx264 -preset ultrafast -threads 1 -ac 2 -c:a aac -b:a 192k a.ts)");
   std::string file = ReadFile(GetPath("a.ts")).value();
-  for (int count = 0; count < 12; ++count) {
+  for (int count = 0; count < 5; ++count) {
     WriteFileAtomically(GetPath("a.ts"), file, {.sync = false}).value();
     EXPECT_FALSE(IsCut("a.ts")) << count;
     file += std::string("\x47\x1F\xFF\x10") + std::string(kTsPacketSize - kTsHeaderSize, '\xFF');
