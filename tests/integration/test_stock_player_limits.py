@@ -40,5 +40,12 @@ def test_probe_and_playback_take_one_reservation_across_a_takeover(start_cluster
     path = "/v1/titles/title-0/stream.ts?viewer=prober"
     wait_until(lambda: cluster.send_request("HEAD", path).status == 302)
     cluster.run_command("fault", "kill", leader)
+
+    def are_nodes_up():  # The leader gives out no stream whose relay it does not hear.
+        status = cluster.send_request("GET", "/v1/resources", as_operator=True).json()
+        nodes = status.get("nodes")
+        return nodes and all(node["availability"] == "up" for node in nodes)
+
+    wait_until(are_nodes_up)
     wait_until(lambda: cluster.send_request("GET", path).status == 302)
     assert list_causes(cluster, "prober").count("play") == 1
