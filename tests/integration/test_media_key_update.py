@@ -6,8 +6,10 @@ from urllib.parse import urlsplit
 from api_support import CATALOG
 from harness import wait_until
 
+UPDATE_COUNT = 40  # Past the limit of updates without data.
 
-def test_relay_answers_a_requested_key_update(start_cluster, tmp_path):
+
+def test_relay_answers_requested_key_updates(start_cluster, tmp_path):
     cluster = start_cluster({"catalog": CATALOG, "network": {"tls": True}}, ["--loopback"])
     location = urlsplit(subprocess.run(
         ["curl", "--silent", "--insecure", "--write-out", "%{redirect_url}", "--output",
@@ -20,8 +22,15 @@ def test_relay_answers_a_requested_key_update(start_cluster, tmp_path):
         try:
             client.stdin.write(f"GET {location.path} HTTP/1.1\r\nHost: relay\r\n\r\n".encode())
             wait_until(lambda: b"HTTP/1.1 200" in output.read_bytes())
-            client.stdin.write(b"K\n")
             reply = b"<<< TLS 1.3, Handshake [length 0005], KeyUpdate"
-            wait_until(lambda: len(output.read_bytes().partition(reply)[2]) > 100_000)
+            request = reply.replace(b"<<<", b">>>")
+            for count in range(1, UPDATE_COUNT + 1):
+                client.stdin.write(b"K\n")
+                wait_until(lambda: output.read_bytes().count(request) == count)
+                if count % 10 == 0:  # Requests between two writes share one reply.
+                    wait_until(lambda: reply in output.read_bytes().rpartition(request)[2]
+                               or len(output.read_bytes().rpartition(request)[2]) > 300_000)
+            wait_until(lambda: len(output.read_bytes().rpartition(request)[2]) > 100_000)
+            assert output.read_bytes().count(reply) > 1
         finally:
             client.kill()

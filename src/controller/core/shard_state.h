@@ -57,6 +57,7 @@ struct StreamEntry {
   uint32_t durable_sequence = 0;             // The highest answered_sequence that is in the log.
   // The viewer has closed its last connection, or has never had one.
   bool has_viewer_left = false;
+  bool has_inherited_silence = false;  // last_contact_time includes the former leader's.
   // No kLocate of this playback has been answered at or past it. Absent after a takeover.
   std::optional<Bytes> first_unlocated_offset;
   Instant last_contact_time;     // Of its last call, or of an event that may have hidden one.

@@ -46,6 +46,7 @@ void ViewerMonitor::ScheduleInheritedChecks() {
 }
 
 void ViewerMonitor::InheritContactTime(StreamEntry& entry) const {
+  if (entry.has_inherited_silence) return;
   Instant time = context_.start_time;
   if (entry.logged_silence_start) {
     const Duration silence = time - context_.ledger_origin - *entry.logged_silence_start;
@@ -94,6 +95,11 @@ void ViewerMonitor::RecordDisconnection(StreamEntry& entry, Instant time) {
   entry.connection_hook.unlink();
   entry.is_connected = false;
   const auto& logged_start = entry.logged_silence_start;
+  // A report that was delayed ends the logged silence, but the next report corrects `time`.
+  if (logged_start && !inherited_streams_.empty()) {
+    InheritContactTime(entry);
+    entry.has_inherited_silence = true;
+  }
   if (!logged_start || time > context_.ledger_origin + *logged_start + kMaxReportJitter) {
     RestartSilence(entry, time, kLogDelayAfterDisconnection);
   }
@@ -157,10 +163,12 @@ Instant ViewerMonitor::GetVanishTime(const StreamEntry& entry) const {
                                                      : context_.options.set_top_retention));
 }
 
-// Whether a failure may have ended its connection. For a set-top, this leader must have seen that.
+// Whether a failure may have ended its connection. A set-top has had one if this leader has seen
+// that end, and may have had one if its relay has lost the stream before the takeover.
 bool ViewerMonitor::MayViewerReturn(const StreamEntry& entry) const {
   if (entry.has_viewer_left || entry.is_cache_fill) return false;
   return entry.disconnection_time != Instant() ||
+         (entry.relay && entry.last_seen_on_relay == Instant()) ||
          context_.planner.SummarizeStream(entry.id).is_stock_player;
 }
 

@@ -192,6 +192,8 @@ void RecordReader::HandleKeyUpdate(char request, bool is_at_record_end) {
   if (request != SSL_KEY_UPDATE_NOT_REQUESTED && request != SSL_KEY_UPDATE_REQUESTED) {
     return FailWithAlert(SSL_AD_ILLEGAL_PARAMETER, SSL_R_BAD_KEY_UPDATE);
   }
+  if (std::exchange(key_update_write_count_, writer_.write_count()) != writer_.write_count())
+    key_update_count_ = 0;
   if (++key_update_count_ > kMaxConsecutiveKeyUpdates) {
     return FailWithAlert(SSL_AD_UNEXPECTED_MESSAGE, SSL_R_TOO_MANY_KEY_UPDATES);
   }

@@ -57,8 +57,9 @@ class RecordReader {
   RemainderBuffer unread_data_;
   RemainderBuffer partial_record_;
   std::string partial_handshake_message_;
-  int control_record_count_ = 0;  // In the current read.
-  int key_update_count_ = 0;      // Since the last data.
+  int control_record_count_ = 0;         // In the current read.
+  int key_update_count_ = 0;             // Since the last data in either direction.
+  uint64_t key_update_write_count_ = 0;  // The writer's count at the last of them.
   IoStatus end_status_ = IoStatus::kOk;
   int failure_reason_ = 0;
 };

@@ -7,6 +7,7 @@
 namespace wavelength {
 
 IoResult RecordWriter::WriteData(IovecRange data) {
+  ++write_count_;
   const size_t total_size = data.size();
   IoStatus status = is_closed_ ? IoStatus::kFailed : ResumeBlockedRecord(data);
   for (size_t sent_count = 0; status == IoStatus::kOk && !data.empty();) {

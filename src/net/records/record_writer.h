@@ -22,6 +22,8 @@ class RecordWriter {
   // Has the contract of StreamSocket::WriteVector.
   IoResult WriteData(IovecRange data);
 
+  uint64_t write_count() const { return write_count_; }  // Of WriteData.
+
   // These take effect before the next data record. Requests until then share one KeyUpdate.
   void QueueHandshakeMessage(std::string_view message);
   void ScheduleKeyUpdate() { is_key_update_scheduled_ = true; }
@@ -48,6 +50,7 @@ class RecordWriter {
   size_t blocked_content_size_ = 0;
   // An estimate of the records that fill the socket, which limits the encryption that is discarded.
   size_t socket_record_capacity_ = std::numeric_limits<size_t>::max();
+  uint64_t write_count_ = 0;
   bool is_key_update_scheduled_ = false;
   bool is_closed_ = false;
 };

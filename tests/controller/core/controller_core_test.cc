@@ -255,7 +255,13 @@ TEST(ControllerCoreTest, ReclaimsOnlyViewersThatAreNeitherConnectedNorCalling) {
 
 TEST(ControllerCoreTest, TakeoverContinuesTheVanishTimeoutUnlessTheViewerHasCalledAgain) {
   ScriptedShard shard;
-  shard.ExecuteCall(MakePlayCall(1));
+  const StreamReply admission = shard.ExecuteCall(MakePlayCall(1));
+  shard.GetNode(admission.relay).amend_acknowledgement = [&](const auto& command, auto& message) {
+    if (!command.query_all_streams()) return;
+    pb::StreamReport& report = *message.add_reports();
+    report.set_stream_id(1);
+    report.set_generation(admission.generation);
+  };
   shard.ExecuteCall(MakePlayCall(2));
   shard.RunFor(6s);
   ASSERT_FALSE(shard.ExecuteCall({.kind = kHeartbeat, .stream_id = 2}).problem);

@@ -29,18 +29,19 @@ class CutOffViewerTest : public testing::Test {
       report.set_kind(pb::REPORT_NO_VIEWER);
       report.set_stream_id(1);
       report.set_generation(generation);
-      report.set_disconnected_us(Duration(shard_.now - start_time).count());
+      report.set_disconnected_us(Duration(shard_.now - start_time - report_delay_).count());
     };
   }
 
-  pb::StreamState GetLoggedState() const {
+  pb::StreamState GetLoggedState(size_t controller = 0) const {
     pb::StreamState state{};
-    for (const pb::LogRecord& record : shard_.controllers[0].records) {
+    for (const pb::LogRecord& record : shard_.controllers[controller].records) {
       if (record.stream().stream_id() == 1) state = record.stream().reservation().state();
     }
     return state;
   }
 
+  Duration report_delay_{};
   ScriptedShard shard_;
   StreamReply admission_ = shard_.ExecuteCall(MakePlayCall(1));
   ScriptedNode& relay_ = shard_.GetNode(admission_.relay);
@@ -85,6 +86,26 @@ TEST_F(CutOffViewerTest, KeepsALiveViewerThatLosesItsRelayAndReachesNoController
       1);
   EXPECT_EQ(GetReason(reply), std::nullopt);
   EXPECT_EQ(reply.state, pb::STREAM_ADMITTED);
+}
+
+TEST_F(CutOffViewerTest, ANewLeaderParksTheStreamOfAFailedRelay) {
+  relay_.is_responsive = relay_.is_seen_by_peers = false;
+  shard_.RunFor(5s);
+  shard_.controllers[0].is_paused = true;
+  shard_.RunFor(12s);
+  EXPECT_EQ(GetLoggedState(1), pb::STREAM_PARKED);
+}
+
+TEST_F(CutOffViewerTest, ADelayedReportDoesNotRestartTheTimeoutAtATakeover) {
+  relay_.is_responsive = false;
+  ForwardDisconnection(admission_.generation);
+  shard_.RunFor(5s);
+  shard_.controllers[0].is_paused = true;
+  report_delay_ = 500ms;
+  shard_.RunFor(2s);
+  report_delay_ = 0s;
+  shard_.RunFor(3s);
+  EXPECT_EQ(GetLoggedState(1), pb::STREAM_ENDED);
 }
 
 TEST_F(CutOffViewerTest, EndsTheParkedStreamOfASetTopAfterTwoMinutes) {

@@ -11,7 +11,7 @@ using enum StreamCallKind;
 StreamCall MakeStockPlayCall(StreamId id) {
   StreamCall call = MakePlayCall(id);
   call.is_stock_player = call.cannot_reconnect = true;
-  call.quota_key = 7;
+  call.quota_key = call.prober_key = 7;
   return call;
 }
 
@@ -116,6 +116,11 @@ TEST_F(ParkedStreamTest, RemainsAfterItsConnectionHasTimedOut) {
   shard_.RunFor(20s);
   EXPECT_EQ(GetState(), pb::STREAM_PARKED);
   EXPECT_TRUE(IsReleased());
+}
+
+TEST_F(ParkedStreamTest, IsNotGivenToAnotherPlayerWithItsProberKey) {
+  EXPECT_EQ(GetReason(shard_.ExecuteCall({.kind = kClaim, .prober_key = 7})),
+            ProblemReason::kUnknownStream);
 }
 
 TEST_F(ParkedStreamTest, RemainsAfterARefusedPlay) {

@@ -301,8 +301,9 @@ void CallHandler::ExecuteClaim(CallId id, const StreamCall& call) {
                                       : std::vector{call.stream_id}) {
     StreamEntry* entry = context_.state.FindStream(stream_id);
     if (!entry || entry->revision.prober_key == 0) continue;
-    // The player that probed may be reading from the URL to which its probe was redirected.
-    if (call.stream_id == 0 && IsViewerConnected(context_, *entry)) continue;
+    // The player that probed may be using the URL to which its probe was redirected.
+    const bool is_idle = entry->state == pb::STREAM_PAUSED || entry->state == pb::STREAM_PARKED;
+    if (call.stream_id == 0 && (is_idle || IsViewerConnected(context_, *entry))) continue;
     if (changes_.IsPending(stream_id)) {
       return changes_.AwaitChange(stream_id, [this, id](bool) { ExecuteCall(id); });
     }
