@@ -5,6 +5,8 @@ import shutil
 import socket
 from urllib.parse import urlsplit
 
+import pytest
+
 from api_support import get_reason, select_standby, write_trace
 from harness import run_wavelength, wait_until
 from media_support import run_ingest
@@ -84,6 +86,7 @@ def list_requests(listener):
     return requests
 
 
+@pytest.mark.real_time
 def test_controller_downloads_from_the_origin_that_answers(start_cluster, tmp_path):
     """Each silent origin that it tried first would cost 5 s of the 7 s that a takeover waits."""
     cluster = start_cluster(EMPTY_CATALOG | {"topology": {"origin_count": 3}}, ["--loopback"])

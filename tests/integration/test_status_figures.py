@@ -20,8 +20,9 @@ def test_history_and_refusals_outlast_a_restart_of_all_controllers(start_cluster
     refusals = wait_until(lambda: get_status(cluster)["refusals"])
     first_time = min(wait_until(list_sample_times))
     paths = [cluster.directory / f"data/controller-{index}/status" for index in range(2)]
-    wait_until(lambda: all((path / "refusals").exists() and list(path.glob("history-*"))
-                           for path in paths))
+    wait_until(lambda: all(
+        (path / "refusals").exists() and list(path.glob("history-*"))
+        and refusals[0]["reason"].encode() in (path / "refusals").read_bytes() for path in paths))
     cluster.run_command("fault", "kill", "controllers")
     cluster.run_command("fault", "restart", "controllers")
     wait_until(lambda: first_time in (list_sample_times() or ()))
