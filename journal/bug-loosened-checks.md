@@ -15,7 +15,7 @@
 | The release bound was skipped in a run that cuts a relay off from a controller | Restored for every stream. Only the time within that partition is subtracted |
 | The recovery check exempted all resources of nodes with a cache fill | Restored: they may hold only the fills' own rates and buffers. Shared links, which were not checked, are too |
 | It allows a startup of 120 s, and 32 s for a quarantine | Kept: a startup at the floor rate is stated to the viewer and must begin within 10 s, and 32 s is the longest quarantine |
-| It accepted every parked stream of a stock player | Restored: not if the player closed its connection, unless a fault was near. Every parked stream must also end after its retention, which seeds shorten to 50 s |
+| It accepted every parked stream of a stock player | Restored: not if the player closed its connection, unless a fault came within the 15 s of its release. Every parked stream must also end after its retention, which seeds shorten to 50 s |
 | Any `capacity_drop` change counted as a link's detection | Restored for a node's link, which the change must name. For a shared link, which can be known by another name, a change for a relay's egress no longer counts |
 | `max_estimate_error` was 0 for an undeclared link | Restored: it takes the logged limit of the link with the same paths. It is still 0 if there is none |
 | `max_measured_overcommit_s` is no violation in `bench` | Kept: there a busy host lowers `measured`, which by design sheds nothing. The simulation fails a seed at 2 s |

@@ -5,7 +5,6 @@
 #include <set>
 
 #include "controller/core/nodes/node_table.h"
-#include "protocol/timing.h"
 #include "simulation/fault_intervals.h"
 #include "simulation/process/relay_process.h"
 #include "simulation/process/viewer_process.h"
@@ -168,7 +167,7 @@ bool IsParkedForReturningViewer(const pb::StreamRecord& record, const Scenario& 
   const auto faults = ListFaultIntervals(
       scenario, [](const Fault& fault) { return fault.action != FaultAction::kSetCapacity; });
   return std::ranges::any_of(faults, [time = close->second](const ValueInterval<Duration>& fault) {
-    return fault.low <= time + kVanishTimeout && time <= fault.high + kReconnectionTime;
+    return fault.low <= time + kReleaseTimeout && time <= fault.high + kReconnectionTime;
   });
 }
 

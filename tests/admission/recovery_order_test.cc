@@ -58,6 +58,17 @@ TEST(RecoveryOrderTest, AParkedStreamAsksForAProbeAboveWhatOtherShardsMayUse) {
   EXPECT_GT(network.planner.GetDemand(link, network.now), 35_Mbps);
 }
 
+TEST(RecoveryOrderTest, ASeekLeavesAnOriginWhoseRateOtherShardsMayUse) {
+  TestNetwork network({});
+  network.PlayTitle(0, network.MakeRequest());
+  network.RunFor(30s);
+  const NodeIndex origin = network.planner.SummarizeStream(1).path->origin;
+  network.nodes[origin].egress.withheld = network.nodes[origin].egress.measured;
+  network.planner.SetNode(origin, network.nodes[origin], network.now);
+  ASSERT_TRUE(std::holds_alternative<StreamChange>(network.planner.SeekStream(1, 0s, network.now)));
+  EXPECT_TRUE(network.planner.FitsWithHolds(1, network.now));
+}
+
 TEST(DrainTest, MovesViewersWhoseBuffersNeverHoldTheFailoverGuardTime) {
   const FrameIndex frames = MakeConstantRateFrames(300s, 2_Mbps);
   const PrecomputedTitle title = PrecomputeTitle({.id = "film"}, {&frames, 1}).value();

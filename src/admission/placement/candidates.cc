@@ -218,9 +218,13 @@ NodeList NodeRanker::RankOrigins() {
     best.Add(origin, ScoreOrigin(origin, relay, origins) - FindMinBackupShare(origin, origins));
   }
   ranked = best.AppendTo(std::move(ranked));
-  // A new connection usually adds load, which cannot enter the log for an unreachable origin.
+  // A new connection usually adds load, which cannot enter the log for an unreachable origin, nor
+  // for one whose whole rate other shards may use.
   if (!rules_.required_relay && !keeps_source) {
-    std::ranges::stable_partition(ranked, [&](NodeIndex origin) { return topology_.IsUp(origin); });
+    std::ranges::stable_partition(ranked, [&](NodeIndex origin) {
+      const ResourceBudget& budget = ledger_.GetResource({origin, ResourceKind::kEgress}).budget;
+      return topology_.IsUp(origin) && (budget.withheld == 0 || budget.GetAvailableRate() > 0);
+    });
   }
   if (ranked.empty() && former.has_path() && topology_.AcceptsPlans(former.path.origin)) {
     ranked.push_back(former.path.origin);
