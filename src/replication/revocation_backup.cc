@@ -83,22 +83,29 @@ std::set<std::string> CollectRevokedNodes(ReplicationContext& context,
   const auto responses =
       SendToOrigins(context, origins, {.target = kRevocationsPath}, kReadTimeout);
   if (responses.empty() && !origins.empty()) return {};
-  std::map<std::string, bool> is_revoked_by_node;
+  std::map<std::string, pb::Revocations> copies_by_origin;
+  std::set<std::string> names;
+  const auto add_names = [&](const pb::Revocations& revocations, const std::string& source) {
+    for (const auto& [name, is_revoked] : revocations.is_revoked_by_node()) {
+      if (is_revoked && name != source && IsValidName(name)) names.insert(name);
+    }
+  };
+  add_names(backup, "");
   for (const auto& [origin, response] : responses) {
     // An origin of release 0.2.0 answers with 404.
-    const auto copy =
-        ParseMessageBody<pb::Revocations>(response.status == 200 ? response.body : "");
-    if (!copy) continue;
-    for (const auto& [name, is_revoked] : copy->is_revoked_by_node()) {
-      if (name != origin) is_revoked_by_node[name] |= is_revoked;
+    const auto copy = ParseMessageBody<pb::Revocations>(response.body);
+    if (response.status == 200 && copy) add_names(copies_by_origin[origin] = *copy, origin);
+  }
+  // A revoked origin gets no later copy.
+  std::erase_if(copies_by_origin, [&](const auto& entry) { return names.contains(entry.first); });
+  std::erase_if(names, [&](const std::string& name) {
+    std::set<bool> states;
+    for (const auto& [origin, copy] : copies_by_origin) {
+      if (copy.is_revoked_by_node().contains(name))
+        states.insert(copy.is_revoked_by_node().at(name));
     }
-  }
-  for (const auto& [name, is_revoked] : backup.is_revoked_by_node())
-    is_revoked_by_node.emplace(name, is_revoked);
-  std::set<std::string> names;
-  for (const auto& [name, is_revoked] : is_revoked_by_node) {
-    if (is_revoked && !name.empty() && IsValidName(name)) names.insert(name);
-  }
+    return name.empty() || states == std::set{false};
+  });
   return names;
 }
 

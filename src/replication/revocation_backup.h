@@ -30,8 +30,8 @@ class RevocationFile {
 void SendRevocationsToOrigins(ReplicationContext& context, const OriginAddressMap& origins,
                               const pb::Revocations& revocations);
 
-// The nodes that an origin has as revoked, or that `backup` has unless an origin knows of an undo.
-// No origin's word about itself counts. Empty if there are origins and none answers. Blocks.
+// The nodes that `backup` or another origin has as revoked, unless the origins that are not among
+// those agree on an undo. Empty if there are origins and none answers. Blocks.
 std::set<std::string> CollectRevokedNodes(ReplicationContext& context,
                                           const OriginAddressMap& origins,
                                           const pb::Revocations& backup);

@@ -3,6 +3,9 @@
 import contextlib
 import shutil
 import socket
+import sys
+import time
+from pathlib import Path
 from urllib.request import urlopen
 
 import pytest
@@ -60,6 +63,48 @@ def test_rotation_disconnects_a_node_that_has_only_the_old_secret(site):
     site.wait_until_up(["origin-0", "origin-1", "relay-0", "relay-1"])
 
 
+def restart_without_store(site):
+    for process in site.processes.values():
+        process.kill()
+    for name in list(site.processes):
+        site.stop_node(name)
+    for name in ("store-0", "controller-0", "controller-1"):
+        shutil.rmtree(site.root / "data" / name)
+    site.start_nodes()
+
+
+def test_restore_ignores_the_outdated_revocations_of_a_revoked_origin(site):
+    site.run_command("backup", site.root / "backup")
+    for arguments in (["retired"], ["origin-1"], ["retired", "--undo"]):
+        site.run_command("revoke", *arguments)
+    restart_without_store(site)
+    assert "Revoked again: origin-1\n" in site.run_command("restore", site.root / "backup").stdout
+
+
+def test_origin_at_the_address_of_a_dead_one_is_probed(tmp_path):
+    with contextlib.ExitStack() as stack:
+        site = Site(tmp_path, stack, {"store": 1, "controller": 2, "origin": 1, "relay": 1})
+        site.start_nodes()
+        site.stop_node("origin-0")
+        site.edit_configuration(lambda text: text.replace("origin-0", "origin-9"))
+        node = site.nodes["origin-9"] = site.nodes.pop("origin-0")
+        site.install_files("origin-9")
+        site.start_node("origin-9")
+
+        def list_connections():
+            host = int.from_bytes(socket.inet_aton(node["host"]), sys.byteorder)
+            address = f"{host:08X}:{node['probe_port']:04X}"
+            rows = map(str.split, Path("/proc/net/tcp").read_text().splitlines())
+            return {row[2] for row in rows if row[1] == address and row[3] == "01"}  # Established.
+
+        def has_lasting_connection():
+            former = list_connections()
+            time.sleep(6)  # Longer than the timeout of a handshake.
+            return former & list_connections()
+        site.wait_until_up(["origin-9"])
+        wait_until(has_lasting_connection, 60)
+
+
 def test_revocations_and_takedowns_outlast_a_loss_of_the_store(site):
     site.run_command("ingest", write_trace(site.root / "film.csv"),
                      "--work-directory", site.root / "work")
@@ -69,13 +114,7 @@ def test_revocations_and_takedowns_outlast_a_loss_of_the_store(site):
     site.run_command("revoke", "relay-0", "--undo")
     site.run_command("revoke", "relay-2")
     site.run_command("takedown", "film")
-    for process in site.processes.values():
-        process.kill()
-    for name in list(site.processes):
-        site.stop_node(name)
-    for name in ("store-0", "controller-0", "controller-1"):
-        shutil.rmtree(site.root / "data" / name)
-    site.start_nodes()
+    restart_without_store(site)
     output = site.run_command("restore", site.root / "backup").stdout
     assert "Revoked again: relay-2, retired-before\n" in output and "withdrawn film" in output
     wait_until(lambda: "revoke relay-2" in site.run_command("status", check=False).stdout)

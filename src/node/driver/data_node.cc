@@ -124,16 +124,20 @@ std::string DataNode::GetReadToken(const std::string& origin) {
   return read_tokens_by_origin_[origin];
 }
 
-// A relay that has moved to another shard has another key, and the former shard lists it briefly.
-std::string DataNode::GetProbeKeyPathSuffix(const std::string& probe_address) const {
+// Several peers have one address if a machine has taken another name, or a relay another shard.
+// Only one token is then valid, so the attempts take each in turn.
+std::string DataNode::GetProbeKeyPathSuffix(const std::string& probe_address) {
   const std::lock_guard lock(mutex_);
+  std::set<std::string> tokens;
   for (const auto& [index, shard] : shards_) {
-    const auto& peers = shard.peer_list.peers();
-    const auto peer = std::ranges::find(peers, probe_address, &pb::NodeHello::probe_address);
-    if (peer != peers.end() && shard.probe_tokens_by_peer.contains(peer->name()))
-      return "/" + shard.probe_tokens_by_peer.at(peer->name());
+    for (const pb::NodeHello& peer : shard.peer_list.peers()) {
+      if (peer.probe_address() == probe_address && shard.probe_tokens_by_peer.contains(peer.name()))
+        tokens.insert(shard.probe_tokens_by_peer.at(peer.name()));
+    }
   }
-  return {};
+  if (tokens.empty()) return {};
+  const size_t index = probe_counts_by_address_[probe_address]++ % tokens.size();
+  return "/" + *std::next(tokens.begin(), static_cast<ptrdiff_t>(index));
 }
 
 std::optional<pb::NodeHello> DataNode::FindPeer(const std::string& name) const {

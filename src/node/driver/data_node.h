@@ -72,7 +72,7 @@ class DataNode {
 
   std::optional<pb::NodeHello> FindPeer(const std::string& name) const;
   std::string GetReadToken(const std::string& origin);
-  std::string GetProbeKeyPathSuffix(const std::string& probe_address) const;
+  std::string GetProbeKeyPathSuffix(const std::string& probe_address);
   void UpdateShardState(const pb::NodeCommand& command);
 
   const std::string name_;
@@ -86,10 +86,11 @@ class DataNode {
   CpuLoadMeter load_meter_;
   std::atomic<Rate> egress_limit_;
   std::atomic<Rate> egress_demand_;
-  mutable std::mutex mutex_;  // Guards the next three members.
+  mutable std::mutex mutex_;  // Guards the next four members.
   std::map<uint32_t, ShardState> shards_;
   std::map<std::string, pb::NodeHello> peers_;
   std::map<std::string, std::string> read_tokens_by_origin_;
+  std::map<std::string, size_t> probe_counts_by_address_;  // Of the attempts to connect.
   ControllerLink link_;
   std::unique_ptr<CapacityMonitor> monitor_;
   std::unique_ptr<TcpServer> http_server_;
