@@ -11,6 +11,6 @@ until the next comparison. A controller could replay it, or write it back to all
 which had ruled checksums out; so a mismatch is no error, and the reader takes an intact copy or the majority's. Reading everything from two members
 instead would slow each takeover. Still unprotected until the next comparison: values that 0.2.0 wrote, and the counters, which it parses as plain text.
 
-**Test.** `tests/store/value_checksum_test.cc`.
+**Test.** `tests/store/value_checksum_test.cc`; its `PlainValueTest` is an expected failure.
 
 **Cost.** 19 bytes and one hash for each value; not measured. A page with a wrong checksum takes up to three more reads.

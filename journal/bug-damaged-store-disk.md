@@ -11,6 +11,7 @@ replay. The third member then discarded its intact disk and copied the damage.
 before a start without a quorum, and through etcd before a rejoin and periodically. A member that differs from
 two equal ones rejoins; one that differs from one waits. Checksums in the values were rejected: they cover
 neither lost keys nor existing data, and an older controller would keep a stale one when it rewrites a record.
+They were [added later](bug-damage-under-running-etcd.md) for readers.
 etcd's `HashKV` needs a quorum first and blocks writes while it runs. Still unchecked at a start: the
 revisions that only the most advanced file has (about 100 ms), and most of [etcd's metadata](bug-damaged-etcd-metadata.md).
 

@@ -1,5 +1,6 @@
 #include "store/value_checksum.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <fstream>
@@ -15,7 +16,9 @@ constexpr std::string_view kLeaderName = "the name in the batch";
 // Flips a bit of kLeaderName in place.
 void DamageDatabase(const StoreConfig& store) {
   const std::filesystem::path path = GetEtcdDirectory(store) / "member/snap/db";
-  const std::string contents = ReadFile(path).value();
+  const Result<std::string> database = ReadFile(path);
+  if (!database) return;  // Its supervisor is replacing it.
+  const std::string& contents = *database;
   std::fstream file(path, std::ios::in | std::ios::out | std::ios::binary);
   for (size_t offset = contents.find(kLeaderName); offset != std::string::npos;
        offset = contents.find(kLeaderName, offset + 1)) {
@@ -76,6 +79,26 @@ TEST_F(ValueChecksumTest, MessageThatAnOlderReleaseHasChangedIsRead) {
       WaitUntil([&] { return (page = RunBlocking(etcd.ReadPage({{"/key"}}))).has_value(); }, 60s));
   message.DiscardUnknownFields();
   EXPECT_EQ(page->entries.at(0).value, message.SerializeAsString());
+}
+
+// A known bug: counters, and the values of release 0.2.0, have no checksum. With one member, no
+// comparison ends the damage.
+TEST(PlainValueTest, ValueThatIsOverwrittenUnderARunningMemberIsNotServed) {
+  const TestStore store;
+  const EtcdClient etcd(store.GetEndpoints());
+  const auto put_value = [&](const char* key, std::string_view value) {
+    return RunBlocking(etcd.CommitTransaction({.puts = {{key, std::string(value)}}})).has_value();
+  };
+  ASSERT_TRUE(WaitUntil([&] { return put_value("/plain", kLeaderName); }, 60s));
+  const bool is_damage_served = WaitUntil(
+      [&] {
+        put_value("/later", "value");
+        DamageDatabase(store.config.stores[0]);
+        const auto page = RunBlocking(etcd.ReadPage({{"/plain"}}));
+        return page && page->entries.at(0).value != kLeaderName;
+      },
+      60s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_damage_served), "is_damage_served");
 }
 
 }  // namespace
