@@ -42,14 +42,17 @@ def measure_pool_mib(relay_pid: int) -> float:
 def fetch_text(state_directory: Path, name: str, pid: int, path: str) -> str:
     """Queries a node in its network namespace. Returns "" if it does not answer."""
     role, index = name.split("-")
-    node = tomllib.loads((state_directory / "cluster.toml").read_text())[role][int(index)]
+    config = tomllib.loads((state_directory / "cluster.toml").read_text())
+    node = config[role][int(index)]
+    ca_file = config.get("tls", {}).get("ca_file")
     token = (state_directory / "operator_token").read_text().strip()
     shares_user_namespace = Path(f"/proc/{pid}/ns/user").samefile("/proc/self/ns/user")
     result = subprocess.run(
         ["nsenter", f"--target={pid}", "--net",
          *([] if shares_user_namespace else ["--user", "--preserve-credentials"]),
          "curl", "--fail", "--max-time", "2", "--noproxy", "*", "--header", "@-",
-         f"http://{node['host']}:{node['http_port']}{path}"],
+         *(["--cacert", str(state_directory / ca_file)] if ca_file else []),
+         f"{'https' if ca_file else 'http'}://{node['host']}:{node['http_port']}{path}"],
         input=f"Authorization: Bearer {token}", capture_output=True, text=True)
     return "" if result.returncode else result.stdout
 

@@ -23,6 +23,7 @@ TEST(SilentOriginSeekTest, SeeksOnFullOriginsOutlastTheDetectionOfAFailure) {
   origin.is_responsive = false;
   shard.RunFor(700ms);
   std::vector<CallId> seeks;
+  seeks.reserve(ids.size());
   for (const StreamId id : ids) {
     seeks.push_back(shard.StartCall({.kind = StreamCallKind::kSeek, .stream_id = id}));
   }
