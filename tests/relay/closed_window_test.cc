@@ -1,4 +1,5 @@
 // How a relay learns whether the host of a viewer that does not read still answers.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <linux/filter.h>
 #include <sys/socket.h>
@@ -58,6 +59,12 @@ class ClosedWindowTest : public testing::Test {
     });
   }
 
+  // The viewer's host then lacks the memory for the window that it has announced.
+  void ShrinkReceiveBuffer() const {
+    const int size = 1;
+    setsockopt(viewer_.descriptor(), SOL_SOCKET, SO_RCVBUF, &size, sizeof(size));
+  }
+
   void DropIncomingSegments() const {
     sock_filter drop = BPF_STMT(BPF_RET | BPF_K, 0);
     const sock_fprog program{1, &drop};
@@ -110,9 +117,7 @@ TEST_F(ClosedWindowTest, WritingWithinTheWindowDeliversEveryByteAfterAPause) {
 TEST_F(ClosedWindowTest, ARetractedWindowIsProbedWithinSeconds) {
   if (!CanLimitRetransmissionTimeout()) GTEST_SKIP() << "the kernel lacks TCP_RTO_MAX_MS";
   Connect(/*writes_within_window=*/false);
-  // The viewer's host then lacks the memory for the window that it has announced.
-  const int size = 1;
-  setsockopt(viewer_.descriptor(), SOL_SOCKET, SO_RCVBUF, &size, sizeof(size));
+  ShrinkReceiveBuffer();
   ASSERT_TRUE(FillWindow());
   ASSERT_TRUE(GetTcpSendState(connection_->descriptor()).is_window_retracted);
   int limit_ms = 0;
@@ -122,6 +127,19 @@ TEST_F(ClosedWindowTest, ARetractedWindowIsProbedWithinSeconds) {
   EXPECT_LT(limit_ms, 10'000);
   DropIncomingSegments();
   EXPECT_TRUE(WaitUntil([&] { return !connection_->PollBacklog().is_window_closed; }));
+}
+
+// An expected failure: such a kernel retransmits at intervals of up to 120 s.
+TEST_F(ClosedWindowTest, ARetractedWindowTimesOutWithoutALimitOfTheRetransmissionTimeout) {
+  Connect(/*writes_within_window=*/true);
+  ShrinkReceiveBuffer();
+  ASSERT_TRUE(FillWindow());
+  if (!GetTcpSendState(connection_->descriptor()).is_window_retracted)
+    GTEST_SKIP() << "the receiver's kernel has discarded no segment";
+  DropIncomingSegments();
+  std::this_thread::sleep_for(15s);
+  const bool seems_alive = connection_->PollBacklog().is_window_closed;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(seems_alive), "seems_alive");
 }
 
 }  // namespace

@@ -186,7 +186,7 @@ ViewerBacklog ViewerConnection::PollBacklog() {
   if (state.is_transmission_delayed && !state.is_window_closed) PushUnsentBytes(descriptor());
   const Bytes size = state.unacknowledged_size + Bytes(std::ssize(pending_output_));
   bool is_window_closed = size > 0_B && state.is_window_closed;
-  if (CanLimitRetransmissionTimeout()) {
+  if (!options_.writes_within_window) {
     const Duration limit = ChooseRetransmissionTimeoutLimit(state);
     if (std::exchange(retransmission_timeout_limit_, limit) != limit) {
       LimitRetransmissionTimeout(descriptor(), limit);

@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/controller/core/scripted_shard.h"
@@ -6,7 +7,7 @@ namespace wavelength {
 namespace {
 
 // The seeks fit the other origin only once the silent one is down, which frees the spare there.
-TEST(SilentOriginSeekTest, SeeksOnFullOriginsOutlastTheDetectionOfAFailure) {
+int CountRefusedSeeks(bool has_origin_failed) {
   ScriptedShard shard;
   for (const char* name : {"origin-0", "origin-1"}) shard.GetNode(name).link_rate = 40_Mbps;
   shard.RunFor(5s);
@@ -17,7 +18,7 @@ TEST(SilentOriginSeekTest, SeeksOnFullOriginsOutlastTheDetectionOfAFailure) {
     const StreamReply reply = shard.ExecuteCall(play);
     if (!reply.problem && reply.origin == "origin-0") ids.push_back(id);
   }
-  ASSERT_GT(ids.size(), 1);
+  EXPECT_GT(ids.size(), 1);
 
   ScriptedNode& origin = shard.GetNode("origin-0");
   origin.is_responsive = false;
@@ -28,8 +29,21 @@ TEST(SilentOriginSeekTest, SeeksOnFullOriginsOutlastTheDetectionOfAFailure) {
     seeks.push_back(shard.StartCall({.kind = StreamCallKind::kSeek, .stream_id = id}));
   }
   shard.RunFor(1500ms);
-  origin.is_seen_by_peers = false;
-  for (const CallId id : seeks) EXPECT_EQ(GetReason(shard.WaitForReply(id)), std::nullopt);
+  origin.is_seen_by_peers = !has_origin_failed;
+  shard.RunFor(5s);
+  int count = 0;
+  for (const CallId id : seeks) count += shard.WaitForReply(id).problem.has_value();
+  return count;
+}
+
+TEST(SilentOriginSeekTest, SeeksOnFullOriginsOutlastTheDetectionOfAFailure) {
+  EXPECT_EQ(CountRefusedSeeks(/*has_origin_failed=*/true), 0);
+}
+
+// An expected failure: that origin never becomes down.
+TEST(SilentOriginSeekTest, SeeksOnFullOriginsSucceedWhileOneIsCutOffFromTheLeader) {
+  const int refused_count = CountRefusedSeeks(/*has_origin_failed=*/false);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused_count, 0), "refused_count");
 }
 
 }  // namespace
