@@ -12,13 +12,13 @@ from steal_time import StealGate  # noqa: E402
 
 
 def pytest_addoption(parser):
-    parser.addoption("--max-steal-fraction", type=float, default=1,
-                     help="start no test while the host withholds more of the CPU time")
+    parser.addoption("--steal-timeout-s", type=float, default=0,
+                     help="until then, start no test while the host withholds CPU time")
 
 
 def pytest_configure(config):
     config.addinivalue_line("markers", "real_time: checks time bounds on a loaded cluster")
-    config.steal_gate = StealGate(config.getoption("max_steal_fraction"))
+    config.steal_gate = StealGate(config.getoption("steal_timeout_s"))
 
 
 @pytest.hookimpl(tryfirst=True)

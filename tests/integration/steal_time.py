@@ -1,14 +1,14 @@
 """Postpones tests while the host of a virtual machine withholds CPU time.
 
 The promises assume that nodes keep their CPU time. No test is repeated, skipped or judged
-differently: after MAX_TOTAL_WAIT_S, tests start whatever the steal time is.
+differently: after the timeout, tests start whatever the steal time is.
 """
 
 import time
 from pathlib import Path
 
-MAX_TOTAL_WAIT_S = 12 * 60
-SAMPLE_INTERVAL_S = 2
+MAX_STEAL_FRACTION = 0.05
+SAMPLE_INTERVAL_S = 5
 
 
 def read_tick_counts():
@@ -18,9 +18,8 @@ def read_tick_counts():
 
 
 class StealGate:
-    def __init__(self, max_fraction):
-        self.max_fraction = max_fraction
-        self.remaining_wait_s = MAX_TOTAL_WAIT_S
+    def __init__(self, timeout_s):
+        self.deadline = time.monotonic() + timeout_s
         self.tick_counts = read_tick_counts()
 
     def measure_steal_fraction(self):
@@ -29,6 +28,6 @@ class StealGate:
         return (self.tick_counts[0] - former[0]) / max(self.tick_counts[1] - former[1], 1)
 
     def wait_for_cpu_time(self):
-        while self.measure_steal_fraction() > self.max_fraction and self.remaining_wait_s > 0:
+        while (self.measure_steal_fraction() > MAX_STEAL_FRACTION
+               and time.monotonic() < self.deadline):
             time.sleep(SAMPLE_INTERVAL_S)
-            self.remaining_wait_s -= SAMPLE_INTERVAL_S
