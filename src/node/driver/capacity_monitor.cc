@@ -48,13 +48,15 @@ class PassiveMonitor : public CapacityMonitor {
 
 struct MeasuredLink {
   MeasuredLink(const Executor& executor, LinkDirection direction, LinkMeters& link_meters,
-               const CapacityMonitorOptions& options, double byte_scale)
+               const CapacityMonitorOptions& options, double byte_scale, ProbeServer& probe_server)
       : is_egress(direction == LinkDirection::kEgress),
         meters(link_meters),
         pacer(is_egress ? *options.egress_pacer : *options.ingress_pacer),
         estimator(is_egress ? options.egress : options.ingress, byte_scale),
         pool({executor, is_egress ? ProbeMode::kPush : ProbeMode::kPull, options.credentials,
-              &meters.padding, options.region}) {}
+              &meters.padding, options.region, [this, &probe_server](Bytes size) {
+                if (is_egress) probe_server.AddOwnPadding(size);
+              }}) {}
 
   const char* name() const { return is_egress ? "egress" : "ingress"; }
 
@@ -105,13 +107,15 @@ class ProbingMonitor final : public PassiveMonitor {
     for (const LinkDirection direction : {LinkDirection::kEgress, LinkDirection::kIngress}) {
       if (direction == LinkDirection::kIngress && options.ingress == Rate()) continue;
       MeasuredLink& link = links_.emplace_back(loop_.executor(), direction, GetMeters(direction),
-                                               options, byte_scale);
+                                               options, byte_scale, probe_server_);
       GetReportedCapacity(link) = link.estimator.GetCapacity();
     }
+    probe_server_.YieldToMedia(*options.egress_pacer);
     if (!options.region.empty()) return;
     LinkMeters& meters = GetMeters(LinkDirection::kEgress);
     path_probe_.emplace(
-        ProbePoolOptions{loop_.executor(), ProbeMode::kPush, options.credentials, &meters.padding},
+        ProbePoolOptions{loop_.executor(), ProbeMode::kPush, options.credentials, &meters.padding,
+                         "", std::bind_front(&ProbeServer::AddOwnPadding, &probe_server_)},
         meters.media, *options.egress_pacer, [this](const pb::PathProbeReport& report) {
           pb::NodeMessage message;
           *message.mutable_path_probe() = report;

@@ -83,6 +83,7 @@ void ProbePool::OrderPadding(const PaddingOrder& order, Instant now) {
   for (ProbeConnection* connection : std::span(connections).first(count)) {
     const Bytes size = total / count - GetOutstanding(connection);
     connection->OrderPadding(size, now);
+    if (options_.on_order) options_.on_order(size);
     if (max_origin_rate_ == Rate() || !IsOrigin(connection)) continue;
     origin_resume_time_ =
         std::max(origin_resume_time_, now - kMaxOriginBurstTime) + size / max_origin_rate_;

@@ -14,8 +14,9 @@ struct ProbePoolOptions {
   Executor executor;
   ProbeMode mode = ProbeMode::kPush;
   NodeCredentials credentials;
-  TrafficMeter* meter = nullptr;  // Must outlive the pool.
-  std::string region;             // Of this node. Empty for an origin.
+  TrafficMeter* meter = nullptr;        // Must outlive the pool.
+  std::string region;                   // Of this node. Empty for an origin.
+  std::function<void(Bytes)> on_order;  // Optional. Gets the size of the padding of each order.
 };
 
 // The connections that carry the padding of one link's probes. Used on one executor, which must

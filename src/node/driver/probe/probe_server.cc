@@ -7,8 +7,6 @@ namespace wavelength {
 namespace {
 
 constexpr Duration kModeTimeout = 5s;
-constexpr Duration kMaxQueueTime = 40ms;   // At the idle rate.
-constexpr Duration kBusyQueueTime = 10ms;  // At the link's rate.
 constexpr Duration kMaxRequestAge = 10ms;
 
 // Whether this thread was late in reading a request. The peer must not blame its ingress for that.
@@ -49,8 +47,7 @@ Task<> ProbeServer::ServeConnection(StreamSocket stream) {
 
 void ProbeServer::SetEgressRates(Rate limit, Rate idle_rate) {
   const std::scoped_lock lock(mutex_);
-  limit_ = limit;
-  idle_rate_ = idle_rate;
+  budget_.SetRates(limit, idle_rate);
 }
 
 Task<Status> ProbeServer::ServePulls(PaddingSocket& socket) {
@@ -64,16 +61,25 @@ Task<Status> ProbeServer::ServePulls(PaddingSocket& socket) {
   }
 }
 
+void ProbeServer::AddOwnPadding(Bytes size) {
+  const std::scoped_lock lock(mutex_);
+  const Instant now = ReadClock();
+  CountMedia(now);
+  budget_.AddOwnTraffic(size, now);
+}
+
+void ProbeServer::CountMedia(Instant now) {
+  if (media_pacer_ == nullptr) return;
+  const Bytes total = media_pacer_->GetConsumedSize();
+  budget_.AddOwnTraffic(total - std::exchange(counted_media_, total), now);
+}
+
 uint32_t ProbeServer::GrantPadding(Bytes requested) {
   const std::scoped_lock lock(mutex_);
   const Instant now = ReadClock();
-  const Duration elapsed = now - std::exchange(queued_time_, now);
-  queued_ = elapsed < kMaxQueueTime ? std::max(queued_ - idle_rate_ * elapsed, 0_B) : 0_B;
-  const Bytes granted = std::clamp(idle_rate_ * kMaxQueueTime - queued_, 0_B, requested);
-  // A grant in full has waited only for the earlier ones.
-  const bool is_busy = queued_ + (granted < requested ? granted : 0_B) > limit_ * kBusyQueueTime;
-  queued_ += granted;
-  return static_cast<uint32_t>(granted.count()) | (is_busy ? kSourceBusyFlag : 0);
+  CountMedia(now);
+  const PaddingBudget::Grant grant = budget_.GrantPadding(requested, now);
+  return static_cast<uint32_t>(grant.size.count()) | (grant.is_busy ? kSourceBusyFlag : 0);
 }
 
 }  // namespace wavelength

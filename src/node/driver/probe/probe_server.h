@@ -3,6 +3,8 @@
 #include <atomic>
 #include <mutex>
 
+#include "capacity/padding_budget.h"
+#include "node/core/link_pacer.h"
 #include "node/driver/probe/capacity_forwarder.h"
 #include "node/driver/probe/padding_socket.h"
 
@@ -20,6 +22,11 @@ class ProbeServer {
   Task<> ServeConnection(StreamSocket stream);
 
   void SetEgressRates(Rate limit, Rate idle_rate);
+  // Makes the grants yield at once to the media of `pacer`, which must outlive the connections.
+  // Call before the first connection.
+  void YieldToMedia(LinkPacer& pacer) { media_pacer_ = &pacer; }
+  // Counts the padding that this node pushes.
+  void AddOwnPadding(Bytes size);
   // See DelayProbe::ServeConnection.
   void SetEgressDelay(Duration delay) { egress_delay_ = delay; }
 
@@ -27,16 +34,16 @@ class ProbeServer {
   Task<Status> ServePulls(PaddingSocket& socket);
   // Returns the word that answers a request.
   uint32_t GrantPadding(Bytes requested);
+  void CountMedia(Instant now);  // Requires the lock of mutex_.
 
   TrafficMeter& egress_meter_;
   TrafficMeter& ingress_meter_;
   const CapacityForwarder& forwarder_;
   std::atomic<Duration> egress_delay_{};
+  LinkPacer* media_pacer_ = nullptr;
   std::mutex mutex_;  // Guards the following members.
-  Rate limit_;
-  Rate idle_rate_;
-  Bytes queued_;  // Granted padding that the idle rate had not covered at queued_time_.
-  Instant queued_time_;
+  PaddingBudget budget_;
+  Bytes counted_media_;
 };
 
 }  // namespace wavelength
