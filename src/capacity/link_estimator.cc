@@ -20,6 +20,8 @@ constexpr Duration kLoadedProbeInterval = 250ms;
 constexpr Duration kUnloadedProbeInterval = 450ms;
 constexpr Duration kUnconnectedPollInterval = 50ms;
 constexpr Duration kMeasurementLifetime = 1s;
+// The rest of that lifetime is for the report and the log. Only a failing probe lasts until then.
+constexpr Duration kMaxUnconfirmedTime = 800ms;
 constexpr Duration kMaxRaiseDelay = 4s;
 
 constexpr Duration kBacklogCheckInterval = 50ms;
@@ -110,6 +112,11 @@ PaddingOrder LinkEstimator::HandleSample(LinkSample sample) {
   }
   next_probe_time_ = sample.time + LinkProbe::kSampleInterval;
   ApplyProvisionalRate();
+  if (sample.time - measurement_time_ > kMaxUnconfirmedTime && sample.time > probe_start_->time) {
+    measured_ =
+        std::min(measured_, (sample.GetTotalDelivered() - probe_start_->GetTotalDelivered()) /
+                                (sample.time - probe_start_->time));
+  }
   if (is_draining) return {};
   PaddingOrder order = probe_->ComputeOrder(sample);
   // Media slows down to drain the queue, and padding must not take its place.
