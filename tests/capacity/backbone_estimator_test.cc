@@ -113,8 +113,13 @@ TEST(BackboneEstimatorTest, ALongProbeProvesWhatQueuesHideFromShortOnesAndDelays
     backbone.capacity = 100_Gbps;
     backbone.short_proof_fraction = 0.8;
     backbone.SetLoad(38_Gbps, 30_Gbps);
-    backbone.RunFor(2s + phase);
-    ASSERT_GE(backbone.GetMeasured(0), 38) << phase.count();
+    // A proof lasts for under a second, and long probes are 2 s apart.
+    Duration proven_time{};
+    for (Duration time{}; time < 4s + phase; time += 10ms) {
+      backbone.RunFor(10ms);
+      if (backbone.GetMeasured(0) >= 38) proven_time += 10ms;
+    }
+    ASSERT_GE(proven_time, 1s) << phase.count();
     backbone.capacity = 20_Gbps;
     backbone.RunFor(1s);
     ASSERT_NEAR(backbone.GetLimit(0), 19.3, 0.1) << phase.count();

@@ -55,40 +55,33 @@ TEST_F(SharedLinkEstimatorTest, AStandingQueueCapsEarlierMeasurements) {
   EXPECT_EQ(RunProbe({.carried = 60_Mbps, .has_standing_queue = true}), 60_Mbps);
 }
 
-TEST_F(SharedLinkEstimatorTest, AFullLinkKeepsItsBestProofOnlyWhileOthersAreNearlyAsHigh) {
+TEST_F(SharedLinkEstimatorTest, AnInflatedWindowKeepsNoFormerProofOfAFullLink) {
   link_.HandleSaturation(62_Mbps, now_);
-  RunProbe({.carried = 60_Mbps, .proven = 59_Mbps});
-  for (int count = 0; count < 20; ++count) {
-    ASSERT_EQ(RunProbe({.carried = 60_Mbps, .proven = 53_Mbps}), 59_Mbps);
-  }
-  for (int count = 0; count < 10; ++count) RunProbe({.carried = 57_Mbps, .proven = 53_Mbps});
-  EXPECT_EQ(link_.estimate().measured, 57_Mbps);
-  for (int count = 0; count < 10; ++count) RunProbe({.carried = 60_Mbps, .proven = 48_Mbps});
-  EXPECT_EQ(link_.estimate().measured, 48_Mbps);
+  EXPECT_EQ(RunProbe({.carried = 60_Mbps, .proven = 59_Mbps}), 59_Mbps);
+  for (int count = 0; count < 9; ++count) RunProbe({.carried = 60_Mbps, .proven = 53_Mbps});
+  EXPECT_EQ(link_.estimate().measured, 53_Mbps);
+  EXPECT_TRUE(link_.NeedsLongProof(now_));
 }
 
-TEST_F(SharedLinkEstimatorTest, ALinkWithinAFullOneRenewsItsBestProofUpToTheCarriedRate) {
+TEST_F(SharedLinkEstimatorTest, AnInflatedWindowKeepsNoFormerProofOfALinkWithinAFullOne) {
   RunProbe({.carried = 50_Mbps, .proven = 50_Mbps});
-  const auto run_probes = [&](Rate carried, Rate proven) {
-    for (int count = 0; count < 10; ++count) {
-      RunProbe({.carried = carried, .proven = proven, .is_within_full_link = true});
-    }
-    return link_.estimate().measured / 1_Mbps;
-  };
-  EXPECT_EQ(run_probes(60_Mbps, 45_Mbps), 50);
-  EXPECT_EQ(run_probes(47_Mbps, 45_Mbps), 47);
+  for (int count = 0; count < 9; ++count) {
+    RunProbe({.carried = 60_Mbps, .proven = 45_Mbps, .is_within_full_link = true});
+  }
+  EXPECT_EQ(link_.estimate().measured, 45_Mbps);
 }
 
-TEST_F(SharedLinkEstimatorTest, QueuedProbesRenewAProofOnlyUpToTheirMeanAndNewestRates) {
+TEST_F(SharedLinkEstimatorTest, QueuedProbesCountAsCarriedOnlyUpToTheirMeanAndNewestRates) {
   const auto run_queued_probe = [&](Rate carried) {
     return RunProbe(
         {.carried = carried, .proven = 15_Mbps, .is_within_full_link = true, .is_queued = true});
   };
   for (int count = 0; count < 2; ++count) RunProbe({.carried = 60_Mbps, .proven = 60_Mbps});
   for (int count = 1; count <= 21; ++count) run_queued_probe(count % 3 == 0 ? 56_Mbps : 47_Mbps);
-  EXPECT_NEAR(link_.estimate().measured / 50_Mbps, 1, 0.02);
+  EXPECT_EQ(link_.estimate().measured, 15_Mbps);
   EXPECT_NEAR(link_.estimate().carried / 50_Mbps, 1, 0.02);
-  EXPECT_EQ(run_queued_probe(45_Mbps), 45_Mbps);
+  run_queued_probe(45_Mbps);
+  EXPECT_EQ(link_.estimate().carried, 45_Mbps);
 }
 
 TEST_F(SharedLinkEstimatorTest, NoProofFromBeforeADropIsRenewed) {

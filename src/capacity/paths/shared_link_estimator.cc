@@ -16,9 +16,8 @@ constexpr double kMaxOfferedToLimitRatio = 1.03;
 // The origins' windows do not coincide exactly, so their sum can exceed what the link carried.
 constexpr double kShortProbeError = 0.04;
 constexpr double kLongProbeError = 0.035;
-constexpr double kMinFullFraction = 0.95;  // Of the limit, like the next two.
+constexpr double kMinFullFraction = 0.95;  // Of the limit, like the next.
 constexpr double kMinBindingFraction = 0.85;
-constexpr double kMinRenewingFraction = 0.85;
 // Covers several probes, so that one window with little media closes no link. From the start
 // of a probe, and with the interval at which the caller expires measurements, it is within P1's 1
 // s.
@@ -92,9 +91,8 @@ bool SharedLinkEstimator::DelaysRequests(Instant now) const {
 
 bool SharedLinkEstimator::NeedsLongProof(Instant now) const {
   return DelaysRequests(now) && !is_rising_ &&
-         max_proven_rate_ <
-             std::min(estimate_.carried, GetUpperBound()).ScaleBy(kMinFullFraction) &&
-         GetUpperBound() >= max_rate_;
+         estimate_.measured <
+             std::min(estimate_.carried, GetUpperBound()).ScaleBy(kMinFullFraction);
 }
 
 Instant SharedLinkEstimator::GetRemeasurementTime() const {
@@ -132,16 +130,6 @@ bool SharedLinkEstimator::IsFull(Rate carried) const {
   return estimate_.limit && carried >= estimate_.limit->ScaleBy(kMinFullFraction);
 }
 
-Rate SharedLinkEstimator::ComputeConfirmedRate(const LinkObservation& observation) const {
-  // The queue of a full link lowers most proofs, so one that is nearly as high renews the best. A
-  // link within it has that queue too, but little of the padding.
-  const bool renews = IsFull(observation.carried)
-                          ? observation.proven >= GetUpperBound().ScaleBy(kMinRenewingFraction)
-                          : observation.is_within_full_link;
-  const Rate renewed = renews ? std::min(max_proven_rate_, observation.carried) : Rate();
-  return std::min(std::max(observation.proven, renewed), GetUpperBound());
-}
-
 void SharedLinkEstimator::HandleObservation(const LinkObservation& observation, Instant now) {
   estimate_.is_suspected = false;
   // The shard that orders the probes may have a higher limit, and so order no long one.
@@ -159,12 +147,12 @@ void SharedLinkEstimator::HandleObservation(const LinkObservation& observation, 
 
 void SharedLinkEstimator::AddMeasurement(const LinkObservation& observation, Instant now) {
   max_proven_rate_ = std::max(max_proven_rate_, observation.proven);
-  Rate rate = ComputeConfirmedRate(observation);
+  Rate rate = std::min(observation.proven, GetUpperBound());
   Rate carried = observation.carried + observation.unreported_media;
   if (IsFull(carried)) carried = AddSlack(carried);
   measurements_.push_back({observation.start_time + kMeasurementLifetime, rate, carried, demand_,
                            IsFull(observation.carried) || observation.is_within_full_link,
-                           observation.proven, observation.is_queued});
+                           observation.is_queued});
   const Rate former_rate = estimate_.measured;
   const Rate target = ComputeTarget();
   rate = std::min(rate, target);
@@ -197,15 +185,14 @@ void SharedLinkEstimator::ExpireMeasurements(Instant now) {
   // Behind a queue, windows scatter around the link's rate, so the highest exceeds it.
   const Rate max_unproven_rate = EstimateQueuedRate().value_or(Rate(INT64_MAX));
   for (const Measurement& measurement : measurements_) {
-    rate =
-        std::max(rate, std::min(measurement.rate, std::max(measurement.proven, max_unproven_rate)));
+    rate = std::max(rate, measurement.rate);
     estimate_.carried =
         std::max(estimate_.carried, std::min(measurement.carried, max_unproven_rate));
   }
   if (rate < estimate_.measured.ScaleBy(1 - kMinMeasuredChange)) estimate_.measured = rate;
-  const Rate renewable_rate = std::min(max_proven_rate_, GetUpperBound());
+  const Rate provable_rate = std::min(max_proven_rate_, GetUpperBound());
   const bool may_rise = is_rising_ || estimate_.is_suspected ||
-                        estimate_.measured < renewable_rate.ScaleBy(kMinFullFraction);
+                        estimate_.measured < provable_rate.ScaleBy(kMinFullFraction);
   estimate_.is_fully_probed =
       !may_rise && std::ranges::any_of(measurements_, &Measurement::is_full);
 }

@@ -56,8 +56,7 @@ class SharedLinkEstimator {
   bool NeedsRaise() const;
   // Whether `measured` is below a forecast demand that the limit allows, or the former leader's.
   bool DelaysRequests(Instant now) const;
-  // Whether requests need a rate that short probes carry, but cannot prove. A link with a lowered
-  // limit gets its long probes as remeasurements.
+  // Whether requests need a rate that short probes carry, but cannot prove.
   bool NeedsLongProof(Instant now) const;
   // When a long probe should test whether the limit is too low. May be Instant::max().
   Instant GetRemeasurementTime() const;
@@ -94,7 +93,6 @@ class SharedLinkEstimator {
     Rate carried;
     Rate demand;
     bool is_full = false;  // Its probe filled the link, or what contains it.
-    Rate proven;
     bool is_queued = false;
   };
 
@@ -104,8 +102,6 @@ class SharedLinkEstimator {
   Rate ComputeHeadroom() const;
   // The rate that probes should confirm: the demand plus headroom, changed only in large steps.
   Rate ComputeTarget() const;
-  // The rate that `observation` lets the link offer for reservations.
-  Rate ComputeConfirmedRate(const LinkObservation& observation) const;
   // If several probes of the last second had a queue, their mean rate, up to that of the newest.
   std::optional<Rate> EstimateQueuedRate() const;
   void HandleRemeasurement(const LinkObservation& observation, Instant now);
