@@ -83,13 +83,25 @@ TEST(FalseDropTest, ADropOfTheOriginsIsNotBlamedOnADownlink) {
     backbone.capacity = 4_Gbps;
     backbone.RunFor(detection_time);
     ASSERT_EQ(backbone.GetLimit(1) > 0, detection_time > 0s);
-    backbone.limits.origins.assign(4, 4_Gbps);
+    backbone.limits.origins.assign(4, 3500_Mbps);
     backbone.RunFor(1200ms);
     EXPECT_EQ(backbone.GetLimit(1), 0);
     // A bottleneck that remains is the downlink's.
     backbone.RunFor(2s);
     EXPECT_NEAR(backbone.GetLimit(1), 3.86, 0.05);
   }
+}
+
+TEST(FalseDropTest, OriginsFarBelowTheirNewLimitsDoNotHideTheDropOfASharedLink) {
+  ModelBackbone backbone(kAllPaths, 30_Gbps);
+  backbone.capacity = 30_Gbps;
+  backbone.SetLoad(16_Gbps, 15_Gbps);
+  backbone.RunFor(2s);
+  backbone.limits.origins.assign(4, 5_Gbps);
+  backbone.RunFor(500ms);
+  backbone.capacity = 10_Gbps;
+  backbone.RunFor(1s);
+  EXPECT_NEAR(backbone.GetLimit(0), 9.65, 0.05);
 }
 
 }  // namespace

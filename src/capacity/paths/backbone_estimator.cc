@@ -219,16 +219,17 @@ ProbeEvidence BackboneEstimator::CollectEvidence(const PathProbeReports& reports
       media_[{origin, *region}] = Rate(delivery.media_bps());
       evidence.AddDelivery({origin, *region}, delivery);
     }
+    const bool carries_limit =
+        evidence.carried.SumValues(paths) >= limits.origins[origin].ScaleBy(kMinFullEgressFraction);
     // Its link is not always full while TCP recovers, and its regions get unequal parts of it.
-    if (HasJustDropped(origin, now)) evidence.full_egress_counts.FillPaths(paths, 1);
+    if (carries_limit && HasJustDropped(origin, now)) {
+      evidence.full_egress_counts.FillPaths(paths, 1);
+    }
     if (!reports[origin]->is_egress_full()) continue;
     const PathSet explained_paths = evidence.SelectLeastDelayedPaths(origin);
     evidence.full_egress_counts.FillPaths(explained_paths, 1);
     // An origin that its own probe has filled can be behind a shared bottleneck too.
-    if (evidence.carried.SumValues(paths) >=
-        limits.origins[origin].ScaleBy(kMinFullEgressFraction)) {
-      add_full_resource(explained_paths);
-    }
+    if (carries_limit) add_full_resource(explained_paths);
   }
   for (size_t index = 0; index < links_.size(); ++index) {
     const PathSet& paths = link_paths_[index];
@@ -292,8 +293,9 @@ bool BackboneEstimator::HasJustDropped(size_t origin, Instant now) const {
 void BackboneEstimator::ApplyNodeLimits(const NodeLimits& limits, Instant now) {
   for (size_t index = 0; index < links_.size(); ++index) {
     const std::vector<size_t>& origins = link_paths_[index].origins;
-    if (std::ranges::all_of(origins, [&](size_t i) { return HasJustDropped(i, now); })) {
-      links_[index].ForgetLimitSince(origin_drop_times_[origins.front()] - kOriginDropTime, now);
+    if (std::ranges::all_of(origins, [&](size_t i) { return HasJustDropped(i, now); }) &&
+        std::ranges::any_of(origins, [&](size_t i) { return origin_drop_times_[i] == now; })) {
+      links_[index].ForgetLimitSince(now - kOriginDropTime, now);
     }
     links_[index].HandleNodeLimits(SumNodeLimits(limits, link_paths_[index]),
                                    limits.unreachable_since, now);
