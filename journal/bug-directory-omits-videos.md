@@ -11,3 +11,6 @@
 **Test.** `TrackSpanTest.ADirectoryCountsTheFilesThatItSkips`.
 
 **Cost.** The same directory can give more titles.
+
+At first, `film.h264` then took the ID of `film.mp4` and replaced its title, as a model tester found. A file with one of the new
+extensions is now skipped if any other has its ID; see `AnIntermediateFileDoesNotTakeTheTitleIdOfAFilm`.

@@ -11,3 +11,6 @@
 **Test.** `EditedSourceTest.OneWrongTimestampShiftsNoOther` and `TimestampOutliersTest`.
 
 **Cost.** The probe holds 32 more bytes for each packet. A longer excursion of one track is still joined as a part.
+
+A model tester found that an excursion of about 2 s in both tracks was first moved back in only one. One that lasts in another
+track is now left alone; see `AnExcursionIsCorrectedInAllTracksOrInNone`.

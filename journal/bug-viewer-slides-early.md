@@ -16,3 +16,6 @@ sees a variable rate, left leads of up to 2.1 s. A continuous animation beside t
 
 **Cost.** Such a title has a keyframe every 2 s, and is larger; not measured. A ladder is copied, so it keeps the
 defect, as do earlier titles until they are ingested again.
+
+A model tester found that the repeats first ended where the last slide begins, if the slides start late or state no durations.
+They now reach the end; see `TheLastSlideKeepsItsDuration`.

@@ -22,16 +22,23 @@ namespace fs = std::filesystem;
 constexpr size_t kMaxTitleIdLength = 128;
 constexpr size_t kMaxTextLength = 4096;
 constexpr auto kMediaExtensions = std::to_array<std::string_view>(
-    {".3g2", ".3gp", ".asf",  ".avi",  ".dif",  ".divx", ".dv",  ".dvr-ms", ".f4v",
-     ".flv", ".gxf", ".h264", ".hevc", ".ismv", ".m1v",  ".m2p", ".m2t",    ".m2ts",
-     ".m2v", ".m4v", ".mkv",  ".mod",  ".mov",  ".mp4",  ".mpe", ".mpeg",   ".mpg",
-     ".mpv", ".mts", ".mxf",  ".nut",  ".ogm",  ".ogv",  ".qt",  ".rm",     ".rmvb",
-     ".tod", ".trp", ".ts",   ".vob",  ".vro",  ".webm", ".wmv", ".wtv",    ".y4m"});
+    {".3gp", ".asf", ".avi", ".dv",  ".flv",  ".gxf", ".m2ts", ".m2v",
+     ".m4v", ".mkv", ".mov", ".mp4", ".mpeg", ".mpg", ".mts",  ".mxf",
+     ".nut", ".ogv", ".ts",  ".vob", ".webm", ".wmv", ".wtv",  ".y4m"});
+// Release 0.2.0 skipped these. They are often intermediate files, and take no other file's title
+// ID.
+constexpr auto kSecondaryExtensions = std::to_array<std::string_view>(
+    {".3g2", ".dif", ".divx", ".dvr-ms", ".f4v", ".h264", ".hevc", ".ismv", ".m1v", ".m2p", ".m2t",
+     ".mod", ".mpe", ".mpv",  ".ogm",    ".qt",  ".rm",   ".rmvb", ".tod",  ".trp", ".vro"});
 constexpr auto kSubtitleExtensions =
     std::to_array<std::string_view>({".ass", ".srt", ".ssa", ".vtt"});
 
 bool HasExtension(const fs::path& path, std::span<const std::string_view> extensions) {
   return std::ranges::count(extensions, boost::to_lower_copy(path.extension().string())) > 0;
+}
+
+bool HasMediaExtension(const fs::path& path) {
+  return HasExtension(path, kMediaExtensions) || HasExtension(path, kSecondaryExtensions);
 }
 
 std::string ReadPrefix(const fs::path& path) {
@@ -42,8 +49,8 @@ std::string ReadPrefix(const fs::path& path) {
 
 bool IsTextFile(const fs::path& path) {
   constexpr auto kTextExtensions = std::to_array<std::string_view>({".csv", ".tsv", ".txt"});
-  return HasExtension(path, kTextExtensions) || (!HasExtension(path, kMediaExtensions) &&
-                                                 ReadPrefix(path).find('\0') == std::string::npos);
+  return HasExtension(path, kTextExtensions) ||
+         (!HasMediaExtension(path) && ReadPrefix(path).find('\0') == std::string::npos);
 }
 
 std::span<const TableColumn> GetManifestColumns() {
@@ -143,7 +150,7 @@ bool HasCloserMediaFile(const std::set<std::string>& names, fs::path subtitle_st
          ++name) {
       const fs::path path = *name;
       if (path.stem() == subtitle_stem &&
-          (HasExtension(path, kMediaExtensions) || path.extension() == media_file.extension())) {
+          (HasMediaExtension(path) || path.extension() == media_file.extension())) {
         return true;
       }
     }
@@ -161,12 +168,23 @@ class JobCollector {
     } else {
       for (const fs::path& path : inputs_.paths) RecordError(AddPath(path));
     }
+    for (const fs::path& path : secondary_files_) {
+      if (files_by_title_id_.contains(inputs_.title_id.value_or(DeriveTitleId(path.stem())))) {
+        CountSkippedFile(path);
+      } else {
+        RecordError(AddJob({.files = {path}}));
+      }
+    }
     return std::move(list_);
   }
 
  private:
   void RecordError(const Status& status) {
     if (!status) list_.errors.push_back(status.error());
+  }
+
+  void CountSkippedFile(const fs::path& path) {
+    ++list_.skipped_counts_by_extension[boost::to_lower_copy(path.extension().string())];
   }
 
   Status AddPath(const fs::path& path) {
@@ -187,8 +205,10 @@ class JobCollector {
       } else if (HasExtension(path, kMediaExtensions) ||
                  (boost::iends_with(name, ".csv") && !IsManifest(path))) {
         RecordError(AddJob({.files = {path}}));
+      } else if (HasExtension(path, kSecondaryExtensions)) {
+        secondary_files_.push_back(path);
       } else if (!HasExtension(path, kSubtitleExtensions) && !boost::iends_with(name, ".csv")) {
-        ++list_.skipped_counts_by_extension[boost::to_lower_copy(path.extension().string())];
+        CountSkippedFile(path);
       }
     }
     return {};
@@ -268,6 +288,7 @@ class JobCollector {
 
   const IngestInputs& inputs_;
   IngestJobList list_;
+  std::vector<fs::path> secondary_files_;
   std::map<std::string, fs::path> files_by_title_id_;
   std::map<fs::path, std::set<std::string>> names_by_directory_;
 };

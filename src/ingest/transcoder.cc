@@ -100,13 +100,22 @@ bool IsSlideShow(const SourceTrack& video) {
          video.end - video.start > video.packet_count * kMaxMeanFrameInterval;
 }
 
+// If nothing states how long the last slide lasts, it gets the mean interval.
+Duration ComputeLastSlideEnd(const SourceMedia& source) {
+  const SourceTrack& video = source.video;
+  if (video.last_packet_duration > 0s || !source.audio_tracks.empty() || video.packet_count < 2)
+    return video.end + ComputeHoldDuration(source);
+  return video.end + (video.end - video.start) / (video.packet_count - 1);
+}
+
 // Keeps every picture at its time, and repeats it on a grid until the next one or `end`. Only the
 // copies have odd timestamps, so `select` drops those that closely follow any frame.
 std::string BuildRepeatFilters(Duration end) {
   return fmt::format(
       "settb=AVTB,setpts=2*round(PTS/2),split[pictures][copies];"
-      "[copies]fps={0}:round=up,settb=AVTB,setpts=PTS+1[grid];[pictures][grid]interleave,"
-      "select='not(mod(pts,2))+lt(t,{1})*gte(t-prev_selected_t,0.5/{0})'",
+      "[copies]tpad=stop_mode=clone:stop_duration={1},fps={0}:round=up,trim=end={1},"
+      "settb=AVTB,setpts=PTS+1[grid];[pictures][grid]interleave,"
+      "select='not(mod(pts,2))+gte(t-prev_selected_t,0.5/{0})'",
       kRepeatedFrameRate, ToSeconds(end));
 }
 
@@ -119,8 +128,7 @@ std::string BuildFilterGraph(const SourceMedia& source, PictureSize output_size)
                        BuildPadFilters(output_size));
   if (source.HasLateVideo() || ComputeHoldDuration(source) > 0s)
     graph += ',' + BuildHoldFilters(source);
-  if (IsSlideShow(source.video))
-    graph += ',' + BuildRepeatFilters(source.video.end + ComputeHoldDuration(source));
+  if (IsSlideShow(source.video)) graph += ',' + BuildRepeatFilters(ComputeLastSlideEnd(source));
   graph += fmt::format(",split={}", kLadderSteps.size());
   for (size_t index = 0; index < kLadderSteps.size(); ++index) graph += fmt::format("[v{}]", index);
   return graph;

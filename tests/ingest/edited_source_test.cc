@@ -101,6 +101,19 @@ TEST(TimestampOutliersTest, AGapOrALastingJumpIsNoOutlier) {
   }
 }
 
+TEST(TimestampOutliersTest, AnExcursionIsCorrectedInAllTracksOrInNone) {
+  for (Duration length = 1900ms; length < 2200ms; length += 10ms) {
+    std::vector<PacketTiming> packets;
+    for (const auto& [stream_index, interval] : {std::pair{0, 40ms}, {1, 100ms}}) {
+      for (Duration time{}; time < 8s; time += interval) {
+        const Duration shift = time >= 3s && time < 3s + length ? 1500ms : 0ms;
+        packets.push_back({stream_index, time + shift, interval});
+      }
+    }
+    EXPECT_NE(CorrectOutliers(packets).size(), 1) << length.count();
+  }
+}
+
 TEST_F(EditedSourceTest, AChainedOggFileIsRefused) {
   RunScript("generate $V $A a.ogv; generate $V $A b.ogv; cat a.ogv b.ogv >in.ogv");
   EXPECT_THAT(BuildTitle({"in.ogv"}).error().message, HasSubstr("chained"));

@@ -65,6 +65,24 @@ TEST_F(TrackSpanTest, SlidesAreRepeatedAndKeepTheirTimes) {
     EXPECT_LT(std::stod(times[index]) - std::stod(times[index - 1]), 0.4) << index;
 }
 
+TEST_F(TrackSpanTest, TheLastSlideKeepsItsDuration) {
+  RunScript(
+      R"(slides="-f lavfi -i color=s=160x90:r=1/3:d=9,geq=30+30*N"; generate $slides silent.wmv
+      generate -itsoffset 3 $slides -f lavfi -i sine=d=12 -fps_mode vfr -c:a aac late.mkv)");
+  EXPECT_NEAR(ToSeconds(BuildTitle({"silent.wmv"}).value()->duration()), 9, 0.3);
+  EXPECT_NEAR(ToSeconds(BuildTitle({"late.mkv"}).value()->duration()), 12, 0.3);
+  EXPECT_THAT(ListSceneChanges(), Pointwise(DoubleNear(0.1), {6.0, 9.0}));
+}
+
+TEST_F(TrackSpanTest, AnIntermediateFileDoesNotTakeTheTitleIdOfAFilm) {
+  RunScript("mkdir a; touch a/film.f4v film.h264 film.mp4");
+  const IngestJobList list = ListIngestJobs({.paths = {GetPath("")}}).value();
+  ASSERT_EQ(list.jobs.size(), 1);
+  EXPECT_EQ(list.jobs[0].files.at(0).filename(), "film.mp4");
+  EXPECT_THAT(list.errors, testing::IsEmpty());
+  EXPECT_THAT(list.skipped_counts_by_extension, ElementsAre(Pair(".f4v", 1), Pair(".h264", 1)));
+}
+
 TEST_F(TrackSpanTest, ADirectoryCountsTheFilesThatItSkips) {
   RunScript("touch a.m2t b.F4V c.xyz d.XYZ e a.srt .hidden");
   const IngestJobList list = ListIngestJobs({.paths = {GetPath("")}}).value();
