@@ -7,9 +7,9 @@
 **Cause.** While TCP recovers, the origin's link is not always full, and its padding to an idle region takes a part. The busy region's paths were late and carried less than the
 origin's limit, so nothing explained them.
 
-**Fix.** An origin whose limit falls by 15% explains its paths for 1.5 s, while they carry 80% of it. A model tester showed that without this condition,
-a shared link that dropped 0.5 s after its origin was detected after 1.8 s. A limit that a link got up to 1.5 s before all its origins' limits fell is removed.
+**Fix.** An origin whose limit falls by 15% counts as full for 1.5 s, while its paths carry 80% of it, so it explains those without a queue of their own. At first it
+explained all its paths, and a model tester showed that a shared link that dropped 0.5 s after its origin was detected after 1.8 s. A limit that a link got up to 1.5 s before all its origins' limits fell is removed.
 
 **Test.** `FalseDropTest.ADropOfTheOriginsIsNotBlamedOnADownlink`.
 
-**Cost.** A shared link that drops together with all its origins, to over 80% of their new limits, is limited up to 1.8 s later.
+**Cost.** A shared link that drops together with all its origins, and shows no queue of its own, is limited up to 1.8 s later.

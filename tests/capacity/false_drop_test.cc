@@ -104,5 +104,17 @@ TEST(FalseDropTest, OriginsFarBelowTheirNewLimitsDoNotHideTheDropOfASharedLink) 
   EXPECT_NEAR(backbone.GetLimit(0), 9.65, 0.05);
 }
 
+TEST(FalseDropTest, ADropOfTheOriginsDoesNotHideTheQueueOfOneDownlink) {
+  ModelBackbone backbone(kFirstDownlink, std::nullopt);
+  backbone.has_standing_queue = true;
+  backbone.SetLoad(16_Gbps, 15_Gbps);
+  backbone.RunFor(2s);
+  backbone.limits.origins.assign(4, 3500_Mbps);
+  backbone.RunFor(500ms);
+  backbone.capacity = 4_Gbps;
+  backbone.RunFor(1s);
+  EXPECT_NEAR(backbone.GetLimit(1), 3.86, 0.05);
+}
+
 }  // namespace
 }  // namespace wavelength

@@ -221,11 +221,9 @@ ProbeEvidence BackboneEstimator::CollectEvidence(const PathProbeReports& reports
     }
     const bool carries_limit =
         evidence.carried.SumValues(paths) >= limits.origins[origin].ScaleBy(kMinFullEgressFraction);
-    // Its link is not always full while TCP recovers, and its regions get unequal parts of it.
-    if (carries_limit && HasJustDropped(origin, now)) {
-      evidence.full_egress_counts.FillPaths(paths, 1);
-    }
-    if (!reports[origin]->is_egress_full()) continue;
+    // Its link is not always full while TCP recovers from a drop.
+    if (!reports[origin]->is_egress_full() && !(carries_limit && HasJustDropped(origin, now)))
+      continue;
     const PathSet explained_paths = evidence.SelectLeastDelayedPaths(origin);
     evidence.full_egress_counts.FillPaths(explained_paths, 1);
     // An origin that its own probe has filled can be behind a shared bottleneck too.
