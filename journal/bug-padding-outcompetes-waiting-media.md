@@ -11,7 +11,8 @@ replaced the media that the last had displaced.
 
 **Fix.** `UnsentMediaDetector` tells when half of the connections to a region keep having unsent bytes. The origin's own probe then fills only gaps, and a short
 path probe adds at most a tenth of its offer. No padding at all would hide a drop whose queue BBR keeps short. Media then got 65 to 97% from 1 s after the drop,
-and none of three runs had a second limit.
+and none of the first three runs had a second limit. Of ten later ones, three still had one
+from late delivery, without a stall in the two that were checked.
 
 **Test.** `padding_priority_test.cc`.
 

@@ -92,3 +92,18 @@ further relay kills with small buffers had no stall.
 In most of those that the output kept, stalls began before the drop, above all with ten relays. We infer that the machine lacked CPU time, so this compares the commits but does not
 verify either. On `b2024b1`, `undeclared_one_path` was detected after 1.06 s and `declared_overlapping` after 1.53 s, one overcommitment lasted 2.98 s, and several shared-link cases
 changed a stream three or four times. These need a run with a machine for each case.
+
+## Runs for 0.3.0
+
+Subsets of both matrices on `regional` and `rural` under `profile`, three to eight cases at a time on 32 otherwise idle cores. The drop runs include a few of a
+scenario with one origin and two regions, three of them on `ideal`. Neither matrix ran whole on the final code.
+
+| Build | Steal | Drop runs with a violation | Fault runs with one | Violations |
+|---|---|---|---|---|
+| `a2a3194` | 1.6% | 1 of 51 | 0 of 36 | Two stalls in `egress10_drop_1024k` |
+| Padding yields to waiting media | 0.6% | 3 of 16 | 1 of 22 | Detections after 1.07 and 1.30 s; a stall 7 s after a drop; a stall before a fault |
+| Three variants of that, with the drop at 11 s | 8 to 17% | 3 of 85 | Not run | Detections after 1.02, 1.04 and 3.16 s |
+| Only proofs count, and scattered probes agree | 1.6% | 0 of 22 | 0 of 13 | |
+| The same, and the final padding budget | 0.1% | 2 of 38 | 0 of 6 | Three and two stalls in the `two_shards` cases on `regional`, whose limits were 2% above and equal to the link's usable rate |
+
+Undeclared uplinks also got false limits far above their demand in the `downlink` cases. None of these was traced further.

@@ -60,7 +60,7 @@ TEST_F(SharedLinkEstimatorTest, AnInflatedWindowKeepsNoFormerProofOfAFullLink) {
   EXPECT_EQ(RunProbe({.carried = 60_Mbps, .proven = 59_Mbps}), 59_Mbps);
   for (int count = 0; count < 9; ++count) RunProbe({.carried = 60_Mbps, .proven = 53_Mbps});
   EXPECT_EQ(link_.estimate().measured, 53_Mbps);
-  EXPECT_TRUE(link_.NeedsLongProof(now_));
+  EXPECT_FALSE(link_.NeedsLongProof(now_));
 }
 
 TEST_F(SharedLinkEstimatorTest, AnInflatedWindowKeepsNoFormerProofOfALinkWithinAFullOne) {

@@ -90,7 +90,7 @@ bool SharedLinkEstimator::DelaysRequests(Instant now) const {
 }
 
 bool SharedLinkEstimator::NeedsLongProof(Instant now) const {
-  return DelaysRequests(now) && !is_rising_ &&
+  return DelaysRequests(now) && !is_rising_ && GetUpperBound() >= max_rate_ &&
          estimate_.measured <
              std::min(estimate_.carried, GetUpperBound()).ScaleBy(kMinFullFraction);
 }

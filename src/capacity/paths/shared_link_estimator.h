@@ -56,7 +56,8 @@ class SharedLinkEstimator {
   bool NeedsRaise() const;
   // Whether `measured` is below a forecast demand that the limit allows, or the former leader's.
   bool DelaysRequests(Instant now) const;
-  // Whether requests need a rate that short probes carry, but cannot prove.
+  // Whether requests need a rate that short probes carry, but cannot prove. A link with a lowered
+  // limit gets its long probes as remeasurements.
   bool NeedsLongProof(Instant now) const;
   // When a long probe should test whether the limit is too low. May be Instant::max().
   Instant GetRemeasurementTime() const;
