@@ -8,7 +8,7 @@
 bytes wait, so no tighter bound than the proof exists for a short probe.
 
 **Fix.** Nothing is renewed. While requests need more than short probes prove, a long probe runs every 2 s.
-We also tried that on links with a lowered limit. Two of 47 real runs then stalled viewers 9 to 11 s after a drop, so those keep only their remeasurements;
+We also tried that on links with a lowered limit. Two of 60 real drop runs then stalled viewers 9 to 11 s after a drop, so those keep only their remeasurements;
 that the extra probes caused the stalls is not proven.
 
 **Test.** `SharedLinkEstimatorTest.AnInflatedWindowKeepsNoFormerProof...`.
