@@ -169,10 +169,11 @@ std::optional<PlaybackPosition> SwitchRendition(const PlannedStream& stream,
     splices.pop_back();
     if (rendition == position.rendition()) return position;
   }
-  if (position.min_switch_offset == 0_B) {
-    splices.front().rendition = rendition;
-  } else if (splices.size() >= kMaxSpliceCount && rendition < position.rendition()) {
+  const bool has_sent_media = position.min_switch_offset != 0_B;
+  if (has_sent_media && splices.size() >= kMaxSpliceCount && rendition < position.rendition())
     return std::nullopt;
+  if (!has_sent_media) {
+    splices.front().rendition = rendition;
   } else if (const auto splice = FindSwitchSplice(stream.ladder, splices.back(),
                                                   position.min_switch_offset, rendition)) {
     splices.push_back(*splice);

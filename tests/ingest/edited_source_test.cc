@@ -38,7 +38,7 @@ std::string CutWithEditList(std::string_view boxes, uint32_t timescale = 0) {
       const uint32_t delay = ReadWord(body, 12);
       body = EncodeWords({0, 2, 4400, delay, 1 << 16, 3600, delay + timescale * 124 / 10, 1 << 16});
     }
-    output += EncodeWords({static_cast<uint32_t>(body.size() + 8)}) + type + body;
+    output.append(EncodeWords({static_cast<uint32_t>(body.size() + 8)})).append(type).append(body);
   }
   return output;
 }
