@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "net/async_event.h"
 #include "protocol/etcd.pb.h"
 #include "store/etcd_json.h"
 #include "store/value_checksum.h"
@@ -53,14 +54,32 @@ bool MatchesChecksums(const pb::etcd::RangeReply& reply) {
   });
 }
 
+struct MemberReplies {
+  std::vector<Result<pb::etcd::RangeReply>> results;  // In the order of arrival.
+  AsyncEvent arrival;
+};
+
+Task<> ReadMemberReply(EtcdGateway gateway, size_t index, pb::etcd::RangeRequest request,
+                       Duration timeout, std::shared_ptr<MemberReplies> replies) {
+  auto reply = co_await gateway.ReadRangeFromMember(index, request, timeout);
+  replies->results.push_back(std::move(reply));
+  replies->arrival.Notify();
+}
+
 // A checksum is wrong on a damaged disk, or on all disks if release 0.2.0 has changed the value.
 Task<Result<pb::etcd::RangeReply>> ReadIntactRange(const EtcdGateway& gateway,
                                                    const pb::etcd::RangeRequest& request,
                                                    Duration timeout) {
+  // A silent member must not delay the others' replies.
+  const auto replies = std::make_shared<MemberReplies>();
+  const Executor executor = co_await kCurrentExecutor;
+  for (size_t index = 0; index < gateway.GetMemberCount(); ++index) {
+    SpawnTask(executor, ReadMemberReply(gateway, index, request, timeout, replies));
+  }
   std::map<std::string, size_t> counts_by_contents;
   for (size_t index = 0; index < gateway.GetMemberCount(); ++index) {
-    Result<pb::etcd::RangeReply> reply =
-        co_await gateway.ReadRangeFromMember(index, request, timeout);
+    while (index == replies->results.size()) co_await replies->arrival.WaitIndefinitely();
+    Result<pb::etcd::RangeReply> reply = std::move(replies->results[index]);
     if (!reply) continue;
     std::string contents;
     for (const pb::etcd::Entry& entry : reply->entries()) entry.AppendToString(&contents);

@@ -114,6 +114,16 @@ TEST_F(ClosedWindowTest, WritingWithinTheWindowDeliversEveryByteAfterAPause) {
   }
 }
 
+// Only the answer to a keepalive replaces a lost window update.
+TEST_F(ClosedWindowTest, WritingWithinTheWindowSendsAKeepaliveAfterOneSecond) {
+  Connect(/*writes_within_window=*/true);
+  int idle_seconds = 0;
+  socklen_t option_size = sizeof(idle_seconds);
+  getsockopt(connection_->descriptor(), /*IPPROTO_TCP*/ 6, /*TCP_KEEPIDLE*/ 4, &idle_seconds,
+             &option_size);
+  EXPECT_EQ(idle_seconds, 1);
+}
+
 TEST_F(ClosedWindowTest, ARetractedWindowIsProbedWithinSeconds) {
   if (!CanLimitRetransmissionTimeout()) GTEST_SKIP() << "the kernel lacks TCP_RTO_MAX_MS";
   Connect(/*writes_within_window=*/false);

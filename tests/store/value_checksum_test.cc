@@ -5,6 +5,7 @@
 
 #include <fstream>
 
+#include "net/tcp.h"
 #include "store/shard_log.h"
 #include "tests/store/test_store.h"
 
@@ -79,6 +80,24 @@ TEST_F(ValueChecksumTest, MessageThatAnOlderReleaseHasChangedIsRead) {
       WaitUntil([&] { return (page = RunBlocking(etcd.ReadPage({{"/key"}}))).has_value(); }, 60s));
   message.DiscardUnknownFields();
   EXPECT_EQ(page->entries.at(0).value, message.SerializeAsString());
+}
+
+TEST_F(ValueChecksumTest, SilentMemberDoesNotDelayTheReadOfAnOutdatedChecksum) {
+  constexpr Duration kTimeout = 40s;
+  pb::LogBatch message;
+  ASSERT_TRUE(message.ParseFromString(AppendChecksum("/key", "")));
+  message.set_leader("changed");
+  PutEntry({"/key", message.SerializeAsString()});
+  const auto silent_member = TcpServer::Start(
+      {}, [](StreamSocket /*socket*/, std::string) -> Task<> { co_await SleepFor(1h); });
+  EtcdEndpoints endpoints = store.GetEndpoints();
+  endpoints.urls.insert(endpoints.urls.begin(), "http://" + silent_member.value()->address());
+  const EtcdClient reader(endpoints);
+  ASSERT_TRUE(
+      WaitUntil([&] { return RunBlocking(reader.ReadPage({{"/other"}})).has_value(); }, 60s));
+  const Instant start = ReadClock();
+  EXPECT_TRUE(RunBlocking(reader.ReadPage({.keys = {"/key"}, .timeout = kTimeout})));
+  EXPECT_LT(ReadClock() - start, kTimeout / 2);
 }
 
 // A known bug: counters, and the values of release 0.2.0, have no checksum. With one member, no

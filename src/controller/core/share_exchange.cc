@@ -196,7 +196,11 @@ void ShareExchange::HandleMessage(NodeIndex node, const pb::NodeMessage& message
       if (notice.shard() == 0) can_first_shard_adopt_links_ = notice.limit_bps() != 0;
       if (!notice.region_layouts().empty()) {
         link_writer_.SetOtherRegions(notice.shard(), ReadRegions(notice));
+        region_notice_times_[notice.shard()] = context_.now;
       }
+    }
+    for (const auto& [shard, time] : region_notice_times_) {
+      if (IsRemovedShard(shard, time)) link_writer_.SetOtherRegions(shard, {});
     }
     HandleNotices({node, ResourceKind::kEgress},
                   std::vector(message.share_notices().begin(), message.share_notices().end()));

@@ -80,6 +80,7 @@ class ShareExchange {
   bool is_active_;  // The cluster has several shards, or has had.
   bool can_first_shard_adopt_links_ = true;
   std::map<ResourceId, Exchange> exchanges_;
+  std::map<uint32_t, Instant> region_notice_times_;  // Of the last one, by shard.
 };
 
 }  // namespace wavelength

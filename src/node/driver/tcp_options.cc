@@ -44,10 +44,11 @@ void LimitUnsentSize(int descriptor, Bytes size) {
   SetOption(descriptor, IPPROTO_TCP, TCP_NOTSENT_LOWAT, static_cast<int>(size.count()));
 }
 
-void EnableTcpKeepalive(int descriptor) {
-  SetOption(descriptor, IPPROTO_TCP, TCP_KEEPIDLE, 3);
+void EnableTcpKeepalive(int descriptor, Duration idle_time) {
+  constexpr Duration kTimeout = 6s;
+  SetOption(descriptor, IPPROTO_TCP, TCP_KEEPIDLE, static_cast<int>(idle_time / 1s));
   SetOption(descriptor, IPPROTO_TCP, TCP_KEEPINTVL, 1);
-  SetOption(descriptor, IPPROTO_TCP, TCP_KEEPCNT, kMaxUnansweredProbeCount);
+  SetOption(descriptor, IPPROTO_TCP, TCP_KEEPCNT, static_cast<int>((kTimeout - idle_time) / 1s));
   SetOption(descriptor, SOL_SOCKET, SO_KEEPALIVE, 1);
 }
 

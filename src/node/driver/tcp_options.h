@@ -18,7 +18,8 @@ void CheckOffloadSegmentCount();
 void LimitUnsentSize(int descriptor, Bytes size);
 
 // Makes an idle connection fail within about 6 s after its peer's host has vanished.
-void EnableTcpKeepalive(int descriptor);
+// The first probe follows `idle_time` of silence, in whole seconds from 1 to 5.
+void EnableTcpKeepalive(int descriptor, Duration idle_time = 3s);
 
 // Whether the kernel has TCP_RTO_MAX_MS, as Linux 6.15 does.
 bool CanLimitRetransmissionTimeout();

@@ -41,7 +41,8 @@ ViewerConnection::ViewerConnection(StreamSocket socket, const Options& options, 
       options_(options) {
   LimitUnsentSize(descriptor(), options.max_unsent_size);
   SetResetOnClose(descriptor(), true);
-  EnableTcpKeepalive(descriptor());
+  // An empty socket sends no window probes, so only a keepalive repairs a lost window update.
+  EnableTcpKeepalive(descriptor(), options.writes_within_window ? 1s : 3s);
 }
 
 void ViewerConnection::RefuseRequest(MediaRefusal refusal, std::string_view relay) {

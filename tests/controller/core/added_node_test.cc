@@ -84,5 +84,19 @@ TEST_F(AddedNodeTest, ShardsTellEachOtherOfTheirRelays) {
             ConvertWireRateToGoodput(1_Gbps) * 3);
 }
 
+TEST_F(AddedNodeTest, TheRegionsOfAShardThatIsNotConfiguredExpireWithItsNotices) {
+  pb::ShareNotice& notice = shard_.nodes[0].share_notices.emplace_back();
+  notice.set_shard(2);
+  pb::RegionLayout& region = *notice.add_region_layouts();
+  region.set_name("region-2");
+  region.set_ingress_bps((1_Gbps).count());
+  region.set_relay_count(1);
+  shard_.RunFor(1s);
+  ASSERT_EQ(GetLoggedLink("backbone").regions_size(), 2);
+  shard_.nodes[0].share_notices.clear();
+  shard_.RunFor(12s);
+  EXPECT_EQ(GetLoggedLink("backbone").regions_size(), 1);
+}
+
 }  // namespace
 }  // namespace wavelength
