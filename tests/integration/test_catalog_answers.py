@@ -73,7 +73,12 @@ def replace_with_listener(cluster, name):
     """Kills the node, and returns a socket at its address that never answers."""
     cluster.run_command("fault", "kill", name)
     url = urlsplit(cluster.get_node(name)["url"])
-    return socket.create_server((url.hostname, url.port), reuse_port=True)
+
+    def try_listen():
+        """The killed process keeps the port until it has exited."""
+        with contextlib.suppress(OSError):
+            return socket.create_server((url.hostname, url.port))
+    return wait_until(try_listen)
 
 
 def list_requests(listener):
