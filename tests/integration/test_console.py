@@ -59,6 +59,8 @@ def test_takedown_of_a_stream_and_a_title_needs_confirmation(cluster, browser):
     click_command(browser, "Take down title-7")
     browser.switch_to.alert.accept()
     wait_until(lambda: list_settings(cluster) == ["takedown title-7"])
+    # The reply comes after the setting. On the next view, its notice could cover the button.
+    browser.wait_for_text("#command-result", "recorded")
     browser.find_element(By.LINK_TEXT, "Overview").click()
     click_command(browser, "Undo takedown of title-7")
     wait_until(lambda: list_settings(cluster) == [])
