@@ -34,6 +34,7 @@ def test_drain_and_undo(cluster, browser):
     click_command(browser, "Drain relay-1")
     browser.wait_for_text("#resource-summary", "draining")
     assert list_settings(cluster) == ["drain relay-1"]
+    browser.wait_for_text("#command-result", "recorded")
     browser.find_element(By.LINK_TEXT, "Overview").click()
     browser.wait_for_text("#setting-rows", "0 streams left")
     browser.find_match("#setting-rows button").click()
