@@ -15,6 +15,7 @@ namespace {
 
 constexpr size_t kMaxLineLength = 4096;
 constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+constexpr char kDosEndOfFile = '\x1A';  // Windows' `copy` appends it to the files that it joins.
 
 // Windows programs save "Unicode" text as little-endian UTF-16 with a byte order mark.
 std::string ConvertToUtf8(std::string_view contents) {
@@ -116,6 +117,7 @@ std::string FormatTime(Duration time) {
 std::string NormalizeSubtitleText(std::string_view contents) {
   std::string text = ConvertToUtf8(contents);
   boost::erase_all(text, kByteOrderMark);
+  std::erase(text, kDosEndOfFile);
   return std::regex_replace(text, std::regex("\r{1,2}\n|\r"), "\n");
 }
 

@@ -84,10 +84,26 @@ std::optional<Bytes> FindStatedAsfSize(std::string_view head) {
 }
 
 // A DV frame has a multiple of 10 DIF sequences at 60 Hz, and of 12 at 50 Hz.
-bool HasWholeDvFrames(const FileEnds& file) {
+Bytes GetDvChannelSize(std::string_view header) {
   constexpr int64_t kSequenceSize = 12'000;
-  const bool is_50_hz = file.head.size() > 3 && (file.head[3] & 0x80) != 0;
-  return file.size.count() % ((is_50_hz ? 12 : 10) * kSequenceSize) == 0;
+  const bool is_50_hz = header.size() > 3 && (header[3] & 0x80) != 0;
+  return Bytes((is_50_hz ? 12 : 10) * kSequenceSize);
+}
+
+// At a change to 50 Hz FFmpeg stops reading, and after one to 60 Hz it delays the sound.
+Status CheckDvFrameRateIsConstant(const std::filesystem::path& path, Bytes channel_size) {
+  WL_ASSIGN_OR_RETURN(const FileDescriptor file, OpenFile(path, O_RDONLY));
+  std::string header(4, 0);
+  for (Bytes offset; ReadFileRange(file.get(), offset, header) == header.size();
+       offset += channel_size) {
+    const bool is_intact = header[0] == 0x1F && header[2] == 0 && (header[3] & 0x7F) == 0x3F;
+    if (is_intact && GetDvChannelSize(header) != channel_size) {
+      return MakeInvalidArgument(
+          "the DV frames change between 50 Hz and 60 Hz at byte {}; split the file there",
+          offset.count());
+    }
+  }
+  return {};
 }
 
 }  // namespace
@@ -102,7 +118,11 @@ Status CheckFileEnd(const std::filesystem::path& path, std::string_view format) 
     return make_refusal("end within a packet");
   if (format == "ogg" && !EndsWithFinalOggPage(file.tail))
     return make_refusal("end before the last page of a stream");
-  if (format == "dv" && !HasWholeDvFrames(file)) return make_refusal("end within a frame");
+  if (format == "dv") {
+    const Bytes channel_size = GetDvChannelSize(file.head);
+    WL_RETURN_IF_ERROR(CheckDvFrameRateIsConstant(path, channel_size));
+    if (file.size.count() % channel_size.count() != 0) return make_refusal("end within a frame");
+  }
   if (const auto size = FindStatedAsfSize(file.head); format == "asf" && size > file.size)
     return make_refusal(fmt::format("are fewer than the {} that it states", size->count()));
   return {};

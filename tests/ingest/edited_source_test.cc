@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <boost/endian/conversion.hpp>
 
 #include "ingest/timestamp_outliers.h"
@@ -72,6 +74,16 @@ TEST_F(EditedSourceTest, ACutOfAnEditListIsNoDiscontinuity) {
     EXPECT_THAT(warnings_, IsEmpty()) << name;
   }
   EXPECT_THAT(BuildTitle({"in.mp4", "in.mp4"}).error().message, HasSubstr("edit list hides"));
+}
+
+// Expected to fail: FFmpeg delays the pictures after a cut by the frames that are reordered there.
+TEST_F(EditedSourceTest, ACutAmongReorderedFramesKeepsTheSoundInSync) {
+  GenerateMarkers(16, "-vf fps=5:round=up -c:v libx264 -b_strategy 0 -sc_threshold 0 in.mp4");
+  const std::filesystem::path path = GetPath("in.mp4");
+  WriteFileAtomically(path, CutWithEditList(ReadFile(path).value())).value();
+  BuildTitle({"in.mp4"}).value();
+  const double flash_time = DetectEnds("-vf blackdetect=d=0.5", "black").at(1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(flash_time, 6, 0.1), "flash_time");
 }
 
 TEST_F(EditedSourceTest, OneWrongTimestampShiftsNoOther) {

@@ -50,6 +50,13 @@ TEST(SubtitleCuesTest, ReadsSubRipAsPeopleSaveIt) {
   EXPECT_THAT(ConvertText("Some notes\n"), HasSubstr("no line is a time range"));
 }
 
+TEST(SubtitleCuesTest, TheEndOfFileCharacterOfDosIsNoText) {
+  for (const std::string end : {"\x1A", "\r\n\x1A", "\r\n\r\n\x1A\x1A"}) {
+    EXPECT_EQ(ConvertText("1\r\n00:00:01,000 --> 00:00:02,000\r\nA" + end),
+              "WEBVTT\n\n00:01.000 --> 00:02.000\nA\n");
+  }
+}
+
 TEST_F(SubtitlesTest, EscapesTheTextOfEachFormat) {
   RunScript(R"(printf '1\n00:00:00,000 --> 00:00:01,000\nif 1 < 2 then go\n' > text.srt
       generate -i text.srt in.de.ass; cp text.srt in.fr.srt

@@ -35,6 +35,13 @@ TEST_F(TruncationCheckTest, RefusesCutAsfOggAndDvFiles) {
   }
 }
 
+TEST_F(TruncationCheckTest, RefusesADvFileThatChangesItsFrameRate) {
+  RunScript(R"(generate $V -t 1 -target pal-dv 50.dv; generate $V -frames 25 -target ntsc-dv 60.dv
+      cat 50.dv 60.dv >50-60.dv; cat 60.dv 50.dv >60-50.dv)");
+  EXPECT_THAT(GetProbeError("50-60.dv"), HasSubstr("between 50 Hz and 60 Hz at byte 3600000"));
+  EXPECT_THAT(GetProbeError("60-50.dv"), HasSubstr("between 50 Hz and 60 Hz at byte 3000000"));
+}
+
 TEST_F(TruncationCheckTest, KnowsWhichFilesStateTheirDuration) {
   RunScript(
       R"(generate $V a.mp4; for name in a.mkv a.avi a.ts a.nut; do generate -i a.mp4 -c copy $name; done

@@ -153,6 +153,20 @@ def test_button_that_a_new_problem_moves_under_the_pointer_is_not_sent(console):
     assert list_commands(console) == []
 
 
+def test_result_covers_no_button_that_the_keyboard_selects(console):
+    console.execute_script(f"replies = {json.dumps([UNAVAILABLE])}")
+    change_status(console, rank_first("relay-1"))
+    console.set_window_size(1400, 600)
+    console.find_match("#resource-rows button").send_keys(Keys.ENTER)
+    console.wait_for_text("#command-result", "the outcome is unknown")
+    assert console.execute_script("""
+        const button = document.querySelector("#resource-rows tr:nth-child(4) button");
+        scrollBy(0, button.getBoundingClientRect().bottom - innerHeight + 8);
+        button.focus();
+        const {x, y, width, height} = button.getBoundingClientRect();
+        return document.elementFromPoint(x + width / 2, y + height / 2) === button""")
+
+
 PARTIAL = {"status": 503, "reason": "not_leader", "outcome": "partial", "detail": "shard 0: down"}
 UNAVAILABLE = {"status": 503, "reason": "store_unavailable", "detail": "the store is slow"}
 REFUSAL = {"status": 404, "reason": "not_found", "detail": "no such node"}

@@ -72,7 +72,10 @@ function showResults() {
   const lines = [...results].map(([summary, { text, className }]) =>
     createElement("p", { className }, `${summary}: ${text}`),
   );
-  getElement("div", "command-result").replaceChildren(...lines);
+  const container = getElement("div", "command-result");
+  container.replaceChildren(...lines);
+  // The results stay at the window's bottom, so a selected control must scroll above them.
+  document.documentElement.style.scrollPaddingBottom = `${container.offsetHeight}px`;
 }
 
 /** Keeps the lines of the commands that await a reply. */
