@@ -21,9 +21,14 @@ bool SuppliesSplice(const PlannedStream& fill, const PlannedStream& stream,
   };
   const std::optional<HopSchedule>& send = reservation.send;
   if (!send) {
-    // A paused stream keeps its origin until the fill has the bytes that a resume sends first.
+    // A paused stream starts to rely on a fill only once that has the bytes that a resume sends
+    // first. On the relays that it already relies on, it may wait for them.
+    const StreamPath& path = stream.reservation.path;
+    const NodeIndex relay = fill.reservation.path.relay;
+    const bool relies_on_fill =
+        stream.reservation.is_cached() && (relay == path.relay || relay == path.backup_relay);
     const Bytes offset = reservation.stopped_position.offset + stream.client_buffer_size;
-    return stream.reservation.is_cached() || arrives_by(std::min(offset, end_offset), now);
+    return relies_on_fill || arrives_by(std::min(offset, end_offset), now);
   }
   const Duration clock = now - reservation.clock_origin;
   // A stored schedule that is slower than the fill cannot overtake it.
