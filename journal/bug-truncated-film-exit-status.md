@@ -12,7 +12,10 @@
 | A FIN in a chunked body | 0, silent | 0, silent | 0, silent |
 | A reset or a FIN before `Content-Length` | 0, with a message | 1 | 1 |
 
-- **Result:** No framing changes plain ffmpeg's status, and the relay already uses the best one. Only a URL that survives the relay could
-  let these players continue. The docs now name `-xerror`.
+VLC 3.0.24 exited with 0 in all 12 runs against such a server: a reset or a FIN; chunked, with `Content-Length`, or also with `Accept-Ranges`; with and without
+`--http-reconnect`. It never returned to the controller. With `Accept-Ranges` it made one more request, to the relay that had failed.
+
+- **Result:** No framing changes the status of VLC or plain ffmpeg, and the relay already uses the best one. Only a URL that survives the relay could
+  let these players continue, and after a crash no process of the cluster holds their connection, so no change of ours can reach them. The docs now name `-xerror`.
 - **Test:** `test_ffmpeg_with_xerror_fails_if_a_relay_crash_truncates_its_film`; `test_plain_ffmpeg_finishes_after_a_relay_crash` is an
   expected failure.

@@ -13,9 +13,16 @@
   connections on loopback, and of none of 64 between network namespaces. The limit is then 2 s. TCP gives up after twice the limit, so the
   relay raises it after one loss, and disconnects the viewer itself after 9 s. All of 30 vanished readers, a third of them in that
   state, were released within 12.6 s. That case remains open before 6.15.
-- **Rejected:** `TCP_REPAIR` needs `CAP_NET_ADMIN`. `TCP_USER_TIMEOUT` shortens the interval of probes too, and raising it at each step
-  would keep a live viewer. But by our recollection of the kernel it counts from a time that a partly opened window does not reset, and
-  that we cannot read. That was not tried.
+- **Rejected:** `TCP_REPAIR` needs `CAP_NET_ADMIN`. For the discarded segment we tried two options that earlier kernels have, with a script on
+  loopback and a present kernel. Each should keep TCP's retransmissions frequent, so that a silence shows a vanished viewer.
+
+  | Option | Longest time without an acknowledgement from a live viewer | Why not |
+  |---|---|---|
+  | None | 6.6 s within 15 s, and doubling | |
+  | `TCP_THIN_LINEAR_TIMEOUTS` | 0.4 s with one 64 KiB segment in flight and Reno or CUBIC; unchanged with BBR, or with five segments of 1,448 bytes | It fails in the case of a real network |
+  | `TCP_USER_TIMEOUT`, kept 3 s ahead of the time since the discard | 3.6 s within 40 s, in 4 of 4 | When the sender paused for 7 s, TCP ended 4 of 4 live connections |
+
+  The second would end the film of a live player to free a floor 4 minutes sooner, and it depends on kernel internals that we could not run.
 - **Test:** `ClosedWindowTest`; `test_viewer_that_vanishes_while_not_reading_is_released`.
 - **Cost:** One probe a second for each viewer that does not read. Such a viewer is disconnected by a network outage
   of 3.8 s, like a playing one. Before 6.15, a write costs up to two more system calls, and a paused viewer four polls a second.
