@@ -6,5 +6,4 @@
   after 2.5 s.
 - **Fix:** Those 2.5 s count from the time by which the stream's silent origin is down.
 - **Test:** `SilentOriginSeekTest`.
-- **Cost:** Such a call can take 4 s longer to fail. An origin that stays cut off from only the leader never becomes down, so a seek that
-  fits no other origin still fails then.
+- **Cost:** Such a call can take 4 s longer to fail. An origin that stays cut off from only the leader is [another bug](bug-seek-on-cut-off-origin.md).

@@ -74,6 +74,8 @@ struct NodeDescription {
   std::string site;          // Of an origin.
   bool sends_bursts = true;  // As in pb::NodeHello.
   bool is_removed = false;   // It has left the shard, so no stream needs it as a backup.
+  // By this time it is down if it has failed. If it is still unreachable, its peers hear it.
+  LedgerTime max_down_time = LedgerTime::max();
 };
 
 // A link that carries everything that any of `relays` fetches from any of `origins`.

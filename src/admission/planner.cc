@@ -255,6 +255,11 @@ PlanOutcome Planner::ContinueStream(const StreamProgress& progress,
       position.offset < stream.reservation.GetStartPoint().offset) {
     DropLaterSplices(stream.ladder, position);
   }
+  // The relay's clock stopped with the suspension, while the player played what it had buffered.
+  if (progress.parked_relay && stream.reservation.state == pb::STREAM_SUSPENDED) {
+    const Duration buffered_time = wavelength::EstimateBufferedTime(stream.ladder, position);
+    position.clock += std::max(std::min(now - stream.reservation.planned_at, buffered_time), 0us);
+  }
   PlanResult result =
       state.playback.PlanContinuation(stream, position, cause, failed_relay, progress.parked_relay);
   const auto* shortage = std::get_if<Shortage>(&result);

@@ -11,8 +11,8 @@ void Topology::SetNode(NodeIndex index, const NodeDescription& description) {
   if (index >= nodes_.size()) nodes_.resize(index + 1);
   Node& node = nodes_[index];
   if (node.availability != description.availability) ++availability_change_count_;
-  node = {description.availability, description.name,      description.site, node.region,
-          description.sends_bursts, description.is_removed};
+  node = {description.availability, description.name,       description.site,         node.region,
+          description.sends_bursts, description.is_removed, description.max_down_time};
   if (description.role == pb::ROLE_ORIGIN) {
     origins_by_name_[description.name] = index;
     return;

@@ -49,6 +49,11 @@ class Topology {
   bool AcceptsPlans(NodeIndex node) const {
     return IsUp(node) || GetAvailability(node) == NodeAvailability::kDraining;
   }
+  // True if only the leader cannot reach the node, so that no wait for its failure ends.
+  bool IsCutOffFromLeader(NodeIndex node, LedgerTime now) const {
+    return GetAvailability(node) == NodeAvailability::kUnreachable &&
+           now > nodes_[node].max_down_time;
+  }
   bool IsRemoved(NodeIndex node) const { return node < nodes_.size() && nodes_[node].is_removed; }
   // Both nodes must have been described.
   bool ShareSite(NodeIndex first, NodeIndex second) const {
@@ -71,6 +76,7 @@ class Topology {
     Region* region = nullptr;  // Of a relay.
     bool sends_bursts = false;
     bool is_removed = false;
+    LedgerTime max_down_time{};
   };
 
   void SummarizeRelays(Region& region) const;

@@ -162,11 +162,14 @@ bool IsParkedForReturningViewer(const pb::StreamRecord& record, const Scenario& 
       (!reservation.request().is_stock_player() && record.cause() != pb::CAUSE_VANISH)) {
     return false;
   }
-  const auto close = world.stock_player_close_times.find(record.stream_id());
-  if (close == world.stock_player_close_times.end()) return true;
+  const auto connection = world.last_media_connections.find(record.stream_id());
+  if (!reservation.request().is_stock_player() || connection == world.last_media_connections.end())
+    return true;
+  const std::optional<Duration> close_time = connection->second.close_time;
+  if (!close_time) return true;
   const auto faults = ListFaultIntervals(
       scenario, [](const Fault& fault) { return fault.action != FaultAction::kSetCapacity; });
-  return std::ranges::any_of(faults, [time = close->second](const ValueInterval<Duration>& fault) {
+  return std::ranges::any_of(faults, [time = *close_time](const ValueInterval<Duration>& fault) {
     return fault.low <= time + kReleaseTimeout && time <= fault.high + kReconnectionTime;
   });
 }

@@ -56,14 +56,18 @@ class OptionSearch {
     if (!stream_.reservation.has_path()) max_startup_delay_ = kMaxUnreservedStartupDelay;
     if (is_protected) max_startup_delay_ = ComputeMaxStall(stream_);
     std::optional<ResourceId> saturated_link;
+    // No load can be added on such an origin, so only a plan that needs no more of it is logged.
+    const bool is_origin_cut_off =
+        stream_.reservation.uses_origin() &&
+        ledger_.topology().IsCutOffFromLeader(stream_.reservation.path.origin, ledger_.now());
     for (const PlanOption& option : ListPlanOptions()) {
       if (!option.AppliesTo(facts)) continue;
       if (saturated_link && option.priority == Priority::kForced) {
         return Shortage{RefusalReason::kUnmeasured, saturated_link};
       }
       // A cheaper plan is better than a stall during a probe.
-      rules.needs_measurement =
-          (facts & kInterrupted) != 0 && option.priority < Priority::kCritical;
+      rules.needs_measurement = ((facts & kInterrupted) != 0 || is_origin_cut_off) &&
+                                option.priority < Priority::kCritical;
       const PlacementFailure failure = TryOption(option, rules);
       if (!failure) return StreamChange{stream_.id, cause, position_.GetClockMode(), option.name};
       if (failure->resource || LacksSchedule(shortage_)) shortage_ = *failure;

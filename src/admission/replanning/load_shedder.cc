@@ -361,7 +361,8 @@ class LoadShedder {
         (priority < Priority::kUrgent || (facts_ & situation::kDeepDrop) != 0);
     if (HasOtherOrigin(stream)) return !placer_.ChangePath(stream, rules);
     rules.avoided_node = path.relay;
-    return HasOtherRelay(stream) &&
+    // Such a player keeps its connection through a suspension, but not through a move.
+    return HasOtherRelay(stream) && !stream.cannot_reconnect &&
            !reported.PlanReconnection(placer_, ledger_.now(), stream.reservation.rendition(),
                                       rules);
   }

@@ -14,14 +14,14 @@ constexpr int kGenerationCounterBits = 40;
 // The relay or the viewer has passed the position of an older plan, and its call has been refused.
 constexpr Duration kMaxPlanAge = 2s;
 
-// A player that cannot reconnect keeps its connection while it is parked. The relay then still has
-// the plan of its pause, which uses no capacity.
+// A player that cannot reconnect keeps its connection while it is parked or suspended. The relay
+// then has the plan of a pause, which uses no capacity.
 std::optional<NodeIndex> ChooseParkedRelay(const StreamEntry& entry, const StreamSummary& summary) {
-  const bool is_idle = entry.state == pb::STREAM_PAUSED || entry.state == pb::STREAM_PARKED;
-  return summary.state == pb::STREAM_PARKED && summary.cannot_reconnect && is_idle &&
-                 entry.is_connected
-             ? entry.GetViewerRelay()
-             : std::nullopt;
+  const bool is_stopped =
+      summary.state == pb::STREAM_SUSPENDED ||
+      (summary.state == pb::STREAM_PARKED && entry.state != pb::STREAM_ADMITTED);
+  return is_stopped && summary.cannot_reconnect && entry.is_connected ? entry.GetViewerRelay()
+                                                                      : std::nullopt;
 }
 
 // Whether the viewer must get a new media token and connection for the changed stream.
@@ -70,11 +70,16 @@ void ChangePipeline::SubmitChange(const StreamChange& change, ChangeDetails deta
 
   // A change that only gives up capacity needs no node's consent. A paused stream that moves takes
   // its floor to another relay, whose last measurement may be old.
-  const bool needs_relay = summary.state == pb::STREAM_ADMITTED ||
-                           (pending.relay && pending.relay != context_.state.FindStream(id)->relay);
-  if (pending.relay && sessions_.IsUp(*pending.relay)) {
-    pb::StreamPlan& plan = *sessions_.GetNextCommand(*pending.relay).add_prepares();
+  const StreamEntry& entry = *context_.state.FindStream(id);
+  const bool needs_relay =
+      summary.state == pb::STREAM_ADMITTED || (pending.relay && pending.relay != entry.relay);
+  if (pending.plan_relay && sessions_.IsUp(*pending.plan_relay)) {
+    pb::StreamPlan& plan = *sessions_.GetNextCommand(*pending.plan_relay).add_prepares();
     context_.planner.WritePlan(change, plan);
+    if (!summary.path) {
+      plan.set_origin(context_.nodes[entry.origin].name());
+      plan.clear_backup_origin();
+    }
     plan.set_generation(pending.revision.generation);
     plan.set_min_token_generation(pending.revision.min_token_generation);
     plan.set_is_paused_by_call(is_paused_by_call);
@@ -120,6 +125,8 @@ ChangePipeline::PendingChange& ChangePipeline::CreatePendingChange(const StreamC
     revision.prober_key = details.prober_key;
   }
   revision.parked_relay = ChooseParkedRelay(*entry, summary);
+  pending.plan_relay =
+      summary.state == pb::STREAM_SUSPENDED ? revision.parked_relay : pending.relay;
   const auto viewer_relay = pending.relay ? pending.relay : revision.parked_relay;
   if (NeedsNewConnection(change, details, viewer_relay == entry->GetViewerRelay())) {
     revision.min_token_generation = revision.generation;
@@ -263,7 +270,7 @@ void ChangePipeline::CommitChange(StreamId id) {
   if (needs_new_connection && entry.is_connected) viewers_.RecordDisconnection(entry, context_.now);
 
   const CapacityHold hold = context_.planner.ConfirmChange(id);
-  if (pending->relay) sessions_.SendCommit(*pending->relay, id, generation);
+  if (pending->plan_relay) sessions_.SendCommit(*pending->plan_relay, id, generation);
   if (const auto former_relay = entry.GetViewerRelay();
       former_relay && former_relay != pending->relay &&
       former_relay != pending->revision.parked_relay) {

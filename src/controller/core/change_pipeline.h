@@ -61,6 +61,8 @@ class ChangePipeline {
     StreamRevision revision;
     StreamChange change;
     std::optional<NodeIndex> relay;
+    // The relay that gets the plan: `relay`, or the one that keeps a suspended viewer's connection.
+    std::optional<NodeIndex> plan_relay;
     bool is_ending = false;
     bool is_admission = false;  // The stream gets a path, and has none in the log.
     // A viewer waits for it, and it fitted the measured capacity when it was planned.

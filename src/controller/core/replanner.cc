@@ -1,6 +1,11 @@
 #include "controller/core/replanner.h"
 
 namespace wavelength {
+namespace {
+
+constexpr Duration kResumeInterval = 500ms;
+
+}  // namespace
 
 void Replanner::RequestReplan(StreamId id, ReplanReason reason) {
   if (const StreamEntry* entry = context_.state.FindStream(id)) {
@@ -8,8 +13,21 @@ void Replanner::RequestReplan(StreamId id, ReplanReason reason) {
   }
 }
 
+void Replanner::RequestResumes() {
+  if (context_.now < next_resume_time_) return;
+  next_resume_time_ = context_.now + kResumeInterval;
+  if (context_.state.CountStreams(pb::STREAM_SUSPENDED) == 0) return;
+  for (const auto& [relay, id] : context_.state.streams_by_parked_relay()) {
+    const StreamEntry& entry = *context_.state.FindStream(id);
+    if (entry.state == pb::STREAM_SUSPENDED && entry.is_connected) {
+      RequestReplan(id, ReplanReason::kOffPlan);
+    }
+  }
+}
+
 void Replanner::StartRound() {
   if (is_round_running_) return;
+  RequestResumes();
   std::vector<StreamId> ids = context_.planner.SelectStreamsToReplan(context_.ledger_time());
   for (const auto& [id, request] : requests_) ids.push_back(id);
   if (ids.empty()) return;
@@ -29,7 +47,9 @@ void Replanner::FinishRound(const Requests& requests, std::vector<ReportedProgre
     if (changes_.IsPending(id)) continue;
     const Request* request = unserved.erase(id) > 0 ? &requests.at(id) : nullptr;
     if (answer.progress.parked_relay) {
-      if (request && answer.progress.is_connected) ResumeStream(*request, answer);
+      if (request && answer.progress.is_connected && !answer.progress.is_clock_running) {
+        ResumeStream(*request, answer);
+      }
       continue;
     }
     if (request && ChangePauseState(*request, answer)) continue;
@@ -77,7 +97,7 @@ bool Replanner::ChangePauseState(const Request& request, const ReportedProgress&
   return is_paused;
 }
 
-// After a refusal, the relay repeats its report.
+// After a refusal, the relay or RequestResumes repeats the request.
 void Replanner::ResumeStream(const Request& request, const ReportedProgress& answer) {
   if (request.reason != ReplanReason::kOffPlan || request.generation != answer.logged_generation) {
     return;

@@ -31,6 +31,8 @@ class Replanner {
   };
   using Requests = std::map<StreamId, Request>;
 
+  // A suspended player that has kept its connection makes no call, and its relay no report.
+  void RequestResumes();
   void FinishRound(const Requests& requests, std::vector<ReportedProgress> answers);
   // Handles a request that pauses or resumes its stream; returns false for any other.
   bool ChangePauseState(const Request& request, const ReportedProgress& answer);
@@ -43,6 +45,7 @@ class Replanner {
   ProgressQueries& queries_;
   ChangePipeline& changes_;
   Requests requests_;
+  Instant next_resume_time_;
   bool is_round_running_ = false;
 };
 

@@ -170,6 +170,9 @@ void ShardState::EraseStream(StreamId id) {
   if (quota_key != 0 && --quota_counts_[quota_key] == 0) quota_counts_.erase(quota_key);
   disposable_streams_.erase({quota_key, id});
   probed_streams_.erase({found->second->revision.prober_key, id});
+  if (const auto relay = found->second->revision.parked_relay) {
+    streams_by_parked_relay_.erase({*relay, id});
+  }
   --state_counts_[found->second->state];
   cache_fill_count_ -= found->second->is_cache_fill;
   streams_.erase(found);
@@ -192,6 +195,8 @@ void ShardState::SetRevision(StreamId id, StreamRevision revision) {
   StreamEntry& entry = *FindStream(id);
   if (entry.revision.prober_key != 0) probed_streams_.erase({entry.revision.prober_key, id});
   if (revision.prober_key != 0) probed_streams_.emplace(revision.prober_key, id);
+  if (const auto relay = entry.revision.parked_relay) streams_by_parked_relay_.erase({*relay, id});
+  if (revision.parked_relay) streams_by_parked_relay_.emplace(*revision.parked_relay, id);
   entry.revision = std::move(revision);
   --state_counts_[std::exchange(entry.state, summary.state)];
   ++state_counts_[entry.state];
@@ -219,6 +224,10 @@ std::vector<StreamId> ShardState::ListDisposableStreams(uint64_t quota_key) cons
 
 std::vector<StreamId> ShardState::ListProbedStreams(uint64_t prober_key) const {
   return ListStreamsWithKey(probed_streams_, prober_key);
+}
+
+std::vector<StreamId> ShardState::ListStreamsParkedOn(NodeIndex relay) const {
+  return ListStreamsWithKey(streams_by_parked_relay_, relay);
 }
 
 void ShardState::ApplyOperatorCommand(const pb::OperatorRecord& command, LedgerTime now) {

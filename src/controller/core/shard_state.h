@@ -60,6 +60,8 @@ struct StreamEntry {
   bool has_inherited_silence = false;  // last_contact_time includes the former leader's.
   // No kLocate of this playback has been answered at or past it. Absent after a takeover.
   std::optional<Bytes> first_unlocated_offset;
+  uint64_t connection_generation = 0;            // The min_token_generation of its last connection.
+  Instant last_call_send_time = Instant::min();  // The latest of an executed call.
   Instant last_contact_time;     // Of its last call, or of an event that may have hidden one.
   Instant disconnection_time;    // An estimate, until its relay reports it.
   Duration silence_log_delay{};  // From the later of those two.
@@ -103,6 +105,9 @@ class ShardState {
   }
   // The streams whose StreamRevision has `prober_key`.
   std::vector<StreamId> ListProbedStreams(uint64_t prober_key) const;
+  // The streams whose StreamRevision has a parked_relay, with that relay.
+  const auto& streams_by_parked_relay() const { return streams_by_parked_relay_; }
+  std::vector<StreamId> ListStreamsParkedOn(NodeIndex relay) const;
 
   // The target need not exist yet.
   void ApplyOperatorCommand(const pb::OperatorRecord& command, LedgerTime now);
@@ -142,6 +147,7 @@ class ShardState {
   boost::unordered_flat_map<uint64_t, int> quota_counts_;
   std::set<std::pair<uint64_t, StreamId>> disposable_streams_;  // With their quota keys.
   std::set<std::pair<uint64_t, StreamId>> probed_streams_;      // With their prober keys.
+  std::set<std::pair<uint64_t, StreamId>> streams_by_parked_relay_;
   std::array<size_t, pb::StreamState_ARRAYSIZE> state_counts_{};
   size_t cache_fill_count_ = 0;
   std::map<std::pair<int, std::string>, pb::OperatorRecord> operator_settings_;

@@ -27,6 +27,15 @@ std::optional<ResourceId> FindResource(ShardState& state, std::string_view name)
   return state.nodes().FindLink(name);
 }
 
+// Each connection that the log names counts until the relay has reported to this controller.
+int64_t CountParkedConnections(ShardState& state, NodeIndex relay, NodeAvailability reachability) {
+  if (reachability == NodeAvailability::kDown) return 0;
+  return std::ranges::count_if(state.ListStreamsParkedOn(relay), [&](StreamId id) {
+    return state.FindStream(id)->is_connected ||
+           state.nodes()[relay].reachability != NodeAvailability::kUp;
+  });
+}
+
 }  // namespace
 
 int64_t ResourceStatus::GetDemand() const {
@@ -54,6 +63,7 @@ NodeStatus GetNodeStatus(ShardState& state, NodeIndex index, NodeAvailability re
   add_link(ResourceKind::kEgress, description.egress, node.record.capacity().egress(),
            reported.egress().used_bps(), node.record.egress_delivery_limit_bps());
   if (node.is_relay()) {
+    status.parked_connection_count = CountParkedConnections(state, index, reachability);
     add_link(ResourceKind::kIngress, description.ingress, node.record.capacity().ingress(),
              reported.ingress().used_bps(), node.record.ingress_delivery_limit_bps());
     const ResourceId buffer{index, ResourceKind::kBuffer};

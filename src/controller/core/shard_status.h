@@ -38,12 +38,16 @@ struct NodeStatus {
     return availability == NodeAvailability::kUp || availability == NodeAvailability::kDraining;
   }
   const ResourceStatus& egress() const { return resources.front(); }
+  // The viewers whose playback a restart of the node would affect.
+  int64_t CountStreams() const { return egress().usage.stream_count + parked_connection_count; }
 
   pb::NodeRecord record;
   NodeAvailability availability = NodeAvailability::kUp;
   bool is_quarantined = false;  // The only reason why `availability` is kDraining.
   bool is_removed = false;      // See NodeSettings::IsRemoved.
   std::vector<ResourceStatus> resources;
+  // Of parked and suspended players that cannot reconnect. They have no reservation.
+  int64_t parked_connection_count = 0;
 };
 
 struct SharedLinkStatus {

@@ -88,6 +88,7 @@ void ViewerMonitor::RecordConnection(StreamEntry& entry) {
     connected_by_relay_[*entry.GetViewerRelay()].push_back(entry);
   entry.unused_plan.reset();
   entry.has_viewer_left = false;
+  entry.connection_generation = entry.revision.min_token_generation;
   RestartSilence(entry, context_.now, kLogDelayAfterDisconnection);
 }
 

@@ -38,7 +38,6 @@ class SimulatedNetwork {
     return clock_.now() - sockets_.at(socket).receive_time;
   }
   const SimulatedHost* FindPeer(SocketId socket) const;  // Null if `socket` is closed.
-  bool IsOpenAtBothEnds(SocketId socket) const { return FindPeer(socket) && FindPeer(socket ^ 1); }
 
   // Drops the packets from one group of hosts to another, until UnblockTraffic of the same `cause`.
   void BlockTraffic(const std::string& cause, const std::string& from_group,

@@ -58,8 +58,13 @@ struct SimulatedWorld {
   std::vector<ViewerEvent> viewer_events;
   Bytes played_size;                      // By set-top viewers, within the measurement window.
   int unresolved_stock_player_count = 0;  // Those that ended with switch_unresolved.
-  // When each stock player left, if it did so by closing a connection that its relay was serving.
-  std::map<StreamId, Duration> stock_player_close_times;
+  // The last connection that a relay has accepted for each stream.
+  struct MediaConnection {
+    SocketId socket = 0;
+    // When the relay saw the viewer close it, or completed it. Absent if the relay reset it.
+    std::optional<Duration> close_time;
+  };
+  std::map<StreamId, MediaConnection> last_media_connections;
   std::vector<std::string> violations;
   std::map<std::string, SimulatedHost> hosts;
   std::map<int64_t, SimulatedHost*> viewer_hosts;

@@ -49,6 +49,7 @@ void RelayProcess::HandleDataMessage(SocketId socket, const SimulatedMessage& me
     MediaRequest request = std::get<MediaRequest>(message);
     request.arrival_time = now();
     request.age = world().network.GetReceiveIdleTime(socket);
+    stream_ids_by_viewer_[socket] = request.stream_id;
     return core_.HandleMediaRequest(socket, request, now());
   }
   if (const auto* heartbeat = std::get_if<RelayHeartbeatMessage>(&message)) {
@@ -67,8 +68,18 @@ void RelayProcess::HandleDataMessage(SocketId socket, const SimulatedMessage& me
 void RelayProcess::HandleDataClose(SocketId socket) {
   const auto origin = std::ranges::find_if(
       origin_sockets_, [&](const auto& entry) { return entry.second == socket; });
-  if (origin == origin_sockets_.end()) return core_.HandleViewerClosed(socket, now());
-  core_.HandleOriginFailure(std::string(origin->first), now());
+  if (origin != origin_sockets_.end()) {
+    return core_.HandleOriginFailure(std::string(origin->first), now());
+  }
+  RecordViewerClose(socket);
+  core_.HandleViewerClosed(socket, now());
+}
+
+void RelayProcess::RecordViewerClose(ViewerConnectionId viewer) {
+  const auto entry = stream_ids_by_viewer_.extract(viewer);
+  if (!entry) return;
+  auto& connection = world().last_media_connections[entry.mapped()];
+  if (connection.socket == viewer) connection.close_time = world().clock.now();
 }
 
 void RelayProcess::SetPacingRates(Rate egress, Rate ingress) {
@@ -77,6 +88,9 @@ void RelayProcess::SetPacingRates(Rate egress, Rate ingress) {
 }
 
 void RelayProcess::AcceptViewer(ViewerConnectionId viewer, const MediaResponse& response) {
+  if (const auto entry = stream_ids_by_viewer_.find(viewer); entry != stream_ids_by_viewer_.end()) {
+    world().last_media_connections[entry->second] = {viewer};
+  }
   Send(viewer, MediaHeaderMessage{response.clock, response.burst_end_offset});
   host().RunAfter(0s, [this, viewer] { ProbeViewerHost(viewer); });
 }
@@ -115,7 +129,11 @@ ViewerBacklog RelayProcess::GetViewerBacklog(ViewerConnectionId viewer) {
 }
 
 void RelayProcess::CloseViewer(ViewerConnectionId viewer, bool is_complete) {
-  if (!is_complete) return world().network.ResetSocket(viewer);
+  if (!is_complete) {
+    stream_ids_by_viewer_.erase(viewer);
+    return world().network.ResetSocket(viewer);
+  }
+  RecordViewerClose(viewer);
   Send(viewer, MediaEndMessage());
   Close(viewer);
 }

@@ -33,9 +33,11 @@ class RelayProcess final : public DataNodeProcess, private RelayEffects {
   void CloseOrigin(const std::string& origin) override;
 
   void ProbeViewerHost(ViewerConnectionId viewer);
+  void RecordViewerClose(ViewerConnectionId viewer);
 
   std::vector<pb::StreamReport> reports_;
   std::map<std::string, SocketId> origin_sockets_;
+  std::map<SocketId, StreamId> stream_ids_by_viewer_;
   std::set<SocketId> full_sockets_;
   PoolModel pool_;
   RelayResources resources_;

@@ -8,8 +8,6 @@ namespace {
 constexpr Duration kCallTimeout = 5s;
 constexpr Duration kRetryDelay = 500ms;
 constexpr Duration kReadTimeout = 3s;
-constexpr Duration kMaxReportDelay =
-    1s;  // From a close until the controller has the relay's report.
 constexpr double kBlockProbability = 0.03;  // After each read.
 constexpr double kMaxBlockSeconds = 5;
 
@@ -47,8 +45,6 @@ ViewerProcess::Progress StockPlayerProcess::GetProgress() const {
 void StockPlayerProcess::HandleMessage(SocketId socket, const SimulatedMessage& message) {
   if (CompleteRequest(socket, &message)) return;
   silence_deadline_ = now() + kReadTimeout;
-  has_media_header_ |=
-      socket == media_socket_ && std::holds_alternative<MediaHeaderMessage>(message);
   if (const auto* data = std::get_if<MediaDataMessage>(&message)) return HandleData(*data);
   if (!std::holds_alternative<MediaEndMessage>(message)) return;
   if (next_frame_index_ != title().frame_count()) {
@@ -140,20 +136,10 @@ void StockPlayerProcess::Reconnect() {
   SendCall(call);
 }
 
-void StockPlayerProcess::CloseMedia() {
-  has_media_header_ = false;
-  Close(std::exchange(media_socket_, 0));
-}
+void StockPlayerProcess::CloseMedia() { Close(std::exchange(media_socket_, 0)); }
 
 void StockPlayerProcess::Finish() {
   is_finished_ = true;
-  if (has_media_header_ && world().network.IsOpenAtBothEnds(media_socket_)) {
-    world().clock.ScheduleAfter(kMaxReportDelay, [&world = world(), id = play_call().stream_id] {
-      // The controller ignores the relay's report if it has parked the stream meanwhile.
-      if (world.log.streams().at(id)->reservation().state() == pb::STREAM_PARKED) return;
-      world.stock_player_close_times[id] = world.clock.now() - kMaxReportDelay;
-    });
-  }
   CloseMedia();
 }
 

@@ -30,8 +30,7 @@ class StockPlayerProcess final : public ViewerProcess {
   void Finish();
 
   bool is_call_pending_ = false;
-  bool has_decision_ = false;      // The play has been answered.
-  bool has_media_header_ = false;  // On media_socket_.
+  bool has_decision_ = false;  // The play has been answered.
   bool is_paused_ = false;
   bool is_finished_ = false;
   uint32_t playback_index_ = 0;

@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/controller/core/scripted_shard.h"
@@ -40,10 +39,9 @@ TEST(SilentOriginSeekTest, SeeksOnFullOriginsOutlastTheDetectionOfAFailure) {
   EXPECT_EQ(CountRefusedSeeks(/*has_origin_failed=*/true), 0);
 }
 
-// An expected failure: that origin never becomes down.
+// That origin never becomes down, and takes no added load.
 TEST(SilentOriginSeekTest, SeeksOnFullOriginsSucceedWhileOneIsCutOffFromTheLeader) {
-  const int refused_count = CountRefusedSeeks(/*has_origin_failed=*/false);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused_count, 0), "refused_count");
+  EXPECT_EQ(CountRefusedSeeks(/*has_origin_failed=*/false), 0);
 }
 
 }  // namespace

@@ -23,8 +23,8 @@ constexpr Duration kStreamRetryTimeout = 2500ms;
 // Another attempt of an old play may have started a stream that has ended since. Admitting it again
 // after a longer delay would hold its reservation past the 15 s bound of a reclaim.
 constexpr Duration kMaxPlayForwardingDelay = 5s;
-// A player may have repeated an older locate call elsewhere. Only a number would show that.
-constexpr Duration kMaxUnnumberedLocateDelay = 1s;
+// A player may have repeated an older call elsewhere. Only a number would show that.
+constexpr Duration kMaxUnnumberedCallDelay = 1s;
 // Thousands of calls wait through a takeover, and the oldest are answered before all are planned.
 constexpr ptrdiff_t kMaxRetriesPerFlush = 1024;
 constexpr size_t kMaxLongPollsPerStream = 4;
@@ -92,9 +92,7 @@ Duration GetOriginDetectionDelay(const LeaderContext& context, const StreamEntry
   if (!entry || !entry->relay) return 0s;
   const NodeEntry& origin = context.nodes[entry->origin];
   if (origin.reachability == NodeAvailability::kUp || !origin.outage_time) return 0s;
-  const Instant down_time =
-      context.ledger_origin + *origin.outage_time + kPeerActivityWindow + kNodeDownTimeout;
-  return std::max<Duration>(down_time - time, 0s);
+  return std::max<Duration>(context.ledger_origin + origin.GetMaxDownTime() - time, 0s);
 }
 
 // Whether the call, or a later one of its client, has already been executed.
@@ -103,6 +101,22 @@ bool IsSuperseded(const StreamCall& call, const StreamEntry& entry) {
   // The reply to a kLocate can get lost, and then its plan may be too old to use.
   const bool may_repeat = call.kind == StreamCallKind::kLocate && !entry.is_connected;
   return call.sequence < GetAnsweredSequence(entry) + (may_repeat ? 0 : 1);
+}
+
+Instant EstimateSendTime(const OpenCall& open) {
+  return open.arrival_time - open.call.forwarding_delay;
+}
+
+// Whether the client of a delayed call without a number has evidently continued without it.
+bool MayBeOutdated(const OpenCall& open, const StreamEntry& entry) {
+  const StreamCall& call = open.call;
+  if (call.sequence != 0 || call.forwarding_delay <= kMaxUnnumberedCallDelay) return false;
+  return EstimateSendTime(open) < entry.last_call_send_time ||
+         (call.kind == StreamCallKind::kLocate && entry.is_connected);
+}
+
+void RecordSendTime(const OpenCall& open, StreamEntry& entry) {
+  entry.last_call_send_time = std::max(entry.last_call_send_time, EstimateSendTime(open));
 }
 
 }  // namespace
@@ -193,6 +207,8 @@ void CallHandler::ExecuteOnStream(CallId id, const StreamCall& call, StreamEntry
     RefuseCall(id, {ProblemReason::kStalePlayback, "a seek or a play has replaced this playback"});
   } else if (IsSuperseded(call, entry)) {
     ReplyWithoutChange(id);
+  } else if (MayBeOutdated(*calls_.Find(id), entry)) {
+    calls_.FailCall(id, MakeDelayedCallProblem(call));
   } else if (!log_limiter_.CanLogChange(entry.quota_key, entry.id, context_.now)) {
     RefuseCall(id, MakeChangeRateProblem());
   } else if (call.kind == StreamCallKind::kPause) {
@@ -284,13 +300,19 @@ bool CallHandler::EndExcessParkedStream(StreamId admitted_id, ChangePipeline::Ca
       context_.state.CountStreamsInQuota(entry->quota_key) <= limit) {
     return false;
   }
-  for (const StreamId id : context_.state.ListDisposableStreams(entry->quota_key)) {
-    if (changes_.IsPending(id)) continue;
-    changes_.SubmitChange(context_.planner.EndStream(id, pb::CAUSE_VANISH, context_.ledger_time()),
-                          {}, std::move(on_done));
-    return true;
-  }
-  return false;
+  std::vector<StreamId> ids = context_.state.ListDisposableStreams(entry->quota_key);
+  std::erase_if(ids, [this](StreamId id) { return changes_.IsPending(id); });
+  if (ids.empty()) return false;
+  // The stream whose viewer is least likely to return.
+  const StreamId ended_id = std::ranges::min(ids, {}, [this](StreamId id) {
+    const StreamEntry& parked = *context_.state.FindStream(id);
+    return std::tuple(parked.is_connected, !parked.has_viewer_left,
+                      context_.planner.SummarizeStream(id).planned_at);
+  });
+  changes_.SubmitChange(
+      context_.planner.EndStream(ended_id, pb::CAUSE_VANISH, context_.ledger_time()), {},
+      std::move(on_done));
+  return true;
 }
 
 // Players without cookies differ only by their key, so each stream is given out once, also across
@@ -410,10 +432,6 @@ void CallHandler::ExecuteResume(CallId id, const StreamCall& call, StreamEntry& 
 }
 
 void CallHandler::ExecuteLocate(CallId id, const StreamCall& call, StreamEntry& entry) {
-  if (call.sequence == 0 && entry.is_connected &&
-      call.forwarding_delay > kMaxUnnumberedLocateDelay) {
-    return calls_.FailCall(id, MakeDelayedCallProblem(call));
-  }
   if (AwaitsDisconnectReport(context_, entry, calls_.Find(id)->arrival_time)) {
     return retries_.push_back(id);
   }
@@ -482,6 +500,7 @@ void CallHandler::ReplyWithoutChange(CallId id) {
   const StreamId stream_id = call.stream_id;
   StreamEntry& entry = *context_.state.FindStream(stream_id);
   entry.answered_sequence = std::max(entry.answered_sequence, call.sequence);
+  RecordSendTime(*calls_.Find(id), entry);
   // Without a gap in the numbers, the log already supersedes every earlier call.
   const uint64_t logged_sequence = std::max(entry.revision.call_sequence, entry.durable_sequence);
   if (call.sequence <= logged_sequence + 1) return calls_.ReplyWithStream(id);
@@ -506,7 +525,8 @@ void CallHandler::HandleOutcome(CallId id, const PlanOutcome& outcome, ChangeDet
   if (const auto* refusal = std::get_if<Refusal>(&outcome)) return HandleRefusal(id, *refusal);
   const StreamCall& call = calls_.Find(id)->call;
   details.call_sequence = call.sequence;
-  if (const StreamEntry* entry = context_.state.FindStream(call.stream_id)) {
+  if (StreamEntry* entry = context_.state.FindStream(call.stream_id)) {
+    RecordSendTime(*calls_.Find(id), *entry);
     log_limiter_.CountChange(GetLimitedKey(entry->quota_key), entry->id, context_.now);
   }
   changes_.SubmitChange(

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/check.h"
+#include "protocol/timing.h"
 
 namespace wavelength {
 namespace {
@@ -46,6 +47,10 @@ bool NodeSettings::IsRemoved(NodeAvailability reachability) const {
          (is_drained && reachability == NodeAvailability::kDown);
 }
 
+LedgerTime NodeEntry::GetMaxDownTime() const {
+  return outage_time ? *outage_time + kPeerActivityWindow + kNodeDownTimeout : LedgerTime();
+}
+
 NodeDescription NodeEntry::DescribeNode() const {
   NodeDescription description{
       .name = name(),
@@ -60,7 +65,8 @@ NodeDescription NodeEntry::DescribeNode() const {
       .availability = GetAvailability(),
       .site = record.hello().site().empty() ? site : record.hello().site(),
       .sends_bursts = record.hello().sends_bursts(),
-      .is_removed = IsRemoved()};
+      .is_removed = IsRemoved(),
+      .max_down_time = GetMaxDownTime()};
   // A node that does not answer cannot report a drop.
   if (reachability != NodeAvailability::kUp || is_capacity_outdated)
     description.egress.withheld = description.egress.measured;

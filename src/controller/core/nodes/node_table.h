@@ -54,6 +54,8 @@ struct NodeEntry {
   bool is_draining() const { return settings.is_drained || settings.is_revoked; }
   // The record of a removed node remains, because reservations name nodes by index.
   bool IsRemoved() const { return settings.IsRemoved(reachability); }
+  // For a node that is not up: the time by which it is down, if its last outage is a failure.
+  LedgerTime GetMaxDownTime() const;
 
   // The node as the planner sees it: with the shard's share and the operator's settings applied.
   NodeDescription DescribeNode() const;

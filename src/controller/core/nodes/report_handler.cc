@@ -1,6 +1,13 @@
 #include "controller/core/nodes/report_handler.h"
 
 namespace wavelength {
+namespace {
+
+bool HasViewerClosed(const pb::StreamReport& disconnection) {
+  return !disconnection.has_reset_viewer() && !disconnection.has_viewer_timed_out();
+}
+
+}  // namespace
 
 void ReportHandler::HandleReport(NodeIndex relay, const pb::StreamReport& report) {
   const StreamId id = report.stream_id();
@@ -12,6 +19,7 @@ void ReportHandler::HandleReport(NodeIndex relay, const pb::StreamReport& report
     viewers_.RecordContact(*entry);
     return;
   }
+  if (entry && report.kind() == pb::REPORT_DISCONNECTED) HandleReplacedConnection(*entry, report);
   if (entry && entry->revision.parked_relay == relay) return HandleParkedReport(*entry, report);
   if (!entry || entry->relay != relay) {
     if (context_.state.unloaded_streams().FindRecord(id)) return;  // Its end is not durable yet.
@@ -47,10 +55,17 @@ void ReportHandler::HandleReport(NodeIndex relay, const pb::StreamReport& report
 void ReportHandler::HandleParkedReport(StreamEntry& entry, const pb::StreamReport& report) {
   const NodeIndex relay = *entry.revision.parked_relay;
   UpdateConnection(entry, report);
+  // The report can precede the commit of a suspension. A relay that lacks that plan answers the
+  // repeated commit with REPORT_MISSED.
+  const bool awaits_commit =
+      entry.state == pb::STREAM_SUSPENDED && report.generation() < entry.revision.generation;
   // A relay that has missed the plan of the pause would send without a reservation.
-  if (!entry.is_connected || report.is_clock_running() || report.kind() == pb::REPORT_MISSED) {
+  if (!entry.is_connected || (report.is_clock_running() && !awaits_commit) ||
+      report.kind() == pb::REPORT_MISSED) {
     if (entry.is_connected) viewers_.RecordDisconnection(entry, context_.now);
     if (report.generation() != 0) sessions_.SendRelease(relay, entry.id, report.generation());
+  } else if (report.is_clock_running()) {
+    sessions_.SendCommit(relay, entry.id, entry.revision.generation);
   } else if (report.kind() == pb::REPORT_OFF_PLAN) {
     replanner_.RequestReplan(entry.id, ReplanReason::kOffPlan);
   }
@@ -72,13 +87,22 @@ void ReportHandler::HandleViewerlessStreams(const pb::ForwardedCapacity& forward
   }
 }
 
+void ReportHandler::HandleReplacedConnection(StreamEntry& entry, const pb::StreamReport& report) {
+  if (entry.is_connected || report.generation() >= entry.revision.min_token_generation ||
+      report.generation() < entry.connection_generation || !HasViewerClosed(report) ||
+      !context_.planner.SummarizeStream(entry.id).is_stock_player) {
+    return;
+  }
+  entry.has_viewer_left = true;
+  viewers_.RecordDisconnection(entry, context_.now - Duration(report.disconnected_us()));
+}
+
 void ReportHandler::UpdateConnection(StreamEntry& entry, const pb::StreamReport& report) {
   const bool is_current = report.generation() >= entry.revision.min_token_generation;
   const bool is_connected = is_current && (report.is_connected() || entry.is_cache_fill);
   entry.was_reset_by_relay = is_current && report.has_reset_viewer();
   if (is_connected && !entry.is_connected) viewers_.RecordConnection(entry);
-  if (is_current && report.has_disconnected_us())
-    entry.has_viewer_left = !report.has_reset_viewer() && !report.has_viewer_timed_out();
+  if (is_current && report.has_disconnected_us()) entry.has_viewer_left = HasViewerClosed(report);
   if (!is_connected && (entry.is_connected || report.has_disconnected_us())) {
     viewers_.RecordDisconnection(entry, context_.now - Duration(report.disconnected_us()));
   }

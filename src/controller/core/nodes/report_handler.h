@@ -24,6 +24,9 @@ class ReportHandler {
 
  private:
   void HandleParkedReport(StreamEntry& entry, const pb::StreamReport& report);
+  // A stock player can close its connection just before its relay executes the change that
+  // replaces it. The player has then left, as if the report had preceded that change.
+  void HandleReplacedConnection(StreamEntry& entry, const pb::StreamReport& report);
   void UpdateConnection(StreamEntry& entry, const pb::StreamReport& report);
   void ResolveSwitch(StreamEntry& entry, const pb::StreamReport& report);
   void HandleInitialReport(NodeIndex relay, const StreamEntry& entry,

@@ -20,7 +20,7 @@ std::set<std::string_view> ListTargets(const ShardStatus& status, pb::OperatorRe
 void EraseRemovedNodes(ShardStatus& status) {
   const std::set<std::string_view> names = ListTargets(status, pb::OperatorRecord::DRAIN_NODE);
   std::erase_if(status.nodes, [&](const NodeStatus& node) {
-    return !node.is_responsive() && node.egress().usage.stream_count == 0 &&
+    return !node.is_responsive() && node.CountStreams() == 0 &&
            (node.is_removed || names.contains(node.name()));
   });
 }

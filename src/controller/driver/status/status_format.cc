@@ -70,7 +70,7 @@ json::object DescribeNode(const NodeStatus& node) {
           {"region", node.record.hello().region()},
           {"url", node.record.hello().url()},
           {"availability", GetAvailabilityName(node)},
-          {"stream_count", node.egress().usage.stream_count},
+          {"stream_count", node.CountStreams()},
           {"cache_fill_count", node.egress().usage.cache_fill_count},
           {"unprotected_count", node.egress().usage.unprotected_count}};
 }

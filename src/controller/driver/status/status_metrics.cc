@@ -51,7 +51,7 @@ class StatusMetrics {
     SetGauge("stalled_streams", "Streams whose clients reported a stall in the last minute",
              report_.statistics.stalled_viewer_count);
     for (const NodeStatus& node : status_.nodes) {
-      SetGauge("node_streams", "Streams on the node", node.egress().usage.stream_count,
+      SetGauge("node_streams", "Streams on the node", node.CountStreams(),
                {{"node", node.name()}, {"availability", std::string(GetAvailabilityName(node))}});
     }
   }

@@ -1,0 +1,12 @@
+# A suspension reset a playing stock player
+
+- **Finder:** a model developer, from the fix that lets a parked player keep its connection.
+- **Symptom:** A deep drop ended the film of VLC, GStreamer or plain ffmpeg, although the capacity returned seconds later.
+- **Cause:** A suspended stream was released on its relay. The step before a suspension also moved such a player to another relay, which resets it too.
+- **Fix:** A player that cannot reconnect is not moved. Its relay gets the plan of a pause, and the log names that relay, as for a parked
+  stream. The player makes no call, so the leader tries to resume it twice a second, at the clock that its buffered video has reached.
+  A report with a running clock can precede the commit. The leader then repeats the commit, and releases the stream only if the relay lacks that plan.
+- **Test:** `KeptConnectionTest.ASuspendedPlayerContinuesOnItsConnectionAfterATakeover` and `ARelayThatHasMissedASuspensionReleasesTheStream`;
+  `test_playing_player_keeps_its_connection_through_a_suspension`.
+- **Cost:** Such a player waits for its own relay although another has room. That includes `ffmpeg -reconnect 1` without `reconnects=1`, until its
+  read timeout. No format changes; a leader of 0.2.0 closes the connection. Speed was not measured.
