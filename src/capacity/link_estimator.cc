@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "capacity/backlog_detector.h"
 #include "capacity/link_rates.h"
 #include "capacity/probe_target.h"
 
@@ -32,6 +33,9 @@ constexpr Duration kMaxBurstQueueDelay = 50ms;
 
 // A smaller increase of the limit is within the measurement error, and is ignored.
 constexpr double kMinLimitIncrease = 0.06;
+
+// A queue of the opposite direction delays the timestamps that show it, or loses them.
+constexpr Duration kMaxRevocationDelay = 1s;
 
 constexpr Duration kRecoveryProbeInterval = 1s;
 constexpr double kRecoveryOfferedRatio = 1.25;
@@ -85,6 +89,7 @@ PaddingOrder LinkEstimator::HandleSample(LinkSample sample) {
   next_backlog_check_time_ = sample.time + kBacklogCheckInterval;
   if (sample.time - measurement_time_ > kMeasurementLifetime) measured_ = Rate();
   pacing_.AddSample(sample);
+  CheckRevocableDrop(sample);
   if (sample.time < GetProbeTime()) {
     if (!NeedsEarlyProbe(sample)) return {};
     next_early_probe_time_ = sample.time + kMinEarlyProbeInterval;
@@ -135,6 +140,7 @@ pb::LinkCapacity LinkEstimator::GetCapacity() const {
   pb::LinkCapacity capacity = MakeLinkCapacity(measured_, limit_, configured_);
   capacity.set_used_bps(media_rate_.count());
   capacity.set_carried_bps(pacing_.GetCarriedRate().count());
+  capacity.set_is_media_waiting(pacing_.is_media_waiting());
   capacity.set_queue_delay_us(pacing_.GetQueueDelay().count());
   return capacity;
 }
@@ -248,7 +254,9 @@ void LinkEstimator::HandleSaturation(const ProbeResult& result, std::optional<Ra
       next_probe_time_ = now;
       return;
     }
+    const Rate former_limit = limit_;
     SetLimit(rate, now);
+    if (result.is_revocable) revocable_drop_ = {former_limit, now + kMaxRevocationDelay};
   }
   measured_ = ComputeTarget();
 }
@@ -287,8 +295,18 @@ void LinkEstimator::SetLimit(Rate limit, Instant now) {
   measured_ = std::min(measured_, limit_);
   pacing_.SetLimit(limit_);
   recovery_start_.reset();
+  revocable_drop_.reset();
   next_recovery_probe_time_ = now + kRecoveryProbeInterval;
   next_remeasurement_time_ = now + kRemeasurementInterval;
+}
+
+void LinkEstimator::CheckRevocableDrop(const LinkSample& sample) {
+  if (!revocable_drop_) return;
+  if (sample.time > revocable_drop_->expiry || sample.queue_delays.forward >= kMinQueueingDelay) {
+    revocable_drop_.reset();
+  } else if (sample.queue_delays.reverse >= kMaxBurstQueueDelay) {
+    SetLimit(revocable_drop_->former_limit, sample.time);
+  }
 }
 
 }  // namespace wavelength

@@ -32,6 +32,11 @@ class LinkEstimator {
   Rate GetIdleRate() const;
 
  private:
+  struct RevocableDrop {
+    Rate former_limit;
+    Instant expiry;
+  };
+
   bool IsLoaded() const { return demand_ > limit_ / 2; }
   Rate ComputeHeadroom() const;
   // The rate that probes should confirm: the demand plus headroom, changed only in large steps.
@@ -47,6 +52,8 @@ class LinkEstimator {
   void HandleLowerBound(Rate rate, Instant now);
   void HandleRecoveryFailure(Instant now);
   void SetLimit(Rate limit, Instant now);
+  // Restores the former limit if the opposite direction turns out to have caused the last drop.
+  void CheckRevocableDrop(const LinkSample& sample);
 
   // All rates are goodput, before the slack is subtracted.
   Rate configured_;
@@ -64,7 +71,8 @@ class LinkEstimator {
   std::optional<LinkSample> probe_start_;  // Of the current or last probe.
   // The result of the last probe, if it needs a second one.
   std::optional<Rate> unconfirmed_limit_;
-  Instant measurement_time_;  // When the last probe ended.
+  std::optional<RevocableDrop> revocable_drop_;  // See ProbeResult::is_revocable.
+  Instant measurement_time_;                     // When the last probe ended.
   Instant next_probe_time_;
 
   // A loaded link is sampled between probes too. An unexplained backlog starts the next one early.

@@ -107,7 +107,8 @@ std::optional<ProbeResult> LinkProbe::AddSample(const LinkSample& sample, bool h
   if (fit && IsConclusive(*fit)) {
     return ProbeResult{.kind = ProbeResult::Kind::kSaturated,
                        .rate = ComputeCapacity(*fit),
-                       .is_certain_drop = IsCertainDrop(*fit)};
+                       .is_certain_drop = IsCertainDrop(*fit),
+                       .is_revocable = !IsPrecise(*fit) && !HasForwardQueue()};
   }
   const bool is_over =
       goal_.is_remeasurement && !fit
@@ -138,6 +139,11 @@ bool LinkProbe::IsConclusive(const RateFit& fit) const {
   }
   // A queue in the opposite direction delays padding too, but it drains at times.
   return HasTimedOut() && FindBacklogStart() <= FindPoint(kMinImpreciseBacklogTime);
+}
+
+bool LinkProbe::HasForwardQueue() const {
+  return std::ranges::any_of(
+      points_, [](const Point& point) { return point.forward_delay >= kMinQueueingDelay; });
 }
 
 bool LinkProbe::HasReverseQueue() const {
@@ -260,7 +266,7 @@ void LinkProbe::AppendPoint(const LinkSample& sample, bool has_backlog) {
   points_.push_back({sample.time, sample.GetTotalDelivered(), sample.media_delivered,
                      sample.media_delivered, sample.padding.outstanding,
                      is_backlogged ? LinkState::kSaturated : ClassifySample(sample), has_backlog,
-                     sample.queue_delays.reverse});
+                     sample.queue_delays.reverse, sample.queue_delays.forward});
   // Otherwise padding would count before the media that it has displaced is missed.
   points_.back().aligned_delivered += InterpolatePadding(sample.time - media_lag_);
   const Duration elapsed = GetElapsedTime();

@@ -34,6 +34,9 @@ struct ProbeResult {
   Rate rate;
   Bytes undelivered_padding;     // Only if kPassed: the least of the last 40 ms.
   bool is_certain_drop = false;  // Only if kSaturated: noise cannot explain the rate.
+  // Only if kSaturated: the rate was unsteady and no queue was seen, as if acknowledgements were
+  // lost.
+  bool is_revocable = false;
 };
 
 // One test of a link. It ends after a round trip and 40 to 240 ms if the link carries the required
@@ -72,6 +75,7 @@ class LinkProbe {
     LinkState state = LinkState::kUnsaturated;
     bool has_backlog = false;
     Duration reverse_delay{};
+    Duration forward_delay{};
 
     bool IsDrained() const { return state == LinkState::kUnsaturated && !has_backlog; }
   };
@@ -107,6 +111,7 @@ class LinkProbe {
   std::optional<RateFit> FitBestWindow() const;
   bool IsPrecise(const RateFit& fit) const;
   bool IsConclusive(const RateFit& fit) const;
+  bool HasForwardQueue() const;
   bool HasReverseQueue() const;
   // The rate at which an egress carried the bytes, if their acknowledgements waited in a queue.
   std::optional<Rate> FitRateBeforeReverseQueue() const;

@@ -176,6 +176,24 @@ TEST(LinkEstimatorTest, AQueueOfTheOppositeDirectionLowersOnlyTheMeasuredRate) {
   EXPECT_EQ(link.limit_change_count, 0);
 }
 
+TEST(LinkEstimatorTest, ADeepDropOfTheOppositeDirectionRevokesARecentImpreciseDrop) {
+  ModelLink link(0.6, 0.05);
+  RunWithAcknowledgementLoss(link, 1s);
+  ASSERT_LT(link.GetLimit(), 0.3);
+  link.queue_delays.reverse = kMaxQueueDelay;
+  RunWithAcknowledgementLoss(link, 200ms);
+  EXPECT_NEAR(link.GetLimit(), 1, 0.001);
+}
+
+TEST(LinkEstimatorTest, ADropThatHadAQueueOfItsOwnIsNotRevoked) {
+  ModelLink link(0.6, 0.05);
+  link.queue_delays.forward = kMaxQueueDelay;
+  RunWithAcknowledgementLoss(link, 1s);
+  link.queue_delays = {.reverse = kMaxQueueDelay};
+  RunWithAcknowledgementLoss(link, 1s);
+  EXPECT_LT(link.GetLimit(), 0.3);
+}
+
 TEST(LinkEstimatorTest, AQueueThatSparesOtherRelaysLowersOnlyTheMeasuredRate) {
   for (const Duration local_delay : {Duration(2ms), kMaxQueueDelay}) {
     ModelLink link(0.6, 0.25);

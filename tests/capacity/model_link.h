@@ -64,6 +64,7 @@ class ModelLink {
 
   double capacity = 1;
   double peer_capacity = 100;         // The peers report that they limit the padding to this.
+  double media_capacity = 100;        // Of a bottleneck that no padding crosses.
   bool is_padding_stalled = false;    // As the estimator observes it.
   bool reports_media_backlog = true;  // An ingress link does not.
   Duration acknowledgement_delay{};
@@ -86,9 +87,12 @@ class ModelLink {
     sample_.media_submitted += submitted;
     const Bytes budget = full_rate_.ScaleBy(capacity) * step;
     const Bytes peer_budget = full_rate_.ScaleBy(peer_capacity) * step;
-    const double share = budget / std::max(media_backlog + padding.outstanding, budget);
+    const Bytes media_budget = full_rate_.ScaleBy(media_capacity) * step;
+    const Bytes ready_media =
+        media_capacity < capacity ? std::min(media_backlog, media_budget) : media_backlog;
+    const double share = budget / std::max(ready_media + padding.outstanding, budget);
     const Bytes padding_size = std::min(padding.outstanding.ScaleBy(share), peer_budget);
-    const Bytes media_size = std::min(media_backlog, budget - padding_size);
+    const Bytes media_size = std::min(ready_media, budget - padding_size);
     media_backlog -= media_size;
     padding.outstanding -= padding_size;
     sample_.media_delivered += media_size;

@@ -240,7 +240,8 @@ class ProbingMonitor final : public PassiveMonitor {
         current.measured_bps() != former.measured_bps()) {
       capacity_.set_version(capacity_.version() + 1);
     } else if (current.used_bps() == former.used_bps() &&
-               current.carried_bps() == former.carried_bps()) {
+               current.carried_bps() == former.carried_bps() &&
+               current.is_media_waiting() == former.is_media_waiting()) {
       return;
     }
     listener_(capacity_);

@@ -162,6 +162,17 @@ TEST_F(SharedLinkTest, AnOriginWithRoomDoesNotExplainItsOnlyLatePath) {
   }
 }
 
+TEST_F(SharedLinkTest, AnOriginWhoseMediaWaitsForItsLinkExplainsItsOnlyLatePath) {
+  shard_.GetNode("origin-0").amend_acknowledgement = [](auto&, pb::NodeMessage& message) {
+    pb::LinkCapacity& egress = *message.mutable_capacity()->mutable_egress();
+    egress.set_used_bps((8_Gbps).count());
+    egress.set_is_media_waiting(true);
+  };
+  shard_.RunFor(4s);
+  ReportLatePaths(1, 3s);
+  EXPECT_EQ(GetLoggedLimit("origin-0->relay-0"), 0);
+}
+
 void EnablePathProbes(ScriptedShard& shard, Duration round_trip, const auto& report_probe,
                       bool reports_proofs = true) {
   for (size_t node = 0; node < shard.nodes.size(); ++node) {

@@ -129,7 +129,8 @@ DeliveryMonitor::LinkView DeliveryMonitor::ViewLink(ResourceId link) const {
           .share_ppm = node.record.share_ppm(),
           .drop_time = node.large_drop_time,
           .is_reachable = is_reachable,
-          .has_deep_drop = IsDeepDrop(Rate(reported.limit_bps()), Rate(reported.nominal_bps()))};
+          .has_deep_drop = IsDeepDrop(Rate(reported.limit_bps()), Rate(reported.nominal_bps())),
+          .is_media_waiting = reported.is_media_waiting()};
 }
 
 void DeliveryMonitor::SetLimit(ResourceId link, Rate limit) {
@@ -177,7 +178,9 @@ void DeliveryMonitor::ExplainLatePaths() {
     const LinkView view = ViewLink(link);
     const Rate whole_late_rate = ExtrapolateShare(late_rate, view.share_ppm);
     const Rate used = std::max(view.used, whole_late_rate);
-    const bool is_mostly_on_time = late_path_counts[link] == 1 && whole_late_rate * 3 < used;
+    // Media that waits for the link makes any path late, and at times only one.
+    const bool is_mostly_on_time =
+        late_path_counts[link] == 1 && whole_late_rate * 3 < used && !view.is_media_waiting;
     const double min_fraction = is_mostly_on_time ? kMinFullFractionForOnePath : kMinFullFraction;
     if ((view.limit > Rate() && used >= view.limit.ScaleBy(min_fraction)) || view.has_deep_drop ||
         view.drop_time > context_.ledger_time() - kDropBacklogTime) {

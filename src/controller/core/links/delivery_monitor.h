@@ -34,8 +34,9 @@ class DeliveryMonitor {
     uint32_t share_ppm = 0;
     std::optional<LedgerTime> drop_time;
     bool is_reachable = true;
-    bool has_deep_drop = false;   // According to the probes of a node's link.
-    bool is_path_probed = false;  // Its measured rate is proven on the media's own paths.
+    bool has_deep_drop = false;     // According to the probes of a node's link.
+    bool is_media_waiting = false;  // See pb::LinkCapacity.
+    bool is_path_probed = false;    // Its measured rate is proven on the media's own paths.
   };
 
   // The origins' egress links, then the relays' ingress links, then the shared links.
