@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/capacity/model_backbone.h"
@@ -72,6 +73,34 @@ TEST(FalseDropTest, RelaysThatOtherRelaysPaddingFillsAreNoSharedBottleneck) {
   backbone.limits.received_rates = {{0, 17_Gbps}, {1, 17_Gbps}};
   backbone.RunFor(1500ms);
   EXPECT_NEAR(backbone.GetLimit(0), 29, 0.1);
+}
+
+TEST(FalseDropTest, APathsShareOfAQueuedBackboneIsNoNewLink) {
+  for (const bool has_own_queue : {false, true}) {
+    ModelBackbone backbone({{0}, {1}}, 10_Gbps);
+    backbone.common_queueing_delay = 20ms;
+    backbone.has_standing_queue = has_own_queue;
+    backbone.SetLoad(8_Gbps, 7_Gbps);
+    backbone.RunFor(2s);
+    backbone.capacity = 700_Mbps;
+    backbone.RunFor(3s);
+    EXPECT_EQ(backbone.estimator->link_count(), has_own_queue ? 4 : 3);
+  }
+}
+
+// A known exception of docs/promises.md.
+TEST(FalseDropTest, ExpectedFailureADropOfTheRelaysIsNotBlamedOnTheBackbone) {
+  ModelBackbone backbone(kAllPaths, std::nullopt);
+  backbone.has_standing_queue = true;
+  backbone.capacity = 40_Gbps;
+  backbone.SetLoad(32_Gbps, 30_Gbps);
+  backbone.RunFor(2s);
+  // Padding between the relays takes the rest of their links.
+  backbone.capacity = 24_Gbps;
+  backbone.RunFor(900ms);
+  backbone.limits.regions.assign(2, 13_Gbps);
+  backbone.RunFor(2s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(backbone.GetLimit(0), 0), "GetLimit");
 }
 
 TEST(FalseDropTest, ADropOfTheOriginsIsNotBlamedOnADownlink) {

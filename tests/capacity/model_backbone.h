@@ -75,10 +75,11 @@ class ModelBackbone {
   bool are_origin_links_full = false;  // Of the padding of their own probes.
   bool are_paths_always_late = false;
   bool are_probes_interrupted = false;
-  bool has_standing_queue = false;  // While the bottleneck is saturated.
-  double short_probe_factor = 1;    // The error of the rate that a saturated short probe reports.
-  double short_proof_fraction = 1;  // Of the rate that a short probe carries.
-  double reserved_fraction = 1;     // Of the demand.
+  bool has_standing_queue = false;   // While the bottleneck is saturated.
+  Duration common_queueing_delay{};  // Of all paths, at all times.
+  double short_probe_factor = 1;     // The error of the rate that a saturated short probe reports.
+  double short_proof_fraction = 1;   // Of the rate that a short probe carries.
+  double reserved_fraction = 1;      // Of the demand.
   std::vector<uint32_t> silent_interval_masks = std::vector(4, 0U);  // Of each origin's paths.
   NodeLimits limits{std::vector(4, 10_Gbps), std::vector(2, 20_Gbps)};
   std::optional<BackboneEstimator> estimator;
@@ -114,7 +115,8 @@ class ModelBackbone {
       delivery.set_media_bps(std::min(media_ / kAllPaths.size(), carried).count());
       delivery.set_silent_interval_mask(silent_interval_masks[path.origin]);
       delivery.set_backlog_fraction(path_fraction < 1 || are_paths_always_late ? 1 : 0);
-      delivery.set_min_queueing_delay_us(has_standing_queue && path_fraction < 1 ? 50'000 : 0);
+      delivery.set_min_queueing_delay_us(common_queueing_delay.count() +
+                                         (has_standing_queue && path_fraction < 1 ? 50'000 : 0));
     });
     for (const size_t origin : limits.unreachable_origins) reports[origin].reset();
     return reports;

@@ -29,6 +29,7 @@ class PathPaddingTest : public testing::Test, public PathProbeEffects {
   }
 
   void OrderPadding(const std::string& /*region*/, const PaddingOrder& order) override {
+    ordered_size_ += order.size;
     if (!is_paused_) region_.padding_delivered += order.size;
   }
 
@@ -36,12 +37,12 @@ class PathPaddingTest : public testing::Test, public PathProbeEffects {
     delivery_ = report.regions(0);
   }
 
-  void StartProbe(bool is_long) {
+  void StartProbe(bool is_long, Rate padding_rate = 50_Mbps) {
     pb::PathProbeOrder order;
     order.set_is_long(is_long);
     pb::PathProbeOrder::Padding& padding = *order.add_padding();
     padding.set_region("region");
-    padding.set_rate_bps((50_Mbps).count());
+    padding.set_rate_bps(padding_rate.count());
     padding.set_offered_bps((100_Mbps).count());
     padding.set_replaces_media(true);
     probe_.StartProbe(0, order, now_);
@@ -54,6 +55,7 @@ class PathPaddingTest : public testing::Test, public PathProbeEffects {
   Instant now_{1h};
   RegionSample region_{.padding = {.state = PaddingState::kDraining}};
   bool is_paused_ = false;
+  Bytes ordered_size_;
   pb::RegionDelivery delivery_;
   PathProbe probe_{*this};
 };
@@ -66,6 +68,19 @@ TEST_F(PathPaddingTest, AShortProbeDoesNotReplaceMediaThatWaitsForItsConnections
   StartProbe(/*is_long=*/false);
   RunFor(1s);
   EXPECT_NEAR(Rate(delivery_.carried_bps()) / 10_Mbps, 1, 0.1);
+}
+
+TEST_F(PathPaddingTest, PaddingDoesNotReplaceMediaThatALongQueueDelays) {
+  for (const bool is_long : {false, true}) {
+    for (const Duration delay : {20ms, 75ms}) {
+      region_.queueing_delay = delay;
+      ordered_size_ = 0_B;
+      StartProbe(is_long, /*padding_rate=*/10_Mbps);
+      RunFor(1s);
+      const Rate rate = ordered_size_ / GetPathProbeDuration(is_long);
+      EXPECT_TRUE(delay == 20ms ? rate > 70_Mbps : rate < 15_Mbps) << rate.count();
+    }
+  }
 }
 
 TEST_F(PathPaddingTest, ReportsTheIntervalsInWhichThePathOrTheOriginPaused) {

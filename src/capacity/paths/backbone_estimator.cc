@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "capacity/backlog_detector.h"
 #include "capacity/paths/padding_plan.h"
 #include "capacity/paths/path_probe.h"
@@ -49,6 +51,11 @@ Rate SumNodeLimits(const NodeLimits& limits, const PathSet& paths) {
   for (const size_t index : paths.origins) egress += limits.origins[index];
   for (const size_t index : paths.destinations) ingress += limits.regions[index];
   return std::min(egress, ingress);
+}
+
+bool IsProperSubset(const PathSet& inner, const PathSet& outer) {
+  return inner.size() < outer.size() && std::ranges::includes(outer.origins, inner.origins) &&
+         std::ranges::includes(outer.destinations, inner.destinations);
 }
 
 bool IsKnownLinkQueued(const Bottleneck& bottleneck, const ProbeEvidence& evidence) {
@@ -161,7 +168,8 @@ std::vector<pb::PathProbeOrder> BackboneEstimator::PlanProbe(const NodeLimits& l
   if (!suspects_.empty()) {
     for (PaddingGoal& goal : goals) goal.target_rate = Rate();
   }
-  for (const Suspect& suspect : suspects_) {
+  // The first suspect has the strongest evidence, so it gets the nodes' room first.
+  for (const Suspect& suspect : std::views::reverse(suspects_)) {
     goals.insert(goals.begin(), {suspect.paths, suspect.next_offered, suspect.next_offered});
   }
   AddNodeGoals(limits, now, goals);
@@ -239,6 +247,14 @@ ProbeEvidence BackboneEstimator::CollectEvidence(const PathProbeReports& reports
   return evidence;
 }
 
+bool BackboneEstimator::HasOuterQueue(const PathSet& paths, const ProbeEvidence& evidence) const {
+  const auto shares_queue = [&](const PathSet& outer) {
+    return IsProperSubset(paths, outer) && evidence.SharesQueue(paths, outer);
+  };
+  // No link has all paths of the only origin.
+  return shares_queue(media_.all_paths()) || std::ranges::any_of(link_paths_, shares_queue);
+}
+
 LinkObservation BackboneEstimator::ObserveLink(size_t index, const ProbeEvidence& evidence) const {
   const PathSet& paths = link_paths_[index];
   LinkObservation observation{
@@ -249,24 +265,20 @@ LinkObservation BackboneEstimator::ObserveLink(size_t index, const ProbeEvidence
       .is_within_full_link = evidence.ComputeIngressLoad(paths) >= kMinFullIngressFraction,
       .unreported_media = evidence.unreported_media.SumValues(paths)};
   const int own_count = links_[index].IsFull(observation.carried) ? 1 : 0;
-  bool has_outer_queue = false;
   for (size_t other = 0; other < links_.size(); ++other) {
     const PathSet& outer = link_paths_[other];
-    if (outer.size() <= paths.size() || !std::ranges::includes(outer.origins, paths.origins) ||
-        !std::ranges::includes(outer.destinations, paths.destinations)) {
-      continue;
-    }
-    observation.is_within_full_link |= links_[other].IsFull(evidence.carried.SumValues(outer));
-    has_outer_queue |= evidence.SharesQueue(paths, outer);
+    observation.is_within_full_link |=
+        IsProperSubset(paths, outer) && links_[other].IsFull(evidence.carried.SumValues(outer));
   }
   // What the link carried is then only its share of the wider bottleneck.
-  if (has_outer_queue) return observation;
+  if (HasOuterQueue(paths, evidence)) return observation;
   bool has_open_path = false;
   paths.VisitPaths([&](PathIndex path) {
     has_open_path |=
         evidence.full_resource_counts[path] == own_count && evidence.full_egress_counts[path] == 0;
   });
   observation.is_queued = has_open_path && evidence.HasStandingQueue(paths);
+  observation.has_pause = evidence.HasPause(paths);
   if (has_open_path && evidence.HasShortfall(paths)) {
     observation.has_standing_queue = observation.is_queued;
     observation.is_backlogged = ArePathsLate(evidence.states, paths);
@@ -325,6 +337,12 @@ void BackboneEstimator::HandleReports(const PathProbeReports& reports, const Nod
   }
   IgnoreExplainedPaths(limits, evidence);
   const std::vector<Suspect> former_suspects = std::exchange(suspects_, {});
+  // Busy origins may have had no room for a suspect's padding. Its queue then kept it saturated.
+  for (const Suspect& suspect : former_suspects) {
+    if (evidence.HasIsolatedQueue(suspect.paths)) {
+      evidence.RaiseOffer(suspect.paths, suspect.next_offered);
+    }
+  }
   for (const Bottleneck& bottleneck :
        FindBottlenecks(evidence.states, link_paths_, &evidence.queueing_delays)) {
     const PathSet& paths = bottleneck.paths;
@@ -381,6 +399,15 @@ bool BackboneEstimator::IsSuspect(const Bottleneck& bottleneck, const ProbeEvide
   if (evidence.carried.SumValues(paths) == Rate()) return false;
   // A long probe that was meant for other paths may have offered these no more than they carry.
   if (evidence.is_long && !evidence.HasShortfall(paths) && !(is_new && is_queued)) return false;
+  // The shortfall can be their share of a wider bottleneck. That of a known link which may be
+  // overcommitted is still measured, unless the queue can be that of its only origin.
+  const bool may_be_overcommitted =
+      bottleneck.resource_index &&
+      !links_[*bottleneck.resource_index].CoversReservations(evidence.carried.SumValues(paths));
+  if (evidence.is_long && (!may_be_overcommitted || layout_.origins.size() == 1) &&
+      HasOuterQueue(paths, evidence)) {
+    return false;
+  }
   const bool covers_reservations =
       bottleneck.resource_index &&
       links_[*bottleneck.resource_index].CoversReservations(evidence.proven.SumValues(paths));

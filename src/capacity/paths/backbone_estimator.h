@@ -84,6 +84,8 @@ class BackboneEstimator {
   void RecordOriginDrops(const NodeLimits& limits, Instant now);
   bool HasJustDropped(size_t origin, Instant now) const;
   void ApplyNodeLimits(const NodeLimits& limits, Instant now);
+  // Whether `paths` had no queue beyond that of a wider resource.
+  bool HasOuterQueue(const PathSet& paths, const ProbeEvidence& evidence) const;
   LinkObservation ObserveLink(size_t index, const ProbeEvidence& evidence) const;
   // Ignores the paths whose delay a resource that carries its limit explains.
   void IgnoreExplainedPaths(const NodeLimits& limits, ProbeEvidence& evidence) const;

@@ -18,7 +18,8 @@ constexpr Duration kLongWindow = 220ms;
 constexpr Duration kMaxRoundTrip = 200ms;
 // Padding that has waited for this long stops further orders, so it displaces little media.
 constexpr Duration kMaxPaddingDelay = 60ms;
-constexpr double kMaxReplacedFraction = 0.35;  // Of the offered rate, at that delay.
+constexpr double kMaxReplacedFraction = 0.35;       // Of the offered rate, at that delay.
+constexpr Duration kMinSaturatedQueueDelay = 50ms;  // Bursts add less to the queue of a link.
 // A longer gap between samples means that this machine was overloaded or paused.
 constexpr Duration kMaxSampleInterval = 50ms;
 // Of the offered rate. TCP shares a link equally among connections, so padding that replaced
@@ -128,6 +129,11 @@ Bytes PathProbe::ComputeMaxOutstanding(const RegionSample& sample,
   const bool yields = IsMediaDelayed(sample) && !(report_->is_long() && region.has_media_caught_up);
   // Unsent media keeps the link full without padding.
   if (yields && sample.has_unsent_media) return 0_B;
+  // Such a queue keeps the link busy between bursts. The media that is missing is then delayed, and
+  // padding that replaced it would keep its streams from catching up.
+  if (sample.queueing_delay >= kMinSaturatedQueueDelay) {
+    return Rate(region.order.rate_bps()) * (round_trip_ + kSampleInterval);
+  }
   const Rate replaced_rate = region.order.replaces_media()
                                  ? Rate(region.order.offered_bps()).ScaleBy(kMaxReplacedFraction)
                                  : Rate();

@@ -54,6 +54,11 @@ void ProbeEvidence::AddDelivery(PathIndex path, const pb::RegionDelivery& delive
   }
 }
 
+void ProbeEvidence::RaiseOffer(const PathSet& paths, Rate rate) {
+  const Rate step = std::max(rate - offered.SumValues(paths), Rate()) / paths.size();
+  paths.VisitPaths([&](PathIndex path) { offered[path] += step; });
+}
+
 bool ProbeEvidence::HasShortfall(const PathSet& paths) const {
   return carried.SumValues(paths) <
          offered.SumValues(paths).ScaleBy(is_long ? kMaxLongShortfallFraction
@@ -70,6 +75,12 @@ bool ProbeEvidence::HasPause(const PathSet& paths) const {
 
 bool ProbeEvidence::HasStandingQueue(const PathSet& paths) const {
   return ArePathsLate(queue_states, paths);
+}
+
+bool ProbeEvidence::HasIsolatedQueue(const PathSet& paths) const {
+  const PathSet origin_paths{paths.origins, states.all_paths().destinations};
+  return HasStandingQueue(paths) &&
+         HasOwnQueue(queueing_delays, paths, origin_paths, kMinQueueingDelay);
 }
 
 bool ProbeEvidence::SharesQueue(const PathSet& inner, const PathSet& outer) const {

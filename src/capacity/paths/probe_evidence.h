@@ -13,9 +13,13 @@ struct ProbeEvidence {
   ProbeEvidence(const PathGrid<Rate>& media, size_t origin_count, const std::vector<Rate>& ingress);
 
   void AddDelivery(PathIndex path, const pb::RegionDelivery& delivery);
+  // Raises the sum of `offered` over `paths` to at least `rate`.
+  void RaiseOffer(const PathSet& paths, Rate rate);
 
   // Bursts and the relays' own padding do not keep the links of all relays full for a whole probe.
   bool HasStandingQueue(const PathSet& paths) const;
+  // Whether such a queue delayed `paths` more than all other paths of their origins.
+  bool HasIsolatedQueue(const PathSet& paths) const;
   // Whether the origins' own links explain all late paths among `paths`.
   bool IsDelayedByOrigins(const PathSet& paths) const;
   // Whether a standing queue delays another path of `outer` about as much as those of `inner`.

@@ -137,12 +137,30 @@ void SharedLinkEstimator::HandleObservation(const LinkObservation& observation, 
   if ((observation.is_long || disproves_limit) && GetUpperBound() < max_rate_) {
     HandleRemeasurement(observation, now);
   }
+  CorrectLimit(observation, now);
   // The padding for other links can fill this one, and is then limited by it.
   is_binding_ =
       observation.carried >= GetUpperBound().ScaleBy(kMinBindingFraction) ||
       std::max(ComputeTarget(), demand_ + kMinUsableRate.ScaleBy(byte_scale_)) >= GetUpperBound();
   if (observation.has_standing_queue) CapMeasurements(observation.carried);
   AddMeasurement(observation, now);
+}
+
+void SharedLinkEstimator::CorrectLimit(const LinkObservation& observation, Instant now) {
+  const Rate limit = GetUpperBound();
+  if (!observation.is_queued || observation.is_within_full_link || limit >= max_rate_) {
+    return queued_rate_.reset();
+  }
+  if (!observation.is_long || observation.has_pause) return;
+  const Rate carried = observation.carried + observation.unreported_media;
+  // A link that is not full becomes a suspect, which further probes measure.
+  if (carried < limit.ScaleBy(kMinBindingFraction)) return queued_rate_.reset();
+  const Rate rate = std::max(carried, limit.ScaleBy(kMinFullFraction));
+  const std::optional<Rate> former_rate = std::exchange(queued_rate_, rate);
+  if (IsFull(carried) && AddSlack(carried) < limit) return HandleSaturation(carried, now);
+  if (former_rate && *former_rate + rate < limit * 2) {
+    HandleSaturation((*former_rate + rate) / 2, now);
+  }
 }
 
 void SharedLinkEstimator::AddMeasurement(const LinkObservation& observation, Instant now) {
@@ -221,9 +239,11 @@ void SharedLinkEstimator::HandleSaturation(Rate carried, Instant now) {
   estimate_.is_suspected = false;
   const Rate limit = std::max(carried.ScaleBy(1 - kLongProbeError), kMinLimit.ScaleBy(byte_scale_));
   if (limit >= GetUpperBound()) return;
+  decreases_.push_back({now, estimate_.limit, estimate_.nominal});
   if (!has_configured_rate_) estimate_.nominal = std::max(estimate_.nominal, limit);
   estimate_.limit = limit;
   last_decrease_time_ = now;
+  queued_rate_.reset();
   CapMeasurements(limit);
   max_proven_rate_ = Rate();
   hold_down_ = ChooseHoldDown(limit, estimate_.nominal, last_increase_time_, now);
@@ -243,8 +263,12 @@ void SharedLinkEstimator::HandleNodeLimits(Rate node_rate, std::optional<Instant
 }
 
 void SharedLinkEstimator::ForgetLimitSince(Instant time, Instant now) {
-  if (last_decrease_time_ < time) return;
-  ResetLimit();
+  const auto first = std::ranges::lower_bound(decreases_, time, {}, &Decrease::time);
+  if (first == decreases_.end()) return;
+  estimate_.limit = first->former_limit;
+  estimate_.nominal = first->former_nominal;
+  decreases_.erase(first, decreases_.end());
+  recovery_start_.reset();
   ExpireMeasurements(now);
 }
 
@@ -274,6 +298,8 @@ void SharedLinkEstimator::HandleRemeasurement(const LinkObservation& observation
 
 void SharedLinkEstimator::RaiseLimit(Rate limit, Instant now) {
   last_increase_time_ = now;
+  decreases_.clear();
+  queued_rate_.reset();
   estimate_.limit = limit;
   estimate_.nominal = std::max(estimate_.nominal, limit);
   // Without a configured rate, a limit far above the demand is not worth more padding.
@@ -285,6 +311,7 @@ void SharedLinkEstimator::RaiseLimit(Rate limit, Instant now) {
 void SharedLinkEstimator::ResetLimit() {
   estimate_.limit = has_configured_rate_ ? std::optional(max_rate_) : std::nullopt;
   estimate_.nominal = has_configured_rate_ ? max_rate_ : Rate();
+  decreases_.clear();
   recovery_start_.reset();
 }
 

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <optional>
+#include <vector>
 
 #include "base/units.h"
 
@@ -21,6 +22,7 @@ struct LinkObservation {
   Rate unreported_media;  // The last known media of origins that did not report.
   // As has_standing_queue, but also if the link carried nearly all of the offer.
   bool is_queued = false;
+  bool has_pause = false;  // See ProbeEvidence::HasPause.
 };
 
 // The durable part of a SharedLinkEstimator. Rates are goodput, before the slack is subtracted.
@@ -77,7 +79,7 @@ class SharedLinkEstimator {
   // Forgets a limit that `node_rate`, the sum of its nodes' limits, explains. A limit from before
   // `valid_since` stays, because more nodes were up then.
   void HandleNodeLimits(Rate node_rate, std::optional<Instant> valid_since, Instant now);
-  // Forgets a limit that has fallen since `time`, because another link was the bottleneck.
+  // Undoes the decreases of the limit since `time`, because another link was the bottleneck.
   void ForgetLimitSince(Instant time, Instant now);
   void ExpireMeasurements(Instant now);
 
@@ -97,6 +99,12 @@ class SharedLinkEstimator {
     bool is_queued = false;
   };
 
+  struct Decrease {
+    Instant time;
+    std::optional<Rate> former_limit;
+    Rate former_nominal;
+  };
+
   Rate GetUpperBound() const { return estimate_.limit.value_or(max_rate_); }
   // The demand after as much growth as in the last second.
   Rate ForecastDemand() const;
@@ -106,6 +114,8 @@ class SharedLinkEstimator {
   // If several probes of the last second had a queue, their mean rate, up to that of the newest.
   std::optional<Rate> EstimateQueuedRate() const;
   void HandleRemeasurement(const LinkObservation& observation, Instant now);
+  // Lowers a lowered limit that is a few percent too high, and so explains the link's queue.
+  void CorrectLimit(const LinkObservation& observation, Instant now);
   // A saturated link carries its capacity, so any higher measurement is outdated.
   void CapMeasurements(Rate max_rate);
   void RaiseLimit(Rate limit, Instant now);
@@ -120,6 +130,7 @@ class SharedLinkEstimator {
   std::deque<Measurement> measurements_;
   Measurement restored_measurement_;  // Of the former leader. It admits nothing.
   Rate max_proven_rate_;              // Since the last drop.
+  std::optional<Rate> queued_rate_;   // Of the last long probe, if the link is still queued.
   bool is_rising_ = true;
   bool is_binding_ = false;  // The limit restricted the last probe.
 
@@ -127,6 +138,7 @@ class SharedLinkEstimator {
   std::optional<Instant> recovery_start_;  // Since then, remeasurements have exceeded the limit.
   std::optional<Instant> last_increase_time_;
   std::optional<Instant> last_decrease_time_;
+  std::vector<Decrease> decreases_;  // Since the limit last rose. The oldest is first.
   Duration hold_down_{};
 };
 
