@@ -35,7 +35,8 @@ export function isFault(error) {
 
 /** Whether a later attempt can succeed. @param {unknown} error */
 export function isTransient(error) {
-  return error instanceof ApiError ? error.status >= 500 : isNetworkError(error);
+  if (!(error instanceof ApiError)) return isNetworkError(error);
+  return error.status >= 500 && error.reason !== "title_damaged";
 }
 
 /** @param {unknown} error @param {string[]} reasons */

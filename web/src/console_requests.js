@@ -10,8 +10,15 @@ const POLL_INTERVAL_MS = 1000;
 const MAX_FRESH_AGE_MS = 4000;
 
 /** @param {string} url @param {import("./controllers.js").CallOptions} options */
-export function fetchAsOperator(url, options) {
-  return fetchJson(url, { ...options, token: takeSessionParameter("token") });
+export async function fetchAsOperator(url, options) {
+  const token = takeSessionParameter("token");
+  try {
+    return await fetchJson(url, { ...options, token });
+  } catch (error) {
+    // A pasted token can have invisible characters.
+    if (!isUnauthorized(error) || !/[^ -~]/.test(token ?? "")) throw error;
+    throw new ApiError(401, { detail: "the token has a character that is not printable ASCII" });
+  }
 }
 
 /** @param {boolean} isAuthorized @param {string} message */

@@ -112,16 +112,18 @@ export async function sendRequest(path, { signal, holdMs = 0, ...options }) {
 export async function fetchText(path, options = {}) {
   const { body, token, signal: callerSignal, handleAttemptError, ...fetchOptions } = options;
   // fetch() would reject such a header with the TypeError of a network failure.
-  if (token && !/^[ -~]+$/.test(token)) {
-    throw new ApiError(401, { detail: "the token has a character that is not printable ASCII" });
+  if (token && /\p{Control}/u.test(token)) {
+    throw new ApiError(401, { detail: "the token has a control character" });
   }
+  const tokenBytes = new TextEncoder().encode(token ?? "");
   // A controller can reset the connection of such a request before its reply is read.
-  if (token && token.length > MAX_TOKEN_LENGTH) {
-    throw new ApiError(401, { detail: `the token has over ${MAX_TOKEN_LENGTH} characters` });
+  if (tokenBytes.length > MAX_TOKEN_LENGTH) {
+    throw new ApiError(401, { detail: `the token has over ${MAX_TOKEN_LENGTH} bytes` });
   }
   const headers = new Headers(options.headers);
   if (body) headers.set("Content-Type", "application/json");
-  if (token) headers.set("Authorization", `Bearer ${token}`);
+  // fetch() sends each character of a header as one byte.
+  if (token) headers.set("Authorization", `Bearer ${String.fromCharCode(...tokenBytes)}`);
   const timeout = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
   const signal = callerSignal ? AbortSignal.any([callerSignal, timeout]) : timeout;
   const request = { ...fetchOptions, headers, body: body && JSON.stringify(body), signal };

@@ -174,12 +174,19 @@ void ClientCore::HandleProblem(CallAttempt attempt, const Problem& problem, Inst
   const bool awaits_other_attempt =
       problem.reason == ProblemReason::kOverloaded && retrier_.pending_attempt_count() > 1;
   if (awaits_other_attempt && kind == StreamCallKind::kPlay) return retrier_.DropAttempt(attempt);
-  if (IsRetryable(kind, problem.reason) && now - retrier_.start_time() < timeout) {
+  // No viewer waits for an idle client's call, and its relay heartbeats keep the stream.
+  const bool has_timed_out = phase_ != Phase::kIdle && now - retrier_.start_time() >= timeout;
+  if (IsRetryable(kind, problem.reason) && !has_timed_out) {
     retrier_.FailAttempt(attempt, now);
     return SendDueAttempt(now);
   }
   if (phase_ == Phase::kReleasing) return EnterPhase(Phase::kFinished, now);
   if (phase_ == Phase::kReceiving) return retrier_.CancelCall();
+  if (phase_ == Phase::kIdle && playout_.is_complete() &&
+      problem.reason == ProblemReason::kUnknownStream) {
+    relay_heartbeat_time_.reset();
+    return retrier_.CancelCall();
+  }
   if (phase_ == Phase::kLocating && problem.reason == ProblemReason::kPositionPastEnd) {
     return HandleMediaEnd(now);
   }
