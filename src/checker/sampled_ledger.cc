@@ -33,6 +33,14 @@ int64_t ComputeShare(const SampledLedger::Resource& resource, int64_t capacity) 
   return MultiplyDivideCeil(capacity, resource.share_ppm, 1'000'000);
 }
 
+// Whether the configured region of `relay_name` is large enough, whatever the log states.
+bool PermitsFloorBackups(const ClusterConfig& cluster, const std::string& relay_name) {
+  const auto relay = std::ranges::find(cluster.relays, relay_name, &RelayConfig::name);
+  return relay != cluster.relays.end() &&
+         std::ranges::count(cluster.relays, relay->region, &RelayConfig::region) >=
+             cluster.admission.min_relays_for_floor_backups;
+}
+
 // The records that the log takes back before any viewer has heard of them.
 std::unordered_set<const pb::StreamRecord*> FindUndoneAdmissions(
     const std::vector<TimedBatch>& log) {
@@ -324,7 +332,9 @@ std::vector<SampledLedger::Claim> SampledLedger::AddReservation(const pb::Reserv
 
   Node& backup = nodes_[path.backup_relay()];
   std::vector<int64_t> backup_rates = rates->send;
-  if (reservation.has_floor_backup()) std::ranges::fill(backup_rates, reservation.send_floor_bps());
+  if (reservation.has_floor_backup() && PermitsFloorBackups(cluster_, relay.name)) {
+    std::ranges::fill(backup_rates, reservation.send_floor_bps());
+  }
   add_claim(backup.egress, path.relay(), backup_rates);
   add_claim(backup.buffer, path.relay(), std::array{reservation.backup_buffer_bytes()});
   if (reads_origin) {

@@ -119,6 +119,8 @@ TEST_F(CapacityCheckerTest, CountsOnlyTheFloorOfAFloorBackup) {
   reservation.mutable_path()->set_origin(kOrigin1);
   EXPECT_THAT(CountViolations(), IsOnly("overbooking"));
   reservation.set_has_floor_backup(true);
+  EXPECT_THAT(CountViolations(), IsOnly("overbooking"));  // The region is too small for one.
+  history.cluster.admission.min_relays_for_floor_backups = 2;
   EXPECT_THAT(CountViolations(), IsEmpty());
   reservation.set_send_floor_bps(5'500'000);
   EXPECT_THAT(CountViolations(), IsOnly("overbooking"));
