@@ -167,7 +167,7 @@ void Leader::HandleNodeMessage(ConnectionId connection, const pb::NodeMessage& m
   const bool was_up = sessions_.IsUp(*node);
   sessions_.HandleMessage(*node, message);
   if (!was_up && message.acknowledged_sequence() != 0 &&
-      LedgerTime(message.ledger_time_us()) > context_.ledger_time() + kMaxLedgerTimeError) {
+      LedgerTime(message.ledger_time_us()) > context_.ledger_time() + kMaxLedgerTimeJump) {
     ReplanStreamsOfRelay(*node);
   }
   shares_.HandleMessage(*node, message);

@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kLeaderSilenceTimeout = 600ms;
 // A leader that has not taken a node's later ledger time after this long will keep its own.
 constexpr Duration kLedgerTimeAdoptionTimeout = 1s;
+// The same for a lead of at most kMaxLedgerTimeError, which a queue before the commands can cause.
+constexpr Duration kSmallLeadAdoptionTimeout = 10s;
 // A relay repeats a REPORT_NO_VIEWER at each step of its stream.
 constexpr Duration kViewerlessReportLifetime = kAmpleBufferWriteInterval * 3 / 2;
 constexpr size_t kMaxViewerlessStreamsPerMessage = 128;
@@ -81,9 +83,12 @@ bool ControllerSession::AcceptCommand(ControllerConnectionId connection,
 // The earliest origin is that of the least delayed command.
 void ControllerSession::UpdateLedgerOrigin(Shard& shard, Instant origin, Instant now) {
   shard.ledger_origin = std::min(shard.ledger_origin, origin);
-  if (origin - shard.ledger_origin <= kMaxLedgerTimeError) return shard.ahead_since.reset();
+  const Duration lead = origin - shard.ledger_origin;
+  if (lead <= kMaxLedgerTimeJump) return shard.ahead_since.reset();
   shard.ahead_since = shard.ahead_since.value_or(now);
-  if (now - *shard.ahead_since >= kLedgerTimeAdoptionTimeout) shard.ledger_origin = origin;
+  const Duration timeout =
+      lead > kMaxLedgerTimeError ? kLedgerTimeAdoptionTimeout : kSmallLeadAdoptionTimeout;
+  if (now - *shard.ahead_since >= timeout) shard.ledger_origin = origin;
 }
 
 void ControllerSession::AcknowledgeBatch(ControllerConnectionId connection,

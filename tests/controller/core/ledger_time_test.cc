@@ -45,6 +45,25 @@ TEST(LedgerTimeTest, ANodeThatConnectsAfterAnAdmissionDoesNotMoveTheTime) {
   EXPECT_LT(shard.controllers[1].core->GetStatus(shard.now).ledger_time, kOutage);
 }
 
+TEST(LedgerTimeTest, ANodeThatIsTwoSecondsAheadDoesNotShiftAnAdmission) {
+  ScriptedShard shard;
+  shard.RunFor(4s);
+  ScriptedNode& relay = shard.GetNode("relay-0");
+  relay.is_responsive = false;
+  shard.controllers[0].core.reset();
+  shard.RestartController(1);
+  ControllerCore& core = *shard.controllers[1].core;
+  while (!core.is_leader()) shard.RunFor(10ms);
+  ASSERT_FALSE(shard.ExecuteCall(MakePlayCall(1), 1).relay.empty());
+  const Instant ledger_origin = shard.now - core.GetStatus(shard.now).ledger_time;
+  relay.amend_acknowledgement = [&](const auto&, pb::NodeMessage& message) {
+    message.set_ledger_time_us((shard.now - ledger_origin + 2s).count());
+  };
+  shard.ResumeNode(relay, 1);
+  shard.RunFor(1s);
+  EXPECT_EQ(core.GetStatus(shard.now).ledger_time, shard.now - ledger_origin);
+}
+
 TEST(LedgerTimeTest, StandbyThatOutlastsAnOutageTakesTheNextLeadersTime) {
   ScriptedShard shard;
   shard.controllers[0].core.reset();

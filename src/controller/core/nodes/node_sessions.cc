@@ -178,9 +178,12 @@ void NodeSessions::LogCapacities() {
 void NodeSessions::AdoptLedgerTime(LedgerTime node_estimate) {
   if (context_.now - context_.start_time > kLedgerTimeAdoptionPeriod && up_count_ > 0) return;
   // This or the former leader has planned streams without that time, and a jump would shift them.
-  if ((context_.has_followed_leader || context_.has_planned_streams) &&
-      node_estimate > context_.ledger_time() + kMaxLedgerTimeError)
+  // Until it plans a stream, a former standby corrects the delay with which it has read the log.
+  const Duration jump = node_estimate - context_.ledger_time();
+  if ((context_.has_planned_streams && jump > kMaxLedgerTimeJump) ||
+      (context_.has_followed_leader && jump > kMaxLedgerTimeError)) {
     return;
+  }
   context_.ledger_origin = std::min(context_.ledger_origin, context_.now - node_estimate);
 }
 
