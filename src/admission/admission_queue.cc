@@ -40,7 +40,7 @@ Rate FindUnreservedRate(Ledger& ledger, const Region& region, ResourceId link) {
 // A relay and its backup. Without them the region admits nobody, and its queue keeps its order.
 bool HasRelaysForAdmission(const Topology& topology, const Region& region) {
   return std::ranges::count_if(region.relays, std::bind_front(&Topology::IsUp, &topology)) >=
-         std::min<ptrdiff_t>(2, std::ssize(region.relays));
+         std::clamp<ptrdiff_t>(region.existing_relay_count, 1, 2);
 }
 
 LedgerTime GetEndTime(const PlannedStream& stream) {
@@ -55,17 +55,21 @@ Rate GetRequestedMeanRate(const PlannedStream& stream) {
   return stream.ladder[stream.renditions.best].mean_rate();
 }
 
-// Whether `link` would still have room for `stream` after a later request of the same rate.
-bool HasAmpleRoom(Ledger& ledger, LedgerResource& link, const PlannedStream& stream) {
-  const auto compute_load = [&](uint32_t rendition) {
-    return ledger.scale().ConvertLoad(
-        stream.GetCurveRate(rendition).ScaleBy(kDemandSafetyFactor).count());
+std::pair<Rate, Rate> GetRequestRates(const PlannedStream& stream) {
+  return {GetRequestedRate(stream), stream.GetCurveRate(stream.renditions.lowest)};
+}
+
+// Whether `link`, with `peak_demand`, would still have room for a request after a later one of the
+// same rates.
+bool HasAmpleRoom(Ledger& ledger, LedgerResource& link, LoadUnits peak_demand, Rate best_rate,
+                  Rate lowest_rate) {
+  const auto compute_load = [&](Rate rate) {
+    return ledger.scale().ConvertLoad(rate.ScaleBy(kDemandSafetyFactor).count());
   };
   const ResourceBudget& budget = link.budget;
   const LoadUnits headroom = budget.GetSeekHeadroom() + budget.GetResumeHeadroom();
-  return link.FindPeakDemand() + compute_load(stream.renditions.best) + headroom <= budget.limit &&
-         link.GetBounds().floor + compute_load(stream.renditions.lowest) + headroom <=
-             budget.floor_limit;
+  return peak_demand + compute_load(best_rate) + headroom <= budget.limit &&
+         link.GetBounds().floor + compute_load(lowest_rate) + headroom <= budget.floor_limit;
 }
 
 }  // namespace
@@ -146,7 +150,8 @@ void AdmissionQueue::LeaveQueue(const PlannedStream& stream) {
 }
 
 void AdmissionQueue::AwaitLink(const PlannedStream& stream, ResourceId link) {
-  if (waiters_by_link_[link].emplace(stream.reservation.planned_at, stream.id).second) {
+  std::set<TimedStream>& waiters = waiters_by_link_[link][GetRequestRates(stream)];
+  if (waiters.emplace(stream.reservation.planned_at, stream.id).second) {
     awaited_links_.emplace(stream.id, link);
   }
   PublishFirstArrival(link);
@@ -154,20 +159,28 @@ void AdmissionQueue::AwaitLink(const PlannedStream& stream, ResourceId link) {
 
 void AdmissionQueue::ReleaseLinks(const PlannedStream& stream) {
   while (const auto entry = awaited_links_.extract(stream.id)) {
-    waiters_by_link_[entry.mapped()].erase({stream.reservation.planned_at, stream.id});
+    auto& waiters_by_rates = waiters_by_link_[entry.mapped()];
+    std::set<TimedStream>& waiters = waiters_by_rates[GetRequestRates(stream)];
+    waiters.erase({stream.reservation.planned_at, stream.id});
+    if (waiters.empty()) waiters_by_rates.erase(GetRequestRates(stream));
     PublishFirstArrival(entry.mapped());
   }
 }
 
 void AdmissionQueue::PublishFirstArrival(ResourceId link) {
   LedgerResource& resource = ledger_.GetResource(link);
-  const std::set<TimedStream>* waiters = &waiters_by_link_[link];
-  if (!waiters->empty() &&
-      HasAmpleRoom(ledger_, resource, streams_.Get(waiters->begin()->second))) {
-    waiters = &queues_[{QueueKind::kLink, 0, link}].arrivals;
+  LedgerTime& time = resource.budget.first_arrival_time = LedgerTime::max();
+  const auto& waiters_by_rates = waiters_by_link_[link];
+  if (waiters_by_rates.empty()) return;
+  const std::set<TimedStream>& arrivals = queues_[{QueueKind::kLink, 0, link}].arrivals;
+  if (!arrivals.empty()) time = arrivals.begin()->first;
+  const LoadUnits peak_demand = resource.FindPeakDemand();
+  for (const auto& [rates, waiters] : waiters_by_rates) {
+    if (waiters.begin()->first < time &&
+        !HasAmpleRoom(ledger_, resource, peak_demand, rates.first, rates.second)) {
+      time = waiters.begin()->first;
+    }
   }
-  resource.budget.first_arrival_time =
-      waiters->empty() ? LedgerTime::max() : waiters->begin()->first;
 }
 
 PlacementFailure AdmissionQueue::FindWaitingShortage(const Region& region) {

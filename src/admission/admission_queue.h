@@ -48,6 +48,7 @@ class AdmissionQueue {
     uint64_t title_version = 0;  // Only if `kind` is kRecovery.
   };
   using TimedStream = std::pair<LedgerTime, StreamId>;
+  using RequestRates = std::pair<Rate, Rate>;  // The curve rates of the best and lowest rendition.
 
   struct Queue {
     std::set<TimedStream> arrivals;
@@ -88,7 +89,8 @@ class AdmissionQueue {
   std::map<QueueKey, Queue> queues_;
   boost::unordered_flat_map<StreamId, QueueKey> queue_keys_;
   std::set<TimedStream> deadlines_;
-  std::map<ResourceId, std::set<TimedStream>> waiters_by_link_;
+  // No set is empty. The requests of one set need the same capacity.
+  std::map<ResourceId, std::map<RequestRates, std::set<TimedStream>>> waiters_by_link_;
   std::multimap<StreamId, ResourceId> awaited_links_;
 };
 

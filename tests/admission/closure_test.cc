@@ -80,6 +80,24 @@ TEST(ClosureTest, QueuedPlayWithoutABackupOriginHoldsBackNoOtherTitle) {
   EXPECT_EQ(network.log.at(queued_id).state(), pb::STREAM_ADMITTED);
 }
 
+TEST(ClosureTest, QueuedPlayWithoutAnOriginHoldsBackNoOtherTitleAfterARelaysRemoval) {
+  TestNetwork network({.admission = {.max_cache_fraction = 0},
+                       .origin_count = 2,
+                       .relay_count = 2,
+                       .origin_egress = 40_Mbps},
+                      MakeTitles({2_Mbps, 1_Mbps}));
+  for (size_t index = 0; index < 2; ++index) {
+    network.titles[index] = std::make_shared<PlacedTitle>(
+        PlacedTitle{network.titles[index]->title, {network.nodes[index].name}});
+  }
+  network.nodes[network.GetRelay(1)].is_removed = true;
+  network.SetAvailability(network.GetRelay(1), NodeAvailability::kDown);
+  const StreamId id = QueuePlay(network, 0);
+  network.SetAvailability(0, NodeAvailability::kDown);
+  EXPECT_EQ(CountRefusals(network, 1), 0);
+  EXPECT_EQ(network.log.at(id).state(), pb::STREAM_QUEUED);
+}
+
 TEST(ClosureTest, QueuedPlayThatExceedsADroppedLinkHoldsBackNoSmallerPlay) {
   TestNetwork network(
       {.admission = {.max_cache_fraction = 0}, .relay_count = 1, .relay_egress = 100_Mbps},
@@ -135,6 +153,31 @@ TEST(ClosureTest, PlayThatWaitsForItsRelayDoesNotCloseAnOriginWithRoom) {
   network.RunFor(1s);
   ASSERT_FALSE(network.FindStreamsInState(pb::STREAM_QUEUED).empty());
   EXPECT_TRUE(play_in_region("region-1"));
+}
+
+TEST(ClosureTest, LargePlayThatWaitsBehindASmallOneKeepsItsTurnOnAnOrigin) {
+  TestNetwork network({.admission = {.max_cache_fraction = 0},
+                       .origin_count = 1,
+                       .relay_count = 2,
+                       .region_count = 2,
+                       .origin_egress = 100_Mbps},
+                      MakeTitles({1_Mbps, 12_Mbps}));
+  const auto play_in_region = [&](const char* region, size_t title_index, Duration max_wait) {
+    pb::StreamRequest request = network.MakeRequest(500s, 16_MiB);
+    request.set_region(region);
+    return !GetRefusalReason(network.PlayTitle(title_index, request, max_wait));
+  };
+  while (play_in_region("region-1", 0, 0s)) {
+  }
+  const std::vector<StreamId> playing_ids = network.FindStreamsInState(pb::STREAM_ADMITTED);
+  ASSERT_TRUE(play_in_region("region-0", 0, 300s));
+  ASSERT_TRUE(play_in_region("region-0", 1, 300s));
+  // Both move on to the queue of their region.
+  network.planner.CloseLink({network.GetRelay(0)}, network.now, ClosureReason::kUpgrade);
+  for (const StreamId id : std::span(playing_ids).first(8)) StopStream(network, id);
+  network.RunFor(500ms);
+  ASSERT_THAT(network.FindStreamsInState(pb::STREAM_QUEUED), testing::SizeIs(2));
+  EXPECT_FALSE(play_in_region("region-1", 0, 0s));
 }
 
 TEST(ClosureTest, PlayThatExceedsTheEmptyLinkIsNotQueued) {
