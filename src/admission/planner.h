@@ -136,7 +136,8 @@ class Planner {
   Rate GetLoggedPeakLoad(ResourceId link, LedgerTime now);  // Without unlogged changes.
   // The most that the log holds on the link, or can hold until its measured capacity rises.
   Rate GetMaxLoggedLoad(ResourceId link, LedgerTime now);
-  // Whether admitted streams wait for capacity on the link, for an upgrade or to continue.
+  // Whether cache fills wait for capacity on the link, or admitted streams do: for an upgrade, for
+  // a backup or to continue.
   bool HasWaitingStreams(ResourceId link, LedgerTime now);
   // Of the oldest request that is queued for the link, or 0.
   Duration GetQueueWait(ResourceId link, LedgerTime now);

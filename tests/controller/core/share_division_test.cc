@@ -255,6 +255,54 @@ TEST_F(ShareDivisionTest, AQueuedPlayPrecedesLaterPlaysOfAnotherShard) {
   EXPECT_EQ(count_waiting(), 0);
 }
 
+TEST_F(ShareDivisionTest, StreamsThatAwaitBackupsPrecedePlaysOfAnotherShard) {
+  StartShards(2);
+  SetOriginRates(100_Mbps);
+  title_position_ = 0s;
+  ASSERT_EQ(PlayStreams(0, 6), 6);
+  ScriptedNode& origin = shards_[0].nodes[1];
+  origin.is_responsive = origin.is_seen_by_peers = false;
+  RunFor(4s);
+  const auto count_unprotected = [&] {
+    return GetStatus(0).nodes.at(0).resources.at(0).usage.unprotected_count;
+  };
+  ASSERT_EQ(count_unprotected(), 6);
+  // Each shard's view of the link's rate is scripted, so only shard 0 lacks capacity.
+  origin.link_rate = 8_Mbps;
+  origin.is_seen_by_peers = true;
+  shards_[0].ResumeNode(origin);
+  RunFor(2s);
+  ASSERT_GT(count_unprotected(), 0);
+  EXPECT_EQ(PlayStreams(0, 1), 0);
+  EXPECT_EQ(PlayStreams(1, 1), 0);
+
+  SetOriginRates(100_Mbps);
+  RunFor(4s);
+  EXPECT_EQ(PlayStreams(1, 1), 1);
+}
+
+TEST_F(ShareDivisionTest, AWaitingCacheFillPrecedesPlaysOfAnotherShard) {
+  StartShards(2);
+  shards_[0].options().admission.max_cache_fraction = 0.5;
+  RestartLeader(0);
+  SetOriginRates(100_Mbps);
+  title_position_ = 0s;
+  ASSERT_EQ(PlayStreams(0, 7), 7);
+  for (int count = 0; PlayStreams(1, 1) == 1; ++count) ASSERT_LT(count, 80);
+  shards_[0].ExecuteCommand(pb::OperatorRecord::PIN_TITLE, "title-0");
+  RunFor(1s);
+  const auto is_fill_waiting = [&] {
+    return GetStatus(0).nodes.at(0).egress().usage.closure == ClosureReason::kCacheFill;
+  };
+  ASSERT_TRUE(is_fill_waiting());
+  for (StreamId id = 8; id < 14 && is_fill_waiting(); ++id) {
+    shards_[1].StartCall({.kind = StreamCallKind::kStop, .stream_id = id});
+    RunFor(20ms);
+    EXPECT_EQ(PlayStreams(1, 1), 0);
+    RunFor(300ms);
+  }
+}
+
 TEST_F(ShareDivisionTest, AShardWithoutStreamsQueuesForALinkThatAnotherHasFilled) {
   StartShards(2);
   SetOriginRates(100_Mbps);
