@@ -32,6 +32,16 @@ def test_a_deep_drop_suspends_only_what_the_floors_require(tmp_path):
 
 # The following are not strict, because any change of timing gives a seed another history.
 
+@pytest.mark.xfail(raises=AssertionError,
+                   reason="nothing is logged until the standby has taken over")
+def test_a_drop_during_a_takeover_is_detected_within_one_second(tmp_path):
+    text = (SCENARIO_DIRECTORY / "drop_during_takeover.toml").read_text()
+    path = tmp_path / "scenario.toml"
+    for seed in range(1, 9):
+        path.write_text(f"seed = {seed}\n{text}")
+        assert simulate_scenario(path, "rural")["max_drop_detection_s"] <= 1
+
+
 @pytest.mark.xfail(raises=AssertionError, reason="the bytes in the sockets take seconds to drain")
 def test_a_drop_of_99_percent_stalls_no_stream_that_it_does_not_suspend(tmp_path):
     assert simulate_drop_of_only_origin(tmp_path, "3 Mb/s")["stall_count"] == 0
