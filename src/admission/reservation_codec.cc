@@ -252,6 +252,7 @@ void EncodePlan(const PlannedStream& stream, pb::ClockMode clock_mode, const Top
   plan.set_origin(topology.GetName(reservation.path.origin));
   if (const auto origin = FindAlternateOrigin(stream, topology)) {
     plan.set_backup_origin(topology.GetName(*origin));
+    plan.set_is_backup_origin_unreserved(!reservation.path.backup_origin);
   }
   plan.set_is_stock_player(stream.is_stock_player);
   plan.set_is_cache_fill(reservation.is_cache_fill());

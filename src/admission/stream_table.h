@@ -31,6 +31,8 @@ struct StreamTableEntry {
   // The earliest times of the next background attempts.
   LedgerTime next_repair_time{};
   LedgerTime next_replan_time{};
+  // Since when its cache fill cannot supply its whole schedule, and no origin has capacity for it.
+  LedgerTime fill_shortage_time = LedgerTime::max();
 };
 
 struct PendingChange {

@@ -24,9 +24,13 @@ TEST(CacheTest, CarriesAPremiereFarBeyondItsOriginsAndThroughARelayFailure) {
   network.SetAvailability(relay, NodeAvailability::kDown);
   network.RunFor(200ms);
   for (const StreamId id : network.FindStreamsOn(relay)) {
+    if (network.planner.SummarizeStream(id).is_cache_fill) continue;
     const StreamProgress progress = network.planner.EstimateProgress(id, network.now);
     network.ConfirmOutcome(network.planner.ContinueStream(progress, relay, network.now));
   }
+  EXPECT_THAT(network.FindDowngradedStreams(), IsEmpty());
+  EXPECT_TRUE(ReferenceLedger(network).FitsCapacity());
+  network.RunFor(2s);  // Its fills end once no stream has them as a backup.
   EXPECT_THAT(network.FindStreamsOn(relay), IsEmpty());
   EXPECT_THAT(network.FindDowngradedStreams(), IsEmpty());
   EXPECT_TRUE(ReferenceLedger(network).FitsCapacity());

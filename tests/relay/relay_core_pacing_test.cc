@@ -314,7 +314,14 @@ TEST_F(RelayCoreTest, ServesStreamsFromACacheFillAndFromTheOriginAfterItsRelease
   EXPECT_EQ(read_sizes_["origin-2"], kRate * 60s);
 
   ExecuteCommand(MakeReleaseCommand(fill));
-  RunFor(22s);
+  RunFor(500ms);
+  EXPECT_EQ(read_sizes_["origin-0"], 0_B);
+  for (StreamId id = 1; id <= 3; ++id) {
+    pb::StreamPlan plan = MakePlan(id, /*generation=*/2);
+    plan.set_clock_mode(pb::CLOCK_UNCHANGED);
+    InstallPlan(plan);
+  }
+  RunFor(21500ms);
   for (const Viewer* viewer : viewers) EXPECT_TRUE(viewer->body == MakeMedia(0, 0_B, kRate * 60s));
   EXPECT_EQ(resources_.allocator().GetAllocatedSize(), 0_B);
 }

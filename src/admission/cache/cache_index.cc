@@ -72,6 +72,16 @@ bool IsFillComplete(const PlannedStream& fill, LedgerTime now) {
                             : now >= ComputeArrivalTime(fill, size);
 }
 
+Reservation DraftFillAtRate(const PlannedStream& fill, Rate rate, LedgerTime now) {
+  Reservation draft = fill.reservation;
+  draft.stopped_position = ComputeFillPosition(draft, now);
+  Bytes& offset = draft.stopped_position.offset;
+  offset = std::min(offset, fill.fill_progress ? fill.fill_progress->offset : offset);
+  offset = std::clamp(offset, 0_B, draft.relay_buffer_size - 1_B);
+  draft.fill_rate = draft.fetch_floor = rate;
+  return draft;
+}
+
 const PlannedStream* CachedCopy::FindFill(uint32_t rendition) const {
   const auto fill = std::ranges::find(fills, rendition, [](const PlannedStream* stream) {
     return stream->reservation.rendition();

@@ -7,12 +7,17 @@
 
 namespace wavelength {
 
+// The multiple of a rendition's mean rate below which the startups of most streams overtake a fill.
+inline constexpr double kMinFillSpeed = 2.5;
+
 // The planned position of the cache fill at `time`.
 SchedulePoint ComputeFillPosition(const Reservation& fill, LedgerTime time);
 // When the relay has the fill's rendition up to `offset`, if the fill falls no further behind.
 LedgerTime ComputeArrivalTime(const PlannedStream& fill, Bytes offset = Bytes(INT64_MAX));
 // By its relay's last report, or by its plan before the first report.
 bool IsFillComplete(const PlannedStream& fill, LedgerTime now);
+// Continues the fill at `rate`, from the bytes that its relay has.
+Reservation DraftFillAtRate(const PlannedStream& fill, Rate rate, LedgerTime now);
 
 // The fills of one title on one relay.
 struct CachedCopy {

@@ -27,9 +27,7 @@ constexpr double kEgressFractionPerPremiereCopy = 0.03;
 
 // The fills of one title on all relays together take about this fraction of each link.
 constexpr double kFillLinkFraction = 0.2;
-// Slower fills are overtaken by the startup of most streams.
-constexpr double kMinFillSpeed = 2.5;
-// A link that permits less cannot play the rendition, and a fill keeps its rate after a recovery.
+// A link that permits less cannot play the rendition.
 constexpr double kMinPinnedFillSpeed = kFillLinkFraction;
 constexpr double kMaxFillSpeed = 30;
 
@@ -113,6 +111,7 @@ void CachePolicy::MaintainFills(std::vector<StreamChange>& changes) {
 
   MarkDisplacedCopies(ledger_, streams_, pinned_titles_);
   RetireFills(changes);
+  AccelerateSlowFills(changes);
   SupplyDemands(changes);
   std::ranges::copy(std::exchange(started_fills_, {}), std::back_inserter(changes));
 }
@@ -290,9 +289,10 @@ PlacementFailure CachePolicy::StartFill(const PopularTitle& popular, NodeIndex r
 bool CachePolicy::ShouldEvict(const PlannedStream& fill, const CachedCopy& copy) const {
   const NodeAvailability availability =
       ledger_.topology().GetAvailability(fill.reservation.path.relay);
-  if (availability == NodeAvailability::kDown) return true;
+  // A relay that is down may only be cut off from this leader, and still serve the copy's users.
   if (copy.user_count > 0) return false;
-  return availability == NodeAvailability::kDraining || fill.is_displaced ||
+  return availability == NodeAvailability::kDown || availability == NodeAvailability::kDraining ||
+         fill.is_displaced ||
          (ledger_.now() - copy.last_use_time > kIdleCopyLifetime &&
           !pinned_titles_.contains(fill.title_version()) &&
           !popular_titles_.contains({fill.title_version(), fill.region->index}));
@@ -309,6 +309,19 @@ void CachePolicy::RetireFills(std::vector<StreamChange>& changes) {
       Reservation completed = fill->reservation;
       completed.fetch_floor = Rate();
       streams_.ReplaceReservation(*fill, std::move(completed));
+      changes.push_back(fill->MakePathChange(pb::CAUSE_CACHE_FILL));
+    }
+  }
+}
+
+void CachePolicy::AccelerateSlowFills(std::vector<StreamChange>& changes) {
+  for (const PlannedStream* fill : streams_.cache().ListFills()) {
+    const StreamTableEntry& entry = streams_.GetEntry(fill->id);
+    const Rate rate = fill->GetMeanRate().ScaleBy(kMinFillSpeed);
+    if (!entry.is_pending && entry.uses_origin && fill->reservation.fill_rate < rate &&
+        ledger_.topology().IsUp(entry.path.relay) &&
+        !placer_.PlaceStream(*fill, DraftFillAtRate(*fill, rate, ledger_.now()),
+                             {Priority::kUpgrade, FetchChoice::kUnchanged, entry.path.relay})) {
       changes.push_back(fill->MakePathChange(pb::CAUSE_CACHE_FILL));
     }
   }

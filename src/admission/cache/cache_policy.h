@@ -61,6 +61,8 @@ class CachePolicy {
   PlacementFailure StartFill(const PopularTitle& popular, NodeIndex relay, uint32_t rendition,
                              Rate rate);
   void RetireFills(std::vector<StreamChange>& changes);
+  // Restores kMinFillSpeed where the links have capacity for it again.
+  void AccelerateSlowFills(std::vector<StreamChange>& changes);
   bool ShouldEvict(const PlannedStream& fill, const CachedCopy& copy) const;
 
   Ledger& ledger_;

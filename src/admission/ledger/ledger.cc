@@ -85,6 +85,7 @@ void Ledger::SetBudget(ResourceId id, const LinkBudget& link, bool is_relay_link
   budget.is_saturated = link.is_saturated;
   if (IsLargeDrop(budget.limit_before_drop, budget.limit)) {
     budget.limit_before_drop = 0;
+    budget.may_lack_spare = true;
     // A shard's share of any other link also falls in an exchange, but not below its load.
     if (is_relay_link || GetResource(id).FindOvercommitment() > 0) {
       StartHoldDown(id);

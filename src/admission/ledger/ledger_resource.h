@@ -68,6 +68,7 @@ struct ResourceBudget {
   LedgerTime hold_down_until = LedgerTime::min();
   LedgerTime congested_until{};     // Until then, a large drop may have left its streams late.
   LoadUnits limit_before_drop = 0;  // The highest since the last large drop.
+  bool may_lack_spare = false;      // From a large drop until the link's backups fit again.
   // How long the bytes that the node had handed to the link at its last report delay later ones.
   Duration queue_delay{};
   bool is_saturated = false;  // See LinkBudget.

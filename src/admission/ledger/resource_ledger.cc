@@ -139,9 +139,9 @@ bool ResourceLedger::FitsIncrease(const SlotLoad& load, const SlotLoad& former,
       });
 }
 
-bool ResourceLedger::FitsWithSpare(LoadUnits capacity) {
+bool ResourceLedger::FitsWithSpare(LoadUnits capacity, const SpareRule& rule) {
   // FitsLoad checks only the slots to which something is added.
-  return FitsLoad({.peaks = {.floor = 1}}, {}, capacity + 1, {});
+  return FitsLoad({.peaks = {.floor = 1}}, {}, capacity + 1, rule);
 }
 
 std::vector<PeakSlot> ResourceLedger::FindPeakSlots(Duration min_delay, size_t max_count) const {

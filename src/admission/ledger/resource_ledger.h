@@ -68,7 +68,7 @@ class ResourceLedger {
   // `former`.
   bool FitsIncrease(const SlotLoad& load, const SlotLoad& former, LoadUnits capacity) const;
   // True if the reserved load and the spare are within `capacity` at all times.
-  bool FitsWithSpare(LoadUnits capacity);
+  bool FitsWithSpare(LoadUnits capacity, const SpareRule& rule = {});
 
   LoadUnits GetPresentLoad() const { return reserved_.GetSlot(present_slot_); }
   // The highest reserved load at any time.

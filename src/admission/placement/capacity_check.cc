@@ -165,6 +165,9 @@ PlacementFailure CapacityCheck::CheckPrimary(const Claim& claim) {
 
 PlacementFailure CapacityCheck::CheckBackup(const Claim& claim) {
   LedgerResource& resource = *claim.resource;
+  if (&resource == rules_.avoided_backup_link && claim.part != PathPart::kOrigin) {
+    return Shortage{RefusalReason::kNoBackup, resource.id};
+  }
   // No other choice of a backup avoids this claim, and backups are optional for an urgent change.
   // An overcommitted link has no spare, with or without the change.
   if (claim.part == PathPart::kOrigin &&

@@ -51,6 +51,7 @@ struct PlacementRules {
   bool needs_measurement = false;      // The change cannot wait for a probe before it is logged.
   bool is_lowest_rendition = false;    // The alternative is a longer startup delay.
   bool requires_backup_relay = false;  // Whatever `priority` permits.
+  const LedgerResource* avoided_backup_link = nullptr;  // No backup of the new path may use it.
 };
 
 // Why a reservation could not be placed.

@@ -49,7 +49,7 @@ enum class PlanAction {
   kMove,            // The same rendition on a path that avoids the link.
   kExtendStartup,   // A new connection and a longer startup for a viewer that does not play yet.
   kUndoDowngrade,   // Undoes the downgrades of the batch that later ones have made unnecessary.
-  kPark,            // Parks paused streams and evicts cache fills.
+  kPark,            // Parks paused streams, and evicts or slows cache fills.
   kMoveLate,        // Moves the streams that the link's queue would stall, whatever its load is.
   kSuspendLate,     // The same, and suspends those that cannot move.
   kSuspend,         // Also moves the stream if it can.

@@ -15,9 +15,39 @@ constexpr Duration kMinDrainBufferedTime = 1s;
 // A drain waits if the viewer will have that much more video within that time.
 constexpr Duration kMinDrainWaitGain = 250ms;
 constexpr Duration kMaxDrainWait = 10s;
+// A plan must be this old before a rendition below the best replaces it. So upgrades to the best
+// rendition have precedence, and a link that recovers in steps causes few switches.
+constexpr Duration kMinPlanAgeForPartialUpgrade = 20s;
+
+// The lowest rendition to which an upgrade may take the stream.
+uint32_t FindLowestUpgradeRendition(const PlannedStream& stream, LedgerTime now) {
+  const Reservation& reservation = stream.reservation;
+  const bool may_be_partial = reservation.rendition() > stream.renditions.best &&
+                              now >= reservation.planned_at + kMinPlanAgeForPartialUpgrade;
+  return may_be_partial ? reservation.rendition() - 1 : stream.renditions.best;
+}
 
 bool ShouldDrain(const Topology& topology, NodeIndex relay, const PlannedStream& stream) {
   return topology.GetAvailability(relay) == NodeAvailability::kDraining && !stream.cannot_reconnect;
+}
+
+// A stream leaves a cache fill that cannot supply it for this long, which exceeds the time to its
+// next keyframe and kMaxForcedFillReplacementTime.
+constexpr Duration kFillDowngradeHorizon = 10s;
+constexpr Duration kMaxForcedFillReplacementTime = 3s;
+
+// Whether `fill`, which may be null, has each byte that the stream sends within `horizon` at most
+// `max_delay` late.
+bool SuppliesNextBytes(const PlannedStream* fill, const ReportedStream& reported, Duration horizon,
+                       Duration max_delay, LedgerTime now) {
+  if (fill == nullptr || !fill->reservation.has_path()) return false;
+  const Reservation& reservation = reported.stream->reservation;
+  const Bytes shift = GetOffsetShift(reported.stream->ladder, reservation.splices.back());
+  for (Duration time = kMinGuardTime; time <= horizon; time += kMinGuardTime) {
+    const Bytes offset = reservation.send->EvaluateOffset(reported.position.clock + time) - shift;
+    if (ComputeArrivalTime(*fill, offset) > now + time + max_delay) return false;
+  }
+  return true;
 }
 
 // A failover has taken some of the stream's guard time.
@@ -49,8 +79,10 @@ std::vector<StreamId> BatchReplanner::SelectStreams() {
   std::vector<StreamId> ids;
   ExpectedLoads expected_loads;
   scan_.VisitEntries(streams_, ledger_.now(), [&](StreamTableEntry& entry) {
+    if (!entry.is_cached) entry.fill_shortage_time = LedgerTime::max();
     if (!entry.is_playing || ledger_.now() < entry.next_replan_time) return true;
-    const bool should_move = ShouldDrain(ledger_.topology(), entry.path.relay, *entry.stream) ||
+    const bool should_move = entry.fill_shortage_time <= ledger_.now() ||
+                             ShouldDrain(ledger_.topology(), entry.path.relay, *entry.stream) ||
                              ShouldMoveToCachingRelay(ledger_, streams_.cache(), entry);
     const bool may_improve = entry.is_degraded && ledger_.topology().IsUp(entry.path.relay);
     if (should_move || may_improve) {
@@ -73,8 +105,9 @@ bool BatchReplanner::MayUpgrade(const PlannedStream& stream, ExpectedLoads& expe
   if (ledger_.now() < reservation.GetStartupEndTime()) return false;
   if (IsLagging(stream)) return true;
 
-  const Rate added_rate = stream.ladder[stream.renditions.best].mean_rate() -
-                          stream.ladder[reservation.rendition()].mean_rate();
+  const Rate added_rate =
+      stream.ladder[FindLowestUpgradeRendition(stream, ledger_.now())].mean_rate() -
+      stream.ladder[reservation.rendition()].mean_rate();
   // The buffered video of the lower rendition lets an upgrade start below the mean rate.
   const LoadUnits added_load = ledger_.scale().ConvertLoad(added_rate.count() / 2);
   std::vector<ResourceId> links;
@@ -154,9 +187,11 @@ std::vector<StreamChange> BatchReplanner::ReplanStreams(std::span<const StreamPr
   renegotiator_.ClearOvercommitments(streams, changes);
   for (ReportedStream& reported : streams) {
     if (streams_.GetEntry(reported.stream->id).is_pending) {
-      // The renegotiator has changed it, or evicted it if it is a cache fill.
+      // The renegotiator has changed it, or slowed or evicted it if it is a cache fill.
     } else if (reported.progress->is_off_plan) {
       ReplanOffPlanStream(reported);
+    } else if (TryReplaceCacheFill(reported)) {
+      // A drain or an upgrade follows in a later batch.
     } else if (ShouldDrain(ledger_.topology(), reported.stream->reservation.path.relay,
                            *reported.stream)) {
       DrainStream(reported);
@@ -177,13 +212,9 @@ void BatchReplanner::ReplanOffPlanStream(ReportedStream& reported) {
   if (reported.progress->origin.value_or(origin) != origin) {
     const PlacementFailure failure = LeaveOrigin(placer_, stream, /*has_failed=*/true);
     if (!failure) cause = pb::CAUSE_ORIGIN_FAILOVER;
-    // The relay would keep reading from an origin that cannot carry even the floor.
+    // No other origin can carry even the floor.
     if (failure && failure->resource && reservation.send && !ledger_.topology().IsUp(origin)) {
-      streams_.ReplaceReservation(
-          stream, DraftInterrupted(stream, pb::STREAM_SUSPENDED, reported.position));
-      reported.change = {stream.id, pb::CAUSE_CAPACITY_DROP, pb::CLOCK_STOPPED, "suspend",
-                         failure->resource};
-      return;
+      return SuspendStream(reported, failure->resource);
     }
   }
 
@@ -192,11 +223,72 @@ void BatchReplanner::ReplanOffPlanStream(ReportedStream& reported) {
                             reported.position.clock_origin == reservation.clock_origin);
   if (!keeps_schedules)
     reported.RecordResult(playback_.PlanContinuation(stream, reported.position, cause));
+  if (!streams_.GetEntry(stream.id).is_pending && TryReplaceCacheFill(reported)) return;
   if (!reported.change && (keeps_schedules || cause == pb::CAUSE_ORIGIN_FAILOVER)) {
     // The relay stops reporting only when it gets a plan, even an unchanged one.
     if (cause == pb::CAUSE_OFF_PLAN) streams_.ReplaceReservation(stream, reservation);
     reported.change = stream.MakePathChange(cause);
   }
+}
+
+void BatchReplanner::SuspendStream(ReportedStream& reported, std::optional<ResourceId> link) {
+  const PlannedStream& stream = *reported.stream;
+  streams_.ReplaceReservation(stream,
+                              DraftInterrupted(stream, pb::STREAM_SUSPENDED, reported.position));
+  reported.change = {stream.id, pb::CAUSE_CAPACITY_DROP, pb::CLOCK_STOPPED, "suspend", link};
+}
+
+bool BatchReplanner::TryReplaceCacheFill(ReportedStream& reported) {
+  const PlannedStream& stream = *reported.stream;
+  const Reservation& reservation = stream.reservation;
+  if (!reservation.is_cached() || !reservation.send ||
+      streams_.cache().FindUsableFill(stream, reservation, reservation.path.relay) ==
+          reservation.cache_fill_id) {
+    return false;
+  }
+  const LedgerTime now = ledger_.now();
+  LedgerTime& shortage_time = streams_.GetEntry(stream.id).fill_shortage_time;
+  shortage_time = std::min(shortage_time, now);
+  const auto move_to_origin = [&](Priority priority) {
+    const PlacementFailure failure = LeaveCacheFill(placer_, stream, priority);
+    if (!failure) reported.change = stream.MakePathChange(pb::CAUSE_CACHE_EVICTION);
+    return failure;
+  };
+  const PlacementFailure failure = move_to_origin(Priority::kUrgent);
+  // Without an available origin, no plan is better than the present one.
+  if (!failure || !failure->resource) return !failure;
+
+  const auto try_downgrade = [&](uint32_t rendition, const PlacementRules& rules) {
+    if (!reported.CanChangeSchedule() || rendition <= reservation.rendition() ||
+        placer_.PlanRendition(stream, reported.position, rendition, rules, kDowngradeOptions)) {
+      return false;
+    }
+    reported.RecordChange(pb::CAUSE_CAPACITY_DROP);
+    reported.change->plan_option = "downgrade";
+    reported.change->resource = failure->resource;
+    return true;
+  };
+  const uint32_t lowest = stream.renditions.lowest;
+  // The stream keeps its rendition for as long as its relay has the bytes.
+  const PlannedStream* fill = streams_.Find(reservation.cache_fill_id);
+  if (SuppliesNextBytes(fill, reported, kFillDowngradeHorizon, /*max_delay=*/0s, now)) {
+    shortage_time = now;
+    return false;
+  }
+  if (try_downgrade(lowest, {Priority::kUrgent, FetchChoice::kCacheOnly})) return true;
+  for (uint32_t rendition = 0; rendition <= lowest; ++rendition) {
+    if (try_downgrade(rendition, {Priority::kUrgent})) return true;
+  }
+  // Such a change is aborted unless other streams shed load for it.
+  if (now < shortage_time + kMaxForcedFillReplacementTime &&
+      (try_downgrade(lowest, {Priority::kForced, FetchChoice::kSameAsSend}) ||
+       !move_to_origin(Priority::kForced))) {
+    return true;
+  }
+  const Duration max_delay = std::max(reported.EstimateBufferedTime() - kMinGuardTime, 0us);
+  if (SuppliesNextBytes(fill, reported, kMinGuardTime, max_delay, now)) return false;
+  SuspendStream(reported, failure->resource);
+  return true;
 }
 
 void BatchReplanner::DrainStream(ReportedStream& reported) {
@@ -240,9 +332,18 @@ void BatchReplanner::UpgradeStream(ReportedStream& reported) {
                             .avoided_node = stream.reservation.path.relay};
   if (!failure || (may_move && !reported.PlanReconnection(placer_, ledger_.now(),
                                                           stream.renditions.best, move))) {
-    reported.RecordChange(pb::CAUSE_UPGRADE);
-  } else if (failure->resource && !failure->exceeds_empty_resource) {
+    return reported.RecordChange(pb::CAUSE_UPGRADE);
+  }
+  if (failure->resource && !failure->exceeds_empty_resource) {
     CloseForUpgrade(stream, *failure->resource);
+  }
+  // The best rendition may fit after a probe.
+  if (is_lagging || failure->reason == RefusalReason::kUnmeasured) return;
+  const uint32_t lowest = FindLowestUpgradeRendition(stream, ledger_.now());
+  for (uint32_t rendition = stream.renditions.best + 1; rendition <= lowest; ++rendition) {
+    if (!placer_.PlanRendition(stream, reported.position, rendition, {Priority::kUpgrade})) {
+      return reported.RecordChange(pb::CAUSE_UPGRADE);
+    }
   }
 }
 

@@ -33,6 +33,10 @@ class BatchReplanner {
                                             const ExpectedLoads& expected_loads);
   void CloseForUpgrade(const PlannedStream& stream, ResourceId resource);
   void ReplanOffPlanStream(ReportedStream& reported);
+  void SuspendStream(ReportedStream& reported, std::optional<ResourceId> link);
+  // Gives a stream that its cache fill cannot supply an origin or a lower rendition, or suspends it
+  // just before it runs out of bytes. Returns whether it has changed the stream.
+  bool TryReplaceCacheFill(ReportedStream& reported);
   void DrainStream(ReportedStream& reported);
   void MoveToCachingRelay(ReportedStream& reported);
   void UpgradeStream(ReportedStream& reported);

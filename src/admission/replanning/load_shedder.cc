@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "admission/replanning/deadline_check.h"
+#include "admission/replanning/fill_shedder.h"
 
 namespace wavelength {
 namespace {
@@ -80,6 +81,7 @@ class LoadShedder {
       }
       if (option.action == PlanAction::kPark) {
         ParkIdleStreams(option, other_changes);
+        ShedUsedFills(ledger_, streams_, placer_, target_, other_changes);
       } else if (option.action == PlanAction::kUndoDowngrade) {
         UndoDowngrades();
       } else if (option.action == PlanAction::kMoveLate ||
@@ -371,6 +373,7 @@ class LoadShedder {
     for (const StreamTableEntry& entry : streams_.entries()) {
       if (!entry.UsesLink(link_) || entry.is_playing || entry.is_pending) continue;
       if (entry.is_cache_fill && IsLastHop(entry.stream->reservation, link_.id)) continue;
+      if (CanSlowFill(ledger_.topology(), streams_.cache(), entry)) continue;
       if (FindExcess() <= Rate()) return;
       StreamChange& change = changes.emplace_back(
           entry.is_cache_fill ? streams_.EndStream(*entry.stream, pb::CAUSE_CACHE_EVICTION)

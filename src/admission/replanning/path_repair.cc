@@ -35,6 +35,12 @@ PlacementFailure LeaveOrigin(StreamPlacer& placer, const PlannedStream& stream, 
   return failure && has_failed ? placer.ChangePath(stream, rules) : failure;
 }
 
+PlacementFailure LeaveCacheFill(StreamPlacer& placer, const PlannedStream& stream,
+                                Priority priority) {
+  return placer.PlaceStream(stream, stream.reservation,
+                            {priority, FetchChoice::kSameAsSend, stream.reservation.path.relay});
+}
+
 void PathRepair::RepairPaths(std::vector<StreamChange>& changes) {
   attempt_count_ = 0;
   const LedgerTime now = ledger_.now();
@@ -45,6 +51,7 @@ void PathRepair::RepairPaths(std::vector<StreamChange>& changes) {
     fast_scan_until_ = now + kFastScanTime;
     if (titles_) damaged_versions_ = titles_->ListDamagedVersions();
   }
+  UpdateLinksWithoutSpare();
   const auto visit = [&](StreamTableEntry& entry) {
     if (now < entry.next_repair_time || !MayNeedRepair(entry)) return true;
     entry.next_repair_time = now + kRetryInterval;
@@ -56,11 +63,28 @@ void PathRepair::RepairPaths(std::vector<StreamChange>& changes) {
   scan_.VisitEntries(streams_, now, visit, scan_count);
 }
 
+void PathRepair::UpdateLinksWithoutSpare() {
+  links_without_spare_.clear();
+  for (LedgerResource* link : ledger_.links()) {
+    ResourceBudget& budget = link->budget;
+    // The changes that clear the drop come first, and need streams without a pending change.
+    if (!budget.may_lack_spare || link->id.is_shared_link() ||
+        ledger_.now() < budget.congested_until || link->FindOvercommitment() > 0) {
+      continue;
+    }
+    budget.may_lack_spare = !link->GetLoad().FitsWithSpare(budget.limit);
+    if (budget.may_lack_spare) links_without_spare_.push_back(link);
+  }
+}
+
 bool PathRepair::MayNeedRepair(const StreamTableEntry& entry) const {
   const StreamPath& path = entry.path;
   if (IsPausedOnLostRelay(topology_, entry)) return true;
   if (!topology_.AcceptsPlans(path.relay)) return false;
   if (damaged_versions_.contains(entry.title_version) || entry.is_cached) return true;
+  for (const LedgerResource* link : links_without_spare_) {
+    if (link->id.node == path.backup_relay || link->id.node == path.backup_origin) return true;
+  }
   if (entry.uses_origin && !(IsUsable(path.origin) && IsUsable(path.backup_origin))) return true;
   return !entry.is_cache_fill && (!IsUsable(path.backup_relay) ||
                                   streams_.cache().FindCopy(entry.title_version, path.relay));
@@ -73,7 +97,7 @@ PathRepair::Repair PathRepair::CountAttempt(const PlacementFailure& failure,
   return failure ? Repair() : cause;
 }
 
-PathRepair::Repair PathRepair::RepairPath(const StreamTableEntry& entry) {
+PathRepair::Repair PathRepair::RepairPath(StreamTableEntry& entry) {
   using enum Priority;
   const PlannedStream& stream = *entry.stream;
   const auto [relay, origin, backup_relay, backup_origin] = entry.path;
@@ -102,10 +126,13 @@ PathRepair::Repair PathRepair::RepairPath(const StreamTableEntry& entry) {
     if (!HasOtherUpNode(topology_.FindOrigins(*stream.title), origin)) return std::nullopt;
     return place(same_relay, pb::CAUSE_ORIGIN_FAILOVER);
   }
-  // A relay that has lost the fill reads from the origin, whether or not that is reserved.
   if (entry.is_cached && find_fill(relay) != stream.reservation.cache_fill_id) {
-    return place({kForced, FetchChoice::kSameAsSend, relay}, pb::CAUSE_CACHE_EVICTION);
+    // If a playing stream does not fit, BatchReplanner changes its schedule.
+    const auto failure = LeaveCacheFill(placer_, stream, entry.is_playing ? kUrgent : kForced);
+    if (failure) entry.fill_shortage_time = std::min(entry.fill_shortage_time, ledger_.now());
+    return CountAttempt(failure, pb::CAUSE_CACHE_EVICTION);
   }
+  entry.fill_shortage_time = LedgerTime::max();
   const bool lacks_backup_fill =
       entry.is_cached && !(IsUsable(backup_relay) && find_fill(*backup_relay) != 0);
   if (lacks_backup_fill && HasOtherUpNode(stream.region->relays, relay)) {
@@ -141,7 +168,7 @@ PathRepair::Repair PathRepair::ReprotectStream(const StreamTableEntry& entry) {
     if (!entry.uses_origin || IsUsable(path.backup_origin)) return false;
     return path.backup_origin || HasOtherUpNode(topology_.FindOrigins(*stream.title), path.origin);
   };
-  if (!awaits_backup_relay() && !awaits_backup_origin()) return std::nullopt;
+  if (!awaits_backup_relay() && !awaits_backup_origin()) return MoveBackupOffDroppedLink(stream);
   const PlacementFailure failure = placer_.ChangePath(stream, {Priority::kUrgent});
   if (awaits_backup_relay() && CanDeparturesYieldBackup(stream, stream.region->relays, path.relay))
     ledger_.CloseToAdmissions({path.relay}, ClosureReason::kReprotection);
@@ -150,6 +177,24 @@ PathRepair::Repair PathRepair::ReprotectStream(const StreamTableEntry& entry) {
     ledger_.CloseToAdmissions({path.origin}, ClosureReason::kReprotection);
   }
   return CountAttempt(failure, pb::CAUSE_REPROTECTION);
+}
+
+PathRepair::Repair PathRepair::MoveBackupOffDroppedLink(const PlannedStream& stream) {
+  if (links_without_spare_.empty()) return std::nullopt;
+  for (const Claim& claim : ledger_.ListClaims(stream.reservation)) {
+    LedgerResource* link = claim.resource;
+    if (!claim.is_backup() || claim.part == PathPart::kOrigin ||
+        std::ranges::count(links_without_spare_, link) == 0 ||
+        link->GetLoad().FitsWithSpare(
+            link->budget.limit, {.covers_any_failure = false, .failed_node = claim.failed_node})) {
+      continue;
+    }
+    if (!placer_.ChangePath(stream, {.priority = Priority::kChange, .avoided_backup_link = link})) {
+      return CountAttempt(std::nullopt, pb::CAUSE_REPROTECTION);
+    }
+    std::erase(links_without_spare_, link);
+  }
+  return std::nullopt;
 }
 
 bool PathRepair::CanDeparturesYieldBackup(const PlannedStream& stream,

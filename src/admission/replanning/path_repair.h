@@ -10,6 +10,10 @@ namespace wavelength {
 // load for it if need be.
 PlacementFailure LeaveOrigin(StreamPlacer& placer, const PlannedStream& stream, bool has_failed);
 
+// Reserves an origin for a stream whose cache fill cannot supply it, with its schedule unchanged.
+PlacementFailure LeaveCacheFill(StreamPlacer& placer, const PlannedStream& stream,
+                                Priority priority);
+
 // Makes the background changes that need no report from a relay: it restores backups, moves
 // streams off lost or draining origins, off damaged replicas and onto cache fills, and moves paused
 // streams between relays.
@@ -25,8 +29,11 @@ class PathRepair {
  private:
   // Each returns the cause of the change that it made, if it made one.
   using Repair = std::optional<pb::ChangeCause>;
-  Repair RepairPath(const StreamTableEntry& entry);
+  Repair RepairPath(StreamTableEntry& entry);
   Repair ReprotectStream(const StreamTableEntry& entry);
+  // Moves a backup that no longer fits its link. The stream keeps it if no other node has capacity.
+  Repair MoveBackupOffDroppedLink(const PlannedStream& stream);
+  void UpdateLinksWithoutSpare();
   Repair CountAttempt(const PlacementFailure& failure, pb::ChangeCause cause);
 
   // A quick test that reads nothing but `entry`.
@@ -47,6 +54,9 @@ class PathRepair {
   StreamScan scan_;
   uint64_t change_count_ = 0;  // Of the nodes' availability and the replicas' damage.
   std::set<uint64_t> damaged_versions_;
+  // The links of nodes whose backups a drop has left without capacity. Within the current call, a
+  // link is erased at its first failed move, so that such attempts delay no other repair.
+  std::vector<LedgerResource*> links_without_spare_;
   LedgerTime fast_scan_until_{};
   size_t attempt_count_ = 0;  // Within the current call.
 };

@@ -110,7 +110,7 @@ Renegotiator::Round Renegotiator::StartRound(ResourceId link,
       candidates.push_back(entry.stream.get());
     }
   }
-  round.awaits_idle_clearing = video_rate == Rate();
+  round.awaits_idle_clearing = candidates.empty();
   round.video_fraction = video_rate / Rate(ledger_.scale().ConvertToAmount(peak_load));
   round.remaining_ids = SelectCandidates(ledger_, random_, link, candidates);
   return round;

@@ -20,7 +20,7 @@ class Renegotiator {
   // paused streams, which are not among `streams`, are appended to `other_changes`.
   void ClearOvercommitments(std::span<ReportedStream> streams,
                             std::vector<StreamChange>& other_changes);
-  // Clears the links that have only paused streams and cache fills, for which no batch is selected.
+  // Changes the paused streams and cache fills of the links for which no batch is selected.
   void ClearIdleLinks(std::vector<StreamChange>& changes);
 
  private:
@@ -31,7 +31,7 @@ class Renegotiator {
     size_t batch_size = 0;                // Of the present batch.
     double video_fraction = 0;            // See ShedLoad.
     Situation facts = 0;
-    bool awaits_idle_clearing = false;  // No stream plays on the link.
+    bool awaits_idle_clearing = false;  // No playing stream of the link can change.
   };
   // It outlasts an Overcommitment, which ends with changes that can still be aborted.
   struct FirstRound {

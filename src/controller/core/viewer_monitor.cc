@@ -219,6 +219,13 @@ std::vector<ExpiredStream> ViewerMonitor::CollectExpiredStreams() {
       LogSilence(*entry, vanish_time - kVanishTimeout - context_.ledger_origin);
     }
     entry->next_check = Instant::max();
+    // Only its relay's report shows that a fill is lost, and new plans must then avoid it at once.
+    // The planner evicts the unused fills of a relay that is down.
+    if (entry->is_cache_fill && !entry->is_connected && entry->relay &&
+        context_.nodes[*entry->relay].reachability != NodeAvailability::kUp) {
+      ScheduleCheck(*entry, now + 1us);
+      continue;
+    }
     ScheduleCheck(*entry, std::max(GetCheckTime(*entry), now + kRecheckInterval));
     if (MayHaveUnreportedConnection(*entry)) continue;
     if (vanish_time <= now) {

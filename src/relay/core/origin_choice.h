@@ -16,8 +16,18 @@ class OriginChoice {
   const std::string& current() const { return uses_backup_ ? plan_.backup_origin : plan_.origin; }
   // Empty if there is none.
   const std::string& alternate() const { return uses_backup_ ? plan_.origin : plan_.backup_origin; }
-  void SelectPrimary() { uses_backup_ = false; }
-  void SelectAlternate() { uses_backup_ = !uses_backup_; }
+  // The origin that the controller should plan.
+  const std::string& GetRequestedOrigin() const {
+    return requests_backup_ ? plan_.backup_origin : current();
+  }
+  void SelectPrimary() { uses_backup_ = requests_backup_ = false; }
+  // Returns false if the stream only requests the alternate, because that is not reserved. A range
+  // probe has no reservation on any origin.
+  bool TrySelectAlternate() {
+    requests_backup_ = plan_.is_backup_origin_unreserved && !plan_.is_range_probe;
+    if (!requests_backup_) uses_backup_ = !uses_backup_;
+    return !requests_backup_;
+  }
 
   void RecordRefusal(Instant now) { refusal_start_time_ = std::min(refusal_start_time_, now); }
   void ClearRefusals() { refusal_start_time_ = Instant::max(); }
@@ -27,6 +37,7 @@ class OriginChoice {
  private:
   const RelayPlan& plan_;
   bool uses_backup_ = false;
+  bool requests_backup_ = false;
   Instant refusal_start_time_ = Instant::max();
 };
 

@@ -158,13 +158,13 @@ bool OriginFetcher::SelectOrigin(RelayStream& stream, Instant now) {
 
 bool OriginFetcher::TrySwitchOrigin(RelayStream& stream, Instant now) {
   if (monitor_.IsDown(stream.origins().alternate())) return false;
-  stream.origins().SelectAlternate();
+  const bool is_switched = stream.origins().TrySelectAlternate();
   stream.MarkOffPlan(now);
-  ++counters_.origin_switch_count;
+  counters_.origin_switch_count += is_switched;
   if (!stream.plan().is_range_probe && stream.TakeOffPlanReport(now)) {
     effects_.SendReport(stream.MakeReport(pb::REPORT_OFF_PLAN, now));
   }
-  return true;
+  return is_switched;
 }
 
 Duration OriginFetcher::GetMaxReadTime(const std::string& origin) const {

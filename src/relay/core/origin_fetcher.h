@@ -70,7 +70,7 @@ class OriginFetcher {
   OriginMeter& GetOriginMeter(const std::string& origin);
   // Null if the read is unknown or was cancelled.
   RelayStream* FindReader(const PendingReads& reads, ReadId id);
-  // Returns false if both origins of the stream are down.
+  // Returns false if each origin that the stream may read from is down.
   bool SelectOrigin(RelayStream& stream, Instant now);
   bool TrySwitchOrigin(RelayStream& stream, Instant now);
   // How long a read takes at most, unless it waits behind other reads.

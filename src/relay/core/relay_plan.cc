@@ -60,6 +60,7 @@ std::optional<RelayPlan> RelayPlan::Parse(const pb::StreamPlan& plan, Instant ar
       .client_buffer_size = Bytes(plan.client_buffer_bytes()),
       .origin = plan.origin(),
       .backup_origin = plan.backup_origin(),
+      .is_backup_origin_unreserved = plan.is_backup_origin_unreserved(),
       .is_cache_fill = plan.is_cache_fill(),
       .cache_fill_id = plan.cache_fill_id(),
       .initial_guard = GetInitialGuard(plan),

@@ -41,6 +41,7 @@ struct RelayPlan {
   Bytes client_buffer_size;
   std::string origin;
   std::string backup_origin;
+  bool is_backup_origin_unreserved = false;
   bool is_cache_fill = false;
   StreamId cache_fill_id = 0;
   InitialGuard initial_guard;

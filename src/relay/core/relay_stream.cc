@@ -175,6 +175,10 @@ void RelayStream::AdvanceTargets(Instant now) {
   const Duration elapsed = now - std::exchange(advance_time_, now);
   const Duration clock = clock_.Read(now);
   window_.ResolveCacheFill(plan_);
+  // Another worker can commit the fill just after this plan.
+  if (window_.LacksCacheFill(plan_) && now >= plan_.arrival_time + kStartTolerance) {
+    MarkOffPlan(now);
+  }
   if (plan_.cache_fill_id != 0) {
     window_.RecordCacheDemand(plan_, plan_.send_schedule.GetOffset(clock + kCacheDemandHorizon));
   }
@@ -290,7 +294,7 @@ pb::StreamReport RelayStream::MakeReport(pb::ReportKind kind, Instant now) const
   report.set_sent_offset(window_.sent_offset().count());
   report.set_fetched_offset(window_.fetched_offset().count());
   for (const pb::Splice& splice : plan_.splice_map.splices()) *report.add_splices() = splice;
-  report.set_origin(origins_.current());
+  report.set_origin(origins_.GetRequestedOrigin());
   return report;
 }
 

@@ -69,6 +69,7 @@ const StreamWindow::CachedSplice* StreamWindow::FindCachedSplice(Bytes offset) c
 }
 
 Bytes StreamWindow::GetFetchEnd(const RelayPlan& plan) const {
+  if (LacksCacheFill(plan)) return 0_B;
   return cached_splices_.empty() ? plan.end_offset : cached_splices_.back().stream_offset;
 }
 

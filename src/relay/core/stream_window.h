@@ -34,9 +34,14 @@ class StreamWindow {
   // Makes the window, which must be new, a cache fill that other streams can find.
   void PublishAsCacheFill(const RelayPlan& plan);
   // Looks up the plan's cache fill, and those of the unsent splices directly before the last.
-  // All other bytes come from the origin. A stream that is ahead of its fill waits for it,
-  // because it has no reservation on the origin until the planner has seen the fill's report.
+  // Earlier bytes come from the origin. A stream waits if it is ahead of its fill or the fill is
+  // absent, because it has no reservation on the origin until it gets a new plan.
   void ResolveCacheFill(const RelayPlan& plan);
+  // Whether the plan needs a cache fill that ResolveCacheFill has not found.
+  bool LacksCacheFill(const RelayPlan& plan) const {
+    return plan.cache_fill_id != 0 && plan.clock_mode != pb::CLOCK_STOPPED &&
+           cached_splices_.empty();
+  }
   // Records in the resolved fills that the stream is about to send the bytes before `end_offset`.
   void RecordCacheDemand(const RelayPlan& plan, Bytes end_offset);
   // Whether the window is a cache fill that lacks bytes which a stream is about to send.

@@ -1,0 +1,16 @@
+#pragma once
+
+#include "admission/placement/placement.h"
+
+namespace wavelength {
+
+// Whether `entry` is a cache fill that streams use, on a relay that can take a slower plan for it.
+bool CanSlowFill(const Topology& topology, const CacheIndex& cache, const StreamTableEntry& entry);
+
+// Moves the target link's fills for which CanSlowFill holds to other origins, and then lowers their
+// rates, until the link fits. An eviction would discard the bytes that their streams send next, and
+// that a switch needs.
+void ShedUsedFills(Ledger& ledger, StreamTable& streams, StreamPlacer& placer,
+                   SheddingTarget& target, std::vector<StreamChange>& changes);
+
+}  // namespace wavelength
