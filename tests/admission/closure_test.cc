@@ -92,10 +92,11 @@ TEST(ClosureTest, QueuedPlayWithoutAnOriginHoldsBackNoOtherTitleAfterARelaysRemo
   }
   network.nodes[network.GetRelay(1)].is_removed = true;
   network.SetAvailability(network.GetRelay(1), NodeAvailability::kDown);
-  const StreamId id = QueuePlay(network, 0);
+  const StreamId queued_id = QueuePlay(network, 0);
   network.SetAvailability(0, NodeAvailability::kDown);
+  for (StreamId id = 1; id < queued_id; ++id) StopStream(network, id);
   EXPECT_EQ(CountRefusals(network, 1), 0);
-  EXPECT_EQ(network.log.at(id).state(), pb::STREAM_QUEUED);
+  EXPECT_EQ(network.log.at(queued_id).state(), pb::STREAM_QUEUED);
 }
 
 TEST(ClosureTest, QueuedPlayThatExceedsADroppedLinkHoldsBackNoSmallerPlay) {
