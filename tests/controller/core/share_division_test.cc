@@ -290,17 +290,20 @@ TEST_F(ShareDivisionTest, AWaitingCacheFillPrecedesPlaysOfAnotherShard) {
   ASSERT_EQ(PlayStreams(0, 7), 7);
   for (int count = 0; PlayStreams(1, 1) == 1; ++count) ASSERT_LT(count, 80);
   shards_[0].ExecuteCommand(pb::OperatorRecord::PIN_TITLE, "title-0");
-  RunFor(1s);
-  const auto is_fill_waiting = [&] {
-    return GetStatus(0).nodes.at(0).egress().usage.closure == ClosureReason::kCacheFill;
+  const auto count_fills = [&] {
+    return shards_[0].controllers[0].CountChanges(pb::CAUSE_CACHE_FILL);
   };
-  ASSERT_TRUE(is_fill_waiting());
-  for (StreamId id = 8; id < 14 && is_fill_waiting(); ++id) {
+  RunFor(500ms);
+  const int64_t initial_count = count_fills();
+  int admitted_count = 0;
+  for (StreamId id = 8; id < 20 && count_fills() == initial_count; ++id) {
     shards_[1].StartCall({.kind = StreamCallKind::kStop, .stream_id = id});
     RunFor(20ms);
-    EXPECT_EQ(PlayStreams(1, 1), 0);
-    RunFor(300ms);
+    admitted_count += PlayStreams(1, 1);
+    RunFor(200ms);
   }
+  EXPECT_EQ(admitted_count, 0);
+  EXPECT_GT(count_fills(), initial_count);
 }
 
 TEST_F(ShareDivisionTest, AShardWithoutStreamsQueuesForALinkThatAnotherHasFilled) {
