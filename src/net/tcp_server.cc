@@ -2,8 +2,10 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 
+#include <atomic>
 #include <deque>
 
+#include "base/periodic_thread.h"
 #include "net/async_socket.h"
 #include "net/connection_table.h"
 #include "net/event_loop.h"
@@ -19,6 +21,8 @@ constexpr Duration kAcceptRetryDelay = 100ms;
 // For other threads to close evicted connections.
 constexpr Duration kEvictionDelay = 1ms;
 constexpr int kMaxConsecutiveAcceptCount = 64;
+constexpr Duration kLoopCheckInterval = 500ms;
+constexpr Duration kMaxLoopDelay = 1s;
 // accept(2) reports these for one pending connection, so the next one is accepted without a delay.
 constexpr std::array kConnectionErrors{ECONNABORTED, EHOSTDOWN,   EHOSTUNREACH,
                                        ENETDOWN,     ENETUNREACH, ENONET,
@@ -54,6 +58,7 @@ class ThreadedTcpServer final : public TcpServer {
       loops_.emplace_back("server");
     }
     SpawnTask(loops_.front().executor(), AcceptConnections(std::move(listener)));
+    watchdog_ = StartPeriodicThread([this](const std::stop_token&) { return CheckLoopDelay(); });
   }
 
   ~ThreadedTcpServer() override {
@@ -63,6 +68,19 @@ class ThreadedTcpServer final : public TcpServer {
   const std::string& address() const override { return address_; }
 
  private:
+  // A loop that is blocked or lacks CPU time delays its connections, and cannot report that itself.
+  Duration CheckLoopDelay() {
+    if (pending_check_count_ == 0) {
+      check_time_ = ReadClock();
+      pending_check_count_ = loops_.size();
+      for (const EventLoop& loop : loops_)
+        PostFunction(loop.executor(), [this] { --pending_check_count_; });
+    } else if (ReadClock() - check_time_ >= kMaxLoopDelay) {
+      options_.overload_listener();
+    }
+    return kLoopCheckInterval;
+  }
+
   Task<> AcceptConnections(FileDescriptor descriptor) {
     AsyncSocket listener(loops_.front().executor(), StreamSocket(std::move(descriptor)));
     for (int64_t count = 1;; ++count) {
@@ -132,8 +150,11 @@ class ThreadedTcpServer final : public TcpServer {
   const FileDescriptor listener_;  // A duplicate that outlives all loops.
   ConnectionTable connections_;
   size_t next_loop_index_ = 0;
+  Instant check_time_;
+  std::atomic<size_t> pending_check_count_ = 0;
   std::deque<HandshakeQueue> handshake_queues_;  // One for each loop.
   std::deque<EventLoop> loops_;
+  std::jthread watchdog_;
 };
 
 }  // namespace
