@@ -9,6 +9,7 @@
 #include "net/http_connection.h"
 #include "net/idle_connections.h"
 #include "net/tcp.h"
+#include "net/tcp_socket.h"
 
 namespace wavelength {
 namespace {
@@ -18,17 +19,6 @@ namespace {
 void LimitUnsentUploadSize(int descriptor) {
   constexpr int kMaxUnsentSize = 128 << 10;
   ::setsockopt(descriptor, IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kMaxUnsentSize, sizeof(int));
-}
-
-void EnableIdleKeepalive(int descriptor) {
-  constexpr int kIdleSeconds = 50;  // Some NATs drop a binding that is idle for a minute.
-  constexpr int kProbeIntervalSeconds = 5;
-  constexpr int kProbeCount = 3;
-  constexpr int kEnabled = 1;
-  ::setsockopt(descriptor, IPPROTO_TCP, TCP_KEEPIDLE, &kIdleSeconds, sizeof(int));
-  ::setsockopt(descriptor, IPPROTO_TCP, TCP_KEEPINTVL, &kProbeIntervalSeconds, sizeof(int));
-  ::setsockopt(descriptor, IPPROTO_TCP, TCP_KEEPCNT, &kProbeCount, sizeof(int));
-  ::setsockopt(descriptor, SOL_SOCKET, SO_KEEPALIVE, &kEnabled, sizeof(int));
 }
 
 // One attempt to send a request and receive its response.

@@ -11,6 +11,7 @@
 #include "net/connection_table.h"
 #include "net/http_connection.h"
 #include "net/session_tickets.h"
+#include "net/tcp_socket.h"
 
 namespace wavelength {
 namespace {
@@ -152,7 +153,13 @@ class HttpSession final : ServerRequest {
   Duration GetAge() override { return connection_.socket().stream().GetReceiveIdleTime(); }
   Duration GetRoundTrip() override { return connection_.socket().stream().GetMinRoundTrip(); }
 
-  void SetIdleTimeout(Duration timeout) override { idle_timeout_ = timeout; }
+  void SetIdleTimeout(Duration timeout) override {
+    idle_timeout_ = timeout;
+    // A peer that has vanished, or whose reset was lost, must not keep its connection for
+    // `timeout`.
+    if (!std::exchange(has_keepalive_probes_, true))
+      EnableIdleKeepalive(connection_.socket().stream().descriptor());
+  }
 
   void IssueTicket(TicketHolder holder) override {
     if (ssl_st* session = connection_.socket().stream().tls_session())
@@ -300,6 +307,7 @@ class HttpSession final : ServerRequest {
   Duration idle_timeout_ = options_.idle_timeout;
   size_t sent_prefix_size_ = 0;
   bool keeps_alive_ = false;
+  bool has_keepalive_probes_ = false;
   bool is_socket_taken_ = false;
 };
 

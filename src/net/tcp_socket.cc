@@ -51,6 +51,17 @@ void EnableSocketOption(const FileDescriptor& socket, int level, int option) {
   setsockopt(socket.get(), level, option, &enabled, sizeof enabled);
 }
 
+void EnableIdleKeepalive(int descriptor) {
+  constexpr int kIdleSeconds = 50;  // Some NATs drop a binding that is idle for a minute.
+  constexpr int kProbeIntervalSeconds = 5;
+  constexpr int kProbeCount = 3;
+  constexpr int kEnabled = 1;
+  ::setsockopt(descriptor, IPPROTO_TCP, TCP_KEEPIDLE, &kIdleSeconds, sizeof(int));
+  ::setsockopt(descriptor, IPPROTO_TCP, TCP_KEEPINTVL, &kProbeIntervalSeconds, sizeof(int));
+  ::setsockopt(descriptor, IPPROTO_TCP, TCP_KEEPCNT, &kProbeCount, sizeof(int));
+  ::setsockopt(descriptor, SOL_SOCKET, SO_KEEPALIVE, &kEnabled, sizeof(int));
+}
+
 // The kernel assigns the lowest free number, so every descriptor below a new one is in use.
 bool ExceedsDescriptorShare(const FileDescriptor& descriptor, double share) {
   rlimit limit{};

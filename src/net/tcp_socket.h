@@ -28,5 +28,7 @@ Task<Result<std::vector<TcpEndpoint>>> ResolveAddress(const std::string& address
 // A non-blocking socket of the endpoint's family.
 Result<FileDescriptor> OpenSocket(const TcpEndpoint& endpoint);
 void EnableSocketOption(const FileDescriptor& socket, int level, int option);
+// An idle connection then fails within 65 s of the peer's last segment.
+void EnableIdleKeepalive(int descriptor);
 
 }  // namespace wavelength
