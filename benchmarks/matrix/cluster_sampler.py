@@ -69,8 +69,8 @@ def sample_ledger(state_directory: Path, controller_pid: int) -> Sample:
     if not text:
         return {}
     status = json.loads(text)
-    return {"ledger/stream_count": sum(shard["stream_count"] + shard.get("cache_fill_count", 0)
-                                       for shard in status["shards"]),
+    return {**{f"ledger/{key}": sum(shard.get(key, 0) for shard in status["shards"])
+               for key in ("stream_count", "cache_fill_count")},
             **{f"ledger/{key}": sum(abs(resource.get(key, 0)) for resource in status["resources"])
                for amount in ("reserved", "backup_spare", "floor")
                for key in (f"{amount}_bps", f"{amount}_bytes")}}

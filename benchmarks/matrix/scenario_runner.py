@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import Any
 
 REPOSITORY = Path(__file__).resolve().parents[2]
+MAX_MEASURED_OVERCOMMIT_S = 2
 
 Report = dict[str, Any]
 
@@ -47,7 +48,8 @@ def run_scenario(options: argparse.Namespace, scenario_text: str, output_directo
                  is_simulated: bool = False) -> Report:
     """Returns the report of `bench` or `simulate`, with the command's `exit_status` added.
 
-    `options` are those of create_parser.
+    `options` are those of create_parser. Reservations that exceed a link's measured rate for over
+    MAX_MEASURED_OVERCOMMIT_S also fail the run, although `bench` only reports that time.
     """
     output_directory.mkdir(parents=True, exist_ok=True)
     scenario_file = output_directory / "scenario.toml"
@@ -59,4 +61,10 @@ def run_scenario(options: argparse.Namespace, scenario_text: str, output_directo
                             capture_output=True, text=True)
     if not result.stdout.startswith("{"):
         sys.exit(f"{scenario_file}: {result.stdout}{result.stderr}")
-    return {**json.loads(result.stdout), "exit_status": result.returncode}
+    report: Report = {**json.loads(result.stdout), "exit_status": result.returncode}
+    if (overcommit_s := report["max_measured_overcommit_s"]) > MAX_MEASURED_OVERCOMMIT_S:
+        report["exit_status"] = result.returncode or 1
+        report["first_violations"].append(
+            f"max_measured_overcommit_s is {overcommit_s:.3f}; "
+            f"expected at most {MAX_MEASURED_OVERCOMMIT_S}")
+    return report
