@@ -1,7 +1,11 @@
 #include "store/etcd_client.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
 #include <map>
+#include <mutex>
+#include <unordered_set>
 
 #include "net/async_event.h"
 #include "protocol/etcd.pb.h"
@@ -54,6 +58,16 @@ bool MatchesChecksums(const pb::etcd::RangeReply& reply) {
   });
 }
 
+bool HasAllChecksums(const pb::etcd::RangeReply& reply) {
+  return std::ranges::all_of(reply.entries(), HasChecksum, &pb::etcd::Entry::value);
+}
+
+std::string SerializeEntries(const pb::etcd::RangeReply& reply) {
+  std::string contents;
+  for (const pb::etcd::Entry& entry : reply.entries()) entry.AppendToString(&contents);
+  return contents;
+}
+
 struct MemberReplies {
   std::vector<Result<pb::etcd::RangeReply>> results;  // In the order of arrival.
   AsyncEvent arrival;
@@ -66,26 +80,34 @@ Task<> ReadMemberReply(EtcdGateway gateway, size_t index, pb::etcd::RangeRequest
   replies->arrival.Notify();
 }
 
-// A checksum is wrong on a damaged disk, or on all disks if release 0.2.0 has changed the value.
+// Replaces `first_reply`, in which a checksum is missing or wrong. One is wrong on a damaged disk,
+// or on all disks if release 0.2.0 has changed the value.
 Task<Result<pb::etcd::RangeReply>> ReadIntactRange(const EtcdGateway& gateway,
                                                    const pb::etcd::RangeRequest& request,
-                                                   Duration timeout) {
+                                                   const EtcdQuery& query,
+                                                   pb::etcd::RangeReply first_reply) {
   // A silent member must not delay the others' replies.
   const auto replies = std::make_shared<MemberReplies>();
   const Executor executor = co_await kCurrentExecutor;
   for (size_t index = 0; index < gateway.GetMemberCount(); ++index) {
-    SpawnTask(executor, ReadMemberReply(gateway, index, request, timeout, replies));
+    SpawnTask(executor, ReadMemberReply(gateway, index, request, query.timeout, replies));
   }
   std::map<std::string, size_t> counts_by_contents;
   for (size_t index = 0; index < gateway.GetMemberCount(); ++index) {
     while (index == replies->results.size()) co_await replies->arrival.WaitIndefinitely();
     Result<pb::etcd::RangeReply> reply = std::move(replies->results[index]);
     if (!reply) continue;
-    std::string contents;
-    for (const pb::etcd::Entry& entry : reply->entries()) entry.AppendToString(&contents);
-    if (MatchesChecksums(*reply) || ++counts_by_contents[contents] > gateway.GetMemberCount() / 2)
+    const bool matches_checksums = MatchesChecksums(*reply);
+    if (!matches_checksums && query.rejects_wrong_checksums) continue;
+    // Damage can also remove a key from the range.
+    const bool is_intact =
+        matches_checksums && HasAllChecksums(*reply) && !reply->entries().empty();
+    if (is_intact || ++counts_by_contents[SerializeEntries(*reply)] > gateway.GetMemberCount() / 2)
       co_return reply;
   }
+  // The endpoints can be outdated or cut off, and nothing indicates damage.
+  counts_by_contents.erase(SerializeEntries(first_reply));
+  if (counts_by_contents.empty() && MatchesChecksums(first_reply)) co_return first_reply;
   co_return MakeError(
       ErrorCode::kUnavailable,
       "no member of the store has answered with an intact value of the keys from {}",
@@ -103,6 +125,38 @@ bool IsCommitted(const EtcdTransaction& transaction, const pb::etcd::Transaction
 }
 
 }  // namespace
+
+// The hashes of entries without a checksum that have passed a comparison of the members, so that a
+// poll of an unchanged entry takes one request. Thread-safe.
+class EtcdClient::ConfirmedEntries {
+ public:
+  void AddEntries(const pb::etcd::RangeReply& reply) {
+    const std::scoped_lock lock(mutex_);
+    if (hashes_.size() > kMaxEntryCount) hashes_.clear();
+    for (const pb::etcd::Entry& entry : reply.entries()) {
+      if (!HasChecksum(entry.value())) hashes_.insert(HashEntry(entry));
+    }
+  }
+
+  // Whether each entry has a checksum or was added.
+  bool CoversEntries(const pb::etcd::RangeReply& reply) const {
+    const std::scoped_lock lock(mutex_);
+    return std::ranges::all_of(reply.entries(), [this](const pb::etcd::Entry& entry) {
+      return HasChecksum(entry.value()) || hashes_.contains(HashEntry(entry));
+    });
+  }
+
+ private:
+  static constexpr size_t kMaxEntryCount = 4096;
+
+  static uint64_t HashEntry(const pb::etcd::Entry& entry) {
+    const std::string bytes = entry.SerializeAsString();
+    return XXH3_64bits(bytes.data(), bytes.size());
+  }
+
+  mutable std::mutex mutex_;
+  std::unordered_set<uint64_t> hashes_;
+};
 
 EtcdKeyRange EtcdKeyRange::FromPrefix(const std::string& prefix) {
   EtcdKeyRange keys{prefix, prefix};
@@ -123,6 +177,9 @@ size_t ChooseNextPageSize(const EtcdPage& page) {
                     kMaxEtcdPageSize);
 }
 
+EtcdClient::EtcdClient(EtcdEndpoints endpoints)
+    : gateway_(std::move(endpoints)), confirmed_entries_(std::make_shared<ConfirmedEntries>()) {}
+
 Task<Result<EtcdPage>> EtcdClient::ReadPage(EtcdQuery query) const {
   pb::etcd::RangeRequest request;
   EncodeKeys(query.keys, request);
@@ -133,9 +190,13 @@ Task<Result<EtcdPage>> EtcdClient::ReadPage(EtcdQuery query) const {
   WL_CO_ASSIGN_OR_RETURN(auto reply, co_await gateway_.ReadRange(request, query.timeout));
   if (query.is_local) co_return DecodePage(std::move(reply));
   const EtcdRevision store_revision = reply.header().revision();
-  if (!MatchesChecksums(reply)) {
+  const bool has_unchecked_values = !query.omits_values && gateway_.GetMemberCount() > 1 &&
+                                    !confirmed_entries_->CoversEntries(reply);
+  if (has_unchecked_values || !MatchesChecksums(reply)) {
     if (query.revision == 0) request.set_revision(store_revision);
-    WL_CO_ASSIGN_OR_RETURN(reply, co_await ReadIntactRange(gateway_, request, query.timeout));
+    WL_CO_ASSIGN_OR_RETURN(reply,
+                           co_await ReadIntactRange(gateway_, request, query, std::move(reply)));
+    confirmed_entries_->AddEntries(reply);
   }
   EtcdPage page = DecodePage(std::move(reply));
   page.store_revision = store_revision;

@@ -37,6 +37,8 @@ struct EtcdQuery {
   EtcdRevision revision = 0;  // Reads the state at that revision; 0 for the current one.
   bool omits_values = false;
   bool is_local = false;  // Reads exactly what one member has, even without a quorum.
+  // Release 0.2.0 never changes these values, so a wrong checksum is damage even on every member.
+  bool rejects_wrong_checksums = false;
 
   Duration timeout = EtcdGateway::kDefaultTimeout;  // For each page.
 };
@@ -70,10 +72,10 @@ struct EtcdTransaction {
 // Errors are those of EtcdGateway.
 class EtcdClient {
  public:
-  explicit EtcdClient(EtcdEndpoints endpoints) : gateway_(std::move(endpoints)) {}
+  explicit EtcdClient(EtcdEndpoints endpoints);
 
-  // Reads are linearizable, so they need a quorum. After a wrong checksum, the page comes from a
-  // member with correct ones, or from a majority.
+  // Reads are linearizable, so they need a quorum. After a wrong or missing checksum, the page
+  // comes from a member with correct ones, or from a majority.
   Task<Result<EtcdPage>> ReadPage(EtcdQuery query) const;
   // Passes every entry to `visit`, and stops at its first error. Without `query.revision`, each
   // page is current when it is read. With it, the call fails once etcd has compacted that revision.
@@ -91,7 +93,10 @@ class EtcdClient {
   Task<Result<Bytes>> ReadUsedSize() const;
 
  private:
+  class ConfirmedEntries;
+
   EtcdGateway gateway_;
+  std::shared_ptr<ConfirmedEntries> confirmed_entries_;
 };
 
 }  // namespace wavelength

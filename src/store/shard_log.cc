@@ -102,6 +102,7 @@ Task<Result<LogPage>> ShardLog::ReadForReplay(uint64_t sequence) {
 Task<Result<LogPage>> ShardLog::ReadKeys(EtcdKeyRange keys) {
   EtcdQuery query;
   query.keys = std::move(keys);
+  query.rejects_wrong_checksums = true;
   query.page_size = page_size_.exchange(kMinEtcdPageSize);  // The size that follows a timeout.
   WL_CO_ASSIGN_OR_RETURN(const EtcdPage page, co_await etcd_.ReadPage(query));
   page_size_ = page.entries.empty() ? query.page_size : ChooseNextPageSize(page);

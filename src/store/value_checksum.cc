@@ -32,6 +32,8 @@ std::string AppendChecksum(std::string_view key, std::string message) {
   return message;
 }
 
+bool HasChecksum(std::string_view value) { return FindMessageSize(value).has_value(); }
+
 bool MatchesChecksum(std::string_view key, std::string_view value) {
   const std::optional<size_t> size = FindMessageSize(value);
   return !size || value.substr(*size) == FormatField(key, value.substr(0, *size));

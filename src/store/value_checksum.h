@@ -10,6 +10,8 @@ namespace wavelength {
 
 std::string AppendChecksum(std::string_view key, std::string message);
 
+bool HasChecksum(std::string_view value);
+
 // True also for a value without a checksum.
 bool MatchesChecksum(std::string_view key, std::string_view value);
 

@@ -27,6 +27,22 @@ void DamageDatabase(const StoreConfig& store) {
   }
 }
 
+// Until the first member has damage in the first value of `keys`, which contains kLeaderName.
+bool WaitUntilDamaged(const TestStore& store, const EtcdKeyRange& keys) {
+  const EtcdClient writer(store.GetEndpoints());
+  const EtcdClient member({{store.GetEndpoints().urls[0]}});
+  // etcd serves a recent value from memory until a later write is in the file.
+  return WaitUntil(
+      [&] {
+        std::ignore = RunBlocking(writer.CommitTransaction({.puts = {{"/later", "value"}}}));
+        DamageDatabase(store.config.stores[0]);
+        const auto page = RunBlocking(member.ReadPage({.keys = keys, .is_local = true}));
+        return page && !page->entries.empty() &&
+               page->entries[0].value.find(kLeaderName) == std::string::npos;
+      },
+      60s);
+}
+
 class ValueChecksumTest : public testing::Test {
  protected:
   void PutEntry(const EtcdEntry& entry) const {
@@ -44,18 +60,7 @@ TEST_F(ValueChecksumTest, BatchThatIsOverwrittenUnderARunningMemberComesFromAnot
   batch->set_leader(std::string(kLeaderName));
   ShardLog writer(etcd, 0);
   ASSERT_TRUE(WaitUntil([&] { return RunBlocking(writer.Append(batch)).has_value(); }, 60s));
-  const EtcdClient damaged_member({{store.GetEndpoints().urls[0]}});
-  // etcd serves a recent value from memory until a later write is in the file.
-  ASSERT_TRUE(WaitUntil(
-      [&] {
-        PutEntry({"/later", "value"});
-        DamageDatabase(store.config.stores[0]);
-        const auto page = RunBlocking(damaged_member.ReadPage(
-            {.keys = EtcdKeyRange::FromPrefix("/wavelength/log/"), .is_local = true}));
-        return page && !page->entries.empty() &&
-               page->entries[0].value.find(kLeaderName) == std::string::npos;
-      },
-      60s));
+  ASSERT_TRUE(WaitUntilDamaged(store, EtcdKeyRange::FromPrefix("/wavelength/log/")));
 
   Result<LogPage> page;
   // A new client asks the first member first.
@@ -100,8 +105,46 @@ TEST_F(ValueChecksumTest, SilentMemberDoesNotDelayTheReadOfAnOutdatedChecksum) {
   EXPECT_LT(ReadClock() - start, kTimeout / 2);
 }
 
-// A known bug: counters, and the values of release 0.2.0, have no checksum. With one member, no
-// comparison ends the damage.
+TEST_F(ValueChecksumTest, PlainValueThatIsOverwrittenUnderARunningMemberComesFromTheMajority) {
+  PutEntry({"/plain", std::string(kLeaderName)});
+  ASSERT_TRUE(WaitUntilDamaged(store, {"/plain"}));
+  Result<EtcdPage> page;
+  // A new client asks the first member first.
+  ASSERT_TRUE(WaitUntil(
+      [&] {
+        const EtcdClient reader(store.GetEndpoints());
+        return (page = RunBlocking(reader.ReadPage({{"/plain"}}))).has_value();
+      },
+      60s));
+  EXPECT_EQ(page->entries.at(0).value, kLeaderName);
+}
+
+TEST_F(ValueChecksumTest, PlainValueIsReadIfTheOtherEndpointsAreOutdated) {
+  PutEntry({"/plain", "value"});
+  EtcdEndpoints endpoints = store.GetEndpoints();
+  // The supervisors' ports do not speak gRPC.
+  for (const int index : {1, 2}) {
+    const StoreConfig& member = store.config.stores[index];
+    endpoints.urls[index] = FormatEtcdUrl(store.config, member, member.http_port);
+  }
+  const EtcdClient reader(endpoints);
+  EXPECT_TRUE(
+      WaitUntil([&] { return RunBlocking(reader.ReadPage({{"/plain"}})).has_value(); }, 60s));
+}
+
+TEST(SingleMemberTest, DamagedBatchIsNotServed) {
+  const TestStore store;
+  auto batch = std::make_shared<pb::LogBatch>();
+  batch->set_sequence(1);
+  batch->set_leader(std::string(kLeaderName));
+  ShardLog log(EtcdClient(store.GetEndpoints()), 0);
+  ASSERT_TRUE(WaitUntil([&] { return RunBlocking(log.Append(batch)).has_value(); }, 60s));
+  ASSERT_TRUE(WaitUntilDamaged(store, EtcdKeyRange::FromPrefix("/wavelength/log/")));
+  EXPECT_FALSE(RunBlocking(log.Read(1)));
+}
+
+// A known bug: counters, and the values of release 0.2.0, have no checksum. With one member, they
+// have no other copy either.
 TEST(PlainValueTest, ValueThatIsOverwrittenUnderARunningMemberIsNotServed) {
   const TestStore store;
   const EtcdClient etcd(store.GetEndpoints());

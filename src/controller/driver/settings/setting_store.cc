@@ -31,8 +31,9 @@ Status SettingStore::ReadCommands() {
     revisions[GetSettingKey(command)] = entry.revision;
     return {};
   };
-  WL_RETURN_IF_ERROR(
-      RunBlocking(etcd_.VisitEntries({EtcdKeyRange::FromPrefix(kCommandPrefix)}, add_command)));
+  WL_RETURN_IF_ERROR(RunBlocking(etcd_.VisitEntries(
+      {.keys = EtcdKeyRange::FromPrefix(kCommandPrefix), .rejects_wrong_checksums = true},
+      add_command)));
   commands_ = std::move(commands);
   revisions_ = std::move(revisions);
   change_revision_ = change_revision;
