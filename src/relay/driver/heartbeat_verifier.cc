@@ -1,6 +1,11 @@
 #include "relay/driver/heartbeat_verifier.h"
 
 namespace wavelength {
+namespace {
+
+uint64_t HashKey(const Signer& signer) { return signer.HashMessage("key-hash", ""); }
+
+}  // namespace
 
 void HeartbeatVerifier::SetSigner(const Signer& signer, Instant now) {
   const std::lock_guard lock(mutex_);
@@ -9,8 +14,13 @@ void HeartbeatVerifier::SetSigner(const Signer& signer, Instant now) {
     key.expiry = std::min<Instant>(key.expiry, now + kHeartbeatTokenExtension);
   }
   for (const Signer* accepted = &signer; accepted; accepted = accepted->alternate()) {
-    keys_by_hash_.insert_or_assign(accepted->HashMessage("key-hash", ""), Key{*accepted});
+    keys_by_hash_.insert_or_assign(HashKey(*accepted), Key{*accepted});
   }
+}
+
+void HeartbeatVerifier::AddRetiredKey(const Signer& signer, Instant expiry) {
+  const std::lock_guard lock(mutex_);
+  keys_by_hash_.try_emplace(HashKey(signer), Key{signer, expiry});
 }
 
 std::optional<MediaToken> HeartbeatVerifier::VerifyToken(std::string_view text,

@@ -17,6 +17,8 @@ class HeartbeatVerifier {
  public:
   // Retires the keys that `signer` no longer accepts.
   void SetSigner(const Signer& signer, Instant now);
+  // For a key that an earlier process has retired.
+  void AddRetiredKey(const Signer& signer, Instant expiry);
   // As VerifyMediaToken.
   std::optional<MediaToken> VerifyToken(std::string_view text, std::string_view relay) const;
 

@@ -39,8 +39,8 @@ Result<std::unique_ptr<RelayServer>> RelayServer::Start(const ClusterConfig& clu
                                                        config->preallocated_buffer_size));
   WL_RETURN_IF_ERROR(server->CreateNode(cluster, *config));
   WL_RETURN_IF_ERROR(server->StartWorkers(*config));
-  WL_RETURN_IF_ERROR(
-      server->StartNode(FormatRelayKeyPath(cluster.GetShardOfRegion(config->region), name)));
+  WL_RETURN_IF_ERROR(server->StartNode(
+      FormatRelayKeyPath(cluster.GetShardOfRegion(config->region), name), config->data_directory));
   return server;
 }
 
@@ -80,7 +80,15 @@ Status RelayServer::StartWorkers(const RelayConfig& config) {
   return {};
 }
 
-Status RelayServer::StartNode(const std::string& key_path) {
+Status RelayServer::StartNode(const std::string& key_path,
+                              const std::filesystem::path& data_directory) {
+  if (!data_directory.empty()) {
+    retired_keys_ = std::make_shared<RetiredKeyFile>(node_->credentials().cluster_secret, key_path,
+                                                     data_directory);
+    RegisterCredentialSource(retired_keys_);
+    for (const auto& [key, expiry] : retired_keys_->ReadExpiriesByKey())
+      heartbeat_verifier_.AddRetiredKey(Signer(key), ReadClock() + (expiry - ReadUnixTime()));
+  }
   heartbeat_verifier_.SetSigner(node_->credentials().cluster_secret.GetSigner(key_path),
                                 ReadClock());
   HttpRouter router;

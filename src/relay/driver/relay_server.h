@@ -8,6 +8,7 @@
 #include "protocol/tokens.h"
 #include "relay/driver/heartbeat_verifier.h"
 #include "relay/driver/relay_worker.h"
+#include "relay/driver/retired_key_file.h"
 
 namespace wavelength {
 
@@ -24,7 +25,7 @@ class RelayServer {
 
   Status CreateNode(const ClusterConfig& cluster, const RelayConfig& config);
   Status StartWorkers(const RelayConfig& config);
-  Status StartNode(const std::string& key_path);
+  Status StartNode(const std::string& key_path, const std::filesystem::path& data_directory);
   void HandleCommand(const CommandHandle& command);
   HttpResponse HandleMediaRequest(const Signer& signer, ServerRequest& request);
   void UpdateMetrics(MetricRegistry& metrics);
@@ -32,6 +33,7 @@ class RelayServer {
   RelayResources resources_;
   PoolMemory memory_;
   HeartbeatVerifier heartbeat_verifier_;
+  std::shared_ptr<RetiredKeyFile> retired_keys_;
   std::unique_ptr<DataNode> node_;
   std::vector<std::unique_ptr<RelayWorker>> workers_;
 };
