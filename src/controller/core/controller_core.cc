@@ -88,9 +88,9 @@ void ControllerCore::HandleNodeMessage(ConnectionId connection, const pb::NodeMe
     connections_[connection] = message.hello();
     CountConnections();
   }
-  if (!leader_) return follower_->HandleNodeMessage(connection, message, now);
   // A leader that is cut off from the store learns of its successor only from the nodes.
-  if (message.epoch() > leader_->context().epoch) return BecomeFollower(now);
+  if (leader_ && message.epoch() > leader_->context().epoch) BecomeFollower(now);
+  if (!leader_) return follower_->HandleNodeMessage(connection, message, now);
   if (message.has_hello()) leader_->HandleHello(connection, message.hello(), now);
   leader_->HandleNodeMessage(connection, message, now);
 }

@@ -21,6 +21,8 @@ constexpr Duration kLowConnectivityTimeout = 1500ms;
 constexpr Duration kTitleLoadTimeout = 7s;
 // The controllers notice a node's start or failure at different times.
 constexpr Duration kMaxConnectivityLag = 3s;
+// No node can exhaust the epochs with a false report.
+constexpr uint64_t kMaxEpochStep = 1 << 20;
 
 }  // namespace
 
@@ -141,6 +143,7 @@ Status Follower::CheckConnectivity(Connectivity connectivity, Instant now) const
 
 void Follower::HandleNodeMessage(ConnectionId connection, const pb::NodeMessage& message,
                                  Instant now) {
+  reported_epoch_ = std::max(reported_epoch_, message.epoch());
   if (message.has_lost_leader() && message.epoch() == epoch()) leader_loss_times_[connection] = now;
 }
 
@@ -185,7 +188,9 @@ void Follower::Flush(Connectivity connectivity, Instant now, Duration unix_time)
   if (is_request_pending_) return;
   if (!claim_ && ShouldClaimLog(connectivity, now)) {
     auto claim = std::make_shared<pb::LogBatch>();
-    WriteBatchHeader(options_, {last_batch_->sequence() + 1, last_batch_->epoch() + 1},
+    // A node that has outlasted a lost store has an epoch of that store's log.
+    const uint64_t fenced_epoch = std::clamp(reported_epoch_, epoch(), epoch() + kMaxEpochStep);
+    WriteBatchHeader(options_, {last_batch_->sequence() + 1, fenced_epoch + 1},
                      EstimateLedgerTime(now), unix_time, *claim);
     claim->set_reachable_node_count(connectivity.GetNodeCount());
     claim->set_connected_path_count(connectivity.GetPathCount());

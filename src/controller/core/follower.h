@@ -76,6 +76,7 @@ class Follower {
   std::optional<Instant> full_connectivity_time_;
   // When each node reported that its connection to the leader of epoch() had closed.
   std::map<ConnectionId, Instant> leader_loss_times_;
+  uint64_t reported_epoch_ = 0;  // The highest of the nodes.
   RoundTripEstimator read_time_{PathTiming()};
   std::shared_ptr<const pb::LogBatch> claim_;  // Repeated until its outcome is known.
 };
