@@ -7,9 +7,11 @@
 **Cause.** An origin that was asked to confirm its replica checked the files' sizes, but ignored a later modification
 time and left that to the scrubber.
 
-**Fix.** It verifies a modified file before it answers.
+**Fix.** It verifies a modified file before it answers. That includes a later change time of the inode, because a writer can keep the modification time.
+The scrubber ignores the change time, or each start after a `chown` or a copy of the disk would read all files at once.
 
-**Test.** `PublicationConfirmationTest.AVerificationNoticesAnOverwrittenFileAtOnce`.
+**Test.** `PublicationConfirmationTest.AVerificationNoticesAnOverwrittenFileAtOnce`, `test_replicas_that_are_overwritten_with_their_time_kept_are_not_unchanged`.
 
 **Cost.** A large file that was only touched can take longer than the 5 s that a controller waits; `ingest` then
-publishes the title again. Damage that keeps the modification time is still found only by a read or the scrub.
+publishes the title again. Damage below the file system changes no time, and is still found only by a read or the scrub
+(an expected failure in `test_open_ingest_bugs.py`). To find it, each repeated `ingest` of an archive would read every replica from the disks that serve the viewers.

@@ -155,7 +155,8 @@ bool ReplicaDirectory::RetainIfIntact(const pb::TitleManifest& manifest) {
   if (const auto replica = FindReplica(manifest.version())) {
     for (const auto& file : replica->files) {
       const Result<bool> is_modified = file->CheckAttributes();
-      if (is_modified && *is_modified && !file->is_damaged()) std::ignore = file->VerifyContents();
+      if (is_modified && (*is_modified || file->HasChangedInode()) && !file->is_damaged())
+        std::ignore = file->VerifyContents();
     }
   }
   const std::scoped_lock lock(installation_mutex_);

@@ -2,12 +2,25 @@
 
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 
 #include "replication/title_manifest.h"
 
 namespace wavelength {
 
 namespace fs = std::filesystem;
+
+namespace {
+
+fs::file_time_type ReadChangeTime(const std::string& path) {
+  struct stat status{};
+  if (::stat(path.c_str(), &status) != 0) return fs::file_time_type::min();
+  return std::chrono::file_clock::from_sys(
+      std::chrono::sys_seconds(std::chrono::seconds(status.st_ctim.tv_sec)) +
+      std::chrono::nanoseconds(status.st_ctim.tv_nsec));
+}
+
+}  // namespace
 
 VerifyingReader::VerifyingReader(std::shared_ptr<ReplicaFile> file, FileDescriptor descriptor,
                                  BlockChecksums checksums)
@@ -59,7 +72,8 @@ ReplicaFile::ReplicaFile(const fs::path& path, pb::TitleFile expected,
     : path_(path),
       expected_(std::move(expected)),
       on_damage_(std::move(on_damage)),
-      verification_time_(verification_time) {}
+      verification_time_(verification_time),
+      verified_change_time_(verification_time) {}
 
 bool ReplicaFile::LacksBlockChecksums() const {
   std::error_code ignored;
@@ -110,6 +124,10 @@ Result<bool> ReplicaFile::CheckAttributes() {
   return fs::last_write_time(path_, error) > verification_time_.load();
 }
 
+bool ReplicaFile::HasChangedInode() const {
+  return ReadChangeTime(path_) > verified_change_time_.load();
+}
+
 Error ReplicaFile::MarkDamaged(const Error& cause) {
   Error error =
       MakeError(ErrorCode::kDataLoss, "{} is damaged: {}", expected_.name(), cause.message);
@@ -129,6 +147,7 @@ Result<BlockChecksums> ReplicaFile::DeriveBlockChecksums(int descriptor,
                                                          const ReadPacer& pace_read) {
   std::error_code ignored;
   const fs::file_time_type modification_time = fs::last_write_time(path_, ignored);
+  const fs::file_time_type change_time = ReadChangeTime(path_);
   Result<BlockChecksums> checksums = VerifyFileContents(descriptor, expected_, pace_read);
   if (!checksums) {
     const Error& error = checksums.error();
@@ -137,6 +156,7 @@ Result<BlockChecksums> ReplicaFile::DeriveBlockChecksums(int descriptor,
   // The size of an intact file differs only from a damaged manifest.
   WL_RETURN_IF_ERROR(CheckAttributes());
   verification_time_ = modification_time;
+  verified_change_time_ = change_time;
   if (!IsMediaFileName(expected_.name())) return checksums;
   const Result<BlockChecksums> stored = LoadBlockChecksums(path_, Bytes(expected_.size_bytes()));
   if (stored && *stored == *checksums) return checksums;

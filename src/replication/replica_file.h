@@ -68,6 +68,10 @@ class ReplicaFile : public std::enable_shared_from_this<ReplicaFile> {
   // Reads nothing. Returns whether the file was modified after its last verification.
   Result<bool> CheckAttributes();
 
+  // The same by the inode's change time, which no writer can preserve. A change of the owner or a
+  // copy of the disk also sets that, so the scrubber does not use it.
+  bool HasChangedInode() const;
+
   Error MarkDamaged(const Error& cause);
 
  private:
@@ -78,6 +82,7 @@ class ReplicaFile : public std::enable_shared_from_this<ReplicaFile> {
   const pb::TitleFile expected_;
   const std::function<void(const Error&)> on_damage_;
   std::atomic<std::filesystem::file_time_type> verification_time_;
+  std::atomic<std::filesystem::file_time_type> verified_change_time_;
   std::atomic<bool> is_damaged_ = false;
   std::atomic<bool> is_deriving_checksums_ = false;
 };

@@ -1,5 +1,6 @@
 """Known issues of `ingest`."""
 
+import mmap
 import os
 import subprocess
 
@@ -20,16 +21,18 @@ def test_transport_stream_that_is_cut_between_frames_is_refused(cluster, tmp_pat
 
 
 @pytest.mark.xfail(raises=LookupError, reason="only a read or the scrub finds such damage")
-def test_replicas_that_are_overwritten_with_their_time_kept_are_not_unchanged(cluster, tmp_path):
+def test_replicas_that_are_damaged_below_the_file_system_are_not_unchanged(cluster, tmp_path):
+    """A write to a mapped page that is already dirty changes no time of the file."""
     clip = generate_clip(tmp_path / "film.mp4", 1)
     run_ingest(cluster, clip)
     version = cluster.send_request("GET", "/v1/titles/film").json()["version"]
-    paths = list(cluster.directory.glob(f"data/origin-*/titles/{version}/rendition-0.ts"))
-    assert paths
-    for path in paths:
-        status = path.stat()
+    pages = []
+    for path in cluster.directory.glob(f"data/origin-*/titles/{version}/rendition-0.ts"):
         with path.open("r+b") as file:
-            file.write(b"overwritten")
-        os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+            pages.append(mmap.mmap(file.fileno(), 1))
+        pages[-1][0] = pages[-1][0]
+    assert pages and "unchanged" in run_ingest(cluster, clip).stdout
+    for page in pages:
+        page[0] ^= 1
     if "unchanged" in run_ingest(cluster, clip).stdout:
         raise LookupError("the title was skipped")
