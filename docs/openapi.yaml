@@ -298,10 +298,10 @@ paths:
       summary: Drain or revoke a node, cap a link, close a region, or pin or take down a title
       security: [{operatorToken: []}]
       requestBody:
-        description: Only for cap
+        description: rate_bps for cap; optionally stopped for the drain of a relay
         content:
           application/json:
-            schema: {properties: {rate_bps: {type: integer, minimum: 1}}}
+            schema: {properties: {rate_bps: {type: integer, minimum: 1}, stopped: {type: boolean}}}
       responses:
         "204": {description: Recorded}
         default: {$ref: "#/components/responses/Problem"}

@@ -9,7 +9,6 @@
 **Fix.** Backups and the origins' disks hold the revocations and their undos. `restore` repeats them before it reads any origin's
 records. Both commands make their copy before they reply. Origins do not restore them by themselves, because any origin could then revoke any node.
 
-**Test.** `test_revocations_and_takedowns_outlast_a_loss_of_the_store`. A command while no origin runs has no copy until one returns, for which
-`test_open_store_bugs.py` has an expected failure.
+**Test.** `test_revocations_and_takedowns_outlast_a_loss_of_the_store`. A command while no origin runs [fails](bug-command-without-a-copy.md).
 
 **Cost.** A field of backup format 3, and the origins' file `revocations` of version 1. Both commands wait up to 2 s for a silent origin.

@@ -10,7 +10,7 @@
 or the relay has no streams. Otherwise it reports that it is recorded but not in force there. A lease on the relay was rejected: it would end
 cached streams when a region loses its uplink, and still misses a relay that hears one isolated origin. Such a relay thus still serves.
 
-**Test.** `test_command_fails_until_an_isolated_relay_has_stopped`; `test_takedown_fails_for_a_drained_relay_that_is_cut_off` is an expected failure.
+**Test.** `test_command_fails_until_an_isolated_relay_has_stopped`.
 
-**Cost.** While a relay's host is switched off, each takedown in its shard takes about 6 s and exits with 1, until that relay is drained.
+**Cost.** While a relay's host is switched off, each takedown in its shard takes about 6 s and exits with 1, until that relay is [declared stopped](bug-takedown-at-drained-relay.md).
 A firewall that rejects the controllers' connections looks like a stopped relay.

@@ -49,6 +49,8 @@ Status RunRotate(const RotateOptions& options) {
                                options.directory.string(), kAuthorityKeyFileName);
   }
   if (&file == &config.operator_token_file) WL_RETURN_IF_ERROR(CheckOperatorTokenStep(config));
+  // An invalid configuration must fail the command before it has taken a step.
+  WL_RETURN_IF_ERROR(InitializeCluster({.directory = options.directory}));
   WL_ASSIGN_OR_RETURN(const RotationStep step,
                       is_cluster_secret ? RotateClusterSecret(file) : RotateToken(file));
   WL_RETURN_IF_ERROR(InitializeCluster({.directory = options.directory}));

@@ -29,6 +29,7 @@ struct SettingOptions {
   std::string rate;             // cap only.
   double timeout_seconds = 0;   // drain only; 0 does not wait.
   bool is_for_restart = false;  // drain only.
+  bool is_stopped = false;      // drain only.
 };
 
 // What still depends on the drained node; empty if nothing does. Fails unless every shard's leader
@@ -117,6 +118,7 @@ Status RunSetting(const SettingOptions& options) {
     WL_ASSIGN_OR_RETURN(const Rate rate, ParseRate(options.rate));
     setting["rate_bps"] = rate.count();
   }
+  if (options.is_stopped) setting["stopped"] = true;
   WL_ASSIGN_OR_RETURN(ClusterAccess access, ResolveClusterAccess(options.cluster));
   ClusterClient client(std::move(access));
   WL_RETURN_IF_ERROR(SendSetting(client, options, setting));
@@ -153,6 +155,10 @@ CommandAction ConfigureDrain(CLI::App& command) {
       ->default_val(600);
   command.add_flag("--for-restart", options->is_for_restart,
                    "Do not wait until an origin's titles are copied: it returns with its disk");
+  command
+      .add_flag("--stopped", options->is_stopped,
+                "Declare that a silent relay has stopped, so that `takedown` and `revoke` omit it")
+      ->excludes("--undo");
   return MakeSettingAction(options);
 }
 

@@ -19,6 +19,8 @@ struct ControllerHooks {
   // them.
   std::function<Result<pb::Revocations>()> read_revocations;
   std::function<Result<std::vector<std::string>>(const std::set<std::string>&)> restore_revocations;
+  // It blocks, and has the controllers of older stores stopped.
+  std::function<Status()> mark_store_restored;
 };
 
 }  // namespace wavelength

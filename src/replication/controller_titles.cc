@@ -65,8 +65,12 @@ class ReplicatedControllerTitles final : public ControllerTitles {
     return {};
   }
 
-  void SendRevocations(const pb::Revocations& revocations) override {
-    server_.SendRevocations(revocations);
+  Status SendTakedown(const std::string& title_id, bool is_taken_down) override {
+    return server_.SendTakedown(title_id, is_taken_down);
+  }
+
+  Status SendRevocations(const pb::Revocations& revocations, Duration timeout) override {
+    return server_.SendRevocations(revocations, timeout);
   }
 
   Status CheckReady() const override {

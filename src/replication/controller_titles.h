@@ -41,8 +41,9 @@ class ControllerTitles {
   // Blocks, unless they are marked.
   virtual Status SetTakenDownTitles(std::span<const std::string> title_ids) = 0;
 
-  // Has the origins that answer keep them for a restore. Blocks.
-  virtual void SendRevocations(const pb::Revocations& revocations) = 0;
+  // Each has the origins keep a copy for a restore, and fails unless one does. Both block.
+  virtual Status SendTakedown(const std::string& title_id, bool is_taken_down) = 0;
+  virtual Status SendRevocations(const pb::Revocations& revocations, Duration timeout) = 0;
 
   // Fails until the title records have been read once; until then an unknown title may exist.
   virtual Status CheckReady() const = 0;

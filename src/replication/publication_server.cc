@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <boost/algorithm/string.hpp>
-#include <thread>
+#include <future>
 
 #include "base/number_text.h"
 #include "base/parallel_for.h"
@@ -11,6 +11,7 @@
 #include "replication/catalog_recovery.h"
 #include "replication/controller_refresh.h"
 #include "replication/message_body.h"
+#include "replication/origin_broadcast.h"
 #include "replication/origin_monitor.h"
 #include "replication/revocation_backup.h"
 #include "replication/store_backup.h"
@@ -19,7 +20,6 @@
 namespace wavelength {
 namespace {
 
-constexpr Duration kLogRequestTimeout = 2s;
 constexpr size_t kInventoryThreadCount = 8;
 
 Result<std::optional<uint64_t>> FindHexParameter(const ServerRequest& request,
@@ -72,20 +72,26 @@ void PublicationServer::AddRoutes(HttpRouter& router, ControllerHooks hooks) {
 }
 
 Status PublicationServer::MarkTakedown(const std::string& title_id, bool is_taken_down) {
-  pb::TitleRecord new_record;
-  WL_RETURN_IF_ERROR(store_.UpdateRecord(title_id, [&](pb::TitleRecord& record) {
+  return store_.UpdateRecord(title_id, [&](pb::TitleRecord& record) {
     if (record.is_taken_down() != is_taken_down) AdvanceRevision(record);
     record.set_is_taken_down(is_taken_down);
-    new_record = record;
-  }));
-  LogOnOrigins(new_record);
-  return {};
+  });
+}
+
+Status PublicationServer::SendTakedown(const std::string& title_id, bool is_taken_down) {
+  WL_ASSIGN_OR_RETURN(const pb::TitleRecord record, store_.ReadRecord(title_id));
+  if (record.revision() == 0 && record.versions().empty()) return {};  // It was never published.
+  if (record.current_version() != 0 && record.is_taken_down() != is_taken_down) {
+    return MakeError(ErrorCode::kUnavailable, "the record of title {} lacks the change",
+                     QuoteText(title_id));
+  }
+  return LogOnOrigins(record);
 }
 
 // It may run before AddRoutes, so it uses no hook.
-void PublicationServer::SendRevocations(const pb::Revocations& revocations) {
+Status PublicationServer::SendRevocations(const pb::Revocations& revocations, Duration timeout) {
   const OriginRoster roster = updater_.GetRoster().WithConfiguredOrigins(context_.config);
-  SendRevocationsToOrigins(context_, roster.addresses, revocations);
+  return SendRevocationsToOrigins(context_, roster.addresses, revocations, timeout);
 }
 
 Result<HttpResponse> PublicationServer::AdvanceFence(const ServerRequest& /*request*/) {
@@ -300,6 +306,7 @@ Result<HttpResponse> PublicationServer::RestoreTitles(const ServerRequest& reque
   WL_ASSIGN_OR_RETURN(pb::RestoreReply reply,
                       recovery.WriteRecords(store, hooks_.on_publication, fence));
   const Status log_status = WaitForEvents(store);
+  WL_RETURN_IF_ERROR(hooks_.mark_store_restored());
   reply.mutable_revoked_nodes()->Assign(revoked_nodes.begin(), revoked_nodes.end());
   for (const auto& [name, error] : errors_by_origin) reply.add_unreachable_origins(name);
   WL_RETURN_IF_ERROR(RefreshControllers(context_));
@@ -358,10 +365,13 @@ Result<HttpResponse> PublicationServer::ChangePublication(const ServerRequest& r
   if (!*is_changed) return MakeStaleRequestResponse();
   spdlog::info("{}", log_message);
   hooks_.on_publication(new_record);
-  const std::jthread origin_thread([&] { LogOnOrigins(new_record); });
+  std::future<Status> copy_status =
+      std::async(std::launch::async, [&] { return LogOnOrigins(new_record); });
   const Status log_status = WaitForEvents(store);
   WL_RETURN_IF_ERROR(RefreshControllers(context_, title_id));
   WL_RETURN_IF_ERROR(log_status);
+  if (const Status status = copy_status.get(); !status)
+    return status.error().WithContext("the change is in effect");
   return MakeEmptyResponse();
 }
 
@@ -371,25 +381,26 @@ Status PublicationServer::WaitForEvents(const TitleStore& store) const {
   return {};
 }
 
-void PublicationServer::LogOnOrigins(const pb::TitleRecord& record) {
-  const OriginRoster roster = SelectTrustedOrigins(updater_.GetRoster());
-  std::vector<pb::OriginAddress> holders;
-  for (const auto& [name, address] : roster.addresses) {
-    const auto is_holder = [&](const auto& version) {
-      return ListHolders(version).contains(address.name());
-    };
-    if (std::ranges::any_of(record.versions(), is_holder)) holders.push_back(address);
-  }
-  RunInParallel(holders.size(), holders.size(), [&](size_t index) {
-    const pb::OriginAddress& holder = holders[index];
-    HttpRequest request{
-        .method = "POST", .target = "/v1/inventory", .body = record.SerializeAsString()};
-    request.headers.Add(kWriteTokenHeader,
-                        SignOriginToken(context_.secret, OriginTokenKind::kWrite, holder.name()));
-    // The other origins, and one that misses this request, find the change by polling.
-    std::ignore = context_.client.SendRequest(holder.internal_url(), request,
-                                              {.timeout = kLogRequestTimeout});
+// The other origins, and one that misses the request, find the change by polling.
+Status PublicationServer::LogOnOrigins(const pb::TitleRecord& record) {
+  const OriginAddressMap origins = SelectTrustedOrigins(updater_.GetRoster()).addresses;
+  OriginAddressMap holders = origins;
+  std::erase_if(holders, [&](const auto& entry) {
+    return std::ranges::none_of(record.versions(), [&](const auto& version) {
+      return ListHolders(version).contains(entry.first);
+    });
   });
+  const HttpRequest request{
+      .method = "POST", .target = "/v1/inventory", .body = record.SerializeAsString()};
+  // An origin of release 0.1.1 lacks the route, and must not fail each ingest of an upgrade.
+  const auto is_accepted = [](const auto& entry) {
+    return entry.second.status == 204 || entry.second.status == 404;
+  };
+  const auto send_record = [&](const OriginAddressMap& receivers, Duration timeout) {
+    return std::ranges::any_of(SendToOrigins(context_, receivers, request, timeout), is_accepted);
+  };
+  if (send_record(holders, kCopyTimeout) || send_record(origins, kRepeatedCopyTimeout)) return {};
+  return MakeMissingCopyError();
 }
 
 }  // namespace wavelength

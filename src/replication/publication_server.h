@@ -17,8 +17,9 @@ class PublicationServer {
 
   // Changes the title's record as a new revision. Blocks.
   Status MarkTakedown(const std::string& title_id, bool is_taken_down);
-  // See ControllerTitles::SendRevocations.
-  void SendRevocations(const pb::Revocations& revocations);
+  // ControllerTitles documents these.
+  Status SendTakedown(const std::string& title_id, bool is_taken_down);
+  Status SendRevocations(const pb::Revocations& revocations, Duration timeout);
 
  private:
   using RecordChange = std::function<Status(pb::TitleRecord&)>;
@@ -62,8 +63,8 @@ class PublicationServer {
                                          std::string_view log_message);
   // Until the events of `store`, from TitleStore::TrackEvents, are logged.
   Status WaitForEvents(const TitleStore& store) const;
-  // So that the change survives the loss of the store.
-  void LogOnOrigins(const pb::TitleRecord& record);
+  // So that the change survives the loss of the store. Fails unless an origin has the record.
+  Status LogOnOrigins(const pb::TitleRecord& record);
 
   ReplicationContext& context_;
   const TitleStore store_;

@@ -4,42 +4,18 @@
 
 #include "base/file.h"
 #include "base/number_text.h"
-#include "base/parallel_for.h"
 #include "base/valid_name.h"
 #include "replication/message_body.h"
-#include "replication/replica_tokens.h"
+#include "replication/origin_broadcast.h"
 
 namespace wavelength {
 namespace {
 
-constexpr Duration kWriteTimeout = 2s;
 constexpr Duration kReadTimeout = 10s;
-constexpr size_t kThreadCount = 32;
 
 std::string EncodeFile(std::string_view payload) {
   return fmt::format("wavelength-revocations 1 {}\n{}",
                      FormatHexWord(XXH3_64bits(payload.data(), payload.size())), payload);
-}
-
-// Returns the responses, of any status, by the name of their origin.
-std::map<std::string, HttpResponse> SendToOrigins(ReplicationContext& context,
-                                                  const OriginAddressMap& origins,
-                                                  const HttpRequest& common, Duration timeout) {
-  const std::vector<std::pair<std::string, pb::OriginAddress>> list(origins.begin(), origins.end());
-  std::map<std::string, HttpResponse> responses;
-  std::mutex mutex;
-  RunInParallel(list.size(), kThreadCount, [&](size_t index) {
-    const auto& [name, address] = list[index];
-    HttpRequest request = common;
-    AddBearerToken(request, context.client.tokens().GetCurrentToken());
-    request.headers.Add(kWriteTokenHeader,
-                        SignOriginToken(context.secret, OriginTokenKind::kWrite, name));
-    Result<HttpResponse> response =
-        context.client.http().SendBlocking(address.internal_url(), request, {.timeout = timeout});
-    const std::scoped_lock lock(mutex);
-    if (response) responses[name] = *std::move(response);
-  });
-  return responses;
 }
 
 }  // namespace
@@ -65,16 +41,18 @@ Status RevocationFile::MergeRevocations(const pb::Revocations& revocations) {
   return is_changed ? WriteFileAtomically(path_, EncodeFile(merged.SerializeAsString())) : Status();
 }
 
-void SendRevocationsToOrigins(ReplicationContext& context, const OriginAddressMap& origins,
-                              const pb::Revocations& revocations) {
+Status SendRevocationsToOrigins(ReplicationContext& context, const OriginAddressMap& origins,
+                                const pb::Revocations& revocations, Duration timeout) {
   OriginAddressMap trusted = origins;
   for (const auto& [name, is_revoked] : revocations.is_revoked_by_node()) {
     if (is_revoked) trusted.erase(name);
   }
-  SendToOrigins(
+  const auto responses = SendToOrigins(
       context, trusted,
       {.method = "POST", .target = kRevocationsPath, .body = revocations.SerializeAsString()},
-      kWriteTimeout);
+      timeout);
+  const auto is_stored = [](const auto& entry) { return entry.second.status == 204; };
+  return std::ranges::any_of(responses, is_stored) ? Status() : MakeMissingCopyError();
 }
 
 std::set<std::string> CollectRevokedNodes(ReplicationContext& context,

@@ -26,9 +26,9 @@ class RevocationFile {
   std::mutex mutex_;
 };
 
-// Omits the revoked origins, and ignores failures. Blocks.
-void SendRevocationsToOrigins(ReplicationContext& context, const OriginAddressMap& origins,
-                              const pb::Revocations& revocations);
+// Omits the revoked origins, and fails unless one of the others has stored them. Blocks.
+Status SendRevocationsToOrigins(ReplicationContext& context, const OriginAddressMap& origins,
+                                const pb::Revocations& revocations, Duration timeout);
 
 // The nodes that `backup` or another origin has as revoked, unless the origins that are not among
 // those agree on an undo. Empty if there are origins and none answers. Blocks.

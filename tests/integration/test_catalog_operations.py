@@ -73,7 +73,8 @@ def test_restore_and_ingest_are_refused_if_every_origin_is_revoked(
     cluster = start_cluster({"catalog": {"title_count": 0}, "topology": {"origin_count": 1}},
                             ["--loopback"])
     cluster.run_command("backup", tmp_path / "backup")
-    cluster.run_command("revoke", "origin-0")
+    result = cluster.run_command("revoke", "origin-0", check=False)
+    assert result.returncode == 1 and "no origin has stored" in result.stderr
     for command in (["restore", tmp_path / "backup"],
                     ["ingest", write_trace(tmp_path / "film.csv"), "--work-directory", tmp_path]):
         wait_until(lambda: "every origin is revoked" in cluster.run_command(

@@ -6,7 +6,6 @@ import shutil
 import signal
 import subprocess
 
-import pytest
 from harness import wait_until
 from replacement_support import (change_host, get_status, install_everywhere, is_healthy,
                                  publish_title, run_site, wait_until_playable)
@@ -29,7 +28,12 @@ def pause_nodes(site, names):
                 os.kill(pid, signal.SIGCONT)
 
 
-def restore_without_site(site, replaced_nodes):
+def restore_backup(site):
+    wait_until(lambda: site.run_command("restore", site.root / "backup",
+                                        check=False).returncode == 0, 60)
+
+
+def restore_without_site(site, replaced_nodes, restores=True):
     site.run_command("backup", site.root / "backup")
     wait_until(lambda: all(is_healthy(site, name) for name in LOST_NODES), 60)
     with pause_nodes(site, LOST_NODES):
@@ -45,44 +49,46 @@ def restore_without_site(site, replaced_nodes):
         for name in (*replaced_nodes, *REMAINING_NODES):
             site.start_node(name)
         site.wait_until_up(REMAINING_NODES[2:])
-        wait_until(lambda: site.run_command("restore", site.root / "backup",
-                                            check=False).returncode == 0, 60)
+        if restores:
+            restore_backup(site)
 
 
 def test_site_whose_tables_were_changed_has_no_effect(tmp_path):
     with run_site(tmp_path) as site:
-        former_url = site.get_url("controller-0")
         restore_without_site(site, LOST_NODES)
-
-        def is_former_controller_healthy():
-            with site.open_url(former_url + "/healthz") as response:
-                return response.status == 200
-        wait_until(is_former_controller_healthy, 60)
+        assert site.processes["former-controller-0"].wait(60) == 1
         publish_title(site, "later")
         for title in ("film", "later"):
             wait_until_playable(site, title, "controller-1")
 
 
-@pytest.fixture(scope="module")
-def split_site(tmp_path_factory):
-    """The lost controller's table has remained in the configuration."""
-    with run_site(tmp_path_factory.mktemp("site")) as site:
+def test_status_reports_a_controller_of_another_store_and_none_stops_without_a_restore(tmp_path):
+    with run_site(tmp_path) as site:
+        restore_without_site(site, ("store-0", "store-1"), restores=False)
+        wait_until(lambda: any(problem["resource"] == "controller-0"
+                               and "follows another log" in problem["problem"]
+                               for problem in get_status(site).get("problems", [])), 60)
+        assert all(site.processes[name].poll() is None for name in ("controller-0", "controller-1"))
+
+
+def test_controller_of_the_lost_store_stops_until_it_has_the_new_configuration(tmp_path):
+    """The lost controller's table remains in the configuration."""
+    with run_site(tmp_path) as site:
+        config_path = site.get_machine_directory("controller-0") / "cluster.toml"
+        former_config = config_path.read_text()
         restore_without_site(site, ("store-0", "store-1"))
-        yield site
+        assert site.processes["controller-0"].wait(60) == 1
+        assert "has replaced this controller's store" in site.read_log("controller-0")
+        publish_title(site, "later")
+        for title in ("film", "later"):
+            wait_until_playable(site, title, "controller-1")
 
+        site.stop_node("controller-1")  # No other controller can inform it now.
+        config_path.write_text(former_config)
+        site.stop_node("controller-0")
+        site.start_node("controller-0")
+        assert site.processes["controller-0"].wait(60) == 1
 
-def wait_until_reported(site):
-    wait_until(lambda: any(problem["resource"] == "controller-0"
-                           and "follows another log" in problem["problem"]
-                           for problem in get_status(site).get("problems", [])), 60)
-
-
-def test_status_reports_a_controller_of_the_lost_store(split_site):
-    wait_until_reported(split_site)
-
-
-@pytest.mark.xfail(strict=True, reason="nothing fences a configured controller of a lost store")
-def test_controller_of_the_lost_store_does_not_lead(split_site):
-    wait_until_reported(split_site)
-    reply = split_site.send_request("GET", "/v1/leader", node="controller-0")
-    assert reply.json()["leader"] != "controller-0"
+        site.install_files("controller-0")
+        site.restart_node("controller-0")
+        wait_until_playable(site, "later", "controller-0")

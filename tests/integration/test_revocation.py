@@ -140,7 +140,7 @@ def test_command_fails_until_an_isolated_relay_has_stopped(start_cluster, networ
         cluster.run_command("fault", "kill", "relay-0")
         cluster.run_command("fault", "heal", "relay-0")
     else:
-        cluster.run_command("drain", "relay-0", "--timeout", "0")
+        cluster.run_command("drain", "relay-0", "--stopped", "--timeout", "0")
     for command in commands:
         wait_until(lambda: cluster.run_command(*command.split(), check=False).returncode == 0, 60)
 

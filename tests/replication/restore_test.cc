@@ -21,6 +21,7 @@ class RestoreTest : public testing::Test {
 
   void TakeDownTitle(const std::string& id) {
     cluster_.controllers.at(0).titles->SetTakenDownTitles(std::vector{id}).value();
+    cluster_.controllers.at(0).titles->SendTakedown(id, /*is_taken_down=*/true).value();
   }
 
   TitleStore OpenStore() const { return TitleStore(EtcdClient(cluster_.GetEndpoints())); }

@@ -40,7 +40,8 @@ struct TestTitleNode {
                    .is_revoked = [](const std::string&) { return false; },
                    .read_revocations = [] { return pb::Revocations(); },
                    .restore_revocations =
-                       [](const auto& names) { return std::vector(names.begin(), names.end()); }});
+                       [](const auto& names) { return std::vector(names.begin(), names.end()); },
+                   .mark_store_restored = [] { return Status(); }});
     } else {
       titles->AddRoutes(router, [read_delay](std::string_view) {
         std::this_thread::sleep_for(read_delay);

@@ -27,6 +27,7 @@ Result<ControllerInputs> LoadInputs(const ClusterConfig& config, const Controlle
   ControllerInputs inputs{std::move(credentials), std::move(token)};
   WL_ASSIGN_OR_RETURN(inputs.viewer_token_key, LoadViewerTokenKey(config));
   WL_ASSIGN_OR_RETURN(inputs.store, LoadEtcdEndpoints(config));
+  WL_RETURN_IF_ERROR(CheckStoreIsCurrent(EtcdClient(inputs.store), self.data_directory));
   WL_ASSIGN_OR_RETURN(inputs.titles, ControllerTitles::Start(config, self));
   return inputs;
 }
@@ -84,9 +85,21 @@ class RunningController final : public ControllerServer {
         [this]() -> Status {
           WL_RETURN_IF_ERROR(inputs_.titles->CheckReady());
           WL_RETURN_IF_ERROR(core_.CheckReplay());
-          return leaders_.CheckLogProgress();
+          WL_RETURN_IF_ERROR(leaders_.CheckLogProgress());
+          return CheckArchive();
         });
     return router;
+  }
+
+  // An operator replaces the next controller once this one is healthy. A leader must stay in a
+  // proxy's rotation, whatever its archive lacks.
+  Status CheckArchive() const {
+    const uint64_t end_sequence = std::max<uint64_t>(recorder_.GetState().end_sequence, 1);
+    const uint64_t complete_end = recorder_.FindCompleteEnd(0);
+    if (complete_end >= end_sequence || leaders_.FindLeader(self_.shard) == &self_) return {};
+    return MakeError(ErrorCode::kUnavailable,
+                     "its audit archive lacks batch {}, which it has yet to fetch or cannot write",
+                     std::max<uint64_t>(complete_end, 1));
   }
 
   void ReportRefusal(const char* token_kind, const ServerRequest& request) {
@@ -108,6 +121,7 @@ class RunningController final : public ControllerServer {
     hooks.read_revocations = std::bind_front(&SettingsReconciler::ReadRevocations, &reconciler_);
     hooks.restore_revocations =
         std::bind_front(&SettingsPublisher::RestoreRevocations, &settings_publisher_);
+    hooks.mark_store_restored = std::bind_front(&StoreFence::MarkRestored, &fence_);
     return hooks;
   }
 
@@ -163,9 +177,10 @@ class RunningController final : public ControllerServer {
   const ClusterSecret& secret_ = inputs_.credentials.cluster_secret;
   MetricRegistry metrics_;
   ShardLog log_{EtcdClient(inputs_.store), self_.shard};
+  StoreFence fence_{log_.etcd(), self_.data_directory, secret_};
   // Shared, so that the directory's polls also close the router's expired connections.
   HttpClient peer_client_{TlsContext::CopyWithTicketCache(inputs_.credentials.tls)};
-  LeaderDirectory leaders_{config_, self_, peer_client_};
+  LeaderDirectory leaders_{config_, self_, peer_client_, fence_};
   ShardRouter shard_router_{config_, self_, secret_, leaders_, peer_client_};
   AdmittedAddresses admitted_addresses_;
   SettingsView settings_;
@@ -173,13 +188,15 @@ class RunningController final : public ControllerServer {
   EventFormatter formatter_{inputs_.titles->registry()};
   LogStatistics statistics_{metrics_, StatusFiles(self_.data_directory).LoadSummary()};
   AuditRecorder recorder_{MakeRecorderOptions(), metrics_};
-  CoreRunner core_{MakeCoreOptions(), inputs_.credentials.cluster_secret, *inputs_.titles, log_,
+  CoreRunner core_{MakeCoreOptions(),
+                   inputs_.credentials.cluster_secret,
+                   *inputs_.titles,
+                   log_,
+                   fence_,
                    std::bind_front(&RunningController::HandleBatch, this)};
   SettingsReconciler reconciler_{EtcdClient(inputs_.store), core_, *inputs_.titles};
   SettingsPublisher settings_publisher_{self_,     leaders_,    core_,
                                         settings_, reconciler_, *inputs_.titles};
-  const SilentRelayChecker relay_checker_{config_, self_, core_, peer_client_,
-                                          inputs_.operator_token};
   ShardMonitor monitor_{{.config = config_,
                          .self = self_,
                          .operator_token = inputs_.operator_token,
@@ -187,6 +204,8 @@ class RunningController final : public ControllerServer {
                          .core = core_,
                          .titles = *inputs_.titles,
                          .statistics = statistics_}};
+  const SilentRelayChecker relay_checker_{config_,     self_,        monitor_,
+                                          reconciler_, peer_client_, inputs_.operator_token};
   const ApiContext context_{.config = config_,
                             .self = self_,
                             .operator_token = inputs_.operator_token,
@@ -211,6 +230,8 @@ class RunningController final : public ControllerServer {
       StartPeriodicThread([this](const std::stop_token&) { return ReportAbandonedEvents(); });
   std::jthread reconciler_thread_ =
       StartPeriodicThread([this](const std::stop_token&) { return reconciler_.RunStep(); });
+  std::jthread relay_checker_thread_ =
+      StartPeriodicThread([this](const std::stop_token&) { return relay_checker_.RunStep(); });
   std::unique_ptr<TcpServer> node_server_;
   std::unique_ptr<TcpServer> http_server_;
 };

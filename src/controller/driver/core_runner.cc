@@ -30,9 +30,11 @@ struct CoreRunner::PendingCall : std::enable_shared_from_this<PendingCall> {
 };
 
 CoreRunner::CoreRunner(ControllerOptions options, ClusterSecret secret,
-                       const ControllerTitles& titles, ShardLog& log, BatchListener listener)
+                       const ControllerTitles& titles, ShardLog& log, const StoreFence& fence,
+                       BatchListener listener)
     : titles_(titles),
       log_(log),
+      fence_(fence),
       listener_(std::move(listener)),
       core_(std::move(options), titles.registry(), *this, ReadClock()),
       read_tokens_(std::move(secret)),
@@ -149,6 +151,7 @@ void CoreRunner::RunCore(const std::stop_token& stop) {
   while (!stop.stop_requested()) {
     std::vector<CoreQueue::Job> jobs = queue_.TakeJobs(kMaxFlushInterval);
     const Instant start_time = ReadClock();
+    command_suffix_ = fence_.GetCommandSuffix();
     RunJobs(jobs);
     if (has_dropped_call_.exchange(false) || queue_.CheckForMissedInput(start_time)) {
       core_.HandleDroppedCalls();
@@ -187,7 +190,8 @@ Task<> CoreRunner::RunAppend(std::shared_ptr<const pb::LogBatch> batch) {
 
 Task<> CoreRunner::RunRead(uint64_t sequence) {
   // Until it has read the log, the core cannot lead, and so cannot refuse a title that exists.
-  while (!titles_.CheckReady()) co_await SleepFor(kMaxFlushInterval);
+  // Nor does it send a command without the store's identity.
+  while (!titles_.CheckReady() || !fence_.GetIdentity()) co_await SleepFor(kMaxFlushInterval);
   Result<LogPage> page = co_await log_.ReadForReplay(sequence);
   PushStoreResult([this, page = std::move(page)] {
     core_.HandleReadResult(page, ReadClock());
@@ -233,6 +237,7 @@ void CoreRunner::SendReply(CallId call, StreamReply reply) {
 void CoreRunner::SendCommand(ConnectionId connection, const pb::NodeCommand& command) {
   const size_t offset = output_.command_data.size();
   command.AppendToString(&output_.command_data);
+  output_.command_data += command_suffix_;
   read_tokens_.AppendTokens(connection, command, output_.command_data);
   output_.command_sizes.emplace_back(connection, output_.command_data.size() - offset);
 }

@@ -8,6 +8,7 @@
 #include "controller/driver/core_queue.h"
 #include "controller/driver/node_connections.h"
 #include "controller/driver/read_token_issuer.h"
+#include "controller/driver/store_fence.h"
 #include "net/event_loop.h"
 #include "replication/controller_titles.h"
 #include "store/shard_log.h"
@@ -15,14 +16,14 @@
 namespace wavelength {
 
 // Runs a ControllerCore on its own thread and carries out its effects. Thread-safe. It must outlive
-// the servers that call it, and `titles` and `log` must outlive it.
+// the servers that call it, and `titles`, `log` and `fence` must outlive it.
 class CoreRunner final : ControllerEffects {
  public:
   // Called on the core thread with each durable batch.
   using BatchListener = std::function<void(std::shared_ptr<const pb::LogBatch>)>;
 
   CoreRunner(ControllerOptions options, ClusterSecret secret, const ControllerTitles& titles,
-             ShardLog& log, BatchListener listener);
+             ShardLog& log, const StoreFence& fence, BatchListener listener);
   ~CoreRunner() override;
 
   Task<StreamReply> ExecuteCall(StreamCall call);
@@ -76,8 +77,9 @@ class CoreRunner final : ControllerEffects {
 
   const ControllerTitles& titles_;
   ShardLog& log_;
+  const StoreFence& fence_;
   const BatchListener listener_;
-  NodeConnections nodes_;
+  NodeConnections nodes_{fence_};
   CoreQueue queue_;
   std::atomic<bool> has_dropped_call_ = false;
   std::atomic<bool> are_settings_loaded_ = false;
@@ -90,6 +92,7 @@ class CoreRunner final : ControllerEffects {
   CallId last_call_id_ = 0;
   boost::unordered_flat_map<CallId, std::shared_ptr<PendingCall>> pending_calls_;
   TurnOutput output_;
+  std::string command_suffix_;  // From fence_, at the start of the turn.
   Instant next_replay_warning_time_ = Instant::max();
 
   EventLoop output_loop_{"output"};  // Delivers output_ and runs the requests to the store.

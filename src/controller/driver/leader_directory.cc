@@ -12,14 +12,21 @@ constexpr Duration kReportLifetime = 1s;
 constexpr Duration kMaxLogSilence = 2s;
 constexpr uint64_t kMaxBatchLag = 10;  // An idle leader writes these in a second.
 constexpr const char* kLeaderPath = "/v1/leader";
+constexpr const char* kNoticeHeader = "Wavelength-Restored-Store";
+
+void AddNotice(const StoreFence& fence, auto& message) {
+  if (std::string notice = fence.FormatNotice(); !notice.empty())
+    message.headers.Add(kNoticeHeader, std::move(notice));
+}
 
 }  // namespace
 
 LeaderDirectory::LeaderDirectory(const ClusterConfig& config, const ControllerConfig& self,
-                                 HttpClient& client)
+                                 HttpClient& client, const StoreFence& fence)
     : config_(config),
       self_index_(&self - config.controllers.data()),
       client_(client),
+      fence_(fence),
       leaders_(config.GetShardCount()),
       reports_(config.controllers.size()) {
   for (size_t index = 0; index < reports_.size(); ++index) {
@@ -76,22 +83,29 @@ void LeaderDirectory::AddRoutes(HttpRouter& router) const {
                     }
                     return MakeJsonResponse({{"urls", std::move(urls)}});
                   }));
-  router.AddRoute("GET", kLeaderPath, MakeSyncHandler([this](ServerRequest&) {
+  router.AddRoute("GET", kLeaderPath, MakeSyncHandler([this](ServerRequest& request) {
+                    fence_.HandleNotice(request.headers.Get(kNoticeHeader));
                     const std::lock_guard lock(mutex_);
                     const Report& report = reports_[self_index_];
-                    return MakeJsonResponse({{"shard", config_.controllers[self_index_].shard},
-                                             {"leader", report.leader},
-                                             {"sequence", report.sequence}});
+                    HttpResponse response =
+                        MakeJsonResponse({{"shard", config_.controllers[self_index_].shard},
+                                          {"leader", report.leader},
+                                          {"sequence", report.sequence}});
+                    AddNotice(fence_, response);
+                    return response;
                   }));
 }
 
 Task<> LeaderDirectory::PollController(size_t index) {
   const std::string url = config_.GetInternalUrl(config_.controllers[index]);
-  const HttpRequest request{.target = kLeaderPath};
   const HttpCallOptions options{.timeout = kReportLifetime};
   while (true) {
+    HttpRequest request;
+    request.target = kLeaderPath;
+    AddNotice(fence_, request);
     const Result<HttpResponse> response = co_await client_.Send(url, request, options);
     if (response && response->status == 200) {
+      fence_.HandleNotice(response->headers.Get(kNoticeHeader));
       JsonReader body(response->body);
       const uint64_t sequence = body.GetInteger("sequence", 0, INT64_MAX).value_or(0);
       StoreReport(index, {body.GetString("leader").value_or(""), sequence, ReadClock()});

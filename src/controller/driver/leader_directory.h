@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/cluster_config.h"
+#include "controller/driver/store_fence.h"
 #include "net/event_loop.h"
 #include "net/http_client.h"
 #include "net/http_router.h"
@@ -14,10 +15,12 @@ namespace wavelength {
 
 // Tracks the leader of every shard, from this controller's log and by polling the others. Its
 // answers are hints: only the log fences a former leader. Thread-safe. `self` is an element of
-// config.controllers, and `config` and `client` must outlive the directory.
+// config.controllers, and the arguments must outlive the directory. The polls and their replies
+// carry the notices of `fence`.
 class LeaderDirectory {
  public:
-  LeaderDirectory(const ClusterConfig& config, const ControllerConfig& self, HttpClient& client);
+  LeaderDirectory(const ClusterConfig& config, const ControllerConfig& self, HttpClient& client,
+                  const StoreFence& fence);
 
   void HandleBatch(const pb::LogBatch& batch);
 
@@ -53,6 +56,7 @@ class LeaderDirectory {
   const ClusterConfig& config_;
   const size_t self_index_;
   HttpClient& client_;
+  const StoreFence& fence_;
   std::vector<std::atomic<const ControllerConfig*>> leaders_;  // By shard.
   mutable std::mutex mutex_;
   std::vector<Report> reports_;  // Parallel to config_.controllers.

@@ -73,7 +73,7 @@ void NodeConnections::SendRevocation(ConnectionId id, uint32_t shard) {
   command.set_epoch(leader_epoch_);
   command.set_is_revoked(true);
   const std::lock_guard lock(mutex_);
-  connections_.extract(id).mapped()->Send(command.SerializeAsString());
+  connections_.extract(id).mapped()->Send(command.SerializeAsString() + fence_.GetCommandSuffix());
 }
 
 }  // namespace wavelength

@@ -8,6 +8,7 @@
 
 #include "controller/core/controller_effects.h"
 #include "controller/driver/node_authorizer.h"
+#include "controller/driver/store_fence.h"
 #include "net/rpc_connection.h"
 
 namespace wavelength {
@@ -26,6 +27,9 @@ class NodeConnections {
   // An error closes the connection.
   using MessageHandler = std::function<Status(std::shared_ptr<const ReceivedNodeMessage>)>;
 
+  // `fence` must outlive it.
+  explicit NodeConnections(const StoreFence& fence) : fence_(fence) {}
+
   // Serves an authenticated socket until it closes, and returns the ID that it had.
   Task<ConnectionId> ServeConnection(StreamSocket socket, NodeAuthorizer authorizer,
                                      MessageHandler handler);
@@ -43,6 +47,7 @@ class NodeConnections {
   // Sends the connection's last command, after which the node closes it.
   void SendRevocation(ConnectionId id, uint32_t shard);
 
+  const StoreFence& fence_;
   std::atomic<uint64_t> leader_epoch_ = 0;
   std::mutex mutex_;
   ConnectionId last_id_ = 0;

@@ -59,6 +59,7 @@ void ControllerSession::HandleDisconnect(ControllerConnectionId connection) {
 
 bool ControllerSession::AcceptCommand(ControllerConnectionId connection,
                                       const pb::NodeCommand& command, Instant now) {
+  if (!AcceptStore(command.store())) return false;
   Shard& shard = shards_[command.shard()];
   if (command.epoch() < shard.epoch) {
     pb::NodeMessage message;
@@ -71,6 +72,7 @@ bool ControllerSession::AcceptCommand(ControllerConnectionId connection,
     return false;
   }
   if (std::exchange(shard.epoch, command.epoch()) != command.epoch()) shard.ahead_since.reset();
+  shard.store_time_us = command.store().creation_time_us();
   shard.command_time = now;
   viewerless_streams_.clear();
   shard.egress_demand_bps = command.egress_demand_bps();
@@ -78,6 +80,20 @@ bool ControllerSession::AcceptCommand(ControllerConnectionId connection,
   UpdateLedgerOrigin(shard, now - Duration(command.ledger_time_us()), now);
   leader_connection_ = shard.leader_connection = connection;
   return true;
+}
+
+bool ControllerSession::AcceptStore(const pb::StoreIdentity& store) {
+  const auto is_superseded = [this](int64_t time_us) {
+    return time_us != 0 && time_us < restored_store_time_us_;
+  };
+  if (store.is_restored() && store.creation_time_us() > restored_store_time_us_) {
+    restored_store_time_us_ = store.creation_time_us();
+    // Those epochs are of another log. UpdateLedgerOrigin adopts the new log's time.
+    for (auto& [index, shard] : shards_) {
+      if (is_superseded(shard.store_time_us)) shard.epoch = 0;
+    }
+  }
+  return !is_superseded(store.creation_time_us());
 }
 
 // The earliest origin is that of the least delayed command.

@@ -36,7 +36,8 @@ class ControllerSession {
   // If `connection` was to a shard's leader, tells the shard's other controllers.
   void HandleDisconnect(ControllerConnectionId connection);
 
-  // Returns false for a command of a fenced epoch, and tells its sender the current one.
+  // Returns false for a command of a fenced epoch, and tells its sender the current one. Also
+  // returns false for one of a store that a restored store supersedes.
   bool AcceptCommand(ControllerConnectionId connection, const pb::NodeCommand& command,
                      Instant now);
   void AcknowledgeBatch(ControllerConnectionId connection, const pb::NodeCommand& command,
@@ -70,6 +71,7 @@ class ControllerSession {
 
  private:
   struct Shard {
+    int64_t store_time_us = 0;  // The creation time of the store that has `epoch`, if it is known.
     uint64_t epoch = 0;
     ControllerConnectionId leader_connection = 0;
     Instant command_time;
@@ -87,6 +89,9 @@ class ControllerSession {
     Instant time;
   };
 
+  // Returns false if `store` is superseded, and forgets the epochs of the stores that it
+  // supersedes.
+  bool AcceptStore(const pb::StoreIdentity& store);
   void AddViewerlessStreams(Instant now, pb::ForwardedCapacity& message) const;
   static void UpdateLedgerOrigin(Shard& shard, Instant origin, Instant now);
   void ExchangeShareNotices(const pb::NodeCommand& command, Instant now, pb::NodeMessage& message);
@@ -97,6 +102,7 @@ class ControllerSession {
   pb::NodeCapacity capacity_;
   double cpu_load_ = 0;
   MessageSender send_message_;
+  int64_t restored_store_time_us_ = 0;  // The creation time of the newest restored store.
   std::map<uint32_t, Shard> shards_;
   std::map<ControllerConnectionId, uint32_t> shard_by_connection_;
   ControllerConnectionId leader_connection_ = 0;

@@ -133,6 +133,12 @@ Result<HttpResponse> QueryArchive(const ApiContext& context, const EventQuery& q
   WL_RETURN_IF_ERROR(context.recorder.WaitUntilComplete(0));
   const AuditArchive& archive = context.recorder.WaitForArchive();
   const uint64_t end_sequence = context.recorder.GetState().end_sequence;
+  if (query.after && query.after->sequence > end_sequence) {
+    return MakeError(ErrorCode::kConflict,
+                     "the cursor is at batch {}, beyond the end of shard {}'s log, as after a loss "
+                     "of the store; query again without it",
+                     query.after->sequence, context.self.shard);
+  }
   json::object page{{"events", json::array()}};
   if (starts_at_end) {
     page["cursor"] =

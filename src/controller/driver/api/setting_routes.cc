@@ -43,6 +43,8 @@ Result<pb::OperatorRecord> DecodeSetting(const ServerRequest& request) {
     setting.set_rate_bps(body.GetInteger("rate_bps", 1, (10'000_Gbps).count()).value_or(0));
     WL_RETURN_IF_ERROR(body.status());
   }
+  if (setting.kind() == pb::OperatorRecord::DRAIN_NODE && setting.is_enabled())
+    setting.set_is_idle(JsonReader(request.body).GetBool("stopped").value_or(false));
   return setting;
 }
 
@@ -68,10 +70,6 @@ Result<HttpResponse> CheckPinFits(const ApiContext& context, const std::string& 
                    FormatBytes(pins.largest_cache_size))});
 }
 
-HttpResponse EncodeOutcome(const std::optional<Problem>& problem) {
-  return problem ? EncodeProblem(*problem) : MakeEmptyResponse();
-}
-
 // A retired node is unknown to a new log, and must be refused before it registers.
 bool MayRevokeUnknownName(const ClusterConfig& config, const pb::OperatorRecord& setting) {
   return setting.kind() == pb::OperatorRecord::REVOKE_NODE && setting.is_enabled() &&
@@ -89,16 +87,19 @@ Result<HttpResponse> ExecuteOnLeader(const ApiContext& context, const pb::Operat
   }
   const bool is_takedown = setting.kind() == pb::OperatorRecord::TAKE_DOWN_TITLE;
   if (!is_takedown && setting.kind() != pb::OperatorRecord::REVOKE_NODE) return MakeEmptyResponse();
-  if (const Status status = context.settings_publisher.PublishSetting(setting.kind()); !status) {
-    return EncodeProblem(
-        MakeTransientProblem(ProblemReason::kStoreUnavailable, status.error().message));
+  const Status copy_status = context.settings_publisher.PublishSetting(setting);
+  if (setting.is_enabled()) {
+    const pb::NodeRole role = is_takedown ? pb::ROLE_RELAY : pb::ROLE_ORIGIN;
+    std::optional<Problem> problem = RunBlocking(context.core.AwaitNodes(role)).problem;
+    if (!problem) {
+      problem = context.relay_checker.WaitUntilIdle(is_takedown ? std::nullopt
+                                                                : std::optional(setting.target()));
+    }
+    if (problem) return EncodeProblem(*problem);
   }
-  if (!setting.is_enabled()) return MakeEmptyResponse();
-  const pb::NodeRole role = is_takedown ? pb::ROLE_RELAY : pb::ROLE_ORIGIN;
-  if (auto problem = RunBlocking(context.core.AwaitNodes(role)).problem)
-    return EncodeProblem(*problem);
-  return EncodeOutcome(is_takedown ? context.relay_checker.WaitUntilIdle()
-                                   : context.relay_checker.WaitUntilIdle(setting.target()));
+  if (copy_status) return MakeEmptyResponse();
+  return EncodeProblem(
+      MakeTransientProblem(ProblemReason::kNodeUnavailable, copy_status.error().message));
 }
 
 // Whether every shard uses the target. A leader of release 0.2.0 records no other setting for a

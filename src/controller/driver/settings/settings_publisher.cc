@@ -1,6 +1,7 @@
 #include "controller/driver/settings/settings_publisher.h"
 
 #include "base/periodic_thread.h"
+#include "replication/origin_broadcast.h"
 
 namespace wavelength {
 namespace {
@@ -30,15 +31,17 @@ SettingsPublisher::SettingsPublisher(const ControllerConfig& self, const LeaderD
         return kCatalogInterval;
       })),
       revocation_thread_(StartPeriodicThread([this](const std::stop_token&) {
-        if (IsPublisher()) std::ignore = PublishRevocations();
+        if (IsPublisher()) std::ignore = PublishRevocations(kCopyTimeout);
         return kRevocationInterval;
       })) {}
 
-Status SettingsPublisher::PublishSetting(pb::OperatorRecord::Kind kind) {
+Status SettingsPublisher::PublishSetting(const pb::OperatorRecord& setting) {
   if (self_.shard != 0) return {};
-  if (kind == pb::OperatorRecord::REVOKE_NODE) return PublishRevocations();
+  if (setting.kind() == pb::OperatorRecord::REVOKE_NODE)
+    return PublishRevocations(kCopyTimeout) ? Status() : PublishRevocations(kRepeatedCopyTimeout);
   titles_.RefreshRegistry();  // It tells which records are marked already.
-  return PublishTakedowns();
+  WL_RETURN_IF_ERROR(PublishTakedowns());
+  return titles_.SendTakedown(setting.target(), setting.is_enabled());
 }
 
 Result<std::vector<std::string>> SettingsPublisher::RestoreRevocations(
@@ -73,11 +76,11 @@ Status SettingsPublisher::PublishTakedowns() {
   return titles_.SetTakenDownTitles(settings_.ListTargets(pb::OperatorRecord::TAKE_DOWN_TITLE));
 }
 
-Status SettingsPublisher::PublishRevocations() {
+Status SettingsPublisher::PublishRevocations(Duration timeout) {
   const std::scoped_lock lock(revocation_mutex_);
   WL_ASSIGN_OR_RETURN(const pb::Revocations revocations, reconciler_.ReadRevocations());
-  if (!revocations.is_revoked_by_node().empty()) titles_.SendRevocations(revocations);
-  return {};
+  if (revocations.is_revoked_by_node().empty()) return {};
+  return titles_.SendRevocations(revocations, timeout);
 }
 
 }  // namespace wavelength

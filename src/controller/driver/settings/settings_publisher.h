@@ -15,8 +15,9 @@ class SettingsPublisher {
                     const CoreRunner& core, const SettingsView& settings,
                     SettingsReconciler& reconciler, ControllerTitles& titles);
 
-  // Blocks until the settings of that kind, takedowns or revocations, survive a loss of the store.
-  Status PublishSetting(pb::OperatorRecord::Kind kind);
+  // Blocks until `setting`, a takedown or a revocation that is in force, survives a loss of the
+  // store. Fails if no origin stores it.
+  Status PublishSetting(const pb::OperatorRecord& setting);
 
   // Revokes those of `names` about which the store has no command, and returns them. Blocks until
   // this shard has them in force; the others follow by polling.
@@ -26,7 +27,7 @@ class SettingsPublisher {
   bool IsPublisher() const;
   Status PublishDrains();
   Status PublishTakedowns();
-  Status PublishRevocations();
+  Status PublishRevocations(Duration timeout);
 
   const ControllerConfig& self_;
   const LeaderDirectory& leaders_;

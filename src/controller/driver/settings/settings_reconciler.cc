@@ -22,11 +22,15 @@ bool IsInForce(const pb::OperatorRecord& command,
 
 }  // namespace
 
-std::optional<Problem> SettingsReconciler::ExecuteCommand(const pb::OperatorRecord& command,
+std::optional<Problem> SettingsReconciler::ExecuteCommand(pb::OperatorRecord command,
                                                           bool accepts_unknown_target) {
   const std::scoped_lock lock(mutex_);
   if (const Status status = store_.ReadCommands(); !status) return MakeStoreProblem(status.error());
   if (auto problem = accepts_unknown_target ? std::nullopt : CheckTarget(command)) return problem;
+  // The relay of a repeated drain may no longer answer.
+  if (const SettingKey key = GetSettingKey(command);
+      command.is_enabled() && IsStoredAndEnabled(key))
+    command.set_is_idle(command.is_idle() || store_.commands().at(key).is_idle());
   if (auto problem = StoreCommand(command)) return problem;
   if (command.kind() == pb::OperatorRecord::TAKE_DOWN_TITLE) std::ignore = UndoObsoletePins();
   return RunBlocking(core_.ApplySetting(command)).problem;
@@ -58,6 +62,25 @@ Result<std::vector<std::string>> SettingsReconciler::AddMissingRevocations(
     added.push_back(name);
   }
   return added;
+}
+
+std::map<std::string, bool> SettingsReconciler::GetIdleStatesOfDrainedNodes() {
+  const std::scoped_lock lock(mutex_);
+  std::map<std::string, bool> states;
+  for (const auto& [key, command] : store_.commands()) {
+    if (command.kind() == pb::OperatorRecord::DRAIN_NODE && command.is_enabled())
+      states[command.target()] = command.is_idle();
+  }
+  return states;
+}
+
+Status SettingsReconciler::SetIdleState(const std::string& name, bool is_idle) {
+  const std::scoped_lock lock(mutex_);
+  const SettingKey key{pb::OperatorRecord::DRAIN_NODE, name};
+  if (!IsStoredAndEnabled(key)) return {};
+  pb::OperatorRecord command = store_.commands().at(key);
+  command.set_is_idle(is_idle);
+  return store_.WriteCommand(command);
 }
 
 std::optional<Problem> SettingsReconciler::CheckTarget(const pb::OperatorRecord& command) {

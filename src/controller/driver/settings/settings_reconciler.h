@@ -17,13 +17,17 @@ class SettingsReconciler {
 
   // On the leader: stores `command` and logs it. Unless `accepts_unknown_target`, this shard or
   // another must know the target.
-  std::optional<Problem> ExecuteCommand(const pb::OperatorRecord& command,
-                                        bool accepts_unknown_target);
+  std::optional<Problem> ExecuteCommand(pb::OperatorRecord command, bool accepts_unknown_target);
 
   // Those of the store, undone ones included.
   Result<pb::Revocations> ReadRevocations();
   // Stores a revocation of each of `names` about which the store has no command, and returns those.
   Result<std::vector<std::string>> AddMissingRevocations(const std::set<std::string>& names);
+
+  // OperatorRecord.is_idle of each drained node, as of the last read of the store.
+  std::map<std::string, bool> GetIdleStatesOfDrainedNodes();
+  // Changes that field, unless the node is no longer drained.
+  Status SetIdleState(const std::string& name, bool is_idle);
 
   // Returns the delay before the next call.
   Duration RunStep();

@@ -15,7 +15,7 @@ constexpr Duration kRequestTimeout = 1s;
 constexpr Duration kCheckTimeout = 4s;
 constexpr Duration kRetryDelay = 100ms;
 constexpr size_t kThreadCount = 32;
-constexpr size_t kNodesPerInspection = 16;
+constexpr Duration kDrainPollInterval = 1s;
 
 }  // namespace
 
@@ -38,8 +38,30 @@ std::optional<Problem> SilentRelayChecker::WaitUntilIdle(
   return MakeTransientProblem(
       ProblemReason::kNodeUnavailable,
       fmt::format("these relays do not answer, and may still serve viewers unless they have "
-                  "stopped; `drain` those that have: {}",
+                  "stopped; run `drain --stopped` for those that have: {}",
                   fmt::join(names, ", ")));
+}
+
+Duration SilentRelayChecker::RunStep() const {
+  if (!monitor_.is_leader()) return kDrainPollInterval;
+  const std::map<std::string, bool> idle_states = reconciler_.GetIdleStatesOfDrainedNodes();
+  if (idle_states.empty()) return kDrainPollInterval;
+  const auto status = monitor_.GetStatus();
+  if (!status || !(*status)->observes_nodes) return kDrainPollInterval;
+  std::vector<const NodeStatus*> relays;
+  for (const NodeStatus& node : (*status)->nodes) {
+    if (node.is_relay() && idle_states.contains(node.name()) && !IsInOtherShard(node.name()))
+      relays.push_back(&node);
+  }
+  RunInParallel(relays.size(), kThreadCount, [&](size_t index) {
+    const NodeStatus& relay = *relays[index];
+    const bool was_idle = idle_states.at(relay.name());
+    const bool has_streams = relay.is_responsive() && relay.egress().usage.stream_count > 0;
+    const bool is_idle = !has_streams && (was_idle || IsIdle(GetRelayUrl(relay.record.hello())));
+    // The next step repeats a write that fails.
+    if (is_idle != was_idle) std::ignore = reconciler_.SetIdleState(relay.name(), is_idle);
+  });
+  return kDrainPollInterval;
 }
 
 void SilentRelayChecker::AddRoutes(HttpRouter& router) const {
@@ -54,30 +76,24 @@ void SilentRelayChecker::AddRoutes(HttpRouter& router) const {
 }
 
 Result<std::vector<pb::NodeHello>> SilentRelayChecker::ListSilentRelays() const {
-  std::vector<NodeStatus> nodes;
-  ShardStatus page;
-  do {
-    WL_RETURN_IF_ERROR(core_.InspectCore([&](ControllerCore& core) {
-      page = core.GetStatus(ReadClock(), nodes.size(), kNodesPerInspection);
-    }));
-    nodes.insert(nodes.end(), page.nodes.begin(), page.nodes.end());
-  } while (page.nodes.size() == kNodesPerInspection);
+  WL_ASSIGN_OR_RETURN(const auto status, monitor_.GetStatus());
   std::set<SettingKey> settings;
-  for (const pb::OperatorRecord& setting : page.operator_settings)
+  for (const pb::OperatorRecord& setting : status->operator_settings)
     settings.insert(GetSettingKey(setting));
+  std::map<std::string, bool> idle_states = reconciler_.GetIdleStatesOfDrainedNodes();
   std::vector<pb::NodeHello> relays;
-  for (const NodeStatus& node : nodes) {
-    const bool is_silent = settings.contains({pb::OperatorRecord::REVOKE_NODE, node.name()})
-                               ? !settings.contains({pb::OperatorRecord::DRAIN_NODE, node.name()})
-                               : node.availability == NodeAvailability::kDown && !node.is_removed;
-    if (node.is_relay() && is_silent) relays.push_back(node.record.hello());
+  for (const NodeStatus& node : status->nodes) {
+    const bool is_silent =
+        settings.contains({pb::OperatorRecord::REVOKE_NODE, node.name()}) ||
+        (node.availability == NodeAvailability::kDown && !IsInOtherShard(node.name()));
+    if (node.is_relay() && is_silent && !idle_states[node.name()])
+      relays.push_back(node.record.hello());
   }
   return relays;
 }
 
 bool SilentRelayChecker::IsIdleForAnyController(const pb::NodeHello& relay) const {
-  const auto configured = FindConfigEntry(config_.relays, "relay", relay.name());
-  if (IsIdle(configured ? config_.GetInternalUrl(**configured) : relay.url())) return true;
+  if (IsIdle(GetRelayUrl(relay))) return true;
   HttpRequest request{.target =
                           fmt::format("/v1/relays/{}/idle", EncodeUrlComponent(relay.name()))};
   AddBearerToken(request, operator_token_.GetCurrentToken());
@@ -87,6 +103,16 @@ bool SilentRelayChecker::IsIdleForAnyController(const pb::NodeHello& relay) cons
         config_.GetInternalUrl(peer), request, {.timeout = 2 * kRequestTimeout});
     return response && response->status == 204;
   });
+}
+
+bool SilentRelayChecker::IsInOtherShard(const std::string& relay_name) const {
+  const auto configured = FindConfigEntry(config_.relays, "relay", relay_name);
+  return configured && config_.GetShardOfRegion((*configured)->region) != self_.shard;
+}
+
+std::string SilentRelayChecker::GetRelayUrl(const pb::NodeHello& relay) const {
+  const auto configured = FindConfigEntry(config_.relays, "relay", relay.name());
+  return configured ? config_.GetInternalUrl(**configured) : relay.url();
 }
 
 bool SilentRelayChecker::IsIdle(const std::string& relay_url) const {
