@@ -10,5 +10,5 @@
 - **Limits:** A new leader does not know the former one's send times. The route `stream.ts` passes no delay to the core. Like every route, it drops a delayed
   request whose connection the client has closed, which the simulation does not model for a paused controller.
 - **Test:** `UnnumberedCallTest`; `KeptConnectionTest.AStreamEndsIfItsPlayerClosesTheConnectionThatWasJustReplaced`. The simulation now takes a player's close from what the
-  relay saw. It no longer excuses a completed response, a close before the header, a close that is followed by a call, or a stream that is parked within 1 s.
+  relay saw. It no longer excuses a close before the header, a close that is followed by a call, or a stream that is parked within 1 s.
 - **Cost:** 16 bytes for each stream. Speed was not measured.

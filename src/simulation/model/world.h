@@ -61,7 +61,7 @@ struct SimulatedWorld {
   // The last connection that a relay has accepted for each stream.
   struct MediaConnection {
     SocketId socket = 0;
-    // When the relay saw the viewer close it, or completed it. Absent if the relay reset it.
+    // When the relay saw the viewer close it. Absent if the relay ended it.
     std::optional<Duration> close_time;
   };
   std::map<StreamId, MediaConnection> last_media_connections;

@@ -20,6 +20,12 @@ pb::NodeHello MakeHello(const RelayConfig& config) {
   return hello;
 }
 
+bool IsEndOfTitle(const TitleRegistry& titles, const MediaDataMessage& data) {
+  const auto placed = titles.FindByVersion(data.title_version);
+  return placed && data.source.offset + data.size ==
+                       placed->title->renditions()[data.source.rendition].size();
+}
+
 }  // namespace
 
 RelayProcess::RelayProcess(SimulatedWorld& world, SimulatedHost& host, const RelayConfig& config)
@@ -112,7 +118,11 @@ Bytes RelayProcess::WriteToViewer(ViewerConnectionId viewer, const MediaWrite& w
   BufferRange range = write.range;
   range.size =
       std::min(range.size, kSendBufferSize - world().network.GetUnacknowledgedSize(viewer));
-  for (const MediaDataMessage& part : pool_.Load(range)) Send(viewer, part);
+  for (const MediaDataMessage& part : pool_.Load(range)) {
+    Send(viewer, part);
+    // A player that gets the last byte may still seek, so its close does not show that it has left.
+    if (IsEndOfTitle(world().titles, part)) stream_ids_by_viewer_.erase(viewer);
+  }
   if (range.size < write.range.size && full_sockets_.insert(viewer).second) {
     host().RunAfter(kWritablePollInterval, [this, viewer] {
       full_sockets_.erase(viewer);
@@ -129,11 +139,8 @@ ViewerBacklog RelayProcess::GetViewerBacklog(ViewerConnectionId viewer) {
 }
 
 void RelayProcess::CloseViewer(ViewerConnectionId viewer, bool is_complete) {
-  if (!is_complete) {
-    stream_ids_by_viewer_.erase(viewer);
-    return world().network.ResetSocket(viewer);
-  }
-  RecordViewerClose(viewer);
+  stream_ids_by_viewer_.erase(viewer);
+  if (!is_complete) return world().network.ResetSocket(viewer);
   Send(viewer, MediaEndMessage());
   Close(viewer);
 }

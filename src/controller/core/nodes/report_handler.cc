@@ -3,8 +3,24 @@
 namespace wavelength {
 namespace {
 
-bool HasViewerClosed(const pb::StreamReport& disconnection) {
-  return !disconnection.has_reset_viewer() && !disconnection.has_viewer_timed_out();
+// A player that reconnects can seek backward long after it has received the last byte. It may close
+// its connection before the relay has seen that byte acknowledged.
+bool MaySeekAfterDownload(const LeaderContext& context, const pb::StreamReport& disconnection) {
+  const StreamSummary summary = context.planner.SummarizeStream(disconnection.stream_id());
+  if (!summary.is_stock_player || summary.cannot_reconnect || disconnection.splices().empty()) {
+    return false;
+  }
+  // The planner's splices may already be those of a later playback.
+  const pb::Splice& splice = *disconnection.splices().rbegin();
+  const RenditionLadder ladder = summary.title->title->renditions();
+  const Bytes source_offset(disconnection.sent_offset() - splice.stream_offset() +
+                            splice.source_offset());
+  return splice.rendition() < ladder.size() && source_offset >= ladder[splice.rendition()].size();
+}
+
+bool HasViewerLeft(const LeaderContext& context, const pb::StreamReport& disconnection) {
+  return !disconnection.has_reset_viewer() && !disconnection.has_viewer_timed_out() &&
+         !MaySeekAfterDownload(context, disconnection);
 }
 
 }  // namespace
@@ -89,7 +105,7 @@ void ReportHandler::HandleViewerlessStreams(const pb::ForwardedCapacity& forward
 
 void ReportHandler::HandleReplacedConnection(StreamEntry& entry, const pb::StreamReport& report) {
   if (entry.is_connected || report.generation() >= entry.revision.min_token_generation ||
-      report.generation() < entry.connection_generation || !HasViewerClosed(report) ||
+      report.generation() < entry.connection_generation || !HasViewerLeft(context_, report) ||
       !context_.planner.SummarizeStream(entry.id).is_stock_player) {
     return;
   }
@@ -102,7 +118,8 @@ void ReportHandler::UpdateConnection(StreamEntry& entry, const pb::StreamReport&
   const bool is_connected = is_current && (report.is_connected() || entry.is_cache_fill);
   entry.was_reset_by_relay = is_current && report.has_reset_viewer();
   if (is_connected && !entry.is_connected) viewers_.RecordConnection(entry);
-  if (is_current && report.has_disconnected_us()) entry.has_viewer_left = HasViewerClosed(report);
+  if (is_current && report.has_disconnected_us())
+    entry.has_viewer_left = HasViewerLeft(context_, report);
   if (!is_connected && (entry.is_connected || report.has_disconnected_us())) {
     viewers_.RecordDisconnection(entry, context_.now - Duration(report.disconnected_us()));
   }
