@@ -56,7 +56,7 @@ Duration SilentRelayChecker::RunStep() const {
   RunInParallel(relays.size(), kThreadCount, [&](size_t index) {
     const NodeStatus& relay = *relays[index];
     const bool was_idle = idle_states.at(relay.name());
-    const bool has_streams = relay.is_responsive() && relay.egress().usage.stream_count > 0;
+    const bool has_streams = relay.is_responsive() && relay.CountStreams() > 0;
     const bool is_idle = !has_streams && (was_idle || IsIdle(GetRelayUrl(relay.record.hello())));
     // The next step repeats a write that fails.
     if (is_idle != was_idle) std::ignore = reconciler_.SetIdleState(relay.name(), is_idle);
