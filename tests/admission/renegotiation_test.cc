@@ -350,7 +350,7 @@ TEST_P(RenegotiationTest, ResumesNoStreamUntilALongQueueHasDrained) {
     return network.FindStreamsInState(pb::STREAM_SUSPENDED).size();
   };
   const size_t suspended_count = count_suspended();
-  RetrySuspendedStreams(network, 8s);
+  RetrySuspendedStreams(network, 15s);  // The remaining streams' reads form a second queue.
   EXPECT_EQ(count_suspended(), suspended_count);
   RetrySuspendedStreams(network, 3s);
   EXPECT_LT(count_suspended(), suspended_count);

@@ -6,14 +6,14 @@ from harness import run_wavelength
 from test_simulated_scenarios import SCENARIO_DIRECTORY, simulate_scenario
 
 
-def simulate_drop_of_only_origin(directory, capacity):
+def simulate_drop_of_only_origin(directory, capacity, network="regional", seed=1):
     text = (SCENARIO_DIRECTORY / "deep_drop.toml").read_text()
     for old, new in [("origin_count = 3", "origin_count = 1"), ("= 420", "= 160"),
                      ('"15 Mb/s"', f'"{capacity}"')]:
         text = text.replace(old, new)
     path = directory / "scenario.toml"
-    path.write_text(text)
-    return simulate_scenario(path, "regional")
+    path.write_text(f"seed = {seed}\n{text}")
+    return simulate_scenario(path, network)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError,
@@ -44,7 +44,7 @@ def test_a_drop_during_a_takeover_is_detected_within_one_second(tmp_path):
 
 @pytest.mark.xfail(raises=AssertionError, reason="the bytes in the sockets take seconds to drain")
 def test_a_drop_of_99_percent_stalls_no_stream_that_it_does_not_suspend(tmp_path):
-    assert simulate_drop_of_only_origin(tmp_path, "3 Mb/s")["stall_count"] == 0
+    assert simulate_drop_of_only_origin(tmp_path, "3 Mb/s", "rural", seed=7)["stall_count"] == 0
 
 
 @pytest.mark.parametrize("seed", [4005231, 4010950, 8009274])

@@ -102,11 +102,13 @@ class LoadShedder {
   }
 
  private:
-  // Returns the time for which the link takes no added load.
+  // Returns the time within which the link should transmit its queue. It takes no added load for
+  // longer if the queue is long, because the remaining streams' reads form a second one behind it.
   Duration CloseForBacklog(Duration min_duration) {
     ResourceBudget& budget = link_.budget;
     const Duration duration = std::max(min_duration, budget.queue_delay + kSlotDuration);
-    budget.backlogged_until = std::max(budget.backlogged_until, ledger_.now() + duration);
+    const Duration closed_time = std::max(duration, kQueueWaitCount * budget.queue_delay);
+    budget.backlogged_until = std::max(budget.backlogged_until, ledger_.now() + closed_time);
     return duration;
   }
 
