@@ -47,6 +47,11 @@ def test_a_drop_of_99_percent_stalls_no_stream_that_it_does_not_suspend(tmp_path
     assert simulate_drop_of_only_origin(tmp_path, "3 Mb/s", "rural", seed=7)["stall_count"] == 0
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="a slow play on `poor` precedes a leader's pause")
+def test_decisions_resume_in_time_after_a_slow_play():
+    assert run_wavelength("simulate", "--seed", 4004375, check=False).returncode == 0
+
+
 @pytest.mark.parametrize("seed", [4005231, 4010950, 8009274])
 def test_a_failing_seed_of_the_last_sweep_keeps_every_promise(seed):
     assert run_wavelength("simulate", "--seed", seed, check=False).returncode == 0
