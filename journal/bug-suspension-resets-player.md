@@ -8,5 +8,5 @@
   A report with a running clock can precede the commit. The leader then repeats the commit, and releases the stream only if the relay lacks that plan.
 - **Test:** `KeptConnectionTest.ASuspendedPlayerContinuesOnItsConnectionAfterATakeover` and `ARelayThatHasMissedASuspensionReleasesTheStream`;
   `test_playing_player_keeps_its_connection_through_a_suspension`.
-- **Cost:** Such a player waits for its own relay although another has room. That includes `ffmpeg -reconnect 1` without `reconnects=1`, until its
-  read timeout. No format changes; a leader of 0.2.0 closes the connection. Speed was not measured.
+- **Cost:** Such a player waits 15 s for its own relay although another has room; see [the follow-up](bug-kept-connection-corrupts-ffmpeg.md).
+  No format changes; a leader of 0.2.0 closes the connection. Speed was not measured.

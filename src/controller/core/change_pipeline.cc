@@ -146,6 +146,25 @@ void ChangePipeline::AwaitChange(StreamId id, Callback on_done) {
   pending_.at(id)->callbacks.push_back(std::move(on_done));
 }
 
+void ChangePipeline::ResetKeptConnection(StreamEntry& entry) {
+  if (!entry.revision.parked_relay) return;
+  sessions_.SendRelease(*entry.revision.parked_relay, entry.id, entry.revision.generation);
+  if (entry.is_connected) viewers_.RecordDisconnection(entry, context_.now);
+  StreamRevision revision = entry.revision;
+  revision.parked_relay.reset();
+  context_.state.SetRevision(entry.id, std::move(revision));
+  LogStreamState(entry, [] {});
+}
+
+void ChangePipeline::LogStreamState(const StreamEntry& entry, LogWriter::Callback on_durable) {
+  log_.AppendInPlace(
+      [&](pb::LogRecord& record) {
+        record.set_is_snapshot(true);
+        WriteStreamRecord(context_.state, entry.id, entry.revision, *record.mutable_stream());
+      },
+      std::move(on_durable));
+}
+
 void ChangePipeline::AwaitAcknowledgement(StreamId id, PendingChange& pending, NodeIndex node) {
   ++pending.missing_acknowledgement_count;
   pending.consenting_nodes.push_back(node);

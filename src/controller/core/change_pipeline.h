@@ -42,6 +42,10 @@ class ChangePipeline {
                     Callback on_done = nullptr);
   // Calls back after the stream's pending change.
   void AwaitChange(StreamId id, Callback on_done);
+  // Resets the connection that a stream without a pending change keeps on its parked_relay, if any.
+  void ResetKeptConnection(StreamEntry& entry);
+  // Logs the stream's state without a change or an event.
+  void LogStreamState(const StreamEntry& entry, LogWriter::Callback on_durable);
   void HandleRejection(StreamId id, uint64_t generation);
   void RunTimers() { is_wait_list_due_ = true; }
   bool HasChangesToLog() const {

@@ -4,6 +4,26 @@ namespace wavelength {
 namespace {
 
 constexpr Duration kResumeInterval = 500ms;
+// A suspended player waits this long for its own relay while another has capacity. It may be able
+// to reconnect although it has not said so.
+constexpr Duration kMaxOwnRelayWait = 15s;
+
+// Whether a suspended stream has waited for kMaxOwnRelayWait, and fits if it reconnects.
+bool ShouldReconnect(LeaderContext& context, StreamProgress progress) {
+  const LedgerTime now = context.ledger_time();
+  const StreamSummary summary = context.planner.SummarizeStream(progress.stream_id);
+  if (summary.state != pb::STREAM_SUSPENDED || now - summary.planned_at < kMaxOwnRelayWait) {
+    return false;
+  }
+  progress.parked_relay.reset();
+  progress.is_connected = false;
+  if (std::holds_alternative<Refusal>(
+          context.planner.ContinueStream(progress, std::nullopt, now))) {
+    return false;
+  }
+  context.planner.AbortChange(progress.stream_id, now);
+  return true;
+}
 
 }  // namespace
 
@@ -106,6 +126,8 @@ void Replanner::ResumeStream(const Request& request, const ReportedProgress& ans
       context_.planner.ContinueStream(answer.progress, std::nullopt, context_.ledger_time());
   if (const auto* change = std::get_if<StreamChange>(&outcome)) {
     SubmitChange(*change, answer.progress, &request);
+  } else if (ShouldReconnect(context_, answer.progress)) {
+    changes_.ResetKeptConnection(*context_.state.FindStream(answer.progress.stream_id));
   }
 }
 

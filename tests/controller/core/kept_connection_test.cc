@@ -100,10 +100,20 @@ class KeptConnectionTest : public testing::Test {
     return relay;
   }
 
-  void SuspendPlayer(const std::string& relay) {
-    shard_.GetNode(relay).link_rate = 10_kbps;
+  void SetRelayRates(Rate rate) {
+    for (const char* relay : {"relay-0", "relay-1"}) shard_.GetNode(relay).link_rate = rate;
+  }
+
+  void SuspendPlayer() {
+    SetRelayRates(10_kbps);
     shard_.RunFor(20s);
     ASSERT_EQ(GetLastRecord(1).reservation().state(), pb::STREAM_SUSPENDED);
+  }
+
+  StreamReply RequestMedia() {
+    StreamCall call{.kind = kLocate, .stream_id = 1};
+    call.client_position = ClientPosition{.offset = 2'000'000_B};
+    return shard_.ExecuteCall(call, leader_);
   }
 
   void ReplaceLeader() {
@@ -162,7 +172,7 @@ TEST_F(KeptConnectionTest, ASuspendedPlayerContinuesOnItsConnectionAfterATakeove
   const std::string relay = StartPlayer(1);
   const uint64_t token_generation = GetLastRecord(1).min_token_generation();
   pb::StreamReport delayed_report = MakeReport(relay, 1, pb::REPORT_OFF_PLAN);
-  ASSERT_NO_FATAL_FAILURE(SuspendPlayer(relay));
+  ASSERT_NO_FATAL_FAILURE(SuspendPlayer());
   SendReport(relay, std::move(delayed_report));
   ASSERT_TRUE(streams_[relay].contains(1));
   EXPECT_FALSE(streams_[relay].at(1).is_clock_running);
@@ -171,12 +181,64 @@ TEST_F(KeptConnectionTest, ASuspendedPlayerContinuesOnItsConnectionAfterATakeove
   EXPECT_EQ(CountStreams(relay), 1);
 
   ReplaceLeader();
-  shard_.GetNode(relay).link_rate = 1_Gbps;
+  SetRelayRates(1_Gbps);
   shard_.RunFor(20s);
   EXPECT_EQ(GetLastRecord(1).reservation().state(), pb::STREAM_ADMITTED);
   ASSERT_TRUE(streams_[relay].contains(1));
   EXPECT_TRUE(streams_[relay].at(1).is_clock_running);
   EXPECT_EQ(streams_[relay].at(1).plan.min_token_generation(), token_generation);
+}
+
+TEST_F(KeptConnectionTest, ARefusedLocateResetsTheConnectionOfASuspendedPlayer) {
+  const std::string relay = StartPlayer(1);
+  ASSERT_NO_FATAL_FAILURE(SuspendPlayer());
+  EXPECT_EQ(GetReason(RequestMedia()), ProblemReason::kSuspended);
+  EXPECT_FALSE(streams_[relay].contains(1));
+  ReplaceLeader();
+  SetRelayRates(1_Gbps);
+  shard_.RunFor(1s);
+  EXPECT_EQ(CountStreams(relay), 0);
+  EXPECT_EQ(GetReason(RequestMedia()), std::nullopt);
+}
+
+TEST_F(KeptConnectionTest, ARefusedLocateResetsTheConnectionOfAParkedPlayer) {
+  const std::string relay = StartParkedPlayer(1);
+  SetRelayRates(10_kbps);
+  shard_.RunFor(1s);
+  EXPECT_NE(GetReason(RequestMedia()), std::nullopt);
+  EXPECT_FALSE(streams_[relay].contains(1));
+}
+
+TEST_F(KeptConnectionTest, ALongSuspensionResetsTheConnectionIfAnotherRelayHasCapacity) {
+  const std::string relay = StartPlayer(1);
+  shard_.GetNode(relay).link_rate = 10_kbps;
+  shard_.RunFor(14s);
+  EXPECT_TRUE(streams_[relay].contains(1));
+  shard_.RunFor(5s);
+  EXPECT_FALSE(streams_[relay].contains(1));
+  const StreamReply reply = RequestMedia();
+  EXPECT_EQ(GetReason(reply), std::nullopt);
+  EXPECT_NE(reply.relay, relay);
+}
+
+TEST_F(KeptConnectionTest, ASuspendedPlayerCanCloseItsConnectionAndReturnToItsRelay) {
+  const std::string relay = StartPlayer(1);
+  ASSERT_NO_FATAL_FAILURE(SuspendPlayer());
+  const auto close_connection = [&] {
+    streams_[relay].at(1).is_connected = false;
+    pb::StreamReport report = MakeReport(relay, 1, pb::REPORT_DISCONNECTED);
+    report.set_has_viewer_timed_out(false);
+    SendReport(relay, std::move(report));
+  };
+  close_connection();
+  ASSERT_TRUE(streams_[relay].contains(1));
+  streams_[relay].at(1).is_connected = true;
+  SendReport(relay, MakeReport(relay, 1, pb::REPORT_CONNECTED));
+  shard_.RunFor(20s);
+  ASSERT_TRUE(streams_[relay].contains(1));
+  close_connection();
+  shard_.RunFor(10s);
+  EXPECT_FALSE(streams_[relay].contains(1));
 }
 
 TEST_F(KeptConnectionTest, ARelayThatHasMissedASuspensionReleasesTheStream) {

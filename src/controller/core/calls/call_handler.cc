@@ -200,6 +200,9 @@ void CallHandler::ExecuteOnStream(CallId id, const StreamCall& call, StreamEntry
       break;
   }
 
+  // The player does reconnect. If this call fails, ffmpeg would return to its former connection,
+  // and take the chunk headers there for media.
+  if (call.kind == StreamCallKind::kLocate) changes_.ResetKeptConnection(entry);
   if (entry.state == pb::STREAM_QUEUED) {
     RefuseCall(id, MakeTransientProblem(ProblemReason::kQueued, "the stream is still queued"));
   } else if (call.playback_index &&
@@ -334,7 +337,7 @@ void CallHandler::ExecuteClaim(CallId id, const StreamCall& call) {
     StreamRevision revision = entry->revision;
     revision.prober_key = 0;
     context_.state.SetRevision(stream_id, std::move(revision));
-    return LogStreamState(*entry, reply);
+    return changes_.LogStreamState(*entry, reply);
   }
   Problem problem{ProblemReason::kUnknownStream, "the player has no probed stream"};
   // Without a cookie a play follows, which a deposed leader cannot confirm.
@@ -504,21 +507,12 @@ void CallHandler::ReplyWithoutChange(CallId id) {
   // Without a gap in the numbers, the log already supersedes every earlier call.
   const uint64_t logged_sequence = std::max(entry.revision.call_sequence, entry.durable_sequence);
   if (call.sequence <= logged_sequence + 1) return calls_.ReplyWithStream(id);
-  LogStreamState(entry, [this, id, stream_id, sequence = entry.answered_sequence] {
+  changes_.LogStreamState(entry, [this, id, stream_id, sequence = entry.answered_sequence] {
     StreamEntry* current = context_.state.FindStream(stream_id);
     if (current) current->durable_sequence = sequence;
     if (!current || changes_.IsPending(stream_id)) return ExecuteCall(id);
     calls_.ReplyWithStream(id);
   });
-}
-
-void CallHandler::LogStreamState(const StreamEntry& entry, LogWriter::Callback on_durable) {
-  log_.AppendInPlace(
-      [&](pb::LogRecord& record) {
-        record.set_is_snapshot(true);
-        WriteStreamRecord(context_.state, entry.id, entry.revision, *record.mutable_stream());
-      },
-      std::move(on_durable));
 }
 
 void CallHandler::HandleOutcome(CallId id, const PlanOutcome& outcome, ChangeDetails details) {

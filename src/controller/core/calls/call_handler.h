@@ -52,8 +52,6 @@ class CallHandler {
 
   // Answers a call that needs no change, once no attempt of an earlier call can undo it.
   void ReplyWithoutChange(CallId id);
-  // Logs the stream's state without a change or an event.
-  void LogStreamState(const StreamEntry& entry, LogWriter::Callback on_durable);
   // Whether the limit of streams is reached without the parked ones that a play may end.
   bool IsQuotaFull(uint64_t quota_key) const;
   // Ends one of those if the admission of `admitted_id` has exceeded the limit. Returns whether it

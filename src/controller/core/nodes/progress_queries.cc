@@ -82,7 +82,8 @@ void ProgressQueries::FinishQuery(uint64_t query_id) {
   // query.
   std::erase_if(query.answers, [&](const ReportedProgress& answer) {
     const StreamEntry* entry = context_.state.FindStream(answer.progress.stream_id);
-    return !entry || (entry->is_cache_fill && answer.relay_generation == 0) ||
+    return !entry || !entry->GetViewerRelay() ||
+           (entry->is_cache_fill && answer.relay_generation == 0) ||
            entry->revision.generation != answer.logged_generation;
   });
   for (ReportedProgress& answer : query.answers) {

@@ -76,8 +76,11 @@ void ReportHandler::HandleParkedReport(StreamEntry& entry, const pb::StreamRepor
   const bool awaits_commit =
       entry.state == pb::STREAM_SUSPENDED && report.generation() < entry.revision.generation;
   // A relay that has missed the plan of the pause would send without a reservation.
-  if (!entry.is_connected || (report.is_clock_running() && !awaits_commit) ||
-      report.kind() == pb::REPORT_MISSED) {
+  const bool has_missed_plan =
+      (report.is_clock_running() && !awaits_commit) || report.kind() == pb::REPORT_MISSED;
+  // After a read timeout, GStreamer closes its connection and returns to the relay's URL. The
+  // stream of a player that does not return ends with the vanish timeout.
+  if (has_missed_plan || (!entry.is_connected && !entry.has_viewer_left)) {
     if (entry.is_connected) viewers_.RecordDisconnection(entry, context_.now);
     if (report.generation() != 0) sessions_.SendRelease(relay, entry.id, report.generation());
   } else if (report.is_clock_running()) {
