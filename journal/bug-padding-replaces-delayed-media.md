@@ -9,7 +9,7 @@ Short probes scatter, so about one long probe a second followed. Each took the d
 between them, with up to 538 reserved. The second shard plays no part that we could find. [A limit that is too high](bug-high-estimate-explains-its-queue.md) causes more long probes.
 
 **Fix.** Behind a queue of 50 ms, a path gets only the ordered padding, with 20 ms of it outstanding beyond the round trip. A probe of a lightly loaded link orders enough to keep it saturated.
-In the run with the same seed, the queue was then mostly 30 to 60 ms.
+In the run with the same seed, the queue was then mostly 30 to 60 ms. None of 12 runs had a violation, which is too few to show the rate of so rare a stall.
 
 **Test.** `PathPaddingTest.PaddingDoesNotReplaceMediaThatALongQueueDelays`.
 

@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "capacity/link_rates.h"
@@ -171,6 +172,23 @@ TEST_F(SharedLinkTest, AnOriginWhoseMediaWaitsForItsLinkExplainsItsOnlyLatePath)
   shard_.RunFor(4s);
   ReportLatePaths(1, 3s);
   EXPECT_EQ(GetLoggedLimit("origin-0->relay-0"), 0);
+}
+
+// A known exception of docs/promises.md.
+TEST_F(SharedLinkTest, ExpectedFailureAnOriginWhoseMediaHasJustWaitedExplainsItsLatePath) {
+  bool is_media_waiting = true;
+  shard_.GetNode("origin-0").amend_acknowledgement = [&](auto&, pb::NodeMessage& message) {
+    pb::LinkCapacity& egress = *message.mutable_capacity()->mutable_egress();
+    egress.set_used_bps((8_Gbps).count());
+    egress.set_is_media_waiting(is_media_waiting);
+  };
+  shard_.RunFor(4s);
+  ReportLatePaths(1, 3s);
+  is_media_waiting = false;
+  // A limit or a closure of the path would refuse the play, which needs both origins.
+  ReportLatePaths(1, 3600ms, /*origin_count=*/1, /*min_duration=*/3100ms);
+  const bool is_refused = GetReason(shard_.ExecuteCall(MakePlayCall(1))).has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_refused), "is_refused");
 }
 
 void EnablePathProbes(ScriptedShard& shard, Duration round_trip, const auto& report_probe,
