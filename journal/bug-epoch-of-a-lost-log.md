@@ -8,6 +8,6 @@
 
 **Fix.** A claim also exceeds the highest epoch that a node has reported, by a bounded step. That needs no identity of the store, so it covers nodes of 0.2.0.
 
-**Test.** `ForeignEpochTest`.
+**Test.** `ForeignEpochTest`. The tester's script now has no failed play and no stall. It still reports a bug, because it counts takeovers as the rise of the epoch.
 
 **Cost.** Such a node still causes one takeover. Epochs are no longer consecutive.
