@@ -86,7 +86,7 @@ def is_leading(cluster):
     return result.returncode == 0 and json.loads(result.stdout)["shards"][0]["epoch"] > 1
 
 
-def test_query_names_the_batches_that_every_disk_has_lost(start_cluster):
+def test_query_names_the_batches_that_every_disk_has_lost(start_cluster, browser):
     cluster = start_cluster({"catalog": CATALOG})
     leader, standby = select_leader(cluster)
     assert cluster.send_request("GET", "/v1/events", as_operator=True).json()[
@@ -99,3 +99,5 @@ def test_query_names_the_batches_that_every_disk_has_lost(start_cluster):
     result = wait_until(lambda: (result := cluster.run_command("events", check=False)).returncode
                         == 0 and result)
     assert "Batches 1 to " in result.stderr
+    browser.open_console(cluster, "view=events&viewer=nobody")
+    browser.wait_for_text("#event-warning", "Batches 1 to ")

@@ -85,12 +85,23 @@ function loadFilters(form) {
   return filters;
 }
 
+/** @param {EventPage} page */
+function describeMissingEvents({ unreachable_shards: shards = [], missing_batches: gaps = [] }) {
+  return [
+    ...shards.map((shard) => `These events lack those of shard ${shard}: it is down.`),
+    ...gaps.map(({ shard, first, last }) => {
+      return `Batches ${first} to ${last} of shard ${shard} are lost, with their events.`;
+    }),
+  ];
+}
+
 /** @param {AbortSignal} signal */
 export function showEvents(signal) {
   const form = getElement("form", "event-filters");
   const rows = getElement("tbody", "event-rows");
   const moreButton = getElement("button", "older-events");
   const warning = getElement("p", "event-warning");
+  const warningTexts = new Set(); // Of every page so far.
   const filters = loadFilters(form);
   getElement("span", "stream-commands").replaceChildren(
     filters.stream && createStreamTakedownButton(filters.stream),
@@ -107,10 +118,8 @@ export function showEvents(signal) {
     const url = buildUrl("v1/events", { ...filters, limit: PAGE_SIZE });
     /** @type {EventPage} */
     const page = await fetchAsOperator(url, { signal });
-    const shards = page.unreachable_shards ?? [];
-    if (shards.length > 0) {
-      warning.textContent = `These events lack those of shard ${shards.join(", ")}: it is down.`;
-    }
+    for (const text of describeMissingEvents(page)) warningTexts.add(text);
+    warning.textContent = [...warningTexts].join(" ");
     rows.append(...page.events.map(createEventRow));
     filters.cursor = page.cursor;
     moreButton.hidden = !page.has_more;

@@ -153,6 +153,7 @@ interface EventPage {
   cursor: string;
   has_more: boolean;
   unreachable_shards?: number[];
+  missing_batches?: { shard: number; first: number; last: number }[];
 }
 
 interface Reservation {
