@@ -1,6 +1,7 @@
 #include "controller/core/leader.h"
 
 #include "controller/core/calls/problems.h"
+#include "controller/core/moved_region.h"
 #include "protocol/ledger_time.h"
 
 namespace wavelength {
@@ -98,7 +99,10 @@ void Leader::HandleCall(CallId id, StreamCall call, Instant now) {
   AdvanceClock(now);
   if (call.kind == StreamCallKind::kLocate && !call.client_position) call.client_position.emplace();
   call_handler_.ResolveStreamId(call);
-  if (AcceptCall(id, std::move(call))) call_handler_.StartCall(id);
+  if (!AcceptCall(id, std::move(call))) return;
+  if (sessions_.IsTakeoverComplete())
+    EndStreamOfMovedRegion(calls_.Find(id)->call, context_, changes_);
+  call_handler_.StartCall(id);
 }
 
 std::optional<Problem> Leader::CheckTarget(const pb::OperatorRecord& command) const {
