@@ -6,8 +6,8 @@
 
 **Cause.** The command changed the secret's files before it checked the configuration.
 
-**Fix.** It first does what `init` does, which checks the configuration and writes the hosts' files of the present step.
+**Fix.** It first checks the configuration and writes the hosts' files of the present step.
 
 **Test.** `test_rotate_takes_no_step_with_an_invalid_configuration`.
 
-**Cost.** The hosts' files are written twice. A write that fails only the second time still leaves the step taken.
+**Cost.** The hosts' files are written twice. A write that fails only the second time leaves the step taken, and the error says to run `init`.

@@ -49,13 +49,16 @@ Status RunRotate(const RotateOptions& options) {
                                options.directory.string(), kAuthorityKeyFileName);
   }
   if (&file == &config.operator_token_file) WL_RETURN_IF_ERROR(CheckOperatorTokenStep(config));
-  // An invalid configuration must fail the command before it has taken a step.
-  WL_RETURN_IF_ERROR(InitializeCluster({.directory = options.directory}));
+  // A run that fails must not take a step, so this finds the errors first.
+  WL_RETURN_IF_ERROR(UpdateHostDirectories(options.directory, config));
   WL_ASSIGN_OR_RETURN(const RotationStep step,
                       is_cluster_secret ? RotateClusterSecret(file) : RotateToken(file));
-  WL_RETURN_IF_ERROR(InitializeCluster({.directory = options.directory}));
-
   const auto index = static_cast<size_t>(step);
+  if (const Status status = UpdateHostDirectories(options.directory, config); !status) {
+    return status.error().WithContext(
+        fmt::format("step {} is taken, but hosts/ lacks it; run `init`, not `rotate`", index + 1));
+  }
+
   fmt::print("Step {} of {}: {}.\n", index + 1, kStepDescriptions.size(),
              fmt::format(fmt::runtime(kStepDescriptions[index]), file.string()));
   fmt::print("{} every node (SIGHUP).{}\n",

@@ -6,6 +6,7 @@
 #include "scenario/scenario_catalog.h"
 #include "scenario/scenario_cluster.h"
 #include "testbed/cluster/cluster_setup.h"
+#include "testbed/init/secret_rotation.h"
 
 namespace wavelength {
 namespace {
@@ -173,8 +174,14 @@ Result<ClusterConfig> InitializeCluster(const InitOptions& options) {
   WL_ASSIGN_OR_RETURN(ClusterConfig config, LoadClusterConfig(config_file));
   WL_RETURN_IF_ERROR(CheckNodeConflicts(config));
   if (options.excludes_origins) WL_RETURN_IF_ERROR(ExcludeOriginsFromStore(options.directory));
-  if (config.tls) WL_RETURN_IF_ERROR(WriteHostDirectories(options.directory, config));
+  WL_RETURN_IF_ERROR(ConvertChosenClusterSecret(config.secret_file));
+  WL_RETURN_IF_ERROR(UpdateHostDirectories(options.directory, config));
   return config;
+}
+
+Status UpdateHostDirectories(const std::filesystem::path& directory, ClusterConfig config) {
+  WL_RETURN_IF_ERROR(CheckNodeConflicts(config));
+  return config.tls ? WriteHostDirectories(directory, config) : Status();
 }
 
 }  // namespace wavelength

@@ -35,6 +35,10 @@ struct InitOptions {
 
 // Writes cluster.toml and its secrets to options.directory, unless cluster.toml exists. With TLS,
 // it then brings GetHostDirectory up to date for each host. It never replaces a secret.
+// It calls ConvertChosenClusterSecret.
 Result<ClusterConfig> InitializeCluster(const InitOptions& options);
+
+// Checks `config`, and with TLS brings GetHostDirectory up to date for each host.
+Status UpdateHostDirectories(const std::filesystem::path& directory, ClusterConfig config);
 
 }  // namespace wavelength

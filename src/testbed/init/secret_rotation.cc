@@ -44,4 +44,13 @@ Result<RotationStep> RotateClusterSecret(const std::filesystem::path& file) {
   return RotationStep::kPreviousRetired;
 }
 
+Status ConvertChosenClusterSecret(const std::filesystem::path& file) {
+  const std::filesystem::path next_file = GetNextSecretPath(file);
+  if (!HasSecretFile(next_file)) return {};
+  WL_ASSIGN_OR_RETURN(const KeyTree chosen, ReadKeyTree(next_file));
+  if (!chosen.is_flat()) return {};
+  const KeyTree tree = chosen.Restrict(std::vector{std::string(kRootKeyPath)});
+  return WriteFileAtomically(next_file, tree.Format(), kPrivateFile);
+}
+
 }  // namespace wavelength

@@ -18,4 +18,7 @@ Result<RotationStep> RotateToken(const std::filesystem::path& file);
 // The retired secret still verifies stream IDs, until the next rotation, so that no stream ends.
 Result<RotationStep> RotateClusterSecret(const std::filesystem::path& file);
 
+// If the next value of the cluster secret in `file` is flat, rewrites it as the root of a key tree.
+Status ConvertChosenClusterSecret(const std::filesystem::path& file);
+
 }  // namespace wavelength
