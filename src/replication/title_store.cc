@@ -117,7 +117,9 @@ Status TitleStore::TryUpdateRecords(std::set<std::string>& title_ids,
                       RunBlocking(etcd_.ReadPage({keys, kMaxUpdatedRecordCount * 4})));
 
   EtcdTransaction transaction{.conditions = {{{kChangeCountKey}, count.key_revision}}};
-  uint64_t new_count = count.value;
+  // Starting at the time makes a count that a node has kept from a lost store too old to use.
+  uint64_t new_count =
+      count.value != 0 ? count.value : static_cast<uint64_t>(ReadUnixTime().count());
   size_t total_size = 0;
   pb::CatalogUpdate events;
   auto next_id = title_ids.begin();
