@@ -63,6 +63,7 @@ void PrintRestoreSummary(const RestoreSummary& summary, bool prints_json) {
   }
   const auto& origins = reply.unreachable_origins();
   const auto& revoked = reply.revoked_nodes();
+  const auto& taken_down = reply.taken_down_titles();
   if (prints_json) {
     fmt::print("{}\n",
                FormatJson(boost::json::object{
@@ -70,10 +71,12 @@ void PrintRestoreSummary(const RestoreSummary& summary, bool prints_json) {
                    {"restored_count", reply.restored_count()},
                    {"differences", differences},
                    {"revoked_nodes", boost::json::array(revoked.begin(), revoked.end())},
+                   {"taken_down_titles", boost::json::array(taken_down.begin(), taken_down.end())},
                    {"unreachable_origins", boost::json::array(origins.begin(), origins.end())}}));
     return;
   }
   if (!revoked.empty()) fmt::print("Revoked again: {}\n", fmt::join(revoked, ", "));
+  if (!taken_down.empty()) fmt::print("Taken down again: {}\n", fmt::join(taken_down, ", "));
   fmt::print("Restored {} titles; {} differences from the backup's {} titles\n",
              reply.restored_count(), differences.size(), summary.title_count);
   if (origins.empty()) return;

@@ -38,6 +38,8 @@ CatalogRecovery::CatalogRecovery(const pb::StoreBackup& backup) {
   for (pb::TitleRecord record : backup.withdrawn_titles()) {
     if (!record.versions().empty())
       titles_[record.title_id()].taken_down_version = record.versions(0);
+    if (record.is_taken_down()) titles_[record.title_id()].taken_down_revision = record.revision();
+    record.clear_is_taken_down();
     record.clear_versions();
     AddRecord(record);
   }
@@ -61,6 +63,16 @@ void CatalogRecovery::AddRecord(const pb::TitleRecord& record) {
   for (const pb::VersionRecord& version : record.versions()) {
     evidence.recorded_versions.try_emplace(version.manifest().version(), version);
   }
+}
+
+std::set<std::string> CatalogRecovery::ListTakenDownTitles() const {
+  std::set<std::string> title_ids;
+  for (const auto& [title_id, evidence] : titles_) {
+    const std::optional<pb::TitleRecord>& record = evidence.newest_record;
+    if (record && (record->is_taken_down() || evidence.taken_down_revision == record->revision()))
+      title_ids.insert(title_id);
+  }
+  return title_ids;
 }
 
 Result<pb::RestoreReply> CatalogRecovery::WriteRecords(const TitleStore& store,
@@ -150,7 +162,8 @@ void CatalogRecovery::ReportDifferences(const Outcome& outcome, const Evidence& 
   };
   const uint64_t number = record.current_version();
   const pb::VersionRecord* current = FindVersion(record, number);
-  const std::optional<pb::VersionRecord>& backup = evidence.backup;
+  const std::optional<pb::VersionRecord>& backup =
+      evidence.backup ? evidence.backup : evidence.taken_down_version;
   if (!current) {
     if (backup) add_difference(Difference::WITHDRAWN, backup->manifest().version());
   } else if (outcome.is_republished) {

@@ -19,6 +19,9 @@ struct ControllerHooks {
   // them.
   std::function<Result<pb::Revocations>()> read_revocations;
   std::function<Result<std::vector<std::string>>(const std::set<std::string>&)> restore_revocations;
+  std::function<bool(const std::string& title_id)> is_taken_down;
+  // Like restore_revocations, for the takedowns of titles.
+  std::function<Result<std::vector<std::string>>(const std::set<std::string>&)> restore_takedowns;
   // It blocks, and has the controllers of older stores stopped.
   std::function<Status()> mark_store_restored;
 };

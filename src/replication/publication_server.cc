@@ -258,6 +258,8 @@ Result<HttpResponse> PublicationServer::RefreshRegistry(const ServerRequest& req
 Result<HttpResponse> PublicationServer::GetBackup(const ServerRequest& /*request*/) {
   WL_ASSIGN_OR_RETURN(pb::StoreBackup backup, ReadBackup(store_));
   WL_ASSIGN_OR_RETURN(*backup.mutable_revocations(), hooks_.read_revocations());
+  for (pb::TitleRecord& record : *backup.mutable_withdrawn_titles())
+    record.set_is_taken_down(hooks_.is_taken_down(record.title_id()));
   return MakeMessageResponse(backup);
 }
 
@@ -302,12 +304,16 @@ Result<HttpResponse> PublicationServer::RestoreTitles(const ServerRequest& reque
                      "no origin has reported the changes since the backup; start one ({}: {})",
                      errors_by_origin.begin()->first, errors_by_origin.begin()->second);
   }
+  // Before the records, whose restored copies lack the marks.
+  WL_ASSIGN_OR_RETURN(const auto taken_down_titles,
+                      hooks_.restore_takedowns(recovery.ListTakenDownTitles()));
   const TitleStore store = store_.TrackEvents();
   WL_ASSIGN_OR_RETURN(pb::RestoreReply reply,
                       recovery.WriteRecords(store, hooks_.on_publication, fence));
   const Status log_status = WaitForEvents(store);
   WL_RETURN_IF_ERROR(hooks_.mark_store_restored());
   reply.mutable_revoked_nodes()->Assign(revoked_nodes.begin(), revoked_nodes.end());
+  reply.mutable_taken_down_titles()->Assign(taken_down_titles.begin(), taken_down_titles.end());
   for (const auto& [name, error] : errors_by_origin) reply.add_unreachable_origins(name);
   WL_RETURN_IF_ERROR(RefreshControllers(context_));
   WL_RETURN_IF_ERROR(log_status);

@@ -18,6 +18,12 @@ std::string EncodeFile(std::string_view payload) {
                      FormatHexWord(XXH3_64bits(payload.data(), payload.size())), payload);
 }
 
+// 0 if the copy states none.
+int64_t GetUnixTime(const pb::Revocations& revocations, const std::string& name) {
+  const auto entry = revocations.unix_time_us_by_node().find(name);
+  return entry == revocations.unix_time_us_by_node().end() ? 0 : entry->second;
+}
+
 }  // namespace
 
 pb::Revocations RevocationFile::ReadRevocations() const {
@@ -35,8 +41,12 @@ Status RevocationFile::MergeRevocations(const pb::Revocations& revocations) {
   bool is_changed = false;
   for (const auto& [name, is_revoked] : revocations.is_revoked_by_node()) {
     auto& states = *merged.mutable_is_revoked_by_node();
-    is_changed |= !states.contains(name) || states.at(name) != is_revoked;
+    const int64_t time = GetUnixTime(revocations, name);
+    if (states.contains(name) && states.at(name) == is_revoked && time <= GetUnixTime(merged, name))
+      continue;
+    is_changed = true;
     states[name] = is_revoked;
+    (*merged.mutable_unix_time_us_by_node())[name] = time;
   }
   return is_changed ? WriteFileAtomically(path_, EncodeFile(merged.SerializeAsString())) : Status();
 }
@@ -78,11 +88,16 @@ std::set<std::string> CollectRevokedNodes(ReplicationContext& context,
   std::erase_if(copies_by_origin, [&](const auto& entry) { return names.contains(entry.first); });
   std::erase_if(names, [&](const std::string& name) {
     std::set<bool> states;
+    int64_t newest_time = 0;
     for (const auto& [origin, copy] : copies_by_origin) {
-      if (copy.is_revoked_by_node().contains(name))
-        states.insert(copy.is_revoked_by_node().at(name));
+      if (!copy.is_revoked_by_node().contains(name)) continue;
+      states.insert(copy.is_revoked_by_node().at(name));
+      newest_time = std::max(newest_time, GetUnixTime(copy, name));
     }
-    return name.empty() || states == std::set{false};
+    const bool is_revoked_later = backup.is_revoked_by_node().contains(name) &&
+                                  backup.is_revoked_by_node().at(name) &&
+                                  GetUnixTime(backup, name) > newest_time;
+    return name.empty() || (states == std::set{false} && !is_revoked_later);
   });
   return names;
 }

@@ -31,7 +31,8 @@ Status SendRevocationsToOrigins(ReplicationContext& context, const OriginAddress
                                 const pb::Revocations& revocations, Duration timeout);
 
 // The nodes that `backup` or another origin has as revoked, unless the origins that are not among
-// those agree on an undo. Empty if there are origins and none answers. Blocks.
+// those agree on an undo, and `backup` has no later revocation. Empty if there are origins and none
+// answers. Blocks.
 std::set<std::string> CollectRevokedNodes(ReplicationContext& context,
                                           const OriginAddressMap& origins,
                                           const pb::Revocations& backup);

@@ -117,7 +117,8 @@ TEST(CatalogRecoveryTest, ABackupAloneDoesNotPublishATitleThatWasTakenDown) {
   RemoveRecursively(cluster.config.origins[0].data_directory / "publications").value();
 
   cluster.StartOrigin(0);
-  EXPECT_THAT(RestoreAndListDifferences(cluster, path), ElementsAre("banned UNRECORDED"));
+  EXPECT_THAT(RestoreAndListDifferences(cluster, path),
+              ElementsAre("banned WITHDRAWN", "banned UNRECORDED"));
 }
 
 TEST(CatalogRecoveryTest, ReportsMissingAndUnrecordedFiles) {

@@ -37,7 +37,8 @@ TEST_F(RestoreTest, ABackupOverridesAnOriginThatMissedATakedownOrRemoval) {
   const auto path = SaveBackup("backup");
   LoseStore(cluster_);
   cluster_.StartOrigin(1);
-  EXPECT_THAT(RestoreAndListDifferences(cluster_, path), ElementsAre("origin-0"));
+  EXPECT_THAT(RestoreAndListDifferences(cluster_, path),
+              ElementsAre("banned WITHDRAWN", "origin-0"));
   EXPECT_EQ(cluster_.registry().GetTitleCount(), 0);
 }
 
@@ -80,7 +81,7 @@ TEST_F(RestoreTest, ABackupDuringATakedownUndoesARemovalOnlyAfterItsUndo) {
   TakeDownTitle("film");
   const auto path = SaveBackup("backup");
   RemoveTitle(cluster_.access, "film").value();
-  EXPECT_THAT(RestoreAndListDifferences(cluster_, path), IsEmpty());
+  EXPECT_THAT(RestoreAndListDifferences(cluster_, path), ElementsAre("film WITHDRAWN"));
   cluster_.controllers.at(0).titles->SetTakenDownTitles({}).value();
   EXPECT_THAT(RestoreAndListDifferences(cluster_, path), ElementsAre("film REPUBLISHED"));
 }

@@ -41,6 +41,8 @@ struct TestTitleNode {
                    .read_revocations = [] { return pb::Revocations(); },
                    .restore_revocations =
                        [](const auto& names) { return std::vector(names.begin(), names.end()); },
+                   .is_taken_down = [](const std::string&) { return false; },
+                   .restore_takedowns = [](const auto&) { return std::vector<std::string>(); },
                    .mark_store_restored = [] { return Status(); }});
     } else {
       titles->AddRoutes(router, [read_delay](std::string_view) {

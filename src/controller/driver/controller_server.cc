@@ -86,20 +86,10 @@ class RunningController final : public ControllerServer {
           WL_RETURN_IF_ERROR(inputs_.titles->CheckReady());
           WL_RETURN_IF_ERROR(core_.CheckReplay());
           WL_RETURN_IF_ERROR(leaders_.CheckLogProgress());
-          return CheckArchive();
+          // An operator replaces the next controller once this one is healthy.
+          return recorder_.CheckComplete(leaders_.FindLeader(self_.shard) == &self_);
         });
     return router;
-  }
-
-  // An operator replaces the next controller once this one is healthy. A leader must stay in a
-  // proxy's rotation, whatever its archive lacks.
-  Status CheckArchive() const {
-    const uint64_t end_sequence = std::max<uint64_t>(recorder_.GetState().end_sequence, 1);
-    const uint64_t complete_end = recorder_.FindCompleteEnd(0);
-    if (complete_end >= end_sequence || leaders_.FindLeader(self_.shard) == &self_) return {};
-    return MakeError(ErrorCode::kUnavailable,
-                     "its audit archive lacks batch {}, which it has yet to fetch or cannot write",
-                     std::max<uint64_t>(complete_end, 1));
   }
 
   void ReportRefusal(const char* token_kind, const ServerRequest& request) {
@@ -119,8 +109,13 @@ class RunningController final : public ControllerServer {
     hooks.is_revoked =
         std::bind_front(&SettingsView::HasSetting, &settings_, pb::OperatorRecord::REVOKE_NODE);
     hooks.read_revocations = std::bind_front(&SettingsReconciler::ReadRevocations, &reconciler_);
-    hooks.restore_revocations =
-        std::bind_front(&SettingsPublisher::RestoreRevocations, &settings_publisher_);
+    hooks.restore_revocations = std::bind_front(
+        &SettingsPublisher::RestoreSettings, &settings_publisher_, pb::OperatorRecord::REVOKE_NODE);
+    hooks.is_taken_down =
+        std::bind_front(&SettingsView::HasSetting, &settings_, pb::OperatorRecord::TAKE_DOWN_TITLE);
+    hooks.restore_takedowns =
+        std::bind_front(&SettingsPublisher::RestoreSettings, &settings_publisher_,
+                        pb::OperatorRecord::TAKE_DOWN_TITLE);
     hooks.mark_store_restored = std::bind_front(&StoreFence::MarkRestored, &fence_);
     return hooks;
   }
@@ -206,6 +201,7 @@ class RunningController final : public ControllerServer {
                          .statistics = statistics_}};
   const SilentRelayChecker relay_checker_{config_,     self_,        monitor_,
                                           reconciler_, peer_client_, inputs_.operator_token};
+  ForeignShardMonitor foreign_shards_{log_.etcd(), static_cast<uint32_t>(config_.GetShardCount())};
   const ApiContext context_{.config = config_,
                             .self = self_,
                             .operator_token = inputs_.operator_token,
@@ -224,7 +220,8 @@ class RunningController final : public ControllerServer {
                             .admitted_addresses = admitted_addresses_,
                             .monitor = monitor_,
                             .recorder = recorder_,
-                            .formatter = formatter_};
+                            .formatter = formatter_,
+                            .foreign_shards = foreign_shards_};
   AbandonedEventReporter abandoned_events_{EtcdClient(inputs_.store), MakeReplicationHooks()};
   std::jthread abandoned_event_thread_ =
       StartPeriodicThread([this](const std::stop_token&) { return ReportAbandonedEvents(); });
@@ -232,6 +229,8 @@ class RunningController final : public ControllerServer {
       StartPeriodicThread([this](const std::stop_token&) { return reconciler_.RunStep(); });
   std::jthread relay_checker_thread_ =
       StartPeriodicThread([this](const std::stop_token&) { return relay_checker_.RunStep(); });
+  std::jthread foreign_shard_thread_ =
+      StartPeriodicThread([this](const std::stop_token&) { return foreign_shards_.RunStep(); });
   std::unique_ptr<TcpServer> node_server_;
   std::unique_ptr<TcpServer> http_server_;
 };

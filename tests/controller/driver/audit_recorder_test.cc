@@ -75,7 +75,6 @@ class AuditRecorderTest : public testing::Test {
   std::atomic<uint64_t> replay_start_ = 1;
   std::array<MetricRegistry, 2> metrics_;
 
- private:
   std::shared_ptr<pb::LogBatch> MakeBatch(uint64_t sequence) const {
     auto batch = std::make_shared<pb::LogBatch>();
     batch->set_sequence(sequence);
@@ -109,6 +108,7 @@ class AuditRecorderTest : public testing::Test {
             }};
   }
 
+ private:
   AuditPeer MakePeer(size_t index) {
     return {.read_archive = [this, index](SequenceRange range) -> Result<LogPage> {
               const std::lock_guard lock(mutex_);
@@ -128,6 +128,46 @@ class AuditRecorderTest : public testing::Test {
   std::mutex mutex_;
   std::array<std::unique_ptr<AuditRecorder>, 2> recorders_;
 };
+
+TEST_F(AuditRecorderTest, StandbyIsIncompleteUntilItHasFetchedThePeersBatches) {
+  ASSERT_TRUE(WaitUntilComplete(StartRecorder(0)));
+  StopRecorder(0);
+  log_start_ = kSnapshotSequence;
+  const AuditRecorder& recorder = StartRecorder(1, kSnapshotSequence);
+  ASSERT_TRUE(WaitUntil([&] {
+    const Status status = recorder.CheckComplete(/*is_leader=*/false);
+    EXPECT_FALSE(status);
+    return status || status.error().message.find("fetch 19 batches") != std::string::npos;
+  }));
+  EXPECT_TRUE(recorder.CheckComplete(/*is_leader=*/true));
+
+  StartRecorder(0, kSnapshotSequence);
+  EXPECT_TRUE(WaitUntil([&] { return recorder.CheckComplete(/*is_leader=*/false).has_value(); }));
+}
+
+TEST_F(AuditRecorderTest, LeaderIsIncompleteWhileBatchesArrive) {
+  log_start_ = kSnapshotSequence;
+  std::promise<void> release;
+  const auto read_peer = [&, released = release.get_future().share()](SequenceRange range) {
+    if (range.begin > 1) released.wait();
+    return LogPage{.batches = {MakeBatch(range.begin)}};
+  };
+  const AuditPeer peer{.read_archive = read_peer,
+                       .fetch_state = [] { return ArchiveState{.end_sequence = 1}; }};
+  AuditRecorder recorder({.directory = GetDirectory(1), .peers = {peer}, .log = MakeLog()},
+                         metrics_[1]);
+  recorder.AddBatch(MakeBatch(kSnapshotSequence));
+  EXPECT_TRUE(WaitUntil([&] { return !recorder.CheckComplete(/*is_leader=*/true); }));
+  release.set_value();
+  EXPECT_TRUE(WaitUntil([&] { return recorder.CheckComplete(/*is_leader=*/true).has_value(); }));
+}
+
+TEST_F(AuditRecorderTest, BatchesThatEveryDiskHasLostLeaveNoStandbyIncomplete) {
+  log_start_ = kSnapshotSequence;
+  StartRecorder(0, kSnapshotSequence);
+  const AuditRecorder& recorder = StartRecorder(1, kSnapshotSequence);
+  EXPECT_TRUE(WaitUntil([&] { return recorder.CheckComplete(/*is_leader=*/false).has_value(); }));
+}
 
 TEST_F(AuditRecorderTest, TrimsOnlyOnceAPeerHasTheBatchesToo) {
   StartRecorder(0);

@@ -5,6 +5,7 @@
 #include "controller/driver/api/viewer_authorizer.h"
 #include "controller/driver/audit/audit_recorder.h"
 #include "controller/driver/audit/event_formatter.h"
+#include "controller/driver/audit/foreign_shard_monitor.h"
 #include "controller/driver/core_runner.h"
 #include "controller/driver/settings_view.h"
 #include "controller/driver/shard_router.h"
@@ -38,6 +39,7 @@ struct ApiContext {
   ShardMonitor& monitor;
   AuditRecorder& recorder;
   const EventFormatter& formatter;
+  const ForeignShardMonitor& foreign_shards;
 };
 
 // docs/api.md describes the routes.

@@ -157,6 +157,18 @@ Result<HttpResponse> QueryArchive(const ApiContext& context, const EventQuery& q
   return MakeJsonResponse(page);
 }
 
+// The shards outside the configuration that may have had matching events within the retention.
+std::vector<uint32_t> ListForeignShards(const ApiContext& context, const EventQuery& query,
+                                        std::string_view target) {
+  if (StartsAtLogEnd(target)) return {};
+  std::vector<uint32_t> shards = context.foreign_shards.ListShardsSince(
+      std::max(query.since, ReadUnixTime() - context.config.audit.retention));
+  std::erase_if(shards, [&](uint32_t shard) {
+    return query.stream_id != 0 && shard != GetShardOfStream(query.stream_id);
+  });
+  return shards;
+}
+
 Task<Result<HttpResponse>> CollectEvents(const ApiContext& context, ServerRequest& request) {
   WL_CO_ASSIGN_OR_RETURN(EventQuery query, DecodeEventQuery(request.target));
   WL_CO_ASSIGN_OR_RETURN(EventCursor cursor,
@@ -199,6 +211,8 @@ Task<Result<HttpResponse>> CollectEvents(const ApiContext& context, ServerReques
     }
     events = MergeEvents(std::move(events), std::move(page.at("events").as_array()), query);
   }
+  for (const uint32_t shard : ListForeignShards(context, query, request.target))
+    unreachable_shards.push_back(shard);
   for (const json::value& event : events) {
     cursor[event.at("shard").to_number<uint32_t>()] = {event.at("sequence").to_number<uint64_t>(),
                                                        event.at("index").to_number<int>()};

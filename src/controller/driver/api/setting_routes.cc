@@ -16,7 +16,7 @@
 namespace wavelength {
 namespace {
 
-// Marks the second attempt of a revocation whose name no shard knows.
+// Marks the second attempt of a command whose node no shard knows.
 constexpr char kUnknownTargetParameter[] = "unknown_target";
 // After these times the sender may have given up, and its later commands may have been confirmed. A
 // controller abandons a leader that is silent for a second, and a command waits for a minute.
@@ -70,18 +70,31 @@ Result<HttpResponse> CheckPinFits(const ApiContext& context, const std::string& 
                    FormatBytes(pins.largest_cache_size))});
 }
 
-// A retired node is unknown to a new log, and must be refused before it registers.
-bool MayRevokeUnknownName(const ClusterConfig& config, const pb::OperatorRecord& setting) {
-  return setting.kind() == pb::OperatorRecord::REVOKE_NODE && setting.is_enabled() &&
-         !setting.target().empty() && IsValidName(setting.target()) &&
-         !config.IsControlPlaneNode(setting.target());
+// A retired or stopped node is unknown to a new log, and needs its settings before it registers.
+bool MayTargetBeUnknown(const ClusterConfig& config, const pb::OperatorRecord& setting) {
+  if (!setting.is_enabled()) return false;
+  const std::string& target = setting.target();
+  const std::string name = target.substr(0, target.find('/'));
+  const bool is_relay = std::ranges::count(config.relays, name, &RelayConfig::name) > 0;
+  const bool is_origin = std::ranges::count(config.origins, name, &OriginConfig::name) > 0;
+  switch (setting.kind()) {
+    case pb::OperatorRecord::REVOKE_NODE:
+      return !target.empty() && IsValidName(target) && !config.IsControlPlaneNode(target);
+    case pb::OperatorRecord::DRAIN_NODE:
+      return (is_relay || is_origin) && target == name;
+    case pb::OperatorRecord::CAP_LINK:
+      return ((is_relay || is_origin) && target == name + "/egress") ||
+             (is_relay && target == name + "/ingress");
+    default:
+      return false;
+  }
 }
 
 // Relays carry out a takedown, and origins a revocation.
 Result<HttpResponse> ExecuteOnLeader(const ApiContext& context, const pb::OperatorRecord& setting,
                                      const ServerRequest& request) {
   const bool accepts_unknown_target = FindQueryParameter(request.target, kUnknownTargetParameter) &&
-                                      MayRevokeUnknownName(context.config, setting);
+                                      MayTargetBeUnknown(context.config, setting);
   if (auto problem = context.reconciler.ExecuteCommand(setting, accepts_unknown_target)) {
     return EncodeProblem(*problem);
   }
@@ -153,7 +166,7 @@ Task<HttpResponse> ExecuteOnAllShards(const ApiContext& context, const pb::Opera
     responses[shard] = std::move(response);
   }
   if (is_unknown_target) {
-    if (!MayRevokeUnknownName(context.config, setting)) co_return responses.begin()->second;
+    if (!MayTargetBeUnknown(context.config, setting)) co_return responses.begin()->second;
     request.target = fmt::format("{}?{}=1", request.target.substr(0, request.target.find('?')),
                                  kUnknownTargetParameter);
   }

@@ -89,6 +89,16 @@ ArchiveState AuditRecorder::GetState() const {
   return state;
 }
 
+Status AuditRecorder::CheckComplete(bool is_leader) const {
+  const int64_t count = unfetched_batch_count_;
+  if (count == 0 || (is_leader && !is_fetch_advancing_)) return {};
+  if (count < 0) return MakeError(ErrorCode::kUnavailable, "the audit archive is not open yet");
+  return MakeError(ErrorCode::kUnavailable,
+                   "the audit archive has yet to fetch {} batches; keep the disks of the shard's "
+                   "other controllers",
+                   count);
+}
+
 std::vector<SequenceRange> AuditRecorder::ListUnfetchedGaps(uint64_t sequence) const {
   std::vector<SequenceRange> gaps = archive_.ListGaps({sequence, state_.end_sequence});
   std::erase_if(gaps, [this](SequenceRange gap) { return IsWithinAny(gap, lost_gaps_); });
@@ -134,7 +144,11 @@ void AuditRecorder::Run(const std::stop_token& stop) {
   Instant next_maintenance_time;
   while (!stop.stop_requested()) {
     RecordQueuedBatches(stop);
-    if (IsReady(pending_fetch_) && HandleFetchResult(pending_fetch_.get())) StartFetch();
+    if (IsReady(pending_fetch_)) {
+      const bool has_advanced = HandleFetchResult(pending_fetch_.get());
+      if (has_advanced) StartFetch();
+      is_fetch_advancing_ = has_advanced && unfetched_batch_count_ > 0;
+    }
     if (ReadClock() < next_maintenance_time || state_.end_sequence == 0) continue;
     next_maintenance_time = ReadClock() + kMaintenanceInterval;
     CheckStatus(archive_.UpgradeNextIndex());
@@ -226,7 +240,12 @@ bool AuditRecorder::HandleFetchResult(const FetchResult& result) {
 void AuditRecorder::StartFetch() {
   std::vector<SequenceRange> gaps = archive_.ListGaps({0, state_.end_sequence});
   uint64_t missing_count = 0;
-  for (const SequenceRange& gap : gaps) missing_count += gap.end - gap.begin;
+  uint64_t lost_count = 0;
+  for (const SequenceRange& gap : gaps) {
+    missing_count += gap.end - gap.begin;
+    if (IsWithinAny(gap, lost_gaps_)) lost_count += gap.end - gap.begin;
+  }
+  unfetched_batch_count_ = static_cast<int64_t>(missing_count - lost_count);
   missing_gauge_.Set(static_cast<double>(missing_count));
   if (pending_fetch_.valid()) return;
   if (const Instant now = ReadClock(); now >= next_lost_gap_fetch_time_) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <deque>
 #include <future>
@@ -40,6 +41,10 @@ class AuditRecorder {
   Status WaitUntilComplete(uint64_t sequence);
 
   ArchiveState GetState() const;
+
+  // Fails while another controller's disk may have the only copy of some batches. For a leader,
+  // which serves viewers without them, it fails only while they arrive. Never blocks.
+  Status CheckComplete(bool is_leader) const;
 
  private:
   struct Snapshot {
@@ -89,6 +94,10 @@ class AuditRecorder {
   Instant next_lost_gap_fetch_time_;
   std::future<FetchResult> pending_fetch_;
   std::future<Result<TrimOutcome>> pending_trim_;
+
+  // Only thread_ modifies these. The count omits lost batches, and is -1 until it is known.
+  std::atomic<int64_t> unfetched_batch_count_ = -1;
+  std::atomic<bool> is_fetch_advancing_ = false;
 
   mutable std::mutex mutex_;
   std::condition_variable_any state_changed_;

@@ -37,6 +37,7 @@ Status SettingStore::ReadCommands() {
   commands_ = std::move(commands);
   revisions_ = std::move(revisions);
   change_revision_ = change_revision;
+  read_time_ = ReadUnixTime();
   return {};
 }
 

@@ -22,6 +22,8 @@ class SettingStore {
   // Makes commands() current.
   Status ReadCommands();
   const std::map<SettingKey, pb::OperatorRecord>& commands() const { return commands_; }
+  // The Unix time of the read that first returned commands().
+  Duration read_time() const { return read_time_; }
 
   // Replaces the command of its key, and calls ReadCommands. Fails with kConflict if that key has
   // changed since the last read, so that no delayed write can undo a later one.
@@ -30,6 +32,7 @@ class SettingStore {
  private:
   EtcdClient etcd_;
   EtcdRevision change_revision_ = 0;  // Of the last write that commands_ has.
+  Duration read_time_{};
   std::map<SettingKey, pb::OperatorRecord> commands_;
   std::map<SettingKey, EtcdRevision> revisions_;
 };

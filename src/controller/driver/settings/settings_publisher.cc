@@ -44,19 +44,18 @@ Status SettingsPublisher::PublishSetting(const pb::OperatorRecord& setting) {
   return titles_.SendTakedown(setting.target(), setting.is_enabled());
 }
 
-Result<std::vector<std::string>> SettingsPublisher::RestoreRevocations(
-    const std::set<std::string>& names) {
-  WL_ASSIGN_OR_RETURN(std::vector<std::string> added, reconciler_.AddMissingRevocations(names));
+Result<std::vector<std::string>> SettingsPublisher::RestoreSettings(
+    pb::OperatorRecord::Kind kind, const std::set<std::string>& names) {
+  WL_ASSIGN_OR_RETURN(std::vector<std::string> added, reconciler_.AddMissingSettings(kind, names));
   const Instant deadline = ReadClock() + kRestoreTimeout;
   for (; ReadClock() < deadline; std::this_thread::sleep_for(kRestorePollInterval)) {
-    WL_ASSIGN_OR_RETURN(const pb::Revocations stored, reconciler_.ReadRevocations());
-    const auto is_in_force = [&](const auto& entry) {
-      return !entry.second || settings_.HasSetting(pb::OperatorRecord::REVOKE_NODE, entry.first);
-    };
-    if (std::ranges::all_of(stored.is_revoked_by_node(), is_in_force)) return added;
+    WL_ASSIGN_OR_RETURN(const auto targets, reconciler_.ReadEnabledTargets(kind));
+    const auto is_in_force = [&](const auto& target) { return settings_.HasSetting(kind, target); };
+    if (std::ranges::all_of(targets, is_in_force)) return added;
   }
   return MakeError(ErrorCode::kUnavailable,
-                   "the revocations are stored, but shard {} has not logged them yet", self_.shard);
+                   "the revocations or takedowns are stored, but shard {} has not logged them yet",
+                   self_.shard);
 }
 
 bool SettingsPublisher::IsPublisher() const {

@@ -19,9 +19,10 @@ class SettingsPublisher {
   // store. Fails if no origin stores it.
   Status PublishSetting(const pb::OperatorRecord& setting);
 
-  // Revokes those of `names` about which the store has no command, and returns them. Blocks until
-  // this shard has them in force; the others follow by polling.
-  Result<std::vector<std::string>> RestoreRevocations(const std::set<std::string>& names);
+  // Enables the setting for those of `names` about which the store has no command of `kind`, and
+  // returns them. Blocks until this shard has them in force; the others follow by polling.
+  Result<std::vector<std::string>> RestoreSettings(pb::OperatorRecord::Kind kind,
+                                                   const std::set<std::string>& names);
 
  private:
   bool IsPublisher() const;

@@ -41,20 +41,21 @@ Result<pb::Revocations> SettingsReconciler::ReadRevocations() {
   WL_RETURN_IF_ERROR(store_.ReadCommands());
   pb::Revocations revocations;
   for (const auto& [key, command] : store_.commands()) {
-    if (command.kind() == pb::OperatorRecord::REVOKE_NODE)
-      (*revocations.mutable_is_revoked_by_node())[command.target()] = command.is_enabled();
+    if (command.kind() != pb::OperatorRecord::REVOKE_NODE) continue;
+    (*revocations.mutable_is_revoked_by_node())[command.target()] = command.is_enabled();
+    (*revocations.mutable_unix_time_us_by_node())[command.target()] = store_.read_time().count();
   }
   return revocations;
 }
 
-Result<std::vector<std::string>> SettingsReconciler::AddMissingRevocations(
-    const std::set<std::string>& names) {
+Result<std::vector<std::string>> SettingsReconciler::AddMissingSettings(
+    pb::OperatorRecord::Kind kind, const std::set<std::string>& names) {
   const std::scoped_lock lock(mutex_);
   WL_RETURN_IF_ERROR(store_.ReadCommands());
   std::vector<std::string> added;
   for (const std::string& name : names) {
     pb::OperatorRecord command;
-    command.set_kind(pb::OperatorRecord::REVOKE_NODE);
+    command.set_kind(kind);
     command.set_target(name);
     command.set_is_enabled(true);
     if (store_.commands().contains(GetSettingKey(command))) continue;
@@ -62,6 +63,17 @@ Result<std::vector<std::string>> SettingsReconciler::AddMissingRevocations(
     added.push_back(name);
   }
   return added;
+}
+
+Result<std::vector<std::string>> SettingsReconciler::ReadEnabledTargets(
+    pb::OperatorRecord::Kind kind) {
+  const std::scoped_lock lock(mutex_);
+  WL_RETURN_IF_ERROR(store_.ReadCommands());
+  std::vector<std::string> targets;
+  for (const auto& [key, command] : store_.commands()) {
+    if (command.kind() == kind && command.is_enabled()) targets.push_back(command.target());
+  }
+  return targets;
 }
 
 std::map<std::string, bool> SettingsReconciler::GetIdleStatesOfDrainedNodes() {

@@ -21,8 +21,10 @@ class SettingsReconciler {
 
   // Those of the store, undone ones included.
   Result<pb::Revocations> ReadRevocations();
-  // Stores a revocation of each of `names` about which the store has no command, and returns those.
-  Result<std::vector<std::string>> AddMissingRevocations(const std::set<std::string>& names);
+  Result<std::vector<std::string>> ReadEnabledTargets(pb::OperatorRecord::Kind kind);
+  // Stores a command of `kind` for each of `names` that has none in the store, and returns those.
+  Result<std::vector<std::string>> AddMissingSettings(pb::OperatorRecord::Kind kind,
+                                                      const std::set<std::string>& names);
 
   // OperatorRecord.is_idle of each drained node, as of the last read of the store.
   std::map<std::string, bool> GetIdleStatesOfDrainedNodes();

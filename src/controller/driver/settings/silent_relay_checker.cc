@@ -89,11 +89,19 @@ Result<std::vector<pb::NodeHello>> SilentRelayChecker::ListSilentRelays() const 
     if (node.is_relay() && is_silent && !idle_states[node.name()])
       relays.push_back(node.record.hello());
   }
+  // After a loss of the store, a relay that has not registered may have streams of the lost log.
+  for (const RelayConfig& relay : config_.relays) {
+    if (IsInOtherShard(relay.name) || idle_states[relay.name] ||
+        std::ranges::count(status->nodes, relay.name, &NodeStatus::name) > 0)
+      continue;
+    relays.emplace_back().set_name(relay.name);
+  }
   return relays;
 }
 
 bool SilentRelayChecker::IsIdleForAnyController(const pb::NodeHello& relay) const {
   if (IsIdle(GetRelayUrl(relay))) return true;
+  if (HasMoved(relay)) return false;  // The other controllers would ask its configured address.
   HttpRequest request{.target =
                           fmt::format("/v1/relays/{}/idle", EncodeUrlComponent(relay.name()))};
   AddBearerToken(request, operator_token_.GetCurrentToken());
@@ -112,7 +120,15 @@ bool SilentRelayChecker::IsInOtherShard(const std::string& relay_name) const {
 
 std::string SilentRelayChecker::GetRelayUrl(const pb::NodeHello& relay) const {
   const auto configured = FindConfigEntry(config_.relays, "relay", relay.name());
-  return configured ? config_.GetInternalUrl(**configured) : relay.url();
+  return configured && !HasMoved(relay) ? config_.GetInternalUrl(**configured) : relay.url();
+}
+
+bool SilentRelayChecker::HasMoved(const pb::NodeHello& relay) const {
+  const auto configured = FindConfigEntry(config_.relays, "relay", relay.name());
+  if (!configured || relay.url().empty()) return false;
+  const RelayConfig& node = **configured;
+  return relay.url() != config_.GetPublicUrl(node) ||
+         relay.probe_address() != node.FormatAddress(node.probe_port);
 }
 
 bool SilentRelayChecker::IsIdle(const std::string& relay_url) const {

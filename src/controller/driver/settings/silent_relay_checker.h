@@ -39,6 +39,8 @@ class SilentRelayChecker {
   bool IsIdleForAnyController(const pb::NodeHello& relay) const;
   bool IsInOtherShard(const std::string& relay_name) const;
   std::string GetRelayUrl(const pb::NodeHello& relay) const;
+  // Whether it has registered with another address than this controller's configuration has.
+  bool HasMoved(const pb::NodeHello& relay) const;
   bool IsIdle(const std::string& relay_url) const;
 
   const ClusterConfig& config_;
