@@ -121,15 +121,20 @@ def test_revocations_and_takedowns_outlast_a_loss_of_the_store(site):
     assert "Revoked again" not in site.run_command("restore", site.root / "backup").stdout
 
 
-@pytest.mark.parametrize("commands", [["takedown title-0"],
-                                      ["revoke relay-0", "takedown title-0"]])
-def test_command_fails_until_an_isolated_relay_has_stopped(start_cluster, network_namespaces,
-                                                           commands):
+def start_with_cached_title(start_cluster):
     cluster = start_cluster({"catalog": CATALOG | {"duration_s": 120},
                              "topology": {"origin_count": 1, "relay_count": 1}})
     cluster.run_command("pin", "title-0")
     wait_until(lambda: sum("previous_reservation" in event
                            for event in list_events(cluster, "--type", "stream")) >= 2, 60)
+    return cluster
+
+
+@pytest.mark.parametrize("commands", [["takedown title-0"],
+                                      ["revoke relay-0", "takedown title-0"]])
+def test_command_fails_until_an_isolated_relay_has_stopped(start_cluster, network_namespaces,
+                                                           commands):
+    cluster = start_with_cached_title(start_cluster)
     with urlopen(admit_stream(cluster)["media_url"], timeout=30):
         for peers in ("controllers", "origins"):
             cluster.run_command("fault", "isolate", "relay-0", "--peer", peers)
