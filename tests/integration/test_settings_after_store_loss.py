@@ -61,6 +61,17 @@ def test_restore_repeats_the_takedowns_that_were_in_force(site):
     wait_for_settings(site, {"takedown after"})
 
 
+@pytest.mark.xfail(strict=True, reason="origins keep no takedown of a title that is removed")
+def test_restore_repeats_a_takedown_that_followed_the_removal_and_the_backup(site):
+    publish_title(site, "film")
+    site.run_command("backup", site.root / "backup")
+    site.run_command("ingest", "--remove", "film")
+    run_until_success(site, "takedown", "film")
+    restart_without_store(site)
+    assert "Taken down again: film" in run_until_success(
+        site, "restore", site.root / "backup").stdout
+
+
 def test_backup_overrides_an_earlier_undo_of_a_revocation(site):
     run_until_success(site, "revoke", "retired")
     run_until_success(site, "revoke", "retired", "--undo")
@@ -76,15 +87,33 @@ def test_backup_overrides_an_earlier_undo_of_a_revocation(site):
     wait_for_settings(site, {"revoke retired"})
 
 
-def lose_store_without_restarting(site, relay):
-    names = site.nodes.keys() - {relay}
-    for name in names:
+def lose_store_without_restarting(site, omitted_name):
+    names = site.nodes.keys() - {omitted_name}
+    for name in names & site.processes.keys():
         site.stop_node(name)
     for name in ("store-0", "controller-0", "controller-1"):
         shutil.rmtree(site.root / "data" / name)
     for name in names:
         site.start_node(name)
     site.wait_until_up(["origin-0", "relay-0"])
+
+
+@pytest.mark.xfail(reason="a returning origin's mark only removes the title, and is then erased")
+def test_restore_repeats_a_takedown_that_only_a_late_origin_has(tmp_path):
+    with contextlib.ExitStack() as stack:
+        site = Site(tmp_path, stack, ROLES | {"origin": 2})
+        site.start_nodes()
+        publish_title(site, "film")
+        site.run_command("backup", site.root / "backup")
+        site.stop_node("origin-0")
+        run_until_success(site, "takedown", "film")
+        site.stop_node("origin-1")
+        lose_store_without_restarting(site, "origin-1")
+        run_until_success(site, "restore", site.root / "backup")
+        site.start_node("origin-1")
+        wait_until(lambda: site.send_request("GET", "/v1/titles/film").status == 404)
+        assert "Taken down again: film" in run_until_success(
+            site, "restore", site.root / "backup").stdout
 
 
 @contextlib.contextmanager
