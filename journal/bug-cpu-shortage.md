@@ -28,3 +28,11 @@ that were read, path probes had limited the origins' uplink. With the testbed's 
 So we infer that those probes measured a delay line that lacked CPU time.
 
 The test shows a second cause, which is the product's. When origins and relays run for 4 ms in each 0.2 s, late delivery limits the uplink to 6 Mb/s of 232.
+We tried to report no late path from a relay whose own sample is over 50 ms late. No limit was logged then, but streams were still changed for a drop, and two runs had
+115 stalls each, against 23 and 43 without it. Those limits shed load that the nodes cannot carry, so the change was reverted.
+
+## A drop just after a ramp
+
+[A drop 2 s after a ramp of 7,000 viewers](plan-options.md#a-declared-link-that-drops-from-10-to-6-gbs) had taken 4.12 s to clear on 8 cores, with 29 stalls. On 32 idle cores, `ddaae1a` detected it after 0.34 and
+0.51 s and cleared it after 0.92 and 1.18 s, with 5,784 and 5,759 admitted viewers and no violation. Both the code and the cores differ from the first run. In the test, nodes that run for a fifth of the time
+clear such a drop after 3.1 s.

@@ -1,0 +1,53 @@
+# The matrices and the main job for 0.3.0
+
+All runs were on an otherwise idle machine of 32 cores.
+
+## The matrices
+
+Commit `a35f4fe`, `byte_scale` 1/16, six cases at a time in random order, in six batches with a steal of at most 0.5% and 37 to 59% of the CPU time idle. They ran the whole fault matrix, and with seed 1 under
+`profile` all 154 short drop runs and 28 of the 54 long ones. `steady` and `full_size` did not run. Of the 254 runs, 218 met every target.
+
+| Network | Case | Violations; suspensions | The first |
+|---|---|---|---|
+| `regional` | `both_directions` | 1 | Detected after 1.197 s |
+| `rural` | `ingress10_drop_512k` | 1 | Cleared after 2.024 s |
+| `rural` | `ingress10_deep_drop` | 9 | A stall 5 s after the drop |
+| `rural` | `controller_restart_old` | 1 | A stall 7 s after the fault |
+| `regional` | `egress10_idle_drop` | 4; 444 | A stall 2 s after its burst |
+| `regional` | `egress10_drop_1024k`, `egress10_takeover` | 956; 591, and 3; 1 | A stall before the fault, as in all rows below |
+| `rural` | `egress10_drop`, `egress10_drop_1024k`, `egress10_two_drops`, `egress10_takeover` | 110; 62, 69; 144, 169; 0, and 281; 564 | |
+| `regional` | `origin_fill_disk`, `origin_isolate`, `controller_restart_kept` | 36, 5 and 9 | |
+| `regional` | `store_kill`, `store_fill_disk`, `store_restart_kept` | 9, 379 and 192 | |
+| `rural` | `store_pause` | 2 | |
+
+All but the first three ran again on `ddaae1a`, the drop cases at most two at a time and the fault cases four. None had a violation or a suspension. We infer that ramps which coincided had
+[lacked CPU time](bug-cpu-shortage.md), but the code had changed too, and the first runs' logs were not kept.
+
+| Other missed target | `regional` | `rural` |
+|---|---|---|
+| Estimate error of 5.1 to 6.8% | `declared_two_shards`, `undeclared_two_shards`, `declared_downlink`, `egress10_two_drops` | `declared_drop`, `undeclared_drop`, `undeclared_two_shards`, `declared_two_sites`, `undeclared_two_sites` |
+| 3 or 4 changes of a stream | `declared_two_shards`, `declared_drop`, `ingress10_two_drops` | `both_directions`, `undeclared_drop`, `declared_two_sites` |
+| Quality removal ratio | `egress3_new_streams`: 1.17 | `egress3_drop_512k`: 1.36 |
+| Downgrades | `spare_origins`: 1 | `spare_origins`: 2 |
+| Suspensions beyond the floors | `origin1_deep_drop_90`: 176 in all | |
+| Renegotiations without a drop | | `undeclared_burst`: 1 |
+
+These long runs were left out:
+
+- On both networks: `egress3_deep_drop`, `origin1_deep_drop`, `ingress3_flapping`, `undeclared_flapping`, and `slow_flapping` of `origin1`, `ingress3`, `egress3` and `egress10`.
+- On `regional`: `declared_ramp`, `undeclared_burst`, `undeclared_recovery`, `egress3_flapping` and `ingress10_deep_drop`.
+- On `rural`: `undeclared_ramp`, `declared_burst`, `egress10_deep_drop`, `origin3_deep_drop` and `ingress10_flapping`.
+
+## What the fixes cost
+
+[The main job](../docs/performance.md#the-main-job) lost nothing from `a190e7a` to `ddaae1a`: the median CPU time was 986 s and 981 s, which is within the range of the first. That span includes start bursts, which explain the
+shorter startups and seeks, and excludes the fixes after `ddaae1a`.
+
+| Mean cores | `a190e7a` | `ddaae1a` |
+|---|---|---|
+| Controllers | 0.218/0.224/0.207 | 0.229/0.232/0.237 |
+| Origins | 1.13/1.11/1.08 | 1.10/1.11/1.13 |
+| Relays | 2.37/2.35/2.29 | 2.37/2.39/2.39 |
+
+A full shared link on `regional` plays about 2 points less than on `6c641fa`: 85.8 to 86.2% if declared, against 88%, and 82.6 to 85.1% if not, against 85%. On `rural`, `declared_burst` misses its 85% with 84.4%.
+There `declared_burst`, `declared_ramp` and `undeclared_burst` also logged 15, 2 and 10 changes for a drop, although no link dropped; none had a violation, and they were not traced. Those eight runs shared the machine.

@@ -1,0 +1,28 @@
+# The soaks for 0.3.0
+
+`benchmarks/soak --network regional`, seed 1, on 8 cores of a busy machine. No run had a violation, a crash or a remaining reservation, but **each exited with 1**.
+
+| Commit | Minutes | Steal | Admitted; failovers | Failed checks |
+|---|---|---|---|---|
+| `a35f4fe` | 30 | 2.3% | 2,398; 5,216, of at most 1.91 s | Controller 1's descriptors, heap and memory. Six [cache fills taken for streams](bug-soak-counts-fills-as-streams.md) |
+| `ddaae1a` | 9 | 0.4% of the machine | 1,637; at most 1.55 s | Growth of controller 1, etcd 1 and relay 3's descriptors. One parked stream |
+| `ddaae1a`, only controller faults | 2 | Not recorded | 1,097; none | Growth of both controllers and etcd 2. Six parked streams |
+
+The two short runs end before the processes reach their usual sizes, so they say nothing about growth. The 30 minutes were not repeated after the fixes.
+
+## Growth
+
+| Medians of the 30-minute run | First third | Middle | Last |
+|---|---|---|---|
+| Controller 0: descriptors; heap and memory, MiB | 856; 50, 82 | 950; 52, 92 | 1,018; 52, 101 |
+| Controller 1 | 651; 31, 53 | 334; 23, 42 | 778; 35, 58 |
+| Memory of etcd 0, 1 and 2, MiB | 57, 55, 59 | 63, 47, 61 | 66, 52, 57 |
+
+- Controller 1 is the one that restarts. It then has about 100 descriptors, and viewers' connections return over minutes, so its middle third is low. The check is unchanged.
+- Controller 0 passed, but [leaked connections](bug-half-open-viewer-connections.md). Its memory rose by 9 MiB in each third with a level heap; that was not traced.
+- Every etcd passed. The one that never restarts had 56 to 70 MiB in most samples from minute 5 on, with peaks of 81, and 65 at the end. Thirty minutes cannot exclude a slow leak.
+
+## Parked streams
+
+A vanished viewer's stream [stays parked for 2 minutes](bug-set-top-outage-loses-stream.md), without a reservation. The soak requires no stream 80 s after the last arrival, so it fails if
+a viewer vanishes in about the last minute. The history checker counts such a stream as released. We left the check as it is, because no one could review a change in time.
