@@ -8,5 +8,6 @@
 - **Fix:** Any locate call resets a kept connection, even if it is refused. So does a suspension of 15 s if the stream fits another relay. After the player's own
   close, the relay keeps the stream until the vanish timeout.
 - **Test:** `KeptConnectionTest.ARefusedLocateResetsTheConnectionOfASuspendedPlayer` and the three after it.
+  `test_suspended_player_keeps_its_connection_beside_an_idle_relay` is an expected failure.
 - **Cost:** Plain ffmpeg has the same `User-Agent` as one that reconnects, so one of them must lose: after those 15 s the film of a player that cannot
   reconnect ends, also GStreamer's. It continues if no other relay has capacity. A reconnection that reaches no leader resets nothing.

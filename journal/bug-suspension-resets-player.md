@@ -8,5 +8,7 @@
   A report with a running clock can precede the commit. The leader then repeats the commit, and releases the stream only if the relay lacks that plan.
 - **Test:** `KeptConnectionTest.ASuspendedPlayerContinuesOnItsConnectionAfterATakeover` and `ARelayThatHasMissedASuspensionReleasesTheStream`;
   `test_playing_player_keeps_its_connection_through_a_suspension`.
+- **Still open:** A real drop of 95% or more can look like a partition to the relay, which then resets its viewers; at 85% the tester saw no reset. No fix was tried.
+  `test_player_keeps_its_connection_through_a_real_drop_of_its_origins` is an expected failure.
 - **Cost:** Such a player waits 15 s for its own relay although another has room; see [the follow-up](bug-kept-connection-corrupts-ffmpeg.md).
   No format changes; a leader of 0.2.0 closes the connection. Speed was not measured.
