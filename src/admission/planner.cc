@@ -506,9 +506,8 @@ Rate Planner::GetMaxLoggedLoad(ResourceId link, LedgerTime now) {
 
 bool Planner::HasWaitingStreams(ResourceId link, LedgerTime now) {
   const ResourceBudget& budget = components_->ledger.GetResource(link).budget;
-  using enum ClosureReason;
-  return std::ranges::any_of(std::array{kReturningViewer, kReprotection, kCacheFill, kUpgrade},
-                             [&](ClosureReason reason) { return budget.IsClosedFor(reason, now); });
+  return budget.IsClosedFor(ClosureReason::kReturningViewer, now) ||
+         budget.IsClosedFor(ClosureReason::kUpgrade, now) || now < budget.share_request_until;
 }
 
 Duration Planner::GetQueueWait(ResourceId link, LedgerTime now) {

@@ -208,6 +208,7 @@ bool CachePolicy::AddCopies(const PopularTitle& popular, size_t copy_count) {
     if (ComputeViewerLoad(*failure->resource) >=
         GetTopRate(*popular.title).ScaleBy(kMinFillSpeed)) {
       ledger_.CloseToAdmissions(*failure->resource, ClosureReason::kCacheFill);
+      ledger_.RequestShare(*failure->resource);
     }
     has_origin_capacity = false;
   }

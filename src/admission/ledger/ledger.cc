@@ -216,6 +216,10 @@ void Ledger::CloseToAdmissions(ResourceId id, ClosureReason reason) {
   budget.closure_end_times[static_cast<size_t>(reason)] = budget.closed_until;
 }
 
+void Ledger::RequestShare(ResourceId link) {
+  GetResource(link).budget.share_request_until = now() + kClosureDuration;
+}
+
 void Ledger::CloseToAdmissionsAndUpgrades(ResourceId id, ClosureReason reason) {
   CloseToAdmissions(id, reason);
   ResourceBudget& budget = GetResource(id).budget;

@@ -79,6 +79,8 @@ class Ledger {
   // Keeps new admissions off the resource for a short time. The caller repeats it while it waits.
   void CloseToAdmissions(ResourceId id, ClosureReason reason);
   void CloseToAdmissionsAndUpgrades(ResourceId id, ClosureReason reason);
+  // For as long as a closure, other shards admit nobody on `link` and give up their spare.
+  void RequestShare(ResourceId link);
   // The sum on one link is limited to 15% of it.
   void AddSeekReserve(ResourceId link, Rate rate);
   void ClearSeekReserves();

@@ -86,6 +86,8 @@ struct ResourceBudget {
   LedgerTime unmeasured_demand_until = LedgerTime::min();
   std::array<LedgerTime, kClosureReasonNames.size()> closure_end_times{};  // By ClosureReason.
   OtherShards other_shards;
+  // Until then, a backup or a cache fill waits for the capacity of this link itself.
+  LedgerTime share_request_until = LedgerTime::min();
   LedgerTime spare_request_time = LedgerTime::min();  // When a play last waited for their spare.
 };
 

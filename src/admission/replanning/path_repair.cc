@@ -175,8 +175,29 @@ PathRepair::Repair PathRepair::ReprotectStream(const StreamTableEntry& entry) {
   if (awaits_backup_origin() &&
       CanDeparturesYieldBackup(stream, topology_.FindOrigins(*stream.title), path.origin)) {
     ledger_.CloseToAdmissions({path.origin}, ClosureReason::kReprotection);
+    RequestShareForBackup(stream);
   }
   return CountAttempt(failure, pb::CAUSE_REPROTECTION);
+}
+
+void PathRepair::RequestShareForBackup(const PlannedStream& stream) {
+  const Reservation& reservation = stream.reservation;
+  const StreamPath& path = reservation.path;
+  // A cache fill has no client, and so no curve rate.
+  const Rate rate =
+      reservation.send ? stream.GetCurveRate(reservation.rendition()) : reservation.fetch_floor;
+  const LoadUnits load = ledger_.scale().ConvertLoad(rate.count());
+  const auto lacks_capacity = [&](LedgerResource* link) {
+    return !link->CarriesFetch(path.origin, path.relay) &&
+           link->FindPeakDemand() + load > link->budget.limit;
+  };
+  for (const NodeIndex origin : topology_.FindOrigins(*stream.title)) {
+    LedgerResource& egress = ledger_.GetResource({origin, ResourceKind::kEgress});
+    if (topology_.IsUp(origin) && egress.budget.limit >= load && lacks_capacity(&egress) &&
+        std::ranges::count_if(ledger_.ListFetchLinks(origin, path.relay), lacks_capacity) == 1) {
+      return ledger_.RequestShare(egress.id);
+    }
+  }
 }
 
 PathRepair::Repair PathRepair::MoveBackupOffDroppedLink(const PlannedStream& stream) {

@@ -34,6 +34,8 @@ class PathRepair {
   // Moves a backup that no longer fits its link. The stream keeps it if no other node has capacity.
   Repair MoveBackupOffDroppedLink(const PlannedStream& stream);
   void UpdateLinksWithoutSpare();
+  // Requests the share of an origin whose own link is all that keeps it from being the backup.
+  void RequestShareForBackup(const PlannedStream& stream);
   Repair CountAttempt(const PlacementFailure& failure, pb::ChangeCause cause);
 
   // A quick test that reads nothing but `entry`.

@@ -1,0 +1,54 @@
+// Other shards yield only on the link whose capacity a backup or a cache fill lacks.
+#include <gmock/gmock.h>
+
+#include "tests/admission/reference_ledger.h"
+
+namespace wavelength {
+namespace {
+
+bool HasWaitingStreamsOnAnOrigin(TestNetwork& network) {
+  return network.planner.HasWaitingStreams({0}, network.now) ||
+         network.planner.HasWaitingStreams({1}, network.now);
+}
+
+TEST(ShareRequestTest, BackupThatASharedLinkExcludesRequestsNoOrigin) {
+  TestNetwork network({.admission = {.max_cache_fraction = 0}, .origin_count = 2});
+  const ResourceId link = network.AddSharedLink(1_Gbps, /*origins=*/{1});
+  for (int index = 0; index < 20; ++index) network.PlayTitle(0, network.MakeRequest());
+  network.SetAvailability(1, NodeAvailability::kDown);
+  network.RunFor(10s);
+  network.SetLimit(link, 5_Mbps);
+  network.SetAvailability(1, NodeAvailability::kUp);
+  network.RunFor(5s);
+  ASSERT_GT(network.planner.GetUsage({0}, network.now).unprotected_count, 0);
+  EXPECT_FALSE(HasWaitingStreamsOnAnOrigin(network));
+}
+
+TEST(ShareRequestTest, FillWithoutABackupRequestsTheOriginThatLacksCapacity) {
+  TestNetwork network({.origin_count = 2, .origin_egress = 100_Mbps});
+  network.planner.SetTitlePinned(network.titles[0], true);
+  network.RunFor(1s);
+  network.SetAvailability(1, NodeAvailability::kDown);
+  network.RunFor(2s);
+  network.SetLimit({1}, 20_Mbps);
+  network.SetAvailability(1, NodeAvailability::kUp);
+  network.RunFor(3s);
+  EXPECT_TRUE(network.planner.HasWaitingStreams({1}, network.now));
+  EXPECT_FALSE(network.planner.HasWaitingStreams({0}, network.now));
+}
+
+TEST(ShareRequestTest, FillThatASharedLinkExcludesRequestsNoOrigin) {
+  TestNetwork network({.origin_count = 2, .relay_count = 6});
+  const ResourceId link = network.AddSharedLink(40_Mbps);
+  bool is_link_requested = false;
+  for (int index = 0; index < 300; ++index) {
+    network.PlayTitle(0, network.MakeRequest());
+    network.RunFor(100ms);
+    is_link_requested |= network.planner.HasWaitingStreams(link, network.now);
+    ASSERT_FALSE(HasWaitingStreamsOnAnOrigin(network));
+  }
+  EXPECT_TRUE(is_link_requested);
+}
+
+}  // namespace
+}  // namespace wavelength
