@@ -1,5 +1,6 @@
 // Other shards yield only on the link whose capacity a backup or a cache fill lacks.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "tests/admission/reference_ledger.h"
 
@@ -22,6 +23,28 @@ TEST(ShareRequestTest, BackupThatASharedLinkExcludesRequestsNoOrigin) {
   network.RunFor(5s);
   ASSERT_GT(network.planner.GetUsage({0}, network.now).unprotected_count, 0);
   EXPECT_FALSE(HasWaitingStreamsOnAnOrigin(network));
+}
+
+// A known bug: within one shard, the closure still covers the origin and not the shared link.
+TEST(ShareRequestTest, BackupThatARegionsLinkExcludesClosesNoOtherRegion) {
+  TestNetwork network({.admission = {.max_cache_fraction = 0},
+                       .origin_count = 2,
+                       .relay_count = 2,
+                       .region_count = 2});
+  const ResourceId link = network.AddSharedLink(1_Gbps, /*origins=*/{1}, {network.GetRelay(0)});
+  const auto try_play = [&](const char* region) {
+    pb::StreamRequest request = network.MakeRequest();
+    request.set_region(region);
+    return !GetRefusalReason(network.PlayTitle(0, request));
+  };
+  for (int index = 0; index < 10; ++index) ASSERT_TRUE(try_play("region-0"));
+  network.SetAvailability(1, NodeAvailability::kDown);
+  network.RunFor(10s);
+  network.SetLimit(link, 5_Mbps);
+  network.SetAvailability(1, NodeAvailability::kUp);
+  network.RunFor(5s);
+  const bool is_admitted = try_play("region-1");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_admitted), "is_admitted");
 }
 
 TEST(ShareRequestTest, FillWithoutABackupRequestsTheOriginThatLacksCapacity) {
