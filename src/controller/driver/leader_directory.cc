@@ -84,7 +84,7 @@ void LeaderDirectory::AddRoutes(HttpRouter& router) const {
                     return MakeJsonResponse({{"urls", std::move(urls)}});
                   }));
   router.AddRoute("GET", kLeaderPath, MakeSyncHandler([this](ServerRequest& request) {
-                    fence_.HandleNotice(request.headers.Get(kNoticeHeader));
+                    fence_.HandleUnsolicitedNotice(request.headers.Get(kNoticeHeader));
                     const std::lock_guard lock(mutex_);
                     const Report& report = reports_[self_index_];
                     HttpResponse response =

@@ -41,6 +41,8 @@ std::string SignNotice(std::string_view creation_time, const Signer& signer) {
   return fmt::format("{} {}", creation_time, signer.SignMessage("restored-store", creation_time));
 }
 
+std::string_view GetTimeText(std::string_view notice) { return notice.substr(0, notice.find(' ')); }
+
 Error MakeSupersededError(const std::filesystem::path& marker_path) {
   return MakeError(ErrorCode::kConflict,
                    "a `restore` has replaced this controller's store; install the current "
@@ -97,7 +99,7 @@ std::string StoreFence::FormatNotice() const {
 }
 
 void StoreFence::HandleNotice(std::string_view notice) const {
-  const std::string_view time_text = notice.substr(0, notice.find(' '));
+  const std::string_view time_text = GetTimeText(notice);
   const int64_t own_time_us = GetIdentity().value_or(pb::StoreIdentity()).creation_time_us();
   if (own_time_us == 0 || ParseNumber<int64_t>(time_text).value_or(0) <= own_time_us ||
       !secret_.GetSigner(kControllerKeyPath)
@@ -112,6 +114,13 @@ void StoreFence::HandleNotice(std::string_view notice) const {
   spdlog::error("Stopping: {}", MakeSupersededError(path).message);
   spdlog::default_logger()->flush();
   std::_Exit(EXIT_FAILURE);  // An orderly exit would first complete the requests in progress.
+}
+
+void StoreFence::HandleUnsolicitedNotice(std::string_view notice) const {
+  const std::optional<pb::StoreIdentity> identity = GetIdentity();
+  if (!identity || identity->is_restored()) return;
+  if (ParseNumber<int64_t>(GetTimeText(notice)).value_or(0) <= ReadUnixTime().count())
+    HandleNotice(notice);
 }
 
 Status StoreFence::RefreshIdentity() {

@@ -32,6 +32,10 @@ class StoreFence {
   std::string FormatNotice() const;
   // Ends the process if `notice` is authentic and its store supersedes this one.
   void HandleNotice(std::string_view notice) const;
+  // For a notice in a request. Its sender can be a lost controller that the configuration no longer
+  // lists, and whose store was created while a clock was ahead. So it does not stop the controller
+  // of a restored store, and a creation time in the future is ignored.
+  void HandleUnsolicitedNotice(std::string_view notice) const;
 
  private:
   Status RefreshIdentity();
