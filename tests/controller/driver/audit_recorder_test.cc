@@ -162,6 +162,28 @@ TEST_F(AuditRecorderTest, LeaderIsIncompleteWhileBatchesArrive) {
   EXPECT_TRUE(WaitUntil([&] { return recorder.CheckComplete(/*is_leader=*/true).has_value(); }));
 }
 
+TEST_F(AuditRecorderTest, LeaderWhosePeerIsSilentIsCompleteWhileItFetchesFromTheStore) {
+  std::promise<void> release;
+  std::atomic<bool> is_blocked = false;
+  AuditLog log = MakeLog();
+  log.read_batches = [&, released = release.get_future().share()](SequenceRange range) {
+    // The recorder has then published its state after the first page.
+    if (range.begin > 2) {
+      is_blocked = true;
+      released.wait();
+    }
+    return LogPage{.batches = {MakeBatch(range.begin)}};
+  };
+  const AuditPeer peer{.read_archive = [](SequenceRange) { return Error{ErrorCode::kTimeout}; },
+                       .fetch_state = [] { return Error{ErrorCode::kTimeout}; }};
+  AuditRecorder recorder({.directory = GetDirectory(1), .peers = {peer}, .log = log}, metrics_[1]);
+  recorder.AddBatch(MakeBatch(kSnapshotSequence));
+  EXPECT_TRUE(WaitUntil([&] { return is_blocked.load(); }));
+  EXPECT_TRUE(recorder.CheckComplete(/*is_leader=*/true));
+  EXPECT_FALSE(recorder.CheckComplete(/*is_leader=*/false));
+  release.set_value();
+}
+
 TEST_F(AuditRecorderTest, BatchesThatEveryDiskHasLostLeaveNoStandbyIncomplete) {
   log_start_ = kSnapshotSequence;
   StartRecorder(0, kSnapshotSequence);

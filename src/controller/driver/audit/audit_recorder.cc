@@ -145,9 +145,10 @@ void AuditRecorder::Run(const std::stop_token& stop) {
   while (!stop.stop_requested()) {
     RecordQueuedBatches(stop);
     if (IsReady(pending_fetch_)) {
-      const bool has_advanced = HandleFetchResult(pending_fetch_.get());
+      const FetchResult result = pending_fetch_.get();
+      const bool has_advanced = HandleFetchResult(result);
       if (has_advanced) StartFetch();
-      is_fetch_advancing_ = has_advanced && unfetched_batch_count_ > 0;
+      is_fetch_advancing_ = has_advanced && result.has_peer_reply && unfetched_batch_count_ > 0;
     }
     if (ReadClock() < next_maintenance_time || state_.end_sequence == 0) continue;
     next_maintenance_time = ReadClock() + kMaintenanceInterval;
@@ -201,6 +202,7 @@ AuditRecorder::FetchResult AuditRecorder::FetchMissingBatches(
       Result<LogPage> page = source(gap);
       is_lost = is_lost && page;
       if (!page) continue;
+      if (&source != &sources.back()) result.has_peer_reply = true;
       std::erase_if(page->batches, [&](const auto& batch) { return batch->sequence() >= gap.end; });
       if (page->batches.empty()) continue;
       result.page = std::move(*page);

@@ -43,7 +43,8 @@ class AuditRecorder {
   ArchiveState GetState() const;
 
   // Fails while another controller's disk may have the only copy of some batches. For a leader,
-  // which serves viewers without them, it fails only while they arrive. Never blocks.
+  // which serves viewers without them, it fails only while they arrive and another controller
+  // answers. Never blocks.
   Status CheckComplete(bool is_leader) const;
 
  private:
@@ -56,8 +57,10 @@ class AuditRecorder {
     LogPage page;
     std::vector<SequenceRange> lost_gaps;  // Every source has answered, and none has their batches.
     uint64_t peers_first_retained_sequence = 0;
+    bool has_peer_reply = false;
   };
 
+  // The last of `sources` is the store, and the others are peers.
   static FetchResult FetchMissingBatches(const std::vector<BatchSource>& sources,
                                          const std::vector<SequenceRange>& gaps);
 
