@@ -18,5 +18,5 @@ With one member, nothing can tell damage in the other values from a write of 0.2
 
 **Test.** `tests/store/value_checksum_test.cc`; its `PlainValueTest`, with one member, is an expected failure.
 
-**Cost.** 19 bytes and one hash for each value; not measured. A page with a wrong checksum, or a new value without one, takes a read from each member: one more round trip, or 2 s if two members are silent.
+**Cost.** 19 bytes and one hash for each value; not measured. A page with a wrong checksum, or a new value without one, takes a read from each member: one more round trip, or [up to 2 s](bug-silent-members-delay-reads.md) if two members are silent.
 A damaged batch or setting of the only member stops its readers until a restore.

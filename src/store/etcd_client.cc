@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 #include <mutex>
+#include <set>
 #include <unordered_set>
 
 #include "net/async_event.h"
@@ -68,7 +69,38 @@ std::string SerializeEntries(const pb::etcd::RangeReply& reply) {
   return contents;
 }
 
+// The members that have recently failed their last read for a comparison. Thread-safe.
+class SilentMembers {
+ public:
+  bool Contains(size_t index) const {
+    const std::scoped_lock lock(mutex_);
+    const auto entry = failure_times_.find(index);
+    return entry != failure_times_.end() && ReadClock() - entry->second < kFailureLifetime;
+  }
+
+  void RecordResult(size_t index, bool has_answered) {
+    const std::scoped_lock lock(mutex_);
+    if (has_answered) {
+      failure_times_.erase(index);
+    } else {
+      failure_times_[index] = ReadClock();
+    }
+  }
+
+ private:
+  // A member that has recovered can take longer than kSilentMemberTimeout for every reply.
+  static constexpr Duration kFailureLifetime = 30s;
+
+  mutable std::mutex mutex_;
+  std::map<size_t, Instant> failure_times_;  // By index.
+};
+
+// How long a comparison without a sign of damage waits for the members of SilentMembers.
+constexpr Duration kSilentMemberTimeout = 100ms;
+
 struct MemberReplies {
+  std::shared_ptr<SilentMembers> silent_members;
+  std::set<size_t> awaited_indexes;  // The members that are not silent and have yet to reply.
   std::vector<Result<pb::etcd::RangeReply>> results;  // In the order of arrival.
   AsyncEvent arrival;
 };
@@ -76,6 +108,8 @@ struct MemberReplies {
 Task<> ReadMemberReply(EtcdGateway gateway, size_t index, pb::etcd::RangeRequest request,
                        Duration timeout, std::shared_ptr<MemberReplies> replies) {
   auto reply = co_await gateway.ReadRangeFromMember(index, request, timeout);
+  replies->silent_members->RecordResult(index, reply.has_value());
+  replies->awaited_indexes.erase(index);
   replies->results.push_back(std::move(reply));
   replies->arrival.Notify();
 }
@@ -85,16 +119,30 @@ Task<> ReadMemberReply(EtcdGateway gateway, size_t index, pb::etcd::RangeRequest
 Task<Result<pb::etcd::RangeReply>> ReadIntactRange(const EtcdGateway& gateway,
                                                    const pb::etcd::RangeRequest& request,
                                                    const EtcdQuery& query,
-                                                   pb::etcd::RangeReply first_reply) {
+                                                   pb::etcd::RangeReply first_reply,
+                                                   std::shared_ptr<SilentMembers> silent_members) {
   // A silent member must not delay the others' replies.
   const auto replies = std::make_shared<MemberReplies>();
+  replies->silent_members = silent_members;
   const Executor executor = co_await kCurrentExecutor;
   for (size_t index = 0; index < gateway.GetMemberCount(); ++index) {
+    if (!silent_members->Contains(index)) replies->awaited_indexes.insert(index);
     SpawnTask(executor, ReadMemberReply(gateway, index, request, query.timeout, replies));
   }
   std::map<std::string, size_t> counts_by_contents;
+  const auto is_first_reply_undisputed = [&] {
+    return counts_by_contents.size() == counts_by_contents.count(SerializeEntries(first_reply)) &&
+           MatchesChecksums(first_reply);
+  };
   for (size_t index = 0; index < gateway.GetMemberCount(); ++index) {
-    while (index == replies->results.size()) co_await replies->arrival.WaitIndefinitely();
+    while (index == replies->results.size()) {
+      if (!replies->awaited_indexes.empty() || !is_first_reply_undisputed()) {
+        co_await replies->arrival.WaitIndefinitely();
+        continue;
+      }
+      const bool has_arrived = co_await replies->arrival.Wait(kSilentMemberTimeout);
+      if (!has_arrived) co_return first_reply;
+    }
     Result<pb::etcd::RangeReply> reply = std::move(replies->results[index]);
     if (!reply) continue;
     const bool matches_checksums = MatchesChecksums(*reply);
@@ -106,8 +154,7 @@ Task<Result<pb::etcd::RangeReply>> ReadIntactRange(const EtcdGateway& gateway,
       co_return reply;
   }
   // The endpoints can be outdated or cut off, and nothing indicates damage.
-  counts_by_contents.erase(SerializeEntries(first_reply));
-  if (counts_by_contents.empty() && MatchesChecksums(first_reply)) co_return first_reply;
+  if (is_first_reply_undisputed()) co_return first_reply;
   co_return MakeError(
       ErrorCode::kUnavailable,
       "no member of the store has answered with an intact value of the keys from {}",
@@ -130,6 +177,8 @@ bool IsCommitted(const EtcdTransaction& transaction, const pb::etcd::Transaction
 // poll of an unchanged entry takes one request. Thread-safe.
 class EtcdClient::ConfirmedEntries {
  public:
+  const std::shared_ptr<SilentMembers>& silent_members() const { return silent_members_; }
+
   void AddEntries(const pb::etcd::RangeReply& reply) {
     const std::scoped_lock lock(mutex_);
     if (hashes_.size() > kMaxEntryCount) hashes_.clear();
@@ -154,6 +203,7 @@ class EtcdClient::ConfirmedEntries {
     return XXH3_64bits(bytes.data(), bytes.size());
   }
 
+  const std::shared_ptr<SilentMembers> silent_members_ = std::make_shared<SilentMembers>();
   mutable std::mutex mutex_;
   std::unordered_set<uint64_t> hashes_;
 };
@@ -195,7 +245,8 @@ Task<Result<EtcdPage>> EtcdClient::ReadPage(EtcdQuery query) const {
   if (has_unchecked_values || !MatchesChecksums(reply)) {
     if (query.revision == 0) request.set_revision(store_revision);
     WL_CO_ASSIGN_OR_RETURN(reply,
-                           co_await ReadIntactRange(gateway_, request, query, std::move(reply)));
+                           co_await ReadIntactRange(gateway_, request, query, std::move(reply),
+                                                    confirmed_entries_->silent_members()));
     confirmed_entries_->AddEntries(reply);
   }
   EtcdPage page = DecodePage(std::move(reply));

@@ -132,6 +132,22 @@ TEST_F(ValueChecksumTest, PlainValueIsReadIfTheOtherEndpointsAreOutdated) {
       WaitUntil([&] { return RunBlocking(reader.ReadPage({{"/plain"}})).has_value(); }, 60s));
 }
 
+TEST_F(ValueChecksumTest, MembersThatWereSilentDoNotDelayTheNextPlainValue) {
+  constexpr Duration kTimeout = 40s;
+  for (const char* key : {"/first", "/second"}) PutEntry({key, "value"});
+  const auto silent_member = TcpServer::Start(
+      {}, [](StreamSocket /*socket*/, std::string) -> Task<> { co_await SleepFor(1h); });
+  EtcdEndpoints endpoints = store.GetEndpoints();
+  for (const int index : {1, 2})
+    endpoints.urls[index] = "http://" + silent_member.value()->address();
+  const EtcdClient reader(endpoints);
+  ASSERT_TRUE(
+      WaitUntil([&] { return RunBlocking(reader.ReadPage({{"/first"}})).has_value(); }, 60s));
+  const Instant start = ReadClock();
+  EXPECT_TRUE(RunBlocking(reader.ReadPage({.keys = {"/second"}, .timeout = kTimeout})));
+  EXPECT_LT(ReadClock() - start, kTimeout / 2);
+}
+
 TEST(SingleMemberTest, DamagedBatchIsNotServed) {
   const TestStore store;
   auto batch = std::make_shared<pb::LogBatch>();
