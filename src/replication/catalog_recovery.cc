@@ -75,9 +75,9 @@ std::set<std::string> CatalogRecovery::ListTakenDownTitles() const {
   return title_ids;
 }
 
-Result<pb::RestoreReply> CatalogRecovery::WriteRecords(const TitleStore& store,
-                                                       const PublicationListener& listener,
-                                                       std::optional<uint64_t> fence) const {
+Result<pb::RestoreReply> CatalogRecovery::WriteRecords(
+    const TitleStore& store, const PublicationListener& listener, std::optional<uint64_t> fence,
+    const std::function<bool(const std::string&)>& is_taken_down) const {
   pb::RestoreReply reply;
   for (auto title = titles_.begin(); title != titles_.end();) {
     std::set<std::string> title_ids;
@@ -96,7 +96,8 @@ Result<pb::RestoreReply> CatalogRecovery::WriteRecords(const TitleStore& store,
       record = outcome.record;
     }));
     for (const auto& [title_id, outcome] : outcomes) {
-      ReportDifferences(outcome, titles_.at(title_id), reply);
+      ReportDifferences(outcome, titles_.at(title_id), is_taken_down && is_taken_down(title_id),
+                        reply);
       if (!outcome.is_changed) continue;
       listener(outcome.record);
       reply.set_restored_count(reply.restored_count() + (outcome.record.current_version() != 0));
@@ -152,7 +153,7 @@ void CatalogRecovery::UpdateOrigins(pb::VersionRecord& version, const Evidence& 
 }
 
 void CatalogRecovery::ReportDifferences(const Outcome& outcome, const Evidence& evidence,
-                                        pb::RestoreReply& reply) {
+                                        bool is_taken_down, pb::RestoreReply& reply) {
   const pb::TitleRecord& record = outcome.record;
   const auto add_difference = [&](Difference::Kind kind, uint64_t version) {
     Difference& difference = *reply.add_differences();
@@ -175,6 +176,7 @@ void CatalogRecovery::ReportDifferences(const Outcome& outcome, const Evidence& 
   } else if (current->label().SerializeAsString() != backup->label().SerializeAsString()) {
     add_difference(Difference::RENAMED, number);
   }
+  if (current && is_taken_down) add_difference(Difference::WITHDRAWN, number);
   if (current && !evidence.holders_by_version.contains(number)) {
     add_difference(Difference::NO_REPLICA, number);
   }

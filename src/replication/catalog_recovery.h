@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 #include <string>
@@ -22,9 +23,11 @@ class CatalogRecovery {
 
   // Returns the count of titles that it published, and every difference from the backup. Blocks.
   // Undoes a removal only while the store's fence is `fence`, and otherwise fails with kConflict.
-  Result<pb::RestoreReply> WriteRecords(const TitleStore& store,
-                                        const PublicationListener& listener,
-                                        std::optional<uint64_t> fence = {}) const;
+  // A published title for which `is_taken_down` holds is reported as withdrawn.
+  Result<pb::RestoreReply> WriteRecords(
+      const TitleStore& store, const PublicationListener& listener,
+      std::optional<uint64_t> fence = {},
+      const std::function<bool(const std::string& title_id)>& is_taken_down = {}) const;
 
  private:
   // What is known of one title outside the store.
@@ -49,7 +52,7 @@ class CatalogRecovery {
   // Lists the origins that hold the version, and those of its list that did not answer.
   void UpdateOrigins(pb::VersionRecord& version, const Evidence& evidence) const;
   static void ReportDifferences(const Outcome& outcome, const Evidence& evidence,
-                                pb::RestoreReply& reply);
+                                bool is_taken_down, pb::RestoreReply& reply);
 
   std::map<std::string, Evidence> titles_;  // By ID.
   std::set<std::string> answering_origins_;

@@ -308,8 +308,8 @@ Result<HttpResponse> PublicationServer::RestoreTitles(const ServerRequest& reque
   WL_ASSIGN_OR_RETURN(const auto taken_down_titles,
                       hooks_.restore_takedowns(recovery.ListTakenDownTitles()));
   const TitleStore store = store_.TrackEvents();
-  WL_ASSIGN_OR_RETURN(pb::RestoreReply reply,
-                      recovery.WriteRecords(store, hooks_.on_publication, fence));
+  WL_ASSIGN_OR_RETURN(pb::RestoreReply reply, recovery.WriteRecords(store, hooks_.on_publication,
+                                                                    fence, hooks_.is_taken_down));
   const Status log_status = WaitForEvents(store);
   WL_RETURN_IF_ERROR(hooks_.mark_store_restored());
   reply.mutable_revoked_nodes()->Assign(revoked_nodes.begin(), revoked_nodes.end());

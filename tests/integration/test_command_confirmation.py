@@ -82,7 +82,8 @@ def test_commands_fail_until_an_origin_has_stored_them(site):
     commands = (("revoke", "retired"), ("takedown", "film"))
     for command in commands * 2:
         wait_for_failure(site, "no origin has stored", *command)
-    assert site.run_command("ingest", "--remove", "removed", check=False).returncode == 1
+    removal = site.run_command("ingest", "--remove", "removed", check=False)
+    assert removal.returncode == 1 and "is not published" not in removal.stderr
     site.start_node("origin-0")
     for command in commands:
         wait_for_success(site, *command)
