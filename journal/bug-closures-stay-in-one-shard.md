@@ -7,5 +7,3 @@
   found that a cap of one region's link then refused all 30 plays of another shard's region, with the origins 5% used. A closure covers origins that are not the bottleneck.
 - **Test:** `ShareDivisionTest.StreamsThatAwaitBackupsPrecedePlaysOfAnotherShard`, `ShareDivisionTest.AWaitingCacheFillPrecedesPlaysOfAnotherShard`; for the regression, `tests/admission/share_request_test.cc`.
 - **Cost:** Every shard refuses or queues plays on that link meanwhile, as a single shard does.
-- **Not fixed:** Within one shard, such a cap still closes the origin to the other regions, as it did before. `ShareRequestTest.BackupThatARegionsLinkExcludesClosesNoOtherRegion` is expected to fail.
-  Closing the shared link instead has not been tried.

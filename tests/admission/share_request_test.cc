@@ -1,6 +1,5 @@
 // Other shards yield only on the link whose capacity a backup or a cache fill lacks.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "tests/admission/reference_ledger.h"
 
@@ -25,7 +24,6 @@ TEST(ShareRequestTest, BackupThatASharedLinkExcludesRequestsNoOrigin) {
   EXPECT_FALSE(HasWaitingStreamsOnAnOrigin(network));
 }
 
-// A known bug: within one shard, the closure still covers the origin and not the shared link.
 TEST(ShareRequestTest, BackupThatARegionsLinkExcludesClosesNoOtherRegion) {
   TestNetwork network({.admission = {.max_cache_fraction = 0},
                        .origin_count = 2,
@@ -43,8 +41,9 @@ TEST(ShareRequestTest, BackupThatARegionsLinkExcludesClosesNoOtherRegion) {
   network.SetLimit(link, 5_Mbps);
   network.SetAvailability(1, NodeAvailability::kUp);
   network.RunFor(5s);
-  const bool is_admitted = try_play("region-1");
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_admitted), "is_admitted");
+  ASSERT_GT(network.planner.GetUsage({0}, network.now).unprotected_count, 0);
+  EXPECT_TRUE(try_play("region-1"));
+  EXPECT_FALSE(try_play("region-0"));
 }
 
 TEST(ShareRequestTest, FillWithoutABackupRequestsTheOriginThatLacksCapacity) {

@@ -1,6 +1,7 @@
 #include "admission/replanning/path_repair.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace wavelength {
 namespace {
@@ -23,6 +24,13 @@ void RefreshOrigins(const TitleRegistry& titles, PlannedStream& stream) {
 bool IsPausedOnLostRelay(const Topology& topology, const StreamTableEntry& entry) {
   return !entry.is_playing && !entry.is_cache_fill && !topology.KeepsStreams(entry.path.relay) &&
          !(entry.stream->cannot_reconnect && topology.AcceptsPlans(entry.path.relay));
+}
+
+Rate GetBackupRate(const PlannedStream& stream) {
+  const Reservation& reservation = stream.reservation;
+  return reservation.send && !reservation.has_floor_backup
+             ? stream.GetCurveRate(reservation.rendition())
+             : reservation.send_floor;
 }
 
 }  // namespace
@@ -170,14 +178,38 @@ PathRepair::Repair PathRepair::ReprotectStream(const StreamTableEntry& entry) {
   };
   if (!awaits_backup_relay() && !awaits_backup_origin()) return MoveBackupOffDroppedLink(stream);
   const PlacementFailure failure = placer_.ChangePath(stream, {Priority::kUrgent});
-  if (awaits_backup_relay() && CanDeparturesYieldBackup(stream, stream.region->relays, path.relay))
+  const auto can_be_backup_relay = [&](NodeIndex relay) {
+    return CanDeparturesYieldBackup(stream, relay, path.relay);
+  };
+  if (awaits_backup_relay() && std::ranges::any_of(stream.region->relays, can_be_backup_relay))
     ledger_.CloseToAdmissions({path.relay}, ClosureReason::kReprotection);
-  if (awaits_backup_origin() &&
-      CanDeparturesYieldBackup(stream, topology_.FindOrigins(*stream.title), path.origin)) {
-    ledger_.CloseToAdmissions({path.origin}, ClosureReason::kReprotection);
-    RequestShareForBackup(stream);
-  }
+  if (awaits_backup_origin()) CloseLinksForBackupOrigin(stream);
   return CountAttempt(failure, pb::CAUSE_REPROTECTION);
+}
+
+void PathRepair::CloseLinksForBackupOrigin(const PlannedStream& stream) {
+  const StreamPath& path = stream.reservation.path;
+  const auto is_too_small = [&](const LedgerResource* link) {
+    return Rate(ledger_.GetLimit(link->id)) < GetBackupRate(stream);
+  };
+  const auto find_free_capacity = [](LedgerResource* link) {
+    return link->budget.limit - link->FindPeakDemand();
+  };
+  bool has_closed_link = false;
+  for (const NodeIndex origin : topology_.FindOrigins(*stream.title)) {
+    if (!CanDeparturesYieldBackup(stream, origin, path.origin)) continue;
+    auto links = ledger_.ListFetchLinks(origin, path.relay);
+    auto backup_links = links | std::views::filter([&](const LedgerResource* link) {
+                          return !link->CarriesFetch(path.origin, path.relay);
+                        });
+    if (std::ranges::any_of(backup_links, is_too_small)) continue;
+    // Streams that do not cross a shared link take none of its capacity, whatever their origin.
+    const ResourceId bottleneck = std::ranges::min(backup_links, {}, find_free_capacity)->id;
+    ledger_.CloseToAdmissions(bottleneck.is_shared_link() ? bottleneck : ResourceId{path.origin},
+                              ClosureReason::kReprotection);
+    has_closed_link = true;
+  }
+  if (has_closed_link) RequestShareForBackup(stream);
 }
 
 void PathRepair::RequestShareForBackup(const PlannedStream& stream) {
@@ -218,17 +250,13 @@ PathRepair::Repair PathRepair::MoveBackupOffDroppedLink(const PlannedStream& str
   return std::nullopt;
 }
 
-bool PathRepair::CanDeparturesYieldBackup(const PlannedStream& stream,
-                                          std::span<const NodeIndex> nodes, NodeIndex primary) {
+bool PathRepair::CanDeparturesYieldBackup(const PlannedStream& stream, NodeIndex node,
+                                          NodeIndex primary) {
   const Reservation& reservation = stream.reservation;
-  const Rate rate = reservation.send && !reservation.has_floor_backup
-                        ? stream.GetCurveRate(reservation.rendition())
-                        : reservation.send_floor;
-  return std::ranges::any_of(nodes, [&](NodeIndex node) {
-    return node != primary && topology_.IsUp(node) && Rate(ledger_.GetLimit({node})) >= rate &&
-           (!reservation.is_cached() ||
-            streams_.cache().FindUsableFill(stream, reservation, node) != 0);
-  });
+  return node != primary && topology_.IsUp(node) &&
+         Rate(ledger_.GetLimit({node})) >= GetBackupRate(stream) &&
+         (!reservation.is_cached() ||
+          streams_.cache().FindUsableFill(stream, reservation, node) != 0);
 }
 
 bool PathRepair::HasOtherUpNode(std::span<const NodeIndex> nodes, NodeIndex primary) const {

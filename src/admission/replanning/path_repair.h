@@ -34,6 +34,9 @@ class PathRepair {
   // Moves a backup that no longer fits its link. The stream keeps it if no other node has capacity.
   Repair MoveBackupOffDroppedLink(const PlannedStream& stream);
   void UpdateLinksWithoutSpare();
+  // For each possible backup origin, closes the shared link that is its bottleneck, or else the
+  // stream's own origin.
+  void CloseLinksForBackupOrigin(const PlannedStream& stream);
   // Requests the share of an origin whose own link is all that keeps it from being the backup.
   void RequestShareForBackup(const PlannedStream& stream);
   Repair CountAttempt(const PlacementFailure& failure, pb::ChangeCause cause);
@@ -43,9 +46,8 @@ class PathRepair {
   bool IsUsable(std::optional<NodeIndex> backup) const {
     return backup && topology_.KeepsStreams(*backup);
   }
-  // Whether one of `nodes` could be the backup of `primary` if it had no other streams.
-  bool CanDeparturesYieldBackup(const PlannedStream& stream, std::span<const NodeIndex> nodes,
-                                NodeIndex primary);
+  // Whether `node` could be the backup of `primary` if it had no other streams.
+  bool CanDeparturesYieldBackup(const PlannedStream& stream, NodeIndex node, NodeIndex primary);
   bool HasOtherUpNode(std::span<const NodeIndex> nodes, NodeIndex primary) const;
 
   Ledger& ledger_;
