@@ -10,5 +10,3 @@
   Otherwise it is suspended before it stalls. A slowed fill accelerates once that fits.
 - **Test:** `tests/admission/fill_drop_test.cc`, `tests/integration/test_simulated_cache_faults.py`.
 - **Cost:** After a recovery, a slowed fill runs at 2.5 times the playback rate, and not at its former rate.
-- **Not fixed:** If a drop has suspended the viewers, their resumes can take the recovered link before the stopped fills do. A model tester found 19 of 30 on the lowest rendition 75 s after a cap of 99.6% was undone.
-  `FillDropTest.StoppedFillsRestartAfterTheirViewersHaveResumed` is expected to fail. No fix has been tried.

@@ -250,6 +250,12 @@ PlanOutcome Planner::ContinueStream(const StreamProgress& progress,
                                          progress.acknowledged_offset.count(), end_offset.count()),
                    .stream_size = end_offset};
   }
+  // Resumes would take all of a recovered link, so they wait for the next maintenance of the fills.
+  if (stream.reservation.state == pb::STREAM_SUSPENDED) {
+    if (const auto link = state.cache_policy.FindLinkWithRestartableFill()) {
+      return MakeRefusal({RefusalReason::kNoCapacity, link, ClosureReason::kCacheFill});
+    }
+  }
   // Only a player that states no playout position can return to an earlier offset.
   if (!progress.is_connected && (stream.is_stock_player || !progress.clock) &&
       position.offset < stream.reservation.GetStartPoint().offset) {

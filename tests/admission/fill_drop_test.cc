@@ -1,6 +1,5 @@
 // A drop of a link that carries the unfinished cache fills of many viewers.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "tests/admission/reference_ledger.h"
 
@@ -60,20 +59,23 @@ TEST_F(FillDropTest, ViewersThatReachTheEndOfTheCachedBytesAreSuspended) {
   EXPECT_EQ(network.FindStreamsInState(pb::STREAM_SUSPENDED).size(), kViewerCount);
 }
 
-// A known bug: resumes take the recovered link before the stopped fills do.
+// The first resumes arrive before the next maintenance of the fills.
 TEST_F(FillDropTest, StoppedFillsRestartAfterTheirViewersHaveResumed) {
   RunWithLimit(50_kbps, 290s);
   network.SetLimit(kLink, 100_Mbps);
-  for (const StreamId id : network.FindStreamsInState(pb::STREAM_SUSPENDED)) {
-    network.ConfirmOutcome(network.planner.ContinueStream(
-        network.planner.EstimateProgress(id, network.now), {}, network.now));
+  for (int second = 0; second < 60; ++second) {
+    for (const StreamId id : network.FindStreamsInState(pb::STREAM_SUSPENDED)) {
+      network.ConfirmOutcome(network.planner.ContinueStream(
+          network.planner.EstimateProgress(id, network.now), {}, network.now));
+    }
+    network.RunFor(1s);
   }
-  network.RunFor(60s);
+  EXPECT_THAT(network.FindStreamsInState(pb::STREAM_SUSPENDED), IsEmpty());
   const bool has_stopped_fill = std::ranges::any_of(network.log, [&](const auto& entry) {
     const Rate rate(entry.second.fill_rate_bps());
     return rate > Rate() && rate < GetMeanRate(0) / 10;
   });
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_stopped_fill), "has_stopped_fill");
+  EXPECT_FALSE(has_stopped_fill);
 }
 
 }  // namespace

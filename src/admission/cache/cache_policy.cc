@@ -6,6 +6,7 @@
 #include "admission/cache/copy_size.h"
 #include "admission/cache/seek_copies.h"
 #include "admission/ledger/resource_usage.h"
+#include "admission/replanning/fill_shedder.h"
 
 namespace wavelength {
 namespace {
@@ -32,6 +33,10 @@ constexpr double kMinPinnedFillSpeed = kFillLinkFraction;
 constexpr double kMaxFillSpeed = 30;
 
 Rate GetTopRate(const PlacedTitle& title) { return title.title->renditions()[0].mean_rate(); }
+
+bool IsLowestRendition(const PlannedStream* fill) {
+  return fill->reservation.rendition() + 1 == fill->ladder.size();
+}
 
 }  // namespace
 
@@ -315,17 +320,45 @@ void CachePolicy::RetireFills(std::vector<StreamChange>& changes) {
   }
 }
 
+bool CachePolicy::CanAccelerateFill(const PlannedStream& fill) const {
+  const StreamTableEntry& entry = streams_.GetEntry(fill.id);
+  return !entry.is_pending && entry.uses_origin && ledger_.topology().IsUp(entry.path.relay) &&
+         fill.reservation.fill_rate < fill.GetMeanRate().ScaleBy(kMinFillSpeed);
+}
+
+PlacementFailure CachePolicy::AccelerateFill(const PlannedStream& fill) {
+  // A stopped fill competes with resumes, which may take the spare and unmeasured capacity.
+  const Priority restart_priority =
+      IsLowestRendition(&fill) ? Priority::kUrgent : Priority::kChange;
+  return placer_.PlaceStream(
+      fill, DraftFillAtRate(fill, fill.GetMeanRate().ScaleBy(kMinFillSpeed), ledger_.now()),
+      {IsFillStopped(fill) ? restart_priority : Priority::kUpgrade, FetchChoice::kUnchanged,
+       fill.reservation.path.relay});
+}
+
 void CachePolicy::AccelerateSlowFills(std::vector<StreamChange>& changes) {
-  for (const PlannedStream* fill : streams_.cache().ListFills()) {
-    const StreamTableEntry& entry = streams_.GetEntry(fill->id);
-    const Rate rate = fill->GetMeanRate().ScaleBy(kMinFillSpeed);
-    if (!entry.is_pending && entry.uses_origin && fill->reservation.fill_rate < rate &&
-        ledger_.topology().IsUp(entry.path.relay) &&
-        !placer_.PlaceStream(*fill, DraftFillAtRate(*fill, rate, ledger_.now()),
-                             {Priority::kUpgrade, FetchChoice::kUnchanged, entry.path.relay})) {
+  blocked_fills_.clear();
+  std::vector<const PlannedStream*> fills = streams_.cache().ListFills();
+  std::ranges::stable_partition(fills, IsLowestRendition);
+  for (const PlannedStream* fill : fills) {
+    if (!CanAccelerateFill(*fill)) continue;
+    const PlacementFailure failure = AccelerateFill(*fill);
+    if (!failure) {
       changes.push_back(fill->MakePathChange(pb::CAUSE_CACHE_FILL));
+    } else if (failure->resource && IsFillStopped(*fill)) {
+      blocked_fills_.emplace(*failure->resource, fill->id);
     }
   }
+}
+
+std::optional<ResourceId> CachePolicy::FindLinkWithRestartableFill() {
+  for (const auto& [link, id] : blocked_fills_) {
+    const PlannedStream* fill = streams_.Find(id);
+    if (fill == nullptr || !CanAccelerateFill(*fill) || AccelerateFill(*fill)) continue;
+    streams_.AbortChange(id);
+    return link;
+  }
+  return std::nullopt;
 }
 
 }  // namespace wavelength

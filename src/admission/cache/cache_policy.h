@@ -25,6 +25,8 @@ class CachePolicy {
   void CountRequest(const PlannedStream& stream, uint64_t retrying_viewer_key);
   // Starts, accelerates, completes and evicts cache fills.
   void MaintainFills(std::vector<StreamChange>& changes);
+  // A link that has regained the capacity for a stopped fill since the last MaintainFills, if any.
+  std::optional<ResourceId> FindLinkWithRestartableFill();
 
  private:
   using DemandKey = std::pair<uint64_t, uint32_t>;  // A title version and a region index.
@@ -63,6 +65,9 @@ class CachePolicy {
   void RetireFills(std::vector<StreamChange>& changes);
   // Restores kMinFillSpeed where the links have capacity for it again.
   void AccelerateSlowFills(std::vector<StreamChange>& changes);
+  // Leaves a pending change to kMinFillSpeed unless it fails.
+  PlacementFailure AccelerateFill(const PlannedStream& fill);
+  bool CanAccelerateFill(const PlannedStream& fill) const;
   bool ShouldEvict(const PlannedStream& fill, const CachedCopy& copy) const;
 
   Ledger& ledger_;
@@ -76,6 +81,8 @@ class CachePolicy {
   std::map<DemandKey, PopularTitle> popular_titles_;
   PinnedTitles pinned_titles_;
   std::vector<StreamChange> started_fills_;  // Until MaintainFills reports them.
+  // By link, the first stopped fill that lacked its capacity in the last MaintainFills.
+  std::map<ResourceId, StreamId> blocked_fills_;
   LedgerTime next_maintenance_time_{};
   LedgerTime next_decay_time_{};
 };

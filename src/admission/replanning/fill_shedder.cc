@@ -35,6 +35,10 @@ bool CanSlowFill(const Topology& topology, const CacheIndex& cache, const Stream
          CountUsers(cache, *entry.stream) > 0;
 }
 
+bool IsFillStopped(const PlannedStream& fill) {
+  return fill.reservation.fill_rate <= fill.GetMeanRate().ScaleBy(kStoppedFillSpeed);
+}
+
 void ShedUsedFills(Ledger& ledger, StreamTable& streams, StreamPlacer& placer,
                    SheddingTarget& target, std::vector<StreamChange>& changes) {
   const LedgerResource& link = target.link();

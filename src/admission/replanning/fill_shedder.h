@@ -7,6 +7,9 @@ namespace wavelength {
 // Whether `entry` is a cache fill that streams use, on a relay that can take a slower plan for it.
 bool CanSlowFill(const Topology& topology, const CacheIndex& cache, const StreamTableEntry& entry);
 
+// Whether ShedUsedFills has slowed `fill` so far that it only keeps its bytes.
+bool IsFillStopped(const PlannedStream& fill);
+
 // Moves the target link's fills for which CanSlowFill holds to other origins, and then lowers their
 // rates, until the link fits. An eviction would discard the bytes that their streams send next, and
 // that a switch needs.
