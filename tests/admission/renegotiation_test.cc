@@ -356,6 +356,21 @@ TEST_P(RenegotiationTest, ResumesNoStreamUntilALongQueueHasDrained) {
   EXPECT_LT(count_suspended(), suspended_count);
 }
 
+TEST_P(RenegotiationTest, ResumesStreamsOnceARecoveredLinkHasNoQueue) {
+  for (const Duration queue_delay : {0s, 4s}) {
+    TestNetwork network({.admission = MakeConfig(), .origin_count = 1, .origin_egress = kLinkRate});
+    network.SaturateLinks();
+    network.RunFor(3s);
+    DropOriginLink(network, kLinkRate / 50, /*queue_delay=*/8s);
+    const size_t suspended_count = network.FindStreamsInState(pb::STREAM_SUSPENDED).size();
+    network.RunFor(2s);
+    DropOriginLink(network, kLinkRate, queue_delay);
+    RetrySuspendedStreams(network, 4s);
+    EXPECT_EQ(network.FindStreamsInState(pb::STREAM_SUSPENDED).size() < suspended_count,
+              queue_delay == 0s);
+  }
+}
+
 TEST_P(RenegotiationTest, SmoothsSmallClientsWithRelayBuffersBeforeItDowngradesThem) {
   TestNetwork network({.admission = MakeConfig(), .origin_count = 1, .origin_egress = kLinkRate});
   const auto set_buffer_sizes = [&](Bytes size) {

@@ -1,6 +1,7 @@
 #include "admission/ledger/ledger.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace wavelength {
 namespace {
@@ -19,6 +20,15 @@ constexpr Duration kRestrictionDuration = 100ms;
 
 // The rest is for the error of the new estimate, and for the frames before each stream's switch.
 constexpr double kMaxFloorFractionAfterDrop = 0.9;
+
+// A link whose limit rises transmits its backlog sooner in proportion, unless it reports a queue.
+void ShortenBacklog(ResourceBudget& budget, LoadUnits former_limit, LedgerTime now) {
+  if (now >= budget.backlogged_until || budget.limit <= former_limit) return;
+  const Duration remaining = budget.backlogged_until - now;
+  const Duration scaled = remaining * former_limit / budget.limit;
+  budget.backlogged_until = std::max(budget.min_backlogged_until,
+                                     now + std::min(remaining, scaled + 2 * budget.queue_delay));
+}
 
 }  // namespace
 
@@ -79,10 +89,13 @@ void Ledger::SetBudget(ResourceId id, const LinkBudget& link, bool is_relay_link
   budget.withheld = scale_.ConvertCapacity(link.withheld.count());
   budget.measured = measured;
   const LoadUnits former_limit = budget.limit;
-  budget.limit = budget.unrestricted_limit = scale_.ConvertCapacity(link.limit.count());
+  budget.limit = scale_.ConvertCapacity(link.limit.count());
+  const LoadUnits former_unrestricted_limit =
+      std::exchange(budget.unrestricted_limit, budget.limit);
   budget.floor_limit = ComputeFloorLimit(budget.limit);
   budget.queue_delay = link.queue_delay;
   budget.is_saturated = link.is_saturated;
+  ShortenBacklog(budget, former_unrestricted_limit, now());
   if (IsLargeDrop(budget.limit_before_drop, budget.limit)) {
     budget.limit_before_drop = 0;
     budget.may_lack_spare = true;

@@ -74,6 +74,7 @@ struct ResourceBudget {
   bool is_saturated = false;  // See LinkBudget.
   // Until then, the backlog of a deep drop needs all of the rate that is not reserved.
   LedgerTime backlogged_until = LedgerTime::min();
+  LedgerTime min_backlogged_until = LedgerTime::min();  // That time without a reported queue.
   // When the measurement last fell, or a change with priority over admissions last added load.
   LedgerTime capacity_lost_at = LedgerTime::min();
 

@@ -109,6 +109,8 @@ class LoadShedder {
     const Duration duration = std::max(min_duration, budget.queue_delay + kSlotDuration);
     const Duration closed_time = std::max(duration, kQueueWaitCount * budget.queue_delay);
     budget.backlogged_until = std::max(budget.backlogged_until, ledger_.now() + closed_time);
+    budget.min_backlogged_until =
+        std::max(budget.min_backlogged_until, ledger_.now() + min_duration);
     return duration;
   }
 
