@@ -42,9 +42,11 @@ def test_a_drop_during_a_takeover_is_detected_within_one_second(tmp_path):
         assert simulate_scenario(path, "rural")["max_drop_detection_s"] <= 1
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the bytes in the sockets take seconds to drain")
-def test_a_drop_of_99_percent_stalls_no_stream_that_it_does_not_suspend(tmp_path):
-    assert simulate_drop_of_only_origin(tmp_path, "3 Mb/s", "rural", seed=7)["stall_count"] == 0
+@pytest.mark.parametrize("network, seed", [("regional", 1), pytest.param(
+    "rural", 7, marks=pytest.mark.xfail(
+        raises=AssertionError, reason="the bytes in the sockets take seconds to drain"))])
+def test_a_drop_of_99_percent_stalls_no_stream_that_it_does_not_suspend(tmp_path, network, seed):
+    assert simulate_drop_of_only_origin(tmp_path, "3 Mb/s", network, seed)["stall_count"] == 0
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="a slow play on `poor` precedes a leader's pause")

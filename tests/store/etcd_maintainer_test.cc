@@ -16,7 +16,9 @@ TEST(EtcdMaintainerTest, RequestsNoCompactionWhileOneRuns) {
                   MakeBlockingHandler([&](const ServerRequest& request) {
                     ++request_count;
                     const bool waits = request.body.find("\"physical\":true") != std::string::npos;
-                    if (waits) WaitUntil([&] { return !is_compacting; }, 1min);
+                    if (waits) {
+                      EXPECT_TRUE(WaitUntil([&] { return !is_compacting; }, 1min));
+                    }
                     return MakeJsonResponse(boost::json::object());
                   }));
   const auto member = StartHttpServer({}, std::move(router)).value();

@@ -186,11 +186,11 @@ std::vector<StreamChange> BatchReplanner::ReplanStreams(std::span<const StreamPr
   std::vector<StreamChange> changes;
   renegotiator_.ClearOvercommitments(streams, changes);
   for (ReportedStream& reported : streams) {
-    if (streams_.GetEntry(reported.stream->id).is_pending) {
-      // The renegotiator has changed it, or slowed or evicted it if it is a cache fill.
-    } else if (reported.progress->is_off_plan) {
+    // The renegotiator may have changed it, or slowed or evicted it if it is a cache fill.
+    const bool is_pending = streams_.GetEntry(reported.stream->id).is_pending;
+    if (!is_pending && reported.progress->is_off_plan) {
       ReplanOffPlanStream(reported);
-    } else if (TryReplaceCacheFill(reported)) {
+    } else if (is_pending || TryReplaceCacheFill(reported)) {
       // A drain or an upgrade follows in a later batch.
     } else if (ShouldDrain(ledger_.topology(), reported.stream->reservation.path.relay,
                            *reported.stream)) {
