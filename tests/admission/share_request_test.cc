@@ -72,5 +72,23 @@ TEST(ShareRequestTest, FillThatASharedLinkExcludesRequestsNoOrigin) {
   EXPECT_TRUE(is_link_requested);
 }
 
+TEST(ShareRequestTest, FillThatARegionsLinkExcludesClosesNoOtherRegion) {
+  for (const Rate limit : {40_Mbps, 60_Mbps, 80_Mbps}) {
+    TestNetwork network({.origin_count = 2, .relay_count = 6, .region_count = 2});
+    network.AddSharedLink(limit, /*origins=*/{0, 1},
+                          {network.GetRelay(0), network.GetRelay(2), network.GetRelay(4)});
+    int refused_count = 0;
+    for (int index = 0; index < 300; ++index) {
+      pb::StreamRequest request = network.MakeRequest();
+      request.set_region("region-0");
+      network.PlayTitle(0, request);
+      network.RunFor(100ms);
+      request.set_region("region-1");
+      if (index % 30 == 29 && GetRefusalReason(network.PlayTitle(1, request))) ++refused_count;
+    }
+    EXPECT_EQ(refused_count, 0) << "limit_bps is " << limit.count();
+  }
+}
+
 }  // namespace
 }  // namespace wavelength

@@ -164,17 +164,33 @@ void CachePolicy::SupplyDemands(std::vector<StreamChange>& changes) {
     if (std::ranges::any_of(origins, has_other_waiting_title)) continue;
 
     const Rate origin_rate = SumOriginLimits(demand.popular) / ledger_.topology().regions().size();
-    bool has_capacity = AddCopies(demand.popular, demand.copy_count);
-    has_capacity &= SeekCopies(ledger_, streams_, title, *demand.popular.region)
-                        .AccelerateFills(placer_, origin_rate, changes);
+    std::set<ResourceId> full_links = AddCopies(demand.popular, demand.copy_count);
+    full_links.merge(SeekCopies(ledger_, streams_, title, *demand.popular.region)
+                         .AccelerateFills(placer_, origin_rate, changes));
     // A protected stream is a user of two copies.
-    if (has_capacity || GetTopRate(title) * demand.user_count / 2 < origin_rate) continue;
+    if (full_links.empty() || GetTopRate(title) * demand.user_count / 2 < origin_rate) continue;
+    // Then the plays of other regions take nothing that the fills lack.
+    const bool lacks_only_shared_links =
+        std::ranges::all_of(full_links, &ResourceId::is_shared_link);
     for (const NodeIndex origin : origins) {
       waiting_titles.emplace(origin, title.title->version());
+      if (lacks_only_shared_links && CloseSharedLinks(origin, *demand.popular.region)) continue;
       ledger_.CloseToAdmissionsAndUpgrades({origin, ResourceKind::kEgress},
                                            ClosureReason::kCacheFill);
     }
   }
+}
+
+bool CachePolicy::CloseSharedLinks(NodeIndex origin, const Region& region) {
+  bool has_shared_link = false;
+  for (const NodeIndex relay : region.relays) {
+    for (const LedgerResource* link : ledger_.ListSharedLinks(relay)) {
+      if (!link->scope->Contains(origin)) continue;
+      ledger_.CloseToAdmissionsAndUpgrades(link->id, ClosureReason::kCacheFill);
+      has_shared_link = true;
+    }
+  }
+  return has_shared_link;
 }
 
 size_t CachePolicy::ComputeCopyCount(const PopularTitle& popular, int64_t request_count) {
@@ -192,8 +208,8 @@ size_t CachePolicy::ComputeCopyCount(const PopularTitle& popular, int64_t reques
   return copy_count;
 }
 
-bool CachePolicy::AddCopies(const PopularTitle& popular, size_t copy_count) {
-  if (copy_count == 0) return true;
+std::set<ResourceId> CachePolicy::AddCopies(const PopularTitle& popular, size_t copy_count) {
+  if (copy_count == 0) return {};
   // The relays that have a copy come first, and then those that cache least.
   std::vector<std::pair<Bytes, NodeIndex>> relays;
   for (const NodeIndex relay : popular.region->relays) {
@@ -203,7 +219,7 @@ bool CachePolicy::AddCopies(const PopularTitle& popular, size_t copy_count) {
     relays.emplace_back(has_copy ? Bytes(-1) : streams_.cache().GetCachedSize(relay), relay);
   }
   std::ranges::sort(relays);
-  bool has_origin_capacity = true;
+  std::set<ResourceId> full_links;
   for (const NodeIndex relay : std::views::values(relays)) {
     const PlacementFailure failure = CompleteCopy(popular, relay);
     if (!failure && --copy_count == 0) break;
@@ -215,9 +231,9 @@ bool CachePolicy::AddCopies(const PopularTitle& popular, size_t copy_count) {
       ledger_.CloseToAdmissions(*failure->resource, ClosureReason::kCacheFill);
       ledger_.RequestShare(*failure->resource);
     }
-    has_origin_capacity = false;
+    full_links.insert(*failure->resource);
   }
-  return has_origin_capacity;
+  return full_links;
 }
 
 Rate CachePolicy::ComputeViewerLoad(ResourceId link) {

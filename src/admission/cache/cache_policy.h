@@ -2,6 +2,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
+#include <set>
 
 #include "admission/cache/pinned_space.h"
 #include "admission/placement/placement.h"
@@ -48,13 +49,15 @@ class CachePolicy {
   // Adds and accelerates fills. While a title with more viewers than its origins could carry lacks
   // capacity for that, those origins take no other title's fills, and no plays or upgrades.
   void SupplyDemands(std::vector<StreamChange>& changes);
+  // Closes the shared links from `origin` to `region`. Returns false if there is none.
+  bool CloseSharedLinks(NodeIndex origin, const Region& region);
   // The rate at which the title's origins can supply all relays, through the region's shared links.
   Rate SumOriginLimits(const PopularTitle& popular);
   bool IsPopular(const PopularTitle& popular, int64_t request_count);
   void DecayRequestCounts();
   size_t ComputeCopyCount(const PopularTitle& popular, int64_t request_count);
-  // Returns false if a fill lacks origin capacity.
-  bool AddCopies(const PopularTitle& popular, size_t copy_count);
+  // Returns the origin links whose capacity a fill lacks.
+  std::set<ResourceId> AddCopies(const PopularTitle& popular, size_t copy_count);
   // The part of the link's peak load that is not a fill's.
   Rate ComputeViewerLoad(ResourceId link);
   // Starts the fills that the relay's copy lacks.

@@ -80,14 +80,14 @@ void SeekCopies::ReserveCapacity() {
   }
 }
 
-bool SeekCopies::AccelerateFills(StreamPlacer& placer, Rate origin_rate,
-                                 std::vector<StreamChange>& changes) {
+std::set<ResourceId> SeekCopies::AccelerateFills(StreamPlacer& placer, Rate origin_rate,
+                                                 std::vector<StreamChange>& changes) {
   const LedgerTime now = ledger_.now();
   const Bytes size = title_.title->renditions().back().size();
   const auto is_running = [&](const PlannedStream* fill) {
     return ComputeFillPosition(fill->reservation, now + kStartTolerance).offset < size;
   };
-  bool has_capacity = true;
+  std::set<ResourceId> full_links;
   for (const PlannedStream* fill :
        fills_ | std::views::filter(is_running) | std::views::take(kMinSeekCopyCount)) {
     const StreamTableEntry& entry = streams_.GetEntry(fill->id);
@@ -102,10 +102,10 @@ bool SeekCopies::AccelerateFills(StreamPlacer& placer, Rate origin_rate,
       const PlacementFailure failure = placer.PlaceStream(
           *fill, draft, {Priority::kUpgrade, FetchChoice::kUnchanged, entry.path.relay});
       if (!failure) changes.push_back(fill->MakePathChange(pb::CAUSE_CACHE_FILL));
-      has_capacity &= !IsOriginShortage(failure, entry.path.relay);
+      if (IsOriginShortage(failure, entry.path.relay)) full_links.insert(*failure->resource);
     }
   }
-  return has_capacity;
+  return full_links;
 }
 
 }  // namespace wavelength

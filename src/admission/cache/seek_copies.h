@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "admission/placement/placement.h"
 
 namespace wavelength {
@@ -24,8 +26,9 @@ class SeekCopies {
   // finished.
   void ReserveCapacity();
   // Raises the rates of the next unfinished ones, to at most a share of `origin_rate`. Returns
-  // false if one of them lacks origin capacity.
-  bool AccelerateFills(StreamPlacer& placer, Rate origin_rate, std::vector<StreamChange>& changes);
+  // the origin links whose capacity one of them lacks.
+  std::set<ResourceId> AccelerateFills(StreamPlacer& placer, Rate origin_rate,
+                                       std::vector<StreamChange>& changes);
 
  private:
   Ledger& ledger_;
