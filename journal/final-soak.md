@@ -18,11 +18,26 @@ The two short runs end before the processes reach their usual sizes, so they say
 | Controller 1 | 651; 31, 53 | 334; 23, 42 | 778; 35, 58 |
 | Memory of etcd 0, 1 and 2, MiB | 57, 55, 59 | 63, 47, 61 | 66, 52, 57 |
 
-- Controller 1 is the one that restarts. It then has about 100 descriptors, and viewers' connections return over minutes, so its middle third is low. The check is unchanged.
-- Controller 0 passed, but [leaked connections](bug-half-open-viewer-connections.md). Its memory rose by 9 MiB in each third with a level heap; that was not traced.
+- Controller 1 is the one that restarts. It then has about 100 descriptors, and viewers' connections return over minutes, so its middle third is low. The check [now allows for that](bug-soak-fails-correct-runs.md).
+- Controller 0 passed, but [leaked connections](bug-half-open-viewer-connections.md). Its memory rose by 9 MiB in each third with a level heap; see [below](#resident-memory-of-the-controller).
 - Every etcd passed. The one that never restarts had 56 to 70 MiB in most samples from minute 5 on, with peaks of 81, and 65 at the end. Thirty minutes cannot exclude a slow leak.
 
 ## Parked streams
 
-A vanished viewer's stream [stays parked for 2 minutes](bug-set-top-outage-loses-stream.md), without a reservation. The soak requires no stream 80 s after the last arrival, so it fails if
-a viewer vanishes in about the last minute. The history checker counts such a stream as released. We left the check as it is, because no one could review a change in time.
+A vanished viewer's stream [stays parked for 2 minutes](bug-set-top-outage-loses-stream.md), without a reservation. The soak required no stream 80 s after the last arrival, so it failed if
+a viewer vanished in about the last minute. The history checker counts such a stream as released. [So does the soak now](bug-soak-fails-correct-runs.md).
+
+## Resident memory of the controller
+
+A 21-minute run logged tcmalloc's statistics for controller 0 every 10 s. It had only 3 cores of a machine with a load average of about 200, where it [lacked CPU time](bug-cpu-shortage.md): the load generator was up to 5.4 s late.
+It had 1,695 violations, among them stalls, late failovers and lost streams, which were not traced. It had no crash and no remaining reservation.
+
+| MiB, at minute | 0 | 2 | 5 | 10 | 15 | 20 |
+|---|---|---|---|---|---|---|
+| Allocated | 44 | 44 | 46 | 40 | 43 | 43 |
+| The allocator's free lists and metadata | 14 | 18 | 37 | 34 | 31 | 29 |
+| Other resident anonymous memory | 4 | 5 | 13 | 16 | 15 | 17 |
+| Total | 62 | 66 | 96 | 90 | 89 | 88 |
+
+We found no leak, and changed nothing. Mapped files are not in this figure. The free lists are partly used spans, and the caches and free pages that are limited to a quarter of the allocated size each. The other memory rose with the heap's
+peak size, and matches the pages that `HugePageMapping` populates ahead: a quarter of its used size, and at most 256 MiB. That peak was 100 MiB from minute 8 on. The 30-minute run also leaked connections, and was not repeated.

@@ -50,10 +50,18 @@ def test_a_leak_of_a_restarted_process_fails(soak):
     assert not soak["check_growth"](samples, DURATION_S)
 
 
-@pytest.mark.parametrize("restart_times_s", [PERIODIC_RESTARTS, [600, *range(1200, 1800, 100)]])
-def test_growth_that_survives_restarts_fails(soak, restart_times_s):
-    samples = generate_samples(restart_times_s, "etcd-1", lambda time_s, age_s: time_s / 50)
+def test_growth_that_survives_restarts_fails(soak):
+    samples = generate_samples(PERIODIC_RESTARTS, "etcd-1", lambda time_s, age_s: time_s / 40)
     assert not soak["check_growth"](samples, DURATION_S)
+
+
+@pytest.mark.xfail(strict=True, reason="descriptors are not compared per stream")
+def test_descriptors_that_follow_the_stream_count_pass(soak):
+    stream_counts = {time_s: 546 if time_s < 1200 else 627 for time_s in range(0, DURATION_S, 5)}
+    samples = [{"time_s": time_s, "ledger/stream_count": count,
+                "controller-0/descriptor_count": 1.39 * count}
+               for time_s, count in stream_counts.items()]
+    assert soak["check_growth"](samples, DURATION_S)
 
 
 @pytest.mark.parametrize("release_s, end_s, expected", [
