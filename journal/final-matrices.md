@@ -50,4 +50,4 @@ shorter startups and seeks, and excludes the fixes after `ddaae1a`.
 | Relays | 2.37/2.35/2.29 | 2.37/2.39/2.39 |
 
 A full shared link on `regional` plays about 2 points less than on `6c641fa`: 85.8 to 86.2% if declared, against 88%, and 82.6 to 85.1% if not, against 85%. On `rural`, `declared_burst` misses its 85% with 84.4%.
-There `declared_burst`, `declared_ramp` and `undeclared_burst` also logged 15, 2 and 10 changes for a drop, although no link dropped; none had a violation, and they were not traced. Those eight runs shared the machine.
+There `declared_burst`, `declared_ramp` and `undeclared_burst` also logged 15, 2 and 10 changes for a drop, although no link dropped; none had a violation, and [later runs](bug-probe-scatter-lowers-limit.md) show the likely causes. Those eight runs shared the machine.

@@ -1,0 +1,32 @@
+# On `rural`, a full shared link sheds load without a drop
+
+- **Finder:** a model's runs of [the drop matrix](final-matrices.md#what-the-fixes-cost).
+- **Symptom:** `declared_burst`, `declared_ramp` and `undeclared_burst` downgrade streams for a capacity drop, although no link drops.
+- **Fix:** None; this is open.
+- **Test:** `ProbeScatterTest`, an expected failure, for the second cause. `test_cpu_shortage.py` has false drops for lack of CPU time.
+
+With `--simulate`, none of 30 runs (seeds 1 to 10) had such a change, and three missed the played fraction, by at most 0.2 points. Nor did 16 simulated runs with repeated pauses of 30 to 200 ms of all origins or all relays.
+The real runs had 3 cores of a machine with a load average of about 200, so they overstate what an idle machine shows. The logs of the first report were not kept.
+
+| Case | Changes for a drop | Played | `max_delay_line_lateness_ms` |
+|---|---|---|---|
+| `declared_burst` | 0 | 84.7% | 43 |
+| `declared_ramp` | 99 | 83.4% | 65 |
+| `undeclared_burst` | 63; 13 | 79.1; 83.5% | 30; 53 |
+| `declared_burst` and `undeclared_burst` on the same 3 cores | 11, with one stall in the burst; 129 | 35; 55% | 75; 118 |
+
+So `declared_burst` misses its 85% without any such change too.
+
+## Causes
+
+1. **The testbed's link slows down.** Long probes carried 24 to 84% of the link behind a standing queue, and the limit followed. The two clusters on the same cores had that in the same second. With the launcher, which runs the delay lines, stopped
+   for 90 ms in each 100 ms for 3 s, two short runs had 58 and 125 changes. With all origins and relays stopped instead, or nothing, two runs each had none. A node cannot tell a late delay line from a drop.
+2. **One or two long probes move a limit, and they scatter.** Behind the queue of a full link of 59.8 Mb/s, most carried 57 to 63, and single ones 45 or 70. An undeclared link always has a lowered limit, so
+   [the correction of a high limit](bug-high-estimate-explains-its-queue.md), which is new in 0.3.0, always applies to it. Its limit fell by 4 to 9% several times a minute in the worst run, and rose again after 5 to 45 s. We did not separate
+   the scatter that TCP causes from that of the busy machine.
+3. Two of the 99 changes had no lower limit, and were logged in one batch with a seek. We infer that they [made room for its floor](../docs/admission.md#the-order-of-the-log), which is logged with the same cause.
+
+## Attempt
+
+We skipped the correction once a probe had proven 97% of the limit since its last decrease. Two runs of `undeclared_burst` then had 164 and 21 changes. Each suspicion of a drop discards that proof, and short probes
+raise one every few seconds; the largest decrease did not come from the correction. The change was reverted. A correction that waits for more probes would again leave a real drop uncleared for over 2 s.
