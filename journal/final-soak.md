@@ -18,14 +18,14 @@ The two short runs end before the processes reach their usual sizes, so they say
 | Controller 1 | 651; 31, 53 | 334; 23, 42 | 778; 35, 58 |
 | Memory of etcd 0, 1 and 2, MiB | 57, 55, 59 | 63, 47, 61 | 66, 52, 57 |
 
-- Controller 1 is the one that restarts. It then has about 100 descriptors, and viewers' connections return over minutes, so its middle third is low. The check [now allows for that](bug-soak-fails-correct-runs.md).
+- Controller 1 is the one that restarts. It then has about 100 descriptors, and viewers' connections return over minutes, so its middle third is low. The check [does not allow for that](bug-soak-fails-correct-runs.md).
 - Controller 0 passed, but [leaked connections](bug-half-open-viewer-connections.md). Its memory rose by 9 MiB in each third with a level heap; see [below](#resident-memory-of-the-controller).
 - Every etcd passed. The one that never restarts had 56 to 70 MiB in most samples from minute 5 on, with peaks of 81, and 65 at the end. Thirty minutes cannot exclude a slow leak.
 
 ## Parked streams
 
 A vanished viewer's stream [stays parked for 2 minutes](bug-set-top-outage-loses-stream.md), without a reservation. The soak required no stream 80 s after the last arrival, so it failed if
-a viewer vanished in about the last minute. The history checker counts such a stream as released. [So does the soak now](bug-soak-fails-correct-runs.md).
+a viewer vanished in about the last minute. The history checker counts such a stream as released. [The soak does not](bug-soak-fails-correct-runs.md).
 
 ## Resident memory of the controller
 

@@ -4,7 +4,6 @@ import contextlib
 import json
 import re
 import subprocess
-import time
 import tomllib
 from pathlib import Path
 
@@ -71,7 +70,7 @@ def sample_ledger(state_directory: Path, controller_pid: int) -> Sample:
         return {}
     status = json.loads(text)
     return {**{f"ledger/{key}": sum(shard.get(key, 0) for shard in status["shards"])
-               for key in ("stream_count", "parked_count", "cache_fill_count")},
+               for key in ("stream_count", "cache_fill_count")},
             **{f"ledger/{key}": sum(abs(resource.get(key, 0)) for resource in status["resources"])
                for amount in ("reserved", "backup_spare", "floor")
                for key in (f"{amount}_bps", f"{amount}_bytes")}}
@@ -89,7 +88,6 @@ def sample_cluster(state_directory: Path) -> Sample:
             if name.startswith("relay"):
                 # The fixed pool stays resident up to its peak use. pool_mib shows its leaks.
                 memory_mib -= measure_pool_mib(process.pid)
-            sample[f"{name}/age_s"] = time.time() - process.create_time()
             sample[f"{name}/memory_mib"] = memory_mib
             sample[f"{name}/descriptor_count"] = process.num_fds()
             if data_directory.exists():

@@ -28,6 +28,26 @@ TEST(AfterDropTest, BackupsLeaveADroppedLinkForNodesWithCapacity) {
   }
 }
 
+// Expected to fail: a resume takes the best rendition that fits, and downgrades no other stream.
+TEST(AfterDropTest, EveryViewerResumesIfAPartialRecoveryCarriesAllFloors) {
+  constexpr ResourceId kLink{0, ResourceKind::kEgress};
+  TestNetwork network({.admission = {.max_cache_fraction = 0}, .origin_count = 1});
+  PlayStreams(network, 30);
+  const Rate floor_sum(network.planner.GetUsage(kLink, network.now).floor_sum);
+  network.SetLimit(kLink, 50_kbps);
+  network.RunFor(15s);
+  network.SetLimit(kLink, floor_sum * 2);
+  for (int second = 0; second < 60; ++second) {
+    network.RunFor(1s);
+    for (const StreamId id : network.FindStreamsInState(pb::STREAM_SUSPENDED)) {
+      network.ConfirmOutcome(network.planner.ContinueStream(
+          network.planner.EstimateProgress(id, network.now), {}, network.now));
+    }
+  }
+  const size_t suspended_count = network.FindStreamsInState(pb::STREAM_SUSPENDED).size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(suspended_count, 0), "suspended_count");
+}
+
 TEST(AfterDropTest, StreamKeepsItsBackupIfNoOtherNodeHasCapacity) {
   TestNetwork network({.admission = {.max_cache_fraction = 0}, .relay_count = 2});
   PlayStreams(network, 30);
