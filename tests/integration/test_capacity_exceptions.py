@@ -54,6 +54,12 @@ def test_decisions_resume_in_time_after_a_slow_play():
     assert run_wavelength("simulate", "--seed", 4004375, check=False).returncode == 0
 
 
-@pytest.mark.parametrize("seed", [4005231, 4010950, 8009274])
+@pytest.mark.xfail(raises=AssertionError, reason="see the failing seeds of docs/simulation.md")
+@pytest.mark.parametrize("seed", [4016004, 4031218, 4034440])
+def test_a_seed_that_still_fails_keeps_every_promise(seed):
+    assert run_wavelength("simulate", "--seed", seed, check=False).returncode == 0
+
+
+@pytest.mark.parametrize("seed", [4005231, 4010950, 8009274, 4023444])
 def test_a_failing_seed_of_the_last_sweep_keeps_every_promise(seed):
     assert run_wavelength("simulate", "--seed", seed, check=False).returncode == 0

@@ -124,6 +124,7 @@ void SetTopProcess::OpenMedia(const StreamReply& location, Bytes offset) {
 }
 
 void SetTopProcess::SendRelayHeartbeat() {
+  if (relay_.empty()) return;  // No reply has named one, so the real client has no URL either.
   SendRequest(relay_, RelayHeartbeatMessage{play_call().stream_id}, kViewerHeartbeatInterval,
               [](const SimulatedMessage*) {});
 }
