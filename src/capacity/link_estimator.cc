@@ -71,7 +71,12 @@ Instant LinkEstimator::GetNextSampleTime() const {
   return IsLoaded() ? std::min(GetProbeTime(), next_backlog_check_time_) : GetProbeTime();
 }
 
+bool LinkEstimator::HasUntestedDemand() const {
+  return has_last_probe_met_demand_ && measured_ > Rate() && std::min(demand_, limit_) > measured_;
+}
+
 Instant LinkEstimator::GetProbeTime() const {
+  if (!probe_ && HasUntestedDemand()) return measurement_time_;
   const bool needs_raise = !probe_ && measured_ > Rate() && ComputeTarget() > measured_;
   return needs_raise ? std::clamp(next_raise_time_, measurement_time_, next_probe_time_)
                      : next_probe_time_;
@@ -167,7 +172,9 @@ void LinkEstimator::StartProbe(const LinkSample& sample) {
     demand_ = current_demand_;
     demand_time_ = now;
   }
-  const Rate target = now >= next_raise_time_
+  // Requests wait for this probe. With headroom that has failed repeatedly, it would time out.
+  const bool omits_headroom = HasUntestedDemand() && raise_delay_ > kLoadedProbeInterval;
+  const Rate target = now >= next_raise_time_ && !omits_headroom
                           ? ComputeTarget()
                           : std::min(ComputeTarget(), std::max(measured_, demand_));
   ProbeGoal goal{.offered = target,
@@ -225,6 +232,7 @@ void LinkEstimator::FinishProbe(const ProbeResult& result, Instant now) {
   } else {
     HandleLowerBound(result.rate, now);
   }
+  has_last_probe_met_demand_ = has_last_probe_passed_ || measured_ >= demand_;
   if (!unconfirmed_limit_) pacing_.EndProbe();
 }
 

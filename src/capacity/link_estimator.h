@@ -41,6 +41,8 @@ class LinkEstimator {
   Rate ComputeHeadroom() const;
   // The rate that probes should confirm: the demand plus headroom, changed only in large steps.
   Rate ComputeTarget() const;
+  // Whether the demand has risen above measured_, and no probe has failed to carry it.
+  bool HasUntestedDemand() const;
   Instant GetProbeTime() const;
   bool NeedsEarlyProbe(const LinkSample& sample) const;
   void StartProbe(const LinkSample& sample);
@@ -83,6 +85,7 @@ class LinkEstimator {
   // Delays the next attempt at a target that the endpoints could not supply.
   Instant next_raise_time_;
   Duration raise_delay_{};
+  bool has_last_probe_met_demand_ = false;
 
   // While limit_ is below configured_.
   Instant next_recovery_probe_time_;

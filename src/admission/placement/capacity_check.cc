@@ -107,6 +107,20 @@ PlacementFailure CapacityCheck::CheckCapacities(const Claim& claim, const BlockL
   return Shortage{claim.is_backup() ? RefusalReason::kNoBackup : RefusalReason::kNoCapacity, id};
 }
 
+bool CapacityCheck::MustLeaveViewerFloor(const LedgerResource& resource) const {
+  if (!draft_.is_cache_fill() || !resource.is_link()) return false;
+  int32_t other_fill_count = resource.cache_fill_count;
+  // The fills of one copy count as one at their least speed, because its viewers need them all.
+  const CachedCopy* copy = streams_.cache().FindCopy(stream_.title_version(), draft_.path.relay);
+  const Rate min_rate = stream_.ladder[draft_.rendition()].mean_rate().ScaleBy(kMinFillSpeed);
+  if (copy != nullptr && draft_.fill_rate <= min_rate) {
+    for (const PlannedStream* fill : copy->fills) {
+      other_fill_count -= streams_.GetEntry(fill->id).UsesLink(resource);
+    }
+  }
+  return other_fill_count > 0;
+}
+
 PlacementFailure CapacityCheck::CheckPrimary(const Claim& claim) {
   LedgerResource& resource = *claim.resource;
   const ResourceBudget& budget = resource.budget;
@@ -115,11 +129,10 @@ PlacementFailure CapacityCheck::CheckPrimary(const Claim& claim) {
   if (shortage.closure || &resource == rules_.avoided_link) return shortage;
   const bool is_relieved = rules_.relieved_link && &resource == &rules_.relieved_link->link();
   const bool is_backlogged = budget.is_saturated || ledger_.now() < budget.backlogged_until;
-  // Several fills must not take the whole floor limit, or an idle link would admit nobody.
-  const bool joins_fills =
-      draft_.is_cache_fill() && resource.is_link() && resource.cache_fill_count > 0;
   const LoadUnits viewer_floor =
-      joins_fills ? ledger_.scale().ConvertLoad(stream_.ladder[0].mean_rate().count()) : 0;
+      MustLeaveViewerFloor(resource)
+          ? ledger_.scale().ConvertLoad(stream_.ladder[0].mean_rate().count())
+          : 0;
   if (!is_relieved && !is_backlogged &&
       FitsUpperBounds(resource, bounds_[claim.load] + viewer_floor)) {
     return std::nullopt;
