@@ -219,7 +219,9 @@ void LinkEstimator::ApplyProvisionalRate() {
 void LinkEstimator::FinishProbe(const ProbeResult& result, Instant now) {
   const ProbeGoal goal = probe_->goal();
   probe_.reset();
-  measurement_time_ = now;
+  // A remeasurement does not lower measured_, so it renews only a rate that it has reached.
+  if (!goal.is_remeasurement || result.rate >= measured_.ScaleBy(kUsableGoodputFraction))
+    measurement_time_ = now;
   has_last_probe_passed_ = result.kind == ProbeResult::Kind::kPassed;
   next_probe_time_ = now + (IsLoaded() ? kLoadedProbeInterval : kUnloadedProbeInterval);
   const std::optional<Rate> previous_rate = std::exchange(unconfirmed_limit_, std::nullopt);

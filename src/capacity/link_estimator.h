@@ -74,7 +74,7 @@ class LinkEstimator {
   // The result of the last probe, if it needs a second one.
   std::optional<Rate> unconfirmed_limit_;
   std::optional<RevocableDrop> revocable_drop_;  // See ProbeResult::is_revocable.
-  Instant measurement_time_;                     // When the last probe ended.
+  Instant measurement_time_;                     // When a probe last tested measured_.
   Instant next_probe_time_;
 
   // A loaded link is sampled between probes too. An unexplained backlog starts the next one early.
