@@ -105,7 +105,13 @@ void LinkChecker::SumShards(Duration time) {
 void LinkChecker::CheckIncrease(const SampledLedger::Resource& resource, pb::ChangeCause cause,
                                 Duration time) {
   const Rate goodput = FindRecentMaxGoodput(time);
-  if (state_.reserved <= goodput || std::exchange(has_reported_increase_, true)) return;
+  if (state_.reserved <= goodput) return;
+  // The peak of a shard without a leader can have passed since its last batch.
+  Rate reserved;
+  for (const auto& [ledger, shard_resource] : shard_resources_) {
+    reserved += Rate(ledger->ComputePeakFrom(*shard_resource, state_.time));
+  }
+  if (reserved <= goodput || std::exchange(has_reported_increase_, true)) return;
   const std::string logged_capacity =
       resource.has_logged_capacity
           ? fmt::format(" with {} measured and a limit of {}", FormatRate(Rate(resource.measured)),
@@ -113,7 +119,7 @@ void LinkChecker::CheckIncrease(const SampledLedger::Resource& resource, pb::Cha
           : "";
   report_.violations.Add(
       ViolationKind::kOverbooking, time, "{} has {} reserved but carries {}, after a {}{}", name_,
-      FormatRate(state_.reserved), FormatRate(goodput), GetCauseName(cause), logged_capacity);
+      FormatRate(reserved), FormatRate(goodput), GetCauseName(cause), logged_capacity);
 }
 
 void LinkChecker::EvaluateState(Duration time) {

@@ -372,6 +372,25 @@ int64_t SampledLedger::ComputeIntervalPeak(const Resource& resource) const {
   return std::ranges::max(std::span(resource.interval_load).subspan(present_interval_index_));
 }
 
+int64_t SampledLedger::ComputePeakFrom(const Resource& resource, Duration time) const {
+  if (resource.load.samples.empty()) return 0;
+  Duration ledger_time = batch_ledger_time_ + (time - batch_time_);
+  // The ledger time at which a new leader changes its first stream can omit an outage.
+  const auto changes_stream = [](const TimedBatch& entry) {
+    return std::ranges::any_of(entry.batch->records(), [](const pb::LogRecord& record) {
+      return record.has_stream() && !record.is_snapshot();
+    });
+  };
+  const auto later_batches = std::span(log_).subspan(next_batch_index_);
+  const auto next = std::ranges::find_if(later_batches, changes_stream);
+  if (next != later_batches.end()) {
+    ledger_time = std::min(ledger_time, Duration(next->batch->ledger_time_us()));
+  }
+  size_t index = first_future_index_;
+  while (index + 1 < sample_times_.size() && sample_times_[index + 1] <= ledger_time) ++index;
+  return std::ranges::max(std::span(resource.load.samples).subspan(index));
+}
+
 std::optional<std::string> SampledLedger::FindExcess(const Claim& claim) {
   const Resource& resource = *claim.resource;
   const int64_t measured = ComputeShare(resource, resource.measured);

@@ -68,6 +68,8 @@ class SampledLedger {
   // The same for `interval_load`. Unlike a peak of samples, it rises only if a stream reserves
   // more.
   int64_t ComputeIntervalPeak(const Resource& resource) const;
+  // The highest load of `resource` from `time` on, which is between the last batch and the next.
+  int64_t ComputePeakFrom(const Resource& resource, Duration time) const;
 
  private:
   struct Node {
