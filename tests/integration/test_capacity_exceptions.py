@@ -49,17 +49,13 @@ def test_a_drop_of_99_percent_stalls_no_stream_that_it_does_not_suspend(tmp_path
     assert simulate_drop_of_only_origin(tmp_path, "3 Mb/s", network, seed)["stall_count"] == 0
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a slow play on `poor` precedes a leader's pause")
-def test_decisions_resume_in_time_after_a_slow_play():
-    assert run_wavelength("simulate", "--seed", 4004375, check=False).returncode == 0
-
-
-@pytest.mark.xfail(raises=AssertionError, reason="see the failing seeds of docs/simulation.md")
-@pytest.mark.parametrize("seed", [4016004, 4031218, 4034440])
-def test_a_seed_that_still_fails_keeps_every_promise(seed):
+@pytest.mark.xfail(raises=AssertionError, reason="a slow play precedes a leader's failure")
+@pytest.mark.parametrize("seed", [4004375, 4031218, 20002707])
+def test_decisions_resume_in_time_after_a_slow_play(seed):
     assert run_wavelength("simulate", "--seed", seed, check=False).returncode == 0
 
 
-@pytest.mark.parametrize("seed", [4005231, 4010950, 8009274, 4023444])
+@pytest.mark.parametrize("seed", [
+    4005231, 4010950, 8009274, 4023444, 4016004, 4034440, 20000258, 20020984])
 def test_a_failing_seed_of_the_last_sweep_keeps_every_promise(seed):
     assert run_wavelength("simulate", "--seed", seed, check=False).returncode == 0

@@ -163,9 +163,11 @@ void Leader::HandleNodeMessage(ConnectionId connection, const pb::NodeMessage& m
       __builtin_prefetch(&entry->connection_hook);
     }
   }
+  const Duration delay = sessions_.EstimateMessageDelay(*node, message);
   for (const pb::StreamReport& report : message.reports()) {
-    report_handler_.HandleReport(*node, report);
+    report_handler_.HandleReport(*node, report, delay);
   }
+  quarantine_.RecordMessage(*node);
   if (message.has_forwarded_capacity())
     report_handler_.HandleViewerlessStreams(message.forwarded_capacity());
   const bool was_up = sessions_.IsUp(*node);

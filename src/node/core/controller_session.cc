@@ -153,6 +153,9 @@ void ControllerSession::SendReports(std::vector<pb::StreamReport> reports, Insta
   std::erase_if(reports, [](const auto& report) { return report.kind() == pb::REPORT_NO_VIEWER; });
   if (reports.empty()) return;
   pb::NodeMessage message = MakeReportMessage(std::move(reports));
+  const auto shard = shard_by_connection_.find(leader_connection_);
+  if (shard == shard_by_connection_.end()) return;
+  message.set_ledger_time_us(GetLedgerTime(shard->second, now).value_or(0us).count());
   SendMessage(leader_connection_, message);
 }
 

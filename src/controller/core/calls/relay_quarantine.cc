@@ -12,15 +12,16 @@ constexpr size_t kStreamsPerRequiredClient = 4;
 // The duration doubles while the relay keeps failing, since each trial delays some startups.
 constexpr Duration kMinQuarantineDuration = 4s;
 constexpr Duration kMaxQuarantineDuration = 32s;
+// The shortest pause of a relay that can make a client time out. On a long path, such a relay
+// still acknowledges its commands in time, and so stays up.
+constexpr Duration kMinPauseDuration = kAmpleBufferSilenceTimeout - kAmpleBufferWriteInterval;
 
 }  // namespace
 
 void RelayQuarantine::RecordFailure(StreamId id, const StreamEntry& entry) {
   const NodeIndex relay = *entry.relay;
   if (context_.nodes[relay].GetAvailability() != NodeAvailability::kUp) return;
-  // A short outage explains the timeouts that are reported just after it.
-  const std::optional<LedgerTime> outage_time = context_.nodes[relay].outage_time;
-  if (outage_time && context_.ledger_time() - *outage_time < kAmpleBufferSilenceTimeout) return;
+  if (HasRecentOutage(relay)) return;
   const Instant now = context_.now;
   FailureRecord& record = records_[relay];
   if (now >= record.window_end) {
@@ -43,6 +44,23 @@ void RelayQuarantine::RecordFailure(StreamId id, const StreamEntry& entry) {
                                           kMinQuarantineDuration, kMaxQuarantineDuration);
   record.quarantine_end = now + record.quarantine_duration;
   context_.nodes.SetQuarantined(relay, true, context_.ledger_time());
+}
+
+void RelayQuarantine::RecordMessage(NodeIndex node) {
+  MessageTimes& times = message_times_[node];
+  if (context_.now - times.last_message_time.value_or(context_.now) >= kMinPauseDuration) {
+    times.silence_end = context_.now;
+  }
+  times.last_message_time = context_.now;
+}
+
+bool RelayQuarantine::HasRecentOutage(NodeIndex relay) const {
+  const std::optional<LedgerTime> outage_time = context_.nodes[relay].outage_time;
+  if (outage_time && context_.ledger_time() - *outage_time < kAmpleBufferSilenceTimeout)
+    return true;
+  const auto times = message_times_.find(relay);
+  return times != message_times_.end() &&
+         context_.now < times->second.silence_end + kAmpleBufferSilenceTimeout;
 }
 
 // At most one relay of a region is in quarantine, and never its last one.

@@ -16,6 +16,8 @@ class RelayQuarantine {
 
   // The stream's client reports that entry.relay has failed.
   void RecordFailure(StreamId id, const StreamEntry& entry);
+  // A message of the node has arrived.
+  void RecordMessage(NodeIndex node);
   // The node has a new session, so its earlier failures have an explanation.
   void ResetNode(NodeIndex node);
   void RunTimers();
@@ -29,10 +31,18 @@ class RelayQuarantine {
     Instant quarantine_end;
   };
 
+  struct MessageTimes {
+    std::optional<Instant> last_message_time;
+    Instant silence_end = Instant::min();  // Of the last one that can make clients time out.
+  };
+
+  // Whether an outage or a pause of the relay explains the timeouts that clients report now.
+  bool HasRecentOutage(NodeIndex relay) const;
   bool CanSpareRelay(NodeIndex relay) const;
 
   LeaderContext& context_;
   std::map<NodeIndex, FailureRecord> records_;
+  std::map<NodeIndex, MessageTimes> message_times_;
 };
 
 }  // namespace wavelength

@@ -112,6 +112,16 @@ void NodeSessions::HandleMessage(NodeIndex node, const pb::NodeMessage& message)
   HandleAcknowledgement(node, message);
 }
 
+Duration NodeSessions::EstimateMessageDelay(NodeIndex node, const pb::NodeMessage& message) const {
+  if (message.ledger_time_us() == 0) return 0us;
+  const NodeEntry& entry = context_.nodes[node];
+  // The node's ledger time is too early after this leader has adopted a later one.
+  const Instant write_time =
+      std::max({context_.ledger_origin + LedgerTime(message.ledger_time_us()),
+                GetAcknowledgedCommandTime(node), entry.connect_time});
+  return std::max(context_.now - write_time - entry.round_trip.min_round_trip(), 0us);
+}
+
 void NodeSessions::PutNodeRecord(pb::NodeRecord record, LogWriter::Callback on_durable) {
   context_.nodes.PutRecord(record, context_.ledger_time());
   pb::LogRecord log_record;

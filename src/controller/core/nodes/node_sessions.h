@@ -57,6 +57,9 @@ class NodeSessions {
   }
   // When the node wrote its last acknowledgement, and the reports before it.
   Instant GetReportTime(NodeIndex node) const { return sessions_[node].report_time; }
+  // By how much more than a round trip `message`, which has just arrived, was delayed. It is 0 if
+  // the message has no ledger time. Call it before HandleMessage.
+  Duration EstimateMessageDelay(NodeIndex node, const pb::NodeMessage& message) const;
   // The round trip of the shard's recent commands, to whichever node.
   PathTiming GetShardTiming() const { return shard_round_trip_.timing(); }
   // False for a short time after a takeover, while connected nodes have not answered yet.

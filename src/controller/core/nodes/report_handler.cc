@@ -25,7 +25,12 @@ bool HasViewerLeft(const LeaderContext& context, const pb::StreamReport& disconn
 
 }  // namespace
 
-void ReportHandler::HandleReport(NodeIndex relay, const pb::StreamReport& report) {
+void ReportHandler::HandleReport(NodeIndex relay, const pb::StreamReport& report, Duration delay) {
+  if (delay > 0us && report.has_disconnected_us()) {
+    pb::StreamReport current_report = report;
+    current_report.set_disconnected_us(report.disconnected_us() + delay.count());
+    return HandleReport(relay, current_report);
+  }
   const StreamId id = report.stream_id();
   if (report.kind() == pb::REPORT_REJECTED) {
     return changes_.HandleRejection(id, report.subject_generation());

@@ -18,7 +18,8 @@ class ReportHandler {
         queries_(queries),
         replanner_(replanner) {}
 
-  void HandleReport(NodeIndex relay, const pb::StreamReport& report);
+  // `delay` is the time for which the network has held `report`, as in a partition.
+  void HandleReport(NodeIndex relay, const pb::StreamReport& report, Duration delay = {});
   // For the reports of a relay that reaches this controller only through a peer.
   void HandleViewerlessStreams(const pb::ForwardedCapacity& forwarded);
 
