@@ -49,7 +49,7 @@ def run_scenario(options: argparse.Namespace, scenario_text: str, output_directo
     """Returns the report of `bench` or `simulate`, with the command's `exit_status` added.
 
     `options` are those of create_parser. Reservations that exceed a link's measured rate for over
-    MAX_MEASURED_OVERCOMMIT_S also fail the run, although `bench` only reports that time.
+    MAX_MEASURED_OVERCOMMIT_S also fail a simulated run, and are added to `first_violations`.
     """
     output_directory.mkdir(parents=True, exist_ok=True)
     scenario_file = output_directory / "scenario.toml"

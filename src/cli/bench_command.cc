@@ -3,6 +3,7 @@
 #include "cli/command.h"
 #include "protocol/json_text.h"
 #include "testbed/bench/bench.h"
+#include "testbed/bench/report_status.h"
 
 namespace wavelength {
 namespace {
@@ -16,10 +17,11 @@ struct BenchOptions {
 
 void PrintSummary(const boost::json::object& report,
                   const std::filesystem::path& output_directory) {
-  for (const char* key : {"admitted_count", "queued_count", "refused_count", "min_playing_count",
-                          "min_top_rendition_count", "failover_count", "max_failover_s",
-                          "downgrade_count", "max_overcommit_s", "decision_p99_ms",
-                          "startup_p99_ms", "seek_p99_ms", "byte_scale", "violation_count"}) {
+  for (const char* key :
+       {"admitted_count", "queued_count", "refused_count", "min_playing_count",
+        "min_top_rendition_count", "failover_count", "max_failover_s", "downgrade_count",
+        "max_overcommit_s", "max_measured_overcommit_s", "decision_p99_ms", "startup_p99_ms",
+        "seek_p99_ms", "byte_scale", "violation_count"}) {
     fmt::print("{:<24} {}\n", key, FormatJson(report.at(key)));
   }
   for (const char* key : {"first_violations", "crashes"}) {
@@ -37,11 +39,7 @@ Status PrintReport(const BenchOptions& options, const boost::json::object& repor
     PrintSummary(report, options.output_directory);
   }
   std::fflush(stdout);
-  const auto violation_count = report.at("violation_count").to_number<int64_t>();
-  const auto crash_count = report.at("crash_count").to_number<int64_t>();
-  if (violation_count == 0 && crash_count == 0) return {};
-  return MakeError(ErrorCode::kConflict, "{} promise violations and {} node crashes",
-                   violation_count, crash_count);
+  return GetReportStatus(report);
 }
 
 std::shared_ptr<BenchOptions> AddBenchOptions(CLI::App& command) {

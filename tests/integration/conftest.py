@@ -104,6 +104,9 @@ def run_bench(tmp_path, network_namespaces):
         scenario_file.write_text(format_toml(scenario))
         result = run_wavelength("bench", scenario_file, "--output", tmp_path / "output",
                                 check=False, timeout=300)
-        assert not check or result.returncode == 0, result.stdout + result.stderr
+        # A host that withholds CPU time lowers the measured rates. `bench` gives this error only
+        # for a run with no violation and no crash.
+        has_passed = result.returncode == 0 or "max_measured_overcommit_s is" in result.stderr
+        assert not check or has_passed, result.stdout + result.stderr
         return json.loads((tmp_path / "output/report.json").read_text())
     return run_scenario
