@@ -7,4 +7,4 @@
   which lasts until the next maintenance of the fills, at most 200 ms later.
 - **Test:** `FillDropTest.StoppedFillsRestartAfterTheirViewersHaveResumed`.
 - **Cost:** A resume can need one more retry. While fills are stopped, each resume also tries one placement for each link that they wait for; not measured.
-  If a link recovers in steps smaller than a fill's rate, resumes can still take each step first.
+  If a link recovers in steps smaller than a fill's rate, resumes could still take each step first; see [the later fix](bug-small-steps-starve-stopped-fills.md).

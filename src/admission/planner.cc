@@ -253,6 +253,7 @@ PlanOutcome Planner::ContinueStream(const StreamProgress& progress,
   // Resumes would take all of a recovered link, so they wait for the next maintenance of the fills.
   if (stream.reservation.state == pb::STREAM_SUSPENDED) {
     if (const auto link = state.cache_policy.FindLinkWithRestartableFill()) {
+      state.ledger.RecordRefusedResume(*link);
       return MakeRefusal({RefusalReason::kNoCapacity, link, ClosureReason::kCacheFill});
     }
   }
@@ -272,6 +273,9 @@ PlanOutcome Planner::ContinueStream(const StreamProgress& progress,
   if (shortage == nullptr) {
     std::get<StreamChange>(result).viewer_offset = progress.acknowledged_offset;
     return std::get<StreamChange>(result);
+  }
+  if (shortage->resource && stream.reservation.state == pb::STREAM_SUSPENDED) {
+    state.ledger.RecordRefusedResume(*shortage->resource);
   }
   // The viewer will ask again, and has priority over admissions and upgrades.
   if (shortage->resource && !shortage->exceeds_empty_resource) {

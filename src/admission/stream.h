@@ -105,6 +105,7 @@ struct PlannedStream {
     const size_t index = *ladder[rendition].FindScheduleIndex(client_buffer_size);
     return ladder[rendition].schedules()[index].curve_rate();
   }
+  Rate GetFloor() const { return GetCurveRate(renditions.lowest); }
 };
 
 }  // namespace wavelength

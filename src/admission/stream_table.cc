@@ -177,6 +177,8 @@ Reservation StreamTable::ExchangeReservation(StreamTableEntry& entry, Reservatio
   cache_.CountReservation(stream, -1);
   listener_(stream, -1);
   std::swap(stream.reservation, reservation);
+  if (reservation.state == pb::STREAM_SUSPENDED) suspended_floor_ -= stream.GetFloor();
+  if (stream.reservation.state == pb::STREAM_SUSPENDED) suspended_floor_ += stream.GetFloor();
   load_key_ = {};
   const std::vector<StreamSplice>& splices = stream.reservation.splices;
   stream.first_keyframe =

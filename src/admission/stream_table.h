@@ -58,6 +58,8 @@ class StreamTable {
   StreamTable(Ledger& ledger, Listener listener)
       : ledger_(ledger), cache_(ledger), listener_(std::move(listener)) {}
   const CacheIndex& cache() const { return cache_; }
+  // The sum of the floors that the suspended streams need to resume.
+  Rate suspended_floor() const { return suspended_floor_; }
 
   // Adds a stream that has no reservation. The result is valid until the stream is erased.
   const PlannedStream& Insert(PlannedStream stream);
@@ -112,6 +114,7 @@ class StreamTable {
   std::vector<StreamTableEntry> entries_;
   boost::unordered_flat_map<StreamId, uint32_t> entry_indices_;
   boost::unordered_flat_map<StreamId, PendingChange> pending_changes_;
+  Rate suspended_floor_;
   StreamLoad load_;
   std::pair<const Reservation*, LedgerTime> load_key_;  // What load_ was computed for.
   StreamLoad next_load_;                                // Scratch space.

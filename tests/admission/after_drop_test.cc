@@ -28,7 +28,6 @@ TEST(AfterDropTest, BackupsLeaveADroppedLinkForNodesWithCapacity) {
   }
 }
 
-// Expected to fail: a resume takes the best rendition that fits, and downgrades no other stream.
 TEST(AfterDropTest, EveryViewerResumesIfAPartialRecoveryCarriesAllFloors) {
   constexpr ResourceId kLink{0, ResourceKind::kEgress};
   TestNetwork network({.admission = {.max_cache_fraction = 0}, .origin_count = 1});
@@ -44,8 +43,7 @@ TEST(AfterDropTest, EveryViewerResumesIfAPartialRecoveryCarriesAllFloors) {
           network.planner.EstimateProgress(id, network.now), {}, network.now));
     }
   }
-  const size_t suspended_count = network.FindStreamsInState(pb::STREAM_SUSPENDED).size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(suspended_count, 0), "suspended_count");
+  EXPECT_THAT(network.FindStreamsInState(pb::STREAM_SUSPENDED), testing::IsEmpty());
 }
 
 TEST(AfterDropTest, StreamKeepsItsBackupIfNoOtherNodeHasCapacity) {

@@ -353,7 +353,9 @@ PlacementFailure CachePolicy::AccelerateFill(const PlannedStream& fill) {
 }
 
 void CachePolicy::AccelerateSlowFills(std::vector<StreamChange>& changes) {
-  blocked_fills_.clear();
+  for (const auto& [link, id] : std::exchange(blocked_fills_, {})) {
+    ledger_.GetResource(link).budget.stopped_fill = {};
+  }
   std::vector<const PlannedStream*> fills = streams_.cache().ListFills();
   std::ranges::stable_partition(fills, IsLowestRendition);
   for (const PlannedStream* fill : fills) {
@@ -362,8 +364,20 @@ void CachePolicy::AccelerateSlowFills(std::vector<StreamChange>& changes) {
     if (!failure) {
       changes.push_back(fill->MakePathChange(pb::CAUSE_CACHE_FILL));
     } else if (failure->resource && IsFillStopped(*fill)) {
-      blocked_fills_.emplace(*failure->resource, fill->id);
+      const bool is_first = blocked_fills_.emplace(*failure->resource, fill->id).second;
+      if (is_first && !failure->exceeds_empty_resource) ReserveRestart(*fill, *failure->resource);
     }
+  }
+}
+
+void CachePolicy::ReserveRestart(const PlannedStream& fill, ResourceId link) {
+  LedgerResource& resource = ledger_.GetResource(link);
+  const StoppedFill stopped{fill.GetMeanRate().ScaleBy(kMinFillSpeed), IsLowestRendition(&fill)};
+  // Free capacity would not help a fill that the floor limit blocks.
+  if (stopped.is_lowest_rendition ||
+      resource.GetBounds().floor + ledger_.scale().ConvertLoad(stopped.rate.count()) <=
+          resource.budget.floor_limit) {
+    resource.budget.stopped_fill = stopped;
   }
 }
 

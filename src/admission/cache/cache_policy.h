@@ -70,6 +70,8 @@ class CachePolicy {
   void AccelerateSlowFills(std::vector<StreamChange>& changes);
   // Leaves a pending change to kMinFillSpeed unless it fails.
   PlacementFailure AccelerateFill(const PlannedStream& fill);
+  // Until the next AccelerateSlowFills, resumes and upgrades leave room on `link` for `fill`.
+  void ReserveRestart(const PlannedStream& fill, ResourceId link);
   bool CanAccelerateFill(const PlannedStream& fill) const;
   bool ShouldEvict(const PlannedStream& fill, const CachedCopy& copy) const;
 

@@ -233,6 +233,10 @@ void Ledger::RequestShare(ResourceId link) {
   GetResource(link).budget.share_request_until = now() + kClosureDuration;
 }
 
+void Ledger::RecordRefusedResume(ResourceId link) {
+  GetResource(link).budget.resume_refused_until = now() + kClosureDuration;
+}
+
 void Ledger::CloseToAdmissionsAndUpgrades(ResourceId id, ClosureReason reason) {
   CloseToAdmissions(id, reason);
   ResourceBudget& budget = GetResource(id).budget;

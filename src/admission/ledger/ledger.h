@@ -81,6 +81,8 @@ class Ledger {
   void CloseToAdmissionsAndUpgrades(ResourceId id, ClosureReason reason);
   // For as long as a closure, other shards admit nobody on `link` and give up their spare.
   void RequestShare(ResourceId link);
+  // For as long as a closure, upgrades and fills leave room on `link` for the suspended streams.
+  void RecordRefusedResume(ResourceId link);
   // The sum on one link is limited to 15% of it.
   void AddSeekReserve(ResourceId link, Rate rate);
   void ClearSeekReserves();

@@ -23,6 +23,12 @@ struct OtherShards {
   LedgerTime expiry{};
 };
 
+// A cache fill that a drop has stopped, and that lacks a link's capacity to restart.
+struct StoppedFill {
+  Rate rate;  // At which it restarts; 0 if there is no such fill.
+  bool is_lowest_rendition = false;
+};
+
 // The capacity of one resource, and what besides reservations keeps streams off it.
 struct ResourceBudget {
   // What new streams leave free for seeks and resumes. The fraction is enough for the startup of
@@ -59,6 +65,7 @@ struct ResourceBudget {
   // Kept free for seeks ahead of unfinished cache fills.
   LoadUnits seek_reserve = 0;
   LoadUnits paused_floor = 0;  // The sum of the floors of paused streams.
+  StoppedFill stopped_fill;
   BurstBacklog burst_backlog;  // As of the last burst.
 
   LedgerTime closed_until{};  // The latest of closure_end_times.
@@ -66,6 +73,8 @@ struct ResourceBudget {
   LedgerTime first_arrival_time = LedgerTime::max();
   // Until then, the limit has fallen too recently for an upgrade.
   LedgerTime hold_down_until = LedgerTime::min();
+  // Until then, a suspended stream that it has refused is expected to ask again.
+  LedgerTime resume_refused_until = LedgerTime::min();
   LedgerTime congested_until{};     // Until then, a large drop may have left its streams late.
   LoadUnits limit_before_drop = 0;  // The highest since the last large drop.
   bool may_lack_spare = false;      // From a large drop until the link's backups fit again.

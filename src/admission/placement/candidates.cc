@@ -290,8 +290,7 @@ NodeList NodeRanker::RankBackupOrigins(NodeIndex primary, NodeList origins) {
 }
 
 PlacementFailure NodeRanker::CheckHeadroom() {
-  const LoadUnits floor =
-      ledger_.scale().ConvertLoad(stream_.GetCurveRate(stream_.renditions.lowest).count());
+  const LoadUnits floor = ledger_.scale().ConvertLoad(stream_.GetFloor().count());
   const std::span links(kRelayResourceKinds);
   if (auto failure = CheckAnyNode(stream_.region->relays, links.first(2), floor)) {
     return failure;

@@ -1,5 +1,7 @@
 #include "admission/placement/capacity_check.h"
 
+#include "admission/placement/recovery_headroom.h"
+
 namespace wavelength {
 
 std::optional<ClosureReason> FindClosure(const ResourceBudget& budget, const PlacementRules& rules,
@@ -78,9 +80,15 @@ bool CapacityCheck::ExceedsEmptyResource(const Claim& claim) {
           ExceedsFloorLimit(resource, peaks.floor - others.floor_limit));
 }
 
+LoadUnits CapacityCheck::ComputeHeadroom(const LedgerResource& resource) const {
+  return std::max(
+      ComputeSeekHeadroom(resource, rules_),
+      ComputeRecoveryHeadroom(ledger_, streams_, stream_, draft_, rules_.priority, resource));
+}
+
 bool CapacityCheck::FitsUpperBounds(LedgerResource& resource, LoadUnits added_peak) const {
   const LoadBounds bounds = resource.GetBounds();
-  const LoadUnits kept_free = resource.budget.held + ComputeSeekHeadroom(resource, rules_);
+  const LoadUnits kept_free = resource.budget.held + ComputeHeadroom(resource);
   return bounds.peak_demand + added_peak + kept_free <=
              std::min(resource.budget.GetAvailableRate(), resource.GetNearlyFullLoad()) &&
          !ExceedsFloorLimit(resource, bounds.floor + added_peak);
@@ -96,7 +104,7 @@ PlacementFailure CapacityCheck::CheckCapacities(const Claim& claim, const BlockL
   const bool is_optional = rules_.priority <= Priority::kUpgrade;
   const bool needs_measurement = is_optional || (rules_.needs_measurement && !claim.is_backup());
   const LoadUnits held = is_optional ? budget.held : 0;
-  const LoadUnits limit = budget.limit - ComputeSeekHeadroom(*claim.resource, rules_);
+  const LoadUnits limit = budget.limit - ComputeHeadroom(*claim.resource);
   if (fits((needs_measurement ? std::min(budget.GetAvailableRate(), limit) : limit) - held))
     return std::nullopt;
   const ResourceId id = claim.resource->id;

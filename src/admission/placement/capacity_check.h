@@ -48,6 +48,8 @@ class CapacityCheck {
   bool ExceedsEmptyResource(const Claim& claim);
   // Several fills must not take the whole floor limit, or an idle link would admit nobody.
   bool MustLeaveViewerFloor(const LedgerResource& resource) const;
+  // What the draft must leave free on `resource`, besides the spare and the holds.
+  LoadUnits ComputeHeadroom(const LedgerResource& resource) const;
   // A sufficient test that `added_peak` fits and leaves the resource not nearly full.
   bool FitsUpperBounds(LedgerResource& resource, LoadUnits added_peak) const;
   bool ExceedsFloorLimit(const LedgerResource& resource, LoadUnits floor_sum) const;

@@ -112,7 +112,7 @@ std::optional<Refusal> SetPlayableRenditions(PlannedStream& stream) {
 std::optional<Reservation> DraftJoinedSend(Ledger& ledger, const PlannedStream& stream,
                                            const PlaybackPosition& position,
                                            const SendOptions& options) {
-  const Rate floor = stream.GetCurveRate(stream.renditions.lowest);
+  const Rate floor = stream.GetFloor();
   std::optional<Rate> max_rate = stream.access_rate;
   if (options.max_floor_multiple) {
     const Rate limit = floor.ScaleBy(*options.max_floor_multiple);
