@@ -6,4 +6,4 @@
 - **Fix:** A leader that has planned a stream adopts at most 0.25 s, and replans the streams of a relay that is further ahead. A node discards a lead of over 0.25 s that has lasted for 10 s.
   Until its first plan, a former standby still adopts up to 3 s, which corrects the delay of a slow store.
 - **Test:** `LedgerTimeTest.ANodeThatIsTwoSecondsAheadDoesNotShiftAnAdmission`, `NodeLedgerTimeTest.DiscardsALastingLeadOfTwoSecondsButIgnoresABriefDelay`.
-- **Cost:** None measured. A second takeover within those 10 s, or a node of 0.2.0, can still cause such a jump.
+- **Cost:** None measured. A second takeover within those 10 s, or a node of 0.2.0, could still cause such a jump; see [the later fix](bug-second-takeover-shifts-time.md).

@@ -135,7 +135,7 @@ void ControllerCore::Flush(Instant now, Duration unix_time) {
 void ControllerCore::BecomeLeader(const pb::LogBatch& claim, Instant now) {
   leader_ = std::make_unique<Leader>(
       options_, effects_, follower_->ReleaseState(), LogPosition{claim.sequence(), claim.epoch()},
-      follower_->EstimateLedgerTime(now), follower_->has_followed_leader(), now);
+      follower_->EstimateLedgerTime(now), follower_->GetMaxLedgerTimeLag(), now);
   follower_.reset();
   for (const auto& [connection, hello] : connections_) leader_->HandleHello(connection, hello, now);
 }

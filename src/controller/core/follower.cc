@@ -61,6 +61,9 @@ std::span<const std::shared_ptr<const pb::LogBatch>> Follower::HandleReadResult(
     } else {
       log_end_seen_at_ = request_time_;
       has_reached_log_end_ = true;
+      if (!log_end_ || log_end_->sequence == last_batch_->sequence()) {
+        log_end_ = {last_batch_->sequence(), request_time_};
+      }
     }
   }
   UpdateUnloadedVersions(now);
@@ -95,13 +98,27 @@ bool Follower::ConsumeBatch(const std::shared_ptr<const pb::LogBatch>& batch, bo
 // behind: it stands still during an outage that this controller can outlast.
 void Follower::UpdateLedgerOrigin(const pb::LogBatch& batch, bool is_new, Instant now) {
   const Instant origin = now - LedgerTime(batch.ledger_time_us());
-  if (origin - ledger_origin_ > kMaxLedgerTimeError && (is_new || batch.epoch() != epoch())) {
+  bool is_ahead =
+      origin - ledger_origin_ > kMaxLedgerTimeError && (is_new || batch.epoch() != epoch());
+  // A batch is sealed only once its predecessor is durable, so this one was sealed after that read.
+  if (log_end_ && batch.sequence() > log_end_->sequence + 1) {
+    min_ledger_origin_ = log_end_->time - LedgerTime(batch.ledger_time_us());
+    log_end_.reset();
+    is_ahead |= *min_ledger_origin_ - ledger_origin_ > kMaxLedgerTimeJump;
+  }
+  if (is_ahead) {
     ledger_origin_ = origin;
     has_followed_leader_ = false;
     return;
   }
   ledger_origin_ = std::min(ledger_origin_, origin);
   has_followed_leader_ |= is_new && batch.reachable_node_count() > 0;
+}
+
+Duration Follower::GetMaxLedgerTimeLag() const {
+  if (!has_followed_leader_) return Duration::max();
+  if (!min_ledger_origin_) return kMaxLedgerTimeError;
+  return std::clamp(ledger_origin_ - *min_ledger_origin_, kMaxLedgerTimeJump, kMaxLedgerTimeError);
 }
 
 void Follower::UpdateUnloadedVersions(Instant now) {

@@ -33,8 +33,9 @@ class Follower {
   Status CheckConnectivity(Connectivity connectivity, Instant now) const;
 
   LedgerTime EstimateLedgerTime(Instant now) const { return now - ledger_origin_; }
-  // Whether that estimate continues the time of a leader that ran while this controller did.
-  bool has_followed_leader() const { return has_followed_leader_; }
+  // By how much that estimate can lag the time of the last leader. Duration::max() unless it
+  // continues the time of a leader that ran while this controller did.
+  Duration GetMaxLedgerTimeLag() const;
   const std::string& leader_name() const { return last_batch_->leader(); }
   uint64_t epoch() const { return last_batch_->epoch(); }
   LedgerTime replayed_time() const { return LedgerTime(last_batch_->ledger_time_us()); }
@@ -42,6 +43,12 @@ class Follower {
   std::unique_ptr<ShardState> ReleaseState() { return std::move(state_); }
 
  private:
+  // A read that started at `time` has found no batch after `sequence`.
+  struct LogEnd {
+    uint64_t sequence = 0;
+    Instant time;
+  };
+
   // `is_new`: the batch has only just been appended.
   bool ConsumeBatch(const std::shared_ptr<const pb::LogBatch>& batch, bool is_new, Instant now);
   void UpdateLedgerOrigin(const pb::LogBatch& batch, bool is_new, Instant now);
@@ -59,6 +66,8 @@ class Follower {
   std::shared_ptr<const pb::LogBatch> last_batch_ = std::make_shared<pb::LogBatch>();
   bool awaits_snapshot_ = false;  // Batches were trimmed: replay restarts at the next snapshot.
   Instant ledger_origin_;         // The local time at which the ledger time was 0.
+  std::optional<Instant> min_ledger_origin_;  // A recent lower bound of the leader's origin.
+  std::optional<LogEnd> log_end_;             // From which the next such bound follows.
 
   Status read_status_;  // Why the last read did not advance the replay.
   bool has_reached_log_end_ = false;

@@ -59,7 +59,7 @@ std::string_view DescribeTargetKind(pb::OperatorRecord::Kind kind) {
 
 Leader::Leader(const ControllerOptions& options, ControllerEffects& effects,
                std::unique_ptr<ShardState> state, LogPosition position, LedgerTime ledger_time,
-               bool has_followed_leader, Instant now)
+               Duration max_ledger_time_lag, Instant now)
     : state_(std::move(state)),
       context_{.options = options,
                .effects = effects,
@@ -70,7 +70,7 @@ Leader::Leader(const ControllerOptions& options, ControllerEffects& effects,
                .start_time = now,
                .now = now,
                .ledger_origin = now - ledger_time,
-               .has_followed_leader = has_followed_leader},
+               .max_ledger_time_lag = max_ledger_time_lag},
       log_(context_, position.sequence) {}
 
 // Runs before each event, so that a leader that was paused fails its old calls before the result

@@ -17,7 +17,7 @@ class Leader {
  public:
   Leader(const ControllerOptions& options, ControllerEffects& effects,
          std::unique_ptr<ShardState> state, LogPosition position, LedgerTime ledger_time,
-         bool has_followed_leader, Instant now);
+         Duration max_ledger_time_lag, Instant now);
 
   void HandleCall(CallId id, StreamCall call, Instant now);
   void HandleDroppedCalls() { viewers_.PostponeVanishing(); }

@@ -15,9 +15,9 @@ struct LeaderContext {
   const uint64_t epoch;
   const Instant start_time;
   Instant now;
-  Instant ledger_origin;             // The local time at which the ledger time was 0.
-  const bool has_followed_leader;    // See Follower.
-  bool has_planned_streams = false;  // This leader has admitted, replanned or queued one.
+  Instant ledger_origin;               // The local time at which the ledger time was 0.
+  const Duration max_ledger_time_lag;  // See Follower.
+  bool has_planned_streams = false;    // This leader has admitted, replanned or queued one.
 
   LedgerTime ledger_time() const { return now - ledger_origin; }
 };

@@ -190,10 +190,8 @@ void NodeSessions::AdoptLedgerTime(LedgerTime node_estimate) {
   // This or the former leader has planned streams without that time, and a jump would shift them.
   // Until it plans a stream, a former standby corrects the delay with which it has read the log.
   const Duration jump = node_estimate - context_.ledger_time();
-  if ((context_.has_planned_streams && jump > kMaxLedgerTimeJump) ||
-      (context_.has_followed_leader && jump > kMaxLedgerTimeError)) {
+  if (jump > (context_.has_planned_streams ? kMaxLedgerTimeJump : context_.max_ledger_time_lag))
     return;
-  }
   context_.ledger_origin = std::min(context_.ledger_origin, context_.now - node_estimate);
 }
 
