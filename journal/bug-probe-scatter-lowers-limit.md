@@ -2,8 +2,9 @@
 
 - **Finder:** a model's runs of [the drop matrix](final-matrices.md#what-the-fixes-cost).
 - **Symptom:** `declared_burst`, `declared_ramp` and `undeclared_burst` downgrade streams for a capacity drop, although no link drops.
-- **Fix:** None; this is open.
-- **Test:** `ProbeScatterTest`, an expected failure, for the second cause. `test_cpu_shortage.py` has false drops for lack of CPU time.
+- **Fix:** For the second cause. Once two long probes have carried a limit, only three in a row under its usable rate correct it. Each low one starts the next at once.
+- **Cost:** The correction of a confirmed limit takes two more probes, about 0.7 s. Meanwhile the link is overcommitted by at most 2%, because a larger drop makes it a suspect.
+- **Test:** `ProbeScatterTest`, for the second cause. `test_cpu_shortage.py` has false drops for lack of CPU time.
 
 With `--simulate`, none of 30 runs (seeds 1 to 10) had such a change, and three missed the played fraction, by at most 0.2 points. Nor did 16 simulated runs with repeated pauses of 30 to 200 ms of all origins or all relays.
 The real runs had 3 cores of a machine with a load average of about 200, so they overstate what an idle machine shows. The logs of the first report were not kept.
@@ -26,7 +27,10 @@ So `declared_burst` misses its 85% without any such change too.
    the scatter that TCP causes from that of the busy machine.
 3. Two of the 99 changes had no lower limit, and were logged in one batch with a seek. We infer that they [made room for its floor](../docs/admission.md#the-order-of-the-log), which is logged with the same cause.
 
-## Attempt
+## Attempts
 
 We skipped the correction once a probe had proven 97% of the limit since its last decrease. Two runs of `undeclared_burst` then had 164 and 21 changes. Each suspicion of a drop discards that proof, and short probes
-raise one every few seconds; the largest decrease did not come from the correction. The change was reverted. A correction that waits for more probes would again leave a real drop uncleared for over 2 s.
+raise one every few seconds; the largest decrease did not come from the correction. The change was reverted. A new limit must not wait for more probes, or a real drop would again be uncleared for over 2 s.
+
+We then logged the 268 long probes of two real runs of `undeclared_burst`, at a load average of over 200, with a rule of two low probes in a row. Applied to those results and limits, the former rule would have lowered the limit
+23 times, the rule of two 3 times, and the rule of three never. The runs had 2 and 298 changes. The second had one limit 31% too low, after probes of 86, 129 and 71%, which is the first cause. The rule of three was not run for real.

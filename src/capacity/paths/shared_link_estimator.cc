@@ -18,6 +18,10 @@ constexpr double kShortProbeError = 0.04;
 constexpr double kLongProbeError = 0.035;
 constexpr double kMinFullFraction = 0.95;  // Of the limit, like the next.
 constexpr double kMinBindingFraction = 0.85;
+// After this many long probes have carried a limit, it is not the result of one inflated window.
+constexpr int kMinConfirmingProbeCount = 2;
+// Long probes scatter by 3%, so this many in a row must be low to correct a confirmed limit.
+constexpr size_t kCorrectingProbeCount = 3;
 // Covers several probes, so that one window with little media closes no link. From the start
 // of a probe, and with the interval at which the caller expires measurements, it is within P1's 1
 // s.
@@ -148,19 +152,34 @@ void SharedLinkEstimator::HandleObservation(const LinkObservation& observation, 
 
 void SharedLinkEstimator::CorrectLimit(const LinkObservation& observation, Instant now) {
   const Rate limit = GetUpperBound();
+  const bool is_confirmed = confirming_probe_count_ >= kMinConfirmingProbeCount;
+  if (!is_confirmed && observation.is_long && observation.carried >= limit)
+    ++confirming_probe_count_;
   if (!observation.is_queued || observation.is_within_full_link || limit >= max_rate_) {
-    return queued_rate_.reset();
+    return queued_rates_.clear();
   }
   if (!observation.is_long || observation.has_pause) return;
   const Rate carried = observation.carried + observation.unreported_media;
   // A link that is not full becomes a suspect, which further probes measure.
-  if (carried < limit.ScaleBy(kMinBindingFraction)) return queued_rate_.reset();
+  if (carried < limit.ScaleBy(kMinBindingFraction)) return queued_rates_.clear();
   const Rate rate = std::max(carried, limit.ScaleBy(kMinFullFraction));
-  const std::optional<Rate> former_rate = std::exchange(queued_rate_, rate);
+  if (is_confirmed) return CorrectConfirmedLimit(rate, now);
+  const std::vector<Rate> former_rates = std::exchange(queued_rates_, {rate});
   if (IsFull(carried) && AddSlack(carried) < limit) return HandleSaturation(carried, now);
-  if (former_rate && *former_rate + rate < limit * 2) {
-    HandleSaturation((*former_rate + rate) / 2, now);
+  if (!former_rates.empty() && former_rates.back() + rate < limit * 2) {
+    HandleSaturation((former_rates.back() + rate) / 2, now);
   }
+}
+
+void SharedLinkEstimator::CorrectConfirmedLimit(Rate carried, Instant now) {
+  const auto covers_usable_rate = [&](Rate rate) { return AddSlack(rate) >= GetUpperBound(); };
+  if (covers_usable_rate(carried)) return queued_rates_.clear();
+  std::erase_if(queued_rates_, covers_usable_rate);  // The probe that confirmed the limit.
+  queued_rates_.push_back(carried);
+  if (queued_rates_.size() >= kCorrectingProbeCount) {
+    return HandleSaturation(std::ranges::max(queued_rates_), now);
+  }
+  next_remeasurement_time_ = now;
 }
 
 void SharedLinkEstimator::AddMeasurement(const LinkObservation& observation, Instant now) {
@@ -243,7 +262,8 @@ void SharedLinkEstimator::HandleSaturation(Rate carried, Instant now) {
   if (!has_configured_rate_) estimate_.nominal = std::max(estimate_.nominal, limit);
   estimate_.limit = limit;
   last_decrease_time_ = now;
-  queued_rate_.reset();
+  confirming_probe_count_ = 0;
+  queued_rates_.clear();
   CapMeasurements(limit);
   max_proven_rate_ = Rate();
   hold_down_ = ChooseHoldDown(limit, estimate_.nominal, last_increase_time_, now);
@@ -299,7 +319,8 @@ void SharedLinkEstimator::HandleRemeasurement(const LinkObservation& observation
 void SharedLinkEstimator::RaiseLimit(Rate limit, Instant now) {
   last_increase_time_ = now;
   decreases_.clear();
-  queued_rate_.reset();
+  queued_rates_.clear();
+  confirming_probe_count_ = 0;
   estimate_.limit = limit;
   estimate_.nominal = std::max(estimate_.nominal, limit);
   // Without a configured rate, a limit far above the demand is not worth more padding.

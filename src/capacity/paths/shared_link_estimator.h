@@ -116,6 +116,8 @@ class SharedLinkEstimator {
   void HandleRemeasurement(const LinkObservation& observation, Instant now);
   // Lowers a lowered limit that is a few percent too high, and so explains the link's queue.
   void CorrectLimit(const LinkObservation& observation, Instant now);
+  // The same for a limit that probes have carried. A low `carried` starts another long probe.
+  void CorrectConfirmedLimit(Rate carried, Instant now);
   // A saturated link carries its capacity, so any higher measurement is outdated.
   void CapMeasurements(Rate max_rate);
   void RaiseLimit(Rate limit, Instant now);
@@ -130,7 +132,8 @@ class SharedLinkEstimator {
   std::deque<Measurement> measurements_;
   Measurement restored_measurement_;  // Of the former leader. It admits nothing.
   Rate max_proven_rate_;              // Since the last drop.
-  std::optional<Rate> queued_rate_;   // Of the last long probe, if the link is still queued.
+  std::vector<Rate> queued_rates_;    // Of the last long probes, if the link is still queued.
+  int confirming_probe_count_ = 0;    // The long probes that have carried the current limit.
   bool is_rising_ = true;
   bool is_binding_ = false;  // The limit restricted the last probe.
 
