@@ -174,33 +174,39 @@ void DeliveryMonitor::ExplainLatePaths() {
     }
   }
   std::set<ResourceId> full_links;
+  // Media that waits for a link makes any path late, and at times only one. It also waits briefly
+  // on a link with room, so that does not restart the time after which a link is inferred.
+  std::set<ResourceId> waiting_links;
   for (const auto& [link, late_rate] : late_rates) {
     const LinkView view = ViewLink(link);
     const Rate whole_late_rate = ExtrapolateShare(late_rate, view.share_ppm);
     const Rate used = std::max(view.used, whole_late_rate);
-    // Media that waits for the link makes any path late, and at times only one.
-    const bool is_mostly_on_time =
-        late_path_counts[link] == 1 && whole_late_rate * 3 < used && !view.is_media_waiting;
-    const double min_fraction = is_mostly_on_time ? kMinFullFractionForOnePath : kMinFullFraction;
-    if ((view.limit > Rate() && used >= view.limit.ScaleBy(min_fraction)) || view.has_deep_drop ||
-        view.drop_time > context_.ledger_time() - kDropBacklogTime) {
+    const auto carries_fraction = [&](double fraction) {
+      return view.limit > Rate() && used >= view.limit.ScaleBy(fraction);
+    };
+    const bool is_mostly_on_time = late_path_counts[link] == 1 && whole_late_rate * 3 < used;
+    if (carries_fraction(is_mostly_on_time ? kMinFullFractionForOnePath : kMinFullFraction) ||
+        view.has_deep_drop || view.drop_time > context_.ledger_time() - kDropBacklogTime) {
       full_links.insert(link);
+    } else if (view.is_media_waiting && carries_fraction(kMinFullFraction)) {
+      waiting_links.insert(link);
+    } else {
+      continue;
     }
     const auto limit = limits_.find(link);
-    if (limit != limits_.end() && full_links.contains(link)) {
-      limit->second.PostponeIncrease(context_.now);
-    }
+    if (limit != limits_.end()) limit->second.PostponeIncrease(context_.now);
   }
   std::erase_if(explanation_times_, [&](const auto& entry) {
     return context_.now - entry.second >= kMinInferredLateDuration;
   });
   for (auto& [nodes, path] : late_paths_) {
     const bool is_origin_slow = FailsOwnProbes(nodes.first);
-    path.is_explained =
-        std::ranges::any_of(ListLinksOfPath(nodes.first, nodes.second), [&](ResourceId id) {
-          return full_links.contains(id) && !(is_origin_slow && id.is_shared_link());
-        });
-    if (path.is_explained) explanation_times_[nodes] = context_.now;
+    path.is_explained = false;
+    for (const ResourceId link : ListLinksOfPath(nodes.first, nodes.second)) {
+      if (is_origin_slow && link.is_shared_link()) continue;
+      path.is_explained |= full_links.contains(link) || waiting_links.contains(link);
+      if (full_links.contains(link)) explanation_times_[nodes] = context_.now;
+    }
   }
 }
 
