@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/capacity/model_backbone.h"
@@ -88,8 +87,7 @@ TEST(FalseDropTest, APathsShareOfAQueuedBackboneIsNoNewLink) {
   }
 }
 
-// A known exception of docs/promises.md.
-TEST(FalseDropTest, ExpectedFailureADropOfTheRelaysIsNotBlamedOnTheBackbone) {
+TEST(FalseDropTest, ADropOfTheRelaysIsNotBlamedOnTheBackbone) {
   ModelBackbone backbone(kAllPaths, std::nullopt);
   backbone.has_standing_queue = true;
   backbone.capacity = 40_Gbps;
@@ -100,7 +98,26 @@ TEST(FalseDropTest, ExpectedFailureADropOfTheRelaysIsNotBlamedOnTheBackbone) {
   backbone.RunFor(900ms);
   backbone.limits.regions.assign(2, 13_Gbps);
   backbone.RunFor(2s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(backbone.GetLimit(0), 0), "GetLimit");
+  EXPECT_EQ(backbone.GetLimit(0), 0);
+}
+
+TEST(FalseDropTest, ADropOfTheBackboneOutlastsAFailureOrASmallDropOfTheRelays) {
+  for (const bool is_failure : {false, true}) {
+    ModelBackbone backbone(kAllPaths, std::nullopt);
+    backbone.has_standing_queue = true;
+    backbone.capacity = 40_Gbps;
+    backbone.limits.relay_count = 8;
+    backbone.SetLoad(32_Gbps, 30_Gbps);
+    backbone.RunFor(2s);
+    backbone.capacity = 24_Gbps;
+    backbone.RunFor(900ms);
+    backbone.limits.regions.assign(2, is_failure ? 13_Gbps : 15_Gbps);
+    if (is_failure) backbone.limits.relay_count = 5;
+    for (int step = 0; step < 200; ++step) {
+      backbone.RunFor(10ms);
+      ASSERT_NEAR(backbone.GetLimit(0), 23.16, 0.05) << is_failure;
+    }
+  }
 }
 
 TEST(FalseDropTest, ADropOfTheOriginsIsNotBlamedOnADownlink) {

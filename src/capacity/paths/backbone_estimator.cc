@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "capacity/backlog_detector.h"
+#include "capacity/link_rates.h"
 #include "capacity/paths/padding_plan.h"
 #include "capacity/paths/path_probe.h"
 
@@ -300,16 +301,32 @@ bool BackboneEstimator::HasJustDropped(size_t origin, Instant now) const {
   return origin_drop_times_[origin] > now - kOriginDropTime;
 }
 
+bool BackboneEstimator::IsExplainedByRelayDrop(size_t index, const NodeLimits& limits) const {
+  const std::optional<Rate> limit = links_[index].estimate().limit;
+  // The links of a relay that has just failed were there while the limit was measured.
+  if (!limit || !former_limits_ || limits.relay_count != former_limits_->relay_count) return false;
+  Rate ingress;
+  Rate former_ingress;
+  for (const size_t region : link_paths_[index].destinations) {
+    ingress += limits.regions[region];
+    former_ingress += former_limits_->regions[region];
+  }
+  return ingress < former_ingress && AddSlack(*limit) >= ingress.ScaleBy(kMinFullIngressFraction);
+}
+
 void BackboneEstimator::ApplyNodeLimits(const NodeLimits& limits, Instant now) {
   for (size_t index = 0; index < links_.size(); ++index) {
     const std::vector<size_t>& origins = link_paths_[index].origins;
-    if (std::ranges::all_of(origins, [&](size_t i) { return HasJustDropped(i, now); }) &&
-        std::ranges::any_of(origins, [&](size_t i) { return origin_drop_times_[i] == now; })) {
+    const bool have_origins_dropped =
+        std::ranges::all_of(origins, [&](size_t i) { return HasJustDropped(i, now); }) &&
+        std::ranges::any_of(origins, [&](size_t i) { return origin_drop_times_[i] == now; });
+    if (have_origins_dropped || IsExplainedByRelayDrop(index, limits)) {
       links_[index].ForgetLimitSince(now - kOriginDropTime, now);
     }
     links_[index].HandleNodeLimits(SumNodeLimits(limits, link_paths_[index]),
                                    limits.unreachable_since, now);
   }
+  former_limits_ = limits;
 }
 
 void BackboneEstimator::HandleInterruptedProbe(const PathProbeReports& reports,

@@ -22,6 +22,7 @@ struct NodeLimits {
   std::vector<size_t> unreachable_origins;  // They execute no probe, but may still send media.
   // What the relays of each region have recently received, with the padding from other relays.
   std::map<size_t, Rate> received_rates;
+  size_t relay_count = 0;  // Of the relays whose own limits are in `regions`.
 };
 
 // One report for each origin of a NetworkLayout, if it has arrived in time.
@@ -83,6 +84,9 @@ class BackboneEstimator {
                                 Instant now, Duration max_report_age);
   void RecordOriginDrops(const NodeLimits& limits, Instant now);
   bool HasJustDropped(size_t origin, Instant now) const;
+  // Whether the relays' limits have just fallen so far that a probe of the link's rate would have
+  // been ignored.
+  bool IsExplainedByRelayDrop(size_t index, const NodeLimits& limits) const;
   void ApplyNodeLimits(const NodeLimits& limits, Instant now);
   // Whether `paths` had no queue beyond that of a wider resource.
   bool HasOuterQueue(const PathSet& paths, const ProbeEvidence& evidence) const;
@@ -104,6 +108,7 @@ class BackboneEstimator {
   PathGrid<Rate> media_;
   std::vector<Rate> origin_limits_;  // At the last probe.
   std::vector<Instant> origin_drop_times_;
+  std::optional<NodeLimits> former_limits_;  // At the last probe.
   std::optional<size_t> queued_origin_;
   std::vector<Suspect> suspects_;
   Duration round_trip_{};

@@ -154,6 +154,7 @@ NodeLimits PathProbeCoordinator::CollectNodeLimits() const {
       const std::optional<size_t> region = layout_.FindRegion(record.hello().region());
       if (!region) continue;
       limits.regions[*region] += AddSlack(Rate(record.capacity().ingress().limit_bps()));
+      ++limits.relay_count;
       if (sessions_.HasCurrentCapacity(node)) {
         limits.received_rates[*region] +=
             Rate(sessions_.GetReportedCapacity(node).ingress().carried_bps());
