@@ -3,14 +3,19 @@
 import contextlib
 import json
 import re
+import socket
 import subprocess
+import sys
+import time
 import tomllib
+from collections import Counter
 from pathlib import Path
 
 import psutil
 
 MIB = 1 << 20
 METRICS_BY_GAUGE = {"heap_allocated_bytes": "heap_mib", "relay_buffer_used_bytes": "pool_mib"}
+TCP_ESTABLISHED = 1
 
 # Values by "PROCESS/METRIC".
 Sample = dict[str, float]
@@ -30,6 +35,34 @@ def find_processes(state_directory: Path) -> dict[str, psutil.Process]:
             is_etcd = command.startswith("etcd ")
             processes[match[1].replace("store", "etcd") if is_etcd else match[1]] = process
     return processes
+
+
+def count_connections_by_remote_host(pid: int) -> Counter[str]:
+    """Counts the established TCP connections in the network namespace of process `pid`."""
+    rows = (line.split() for line in Path(f"/proc/{pid}/net/tcp").read_text().splitlines()[1:])
+    # A socket can appear twice if the table changes while it is read.
+    connections = {(row[1], row[2]) for row in rows if int(row[3], 16) == TCP_ESTABLISHED}
+    return Counter(socket.inet_ntoa(int(remote.split(":")[0], 16).to_bytes(4, sys.byteorder))
+                   for _, remote in connections)
+
+
+def sample_load(state_directory: Path) -> Sample:
+    """Counts each node's connections at the viewers' end, so one that a node leaks is not counted.
+
+    The load processes share one network namespace. Returns {} if none is running.
+    """
+    for process in psutil.process_iter(["cmdline"]):
+        command = " ".join(process.info["cmdline"] or [])
+        match = re.search(r" load .*--start-monotonic-us=(\d+)", command)
+        # Without TLS, only the paths of the scenario and the output identify the run.
+        if match and f"{state_directory.parent}/" in command:
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                counts = count_connections_by_remote_host(process.pid)
+                config = tomllib.loads((state_directory / "cluster.toml").read_text())
+                return {"load/time_s": time.monotonic() - int(match[1]) / 1e6,
+                        **{f"{node['name']}/viewer_connection_count": counts[node["host"]]
+                           for node in config["controller"] + config["relay"]}}
+    return {}
 
 
 def measure_pool_mib(relay_pid: int) -> float:
@@ -60,17 +93,22 @@ def fetch_text(state_directory: Path, name: str, pid: int, path: str) -> str:
 def sample_gauges(state_directory: Path, name: str, pid: int) -> Sample:
     text = fetch_text(state_directory, name, pid, "/metrics")
     values = dict(re.findall(r"(?m)^wavelength_(\w+) (\S+)", text))
-    return {f"{name}/{metric}": float(values[gauge]) / MIB
-            for gauge, metric in METRICS_BY_GAUGE.items() if gauge in values}
+    sample = {f"{name}/{metric}": float(values[gauge]) / MIB
+              for gauge, metric in METRICS_BY_GAUGE.items() if gauge in values}
+    if match := re.search(r"(?m)^wavelength_leader\{.*\} (\S+)", text):
+        sample[f"{name}/is_leader"] = float(match[1])
+    return sample
 
 
 def sample_ledger(state_directory: Path, controller_pid: int) -> Sample:
+    """Returns {} unless every shard answers, because a missing count is not 0."""
     text = fetch_text(state_directory, "controller-0", controller_pid, "/v1/resources")
-    if not text:
+    status = json.loads(text or "{}")
+    shards = status.get("shards")
+    if not shards or not all(shard["available"] for shard in shards):
         return {}
-    status = json.loads(text)
-    return {**{f"ledger/{key}": sum(shard.get(key, 0) for shard in status["shards"])
-               for key in ("stream_count", "cache_fill_count")},
+    return {**{f"ledger/{key}": sum(shard[key] for shard in shards)
+               for key in ("stream_count", "parked_count", "cache_fill_count")},
             **{f"ledger/{key}": sum(abs(resource.get(key, 0)) for resource in status["resources"])
                for amount in ("reserved", "backup_spare", "floor")
                for key in (f"{amount}_bps", f"{amount}_bytes")}}
@@ -78,7 +116,7 @@ def sample_ledger(state_directory: Path, controller_pid: int) -> Sample:
 
 def sample_cluster(state_directory: Path) -> Sample:
     """Omits the values of a process that exits meanwhile."""
-    sample: Sample = {}
+    sample = sample_load(state_directory)
     for name, process in find_processes(state_directory).items():
         data_directory = state_directory / "data" / name
         with contextlib.suppress(psutil.Error, FileNotFoundError, ProcessLookupError):
@@ -88,6 +126,7 @@ def sample_cluster(state_directory: Path) -> Sample:
             if name.startswith("relay"):
                 # The fixed pool stays resident up to its peak use. pool_mib shows its leaks.
                 memory_mib -= measure_pool_mib(process.pid)
+            sample[f"{name}/age_s"] = time.time() - process.create_time()
             sample[f"{name}/memory_mib"] = memory_mib
             sample[f"{name}/descriptor_count"] = process.num_fds()
             if data_directory.exists():
@@ -99,6 +138,6 @@ def sample_cluster(state_directory: Path) -> Sample:
                 sample[f"{name}/database_mib"] = database.stat().st_size / MIB
             if name == "controller-0":
                 sample |= sample_ledger(state_directory, process.pid)
-            if name.startswith("controller") or name == "relay-0":
+            if name.startswith(("controller", "relay")):
                 sample |= sample_gauges(state_directory, name, process.pid)
     return sample

@@ -2,7 +2,6 @@
 
 import argparse
 import json
-import runpy
 
 import pytest
 
@@ -20,16 +19,27 @@ def benchmark_modules(monkeypatch):
 def test_only_cache_fills_may_remain_in_the_last_two_minutes_of_a_soak(
         monkeypatch, tmp_path, key, end_s, expected):
     from matrix import cluster_sampler
-    soak = runpy.run_path(str(REPOSITORY / "benchmarks/soak"))
+    from matrix.leak_checks import POOL_KEY, check_final_reservations
 
     samples = []
     for time_s in range(0, 201, 5):
-        shard = {"stream_count": 0, "cache_fill_count": 0, key: int(time_s < end_s)}
+        shard = {"available": True, "stream_count": 0, "parked_count": 0, "cache_fill_count": 0,
+                 key: int(time_s < end_s)}
         text = json.dumps({"shards": [shard], "resources": []})
         monkeypatch.setattr(cluster_sampler, "fetch_text", lambda *arguments: text)
-        samples.append({"time_s": time_s, soak["POOL_KEY"]: 0,
+        samples.append({"time_s": time_s, "load/time_s": time_s, POOL_KEY: 0,
                         **cluster_sampler.sample_ledger(tmp_path, 0)})
-    assert soak["check_final_reservations"](samples) == expected
+    assert check_final_reservations(samples, []) == expected
+
+
+@pytest.mark.parametrize("shards", [
+    [], [{"available": False}], [{"available": False, "stream_count": 0}]])
+def test_a_shard_that_does_not_answer_has_no_stream_count(monkeypatch, tmp_path, shards):
+    from matrix import cluster_sampler
+
+    text = json.dumps({"shards": shards, "resources": []})
+    monkeypatch.setattr(cluster_sampler, "fetch_text", lambda *arguments: text)
+    assert cluster_sampler.sample_ledger(tmp_path, 0) == {}
 
 
 @pytest.mark.parametrize("overcommit_s, expected_status", [(2, 0), (2.1, 1)])
