@@ -7,4 +7,4 @@
 - **Test:** `test_a_failing_seed_of_the_last_sweep_keeps_every_promise[4023444]`.
 - **Cost:** None.
 
-The same sweep found seeds 4016004, 4031218 and 4034440, which pass on `a35f4fe` and are [still open](../docs/simulation.md#failing-seeds). No fix has been tried.
+The same sweep found seeds 4016004, 4031218 and 4034440, which pass on `a35f4fe`: [a quarantine](bug-quarantine-after-short-pause.md), [a slow play](bug-slow-play-before-takeover.md) and [a remeasurement](bug-remeasurement-renews-measured-rate.md).

@@ -50,9 +50,14 @@ def test_a_drop_of_99_percent_stalls_no_stream_that_it_does_not_suspend(tmp_path
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="a slow play precedes a leader's failure")
-@pytest.mark.parametrize("seed", [4004375, 4031218, 20002707])
+@pytest.mark.parametrize("seed", [4004375, 4031218, 20002707, 20006681])
 def test_decisions_resume_in_time_after_a_slow_play(seed):
     assert run_wavelength("simulate", "--seed", seed, check=False).returncode == 0
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the origin's own probes cannot lower its limit")
+def test_an_origin_without_cpu_time_is_detected_within_one_second():
+    assert run_wavelength("simulate", "--seed", 30007497, check=False).returncode == 0
 
 
 @pytest.mark.parametrize("seed", [
