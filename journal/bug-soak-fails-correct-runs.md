@@ -25,4 +25,6 @@ with a heap of up to 92, and kept 126. So that run says nothing about 30 minutes
 | A standby's resident memory | About 0.03 | 0.03 |
 | A leader's, in addition | 0.024 to 0.035 | 0.025 |
 
+A 3-minute run of the new code ended with 13 parked streams for 13 vanished viewers, and passes the check of the end. It first failed, because one slow sample had set the offset between the two clocks.
+
 Two steps are not explained, and can still fail a correct run: etcd's leader has 10 to 15 more descriptors than a follower, and a restarted `store` process keeps 10 to 25 MiB, differently at each start.

@@ -150,8 +150,8 @@ def check_final_reservations(samples: list[Sample], vanish_times_s: list[float])
     print("reservations after the last viewer:", remainder or 0)
 
     start_s = final_sample["time_s"] - FILL_RETENTION_S + SAMPLE_INTERVAL_S
-    load_start_s = next(sample["time_s"] - sample["load/time_s"]
-                        for sample in samples if "load/time_s" in sample)
+    load_start_s = median(sample["time_s"] - sample["load/time_s"]
+                          for sample in samples if "load/time_s" in sample)
     late_count = 0.0
     ledger = ledger_samples[0]
     for sample in samples:

@@ -182,6 +182,12 @@ def test_each_parked_stream_needs_a_viewer_that_vanished_recently(checks, vanish
     assert checks.check_final_reservations(samples, vanish_times_s) == expected
 
 
+def test_a_slow_first_sample_does_not_shift_the_times_of_vanished_viewers(checks):
+    samples = generate_final_samples(10, 135)
+    samples[0]["load/time_s"] += 10
+    assert checks.check_final_reservations(samples, [1])
+
+
 def test_a_stream_counts_while_the_controller_does_not_answer(checks):
     samples = generate_final_samples(150, 150)
     for sample in samples[14:32]:
