@@ -9,6 +9,7 @@
   at 1.3 to 2 times the floors, because a resume first sends the rest of a top-rendition interval and then fills its buffer.
   We did not force resumes and shed other streams for them: released floors hide load from the sum of floors, so two streams could suspend each other in turn.
 - **Test:** `AfterDropTest.EveryViewerResumesIfAPartialRecoveryCarriesAllFloors`; both `PartialRecoveryTest.FloorsOfSuspendedViewersPrecede...`.
+  The tester's script left nobody suspended in 6 of 7 runs. In the other, 1 of 26 viewers stayed suspended beside two of the top rendition; 40 runs of the planner alone did not repeat that.
 - **Cost:** A resume gets a lower rendition, and an upgrade later, where a link lacks room for all suspended streams of the shard, even those that would not cross it.
   Each shard counts only its own. A limit within about 1.3 times the floors still resumes the last viewers only as the others' buffers fill.
 

@@ -411,7 +411,13 @@ CapacityHold Planner::ConfirmChange(StreamId id) { return components_->streams.C
 void Planner::ReleaseHold(const CapacityHold& hold) { components_->ledger.AddHold(hold, -1); }
 
 void Planner::AbortChange(StreamId id, LedgerTime now) {
-  components_->AdvanceTo(now).streams.AbortChange(id);
+  Components& state = components_->AdvanceTo(now);
+  PlannedStream& stream = *state.streams.GetEntry(id).stream;
+  const LedgerTime planned_at = stream.reservation.planned_at;
+  if (stream.reservation.send && planned_at < now && !FitsAfterPendingChanges(id, now)) {
+    stream.unmeasured_aborts.RecordAbort(planned_at, now);
+  }
+  state.streams.AbortChange(id);
 }
 
 void Planner::PrefetchStreams(std::span<const StreamId> ids) const {

@@ -73,6 +73,26 @@ struct FillProgress {
   Bytes offset;
 };
 
+// A series of changes of one stream that were aborted because they exceeded a measured capacity.
+class UnmeasuredAborts {
+ public:
+  void RecordAbort(LedgerTime planned_at, LedgerTime now) {
+    if (now >= expiry_) start_time_ = planned_at;
+    expiry_ = now + kMaxRetryInterval;
+  }
+  // Whether the series has lasted for so long that no probe is likely to confirm that capacity.
+  bool IsProbeOverdue(LedgerTime now) const {
+    return now < expiry_ && now >= start_time_ + kProbeTimeout;
+  }
+
+ private:
+  static constexpr Duration kProbeTimeout = 1s;
+  static constexpr Duration kMaxRetryInterval = 2s;
+
+  LedgerTime start_time_{};
+  LedgerTime expiry_ = LedgerTime::min();
+};
+
 // A request and its current reservation. The schedules point into `title`.
 struct PlannedStream {
   StreamId id = 0;
@@ -91,6 +111,7 @@ struct PlannedStream {
   Reservation reservation;
   Keyframe first_keyframe;  // Of reservation.splices; StreamTable keeps it, for every reply.
   std::optional<FillProgress> fill_progress;
+  UnmeasuredAborts unmeasured_aborts;
   bool is_displaced = false;  // A pinned title needs this cache fill's buffer.
 
   uint64_t title_version() const { return title->title->version(); }

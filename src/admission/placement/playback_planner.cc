@@ -60,13 +60,15 @@ class OptionSearch {
     const bool is_origin_cut_off =
         stream_.reservation.uses_origin() &&
         ledger_.topology().IsCutOffFromLeader(stream_.reservation.path.origin, ledger_.now());
+    const bool can_await_probe =
+        !is_origin_cut_off && !stream_.unmeasured_aborts.IsProbeOverdue(ledger_.now());
     for (const PlanOption& option : ListPlanOptions()) {
       if (!option.AppliesTo(facts)) continue;
       if (saturated_link && option.priority == Priority::kForced) {
         return Shortage{RefusalReason::kUnmeasured, saturated_link};
       }
       // A cheaper plan is better than a stall during a probe.
-      rules.needs_measurement = ((facts & kInterrupted) != 0 || is_origin_cut_off) &&
+      rules.needs_measurement = ((facts & kInterrupted) != 0 || !can_await_probe) &&
                                 option.priority < Priority::kCritical;
       const PlacementFailure failure = TryOption(option, rules);
       if (!failure) return StreamChange{stream_.id, cause, position_.GetClockMode(), option.name};
