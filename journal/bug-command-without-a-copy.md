@@ -12,4 +12,3 @@ A repeated `takedown` sends its record again. A copy on the controllers' disks w
 **Test.** `test_commands_fail_until_an_origin_has_stored_them`.
 
 **Cost.** `revoke` exits with 1 while every origin is stopped, revoked or of 0.2.0. An origin of 0.1.1 cannot store a record, and still counts for one.
-A repeated rename answers `unchanged` without this check.

@@ -12,6 +12,6 @@ The scrubber ignores the change time, or each start after a `chown` or a copy of
 
 **Test.** `PublicationConfirmationTest.AVerificationNoticesAnOverwrittenFileAtOnce`, `test_replicas_that_are_overwritten_with_their_time_kept_are_not_unchanged`.
 
-**Cost.** A large file that was only touched can take longer than the 5 s that a controller waits; `ingest` then
-publishes the title again. Damage below the file system changes no time, and is still found only by a read or the scrub
+**Cost.** A file that was only touched is read once; see `bug-slow-verification-replaces-title.md`.
+Damage below the file system changes no time, and is still found only by a read or the scrub
 (an expected failure in `test_open_ingest_bugs.py`). To find it, each repeated `ingest` of an archive would read every replica from the disks that serve the viewers.

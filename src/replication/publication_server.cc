@@ -21,6 +21,7 @@ namespace wavelength {
 namespace {
 
 constexpr size_t kInventoryThreadCount = 8;
+constexpr Duration kVerificationTimeout = 20s;  // A publisher waits 30 s for the controller.
 
 Result<std::optional<uint64_t>> FindHexParameter(const ServerRequest& request,
                                                  std::string_view name) {
@@ -181,10 +182,21 @@ Result<bool> PublicationServer::HasDurableReplicas(const pb::VersionRecord& vers
   const int min_count = GetMinReplicaCount(roster);
   OriginAddressMap listed = roster.addresses;
   std::erase_if(listed, [&](const auto& entry) { return !HasIntactReplica(version, entry.first); });
+  std::mutex mutex;
+  Status verification_status;
   const auto holders = SelectOriginsByProbe(listed, [&](const pb::OriginAddress& origin) {
-    return context_.client.HasReplica(origin, version.manifest());
+    const Result<bool> is_intact =
+        context_.client.VerifyReplica(origin, version.manifest(), kVerificationTimeout);
+    const std::scoped_lock lock(mutex);
+    if (!is_intact) verification_status = is_intact.error();
+    return is_intact && *is_intact;
   });
   if (std::ssize(holders) >= min_count) return true;
+  // The publisher would encode an intact title again, and replace it.
+  if (!verification_status) {
+    return MakeError(ErrorCode::kUnavailable, "{}; repeat the command later",
+                     verification_status.error().message);
+  }
   const auto reachable = SelectOriginsByProbe(
       roster.addresses,
       [&](const pb::OriginAddress& origin) { return context_.client.IsReachable(origin); });
@@ -219,9 +231,14 @@ Result<HttpResponse> PublicationServer::ConfirmPublication(const ServerRequest& 
                       ParseMessageBody<pb::TitleConfirmation>(request.body));
   WL_ASSIGN_OR_RETURN(const auto revision, FindHexParameter(request, "revision"));
   if (!revision) return MakeInvalidArgument("the query lacks the parameter revision");
+  const std::string& title_id = request.path_parameters[0];
   WL_ASSIGN_OR_RETURN(const bool is_added,
-                      store_.AddConfirmation(request.path_parameters[0], *revision, confirmation));
-  return is_added ? MakeEmptyResponse() : MakeStaleRequestResponse();
+                      store_.AddConfirmation(title_id, *revision, confirmation));
+  if (!is_added) return MakeStaleRequestResponse();
+  // The command may repeat one that has changed the record, and has failed to copy it.
+  WL_ASSIGN_OR_RETURN(const pb::TitleRecord record, store_.ReadRecord(title_id));
+  if (record.current_version() != 0) WL_RETURN_IF_ERROR(LogOnOrigins(record));
+  return MakeEmptyResponse();
 }
 
 Result<HttpResponse> PublicationServer::ChangeLabel(const ServerRequest& request) {

@@ -17,6 +17,7 @@ constexpr Duration kRequestTimeout = 5s;
 constexpr Rate kMinDiskRate = 40_Mbps;
 // Covers the bytes that are still on a slow path after the last write.
 constexpr Duration kUploadTimeout = 30s;
+constexpr Duration kProbeInterval = 500ms;
 constexpr Duration kInventoryTimeout = 20s;
 constexpr Bytes kLocalReadSize = 256_KiB;
 
@@ -34,6 +35,7 @@ Status ReplicaClient::UploadVersion(const std::string& origin_url, const std::st
                                     const pb::TitleManifest& manifest,
                                     const std::filesystem::path& directory) {
   WL_ASSIGN_OR_RETURN(pb::TitleManifest missing, OfferManifest(origin_url, write_token, manifest));
+  if (missing.files().empty()) return {};
   for (const pb::TitleFile& file : missing.files()) {
     HttpRequest request{
         .method = "PUT",
@@ -94,11 +96,34 @@ Result<std::string> ReplicaClient::FetchFile(uint64_t version, const pb::TitleFi
 }
 
 bool ReplicaClient::HasReplica(const pb::OriginAddress& origin, const pb::TitleManifest& manifest) {
-  const Result<HttpResponse> response =
-      SendReadRequest(origin, MakeManifestOffer(manifest), {.timeout = kRequestTimeout});
+  const Result<bool> is_intact = VerifyReplica(origin, manifest, kRequestTimeout);
+  return is_intact && *is_intact;
+}
+
+Result<bool> ReplicaClient::VerifyReplica(const pb::OriginAddress& origin,
+                                          const pb::TitleManifest& manifest, Duration timeout) {
+  const Instant deadline = ReadClock() + timeout;
+  const Result<HttpResponse> response = SendReadRequest(
+      origin, MakeManifestOffer(manifest), MakeOfferOptions(origin.internal_url(), timeout));
+  if (!response && ReadClock() >= deadline) {
+    return MakeError(ErrorCode::kUnavailable, "{} is still verifying {}", origin.name(),
+                     DescribeVersion(manifest));
+  }
   if (!response) return false;
   const auto missing = ParseMessageBody<pb::TitleManifest>(response->body);
   return missing && missing->files().empty();
+}
+
+HttpCallOptions ReplicaClient::MakeOfferOptions(const std::string& origin_url, Duration timeout) {
+  pb::OriginAddress origin;
+  origin.set_internal_url(origin_url);
+  auto is_silent = [this, origin, probe_time = ReadClock() + kProbeInterval]() mutable {
+    if (ReadClock() < probe_time) return false;
+    const bool is_reachable = IsReachable(origin);
+    probe_time = ReadClock() + kProbeInterval;
+    return !is_reachable;
+  };
+  return {.timeout = timeout, .is_cancelled = std::move(is_silent)};
 }
 
 bool ReplicaClient::IsReachable(const pb::OriginAddress& origin, const std::stop_token& stop,
@@ -136,8 +161,11 @@ Result<pb::TitleManifest> ReplicaClient::OfferManifest(const std::string& origin
                                                        const pb::TitleManifest& manifest) {
   HttpRequest request = MakeManifestOffer(manifest);
   request.headers.Add(kWriteTokenHeader, write_token);
+  Duration timeout = kUploadTimeout;
+  for (const pb::TitleFile& file : manifest.files())
+    timeout += Bytes(file.size_bytes()) / kMinDiskRate;
   WL_ASSIGN_OR_RETURN(const HttpResponse response,
-                      SendRequest(origin_url, request, {.timeout = kRequestTimeout}));
+                      SendRequest(origin_url, request, MakeOfferOptions(origin_url, timeout)));
   return ParseMessageBody<pb::TitleManifest>(response.body);
 }
 

@@ -40,6 +40,9 @@ class ReplicaClient {
 
   // Whether the origin knows of no damage in its replica.
   bool HasReplica(const pb::OriginAddress& origin, const pb::TitleManifest& manifest);
+  // The same, but it fails if `timeout` passes while the origin answers other requests.
+  Result<bool> VerifyReplica(const pb::OriginAddress& origin, const pb::TitleManifest& manifest,
+                             Duration timeout);
 
   // Whether the origin sends any response.
   bool IsReachable(const pb::OriginAddress& origin, const std::stop_token& stop = {},
@@ -54,6 +57,9 @@ class ReplicaClient {
  private:
   Result<HttpResponse> SendReadRequest(const pb::OriginAddress& origin, HttpRequest request,
                                        const HttpCallOptions& options);
+  // Before it answers an offer, an origin reads each file whose inode has changed, as after a
+  // `chown`. So `timeout` can be long, and the call is cancelled if the origin is not reachable.
+  HttpCallOptions MakeOfferOptions(const std::string& origin_url, Duration timeout);
   // The origin installs the version if it can. Returns the files that it lacks.
   Result<pb::TitleManifest> OfferManifest(const std::string& origin_url,
                                           const std::string& write_token,

@@ -1,6 +1,7 @@
 """The audit record of a shard that is removed as docs/deployment.md describes."""
 
 import contextlib
+import shutil
 import tomllib
 
 import pytest
@@ -19,6 +20,17 @@ def set_controller_count(site, count):
                                 for index, controller in enumerate(config["controller"][:count])]
         return format_toml(config)
     site.edit_configuration(edit)
+
+
+def restart_remaining_nodes(site):
+    for name in ("controller-0", "origin-0"):
+        site.install_files(name)
+        site.restart_node(name)
+
+
+def apply_configuration(site, text):
+    site.edit_configuration(lambda _: text)
+    restart_remaining_nodes(site)
 
 
 def query_events(site, parameters=""):
@@ -46,10 +58,9 @@ def site(tmp_path_factory):
             "drain", "origin-0", "--timeout", "0", check=False).returncode == 0, 60)
         wait_until(lambda: list_event_shards(instance) == {0, 1})
         instance.stop_node("controller-1")
+        shutil.copy(instance.directory / "cluster.toml", instance.root / "former.toml")
         set_controller_count(instance, 1)
-        for name in ("controller-0", "origin-0"):
-            instance.install_files(name)
-            instance.restart_node(name)
+        restart_remaining_nodes(instance)
         yield instance
 
 
@@ -59,6 +70,17 @@ def test_query_lists_a_removed_shard_that_had_batches_in_its_period(site):
     assert later_page["unreachable_shards"] == []
 
 
-@pytest.mark.xfail(strict=True, reason="no other controller takes over a removed shard's archive")
 def test_query_returns_the_events_of_a_removed_shard(site):
-    assert wait_until(lambda: list_event_shards(site)) == {0, 1}
+    """Follows "Query a removed shard"."""
+    removed_config = (site.directory / "cluster.toml").read_text()
+    apply_configuration(site, (site.root / "former.toml").read_text())
+    site.install_files("controller-1")
+    site.start_node("controller-1")
+    wait_until(lambda: list_event_shards(site) == {0, 1}, 60)
+    page = wait_until(lambda: (page := query_events(site)).get("unreachable_shards") == [] and page)
+    assert page["missing_batches"] == []
+    assert (1, "origin-0") in {(event["shard"], event["target"]) for event in page["events"]}
+
+    site.stop_node("controller-1")
+    apply_configuration(site, removed_config)
+    wait_until(lambda: list_event_shards(site) == {0}, 60)

@@ -221,7 +221,8 @@ class RunningController final : public ControllerServer {
                             .monitor = monitor_,
                             .recorder = recorder_,
                             .formatter = formatter_,
-                            .foreign_shards = foreign_shards_};
+                            .foreign_shards = foreign_shards_,
+                            .fence = fence_};
   AbandonedEventReporter abandoned_events_{EtcdClient(inputs_.store), MakeReplicationHooks()};
   std::jthread abandoned_event_thread_ =
       StartPeriodicThread([this](const std::stop_token&) { return ReportAbandonedEvents(); });

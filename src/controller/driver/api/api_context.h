@@ -10,6 +10,7 @@
 #include "controller/driver/settings_view.h"
 #include "controller/driver/shard_router.h"
 #include "controller/driver/status/shard_monitor.h"
+#include "controller/driver/store_fence.h"
 #include "replication/controller_titles.h"
 
 namespace wavelength {
@@ -40,6 +41,7 @@ struct ApiContext {
   AuditRecorder& recorder;
   const EventFormatter& formatter;
   const ForeignShardMonitor& foreign_shards;
+  const StoreFence& fence;
 };
 
 // docs/api.md describes the routes.

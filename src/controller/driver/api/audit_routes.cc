@@ -23,6 +23,9 @@ constexpr size_t kLogPageSize = 480 << 10;
 
 // The last event that the earlier pages had of each shard: "SHARD.SEQUENCE.INDEX", joined by dots.
 using EventCursor = std::map<uint32_t, EventPosition>;
+// The sequence of this entry is the creation time of the store. Release 0.2.0 takes it for a shard
+// that it does not query, and preserves it.
+constexpr uint32_t kStoreCursorKey = INT32_MAX;
 
 Result<EventCursor> ParseCursor(const std::string& text) {
   std::vector<std::string> parts;
@@ -47,6 +50,18 @@ std::string FormatCursor(const EventCursor& cursor) {
     parts.push_back(fmt::format("{}.{}.{}", shard, position.sequence, position.index));
   }
   return boost::join(parts, ".");
+}
+
+// Fails if `cursor` is of another store, and otherwise adds this store to it unless it is empty.
+Status BindCursorToStore(const StoreFence& fence, EventCursor& cursor) {
+  const auto creation_time_us =
+      static_cast<uint64_t>(fence.GetIdentity().value_or(pb::StoreIdentity()).creation_time_us());
+  if (cursor.empty() || creation_time_us == 0) return {};
+  const auto entry = cursor.try_emplace(kStoreCursorKey, EventPosition{creation_time_us, 0}).first;
+  if (entry->second.sequence == creation_time_us) return {};
+  return MakeError(ErrorCode::kConflict,
+                   "the cursor is of another store's log, as after a loss of the store; query "
+                   "again without it");
 }
 
 std::optional<Duration> ParseTimestamp(const std::string& text) {
@@ -173,6 +188,7 @@ Task<Result<HttpResponse>> CollectEvents(const ApiContext& context, ServerReques
   WL_CO_ASSIGN_OR_RETURN(EventQuery query, DecodeEventQuery(request.target));
   WL_CO_ASSIGN_OR_RETURN(EventCursor cursor,
                          ParseCursor(FindQueryParameter(request.target, "cursor").value_or("")));
+  WL_CO_RETURN_IF_ERROR(BindCursorToStore(context.fence, cursor));
   if (cursor.contains(context.self.shard)) query.after = cursor[context.self.shard];
   const auto starts_at_end = [&](uint32_t shard) {
     return StartsAtLogEnd(request.target) && !cursor.contains(shard);
@@ -217,6 +233,8 @@ Task<Result<HttpResponse>> CollectEvents(const ApiContext& context, ServerReques
     cursor[event.at("shard").to_number<uint32_t>()] = {event.at("sequence").to_number<uint64_t>(),
                                                        event.at("index").to_number<int>()};
   }
+  // The cursor may have been empty, or the store's identity unknown, before the queries.
+  WL_CO_RETURN_IF_ERROR(BindCursorToStore(context.fence, cursor));
   json::object body;
   body["has_more"] = events.size() == query.limit;
   body["cursor"] = FormatCursor(cursor);
