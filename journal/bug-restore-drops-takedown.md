@@ -12,9 +12,6 @@ the backup.
 command about that title. A backup also marks removed titles whose takedown is in force, so a takedown outlasts a second loss. The title is
 still restored as removed: the other shards learn of the setting by polling, and must not play it meanwhile.
 
-**Test.** `test_restore_repeats_the_takedowns_that_were_in_force`. The two cases below have expected failures in the same file. Marking removed
-titles too was rejected: it raises a restored record's revision, after which a late origin's newer record is ignored.
+**Test.** `test_restore_repeats_the_takedowns_that_were_in_force`.
 
-**Cost.** New fields in the unreleased backup format 3 and in the reply. The origins have no copy of a takedown or undo that is given while
-the title is removed, so there the backup decides. If every origin that has the mark misses the restore, the title is only removed when one
-returns.
+**Cost.** New fields in the unreleased backup format 3 and in the reply. `bug-takedown-that-the-backup-lacks.md` has the cases that this missed.

@@ -7,14 +7,14 @@ published the title again. The repeated `restore` printed "0 differences" while 
 
 **Cause.** The differences ignored the takedown of a published title, and `restore` never undoes a takedown.
 
-**Fix.** Partial. `restore` lists a published title whose takedown is in force as `withdrawn`. If it repeats takedowns while an origin is
-missing, it says to repeat any undo. The takedown remains until `takedown --undo`. Rejected, by reading the code:
+**Fix.** `restore` lists a published title whose takedown is in force as `withdrawn`. A restored setting states the revision of the record
+that it came from, and an operator's command states none. A newer record without the mark undoes only a restored takedown, and only if
+that record replaces the restored one, which proves that it is from the lost store. The write is conditional on the setting's key, so it
+cannot undo an operator's concurrent command.
 
-- Repeating takedowns only once every origin answers. The origins replace the marked record with the restored one, which has no mark, so a
-  valid takedown would be lost and an `ingest` would make the title playable. That is the worse error.
-- Undoing the takedown when a newer record arrives. The setting does not say whether `restore` or an operator wrote it, so this could undo a
-  confirmed takedown. It needs a new field.
+Rejected: repeating takedowns only once every origin answers. An origin may never return, and an `ingest` would meanwhile make the title playable.
 
-**Test.** `tests/integration/test_late_takedown_undo.py`; the undo is an expected failure.
+**Test.** `tests/integration/test_late_takedown_undo.py`, `RecoveredTakedownTest`.
 
-**Cost.** A `restore` on a live cluster also lists the titles that are taken down.
+**Cost.** A new field in the stored settings. A `restore` on a live cluster also lists the titles that are taken down. A stolen origin that is not
+revoked can undo a restored takedown, as it could have hidden it from the restore; a repeated `takedown` prevents that.

@@ -83,8 +83,6 @@ void PrintRestoreSummary(const RestoreSummary& summary, bool prints_json) {
   fmt::print(
       "No answer from {}. Repeat the restore once they run: they may know of later changes\n",
       fmt::join(origins, ", "));
-  if (!taken_down.empty())
-    fmt::print("If one of these takedowns had been undone, repeat its `takedown --undo`\n");
 }
 
 CommandAction ConfigureRestore(CLI::App& command) {

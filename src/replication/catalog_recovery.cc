@@ -39,7 +39,6 @@ CatalogRecovery::CatalogRecovery(const pb::StoreBackup& backup) {
     if (!record.versions().empty())
       titles_[record.title_id()].taken_down_version = record.versions(0);
     if (record.is_taken_down()) titles_[record.title_id()].taken_down_revision = record.revision();
-    record.clear_is_taken_down();
     record.clear_versions();
     AddRecord(record);
   }
@@ -59,20 +58,24 @@ void CatalogRecovery::AddRecord(const pb::TitleRecord& record) {
   // Changes by release 0.1.1 have equal revisions. An origin then overrides the backup.
   if (!evidence.newest_record || !IsNewerRecord(*evidence.newest_record, record)) {
     evidence.newest_record = record;
+    if (evidence.taken_down_revision == record.revision())
+      evidence.newest_record->set_is_taken_down(true);
   }
   for (const pb::VersionRecord& version : record.versions()) {
     evidence.recorded_versions.try_emplace(version.manifest().version(), version);
   }
 }
 
-std::set<std::string> CatalogRecovery::ListTakenDownTitles() const {
-  std::set<std::string> title_ids;
+Result<RecoveredTakedowns> CatalogRecovery::ListTakedowns(const TitleStore& store) const {
+  WL_ASSIGN_OR_RETURN(TitleChanges stored, store.ReadChanges(std::nullopt));
+  std::map<std::string, pb::TitleRecord> records;
+  for (pb::TitleRecord& record : stored.records) records[record.title_id()].Swap(&record);
+  RecoveredTakedowns takedowns;
   for (const auto& [title_id, evidence] : titles_) {
-    const std::optional<pb::TitleRecord>& record = evidence.newest_record;
-    if (record && (record->is_taken_down() || evidence.taken_down_revision == record->revision()))
-      title_ids.insert(title_id);
+    if (evidence.newest_record)
+      AddRecoveredTakedown(records[title_id], *evidence.newest_record, takedowns);
   }
-  return title_ids;
+  return takedowns;
 }
 
 Result<pb::RestoreReply> CatalogRecovery::WriteRecords(

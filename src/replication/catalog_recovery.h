@@ -18,8 +18,8 @@ class CatalogRecovery {
 
   void AddInventory(const std::string& origin, const pb::OriginInventory& inventory);
 
-  // Those that are taken down according to the newest evidence.
-  std::set<std::string> ListTakenDownTitles() const;
+  // The takedowns and undos in the newest evidence. Blocks.
+  Result<RecoveredTakedowns> ListTakedowns(const TitleStore& store) const;
 
   // Returns the count of titles that it published, and every difference from the backup. Blocks.
   // Undoes a removal only while the store's fence is `fence`, and otherwise fails with kConflict.
@@ -34,7 +34,7 @@ class CatalogRecovery {
   struct Evidence {
     std::optional<pb::VersionRecord> backup;
     std::optional<pb::VersionRecord> taken_down_version;  // At the time of the backup.
-    // The backup's revision, if the takedown was in force. A removed title has no other mark of it.
+    // The backup's revision, if the takedown was in force. The record's mark can lag behind that.
     std::optional<uint64_t> taken_down_revision;
     std::optional<pb::TitleRecord> newest_record;
     std::map<uint64_t, pb::VersionRecord> recorded_versions;

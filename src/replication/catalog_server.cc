@@ -97,9 +97,24 @@ Result<HttpResponse> CatalogServer::ReadUpdate(const std::string& origin,
   return MakeMessageResponse(update);
 }
 
+Status CatalogServer::RestoreTakedowns(
+    const std::map<std::string, pb::ReplicaReport>& reports) const {
+  RecoveredTakedowns takedowns;
+  for (const auto& [title_id, report] : reports) {
+    if (!report.has_recovered_record() || report.recovered_record().title_id() != title_id)
+      continue;
+    WL_ASSIGN_OR_RETURN(const pb::TitleRecord record, store_.ReadRecord(title_id));
+    if (IsRestoredRecord(record))
+      AddRecoveredTakedown(record, report.recovered_record(), takedowns);
+  }
+  if (!takedowns.empty()) WL_RETURN_IF_ERROR(hooks_.restore_takedowns(takedowns));
+  return {};
+}
+
 Result<HttpResponse> CatalogServer::RecordReplicas(const std::string& origin,
                                                    const std::string& body) const {
   WL_ASSIGN_OR_RETURN(const auto reports, ParseReports(body));
+  WL_RETURN_IF_ERROR(RestoreTakedowns(reports));
   const auto title_ids = std::views::keys(reports);
   Result<OriginRoster> roster = store_.ReadRoster();
   const auto apply_report = [&](pb::TitleRecord& record) {

@@ -30,6 +30,9 @@ class CatalogServer {
   Result<HttpResponse> RegisterOrigin(const std::string& origin, const std::string& body) const;
   Result<HttpResponse> ReadUpdate(const std::string& origin, const std::string& body) const;
   Result<HttpResponse> RecordReplicas(const std::string& origin, const std::string& body) const;
+  // Stores the takedowns and undos in the records of an origin that has missed a restore. The
+  // origin repeats a report only until its record is adopted, so this must come first.
+  Status RestoreTakedowns(const std::map<std::string, pb::ReplicaReport>& reports) const;
 
   const TitleStore store_;
   const ClusterSecret secret_;

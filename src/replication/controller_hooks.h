@@ -20,8 +20,11 @@ struct ControllerHooks {
   std::function<Result<pb::Revocations>()> read_revocations;
   std::function<Result<std::vector<std::string>>(const std::set<std::string>&)> restore_revocations;
   std::function<bool(const std::string& title_id)> is_taken_down;
-  // Like restore_revocations, for the takedowns of titles.
-  std::function<Result<std::vector<std::string>>(const std::set<std::string>&)> restore_takedowns;
+  // Both block. The first stores the states that no operator's command or later state overrides,
+  // and returns every title whose takedown is a restored one. The second waits until they are in
+  // force on this controller.
+  std::function<Result<std::vector<std::string>>(const RecoveredTakedowns&)> restore_takedowns;
+  std::function<Status()> wait_for_takedowns;
   // It blocks, and has the controllers of older stores stopped.
   std::function<Status()> mark_store_restored;
 };

@@ -56,7 +56,7 @@ class ReplicatedControllerTitles final : public ControllerTitles {
     std::set<std::string> undone_ids = updater_.GetTakenDownTitleIds();
     for (const std::string& title_id : title_ids) {
       if (undone_ids.erase(title_id) > 0) continue;
-      if (!updater_.IsPublished(title_id)) continue;
+      if (!updater_.HasRecord(title_id)) continue;
       WL_RETURN_IF_ERROR(server_.MarkTakedown(title_id, /*is_taken_down=*/true));
     }
     for (const std::string& title_id : undone_ids) {

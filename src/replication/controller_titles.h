@@ -37,8 +37,8 @@ class ControllerTitles {
   // are unchanged.
   virtual Status SetDrainedNodes(std::span<const std::string> names) = 0;
 
-  // Marks exactly these published titles as taken down, so that a restore does not publish them.
-  // Blocks, unless they are marked.
+  // Marks exactly these titles as taken down, so that a restore repeats that. It skips a title that
+  // was never published. Blocks, unless they are marked.
   virtual Status SetTakenDownTitles(std::span<const std::string> title_ids) = 0;
 
   // Each has the origins keep a copy for a restore, and fails unless one does. Both block.

@@ -73,16 +73,14 @@ void PublicationServer::AddRoutes(HttpRouter& router, ControllerHooks hooks) {
 }
 
 Status PublicationServer::MarkTakedown(const std::string& title_id, bool is_taken_down) {
-  return store_.UpdateRecord(title_id, [&](pb::TitleRecord& record) {
-    if (record.is_taken_down() != is_taken_down) AdvanceRevision(record);
-    record.set_is_taken_down(is_taken_down);
-  });
+  return store_.UpdateRecord(
+      title_id, [&](pb::TitleRecord& record) { SetTakedownMark(record, is_taken_down); });
 }
 
 Status PublicationServer::SendTakedown(const std::string& title_id, bool is_taken_down) {
   WL_ASSIGN_OR_RETURN(const pb::TitleRecord record, store_.ReadRecord(title_id));
   if (record.revision() == 0 && record.versions().empty()) return {};  // It was never published.
-  if (record.current_version() != 0 && record.is_taken_down() != is_taken_down) {
+  if (record.is_taken_down() != is_taken_down) {
     return MakeError(ErrorCode::kUnavailable, "the record of title {} lacks the change",
                      QuoteText(title_id));
   }
@@ -321,9 +319,10 @@ Result<HttpResponse> PublicationServer::RestoreTitles(const ServerRequest& reque
                      "no origin has reported the changes since the backup; start one ({}: {})",
                      errors_by_origin.begin()->first, errors_by_origin.begin()->second);
   }
-  // Before the records, whose restored copies lack the marks.
-  WL_ASSIGN_OR_RETURN(const auto taken_down_titles,
-                      hooks_.restore_takedowns(recovery.ListTakenDownTitles()));
+  // Before the records, because a mark without its setting is erased.
+  WL_ASSIGN_OR_RETURN(const RecoveredTakedowns takedowns, recovery.ListTakedowns(store_));
+  WL_ASSIGN_OR_RETURN(const auto taken_down_titles, hooks_.restore_takedowns(takedowns));
+  WL_RETURN_IF_ERROR(hooks_.wait_for_takedowns());
   const TitleStore store = store_.TrackEvents();
   WL_ASSIGN_OR_RETURN(pb::RestoreReply reply, recovery.WriteRecords(store, hooks_.on_publication,
                                                                     fence, hooks_.is_taken_down));

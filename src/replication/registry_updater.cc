@@ -50,9 +50,9 @@ std::set<std::string> RegistryUpdater::GetTakenDownTitleIds() const {
   return taken_down_title_ids_;
 }
 
-bool RegistryUpdater::IsPublished(const std::string& title_id) const {
+bool RegistryUpdater::HasRecord(const std::string& title_id) const {
   const std::scoped_lock lock(view_mutex_);
-  return published_title_ids_.contains(title_id);
+  return recorded_title_ids_.contains(title_id);
 }
 
 Result<std::shared_ptr<const Title>> RegistryUpdater::LoadVersion(const pb::VersionRecord& version,
@@ -81,8 +81,7 @@ bool RegistryUpdater::ApplyRecord(const pb::TitleRecord& record) {
     const std::scoped_lock lock(view_mutex_);
     taken_down_title_ids_.erase(record.title_id());
     if (record.is_taken_down()) taken_down_title_ids_.insert(record.title_id());
-    published_title_ids_.erase(record.title_id());
-    if (record.current_version() != 0) published_title_ids_.insert(record.title_id());
+    recorded_title_ids_.insert(record.title_id());
   }
   bool is_complete = true;
   std::set<uint64_t> versions;

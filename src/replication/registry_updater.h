@@ -39,7 +39,7 @@ class RegistryUpdater {
   // As last read from the store. They do not block.
   OriginRoster GetRoster() const;
   std::set<std::string> GetTakenDownTitleIds() const;
-  bool IsPublished(const std::string& title_id) const;
+  bool HasRecord(const std::string& title_id) const;
 
   // Downloads the files of `version` other than its media, unless they are cached intact. The title
   // is only in memory if the disk refuses them, and is null if they do not have it.
@@ -63,7 +63,7 @@ class RegistryUpdater {
   mutable std::mutex view_mutex_;  // Guards the next three members; never held during I/O.
   OriginRoster roster_;
   std::set<std::string> taken_down_title_ids_;
-  std::set<std::string> published_title_ids_;
+  std::set<std::string> recorded_title_ids_;
   std::mutex mutex_;  // Guards the following members.
   TitleFollower follower_;
   std::unordered_map<std::string, std::set<uint64_t>> versions_by_title_id_;  // As last applied.

@@ -64,6 +64,14 @@ void AdvanceRevision(pb::TitleRecord& record) {
   record.set_revision(std::max(record.revision() + 1, unix_time_us));
 }
 
+void SetTakedownMark(pb::TitleRecord& record, bool is_taken_down) {
+  if (record.is_taken_down() == is_taken_down) return;
+  record.set_is_taken_down(is_taken_down);
+  if (record.current_version() != 0 || !IsRestoredRecord(record)) return AdvanceRevision(record);
+  record.set_revision(record.revision() + 1);
+  record.set_restored_revision(record.revision());
+}
+
 uint64_t SumConfirmation(const pb::TitleConfirmation& confirmation) {
   return confirmation.version_store_revision() + confirmation.name_store_revision() +
          confirmation.description_store_revision();
@@ -87,11 +95,19 @@ bool AdoptRecoveredRecord(pb::TitleRecord& record, const pb::TitleRecord& recove
   const pb::TitleRecord former = std::exchange(record, recovered);
   record.set_restored_revision(record.revision());
   if (record.is_taken_down()) record.clear_current_version();
-  record.clear_is_taken_down();
   for (const pb::VersionRecord& version : former.versions()) {
     if (!FindVersion(record, GetVersionNumber(version))) *record.add_versions() = version;
   }
   return true;
+}
+
+void AddRecoveredTakedown(const pb::TitleRecord& record, const pb::TitleRecord& recovered,
+                          RecoveredTakedowns& takedowns) {
+  const bool is_current = recovered.is_taken_down()
+                              ? recovered.revision() >= record.restored_revision()
+                              : IsRestoredRecord(record) && IsNewerRecord(recovered, record);
+  if (is_current)
+    takedowns[recovered.title_id()] = {recovered.revision(), recovered.is_taken_down()};
 }
 
 void ApplyReplicaReport(pb::TitleRecord& record, const std::string& origin,

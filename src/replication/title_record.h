@@ -1,6 +1,8 @@
 #pragma once
 
 #include <functional>
+#include <map>
+#include <optional>
 #include <set>
 #include <string>
 
@@ -38,6 +40,10 @@ void ClearRetiredLabels(pb::TitleRecord& record);
 // Call with each publication, removal and change of a label.
 void AdvanceRevision(pb::TitleRecord& record);
 
+// Advances the revision if the mark changes. A restored record of a removed title stays a restored
+// one, which the newer record of an origin that has missed the restore can still replace.
+void SetTakedownMark(pb::TitleRecord& record, bool is_taken_down);
+
 // Rises with each change of `confirmation`, whose fields never fall.
 uint64_t SumConfirmation(const pb::TitleConfirmation& confirmation);
 
@@ -49,8 +55,21 @@ bool IsNewerRecord(const pb::TitleRecord& record, const pb::TitleRecord& other);
 
 // If a restore wrote `record`, which has not changed since, and `recovered` is newer, replaces it
 // and keeps its versions as retired ones. An empty record is always replaced. A title that was
-// taken down becomes a removed one. Returns whether it was.
+// taken down becomes a removed one, and keeps its mark. Returns whether it was replaced.
 bool AdoptRecoveredRecord(pb::TitleRecord& record, const pb::TitleRecord& recovered);
+
+// The state of a title's takedown at a revision of its record in a lost store.
+struct RecoveredTakedown {
+  uint64_t revision = 0;
+  bool is_taken_down = false;
+};
+using RecoveredTakedowns = std::map<std::string, RecoveredTakedown>;  // By title ID.
+
+// Adds the state in `recovered`, unless a later one was restored into `record`, the store's. The
+// absence of a mark counts only if `recovered` replaces `record`: a mark can lag behind its
+// setting.
+void AddRecoveredTakedown(const pb::TitleRecord& record, const pb::TitleRecord& recovered,
+                          RecoveredTakedowns& takedowns);
 
 // Lists `origin` in the versions that `report` names as it says, and changes the entry of another
 // origin only to erase one that `roster` lacks from a version that `origin` holds. Raises the

@@ -61,7 +61,6 @@ def test_restore_repeats_the_takedowns_that_were_in_force(site):
     wait_for_settings(site, {"takedown after"})
 
 
-@pytest.mark.xfail(strict=True, reason="origins keep no takedown of a title that is removed")
 def test_restore_repeats_a_takedown_that_followed_the_removal_and_the_backup(site):
     publish_title(site, "film")
     site.run_command("backup", site.root / "backup")
@@ -70,6 +69,21 @@ def test_restore_repeats_a_takedown_that_followed_the_removal_and_the_backup(sit
     restart_without_store(site)
     assert "Taken down again: film" in run_until_success(
         site, "restore", site.root / "backup").stdout
+
+
+def test_takedown_that_the_backup_lacks_outlasts_two_losses_and_its_undo_a_third(site):
+    publish_title(site, "film")
+    site.run_command("backup", site.root / "backup")
+    run_until_success(site, "takedown", "film")
+    for _ in range(2):
+        restart_without_store(site)
+        assert "Taken down again: film" in run_until_success(
+            site, "restore", site.root / "backup").stdout
+        # The origin now has the restored record.
+        run_until_success(site, "takedown", "film")
+    run_until_success(site, "takedown", "film", "--undo")
+    restart_without_store(site)
+    assert "Taken down" not in run_until_success(site, "restore", site.root / "backup").stdout
 
 
 def test_backup_overrides_an_earlier_undo_of_a_revocation(site):
@@ -98,7 +112,6 @@ def lose_store_without_restarting(site, omitted_name):
     site.wait_until_up(["origin-0", "relay-0"])
 
 
-@pytest.mark.xfail(reason="a returning origin's mark only removes the title, and is then erased")
 def test_restore_repeats_a_takedown_that_only_a_late_origin_has(tmp_path):
     with contextlib.ExitStack() as stack:
         site = Site(tmp_path, stack, ROLES | {"origin": 2})
@@ -112,6 +125,7 @@ def test_restore_repeats_a_takedown_that_only_a_late_origin_has(tmp_path):
         run_until_success(site, "restore", site.root / "backup")
         site.start_node("origin-1")
         wait_until(lambda: site.send_request("GET", "/v1/titles/film").status == 404)
+        wait_for_settings(site, {"takedown film"})
         assert "Taken down again: film" in run_until_success(
             site, "restore", site.root / "backup").stdout
 

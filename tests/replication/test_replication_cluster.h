@@ -43,6 +43,7 @@ struct TestTitleNode {
                        [](const auto& names) { return std::vector(names.begin(), names.end()); },
                    .is_taken_down = [](const std::string&) { return false; },
                    .restore_takedowns = [](const auto&) { return std::vector<std::string>(); },
+                   .wait_for_takedowns = [] { return Status(); },
                    .mark_store_restored = [] { return Status(); }});
     } else {
       titles->AddRoutes(router, [read_delay](std::string_view) {

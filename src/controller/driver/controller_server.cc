@@ -109,12 +109,14 @@ class RunningController final : public ControllerServer {
     hooks.is_revoked =
         std::bind_front(&SettingsView::HasSetting, &settings_, pb::OperatorRecord::REVOKE_NODE);
     hooks.read_revocations = std::bind_front(&SettingsReconciler::ReadRevocations, &reconciler_);
-    hooks.restore_revocations = std::bind_front(
-        &SettingsPublisher::RestoreSettings, &settings_publisher_, pb::OperatorRecord::REVOKE_NODE);
+    hooks.restore_revocations =
+        std::bind_front(&SettingsPublisher::RestoreRevocations, &settings_publisher_);
     hooks.is_taken_down =
         std::bind_front(&SettingsView::HasSetting, &settings_, pb::OperatorRecord::TAKE_DOWN_TITLE);
     hooks.restore_takedowns =
-        std::bind_front(&SettingsPublisher::RestoreSettings, &settings_publisher_,
+        std::bind_front(&SettingsPublisher::RestoreTakedowns, &settings_publisher_);
+    hooks.wait_for_takedowns =
+        std::bind_front(&SettingsPublisher::WaitForSettings, &settings_publisher_,
                         pb::OperatorRecord::TAKE_DOWN_TITLE);
     hooks.mark_store_restored = std::bind_front(&StoreFence::MarkRestored, &fence_);
     return hooks;

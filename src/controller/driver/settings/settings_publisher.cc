@@ -12,6 +12,15 @@ constexpr Duration kRevocationInterval = 10s;
 constexpr Duration kRestoreTimeout = 15s;
 constexpr Duration kRestorePollInterval = 50ms;
 
+pb::OperatorRecord MakeCommand(pb::OperatorRecord::Kind kind, const std::string& target,
+                               bool is_enabled) {
+  pb::OperatorRecord command;
+  command.set_kind(kind);
+  command.set_target(target);
+  command.set_is_enabled(is_enabled);
+  return command;
+}
+
 }  // namespace
 
 // Each step repeats a write that has failed.
@@ -44,14 +53,53 @@ Status SettingsPublisher::PublishSetting(const pb::OperatorRecord& setting) {
   return titles_.SendTakedown(setting.target(), setting.is_enabled());
 }
 
-Result<std::vector<std::string>> SettingsPublisher::RestoreSettings(
-    pb::OperatorRecord::Kind kind, const std::set<std::string>& names) {
-  WL_ASSIGN_OR_RETURN(std::vector<std::string> added, reconciler_.AddMissingSettings(kind, names));
+Result<std::vector<std::string>> SettingsPublisher::RestoreRevocations(
+    const std::set<std::string>& names) {
+  std::vector<pb::OperatorRecord> commands;
+  commands.reserve(names.size());
+  for (const std::string& name : names)
+    commands.push_back(MakeCommand(pb::OperatorRecord::REVOKE_NODE, name, /*is_enabled=*/true));
+  WL_ASSIGN_OR_RETURN(std::vector<std::string> added, reconciler_.RestoreCommands(commands));
+  WL_RETURN_IF_ERROR(WaitForSettings(pb::OperatorRecord::REVOKE_NODE));
+  return added;
+}
+
+// PublishTakedowns marks a published record while the takedown is in force, after which no
+// recovered record replaces it. So an undo must be in force before its record is adopted, and a
+// takedown should not be.
+Result<std::vector<std::string>> SettingsPublisher::RestoreTakedowns(
+    const RecoveredTakedowns& takedowns) {
+  constexpr auto kKind = pb::OperatorRecord::TAKE_DOWN_TITLE;
+  std::vector<pb::OperatorRecord> enabling_commands;
+  std::vector<pb::OperatorRecord> undos;
+  for (const auto& [title_id, state] : takedowns) {
+    (state.is_taken_down ? enabling_commands : undos)
+        .emplace_back(MakeCommand(kKind, title_id, state.is_taken_down))
+        .set_restored_revision(state.revision);
+  }
+  if (!undos.empty()) {
+    WL_RETURN_IF_ERROR(reconciler_.RestoreCommands(undos));
+    WL_RETURN_IF_ERROR(WaitForSettings(kKind));
+  }
+  WL_RETURN_IF_ERROR(reconciler_.RestoreCommands(enabling_commands));
+  WL_ASSIGN_OR_RETURN(const auto commands, reconciler_.ReadCommands(kKind));
+  std::vector<std::string> title_ids;
+  for (const pb::OperatorRecord& command : commands) {
+    if (command.is_enabled() && command.has_restored_revision())
+      title_ids.push_back(command.target());
+  }
+  return title_ids;
+}
+
+Status SettingsPublisher::WaitForSettings(pb::OperatorRecord::Kind kind) {
+  const auto is_in_force = [&](const pb::OperatorRecord& command) {
+    if (!command.is_enabled() && !command.has_restored_revision()) return true;
+    return settings_.HasSetting(kind, command.target()) == command.is_enabled();
+  };
   const Instant deadline = ReadClock() + kRestoreTimeout;
   for (; ReadClock() < deadline; std::this_thread::sleep_for(kRestorePollInterval)) {
-    WL_ASSIGN_OR_RETURN(const auto targets, reconciler_.ReadEnabledTargets(kind));
-    const auto is_in_force = [&](const auto& target) { return settings_.HasSetting(kind, target); };
-    if (std::ranges::all_of(targets, is_in_force)) return added;
+    WL_ASSIGN_OR_RETURN(const auto commands, reconciler_.ReadCommands(kind));
+    if (std::ranges::all_of(commands, is_in_force)) return {};
   }
   return MakeError(ErrorCode::kUnavailable,
                    "the revocations or takedowns are stored, but shard {} has not logged them yet",

@@ -19,10 +19,12 @@ class SettingsPublisher {
   // store. Fails if no origin stores it.
   Status PublishSetting(const pb::OperatorRecord& setting);
 
-  // Enables the setting for those of `names` about which the store has no command of `kind`, and
-  // returns them. Blocks until this shard has them in force; the others follow by polling.
-  Result<std::vector<std::string>> RestoreSettings(pb::OperatorRecord::Kind kind,
-                                                   const std::set<std::string>& names);
+  // These implement the ControllerHooks that restore settings.
+  Result<std::vector<std::string>> RestoreRevocations(const std::set<std::string>& names);
+  Result<std::vector<std::string>> RestoreTakedowns(const RecoveredTakedowns& takedowns);
+  // Blocks until this shard has the store's settings of `kind`, and its restored undos, in force.
+  // The other shards follow by polling.
+  Status WaitForSettings(pb::OperatorRecord::Kind kind);
 
  private:
   bool IsPublisher() const;

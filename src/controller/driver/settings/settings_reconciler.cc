@@ -20,6 +20,13 @@ bool IsInForce(const pb::OperatorRecord& command,
   return command.is_enabled() && setting->second.rate_bps() == command.rate_bps();
 }
 
+// False if `stored` is an operator's command.
+bool IsLaterRestoredCommand(const pb::OperatorRecord& command, const pb::OperatorRecord& stored) {
+  return stored.has_restored_revision() &&
+         std::pair(command.restored_revision(), command.is_enabled()) >
+             std::pair(stored.restored_revision(), stored.is_enabled());
+}
+
 }  // namespace
 
 std::optional<Problem> SettingsReconciler::ExecuteCommand(pb::OperatorRecord command,
@@ -48,32 +55,32 @@ Result<pb::Revocations> SettingsReconciler::ReadRevocations() {
   return revocations;
 }
 
-Result<std::vector<std::string>> SettingsReconciler::AddMissingSettings(
-    pb::OperatorRecord::Kind kind, const std::set<std::string>& names) {
-  const std::scoped_lock lock(mutex_);
-  WL_RETURN_IF_ERROR(store_.ReadCommands());
-  std::vector<std::string> added;
-  for (const std::string& name : names) {
-    pb::OperatorRecord command;
-    command.set_kind(kind);
-    command.set_target(name);
-    command.set_is_enabled(true);
-    if (store_.commands().contains(GetSettingKey(command))) continue;
-    WL_RETURN_IF_ERROR(store_.WriteCommand(command));
-    added.push_back(name);
-  }
-  return added;
-}
-
-Result<std::vector<std::string>> SettingsReconciler::ReadEnabledTargets(
-    pb::OperatorRecord::Kind kind) {
+Result<std::vector<std::string>> SettingsReconciler::RestoreCommands(
+    const std::vector<pb::OperatorRecord>& commands) {
   const std::scoped_lock lock(mutex_);
   WL_RETURN_IF_ERROR(store_.ReadCommands());
   std::vector<std::string> targets;
-  for (const auto& [key, command] : store_.commands()) {
-    if (command.kind() == kind && command.is_enabled()) targets.push_back(command.target());
+  for (const pb::OperatorRecord& command : commands) {
+    const auto stored = store_.commands().find(GetSettingKey(command));
+    const bool is_needed = stored == store_.commands().end()
+                               ? command.is_enabled()
+                               : IsLaterRestoredCommand(command, stored->second);
+    if (!is_needed) continue;
+    WL_RETURN_IF_ERROR(store_.WriteCommand(command));
+    targets.push_back(command.target());
   }
   return targets;
+}
+
+Result<std::vector<pb::OperatorRecord>> SettingsReconciler::ReadCommands(
+    pb::OperatorRecord::Kind kind) {
+  const std::scoped_lock lock(mutex_);
+  WL_RETURN_IF_ERROR(store_.ReadCommands());
+  std::vector<pb::OperatorRecord> commands;
+  for (const auto& [key, command] : store_.commands()) {
+    if (command.kind() == kind) commands.push_back(command);
+  }
+  return commands;
 }
 
 std::map<std::string, bool> SettingsReconciler::GetIdleStatesOfDrainedNodes() {

@@ -21,10 +21,10 @@ class SettingsReconciler {
 
   // Those of the store, undone ones included.
   Result<pb::Revocations> ReadRevocations();
-  Result<std::vector<std::string>> ReadEnabledTargets(pb::OperatorRecord::Kind kind);
-  // Stores a command of `kind` for each of `names` that has none in the store, and returns those.
-  Result<std::vector<std::string>> AddMissingSettings(pb::OperatorRecord::Kind kind,
-                                                      const std::set<std::string>& names);
+  Result<std::vector<pb::OperatorRecord>> ReadCommands(pb::OperatorRecord::Kind kind);
+  // Stores each of `commands` that enables a setting about which the store has no command, or that
+  // has a later restored_revision than the stored one. Returns their targets.
+  Result<std::vector<std::string>> RestoreCommands(const std::vector<pb::OperatorRecord>& commands);
 
   // OperatorRecord.is_idle of each drained node, as of the last read of the store.
   std::map<std::string, bool> GetIdleStatesOfDrainedNodes();
