@@ -11,9 +11,15 @@ documented recovery. The current controllers exited and refused to start.
 in a reply, which comes from a controller of the configuration, acts as before. Ignoring all requests was rejected: a lost controller
 whose former peers all have new hosts learns of the restore only that way.
 
-Still open: if the lost controller's table is kept, against the procedure, the wrong clock still decides for controllers and nodes. Both stores
-then have a restore and list each other's controllers, so only a record of which store replaced which could order them.
+If the lost controller's table was kept, against the procedure, the wrong clock still decided for controllers and nodes. So a backup now has
+its store's creation time. `restore` records it in the identity if it is later than its own store's, and that record overrides the clocks
+in notices and commands. Raising the new store's creation time instead was rejected: its own controllers would stop each other until they
+had read it, and every later store would inherit the wrong time.
 
-**Test.** `tests/integration/test_store_clock.py`; the case with the table kept is an expected failure.
+Still open: the table is kept, and the backup is older than the lost store or the controller returns before `restore`. The new store then
+has no record of the lost one. The procedure ends with a new backup for that reason.
+
+**Test.** `tests/integration/test_store_clock.py`, where the older backup is an expected failure, and `SupersededStoreTest`.
 
 **Cost.** A lost controller whose own store had a restore, and that can poll no current controller, is not stopped. Nodes still ignore it.
+A backup has one more field. Commands grow by about 10 bytes only after such a restore.

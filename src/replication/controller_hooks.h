@@ -25,8 +25,10 @@ struct ControllerHooks {
   // force on this controller.
   std::function<Result<std::vector<std::string>>(const RecoveredTakedowns&)> restore_takedowns;
   std::function<Status()> wait_for_takedowns;
-  // It blocks, and has the controllers of older stores stopped.
-  std::function<Status()> mark_store_restored;
+  // Both block. The first returns StoreBackup.store_times_us. The second has the controllers of
+  // those stores and of older ones stopped.
+  std::function<Result<std::vector<int64_t>>()> read_store_times;
+  std::function<Status(std::span<const int64_t> store_times_us)> mark_store_restored;
 };
 
 }  // namespace wavelength

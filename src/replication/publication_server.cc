@@ -273,6 +273,8 @@ Result<HttpResponse> PublicationServer::RefreshRegistry(const ServerRequest& req
 Result<HttpResponse> PublicationServer::GetBackup(const ServerRequest& /*request*/) {
   WL_ASSIGN_OR_RETURN(pb::StoreBackup backup, ReadBackup(store_));
   WL_ASSIGN_OR_RETURN(*backup.mutable_revocations(), hooks_.read_revocations());
+  WL_ASSIGN_OR_RETURN(const std::vector<int64_t> store_times_us, hooks_.read_store_times());
+  backup.mutable_store_times_us()->Assign(store_times_us.begin(), store_times_us.end());
   for (pb::TitleRecord& record : *backup.mutable_withdrawn_titles())
     record.set_is_taken_down(hooks_.is_taken_down(record.title_id()));
   return MakeMessageResponse(backup);
@@ -327,7 +329,9 @@ Result<HttpResponse> PublicationServer::RestoreTitles(const ServerRequest& reque
   WL_ASSIGN_OR_RETURN(pb::RestoreReply reply, recovery.WriteRecords(store, hooks_.on_publication,
                                                                     fence, hooks_.is_taken_down));
   const Status log_status = WaitForEvents(store);
-  WL_RETURN_IF_ERROR(hooks_.mark_store_restored());
+  const auto& store_times_us = backup.store_times_us();
+  WL_RETURN_IF_ERROR(
+      hooks_.mark_store_restored(std::span(store_times_us.data(), store_times_us.size())));
   reply.mutable_revoked_nodes()->Assign(revoked_nodes.begin(), revoked_nodes.end());
   reply.mutable_taken_down_titles()->Assign(taken_down_titles.begin(), taken_down_titles.end());
   for (const auto& [name, error] : errors_by_origin) reply.add_unreachable_origins(name);

@@ -20,6 +20,16 @@ ROLES = {"store": 1, "controller": 2, "origin": 1, "relay": 1}
 CONTROLLERS = ("controller-0", "controller-1")
 
 
+def back_up_and_lose_store(site):
+    site.start_nodes()
+    publish_title(site, "film")
+    site.run_command("backup", site.root / "backup")
+    for name in site.nodes:
+        site.stop_node(name)
+    for name in ("store-0", *CONTROLLERS):
+        shutil.rmtree(site.nodes[name]["data_directory"])
+
+
 def create_store_with_clock_ahead(site):
     """Starts the site. The controllers that remain running have the correct time."""
     environment = {"LD_PRELOAD": glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")[0],
@@ -38,14 +48,19 @@ def create_store_with_clock_ahead(site):
     site.wait_until_up(["origin-0", "relay-0"])
 
 
-@pytest.mark.parametrize("keeps_table", [False, pytest.param(True, marks=pytest.mark.xfail(
-    reason="the controllers' clocks order the stores"))])
-def test_lost_controller_does_not_stop_the_restored_cluster(tmp_path, keeps_table):
+@pytest.mark.parametrize(("keeps_table", "has_own_backup"), [
+    (False, False), (True, True),
+    pytest.param(True, False, marks=pytest.mark.xfail(
+        reason="only the controllers' clocks order a store that the backup does not name"))])
+def test_lost_controller_does_not_stop_the_restored_cluster(tmp_path, keeps_table, has_own_backup):
     with contextlib.ExitStack() as stack:
         site = Site(tmp_path, stack, ROLES)
+        if not has_own_backup:
+            back_up_and_lose_store(site)
         create_store_with_clock_ahead(site)
-        publish_title(site, "film")
-        site.run_command("backup", site.root / "backup")
+        if has_own_backup:
+            publish_title(site, "film")
+            site.run_command("backup", site.root / "backup")
         restore_backup(site)
         wait_until(lambda: "Wavelength-Restored-Store" in site.send_request(
             "GET", "/v1/leader", node="controller-0").headers, 60)
@@ -71,3 +86,5 @@ def test_lost_controller_does_not_stop_the_restored_cluster(tmp_path, keeps_tabl
         time.sleep(3)  # It polls controller-1 every 100 ms.
         assert site.processes["controller-1"].poll() is None
         wait_until_playable(site, "film", "controller-1")
+        if keeps_table:
+            assert lost_controller.wait(60) == 1

@@ -44,7 +44,8 @@ struct TestTitleNode {
                    .is_taken_down = [](const std::string&) { return false; },
                    .restore_takedowns = [](const auto&) { return std::vector<std::string>(); },
                    .wait_for_takedowns = [] { return Status(); },
-                   .mark_store_restored = [] { return Status(); }});
+                   .read_store_times = [] { return std::vector<int64_t>(); },
+                   .mark_store_restored = [](const auto&) { return Status(); }});
     } else {
       titles->AddRoutes(router, [read_delay](std::string_view) {
         std::this_thread::sleep_for(read_delay);

@@ -118,6 +118,7 @@ class RunningController final : public ControllerServer {
     hooks.wait_for_takedowns =
         std::bind_front(&SettingsPublisher::WaitForSettings, &settings_publisher_,
                         pb::OperatorRecord::TAKE_DOWN_TITLE);
+    hooks.read_store_times = std::bind_front(&StoreFence::ReadStoreTimes, &fence_);
     hooks.mark_store_restored = std::bind_front(&StoreFence::MarkRestored, &fence_);
     return hooks;
   }

@@ -2,17 +2,19 @@
 
 #include <spdlog/spdlog.h>
 
+#include <boost/algorithm/string.hpp>
 #include <cstdlib>
 
 #include "base/file.h"
 #include "base/number_text.h"
 #include "base/periodic_thread.h"
+#include "protocol/store_order.h"
 
 namespace wavelength {
 namespace {
 
 constexpr char kIdentityKey[] = "/wavelength/identity";
-// It holds the creation time of the store that has superseded this controller's.
+// It holds the times of the store that has superseded this controller's, as in a notice.
 constexpr char kMarkerName[] = "superseded-by";
 constexpr Duration kPollInterval = 250ms;
 constexpr Duration kStartPollInterval = 10ms;  // While the replay waits for the identity.
@@ -37,8 +39,32 @@ Result<pb::StoreIdentity> ReadOrCreateIdentity(const EtcdClient& etcd) {
   return ReadIdentity(etcd);
 }
 
-std::string SignNotice(std::string_view creation_time, const Signer& signer) {
-  return fmt::format("{} {}", creation_time, signer.SignMessage("restored-store", creation_time));
+std::vector<int64_t> ListStoreTimes(const pb::StoreIdentity& identity) {
+  std::vector<int64_t> times_us{identity.creation_time_us()};
+  std::ranges::copy(identity.replaced_times_us(), std::back_inserter(times_us));
+  return times_us;
+}
+
+// `time_text` is the result of ListStoreTimes for a restored store, joined by commas.
+std::optional<pb::StoreIdentity> ParseStoreTimes(std::string_view time_text) {
+  std::vector<std::string> parts;
+  boost::split(parts, time_text, [](char character) { return character == ','; });
+  pb::StoreIdentity identity;
+  for (const std::string& part : parts) {
+    const auto time_us = ParseNumber<int64_t>(part);
+    if (!time_us) return std::nullopt;
+    if (identity.is_restored()) {
+      identity.add_replaced_times_us(*time_us);
+    } else {
+      identity.set_creation_time_us(*time_us);
+      identity.set_is_restored(true);
+    }
+  }
+  return identity;
+}
+
+std::string SignNotice(std::string_view time_text, const Signer& signer) {
+  return fmt::format("{} {}", time_text, signer.SignMessage("restored-store", time_text));
 }
 
 std::string_view GetTimeText(std::string_view notice) { return notice.substr(0, notice.find(' ')); }
@@ -58,7 +84,8 @@ Status CheckStoreIsCurrent(const EtcdClient& etcd, const std::filesystem::path& 
   WL_ASSIGN_OR_RETURN(const std::string text, ReadFile(path));
   const Result<pb::StoreIdentity> identity = ReadOrCreateIdentity(etcd);
   if (!identity) return identity.error().WithContext(MakeSupersededError(path).message);
-  if (identity->creation_time_us() < ParseNumber<int64_t>(text).value_or(INT64_MAX))
+  const std::optional<pb::StoreIdentity> successor = ParseStoreTimes(text);
+  if (!successor || identity->creation_time_us() == 0 || SupersedesStore(*successor, *identity))
     return MakeSupersededError(path);
   return RemoveRecursively(path);
 }
@@ -81,11 +108,22 @@ std::string StoreFence::GetCommandSuffix() const {
   return command_suffix_;
 }
 
-Status StoreFence::MarkRestored() {
+Result<std::vector<int64_t>> StoreFence::ReadStoreTimes() const {
+  WL_ASSIGN_OR_RETURN(const pb::StoreIdentity identity, ReadIdentity(etcd_));
+  return ListStoreTimes(identity);
+}
+
+Status StoreFence::MarkRestored(std::span<const int64_t> store_times_us) {
   WL_ASSIGN_OR_RETURN(pb::StoreIdentity identity, ReadOrCreateIdentity(etcd_));
   if (identity.creation_time_us() == 0)
     return MakeError(ErrorCode::kUnavailable, "the store has not accepted {}", kIdentityKey);
   identity.set_is_restored(true);
+  for (const int64_t time_us : store_times_us) {
+    if (time_us > identity.creation_time_us() &&
+        std::ranges::count(identity.replaced_times_us(), time_us) == 0) {
+      identity.add_replaced_times_us(time_us);
+    }
+  }
   WL_RETURN_IF_ERROR(RunBlocking(etcd_.CommitTransaction(
       {.puts = {MakeChecksummedEntry(kIdentityKey, identity.SerializeAsString())}})));
   return RefreshIdentity();
@@ -94,14 +132,14 @@ Status StoreFence::MarkRestored() {
 std::string StoreFence::FormatNotice() const {
   const std::optional<pb::StoreIdentity> identity = GetIdentity();
   if (!identity || !identity->is_restored()) return {};
-  return SignNotice(std::to_string(identity->creation_time_us()),
+  return SignNotice(fmt::to_string(fmt::join(ListStoreTimes(*identity), ",")),
                     secret_.GetSigner(kControllerKeyPath));
 }
 
 void StoreFence::HandleNotice(std::string_view notice) const {
   const std::string_view time_text = GetTimeText(notice);
-  const int64_t own_time_us = GetIdentity().value_or(pb::StoreIdentity()).creation_time_us();
-  if (own_time_us == 0 || ParseNumber<int64_t>(time_text).value_or(0) <= own_time_us ||
+  const std::optional<pb::StoreIdentity> sender = ParseStoreTimes(time_text);
+  if (!sender || !SupersedesStore(*sender, GetIdentity().value_or(pb::StoreIdentity())) ||
       !secret_.GetSigner(kControllerKeyPath)
            .HasSigned(notice, std::bind_front(SignNotice, time_text))) {
     return;
@@ -119,8 +157,8 @@ void StoreFence::HandleNotice(std::string_view notice) const {
 void StoreFence::HandleUnsolicitedNotice(std::string_view notice) const {
   const std::optional<pb::StoreIdentity> identity = GetIdentity();
   if (!identity || identity->is_restored()) return;
-  if (ParseNumber<int64_t>(GetTimeText(notice)).value_or(0) <= ReadUnixTime().count())
-    HandleNotice(notice);
+  const std::optional<pb::StoreIdentity> sender = ParseStoreTimes(GetTimeText(notice));
+  if (sender && sender->creation_time_us() <= ReadUnixTime().count()) HandleNotice(notice);
 }
 
 Status StoreFence::RefreshIdentity() {
@@ -128,10 +166,7 @@ Status StoreFence::RefreshIdentity() {
   WL_ASSIGN_OR_RETURN(*command.mutable_store(), ReadOrCreateIdentity(etcd_));
   const std::scoped_lock lock(mutex_);
   // A concurrent read can have returned the later state.
-  if (identity_ && identity_->is_restored() &&
-      identity_->creation_time_us() == command.store().creation_time_us()) {
-    return {};
-  }
+  if (identity_ && HasLaterRestore(*identity_, command.store())) return {};
   identity_ = command.store();
   command_suffix_ = command.SerializeAsString();
   return {};

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <mutex>
+#include <span>
 #include <thread>
 
 #include "net/authentication.h"
@@ -25,8 +26,11 @@ class StoreFence {
   // A serialized NodeCommand that has only that identity, to be appended to another.
   std::string GetCommandSuffix() const;
 
-  // Makes this store supersede all older ones. Blocks.
-  Status MarkRestored();
+  // For a backup: the creation times of this store and of the later ones that it has replaced.
+  // Blocks.
+  Result<std::vector<int64_t>> ReadStoreTimes() const;
+  // Makes this store supersede all older ones, and those of `store_times_us`. Blocks.
+  Status MarkRestored(std::span<const int64_t> store_times_us);
 
   // A signed statement for the other controllers. Empty unless this store is restored.
   std::string FormatNotice() const;

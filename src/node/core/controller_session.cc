@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "protocol/ledger_time.h"
+#include "protocol/store_order.h"
 #include "protocol/timing.h"
 
 namespace wavelength {
@@ -83,17 +84,18 @@ bool ControllerSession::AcceptCommand(ControllerConnectionId connection,
 }
 
 bool ControllerSession::AcceptStore(const pb::StoreIdentity& store) {
-  const auto is_superseded = [this](int64_t time_us) {
-    return time_us != 0 && time_us < restored_store_time_us_;
-  };
-  if (store.is_restored() && store.creation_time_us() > restored_store_time_us_) {
-    restored_store_time_us_ = store.creation_time_us();
+  if (store.is_restored() &&
+      (!restored_store_.is_restored() || SupersedesStore(store, restored_store_) ||
+       HasLaterRestore(store, restored_store_))) {
+    restored_store_ = store;
     // Those epochs are of another log. UpdateLedgerOrigin adopts the new log's time.
     for (auto& [index, shard] : shards_) {
-      if (is_superseded(shard.store_time_us)) shard.epoch = 0;
+      pb::StoreIdentity shard_store;
+      shard_store.set_creation_time_us(shard.store_time_us);
+      if (SupersedesStore(store, shard_store)) shard.epoch = 0;
     }
   }
-  return !is_superseded(store.creation_time_us());
+  return !SupersedesStore(restored_store_, store);
 }
 
 // The earliest origin is that of the least delayed command.

@@ -102,7 +102,7 @@ class ControllerSession {
   pb::NodeCapacity capacity_;
   double cpu_load_ = 0;
   MessageSender send_message_;
-  int64_t restored_store_time_us_ = 0;  // The creation time of the newest restored store.
+  pb::StoreIdentity restored_store_;  // The one that supersedes the others that it has met.
   std::map<uint32_t, Shard> shards_;
   std::map<ControllerConnectionId, uint32_t> shard_by_connection_;
   ControllerConnectionId leader_connection_ = 0;
