@@ -17,3 +17,5 @@ it raises it by 1 instead of to the time, and the record still counts as restore
 
 **Cost.** A `restore` reads all records once more; not measured. As with its other changes, a late origin's takedown yields to an `ingest`
 that has changed the title in the new store. A generated title has no record, so its takedown must be repeated by hand.
+If the leader marks the published record between the setting's write and the adoption, the takedown holds, but that origin's other changes of
+the title are ignored.

@@ -124,7 +124,7 @@ def test_restore_repeats_a_takedown_that_only_a_late_origin_has(tmp_path):
         lose_store_without_restarting(site, "origin-1")
         run_until_success(site, "restore", site.root / "backup")
         site.start_node("origin-1")
-        wait_until(lambda: site.send_request("GET", "/v1/titles/film").status == 404)
+        wait_until(lambda: site.send_request("GET", "/v1/titles/film").status == 410)
         wait_for_settings(site, {"takedown film"})
         assert "Taken down again: film" in run_until_success(
             site, "restore", site.root / "backup").stdout
