@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <numeric>
 
-#include "ingest/ffmpeg_process.h"
 #include "media/title_files.h"
 
 namespace wavelength {
@@ -17,6 +16,9 @@ constexpr int64_t kMinToleratedFrameLoss = 16;
 // Covers codec delays, and frame reordering in files that have only decode times.
 constexpr Duration kStartTolerance = 500ms;
 constexpr Duration kEndTolerance = 1s;
+// Half the difference between the closest standard sample rates, 44.1 and 48 kHz.
+constexpr double kMaxRateError = 0.04;
+constexpr Duration kMinRateMismatchDuration = 1s;
 
 Duration GetToleratedLoss(Duration duration) {
   return std::max(kMinToleratedLoss, FromSeconds(ToSeconds(duration) * kMaxLostFraction));
@@ -92,7 +94,29 @@ bool DecodesFrom(const std::filesystem::path& path, Bytes offset, const std::str
 
 }  // namespace
 
+void DecodedTrack::AddFrame(const FrameListParser::Frame& frame) {
+  const FrameListParser::Frame previous = std::exchange(last_frame_, frame);
+  const double gap = ToSeconds(frame.time - previous.time - previous.duration);
+  const double tolerance = kMaxRateError * ToSeconds(previous.duration);
+  const int sign = frame_count == 0 || std::abs(gap) <= tolerance ? 0 : (gap > 0 ? 1 : -1);
+  ++frame_count;
+  duration += frame.duration;
+  // Counting from the end of the first gap ignores an isolated one.
+  if (std::exchange(mismatch_sign_, sign) != sign || sign == 0) {
+    mismatch_start_ = frame.time;
+  } else if (!rate_mismatch_time && previous.time - mismatch_start_ >= kMinRateMismatchDuration) {
+    rate_mismatch_time = mismatch_start_;
+  }
+}
+
 Status CheckDecodedAudio(const SourceTrack& track, const DecodedTrack& decoded) {
+  // Other codecs state the rate in each frame, and some have a gap after each frame of silence.
+  if (track.codec.starts_with("pcm_") && decoded.rate_mismatch_time) {
+    return MakeInvalidArgument(
+        "audio stream {} changes its sample rate at {:.1f} s, or its timestamps contradict that "
+        "rate; split the file there",
+        track.stream_index, ToSeconds(*decoded.rate_mismatch_time));
+  }
   // A container can extend the packet before a gap.
   const Duration duration =
       std::min(track.total_packet_duration, track.end - track.start - track.gaps.total_excess);

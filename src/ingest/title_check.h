@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "ingest/audio_tracks.h"
+#include "ingest/ffmpeg_process.h"
 #include "ingest/source_probe.h"
 #include "ingest/ts_packager.h"
 
@@ -20,11 +21,21 @@ struct ExpectedTitle {
 
 // Of one track during the encode.
 struct DecodedTrack {
+  void AddFrame(const FrameListParser::Frame& frame);
+
   int64_t frame_count = 0;
   Duration duration{};
+  // Where the first second begins in which all frames overlap the next, or all leave a gap.
+  std::optional<Duration> rate_mismatch_time;
+
+ private:
+  FrameListParser::Frame last_frame_;
+  int mismatch_sign_ = 0;
+  Duration mismatch_start_{};
 };
 
-// Refuses a track of which much could not be decoded. The encode has silence there.
+// Refuses a track of which much could not be decoded, since the encode has silence there, and PCM
+// that changes its sample rate, which FFmpeg can decode at the first rate throughout.
 Status CheckDecodedAudio(const SourceTrack& track, const DecodedTrack& decoded);
 
 // Checks the number of frames, and where each track starts, pauses and ends.

@@ -223,10 +223,7 @@ Result<std::map<int, DecodedTrack>> ReadFrameList(const std::filesystem::path& p
   FrameListParser parser;
   std::ifstream file(path);
   for (std::string line; std::getline(file, line);) {
-    const auto frame = parser.ParseLine(line);
-    if (!frame) continue;
-    ++tracks[frame->stream_index].frame_count;
-    tracks[frame->stream_index].duration += frame->duration;
+    if (const auto frame = parser.ParseLine(line)) tracks[frame->stream_index].AddFrame(*frame);
   }
   if (!file.eof()) return MakeSystemError("read " + path.string());
   return tracks;
