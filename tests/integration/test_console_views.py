@@ -124,6 +124,33 @@ def test_unknown_limit_and_missing_shard_are_stated(start_cluster, browser):
     assert "lack" not in browser.read_text("#resource")
 
 
+def test_drained_relay_of_a_shard_without_a_leader_is_not_called_stopped(start_cluster, browser):
+    cluster = start_cluster(
+        {"catalog": CATALOG, "topology": {"relay_count": 4, "region_count": 2, "shard_count": 2}})
+    for name in ("relay-0", "relay-3"):
+        cluster.run_command("drain", name)
+    browser.open_console(cluster)
+    browser.wait_for_text("#setting-rows", "relay-3 0 streams left")
+    for name in ("controller-2", "controller-3"):
+        cluster.run_command("fault", "kill", name)
+    browser.wait_for_text("#setting-rows", "progress unknown")
+    assert "stopped" not in browser.read_text("#setting-rows")
+
+
+def test_title_page_follows_the_damage_of_its_replicas(cluster, browser):
+    browser.open_console(cluster, "view=title&title=title-2")
+    browser.wait_for_text("#title-summary", "title-2")
+    browser.execute_script("""
+        const sendRequest = fetch;
+        window.fetch = async (url, options) => {
+          const response = await sendRequest(url, options);
+          if (!url.endsWith("titles/title-2")) return response;
+          return Response.json(
+              {...await response.json(), origins: ["origin-1"], damaged_origins: ["origin-0"]});
+        };""")
+    browser.wait_for_text("#title-summary", "on origin-0 (damaged), origin-1")
+
+
 def test_command_that_misses_a_shard_is_not_reported_as_failed(start_cluster, browser):
     cluster = start_cluster(
         {"catalog": CATALOG, "topology": {"relay_count": 4, "region_count": 2, "shard_count": 2}})

@@ -63,9 +63,14 @@ function showProblems({ problems, resources }) {
 }
 
 /** @param {Setting} setting @param {ClusterStatus} status */
-function describeProgress({ kind, target, rate_bps: rate }, { nodes, catalog }) {
+function describeProgress({ kind, target, rate_bps: rate }, status) {
+  const { nodes, catalog, shards, unreachable_shards: unreachableShards = [] } = status;
   if (kind === "cap") return `at ${formatRate(rate ?? 0)}`;
   if (kind !== "drain") return "";
+  // The status lacks such a shard's relays, and its streams on the origins.
+  if (unreachableShards.length > 0 || shards.some(({ available }) => !available)) {
+    return "progress unknown: a shard has no leader";
+  }
   const node = nodes.find(({ name }) => name === target);
   if (!node) return "stopped";
   const titleCount = catalog?.dependent_titles_by_origin?.[target] ?? 0;

@@ -73,8 +73,10 @@ function showSchedules(title, signal) {
 
 /** @param {Title} title */
 function summarizeTitle({ id, duration_s: duration, origins, damaged_origins: damaged = [] }) {
-  const replicas = origins.map((name) => (damaged.includes(name) ? `${name} (damaged)` : name));
-  return `${id} · ${formatDuration(duration)} · on ${replicas.join(", ")}`;
+  // `origins` lacks those whose media is damaged.
+  const names = [...new Set([...origins, ...damaged])].sort();
+  const replicas = names.map((name) => (damaged.includes(name) ? `${name} (damaged)` : name));
+  return `${id} · ${formatDuration(duration)} · on ${replicas.join(", ") || "no origin"}`;
 }
 
 /** @param {AbortSignal} signal */
@@ -86,15 +88,6 @@ export function showTitle(signal) {
   details.hidden = true;
   commands.replaceChildren();
 
-  async function loadTitle() {
-    /** @type {Title} */
-    const title = await fetchAsOperator(getTitlePath(id), { signal });
-    getElement("h2", "title-name").textContent = title.name || id;
-    getElement("p", "title-summary").textContent = summarizeTitle(title);
-    details.hidden = false;
-    showCurves(title, signal);
-    return showSchedules(title, signal);
-  }
   /** @type {(() => Promise<void>) | undefined} */
   let loadSchedule;
   pollView(async () => {
@@ -106,7 +99,15 @@ export function showTitle(signal) {
       createToggleButton(settings, "Pin", "pin", id),
       createToggleButton(settings, "Take down", "takedown", id, confirmation),
     ]);
-    loadSchedule ??= await loadTitle();
+    /** @type {Title} */
+    const title = await fetchAsOperator(getTitlePath(id), { signal });
+    getElement("h2", "title-name").textContent = title.name || id;
+    getElement("p", "title-summary").textContent = summarizeTitle(title);
+    if (!loadSchedule) {
+      details.hidden = false;
+      showCurves(title, signal);
+      loadSchedule = showSchedules(title, signal);
+    }
     await loadSchedule();
   }, signal);
 }

@@ -136,7 +136,8 @@ type ShardCounts = Partial<
 >;
 
 interface ClusterStatus {
-  shards: ShardCounts[];
+  shards: (ShardCounts & { available: boolean })[];
+  unreachable_shards?: number[];
   control_nodes: { availability: string }[];
   nodes: { name: string; role: string; availability: string; stream_count: number }[];
   resources: Resource[];
