@@ -4,6 +4,40 @@ import { createVideoTerminator } from "./transport_stream.js";
 
 /** @typedef {InstanceType<typeof mpegts.BaseLoader>} Loader */
 
+/** @param {ReturnType<typeof mpegts.createPlayer>} player */
+function getTransmuxingController(player) {
+  return /** @type {any} */ (player)._player_engine._transmuxer._controller;
+}
+
+/**
+ * mpegts.js sends a new video format's initialization segment ahead of up to two frames of the
+ * former format, which the browser then drops. This delays it until those have been sent, for which
+ * the remuxer needs the time of the new format's keyframe.
+ * @param {any} controller
+ */
+function orderFormatChanges({ _demuxer: demuxer, _remuxer: remuxer }) {
+  const { onTrackMetadata, parseH264Payload } = demuxer;
+  /** @type {unknown} */
+  let pendingMetadata;
+  demuxer.onTrackMetadata = (/** @type {string} */ type, /** @type {unknown} */ metadata) => {
+    if (type === "video" && remuxer._videoMeta) pendingMetadata = metadata;
+    else onTrackMetadata(type, metadata);
+  };
+  demuxer.parseH264Payload = (/** @type {unknown[]} */ ...values) => {
+    parseH264Payload.apply(demuxer, values);
+    if (!pendingMetadata) return;
+    const track = demuxer.video_track_;
+    if (remuxer._videoStashedLastSample) {
+      track.samples.unshift(remuxer._videoStashedLastSample);
+      track.length += remuxer._videoStashedLastSample.length;
+      remuxer._videoStashedLastSample = null;
+    }
+    remuxer.remux(null, track); // Stashes the keyframe.
+    onTrackMetadata("video", pendingMetadata);
+    pendingMetadata = undefined;
+  };
+}
+
 /**
  * Creates a player that makes no requests. It receives its bytes through the returned loader.
  * @param {HTMLVideoElement} video @param {string} url
@@ -18,6 +52,12 @@ export function createPushPlayer(video, url) {
       super("push-loader");
     }
     open() {
+      const controller = getTransmuxingController(player);
+      const setUpDemuxer = controller._setupTSDemuxerRemuxer;
+      controller._setupTSDemuxerRemuxer = (/** @type {unknown} */ probeData) => {
+        setUpDemuxer.call(controller, probeData);
+        orderFormatChanges(controller);
+      };
       resolveLoader(this);
     }
     abort() {}
@@ -47,7 +87,7 @@ export function createPushPlayer(video, url) {
  */
 export function completeInput(player, loader, size, lastFrameDuration) {
   loader.onDataArrival(createVideoTerminator(), size);
-  const controller = /** @type {any} */ (player)._player_engine._transmuxer._controller;
+  const controller = getTransmuxingController(player);
   const remuxer = controller._remuxer;
   if (remuxer?._videoMeta) {
     remuxer._videoMeta.refSampleDuration = 1000 * lastFrameDuration;
