@@ -33,7 +33,7 @@ def sign_node_token(directory, key_path, message):
         return hmac.new(bytes.fromhex(key), text.encode(), "sha256").hexdigest()[:32]
 
     def derive_key(path):
-        return keys.get(path) or sign(derive_key(path.rpartition("/")[0]), f"key:{path}")
+        return keys.get(path) or sign(derive_key(path.rpartition("/")[0] or "/"), f"key:{path}")
     keys = dict(map(str.split, (directory / "cluster_secret").read_text().splitlines()[1:-1]))
     return sign(derive_key(key_path), message)
 

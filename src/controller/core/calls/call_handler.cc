@@ -541,7 +541,7 @@ void CallHandler::HandleRefusal(CallId id, const Refusal& refusal) {
                             refusal.reason == RefusalReason::kNodeUnavailable;
   Problem problem = ToProblem(refusal, context_.nodes);
   const StreamEntry* entry = context_.state.FindStream(open->call.stream_id);
-  if (entry && entry->state == pb::STREAM_SUSPENDED &&
+  if (entry && (entry->state == pb::STREAM_SUSPENDED || entry->state == pb::STREAM_PARKED) &&
       problem.reason >= ProblemReason::kNoCapacity) {
     problem.reason = ProblemReason::kSuspended;
   }
