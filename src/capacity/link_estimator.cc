@@ -48,6 +48,14 @@ constexpr Duration kRecoveryFailureWindow = 1500ms;
 constexpr Duration kRemeasurementInterval = 20s;
 constexpr Duration kRemeasurementRetryDelay = 2s;
 
+// Only a relay's own ingress delays both origins and other relays. Its padding is then backlogged
+// even if the sources report that they are busy, or its requests wait in its egress.
+bool HasOwnIngressQueue(const LinkSample& sample) {
+  const QueueDelays& delays = sample.queue_delays;
+  return sample.padding.state == PaddingState::kDraining && sample.padding.outstanding > 0_B &&
+         std::min(delays.forward, delays.local_forward.value_or(0us)) > kMaxBurstQueueDelay;
+}
+
 }  // namespace
 
 LinkEstimator::LinkEstimator(Rate configured_wire_rate, double byte_scale)
@@ -106,6 +114,8 @@ PaddingOrder LinkEstimator::HandleSample(LinkSample sample) {
   if (is_draining) {
     sample.padding.state = PaddingState::kDraining;
     sample.is_media_backlogged = false;
+  } else if (HasOwnIngressQueue(sample)) {
+    sample.padding.state = PaddingState::kBacklogged;
   }
   if (probe_) {
     if (const std::optional<ProbeResult> result =

@@ -49,6 +49,7 @@ class ModelLink {
         const Bytes total = sample_.media_delivered + sample_.padding_delivered;
         observed.media_delivered -= Bytes(total.count() % packet_size.count());
         if (is_padding_stalled) observed.padding.state = PaddingState::kStalled;
+        if (are_peers_busy) observed.padding.state = PaddingState::kDraining;
         sample_.padding.outstanding += estimator_.HandleSample(observed).size;
         limit_change_count += GetLimit() != former_limit;
       }
@@ -66,6 +67,7 @@ class ModelLink {
   double peer_capacity = 100;         // The peers report that they limit the padding to this.
   double media_capacity = 100;        // Of a bottleneck that no padding crosses.
   bool is_padding_stalled = false;    // As the estimator observes it.
+  bool are_peers_busy = false;        // Their padding is then never observed as backlogged.
   bool reports_media_backlog = true;  // An ingress link does not.
   Duration acknowledgement_delay{};
   Duration media_round_trip{};
