@@ -50,7 +50,7 @@ def test_a_drop_of_99_percent_stalls_no_stream_that_it_does_not_suspend(tmp_path
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="a slow play precedes a leader's failure")
-@pytest.mark.parametrize("seed", [4004375, 4031218, 20002707, 20006681])
+@pytest.mark.parametrize("seed", [4004375, 4031218, 20002707, 20006681, 31006570])
 def test_decisions_resume_in_time_after_a_slow_play(seed):
     assert run_wavelength("simulate", "--seed", seed, check=False).returncode == 0
 
