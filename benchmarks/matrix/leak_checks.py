@@ -23,6 +23,7 @@ CONNECTION_COSTS = {
     "controller": {"descriptor_count": 1, "heap_mib": 0.03, "memory_mib": 0.03},
     "relay": {"descriptor_count": 1, "heap_mib": 0.02}}
 LEADER_CONNECTION_MEMORY_MIB = 0.025  # In addition.
+TAKEOVER_GROWTH_S = 60
 WARMUP_SMOOTHING_S = 30
 
 
@@ -70,31 +71,53 @@ def list_points(samples: list[Sample], key: str, duration_s: int) -> list[Point]
                     if metric == "memory_mib" and not connection_cost else lambda age_s: 0)
     points: list[Point] = []
     peak_count = leader_peak_count = 0.0  # Of the connections since the process started.
+    takeover_point: Point | None = None  # The last one before the process first led.
+    takeover_growth = 0.0
     for sample in (sample for sample in samples if key in sample):
         age_s = sample.get(f"{node}/age_s", sample["time_s"])
         if points and age_s < points[-1].age_s:
-            peak_count = leader_peak_count = 0
+            peak_count = leader_peak_count = takeover_growth = 0
+            takeover_point = None
+        elif points and not takeover_point and sample.get(f"{node}/is_leader"):
+            takeover_point = points[-1]
         count = sample.get(f"{node}/viewer_connection_count", 0)
         peak_count = max(peak_count, count)
         leader_peak_count = max(leader_peak_count, count * sample.get(f"{node}/is_leader", 0))
         explained = connection_cost * count
         if metric == "memory_mib":  # The allocator keeps what the highest load needed.
-            explained = (connection_cost * peak_count + warmup_curve(age_s)
-                         + LEADER_CONNECTION_MEMORY_MIB * leader_peak_count)
+            explained = connection_cost * peak_count + warmup_curve(age_s)
+            if takeover_point and age_s <= takeover_point.age_s + TAKEOVER_GROWTH_S:
+                takeover_growth = max(takeover_growth,
+                                      sample[key] - explained - takeover_point.net_value)
+            explained += min(LEADER_CONNECTION_MEMORY_MIB * leader_peak_count, takeover_growth)
         points.append(Point(int(3 * sample["time_s"] // duration_s), age_s, sample[key],
                             sample[key] - explained))
     return points
 
 
-def add_connection_ratios(sample: Sample) -> Sample:
-    """These series show connections that both ends leak, which would otherwise count as load."""
+def add_connection_ratios(sample: Sample, restarted_nodes: set[str]) -> Sample:
+    """These series show connections that both ends leak, which would otherwise count as load.
+
+    A viewer is connected to one relay, but a restarted controller regains its connections slowly.
+    """
     ratios: Sample = {}
     for key, count in sample.items():
-        if key.endswith("/viewer_connection_count") and sample.get("ledger/stream_count"):
-            ratio_key = f"{key.split('-')[0]}s/connections_per_100_streams"
-            ratios[ratio_key] = max(ratios.get(ratio_key, 0),
-                                    100 * count / sample["ledger/stream_count"])
-    return sample | ratios
+        if not (key.endswith("/viewer_connection_count") and sample.get("ledger/stream_count")):
+            continue
+        node, role = key.split("/")[0], key.split("-")[0]
+        ratio = 100 * count / sample["ledger/stream_count"]
+        ratios[f"{role}s"] = max(ratios.get(f"{role}s", 0), ratio)
+        if role == "relay":
+            ratios["all_relays"] = ratios.get("all_relays", 0) + ratio
+        elif node not in restarted_nodes:
+            ratios[node] = ratio
+    return sample | {f"{name}/connections_per_100_streams": ratio for name, ratio in ratios.items()}
+
+
+def find_restarted_nodes(samples: list[Sample]) -> set[str]:
+    keys = {key for sample in samples for key in sample if key.endswith("/age_s")}
+    ages_by_key = {key: [sample[key] for sample in samples if key in sample] for key in keys}
+    return {key.split("/")[0] for key, ages_s in ages_by_key.items() if ages_s != sorted(ages_s)}
 
 
 def measure_growth(earlier: list[Point], later: list[Point], metric: str) -> tuple[float, float]:
@@ -111,7 +134,8 @@ def check_growth(samples: list[Sample], duration_s: int) -> bool:
     The last third is compared with the middle one. Restarts hide a leak from that comparison, so
     the older half of their samples, by the age of the process, is also compared with the younger.
     """
-    samples = [add_connection_ratios(sample) for sample in samples]
+    restarted_nodes = find_restarted_nodes(samples)
+    samples = [add_connection_ratios(sample, restarted_nodes) for sample in samples]
     print(f"{'median':<42}{'first':>14}{'middle':>14}{'last':>14}"
           f"{'net growth':>12}{'limit':>8}{'with age':>12}{'limit':>8}")
     results = []

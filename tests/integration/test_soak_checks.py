@@ -216,3 +216,22 @@ def test_a_connection_that_only_its_server_keeps_open_is_not_counted(checks):
             wait_until(lambda: count_connections_by_remote_host(os.getpid())[host] == 1)
         with accepted:
             wait_until(lambda: count_connections_by_remote_host(os.getpid())[host] == 0)
+
+
+def test_connections_that_both_ends_leak_on_the_less_loaded_controller_fail(checks):
+    samples = generate_controller_samples([], "descriptor_count")
+    for sample in samples:
+        count = 300 + sample["time_s"] / 4
+        sample["controller-1/viewer_connection_count"] = count
+        sample["controller-1/descriptor_count"] = 80 + count
+    assert not checks.check_growth(samples, DURATION_S)
+
+
+@pytest.mark.parametrize("step_mib, leak_mib_per_s, expected", [(20, 0, True), (0, 0.035, False)])
+def test_a_takeover_explains_only_the_growth_that_follows_it(checks, step_mib, leak_mib_per_s,
+                                                             expected):
+    samples = generate_controller_samples(
+        [], "memory_mib", lambda time_s, _: step_mib * (time_s >= 1150) + leak_mib_per_s * time_s)
+    for sample in samples:
+        sample["controller-1/is_leader"] = sample["time_s"] >= 1150
+    assert checks.check_growth(samples, DURATION_S) == expected
