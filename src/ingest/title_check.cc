@@ -109,9 +109,11 @@ void DecodedTrack::AddFrame(const FrameListParser::Frame& frame) {
   }
 }
 
-Status CheckDecodedAudio(const SourceTrack& track, const DecodedTrack& decoded) {
-  // Other codecs state the rate in each frame, and some have a gap after each frame of silence.
-  if (track.codec.starts_with("pcm_") && decoded.rate_mismatch_time) {
+Status CheckDecodedAudio(const SourceMedia& source, const SourceTrack& track,
+                         const DecodedTrack& decoded) {
+  // Other sound has such timestamps after a network delay, or where a codec omits silence.
+  const bool is_dv = source.video.codec == "dvvideo" && track.codec.starts_with("pcm_");
+  if ((is_dv || track.codec == "pcm_dvd") && decoded.rate_mismatch_time) {
     return MakeInvalidArgument(
         "audio stream {} changes its sample rate at {:.1f} s, or its timestamps contradict that "
         "rate; split the file there",

@@ -34,9 +34,10 @@ struct DecodedTrack {
   Duration mismatch_start_{};
 };
 
-// Refuses a track of which much could not be decoded, since the encode has silence there, and PCM
-// that changes its sample rate, which FFmpeg can decode at the first rate throughout.
-Status CheckDecodedAudio(const SourceTrack& track, const DecodedTrack& decoded);
+// Refuses a track of which much could not be decoded, since the encode has silence there, and DV or
+// DVD sound that changes its sample rate, which FFmpeg can decode at the first rate throughout.
+Status CheckDecodedAudio(const SourceMedia& source, const SourceTrack& track,
+                         const DecodedTrack& decoded);
 
 // Checks the number of frames, and where each track starts, pauses and ends.
 Status CompareWithSource(const PackagedLadder& ladder, const ExpectedTitle& expected);

@@ -280,7 +280,7 @@ Result<TranscodedLadder> EncodeLadder(const SourceMedia& source, const EncoderSe
   WL_ASSIGN_OR_RETURN(auto decoded_tracks, ReadFrameList(frame_list_file));
   expected.frame_count = decoded_tracks[0].frame_count;
   for (int index = 1; const SourceTrack& track : source.audio_tracks)
-    WL_RETURN_IF_ERROR(CheckDecodedAudio(track, decoded_tracks[index++]));
+    WL_RETURN_IF_ERROR(CheckDecodedAudio(source, track, decoded_tracks[index++]));
   return TranscodedLadder{{.path = output_file,
                            .rendition_count = kLadderSteps.size(),
                            .audio_languages = ListTags(expected.audio_tracks)},

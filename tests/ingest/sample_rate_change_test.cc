@@ -31,8 +31,16 @@ TEST_F(SampleRateChangeTest, RefusesJoinedLpcmWhoseSoundWouldHaveAnotherPitch) {
               HasSubstr("sample rate at 4."));
 }
 
-TEST_F(SampleRateChangeTest, AcceptsPcmWithIsolatedGaps) {
-  RunScript(R"(generate $V $A -af 'aselect=mod(n\,10)' -c:a pcm_s16le in.mkv)");
+TEST_F(SampleRateChangeTest, AcceptsDvWithIsolatedGaps) {
+  RunScript(R"(generate $V $A -s 720x576 -c:v dvvideo -af 'aselect=mod(n\,10)' \
+      -c:a pcm_s16le in.mkv)");
+  EXPECT_TRUE(BuildTitle({"in.mkv"}));
+}
+
+// As from a network camera, after a delay of 0.2 s that drains in 2 s.
+TEST_F(SampleRateChangeTest, AcceptsOtherPcmWhoseTimestampsAreArrivalTimes) {
+  RunScript(R"(generate $V -f lavfi -i sine=r=8000:d=4 -c:v libx264 -c:a pcm_alaw \
+      -af 'asetnsamples=320,asetpts=PTS+between(T\,1\,3.2)*(3.2-T)*727' in.mkv)");
   EXPECT_TRUE(BuildTitle({"in.mkv"}));
 }
 
