@@ -1,5 +1,6 @@
 // A link regains a part of its capacity after a drop that has suspended streams.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "tests/admission/reference_ledger.h"
 
@@ -86,6 +87,21 @@ TEST_F(PartialRecoveryTest, FloorsOfSuspendedViewersPrecedeFillsOfTheTopRenditio
   RunWithLimit(50_kbps, 15s);
   RunWithLimit(floor_sum.ScaleBy(2), 30s);
   EXPECT_THAT(FindSuspendedStreams(), IsEmpty());
+}
+
+// Expected to fail: another shard's suspended streams only close the link to admissions.
+TEST_F(PartialRecoveryTest, NoUpgradeTakesALinkOnWhichAnotherShardsStreamsWait) {
+  const Rate floor_sum = PlayUncachedTitles(30);
+  RunWithLimit(floor_sum * 2, 20s);
+  const size_t former_change_count = network.history.size();
+  for (int second = 0; second < 20; ++second) {
+    network.planner.CloseLink(kLink, network.now, ClosureReason::kShareExchange);
+    RunWithLimit(floor_sum * 3, 1s);
+  }
+  const auto upgrade_count =
+      std::ranges::count(std::span(network.history).subspan(former_change_count), pb::CAUSE_UPGRADE,
+                         &StreamChange::cause);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(upgrade_count, 0), "upgrade_count");
 }
 
 TEST_F(PartialRecoveryTest, ViewersResumeInTheirRenditionsAfterAFullRecovery) {
