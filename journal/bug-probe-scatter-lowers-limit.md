@@ -33,4 +33,7 @@ We skipped the correction once a probe had proven 97% of the limit since its las
 raise one every few seconds; the largest decrease did not come from the correction. The change was reverted. A new limit must not wait for more probes, or a real drop would again be uncleared for over 2 s.
 
 We then logged the 268 long probes of two real runs of `undeclared_burst`, at a load average of over 200, with a rule of two low probes in a row. Applied to those results and limits, the former rule would have lowered the limit
-23 times, the rule of two 3 times, and the rule of three never. The runs had 2 and 298 changes. The second had one limit 31% too low, after probes of 86, 129 and 71%, which is the first cause. The rule of three was not run for real.
+23 times, the rule of two 3 times, and the rule of three never. The runs had 2 and 298 changes. The second had one limit 31% too low, after probes of 86, 129 and 71%, which is the first cause.
+
+Two real runs with the rule of three, at a load average of 190, still had 207 and 193 changes. Their limits fell by 11 to 21% four times, which the correction cannot do, so the detection of drops caused those; we infer the first cause.
+One smaller decrease, from 62.6 to 58.0 Mb/s, corrected a limit above the link's rate. No run on an idle machine has checked the fix.
