@@ -26,6 +26,17 @@ bool IsBackupOfRecord(const pb::TitleRecord& recovered, const pb::TitleRecord& r
 
 }  // namespace
 
+Status RemoveOutdatedTitles(const TitleStore& store, const RecoveredTakedowns& takedowns) {
+  for (const auto& [title_id, state] : takedowns) {
+    if (!state.is_taken_down) continue;
+    const uint64_t revision = state.revision;
+    WL_RETURN_IF_ERROR(store.UpdateRecord(title_id, [&](pb::TitleRecord& record) {
+      if (IsRestoredRecord(record) && record.revision() < revision) record.clear_current_version();
+    }));
+  }
+  return {};
+}
+
 CatalogRecovery::CatalogRecovery(const pb::StoreBackup& backup) {
   for (const pb::VersionRecord& version : backup.titles()) {
     pb::TitleRecord record;
@@ -61,6 +72,9 @@ void CatalogRecovery::AddRecord(const pb::TitleRecord& record) {
     if (evidence.taken_down_revision == record.revision())
       evidence.newest_record->set_is_taken_down(true);
   }
+  std::optional<pb::TitleRecord>& restored = evidence.newest_restored_record;
+  if (IsRestoredRecord(record) && (!restored || IsNewerRecord(record, *restored)))
+    restored = record;
   for (const pb::VersionRecord& version : record.versions()) {
     evidence.recorded_versions.try_emplace(version.manifest().version(), version);
   }
@@ -72,8 +86,17 @@ Result<RecoveredTakedowns> CatalogRecovery::ListTakedowns(const TitleStore& stor
   for (pb::TitleRecord& record : stored.records) records[record.title_id()].Swap(&record);
   RecoveredTakedowns takedowns;
   for (const auto& [title_id, evidence] : titles_) {
-    if (evidence.newest_record)
-      AddRecoveredTakedown(records[title_id], *evidence.newest_record, takedowns);
+    if (!evidence.newest_record) continue;
+    const pb::TitleRecord& record = records[title_id];
+    const pb::TitleRecord& newest = *evidence.newest_record;
+    const std::optional<pb::TitleRecord>& restored = evidence.newest_restored_record;
+    // Every record that follows a restored one has a restored_revision, except in backup.titles().
+    const bool precedes_restore =
+        !newest.has_restored_revision() &&
+        !(evidence.backup && evidence.backup->revision() == newest.revision());
+    const bool prefers_restored =
+        precedes_restore && restored && HasUndatedTakedown(record, *restored);
+    AddRecoveredTakedown(record, prefers_restored ? *restored : newest, takedowns);
   }
   return takedowns;
 }

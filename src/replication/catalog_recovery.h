@@ -10,6 +10,11 @@
 
 namespace wavelength {
 
+// Removes each restored title that a later record in `takedowns` takes down, as the adoption of
+// that record will. Call before storing the settings: the leader's mark on a published title would
+// advance its revision, which prevents the adoption. Blocks.
+Status RemoveOutdatedTitles(const TitleStore& store, const RecoveredTakedowns& takedowns);
+
 // Merges a backup and the origins' inventories into the store; see docs/store.md. The newest
 // revision of each title wins, except over a change that an operator has made in the store.
 class CatalogRecovery {
@@ -37,6 +42,7 @@ class CatalogRecovery {
     // The backup's revision, if the takedown was in force. The record's mark can lag behind that.
     std::optional<uint64_t> taken_down_revision;
     std::optional<pb::TitleRecord> newest_record;
+    std::optional<pb::TitleRecord> newest_restored_record;
     std::map<uint64_t, pb::VersionRecord> recorded_versions;
     std::map<uint64_t, std::set<std::string>> holders_by_version;
   };

@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "base/quoted_text.h"
+#include "replication/catalog_recovery.h"
 #include "replication/message_body.h"
 #include "replication/replica_tokens.h"
 
@@ -107,6 +108,7 @@ Status CatalogServer::RestoreTakedowns(
     if (IsRestoredRecord(record))
       AddRecoveredTakedown(record, report.recovered_record(), takedowns);
   }
+  WL_RETURN_IF_ERROR(RemoveOutdatedTitles(store_, takedowns));
   if (!takedowns.empty()) WL_RETURN_IF_ERROR(hooks_.restore_takedowns(takedowns));
   return {};
 }

@@ -78,6 +78,10 @@ Status PublicationServer::MarkTakedown(const std::string& title_id, bool is_take
 }
 
 Status PublicationServer::SendTakedown(const std::string& title_id, bool is_taken_down) {
+  // At an equal revision, the origins would keep the lost store's record, whose mark is dated.
+  WL_RETURN_IF_ERROR(store_.UpdateRecord(title_id, [](pb::TitleRecord& record) {
+    if (record.is_taken_down()) IncrementRestoredRevision(record);
+  }));
   WL_ASSIGN_OR_RETURN(const pb::TitleRecord record, store_.ReadRecord(title_id));
   if (record.revision() == 0 && record.versions().empty()) return {};  // It was never published.
   if (record.is_taken_down() != is_taken_down) {
@@ -323,6 +327,7 @@ Result<HttpResponse> PublicationServer::RestoreTitles(const ServerRequest& reque
   }
   // Before the records, because a mark without its setting is erased.
   WL_ASSIGN_OR_RETURN(const RecoveredTakedowns takedowns, recovery.ListTakedowns(store_));
+  WL_RETURN_IF_ERROR(RemoveOutdatedTitles(store_, takedowns));
   WL_ASSIGN_OR_RETURN(const auto taken_down_titles, hooks_.restore_takedowns(takedowns));
   WL_RETURN_IF_ERROR(hooks_.wait_for_takedowns());
   const TitleStore store = store_.TrackEvents();

@@ -70,6 +70,8 @@ Result<pb::StoreBackup> ReadBackup(const TitleStore& store) {
       pb::TitleRecord& withdrawn = *backup.add_withdrawn_titles();
       withdrawn.set_title_id(record.title_id());
       withdrawn.set_revision(record.revision());
+      if (record.has_restored_revision())
+        withdrawn.set_restored_revision(record.restored_revision());
       // The record can lag behind the undo of a takedown.
       if (current) (*withdrawn.add_versions() = *current).set_revision(record.revision());
     }

@@ -68,6 +68,11 @@ void SetTakedownMark(pb::TitleRecord& record, bool is_taken_down) {
   if (record.is_taken_down() == is_taken_down) return;
   record.set_is_taken_down(is_taken_down);
   if (record.current_version() != 0 || !IsRestoredRecord(record)) return AdvanceRevision(record);
+  IncrementRestoredRevision(record);
+}
+
+void IncrementRestoredRevision(pb::TitleRecord& record) {
+  if (!IsRestoredRecord(record)) return;
   record.set_revision(record.revision() + 1);
   record.set_restored_revision(record.revision());
 }
@@ -101,13 +106,20 @@ bool AdoptRecoveredRecord(pb::TitleRecord& record, const pb::TitleRecord& recove
   return true;
 }
 
+bool HasUndatedTakedown(const pb::TitleRecord& record, const pb::TitleRecord& recovered) {
+  return recovered.is_taken_down() && IsRestoredRecord(recovered) &&
+         recovered.revision() > record.revision();
+}
+
 void AddRecoveredTakedown(const pb::TitleRecord& record, const pb::TitleRecord& recovered,
                           RecoveredTakedowns& takedowns) {
   const bool is_current = recovered.is_taken_down()
                               ? recovered.revision() >= record.restored_revision()
                               : IsRestoredRecord(record) && IsNewerRecord(recovered, record);
-  if (is_current)
-    takedowns[recovered.title_id()] = {recovered.revision(), recovered.is_taken_down()};
+  if (!is_current) return;
+  const uint64_t revision =
+      HasUndatedTakedown(record, recovered) ? UINT64_MAX : recovered.revision();
+  takedowns[recovered.title_id()] = {revision, recovered.is_taken_down()};
 }
 
 void ApplyReplicaReport(pb::TitleRecord& record, const std::string& origin,

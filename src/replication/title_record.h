@@ -44,6 +44,9 @@ void AdvanceRevision(pb::TitleRecord& record);
 // one, which the newer record of an origin that has missed the restore can still replace.
 void SetTakedownMark(pb::TitleRecord& record, bool is_taken_down);
 
+// Adds 1 to the revision of a restored record, which stays a restored one. Ignores other records.
+void IncrementRestoredRevision(pb::TitleRecord& record);
+
 // Rises with each change of `confirmation`, whose fields never fall.
 uint64_t SumConfirmation(const pb::TitleConfirmation& confirmation);
 
@@ -60,10 +63,14 @@ bool AdoptRecoveredRecord(pb::TitleRecord& record, const pb::TitleRecord& recove
 
 // The state of a title's takedown at a revision of its record in a lost store.
 struct RecoveredTakedown {
-  uint64_t revision = 0;
+  uint64_t revision = 0;  // UINT64_MAX for an undated takedown, which no recovered undo follows.
   bool is_taken_down = false;
 };
 using RecoveredTakedowns = std::map<std::string, RecoveredTakedown>;  // By title ID.
+
+// Whether `recovered` is a marked, restored record of a lost store, and not a copy of `record`, the
+// current store's. Its revision does not tell when an operator last gave the takedown.
+bool HasUndatedTakedown(const pb::TitleRecord& record, const pb::TitleRecord& recovered);
 
 // Adds the state in `recovered`, unless a later one was restored into `record`, the store's. The
 // absence of a mark counts only if `recovered` replaces `record`: a mark can lag behind its

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 
 #include "base/number_text.h"
@@ -42,7 +43,15 @@ struct TestTitleNode {
                    .restore_revocations =
                        [](const auto& names) { return std::vector(names.begin(), names.end()); },
                    .is_taken_down = [](const std::string&) { return false; },
-                   .restore_takedowns = [](const auto&) { return std::vector<std::string>(); },
+                   .restore_takedowns =
+                       [this](const RecoveredTakedowns& takedowns) {
+                         std::vector<std::string> title_ids;
+                         if (!marks_restored_takedowns) return title_ids;
+                         for (const auto& [title_id, state] : takedowns)
+                           title_ids.push_back(title_id);
+                         titles->SetTakenDownTitles(title_ids).value();
+                         return title_ids;
+                       },
                    .wait_for_takedowns = [] { return Status(); },
                    .read_store_times = [] { return std::vector<int64_t>(); },
                    .mark_store_restored = [](const auto&) { return Status(); }});
@@ -55,6 +64,8 @@ struct TestTitleNode {
     server = StartHttpServer(MakeHttpServerOptions(config, node, {}), std::move(router)).value();
   }
 
+  // Marks the records within restore_takedowns, the earliest time at which a leader can do so.
+  std::atomic<bool> marks_restored_takedowns = false;
   std::unique_ptr<Titles> titles;
   std::unique_ptr<TcpServer> server;
 };
