@@ -17,4 +17,4 @@ Rejected: raising the revision to the time. That discards a late origin's record
 
 **Cost.** If only a late origin knows the undo of a takedown that is restored for a second time, the takedown stays until `takedown --undo`;
 `restore` lists it. If the second restore gets the earlier undo, but neither the backup nor an origin that answers has the later
-takedown, that takedown is not restored, as before.
+takedown, that takedown is not restored, as before. That case has an expected failure in the same file.
