@@ -57,6 +57,8 @@ struct StreamProgress {
   std::optional<NodeIndex> origin;  // The origin in use, if known.
   std::optional<NodeIndex> parked_relay;  // As in pb::StreamRecord; ContinueStream uses only it.
   bool is_off_plan = false;               // ReplanStreams must give this stream a new plan.
+  // Its relay has no plan of it, as after a restart, so the viewer must ask for a new one.
+  bool is_unknown_to_relay = false;
   // Of a relay's report: how long ago the relay wrote it, and the relay's path to the controller.
   Duration age{};
   PathTiming control_timing{};

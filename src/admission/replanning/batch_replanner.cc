@@ -241,6 +241,8 @@ void BatchReplanner::SuspendStream(ReportedStream& reported, std::optional<Resou
 bool BatchReplanner::TryReplaceCacheFill(ReportedStream& reported) {
   const PlannedStream& stream = *reported.stream;
   const Reservation& reservation = stream.reservation;
+  // Such a relay reads nothing for the stream, and rejects a change that keeps its clock.
+  if (reported.progress->is_unknown_to_relay) return false;
   if (!reservation.is_cached() || !reservation.send ||
       streams_.cache().FindUsableFill(stream, reservation, reservation.path.relay) ==
           reservation.cache_fill_id) {

@@ -81,6 +81,7 @@ void Replanner::FinishRound(const Requests& requests, std::vector<ReportedProgre
     } else if (has_missed_plan) {
       // The viewer gets a new plan when it returns. The relay's plan may be of an earlier playback.
       answer.progress = context_.planner.EstimateProgress(id, context_.ledger_time());
+      answer.progress.is_unknown_to_relay = answer.relay_generation == 0;
     }
     index_and_request[id] = {streams.size(), request};
     streams.push_back(std::move(answer.progress));
