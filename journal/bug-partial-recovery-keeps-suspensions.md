@@ -11,10 +11,8 @@
 - **Test:** `AfterDropTest.EveryViewerResumesIfAPartialRecoveryCarriesAllFloors`; both `PartialRecoveryTest.FloorsOfSuspendedViewersPrecede...`.
   The tester's script left nobody suspended in 6 of 7 runs. In the other, 1 of 26 viewers stayed suspended beside two of the top rendition; 40 runs of the planner alone did not repeat that.
 - **Cost:** A resume gets a lower rendition, and an upgrade later, where a link lacks room for all suspended streams of the shard, even those that would not cross it.
-  Each shard counts only its own. A limit within about 1.3 times the floors still resumes the last viewers only as the others' buffers fill.
-- **Still open with several shards:** A model tester saw 1 to 8 of 30 viewers suspended 60 s after a recovery to 1.2 times the floors, while the other shard upgraded its own.
-  No fix was built. `has_waiting_streams` also stands for waiting upgrades, so two shards that yielded their upgrades to it would block each other. A share notice needs a field for the suspended floors.
-  `PartialRecoveryTest.NoUpgradeTakesALinkOnWhichAnotherShardsStreamsWait` is an expected failure.
+  A limit within about 1.3 times the floors still resumes the last viewers only as the others' buffers fill.
+- **Several shards:** see [bug-other-shard-keeps-suspensions.md](bug-other-shard-keeps-suspensions.md).
 
 | Planner alone, 30 viewers; the limit in floors | 1.1 | 1.3 | 1.6 | 2 |
 |---|---|---|---|---|

@@ -526,6 +526,11 @@ bool Planner::HasWaitingStreams(ResourceId link, LedgerTime now) {
          budget.IsClosedFor(ClosureReason::kUpgrade, now) || now < budget.share_request_until;
 }
 
+bool Planner::HasReturningViewers(ResourceId link, LedgerTime now) {
+  return components_->ledger.GetResource(link).budget.IsClosedFor(ClosureReason::kReturningViewer,
+                                                                  now);
+}
+
 Duration Planner::GetQueueWait(ResourceId link, LedgerTime now) {
   return now - std::min(components_->ledger.GetResource(link).budget.first_arrival_time, now);
 }
@@ -538,14 +543,23 @@ bool Planner::RequestsSpare(ResourceId link, LedgerTime now) {
 void Planner::SetOtherShards(ResourceId link, const OtherShardsState& state, LedgerTime end_time) {
   Ledger& ledger = components_->ledger;
   const LoadUnits limit = ledger.scale().ConvertCapacity(state.limit.count());
-  ledger.GetResource(link).budget.other_shards = {
-      .measured = ledger.scale().ConvertCapacity(state.measured.count()),
-      .limit = limit,
-      .floor_limit = ledger.ComputeFloorLimit(limit),
-      .spare_fraction = state.spare_fraction,
-      .transient_fraction = state.transient_fraction,
-      .first_arrival_time = state.first_arrival_time,
-      .expiry = end_time};
+  ResourceBudget& budget = ledger.GetResource(link).budget;
+  budget.other_shards = {.measured = ledger.scale().ConvertCapacity(state.measured.count()),
+                         .limit = limit,
+                         .floor_limit = ledger.ComputeFloorLimit(limit),
+                         .spare_fraction = state.spare_fraction,
+                         .transient_fraction = state.transient_fraction,
+                         .first_arrival_time = state.first_arrival_time,
+                         .has_returning_viewers = state.has_returning_viewers,
+                         .expiry = end_time};
+  const auto load =
+      static_cast<LoadUnits>((1 - state.spare_fraction) * budget.other_shards.measured);
+  budget.max_other_shards_load = std::max(budget.max_other_shards_load, load);
+  if (state.has_returning_viewers) {
+    ledger.CloseToAdmissionsAndUpgrades(link, ClosureReason::kShareExchange);
+    // The others must admit nobody until they have returned what this shard's floors require.
+    ledger.RequestShare(link);
+  }
 }
 
 void Planner::CloseLink(ResourceId link, LedgerTime now, ClosureReason reason) {

@@ -19,6 +19,7 @@ struct OtherShardsState {
   double transient_fraction = 0;  // They require it only until their startups end.
   // The link takes no request that arrived later.
   LedgerTime first_arrival_time = LedgerTime::max();
+  bool has_returning_viewers = false;  // See Planner::HasReturningViewers.
 };
 
 // Decides the path, rendition and schedules of every stream of one shard. Deterministic and
@@ -139,6 +140,8 @@ class Planner {
   // Whether cache fills wait for capacity on the link, or admitted streams do: for an upgrade, for
   // a backup or to continue.
   bool HasWaitingStreams(ResourceId link, LedgerTime now);
+  // Whether admitted streams wait for the link in order to continue, which precedes upgrades.
+  bool HasReturningViewers(ResourceId link, LedgerTime now);
   // Of the oldest request that is queued for the link, or 0.
   Duration GetQueueWait(ResourceId link, LedgerTime now);
   // Whether a play that cannot be queued waits for the other shards' spare on the link.

@@ -1,6 +1,5 @@
 // A link regains a part of its capacity after a drop that has suspended streams.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "tests/admission/reference_ledger.h"
 
@@ -89,19 +88,30 @@ TEST_F(PartialRecoveryTest, FloorsOfSuspendedViewersPrecedeFillsOfTheTopRenditio
   EXPECT_THAT(FindSuspendedStreams(), IsEmpty());
 }
 
-// Expected to fail: another shard's suspended streams only close the link to admissions.
 TEST_F(PartialRecoveryTest, NoUpgradeTakesALinkOnWhichAnotherShardsStreamsWait) {
   const Rate floor_sum = PlayUncachedTitles(30);
   RunWithLimit(floor_sum * 2, 20s);
   const size_t former_change_count = network.history.size();
   for (int second = 0; second < 20; ++second) {
     network.planner.CloseLink(kLink, network.now, ClosureReason::kShareExchange);
+    network.planner.SetOtherShards(kLink, {.has_returning_viewers = true}, network.now + 1s);
     RunWithLimit(floor_sum * 3, 1s);
   }
   const auto upgrade_count =
       std::ranges::count(std::span(network.history).subspan(former_change_count), pb::CAUSE_UPGRADE,
                          &StreamChange::cause);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(upgrade_count, 0), "upgrade_count");
+  EXPECT_EQ(upgrade_count, 0);
+  EXPECT_FALSE(network.planner.HasReturningViewers(kLink, network.now));
+}
+
+TEST_F(PartialRecoveryTest, UpgradesDoNotWaitForThoseOfAnotherShard) {
+  const Rate floor_sum = PlayUncachedTitles(30);
+  RunWithLimit(floor_sum * 2, 20s);
+  for (int second = 0; second < 20; ++second) {
+    network.planner.CloseLink(kLink, network.now, ClosureReason::kShareExchange);
+    RunWithLimit(1_Gbps, 1s);
+  }
+  EXPECT_THAT(network.FindDowngradedStreams(), IsEmpty());
 }
 
 TEST_F(PartialRecoveryTest, ViewersResumeInTheirRenditionsAfterAFullRecovery) {

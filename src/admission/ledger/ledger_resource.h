@@ -20,6 +20,7 @@ struct OtherShards {
   double spare_fraction = 0;
   double transient_fraction = 0;
   LedgerTime first_arrival_time = LedgerTime::max();
+  bool has_returning_viewers = false;
   LedgerTime expiry{};
 };
 
@@ -96,6 +97,8 @@ struct ResourceBudget {
   LedgerTime unmeasured_demand_until = LedgerTime::min();
   std::array<LedgerTime, kClosureReasonNames.size()> closure_end_times{};  // By ClosureReason.
   OtherShards other_shards;
+  // The most that they have required under this leader, which bounds their suspended floors.
+  LoadUnits max_other_shards_load = 0;
   // Until then, a backup or a cache fill waits for the capacity of this link itself.
   LedgerTime share_request_until = LedgerTime::min();
   LedgerTime spare_request_time = LedgerTime::min();  // When a play last waited for their spare.

@@ -46,7 +46,12 @@ void AddForecast(LoadScale scale, auto get_block, std::vector<int64_t>& forecast
 }
 
 // The added units cover the rounding of a reduced budget and of its floor limit.
-double ComputeFloorFraction(LedgerResource& link) {
+double ComputeFloorFraction(const Ledger& ledger, LedgerResource& link) {
+  // Returning viewers are exempt from the floor limit, so it must not keep a share from them.
+  if (link.budget.GetOtherShards(ledger.now()).has_returning_viewers &&
+      !link.budget.IsClosedFor(ClosureReason::kReturningViewer, ledger.now())) {
+    return 0;
+  }
   return (link.GetBounds().floor + 2.0) / std::max(link.budget.floor_limit, 1);
 }
 
@@ -79,7 +84,8 @@ double ComputeRequiredFraction(Ledger& ledger, ResourceId link) {
   const ResourceBudget& budget = resource.budget;
   if (budget.measured == 0) return 1;
   const double demand = ledger.scale().ConvertLoad(ComputeDemand(ledger, link).count());
-  return std::max((demand + budget.held + 1) / budget.measured, ComputeFloorFraction(resource));
+  return std::max((demand + budget.held + 1) / budget.measured,
+                  ComputeFloorFraction(ledger, resource));
 }
 
 double ComputeTransientFraction(Ledger& ledger, ResourceId link) {
@@ -87,7 +93,7 @@ double ComputeTransientFraction(Ledger& ledger, ResourceId link) {
   // The exact load would wait for the ledger's worker.
   if (resource.FindPeakDemand() <= resource.budget.limit / 2) return 0;
   const double fraction = ComputeRequiredFraction(ledger, link);
-  return fraction - std::clamp(ComputeFloorFraction(resource),
+  return fraction - std::clamp(ComputeFloorFraction(ledger, resource),
                                fraction / (1 + FindLoadDecline(resource)), fraction);
 }
 

@@ -125,7 +125,7 @@ bool ShareExchange::HasSpareRequest() const {
   return std::ranges::any_of(exchanges_, [&](const auto& entry) {
     return context_.planner.RequestsSpare(entry.first, context_.ledger_time()) ||
            std::ranges::any_of(entry.second.notices, [&](const auto& other) {
-             return other.second.requests_spare() &&
+             return other.second.requests_spare() && !HasReturningViewers(other.second) &&
                     context_.now - entry.second.notice_times.at(other.first) <= kNoticeInterval;
            });
   });
@@ -273,6 +273,7 @@ void ShareExchange::UpdateOtherShardsDemand(ResourceId link, const Exchange& exc
   int64_t share_ppm = 0;
   int64_t spare_ppm = 0;
   int64_t transient_ppm = 0;
+  bool has_returning_viewers = false;
   for (const auto& [shard, notice] : exchange.notices) {
     const Duration age = context_.now - exchange.notice_times.at(shard);
     if (age > kMaxShareNoticeAge) continue;
@@ -284,6 +285,7 @@ void ShareExchange::UpdateOtherShardsDemand(ResourceId link, const Exchange& exc
     if (notice.has_waiting_streams()) {
       context_.planner.CloseLink(link, now, ClosureReason::kShareExchange);
     }
+    has_returning_viewers |= HasReturningViewers(notice);
     if (const Duration wait(notice.queue_wait_us()); wait > kQueueOrderTolerance) {
       arrival_time = std::min(arrival_time, now - age - wait + kQueueOrderTolerance);
     }
@@ -301,7 +303,8 @@ void ShareExchange::UpdateOtherShardsDemand(ResourceId link, const Exchange& exc
        .limit = compute_rate(GetWholeLimit(link)),
        .spare_fraction = compute_fraction(spare_ppm),
        .transient_fraction = compute_fraction(transient_ppm),
-       .first_arrival_time = arrival_time},
+       .first_arrival_time = arrival_time,
+       .has_returning_viewers = has_returning_viewers},
       now + kMaxShareNoticeAge);
 }
 
@@ -362,7 +365,9 @@ pb::ShareNotice ShareExchange::MakeNotice(ResourceId link) {
   notice.set_max_load_bps(context_.planner.GetMaxLoggedLoad(link, now).count());
   notice.set_has_waiting_streams(context_.planner.HasWaitingStreams(link, now));
   notice.set_queue_wait_us(context_.planner.GetQueueWait(link, now).count());
-  notice.set_requests_spare(context_.planner.RequestsSpare(link, now));
+  notice.set_requests_spare(notice.has_waiting_streams()
+                                ? context_.planner.HasReturningViewers(link, now)
+                                : context_.planner.RequestsSpare(link, now));
   if (link.is_shared_link()) {
     DescribeSharedLink(link, notice);
   } else {

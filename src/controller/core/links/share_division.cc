@@ -11,7 +11,8 @@ constexpr double kMinTransferPpm = 100;
 constexpr double kYieldingWeightFraction = 0.125;
 
 bool YieldsTo(const pb::ShareNotice& notice, const pb::ShareNotice& other) {
-  if (notice.has_waiting_streams()) return false;
+  if (notice.has_waiting_streams())
+    return HasReturningViewers(other) && !HasReturningViewers(notice);
   const bool has_no_waiting_play = !notice.requests_spare() && notice.queue_wait_us() == 0;
   return other.has_waiting_streams() || (other.requests_spare() && has_no_waiting_play) ||
          Duration(other.queue_wait_us() - notice.queue_wait_us()) > kQueueOrderTolerance;

@@ -17,6 +17,12 @@ inline constexpr Duration kMaxShareNoticeAge = 1s;
 // turn takes an exchange, so a strict order would admit only a few requests a second.
 inline constexpr Duration kQueueOrderTolerance = 1s;
 
+// Whether the sender's admitted streams wait for the link in order to continue. A shard with
+// waiting streams gets the spare in any case, so its requests_spare states this instead.
+inline bool HasReturningViewers(const pb::ShareNotice& notice) {
+  return notice.has_waiting_streams() && notice.requests_spare();
+}
+
 using TransferTotals = google::protobuf::RepeatedField<uint64_t>;  // Indexed by shard.
 
 int64_t GetTotal(const TransferTotals& totals, uint32_t shard);
