@@ -39,6 +39,40 @@ class ShareExchangeTest : public ::testing::Test {
     }
   }
 
+  // Stream 1 is parked and reserves nothing. Stream 2 is paused and reserves its floor.
+  void ParkAndPauseStreams() {
+    ExchangeNotices(1s);
+    const auto play_and_pause = [&](StreamId id) {
+      ASSERT_EQ(GetReason(first_.ExecuteCall(MakePlayCall(id))), std::nullopt);
+      ASSERT_EQ(GetReason(first_.ExecuteCall({.kind = StreamCallKind::kPause, .stream_id = id})),
+                std::nullopt);
+    };
+    play_and_pause(1);
+    for (int second = 0; second < 22; ++second) {
+      first_.ExecuteCall({.kind = StreamCallKind::kHeartbeat, .stream_id = 1});
+      ExchangeNotices(1s);
+    }
+    ASSERT_FALSE(first_.HasReservations());
+    play_and_pause(2);
+  }
+
+  void ExpectResumesToAddNoLoad(size_t controller) {
+    const auto get_origin_forecasts = [&] {
+      const ShardStatus status = first_.controllers[controller].core->GetStatus(first_.now);
+      return std::pair(status.nodes.at(0).resources.at(0).usage.forecast,
+                       status.nodes.at(1).resources.at(0).usage.forecast);
+    };
+    const auto former_forecasts = get_origin_forecasts();
+    first_.ExecuteCall({.kind = StreamCallKind::kResume, .stream_id = 2}, controller);
+    EXPECT_NE(GetReason(first_.ExecuteCall(kParkedResume, controller)), std::nullopt);
+    const auto forecasts = get_origin_forecasts();
+    for (size_t index = 0; index < forecasts.first.size(); ++index) {
+      EXPECT_LE(forecasts.first[index], former_forecasts.first[index]);
+      EXPECT_LE(forecasts.second[index], former_forecasts.second[index]);
+    }
+  }
+
+  const StreamCall kParkedResume{.kind = StreamCallKind::kResume, .stream_id = 1};
   ScriptedShard first_{
       3, 10_Gbps, {.shard = 0, .shard_count = 2, .admission = {.max_cache_fraction = 0}}};
   ScriptedShard second_{
@@ -112,39 +146,31 @@ TEST_F(ShareExchangeTest, NobodyIsAdmittedWhileAnotherShardExceedsItsShare) {
 }
 
 TEST_F(ShareExchangeTest, AResumeWaitsWhileAnotherShardMayUseTheWholeLink) {
-  ExchangeNotices(1s);
-  ASSERT_EQ(GetReason(first_.ExecuteCall(MakePlayCall(1))), std::nullopt);
-  ASSERT_EQ(GetReason(first_.ExecuteCall({.kind = StreamCallKind::kPause, .stream_id = 1})),
-            std::nullopt);
+  ParkAndPauseStreams();
   for (size_t origin = 0; origin < 2; ++origin) {
     first_.nodes[origin].share_notices[0].set_max_load_bps((10_Gbps).count());
   }
   first_.RunFor(500ms);
-  const StreamCall resume{.kind = StreamCallKind::kResume, .stream_id = 1};
-  EXPECT_NE(GetReason(first_.ExecuteCall(resume)), std::nullopt);
+  ExpectResumesToAddNoLoad(/*controller=*/0);
 
   ExchangeNotices(500ms);
-  EXPECT_EQ(GetReason(first_.ExecuteCall(resume)), std::nullopt);
+  EXPECT_EQ(GetReason(first_.ExecuteCall(kParkedResume)), std::nullopt);
 }
 
 TEST_F(ShareExchangeTest, ANewLeaderWithoutNoticesAssumesTheOtherSharesFromBeforeADrop) {
-  ExchangeNotices(1s);
-  ASSERT_EQ(GetReason(first_.ExecuteCall(MakePlayCall(1))), std::nullopt);
-  ASSERT_EQ(GetReason(first_.ExecuteCall({.kind = StreamCallKind::kPause, .stream_id = 1})),
-            std::nullopt);
+  ParkAndPauseStreams();
   first_.controllers[0].core.reset();
   for (size_t origin = 0; origin < 2; ++origin) {
     first_.nodes[origin].share_notices.clear();
     first_.nodes[origin].link_rate = second_.nodes[origin].link_rate = 4_Gbps;
   }
   first_.RunFor(2s);
-  const StreamCall resume{.kind = StreamCallKind::kResume, .stream_id = 1};
-  EXPECT_NE(GetReason(first_.ExecuteCall(resume, 1)), std::nullopt);
+  ExpectResumesToAddNoLoad(/*controller=*/1);
 
   second_.RunFor(500ms);
   ForwardNotices();
   first_.RunFor(500ms);
-  EXPECT_EQ(GetReason(first_.ExecuteCall(resume, 1)), std::nullopt);
+  EXPECT_EQ(GetReason(first_.ExecuteCall(kParkedResume, 1)), std::nullopt);
 }
 
 TEST_F(ShareExchangeTest, AnIdleShardAnnouncesThatItMayUseItsWholeShare) {
