@@ -37,3 +37,11 @@ We then logged the 268 long probes of two real runs of `undeclared_burst`, at a 
 
 Two real runs with the rule of three, at a load average of 190, still had 207 and 193 changes. Their limits fell by 11 to 21% four times, which the correction cannot do, so the detection of drops caused those; we infer the first cause.
 One smaller decrease, from 62.6 to 58.0 Mb/s, corrected a limit above the link's rate. No run on an idle machine has checked the fix.
+
+## A limit that is not yet confirmed (open)
+
+One long probe that carries 920 Mb/s of a link of 1,000 still lowers a new limit from 965 to 888; see the expected failure `PathExceptionTest.OneLowProbeKeepsAnUnconfirmedLimit`. Two probes cannot tell whether the first was too high
+or the second too low.
+
+We applied the rule of three probes to unconfirmed limits too. That test then passes, and the three that require the prompt correction of a high limit fail. In 200 simulated runs of `small_backbone_drop.toml` on `rural`, the longest
+overcommitment rose from 1.01 to 1.51 s, and the changes for the drop fell only from 986 to 974. It was not kept: real probes are inflated more often than simulated ones, and the bound is 2 s.

@@ -18,3 +18,4 @@ deadline, unless the wider link is the only origin's. In simulation on `rural`, 
 **Open.** When most relays' ingress drops at once, the uplink can get a limit of 89% of their new total before their own probes end: 20 of 36 simulated runs. It costs admissions and quality, and stalled nobody.
 Removing limits that near would also remove real ones, so they stay. `FalseDropTest.ExpectedFailureADropOfTheRelays...` shows it.
 Two origins that probes fill can also give their uplink a limit of 80% of their total, as when one returns after a failure: 8 of 96 simulated runs, and 7 before. The two that we traced had one origin's queue without its report of a full link.
+See [the attempt](bug-full-origins-limit-uplink.md).

@@ -20,6 +20,20 @@ TEST(EstimatorExceptionTest, ASmallDropOfBothDirectionsIsDetectedWithin500Millis
   EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(compute_limit(0.9), 0.9, 0.01), "compute_limit");
 }
 
+TEST(EstimatorExceptionTest, ASmallDropOfASlowLinkWithUnevenCountersIsDetectedInOneSecond) {
+  const auto compute_limit = [](Bytes max_counter_lag, Duration duration) {
+    ModelLink link(1, 0.7, 40_Mbps);
+    link.max_counter_lag = max_counter_lag;
+    link.media_round_trip = 80ms;
+    link.capacity = 0.92;
+    link.RunFor(duration);
+    return link.GetLimit();
+  };
+  EXPECT_LT(compute_limit(0_B, 1s), 0.93);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(compute_limit(64_KiB, 1s), 0.93), "compute_limit");
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(compute_limit(128_KiB, 30s), 0.93), "compute_limit");
+}
+
 // The delays follow a trace of a relay whose links both dropped from 130 to 80 Mb/s.
 TEST(EstimatorExceptionTest, ADropWhoseQueueLateAcknowledgementsKeepShortIsDetectedInOneSecond) {
   ModelLink link(1, 0.7, 130_Mbps);

@@ -1,5 +1,7 @@
 """Shows known exceptions of docs/promises.md in the simulation. Each test is expected to fail."""
 
+import json
+
 import pytest
 
 from harness import run_wavelength
@@ -14,6 +16,13 @@ def simulate_drop_of_only_origin(directory, capacity, network="regional", seed=1
     path = directory / "scenario.toml"
     path.write_text(f"seed = {seed}\n{text}")
     return simulate_scenario(path, network)
+
+
+def simulate_seed_on_rural(directory, scenario_name, seed):
+    path = directory / "scenario.toml"
+    path.write_text(f"seed = {seed}\n{(SCENARIO_DIRECTORY / scenario_name).read_text()}")
+    result = run_wavelength("simulate", path, "--network", "rural", "--json", check=False)
+    return json.loads(result.stdout)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError,
@@ -40,6 +49,19 @@ def test_a_drop_during_a_takeover_is_detected_within_one_second(tmp_path):
     for seed in range(1, 9):
         path.write_text(f"seed = {seed}\n{text}")
         assert simulate_scenario(path, "rural")["max_drop_detection_s"] <= 1
+
+
+@pytest.mark.xfail(raises=AssertionError,
+                   reason="one probe blames the two uplinks, and the backbone's count restarts")
+def test_a_drop_of_a_small_backbone_is_detected_within_one_second(tmp_path):
+    report = simulate_seed_on_rural(tmp_path, "small_backbone_drop.toml", 687)
+    assert report["max_drop_detection_s"] <= 1
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the viewer's buffer is empty before it has moved")
+@pytest.mark.parametrize("seed", [14, 61])
+def test_an_egress_that_loses_85_percent_stalls_no_viewer(tmp_path, seed):
+    assert simulate_seed_on_rural(tmp_path, "deep_egress_drop.toml", seed)["stall_count"] == 0
 
 
 @pytest.mark.parametrize("network, seed", [("regional", 1), pytest.param(
