@@ -1,7 +1,6 @@
 #include "store/store_supervisor.h"
 
 #include <spdlog/spdlog.h>
-#include <unistd.h>
 
 #include "base/file.h"
 #include "base/periodic_thread.h"
@@ -44,6 +43,15 @@ Status DiscardEtcdDirectory(const StoreConfig& store) {
   WL_RETURN_IF_ERROR(CreateDirectories(GetEtcdDirectory(store)));
   WL_RETURN_IF_ERROR(RenameDurably(GetEtcdDirectory(store), discarded));
   return RemoveRecursively(discarded);
+}
+
+// A member that discarded its data and then could not store the copy would be a lost disk.
+Status CheckWritable(const StoreConfig& store) {
+  const std::filesystem::path path = store.data_directory / "write-check";
+  if (const Status status = WriteFileAtomically(path, std::string((64_KiB).count(), 0)); !status) {
+    return status.error().WithContext("cannot write to data_directory");
+  }
+  return RemoveRecursively(path);
 }
 
 // etcd derives a member's ID from its URL and the current second, and refuses an ID that it has
@@ -148,6 +156,12 @@ HttpRouter StoreSupervisor::MakeRouter() {
 
 Duration StoreSupervisor::RunStep(const std::stop_token& stop) {
   if (process_) return process_->WaitForExit(0s) ? HandleExit() : MonitorMember();
+  // Failures for lack of space say nothing about the data, which a quorum may now need.
+  if (has_write_failed_ && CheckWritable(store_)) {
+    has_write_failed_ = false;
+    failure_count_ = 0;
+    StopMember();
+  }
   const Result<EtcdBootstrap> bootstrap = ChooseBootstrap(stop);
   const Status status = bootstrap ? StartMember(*bootstrap) : bootstrap.error();
   if (status) return kPollInterval;
@@ -169,6 +183,7 @@ Duration StoreSupervisor::HandleExit() {
 
 Duration StoreSupervisor::RecordFailure() {
   ++failure_count_;
+  has_write_failed_ = has_write_failed_ || !CheckWritable(store_);
   return std::min(kPollInterval * (1 << std::min(failure_count_, 10)), kMaxRestartDelay);
 }
 
@@ -343,9 +358,7 @@ Status StoreSupervisor::StartMember(EtcdBootstrap bootstrap) {
 }
 
 Result<EtcdBootstrap> StoreSupervisor::PrepareRejoin() {
-  if (::access(store_.data_directory.c_str(), W_OK) != 0) {
-    return MakeSystemError("cannot write to data_directory");
-  }
+  WL_RETURN_IF_ERROR(CheckWritable(store_));
   spdlog::info("The other members have a quorum; joining them as a new member");
   WL_ASSIGN_OR_RETURN(std::vector<EtcdMember> members,
                       ReplaceEtcdMember(*other_members_, DescribeMember(config_, store_),

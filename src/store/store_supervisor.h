@@ -79,7 +79,8 @@ class StoreSupervisor {
   EtcdMaintainer maintainer_;
   std::optional<ChildProcess> process_;
   bool trusts_disk_ = false;
-  int failure_count_ = 0;  // Failed starts and exits since the member last had a quorum.
+  int failure_count_ = 0;          // Failed starts and exits since the member last had a quorum.
+  bool has_write_failed_ = false;  // data_directory was not writable at one of those.
   Instant next_yield_check_time_;
 
   Instant next_comparison_time_;  // Used only on comparison_thread_.

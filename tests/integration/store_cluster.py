@@ -66,11 +66,12 @@ class StoreCluster:
     def __exit__(self, *exception):
         self.kill_members(*self.processes)
 
-    def start_members(self, *indices, options=()):
+    def start_members(self, *indices, options=(), restore_signals=True):
         for index in indices:
             self.processes[index] = subprocess.Popen(
                 [EXECUTABLE, "store", "--config", self.directory / "cluster.toml",
-                 "--name", f"store-{index}", *options], start_new_session=True)
+                 "--name", f"store-{index}", *options],
+                start_new_session=True, restore_signals=restore_signals)
 
     def signal_member(self, index, signal_number):
         os.killpg(self.processes[index].pid, signal_number)

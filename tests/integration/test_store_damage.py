@@ -4,6 +4,7 @@ import base64
 import re
 import time
 
+import psutil
 import pytest
 from harness import wait_until
 from store_cluster import MEMBERS, StoreCluster, encode_bytes
@@ -163,6 +164,27 @@ def test_member_that_cannot_discard_its_disk_is_not_replaced_continuously(store)
     time.sleep(5)
     # A replacement takes a few entries, and so does an election.
     assert get_raft_index(store, leader) - first_index < 30 + time.monotonic() - start_time
+
+
+def test_member_that_cannot_write_keeps_its_disk_for_a_later_quorum(store):
+    leader, emptied, full = store.list_members_leader_first()
+    store.kill_members(full)
+    store.start_members(full, restore_signals=False)  # It inherits Python's ignored SIGXFSZ.
+    wait_until(lambda: read_value(store, full))
+    supervisor = psutil.Process(store.processes[full].pid)
+    limits = supervisor.rlimit(psutil.RLIMIT_FSIZE)
+    supervisor.rlimit(psutil.RLIMIT_FSIZE, (0, limits[1]))
+    for etcd in supervisor.children():
+        etcd.kill()
+    wait_until(lambda: store.get_state(full).get("is_failing"))
+    assert store.get_state(full)["index"] != "0"
+
+    store.kill_members(emptied)
+    store.replace_disk(emptied, "empty")
+    store.start_members(emptied)
+    supervisor.rlimit(psutil.RLIMIT_FSIZE, limits)
+    assert wait_until(lambda: read_value(store, emptied), timeout=60) == VALUE
+    store.put_key(leader, "later")
 
 
 @pytest.mark.xfail(strict=True, reason="the only current copies are the lost and the replaced disk")
