@@ -13,7 +13,7 @@ That needs no code. The store cannot supply them, since it has only the untrimme
 shard would be a new feature.
 
 **Test.** `test_query_lists_a_removed_shard_that_had_batches_in_its_period`. `test_query_returns_the_events_of_a_removed_shard` follows
-the procedure; it also passes on the earlier code.
+the procedure; it also passes on the earlier code. `test_query_needs_no_controller_of_a_removed_shard` is an expected failure.
 
 **Cost.** One read of the store in 10 s for each controller. Just after its start, a controller has not read those logs yet. A query of a
 removed shard needs two rolling restarts of the controllers and the origins. If the data directories are deleted, the events are lost.

@@ -10,7 +10,8 @@
   by the viewers' own history, vanished in the last 135 s. While the controller does not answer, its last counts stay in force.
   Three checks are new: growth with a process's age, which finds a leak that regular restarts hid; every relay's heap; and the connections per stream.
 - **Second reader:** A model tester found two kinds of leak that only the former checks caught: connections that both ends leak on the less loaded controller, and a leak within the
-  allowance for a takeover. Both fail again. Of 115 random leaks that the former checks catch, one still passes: 9 MiB in an etcd member with eight restarts.
+  allowance for a takeover. The second fails again, and the first only if that controller never restarts. Of 185 random leaks that the former checks catch, three
+  small ones in restarted processes pass, and 48 others fail only the new checks. So the new checks are not as strict in every case.
 - **Test:** `test_soak_checks.py` and `test_benchmark_checks.py`.
 - **Cost:** None in the product. A leak can no longer fail by adding to a warm-up; it must exceed the limit by itself. As before, a slow leak of a process that never gets old is below that limit.
 

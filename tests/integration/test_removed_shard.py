@@ -70,6 +70,11 @@ def test_query_lists_a_removed_shard_that_had_batches_in_its_period(site):
     assert later_page["unreachable_shards"] == []
 
 
+@pytest.mark.xfail(strict=True, reason="no other controller takes over a removed shard's archive")
+def test_query_needs_no_controller_of_a_removed_shard(site):
+    assert wait_until(lambda: list_event_shards(site)) == {0, 1}
+
+
 def test_query_returns_the_events_of_a_removed_shard(site):
     """Follows "Query a removed shard"."""
     removed_config = (site.directory / "cluster.toml").read_text()
