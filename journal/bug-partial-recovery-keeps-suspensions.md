@@ -11,7 +11,7 @@
 - **Test:** `AfterDropTest.EveryViewerResumesIfAPartialRecoveryCarriesAllFloors`; both `PartialRecoveryTest.FloorsOfSuspendedViewersPrecede...`.
   The tester's script left nobody suspended in 6 of 7 runs. In the other, 1 of 26 viewers stayed suspended beside two of the top rendition; 40 runs of the planner alone did not repeat that.
 - **Cost:** A resume gets a lower rendition, and an upgrade later, where a link lacks room for all suspended streams of the shard, even those that would not cross it.
-  A limit within about 1.3 times the floors still resumes the last viewers only as the others' buffers fill.
+  A limit within about 1.3 times the floors still resumes the last viewers only as the others' buffers fill; `ExpectedFailureEveryViewerResumesJustAboveTheFloors` shows that.
 - **Several shards:** see [bug-other-shard-keeps-suspensions.md](bug-other-shard-keeps-suspensions.md).
 
 | Planner alone, 30 viewers; the limit in floors | 1.1 | 1.3 | 1.6 | 2 |

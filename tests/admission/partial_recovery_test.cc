@@ -1,5 +1,6 @@
 // A link regains a part of its capacity after a drop that has suspended streams.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "tests/admission/reference_ledger.h"
 
@@ -78,6 +79,13 @@ TEST_F(PartialRecoveryTest, FloorsOfSuspendedViewersPrecedeHigherRenditions) {
   RunWithLimit(50_kbps, 15s);
   RunWithLimit(floor_sum.ScaleBy(1.6), 30s);
   EXPECT_THAT(FindSuspendedStreams(), IsEmpty());
+}
+
+TEST_F(PartialRecoveryTest, ExpectedFailureEveryViewerResumesJustAboveTheFloors) {
+  const Rate floor_sum = PlayUncachedTitles(30);
+  RunWithLimit(50_kbps, 15s);
+  RunWithLimit(floor_sum.ScaleBy(1.1), 30s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(FindSuspendedStreams(), IsEmpty()), "FindSuspendedStreams");
 }
 
 TEST_F(PartialRecoveryTest, FloorsOfSuspendedViewersPrecedeFillsOfTheTopRendition) {

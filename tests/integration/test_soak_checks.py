@@ -218,13 +218,17 @@ def test_a_connection_that_only_its_server_keeps_open_is_not_counted(checks):
             wait_until(lambda: count_connections_by_remote_host(os.getpid())[host] == 0)
 
 
-def test_connections_that_both_ends_leak_on_the_less_loaded_controller_fail(checks):
-    samples = generate_controller_samples([], "descriptor_count")
+def generate_connection_leak(restart_times_s):
+    samples = generate_controller_samples(restart_times_s, "descriptor_count")
     for sample in samples:
         count = 300 + sample["time_s"] / 4
         sample["controller-1/viewer_connection_count"] = count
         sample["controller-1/descriptor_count"] = 80 + count
-    assert not checks.check_growth(samples, DURATION_S)
+    return samples
+
+
+def test_connections_that_both_ends_leak_on_the_less_loaded_controller_fail(checks):
+    assert not checks.check_growth(generate_connection_leak([]), DURATION_S)
 
 
 @pytest.mark.parametrize("step_mib, leak_mib_per_s, expected", [(20, 0, True), (0, 0.035, False)])
@@ -235,3 +239,15 @@ def test_a_takeover_explains_only_the_growth_that_follows_it(checks, step_mib, l
     for sample in samples:
         sample["controller-1/is_leader"] = sample["time_s"] >= 1150
     assert checks.check_growth(samples, DURATION_S) == expected
+
+
+@pytest.mark.xfail(strict=True, reason="no allowance covers the descriptors of etcd's leader")
+def test_an_etcd_member_that_becomes_the_leader_passes(checks):
+    samples = [{"time_s": time_s, "etcd-0/descriptor_count": 30 + 15 * (time_s >= 1200)}
+               for time_s in TIMES_S]
+    assert checks.check_growth(samples, DURATION_S)
+
+
+@pytest.mark.xfail(strict=True, reason="a restarted controller may regain that many connections")
+def test_connections_that_both_ends_leak_on_a_restarted_controller_fail(checks):
+    assert not checks.check_growth(generate_connection_leak([200]), DURATION_S)

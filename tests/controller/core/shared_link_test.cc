@@ -174,13 +174,18 @@ TEST_F(SharedLinkTest, AnOriginWhoseMediaWaitsForItsLinkExplainsItsOnlyLatePath)
   EXPECT_EQ(GetLoggedLimit("origin-0->relay-0"), 0);
 }
 
-TEST_F(SharedLinkTest, MediaThatWaitsBrieflyDoesNotPostponeAnInferredLink) {
-  bool is_media_waiting = true;
-  shard_.GetNode("origin-0").amend_acknowledgement = [&](auto&, pb::NodeMessage& message) {
+// `is_media_waiting` is read at each report.
+void ReportBusyEgress(ScriptedNode& origin, const bool& is_media_waiting) {
+  origin.amend_acknowledgement = [&](auto&, pb::NodeMessage& message) {
     pb::LinkCapacity& egress = *message.mutable_capacity()->mutable_egress();
     egress.set_used_bps((8_Gbps).count());
     egress.set_is_media_waiting(is_media_waiting);
   };
+}
+
+TEST_F(SharedLinkTest, MediaThatWaitsBrieflyDoesNotPostponeAnInferredLink) {
+  bool is_media_waiting = true;
+  ReportBusyEgress(shard_.GetNode("origin-0"), is_media_waiting);
   shard_.RunFor(4s);
   ReportLatePaths(1, 2s);
   is_media_waiting = false;
@@ -191,11 +196,7 @@ TEST_F(SharedLinkTest, MediaThatWaitsBrieflyDoesNotPostponeAnInferredLink) {
 // A known exception of docs/promises.md.
 TEST_F(SharedLinkTest, ExpectedFailureAnOriginWhoseMediaHasJustWaitedExplainsItsLatePath) {
   bool is_media_waiting = true;
-  shard_.GetNode("origin-0").amend_acknowledgement = [&](auto&, pb::NodeMessage& message) {
-    pb::LinkCapacity& egress = *message.mutable_capacity()->mutable_egress();
-    egress.set_used_bps((8_Gbps).count());
-    egress.set_is_media_waiting(is_media_waiting);
-  };
+  ReportBusyEgress(shard_.GetNode("origin-0"), is_media_waiting);
   shard_.RunFor(4s);
   ReportLatePaths(1, 3s);
   is_media_waiting = false;
