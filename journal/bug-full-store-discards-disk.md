@@ -6,4 +6,5 @@
   A member that had failed to start also ranked below an empty one for good.
 - **Fix:** The supervisor first writes and syncs 64 KiB, and keeps the member if that fails. Once such a write succeeds, its failed starts no longer count.
 - **Test:** `test_member_that_cannot_write_keeps_its_disk_for_a_later_quorum`.
-- **Cost:** A disk that etcd itself has filled to the last 64 KiB is no longer freed by a rejoin; the operator must free space. A disk that fills during the copy still leaves its member empty.
+- **Cost:** A member that restarts on a disk with under 64 KiB free stays out until the operator frees space; a model tester showed that it formerly rejoined in 1 s,
+  in the space of its own data. One more failure then stops the store until that, but loses nothing. A disk that fills during the copy still leaves its member empty.

@@ -132,18 +132,22 @@ def test_restarted_member_keeps_its_disk_if_the_newest_value_is_damaged(store):
     assert not state["is_running"]
 
 
-def test_member_that_cannot_store_the_database_blocks_no_restart(store, tmp_path, monkeypatch):
-    leader, restarted, full = store.list_members_leader_first()
-    # This process neither exits nor stores anything, like an etcd without room for the snapshot.
-    wrapper = tmp_path / "bin/etcd"
+def start_with_fake_etcd(store, index, command):
+    wrapper = store.directory / "bin/etcd"
     wrapper.parent.mkdir()
     wrapper.write_text('#!/bin/sh\n[ "$1" = --version ] && exec echo "etcd Version: 3.4.0"\n'
-                       "exec sleep 600\n")
+                       f"exec {command}\n")
     wrapper.chmod(0o755)
-    store.kill_members(full)
-    with monkeypatch.context() as patch:
+    with pytest.MonkeyPatch.context() as patch:
         patch.setenv("PATH", str(wrapper.parent), prepend=":")
-        store.start_members(full)
+        store.start_members(index)
+
+
+def test_member_that_cannot_store_the_database_blocks_no_restart(store):
+    leader, restarted, full = store.list_members_leader_first()
+    store.kill_members(full)
+    # This process neither exits nor stores anything, like an etcd without room for the snapshot.
+    start_with_fake_etcd(store, full, "sleep 600")
     wait_until(lambda: store.get_state(full).get("is_running"))
 
     store.kill_members(restarted)
@@ -187,13 +191,29 @@ def test_member_that_cannot_write_keeps_its_disk_for_a_later_quorum(store):
     store.put_key(leader, "later")
 
 
-@pytest.mark.xfail(strict=True, reason="the only current copies are the lost and the replaced disk")
-def test_trust_disk_with_an_old_disk_keeps_confirmed_writes(store):
-    lost, rolled_back, lagging = store.list_members_leader_first()
+def leave_one_current_disk(store):
+    """Stops every member. Only the first of the returned ones still has the key "confirmed"."""
+    current, rolled_back, lagging = store.list_members_leader_first()
     store.save_disk(rolled_back)
     store.kill_members(lagging)
-    store.put_key(lost, "confirmed")
-    store.kill_members(lost, rolled_back)
+    store.put_key(current, "confirmed")
+    store.kill_members(current, rolled_back)
     store.replace_disk(rolled_back, "old")
+    return current, rolled_back, lagging
+
+
+@pytest.mark.xfail(strict=True, reason="a member that cannot start must not block the others")
+def test_read_only_disk_beside_an_old_one_keeps_confirmed_writes(store):
+    read_only, rolled_back, lagging = leave_one_current_disk(store)
+    start_with_fake_etcd(store, read_only, "false")
+    store.start_members(rolled_back, lagging)
+    wait_until(lambda: store.get_state(lagging).get("is_running")
+               and store.get_state(rolled_back).get("is_running"))
+    assert store.has_key(lagging, "confirmed")
+
+
+@pytest.mark.xfail(strict=True, reason="the only current copies are the lost and the replaced disk")
+def test_trust_disk_with_an_old_disk_keeps_confirmed_writes(store):
+    _, rolled_back, lagging = leave_one_current_disk(store)
     store.start_members(rolled_back, lagging, options=["--trust-disk"])
     assert store.has_key(lagging, "confirmed")
