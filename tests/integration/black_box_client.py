@@ -89,7 +89,7 @@ class Playback:
         """Discards the partial frame, whose rendition may be unknown."""
         self.received_size -= len(self.partial_frame)
         self.partial_frame.clear()
-        self.locate_query = f"?playing=0&playout_us={round(self.stream['position_s'] * 1e6)}"
+        self.locate_query = f"&playing=0&playout_us={round(self.stream['position_s'] * 1e6)}"
         if self.frames:
             self.locate_query += f"&rendition={self.frames[-1].rendition}"
 
@@ -167,6 +167,7 @@ class Viewer:
         self.decisions = []  # The reply to the play and, if it was queued, the final one.
         self.playbacks = []
         self.stream_path = None
+        self.call_numbers = itertools.count(1)  # So that a delayed attempt undoes no later call.
 
     async def call_api(self, method, path, body=None, headers=None):
         exchange = await call_controllers(self.controller_urls, method, path, body, headers)
@@ -181,7 +182,8 @@ class Viewer:
             if seek_position is None:
                 return await self.stop_stream()
             seek = await self.call_with_retries(
-                "PATCH", self.stream_path, {"position_s": seek_position, "sequence": 1})
+                "PATCH", self.stream_path,
+                {"position_s": seek_position, "sequence": next(self.call_numbers)})
             if seek.status == 200:
                 await self.receive_playback(seek.body)
 
@@ -220,9 +222,9 @@ class Viewer:
         try:
             while True:
                 headers = {"Range": f"bytes={playback.received_size}-"}
+                query = f"?sequence={next(self.call_numbers)}{playback.locate_query}"
                 redirect = await self.call_api(
-                    "GET", urlsplit(stream["media_url"]).path + playback.locate_query,
-                    None, headers)
+                    "GET", urlsplit(stream["media_url"]).path + query, None, headers)
                 if redirect.status != 302:
                     await asyncio.sleep(0.1)
                     continue

@@ -76,8 +76,9 @@ Task<HttpResponse> ShardRouter::RouteToLeader(uint32_t shard, ServerRequest& req
   }
   std::optional<Instant> deadline;  // Counts from the first failure, since a call may long-poll.
   // A client need not wait for the reply to a call such as a stop. But one that has given up on an
-  // old call may have made a later one.
-  const bool is_fresh = !is_forwarded && request.GetAge() < kMaxUnattendedAge;
+  // old call may have made a later one, and the age omits a delay in the network.
+  const bool is_fresh =
+      !is_forwarded && request.method != "GET" && request.GetAge() < kMaxUnattendedAge;
   while (true) {
     if (deadline || !is_fresh) {
       const bool is_abandoned = co_await request.CheckAbandonment();
