@@ -2,8 +2,8 @@
 
 Still open.
 
-- **Finder:** a model's runs of [the drop matrix](final-matrices.md#what-the-fixes-cost), which had 84.4 to 84.8%.
-- **Symptom:** With no drop and no violation, a full declared link plays up to 0.6 points less than its target.
+- **Finder:** a model's runs of [the drop matrix](final-matrices.md#what-the-fixes-cost), which had 84.4 to 84.8%. On `9480eef` a burst played 83.7 and 84.0%, and a ramp 84.6 and 84.7%.
+- **Symptom:** With no drop and no violation, a full declared link plays up to 1.3 points less than its target.
 - **Cause:** An admission must fit `measured`, and the queue of a full link lowers what a short probe proves. In simulated seed 6 on `rural`, `measured` averaged 93.9% of `limit` in the window, and was above 99.5% of it
   for 1% of the time. So admissions come only in the moments after a long probe. That takes the margin to the target, and the titles and requests that a seed draws decide the rest: 3 of 20 simulated runs miss it.
 

@@ -5,5 +5,6 @@
 - **Cause:** Unknown. The logs were not kept. [A later fix](bug-both-directions-detected-late.md) detects a relay's ingress sooner, but we have not shown that it applies here.
 - **Attempt to reproduce:** Each case passed once with real processes on idle cores at `5a23a5c`. With `drop_matrix --simulate` under `profile`, 11 seeds of the first case were cleared within 0.57 s, two of them without an
   overcommitment. Seven seeds of the second were cleared within 1.2 s. All 18 met every target, so we tried no change.
+  On `9480eef` the first case passed, and the second had no stall, but was detected after 1.04 s on `regional` and cleared after 2.10 s on `rural`.
 - **Test:** None fails. The simulated links lose nothing when their queues overflow, and the simulated nodes do not compete for CPU time.
 - **Cost:** None, as nothing changed.
