@@ -504,9 +504,9 @@ void CallHandler::ReplyWithoutChange(CallId id) {
   StreamEntry& entry = *context_.state.FindStream(stream_id);
   entry.answered_sequence = std::max(entry.answered_sequence, call.sequence);
   RecordSendTime(*calls_.Find(id), entry);
-  // Without a gap in the numbers, the log already supersedes every earlier call.
+  // A new leader must know the number, or it would take a delayed attempt for a new call.
   const uint64_t logged_sequence = std::max(entry.revision.call_sequence, entry.durable_sequence);
-  if (call.sequence <= logged_sequence + 1) return calls_.ReplyWithStream(id);
+  if (call.sequence <= logged_sequence) return calls_.ReplyWithStream(id);
   changes_.LogStreamState(entry, [this, id, stream_id, sequence = entry.answered_sequence] {
     StreamEntry* current = context_.state.FindStream(stream_id);
     if (current) current->durable_sequence = sequence;
