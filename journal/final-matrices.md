@@ -38,6 +38,48 @@ These long runs were left out:
 - On `regional`: `declared_ramp`, `undeclared_burst`, `undeclared_recovery`, `egress3_flapping` and `ingress10_deep_drop`.
 - On `rural`: `undeclared_ramp`, `declared_burst`, `egress10_deep_drop`, `origin3_deep_drop` and `ingress10_flapping`.
 
+## The last runs
+
+On `5a23a5c`, 70 of the 72 fault cases ran, at most four at a time, and all passed.
+
+On `9480eef`, 186 of the drop matrix's 208 runs ran in that way, with a steal of at most 1.1% and 59 to 78% of the CPU time idle, and 154 met every target. Left out on both networks were `spare_origins`, `ample_origins`,
+and `egress10`'s `drop`, `two_drops`, `new_streams`, `takeover`, `relay_kill` and its four cases with 512 and 1,024 KiB. A `quality_recovery_s` of 64 means that quality had not returned when the run ended.
+
+| Network | Case | Missed figures |
+|---|---|---|
+| `regional` | `declared_ramp` | `unplayed_fraction` 0.153 |
+| `rural` | `declared_ramp` | `unplayed_fraction` 0.154 |
+| `regional` | `declared_burst` | `unplayed_fraction` 0.163 |
+| `rural` | `declared_burst` | `unplayed_fraction` 0.16 |
+| `regional` | `declared_flapping` | `schedule_change` 5 |
+| `rural` | `undeclared_flapping` | `estimate_error` 0.058 |
+| `regional` | `both_directions` | `estimate_error` 0.053 |
+| `rural` | `declared_recovery` | `schedule_change` 5 |
+| `rural` | `declared_two_sites` | `estimate_error` 0.061 |
+| `regional` | `declared_two_shards` | `estimate_error` 0.091 |
+| `rural` | `declared_two_shards` | `estimate_error` 0.085, `schedule_change` 3 |
+| `regional` | `declared_overlapping` | `quality_removal_ratio` 1.53 |
+| `regional` | `declared_one_path` | `estimate_error` 0.077 |
+| `rural` | `undeclared_drop` | `estimate_error` 0.053, `schedule_change` 3 |
+| `regional` | `undeclared_two_sites` | `schedule_change` 3 |
+| `rural` | `undeclared_two_sites` | `estimate_error` 0.057 |
+| `regional` | `undeclared_two_shards` | `estimate_error` 0.093, `schedule_change` 3, `quality_removal_ratio` 1.37 |
+| `rural` | `undeclared_two_shards` | `schedule_change` 3 |
+| `rural` | `undeclared_overlapping` | `estimate_error` 0.086 |
+| `rural` | `undeclared_one_path` | `estimate_error` 0.064 |
+| `rural` | `ingress10_slow_flapping` | `schedule_change` 5 |
+| `regional` | `ingress10_deep_drop` | **P3:** detected after 1.038 s |
+| `rural` | `ingress10_deep_drop` | **P3:** cleared after 2.099 s |
+| `rural` | `origin1_deep_drop_90` | `suspended` 179>175, `quality_recovery_s` 64.0 |
+| `rural` | `origin3_drop_1024k` | `quality_removal_ratio` 1.218 |
+| `rural` | `ingress3_drop_512k` | `schedule_change` 3 |
+| `rural` | `egress3_slow_flapping` | `quality_recovery_s` 64.0 |
+| `rural` | `egress3_flapping` | `quality_recovery_s` 64.0 |
+| `regional` | `egress3_drop_512k` | `estimate_error` 0.056, `quality_removal_ratio` 1.788 |
+| `rural` | `egress3_kill_512k` | `failover_stall` 1 |
+| `regional` | `egress3_drop_1024k` | `estimate_error` 0.058 |
+| `rural` | `egress10_idle_drop` | **P1:** [21.62 Mb/s reserved on 21.52](bug-high-estimate-overbooks-egress.md) |
+
 ## What the fixes cost
 
 [The main job](../docs/performance.md#the-main-job) lost nothing from `a190e7a` to `ddaae1a`: the median CPU time was 986 s and 981 s, which is within the range of the first. That span includes start bursts, which explain the

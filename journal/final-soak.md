@@ -8,7 +8,14 @@
 | `ddaae1a` | 9 | 0.4% of the machine | 1,637; at most 1.55 s | Growth of controller 1, etcd 1 and relay 3's descriptors. One parked stream |
 | `ddaae1a`, only controller faults | 2 | Not recorded | 1,097; none | Growth of both controllers and etcd 2. Six parked streams |
 
-The two short runs end before the processes reach their usual sizes, so they say nothing about growth. The 30 minutes were not repeated after the fixes.
+The two short runs end before the processes reach their usual sizes, so they say nothing about growth.
+
+## The last run
+
+`58b67ed` ran for 30 minutes on 8 cores of its own, with [the new checks](bug-soak-fails-correct-runs.md): 2,301 admissions, 5,122 failovers of at most 1.89 s, and no violation, crash or remaining reservation.
+Every controller, relay, origin and etcd passed; controller 0 had 856, 876 and 844 descriptors, and 79, 90 and 93 MiB. **It exited with 1** for the memory of the three `store` processes.
+That of store 0 stepped from about 12 to 100 MiB when a full disk made its etcd exit, and then stayed level. By reading, the supervisor then loads etcd's log and database, and the allocator keeps that memory.
+The other two had medians of 11 to 20 MiB, and fail because store 0 is their baseline.
 
 ## Growth
 
