@@ -40,7 +40,7 @@ These long runs were left out:
 
 ## The last runs
 
-On `5a23a5c`, 70 of the 72 fault cases ran, at most four at a time, and all passed.
+On `5a23a5c`, 70 of the 72 fault cases ran, at most four at a time, and all passed. On `b4e355e`, 32 ran, among them the other two, with no violation; `relay_without_outbound` on `rural` had one stall within its failover.
 
 On `9480eef`, 186 of the drop matrix's 208 runs ran in that way, with a steal of at most 1.1% and 59 to 78% of the CPU time idle, and 154 met every target. Left out on both networks were `spare_origins`, `ample_origins`,
 and `egress10`'s `drop`, `two_drops`, `new_streams`, `takeover`, `relay_kill` and its four cases with 512 and 1,024 KiB. A `quality_recovery_s` of 64 means that quality had not returned when the run ended.
@@ -82,14 +82,14 @@ and `egress10`'s `drop`, `two_drops`, `new_streams`, `takeover`, `relay_kill` an
 
 ## What the fixes cost
 
-[The main job](../docs/performance.md#the-main-job) lost nothing from `a190e7a` to `ddaae1a`: the median CPU time was 986 s and 981 s, which is within the range of the first. That span includes start bursts, which explain the
-shorter startups and seeks, and excludes the fixes after `ddaae1a`.
+From `a190e7a` to `f086291`, [the main job](../docs/performance.md#the-main-job)'s median CPU time rose by 2%, from 990 s to 1,010 s, and the ranges overlap. The controllers use 12% more. That span includes start bursts, which explain the
+shorter startups and seeks, and excludes the two later fixes of delayed locates.
 
-| Mean cores | `a190e7a` | `ddaae1a` |
+| Mean cores | `a190e7a` | `f086291` |
 |---|---|---|
-| Controllers | 0.218/0.224/0.207 | 0.229/0.232/0.237 |
-| Origins | 1.13/1.11/1.08 | 1.10/1.11/1.13 |
-| Relays | 2.37/2.35/2.29 | 2.37/2.39/2.39 |
+| Controllers | 0.218/0.222/0.211 | 0.243/0.256/0.244 |
+| Origins | 1.10/1.13/1.10 | 1.10/1.15/1.13 |
+| Relays | 2.38/2.42/2.35 | 2.39/2.51/2.46 |
 
-A full shared link on `regional` plays about 2 points less than on `6c641fa`: 85.8 to 86.2% if declared, against 88%, and 82.6 to 85.1% if not, against 85%. On `rural`, `declared_burst` misses its 85% with 84.4%.
+On `ddaae1a`, a full shared link on `regional` plays about 2 points less than on `6c641fa`: 85.8 to 86.2% if declared, against 88%, and 82.6 to 85.1% if not, against 85%. On `rural`, `declared_burst` misses its 85% with 84.4%.
 There `declared_burst`, `declared_ramp` and `undeclared_burst` also logged 15, 2 and 10 changes for a drop, although no link dropped; none had a violation, and [later runs](bug-probe-scatter-lowers-limit.md) show the likely causes. Those eight runs shared the machine.
