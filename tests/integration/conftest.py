@@ -1,4 +1,5 @@
 import contextlib
+import gc
 import json
 import shutil
 import subprocess
@@ -23,6 +24,9 @@ def pytest_configure(config):
 
 @pytest.hookimpl(tryfirst=True)
 def pytest_runtest_setup(item):
+    """Collects garbage only between tests, because clients would record a collection as a stall."""
+    gc.disable()
+    gc.collect()
     item.config.steal_gate.wait_for_cpu_time()
 
 
