@@ -128,7 +128,7 @@ def measure_growth(earlier: list[Point], later: list[Point], metric: str) -> tup
             + GROWTH_TOLERANCES[metric])
 
 
-def check_growth(samples: list[Sample], duration_s: int) -> bool:
+def check_net_growth(samples: list[Sample], duration_s: int) -> bool:
     """Prints each series' median in each third of the run, and returns whether all level off.
 
     The last third is compared with the middle one. Restarts hide a leak from that comparison, so
@@ -162,22 +162,56 @@ def check_growth(samples: list[Sample], duration_s: int) -> bool:
     return all(results)
 
 
-def check_final_reservations(samples: list[Sample], vanish_times_s: list[float]) -> bool:
+def check_raw_growth(samples: list[Sample], duration_s: int) -> bool:
+    """Compares the medians of the middle and last thirds, with no allowance for load or warm-up.
+
+    This detects a leak within those allowances, but a restart can make it fail a correct run.
+    """
+    failures = []
+    for key in sorted({key for sample in samples for key in sample} - {"time_s"}):
+        tolerance = GROWTH_TOLERANCES.get(key.split("/")[1])
+        if tolerance is None:
+            continue
+        thirds = [select_third(samples, key, third, duration_s) for third in range(3)]
+        if not all(thirds):
+            failures.append(f"{key} (no samples in a third)")
+            continue
+        _, middle, last = (median(sample[key] for sample in third) for third in thirds)
+        if last > middle * (1 + MAX_GROWTH_FRACTION) + tolerance:
+            failures.append(f"{key} ({middle:.1f} to {last:.1f})")
+    print("raw medians that grow:", ", ".join(failures) or "none")
+    return not failures
+
+
+def check_growth(samples: list[Sample], duration_s: int) -> bool:
+    results = [check_net_growth(samples, duration_s), check_raw_growth(samples, duration_s)]
+    return all(results)
+
+
+def find_final_sample(samples: list[Sample]) -> Sample:
+    return next(sample for sample in reversed(samples)
+                if "ledger/stream_count" in sample and POOL_KEY in sample)
+
+
+def compute_drain_deadline_s(samples: list[Sample]) -> float:
+    """Returns the time_s from which only cache fills may hold a reservation."""
+    return find_final_sample(samples)["time_s"] - FILL_RETENTION_S + SAMPLE_INTERVAL_S
+
+
+def check_net_remainder(samples: list[Sample], vanish_times_s: list[float]) -> bool:
     """Nothing may remain at the end, and only vanished viewers' parked streams shortly before.
 
     vanish_times_s has the time, as in load/time_s, at which each viewer with a stream vanished.
     """
-    ledger_samples = [sample for sample in samples if "ledger/stream_count" in sample]
-    final_sample = next(sample for sample in reversed(ledger_samples) if POOL_KEY in sample)
-    remainder = {key: value for key, value in final_sample.items()
+    remainder = {key: value for key, value in find_final_sample(samples).items()
                  if value and key.startswith(("ledger/", POOL_KEY))}
     print("reservations after the last viewer:", remainder or 0)
 
-    start_s = final_sample["time_s"] - FILL_RETENTION_S + SAMPLE_INTERVAL_S
+    start_s = compute_drain_deadline_s(samples)
     load_start_s = median(sample["time_s"] - sample["load/time_s"]
                           for sample in samples if "load/time_s" in sample)
     late_count = 0.0
-    ledger = ledger_samples[0]
+    ledger = next(sample for sample in samples if "ledger/stream_count" in sample)
     for sample in samples:
         # While the controller does not answer, its last counts stay in force.
         ledger = sample if "ledger/stream_count" in sample else ledger
@@ -189,3 +223,21 @@ def check_final_reservations(samples: list[Sample], vanish_times_s: list[float])
     print(f"streams in the last {FILL_RETENTION_S} s, except those parked for a vanished viewer:",
           late_count)
     return not remainder and not late_count
+
+
+def check_raw_remainder(samples: list[Sample]) -> bool:
+    """No stream may remain after the drain deadline, not even a parked one.
+
+    The samples have no stream IDs, so check_net_remainder can attribute a wrongly parked stream to
+    a vanished viewer. This detects it, but fails a correct run in which a viewer vanishes late.
+    """
+    start_s = compute_drain_deadline_s(samples)
+    late_count = max(sample.get("ledger/stream_count", 0) for sample in samples
+                     if sample["time_s"] >= start_s)
+    print(f"streams in the last {FILL_RETENTION_S} s, including parked ones:", late_count)
+    return not late_count
+
+
+def check_final_reservations(samples: list[Sample], vanish_times_s: list[float]) -> bool:
+    results = [check_net_remainder(samples, vanish_times_s), check_raw_remainder(samples)]
+    return all(results)

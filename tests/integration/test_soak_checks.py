@@ -70,9 +70,10 @@ def compute_third_median(samples, key, third):
 
 @pytest.mark.parametrize("restart_times_s", RESTART_SCHEDULES)
 def test_growth_to_the_usual_size_after_a_restart_passes(checks, restart_times_s):
-    assert checks.check_growth(generate_samples(restart_times_s), DURATION_S)
+    assert checks.check_net_growth(generate_samples(restart_times_s), DURATION_S)
     for metric in ("descriptor_count", "heap_mib", "memory_mib"):
-        assert checks.check_growth(generate_controller_samples(restart_times_s, metric), DURATION_S)
+        samples = generate_controller_samples(restart_times_s, metric)
+        assert checks.check_net_growth(samples, DURATION_S)
 
 
 @pytest.mark.parametrize("leak_mib, expected", [(7.99, True), (8.01, False)])
@@ -80,27 +81,29 @@ def test_growth_to_the_usual_size_after_a_restart_passes(checks, restart_times_s
 def test_a_process_without_restarts_may_grow_by_a_tenth_plus_the_tolerance(
         checks, node, leak_mib, expected):
     samples = generate_samples([], node, lambda time_s, age_s: leak_mib * (time_s >= 1200))
+    assert checks.check_net_growth(samples, DURATION_S) == expected
+    assert checks.check_raw_growth(samples, DURATION_S) == expected
     assert checks.check_growth(samples, DURATION_S) == expected
 
 
 def test_a_leak_of_a_restarted_process_fails(checks):
     samples = generate_samples(RESTARTS_IN_MIDDLE_THIRD, "etcd-1", lambda time_s, age_s: age_s / 25)
-    assert not checks.check_growth(samples, DURATION_S)
+    assert not checks.check_net_growth(samples, DURATION_S)
 
 
 def test_growth_that_survives_restarts_fails(checks):
     samples = generate_samples(PERIODIC_RESTARTS, "etcd-1", lambda time_s, age_s: time_s / 40)
-    assert not checks.check_growth(samples, DURATION_S)
+    assert not checks.check_net_growth(samples, DURATION_S)
 
 
 @pytest.mark.parametrize("restart_times_s", RESTART_SCHEDULES)
 def test_a_steady_leak_fails_whenever_the_process_restarts(checks, restart_times_s):
     samples = generate_samples(restart_times_s, "etcd-1", lambda time_s, age_s: age_s / 10)
-    assert not checks.check_growth(samples, DURATION_S)
+    assert not checks.check_net_growth(samples, DURATION_S)
     for metric, rate in {"descriptor_count": 1, "heap_mib": 0.1, "memory_mib": 0.1}.items():
         samples = generate_controller_samples(
             restart_times_s, metric, lambda time_s, age_s: rate * age_s)
-        assert not checks.check_growth(samples, DURATION_S)
+        assert not checks.check_net_growth(samples, DURATION_S)
 
 
 @pytest.mark.parametrize("leaking_node", ["etcd-1", "etcd"])
@@ -117,7 +120,7 @@ def test_every_steady_leak_that_adds_over_a_tenth_plus_the_tolerance_fails(check
         limit_mib = 0.1 * compute_third_median(samples, "etcd-1/memory_mib", 1) + 2
         if rate * (last_age_s - middle_age_s) > limit_mib:
             leak_count += 1
-            assert not checks.check_growth(samples, DURATION_S), (restart_times_s, rate)
+            assert not checks.check_net_growth(samples, DURATION_S), (restart_times_s, rate)
     assert leak_count > 15
 
 
@@ -126,7 +129,7 @@ def test_a_standby_that_grows_towards_the_size_of_the_leader_fails(checks, metri
     step = {"descriptor_count": 40, "heap_mib": 5, "memory_mib": 7}[metric]
     samples = generate_controller_samples(
         RESTARTS_IN_MIDDLE_THIRD, metric, lambda time_s, age_s: step * (age_s > 100))
-    assert not checks.check_growth(samples, DURATION_S)
+    assert not checks.check_net_growth(samples, DURATION_S)
 
 
 @pytest.mark.parametrize("is_leader", [True, False])
@@ -135,7 +138,7 @@ def test_only_a_controller_that_has_led_may_reach_the_size_of_a_leader(checks, i
         [], "memory_mib", lambda time_s, age_s: 24 * (time_s >= 1200))
     for sample in samples:
         sample["controller-1/is_leader"] = is_leader and 1200 <= sample["time_s"] < 1240
-    assert checks.check_growth(samples, DURATION_S) == is_leader
+    assert checks.check_net_growth(samples, DURATION_S) == is_leader
 
 
 @pytest.mark.parametrize("stream_count, connection_count, descriptor_count, expected", [
@@ -149,12 +152,12 @@ def test_descriptors_may_follow_only_the_stream_count(
     last_values = [stream_count, connection_count, descriptor_count]
     samples = [{"time_s": time_s, **dict(zip(keys, [546, 688, 768] if time_s < 1200
                                              else last_values))} for time_s in TIMES_S]
-    assert checks.check_growth(samples, DURATION_S) == expected
+    assert checks.check_net_growth(samples, DURATION_S) == expected
 
 
 def test_a_series_without_samples_in_the_last_third_fails(checks):
     samples = [sample for sample in generate_samples([]) if sample["time_s"] < 1200]
-    assert not checks.check_growth(samples, DURATION_S)
+    assert not checks.check_net_growth(samples, DURATION_S)
 
 
 def generate_final_samples(release_s, end_s, stream_count=1):
@@ -172,27 +175,27 @@ def generate_final_samples(release_s, end_s, stream_count=1):
 def test_a_stream_is_released_within_80_s_and_then_parked_for_at_most_120_s(
         checks, release_s, end_s, expected):
     samples = generate_final_samples(release_s, end_s)
-    assert checks.check_final_reservations(samples, [release_s - 9]) == expected
+    assert checks.check_net_remainder(samples, [release_s - 9]) == expected
 
 
 @pytest.mark.parametrize("vanish_times_s, expected", [
     ([1, 1, 1], True), ([1, 1], False), ([1, 1, -100], False), ([], False)])
 def test_each_parked_stream_needs_a_viewer_that_vanished_recently(checks, vanish_times_s, expected):
     samples = generate_final_samples(10, 130, stream_count=3)
-    assert checks.check_final_reservations(samples, vanish_times_s) == expected
+    assert checks.check_net_remainder(samples, vanish_times_s) == expected
 
 
 def test_a_slow_first_sample_does_not_shift_the_times_of_vanished_viewers(checks):
     samples = generate_final_samples(10, 135)
     samples[0]["load/time_s"] += 10
-    assert checks.check_final_reservations(samples, [1])
+    assert checks.check_net_remainder(samples, [1])
 
 
 def test_a_stream_counts_while_the_controller_does_not_answer(checks):
     samples = generate_final_samples(150, 150)
     for sample in samples[14:32]:
         del sample["ledger/stream_count"], sample["ledger/parked_count"]
-    assert not checks.check_final_reservations(samples, [])
+    assert not checks.check_net_remainder(samples, [])
 
 
 def test_only_vanished_viewers_with_a_stream_are_read_from_the_history(checks, tmp_path):
@@ -228,7 +231,7 @@ def generate_connection_leak(restart_times_s):
 
 
 def test_connections_that_both_ends_leak_on_the_less_loaded_controller_fail(checks):
-    assert not checks.check_growth(generate_connection_leak([]), DURATION_S)
+    assert not checks.check_net_growth(generate_connection_leak([]), DURATION_S)
 
 
 @pytest.mark.parametrize("step_mib, leak_mib_per_s, expected", [(20, 0, True), (0, 0.035, False)])
@@ -238,7 +241,7 @@ def test_a_takeover_explains_only_the_growth_that_follows_it(checks, step_mib, l
         [], "memory_mib", lambda time_s, _: step_mib * (time_s >= 1150) + leak_mib_per_s * time_s)
     for sample in samples:
         sample["controller-1/is_leader"] = sample["time_s"] >= 1150
-    assert checks.check_growth(samples, DURATION_S) == expected
+    assert checks.check_net_growth(samples, DURATION_S) == expected
 
 
 @pytest.mark.xfail(strict=True, reason="no allowance covers the descriptors of etcd's leader")
@@ -248,6 +251,27 @@ def test_an_etcd_member_that_becomes_the_leader_passes(checks):
     assert checks.check_growth(samples, DURATION_S)
 
 
-@pytest.mark.xfail(strict=True, reason="a restarted controller may regain that many connections")
 def test_connections_that_both_ends_leak_on_a_restarted_controller_fail(checks):
     assert not checks.check_growth(generate_connection_leak([200]), DURATION_S)
+
+
+def test_a_leak_within_the_allowance_for_warmup_fails(checks):
+    samples = generate_samples([380, 460, 660, 740, 840, 1480, 1560, 1740], "etcd-1",
+                               lambda time_s, age_s: 7 * max(0, min(age_s, time_s - 1100)) / 400)
+    assert not checks.check_growth(samples, DURATION_S)
+
+
+def test_a_stream_that_stays_parked_fails_although_a_viewer_vanished(checks):
+    """The samples do not show that this stream belongs to the vanished viewer."""
+    assert not checks.check_final_reservations(generate_final_samples(10, 130), [1])
+
+
+@pytest.mark.xfail(strict=True, reason="check_raw_growth has no allowance for a restart")
+def test_a_controller_that_restarts_in_the_middle_third_passes(checks):
+    samples = generate_controller_samples(RESTARTS_IN_MIDDLE_THIRD, "descriptor_count")
+    assert checks.check_growth(samples, DURATION_S)
+
+
+@pytest.mark.xfail(strict=True, reason="check_raw_remainder counts parked streams")
+def test_the_parked_stream_of_a_viewer_that_vanished_late_passes(checks):
+    assert checks.check_final_reservations(generate_final_samples(75, 195), [66])
