@@ -23,6 +23,7 @@ def test_plays_from_a_fill_are_admitted_while_it_saturates_the_origin(start_clus
     time.sleep(4)  # The fills get ahead of the plays, and are far from complete.
 
     # The origin itself can supply only 3 streams. A retry covers a host that withholds CPU time.
+    # SmallOriginTest requires each of these plays to be admitted at its first attempt.
     for index in range(13):
         request = {"title": "film", "buffer_bytes": 512 << 10, "viewer": f"viewer-{index}",
                    "max_wait_s": 0}
