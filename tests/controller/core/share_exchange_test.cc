@@ -63,8 +63,20 @@ class ShareExchangeTest : public ::testing::Test {
                        status.nodes.at(1).resources.at(0).usage.forecast);
     };
     const auto former_forecasts = get_origin_forecasts();
-    first_.ExecuteCall({.kind = StreamCallKind::kResume, .stream_id = 2}, controller);
-    EXPECT_NE(GetReason(first_.ExecuteCall(kParkedResume, controller)), std::nullopt);
+    // Only the lowest rendition fits its floor, and that switch waits for the viewer's locate.
+    const StreamReply resume_reply =
+        first_.ExecuteCall({.kind = StreamCallKind::kResume, .stream_id = 2}, controller);
+    EXPECT_EQ(GetReason(resume_reply), std::nullopt);
+    EXPECT_EQ(resume_reply.state, pb::STREAM_PAUSED);
+    const StreamReply locate_reply =
+        first_.ExecuteCall({.kind = StreamCallKind::kLocate,
+                            .stream_id = 2,
+                            .client_position = ClientPosition{.is_playing = false}},
+                           controller);
+    EXPECT_EQ(GetReason(locate_reply), std::nullopt);
+    EXPECT_EQ(locate_reply.state, pb::STREAM_ADMITTED);
+    EXPECT_EQ(locate_reply.rendition, std::ssize(GeneratedCatalogSpec().ladder) - 1);
+    EXPECT_EQ(GetReason(first_.ExecuteCall(kParkedResume, controller)), ProblemReason::kSuspended);
     const auto forecasts = get_origin_forecasts();
     for (size_t index = 0; index < forecasts.first.size(); ++index) {
       EXPECT_LE(forecasts.first[index], former_forecasts.first[index]);
