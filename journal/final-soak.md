@@ -12,10 +12,11 @@ The two short runs end before the processes reach their usual sizes, so they say
 
 ## The last run
 
-`58b67ed` ran for 30 minutes on 8 cores of its own, with [the new checks](bug-soak-fails-correct-runs.md): 2,301 admissions, 5,122 failovers of at most 1.89 s, and no violation, crash or remaining reservation.
+`58b67ed` ran for 30 minutes on 8 cores of its own, with only [the net checks](bug-soak-fails-correct-runs.md): 2,301 admissions, 5,122 failovers of at most 1.89 s, and no violation, crash or remaining reservation.
 Every controller, relay, origin and etcd passed; controller 0 had 856, 876 and 844 descriptors, and 79, 90 and 93 MiB. **It exited with 1** for the memory of the three `store` processes.
-That of store 0 stepped from about 12 to 100 MiB when a full disk made its etcd exit, and then stayed level. By reading, the supervisor then loads etcd's log and database, and the allocator keeps that memory.
+That of store 0 stepped from about 12 to 100 MiB when a full disk made its etcd exit, and then stayed level. The supervisor then loads etcd's log and database, and [the allocator kept that memory](bug-store-keeps-freed-memory.md).
 The other two had medians of 11 to 20 MiB, and fail because store 0 is their baseline.
+The raw checks have since been restored. These samples also fail them, for store 0's memory and for controller 1, which restarts: 366 and 766 descriptors in the middle and last thirds. No soak has run since.
 
 ## Growth
 

@@ -72,8 +72,12 @@ Duration TrimFreeMemory(const std::stop_token& /*stop*/) {
 
 }  // namespace
 
-void ConfigureControllerHeap() {
+void StartHeapTrimming() {
   static const std::jthread kTrimThread = StartPeriodicThread(TrimFreeMemory);
+}
+
+void ConfigureControllerHeap() {
+  StartHeapTrimming();
   auto mapping = HugePageMapping::Create(kMaxHeapSize);
   if (!mapping) return;  // The address space is limited.
   // Never destroyed, because static destructors can allocate.
@@ -82,6 +86,7 @@ void ConfigureControllerHeap() {
 
 #else
 
+void StartHeapTrimming() {}
 void ConfigureControllerHeap() {}
 
 #endif
