@@ -89,7 +89,7 @@ class StockPlayerHandler {
 
  private:
   struct Calls {
-    StreamCall play;
+    StreamCall play;  // Its stream_id selects the shard.
     StreamCall locate;
   };
 
@@ -98,6 +98,15 @@ class StockPlayerHandler {
     WL_ASSIGN_OR_RETURN(calls.play, DecodeQuery(request, context_.config.byte_scale));
     WL_ASSIGN_OR_RETURN(calls.locate, DecodeLocateCall(request));
     calls.locate.seeks_by_offset = IsMpv(request);
+    // A request past offset 0 cannot become a play, so the region of its address is irrelevant.
+    const auto cookie = FindPlaybackCookie(context_.secret.GetSigner(kStreamKeyPath), request);
+    if (cookie && calls.locate.client_position->offset > 0_B &&
+        GetShardOfStream(cookie->stream_id) < context_.config.GetShardCount()) {
+      WL_RETURN_IF_ERROR(context_.viewer_authorizer.AuthorizeViewer(
+          request, context_.shard_router.GetClientIp(request)));
+      calls.play.stream_id = cookie->stream_id;
+      return calls;
+    }
     WL_RETURN_IF_ERROR(service_.PreparePlay(request, calls.play));
     if (IsProbeRequest(request)) calls.play.prober_key = ComputePlayerKey(request);
     return calls;
