@@ -55,6 +55,7 @@ struct StreamEntry {
   uint32_t located_sequence = 0;             // Of the last kLocate that needed no change.
   uint32_t answered_sequence = 0;            // Of the last call of any kind that needed no change.
   uint32_t durable_sequence = 0;             // The highest answered_sequence that is in the log.
+  std::vector<uint32_t> report_sequences;    // Of the last calls whose reports were logged.
   // The viewer has closed its last connection, or has never had one.
   bool has_viewer_left = false;
   bool has_inherited_silence = false;  // last_contact_time includes the former leader's.

@@ -28,6 +28,7 @@ constexpr Duration kMaxUnnumberedCallDelay = 1s;
 // Thousands of calls wait through a takeover, and the oldest are answered before all are planned.
 constexpr ptrdiff_t kMaxRetriesPerFlush = 1024;
 constexpr size_t kMaxLongPollsPerStream = 4;
+constexpr size_t kMaxReportSequenceCount = 16;
 
 pb::StreamRequest MakeStreamRequest(const StreamCall& call, const PlacedTitle* title) {
   pb::StreamRequest request;
@@ -103,6 +104,13 @@ bool IsSuperseded(const StreamCall& call, const StreamEntry& entry) {
   return call.sequence < GetAnsweredSequence(entry) + (may_repeat ? 0 : 1);
 }
 
+// Whether a later call of the client, or an attempt of this stop, has already been executed.
+bool IsStopSuperseded(const StreamCall& stop, const StreamEntry& entry,
+                      const EndedStreamTable& ended) {
+  return stop.sequence != 0 && (stop.sequence < GetAnsweredSequence(entry) ||
+                                ended.IsPlaySuperseded(stop.stream_id, stop.sequence - 1));
+}
+
 Instant EstimateSendTime(const OpenCall& open) {
   return open.arrival_time - open.call.forwarding_delay;
 }
@@ -154,11 +162,10 @@ void CallHandler::ExecuteCall(CallId id) {
 
   const EndedStreamTable& ended = context_.state.ended_streams();
   // A later play can have the ID of the stream that this call has stopped.
-  const bool is_repeated_stop =
+  const bool is_obsolete_stop =
       call.kind == StreamCallKind::kStop &&
-      (entry ? call.sequence != 0 && ended.IsPlaySuperseded(call.stream_id, call.sequence - 1)
-             : ended.IsStopped(call.stream_id));
-  if (is_repeated_stop) {
+      (entry ? IsStopSuperseded(call, *entry, ended) : ended.IsStopped(call.stream_id));
+  if (is_obsolete_stop) {
     calls_.SendReply(id, {.stream_id = call.stream_id, .state = pb::STREAM_ENDED});
   } else if (entry) {
     ExecuteOnStream(id, call, *entry);
@@ -347,12 +354,18 @@ void CallHandler::ExecuteClaim(CallId id, const StreamCall& call) {
 
 void CallHandler::ExecuteRepeatedPlay(CallId id, const StreamCall& call, const StreamEntry& entry) {
   const StreamSummary summary = context_.planner.SummarizeStream(call.stream_id);
-  if (summary.title->title->id() == call.title && summary.region == call.region &&
-      summary.client_buffer_size == call.buffer_size && entry.viewer == call.viewer) {
-    return calls_.ReplyWithStream(id);
+  if (summary.title->title->id() != call.title || summary.region != call.region ||
+      summary.client_buffer_size != call.buffer_size || entry.viewer != call.viewer) {
+    calls_.FailCall(id, {ProblemReason::kIdempotencyMismatch,
+                         "Idempotency-Key was already used for a request with other parameters"});
+  } else if (call.sequence == 0) {
+    calls_.ReplyWithStream(id);
+  } else if (call.sequence > GetAnsweredSequence(entry) &&
+             !log_limiter_.CanLogChange(entry.quota_key, entry.id, context_.now)) {
+    RefuseCall(id, MakeChangeRateProblem());
+  } else {
+    ReplyWithoutChange(id);  // A stop with a lower number may still arrive.
   }
-  calls_.FailCall(id, {ProblemReason::kIdempotencyMismatch,
-                       "Idempotency-Key was already used for a request with other parameters"});
 }
 
 void CallHandler::ExecuteGet(CallId id, const StreamCall& call, const StreamEntry& entry) {
@@ -502,17 +515,24 @@ void CallHandler::ReplyWithoutChange(CallId id) {
   const StreamCall& call = calls_.Find(id)->call;
   const StreamId stream_id = call.stream_id;
   StreamEntry& entry = *context_.state.FindStream(stream_id);
+  const bool is_new_sequence = call.sequence > GetAnsweredSequence(entry);
   entry.answered_sequence = std::max(entry.answered_sequence, call.sequence);
   RecordSendTime(*calls_.Find(id), entry);
   // A new leader must know the number, or it would take a delayed attempt for a new call.
   const uint64_t logged_sequence = std::max(entry.revision.call_sequence, entry.durable_sequence);
   if (call.sequence <= logged_sequence) return calls_.ReplyWithStream(id);
-  changes_.LogStreamState(entry, [this, id, stream_id, sequence = entry.answered_sequence] {
+  const auto reply = [this, id, stream_id, sequence = entry.answered_sequence,
+                      is_play = call.kind == StreamCallKind::kPlay] {
     StreamEntry* current = context_.state.FindStream(stream_id);
     if (current) current->durable_sequence = sequence;
-    if (!current || changes_.IsPending(stream_id)) return ExecuteCall(id);
+    // A play's admission must be confirmed at the time of its reply.
+    if (!current || is_play || changes_.IsPending(stream_id)) return ExecuteCall(id);
     calls_.ReplyWithStream(id);
-  });
+  };
+  // An earlier call has appended the record of answered_sequence.
+  if (!is_new_sequence) return log_.AppendBarrier(reply);
+  log_limiter_.CountChange(GetLimitedKey(entry.quota_key), entry.id, context_.now);
+  changes_.LogStreamState(entry, reply);
 }
 
 void CallHandler::HandleOutcome(CallId id, const PlanOutcome& outcome, ChangeDetails details) {
@@ -600,9 +620,15 @@ uint64_t CallHandler::GetLimitedKey(uint64_t quota_key) const {
   return context_.options.admission.max_streams_per_viewer > 0 ? quota_key : 0;
 }
 
-void CallHandler::RecordPlayback(const StreamCall& call, const StreamEntry& entry) {
+void CallHandler::RecordPlayback(const StreamCall& call, StreamEntry& entry) {
   const PlaybackReport& report = *call.report;
   if (report.startup == 0s && report.stall_count == 0 && report.stall_time == 0s) return;
+  if (call.sequence != 0) {
+    std::vector<uint32_t>& sequences = entry.report_sequences;
+    if (std::ranges::count(sequences, call.sequence) > 0) return;
+    if (sequences.size() == kMaxReportSequenceCount) sequences.erase(sequences.begin());
+    sequences.push_back(call.sequence);
+  }
   pb::LogRecord record;
   pb::PlaybackRecord& playback = *record.mutable_playback();
   playback.set_stream_id(call.stream_id);

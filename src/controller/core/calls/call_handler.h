@@ -68,7 +68,7 @@ class CallHandler {
   void LogViewerEvent(uint64_t quota_key, pb::LogRecord record);
   // 0 if the configuration does not limit viewers.
   uint64_t GetLimitedKey(uint64_t quota_key) const;
-  void RecordPlayback(const StreamCall& call, const StreamEntry& entry);
+  void RecordPlayback(const StreamCall& call, StreamEntry& entry);
   void WakeLongPolls(StreamId stream_id);
   void ExpireLongPoll(CallId id);
 
