@@ -12,6 +12,7 @@ struct Connectivity {
 
   size_t relay_count = 0;
   size_t origin_count = 0;
+  size_t region_count = 0;  // Of the relays.
 };
 
 }  // namespace wavelength

@@ -1,6 +1,7 @@
 #include "controller/core/controller_core.h"
 
 #include <ranges>
+#include <set>
 #include <unordered_map>
 
 #include "controller/core/calls/problems.h"
@@ -75,6 +76,11 @@ void ControllerCore::CountConnections() {
   connectivity_.relay_count =
       std::ranges::count(std::views::values(connections_), pb::ROLE_RELAY, &pb::NodeHello::role);
   connectivity_.origin_count = connections_.size() - connectivity_.relay_count;
+  std::set<std::string_view> regions;
+  for (const pb::NodeHello& hello : std::views::values(connections_)) {
+    if (hello.role() == pb::ROLE_RELAY) regions.insert(hello.region());
+  }
+  connectivity_.region_count = regions.size();
 }
 
 void ControllerCore::HandleEvents(CallId id, const pb::LogBatch& events, Instant now) {

@@ -24,6 +24,10 @@ constexpr Duration kMaxConnectivityLag = 3s;
 // No node can exhaust the epochs with a false report.
 constexpr uint64_t kMaxEpochStep = 1 << 20;
 
+void UpdateStartTime(bool is_true, Instant now, std::optional<Instant>& start_time) {
+  start_time = is_true ? std::optional(start_time.value_or(now)) : std::nullopt;
+}
+
 }  // namespace
 
 Follower::Follower(const ControllerOptions& options, const TitleRegistry& titles,
@@ -173,13 +177,18 @@ bool Follower::IsBetterConnectedThanLeader(Connectivity connectivity) const {
   return connectivity.GetNodeCount() > size_t{2} * last_batch_->reachable_node_count();
 }
 
+// With fewer paths or nodes, IsBetterConnectedThanLeader could return the log to that leader.
+bool Follower::HasMoreRegionsThanLeader(Connectivity connectivity) const {
+  return last_batch_->has_connected_region_count() &&
+         connectivity.region_count > last_batch_->connected_region_count() &&
+         connectivity.GetPathCount() >= last_batch_->connected_path_count() &&
+         connectivity.GetNodeCount() >= last_batch_->reachable_node_count();
+}
+
 bool Follower::ShouldClaimLog(Connectivity connectivity, Instant now) {
   const size_t connected_node_count = connectivity.GetNodeCount();
-  if (!IsBetterConnectedThanLeader(connectivity)) {
-    low_connectivity_since_.reset();
-  } else if (!low_connectivity_since_) {
-    low_connectivity_since_ = now;
-  }
+  UpdateStartTime(IsBetterConnectedThanLeader(connectivity), now, low_connectivity_since_);
+  UpdateStartTime(HasMoreRegionsThanLeader(connectivity), now, missing_region_since_);
   std::erase_if(leader_loss_times_,
                 [&](const auto& entry) { return now - entry.second >= kLeaderSilenceTimeout; });
   if (!log_end_seen_at_ || awaits_snapshot_ || FindAwaitedVersion(now)) return false;
@@ -193,6 +202,8 @@ bool Follower::ShouldClaimLog(Connectivity connectivity, Instant now) {
       *log_end_seen_at_ - *low_connectivity_since_ >= kLowConnectivityTimeout) {
     return true;
   }
+  if (missing_region_since_ && *log_end_seen_at_ - *missing_region_since_ > kMaxConnectivityLag)
+    return true;
   // A standby without nodes lets a better connected one go first.
   const Duration timeout = kLeaderSilenceTimeout * (connected_node_count > 0 ? 1 : 2) +
                            kAppendsPerSilence * read_time_.timing().round_trip;
@@ -211,6 +222,7 @@ void Follower::Flush(Connectivity connectivity, Instant now, Duration unix_time)
                      EstimateLedgerTime(now), unix_time, *claim);
     claim->set_reachable_node_count(connectivity.GetNodeCount());
     claim->set_connected_path_count(connectivity.GetPathCount());
+    claim->set_connected_region_count(connectivity.region_count);
     claim_ = std::move(claim);
     log_end_seen_at_.reset();
   } else if (now < next_request_time_) {

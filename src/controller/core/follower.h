@@ -13,7 +13,7 @@
 namespace wavelength {
 
 // The standby role: replays the log, and claims it when the leader stops appending or has lost most
-// of the nodes.
+// of the nodes or a whole region.
 class Follower {
  public:
   Follower(const ControllerOptions& options, const TitleRegistry& titles,
@@ -56,6 +56,7 @@ class Follower {
   // A version that has been missing for so short a time that it may be about to load.
   std::optional<uint64_t> FindAwaitedVersion(Instant now) const;
   bool IsBetterConnectedThanLeader(Connectivity connectivity) const;
+  bool HasMoreRegionsThanLeader(Connectivity connectivity) const;
   bool ShouldClaimLog(Connectivity connectivity, Instant now);
 
   const ControllerOptions& options_;
@@ -81,6 +82,7 @@ class Follower {
   Instant silent_since_;
   std::optional<Instant> log_end_seen_at_;  // The start of the last read, if it reached the end.
   std::optional<Instant> low_connectivity_since_;  // Of the leader.
+  std::optional<Instant> missing_region_since_;    // Likewise.
   // When this controller last had as many nodes as the leader.
   std::optional<Instant> full_connectivity_time_;
   // When each node reported that its connection to the leader of epoch() had closed.

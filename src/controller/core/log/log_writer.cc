@@ -84,6 +84,7 @@ void LogWriter::Flush(size_t reachable_node_count, Connectivity connectivity, Du
                      unix_time, *first.batch);
     first.batch->set_reachable_node_count(reachable_node_count);
     first.batch->set_connected_path_count(connectivity.GetPathCount());
+    first.batch->set_connected_region_count(connectivity.region_count);
     first.is_sealed = true;
     sealed_at_ = context_.now;
     ++entry_count_;
@@ -111,9 +112,11 @@ std::shared_ptr<const pb::LogBatch> LogWriter::HandleAppendResult(const Status& 
 // complete both between two consecutive appends of this leader.
 void LogWriter::OpenClaimWindow(const pb::LogBatch& durable_batch) {
   const Connectivity all{context_.nodes.existing_relay_count(),
-                         context_.nodes.existing_origin_count()};
+                         context_.nodes.existing_origin_count(),
+                         context_.nodes.existing_region_count()};
   if (size_t{2} * durable_batch.reachable_node_count() >= all.GetNodeCount() &&
-      2 * durable_batch.connected_path_count() >= all.GetPathCount()) {
+      2 * durable_batch.connected_path_count() >= all.GetPathCount() &&
+      durable_batch.connected_region_count() >= all.region_count) {
     next_claim_window_time_ = context_.now + kClaimWindowInterval;
   } else if (const Duration append_time = context_.now - sealed_at_;
              context_.now >= next_claim_window_time_ && append_time <= kStallTimeout) {

@@ -97,6 +97,7 @@ void NodeTable::PutRecord(const pb::NodeRecord& record, LedgerTime now) {
   node.record = record;
   if (has_new_region) regions_ = ListRelayRegions(nodes_, layout_);
   UpdatePlanner(record.index(), now);
+  if (has_new_region) CountExistingRegions();
 }
 
 void NodeTable::SetReachability(NodeIndex index, NodeAvailability reachability, LedgerTime now) {
@@ -153,6 +154,7 @@ std::string NodeTable::FormatResource(ResourceId resource) const {
 
 void NodeTable::UpdatePlanner(NodeIndex index, LedgerTime now) {
   const NodeEntry& node = nodes_[index];
+  const size_t former_relay_count = existing_relays_.size();
   (node.is_relay() ? existing_origins_ : existing_relays_).erase(index);
   std::set<NodeIndex>& existing_nodes = node.is_relay() ? existing_relays_ : existing_origins_;
   if (node.IsRemoved()) {
@@ -160,7 +162,15 @@ void NodeTable::UpdatePlanner(NodeIndex index, LedgerTime now) {
   } else {
     existing_nodes.insert(index);
   }
+  if (existing_relays_.size() != former_relay_count) CountExistingRegions();
   planner_.SetNode(index, node.DescribeNode(), now);
+}
+
+void NodeTable::CountExistingRegions() {
+  std::set<std::string_view> regions;
+  for (const NodeIndex index : existing_relays_)
+    regions.insert(nodes_[index].record.hello().region());
+  existing_region_count_ = regions.size();
 }
 
 }  // namespace wavelength

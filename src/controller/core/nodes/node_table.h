@@ -84,6 +84,7 @@ class NodeTable {
   // Without the removed nodes.
   size_t existing_relay_count() const { return existing_relays_.size(); }
   size_t existing_origin_count() const { return existing_origins_.size(); }
+  size_t existing_region_count() const { return existing_region_count_; }
   size_t existing_count() const { return existing_relay_count() + existing_origin_count(); }
   const NodeEntry& operator[](NodeIndex index) const { return nodes_[index]; }
   std::optional<NodeIndex> FindNode(std::string_view name) const;
@@ -94,6 +95,7 @@ class NodeTable {
 
  private:
   void UpdatePlanner(NodeIndex index, LedgerTime now);
+  void CountExistingRegions();
 
   Planner& planner_;
   const NetworkLayout& layout_;
@@ -103,6 +105,7 @@ class NodeTable {
   std::map<std::string, NodeSettings> settings_by_name_;
   std::set<NodeIndex> existing_relays_;
   std::set<NodeIndex> existing_origins_;
+  size_t existing_region_count_ = 0;  // Of existing_relays_.
 };
 
 }  // namespace wavelength
