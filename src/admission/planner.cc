@@ -179,7 +179,7 @@ Planner::Planner(Planner&&) noexcept = default;
 Planner::~Planner() = default;
 
 void Planner::SetTitleRegistry(const TitleRegistry& titles) {
-  components_->path_repair.SetTitleRegistry(titles);
+  components_->ledger.SetTitleRegistry(titles);
 }
 
 void Planner::StartLedgerWorker() { components_->ledger.StartWorker(); }

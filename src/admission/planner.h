@@ -31,7 +31,7 @@ class Planner {
   Planner(Planner&&) noexcept;
   ~Planner();
 
-  // Lets streams use replicas that are added after their admission. `titles` must outlive this.
+  // Lets streams, requests and cache fills follow replicas that move. `titles` must outlive this.
   void SetTitleRegistry(const TitleRegistry& titles);
   // Moves the ledger's updates of paths with ample free capacity to another thread. Such paths are
   // then compared by upper bounds of their load. See journal/deferred-ledger-updates.md.

@@ -46,10 +46,17 @@ Region& Topology::GetOrAddRegion(const std::string& name) {
   return entry->second;
 }
 
+std::shared_ptr<const PlacedTitle> Topology::FindNewestPlacement(const PlacedTitle& title) const {
+  auto newest = titles_ ? titles_->FindByVersion(title.title->version()) : nullptr;
+  return newest && !newest->origins.empty() ? std::move(newest) : nullptr;
+}
+
 NodeList Topology::FindOrigins(const PlacedTitle& title) const {
+  const auto newest = FindNewestPlacement(title);
+  const PlacedTitle& placed = newest ? *newest : title;
   NodeList origins;
-  origins.reserve(title.origins.size());
-  for (const std::string& name : title.origins) {
+  origins.reserve(placed.origins.size());
+  for (const std::string& name : placed.origins) {
     const auto entry = origins_by_name_.find(name);
     if (entry != origins_by_name_.end()) origins.push_back(entry->second);
   }
@@ -61,7 +68,9 @@ size_t Topology::CountReplicas(const PlacedTitle& title) const {
     const auto entry = origins_by_name_.find(name);
     return entry == origins_by_name_.end() || !nodes_[entry->second].is_removed;
   };
-  return std::min<size_t>(std::ranges::count_if(title.origins, exists), title.replica_count);
+  const auto newest = FindNewestPlacement(title);
+  const PlacedTitle& placed = newest ? *newest : title;
+  return std::min<size_t>(std::ranges::count_if(placed.origins, exists), placed.replica_count);
 }
 
 LinkScope::LinkScope(const SharedLinkDescription& link, const Topology& topology)

@@ -2,6 +2,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -10,6 +11,7 @@
 namespace wavelength {
 
 struct PlacedTitle;
+class TitleRegistry;
 
 using NodeList = std::vector<NodeIndex>;
 
@@ -33,7 +35,12 @@ class Topology {
   const Region* FindRegionOfRelay(NodeIndex node) const {
     return node < nodes_.size() ? nodes_[node].region : nullptr;
   }
-  // The known origins that hold `title`, whatever their availability.
+  // `titles` must outlive this object.
+  void SetTitleRegistry(const TitleRegistry& titles) { titles_ = &titles; }
+  // The registry's present placement of the version of `title`. Null without an intact replica: a
+  // stream then keeps its origins, which serve it again once they are repaired.
+  std::shared_ptr<const PlacedTitle> FindNewestPlacement(const PlacedTitle& title) const;
+  // The known origins that now hold `title`, whatever their availability.
   NodeList FindOrigins(const PlacedTitle& title) const;
   // The replicas that `title` has without removed origins, and keeps once its copies have moved.
   size_t CountReplicas(const PlacedTitle& title) const;
@@ -63,6 +70,7 @@ class Topology {
     return node < nodes_.size() ? nodes_[node].name : "";
   }
 
+  const TitleRegistry* titles() const { return titles_; }
   const std::map<std::string, Region>& regions() const { return regions_; }
   size_t relay_count() const { return relay_count_; }
   size_t origin_count() const { return origins_by_name_.size(); }
@@ -81,6 +89,7 @@ class Topology {
 
   void SummarizeRelays(Region& region) const;
 
+  const TitleRegistry* titles_ = nullptr;  // Null if no title's origins ever change.
   std::vector<Node> nodes_;
   std::map<std::string, Region> regions_;
   boost::unordered_flat_map<std::string, NodeIndex> origins_by_name_;

@@ -34,6 +34,7 @@ class Ledger {
   LoadUnits ComputeFloorLimit(LoadUnits limit) const;  // See ResourceBudget.
   std::span<LedgerResource* const> links() const { return links_; }
 
+  void SetTitleRegistry(const TitleRegistry& titles) { topology_.SetTitleRegistry(titles); }
   const Region& GetOrAddRegion(const std::string& name) { return topology_.GetOrAddRegion(name); }
   void SetNode(NodeIndex node, const NodeDescription& description);
   // The caller subtracts the claims that the new members change before, and adds them afterwards.

@@ -13,12 +13,10 @@ constexpr size_t kMaxAttemptsPerCall = 64;
 constexpr ptrdiff_t kSlowScanCountPerPeriod = 50'000;
 constexpr Duration kFastScanTime = 3s;
 
-void RefreshOrigins(const TitleRegistry& titles, PlannedStream& stream) {
-  auto newest = titles.FindByVersion(stream.title_version());
-  // The stream's schedules point into its Title, so that object must stay the same. Without an
-  // intact replica, the stream keeps its origins, which serve it again once they are repaired.
-  if (newest && newest->title == stream.title->title && !newest->origins.empty())
-    stream.title = std::move(newest);
+void RefreshOrigins(const Topology& topology, PlannedStream& stream) {
+  auto newest = topology.FindNewestPlacement(*stream.title);
+  // The stream's schedules point into its Title, so that object must stay the same.
+  if (newest && newest->title == stream.title->title) stream.title = std::move(newest);
 }
 
 bool IsPausedOnLostRelay(const Topology& topology, const StreamTableEntry& entry) {
@@ -53,17 +51,18 @@ void PathRepair::RepairPaths(std::vector<StreamChange>& changes) {
   attempt_count_ = 0;
   const LedgerTime now = ledger_.now();
   const ptrdiff_t scan_count = now < fast_scan_until_ ? PTRDIFF_MAX : kSlowScanCountPerPeriod;
+  const TitleRegistry* titles = topology_.titles();
   const uint64_t change_count =
-      topology_.availability_change_count() + (titles_ ? titles_->GetDamageChangeCount() : 0);
+      topology_.availability_change_count() + (titles ? titles->GetDamageChangeCount() : 0);
   if (std::exchange(change_count_, change_count) != change_count) {
     fast_scan_until_ = now + kFastScanTime;
-    if (titles_) damaged_versions_ = titles_->ListDamagedVersions();
+    if (titles) damaged_versions_ = titles->ListDamagedVersions();
   }
   UpdateLinksWithoutSpare();
   const auto visit = [&](StreamTableEntry& entry) {
     if (now < entry.next_repair_time || !MayNeedRepair(entry)) return true;
     entry.next_repair_time = now + kRetryInterval;
-    if (titles_) RefreshOrigins(*titles_, *entry.stream);
+    RefreshOrigins(topology_, *entry.stream);
     if (const Repair cause = RepairPath(entry))
       changes.push_back(entry.stream->MakePathChange(*cause));
     return attempt_count_ < kMaxAttemptsPerCall;

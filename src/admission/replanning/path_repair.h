@@ -22,7 +22,6 @@ class PathRepair {
   // The arguments must outlive this object.
   PathRepair(Ledger& ledger, StreamTable& streams, StreamPlacer& placer)
       : ledger_(ledger), streams_(streams), placer_(placer) {}
-  void SetTitleRegistry(const TitleRegistry& titles) { titles_ = &titles; }
 
   void RepairPaths(std::vector<StreamChange>& changes);
 
@@ -54,7 +53,6 @@ class PathRepair {
   StreamTable& streams_;
   StreamPlacer& placer_;
   const Topology& topology_ = ledger_.topology();
-  const TitleRegistry* titles_ = nullptr;  // Null if no title's origins ever change.
   StreamScan scan_;
   uint64_t change_count_ = 0;  // Of the nodes' availability and the replicas' damage.
   std::set<uint64_t> damaged_versions_;
