@@ -143,6 +143,16 @@ class KeptConnectionTest : public testing::Test {
   std::map<std::string, std::map<StreamId, RelayStream>> streams_;  // By relay.
 };
 
+TEST_F(KeptConnectionTest, APauseParksASuspendedStreamUntilItsResume) {
+  StartPlayer(1);
+  SuspendPlayer();
+  EXPECT_EQ(shard_.ExecuteCall({.kind = kPause, .stream_id = 1}).state, pb::STREAM_PARKED);
+  SetRelayRates(1_Gbps);
+  shard_.RunFor(20s);
+  EXPECT_EQ(GetLastRecord(1).reservation().state(), pb::STREAM_PARKED);
+  EXPECT_EQ(shard_.ExecuteCall({.kind = kResume, .stream_id = 1}).state, pb::STREAM_ADMITTED);
+}
+
 TEST_F(KeptConnectionTest, ARelayCountsAParkedPlayerUntilItsConnectionEnds) {
   const std::string relay = StartParkedPlayer(1);
   shard_.ExecuteCommand(pb::OperatorRecord::DRAIN_NODE, relay);

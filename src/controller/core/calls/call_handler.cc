@@ -396,7 +396,9 @@ void CallHandler::ExecuteStop(CallId id, const StreamCall& call) {
 void CallHandler::ExecutePause(CallId id, const StreamCall& call, const StreamEntry& entry) {
   // The relay would resume a stream that is paused because its viewer stopped reading.
   const bool may_be_blocked = entry.state == pb::STREAM_PAUSED && entry.is_connected;
-  if (entry.state != pb::STREAM_ADMITTED && !may_be_blocked) return ReplyWithoutChange(id);
+  const bool requests_media =
+      entry.state == pb::STREAM_ADMITTED || entry.state == pb::STREAM_SUSPENDED;
+  if (!requests_media && !may_be_blocked) return ReplyWithoutChange(id);
   const LedgerTime now = context_.ledger_time();
   std::optional<StreamProgress> progress;
   if (call.client_position) {

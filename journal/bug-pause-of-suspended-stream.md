@@ -1,0 +1,9 @@
+# A viewer who paused while suspended stayed suspended
+
+- **Finder:** the model tester of the clients
+- **Symptom:** 45 s after the link had recovered, `status` still failed with "streams are suspended for lack of capacity", and the alert stayed on.
+- **Cause:** The pause of a suspended stream changed nothing, and a paused client asks for no media. The stream's floor also stayed in the
+  headroom that is kept for resumes.
+- **Fix:** That pause parks the stream, as a drop does with a stream that was already paused.
+- **Test:** `suspended_pause_test.cc`, and `KeptConnectionTest.APauseParksASuspendedStreamUntilItsResume`.
+- **Cost:** That viewer's resume has the priority of a parked stream, and not that of a suspended one.

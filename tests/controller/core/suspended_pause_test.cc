@@ -1,0 +1,39 @@
+#include <gtest/gtest.h>
+
+#include "tests/controller/core/scripted_shard.h"
+
+namespace wavelength {
+namespace {
+
+using enum StreamCallKind;
+
+TEST(SuspendedPauseTest, APausedViewerNoLongerCountsAsSuspended) {
+  for (const auto position : {std::optional<ClientPosition>(), {ClientPosition{}}}) {
+    ScriptedShard shard(/*relay_count=*/1);
+    const auto count_suspended_streams = [&] {
+      return shard.controllers[0].core->GetStatus(shard.now).suspended_count;
+    };
+    ScriptedNode& relay = shard.GetNode("relay-0");
+    relay.amend_acknowledgement = [](const pb::NodeCommand& command, pb::NodeMessage& message) {
+      for (const StreamId id : command.progress_queries()) message.add_reports()->set_stream_id(id);
+    };
+    ASSERT_EQ(GetReason(shard.ExecuteCall(MakePlayCall(1))), std::nullopt);
+    relay.link_rate = 10_kbps;
+    shard.RunFor(3s);
+    ASSERT_EQ(count_suspended_streams(), 1);
+
+    StreamCall call{.kind = kPause, .stream_id = 1};
+    call.client_position = position;
+    EXPECT_EQ(shard.ExecuteCall(call).state, pb::STREAM_PARKED);
+    EXPECT_EQ(count_suspended_streams(), 0);
+
+    relay.link_rate = 1_Gbps;
+    shard.RunFor(3s);
+    call.kind = kLocate;
+    call.client_position = ClientPosition{};
+    EXPECT_EQ(shard.ExecuteCall(call).state, pb::STREAM_ADMITTED);
+  }
+}
+
+}  // namespace
+}  // namespace wavelength
