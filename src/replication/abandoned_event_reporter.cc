@@ -4,6 +4,12 @@
 
 namespace wavelength {
 
+Status WaitForEvents(const TitleStore& store, const ControllerHooks& hooks) {
+  WL_RETURN_IF_ERROR(hooks.wait_for_events());
+  std::ignore = store.ClearEvents();  // After a failure, the events are logged twice.
+  return {};
+}
+
 Status AbandonedEventReporter::ReportEvents(Instant now) {
   std::map<std::string, Request> requests;
   const auto add_key = [&](const EtcdEntry& entry) {

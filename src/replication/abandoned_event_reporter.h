@@ -3,12 +3,16 @@
 #include <map>
 
 #include "replication/controller_hooks.h"
+#include "replication/title_store.h"
 #include "store/etcd_client.h"
 
 namespace wavelength {
 
 // Below it, each request that changes publications has a prefix; see TitleStore::TrackEvents.
 inline constexpr char kUnloggedEventPrefix[] = "/wavelength/unlogged-publications/";
+
+// Blocks until the audit record has the reported publications, then clears the events of `store`.
+Status WaitForEvents(const TitleStore& store, const ControllerHooks& hooks);
 
 // Logs the publications that a request has stored and not logged, because its controller crashed or
 // did not learn the write's outcome. Not thread-safe.

@@ -31,7 +31,8 @@ Status RemoveOutdatedTitles(const TitleStore& store, const RecoveredTakedowns& t
     if (!state.is_taken_down) continue;
     const uint64_t revision = state.revision;
     WL_RETURN_IF_ERROR(store.UpdateRecord(title_id, [&](pb::TitleRecord& record) {
-      if (IsRestoredRecord(record) && record.revision() < revision) record.clear_current_version();
+      if (IsRestoredRecord(record) && !record.is_taken_down() && record.revision() < revision)
+        record.clear_current_version();
     }));
   }
   return {};

@@ -10,9 +10,9 @@
 
 namespace wavelength {
 
-// Removes each restored title that a later record in `takedowns` takes down, as the adoption of
-// that record will. Call before storing the settings: the leader's mark on a published title would
-// advance its revision, which prevents the adoption. Blocks.
+// Removes each restored, unmarked title that a later record in `takedowns` takes down, as the
+// adoption of that record will. Call before storing the settings: after the leader's mark, the
+// adoption would leave the title published. Blocks.
 Status RemoveOutdatedTitles(const TitleStore& store, const RecoveredTakedowns& takedowns);
 
 // Merges a backup and the origins' inventories into the store; see docs/store.md. The newest

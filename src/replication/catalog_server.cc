@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "base/quoted_text.h"
+#include "replication/abandoned_event_reporter.h"
 #include "replication/catalog_recovery.h"
 #include "replication/message_body.h"
 #include "replication/replica_tokens.h"
@@ -119,12 +120,23 @@ Result<HttpResponse> CatalogServer::RecordReplicas(const std::string& origin,
   WL_RETURN_IF_ERROR(RestoreTakedowns(reports));
   const auto title_ids = std::views::keys(reports);
   Result<OriginRoster> roster = store_.ReadRoster();
+  std::map<std::string, pb::TitleRecord> changed_records;  // By title ID.
   const auto apply_report = [&](pb::TitleRecord& record) {
+    const std::pair old_state(record.revision(), record.current_version());
     // Read after `record`, so that it includes each origin that has added itself to `record`.
     if (roster && ListsUnknownOrigin(record, *roster)) roster = store_.ReadRoster();
     if (roster) ApplyReplicaReport(record, origin, reports.at(record.title_id()), *roster);
+    changed_records.erase(record.title_id());  // An earlier attempt was not committed.
+    if (old_state != std::pair(record.revision(), record.current_version()))
+      changed_records[record.title_id()] = record;
   };
-  WL_RETURN_IF_ERROR(store_.UpdateRecords({title_ids.begin(), title_ids.end()}, apply_report));
+  const TitleStore store = store_.TrackEvents();
+  WL_RETURN_IF_ERROR(store.UpdateRecords({title_ids.begin(), title_ids.end()}, apply_report));
+  for (const auto& [title_id, record] : changed_records) {
+    // A record that was not adopted has changed only in its revision.
+    if (IsRestoredRecord(record)) hooks_.on_publication(record);
+  }
+  if (!changed_records.empty()) WL_RETURN_IF_ERROR(WaitForEvents(store, hooks_));
   if (!roster) return roster.error();
   return MakeEmptyResponse();
 }

@@ -8,6 +8,7 @@
 #include "base/number_text.h"
 #include "base/parallel_for.h"
 #include "base/quoted_text.h"
+#include "replication/abandoned_event_reporter.h"
 #include "replication/catalog_recovery.h"
 #include "replication/controller_refresh.h"
 #include "replication/message_body.h"
@@ -80,7 +81,8 @@ Status PublicationServer::MarkTakedown(const std::string& title_id, bool is_take
 Status PublicationServer::SendTakedown(const std::string& title_id, bool is_taken_down) {
   // At an equal revision, the origins would keep the lost store's record, whose mark is dated.
   WL_RETURN_IF_ERROR(store_.UpdateRecord(title_id, [](pb::TitleRecord& record) {
-    if (record.is_taken_down()) IncrementRestoredRevision(record);
+    if (record.is_taken_down() && record.revision() == record.restored_revision())
+      IncrementRestoredRevision(record);
   }));
   WL_ASSIGN_OR_RETURN(const pb::TitleRecord record, store_.ReadRecord(title_id));
   if (record.revision() == 0 && record.versions().empty()) return {};  // It was never published.
@@ -333,7 +335,7 @@ Result<HttpResponse> PublicationServer::RestoreTitles(const ServerRequest& reque
   const TitleStore store = store_.TrackEvents();
   WL_ASSIGN_OR_RETURN(pb::RestoreReply reply, recovery.WriteRecords(store, hooks_.on_publication,
                                                                     fence, hooks_.is_taken_down));
-  const Status log_status = WaitForEvents(store);
+  const Status log_status = WaitForEvents(store, hooks_);
   const auto& store_times_us = backup.store_times_us();
   WL_RETURN_IF_ERROR(
       hooks_.mark_store_restored(std::span(store_times_us.data(), store_times_us.size())));
@@ -398,18 +400,12 @@ Result<HttpResponse> PublicationServer::ChangePublication(const ServerRequest& r
   hooks_.on_publication(new_record);
   std::future<Status> copy_status =
       std::async(std::launch::async, [&] { return LogOnOrigins(new_record); });
-  const Status log_status = WaitForEvents(store);
+  const Status log_status = WaitForEvents(store, hooks_);
   WL_RETURN_IF_ERROR(RefreshControllers(context_, title_id));
   WL_RETURN_IF_ERROR(log_status);
   if (const Status status = copy_status.get(); !status)
     return status.error().WithContext("the change is in effect");
   return MakeEmptyResponse();
-}
-
-Status PublicationServer::WaitForEvents(const TitleStore& store) const {
-  WL_RETURN_IF_ERROR(hooks_.wait_for_events());
-  std::ignore = store.ClearEvents();  // After a failure, the events are logged twice.
-  return {};
 }
 
 // The other origins, and one that misses the request, find the change by polling.

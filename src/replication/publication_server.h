@@ -61,8 +61,6 @@ class PublicationServer {
   // have the record.
   Result<HttpResponse> ChangePublication(const ServerRequest& request, const RecordChange& change,
                                          std::string_view log_message);
-  // Until the events of `store`, from TitleStore::TrackEvents, are logged.
-  Status WaitForEvents(const TitleStore& store) const;
   // So that the change survives the loss of the store. Fails unless an origin has the record.
   Status LogOnOrigins(const pb::TitleRecord& record);
 

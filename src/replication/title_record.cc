@@ -11,6 +11,15 @@ namespace {
 
 uint64_t GetVersionNumber(const pb::VersionRecord& version) { return version.manifest().version(); }
 
+// Exceeds the revision of every record.
+constexpr uint64_t kAfterRestoreOffset = uint64_t{1} << 63;
+
+// Whether the mark is the only change of `record` since a restore wrote it.
+bool IsMarkedSinceRestore(const pb::TitleRecord& record) {
+  return record.is_taken_down() && record.has_restored_revision() &&
+         record.revision() == record.restored_revision() + 1;
+}
+
 }  // namespace
 
 Status CheckRecordFormat(const pb::TitleRecord& record) {
@@ -61,14 +70,21 @@ void ClearRetiredLabels(pb::TitleRecord& record) {
 void AdvanceRevision(pb::TitleRecord& record) {
   const uint64_t unix_time_us =
       std::chrono::system_clock::now().time_since_epoch() / std::chrono::microseconds(1);
-  record.set_revision(std::max(record.revision() + 1, unix_time_us));
+  // restored_revision + 1 is reserved for the mark of a restored record.
+  const uint64_t min_increment = IsRestoredRecord(record) ? 2 : 1;
+  record.set_revision(std::max(record.revision() + min_increment, unix_time_us));
 }
 
 void SetTakedownMark(pb::TitleRecord& record, bool is_taken_down) {
   if (record.is_taken_down() == is_taken_down) return;
+  if (IsRestoredRecord(record) && record.current_version() == 0) {
+    IncrementRestoredRevision(record);
+  } else if (IsRestoredRecord(record) && is_taken_down) {
+    record.set_revision(record.revision() + 1);
+  } else {
+    AdvanceRevision(record);
+  }
   record.set_is_taken_down(is_taken_down);
-  if (record.current_version() != 0 || !IsRestoredRecord(record)) return AdvanceRevision(record);
-  IncrementRestoredRevision(record);
 }
 
 void IncrementRestoredRevision(pb::TitleRecord& record) {
@@ -83,7 +99,8 @@ uint64_t SumConfirmation(const pb::TitleConfirmation& confirmation) {
 }
 
 bool IsRestoredRecord(const pb::TitleRecord& record) {
-  return record.has_restored_revision() && record.restored_revision() == record.revision();
+  return IsMarkedSinceRestore(record) ||
+         (record.has_restored_revision() && record.restored_revision() == record.revision());
 }
 
 bool IsNewerRecord(const pb::TitleRecord& record, const pb::TitleRecord& other) {
@@ -99,7 +116,12 @@ bool AdoptRecoveredRecord(pb::TitleRecord& record, const pb::TitleRecord& recove
   if (!is_empty && !is_outdated) return false;
   const pb::TitleRecord former = std::exchange(record, recovered);
   record.set_restored_revision(record.revision());
-  if (record.is_taken_down()) record.clear_current_version();
+  if (IsMarkedSinceRestore(former)) {
+    record.set_is_taken_down(true);
+    record.set_revision(record.revision() + 1);
+  } else if (record.is_taken_down()) {
+    record.clear_current_version();
+  }
   for (const pb::VersionRecord& version : former.versions()) {
     if (!FindVersion(record, GetVersionNumber(version))) *record.add_versions() = version;
   }
@@ -117,9 +139,14 @@ void AddRecoveredTakedown(const pb::TitleRecord& record, const pb::TitleRecord& 
                               ? recovered.revision() >= record.restored_revision()
                               : IsRestoredRecord(record) && IsNewerRecord(recovered, record);
   if (!is_current) return;
-  const uint64_t revision =
-      HasUndatedTakedown(record, recovered) ? UINT64_MAX : recovered.revision();
-  takedowns[recovered.title_id()] = {revision, recovered.is_taken_down()};
+  uint64_t setting_revision = recovered.revision();
+  if (recovered.has_restored_revision() && recovered.revision() > recovered.restored_revision()) {
+    setting_revision |= kAfterRestoreOffset;
+  } else if (HasUndatedTakedown(record, recovered)) {
+    setting_revision = UINT64_MAX;
+  }
+  takedowns[recovered.title_id()] = {recovered.revision(), setting_revision,
+                                     recovered.is_taken_down()};
 }
 
 void ApplyReplicaReport(pb::TitleRecord& record, const std::string& origin,

@@ -40,8 +40,9 @@ void ClearRetiredLabels(pb::TitleRecord& record);
 // Call with each publication, removal and change of a label.
 void AdvanceRevision(pb::TitleRecord& record);
 
-// Advances the revision if the mark changes. A restored record of a removed title stays a restored
-// one, which the newer record of an origin that has missed the restore can still replace.
+// Advances the revision if the mark changes. Except at the undo for a published title, a restored
+// record stays a restored one, which the newer record of an origin that has missed the restore can
+// still replace.
 void SetTakedownMark(pb::TitleRecord& record, bool is_taken_down);
 
 // Adds 1 to the revision of a restored record, which stays a restored one. Ignores other records.
@@ -50,20 +51,24 @@ void IncrementRestoredRevision(pb::TitleRecord& record);
 // Rises with each change of `confirmation`, whose fields never fall.
 uint64_t SumConfirmation(const pb::TitleConfirmation& confirmation);
 
-// Whether a restore wrote `record`, which has not changed since.
+// Whether a restore wrote `record`, which has not changed since, except by a takedown.
 bool IsRestoredRecord(const pb::TitleRecord& record);
 
 // Whether `record` is a later state of the title than `other`.
 bool IsNewerRecord(const pb::TitleRecord& record, const pb::TitleRecord& other);
 
-// If a restore wrote `record`, which has not changed since, and `recovered` is newer, replaces it
-// and keeps its versions as retired ones. An empty record is always replaced. A title that was
-// taken down becomes a removed one, and keeps its mark. Returns whether it was replaced.
+// If `record` is a restored one and `recovered` is newer, replaces it and keeps its versions as
+// retired ones. An empty record is always replaced. A mark that `record` got after the restore
+// stays. Otherwise a title that was taken down becomes a removed one, and keeps its mark. Returns
+// whether it was replaced.
 bool AdoptRecoveredRecord(pb::TitleRecord& record, const pb::TitleRecord& recovered);
 
 // The state of a title's takedown at a revision of its record in a lost store.
 struct RecoveredTakedown {
-  uint64_t revision = 0;  // UINT64_MAX for an undated takedown, which no recovered undo follows.
+  uint64_t revision = 0;
+  // Orders the restored settings of a title. A change that followed a restore is above those that
+  // followed none, and any other undated takedown has UINT64_MAX, which no recovered undo exceeds.
+  uint64_t setting_revision = 0;
   bool is_taken_down = false;
 };
 using RecoveredTakedowns = std::map<std::string, RecoveredTakedown>;  // By title ID.

@@ -101,8 +101,8 @@ def test_backup_overrides_an_earlier_undo_of_a_revocation(site):
     wait_for_settings(site, {"revoke retired"})
 
 
-def lose_store_without_restarting(site, omitted_name):
-    names = site.nodes.keys() - {omitted_name}
+def lose_store_without_restarting(site, *omitted_names):
+    names = site.nodes.keys() - set(omitted_names)
     for name in names & site.processes.keys():
         site.stop_node(name)
     for name in ("store-0", "controller-0", "controller-1"):

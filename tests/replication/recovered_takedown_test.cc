@@ -53,6 +53,9 @@ TEST(RecoveredTakedownTest, AChangedMarkOfARemovedTitleDoesNotHideALateOriginsRe
   EXPECT_TRUE(IsNewerRecord(record, MakeRecord(100, true)));
   EXPECT_TRUE(AdoptRecoveredRecord(record, MakeRecord(200, false)));
   SetTakedownMark(record, true);
+  EXPECT_TRUE(IsRestoredRecord(record));
+  EXPECT_TRUE(IsNewerRecord(record, MakeRecord(200, false)));
+  SetTakedownMark(record, false);
   EXPECT_FALSE(IsRestoredRecord(record));
 }
 

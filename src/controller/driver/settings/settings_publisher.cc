@@ -64,8 +64,8 @@ Result<std::vector<std::string>> SettingsPublisher::RestoreRevocations(
   return added;
 }
 
-// PublishTakedowns marks a published record while the takedown is in force, after which no
-// recovered record replaces it. So an undo must be in force before its record is adopted, and a
+// PublishTakedowns marks a published record while the takedown is in force, and its removal of that
+// mark prevents any adoption. So an undo must be in force before its record is adopted, and a
 // takedown should not be.
 Result<std::vector<std::string>> SettingsPublisher::RestoreTakedowns(
     const RecoveredTakedowns& takedowns) {
@@ -75,7 +75,7 @@ Result<std::vector<std::string>> SettingsPublisher::RestoreTakedowns(
   for (const auto& [title_id, state] : takedowns) {
     (state.is_taken_down ? enabling_commands : undos)
         .emplace_back(MakeCommand(kKind, title_id, state.is_taken_down))
-        .set_restored_revision(state.revision);
+        .set_restored_revision(state.setting_revision);
   }
   if (!undos.empty()) {
     WL_RETURN_IF_ERROR(reconciler_.RestoreCommands(undos));
