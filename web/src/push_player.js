@@ -39,6 +39,30 @@ function orderFormatChanges({ _demuxer: demuxer, _remuxer: remuxer }) {
 }
 
 /**
+ * mpegts.js does the same with AAC frames, and the browser then fails to decode them. It also
+ * compares each frame with the first format instead of the current one, so it misses a change back.
+ * @param {any} controller
+ */
+function orderAudioFormatChanges({ _demuxer: demuxer, _remuxer: remuxer }) {
+  const { dispatchAudioInitSegment } = demuxer;
+  demuxer.dispatchAudioInitSegment = (/** @type {any} */ sample) => {
+    if (remuxer._audioMeta && sample.codec === "aac") {
+      // A forced remux ignores the stashed frame if the track is empty.
+      const track = demuxer.audio_track_;
+      const stashedSample = remuxer._audioStashedLastSample;
+      if (stashedSample && track.samples.length === 0) {
+        track.samples.push(stashedSample);
+        track.length += stashedSample.length;
+        remuxer._audioStashedLastSample = null;
+      }
+      remuxer._remuxAudio(track, true);
+      demuxer.audio_metadata_ = { ...sample.data, codec: "aac" };
+    }
+    dispatchAudioInitSegment.call(demuxer, sample);
+  };
+}
+
+/**
  * Creates a player that makes no requests. It receives its bytes through the returned loader.
  * @param {HTMLVideoElement} video @param {string} url
  */
@@ -57,6 +81,7 @@ export function createPushPlayer(video, url) {
       controller._setupTSDemuxerRemuxer = (/** @type {unknown} */ probeData) => {
         setUpDemuxer.call(controller, probeData);
         orderFormatChanges(controller);
+        orderAudioFormatChanges(controller);
       };
       resolveLoader(this);
     }
