@@ -172,8 +172,9 @@ std::string BuildPaddingFilters(const SourceTrack& track, const SourceTrack& vid
 }
 
 // Whether each ADTS frame of a copy states its channels. Otherwise only the first has the program
-// config element that does, and playback from any other position has no sound.
-Result<bool> HasStandardAacLayout(const SourceMedia& source, const SourceTrack& track) {
+// config element that does, and playback from any other position has no sound. It must also state
+// the LC profile, as HE-AAC does too, because the viewer page decodes every frame as that.
+Result<bool> IsCopyableAac(const SourceMedia& source, const SourceTrack& track) {
   WL_ASSIGN_OR_RETURN(const TemporaryDirectory directory, TemporaryDirectory::Create());
   const std::filesystem::path path = directory.path() / "frame.aac";
   const Result<std::string> result =
@@ -185,7 +186,8 @@ Result<bool> HasStandardAacLayout(const SourceMedia& source, const SourceTrack& 
           .Run();
   if (!result) return false;  // ADTS cannot carry every kind of AAC.
   WL_ASSIGN_OR_RETURN(const std::string frame, ReadFile(path));
-  return frame.size() > 3 && ((frame[2] & 0x01) != 0 || (frame[3] & 0xC0) != 0);
+  return frame.size() > 3 && (frame[2] & 0xC0) == 0x40 &&
+         ((frame[2] & 0x01) != 0 || (frame[3] & 0xC0) != 0);
 }
 
 }  // namespace
@@ -235,7 +237,7 @@ Result<std::vector<TitleAudioTrack>> AddAudioOutputs(FfmpegCommand& command,
                                 track.gaps.longest_interval <= kMaxUnpaddedDelay;
     std::string filters = BuildPaddingFilters(track, source.video);
     if (keeps_channels) {
-      WL_ASSIGN_OR_RETURN(const bool is_copied, HasStandardAacLayout(source, track));
+      WL_ASSIGN_OR_RETURN(const bool is_copied, IsCopyableAac(source, track));
       if (is_copied) {
         add_option("c", "copy");
         command.AddArguments({"-map", fmt::format("{}:{}", input_index, track.stream_index)});
@@ -244,7 +246,8 @@ Result<std::vector<TitleAudioTrack>> AddAudioOutputs(FfmpegCommand& command,
       filters += ",aformat=channel_layouts=mono|stereo|3.0|4.0|5.0|5.1|7.1";
       add_option("b", std::max(kStereoRate, kSurroundChannelRate * track.channel_count).count());
       observer.report_warning(fmt::format(
-          "audio stream {} is encoded again, because a player could not seek in a copy of its AAC",
+          "audio stream {} is encoded again, because a player could not decode, or seek in, a copy "
+          "of its AAC",
           track.stream_index));
     } else {
       add_option("b", kStereoRate.count());
