@@ -21,6 +21,7 @@ constexpr std::array<LadderStep, 4> kLadderSteps{{{0, 1.0}, {3, 0.7}, {7, 0.45},
 // FFmpeg's last progress report may precede the end of a complete source by this much.
 constexpr Duration kDurationTolerance = 1s;
 
+constexpr Duration kMaxUnheldDuration = 1s;
 constexpr double kMinHeldFrameIntervalS = 0.033;
 constexpr Duration kMaxMeanFrameInterval = 600ms;
 constexpr int kRepeatedFrameRate = 4;
@@ -39,13 +40,60 @@ Duration GetEndTime(const SourceMedia& source) {
 // Audio is delivered with the video frames, so the last picture is held until the audio ends.
 Duration ComputeHoldDuration(const SourceMedia& source) {
   const Duration excess = GetEndTime(source) - source.video.end;
-  return excess > 1s ? excess : 0s;
+  return excess > kMaxUnheldDuration ? excess : 0s;
 }
 
 struct PictureSize {
   int width = 0;
   int height = 0;
 };
+
+struct PictureFormats {
+  bool HasChange() const {
+    return widths.size() > 1 || heights.size() > 1 || pixel_formats.size() > 1;
+  }
+
+  std::set<std::string> widths;
+  std::set<std::string> heights;
+  std::set<std::string> pixel_formats;
+  bool has_display_matrix = false;
+};
+
+// Each keyframe can have other parameter sets, as where recordings are concatenated.
+Result<PictureFormats> ListPictureFormats(const SourceMedia& source) {
+  PictureFormats formats{.pixel_formats = {source.pixel_format},
+                         .has_display_matrix = source.display.is_rotated_or_mirrored};
+  const auto parse_entry = [&](std::string_view line) {
+    const std::string_view value = line.substr(line.find('=') + 1);
+    if (line.starts_with("width=")) formats.widths.emplace(value);
+    if (line.starts_with("height=")) formats.heights.emplace(value);
+    if (line.starts_with("pix_fmt=")) formats.pixel_formats.emplace(value);
+    if (line == "side_data_type=3x3 displaymatrix") formats.has_display_matrix = true;
+  };
+  WL_RETURN_IF_ERROR(
+      FfmpegCommand("ffprobe")
+          .AddArguments({"-select_streams", std::to_string(source.video.stream_index)})
+          .AddArguments({"-skip_frame", "nokey", "-threads", "0", "-of", "default=nw=1"})
+          .AddArguments(
+              {"-show_entries", "frame=width,height,pix_fmt:frame_side_data=side_data_type"})
+          .AddInput(source.path, source.probe_size)
+          .Run(parse_entry));
+  return formats;
+}
+
+// At a change of the size or the pixel format, FFmpeg restarts the filters and discards the
+// pictures that they hold. Returns whether to convert all pictures to one format instead.
+Result<bool> NeedsFormatConversion(const SourceMedia& source, const IngestObserver& observer) {
+  WL_ASSIGN_OR_RETURN(const PictureFormats formats, ListPictureFormats(source));
+  if (!formats.HasChange()) return false;
+  // FFmpeg inserts the rotation ahead of the conversion, and that filter needs the restart.
+  if (formats.has_display_matrix) {
+    observer.report_warning(
+        "the video is rotated or mirrored and changes its size or pixel format, so the picture "
+        "before each change is omitted; to keep it, export the file with one size");
+  }
+  return !formats.has_display_matrix;
+}
 
 // The size of the first picture in square pixels, after FFmpeg has rotated it, within 1920 x 1080.
 Result<PictureSize> ChooseOutputSize(const SourceMedia& source) {
@@ -120,24 +168,33 @@ std::string BuildRepeatFilters(Duration end) {
 }
 
 // Every rendition has the same picture size, so that a switch never reconfigures a decoder.
-std::string BuildFilterGraph(const SourceMedia& source, PictureSize output_size) {
-  std::string graph = fmt::format("[0:{}]yadif=deint={}", source.video.stream_index,
-                                  source.is_interlaced ? "all" : "interlaced");
+std::string BuildFilterGraph(const SourceMedia& source, PictureSize output_size,
+                             bool converts_format) {
+  std::string graph = fmt::format("[0:{}]", source.video.stream_index);
+  std::array filters{BuildScaleFilter(output_size), BuildColorFilters(source)};
+  if (converts_format) {
+    // `scale` keeps its first output size, and states each picture's shape as its pixels' aspect
+    // ratio. The color filters need that constant size too.
+    graph += fmt::format("scale=interl=-1,format={},", source.IsRgb() ? "gbrp" : "yuv444p10le");
+    std::ranges::reverse(filters);
+  }
   // The bars are added last, so that they are black in the output's colors.
-  graph += fmt::format(",{},{},{}", BuildScaleFilter(output_size), BuildColorFilters(source),
-                       BuildPadFilters(output_size));
+  graph += fmt::format("yadif=deint={},{},{}", source.is_interlaced ? "all" : "interlaced",
+                       fmt::join(filters, ","), BuildPadFilters(output_size));
   if (source.HasLateVideo() || ComputeHoldDuration(source) > 0s)
     graph += ',' + BuildHoldFilters(source);
-  if (IsSlideShow(source.video)) graph += ',' + BuildRepeatFilters(ComputeLastSlideEnd(source));
+  // An encode does not keep the last frame's duration, so a long one needs repeats too.
+  if (IsSlideShow(source.video) || source.video.last_packet_duration > kMaxUnheldDuration)
+    graph += ',' + BuildRepeatFilters(ComputeLastSlideEnd(source));
   graph += fmt::format(",split={}", kLadderSteps.size());
   for (size_t index = 0; index < kLadderSteps.size(); ++index) graph += fmt::format("[v{}]", index);
   return graph;
 }
 
 Status AddVideoEncoders(FfmpegCommand& command, const SourceMedia& source,
-                        const EncoderSettings& settings) {
+                        const EncoderSettings& settings, bool converts_format) {
   WL_ASSIGN_OR_RETURN(const PictureSize output_size, ChooseOutputSize(source));
-  command.AddArguments({"-filter_complex", BuildFilterGraph(source, output_size)})
+  command.AddArguments({"-filter_complex", BuildFilterGraph(source, output_size, converts_format)})
       .AddArguments({"-c:v", "libx264", "-preset", settings.preset})
       .AddArguments({"-fps_mode", "vfr", "-enc_time_base:v", "1:90000"})
       .AddArguments({"-force_key_frames:v", "expr:not(n)+gte(t,prev_forced_t+1.999)"})
@@ -157,19 +214,6 @@ Status AddVideoEncoders(FfmpegCommand& command, const SourceMedia& source,
   return {};
 }
 
-// Each keyframe can have other parameter sets, as where recordings are concatenated.
-Result<std::set<std::string>> ListPixelFormats(const SourceMedia& source) {
-  std::set<std::string> formats{source.pixel_format};
-  WL_RETURN_IF_ERROR(
-      FfmpegCommand("ffprobe")
-          .AddArguments({"-select_streams", std::to_string(source.video.stream_index)})
-          .AddArguments({"-skip_frame", "nokey", "-show_entries", "frame=pix_fmt"})
-          .AddArguments({"-of", "default=nw=1:nk=1"})
-          .AddInput(source.path, source.probe_size)
-          .Run([&](std::string_view line) { formats.emplace(line); }));
-  return formats;
-}
-
 Status CheckCopyable(const SourceMedia& source) {
   const auto make_refusal = [&](std::string_view cause) {
     return MakeInvalidArgument(
@@ -180,8 +224,8 @@ Status CheckCopyable(const SourceMedia& source) {
   if (source.reorders_frames && !source.video.has_first_pts)
     return make_refusal("its video has B-frames but no presentation times, as in raw H.264 or AVI");
   if (source.video.has_preroll) return make_refusal("its video has frames that an edit list hides");
-  WL_ASSIGN_OR_RETURN(const std::set<std::string> pixel_formats, ListPixelFormats(source));
-  for (const std::string& pixel_format : pixel_formats) {
+  WL_ASSIGN_OR_RETURN(const PictureFormats formats, ListPictureFormats(source));
+  for (const std::string& pixel_format : formats.pixel_formats) {
     if (pixel_format == "yuv420p" || pixel_format == "yuvj420p") continue;
     return make_refusal(fmt::format(
         "its pixel format is {}, and hardware decoders of H.264 need 8-bit 4:2:0", pixel_format));
@@ -262,8 +306,10 @@ Result<TranscodedLadder> EncodeLadder(const SourceMedia& source, const EncoderSe
                                       const std::filesystem::path& output_file,
                                       const IngestObserver& observer) {
   FfmpegCommand command("ffmpeg");
+  WL_ASSIGN_OR_RETURN(const bool converts_format, NeedsFormatConversion(source, observer));
+  if (converts_format) command.AddArguments({"-reinit_filter:v", "0"});
   AddSource(command, source);
-  WL_RETURN_IF_ERROR(AddVideoEncoders(command, source, settings));
+  WL_RETURN_IF_ERROR(AddVideoEncoders(command, source, settings, converts_format));
   SourceMedia extended_source = source;
   if (source.HasLateVideo()) extended_source.video.start = 0s;
   extended_source.video.end += ComputeHoldDuration(source);
