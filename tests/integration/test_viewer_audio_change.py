@@ -5,6 +5,7 @@ import subprocess
 
 import pytest
 from harness import wait_until
+from push_player_support import PUSH_BYTES_SCRIPT
 
 VIDEO_PID = 0x21
 # The first syntactic element of a frame: a channel pair for stereo, and a single channel for 5.1.
@@ -35,17 +36,7 @@ PUSH_SCRIPT = """
       };
       return buffer;
     };
-    const base = document.querySelector("script[type=module]").src;
-    import(new URL("push_player.js", base)).then(async ({createPushPlayer, completeInput}) => {
-      const {player, loaderPromise} = createPushPlayer(pushedVideo, "pushed");
-      const loader = await loaderPromise;
-      const bytes = Uint8Array.from(atob(text), character => character.charCodeAt(0));
-      for (let offset = 0; offset < bytes.length; offset += chunkSize)
-        loader.onDataArrival(bytes.slice(offset, offset + chunkSize).buffer, offset);
-      completeInput(player, loader, bytes.length, 1 / 25);
-      done();
-    });
-"""
+""" + PUSH_BYTES_SCRIPT
 
 
 def encode_part(part_index, channel_count):

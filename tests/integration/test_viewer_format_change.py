@@ -5,6 +5,7 @@ import subprocess
 
 import pytest
 from harness import wait_until
+from push_player_support import PUSH_BYTES_SCRIPT
 
 FRAME_COUNT = 30
 VIDEO_PID = 0x21
@@ -22,17 +23,7 @@ PUSH_SCRIPT = """
         appended += boxes.charCodeAt(run + 25 + 16 * index) & 1 ? "." : "K";
       return appendBuffer.call(this, data);
     };
-    const base = document.querySelector("script[type=module]").src;
-    import(new URL("push_player.js", base)).then(async ({createPushPlayer, completeInput}) => {
-      const {player, loaderPromise} = createPushPlayer(pushedVideo, "pushed");
-      const loader = await loaderPromise;
-      const bytes = Uint8Array.from(atob(text), character => character.charCodeAt(0));
-      for (let offset = 0; offset < bytes.length; offset += chunkSize)
-        loader.onDataArrival(bytes.slice(offset, offset + chunkSize).buffer, offset);
-      completeInput(player, loader, bytes.length, 1 / 15);
-      done();
-    });
-"""
+""" + PUSH_BYTES_SCRIPT
 
 
 def encode_part(size, profile, frame_count, first_frame_index):
