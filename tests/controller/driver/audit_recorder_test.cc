@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "base/file.h"
+#include "protocol/timing.h"
 #include "tests/base/wait_until.h"
 
 namespace wavelength {
@@ -143,6 +144,26 @@ TEST_F(AuditRecorderTest, StandbyIsIncompleteUntilItHasFetchedThePeersBatches) {
 
   StartRecorder(0, kSnapshotSequence);
   EXPECT_TRUE(WaitUntil([&] { return recorder.CheckComplete(/*is_leader=*/false).has_value(); }));
+}
+
+// A snapshot omits the stop, which must refuse delayed plays for kVanishTimeout.
+TEST_F(AuditRecorderTest, ReplayStartsAtASnapshotOnlyAfterEarlierNumberedStopsExpire) {
+  constexpr Duration kRemainingTime = 2s;
+  has_two_controllers_ = false;
+  AuditRecorder& recorder = StartRecorder(0, 1, kSnapshotSequence - 1);
+  const auto stop_batch = MakeBatch(kSnapshotSequence - 1);
+  pb::StreamRecord& stop = *stop_batch->add_records()->mutable_stream();
+  stop.set_cause(pb::CAUSE_STOP);
+  stop.set_call_sequence(2);
+  stop.mutable_reservation()->set_state(pb::STREAM_ENDED);
+  const auto snapshot_batch = MakeBatch(kSnapshotSequence);
+  snapshot_batch->set_ledger_time_us((kVanishTimeout - kRemainingTime).count());
+
+  const Instant start_time = ReadClock();
+  recorder.AddBatch(stop_batch);
+  recorder.AddBatch(snapshot_batch);
+  ASSERT_TRUE(WaitUntil([&] { return replay_start_ == kSnapshotSequence; }));
+  EXPECT_GE(ReadClock() - start_time, kRemainingTime);
 }
 
 TEST_F(AuditRecorderTest, LeaderIsIncompleteWhileBatchesArrive) {

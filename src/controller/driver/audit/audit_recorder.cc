@@ -4,6 +4,8 @@
 
 #include <ranges>
 
+#include "protocol/timing.h"
+
 namespace wavelength {
 namespace {
 
@@ -32,6 +34,10 @@ Result<LogPage> ReadPeerArchive(const AuditPeer& peer, SequenceRange range) {
   if (!state && state.error().code != ErrorCode::kNotFound) return state.error();
   if (!state || state->end_sequence > 0) return peer.read_archive(range);
   return MakeError(ErrorCode::kUnavailable, "the controller has not read the log yet");
+}
+
+bool IsNumberedStop(const pb::LogRecord& record) {
+  return record.stream().cause() == pb::CAUSE_STOP && record.stream().call_sequence() != 0;
 }
 
 }  // namespace
@@ -184,8 +190,13 @@ void AuditRecorder::RecordQueuedBatches(const std::stop_token& stop) {
   for (auto& batch : batches) {
     CheckStatus(archive_.Append(*batch));
     ledger_time_ = Duration(batch->ledger_time_us());
+    if (std::ranges::any_of(batch->records(), IsNumberedStop)) {
+      stop_expiry_ = ledger_time_ + kVanishTimeout;
+    }
     if (const uint64_t sequence = batch->snapshot_start_sequence(); sequence != 0) {
-      recent_snapshots_.push_back({sequence, ReadClock() + options_.trim_delay});
+      // A snapshot omits the stops, which a restarted controller needs until they expire.
+      const Duration delay = std::max(options_.trim_delay, stop_expiry_ - ledger_time_);
+      recent_snapshots_.push_back({sequence, ReadClock() + delay});
     }
     batch.reset();
   }

@@ -92,6 +92,7 @@ class AuditRecorder {
   uint64_t trimming_sequence_ = 0;         // The snapshot of the last trim that was started.
   uint64_t replay_start_sequence_ = 0;     // The last that the store has confirmed.
   uint64_t trimmed_sequence_ = 0;
+  Duration stop_expiry_{};  // The ledger time until which the last numbered stop refuses plays.
   Duration ledger_time_{};  // Of the last batch.
   Instant next_warning_time_;
   Instant next_lost_gap_fetch_time_;
