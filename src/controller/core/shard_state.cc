@@ -33,6 +33,15 @@ std::vector<StreamId> ListStreamsWithKey(const std::set<std::pair<uint64_t, Stre
 
 }  // namespace
 
+bool StreamEntry::RecordReportSequence(uint32_t sequence) {
+  constexpr size_t kMaxCount = 16;
+  if (sequence == 0) return true;
+  if (std::ranges::count(report_sequences, sequence) > 0) return false;
+  if (report_sequences.size() == kMaxCount) report_sequences.erase(report_sequences.begin());
+  report_sequences.push_back(sequence);
+  return true;
+}
+
 ShardState::ShardState(const ControllerOptions& options, const TitleRegistry& titles)
     : titles_(titles),
       planner_(options.admission, options.shard, options.seed),
@@ -57,6 +66,9 @@ void ShardState::ReplayBatch(const pb::LogBatch& batch) {
       ReplaySwitch(record.switch_applied());
     } else if (record.has_silence()) {
       ReplaySilence(record.silence());
+    } else if (record.has_playback()) {
+      StreamEntry* entry = FindStream(record.playback().stream_id());
+      if (entry) entry->RecordReportSequence(record.playback().call_sequence());
     } else if (record.has_node()) {
       ReplayNode(record.node(), now);
     } else if (record.has_shared_link()) {

@@ -35,6 +35,8 @@ struct StreamRevision {
 struct StreamEntry {
   // The relay to which the viewer may be connected.
   std::optional<NodeIndex> GetViewerRelay() const { return relay ? relay : revision.parked_relay; }
+  // Adds `sequence` to report_sequences unless it is 0. Returns false if it is already there.
+  bool RecordReportSequence(uint32_t sequence);
 
   StreamId id = 0;
   // These reflect the log: unlike the planner, they do not show a pending change.
@@ -47,6 +49,7 @@ struct StreamEntry {
   uint64_t quota_key = 0;
   std::optional<LedgerTime> logged_silence_start;
   LedgerTime queue_deadline{};  // Kept after the stream has left the queue; a snapshot omits it.
+  std::vector<uint32_t> report_sequences;  // Of the last playback reports; a snapshot omits them.
 
   // The leader's own observations.
   bool is_connected = false;
@@ -55,7 +58,6 @@ struct StreamEntry {
   uint32_t located_sequence = 0;             // Of the last kLocate that needed no change.
   uint32_t answered_sequence = 0;            // Of the last call of any kind that needed no change.
   uint32_t durable_sequence = 0;             // The highest answered_sequence that is in the log.
-  std::vector<uint32_t> report_sequences;    // Of the last calls whose reports were logged.
   // The viewer has closed its last connection, or has never had one.
   bool has_viewer_left = false;
   bool has_inherited_silence = false;  // last_contact_time includes the former leader's.

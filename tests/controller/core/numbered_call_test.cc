@@ -1,5 +1,4 @@
 // Delayed and repeated attempts of calls with a sequence number.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "controller/core/calls/viewer_log_limiter.h"
@@ -141,12 +140,11 @@ TEST_F(NumberedCallTest, HeartbeatDoesNotSupersedeAnEarlierCall) {
   EXPECT_EQ(SendCall(kPause, 2).state, pb::STREAM_PAUSED);
 }
 
-// Expected failure: a PlaybackRecord has no sequence number, so a new leader logs the report again.
 TEST_F(NumberedCallTest, ReportIsLoggedOnceAcrossATakeover) {
   ReportStall(2);
   ReplaceLeader();
   ReportStall(2);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(CountLoggedStalls(), 1), "Which is: 2");
+  EXPECT_EQ(CountLoggedStalls(), 1);
 }
 
 }  // namespace

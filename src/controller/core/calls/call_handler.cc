@@ -28,7 +28,6 @@ constexpr Duration kMaxUnnumberedCallDelay = 1s;
 // Thousands of calls wait through a takeover, and the oldest are answered before all are planned.
 constexpr ptrdiff_t kMaxRetriesPerFlush = 1024;
 constexpr size_t kMaxLongPollsPerStream = 4;
-constexpr size_t kMaxReportSequenceCount = 16;
 
 pb::StreamRequest MakeStreamRequest(const StreamCall& call, const PlacedTitle* title) {
   pb::StreamRequest request;
@@ -625,16 +624,12 @@ uint64_t CallHandler::GetLimitedKey(uint64_t quota_key) const {
 void CallHandler::RecordPlayback(const StreamCall& call, StreamEntry& entry) {
   const PlaybackReport& report = *call.report;
   if (report.startup == 0s && report.stall_count == 0 && report.stall_time == 0s) return;
-  if (call.sequence != 0) {
-    std::vector<uint32_t>& sequences = entry.report_sequences;
-    if (std::ranges::count(sequences, call.sequence) > 0) return;
-    if (sequences.size() == kMaxReportSequenceCount) sequences.erase(sequences.begin());
-    sequences.push_back(call.sequence);
-  }
+  if (!entry.RecordReportSequence(call.sequence)) return;
   pb::LogRecord record;
   pb::PlaybackRecord& playback = *record.mutable_playback();
   playback.set_stream_id(call.stream_id);
   playback.set_viewer(entry.viewer);
+  playback.set_call_sequence(call.sequence);
   playback.set_startup_us(report.startup.count());
   playback.set_stall_count(report.stall_count);
   playback.set_stall_us(report.stall_time.count());
