@@ -30,6 +30,7 @@ class HealthCounter {
       origins_[name] = {roster.GetSite(name, config), connected_origins.contains(name),
                         roster.drained_names.contains(name)};
       health_.dependent_titles_by_origin[name] = 0;
+      usable_origin_count_ += origins_[name].is_connected && !origins_[name].is_drained;
     }
   }
 
@@ -62,6 +63,22 @@ class HealthCounter {
     for (const std::string& name : placed.origins) CountIfDependent(name);
     for (const std::string& name : placed.damaged_origins) {
       if (placed.IsMediaDamagedOn(name)) CountIfDependent(name);
+    }
+  }
+
+  // Counts only copies that can be made: from a connected origin to a connected, undrained one.
+  void AddRetiredVersion(const std::vector<std::string>& holders) {
+    copies_.clear();
+    for (const std::string& name : holders) {
+      const Origin* origin = FindOrigin(name);
+      if (origin && origin->is_connected && !origin->is_drained) copies_.push_back(origin);
+    }
+    for (const std::string& name : holders) {
+      const Origin* origin = FindOrigin(name);
+      if (!origin || !origin->is_connected) continue;
+      const size_t min_count = std::min({expected_copy_count_, size_t{kMinDurableReplicaCount},
+                                         usable_origin_count_ - !origin->is_drained});
+      health_.dependent_titles_by_origin[name] += CountCopies(origin).copy_count < min_count;
     }
   }
 
@@ -98,6 +115,7 @@ class HealthCounter {
   const std::set<std::string>& removed_origins_;
   size_t expected_copy_count_ = 0;
   size_t expected_site_count_ = 0;
+  size_t usable_origin_count_ = 0;  // Connected and not drained.
   std::unordered_map<std::string, Origin> origins_;
   CatalogHealth health_;
   // Of the current title.
@@ -107,10 +125,11 @@ class HealthCounter {
 
 }  // namespace
 
-CatalogHealth ComputeCatalogHealth(const TitleRegistry& registry, const OriginRoster& roster,
-                                   const std::set<std::string>& connected_origins,
-                                   const ClusterConfig& config,
-                                   const std::set<std::string>& removed_origins) {
+CatalogHealth ComputeCatalogHealth(
+    const TitleRegistry& registry, const OriginRoster& roster,
+    const std::set<std::string>& connected_origins, const ClusterConfig& config,
+    const std::set<std::string>& removed_origins,
+    const std::vector<std::vector<std::string>>& retired_version_holders) {
   HealthCounter counter(roster, connected_origins, config, removed_origins);
   // In this order, a title that is loaded meanwhile is in at least one list.
   const auto unloaded_titles = registry.ListUnloadedTitles();
@@ -119,6 +138,7 @@ CatalogHealth ComputeCatalogHealth(const TitleRegistry& registry, const OriginRo
     if (!unloaded_titles.contains(placed->title->id()))
       counter.AddTitle(*placed, /*is_loaded=*/true);
   }
+  for (const auto& holders : retired_version_holders) counter.AddRetiredVersion(holders);
   return counter.health();
 }
 

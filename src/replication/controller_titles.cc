@@ -36,7 +36,7 @@ class ReplicatedControllerTitles final : public ControllerTitles {
                                  const std::set<std::string>& removed_origins) const override {
     const OriginRoster roster = updater_.GetRoster().WithConfiguredOrigins(context_->config);
     return ComputeCatalogHealth(registry_, roster, connected_origins, context_->config,
-                                removed_origins);
+                                removed_origins, updater_.ListRetiredVersionHolders());
   }
 
   Status SetDrainedNodes(std::span<const std::string> names) override {

@@ -1,6 +1,9 @@
 #include "replication/registry_updater.h"
 
+#include <ranges>
+
 #include "replication/title_manifest.h"
+#include "replication/title_record.h"
 
 namespace wavelength {
 
@@ -55,6 +58,12 @@ bool RegistryUpdater::HasRecord(const std::string& title_id) const {
   return recorded_title_ids_.contains(title_id);
 }
 
+std::vector<std::vector<std::string>> RegistryUpdater::ListRetiredVersionHolders() const {
+  const std::scoped_lock lock(view_mutex_);
+  const auto holders = std::views::values(retired_holders_by_title_id_);
+  return {holders.begin(), holders.end()};
+}
+
 Result<std::shared_ptr<const Title>> RegistryUpdater::LoadVersion(const pb::VersionRecord& version,
                                                                   const OriginRoster& roster) {
   const Status status = loader_.CacheVersion(
@@ -82,6 +91,15 @@ bool RegistryUpdater::ApplyRecord(const pb::TitleRecord& record) {
     taken_down_title_ids_.erase(record.title_id());
     if (record.is_taken_down()) taken_down_title_ids_.insert(record.title_id());
     recorded_title_ids_.insert(record.title_id());
+    retired_holders_by_title_id_.erase(record.title_id());
+    for (const pb::VersionRecord& version : record.versions()) {
+      if (version.manifest().version() == record.current_version()) continue;
+      std::vector<std::string> holders;
+      for (const std::string& name : version.origins()) {
+        if (HasIntactReplica(version, name)) holders.push_back(name);
+      }
+      retired_holders_by_title_id_.emplace(record.title_id(), std::move(holders));
+    }
   }
   bool is_complete = true;
   std::set<uint64_t> versions;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <map>
 #include <mutex>
 #include <set>
 
@@ -40,6 +41,8 @@ class RegistryUpdater {
   OriginRoster GetRoster() const;
   std::set<std::string> GetTakenDownTitleIds() const;
   bool HasRecord(const std::string& title_id) const;
+  // The origins of each retired version, except those with a damaged replica.
+  std::vector<std::vector<std::string>> ListRetiredVersionHolders() const;
 
   // Downloads the files of `version` other than its media, unless they are cached intact. The title
   // is only in memory if the disk refuses them, and is null if they do not have it.
@@ -60,10 +63,11 @@ class RegistryUpdater {
   std::atomic<bool> has_queued_records_ = false;
   std::atomic<Instant> expiry_ = Instant::min();
   VersionLoader loader_{context_};
-  mutable std::mutex view_mutex_;  // Guards the next three members; never held during I/O.
+  mutable std::mutex view_mutex_;  // Guards the next four members; never held during I/O.
   OriginRoster roster_;
   std::set<std::string> taken_down_title_ids_;
   std::set<std::string> recorded_title_ids_;
+  std::multimap<std::string, std::vector<std::string>> retired_holders_by_title_id_;
   std::mutex mutex_;  // Guards the following members.
   TitleFollower follower_;
   std::unordered_map<std::string, std::set<uint64_t>> versions_by_title_id_;  // As last applied.

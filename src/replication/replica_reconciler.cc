@@ -105,8 +105,9 @@ bool ReplicaReconciler::ReconcileVersion(const pb::VersionRecord& version, bool 
   const ReplicaState state = context_.directory.GetState(version.manifest());
   const bool is_held = state != ReplicaState::kAbsent;
   const bool is_surplus = is_held && is_current && IsSurplus(version);
-  const bool needs_copy =
-      is_held ? state != ReplicaState::kIntact && !is_surplus : is_current && ShouldHold(version);
+  const bool needs_copy = is_held      ? state != ReplicaState::kIntact && !is_surplus
+                          : is_current ? ShouldHold(version)
+                                       : ShouldCopyRetiredVersion(version);
   if (needs_copy) {
     OriginAddressMap sources;
     for (const std::string& name : ListHolders(version)) {
@@ -200,6 +201,27 @@ bool ReplicaReconciler::ShouldHold(const pb::VersionRecord& version) const {
   const auto candidate = std::ranges::find(candidates, origin_.name());
   return has_source && candidate != candidates.end() &&
          candidate - candidates.begin() < missing_count;
+}
+
+// A drained origin never copies, so the copies end when the drained ones have expired.
+bool ReplicaReconciler::ShouldCopyRetiredVersion(const pb::VersionRecord& version) const {
+  const OriginRoster& roster = follower_.roster();
+  if (roster.drained_names.contains(origin_.name())) return false;
+  bool has_drained_source = false;
+  int undrained_count = 0;
+  for (const std::string& name : version.origins()) {
+    if (!roster.addresses.contains(name) || silent_origins_.contains(name) ||
+        !HasIntactReplica(version, name)) {
+      continue;
+    }
+    const bool is_drained = roster.drained_names.contains(name);
+    has_drained_source |= is_drained;
+    undrained_count += !is_drained;
+  }
+  const int min_count = std::min(context_.config.catalog.replica_count, kMinDurableReplicaCount);
+  return has_drained_source && undrained_count < min_count &&
+         std::ranges::count(live_placement_.SelectOrigins(version.manifest().title_id(), min_count),
+                            origin_.name()) > 0;
 }
 
 bool ReplicaReconciler::IsSurplus(const pb::VersionRecord& version) const {

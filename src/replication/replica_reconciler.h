@@ -38,6 +38,9 @@ class ReplicaReconciler {
   // Whether this origin is assigned the version, or is the next one for a version that silent
   // origins have left with too few copies.
   bool ShouldHold(const pb::VersionRecord& version) const;
+  // Whether a drain leaves the retired version with too few copies for a stream and its backup, and
+  // this origin ranks first or second for it.
+  bool ShouldCopyRetiredVersion(const pb::VersionRecord& version) const;
   // Whether the version is assigned to other origins, which all answer and have it intact. A
   // drained origin keeps its replicas, because the drain may be undone.
   bool IsSurplus(const pb::VersionRecord& version) const;
