@@ -17,6 +17,7 @@ GapStatistics MeasureGaps(std::vector<Duration> presentation_times) {
   for (size_t index = 1; index < presentation_times.size(); ++index) {
     const Duration interval = presentation_times[index] - presentation_times[index - 1];
     gaps.longest_interval = std::max(gaps.longest_interval, interval);
+    if (index <= 2) gaps.initial_span += interval;
     gaps.total_excess += std::max<Duration>(interval - 1s, 0s);
   }
   return gaps;

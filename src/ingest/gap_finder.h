@@ -19,6 +19,7 @@ struct TimelineGap {
 struct GapStatistics {
   Duration longest_interval{};
   Duration total_excess{};  // By which they exceed 1 s.
+  Duration initial_span{};  // The sum of the first two intervals.
 };
 
 GapStatistics MeasureGaps(std::vector<Duration> presentation_times);

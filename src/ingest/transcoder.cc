@@ -148,6 +148,13 @@ bool IsSlideShow(const SourceTrack& video) {
          video.end - video.start > video.packet_count * kMaxMeanFrameInterval;
 }
 
+// An encode does not keep the last frame's duration. x264 sets the first DTS back by the first two
+// frame intervals, which lengthens the title and can leave the first picture almost no bits.
+bool NeedsRepeats(const SourceTrack& video) {
+  return IsSlideShow(video) || video.last_packet_duration > kMaxUnheldDuration ||
+         video.gaps.initial_span > kMaxUnheldDuration;
+}
+
 // If nothing states how long the last slide lasts, it gets the mean interval.
 Duration ComputeLastSlideEnd(const SourceMedia& source) {
   const SourceTrack& video = source.video;
@@ -183,9 +190,7 @@ std::string BuildFilterGraph(const SourceMedia& source, PictureSize output_size,
                        fmt::join(filters, ","), BuildPadFilters(output_size));
   if (source.HasLateVideo() || ComputeHoldDuration(source) > 0s)
     graph += ',' + BuildHoldFilters(source);
-  // An encode does not keep the last frame's duration, so a long one needs repeats too.
-  if (IsSlideShow(source.video) || source.video.last_packet_duration > kMaxUnheldDuration)
-    graph += ',' + BuildRepeatFilters(ComputeLastSlideEnd(source));
+  if (NeedsRepeats(source.video)) graph += ',' + BuildRepeatFilters(ComputeLastSlideEnd(source));
   graph += fmt::format(",split={}", kLadderSteps.size());
   for (size_t index = 0; index < kLadderSteps.size(); ++index) graph += fmt::format("[v{}]", index);
   return graph;

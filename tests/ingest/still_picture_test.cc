@@ -69,6 +69,16 @@ TEST_F(StillPictureTest, KeepsThePictureBeforeASizeChangeOfRotatedVideo) {
                           "ListPictures");
 }
 
+TEST_F(StillPictureTest, ALongFirstOrSecondFrameKeepsItsPictureAndTheDuration) {
+  for (const int frame_count : {1, 2}) {
+    RunScript(fmt::format(R"sh(generate -f lavfi -i color=red:s=64x48:r=25:d=13 \
+        -vf "select='lt(n,{})+gte(t,12)'" -fps_mode vfr -bf 0 in.mp4)sh",
+                          frame_count));
+    EXPECT_NEAR(ToSeconds(BuildTitle({"in.mp4"}).value()->duration()), 13, 1) << frame_count;
+    EXPECT_THAT(ListPictures(), ElementsAre("100 64")) << frame_count;
+  }
+}
+
 TEST_F(StillPictureTest, ALongLastFrameKeepsItsDuration) {
   // The video has 2 s of frames and states 5 s. The tolerance is two repeated frames.
   for (const auto& [audio, duration_s] :
