@@ -4,6 +4,7 @@
 - **Symptom:** 45 s after the link had recovered, `status` still failed with "streams are suspended for lack of capacity", and the alert stayed on.
 - **Cause:** The pause of a suspended stream changed nothing, and a paused client asks for no media. The stream's floor also stayed in the
   headroom that is kept for resumes.
-- **Fix:** That pause parks the stream, as a drop does with a stream that was already paused.
+- **Fix:** That pause parks the stream, as a drop does with a stream that was already paused. A second model tester showed that this alone
+  cost the viewer its priority: after a partial recovery, four of six who had paused and resumed got no media. So a resume that does not fit suspends the stream again.
 - **Test:** `suspended_pause_test.cc`, and `KeptConnectionTest.APauseParksASuspendedStreamUntilItsResume`.
-- **Cost:** That viewer's resume has the priority of a parked stream, and not that of a suspended one.
+- **Cost:** One more log record for such a pause, and one for its refused resume.

@@ -302,6 +302,15 @@ StreamChange Planner::PauseStream(const StreamProgress& progress, LedgerTime now
   return {stream.id, pb::CAUSE_PAUSE, pb::CLOCK_STOPPED};
 }
 
+StreamChange Planner::SuspendStream(StreamId id, ResourceId link, LedgerTime now) {
+  Components& state = components_->AdvanceTo(now);
+  const PlannedStream& stream = state.streams.Get(id);
+  const PlaybackPosition position = ResolvePosition(stream, EstimateProgress(id, now), now);
+  state.streams.ReplaceReservation(stream,
+                                   DraftInterrupted(stream, pb::STREAM_SUSPENDED, position));
+  return {id, pb::CAUSE_CAPACITY_DROP, pb::CLOCK_STOPPED, "suspend", link};
+}
+
 StreamChange Planner::ParkStream(StreamId id, LedgerTime now, pb::ChangeCause cause) {
   Components& state = components_->AdvanceTo(now);
   return state.streams.ParkStream(state.streams.Get(id), cause);

@@ -66,6 +66,8 @@ class Planner {
   // The video that the client holds at `progress`.
   Duration EstimateBufferedTime(const StreamProgress& progress, LedgerTime now) const;
   StreamChange PauseStream(const StreamProgress& progress, LedgerTime now);  // Stores the position.
+  // For a stream without a path whose viewer waits for capacity on `link`.
+  StreamChange SuspendStream(StreamId id, ResourceId link, LedgerTime now);
   StreamChange ParkStream(StreamId id, LedgerTime now,
                           pb::ChangeCause cause = pb::CAUSE_PAUSE_TIMEOUT);
   StreamChange EndStream(StreamId id, pb::ChangeCause cause,

@@ -7,7 +7,7 @@ namespace {
 
 using enum StreamCallKind;
 
-TEST(SuspendedPauseTest, APausedViewerNoLongerCountsAsSuspended) {
+TEST(SuspendedPauseTest, AViewerCountsAsSuspendedOnlyWhileItIsNotPaused) {
   for (const auto position : {std::optional<ClientPosition>(), {ClientPosition{}}}) {
     ScriptedShard shard(/*relay_count=*/1);
     const auto count_suspended_streams = [&] {
@@ -26,6 +26,11 @@ TEST(SuspendedPauseTest, APausedViewerNoLongerCountsAsSuspended) {
     call.client_position = position;
     EXPECT_EQ(shard.ExecuteCall(call).state, pb::STREAM_PARKED);
     EXPECT_EQ(count_suspended_streams(), 0);
+
+    // A resume that does not fit regains the priority of a suspended stream.
+    call.kind = position ? kLocate : kResume;
+    EXPECT_EQ(GetReason(shard.ExecuteCall(call)), ProblemReason::kSuspended);
+    EXPECT_EQ(count_suspended_streams(), 1);
 
     relay.link_rate = 1_Gbps;
     shard.RunFor(3s);

@@ -126,6 +126,13 @@ void RecordSendTime(const OpenCall& open, StreamEntry& entry) {
   entry.last_call_send_time = std::max(entry.last_call_send_time, EstimateSendTime(open));
 }
 
+// Only the pause of a suspended stream parks it with that cause. If its resume does not fit, it is
+// suspended again, because suspended streams have priority when a link recovers.
+bool ResumesPausedSuspension(const StreamCall& call, const StreamEntry& entry) {
+  return (call.kind == StreamCallKind::kResume || call.kind == StreamCallKind::kLocate) &&
+         entry.state == pb::STREAM_PARKED && entry.revision.cause == pb::CAUSE_PAUSE;
+}
+
 }  // namespace
 
 void CallHandler::ResolveStreamId(StreamCall& call) const {
@@ -562,6 +569,13 @@ void CallHandler::HandleRefusal(CallId id, const Refusal& refusal) {
                             refusal.reason == RefusalReason::kNodeUnavailable;
   Problem problem = ToProblem(refusal, context_.nodes);
   const StreamEntry* entry = context_.state.FindStream(open->call.stream_id);
+  if (entry && refusal.resource && ResumesPausedSuspension(open->call, *entry) &&
+      !changes_.IsPending(entry->id)) {
+    log_limiter_.CountChange(GetLimitedKey(entry->quota_key), entry->id, context_.now);
+    return changes_.SubmitChange(
+        context_.planner.SuspendStream(entry->id, *refusal.resource, context_.ledger_time()), {},
+        [this, id](bool) { ExecuteCall(id); });
+  }
   if (entry && (entry->state == pb::STREAM_SUSPENDED || entry->state == pb::STREAM_PARKED) &&
       problem.reason >= ProblemReason::kNoCapacity) {
     problem.reason = ProblemReason::kSuspended;
