@@ -1,4 +1,5 @@
 // Delayed and repeated attempts of calls with a sequence number.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "controller/core/calls/viewer_log_limiter.h"
@@ -145,6 +146,21 @@ TEST_F(NumberedCallTest, ReportIsLoggedOnceAcrossATakeover) {
   ReplaceLeader();
   ReportStall(2);
   EXPECT_EQ(CountLoggedStalls(), 1);
+}
+
+// Expected failure: a snapshot omits the numbers of the logged reports.
+TEST_F(NumberedCallTest, ReportIsNotLoggedAgainAfterASnapshot) {
+  ReportStall(2);
+  const uint64_t last_sequence = shard_.log.rbegin()->first;
+  for (int count = 0; count < 60 && shard_.log.begin()->first <= last_sequence; ++count) {
+    SendCall(kHeartbeat, 0);
+    shard_.RunFor(1s);
+  }
+  ASSERT_GT(shard_.log.begin()->first, last_sequence);
+  shard_.RestartController(1);
+  ReplaceLeader();
+  ReportStall(2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(CountLoggedStalls(), 0), "Which is: 1");
 }
 
 }  // namespace
