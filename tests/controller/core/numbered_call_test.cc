@@ -136,6 +136,15 @@ TEST_F(NumberedCallTest, EachNumberedReportIsLoggedOnceInAnyOrder) {
   EXPECT_EQ(CountLoggedStalls(), 3);
 }
 
+TEST_F(NumberedCallTest, ResumeThatWaitsForTheRelayDoesNotUndoALaterPause) {
+  const StreamReply paused = SendCall(kPause, 2);
+  shard_.GetNode(paused.relay).round_trip = 60ms;
+  const CallId resume = shard_.StartCall(MakeNumberedCall(kResume, 3));
+  EXPECT_EQ(SendCall(kPause, 4).state, pb::STREAM_PAUSED);
+  shard_.WaitForReply(resume);
+  EXPECT_EQ(SendCall(kGet, 0).state, pb::STREAM_PAUSED);
+}
+
 TEST_F(NumberedCallTest, HeartbeatDoesNotSupersedeAnEarlierCall) {
   ReportStall(3);
   EXPECT_EQ(SendCall(kPause, 2).state, pb::STREAM_PAUSED);

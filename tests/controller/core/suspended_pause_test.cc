@@ -8,7 +8,7 @@ namespace {
 using enum StreamCallKind;
 
 TEST(SuspendedPauseTest, AViewerCountsAsSuspendedOnlyWhileItIsNotPaused) {
-  for (const auto position : {std::optional<ClientPosition>(), {ClientPosition{}}}) {
+  for (const StreamCallKind kind : {kResume, kLocate, kSeek}) {
     ScriptedShard shard(/*relay_count=*/1);
     const auto count_suspended_streams = [&] {
       return shard.controllers[0].core->GetStatus(shard.now).suspended_count;
@@ -23,12 +23,12 @@ TEST(SuspendedPauseTest, AViewerCountsAsSuspendedOnlyWhileItIsNotPaused) {
     ASSERT_EQ(count_suspended_streams(), 1);
 
     StreamCall call{.kind = kPause, .stream_id = 1};
-    call.client_position = position;
+    if (kind == kLocate) call.client_position = ClientPosition{};
     EXPECT_EQ(shard.ExecuteCall(call).state, pb::STREAM_PARKED);
     EXPECT_EQ(count_suspended_streams(), 0);
 
-    // A resume that does not fit regains the priority of a suspended stream.
-    call.kind = position ? kLocate : kResume;
+    // A resume or seek that does not fit regains the priority of a suspended stream.
+    call.kind = kind;
     EXPECT_EQ(GetReason(shard.ExecuteCall(call)), ProblemReason::kSuspended);
     EXPECT_EQ(count_suspended_streams(), 1);
 

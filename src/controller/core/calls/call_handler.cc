@@ -126,10 +126,11 @@ void RecordSendTime(const OpenCall& open, StreamEntry& entry) {
   entry.last_call_send_time = std::max(entry.last_call_send_time, EstimateSendTime(open));
 }
 
-// Only the pause of a suspended stream parks it with that cause. If its resume does not fit, it is
-// suspended again, because suspended streams have priority when a link recovers.
+// Only the pause of a suspended stream parks it with that cause. If its resume or seek does not
+// fit, it is suspended again, because suspended streams have priority when a link recovers.
 bool ResumesPausedSuspension(const StreamCall& call, const StreamEntry& entry) {
-  return (call.kind == StreamCallKind::kResume || call.kind == StreamCallKind::kLocate) &&
+  return (call.kind == StreamCallKind::kResume || call.kind == StreamCallKind::kLocate ||
+          call.kind == StreamCallKind::kSeek) &&
          entry.state == pb::STREAM_PARKED && entry.revision.cause == pb::CAUSE_PAUSE;
 }
 
@@ -430,7 +431,7 @@ void CallHandler::ExecuteResume(CallId id, const StreamCall& call, StreamEntry& 
   queries_.QueryStreams({&stream_id, 1}, [this, id, stream_id, generation](auto answers) {
     const StreamEntry* current = context_.state.FindStream(stream_id);
     if (!calls_.Find(id) || !current || current->revision.generation != generation ||
-        changes_.IsPending(stream_id)) {
+        changes_.IsPending(stream_id) || IsSuperseded(calls_.Find(id)->call, *current)) {
       return ExecuteCall(id);
     }
     if (answers.empty() && current->is_connected && sessions_.IsUp(*current->GetViewerRelay())) {
