@@ -56,6 +56,7 @@ struct PictureFormats {
   std::set<std::string> widths;
   std::set<std::string> heights;
   std::set<std::string> pixel_formats;
+  std::set<std::string> sample_aspect_ratios;
   bool has_display_matrix = false;
 };
 
@@ -68,31 +69,42 @@ Result<PictureFormats> ListPictureFormats(const SourceMedia& source) {
     if (line.starts_with("width=")) formats.widths.emplace(value);
     if (line.starts_with("height=")) formats.heights.emplace(value);
     if (line.starts_with("pix_fmt=")) formats.pixel_formats.emplace(value);
+    if (line.starts_with("sample_aspect_ratio=")) formats.sample_aspect_ratios.emplace(value);
     if (line == "side_data_type=3x3 displaymatrix") formats.has_display_matrix = true;
   };
   WL_RETURN_IF_ERROR(
       FfmpegCommand("ffprobe")
           .AddArguments({"-select_streams", std::to_string(source.video.stream_index)})
           .AddArguments({"-skip_frame", "nokey", "-threads", "0", "-of", "default=nw=1"})
-          .AddArguments(
-              {"-show_entries", "frame=width,height,pix_fmt:frame_side_data=side_data_type"})
+          .AddArguments({"-show_entries",
+                         "frame=width,height,pix_fmt,sample_aspect_ratio:"
+                         "frame_side_data=side_data_type"})
           .AddInput(source.path, source.probe_size)
           .Run(parse_entry));
   return formats;
 }
 
 // At a change of the size or the pixel format, FFmpeg restarts the filters and discards the
-// pictures that they hold. Returns whether to convert all pictures to one format instead.
-Result<bool> NeedsFormatConversion(const SourceMedia& source, const IngestObserver& observer) {
-  WL_ASSIGN_OR_RETURN(const PictureFormats formats, ListPictureFormats(source));
-  if (!formats.HasChange()) return false;
+// pictures that they hold. Returns any filters that convert all pictures to one format instead.
+Result<std::string> BuildConversionFilters(const SourceMedia& source,
+                                           const IngestObserver& observer) {
+  WL_ASSIGN_OR_RETURN(PictureFormats formats, ListPictureFormats(source));
+  if (!formats.HasChange()) return std::string();
+  // `scale` keeps its first output size, and states each picture's shape by multiplying its sample
+  // aspect ratio. `setsar` can supply a missing ratio, but only the same one for all pictures.
+  const bool lacks_ratio = formats.sample_aspect_ratios.erase("N/A") > 0;
+  formats.sample_aspect_ratios.erase("1:1");
   // FFmpeg inserts the rotation ahead of the conversion, and that filter needs the restart.
-  if (formats.has_display_matrix) {
-    observer.report_warning(
-        "the video is rotated or mirrored and changes its size or pixel format, so the picture "
-        "before each change is omitted; to keep it, export the file with one size");
+  if (formats.has_display_matrix || (lacks_ratio && !formats.sample_aspect_ratios.empty())) {
+    observer.report_warning(fmt::format(
+        "the video {} and changes its size or pixel format, so the picture before each change is "
+        "omitted; to keep it, export the file with one size",
+        formats.has_display_matrix ? "is rotated or mirrored"
+                                   : "states non-square pixels for only some pictures"));
+    return std::string();
   }
-  return !formats.has_display_matrix;
+  return fmt::format("{}scale=interl=-1,format={},", lacks_ratio ? "setsar=1," : "",
+                     source.IsRgb() ? "gbrp" : "yuv444p10le");
 }
 
 // The size of the first picture in square pixels, after FFmpeg has rotated it, within 1920 x 1080.
@@ -176,15 +188,11 @@ std::string BuildRepeatFilters(Duration end) {
 
 // Every rendition has the same picture size, so that a switch never reconfigures a decoder.
 std::string BuildFilterGraph(const SourceMedia& source, PictureSize output_size,
-                             bool converts_format) {
-  std::string graph = fmt::format("[0:{}]", source.video.stream_index);
+                             std::string_view conversion_filters) {
+  std::string graph = fmt::format("[0:{}]{}", source.video.stream_index, conversion_filters);
   std::array filters{BuildScaleFilter(output_size), BuildColorFilters(source)};
-  if (converts_format) {
-    // `scale` keeps its first output size, and states each picture's shape as its pixels' aspect
-    // ratio. The color filters need that constant size too.
-    graph += fmt::format("scale=interl=-1,format={},", source.IsRgb() ? "gbrp" : "yuv444p10le");
-    std::ranges::reverse(filters);
-  }
+  // The color filters need the conversion's constant size.
+  if (!conversion_filters.empty()) std::ranges::reverse(filters);
   // The bars are added last, so that they are black in the output's colors.
   graph += fmt::format("yadif=deint={},{},{}", source.is_interlaced ? "all" : "interlaced",
                        fmt::join(filters, ","), BuildPadFilters(output_size));
@@ -197,9 +205,10 @@ std::string BuildFilterGraph(const SourceMedia& source, PictureSize output_size,
 }
 
 Status AddVideoEncoders(FfmpegCommand& command, const SourceMedia& source,
-                        const EncoderSettings& settings, bool converts_format) {
+                        const EncoderSettings& settings, std::string_view conversion_filters) {
   WL_ASSIGN_OR_RETURN(const PictureSize output_size, ChooseOutputSize(source));
-  command.AddArguments({"-filter_complex", BuildFilterGraph(source, output_size, converts_format)})
+  command
+      .AddArguments({"-filter_complex", BuildFilterGraph(source, output_size, conversion_filters)})
       .AddArguments({"-c:v", "libx264", "-preset", settings.preset})
       .AddArguments({"-fps_mode", "vfr", "-enc_time_base:v", "1:90000"})
       .AddArguments({"-force_key_frames:v", "expr:not(n)+gte(t,prev_forced_t+1.999)"})
@@ -311,10 +320,11 @@ Result<TranscodedLadder> EncodeLadder(const SourceMedia& source, const EncoderSe
                                       const std::filesystem::path& output_file,
                                       const IngestObserver& observer) {
   FfmpegCommand command("ffmpeg");
-  WL_ASSIGN_OR_RETURN(const bool converts_format, NeedsFormatConversion(source, observer));
-  if (converts_format) command.AddArguments({"-reinit_filter:v", "0"});
+  WL_ASSIGN_OR_RETURN(const std::string conversion_filters,
+                      BuildConversionFilters(source, observer));
+  if (!conversion_filters.empty()) command.AddArguments({"-reinit_filter:v", "0"});
   AddSource(command, source);
-  WL_RETURN_IF_ERROR(AddVideoEncoders(command, source, settings, converts_format));
+  WL_RETURN_IF_ERROR(AddVideoEncoders(command, source, settings, conversion_filters));
   SourceMedia extended_source = source;
   if (source.HasLateVideo()) extended_source.video.start = 0s;
   extended_source.video.end += ComputeHoldDuration(source);

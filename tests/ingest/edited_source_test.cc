@@ -86,6 +86,17 @@ TEST_F(EditedSourceTest, ACutAmongReorderedFramesKeepsTheSoundInSync) {
   EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(flash_time, 6, 0.1), "flash_time");
 }
 
+// Expected to fail: FFmpeg hides the frame in which an edit begins, and starts with the next one.
+TEST_F(EditedSourceTest, AnEditThatBeginsInALongFrameKeepsTheSoundInSync) {
+  RunScript(R"sh(generate -f lavfi -i color=black:s=64x48:r=10:d=4 -f lavfi -i sine=d=4 \
+      -vf "drawbox=c=white:t=fill:enable='gte(t,3)',select='not(n)+gte(t,2)'" -fps_mode vfr \
+      -bf 0 -sc_threshold 0 full.mp4
+      generate -ss 1 -i full.mp4 -c copy in.mp4)sh");
+  BuildTitle({"in.mp4"}).value();
+  const double flash_time = DetectEnds("-vf blackdetect=d=0.5", "black").at(0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(flash_time, 2, 0.2), "flash_time");
+}
+
 TEST_F(EditedSourceTest, OneWrongTimestampShiftsNoOther) {
   GenerateMarkers(8, "-c:v libx264 -g 25 -c:a aac in.flv");
   const std::string original = ReadFile(GetPath("in.flv")).value();

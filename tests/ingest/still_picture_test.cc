@@ -47,6 +47,19 @@ TEST_F(StillPictureTest, KeepsSlidesOfDifferentSizesAndPixelFormats) {
   }
 }
 
+TEST_F(StillPictureTest, KeepsTheShapeOfPicturesWithoutASampleAspectRatio) {
+  for (const auto& [first_ratio, first_size] :
+       {std::pair(0, "64x48"), {1, "64x48"}, {2, "32x48"}}) {
+    RunScript(fmt::format(R"sh(options='-c:v libx264 -bf 0 -f h264'
+        generate -f lavfi -i color=white:s={}:d=0.2 -vf setsar={} $options first.h264
+        generate -f lavfi -i color=red:s=48x96:d=0.2 -vf setsar=0 $options second.h264
+        cat first.h264 second.h264 > in.h264)sh",
+                          first_size, first_ratio));
+    BuildTitle({"in.h264"}).value();
+    EXPECT_EQ(ListPictures().back(), "100 24") << first_ratio;
+  }
+}
+
 TEST_F(StillPictureTest, KeepsColorsAfterAGrayPicture) {
   RunScript(fmt::format(R"({} append_picture white 64x48 '-c:v png -pix_fmt gray'
       append_picture red 64x48 '-c:v png'
