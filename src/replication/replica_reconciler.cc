@@ -69,6 +69,7 @@ void ReplicaReconciler::UpdatePlacements() {
 
 bool ReplicaReconciler::ReconcileTitle(const pb::TitleRecord& record) {
   log_.AddRecord(record);
+  CancelObsoleteCopies(record);
   pb::TitleRecord corrected = record;
   const pb::ReplicaReport report = MakeReport(record);
   ApplyReplicaReport(corrected, origin_.name(), report, follower_.roster());
@@ -82,6 +83,18 @@ bool ReplicaReconciler::ReconcileTitle(const pb::TitleRecord& record) {
         ReconcileVersion(version, version.manifest().version() == record.current_version());
   }
   return is_settled;
+}
+
+void ReplicaReconciler::CancelObsoleteCopies(const pb::TitleRecord& record) {
+  auto copy = retired_copies_.lower_bound({record.title_id(), 0});
+  while (copy != retired_copies_.end() && copy->first == record.title_id()) {
+    if (FindVersion(record, copy->second)) {
+      ++copy;
+    } else {
+      copier_.CancelCopy(copy->second);
+      copy = retired_copies_.erase(copy);
+    }
+  }
 }
 
 void ReplicaReconciler::QueueReport(const pb::ReplicaReport& report) {
@@ -118,6 +131,7 @@ bool ReplicaReconciler::ReconcileVersion(const pb::VersionRecord& version, bool 
       }
     }
     copier_.RequestCopy(version, std::move(sources));
+    if (!is_current) retired_copies_.emplace(version.manifest().title_id(), number);
   } else {
     copier_.CancelCopy(number);
   }

@@ -30,6 +30,8 @@ class ReplicaReconciler {
   bool ReconcileVersion(const pb::VersionRecord& version, bool is_current);
   bool DeleteAfterRetention(const pb::VersionRecord& version, bool is_current);
 
+  // Cancels the copies of retired versions that have left `record`.
+  void CancelObsoleteCopies(const pb::TitleRecord& record);
   void QueueReport(const pb::ReplicaReport& report);
   void SendReports();
   // What this origin knows better than the store.
@@ -55,6 +57,8 @@ class ReplicaReconciler {
   std::set<std::string> silent_origins_;
   ReplicaPlacement placement_;
   ReplicaPlacement live_placement_;  // Without the silent origins.
+  // The title ID and version of each copy that was requested for a retired version.
+  std::set<std::pair<std::string, uint64_t>> retired_copies_;
   std::vector<pb::ReplicaReport> queued_reports_;
   Instant next_poll_time_;
   Instant next_registration_time_;

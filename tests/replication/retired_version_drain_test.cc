@@ -37,6 +37,24 @@ TEST_F(RetiredVersionDrainTest, ADrainWaitsForTheCopyOfARetiredVersion) {
   EXPECT_TRUE(WaitUntil([&] { return cluster_.CountReplicas(title_) == 2; }));
 }
 
+TEST_F(RetiredVersionDrainTest, TheCopyOfADeletedVersionIsCancelled) {
+  const auto count_pending_copies = [&] {
+    return cluster_.origins.at(1).titles->GetStatistics().pending_copy_count;
+  };
+  // A file with the name of the replica's directory makes each attempt fail.
+  const std::filesystem::path destination = cluster_.GetMediaPath(1, title_).parent_path();
+  CreateDirectories(destination.parent_path()).value();
+  WriteFileAtomically(destination, "").value();
+  const std::vector<std::string> names = {"origin-0"};
+  cluster_.controllers.at(0).titles->SetDrainedNodes(names).value();
+  ASSERT_TRUE(WaitUntil([&] { return count_pending_copies() == 1; }));
+
+  cluster_.origins.erase(0);
+  RemoveRecursively(cluster_.GetMediaPath(0, title_).parent_path()).value();
+  cluster_.StartOrigin(0);
+  EXPECT_TRUE(WaitUntil([&] { return count_pending_copies() == 0; }));
+}
+
 TEST_F(RetiredVersionDrainTest, ADrainDoesNotWaitForTheVersionOfAStoppedOrigin) {
   ASSERT_TRUE(WaitUntil([&] { return CountDependentTitles() == 1; }));
   cluster_.origins.erase(0);
