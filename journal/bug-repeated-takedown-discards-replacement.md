@@ -14,7 +14,10 @@ change that followed a restore above those that followed none. After a second lo
 **Test.** `tests/integration/test_late_origin_changes.py`, `RepeatedTakedownTest`.
 
 **Cost.** No new field or request. The open case of `bug-second-loss-reverses-takedown.md` is wider: the only origin that the second restore hears may have
-any change that the first restore missed, not only an undo.
+any change that the first restore missed, not only an undo. A second model tester showed that the takedown is then also lost if the second restore hears of it, when the cluster
+had an earlier restore or the second backup is a later one of the first store. `test_takedown_after_the_restore_outlasts_a_second_loss` is the expected failure.
+The fix was kept, because the former bug needs one loss of the store and this one needs two. Preferring the mark was rejected, by reading: its record cannot be told from
+one that was later undone, so an ordinary restore would reverse that undo.
 
 **Still open.** If the takedown is also undone before the origins return, their record is discarded, as after an `ingest`.
 `RepeatedTakedownTest.ALateRemovalIsAdoptedAfterTheUndo` is the expected failure. An undated undo was rejected, by reading: a late origin's earlier takedown would

@@ -29,6 +29,7 @@ def site(tmp_path):
         trace_path = write_trace(site.root / "replaced.csv", frame_count=25 * NEW_DURATION_S)
         run_until_success(site, "ingest", trace_path, "--work-directory", site.root / "ingest")
         site.run_command("ingest", "--remove", "removed")
+        run_until_success(site, "backup", site.root / "later-backup")
         for name in LATE_ORIGINS:
             site.stop_node(name)
         lose_store_without_restarting(site, *LATE_ORIGINS)
@@ -57,6 +58,14 @@ def test_takedown_after_the_restore_keeps_the_changes_of_late_origins(site):
     for title in TITLES:
         run_until_success(site, "takedown", title, "--undo")
     wait_for_late_changes(site)
+
+
+@pytest.mark.xfail(reason="the takedown has a lower revision than the later backup's record")
+def test_takedown_after_the_restore_outlasts_a_second_loss(site):
+    run_until_success(site, "takedown", "replaced")
+    lose_store_without_restarting(site, *LATE_ORIGINS)
+    assert "Taken down again: replaced" in run_until_success(
+        site, "restore", site.root / "later-backup").stdout
 
 
 def test_changes_of_late_origins_are_publication_events(site):
