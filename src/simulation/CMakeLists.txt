@@ -1,2 +1,3 @@
 wavelength_add_module(simulation
-  MODULES base capacity catalog checker client controller origin relay replication scenario testbed)
+  MODULES base capacity catalog checker client controller origin relay replication scenario testbed
+  TEST_SHARD_COUNT 3)
