@@ -6,6 +6,7 @@ namespace wavelength {
 namespace {
 
 constexpr int kMaxBlockingCallCount = 128;  // For each server thread.
+constexpr Duration kMaxUnattendedAge = 200ms;
 
 // Removes the first segment of `path`, and returns it with its leading slash.
 std::string_view PopSegment(std::string_view& path) {
@@ -57,6 +58,10 @@ Task<HttpResponse> CallInBackground(
 }
 
 }  // namespace
+
+bool IsFreshWrite(ServerRequest& request) {
+  return request.method != "GET" && request.GetAge() < kMaxUnattendedAge;
+}
 
 HttpResponse MakeOverloadResponse(std::string_view detail) {
   HttpResponse response = MakeProblemResponse(503, "overloaded", detail);

@@ -12,12 +12,17 @@
 
 namespace wavelength {
 
+namespace pb {
+class NodeHello;
+}  // namespace pb
+
 // A received request and its connection. Valid until the handler returns.
 class ServerRequest : public HttpRequest {
  public:
   std::string peer_ip;
   bool is_http_1_0 = false;
   std::vector<std::string> path_parameters;  // Decoded, in the order of the route's placeholders.
+  const pb::NodeHello* relay = nullptr;      // The relay that passed the request on, if any.
 
   // Upload routes only: writes the body to a file, and returns its size.
   virtual Task<Result<Bytes>> SaveBody(int descriptor, Bytes max_size) = 0;
@@ -32,6 +37,8 @@ class ServerRequest : public HttpRequest {
   virtual bool IsAbandoned() = 0;
   // The same, but waits for that round trip if necessary.
   virtual Task<bool> CheckAbandonment() = 0;
+  // Whether one of those two has sent the first bytes of the response, to a half-closed connection.
+  virtual bool HasStartedResponse() = 0;
   // True if requests in progress hold most of the server's connections, or preferred handshakes
   // are backlogged. A handler should then refuse all but urgent requests.
   virtual bool IsServerBusy() = 0;
@@ -47,6 +54,10 @@ class ServerRequest : public HttpRequest {
  protected:
   ~ServerRequest() = default;
 };
+
+// Whether `request` is to be executed even if it is abandoned. A client need not wait for the reply
+// to a call such as a stop. But one that has given up on an old call may have made a later one.
+bool IsFreshWrite(ServerRequest& request);
 
 // Handlers run concurrently on the server's threads and must not block. An exception gives a 500.
 using HttpHandler = std::function<Task<HttpResponse>(ServerRequest&)>;

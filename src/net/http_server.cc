@@ -149,6 +149,7 @@ class HttpSession final : ServerRequest {
     co_return connection_.socket().stream().IsReset();
   }
 
+  bool HasStartedResponse() override { return sent_prefix_size_ > 0; }
   bool IsServerBusy() override { return slot_.IsServerBusy(); }
   Duration GetAge() override { return connection_.socket().stream().GetReceiveIdleTime(); }
   Duration GetRoundTrip() override { return connection_.socket().stream().GetMinRoundTrip(); }

@@ -32,7 +32,8 @@ struct ApiReply {
 
 // Client side. The request may be sent to any controller.
 HttpRequest EncodeStreamCall(const StreamCall& call, const StreamCredentials& credentials);
-// A refusal is a reply with stream.problem. Any other failure status is an error.
+// A refusal is a reply with stream.problem. Any other failure status is an error. The head of a
+// response with media (see kWithMediaParameter) gives the call's reply, whatever its status.
 Result<ApiReply> DecodeStreamReply(const HttpResponse& response);
 
 // The longest byte range with which a player only inspects a stream.

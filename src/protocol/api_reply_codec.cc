@@ -76,6 +76,13 @@ void SetLocation(std::string_view location, std::string_view backup_relay_url, A
   reply.stream.backup_relay_url = backup_relay_url;
 }
 
+ApiReply DecodeLocation(std::string_view location, const HttpHeaders& headers) {
+  ApiReply reply;
+  reply.stream.relay = headers.Get(kRelayHeader);
+  SetLocation(location, headers.Get(kBackupRelayUrlHeader), reply);
+  return reply;
+}
+
 Result<ApiReply> DecodeStreamBody(const std::string& text) {
   JsonReader body(text);
   ApiReply reply{.public_id = body.GetString("id").value_or(""),
@@ -190,13 +197,15 @@ HttpResponse MakeUnsatisfiableRangeResponse(Bytes stream_size, std::string_view 
 }
 
 Result<ApiReply> DecodeStreamReply(const HttpResponse& response) {
+  const HttpHeaders& headers = response.headers;
+  if (const std::string_view location = headers.Get("Content-Location"); !location.empty()) {
+    const std::string body(headers.Get(kStreamHeader));
+    return body.empty() ? DecodeLocation(location, headers) : DecodeStreamBody(body);
+  }
   if (response.status == 204) return ApiReply();
   if (response.status / 100 == 2) return DecodeStreamBody(response.body);
   if (response.status != 302) return DecodeProblem(response);
-  ApiReply reply;
-  reply.stream.relay = response.headers.Get(kRelayHeader);
-  SetLocation(response.headers.Get("Location"), response.headers.Get(kBackupRelayUrlHeader), reply);
-  return reply;
+  return DecodeLocation(headers.Get("Location"), headers);
 }
 
 std::string_view GetReasonName(ProblemReason reason) { return GetReasonEncoding(reason).name; }

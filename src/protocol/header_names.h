@@ -22,4 +22,14 @@ inline constexpr const char* kStreamClockHeader = "Wavelength-Clock-Us";
 // The offset up to which a client must have received the stream before it starts to play.
 inline constexpr const char* kBurstEndOffsetHeader = "Wavelength-Burst-End-Offset";
 
+// With this query parameter, a relay answers a call that locates the media on it with the media
+// response. That response has the signed URL in Content-Location, and the next two fields.
+inline constexpr const char* kWithMediaParameter = "with_media";
+
+// The JSON reply of the call, unless it was a locate.
+inline constexpr const char* kStreamHeader = "Wavelength-Stream";
+
+// The time, in microseconds, from the arrival of the call until it became a media request.
+inline constexpr const char* kCallTimeHeader = "Wavelength-Call-Time-Us";
+
 }  // namespace wavelength

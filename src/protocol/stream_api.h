@@ -50,10 +50,11 @@ struct StreamCall {
   uint32_t sequence = 0;
   Duration forwarding_delay{};  // From its arrival at a controller until the leader got it.
   Duration round_trip{};        // Of the client's connection, as the controller's TCP measured it.
+  std::string asked_relay;      // The relay that passed the call on, if any.
 
   // kPlay.
   std::string title;
-  std::string region;
+  std::string region;  // For other calls, that of asked_relay.
   Bytes buffer_size;
   std::optional<Rate> max_rate;
   std::optional<Duration> max_wait;  // Also limits the wait of a kGet.

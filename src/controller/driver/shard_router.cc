@@ -6,6 +6,7 @@
 #include "controller/core/calls/problems.h"
 #include "protocol/api_codec.h"
 #include "protocol/header_names.h"
+#include "protocol/viewer_routes.h"
 
 namespace wavelength {
 namespace {
@@ -16,7 +17,6 @@ constexpr const char* kForwardingDelayHeader = "Wavelength-Forwarding-Delay-Us";
 constexpr const char* kRoundTripHeader = "Wavelength-Round-Trip-Us";
 constexpr Duration kTakeoverTimeout = 2500ms;
 constexpr Duration kRetryDelay = 25ms;
-constexpr Duration kMaxUnattendedAge = 200ms;
 constexpr Duration kConnectTimeout = 500ms;
 constexpr Duration kQueryTimeout = 10s;
 constexpr int kMaxForwardedCount = 3072;  // Each request takes a second descriptor.
@@ -75,10 +75,8 @@ Task<HttpResponse> ShardRouter::RouteToLeader(uint32_t shard, ServerRequest& req
     co_return MakeNoLeaderResponse(shard);
   }
   std::optional<Instant> deadline;  // Counts from the first failure, since a call may long-poll.
-  // A client need not wait for the reply to a call such as a stop. But one that has given up on an
-  // old call may have made a later one, and the age omits a delay in the network.
-  const bool is_fresh =
-      !is_forwarded && request.method != "GET" && request.GetAge() < kMaxUnattendedAge;
+  // The age of a forwarded request omits a delay in the network.
+  const bool is_fresh = !is_forwarded && IsFreshWrite(request);
   while (true) {
     if (deadline || !is_fresh) {
       const bool is_abandoned = co_await request.CheckAbandonment();
@@ -157,8 +155,7 @@ Task<Result<HttpResponse>> ShardRouter::ForwardRequest(const ControllerConfig& t
         fmt::format("{} requests already wait for another controller", max_count));
   }
   HttpRequest forwarded{.method = request.method, .target = request.target, .body = request.body};
-  for (const char* name :
-       {"Authorization", "Cookie", "Idempotency-Key", "If-Range", "Range", "User-Agent"}) {
+  for (const char* name : kForwardedFieldNames) {
     const std::string_view value = request.headers.Get(name);
     if (!value.empty()) forwarded.headers.Add(name, std::string(value));
   }

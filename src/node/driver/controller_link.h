@@ -34,6 +34,7 @@ class ControllerLink {
   void Connect(const ControllerConfig& controller, CommandHandler handler);
   // Joins the thread, so that no handler and no task of executor() runs afterwards.
   void Stop() { loop_->Stop(); }
+  const pb::NodeHello& hello() const { return hello_; }
   Executor executor() const { return loop_->executor(); }
 
   // ControllerSession documents these.

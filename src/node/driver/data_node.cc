@@ -70,6 +70,7 @@ DataNode::DataNode(const ClusterConfig& cluster, const DataNodeConfig& config,
     : name_(config.name),
       region_(options.hello.region()),
       data_directory_(config.data_directory),
+      handle_leader_(options.handle_leader),
       http_options_(MakeHttpServerOptions(cluster, config, credentials)),
       credentials_(credentials),
       peer_authorizer_(credentials.cluster_secret,
@@ -95,7 +96,8 @@ Status DataNode::Start(HttpRouter router, std::function<void(MetricRegistry&)> u
   AddMonitoringRoutes(router, data_directory_, serialize_metrics, [] { return Status(); });
   WL_ASSIGN_OR_RETURN(http_server_, StartHttpServer(http_options_, std::move(router)));
   for (const ControllerConfig& controller : controllers_) {
-    link_.Connect(controller, [this, handle_command](const CommandHandle& command) {
+    link_.Connect(controller, [this, &controller, handle_command](const CommandHandle& command) {
+      handle_leader_(controller);
       peer_authorizer_.HandleCommand(*command);
       UpdateShardState(*command);
       link_.SetCpuLoad(load_meter_.MeasureLoad(ReadClock()));

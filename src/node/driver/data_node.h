@@ -29,6 +29,8 @@ struct DataNodeOptions {
   // The node is overcommitted, and its leader hears of it only through peers. Must be thread-safe.
   std::function<void()> handle_isolation = [] {};
   std::function<Bytes()> get_used_buffer_size = [] { return 0_B; };  // Must be thread-safe.
+  // Called on the link's thread with the sender of each accepted command.
+  std::function<void(const ControllerConfig&)> handle_leader = [](const ControllerConfig&) {};
 };
 
 // What a relay and an origin have in common: controller connections, capacity measurement and the
@@ -47,6 +49,7 @@ class DataNode {
   void Stop();
 
   const std::string& name() const { return name_; }
+  const std::vector<ControllerConfig>& controllers() const { return controllers_; }
   const NodeCredentials& credentials() const { return credentials_; }
   const PeerAuthorizer& peer_authorizer() const { return peer_authorizer_; }
   ControllerLink& link() { return link_; }
@@ -78,6 +81,7 @@ class DataNode {
   const std::string name_;
   const std::string region_;
   const std::filesystem::path data_directory_;
+  const std::function<void(const ControllerConfig&)> handle_leader_;
   HttpServerOptions http_options_;
   const NodeCredentials credentials_;
   PeerAuthorizer peer_authorizer_;

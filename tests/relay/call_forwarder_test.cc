@@ -1,0 +1,129 @@
+#include "relay/core/call_forwarder.h"
+
+#include <gmock/gmock.h>
+
+namespace wavelength {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::Pair;
+
+class CallForwarderTest : public testing::Test, public CallForwarderEffects {
+ protected:
+  CallForwarderTest() {
+    forwarder_.HandleConnect(0);
+    forwarder_.HandleConnect(1);
+    forwarder_.HandleLeaderCommand(1, now_);
+  }
+
+  void SendCall(size_t controller_index, ForwardedCallId id) override {
+    controllers_by_call_[id] = controller_index;
+  }
+  void CancelCall(size_t controller_index, ForwardedCallId id) override {
+    cancellations_.emplace_back(id, controller_index);
+    controllers_by_call_.erase(id);
+  }
+  void RefuseCall(ForwardedCallId id, const Problem& problem) override {
+    refusals_[id] = problem.reason;
+  }
+
+  ForwardedCallId AddCalls(CallClass call_class, int count = 1) {
+    for (int index = 0; index < count; ++index) forwarder_.AddCall(++last_id_, call_class, now_);
+    return last_id_;
+  }
+
+  void AdvanceTime(Duration duration) {
+    now_ += duration;
+    forwarder_.HandleLeaderCommand(1, now_);
+    forwarder_.ExpireCalls(now_);
+  }
+
+  // Answers the calls in flight.
+  void AnswerCalls(bool is_overloaded) {
+    AdvanceTime(1ms);
+    for (const auto& [id, index] : std::exchange(controllers_by_call_, {})) {
+      EXPECT_TRUE(forwarder_.HandleReply(index, id, is_overloaded, now_));
+    }
+  }
+
+  Instant now_{1h};
+  ForwardedCallId last_id_ = 0;
+  std::map<ForwardedCallId, size_t> controllers_by_call_;
+  std::vector<std::pair<ForwardedCallId, size_t>> cancellations_;
+  std::map<ForwardedCallId, ProblemReason> refusals_;
+  CallForwarder forwarder_{2, *this};
+};
+
+TEST_F(CallForwarderTest, SendsACallToTheLeaderAndAcceptsOneReply) {
+  const ForwardedCallId id = AddCalls(CallClass::kPlay);
+  EXPECT_THAT(controllers_by_call_, ElementsAre(Pair(id, 1)));
+  EXPECT_TRUE(forwarder_.HandleReply(1, id, false, now_));
+  EXPECT_FALSE(forwarder_.HandleReply(1, id, false, now_));
+}
+
+TEST_F(CallForwarderTest, RepeatsCallsAtANewLeaderAndDiscardsTheFormerLeadersReply) {
+  const ForwardedCallId id = AddCalls(CallClass::kStream);
+  forwarder_.HandleLeaderCommand(0, now_);
+  EXPECT_THAT(cancellations_, ElementsAre(Pair(id, 1)));
+  EXPECT_THAT(controllers_by_call_, ElementsAre(Pair(id, 0)));
+  EXPECT_FALSE(forwarder_.HandleReply(1, id, false, now_));
+  EXPECT_TRUE(forwarder_.HandleReply(0, id, false, now_));
+}
+
+TEST_F(CallForwarderTest, UsesTheStandbyWhileTheLeaderIsSilentOrDisconnected) {
+  const ForwardedCallId first_id = AddCalls(CallClass::kStream);
+  now_ += 1s;
+  const ForwardedCallId second_id = AddCalls(CallClass::kStream);
+  EXPECT_THAT(controllers_by_call_, ElementsAre(Pair(first_id, 1), Pair(second_id, 0)));
+  forwarder_.HandleDisconnect(1, now_);
+  forwarder_.HandleLeaderCommand(0, now_);
+  EXPECT_THAT(controllers_by_call_, ElementsAre(Pair(first_id, 0), Pair(second_id, 0)));
+  EXPECT_THAT(cancellations_, IsEmpty());
+}
+
+TEST_F(CallForwarderTest, RefusesAllCallsWithoutAController) {
+  AddCalls(CallClass::kPlay, 300);
+  forwarder_.HandleDisconnect(0, now_);
+  forwarder_.HandleDisconnect(1, now_);
+  AddCalls(CallClass::kStream);
+  EXPECT_EQ(refusals_.size(), 301);
+  EXPECT_THAT(refusals_, testing::Each(Pair(testing::_, ProblemReason::kNotLeader)));
+}
+
+TEST_F(CallForwarderTest, PlaysDelayNoCallOfAnAdmittedStream) {
+  const ForwardedCallId play_id = AddCalls(CallClass::kPlay, 10'000);
+  EXPECT_EQ(refusals_.at(play_id), ProblemReason::kOverloaded);
+  const ForwardedCallId poll_id = AddCalls(CallClass::kLongPoll, 10'000);
+  EXPECT_EQ(refusals_.at(poll_id), ProblemReason::kOverloaded);
+  EXPECT_TRUE(controllers_by_call_.contains(AddCalls(CallClass::kStream, 3300)));
+}
+
+TEST_F(CallForwarderTest, RefusesQueuedCallsAtTheirDeadlineAndNeverSendsRemovedOnes) {
+  const ForwardedCallId last_id = AddCalls(CallClass::kPlay, 1000);
+  const size_t sent_count = controllers_by_call_.size();
+  forwarder_.RemoveCall(sent_count + 1, now_);
+  forwarder_.RemoveCall(1, now_);
+  EXPECT_THAT(cancellations_, ElementsAre(Pair(1, 1)));
+  EXPECT_EQ(controllers_by_call_.rbegin()->first, sent_count + 2);
+  EXPECT_FALSE(controllers_by_call_.contains(sent_count + 1));
+
+  AdvanceTime(CallForwarder::kMaxQueueTime - 1ms);
+  EXPECT_THAT(refusals_, IsEmpty());
+  AdvanceTime(1ms);
+  EXPECT_EQ(refusals_.size(), last_id - sent_count - 2);
+}
+
+TEST_F(CallForwarderTest, SendsFewerPlaysWhileTheLeaderShedsThemAndMoreAfterwards) {
+  AddCalls(CallClass::kPlay, 2000);
+  const size_t initial_count = controllers_by_call_.size();
+  AnswerCalls(/*is_overloaded=*/true);
+  EXPECT_EQ(controllers_by_call_.size(), initial_count / 2);
+  for (int index = 0; index < 8; ++index) AnswerCalls(/*is_overloaded=*/true);
+  EXPECT_EQ(controllers_by_call_.size(), 2);
+  for (int index = 0; index < 30; ++index) AnswerCalls(/*is_overloaded=*/false);
+  EXPECT_GT(controllers_by_call_.size(), 20);
+}
+
+}  // namespace
+}  // namespace wavelength
