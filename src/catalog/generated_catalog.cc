@@ -23,6 +23,10 @@ class BatchGenerator {
 
   const TitleGenerator& generator() const { return generator_; }
 
+  bool SelectsFile(const std::filesystem::path& file) const {
+    return !options_.selects_file || options_.selects_file(file);
+  }
+
   size_t GetBatchSize(size_t first_index) const {
     return std::min(kTitlesPerFile, title_count_ - first_index);
   }
@@ -62,7 +66,7 @@ Status WriteMissingFiles(const BatchGenerator& batches, size_t title_count,
   const auto finish_write = [&] { return pending_write.valid() ? pending_write.get() : Status(); };
   for (size_t first_index = 0; first_index < title_count; first_index += kTitlesPerFile) {
     const auto path = directory / fmt::format("titles-{:07}{}", first_index, kCatalogFileExtension);
-    if (OpenCatalogFile(path)) continue;
+    if (!batches.SelectsFile(path) || OpenCatalogFile(path)) continue;
     WL_ASSIGN_OR_RETURN(auto titles, batches.GenerateBatch(first_index));
     WL_RETURN_IF_ERROR(finish_write());
     pending_write = std::async(std::launch::async, [path, titles = std::move(titles)] {

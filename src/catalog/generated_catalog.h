@@ -14,6 +14,8 @@ struct CatalogBuildOptions {
   unsigned thread_count = 0;  // 0: one for each available core.
   // Called after each title that had to be built, from any thread but never concurrently.
   std::function<void(size_t finished_count, size_t title_count)> report_progress;
+  // If set, BuildGeneratedCatalog calls it for each file, and builds only those that it accepts.
+  std::function<bool(const std::filesystem::path& file)> selects_file;
 };
 
 // Returns a directory for OpenCatalogDirectory: a subdirectory of `cache_directory` whose name is a

@@ -66,6 +66,9 @@ class PlayChecker {
         return AddFrameViolation(ViolationKind::kOverflow, event);
       case kPlayedBytes:
       case kLoadLateness:
+      case kRequested:
+      case kCallConnected:
+      case kFirstByte:
         return;
     }
   }

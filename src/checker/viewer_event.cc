@@ -14,8 +14,9 @@ constexpr auto kKindNames = std::to_array<std::string_view>(
      "seek_completed", "resumed",       "stall_ended", "rendition_changed",
      "seek_started",   "paused",        "stalled",     "suspended",
      "lost",           "ended",         "connected",   "disconnected",
-     "played_bytes",   "load_lateness", "gap",         "duplicate",
-     "corrupt",        "overflow"});
+     "played_bytes",   "load_lateness", "requested",   "call_connected",
+     "first_byte",     "gap",           "duplicate",   "corrupt",
+     "overflow"});
 static_assert(kKindNames.size() == static_cast<size_t>(ViewerEventKind::kOverflow) + 1);
 
 Result<ViewerEvent> ParseViewerEvent(const TableRow& row) {

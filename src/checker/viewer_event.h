@@ -46,6 +46,13 @@ enum class ViewerEventKind : uint8_t {
   // late, since its previous such event. `viewer` is -1.
   kLoadLateness,
 
+  // The phases of a play, which only the load generator records. `latency` counts from the
+  // request's
+  // scheduled time.
+  kRequested,      // `value` is 0, or N for the Nth retry after a refusal. `detail` is the region.
+  kCallConnected,  // The play's connection is open, with its TLS handshake done.
+  kFirstByte,      // Of the media. `value` is 1 if it needed another connection than the play's.
+
   // `value` is the index of the frame at which the verifier found the violation.
   kGap,
   kDuplicate,

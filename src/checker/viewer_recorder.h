@@ -21,10 +21,10 @@ class ViewerRecorder {
   std::optional<ViewerEvent> TranslateEvent(const ClientEvent& event);
   // Returns nullopt if the viewer has already left.
   std::optional<ViewerEvent> MakeVanishEvent(Instant now) const;
-
- private:
   ViewerEvent MakeEvent(ViewerEventKind kind, Instant time, int64_t value = 0,
                         std::string_view detail = {}) const;
+
+ private:
   ViewerEvent MakeDecisionEvent(const ClientEvent& event);
   ViewerEvent MakeStartEvent(const ClientEvent& event);
   void ExpectStart(ViewerEventKind kind, std::optional<Duration> request_time);

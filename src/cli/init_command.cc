@@ -109,6 +109,10 @@ CommandAction ConfigureInit(CLI::App& command) {
       ->type_name("FILE")
       ->excludes("--origin-link", "--relay-ingress", "--relay-egress", "--relay-buffer");
   command
+      .add_flag("--omit-catalog", options->omits_catalog,
+                "Do not write catalog/; `wavelength build-catalog` builds its files")
+      ->needs("--scenario");
+  command
       .add_option("--first-port", options->first_port,
                   "Each host's ports are consecutive from this one")
       ->check(CLI::Range(1, 64'000))

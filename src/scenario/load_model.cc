@@ -14,6 +14,12 @@ void MapPremiere(TomlMapper& table, PremiereModel& premiere) {
   table.MapOptional("request_fraction", premiere.request_fraction, kFractionRange);
 }
 
+void MapBurst(TomlMapper& table, BurstModel& burst) {
+  table.MapRequired("at_s", burst.time);
+  table.MapRequired("play_count", burst.play_count, {1, 1e7});
+  table.MapOptional("spread_s", burst.spread);
+}
+
 void MapMassEvent(TomlMapper& table, MassEventModel& event) {
   table.MapRequired("at_s", event.time);
   table.RequireKey("action");
@@ -53,6 +59,7 @@ void MapLoadModel(TomlMapper& table, LoadModel& load) {
   table.MapOptional("mean_pause_s", load.mean_pause_time, {.min = 0.001});
   table.MapOptional("seeks_per_hour", load.seeks_per_hour, {0, 36'000});
 
+  table.MapTables("burst", load.bursts, MapBurst);
   table.MapTables("premiere", load.premieres, MapPremiere);
   table.MapTables("mass_event", load.mass_events, MapMassEvent);
 }

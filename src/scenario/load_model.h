@@ -15,6 +15,13 @@ struct PremiereModel {
   double request_fraction = 0.5;
 };
 
+// Further viewers, which arrive at an even pace within `spread` after `time`.
+struct BurstModel {
+  Duration time{};
+  int play_count = 0;
+  Duration spread = 1s;
+};
+
 enum class MassAction { kPause, kSeek, kStop };
 
 // This fraction of the playing viewers acts within `spread` after `time`.
@@ -54,6 +61,7 @@ struct LoadModel {
   Duration mean_pause_time = 20s;
   double seeks_per_hour = 4;
 
+  std::vector<BurstModel> bursts;
   std::vector<PremiereModel> premieres;
   std::vector<MassEventModel> mass_events;
 };

@@ -2,6 +2,7 @@
 
 #include <numeric>
 #include <queue>
+#include <utility>
 
 #include "base/random.h"
 
@@ -54,6 +55,19 @@ ViewerAction ToViewerAction(MassAction action) {
   return action == MassAction::kSeek ? ViewerAction::kSeek : ViewerAction::kStop;
 }
 
+// In descending order.
+std::vector<Duration> ListBurstArrivalTimes(const std::vector<BurstModel>& bursts) {
+  std::vector<Duration> times;
+  for (const BurstModel& burst : bursts) {
+    for (int index = 0; index < burst.play_count; ++index) {
+      times.push_back(burst.time +
+                      Duration(MultiplyDivideFloor(burst.spread.count(), index, burst.play_count)));
+    }
+  }
+  std::ranges::sort(times, std::greater());
+  return times;
+}
+
 class RequestGenerator final : public RequestSource {
  public:
   explicit RequestGenerator(const Scenario& scenario)
@@ -62,7 +76,8 @@ class RequestGenerator final : public RequestSource {
         titles_({}, scenario.catalog.title_count, load_.title_zipf_exponent),
         regions_(load_.region_weights, scenario.topology.region_count, load_.region_zipf_exponent),
         buffers_(load_.client_buffer_weights, load_.client_buffers.size(), 0),
-        arrival_random_(MixBits(scenario.seed)) {
+        arrival_random_(MixBits(scenario.seed)),
+        burst_times_(ListBurstArrivalTimes(load_.bursts)) {
     ScheduleArrival();
   }
 
@@ -86,14 +101,14 @@ class RequestGenerator final : public RequestSource {
   }
 
   // After the ramp, this thins a Poisson process that runs at the peak rate.
-  std::optional<Duration> DrawArrivalTime() {
-    if (viewer_count_ < load_.initial_viewer_count) {
-      return Duration(
-          MultiplyDivideFloor(load_.ramp.count(), viewer_count_, load_.initial_viewer_count));
+  std::optional<Duration> DrawSteadyArrivalTime() {
+    if (steady_viewer_count_ < load_.initial_viewer_count) {
+      return Duration(MultiplyDivideFloor(load_.ramp.count(), steady_viewer_count_,
+                                          load_.initial_viewer_count));
     }
     const double peak = std::ranges::max(load_.arrival_shape);
     if (load_.plays_per_second * peak == 0) return std::nullopt;
-    for (Duration time = last_arrival_time_;;) {
+    for (Duration time = last_steady_time_;;) {
       time += FromSeconds(
           std::min(ToSeconds(scenario_.duration) + 1,
                    arrival_random_.DrawExponential(1 / (load_.plays_per_second * peak))));
@@ -102,12 +117,24 @@ class RequestGenerator final : public RequestSource {
     }
   }
 
+  // Merges the bursts with the ramp and the Poisson process. Duration::max() follows the last one.
+  Duration TakeArrivalTime() {
+    if (!next_steady_time_) next_steady_time_ = DrawSteadyArrivalTime().value_or(Duration::max());
+    if (!burst_times_.empty() && burst_times_.back() < *next_steady_time_) {
+      const Duration time = burst_times_.back();
+      burst_times_.pop_back();
+      return time;
+    }
+    ++steady_viewer_count_;
+    last_steady_time_ = *std::exchange(next_steady_time_, std::nullopt);
+    return last_steady_time_;
+  }
+
   void ScheduleArrival() {
-    const std::optional<Duration> time = DrawArrivalTime();
-    if (!time || *time > scenario_.duration) return;
-    last_arrival_time_ = *time;
+    const Duration time = TakeArrivalTime();
+    if (time > scenario_.duration) return;
     Random random(arrival_random_.DrawBits());
-    const ViewerRequest play = DrawPlay(*time, viewer_count_++, random);
+    const ViewerRequest play = DrawPlay(time, viewer_count_++, random);
     Duration watch_time = scenario_.catalog.duration.high;
     std::optional<ViewerAction> end_action;
     if (random.DrawBernoulli(load_.early_stop_fraction)) {
@@ -115,7 +142,7 @@ class RequestGenerator final : public RequestSource {
       end_action =
           random.DrawBernoulli(load_.vanish_fraction) ? ViewerAction::kVanish : ViewerAction::kStop;
     }
-    sessions_.push({play, random, *time + watch_time, end_action});
+    sessions_.push({play, random, time + watch_time, end_action});
   }
 
   ViewerRequest DrawPlay(Duration time, int64_t viewer, Random& random) const {
@@ -180,7 +207,10 @@ class RequestGenerator final : public RequestSource {
   const WeightedSampler buffers_;
   Random arrival_random_;
   int64_t viewer_count_ = 0;
-  Duration last_arrival_time_{};
+  std::vector<Duration> burst_times_;  // Of the remaining arrivals, in descending order.
+  int64_t steady_viewer_count_ = 0;    // The viewers outside the bursts.
+  Duration last_steady_time_{};
+  std::optional<Duration> next_steady_time_;
   std::priority_queue<ViewerSession, std::vector<ViewerSession>, std::greater<>> sessions_;
 };
 

@@ -1,6 +1,7 @@
 #include "scenario/request_source.h"
 
 #include <boost/algorithm/string/predicate.hpp>
+#include <cmath>
 
 #include "base/file.h"
 #include "base/number_text.h"
@@ -12,6 +13,12 @@ namespace {
 
 constexpr Bytes kMaxRequestsFileSize = 2_GiB;
 constexpr Bytes kMaxClientBuffer = 1024_GiB;
+
+const std::vector<std::string_view>& GetActionNames() {
+  static const std::vector<std::string_view> names = {"play", "pause", "resume",
+                                                      "seek", "stop",  "vanish"};
+  return names;
+}
 
 class RequestList final : public RequestSource {
  public:
@@ -54,15 +61,13 @@ Status ParsePlayCells(const TableRow& row, const Scenario& scenario, ViewerReque
 }
 
 Result<ViewerRequest> ParseRequest(const TableRow& row, const Scenario& scenario) {
-  static const std::vector<std::string_view> action_names = {"play", "pause", "resume",
-                                                             "seek", "stop",  "vanish"};
   ViewerRequest request;
   WL_ASSIGN_OR_RETURN(const double seconds, row.GetNumber("time_s"));
   if (seconds < 0 || seconds > 1e9) return row.MakeCellError("time_s", "is not between 0 and 1e9");
   request.time = FromSeconds(seconds);
   WL_ASSIGN_OR_RETURN(request.viewer, row.GetInteger("viewer"));
   if (request.viewer < 0) return row.MakeCellError("viewer", "is negative");
-  const Result<size_t> action = FindNameIndex(row.GetText("action"), action_names);
+  const Result<size_t> action = FindNameIndex(row.GetText("action"), GetActionNames());
   if (!action) return row.MakeCellError("action", "is unknown; " + action.error().message);
   request.action = static_cast<ViewerAction>(*action);
 
@@ -106,6 +111,21 @@ Result<std::unique_ptr<RequestSource>> OpenRequestSource(const Scenario& scenari
     WL_ASSIGN_OR_RETURN(requests, ReadRequestsFile(scenario));
   }
   return std::make_unique<RequestList>(std::move(requests));
+}
+
+std::string FormatRequestsFile(RequestSource& source, double byte_scale) {
+  std::string text = "time_s,viewer,action,title,region,client_buffer_bytes,position\n";
+  while (const std::optional<ViewerRequest> request = source.ReadNext()) {
+    const std::string play_cells =
+        request->action == ViewerAction::kPlay
+            ? fmt::format("title-{},region-{},{}", request->title_index, request->region_index,
+                          std::llround(request->buffer_size.count() / byte_scale))
+            : ",,";
+    text += fmt::format("{:.6f},{},{},{},{}\n", ToSeconds(request->time), request->viewer,
+                        GetActionNames().at(static_cast<size_t>(request->action)), play_cells,
+                        request->position);
+  }
+  return text;
 }
 
 }  // namespace wavelength

@@ -38,4 +38,8 @@ class RequestSource {
 // scenario with neither has no requests. The source keeps no reference to `scenario`.
 Result<std::unique_ptr<RequestSource>> OpenRequestSource(const Scenario& scenario);
 
+// Returns the text of a requests file with the remaining requests of `source`, whose scenario has
+// `byte_scale`. A file cannot mark a viewer as slow.
+std::string FormatRequestsFile(RequestSource& source, double byte_scale);
+
 }  // namespace wavelength

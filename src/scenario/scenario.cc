@@ -79,6 +79,8 @@ void MapScenario(TomlMapper& table, Scenario& scenario) {
   if (scenario.load && !scenario.requests_file.empty()) {
     table.RejectValue("requests", "cannot be combined with a [load] table");
   }
+  table.MapOptional("max_play_retry_count", scenario.max_play_retry_count, {0, 1000});
+  table.MapOptional("measure_capacity", scenario.measure_capacity);
   table.MapTable("catalog", scenario.catalog, MapCatalog);
   table.MapTable("topology", scenario.topology, MapTopology);
   table.MapTables("link", scenario.links, MapLink);
@@ -148,6 +150,21 @@ Result<Scenario> LoadScenarioForCluster(const std::filesystem::path& path,
   const Status status = ValidateLoad(scenario, "the cluster's region count");
   if (!status) return status.error().WithContext(path.string());
   return scenario;
+}
+
+std::string FormatLoadScenario(Scenario scenario) {
+  return FormatToml([&](TomlMapper& root) {
+    root.MapOptional("seed", scenario.seed);
+    root.MapOptional("duration_s", scenario.duration);
+    root.MapOptional("byte_scale", scenario.byte_scale);
+    root.MapOptional("measurement_window_s", scenario.measurement_window);
+    root.MapOptional("requests", scenario.requests_file);
+    root.MapTable("catalog", scenario.catalog, MapCatalog);
+    root.MapTable("topology", scenario.topology, [](TomlMapper& table, ScenarioTopology& topology) {
+      table.MapOptional("relay_count", topology.relay_count);
+      table.MapOptional("region_count", topology.region_count);
+    });
+  });
 }
 
 }  // namespace wavelength

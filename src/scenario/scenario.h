@@ -51,11 +51,13 @@ struct Scenario {
   // At most one of these two is set; see OpenRequestSource.
   std::filesystem::path requests_file;
   std::optional<LoadModel> load;
+  int max_play_retry_count = 0;  // How often a viewer repeats a refused play; see play_retry.h.
 
   ScenarioCatalog catalog;
   ScenarioTopology topology;
   std::vector<ScenarioLink> links;
   NetworkProfile network;
+  bool measure_capacity = true;  // As in ClusterConfig.
   // Simulated viewers share a few addresses, so a scenario limits none of them unless it says so.
   AdmissionConfig admission{.max_streams_per_viewer = 0};
   std::vector<Fault> faults;  // Ascending in time.
@@ -68,5 +70,8 @@ Result<Scenario> ParseScenario(std::string_view text, const std::filesystem::pat
 // region stands for region-N. The scenario's links and faults are not validated.
 Result<Scenario> LoadScenarioForCluster(const std::filesystem::path& path,
                                         const ClusterConfig& cluster);
+
+// Formats the keys that `wavelength load` needs with a requests file. Every release reads them.
+std::string FormatLoadScenario(Scenario scenario);
 
 }  // namespace wavelength

@@ -36,12 +36,14 @@ Result<GeneratedCatalogSpec> MakeCatalogSpec(const Scenario& scenario) {
   return spec;
 }
 
-Result<std::filesystem::path> BuildScenarioCatalog(const Scenario& scenario) {
+Result<std::filesystem::path> BuildScenarioCatalog(
+    const Scenario& scenario, std::function<bool(const std::filesystem::path&)> selects_file) {
   if (scenario.catalog.title_count == 0) return std::filesystem::path();
   WL_ASSIGN_OR_RETURN(const GeneratedCatalogSpec spec, MakeCatalogSpec(scenario));
   WL_ASSIGN_OR_RETURN(const std::filesystem::path cache_directory, GetCacheDirectory());
-  return BuildGeneratedCatalog(spec, cache_directory / "catalogs",
-                               {.report_progress = PrintProgress});
+  return BuildGeneratedCatalog(
+      spec, cache_directory / "catalogs",
+      {.report_progress = PrintProgress, .selects_file = std::move(selects_file)});
 }
 
 }  // namespace wavelength

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 
 #include "catalog/title_generator.h"
 #include "scenario/scenario.h"
@@ -12,7 +13,8 @@ Result<GeneratedCatalogSpec> MakeCatalogSpec(const Scenario& scenario);
 
 // Returns the directory of the scenario's catalog files, below $XDG_CACHE_HOME/wavelength or
 // ~/.cache/wavelength. Builds those that no earlier run left there, with progress on standard
-// error.
-Result<std::filesystem::path> BuildScenarioCatalog(const Scenario& scenario);
+// error. CatalogBuildOptions documents `selects_file`.
+Result<std::filesystem::path> BuildScenarioCatalog(
+    const Scenario& scenario, std::function<bool(const std::filesystem::path&)> selects_file = {});
 
 }  // namespace wavelength

@@ -29,6 +29,7 @@ ClusterConfig DescribeScenarioCluster(const Scenario& scenario) {
   const double scale = scenario.byte_scale;
   ClusterConfig cluster{.byte_scale = scale, .admission = scenario.admission};
   cluster.admission.byte_scale = scale;
+  cluster.measure_capacity = scenario.measure_capacity;
   cluster.catalog.replica_count = scenario.catalog.replica_count;
 
   for (int index = 0; index < topology.region_count; ++index) {

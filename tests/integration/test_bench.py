@@ -30,6 +30,8 @@ SCENARIO = {
 def test_reports_what_the_viewers_of_a_requests_file_observed(run_bench, tmp_path):
     (tmp_path / "requests.csv").write_text(REQUESTS)
     report = run_bench({"requests": "requests.csv", **SCENARIO})
+    assert report["plays"]["played_viewer_count"] == 3
+    assert any(row["thread"].startswith("relay/") for row in report["usage_by_thread"])
     assert report["admitted_count"] == 3
     assert report["refusals_by_reason"] == {"buffer_too_small": 1}
     assert report["min_top_rendition_count"] == 2
@@ -39,6 +41,14 @@ def test_reports_what_the_viewers_of_a_requests_file_observed(run_bench, tmp_pat
     assert "Every promise was kept" in (output / "report.html").read_text()
     assert {path.name for path in output.iterdir()} == {
         "report.json", "report.html", "history", "logs"}
+
+
+def test_a_refused_viewer_retries(run_bench, tmp_path):
+    (tmp_path / "requests.csv").write_text(REQUESTS)
+    report = run_bench({"requests": "requests.csv", "max_play_retry_count": 1, **SCENARIO,
+                        "duration_s": 5, "measurement_window_s": [4, 5]})
+    assert report["refusals_by_reason"] == {"buffer_too_small": 2}
+    assert (report["plays"]["retry_count"], report["plays"]["refused_viewer_count"]) == (1, 1)
 
 
 def test_reports_the_network_option_and_a_late_load_process(tmp_path, network_namespaces):

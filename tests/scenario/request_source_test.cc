@@ -3,8 +3,10 @@
 #include <gmock/gmock.h>
 
 #include <map>
+#include <set>
 
 #include "base/file.h"
+#include "scenario/play_retry.h"
 
 namespace wavelength {
 namespace {
@@ -133,6 +135,41 @@ TEST(RequestGeneratorTest, PausesAndResumesViewersTogether) {
     return request.action == kResume && request.time == 25s;
   };
   EXPECT_NEAR(std::ranges::count_if(requests, is_mass_resume), 1000, 100);
+}
+
+TEST(RequestGeneratorTest, MergesBurstsWithTheOtherArrivals) {
+  const RequestList requests = GenerateRequests(R"(
+      [load]
+      initial_viewer_count = 10
+      burst = [{ at_s = 5.5, play_count = 100, spread_s = 0.25 }, { at_s = 20, play_count = 7 }])");
+  EXPECT_TRUE(std::ranges::is_sorted(requests, {}, &ViewerRequest::time));
+  EXPECT_EQ(CountPlays(requests, [](const auto&) { return true; }), 117);
+  EXPECT_EQ(CountPlays(requests, [](const auto& play) { return play.time / 250ms == 22; }), 100);
+}
+
+TEST(RequestGeneratorTest, AFormattedFileHasTheSameRequests) {
+  const Scenario scenario = ParseScenario(R"(
+      byte_scale = 0.25
+      [load]
+      plays_per_second = 5
+      seeks_per_hour = 600
+      pauses_per_hour = 600
+      mean_watch_s = 10)",
+                                          {})
+                                .value();
+  const std::string text = FormatRequestsFile(*OpenRequestSource(scenario).value(), 0.25);
+  EXPECT_EQ(ParseRequestsText(text).value(), ReadAllRequests(scenario).value());
+}
+
+TEST(PlayRetryTest, HonorsRetryAfterWithJitterUntilTheLimit) {
+  const Scenario scenario{.max_play_retry_count = 2};
+  std::set<Duration> delays;
+  for (int viewer = 0; viewer < 100; ++viewer)
+    delays.insert(ChoosePlayRetryDelay(scenario, viewer, 1, {.retry_after = 5s}).value());
+  EXPECT_GE(*delays.begin(), 5s);
+  EXPECT_GT(*delays.rbegin() - *delays.begin(), 4s);
+  EXPECT_GE(ChoosePlayRetryDelay(scenario, 0, 0, {}), 1s);
+  EXPECT_EQ(ChoosePlayRetryDelay(scenario, 0, 2, {}), std::nullopt);
 }
 
 }  // namespace

@@ -1,35 +1,28 @@
 #include "testbed/bench/audit_collector.h"
 
 #include <fcntl.h>
-#include <google/protobuf/util/delimited_message_util.h>
 
 #include "base/file.h"
+#include "testbed/bench/audit_file.h"
 
 namespace wavelength {
 namespace {
 
 constexpr Duration kPollInterval = 100ms;
-constexpr Duration kPageTimeout = 1s;
-
-std::vector<Duration> ListClockOffsets(const std::vector<Fault>& faults) {
-  std::vector<Duration> offsets;
-  for (const Fault& fault : faults) {
-    if (fault.action == FaultAction::kJumpClock) offsets.push_back(fault.clock_offset);
-  }
-  return offsets;
-}
 
 }  // namespace
 
 AuditCollector::AuditCollector(ClusterAccess controllers, uint32_t shard,
                                const std::vector<Fault>& faults,
-                               const std::filesystem::path& history_directory)
+                               const std::filesystem::path& history_directory,
+                               Duration page_timeout)
     : controllers_(std::move(controllers)),
       shard_(shard),
       clock_offsets_(ListClockOffsets(faults)),
+      page_timeout_(page_timeout),
       client_(controllers_.tls),
       result_(std::async(std::launch::async, &AuditCollector::CollectUntilFinishing, this,
-                         history_directory / fmt::format("shard-{}.binpb", shard))) {}
+                         GetAuditFilePath(history_directory, shard))) {}
 
 Result<std::vector<TimedBatch>> AuditCollector::FinishCollecting(Duration start_unix_time) {
   is_finishing_ = true;
@@ -62,7 +55,7 @@ Status AuditCollector::ReadNewBatches(const std::string& url, GapPolicy gap_poli
     HttpRequest request{.target = fmt::format("/v1/log?shard={}&after={}", shard_, last_sequence)};
     AddBearerToken(request, controllers_.operator_token);
     const Result<HttpResponse> response =
-        client_.SendBlocking(url, request, {.timeout = kPageTimeout});
+        client_.SendBlocking(url, request, {.timeout = page_timeout_});
     SampleWallClock();
     if (!response || !CheckHttpStatus(*response)) return {};
     WL_RETURN_IF_ERROR(AppendPage(response->body, gap_policy));
@@ -75,22 +68,21 @@ uint64_t AuditCollector::GetLastSequence() const {
 }
 
 Status AuditCollector::AppendPage(std::string_view page, GapPolicy gap_policy) {
-  google::protobuf::io::ArrayInputStream stream(page.data(), static_cast<int>(page.size()));
-  size_t accepted_size = 0;
-  for (; accepted_size < page.size(); accepted_size = stream.ByteCount()) {
-    auto batch = std::make_shared<pb::LogBatch>();
-    if (!google::protobuf::util::ParseDelimitedFromZeroCopyStream(batch.get(), &stream, nullptr)) {
+  std::string_view rest = page;
+  while (!rest.empty()) {
+    std::string_view next_rest = rest;
+    const std::optional<std::string_view> message = TakeDelimitedMessage(next_rest);
+    const auto batch = message ? ParseAuditBatch(*message) : nullptr;
+    if (!batch) {
       return MakeError(ErrorCode::kDataLoss, "GET /v1/log returned an invalid batch of shard {}",
                        shard_);
     }
     if (gap_policy == GapPolicy::kStop && batch->sequence() > GetLastSequence() + 1) break;
-    auto& records = *batch->mutable_records();
-    records.erase(
-        std::remove_if(records.begin(), records.end(), std::mem_fn(&pb::LogRecord::is_snapshot)),
-        records.end());
-    batches_.push_back({ComputeUnixTime(*batch), batch});
+    AppendTimedBatch(batch, clock_offsets_,
+                     std::bind_front(&AuditCollector::RemoveWallClockError, this), batches_);
+    rest = next_rest;
   }
-  return WriteAll(output_.get(), page.substr(0, accepted_size));
+  return WriteAll(output_.get(), page.substr(0, page.size() - rest.size()));
 }
 
 void AuditCollector::SampleWallClock() {
@@ -109,21 +101,6 @@ Duration AuditCollector::RemoveWallClockError(Duration unix_time) const {
     nearest = previous;
   }
   return unix_time - nearest->second;
-}
-
-// The right offset gives the time that agrees best with the ledger time since the previous batch.
-Duration AuditCollector::ComputeUnixTime(const pb::LogBatch& batch) const {
-  const Duration leader_time(batch.unix_time_us());
-  Duration best_time = RemoveWallClockError(leader_time);
-  if (batches_.empty()) return best_time;
-  const TimedBatch& previous = batches_.back();
-  const Duration expected_time =
-      previous.time + Duration(batch.ledger_time_us() - previous.batch->ledger_time_us());
-  for (const Duration offset : clock_offsets_) {
-    const Duration time = RemoveWallClockError(leader_time - offset);
-    if (abs(time - expected_time) < abs(best_time - expected_time)) best_time = time;
-  }
-  return best_time;
 }
 
 }  // namespace wavelength

@@ -17,9 +17,9 @@ class AuditCollector {
  public:
   // Writes the length-delimited batches to shard-N.binpb in `history_directory`. The batches' times
   // are corrected for the clock jumps among `faults`, and for drift and steps of this machine's
-  // wall clock.
+  // wall clock. After `page_timeout`, the next controller is asked.
   AuditCollector(ClusterAccess controllers, uint32_t shard, const std::vector<Fault>& faults,
-                 const std::filesystem::path& history_directory);
+                 const std::filesystem::path& history_directory, Duration page_timeout = 1s);
   ~AuditCollector() { is_finishing_ = true; }
 
   // Reads the rest of the log and returns all of it, timed from `start_unix_time`. Call once.
@@ -34,11 +34,11 @@ class AuditCollector {
   uint64_t GetLastSequence() const;
   void SampleWallClock();
   Duration RemoveWallClockError(Duration unix_time) const;
-  Duration ComputeUnixTime(const pb::LogBatch& batch) const;
 
   ClusterAccess controllers_;
   uint32_t shard_;
   std::vector<Duration> clock_offsets_;
+  Duration page_timeout_;
   const Instant unix_epoch_ = ReadClock() - ReadUnixTime();
   // By wall-clock reading: what that clock had gained on the monotonic one since construction.
   std::map<Duration, Duration> wall_clock_errors_;

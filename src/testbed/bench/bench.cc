@@ -11,11 +11,14 @@
 #include "scenario/scenario_catalog.h"
 #include "scenario/scenario_cluster.h"
 #include "testbed/bench/audit_collector.h"
+#include "testbed/bench/audit_file.h"
 #include "testbed/bench/fault_history.h"
 #include "testbed/bench/html_report.h"
 #include "testbed/bench/ingested_streams.h"
 #include "testbed/bench/load_processes.h"
 #include "testbed/bench/scenario_run.h"
+#include "testbed/summary/host_summary.h"
+#include "testbed/summary/play_summary.h"
 
 namespace wavelength {
 namespace {
@@ -44,6 +47,10 @@ Result<boost::json::object> WriteReports(const Scenario& scenario,
       !directory.empty()) {
     WL_ASSIGN_OR_RETURN(record.history.titles, OpenCatalogDirectory(directory));
   }
+  const boost::json::object play_summary =
+      SummarizePlays(record.viewers, {0s, scenario.duration}, scenario.duration);
+  for (ViewerHistory& viewers : std::exchange(record.viewers, {}))
+    std::ranges::move(viewers.events, std::back_inserter(record.history.viewer_events));
   const size_t unchecked_count = EraseIngestedStreams(record.history);
   if (unchecked_count > 0) {
     spdlog::warn("{} streams played ingested titles, and are missing from the links' loads",
@@ -69,6 +76,8 @@ Result<boost::json::object> WriteReports(const Scenario& scenario,
   json["seed"] = scenario.seed;
   json["duration_s"] = ToSeconds(scenario.duration);
   json["byte_scale"] = scenario.byte_scale;
+  for (const auto& table : play_summary) json.insert(table);
+  for (const auto& table : record.host_usage) json.insert(table);
   WL_RETURN_IF_ERROR(
       WriteFileAtomically(output_directory / "report.html",
                           FormatHtmlReport(scenario_file.filename().string(), report, json)));
@@ -80,29 +89,49 @@ Result<boost::json::object> WriteReports(const Scenario& scenario,
 
 Result<boost::json::object> RunBench(const std::filesystem::path& scenario_file,
                                      const std::optional<NetworkProfile>& network,
-                                     const std::filesystem::path& output_directory) {
+                                     const std::filesystem::path& output_directory,
+                                     const std::string& load_executable) {
   WL_ASSIGN_OR_RETURN(Scenario scenario, LoadScenario(scenario_file));
   scenario.network = network.value_or(scenario.network);
   if (!scenario.load && scenario.requests_file.empty()) {
     return MakeInvalidArgument("{}: the key requests or a [load] table is required",
                                scenario_file.string());
   }
-  WL_ASSIGN_OR_RETURN(ScenarioRecord record,
-                      RunScenario(scenario, std::filesystem::absolute(scenario_file),
-                                  std::filesystem::current_path() / output_directory));
+  WL_ASSIGN_OR_RETURN(
+      ScenarioRecord record,
+      RunScenario(scenario, std::filesystem::absolute(scenario_file),
+                  std::filesystem::current_path() / output_directory, load_executable));
   return WriteReports(scenario, scenario_file, std::move(record), output_directory);
+}
+
+Status SaveAuditLogs(const ClusterAccess& cluster, uint32_t shard_count,
+                     const std::filesystem::path& directory) {
+  // After the load, a controller is busy with the viewers that have left, and no later round of
+  // requests would fetch a page that timed out.
+  constexpr Duration kPageTimeout = 10s;
+  // A collector ignores failed requests, so this reports a wrong URL or token.
+  WL_RETURN_IF_ERROR(
+      ClusterClient(cluster).FetchJson({.target = "/v1/resources"}, {.timeout = kPageTimeout}));
+  WL_RETURN_IF_ERROR(CreateDirectories(directory));
+  for (uint32_t shard = 0; shard < shard_count; ++shard) {
+    AuditCollector collector(cluster, shard, {}, directory, kPageTimeout);
+    WL_RETURN_IF_ERROR(collector.FinishCollecting({}));
+  }
+  return {};
 }
 
 Result<boost::json::object> CheckExternalRun(const std::filesystem::path& scenario_file,
                                              const ExternalRun& run,
                                              const std::filesystem::path& output_directory) {
   WL_ASSIGN_OR_RETURN(const Scenario scenario, LoadScenario(scenario_file));
-  History history{DescribePhysicalCluster(scenario), scenario.duration,
-                  scenario.measurement_window};
+  const ValueInterval<Duration> window = scenario.measurement_window;
+  ScenarioRecord record{.history = {DescribePhysicalCluster(scenario), scenario.duration, window}};
+  History& history = record.history;
   history.clock_tolerance += run.max_clock_offset;
-  for (const std::filesystem::path& file : run.viewer_files) {
-    WL_RETURN_IF_ERROR(AppendViewerEvents(file, history.viewer_events));
-  }
+  WL_ASSIGN_OR_RETURN(record.viewers, ReadViewerHistories(run.viewer_files));
+  WL_ASSIGN_OR_RETURN(const auto hosts, ReadHostHistories(run.host_files));
+  record.host_usage =
+      SummarizeHosts(hosts, {run.start_unix_time + window.low, run.start_unix_time + window.high});
   WL_ASSIGN_OR_RETURN(history.cluster.catalog.directory, BuildScenarioCatalog(scenario));
   for (const Fault& fault : scenario.faults) {
     WL_ASSIGN_OR_RETURN(const FaultTarget target, ParseFaultTarget(history.cluster, fault.target));
@@ -112,17 +141,24 @@ Result<boost::json::object> CheckExternalRun(const std::filesystem::path& scenar
           "fault.target = \"{}\": expected the name of the node that was the leader", fault.target);
     }
     RecordFault(fault, target, {fault.time, fault.time}, history);
+    record.faults.push_back({{"time_s", ToSeconds(fault.time)},
+                             {"action", GetFaultActionName(fault.action)},
+                             {"target", fault.target},
+                             {"nodes", boost::json::value_from(target.nodes)}});
   }
 
-  // A collector ignores failed requests, so this reports a wrong URL or token.
-  WL_RETURN_IF_ERROR(ClusterClient(run.cluster).FetchJson({.target = "/v1/resources"}));
-  WL_RETURN_IF_ERROR(CreateDirectories(output_directory / "history"));
-  for (uint32_t shard = 0; shard < history.cluster.GetShardCount(); ++shard) {
-    AuditCollector collector(run.cluster, shard, scenario.faults, output_directory / "history");
-    WL_ASSIGN_OR_RETURN(history.shard_logs.emplace_back(),
-                        collector.FinishCollecting(run.start_unix_time));
+  std::filesystem::path log_directory = run.log_directory;
+  if (log_directory.empty()) {
+    log_directory = output_directory / "history";
+    WL_RETURN_IF_ERROR(SaveAuditLogs(run.cluster, history.cluster.GetShardCount(), log_directory));
   }
-  return WriteReports(scenario, scenario_file, {std::move(history)}, output_directory);
+  for (uint32_t shard = 0; shard < history.cluster.GetShardCount(); ++shard) {
+    WL_ASSIGN_OR_RETURN(history.shard_logs.emplace_back(),
+                        ReadAuditFile(GetAuditFilePath(log_directory, shard), scenario.faults,
+                                      run.start_unix_time));
+  }
+  WL_RETURN_IF_ERROR(CreateDirectories(output_directory));
+  return WriteReports(scenario, scenario_file, std::move(record), output_directory);
 }
 
 }  // namespace wavelength

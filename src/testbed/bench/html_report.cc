@@ -3,6 +3,7 @@
 #include <boost/algorithm/string/replace.hpp>
 
 #include "protocol/json_text.h"
+#include "testbed/summary/summary_text.h"
 
 namespace wavelength {
 namespace {
@@ -15,6 +16,7 @@ table { border-collapse: collapse; }
 th, td { text-align: left; vertical-align: top; font-weight: normal; padding: 0.15em 1.5em 0.15em 0; }
 body > table > tbody > tr { border-top: 1px solid #ddd; }
 pre { white-space: pre-wrap; }
+pre.tables { white-space: pre; overflow-x: auto; font-size: 12px; }
 .passed { color: #15803d; }
 .failed { color: #b91c1c; }
 )";
@@ -118,7 +120,7 @@ std::string FormatValue(const boost::json::value& value) {
   if (!value.is_object()) return EscapeHtml(FormatJson(value));
   std::string rows;
   for (const auto& [key, member] : value.get_object()) {
-    if (member.is_array()) continue;  // The page's summary lists these.
+    if (member.is_array()) continue;  // Other parts of the page list these.
     rows += fmt::format("<tr><th>{}<td>{}\n", EscapeHtml(key), FormatValue(member));
   }
   return fmt::format("<table>{}</table>", rows);
@@ -151,9 +153,10 @@ std::string FormatHtmlReport(std::string_view title, const HistoryReport& report
   return fmt::format(
       "<!doctype html>\n<html lang=en>\n<meta "
       "charset=utf-8>\n<title>{0}</title>\n<style>{1}</style>\n"
-      "<h1>{0}</h1>\n{2}{3}<h2>Figures</h2>\n{4}\n",
-      EscapeHtml(title), kStyle, FormatSummary(json), FormatCharts(report, json),
-      FormatValue(json));
+      "<h1>{0}</h1>\n{2}{3}<h2>Figures</h2>\n{4}\n<h2>Plays and hosts</h2>\n"
+      "<pre class=tables>{5}</pre>\n",
+      EscapeHtml(title), kStyle, FormatSummary(json), FormatCharts(report, json), FormatValue(json),
+      EscapeHtml(FormatSummaryTables(json)));
 }
 
 }  // namespace wavelength

@@ -50,12 +50,19 @@ int ChooseLoadProcessCount(const PeakLoad& load, bool uses_tls) {
       std::ceil(std::max({1.0, load.viewer_count / kViewersPerProcess, core_count})));
 }
 
-Status AppendViewerEvents(const std::filesystem::path& file, std::vector<ViewerEvent>& events) {
-  WL_ASSIGN_OR_RETURN(const std::string text, ReadFile(file, 16_GiB));
-  Result<std::vector<ViewerEvent>> parsed = ParseViewerEvents(text);
-  if (!parsed) return parsed.error().WithContext(file.string());
-  std::ranges::move(*parsed, std::back_inserter(events));
-  return {};
+Result<std::filesystem::path> WritePortableScenario(Scenario scenario,
+                                                    const std::filesystem::path& directory) {
+  if (scenario.max_play_retry_count > 0 || (scenario.load && scenario.load->slow_fraction > 0)) {
+    return MakeInvalidArgument(
+        "--load-executable needs max_play_retry_count = 0 and load.slow_fraction = 0, because it "
+        "gets its viewers as a requests file");
+  }
+  WL_ASSIGN_OR_RETURN(const auto requests, OpenRequestSource(scenario));
+  scenario.requests_file = directory / "load.csv";
+  WL_RETURN_IF_ERROR(WriteFileAtomically(scenario.requests_file,
+                                         FormatRequestsFile(*requests, scenario.byte_scale)));
+  WL_RETURN_IF_ERROR(WriteFileAtomically(directory / "load.toml", FormatLoadScenario(scenario)));
+  return directory / "load.toml";
 }
 
 Result<LoadProcesses> LoadProcesses::Start(const LocalCluster& cluster,
@@ -79,14 +86,15 @@ Result<LoadProcesses> LoadProcesses::Start(const LocalCluster& cluster,
     process_options.arguments.push_back("--output=" +
                                         (options.history_directory / (name + ".csv")).string());
     WL_ASSIGN_OR_RETURN(ChildProcess process,
-                        StartSubcommand(process_options, options.log_directory / (name + ".log")));
+                        StartSubcommand(process_options, options.log_directory / (name + ".log"),
+                                        options.executable));
     load.processes_.push_back(std::move(process));
   }
   return load;
 }
 
-Result<std::vector<ViewerEvent>> LoadProcesses::CollectEvents() {
-  std::vector<ViewerEvent> all_events;
+Result<std::vector<ViewerHistory>> LoadProcesses::CollectHistories() {
+  std::vector<std::filesystem::path> files;
   for (int index = 0; index < options_.process_count; ++index) {
     const std::string name = FormatProcessName(index);
     const std::optional<int> exit_status = processes_[index].WaitForExit(kExitTimeout);
@@ -94,10 +102,9 @@ Result<std::vector<ViewerEvent>> LoadProcesses::CollectEvents() {
       return MakeError(ErrorCode::kTimeout, "{} did not exit after the scenario's end", name);
     if (*exit_status != 0)
       return MakeExitError(name, *exit_status, options_.log_directory / (name + ".log"));
-    WL_RETURN_IF_ERROR(
-        AppendViewerEvents(options_.history_directory / (name + ".csv"), all_events));
+    files.push_back(options_.history_directory / (name + ".csv"));
   }
-  return all_events;
+  return ReadViewerHistories(files);
 }
 
 }  // namespace wavelength

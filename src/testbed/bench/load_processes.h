@@ -3,9 +3,9 @@
 #include <filesystem>
 #include <vector>
 
-#include "checker/viewer_event.h"
 #include "scenario/scenario.h"
 #include "testbed/cluster/local_cluster.h"
+#include "testbed/summary/viewer_history.h"
 
 namespace wavelength {
 
@@ -23,11 +23,14 @@ Result<PeakLoad> EstimatePeakLoad(const Scenario& scenario);
 // or of its one core.
 int ChooseLoadProcessCount(const PeakLoad& load, bool uses_tls);
 
-// Reads the output of one such process.
-Status AppendViewerEvents(const std::filesystem::path& file, std::vector<ViewerEvent>& events);
+// Writes the requests of `scenario`, and a scenario that any release can read, to load.csv and
+// load.toml in the absolute path `directory`. Returns the path of load.toml.
+Result<std::filesystem::path> WritePortableScenario(Scenario scenario,
+                                                    const std::filesystem::path& directory);
 
 struct LoadProcessOptions {
   std::filesystem::path scenario_file;
+  std::string executable;  // Empty for this one.
   int process_count = 1;
   Instant start_time;
   std::filesystem::path history_directory;
@@ -42,7 +45,7 @@ class LoadProcesses {
   const std::vector<ChildProcess>& processes() const { return processes_; }
 
   // Call at the scenario's end. Waits for the processes, and returns what their viewers observed.
-  Result<std::vector<ViewerEvent>> CollectEvents();
+  Result<std::vector<ViewerHistory>> CollectHistories();
 
  private:
   explicit LoadProcesses(LoadProcessOptions options) : options_(std::move(options)) {}

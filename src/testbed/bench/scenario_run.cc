@@ -16,6 +16,7 @@
 #include "testbed/cluster/cluster_queries.h"
 #include "testbed/cluster/fault_injector.h"
 #include "testbed/cluster/interruption.h"
+#include "testbed/summary/host_summary.h"
 
 namespace wavelength {
 namespace {
@@ -85,18 +86,27 @@ class Timeline {
 
   Status RunToEnd(const LoadProcesses& load) {
     WL_RETURN_IF_ERROR(RunUntil(scenario_.measurement_window.low));
+    HostSampler sampler;
+    HostHistory host{"localhost", {sampler.TakeSample(ListGroupRoles(load))}};
     const UsageMeter meter;
     WL_RETURN_IF_ERROR(RunUntil(scenario_.measurement_window.high - kUsageSampleMargin));
-    std::map<pid_t, std::string> group_roles;
-    for (const NodeProcess& node : cluster_.nodes()) group_roles[node.pid()] = node.role();
-    for (const ChildProcess& process : load.processes()) group_roles[process.pid()] = "viewers";
-    record_.role_usage = meter.MeasureRoles(group_roles);
+    record_.role_usage = meter.MeasureRoles(ListGroupRoles(load));
+    host.samples.push_back(sampler.TakeSample(ListGroupRoles(load)));
+    record_.host_usage =
+        SummarizeHosts({&host, 1}, {host.samples[0].unix_time, host.samples[1].unix_time});
     WL_RETURN_IF_ERROR(RunUntil(scenario_.duration));
     RecordCrashes();
     return {};
   }
 
  private:
+  std::map<pid_t, std::string> ListGroupRoles(const LoadProcesses& load) const {
+    std::map<pid_t, std::string> group_roles;
+    for (const NodeProcess& node : cluster_.nodes()) group_roles[node.pid()] = node.role();
+    for (const ChildProcess& process : load.processes()) group_roles[process.pid()] = "viewers";
+    return group_roles;
+  }
+
   Status RunUntil(Duration time) {
     for (; fault_index_ < scenario_.faults.size() && scenario_.faults[fault_index_].time <= time;
          ++fault_index_) {
@@ -145,7 +155,8 @@ Result<ScenarioRecord> RecordRun(const Scenario& scenario, LocalCluster& cluster
                             load_options.history_directory);
   }
 
-  const Duration start_delay = EstimateLoadStartDelay(scenario);
+  WL_ASSIGN_OR_RETURN(const Scenario load_scenario, LoadScenario(load_options.scenario_file));
+  const Duration start_delay = EstimateLoadStartDelay(load_scenario);
   const Instant start_time = ReadClock() + start_delay;
   const Duration start_unix_time = ReadUnixTime() + start_delay;
   load_options.start_time = start_time;
@@ -158,7 +169,7 @@ Result<ScenarioRecord> RecordRun(const Scenario& scenario, LocalCluster& cluster
   WL_RETURN_IF_ERROR(Timeline(scenario, cluster, start_time, record).RunToEnd(load));
   record.max_delay_line_lateness = cluster.network()->GetMaxLateness();
 
-  WL_ASSIGN_OR_RETURN(record.history.viewer_events, load.CollectEvents());
+  WL_ASSIGN_OR_RETURN(record.viewers, load.CollectHistories());
   for (AuditCollector& collector : collectors) {
     WL_ASSIGN_OR_RETURN(record.history.shard_logs.emplace_back(),
                         collector.FinishCollecting(start_unix_time));
@@ -179,8 +190,10 @@ Status PrepareOutputDirectory(const std::filesystem::path& directory, const std:
 
 Result<ScenarioRecord> RunScenario(const Scenario& scenario,
                                    const std::filesystem::path& scenario_file,
-                                   const std::filesystem::path& output_directory) {
+                                   const std::filesystem::path& output_directory,
+                                   const std::string& load_executable) {
   LoadProcessOptions load_options{.scenario_file = scenario_file,
+                                  .executable = load_executable,
                                   .history_directory = output_directory / "history",
                                   .log_directory = output_directory / "logs"};
   WL_ASSIGN_OR_RETURN(const PeakLoad peak_load, EstimatePeakLoad(scenario));
@@ -194,6 +207,10 @@ Result<ScenarioRecord> RunScenario(const Scenario& scenario,
   for (const auto& directory :
        {output_directory, load_options.history_directory, load_options.log_directory}) {
     WL_RETURN_IF_ERROR(PrepareOutputDirectory(directory, output_names));
+  }
+  if (!load_executable.empty()) {
+    WL_ASSIGN_OR_RETURN(load_options.scenario_file,
+                        WritePortableScenario(scenario, load_options.history_directory));
   }
 
   InitializeServerProcess("bench");

@@ -39,12 +39,13 @@ void RemoveFaketimeFiles(pid_t pid) {
 
 }  // namespace
 
-Result<ChildProcess> StartSubcommand(ProcessOptions options,
-                                     const std::filesystem::path& log_file) {
+Result<ChildProcess> StartSubcommand(ProcessOptions options, const std::filesystem::path& log_file,
+                                     const std::string& other_executable) {
   // Resolved once, because the link changes when a build replaces the executable.
   static const std::string executable = std::filesystem::read_symlink("/proc/self/exe");
   WL_ASSIGN_OR_RETURN(const FileDescriptor log, OpenFile(log_file, O_WRONLY | O_CREAT | O_APPEND));
-  options.arguments.insert(options.arguments.begin(), executable);
+  options.arguments.insert(options.arguments.begin(),
+                           other_executable.empty() ? executable : other_executable);
   options.output_descriptor = options.error_descriptor = log.get();
   options.is_group_leader = true;
   return ChildProcess::Start(options);

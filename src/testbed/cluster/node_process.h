@@ -11,7 +11,9 @@ namespace wavelength {
 
 // Starts this executable with options.arguments as a process group leader, and appends its output
 // to `log_file`.
-Result<ChildProcess> StartSubcommand(ProcessOptions options, const std::filesystem::path& log_file);
+// With `other_executable`, it runs the subcommand of that one.
+Result<ChildProcess> StartSubcommand(ProcessOptions options, const std::filesystem::path& log_file,
+                                     const std::string& other_executable = {});
 
 // Returns an error that names the process and quotes the end of its log.
 Error MakeExitError(std::string_view name, int exit_status, const std::filesystem::path& log_file);

@@ -152,7 +152,7 @@ Status WriteNewConfig(const InitOptions& options, const std::vector<std::string>
   const std::string text = FormatClusterConfig(config);
   WL_RETURN_IF_ERROR(ParseClusterConfig(text, options.directory));
   WL_RETURN_IF_ERROR(CreateDirectories(options.directory));
-  if (has_catalog) {
+  if (has_catalog && !options.omits_catalog) {
     WL_RETURN_IF_ERROR(CopyScenarioCatalog(scenario, options.directory / config.catalog.directory));
   }
   WL_RETURN_IF_ERROR(CreateMissingSecrets(options.directory, config));

@@ -20,6 +20,7 @@ struct InitOptions {
   // If not empty, this scenario supplies the links, buffers, regions, admission settings and
   // generated titles of a test cluster.
   std::filesystem::path scenario_file;
+  bool omits_catalog = false;  // The configuration names catalog/, but it is not written.
   Rate origin_link = 1_Gbps;
   Rate relay_ingress = 1_Gbps;
   Rate relay_egress = 1_Gbps;

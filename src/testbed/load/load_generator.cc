@@ -54,6 +54,7 @@ Task<> RecordLateness(int part_index, ViewerPopulation& population) {
                                     .kind = ViewerEventKind::kLoadLateness,
                                     .latency = max_lateness,
                                     .value = part_index});
+    population.history.Flush();  // For `wavelength summarize`. RunLoad reports a failure.
   }
 }
 
@@ -85,7 +86,7 @@ Status RunLoad(const LoadOptions& options) {
   WL_ASSIGN_OR_RETURN(const auto requests, OpenRequestSource(options.scenario));
   WL_ASSIGN_OR_RETURN(ClusterAccess access, PrepareClientAccess(options.cluster));
   std::promise<void> finished;
-  ViewerPopulation population{options.start_time,
+  ViewerPopulation population{options.scenario, options.start_time,
                               ClientContext(std::move(access), kMediaPollInterval)};
   if (!options.output_file.empty())
     WL_RETURN_IF_ERROR(population.history.Open(options.output_file));

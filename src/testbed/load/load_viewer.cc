@@ -1,5 +1,7 @@
 #include "testbed/load/load_viewer.h"
 
+#include "scenario/play_retry.h"
+#include "scenario/scenario_cluster.h"
 #include "scenario/viewer_commands.h"
 #include "testbed/load/faulty_viewer.h"
 
@@ -7,17 +9,31 @@ namespace wavelength {
 
 LoadViewer::LoadViewer(const ViewerRequest& play, const SyntheticParameters& title,
                        ViewerPopulation& population)
-    : viewer_(play.viewer),
+    : play_(play),
       title_duration_(title.duration),
       population_(population),
       recorder_(play.viewer, play.is_slow, population.start_time) {
   if (play.is_slow) slow_read_rate_ = title.rendition_sizes[0] / title.duration / 2;
-  const StreamClientOptions options{.request = MakePlayCall(play, title.duration),
+  SendPlay(play.time);
+}
+
+void LoadViewer::SendPlay(Duration scheduled_time) {
+  play_.time = scheduled_time;
+  recorder_ = ViewerRecorder(play_.viewer, play_.is_slow, population_.start_time);
+  awaits_first_byte_ = true;
+  RecordPhase(ViewerEventKind::kRequested, retry_count_, FormatRegionName(play_.region_index));
+  const StreamClientOptions options{.request = MakePlayCall(play_, title_duration_),
                                     .applies_backpressure = false};
-  client_ = std::make_shared<StreamClient>(population.context, options,
+  client_ = std::make_shared<StreamClient>(population_.context, options,
                                            static_cast<StreamObserver&>(*this));
-  recorder_.SetCommandTime(play.time);
+  recorder_.SetCommandTime(scheduled_time);
   client_->ExecuteCommand(&ClientCore::Start);
+}
+
+void LoadViewer::RecordPhase(ViewerEventKind kind, int64_t value, std::string_view detail) {
+  ViewerEvent event = recorder_.MakeEvent(kind, ReadClock(), value, detail);
+  event.latency = event.time - play_.time;
+  population_.history.AppendEvent(event);
 }
 
 void LoadViewer::ApplyRequest(const ViewerRequest& request) {
@@ -47,12 +63,40 @@ void LoadViewer::HandleEvent(const ClientEvent& event) {
   CountPlayedBytes();
   if (const auto entry = recorder_.TranslateEvent(event)) population_.history.AppendEvent(*entry);
   if (event.kind == ClientEventKind::kPlaybackStarted && slow_read_rate_) {
-    slow_reader_lifetime_ = std::make_shared<bool>();
-    SpawnTask(population_.context.loop.executor(), RunSlowReader(slow_reader_lifetime_));
+    task_lifetime_ = std::make_shared<bool>();
+    SpawnTask(population_.context.loop.executor(), RunSlowReader(task_lifetime_));
+  }
+  if (event.kind == ClientEventKind::kSeekStarted) awaits_first_byte_ = false;
+  if (event.kind != ClientEventKind::kRefused) return;
+  if (const auto delay =
+          ChoosePlayRetryDelay(population_.scenario, play_.viewer, retry_count_, *event.problem)) {
+    retry_time_ = event.time - population_.start_time + *delay;
   }
 }
 
-void LoadViewer::HandleFinished() { population_.viewers.erase(int64_t{viewer_}); }
+void LoadViewer::HandleData(std::string_view /*data*/) {
+  if (std::exchange(awaits_first_byte_, false)) RecordPhase(ViewerEventKind::kFirstByte);
+}
+
+void LoadViewer::HandleFinished() {
+  const std::optional<Duration> retry_time = std::exchange(retry_time_, std::nullopt);
+  if (!retry_time) {
+    population_.viewers.erase(int64_t{play_.viewer});
+    return;
+  }
+  client_.reset();
+  task_lifetime_ = std::make_shared<bool>();
+  SpawnTask(population_.context.loop.executor(), RetryPlay(*retry_time, task_lifetime_));
+}
+
+Task<> LoadViewer::RetryPlay(Duration scheduled_time, std::weak_ptr<void> lifetime) {
+  if (lifetime.expired()) co_return;
+  const Duration delay = population_.start_time + scheduled_time - ReadClock();
+  co_await SleepFor(delay);
+  if (lifetime.expired()) co_return;
+  ++retry_count_;
+  SendPlay(scheduled_time);
+}
 
 void LoadViewer::Vanish() {
   AdvancePlayout();
@@ -62,6 +106,7 @@ void LoadViewer::Vanish() {
   if (std::optional<StreamSocket> socket = client_ ? client_->DetachSocket() : std::nullopt) {
     SpawnTask(population_.context.loop.executor(), SilenceSocket(std::move(*socket)));
   }
+  retry_time_.reset();
   HandleFinished();
 }
 

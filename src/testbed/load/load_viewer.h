@@ -27,25 +27,33 @@ class LoadViewer final : private StreamObserver {
   void AdvancePlayout();
 
  private:
+  void SendPlay(Duration scheduled_time);
+  void RecordPhase(ViewerEventKind kind, int64_t value = 0, std::string_view detail = {});
   void HandleEvent(const ClientEvent& event) override;
   void HandlePlaybackBegin() override { counted_offset_ = 0_B; }
+  void HandleData(std::string_view data) override;
   void HandleFinished() override;
   void CountPlayedBytes();
   void Vanish();
   Task<> RunSlowReader(std::weak_ptr<void> lifetime);
+  Task<> RetryPlay(Duration scheduled_time, std::weak_ptr<void> lifetime);
 
-  int64_t viewer_;
+  ViewerRequest play_;  // With the time of the latest retry.
+  int retry_count_ = 0;
+  std::optional<Duration> retry_time_;  // From a refusal until the retry.
+  bool awaits_first_byte_ = false;
   Duration title_duration_;
   std::optional<Rate> slow_read_rate_;
   Bytes counted_offset_;
   ViewerPopulation& population_;
   ViewerRecorder recorder_;
-  std::shared_ptr<StreamClient> client_;  // Null while the viewer reads slowly.
-  std::shared_ptr<void> slow_reader_lifetime_;
+  std::shared_ptr<StreamClient> client_;  // Null while the viewer reads slowly or waits to retry.
+  std::shared_ptr<void> task_lifetime_;   // Of the slow reader or the retry.
 };
 
 // The viewers of one thread, and what they share.
 struct ViewerPopulation {
+  const Scenario& scenario;
   Instant start_time;
   ClientContext context;
   ViewerHistoryWriter history;

@@ -1,0 +1,75 @@
+"""Applies a scenario's faults to the nodes of one host, on that host's clock."""
+
+import json
+import shutil
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from hosts.host import Node, Run, sleep_until
+from hosts.layout import RunError
+from hosts.scenario_file import Table, list_faults
+
+ACTIONS = ["kill", "restart", "pause", "resume"]
+# A node is asked this long before a fault whether it leads. If it were asked at the fault's time on
+# a host with a late clock, it could already have succeeded the leader, and would fail too.
+LEADER_QUERY_LEAD_S = 1.5
+LEADER_QUERY_TIMEOUT_S = 1.0
+
+
+def validate_faults(scenario: Table, source: Path) -> None:
+    for fault in scenario.get("fault", []):
+        if fault["action"].lower() not in ACTIONS or fault.get("disk", "").lower() == "old":
+            raise RunError(f"{source}: the fault {fault} needs the testbed; on separate machines, "
+                           f"the actions are {', '.join(ACTIONS)}, with a kept or an empty disk")
+
+
+def is_leader(run: Run, node: Node) -> bool:
+    target = "/v1/leader" if node.role == "controller" else "/v1/store/state"
+    state = json.loads(run.fetch_node_body(node, target, LEADER_QUERY_TIMEOUT_S) or "{}")
+    return bool(state.get("leader") == node.name or state.get("is_leader"))
+
+
+def find_targets(run: Run, fault: Table, start_unix_s: float) -> list[Node]:
+    role, is_leader_target, region_suffix = fault["target"].partition("-leader")
+    if not is_leader_target:
+        return [node for node in run.list_nodes(host=run.host.name)
+                if fault["target"] in ("all", f"{node.role}s", node.name)]
+    sleep_until(start_unix_s + fault["at_s"] - LEADER_QUERY_LEAD_S)
+    shards = {f":{region['name']}": region.get("shard", 0) for region in run.config["region"]}
+    return [node for node in run.list_nodes(role, run.host.name)
+            if node.shard == shards.get(region_suffix, 0) and is_leader(run, node)]
+
+
+def apply_fault(run: Run, action: str, node: Node, erases_disk: bool) -> None:
+    processes = run.host.run_processes
+    if action in ("pause", "resume"):
+        processes.send_signal(node.name, signal.SIGSTOP if action == "pause" else signal.SIGCONT)
+        return
+    processes.stop_groups([node.name])
+    if erases_disk:
+        shutil.rmtree(run.private_directory / "data" / node.name, ignore_errors=True)
+    if action == "restart":
+        run.start_node(node)
+
+
+def apply_faults(run: Run, start_unix_s: float) -> None:
+    """Publishes faults.json: [[fault]] tables with the real times, and the names of the nodes."""
+    faults = list_faults(run.scenario)
+    applied_faults: list[Table] = []
+    previous_targets: dict[str, list[Node]] = {}
+    with ThreadPoolExecutor(1) as executor:
+        targets = executor.map(lambda fault: find_targets(run, fault, start_unix_s), faults)
+        for fault, nodes in zip(faults, targets):
+            action = fault["action"].lower()
+            if action in ("restart", "resume"):
+                nodes = previous_targets.get(fault["target"], nodes)
+            previous_targets[fault["target"]] = nodes
+            sleep_until(start_unix_s + fault["at_s"])
+            for node in nodes:
+                time_s = round(time.time() - start_unix_s, 6)
+                apply_fault(run, action, node, fault.get("disk", "").lower() == "empty")
+                applied_faults.append({**fault, "at_s": time_s, "target": node.name,
+                                       "index": faults.index(fault)})
+            run.publish_json("faults.json", applied_faults)
