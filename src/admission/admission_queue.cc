@@ -38,9 +38,8 @@ Rate FindUnreservedRate(Ledger& ledger, const Region& region, ResourceId link) {
 }
 
 // A relay and its backup. Without them the region admits nobody, and its queue keeps its order.
-bool HasRelaysForAdmission(const Topology& topology, const Region& region) {
-  return std::ranges::count_if(region.relays, std::bind_front(&Topology::IsUp, &topology)) >=
-         std::clamp<ptrdiff_t>(region.existing_relay_count, 1, 2);
+bool HasRelaysForAdmission(const Region& region) {
+  return region.up_relay_count >= std::clamp<ptrdiff_t>(region.existing_relay_count, 1, 2);
 }
 
 LedgerTime GetEndTime(const PlannedStream& stream) {
@@ -120,7 +119,7 @@ AdmissionQueue::QueueKey AdmissionQueue::ChooseQueue(const PlannedStream& stream
   const Region& region = *stream.region;
   if (shortage.reason == RefusalReason::kUnmeasured) return {QueueKind::kProbe, region.index};
   const std::optional<ResourceId> link = shortage.resource;
-  if (link ? shortage.exceeds_empty_resource : HasRelaysForAdmission(ledger_.topology(), region)) {
+  if (link ? shortage.exceeds_empty_resource : HasRelaysForAdmission(region)) {
     return {QueueKind::kRecovery, region.index, {}, stream.title_version()};
   }
   if (!link || std::ranges::binary_search(region.relays, link->node))

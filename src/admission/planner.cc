@@ -211,9 +211,11 @@ void Planner::ClearTitleDemand(std::string_view title_id) {
 
 PlanOutcome Planner::AdmitStream(StreamId id, std::shared_ptr<const PlacedTitle> title,
                                  const pb::StreamRequest& request, Duration max_wait,
-                                 LedgerTime now, uint64_t viewer_key, bool queues_for_probe) {
+                                 LedgerTime now, uint64_t viewer_key, bool queues_for_probe,
+                                 std::optional<NodeIndex> preferred_relay) {
   Components& state = components_->AdvanceTo(now);
   PlannedStream stream = MakeStream(state.ledger, id, std::move(title), request);
+  stream.preferred_relay = preferred_relay;
   if (auto refusal = CheckPosition(*stream.title->title, stream.requested_position))
     return *refusal;
   if (auto refusal = SetPlayableRenditions(stream)) return *refusal;

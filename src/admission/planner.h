@@ -48,10 +48,13 @@ class Planner {
   // The new state is STREAM_ADMITTED or STREAM_QUEUED. `viewer_key` is equal in the requests of one
   // viewer, or 0 if the viewer is unknown. Capacity that is not measured yet gives kUnmeasured,
   // unless `queues_for_probe` is set and `max_wait` permits queueing. If neither holds, so does
-  // capacity that other shards can give; see RequestsSpare.
+  // capacity that other shards can give; see RequestsSpare. `preferred_relay` is the relay that the
+  // viewer has called, and may be any index. The stream gets it unless it is unfit or would waste
+  // capacity; see NodeRanker::RankRelays.
   PlanOutcome AdmitStream(StreamId id, std::shared_ptr<const PlacedTitle> title,
                           const pb::StreamRequest& request, Duration max_wait, LedgerTime now,
-                          uint64_t viewer_key = 0, bool queues_for_probe = false);
+                          uint64_t viewer_key = 0, bool queues_for_probe = false,
+                          std::optional<NodeIndex> preferred_relay = std::nullopt);
   // SeekStream and ContinueStream are refused for capacity only if the stream is parked or
   // suspended. They leave a relay that is not kUp, and ContinueStream leaves `failed_relay`, using
   // the reserved backup if needed. A seek that must wait for a cache fill leaves the stream paused

@@ -107,6 +107,7 @@ struct PlannedStream {
   bool awaits_burst = false;      // Likewise.
   Duration guard_margin{};        // See protocol/guard_margin.h.
   RenditionRange renditions;
+  std::optional<NodeIndex> preferred_relay;  // The relay that took the play. Not in the log.
 
   Reservation reservation;
   Keyframe first_keyframe;  // Of reservation.splices; StreamTable keeps it, for every reply.

@@ -31,6 +31,8 @@ void Topology::SetNode(NodeIndex index, const NodeDescription& description) {
 }
 
 void Topology::SummarizeRelays(Region& region) const {
+  region.up_relay_count =
+      std::ranges::count_if(region.relays, [this](NodeIndex relay) { return IsUp(relay); });
   region.active_relay_count =
       std::ranges::count_if(region.relays, [this](NodeIndex relay) { return KeepsStreams(relay); });
   region.existing_relay_count = std::ranges::count_if(

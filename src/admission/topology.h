@@ -19,6 +19,7 @@ struct Region {
   std::string name;
   uint32_t index = 0;
   std::vector<NodeIndex> relays;
+  ptrdiff_t up_relay_count = 0;
   ptrdiff_t active_relay_count = 0;  // Neither down nor draining.
   size_t existing_relay_count = 0;   // Without the removed ones.
   bool sends_bursts = true;          // Every relay does, unless it is down.

@@ -34,7 +34,8 @@ class CapacityRun {
         cluster_(cluster),
         titles_(titles),
         planner_(cluster.admission, 0, scenario.seed),
-        network_(cluster, planner_) {}
+        network_(cluster, planner_),
+        random_(DeriveSeed(scenario.seed, 1)) {}
 
   CapacityReport Run(RequestSource& requests, const ProgressReporter& report_progress) {
     std::optional<ViewerRequest> request = requests.ReadNext();
@@ -58,6 +59,7 @@ class CapacityRun {
   struct Viewer {
     const Title* title = nullptr;
     Bytes buffer_size;
+    std::optional<NodeIndex> called_relay;
     pb::StreamState state = pb::STREAM_ENDED;
     int rendition = 0;
     LedgerTime clock_origin{};
@@ -102,17 +104,20 @@ class CapacityRun {
     if (viewers_.contains(id)) ApplyOutcome(planner_.EndStream(id, pb::CAUSE_STOP, now_));
     const auto placed = titles_.FindById(FormatGeneratedTitleId(request.title_index));
     if (!placed) return;
-    const Viewer viewer{placed->title.get(), request.buffer_size};
+    const std::string& region = cluster_.regions[request.region_index].name;
+    const Viewer viewer{placed->title.get(), request.buffer_size,
+                        network_.DrawRelay(region, random_)};
     CountDecision(viewer, &DecisionCounts::request_count);
 
     pb::StreamRequest message;
-    message.set_region(cluster_.regions[request.region_index].name);
+    message.set_region(region);
     message.set_client_buffer_bytes(request.buffer_size.count());
     message.set_awaits_burst(true);
     message.set_position_us(ConvertPosition(*viewer.title, request).count());
     if (!report_.first_bottleneck) FindBottleneck(id, placed, message);
     const PlanOutcome outcome =
-        planner_.AdmitStream(id, placed, message, cluster_.admission.default_queue_wait, now_);
+        planner_.AdmitStream(id, placed, message, cluster_.admission.default_queue_wait, now_,
+                             /*viewer_key=*/0, /*queues_for_probe=*/false, viewer.called_relay);
     if (const auto* refusal = std::get_if<Refusal>(&outcome)) {
       if (refusal->resource) network_.CountRefusal(*refusal->resource);
       return CountDecision(viewer, &DecisionCounts::refused_count);
@@ -215,6 +220,9 @@ class CapacityRun {
     if (cause == pb::CAUSE_PLAY || cause == pb::CAUSE_DEQUEUE) {
       CountDecision(viewer,
                     is_admitted ? &DecisionCounts::admitted_count : &DecisionCounts::queued_count);
+      if (is_admitted && summary.path->relay != viewer.called_relay) {
+        CountDecision(viewer, &DecisionCounts::redirected_count);
+      }
     } else if (cause == pb::CAUSE_QUEUE_TIMEOUT) {
       CountDecision(viewer, &DecisionCounts::refused_count);
       ++report_.queue_timeout_count;
@@ -272,6 +280,7 @@ class CapacityRun {
   const TitleRegistry& titles_;
   Planner planner_;
   PlannedNetwork network_;
+  Random random_;
   LedgerTime now_{};
   boost::unordered_flat_map<StreamId, Viewer> viewers_;
   std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;

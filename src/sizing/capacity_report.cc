@@ -17,15 +17,18 @@ std::string FormatTime(Duration time) {
 
 std::string FormatPercent(double fraction) { return fmt::format("{:.1f}%", 100 * fraction); }
 
+std::string FormatShare(int64_t count, int64_t total_count) {
+  return FormatPercent(static_cast<double>(count) /
+                       static_cast<double>(std::max<int64_t>(total_count, 1)));
+}
+
 std::string FormatRow(std::string_view label, const auto&... cells) {
   return (fmt::format("{:<26}", label) + ... + fmt::format("{:>14}", cells)) + '\n';
 }
 
 std::string FormatDecisionRow(std::string_view label, const DecisionCounts& counts) {
-  const double refused_fraction = static_cast<double>(counts.refused_count) /
-                                  static_cast<double>(std::max<int64_t>(counts.request_count, 1));
   return FormatRow(label, counts.request_count, counts.admitted_count, counts.queued_count,
-                   counts.refused_count, FormatPercent(refused_fraction));
+                   counts.refused_count, FormatShare(counts.refused_count, counts.request_count));
 }
 
 std::string FormatDecisionTable(const CapacityReport& report) {
@@ -67,6 +70,7 @@ json::object EncodeDecisions(const DecisionCounts& counts, json::object object =
   object["admitted_count"] = counts.admitted_count;
   object["queued_count"] = counts.queued_count;
   object["refused_count"] = counts.refused_count;
+  object["redirected_count"] = counts.redirected_count;
   return object;
 }
 
@@ -85,10 +89,12 @@ std::string FormatCapacityText(const CapacityReport& report) {
   return fmt::format(
       "Viewers carried throughout the window: {}, of them {} at the top rendition\n"
       "First bottleneck: {}\n"
+      "Admitted plays redirected to another relay: {}\n"
       "Downgrades: {}; upgrades: {}; refused seeks: {}; queue timeouts: {}; longest startup: "
       "{:.1f} s\n\n{}\n{}\n{}",
       report.min_playing_count, report.min_top_rendition_count,
       bottleneck ? bottleneck->resource + " at " + FormatTime(bottleneck->time) : "none",
+      FormatShare(report.decisions.redirected_count, report.decisions.admitted_count),
       report.downgrade_count, report.upgrade_count, report.refused_seek_count,
       report.queue_timeout_count, ToSeconds(report.max_startup_delay), FormatResourceTable(report),
       FormatDecisionTable(report), FormatTimeline(report.samples));

@@ -16,6 +16,7 @@ struct DecisionCounts {
   int64_t admitted_count = 0;
   int64_t queued_count = 0;
   int64_t refused_count = 0;
+  int64_t redirected_count = 0;  // Admitted on another relay than the one that the viewer called.
 };
 
 // The state of the network at one time.

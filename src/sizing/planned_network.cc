@@ -24,6 +24,7 @@ PlannedNetwork::PlannedNetwork(const ClusterConfig& cluster, Planner& planner) :
   for (const RelayConfig& relay : cluster.relays) {
     const NodeIndex node = AddNode({relay.name, pb::ROLE_RELAY, relay.region, relay.buffer_size},
                                    relay.egress, relay.ingress);
+    relays_by_region_[relay.region].push_back(node);
     AddResource(kRelayIngress, {node, ResourceKind::kIngress}, ComputeGoodputBps(relay.ingress));
     AddResource(kRelayBuffer, {node, ResourceKind::kBuffer}, relay.buffer_size.count());
     AddResource(kRelayEgress, {node, ResourceKind::kEgress}, ComputeGoodputBps(relay.egress));
@@ -61,6 +62,13 @@ void PlannedNetwork::AddResource(size_t class_index, ResourceId resource, int64_
   classes_[class_index].resources.push_back(resource);
   classes_[class_index].total_capacity += capacity;
   class_indices_[resource] = class_index;
+}
+
+std::optional<NodeIndex> PlannedNetwork::DrawRelay(const std::string& region,
+                                                   Random& random) const {
+  const auto relays = relays_by_region_.find(region);
+  if (relays == relays_by_region_.end()) return std::nullopt;
+  return relays->second[random.DrawIndex(relays->second.size())];
 }
 
 void PlannedNetwork::CountRefusal(ResourceId resource) {

@@ -2,6 +2,7 @@
 
 #include "admission/planner.h"
 #include "base/cluster_config.h"
+#include "base/random.h"
 #include "sizing/capacity_report.h"
 
 namespace wavelength {
@@ -13,6 +14,8 @@ class PlannedNetwork {
   // Adds them to `planner`, which must outlive this object.
   PlannedNetwork(const ClusterConfig& cluster, Planner& planner);
 
+  // A uniformly random relay of `region`, if it has any.
+  std::optional<NodeIndex> DrawRelay(const std::string& region, Random& random) const;
   void CountRefusal(ResourceId resource);
   void SampleUsage(Rate played_rate, LedgerTime now);
   std::vector<ResourceClassUsage> ComputeMeanUsage() const;
@@ -31,6 +34,7 @@ class PlannedNetwork {
   void AddResource(size_t class_index, ResourceId resource, int64_t capacity);
 
   Planner& planner_;
+  std::map<std::string, std::vector<NodeIndex>> relays_by_region_;
   NodeIndex node_count_ = 0;
   std::vector<ResourceClass> classes_{
       {{"origin egress", 0}}, {{"relay ingress", 0}}, {{"relay buffer"}}, {{"relay egress", 0}}};

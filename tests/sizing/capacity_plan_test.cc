@@ -63,6 +63,7 @@ TEST(CapacityPlanTest, AdmitsEveryPlayOnAnAmpleNetwork) {
   const CapacityReport report = RunPlan(scenario);
   EXPECT_NEAR(report.decisions.request_count, 1200, 150);
   EXPECT_EQ(report.decisions.admitted_count, report.decisions.request_count);
+  EXPECT_LT(report.decisions.redirected_count, report.decisions.request_count / 50);
   EXPECT_THAT(FormatCapacityText(report), testing::HasSubstr("First bottleneck: none"));
   EXPECT_TRUE(FormatCapacityJson(report).at("first_bottleneck").is_null());
 }
@@ -85,6 +86,7 @@ TEST(CapacityPlanTest, ProfileFillsWhatTheBackupsLeaveAndBeatsPeak) {
   // One of the three relays' capacity is spare.
   EXPECT_THAT(*profile.resource_classes.back().played_fraction,
               testing::AllOf(testing::Gt(0.55), testing::Lt(2.0 / 3)));
+  EXPECT_GT(profile.decisions.redirected_count, 0);
   EXPECT_LT(profile.queue_timeout_count, profile.decisions.queued_count / 20);
 }
 

@@ -16,6 +16,10 @@ constexpr double kAmpleFreeFraction = 0.1;
 // memory, which grows with the number of such pairs, and leaves a spare of about 2%.
 constexpr size_t kMaxBackupPartnerCount = 64;
 
+// A preferred relay needs this fraction of the best relay's free capacity, so that all relays of a
+// region become full together. A fetch that a copy would save needs as much of each link free.
+constexpr double kMinPreferredFreeFraction = 0.5;
+
 constexpr std::array kRelayResourceKinds{ResourceKind::kEgress, ResourceKind::kIngress,
                                          ResourceKind::kBuffer};
 
@@ -50,6 +54,14 @@ class TopNodes {
 };
 
 }  // namespace
+
+bool HasUpRelay(const Topology& topology, const PlannedStream& stream) {
+  if (stream.region->up_relay_count > 0) return true;
+  // These two may have moved to another region.
+  const StreamPath& path = stream.reservation.path;
+  return stream.reservation.has_path() &&
+         (topology.IsUp(path.relay) || topology.IsUp(path.backup_relay.value_or(kNoNode)));
+}
 
 // The free fraction of the resource; below -1 if it is closed or has not been measured.
 double NodeRanker::ScoreResource(LedgerResource& resource) {
@@ -129,6 +141,38 @@ NodeList NodeRanker::AppendCachingRelays(const Reservation& draft, NodeList rank
   return best.AppendTo(std::move(ranked));
 }
 
+bool NodeRanker::IsClosed(NodeIndex relay) {
+  return std::ranges::any_of(kRelayResourceKinds, [&](ResourceKind kind) {
+    return FindClosure(ledger_.GetResource({relay, kind}).budget, rules_, ledger_.now())
+        .has_value();
+  });
+}
+
+bool NodeRanker::AcceptsPreferredRelay(const Reservation& draft, const NodeList& origins,
+                                       NodeIndex best_relay) {
+  const std::optional<NodeIndex> relay = stream_.preferred_relay;
+  if (stream_.reservation.has_path() || !IsEligible(relay) ||
+      topology_.FindRegionOfRelay(*relay) != stream_.region) {
+    return false;
+  }
+  const auto has_copy = [&](NodeIndex node) {
+    return cache_.FindUsableFill(stream_, draft, node) != 0;
+  };
+  const auto is_ample = [&](LedgerResource* link) {
+    return ScoreResource(*link) >= kMinPreferredFreeFraction;
+  };
+  const bool is_cached = has_copy(*relay);
+  if (!is_cached && has_copy(best_relay) &&
+      !std::ranges::all_of(ledger_.ListFetchLinks(origins.front(), *relay), is_ample)) {
+    return false;
+  }
+  const auto score_relay = [&](NodeIndex node) {
+    return is_cached ? ScoreResource(ledger_.GetResource({node, ResourceKind::kEgress}))
+                     : ScoreRelay(node, origins);
+  };
+  return score_relay(*relay) > kMinPreferredFreeFraction * std::max(score_relay(best_relay), 0.0);
+}
+
 // The shortage if each of `nodes` is not up, or lacks `floor` on one of its `links`.
 PlacementFailure NodeRanker::CheckAnyNode(std::span<const NodeIndex> nodes,
                                           std::span<const ResourceKind> links, LoadUnits floor) {
@@ -182,12 +226,30 @@ NodeList NodeRanker::RankRelays(const Reservation& draft, const NodeList& origin
     if (score > kAmpleFreeFraction && ++ample_count == kMaxRankedRelayCount) break;
   }
   ranked = best.AppendTo(std::move(ranked));
+  if (!ranked.empty() && AcceptsPreferredRelay(draft, origins, ranked.front())) {
+    std::erase(ranked, *stream_.preferred_relay);
+    ranked.insert(ranked.begin(), *stream_.preferred_relay);
+  }
   if (ranked.empty() && rules_.priority >= Priority::kUrgent && rules_.avoided_node &&
       topology_.IsUp(*rules_.avoided_node) &&
       std::ranges::binary_search(relays, *rules_.avoided_node)) {
     ranked.push_back(*rules_.avoided_node);
   }
   return ranked;
+}
+
+NodeList NodeRanker::ListOtherRelays(const NodeList& tried_relays) {
+  const LoadUnits floor = ledger_.scale().ConvertLoad(stream_.GetFloor().count());
+  NodeList relays;
+  for (const NodeIndex relay : stream_.region->relays) {
+    LedgerResource& egress = ledger_.GetResource({relay, ResourceKind::kEgress});
+    if (IsEligible(relay) && std::ranges::count(tried_relays, relay) == 0 &&
+        !FindClosure(egress.budget, rules_, ledger_.now()) &&
+        egress.FindHeadroom() >= floor + ComputeSeekHeadroom(egress, rules_)) {
+      relays.push_back(relay);
+    }
+  }
+  return relays;
 }
 
 NodeList NodeRanker::RankOrigins() {
@@ -232,7 +294,7 @@ NodeList NodeRanker::RankOrigins() {
   return ranked;
 }
 
-NodeList NodeRanker::RankBackupRelays(const Reservation& draft) {
+NodeList NodeRanker::RankBackupRelays(const Reservation& draft, bool lists_all) {
   const NodeIndex primary = draft.path.relay;
   const auto can_supply = [&](NodeIndex relay) {
     return !draft.is_cached() || cache_.FindUsableFill(stream_, draft, relay) != 0;
@@ -252,7 +314,7 @@ NodeList NodeRanker::RankBackupRelays(const Reservation& draft) {
   }
   const NodeList& relays = draft.is_cached() ? caching_relays : stream_.region->relays;
   const std::span<const float> shares = ledger_.GetBackupShares(primary);
-  TopNodes best(kMaxRankedRelayCount);
+  TopNodes best(lists_all ? kMaxBackupPartnerCount : kMaxRankedRelayCount);
   size_t index = std::ranges::upper_bound(relays, primary) - relays.begin();
   size_t partner_count = 0;
   for (size_t i = 0; i < relays.size() && partner_count < kMaxBackupPartnerCount; ++i) {
@@ -264,10 +326,13 @@ NodeList NodeRanker::RankBackupRelays(const Reservation& draft) {
     const double score = -shares[relay];
     const bool is_candidate = best.AcceptsScore(score);
     if (is_candidate && !can_supply(relay)) continue;
-    ++partner_count;
+    // A closed relay gets no new backups, so its share becomes the least.
+    const bool is_closed = is_candidate && IsClosed(relay);
+    if (!is_closed) ++partner_count;
     if (!is_candidate) continue;
     LedgerResource& egress = ledger_.GetResource({relay, ResourceKind::kEgress});
-    best.Add(relay, egress.budget.measured == 0 || egress.FindHeadroom() < 0 ? score - 1 : score);
+    const bool is_blocked = is_closed || egress.budget.measured == 0 || egress.FindHeadroom() < 0;
+    best.Add(relay, is_blocked ? score - 1 : score);
   }
   return best.AppendTo(std::move(ranked));
 }
@@ -290,6 +355,7 @@ NodeList NodeRanker::RankBackupOrigins(NodeIndex primary, NodeList origins) {
 }
 
 PlacementFailure NodeRanker::CheckHeadroom() {
+  if (!HasUpRelay(topology_, stream_)) return kUnavailableNodeShortage;
   const LoadUnits floor = ledger_.scale().ConvertLoad(stream_.GetFloor().count());
   const std::span links(kRelayResourceKinds);
   if (auto failure = CheckAnyNode(stream_.region->relays, links.first(2), floor)) {

@@ -29,8 +29,11 @@ class PathSearch {
 
   PlacementFailure Run() {
     if (origins_.empty() && !SelectUnusedOrigin()) return shortage_;
-    const bool is_placed = std::ranges::any_of(ranker_.RankRelays(draft_, origins_),
-                                               std::bind_front(&PathSearch::TryRelay, this));
+    const auto try_relay = std::bind_front(&PathSearch::TryRelay, this);
+    const NodeList relays = ranker_.RankRelays(draft_, origins_);
+    const bool is_placed =
+        std::ranges::any_of(relays, try_relay) ||
+        (ShouldTryOtherRelays() && std::ranges::any_of(ranker_.ListOtherRelays(relays), try_relay));
     for (const auto& [link, load] : check_.unmeasured_loads()) {
       ledger_.AddUnmeasuredDemand(link, load);
     }
@@ -58,8 +61,19 @@ class PathSearch {
     return !origins_.empty();
   }
 
+  // A play is refused only if no relay fits. One that lacks only a measurement waits for a probe.
+  bool ShouldTryOtherRelays() const {
+    return rules_.priority == Priority::kAdmission &&
+           shortage_.reason != RefusalReason::kUnmeasured &&
+           (!are_origins_full_ || streams_.cache().HasCopies(stream_.title_version()));
+  }
+
   bool TryRelay(NodeIndex relay) {
     if (lacks_origin_ && !streams_.cache().HasCompleteCopy(stream_.title_version(), relay)) {
+      return false;
+    }
+    if (are_origins_full_ && rules_.priority == Priority::kAdmission &&
+        streams_.cache().FindCopy(stream_.title_version(), relay) == nullptr) {
       return false;
     }
     draft_.path = {.relay = relay, .origin = origins_.front()};
@@ -146,10 +160,18 @@ class PathSearch {
   PlacementFailure ChooseBackupRelay() {
     if (draft_.is_cache_fill()) return std::nullopt;
     const NodeList relays = ranker_.RankBackupRelays(draft_);
-    const auto failure = TryNodes(relays, {RefusalReason::kNoBackup}, [&](NodeIndex relay) {
+    const auto check_relay = [&](NodeIndex relay) {
       draft_.path.backup_relay = relay;
       return check_.CheckPart(PathPart::kBackupRelay);
-    });
+    };
+    auto failure = TryNodes(relays, {RefusalReason::kNoBackup}, check_relay);
+    if (!FitResult{failure}.fits_limit() && rules_.priority == Priority::kAdmission) {
+      NodeList other_relays = ranker_.RankBackupRelays(draft_, /*lists_all=*/true);
+      std::erase_if(other_relays,
+                    [&](NodeIndex relay) { return std::ranges::count(relays, relay) > 0; });
+      const FitResult fit{TryNodes(other_relays, *failure, check_relay)};
+      if (fit.fits_limit()) failure = fit.failure;
+    }
     if (!failure) return std::nullopt;
     draft_.path.backup_relay.reset();
     if (rules_.requires_backup_relay) return failure;
@@ -217,7 +239,7 @@ class PathSearch {
   NodeList origins_;
   bool lacks_origin_ = false;      // Then origins_ has only unavailable nodes.
   bool are_origins_full_ = false;  // Then only a relay that caches the title can help.
-  Shortage shortage_{RefusalReason::kNodeUnavailable};
+  Shortage shortage_ = kUnavailableNodeShortage;
 };
 
 // A playback that a stall or a failure has interrupted needs the most reliable plan instead, and a
@@ -271,6 +293,9 @@ PlacementFailure StreamPlacer::ChangePath(const PlannedStream& stream, Placement
 PlacementFailure StreamPlacer::PlanRendition(const PlannedStream& stream,
                                              const PlaybackPosition& position, uint32_t rendition,
                                              PlacementRules rules, const SendOptions& options) {
+  if (!position.is_connected && !rules.required_relay && !HasUpRelay(ledger_.topology(), stream)) {
+    return kUnavailableNodeShortage;
+  }
   const auto switched = SwitchRendition(stream, position, rendition);
   auto draft = switched ? DraftJoinedSend(ledger_, stream, *switched, options) : std::nullopt;
   if (!draft) return kScheduleShortage;

@@ -66,6 +66,8 @@ struct Shortage {
 // No schedule keeps the client's buffer from an underflow or an overflow.
 inline constexpr Shortage kScheduleShortage{RefusalReason::kBufferTooSmall};
 
+inline constexpr Shortage kUnavailableNodeShortage{RefusalReason::kNodeUnavailable};
+
 // Empty on success.
 using PlacementFailure = std::optional<Shortage>;
 

@@ -1,5 +1,7 @@
 #include "admission/placement/playback_planner.h"
 
+#include "admission/placement/candidates.h"
+
 namespace wavelength {
 namespace {
 
@@ -26,7 +28,7 @@ bool AwaitsFill(const CacheIndex& cache, const PlannedStream& stream,
 bool HasUnavailableNode(const Topology& topology, const PlannedStream& stream) {
   const auto is_up = std::bind_front(&Topology::IsUp, &topology);
   return !std::ranges::all_of(topology.FindOrigins(*stream.title), is_up) ||
-         !std::ranges::all_of(stream.region->relays, is_up);
+         stream.region->up_relay_count < std::ssize(stream.region->relays);
 }
 
 // kLate and kAboutToStall, for a stream whose relay has stopped sending.
@@ -204,6 +206,7 @@ PlanResult PlaybackPlanner::PlanFailover(const PlannedStream& stream, PlaybackPo
 }
 
 PlanResult PlaybackPlanner::PlanDrain(const PlannedStream& stream, PlaybackPosition& position) {
+  if (!HasUpRelay(ledger_.topology(), stream)) return kUnavailableNodeShortage;
   return OptionSearch(ledger_, streams_.cache(), placer_, stream, position)
       .Run(pb::CAUSE_DRAIN, situation::kDrain | situation::kKeepsRendition,
            {.avoided_node = stream.reservation.path.relay});
@@ -221,6 +224,10 @@ PlanResult PlaybackPlanner::PlanContinuation(const PlannedStream& stream,
   }
   const Reservation& former = stream.reservation;
   const NodeIndex relay = former.path.relay;
+  const NodeIndex kept_relay = required_relay.value_or(former.has_path() ? relay : kNoNode);
+  if (!HasUpRelay(ledger_.topology(), stream) && !ledger_.topology().AcceptsPlans(kept_relay)) {
+    return kUnavailableNodeShortage;
+  }
   position.is_connected &=
       former.has_path() && relay != avoided_node && ledger_.topology().AcceptsPlans(relay);
   Situation facts = 0;

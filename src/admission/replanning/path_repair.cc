@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "admission/placement/candidates.h"
+
 namespace wavelength {
 namespace {
 
@@ -86,7 +88,7 @@ void PathRepair::UpdateLinksWithoutSpare() {
 
 bool PathRepair::MayNeedRepair(const StreamTableEntry& entry) const {
   const StreamPath& path = entry.path;
-  if (IsPausedOnLostRelay(topology_, entry)) return true;
+  if (IsPausedOnLostRelay(topology_, entry)) return HasUpRelay(topology_, *entry.stream);
   if (!topology_.AcceptsPlans(path.relay)) return false;
   if (damaged_versions_.contains(entry.title_version) || entry.is_cached) return true;
   for (const LedgerResource* link : links_without_spare_) {
