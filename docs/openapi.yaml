@@ -1,8 +1,10 @@
 openapi: 3.1.0
 info:
-  title: Wavelength controller API
+  title: Wavelength API
   version: "1"
-  description: Any controller accepts any request. api.md explains the behavior.
+  description: >-
+    Any controller accepts any request, and any relay those of viewers. api.md explains the behavior,
+    and the media response that a relay can give to a request with `with_media`.
 
 paths:
   /v1/streams:
@@ -11,6 +13,7 @@ paths:
       security: [{}, {viewerToken: []}]
       parameters:
         - {name: awaits_burst, in: query, schema: {enum: [0, 1]}}
+        - {name: with_media, in: query, schema: {enum: [0, 1]}}
         - {name: Idempotency-Key, in: header, schema: {type: string}}
         - {name: sequence, in: query, schema: {type: integer}}
       requestBody:
@@ -203,6 +206,23 @@ paths:
               schema:
                 properties:
                   urls: {type: array, items: {type: string}}
+  /v1/relays:
+    get:
+      summary: The relays of a region to which a viewer may send its calls
+      parameters:
+        - {name: region, in: query, schema: {type: string}}
+      responses:
+        "200":
+          description: Sorted by name. The list is empty while the region has no relay
+          content:
+            application/json:
+              schema:
+                properties:
+                  region: {type: string}
+                  relays:
+                    type: array
+                    items: {properties: {name: {type: string}, url: {type: string}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/leader:
     get:
       summary: The author of the newest log batch that this controller knows

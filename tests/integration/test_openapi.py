@@ -80,8 +80,8 @@ def test_every_operation_matches_its_description(cluster, tmp_path):
     call("get", "/v1/resources/{link}", 200, link="relay-0%2Fegress")
     setting = {"kind": "cap", "target": "relay-0%2Fegress"}
     call("put", "/v1/settings/{kind}/{target}", 204, {"rate_bps": 10**8}, **setting)
-    for name in ("titles", "regions", "controllers", "leader", "resources", "monitor", "events",
-                 "log", "log/state"):
+    for name in ("titles", "regions", "controllers", "relays", "leader", "resources", "monitor",
+                 "events", "log", "log/state"):
         call("get", f"/v1/{name}", 200)
     call("delete", "/v1/settings/{kind}/{target}", 204, **setting)
     call("post", "/v1/catalog/fence", 200)

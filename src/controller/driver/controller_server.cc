@@ -41,10 +41,13 @@ class RunningController final : public ControllerServer {
 
   Status StartListeners() {
     const NodeCredentials& credentials = inputs_.credentials;
-    const auto serve_node = [this](StreamSocket socket, const AuthenticatedPeer& peer) {
-      return core_.ServeNode(std::move(socket), NodeAuthorizer(peer, self_.shard, settings_));
-    };
     const int thread_count = ChooseViewerThreadCount();
+    const HttpRouter router = MakeRouter();
+    call_server_ = std::make_unique<RelayedCallServer>(router, (thread_count + 1) / 2, relays_);
+    const auto serve_node = [this](StreamSocket socket, const AuthenticatedPeer& peer) {
+      return core_.ServeNode(std::move(socket), NodeAuthorizer(peer, self_.shard, settings_),
+                             *call_server_);
+    };
     ListenOptions node_options = MakeListenOptions(self_, self_.control_port, credentials);
     node_options.thread_count = (thread_count + 1) / 2;
     WL_ASSIGN_OR_RETURN(node_server_,
@@ -60,7 +63,7 @@ class RunningController final : public ControllerServer {
     http_options.listen.is_preferred_peer =
         std::bind_front(&AdmittedAddresses::Contains, &admitted_addresses_);
     http_options.allows_cross_origin = true;
-    WL_ASSIGN_OR_RETURN(http_server_, StartHttpServer(http_options, MakeRouter()));
+    WL_ASSIGN_OR_RETURN(http_server_, StartHttpServer(http_options, router));
     return {};
   }
 
@@ -69,6 +72,7 @@ class RunningController final : public ControllerServer {
     HttpRouter router;
     AddStreamRoutes(router, context_);
     AddTitleRoutes(router, context_);
+    AddRelayRoutes(router, context_);
     AddOperatorRoutes(router, context_);
     AddSettingRoutes(router, context_);
     AddAuditRoutes(router, context_);
@@ -181,6 +185,7 @@ class RunningController final : public ControllerServer {
   LeaderDirectory leaders_{config_, self_, peer_client_, fence_};
   ShardRouter shard_router_{config_, self_, secret_, leaders_, peer_client_};
   AdmittedAddresses admitted_addresses_;
+  RelayDirectory relays_;
   SettingsView settings_;
   EventReporter events_{config_, self_, leaders_, peer_client_, inputs_.operator_token, metrics_};
   EventFormatter formatter_{inputs_.titles->registry()};
@@ -221,6 +226,7 @@ class RunningController final : public ControllerServer {
                             .leaders = leaders_,
                             .shard_router = shard_router_,
                             .admitted_addresses = admitted_addresses_,
+                            .relays = relays_,
                             .monitor = monitor_,
                             .recorder = recorder_,
                             .formatter = formatter_,
@@ -235,6 +241,7 @@ class RunningController final : public ControllerServer {
       StartPeriodicThread([this](const std::stop_token&) { return relay_checker_.RunStep(); });
   std::jthread foreign_shard_thread_ =
       StartPeriodicThread([this](const std::stop_token&) { return foreign_shards_.RunStep(); });
+  std::unique_ptr<RelayedCallServer> call_server_;
   std::unique_ptr<TcpServer> node_server_;
   std::unique_ptr<TcpServer> http_server_;
 };

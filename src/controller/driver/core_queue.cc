@@ -24,18 +24,30 @@ constexpr Duration kMaxInputDelay = 1s;
 
 }  // namespace
 
+CoreQueue::Job CoreQueue::FairQueue::PopJob() {
+  const size_t index = active_indexes.front();
+  active_indexes.pop_front();
+  Job job = std::move(flows[index].front().job);
+  flows[index].pop_front();
+  if (!flows[index].empty()) active_indexes.push_back(index);
+  return job;
+}
+
 bool CoreQueue::TryPush(CorePriority priority, Job job, Instant now) {
-  const auto index = static_cast<size_t>(priority);
+  const QueueLimits& limits = kLimits[static_cast<size_t>(priority)];
   {
     const std::lock_guard lock(mutex_);
-    std::deque<Entry>& queue = queues_[index];
-    if (queue.empty()) last_empty_times_[index] = now;
-    const bool is_burst = now - last_empty_times_[index] <= kLimits[index].max_burst_time;
-    if (queue.size() >= kLimits[index].max_length / (is_burst ? 1 : 8)) {
+    FairQueue& queue = queues_[static_cast<size_t>(priority)];
+    if (queue.IsEmpty()) queue.last_empty_time = now;
+    if (job.flow_index >= queue.flows.size()) queue.flows.resize(job.flow_index + 1);
+    std::deque<Entry>& flow = queue.flows[job.flow_index];
+    const bool is_burst = now - queue.last_empty_time <= limits.max_burst_time;
+    if (flow.size() * queue.active_indexes.size() >= limits.max_length / (is_burst ? 1 : 8)) {
       has_refused_input_ |= priority != CorePriority::kPlay;
       return false;
     }
-    queue.push_back({std::move(job), now});
+    if (flow.empty()) queue.active_indexes.push_back(job.flow_index);
+    flow.push_back({std::move(job), now});
   }
   job_added_.notify_one();
   return true;
@@ -44,13 +56,13 @@ bool CoreQueue::TryPush(CorePriority priority, Job job, Instant now) {
 std::vector<CoreQueue::Job> CoreQueue::TakeJobs(Duration timeout) {
   std::unique_lock lock(mutex_);
   job_added_.wait_for(lock, timeout,
-                      [&] { return !std::ranges::all_of(queues_, &std::deque<Entry>::empty); });
+                      [&] { return !std::ranges::all_of(queues_, &FairQueue::IsEmpty); });
   std::vector<Job> jobs;
   for (size_t index = 0; index < queues_.size(); ++index) {
-    std::deque<Entry>& queue = queues_[index];
-    for (size_t count = 0; count < kLimits[index].max_jobs_per_turn && !queue.empty(); ++count) {
-      jobs.push_back(std::move(queue.front().job));
-      queue.pop_front();
+    const size_t max_job_count = jobs.size() + kLimits[index].max_jobs_per_turn;
+    while (jobs.size() < max_job_count && !queues_[index].IsEmpty()) {
+      Job job = queues_[index].PopJob();
+      if (!job.is_claimed || !job.is_claimed->exchange(true)) jobs.push_back(std::move(job));
     }
   }
   return jobs;
@@ -58,14 +70,16 @@ std::vector<CoreQueue::Job> CoreQueue::TakeJobs(Duration timeout) {
 
 bool CoreQueue::IsEmpty() {
   const std::lock_guard lock(mutex_);
-  return std::ranges::all_of(queues_, &std::deque<Entry>::empty);
+  return std::ranges::all_of(queues_, &FairQueue::IsEmpty);
 }
 
 bool CoreQueue::CheckForMissedInput(Instant now) {
   const std::lock_guard lock(mutex_);
   const auto is_overdue = [&](CorePriority priority) {
-    const std::deque<Entry>& queue = queues_[static_cast<size_t>(priority)];
-    return !queue.empty() && now - queue.front().arrival_time > kMaxInputDelay;
+    const FairQueue& queue = queues_[static_cast<size_t>(priority)];
+    return std::ranges::any_of(queue.active_indexes, [&](size_t index) {
+      return now - queue.flows[index].front().arrival_time > kMaxInputDelay;
+    });
   };
   return std::exchange(has_refused_input_, false) || is_overdue(CorePriority::kNodeMessage) ||
          is_overdue(CorePriority::kCall);

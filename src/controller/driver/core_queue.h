@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <condition_variable>
 #include <deque>
 #include <functional>
@@ -20,7 +21,8 @@ enum class CorePriority {
   kPlay,
 };
 
-// The work that other threads give the core thread: one bounded FIFO queue for each priority.
+// The work that other threads give the core thread: one bounded queue for each priority. The flows
+// of a queue take turns, and each is FIFO, so that no region can take another's share of the core.
 // Thread-safe.
 class CoreQueue {
  public:
@@ -30,10 +32,14 @@ class CoreQueue {
     std::shared_ptr<const void> input;
     size_t input_size = 0;
     uint64_t stream_id = 0;
+    size_t flow_index = 0;  // Small, since it indexes a vector.
+    // Optional, and kept alive by `input`. TakeJobs sets it, and discards the job if its submitter
+    // has withdrawn it by setting it first.
+    std::atomic<bool>* is_claimed = nullptr;
   };
 
-  // Returns false, without adding `job`, if its queue is too long. A queue may grow longer in a
-  // burst than under a lasting overload, where its length adds only delay.
+  // Returns false, without adding `job`, if its flow has its share of the queue's length. A queue
+  // may grow longer in a burst than under a lasting overload, where its length adds only delay.
   bool TryPush(CorePriority priority, Job job, Instant now);
 
   // Waits up to `timeout` for a job, and then takes a bounded number of each priority.
@@ -50,11 +56,18 @@ class CoreQueue {
     Job job;
     Instant arrival_time;
   };
+  struct FairQueue {
+    std::deque<std::deque<Entry>> flows;
+    std::deque<size_t> active_indexes;  // Of the flows with entries, in the order of their turns.
+    Instant last_empty_time;
+
+    bool IsEmpty() const { return active_indexes.empty(); }
+    Job PopJob();
+  };
 
   std::mutex mutex_;
   std::condition_variable job_added_;
-  std::array<std::deque<Entry>, 4> queues_;
-  std::array<Instant, 4> last_empty_times_;
+  std::array<FairQueue, 4> queues_;
   bool has_refused_input_ = false;
 };
 

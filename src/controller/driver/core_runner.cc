@@ -15,16 +15,26 @@ namespace {
 constexpr Duration kMaxFlushInterval = 5ms;
 // Lets jobs accumulate, so that they share wakeups and commands.
 constexpr Duration kMinIdleTurnTime = 500us;
+// A client gives up an attempt after 2 s, of which the decision and the network need the rest. So
+// the core never works for a caller that has left.
+constexpr Duration kMaxCallQueueTime = 1500ms;
 constexpr size_t kJobsPerPrefetch = 32;
 constexpr Duration kFirstReplayWarningDelay = 2s;
 constexpr Duration kReplayWarningInterval = 10s;
 constexpr std::string_view kOverloadMessage = "the controller is overloaded";
+
+StreamReply MakeOverloadReply() {
+  return {.problem =
+              MakeTransientProblem(ProblemReason::kOverloaded, std::string(kOverloadMessage))};
+}
 
 }  // namespace
 
 struct CoreRunner::PendingCall : std::enable_shared_from_this<PendingCall> {
   StreamCall call;
   std::function<void(CallId)> start;  // Replaces `call` if it is not null.
+  size_t flow_index = 0;
+  std::atomic<bool> is_claimed = false;  // See CoreQueue::Job.
   std::optional<StreamReply> reply;
   AsyncEvent replied;
 };
@@ -42,11 +52,12 @@ CoreRunner::CoreRunner(ControllerOptions options, ClusterSecret secret,
 
 CoreRunner::~CoreRunner() = default;
 
-Task<StreamReply> CoreRunner::ExecuteCall(StreamCall call) {
+Task<StreamReply> CoreRunner::ExecuteCall(StreamCall call, size_t flow_index) {
   const auto priority =
       call.kind == StreamCallKind::kPlay ? CorePriority::kPlay : CorePriority::kCall;
   auto pending = std::make_shared<PendingCall>();
   pending->call = std::move(call);
+  pending->flow_index = flow_index;
   return AwaitReply(priority, std::move(pending));
 }
 
@@ -82,7 +93,8 @@ Status CoreRunner::InspectCore(const std::function<void(ControllerCore&)>& funct
   return {};
 }
 
-Task<> CoreRunner::ServeNode(StreamSocket socket, NodeAuthorizer authorizer) {
+Task<> CoreRunner::ServeNode(StreamSocket socket, NodeAuthorizer authorizer,
+                             RelayedCallServer& call_server) {
   const NodeConnections::MessageHandler push_message =
       [this](std::shared_ptr<const ReceivedNodeMessage> received) -> Status {
     CoreQueue::Job job{[this, &input = *received] {
@@ -94,8 +106,8 @@ Task<> CoreRunner::ServeNode(StreamSocket socket, NodeAuthorizer authorizer) {
     if (queue_.TryPush(CorePriority::kNodeMessage, std::move(job), ReadClock())) return {};
     return MakeError(ErrorCode::kUnavailable, kOverloadMessage);
   };
-  const ConnectionId id =
-      co_await nodes_.ServeConnection(std::move(socket), std::move(authorizer), push_message);
+  const ConnectionId id = co_await nodes_.ServeConnection(std::move(socket), std::move(authorizer),
+                                                          push_message, call_server);
   const CoreQueue::Job disconnect{[this, id] {
     core_.HandleDisconnect(id, ReadClock());
     read_tokens_.RemoveConnection(id);
@@ -106,14 +118,19 @@ Task<> CoreRunner::ServeNode(StreamSocket socket, NodeAuthorizer authorizer) {
 }
 
 Task<StreamReply> CoreRunner::AwaitReply(CorePriority priority, std::shared_ptr<PendingCall> call) {
-  CoreQueue::Job job{[this, &input = *call] { StartCall(input); }, call, sizeof(PendingCall),
-                     call->call.stream_id};
-  if (!queue_.TryPush(priority, std::move(job), ReadClock())) {
-    call->reply.emplace().problem =
-        MakeTransientProblem(ProblemReason::kOverloaded, std::string(kOverloadMessage));
-  } else {
-    co_await call->replied.WaitIndefinitely();
+  CoreQueue::Job job{[this, &input = *call] { StartCall(input); },
+                     call,
+                     sizeof(PendingCall),
+                     call->call.stream_id,
+                     call->flow_index,
+                     &call->is_claimed};
+  if (!queue_.TryPush(priority, std::move(job), ReadClock())) co_return MakeOverloadReply();
+  const bool has_reply = co_await call->replied.Wait(kMaxCallQueueTime);
+  if (!has_reply && !call->start && !call->is_claimed.exchange(true)) {
+    if (priority != CorePriority::kPlay) ReportDroppedCall();
+    co_return MakeOverloadReply();
   }
+  if (!has_reply) co_await call->replied.WaitIndefinitely();
   co_return std::move(*call->reply);
 }
 

@@ -26,7 +26,9 @@ class CoreRunner final : ControllerEffects {
              ShardLog& log, const StoreFence& fence, BatchListener listener);
   ~CoreRunner() override;
 
-  Task<StreamReply> ExecuteCall(StreamCall call);
+  // Refuses a call that the core cannot start before its client's timeout. See CoreQueue for
+  // `flow_index`.
+  Task<StreamReply> ExecuteCall(StreamCall call, size_t flow_index);
   Task<StreamReply> ApplySetting(pb::OperatorRecord command);
   Task<StreamReply> AwaitNodes(pb::NodeRole role);
   Task<StreamReply> LogEvents(pb::LogBatch events);
@@ -46,7 +48,7 @@ class CoreRunner final : ControllerEffects {
   void ReportDroppedCall() { has_dropped_call_ = true; }
 
   // Serves the authenticated connection of a relay or an origin until it closes.
-  Task<> ServeNode(StreamSocket socket, NodeAuthorizer authorizer);
+  Task<> ServeNode(StreamSocket socket, NodeAuthorizer authorizer, RelayedCallServer& call_server);
 
  private:
   struct PendingCall;

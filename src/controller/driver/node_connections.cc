@@ -13,10 +13,15 @@ constexpr Duration kRevocationDeliveryTime = 1s;
 // One and a half intervals between the keepalive frames of a node.
 constexpr Duration kMaxSilence = RpcLimits().silence_timeout / 4;
 
+Status MakeRevocationError() {
+  return MakeError(ErrorCode::kPermissionDenied, "an operator has revoked the node");
+}
+
 }  // namespace
 
 Task<ConnectionId> NodeConnections::ServeConnection(StreamSocket socket, NodeAuthorizer authorizer,
-                                                    MessageHandler handler) {
+                                                    MessageHandler handler,
+                                                    RelayedCallServer& call_server) {
   // A renegotiation's plans must cross the congested link itself.
   if (IsPeerDistant(socket.descriptor())) StartBbr(socket.descriptor());
   std::unique_lock lock(mutex_);
@@ -26,8 +31,11 @@ Task<ConnectionId> NodeConnections::ServeConnection(StreamSocket socket, NodeAut
   lock.unlock();
   std::optional<Instant> revocation_time;
   bool was_accepted = false;
+  bool carries_calls = false;
+  RpcConnection::MessageHandler handle_call;
 
   const RpcConnection::MessageHandler parse_message = [&](std::string_view data) -> Status {
+    if (carries_calls) return authorizer.IsRevoked() ? MakeRevocationError() : handle_call(data);
     auto received = std::make_shared<ReceivedNodeMessage>();
     received->connection = id;
     pb::NodeMessage& message = *received->message;
@@ -35,6 +43,13 @@ Task<ConnectionId> NodeConnections::ServeConnection(StreamSocket socket, NodeAut
       return MakeInvalidArgument("a message of {} bytes is not a NodeMessage", data.size());
     }
     WL_RETURN_IF_ERROR(authorizer.AuthenticateMessage(message));
+    if (message.opens_call_connection() && message.has_hello() &&
+        message.hello().role() == pb::ROLE_RELAY) {
+      carries_calls = true;
+      if (authorizer.IsRevoked()) return MakeRevocationError();
+      handle_call = call_server.OpenSession(message.hello(), connection);
+      return {};
+    }
     if (!revocation_time && authorizer.IsRevoked()) {
       revocation_time = ReadClock();
       SendRevocation(id, authorizer.shard());
@@ -46,7 +61,7 @@ Task<ConnectionId> NodeConnections::ServeConnection(StreamSocket socket, NodeAut
   };
   const Error error = co_await connection->Run(std::move(socket), parse_message);
   // A revoked node that runs keeps connecting.
-  if (!revocation_time || was_accepted) {
+  if (!carries_calls && (!revocation_time || was_accepted)) {
     spdlog::info("The connection of {} ended: {}", authorizer.node_name(),
                  revocation_time ? "an operator has revoked the node" : error.message);
   }

@@ -8,6 +8,7 @@
 
 #include "controller/core/controller_effects.h"
 #include "controller/driver/node_authorizer.h"
+#include "controller/driver/relayed/relayed_call_server.h"
 #include "controller/driver/store_fence.h"
 #include "net/rpc_connection.h"
 
@@ -30,9 +31,10 @@ class NodeConnections {
   // `fence` must outlive it.
   explicit NodeConnections(const StoreFence& fence) : fence_(fence) {}
 
-  // Serves an authenticated socket until it closes, and returns the ID that it had.
+  // Serves an authenticated socket until it closes, and returns the ID that it had. The
+  // messages of a relay's connection for calls go to `call_server` instead of `handler`.
   Task<ConnectionId> ServeConnection(StreamSocket socket, NodeAuthorizer authorizer,
-                                     MessageHandler handler);
+                                     MessageHandler handler, RelayedCallServer& call_server);
 
   // 0 while this controller's log may be out of date, so that its revocations end no stream.
   void SetLeaderEpoch(uint64_t epoch) { leader_epoch_.store(epoch, std::memory_order_relaxed); }

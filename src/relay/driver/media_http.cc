@@ -7,6 +7,9 @@
 namespace wavelength {
 namespace {
 
+// A reply with the stream's changes can exceed what clients accept in a header.
+constexpr size_t kMaxStreamFieldSize = 4096;
+
 std::string FormatHeader(int status, HttpHeaders headers, std::string_view relay) {
   AddCorsHeaders(headers);
   headers.Add("Cache-Control", "no-store");
@@ -46,9 +49,23 @@ MediaRequest ParseMediaRequest(const HttpRequest& request, const MediaToken& tok
   return parsed;
 }
 
+std::optional<LocatedMedia> FindLocatedMedia(const HttpResponse& reply, std::string_view relay) {
+  if (reply.status >= 400 || reply.body.size() > kMaxStreamFieldSize) return std::nullopt;
+  const Result<ApiReply> decoded = DecodeStreamReply(reply);
+  if (!decoded || decoded->stream.relay != relay) return std::nullopt;
+  const size_t path_offset = decoded->location.rfind(kRelayMediaPath);
+  if (path_offset == std::string::npos) return std::nullopt;
+  LocatedMedia media{.token = decoded->location.substr(path_offset + kRelayMediaPath.size())};
+  media.call_fields.Add("Content-Location", decoded->location);
+  if (!reply.body.empty()) media.call_fields.Add(kStreamHeader, reply.body);
+  if (!decoded->stream.backup_relay_url.empty()) {
+    media.call_fields.Add(kBackupRelayUrlHeader, decoded->stream.backup_relay_url);
+  }
+  return media;
+}
+
 std::string FormatMediaHeader(const MediaResponse& response, std::string_view relay,
-                              bool is_chunked) {
-  HttpHeaders headers;
+                              bool is_chunked, HttpHeaders headers) {
   headers.Add("Content-Type", std::string(response.content_type));
   headers.Add("Accept-Ranges", "bytes");
   headers.Add(kStreamClockHeader, std::to_string(response.clock.count()));
@@ -70,8 +87,10 @@ std::string FormatMediaHeader(const MediaResponse& response, std::string_view re
   return FormatHeader(is_partial ? 206 : 200, std::move(headers), relay);
 }
 
-std::string FormatMediaRefusal(MediaRefusal refusal, std::string_view relay, bool has_body) {
+std::string FormatMediaRefusal(MediaRefusal refusal, std::string_view relay, bool has_body,
+                               const HttpHeaders& headers) {
   HttpResponse response = MakeRefusalResponse(refusal);
+  for (const auto& [name, value] : headers) response.headers.Add(name, value);
   response.headers.Add("Content-Length", std::to_string(response.body.size()));
   return FormatHeader(response.status, response.headers, relay) + (has_body ? response.body : "");
 }

@@ -2,6 +2,7 @@
 
 #include "capacity/link_rates.h"
 #include "node/driver/tcp_options.h"
+#include "protocol/header_names.h"
 #include "relay/driver/media_http.h"
 
 namespace wavelength {
@@ -39,8 +40,7 @@ Result<std::unique_ptr<RelayServer>> RelayServer::Start(const ClusterConfig& clu
                                                        config->preallocated_buffer_size));
   WL_RETURN_IF_ERROR(server->CreateNode(cluster, *config));
   WL_RETURN_IF_ERROR(server->StartWorkers(*config));
-  WL_RETURN_IF_ERROR(server->StartNode(
-      FormatRelayKeyPath(cluster.GetShardOfRegion(config->region), name), config->data_directory));
+  WL_RETURN_IF_ERROR(server->StartNode(config->data_directory));
   return server;
 }
 
@@ -55,6 +55,7 @@ RelayServer::~RelayServer() {
 Status RelayServer::CreateNode(const ClusterConfig& cluster, const RelayConfig& config) {
   WL_ASSIGN_OR_RETURN(const RegionConfig* region,
                       FindConfigEntry(cluster.regions, "region", config.region));
+  key_path_ = FormatRelayKeyPath(region->shard, config.name);
   DataNodeOptions options{.shard = region->shard,
                           .ingress = config.ingress,
                           .egress_pacer = &resources_.egress_pacer(),
@@ -62,6 +63,7 @@ Status RelayServer::CreateNode(const ClusterConfig& cluster, const RelayConfig& 
                           .delivery_meter = &resources_.delivery_meter()};
   options.get_used_buffer_size = [this] { return resources_.allocator().GetAllocatedSize(); };
   options.handle_isolation = [this] { resources_.RecordIsolation(ReadClock()); };
+  options.handle_leader = [this](const auto& leader) { gateway_->HandleLeaderCommand(leader); };
   options.hello.set_role(pb::ROLE_RELAY);
   options.hello.set_region(config.region);
   options.hello.set_buffer_bytes(config.buffer_size.count());
@@ -80,24 +82,25 @@ Status RelayServer::StartWorkers(const RelayConfig& config) {
   return {};
 }
 
-Status RelayServer::StartNode(const std::string& key_path,
-                              const std::filesystem::path& data_directory) {
+Status RelayServer::StartNode(const std::filesystem::path& data_directory) {
   if (!data_directory.empty()) {
-    retired_keys_ = std::make_shared<RetiredKeyFile>(node_->credentials().cluster_secret, key_path,
+    retired_keys_ = std::make_shared<RetiredKeyFile>(node_->credentials().cluster_secret, key_path_,
                                                      data_directory);
     RegisterCredentialSource(retired_keys_);
     for (const auto& [key, expiry] : retired_keys_->ReadExpiriesByKey())
       heartbeat_verifier_.AddRetiredKey(Signer(key), ReadClock() + (expiry - ReadUnixTime()));
   }
-  heartbeat_verifier_.SetSigner(node_->credentials().cluster_secret.GetSigner(key_path),
-                                ReadClock());
+  heartbeat_verifier_.SetSigner(GetSigner(), ReadClock());
+  gateway_ = std::make_unique<CallGateway>(node_->link().hello(), node_->credentials(),
+                                           node_->controllers());
   HttpRouter router;
   for (const char* method : {"GET", "POST"}) {
     router.AddRoute(method, std::string(kRelayMediaPath) + "{token}",
-                    MakeSyncHandler([this, key_path](ServerRequest& request) {
-                      const ClusterSecret& secret = node_->credentials().cluster_secret;
-                      return HandleMediaRequest(secret.GetSigner(key_path), request);
-                    }));
+                    MakeSyncHandler(std::bind_front(&RelayServer::HandleMediaRequest, this)));
+  }
+  for (const ViewerRoute& route : kViewerRoutes) {
+    router.AddRoute(std::string(route.method), std::string(route.pattern),
+                    std::bind_front(&RelayServer::HandleViewerCall, this, std::cref(route)));
   }
   return node_->Start(std::move(router), std::bind_front(&RelayServer::UpdateMetrics, this),
                       std::bind_front(&RelayServer::HandleCommand, this));
@@ -108,7 +111,12 @@ void RelayServer::HandleCommand(const CommandHandle& command) {
   for (const auto& worker : workers_) worker->PostCommand(command);
 }
 
-HttpResponse RelayServer::HandleMediaRequest(const Signer& signer, ServerRequest& request) {
+Signer RelayServer::GetSigner() const {
+  return node_->credentials().cluster_secret.GetSigner(key_path_);
+}
+
+HttpResponse RelayServer::HandleMediaRequest(ServerRequest& request) {
+  const Signer signer = GetSigner();
   const bool is_heartbeat = request.method == "POST";
   const Instant now = ReadClock();
   heartbeat_verifier_.SetSigner(signer, now);
@@ -123,21 +131,47 @@ HttpResponse RelayServer::HandleMediaRequest(const Signer& signer, ServerRequest
   if (node_->link().GetLedgerTime(GetShardOfStream(token->stream_id), now) > expiry) {
     return MakeProblemResponse(403, "expired_token", "the media token has expired");
   }
-  RelayWorker& worker = *workers_[GetWorkerOfStream(token->stream_id, workers_.size())];
   if (is_heartbeat) {
-    worker.PostHeartbeat(token->stream_id);
+    workers_[GetWorkerOfStream(token->stream_id, workers_.size())]->PostHeartbeat(token->stream_id);
     return {.status = 204};
   }
   if (std::optional<HttpResponse> failure = EvaluatePreconditions(request)) return *failure;
   MediaRequest media_request = ParseMediaRequest(request, *token, now);
   media_request.age = request.GetAge();
+  ServeMedia(request, media_request);
+  return {};
+}
+
+Task<HttpResponse> RelayServer::HandleViewerCall(const ViewerRoute& route, ServerRequest& request) {
+  const Instant start_time = ReadClock();
+  HttpResponse reply = co_await gateway_->ForwardCall(route.call_class, request);
+  if (!route.accepts_with_media || FindQueryParameter(request.target, kWithMediaParameter) != "1" ||
+      request.method == "HEAD" || request.HasStartedResponse() || EvaluatePreconditions(request)) {
+    co_return reply;
+  }
+  std::optional<LocatedMedia> media = FindLocatedMedia(reply, node_->name());
+  const auto token =
+      media ? VerifyMediaToken(GetSigner(), media->token, node_->name()) : std::nullopt;
+  if (!token) co_return reply;
+  const Instant now = ReadClock();
+  media->call_fields.Add(kCallTimeHeader, std::to_string((now - start_time) / 1us));
+  // Only a locate has a Range. The other calls locate offset 0.
+  const HttpRequest whole_stream;
+  ServeMedia(request, ParseMediaRequest(reply.status == 302 ? request : whole_stream, *token, now),
+             std::move(media->call_fields));
+  co_return HttpResponse();
+}
+
+void RelayServer::ServeMedia(ServerRequest& request, const MediaRequest& media_request,
+                             HttpHeaders call_fields) {
   const ViewerConnection::Options options{media_request.is_head, request.is_http_1_0,
                                           resources_.max_transfer_size() / 2,
                                           !CanLimitRetransmissionTimeout()};
-  worker.PostRequest(std::make_shared<ViewerConnection>(request.TakeSocket(), options,
-                                                        node_->GetMeter(LinkDirection::kEgress)),
-                     media_request);
-  return {};
+  auto connection = std::make_shared<ViewerConnection>(request.TakeSocket(), options,
+                                                       node_->GetMeter(LinkDirection::kEgress),
+                                                       std::move(call_fields));
+  workers_[GetWorkerOfStream(media_request.stream_id, workers_.size())]->PostRequest(
+      std::move(connection), media_request);
 }
 
 void RelayServer::UpdateMetrics(MetricRegistry& metrics) {
@@ -153,6 +187,10 @@ void RelayServer::UpdateMetrics(MetricRegistry& metrics) {
   for (const CounterMetric& metric : kCounterMetrics) {
     SetCounter(metrics, metric.name, metric.help, total.counters.*metric.field);
   }
+  SetCounter(metrics, "relay_forwarded_calls_total", "Viewers' calls sent to a controller",
+             gateway_->forwarded_call_count());
+  SetCounter(metrics, "relay_shed_calls_total",
+             "Viewers' calls that this relay refused for overload", gateway_->shed_call_count());
   metrics.GetGauge("relay_streams", "Streams with an active plan").Set(total.stream_count);
   metrics.GetGauge("relay_viewers", "Connected viewers").Set(total.viewer_count);
   metrics.GetGauge("relay_buffer_used_bytes", "Allocated blocks of the pool")

@@ -6,6 +6,7 @@
 
 #include "base/cluster_config.h"
 #include "protocol/tokens.h"
+#include "relay/driver/call_gateway.h"
 #include "relay/driver/heartbeat_verifier.h"
 #include "relay/driver/relay_worker.h"
 #include "relay/driver/retired_key_file.h"
@@ -25,16 +26,23 @@ class RelayServer {
 
   Status CreateNode(const ClusterConfig& cluster, const RelayConfig& config);
   Status StartWorkers(const RelayConfig& config);
-  Status StartNode(const std::string& key_path, const std::filesystem::path& data_directory);
+  Status StartNode(const std::filesystem::path& data_directory);
   void HandleCommand(const CommandHandle& command);
-  HttpResponse HandleMediaRequest(const Signer& signer, ServerRequest& request);
+  HttpResponse HandleMediaRequest(ServerRequest& request);
+  Task<HttpResponse> HandleViewerCall(const ViewerRoute& route, ServerRequest& request);
+  // Takes the connection of `request`. The response also has `call_fields`.
+  void ServeMedia(ServerRequest& request, const MediaRequest& media_request,
+                  HttpHeaders call_fields = {});
+  Signer GetSigner() const;
   void UpdateMetrics(MetricRegistry& metrics);
 
+  std::string key_path_;
   RelayResources resources_;
   PoolMemory memory_;
   HeartbeatVerifier heartbeat_verifier_;
   std::shared_ptr<RetiredKeyFile> retired_keys_;
   std::unique_ptr<DataNode> node_;
+  std::unique_ptr<CallGateway> gateway_;
   std::vector<std::unique_ptr<RelayWorker>> workers_;
 };
 

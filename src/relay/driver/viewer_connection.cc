@@ -34,11 +34,13 @@ Duration ChooseRetransmissionTimeoutLimit(const TcpSendState& state) {
 
 }  // namespace
 
-ViewerConnection::ViewerConnection(StreamSocket socket, const Options& options, TrafficMeter& meter)
+ViewerConnection::ViewerConnection(StreamSocket socket, const Options& options, TrafficMeter& meter,
+                                   HttpHeaders call_fields)
     : socket_(std::move(socket)),
       flow_(meter, socket_.descriptor()),
       bbr_restarter_(socket_.descriptor(), BbrRestarter::InitialAlgorithm::kReno),
-      options_(options) {
+      options_(options),
+      call_fields_(std::move(call_fields)) {
   LimitUnsentSize(descriptor(), options.max_unsent_size);
   SetResetOnClose(descriptor(), true);
   // An empty socket sends no window probes, so only a keepalive repairs a lost window update.
@@ -46,13 +48,14 @@ ViewerConnection::ViewerConnection(StreamSocket socket, const Options& options, 
 }
 
 void ViewerConnection::RefuseRequest(MediaRefusal refusal, std::string_view relay) {
-  pending_output_ = FormatMediaRefusal(refusal, relay, /*has_body=*/!options_.is_head);
+  pending_output_ =
+      FormatMediaRefusal(refusal, relay, /*has_body=*/!options_.is_head, call_fields_);
   EndResponse();
 }
 
 void ViewerConnection::BeginResponse(const MediaResponse& response, std::string_view relay) {
   const bool is_chunked = !response.has_exact_end && !options_.is_http_1_0;
-  pending_output_ = FormatMediaHeader(response, relay, is_chunked);
+  pending_output_ = FormatMediaHeader(response, relay, is_chunked, std::exchange(call_fields_, {}));
   is_chunked_ = is_chunked && !options_.is_head;
   is_half_closed_ = socket_.HasPeerClosed();
   response_time_ = ReadClock();

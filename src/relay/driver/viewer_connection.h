@@ -25,7 +25,9 @@ class ViewerConnection {
     bool writes_within_window = false;
   };
 
-  ViewerConnection(StreamSocket socket, const Options& options, TrafficMeter& meter);
+  // The response also has `call_fields`.
+  ViewerConnection(StreamSocket socket, const Options& options, TrafficMeter& meter,
+                   HttpHeaders call_fields = {});
 
   int descriptor() const { return socket_.descriptor(); }
 
@@ -69,6 +71,7 @@ class ViewerConnection {
   TrafficMeter::Flow flow_;
   BbrRestarter bbr_restarter_;
   Options options_;
+  HttpHeaders call_fields_;  // Until the response has begun.
   Duration retransmission_timeout_limit_ = kDefaultRetransmissionTimeoutLimit;
   Bytes window_space_;  // A lower bound, in bytes before encryption.
   bool awaits_window_ = false;

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
+
 namespace wavelength {
 namespace {
 
@@ -54,6 +56,30 @@ TEST(CoreQueueTest, ReportsDelayedAndRefusedCallsButNotPlays) {
   EXPECT_TRUE(queue.CheckForMissedInput(Instant()));
   EXPECT_FALSE(queue.CheckForMissedInput(Instant()));
   EXPECT_TRUE(queue.CheckForMissedInput(Instant(5s)));
+}
+
+TEST(CoreQueueTest, AnOverloadedFlowNeitherRefusesNorDelaysAnother) {
+  for (const CorePriority priority : {CorePriority::kCall, CorePriority::kPlay}) {
+    CoreQueue queue;
+    while (queue.TryPush(priority, {.flow_index = 1}, Instant())) continue;
+    for (int i = 0; i < 8; ++i) {
+      ASSERT_TRUE(queue.TryPush(priority, {.flow_index = 2}, Instant(5s)));
+    }
+    EXPECT_FALSE(queue.TryPush(priority, {.flow_index = 1}, Instant(5s)));
+    EXPECT_EQ(std::ranges::count(queue.TakeJobs(0s), 2, &CoreQueue::Job::flow_index), 8);
+  }
+}
+
+TEST(CoreQueueTest, DiscardsWithdrawnJobsAndClaimsTheOthers) {
+  CoreQueue queue;
+  std::atomic<bool> is_withdrawn = true;
+  std::atomic<bool> is_claimed = false;
+  for (int i = 0; i < 100; ++i) {
+    ASSERT_TRUE(queue.TryPush(CorePriority::kPlay, {.is_claimed = &is_withdrawn}, Instant()));
+  }
+  ASSERT_TRUE(queue.TryPush(CorePriority::kPlay, {.is_claimed = &is_claimed}, Instant()));
+  EXPECT_EQ(queue.TakeJobs(0s).size(), 1);
+  EXPECT_TRUE(is_claimed);
 }
 
 }  // namespace

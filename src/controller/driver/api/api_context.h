@@ -7,6 +7,7 @@
 #include "controller/driver/audit/event_formatter.h"
 #include "controller/driver/audit/foreign_shard_monitor.h"
 #include "controller/driver/core_runner.h"
+#include "controller/driver/relayed/relay_directory.h"
 #include "controller/driver/settings_view.h"
 #include "controller/driver/shard_router.h"
 #include "controller/driver/status/shard_monitor.h"
@@ -37,6 +38,7 @@ struct ApiContext {
   const LeaderDirectory& leaders;
   ShardRouter& shard_router;
   AdmittedAddresses& admitted_addresses;
+  const RelayDirectory& relays;
   ShardMonitor& monitor;
   AuditRecorder& recorder;
   const EventFormatter& formatter;
@@ -47,6 +49,7 @@ struct ApiContext {
 // docs/api.md describes the routes.
 void AddStreamRoutes(HttpRouter& router, const ApiContext& context);
 void AddTitleRoutes(HttpRouter& router, const ApiContext& context);
+void AddRelayRoutes(HttpRouter& router, const ApiContext& context);
 void AddOperatorRoutes(HttpRouter& router, const ApiContext& context);
 void AddSettingRoutes(HttpRouter& router, const ApiContext& context);
 void AddAuditRoutes(HttpRouter& router, const ApiContext& context);

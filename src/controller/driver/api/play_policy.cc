@@ -34,7 +34,8 @@ std::string FormatQuotaSubject(const std::string& text) {
 PlayPolicy::PlayPolicy(const std::vector<RegionConfig>& regions) {
   if (!regions.empty()) first_region_ = regions.front().name;
   for (const RegionConfig& region : regions) {
-    shards_by_region_[region.name] = region.shard;
+    indexes_by_region_[region.name] = shards_.size();
+    shards_.push_back(region.shard);
     for (const std::string& subnet : region.subnets) {
       const size_t slash = subnet.find('/');
       const bool is_v4 = subnet.find(':') == std::string::npos;
@@ -55,13 +56,11 @@ Status PlayPolicy::CompleteCall(const Signer& signer, const PlayCaller& caller,
   const auto hash_subject = [&](const Signer& key) {
     return key.HashMessage("quota", subject) | 1;
   };
-  // Shard 0 knows whether a relay of a region that this configuration lacks has since joined.
-  const auto shard = shards_by_region_.find(call.region);
+  const uint32_t shard = GetShard(call.region);
   const auto derive_stream_id = [&](const Signer& key) {
     const std::string identity =
         fmt::format("{}\n{}\n{}", hash_subject(key), caller.idempotency_key, call.viewer);
-    return MakeStreamId(shard == shards_by_region_.end() ? 0 : shard->second,
-                        key.HashMessage("idempotency", identity));
+    return MakeStreamId(shard, key.HashMessage("idempotency", identity));
   };
   call.quota_key = hash_subject(signer);
   call.stream_id = derive_stream_id(signer);
@@ -69,6 +68,16 @@ Status PlayPolicy::CompleteCall(const Signer& signer, const PlayCaller& caller,
     call.alternate_stream_ids.push_back(derive_stream_id(*key));
   }
   return {};
+}
+
+std::optional<size_t> PlayPolicy::FindRegionIndex(const std::string& region) const {
+  const auto entry = indexes_by_region_.find(region);
+  return entry == indexes_by_region_.end() ? std::nullopt : std::optional(entry->second);
+}
+
+uint32_t PlayPolicy::GetShard(const std::string& region) const {
+  const std::optional<size_t> index = FindRegionIndex(region);
+  return index ? shards_[*index] : 0;
 }
 
 Result<std::string> PlayPolicy::FindRegion(const std::string& ip) const {

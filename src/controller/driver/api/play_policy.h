@@ -25,12 +25,18 @@ class PlayPolicy {
   // Sets the stream IDs and quota_key, the viewer if tokens are required, and an empty region.
   Status CompleteCall(const Signer& signer, const PlayCaller& caller, StreamCall& call) const;
 
+  // The region of a caller that names none.
+  Result<std::string> FindRegion(const std::string& ip) const;
+  // Absent if the configuration lacks the region.
+  std::optional<size_t> FindRegionIndex(const std::string& region) const;
+  // Shard 0 knows whether a relay of a region that this configuration lacks has since joined.
+  uint32_t GetShard(const std::string& region) const;
+
  private:
   using Address = std::array<unsigned char, 16>;  // IPv6, or IPv4-mapped.
 
-  Result<std::string> FindRegion(const std::string& ip) const;
-
-  std::map<std::string, uint32_t> shards_by_region_;
+  std::map<std::string, size_t> indexes_by_region_;
+  std::vector<uint32_t> shards_;  // By region index.
   // By prefix length, longest first.
   std::map<int, std::map<Address, std::string>, std::greater<>> regions_by_subnet_;
   std::string first_region_;

@@ -46,7 +46,7 @@ class StreamRoutes {
     } else if (const auto id = VerifyStreamId(context_.secret.GetSigner(kStreamKeyPath),
                                               request.path_parameters[0])) {
       call->stream_id = *id;
-      call->round_trip = context_.shard_router.GetClientRoundTrip(request);
+      service_.DescribeRoute(request, *call);
     } else {
       co_return EncodeProblem({ProblemReason::kUnknownStream, "the stream ID is not valid"});
     }
@@ -91,7 +91,10 @@ class StreamRoutes {
     if (kind == StreamCallKind::kLocate) {
       co_return EncodeStreamReply(kind, co_await service_.LocateMedia(request, std::move(call)));
     }
-    const ApiReply reply = co_await service_.ExecuteCall(std::move(call));
+    ApiReply reply = co_await service_.ExecuteCall(std::move(call));
+    if (request.relay && kind == StreamCallKind::kPlay) {
+      if (const auto url = SplitUrl(request.relay->url())) reply.path_prefix = GetPathPrefix(*url);
+    }
     HttpResponse response = EncodeStreamReply(kind, reply);
     if (!reply.stream.reservation || FindQueryParameter(request.target, "changes") == "0") {
       co_return response;

@@ -29,8 +29,15 @@ StreamService::StreamService(const ApiContext& context)
   }
 }
 
-Status StreamService::PreparePlay(ServerRequest& request, StreamCall& call) const {
+void StreamService::DescribeRoute(ServerRequest& request, StreamCall& call) const {
   call.round_trip = context_.shard_router.GetClientRoundTrip(request);
+  if (!request.relay) return;
+  call.asked_relay = request.relay->name();
+  if (call.kind != StreamCallKind::kPlay) call.region = request.relay->region();
+}
+
+Status StreamService::PreparePlay(ServerRequest& request, StreamCall& call) const {
+  DescribeRoute(request, call);
   PlayCaller caller{.ip = context_.shard_router.GetClientIp(request),
                     .idempotency_key = std::string(request.headers.Get("Idempotency-Key"))};
   WL_ASSIGN_OR_RETURN(caller.viewer,
@@ -50,7 +57,10 @@ Task<ApiReply> StreamService::ExecuteCall(StreamCall call) const {
   // The first lookup of a title reads and verifies it, which must not delay the core thread.
   if (kind == StreamCallKind::kPlay) context_.titles.registry().FindById(call.title);
   ApiReply reply;
-  reply.stream = co_await context_.core.ExecuteCall(std::move(call));
+  // Calls without a configured region share flow 0 with operators.
+  const std::optional<size_t> region_index = context_.play_policy.FindRegionIndex(call.region);
+  reply.stream =
+      co_await context_.core.ExecuteCall(std::move(call), region_index ? *region_index + 1 : 0);
   latencies_[static_cast<size_t>(kind)]->Observe(ToSeconds(ReadClock() - start_time));
 
   const StreamReply& stream = reply.stream;
@@ -79,7 +89,7 @@ std::string StreamService::SignRelayUrl(const StreamReply& stream, uint64_t gene
 }
 
 Task<ApiReply> StreamService::LocateMedia(ServerRequest& request, StreamCall call) const {
-  call.round_trip = context_.shard_router.GetClientRoundTrip(request);
+  DescribeRoute(request, call);
   ApiReply reply;
   if (IsProbeRequest(request)) {
     call.kind = StreamCallKind::kHeartbeat;

@@ -15,6 +15,8 @@ class StreamService {
  public:
   explicit StreamService(const ApiContext& context);
 
+  // Sets the members of `call` that depend on how `request` came here.
+  void DescribeRoute(ServerRequest& request, StreamCall& call) const;
   // Completes a kPlay call. Gives `request` an Idempotency-Key if it has none, so that forwarding
   // can repeat it.
   Status PreparePlay(ServerRequest& request, StreamCall& call) const;

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <unordered_map>
+#include <vector>
+
+#include "base/cluster_config.h"
+#include "net/authentication.h"
+#include "net/event_loop.h"
+#include "net/http_router.h"
+#include "net/rpc_connection.h"
+#include "protocol/node.pb.h"
+#include "relay/core/call_forwarder.h"
+
+namespace wavelength {
+
+// Drives a CallForwarder: keeps a connection for calls to each controller of the relay's shard, on
+// a thread of its own. Calls that arrive during a write share the next one. Thread-safe. It must
+// outlive the tasks of ForwardCall.
+class CallGateway final : CallForwarderEffects {
+ public:
+  CallGateway(pb::NodeHello hello, NodeCredentials credentials,
+              std::vector<ControllerConfig> controllers);
+  ~CallGateway();
+
+  // Returns a controller's response to `request`, or a refusal.
+  Task<HttpResponse> ForwardCall(CallClass call_class, ServerRequest& request);
+
+  // The relay has accepted a command of `controller`.
+  void HandleLeaderCommand(const ControllerConfig& controller);
+
+  int64_t forwarded_call_count() const { return forwarded_call_count_; }
+  int64_t shed_call_count() const { return shed_call_count_; }
+
+ private:
+  struct PendingCall;
+
+  Task<> MaintainConnection(size_t controller_index);
+  // Returns whether the controller accepted the connection.
+  Task<bool> RunConnection(size_t controller_index, StreamSocket socket);
+  Task<> SendClockReadings();
+  Status HandleResponse(size_t controller_index, std::string_view data);
+
+  // These require mutex_.
+  void CompleteCall(ForwardedCallId id, HttpResponse response);
+  void SendCall(size_t controller_index, ForwardedCallId id) override;
+  void CancelCall(size_t controller_index, ForwardedCallId id) override;
+  void RefuseCall(ForwardedCallId id, const Problem& problem) override;
+
+  const pb::NodeHello hello_;
+  const NodeCredentials credentials_;
+  const std::vector<ControllerConfig> controllers_;
+  std::atomic<int64_t> forwarded_call_count_ = 0;
+  std::atomic<int64_t> shed_call_count_ = 0;
+  std::mutex mutex_;  // Guards the next four members.
+  CallForwarder forwarder_{controllers_.size(), *this};
+  std::vector<std::shared_ptr<RpcConnection>> connections_{controllers_.size()};  // May be null.
+  std::unordered_map<ForwardedCallId, PendingCall*> calls_;
+  ForwardedCallId last_id_ = 0;
+  EventLoop loop_{"calls"};
+};
+
+}  // namespace wavelength
