@@ -435,6 +435,12 @@ void Planner::PrefetchStreams(std::span<const StreamId> ids) const {
   components_->streams.PrefetchStreams(ids);
 }
 
+bool Planner::IsRegionServed(std::string_view region) const {
+  const auto& regions = components_->ledger.topology().regions();
+  const auto entry = regions.find(std::string(region));
+  return entry != regions.end() && entry->second.up_relay_count > 0;
+}
+
 StreamSummary Planner::SummarizeStream(StreamId id) const {
   const PlannedStream& stream = components_->streams.Get(id);
   const Reservation& reservation = stream.reservation;

@@ -110,6 +110,9 @@ class Planner {
   void AbortChange(StreamId id,
                    LedgerTime now);  // Restores the previous reservation; erases a new stream.
 
+  // Whether a relay of the region is up.
+  bool IsRegionServed(std::string_view region) const;
+
   // A hint that these streams are about to be used. Ignores unknown IDs.
   void PrefetchStreams(std::span<const StreamId> ids) const;
   // These see a pending change.

@@ -27,6 +27,9 @@ constexpr Duration kMaxPlayForwardingDelay = 5s;
 constexpr Duration kMaxUnnumberedCallDelay = 1s;
 // Thousands of calls wait through a takeover, and the oldest are answered before all are planned.
 constexpr ptrdiff_t kMaxRetriesPerFlush = 1024;
+// Every viewer of a failed region keeps calling. Beyond this many waiting calls, theirs are refused
+// at once, so that they neither delay the retries of other regions nor pass for a burst of plays.
+constexpr size_t kMaxRetriesWithoutRelay = kMinBurstSize / 2;
 constexpr size_t kMaxLongPollsPerStream = 4;
 
 pb::StreamRequest MakeStreamRequest(const StreamCall& call, const PlacedTitle* title) {
@@ -93,6 +96,12 @@ Duration GetOriginDetectionDelay(const LeaderContext& context, const StreamEntry
   const NodeEntry& origin = context.nodes[entry->origin];
   if (origin.reachability == NodeAvailability::kUp || !origin.outage_time) return 0s;
   return std::max<Duration>(context.ledger_origin + origin.GetMaxDownTime() - time, 0s);
+}
+
+// Whether no relay is up in the region of the call, whose stream is `entry` if it has one.
+bool LacksRelay(const LeaderContext& context, const StreamCall& call, const StreamEntry* entry) {
+  return !context.planner.IsRegionServed(entry ? context.planner.SummarizeStream(entry->id).region
+                                               : call.region);
 }
 
 // Whether the call, or a later one of its client, has already been executed.
@@ -283,7 +292,8 @@ void CallHandler::ExecutePlay(CallId id, const StreamCall& call) {
       call.quota_key ^ (call.viewer.empty() ? 0 : std::hash<std::string>()(call.viewer));
   const auto admit_stream = [&](bool queues_for_probe) {
     return context_.planner.AdmitStream(call.stream_id, title, request, max_wait,
-                                        context_.ledger_time(), viewer_key, queues_for_probe);
+                                        context_.ledger_time(), viewer_key, queues_for_probe,
+                                        context_.nodes.FindNode(call.asked_relay));
   };
   if (retries_.size() >= kMinBurstSize) burst_end_time_ = context_.now + kBurstDuration;
   const bool can_await_probe =
@@ -585,7 +595,10 @@ void CallHandler::HandleRefusal(CallId id, const Refusal& refusal) {
   if (entry && entry->state == pb::STREAM_PAUSED && refusal.resource) {
     problem.reason = ProblemReason::kSuspended;
   }
-  if (!is_transient) return RefuseCall(id, std::move(problem));
+  if (!is_transient ||
+      (retries_.size() >= kMaxRetriesWithoutRelay && LacksRelay(context_, open->call, entry))) {
+    return RefuseCall(id, std::move(problem));
+  }
   problem.retry_after = std::max<Duration>(problem.retry_after, 1s);
   const bool is_play = open->call.kind == StreamCallKind::kPlay;
   if (is_play && refusal.reason == RefusalReason::kUnmeasured &&
