@@ -71,9 +71,8 @@ struct NodeDescription {
   LinkBudget egress;
   LinkBudget ingress;
   NodeAvailability availability = NodeAvailability::kUp;
-  std::string site;          // Of an origin.
-  bool sends_bursts = true;  // As in pb::NodeHello.
-  bool is_removed = false;   // It has left the shard, so no stream needs it as a backup.
+  std::string site;         // Of an origin.
+  bool is_removed = false;  // It has left the shard, so no stream needs it as a backup.
   // By this time it is down if it has failed. If it is still unreachable, its peers hear it.
   LedgerTime max_down_time = LedgerTime::max();
 };

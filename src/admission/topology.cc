@@ -11,8 +11,8 @@ void Topology::SetNode(NodeIndex index, const NodeDescription& description) {
   if (index >= nodes_.size()) nodes_.resize(index + 1);
   Node& node = nodes_[index];
   if (node.availability != description.availability) ++availability_change_count_;
-  node = {description.availability, description.name,       description.site,         node.region,
-          description.sends_bursts, description.is_removed, description.max_down_time};
+  node = {description.availability, description.name,         description.site, node.region,
+          description.is_removed,   description.max_down_time};
   if (description.role == pb::ROLE_ORIGIN) {
     origins_by_name_[description.name] = index;
     return;
@@ -37,9 +37,6 @@ void Topology::SummarizeRelays(Region& region) const {
       std::ranges::count_if(region.relays, [this](NodeIndex relay) { return KeepsStreams(relay); });
   region.existing_relay_count = std::ranges::count_if(
       region.relays, [this](NodeIndex relay) { return !nodes_[relay].is_removed; });
-  region.sends_bursts = std::ranges::all_of(region.relays, [this](NodeIndex relay) {
-    return nodes_[relay].sends_bursts || GetAvailability(relay) == NodeAvailability::kDown;
-  });
 }
 
 Region& Topology::GetOrAddRegion(const std::string& name) {

@@ -22,7 +22,6 @@ struct Region {
   ptrdiff_t up_relay_count = 0;
   ptrdiff_t active_relay_count = 0;  // Neither down nor draining.
   size_t existing_relay_count = 0;   // Without the removed ones.
-  bool sends_bursts = true;          // Every relay does, unless it is down.
 };
 
 // The nodes that a shard knows. A node that was never described is down.
@@ -83,7 +82,6 @@ class Topology {
     std::string name;
     std::string site;
     Region* region = nullptr;  // Of a relay.
-    bool sends_bursts = false;
     bool is_removed = false;
     LedgerTime max_down_time{};
   };

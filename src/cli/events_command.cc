@@ -110,15 +110,8 @@ Status RunEvents(const EventsOptions& options) {
   parameters["limit"] = std::to_string(kMaxPageSize);
   parameters["order"] = "oldest";
   if (!options.prints_all && parameters["since"].empty()) parameters["since"] = "now";
-  const Duration start_time = ReadUnixTime();
   for (bool is_first_page = true;; is_first_page = false) {
     Result<json::value> result = FetchPage(client, parameters);
-    // During an upgrade, a controller of release 0.2.0 refuses this value.
-    if (!result && result.error().code == ErrorCode::kInvalidArgument &&
-        parameters["since"] == "now") {
-      parameters["since"] = std::to_string(start_time / 1s);
-      result = FetchPage(client, parameters);
-    }
     if (options.follows && !is_first_page && !result &&
         result.error().code == ErrorCode::kUnavailable) {
       PrintDiagnostic("Retrying: {}\n", result.error().message);

@@ -17,7 +17,7 @@ struct StatusOptions {
   bool prints_json = false;
 };
 
-// A controller of an earlier release omits some fields.
+// A field that does not apply to `object` is absent.
 std::string FormatField(const json::value& object, std::string_view key) {
   const json::value* value = object.as_object().if_contains(key);
   if (!value) return "-";
@@ -62,10 +62,8 @@ void PrintRegions(const json::value& status) {
 void PrintShards(const json::value& status) {
   for (const json::value& shard : GetList(status, "shards")) {
     const auto field = std::bind_front(FormatField, std::cref(shard));
-    // A controller of release 0.2.0 does not count them.
-    const json::value* parked_count = shard.as_object().if_contains("parked_count");
     const std::string parked_text =
-        parked_count && *parked_count != 0 ? fmt::format(", {} parked", field("parked_count")) : "";
+        shard.at("parked_count") != 0 ? fmt::format(", {} parked", field("parked_count")) : "";
     fmt::print(
         "Shard {}: leader {}, {} streams ({} queued, {} paused, {} suspended{}){}\n",
         field("shard"), field("leader"), field("stream_count"), field("queued_count"),
@@ -107,9 +105,6 @@ std::string FormatViewers(const json::value& problem, size_t viewer_limit) {
 }
 
 void PrintProblems(const json::value& status, size_t viewer_limit) {
-  if (!status.as_object().contains("problems")) {
-    return fmt::print("This controller runs a release before 0.2.0, and lists no problems.\n");
-  }
   if (GetList(status, "problems").empty()) fmt::print("No resource is failing.\n");
   for (const json::value& problem : GetList(status, "problems")) {
     const bool has_viewers = problem.at("stream_count") != 0;

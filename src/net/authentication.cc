@@ -2,29 +2,51 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/number_text.h"
 #include "net/async_socket.h"
 #include "net/connection_registry.h"
 #include "net/connection_table.h"
+#include "protocol/protocol_version.h"
 
-// Each side sends a challenge (a version and a nonce), and then its signature of both challenges.
-// The signature names the signer's role, so it cannot be reflected. A client whose secret is not
-// flat sends kKeyedVersion, and its key's path after the nonce. With kRenewalVersion, the
-// challenge of an open connection follows that path, and the exchange only replaces that one's key.
+// Each side sends a challenge, and then its signature of both challenges. The signature names the
+// signer's role, so it cannot be reflected. A challenge is "W", the protocol version in two digits,
+// a ChallengeKind and a nonce. Its length is the same in every version, so that nodes of any two
+// versions can report their mismatch.
 namespace wavelength {
 namespace {
 
-constexpr std::string_view kFlatVersion = "WLN1";
-constexpr std::string_view kKeyedVersion = "WLN2";
-constexpr std::string_view kRenewalVersion = "WLN3";
+enum class ChallengeKind : char {
+  kPlain = 'P',  // Of a server, or of a client whose secret is flat.
+  kKeyed = 'K',  // The path of the client's key follows.
+  // That path follows, and then the challenge of an open connection, whose key it replaces.
+  kRenewal = 'R',
+};
+
+constexpr size_t kChallengeKindIndex = 3;
+constexpr std::string_view kFirstVersionPrefix = "WLN";
 constexpr Duration kAcceptTimeout = 5s;
 constexpr Duration kRenewalTimeout = 3s;
 
-std::string MakeChallenge(std::string_view version) {
-  return fmt::format("{}{}", version, GenerateSecret());
+std::string MakeChallenge(ChallengeKind kind) {
+  return fmt::format("W{:02}{}{}", kProtocolVersion, static_cast<char>(kind), GenerateSecret());
 }
 
-Error MakeProtocolError() {
-  return MakeInvalidArgument("the peer does not use the node protocol {}", kFlatVersion);
+ChallengeKind GetChallengeKind(std::string_view challenge) {
+  return ChallengeKind{challenge[kChallengeKindIndex]};
+}
+
+Status CheckProtocolVersion(std::string_view challenge) {
+  const bool is_first_version = challenge.starts_with(kFirstVersionPrefix);
+  const std::optional<int> version =
+      is_first_version ? 1 : ParseNumber<int>(challenge.substr(1, kChallengeKindIndex - 1));
+  if (!challenge.starts_with('W') || !version)
+    return MakeInvalidArgument("the peer does not use the node protocol");
+  if (version == kProtocolVersion) return {};
+  return MakeError(ErrorCode::kPermissionDenied,
+                   "the peer uses protocol version {}{}, and this node version {}; all nodes must "
+                   "use one version, so follow the upgrade steps in the changelog",
+                   *version, is_first_version ? " (release 0.3.0 or earlier)" : "",
+                   kProtocolVersion);
 }
 
 Error MakeSecretError() {
@@ -57,20 +79,19 @@ Task<Result<bool>> AuthenticateClient(AsyncSocket& socket, const ServerSettings&
                                       AuthenticatedPeer& peer, ConnectionSlot& slot) {
   const EvictableScope evictable(slot, socket.stream().descriptor());
   const Instant deadline = ReadClock() + kAcceptTimeout;
-  const std::string challenge = MakeChallenge(kFlatVersion);
+  const std::string challenge = MakeChallenge(ChallengeKind::kPlain);
   std::string client_challenge(challenge.size(), '\0');
   WL_CO_RETURN_IF_ERROR(co_await socket.WriteAll(challenge, deadline));
   WL_CO_RETURN_IF_ERROR(co_await socket.ReadExactly(client_challenge, deadline));
+  WL_CO_RETURN_IF_ERROR(CheckProtocolVersion(client_challenge));
   AuthenticatedConnection connection;
   connection.id = client_challenge;
-  const bool is_renewal = client_challenge.starts_with(kRenewalVersion);
-  if (is_renewal || client_challenge.starts_with(kKeyedVersion)) {
+  const bool is_renewal = GetChallengeKind(client_challenge) == ChallengeKind::kRenewal;
+  if (GetChallengeKind(client_challenge) != ChallengeKind::kPlain) {
     std::string padded_path(kMaxKeyPathLength, '\0');
     WL_CO_RETURN_IF_ERROR(co_await socket.ReadExactly(padded_path, deadline));
     client_challenge += padded_path;
     peer.key_path = padded_path.substr(0, padded_path.find('\0'));
-  } else if (!client_challenge.starts_with(kFlatVersion)) {
-    co_return MakeProtocolError();
   }
   if (is_renewal) {
     WL_CO_RETURN_IF_ERROR(co_await socket.ReadExactly(connection.id, deadline));
@@ -129,12 +150,13 @@ struct ClientSettings {
     AsyncSocket socket(executor, std::move(stream));
 
     std::string padded_path = key_path;
-    padded_path.resize(own_challenge.starts_with(kFlatVersion) ? 0 : kMaxKeyPathLength);
+    padded_path.resize(
+        GetChallengeKind(own_challenge) == ChallengeKind::kPlain ? 0 : kMaxKeyPathLength);
     const std::string challenge = own_challenge + padded_path + renewed_id;
     std::string server_challenge(own_challenge.size(), '\0');
     WL_CO_RETURN_IF_ERROR(co_await socket.WriteAll(challenge, deadline));
     WL_CO_RETURN_IF_ERROR(co_await socket.ReadExactly(server_challenge, deadline));
-    if (!server_challenge.starts_with(kFlatVersion)) co_return MakeProtocolError();
+    WL_CO_RETURN_IF_ERROR(CheckProtocolVersion(server_challenge));
 
     const Signer signer(*key);
     const std::string challenges = challenge + server_challenge;
@@ -151,7 +173,7 @@ struct ClientSettings {
 
 Task<Status> RenewConnection(const ClientSettings& client, const std::string& id,
                              const KeyTree& tree) {
-  const std::string challenge = MakeChallenge(kRenewalVersion);
+  const std::string challenge = MakeChallenge(ChallengeKind::kRenewal);
   const Result<StreamSocket> socket = co_await client.Connect(tree, challenge, id, kRenewalTimeout);
   if (!socket) co_return socket.error().WithContext(client.address);
   co_return Status();
@@ -166,7 +188,7 @@ Task<Result<StreamSocket>> ConnectAuthenticated(std::string address, NodeCredent
   const auto trees = credentials.cluster_secret.GetTrees();
   const KeyTree& tree = trees->front();
   AuthenticatedConnection connection;
-  connection.id = MakeChallenge(tree.is_flat() ? kFlatVersion : kKeyedVersion);
+  connection.id = MakeChallenge(tree.is_flat() ? ChallengeKind::kPlain : ChallengeKind::kKeyed);
   const std::string no_id;
   WL_CO_ASSIGN_OR_RETURN(StreamSocket socket,
                          co_await client.Connect(tree, connection.id, no_id, timeout));

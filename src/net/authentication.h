@@ -30,7 +30,8 @@ struct AuthenticatedPeer {
 using AuthenticatedHandler = std::function<Task<>(StreamSocket, AuthenticatedPeer)>;
 using PeerFilter = std::function<bool(const AuthenticatedPeer&)>;
 
-// kPermissionDenied if the server does not accept this node's key of `key_path`.
+// kPermissionDenied if the server has another kProtocolVersion, or does not accept this node's key
+// of `key_path`.
 Task<Result<StreamSocket>> ConnectAuthenticated(std::string address, NodeCredentials credentials,
                                                 std::string key_path, Duration timeout);
 

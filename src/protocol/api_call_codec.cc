@@ -60,7 +60,6 @@ HttpRequest EncodeLocateCall(const StreamCall& call, std::string_view stream_pat
   return request;
 }
 
-// A controller of 0.1.1 rejects `sequence` in the body of a play or a stop.
 std::string FormatSequenceQuery(const StreamCall& call) {
   return call.sequence == 0 ? "" : fmt::format("?sequence={}", call.sequence);
 }

@@ -12,20 +12,10 @@ constexpr Duration kControllerTimeout = 30s;
 // An attempt is repeated only because another command has made progress.
 constexpr int kMaxAttemptCount = 100;
 
-// As a controller of release 0.2.0 does during an upgrade.
-bool LacksRoute(const HttpResponse& response) {
-  return response.status == 404 || response.status == 405;
-}
-
-// Absent if the controller lacks the route.
-Result<std::optional<pb::PublicationState>> RequestState(ClusterClient& controllers,
-                                                         HttpRequest request) {
-  WL_ASSIGN_OR_RETURN(const HttpResponse response,
-                      controllers.Send(std::move(request), {.timeout = kControllerTimeout}));
-  if (LacksRoute(response)) return std::nullopt;
-  WL_RETURN_IF_ERROR(CheckHttpStatus(response));
-  WL_ASSIGN_OR_RETURN(auto state, ParseMessageBody<pb::PublicationState>(response.body));
-  return std::optional(std::move(state));
+Result<pb::PublicationState> RequestState(ClusterClient& controllers, HttpRequest request) {
+  WL_ASSIGN_OR_RETURN(const std::string body,
+                      controllers.FetchBody(std::move(request), {.timeout = kControllerTimeout}));
+  return ParseMessageBody<pb::PublicationState>(body);
 }
 
 std::string GetStringField(const boost::json::value& object, const char* pointer) {
@@ -67,14 +57,10 @@ Status AddListedTitle(ClusterClient& controllers, std::string_view title_id, Pub
 Result<Publication> FetchPublication(ClusterClient& controllers, std::string_view title_id,
                                      std::string_view query) {
   WL_ASSIGN_OR_RETURN(
-      const auto reply,
+      const pb::PublicationState reply,
       RequestState(controllers, {.target = FormatPublicationPath(title_id) + std::string(query)}));
   Publication state;
-  if (!reply) {
-    WL_RETURN_IF_ERROR(AddListedTitle(controllers, title_id, state));
-    return state;
-  }
-  const pb::TitleRecord& record = reply->record();
+  const pb::TitleRecord& record = reply.record();
   const pb::VersionRecord* current = FindVersion(record, record.current_version());
   if (current && current->has_label()) {
     state.label = current->label();
@@ -87,18 +73,18 @@ Result<Publication> FetchPublication(ClusterClient& controllers, std::string_vie
   state.revision = record.revision();
   state.is_taken_down = record.is_taken_down();
   state.precondition = fmt::format("revision={}&fence={}&confirmation={}",
-                                   FormatHexWord(record.revision()), FormatHexWord(reply->fence()),
-                                   FormatHexWord(SumConfirmation(reply->confirmation())));
-  state.confirmation = reply->confirmation();
-  state.store_revision = reply->store_revision();
-  state.is_durable = reply->is_durable();
+                                   FormatHexWord(record.revision()), FormatHexWord(reply.fence()),
+                                   FormatHexWord(SumConfirmation(reply.confirmation())));
+  state.confirmation = reply.confirmation();
+  state.store_revision = reply.store_revision();
+  state.is_durable = reply.is_durable();
   return state;
 }
 
 Result<std::string> FenceEarlierRequests(ClusterClient& controllers) {
   WL_ASSIGN_OR_RETURN(const auto state,
                       RequestState(controllers, {.method = "POST", .target = "/v1/catalog/fence"}));
-  return state ? "fence=" + FormatHexWord(state->fence()) : "";
+  return "fence=" + FormatHexWord(state.fence());
 }
 
 PublicationClient::PublicationClient(const ClusterAccess& cluster, std::string title_id)
@@ -150,7 +136,7 @@ Result<Publication> PublicationClient::ConfirmFields(uint64_t version, const Lab
     WL_ASSIGN_OR_RETURN(const HttpResponse response,
                         controllers_->Send(std::move(request), {.timeout = kControllerTimeout}));
     if (response.status != kStaleRequestStatus || attempt == kMaxAttemptCount) {
-      if (!LacksRoute(response)) WL_RETURN_IF_ERROR(CheckHttpStatus(response));
+      WL_RETURN_IF_ERROR(CheckHttpStatus(response));
       return state;
     }
     WL_ASSIGN_OR_RETURN(state, FetchPublication(*controllers_, title_id_));
@@ -214,7 +200,7 @@ Status PublicationClient::SubmitChange(const RequestBuilder& build_request) {
   for (int attempt = 1;; ++attempt) {
     WL_ASSIGN_OR_RETURN(const Publication state, FetchPublication(*controllers_, title_id_));
     WL_ASSIGN_OR_RETURN(HttpRequest request, build_request(state));
-    if (!first_sent_revision_ && !state.precondition.empty()) first_sent_revision_ = state.revision;
+    if (!first_sent_revision_) first_sent_revision_ = state.revision;
     WL_ASSIGN_OR_RETURN(const HttpResponse response,
                         controllers_->Send(std::move(request), {.timeout = kControllerTimeout}));
     if (response.status != kStaleRequestStatus || attempt == kMaxAttemptCount)
@@ -223,7 +209,6 @@ Status PublicationClient::SubmitChange(const RequestBuilder& build_request) {
 }
 
 bool PublicationClient::IsReconfirmed(const Publication& state) const {
-  if (state.precondition.empty()) return false;  // There is no revision either.
   // A request whose reply was lost may have taken effect, and must not do so twice.
   if (first_sent_revision_ && state.revision != *first_sent_revision_) return true;
   const auto get_fields = [](const Publication& publication) {

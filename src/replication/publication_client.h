@@ -13,12 +13,11 @@ struct Publication {
   std::optional<pb::TitleLabel> label;
   uint64_t revision = 0;
   bool is_taken_down = false;
-  // The query of a request that is valid only in this state. A controller of release 0.2.0 gives
-  // none.
+  // The query of a request that is valid only in this state.
   std::string precondition;
   bool is_durable = false;  // See PublicationClient::VerifyPublication.
   pb::TitleConfirmation confirmation;
-  uint64_t store_revision = 0;  // At this read. 0 from a controller of release 0.2.0.
+  uint64_t store_revision = 0;  // At this read.
 };
 
 // An absent field keeps its text.

@@ -13,8 +13,8 @@
 #include "replication/controller_refresh.h"
 #include "replication/message_body.h"
 #include "replication/origin_broadcast.h"
-#include "replication/origin_monitor.h"
 #include "replication/revocation_backup.h"
+#include "replication/silent_origin_detector.h"
 #include "replication/store_backup.h"
 #include "replication/title_manifest.h"
 
@@ -419,10 +419,7 @@ Status PublicationServer::LogOnOrigins(const pb::TitleRecord& record) {
   });
   const HttpRequest request{
       .method = "POST", .target = "/v1/inventory", .body = record.SerializeAsString()};
-  // An origin of release 0.1.1 lacks the route, and must not fail each ingest of an upgrade.
-  const auto is_accepted = [](const auto& entry) {
-    return entry.second.status == 204 || entry.second.status == 404;
-  };
+  const auto is_accepted = [](const auto& entry) { return entry.second.status == 204; };
   const auto send_record = [&](const OriginAddressMap& receivers, Duration timeout) {
     return std::ranges::any_of(SendToOrigins(context_, receivers, request, timeout), is_accepted);
   };

@@ -62,8 +62,7 @@ Status ReplicaClient::DownloadVersion(const pb::VersionRecord& version,
     if (const auto origin = origins.find(name); origin != origins.end())
       sources.push_back(&origin->second);
   }
-  // Spreads titles over their sources. A source of release 0.1.1 may send damaged bytes, so a
-  // repeated attempt must be able to begin with another.
+  // Spreads titles over their sources. A repeated attempt can thus begin with another.
   std::ranges::shuffle(sources, std::mt19937(std::random_device()()));
   std::ranges::stable_partition(sources, [&](const pb::OriginAddress* source) {
     return HasIntactReplica(version, source->name());

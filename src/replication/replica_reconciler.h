@@ -1,10 +1,10 @@
 #pragma once
 
 #include "replication/catalog_client.h"
-#include "replication/origin_monitor.h"
 #include "replication/publication_log.h"
 #include "replication/replica_copier.h"
 #include "replication/replication_context.h"
+#include "replication/silent_origin_detector.h"
 #include "replication/title_follower.h"
 
 namespace wavelength {
@@ -53,7 +53,7 @@ class ReplicaReconciler {
   PublicationLog& log_;
   CatalogClient catalog_;
   TitleFollower follower_;
-  OriginMonitor monitor_;
+  SilentOriginDetector monitor_;
   std::set<std::string> silent_origins_;
   ReplicaPlacement placement_;
   ReplicaPlacement live_placement_;  // Without the silent origins.

@@ -63,7 +63,8 @@ void ReplicaServer::SetUnreservedEgress(Rate rate) {
 Status ReplicaServer::AuthorizeRead(const ServerRequest& request) const {
   const std::optional<std::string> reader =
       VerifyReadToken(context_.secret, origin_name_, request.headers.Get(kReadTokenHeader));
-  if (!is_revoked_(reader.value_or("")) || AuthorizeWrite(request)) return {};
+  const bool is_revoked = is_revoked_(reader.value_or(""));
+  if ((reader && !is_revoked) || AuthorizeWrite(request)) return {};
   return MakeError(ErrorCode::kPermissionDenied,
                    "the request lacks a {} of {} for a node that is not revoked; an `ingest` "
                    "command must be of this release",

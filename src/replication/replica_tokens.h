@@ -36,8 +36,7 @@ std::string SignReadToken(const ClusterSecret& secret, std::string_view origin,
 std::optional<std::string> VerifyReadToken(const ClusterSecret& secret, std::string_view origin,
                                            std::string_view token);
 
-// Whether an operator has revoked the node of that name. The empty name stands for a reader without
-// a token, which is refused unless a node of release 0.2.0 still runs. Must be thread-safe.
+// Whether an operator has revoked the node of that name. Must be thread-safe.
 using RevocationCheck = std::function<bool(std::string_view)>;
 
 // Whether `token` is the replica token that every origin derives, as opposed to the operator token.

@@ -80,7 +80,6 @@ std::set<std::string> CollectRevokedNodes(ReplicationContext& context,
   };
   add_names(backup, "");
   for (const auto& [origin, response] : responses) {
-    // An origin of release 0.2.0 answers with 404.
     const auto copy = ParseMessageBody<pb::Revocations>(response.body);
     if (response.status == 200 && copy) add_names(copies_by_origin[origin] = *copy, origin);
   }

@@ -3,7 +3,7 @@
 #include <random>
 
 #include "catalog/catalog_format.h"
-#include "replication/origin_monitor.h"
+#include "replication/silent_origin_detector.h"
 #include "replication/title_manifest.h"
 #include "replication/title_record.h"
 

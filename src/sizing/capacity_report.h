@@ -36,7 +36,7 @@ struct ResourceClassUsage {
   int64_t refused_count = 0;
 };
 
-struct Bottleneck {
+struct FirstBottleneck {
   Duration time{};
   std::string resource;
 };
@@ -46,7 +46,8 @@ struct CapacityReport {
   DecisionCounts decisions;
   std::map<Rate, DecisionCounts> decisions_by_title_rate;  // By the upper end of a range of means.
   std::map<Bytes, DecisionCounts> decisions_by_buffer_size;
-  std::optional<Bottleneck> first_bottleneck;  // Of the first play that had to wait or was refused.
+  std::optional<FirstBottleneck>
+      first_bottleneck;  // Of the first play that had to wait or was refused.
 
   int64_t downgrade_count = 0;  // By a seek or a resume on a full link.
   int64_t upgrade_count = 0;

@@ -38,18 +38,6 @@ Bytes ExhaustBurstCapacity(TestNetwork& network) {
   }
 }
 
-TEST(StartBurstTest, NeedsEveryRunningRelayToSendBursts) {
-  TestNetwork network({});
-  const NodeIndex relay = network.GetRelay(0);
-  network.nodes[relay].sends_bursts = false;
-  network.SetAvailability(relay, NodeAvailability::kUp);
-  EXPECT_EQ(GetStartupDelay(network, StartStream(network, network.MakeRequest())),
-            kDefaultStartupDelay);
-  network.SetAvailability(relay, NodeAvailability::kDown);
-  network.RunFor(5s);
-  EXPECT_LT(GetStartupDelay(network, StartStream(network, network.MakeRequest())), 100ms);
-}
-
 TEST(StartBurstTest, ANewLeaderCountsTheBurstsOfTheFormerOne) {
   const TestNetworkOptions options{
       .admission = {.max_cache_fraction = 0}, .relay_count = 1, .relay_egress = 500_Mbps};

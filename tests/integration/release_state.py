@@ -79,6 +79,8 @@ def record_state(directory):
     with Cluster(directory, SCENARIO) as cluster:
         run_ingest(cluster, generate_clip(directory / "clip.mp4", 0.2))
         run_ingest(cluster, write_trace(directory / "trace.csv", 25))
+        for title_id in ("Cafe\u0301", "No\u00ebl", "Noe\u0308l"):  # In the forms NFD and NFC.
+            run_ingest(cluster, write_trace(directory / f"{title_id}.csv", 25))
         cluster.run_command("cap", "relay-0/egress", "500Mb/s")
         stream_paths = [admit_paused_stream(cluster)]
         force_snapshot(cluster, stream_paths[0])

@@ -1,21 +1,14 @@
-"""The changelog's steps, from the shared credentials of release 0.1.1 to those of each role.
-
-If WAVELENGTH_PREVIOUS_EXECUTABLE names that release, the cluster starts on it, and is first
-upgraded one node at a time. WAVELENGTH_STORE_CLIENT_EXECUTABLE does the same for commit a190e7a,
-whose origins use the store.
-"""
+"""The changelog's steps, from the shared credentials of release 0.1.1 to those of each role."""
 
 import contextlib
-import os
 import re
 import shutil
 import subprocess
 
 from api_support import write_trace
-from harness import EXECUTABLE, run_wavelength, wait_until
-from site_support import PREVIOUS_EXECUTABLE, Site
+from harness import run_wavelength, wait_until
+from site_support import Site
 
-STORE_CLIENT_EXECUTABLE = os.environ.get("WAVELENGTH_STORE_CLIENT_EXECUTABLE")
 STORE_KEYS = 'check_store_roles = true\nrevocation_file = "revoked.crl"\n'
 
 
@@ -43,15 +36,6 @@ def check_service(site, title):
         assert len(response.read(10000)) == 10000
 
 
-def upgrade_nodes(site):
-    if site.executable == EXECUTABLE:
-        return
-    site.executable = EXECUTABLE
-    for name in sorted(site.nodes, key=lambda name: ("controller" not in name, name[::-1])):
-        site.restart_node(name)
-        check_service(site, f"after-{name}")
-
-
 def certify_as_store_client(site, name):
     host = site.nodes[name]["host"]
     directory = site.directory / "hosts" / host
@@ -65,11 +49,9 @@ def certify_as_store_client(site, name):
 
 def test_origin_certified_for_the_store_loses_it_after_the_upgrade_steps(tmp_path):
     with contextlib.ExitStack() as stack:
-        site = Site(tmp_path, stack, {"store": 1, "controller": 2, "origin": 2, "relay": 2},
-                    STORE_CLIENT_EXECUTABLE or EXECUTABLE)
-        if not STORE_CLIENT_EXECUTABLE:
-            certify_as_store_client(site, "origin-0")
-            (site.directory / "origins_excluded_from_store").unlink()
+        site = Site(tmp_path, stack, {"store": 1, "controller": 2, "origin": 2, "relay": 2})
+        certify_as_store_client(site, "origin-0")
+        (site.directory / "origins_excluded_from_store").unlink()
         site.start_nodes()
         old_files = shutil.copytree(site.get_machine_directory("origin-0"), tmp_path / "old")
         assert site.can_use_store(old_files)
@@ -77,7 +59,6 @@ def test_origin_certified_for_the_store_loses_it_after_the_upgrade_steps(tmp_pat
         site.install_and_reload()
         assert site.can_use_store(old_files)
         assert site.can_use_store(site.get_machine_directory("origin-0"))
-        upgrade_nodes(site)
 
         run_wavelength("init", site.directory, "--exclude-origins-from-store")
         site.install_and_reload()
@@ -88,10 +69,8 @@ def test_origin_certified_for_the_store_loses_it_after_the_upgrade_steps(tmp_pat
 
 def test_retired_relay_keeps_no_access_after_the_upgrade_steps(tmp_path):
     with contextlib.ExitStack() as stack:
-        site = Site(tmp_path, stack, {"store": 3, "controller": 2, "origin": 2, "relay": 2},
-                    PREVIOUS_EXECUTABLE or EXECUTABLE)
-        if not PREVIOUS_EXECUTABLE:
-            write_files_of_previous_release(site)
+        site = Site(tmp_path, stack, {"store": 3, "controller": 2, "origin": 2, "relay": 2})
+        write_files_of_previous_release(site)
         site.start_nodes()
         retired = shutil.copytree(site.get_machine_directory("relay-0"), tmp_path / "retired")
         backup = ["backup", "--url", site.url, "--ca-file", retired / "ca.pem",
@@ -99,7 +78,6 @@ def test_retired_relay_keeps_no_access_after_the_upgrade_steps(tmp_path):
         run_wavelength(*backup, tmp_path / "backup-0")
         wait_until(lambda: site.can_use_store(retired))
         old_origin = shutil.copytree(site.get_machine_directory("origin-0"), tmp_path / "origin")
-        upgrade_nodes(site)
 
         assert "whole cluster secret" in run_wavelength("init", site.directory).stderr
         site.install_and_reload()

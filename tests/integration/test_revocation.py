@@ -30,7 +30,7 @@ def connect_as_probe(site, client, server, path):
     plain = socket.create_connection((host, site.nodes[server]["probe_port"]), timeout=30)
     connection = site.context.wrap_socket(plain, server_hostname=host)
     server_challenge = connection.recv(1024).decode()
-    challenge = "WLN2".ljust(len(server_challenge), "0") + path.ljust(128, "\0")
+    challenge = f"{server_challenge[:3]}K".ljust(len(server_challenge), "0") + path.ljust(128, "\0")
     proof = sign_node_token(site.get_machine_directory(client), path,
                             f"client:{challenge}{server_challenge}")
     connection.sendall((challenge + proof).encode())

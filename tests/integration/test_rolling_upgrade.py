@@ -1,6 +1,7 @@
-"""The documented upgrade, one node at a time, while clients of the previous release play.
+"""The documented rolling restart, and the upgrade that restarts the whole cluster.
 
-WAVELENGTH_PREVIOUS_EXECUTABLE names that release. By default, this build replaces itself.
+WAVELENGTH_PREVIOUS_EXECUTABLE names the release from which the upgrade starts, and whose clients
+play. By default, this build replaces itself.
 """
 
 import contextlib
@@ -9,7 +10,7 @@ import subprocess
 import time
 
 import pytest
-from harness import EXECUTABLE, format_toml
+from harness import EXECUTABLE, format_toml, wait_until
 from site_support import PREVIOUS_EXECUTABLE, Site
 
 ROLES = {"controller": 2, "store": 3, "origin": 3, "relay": 3}
@@ -20,8 +21,7 @@ SCENARIO = {
              "seeks_per_hour": 60, "pauses_per_hour": 60, "mean_pause_s": 2}}
 
 
-def upgrade_nodes(site):
-    site.executable = EXECUTABLE
+def restart_nodes_in_turn(site):
     leader = site.send_request("GET", "/v1/leader").json()["leader"]
     for name in sorted(site.nodes, key=lambda name: ("controller" not in name, name == leader)):
         if name.startswith(("controller", "store")):
@@ -34,19 +34,19 @@ def upgrade_nodes(site):
 
 
 @pytest.mark.real_time
-def test_upgrade_under_load_stalls_nobody(tmp_path):
+def test_rolling_restart_under_load_stalls_nobody(tmp_path):
     scenario_file, history_file = tmp_path / "scenario.toml", tmp_path / "viewers.csv"
     scenario_file.write_text(format_toml(SCENARIO))
     with contextlib.ExitStack() as stack:
-        site = Site(tmp_path, stack, ROLES, PREVIOUS_EXECUTABLE or EXECUTABLE, scenario_file)
+        site = Site(tmp_path, stack, ROLES, EXECUTABLE, scenario_file)
         site.start_nodes()
         initial_clock_offset = time.time() - time.monotonic()
         start_option = f"--start-unix-us={int((time.time() + 1) * 1e6)}"
-        with subprocess.Popen([site.executable, "load", scenario_file, *site.options,
-                               "--output", history_file, start_option]) as load:
+        with subprocess.Popen([PREVIOUS_EXECUTABLE or EXECUTABLE, "load", scenario_file,
+                               *site.options, "--output", history_file, start_option]) as load:
             time.sleep(6)
-            upgrade_nodes(site)
-            assert load.poll() is None, "the load ended before the upgrade"
+            restart_nodes_in_turn(site)
+            assert load.poll() is None, "the load ended before the last restart"
         assert load.returncode == 0
         drift_ms = round(abs(time.time() - time.monotonic() - initial_clock_offset) * 1000)
         report = json.loads(site.run_command(
@@ -54,3 +54,43 @@ def test_upgrade_under_load_stalls_nobody(tmp_path):
             f"--max-clock-offset-ms={drift_ms}", "--json", check=False).stdout)
     assert report["first_violations"] == []
     assert report["changes_by_cause"]["drain"] > 150
+
+
+def test_upgrade_of_the_whole_cluster_loses_no_admission(tmp_path):
+    scenario_file = tmp_path / "scenario.toml"
+    scenario_file.write_text(format_toml(
+        {"catalog": {"title_count": 1, "duration_s": 600, "mean_rate": "1 Mb/s"}}))
+    with contextlib.ExitStack() as stack:
+        site = Site(tmp_path, stack, ROLES, PREVIOUS_EXECUTABLE or EXECUTABLE, scenario_file)
+        site.start_nodes()
+        play = {"title": "title-0", "buffer_bytes": 4 << 20}
+        stream = wait_until(lambda: (reply := site.send_request("POST", "/v1/streams", play)).status
+                            == 201 and reply).json()
+        with site.open_url(stream["media_url"]) as response:
+            expected_bytes = response.read(10000)
+
+            controllers = [name for name in site.nodes if name.startswith("controller")]
+            for name in controllers:
+                site.stop_node(name)
+            site.executable = EXECUTABLE
+            for name in list(site.processes):
+                site.restart_node(name)
+        for name in controllers:
+            site.start_node(name)
+
+        def read_media():
+            with contextlib.suppress(OSError), site.open_url(stream["media_url"]) as response:
+                return response.status in (200, 206) and response.read(10000)
+        assert wait_until(read_media, 60) == expected_bytes
+
+
+@pytest.mark.skipif(not PREVIOUS_EXECUTABLE, reason="WAVELENGTH_PREVIOUS_EXECUTABLE is not set")
+@pytest.mark.parametrize("upgraded_name", ["controller-0", "relay-0"])
+def test_nodes_of_different_protocol_versions_log_the_cause(tmp_path, upgraded_name):
+    with contextlib.ExitStack() as stack:
+        site = Site(tmp_path, stack, executable=PREVIOUS_EXECUTABLE)
+        site.start_nodes()
+        site.executable = EXECUTABLE
+        site.stop_node(upgraded_name)
+        site.start_node(upgraded_name)
+        wait_until(lambda: "the peer uses protocol version" in site.read_log(upgraded_name))

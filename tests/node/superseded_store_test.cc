@@ -64,7 +64,7 @@ TEST_F(SupersededStoreTest, RestoreOfALiveStoreKeepsItsEpochs) {
   EXPECT_TRUE(AcceptCommand(kNewTime, false, 6));  // This controller has not read the mark yet.
 }
 
-TEST_F(SupersededStoreTest, ControllerOfAnEarlierReleaseIsFencedOnlyByEpochs) {
+TEST_F(SupersededStoreTest, StoreOfUnknownCreationTimeIsFencedOnlyByEpochs) {
   EXPECT_TRUE(AcceptCommand(kUnknownTime, false, 5));
   EXPECT_FALSE(AcceptCommand(kNewTime, true, 4));
   EXPECT_TRUE(AcceptCommand(kUnknownTime, false, 6));

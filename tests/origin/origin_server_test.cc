@@ -25,7 +25,7 @@ class OriginServerTest : public DataNodeTest {
     auto titles = std::make_unique<FakeOriginTitles>(directory_.path());
     origin_ = OriginServer::StartWithTitles(config_, config, std::move(titles)).value();
     const std::string address = config.FormatAddress(config.data_port);
-    socket_ = RunBlocking(ConnectToOrigin(address, credentials_, "relay-0")).value();
+    socket_ = RunBlocking(ConnectToOrigin(address, credentials_, "relay-0", "", "")).value();
   }
 
   std::filesystem::path GetPath(int rendition) const {
@@ -112,53 +112,6 @@ TEST_P(OriginServerTest, KeyOfARelayReadsOnlyWithItsTokenForThisOrigin) {
   EXPECT_FALSE(can_read(""));
   EXPECT_FALSE(can_read(SignReadToken(secret, "origin-0", "origin-1")));
   EXPECT_FALSE(can_read(SignReadToken(secret, "origin-1", "relay-0")));
-
-  // A relay of release 0.2.0 has no token.
-  FakeController controller(config_);
-  pb::NodeCommand command;
-  (*command.mutable_read_tokens_by_origin())["origin-0"] = "a token";
-  controller.ExecuteOriginCommand(command);
-  EXPECT_FALSE(can_read(""));
-  command.set_has_tokenless_nodes(true);
-  controller.ExecuteOriginCommand(command);
-  controller.ExecuteOriginCommand(command);  // The first has now taken effect.
-  EXPECT_TRUE(can_read(""));
-}
-
-TEST_P(OriginServerTest, ServesRelaysWithoutTokensUnderALeaderOfRelease020) {
-  origin_ = nullptr;
-  WriteFileAtomically(config_.secret_file, KeyTree::Generate().Format()).value();
-  const OriginConfig& config = config_.origins.front();
-  FakeController controller(config_);
-  auto titles = std::make_unique<FakeOriginTitles>(directory_.path());
-  origin_ = OriginServer::StartWithTitles(config_, config, std::move(titles)).value();
-  controller.ExecuteOriginCommand({});
-  controller.ExecuteOriginCommand({});  // The first has now taken effect.
-  socket_ = RunBlocking(ConnectToOrigin(config.FormatAddress(config.data_port),
-                                        LoadNodeCredentials(config_).value(), "relay-0"))
-                .value();
-  SendRead({1, 1, 0, 0_B, 100_B});
-  ExpectReply(1, MakeMedia(0, 0_B, 100_B));
-}
-
-TEST_P(OriginServerTest, RelayWithoutATokenSendsThePreambleOfRelease020) {
-  origin_ = nullptr;
-  WriteFileAtomically(config_.secret_file, KeyTree::Generate().Format()).value();
-  const NodeCredentials credentials = LoadNodeCredentials(config_).value();
-  const OriginConfig& config = config_.origins.front();
-  std::promise<StreamSocket> accepted;
-  const auto server = StartAuthenticatedServer(
-      MakeListenOptions(config, config.data_port, credentials), credentials.cluster_secret,
-      kReadKeyPath, [&](StreamSocket socket, AuthenticatedPeer) -> Task<> {
-        accepted.set_value(std::move(socket));
-        co_return;
-      });
-  const auto relay_socket = RunBlocking(
-      ConnectToOrigin(config.FormatAddress(config.data_port), credentials, "relay-0", "north"));
-  socket_ = accepted.get_future().get();
-  char version = 0;
-  ASSERT_TRUE(ReceiveBytes({&version, 1}));
-  EXPECT_EQ(version, 2);
 }
 
 TEST_P(OriginServerTest, ClosesTheConnectionOnAnOversizedRead) {

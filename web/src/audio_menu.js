@@ -16,7 +16,7 @@ const ROLE_SUFFIXES = {
  */
 export function fillAudioMenu(title, selectedLabel) {
   /** @type {AudioTrack[]} */
-  const tracks = title.audio_tracks ?? title.audio_languages.map((language) => ({ language }));
+  const tracks = title.audio_tracks;
   const names = tracks.map(
     ({ language, role = "" }) =>
       (formatLanguage(language) ?? "Audio") + (ROLE_SUFFIXES[role] ?? ""),

@@ -111,7 +111,6 @@ export function showOverview(signal) {
   async function updateView() {
     /** @type {ClusterStatus} */
     const status = await fetchAsOperator(`v1/resources?viewers=${LISTED_VIEWER_COUNT}`, { signal });
-    if (!status.problems) throw new Error("the controller runs a release before 0.2.0");
     status.resources.sort((left, right) => collator.compare(left.name, right.name));
     showTotals(status);
     showProblems(status);

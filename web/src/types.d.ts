@@ -9,7 +9,6 @@ interface TitleSummary {
   description: string;
   duration_s: number;
   synthetic: boolean;
-  /** Absent before release 0.3.0. */
   loaded?: boolean;
 }
 
@@ -33,8 +32,7 @@ interface Title extends TitleSummary {
   version: string;
   frame_count: number;
   audio_languages: string[];
-  /** Absent before release 0.2.0, which another controller may still run. */
-  audio_tracks?: AudioTrack[];
+  audio_tracks: AudioTrack[];
   subtitle_languages: string[];
   origins: string[];
   damaged_origins?: string[];

@@ -246,9 +246,9 @@ class PathSearch {
 // startup at the floor rate the lowest load.
 bool MayStartWithBurst(const PlannedStream& stream, const PlaybackPosition& position,
                        const PlacementRules& rules, const SendOptions& options) {
-  return stream.awaits_burst && stream.region->sends_bursts && !position.clock_origin &&
-         !position.is_connected && !IsInterrupted(stream, position) &&
-         rules.priority <= Priority::kChange && !options.max_floor_multiple;
+  return stream.awaits_burst && !position.clock_origin && !position.is_connected &&
+         !IsInterrupted(stream, position) && rules.priority <= Priority::kChange &&
+         !options.max_floor_multiple;
 }
 
 }  // namespace

@@ -138,7 +138,7 @@ NetworkLayout ExtendNetworkLayout(const NetworkLayout& configured, uint32_t shar
   // The name of an inferred link lists its origins in this order, and must be equal in all shards.
   std::ranges::sort(hellos, {}, &pb::NodeHello::name);
   for (const pb::NodeHello* hello : hellos) {
-    if (hello->configured_egress_bps() == 0) continue;  // A node of release 0.2.0 or earlier.
+    if (hello->configured_egress_bps() == 0) continue;  // As in a log of release 0.2.0.
     if (hello->role() == pb::ROLE_RELAY) {
       AddRelay(*hello, shard, config);
     } else {

@@ -142,25 +142,9 @@ void ShareExchange::AddSharedLinkNotices(pb::NodeCommand& command) {
   for (SharedLinkIndex index = 0; index < context_.state.shared_links().size(); ++index) {
     const ResourceId link = ResourceId::ForSharedLink(index);
     if (TakesPart(link) && !GetExchange(link).is_debit_pending) {
-      ClaimUnknownLink(link);
       UpdateShareWait(link, *command.add_shared_link_notices() = MakeNotice(link));
     }
   }
-}
-
-// Such a shard 0 would donate nothing until its upgrade. It then debits the transfer.
-void ShareExchange::ClaimUnknownLink(ResourceId link) {
-  Exchange& exchange = GetExchange(link);
-  const SharedLinkEntry& entry = GetSharedLink(link);
-  if (can_first_shard_adopt_links_ || exchange.notices.contains(0) || !entry.GetLimit() ||
-      !entry.record.received_ppm().empty() || !IsDivided(link)) {
-    return exchange.claim_time.reset();
-  }
-  exchange.claim_time = exchange.claim_time.value_or(context_.now + kMaxShareNoticeAge);
-  if (context_.now < *exchange.claim_time) return;
-  pb::SharedLinkRecord record = entry.record;
-  AddToTotal(*record.mutable_received_ppm(), 0, kWholeSharePpm);
-  PutRecord(std::move(record), nullptr);
 }
 
 void ShareExchange::UpdateShareWait(ResourceId link, const pb::ShareNotice& notice) {
@@ -192,8 +176,6 @@ void ShareExchange::HandleMessage(NodeIndex node, const pb::NodeMessage& message
   if (exchanges_.contains({node, ResourceKind::kEgress})) {
     for (const pb::ShareNotice& notice : message.share_notices()) {
       if (Duration(notice.age_us()) > kMaxShareNoticeAge) continue;
-      // Release 0.2.0 does not state the limit.
-      if (notice.shard() == 0) can_first_shard_adopt_links_ = notice.limit_bps() != 0;
       if (!notice.region_layouts().empty()) {
         link_writer_.SetOtherRegions(notice.shard(), ReadRegions(notice));
         region_notice_times_[notice.shard()] = context_.now;

@@ -35,7 +35,6 @@ class ShareExchange {
     Rate inherited_capacity;
     bool is_debit_pending = false;
     Instant last_notice_time = Instant::min();
-    std::optional<Instant> claim_time;  // See ClaimUnknownLink.
   };
 
   // Returns function(record) for the link's NodeRecord or SharedLinkRecord.
@@ -57,8 +56,6 @@ class ShareExchange {
   pb::ShareNotice MakeNotice(ResourceId link);
   void DescribeSharedLink(ResourceId link, pb::ShareNotice& notice) const;
   double ComputeRequiredShare(ResourceId link, const pb::ShareNotice& notice);
-  // Takes the whole of a link that a shard 0 of release 0.2.0 does not announce.
-  void ClaimUnknownLink(ResourceId link);
   // Sets pb::SharedLinkRecord::awaits_share from this shard's `notice`.
   void UpdateShareWait(ResourceId link, const pb::ShareNotice& notice);
 
@@ -78,7 +75,6 @@ class ShareExchange {
   NodeSessions& sessions_;
   SharedLinkWriter& link_writer_;
   bool is_active_;  // The cluster has several shards, or has had.
-  bool can_first_shard_adopt_links_ = true;
   std::map<ResourceId, Exchange> exchanges_;
   std::map<uint32_t, Instant> region_notice_times_;  // Of the last one, by shard.
 };

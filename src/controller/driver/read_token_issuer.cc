@@ -9,14 +9,9 @@ void ReadTokenIssuer::AddConnection(ConnectionId connection, const pb::NodeHello
   Node& node = nodes_[connection];
   node.name = hello.name();
   node.is_origin = hello.role() == pb::ROLE_ORIGIN;
-  if (node.is_origin) node.origin_names = {hello.name()};
-  if (!hello.uses_read_tokens()) tokenless_nodes_.insert(connection);
 }
 
-void ReadTokenIssuer::RemoveConnection(ConnectionId connection) {
-  nodes_.erase(connection);
-  tokenless_nodes_.erase(connection);
-}
+void ReadTokenIssuer::RemoveConnection(ConnectionId connection) { nodes_.erase(connection); }
 
 void ReadTokenIssuer::AppendTokens(ConnectionId connection, const pb::NodeCommand& command,
                                    std::string& output) {
@@ -25,12 +20,10 @@ void ReadTokenIssuer::AppendTokens(ConnectionId connection, const pb::NodeComman
   Node& node = entry->second;
   const auto trees = secret_.GetTrees();
   const bool is_outdated = node.trees != trees || node.epoch != command.epoch();
-  const bool has_tokenless_nodes = !tokenless_nodes_.empty();
-  if (!is_outdated && !command.has_peer_list() && !has_tokenless_nodes) return;
+  if (!is_outdated && !command.has_peer_list()) return;
   node.trees = trees;
   node.epoch = command.epoch();
   pb::NodeCommand addition;
-  addition.set_has_tokenless_nodes(has_tokenless_nodes);
   const auto add_token = [&](const std::string& origin) {
     (*addition.mutable_read_tokens_by_origin())[origin] = SignReadToken(secret_, origin, node.name);
   };
@@ -44,7 +37,6 @@ void ReadTokenIssuer::AppendTokens(ConnectionId connection, const pb::NodeComman
   for (const pb::NodeHello& peer : command.peer_list().peers())
     node.peer_roles[peer.name()] = peer.role();
   if (is_outdated || command.has_peer_list()) {
-    node.peer_roles[node.name] = node.is_origin ? pb::ROLE_ORIGIN : pb::ROLE_RELAY;
     for (const auto& [name, role] : node.peer_roles) {
       const std::string key_path = role == pb::ROLE_ORIGIN
                                        ? FormatOriginKeyPath(name)

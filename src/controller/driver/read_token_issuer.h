@@ -18,8 +18,7 @@ class ReadTokenIssuer {
   void RemoveConnection(ConnectionId connection);
 
   // Appends the tokens that the receiver of `command` lacks to `output`, which ends with the
-  // serialized `command`. A node also gets a token for itself, which shows that this leader issues
-  // tokens, and is told whether it must serve nodes without them.
+  // serialized `command`.
   void AppendTokens(ConnectionId connection, const pb::NodeCommand& command, std::string& output);
 
  private:
@@ -34,7 +33,6 @@ class ReadTokenIssuer {
 
   const ClusterSecret secret_;
   boost::unordered_flat_map<ConnectionId, Node> nodes_;
-  std::set<ConnectionId> tokenless_nodes_;
 };
 
 }  // namespace wavelength

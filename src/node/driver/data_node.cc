@@ -29,7 +29,6 @@ Result<std::unique_ptr<DataNode>> DataNode::Create(const ClusterConfig& cluster,
   options.hello.set_name(config.name);
   options.hello.set_url(cluster.GetPublicUrl(config));
   options.hello.set_probe_address(config.FormatAddress(config.probe_port));
-  options.hello.set_uses_read_tokens(true);
   options.hello.set_probes_paths(cluster.measure_capacity);
   AddConfiguredLinks(cluster, options.hello);
   std::unique_ptr<DataNode> node(new DataNode(cluster, config, options, credentials));
@@ -115,9 +114,8 @@ void DataNode::Stop() {
 Task<Result<StreamSocket>> DataNode::ConnectToOrigin(std::string origin) {
   const std::optional<pb::NodeHello> peer = FindPeer(origin);
   if (!peer) co_return MakeError(ErrorCode::kNotFound, "no controller has listed it");
-  const std::string region = peer->probes_paths() ? region_ : "";
-  const std::string read_token = peer->uses_read_tokens() ? GetReadToken(origin) : "";
-  co_return co_await wavelength::ConnectToOrigin(peer->data_address(), credentials_, name_, region,
+  const std::string read_token = GetReadToken(origin);
+  co_return co_await wavelength::ConnectToOrigin(peer->data_address(), credentials_, name_, region_,
                                                  read_token);
 }
 

@@ -5,9 +5,6 @@
 namespace wavelength {
 namespace {
 
-// Longer than a takeover, during which no command arrives.
-constexpr Duration kTokenlessTimeout = 5s;
-
 std::string FormatProbeToken(std::string_view server_key_path, std::string_view client,
                              const Signer& signer) {
   return fmt::format("{}.{}", client,
@@ -28,24 +25,14 @@ std::string SignProbeToken(const ClusterSecret& secret, std::string_view server_
 }
 
 void PeerAuthorizer::HandleCommand(const pb::NodeCommand& command) {
-  uint64_t& issuer_epoch = issuer_epochs_by_shard_[command.shard()];
-  if (!command.read_tokens_by_origin().empty() || !command.probe_tokens_by_peer().empty())
-    issuer_epoch = command.epoch();
-  // A leader of release 0.2.0 issues no tokens.
-  if (command.has_tokenless_nodes() || command.epoch() != issuer_epoch)
-    tokenless_end_time_ = ReadClock() + kTokenlessTimeout;
   if (!command.has_revoked_nodes()) return;
   revoked_nodes_.SetNames(command.shard(), command.revoked_nodes().names());
   if (command.revoked_nodes().names().empty()) return;
   secret_.connections().CloseConnections([this](const AuthenticatedConnection& connection) {
     return !connection.renew && !connection.is_flat &&
            IsWithinKeyPath(connection.key_path, kProbeKeyPath) &&
-           IsRefused(GetClient(GetToken(connection.key_path)));
+           revoked_nodes_.Contains(GetClient(GetToken(connection.key_path)));
   });
-}
-
-bool PeerAuthorizer::IsRefused(std::string_view name) const {
-  return name.empty() ? ReadClock() >= tokenless_end_time_.load() : revoked_nodes_.Contains(name);
 }
 
 bool PeerAuthorizer::MayProbe(const AuthenticatedPeer& peer) const {
@@ -54,7 +41,7 @@ bool PeerAuthorizer::MayProbe(const AuthenticatedPeer& peer) const {
   const std::string_view client = GetClient(token);
   const bool is_valid = secret_.GetSigner(key_path_).HasSigned(
       token, std::bind_front(FormatProbeToken, key_path_, client));
-  return !IsRefused(is_valid ? client : "");
+  return is_valid && !revoked_nodes_.Contains(client);
 }
 
 }  // namespace wavelength

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <atomic>
-
 #include "net/authentication.h"
 #include "node/driver/denylist.h"
 #include "protocol/node.pb.h"
@@ -13,8 +11,7 @@ namespace wavelength {
 std::string SignProbeToken(const ClusterSecret& secret, std::string_view server_key_path,
                            std::string_view client);
 
-// Which other nodes a relay or an origin serves, according to its leaders. Thread-safe, except that
-// only one thread may call HandleCommand.
+// Which other nodes a relay or an origin serves, according to its leaders. Thread-safe.
 class PeerAuthorizer {
  public:
   // `key_path` is this node's own.
@@ -25,9 +22,6 @@ class PeerAuthorizer {
   void HandleCommand(const pb::NodeCommand& command);
 
   const Denylist& revoked_nodes() const { return revoked_nodes_; }
-  // The empty name stands for a node without a token, which is refused unless a node of release
-  // 0.2.0 still runs.
-  bool IsRefused(std::string_view name) const;
   // For a peer whose key path is kProbeKeyPath, a slash and its token.
   bool MayProbe(const AuthenticatedPeer& peer) const;
 
@@ -35,9 +29,6 @@ class PeerAuthorizer {
   const ClusterSecret secret_;
   const std::string key_path_;
   Denylist revoked_nodes_;
-  std::map<uint32_t, uint64_t>
-      issuer_epochs_by_shard_;  // Of the last leader that has issued tokens.
-  std::atomic<Instant> tokenless_end_time_{Instant::min()};
 };
 
 }  // namespace wavelength

@@ -8,10 +8,6 @@
 namespace wavelength {
 namespace {
 
-// Version 2 adds the relay's region to the preamble, and version 3 its read token.
-constexpr char kVersionWithoutRegion = 1;
-constexpr char kVersionWithRegion = 2;
-constexpr char kVersionWithToken = 3;
 constexpr Duration kHandshakeTimeout = 2s;
 
 }  // namespace
@@ -39,11 +35,8 @@ Task<Result<StreamSocket>> ConnectToOrigin(std::string address, NodeCredentials 
       co_await ConnectAuthenticated(address, credentials, key_path, kHandshakeTimeout));
   const Executor executor = co_await kCurrentExecutor;
   AsyncSocket socket(executor, std::move(stream));
-  char version = region.empty() ? kVersionWithoutRegion : kVersionWithRegion;
-  if (!read_token.empty()) version = kVersionWithToken;
-  std::string preamble = version + EncodeShortText(relay_name);
-  if (version >= kVersionWithRegion) preamble += EncodeShortText(region);
-  if (version >= kVersionWithToken) preamble += EncodeShortText(read_token);
+  const std::string preamble =
+      EncodeShortText(relay_name) + EncodeShortText(region) + EncodeShortText(read_token);
   WL_CO_RETURN_IF_ERROR(co_await socket.WriteAll(preamble, ReadClock() + kHandshakeTimeout));
   co_return socket.Release();
 }
@@ -52,19 +45,10 @@ Task<Result<ReadConnection>> AcceptRelay(StreamSocket stream) {
   const Executor executor = co_await kCurrentExecutor;
   AsyncSocket socket(executor, std::move(stream));
   const Instant deadline = ReadClock() + kHandshakeTimeout;
-  char version = 0;
-  WL_CO_RETURN_IF_ERROR(co_await socket.ReadExactly(std::span(&version, 1), deadline));
-  if (version < kVersionWithoutRegion || version > kVersionWithToken) {
-    co_return MakeInvalidArgument("read protocol version {} is not supported", int{version});
-  }
   ReadConnection connection;
   WL_CO_ASSIGN_OR_RETURN(connection.relay_name, co_await ReceiveShortText(socket, deadline));
-  if (version >= kVersionWithRegion) {
-    WL_CO_ASSIGN_OR_RETURN(connection.region, co_await ReceiveShortText(socket, deadline));
-  }
-  if (version >= kVersionWithToken) {
-    WL_CO_ASSIGN_OR_RETURN(connection.read_token, co_await ReceiveShortText(socket, deadline));
-  }
+  WL_CO_ASSIGN_OR_RETURN(connection.region, co_await ReceiveShortText(socket, deadline));
+  WL_CO_ASSIGN_OR_RETURN(connection.read_token, co_await ReceiveShortText(socket, deadline));
   connection.socket = socket.Release();
   co_return connection;
 }

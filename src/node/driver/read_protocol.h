@@ -37,15 +37,14 @@ static_assert(sizeof(ReadReplyFrame) == 16);
 struct ReadConnection {
   StreamSocket socket;
   std::string relay_name;
-  std::string region;      // Empty if the relay did not send it.
-  std::string read_token;  // Likewise.
+  std::string region;
+  std::string read_token;
 };
 
-// The relay's side: connects, authenticates and sends the preamble. `region` must be empty unless
-// the origin has NodeHello.probes_paths, and `read_token` unless it has uses_read_tokens.
+// The relay's side: connects, authenticates and sends the preamble.
 Task<Result<StreamSocket>> ConnectToOrigin(std::string address, NodeCredentials credentials,
-                                           std::string relay_name, std::string region = "",
-                                           std::string read_token = "");
+                                           std::string relay_name, std::string region,
+                                           std::string read_token);
 
 // The origin's side: reads the preamble from an authenticated socket.
 Task<Result<ReadConnection>> AcceptRelay(StreamSocket stream);

@@ -44,8 +44,8 @@ Status OriginServer::StartListeners(const OriginConfig& config) {
                                node_->credentials().cluster_secret, kReadKeyPath,
                                std::bind_front(&OriginServer::HandleConnection, this)));
   HttpRouter router;
-  titles_->AddRoutes(router,
-                     std::bind_front(&PeerAuthorizer::IsRefused, &node_->peer_authorizer()));
+  titles_->AddRoutes(
+      router, std::bind_front(&Denylist::Contains, &node_->peer_authorizer().revoked_nodes()));
   return node_->Start(std::move(router), std::bind_front(&OriginServer::UpdateMetrics, this),
                       std::bind_front(&OriginServer::HandleCommand, this));
 }
@@ -65,9 +65,8 @@ Status OriginServer::AuthorizeRelay(const ReadConnection& connection,
   if (!peer.HasKey(FormatReadKeyPath(connection.relay_name)))
     return MakeError(ErrorCode::kPermissionDenied, "it has the key of another relay");
   // Every origin can derive that key, also a revoked one. A flat secret yields every token too.
-  if (peer.key_path && node_->peer_authorizer().IsRefused("") &&
-      VerifyReadToken(node_->credentials().cluster_secret, node_->name(), connection.read_token) !=
-          connection.relay_name) {
+  if (peer.key_path && VerifyReadToken(node_->credentials().cluster_secret, node_->name(),
+                                       connection.read_token) != connection.relay_name) {
     return MakeError(ErrorCode::kPermissionDenied, "it lacks the read token of its name");
   }
   return {};

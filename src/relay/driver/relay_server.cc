@@ -67,7 +67,6 @@ Status RelayServer::CreateNode(const ClusterConfig& cluster, const RelayConfig& 
   options.hello.set_role(pb::ROLE_RELAY);
   options.hello.set_region(config.region);
   options.hello.set_buffer_bytes(config.buffer_size.count());
-  options.hello.set_sends_bursts(true);
   WL_ASSIGN_OR_RETURN(node_, DataNode::Create(cluster, config, options));
   return {};
 }

@@ -16,7 +16,6 @@ pb::NodeHello MakeHello(const RelayConfig& config) {
   hello.set_role(pb::ROLE_RELAY);
   hello.set_region(config.region);
   hello.set_buffer_bytes(config.buffer_size.count());
-  hello.set_sends_bursts(true);
   return hello;
 }
 

@@ -94,7 +94,6 @@ class RunningNodes final : public EmulatedNodes {
       pb::NodeHello hello;
       hello.set_region(relay.region);
       hello.set_buffer_bytes(relay.buffer_size.count());
-      hello.set_sends_bursts(true);
       add_node(relay, hello, relay.ingress);
       const uint32_t shard = config.GetShardOfRegion(relay.region);
       for (const auto& controller : config.controllers) {

@@ -60,10 +60,5 @@ TEST_F(DelayedReportTest, ReportIsNoOlderThanTheLastAcknowledgedCommand) {
   EXPECT_NEAR(MeasureSecondsToRelease(1us), 8.5, 0.3);
 }
 
-// A relay of release 0.2.0 states no time.
-TEST_F(DelayedReportTest, VanishTimeoutCountsFromTheArrivalOfAReportWithoutATime) {
-  EXPECT_NEAR(MeasureSecondsToRelease(0us), 11.5, 0.3);
-}
-
 }  // namespace
 }  // namespace wavelength

@@ -176,7 +176,6 @@ class ScriptedShard {
     if (role != pb::ROLE_RELAY) return;
     node.hello.set_region("region-0");
     node.hello.set_buffer_bytes((4_GiB).count());
-    node.hello.set_sends_bursts(true);
   }
 
   void DeliverLogRequests(ScriptedController& controller) {

@@ -45,10 +45,6 @@ class ShareDivisionTest : public ::testing::Test {
     for (auto [shard, entry] : last_commands_[origin]) {
       if (shard == command.shard()) continue;
       auto& [time, other] = entry;
-      if (is_first_shard_outdated_) {
-        other.mutable_share_notice()->clear_limit_bps();
-        other.clear_shared_link_notices();
-      }
       other.mutable_share_notice()->set_age_us((elapsed_time_ - time).count());
       *message.add_share_notices() = other.share_notice();
       for (pb::ShareNotice& notice : *other.mutable_shared_link_notices()) {
@@ -148,7 +144,6 @@ class ShareDivisionTest : public ::testing::Test {
   Duration elapsed_time_{};
   StreamId last_stream_id_ = 0;
   Duration title_position_ = 270s;
-  bool is_first_shard_outdated_ = false;
 };
 
 TEST_F(ShareDivisionTest, ANewLinkChangesNoStreamAndAdmitsBeforeShardZeroKnowsIt) {
@@ -160,19 +155,6 @@ TEST_F(ShareDivisionTest, ANewLinkChangesNoStreamAndAdmitsBeforeShardZeroKnowsIt
   DeclareLink(0, 1_Gbps);
   EXPECT_EQ(CountDrops(1), 0);
   EXPECT_EQ(GetLinkShare(0) + GetLinkShare(1), kWholeSharePpm);
-}
-
-TEST_F(ShareDivisionTest, AShardAdmitsOnALinkThatAShardZeroOfRelease020Lacks) {
-  StartShards(2);
-  ASSERT_EQ(PlayStreams(1, 6), 6);
-  is_first_shard_outdated_ = true;
-  DeclareLink(1, 1_Gbps);
-  EXPECT_EQ(PlayStreams(1, 1), 1);
-  is_first_shard_outdated_ = false;
-  DeclareLink(0, 1_Gbps);
-  EXPECT_EQ(CountDrops(1), 0);
-  EXPECT_EQ(GetLinkShare(0) + GetLinkShare(1), kWholeSharePpm);
-  EXPECT_GT(GetLinkShare(0), 0.2 * kWholeSharePpm);
 }
 
 TEST_F(ShareDivisionTest, AFirstCapShedsOnlyIfTheWholeLinkIsOvercommitted) {

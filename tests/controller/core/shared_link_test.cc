@@ -206,15 +206,14 @@ TEST_F(SharedLinkTest, ExpectedFailureAnOriginWhoseMediaHasJustWaitedExplainsIts
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_refused), "is_refused");
 }
 
-void EnablePathProbes(ScriptedShard& shard, Duration round_trip, const auto& report_probe,
-                      bool reports_proofs = true) {
+void EnablePathProbes(ScriptedShard& shard, Duration round_trip, const auto& report_probe) {
   for (size_t node = 0; node < shard.nodes.size(); ++node) {
     shard.nodes[node].round_trip = round_trip;
     shard.nodes[node].amend_acknowledgement = report_probe;
     pb::NodeMessage message;
     *message.mutable_hello() = shard.nodes[node].hello;
     message.mutable_hello()->set_probes_paths(true);
-    if (reports_proofs) message.mutable_hello()->set_configured_egress_bps((10_Gbps).count());
+    message.mutable_hello()->set_configured_egress_bps((10_Gbps).count());
     shard.controllers[0].core->HandleNodeMessage(node + 1, message, shard.now);
   }
 }
@@ -283,47 +282,30 @@ TEST(PathProbeTest, APlayAwaitsNoProbeWhileFullRelaysKeepProbesFromProvingMore) 
   }
 }
 
-TEST(PathProbeTest, OriginsOfRelease020ConfirmALinkWithoutProvenRates) {
+// Each path has 50 Mb/s, and a queue that drains adds half to what the windows of one probe carry.
+TEST(PathProbeTest, ADrainingQueueDoesNotRaiseTheMeasuredRate) {
   ControllerOptions options = MakeOptions();
-  options.layout.is_measured = true;
+  options.layout.is_measured = options.layout.links[0].is_distinct = true;
   ScriptedShard shard(3, 1_Gbps, options);
   pb::RegionDelivery delivery;
-  delivery.set_carried_bps((500_Mbps).count());
-  EnablePathProbes(shard, 2ms, MakeProbeReporter(delivery), /*reports_proofs=*/false);
-  shard.RunFor(2s);
-  EXPECT_EQ(GetReason(shard.ExecuteCall(MakePlayCall(1))), std::nullopt);
-}
-
-// A known exception of docs/promises.md. Each path has 50 Mb/s, and a queue that drains adds half
-// to what the windows of one probe carry.
-TEST(PathProbeTest, ExpectedFailureADrainingQueueRaisesTheMeasuredRateOfOriginsOfRelease020) {
-  const auto compute_measured_mbps = [](bool reports_proofs) {
-    ControllerOptions options = MakeOptions();
-    options.layout.is_measured = options.layout.links[0].is_distinct = true;
-    ScriptedShard shard(3, 1_Gbps, options);
-    pb::RegionDelivery delivery;
-    delivery.set_carried_bps((50_Mbps).count());
-    if (reports_proofs) delivery.set_proven_bps(delivery.carried_bps());
-    int inflated_report_count = 0;
-    const auto report_probe = [&](const pb::NodeCommand& command, pb::NodeMessage& message) {
-      MakeProbeReporter(delivery)(command, message);
-      if (!command.has_path_probe() || inflated_report_count == 0) return;
-      --inflated_report_count;
-      message.mutable_path_probe()->mutable_regions(0)->set_carried_bps((75_Mbps).count());
-    };
-    EnablePathProbes(shard, 2ms, report_probe, reports_proofs);
-    shard.RunFor(2s);
-    inflated_report_count = 2;
-    shard.RunFor(700ms);
-    int64_t measured_bps = 0;
-    for (const pb::LogRecord& record : shard.controllers[0].records) {
-      if (record.has_shared_link()) measured_bps = record.shared_link().capacity().measured_bps();
-    }
-    return Rate(measured_bps) / 1_Mbps;
+  delivery.set_carried_bps((50_Mbps).count());
+  delivery.set_proven_bps(delivery.carried_bps());
+  int inflated_report_count = 0;
+  const auto report_probe = [&](const pb::NodeCommand& command, pb::NodeMessage& message) {
+    MakeProbeReporter(delivery)(command, message);
+    if (!command.has_path_probe() || inflated_report_count == 0) return;
+    --inflated_report_count;
+    message.mutable_path_probe()->mutable_regions(0)->set_carried_bps((75_Mbps).count());
   };
-  EXPECT_NEAR(compute_measured_mbps(/*reports_proofs=*/true), 97, 1);
-  const double measured_mbps = compute_measured_mbps(/*reports_proofs=*/false);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(measured_mbps, 100), "measured_mbps");
+  EnablePathProbes(shard, 2ms, report_probe);
+  shard.RunFor(2s);
+  inflated_report_count = 2;
+  shard.RunFor(700ms);
+  int64_t measured_bps = 0;
+  for (const pb::LogRecord& record : shard.controllers[0].records) {
+    if (record.has_shared_link()) measured_bps = record.shared_link().capacity().measured_bps();
+  }
+  EXPECT_NEAR(Rate(measured_bps) / 1_Mbps, 97, 1);
 }
 
 TEST(PathProbeTest, AProbeDuringWhichARelayFailsShowsNoDrop) {

@@ -205,21 +205,6 @@ TEST_F(AuditRecorderTest, LeaderWhosePeerIsSilentIsCompleteWhileItFetchesFromThe
   release.set_value();
 }
 
-TEST_F(AuditRecorderTest, StandbyCompletesItsArchiveFromAPeerWithoutTheStateRoute) {
-  constexpr uint64_t kPeersFirstSequence = 10;  // Its retention has deleted the earlier batches.
-  log_start_ = kSnapshotSequence;
-  const auto read_peer = [&](SequenceRange range) {
-    return LogPage{.batches = {MakeBatch(std::max(range.begin, kPeersFirstSequence))}};
-  };
-  const AuditPeer peer{.read_archive = read_peer,
-                       .fetch_state = [] { return Error{ErrorCode::kNotFound}; }};
-  AuditRecorder recorder({.directory = GetDirectory(1), .peers = {peer}, .log = MakeLog()},
-                         metrics_[1]);
-  recorder.AddBatch(MakeBatch(kSnapshotSequence));
-  ASSERT_TRUE(WaitUntil([&] { return recorder.CheckComplete(/*is_leader=*/false).has_value(); }));
-  EXPECT_EQ(ReadArchive(recorder).batches.size(), kSnapshotSequence + 1 - kPeersFirstSequence);
-}
-
 TEST_F(AuditRecorderTest, BatchesThatEveryDiskHasLostLeaveNoStandbyIncomplete) {
   log_start_ = kSnapshotSequence;
   StartRecorder(0, kSnapshotSequence);

@@ -14,15 +14,6 @@ constexpr Duration kIdleCoordinatorTimeout = 900ms;
 constexpr Duration kLoadedCoordinatorTimeout = 600ms;
 // A lower shard that has raised a limit without this one no longer measures it again.
 constexpr Duration kMaxRemeasurementDelay = 2s;
-// The origins' windows do not coincide exactly, so their sum can exceed what a link carried.
-constexpr double kWindowError = 0.04;
-
-// An origin of release 0.2.0 reports only what its window carried.
-void EstimateProvenRates(pb::PathProbeReport& report) {
-  for (pb::RegionDelivery& delivery : *report.mutable_regions()) {
-    delivery.set_proven_bps(Rate(delivery.carried_bps()).ScaleBy(1 - kWindowError).count());
-  }
-}
 
 }  // namespace
 
@@ -57,9 +48,6 @@ bool PathProbeCoordinator::HandleReport(NodeIndex origin, const pb::PathProbeRep
               context_.ledger_time() - kProbeTimeout};
   }
   probe_->reports[*index] = report;
-  if (context_.nodes[origin].record.hello().configured_egress_bps() == 0) {
-    EstimateProvenRates(*probe_->reports[*index]);
-  }
   if (report.shard() != context_.options.shard) {
     probe_->min_report_time =
         std::min(probe_->min_report_time, sessions_.GetAcknowledgedCommandTime(origin));

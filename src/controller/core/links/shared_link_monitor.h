@@ -35,7 +35,7 @@ class SharedLinkMonitor {
   void AddLink(SharedLinkIndex index);
   void AddInferredLink(size_t estimator_index);
   std::optional<Rate> FindConfiguredRate(const std::string& name) const;
-  // False while a node behind the link takes no part in probes, as one of release 0.1.1.
+  // False while a node behind the link runs without measure_capacity.
   bool IsProbed(const SharedLinkEntry& link) const;
   // Raises the measured rate towards the link's logged load, at most to `carried`. That needs no
   // proof, because it lets no change raise the peak of the load.

@@ -113,7 +113,6 @@ void NodeSessions::HandleMessage(NodeIndex node, const pb::NodeMessage& message)
 }
 
 Duration NodeSessions::EstimateMessageDelay(NodeIndex node, const pb::NodeMessage& message) const {
-  if (message.ledger_time_us() == 0) return 0us;
   const NodeEntry& entry = context_.nodes[node];
   // The node's ledger time is too early after this leader has adopted a later one.
   const Instant write_time =

@@ -64,7 +64,6 @@ NodeDescription NodeEntry::DescribeNode() const {
                             /*other_shards_load=*/Rate(), kMaxIngressQueueDelay),
       .availability = GetAvailability(),
       .site = record.hello().site().empty() ? site : record.hello().site(),
-      .sends_bursts = record.hello().sends_bursts(),
       .is_removed = IsRemoved(),
       .max_down_time = GetMaxDownTime()};
   // A node that does not answer cannot report a drop.

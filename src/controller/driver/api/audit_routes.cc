@@ -23,8 +23,7 @@ constexpr size_t kLogPageSize = 480 << 10;
 
 // The last event that the earlier pages had of each shard: "SHARD.SEQUENCE.INDEX", joined by dots.
 using EventCursor = std::map<uint32_t, EventPosition>;
-// The sequence of this entry is the creation time of the store. Release 0.2.0 takes it for a shard
-// that it does not query, and preserves it.
+// The sequence of this entry is the creation time of the store.
 constexpr uint32_t kStoreCursorKey = INT32_MAX;
 
 Result<EventCursor> ParseCursor(const std::string& text) {

@@ -38,10 +38,11 @@ std::optional<PlaybackCookie> FindPlaybackCookie(const Signer& signer, const Htt
   const auto hash_url = std::bind_front(HashUrl, std::string_view(request.target));
   std::optional<PlaybackCookie> newest;
   for (const std::vector<std::string>& fields : ListCookies(request)) {
-    if (fields.size() < 3 || !signer.HasSigned(fields[1], hash_url)) continue;
+    if (fields.size() < 4 || !signer.HasSigned(fields[1], hash_url)) continue;
     const std::optional<StreamId> id = VerifyStreamId(signer, fields[2]);
-    if (!id) continue;
-    newest = {*id, fields.size() > 3 ? ParseNumber<uint32_t>(fields[3]) : std::nullopt};
+    const std::optional<uint32_t> playback_index = ParseNumber<uint32_t>(fields[3]);
+    if (!id || !playback_index) continue;
+    newest = {*id, *playback_index};
     if (fields.back() == kProbeMark) {
       newest->probed_size =
           Bytes(fields.size() > 4 ? ParseNumber<int64_t>(fields[4]).value_or(0) : 0);
@@ -61,7 +62,7 @@ void SetPlaybackCookie(const Signer& signer, const HttpRequest& request, Playbac
     response.headers.Add("Set-Cookie", cookies.front().front() + "=; Path=/; Max-Age=0");
   }
   std::string value =
-      fmt::format("{}.{}.{}", hash, SignStreamId(signer, cookie.stream_id), *cookie.playback_index);
+      fmt::format("{}.{}.{}", hash, SignStreamId(signer, cookie.stream_id), cookie.playback_index);
   if (cookie.probed_size) value += fmt::format(".{}.{}", cookie.probed_size->count(), kProbeMark);
   response.headers.Add("Set-Cookie", fmt::format("{}={}; Path=/; HttpOnly", name, value));
 }

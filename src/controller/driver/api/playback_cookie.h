@@ -12,7 +12,7 @@ namespace wavelength {
 
 struct PlaybackCookie {
   StreamId stream_id = 0;
-  std::optional<uint32_t> playback_index;  // Absent in a cookie of release 0.2.0.
+  uint32_t playback_index = 0;
   // Present while the player has only probed the stream, which another may have taken since: the
   // number of bytes from offset 0 that it has requested.
   std::optional<Bytes> probed_size;

@@ -115,18 +115,6 @@ Result<HttpResponse> ExecuteOnLeader(const ApiContext& context, const pb::Operat
       MakeTransientProblem(ProblemReason::kNodeUnavailable, copy_status.error().message));
 }
 
-// Whether every shard uses the target. A leader of release 0.2.0 records no other setting for a
-// target that it does not know.
-bool IsTargetShared(const ClusterConfig& config, const pb::OperatorRecord& setting) {
-  if (setting.kind() == pb::OperatorRecord::PIN_TITLE ||
-      setting.kind() == pb::OperatorRecord::TAKE_DOWN_TITLE) {
-    return true;
-  }
-  const std::string node = setting.target().substr(0, setting.target().find('/'));
-  return setting.kind() != pb::OperatorRecord::CLOSE_REGION &&
-         std::ranges::count(config.origins, node, &OriginConfig::name) > 0;
-}
-
 bool HasRecorded(const HttpResponse& response) {
   return response.status == 204 || JsonReader(response.body).GetString("reason") ==
                                        GetReasonName(ProblemReason::kNodeUnavailable);
@@ -175,10 +163,9 @@ Task<HttpResponse> ExecuteOnAllShards(const ApiContext& context, const pb::Opera
     response = co_await router.RouteToLeader(shard, request, execute);
     is_recorded |= HasRecorded(response);
   }
-  const bool needs_all_shards = is_unknown_target || IsTargetShared(context.config, setting);
   ShardResponses failures;
   for (const auto& [shard, response] : responses) {
-    const bool is_needed = response.status != 404 || (is_recorded && needs_all_shards);
+    const bool is_needed = response.status != 404 || is_recorded;
     if (response.status != 204 && is_needed) failures[shard] = response;
   }
   if (failures.empty() && !is_recorded) co_return responses.begin()->second;

@@ -29,10 +29,8 @@ bool IsWithinAny(SequenceRange range, const std::vector<SequenceRange>& others) 
 
 // A peer that has not read the log yet may still have the archive of a lost one.
 Result<LogPage> ReadPeerArchive(const AuditPeer& peer, SequenceRange range) {
-  const Result<ArchiveState> state = peer.fetch_state();
-  // Release 0.1.1 serves its archive, but has no route for the state.
-  if (!state && state.error().code != ErrorCode::kNotFound) return state.error();
-  if (!state || state->end_sequence > 0) return peer.read_archive(range);
+  WL_ASSIGN_OR_RETURN(const ArchiveState state, peer.fetch_state());
+  if (state.end_sequence > 0) return peer.read_archive(range);
   return MakeError(ErrorCode::kUnavailable, "the controller has not read the log yet");
 }
 

@@ -56,10 +56,8 @@ void EventReporter::ReportPublication(const std::string& title_id, uint64_t vers
 Status EventReporter::WaitUntilLogged() {
   std::unique_lock lock(mutex_);
   const uint64_t end_count = logged_count_ + events_.size();
-  while (logged_count_ < end_count && leader_takes_events_) {
-    const auto has_progressed = [&, count = logged_count_] {
-      return logged_count_ > count || !leader_takes_events_;
-    };
+  while (logged_count_ < end_count) {
+    const auto has_progressed = [&, count = logged_count_] { return logged_count_ > count; };
     if (changed_.wait_for(lock, kProgressTimeout, has_progressed)) continue;
     return MakeError(ErrorCode::kUnavailable,
                      "the change is stored, but shard {} has not logged its event yet", shard_);
@@ -146,12 +144,11 @@ void EventReporter::SendEvents(const std::stop_token& stop) {
     const bool is_durable = status == 204 || status == 400;
     if (!is_durable) std::this_thread::sleep_for(kRetryDelay);
     lock.lock();
-    leader_takes_events_ = status != 404 && status != 405;
-    changed_.notify_all();
     if (!is_durable) continue;
     events_.erase(events_.begin(), events_.begin() + batch.records_size());
     if (!spool_.is_empty()) UpdateSpool();
     logged_count_ += batch.records_size();
+    changed_.notify_all();
   }
 }
 

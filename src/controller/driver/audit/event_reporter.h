@@ -23,8 +23,7 @@ class EventReporter {
 
   // `version` is 0 for a removal.
   void ReportPublication(const std::string& title_id, uint64_t version);
-  // Blocks until the events that were reported before the call are in the log, or fails. It does
-  // not wait for a leader of release 0.1.1, whose successor gets them.
+  // Blocks until the events that were reported before the call are in the log, or fails.
   Status WaitUntilLogged();
   // `token` is "viewer" or "operator", and `reason` is "missing", "invalid" or "expired".
   void ReportTokenRefusal(const char* token, const char* reason, const std::string& address,
@@ -56,7 +55,6 @@ class EventReporter {
   TokenRefusalSpool spool_;           // Guarded by mutex_.
   std::deque<pb::LogRecord> events_;  // Guarded by mutex_.
   uint64_t logged_count_ = 0;         // Guarded by mutex_.
-  bool leader_takes_events_ = true;   // Guarded by mutex_.
   std::jthread thread_;
 };
 

@@ -83,7 +83,7 @@ void LogStatistics::AlignSummary(const pb::LogBatch& batch) {
   if (batch.sequence() > last_sequence) {
     // A summary that has missed fewer batches then starts earlier, and replaces this one.
     summary_.set_first_sequence(summary_.first_sequence() + batch.sequence() - last_sequence - 1);
-  } else if (summary_.last_unix_time_us() != 0 &&  // Release 0.2.0 does not state it.
+  } else if (summary_.last_unix_time_us() != 0 &&  // Release 0.2.0 stored none.
              batch.unix_time_us() > summary_.last_unix_time_us()) {
     summary_.Clear();
     summary_.set_first_sequence(UINT64_MAX);

@@ -23,8 +23,7 @@ void CapacityForwarder::SetPeers(const Executor& executor, const ProbePeers& pee
   std::map<pb::NodeRole, int> counts;
   for (const pb::NodeHello& peer : peers) {
     const std::string& address = peer.probe_address();
-    if (!peer.probes_paths() || peers_.contains(address) ||
-        ++counts[peer.role()] > kForwardingPeersPerRole) {
+    if (peers_.contains(address) || ++counts[peer.role()] > kForwardingPeersPerRole) {
       continue;
     }
     if (const auto former = former_peers.find(address); former != former_peers.end()) {

@@ -22,7 +22,7 @@ constexpr Duration kReconnectDelay = 500ms;
 struct Timestamps {
   boost::endian::little_int56_t request_time_us = 0;
   boost::endian::little_int56_t peer_time_us = 0;
-  boost::endian::little_int32_t egress_delay_us = 0;  // Release 0.2.0 returns it unchanged.
+  boost::endian::little_int32_t egress_delay_us = 0;
   // Some queues give priority to packets of the size of an acknowledgement.
   std::array<char, 110> padding{};
 };

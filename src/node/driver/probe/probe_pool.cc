@@ -112,7 +112,7 @@ bool ProbePool::IsOrigin(const ProbeConnection* connection) const {
 std::string ProbePool::GetMeteredRegion(const pb::NodeHello& peer) const {
   if (!is_relay()) return peer.region();
   const bool is_from_origin = options_.mode == ProbeMode::kPull && peer.role() == pb::ROLE_ORIGIN;
-  return is_from_origin && peer.probes_paths() ? options_.region : "";
+  return is_from_origin ? options_.region : "";
 }
 
 Task<> ProbePool::KeepConnected(std::shared_ptr<Slot> slot) {

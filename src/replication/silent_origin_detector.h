@@ -9,10 +9,10 @@ namespace wavelength {
 
 // Finds the origins that have stopped answering, long before their registrations expire. It probes
 // them on a thread of its own. Thread-safe.
-class OriginMonitor {
+class SilentOriginDetector {
  public:
   // `client` must outlive this.
-  explicit OriginMonitor(ReplicaClient& client);
+  explicit SilentOriginDetector(ReplicaClient& client);
 
   void SetOrigins(OriginAddressMap origins);
   // Those that have answered no probe for 10 s.

@@ -1,4 +1,4 @@
-#include "replication/origin_monitor.h"
+#include "replication/silent_origin_detector.h"
 
 #include "base/parallel_for.h"
 #include "base/periodic_thread.h"
@@ -13,21 +13,21 @@ constexpr size_t kProbeThreadCount = 32;
 
 }  // namespace
 
-OriginMonitor::OriginMonitor(ReplicaClient& client)
+SilentOriginDetector::SilentOriginDetector(ReplicaClient& client)
     : client_(client),
-      thread_(StartPeriodicThread(std::bind_front(&OriginMonitor::ProbeOrigins, this))) {}
+      thread_(StartPeriodicThread(std::bind_front(&SilentOriginDetector::ProbeOrigins, this))) {}
 
-void OriginMonitor::SetOrigins(OriginAddressMap origins) {
+void SilentOriginDetector::SetOrigins(OriginAddressMap origins) {
   const std::scoped_lock lock(mutex_);
   origins_ = std::move(origins);
 }
 
-std::set<std::string> OriginMonitor::GetSilentOrigins() const {
+std::set<std::string> SilentOriginDetector::GetSilentOrigins() const {
   const std::scoped_lock lock(mutex_);
   return silent_origins_;
 }
 
-Duration OriginMonitor::ProbeOrigins(const std::stop_token& stop) {
+Duration SilentOriginDetector::ProbeOrigins(const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
   const OriginAddressMap origins = origins_;
   lock.unlock();
