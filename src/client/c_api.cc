@@ -18,16 +18,22 @@ Result<Duration> ConvertSeconds(std::string_view name, double seconds) {
   return MakeInvalidArgument("{} is {}, not between 0 and {}", name, seconds, kMaxSeconds);
 }
 
-Result<PlayerOptions> ConvertOptions(const WavelengthOptions& input) {
-  if (input.title == nullptr) return MakeInvalidArgument("title is NULL");
+Result<ClusterAccess> ConvertClusterAccess(const WavelengthOptions& input) {
   if (input.controller_urls == nullptr) return MakeInvalidArgument("controller_urls is NULL");
-  PlayerOptions options;
+  ClusterAccess cluster;
   for (const char* url : std::span(input.controller_urls, input.controller_url_count)) {
-    options.cluster.controller_urls.push_back(CopyText(url));
+    cluster.controller_urls.push_back(CopyText(url));
   }
   if (input.ca_file != nullptr) {
-    WL_ASSIGN_OR_RETURN(options.cluster.tls, TlsContext::Load(input.ca_file));
+    WL_ASSIGN_OR_RETURN(cluster.tls, TlsContext::Load(input.ca_file));
   }
+  return cluster;
+}
+
+Result<PlayerOptions> ConvertOptions(const WavelengthOptions& input) {
+  if (input.title == nullptr) return MakeInvalidArgument("title is NULL");
+  PlayerOptions options;
+  WL_ASSIGN_OR_RETURN(options.cluster, ConvertClusterAccess(input));
   options.stream.viewer_token = CopyText(input.viewer_token);
   StreamCall& request = options.stream.request;
   request.title = input.title;
@@ -61,6 +67,13 @@ WavelengthResult CallFromC(const std::function<Status()>& function) {
 }  // namespace wavelength
 
 using namespace wavelength;
+
+WavelengthResult wavelength_prefetch_relays(const WavelengthOptions* options) {
+  return CallFromC([&]() -> Status {
+    WL_ASSIGN_OR_RETURN(ClusterAccess cluster, ConvertClusterAccess(*options));
+    return Player::PrefetchRelays(std::move(cluster), CopyText(options->region));
+  });
+}
 
 WavelengthResult wavelength_player_open(const WavelengthOptions* options,
                                         WavelengthPlayer** player) {

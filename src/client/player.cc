@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "client/driver/relay_list.h"
+
 namespace wavelength {
 namespace {
 
@@ -21,11 +23,29 @@ Error ConvertProblem(const Problem& problem) {
 
 Result<std::unique_ptr<Player>> Player::Start(PlayerOptions options) {
   WL_ASSIGN_OR_RETURN(options.cluster, PrepareClientAccess(std::move(options.cluster)));
+  const CachedRelayList cached =
+      FindCachedRelayList(options.cluster, options.stream.request.region);
+  options.stream.relays = cached.relays;
+  options.stream.is_relay_list_stale = cached.is_stale;
   return std::unique_ptr<Player>(new Player(std::move(options)));
+}
+
+Status Player::PrefetchRelays(ClusterAccess cluster, const std::string& region) {
+  WL_ASSIGN_OR_RETURN(cluster, PrepareClientAccess(std::move(cluster)));
+  HttpClient client(cluster.tls);
+  const Result<RelayList> relays = RunBlocking(FetchRelayList(client, cluster, region));
+  if (!relays) {
+    const ErrorCode code = relays.error().code;
+    const bool is_transient = code == ErrorCode::kTimeout || code == ErrorCode::kIo;
+    return Error{is_transient ? ErrorCode::kUnavailable : code, relays.error().message};
+  }
+  CacheRelayList(cluster, region, *relays);
+  return {};
 }
 
 Player::Player(PlayerOptions options)
     : event_handler_(std::move(options.event_handler)),
+      region_(options.stream.request.region),
       context_(std::move(options.cluster)),
       client_(std::make_shared<StreamClient>(context_, options.stream,
                                              static_cast<StreamObserver&>(*this))) {
@@ -150,6 +170,10 @@ void Player::HandleData(std::string_view data) {
 void Player::HandleDataDiscarded(Bytes size) {
   const std::lock_guard lock(mutex_);
   bytes_.resize(bytes_.size() - size.count());
+}
+
+void Player::HandleRelayList(const RelayList& relays) {
+  CacheRelayList(context_.access, region_, relays);
 }
 
 void Player::HandleFinished() {

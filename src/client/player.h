@@ -34,6 +34,9 @@ class Player final : private StreamObserver {
  public:
   // Sends the play request. A refusal is an error of Read.
   static Result<std::unique_ptr<Player>> Start(PlayerOptions options);
+  // Blocks until a controller has listed the relays of `region`. Later players of this process with
+  // the same controller URLs and region then play through a relay, as they do after any first play.
+  static Status PrefetchRelays(ClusterAccess cluster, const std::string& region);
   // Stops the stream and waits for its release, for a few seconds at most.
   ~Player() override;
 
@@ -56,6 +59,7 @@ class Player final : private StreamObserver {
   void HandlePlaybackBegin() override;
   void HandleData(std::string_view data) override;
   void HandleDataDiscarded(Bytes size) override;
+  void HandleRelayList(const RelayList& relays) override;
   void HandleFinished() override;
 
   void PostCommand(StreamClient::Command command);
@@ -76,6 +80,7 @@ class Player final : private StreamObserver {
 
   // The player's thread only.
   std::function<void(const ClientEvent&)> event_handler_;
+  const std::string region_;
   Bytes published_offset_;
   Instant reader_idle_time_;  // When Read last had nothing to take.
   bool is_waiting_for_reader_ = false;

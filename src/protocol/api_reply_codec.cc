@@ -72,7 +72,13 @@ Result<ApiReply> DecodeProblem(const HttpResponse& response) {
 
 void SetLocation(std::string_view location, std::string_view backup_relay_url, ApiReply& reply) {
   reply.location = location;
-  if (const Result<UrlParts> url = SplitUrl(location)) reply.stream.relay_url = url->base_url;
+  if (const Result<UrlParts> url = SplitUrl(location)) {
+    // A relay behind a reverse proxy has a path prefix.
+    const size_t prefix_size = url->target.find(kRelayMediaPath);
+    reply.stream.relay_url = url->base_url;
+    if (prefix_size != std::string::npos)
+      reply.stream.relay_url.append(url->target, 0, prefix_size);
+  }
   reply.stream.backup_relay_url = backup_relay_url;
 }
 

@@ -3,6 +3,8 @@
 #include <netinet/tcp.h>
 
 #include <atomic>
+#include <boost/json/object.hpp>
+#include <boost/json/serialize.hpp>
 #include <thread>
 
 #include "client/include/wavelength/client.h"
@@ -11,6 +13,7 @@
 #include "net/http_server.h"
 #include "net/tcp_socket.h"
 #include "protocol/api_codec.h"
+#include "protocol/header_names.h"
 
 namespace wavelength {
 namespace {
@@ -39,7 +42,10 @@ class CApiTest : public testing::Test {
  public:
   CApiTest() {
     HttpRouter router;
-    router.AddRoute("POST", "/v1/streams", MakeSyncHandler(HandlePlay));
+    router.AddRoute("POST", "/v1/streams", MakeSyncHandler([this](ServerRequest& request) {
+                      ++controller_play_count;
+                      return HandlePlay(request);
+                    }));
     router.AddRoute(
         "GET", "/v1/streams/{id}/media/{playback}", MakeSyncHandler([this](ServerRequest& request) {
           const auto url = uses_first_location.exchange(false)
@@ -52,6 +58,11 @@ class CApiTest : public testing::Test {
                       return MakeEmptyResponse();
                     }));
     router.AddRoute("GET", "/media", [this](ServerRequest& request) { return SendMedia(request); });
+    router.AddRoute("GET", "/v1/relays", MakeSyncHandler([this](ServerRequest&) {
+                      boost::json::array relays;
+                      if (relay) relays.push_back({{"name", "relay"}, {"url", GetRelayUrl()}});
+                      return MakeJsonResponse({{"region", "region"}, {"relays", relays}});
+                    }));
     server = StartHttpServer({}, std::move(router)).value();
   }
 
@@ -68,9 +79,42 @@ class CApiTest : public testing::Test {
     return EncodeStreamReply(StreamCallKind::kPlay, {stream, "0123456789abcdef"});
   }
 
-  Task<HttpResponse> SendMedia(ServerRequest& request) {
-    size_t offset = FindByteRange(request).value_or(HttpByteRange()).first.count();
+  std::string GetRelayUrl() const { return "http://" + relay->address(); }
+
+  // The relay sheds the first play, and answers each later play or locate with the media.
+  void StartRelay() {
+    const auto handle_call = [this](ServerRequest& request) -> Task<HttpResponse> {
+      return HandleRelayCall(request);
+    };
+    HttpRouter router;
+    router.AddRoute("POST", "/v1/streams", handle_call);
+    router.AddRoute("GET", "/v1/streams/{id}/media/{playback}", handle_call);
+    router.AddRoute("DELETE", "/v1/streams/{id}", MakeSyncHandler([this](ServerRequest&) {
+                      is_released = true;
+                      return MakeEmptyResponse();
+                    }));
+    relay = StartHttpServer({}, std::move(router)).value();
+  }
+
+  Task<HttpResponse> HandleRelayCall(ServerRequest& request) {
+    EXPECT_EQ(FindQueryParameter(request.target, kWithMediaParameter), "1");
+    const std::string location = GetRelayUrl() + "/v1/media/token";
     HttpHeaders headers;
+    headers.Add("Content-Location", location);
+    headers.Add(kCallTimeHeader, "0");
+    if (request.method == "POST") {
+      relay_play_keys.emplace_back(request.headers.Get("Idempotency-Key"));
+      if (relay_play_keys.size() == 1) co_return EncodeProblem({ProblemReason::kOverloaded});
+      ApiReply reply = DecodeStreamReply(HandlePlay(request)).value();
+      reply.stream.is_located = true;
+      reply.location = location;
+      headers.Add(kStreamHeader, boost::json::serialize(DescribeStream(reply)));
+    }
+    co_return co_await SendMedia(request, std::move(headers));
+  }
+
+  Task<HttpResponse> SendMedia(ServerRequest& request, HttpHeaders headers = {}) {
+    size_t offset = FindByteRange(request).value_or(HttpByteRange()).first.count();
     headers.Add("Content-Range", fmt::format("bytes {}-{}/*", offset, media.size() - 1));
     headers.Add("Transfer-Encoding", "chunked");
     headers.Add("Wavelength-Clock-Us", "-300000");
@@ -98,6 +142,17 @@ class CApiTest : public testing::Test {
     return wavelength_player_open(&options, &player);
   }
 
+  std::string ReadWholeStream() {
+    std::string output;
+    do {
+      EXPECT_EQ(wavelength_player_read(player, buffer.data(), buffer.size(), &size), WAVELENGTH_OK)
+          << wavelength_get_error_message();
+      output.append(buffer.data(), size);
+      EXPECT_LE(wavelength_player_get_status(player).buffered_bytes, kBufferSize);
+    } while (size > 0);
+    return output;
+  }
+
   static Task<> HoldConnection(StreamSocket /*socket*/, std::string /*peer_ip*/) {
     co_await SleepFor(1min);
   }
@@ -108,6 +163,9 @@ class CApiTest : public testing::Test {
   std::atomic<bool> uses_first_location = false;
   std::atomic<bool> is_released = false;
   std::unique_ptr<TcpServer> silent_server = TcpServer::Start({}, HoldConnection).value();
+  std::atomic<int> controller_play_count = 0;
+  std::vector<std::string> relay_play_keys;
+  std::unique_ptr<TcpServer> relay;
   std::unique_ptr<TcpServer> server;
   WavelengthPlayer* player = nullptr;
   std::array<char, 1000> buffer{};
@@ -116,16 +174,36 @@ class CApiTest : public testing::Test {
 
 TEST_F(CApiTest, OutputIsExactAcrossBrokenConnectionsAndNeverExceedsTheBuffer) {
   ASSERT_EQ(OpenPlayer("film"), WAVELENGTH_OK);
-  std::string output;
-  do {
-    ASSERT_EQ(wavelength_player_read(player, buffer.data(), buffer.size(), &size), WAVELENGTH_OK)
-        << wavelength_get_error_message();
-    output.append(buffer.data(), size);
-    ASSERT_LE(wavelength_player_get_status(player).buffered_bytes, kBufferSize);
-  } while (size > 0);
+  const std::string output = ReadWholeStream();
   EXPECT_TRUE(output == media) << output.size();
   wavelength_player_close(std::exchange(player, nullptr));
   EXPECT_TRUE(is_released);
+}
+
+TEST_F(CApiTest, PlaysThroughAPrefetchedRelayWithTheMediaInItsReply) {
+  StartRelay();
+  const std::string url = "http://" + server->address();
+  const char* pointer = url.c_str();
+  const WavelengthOptions options{.controller_urls = &pointer,
+                                  .controller_url_count = 1,
+                                  .title = "film",
+                                  .buffer_bytes = kBufferSize};
+  ASSERT_EQ(wavelength_prefetch_relays(&options), WAVELENGTH_OK);
+  ASSERT_EQ(wavelength_player_open(&options, &player), WAVELENGTH_OK);
+  EXPECT_TRUE(ReadWholeStream() == media);
+  wavelength_player_close(std::exchange(player, nullptr));
+  relay.reset();
+  EXPECT_EQ(controller_play_count, 0);
+  ASSERT_EQ(relay_play_keys.size(), 2);
+  EXPECT_EQ(relay_play_keys[0], relay_play_keys[1]);
+}
+
+TEST_F(CApiTest, PrefetchFailsIfNoControllerAnswers) {
+  const std::string url = "http://" + server->address();
+  server.reset();
+  const char* pointer = url.c_str();
+  const WavelengthOptions options{.controller_urls = &pointer, .controller_url_count = 1};
+  EXPECT_EQ(wavelength_prefetch_relays(&options), WAVELENGTH_UNAVAILABLE);
 }
 
 TEST_F(CApiTest, ReadReturnsNothingAfterStop) {
@@ -173,11 +251,11 @@ TEST_F(CApiTest, OpensASecondConnectionToARelayThatDoesNotCompleteTheTcpHandshak
 
 TEST_F(CApiTest, StartsOnlyOneTlsHandshakeWithABusyRelay) {
   std::atomic<int> connection_count = 0;
-  const auto relay = TcpServer::Start({}, [&](StreamSocket socket, std::string peer_ip) {
-                       ++connection_count;
-                       return HoldConnection(std::move(socket), std::move(peer_ip));
-                     }).value();
-  first_location = "https://" + relay->address() + "/media";
+  const auto busy_relay = TcpServer::Start({}, [&](StreamSocket socket, std::string peer_ip) {
+                            ++connection_count;
+                            return HoldConnection(std::move(socket), std::move(peer_ip));
+                          }).value();
+  first_location = "https://" + busy_relay->address() + "/media";
   uses_first_location = true;
   ASSERT_EQ(OpenPlayer("film", "https://"), WAVELENGTH_OK);
   // The first frame comes from the second location, after the timeout of the first.

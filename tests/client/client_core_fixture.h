@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <deque>
 #include <utility>
 
 #include "base/unit_text.h"
@@ -20,11 +21,14 @@ class ClientCoreTest : public testing::Test, public ClientEffects {
   struct SentCall {
     CallAttempt attempt;
     StreamCall call;
+    Instant time;
   };
 
-  void SendCall(CallAttempt attempt, const StreamCall& call, Duration) override {
-    calls.push_back({attempt, call});
+  void SendCall(const CallAttempt& attempt, const StreamCall& call) override {
+    calls.push_back({attempt, call, now});
   }
+  void CancelMediaAttempts() override { cancelled_call_count = calls.size(); }
+  void RefreshRelayList(const CallServer& server) override { relay_list_servers.push_back(server); }
   void PreconnectToRelay(const std::string& url) override { preconnected_urls.push_back(url); }
   void OpenMedia(const StreamReply&, Bytes offset) override { media_offset = offset; }
   void SendRelayHeartbeat() override { ++relay_heartbeat_count; }
@@ -33,6 +37,7 @@ class ClientCoreTest : public testing::Test, public ClientEffects {
   void BeginPlayback(const StreamReply& stream) override { next_index = stream.first_frame_index; }
   void ReportEvent(const ClientEvent& event) override {
     event_times[event.kind].push_back(event.time.time_since_epoch());
+    if (event.problem != nullptr) last_reason = event.problem->reason;
   }
 
   static StreamReply MakeAdmission(uint32_t first_frame_index = 0) {
@@ -88,15 +93,18 @@ class ClientCoreTest : public testing::Test, public ClientEffects {
   }
 
   Instant now{};
-  std::vector<SentCall> calls;
+  std::deque<SentCall> calls;  // A new call keeps references to the others valid.
   std::map<ClientEventKind, std::vector<Duration>> event_times;
   std::vector<std::string> preconnected_urls;
+  size_t cancelled_call_count = 0;  // The size of `calls` at the last CancelMediaAttempts.
+  std::vector<CallServer> relay_list_servers;
+  std::optional<ProblemReason> last_reason;
   std::optional<Bytes> media_offset;
   int relay_heartbeat_count = 0;
   Bytes partial_header_size;
   uint32_t next_index = 0;
-  ControllerSelection controllers{.controller_count = 2};
-  ClientCore core{{.title = "film", .buffer_size = kFrameSize * 50}, controllers, *this};
+  ServerDirectory servers{.controller_count = 2};
+  ClientCore core{{.title = "film", .buffer_size = kFrameSize * 50}, servers, *this, /*seed=*/1};
 };
 
 // Every reply takes `round_trip`. Returns when playback starts.

@@ -280,10 +280,10 @@ TEST_F(ClientCoreTest, HedgesACallToASilentControllerAndIgnoresItsLateReply) {
   core.HandleMediaFailure(MediaFailure::kConnectionLost, now);
   const CallAttempt first_attempt = calls.back().attempt;
   AdvanceClock(200ms);
-  EXPECT_EQ(calls.back().attempt.controller_index, 1);
+  EXPECT_EQ(calls.back().attempt.server.controller_index, 1);
   EXPECT_EQ(GetLastCall().sequence, first_attempt.sequence);
   AcceptConnection(200ms);
-  EXPECT_EQ(controllers.preferred_index, 1);
+  EXPECT_EQ(servers.preferred_controller_index, 1);
   core.HandleReply(first_attempt, {.problem = Problem{ProblemReason::kUnknownStream}}, now);
   EXPECT_TRUE(media_offset);
 }
@@ -353,7 +353,7 @@ TEST_F(ClientCoreTest, ResumesFromTheNextByteAfterALongSuspension) {
   core.HandleMediaFailure(MediaFailure::kConnectionLost, now);
   while (now < Instant(10min)) {
     SendProblem(ProblemReason::kSuspended);
-    AdvanceClock(1s);
+    AdvanceClock(kViewerHeartbeatInterval);
   }
   EXPECT_EQ(event_times[kSuspended].size(), 1);
   AcceptConnection(500ms);

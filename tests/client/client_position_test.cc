@@ -5,7 +5,8 @@ namespace wavelength {
 namespace {
 
 TEST_F(ClientCoreTest, ARelativeSeekCountsFromTheRequestedPosition) {
-  ClientCore client({.title = "film", .buffer_size = 1_MiB, .position = 6s}, controllers, *this);
+  ClientCore client({.title = "film", .buffer_size = 1_MiB, .position = 6s}, servers, *this,
+                    /*seed=*/1);
   client.Start(now);
   client.SeekBy(1s, now);
   client.HandleReply(calls.back().attempt, MakeAdmission(60), now);

@@ -1,61 +1,131 @@
 #include "client/core/call_retrier.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace wavelength {
 namespace {
 
-constexpr Duration kAttemptTimeout = 2s;
+constexpr size_t kMaxPendingAttemptCount = 3;
+// A relay sheds a call that has waited this long in its queue, so an overloaded relay answers
+// before any hedge but the first of a call is due.
+constexpr Duration kMaxRelayQueueTime = 1s;
+// A new attempt at a relay costs a handshake, so the timeout outlasts the relay's queue and the
+// 2.5 s for which it holds a call through a takeover.
+constexpr Duration kRelayAttemptTimeout = 4s;
+constexpr Duration kControllerAttemptTimeout = 2s;
+// The timeouts double after a timeout, so that a slow server's reply arrives in the end. An
+// admitted stream needs a call within kVanishTimeout, which a further doubling would exceed.
+constexpr int kMaxTimeoutDoublingCount = 1;
 
 }  // namespace
 
-Duration ComputeRetryDelay(size_t failure_count) {
-  return failure_count <= 1 ? 0ms : 25ms * (1 << std::min<size_t>(failure_count - 2, 3));
-}
-
-void CallRetrier::BeginCall(StreamCallKind kind, Instant start_time, Duration long_poll_duration) {
+void CallRetrier::BeginCall(StreamCallKind kind, CallRoute route, Instant start_time,
+                            Duration long_poll_duration) {
+  CancelCall();
   kind_ = kind;
   ++sequence_;
-  failure_count_ = 0;
-  next_index_ = selection_.preferred_index;
-  start_time_ = start_time;
+  route_ = std::move(route);
+  backoff_ = RetryBackoff(kind, start_time);
+  next_attempt_time_ = start_time_ = start_time;
   long_poll_duration_ = long_poll_duration;
-  next_attempt_time_ = start_time;
-  pending_indexes_.clear();
 }
 
 void CallRetrier::CancelCall() {
   kind_.reset();
+  servers_.clear();
+  next_server_index_ = 0;
+  pending_attempts_.clear();
+  retry_server_.reset();
+  last_refusal_.reset();
+  last_shed_time_.reset();
   next_attempt_time_ = Instant::max();
+  timeout_count_ = 0;
+  is_next_attempt_hedge_ = has_hedged_ = has_failed_at_controller_ = false;
 }
 
 std::optional<CallAttempt> CallRetrier::TakeDueAttempt(Instant now) {
   if (now < next_attempt_time_) return std::nullopt;
-  const size_t count = selection_.controller_count;
-  while (std::ranges::count(pending_indexes_, next_index_ % count) > 0) ++next_index_;
-  pending_indexes_.push_back(next_index_++ % count);
-  const bool can_hedge = pending_indexes_.size() < std::min(count, kMaxPendingAttempts);
-  next_attempt_time_ =
-      can_hedge ? now + long_poll_duration_ + timeouts_.GetCallHedgeDelay(*kind_) : Instant::max();
-  return CallAttempt{sequence_, pending_indexes_.back()};
+  next_attempt_time_ = Instant::max();
+  std::optional<CallServer> server = ChooseServer();
+  if (!server) return std::nullopt;
+  has_hedged_ = has_hedged_ || is_next_attempt_hedge_;
+  CallAttempt attempt{.sequence = sequence_, .server = *std::move(server)};
+  attempt.timeout = (attempt.server.is_relay() ? kRelayAttemptTimeout : kControllerAttemptTimeout) *
+                        (1 << std::min(timeout_count_, kMaxTimeoutDoublingCount)) +
+                    long_poll_duration_;
+  pending_attempts_.push_back({attempt.server, now + attempt.timeout});
+  ScheduleHedge(now);
+  return attempt;
 }
 
-void CallRetrier::DropAttempt(CallAttempt attempt) {
-  pending_indexes_.erase(std::ranges::find(pending_indexes_, attempt.controller_index));
+bool CallRetrier::IsPending(const CallServer& server) const {
+  return std::ranges::count(pending_attempts_, server, &PendingAttempt::server) > 0;
 }
 
-void CallRetrier::FailAttempt(CallAttempt attempt, Instant now) {
-  DropAttempt(attempt);
-  next_attempt_time_ = std::min(next_attempt_time_, now + ComputeRetryDelay(++failure_count_));
+// Absent if every server has a pending attempt, whose failure then schedules the next.
+std::optional<CallServer> CallRetrier::ChooseServer() {
+  if (retry_server_ && !IsPending(*retry_server_)) return retry_server_;
+  // The attempt is a hedge of the retry, or the call has had no refusal.
+  retry_server_.reset();
+  for (bool has_reordered = false;;) {
+    if (next_server_index_ == servers_.size()) {
+      if (std::exchange(has_reordered, true)) return std::nullopt;
+      servers_ = OrderServers(directory_, route_, random_);
+      next_server_index_ = 0;
+    }
+    const CallServer& server = servers_[next_server_index_++];
+    if (!IsPending(server)) return server;
+  }
 }
 
-void CallRetrier::CompleteCall(CallAttempt attempt, Instant now) {
+void CallRetrier::ScheduleHedge(Instant now) {
+  // A hedge of a shed call would add a handshake and a second request to the overload.
+  if (retry_server_ && last_refusal_->reason == ProblemReason::kOverloaded) return;
+  if (pending_attempts_.size() >= std::min(servers_.size(), kMaxPendingAttemptCount)) return;
+  is_next_attempt_hedge_ = true;
+  next_attempt_time_ = now + long_poll_duration_ + timeouts_.GetCallHedgeDelay(*kind_) +
+                       (has_hedged_ ? kMaxRelayQueueTime : 0s);
+}
+
+void CallRetrier::FailAttempt(const CallAttempt& attempt, const Problem& problem, Instant now) {
+  const auto pending =
+      std::ranges::find(pending_attempts_, attempt.server, &PendingAttempt::server);
+  if (now >= pending->deadline) ++timeout_count_;
+  pending_attempts_.erase(pending);
+  const bool is_refusal = problem.reason != ProblemReason::kNotLeader;
+  if (is_refusal) last_refusal_ = problem;
+  if (problem.reason == ProblemReason::kOverloaded) last_shed_time_ = now;
+  if (!attempt.server.is_relay()) has_failed_at_controller_ = true;
+  // The retry at retry_server_ is scheduled or pending, and a second series would double the load.
+  if (retry_server_ && *retry_server_ != attempt.server) return;
+  retry_server_ = is_refusal ? std::optional(attempt.server) : std::nullopt;
+  const Instant retry_time = now + backoff_.DrawDelay(problem, now, random_);
+  if (!is_refusal && next_attempt_time_ <= retry_time) return;
+  next_attempt_time_ = retry_time;
+  is_next_attempt_hedge_ = false;
+}
+
+void CallRetrier::CompleteCall(const CallAttempt& attempt, Instant now) {
   // The first attempt was sent first, so this is an upper bound for any of them.
   if (long_poll_duration_ == 0s) timeouts_.AddCallSample(now - start_time_);
-  selection_.preferred_index = attempt.controller_index;
+  if (!attempt.server.is_relay()) {
+    directory_.preferred_controller_index = attempt.server.controller_index;
+  }
+  last_server_ = attempt.server;
   CancelCall();
 }
 
-Duration CallRetrier::GetAttemptTimeout() const { return kAttemptTimeout + long_poll_duration_; }
+void CallRetrier::RepeatCall(const CallAttempt& attempt, const Problem& problem, Instant now) {
+  const StreamCallKind kind = *kind_;
+  const bool has_hedged = has_hedged_;
+  RetryBackoff backoff = backoff_;
+  const Instant start_time = now + backoff.DrawDelay(problem, now, random_);
+  CompleteCall(attempt, now);
+  route_.first_server = attempt.server;
+  BeginCall(kind, route_, start_time, long_poll_duration_);
+  backoff_ = backoff;
+  has_hedged_ = has_hedged;
+}
 
 }  // namespace wavelength

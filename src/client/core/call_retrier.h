@@ -1,64 +1,91 @@
 #pragma once
 
-#include <boost/container/static_vector.hpp>
 #include <optional>
+#include <vector>
 
 #include "client/core/client_effects.h"
 #include "client/core/client_timeouts.h"
+#include "client/core/retry_backoff.h"
 
 namespace wavelength {
 
-// Which controller to call first.
-struct ControllerSelection {
-  size_t controller_count = 1;
-  size_t preferred_index = 0;
-};
-
-// Decides when and where the attempts of a client's current call are sent. A controller that does
-// not answer promptly gets a hedged attempt at the next one, and the first reply counts.
+// Decides when and where the attempts of a client's current call are sent. A server that does not
+// answer promptly gets a hedged attempt at the next one, and the first reply counts. A server that
+// passes on the leader's refusal gets the retry too, since its connection is open.
 class CallRetrier {
  public:
-  // Both arguments must outlive this object. `timeouts` gets the time of each completed call.
-  CallRetrier(ControllerSelection& selection, ClientTimeouts& timeouts)
-      : selection_(selection), timeouts_(timeouts) {}
+  // `directory` and `timeouts` must outlive this object. `timeouts` gets the time of each completed
+  // call. Clients must differ in `seed`.
+  CallRetrier(ServerDirectory& directory, ClientTimeouts& timeouts, uint64_t seed)
+      : directory_(directory), timeouts_(timeouts), random_(seed) {}
 
-  // Replaces the current call with a new one, whose first attempt is due at `start_time`. A
-  // controller may hold each attempt for `long_poll_duration`.
-  void BeginCall(StreamCallKind kind, Instant start_time, Duration long_poll_duration);
+  // Replaces the current call with a new one, whose first attempt is due at `start_time`. The
+  // leader may hold each attempt for `long_poll_duration`.
+  void BeginCall(StreamCallKind kind, CallRoute route, Instant start_time,
+                 Duration long_poll_duration);
   void CancelCall();
 
   // Returns the attempt that is due, if any.
   std::optional<CallAttempt> TakeDueAttempt(Instant now);
 
-  bool IsCurrent(CallAttempt attempt) const { return kind_ && attempt.sequence == sequence_; }
-  // These require IsCurrent(attempt).
-  void FailAttempt(CallAttempt attempt, Instant now);
-  void DropAttempt(CallAttempt attempt);  // Schedules no retry.
-  void CompleteCall(CallAttempt attempt, Instant now);
+  bool IsCurrent(const CallAttempt& attempt) const {
+    return kind_ && attempt.sequence == sequence_;
+  }
+  // These require IsCurrent(attempt). `problem` is kNotLeader for an attempt without a reply.
+  void FailAttempt(const CallAttempt& attempt, const Problem& problem, Instant now);
+  void CompleteCall(const CallAttempt& attempt, Instant now);
+  // Completes the call and begins an equal one with a new number, which continues its backoff.
+  void RepeatCall(const CallAttempt& attempt, const Problem& problem, Instant now);
+  // No further attempt of the call becomes due. Its pending attempts stay current.
+  void StopRetrying() { next_attempt_time_ = Instant::max(); }
 
-  Duration GetAttemptTimeout() const;
   std::optional<StreamCallKind> kind() const { return kind_; }
   Duration long_poll_duration() const { return long_poll_duration_; }
-  size_t pending_attempt_count() const { return pending_indexes_.size(); }
+  size_t pending_attempt_count() const { return pending_attempts_.size(); }
   Instant start_time() const { return start_time_; }
   Instant next_attempt_time() const { return next_attempt_time_; }
+  // The server of the last completed call.
+  const std::optional<CallServer>& last_server() const { return last_server_; }
+  // The call's last problem other than kNotLeader, which states only that no decision arrived.
+  const std::optional<Problem>& last_refusal() const { return last_refusal_; }
+  // When the call last got kOverloaded.
+  std::optional<Instant> last_shed_time() const { return last_shed_time_; }
+  bool has_failed_at_controller() const { return has_failed_at_controller_; }
 
  private:
-  static constexpr size_t kMaxPendingAttempts = 3;
+  struct PendingAttempt {
+    CallServer server;
+    Instant deadline;
+  };
 
-  ControllerSelection& selection_;
+  bool IsPending(const CallServer& server) const;
+  std::optional<CallServer> ChooseServer();
+  void ScheduleHedge(Instant now);
+
+  ServerDirectory& directory_;
   ClientTimeouts& timeouts_;
-  std::optional<StreamCallKind> kind_;
+  Random random_;
+  std::optional<CallServer> last_server_;
   uint32_t sequence_ = 0;
-  size_t failure_count_ = 0;
-  size_t next_index_ = 0;
+
+  // Of the current call.
+  std::optional<StreamCallKind> kind_;
+  CallRoute route_;
+  RetryBackoff backoff_;
+  std::vector<CallServer> servers_;
+  size_t next_server_index_ = 0;
+  std::vector<PendingAttempt> pending_attempts_;
+  // It has passed on a refusal, and gets every retry until one of them has no reply.
+  std::optional<CallServer> retry_server_;
+  std::optional<Problem> last_refusal_;
+  std::optional<Instant> last_shed_time_;
   Instant start_time_;
   Duration long_poll_duration_{};
   Instant next_attempt_time_ = Instant::max();
-  boost::container::static_vector<size_t, kMaxPendingAttempts> pending_indexes_;
+  int timeout_count_ = 0;
+  bool is_next_attempt_hedge_ = false;
+  bool has_hedged_ = false;
+  bool has_failed_at_controller_ = false;
 };
-
-// The delay before a retry that follows `failure_count` consecutive failures: 0 after the first.
-Duration ComputeRetryDelay(size_t failure_count);
 
 }  // namespace wavelength

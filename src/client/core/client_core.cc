@@ -11,15 +11,14 @@ namespace {
 
 using enum ClientEventKind;
 
-constexpr Duration kSuspendedPollInterval = 500ms;
 constexpr Duration kQueuePollDelay = 20ms;
-// A silent controller is noticed only when its long poll ends, so the polls shorten near wait_s.
+// A silent server is noticed only when its long poll ends, so the polls shorten near wait_s.
 constexpr Duration kLongPollDuration = 2s;
 constexpr Duration kFinalLongPollDuration = 500ms;
 // A controller needs up to a second to notice a silent relay, so the client asks repeatedly.
 constexpr Duration kSilenceQueryInterval = 100ms;
 
-// A client that no controller has answered for this long keeps its stream through its last relay.
+// A client that no server has answered for this long keeps its stream through its last relay.
 constexpr Duration kRelayHeartbeatInterval = 4s;
 static_assert(kRelayHeartbeatInterval > kViewerHeartbeatInterval &&
               2 * kRelayHeartbeatInterval < kVanishTimeout);
@@ -31,28 +30,36 @@ constexpr Duration kStartupReplanInterval = 3s;
 // Another call and another connection would exceed the bound of a failover.
 constexpr Duration kRebufferTimeout = kFailoverGuardTime;
 
+// A controller answers a call only if the list of relays is out of date. It sends a new list at
+// most this often, which is a tenth of the rate of heartbeats.
+constexpr Duration kRelayRefreshInterval = 10 * kViewerHeartbeatInterval;
+
+// Longer than a takeover, and short enough for a prompt refusal. The leader also releases a stream
+// whose kStop never arrives.
+constexpr Duration kPlayRetryTimeout = 3s;
+// A leader that admits 2,000 plays a second answers a backlog of 120,000 within this time.
+constexpr Duration kShedPlayRetryTimeout = 1min;
+// The leader keeps a parked stream for this long.
+constexpr Duration kStreamRetryTimeout = 2min;
+
 // Whether another attempt of the same call can get another answer soon.
 bool IsRetryable(StreamCallKind kind, ProblemReason reason) {
   if (kind == StreamCallKind::kPlay) {
-    return reason == ProblemReason::kNotLeader || reason == ProblemReason::kStoreUnavailable;
+    return reason == ProblemReason::kNotLeader || reason == ProblemReason::kStoreUnavailable ||
+           reason == ProblemReason::kOverloaded;
   }
   return reason == ProblemReason::kQuotaExceeded ||
          (reason >= ProblemReason::kNoCapacity && reason != ProblemReason::kQueueTimeout);
 }
 
-Duration GetRetryTimeout(StreamCallKind kind) {
-  // Longer than a takeover, and short enough for a prompt refusal. The controller also releases a
-  // stream whose kStop never arrives.
-  if (kind == StreamCallKind::kPlay || kind == StreamCallKind::kStop) return 3s;
-  return 2min;
-}
-
 }  // namespace
 
-ClientCore::ClientCore(StreamCall request, ControllerSelection& controllers, ClientEffects& effects)
+ClientCore::ClientCore(StreamCall request, ServerDirectory& servers, ClientEffects& effects,
+                       uint64_t seed)
     : effects_(effects),
       playout_(request.buffer_size, *this),
-      retrier_(controllers, timeouts_),
+      servers_(servers),
+      retrier_(servers, timeouts_, seed),
       request_(std::move(request)) {
   request_.awaits_burst = true;
 }
@@ -103,9 +110,13 @@ void ClientCore::Stop(Instant now) {
   is_stop_requested_ = true;
   // A request without a reply has no stream ID to release yet.
   if (phase_ != Phase::kRequesting && phase_ < Phase::kReleasing) FinishPlayback(kStopped, now);
+  if (phase_ == Phase::kRequesting && retrier_.last_shed_time()) {
+    retrier_.StopRetrying();
+    if (retrier_.pending_attempt_count() == 0) AbandonCall(Problem(*retrier_.last_refusal()), now);
+  }
 }
 
-void ClientCore::HandleReply(CallAttempt attempt, const StreamReply& reply, Instant now) {
+void ClientCore::HandleReply(const CallAttempt& attempt, const StreamReply& reply, Instant now) {
   AdvancePlayout(now);
   if (!retrier_.IsCurrent(attempt)) return;
   if (reply.problem) return HandleProblem(attempt, *reply.problem, now);
@@ -157,35 +168,53 @@ void ClientCore::HandleDecision(Instant now) {
   BeginPlayback(now);
 }
 
-void ClientCore::HandleCallFailure(CallAttempt attempt, std::string_view detail, Instant now) {
+void ClientCore::HandleCallFailure(const CallAttempt& attempt, std::string_view detail,
+                                   Instant now) {
   HandleReply(attempt, {.problem = Problem{ProblemReason::kNotLeader, std::string(detail)}}, now);
 }
 
-void ClientCore::HandleProblem(CallAttempt attempt, const Problem& problem, Instant now) {
+void ClientCore::HandleProblem(const CallAttempt& attempt, const Problem& problem, Instant now) {
   const StreamCallKind kind = *retrier_.kind();
   if (problem.reason == ProblemReason::kSuspended) {
     if (!std::exchange(is_suspended_, true)) ReportEvent(kSuspended, now);
     has_relay_failed_ = false;
-    CompleteCall(attempt, now);
-    return BeginCall(kind, now, kSuspendedPollInterval);
+    effects_.CancelMediaAttempts();
+    if (relay_heartbeat_time_) relay_heartbeat_time_ = now + kRelayHeartbeatInterval;
+    return retrier_.RepeatCall(attempt, problem, now);
   }
-  const Duration timeout = GetRetryTimeout(kind) + (is_queued() ? stream_->wait : 0s);
-  // Another attempt of a shed play may still be admitted, and must not be abandoned.
-  const bool awaits_other_attempt =
-      problem.reason == ProblemReason::kOverloaded && retrier_.pending_attempt_count() > 1;
-  if (awaits_other_attempt && kind == StreamCallKind::kPlay) return retrier_.DropAttempt(attempt);
+  if (!IsRetryable(kind, problem.reason)) return AbandonCall(problem, now);
+  retrier_.FailAttempt(attempt, problem, now);
+  if (!HasCallExpired(kind, now)) return SendDueAttempt(now);
+  retrier_.StopRetrying();
+  // Another attempt of a play may still be admitted, and must not be abandoned.
+  if (kind == StreamCallKind::kPlay && retrier_.pending_attempt_count() > 0) return;
+  AbandonCall(retrier_.last_refusal().value_or(problem), now);
+}
+
+bool ClientCore::HasCallExpired(StreamCallKind kind, Instant now) const {
+  const Duration age = now - retrier_.start_time();
+  if (kind == StreamCallKind::kStop) return age >= kPlayRetryTimeout;
+  const std::optional<Instant> shed_time = retrier_.last_shed_time();
+  if (kind == StreamCallKind::kPlay) {
+    if (shed_time) return is_stop_requested_ || age >= kShedPlayRetryTimeout;
+    // The relays of an old list may all be gone.
+    return age >= kPlayRetryTimeout &&
+           (retrier_.last_refusal() || retrier_.has_failed_at_controller());
+  }
   // No viewer waits for an idle client's call, and its relay heartbeats keep the stream.
-  const bool has_timed_out = phase_ != Phase::kIdle && now - retrier_.start_time() >= timeout;
-  if (IsRetryable(kind, problem.reason) && !has_timed_out) {
-    retrier_.FailAttempt(attempt, now);
-    return SendDueAttempt(now);
-  }
+  if (phase_ == Phase::kIdle) return false;
+  // A server that sheds a call is alive, and has not decided about the stream.
+  return now - shed_time.value_or(retrier_.start_time()) >=
+         kStreamRetryTimeout + (is_queued() ? stream_->wait : 0s);
+}
+
+void ClientCore::AbandonCall(const Problem& problem, Instant now) {
   if (phase_ == Phase::kReleasing) return EnterPhase(Phase::kFinished, now);
-  if (phase_ == Phase::kReceiving) return retrier_.CancelCall();
+  if (phase_ == Phase::kReceiving) return CancelCall();
   if (phase_ == Phase::kIdle && playout_.is_complete() &&
       problem.reason == ProblemReason::kUnknownStream) {
     relay_heartbeat_time_.reset();
-    return retrier_.CancelCall();
+    return CancelCall();
   }
   if (phase_ == Phase::kLocating && problem.reason == ProblemReason::kPositionPastEnd) {
     return HandleMediaEnd(now);
@@ -289,9 +318,10 @@ void ClientCore::HandleMediaFailure(MediaFailure failure, Instant now) {
   if (has_relay_failed_) PreconnectToRelay(stream_->backup_relay_url);
 }
 
-// The handshakes, and any loss in them, then overlap the call whose reply should name that relay.
+// The handshakes, and any loss in them, then overlap a controller's reply that should name that
+// relay. A client with a list of relays sends the call itself there.
 void ClientCore::PreconnectToRelay(const std::string& relay_url) {
-  if (!relay_url.empty()) effects_.PreconnectToRelay(relay_url);
+  if (!relay_url.empty() && !servers_.has_relays()) effects_.PreconnectToRelay(relay_url);
 }
 
 void ClientCore::HandleTimer(Instant now) {
@@ -336,25 +366,59 @@ void ClientCore::BeginCall(StreamCallKind kind, Instant now, Duration delay) {
   call_report_.reset();
   const bool is_answer_due = now + 2 * kLongPollDuration > queue_deadline_;
   const Duration poll_duration = is_answer_due ? kFinalLongPollDuration : kLongPollDuration;
-  retrier_.BeginCall(kind, now + delay, kind == StreamCallKind::kGet ? poll_duration : 0s);
+  effects_.CancelMediaAttempts();
+  retrier_.BeginCall(kind, ChooseRoute(kind), now + delay,
+                     kind == StreamCallKind::kGet ? poll_duration : 0s);
   SendDueAttempt(now);
 }
 
-void ClientCore::CompleteCall(CallAttempt attempt, Instant now) {
+void ClientCore::CompleteCall(const CallAttempt& attempt, Instant now) {
+  effects_.CancelMediaAttempts();
   retrier_.CompleteCall(attempt, now);
   if (relay_heartbeat_time_) relay_heartbeat_time_ = now + kRelayHeartbeatInterval;
+  if ((!attempt.server.is_relay() || servers_.is_relay_list_stale) && now >= relay_refresh_time_ &&
+      phase_ != Phase::kReleasing) {
+    relay_refresh_time_ = now + kRelayRefreshInterval;
+    effects_.RefreshRelayList(attempt.server);
+  }
+}
+
+void ClientCore::CancelCall() {
+  effects_.CancelMediaAttempts();
+  retrier_.CancelCall();
+}
+
+CallRoute ClientCore::ChooseRoute(StreamCallKind kind) const {
+  if (!stream_) return {};
+  // A call during kReceiving asks about a silent relay or reports a stall. Its connection to the
+  // backup relay then serves a failover.
+  CallRoute route{.stream_relay_url = stream_->relay_url,
+                  .backup_relay_url = stream_->backup_relay_url,
+                  .is_stream_relay_suspect = has_relay_failed_ || phase_ == Phase::kReceiving};
+  // A periodic call stays on the connection of the previous one.
+  if (kind == StreamCallKind::kGet || (kind == StreamCallKind::kHeartbeat && is_paused())) {
+    route.first_server = retrier_.last_server();
+  }
+  return route;
 }
 
 void ClientCore::SendDueAttempt(Instant now) {
-  const std::optional<CallAttempt> attempt = retrier_.TakeDueAttempt(now);
+  std::optional<CallAttempt> attempt = retrier_.TakeDueAttempt(now);
   if (!attempt) return;
+  attempt->requests_media = attempt->server.is_relay() && RequestsMedia(*retrier_.kind());
   const bool carries_report =
       retrier_.kind() == StreamCallKind::kHeartbeat || retrier_.kind() == StreamCallKind::kStop;
   if (carries_report && !call_report_) call_report_ = reporter_.TakeReport();
-  effects_.SendCall(*attempt, BuildCall(*attempt), retrier_.GetAttemptTimeout());
+  effects_.SendCall(*attempt, BuildCall(*attempt));
 }
 
-StreamCall ClientCore::BuildCall(CallAttempt attempt) const {
+bool ClientCore::RequestsMedia(StreamCallKind kind) const {
+  if (is_pause_requested_ || is_stop_requested_) return false;
+  if (is_undecided()) return !seek_position_;
+  return kind == StreamCallKind::kSeek || kind == StreamCallKind::kLocate;
+}
+
+StreamCall ClientCore::BuildCall(const CallAttempt& attempt) const {
   StreamCall call = stream_ ? StreamCall{.stream_id = stream_->stream_id} : request_;
   call.kind = *retrier_.kind();
   call.sequence = attempt.sequence;
@@ -429,7 +493,7 @@ void ClientCore::EnterPhase(Phase phase, Instant now) {
   if (playout_.is_connected()) ReportEvent(kMediaClosed, now);
   playout_.set_connected(false);
   silence_query_time_ = Instant::max();
-  retrier_.CancelCall();
+  CancelCall();
   phase_ = phase;
 }
 

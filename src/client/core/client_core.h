@@ -20,8 +20,9 @@ enum class MediaFailure {
 // or payload. Not thread-safe. docs/set-top-protocol.md describes what it does.
 class ClientCore final : private PlayoutListener {
  public:
-  // `request` is the kPlay call. `controllers` and `effects` must outlive the core.
-  ClientCore(StreamCall request, ControllerSelection& controllers, ClientEffects& effects);
+  // `request` is the kPlay call. `servers` and `effects` must outlive the core. `seed` selects its
+  // relays and retry delays, so clients must differ in it.
+  ClientCore(StreamCall request, ServerDirectory& servers, ClientEffects& effects, uint64_t seed);
 
   // The viewer's commands. Start comes first; the others are valid in every later state.
   void Start(Instant now);
@@ -31,8 +32,8 @@ class ClientCore final : private PlayoutListener {
   void SeekBy(Duration distance, Instant now);  // From the target of a pending play or seek.
   void Stop(Instant now);
 
-  void HandleReply(CallAttempt attempt, const StreamReply& reply, Instant now);
-  void HandleCallFailure(CallAttempt attempt, std::string_view detail, Instant now);
+  void HandleReply(const CallAttempt& attempt, const StreamReply& reply, Instant now);
+  void HandleCallFailure(const CallAttempt& attempt, std::string_view detail, Instant now);
 
   // The relay's stream clock read `relay_clock` when the request sent at `request_time` arrived.
   void HandleMediaResponse(Duration relay_clock, Instant request_time, Instant now,
@@ -83,12 +84,17 @@ class ClientCore final : private PlayoutListener {
   void ReportEvent(ClientEventKind kind, Instant time, const Problem* problem = nullptr);
 
   void BeginCall(StreamCallKind kind, Instant now, Duration delay = {});
-  void CompleteCall(CallAttempt attempt, Instant now);
+  void CompleteCall(const CallAttempt& attempt, Instant now);
+  void CancelCall();
+  CallRoute ChooseRoute(StreamCallKind kind) const;
   void SendDueAttempt(Instant now);
-  StreamCall BuildCall(CallAttempt attempt) const;
+  bool RequestsMedia(StreamCallKind kind) const;
+  StreamCall BuildCall(const CallAttempt& attempt) const;
 
   void HandleDecision(Instant now);
-  void HandleProblem(CallAttempt attempt, const Problem& problem, Instant now);
+  void HandleProblem(const CallAttempt& attempt, const Problem& problem, Instant now);
+  bool HasCallExpired(StreamCallKind kind, Instant now) const;
+  void AbandonCall(const Problem& problem, Instant now);
   void BeginPlayback(Instant now);
   void BeginSeek(Instant now);
   void BeginPause(Instant now);
@@ -114,7 +120,7 @@ class ClientCore final : private PlayoutListener {
   Instant locate_time_;
   Instant silence_deadline_;                     // Of the media connection.
   Instant overdue_time_;                         // Of its next write.
-  Instant silence_query_time_ = Instant::max();  // When to ask a controller about the silence.
+  Instant silence_query_time_ = Instant::max();  // When to ask the leader about the silence.
   // Set while the stream has had a relay and has no connection. Each answered call postpones it.
   std::optional<Instant> relay_heartbeat_time_;
   std::optional<int> received_rendition_;
@@ -128,6 +134,8 @@ class ClientCore final : private PlayoutListener {
   bool is_stop_requested_ = false;
   std::optional<Duration> seek_position_;
 
+  ServerDirectory& servers_;
+  Instant relay_refresh_time_ = Instant::min();  // No list of relays is requested before it.
   ClientTimeouts timeouts_;
   CallRetrier retrier_;
   StreamCall request_;

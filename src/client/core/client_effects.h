@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/units.h"
+#include "client/core/server_directory.h"
 #include "protocol/stream_api.h"
 #include "protocol/timing.h"
 
@@ -50,7 +51,10 @@ struct ClientEvent {
 // One transmission of a StreamCall.
 struct CallAttempt {
   uint32_t sequence = 0;
-  size_t controller_index = 0;
+  CallServer server;
+  Duration timeout{};
+  // If true, a relay that the reply names sends the media on the attempt's connection.
+  bool requests_media = false;
 };
 
 // A connection from PreconnectToRelay is replaced if it is unused at this age. Its relay may have
@@ -62,11 +66,17 @@ class ClientEffects {
  public:
   virtual ~ClientEffects() = default;
 
-  // The driver answers once, within `timeout`, with HandleReply or HandleCallFailure.
-  virtual void SendCall(CallAttempt attempt, const StreamCall& call, Duration timeout) = 0;
+  // The driver answers once, within attempt.timeout, with HandleReply or HandleCallFailure.
+  virtual void SendCall(const CallAttempt& attempt, const StreamCall& call) = 0;
+  // Resets the connections of the unanswered attempts with requests_media, so that none of them
+  // takes the stream from a later connection. The driver need not answer them.
+  virtual void CancelMediaAttempts() = 0;
+  // Asks `server` for the relays of the viewer's region, and stores them in the ServerDirectory.
+  virtual void RefreshRelayList(const CallServer& server) = 0;
   // Starts a connection that the next OpenMedia uses if it is for the relay at `relay_url`.
   virtual void PreconnectToRelay(const std::string& relay_url) = 0;
-  // Requests the stream from `offset` at the relay that `location` redirects to.
+  // Requests the stream from `offset` at the relay that `location` redirects to. If the reply that
+  // the core is handling came with the media response, the driver continues with that response.
   virtual void OpenMedia(const StreamReply& location, Bytes offset) = 0;
   // Sends a heartbeat to the location of the last OpenMedia, and ignores the outcome.
   virtual void SendRelayHeartbeat() = 0;

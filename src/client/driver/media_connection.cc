@@ -11,6 +11,14 @@ namespace wavelength {
 MediaConnection::MediaConnection(StreamSocket socket)
     : socket_(std::move(socket)), parser_(HttpParser::Create(HttpParser::Kind::kResponse)) {}
 
+MediaConnection::MediaConnection(StreamSocket socket, std::string early_input, Bytes offset,
+                                 Instant request_time)
+    : MediaConnection(std::move(socket)) {
+  early_input_ = std::move(early_input);
+  offset_ = offset;
+  request_time_ = request_time;
+}
+
 bool MediaConnection::SendRequest(const UrlParts& url, Bytes offset) {
   HttpRequest request{.target = url.target};
   if (offset > 0_B) request.headers.Add("Range", fmt::format("bytes={}-", offset.count()));
@@ -26,7 +34,7 @@ MediaRead MediaConnection::Read(std::span<char> buffer, size_t max_size) {
   using enum MediaRead::State;
   const size_t prefix_size = unparsed_input_.copy(buffer.data(), buffer.size());
   const IoResult result =
-      socket_.Read(buffer.subspan(prefix_size, std::min(buffer.size() - prefix_size, max_size)));
+      ReadInput(buffer.subspan(prefix_size, std::min(buffer.size() - prefix_size, max_size)));
   MediaRead read;
   if (result.status == IoStatus::kOk) {
     ParseInput({buffer.data(), prefix_size + result.size}, read);
@@ -35,6 +43,14 @@ MediaRead MediaConnection::Read(std::span<char> buffer, size_t max_size) {
     read.state = is_lost ? kLost : kDrained;
   }
   return read;
+}
+
+IoResult MediaConnection::ReadInput(std::span<char> buffer) {
+  if (early_input_.empty()) return socket_.Read(buffer);
+  const size_t size = early_input_.copy(buffer.data(), buffer.size());
+  early_input_.erase(0, size);
+  if (early_input_.empty()) early_input_.shrink_to_fit();
+  return {.size = size};
 }
 
 void MediaConnection::ParseInput(std::string_view input, MediaRead& read) {

@@ -25,6 +25,8 @@ struct MediaRead {
 class MediaConnection {
  public:
   explicit MediaConnection(StreamSocket socket);
+  // Continues a response from `offset`, of which the caller has already read `early_input`.
+  MediaConnection(StreamSocket socket, std::string early_input, Bytes offset, Instant request_time);
 
   // Returns false if the connection has failed.
   bool SendRequest(const UrlParts& url, Bytes offset);
@@ -32,14 +34,18 @@ class MediaConnection {
   MediaRead Read(std::span<char> buffer, size_t max_size);
 
   StreamSocket& socket() { return socket_; }
+  // Whether Read can return data although the poller reports none.
+  bool may_have_buffered_input() const { return socket_.is_encrypted() || !early_input_.empty(); }
   Instant request_time() const { return request_time_; }
 
  private:
+  IoResult ReadInput(std::span<char> buffer);
   void ParseInput(std::string_view input, MediaRead& read);
   std::optional<Duration> ValidateHeader() const;
 
   StreamSocket socket_;
   std::unique_ptr<HttpParser> parser_;
+  std::string early_input_;  // It precedes the socket's input.
   std::string unparsed_input_;
   Bytes offset_;
   Instant request_time_;

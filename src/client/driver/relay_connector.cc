@@ -1,31 +1,30 @@
 #include "client/driver/relay_connector.h"
 
-#include "client/core/client_effects.h"
 #include "net/tcp.h"
-#include "protocol/timing.h"
 
 namespace wavelength {
-namespace {
-
-// Outlasts the ClientCore's own timeout, which starts with the redirect.
-constexpr Duration kConnectTimeout = kMaxPreconnectionAge + kRelaySilenceTimeout;
-
-}  // namespace
 
 RelayConnector::RelayConnector(Executor executor, UrlParts url)
     : executor_(std::move(executor)), url_(std::move(url)) {}
 
 std::shared_ptr<RelayConnector> RelayConnector::Start(const Executor& executor, UrlParts url,
                                                       std::shared_ptr<const TlsContext> tls,
-                                                      Duration syn_timeout) {
+                                                      Duration syn_timeout, Duration timeout) {
   const std::shared_ptr<RelayConnector> connector(new RelayConnector(executor, url));
-  SpawnTask(executor, RunConnect(connector, std::move(url), std::move(tls), syn_timeout));
+  SpawnTask(executor, RunConnect(connector, std::move(url), std::move(tls), syn_timeout, timeout));
   return connector;
 }
 
-bool RelayConnector::IsUsableFor(const UrlParts& url) const {
+std::shared_ptr<RelayConnector> RelayConnector::AdoptSocket(const Executor& executor, UrlParts url,
+                                                            StreamSocket socket) {
+  const std::shared_ptr<RelayConnector> connector(new RelayConnector(executor, std::move(url)));
+  connector->outcome_ = std::move(socket);
+  return connector;
+}
+
+bool RelayConnector::IsUsableFor(const UrlParts& url, Duration max_age) const {
   return url.address == url_.address && url.is_https == url_.is_https &&
-         ReadClock() - start_time_ < kMaxPreconnectionAge &&
+         ReadClock() - start_time_ < max_age &&
          (!outcome_ || (*outcome_ && !(*outcome_)->HasPeerClosed()));
 }
 
@@ -37,11 +36,12 @@ void RelayConnector::AwaitConnection(Handler handler) {
 }
 
 Task<> RelayConnector::RunConnect(std::weak_ptr<RelayConnector> connector, UrlParts url,
-                                  std::shared_ptr<const TlsContext> tls, Duration syn_timeout) {
+                                  std::shared_ptr<const TlsContext> tls, Duration syn_timeout,
+                                  Duration timeout) {
   Result<StreamSocket> socket = Error();
   if (tls || !url.is_https) {
     if (!url.is_https) tls = nullptr;
-    socket = co_await ConnectTcp(url.address, tls, kConnectTimeout, {}, syn_timeout);
+    socket = co_await ConnectTcp(url.address, tls, timeout, {}, syn_timeout);
   }
   if (const auto self = connector.lock()) {
     self->outcome_ = std::move(socket);

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "client/core/client_effects.h"
 #include "net/http_client.h"
 #include "net/stream_socket.h"
 
@@ -15,14 +16,21 @@ class RelayConnector : public std::enable_shared_from_this<RelayConnector> {
  public:
   using Handler = std::function<void(Result<StreamSocket> socket)>;
 
+  // Outlasts the ClientCore's own timeout of a media connection, which starts with the redirect.
+  static constexpr Duration kMediaConnectTimeout = kMaxPreconnectionAge + kRelaySilenceTimeout;
+
   // `syn_timeout` is that of ConnectTcp; see journal/failover-time.md.
   static std::shared_ptr<RelayConnector> Start(const Executor& executor, UrlParts url,
                                                std::shared_ptr<const TlsContext> tls,
-                                               Duration syn_timeout);
+                                               Duration syn_timeout,
+                                               Duration timeout = kMediaConnectTimeout);
+  // Holds a connection to the server of `url` that has just carried a response.
+  static std::shared_ptr<RelayConnector> AdoptSocket(const Executor& executor, UrlParts url,
+                                                     StreamSocket socket);
 
-  // Whether it connects to the server of `url`, is younger than kMaxPreconnectionAge, and has
-  // neither failed nor been closed by it.
-  bool IsUsableFor(const UrlParts& url) const;
+  // Whether it connects to the server of `url`, is younger than `max_age`, and has neither failed
+  // nor been closed by it.
+  bool IsUsableFor(const UrlParts& url, Duration max_age = kMaxPreconnectionAge) const;
   // Passes the outcome to `handler`, never from within this call.
   // At most one call. `handler` may destroy this object.
   void AwaitConnection(Handler handler);
@@ -31,7 +39,8 @@ class RelayConnector : public std::enable_shared_from_this<RelayConnector> {
   RelayConnector(Executor executor, UrlParts url);
 
   static Task<> RunConnect(std::weak_ptr<RelayConnector> connector, UrlParts url,
-                           std::shared_ptr<const TlsContext> tls, Duration syn_timeout);
+                           std::shared_ptr<const TlsContext> tls, Duration syn_timeout,
+                           Duration timeout);
   void DeliverOutcome();
 
   const Executor executor_;

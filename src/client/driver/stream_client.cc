@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "client/driver/relay_list.h"
 #include "protocol/header_names.h"
 #include "protocol/timing.h"
 #include "protocol/tokens.h"
@@ -13,6 +14,16 @@ namespace {
 using TimerResolution = std::chrono::duration<int64_t, std::ratio<2, 1000>>;
 
 constexpr Duration kFullBufferPollInterval = 10ms;
+// One for each relay that a call tries.
+constexpr size_t kMaxIdleConnectionCount = 2;
+// A NAT may have forgotten an older idle connection, which would cost a call a hedge delay.
+constexpr Duration kMaxIdleConnectionAge = 20s;
+
+// An invalid URL gives an empty address, to which no connection succeeds.
+UrlParts SplitUrlOrEmpty(std::string_view url) {
+  Result<UrlParts> parts = SplitUrl(url);
+  return parts ? *std::move(parts) : UrlParts();
+}
 
 Task<> PostHeartbeat(std::shared_ptr<HttpClient> client, UrlParts url) {
   const HttpRequest request{.method = "POST", .target = url.target};
@@ -27,12 +38,15 @@ StreamClient::StreamClient(ClientContext& context, const StreamClientOptions& op
     : context_(context),
       observer_(observer),
       applies_backpressure_(options.applies_backpressure),
-      http_client_(std::make_shared<HttpClient>(TlsContext::CopyWithTicketCache(context.access.tls),
-                                                IdleConnectionPolicy::kKeepAlive)),
-      controllers_{context.access.controller_urls.size()},
-      core_(options.request, controllers_, *this),
-      timer_(context.loop.executor()),
-      credentials_{.idempotency_key = GenerateSecret(), .viewer_token = options.viewer_token} {}
+      ticket_tls_(TlsContext::CopyWithTicketCache(context.access.tls)),
+      http_client_(std::make_shared<HttpClient>(ticket_tls_, IdleConnectionPolicy::kKeepAlive)),
+      region_(options.request.region),
+      credentials_{.idempotency_key = GenerateSecret(), .viewer_token = options.viewer_token},
+      servers_{.controller_count = context.access.controller_urls.size(),
+               .relays = options.relays,
+               .is_relay_list_stale = options.is_relay_list_stale},
+      core_(options.request, servers_, *this, std::hash<std::string>()(GenerateSecret())),
+      timer_(context.loop.executor()) {}
 
 StreamClient::~StreamClient() { SetPolling(false); }
 
@@ -47,19 +61,20 @@ std::optional<StreamSocket> StreamClient::DetachSocket() {
   return std::move(connection_->socket());
 }
 
-void StreamClient::SendCall(CallAttempt attempt, const StreamCall& call, Duration timeout) {
+void StreamClient::SendCall(const CallAttempt& attempt, const StreamCall& call) {
+  if (attempt.server.is_relay()) return SendRelayCall(attempt, call);
   SpawnTask(context_.loop.executor(),
-            RunCall(weak_from_this(), http_client_,
-                    context_.access.controller_urls[attempt.controller_index], attempt,
-                    EncodeStreamCall(call, credentials_),
-                    {.timeout = timeout,
-                     .syn_timeout = core_.timeouts().GetConnectHedgeDelay(),
-                     .max_body_size = 1_MiB}));
+            RunControllerCall(weak_from_this(), http_client_, GetServerUrl(attempt.server), attempt,
+                              EncodeStreamCall(call, credentials_),
+                              {.timeout = attempt.timeout,
+                               .syn_timeout = core_.timeouts().GetConnectHedgeDelay(),
+                               .max_body_size = 1_MiB}));
 }
 
-Task<> StreamClient::RunCall(std::weak_ptr<StreamClient> client,
-                             std::shared_ptr<HttpClient> http_client, std::string url,
-                             CallAttempt attempt, HttpRequest request, HttpCallOptions options) {
+Task<> StreamClient::RunControllerCall(std::weak_ptr<StreamClient> client,
+                                       std::shared_ptr<HttpClient> http_client, std::string url,
+                                       CallAttempt attempt, HttpRequest request,
+                                       HttpCallOptions options) {
   const Result<HttpResponse> response = co_await http_client->Send(url, request, options);
   if (const auto self = client.lock()) {
     self->HandleResponse(attempt, response);
@@ -67,7 +82,58 @@ Task<> StreamClient::RunCall(std::weak_ptr<StreamClient> client,
   }
 }
 
-void StreamClient::HandleResponse(CallAttempt attempt, const Result<HttpResponse>& response) {
+void StreamClient::SendRelayCall(const CallAttempt& attempt, const StreamCall& call) {
+  HttpRequest request = EncodeStreamCall(call, credentials_);
+  if (attempt.requests_media) {
+    const char separator = request.target.find('?') == std::string::npos ? '?' : '&';
+    request.target += fmt::format("{}{}=1", separator, kWithMediaParameter);
+  }
+  const UrlParts url = SplitUrlOrEmpty(attempt.server.relay_url);
+  std::shared_ptr<RelayConnector> connector = TakeIdleConnection(url, kMaxIdleConnectionAge);
+  if (!connector) {
+    connector = RelayConnector::Start(
+        context_.loop.executor(), url,
+        call.kind == StreamCallKind::kPlay ? ticket_tls_ : context_.access.tls,
+        core_.timeouts().GetConnectHedgeDelay(), attempt.timeout);
+  }
+  const Bytes offset = call.kind == StreamCallKind::kLocate ? call.client_position->offset : 0_B;
+  const auto relay_call = std::make_shared<RelayCall>(context_, url, request, offset);
+  relay_calls_.push_back({attempt, relay_call});
+  relay_call->Start(std::move(connector), attempt.timeout,
+                    [client = weak_from_this(), attempt, url](Result<RelayResponse> response) {
+                      if (const auto self = client.lock()) {
+                        self->HandleRelayResponse(attempt, url, std::move(response));
+                        self->ScheduleTimer();
+                      }
+                    });
+}
+
+void StreamClient::HandleRelayResponse(const CallAttempt& attempt, const UrlParts& url,
+                                       Result<RelayResponse> response) {
+  std::erase_if(relay_calls_, [&](const PendingRelayCall& pending) {
+    return pending.attempt.sequence == attempt.sequence && pending.attempt.server == attempt.server;
+  });
+  if (!response) return HandleResponse(attempt, response.error());
+  if (response->idle_socket) {
+    if (idle_connections_.size() == kMaxIdleConnectionCount) {
+      idle_connections_.erase(idle_connections_.begin());
+    }
+    idle_connections_.push_back(RelayConnector::AdoptSocket(context_.loop.executor(), url,
+                                                            *std::move(response->idle_socket)));
+  }
+  const bool has_media = response->media.has_value();
+  reply_media_ = std::move(response->media);
+  HandleResponse(attempt, std::move(response->message));
+  if (reply_media_) {
+    SetResetOnClose(reply_media_->socket().descriptor(), true);
+    reply_media_.reset();
+  } else if (has_media) {
+    ReadMedia();
+  }
+}
+
+void StreamClient::HandleResponse(const CallAttempt& attempt,
+                                  const Result<HttpResponse>& response) {
   Result<ApiReply> reply = response ? DecodeStreamReply(*response) : response.error();
   if (!reply) return core_.HandleCallFailure(attempt, reply.error().message, ReadClock());
   if (!reply->public_id.empty()) credentials_.public_id = std::move(reply->public_id);
@@ -77,7 +143,44 @@ void StreamClient::HandleResponse(CallAttempt attempt, const Result<HttpResponse
 
   const std::vector<std::string>& urls = context_.access.controller_urls;
   const auto leader = std::ranges::find(urls, response->headers.Get(kLeaderHeader));
-  if (leader != urls.end()) controllers_.preferred_index = leader - urls.begin();
+  if (leader != urls.end()) servers_.preferred_controller_index = leader - urls.begin();
+}
+
+void StreamClient::CancelMediaAttempts() {
+  std::erase_if(relay_calls_,
+                [](const PendingRelayCall& pending) { return pending.attempt.requests_media; });
+}
+
+void StreamClient::RefreshRelayList(const CallServer& server) {
+  SpawnTask(context_.loop.executor(),
+            RunRelayListFetch(weak_from_this(), http_client_, GetServerUrl(server), region_));
+}
+
+Task<> StreamClient::RunRelayListFetch(std::weak_ptr<StreamClient> client,
+                                       std::shared_ptr<HttpClient> http_client, std::string url,
+                                       std::string region) {
+  const Result<RelayList> relays = co_await FetchRelayList(*http_client, url, region);
+  if (const auto self = client.lock(); self && relays) {
+    self->servers_.relays = *relays;
+    self->servers_.is_relay_list_stale = false;
+    self->observer_.HandleRelayList(*relays);
+  }
+}
+
+const std::string& StreamClient::GetServerUrl(const CallServer& server) const {
+  return server.is_relay() ? server.relay_url
+                           : context_.access.controller_urls[server.controller_index];
+}
+
+std::shared_ptr<RelayConnector> StreamClient::TakeIdleConnection(const UrlParts& url,
+                                                                 Duration max_age) {
+  const auto entry = std::ranges::find_if(idle_connections_, [&](const auto& connection) {
+    return connection->IsUsableFor(url, max_age);
+  });
+  if (entry == idle_connections_.end()) return nullptr;
+  std::shared_ptr<RelayConnector> connection = std::move(*entry);
+  idle_connections_.erase(entry);
+  return connection;
 }
 
 void StreamClient::PreconnectToRelay(const std::string& relay_url) {
@@ -86,10 +189,14 @@ void StreamClient::PreconnectToRelay(const std::string& relay_url) {
 
 void StreamClient::OpenMedia(const StreamReply& /*location*/, Bytes offset) {
   media_location_ = std::move(location_);
-  // An invalid Location gives an empty address, to which no connection succeeds.
-  const Result<UrlParts> parts = SplitUrl(media_location_);
-  const UrlParts url = parts ? *parts : UrlParts();
+  if (reply_media_) {
+    connection_ = std::exchange(reply_media_, std::nullopt);
+    idle_connections_.clear();
+    return;
+  }
+  const UrlParts url = SplitUrlOrEmpty(media_location_);
   StartConnector(url);
+  idle_connections_.clear();
   connector_->AwaitConnection(
       [client = weak_from_this(), url, offset](Result<StreamSocket> socket) {
         if (const auto self = client.lock()) self->HandleConnection(std::move(socket), url, offset);
@@ -98,6 +205,8 @@ void StreamClient::OpenMedia(const StreamReply& /*location*/, Bytes offset) {
 
 void StreamClient::StartConnector(const UrlParts& url) {
   if (connector_ && connector_->IsUsableFor(url)) return;
+  connector_ = TakeIdleConnection(url, kMaxPreconnectionAge);
+  if (connector_) return;
   connector_ = RelayConnector::Start(context_.loop.executor(), url, context_.access.tls,
                                      core_.timeouts().GetConnectHedgeDelay());
 }
@@ -175,7 +284,7 @@ bool StreamClient::ReadOnce(size_t max_size) {
   if (read.state == kEnded) core_.HandleMediaEnd(now);
   if (read.state == kRejected) core_.HandleMediaFailure(MediaFailure::kRejected, now);
   if (read.state == kLost) core_.HandleMediaFailure(MediaFailure::kConnectionLost, now);
-  return read.state == kOpen && connection_->socket().is_encrypted();
+  return read.state == kOpen && connection_->may_have_buffered_input();
 }
 
 void StreamClient::DeliverBody(const MediaRead& read, Instant now) {

@@ -8,6 +8,7 @@
 #include "client/core/client_core.h"
 #include "client/driver/client_context.h"
 #include "client/driver/media_connection.h"
+#include "client/driver/relay_call.h"
 #include "client/driver/relay_connector.h"
 #include "protocol/api_codec.h"
 
@@ -23,6 +24,8 @@ class StreamObserver {
   virtual void HandleData(std::string_view /*data*/) {}
   // The last `size` bytes, none of them played, are invalid. Later data replaces them.
   virtual void HandleDataDiscarded(Bytes /*size*/) {}
+  // The client has received a new list of its region's relays.
+  virtual void HandleRelayList(const RelayList& /*relays*/) {}
   // The stream is released. No call follows.
   virtual void HandleFinished() = 0;
 };
@@ -30,6 +33,9 @@ class StreamObserver {
 struct StreamClientOptions {
   StreamCall request;  // The kPlay members.
   std::string viewer_token;
+  // Those of the request's region. Without any, the play goes to a controller.
+  RelayList relays;
+  bool is_relay_list_stale = false;  // As in ServerDirectory.
   // If false, data that does not fit the buffer is read anyway and reported as an overflow, so that
   // the kernel's socket buffer cannot hide it.
   bool applies_backpressure = true;
@@ -37,7 +43,7 @@ struct StreamClientOptions {
 
 // Drives a ClientCore over HTTP, on connections of its own. It must be owned by a shared_ptr and
 // used only on the thread of its context. Destruction abandons the stream without a message to any
-// controller.
+// server.
 class StreamClient final : public std::enable_shared_from_this<StreamClient>,
                            private ClientEffects,
                            private SocketListener {
@@ -58,7 +64,14 @@ class StreamClient final : public std::enable_shared_from_this<StreamClient>,
   const ClientCore& core() const { return core_; }
 
  private:
-  void SendCall(CallAttempt attempt, const StreamCall& call, Duration timeout) override;
+  struct PendingRelayCall {
+    CallAttempt attempt;
+    std::shared_ptr<RelayCall> call;
+  };
+
+  void SendCall(const CallAttempt& attempt, const StreamCall& call) override;
+  void CancelMediaAttempts() override;
+  void RefreshRelayList(const CallServer& server) override;
   void PreconnectToRelay(const std::string& relay_url) override;
   void OpenMedia(const StreamReply& location, Bytes offset) override;
   void SendRelayHeartbeat() override;
@@ -68,10 +81,20 @@ class StreamClient final : public std::enable_shared_from_this<StreamClient>,
   void ReportEvent(const ClientEvent& event) override { observer_.HandleEvent(event); }
   void HandleReadable() override;
 
-  static Task<> RunCall(std::weak_ptr<StreamClient> client, std::shared_ptr<HttpClient> http_client,
-                        std::string url, CallAttempt attempt, HttpRequest request,
-                        HttpCallOptions options);
-  void HandleResponse(CallAttempt attempt, const Result<HttpResponse>& response);
+  static Task<> RunRelayListFetch(std::weak_ptr<StreamClient> client,
+                                  std::shared_ptr<HttpClient> http_client, std::string url,
+                                  std::string region);
+  static Task<> RunControllerCall(std::weak_ptr<StreamClient> client,
+                                  std::shared_ptr<HttpClient> http_client, std::string url,
+                                  CallAttempt attempt, HttpRequest request,
+                                  HttpCallOptions options);
+  void SendRelayCall(const CallAttempt& attempt, const StreamCall& call);
+  void HandleRelayResponse(const CallAttempt& attempt, const UrlParts& url,
+                           Result<RelayResponse> response);
+  void HandleResponse(const CallAttempt& attempt, const Result<HttpResponse>& response);
+  const std::string& GetServerUrl(const CallServer& server) const;
+  // Null if no idle connection to the server of `url` is younger than `max_age`.
+  std::shared_ptr<RelayConnector> TakeIdleConnection(const UrlParts& url, Duration max_age);
   void StartConnector(const UrlParts& url);  // Unless the present one is usable for `url`.
   void HandleConnection(Result<StreamSocket> socket, const UrlParts& url, Bytes offset);
 
@@ -92,14 +115,19 @@ class StreamClient final : public std::enable_shared_from_this<StreamClient>,
   bool is_polling_ = false;
   bool has_reported_finish_ = false;
   Instant timer_expiry_ = Instant::max();
-  std::shared_ptr<HttpClient> http_client_;  // Shared with the calls in progress.
-  ControllerSelection controllers_;
+  std::shared_ptr<const TlsContext> ticket_tls_;  // Of plays, and of calls to controllers.
+  std::shared_ptr<HttpClient> http_client_;       // Shared with the calls in progress.
+  const std::string region_;
+  StreamCredentials credentials_;
+  ServerDirectory servers_;
   ClientCore core_;
   boost::asio::steady_timer timer_;
   std::shared_ptr<RelayConnector> connector_;  // Until connection_ is set.
-  StreamCredentials credentials_;
-  std::string location_;        // Of the last reply.
-  std::string media_location_;  // Of the last OpenMedia, or else the heartbeat_url.
+  std::vector<PendingRelayCall> relay_calls_;
+  std::vector<std::shared_ptr<RelayConnector>> idle_connections_;  // To relays; oldest first.
+  std::optional<MediaConnection> reply_media_;  // Of the reply that the core is handling.
+  std::string location_;                        // Of the last reply.
+  std::string media_location_;                  // Of the last OpenMedia, or else the heartbeat_url.
 };
 
 }  // namespace wavelength

@@ -7,9 +7,9 @@ namespace wavelength {
 
 SetTopProcess::SetTopProcess(SimulatedWorld& world, SimulatedHost& host, const ViewerRequest& play)
     : ViewerProcess(world, host, play),
-      controllers_{controller_names().size(), world.random.DrawIndex(controller_names().size())},
+      servers_{controller_names().size(), world.random.DrawIndex(controller_names().size())},
       recorder_(play.viewer, /*is_slow=*/false, now() - world.clock.now()),
-      core_(play_call(), controllers_, *this) {
+      core_(play_call(), servers_, *this, play_call().stream_id) {
   recorder_.SetCommandTime(play.time);
   core_.Start(now());
 }
@@ -91,9 +91,9 @@ Instant SetTopProcess::Flush() {
                   unread_data_.empty() ? Instant::max() : now() + kFullBufferPollInterval);
 }
 
-void SetTopProcess::SendCall(CallAttempt attempt, const StreamCall& call, Duration timeout) {
+void SetTopProcess::SendCall(const CallAttempt& attempt, const StreamCall& call) {
   SendRequest(
-      controller_names()[attempt.controller_index], call, timeout,
+      controller_names()[attempt.server.controller_index], call, attempt.timeout,
       [this, attempt](const SimulatedMessage* reply) {
         if (reply == nullptr) return core_.HandleCallFailure(attempt, "no reply", now());
         const auto& answer = std::get<StreamReply>(*reply);

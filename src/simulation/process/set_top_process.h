@@ -28,7 +28,9 @@ class SetTopProcess final : public ViewerProcess, private ClientEffects {
     Duration relay_clock;  // At its arrival.
   };
 
-  void SendCall(CallAttempt attempt, const StreamCall& call, Duration timeout) override;
+  void SendCall(const CallAttempt& attempt, const StreamCall& call) override;
+  void CancelMediaAttempts() override {}
+  void RefreshRelayList(const CallServer& /*server*/) override {}
   void PreconnectToRelay(const std::string& relay_url) override;
   void OpenMedia(const StreamReply& location, Bytes offset) override;
   void SendRelayHeartbeat() override;
@@ -43,7 +45,7 @@ class SetTopProcess final : public ViewerProcess, private ClientEffects {
   void ReadMedia();
   void RecordEvent(std::optional<ViewerEvent> event);
 
-  ControllerSelection controllers_;
+  ServerDirectory servers_;
   ViewerRecorder recorder_;
   std::optional<FrameWalker> frames_;
   std::string relay_;  // Of the last OpenMedia, or else of the admission.

@@ -1,6 +1,6 @@
 #include "testbed/control_plane/shard_caller.h"
 
-#include "client/core/call_retrier.h"
+#include "client/core/retry_backoff.h"
 #include "protocol/header_names.h"
 
 namespace wavelength {

@@ -3,23 +3,16 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
-#include <set>
-
 #include "net/tcp.h"
-#include "protocol/http_message.h"
 
 namespace wavelength {
 
-HandshakeThreads::HandshakeThreads(const std::vector<std::string>& controller_urls) {
+HandshakeThreads::HandshakeThreads(const TlsContext* shared_tls) {
   constexpr int kMaxNiceValue = 19;
   PostFunction(new_viewer_loop_.executor(),
                [] { ::setpriority(PRIO_PROCESS, ::gettid(), kMaxNiceValue); });
-  std::set<std::string, std::less<>> controller_addresses;
-  for (const std::string& url : controller_urls)
-    controller_addresses.insert(SplitUrl(url).value().address);
-  SetHandshakeExecutorSelector([this, controller_addresses](std::string_view address,
-                                                            const TlsContext& tls) {
-    const bool is_new_viewer = controller_addresses.contains(address) && !tls.HasSessionTicket();
+  SetHandshakeExecutorSelector([this, shared_tls](std::string_view, const TlsContext& tls) {
+    const bool is_new_viewer = &tls != shared_tls && !tls.HasSessionTicket();
     return (is_new_viewer ? new_viewer_loop_ : admitted_viewer_loop_).executor();
   });
 }

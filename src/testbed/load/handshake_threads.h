@@ -1,9 +1,7 @@
 #pragma once
 
-#include <string>
-#include <vector>
-
 #include "net/event_loop.h"
+#include "net/tls.h"
 
 namespace wavelength {
 
@@ -12,7 +10,8 @@ namespace wavelength {
 // The event loops that connect must stop before its destruction, and outlive it.
 class HandshakeThreads {
  public:
-  explicit HandshakeThreads(const std::vector<std::string>& controller_urls);
+  // `shared_tls` is that of the ClientContext. A StreamClient uses it only after its admission.
+  explicit HandshakeThreads(const TlsContext* shared_tls);
   ~HandshakeThreads();
 
  private:

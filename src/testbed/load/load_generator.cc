@@ -3,7 +3,9 @@
 #include <future>
 
 #include "catalog/title_generator.h"
+#include "client/driver/relay_list.h"
 #include "scenario/scenario_catalog.h"
+#include "scenario/scenario_cluster.h"
 #include "testbed/load/handshake_threads.h"
 #include "testbed/load/load_viewer.h"
 
@@ -14,10 +16,31 @@ namespace {
 constexpr Duration kMediaPollInterval = 4ms;
 constexpr Duration kLatenessSampleInterval = 10ms;
 constexpr Duration kLatenessEventInterval = 1s;
+// A device lists its relays when its catalog is opened, up to about this long before a play.
+constexpr Duration kRelayListAge = 1min;
+// The relays of a new cluster may still be connecting before the start time.
+constexpr Duration kRelayListLead = 500ms;
+constexpr Duration kMissingRelayListInterval = 2s;
 
 Task<> SleepUntil(Instant time) {
   const Duration remaining = time - ReadClock();
   if (remaining > 0s) co_await SleepFor(remaining);
+}
+
+// No viewer's failure changes the list, since real devices do not tell each other about relays.
+Task<> MaintainRelayList(int region_index, ViewerPopulation& population) {
+  const ClusterAccess& cluster = population.context.access;
+  RelayList& list = population.relays_by_region[region_index];
+  while (true) {
+    HttpClient client(cluster.tls);
+    const Result<RelayList> relays =
+        co_await FetchRelayList(client, cluster, FormatRegionName(region_index));
+    if (relays) list = *relays;
+    const Instant now = ReadClock();
+    const Instant lead_time = population.start_time - kRelayListLead;
+    const Duration interval = list && !list->empty() ? kRelayListAge : kMissingRelayListInterval;
+    co_await SleepUntil(now < lead_time ? lead_time : now + interval);
+  }
 }
 
 void ExecuteRequest(const ViewerRequest& request, const TitleGenerator& titles,
@@ -91,8 +114,12 @@ Status RunLoad(const LoadOptions& options) {
   if (!options.output_file.empty())
     WL_RETURN_IF_ERROR(population.history.Open(options.output_file));
 
-  const HandshakeThreads handshake_threads(population.context.access.controller_urls);
+  const HandshakeThreads handshake_threads(population.context.access.tls.get());
   const Executor executor = population.context.loop.executor();
+  population.relays_by_region.resize(options.scenario.topology.region_count);
+  for (int index = 0; index < options.scenario.topology.region_count; ++index) {
+    SpawnTask(executor, MaintainRelayList(index, population));
+  }
   SpawnTask(executor, ExecuteRequests(*requests, titles, options, population));
   SpawnTask(executor, RecordLateness(options.part_index, population));
   SpawnTask(executor, ObserveScenario(options.scenario, population, finished));

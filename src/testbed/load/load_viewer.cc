@@ -23,6 +23,7 @@ void LoadViewer::SendPlay(Duration scheduled_time) {
   awaits_first_byte_ = true;
   RecordPhase(ViewerEventKind::kRequested, retry_count_, FormatRegionName(play_.region_index));
   const StreamClientOptions options{.request = MakePlayCall(play_, title_duration_),
+                                    .relays = population_.relays_by_region.at(play_.region_index),
                                     .applies_backpressure = false};
   client_ = std::make_shared<StreamClient>(population_.context, options,
                                            static_cast<StreamObserver&>(*this));

@@ -57,7 +57,8 @@ struct ViewerPopulation {
   Instant start_time;
   ClientContext context;
   ViewerHistoryWriter history;
-  Bytes played_size;  // Up to each viewer's last event or AdvancePlayout.
+  std::vector<RelayList> relays_by_region;  // What a viewer knows when it presses play.
+  Bytes played_size;                        // Up to each viewer's last event or AdvancePlayout.
   std::unordered_map<int64_t, std::unique_ptr<LoadViewer>> viewers;
 };
 

@@ -45,6 +45,12 @@ typedef struct WavelengthStatus {
   int is_playing;
 } WavelengthStatus;
 
+// Optional. Blocks until a controller has listed the viewer's relays, for up to 2 s for each
+// controller. Later players of this process with the same controller_urls and region then start on
+// one connection to a relay. Without this call, only the first of them asks a controller. Reads
+// only controller_urls, controller_url_count, region and ca_file.
+WavelengthResult wavelength_prefetch_relays(const WavelengthOptions* options);
+
 // Starts a thread and sends the play request, without waiting for the decision: a refusal is the
 // result of wavelength_player_read. Keeps no pointer to `options`.
 WavelengthResult wavelength_player_open(const WavelengthOptions* options,

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "base/random.h"
+#include "protocol/stream_api.h"
+
+namespace wavelength {
+
+// The delays between the attempts of one call: exponential backoff with full jitter.
+// docs/set-top-protocol.md states the same rules, and journal/client-relay-calls.md the reasons.
+class RetryBackoff {
+ public:
+  RetryBackoff() = default;
+  RetryBackoff(StreamCallKind kind, Instant start_time) : kind_(kind), start_time_(start_time) {}
+
+  // Counts an attempt that ended with `problem`, which is kNotLeader for one without a reply.
+  // Returns the delay until the next attempt.
+  Duration DrawDelay(const Problem& problem, Instant now, Random& random);
+
+ private:
+  StreamCallKind kind_ = StreamCallKind::kPlay;
+  Instant start_time_;
+  int fast_retry_count_ = 0;
+  int slow_retry_count_ = 0;
+  int shed_attempt_count_ = 0;
+};
+
+// The longest delay of a fast retry after `failure_count` consecutive failures: 0 after the first.
+Duration ComputeRetryDelay(size_t failure_count);
+
+}  // namespace wavelength

@@ -1,0 +1,55 @@
+#include "client/core/server_directory.h"
+
+#include <algorithm>
+
+namespace wavelength {
+namespace {
+
+// Two relays outlast the failure of any one, so a single failure sends no call to a controller.
+constexpr size_t kRelayCountPerCall = 2;
+
+void AppendServer(CallServer server, std::vector<CallServer>& servers) {
+  if (std::ranges::find(servers, server) == servers.end()) servers.push_back(std::move(server));
+}
+
+void AppendRelays(const std::vector<std::string>& urls, const CallRoute& route, Random& random,
+                  std::vector<CallServer>& servers) {
+  const auto append_relay = [&](const std::string& url) {
+    const bool is_suspect = route.is_stream_relay_suspect && url == route.stream_relay_url;
+    if (!url.empty() && !is_suspect && servers.size() < kRelayCountPerCall) {
+      AppendServer({.relay_url = url}, servers);
+    }
+  };
+  append_relay(route.stream_relay_url);
+  append_relay(route.backup_relay_url);
+  if (servers.size() == kRelayCountPerCall) return;
+  // A partial Fisher-Yates shuffle: the clients of a failed relay must not all turn to one other.
+  std::vector<const std::string*> candidates;
+  candidates.reserve(urls.size());
+  for (const std::string& url : urls) candidates.push_back(&url);
+  for (; !candidates.empty() && servers.size() < kRelayCountPerCall; candidates.pop_back()) {
+    std::swap(candidates[random.DrawIndex(candidates.size())], candidates.back());
+    append_relay(*candidates.back());
+  }
+}
+
+}  // namespace
+
+std::vector<CallServer> OrderServers(const ServerDirectory& directory, const CallRoute& route,
+                                     Random& random) {
+  std::vector<CallServer> servers;
+  if (directory.has_relays()) {
+    if (route.first_server) servers.push_back(*route.first_server);
+    AppendRelays(*directory.relays, route, random, servers);
+  }
+  for (size_t offset = 0; offset < directory.controller_count; ++offset) {
+    const size_t index = directory.preferred_controller_index + offset;
+    AppendServer({.controller_index = index % directory.controller_count}, servers);
+  }
+  if (directory.has_relays() && !route.stream_relay_url.empty()) {
+    AppendServer({.relay_url = route.stream_relay_url}, servers);
+  }
+  return servers;
+}
+
+}  // namespace wavelength

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/random.h"
+
+namespace wavelength {
+
+// The base URLs of a region's relays. It is immutable, so that many clients can share one.
+using RelayList = std::shared_ptr<const std::vector<std::string>>;
+
+// The servers that accept one client's calls.
+struct ServerDirectory {
+  // Without a relay, every call goes to a controller.
+  bool has_relays() const { return relays && !relays->empty(); }
+
+  size_t controller_count = 1;
+  size_t preferred_controller_index = 0;
+  RelayList relays;  // May be null.
+  // If true, the client requests a new list after its first answered call.
+  bool is_relay_list_stale = false;
+};
+
+// A relay, or else a controller.
+struct CallServer {
+  bool is_relay() const { return !relay_url.empty(); }
+  bool operator==(const CallServer&) const = default;
+
+  std::string relay_url;
+  size_t controller_index = 0;
+};
+
+// What a client's stream implies for the servers of one call. Any member may be empty.
+struct CallRoute {
+  std::optional<CallServer> first_server;  // It precedes all others.
+  std::string stream_relay_url;
+  std::string backup_relay_url;
+  bool is_stream_relay_suspect = false;  // It has failed or is silent, so it follows all others.
+};
+
+// Returns the servers in the order in which a call tries them: two relays, then every controller.
+// Relays that `route` does not name are drawn uniformly, so that clients spread over a region.
+std::vector<CallServer> OrderServers(const ServerDirectory& directory, const CallRoute& route,
+                                     Random& random);
+
+}  // namespace wavelength

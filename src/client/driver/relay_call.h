@@ -1,0 +1,62 @@
+#pragma once
+
+#include <boost/asio/steady_timer.hpp>
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "client/driver/client_context.h"
+#include "client/driver/media_connection.h"
+#include "client/driver/relay_connector.h"
+
+namespace wavelength {
+
+// A relay's response to a call. At most one of the connections is present.
+struct RelayResponse {
+  HttpResponse message;  // Without a body if `media` is present.
+  // The connection, if the response is also the media response. It has consumed no input.
+  std::optional<MediaConnection> media;
+  // The connection, if it can carry another request.
+  std::optional<StreamSocket> idle_socket;
+};
+
+// One request to a relay, and its response. It must be owned by a shared_ptr and used on the thread
+// of its context. Destruction resets an unanswered connection, so that the relay drops the call.
+class RelayCall final : public std::enable_shared_from_this<RelayCall>, private SocketListener {
+ public:
+  using Handler = std::function<void(Result<RelayResponse> response)>;
+
+  // `context` must outlive the call. `media_offset` is where media in the response must start.
+  RelayCall(ClientContext& context, const UrlParts& url, const HttpRequest& request,
+            Bytes media_offset);
+  ~RelayCall() override;
+
+  // Calls `handler` once within `timeout`, never from within this call. It may destroy this object.
+  void Start(std::shared_ptr<RelayConnector> connector, Duration timeout, Handler handler);
+
+ private:
+  void SendRequest(Result<StreamSocket> socket);
+  void HandleReadable() override;
+  // Returns true once the response is complete or has become a media response.
+  Result<bool> ParseInput();
+  bool is_media_response() const;
+  void CompleteResponse();
+  void FailCall(const Error& error);
+  StreamSocket ReleaseSocket();
+
+  ClientContext& context_;
+  const std::string base_url_;
+  const std::string request_text_;
+  const Bytes media_offset_;
+  boost::asio::steady_timer timer_;
+  Handler handler_;
+  std::shared_ptr<RelayConnector> connector_;  // Until socket_ is set.
+  std::optional<StreamSocket> socket_;         // Registered with the poller.
+  Instant request_time_;
+  std::unique_ptr<HttpParser> parser_ = HttpParser::Create(HttpParser::Kind::kResponse);
+  std::string input_;  // Every byte of the response so far.
+  size_t parsed_size_ = 0;
+  std::string body_;
+};
+
+}  // namespace wavelength

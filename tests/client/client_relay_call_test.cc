@@ -1,0 +1,226 @@
+#include <set>
+
+#include "tests/client/client_core_fixture.h"
+
+namespace wavelength {
+namespace {
+
+using enum ClientEventKind;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+RelayList MakeRelayList(int relay_count) {
+  std::vector<std::string> urls(relay_count);
+  for (int index = 0; index < relay_count; ++index) {
+    urls[index] = fmt::format("https://relay-{}", index);
+  }
+  return std::make_shared<const std::vector<std::string>>(std::move(urls));
+}
+
+class ClientRelayCallTest : public ClientCoreTest {
+ protected:
+  ClientRelayCallTest() { servers.relays = MakeRelayList(10); }
+
+  const CallAttempt& GetLastAttempt() const { return calls.back().attempt; }
+  const std::string& GetLastRelay() const { return GetLastAttempt().server.relay_url; }
+
+  // On relay-0, with relay-1 as the backup.
+  void StartRelayPlayback() {
+    core.Start(now);
+    SendReply(MakeLocatedAdmission());
+    core.HandleMediaResponse(-kStartupDelay, now, now);
+    DeliverFrames(40);
+    AdvanceClock(kStartupDelay);
+  }
+
+  void AdvanceToNextCall() {
+    const size_t call_count = calls.size();
+    while (calls.size() == call_count) core.HandleTimer(now = core.GetNextDeadline());
+  }
+
+  void RefuseLastCall(ProblemReason reason, Duration retry_after = 1s) {
+    SendReply({.problem = Problem{.reason = reason, .retry_after = retry_after}});
+  }
+
+  // Answers each attempt at once until `end_time`, or until the last event.
+  void RefuseCallsUntil(ProblemReason reason, Instant end_time) {
+    while (now < end_time) {
+      const size_t call_count = calls.size();
+      RefuseLastCall(reason);
+      if (event_times.contains(kRefused) || event_times.contains(kFailed)) return;
+      if (calls.size() == call_count) AdvanceToNextCall();
+    }
+  }
+};
+
+TEST(OrderServersTest, SpreadsFirstAndSecondAttemptsUniformlyOverTheRelays) {
+  const ServerDirectory directory{.controller_count = 2, .relays = MakeRelayList(4)};
+  std::map<std::pair<std::string, std::string>, int> counts;
+  for (uint64_t seed = 0; seed < 12'000; ++seed) {
+    Random random(seed);
+    const std::vector<CallServer> servers = OrderServers(directory, {}, random);
+    ASSERT_EQ(servers.size(), 4);
+    ASSERT_FALSE(servers[2].is_relay());
+    ++counts[{servers[0].relay_url, servers[1].relay_url}];
+  }
+  EXPECT_EQ(counts.size(), 4 * 3);
+  for (const auto& [relays, count] : counts) EXPECT_NEAR(count, 1000, 150);
+}
+
+TEST(OrderServersTest, TriesTheOnlyRelayLastAfterItHasFailed) {
+  const ServerDirectory directory{.controller_count = 1, .relays = MakeRelayList(1)};
+  Random random(1);
+  EXPECT_THAT(OrderServers(directory,
+                           {.stream_relay_url = "https://relay-0", .is_stream_relay_suspect = true},
+                           random),
+              ElementsAre(CallServer(), CallServer{"https://relay-0"}));
+}
+
+TEST_F(ClientRelayCallTest, SendsEveryCallOfAStreamToItsRelay) {
+  StartRelayPlayback();
+  EXPECT_TRUE(calls.front().attempt.requests_media);
+  core.Pause(now);
+  EXPECT_FALSE(GetLastAttempt().requests_media);
+  SendReply({});
+  AdvanceClock(kViewerHeartbeatInterval);
+  SendReply({});
+  core.Resume(now);
+  EXPECT_TRUE(GetLastAttempt().requests_media);
+  core.Seek(5s, now);
+  EXPECT_TRUE(GetLastAttempt().requests_media);
+  core.Stop(now);
+  ASSERT_EQ(calls.size(), 6);
+  for (size_t index = 1; index < calls.size(); ++index) {
+    EXPECT_EQ(calls[index].attempt.server.relay_url, "https://relay-0");
+  }
+  EXPECT_THAT(preconnected_urls, IsEmpty());
+  EXPECT_THAT(relay_list_servers, IsEmpty());
+}
+
+TEST_F(ClientRelayCallTest, AsksTheBackupRelayAboutASilenceAndFailsOverToIt) {
+  StartRelayPlayback();
+  AdvanceToNextCall();
+  ASSERT_EQ(GetLastCall().kind, StreamCallKind::kHeartbeat);
+  EXPECT_EQ(GetLastRelay(), "https://relay-1");
+  SendReply({.is_connected = false});
+  EXPECT_EQ(GetLastCall().failed_relay, "relay-0");
+  EXPECT_EQ(GetLastRelay(), "https://relay-1");
+  EXPECT_TRUE(GetLastAttempt().requests_media);
+}
+
+TEST_F(ClientRelayCallTest, HedgesAPlayAtAnotherRelayAndCancelsTheLoser) {
+  core.Start(now);
+  AdvanceToNextCall();
+  EXPECT_EQ(now, Instant(420ms));
+  EXPECT_TRUE(GetLastAttempt().server.is_relay());
+  EXPECT_NE(GetLastAttempt().server, calls.front().attempt.server);
+  EXPECT_EQ(cancelled_call_count, 0);
+  SendReply(MakeLocatedAdmission());
+  EXPECT_EQ(cancelled_call_count, 2);
+  EXPECT_EQ(media_offset, 0_B);
+}
+
+TEST_F(ClientRelayCallTest, CallsAControllerAndRefreshesItsListIfNoRelayAnswers) {
+  core.Start(now);
+  while (GetLastAttempt().server.is_relay()) {
+    const size_t call_count = calls.size();
+    core.HandleCallFailure(GetLastAttempt(), "connection refused", now);
+    if (calls.size() == call_count) AdvanceToNextCall();
+  }
+  EXPECT_LE(now, Instant(25ms));
+  EXPECT_FALSE(GetLastAttempt().requests_media);
+  SendReply(MakeLocatedAdmission());
+  EXPECT_THAT(relay_list_servers, ElementsAre(CallServer()));
+}
+
+TEST_F(ClientRelayCallTest, RepeatsAShedPlayOnOneConnectionAfterRetryAfter) {
+  core.Start(now);
+  AdvanceClock(1s);
+  ASSERT_EQ(calls.size(), 2);
+  const StreamReply shed{.problem =
+                             Problem{.reason = ProblemReason::kOverloaded, .retry_after = 1s}};
+  core.HandleReply(calls[0].attempt, shed, now);
+  AdvanceClock(420ms);
+  core.HandleReply(calls[1].attempt, shed, now);
+  Instant refusal_time(1s);
+  std::set<Duration> delays;
+  while (now < Instant(50s)) {
+    AdvanceToNextCall();
+    delays.insert(now - refusal_time);
+    EXPECT_EQ(GetLastAttempt().server, calls[0].attempt.server);
+    EXPECT_EQ(GetLastCall().sequence, 1);
+    const size_t call_count = calls.size();
+    AdvanceClock(3s);
+    ASSERT_EQ(calls.size(), call_count);
+    SendReply(shed);
+    refusal_time = now;
+  }
+  EXPECT_EQ(delays.size(), calls.size() - 2);
+  EXPECT_GE(*delays.begin(), 1s);
+  EXPECT_LE(*delays.rbegin(), 5s);
+  AdvanceToNextCall();
+  SendReply(MakeLocatedAdmission());
+  EXPECT_EQ(event_times[kAdmitted].size(), 1);
+}
+
+TEST_F(ClientRelayCallTest, RefusesAPlayThatIsShedForAMinute) {
+  core.Start(now);
+  RefuseCallsUntil(ProblemReason::kOverloaded, Instant(10min));
+  EXPECT_THAT(event_times[kRefused],
+              ElementsAre(testing::AllOf(testing::Ge(60s), testing::Le(65s))));
+  EXPECT_EQ(last_reason, ProblemReason::kOverloaded);
+  EXPECT_TRUE(core.is_finished());
+}
+
+TEST_F(ClientRelayCallTest, StopEndsAShedPlayAtOnce) {
+  core.Start(now);
+  RefuseLastCall(ProblemReason::kOverloaded);
+  core.Stop(now);
+  EXPECT_TRUE(core.is_finished());
+}
+
+TEST_F(ClientRelayCallTest, KeepsItsStreamWhileItsFailoverIsShed) {
+  StartRelayPlayback();
+  core.HandleMediaFailure(MediaFailure::kConnectionLost, now);
+  const size_t first_index = calls.size() - 1;
+  RefuseCallsUntil(ProblemReason::kOverloaded, now + 10min);
+  EXPECT_FALSE(event_times.contains(kFailed));
+  EXPECT_LE(calls[first_index + 2].time - calls[first_index].time, 25ms);
+  for (size_t index = first_index + 3; index < calls.size(); ++index) {
+    EXPECT_GE(calls[index].time - calls[index - 1].time, 1s);
+    EXPECT_LE(calls[index].time - calls[index - 1].time, kViewerHeartbeatInterval);
+  }
+}
+
+TEST_F(ClientRelayCallTest, PollsASuspendedStreamAtTheServerThatAnsweredAndBacksOff) {
+  StartRelayPlayback();
+  core.HandleMediaFailure(MediaFailure::kConnectionLost, now);
+  RefuseCallsUntil(ProblemReason::kSuspended, now + 1min);
+  EXPECT_LT(calls.size(), 45);
+  for (size_t index = 1; index < calls.size(); ++index) {
+    EXPECT_EQ(calls[index].attempt.server.relay_url, "https://relay-1");
+    EXPECT_GT(calls[index].call.sequence, calls[index - 1].call.sequence);
+  }
+}
+
+TEST_F(ClientRelayCallTest, ReportsTheLeadersReasonAlthoughTheLastAttemptHadNoReply) {
+  StartRelayPlayback();
+  core.HandleMediaFailure(MediaFailure::kConnectionLost, now);
+  RefuseCallsUntil(ProblemReason::kNodeUnavailable, now + 100s);
+  RefuseCallsUntil(ProblemReason::kNotLeader, now + 100s);
+  EXPECT_EQ(event_times[kFailed].size(), 1);
+  EXPECT_EQ(last_reason, ProblemReason::kNodeUnavailable);
+}
+
+TEST_F(ClientCoreTest, WaitsLongerForAServerAfterATimeout) {
+  servers.controller_count = 1;
+  StartPlayback(40);
+  core.HandleMediaFailure(MediaFailure::kConnectionLost, now);
+  const CallAttempt attempt = calls.back().attempt;
+  AdvanceClock(attempt.timeout);
+  core.HandleCallFailure(attempt, "timeout", now);
+  EXPECT_EQ(calls.back().attempt.timeout, 2 * attempt.timeout);
+}
+
+}  // namespace
+}  // namespace wavelength
